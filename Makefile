@@ -9,7 +9,7 @@ SUDO := $(shell test "$$(id -u)" = 0 || echo sudo)
 install = { command -v apt-get >/dev/null || { echo "install these, or their equivalents: $(1)"; exit 1; }; \
 	$(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(1); }
 
-.PHONY: build player encoder video-tools demo test test-browser bench-browser browser-tools test-netns audit lint fuzz bench cross clean help
+.PHONY: build player encoder video-tools demo test test-browser bench-browser soak browser-tools test-netns audit lint fuzz bench cross clean help
 
 build: player ## Build bin/layermesh, with the player page in it
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/layermesh
@@ -35,7 +35,10 @@ test-browser: build encoder browser-tools ## Put real video through Chromium and
 	go test -tags browser -count=1 -v ./internal/web/e2e
 
 bench-browser: build browser-tools ## Measure a browser's first picture, its CPU and its cost to the origin
-	go test -tags browser -run '^$$' -bench . -benchtime 11x -timeout 20m ./internal/web/e2e
+	go test -tags browser -run '^$$' -bench 'Join|Tab' -benchtime 11x -timeout 20m ./internal/web/e2e
+
+soak: build encoder browser-tools ## Check that nothing grows in 105 minutes, and draw it in runs/soak (Linux; 4 cores)
+	go test -tags browser -run '^$$' -bench Soak -benchtime 1x -timeout 0 ./internal/web/e2e
 
 browser-tools:
 	@{ command -v chromium && command -v ip && command -v nft; } >/dev/null || $(call install,chromium iproute2 nftables)

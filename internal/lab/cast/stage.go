@@ -43,6 +43,8 @@ type Options struct {
 	Key ed25519.PrivateKey
 	// Tune, if set, adjusts each peer's configuration: its scheduler, say.
 	Tune func(*peer.Config)
+	// Endless is for a run that leaves no record, whose lists of plays would only grow.
+	Endless bool
 }
 
 // defaultEpoch is late enough that no skewed clock falls before 1970.

@@ -161,7 +161,9 @@ func (v *Viewer) Finish(now mesh.Time) Outcome {
 type player Viewer
 
 func (p *player) Play(_ mesh.Time, play peer.Play) {
-	p.recorder.Play(p.link.Now(), play.Seq, play.Layers, p.stage.library.checksum(play.Segment, play.Layers))
+	if !p.stage.Endless {
+		p.recorder.Play(p.link.Now(), play.Seq, play.Layers, p.stage.library.checksum(play.Segment, play.Layers))
+	}
 }
 
 func (p *player) State(_ mesh.Time, s mesh.State) { p.recorder.State(p.link.Now(), s) }

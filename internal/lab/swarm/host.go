@@ -95,6 +95,7 @@ func (h *host) join(ctx context.Context) (err error) {
 	}
 	h.stage = cast.NewStage(h.Plan, cast.Options{
 		Epoch: mesh.Time(h.run.Epoch.UnixNano()), Key: ed25519.NewKeyFromSeed(h.derive("key")), Tune: h.Tune,
+		Endless: h.Scenario.Duration() == endless,
 	})
 	if h.Rank != h.origin() {
 		h.seatViewers()
