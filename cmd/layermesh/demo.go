@@ -12,10 +12,6 @@ import (
 	"layermesh/internal/web"
 )
 
-func init() {
-	register[demoCmd]("demo", "Broadcast a clip to a small emulated audience that you can join, until Ctrl-C.")
-}
-
 type demoCmd struct {
 	Viewers   uint16 `default:"80" help:"How many viewers to emulate."`
 	Listen    string `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where viewers join."`

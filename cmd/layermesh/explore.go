@@ -14,10 +14,6 @@ import (
 	"layermesh/internal/lab/score"
 )
 
-func init() {
-	register[exploreCmd]("explore", "Simulate random audiences and faults, looking for a broken promise.")
-}
-
 type exploreCmd struct {
 	Seeds int    `default:"2000" help:"How many seeds to try."`
 	From  int64  `default:"1" help:"The first of them."`

@@ -9,10 +9,6 @@ import (
 	"layermesh/internal/station"
 )
 
-func init() {
-	register[keygenCmd]("keygen", "Make a broadcaster's signing key.")
-}
-
 type keygenCmd struct {
 	File string `arg:"" optional:"" default:"origin.key" help:"Where to write it (default: ${default})."`
 }

@@ -1,7 +1,5 @@
 // Layermesh carries layered live video from one origin to a large audience,
 // whose members pass it on to each other.
-//
-// Each command lives in a file of its own and adds itself with [register].
 package main
 
 import (
@@ -23,15 +21,24 @@ const (
 	exitBadUsage = 2
 )
 
-var commands []kong.Option
-
-// register adds a command. T is a kong struct of its flags, with a method Run
-// that returns an error and may take a context.Context, which is cancelled by
+// commands is the command line. Each command has a file of its own, with its
+// flags and a method Run. That may take a context.Context, which is cancelled by
 // Ctrl-C or SIGTERM, and an io.Writer, which is the standard output.
-func register[T any](name, help string) {
-	commands = append(commands, kong.OptionFunc(func(k *kong.Kong) error {
-		return kong.DynamicCommand(name, help, "", new(T)).Apply(k)
-	}))
+type commands struct {
+	Version kong.VersionFlag `help:"Print the version."`
+
+	Demo    demoCmd    `cmd:"" group:"Broadcasting and watching:" help:"Broadcast a clip to a small emulated audience that you can join, until Ctrl-C."`
+	Origin  originCmd  `cmd:"" group:"Broadcasting and watching:" help:"Broadcast: take segments from an encoder, sign them and seed the mesh. Prints the stream link."`
+	Watch   watchCmd   `cmd:"" group:"Broadcasting and watching:" help:"Play a stream, and pass it on to other viewers."`
+	Tracker trackerCmd `cmd:"" group:"Broadcasting and watching:" help:"Introduce viewers to each other, apart from the origin. Name it in the origin's trackers."`
+	Player  playerCmd  `cmd:"" group:"Broadcasting and watching:" help:"Write out the player page, to host on any web server or CDN."`
+	Keygen  keygenCmd  `cmd:"" group:"Broadcasting and watching:" help:"Make a broadcaster's signing key."`
+
+	Sim     simCmd     `cmd:"" group:"The lab:" help:"Run a scenario in virtual time, and score it."`
+	Swarm   swarmCmd   `cmd:"" group:"The lab:" help:"Run a scenario on real sockets, on one machine or many, and score it."`
+	Score   scoreCmd   `cmd:"" group:"The lab:" help:"Score the record of a run, and hold it to targets."`
+	Report  reportCmd  `cmd:"" group:"The lab:" help:"Turn the record of a run into a web page, or compare several."`
+	Explore exploreCmd `cmd:"" group:"The lab:" help:"Simulate random audiences and faults, looking for a broken promise."`
 }
 
 func main() {
@@ -43,10 +50,7 @@ func main() {
 
 // run carries out a command line and returns its exit status.
 func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
-	var global struct {
-		Version kong.VersionFlag `help:"Print the version."`
-	}
-	parser := kong.Must(&global, append([]kong.Option{
+	parser := kong.Must(&commands{},
 		kong.Name("layermesh"),
 		kong.Description("A peer-to-peer mesh for layered live video."),
 		kong.Vars{"version": "layermesh " + version()},
@@ -54,7 +58,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.BindTo(stdout, (*io.Writer)(nil)),
-	}, commands...)...)
+	)
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}

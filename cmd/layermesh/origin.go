@@ -9,10 +9,6 @@ import (
 	"layermesh/internal/station"
 )
 
-func init() {
-	register[originCmd]("origin", "Broadcast: take segments from an encoder, sign them and seed the mesh. Prints the stream link.")
-}
-
 // originCmd has flags for the settings that are often changed by hand. Those
 // left out are nil, so that the file and the environment show through.
 type originCmd struct {

@@ -7,10 +7,6 @@ import (
 	"layermesh/internal/web"
 )
 
-func init() {
-	register[playerCmd]("player", "Write out the player page, to host on any web server or CDN.")
-}
-
 type playerCmd struct {
 	Dir string `arg:"" help:"The folder to write it to."`
 }

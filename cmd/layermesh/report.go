@@ -13,10 +13,6 @@ import (
 	"layermesh/internal/lab/report"
 )
 
-func init() {
-	register[reportCmd]("report", "Turn the record of a run into a web page, or compare several.")
-}
-
 type reportCmd struct {
 	Dirs  []string `arg:"" name:"dir" help:"Folders that sim or swarm wrote."`
 	Out   string   `placeholder:"FILE" help:"Where to write the page. The default is report.html in the record's folder, or in this one for a comparison."`

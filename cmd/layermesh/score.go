@@ -7,10 +7,6 @@ import (
 	"layermesh/internal/lab/score"
 )
 
-func init() {
-	register[scoreCmd]("score", "Score the record of a run, and hold it to targets.")
-}
-
 type scoreCmd struct {
 	Dir     string         `arg:"" help:"The folder that sim or swarm wrote."`
 	Targets []score.Target `arg:"" optional:"" name:"target" help:"Limits such as 'efficiency>=0.9'. The default is those of the built-in scenario of the same name."`

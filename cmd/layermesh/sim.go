@@ -14,10 +14,6 @@ import (
 	"layermesh/internal/lab/sim"
 )
 
-func init() {
-	register[simCmd]("sim", "Run a scenario in virtual time, and score it.")
-}
-
 type simCmd struct {
 	labFlags
 	Out   string `placeholder:"DIR" help:"Write the record here."`

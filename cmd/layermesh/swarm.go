@@ -18,10 +18,6 @@ import (
 	"layermesh/internal/lab/swarm"
 )
 
-func init() {
-	register[swarmCmd]("swarm", "Run a scenario on real sockets, on one machine or many, and score it.")
-}
-
 // shortestSecret is too long to guess from a recorded handshake, if it is random.
 const shortestSecret = 16
 

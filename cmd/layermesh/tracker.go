@@ -16,10 +16,6 @@ import (
 	"layermesh/internal/streamlink"
 )
 
-func init() {
-	register[trackerCmd]("tracker", "Introduce viewers to each other, apart from the origin. Name it in the origin's trackers.")
-}
-
 type trackerCmd struct {
 	Link       string  `arg:"" help:"The stream's link, in quotes."`
 	Listen     string  `default:":8082" placeholder:"ADDR" help:"The address to serve (default: ${default})."`

@@ -16,10 +16,6 @@ import (
 	"layermesh/internal/watch"
 )
 
-func init() {
-	register[watchCmd]("watch", "Play a stream, and pass it on to other viewers.")
-}
-
 type watchCmd struct {
 	Link string `arg:"" help:"The stream's link, in quotes."`
 
