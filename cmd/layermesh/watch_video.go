@@ -20,6 +20,10 @@ import (
 // lastWrite is how long, at the end, a player has to take what is waiting for it.
 const lastWrite = 2 * time.Second
 
+// headerTimeout drops a client of --hls that never speaks. Its answers have no
+// limit, since they wait for the first picture, and that may wait in the queue.
+const headerTimeout = 10 * time.Second
+
 // videoFlags say where watch puts the video.
 type videoFlags struct {
 	Output string `short:"o" placeholder:"FILE" help:"Write the video as MP4. To play it: -o - | ffplay -"`
@@ -38,7 +42,7 @@ func (f videoFlags) watch(ctx context.Context, cfg watch.Config, stdout io.Write
 			return fmt.Errorf("%w; choose another address with --hls", err)
 		}
 		hls := output.NewHLS()
-		server := &http.Server{Handler: hls, ReadHeaderTimeout: requestTimeout}
+		server := &http.Server{Handler: hls, ReadHeaderTimeout: headerTimeout}
 		go server.Serve(listener)
 		defer server.Close()
 		sinks = append(sinks, hls.Add)

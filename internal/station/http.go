@@ -1,33 +1,22 @@
 package station
 
 import (
-	"context"
 	"crypto/subtle"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
-	"time"
 
 	"layermesh/internal/dashboard"
+	"layermesh/internal/httpd"
 	"layermesh/internal/ingest"
 	"layermesh/internal/mesh"
 	"layermesh/internal/streamlink"
 	"layermesh/internal/web"
-)
-
-const (
-	// These keep slow or idle clients from holding connections for ever.
-	headerTimeout  = 5 * time.Second
-	requestTimeout = time.Minute
-	longestHeader  = 16 << 10
-	// shutdownGrace lets a segment that is being saved be acknowledged.
-	shutdownGrace = 2 * time.Second
 )
 
 // port is a TCP address that the station listens on.
@@ -38,7 +27,7 @@ type port struct {
 }
 
 // listen opens the address of a setting. With a certificate it speaks TLS.
-func (s *Station) listen(setting, address string, cert *certificate) (port, error) {
+func (s *Station) listen(setting, address string, secure *tls.Config) (port, error) {
 	l, err := net.Listen("tcp", address)
 	if err != nil {
 		return port{}, fmt.Errorf("%w; choose another address with --%s", err, setting)
@@ -50,8 +39,8 @@ func (s *Station) listen(setting, address string, cert *certificate) (port, erro
 		u.Host = fmt.Sprint("localhost:", at.Port)
 	}
 	// No certificate names 127.0.0.1, and nothing sent there leaves the machine.
-	if cert != nil && !(setting == "admin" && p.loopback) {
-		p.Listener, u.Scheme = tls.NewListener(l, &tls.Config{GetCertificate: cert.get}), "https"
+	if secure != nil && !(setting == "admin" && p.loopback) {
+		p.Listener, u.Scheme = tls.NewListener(l, secure), "https"
 	}
 	p.url = u.String()
 	return p, nil
@@ -59,18 +48,7 @@ func (s *Station) listen(setting, address string, cert *certificate) (port, erro
 
 // serve answers on a port until the station closes.
 func (s *Station) serve(p port, h http.Handler) {
-	server := &http.Server{
-		Handler: h, ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug), MaxHeaderBytes: longestHeader,
-		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout,
-	}
-	go func() { s.fail(fmt.Errorf("cannot go on serving %s: %w", p.url, server.Serve(p))) }()
-	s.onClose(func() {
-		ctx, cancel := context.WithTimeout(context.Background(), shutdownGrace)
-		defer cancel()
-		if server.Shutdown(ctx) != nil {
-			server.Close()
-		}
-	})
+	s.tasks.Go(func() { s.fail(httpd.Serve(s.ctx, p, h, s.log)) })
 }
 
 // publicHandler serves what viewers need, and nothing else.

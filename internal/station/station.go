@@ -6,6 +6,7 @@ package station
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,22 +16,18 @@ import (
 	"time"
 
 	"layermesh/internal/dashboard"
+	"layermesh/internal/httpd"
 	"layermesh/internal/ingest"
 	"layermesh/internal/publish"
 	"layermesh/internal/streamlink"
 	"layermesh/internal/web"
 )
 
-// renewEvery is how often the TLS certificate is read again.
-const renewEvery = time.Minute
-
 // Options is what a program gives a station besides its settings.
 type Options struct {
 	// New begins a broadcast, on the operator's word that its name is unused.
 	New bool
 	Log *slog.Logger
-	// Actions are buttons on the dashboard.
-	Actions []dashboard.Action
 }
 
 // Station is a running origin.
@@ -57,7 +54,7 @@ func Start(ctx context.Context, cfg Config, o Options) (*Station, error) {
 	if err := cfg.validate(); err != nil {
 		return nil, err
 	}
-	s := &Station{cfg: cfg, log: o.Log, dashboard: dashboard.New(o.Actions...)}
+	s := &Station{cfg: cfg, log: o.Log, dashboard: dashboard.New()}
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	stop := context.AfterFunc(ctx, func() { s.fail(nil) })
 	s.onClose(func() { stop() })
@@ -70,33 +67,25 @@ func Start(ctx context.Context, cfg Config, o Options) (*Station, error) {
 
 func (s *Station) start(o Options) error {
 	cfg := s.cfg
-	var cert *certificate
+	var secure *tls.Config
+	var err error
 	if cfg.TLSCert != "" {
-		cert = &certificate{certFile: cfg.TLSCert, keyFile: cfg.TLSKey}
-		if err := cert.load(); err != nil {
-			return err
+		if secure, err = httpd.TLS(cfg.TLSCert, cfg.TLSKey, s.log); err != nil {
+			return fmt.Errorf("cannot use tls_cert and tls_key: %w; name a certificate and its key, in PEM", err)
 		}
-		s.every(renewEvery, func() {
-			if err := cert.load(); err != nil {
-				s.log.Warn("keeping the old certificate", "error", err)
-			}
-		})
 	}
 	// The folder comes before the ports: of a second origin's two complaints,
 	// it is the one that matters.
 	if err := s.openBroadcast(o.New); err != nil {
 		return err
 	}
-	public, err := s.listen("listen", cfg.Listen, cert)
-	if err != nil {
+	if s.public, err = s.listen("listen", cfg.Listen, secure); err != nil {
 		return err
 	}
-	admin, err := s.listen("admin", cfg.Admin, cert)
-	if err != nil {
+	if s.admin, err = s.listen("admin", cfg.Admin, secure); err != nil {
 		return err
 	}
-	s.public, s.admin = public, admin
-	if err := s.makeLink(cmp.Or(cfg.URL, public.url)); err != nil {
+	if err := s.makeLink(cmp.Or(cfg.URL, s.public.url)); err != nil {
 		return err
 	}
 	if err := s.joinMesh(); err != nil {
@@ -107,14 +96,14 @@ func (s *Station) start(o Options) error {
 		return err
 	}
 
-	s.log.Info("origin started", "name", s.broadcast.Name, "new", s.broadcast.New, "last_seq", s.desk.last.Seq, "data", cfg.Data, "dashboard", admin.url)
-	if cfg.URL == "" && strings.Contains(public.url, "//localhost:") {
+	s.log.Info("origin started", "name", s.broadcast.Name, "new", s.broadcast.New, "last_seq", s.desk.last.Seq, "data", cfg.Data, "dashboard", s.admin.url)
+	if cfg.URL == "" && strings.Contains(s.public.url, "//localhost:") {
 		s.log.Warn("the link works only on this machine; give the address that viewers use with --url")
 	}
 	if cfg.Page == "" && !web.Built() {
 		s.log.Warn("browsers cannot watch", "why", web.ErrNotBuilt)
 	}
-	if !admin.loopback && cert == nil {
+	if !s.admin.loopback && secure == nil {
 		s.log.Warn("tokens will cross the network in the clear; set tls_cert and tls_key")
 	}
 	s.desk.resume(s.seeding)
@@ -122,8 +111,8 @@ func (s *Station) start(o Options) error {
 	if last := s.desk.last; cfg.Synthetic {
 		s.tasks.Go(func() { ingest.Synthesize(s.ctx, s.broadcast.Format, last, s.desk.publish) })
 	}
-	s.serve(public, s.publicHandler())
-	s.serve(admin, adminHandler)
+	s.serve(s.public, s.publicHandler())
+	s.serve(s.admin, adminHandler)
 	return nil
 }
 
@@ -175,13 +164,8 @@ func (s *Station) watch() {
 		was = c.status
 	}
 	look()
-	s.every(dashboard.Interval, look)
-}
-
-// every repeats a task until the station closes.
-func (s *Station) every(interval time.Duration, task func()) {
 	s.tasks.Go(func() {
-		for ticks := time.Tick(interval); ; task() {
+		for ticks := time.Tick(dashboard.Interval); ; look() {
 			select {
 			case <-ticks:
 			case <-s.ctx.Done():
@@ -193,9 +177,6 @@ func (s *Station) every(interval time.Duration, task func()) {
 
 // Link returns what a viewer needs to watch.
 func (s *Station) Link() streamlink.Link { return s.link }
-
-// AdminURL returns the address of the dashboard and the ingest.
-func (s *Station) AdminURL() string { return s.admin.url }
 
 // Wait blocks until the station's context ends, when it returns nil, or until
 // the station fails. Either way it has then let go of its ports and its folder.

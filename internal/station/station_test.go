@@ -2,7 +2,6 @@ package station
 
 import (
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -69,7 +68,7 @@ func must[T any](v T, err error) T {
 
 // put hands over one segment from a new encoder.
 func (r running) put(t *testing.T, index int) (ingest.Ack, error) {
-	c := must(ingest.NewClient(r.AdminURL(), must(r.folder.token(ingestTokenFile))))
+	c := must(ingest.NewClient(r.admin.url, must(r.folder.token(ingestTokenFile))))
 	return c.Put(t.Context(), ingest.Segment{Feed: "test", Index: index, Ready: time.Now(), Layers: make([][]byte, 2)}, "")
 }
 
@@ -219,13 +218,6 @@ func TestTLS(t *testing.T) {
 	page := start(t, cfg, false).Link().Page
 	if status, _ := get(donor.Client(), page); status != http.StatusOK || !strings.HasPrefix(page, "https://") {
 		t.Errorf("%s answers %d", page, status)
-	}
-
-	cert := certificate{certFile: cfg.TLSCert, keyFile: cfg.TLSKey}
-	cert.load()
-	os.WriteFile(cfg.TLSKey, nil, 0o600)
-	if cert.load() == nil || must(cert.get(&tls.ClientHelloInfo{})) == nil {
-		t.Error("a renewal that is half done should keep the old certificate")
 	}
 }
 

@@ -1,0 +1,44 @@
+// Package httpd runs a web server that is fit to face strangers for weeks: no
+// client can hold a connection for ever, and a renewed certificate needs no restart.
+package httpd
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// These keep slow or idle clients from holding connections for ever. A
+	// WebSocket is free of them once it is open.
+	headerTimeout  = 5 * time.Second
+	requestTimeout = time.Minute
+	longestHeader  = 16 << 10
+	// shutdownGrace lets a segment that is being saved be acknowledged.
+	shutdownGrace = 2 * time.Second
+)
+
+// Serve answers requests until the context ends, when it returns nil, or until
+// the listener fails. Either way it closes the listener.
+func Serve(ctx context.Context, l net.Listener, h http.Handler, log *slog.Logger) error {
+	server := &http.Server{
+		Handler: h, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug), MaxHeaderBytes: longestHeader,
+		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout,
+	}
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(l) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("cannot go on serving %s: %w", l.Addr(), err)
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)
+	defer cancel()
+	_ = server.Shutdown(grace) // whoever is left is cut off by Close
+	<-failed
+	return nil
+}

@@ -1,0 +1,40 @@
+package httpd
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// renewEvery is how stale a certificate may be. Renewals come weeks before they
+// are needed, so this only has to be short enough for an operator to check one.
+const renewEvery = time.Minute
+
+// TLS returns a configuration that serves the certificate in a pair of PEM
+// files, and follows changes to them. While they are unusable, as when a renewal
+// has written only one of them, the certificate stays as it was.
+func TLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
+	var current atomic.Pointer[tls.Certificate]
+	load := func() error {
+		pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+		if err == nil {
+			current.Store(&pair)
+		}
+		return err
+	}
+	if err := load(); err != nil {
+		return nil, err
+	}
+	renewal := &rate.Sometimes{Interval: renewEvery}
+	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		renewal.Do(func() {
+			if err := load(); err != nil {
+				log.Warn("keeping the old certificate", "error", err)
+			}
+		})
+		return current.Load(), nil
+	}}, nil
+}
