@@ -26,6 +26,7 @@ type swarmCmd struct {
 	Out       string `required:"" placeholder:"DIR" help:"Write the record here."`
 	Data      string `placeholder:"DIR" help:"Keep the origin's disk here. The default is --out."`
 	Processes uint   `placeholder:"N" help:"On one machine, deal the viewers among this many processes."`
+	Short     bool   `name:"short-payloads" help:"Send only the start of each block through the sockets, for an audience whose video the network cannot carry. The record says so."`
 	Gateway   string `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where the origin lets real viewers join; it prints their link. Empty for nowhere."`
 
 	Hosts     string        `group:"Many machines" env:"LAYERMESH_HOSTS" placeholder:"LIST" help:"Every host, the origin last: a,b:7401,worker[0-9] or @FILE. Slurm supplies it."`
@@ -45,7 +46,7 @@ func (c *swarmCmd) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	cfg := swarm.Config{Plan: s.Plan(), Secret: c.Secret, Scheduler: c.Scheduler, Out: c.Out, Data: cmp.Or(c.Data, c.Out), Wait: c.Wait, MaxWrites: int(c.MaxWrites)}
-	cfg.Gateway, cfg.Tune = c.Gateway, anchor.Tune(c.Scheduler)
+	cfg.Gateway, cfg.Tune, cfg.Short = c.Gateway, anchor.Tune(c.Scheduler), c.Short
 	cfg.UDP, _, _ = net.SplitHostPort(c.Gateway) // a bad address is reported when it is listened on
 	if cfg.Roster, err = swarm.FindRoster(c.Hosts, c.Rank, int(c.Port), os.Getenv); err != nil {
 		return err

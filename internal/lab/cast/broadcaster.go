@@ -30,6 +30,8 @@ type BroadcasterConfig struct {
 	Disk store.FS
 	// Secret is what the payloads are made from. No peer is given it.
 	Secret []byte
+	// Period, if set, makes each layer only so many random bytes, over and over.
+	Period int
 	// Feed, if set, gives the layers of the n'th segment in place of random ones.
 	Feed func(n int) [][]byte
 	// Start is when the first segment is ready.
@@ -67,7 +69,7 @@ type Broadcaster struct {
 func (s *Stage) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster {
 	b := &Broadcaster{stage: s, cfg: cfg, rng: s.rng(mesh.Origin), outages: s.Plan.Outages(), cue: now}
 	b.link = s.newLink(now, link.Config{Self: mesh.Origin, Upload: s.Plan.OriginUpload(), Carrier: cfg.Carrier})
-	b.encoder = encoder{format: s.Plan.Format(), jitter: s.Plan.Stream.SizeJitter, secret: cfg.Secret, feed: cfg.Feed, start: cfg.Start, next: len(cfg.Resume)}
+	b.encoder = encoder{format: s.Plan.Format(), jitter: s.Plan.Stream.SizeJitter, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start, next: len(cfg.Resume)}
 	if n := len(cfg.Resume); n > 0 {
 		last := cfg.Resume[n-1]
 		b.encoder.acked = publish.Receipt{Seq: last.Seq, Due: s.Epoch + mesh.Time(last.DueMs)*time.Millisecond}

@@ -21,6 +21,7 @@ type encoder struct {
 	format stream.Format
 	jitter float64
 	secret []byte
+	period int
 	feed   func(n int) [][]byte
 	start  mesh.Time
 	next   int // the first that has no receipt
@@ -52,7 +53,11 @@ func (e *encoder) noise() (layers [][]byte) {
 	for _, kbps := range e.format.Ladder {
 		scale := 1 + e.jitter*(2*rand.New(noise).Float64()-1)
 		layer := make([]byte, max(1, int(math.Round(float64(kbps)*125*e.format.Segment.Seconds()*scale))))
-		noise.Read(layer)
+		if noise.Read(layer); e.period > 0 {
+			for i := e.period; i < len(layer); i++ {
+				layer[i] = layer[i-e.period]
+			}
+		}
 		layers = append(layers, layer)
 	}
 	return layers

@@ -33,6 +33,8 @@ type Run struct {
 	Hosts       int `json:"hosts,omitempty"`
 	HostsBehind int `json:"hosts_behind,omitempty"`
 	HostsLost   int `json:"hosts_lost,omitempty"`
+	// ShortPayloads says that the hosts' sockets carried only the start of each block.
+	ShortPayloads bool `json:"short_payloads,omitempty"`
 }
 
 // Segment is a line of origin.jsonl.

@@ -106,6 +106,9 @@ func (r *Run) Setting() string {
 	if r.Driver != "" {
 		parts = append(parts, r.Driver)
 	}
+	if r.ShortPayloads {
+		parts = append(parts, "shortened payloads")
+	}
 	if r.WallS > 0 {
 		parts = append(parts, fmt.Sprintf("took %.0f s", r.WallS))
 	}

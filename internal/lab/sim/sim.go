@@ -36,7 +36,7 @@ const (
 // Prepare tunes the process for runs with so many viewers in all, side by side.
 // It saves time and memory, and changes nothing else. Call it once, first.
 func Prepare(runs, viewers int) {
-	useHugePages(runs*heapBase + viewers*heapPerViewer)
+	cast.UseHugePages(runs*heapBase + viewers*heapPerViewer)
 	if viewers >= largeAudience {
 		debug.SetGCPercent(leanGC)
 	}

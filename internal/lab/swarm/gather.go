@@ -101,7 +101,7 @@ func (h *host) write(held map[int][]byte, stdout io.Writer) (*record.Record, err
 func (h *host) assemble(parts []*part) (r *record.Record, hosts []Health) {
 	s := *h.Scenario
 	s.Events = slices.Clone(s.Events)
-	r = &record.Record{Scenario: &s, Run: record.Run{Driver: "swarm", Scheduler: h.Scheduler, WallS: s.DurationS, Hosts: len(parts)}}
+	r = &record.Record{Scenario: &s, Run: record.Run{Driver: "swarm", Scheduler: h.Scheduler, WallS: s.DurationS, Hosts: len(parts), ShortPayloads: h.Short}}
 	var viewers []*part
 	for rank, p := range parts {
 		if p == nil {
@@ -145,6 +145,9 @@ func summarise(stdout io.Writer, run record.Run, hosts []Health) {
 	fmt.Fprintf(stdout, "\nHosts: %d kept up, %d fell behind, %d lost (see %s).\n",
 		run.Hosts-run.HostsBehind-run.HostsLost, run.HostsBehind, run.HostsLost, healthFile)
 	fmt.Fprintf(stdout, "At worst, the 99th percentile was %.0f ms late for timers and %.0f ms for packets.\n", timers, packets)
+	if run.ShortPayloads {
+		fmt.Fprintln(stdout, shortNotice)
+	}
 	cpuMs, megabytes := viewerCost(hosts)
 	origin := hosts[len(hosts)-1]
 	fmt.Fprintf(stdout, "A viewer took %.2f ms of CPU a second and %.1f MB; the origin, at most %.2f cores and %.0f MB.\n\n",

@@ -66,7 +66,7 @@ func newHost(cfg Config, listener net.Listener, fail func(error)) *host {
 	})
 	h.fabric = fabric.Open(fabric.Config{
 		Rank: cfg.Rank, Hosts: cfg.Hosts, Listener: listener, MaxWrites: cfg.MaxWrites, Secret: []byte(cfg.Secret),
-		Purpose: fmt.Append(cfg.Scenario.Marshal(), cfg.Scheduler, len(cfg.Hosts), wire.Version),
+		Purpose: fmt.Append(cfg.Scenario.Marshal(), cfg.Scheduler, cfg.Short, len(cfg.Hosts), wire.Version),
 		Receive: h.receive,
 		Serve:   h.muster.Serve,
 		Refused: func(rank int, err error) {
@@ -133,7 +133,11 @@ func (h *host) seatViewers() {
 }
 
 func (h *host) newCarrier() *carrier {
-	return &carrier{fabric: h.fabric, roster: h.Roster, now: h.run.Now}
+	c := &carrier{fabric: h.fabric, roster: h.Roster, now: h.run.Now}
+	if h.Short {
+		c.short = &h.blocks
+	}
+	return c
 }
 
 func (h *host) receive(_ int, record []byte) {

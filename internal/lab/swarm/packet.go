@@ -1,21 +1,19 @@
 package swarm
 
 import (
-	"bytes"
 	"encoding/binary"
-	"sync/atomic"
 	"time"
 
 	"layermesh/internal/lab/fabric"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
 	"layermesh/internal/wire"
 )
 
 const (
-	// A packet crosses the fabric as its time, its two addresses, its signal and its frame.
-	envelopeLen = 8 + 8 + 8 + 1
+	// A packet crosses the fabric as its time, its two addresses, its signal, how
+	// many bytes were left off the end of its frame, and the rest of the frame.
+	envelopeLen = 8 + 8 + 8 + 1 + 4
 
 	// transit is the part of a packet's emulated delay that is kept for really
 	// crossing to another host. It spends the rest waiting to share a write.
@@ -27,22 +25,27 @@ type carrier struct {
 	fabric *fabric.Fabric
 	roster Roster
 	now    func() time.Duration
+	short  *larder // nil unless payloads are shortened
 	head   []byte
 }
 
 func (c *carrier) Carry(p link.Packet) {
 	var body []byte
-	c.head, body = encodePacket(c.head[:0], &p)
+	c.head, body = encodePacket(c.head[:0], &p, c.short)
 	rank, _ := c.roster.home(p.To)
 	c.fabric.Send(rank, p.At-transit-c.now(), c.head, body)
 }
 
-func encodePacket(b []byte, p *link.Packet) (head, body []byte) {
+func encodePacket(b []byte, p *link.Packet, short *larder) (head, body []byte) {
 	f := p.Frame()
+	if body = f.Body; short != nil && wire.Bulk(f) {
+		body = short.shorten(f)
+	}
 	b = binary.BigEndian.AppendUint64(b, uint64(p.At))
 	b = binary.BigEndian.AppendUint64(b, uint64(p.From))
 	b = binary.BigEndian.AppendUint64(b, uint64(p.To))
-	return append(append(b, byte(p.Signal)), f.Head...), f.Body
+	b = binary.BigEndian.AppendUint32(append(b, byte(p.Signal)), uint32(len(f.Body)-len(body)))
+	return append(b, f.Head...), body
 }
 
 // decodePacket keeps nothing of b.
@@ -54,36 +57,13 @@ func decodePacket(b []byte, p *link.Packet, blocks *larder) bool {
 	p.From = mesh.Addr(binary.BigEndian.Uint64(b[8:]))
 	p.To = mesh.Addr(binary.BigEndian.Uint64(b[16:]))
 	p.Signal = link.Signal(b[24])
-	f := wire.Split(b[envelopeLen:])
+	f, omitted := wire.Split(b[envelopeLen:]), binary.BigEndian.Uint32(b[25:])
+	if omitted > 0 && (!wire.Bulk(f) || len(f.Body) != ShortPayload || omitted > wire.MaxFrame) {
+		return false
+	}
 	if f.Body != nil {
-		f.Body = blocks.keep(f)
+		f.Body = blocks.keep(f, len(f.Body)+int(omitted))
 	}
 	p.SetFrame(f)
 	return true
-}
-
-// larderSegments is more than are usually in flight. With more, less is shared.
-const larderSegments = 32
-
-// larder holds the copy of each piece that last reached the host.
-type larder [larderSegments][stream.MaxPieces]atomic.Pointer[[]byte]
-
-// keep returns lasting memory with the same bytes as a frame's body.
-//
-// Hundreds of a host's viewers receive each block, and giving each its own
-// copy is much of what a viewer would cost. So bytes that are equal, every one,
-// to those that came before share their memory. No verdict is shared: each
-// viewer still hashes what it is given, and checksums what it plays.
-func (l *larder) keep(f mesh.Frame) []byte {
-	var piece wire.Piece
-	if piece.Decode(f) != nil {
-		return bytes.Clone(f.Body)
-	}
-	place := &l[piece.Seq%larderSegments][piece.Piece]
-	if kept := place.Load(); kept != nil && bytes.Equal(*kept, f.Body) {
-		return *kept
-	}
-	fresh := bytes.Clone(f.Body)
-	place.Store(&fresh)
-	return fresh
 }

@@ -53,8 +53,12 @@ func (h *host) openStudio() (s *studio, err error) {
 		s.earlier = s.log.sent
 		resume[len(resume)-1].SentBytes = s.earlier // counting what it sent after that segment
 	}
+	period := 0
+	if h.Short {
+		period = ShortPayload
+	}
 	s.Broadcaster = h.stage.NewBroadcaster(h.run.Now(), cast.BroadcasterConfig{
-		Carrier: h.newCarrier(), Disk: s.disk, Secret: h.derive("payload"), Feed: h.Feed,
+		Carrier: h.newCarrier(), Disk: s.disk, Secret: h.derive("payload"), Period: period, Feed: h.Feed,
 		Start: firstSegment(h.Scenario), Resume: resume,
 		Note: func(line record.Segment) {
 			now := h.run.Now() // after the real disk has taken its time

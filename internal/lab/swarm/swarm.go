@@ -13,10 +13,17 @@ import (
 	"net/http"
 	"time"
 
+	"layermesh/internal/lab/cast"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/peer"
 )
+
+// heapPerViewer is more than a viewer adds to a host's heap, with the collector's room to work.
+const heapPerViewer = 300 << 10
+
+// shortNotice comes before and after a run, so that nobody takes it for the real load.
+var shortNotice = fmt.Sprintf("Payloads are SHORTENED: %d bytes of each block cross a socket. Blocks are charged and verified at full size.", ShortPayload)
 
 // Config describes one host. All but Rank and the paths are the same on each.
 type Config struct {
@@ -25,6 +32,7 @@ type Config struct {
 	Secret    string
 	Scheduler string             // its name, for the record
 	Tune      func(*peer.Config) // applies it
+	Short     bool               // only [ShortPayload] bytes of each block cross a socket
 
 	Out  string // the folder of the record
 	Data string // the origin's disk
@@ -44,6 +52,9 @@ type Config struct {
 func Run(ctx context.Context, cfg Config, listener net.Listener, stdout io.Writer) (*record.Record, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	if cfg.Rank != cfg.origin() {
+		cast.UseHugePages(heapPerViewer * len(cfg.Audience) / cfg.origin())
+	}
 	h := newHost(cfg, listener, stop)
 	defer h.close()
 	if err := record.Prepare(cfg.Out); err != nil {
@@ -51,6 +62,9 @@ func Run(ctx context.Context, cfg Config, listener net.Listener, stdout io.Write
 	}
 	if cfg.Rank == 0 {
 		fmt.Fprintf(stdout, "%s: %d viewers for %v, on %d hosts and an origin\n", cfg.Scenario.Name, cfg.Scenario.Viewers, cfg.Scenario.Duration(), cfg.origin())
+		if cfg.Short {
+			fmt.Fprintln(stdout, shortNotice)
+		}
 	}
 	if err := h.join(ctx); err != nil {
 		return nil, err

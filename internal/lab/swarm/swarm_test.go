@@ -157,6 +157,17 @@ func readHealth(t testing.TB, dir string) (hosts []Health) {
 	return hosts
 }
 
+// traffic returns how many bytes were played, and how many crossed a socket.
+func traffic(t *testing.T, r *record.Record, dir string) (played, crossed int64) {
+	for _, v := range r.Viewers {
+		played += v.Received.Played
+	}
+	for _, h := range readHealth(t, dir) {
+		crossed += h.Fabric.Received
+	}
+	return played, crossed
+}
+
 func TestEveryEventIsPlayed(t *testing.T) {
 	t.Parallel()
 	s := load(t, "testdata/small.toml")
@@ -178,14 +189,7 @@ func TestEveryEventIsPlayed(t *testing.T) {
 		t.Errorf("the record is of another scenario:\n%s", r.Scenario.Marshal())
 	}
 
-	var played, crossed int64
-	for _, v := range r.Viewers {
-		played += v.Received.Played
-	}
-	for _, h := range readHealth(t, m.cfg.Out) {
-		crossed += h.Fabric.Received
-	}
-	if played == 0 || crossed < played {
+	if played, crossed := traffic(t, r, m.cfg.Out); played == 0 || crossed < played {
 		t.Errorf("%d bytes were played, and %d crossed a socket", played, crossed)
 	}
 	if left, _ := os.ReadDir(m.cfg.Data); len(left) > 0 {
@@ -207,6 +211,21 @@ func TestEveryBehaviourIsPlayed(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantPromisesKept(t, m.cfg.Out, printed)
+}
+
+func TestShortenedPayloadsArePlayedWholeAndOwnedUpTo(t *testing.T) {
+	t.Parallel()
+	s := load(t, "testdata/small.toml")
+	s.DurationS = 15
+	m, printed := newMachines(t, s, 3), new(screen)
+	m.cfg.Short = true
+	if err := m.runAll(t.Context(), printed); err != nil {
+		t.Fatal(err)
+	}
+	r := wantPromisesKept(t, m.cfg.Out, printed)
+	if played, crossed := traffic(t, r, m.cfg.Out); crossed > played/2 || !r.Run.ShortPayloads || !strings.Contains(printed.String(), shortNotice) {
+		t.Errorf("%d bytes were played and %d crossed a socket, in %+v\n%s", played, crossed, r.Run, printed)
+	}
 }
 
 func TestALateHostCostsOnlyItsOwnViewers(t *testing.T) {

@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,9 +16,6 @@ const (
 	// fetching it into the cache, which this does once for several packets. The
 	// price is that each packet and timer is late by half a round, on average.
 	round = 10 * time.Millisecond
-
-	// wheelRounds covers any usual delay. A longer one goes round again.
-	wheelRounds = 32
 
 	// maxInbox bounds the packets that wait for a worker that has fallen
 	// behind. It is some seconds' worth, and older ones are of no use.
@@ -35,10 +33,8 @@ type worker struct {
 	// mu is held for a round. Whoever takes it may touch the nodes.
 	mu       sync.Mutex
 	nodes    []cast.Node
-	wakes    []mesh.Time // by node; close together, since each round reads them all
-	wheel    [wheelRounds][]delivery
-	slot     int       // of the wheel
-	slotEnds mesh.Time // packets due by this time are in that slot
+	wakes    []mesh.Time     // by node; close together, since each round reads them all
+	mail     [][]link.Packet // by node: those that have yet to arrive, in the order posted
 	spare    []delivery
 	timerLag histogram
 }
@@ -49,12 +45,12 @@ type delivery struct {
 	node int
 }
 
-func newWorker(now func() time.Duration) *worker { return &worker{now: now, slotEnds: now()} }
+func newWorker(now func() time.Duration) *worker { return &worker{now: now} }
 
 // add takes on a node, and returns its number. The caller holds mu, or the
 // worker is not yet running.
 func (w *worker) add(n cast.Node) int {
-	w.nodes, w.wakes = append(w.nodes, n), append(w.wakes, n.NextWake())
+	w.nodes, w.wakes, w.mail = append(w.nodes, n), append(w.wakes, n.NextWake()), append(w.mail, nil)
 	return len(w.nodes) - 1
 }
 
@@ -84,8 +80,13 @@ func (w *worker) run(ctx context.Context) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.sortInbox()
-		w.deliver()
-		w.wake()
+		now := w.now()
+		for i := range w.nodes {
+			if w.wakes[i] <= now || slices.ContainsFunc(w.mail[i], func(p link.Packet) bool { return p.At <= now }) {
+				now = w.now()
+				w.visit(now, i)
+			}
+		}
 	})
 }
 
@@ -94,51 +95,34 @@ func (w *worker) sortInbox() {
 	w.inbox, w.spare = w.spare, w.inbox
 	w.inboxMu.Unlock()
 	for i := range w.spare {
-		w.file(&w.spare[i])
+		d := &w.spare[i]
+		w.mail[d.node] = append(w.mail[d.node], d.Packet)
 	}
-	w.spare = emptied(w.spare)
+	clear(w.spare) // lets go of the blocks
+	w.spare = w.spare[:0]
 }
 
-func (w *worker) file(d *delivery) {
-	ahead := min(max((d.At-w.slotEnds+round-1)/round, 0), wheelRounds-1)
-	slot := &w.wheel[(w.slot+int(ahead))%wheelRounds]
-	*slot = append(*slot, *d)
-}
-
-// deliver empties the slots whose time has passed. No packet is ever early.
-func (w *worker) deliver() {
-	for until := w.now(); w.slotEnds <= until; w.slot, w.slotEnds = (w.slot+1)%wheelRounds, w.slotEnds+round {
-		due := w.wheel[w.slot]
-		for i := range due {
-			d := &due[i]
-			if d.At > w.slotEnds {
-				w.file(d)
-				continue
-			}
-			n := w.nodes[d.node]
-			n.Arrive(w.now(), &d.Packet)
-			w.wakes[d.node] = n.NextWake()
-		}
-		w.wheel[w.slot] = emptied(due)
-	}
-}
-
-func (w *worker) wake() {
-	now := w.now()
-	for i, at := range w.wakes {
-		if at <= now {
-			now = w.now()
-			w.timerLag.add(now - at)
-			w.nodes[i].Wake(now)
-			w.wakes[i] = w.nodes[i].NextWake()
+// visit does all that is due for one node while it is in the cache, so a worker
+// that falls behind gets cheaper. No packet is ever early.
+func (w *worker) visit(now mesh.Time, i int) {
+	n, mail, waiting := w.nodes[i], w.mail[i], 0
+	for j := range mail {
+		if mail[j].At <= now {
+			n.Arrive(now, &mail[j])
+		} else {
+			mail[waiting] = mail[j]
+			waiting++
 		}
 	}
-}
-
-// emptied keeps a list's room, but lets go of the blocks in it.
-func emptied(list []delivery) []delivery {
-	clear(list)
-	return list[:0]
+	clear(mail[waiting:])
+	w.mail[i] = mail[:waiting]
+	if at := w.wakes[i]; at <= now {
+		w.timerLag.add(now - at)
+	}
+	if n.NextWake() <= now {
+		n.Wake(now)
+	}
+	w.wakes[i] = n.NextWake()
 }
 
 // every calls f at a steady pace, skipping the turns that it is too slow for.

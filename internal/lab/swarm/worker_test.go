@@ -1,7 +1,6 @@
 package swarm
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"layermesh/internal/lab/fabric"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
 )
 
 // punctual is a node that notes how late each packet is, and wants waking once.
@@ -29,7 +27,7 @@ func TestAWorkerIsNeverEarlyNorARoundLate(t *testing.T) {
 		zero := time.Now().Add(time.Second) // hosts are at work before the run starts
 		w, n := newWorker(func() time.Duration { return time.Since(zero) }), &punctual{alarm: 7 * time.Millisecond}
 		w.add(n)
-		const packets = 3000 // many turns of the wheel
+		const packets = 3000
 		for i := range packets {
 			w.post(0, &link.Packet{At: time.Duration(i+1)*777*time.Microsecond - time.Second})
 		}
@@ -64,30 +62,4 @@ func TestAFewBadSecondsAreNotHiddenByManyGoodOnes(t *testing.T) {
 	if h := g.finish(); h.KeptUp || !slices.Equal(h.BehindAtS, []int{501, 502, 503}) || h.TimerLag.P99 != 1 {
 		t.Errorf("got %+v", h)
 	}
-}
-
-func TestOnlyEqualBlocksShareMemory(t *testing.T) {
-	var l larder
-	keep := func(body string) []byte {
-		return l.keep(mesh.Frame{Head: (&wire.Piece{Ref: wire.Ref{Seq: 7, Piece: 3}}).Append(nil), Body: []byte(body)})
-	}
-	first, second, corrupt := keep("a block"), keep("a block"), keep("a blocK")
-	if &first[0] != &second[0] || string(first) != "a block" || string(corrupt) != "a blocK" {
-		t.Errorf("got %q, %q and %q", first, second, corrupt)
-	}
-}
-
-func FuzzDecodePacket(f *testing.F) {
-	f.Add(bytes.Repeat([]byte{byte(wire.KindPiece)}, 200))
-	f.Add(bytes.Repeat([]byte{byte(wire.KindAdvert)}, 40))
-	f.Add(bytes.Repeat([]byte{byte(wire.KindContacts)}, 200))
-	f.Fuzz(func(t *testing.T, in []byte) {
-		var p link.Packet
-		if lent := bytes.Clone(in); decodePacket(lent, &p, new(larder)) {
-			clear(lent)
-			if head, body := encodePacket(nil, &p); !bytes.Equal(append(head, body...), in) {
-				t.Errorf("%x came back as %x %x", in, head, body)
-			}
-		}
-	})
 }

@@ -1,4 +1,4 @@
-package sim
+package cast
 
 import (
 	"runtime"
@@ -9,11 +9,11 @@ import (
 // adviseChunk is small enough that it matters little if the runtime clears one.
 const adviseChunk = 32 << 20
 
-// useHugePages asks for huge pages under the next so many bytes of the heap,
+// UseHugePages asks for huge pages under the next so many bytes of the heap,
 // which cost nothing until they are used. A run spends half of its time waiting
 // for memory, and with small pages most waits are two. Go has no setting for
 // this, but the advice outlasts the allocation that it was given for.
-func useHugePages(bytes int) {
+func UseHugePages(bytes int) {
 	var chunks [][]byte
 	for ; bytes > 0; bytes -= adviseChunk {
 		chunk := make([]byte, adviseChunk)

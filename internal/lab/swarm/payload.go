@@ -1,0 +1,73 @@
+package swarm
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
+	"layermesh/internal/wire"
+)
+
+// ShortPayload is how many bytes of a block cross a socket when payloads are
+// shortened. Each layer is then so many random bytes over and over, and the
+// receiving host repeats them, so a viewer holds, hashes and is charged for a
+// block of full size. Blocks are cut at an odd length, and there are fewer than
+// this to a layer, so no two begin alike.
+const ShortPayload = stream.MaxPieces
+
+// larderSegments is more than are usually in flight. With more, less is shared.
+const larderSegments = 32
+
+// larder holds the copy of each piece that last reached the host.
+type larder [larderSegments][stream.MaxPieces]atomic.Pointer[kept]
+
+type kept struct {
+	body    []byte
+	crossed int // how much of it came off the socket
+}
+
+// keep returns lasting memory with a frame's body, repeated to the given length.
+//
+// Hundreds of a host's viewers receive each block, and giving each its own
+// copy is much of what a viewer would cost. So bytes that are equal, every one,
+// to those that came before share their memory. No verdict is shared: each
+// viewer still hashes what it is given, and checksums what it plays.
+func (l *larder) keep(f mesh.Frame, length int) []byte {
+	place := l.place(f)
+	if k := place.Load(); k != nil && len(k.body) == length && bytes.Equal(k.body[:k.crossed], f.Body) {
+		return k.body
+	}
+	fresh := &kept{restore(f.Body, length), len(f.Body)}
+	place.Store(fresh)
+	return fresh.body
+}
+
+// shorten returns the start of a frame's body if the rest only repeats it. Any
+// other body, a spoilt block for one, crosses whole.
+func (l *larder) shorten(f mesh.Frame) []byte {
+	if len(f.Body) <= ShortPayload {
+		return f.Body
+	}
+	if k := l.place(f).Load(); k != nil && len(k.body) == len(f.Body) && &k.body[0] == &f.Body[0] {
+		return f.Body[:k.crossed] // as it came
+	}
+	if bytes.Equal(f.Body[ShortPayload:], f.Body[:len(f.Body)-ShortPayload]) {
+		return f.Body[:ShortPayload]
+	}
+	return f.Body
+}
+
+// place returns where a frame's body would be kept. Any will do for a malformed one.
+func (l *larder) place(f mesh.Frame) *atomic.Pointer[kept] {
+	var piece wire.Piece
+	if piece.Decode(f) != nil {
+		return &l[0][0]
+	}
+	return &l[piece.Seq%larderSegments][piece.Piece]
+}
+
+// restore undoes shorten, in new memory.
+func restore(start []byte, length int) []byte {
+	return bytes.Repeat(start, (length+len(start)-1)/len(start))[:length]
+}
