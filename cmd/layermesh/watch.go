@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 
+	"layermesh/internal/mesh"
 	"layermesh/internal/rtc"
 	"layermesh/internal/streamlink"
 	"layermesh/internal/watch"
@@ -71,7 +72,7 @@ func bytesPerSecond(flag string, mbps *float64) (float64, error) {
 	case !(*mbps >= 0.1 && *mbps <= 1e6):
 		return 0, fmt.Errorf("%s is %v; use from 0.1 to a million, or leave it out", flag, *mbps)
 	}
-	return *mbps * 125_000, nil
+	return *mbps * mesh.Mbps, nil
 }
 
 // isLocal reports whether a web address is on this computer's loopback.

@@ -19,6 +19,12 @@ type Time = time.Duration
 // Never is later than every other Time.
 const Never Time = math.MaxInt64
 
+// Rates are in bytes a second throughout. These are the units that people use.
+const (
+	Kbps = 125
+	Mbps = 1000 * Kbps
+)
+
 // Addr names a node. Drivers map it to whatever reaches that node.
 type Addr uint64
 

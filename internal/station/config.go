@@ -17,6 +17,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
 	"layermesh/internal/streamlink"
 )
@@ -149,7 +150,7 @@ func (c Config) validate() error {
 	case c.Name != "" && !namePattern.MatchString(c.Name):
 		return fmt.Errorf("name is %q; use up to 64 letters, digits, dots and dashes", c.Name)
 	case !(c.upload() >= need && c.UploadMbps <= 1e6):
-		return fmt.Errorf("upload_mbps is %v; use from %v, which is one copy of the stream, to a million", c.UploadMbps, need/bytesPerMbit)
+		return fmt.Errorf("upload_mbps is %v; use from %v, which is one copy of the stream, to a million", c.UploadMbps, need/mesh.Mbps)
 	case c.HistoryS < 0 || c.RecoverS < 0:
 		return errors.New("history_s or recover_s is negative; use a number of seconds")
 	case !c.OwnTracker && len(c.Trackers) == 0:
@@ -166,9 +167,7 @@ func (c Config) validate() error {
 	return nil
 }
 
-const bytesPerMbit = 125_000
-
-func (c Config) upload() float64 { return c.UploadMbps * bytesPerMbit }
+func (c Config) upload() float64 { return c.UploadMbps * mesh.Mbps }
 
 func (c Config) format() stream.Format {
 	return stream.Format{

@@ -9,6 +9,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"time"
+
+	"layermesh/internal/mesh"
 )
 
 // Limits of the manifest format.
@@ -68,7 +70,7 @@ func (f Format) Rate(layers int) float64 {
 	for _, r := range f.Ladder[:min(layers, len(f.Ladder))] {
 		kbps += r
 	}
-	return float64(kbps) * 125
+	return float64(kbps) * mesh.Kbps
 }
 
 // Segment is a manifest with the pieces that it vouches for.

@@ -43,8 +43,6 @@ type StatusLine struct {
 	Served       int64  `json:"served_bytes"`
 }
 
-const bytesPerKbit = 125
-
 // JSON returns an output that writes a [Line] for everything that happens.
 func JSON(w io.Writer) Output { return jsonLines{json.NewEncoder(w)} }
 
@@ -68,8 +66,8 @@ func (j jsonLines) Play(at mesh.Time, p peer.Play) error {
 func (j jsonLines) Status(at mesh.Time, s Status) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
 		State: s.State.String(), Hindrance: s.Hindrance.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
-		UploadKbps: int((s.Upload + s.Overhead) / bytesPerKbit), OverheadKbps: int(s.Overhead / bytesPerKbit),
-		DownloadKbps: int(s.Download / bytesPerKbit),
+		UploadKbps: int((s.Upload + s.Overhead) / mesh.Kbps), OverheadKbps: int(s.Overhead / mesh.Kbps),
+		DownloadKbps: int(s.Download / mesh.Kbps),
 		Played:       s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, Served: s.ServedBytes,
 	}})
 }

@@ -60,7 +60,7 @@ func (t *text) Status(at mesh.Time, s Status) error {
 	t.news = news
 
 	if elapsed := at - t.then; elapsed >= statusEvery/2 {
-		mbps := func(bytes int64) float64 { return float64(bytes) / elapsed.Seconds() / bytesPerKbit / 1000 }
+		mbps := func(bytes int64) float64 { return float64(bytes) / elapsed.Seconds() / mesh.Mbps }
 		t.down = mbps(s.FromOrigin + s.FromPeers - t.before.FromOrigin - t.before.FromPeers)
 		t.up = mbps(s.ServedBytes - t.before.ServedBytes)
 		t.then, t.before = at, s.Stats

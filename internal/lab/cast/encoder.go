@@ -52,7 +52,7 @@ func (e *encoder) noise() (layers [][]byte) {
 	noise := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, e.secret, e.next)))
 	for _, kbps := range e.format.Ladder {
 		scale := 1 + e.jitter*(2*rand.New(noise).Float64()-1)
-		layer := make([]byte, max(1, int(math.Round(float64(kbps)*125*e.format.Segment.Seconds()*scale))))
+		layer := make([]byte, max(1, int(math.Round(float64(kbps)*mesh.Kbps*e.format.Segment.Seconds()*scale))))
 		if noise.Read(layer); e.period > 0 {
 			for i := e.period; i < len(layer); i++ {
 				layer[i] = layer[i-e.period]

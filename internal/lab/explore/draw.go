@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"layermesh/internal/lab/scenario"
+	"layermesh/internal/mesh"
 )
 
 // Every run has the same acts, in seconds: the audience arrives, faults begin,
@@ -148,7 +149,7 @@ func heal(s *scenario.Scenario, base, full float64) {
 		if v.Exit == scenario.Stays {
 			short += healedCover * base
 			if v.Class.Behaviour == scenario.Honest {
-				short -= v.Rates[0].Upload / scenario.BytesPerKbit / 1000
+				short -= v.Rates[0].Upload / mesh.Kbps / 1000
 			}
 		}
 	}

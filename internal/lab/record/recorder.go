@@ -65,7 +65,7 @@ func (r *Recorder) Finish(left time.Duration, received Received) *Viewer {
 	}
 	for i, rate := range r.plan.Rates {
 		if i == 0 || rate.From < left {
-			line.Rates = append(line.Rates, Rate{Millis(rate.From), rate.Upload / scenario.BytesPerKbit, rate.Download / scenario.BytesPerKbit})
+			line.Rates = append(line.Rates, Rate{Millis(rate.From), rate.Upload / mesh.Kbps, rate.Download / mesh.Kbps})
 		}
 	}
 	for _, span := range r.plan.CutOff() {

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"layermesh/internal/mesh"
 )
 
 // Plan makes the scenario's draws. The scenario must be valid.
@@ -154,7 +156,7 @@ func (v *Viewer) settle(throttles []throttle) {
 		if at >= v.Leave {
 			break
 		}
-		upload, download := v.Rates[0].Upload/BytesPerKbit, v.Rates[0].Download/BytesPerKbit
+		upload, download := v.Rates[0].Upload/mesh.Kbps, v.Rates[0].Download/mesh.Kbps
 		for _, t := range throttles {
 			if t.Contains(at) {
 				upload, download = upload*t.upload, download*t.download
@@ -180,7 +182,7 @@ func between(r Range, part float64) float64 { return r[0] + float64((r[1]-r[0])*
 
 // wholeKbit returns a rate in bytes a second that a record can hold exactly,
 // and that is never zero.
-func wholeKbit(kbps float64) float64 { return max(1, math.Round(kbps)) * BytesPerKbit }
+func wholeKbit(kbps float64) float64 { return max(1, math.Round(kbps)) * mesh.Kbps }
 
 func shuffle[T any](xs []T, rng *rand.Rand) {
 	rng.Shuffle(len(xs), func(i, j int) { xs[i], xs[j] = xs[j], xs[i] })

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
 )
 
@@ -116,9 +117,6 @@ const (
 	HowBye      = "bye"
 )
 
-// BytesPerKbit converts kbit/s to the bytes a second that the core counts in.
-const BytesPerKbit = 125
-
 // Format returns the format of the scenario's broadcast.
 func (s *Scenario) Format() stream.Format {
 	f := stream.Format{Segment: millis(s.Stream.SegmentMs), Delay: millis(s.Stream.DelayMs)}
@@ -132,7 +130,7 @@ func (s *Scenario) Format() stream.Format {
 func (s *Scenario) Duration() time.Duration { return seconds(s.DurationS) }
 
 // OriginUpload returns all that the broadcaster may send, in bytes a second.
-func (s *Scenario) OriginUpload() float64 { return s.Origin.UploadMbps * 1000 * BytesPerKbit }
+func (s *Scenario) OriginUpload() float64 { return s.Origin.UploadMbps * 1000 * mesh.Kbps }
 
 // Outages returns when the origin is down, in order and without overlaps.
 func (s *Scenario) Outages() []Span {

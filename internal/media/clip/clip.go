@@ -6,6 +6,8 @@ import (
 	_ "embed"
 	"encoding/binary"
 	"sync"
+
+	"layermesh/internal/mesh"
 )
 
 //go:generate go run -tags libvpx ./draw match.bin
@@ -37,7 +39,7 @@ func Segment(n int, ladder []int) [][]byte {
 	own := layers()[n%Seconds*len(Ladder()):][:len(Ladder())]
 	segment := make([][]byte, len(ladder))
 	for j, kbps := range ladder {
-		segment[j] = make([]byte, max(len(own[j]), kbps*1000/8))
+		segment[j] = make([]byte, max(len(own[j]), kbps*mesh.Kbps))
 		copy(segment[j], own[j])
 	}
 	return segment

@@ -28,7 +28,7 @@ func Make(s *scenario.Scenario, layers func(v *scenario.Viewer, seq uint32) int)
 			DueMs: record.Millis(at + format.Delay), SentBytes: int64(UploadUse * s.OriginUpload() * at.Seconds()),
 		}
 		for j, kbps := range format.Ladder {
-			segment.Bytes = append(segment.Bytes, int(float64(kbps)*scenario.BytesPerKbit*format.Segment.Seconds()))
+			segment.Bytes = append(segment.Bytes, int(float64(kbps)*mesh.Kbps*format.Segment.Seconds()))
 			segment.CRC = append(segment.CRC, (segment.Seq<<8|uint32(j+1))*0x9e3779b1)
 			r.Spread.Add(j, at%(format.Delay/2))
 		}
