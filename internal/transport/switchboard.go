@@ -77,9 +77,6 @@ func (sb *Switchboard) Close() {
 	delete(sb.site.parties, sb.addr)
 }
 
-// Sockets returns how many sockets have proved their address.
-func (sb *Switchboard) Sockets() int { return len(sb.visitors) }
-
 // Accept takes a new socket, and returns where its events go. It takes the loop
 // itself, so it must be called off it.
 func (sb *Switchboard) Accept(p Pipe) Events {

@@ -93,17 +93,6 @@ func (p *Plan) Viewer(a mesh.Addr) *Viewer {
 	return &p.Audience[a-mesh.FirstViewer]
 }
 
-// RTT returns the round trip between two nodes.
-func (p *Plan) RTT(a, b mesh.Addr) time.Duration {
-	end := func(a mesh.Addr) time.Duration {
-		if v := p.Viewer(a); v != nil {
-			return v.RTT
-		}
-		return p.OriginRTT
-	}
-	return (end(a) + end(b)) / 2
-}
-
 // Unreachable reports whether two nodes can never connect. Everyone can reach
 // the origin and the trackers.
 func (p *Plan) Unreachable(a, b mesh.Addr) bool {
