@@ -3,6 +3,7 @@ package streamlink
 import (
 	"fmt"
 	"net/url"
+	"strconv"
 	"strings"
 )
 
@@ -18,7 +19,7 @@ type ICEServer struct {
 func ParseICEServer(s string) (ICEServer, error) {
 	scheme, rest, _ := strings.Cut(s, ":")
 	u, err := url.Parse("//" + rest)
-	if err == nil && u.Hostname() != "" && u.Path == "" && !strings.ContainsAny(u.Host, "%") {
+	if err == nil && usableHost(u) && u.Path == "" {
 		server := ICEServer{URL: scheme + ":" + u.Host, Username: u.User.Username()}
 		server.Password, _ = u.User.Password()
 		switch scheme {
@@ -36,6 +37,14 @@ func ParseICEServer(s string) (ICEServer, error) {
 		}
 	}
 	return ICEServer{}, fmt.Errorf("%q is not a server like stun:HOST:PORT or turn:USER:PASSWORD@HOST:PORT", s)
+}
+
+// usableHost is as strict as a browser, which given one bad server makes no
+// connections at all.
+func usableHost(u *url.URL) bool {
+	port, err := strconv.ParseUint(u.Port(), 10, 16)
+	return (u.Port() == "" || err == nil && port != 0) &&
+		u.Hostname() != "" && !strings.Contains(u.Host, "%") && !strings.HasSuffix(u.Host, ":")
 }
 
 // UnmarshalText lets flags and configuration files hold servers.

@@ -135,9 +135,11 @@ func (l Link) String() string {
 	return s
 }
 
-// Socket returns the WebSocket address of the i'th tracker.
+// Socket returns the WebSocket address of the i'th tracker. It leaves out any
+// query, since the sites on which a link is shared add their own to the page's.
 func (l Link) Socket(i int) string {
-	return "ws" + strings.TrimRight(strings.TrimPrefix(l.Trackers[i], "http"), "/") + TrackerPath
+	address, _, _ := strings.Cut(l.Trackers[i], "?")
+	return "ws" + strings.TrimRight(strings.TrimPrefix(address, "http"), "/") + TrackerPath
 }
 
 // escape leaves alone the characters that keep an address readable.

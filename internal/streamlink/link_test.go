@@ -27,16 +27,25 @@ func TestLinksReadBackAsWritten(t *testing.T) {
 	}
 }
 
+func TestALinkSurvivesTheQueryThatASocialNetworkAdds(t *testing.T) {
+	l, err := Parse("https://a.example/live/?utm_source=feed#" + key + "&name=x")
+	if err != nil || l.Socket(0) != "wss://a.example/live/tracker" {
+		t.Errorf("the socket is %s, %v", l.Socket(0), err)
+	}
+}
+
 func TestBadLinksSayWhatIsWrong(t *testing.T) {
 	const page = "https://a.example/#"
 	for link, want := range map[string]string{
-		"a.example":                             "not an address",
-		page:                                    "one key=",
-		page + key:                              "one name=", // the shell took the &
-		page + "key=AAEC&name=x":                "cut short",
-		page + key + "&name=x&colour=red":       `"colour"`,
-		page + key + "&name=x&tracker=ftp://b":  "ftp://b",
-		page + key + "&name=x&ice=turn:no.user": "turn:no.user",
+		"a.example":                              "not an address",
+		page:                                     "one key=",
+		page + key:                               "one name=", // the shell took the &
+		page + "key=AAEC&name=x":                 "cut short",
+		page + key + "&name=x&colour=red":        `"colour"`,
+		page + key + "&name=x&tracker=ftp://b":   "ftp://b",
+		page + key + "&name=x&ice=turn:no.user":  "turn:no.user",
+		page + key + "&name=x&ice=stun:s:347800": "stun:s:347800",
+		page + key + "&name=x&ice=stun:s:":       `"stun:s:"`,
 	} {
 		if _, err := Parse(link); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want a mention of %s", link, err, want)
