@@ -158,17 +158,13 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 
 // check refuses what could be saved but never signed, which would leave a gap.
 func (p *Publisher) check(h Handover) error {
-	total := 0
-	for _, l := range h.Layers {
-		total += len(l)
-	}
-	switch want := len(p.cfg.Format.Ladder); {
+	switch misfit := p.cfg.Format.Fits(h.Layers); {
 	case h.ID == "":
 		return fmt.Errorf("%w: it has no id", ErrInvalid)
-	case len(h.Layers) != want:
-		return fmt.Errorf("%w: it has %d layers, but the broadcast's ladder has %d", ErrInvalid, len(h.Layers), want)
-	case total > stream.MaxSegmentBytes:
-		return fmt.Errorf("%w: it has %d bytes, and the most is %d", ErrInvalid, total, stream.MaxSegmentBytes)
+	case misfit != nil:
+		return fmt.Errorf("%w: %w", ErrInvalid, misfit)
+	case h.Acked.Seq >= stream.MaxSeq:
+		return fmt.Errorf("%w: its receipt leaves it no number", ErrInvalid)
 	case h.Handed+p.cfg.Format.Delay < 0:
 		return fmt.Errorf("%w: it would be due before 1970", ErrInvalid)
 	}

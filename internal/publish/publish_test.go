@@ -109,6 +109,16 @@ func TestRetryGetsTheSamePlace(t *testing.T) {
 	s.feed(4, 5)
 }
 
+func TestAWildReceiptDoesNotEndTheBroadcast(t *testing.T) {
+	s := newStudio(t)
+	s.feed(1, 3)
+	good := s.acked
+	s.acked.Seq = stream.MaxSeq
+	s.refuses(4, ErrInvalid)
+	s.acked = good
+	s.feed(4, 5)
+}
+
 // A write is stopped at each of its operations, as is the recovery from that,
 // and each stop is a passing failure, a kill or a power cut.
 func TestFaultsAtEveryPointOfAWrite(t *testing.T) {

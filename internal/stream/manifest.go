@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -87,16 +86,12 @@ func Sign(key ed25519.PrivateKey, name string, f Format, seq uint32, due mesh.Ti
 	if seq > MaxSeq {
 		return Segment{}, errors.New("the broadcast has used every segment number; start another")
 	}
-	if len(layers) != len(f.Ladder) {
-		return Segment{}, fmt.Errorf("the segment has %d layers, but the ladder has %d", len(layers), len(f.Ladder))
+	if err := f.Fits(layers); err != nil {
+		return Segment{}, err
 	}
-	sizes, total := make([]int, len(layers)), 0
+	sizes := make([]int, len(layers))
 	for j, l := range layers {
 		sizes[j] = len(l)
-		total += len(l)
-	}
-	if total > MaxSegmentBytes {
-		return Segment{}, fmt.Errorf("the segment has %d bytes; the most is %d", total, MaxSegmentBytes)
 	}
 
 	be := binary.BigEndian

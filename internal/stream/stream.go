@@ -61,6 +61,21 @@ func (f Format) Validate() error {
 	return nil
 }
 
+// Fits says what, if anything, keeps some layers from being a segment of the format.
+func (f Format) Fits(layers [][]byte) error {
+	if len(layers) != len(f.Ladder) {
+		return fmt.Errorf("the segment has %d layers, but the ladder has %d", len(layers), len(f.Ladder))
+	}
+	total := 0
+	for _, l := range layers {
+		total += len(l)
+	}
+	if total > MaxSegmentBytes {
+		return fmt.Errorf("the segment has %d bytes; the most is %d", total, MaxSegmentBytes)
+	}
+	return nil
+}
+
 // Window returns how many segments are announced but not yet due, at most.
 func (f Format) Window() int { return int((f.Delay + f.Segment - 1) / f.Segment) }
 
