@@ -4,6 +4,7 @@ package feed
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,6 +27,9 @@ const (
 	// taken to have dropped. ffmpeg itself may wait for ever on a dead TCP
 	// connection, and meanwhile turn away the sender who is trying to return.
 	stallLimit = 4 * time.Second
+	// openLimit is the same for the first picture from a source that was called.
+	// It allows for a long wait for a key frame. A listener waits for ever.
+	openLimit = 30 * time.Second
 	// retryPause keeps a source that fails at once from filling the log.
 	retryPause = time.Second
 )
@@ -39,6 +43,8 @@ type Config struct {
 	Options []string // more of ffmpeg's input options
 	Size    media.Size
 	FPS     int
+
+	openLimit time.Duration // if set, in place of the constant
 }
 
 // Run calls emit with each frame, in real time, until ctx is done or a file
@@ -80,7 +86,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger, emit func(media.Frame)
 
 var (
 	errEnded   = errors.New("the input ended")
-	errStalled = fmt.Errorf("no picture came for %v", stallLimit)
+	errStalled = errors.New("no picture came in time")
 )
 
 // read runs ffmpeg once, and says why it stopped.
@@ -98,11 +104,14 @@ func (c Config) read(ctx context.Context, args []string, log *slog.Logger, emit 
 		return 0, err
 	}
 
-	var watchdog *time.Timer
+	watchdog := time.AfterFunc(cmp.Or(c.openLimit, openLimit), func() { stop(errStalled) })
+	defer watchdog.Stop()
+	if c.Listen || c.scheme() == "" {
+		watchdog.Stop()
+	}
 	err = readAVI(bufio.NewReader(stdout), c.Size.PictureLen(), media.SoundLen(c.FPS), func(f media.Frame) {
 		if frames++; frames == 1 {
 			log.Info("the feed is up")
-			watchdog = time.AfterFunc(stallLimit, func() { stop(errStalled) })
 		}
 		watchdog.Reset(stallLimit)
 		emit(f)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -101,6 +102,29 @@ func TestAFeedThatDropsAndReturnsCarriesOn(t *testing.T) {
 				t.Errorf("error %v; heard %v; the log:\n%s", err, heard, &log)
 			}
 		})
+	}
+}
+
+func TestASourceThatAnswersAndSaysNothingIsCalledAgain(t *testing.T) {
+	t.Parallel()
+	source, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer source.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	go func() {
+		defer cancel()
+		for range 2 {
+			if call, err := source.Accept(); err == nil {
+				defer call.Close()
+			}
+		}
+	}()
+	c := config("rtmp://" + source.Addr().String() + "/live")
+	c.openLimit = 3 * time.Second
+	if err := Run(ctx, c, quiet, nil); err != nil || ctx.Err() != context.Canceled {
+		t.Errorf("after one call: %v, %v", err, ctx.Err())
 	}
 }
 
