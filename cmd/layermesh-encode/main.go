@@ -6,7 +6,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -96,7 +95,7 @@ func (c *command) run(ctx context.Context, log *slog.Logger) (err error) {
 func awaitFormat(ctx context.Context, client *ingest.Client, log *slog.Logger) (stream.Format, error) {
 	for first := true; ; first = false {
 		format, err := client.Format(ctx)
-		if _, refused := errors.AsType[*ingest.Refusal](err); err == nil || refused {
+		if !ingest.Passing(err) {
 			return format, err
 		}
 		if first {

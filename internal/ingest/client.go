@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -30,6 +31,13 @@ type Refusal struct {
 
 func (r *Refusal) Error() string {
 	return fmt.Sprintf("the origin answered %d: %.200s", r.Status, r.Reason)
+}
+
+// Passing reports whether a request that failed is worth making again: there was
+// no answer, or one that says to wait.
+func Passing(err error) bool {
+	r, refused := errors.AsType[*Refusal](err)
+	return err != nil && (!refused || r.Status == http.StatusTooManyRequests || r.Status >= http.StatusInternalServerError)
 }
 
 // Segment is one segment as the encoder holds it.

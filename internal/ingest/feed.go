@@ -111,12 +111,12 @@ func (f *Feed) Run(ctx context.Context) error {
 			return ctx.Err()
 		}
 		ack, err := f.client.Put(ctx, s, receipt)
-		status := http.StatusServiceUnavailable
+		var status int
 		if refusal, ok := errors.AsType[*Refusal](err); ok {
 			status = refusal.Status
 		}
 
-		retry := false
+		retry := Passing(err)
 		switch {
 		case err == nil:
 			receipt = ack.Receipt
@@ -125,9 +125,7 @@ func (f *Feed) Run(ctx context.Context) error {
 			}
 		case status == http.StatusGone:
 			receipt = "" // the broadcast has gone on without this feed
-		case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError:
-			retry = true
-		default:
+		case !retry:
 			return err
 		}
 
