@@ -1,7 +1,9 @@
-// Package node runs the protocol's machines on a real clock.
+// Package node runs the protocol's machines on a real clock, with real
+// randomness and a hard limit on upload.
 package node
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +14,9 @@ import (
 // longestNap bounds a wait for the next wake-up. Timers stand still while the
 // computer sleeps, so this is how late the machines may learn that it has.
 const longestNap = 250 * time.Millisecond
+
+// Rand returns randomness for the machines of one loop, which no other run shares.
+func Rand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
 // Waker is the part of a [mesh.Machine] that keeps time.
 type Waker interface {

@@ -7,7 +7,6 @@ package replica
 
 import (
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -49,8 +48,7 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 		r.board.RelayRate = upload / 2
 		r.machine.start = func(now mesh.Time) mesh.Machine {
 			log.Info("following the origin's clock", "ahead", r.machine.ahead.Round(time.Millisecond))
-			rng := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-			return tracker.New(now, tracker.Config{Stream: link.Stream, Upload: upload}, r.board, rng)
+			return tracker.New(now, tracker.Config{Stream: link.Stream, Upload: upload}, r.board, node.Rand())
 		}
 		r.board.OriginClock = r.machine.read
 		r.board.Serve(&r.machine)

@@ -3,7 +3,6 @@ package station
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 
 	"layermesh/internal/dashboard"
@@ -53,7 +52,7 @@ func (s *Station) joinMesh() error {
 
 	var leave []func()
 	g.loop.Do(func(now mesh.Time) {
-		rng := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+		rng := node.Rand()
 		site := transport.NewSite(g.loop, s.link)
 		site.Spent = g.spent
 		endpoint := site.Endpoint(stack, transport.Vouched(s.broadcast.Key, mesh.Origin))

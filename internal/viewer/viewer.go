@@ -3,8 +3,6 @@
 package viewer
 
 import (
-	"math/rand/v2"
-
 	"layermesh/internal/mesh"
 	"layermesh/internal/node"
 	"layermesh/internal/peer"
@@ -31,7 +29,7 @@ func Join(stack transport.Stack, link streamlink.Link, cfg peer.Config, player p
 		v.limiter = v.loop.Limit(v.endpoint, cfg.Upload)
 		site.Spent = v.limiter.Spent
 		cfg.Stream, cfg.Trackers, cfg.Self = link.Stream, len(link.Trackers), v.endpoint.Addr()
-		v.peer = peer.New(now, cfg, v.limiter, player, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+		v.peer = peer.New(now, cfg, v.limiter, player, node.Rand())
 		v.endpoint.Serve(v.peer)
 	})
 	return v

@@ -129,6 +129,12 @@ func (s *Scenario) Format() stream.Format {
 // Duration returns the length of the run.
 func (s *Scenario) Duration() time.Duration { return seconds(s.DurationS) }
 
+// FirstSegment returns when the encoder starts: before the run does, if that is
+// needed for a segment to be due when scoring begins.
+func (s *Scenario) FirstSegment() time.Duration {
+	return min(0, time.Duration(s.ScoreFromS*1000)*time.Millisecond-s.Format().Delay)
+}
+
 // OriginUpload returns all that the broadcaster may send, in bytes a second.
 func (s *Scenario) OriginUpload() float64 { return s.Origin.UploadMbps * 1000 * mesh.Kbps }
 

@@ -104,11 +104,10 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	return r, nil
 }
 
-// goLive returns a broadcaster at time zero. It has started early if that is
-// needed for a segment to be due when scoring begins.
+// goLive returns a broadcaster at time zero. It may have started before then.
 func goLive(stage *cast.Stage, carrier link.Carrier, note func(record.Segment)) *cast.Broadcaster {
 	plan := stage.Plan
-	start := min(0, time.Duration(plan.ScoreFromS*1000)*time.Millisecond-plan.Format().Delay)
+	start := plan.FirstSegment()
 	b := stage.NewBroadcaster(start, cast.BroadcasterConfig{
 		Carrier: carrier, Disk: new(store.Mem), Secret: fmt.Append(nil, "payload ", plan.Seed), Start: start, Note: note,
 	})
