@@ -90,6 +90,10 @@ func (c *command) run(ctx context.Context, log *slog.Logger) (err error) {
 	return group.Wait()
 }
 
+// awaitEvery is how often an origin that is not up yet is asked. Nobody is
+// watching so far, so there is no hurry.
+const awaitEvery = time.Second
+
 // awaitFormat waits for an origin that is not up yet, so that the two can be
 // started in either order.
 func awaitFormat(ctx context.Context, client *ingest.Client, log *slog.Logger) (stream.Format, error) {
@@ -102,15 +106,19 @@ func awaitFormat(ctx context.Context, client *ingest.Client, log *slog.Logger) (
 			log.Warn("waiting for the origin; start it, or check --origin", "why", err)
 		}
 		select {
-		case <-time.After(time.Second):
+		case <-time.After(awaitEvery):
 		case <-ctx.Done():
 			return format, ctx.Err()
 		}
 	}
 }
 
-// reportEvery is how many segments each report of the load covers.
-const reportEvery = 10
+const (
+	// reportEvery is how many segments each report of the load covers.
+	reportEvery = 10
+	// Beyond tooBusy percent of the time, one hard scene puts the encoder behind live.
+	tooBusy = 90
+)
 
 func encode(e svc.Encoder, frames <-chan media.Frame, segment time.Duration, log *slog.Logger, emit func([][]byte)) error {
 	var (
@@ -133,7 +141,7 @@ func encode(e svc.Encoder, frames <-chan media.Frame, segment time.Duration, log
 		if count++; count%reportEvery == 0 {
 			span := reportEvery * segment
 			report := log.With("segments", count, "kbps", int64(bytes)*8/span.Milliseconds(), "busy_percent", int(100*busy/span))
-			if busy > span*9/10 {
+			if 100*busy > tooBusy*span {
 				report.Warn("the encoder has no time to spare; " + remedy)
 			} else {
 				report.Info("encoding")

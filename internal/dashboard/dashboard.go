@@ -21,7 +21,8 @@ import (
 // Interval is how often Record should be called.
 const Interval = time.Second
 
-// points is how many snapshots the charts span.
+// points is how many snapshots the charts span: five minutes, which shows a halftime
+// whole. Anything longer is for whatever scrapes the metrics.
 const points = 300
 
 //go:embed page

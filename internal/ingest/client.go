@@ -20,7 +20,8 @@ const (
 	// requestTimeout gives up on an origin that lost power with a request open,
 	// soon enough to reach its successor while the segment is still of use.
 	requestTimeout = 5 * time.Second
-	longestReply   = 4 << 10
+	// longestReply is ample for any of ours, in case the address is something else's.
+	longestReply = 4 << 10
 )
 
 // Refusal is an origin's answer other than yes.

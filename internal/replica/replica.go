@@ -26,7 +26,11 @@ const (
 	smoothing    = 8
 	leap         = 250 * time.Millisecond
 	leapReadings = 3
-	// originSilence is how long without a reading counts as the origin's absence.
+	// relayShare is the part of its upload that may go on relaying handshakes,
+	// which leaves room for the introductions that they follow from.
+	relayShare = 0.5
+	// originSilence is how long without a reading counts as the origin's absence:
+	// several of its pings.
 	originSilence = 5 * time.Second
 )
 
@@ -45,7 +49,7 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 	r := &Replica{Handler: mux, loop: node.NewLoop()}
 	r.loop.Do(func(mesh.Time) {
 		r.board = transport.NewSite(r.loop, link).Switchboard(0) // its own place in the link is never used
-		r.board.RelayRate = upload / 2
+		r.board.RelayRate = relayShare * upload
 		r.machine.start = func(now mesh.Time) mesh.Machine {
 			log.Info("following the origin's clock", "ahead", r.machine.ahead.Round(time.Millisecond))
 			return tracker.New(now, tracker.Config{Stream: link.Stream, Upload: upload}, r.board, node.Rand())

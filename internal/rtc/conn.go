@@ -166,7 +166,7 @@ func (c *conn) read(id transport.Lane, l lane) {
 
 func (c *conn) drain() {
 	for deadline := time.Now().Add(drainWait); c.Buffered(transport.Control) > 0 && time.Now().Before(deadline); {
-		time.Sleep(drainWait / 20)
+		time.Sleep(drainPoll)
 	}
 }
 

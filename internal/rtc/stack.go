@@ -48,6 +48,7 @@ const (
 
 	// drainWait is how long a closing pipe waits for its last words to leave.
 	drainWait = 500 * time.Millisecond
+	drainPoll = drainWait / 20 // how often it looks
 )
 
 // Config says how a node may be reached.

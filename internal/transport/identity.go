@@ -15,6 +15,8 @@ const (
 	proofLen     = 1 + addrLen + ed25519.PublicKeySize + ed25519.SignatureSize
 	addrLen      = 8
 
+	// anonymousBit keeps the addresses that anyone can make apart from those that
+	// the broadcaster gives out.
 	anonymousBit mesh.Addr = 1 << 63
 )
 

@@ -19,8 +19,9 @@ const (
 	// socketOverhead is what IP, TCP, TLS and WebSocket add to a short message.
 	socketOverhead = 80
 
+	// challengeLen is too long for a proof ever to be asked for twice.
 	challengeLen = 16
-	pingLen      = 1 + 8
+	pingLen      = 1 + 8 // its kind, and a time
 )
 
 // line is an endpoint's socket to one tracker. A viewer's opens when there is

@@ -15,6 +15,13 @@ const (
 	// newcomer sends a burst of offers; one who stays answers a few.
 	visitorRate  = 10
 	visitorBurst = 100
+	// visitorSilence lets a visitor miss one ping.
+	visitorSilence = 2*viewerPing + lineTimeout
+	// usualPool is a few seconds of the fastest arrivals, so that a handshake
+	// has time to finish.
+	usualPool = 4096
+	// usualRelayRate, in bytes a second, is about a thousand handshakes.
+	usualRelayRate = 500_000
 	// acceptCost is what TCP and HTTP upload to open and close a socket.
 	acceptCost = 600
 )
@@ -51,11 +58,7 @@ type visitor struct {
 // Switchboard adds the link's i'th tracker to the site. Call Serve before
 // leaving the loop.
 func (s *Site) Switchboard(i int) *Switchboard {
-	sb := &Switchboard{
-		Pool:      4096,    // a few seconds of the fastest arrivals, so a handshake has time to finish
-		RelayRate: 500_000, // about a thousand handshakes
-		site:      s, addr: mesh.Tracker(i), visitors: map[mesh.Addr]*visitor{},
-	}
+	sb := &Switchboard{Pool: usualPool, RelayRate: usualRelayRate, site: s, addr: mesh.Tracker(i), visitors: map[mesh.Addr]*visitor{}}
 	s.parties[sb.addr] = sb
 	return sb
 }
@@ -128,7 +131,7 @@ func (sb *Switchboard) message(now mesh.Time, v *visitor, msg []byte) {
 		sb.drop(v)
 		return
 	}
-	v.deadline = now + 2*viewerPing + lineTimeout
+	v.deadline = now + visitorSilence
 	if v.addr != mesh.Origin && !v.messages.take(now, 1, visitorRate, visitorBurst) {
 		return
 	}

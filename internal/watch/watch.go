@@ -19,6 +19,7 @@ import (
 )
 
 const (
+	// statusEvery is as often as a person can read a line of figures.
 	statusEvery = time.Second
 	// mostWaiting bounds the segments held for outputs that are slow to take them.
 	// Beyond it they become skips, which take no room to speak of.

@@ -24,6 +24,7 @@ type Part struct {
 	Ink   string // the colour in which to write the value on the part, if at all
 }
 
+// The heights of rows, in pixels.
 const (
 	rowHeight = 40
 	// Rows crowd together once a chart has many.

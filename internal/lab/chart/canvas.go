@@ -22,6 +22,7 @@ const (
 	rule  = "#e6e9ee"
 )
 
+// The layout of text, in pixels.
 const (
 	margin     = 20.0
 	lineHeight = 20.0

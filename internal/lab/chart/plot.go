@@ -34,6 +34,7 @@ type Spell struct {
 	From, To float64
 }
 
+// The size of a plot, and the room for its Y axis, in pixels.
 const (
 	plotHeight = 220
 	plotLeft   = 68

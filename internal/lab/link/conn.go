@@ -6,6 +6,7 @@ import "layermesh/internal/mesh"
 // the last leg that it sent.
 type state uint8
 
+// The states that are not the middle of a dial.
 const (
 	closed    state = 0
 	finishing       = state(lastLeg - 1)

@@ -2,6 +2,7 @@ package link
 
 import "layermesh/internal/mesh"
 
+// An entry is one word: an address of up to maxPacked, then the state.
 const (
 	stateBits = 3
 	maxPacked = 1<<(32-stateBits) - 1

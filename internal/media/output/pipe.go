@@ -14,6 +14,9 @@ const (
 	// backlog is how many fragments may wait for a player. One that has been
 	// paused for longer loses the oldest, and so comes back near to live.
 	backlog = 8
+	// A player has run dry if it has had nothing for drySegments: more than
+	// jitter, and less than a skip.
+	drySegments = 1.5
 	// cushion is how long a fragment is held back from a player that has run dry.
 	// It would start at once, and then run dry just before every later fragment,
 	// since a decoder's threads swallow up to half a second of frames.
@@ -53,7 +56,7 @@ func (p *Pipe) Run(ctx context.Context, w io.Writer) error {
 				return nil
 			}
 		}
-		dry := time.Since(last) > f.Length*3/2
+		dry := time.Since(last).Seconds() > drySegments*f.Length.Seconds()
 		if last = time.Now(); dry && ctx.Err() == nil {
 			time.Sleep(cushion)
 		}
