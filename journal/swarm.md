@@ -62,7 +62,7 @@ At 76bbd1c:
 | `BenchmarkOrigin`, 200,000 joins at 7,000 a second | 0.27 cores at the peak, 104 MiB | 1 core, 1 GiB |
 | `swarm cup-final --viewers 2000` | efficiency 0.929, 2.28 ms | `sim` gives 0.930 |
 
-The origin's benchmark has 8 hosts, not 500, so it makes fewer reads and writes than it will; and its joins are the contract's plain messages, not WebSockets.
+The origin's benchmark has 8 hosts, not 500, so it makes fewer reads and writes than it will; and its joins are plain frames, not WebSockets.
 A process has a fixed cost of a tenth of a core or more in wake-ups, so hosts of 40 viewers take 6 to 7 ms for each.
 
 ## Faults are noticed by those who suffer them

@@ -58,29 +58,56 @@ func sources(t *testing.T) map[string]*ast.File {
 	return files
 }
 
+// floors reads the table of packages in the architecture's document, and returns
+// the row of each folder under internal, counting from the top.
+func floors(t *testing.T) map[string]int {
+	_, table, _ := strings.Cut(read(t, "docs/architecture.md"), "| packages, under `internal/` |")
+	table, _, _ = strings.Cut(table, "\n\n")
+	rows := map[string]int{}
+	for i, row := range strings.Split(table, "\n")[1:] {
+		for _, name := range regexp.MustCompile("`(\\w+)").FindAllStringSubmatch(strings.Split(row, "|")[2], -1) {
+			rows[name[1]] = i
+		}
+	}
+	return rows
+}
+
+// family returns the folder under internal that a package is in, or "".
+func family(dir string) string {
+	if parts := strings.Split(dir, "/"); len(parts) > 1 && parts[0] == "internal" {
+		return parts[1]
+	}
+	return ""
+}
+
 // forbids says why a file may not import a package of the module, if it may not.
-func forbids(file, imported string) string {
+func forbids(floors map[string]int, file, imported string) string {
 	dir := path.Dir(file)
 	if height, ok := core[dir]; ok {
 		if below, ok := core[imported]; !ok || below >= height {
 			return "the core imports only the core below it"
 		}
 	}
+	if family(imported) != "" && floors[family(imported)] < floors[family(dir)] {
+		return "that is above it in docs/architecture.md"
+	}
 	labCommand := dir == "cmd/layermesh" && !slices.Contains(productCommands, path.Base(file))
-	if inLab(imported) && !inLab(dir) && !labCommand {
+	if family(imported) == "lab" && family(dir) != "lab" && !labCommand {
 		return "the product never imports the lab"
 	}
 	return ""
 }
 
-func inLab(dir string) bool { return strings.HasPrefix(dir+"/", "internal/lab/") }
-
 func TestImportsPointDown(t *testing.T) {
+	floors := floors(t)
 	for name, file := range sources(t) {
+		if f := family(name); f != "" && floors[f] == 0 {
+			t.Errorf("%s is in no package of the table in docs/architecture.md", name)
+		}
 		for _, spec := range file.Imports {
 			imported, _ := strconv.Unquote(spec.Path.Value)
-			if own, ok := strings.CutPrefix(imported, module); ok && forbids(name, own) != "" {
-				t.Errorf("%s imports %s: %s", name, own, forbids(name, own))
+			if own, ok := strings.CutPrefix(imported, module); ok && forbids(floors, name, own) != "" {
+				t.Errorf("%s imports %s: %s", name, own, forbids(floors, name, own))
 			}
 		}
 	}
@@ -91,10 +118,11 @@ func TestUpwardImportsWouldBeCaught(t *testing.T) {
 		"internal/wire/x.go":     "internal/peer",
 		"internal/origin/x.go":   "internal/tracker",
 		"internal/peer/x.go":     "internal/node",
+		"internal/rtc/x.go":      "internal/media/svc",
 		"internal/node/x.go":     "internal/lab/link",
 		"cmd/layermesh/watch.go": "internal/lab/scenario",
 	} {
-		if forbids(file, imported) == "" {
+		if forbids(floors(t), file, imported) == "" {
 			t.Errorf("%s could import %s", file, imported)
 		}
 	}
