@@ -4,6 +4,8 @@
 FUZZTIME ?= 20s
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 TAGS := -tags libvpx
+COMMIT := $(shell git describe --always --dirty --exclude '*' 2>/dev/null || echo unknown)
+BUILD := go build -trimpath -ldflags '-X layermesh/internal/version.commit=$(COMMIT)'
 
 SUDO := $(shell test "$$(id -u)" = 0 || echo sudo)
 install = { command -v apt-get >/dev/null || { echo "install these, or their equivalents: $(1)"; exit 1; }; \
@@ -12,13 +14,13 @@ install = { command -v apt-get >/dev/null || { echo "install these, or their equ
 .PHONY: build player encoder video-tools demo test test-browser bench-browser soak browser-tools test-netns audit lint fuzz bench cross clean help
 
 build: player ## Build bin/layermesh, with the player page in it
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/layermesh
+	CGO_ENABLED=0 $(BUILD) -o bin/ ./cmd/layermesh
 
 player:
 	go generate ./internal/web
 
 encoder: video-tools ## Build bin/layermesh-encode
-	go build -trimpath -tags libvpx -o bin/ ./cmd/layermesh-encode
+	$(BUILD) $(TAGS) -o bin/ ./cmd/layermesh-encode
 
 video-tools:
 	@{ command -v ffmpeg && command -v cc; } >/dev/null && pkg-config --exists vpx opus || $(call install,ffmpeg gcc libc6-dev pkg-config libvpx-dev libopus-dev)
@@ -78,7 +80,7 @@ bench: video-tools ## Run the benchmarks
 cross: player ## Build for each of PLATFORMS, into bin/OS-ARCH/
 	@for platform in $(PLATFORMS); do \
 		os=$${platform%/*} arch=$${platform#*/}; echo "bin/$$os-$$arch/"; \
-		CGO_ENABLED=0 GOOS=$$os GOARCH=$$arch go build -trimpath -o "bin/$$os-$$arch/" ./cmd/layermesh || exit 1; \
+		CGO_ENABLED=0 GOOS=$$os GOARCH=$$arch $(BUILD) -o "bin/$$os-$$arch/" ./cmd/layermesh || exit 1; \
 	done
 
 clean: ## Remove what was built

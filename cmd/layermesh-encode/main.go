@@ -21,6 +21,7 @@ import (
 	"layermesh/internal/media/feed"
 	"layermesh/internal/media/svc"
 	"layermesh/internal/stream"
+	"layermesh/internal/version"
 )
 
 type command struct {
@@ -38,12 +39,19 @@ type command struct {
 	SoundKbps int    `default:"48" help:"How much of the base layer's rate goes on sound."`
 	Speed     int    `default:"9" help:"From 5 (best picture) to 9 (least CPU)."`
 	FFmpeg    string `default:"ffmpeg" name:"ffmpeg" help:"The ffmpeg program."`
+
+	Version kong.VersionFlag `help:"Print the version."`
 }
 
 func main() {
 	var c command
-	kong.Parse(&c, kong.Name("layermesh-encode"), kong.Vars{"origin": ingest.DefaultURL},
-		kong.Description("Encode a feed as layered video, and hand it to a layermesh origin."))
+	parser := kong.Must(&c, kong.Name("layermesh-encode"),
+		kong.Description("Encode a feed as layered video, and hand it to a layermesh origin."),
+		kong.Vars{"origin": ingest.DefaultURL, "version": "layermesh-encode " + version.String()})
+	if _, err := parser.Parse(os.Args[1:]); err != nil {
+		fmt.Fprintf(os.Stderr, "layermesh-encode: %v (see --help)\n", err)
+		os.Exit(2)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := c.run(ctx, slog.Default()); err != nil && ctx.Err() == nil {

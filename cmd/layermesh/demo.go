@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
+	"os"
 
 	"layermesh/internal/lab/swarm"
 	"layermesh/internal/media/clip"
@@ -23,11 +25,17 @@ func (c *demoCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if c.Listen == "" {
 		return errors.New("--listen is empty; give an address such as 127.0.0.1:8080")
 	}
+	if c.Viewers == 0 {
+		return errors.New("--viewers is 0; emulate at least one, or run `layermesh origin` for a broadcast without them")
+	}
+	if c.UDP != "" && net.ParseIP(c.UDP) == nil {
+		return fmt.Errorf("--udp %q is not an IP address; give one of this machine's, with no port", c.UDP)
+	}
 	return swarm.Demo(ctx, swarm.DemoConfig{
 		Viewers: int(c.Viewers), Listen: c.Listen, Dashboard: c.Dashboard, UDP: c.UDP,
 		Feed: clip.Segment, Page: web.Handler(math.Inf(1), nil),
 		Ready: func(link, dashboard string) {
-			fmt.Fprintf(stdout, demoGreeting, c.Viewers, link, dashboard)
+			fmt.Fprintf(stdout, demoGreeting, c.Viewers, link, os.Args[0], dashboard)
 		},
 	})
 }
@@ -38,11 +46,11 @@ const demoGreeting = `An origin is broadcasting to %d emulated viewers. Join the
 
 or from another terminal:
 
-    layermesh watch '%[2]s' -o - | ffplay -
+    %s watch '%[2]s' -o - | ffplay -
 
 The dashboard has a button for halftime, when the fastest viewers vanish:
 
-    %s
+    %[4]s
 
 Ctrl-C ends the demo.
 `

@@ -8,11 +8,12 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"layermesh/internal/version"
 )
 
 // Exit statuses.
@@ -53,7 +54,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	parser := kong.Must(&commands{},
 		kong.Name("layermesh"),
 		kong.Description("A peer-to-peer mesh for layered live video."),
-		kong.Vars{"version": "layermesh " + version()},
+		kong.Vars{"version": "layermesh " + version.String()},
 		kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
@@ -61,6 +62,8 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	)
 	if len(args) == 0 {
 		args = []string{"--help"}
+	} else if args[0] == "help" || args[0] == "version" { // as other programs have taught people to ask
+		args = append(args[1:], "--"+args[0])
 	}
 	command, err := parser.Parse(args)
 	if err != nil {
@@ -77,12 +80,4 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 // oneLine flattens errors that were joined, which would take a line each.
 func oneLine(err error) string {
 	return strings.ReplaceAll(strings.TrimSpace(err.Error()), "\n", "; ")
-}
-
-// version is the tag or commit that the Go toolchain stamped on the program.
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

@@ -102,11 +102,11 @@ func (c *Client) do(ctx context.Context, method, path string, header http.Header
 	if err != nil {
 		return fmt.Errorf("the origin's answer was cut short: %w", err)
 	}
-	if resp.StatusCode != http.StatusOK {
+	if resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusNotFound {
 		line, _, _ := strings.Cut(string(data), "\n")
 		return &Refusal{resp.StatusCode, line}
 	}
-	if json.Unmarshal(data, into) != nil {
+	if resp.StatusCode == http.StatusNotFound || json.Unmarshal(data, into) != nil {
 		return &Refusal{resp.StatusCode, "this is not an ingest address; use the origin's admin address"}
 	}
 	return nil

@@ -4,6 +4,7 @@ package web
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"crypto/sha256"
 	"embed"
@@ -85,11 +86,8 @@ func Export(dir string) error {
 	}
 	for name, f := range files {
 		name = filepath.Join(dir, filepath.FromSlash(name))
-		if err := os.MkdirAll(filepath.Dir(name), 0o755); err != nil {
-			return err
-		}
-		if err := os.WriteFile(name, f.plain, 0o644); err != nil {
-			return err
+		if err := cmp.Or(os.MkdirAll(filepath.Dir(name), 0o755), os.WriteFile(name, f.plain, 0o644)); err != nil {
+			return fmt.Errorf("%w; name a folder that you can write to", err)
 		}
 	}
 	return nil

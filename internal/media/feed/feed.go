@@ -64,7 +64,7 @@ func Run(ctx context.Context, c Config, log *slog.Logger, emit func(media.Frame)
 		}
 		frames, why := c.read(ctx, args, log, emit)
 		if frames == 0 {
-			why = fmt.Errorf("no video could be decoded from %s (%w); check that ffplay can play it", c.name(), why)
+			why = fmt.Errorf("no video could be decoded from %s (%w); %s", c.name(), why, c.advice())
 		}
 		switch {
 		case ctx.Err() != nil:
@@ -145,6 +145,17 @@ func (c Config) name() string {
 		return u.Scheme + "://" + u.Host
 	}
 	return c.Input
+}
+
+// advice is what to do about an input that has given no picture.
+func (c Config) advice() string {
+	switch {
+	case c.Listen:
+		return "check that the address is this machine's and free, and that the sender sends video"
+	case c.scheme() == "srt" || c.scheme() == "rtmp":
+		return "check that ffplay can play it, or add --listen to wait for a sender such as OBS"
+	}
+	return "check that ffplay can play it"
 }
 
 func (c Config) arguments() ([]string, error) {
