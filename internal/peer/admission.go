@@ -3,19 +3,16 @@ package peer
 // Who watches when upload is short.
 //
 // Nobody keeps the queue. A viewer that would take more than it brings reads the
-// mesh's cover, its supply in base layers, and waits while that is too low. It
-// does not wait idly: it fetches a few base blocks of each segment and passes
-// each on several times, which raises the cover and so shortens its own wait.
+// mesh's cover, its supply in base layers, and waits while that is too low. A
+// reading is seconds old, and a crowd can arrive in less. So a newcomer that brings
+// little also asks behind everyone else, and is the first to find the mesh full.
 
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"time"
 
 	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
-	"layermesh/internal/supply"
 )
 
 const (
@@ -24,12 +21,13 @@ const (
 	firstReadings = 4
 	openCover     = 1.22
 	// One that was queued is let in with a chance that rises steeply from there, to
-	// entryRate a second at owedCover. Beyond that everyone is owed a place, and takes
-	// it. Any sooner would be a rush: the cover takes seconds to show who has come in.
-	owedCover = 1.25
-	entryRate = 0.2
-	// Short of owedCover, nobody is let in while base requests are older than entryLateness.
+	// entryRate a second at owedCover, unless base requests are older than entryLateness.
+	owedCover     = 1.25
+	entryRate     = 0.2
 	entryLateness = 0.65
+	// Beyond owedCover everyone is owed a place. They take turns over longestTurn, those
+	// who bring most first, because the cover takes seconds to show who has come in.
+	longestTurn = 8 * time.Second
 	// Until its first picture, a viewer goes back to the queue with a chance each
 	// second of withdrawRate times the cover's shortfall from withdrawCover.
 	withdrawCover = 1.2
@@ -44,6 +42,12 @@ const (
 	forgivenSkips = 0.04
 	seniority     = 30 * time.Second
 	seniorDuty    = 0.15
+	// A viewer gives up deferWeight of priority for a whole burden, and roomyDefer of
+	// that in a roomy mesh, where it would otherwise rank behind every upper layer.
+	deferWeight = 100
+	roomyDefer  = 0.5
+	// With more than heavyBurden, it leaves a tight mesh on its second skip.
+	heavyBurden = 0.2
 	// Under baseOnlyCover nobody takes more than the base, since others may be waiting.
 	baseOnlyCover = 1.35
 	// paysItsWay is the upload, in base layers, at which a viewer brings as much
@@ -56,21 +60,15 @@ const (
 	// the reason, it then waits at least leastWait.
 	giveUp    = 6
 	leastWait = 3 * time.Second
-	// A queued viewer is a helper. It fetches enough to fill its uplink if it sends
-	// each block helperCopies times, from segments younger than helperAge, and keeps
-	// helperChildren. A viewer takes mostHelpers such parents, beyond its usual number.
-	helperCopies   = 3.5
-	helperAge      = 0.8
-	helperChildren = 8
-	mostHelpers    = 6
 )
 
 // admission is a viewer's place in the mesh.
 type admission struct {
 	readings int       // of the cover
+	cover    float64   // smoothed
+	fullAt   mesh.Time // when that was last too low to owe everyone a place
 	since    mesh.Time // when it arrived, or was last queued or let in
 	queued   bool      // ever
-	cover    float64   // smoothed
 	balance  int64     // bytes served less bytes fetched, at the last review
 	given    float64   // how fast that grows
 }
@@ -93,18 +91,44 @@ func (p *Peer) haste() float64 {
 	return min(max((supply/p.window.format.Rate(1)-baseOnlyCover)/(roomyCover-baseOnlyCover), 0), 1)
 }
 
-// admitted decides whether the viewer watches or waits.
-func (p *Peer) admitted(now mesh.Time) bool {
-	a, cover := &p.admission, p.cover()
-	brings := p.upload() / p.window.format.Rate(1)
-	chance := func(perSecond float64) bool { return p.rng.Float64() < perSecond*upkeep.Seconds() }
+// brings returns the viewer's own upload, in base layers.
+func (p *Peer) brings() float64 { return p.upload() / p.window.format.Rate(1) }
 
+// juniority is 1 for a viewer that has just been let in, and fades to 0.
+func (p *Peer) juniority(now mesh.Time) float64 {
+	return math.Exp(-float64(now-p.admission.since) / float64(seniority))
+}
+
+// burden is 1 for a newcomer that brings nothing, and 0 for one that brings a base
+// layer or has long been watching. It is squared, so that a little short is nearly 0.
+func (p *Peer) burden(now mesh.Time) float64 {
+	lack := max(1-p.brings(), 0)
+	return lack * lack * p.juniority(now)
+}
+
+// deference returns the priority that the viewer gives up on every block.
+func (p *Peer) deference(now mesh.Time) float64 {
+	return deferWeight * p.burden(now) * (1 - (1-roomyDefer)*p.haste())
+}
+
+// readCover brings the viewer's idea of the cover, and of what it gives, up to date.
+func (p *Peer) readCover(now mesh.Time) {
+	a := &p.admission
 	base, upper := p.server.Served()
 	balance := base + upper - p.stats.FromOrigin - p.stats.FromPeers
 	a.given += smoothing / 2 * (float64(balance-a.balance)/upkeep.Seconds() - a.given)
 	a.balance = balance
 	a.readings++
-	a.cover += max(smoothing, 1/float64(a.readings)) * (cover - a.cover)
+	if a.cover += max(smoothing, 1/float64(a.readings)) * (p.cover() - a.cover); a.cover <= owedCover {
+		a.fullAt = now
+	}
+}
+
+// admitted decides whether the viewer watches or waits.
+func (p *Peer) admitted(now mesh.Time) bool {
+	p.readCover(now)
+	a, brings := &p.admission, p.brings()
+	chance := func(perSecond float64) bool { return p.rng.Float64() < perSecond*upkeep.Seconds() }
 
 	in := brings >= paysItsWay
 	switch {
@@ -113,14 +137,15 @@ func (p *Peer) admitted(now mesh.Time) bool {
 	case a.readings == firstReadings:
 		in = in || a.cover > openCover
 	case p.tide.aim == 0:
-		rate := entryRate * math.Pow((a.cover-openCover)/(owedCover-openCover), 3)
-		in = now-a.since > leastWait && (in || cover > owedCover || chance(rate) && p.tide.late < entryLateness)
+		rate := entryRate * math.Pow((min(a.cover, owedCover)-openCover)/(owedCover-openCover), 3) * min(brings, 1)
+		turn := float64(longestTurn) * (1 - brings/paysItsWay) * p.tide.lot * owedCover / a.cover
+		in = now-a.since > leastWait && (in || float64(now-a.fullAt) > turn || chance(rate) && p.tide.late < entryLateness)
 	case p.stats.State == mesh.Joining || p.stats.State == mesh.Queued:
 		// It has no picture yet, so it loses nothing by thinking again.
 		in = in || !chance(withdrawRate*(withdrawCover-a.cover)) && p.playout.dark < giveUp
 	default:
 		// The newest go first, and of them those who bring least.
-		duty := (paysItsWay - brings) * (seniorDuty + math.Exp(-float64(now-a.since)/float64(seniority)))
+		duty := (paysItsWay - brings) * (seniorDuty + p.juniority(now))
 		rate := shedRate * max(shedCover-a.cover, 0)
 		if a.cover < baseOnlyCover {
 			rate += skipRate * max(p.playout.letDown-forgivenSkips, 0)
@@ -128,31 +153,22 @@ func (p *Peer) admitted(now mesh.Time) bool {
 		in = in || !chance(duty*rate)
 	}
 	if in != (p.tide.aim > 0) {
-		a.since, a.queued, p.playout.dark, p.playout.letDown = now, true, 0, 0
+		p.changePlaces(now)
 	}
 	return in
 }
 
-// helperQuota returns how many blocks of a segment a queued viewer fetches.
-func (p *Peer) helperQuota(baseBlocks int) int {
-	return int(p.upload()/p.window.format.Rate(1)*float64(baseBlocks)/helperCopies + 0.5)
+// stepBack queues a heavy newcomer that has missed a segment, not for the first
+// time. It is served last, so that is the earliest sign that the mesh is overfull.
+func (p *Peer) stepBack(now mesh.Time) {
+	if p.tide.aim > 0 && p.stats.Skipped > 0 && !p.roomy() && p.burden(now) > heavyBurden {
+		p.tide.aim = 0
+		p.changePlaces(now)
+	}
 }
 
-// wanted returns the pieces of a segment that the viewer would like to hold.
-func (p *Peer) wanted(slot *supply.Slot, seg *segment, age float64) stream.Set {
-	if p.tide.aim > 0 {
-		return slot.Upto(seg.aim)
-	}
-	// A queued viewer takes the rarest base block on offer, one at a time.
-	base := slot.Upto(1) &^ stream.Only(stream.ManifestPiece)
-	var rarest stream.Set
-	if age < helperAge && (base&(slot.Have|seg.asked)).Len() < p.helperQuota(base.Len()) {
-		fewest := maxParents << 8
-		for piece := range (base & seg.offered &^ slot.Have &^ seg.asked).All() {
-			if n := bits.OnesCount32(seg.holders[piece])<<8 + p.rng.IntN(1<<8); n < fewest {
-				rarest, fewest = stream.Only(piece), n
-			}
-		}
-	}
-	return rarest
+// changePlaces notes that the viewer has joined the queue, or left it.
+func (p *Peer) changePlaces(now mesh.Time) {
+	p.admission.since, p.admission.queued = now, true
+	p.playout.dark, p.playout.letDown = 0, 0
 }

@@ -6,6 +6,7 @@ import (
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
+	"layermesh/internal/wire"
 )
 
 // arriving returns a viewer, with upload for so many base layers, some time after
@@ -63,4 +64,75 @@ func TestQualityFollowsTheSupplyDownAndUpWithoutASkip(t *testing.T) {
 	v.run(20 * time.Second)
 	v.wantLately("333")
 	v.wantUnbroken()
+}
+
+func TestALatecomerThatTheOriginAnswersFirstIsNotQueued(t *testing.T) {
+	v := newViewer(t, mesh.Origin, ann, bob, cat)
+	v.cover = 1.3
+	v.parent(mesh.Origin).report = func(r *wire.Report) { *r = wire.Report{Upload: 1e6, Share: v.show.Format.Rate(1) / 3} }
+	for _, q := range v.parents[1:] {
+		q.gone = true
+	}
+	v.join(0.8).run(700 * time.Millisecond)
+	for _, q := range v.parents[1:] {
+		q.gone = false
+		v.Connect(q.addr)
+	}
+	for range 40 {
+		if v.run(200 * time.Millisecond); v.Stats().Aim == 0 {
+			t.Fatalf("it queued itself, at a supply of %.2f base layers", v.Stats().Supply/v.show.Format.Rate(1))
+		}
+	}
+}
+
+func TestANewcomerThatBringsLittleAsksBehindOneThatPaysItsWay(t *testing.T) {
+	highest := func(upload float64) (priority uint8) {
+		v := newViewer(t, ann, bob, cat, dan)
+		v.cover = 1.3
+		v.join(upload).run(5 * time.Second)
+		v.wipe()
+		v.run(2 * time.Second)
+		for _, f := range v.Sent {
+			if m, ok := f.Message().(*wire.Request); ok {
+				for _, w := range m.Wants {
+					if w.Piece != stream.ManifestPiece {
+						priority = max(priority, w.Priority)
+					}
+				}
+			}
+		}
+		return priority
+	}
+	if poor, paying := highest(0.1), highest(1.3); poor == 0 || poor+30 > paying {
+		t.Errorf("the poor one asked at up to %d, and the other at %d", poor, paying)
+	}
+}
+
+func TestASecondSkipQueuesOnlyANewcomerThatBringsLittle(t *testing.T) {
+	for upload, want := range map[float64]mesh.State{0.1: mesh.Queued, 1.3: mesh.BaseOnly} {
+		v := newViewer(t, ann, bob, cat, dan)
+		v.cover = 1.3
+		v.join(upload).run(10 * time.Second)
+		for _, state := range []mesh.State{mesh.BaseOnly, want} {
+			v.runUntil(v.lacking(lastBlockOf(0)).Due)
+			v.wantLately("10")
+			v.wantState(state)
+		}
+	}
+}
+
+func TestAViewerBackFromTheQueueDoesNotStartOnWhatItFetchedBefore(t *testing.T) {
+	for stay := time.Second; stay < 8*time.Second; stay += time.Second {
+		v := arriving(t, 0.9, 1)
+		v.cover = 1.32
+		v.run(stay + 2*time.Second)
+		if len(v.picture) > 0 {
+			continue
+		}
+		v.cover = 1.1
+		v.run(2 * time.Second)
+		v.cover = 1.32
+		v.run(30 * time.Second)
+		v.wantUnbroken()
+	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
+	"layermesh/internal/supply"
 )
 
 // How many layers to aim for.
@@ -24,10 +25,12 @@ const (
 	// staleAge that beyond which one just heard of is worth only its base.
 	replanAge = 0.25
 	staleAge  = 0.5
+	// An older one gives up a layer with the aim, unless it holds halfDone of it.
+	halfDone = 0.4
 )
 
 // takeAim sets the viewer's aim, and applies it to the segments that are still
-// young enough to follow. Older ones are finished as they were begun.
+// young enough to follow. Older ones finish the layers that are well under way.
 func (p *Peer) takeAim(now mesh.Time) {
 	t, most := &p.tide, p.linkLayers()
 	if p.baseInTrouble(now) && p.cfg.Rules.Layers == nil {
@@ -51,8 +54,17 @@ func (p *Peer) takeAim(now mesh.Time) {
 			seg.aim = p.aimFor(now, slot.Manifest)
 		} else {
 			seg.aim = min(seg.aim, most)
+			for seg.aim > t.aim && progress(slot, seg.aim-1) < halfDone {
+				seg.aim--
+			}
 		}
 	}
+}
+
+// progress returns the part of a layer that is held.
+func progress(slot *supply.Slot, layer int) float64 {
+	pieces := slot.Upto(layer+1) &^ slot.Upto(layer)
+	return float64((pieces & slot.Have).Len()) / float64(pieces.Len())
 }
 
 // linkLayers returns how many layers the viewer's own link allows: it must have

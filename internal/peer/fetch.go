@@ -46,7 +46,7 @@ func (p *Peer) fetch(now mesh.Time) {
 	*r = Round{Wants: r.Wants[:0], Sources: r.Sources, Asks: r.Asks[:0], Rand: p.rng, order: r.order}
 	if p.window.known() && p.clock.set {
 		p.reviewRequests(now)
-		r.Now, r.Haste = now, p.haste()
+		r.Now, r.Haste, r.Deference = now, p.haste(), p.deference(now)
 		r.Format, r.Allowance = p.window.format, p.down.allowance(now)
 		r.Cramped = p.down.cramped(r.Format.Rate(max(p.tide.aim, 1)))
 		r.Speed = min(max(math.Log2(p.upload()/p.window.format.Rate(max(p.tide.aim, 1))), 0), 2)
@@ -181,8 +181,7 @@ func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
 			}
 			if slot != nil {
 				w.Layer, w.Size = slot.LayerOf(piece), slot.Len(piece)
-				layer := slot.Upto(w.Layer+1) &^ slot.Upto(w.Layer)
-				w.Progress = float64((layer & slot.Have).Len()) / float64(layer.Len())
+				w.Progress = progress(slot, w.Layer)
 			}
 			r.Wants = append(r.Wants, w)
 		}

@@ -106,7 +106,7 @@ func (Greedy) Priority(r *Round, w *Want) uint8 {
 	if w.Endangered {
 		p += rescueWeight
 	}
-	return uint8(min(max(p, 0), math.MaxUint8-jitter))
+	return uint8(min(max(p-r.Deference, 0), math.MaxUint8-jitter))
 }
 
 // about reports whether a piece is so widespread that the origin should be spared.

@@ -106,7 +106,7 @@ func (p *Peer) addParent(now mesh.Time, c contact) {
 }
 
 func (p *Peer) subscribe(now mesh.Time, q *parent) {
-	m := wire.Subscribe{Stream: p.tag, Aim: p.tide.aim, Upload: p.upload()}
+	m := wire.Subscribe{Stream: p.tag, Aim: p.tide.aim, Upload: p.upload(), Childless: p.server.Watching() == 0}
 	if newest := p.server.Newest(); newest != nil {
 		m.Beyond = newest.Seq + 1
 	}

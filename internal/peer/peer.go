@@ -11,6 +11,7 @@
 //	children.go      how many children to have
 //	tide.go          what the mesh can carry
 //	admission.go     whether to watch or to wait
+//	helper.go        what to fetch while waiting
 //	aim.go           how many layers to fetch
 //	window.go        who holds what
 //	fetch.go         a round of requests

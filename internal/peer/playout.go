@@ -17,6 +17,9 @@ const (
 	// mostPresumed is how long a viewer that hears from nobody goes on reporting
 	// skips, on the presumption that the broadcast carries on without it.
 	mostPresumed = 30 * time.Second
+	// startPatience is how long, in delays, a viewer that has been let in waits for
+	// a safe start. After that it takes any.
+	startPatience = 1.15
 	// fade is the weight of the latest segment in a share of recent ones.
 	fade = 1.0 / 32
 	// starvedAfter is how overdue the next manifest must be, as a part of the
@@ -99,25 +102,27 @@ func (p *Peer) play(now mesh.Time) {
 			return
 		}
 		layers := 0
-		if slot := p.server.Slot(p.window.next); slot != nil && now+p.clock.ahead() <= due+tooLate && (p.playout.started || p.mayStart(now)) {
+		if slot := p.server.Slot(p.window.next); slot != nil && now+p.clock.ahead() <= due+tooLate && (p.playout.started && p.stats.State != mesh.Queued || p.mayStart(now)) {
 			layers = slot.Playable(slot.Have)
 		}
 		p.pass(now, layers)
 	}
 }
 
-// mayStart reports whether to show a first picture. In a tight mesh a newcomer
-// catches up slowly, so it waits until the next few are safe too, for as long as
-// it can: a late start is better than a false one.
+// mayStart reports whether to show a first picture. A late start is better than a
+// false one, and in a tight mesh a newcomer catches up slowly. So it waits until it
+// has passed over no later segment and the next few are whole: fewer as it nears
+// the end of its patience.
 func (p *Peer) mayStart(now mesh.Time) bool {
-	if p.tide.aim == 0 {
-		return false
+	if p.tide.aim == 0 || p.roomy() {
+		return p.tide.aim > 0
 	}
-	if p.roomy() || now-p.joined > p.window.format.Delay {
-		return true
-	}
-	for ahead := range uint32(p.window.format.Window()/4 + 1) {
-		if slot := p.server.Slot(p.window.next + ahead); slot == nil || slot.Playable(slot.Have) == 0 {
+	f := p.window.format
+	patience := p.admission.since + time.Duration(startPatience*float64(f.Delay)) - now
+	whole := min(f.Window()/4, int((patience+f.Segment-1)/f.Segment))
+	for seq := p.window.next; seq != p.window.end(); seq++ {
+		slot := p.server.Slot(seq)
+		if (slot == nil || slot.Playable(slot.Have) == 0) && (int(seq-p.window.next) <= whole || slot != nil && p.window.at(seq).aim == 0) {
 			return false
 		}
 	}

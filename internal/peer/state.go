@@ -26,6 +26,9 @@ func (p *Peer) takeStock(now mesh.Time, layers, aim int) {
 	p.playout.letDown *= 1 - fade
 	if layers > 0 {
 		p.playout.dark, p.playout.blank = 0, max(p.playout.blank-1, 0)
+		if !p.playout.started {
+			p.playout.blank, p.playout.letDown = 0, 0
+		}
 	} else if p.hadItsChance(now) {
 		p.playout.darkAt = now
 		if now-p.joined > p.window.format.Delay {
@@ -34,6 +37,9 @@ func (p *Peer) takeStock(now mesh.Time, layers, aim int) {
 		if p.tide.aim > 0 && aim > 0 && now-max(p.tide.upset, p.playout.offAirAt) > p.window.format.Delay {
 			p.playout.dark++
 			p.playout.letDown += fade
+		}
+		if aim > 0 {
+			p.stepBack(now)
 		}
 	}
 	p.setState(now, p.stateFor(layers))

@@ -12,6 +12,7 @@ package peer
 import (
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
@@ -23,6 +24,8 @@ const (
 	supplyGain = 0.3
 	// believableShare is the most, in usual shares, that one parent adds to that sample.
 	believableShare = 4
+	// linkingUp is how long a newcomer takes to have children that count on it.
+	linkingUp = 2 * time.Second
 	// firstYield is where a new mesh starts.
 	firstYield = 0.8
 	// comfortable is how old, as a part of the delay, the older requests should
@@ -107,9 +110,9 @@ func (p *Peer) moveTide(now mesh.Time) {
 		t.opinion = opinion{supply, yield}
 	case t.supply > 0 && (t.aim > 0 || p.parents.index(mesh.Origin) < 0):
 		t.opinion = t.vote
-	case p.parents.index(mesh.Origin) >= 0 && p.parents.hearsay() == 0:
+	case p.parents.index(mesh.Origin) >= 0 && p.parents.hearsay() == 0 && p.heardAll(now):
 		// The first viewers found the tide. The origin's upload will not go far.
-		t.opinion = opinion{min(p.ownSupply(), max(p.upload(), roomyCover*p.window.format.Rate(1))), firstYield}
+		t.opinion = opinion{min(p.ownSupply(now), max(p.upload(), roomyCover*p.window.format.Rate(1))), firstYield}
 	}
 	if t.supply == 0 {
 		return
@@ -118,11 +121,31 @@ func (p *Peer) moveTide(now mesh.Time) {
 	p.takeAim(now)
 }
 
+// heardAll reports whether the viewer has heard from all whom it has approached.
+// A latecomer that the origin answers first must not take itself for the first.
+func (p *Peer) heardAll(now mesh.Time) bool {
+	return now-p.joined > earlyWait || p.pending(now, asChild) == 0 && p.parents.heardLately(now) == p.parents.count()
+}
+
+// promised returns the part by which the supply will grow when the newcomers among
+// the viewer's children have children too. They take links seconds before they give
+// any, so without this a growing mesh would look poorer than it is. Their uploads are
+// only claims, and count for no more than the supply.
+func (p *Peer) promised(now mesh.Time) (part float64) {
+	for _, c := range p.server.Children() {
+		if c.Childless && c.Aim > 0 && !c.Glutton && now-c.Since < linkingUp {
+			part += min(c.Upload/p.tide.supply, 1)
+		}
+	}
+	return part / float64(max(p.server.Watching(), 1))
+}
+
 // ownSupply returns the upload behind the viewer's own links.
-func (p *Peer) ownSupply() (supply float64) {
+func (p *Peer) ownSupply(now mesh.Time) (supply float64) {
 	usual, _ := p.usualShare()
 	for i := range p.parents.each() {
 		switch q := &p.parents.all[i]; {
+		case q.quiet(now): // probably gone, and waiting to be sure would slow the tide
 		case q.addr == mesh.Origin:
 			supply += q.report.Share
 		case q.helper():
@@ -148,7 +171,7 @@ func (p *Peer) castVote(now mesh.Time) {
 	// A newcomer's links are not yet typical, nor are those of one that is queued.
 	settled := now-t.upset > trial
 	if t.vote = t.opinion; t.aim > 0 && (settled || p.parentsShort() <= 0 || p.parents.index(mesh.Origin) >= 0 && t.upset == p.joined) {
-		t.vote.supply += supplyGain * (p.ownSupply() - t.supply)
+		t.vote.supply += supplyGain * (p.ownSupply(now)*(1+p.promised(now)) - t.supply)
 	}
 	if t.aim == 0 || !settled {
 		return

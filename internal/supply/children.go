@@ -21,11 +21,12 @@ const (
 
 // Child is a node that this one serves.
 type Child struct {
-	Addr    mesh.Addr
-	Aim     int     // the layers that it wants
-	Upload  float64 // what it claims it can send
-	Since   mesh.Time
-	Glutton bool // it asks for far more than a viewer needs of one parent
+	Addr      mesh.Addr
+	Aim       int     // the layers that it wants
+	Upload    float64 // what it claims it can send
+	Since     mesh.Time
+	Childless bool // it had none of its own when it subscribed
+	Glutton   bool // it asks for far more than a viewer needs of one parent
 
 	// Offered, if not nil, is a ring of what the child may ask for. Otherwise it
 	// is told of, and may ask for, all that the server holds.
@@ -124,7 +125,7 @@ func (s *Server) Child(addr mesh.Addr) *Child {
 func (s *Server) Adopt(now mesh.Time, addr mesh.Addr, m wire.Subscribe) *Child {
 	c := s.Child(addr)
 	if c == nil {
-		c = &Child{Addr: addr, Since: now}
+		c = &Child{Addr: addr, Since: now, Childless: m.Childless}
 		s.addrs, s.children = append(s.addrs, addr), append(s.children, c)
 	}
 	c.setAim(m.Aim)

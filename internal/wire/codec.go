@@ -146,3 +146,12 @@ func appendAddrs(b []byte, addrs []mesh.Addr) []byte {
 	}
 	return b
 }
+
+func flagByte(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
+}
+
+func (r *reader) flag() bool { return r.upto(1) == 1 }

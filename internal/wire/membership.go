@@ -32,22 +32,23 @@ func (r *reader) opening() (tag uint64) {
 // its newest manifest, if that is news, and an Advert of all it holds. A child
 // that has lost track of the stream may subscribe again.
 type Subscribe struct {
-	Stream uint64
-	Aim    int
-	Upload float64
-	Beyond uint32 // one more than the number of the newest manifest held, or 0
+	Stream    uint64
+	Aim       int
+	Upload    float64
+	Childless bool   // so its upload is not yet part of anyone's supply
+	Beyond    uint32 // one more than the number of the newest manifest held, or 0
 }
 
 // Append implements the encoding.
 func (m *Subscribe) Append(b []byte) []byte {
 	b = appendRate(append(opening(b, KindSubscribe, m.Stream), byte(m.Aim)), m.Upload)
-	return binary.AppendUvarint(b, uint64(m.Beyond))
+	return binary.AppendUvarint(append(b, flagByte(m.Childless)), uint64(m.Beyond))
 }
 
 // Decode implements the decoding.
 func (m *Subscribe) Decode(f mesh.Frame) error {
 	r := read(f, KindSubscribe)
-	*m = Subscribe{r.opening(), r.upto(stream.MaxLayers), r.rate(), r.seq()}
+	*m = Subscribe{r.opening(), r.upto(stream.MaxLayers), r.rate(), r.flag(), r.seq()}
 	return r.end()
 }
 
@@ -110,13 +111,10 @@ type Hello struct {
 
 // Append implements the encoding.
 func (m *Hello) Append(b []byte) []byte {
-	end, first := len(b)+HelloLen, byte(0)
-	if m.First {
-		first = 1
-	}
+	end := len(b) + HelloLen
 	b = appendRate(be.AppendUint64(opening(b, KindHello, m.Stream), m.Nonce), m.Upload)
 	b = be.AppendUint16(b, uint16(m.Away/time.Second))
-	b = append(b, first, byte(m.State), byte(m.Layers), fractionByte(m.BaseOnTime), fractionByte(m.Room))
+	b = append(b, flagByte(m.First), byte(m.State), byte(m.Layers), fractionByte(m.BaseOnTime), fractionByte(m.Room))
 	return append(b, make([]byte, end-len(b))...)
 }
 
@@ -126,7 +124,7 @@ func (m *Hello) Decode(f mesh.Frame) error {
 	r.require(len(f.Head) == HelloLen)
 	*m = Hello{
 		Stream: r.opening(), Nonce: r.u64(), Upload: r.rate(), Away: time.Duration(r.u16()) * time.Second,
-		First: r.upto(1) == 1, State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers),
+		First: r.flag(), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers),
 		BaseOnTime: r.fraction(), Room: r.fraction(),
 	}
 	r.rest = nil // padding
