@@ -75,7 +75,7 @@ func Demo(ctx context.Context, cfg DemoConfig) error {
 	if err = joining.Wait(); err == nil {
 		d := &demo{hosts[0], hosts[1], make(chan struct{})}
 		board := dashboard.New(dashboard.Action{Label: "Halftime", Do: d.press})
-		defer serve(panel, board).Close()
+		defer serve(panel, board)()
 		cfg.Ready(d.origin.studio.door.link.String(), "http://"+panel.Addr().String()+"/")
 		err = d.play(ctx, board)
 	}

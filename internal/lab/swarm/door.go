@@ -1,24 +1,23 @@
 package swarm
 
 import (
+	"context"
+	"log/slog"
 	"net"
 	"net/http"
 	"strconv"
-	"time"
 
+	"layermesh/internal/httpd"
 	"layermesh/internal/lab/gateway"
 	"layermesh/internal/rtc"
 	"layermesh/internal/streamlink"
 )
 
-// headerTimeout keeps a client that never speaks from holding a connection.
-const headerTimeout = 10 * time.Second
-
 // door is where real viewers come in: a gateway, and the web server in front of it.
 type door struct {
 	link    streamlink.Link
 	gateway *gateway.Gateway
-	server  *http.Server
+	stop    func() // the server
 }
 
 // openDoor returns nil if the host is to have none.
@@ -45,18 +44,18 @@ func (h *host) openDoor() (*door, error) {
 	if h.Page != nil {
 		mux.Handle("/", h.Page)
 	}
-	d.server = serve(listener, mux)
+	d.stop = serve(listener, mux)
 	return d, nil
 }
 
 func (d *door) close() {
-	d.server.Close()
+	d.stop()
 	d.gateway.Close()
 }
 
-// serve answers requests until the server is closed.
-func serve(listener net.Listener, handler http.Handler) *http.Server {
-	server := &http.Server{Handler: handler, ReadHeaderTimeout: headerTimeout}
-	go server.Serve(listener)
-	return server
+// serve answers requests until stop is called. A run goes on without its visitors, so failure is silent.
+func serve(listener net.Listener, handler http.Handler) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go httpd.Serve(ctx, listener, handler, slog.New(slog.DiscardHandler))
+	return stop
 }

@@ -61,7 +61,7 @@ func newHost(cfg Config, listener net.Listener, fail func(error)) *host {
 	}
 	h := &host{Config: cfg}
 	h.muster = muster.New(muster.Config{
-		Rank: cfg.Rank, Hosts: len(cfg.Hosts), Needed: cfg.origin(), Wait: cfg.Wait, Prelude: -firstSegment(cfg.Scenario),
+		Rank: cfg.Rank, Hosts: len(cfg.Hosts), Needed: cfg.origin(), Wait: cfg.Wait, Prelude: -cfg.Scenario.FirstSegment(),
 		Call: func(ctx context.Context, rank int) (net.Conn, error) { return h.fabric.Call(ctx, rank) },
 	})
 	h.fabric = fabric.Open(fabric.Config{

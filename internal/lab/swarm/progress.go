@@ -8,6 +8,7 @@ import (
 	"time"
 )
 
+// News is told as often as it changes, and shown so that a cup final fills one screen.
 const (
 	tellEvery = time.Second
 	showEvery = 5 * time.Second

@@ -12,7 +12,6 @@ import (
 	"layermesh/internal/lab/cast"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/record"
-	"layermesh/internal/lab/scenario"
 	"layermesh/internal/mesh"
 	"layermesh/internal/store"
 )
@@ -30,12 +29,6 @@ type studio struct {
 	log     *logbook
 	door    *door // nil if real viewers cannot join
 	earlier int64 // bytes sent by earlier processes
-}
-
-// firstSegment returns when the encoder starts: before the run does, if that is
-// needed for a segment to be due when scoring begins.
-func firstSegment(s *scenario.Scenario) mesh.Time {
-	return min(0, time.Duration(s.ScoreFromS*1000)*time.Millisecond-s.Format().Delay)
 }
 
 // openStudio starts the broadcaster, or resumes it if this run has had one.
@@ -59,7 +52,7 @@ func (h *host) openStudio() (s *studio, err error) {
 	}
 	s.Broadcaster = h.stage.NewBroadcaster(h.run.Now(), cast.BroadcasterConfig{
 		Carrier: h.newCarrier(), Disk: s.disk, Secret: h.derive("payload"), Period: period, Feed: h.Feed,
-		Start: firstSegment(h.Scenario), Resume: resume,
+		Start: h.Scenario.FirstSegment(), Resume: resume,
 		Note: func(line record.Segment) {
 			now := h.run.Now() // after the real disk has taken its time
 			line.AnnouncedMs = record.Millis(now)
