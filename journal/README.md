@@ -6,6 +6,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 | --- | --- |
 | [00-baseline](00-baseline.md) | the first version that worked, against which others are measured |
 | [literature](literature.md), [anchors](anchors.md) | what we took from PRIME and flow scheduling; how they fare here |
+| [one-core](one-core.md) | why the simulator, the native viewer and the page run the same state machines |
+| [blocks](blocks.md), [parents](parents.md) | how finely a layer is cut; how many neighbours to have |
+| [tracker](tracker.md) | introducing and counting any audience, at a fixed cost |
 | [tide](tide.md) | how many layers a viewer aims for |
 | [priority](priority.md) | what it asks for first, and why urgency collapses a tight mesh |
 | [seeding](seeding.md) | how the origin spends its few copies, among liars |
