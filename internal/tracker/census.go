@@ -24,13 +24,21 @@ type Census struct {
 }
 
 // census holds fading sums. A viewer that comes back every w seconds counts w
-// each time, so each viewer adds one a second however rarely it is asked.
+// each time, so each viewer adds one a second however rarely it is asked. In a
+// large audience the first wait is many minutes, so until then it is counted by head.
 type census struct {
 	began, at     mesh.Time
 	states        [mesh.OffAir + 1]float64
 	layers        [stream.MaxLayers + 1]float64
 	onTime, spare float64
 	joins         int64
+	newcomers     []cohort // in order of due
+}
+
+// cohort is the newcomers whose first appointments fall in one second.
+type cohort struct {
+	due     mesh.Time
+	viewers int
 }
 
 func (c *census) fade(now mesh.Time) {
@@ -42,11 +50,20 @@ func (c *census) fade(now mesh.Time) {
 		c.layers[i] *= keep
 	}
 	c.onTime, c.spare, c.at = c.onTime*keep, c.spare*keep, now
+	for len(c.newcomers) > 0 && c.newcomers[0].due < now {
+		c.newcomers = c.newcomers[1:]
+	}
 }
 
-func (c *census) count(now mesh.Time, m wire.Hello) {
+// count takes in a Hello, whose sender will be back soon after due.
+func (c *census) count(now, due mesh.Time, m wire.Hello) {
 	if m.First {
 		c.joins++
+		due = (due + leastAway).Truncate(time.Second)
+		if n := len(c.newcomers); n == 0 || c.newcomers[n-1].due < due {
+			c.newcomers = append(c.newcomers, cohort{due: due})
+		}
+		c.newcomers[len(c.newcomers)-1].viewers++
 	}
 	c.fade(now)
 	weight := m.Away.Seconds()
@@ -68,7 +85,11 @@ func (t *Tracker) Census(now mesh.Time) Census {
 		return out
 	}
 	span := -memory.Seconds() * math.Expm1(-float64(max(now-c.began, time.Second))/float64(memory))
-	viewers := func(w float64) int { return int(w/span + 0.5) }
+	audience := total / span
+	for _, n := range c.newcomers {
+		audience += float64(n.viewers)
+	}
+	viewers := func(w float64) int { return int(audience*w/total + 0.5) }
 	for i, w := range c.states {
 		out.States[i] = viewers(w)
 	}

@@ -105,9 +105,9 @@ func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		t.replies.tokens -= cost
 	}
 	t.Closed(now, from)
-	t.census.count(now, m)
 
 	t.booked = min(max(t.booked+time.Second/returnRate, now+leastAway), now+mostAway)
+	t.census.count(now, t.booked, m)
 	away := (t.booked - now + time.Duration(t.rng.Int64N(int64(leastAway)))).Truncate(time.Second)
 	t.reply = wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: away, Contacts: t.contacts(now, m.Upload)}
 	t.head = t.reply.Append(t.head[:0])

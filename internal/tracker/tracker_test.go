@@ -165,6 +165,15 @@ func TestTheCensusIsCloseAndTheLoadDoesNotGrowWithTheAudience(t *testing.T) {
 	}
 }
 
+func TestTheCensusCountsACrowdLongBeforeItsFirstAppointments(t *testing.T) {
+	const viewers = 100_000
+	d := newDesk(t, 0)
+	d.audience(viewers)
+	if c := d.Census(d.Now); math.Abs(float64(c.Audience)/viewers-1) > 0.05 {
+		t.Errorf("two minutes after %d viewers came, the census is %+v", viewers, c)
+	}
+}
+
 func FuzzTracker(f *testing.F) {
 	f.Add(script.Noise(0, 3000))
 	f.Fuzz(func(t *testing.T, story []byte) {
