@@ -19,3 +19,8 @@ nothing. The census is a sample, in which a visit counts for as long as the view
 
 **A wrong guess** was that this sample trails the audience by seconds. It does at the 8,000 viewers of its test. But nobody counts until they
 have come back, so at 3545051 the census of a crowd of 200,000 read 20,602 after two minutes, 55,708 after five and 112,611 after ten.
+Newcomers are now counted by head until their first appointment, and the same crowd reads 200,402, 200,029 and 200,210.
+
+**Left.** One who leaves before that appointment is counted until it passes. With real peers (`base-only` at 2,000, and `returnRate` at 10 to
+stand for 40,000) the census went from 74 to 88% under the truth to within 16% of it in the first 100 s. Later, with halftime, it read up to 22% over.
+Newcomers are shown in the states of those who have reported, so a queue that forms in a rush shows late.
