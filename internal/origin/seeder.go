@@ -32,7 +32,16 @@ const (
 	leastDemand = 2.6
 	// tenure is how long a child is safe from being displaced.
 	tenure = 12 * time.Second
+	// For exile after that it displaces nobody, or those who come back soonest would
+	// hold most of the places; and liars, whom everyone else shuns, do.
+	exile = time.Minute
 )
+
+// displaced is a former child, and when it made way for another.
+type displaced struct {
+	addr mesh.Addr
+	at   mesh.Time
+}
 
 // Config describes a broadcast and the upload that it may use.
 type Config struct {
@@ -56,6 +65,7 @@ type Seeder struct {
 	up        *supply.Uplink
 	server    *supply.Server
 	seeds     []seed // the segments not yet due
+	displaced []displaced
 	opened    []wire.Holding
 	witnessed *stream.Manifest
 	nextTick  mesh.Time
@@ -129,7 +139,7 @@ func (s *Seeder) witness(now mesh.Time, from mesh.Addr, raw []byte) {
 
 func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	var m wire.Subscribe
-	if m.Decode(f) != nil || m.Stream != s.tag || s.server.Child(from) == nil && !s.makeRoom(now) {
+	if m.Decode(f) != nil || m.Stream != s.tag || s.server.Child(from) == nil && !s.makeRoom(now, from) {
 		s.dismiss(now, from)
 		return
 	}
@@ -150,7 +160,7 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 // child that has stayed longest. Only a quarter of the places are kept for those
 // who claim to be fastest: the claim cannot be checked, and if it won every
 // place, a few liars could swallow the stream.
-func (s *Seeder) makeRoom(now mesh.Time) bool {
+func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr) bool {
 	children, wanted := slices.Clone(s.server.Children()), 0.0
 	for _, c := range children {
 		wanted += s.cfg.Format.Rate(max(c.Aim, 1))
@@ -162,9 +172,11 @@ func (s *Seeder) makeRoom(now mesh.Time) bool {
 	}
 	slices.SortStableFunc(children, func(a, b *supply.Child) int { return cmp.Compare(s.merit(b), s.merit(a)) })
 	oldest := slices.MinFunc(children[len(children)/4:], func(a, b *supply.Child) int { return cmp.Compare(a.Since, b.Since) })
-	if now-oldest.Since < tenure {
+	s.displaced = slices.DeleteFunc(s.displaced, func(d displaced) bool { return now-d.at > exile })
+	if now-oldest.Since < tenure || slices.ContainsFunc(s.displaced, func(d displaced) bool { return d.addr == newcomer }) {
 		return false
 	}
+	s.displaced = append(s.displaced, displaced{oldest.Addr, now})
 	s.dismiss(now, oldest.Addr)
 	return true
 }

@@ -138,3 +138,44 @@ func TestOnlyTheBroadcastersOwnManifestsBearWitness(t *testing.T) {
 		t.Errorf("the origin believes in %+v, and hung up on %v", m, s.Left)
 	}
 }
+
+func TestAfterAnOutageEveryBaseLeavesBeforeAnyOtherLayer(t *testing.T) {
+	s := newStudio(t, 3)
+	s.crowd(8)
+	s.Now += 5 * time.Second
+	for child := range s.children {
+		s.join(child, 100_000)
+	}
+	backlog := s.show.Live(s.Now)
+	s.run(3 * time.Second)
+	left := map[wire.Ref]bool{}
+	for _, f := range s.Sent {
+		m, ok := f.Message().(*wire.Piece)
+		if !ok || m.Piece == stream.ManifestPiece {
+			continue
+		}
+		if left[m.Ref] = true; s.show.Segment(m.Seq).LayerOf(m.Piece) > 0 {
+			break
+		}
+	}
+	for seq := s.show.First; seq <= backlog; seq++ {
+		for piece := range (s.show.Segment(seq).Upto(1) &^ stream.Only(stream.ManifestPiece)).All() {
+			if !left[wire.Ref{Seq: seq, Piece: piece}] {
+				t.Fatalf("an upper layer left before block %d of segment %d", piece, seq)
+			}
+		}
+	}
+}
+
+func TestAChildThatMadeWayCannotDisplaceAnotherAtOnce(t *testing.T) {
+	s := newStudio(t, 2)
+	s.crowd(40)
+	s.run(20 * time.Second)
+	s.Wipe()
+	s.join(ann, 100_000)
+	displaced := s.Left[0]
+	s.Wipe()
+	if s.join(displaced, 4e9); len(s.Left) != 1 || !s.HungUp(displaced) {
+		t.Errorf("when %d came back, the origin hung up on %v", displaced, s.Left)
+	}
+}

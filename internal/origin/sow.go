@@ -20,13 +20,15 @@ const (
 	// it counts as declinedWorth of one: the piece may be about already.
 	offerLife     = 500 * time.Millisecond
 	declinedWorth = 0.35
-	// baseFavour is how many copies of the base are sent for each of the other layers.
+	// The base is sent baseLead times before any other layer is sent at all, and then
+	// baseFavour times for each copy of the others.
+	baseLead   = 2
 	baseFavour = 1.5
 	// From probeAge of its delay, a piece is offered to one child after another until
 	// one declines it (baseProof, for the base), in case all who took it kept it to
-	// themselves. These probes rank just behind the first copy of a new piece, and
-	// any further offers behind everything. If a probe has been taken by verdictAge,
-	// the child who had the piece first is doubted.
+	// themselves. These probes rank just behind the first copy of a new piece, or
+	// ahead while the base lacks its lead, and any further offers behind everything. If a
+	// probe has been taken by verdictAge, the child who had the piece first is doubted.
 	baseProof  = 2
 	probeRank  = 0.9
 	spareRank  = 1000
@@ -34,6 +36,9 @@ const (
 	verdictAge = 0.45
 	// doubtGain is the weight of one such verdict.
 	doubtGain = 0.1
+	// A base block that is still being taken after that is late. It no longer waits for
+	// one child at a time, and gets lateFavour times the copies of a young one.
+	lateFavour = 2
 )
 
 // seed follows the offers made of one segment's pieces.
@@ -56,21 +61,32 @@ type sowing struct {
 // spread ranks a piece for the next offer, lowest first. While the piece is
 // young it is the number of copies that are out or on their way.
 func (sd *seed) spread(now mesh.Time, piece int) float64 {
-	p, copies := &sd.pieces[piece], sd.Copies(piece)
+	p, copies, base := &sd.pieces[piece], sd.Copies(piece), sd.LayerOf(piece) == 0
 	untaken, pending := max(p.offers-copies, 0), now-p.last < offerLife
-	favour, proof := 1.0, 1
-	if sd.LayerOf(piece) == 0 {
-		favour, proof = baseFavour, baseProof
+	declined := untaken - p.untakenAtProbe
+	favour, lead := 1.0, 0.0
+	if base {
+		favour, lead = baseFavour, baseLead
 	}
-	switch {
-	case !sd.probed && pending:
-		return float64(copies+untaken) / favour
-	case !sd.probed || copies == 0:
-		return (float64(copies) + declinedWorth*float64(untaken)) / favour
-	case !pending && untaken-p.untakenAtProbe < proof:
-		return probeRank / favour
+	switch young := sd.young(piece); {
+	case young && pending:
+		return (float64(copies+untaken) - lead) / favour
+	case young:
+		return (float64(copies) + declinedWorth*float64(untaken) - lead) / favour
+	case base && declined < baseProof && !pending:
+		return min(float64(copies-1)+probeRank-lead, probeRank) / favour
+	case base && declined <= baseProof && sd.judged:
+		return float64(copies+untaken) / favour / lateFavour
+	case !base && declined < 1 && !pending && copies > 0:
+		return probeRank
 	}
 	return spareRank + float64(p.offers)/favour
+}
+
+// young reports whether a piece is still getting its first copies. After an outage
+// the base gets one however old it is, and the rest only while they can be of use.
+func (sd *seed) young(piece int) bool {
+	return !sd.probed || sd.Copies(piece) == 0 && (sd.LayerOf(piece) == 0 || !sd.judged)
 }
 
 func (sd *seed) blocks() stream.Set {
@@ -128,12 +144,24 @@ func (s *Seeder) sow(now mesh.Time) {
 			continue
 		}
 		s.offer(now, c, sd.seq, stream.Only(piece))
-		p := &sd.pieces[piece]
-		if p.offers, p.last = p.offers+1, now; sd.Copies(piece) == 0 {
-			p.first = c.Addr
-		}
-		s.credit -= float64(sd.Len(piece))
+		s.credit -= sd.offered(now, piece, c.Addr)
 	}
+}
+
+// offered notes an offer, and returns the bytes that it can be expected to take. One
+// that others have declined is cheap, or proving what is about would idle the uplink.
+func (sd *seed) offered(now mesh.Time, piece int, to mesh.Addr) (bytes float64) {
+	p, copies := &sd.pieces[piece], sd.Copies(piece)
+	if bytes = float64(sd.Len(piece)); sd.probed || now-p.last > offerLife {
+		bytes *= float64(copies+1) / float64(p.offers+1)
+	}
+	if sd.young(piece) {
+		p.untakenAtProbe = max(p.offers-copies, 0)
+	}
+	if p.offers, p.last = p.offers+1, now; copies == 0 {
+		p.first = to
+	}
+	return bytes
 }
 
 func (s *Seeder) leastSpread(now mesh.Time) (best *seed, bestPiece int) {

@@ -104,8 +104,7 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 			c.appetite += float64(slot.Len(w.Piece))
 		}
 		// A viewer earns each request that it may have open by a delivery. Whoever
-		// takes more is served nothing for as long as it stays. That can befall an honest
-		// one after a stall, and costs it one of its parents.
+		// takes more is served nothing for as long as it stays.
 		if c.Offered == nil && c.open > c.served+1 {
 			c.fast(mesh.Never)
 			s.cancel(c) // or every new victim would be worth two blocks
@@ -202,12 +201,15 @@ func (s *Server) send(now mesh.Time, c *Child, slot *Slot, piece int) {
 	ref, data := wire.Ref{Seq: slot.Seq, Piece: piece}, slot.Pieces[piece]
 	s.up.SendPiece(now, c.Addr, wire.Piece{Ref: ref, Wait: s.Wait(now) + s.up.time(len(data))}, data)
 	s.served[min(slot.LayerOf(piece), 1)] += int64(len(data))
-	slot.copies[piece] = min(slot.copies[piece], math.MaxUint8-1) + 1
 	c.served, c.unreceipted = c.served+1, c.unreceipted || piece != stream.ManifestPiece
 	if c.Offered != nil {
 		o := c.Offer(slot.Seq)
 		o.once, o.twice = o.once|stream.Only(piece), o.twice|o.once&stream.Only(piece)
+		if o.twice.Has(piece) {
+			return // a repeat spreads it no further
+		}
 	}
+	slot.copies[piece] = min(slot.copies[piece], math.MaxUint8-1) + 1
 }
 
 // refuse sends the refusal that has been gathered, if any.
