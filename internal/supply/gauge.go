@@ -19,7 +19,7 @@ const (
 	sampleGap = 30 * time.Millisecond
 	// An epoch is one round of measurement: at least this long, with this many
 	// receipts. An uplink that is slow or badly overfull gets few, and makes do
-	// with one after longEpoch.
+	// with one after longEpoch, counted from that block so that others have time to come.
 	epoch         = 400 * time.Millisecond
 	epochReceipts = 4
 	longEpoch     = 1500 * time.Millisecond
@@ -110,7 +110,7 @@ func (g *gauge) receipt(now mesh.Time, r wire.Receipt) (proof departure, overful
 		}
 	}
 	n, age := len(g.receipts), now-g.began
-	if n >= epochReceipts && age >= epoch || n >= 1 && age >= longEpoch || n >= len(g.timed) {
+	if n >= epochReceipts && age >= epoch || n >= 1 && min(age, now-g.receipts[0].at) >= longEpoch || n >= len(g.timed) {
 		if overfull = g.judge(); overfull {
 			g.cut = now
 		}
@@ -145,7 +145,8 @@ func (g *gauge) review(now mesh.Time) {
 func (g *gauge) judge() (overfull bool) {
 	queued := func(d departure) time.Duration { return d.delay - g.time(int(d.size)) }
 	slices.SortFunc(g.receipts, func(a, b departure) int { return cmp.Compare(queued(a), queued(b)) })
-	q, d := queued(g.receipts[len(g.receipts)/4]), g.receipts[len(g.receipts)/2]
+	n := len(g.receipts)
+	q, d := queued(g.receipts[max(n/4, min(n/3, 1))]), g.receipts[n/2] // from three on, one cannot decide
 
 	tested := slices.ContainsFunc(g.receipts, func(d departure) bool {
 		return queued(d) < clearDelay && g.time(int(d.run)) >= provingRun

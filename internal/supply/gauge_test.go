@@ -135,3 +135,29 @@ func TestAChildHasNoSayOnTheUploadUntilItIsSentABlock(t *testing.T) {
 		t.Errorf("eve talked the estimate down to %.0f", s.up.Rate())
 	}
 }
+
+// report has each child in turn fetch a block, and says how long each took.
+func (s *shop) report(gap time.Duration, delays map[mesh.Addr]time.Duration, order ...mesh.Addr) {
+	for _, child := range order {
+		sent := wire.StampAt(s.Now)
+		s.Say(child, script.Ask(s.seq, 0, 1))
+		s.Run(gap)
+		s.Say(child, &wire.Request{Aim: 1, HasReceipt: true, Receipt: wire.Receipt{Sent: sent, Delay: delays[child]}})
+	}
+}
+
+func TestTheFirstReceiptAfterALullDoesNotDecideAlone(t *testing.T) {
+	s := newShop(t, 500_000, ann, bob, eve)
+	s.Run(2 * time.Second)
+	if s.report(400*time.Millisecond, map[mesh.Addr]time.Duration{eve: time.Minute}, eve, ann, bob, ann); s.up.Rate() < 500_000 {
+		t.Errorf("eve talked the estimate down to %.0f", s.up.Rate())
+	}
+}
+
+func TestOneReceiptInThreeDoesNotHideAQueue(t *testing.T) {
+	s := newShop(t, 500_000, ann, bob, eve)
+	const queue = 600 * time.Millisecond
+	if s.report(queue, map[mesh.Addr]time.Duration{ann: queue, bob: queue}, eve, ann, bob); s.up.Rate() == 500_000 {
+		t.Error("the estimate was not cut")
+	}
+}
