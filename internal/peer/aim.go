@@ -78,13 +78,14 @@ func (p *Peer) linkLayers() int {
 	return layers
 }
 
-// baseInTrouble reports whether the viewer is fetching upper layers of a segment
-// whose base is far behind. It then gives up all but the base for a while,
+// baseInTrouble reports whether the base of some segment is far behind, and not just
+// because the viewer is new. It then gives up all but the base for a while,
 // without waiting for the tide, which may be wrong or may not share its trouble.
 func (p *Peer) baseInTrouble(now mesh.Time) bool {
 	for slot := range p.server.All() {
-		base := slot.Upto(1)
-		if p.window.at(slot.Seq).aim > 1 && p.age(now, slot.Manifest) > troubleAge && float64((base&^slot.Have).Len()) > rescueLack*float64(base.Len()) {
+		base, aim := slot.Upto(1), p.window.at(slot.Seq).aim
+		catchingUp := !p.playout.started || p.age(p.joined, slot.Manifest) >= 0
+		if (aim > 1 || aim == 1 && !catchingUp) && p.age(now, slot.Manifest) > troubleAge && float64((base&^slot.Have).Len()) > rescueLack*float64(base.Len()) {
 			return true
 		}
 	}

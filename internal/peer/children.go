@@ -57,7 +57,7 @@ func (p *Peer) onSubscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	} else if !p.related(from) {
 		p.up.Answered(now)
 	}
-	if p.server.Child(from) == nil && !p.roomForChild(invited, m.Aim) {
+	if p.choked(now) || p.server.Child(from) == nil && !p.roomForChild(invited, m.Aim) {
 		p.sendContacts(now, from)
 		p.dismiss(now, from)
 		p.release(from)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/supply"
 	"layermesh/internal/wire"
 )
 
@@ -112,7 +113,7 @@ func (p *Peer) sendContacts(now mesh.Time, to mesh.Addr) {
 	var room [maxParents + namedChildren]mesh.Addr
 	m := wire.Contacts{Parents: room[:0:maxParents], Children: room[maxParents:maxParents]}
 	for i := range p.parents.each() {
-		if q := &p.parents.all[i]; q.proven() && !q.helper() && q.addr != to && q.addr != mesh.Origin && !q.quiet(now) {
+		if q := &p.parents.all[i]; q.proven() && !q.helper() && !supply.Feeble(q.report.Upload) && q.addr != to && q.addr != mesh.Origin && !q.quiet(now) {
 			m.Parents = append(m.Parents, q.addr)
 		}
 	}
@@ -121,7 +122,7 @@ func (p *Peer) sendContacts(now mesh.Time, to mesh.Addr) {
 
 	children := p.server.Children()
 	for range min(len(children), namedChildren) {
-		if c := children[p.rng.IntN(len(children))]; c.Addr != to && c.Aim > 0 && !c.Glutton && !slices.Contains(m.Children, c.Addr) {
+		if c := children[p.rng.IntN(len(children))]; c.Addr != to && c.Aim > 0 && !c.Glutton && !supply.Feeble(c.Upload) && !slices.Contains(m.Children, c.Addr) {
 			m.Children = append(m.Children, c.Addr)
 		}
 	}

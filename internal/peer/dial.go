@@ -17,10 +17,13 @@ const (
 	dialDoubt   = 800 * time.Millisecond
 	dialTimeout = 5 * time.Second
 	// A viewer may spend a second's upload on handshakes in a burst, up to freeDials
-	// of them, and then 1/dialDivisor of it, or it would spend the base on looking for
-	// the base.
-	freeDials   = 24
-	dialDivisor = 30
+	// of them, and then dialShare of it, or it would spend the base on looking for the
+	// base. If it is more, it may spend idleDialShare of what would go unused.
+	freeDials     = 24
+	dialShare     = 1.0 / 30
+	idleDialShare = 0.15
+	// dialDebt is how many handshakes one that is nearly cut off may have in advance.
+	dialDebt = 4
 	// unansweredCost is the part of a handshake that is spent even if nobody answers.
 	unansweredCost = 0.2
 )
@@ -80,7 +83,7 @@ func (p *Peer) dial(now mesh.Time, c contact, r role) bool {
 		p.abandonDial(0)
 	}
 	p.dials = append(p.dials, dial{c, r, now})
-	p.payForDial(now, unansweredCost)
+	p.dialCredit -= unansweredCost
 	p.up.Dial(now, c.addr, c.via)
 	return true
 }
@@ -99,20 +102,26 @@ func (p *Peer) worthDialing(now mesh.Time, c contact, r role) bool {
 	return p.parents.index(c.addr) < 0 && !p.contacts.doubted.has(now, c.addr)
 }
 
-func (p *Peer) payForDial(now mesh.Time, part float64) {
-	burst := min(freeDials, time.Duration(p.up.Rate()/supply.HandshakeBytes))
-	p.dialled = max(p.dialled, now-burst*p.dialGap()) + time.Duration(part*float64(p.dialGap()))
+// dialsASecond returns how many handshakes would fill the viewer's uplink.
+func (p *Peer) dialsASecond() float64 { return p.up.Rate() / supply.HandshakeBytes }
+
+// saveForDials adds a tick's savings to what the viewer may spend on handshakes.
+func (p *Peer) saveForDials() {
+	saved := max(dialShare, idleDialShare*p.tide.idle) * p.dialsASecond() * tick.Seconds()
+	p.dialCredit = min(max(p.dialCredit, -dialDebt)+saved, p.dialsASecond(), freeDials)
 }
 
-// dialGap returns the time between dials that the viewer can keep up.
-func (p *Peer) dialGap() time.Duration {
-	return time.Duration(min(supply.HandshakeBytes*dialDivisor/p.up.Rate(), 2) * float64(time.Second))
-}
-
-// mayDial reports whether the viewer can afford a handshake. One that is nearly
-// cut off may run into debt.
+// mayDial reports whether the viewer can afford a handshake. Those in progress must
+// leave some of a second's upload free, or each would hold up the rest until it was doubted.
 func (p *Peer) mayDial(now mesh.Time) bool {
-	return p.dialled < now || p.parents.count() < fewParents && p.dialled < now+4*p.dialGap()
+	room := min(max(int(p.dialsASecond())-1, 1), mostDials)
+	switch n := len(p.dials); {
+	case p.choked(now):
+		return n == 0 && p.parents.heardLately(now) < fewParents-1
+	case n >= room && now-p.dials[n-room].at < dialTimeout/2:
+		return false
+	}
+	return p.dialCredit > 0 || p.parents.count() < fewParents && p.dialCredit > -dialDebt
 }
 
 func (p *Peer) abandonDial(i int) {
@@ -123,8 +132,12 @@ func (p *Peer) abandonDial(i int) {
 
 // Connected implements [mesh.Machine].
 func (p *Peer) Connected(now mesh.Time, to mesh.Addr) {
-	p.payForDial(now, 1-unansweredCost)
-	switch i := p.dialing(to); {
+	p.dialCredit -= 1 - unansweredCost
+	i := p.dialing(to)
+	if i >= 0 {
+		p.witness(now, to, now-p.dials[i].at > slowDial)
+	}
+	switch {
 	case i < 0 || p.left:
 		p.release(to)
 	case p.dials[i].role == asParent:

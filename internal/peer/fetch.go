@@ -26,6 +26,8 @@ const (
 	rescueAge  = 0.25
 	rescueWait = 250 * time.Millisecond
 	rescueLack = 0.4
+	// mainstay is the part of the supply from which one parent's share is much of it.
+	mainstay = 0.4
 	// keepalive is how often a parent hears from a child with nothing to ask.
 	keepalive = 2 * time.Second
 )
@@ -79,7 +81,7 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 	}
 	// An answer may be waiting in the viewer's own downlink, and asking again
 	// would only lengthen that queue.
-	seen := now - p.down.lag
+	seen, silent := now-p.down.lag, uint32(0)
 	for i := len(p.open) - 1; i >= 0; i-- {
 		r := &p.open[i]
 		q := &p.parents.all[r.parent]
@@ -89,15 +91,19 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 		}
 		switch {
 		case seen > r.at+abandonAfter:
+			q.earned-- // the request may yet arrive, and count against the limit
 			p.closeRequest(r.parent, r.Ref)
 		case seen > r.overdue || q.quiet(now):
-			if !r.failed {
-				r.failed = true
-				q.failures += silenceCost
+			if !r.failed && !p.choked(now) {
+				silent |= 1 << r.parent
 			}
+			r.failed = true
 		case seg != nil && (seen < r.at+q.rtt+rescueWait || !p.endangered(now, r.Ref)):
 			seg.asked |= stream.Only(r.Piece)
 		}
+	}
+	for i := range members(silent) { // once, however many requests one stall held up
+		p.parents.all[i].failures += silenceCost
 	}
 }
 
@@ -130,7 +136,7 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 		if p.cfg.Rules.InTurn > 0 {
 			slots = supply.MaxOpen
 		}
-		slots = min(slots, 1+q.delivered) // trust is earned
+		slots = min(slots, 1+q.earned) // trust is earned
 		if q.addr == mesh.Origin {
 			slots = supply.MaxOpen // it rations by what it offers
 		}
@@ -138,7 +144,8 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 			Addr: q.addr, Open: q.open, Delivered: q.delivered,
 			Slots: slots - q.open, RTT: q.rtt, Wait: max(q.ready-now, 0),
 			Upload: max(q.report.Upload, 1), Share: q.report.Share,
-			Origin: q.addr == mesh.Origin, Doubtful: !q.proven() && (q.via == 0 || p.playout.started) || q.failures >= silenceCost,
+			Origin: q.addr == mesh.Origin, Mainstay: p.tide.supply > 0 && q.report.Share >= mainstay*p.tide.supply,
+			Doubtful: !q.proven() && (q.via == 0 || p.playout.started) || q.failures >= silenceCost,
 		}
 		if slots > q.open {
 			free |= 1 << i

@@ -60,7 +60,7 @@ func schedule(wants, parents string, room float64) string {
 		}
 		r.Sources = append(r.Sources, peer.Source{
 			Slots: int(ts.number("slots", 1)), RTT: ts.seconds("rtt", 0.05), Wait: ts.seconds("wait", 0),
-			Upload: ts.number("upload", 1e6), Origin: ts[0] == "origin", Doubtful: ts.has("doubtful"),
+			Upload: ts.number("upload", 1e6), Origin: ts[0] == "origin", Mainstay: ts.has("mainstay"), Doubtful: ts.has("doubtful"),
 		})
 	}
 
@@ -85,6 +85,7 @@ func TestWhatIsAskedOfWhom(t *testing.T) {
 		{"each request lengthens its queue", "age=0.7 | age=0.3", "ann ab slots=9 upload=50000 | bob ab upload=40000", "a from ann, b from bob"},
 		{"the origin is spared", "", "origin a | ann a wait=1", "a from ann"},
 		{"unless nobody else has it", "", "origin a", "a from origin"},
+		{"or it is much of the supply", "", "origin a mainstay | ann a wait=1", "a from origin"},
 		{"a doubtful parent is tried on a young block", "age=0.1", "ann a wait=0.5 | eve a doubtful", "a from eve"},
 		{"but not on an old one", "age=0.8", "ann a wait=0.5 | eve a doubtful", "a from ann"},
 		{"nothing that would come too late", "age=0.95", "ann a upload=5000", ""},

@@ -36,8 +36,10 @@ const (
 	silenceCost  = 8
 	// noExcuse is the upload, if claimed, at which silence cannot be mere slowness.
 	noExcuse = 500_000
-	// originRetry is how often a former child of the origin tries to get back to it.
-	originRetry = 400 * time.Millisecond
+	// originRetry is how often a former child of the origin tries to get back to it. An
+	// unanswered try is given dialDoubt, and the time to send originPatience handshakes.
+	originRetry    = 400 * time.Millisecond
+	originPatience = 4
 )
 
 // parentsShort returns how many more reliable parents the viewer needs.
@@ -59,6 +61,7 @@ func (p *Peer) reviewDegree() {
 	if i := p.parents.index(mesh.Origin); i >= 0 && p.tide.supply > 0 {
 		ideal = min(ideal, max(ideal*(1-p.parents.all[i].report.Share/p.tide.supply)+1, fewParents+2))
 	}
+	ideal = min(ideal, max(1+p.dialsASecond(), fewParents)) // on a feeble uplink, each costs too much to find and to ask
 	if p.tide.aim == 0 {
 		ideal = queuedParents
 	}
@@ -91,7 +94,7 @@ func (p *Peer) addParent(now mesh.Time, c contact) {
 		return
 	}
 	p.parents.used |= 1 << i
-	p.parents.addrs[i], p.parents.all[i] = c.addr, parent{contact: c, since: now, heard: now}
+	p.parents.addrs[i], p.parents.all[i] = c.addr, parent{contact: c, since: now, heard: now, offered: now, fetched: p.fetched()}
 	if c.addr == mesh.Origin {
 		// Show it how far the stream has got, in case it has forgotten.
 		if m := p.server.Newest(); m != nil {
@@ -111,6 +114,7 @@ func (p *Peer) subscribe(now mesh.Time, q *parent) {
 		m.Beyond = newest.Seq + 1
 	}
 	q.told, q.toldAim, q.missed = now, m.Aim, false
+	q.subscribed, q.earned = now, 0 // it may have forgotten the viewer, and start its count afresh
 	p.up.Send(now, q.addr, m.Append(p.up.Buffer()))
 }
 
@@ -167,8 +171,8 @@ func (p *Peer) mostCrowdedParent() (worst *parent) {
 
 // findParents dials until the viewer has, or soon will have, the parents it needs.
 func (p *Peer) findParents(now mesh.Time) {
-	if via := p.parents.originVia; via != 0 && now >= p.parents.originNext {
-		if i := p.dialing(mesh.Origin); i >= 0 && now-p.dials[i].at > dialDoubt {
+	if via := p.parents.originVia; via != 0 && now >= p.parents.originNext && (!p.choked(now) || p.mayDial(now)) {
+		if i := p.dialing(mesh.Origin); i >= 0 && now-p.dials[i].at > dialDoubt+time.Duration(originPatience/p.dialsASecond()*float64(time.Second)) {
 			p.abandonDial(i)
 		}
 		p.dial(now, contact{mesh.Origin, via}, asChild)
@@ -241,7 +245,7 @@ func (p *Peer) reviewParents(now mesh.Time) {
 			p.unsubscribe(now, q.addr)
 		case !q.proven() && q.failures >= silenceCost && q.report.Upload > noExcuse:
 			p.shun(now, q.addr)
-		case !q.proven() && q.failures >= silenceCost:
+		case !q.proven() && q.failures >= silenceCost, p.barren(now, q):
 			p.contacts.doubted.add(q.addr, now+doubting)
 			p.unsubscribe(now, q.addr)
 		case q.failures >= mostFailures, !q.proven() && now-q.since > trial && (q.via == 0 || p.parentsShort() < 0):
@@ -256,6 +260,15 @@ func (p *Peer) reviewParents(now mesh.Time) {
 		p.unsubscribe(now, worst.addr)
 	}
 }
+
+// barren reports whether a parent has offered nothing for as long as a trial, while
+// others sent that much of the base, or has lost every request that it would allow.
+func (p *Peer) barren(now mesh.Time, q *parent) bool {
+	idle := now-q.offered > trial && float64(p.fetched()-q.fetched) > p.window.format.Rate(1)*trial.Seconds()
+	return idle && !q.helper() || q.earned < 0
+}
+
+func (p *Peer) fetched() int64 { return p.stats.FromOrigin + p.stats.FromPeers }
 
 // reachOut tries for more parents than usual while those that the viewer has are
 // failing it, since they may all be cut off together. Afterwards it goes back to

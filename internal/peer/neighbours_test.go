@@ -107,3 +107,26 @@ func TestAViewerDoesNotHammerASilentTracker(t *testing.T) {
 		t.Errorf("it said Hello %d times in a minute", n)
 	}
 }
+
+func TestAParentThatStopsOfferingIsReplacedButNotForAPauseInTheFeed(t *testing.T) {
+	v := watching(t, ann, eve)
+	v.offAir = v.Now
+	if v.run(20 * time.Second); v.Told(ann, wire.KindUnsubscribe) || v.Told(eve, wire.KindUnsubscribe) {
+		t.Fatal("a parent was dropped while there was nothing to offer")
+	}
+
+	v = watching(t, ann, eve)
+	v.parent(eve).holds = func(stream.Segment) stream.Set { return stream.Only(stream.ManifestPiece) }
+	if v.run(10 * time.Second); v.Told(ann, wire.KindUnsubscribe) || !v.Told(eve, wire.KindUnsubscribe) {
+		t.Error("eve should have been dropped, and ann not")
+	}
+}
+
+func TestOneStallDoesNotCostAGoodParent(t *testing.T) {
+	v := watching(t, ann)
+	v.parent(ann).withholdBlocks()
+	v.wipe()
+	if v.run(3 * time.Second); v.asked(ann) < 4 || v.Told(ann, wire.KindUnsubscribe) {
+		t.Errorf("ann was dropped, or was asked for only %d blocks", v.asked(ann))
+	}
+}

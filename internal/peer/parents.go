@@ -25,16 +25,19 @@ const (
 // parent is a node that this one fetches from.
 type parent struct {
 	contact
-	report   wire.Report
-	since    mesh.Time
-	heard    mesh.Time
-	told     mesh.Time // when it was last sent a Request or Subscribe
-	toldAim  int
-	ready    mesh.Time // when it expects to have emptied its queue
-	rtt      time.Duration
-	answered bool // it has sent an advert
-	ahead    bool // since the last new manifest, it has advertised a segment beyond the window
-	missed   bool // one of its adverts could not be used, so it must be asked again
+	report     wire.Report
+	since      mesh.Time
+	heard      mesh.Time
+	subscribed mesh.Time // when it was last sent a Subscribe
+	offered    mesh.Time // when it last advertised a block
+	fetched    int64     // the bytes that the viewer had fetched by then
+	told       mesh.Time // when it was last sent a Request or Subscribe
+	toldAim    int
+	ready      mesh.Time // when it expects to have emptied its queue
+	rtt        time.Duration
+	answered   bool // it has sent an advert
+	ahead      bool // since the last new manifest, it has advertised a segment beyond the window
+	missed     bool // one of its adverts could not be used, so it must be asked again
 
 	transit    wire.Stamp // the shortest delay seen on the link, plus the clocks' difference
 	hasReceipt bool
@@ -42,6 +45,7 @@ type parent struct {
 
 	open      int // requests
 	delivered int // blocks, ever
+	earned    int // requests that may be open, beyond the first
 	referrals int // Contacts that it has sent, less those asked for
 	failures  int // requests refused or overdue since the last block
 }
@@ -62,7 +66,6 @@ type parents struct {
 	addrs  [maxParents]mesh.Addr // apart, for a quick search
 	all    [maxParents]parent
 
-	slowAnswer mesh.Addr // the parent whose manifest was the latest, if its request was held up
 	originVia  mesh.Addr // if the origin was a parent and was lost, how to reach it
 	originNext mesh.Time // when to try
 }

@@ -17,6 +17,7 @@
 //	fetch.go         a round of requests
 //	greedy.go        which piece to ask of which parent
 //	downlink.go      how fast to ask
+//	choke.go         an uplink too slow even for requests
 //	receive.go       adverts, refusals and pieces coming in
 //	advertise.go     when to tell the children
 //	playout.go       handing segments to the player
@@ -102,24 +103,25 @@ type Peer struct {
 	up     *supply.Uplink
 	server *supply.Server
 	down   downlink
+	choke  choke
 
 	joined, nextTick mesh.Time
 	ticks            int
 	left             bool
 	stats            Stats
 
-	intro     introduction
-	clock     clock
-	parents   parents
-	dials     []dial
-	dialled   mesh.Time // when its dials so far will have been paid for
-	contacts  contacts
-	tide      tide
-	window    window
-	open      []request
-	playout   playout
-	news      news
-	admission admission
+	intro      introduction
+	clock      clock
+	parents    parents
+	dials      []dial
+	dialCredit float64 // handshakes that it can afford
+	contacts   contacts
+	tide       tide
+	window     window
+	open       []request
+	playout    playout
+	news       news
+	admission  admission
 
 	// Scratch space, kept to spare the allocator.
 	round   Round
@@ -142,7 +144,7 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player Player, rng *rand.R
 	return &Peer{
 		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, player: player,
 		up: up, server: server, down: newDownlink(now, cfg.Download),
-		joined: now, nextTick: now,
+		joined: now, nextTick: now, dialCredit: freeDials,
 		intro:     introduction{appointment: mesh.Never, earliest: now},
 		parents:   parents{wanted: leastParents},
 		admission: admission{since: now},
@@ -244,8 +246,11 @@ func (p *Peer) onTick(now mesh.Time) {
 		p.moveTide(now)
 		p.play(now)
 	}
+	p.saveForDials()
 	p.findParents(now)
-	p.fetch(now)
+	if p.ticks%p.ticksToRound() == 0 {
+		p.fetch(now)
+	}
 	p.advertise(now)
 	p.ticks++
 }

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"math/bits"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -34,6 +33,7 @@ type playout struct {
 	fellShort bool      // the last segment had fewer layers than were aimed for
 	dark      int       // segments wanted and skipped, in a row
 	blank     int       // recent skips, wanted or not, less the pictures since
+	company   int       // how many parents it was hearing from at the last picture
 	darkAt    mesh.Time // when the last of them was
 	offAirAt  mesh.Time // when the stream was last seen to have stopped
 	letDown   float64   // the share of recent segments that were wanted and skipped
@@ -69,20 +69,28 @@ func (p *Peer) nextDue(now mesh.Time) (due mesh.Time, sure bool) {
 	return newest.Due + ahead, p.playout.started && ahead <= mostPresumed && p.carriesOn(now)
 }
 
-// carriesOn reports whether the broadcast seems to go on without the viewer: it
-// hears from nobody, or most parents have a manifest that it has failed to fetch.
+// carriesOn reports whether the broadcast seems to go on without the viewer: most
+// parents have a manifest that it has failed to fetch, or it cannot tell. That takes
+// the origin or a few others for witnesses, since the last one or two that a viewer
+// hears from are likely to be as cut off as it is. Nor is a parent a witness if it
+// leaves requests unanswered.
 func (p *Peer) carriesOn(now mesh.Time) bool {
-	var ahead uint32
-	if p.window.known() {
-		ahead = p.window.at(p.window.next).holders[stream.ManifestPiece]
+	var holders uint32
+	for i := range p.window.segments {
+		holders |= p.window.segments[i].holders[stream.ManifestPiece]
 	}
+	witnesses, ahead, enough := 0, 0, min(max(p.playout.company/2, 1), fewParents)
 	for i := range p.parents.each() {
-		if p.parents.all[i].ahead {
-			ahead |= 1 << i
+		if q := &p.parents.all[i]; q.answered && !q.quiet(now) && q.failures < silenceCost {
+			if witnesses++; q.ahead || holders&(1<<i) != 0 {
+				ahead++
+			}
+			if q.addr == mesh.Origin {
+				enough = 1
+			}
 		}
 	}
-	alive := p.parents.heardLately(now)
-	return alive == 0 || 2*bits.OnesCount32(ahead) > alive && (bits.OnesCount32(ahead) > 1 || !p.playout.started)
+	return witnesses < enough || p.choked(now) || 2*ahead > witnesses && (ahead > 1 || !p.playout.started)
 }
 
 // play plays or skips every segment that has fallen due.
@@ -147,7 +155,7 @@ func (p *Peer) pass(now mesh.Time, layers int) {
 		p.stats.Layers = layers
 		p.playout.onTime += fade * (float64(min(layers, 1)) - p.playout.onTime)
 		if layers > 0 {
-			p.stats.Played++
+			p.stats.Played, p.playout.company = p.stats.Played+1, p.parents.heardLately(now)
 		} else {
 			p.stats.Skipped++
 		}

@@ -11,9 +11,6 @@ import (
 	"layermesh/internal/wire"
 )
 
-// chokeDelay is how long a request must be held up to show that the uplink is choked.
-const chokeDelay = 500 * time.Millisecond
-
 var errBadBlock = errors.New("block does not match its manifest")
 
 func (p *Peer) onAdvert(now mesh.Time, i int, f mesh.Frame) error {
@@ -28,6 +25,7 @@ func (p *Peer) onAdvert(now mesh.Time, i int, f mesh.Frame) error {
 		q.transit = transit
 	} else {
 		p.down.advertDelayed(late)
+		p.missManifest(now, i, now-late)
 	}
 	q.ready = now + m.Wait
 	if m.HasReport {
@@ -38,6 +36,9 @@ func (p *Peer) onAdvert(now mesh.Time, i int, f mesh.Frame) error {
 		if q.ahead = seg == nil && h.Seq >= p.window.next; seg == nil {
 			q.missed = q.missed || q.ahead
 			continue
+		}
+		if h.Pieces&^stream.Only(stream.ManifestPiece) != 0 {
+			q.offered, q.fetched = now, p.fetched()
 		}
 		if slot := p.server.Slot(h.Seq); slot != nil {
 			h.Pieces &^= slot.Have
@@ -88,11 +89,15 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	late := (wire.StampAt(now) - m.Sent).Since(q.transit)
 	if m.Piece == stream.ManifestPiece {
 		if asked {
-			p.timeRequest(now, q, now-r.at, late)
+			q.rtt = min(q.rtt, now-r.at)
+			p.witness(now, q.addr, r.heldUp(q, now-late))
 		}
 		return p.onManifest(now, m.Seq, f.Body)
 	}
 
+	if asked && r.at >= q.subscribed {
+		q.earned++
+	}
 	size := int64(len(f.Body))
 	q.ready = now + m.Wait
 	p.down.delayed(late - time.Duration(float64(size)/max(q.report.Upload, 1)*float64(time.Second)))
@@ -114,23 +119,6 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	p.news.gained(bits.OnesCount32(p.window.at(m.Seq).holders[m.Piece]))
 	q.delivered, q.failures = q.delivered+1, 0
 	return nil
-}
-
-// timeRequest learns from a request for a manifest, which a parent answers at
-// once. What the round trip lost on the way back is known; the rest it lost in the
-// viewer's own uplink, if that happens with two parents in a row.
-func (p *Peer) timeRequest(now mesh.Time, q *parent, took, lateBack time.Duration) {
-	q.rtt = min(q.rtt, took)
-	switch last := p.parents.slowAnswer; {
-	case took-q.rtt-lateBack < chokeDelay:
-		p.parents.slowAnswer = 0
-	case last != 0 && last != q.addr:
-		p.up.Choked(now)
-		p.dialled = max(p.dialled, now+p.dialGap()) // its parents are not to blame
-		p.parents.slowAnswer = 0
-	default:
-		p.parents.slowAnswer = q.addr
-	}
 }
 
 func (p *Peer) onManifest(now mesh.Time, seq uint32, raw []byte) error {

@@ -54,8 +54,13 @@ type Source struct {
 	Wait          time.Duration // how long a request would queue there
 	Upload, Share float64
 	Origin        bool
+	Mainstay      bool // much of the supply is its share alone
 	Doubtful      bool // it has yet to deliver, or has been failing to
 }
+
+// scarce reports whether the source should be spared what others can send. An origin
+// that is the mainstay has few besides its children to feed, and would only be left idle.
+func (s *Source) scarce() bool { return s.Origin && !s.Mainstay }
 
 // Time returns how long the source takes to send so many bytes.
 func (s *Source) Time(bytes int) time.Duration {

@@ -42,7 +42,7 @@ func (p *Peer) takeStock(now mesh.Time, layers, aim int) {
 			p.stepBack(now)
 		}
 	}
-	p.setState(now, p.stateFor(layers))
+	p.setState(now, p.stateFor(now, layers))
 }
 
 // withoutNews tells a viewer why no segment is falling due. The broadcast is off
@@ -66,13 +66,13 @@ func (p *Peer) hadItsChance(now mesh.Time) bool {
 }
 
 // stateFor returns what to tell a viewer that is playing so many layers.
-func (p *Peer) stateFor(layers int) mesh.State {
+func (p *Peer) stateFor(now mesh.Time, layers int) mesh.State {
 	switch {
 	case layers > 0 && p.tide.aim <= 1 && len(p.window.format.Ladder) > 1:
 		return mesh.BaseOnly
 	case layers > 0:
 		return mesh.Playing
-	case p.tide.aim == 0 || p.playout.blank >= mostBlank:
+	case p.tide.aim == 0 || p.playout.blank >= mostBlank || p.choked(now):
 		return mesh.Queued
 	case p.playout.blank > 0 && !p.playout.started:
 		return mesh.Queued // it has had a whole delay to join in

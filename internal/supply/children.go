@@ -143,6 +143,9 @@ func (s *Server) Forget(addr mesh.Addr) bool {
 	if i < 0 {
 		return false
 	}
+	if s.children[i].fasting == mesh.Never {
+		_ = s.charge(s.reviewed, addr, floodPrice) // or it could come back with a clean record
+	}
 	s.cancel(s.children[i])
 	s.addrs, s.children = slices.Delete(s.addrs, i, i+1), slices.Delete(s.children, i, i+1)
 	s.recount()

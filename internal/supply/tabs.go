@@ -17,6 +17,8 @@ const (
 	answerPrice = 30 * time.Millisecond
 	// A node may have manifestsPerSegment times the manifests that it could need.
 	manifestsPerSegment = 4
+	// floodPrice is for leaving after opening more requests than were earned.
+	floodPrice = 2 * time.Minute
 	// leeway is how much it may owe, beyond the price of a full shelf of manifests.
 	leeway = 2 * time.Second
 	// mostTabs bounds the table, at which the oldest is written off. Honest tabs are

@@ -18,6 +18,10 @@ const (
 	lead = 15 * time.Millisecond
 )
 
+// Feeble reports whether an upload is at or near the least that is ever estimated. Such
+// a node is not named to others: each handshake would cost it a second of requests.
+func Feeble(upload float64) bool { return upload > 0 && upload < 1.5*leastRate }
+
 // Uplink is the way out of a node. Everything sent passes through it, so that
 // it can tell when there is room for another block.
 type Uplink struct {
@@ -46,13 +50,17 @@ func (u *Uplink) SetLimit(limit float64) {
 func (u *Uplink) SetFloor(floor float64) { u.floor = floor }
 
 // Choked says that even the smallest messages are queueing in the uplink. No
-// block gets through such a link, so no receipt would ever say so.
-func (u *Uplink) Choked(now mesh.Time) {
+// block gets through such a link, so no receipt would ever say so. It reports
+// whether that is believed.
+func (u *Uplink) Choked(now mesh.Time) bool {
 	if now-u.receipted < longEpoch {
-		return // blocks are getting through, and their receipts will tell
+		return false // blocks are getting through, and their receipts will tell
 	}
-	u.rate = max(u.rate*deepestCut*deepestCut, leastRate)
-	u.step, u.ceiling, u.cut = leastStep, u.rate, now
+	if now-u.cut > longEpoch { // any sooner, it is the same queue again
+		u.rate = max(u.rate*deepestCut*deepestCut, leastRate)
+		u.step, u.ceiling, u.cut = leastStep, u.rate, now
+	}
+	return true
 }
 
 // Review should be called about twice a second on an uplink that is measured.

@@ -13,6 +13,7 @@ import (
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
+	"layermesh/internal/supply"
 	"layermesh/internal/wire"
 )
 
@@ -113,6 +114,9 @@ func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	t.head = t.reply.Append(t.head[:0])
 	t.net.Send(from, mesh.Frame{Head: t.head})
 
+	if supply.Feeble(m.Upload) {
+		return
+	}
 	if len(t.visitors) == mostVisitors {
 		t.Closed(now, t.visitors[t.rng.IntN(mostVisitors)].addr)
 	}

@@ -189,3 +189,11 @@ func FuzzTracker(f *testing.F) {
 		}
 	})
 }
+
+func TestAViewerWithAFeebleUplinkIsAnsweredButNotIntroducedToOthers(t *testing.T) {
+	d := newDesk(t, 0)
+	if d.hello(ann, wire.Hello{Upload: 4000}) == nil {
+		t.Error("ann got no answer")
+	}
+	d.wantContacts(bob, mesh.Origin)
+}

@@ -1,0 +1,81 @@
+package peer
+
+// An uplink can be so slow that even requests queue in it. Every parent then seems
+// to fail, and looking for others only fills it with handshakes. Yet the base can be
+// had for a few hundred bytes a second, if the viewer spends them on nothing else.
+
+import (
+	"time"
+
+	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
+)
+
+const (
+	// A request for a manifest is held up if it takes chokeDelay beyond a round trip,
+	// of which no more than longestTrip is put down to distance. A handshake is held
+	// up if it takes slowDial.
+	chokeDelay  = 500 * time.Millisecond
+	longestTrip = 500 * time.Millisecond
+	slowDial    = 2 * time.Second
+	// chokeSpell is how long the viewer acts on that: about as long as a full queue
+	// takes to drain, so that one that is still full is noticed again in time.
+	chokeSpell = 4 * time.Second
+	// An uplink of briskUplink bytes a second can afford a round of requests in every
+	// tick. A slower one gathers them, since each message is mostly its header.
+	briskUplink = 12_000
+)
+
+// choke is the evidence on the viewer's own uplink.
+type choke struct {
+	witness mesh.Addr // who was last asked for something small, if that was held up
+	until   mesh.Time
+}
+
+// choked reports whether the viewer should take no children, blame no parent, and
+// dial only if it must.
+func (p *Peer) choked(now mesh.Time) bool { return now < p.choke.until }
+
+// ticksToRound returns how many ticks pass between rounds of requests.
+func (p *Peer) ticksToRound() int { return min(1+int(briskUplink/p.up.Rate()), upkeepTicks) }
+
+// heldUp reports whether a request had not reached a parent long after it should
+// have, going by a frame that would have come at the given time but for queues.
+func (r *request) heldUp(q *parent, frame mesh.Time) bool {
+	return frame-r.at > min(q.rtt, longestTrip)+chokeDelay
+}
+
+// missManifest learns from an advert that came before a manifest, which a parent
+// sends at once. In a badly choked uplink, waiting for the answer would take too long.
+func (p *Peer) missManifest(now mesh.Time, i int, advert mesh.Time) {
+	q := &p.parents.all[i]
+	if !q.proven() && (q.via == 0 || q.report.Upload > noExcuse) {
+		return // it may be a liar that never answers
+	}
+	for k := range p.open {
+		if r := &p.open[k]; r.parent == i && r.Piece == stream.ManifestPiece && r.heldUp(q, advert) {
+			p.witness(now, q.addr, true)
+			return
+		}
+	}
+}
+
+// witness notes whether something small was held up on its way to a node. If that
+// happens with two nodes in a row, the fault is the viewer's own.
+func (p *Peer) witness(now mesh.Time, node mesh.Addr, heldUp bool) {
+	c := &p.choke
+	switch {
+	case !heldUp:
+		c.witness = 0
+	case c.witness == 0 || c.witness == node:
+		c.witness = node
+	default:
+		if c.witness = 0; p.up.Choked(now) {
+			c.until = now + chokeSpell
+			p.dismissAll(now)
+			for i := range p.parents.each() {
+				p.parents.all[i].failures = 0
+			}
+		}
+	}
+}

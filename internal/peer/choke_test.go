@@ -1,0 +1,84 @@
+package peer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/lab/script"
+	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
+	"layermesh/internal/wire"
+)
+
+// choke keeps whatever the viewer says from reaching anyone, for a while.
+func (v *viewer) choke(d time.Duration) {
+	v.Hear = nil
+	v.run(d)
+	v.Hear = v.answer
+}
+
+func TestAChokedViewerShedsItsChildrenAndKeepsItsParents(t *testing.T) {
+	v := watching(t, ann, bob, dan)
+	v.Say(cat, v.show.Subscribe(0))
+	v.wipe()
+	before := v.Stats().Upload
+	v.choke(4 * time.Second)
+	if s := v.Stats(); !v.Told(cat, wire.KindDismiss) || s.Parents != 3 || s.Upload > before/4 {
+		t.Errorf("cat was sent %v, and the viewer is left with %+v", script.Heard[wire.Kind](v.Scene, cat), s)
+	}
+	v.wipe()
+	v.Say(ann, &wire.Contacts{Parents: []mesh.Addr{script.Crowd}})
+	if v.choke(2 * time.Second); len(v.Dialled) > 0 {
+		t.Errorf("it dialled %v", v.Dialled)
+	}
+	v.run(40 * time.Second)
+	v.wantLately("333")
+}
+
+func TestOneParentThatSitsOnManifestsDoesNotMakeAViewerThinkItselfChoked(t *testing.T) {
+	v := watching(t, ann, eve)
+	before := v.Stats().Upload
+	v.parent(eve).serve = func(stream.Segment, int) []byte { return nil }
+	if v.run(20 * time.Second); v.Stats().Upload < before {
+		t.Errorf("its upload fell from %.0f to %.0f", before, v.Stats().Upload)
+	}
+}
+
+func TestAViewerThatCannotAskDoesNotSayThatTheBroadcastIsOffAir(t *testing.T) {
+	v := watching(t, ann, bob, cat)
+	v.choke(3 * time.Second)
+	v.offAir = v.Now // as it seems to parents in the same plight
+	v.choke(10 * time.Second)
+	if v.wantLately("000"); slices.Contains(v.states, mesh.OffAir) {
+		t.Errorf("it was told %v", v.states)
+	}
+}
+
+func TestTheLastOfManyParentsIsNoWitnessThatTheBroadcastIsOffAir(t *testing.T) {
+	v := watching(t, ann, bob, cat, dan)
+	v.offAir = v.Now
+	v.run(v.show.Format.Delay + 2*time.Second)
+	v.wantState(mesh.OffAir)
+	for _, q := range v.parents[1:] {
+		q.gone = true
+	}
+	v.run(5 * time.Second)
+	v.wantLately("000")
+}
+
+func TestAFeebleNeighbourIsNotNamedToOthers(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.parent(bob).report = func(r *wire.Report) { r.Upload = 4000 }
+	v.run(time.Second)
+	v.Say(cat, v.show.Subscribe(4000))
+	v.Say(dan, v.show.Subscribe(0))
+	for range 10 {
+		v.Say(dan, wire.KindAskContacts)
+	}
+	for _, m := range script.Heard[*wire.Contacts](v.Scene, dan) {
+		if !slices.Equal(m.Parents, []mesh.Addr{ann}) || len(m.Children) > 0 {
+			t.Fatalf("dan was told of %+v", m)
+		}
+	}
+}
