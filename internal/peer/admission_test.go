@@ -122,17 +122,15 @@ func TestASecondSkipQueuesOnlyANewcomerThatBringsLittle(t *testing.T) {
 }
 
 func TestAViewerBackFromTheQueueDoesNotStartOnWhatItFetchedBefore(t *testing.T) {
-	for stay := time.Second; stay < 8*time.Second; stay += time.Second {
-		v := arriving(t, 0.9, 1)
-		v.cover = 1.32
-		v.run(stay + 2*time.Second)
-		if len(v.picture) > 0 {
-			continue
+	v := arriving(t, 0.9, 1)
+	until := func(cover float64, aim int) {
+		for v.cover = cover; v.Stats().Aim != aim; {
+			v.run(100 * time.Millisecond)
 		}
-		v.cover = 1.1
-		v.run(2 * time.Second)
-		v.cover = 1.32
-		v.run(30 * time.Second)
-		v.wantUnbroken()
 	}
+	until(1.34, 1)
+	until(0.9, 0)
+	until(1.34, 1)
+	v.run(20 * time.Second)
+	v.wantUnbroken()
 }
