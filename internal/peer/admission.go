@@ -67,8 +67,9 @@ type admission struct {
 	readings int       // of the cover
 	cover    float64   // smoothed
 	fullAt   mesh.Time // when that was last too low to owe everyone a place
-	since    mesh.Time // when it arrived, or was last queued or let in
+	since    mesh.Time // when it was introduced, or was last queued or let in
 	queued   bool      // ever
+	brought  float64   // the most that it has lately brought: a dip may be a bad measurement
 	balance  int64     // bytes served less bytes fetched, at the last review
 	given    float64   // how fast that grows
 }
@@ -91,8 +92,15 @@ func (p *Peer) haste() float64 {
 	return min(max((supply/p.window.format.Rate(1)-baseOnlyCover)/(roomyCover-baseOnlyCover), 0), 1)
 }
 
-// brings returns the viewer's own upload, in base layers.
-func (p *Peer) brings() float64 { return p.upload() / p.window.format.Rate(1) }
+// brings returns the viewer's own upload, in base layers. A mere guess does not
+// pay its way.
+func (p *Peer) brings() float64 {
+	brings := p.upload() / p.window.format.Rate(1)
+	if !p.up.Measured() {
+		return min(brings, 1)
+	}
+	return brings
+}
 
 // juniority is 1 for a viewer that has just been let in, and fades to 0.
 func (p *Peer) juniority(now mesh.Time) float64 {
@@ -102,7 +110,7 @@ func (p *Peer) juniority(now mesh.Time) float64 {
 // burden is 1 for a newcomer that brings nothing, and 0 for one that brings a base
 // layer or has long been watching. It is squared, so that a little short is nearly 0.
 func (p *Peer) burden(now mesh.Time) float64 {
-	lack := max(1-p.brings(), 0)
+	lack := max(1-max(p.brings(), p.admission.brought), 0)
 	return lack * lack * p.juniority(now)
 }
 
@@ -118,6 +126,9 @@ func (p *Peer) readCover(now mesh.Time) {
 	balance := base + upper - p.stats.FromOrigin - p.stats.FromPeers
 	a.given += smoothing / 2 * (float64(balance-a.balance)/upkeep.Seconds() - a.given)
 	a.balance = balance
+	if p.up.Measured() {
+		a.brought = max(p.brings(), a.brought*math.Exp(-float64(upkeep)/float64(seniority)))
+	}
 	a.readings++
 	if a.cover += max(smoothing, 1/float64(a.readings)) * (p.cover() - a.cover); a.cover <= owedCover {
 		a.fullAt = now

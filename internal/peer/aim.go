@@ -64,7 +64,7 @@ func (p *Peer) takeAim(now mesh.Time) {
 // progress returns the part of a layer that is held.
 func progress(slot *supply.Slot, layer int) float64 {
 	pieces := slot.Upto(layer+1) &^ slot.Upto(layer)
-	return float64((pieces & slot.Have).Len()) / float64(pieces.Len())
+	return float64((pieces & slot.Have).Len()) / float64(max(pieces.Len(), 1))
 }
 
 // linkLayers returns how many layers the viewer's own link allows: it must have
@@ -120,7 +120,7 @@ func (p *Peer) mark(layer int) float64 {
 // before the viewer joined or while it was cut off, the base is enough; and the
 // tighter the mesh, the fewer of them a newcomer goes back for.
 func (p *Peer) aimFor(now mesh.Time, m *stream.Manifest) int {
-	switch ageOnJoining := p.age(p.joined-m.Format.Segment/4, m); {
+	switch ageOnJoining := p.age(p.intro.first-m.Format.Segment/4, m); {
 	case ageOnJoining > p.haste():
 		return 0
 	case ageOnJoining > 0 || p.age(now, m) > staleAge:

@@ -104,7 +104,7 @@ func (p *Peer) recruit(now mesh.Time) int {
 		due = helperChildren
 	}
 	short := min(due-p.server.Watching()-p.pending(now, asParent), mostInvites)
-	for n := 0; n < short && len(p.contacts.audience) > 0 && p.mayDial(now); {
+	for n := 0; n < short && len(p.contacts.audience) > 0 && p.mayInvite(now); {
 		if p.dial(now, p.pick(&p.contacts.audience), asParent) {
 			n++
 		}

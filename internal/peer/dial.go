@@ -124,6 +124,12 @@ func (p *Peer) mayDial(now mesh.Time) bool {
 	return p.dialCredit > 0 || p.parents.count() < fewParents && p.dialCredit > -dialDebt
 }
 
+// mayInvite reports whether the viewer can afford a handshake for another child. One
+// that is queued saves enough for the parents that it will need when it is let in.
+func (p *Peer) mayInvite(now mesh.Time) bool {
+	return p.mayDial(now) && (p.tide.aim > 0 || p.dialCredit > min(joinDials, p.dialsASecond()/2))
+}
+
 func (p *Peer) abandonDial(i int) {
 	addr := p.dials[i].addr
 	p.dials = slices.Delete(p.dials, i, i+1)

@@ -26,6 +26,7 @@ const (
 type introduction struct {
 	nonce       uint64
 	sent        mesh.Time
+	first       mesh.Time     // when the first Hello to be answered was sent
 	tries       int           // since the viewer last had no need of a tracker
 	earliest    mesh.Time     // of the next Hello
 	appointment mesh.Time     // when the tracker asked to hear from it again
@@ -96,6 +97,9 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		return
 	}
 	in.nonce, in.away, in.appointment = 0, m.ComeBack, now+m.ComeBack
+	if !p.clock.set {
+		in.first, p.admission.since = in.sent, in.sent
+	}
 	p.clock.observe(in.sent, now, m.Time)
 	for _, addr := range m.Contacts {
 		if addr == mesh.Origin {

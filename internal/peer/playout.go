@@ -119,15 +119,18 @@ func (p *Peer) play(now mesh.Time) {
 
 // mayStart reports whether to show a first picture. A late start is better than a
 // false one, and in a tight mesh a newcomer catches up slowly. So it waits until it
-// has passed over no later segment and the next few are whole: fewer as it nears
-// the end of its patience.
+// has passed over no later segment and the next few are whole. One that was never
+// queued is owed a picture, and asks for fewer as it nears the end of its patience.
 func (p *Peer) mayStart(now mesh.Time) bool {
 	if p.tide.aim == 0 || p.roomy() {
 		return p.tide.aim > 0
 	}
 	f := p.window.format
-	patience := p.admission.since + time.Duration(startPatience*float64(f.Delay)) - now
-	whole := min(f.Window()/4, int((patience+f.Segment-1)/f.Segment))
+	whole := f.Window() / 4
+	if !p.admission.queued {
+		patience := p.admission.since + time.Duration(startPatience*float64(f.Delay)) - now
+		whole = min(whole, int((patience+f.Segment-1)/f.Segment))
+	}
 	for seq := p.window.next; seq != p.window.end(); seq++ {
 		slot := p.server.Slot(seq)
 		if (slot == nil || slot.Playable(slot.Have) == 0) && (int(seq-p.window.next) <= whole || slot != nil && p.window.at(seq).aim == 0) {

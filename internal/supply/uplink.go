@@ -69,6 +69,9 @@ func (u *Uplink) Review(now mesh.Time) { u.review(now) }
 // Rate returns the uplink's estimated capacity in bytes a second.
 func (u *Uplink) Rate() float64 { return u.rate }
 
+// Measured reports whether Rate is more than a guess.
+func (u *Uplink) Measured() bool { return u.limit > 0 || u.ceiling > 0 || u.rate > firstGuess }
+
 // Sent returns the bytes spent so far, packet headers included.
 func (u *Uplink) Sent() int64 { return u.sent }
 
