@@ -139,7 +139,7 @@ func (s *Seeder) witness(now mesh.Time, from mesh.Addr, raw []byte) {
 
 func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	var m wire.Subscribe
-	if m.Decode(f) != nil || m.Stream != s.tag || s.server.Child(from) == nil && !s.makeRoom(now, from) {
+	if m.Decode(f) != nil || m.Stream != s.tag || s.server.Child(from) == nil && !s.makeRoom(now, from, m.Aim) {
 		s.dismiss(now, from)
 		return
 	}
@@ -160,7 +160,7 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 // child that has stayed longest. Only a quarter of the places are kept for those
 // who claim to be fastest: the claim cannot be checked, and if it won every
 // place, a few liars could swallow the stream.
-func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr) bool {
+func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
 	children, wanted := slices.Clone(s.server.Children()), 0.0
 	for _, c := range children {
 		wanted += s.cfg.Format.Rate(max(c.Aim, 1))
@@ -168,6 +168,14 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr) bool {
 	copies := s.cfg.Upload / s.cfg.Format.Rate(stream.MaxLayers)
 	few := len(children) < max(int(childrenPerCopy*copies), leastChildren) || wanted < leastDemand*s.cfg.Upload
 	if few && len(children) < mostChildren {
+		return true
+	}
+	// A queued viewer takes few blocks and spreads them slowly, so it only keeps a place warm.
+	if aim == 0 {
+		return false
+	}
+	if i := slices.IndexFunc(children, func(c *supply.Child) bool { return c.Aim == 0 }); i >= 0 {
+		s.dismiss(now, children[i].Addr)
 		return true
 	}
 	slices.SortStableFunc(children, func(a, b *supply.Child) int { return cmp.Compare(s.merit(b), s.merit(a)) })

@@ -9,7 +9,7 @@ import (
 const (
 	// advertShare is the part of its upload that a viewer spends on adverts when
 	// each has news worth 1. An advert to one child costs advertCost bytes.
-	advertShare = 0.01
+	advertShare = 0.015
 	advertCost  = 64
 	// The first slowUplink bytes a second count twice: hops between slow viewers
 	// are long enough without waiting for an advert.

@@ -19,8 +19,9 @@ const (
 	hysteresis = 0.02
 	// askingCost is the upload, in bytes, to allow for each piece fetched.
 	askingCost = 300
-	// troubleAge is the age by which most of the base should have come.
-	troubleAge = 0.7
+	// The base is in trouble if troubleLack of it is missing at troubleAge.
+	troubleAge  = 0.7
+	troubleLack = 0.4
 	// replanAge is the age up to which a segment follows a change of aim, and
 	// staleAge that beyond which one just heard of is worth only its base.
 	replanAge = 0.25
@@ -85,7 +86,7 @@ func (p *Peer) baseInTrouble(now mesh.Time) bool {
 	for slot := range p.server.All() {
 		base, aim := slot.Upto(1), p.window.at(slot.Seq).aim
 		catchingUp := !p.playout.started || p.age(p.joined, slot.Manifest) >= 0
-		if (aim > 1 || aim == 1 && !catchingUp) && p.age(now, slot.Manifest) > troubleAge && float64((base&^slot.Have).Len()) > rescueLack*float64(base.Len()) {
+		if (aim > 1 || aim == 1 && !catchingUp) && p.age(now, slot.Manifest) > troubleAge && float64((base&^slot.Have).Len()) > troubleLack*float64(base.Len()) {
 			return true
 		}
 	}

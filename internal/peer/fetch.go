@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"math"
 	"math/bits"
 	"time"
 
@@ -25,7 +24,7 @@ const (
 	// mesh that is done only if no more than rescueLack of the base is missing.
 	rescueAge  = 0.25
 	rescueWait = 250 * time.Millisecond
-	rescueLack = 0.4
+	rescueLack = 0.25
 	// mainstay is the part of the supply from which one parent's share is much of it.
 	mainstay = 0.4
 	// keepalive is how often a parent hears from a child with nothing to ask.
@@ -51,7 +50,6 @@ func (p *Peer) fetch(now mesh.Time) {
 		r.Now, r.Haste, r.Deference = now, p.haste(), p.deference(now)
 		r.Format, r.Allowance = p.window.format, p.down.allowance(now)
 		r.Cramped = p.down.cramped(r.Format.Rate(max(p.tide.aim, 1)))
-		r.Speed = min(max(math.Log2(p.upload()/p.window.format.Rate(max(p.tide.aim, 1))), 0), 2)
 		if r.Allowance > 0 {
 			free, spare := p.listSources(now)
 			p.listWants(now, free, spare)

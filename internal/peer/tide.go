@@ -46,8 +46,6 @@ const (
 	fixedOverhead = 3000
 	boundGain     = 0.3
 	plainIdle     = 0.3
-	// missGain is how fast the yield falls while the viewer misses its aim.
-	missGain = 0.02
 	// smoothing is the weight of the latest reading of idleness or lateness.
 	smoothing = 0.3
 	// springTide, a multiple of the whole ladder, is as far as idleness lifts the
@@ -180,7 +178,7 @@ func (p *Peer) castVote(now mesh.Time) {
 	over := max(t.late-comfortable, 0)
 	push := lateGain*(comfortable-t.late) - alarmGain*over*over
 	if p.playout.fellShort {
-		push = min(push, 0) - missGain
+		push = min(push, 0)
 	} else {
 		push += idleGain * t.idle * (1 + 2*t.idle)
 	}

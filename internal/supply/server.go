@@ -17,6 +17,9 @@ const (
 	// its child from asking an idle one; but each refusal costs two messages.
 	patience     = 0.1
 	mostPatience = 800 * time.Millisecond
+	// The base has basePatience of that: it is widely held, so asking elsewhere is quick.
+	// Requests are refused in turn, so this tells mostly where nothing else is asked for.
+	basePatience = 0.6
 	// patienceBlocks stretches that on a slow uplink, which would otherwise
 	// refuse the very request that it is about to need.
 	patienceBlocks = 1.5
@@ -119,7 +122,11 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 			s.send(now, c, slot, w.Piece)
 		default:
 			size := mesh.Cost(stream.BlockHeader + slot.Len(w.Piece))
-			wait := max(s.Patience(), s.up.time(int(patienceBlocks*float64(size))))
+			wait := s.Patience()
+			if slot.LayerOf(w.Piece) == 0 && s.InTurn == 0 {
+				wait = time.Duration(basePatience * float64(wait))
+			}
+			wait = max(wait, s.up.time(int(patienceBlocks*float64(size))))
 			r := request{w.Ref, int(w.Priority), c, slot, size, now + wait}
 			if c.Offered != nil {
 				r.priority = 0 // the offer was the decision

@@ -16,7 +16,7 @@ var testFormat = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Lad
 // randomRound draws a round with up to so many sources and wants. Slots are
 // scarce and rare blocks common, so that one choice often spoils another.
 func randomRound(rng *rand.Rand, sources, wants int) *peer.Round {
-	r := &peer.Round{Allowance: stream.MaxSegmentBytes, Speed: 4 * rng.Float64(), Format: testFormat, Rand: rng, Now: time.Hour}
+	r := &peer.Round{Allowance: stream.MaxSegmentBytes, Format: testFormat, Rand: rng, Now: time.Hour}
 	for i := range 1 + rng.IntN(sources) {
 		upload := 40_000 * float64(1+rng.IntN(30))
 		r.Sources = append(r.Sources, peer.Source{
