@@ -11,7 +11,7 @@ SUDO := $(shell test "$$(id -u)" = 0 || echo sudo)
 install = { command -v apt-get >/dev/null || { echo "install these, or their equivalents: $(1)"; exit 1; }; \
 	$(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(1); }
 
-.PHONY: build player encoder video-tools demo test test-browser bench-browser soak browser-tools test-netns audit lint fuzz bench cross clean help
+.PHONY: build player encoder video-tools demo test test-browser bench-browser soak browser-tools test-netns compare audit lint fuzz bench cross clean help
 
 build: player ## Build bin/layermesh, with the player page in it
 	CGO_ENABLED=0 $(BUILD) -o bin/ ./cmd/layermesh
@@ -49,6 +49,12 @@ test-netns: ## Run viewers behind shaped uplinks and NATs (Linux, as root; 4 min
 	@{ command -v nft && command -v tc; } >/dev/null || $(call install,nftables iproute2)
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run BehindNATs ./internal/e2e
+
+compare: build encoder browser-tools ## Race p2p-media-loader in real browsers (Linux, as root, 32 cores; an hour)
+	@command -v npm >/dev/null || $(call install,npm)
+	npm ci --prefix internal/e2e/testdata/compare --ignore-scripts --no-audit --no-fund
+	go mod download # while there is still a network
+	go test -C internal/e2e -tags netns -exec 'nice -n -10 unshare --net' -timeout 0 -run P2PMediaLoader $(COMPARE)
 
 audit: ## Hold real processes to every promise while they fail (Linux, as root; 4 minutes)
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)

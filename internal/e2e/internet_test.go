@@ -114,11 +114,12 @@ func carry(from, to *os.File, delay time.Duration) {
 }
 
 // home is a computer behind a router that translates addresses, lets in only
-// replies, and has a slow uplink with a whole second of buffer.
+// replies, and has a slow uplink: at first, with a whole second of buffer.
 type home struct {
 	t                *testing.T
 	router, computer []string
 	kbps             int
+	buffer           time.Duration
 }
 
 // newHome connects the n'th home. A strict NAT picks a new port for each
@@ -146,21 +147,28 @@ func newHome(t *testing.T, n, kbps int, delay time.Duration, strict bool) *home 
 	// Every home uses the same private range, but a different address in it.
 	shell(t, computer, `ip addr add 192.168.1.%d/24 dev eth0; ip link set lo up; ip link set eth0 up
 		ip route add default via 192.168.1.1`, 100+n)
-	h := &home{t: t, router: router, computer: computer}
+	h := &home{t: t, router: router, computer: computer, buffer: time.Second}
 	h.shape(kbps)
 	return h
 }
 
 func (h *home) shape(kbps int) {
 	h.kbps = kbps
-	shell(h.t, h.router, "tc qdisc replace dev wan root tbf rate %dkbit burst 5kb latency 1s", kbps)
+	burst := max(5<<10, kbps*5/8) // 5 ms of a fast link, or a late timer would slow it
+	shell(h.t, h.router, "tc qdisc replace dev wan root tbf rate %dkbit burst %d latency %dms", kbps, burst, h.buffer.Milliseconds())
+}
+
+// counters returns the bytes that have left by the uplink, and those waiting to.
+func (h *home) counters() (sent, waiting int) {
+	var qdiscs []struct{ Bytes, Backlog int }
+	if err := json.Unmarshal(shell(h.t, h.router, "tc -s -j qdisc show dev wan"), &qdiscs); err != nil {
+		h.t.Fatal(err)
+	}
+	return qdiscs[0].Bytes, qdiscs[0].Backlog
 }
 
 // queue returns how long a packet from elsewhere in the house would now wait.
 func (h *home) queue() time.Duration {
-	var qdiscs []struct{ Backlog int }
-	if err := json.Unmarshal(shell(h.t, h.router, "tc -s -j qdisc show dev wan"), &qdiscs); err != nil {
-		h.t.Fatal(err)
-	}
-	return time.Duration(qdiscs[0].Backlog) * 8 * time.Millisecond / time.Duration(h.kbps)
+	_, waiting := h.counters()
+	return time.Duration(waiting) * 8 * time.Millisecond / time.Duration(h.kbps)
 }

@@ -1,0 +1,31 @@
+// Runs before either player, and says ten times a second what its <video> has shown.
+// It knows nothing of the player, and reports by the console, which costs no upload.
+
+// The camera draws the time, in tenths of a second, as a row of so many bits.
+const BITS = 10;
+const clock = new OffscreenCanvas(BITS, 1).getContext("2d", { willReadFrequently: true });
+
+function secondsBehind(video) {
+  clock.imageSmoothingEnabled = false;
+  clock.drawImage(video, 0, 1, video.videoWidth, 1, 0, 0, BITS, 1);
+  const { data } = clock.getImageData(0, 0, BITS, 1);
+  let filmed = 0;
+  for (let bit = 0; bit < BITS; bit++) filmed |= (data[4 * bit] > 127) << bit;
+  return ((Date.now() / 100 - filmed) % 2 ** BITS) / 10;
+}
+
+const { setTimeout } = window; // before a player replaces it
+
+function look(n) {
+  const video = document.querySelector("video");
+  console.log("SIGHT", JSON.stringify({
+    At: performance.now() / 1000,
+    Opened: performance.timeOrigin,
+    Position: video?.currentTime,
+    Frames: video?.getVideoPlaybackQuality().totalVideoFrames,
+    Bytes: video && video.webkitVideoDecodedByteCount + video.webkitAudioDecodedByteCount,
+    Behind: n % 20 === 0 && video?.readyState >= video?.HAVE_CURRENT_DATA ? secondsBehind(video) : 0,
+  }));
+  setTimeout(look, 100, n + 1);
+}
+look(0);
