@@ -56,8 +56,8 @@ const (
 	// roomyCover is where a mesh can afford haste: a newcomer catching up, or a
 	// late segment fetched twice over.
 	roomyCover = 1.7
-	// A viewer that has waited in vain for giveUp segments queues itself. Whatever
-	// the reason, it then waits at least leastWait.
+	// A viewer that has waited in vain for giveUp segments queues itself, unless there
+	// is room, when it needs more parents and not fewer. Any wait lasts leastWait.
 	giveUp    = 6
 	leastWait = 3 * time.Second
 )
@@ -153,7 +153,7 @@ func (p *Peer) admitted(now mesh.Time) bool {
 		in = now-a.since > leastWait && (in || float64(now-a.fullAt) > turn || chance(rate) && p.tide.late < entryLateness)
 	case p.stats.State == mesh.Joining || p.stats.State == mesh.Queued:
 		// It has no picture yet, so it loses nothing by thinking again.
-		in = in || !chance(withdrawRate*(withdrawCover-a.cover)) && p.playout.dark < giveUp
+		in = in || !chance(withdrawRate*(withdrawCover-a.cover)) && (p.playout.dark < giveUp || p.roomy())
 	default:
 		// The newest go first, and of them those who bring least.
 		duty := (paysItsWay - brings) * (seniorDuty + p.juniority(now))
