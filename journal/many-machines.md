@@ -42,6 +42,26 @@ The mistake was to rehearse everything but the order. The one hint had been ther
 which in a straight line is 13 minutes for 490. Next time, time an order of 100 first, and budget from that. Ordering in batches costs more
 when all goes well, since the first machines wait for the last, but each batch is a chance to stop.
 
+## Shortening the payload, and nothing else
+
+What was left of the budget could not start 2,000 cores again, so the full audience had to fit on a third as many. The plain way is
+a small stand-in for each block, hashed in its place. But then the manifest signs something that is not the segment, the origin saves
+less, and the core needs a length that is not its block's. We shortened only what crosses a socket: layers repeat every 64 bytes,
+and a host sends the first 64. The core and the origin cannot tell. The price is that viewers still hash 400 kB a second each, a fifth of the profile.
+
+That alone saved little, since a viewer's cost had never been its bytes. These ran in turn on a busy machine, with 1,250 viewers on one host of
+four cores for 45 s, so differences under a tenth are noise. Only the third row was committed (0c34e56).
+
+| | CPU ms a second | timers' p99 lag | efficiency |
+| --- | --- | --- | --- |
+| shortened, and no other change; two runs | 2.02, 1.83 | 17, 15 ms | 0.887, 0.885 |
+| a viewer's packets and its timer in one visit, in place of a wheel of packets | 1.91 | 24 ms | 0.888 |
+| **and huge pages, and no second look at a block that came shortened** | 1.55 | 31 ms | 0.888 |
+| and a round of 20 ms | 1.36 | 47 ms | 0.891 |
+
+The single visit showed no gain here, and stayed because it is less code. The longer round would have spent the 50 ms that a bucket holds.
+On rented machines with nothing else to do, the third row took 1.1 to 1.25 ms, with a lag of 12 to 14 ms.
+
 ## Making a power cut prove something
 
 An origin that lost its last segment would give the same number to the encoder's retry, and viewers would see nothing wrong. An encoder's

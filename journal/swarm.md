@@ -51,7 +51,7 @@ plain loads in the core, and copying, clearing and collecting blocks. These ran 
 Sharing is decided by comparing every byte that came off the socket. Each viewer still hashes each block, which is a sixth of the profile. But it means that
 **the memory figure is the emulator's**: a viewer that holds its own blocks takes the 3.8 MB of the first row.
 
-Not taken: huge pages, which gave 2.37 in a separate run, too little to tell from noise; and replaying each round's packets at their emulated times, which would remove the 5 ms that a
+Not taken: huge pages, which gave 2.37 in a separate run, too little to tell from noise (they came [later](many-machines.md#shortening-the-payload-and-nothing-else)); and replaying each round's packets at their emulated times, which would remove the 5 ms that a
 round adds, but would stamp plays with a time earlier than the real one. One surprise: a library call for the process's CPU time took 1.5 ms, ten times a second, and was replaced by `getrusage`.
 
 At 76bbd1c:
