@@ -44,7 +44,8 @@ const (
 	outgrown = 1.3
 	// For chokeMemory after a cut, silence is no reason to raise the estimate.
 	chokeMemory = 8 * time.Second
-	// After longSilence without a receipt, the estimate changes by silenceFactor.
+	// After longSilence without a receipt, the estimate changes by silenceFactor. It
+	// is longer than a child with nothing more to ask may sit on one.
 	longSilence   = 3 * time.Second
 	silenceFactor = 2
 	// deepestCut is the least that one epoch may leave of the estimate.
@@ -131,7 +132,7 @@ func (g *gauge) review(now mesh.Time) {
 			return
 		}
 		g.rate = max(g.rate, min(g.rate*silenceFactor, cmp.Or(g.limit, firstGuess/silenceFactor)))
-	} else if third := g.back(3); third.at > g.heard && now-third.at > longSilence/2 {
+	} else if third := g.back(3); third.at > g.heard && now-third.at > longSilence {
 		g.rate = max(g.rate/silenceFactor, leastRate)
 	} else if now-g.heard < 2*longSilence {
 		return

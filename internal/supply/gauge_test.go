@@ -161,3 +161,15 @@ func TestOneReceiptInThreeDoesNotHideAQueue(t *testing.T) {
 		t.Error("the estimate was not cut")
 	}
 }
+
+func TestAChildThatSitsOnItsReceiptUntilItsKeepaliveCostsNothing(t *testing.T) {
+	s := newShop(t, 500_000, ann, bob, eve)
+	s.Run(time.Second)
+	for _, child := range []mesh.Addr{ann, bob, eve} {
+		s.Say(child, script.Ask(s.seq, 0, 1))
+		s.Run(100 * time.Millisecond)
+	}
+	if s.Run(2200 * time.Millisecond); s.up.Rate() < 500_000 {
+		t.Errorf("the estimate fell to %.0f", s.up.Rate())
+	}
+}
