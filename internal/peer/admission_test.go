@@ -121,16 +121,18 @@ func TestASecondSkipQueuesOnlyANewcomerThatBringsLittle(t *testing.T) {
 	}
 }
 
-func TestAViewerBackFromTheQueueDoesNotStartOnWhatItFetchedBefore(t *testing.T) {
+func TestAViewerBackFromTheQueueWaitsOutABadPatch(t *testing.T) {
 	v := arriving(t, 0.9, 1)
-	until := func(cover float64, aim int) {
-		for v.cover = cover; v.Stats().Aim != aim; {
-			v.run(100 * time.Millisecond)
+	patchEnds := v.live().Seq + 10
+	for _, q := range v.parents {
+		q.holds = func(seg stream.Segment) stream.Set {
+			if seg.Seq < patchEnds && seg.Seq%3 == 0 {
+				return ^lastBlockOf(0)(seg)
+			}
+			return everything
 		}
 	}
-	until(1.34, 1)
-	until(0.9, 0)
-	until(1.34, 1)
-	v.run(20 * time.Second)
+	v.cover = 1.34
+	v.run(40 * time.Second)
 	v.wantUnbroken()
 }
