@@ -48,8 +48,9 @@ func (p *Peer) takeAim(now mesh.Time) {
 	if now < t.retreat {
 		most, t.aim = 1, min(t.aim, 1)
 	}
-	// A segment that was passed over may be worth going back for after all.
-	goBack := p.roomy() || p.playout.started || !p.admission.queued
+	// A segment that was passed over may be worth going back for after all, but one
+	// that leaves the queue for a tight mesh would only fall behind by trying.
+	goBack := p.roomy() || !p.admission.queued || p.playout.started && p.stats.State != mesh.Queued
 	for slot := range p.server.All() {
 		if seg := p.window.at(slot.Seq); t.aim == 0 || seg.aim == 0 && goBack || p.age(now, slot.Manifest) < replanAge {
 			seg.aim = p.aimFor(now, slot.Manifest)

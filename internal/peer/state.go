@@ -26,7 +26,7 @@ func (p *Peer) takeStock(now mesh.Time, layers, aim int) {
 	p.playout.letDown *= 1 - fade
 	if layers > 0 {
 		p.playout.dark, p.playout.blank = 0, max(p.playout.blank-1, 0)
-		if !p.playout.started {
+		if !p.playout.started || p.stats.State == mesh.Queued && !p.roomy() { // not luck: see mayStart
 			p.playout.blank, p.playout.letDown = 0, 0
 		}
 	} else if p.hadItsChance(now) {
