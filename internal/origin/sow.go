@@ -20,15 +20,16 @@ const (
 	// it counts as declinedWorth of one: the piece may be about already.
 	offerLife     = 500 * time.Millisecond
 	declinedWorth = 0.35
-	// The base is sent baseLead times before any other layer is sent at all, and then
-	// baseFavour times for each copy of the others.
-	baseLead   = 2
+	// baseFavour is how many copies of the base are sent for each of the other layers.
 	baseFavour = 1.5
+	// Until a base block has safeCopies, its first copy and its probes come before
+	// every other layer. That matters after an outage, when all of them are behind.
+	safeCopies = 3
 	// From probeAge of its delay, a piece is offered to one child after another until
 	// one declines it (baseProof, for the base), in case all who took it kept it to
-	// themselves. These probes rank just behind the first copy of a new piece, or
-	// ahead while the base lacks its lead, and any further offers behind everything. If a
-	// probe has been taken by verdictAge, the child who had the piece first is doubted.
+	// themselves. These probes rank just behind the first copy of a new piece, and
+	// any further offers behind everything, lowest layer first. If a probe has been taken
+	// by verdictAge, the child who had the piece first is doubted.
 	baseProof  = 2
 	probeRank  = 0.9
 	spareRank  = 1000
@@ -64,23 +65,27 @@ func (sd *seed) spread(now mesh.Time, piece int) float64 {
 	p, copies, base := &sd.pieces[piece], sd.Copies(piece), sd.LayerOf(piece) == 0
 	untaken, pending := max(p.offers-copies, 0), now-p.last < offerLife
 	declined := untaken - p.untakenAtProbe
-	favour, lead := 1.0, 0.0
+	favour, proof := 1.0, 1
 	if base {
-		favour, lead = baseFavour, baseLead
+		favour, proof = baseFavour, baseProof
 	}
+	rank := 0.0
 	switch young := sd.young(piece); {
 	case young && pending:
-		return (float64(copies+untaken) - lead) / favour
+		rank = float64(copies + untaken)
 	case young:
-		return (float64(copies) + declinedWorth*float64(untaken) - lead) / favour
-	case base && declined < baseProof && !pending:
-		return min(float64(copies-1)+probeRank-lead, probeRank) / favour
-	case base && declined <= baseProof && sd.judged:
+		rank = float64(copies) + declinedWorth*float64(untaken)
+	case !pending && declined < proof && copies > 0:
+		rank = probeRank
+	case base && declined <= proof && sd.judged:
 		return float64(copies+untaken) / favour / lateFavour
-	case !base && declined < 1 && !pending && copies > 0:
-		return probeRank
+	default:
+		return spareRank*float64(1+sd.LayerOf(piece)) + float64(p.offers)
 	}
-	return spareRank + float64(p.offers)/favour
+	if base && rank < 1 && copies < safeCopies {
+		rank-- // ahead of the first copy of any other layer
+	}
+	return rank / favour
 }
 
 // young reports whether a piece is still getting its first copies. After an outage
