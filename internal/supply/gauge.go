@@ -166,6 +166,8 @@ func (g *gauge) judge() (overfull bool) {
 		if g.step = max(g.step/2, leastStep); g.limit == 0 && g.rate > kept*(1+2*largestStep) {
 			g.rate = max(g.rate*(1-largestStep), leastRate) // too few children to overfill it
 		}
+	case g.time(int(d.size)) > 2*(d.delay+fullDelay):
+		g.rate *= 1 + firstStep // the block alone was far quicker than the estimate allows
 	case tested || g.limit > 0:
 		g.rate *= 1 + g.step
 		most := largestStep

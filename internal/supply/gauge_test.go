@@ -173,3 +173,12 @@ func TestAChildThatSitsOnItsReceiptUntilItsKeepaliveCostsNothing(t *testing.T) {
 		t.Errorf("the estimate fell to %.0f", s.up.Rate())
 	}
 }
+
+func TestAnEstimateThatSingleBlocksOutrunSoonRises(t *testing.T) {
+	l := newLineFor(t, 16_000, 16_000, 3)
+	l.Run(2 * time.Second)
+	l.up.Choked(l.Now)
+	if l.run(10 * time.Second); l.up.Rate() < 7000 {
+		t.Errorf("ten seconds after a false alarm, the estimate is %.0f", l.up.Rate())
+	}
+}
