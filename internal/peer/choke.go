@@ -21,6 +21,8 @@ const (
 	// chokeSpell is how long the viewer acts on that: about as long as a full queue
 	// takes to drain, so that one that is still full is noticed again in time.
 	chokeSpell = 4 * time.Second
+	// For convalescence after that, it keeps no more parents than its uplink can afford.
+	convalescence = 8 * time.Second
 	// An uplink of briskUplink bytes a second can afford a round of requests in every
 	// tick. A slower one gathers them, since each message is mostly its header.
 	briskUplink = 12_000

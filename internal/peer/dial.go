@@ -105,9 +105,13 @@ func (p *Peer) worthDialing(now mesh.Time, c contact, r role) bool {
 // dialsASecond returns how many handshakes would fill the viewer's uplink.
 func (p *Peer) dialsASecond() float64 { return p.up.Rate() / supply.HandshakeBytes }
 
-// saveForDials adds a tick's savings to what the viewer may spend on handshakes.
-func (p *Peer) saveForDials() {
-	saved := max(dialShare, idleDialShare*p.tide.idle) * p.dialsASecond() * tick.Seconds()
+// saveForDials adds the savings since the last upkeep to what the viewer may spend on handshakes.
+func (p *Peer) saveForDials(now mesh.Time) {
+	spare := p.tide.idle
+	if p.underfed(now) {
+		spare = 1 // its own base comes before its children's
+	}
+	saved := max(dialShare, idleDialShare*spare) * p.dialsASecond() * upkeep.Seconds()
 	p.dialCredit = min(max(p.dialCredit, -dialDebt)+saved, p.dialsASecond(), freeDials)
 }
 

@@ -123,6 +123,7 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 	r := &p.round
 	r.Sources = append(r.Sources[:0], make([]Source, bits.Len32(p.parents.used))...)
 	depth := time.Duration(float64(linkDepth) * (1 + r.Haste) / 2)
+	depth += time.Duration(p.ticksToRound()-1) * 3 * tick // slots that are refilled seldom must last longer
 	layers, f := max(p.tide.aim, 1), p.window.format
 	block := f.Rate(layers) * f.Segment.Seconds() / float64(p.server.Newest().Upto(layers).Len())
 	for i := range p.parents.each() {

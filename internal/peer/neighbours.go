@@ -19,6 +19,8 @@ const (
 	queuedParents   = 4
 	// With fewer than fewParents alive, it is in danger of being cut off.
 	fewParents = 3
+	// Whatever reason it has to keep fewer than usual, it keeps leanParents.
+	leanParents = 5
 
 	// swapGain is how much better an inviter's share must be than the worst parent's.
 	swapGain = 1.15
@@ -50,7 +52,7 @@ func (p *Peer) parentsShort() int {
 
 // reviewDegree sets the number of parents by the supply, since a richer mesh can
 // afford more adverts. It ignores the aim, so that all sample the supply alike.
-func (p *Peer) reviewDegree() {
+func (p *Peer) reviewDegree(now mesh.Time) {
 	if parents := p.cfg.Rules.Parents; parents != nil {
 		p.parents.wanted = parents(p.Stats())
 		return
@@ -59,9 +61,11 @@ func (p *Peer) reviewDegree() {
 	// The origin stands in for as many parents as its share is worth, which frees
 	// their links, and so brings its upload into everyone's reading of the supply.
 	if i := p.parents.index(mesh.Origin); i >= 0 && p.tide.supply > 0 {
-		ideal = min(ideal, max(ideal*(1-p.parents.all[i].report.Share/p.tide.supply)+1, fewParents+2))
+		ideal = min(ideal, max(ideal*(1-p.parents.all[i].report.Share/p.tide.supply)+1, leanParents))
 	}
-	ideal = min(ideal, max(1+p.dialsASecond(), fewParents)) // on a feeble uplink, each costs too much to find and to ask
+	if now < p.choke.until+convalescence {
+		ideal = min(ideal, max(1+p.dialsASecond(), leanParents)) // each costs too much to find and to ask
+	}
 	if p.tide.aim == 0 {
 		ideal = queuedParents
 	}
@@ -205,7 +209,7 @@ func (p *Peer) reviewNeighbours(now mesh.Time) {
 		p.abandonDial(0)
 	}
 	p.server.Review(now, p.release)
-	p.reviewDegree()
+	p.reviewDegree(now)
 	p.reviewParents(now)
 	invited := p.recruit(now)
 
@@ -289,5 +293,12 @@ func (p *Peer) reachOut(now mesh.Time) {
 	}
 }
 
-// failing reports whether the viewer is going without the stream, or without its base.
-func (p *Peer) failing(now mesh.Time) bool { return p.starved(now) || p.playout.dark > 1 }
+// failing reports whether the viewer is going without the stream or its base, or soon may.
+func (p *Peer) failing(now mesh.Time) bool {
+	return p.starved(now) || p.playout.dark > 1 || p.underfed(now)
+}
+
+// underfed reports whether the viewer's parents are a poor corner of a mesh that has room.
+func (p *Peer) underfed(now mesh.Time) bool {
+	return now-p.joined > trial && p.tide.supply > 0 && p.roomy() && p.ownSupply(now) < min(p.tide.supply/2, roomyCover*p.window.format.Rate(1))
+}

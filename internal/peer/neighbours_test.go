@@ -130,3 +130,21 @@ func TestOneStallDoesNotCostAGoodParent(t *testing.T) {
 		t.Errorf("ann was dropped, or was asked for only %d blocks", v.asked(ann))
 	}
 }
+
+func TestAViewerInAPoorCornerOfARoomyMeshLooksFurther(t *testing.T) {
+	var corner []mesh.Addr
+	for i := range mesh.Addr(10) {
+		corner = append(corner, script.Crowd+i)
+	}
+	for share, looks := range map[float64]bool{1: false, 0.1: true} {
+		v := watching(t, corner...)
+		for _, q := range v.parents {
+			q.report = func(r *wire.Report) { r.Share *= share }
+		}
+		v.wipe()
+		v.run(5 * time.Second)
+		if asked := v.Told(mesh.Tracker(0), wire.KindHello); asked != looks {
+			t.Errorf("with %v of the usual share behind its links, it asked a tracker: %v", share, asked)
+		}
+	}
+}

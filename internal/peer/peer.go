@@ -241,12 +241,12 @@ func (p *Peer) onTick(now mesh.Time) {
 	p.nextTick = now + tick
 	if p.ticks%upkeepTicks == 0 {
 		p.up.Review(now)
+		p.saveForDials(now)
 		p.reviewNeighbours(now)
 		p.visitTracker(now)
 		p.moveTide(now)
 		p.play(now)
 	}
-	p.saveForDials()
 	p.findParents(now)
 	if p.ticks%p.ticksToRound() == 0 {
 		p.fetch(now)

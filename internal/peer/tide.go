@@ -46,6 +46,9 @@ const (
 	fixedOverhead = 3000
 	boundGain     = 0.3
 	plainIdle     = 0.3
+	// missGain is how fast the yield falls while the viewer misses its aim. In an audience
+	// fed mostly by the origin, nothing else shows that the tide is too high.
+	missGain = 0.05
 	// smoothing is the weight of the latest reading of idleness or lateness.
 	smoothing = 0.3
 	// springTide, a multiple of the whole ladder, is as far as idleness lifts the
@@ -110,7 +113,9 @@ func (p *Peer) moveTide(now mesh.Time) {
 		t.opinion = t.vote
 	case p.parents.index(mesh.Origin) >= 0 && p.parents.hearsay() == 0 && p.heardAll(now):
 		// The first viewers found the tide. The origin's upload will not go far.
-		t.opinion = opinion{min(p.ownSupply(now), max(p.upload(), roomyCover*p.window.format.Rate(1))), firstYield}
+		// Nor have they any links to each other yet, which is no reason to queue.
+		base := p.window.format.Rate(1)
+		t.opinion = opinion{min(max(p.ownSupply(now), baseOnlyCover*base), max(p.upload(), roomyCover*base)), firstYield}
 	}
 	if t.supply == 0 {
 		return
@@ -178,7 +183,7 @@ func (p *Peer) castVote(now mesh.Time) {
 	over := max(t.late-comfortable, 0)
 	push := lateGain*(comfortable-t.late) - alarmGain*over*over
 	if p.playout.fellShort {
-		push = min(push, 0)
+		push = min(push, 0) - missGain
 	} else {
 		push += idleGain * t.idle * (1 + 2*t.idle)
 	}
