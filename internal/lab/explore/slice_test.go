@@ -6,10 +6,26 @@ package explore
 
 import "testing"
 
-// The slice ends where it does because seed 11 fails, as a few in a hundred still do:
+// A slice guards against regressions. It does not show that the search is clean:
 // see journal/fault-explorer.md.
 func TestSimulatedFaultsBreakNoPromise(t *testing.T) {
-	if s := Search(t.Context(), 1, 10, 2, t.Output()); s.Failed > 0 {
+	if s := Search(t.Context(), 1, 18, 2, t.Output()); s.Failed > 0 {
 		t.Error(s)
+	}
+}
+
+func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
+	for seed, story := range map[int64]string{
+		292:  "uplinks choked just after an outage",
+		443:  "a backlog of every layer at a small origin",
+		1130: "a few slow viewers and a fast origin",
+		1992: "liars at an origin that can send two copies",
+	} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			if s := Search(t.Context(), seed, 1, 1, t.Output()); s.Failed > 0 {
+				t.Error(s)
+			}
+		})
 	}
 }
