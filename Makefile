@@ -50,7 +50,7 @@ test-netns: ## Run viewers behind shaped uplinks and NATs (Linux, as root; 4 min
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run BehindNATs ./internal/e2e
 
-compare: build encoder browser-tools ## Race p2p-media-loader in real browsers (Linux, as root, 32 cores; an hour)
+compare: build encoder browser-tools ## Race p2p-media-loader in real browsers (Linux, as root, 32 cores; 75 minutes)
 	@command -v npm >/dev/null || $(call install,npm)
 	npm ci --prefix internal/e2e/testdata/compare --ignore-scripts --no-audit --no-fund
 	go mod download # while there is still a network

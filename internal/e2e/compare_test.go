@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	systems = flag.String("systems", "layermesh,single,ladder", "what to compare: layermesh, and names from testdata/compare/settings.json")
+	systems = flag.String("systems", "layermesh,one-rendition,five-renditions,no-peers", "what to compare: layermesh, and names from testdata/compare/settings.json")
 	sizes   = flag.String("viewers", "10,20,40", "the sizes of audience")
 	seeds   = flag.String("seeds", "101,102,103", "the draws of the audience, one for each round")
 )
