@@ -13,6 +13,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [priority](priority.md) | what it asks for first, and why urgency collapses a tight mesh |
 | [seeding](seeding.md) | how the origin spends its few copies, among liars |
 | [admission](admission.md) | who watches when upload is short |
+| [last-few](last-few.md), [crowds](crowds.md) | tracing the last viewers in 400,000 to miss the base; a crowd that comes faster than the news of it |
+| [what-earns-its-place](what-earns-its-place.md) | judging mechanisms by near misses, and tuning a tight mesh |
 | [islands](islands.md) | mending the mesh after a partition |
 | [measuring-links](measuring-links.md), [real-uplinks](real-uplinks.md) | finding a link's rate, in the lab and behind real shapers |
 

@@ -29,7 +29,8 @@ parents, counted by what they have been seen to give.
 The first had passed at 3,000 viewers. A wider margin is not safer, because it queues people while the true cover is over 1.25, where they are
 owed the base. The room between "enough at scale" and "owed" is about as wide as the error of the reading. Those left on `base-only` had been queued
 in the opening rush and were still waiting for a lucky draw, so a reading of 1.25 now lets a viewer straight in (9a6e759).
-That took `base-only` from 11 under 99% to 3, and `overload` from 15 to 17, with 121 evicted. Both targets are 0, and are **not met**.
+That took `base-only` from 11 under 99% to 3, and `overload` from 15 to 17, with 121 evicted. Both targets are 0. We blamed the error of the reading, and were wrong:
+[last-few.md](last-few.md) has the real causes, and why the threshold is now 1.20 after all.
 
 **What failed.**
 
@@ -47,11 +48,11 @@ That took `base-only` from 11 under 99% to 3, and `overload` from 15 to 17, with
 | 1.24 | 1.5% of viewing time | 0 |
 | 1.21 | 4.6% | 0 |
 
-So from **1.31** the promise holds, with nobody queued, for all but a viewer or two in 10,000. That is far from the 1.0 that we would like. Headers and control traffic take 0.09 of that;
+So at that time it was from **1.31** that the promise held, with nobody queued, for all but a viewer or two in 10,000. That is far from the 1.0 that we would like. Headers and control traffic take 0.09 of that;
 the rest is slow uplinks that cannot be kept busy, and the error of the reading.
 
 The two on seed 101 skipped nothing. They were halftime's newcomers, queued for 9 and 10 s at a true cover of 1.30, and so had their first
 picture 2 s after it was owed.
 
-**Left.** A crowd that arrives within seconds, while the supply still reads high, costs those already watching the segments then in flight
-([independent-check.md](independent-check.md), finding C). In a tight mesh the first picture takes 8 s, since there is no upload for catching up.
+**Left.** In a tight mesh the first picture takes 8 s, since there is no upload for catching up. For a crowd that arrives within seconds,
+see [crowds.md](crowds.md); for the lowest cover now, [docs/results.md](../docs/results.md#the-lowest-cover).

@@ -45,6 +45,6 @@ viewers under 99%, against 6 at 50.
 - Not asking a parent whose queue was long. It starved slow uplinks of requests: 0.908 with a limit of 200 ms, 0.939 with one of a second.
 - Ranking a slow viewer's requests *lower*. It cost the queued viewers the blocks that they were to pass on.
 
-**Control traffic** is 0.7% of upload on `cup-final` before packet headers, and 2.5% on `overload`. An advert goes out sooner the rarer its news, within 1 to 2% of the uplink. Blocks are cut
+**Control traffic** is 0.7% of upload on `cup-final` before packet headers, and 2.5% on `overload`. An advert goes out sooner the rarer its news, within 1.5 to 3% of the uplink. Blocks are cut
 to take 90 ms on an uplink that can just afford their layer: on the short `base-only`, base blocks of 4, 6 and 9 packets left 0, 6 and 150
 viewers under 99%.
