@@ -9,13 +9,14 @@ The runs are short forms at 1,500 viewers, on seed 1. *Tight* is 2,000 viewers a
 | without | efficiency | near misses | verdict |
 | --- | --- | --- | --- |
 | holders' speed in rarity | -0.003 to +0.001 | fewer, when tight | removed (ceeaea0) |
-| aiming lower after a miss | -0.002 to 0 | the same | removed (ceeaea0) |
+| aiming lower after a miss | -0.002 to 0 | the same | removed, and put back: see below |
 | lower layers first | -0.004 to +0.001 | 106 against 19 in `rough` | kept |
 | a penalty on further copies | 0.002 to 0.004 lower, in all four scenarios | mixed | kept |
 | rescuing the base | the same | 42 with nothing whole against 0, when tight | kept |
 | the retreat in trouble | the same | the same | kept: see below |
 
-We had deleted the retreat when the [fault explorer](fault-explorer.md) found a use for it, in small audiences whose tide is wrong.
+The public scenarios cannot show everything. Without aiming lower after a miss, three seeds of the [fault explorer](fault-explorer.md) failed,
+so it is back (d2c02c2); and the explorer's fixes came to rely on the retreat while we were deleting it.
 
 **Tuning a tight mesh.** The same count showed what makes the base late when there is little to spare. Each row changes one constant in *tight*.
 
