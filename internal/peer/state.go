@@ -76,6 +76,8 @@ func (p *Peer) stateFor(now mesh.Time, layers int) mesh.State {
 		return mesh.Queued
 	case p.playout.blank > 0 && !p.playout.started:
 		return mesh.Queued // it has had a whole delay to join in
+	case p.stats.State == mesh.OffAir && p.choke.witness != 0:
+		return mesh.Queued // the broadcast is back, and it may have been slow to find out
 	case p.stats.State == mesh.OffAir && !p.playout.started:
 		return mesh.Joining
 	}
