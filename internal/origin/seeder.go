@@ -30,6 +30,10 @@ const (
 	leastChildren, mostChildren = 12, 400
 	// It keeps more if they would not want leastDemand times its upload.
 	leastDemand = 2.6
+	// One place in keptDivisor is kept for those who claim to be fastest. No claim
+	// counts beyond believedCopies of the stream.
+	keptDivisor    = 4
+	believedCopies = 1.5
 	// tenure is how long a child is safe from being displaced.
 	tenure = 12 * time.Second
 	// For exile after that it displaces nobody, or those who come back soonest would
@@ -179,7 +183,7 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
 		return true
 	}
 	slices.SortStableFunc(children, func(a, b *supply.Child) int { return cmp.Compare(s.merit(b), s.merit(a)) })
-	oldest := slices.MinFunc(children[len(children)/4:], func(a, b *supply.Child) int { return cmp.Compare(a.Since, b.Since) })
+	oldest := slices.MinFunc(children[len(children)/keptDivisor:], func(a, b *supply.Child) int { return cmp.Compare(a.Since, b.Since) })
 	s.displaced = slices.DeleteFunc(s.displaced, func(d displaced) bool { return now-d.at > exile })
 	if now-oldest.Since < tenure || slices.ContainsFunc(s.displaced, func(d displaced) bool { return d.addr == newcomer }) {
 		return false
@@ -197,7 +201,7 @@ func (s *Seeder) merit(c *supply.Child) float64 {
 		return 1
 	}
 	trust := 1 - c.Doubt
-	return 1 + math.Sqrt(min(c.Upload, 1.5*s.cfg.Format.Rate(stream.MaxLayers)))*trust*trust*trust
+	return 1 + math.Sqrt(min(c.Upload, believedCopies*s.cfg.Format.Rate(stream.MaxLayers)))*trust*trust*trust
 }
 
 func (s *Seeder) dismiss(now mesh.Time, addr mesh.Addr) {

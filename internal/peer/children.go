@@ -14,6 +14,8 @@ import (
 // then leaves its most crowded parent.
 
 const (
+	// Even a slow viewer takes leastChildren, or its upload would go unused.
+	leastChildren = 2
 	// mostChildren bounds a fast viewer's connections.
 	mostChildren = 250
 	// A viewer invites children while its share is over recruitAbove times the
@@ -78,7 +80,7 @@ func (p *Peer) roomForChild(invited bool, aim int) bool {
 	case aim == 0: // queued, and so a small burden
 		return children-p.server.Watching() <= max(p.server.Watching(), fewParents)
 	}
-	return invited || p.tide.aim > 0 && (children < 2 || p.share(1) >= refuseBelow*usual)
+	return invited || p.tide.aim > 0 && (children < leastChildren || p.share(1) >= refuseBelow*usual)
 }
 
 // venture follows up an invitation that was accepted. An idle viewer may be on an

@@ -131,17 +131,20 @@ func (p *Peer) sendContacts(now mesh.Time, to mesh.Addr) {
 
 func (p *Peer) onContacts(from mesh.Addr, f mesh.Frame) error {
 	var m wire.Contacts
+	if err := m.Decode(f); err != nil {
+		return err
+	}
 	i := p.parents.index(from)
-	if i < 0 && p.server.Child(from) != nil && m.Decode(f) == nil {
+	if i < 0 && p.server.Child(from) != nil {
 		for _, addr := range m.Children[:min(len(m.Children), namedChildren)] {
 			p.contacts.strangers.add(contact{addr, from})
 		}
 	}
 	// One may come unasked, from a parent that is full. Any more would let a single
 	// parent fill the piles with its own friends.
-	if err := m.Decode(f); err != nil || i < 0 || p.parents.all[i].referrals > 0 {
+	if i < 0 || p.parents.all[i].referrals > 0 {
 		p.release(from)
-		return err
+		return nil
 	}
 	p.parents.all[i].referrals++
 	for _, addr := range m.Parents[:min(len(m.Parents), namedParents)] {

@@ -15,6 +15,9 @@ const (
 	// linkDepth, and two round trips, of that parent's share. In a tight mesh it is
 	// half the depth: there a second request is mostly a refusal that it can ill afford.
 	linkDepth = 550 * time.Millisecond
+	// Each tick that goes without a round of requests adds skippedDepth: the slots
+	// are refilled more seldom, and over a slower uplink.
+	skippedDepth = 3 * tick
 	// A request is overdue, and made again elsewhere, grace after the latest that
 	// its parent should have answered. After abandonAfter it is forgotten.
 	grace        = 250 * time.Millisecond
@@ -123,7 +126,7 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 	r := &p.round
 	r.Sources = append(r.Sources[:0], make([]Source, bits.Len32(p.parents.used))...)
 	depth := time.Duration(float64(linkDepth) * (1 + r.Haste) / 2)
-	depth += time.Duration(p.ticksToRound()-1) * 3 * tick // slots that are refilled seldom must last longer
+	depth += time.Duration(p.ticksToRound()-1) * skippedDepth
 	layers, f := max(p.tide.aim, 1), p.window.format
 	block := f.Rate(layers) * f.Segment.Seconds() / float64(p.server.Newest().Upto(layers).Len())
 	for i := range p.parents.each() {

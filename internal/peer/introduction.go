@@ -13,7 +13,10 @@ const (
 	firstRetry = 700 * time.Millisecond
 	lastRetry  = 4 * time.Second
 	// One that has parents waits longer the larger the audience, up to calmRetry.
-	calmRetry = 30 * time.Second
+	calmRetry   = 30 * time.Second
+	calmDivisor = 4 // of the wait that the tracker asked for
+	// clockTries bounds the asking for a better time, which a long path never gives.
+	clockTries = 3
 	// drift is the most by which two clocks are taken to part, as a divisor of
 	// the time passed: 100 parts in a million.
 	drift = 10_000
@@ -59,7 +62,7 @@ func (c *clock) doubt() time.Duration { return c.ahead() - c.least }
 // visitTracker says Hello if the viewer needs contacts or the time, or is expected.
 func (p *Peer) visitTracker(now mesh.Time) {
 	in := &p.intro
-	needy := !p.clock.set || p.lonely(now) || p.window.known() && p.clock.doubt() > p.window.format.Segment/2 && in.tries < 3
+	needy := !p.clock.set || p.lonely(now) || p.window.known() && p.clock.doubt() > p.window.format.Segment/2 && in.tries < clockTries
 	expected := now >= in.appointment
 	if !needy && !expected {
 		in.tries = 0
@@ -83,7 +86,7 @@ func (p *Peer) visitTracker(now mesh.Time) {
 
 	longest := lastRetry
 	if p.parents.heardLately(now) >= fewParents {
-		longest = min(max(in.away/4, lastRetry), calmRetry)
+		longest = min(max(in.away/calmDivisor, lastRetry), calmRetry)
 	}
 	wait := min(firstRetry<<min(in.tries, 8), longest)
 	in.earliest = now + wait/2 + time.Duration(p.rng.Int64N(int64(wait/2)))

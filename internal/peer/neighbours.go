@@ -17,6 +17,8 @@ const (
 	supplyPerParent = 35_000
 	mostParents     = 17
 	queuedParents   = 4
+	// degreeSlack is how far the ideal number may stray before the viewer follows it.
+	degreeSlack = 0.8
 	// With fewer than fewParents alive, it is in danger of being cut off.
 	fewParents = 3
 	// Whatever reason it has to keep fewer than usual, it keeps leanParents.
@@ -69,7 +71,7 @@ func (p *Peer) reviewDegree(now mesh.Time) {
 	if p.tide.aim == 0 {
 		ideal = queuedParents
 	}
-	if p.tide.supply > 0 && math.Abs(ideal-float64(p.parents.wanted)) > 0.8 {
+	if p.tide.supply > 0 && math.Abs(ideal-float64(p.parents.wanted)) > degreeSlack {
 		p.parents.wanted = int(ideal + 0.5)
 	}
 }

@@ -15,6 +15,8 @@ const (
 	childSilence = 5 * time.Second
 	// appetiteSpan is the time over which a child's requests are remembered.
 	appetiteSpan = 2 * time.Second
+	// gluttonGreed is the fair shares of the uplink that only a glutton asks for.
+	gluttonGreed = 2 * fairGreed
 	// A glutton is served nothing for as long as it has been a child, up to longestFast.
 	longestFast = 30 * time.Second
 )
@@ -100,7 +102,7 @@ func (s *Server) Review(now mesh.Time, gone func(mesh.Addr)) {
 	keep := math.Exp(-float64(now-s.reviewed) / float64(appetiteSpan))
 	s.reviewed = now
 	for _, c := range slices.Backward(s.children) {
-		if s.greed(c) > 2*fairGreed && s.InTurn == 0 {
+		if s.greed(c) > gluttonGreed && s.InTurn == 0 {
 			c.fast(now + min(now-c.Since, longestFast) + appetiteSpan)
 		}
 		c.appetite, c.Glutton = c.appetite*keep, now < c.fasting
