@@ -104,7 +104,14 @@ export class Connection extends Pipe {
   }
 
   close() {
-    if (this.listener) setTimeout(() => this.pc?.close(), DRAIN);
+    if (this.listener) setTimeout(() => this.release(), DRAIN);
     super.close();
+  }
+
+  // Go holds this object until its own collector runs, and Chromium counts a closed
+  // connection that is still held toward the 500 that a page may have.
+  release() {
+    this.pc?.close();
+    [this.pc, this.lanes] = [null, []];
   }
 }
