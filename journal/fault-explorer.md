@@ -34,7 +34,7 @@ a missed base and one for low quality.
 | ce8bc3c | 84 of 2,000 |
 | d34a6c4 | 58 of 2,000 |
 | 5e5c376 | 46 of 2,000 |
-| with all the fixes below | **44 of 2,000** |
+| with the fixes in this list (3545051) | 44 of 2,000 |
 
 - **Greedy viewers captured the origin**, and the mesh went dark for good at a cover of 4 (seed 61). The origin believed both their
   speed and their priorities.
@@ -59,14 +59,47 @@ a missed base and one for low quality.
 Tried without clear gain, and dropped: sweeping the base twice as hard at the origin (16 of 700 failed either way), and letting
 queued viewers pass manifests to each other (16 of 500, against 17).
 
+## The last 44
+
+Any change moves a marginal seed across the line, so single seeds prove little. We kept the 70 to 80 scenarios that had ever failed, and
+ran each three to five times with its longest round trip a millisecond longer each time. The counts below are of those *hard runs*,
+on working trees, before and after a mechanism was added, at times with another small change between. The [admission changes](crowds.md) were made meanwhile, and share the credit for the totals.
+
+| cause | seeds | mend |
+| --- | --- | --- |
+| After an outage the origin sent one copy of every layer before it made sure of any base block | 443, 1815 | [The base first](seeding.md#when-the-origin-is-behind). A viewer that is behind on any base also drops its upper layers: 69 to 64 of 216 |
+| Viewers spared an idle origin that was most of their supply, and queued at each other | 11, 1450 | It is spared only while its share is small. Low quality: 20 to 4 of 216 |
+| There, nothing showed that the tide was too high | 1130, 1703 | The yield falls while a viewer misses its aim: 11 to 0 of 336 |
+| A choked uplink | 292, 1690 | [Noticing it, and asking frugally](choked-uplinks.md) |
+| Slow viewers fed each other, beside fast ones who did the same and so were never idle | 122, 1627 | One whose links give under half the usual supply looks further, and may spend more on it. Missed after healing: 14 to 3 of 192 |
+| Liars, whom everyone shuns, were always first back at the origin | 1749 | [A child that made way waits a minute](seeding.md#when-the-origin-is-behind) |
+
+Tried without clear gain, and dropped: counting the origin's places by trust (64 of 216, against 65), passing over its silent children
+(62 of 237, against 65), capping the supply that a viewer will believe (65 of 237, against 59), and going back for fewer segments on
+joining (57 and 58 of 336, against 58).
+
 ## Not met
 
-The goal is 2,000 clean seeds, and 44 fail. These are the seeds that the fixes were made against, so fresh ones may do worse. None shows
-wrong bytes, a wrong order, a gap in the numbering, silent starvation or a panic. 31 miss the base with upload to spare, 5 miss it after
-healing, and 7 have low quality after healing. The slice in `make test` is seeds 1 to 10 because seed 11 is one of those seven. Holding the
-base promise from a cover of 1.25, as the README states it, and not from 2, failed 11 of the first 200 seeds and not 4 (at 1f4c172).
+The goal is 2,000 clean seeds. `layermesh explore --from N --seeds M` gives:
 
-One seed, 292, **breaks promise 2**: skips are reported up to 2.3 s late. Viewers throttled to 17 kbit/s just after an outage have only
-each other for parents, so none has a newer manifest, and they take the origin to be off air still. Believing a single parent that has one
-cut the late reports from 21 to 18, and counting any manifest in the window to 13. Neither can help when no parent knows, so neither was kept.
-The next thing to try is for a tracker to say which segment is newest.
+| seeds | 3545051 | 1b26b97 | |
+| --- | --- | --- | --- |
+| 1 to 2,000 | 44 fail | **18 fail** | the fixes were made against these |
+| 2,001 to 3,000 | 32 fail | **13 fail** | no fix was made against these |
+| 3,001 to 4,000 | | **11 fail** | run once, last of all |
+
+None of the 4,000 shows wrong bytes, a wrong order or time, a gap in the numbering, silent starvation or a panic, though a near copy of
+seed 292 [still can](choked-uplinks.md) starve a viewer untold. Of the 42, 38 miss the base with upload to spare, one misses it after healing,
+and three have low quality after healing; two of those three are among the 38. The other two, 2280 and 2775, are faults of the draw: everyone leaves, and there is nothing to score.
+
+The 18 are of these kinds, as far as we traced them:
+
+- **A cover of 2.0 to 2.3 that is suddenly asked for more**, by the opening rush, a crowd or an outage (341, 525, 674, 809, 1601, 1788, 1852).
+  Upper layers are given up too late, and the base is behind for a few seconds.
+- **The fastest viewers slow down or vanish**, with a delay of 5.5 s (716, 869, 1459). They held the young base.
+- **Uplinks under 110 kbit/s**, or under 200 and unknown (441, 733, 863, 1560, 1936, 1939).
+- **296**: an origin of 470 kbit/s spends its first five seconds back mostly on handshakes and manifests.
+- **1353**: of five viewers, two reach hardly anyone but the origin, which can send three copies and does not favour them.
+
+`make test` runs seeds 1 to 18, and four that once failed. It stops there because 19 is marginal. Holding the base promise from a cover of
+1.25, as the README states it, and not from 2, failed 11 of the first 200 seeds and not 4 (at 1f4c172).

@@ -2,9 +2,10 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in four minutes.
 
-**At d8a65ed every promise checked holds except the third, so `make audit` fails.** No run showed a wrong byte, a wrong order, a late
-picture, a reused number, or a segment missing from a disk that had acknowledged it. But viewers miss more than 1% of the base when a
-poor crowd arrives all at once (finding C), and everyone can lose a segment after the origin is cut off (finding E).
+**At 1b26b97 every promise checked holds.** No run showed a wrong byte, a wrong order, a late picture, a reused number, or a segment
+missing from a disk that had acknowledged it. Up to d8a65ed the third was broken: viewers missed more than 1% of the base when a poor
+crowd arrived all at once (finding C), and everyone could lose a segment after the origin was cut off (finding E). The mends, and the runs
+since, were made by the product's authors, with the audit unchanged.
 
 ## What is promised
 
@@ -60,6 +61,9 @@ Every run is listed. No stall of 100 ms was seen in any.
 | 5 | 9a6e759 | **3 broken**: 26 of 58, with 106 of 4,107 missed. C and E both recur. The rest hold. |
 | 6 | 5e5c376 | **3 broken**: 25 of 58, with 99 of 4,139 missed. C and E both recur. The rest hold. |
 | 7 | d8a65ed | **3 broken**: 21 of 58, with 88 of 4,134 missed. C and E both recur. The rest hold. |
+| 8 | ba1971f | All hold. |
+| 9 | 652d811 | All hold, with none of 3,989 missed. |
+| 10 | 1b26b97 | All hold, with none of 3,989 missed. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
@@ -77,10 +81,10 @@ after a silence, and in the same trial they did not move. Fixed in 1f4c172.
 
 **C. A crowd that brings too little takes the base from those already watching.** Most of it is let in on a reading of the supply from
 before it came, and the mesh then stays overfull for 20 s. Those under 99% in runs 1 and 2 missed nothing outside this act.
-Stricter admission and quicker shedding (91c7b04) cut the misses from 105 and 160 to 64, and to 70 in run 4. **It is not fixed**: the segments in flight as the crowd
-lands are still lost by many, those who pay their way included. Two more ideas were tried on a like act in the simulator, over six
+Stricter admission and quicker shedding (91c7b04) cut the misses from 105 and 160 to 64, and to 70 in run 4. That did not fix it: the segments in flight as the crowd
+landed were still lost by many, those who pay their way included. Two more ideas were tried on a like act in the simulator, over six
 seeds, where a mean of 20 viewers in 51 fall under 99%. With poor newcomers asking at a lower priority it was 22, and with them not
-going back for segments already under way, 13.
+going back for segments already under way, 13. It has not recurred since [ba1971f](crowds.md).
 
 **D. `make test-netns` had stopped passing** at 2ff0e98: in 4 of 24 medians, a slow home found only 0.31 to 0.39 of its upload. It passed at
 075c495 and 0076149, just before, and at 37a97a5, each run once. The low estimates match the cut in `Uplink.Choked`, which 2ff0e98
@@ -89,7 +93,9 @@ to 1.04. A fault that showed in one run may yet show in another.
 
 **E. The mesh is slow to pick up after the origin has been cut off.** In run 4, all 21 viewers skipped a segment that the origin got
 2.97 s before its cut-off ended, which is only just owed. In the three viewers traced, blocks began to come again 1 to 2 s after the
-network healed. Among viewers under 99% in the earlier runs, we saw one miss it. In runs 5 to 7 all 21 skipped it again. **It is not fixed.**
+network healed. Among viewers under 99% in the earlier runs, we saw one miss it. In runs 5 to 7 all 21 skipped it again.
+The second or two is still lost. But the origin then spent the rest on every layer of its backlog, and now [sends the base first](seeding.md#when-the-origin-is-behind).
+**It did not recur in runs 8 to 10.** Run 8 came before that change, so these runs do not prove it the cause.
 
 **F. An honest viewer can, rarely, be taken for a flooder.** Since 5e5c376, a child with more requests open than it has earned is
 served nothing for as long as it stays. An honest one keeps within that limit while both ends' counts agree, and lost or reordered
@@ -100,7 +106,10 @@ blocks only make it more cautious. But they can disagree in two ways, found by r
 - A child abandons a request after 3 s without telling the parent. If its requests were only held up on the way, the old and the new
   arrive together, which can exceed the limit on a young link.
 
-Either costs that one link, until they part. The child goes on hearing heartbeats, so it may keep the useless parent. **It is not fixed.**
+Either costs that one link, until they part. The child goes on hearing heartbeats, so it may keep the useless parent.
+**Fixed in 652d811**, and both are now reproduced by tests. A child starts its count again when it subscribes again, and a request that it
+abandons still counts. It leaves a parent that offers nothing for 6 s while others deliver. And a real flooder, which could clear
+its record by leaving and returning, now leaves with a debt of two minutes.
 
 ## Tests that their own authors had changed
 

@@ -25,5 +25,5 @@ queue in the modem delays its own requests, and everyone else in the house.
 | With one parent, adverts wait behind two seconds of blocks, so a cut download went unseen; and the base was asked for last | a browser skipped in 6 runs of 10 | judge by blocks too; in one pipe, the base first: 0 in 15 |
 
 **Left.** `scenarios/extra/choke.toml` cuts three viewers in ten to a tenth of their upload, some to 32 kbit/s. Of 1,000 viewers, 15 fell under
-99% before the mend for 50 kbit/s (and 28 with half of it, before dials were limited), and 8 still do: it takes up to eight seconds to notice. Where most children have slow downlinks, the
+99% before the mend for 50 kbit/s (and 28 with half of it, before dials were limited), and 8 still did, since it took up to eight seconds to notice. [None does now](choked-uplinks.md). Where most children have slow downlinks, the
 median reads a little low: a test audience of that kind went from 0.90 to 0.86.

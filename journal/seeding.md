@@ -43,7 +43,27 @@ We took the last row to be near the ceiling, until the whole scenario at 10,000 
 the requests that it had queued before it was noticed, and was forgiven after 30 s, so each new victim was worth two blocks. Dropping that
 queue, and never forgiving it, gives 0.850, and the same on seed 102. Records of the three honest audiences that we compared are the same to
 the byte, but an honest viewer can lose a link this way ([finding F](independent-check.md)). Forgiving after 30 s would bound that, and
-gives 0.836 against 0.849 (3,000 viewers, seed 1). We took the efficiency, since a viewer has many parents.
+gives 0.836 against 0.849 (3,000 viewers, seed 1). We took the efficiency, and later mended the count instead.
 
-**Left.** With two copies and a tenth hostile, the base gets through but little else does (0.24). Many colluding addresses can still
+## When the origin is behind
+
+After an outage a small origin has seconds of every layer to send, and "least spread first" gave the top layer of the newest segment
+the same claim as a base block that a liar had swallowed. Since 3d7e865 and dddc8c6:
+
+- A base block's first copy, and its probes until it has three, go before any other layer. One still being taken at 45% of its life is
+  offered to several children at once (81 to 62 of 237 [hard runs](fault-explorer.md#the-last-44) failed). What is spare goes to the lowest layer first.
+- An offer costs its allowance by how often that piece has been taken. Probes that were sure to be declined had left a third of a small uplink idle.
+- A block sent twice to one child counts as one copy.
+- A child that made way cannot displace another for a minute. Liars are shunned everywhere else, so they go to the tracker most: twelve of
+  them held twelve of eighteen places.
+
+| at 1,000 viewers, seed 1 | 3545051 | 690b52e, with the other changes between |
+| --- | --- | --- |
+| `cup-final` with an origin of 6 Mbit/s: efficiency, and its worst 10 s | 0.920, 0.807 | 0.924, 0.863 |
+| `hostile` with one of 8 Mbit/s: efficiency | 0.165 | 0.288 |
+
+**A wrong turn** (3d7e865) was to send every base block twice before anything else. An origin with room for only two copies then never
+probed at all, and a block that went to two liars was lost to everyone (seed 1992, which `make test` now runs).
+
+**Left.** With two copies and a tenth hostile, the base gets through but little else does (0.2 to 0.3). Many colluding addresses can still
 take the origin's output: see [docs/security.md](../docs/security.md).

@@ -37,4 +37,4 @@ Supply costs nothing to measure: if links are balanced, the shares behind one's 
   children now shed parents in proportion to what it gives them. `overload` at 2,000 viewers rose from 0.715 to 0.759.
 
 **Left.** After an outage the burst of late requests pulls the yield down by a quarter, and it takes 20 s to come back. In an audience of
-ten fed mostly by the origin, the tide can swing by several layers (explorer seeds 11 and 186).
+ten fed mostly by the origin, the tide used to swing by several layers, because viewers [spared an idle origin](fault-explorer.md#the-last-44).
