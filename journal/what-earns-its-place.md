@@ -16,7 +16,7 @@ The runs are short forms at 1,500 viewers, on seed 1. *Tight* is 2,000 viewers a
 | the retreat in trouble | the same | the same | kept: see below |
 
 The public scenarios cannot show everything. Without aiming lower after a miss, three seeds of the [fault explorer](fault-explorer.md) failed,
-so it is back (d2c02c2); and the explorer's fixes came to rely on the retreat while we were deleting it.
+so it is back (690b52e); and the explorer's fixes came to rely on the retreat while we were deleting it.
 
 **Tuning a tight mesh.** The same count showed what makes the base late when there is little to spare. Each row changes one constant in *tight*.
 

@@ -114,8 +114,12 @@ func (p *Peer) burden(now mesh.Time) float64 {
 	return lack * lack * p.juniority(now)
 }
 
-// deference returns the priority that the viewer gives up on every block.
+// deference returns the priority that the viewer gives up on every block. One that
+// is queued gives up none: it asks for little, and only to pass it on.
 func (p *Peer) deference(now mesh.Time) float64 {
+	if p.tide.aim == 0 {
+		return 0
+	}
 	return deferWeight * p.burden(now) * (1 - (1-roomyDefer)*p.haste())
 }
 
