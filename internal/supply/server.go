@@ -17,7 +17,7 @@ const (
 	// its child from asking an idle one; but each refusal costs two messages.
 	patience     = 0.1
 	mostPatience = 800 * time.Millisecond
-	// The base has basePatience of that: it is widely held, so asking elsewhere is quick.
+	// A child that takes only the base gets basePatience of that: others hold it too.
 	// Requests are refused in turn, so this tells mostly where nothing else is asked for.
 	basePatience = 0.6
 	// patienceBlocks stretches that on a slow uplink, which would otherwise
@@ -123,7 +123,7 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 		default:
 			size := mesh.Cost(stream.BlockHeader + slot.Len(w.Piece))
 			wait := s.Patience()
-			if slot.LayerOf(w.Piece) == 0 && s.InTurn == 0 {
+			if c.Aim <= 1 && s.InTurn == 0 {
 				wait = time.Duration(basePatience * float64(wait))
 			}
 			wait = max(wait, s.up.time(int(patienceBlocks*float64(size))))
