@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math"
 	"math/bits"
 	"time"
 
@@ -52,7 +53,8 @@ func (p *Peer) fetch(now mesh.Time) {
 		p.reviewRequests(now)
 		r.Now, r.Haste, r.Deference = now, p.haste(), p.deference(now)
 		r.Format, r.Allowance = p.window.format, p.down.allowance(now)
-		r.Cramped = p.down.cramped(r.Format.Rate(max(p.tide.aim, 1)))
+		playing := r.Format.Rate(max(p.tide.aim, 1))
+		r.Cramped, r.Speed = p.down.cramped(playing), min(max(math.Log2(p.upload()/playing), 0), mostSpeed)
 		if r.Allowance > 0 {
 			free, spare := p.listSources(now)
 			p.listWants(now, free, spare)

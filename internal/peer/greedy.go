@@ -21,6 +21,11 @@ const (
 	rarityWeight = 80
 	rarityFade   = 0.5
 	rareFall     = 2.0
+	// speedWeight is added to that for each doubling, up to mostSpeed, by which the
+	// viewer's upload exceeds what it plays: it will pass the piece on sooner. A
+	// tight mesh does without, since there it only makes the slow viewers late.
+	speedWeight = 20
+	mostSpeed   = 2
 	// ageWeight is gained by a common piece from the origin to its deadline.
 	ageWeight = 80
 	// layerWeight is lost for each layer. It is small, because the tide has already
@@ -89,7 +94,7 @@ func (Greedy) Priority(r *Round, w *Want) uint8 {
 	if w.Endangered {
 		ripe = 1
 	}
-	p := neutral + rare*rarityWeight*(1-rarityFade*w.Age)
+	p := neutral + rare*(rarityWeight+speedWeight*r.Speed*r.Haste)*(1-rarityFade*w.Age)
 	switch {
 	case w.Layer > 0:
 		p += ripe*ageWeight*w.Age - layerWeight*float64(w.Layer)

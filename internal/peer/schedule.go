@@ -21,6 +21,7 @@ type Round struct {
 	Sources   []Source // indexed as in a Want's sets
 	Asks      []Ask    // the answer
 	Allowance float64  // the bytes that the viewer's download has room for
+	Speed     float64  // doublings by which its upload exceeds what it plays
 	Haste     float64  // from 0 in a mesh that barely covers the base, to 1 in one with room
 	Deference float64  // the priority that it gives up to those who were there first
 	Cramped   bool     // its download has little to spare

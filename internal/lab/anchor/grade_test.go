@@ -56,7 +56,7 @@ func (g *grader) Schedule(r *peer.Round) {
 
 // unsolved returns a copy of a round's sources, with the given wants and no asks.
 func (g *grader) unsolved(r *peer.Round, wants []peer.Want) *peer.Round {
-	return &peer.Round{Wants: slices.Clone(wants), Sources: slices.Clone(r.Sources), Allowance: r.Allowance, Format: r.Format, Rand: g.rng}
+	return &peer.Round{Wants: slices.Clone(wants), Sources: slices.Clone(r.Sources), Allowance: r.Allowance, Speed: r.Speed, Format: r.Format, Rand: g.rng}
 }
 
 // acceptable returns the sources that could send a block in time, unless the
