@@ -36,6 +36,7 @@ type playout struct {
 	company   int       // how many parents it was hearing from at the last picture
 	darkAt    mesh.Time // when the last of them was
 	offAirAt  mesh.Time // when the stream was last seen to have stopped
+	rumour    span      // of segments newer than the newest manifest
 	letDown   float64   // the share of recent segments that were wanted and skipped
 	onTime    float64   // the share of recent segments that were played
 }

@@ -8,6 +8,7 @@ import (
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
+	"layermesh/internal/wire"
 )
 
 // lacking makes every parent lack some pieces of one segment that is yet to be
@@ -138,5 +139,19 @@ func TestAReplayedManifestDoesNotDelayANewcomer(t *testing.T) {
 	v.Give(eve, v.show.Segment(300_000_000), stream.ManifestPiece)
 	v.run(20 * time.Second)
 	v.wantLately("333")
+	v.wantUnbroken()
+}
+
+func TestAViewerIsNotLeftOffAirWhileAParentSpeaksOfNewerSegments(t *testing.T) {
+	v := watching(t, ann, bob, cat, dan)
+	v.offAir = v.Now
+	v.run(12 * time.Second)
+	v.wantState(mesh.OffAir)
+	for range 8 {
+		newer := wire.Holding{Seq: v.last + 1, Pieces: stream.Only(stream.ManifestPiece)}
+		v.Say(ann, &wire.Advert{Sent: wire.StampAt(v.Now), Holdings: []wire.Holding{newer}})
+		v.run(200 * time.Millisecond)
+	}
+	v.wantState(mesh.Queued)
 	v.wantUnbroken()
 }

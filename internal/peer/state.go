@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -14,6 +15,8 @@ const (
 	earlyWait = 3 * time.Second
 	// longestJoin is how long one that gets nowhere is left to think it is joining.
 	longestJoin = 7 * time.Second
+	// rumourWait is how long an advertised manifest may fairly take to come.
+	rumourWait = 750 * time.Millisecond
 	// mostBlank is how many skips a viewer sits through without being told that there
 	// is no room for it, whatever the peer is trying meanwhile. A picture takes back
 	// only one of them, so that a lucky one does not start the count again.
@@ -51,12 +54,30 @@ func (p *Peer) takeStock(now mesh.Time, layers, aim int) {
 func (p *Peer) withoutNews(now mesh.Time) {
 	p.playout.offAirAt = now
 	switch {
+	case p.leftOut(now):
+		p.setState(now, mesh.Queued)
 	case !p.carriesOn(now) && (p.window.known() || now-p.joined > earlyWait):
 		p.setState(now, mesh.OffAir)
 	case p.tide.aim == 0 || now-p.joined > longestJoin:
 		p.setState(now, mesh.Queued)
 	}
 }
+
+// leftOut reports whether a parent that has served the viewer has lately spoken of a
+// newer segment, whose manifest has failed to come. One parent's word is too little
+// to skip by, but enough not to tell the viewer that there is nothing to watch.
+func (p *Peer) leftOut(now mesh.Time) bool {
+	r := p.playout.rumour
+	return r.first > 0 && now-r.first > rumourWait && now-r.last < p.window.format.Delay
+}
+
+// hearRumour notes that a proven parent has advertised a segment newer than any held.
+func (p *Peer) hearRumour(now mesh.Time) {
+	p.playout.rumour = span{cmp.Or(p.playout.rumour.first, now), now}
+}
+
+// span is when something was first heard, and last.
+type span struct{ first, last mesh.Time }
 
 // hadItsChance reports whether a skip now says anything about the mesh. The
 // burst that follows an outage or a freeze does not, and would queue everyone at once.
@@ -72,7 +93,7 @@ func (p *Peer) stateFor(now mesh.Time, layers int) mesh.State {
 		return mesh.BaseOnly
 	case layers > 0:
 		return mesh.Playing
-	case p.tide.aim == 0 || p.playout.blank >= mostBlank || p.choked(now):
+	case p.tide.aim == 0 || p.playout.blank >= mostBlank || p.choked(now) || p.stats.State == mesh.OffAir && p.leftOut(now):
 		return mesh.Queued
 	case p.playout.blank > 0 && !p.playout.started:
 		return mesh.Queued // it has had a whole delay to join in
