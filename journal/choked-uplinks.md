@@ -16,13 +16,19 @@ word that there was nothing new, and said `off_air` while skips fell due.
 - *It stops making things worse.* It dismisses its children, blames no parent, dials only if nearly alone, and asks twice a second, for
   more at once. Neighbours and trackers stop naming it, since it must pay for others' handshakes too.
 - *It needs witnesses to say `off_air`*: the origin, or up to three parents that answer its requests. Otherwise it reports skips on
-  the timetable. The price is that a viewer who is choked, or loses most parents, while the feed is paused skips up to 30 s of what follows.
+  the timetable. The price is that a viewer who loses most parents while the feed is paused skips up to 30 s of what follows. Being
+  choked was at first reason enough too, until the [independent check](independent-check.md) showed that two liars could fake it.
+- *It does not say `off_air` against the word of a proven parent* whose newer manifest fails to come. It says `queued`.
 
 | | before (3545051) | after |
 | --- | --- | --- |
 | Seed 292, with its longest round trip raised by 0 to 47 ms: runs with a skip reported late | 48 of 48 | 0 of 48, and 0 of 200 |
 | The same: runs in which a viewer had no picture from ten segments, and was not told `queued` | 42 of 48 | **1 of 200** |
 | `scenarios/extra/choke.toml` at 1,000 viewers: under 99% | 3 | 0 |
+
+With the round trip raised by 0 to 299 ms, 11 of 300 runs had a violation at 22722d7, and **3 still do** with the last rule above. In two a viewer
+goes untold for ten segments (of 250 ms), and in two it reports skips up to 1.5 s late. It has 15 kbit/s, the origin has just been away
+for 8 s, and its parents know no better. To tell that from a broadcast that has stopped, it would have to test its own link while off air.
 
 **Not built: a tracker that names the newest segment.** It was our first idea. But a Hello waits in the same queue of five seconds as
 every other request, so the answer would come too late, and it needs a new message from the origin to each tracker.

@@ -101,3 +101,18 @@ func TestARequestThatWasGivenUpStillCountsAgainstTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestAFlooderThatHasFilledItsTabStillPaysForLeaving(t *testing.T) {
+	for asks := 185; asks < 195; asks++ { // about where the tab is full
+		v := watching(t, ann)
+		v.Say(eve, v.show.Subscribe(0))
+		v.Say(eve, script.Ask(v.live().Seq-3, 0, 1, 2, 3, 4, 5, 6))
+		for range asks {
+			v.Say(eve, wire.KindAskContacts)
+		}
+		v.Say(eve, wire.KindUnsubscribe)
+		if v.run(time.Second); !v.shuns(eve) {
+			t.Fatalf("after %d requests for contacts, eve was taken back in a second", asks)
+		}
+	}
+}

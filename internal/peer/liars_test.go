@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -127,5 +128,27 @@ func TestAnIntroductionMustComeFromATrackerAndEchoTheNonce(t *testing.T) {
 	v.Say(eve, &wire.Introduction{Nonce: nonce, Time: v.Now + time.Hour, Contacts: []mesh.Addr{eve}})
 	if v.Run(time.Second); len(v.Dialled) > 0 {
 		t.Errorf("the viewer dialled %v", v.Dialled)
+	}
+}
+
+func TestTwoParentsCannotMakeAViewerSkipWhatIsYetToBeMade(t *testing.T) {
+	var all []mesh.Addr
+	for i := range mesh.Addr(12) {
+		all = append(all, script.Crowd+i)
+	}
+	v := watching(t, all...)
+	v.offAir = v.Now
+	v.run(2 * time.Second)
+	made := v.live().Seq
+	liars := slices.DeleteFunc(slices.Clone(v.parents), func(q *parent) bool { return !q.subscribed })[:2]
+	for range 200 {
+		for k, q := range liars {
+			unmade := wire.Holding{Seq: max(made, v.last) + 1 + uint32(k), Pieces: stream.Only(stream.ManifestPiece)}
+			v.Say(q.addr, &wire.Advert{Sent: wire.StampAt(v.Now), Holdings: []wire.Holding{unmade}})
+		}
+		v.run(200 * time.Millisecond)
+	}
+	if v.last != made {
+		t.Errorf("it skipped %d segments", v.last-made)
 	}
 }

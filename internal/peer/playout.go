@@ -91,7 +91,7 @@ func (p *Peer) carriesOn(now mesh.Time) bool {
 			}
 		}
 	}
-	return witnesses < enough || p.choked(now) || 2*ahead > witnesses && (ahead > 1 || !p.playout.started)
+	return witnesses < enough || 2*ahead > witnesses && (ahead > 1 || !p.playout.started)
 }
 
 // play plays or skips every segment that has fallen due.

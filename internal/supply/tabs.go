@@ -50,7 +50,7 @@ func (s *Server) charge(now mesh.Time, addr mesh.Addr, price time.Duration) erro
 	switch {
 	case i < 0:
 		s.tabs = append(s.tabs[len(s.tabs)/mostTabs:], tab{addr, now + price})
-	case s.tabs[i].paid-now > leeway+time.Duration(len(s.slots))*s.manifestPrice():
+	case price < floodPrice && s.tabs[i].paid-now > leeway+time.Duration(len(s.slots))*s.manifestPrice():
 		return ErrFlood
 	default:
 		s.tabs[i].paid += price
