@@ -62,6 +62,16 @@ four cores for 45 s, so differences under a tenth are noise. Only the third row 
 The single visit showed no gain here, and stayed because it is less code. The longer round would have spent the 50 ms that a bucket holds.
 On rented machines with nothing else to do, the third row took 1.1 to 1.25 ms, with a lag of 12 to 14 ms.
 
+## One machine in 80
+
+Four machines predicted that the run would hold, with timers at most 47 ms late. Among 80, the median host was much the same (a p99 of 14 ms),
+but one lost over half of its processor time to its hypervisor, and its viewers alone missed the base (run M). We had sized for the spread in speed
+among earlier machines, 1.25 times the median at worst, and had never looked at stolen time. That machine was behind from the
+first seconds, so half a minute of load beforehand, and a few spare machines, would have found it and replaced it.
+
+The mesh did its part: 2,500 neighbours who stalled every few seconds cost nobody else a segment. And the order went as
+measured this time, 88 machines in 200 s. The run took about 100 core-hours in all, a third of them to start.
+
 ## Making a power cut prove something
 
 An origin that lost its last segment would give the same number to the encoder's retry, and viewers would see nothing wrong. An encoder's
