@@ -2,10 +2,14 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in four minutes.
 
-**At 1b26b97 every promise checked holds.** No run showed a wrong byte, a wrong order, a late picture, a reused number, or a segment
-missing from a disk that had acknowledged it. Up to d8a65ed the third was broken: viewers missed more than 1% of the base when a poor
-crowd arrived all at once (finding C), and everyone could lose a segment after the origin was cut off (finding E). The mends, and the runs
-since, were made by the product's authors, with the audit unchanged.
+**In the latest run, at 84df7ad, every promise checked holds; the third only by its allowance.** The audit, like the lab's score,
+forgives a viewer one missed segment. Twelve of 58 viewers used that, all newcomers with 0.1 Mbps or nothing, and so had 96 to 98% of the
+28 to 43 segments owed to them. Nobody who was there before them missed any. That run was made once, by someone who wrote none of the
+product, with the audit unchanged since 3545051.
+
+No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
+it. Up to d8a65ed the third promise was broken (findings C and E). Outside the audit, two findings are open: distant viewers take
+themselves for choked (I), and in simulation a viewer with almost no uplink can be told too little, too late (J).
 
 ## What is promised
 
@@ -20,10 +24,25 @@ since, were made by the product's authors, with the audit unchanged.
 | 7 | Due times are even to 0.2%, and stay in place through an outage. | ingest | Each is compared with the last, and with when the segment was ready. |
 | 8 | The origin resumes under the same link, resumes by itself when space is freed, and exits 0 on SIGTERM. | operating | No process ends unasked, and an able origin accepts a segment within 10 s. |
 
-**Promised, but not checked here.** The audit's disk is in memory and it cuts no power, so it says nothing of syncing, and would see
-an announcement made before saving only if a number were then reused ([many-machines.md](many-machines.md) has real power cuts). It has
-no hostile viewers, browsers, video, NATs, delay or loss, and does not measure upload against its limit. So the defences in
-security.md, the limits in transport.md and protocol.md, and all of video.md and swarm.md rest on their authors' tests.
+Rows 1 to 5 are the README's five. The faults below test the rest: killing, pausing, cutting off or restarting a node may cost time,
+never a right answer.
+
+### Promised, but not checked by the audit
+
+| promise | made in | what stands behind it |
+| --- | --- | --- |
+| A segment is synced before it is acknowledged or announced. | README, ingest | The audit's disk is in memory. Under `strace`, five of five were synced, renamed and their folder synced before the `200`. [Real power cuts](many-machines.md) are the authors'. |
+| Nothing acknowledged is lost; an old disk catches up. | the design, operating | Only while the disk lasts (see Method). An old *image* that nobody corrects [reuses numbers](old-disk.md#what-is-not-guaranteed). |
+| An origin with no disk and no witness exits after a minute. A second origin on a folder, or a misspelt setting, is refused. | operating | Tried by hand: each did so. |
+| The dashboard and metrics need a token through a proxy; metrics and ingest are not on the public port. | operating | Tried by hand: 401 and 404. |
+| One who is queued is let in as room returns. | README | Only indirectly: 20 s after the cover passes 1.25, a queued viewer's segments count as missed. |
+| No input crashes a node or grows it without bound. | security | We read the core's changes from 3545051 to 84df7ad, and fuzzed viewer, origin, tracker and wire for a minute each. Neither found a panic, a table without a bound, or a wrong byte. |
+| A hostile minority costs quality, not the picture; and each listed defence. | security | The authors' tests. Reading found two that did not hold (G and H). |
+| It works through NATs, delay and loss, and keeps to its upload. | transport, operating | `make test-netns` and the lab. The audit has none of these; see I. |
+| Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. |
+| Limits and duties on the wire; renewed certificates; the census; browsers, video and the encoder; the swarm; every figure. | protocol, transport, operating, video, swarm, results | The authors' tests and runs alone. |
+
+The trials by hand were at 22722d7, as was the fuzzing; the viewer was fuzzed again at 84df7ad.
 
 ## Method
 
@@ -50,7 +69,7 @@ acknowledged 0.3 s before the first disk was destroyed was skipped by everyone. 
 
 ## Runs
 
-Every run is listed. No stall of 100 ms was seen in any.
+Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made by the product's authors.
 
 | run | product | result |
 | --- | --- | --- |
@@ -64,6 +83,7 @@ Every run is listed. No stall of 100 ms was seen in any.
 | 8 | ba1971f | All hold. |
 | 9 | 652d811 | All hold, with none of 3,989 missed. |
 | 10 | 1b26b97 | All hold, with none of 3,989 missed. |
+| 11 | 84df7ad | All hold, with 12 of 3,904 missed: one each by twelve of the poor crowd, 11 to 13 s after they came. The machine was busy with simulations, at low priority. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
@@ -84,7 +104,7 @@ before it came, and the mesh then stays overfull for 20 s. Those under 99% in ru
 Stricter admission and quicker shedding (91c7b04) cut the misses from 105 and 160 to 64, and to 70 in run 4. That did not fix it: the segments in flight as the crowd
 landed were still lost by many, those who pay their way included. Two more ideas were tried on a like act in the simulator, over six
 seeds, where a mean of 20 viewers in 51 fall under 99%. With poor newcomers asking at a lower priority it was 22, and with them not
-going back for segments already under way, 13. It has not recurred since [ba1971f](crowds.md).
+going back for segments already under way, 13. Since [ba1971f](crowds.md) it has not recurred, though in run 11 some of the crowd itself missed one.
 
 **D. `make test-netns` had stopped passing** at 2ff0e98: in 4 of 24 medians, a slow home found only 0.31 to 0.39 of its upload. It passed at
 075c495 and 0076149, just before, and at 37a97a5, each run once. The low estimates match the cut in `Uplink.Choked`, which 2ff0e98
@@ -95,7 +115,7 @@ to 1.04. A fault that showed in one run may yet show in another.
 2.97 s before its cut-off ended, which is only just owed. In the three viewers traced, blocks began to come again 1 to 2 s after the
 network healed. Among viewers under 99% in the earlier runs, we saw one miss it. In runs 5 to 7 all 21 skipped it again.
 The second or two is still lost. But the origin then spent the rest on every layer of its backlog, and now [sends the base first](seeding.md#when-the-origin-is-behind).
-**It did not recur in runs 8 to 10.** Run 8 came before that change, so these runs do not prove it the cause.
+**It did not recur in runs 8 to 11.** Run 8 came before that change, so these runs do not prove it the cause.
 
 **F. An honest viewer can, rarely, be taken for a flooder.** Since 5e5c376, a child with more requests open than it has earned is
 served nothing for as long as it stays. An honest one keeps within that limit while both ends' counts agree, and lost or reordered
@@ -110,6 +130,26 @@ Either costs that one link, until they part. The child goes on hearing heartbeat
 **Fixed in 652d811**, and both are now reproduced by tests. A child starts its count again when it subscribes again, and a request that it
 abandons still counts. It leaves a parent that offers nothing for 6 s while others deliver. And a real flooder, which could clear
 its record by leaving and returning, now leaves with a debt of two minutes.
+
+**G. Two parents could make a viewer skip segments that were yet to be made.** While the feed was paused, they advertised the next
+manifest and never sent it. The viewer took itself for choked, and so presumed that the broadcast went on. Two scripted parents in seven
+cost it 26 segments at 22722d7, and none at 3545051. Fixed in 84df7ad, where the same trial skips none. Since 2425947 a single proven parent can
+instead have it say `queued` during a pause, when it should say `off_air`.
+
+**H. A flooder could leave without its debt of two minutes**, by first filling its tab with 190 small requests. Fixed in 84df7ad.
+
+**I. A distant viewer takes itself for choked. Open.** Two handshakes in a row of over 2 s (`slowDial`) count as a choked uplink,
+whatever the distance, and a real handshake takes over six round trips. No promise was seen to break, but it costs quality:
+
+| | as it is (22722d7) | with `slowDial=time.Minute` |
+| --- | --- | --- |
+| Twelve real viewers in the homes of `make test-netns`, 400 ms apart: the median count of segments before five in a row of three layers or more, in two runs of 90 s with no skips | 32.5 and 28 | 8 and 6.5 |
+| `sim` of `cup-final` with `rtt_ms = [600, 800]`, `--viewers 300 --seed 301`: efficiency | 0.418, and 3 evicted at a cover of 9 | 0.699, and none |
+
+The named scenarios stop at 120 ms, and the model's handshake takes three round trips, so they cannot show it.
+
+**J. Promises 2 and 5 can still break on an uplink of 15 kbit/s, just after an outage. Open.** This is
+[the authors' own finding](choked-uplinks.md), and we repeated it: at 84df7ad, 3 of 300 near copies of the explorer's seed 292 have a violation.
 
 ## Tests that their own authors had changed
 
@@ -127,3 +167,14 @@ its record by leaving and returning, now leaves with a debt of two minutes.
 | The scheduler's cases, when three mechanisms were removed (825c3a0) | One case is gone, with the mechanism that it tested, so a viewer may now ask for a layer that it cannot finish. One is new, for the base from the origin. The rest are unchanged. |
 | Four audiences in `make test` (dc23806) | New, and eases nothing. Each limit taken from `targets.txt` is unchanged, and any violation fails it. It has 150 viewers for half the time, and omits three targets: `cup-final`'s worst 10 s and median join, and `herd`'s worst 1%. |
 | A slice of the fault explorer in `make test` (dc23806) | New, with the explorer's own thresholds. But **its ten seeds stop just before one that fails**: of seeds 11 to 30 at 9a6e759, 11 does, with an efficiency of 0.35 after healing. It guards against regressions, and does not show that the search is clean. |
+
+From 3545051 to 84df7ad, **no limit, timing, workload or seed of a fault test was eased, and no assertion was lost.** The audit, the score, the
+liars and the scenarios did not change, nor did the explorer's thresholds or draws. The core's older tests only gained cases. These did change:
+
+| test | verdict |
+| --- | --- |
+| The explorer's slice (d2c02c2) | Stricter: seeds 1 to 18, not 10, and four that once failed. It is still chosen to pass. Seeds 19 to 30 were clean at 22722d7. |
+| A return from the queue, added in this span and rewritten twice (ba515c9, ef7c958) | The last form tells a different story, and no longer sends the viewer back to the queue. But it hides no failure: both earlier forms pass at 22722d7. |
+| The shaped uplinks of `make test-netns` | The burst now grows with the rate, but only above 8 Mbit/s, and that test's fastest home has 5. |
+| A half-renewed certificate; the swarm's packets | Moved, with their assertions. The first now checks which certificate is served. |
+| The solver's random rounds | They no longer draw a `Speed`, which has no effect without `Haste`. So the rounds differ, and the assertions do not. |
