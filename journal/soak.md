@@ -1,0 +1,44 @@
+# A match's length
+
+Nothing had run for more than a few minutes, and a broadcast lasts 105. `make soak` (`internal/web/e2e/soak_test.go`) looks for whatever
+grows. [docs/results.md](../docs/results.md#the-soak) has its figures.
+
+## What is soaked
+
+The swarm has the crowd, but neither the product's origin nor much WebRTC. So two broadcasts run side by side: the demo's swarm, and the
+programs that a broadcaster runs. The second is cut to 1 Mbps and 320×176, to fit both in about four cores.
+
+The delay is measured against the time at which the origin wrote the segment's file, so a mesh whose clock drifted could not hide it.
+
+The rule was committed with the soak, before the full run: the median of each figure in the last quarter of an hour may exceed that in the
+second by 10% and 4 MB for memory, 10% and 4 for open files, 5% for disk, 10 s for buffered video and 0.25 s for delay. Each tab must play
+99% of the segments. A leak of under about 80 kB a minute passes in a small process, and of 800 kB in Chromium.
+
+## The runs
+
+| commit | length | |
+| --- | --- | --- |
+| before aaddd30 | 80 s | Tried the harness, and was stopped. With both broadcasts at 4 Mbps it took over five cores. |
+| aaddd30 | 105 minutes | **Passes.** |
+| ba1971f | 215 s | Tried the verdict. It fails, as it should: the origin's two minutes of history were still filling. |
+
+## What grew
+
+- **The demo's record**, found by reading. Its viewers kept 8 bytes for each segment, which nothing read, and they no longer do. The
+  emulated origin's logbook still grows by ten lines a second. It belongs to the lab, and is left out of the disk's figure.
+- **The origin and the native viewer** seemed at ten minutes to gain 0.1 MB a minute. That was a wrong guess: in heap profiles either side of
+  150 visitors they gained 0.2 MB each, mostly the runtime's own, and no goroutine. Both levelled off within 45 minutes.
+- **The swarm** gained 13 MB, ever more slowly. Profiles of a smaller one show queues keeping the room of their fullest moment.
+- **Chromium** gained 27 MB, about 20 of them, a tenth of its size, in the tab that served the swarm 14 GB. It was still creeping in the last half hour. That tab's
+  JavaScript heap went from 2.7 to 4.9 MB. The probe's own lists are part of that; we have not accounted for the rest.
+
+Looking for the last turned up a hazard. Chromium lets a page have 500 connections, and counts closed ones until they are collected. The
+page's Go held them until its own collector ran. These are 840 visitors in seven minutes, twenty times the soak's pace, on a stream of
+100 kbit/s, which makes little garbage. The counts are from DevTools' `Performance.getMetrics`, once a minute.
+
+| | most connections held | closed, yet surviving a forced collection |
+| --- | --- | --- |
+| before, two runs | 314 and 271 | 54 and 36 |
+| letting go at once (c648e23), one run | 203 | 0 |
+
+That change came after the soak began, so the soak does not include it.
