@@ -5,6 +5,7 @@ package peer
 // had for a few hundred bytes a second, if the viewer spends them on nothing else.
 
 import (
+	"cmp"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -14,7 +15,7 @@ import (
 const (
 	// A request for a manifest is held up if it takes chokeDelay beyond a round trip,
 	// of which no more than longestTrip is put down to distance. A handshake is held
-	// up if it takes slowDial.
+	// up if it takes slowDial, and twice as long as the quickest: the viewer may only be far away.
 	chokeDelay  = 500 * time.Millisecond
 	longestTrip = 500 * time.Millisecond
 	slowDial    = 2 * time.Second
@@ -30,8 +31,9 @@ const (
 
 // choke is the evidence on the viewer's own uplink.
 type choke struct {
-	witness mesh.Addr // who was last asked for something small, if that was held up
-	until   mesh.Time
+	witness  mesh.Addr // who was last asked for something small, if that was held up
+	until    mesh.Time
+	quickest time.Duration // of its handshakes
 }
 
 // choked reports whether the viewer should take no children, blame no parent, and
@@ -60,6 +62,13 @@ func (p *Peer) missManifest(now mesh.Time, i int, advert mesh.Time) {
 			return
 		}
 	}
+}
+
+// timeHandshake learns from how long a dial took to be answered.
+func (p *Peer) timeHandshake(now mesh.Time, to mesh.Addr, took time.Duration) {
+	c := &p.choke
+	c.quickest = min(cmp.Or(c.quickest, took), took)
+	p.witness(now, to, took > max(slowDial, 2*c.quickest))
 }
 
 // witness notes whether something small was held up on its way to a node. If that

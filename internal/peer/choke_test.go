@@ -92,3 +92,19 @@ func TestAViewerWhoseRequestsAreHeldUpIsToldToWaitWhenTheBroadcastReturns(t *tes
 	v.run(3 * time.Second)
 	v.wantState(mesh.Queued)
 }
+
+func TestAViewerThatIsFarFromEveryoneDoesNotThinkItselfChoked(t *testing.T) {
+	v := newViewer(t, ann, bob, cat)
+	for _, q := range v.parents {
+		q.gone = true
+	}
+	before := v.join(10).Stats().Upload
+	v.run(2500 * time.Millisecond)
+	for _, q := range v.parents {
+		q.gone = false
+		v.Connect(q.addr)
+	}
+	if after := v.Stats().Upload; after < before {
+		t.Errorf("its upload fell from %.0f to %.0f", before, after)
+	}
+}

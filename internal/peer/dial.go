@@ -145,7 +145,7 @@ func (p *Peer) Connected(now mesh.Time, to mesh.Addr) {
 	p.dialCredit -= 1 - unansweredCost
 	i := p.dialing(to)
 	if i >= 0 {
-		p.witness(now, to, now-p.dials[i].at > slowDial)
+		p.timeHandshake(now, to, now-p.dials[i].at)
 	}
 	switch {
 	case i < 0 || p.left:
