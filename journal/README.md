@@ -29,6 +29,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | --- | --- |
 | [simulator](simulator.md), [records](records.md) | virtual time on many cores; what a run leaves behind |
 | [swarm](swarm.md), [many-machines](many-machines.md) | real sockets, on one machine and on hundreds |
+| [comparison](comparison.md) | a fair race with p2p-media-loader, and finding its best settings |
 | [fault-explorer](fault-explorer.md), [independent-check](independent-check.md) | looking for broken promises |
 | [soak](soak.md) | what grows in the length of a match |
 
