@@ -2,14 +2,15 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in four minutes.
 
-**In the latest run, at 84df7ad, every promise checked holds; the third only by its allowance.** The audit, like the lab's score,
-forgives a viewer one missed segment. Twelve of 58 viewers used that, all newcomers with 0.1 Mbps or nothing, and so had 96 to 98% of the
-28 to 43 segments owed to them. Nobody who was there before them missed any. That run was made once, by someone who wrote none of the
-product, with the audit unchanged since 3545051.
+**In the latest run, at dbcc816, every promise checked holds; the third only by its allowance.** The audit, like the lab's score,
+forgives a viewer one missed segment, and 22 of 58 viewers used that. **All 17 who were watching when the poor crowd came lost the same
+segment**, which is finding C again, and still had over 99%. Five of the crowd missed one each, and so had 97 to 98% of the 31 to 44
+owed to them. That run was made once, by someone who wrote none of the product, with the audit unchanged since 3545051.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
-it. Up to d8a65ed the third promise was broken (findings C and E). Outside the audit, two findings are open: distant viewers take
-themselves for choked (I), and in simulation a viewer with almost no uplink can be told too little, too late (J).
+it. Up to d8a65ed the third promise was broken (findings C and E). Outside the audit, one finding is open: in simulation, a viewer
+with almost no uplink can be told too little, too late (J). Another, that distant viewers take themselves for choked (I), is mostly
+fixed in simulation, and **has not been rechecked on real processes**.
 
 ## What is promised
 
@@ -36,9 +37,11 @@ never a right answer.
 | An origin with no disk and no witness exits after a minute. A second origin on a folder, or a misspelt setting, is refused. | operating | Tried by hand: each did so. |
 | The dashboard and metrics need a token through a proxy; metrics and ingest are not on the public port. | operating | Tried by hand: 401 and 404. |
 | One who is queued is let in as room returns. | README | Only indirectly: 20 s after the cover passes 1.25, a queued viewer's segments count as missed. |
-| No input crashes a node or grows it without bound. | security | We read the core's changes from 3545051 to 84df7ad, and fuzzed viewer, origin, tracker and wire for a minute each. Neither found a panic, a table without a bound, or a wrong byte. |
+| No input crashes a node or grows it without bound. | security | We read the core's changes from 3545051 to dbcc816, and fuzzed viewer, origin, tracker and wire for a minute each. Neither found a panic, a table without a bound, or a wrong byte. |
 | A hostile minority costs quality, not the picture; and each listed defence. | security | The authors' tests. Reading found two that did not hold (G and H). |
 | It works through NATs, delay and loss, and keeps to its upload. | transport, operating | `make test-netns` and the lab. The audit has none of these; see I. |
+| A viewer says `queued`, not `off_air`, if a parent that has served it advertises a manifest that fails to come. | protocol | The authors' tests. The audit accepts either word from a viewer that cannot know of a segment. |
+| Memory, disk and delay hold steady for the length of a match. | README, results | The authors' one [soak](soak.md), at aaddd30; the core has changed since. |
 | Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. |
 | Limits and duties on the wire; renewed certificates; the census; browsers, video and the encoder; the swarm; every figure. | protocol, transport, operating, video, swarm, results | The authors' tests and runs alone. |
 
@@ -84,6 +87,7 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 9 | 652d811 | All hold, with none of 3,989 missed. |
 | 10 | 1b26b97 | All hold, with none of 3,989 missed. |
 | 11 | 84df7ad | All hold, with 12 of 3,904 missed: one each by twelve of the poor crowd, 11 to 13 s after they came. The machine was busy with simulations, at low priority. |
+| 12 | dbcc816 | All hold, with 22 of 3,916 missed: one each by 22 viewers, of whom 20 missed the same segment (finding C). The machine was again busy at low priority, with a load of about 50 on 32 cores. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
@@ -104,7 +108,12 @@ before it came, and the mesh then stays overfull for 20 s. Those under 99% in ru
 Stricter admission and quicker shedding (91c7b04) cut the misses from 105 and 160 to 64, and to 70 in run 4. That did not fix it: the segments in flight as the crowd
 landed were still lost by many, those who pay their way included. Two more ideas were tried on a like act in the simulator, over six
 seeds, where a mean of 20 viewers in 51 fall under 99%. With poor newcomers asking at a lower priority it was 22, and with them not
-going back for segments already under way, 13. Since [ba1971f](crowds.md) it has not recurred, though in run 11 some of the crowd itself missed one.
+going back for segments already under way, 13. After [ba1971f](crowds.md) it did not recur in runs 8 to 11, though in run 11 some of the crowd itself missed one.
+
+**It recurred in run 12, for one segment; a second would have broken the promise.** Segment 173, made 7.5 s after the crowd began to
+arrive, was played by three newcomers and nobody else. In the second in which it was made, about three quarters of what viewers got from
+the origin went to newcomers with 0.1 Mbps or nothing, and the three who got most were `queued` within 2 s. So its first copies probably went to
+viewers who could not pass them on. The record does not follow blocks, so that is not proved, and one run cannot say whether dbcc816 had a part in it.
 
 **D. `make test-netns` had stopped passing** at 2ff0e98: in 4 of 24 medians, a slow home found only 0.31 to 0.39 of its upload. It passed at
 075c495 and 0076149, just before, and at 37a97a5, each run once. The low estimates match the cut in `Uplink.Choked`, which 2ff0e98
@@ -115,7 +124,7 @@ to 1.04. A fault that showed in one run may yet show in another.
 2.97 s before its cut-off ended, which is only just owed. In the three viewers traced, blocks began to come again 1 to 2 s after the
 network healed. Among viewers under 99% in the earlier runs, we saw one miss it. In runs 5 to 7 all 21 skipped it again.
 The second or two is still lost. But the origin then spent the rest on every layer of its backlog, and now [sends the base first](seeding.md#when-the-origin-is-behind).
-**It did not recur in runs 8 to 11.** Run 8 came before that change, so these runs do not prove it the cause.
+**It did not recur in runs 8 to 12.** Run 8 came before that change, so these runs do not prove it the cause.
 
 **F. An honest viewer can, rarely, be taken for a flooder.** Since 5e5c376, a child with more requests open than it has earned is
 served nothing for as long as it stays. An honest one keeps within that limit while both ends' counts agree, and lost or reordered
@@ -138,15 +147,26 @@ instead have it say `queued` during a pause, when it should say `off_air`.
 
 **H. A flooder could leave without its debt of two minutes**, by first filling its tab with 190 small requests. Fixed in 84df7ad.
 
-**I. A distant viewer takes itself for choked. Open.** Two handshakes in a row of over 2 s (`slowDial`) count as a choked uplink,
-whatever the distance, and a real handshake takes over six round trips. No promise was seen to break, but it costs quality:
+**I. A distant viewer takes itself for choked. Mostly fixed in dbcc816, in simulation.** Two handshakes in a row of over 2 s (`slowDial`) counted as a choked uplink,
+whatever the distance, and a real handshake takes over six round trips. No promise was seen to break, but it cost quality:
 
-| | as it is (22722d7) | with `slowDial=time.Minute` |
+| | as it was (22722d7) | with `slowDial=time.Minute` |
 | --- | --- | --- |
 | Twelve real viewers in the homes of `make test-netns`, 400 ms apart: the median count of segments before five in a row of three layers or more, in two runs of 90 s with no skips | 32.5 and 28 | 8 and 6.5 |
 | `sim` of `cup-final` with `rtt_ms = [600, 800]`, `--viewers 300 --seed 301`: efficiency | 0.418, and 3 evicted at a cover of 9 | 0.699, and none |
 
 The named scenarios stop at 120 ms, and the model's handshake takes three round trips, so they cannot show it.
+
+A handshake must now also take twice as long as the viewer's quickest. We repeated the simulated case; **the real viewers were not run again.**
+
+| `cup-final`, `--viewers 300 --seed 301` | dbcc816 | with `slowDial=time.Minute` |
+| --- | --- | --- |
+| `rtt_ms = [600, 800]`: efficiency, and `worst_1pct` | 0.651 and 0.164 | 0.699 and 0.499 |
+| `rtt_ms = [100, 900]`: the same | 0.888 and 0.732 | 0.894 and 0.974 |
+
+None of the four has an eviction, a violation or a viewer under 99%. So the rule still costs the worst-off some quality. By our reading, the
+quickest is never forgotten, so one near neighbour brings back the old rule for good. And a viewer that is choked from its first handshake now
+has to learn that from its manifests, unless later ones take twice as long. The new test fails without the change, and the explorer's slice passes with it.
 
 **J. Promises 2 and 5 can still break on an uplink of 15 kbit/s, just after an outage. Open.** This is
 [the authors' own finding](choked-uplinks.md), and we repeated it: at 84df7ad, 3 of 300 near copies of the explorer's seed 292 have a violation.
@@ -167,6 +187,8 @@ The named scenarios stop at 120 ms, and the model's handshake takes three round 
 | The scheduler's cases, when three mechanisms were removed (825c3a0) | One case is gone, with the mechanism that it tested, so a viewer may now ask for a layer that it cannot finish. One is new, for the base from the origin. The rest are unchanged. |
 | Four audiences in `make test` (dc23806) | New, and eases nothing. Each limit taken from `targets.txt` is unchanged, and any violation fails it. It has 150 viewers for half the time, and omits three targets: `cup-final`'s worst 10 s and median join, and `herd`'s worst 1%. |
 | A slice of the fault explorer in `make test` (dc23806) | New, with the explorer's own thresholds. But **its ten seeds stop just before one that fails**: of seeds 11 to 30 at 9a6e759, 11 does, with an efficiency of 0.35 after healing. It guards against regressions, and does not show that the search is clean. |
+
+From 84df7ad to dbcc816, that last commit is the only change to the product or its tests. It adds one test and alters none.
 
 From 3545051 to 84df7ad, **no limit, timing, workload or seed of a fault test was eased, and no assertion was lost.** The audit, the score, the
 liars and the scenarios did not change, nor did the explorer's thresholds or draws. The core's older tests only gained cases. These did change:
