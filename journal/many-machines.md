@@ -66,11 +66,15 @@ On rented machines with nothing else to do, the third row took 1.1 to 1.25 ms, w
 
 Four machines predicted that the run would hold, with timers at most 47 ms late. Among 80, the median host was much the same (a p99 of 14 ms),
 but one lost over half of its processor time to its hypervisor, and its viewers alone missed the base (run M). We had sized for the spread in speed
-among earlier machines, 1.25 times the median at worst, and had never looked at stolen time. That machine was behind from the
-first seconds, so half a minute of load beforehand, and a few spare machines, would have found it and replaced it.
+among earlier machines, 1.25 times the median at worst, and had never looked at stolen time.
 
-The mesh did its part: 2,500 neighbours who stalled every few seconds cost nobody else a segment. And the order went as
-measured this time, 88 machines in 200 s. The run took about 100 core-hours in all, a third of them to start.
+The mesh did its part: 2,500 neighbours who stalled every few seconds cost nobody else a segment.
+
+That machine was behind from its ninth second, so a short load beforehand should find its like. For a second run, which was to be the last whatever it gave, we
+ordered eight machines to spare, loaded them all for 22 s, and left out the eight that lost most. Nobody skipped a segment (run N). It was a near thing
+even so: a viewer plays 250 ms before the deadline, and the worst timer was 262 ms late.
+
+The orders went as measured this time: 88 machines in 200 s, and then 84 in two batches, with a chance to stop between. Each run took about 95 core-hours, a third of them to start.
 
 ## Making a power cut prove something
 
