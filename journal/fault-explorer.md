@@ -101,5 +101,9 @@ The 18 are of these kinds, as far as we traced them:
 - **296**: an origin of 470 kbit/s spends its first five seconds back mostly on handshakes and manifests.
 - **1353**: of five viewers, two reach hardly anyone but the origin, which can send three copies and does not favour them.
 
+A further thousand, 4,001 to 5,000, were run at dbcc816. Seventeen failed, and **4389 gave a wrong answer**: two newcomers at 60 kbit/s, whose
+only parents were as new as they, were told `off_air` for seconds in the middle of the broadcast. The tracker now says whether anyone has lately
+reported a picture, in a spare bit of its reply, and that seed has no violation. So such cases are rare, but there may be more.
+
 `make test` runs seeds 1 to 18, and four that once failed. It stops there because 19 is marginal. Holding the base promise from a cover of
 1.25, as the README states it, and not from 2, failed 11 of the first 200 seeds and not 4 (at 1f4c172).

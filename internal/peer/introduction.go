@@ -30,6 +30,7 @@ type introduction struct {
 	nonce       uint64
 	sent        mesh.Time
 	first       mesh.Time     // when the first Hello to be answered was sent
+	onAir       bool          // by the tracker's last word
 	tries       int           // since the viewer last had no need of a tracker
 	earliest    mesh.Time     // of the next Hello
 	appointment mesh.Time     // when the tracker asked to hear from it again
@@ -103,6 +104,7 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if !p.clock.set {
 		in.first, p.admission.since = in.sent, in.sent
 	}
+	in.onAir = m.OnAir
 	p.clock.observe(in.sent, now, m.Time)
 	for _, addr := range m.Contacts {
 		if addr == mesh.Origin {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/script"
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
 	"layermesh/internal/wire"
@@ -154,4 +155,22 @@ func TestAViewerIsNotLeftOffAirWhileAParentSpeaksOfNewerSegments(t *testing.T) {
 	}
 	v.wantState(mesh.Queued)
 	v.wantUnbroken()
+}
+
+func TestANewcomerWhoseParentsAreAsNewIsToldOffAirOnlyIfTheTrackerAgrees(t *testing.T) {
+	for onAir, want := range map[bool]mesh.State{false: mesh.OffAir, true: mesh.Queued} {
+		v := newViewer(t)
+		v.Hear = func(f script.Sent) {
+			if m, ok := f.Message().(*wire.Hello); ok {
+				v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.Now, ComeBack: time.Minute, OnAir: onAir, Contacts: []mesh.Addr{ann}})
+			}
+		}
+		v.join(10).run(100 * time.Millisecond)
+		v.Connect(ann)
+		for range 20 {
+			v.Say(ann, &wire.Advert{Sent: wire.StampAt(v.Now)})
+			v.run(500 * time.Millisecond)
+		}
+		v.wantState(want)
+	}
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// earlyWait is how long a newcomer waits for a first manifest from its parents
-	// before it takes the broadcast not to have begun.
+	// before it takes the broadcast not to have begun, unless the tracker knows better.
 	earlyWait = 3 * time.Second
 	// longestJoin is how long one that gets nowhere is left to think it is joining.
 	longestJoin = 7 * time.Second
@@ -56,7 +56,7 @@ func (p *Peer) withoutNews(now mesh.Time) {
 	switch {
 	case p.leftOut(now):
 		p.setState(now, mesh.Queued)
-	case !p.carriesOn(now) && (p.window.known() || now-p.joined > earlyWait):
+	case !p.carriesOn(now) && (p.window.known() || now-p.joined > earlyWait && !p.intro.onAir):
 		p.setState(now, mesh.OffAir)
 	case p.tide.aim == 0 || now-p.joined > longestJoin:
 		p.setState(now, mesh.Queued)

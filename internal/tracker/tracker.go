@@ -53,6 +53,7 @@ type Tracker struct {
 	visitors []visitor
 	index    map[mesh.Addr]int
 	census   census
+	onAir    mesh.Time // until when the broadcast is taken to be going on
 	booked   mesh.Time // the latest appointment given out
 
 	replies, referrals allowance
@@ -110,7 +111,10 @@ func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	t.booked = min(max(t.booked+time.Second/returnRate, now+leastAway), now+mostAway)
 	t.census.count(now, t.booked, m)
 	away := (t.booked - now + time.Duration(t.rng.Int64N(int64(leastAway)))).Truncate(time.Second)
-	t.reply = wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: away, Contacts: t.contacts(now, m.Upload)}
+	if m.State == mesh.Playing || m.State == mesh.BaseOnly {
+		t.onAir = now + 2*leastAway // by when even a lone viewer will have been back
+	}
+	t.reply = wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: away, OnAir: now < t.onAir, Contacts: t.contacts(now, m.Upload)}
 	t.head = t.reply.Append(t.head[:0])
 	t.net.Send(from, mesh.Frame{Head: t.head})
 

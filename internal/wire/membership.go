@@ -136,8 +136,11 @@ type Introduction struct {
 	Nonce    uint64
 	Time     mesh.Time     // on the origin's clock, in whole milliseconds
 	ComeBack time.Duration // when to say Hello again, in whole seconds
+	OnAir    bool          // some viewer has lately reported a picture
 	Contacts []mesh.Addr
 }
+
+const onAirFlag = 0x8000
 
 // latestMs keeps the times in an Introduction far from overflow: the year 2109.
 const latestMs = 1 << 42
@@ -145,7 +148,11 @@ const latestMs = 1 << 42
 // Append implements the encoding.
 func (m *Introduction) Append(b []byte) []byte {
 	b = be.AppendUint64(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), uint64(m.Time.Milliseconds()))
-	return appendAddrs(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), m.Contacts)
+	wait := uint16(m.ComeBack/time.Second) &^ onAirFlag
+	if m.OnAir {
+		wait |= onAirFlag
+	}
+	return appendAddrs(be.AppendUint16(b, wait), m.Contacts)
 }
 
 // Decode implements the decoding.
@@ -154,7 +161,8 @@ func (m *Introduction) Decode(f mesh.Frame) error {
 	m.Nonce = r.u64()
 	ms := r.u64()
 	r.require(ms < latestMs)
-	m.Time, m.ComeBack = mesh.Time(ms)*time.Millisecond, time.Duration(r.u16())*time.Second
+	wait := r.u16()
+	m.Time, m.ComeBack, m.OnAir = mesh.Time(ms)*time.Millisecond, time.Duration(wait&^onAirFlag)*time.Second, wait&onAirFlag != 0
 	m.Contacts = r.addrs(m.Contacts, r.upto(MaxContacts))
 	return r.end()
 }
