@@ -2,13 +2,13 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in four minutes.
 
-**In the latest run, at dbcc816, every promise checked holds; the third only by its allowance.** The audit, like the lab's score,
-forgives a viewer one missed segment, and 22 of 58 viewers used that. **All 17 who were watching when the poor crowd came lost the same
-segment**, which is finding C again, and still had over 99%. Five of the crowd missed one each, and so had 97 to 98% of the 31 to 44
-owed to them. That run was made once, by someone who wrote none of the product, with the audit unchanged since 3545051.
+**The latest run, at 26f1253, failed: promise 2 was broken once.** A newcomer played its first picture 1,144 ms before it was due, where the
+limit is one segment, or 1,000 ms. The fault is the product's, is older than that commit, and is **open** (finding K). Every other promise checked holds, and
+none of 3,912 segments owed was missed. That run was made once, by someone who wrote none of the product, with the audit unchanged since 3545051.
+The run before it passed, but the third promise only by its allowance of one missed segment (finding C).
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
-it. Up to d8a65ed the third promise was broken (findings C and E). Outside the audit, one finding is open: in simulation, a viewer
+it. Up to d8a65ed the third promise was broken (findings C and E). Outside the audit, one more finding is open: in simulation, a viewer
 with almost no uplink can be told too little, too late (J). Another, that distant viewers take themselves for choked (I), is mostly
 fixed in simulation, and **has not been rechecked on real processes**.
 
@@ -42,7 +42,7 @@ never a right answer.
 | It works through NATs, delay and loss, and keeps to its upload. | transport, operating | `make test-netns` and the lab. The audit has none of these; see I. |
 | A viewer says `queued`, not `off_air`, if a parent that has served it advertises a manifest that fails to come. | protocol | The authors' tests. The audit accepts either word from a viewer that cannot know of a segment. |
 | Memory, disk and delay hold steady for the length of a match. | README, results | The authors' one [soak](soak.md), at aaddd30; the core has changed since. |
-| Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. |
+| Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. Introduction gained a flag in 26f1253, also within version 1; an older viewer reads it as nine more hours to wait. |
 | Limits and duties on the wire; renewed certificates; the census; browsers, video and the encoder; the swarm; every figure. | protocol, transport, operating, video, swarm, results | The authors' tests and runs alone. |
 
 The trials by hand were at 22722d7, as was the fuzzing; the viewer was fuzzed again at 84df7ad.
@@ -88,6 +88,7 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 10 | 1b26b97 | All hold, with none of 3,989 missed. |
 | 11 | 84df7ad | All hold, with 12 of 3,904 missed: one each by twelve of the poor crowd, 11 to 13 s after they came. The machine was busy with simulations, at low priority. |
 | 12 | dbcc816 | All hold, with 22 of 3,916 missed: one each by 22 viewers, of whom 20 missed the same segment (finding C). The machine was again busy at low priority, with a load of about 50 on 32 cores. |
+| 13 | 26f1253 | **2 broken**, in 1 of 10,168 checks: `34.9 s: v20.1 played 29 at -1144 ms from its due time` (finding K). The rest hold, with none of 3,912 missed. The load was 42 to 51, mostly at low priority. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
@@ -124,7 +125,7 @@ to 1.04. A fault that showed in one run may yet show in another.
 2.97 s before its cut-off ended, which is only just owed. In the three viewers traced, blocks began to come again 1 to 2 s after the
 network healed. Among viewers under 99% in the earlier runs, we saw one miss it. In runs 5 to 7 all 21 skipped it again.
 The second or two is still lost. But the origin then spent the rest on every layer of its backlog, and now [sends the base first](seeding.md#when-the-origin-is-behind).
-**It did not recur in runs 8 to 12.** Run 8 came before that change, so these runs do not prove it the cause.
+**It did not recur in runs 8 to 13.** Run 8 came before that change, so these runs do not prove it the cause.
 
 **F. An honest viewer can, rarely, be taken for a flooder.** Since 5e5c376, a child with more requests open than it has earned is
 served nothing for as long as it stays. An honest one keeps within that limit while both ends' counts agree, and lost or reordered
@@ -171,6 +172,16 @@ has to learn that from its manifests, unless later ones take twice as long. The 
 **J. Promises 2 and 5 can still break on an uplink of 15 kbit/s, just after an outage. Open.** This is
 [the authors' own finding](choked-uplinks.md), and we repeated it: at 84df7ad, 3 of 300 near copies of the explorer's seed 292 have a violation.
 
+**K. A slow answer from the tracker makes a newcomer play early. Open.** A viewer cannot tell which leg of a round trip was slow, and so as never to be
+late it assumes the way back (`clock.ahead`). If the Hello waited instead, its clock is ahead by the whole wait, less 50 ms. It also plays 250 ms
+early on purpose, so a wait of over 0.8 s breaks the limit for segments of 1 s. It knows its doubt and asks again, but `play` does not wait for the answer, and the
+next Hello can be up to 4 s away.
+
+In run 13, the viewer joined at 28 s, while the tracker was frozen from 27 to 34 s. Its first picture was 1,144 ms early, which implies a wait of
+0.94 s; the record does not hold Hellos. Its next was 250 ms early, as usual. Retries are timed at random, so the same act can pass or fail.
+A scripted tracker that holds the fourth Hello reproduces it, **alike at dbcc816 and 26f1253**: a wait of 0.5 s passes, one of 0.95 s plays two
+segments 1,151 ms early, and one of 1.5 s plays two 1,701 ms early. The bytes and their order stay right.
+
 ## Tests that their own authors had changed
 
 | test | verdict |
@@ -187,6 +198,12 @@ has to learn that from its manifests, unless later ones take twice as long. The 
 | The scheduler's cases, when three mechanisms were removed (825c3a0) | One case is gone, with the mechanism that it tested, so a viewer may now ask for a layer that it cannot finish. One is new, for the base from the origin. The rest are unchanged. |
 | Four audiences in `make test` (dc23806) | New, and eases nothing. Each limit taken from `targets.txt` is unchanged, and any violation fails it. It has 150 viewers for half the time, and omits three targets: `cup-final`'s worst 10 s and median join, and `herd`'s worst 1%. |
 | A slice of the fault explorer in `make test` (dc23806) | New, with the explorer's own thresholds. But **its ten seeds stop just before one that fails**: of seeds 11 to 30 at 9a6e759, 11 does, with an efficiency of 0.35 after healing. It guards against regressions, and does not show that the search is clean. |
+
+From dbcc816 to 26f1253, that last commit is the only change to the product or its tests, apart from a package comment. It has the tracker say whether
+the broadcast is on, and adds one test and alters none. The test fails without the viewer's half of the change, but the tests of `tracker`, `wire` and `peer`
+all pass with a tracker that never sets the flag. The explorer's seed 4389 has two violations before it, and none after. The flag decides only what a viewer
+with no manifest is told. It [rests on any one viewer's word](../docs/security.md#not-defended), and outlasts the last reported picture by 20 s, so an honest newcomer
+early in an outage can also be told `joining` and then `queued`, not `off_air`, until a tracker tells it otherwise.
 
 From 84df7ad to dbcc816, that last commit is the only change to the product or its tests. It adds one test and alters none.
 
