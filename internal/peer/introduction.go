@@ -17,6 +17,8 @@ const (
 	calmDivisor = 4 // of the wait that the tracker asked for
 	// clockTries bounds the asking for a better time, which a long path never gives.
 	clockTries = 3
+	// An answer that takes slowAnswer may have waited at a frozen tracker.
+	slowAnswer = 500 * time.Millisecond
 	// drift is the most by which two clocks are taken to part, as a divisor of
 	// the time passed: 100 parts in a million.
 	drift = 10_000
@@ -31,6 +33,7 @@ type introduction struct {
 	sent        mesh.Time
 	first       mesh.Time     // when the first Hello to be answered was sent
 	onAir       bool          // by the tracker's last word
+	answers     int           // ever
 	tries       int           // since the viewer last had no need of a tracker
 	earliest    mesh.Time     // of the next Hello
 	appointment mesh.Time     // when the tracker asked to hear from it again
@@ -60,10 +63,16 @@ func (c *clock) ahead() time.Duration { return max((c.least+c.most)/2, c.most-la
 // doubt returns by how much a picture might be early.
 func (c *clock) doubt() time.Duration { return c.ahead() - c.least }
 
+// unsureOfTime reports whether a picture might be far too early, and a quicker answer
+// from a tracker is still worth hoping for.
+func (p *Peer) unsureOfTime() bool {
+	return p.window.known() && p.clock.doubt() > p.window.format.Segment/2 && p.intro.answers < clockTries
+}
+
 // visitTracker says Hello if the viewer needs contacts or the time, or is expected.
 func (p *Peer) visitTracker(now mesh.Time) {
 	in := &p.intro
-	needy := !p.clock.set || p.lonely(now) || p.window.known() && p.clock.doubt() > p.window.format.Segment/2 && in.tries < clockTries
+	needy := !p.clock.set || p.lonely(now) || p.unsureOfTime()
 	expected := now >= in.appointment
 	if !needy && !expected {
 		in.tries = 0
@@ -105,6 +114,9 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		in.first, p.admission.since = in.sent, in.sent
 	}
 	in.onAir = m.OnAir
+	if in.answers++; !p.clock.set && now-in.sent > slowAnswer {
+		in.earliest = now // the tracker is back, and the time that it gave is vague
+	}
 	p.clock.observe(in.sent, now, m.Time)
 	for _, addr := range m.Contacts {
 		if addr == mesh.Origin {

@@ -123,6 +123,9 @@ func (p *Peer) play(now mesh.Time) {
 // has passed over no later segment and the next few are whole. One that was never
 // queued is owed a picture, and asks for fewer as it nears the end of its patience.
 func (p *Peer) mayStart(now mesh.Time) bool {
+	if p.unsureOfTime() && now-p.clock.measuredAt < p.window.format.Delay/2 {
+		return false // it has asked again, and can afford to wait for the answer
+	}
 	if p.tide.aim == 0 || p.roomy() {
 		return p.tide.aim > 0
 	}

@@ -174,3 +174,24 @@ func TestANewcomerWhoseParentsAreAsNewIsToldOffAirOnlyIfTheTrackerAgrees(t *test
 		v.wantState(want)
 	}
 }
+
+func TestAnAnswerThatWaitedAtAFrozenTrackerDoesNotMakeANewcomerPlayEarly(t *testing.T) {
+	for _, wait := range []time.Duration{500 * time.Millisecond, 950 * time.Millisecond, 1500 * time.Millisecond} {
+		v := newViewer(t, ann, bob)
+		var hellos []script.Sent
+		var nonce uint64
+		v.Hear = func(f script.Sent) {
+			if m, ok := f.Message().(*wire.Hello); ok {
+				hellos, nonce = append(hellos, f), m.Nonce
+			}
+		}
+		for v.join(10); len(hellos) < 4; {
+			v.run(10 * time.Millisecond)
+		}
+		v.run(hellos[3].At + wait - v.Now)
+		v.Hear = v.answer
+		v.Say(hellos[3].To, &wire.Introduction{Nonce: nonce, Time: v.originTime(), ComeBack: time.Minute, Contacts: []mesh.Addr{ann, bob}})
+		v.run(15 * time.Second)
+		v.wantUnbroken()
+	}
+}
