@@ -2,10 +2,10 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in four minutes.
 
-**The latest run, at 26f1253, failed: promise 2 was broken once.** A newcomer played its first picture 1,144 ms before it was due, where the
-limit is one segment, or 1,000 ms. The fault is the product's, is older than that commit, and is **open** (finding K). Every other promise checked holds, and
-none of 3,912 segments owed was missed. That run was made once, by someone who wrote none of the product, with the audit unchanged since 3545051.
-The run before it passed, but the third promise only by its allowance of one missed segment (finding C).
+**The latest run, at 421d0a1, passed: every promise checked holds, and none of 3,981 segments owed was missed.** It was made once, by someone
+who wrote none of the product, with the audit unchanged since 3545051. The run before it **failed**: a newcomer played its first picture 1,144 ms
+early, where the limit is 1,000 (finding K). That case is fixed, but **promise 2 can still break if the trackers fall silent again just after a slow answer**,
+which the audit does not try. The run before that passed the third promise only by its allowance of one missed segment (finding C).
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
 it. Up to d8a65ed the third promise was broken (findings C and E). Outside the audit, one more finding is open: in simulation, a viewer
@@ -89,6 +89,7 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 11 | 84df7ad | All hold, with 12 of 3,904 missed: one each by twelve of the poor crowd, 11 to 13 s after they came. The machine was busy with simulations, at low priority. |
 | 12 | dbcc816 | All hold, with 22 of 3,916 missed: one each by 22 viewers, of whom 20 missed the same segment (finding C). The machine was again busy at low priority, with a load of about 50 on 32 cores. |
 | 13 | 26f1253 | **2 broken**, in 1 of 10,168 checks: `34.9 s: v20.1 played 29 at -1144 ms from its due time` (finding K). The rest hold, with none of 3,912 missed. The load was 42 to 51, mostly at low priority. |
+| 14 | 421d0a1 | All hold, with none of 3,981 missed. Every picture came 75 to 254 ms before it was due. The load was 46 to 49. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
@@ -125,7 +126,7 @@ to 1.04. A fault that showed in one run may yet show in another.
 2.97 s before its cut-off ended, which is only just owed. In the three viewers traced, blocks began to come again 1 to 2 s after the
 network healed. Among viewers under 99% in the earlier runs, we saw one miss it. In runs 5 to 7 all 21 skipped it again.
 The second or two is still lost. But the origin then spent the rest on every layer of its backlog, and now [sends the base first](seeding.md#when-the-origin-is-behind).
-**It did not recur in runs 8 to 13.** Run 8 came before that change, so these runs do not prove it the cause.
+**It did not recur in runs 8 to 14.** Run 8 came before that change, so these runs do not prove it the cause.
 
 **F. An honest viewer can, rarely, be taken for a flooder.** Since 5e5c376, a child with more requests open than it has earned is
 served nothing for as long as it stays. An honest one keeps within that limit while both ends' counts agree, and lost or reordered
@@ -172,15 +173,26 @@ has to learn that from its manifests, unless later ones take twice as long. The 
 **J. Promises 2 and 5 can still break on an uplink of 15 kbit/s, just after an outage. Open.** This is
 [the authors' own finding](choked-uplinks.md), and we repeated it: at 84df7ad, 3 of 300 near copies of the explorer's seed 292 have a violation.
 
-**K. A slow answer from the tracker makes a newcomer play early. Open.** A viewer cannot tell which leg of a round trip was slow, and so as never to be
+**K. A slow answer from the tracker makes a newcomer play early. Fixed in 421d0a1 if a tracker then answers promptly, and otherwise open.**
+A viewer cannot tell which leg of a round trip was slow, and so as never to be
 late it assumes the way back (`clock.ahead`). If the Hello waited instead, its clock is ahead by the whole wait, less 50 ms. It also plays 250 ms
-early on purpose, so a wait of over 0.8 s breaks the limit for segments of 1 s. It knows its doubt and asks again, but `play` does not wait for the answer, and the
-next Hello can be up to 4 s away.
+early on purpose, so a wait of over 0.8 s breaks the limit for segments of 1 s. It knew its doubt and asked again, but `play` did not wait for the answer, and the
+next Hello could be up to 4 s away.
 
 In run 13, the viewer joined at 28 s, while the tracker was frozen from 27 to 34 s. Its first picture was 1,144 ms early, which implies a wait of
 0.94 s; the record does not hold Hellos. Its next was 250 ms early, as usual. Retries are timed at random, so the same act can pass or fail.
 A scripted tracker that holds the fourth Hello reproduces it, **alike at dbcc816 and 26f1253**: a wait of 0.5 s passes, one of 0.95 s plays two
 segments 1,151 ms early, and one of 1.5 s plays two 1,701 ms early. The bytes and their order stay right.
+
+A newcomer whose first answer took over 0.5 s now asks again at once. While its doubt is over half a segment, it holds back its first picture, for up to half the delay
+from the last answer. The same script now passes at all three waits, and the new test fails without the change. That is the evidence for the fix. Run 14 adds
+little, since its record does not show whether a Hello waited. **The fix does not cover:**
+
+- **Trackers that fall silent again.** The viewer then starts on the vague time. With the script's tracker silent for 1, 2 or 3 s after its slow answer, and a delay of 8 s,
+  all is well. Silent for 5 or 15 s, pictures are again 1,151 or 1,701 ms early.
+- **Three slow answers in a row**, as on a very long or jammed path. The viewer stops asking for a better time, and plays. This and the next are by reading alone.
+- **A time that turns vague later.** Only a first picture, or the first after the queue, is held back. And the bound of three is now on answers ever had, not on recent tries.
+  So a viewer past its third, whose clock jumps and is then set by a slow answer, no longer asks again before its appointment, as it used to.
 
 ## Tests that their own authors had changed
 
@@ -198,6 +210,8 @@ segments 1,151 ms early, and one of 1.5 s plays two 1,701 ms early. The bytes an
 | The scheduler's cases, when three mechanisms were removed (825c3a0) | One case is gone, with the mechanism that it tested, so a viewer may now ask for a layer that it cannot finish. One is new, for the base from the origin. The rest are unchanged. |
 | Four audiences in `make test` (dc23806) | New, and eases nothing. Each limit taken from `targets.txt` is unchanged, and any violation fails it. It has 150 viewers for half the time, and omits three targets: `cup-final`'s worst 10 s and median join, and `herd`'s worst 1%. |
 | A slice of the fault explorer in `make test` (dc23806) | New, with the explorer's own thresholds. But **its ten seeds stop just before one that fails**: of seeds 11 to 30 at 9a6e759, 11 does, with an efficiency of 0.35 after healing. It guards against regressions, and does not show that the search is clean. |
+
+From 26f1253 to 421d0a1, that last commit is the only change to the product or its tests. It adds one test and alters none, and the explorer's slice passes with it.
 
 From dbcc816 to 26f1253, that last commit is the only change to the product or its tests, apart from a package comment. It has the tracker say whether
 the broadcast is on, and adds one test and alters none. The test fails without the viewer's half of the change, but the tests of `tracker`, `wire` and `peer`
