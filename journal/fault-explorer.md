@@ -103,7 +103,10 @@ The 18 are of these kinds, as far as we traced them:
 
 A further thousand, 4,001 to 5,000, were run at dbcc816. Seventeen failed, and **4389 gave a wrong answer**: two newcomers at 60 kbit/s, whose
 only parents were as new as they, were told `off_air` for seconds in the middle of the broadcast. The tracker now says whether anyone has lately
-reported a picture, in a spare bit of its reply, and that seed has no violation. So such cases are rare, but there may be more.
+reported a picture, in a spare bit of its reply, and that seed has no violation. At 26f1253, 17 of the first 2,000 fail, and 15 of 5,001 to 6,000.
+Among those, **5922 gives a wrong answer, and is not fixed**: in a mesh with half the upload that the base needs, a queued viewer whose parents
+had no newer manifest either said `off_air` for 2.5 s, and then reported three skips up to 3.6 s late. It is of the same family as 292 and 4389:
+neighbours' silence is poor evidence that a broadcast has stopped. A signed word from the origin that the feed has paused would end all three.
 
 `make test` runs seeds 1 to 18, and four that once failed. It stops there because 19 is marginal. Holding the base promise from a cover of
 1.25, as the README states it, and not from 2, failed 11 of the first 200 seeds and not 4 (at 1f4c172).

@@ -37,5 +37,6 @@ waiting for 10 s. And with seven copies, one slow child of the origin delays a s
 **The threshold.** With a quicker mesh ([what-earns-its-place.md](what-earns-its-place.md)), the 1.20 that once collapsed at 200,000 carries
 315,000 viewers. On the stand-in it gives 0.731, against 0.707 for 1.22. We did not try lower at full size.
 
-**Left.** The first 25 s of a steep ramp into a tight mesh still swing: at 200,000 the median reading went 1.0, 1.6, 1.15, 1.3, and thousands
+**Left.** The whole `overload`, at 200,000 on a fresh seed, still had one such viewer: a phone that missed three segments just after it left the
+queue. We did not trace it. The first 25 s of a steep ramp into a tight mesh still swing: at 200,000 the median reading went 1.0, 1.6, 1.15, 1.3, and thousands
 of early viewers skipped or were queued. No scenario scores that time, but a real audience would see it.

@@ -8,14 +8,14 @@ The runs are short forms at 1,500 viewers, on seed 1. *Tight* is 2,000 viewers a
 
 | without | efficiency | near misses | verdict |
 | --- | --- | --- | --- |
-| holders' speed in rarity | -0.003 to +0.001 | fewer, when tight | removed (ceeaea0) |
+| holders' speed in rarity | -0.003 to +0.001 | fewer, when tight | removed, and put back for roomy meshes (22722d7) |
 | aiming lower after a miss | -0.002 to 0 | the same | removed, and put back: see below |
 | lower layers first | -0.004 to +0.001 | 106 against 19 in `rough` | kept |
 | a penalty on further copies | 0.002 to 0.004 lower, in all four scenarios | mixed | kept |
 | rescuing the base | the same | 42 with nothing whole against 0, when tight | kept |
 | the retreat in trouble | the same | the same | kept: see below |
 
-The public scenarios cannot show everything. Without aiming lower after a miss, three seeds of the [fault explorer](fault-explorer.md) failed,
+Four scenarios cannot show everything. Holders' speed turned out to be worth 0.005 in `hostile`, at 3,000 viewers. Without aiming lower after a miss, three seeds of the [fault explorer](fault-explorer.md) failed,
 so it is back (690b52e); and the explorer's fixes came to rely on the retreat while we were deleting it.
 
 **Tuning a tight mesh.** The same count showed what makes the base late when there is little to spare. Each row changes one constant in *tight*.
@@ -29,7 +29,7 @@ so it is back (690b52e); and the explorer's fixes came to rely on the retreat wh
 | 13 parents, not 7 (and one or two for the supply) | 0.474 | 330 |
 | twice the depth of requests on a link | 0.482 | 1,246 |
 
-We took half as many adverts again, and a shorter wait for the base alone; for all layers it cost `cup-final` 0.003. Smaller blocks lost their
+We took half as many adverts again, and a shorter wait for children that take only the base; for all layers it cost `cup-final` 0.003. Smaller blocks lost their
 gain at a cover of 1.15, where their headers tell. At 1.13 the mesh collapsed, unless it had five parents or asked twice only for a base
 that was four fifths whole. We took nearly the second, three quarters, since fewer parents are a risk when they leave. Together, at 1.15,
 these cut the near misses from 2,301 to 172.
