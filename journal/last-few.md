@@ -40,3 +40,15 @@ waiting for 10 s. And with seven copies, one slow child of the origin delays a s
 **Left.** The whole `overload`, at 200,000 on a fresh seed, still had one such viewer: a phone that missed three segments just after it left the
 queue. We did not trace it. The first 25 s of a steep ramp into a tight mesh still swing: at 200,000 the median reading went 1.0, 1.6, 1.15, 1.3, and thousands
 of early viewers skipped or were queued. No scenario scores that time, but a real audience would see it.
+
+**What got worse.** Twelve variants of the tight scenarios were run before this work (3545051) and near its end (690b52e or just after), once each:
+2,000 viewers, a weak origin, a ramp of 30 s and scoring from 45 s. These four were clearly worse, and are not mended.
+
+| variant | before | after |
+| --- | --- | --- |
+| `base-only` with unknown rates, 1.5% loss and round trips up to 250 ms: under 99% | 8 | 88, seemingly from that opening swing |
+| `overload` on the same network: under 99% | 123 | 300 |
+| `overload` with a crowd at 150 kbit/s, in 10 s: efficiency, and evicted | 0.721, 24 | 0.642, 140 |
+| `base-only` with layers of 300, 100, 300 and 1,000 kbit/s: efficiency | 0.844 | 0.811 |
+
+No single constant that we put back restored the first or the last.

@@ -140,6 +140,8 @@ type Introduction struct {
 	Contacts []mesh.Addr
 }
 
+// onAirFlag is the top bit of the wait, which never nears nine hours. A byte of its
+// own would lengthen every Hello too.
 const onAirFlag = 0x8000
 
 // latestMs keeps the times in an Introduction far from overflow: the year 2109.
