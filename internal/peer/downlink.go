@@ -47,6 +47,7 @@ type downlink struct {
 	samples       int
 	lag, previous time.Duration // the queue that arrivals are meeting: the lesser of the last two delays
 	least         time.Duration
+	busyAt        mesh.Time // when the process was last found to have been held up
 
 	ceiling float64 // the rate of the last jam
 	clear   float64 // seconds since
@@ -70,6 +71,14 @@ func (d *downlink) advertDelayed(by time.Duration) {
 	d.lag, d.previous = min(by, d.previous, longestLag), by
 }
 
+// checkTimer notes that a timer set for the given time has yet to be served. If it is
+// late, so are the frames, and through no fault of the link.
+func (d *downlink) checkTimer(now, at mesh.Time) {
+	if now-at > jamDelay {
+		d.busyAt = now
+	}
+}
+
 // arrived notes a frame.
 func (d *downlink) arrived(now mesh.Time, f mesh.Frame) {
 	cost := mesh.Cost(f.Len())
@@ -80,8 +89,8 @@ func (d *downlink) arrived(now mesh.Time, f mesh.Frame) {
 	if span < downEpoch || d.samples < jamSamples && span < 2*downEpoch {
 		return
 	}
-	// A long epoch was a pause or an outage, and says nothing of the link.
-	if d.samples >= jamSamples && d.least > jamDelay && span < 3*downEpoch {
+	// An epoch that was long, or had a pause in it, says nothing of the link.
+	if d.samples >= jamSamples && d.least > jamDelay && span < 3*downEpoch && d.busyAt < d.began-jamDelay {
 		measured := max(float64(d.bytes)/span.Seconds(), d.rate/2, d.floor)
 		if d.clear > 1 { // a fresh jam: the same limit again, or a new one?
 			if d.sure++; math.Abs(measured-d.ceiling) > sameLimit*d.ceiling {

@@ -158,6 +158,7 @@ func (p *Peer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if p.left {
 		return
 	}
+	p.down.checkTimer(now, p.nextTick)
 	p.down.arrived(now, f)
 	if from.IsTracker() {
 		p.onIntroduction(now, from, f)
@@ -238,6 +239,7 @@ func (p *Peer) Wake(now mesh.Time) {
 }
 
 func (p *Peer) onTick(now mesh.Time) {
+	p.down.checkTimer(now, p.nextTick)
 	p.nextTick = now + tick
 	if p.ticks%upkeepTicks == 0 {
 		p.up.Review(now)
