@@ -16,6 +16,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [last-few](last-few.md), [crowds](crowds.md) | tracing the last viewers in 400,000 to miss the base; a crowd that comes faster than the news of it |
 | [what-earns-its-place](what-earns-its-place.md) | judging mechanisms by near misses, and tuning a tight mesh |
 | [choked-uplinks](choked-uplinks.md) | keeping the base, and telling the truth, at 15 kbit/s |
+| [off-air](off-air.md) | telling a broadcast that has stopped from one that no longer arrives; when the time is too vague to play by |
 | [islands](islands.md) | mending the mesh after a partition |
 | [measuring-links](measuring-links.md), [real-uplinks](real-uplinks.md) | finding a link's rate, in the lab and behind real shapers |
 

@@ -29,8 +29,9 @@ word that there was nothing new, and said `off_air` while skips fell due.
 With the round trip raised by 0 to 299 ms, 11 of 300 runs had a violation at 22722d7, and **3 still do** with the last rule above. In two a viewer
 goes untold for ten segments (of 250 ms), and in two it reports skips up to 1.5 s late. It has 15 kbit/s, the origin has just been away
 for 8 s, and its parents know no better. To tell that from a broadcast that has stopped, it would have to test its own link while off air.
+[It now does](off-air.md), which has replaced the last two rules above.
 
-**Not built: a tracker that names the newest segment.** It was our first idea. But a Hello waits in the same queue of five seconds as
+**Not built at the time: a tracker that names the newest segment.** It was our first idea. But a Hello waits in the same queue of five seconds as
 every other request, so the answer would come too late, and it needs a new message from the origin to each tracker.
 
 **Wrong turns.**

@@ -89,7 +89,7 @@ The goal is 2,000 clean seeds. `layermesh explore --from N --seeds M` gives:
 | 3,001 to 4,000 | | **11 fail** | run once, last of all |
 
 None of the 4,000 shows wrong bytes, a wrong order or time, a gap in the numbering, silent starvation or a panic, though a near copy of
-seed 292 [still can](choked-uplinks.md) starve a viewer untold. Of the 42, 38 miss the base with upload to spare, one misses it after healing,
+seed 292 [still could](choked-uplinks.md) starve a viewer untold. Of the 42, 38 miss the base with upload to spare, one misses it after healing,
 and three have low quality after healing; two of those three are among the 38. The other two, 2280 and 2775, are faults of the draw: everyone leaves, and there is nothing to score.
 
 The 18 are of these kinds, as far as we traced them:
@@ -104,9 +104,9 @@ The 18 are of these kinds, as far as we traced them:
 A further thousand, 4,001 to 5,000, were run at dbcc816. Seventeen failed, and **4389 gave a wrong answer**: two newcomers at 60 kbit/s, whose
 only parents were as new as they, were told `off_air` for seconds in the middle of the broadcast. The tracker now says whether anyone has lately
 reported a picture, in a spare bit of its reply, and that seed has no violation. At 26f1253, 17 of the first 2,000 fail, and 15 of 5,001 to 6,000.
-Among those, **5922 gives a wrong answer, and is not fixed**: in a mesh with half the upload that the base needs, a queued viewer whose parents
+Among those, **5922 gave a wrong answer**: in a mesh with half the upload that the base needs, a queued viewer whose parents
 had no newer manifest either said `off_air` for 2.5 s, and then reported three skips up to 3.6 s late. It is of the same family as 292 and 4389:
-neighbours' silence is poor evidence that a broadcast has stopped. A signed word from the origin that the feed has paused would end all three.
+neighbours' silence is poor evidence that a broadcast has stopped. A viewer now [asks a tracker instead](off-air.md), and none of the three has a violation.
 
 `make test` runs seeds 1 to 18, and four that once failed. It stops there because 19 is marginal. Holding the base promise from a cover of
 1.25, as the README states it, and not from 2, failed 11 of the first 200 seeds and not 4 (at 1f4c172).

@@ -125,6 +125,11 @@ func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		s.witness(now, from, f.Body)
 	case c == nil || kind == wire.KindUnsubscribe:
 		s.dismiss(now, from)
+	case kind == wire.KindProbe:
+		var m wire.Probe
+		if m.Decode(f) != nil || s.server.Echo(now, from, m) != nil {
+			s.dismiss(now, from)
+		}
 	case kind == wire.KindRequest:
 		if s.server.Request(now, c, f) != nil {
 			s.dismiss(now, from)

@@ -55,18 +55,6 @@ func TestAViewerThatCannotAskDoesNotSayThatTheBroadcastIsOffAir(t *testing.T) {
 	}
 }
 
-func TestTheLastOfManyParentsIsNoWitnessThatTheBroadcastIsOffAir(t *testing.T) {
-	v := watching(t, ann, bob, cat, dan)
-	v.offAir = v.Now
-	v.run(v.show.Format.Delay + 2*time.Second)
-	v.wantState(mesh.OffAir)
-	for _, q := range v.parents[1:] {
-		q.gone = true
-	}
-	v.run(5 * time.Second)
-	v.wantLately("000")
-}
-
 func TestAFeebleNeighbourIsNotNamedToOthers(t *testing.T) {
 	v := watching(t, ann, bob)
 	v.parent(bob).report = func(r *wire.Report) { r.Upload = 4000 }

@@ -36,7 +36,6 @@ type parent struct {
 	ready      mesh.Time // when it expects to have emptied its queue
 	rtt        time.Duration
 	answered   bool // it has sent an advert
-	ahead      bool // since the last new manifest, it has advertised a segment beyond the window
 	missed     bool // one of its adverts could not be used, so it must be asked again
 
 	transit    wire.Stamp // the shortest delay seen on the link, plus the clocks' difference

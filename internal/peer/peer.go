@@ -3,7 +3,8 @@
 //
 // Each concern has a file:
 //
-//	introduction.go  the tracker, and the origin's clock
+//	introduction.go  dealings with the trackers
+//	clock.go         the origin's time
 //	contacts.go      addresses worth trying, and those to avoid
 //	dial.go          opening and closing connections
 //	parents.go       what is known of each parent
@@ -21,6 +22,7 @@
 //	receive.go       adverts, refusals and pieces coming in
 //	advertise.go     when to tell the children
 //	playout.go       handing segments to the player
+//	offair.go        whether the broadcast has stopped
 //	state.go         what the viewer is told
 //
 // Serving is in package supply. docs/architecture.md explains the whole.
@@ -207,6 +209,8 @@ func (p *Peer) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		if p.related(from) {
 			p.sendContacts(now, from)
 		}
+	case wire.KindProbe:
+		return p.onProbe(now, from, f)
 	case wire.KindContacts:
 		return p.onContacts(from, f)
 	default:

@@ -13,7 +13,7 @@ const (
 	playLead = 250 * time.Millisecond
 	// tooLate is how long after it is due a segment is skipped even if whole.
 	tooLate = 30 * time.Millisecond
-	// mostPresumed is how long a viewer that hears from nobody goes on reporting
+	// mostPresumed is how long a viewer that can ask nobody goes on reporting
 	// skips, on the presumption that the broadcast carries on without it.
 	mostPresumed = 30 * time.Second
 	// startPatience is how long, in delays, a viewer that has been let in waits for
@@ -33,18 +33,16 @@ type playout struct {
 	fellShort bool      // the last segment had fewer layers than were aimed for
 	dark      int       // segments wanted and skipped, in a row
 	blank     int       // recent skips, wanted or not, less the pictures since
-	company   int       // how many parents it was hearing from at the last picture
 	darkAt    mesh.Time // when the last of them was
-	offAirAt  mesh.Time // when the stream was last seen to have stopped
-	rumour    span      // of segments newer than the newest manifest
+	fedAt     mesh.Time // when a manifest last came
+	idleAt    mesh.Time // when there was last nothing to play or skip
+	offAirAt  mesh.Time // when the broadcast was last seen to have stopped
 	letDown   float64   // the share of recent segments that were wanted and skipped
 	onTime    float64   // the share of recent segments that were played
 }
 
-// playTime returns the local time at which to play a segment with the given due time.
-func (p *Peer) playTime(due mesh.Time) mesh.Time {
-	return due - p.clock.ahead() - min(playLead, p.window.format.Segment/4)
-}
+// lead returns how long before it is due a segment is handed to the player.
+func (p *Peer) lead() time.Duration { return min(playLead, p.window.format.Segment/4) }
 
 // starved reports whether news of the stream has stopped reaching the viewer.
 func (p *Peer) starved(now mesh.Time) bool {
@@ -56,42 +54,21 @@ func (p *Peer) starved(now mesh.Time) bool {
 }
 
 // nextDue returns when the next segment is due, and whether that is sure enough
-// to skip it by. Without its manifest, a later one gives the latest that it can
+// to skip it by. Without its manifest, a later segment gives the latest that it can
 // be due. Without that either, the feed may have paused, and a skip would lose a
 // segment that is yet to be made.
 func (p *Peer) nextDue(now mesh.Time) (due mesh.Time, sure bool) {
-	w, newest := &p.window, p.server.Newest()
-	for seq := w.next; seq <= newest.Seq && seq != w.end(); seq++ {
+	w, held := &p.window, p.server.Newest().Seq
+	for seq := w.next; seq <= held && seq != w.end(); seq++ {
 		if slot := p.server.Slot(seq); slot != nil {
 			return slot.Due - time.Duration(seq-w.next)*w.format.Segment, true
 		}
 	}
-	ahead := time.Duration(w.next-newest.Seq) * w.format.Segment
-	return newest.Due + ahead, p.playout.started && ahead <= mostPresumed && p.carriesOn(now)
-}
-
-// carriesOn reports whether the broadcast seems to go on without the viewer: most
-// parents have a manifest that it has failed to fetch, or it cannot tell. That takes
-// the origin or a few others for witnesses, since the last one or two that a viewer
-// hears from are likely to be as cut off as it is. Nor is a parent a witness if it
-// leaves requests unanswered.
-func (p *Peer) carriesOn(now mesh.Time) bool {
-	var holders uint32
-	for i := range p.window.segments {
-		holders |= p.window.segments[i].holders[stream.ManifestPiece]
-	}
-	witnesses, ahead, enough := 0, 0, min(max(p.playout.company/2, 1), fewParents)
-	for i := range p.parents.each() {
-		if q := &p.parents.all[i]; q.answered && !q.quiet(now) && q.failures < silenceCost {
-			if witnesses++; q.ahead || holders&(1<<i) != 0 {
-				ahead++
-			}
-			if q.addr == mesh.Origin {
-				enough = 1
-			}
-		}
-	}
-	return witnesses < enough || 2*ahead > witnesses && (ahead > 1 || !p.playout.started)
+	newest := p.newest()
+	made := newest.Seq >= w.next || !p.offAir(now) && now < p.playTime(newest.Due)+mostPresumed
+	// Nothing signed vouches for it, so no tracker may make skips come faster than segments do.
+	hasty := time.Duration(w.next-held)*w.format.Segment > now-p.playout.fedAt+w.format.Delay
+	return newest.Due + time.Duration(int32(w.next-newest.Seq))*w.format.Segment, p.playout.started && made && !hasty
 }
 
 // play plays or skips every segment that has fallen due.
@@ -111,7 +88,7 @@ func (p *Peer) play(now mesh.Time) {
 			return
 		}
 		layers := 0
-		if slot := p.server.Slot(p.window.next); slot != nil && now+p.clock.ahead() <= due+tooLate && (p.playout.started && p.stats.State != mesh.Queued || p.mayStart(now)) {
+		if slot := p.server.Slot(p.window.next); slot != nil && p.inTime(now, due) && (p.playout.started && p.stats.State != mesh.Queued || p.mayStart(now)) {
 			layers = slot.Playable(slot.Have)
 		}
 		p.pass(now, layers)
@@ -123,9 +100,6 @@ func (p *Peer) play(now mesh.Time) {
 // has passed over no later segment and the next few are whole. One that was never
 // queued is owed a picture, and asks for fewer as it nears the end of its patience.
 func (p *Peer) mayStart(now mesh.Time) bool {
-	if p.unsureOfTime() && now-p.clock.measuredAt < p.window.format.Delay/2 {
-		return false // it has asked again, and can afford to wait for the answer
-	}
 	if p.tide.aim == 0 || p.roomy() {
 		return p.tide.aim > 0
 	}
@@ -162,7 +136,7 @@ func (p *Peer) pass(now mesh.Time, layers int) {
 		p.stats.Layers = layers
 		p.playout.onTime += fade * (float64(min(layers, 1)) - p.playout.onTime)
 		if layers > 0 {
-			p.stats.Played, p.playout.company = p.stats.Played+1, p.parents.heardLately(now)
+			p.stats.Played++
 		} else {
 			p.stats.Skipped++
 		}

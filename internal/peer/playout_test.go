@@ -6,10 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/script"
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
-	"layermesh/internal/wire"
 )
 
 // lacking makes every parent lack some pieces of one segment that is yet to be
@@ -96,17 +94,6 @@ func TestTheViewersOwnClockMayBeWrongByAnyAmount(t *testing.T) {
 	}
 }
 
-func TestWhenTheFeedStopsTheViewerIsToldAndNothingIsSkipped(t *testing.T) {
-	v := watching(t, ann, bob)
-	v.offAir = v.Now
-	v.run(20 * time.Second)
-	v.wantState(mesh.OffAir)
-	v.wantUnbroken()
-	if v.last != v.live().Seq {
-		t.Errorf("the last segment was %d, but playback ended at %d", v.live().Seq, v.last)
-	}
-}
-
 func TestAViewerThatWasCutOffReportsItsSkipsAndFindsItsWayBack(t *testing.T) {
 	v := watching(t, ann)
 	v.parent(ann).gone = true
@@ -141,57 +128,4 @@ func TestAReplayedManifestDoesNotDelayANewcomer(t *testing.T) {
 	v.run(20 * time.Second)
 	v.wantLately("333")
 	v.wantUnbroken()
-}
-
-func TestAViewerIsNotLeftOffAirWhileAParentSpeaksOfNewerSegments(t *testing.T) {
-	v := watching(t, ann, bob, cat, dan)
-	v.offAir = v.Now
-	v.run(12 * time.Second)
-	v.wantState(mesh.OffAir)
-	for range 8 {
-		newer := wire.Holding{Seq: v.last + 1, Pieces: stream.Only(stream.ManifestPiece)}
-		v.Say(ann, &wire.Advert{Sent: wire.StampAt(v.Now), Holdings: []wire.Holding{newer}})
-		v.run(200 * time.Millisecond)
-	}
-	v.wantState(mesh.Queued)
-	v.wantUnbroken()
-}
-
-func TestANewcomerWhoseParentsAreAsNewIsToldOffAirOnlyIfTheTrackerAgrees(t *testing.T) {
-	for onAir, want := range map[bool]mesh.State{false: mesh.OffAir, true: mesh.Queued} {
-		v := newViewer(t)
-		v.Hear = func(f script.Sent) {
-			if m, ok := f.Message().(*wire.Hello); ok {
-				v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.Now, ComeBack: time.Minute, OnAir: onAir, Contacts: []mesh.Addr{ann}})
-			}
-		}
-		v.join(10).run(100 * time.Millisecond)
-		v.Connect(ann)
-		for range 20 {
-			v.Say(ann, &wire.Advert{Sent: wire.StampAt(v.Now)})
-			v.run(500 * time.Millisecond)
-		}
-		v.wantState(want)
-	}
-}
-
-func TestAnAnswerThatWaitedAtAFrozenTrackerDoesNotMakeANewcomerPlayEarly(t *testing.T) {
-	for _, wait := range []time.Duration{500 * time.Millisecond, 950 * time.Millisecond, 1500 * time.Millisecond} {
-		v := newViewer(t, ann, bob)
-		var hellos []script.Sent
-		var nonce uint64
-		v.Hear = func(f script.Sent) {
-			if m, ok := f.Message().(*wire.Hello); ok {
-				hellos, nonce = append(hellos, f), m.Nonce
-			}
-		}
-		for v.join(10); len(hellos) < 4; {
-			v.run(10 * time.Millisecond)
-		}
-		v.run(hellos[3].At + wait - v.Now)
-		v.Hear = v.answer
-		v.Say(hellos[3].To, &wire.Introduction{Nonce: nonce, Time: v.originTime(), ComeBack: time.Minute, Contacts: []mesh.Addr{ann, bob}})
-		v.run(15 * time.Second)
-		v.wantUnbroken()
-	}
 }

@@ -32,12 +32,9 @@ func (p *Peer) onAdvert(now mesh.Time, i int, f mesh.Frame) error {
 		q.report = m.Report
 	}
 	for _, h := range m.Holdings {
-		if q.proven() && h.Seq > p.server.Newest().Seq {
-			p.hearRumour(now)
-		}
 		seg := p.window.at(h.Seq)
-		if q.ahead = seg == nil && h.Seq >= p.window.next; seg == nil {
-			q.missed = q.missed || q.ahead
+		if seg == nil {
+			q.missed = q.missed || h.Seq >= p.window.next
 			continue
 		}
 		if h.Pieces&^stream.Only(stream.ManifestPiece) != 0 {
@@ -147,11 +144,8 @@ func (p *Peer) onManifest(now mesh.Time, seq uint32, raw []byte) error {
 		}
 		p.pass(now, 0) // more than a window older than a signed segment, so past due
 	}
-	for i := range p.parents.each() {
-		p.parents.all[i].ahead = false
-	}
 	p.server.Open(m)
-	p.playout.rumour = span{}
+	p.playout.fedAt = now
 	p.news.gained(bits.OnesCount32(p.window.at(seq).holders[stream.ManifestPiece]))
 	p.window.at(seq).aim = p.aimFor(now, m)
 	p.play(now)

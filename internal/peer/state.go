@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -11,12 +10,10 @@ import (
 
 const (
 	// earlyWait is how long a newcomer waits for a first manifest from its parents
-	// before it takes the broadcast not to have begun, unless the tracker knows better.
+	// before it takes a tracker's word that there is nothing to watch.
 	earlyWait = 3 * time.Second
 	// longestJoin is how long one that gets nowhere is left to think it is joining.
 	longestJoin = 7 * time.Second
-	// rumourWait is how long an advertised manifest may fairly take to come.
-	rumourWait = 750 * time.Millisecond
 	// mostBlank is how many skips a viewer sits through without being told that there
 	// is no room for it, whatever the peer is trying meanwhile. A picture takes back
 	// only one of them, so that a lucky one does not start the count again.
@@ -37,7 +34,7 @@ func (p *Peer) takeStock(now mesh.Time, layers, aim int) {
 		if now-p.joined > p.window.format.Delay {
 			p.playout.blank = min(p.playout.blank+1, mostBlank)
 		}
-		if p.tide.aim > 0 && aim > 0 && now-max(p.tide.upset, p.playout.offAirAt) > p.window.format.Delay {
+		if p.tide.aim > 0 && aim > 0 && now-max(p.tide.upset, p.playout.idleAt) > p.window.format.Delay {
 			p.playout.dark++
 			p.playout.letDown += fade
 		}
@@ -48,36 +45,23 @@ func (p *Peer) takeStock(now mesh.Time, layers, aim int) {
 	p.setState(now, p.stateFor(now, layers))
 }
 
-// withoutNews tells a viewer why no segment is falling due. The broadcast is off
-// air only if its parents have nothing newer either. Otherwise the mesh has no
-// way to reach it, and after a while it is told that it has to wait.
+// withoutNews tells a viewer why no segment is falling due. If the broadcast has not
+// stopped, the mesh has no way to reach it, and after a while it is told that it has to wait.
 func (p *Peer) withoutNews(now mesh.Time) {
-	p.playout.offAirAt = now
+	p.playout.idleAt = now
+	if p.offAir(now) {
+		p.playout.offAirAt = min(now, p.intro.inquiry.next) // a Hello that goes unanswered is a bad sign
+	}
 	switch {
-	case p.leftOut(now):
-		p.setState(now, mesh.Queued)
-	case !p.carriesOn(now) && (p.window.known() || now-p.joined > earlyWait && !p.intro.onAir):
+	case now-p.playout.offAirAt < newsWait && !p.choked(now):
+		if p.playout.started { // so many may be skipped before it hears that the broadcast is back
+			p.playout.blank = max(p.playout.blank, min(int(newsWait/p.window.format.Segment), mostBlank))
+		}
 		p.setState(now, mesh.OffAir)
 	case p.tide.aim == 0 || now-p.joined > longestJoin:
 		p.setState(now, mesh.Queued)
 	}
 }
-
-// leftOut reports whether a parent that has served the viewer has lately spoken of a
-// newer segment, whose manifest has failed to come. One parent's word is too little
-// to skip by, but enough not to tell the viewer that there is nothing to watch.
-func (p *Peer) leftOut(now mesh.Time) bool {
-	r := p.playout.rumour
-	return r.first > 0 && now-r.first > rumourWait && now-r.last < p.window.format.Delay
-}
-
-// hearRumour notes that a proven parent has advertised a segment newer than any held.
-func (p *Peer) hearRumour(now mesh.Time) {
-	p.playout.rumour = span{cmp.Or(p.playout.rumour.first, now), now}
-}
-
-// span is when something was first heard, and last.
-type span struct{ first, last mesh.Time }
 
 // hadItsChance reports whether a skip now says anything about the mesh. The
 // burst that follows an outage or a freeze does not, and would queue everyone at once.
@@ -93,12 +77,12 @@ func (p *Peer) stateFor(now mesh.Time, layers int) mesh.State {
 		return mesh.BaseOnly
 	case layers > 0:
 		return mesh.Playing
-	case p.tide.aim == 0 || p.playout.blank >= mostBlank || p.choked(now) || p.stats.State == mesh.OffAir && p.leftOut(now):
+	case p.tide.aim == 0 || p.playout.blank >= mostBlank || p.choked(now):
 		return mesh.Queued
 	case p.playout.blank > 0 && !p.playout.started:
 		return mesh.Queued // it has had a whole delay to join in
-	case p.stats.State == mesh.OffAir && p.choke.witness != 0:
-		return mesh.Queued // the broadcast is back, and it may have been slow to find out
+	case p.stats.State == mesh.OffAir && (p.choke.witness != 0 || p.starved(now) && now-p.playout.offAirAt > newsWait):
+		return mesh.Queued // the broadcast is back, but not for this viewer
 	case p.stats.State == mesh.OffAir && !p.playout.started:
 		return mesh.Joining
 	}

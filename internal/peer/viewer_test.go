@@ -26,13 +26,14 @@ const (
 type viewer struct {
 	*script.Scene
 	*peer.Peer
-	show     *script.Broadcast
-	skew     time.Duration // how far the viewer's clock is ahead of the origin's
-	offAir   mesh.Time     // when the origin stopped, if it has
-	cover    float64       // what parents report as the supply, in base layers
-	deceived bool          // it may have been told the wrong time
-	parents  []*parent
-	dialled  int // how many of the peer's dials have been dealt with
+	show      *script.Broadcast
+	skew      time.Duration // how far the viewer's clock is ahead of the origin's
+	offAir    mesh.Time     // when the origin stopped, if it has
+	cover     float64       // what parents report as the supply, in base layers
+	deceived  bool          // it may have been told the wrong time
+	noTracker bool
+	parents   []*parent
+	dialled   int // how many of the peer's dials have been dealt with
 
 	picture []byte // the layers of each segment played, as digits; 0 is a skip
 	last    uint32 // the number of the last of them
@@ -128,8 +129,8 @@ func (v *viewer) advertise(q *parent) {
 }
 
 func (v *viewer) answer(f script.Sent) {
-	if m, ok := f.Message().(*wire.Hello); ok {
-		reply := wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute}
+	if m, ok := f.Message().(*wire.Hello); ok && !v.noTracker {
+		reply := wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute, Newest: v.live().Mark()}
 		for _, q := range v.parents {
 			reply.Contacts = append(reply.Contacts, q.addr)
 		}
@@ -155,6 +156,8 @@ func (v *viewer) answer(f script.Sent) {
 				v.GiveAs(q.addr, w.Ref, data)
 			}
 		}
+	case *wire.Probe:
+		v.Say(q.addr, &wire.Probe{Echo: true, Nonce: m.Nonce})
 	case wire.Kind:
 		q.subscribed = q.subscribed && m != wire.KindUnsubscribe
 	}

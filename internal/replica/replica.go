@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/mesh"
 	"layermesh/internal/node"
 	"layermesh/internal/rtc"
+	"layermesh/internal/stream"
 	"layermesh/internal/streamlink"
 	"layermesh/internal/tracker"
 	"layermesh/internal/transport"
@@ -50,11 +51,16 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 	r.loop.Do(func(mesh.Time) {
 		r.board = transport.NewSite(r.loop, link).Switchboard(0) // its own place in the link is never used
 		r.board.RelayRate = relayShare * upload
+		var t *tracker.Tracker
 		r.machine.start = func(now mesh.Time) mesh.Machine {
 			log.Info("following the origin's clock", "ahead", r.machine.ahead.Round(time.Millisecond))
-			return tracker.New(now, tracker.Config{Stream: link.Stream, Upload: upload}, r.board, node.Rand())
+			t = tracker.New(now, tracker.Config{Stream: link.Stream, Upload: upload}, r.board, node.Rand())
+			return t
 		}
-		r.board.OriginClock = r.machine.read
+		r.board.OriginPing = func(now, origin mesh.Time, newest stream.Mark) {
+			r.machine.read(now, origin)
+			t.Announce(newest)
+		}
 		r.board.Serve(&r.machine)
 	})
 	mux.Handle(streamlink.TrackerPath, rtc.Handler(r.board))

@@ -19,6 +19,7 @@ import (
 type seeding struct {
 	loop     *node.Loop
 	seeder   *origin.Seeder
+	endpoint *transport.Endpoint
 	limiter  *node.Limiter
 	meter    meter
 	trackers int // in the link
@@ -56,7 +57,7 @@ func (s *Station) joinMesh() error {
 		site := transport.NewSite(g.loop, s.link)
 		site.Spent = g.spent
 		endpoint := site.Endpoint(stack, transport.Vouched(s.broadcast.Key, mesh.Origin))
-		g.meter.Network = endpoint
+		g.endpoint, g.meter.Network = endpoint, endpoint
 		g.limiter = g.loop.Limit(&g.meter, cfg.upload())
 		g.seeder = origin.NewSeeder(now, origin.Config{Stream: id, Format: s.broadcast.Format, Upload: cfg.upload()}, g.limiter, rng)
 		leave = append(leave, endpoint.Close)
@@ -85,7 +86,13 @@ func (g *seeding) spent(now mesh.Time, bytes int) {
 }
 
 func (g *seeding) announce(seg stream.Segment) {
-	g.loop.Do(func(now mesh.Time) { g.seeder.Announce(now, seg) })
+	g.loop.Do(func(now mesh.Time) {
+		g.seeder.Announce(now, seg)
+		g.endpoint.Newest = seg.Mark()
+		if g.tracker != nil {
+			g.tracker.Announce(seg.Mark())
+		}
+	})
 }
 
 func (g *seeding) witnessed() (m *stream.Manifest) {

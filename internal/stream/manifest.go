@@ -182,3 +182,12 @@ func decode(raw []byte) (*Manifest, error) {
 	m.digests = rest[:(piece-1)*DigestLen]
 	return m, nil
 }
+
+// Mark is a segment's place in the broadcast. The zero Mark stands for none.
+type Mark struct {
+	Seq uint32
+	Due mesh.Time
+}
+
+// Mark returns the place of the manifest's segment.
+func (m *Manifest) Mark() Mark { return Mark{m.Seq, m.Due} }

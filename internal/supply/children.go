@@ -153,3 +153,13 @@ func (s *Server) Forget(addr mesh.Addr) bool {
 	s.recount()
 	return true
 }
+
+// Echo answers a child's probe. It fails if the child has asked for too much.
+func (s *Server) Echo(now mesh.Time, from mesh.Addr, m wire.Probe) error {
+	err := s.Oblige(now, from)
+	if err == nil && s.Child(from) != nil {
+		m.Echo = true
+		s.up.Send(now, from, m.Append(s.up.Buffer()))
+	}
+	return err
+}

@@ -1,5 +1,5 @@
-// Package tracker introduces viewers to each other, tells them the time, and
-// keeps a census of the audience.
+// Package tracker introduces viewers to each other, tells them the time and how
+// far the broadcast has got, and keeps a census of the audience.
 //
 // All of its state is soft. It asks each viewer to come back after a wait that
 // grows with the audience, so its load stays the same at any size, and a
@@ -53,7 +53,7 @@ type Tracker struct {
 	visitors []visitor
 	index    map[mesh.Addr]int
 	census   census
-	onAir    mesh.Time // until when the broadcast is taken to be going on
+	newest   stream.Mark
 	booked   mesh.Time // the latest appointment given out
 
 	replies, referrals allowance
@@ -93,6 +93,10 @@ func New(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Tracker {
 	}
 }
 
+// Announce tells the tracker of the origin's newest segment. It passes that on, so that
+// a viewer who hears nothing can tell whether the broadcast has stopped.
+func (t *Tracker) Announce(newest stream.Mark) { t.newest = newest }
+
 // Receive implements [mesh.Machine].
 func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	var m wire.Hello
@@ -111,10 +115,7 @@ func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	t.booked = min(max(t.booked+time.Second/returnRate, now+leastAway), now+mostAway)
 	t.census.count(now, t.booked, m)
 	away := (t.booked - now + time.Duration(t.rng.Int64N(int64(leastAway)))).Truncate(time.Second)
-	if m.State == mesh.Playing || m.State == mesh.BaseOnly {
-		t.onAir = now + 2*leastAway // by when even a lone viewer will have been back
-	}
-	t.reply = wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: away, OnAir: now < t.onAir, Contacts: t.contacts(now, m.Upload)}
+	t.reply = wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: away, Newest: t.newest, Contacts: t.contacts(now, m.Upload)}
 	t.head = t.reply.Append(t.head[:0])
 	t.net.Send(from, mesh.Frame{Head: t.head})
 

@@ -8,6 +8,7 @@ import (
 
 	"layermesh/internal/lab/script"
 	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
 	"layermesh/internal/wire"
 )
 
@@ -52,6 +53,17 @@ func TestAnIntroductionGivesTheTimeAndAnAppointment(t *testing.T) {
 	d := newDesk(t, 0)
 	if m := d.hello(ann, wire.Hello{Nonce: 42}); m.Nonce != 42 || m.Time != d.Now || m.ComeBack < time.Second {
 		t.Errorf("got %+v", m)
+	}
+}
+
+func TestAnIntroductionNamesTheOriginsNewestSegmentWhateverViewersSay(t *testing.T) {
+	d := newDesk(t, 0)
+	if m := d.hello(ann, wire.Hello{State: mesh.Playing}); m.Newest != (stream.Mark{}) {
+		t.Errorf("before the broadcast it named %+v", m.Newest)
+	}
+	newest := d.show.Segment(d.show.First).Mark()
+	if d.Announce(newest); d.hello(bob, wire.Hello{}).Newest != newest {
+		t.Errorf("it did not name %+v", newest)
 	}
 }
 

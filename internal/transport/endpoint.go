@@ -5,11 +5,15 @@ import (
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/node"
+	"layermesh/internal/stream"
 	"layermesh/internal/wire"
 )
 
 // Endpoint is the [mesh.Network] of a viewer or of the origin.
 type Endpoint struct {
+	// Newest is for the origin to set. Its pings tell the trackers.
+	Newest stream.Mark
+
 	site    *Site
 	stack   Stack
 	id      Identity

@@ -21,7 +21,7 @@ const (
 
 	// challengeLen is too long for a proof ever to be asked for twice.
 	challengeLen = 16
-	pingLen      = 1 + 8 // its kind, and a time
+	pingLen      = 1 + 8 + 4 + 8 // its kind, a time, and a segment's number and due time
 )
 
 // line is an endpoint's socket to one tracker. A viewer's opens when there is
@@ -97,12 +97,13 @@ func (l *line) message(now mesh.Time, msg []byte) {
 	}
 }
 
-// pingIfQuiet sends the time that it will be when the ping arrives.
+// pingIfQuiet sends the time that it will be when the ping arrives, and the newest segment.
 func (l *line) pingIfQuiet(now mesh.Time, quiet time.Duration) {
 	if l.ready && !l.awaited && now >= l.asked+quiet {
 		l.asked, l.awaited = now, true
 		l.e.site.spend(pingLen + socketOverhead)
-		send(l.pipe, be.AppendUint64([]byte{msgPing}, uint64(now+l.roundTrip/2)))
+		msg := be.AppendUint64([]byte{msgPing}, uint64(now+l.roundTrip/2))
+		send(l.pipe, be.AppendUint64(be.AppendUint32(msg, l.e.Newest.Seq), uint64(l.e.Newest.Due)))
 	}
 }
 

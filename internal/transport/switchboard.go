@@ -4,9 +4,9 @@ import (
 	"container/list"
 	"crypto/rand"
 	"slices"
-	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
 	"layermesh/internal/wire"
 )
 
@@ -34,8 +34,8 @@ type Switchboard struct {
 	Pool int
 	// RelayRate is the most bytes a second that it relays between visitors.
 	RelayRate float64
-	// OriginClock, if set, is told the origin's time whenever it pings.
-	OriginClock func(now, origin mesh.Time)
+	// OriginPing, if set, is told the origin's time and newest segment whenever it pings.
+	OriginPing func(now, origin mesh.Time, newest stream.Mark)
 
 	site     *Site
 	addr     mesh.Addr
@@ -147,8 +147,8 @@ func (sb *Switchboard) message(now mesh.Time, v *visitor, msg []byte) {
 		}
 	case msg[0] == msgPing && len(msg) == pingLen:
 		sb.send(v, []byte{msgPong})
-		if v.addr == mesh.Origin && sb.OriginClock != nil {
-			sb.OriginClock(now, time.Duration(be.Uint64(msg[1:])))
+		if v.addr == mesh.Origin && sb.OriginPing != nil {
+			sb.OriginPing(now, mesh.Time(be.Uint64(msg[1:])), stream.Mark{Seq: be.Uint32(msg[9:]), Due: mesh.Time(be.Uint64(msg[13:]))})
 		}
 	}
 }

@@ -50,6 +50,18 @@ func waitByte(d time.Duration) byte { return byte(min(max(d, 0)/waitUnit, waitMa
 
 func waitOf(b byte) time.Duration { return time.Duration(b&waitMask) * waitUnit }
 
+// An instant travels as milliseconds from 1970, in instantLen bytes. latestMs keeps
+// it far from overflow: the year 2109.
+const (
+	instantLen = 6
+	latestMs   = 1 << 42
+)
+
+func appendInstant(b []byte, t mesh.Time) []byte {
+	ms := t.Milliseconds()
+	return be.AppendUint32(be.AppendUint16(b, uint16(ms>>32)), uint32(ms))
+}
+
 // fractionByte encodes a number from 0 to 1.
 func fractionByte(x float64) byte { return byte(min(max(x, 0), 1)*255 + 0.5) }
 
@@ -121,6 +133,12 @@ func (r *reader) seq() uint32 {
 	x := r.uvarint()
 	r.require(x <= math.MaxUint32)
 	return uint32(x)
+}
+
+func (r *reader) instant() mesh.Time {
+	ms := uint64(r.u16())<<32 | uint64(r.u32())
+	r.require(ms < latestMs)
+	return mesh.Time(ms) * time.Millisecond
 }
 
 func (r *reader) rate() float64 {

@@ -50,8 +50,9 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 	base, more := wire.Ref{Seq: 300, Piece: 1}, wire.Ref{Seq: 300, Piece: 2}
 	messages := map[string]script.Message{
 		"hello":        &wire.Hello{Stream: tag, Nonce: nonce, Upload: upload, Away: 15 * time.Second, State: mesh.Playing, Layers: 2, BaseOnTime: 1, Room: 0.4},
-		"introduction": &wire.Introduction{Nonce: nonce, Time: script.Start, ComeBack: 15 * time.Second, Contacts: []mesh.Addr{mesh.Origin, viewer | 0xa11}},
+		"introduction": &wire.Introduction{Nonce: nonce, Time: script.Start, ComeBack: 15 * time.Second, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}, Contacts: []mesh.Addr{mesh.Origin, viewer | 0xa11}},
 		"subscribe":    &wire.Subscribe{Stream: tag, Aim: 2, Upload: upload, Beyond: 300},
+		"probe":        &wire.Probe{Nonce: nonce},
 		"invite":       &wire.Invite{Stream: tag, Share: share},
 		"contacts":     &wire.Contacts{Parents: []mesh.Addr{viewer | 0xb0b}, Children: []mesh.Addr{viewer | 0xca7}},
 		"advert": &wire.Advert{

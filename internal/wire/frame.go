@@ -10,7 +10,7 @@ import (
 
 // Version is the protocol's version. It is named in the first message of every
 // exchange.
-const Version = 1
+const Version = 2
 
 // MaxFrame is the length of the longest valid frame.
 const MaxFrame = stream.BlockHeader + stream.MaxBlockLen
@@ -32,6 +32,7 @@ const (
 	KindContacts                     // some of my neighbours
 	KindHello                        // to a tracker
 	KindIntroduction                 // from a tracker
+	KindProbe                        // up: can you hear me? down: I can
 )
 
 // KindOf returns a frame's kind, or 0 if it is empty.

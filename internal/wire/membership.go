@@ -92,7 +92,7 @@ func (m *Contacts) Decode(f mesh.Frame) error {
 
 // HelloLen is the length of a Hello. It is padded to that of the longest
 // Introduction, so that a tracker cannot amplify traffic at a spoofed address.
-const HelloLen = 1 + 8 + 8 + 2 + 1 + MaxContacts*8
+const HelloLen = 1 + 8 + instantLen + 2 + 4 + instantLen + 1 + MaxContacts*8
 
 // Hello asks a tracker for contacts and the time, and says how the viewer fares.
 type Hello struct {
@@ -136,35 +136,40 @@ type Introduction struct {
 	Nonce    uint64
 	Time     mesh.Time     // on the origin's clock, in whole milliseconds
 	ComeBack time.Duration // when to say Hello again, in whole seconds
-	OnAir    bool          // some viewer has lately reported a picture
+	Newest   stream.Mark   // the origin's, as far as the tracker knows
 	Contacts []mesh.Addr
 }
 
-// onAirFlag is the top bit of the wait, which never nears nine hours. A byte of its
-// own would lengthen every Hello too.
-const onAirFlag = 0x8000
-
-// latestMs keeps the times in an Introduction far from overflow: the year 2109.
-const latestMs = 1 << 42
-
 // Append implements the encoding.
 func (m *Introduction) Append(b []byte) []byte {
-	b = be.AppendUint64(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), uint64(m.Time.Milliseconds()))
-	wait := uint16(m.ComeBack/time.Second) &^ onAirFlag
-	if m.OnAir {
-		wait |= onAirFlag
-	}
-	return appendAddrs(be.AppendUint16(b, wait), m.Contacts)
+	b = appendInstant(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Time)
+	b = be.AppendUint32(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), m.Newest.Seq)
+	return appendAddrs(appendInstant(b, m.Newest.Due), m.Contacts)
 }
 
 // Decode implements the decoding.
 func (m *Introduction) Decode(f mesh.Frame) error {
 	r := read(f, KindIntroduction)
-	m.Nonce = r.u64()
-	ms := r.u64()
-	r.require(ms < latestMs)
-	wait := r.u16()
-	m.Time, m.ComeBack, m.OnAir = mesh.Time(ms)*time.Millisecond, time.Duration(wait&^onAirFlag)*time.Second, wait&onAirFlag != 0
+	m.Nonce, m.Time, m.ComeBack = r.u64(), r.instant(), time.Duration(r.u16())*time.Second
+	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
 	m.Contacts = r.addrs(m.Contacts, r.upto(MaxContacts))
+	return r.end()
+}
+
+// Probe asks a parent to send it back, which shows that the link works both ways.
+type Probe struct {
+	Echo  bool // it is on its way back
+	Nonce uint64
+}
+
+// Append implements the encoding.
+func (m *Probe) Append(b []byte) []byte {
+	return be.AppendUint64(append(b, byte(KindProbe), flagByte(m.Echo)), m.Nonce)
+}
+
+// Decode implements the decoding.
+func (m *Probe) Decode(f mesh.Frame) error {
+	r := read(f, KindProbe)
+	*m = Probe{r.flag(), r.u64()}
 	return r.end()
 }

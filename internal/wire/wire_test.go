@@ -53,7 +53,8 @@ var (
 		&wire.Subscribe{Stream: math.MaxUint64, Aim: stream.MaxLayers, Beyond: math.MaxUint32},
 		&wire.Contacts{Parents: everyone, Children: everyone},
 		&wire.Hello{Away: math.MaxUint16 * time.Second, First: true, State: mesh.OffAir, Layers: stream.MaxLayers, BaseOnTime: 1, Room: 1},
-		&wire.Introduction{Time: script.Start, ComeBack: time.Hour, Contacts: everyone},
+		&wire.Introduction{Time: script.Start, ComeBack: time.Hour, Newest: stream.Mark{Seq: math.MaxUint32, Due: script.Start}, Contacts: everyone},
+		&wire.Probe{Echo: true, Nonce: math.MaxUint64},
 	}
 )
 
@@ -87,7 +88,7 @@ func TestAValueOutOfRangeIsMalformed(t *testing.T) {
 }
 
 func TestAMessageOfFixedShapeMustBeExactlyThat(t *testing.T) {
-	for _, m := range []script.Message{&wire.Subscribe{}, &wire.Invite{}, &wire.Hello{}, &wire.Introduction{}, &wire.Contacts{}} {
+	for _, m := range []script.Message{&wire.Subscribe{}, &wire.Invite{}, &wire.Hello{}, &wire.Introduction{}, &wire.Contacts{}, &wire.Probe{}} {
 		b := m.Append(nil)
 		wrong := [][]byte{append(bytes.Clone(b), 0), slices.Concat(b[:1], []byte{wire.Version + 1}, b[2:])}
 		if wire.Kind(b[0]) == wire.KindIntroduction {

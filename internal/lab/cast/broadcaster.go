@@ -173,6 +173,7 @@ func (b *Broadcaster) start(now mesh.Time) (err error) {
 }
 
 func (b *Broadcaster) announce(now mesh.Time, seg stream.Segment) {
+	b.Tracker.Announce(seg.Mark())
 	b.link.Do(now, func(clock mesh.Time) {
 		if seg.Due > clock {
 			b.Seeder.Announce(clock, b.stage.library.add(seg))

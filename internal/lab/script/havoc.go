@@ -104,12 +104,12 @@ func (h *Havoc) message() Message {
 		return &wire.Hello{Stream: tag, Upload: h.rate(), Away: h.span(), First: h.flip(), State: mesh.State(aim % 5), Layers: aim}
 	case 10:
 		at := []mesh.Time{h.Now - h.span(), h.Now + h.span(), mesh.Time(h.number() >> 2)}[h.upto(2)]
-		return &wire.Introduction{Nonce: h.nonce, Time: at, ComeBack: h.span(), Contacts: h.several()}
+		return &wire.Introduction{Nonce: h.nonce, Time: at, ComeBack: h.span(), Newest: stream.Mark{Seq: h.seq(), Due: at + h.span()}, Contacts: h.several()}
 	}
 	return []Message{
 		&wire.Refusal{Wait: h.span(), Refs: []wire.Ref{h.ref()}}, &wire.Contacts{Parents: h.several(), Children: h.several()},
-		wire.KindUnsubscribe, wire.KindDismiss, wire.KindAskContacts,
-	}[h.upto(4)]
+		wire.KindUnsubscribe, wire.KindDismiss, wire.KindAskContacts, &wire.Probe{Echo: h.flip(), Nonce: h.nonce},
+	}[h.upto(5)]
 }
 
 // take returns the story's next n bytes, with zeros once it has ended.

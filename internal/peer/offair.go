@@ -1,0 +1,78 @@
+package peer
+
+// When manifests stop coming, either the broadcast has stopped or it goes on without
+// this viewer. Its parents cannot say which, as they may be in the same plight. So it
+// asks a tracker, which knows the origin's newest segment. Only a Hello that got out,
+// and brought no news, shows that the broadcast has stopped.
+
+import (
+	"time"
+
+	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
+	"layermesh/internal/wire"
+)
+
+// newsWait is how long an answer, or a manifest known to exist, may fairly take to come.
+const newsWait = 1500 * time.Millisecond
+
+// inquiry is the latest Hello that is known to have got out.
+type inquiry struct {
+	sent mesh.Time
+	next mesh.Time // when the one after it was to be sent
+}
+
+// newest returns the newest segment that the viewer knows to have been made.
+func (p *Peer) newest() stream.Mark {
+	if m := p.server.Newest(); m != nil && m.Seq >= p.intro.newest.Seq {
+		return m.Mark()
+	}
+	return p.intro.newest
+}
+
+// overdue reports whether, at the given time, the segment after that one should long
+// since have been heard of.
+func (p *Peer) overdue(at mesh.Time) bool {
+	f := p.window.format
+	return p.window.known() && p.clock.set && p.playTime(p.newest().Due+f.Segment)-at < time.Duration((1-starvedAfter)*float64(f.Delay))
+}
+
+// offAir reports whether the broadcast has stopped. A segment made since the viewer
+// last asked cannot be due for a delay, so the answer holds for that long, or if
+// need be until it can ask again.
+func (p *Peer) offAir(now mesh.Time) bool {
+	q := p.intro.inquiry
+	if !p.window.known() {
+		return p.clock.set && p.intro.newest.Due < q.sent+p.clock.ahead() && now-p.joined > earlyWait
+	}
+	return p.overdue(q.sent) && now < max(q.sent+p.window.format.Delay, q.next+newsWait)
+}
+
+// followHello sends the parents something that they must answer. The tracker may have
+// died with the origin, and then only this tells its silence from a broken uplink.
+func (p *Peer) followHello(now mesh.Time) {
+	for i := range p.parents.each() {
+		if q := &p.parents.all[i]; q.answered && !q.quiet(now) {
+			m := wire.Probe{Nonce: p.intro.nonce}
+			p.up.Send(now, q.addr, m.Append(p.up.Buffer()))
+		}
+	}
+}
+
+// onProbe answers a child's, or takes in a parent's answer.
+func (p *Peer) onProbe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
+	var m wire.Probe
+	if err := m.Decode(f); err != nil {
+		return err
+	}
+	if !m.Echo {
+		return p.server.Echo(now, from, m)
+	}
+	if m.Nonce == p.intro.nonce && m.Nonce != 0 {
+		p.helloGotOut()
+	}
+	return nil
+}
+
+// helloGotOut notes an answer to the latest Hello, or to the probes that followed it.
+func (p *Peer) helloGotOut() { p.intro.inquiry = inquiry{p.intro.sent, p.intro.earliest} }

@@ -1,0 +1,133 @@
+package peer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/lab/script"
+	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
+	"layermesh/internal/wire"
+)
+
+// strand leaves the parents alive and prompt, but with nothing newer than they have.
+func (v *viewer) strand() {
+	last := v.live().Seq
+	for _, q := range v.parents {
+		q.holds = func(seg stream.Segment) stream.Set {
+			if seg.Seq > last {
+				return 0
+			}
+			return everything
+		}
+	}
+}
+
+// wantEverySkipOnTime lets time pass, and checks that each segment is reported by when it is due.
+func (v *viewer) wantEverySkipOnTime(d time.Duration) {
+	v.T.Helper()
+	for end := v.Now + d; v.Now < end; {
+		v.run(200 * time.Millisecond)
+		if late := v.originTime() - v.show.Segment(v.last+1).Due; late > 0 {
+			v.T.Fatalf("nothing was said of segment %d, %v after it was due; the viewer was told %v", v.last+1, late, v.states)
+		}
+	}
+}
+
+func TestWhenTheFeedStopsTheViewerIsToldAndNothingIsSkipped(t *testing.T) {
+	for name, befall := range map[string]func(*viewer){
+		"the encoder alone":       func(*viewer) {},
+		"with origin and tracker": func(v *viewer) { v.noTracker = true },
+		"with every parent":       func(v *viewer) { v.parent(ann).gone, v.parent(bob).gone = true, true },
+		"with all but one parent": func(v *viewer) { v.noTracker, v.parent(ann).gone = true, true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := watching(t, ann, bob)
+			v.offAir, v.states = v.Now, nil
+			befall(v)
+			v.run(2 * time.Minute)
+			if !slices.Equal(v.states, []mesh.State{mesh.OffAir}) {
+				t.Errorf("the viewer was told %v", v.states)
+			}
+			if slices.Contains(v.picture[:len(v.picture)-2], '0') || v.last != v.live().Seq {
+				t.Errorf("the last segment was %d, but it played %q, up to %d", v.live().Seq, v.picture, v.last)
+			}
+		})
+	}
+}
+
+func TestAViewerWhoseParentsAreAsCutOffAsItIsGoesOnReportingSkips(t *testing.T) {
+	v := watching(t, ann, bob, cat, dan)
+	v.strand()
+	v.wantEverySkipOnTime(2 * time.Minute)
+	if v.wantState(mesh.Queued); slices.Contains(v.states, mesh.OffAir) {
+		t.Errorf("it was told %v", v.states)
+	}
+}
+
+func TestAViewerThatIsLeftOutWhenTheBroadcastReturnsIsToldToWait(t *testing.T) {
+	for _, choked := range []bool{false, true} {
+		v := watching(t, ann, bob)
+		v.strand()
+		v.offAir, v.noTracker = v.Now, true
+		v.run(15 * time.Second)
+		v.wantState(mesh.OffAir)
+		if v.offAir, v.noTracker = 0, false; choked {
+			v.Hear = nil
+		}
+		v.run(v.show.Format.Delay)
+		v.wantState(mesh.Queued)
+		v.wantEverySkipOnTime(10 * time.Second)
+	}
+}
+
+func TestALongPauseCostsNothingToAViewerThatLosesItsLinkInIt(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.offAir = v.Now
+	v.run(time.Minute)
+	v.choke(20 * time.Second)
+	v.run(10 * time.Second)
+	v.wantState(mesh.OffAir)
+	v.wantUnbroken()
+}
+
+func TestANewcomerWhoseParentsAreAsNewIsToldOffAirOnlyIfTheTrackerAgrees(t *testing.T) {
+	for age, want := range map[time.Duration]mesh.State{time.Minute: mesh.OffAir, 0: mesh.Queued} {
+		v := newViewer(t)
+		v.Hear = func(f script.Sent) {
+			if m, ok := f.Message().(*wire.Hello); ok {
+				newest := stream.Mark{Seq: 1, Due: v.Now - age + v.show.Format.Delay}
+				v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.Now, ComeBack: time.Minute, Newest: newest, Contacts: []mesh.Addr{ann}})
+			}
+		}
+		v.join(10).run(100 * time.Millisecond)
+		v.Connect(ann)
+		for range 20 {
+			v.Say(ann, &wire.Advert{Sent: wire.StampAt(v.Now)})
+			v.run(500 * time.Millisecond)
+		}
+		v.wantState(want)
+	}
+}
+
+func TestATrackerCannotSkipAViewerFarIntoTheFuture(t *testing.T) {
+	v := watching(t, ann)
+	v.offAir, v.noTracker = v.Now, true
+	v.Say(mesh.Tracker(0), &wire.Introduction{Newest: stream.Mark{Seq: v.last + 1e6, Due: v.Now}})
+	if v.run(10 * time.Second); v.last > v.show.Live(v.Now+v.show.Format.Delay) {
+		t.Errorf("it skipped to %d, when the newest that can have been made is %d", v.last, v.show.Live(v.Now))
+	}
+}
+
+func TestOnlyAChildsProbeIsAnsweredAndNoneIsSentOnAir(t *testing.T) {
+	v := watching(t, ann)
+	v.Say(cat, v.show.Subscribe(0))
+	v.Say(cat, &wire.Probe{Nonce: 7})
+	v.Say(eve, &wire.Probe{Nonce: 8})
+	for to, want := range map[mesh.Addr]int{ann: 0, cat: 1, eve: 0} {
+		if got := script.Heard[*wire.Probe](v.Scene, to); len(got) != want || want > 0 && *got[0] != (wire.Probe{Echo: true, Nonce: 7}) {
+			t.Errorf("%d was sent %v", to, got)
+		}
+	}
+}

@@ -1,0 +1,83 @@
+# Has the broadcast stopped?
+
+**Problem.** When manifests stop coming, a viewer has to choose. If the broadcast goes on without it, it owes a skip for each segment as it falls due,
+and the word `queued`. If the feed has paused, it must skip nothing: the next segment keeps the next number and gets a later due time, so a skip throws
+away video that is yet to be made.
+
+It used to ask its parents, and take their having nothing newer for a pause. But they can be as cut off as it is. We patched that three times: with a count of
+witnesses, with rumours of newer segments, and with a bit from the tracker that rested on other viewers' word. At 61066ad, 3 of 300
+[near copies of seed 292](choked-uplinks.md) and [seed 5922](fault-explorer.md) still had skips reported seconds late, or a viewer in the dark untold.
+
+**Options.**
+
+| | for | against |
+| --- | --- | --- |
+| The origin signs a notice of a pause, which spreads like a manifest | It reaches any audience, and cannot be forged | A dead origin signs nothing. If its encoder died too, everyone would skip up to 30 s of what follows. It needs the key outside the publisher, and a rule against replay |
+| Numbers follow the clock, so that a skip is always right | No choice to make | A pause would leave a gap in the numbering, against promise 4 |
+| **Ask a tracker for the origin's newest segment** | It is already trusted with the time, and a starved viewer already asks it | It may have died with the origin, and a choked viewer cannot reach it |
+
+We built only the last. We had [turned it down once](choked-uplinks.md), as a choked viewer's answer comes too late. That stops mattering once the burden is
+reversed: a viewer skips on the timetable *unless* it has asked and learned that nothing was made.
+
+**What it does** (`peer/offair.go`).
+
+- An Introduction names the origin's newest segment. A tracker that stands alone learns it from the origin's pings.
+- A viewer whose next manifest is overdue says Hello at once, and sends each parent a Probe just behind it.
+- If a tracker names a later segment, the broadcast goes on. The viewer skips on time, for as long as that lasts, and is told `queued`.
+- If a tracker names none, or none answers although a Probe came back, the broadcast is off air. A tracker swamped by a whole audience asking at once
+  thus gives the right answer by giving none.
+- That holds for one delay from the Hello, since nothing made later can be due sooner. A viewer that cannot renew it goes back to skipping, until 30 s
+  after the last segment that it knew of.
+
+What parents hold or advertise no longer comes into it, and the witnesses, the rumours and the bit are gone. On air it costs 8 bytes in a Hello and in its answer.
+
+| 300 near copies of seed 292 | runs with a violation |
+| --- | --- |
+| before (61066ad) | 3 |
+| asking the tracker, with AskContacts for a probe | 24, of which 7 had late skips |
+| a Probe that carries the Hello's nonce, and the newest segment taken even from a stale answer | 8, none with late skips |
+| counting the skips that pass before the news of a return can arrive | 3 |
+| asking twice in a delay however short, and never saying `off_air` while choked | **0** |
+
+The first try looked cheaper, as it needed no new message. But Contacts has no nonce, and in a queue of seconds an old answer can pass for a new one.
+These runs were what we tuned on. For others, see [below](#what-it-cost).
+
+**Left.** Two cases cannot be told from their opposites by anything that the viewer can reach.
+
+- Every tracker is silent, the origin is not, and the viewer's parents answer but have had nothing for a whole delay. It says `off_air`, and reports its skips late.
+- It hears from nobody during the first 30 s of a pause, as when the origin was its only parent and its only tracker. It says `queued`, and loses as much of what
+  follows as it skipped. It did before too.
+
+And in an audience of many thousands, a viewer asks as seldom as every 30 s once an outage is long, to spare the trackers. If it is then left out when the
+broadcast returns, it can be that slow to find out.
+
+## The time
+
+A tracker's answer puts the origin's time between two bounds, a round trip apart. The viewer took the later bound, so as never to be late, and so played
+[up to 1.7 s early](independent-check.md) if its Hello had waited at a frozen tracker. It would wait half a delay for a better answer, but then played anyway.
+
+Now (`peer/clock.go`) it never plays more than 0.9 of a segment before the *earlier* bound says that a segment is due, so no slowness can make it early. And while the
+bounds are too far apart for that to be sure of being in time, it shows nothing, is told `queued` in due course, and keeps asking. The count of answers starts
+again when a clock jumps.
+
+A viewer on a path that long must still play, so at first we let it after any three answers. In seed 296 an origin's full uplink held three in a row
+for 724, 628 and 367 ms, with segments of 250 ms, and 541 segments were played late. Queues vary and distance does not, so it now takes four round trips within
+a tenth of the best. It is then late only if the way back alone takes over 0.9 of a segment and 100 ms.
+
+A manifest also shows that the origin's time is at least so much. We do not use that: an encoder may run a whole segment ahead, so the bound is too loose to play by.
+
+## A busy process is not a full downlink
+
+A tab that is held up reads every frame late, which is also the sign of a full downlink. In a script with pauses of 600 ms, one after another, the viewer cut its
+download to the base. It now disregards any half second in which its own timer was late.
+
+## What it cost
+
+| | before (61066ad) | after |
+| --- | --- | --- |
+| `layermesh explore`, seeds 1 to 600: failed | 5 | 9 |
+| seeds 1 to 2,000 | 17 | 23 |
+| `layermesh sim rough --viewers 1000`, seeds 1 and 2: efficiency | 0.901, 0.901 | 0.900, 0.901 |
+| the same: `join_p99_s` | 2.35, 2.55 | 2.35, 2.55 |
+
+None of those failures is a wrong answer: all miss the base for some seconds.
