@@ -115,12 +115,15 @@ func (p *Peer) burden(now mesh.Time) float64 {
 }
 
 // deference returns the priority that the viewer gives up on every block. One that
-// is queued gives up none: it asks for little, and only to pass it on.
+// is queued gives up none: it asks for little, and only to pass it on. Nor does one
+// that has a picture and is too light to step back, or it would lose every tie, and
+// miss the base in a mesh that has room for it.
 func (p *Peer) deference(now mesh.Time) float64 {
-	if p.tide.aim == 0 {
+	burden, watching := p.burden(now), p.playout.started && p.stats.State != mesh.Queued
+	if p.tide.aim == 0 || watching && burden <= heavyBurden {
 		return 0
 	}
-	return deferWeight * p.burden(now) * (1 - (1-roomyDefer)*p.haste())
+	return deferWeight * burden * (1 - (1-roomyDefer)*p.haste())
 }
 
 // readCover brings the viewer's idea of the cover, and of what it gives, up to date.

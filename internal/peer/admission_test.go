@@ -85,26 +85,35 @@ func TestALatecomerThatTheOriginAnswersFirstIsNotQueued(t *testing.T) {
 	}
 }
 
-func TestANewcomerThatBringsLittleAsksBehindOneThatPaysItsWay(t *testing.T) {
-	highest := func(upload float64) (priority uint8) {
-		v := newViewer(t, ann, bob, cat, dan)
-		v.cover = 1.3
-		v.join(upload).run(5 * time.Second)
-		v.wipe()
-		v.run(2 * time.Second)
-		for _, f := range v.Sent {
-			if m, ok := f.Message().(*wire.Request); ok {
-				for _, w := range m.Wants {
-					if w.Piece != stream.ManifestPiece {
-						priority = max(priority, w.Priority)
-					}
+// urgency returns the highest priority at which a viewer, with upload for so many base
+// layers, asks for a block some time after joining a tight mesh.
+func urgency(t *testing.T, upload float64, after time.Duration) (priority uint8) {
+	v := newViewer(t, ann, bob, cat, dan)
+	v.cover = 1.3
+	v.join(upload).run(after)
+	v.wipe()
+	v.run(2 * time.Second)
+	for _, f := range v.Sent {
+		if m, ok := f.Message().(*wire.Request); ok {
+			for _, w := range m.Wants {
+				if w.Piece != stream.ManifestPiece {
+					priority = max(priority, w.Priority)
 				}
 			}
 		}
-		return priority
 	}
-	if poor, paying := highest(0.1), highest(1.3); poor == 0 || poor+30 > paying {
+	return priority
+}
+
+func TestANewcomerThatBringsLittleAsksBehindOneThatPaysItsWay(t *testing.T) {
+	if poor, paying := urgency(t, 0.1, 5*time.Second), urgency(t, 1.3, 5*time.Second); poor == 0 || poor+30 > paying {
 		t.Errorf("the poor one asked at up to %d, and the other at %d", poor, paying)
+	}
+}
+
+func TestANewcomerThatIsALittleShortAsksLikeAnyOtherOnceItHasAPicture(t *testing.T) {
+	if short, paying := urgency(t, 0.55, 10*time.Second), urgency(t, 1.3, 10*time.Second); short+5 < paying {
+		t.Errorf("the short one asked at up to %d, and the other at %d", short, paying)
 	}
 }
 
