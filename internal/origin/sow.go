@@ -35,6 +35,9 @@ const (
 	spareRank  = 1000
 	probeAge   = 0.25
 	verdictAge = 0.45
+	// A child may decline for reasons of its own. So an origin with copies to spare
+	// asks a second one about the other layers too, after their third copies.
+	recheckRank = 2.9
 	// doubtGain is the weight of one such verdict.
 	doubtGain = 0.1
 	// A base block that is still being taken after that is late. It no longer waits for
@@ -77,6 +80,8 @@ func (sd *seed) spread(now mesh.Time, piece int) float64 {
 		rank = float64(copies) + declinedWorth*float64(untaken)
 	case !pending && declined < proof && copies > 0:
 		rank = probeRank
+	case !pending && declined < baseProof && copies > 0:
+		rank = recheckRank
 	case base && declined <= proof && sd.judged:
 		return float64(copies+untaken) / favour / lateFavour
 	default:
