@@ -35,6 +35,10 @@ const (
 	// flood gets only what nobody else wants, whatever priority it claims.
 	fairGreed    = 4
 	greedPenalty = 40
+	// Priority is not free, or all would claim the most. Above dearPriority, which few
+	// honest requests reach, each priceStep counts the block against its child once more.
+	dearPriority = 150
+	priceStep    = 25
 	// settling is how long a new child may be catching up, and so is not typical.
 	settling = 4 * time.Second
 )
@@ -104,7 +108,7 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 	for _, w := range m.Wants {
 		slot := s.Slot(w.Seq)
 		if slot != nil {
-			c.appetite += float64(slot.Len(w.Piece))
+			c.appetite += float64(slot.Len(w.Piece)) * c.price(slot, w)
 		}
 		// A viewer earns each request that it may have open by a delivery. Whoever
 		// takes more is served nothing for as long as it stays.
@@ -146,6 +150,16 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 	s.refuse(now, c)
 	s.Serve(now)
 	return nil
+}
+
+// price returns how many times a request counts towards the child's appetite. The
+// base is never dear, since a viewer that is about to miss it has every reason to
+// shout; nor is what was offered, since there priority buys nothing.
+func (c *Child) price(slot *Slot, w wire.Want) float64 {
+	if slot.LayerOf(w.Piece) == 0 || c.Offered != nil {
+		return 1
+	}
+	return 1 + max(float64(w.Priority)-dearPriority, 0)/priceStep
 }
 
 // NextWake returns when Serve next has something to do.

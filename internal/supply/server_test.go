@@ -114,6 +114,22 @@ func TestAFloodAtTopPriorityLeavesTheOthersTheirBlocks(t *testing.T) {
 	}
 }
 
+func TestAChildThatAlwaysClaimsTopPrioritySoonGetsNothing(t *testing.T) {
+	s := newShop(t, 200_000, ann, bob, cat, eve)
+	upper := s.show.Segment(s.seq).Upto(1).Len()
+	const rounds = 100 // in which ann and eve each ask for about twice their share
+	for range rounds {
+		s.Say(eve, script.Ask(s.seq, 255, upper))
+		s.Say(ann, script.Ask(s.seq, 140, upper))
+		s.Say(bob, script.Ask(s.seq, 0))
+		s.Say(cat, script.Ask(s.seq, 0))
+		s.Run(45 * time.Millisecond)
+	}
+	if a, e := len(s.Blocks(ann)), len(s.Blocks(eve)); a < rounds*9/10 || !s.Child(eve).Glutton {
+		t.Errorf("ann got %d of %d blocks, and eve %d", a, rounds, e)
+	}
+}
+
 func TestAChildHearsOnceOfEachPieceInTheLayersThatItWants(t *testing.T) {
 	s := newShop(t, 100_000, ann)
 	s.Say(ann, &wire.Request{Aim: 1})
