@@ -73,11 +73,14 @@ download to the base. It now disregards any half second in which its own timer w
 
 ## What it cost
 
-| | before (61066ad) | after |
+| | before (61066ad) | after (7cff15a) |
 | --- | --- | --- |
 | `layermesh explore`, seeds 1 to 600: failed | 5 | 9 |
 | seeds 1 to 2,000 | 17 | 23 |
+| seeds 7,001 to 8,200, which nothing was tuned on | 15 | 19 |
+| 32 seeds that failed on either side, each with its longest round trip 1 to 8 ms longer: runs with a viewer under 99% | 162 of 256 | 153 of 256 |
 | `layermesh sim rough --viewers 1000`, seeds 1 and 2: efficiency | 0.901, 0.901 | 0.900, 0.901 |
 | the same: `join_p99_s` | 2.35, 2.55 | 2.35, 2.55 |
 
-None of those failures is a wrong answer: all miss the base for some seconds.
+None of those runs has a violation. More seeds fail than before, and we cannot rule out a small real cost. But a longer Hello shifts the timing of every run, and
+the marginal seeds, when run many times, do no worse. With `rough`'s origin down for 20 s and not 2, all 1,000 viewers are told `off_air` once and none `queued`, before and after.
