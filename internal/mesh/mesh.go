@@ -82,6 +82,19 @@ type Machine interface {
 	NextWake() Time
 }
 
+// Doorkeeper is a [Machine] that will not hear from everyone. A driver leaves the
+// Dial of a node that it shuns unanswered: hanging up afterwards would be too late
+// to save the handshake, and a slow uplink can afford only a few a second.
+type Doorkeeper interface {
+	Shuns(now Time, from Addr) bool
+}
+
+// Shuns reports whether m is a [Doorkeeper] that shuns a node.
+func Shuns(m Machine, now Time, from Addr) bool {
+	d, ok := m.(Doorkeeper)
+	return ok && d.Shuns(now, from)
+}
+
 // Network is how a [Machine] reaches other nodes. No call blocks or fails.
 type Network interface {
 	// Dial opens a connection. Via is the tracker or neighbour that gave the

@@ -94,7 +94,7 @@ func (p *Peer) worthDialing(now mesh.Time, c contact, r role) bool {
 		return false
 	case c.addr == mesh.Origin: // only on a tracker's word, or anyone could swamp it
 		return r == asChild && c.via.IsTracker() && p.parents.index(c.addr) < 0
-	case c.addr < mesh.FirstViewer || c.addr == p.cfg.Self || p.contacts.shuns(now, c.addr):
+	case c.addr < mesh.FirstViewer || c.addr == p.cfg.Self || p.Shuns(now, c.addr):
 		return false
 	case r == asParent:
 		return p.server.Child(c.addr) == nil

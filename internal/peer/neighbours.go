@@ -142,7 +142,7 @@ func (p *Peer) forgetParent(addr mesh.Addr) {
 // onInvite takes the inviter on trial, if it promises to be an improvement.
 func (p *Peer) onInvite(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	var m wire.Invite
-	if m.Decode(f) != nil || m.Stream != p.tag || p.contacts.shuns(now, from) {
+	if m.Decode(f) != nil || m.Stream != p.tag || p.Shuns(now, from) {
 		return wire.ErrMalformed
 	}
 	if !p.related(from) {

@@ -113,6 +113,21 @@ func TestAnImpostorCannotDisplaceANeighbour(t *testing.T) {
 	}
 }
 
+type recluse struct{ *rig }
+
+func (recluse) Shuns(mesh.Time, mesh.Addr) bool { return true }
+
+func TestAShunnedNodesOfferIsNotAnswered(t *testing.T) {
+	r := newRig(t)
+	r.site.loop.Do(func(now mesh.Time) {
+		r.machine = recluse{r}
+		r.signalled(now, mesh.Tracker(0), Anonymous().addr, offer)
+	})
+	if len(r.pipes) > 0 {
+		t.Error("a connection was begun")
+	}
+}
+
 func TestRelaysPassOnLessThanAFlood(t *testing.T) {
 	r := newRig(t)
 	for _, join := range []func(Identity) *pipe{r.neighbour, r.visitor} {

@@ -119,6 +119,20 @@ func TestConnectionCostsThreeRoundTrips(t *testing.T) {
 	}
 }
 
+type recluse struct{ diarist }
+
+func (recluse) Shuns(mesh.Time, mesh.Addr) bool { return true }
+
+func TestAShunnedDiallerIsNotAnswered(t *testing.T) {
+	p := newPair(Config{Upload: slow})
+	p.links[bob].Attach(0, recluse{diarist{p, "bob"}}, nil)
+	p.do(ann, func(l *Link) { l.Dial(bob, 0) })
+	p.want(t, "")
+	if sent := p.links[bob].Usage(p.now).Sent(); sent > 0 {
+		t.Errorf("it cost bob %d bytes", sent)
+	}
+}
+
 func TestEveryDiallerIsTold(t *testing.T) {
 	p := newPair(Config{Upload: slow})
 	p.do(ann, func(l *Link) { l.Dial(bob, 0) })
