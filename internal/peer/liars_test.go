@@ -119,6 +119,18 @@ func TestOneParentInFourCannotMoveTheTide(t *testing.T) {
 	}
 }
 
+func TestABoastThatEveryoneRepeatsIsNotBelieved(t *testing.T) {
+	v := watching(t, ann, bob, cat, dan)
+	before := v.Stats().Supply
+	for _, q := range v.parents {
+		q.report = func(r *wire.Report) { r.Supply *= 1000 }
+	}
+	v.run(5 * time.Second)
+	if after := v.Stats().Supply; after > 10*before {
+		t.Errorf("the supply went from %.0f to %.0f", before, after)
+	}
+}
+
 func TestAnIntroductionMustComeFromATrackerAndEchoTheNonce(t *testing.T) {
 	v := newViewer(t, ann)
 	v.Hear = nil

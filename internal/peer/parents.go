@@ -145,16 +145,22 @@ func (ps *parents) consensus(figure func(*wire.Report) float64) (float64, bool) 
 
 // hearsay returns the median supply in all parents' reports, or 0 if none has one.
 func (ps *parents) hearsay() float64 {
+	return ps.median(func(q *parent) float64 { return q.report.Supply })
+}
+
+// median returns the median of a figure over the parents that have one, or else 0.
+// Of two it takes the lower, since a liar has more to gain by boasting.
+func (ps *parents) median(figure func(*parent) float64) float64 {
 	var room [maxParents]float64
 	xs := room[:0]
 	for i := range ps.each() {
-		if supply := ps.all[i].report.Supply; supply > 0 {
-			xs = append(xs, supply)
+		if x := figure(&ps.all[i]); x > 0 {
+			xs = append(xs, x)
 		}
 	}
 	if len(xs) == 0 {
 		return 0
 	}
 	slices.Sort(xs)
-	return xs[len(xs)/2]
+	return xs[(len(xs)-1)/2]
 }

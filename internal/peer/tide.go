@@ -24,6 +24,9 @@ const (
 	supplyGain = 0.3
 	// believableShare is the most, in usual shares, that one parent adds to that sample.
 	believableShare = 4
+	// credulity is the most that a viewer will believe of the supply, as a multiple of
+	// what a full set of parents like its own would give.
+	credulity = 2
 	// linkingUp is how long a newcomer takes to have children that count on it.
 	linkingUp = 2 * time.Second
 	// firstYield is where a new mesh starts.
@@ -108,7 +111,7 @@ func (p *Peer) moveTide(now mesh.Time) {
 	yield, _ := p.parents.consensus(func(r *wire.Report) float64 { return r.Yield })
 	switch {
 	case ok:
-		t.opinion = opinion{supply, yield}
+		t.opinion = opinion{min(supply, p.credibleSupply()), yield}
 	case t.supply > 0 && (t.aim > 0 || p.parents.index(mesh.Origin) < 0):
 		t.opinion = t.vote
 	case p.parents.index(mesh.Origin) >= 0 && p.parents.hearsay() == 0 && p.heardAll(now):
@@ -160,6 +163,26 @@ func (p *Peer) ownSupply(now mesh.Time) (supply float64) {
 		}
 	}
 	return supply
+}
+
+// credibleSupply returns the most that the supply can be. In a young mesh a boaster
+// may be first with an opinion. Everyone then repeats it, so that no trimming helps,
+// and honest samples alone would take a quarter of a minute to wear it down.
+func (p *Peer) credibleSupply() float64 {
+	share := p.parents.median(func(q *parent) float64 {
+		if q.addr == mesh.Origin || q.helper() {
+			return 0
+		}
+		return q.report.Share
+	})
+	if share == 0 {
+		return math.Inf(1)
+	}
+	supply := share * float64(max(p.parents.wanted, leastParents))
+	if i := p.parents.index(mesh.Origin); i >= 0 {
+		supply += p.parents.all[i].report.Share
+	}
+	return credulity * max(supply, p.window.format.Rate(1))
 }
 
 // castVote nudges the consensus by what this viewer sees.
