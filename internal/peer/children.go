@@ -24,6 +24,9 @@ const (
 	refuseBelow  = 0.6
 	// ventureIdle is how idle an uplink must be for its viewer to invite more than that.
 	ventureIdle = 0.5
+	// An upload that is only a guess counts for guessedCover base layers at most, or a
+	// crowd of slow newcomers would raise the tide just when it should fall.
+	guessedCover = 1.5
 	// mostInvites is how many invitations go out in one review.
 	mostInvites = 8
 )
@@ -36,8 +39,11 @@ func (p *Peer) share(more int) float64 {
 // netUpload is the upload that counts as supply. Of a queued viewer's, that is
 // only what it has been seen to give beyond what it takes.
 func (p *Peer) netUpload() float64 {
-	if p.tide.aim == 0 {
+	switch {
+	case p.tide.aim == 0:
 		return max(p.admission.given, 0)
+	case !p.up.Measured() && p.window.known():
+		return min(p.upload(), guessedCover*p.window.format.Rate(1))
 	}
 	return p.upload()
 }
