@@ -53,7 +53,7 @@ const (
 	// paysItsWay is the upload, in base layers, at which a viewer brings as much
 	// as it costs. Such a viewer is never queued for want of cover.
 	paysItsWay = 1.25
-	// roomyCover is where a mesh can afford haste: a newcomer catching up, or a
+	// roomyCover is where a mesh can afford haste: a first picture at once, or a
 	// late segment fetched twice over.
 	roomyCover = 1.7
 	// A viewer that has waited in vain for giveUp segments queues itself, unless there
@@ -82,14 +82,17 @@ func (p *Peer) cover() float64 {
 // roomy reports whether the mesh has upload well beyond what the base needs.
 func (p *Peer) roomy() bool { return p.haste() >= 1 }
 
-// haste returns how far the mesh can afford catching up, from 0 to 1. A newcomer
-// has to take the word of parents that have yet to prove themselves.
-func (p *Peer) haste() float64 {
+// haste returns how far the mesh can afford to hurry, from 0 to 1.
+func (p *Peer) haste() float64 { return p.room(roomyCover) }
+
+// room returns how far the cover has come from baseOnlyCover towards an ample one, from
+// 0 to 1. A newcomer has to take the word of parents that have yet to prove themselves.
+func (p *Peer) room(ample float64) float64 {
 	supply := cmp.Or(p.tide.supply, p.parents.hearsay())
 	if supply == 0 {
 		return 1
 	}
-	return min(max((supply/p.window.format.Rate(1)-baseOnlyCover)/(roomyCover-baseOnlyCover), 0), 1)
+	return min(max((supply/p.window.format.Rate(1)-baseOnlyCover)/(ample-baseOnlyCover), 0), 1)
 }
 
 // brings returns the viewer's own upload, in base layers. A mere guess does not

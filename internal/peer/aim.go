@@ -28,6 +28,11 @@ const (
 	staleAge  = 0.5
 	// An older one gives up a layer with the aim, unless it holds halfDone of it.
 	halfDone = 0.4
+	// From a cover of catchUpCover, a newcomer goes back for all that is not yet due. That
+	// is a whole delay of base at once, and with less a crowd would take it from everyone.
+	// Going back modestCatchUp of the way needs only haste.
+	catchUpCover  = 4
+	modestCatchUp = 0.25
 )
 
 // takeAim sets the viewer's aim, and applies it to the segments that are still
@@ -123,7 +128,7 @@ func (p *Peer) mark(layer int) float64 {
 // tighter the mesh, the fewer of them a newcomer goes back for.
 func (p *Peer) aimFor(now mesh.Time, m *stream.Manifest) int {
 	switch ageOnJoining := p.age(p.intro.first-m.Format.Segment/4, m); {
-	case ageOnJoining > p.haste():
+	case ageOnJoining > min(p.haste(), max(p.room(catchUpCover), modestCatchUp)):
 		return 0
 	case ageOnJoining > 0 || p.age(now, m) > staleAge:
 		return min(p.tide.aim, 1)
