@@ -83,16 +83,16 @@ type Machine interface {
 }
 
 // Doorkeeper is a [Machine] that will not hear from everyone. A driver leaves the
-// Dial of a node that it shuns unanswered: hanging up afterwards would be too late
+// Dial of a node that it bars unanswered: hanging up afterwards would be too late
 // to save the handshake, and a slow uplink can afford only a few a second.
 type Doorkeeper interface {
-	Shuns(now Time, from Addr) bool
+	Bars(now Time, from Addr) bool
 }
 
-// Shuns reports whether m is a [Doorkeeper] that shuns a node.
-func Shuns(m Machine, now Time, from Addr) bool {
+// Bars reports whether m is a [Doorkeeper] that bars a node.
+func Bars(m Machine, now Time, from Addr) bool {
 	d, ok := m.(Doorkeeper)
-	return ok && d.Shuns(now, from)
+	return ok && d.Bars(now, from)
 }
 
 // Network is how a [Machine] reaches other nodes. No call blocks or fails.

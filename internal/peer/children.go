@@ -54,7 +54,7 @@ func (p *Peer) usualShare() (float64, bool) {
 
 func (p *Peer) onSubscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	var m wire.Subscribe
-	if m.Decode(f) != nil || m.Stream != p.tag || p.Shuns(now, from) {
+	if m.Decode(f) != nil || m.Stream != p.tag || p.contacts.shuns(now, from) {
 		return wire.ErrMalformed
 	}
 	i := p.dialing(from)

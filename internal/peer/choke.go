@@ -22,6 +22,9 @@ const (
 	// chokeSpell is how long the viewer acts on that: about as long as a full queue
 	// takes to drain, so that one that is still full is noticed again in time.
 	chokeSpell = 4 * time.Second
+	// One witness stops it dialling for suspicion: a few handshakes begun while it
+	// waited for another would keep the queue full for seconds.
+	suspicion = 2 * time.Second
 	// For convalescence after that, it keeps no more parents than its uplink can afford.
 	convalescence = 8 * time.Second
 	// An uplink of briskUplink bytes a second can afford a round of requests in every
@@ -31,14 +34,17 @@ const (
 
 // choke is the evidence on the viewer's own uplink.
 type choke struct {
-	witness  mesh.Addr // who was last asked for something small, if that was held up
-	until    mesh.Time
-	quickest time.Duration // of its handshakes
+	witness   mesh.Addr // who was last asked for something small, if that was held up
+	suspected mesh.Time // until when that alone keeps the viewer from dialling
+	until     mesh.Time
+	quickest  time.Duration // of its handshakes
 }
 
 // choked reports whether the viewer should take no children, blame no parent, and
-// dial only if it must.
+// shake hands only if it is nearly alone.
 func (p *Peer) choked(now mesh.Time) bool { return now < p.choke.until }
+
+func (p *Peer) nearlyAlone(now mesh.Time) bool { return p.parents.heardLately(now) < fewParents-1 }
 
 // ticksToRound returns how many ticks pass between rounds of requests.
 func (p *Peer) ticksToRound() int { return min(1+int(briskUplink/p.up.Rate()), upkeepTicks) }
@@ -77,13 +83,16 @@ func (p *Peer) witness(now mesh.Time, node mesh.Addr, heldUp bool) {
 	c := &p.choke
 	switch {
 	case !heldUp:
-		c.witness = 0
+		c.witness, c.suspected = 0, 0
 	case c.witness == 0 || c.witness == node:
-		c.witness = node
+		c.witness, c.suspected = node, now+suspicion
 	default:
 		if c.witness = 0; p.up.Choked(now) {
 			c.until = now + chokeSpell
 			p.dismissAll(now)
+			for len(p.dials) > 0 && !p.nearlyAlone(now) {
+				p.abandonDial(0)
+			}
 			for i := range p.parents.each() {
 				p.parents.all[i].failures = 0
 			}

@@ -27,6 +27,9 @@ func TestAChokedViewerShedsItsChildrenAndKeepsItsParents(t *testing.T) {
 	if s := v.Stats(); !v.Told(cat, wire.KindDismiss) || s.Parents != 3 || s.Upload > before/4 {
 		t.Errorf("cat was sent %v, and the viewer is left with %+v", script.Heard[wire.Kind](v.Scene, cat), s)
 	}
+	if !v.Bars(v.Now, script.Crowd) {
+		t.Error("it would answer a stranger's handshake")
+	}
 	v.wipe()
 	v.Say(ann, &wire.Contacts{Parents: []mesh.Addr{script.Crowd}})
 	if v.choke(2 * time.Second); len(v.Dialled) > 0 {

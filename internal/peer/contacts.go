@@ -66,14 +66,13 @@ func (b *blacklist) add(addr mesh.Addr, until mesh.Time) {
 	*b = append(*b, shunned{addr, until})
 }
 
-// Shuns implements [mesh.Doorkeeper].
-func (p *Peer) Shuns(now mesh.Time, addr mesh.Addr) bool { return p.contacts.shunned.has(now, addr) }
+func (c *contacts) shuns(now mesh.Time, addr mesh.Addr) bool { return c.shunned.has(now, addr) }
 
 // shun parts with a node and avoids it for a while. The origin is never
 // shunned: it is too valuable, and cannot be impersonated.
 func (p *Peer) shun(now mesh.Time, addr mesh.Addr) {
-	if addr != mesh.Origin && !p.Shuns(now, addr) {
-		p.contacts.shunned.add(addr, now+shunning)
+	if c := &p.contacts; addr != mesh.Origin && !c.shuns(now, addr) {
+		c.shunned.add(addr, now+shunning)
 	}
 	p.forget(addr)
 	p.up.Hangup(addr)

@@ -94,7 +94,7 @@ func (p *Peer) worthDialing(now mesh.Time, c contact, r role) bool {
 		return false
 	case c.addr == mesh.Origin: // only on a tracker's word, or anyone could swamp it
 		return r == asChild && c.via.IsTracker() && p.parents.index(c.addr) < 0
-	case c.addr < mesh.FirstViewer || c.addr == p.cfg.Self || p.Shuns(now, c.addr):
+	case c.addr < mesh.FirstViewer || c.addr == p.cfg.Self || p.contacts.shuns(now, c.addr):
 		return false
 	case r == asParent:
 		return p.server.Child(c.addr) == nil
@@ -120,8 +120,8 @@ func (p *Peer) saveForDials(now mesh.Time) {
 func (p *Peer) mayDial(now mesh.Time) bool {
 	room := min(max(int(p.dialsASecond())-1, 1), mostDials)
 	switch n := len(p.dials); {
-	case p.choked(now):
-		return n == 0 && p.parents.heardLately(now) < fewParents-1
+	case p.choked(now), now < p.choke.suspected:
+		return n == 0 && p.nearlyAlone(now)
 	case n >= room && now-p.dials[n-room].at < dialTimeout/2:
 		return false
 	}
@@ -140,14 +140,18 @@ func (p *Peer) abandonDial(i int) {
 	p.release(addr)
 }
 
+// Bars implements [mesh.Doorkeeper].
+func (p *Peer) Bars(now mesh.Time, from mesh.Addr) bool {
+	return p.choked(now) || p.contacts.shuns(now, from)
+}
+
 // Connected implements [mesh.Machine].
 func (p *Peer) Connected(now mesh.Time, to mesh.Addr) {
 	p.dialCredit -= 1 - unansweredCost
-	i := p.dialing(to)
-	if i >= 0 {
+	if i := p.dialing(to); i >= 0 {
 		p.timeHandshake(now, to, now-p.dials[i].at)
 	}
-	switch {
+	switch i := p.dialing(to); { // if that showed it to be choked, the dial is abandoned
 	case i < 0 || p.left:
 		p.release(to)
 	case p.dials[i].role == asParent:

@@ -142,7 +142,7 @@ func (p *Peer) forgetParent(addr mesh.Addr) {
 // onInvite takes the inviter on trial, if it promises to be an improvement.
 func (p *Peer) onInvite(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	var m wire.Invite
-	if m.Decode(f) != nil || m.Stream != p.tag || p.Shuns(now, from) {
+	if m.Decode(f) != nil || m.Stream != p.tag || p.contacts.shuns(now, from) {
 		return wire.ErrMalformed
 	}
 	if !p.related(from) {
@@ -251,6 +251,8 @@ func (p *Peer) reviewParents(now mesh.Time) {
 			p.unsubscribe(now, q.addr)
 		case !q.proven() && q.failures >= silenceCost && q.report.Upload > noExcuse:
 			p.shun(now, q.addr)
+		case q.answered && !p.barren(now, q) && (p.choked(now) || p.parents.count() <= fewParents):
+			// The fault may be the viewer's own, and a poor parent is better than none.
 		case !q.proven() && q.failures >= silenceCost, p.barren(now, q):
 			p.contacts.doubted.add(q.addr, now+doubting)
 			p.unsubscribe(now, q.addr)

@@ -213,5 +213,5 @@ func (v *viewer) wantUnbroken() {
 func (v *viewer) shuns(addr mesh.Addr) bool {
 	v.wipe()
 	v.Say(addr, v.show.Subscribe(0))
-	return v.HungUp(addr) && len(v.Sent) == 0 && mesh.Shuns(v.Machine, v.Now, addr)
+	return v.HungUp(addr) && len(v.Sent) == 0 && mesh.Bars(v.Machine, v.Now, addr)
 }

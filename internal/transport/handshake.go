@@ -130,7 +130,7 @@ func (e *Endpoint) signalled(now mesh.Time, via, from mesh.Addr, s signal) {
 func (e *Endpoint) answer(now mesh.Time, via, from mesh.Addr, s signal) {
 	old := e.handshakes[from]
 	switch {
-	case from < mesh.FirstViewer && from != mesh.Origin, from == e.id.addr, mesh.Shuns(e.machine, now, from):
+	case from < mesh.FirstViewer && from != mesh.Origin, from == e.id.addr, mesh.Bars(e.machine, now, from):
 		return
 	case old != nil && old.offerer && e.id.addr < from && !old.hopeless(now):
 		return // both dialled at once, and the lower address's offer stands

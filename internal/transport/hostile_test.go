@@ -115,7 +115,7 @@ func TestAnImpostorCannotDisplaceANeighbour(t *testing.T) {
 
 type recluse struct{ *rig }
 
-func (recluse) Shuns(mesh.Time, mesh.Addr) bool { return true }
+func (recluse) Bars(mesh.Time, mesh.Addr) bool { return true }
 
 func TestAShunnedNodesOfferIsNotAnswered(t *testing.T) {
 	r := newRig(t)

@@ -60,7 +60,7 @@ func (l *Link) signalled(from mesh.Addr, s Signal) {
 			l.drop(from)
 			l.machine.Closed(l.Clock(l.now), from)
 		}
-	case s == firstLeg && mesh.Shuns(l.machine, l.Clock(l.now), from):
+	case s == firstLeg && mesh.Bars(l.machine, l.Clock(l.now), from):
 	case s%2 == 1:
 		l.signal(from, s+1)
 		if s+1 == lastLeg {

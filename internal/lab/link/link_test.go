@@ -121,7 +121,7 @@ func TestConnectionCostsThreeRoundTrips(t *testing.T) {
 
 type recluse struct{ diarist }
 
-func (recluse) Shuns(mesh.Time, mesh.Addr) bool { return true }
+func (recluse) Bars(mesh.Time, mesh.Addr) bool { return true }
 
 func TestAShunnedDiallerIsNotAnswered(t *testing.T) {
 	p := newPair(Config{Upload: slow})
