@@ -44,8 +44,11 @@ const (
 	outgrown = 1.3
 	// For chokeMemory after a cut, silence is no reason to raise the estimate.
 	chokeMemory = 8 * time.Second
-	// After longSilence without a receipt, the estimate changes by silenceFactor. It
-	// is longer than a child with nothing more to ask may sit on one.
+	// If stuckBlocks have gone stuckAfter with no receipt for them or for any later one,
+	// they are stuck. That is longer than a child with nothing more to ask may sit on one.
+	stuckBlocks = 3
+	stuckAfter  = 2300 * time.Millisecond
+	// After longSilence with nothing sent, the estimate grows by silenceFactor.
 	longSilence   = 3 * time.Second
 	silenceFactor = 2
 	// deepestCut is the least that one epoch may leave of the estimate.
@@ -66,6 +69,7 @@ type gauge struct {
 	began     mesh.Time   // of this epoch
 	receipted mesh.Time   // when the last receipt came
 	heard     mesh.Time   // the same, or when its absence was last acted on
+	through   mesh.Time   // when the newest block with a receipt was sent, or the rest were given up
 	mark      departure   // the receipt that decided the last one
 	cut       mesh.Time   // when the rate was last cut; blocks sent before then say nothing of the new one
 }
@@ -99,6 +103,7 @@ func (g *gauge) note(d departure) {
 // uplink to be overfull, it returns the block that proves it.
 func (g *gauge) receipt(now mesh.Time, r wire.Receipt) (proof departure, overfull bool) {
 	g.heard, g.receipted = now, now
+	g.through = max(g.through, now-max(wire.StampAt(now).Since(r.Sent)-time.Millisecond, 0))
 	for n := range uint8(len(g.timed)) {
 		d := *g.back(n + 1)
 		if d.size == 0 || d.at <= max(g.mark.at, g.cut) {
@@ -124,20 +129,27 @@ func (g *gauge) receipt(now mesh.Time, r wire.Receipt) (proof departure, overful
 // they are stuck in the uplink. If none were, the estimate may be so low that
 // nobody asks, and then nothing else would ever raise it.
 func (g *gauge) review(now mesh.Time) {
-	if now-g.heard < longSilence {
-		return
-	}
-	if last := g.back(1); last.at <= g.heard {
-		if now-g.cut < chokeMemory {
-			return
-		}
+	switch silence, sending := now-g.heard, g.back(1).at > g.heard; {
+	case g.stuck(now):
+		g.rate, g.through = max(g.rate*deepestCut, leastRate), now
+	case !sending && silence >= longSilence && now-g.cut >= chokeMemory:
 		g.rate = max(g.rate, min(g.rate*silenceFactor, cmp.Or(g.limit, firstGuess/silenceFactor)))
-	} else if third := g.back(3); third.at > g.heard && now-third.at > longSilence {
-		g.rate = max(g.rate/silenceFactor, leastRate)
-	} else if now-g.heard < 2*longSilence {
+	case !sending || silence < 2*longSilence:
 		return
 	}
 	g.heard = now
+}
+
+// stuck reports whether blocks have stopped getting through. It goes by when they
+// were sent, since receipts for older ones may trickle in all the while.
+func (g *gauge) stuck(now mesh.Time) bool {
+	n := 0
+	for k := uint8(1); int(k) <= len(g.timed) && g.back(k).at > g.through; k++ {
+		if now-g.back(k).at > stuckAfter {
+			n++
+		}
+	}
+	return n >= stuckBlocks
 }
 
 // judge ends an epoch. A queue in the uplink delays every block, whereas loss or

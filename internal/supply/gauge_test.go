@@ -174,6 +174,19 @@ func TestAChildThatSitsOnItsReceiptUntilItsKeepaliveCostsNothing(t *testing.T) {
 	}
 }
 
+func TestAnUplinkThatHasStoppedIsNoticedThoughChildrenKeepAsking(t *testing.T) {
+	s := newShop(t, 500_000, ann, bob, eve)
+	for range 4 {
+		for _, child := range []mesh.Addr{ann, bob, eve} {
+			s.Say(child, script.Ask(s.seq, 0, 1))
+			s.Run(300 * time.Millisecond)
+		}
+	}
+	if s.up.Rate() > 250_000 {
+		t.Errorf("the estimate is still %.0f", s.up.Rate())
+	}
+}
+
 func TestAnEstimateThatSingleBlocksOutrunSoonRises(t *testing.T) {
 	l := newLineFor(t, 16_000, 16_000, 3)
 	l.Run(2 * time.Second)

@@ -103,7 +103,7 @@ func TestAFloodAtTopPriorityLeavesTheOthersTheirBlocks(t *testing.T) {
 	for range rounds {
 		for _, child := range honest {
 			s.Say(eve, script.Ask(s.seq, 255, slices.Repeat([]int{1}, supply.MaxOpen)...))
-			s.Say(child, script.Ask(s.seq, 1, 2))
+			s.askHonestly(child, script.Ask(s.seq, 1, 2))
 			s.Run(200 * time.Millisecond)
 		}
 	}
@@ -120,7 +120,7 @@ func TestAChildThatAlwaysClaimsTopPrioritySoonGetsNothing(t *testing.T) {
 	const rounds = 100 // in which ann and eve each ask for about twice their share
 	for range rounds {
 		s.Say(eve, script.Ask(s.seq, 255, upper))
-		s.Say(ann, script.Ask(s.seq, 140, upper))
+		s.askHonestly(ann, script.Ask(s.seq, 140, upper))
 		s.Say(bob, script.Ask(s.seq, 0))
 		s.Say(cat, script.Ask(s.seq, 0))
 		s.Run(45 * time.Millisecond)

@@ -7,6 +7,7 @@ import (
 	"layermesh/internal/lab/script"
 	"layermesh/internal/mesh"
 	"layermesh/internal/supply"
+	"layermesh/internal/wire"
 )
 
 const ann, bob, cat, eve = script.Ann, script.Bob, script.Cat, script.Eve
@@ -43,6 +44,15 @@ func (s *shop) stock(seq uint32) {
 	for piece, data := range seg.Pieces {
 		slot.Put(piece, data)
 	}
+}
+
+// askHonestly sends a request with a receipt for the child's latest piece. Without
+// any, the shop would in time take its uplink to be stuck.
+func (s *shop) askHonestly(child mesh.Addr, m *wire.Request) {
+	if got := script.Heard[*wire.Piece](s.Scene, child); len(got) > 0 {
+		m.HasReceipt, m.Receipt = true, wire.Receipt{Sent: got[len(got)-1].Sent}
+	}
+	s.Say(child, m)
 }
 
 // till is the shop as a [mesh.Machine].
