@@ -2,6 +2,7 @@ package peer
 
 import (
 	"math"
+	"math/bits"
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
@@ -22,6 +23,10 @@ const (
 	// The base is in trouble if troubleLack of it is missing at troubleAge.
 	troubleAge  = 0.7
 	troubleLack = 0.4
+	// If more than one parent, and over desertion of them, have gone quiet, it is in
+	// trouble if any of it is missing at desertedAge.
+	desertion   = 0.3
+	desertedAge = 0.4
 	// replanAge is the age up to which a segment follows a change of aim, and
 	// staleAge that beyond which one just heard of is worth only its base.
 	replanAge = 0.25
@@ -89,8 +94,13 @@ func (p *Peer) linkLayers() int {
 // because the viewer is new. It then gives up all but the base for a while,
 // without waiting for the tide, which may be wrong or may not share its trouble.
 func (p *Peer) baseInTrouble(now mesh.Time) bool {
+	silent := bits.OnesCount32(p.parents.silent(now))
+	deserted := float64(silent) > max(1, desertion*float64(p.parents.count()))
 	for slot := range p.server.All() {
 		base, aim := slot.Upto(1), p.window.at(slot.Seq).aim
+		if deserted && aim > 1 && p.age(now, slot.Manifest) > desertedAge && base&^slot.Have != 0 {
+			return true
+		}
 		catchingUp := !p.playout.started || p.age(p.joined, slot.Manifest) >= 0
 		if (aim > 1 || aim == 1 && !catchingUp) && p.age(now, slot.Manifest) > troubleAge && float64((base&^slot.Have).Len()) > troubleLack*float64(base.Len()) {
 			return true

@@ -163,7 +163,7 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 
 // listWants lists the missing pieces that one of the free parents holds.
 func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
-	r := &p.round
+	r, silent := &p.round, p.parents.silent(now)
 	for seq := p.window.next; seq != p.window.end(); seq++ {
 		seg := p.window.at(seq)
 		missing := seg.offered &^ seg.asked
@@ -179,7 +179,7 @@ func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
 			missing &= p.wanted(slot, seg, w.Age) &^ slot.Have
 		}
 		for piece := range missing.All() {
-			w.Ref, w.Holders = wire.Ref{Seq: seq, Piece: piece}, seg.holders[piece]
+			w.Ref, w.Holders = wire.Ref{Seq: seq, Piece: piece}, seg.holders[piece]&^silent
 			w.Free, w.Endangered = w.Holders&free, w.Age > 1-rescueAge && p.endangered(now, w.Ref)
 			if w.Endangered {
 				w.Free = w.Holders & spare

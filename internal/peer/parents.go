@@ -106,6 +106,16 @@ func (ps *parents) kinds() (reliable, onTrial, helpers int) {
 	return reliable, onTrial, helpers
 }
 
+// silent returns the set of parents that have gone quiet.
+func (ps *parents) silent(now mesh.Time) (set uint32) {
+	for i := range ps.each() {
+		if ps.all[i].quiet(now) {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
 // heardLately counts the parents that are known to be alive.
 func (ps *parents) heardLately(now mesh.Time) (n int) {
 	for i := range ps.each() {
