@@ -74,6 +74,8 @@ type Seeder struct {
 	witnessed *stream.Manifest
 	nextTick  mesh.Time
 	credit    float64 // bytes that may be offered
+	use       float64 // the part of the uplink lately used
+	sent      int64   // as of the last round of offers
 }
 
 // NewSeeder returns a seeder with nothing announced.

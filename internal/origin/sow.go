@@ -16,6 +16,12 @@ const (
 	// offered than can be sent, since children decline what they already have.
 	backlog     = 60 * time.Millisecond
 	overbooking = 1.8
+	// While under fullUse of the uplink is used, up to mostZeal times that is offered:
+	// children that have vanished take nothing, and are not forgotten for seconds.
+	fullUse  = 0.9
+	mostZeal = 4
+	// useGain is the weight of one round in the measure of that.
+	useGain = 0.05
 	// An offer counts as a copy for offerLife. If it has not been taken by then,
 	// it counts as declinedWorth of one: the piece may be about already.
 	offerLife     = 500 * time.Millisecond
@@ -42,7 +48,7 @@ const (
 	doubtGain = 0.1
 	// A base block that is still being taken after that is late. It no longer waits for
 	// one child at a time, and gets lateFavour times the copies of a young one.
-	lateFavour = 2
+	lateFavour = 6
 )
 
 // seed follows the offers made of one segment's pieces.
@@ -136,10 +142,13 @@ func (s *Seeder) judge(sd *seed) {
 
 // sow makes one round of offers.
 func (s *Seeder) sow(now mesh.Time) {
+	capacity := s.up.Rate() * sowEvery.Seconds()
+	s.use += useGain * (float64(s.up.Sent()-s.sent)/capacity - s.use)
+	s.sent = s.up.Sent()
 	if s.server.Wait(now) > backlog {
 		return
 	}
-	s.credit = min(s.credit, 0) + overbooking*s.up.Rate()*sowEvery.Seconds()
+	s.credit = min(s.credit, 0) + overbooking*capacity/min(max(s.use/fullUse, 1.0/mostZeal), 1)
 	for i := range s.seeds {
 		s.seeds[i].unwanted = 0
 	}
