@@ -19,6 +19,10 @@ const (
 	gluttonGreed = 2 * fairGreed
 	// A glutton is served nothing for as long as it has been a child, up to longestFast.
 	longestFast = 30 * time.Second
+	// After manifestCopies, a manifest is rationed if the uplink is more than a block
+	// and manifestBacklog behind.
+	manifestCopies  = 2
+	manifestBacklog = 100 * time.Millisecond
 )
 
 // Child is a node that this one serves.
@@ -52,10 +56,17 @@ type Offer struct {
 	once, twice stream.Set // sent
 }
 
-func (s *Server) entitled(c *Child, ref wire.Ref) bool {
-	if c.Offered == nil || ref.Piece == stream.ManifestPiece {
+// entitled reports whether a child may have a piece that the server holds. One that
+// is rationed must do without a manifest that others have, while the uplink is
+// behind: after an outage, a window of them for every child can take seconds.
+func (s *Server) entitled(now mesh.Time, c *Child, slot *Slot, piece int) bool {
+	switch {
+	case c.Offered == nil:
 		return true
+	case piece == stream.ManifestPiece:
+		return slot.Copies(piece) < manifestCopies || s.up.free < now+manifestBacklog+s.up.time(slot.Len(1))
 	}
+	ref := wire.Ref{Seq: slot.Seq, Piece: piece}
 	o := c.Offer(ref.Seq)
 	return (o.Pieces &^ o.twice).Has(ref.Piece) && !slices.ContainsFunc(s.queue, func(r request) bool { return r.child == c && r.Ref == ref })
 }

@@ -117,7 +117,7 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 			s.cancel(c) // or every new victim would be worth two blocks
 		}
 		switch {
-		case slot == nil || !slot.Have.Has(w.Piece) || c.open >= MaxOpen || c.Glutton || !s.entitled(c, w.Ref):
+		case slot == nil || !slot.Have.Has(w.Piece) || c.open >= MaxOpen || c.Glutton || !s.entitled(now, c, slot, w.Piece):
 			s.refusal.Refs = append(s.refusal.Refs, w.Ref)
 		case w.Piece == stream.ManifestPiece:
 			if err := s.charge(now, c.Addr, s.manifestPrice()); err != nil {
