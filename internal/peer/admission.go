@@ -50,6 +50,10 @@ const (
 	heavyBurden = 0.2
 	// Under baseOnlyCover nobody takes more than the base, since others may be waiting.
 	baseOnlyCover = 1.35
+	// For wariness after a mesh was full, any cover under waryCover is treated as no more
+	// than that: it is high only because those who bring least have yet to come back.
+	wariness  = 10 * time.Second
+	waryCover = 2.2
 	// paysItsWay is the upload, in base layers, at which a viewer brings as much
 	// as it costs. Such a viewer is never queued for want of cover.
 	paysItsWay = 1.25
@@ -67,6 +71,7 @@ type admission struct {
 	readings int       // of the cover
 	cover    float64   // smoothed
 	fullAt   mesh.Time // when that was last too low to owe everyone a place
+	wary     bool      // that was lately, and the cover is still under waryCover
 	since    mesh.Time // when it was introduced, or was last queued or let in
 	queued   bool      // ever
 	brought  float64   // the most that it has lately brought: a dip may be a bad measurement
@@ -89,7 +94,10 @@ func (p *Peer) haste() float64 { return p.room(roomyCover) }
 // 0 to 1. A newcomer has to take the word of parents that have yet to prove themselves.
 func (p *Peer) room(ample float64) float64 {
 	supply := cmp.Or(p.tide.supply, p.parents.hearsay())
-	if supply == 0 {
+	switch {
+	case p.admission.wary:
+		return 0
+	case supply == 0:
 		return 1
 	}
 	return min(max((supply/p.window.format.Rate(1)-baseOnlyCover)/(ample-baseOnlyCover), 0), 1)
@@ -143,6 +151,7 @@ func (p *Peer) readCover(now mesh.Time) {
 	if a.cover += max(smoothing, 1/float64(a.readings)) * (p.cover() - a.cover); a.cover <= owedCover {
 		a.fullAt = now
 	}
+	a.wary = a.fullAt > 0 && now-a.fullAt < wariness && a.cover < waryCover
 }
 
 // admitted decides whether the viewer watches or waits.

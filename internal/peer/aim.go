@@ -119,7 +119,7 @@ func (p *Peer) followTide() {
 		t.due--
 	}
 	t.due = min(t.due, p.linkLayers())
-	if p.cover() < baseOnlyCover {
+	if p.cover() < baseOnlyCover || p.admission.wary {
 		t.due = 1
 	}
 	t.aim = t.due
