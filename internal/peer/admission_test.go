@@ -145,3 +145,14 @@ func TestAViewerBackFromTheQueueWaitsOutABadPatch(t *testing.T) {
 	v.run(40 * time.Second)
 	v.wantUnbroken()
 }
+
+func TestAViewerKeepsToTheBaseForAWhileAfterTheMeshWasFull(t *testing.T) {
+	v := arriving(t, 3, 1.2)
+	v.cover = 2.1
+	if v.run(8 * time.Second); v.Stats().Aim != 1 {
+		t.Errorf("it aims for %d layers already", v.Stats().Aim)
+	}
+	if v.run(8 * time.Second); v.Stats().Aim == 1 {
+		t.Error("it still aims for the base alone")
+	}
+}

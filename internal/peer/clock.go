@@ -13,8 +13,8 @@ import (
 const (
 	// clockTries bounds the asking for a better time, when the one in hand will do.
 	clockTries = 3
-	// A queue comes and goes, but distance does not. If steadyTrips round trips are all
-	// within tripSpread of the best, the path is long, and no answer will be quicker.
+	// A queue comes and goes, but distance does not. If steadyTrips round trips in a row
+	// are within tripSpread of the first, the path is long, and no answer will be quicker.
 	steadyTrips = 4
 	tripSpread  = 0.1
 	// drift is the most by which two clocks are taken to part, as a divisor of
@@ -37,6 +37,7 @@ type clock struct {
 	// Since either clock last jumped:
 	readings, steady int
 	closest          time.Duration // that the bounds have been
+	usual            time.Duration // the first of the steady round trips
 }
 
 // observe takes in that the origin's clock showed t between sent and now.
@@ -48,13 +49,10 @@ func (c *clock) observe(sent, now, t mesh.Time) {
 	} else {
 		*c = clock{set: true, closest: trip}
 	}
-	spread := time.Duration(tripSpread * float64(c.closest))
-	if most-least < c.closest-spread {
-		c.steady = 0
+	if c.steady < steadyTrips && (trip-c.usual).Abs() > time.Duration(tripSpread*float64(c.usual)) {
+		c.steady, c.usual = 0, trip
 	}
-	if c.closest = min(c.closest, most-least); trip <= c.closest+spread {
-		c.steady++
-	}
+	c.steady, c.closest = c.steady+1, min(c.closest, most-least)
 	c.least, c.most, c.measuredAt, c.readings = least, most, now, c.readings+1
 }
 

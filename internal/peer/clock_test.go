@@ -79,3 +79,12 @@ func TestAViewerWhoseClockJumpsAsksAgainIfTheNewTimeIsVague(t *testing.T) {
 	v.run(20 * time.Second)
 	v.wantLately("333")
 }
+
+func TestOneLuckyAnswerDoesNotKeepAViewerOnALongPathWaiting(t *testing.T) {
+	v := newViewer(t, ann, bob).join(10)
+	for _, leg := range []time.Duration{500, 600, 600, 600, 600} {
+		v.answerSlowly(leg*time.Millisecond, leg*time.Millisecond)
+	}
+	v.run(15 * time.Second)
+	v.wantUnbroken()
+}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A viewer in need of the tracker asks again after firstRetry, and then ever
-	// more slowly, at random, so that an outage does not end in a stampede.
+	// A viewer in need of the tracker asks again after firstRetry, and with each round
+	// of them more slowly, at random, so that an outage does not end in a stampede.
 	firstRetry = 700 * time.Millisecond
 	lastRetry  = 4 * time.Second
 	// One that has parents waits longer the larger the audience, up to calmRetry.
@@ -25,8 +25,10 @@ type introduction struct {
 	nonce       uint64
 	sent        mesh.Time
 	first       mesh.Time   // when the first Hello to be answered was sent
-	newest      stream.Mark // by the last tracker to answer
+	newest      stream.Mark // that any tracker has named
+	pausedAfter stream.Mark // by a tracker's own word, and not just its silence
 	inquiry     inquiry
+	tracker     int           // the last one asked; they are taken in turn
 	tries       int           // since the viewer last had no need of a tracker
 	earliest    mesh.Time     // of the next Hello
 	appointment mesh.Time     // when the tracker asked to hear from it again
@@ -40,6 +42,9 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	if overdue && !p.overdue(in.sent) {
 		in.tries, in.earliest = 0, now // it must know before the segment falls due
 	}
+	if overdue && in.sent == in.inquiry.next && in.sent != in.inquiry.sent {
+		in.earliest = min(in.earliest, in.sent+firstRetry) // one lost Hello must not end a pause
+	}
 	needy := overdue || p.offAir(now) || !p.clock.set || p.lonely(now) || p.unsureOfTime()
 	expected := now >= in.appointment
 	if !needy && !expected {
@@ -49,7 +54,10 @@ func (p *Peer) visitTracker(now mesh.Time) {
 		return
 	}
 
-	in.nonce, in.sent = p.rng.Uint64(), now
+	if in.sent == in.inquiry.sent {
+		in.inquiry.next = now
+	}
+	in.nonce, in.sent, in.tracker = p.rng.Uint64(), now, (in.tracker+1)%p.cfg.Trackers
 	m := wire.Hello{
 		Stream: p.tag, Nonce: in.nonce, Upload: p.upload(), First: !p.clock.set,
 		State: p.stats.State, Layers: p.stats.Layers, BaseOnTime: p.playout.onTime,
@@ -60,7 +68,7 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	if p.clock.set {
 		m.Away = min(in.away, now-p.clock.measuredAt)
 	}
-	p.up.Send(now, mesh.Tracker(p.rng.IntN(p.cfg.Trackers)), m.Append(p.up.Buffer()))
+	p.up.Send(now, mesh.Tracker(in.tracker), m.Append(p.up.Buffer()))
 	if overdue {
 		p.followHello(now)
 	}
@@ -72,7 +80,7 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	if overdue && p.window.format.Delay < 2*lastRetry { // twice in a delay, however short
 		longest = max(time.Duration(float64(longest)*float64(p.window.format.Delay)/float64(2*lastRetry)), firstRetry)
 	}
-	wait := min(firstRetry<<min(in.tries, 8), longest)
+	wait := min(firstRetry<<min(in.tries/p.cfg.Trackers, 8), longest)
 	in.earliest = now + wait/2 + time.Duration(p.rng.Int64N(int64(wait/2)))
 	in.tries++
 }
@@ -83,7 +91,10 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if m.Decode(f) != nil {
 		return
 	}
-	if in.newest = m.Newest; m.Nonce != in.nonce || in.nonce == 0 {
+	if m.Newest.Seq >= in.newest.Seq { // a tracker may have lost touch with the origin
+		in.newest = m.Newest
+	}
+	if m.Nonce != in.nonce || in.nonce == 0 {
 		return // too slow to tell the time by, though what it says was made, was
 	}
 	in.nonce, in.away, in.appointment = 0, m.ComeBack, now+m.ComeBack
@@ -91,6 +102,9 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		in.first, p.admission.since = in.sent, in.sent
 	}
 	p.helloGotOut()
+	if p.overdue(in.sent) && m.Newest == p.newest() {
+		in.pausedAfter = m.Newest
+	}
 	if p.clock.observe(in.sent, now, m.Time); p.clock.readings == 1 && now-in.sent > slowAnswer {
 		in.earliest = now // the tracker is back, and the time that it gave is vague
 	}

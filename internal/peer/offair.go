@@ -19,7 +19,7 @@ const newsWait = 1500 * time.Millisecond
 // inquiry is the latest Hello that is known to have got out.
 type inquiry struct {
 	sent mesh.Time
-	next mesh.Time // when the one after it was to be sent
+	next mesh.Time // when the one after it was sent, or is to be
 }
 
 // newest returns the newest segment that the viewer knows to have been made.
@@ -39,13 +39,20 @@ func (p *Peer) overdue(at mesh.Time) bool {
 
 // offAir reports whether the broadcast has stopped. A segment made since the viewer
 // last asked cannot be due for a delay, so the answer holds for that long, or if
-// need be until it can ask again.
+// need be until it has asked again.
 func (p *Peer) offAir(now mesh.Time) bool {
 	q := p.intro.inquiry
 	if !p.window.known() {
 		return p.clock.set && p.intro.newest.Due < q.sent+p.clock.ahead() && now-p.joined > earlyWait
 	}
-	return p.overdue(q.sent) && now < max(q.sent+p.window.format.Delay, q.next+newsWait)
+	return p.overdue(q.sent) && (p.intro.sent == q.sent || now < max(q.sent+p.window.format.Delay, q.next+newsWait))
+}
+
+// presumable reports whether to take it that segments are still being made on the
+// timetable. A feed that is known to have paused has left its timetable for good.
+func (p *Peer) presumable(now mesh.Time) bool {
+	newest := p.newest()
+	return !p.offAir(now) && p.intro.pausedAfter != newest && now < p.playTime(newest.Due)+mostPresumed
 }
 
 // followHello sends the parents something that they must answer. The tracker may have

@@ -131,3 +131,49 @@ func TestOnlyAChildsProbeIsAnsweredAndNoneIsSentOnAir(t *testing.T) {
 		}
 	}
 }
+
+func TestOneBadTrackerOfTwoDoesNotPutAViewerOffAir(t *testing.T) {
+	for _, dead := range []bool{true, false} {
+		v := newViewer(t, ann, bob, cat, dan)
+		v.trackers = 2
+		v.join(10).run(20 * time.Second)
+		stale := v.live().Mark()
+		v.Hear = func(f script.Sent) {
+			if m, ok := f.Message().(*wire.Hello); !ok || f.To == mesh.Tracker(0) {
+				v.answer(f)
+			} else if !dead { // but it has lost the origin
+				v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute, Newest: stale})
+			}
+		}
+		v.strand()
+		if v.wantEverySkipOnTime(5 * time.Minute); slices.Contains(v.states, mesh.OffAir) {
+			t.Errorf("it was told %v", v.states)
+		}
+	}
+}
+
+func TestALapseInAPauseSkipsNothingThatIsYetToBeMade(t *testing.T) {
+	freeze := func(v *viewer, d time.Duration) { v.Now += d }
+	for name, c := range map[string]struct {
+		lapse     func(*viewer, time.Duration)
+		longest   time.Duration
+		noTracker bool
+	}{
+		"frozen":                       {freeze, 9 * time.Second, false},
+		"choked":                       {(*viewer).choke, 9 * time.Second, false},
+		"frozen, with no tracker":      {freeze, 9 * time.Second, true},
+		"a Hello lost, and no tracker": {(*viewer).choke, time.Second, true},
+	} {
+		for _, d := range []time.Duration{c.longest / 9, c.longest / 4, c.longest / 2, c.longest} {
+			for at := 10 * time.Second; at < 36*time.Second; at += time.Second {
+				v := watching(t, ann, bob, cat, dan)
+				v.offAir, v.noTracker = v.Now, c.noTracker
+				v.run(at)
+				c.lapse(v, d)
+				if v.run(30 * time.Second); v.last > v.live().Seq {
+					t.Errorf("%s for %v, %v into the pause: %d were skipped", name, d, at, v.last-v.live().Seq)
+				}
+			}
+		}
+	}
+}

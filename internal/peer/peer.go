@@ -147,7 +147,7 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player Player, rng *rand.R
 		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, player: player,
 		up: up, server: server, down: newDownlink(now, cfg.Download),
 		joined: now, nextTick: now, dialCredit: freeDials,
-		intro:     introduction{appointment: mesh.Never, earliest: now},
+		intro:     introduction{appointment: mesh.Never, earliest: now, tracker: rng.IntN(max(cfg.Trackers, 1))},
 		parents:   parents{wanted: leastParents},
 		admission: admission{since: now},
 		tide:      newTide(now, rng),

@@ -65,7 +65,7 @@ func (p *Peer) nextDue(now mesh.Time) (due mesh.Time, sure bool) {
 		}
 	}
 	newest := p.newest()
-	made := newest.Seq >= w.next || !p.offAir(now) && now < p.playTime(newest.Due)+mostPresumed
+	made := newest.Seq >= w.next || p.presumable(now)
 	// Nothing signed vouches for it, so no tracker may make skips come faster than segments do.
 	hasty := time.Duration(w.next-held)*w.format.Segment > now-p.playout.fedAt+w.format.Delay
 	return newest.Due + time.Duration(int32(w.next-newest.Seq))*w.format.Segment, p.playout.started && made && !hasty

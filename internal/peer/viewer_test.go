@@ -31,6 +31,7 @@ type viewer struct {
 	offAir    mesh.Time     // when the origin stopped, if it has
 	cover     float64       // what parents report as the supply, in base layers
 	deceived  bool          // it may have been told the wrong time
+	trackers  int
 	noTracker bool
 	parents   []*parent
 	dialled   int // how many of the peer's dials have been dealt with
@@ -52,7 +53,7 @@ type parent struct {
 }
 
 func newViewer(t testing.TB, parents ...mesh.Addr) *viewer {
-	v := &viewer{Scene: script.NewScene(t), show: script.Final(), cover: 10}
+	v := &viewer{Scene: script.NewScene(t), show: script.Final(), cover: 10, trackers: 1}
 	for _, addr := range parents {
 		v.parents = append(v.parents, &parent{
 			addr:   addr,
@@ -68,7 +69,7 @@ func newViewer(t testing.TB, parents ...mesh.Addr) *viewer {
 // join starts the peer, with upload for the given number of base layers.
 func (v *viewer) join(upload float64) *viewer {
 	v.Now += v.skew
-	cfg := peer.Config{Stream: v.show.Identity, Trackers: 1, Self: script.Me, Upload: upload * v.show.Format.Rate(1)}
+	cfg := peer.Config{Stream: v.show.Identity, Trackers: v.trackers, Self: script.Me, Upload: upload * v.show.Format.Rate(1)}
 	v.Peer = peer.New(v.Now, cfg, v.Scene, v, v.Rand)
 	v.Machine = v.Peer
 	return v
