@@ -37,11 +37,42 @@ waiting for 10 s. And with seven copies, one slow child of the origin delays a s
 **The threshold.** With a quicker mesh ([what-earns-its-place.md](what-earns-its-place.md)), the 1.20 that once collapsed at 200,000 carries
 315,000 viewers. On the stand-in it gives 0.731, against 0.707 for 1.22. We did not try lower at full size.
 
-**Left.** The whole `overload`, at 200,000 on a fresh seed, still had one such viewer: a phone that missed three segments just after it left the
-queue. We did not trace it. The first 25 s of a steep ramp into a tight mesh still swing: at 200,000 the median reading went 1.0, 1.6, 1.15, 1.3, and thousands
-of early viewers skipped or were queued. No scenario scores that time, but a real audience would see it.
+## The last one
 
-**What got worse.** Twelve variants of the tight scenarios were run before this work (3545051) and near its end (690b52e or just after), once each:
+The whole `overload`, at 200,000 on a fresh seed, still had one such viewer: a phone that missed three segments just after it left the
+queue. One in 400,000 is too rare to tune by, so we traced near misses: viewers whose next segment was not yet whole, on the stand-in at 30,000.
+All three were phones in their first 15 s of picture, whose links added up to just under a base layer. Each still gave up a few points of
+priority as a [poor newcomer](crowds.md), and so lost every tie. That is meant to make it step back into the queue, which one so light never does.
+
+| viewer-seconds | with nothing whole | with one segment whole | efficiency |
+| --- | --- | --- | --- |
+| as it was | 7 | 23,596 | 0.756 |
+| a parent or two more, for a viewer whose links are thin | 16 | 13,391 | 0.743 |
+| **no deference after the first picture, for the light** (12f3baa) | 0 | 12,501 | 0.749 |
+| both | 0 | 7,877 | 0.736 |
+
+## The opening swing
+
+The first 25 s of a steep ramp into a tight mesh swing, with a period of about 11 s. The reading falls, half the audience queues itself, the
+reading overshoots, and they all come back. No scenario scores that time, but a real audience would see it. Part of it is physical: a mesh
+that grows by a seventh each second, with a cover of 1.3, really is short, since newcomers give nothing at first.
+
+The table is `base-only` with 1,000 viewers arriving in 30 s, unknown rates and a rough network, scored from 12 s: the base on time, over two to four seeds.
+
+| | | |
+| --- | --- | --- |
+| as it was (da9a16d) | 0.75 | |
+| counting what a newcomer promises for 4 s, not 2 | 0.83 | But it over-reads a poor crowd: `overload` on that network went from 13 under 99% to 1,356 |
+| the same, only for those who bring most of a base | 0.79 | and there from 12 to 1,127, on another seed |
+| nobody is queued who brings one base layer | 0.85 | Not taken: an audience of such viewers would have no admission at all |
+| founders who start lower, and a supply that rises more slowly | 0.70 | |
+| **no haste and no second layer for 10 s after the mesh was full** (fcc0b2d) | 0.80 | Against 0.75 at 8b75be8, over four seeds |
+
+The last is safe, and small. With 2,000 viewers scored from 45 s, it took those under 99% from 518, 49, 675 and 34 to 117, 58, 308 and 36. **The swing is not cured.**
+
+## Earlier losses
+
+Twelve variants of the tight scenarios were run before the first of this work (3545051) and near its end (690b52e or just after), once each:
 2,000 viewers, a weak origin, a ramp of 30 s and scoring from 45 s. These four were clearly worse, and are not mended.
 
 | variant | before | after |

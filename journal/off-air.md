@@ -42,11 +42,19 @@ What parents hold or advertise no longer comes into it, and the witnesses, the r
 The first try looked cheaper, as it needed no new message. But Contacts has no nonce, and in a queue of seconds an old answer can pass for a new one.
 These runs were what we tuned on. For others, see [below](#what-it-cost).
 
-**Left.** Two cases cannot be told from their opposites by anything that the viewer can reach.
+**Found in review.** The first version passed all of that, and [a reader](independent-check.md) broke it three ways (mended in 6ba0279).
+
+- One lost Hello, or a freeze of 4 s, let the belief in a pause lapse, and the viewer skipped at once everything since the pause began: up to 29 segments yet
+  to be made. Now a pause that a tracker has confirmed ends the timetable for good, and a Hello is given time to be answered and a second try.
+- With one bad tracker of two, drawn at random, a stranded viewer could ask only the bad one for a whole delay. It now takes them in turn, and keeps the later answer.
+- On a long path, one answer quicker than the rest set a standard that no other met, and the viewer never played. Round trips are now compared with their neighbours.
+
+**Left.** Three cases cannot be told from their opposites by anything that the viewer can reach.
 
 - Every tracker is silent, the origin is not, and the viewer's parents answer but have had nothing for a whole delay. It says `off_air`, and reports its skips late.
 - It hears from nobody during the first 30 s of a pause, as when the origin was its only parent and its only tracker. It says `queued`, and loses as much of what
   follows as it skipped. It did before too.
+- A tracker confirms a pause, and the viewer is cut off from everyone before the feed returns. It says `queued`, and reports its skips only once it hears again.
 
 And in an audience of many thousands, a viewer asks as seldom as every 30 s once an outage is long, to spare the trackers. If it is then left out when the
 broadcast returns, it can be that slow to find out.
@@ -61,8 +69,8 @@ bounds are too far apart for that to be sure of being in time, it shows nothing,
 again when a clock jumps.
 
 A viewer on a path that long must still play, so at first we let it after any three answers. In seed 296 an origin's full uplink held three in a row
-for 724, 628 and 367 ms, with segments of 250 ms, and 541 segments were played late. Queues vary and distance does not, so it now takes four round trips within
-a tenth of the best. It is then late only if the way back alone takes over 0.9 of a segment and 100 ms.
+for 724, 628 and 367 ms, with segments of 250 ms, and 541 segments were played late. Queues vary and distance does not, so it now takes four round trips in a row within
+a tenth of each other. It is then late only if the way back alone takes over 0.9 of a segment and 100 ms.
 
 A manifest also shows that the origin's time is at least so much. We do not use that: an encoder may run a whole segment ahead, so the bound is too loose to play by.
 

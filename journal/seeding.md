@@ -67,7 +67,7 @@ probed at all, and a block that went to two liars was lost to everyone (seed 199
 
 It has since fallen to 0.828 (3,000 viewers, seed 1). Viewers now replace a parent that offers nothing, and so does the flooder, whose core is
 ours: without that rule it is 0.843. We kept the rule, since a real attacker would not wait for us to add it. A large mesh has more fresh
-victims, and at 200,000 `hostile` gives 0.799, **just under its target of 0.80**.
+victims, and at 200,000 `hostile` gave 0.799, just under its target. Fresh victims turned out [not to be the main cause](price-of-priority.md).
 
 **Left.** With two copies and a tenth hostile, the base gets through but little else does (0.2 to 0.3). Many colluding addresses can still
 take the origin's output: see [docs/security.md](../docs/security.md).
