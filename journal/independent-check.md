@@ -1,6 +1,6 @@
 # The independent check
 
-Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in four minutes.
+Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in five minutes.
 
 **The latest run, at 421d0a1, passed: every promise checked holds, and none of 3,981 segments owed was missed.** It was made once, by someone
 who wrote none of the product, with the audit unchanged since 3545051. The run before it **failed**: a newcomer played its first picture 1,144 ms

@@ -20,9 +20,10 @@ const (
 	answers     = "6 the ingest answers as documented"
 	timetable   = "7 due times stay in place"
 	carriesOn   = "8 processes carry on, under the same link"
+	pauses      = "9 a pause is told as one, and costs no video"
 )
 
-var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn}
+var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses}
 
 // verdict is what a record shows.
 type verdict struct {
@@ -89,7 +90,8 @@ type node struct {
 	kbps         int
 	joined, left int64
 	paused       spans
-	absent       spans // dead, paused or cut off
+	stranded     spans
+	absent       spans // dead, paused, cut off or stranded
 	said         []event
 }
 
@@ -98,6 +100,7 @@ type checker struct {
 	verdict
 	origin   node
 	viewers  []*node
+	unfed    spans
 	made     map[string]event // by ID
 	acked    []*ack           // in the order of their first acknowledgement
 	numbered map[int]event    // the ID and due time that each number stands for
@@ -109,6 +112,7 @@ func check(events []event) *verdict {
 	c.gather(events)
 	c.checkIngest(events)
 	c.checkViewers()
+	c.checkPauses()
 	for _, p := range promises {
 		if c.tested[p] == 0 {
 			c.expect(p, false, c.began, "the record does not test this")
@@ -140,8 +144,16 @@ func (c *checker) gather(events []event) {
 			n.absent.open(e.At)
 		case cut:
 			n.absent.open(e.At)
-		case resumed, healed:
+		case stranded:
+			n.stranded.open(e.At)
+			n.absent.open(e.At)
+		case noFeed:
+			c.unfed.open(e.At)
+		case newFeed:
+			c.unfed.shut(e.At)
+		case resumed, healed, rescued:
 			n.paused.shut(e.At)
+			n.stranded.shut(e.At)
 			n.absent.shut(e.At)
 		case played, told:
 			n.said = append(n.said, e)

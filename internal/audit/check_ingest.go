@@ -39,7 +39,9 @@ func (c *checker) checkIngest(events []event) {
 		case probed:
 			c.expect(answers, e.Status == e.Want, e.At, "%s got %d, not %d", e.Text, e.Status, e.Want)
 		case newFeed:
-			feedGone = true
+			if feedGone = true; c.unfed.within(e.At-1, e.At) > 0 {
+				able = e.At
+			}
 		case started, resumed, diskFree:
 			if e.Node == origin {
 				able = e.At

@@ -31,13 +31,16 @@ func (c *checker) checkViewers() {
 		t := c.checkService(v, c.checkPlays(v, byHash))
 		all = tally{all.owed + t.owed, append(all.missed, t.missed...), all.queued + t.queued}
 	}
-	offAir := 0
+	offAir, early := 0, 0
 	for _, a := range c.acked {
 		if !c.onAir(a) {
 			offAir++
 		}
+		if c.beforePause(a) {
+			early++
+		}
 	}
-	c.expect(baseOnTime, 3*offAir < len(c.acked), c.began, "%d segments were off air, so too little was owed", offAir)
+	c.expect(baseOnTime, 3*offAir < early, c.began, "%d segments were off air, so too little was owed", offAir)
 	c.notes = append(c.notes, fmt.Sprintf("%d segments, %d of them off air; %d viewers missed %d of the %d owed to them, and were rightly queued for %d",
 		len(c.acked), offAir, len(c.viewers), len(all.missed), all.owed, all.queued))
 }
@@ -77,6 +80,7 @@ type tally struct {
 
 // checkService checks that a viewer got what it was owed, or was told why not.
 func (c *checker) checkService(v *node, reports map[int]event) (t tally) {
+	var early tally
 	first, dark := math.MaxInt, 0
 	for seq := range reports {
 		first = min(first, seq)
@@ -86,11 +90,12 @@ func (c *checker) checkService(v *node, reports map[int]event) (t tally) {
 			continue
 		}
 		report, reported := reports[a.Seq]
+		c.expect(pauses, !reported || report.At >= a.ready, report.At, "%s skipped %d, which was not made for another %d ms", v.name, a.Seq, a.ready-report.At)
 		reachable := c.onAir(a) && v.absent.within(a.ready, a.Due) == 0
 		if a.Seq > first && v.paused.within(a.ready, a.Due+reportMs) == 0 {
 			// One that cannot know of a segment need only say that it has no stream.
-			state := v.state(a.Due + reportMs)
-			c.expect(onTime, reported && report.At <= a.Due+reportMs || !reachable && (state == "off_air" || state == "queued"),
+			state, cannotKnow := v.state(a.Due+reportMs), !reachable && v.stranded.within(a.ready, a.Due) == 0
+			c.expect(onTime, reported && report.At <= a.Due+reportMs || cannotKnow && (state == "off_air" || state == "queued"),
 				a.Due, "%s had said nothing of %d a second after it was due, and was %s", v.name, a.Seq, state)
 		}
 		if !reachable || a.ready < v.joined {
@@ -111,9 +116,32 @@ func (c *checker) checkService(v *node, reports map[int]event) (t tally) {
 				t.missed = append(t.missed, a.Seq)
 			}
 		}
+		if c.beforePause(a) {
+			early = t
+		}
 	}
-	c.expect(baseOnTime, len(t.missed) <= max(1, t.owed/100), v.joined, "%s (%d kbit/s) missed %d of %d: %v", v.name, v.kbps, len(t.missed), t.owed, t.missed)
+	for _, t := range []tally{early, t} {
+		c.expect(baseOnTime, len(t.missed) <= max(1, t.owed/100), v.joined, "%s (%d kbit/s) missed %d of %d: %v", v.name, v.kbps, len(t.missed), t.owed, t.missed)
+	}
 	return t
+}
+
+// beforePause reports whether a segment was made before the feed first paused. Those are
+// also judged by themselves, so that the easier ones after it buy no allowance.
+func (c *checker) beforePause(a *ack) bool { return c.unfed.within(0, a.ready) == 0 }
+
+// checkPauses checks that once the last segment has been played, and until the feed
+// returns, each viewer that has had time to ask says that the broadcast is off air.
+func (c *checker) checkPauses() {
+	for _, pause := range c.unfed {
+		for _, v := range c.viewers {
+			for at := pause.from + delayMs + segmentMs + reportMs; at < min(pause.to, v.left); at += segmentMs / 4 {
+				if at > v.joined+joinMs && v.absent.within(at-2*reportMs, at) == 0 {
+					c.expect(pauses, v.state(at) == "off_air", at, "%s was %s in a pause", v.name, v.state(at))
+				}
+			}
+		}
+	}
 }
 
 // onAir reports whether the origin had a fair chance to spread a segment.

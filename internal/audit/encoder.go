@@ -81,6 +81,12 @@ func (e *encoder) restart() {
 	}()
 }
 
+// pause ends the feed, and begins no other.
+func (e *encoder) pause() {
+	e.stop()
+	e.note(event{Kind: noFeed})
+}
+
 // encode makes a segment whose layers are within a fifth of their nominal size.
 func (e *encoder) encode(id string) segment {
 	const nominal = layerKbps * segmentMs / 8

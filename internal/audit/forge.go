@@ -38,6 +38,7 @@ var forgeries = []forgery{
 	{"a repeat with a new due time", nothingLost, answered, 1, func(e *event) bool { return e.Seq == loseEvery }, func(e *event) { e.Due++ }},
 	{"a broken rule accepted", answers, probed, 1, func(e *event) bool { return e.Want == 409 }, func(e *event) { e.Status = 200 }},
 	{"an uneven due time", timetable, answered, 1, thirdAck, func(e *event) { e.Due += 5 * slewMs }},
+	{"a skip of what was yet to be made", pauses, played, 1, pictureSeen, func(e *event) { e.At, e.Layers = e.Due-2*delayMs, 0 }},
 	{"a crash", carriesOn, killed, 1, always, func(e *event) { e.Kind = died }},
 }
 

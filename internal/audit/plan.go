@@ -100,7 +100,24 @@ func (w *world) play() {
 	for _, second := range []float64{10, 35, 48, 59, 67, 78, 100, 126, 146, 160} {
 		at(second, w.encoder.probeSoon)
 	}
-	at(220, w.stopOrigin)
+
+	// The feed pauses. Meanwhile the origin restarts, a viewer and the tracker freeze, and a newcomer arrives.
+	at(220, w.encoder.pause)
+	signal(226, killed, 5)
+	at(230, w.stopOrigin)
+	at(232, w.startOrigin)
+	signal(233, paused, 9)
+	join(234, 5, middling)
+	signal(236, paused, trackerHost)
+	signal(242, resumed, 9)
+	signal(244, resumed, trackerHost)
+	at(246, w.encoder.restart)
+
+	// The broadcast goes on, but some viewers reach only the trackers, and then only one of those.
+	at(258, func() { w.strand(stranded, 10, 16, 17) })
+	signal(270, killed, trackerHost)
+	at(288, func() { w.strand(rescued, 10, 16, 17) })
+	at(302, w.stopOrigin)
 
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.second, b.second) })
 	began := time.Now()

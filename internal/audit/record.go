@@ -48,6 +48,7 @@ const (
 	answered = "answered" // ID, Status, and Seq and Due or Text
 	probed   = "probed"   // a request outside the feed: Text, Status, Want
 	newFeed  = "new feed" // the encoder restarted, and has no receipt
+	noFeed   = "no feed"  // it stopped, until the next new feed
 
 	started = "started" // Kbps of upload
 	killed  = "killed"
@@ -56,6 +57,9 @@ const (
 	resumed = "resumed"
 	cut     = "cut"
 	healed  = "healed"
+
+	stranded = "stranded" // a viewer can reach the trackers, and nobody else
+	rescued  = "rescued"
 
 	linked   = "linked"    // the origin printed its link: Text
 	surveyed = "surveyed"  // the IDs whose bytes are on a dead origin's disk

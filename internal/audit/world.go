@@ -86,10 +86,12 @@ func shell(format string, args ...any) {
 func (w *world) build() {
 	shell(`mount -t tmpfs none /run; mkdir %[1]s; mount -t tmpfs -o size=64m none %[1]s
 		ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
-		nft 'add table ip audit; add set ip audit far { type ipv4_addr; }
+		nft 'add table ip audit; add set ip audit far { type ipv4_addr; }; add set ip audit alone { type ipv4_addr; }
 			add chain ip audit router { type filter hook forward priority 0; }
 			add rule ip audit router ip saddr @far ip daddr != @far drop
-			add rule ip audit router ip saddr != @far ip daddr @far drop'
+			add rule ip audit router ip saddr != @far ip daddr @far drop
+			add rule ip audit router ip saddr @alone ip protocol udp drop
+			add rule ip audit router ip daddr @alone ip protocol udp drop'
 		for h in $(seq 0 %[2]d); do
 			ip netns add h$h; ip link add h$h type veth peer eth0 netns h$h
 			ip addr add 10.9.$h.1/24 dev h$h; ip link set h$h up
@@ -197,13 +199,19 @@ func (w *world) signal(kind string, hosts ...int) {
 
 // partition lets some hosts reach only each other, or ends that. The encoder is
 // on the router, and always reaches the origin.
-func (w *world) partition(kind string, hosts ...int) {
-	var far []string
+func (w *world) partition(kind string, hosts ...int) { w.filter("far", kind, kind == cut, hosts) }
+
+// strand takes UDP from some viewers, or gives it back. The trackers speak TCP.
+func (w *world) strand(kind string, hosts ...int) { w.filter("alone", kind, kind == stranded, hosts) }
+
+// filter adds hosts to one of the router's sets, or takes them out.
+func (w *world) filter(set, kind string, add bool, hosts []int) {
+	var addresses []string
 	for _, host := range hosts {
-		far = append(far, address(host))
+		addresses = append(addresses, address(host))
 		w.note(event{Kind: kind, Node: w.running[host].name})
 	}
-	shell("nft %s element ip audit far '{ %s }'", map[string]string{cut: "add", healed: "delete"}[kind], strings.Join(far, ","))
+	shell("nft %s element ip audit %s '{ %s }'", map[bool]string{true: "add", false: "delete"}[add], set, strings.Join(addresses, ","))
 }
 
 func (w *world) killOrigin() {
