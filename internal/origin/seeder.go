@@ -63,19 +63,20 @@ type Stats struct {
 // Seeder is the [mesh.Machine] at [mesh.Origin]. It never dials: trackers send
 // viewers to it.
 type Seeder struct {
-	cfg       Config
-	tag       uint64
-	rng       *rand.Rand
-	up        *supply.Uplink
-	server    *supply.Server
-	seeds     []seed // the segments not yet due
-	displaced []displaced
-	opened    []wire.Holding
-	witnessed *stream.Manifest
-	nextTick  mesh.Time
-	credit    float64 // bytes that may be offered
-	use       float64 // the part of the uplink lately used
-	sent      int64   // as of the last round of offers
+	cfg            Config
+	tag            uint64
+	rng            *rand.Rand
+	up             *supply.Uplink
+	server         *supply.Server
+	seeds          []seed // the segments not yet due
+	displaced      []displaced
+	opened         []wire.Holding
+	witnessed      *stream.Manifest
+	nextTick       mesh.Time
+	asks, lateAsks float64 // for the base, fading
+	credit         float64 // bytes that may be offered
+	use            float64 // the part of the uplink lately used
+	sent           int64   // as of the last round of offers
 }
 
 // NewSeeder returns a seeder with nothing announced.
@@ -238,6 +239,7 @@ func (s *Seeder) Wake(now mesh.Time) {
 		s.server.Tell(now, c, s.report(), nil)
 	}
 	s.age(now)
+	s.measure()
 	s.sow(now)
 }
 

@@ -27,7 +27,12 @@ const (
 	offerLife     = 500 * time.Millisecond
 	declinedWorth = 0.35
 	// baseFavour is how many copies of the base are sent for each of the other layers.
-	baseFavour = 1.5
+	// If all the base were being taken late, they would get lateThrift times fewer still:
+	// a mesh that is behind needs the next base too, and will finish no other layer.
+	baseFavour = 2
+	lateThrift = 10
+	// askFade is the part of the count of those requests that is forgotten each round.
+	askFade = 0.02
 	// Until a base block has safeCopies, its first copy and its probes come before
 	// every other layer. That matters after an outage, when all of them are behind.
 	safeCopies = 3
@@ -140,15 +145,26 @@ func (s *Seeder) judge(sd *seed) {
 	}
 }
 
+// measure notes how the last round of offers was taken up.
+func (s *Seeder) measure() {
+	s.use += useGain * (float64(s.up.Sent()-s.sent)/(s.up.Rate()*sowEvery.Seconds()) - s.use)
+	s.sent = s.up.Sent()
+	s.asks, s.lateAsks = s.asks*(1-askFade), s.lateAsks*(1-askFade)
+	for i := range s.seeds {
+		sd := &s.seeds[i]
+		if s.asks += float64(sd.Asked[0]); sd.judged {
+			s.lateAsks += float64(sd.Asked[0])
+		}
+		sd.Asked[0] = 0
+	}
+}
+
 // sow makes one round of offers.
 func (s *Seeder) sow(now mesh.Time) {
-	capacity := s.up.Rate() * sowEvery.Seconds()
-	s.use += useGain * (float64(s.up.Sent()-s.sent)/capacity - s.use)
-	s.sent = s.up.Sent()
 	if s.server.Wait(now) > backlog {
 		return
 	}
-	s.credit = min(s.credit, 0) + overbooking*capacity/min(max(s.use/fullUse, 1.0/mostZeal), 1)
+	s.credit = min(s.credit, 0) + overbooking*s.up.Rate()*sowEvery.Seconds()/min(max(s.use/fullUse, 1.0/mostZeal), 1)
 	for i := range s.seeds {
 		s.seeds[i].unwanted = 0
 	}
@@ -188,7 +204,11 @@ func (s *Seeder) leastSpread(now mesh.Time) (best *seed, bestPiece int) {
 	for i := range s.seeds {
 		sd := &s.seeds[i]
 		for piece := range (sd.blocks() &^ sd.unwanted).All() {
-			if spread := sd.spread(now, piece); best == nil || spread < least {
+			spread := sd.spread(now, piece)
+			if sd.LayerOf(piece) > 0 && spread > probeRank && spread < spareRank { // neither a first copy nor a probe
+				spread *= 1 + lateThrift*s.lateAsks/(s.asks+1)
+			}
+			if best == nil || spread < least {
 				best, bestPiece, least = sd, piece, spread
 			}
 		}
