@@ -157,7 +157,7 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	}
 	c := s.server.Adopt(now, from, m)
 	if c.Offered == nil {
-		c.Offered = make([]supply.Offer, supply.RingSize(s.cfg.Format))
+		c.Offered, c.Doubt = make([]supply.Offer, supply.RingSize(s.cfg.Format)), firstDoubt
 	}
 	var all []wire.Holding
 	for slot := range s.server.All() {

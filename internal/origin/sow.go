@@ -41,16 +41,19 @@ const (
 	// themselves. These probes rank just behind the first copy of a new piece, and
 	// any further offers behind everything, lowest layer first. If a probe has been taken
 	// by verdictAge, the child who had the piece first is doubted.
-	baseProof  = 2
+	baseProof  = 3
 	probeRank  = 0.9
 	spareRank  = 1000
 	probeAge   = 0.25
 	verdictAge = 0.45
 	// A child may decline for reasons of its own. So an origin with copies to spare
 	// asks a second one about the other layers too, after their third copies.
-	recheckRank = 2.9
-	// doubtGain is the weight of one such verdict.
-	doubtGain = 0.1
+	recheckProof = 2
+	recheckRank  = 2.9
+	// doubtGain is the weight of one such verdict. A new child starts at firstDoubt,
+	// or a liar would gain by being replaced with another.
+	doubtGain  = 0.2
+	firstDoubt = 0.4
 	// A base block that is still being taken after that is late. It no longer waits for
 	// one child at a time, and gets lateFavour times the copies of a young one.
 	lateFavour = 6
@@ -91,7 +94,7 @@ func (sd *seed) spread(now mesh.Time, piece int) float64 {
 		rank = float64(copies) + declinedWorth*float64(untaken)
 	case !pending && declined < proof && copies > 0:
 		rank = probeRank
-	case !pending && declined < baseProof && copies > 0:
+	case !pending && declined < recheckProof && copies > 0:
 		rank = recheckRank
 	case base && declined <= proof && sd.judged:
 		return float64(copies+untaken) / favour / lateFavour
