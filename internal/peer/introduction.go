@@ -27,6 +27,7 @@ type introduction struct {
 	first       mesh.Time   // when the first Hello to be answered was sent
 	newest      stream.Mark // that any tracker has named
 	pausedAfter stream.Mark // by a tracker's own word, and not just its silence
+	noticed     mesh.Time   // when it found that the next was overdue
 	inquiry     inquiry
 	tracker     int           // the last one asked; they are taken in turn
 	tries       int           // since the viewer last had no need of a tracker
@@ -40,7 +41,7 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	in := &p.intro
 	overdue := p.overdue(now)
 	if overdue && !p.overdue(in.sent) {
-		in.tries, in.earliest = 0, now // it must know before the segment falls due
+		in.tries, in.earliest, in.noticed = 0, now, now // it must know before the segment falls due
 	}
 	if overdue && in.sent == in.inquiry.next && in.sent != in.inquiry.sent {
 		in.earliest = min(in.earliest, in.sent+firstRetry) // one lost Hello must not end a pause
@@ -101,7 +102,7 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if !p.clock.set {
 		in.first, p.admission.since = in.sent, in.sent
 	}
-	p.helloGotOut()
+	p.helloGotOut(now)
 	if p.overdue(in.sent) && m.Newest == p.newest() {
 		in.pausedAfter = m.Newest
 	}

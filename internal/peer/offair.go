@@ -13,13 +13,18 @@ import (
 	"layermesh/internal/wire"
 )
 
-// newsWait is how long an answer, or a manifest known to exist, may fairly take to come.
-const newsWait = 1500 * time.Millisecond
+const (
+	// newsWait is how long an answer, or a manifest known to exist, may fairly take to come.
+	newsWait = 1500 * time.Millisecond
+	// firstWait is as much of that as a skip can wait, and still be reported in time.
+	firstWait = 500 * time.Millisecond
+)
 
 // inquiry is the latest Hello that is known to have got out.
 type inquiry struct {
 	sent mesh.Time
 	next mesh.Time // when the one after it was sent, or is to be
+	took time.Duration
 }
 
 // newest returns the newest segment that the viewer knows to have been made.
@@ -46,6 +51,19 @@ func (p *Peer) offAir(now mesh.Time) bool {
 		return p.clock.set && p.intro.newest.Due < q.sent+p.clock.ahead() && now-p.joined > earlyWait
 	}
 	return p.overdue(q.sent) && (p.intro.sent == q.sent || now < max(q.sent+p.window.format.Delay, q.next+newsWait))
+}
+
+// asking reports whether the viewer has only just noticed that a segment is overdue. If
+// it was frozen, that segment is already due, and may be one that has yet to be made.
+func (p *Peer) asking(now mesh.Time) bool {
+	return p.cfg.Trackers > 0 && p.newest().Seq < p.window.next && (!p.overdue(p.intro.sent) || now < p.intro.noticed+firstWait)
+}
+
+// idleAndClear reports whether the broadcast has stopped, and the uplink is known to be
+// clear. No receipts say so then, but the answer to the latest Hello does.
+func (p *Peer) idleAndClear(now mesh.Time) bool {
+	q := p.intro.inquiry
+	return p.offAir(now) && q.took < chokeDelay && (p.intro.sent == q.sent || now-p.intro.sent < chokeDelay)
 }
 
 // presumable reports whether to take it that segments are still being made on the
@@ -76,10 +94,16 @@ func (p *Peer) onProbe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		return p.server.Echo(now, from, m)
 	}
 	if m.Nonce == p.intro.nonce && m.Nonce != 0 {
-		p.helloGotOut()
+		p.helloGotOut(now)
 	}
 	return nil
 }
 
 // helloGotOut notes an answer to the latest Hello, or to the probes that followed it.
-func (p *Peer) helloGotOut() { p.intro.inquiry = inquiry{p.intro.sent, p.intro.earliest} }
+func (p *Peer) helloGotOut(now mesh.Time) {
+	in := &p.intro
+	if in.inquiry.sent != in.sent {
+		in.inquiry.took = now - in.sent
+	}
+	in.inquiry.sent, in.inquiry.next = in.sent, in.earliest
+}

@@ -177,3 +177,48 @@ func TestALapseInAPauseSkipsNothingThatIsYetToBeMade(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerThatSleepsIntoAPauseAsksBeforeItSkips(t *testing.T) {
+	for _, d := range []time.Duration{10 * time.Second, 15 * time.Second, 25 * time.Second} {
+		v := watching(t, ann, bob, cat, dan)
+		v.offAir = v.Now
+		v.run(time.Second)
+		v.Now += d
+		if v.run(10 * time.Second); v.last > v.live().Seq {
+			t.Errorf("frozen for %v: it skipped %d segments that are yet to be made", d, v.last-v.live().Seq)
+		}
+	}
+}
+
+func TestHandshakesThatWaitAtARelayInAPauseAreNotAChokedUplink(t *testing.T) {
+	v := watching(t, ann, bob, cat, dan)
+	v.offAir = v.Now
+	v.run(12 * time.Second)
+	v.wantState(mesh.OffAir)
+	v.states = nil
+	next := script.Crowd
+	v.Hear = func(f script.Sent) {
+		if m, ok := f.Message().(*wire.Hello); ok {
+			v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute, Newest: v.live().Mark(), Contacts: []mesh.Addr{next, next + 1}})
+			next += 2
+			return
+		}
+		v.answer(f)
+	}
+	before, least := v.Stats().Upload, v.Stats().Upload
+	for range 6 {
+		v.wipe()
+		for n := 0; len(v.Dialled) == 0 && n < 100; n++ {
+			v.run(100 * time.Millisecond)
+		}
+		dialled := slices.Clone(v.Dialled)
+		v.run(2500 * time.Millisecond)
+		for _, to := range dialled {
+			v.Connect(to)
+		}
+		least = min(least, v.Stats().Upload)
+	}
+	if v.run(time.Second); len(v.states) > 0 || least < before {
+		t.Errorf("it was told %v, and its upload went from %.0f to %.0f", v.states, before, least)
+	}
+}

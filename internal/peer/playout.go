@@ -83,6 +83,9 @@ func (p *Peer) play(now mesh.Time) {
 			p.playout.at = at
 			return
 		}
+		if p.playout.started && p.asking(now) {
+			return
+		}
 		if !sure {
 			p.withoutNews(now)
 			return
