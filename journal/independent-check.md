@@ -2,28 +2,28 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in five minutes.
 
-**The latest run, at 421d0a1, passed: every promise checked holds, and none of 3,981 segments owed was missed.** It was made once, by someone
-who wrote none of the product, with the audit unchanged since 3545051. The run before it **failed**: a newcomer played its first picture 1,144 ms
-early, where the limit is 1,000 (finding K). That case is fixed, but **promise 2 can still break if the trackers fall silent again just after a slow answer**,
-which the audit does not try. The run before that passed the third promise only by its allowance of one missed segment (finding C).
+**The latest run, at 6f4497f, passed: every promise checked holds, and 1 of 6,742 segments owed was missed.** It was made once, by someone
+who wrote none of the product. The run before it, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
+two were told the wrong state (O). Both are fixed.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
-it. Up to d8a65ed the third promise was broken (findings C and E). Outside the audit, one more finding is open: in simulation, a viewer
-with almost no uplink can be told too little, too late (J). Another, that distant viewers take themselves for choked (I), is mostly
-fixed in simulation, and **has not been rechecked on real processes**.
+it. Up to d8a65ed the third promise was broken (findings C and E). Two findings that the audit does not try are **only partly fixed**: on a long and
+jittery path a first picture can take minutes (N), and a viewer that sleeps into a pause can still lose video (P). Another, that distant viewers take
+themselves for choked (I), is mostly fixed in simulation, and **has not been rechecked on real processes**.
 
 ## What is promised
 
 | | promise | made in | how the record is held to it |
 | --- | --- | --- | --- |
 | 1 | A viewer plays only what the origin signed, and a layer only with all below it. | the design, [security](../docs/security.md) | Each picture's hash is that of the first *n* layers of the random bytes acknowledged under its number, with their due time. |
-| 2 | Segments come in order. A late one is skipped and reported, never played, and nothing stalls. | the design, [transport](../docs/transport.md) | No number is missing or repeated. A picture comes at most 100 ms late or a segment early. Within 1 s of a due time there is a report, or a viewer that cannot know of the segment says that it has no stream. |
+| 2 | Segments come in order. A late one is skipped and reported, never played, and nothing stalls. | the design, [transport](../docs/transport.md) | No number is missing or repeated. A picture comes at most 100 ms late or a segment early. Within 1 s of a due time there is a report, or a viewer that cannot know of the segment says that it has no stream. One that can reach only a tracker has no such excuse. |
 | 3 | While upload covers the base, each live viewer gets 99% of it on time. | the design, [lab](../docs/lab.md) | By the lab's definitions of live, owed and rightly queued, written again from their description. |
 | 4 | Numbers have no gap or reuse, and nothing acknowledged is lost. An old or empty disk catches up before it answers. | the design, [ingest](../docs/ingest.md), [operating](../docs/operating.md) | Each new number is the next; it may jump only if disk and receipt were both lost. After each kill, the acknowledged bytes are on the disk. A repeat gets the same number and due time. |
 | 5 | A newcomer to a full mesh gets the base or is queued. | the design | Nobody goes ten segments without a picture unless told `queued`. |
 | 6 | The ingest refuses other bytes under a used name, a second encoder, wrong lengths and a wrong token. `/healthz` shows a full disk. | ingest, operating | Ten rounds of probes, most of them soon after a restart. |
 | 7 | Due times are even to 0.2%, and stay in place through an outage. | ingest | Each is compared with the last, and with when the segment was ready. |
 | 8 | The origin resumes under the same link, resumes by itself when space is freed, and exits 0 on SIGTERM. | operating | No process ends unasked, and an able origin accepts a segment within 10 s. |
+| 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`. |
 
 Rows 1 to 5 are the README's five. The faults below test the rest: killing, pausing, cutting off or restarting a node may cost time,
 never a right answer.
@@ -40,9 +40,9 @@ never a right answer.
 | No input crashes a node or grows it without bound. | security | We read the core's changes from 3545051 to dbcc816, and fuzzed viewer, origin, tracker and wire for a minute each. Neither found a panic, a table without a bound, or a wrong byte. |
 | A hostile minority costs quality, not the picture; and each listed defence. | security | The authors' tests. Reading found two that did not hold (G and H). |
 | It works through NATs, delay and loss, and keeps to its upload. | transport, operating | `make test-netns` and the lab. The audit has none of these; see I. |
-| A viewer says `queued`, not `off_air`, if a parent that has served it advertises a manifest that fails to come. | protocol | The authors' tests. The audit accepts either word from a viewer that cannot know of a segment. |
+| No slowness of a tracker makes a picture early. | protocol | The authors' tests. The audit freezes one twice, but its record does not show whether a Hello waited. |
 | Memory, disk and delay hold steady for the length of a match. | README, results | The authors' one [soak](soak.md), at aaddd30; the core has changed since. |
-| Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. Introduction gained a flag in 26f1253, also within version 1; an older viewer reads it as nine more hours to wait. |
+| Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. Introduction gained a flag in 26f1253, also within version 1; an older viewer reads it as nine more hours to wait. 7cff15a made it version 2. |
 | Limits and duties on the wire; renewed certificates; the census; browsers, video and the encoder; the swarm; every figure. | protocol, transport, operating, video, swarm, results | The authors' tests and runs alone. |
 
 The trials by hand were at 22722d7, as was the fuzzing; the viewer was fuzzed again at 84df7ad.
@@ -62,8 +62,10 @@ goes into one record, on the audit's clock. [The plan](../internal/audit/plan.go
 | 83 to 110 | It is frozen for 10 s, then cut off for 6 s. |
 | 116 to 150 | It comes back on an old copy, an old image and an empty disk, each time with an encoder that has lost its receipt. |
 | 162 to 220 | The four fast viewers are killed, and thirty arrive with 0.1 Mbps or nothing, which leaves a cover of 1.0. At 190 s fast viewers return. |
+| 220 to 246 | The feed pauses. The origin is restarted, a viewer and the tracker are frozen, and a newcomer arrives. |
+| 258 to 302 | For 30 s three viewers can reach only the trackers, and one of those is killed. |
 
-A promise that the record never tests counts as broken. Each run also doctors its own record in fifteen ways, such as one wrong hash or
+A promise that the record never tests counts as broken. Each run also doctors its own record in sixteen ways, such as one wrong hash or
 one picture 101 ms late, and fails unless the checker catches each. Stalls of the audit's own timer are reported, and excuse nothing.
 
 A segment is not owed if the origin was away for over 3 s of its delay, or if its disk was destroyed within 3 s of saving it. The
@@ -90,10 +92,13 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 12 | dbcc816 | All hold, with 22 of 3,916 missed: one each by 22 viewers, of whom 20 missed the same segment (finding C). The machine was again busy at low priority, with a load of about 50 on 32 cores. |
 | 13 | 26f1253 | **2 broken**, in 1 of 10,168 checks: `34.9 s: v20.1 played 29 at -1144 ms from its due time` (finding K). The rest hold, with none of 3,912 missed. The load was 42 to 51, mostly at low priority. |
 | 14 | 421d0a1 | All hold, with none of 3,981 missed. Every picture came 75 to 254 ms before it was due. The load was 46 to 49. |
+| 15 | 8b75be8 | The first with the last two acts. **3, 5 and 9 broken**, all in the pause, by findings L and O. The rest hold; 17 of 6,766 were missed, 15 of them by one viewer. |
+| 16 | 6f4497f | All hold, with 1 of 6,742 missed, by one of the poor crowd. Every picture came 47 to 254 ms before it was due. All 51 viewers said `off_air` through the pause, and played the first segment after it. The three stranded ones each reported 26 skips, all on time. The load was 57 at the end. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
-owed. The figures above are from the mended checker. The plan and the limits have never changed.
+owed. The figures above are from the mended checker. No limit has ever changed, and nor has the plan's first 220 s, but that the origin is now stopped at 230 s.
+The last two acts and row 9 came in 4a3b060. The third promise is judged both with them and without, so they buy no allowance.
 
 ## Findings
 
@@ -170,10 +175,11 @@ None of the four has an eviction, a violation or a viewer under 99%. So the rule
 quickest is never forgotten, so one near neighbour brings back the old rule for good. And a viewer that is choked from its first handshake now
 has to learn that from its manifests, unless later ones take twice as long. The new test fails without the change, and the explorer's slice passes with it.
 
-**J. Promises 2 and 5 can still break on an uplink of 15 kbit/s, just after an outage. Open.** This is
+**J. Promises 2 and 5 can still break on an uplink of 15 kbit/s, just after an outage.** This is
 [the authors' own finding](choked-uplinks.md), and we repeated it: at 84df7ad, 3 of 300 near copies of the explorer's seed 292 have a violation.
+After 7cff15a [they report none](off-air.md), on the runs that they tuned on. We did not repeat that.
 
-**K. A slow answer from the tracker makes a newcomer play early. Fixed in 421d0a1 if a tracker then answers promptly, and otherwise open.**
+**K. A slow answer from the tracker makes a newcomer play early. Partly fixed in 421d0a1, and the rest in 7cff15a.**
 A viewer cannot tell which leg of a round trip was slow, and so as never to be
 late it assumes the way back (`clock.ahead`). If the Hello waited instead, its clock is ahead by the whole wait, less 50 ms. It also plays 250 ms
 early on purpose, so a wait of over 0.8 s breaks the limit for segments of 1 s. It knew its doubt and asked again, but `play` did not wait for the answer, and the
@@ -186,13 +192,38 @@ segments 1,151 ms early, and one of 1.5 s plays two 1,701 ms early. The bytes an
 
 A newcomer whose first answer took over 0.5 s now asks again at once. While its doubt is over half a segment, it holds back its first picture, for up to half the delay
 from the last answer. The same script now passes at all three waits, and the new test fails without the change. That is the evidence for the fix. Run 14 adds
-little, since its record does not show whether a Hello waited. **The fix does not cover:**
+little, since its record does not show whether a Hello waited. **That fix did not cover these**, each of which now has a test in `peer/clock_test.go`:
 
 - **Trackers that fall silent again.** The viewer then starts on the vague time. With the script's tracker silent for 1, 2 or 3 s after its slow answer, and a delay of 8 s,
   all is well. Silent for 5 or 15 s, pictures are again 1,151 or 1,701 ms early.
 - **Three slow answers in a row**, as on a very long or jammed path. The viewer stops asking for a better time, and plays. This and the next are by reading alone.
 - **A time that turns vague later.** Only a first picture, or the first after the queue, is held back. And the bound of three is now on answers ever had, not on recent tries.
   So a viewer past its third, whose clock jumps and is then set by a slow answer, no longer asks again before its appointment, as it used to.
+
+Findings L to P come from reading every commit from 61066ad to 6f4497f, and from run 15. Each has a script that failed.
+
+**L. One lost Hello in a pause cost up to 29 segments. New in 7cff15a, and fixed in 6ba0279.** The viewer's belief in the pause lapsed, and it skipped at once
+everything since the pause began. A freeze of 4 s could do the same. In run 15 a viewer frozen for 9 s skipped 15 segments that were yet to be made, and said `off_air` while they were shown.
+
+**M. One bad tracker of two put a stranded viewer off air. Fixed in 6ba0279.** With the other tracker well, and the first dead or out of touch with the origin, it swung
+between `off_air` and `queued`, and reported skips 8 s late.
+
+**N. A viewer on a long path could wait for ever. New in 7cff15a, and partly fixed in 6ba0279.** After one round trip of 1.0 s, and the rest of 1.2 s, it had no picture in five
+minutes. It now starts. But it needs four round trips in a row within a tenth of the first, and with jitter those are rare. It is told `queued` meanwhile, with room to spare, against promise 3.
+
+| segment | round trips, drawn evenly | first picture at 6f4497f, of 20 scripted viewers: median | worst |
+| --- | --- | --- | --- |
+| 1 s | 1.0 to 1.5 s | 48 s | 97 s |
+| 250 ms | 300 to 450 ms | 43 s | 213 s |
+| 250 ms | 300 to 600 ms | 185 s | none in 10 minutes |
+
+**O. In a pause, a healthy viewer could take itself for choked. Fixed in 6f4497f.** No receipts come then, so two slow handshakes were enough. In run 15, while the tracker and a viewer were frozen, one dropped
+its 21 children and cut its upload from 1,112 to 296 kbit/s, and it and another were told `queued`. The record does not hold handshakes; a script with slow ones does the same.
+
+**P. A viewer that slept into a pause skipped before it asked. Partly fixed in 6f4497f.** Frozen for 25 s, it lost 18 segments, as it did at 61066ad. It now waits half a second for a tracker.
+If that first Hello is lost it still skips: 9 segments, after a freeze of 15 s. By our reading, so it does if the answer is slower, as when its socket must be opened again.
+
+We found no stampede or amplification. In the first 15 s of a pause a viewer says 5 Hellos to one tracker, or 12 among eight, and a Probe's answer is its own size and is charged for.
 
 ## Tests that their own authors had changed
 
@@ -210,6 +241,17 @@ little, since its record does not show whether a Hello waited. **The fix does no
 | The scheduler's cases, when three mechanisms were removed (825c3a0) | One case is gone, with the mechanism that it tested, so a viewer may now ask for a layer that it cannot finish. One is new, for the base from the origin. The rest are unchanged. |
 | Four audiences in `make test` (dc23806) | New, and eases nothing. Each limit taken from `targets.txt` is unchanged, and any violation fails it. It has 150 viewers for half the time, and omits three targets: `cup-final`'s worst 10 s and median join, and `herd`'s worst 1%. |
 | A slice of the fault explorer in `make test` (dc23806) | New, with the explorer's own thresholds. But **its ten seeds stop just before one that fails**: of seeds 11 to 30 at 9a6e759, 11 does, with an efficiency of 0.35 after healing. It guards against regressions, and does not show that the search is clean. |
+
+From 61066ad to 6f4497f, the explorer, the score and the scenarios did not change. We ran the old form of each of these tests on the new code:
+
+| test | verdict |
+| --- | --- |
+| A feed that stops | Stricter in most ways: four cases, two minutes, and no state but `off_air`. But it now lets the last two segments be skipped, even if only the encoder stops. The old form passes. |
+| An answer that waited at a frozen tracker | Stricter: the same waits, on either leg, with silences after. The old form passes. |
+| A newcomer whose parents are as new | The same assertions, with the newest segment in place of the flag. Read, not run: the flag is gone. |
+| The last of many parents is no witness (removed) | The old form fails, and rightly: it required skips in a true pause. The stranded viewer's test replaces it, and is stricter. |
+| A parent that speaks of newer segments (removed) | The old form fails. Its replacement needs a tracker or a choke, so it is **weaker where every tracker is silent**: the viewer then stays `off_air`, as [off-air.md](off-air.md) admits. |
+| A flood at top priority, whose honest children now send receipts | Sound. The old form fails, with 14 to 16 blocks of 20, but its children never sent the receipts that the protocol asks for. The limits are the same, and it fails under the same two edits to the defence as the old one did. |
 
 From 26f1253 to 421d0a1, that last commit is the only change to the product or its tests. It adds one test and alters none, and the explorer's slice passes with it.
 
