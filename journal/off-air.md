@@ -29,7 +29,8 @@ reversed: a viewer skips on the timetable *unless* it has asked and learned that
 - That holds for one delay from the Hello, since nothing made later can be due sooner. A viewer that cannot renew it goes back to skipping, until 30 s
   after the last segment that it knew of.
 
-What parents hold or advertise no longer comes into it, and the witnesses, the rumours and the bit are gone. On air it costs 8 bytes in a Hello and in its answer.
+What parents advertise no longer decides a skip, and the witnesses, the rumours and the bit are gone. If no tracker answers, a parent that offers the next manifest
+and fails to send it is still reason to say `queued`. On air it costs 8 bytes in a Hello and in its answer.
 
 | 300 near copies of seed 292 | runs with a violation |
 | --- | --- |

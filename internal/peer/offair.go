@@ -66,6 +66,21 @@ func (p *Peer) idleAndClear(now mesh.Time) bool {
 	return p.offAir(now) && q.took < chokeDelay && (p.intro.sent == q.sent || now-p.intro.sent < chokeDelay)
 }
 
+// leftOut reports whether, with no tracker to say otherwise, a parent that has served the
+// viewer offers the next manifest and has failed to send it. That is too little to skip
+// by, but enough not to tell the viewer that there is nothing to watch.
+func (p *Peer) leftOut() bool {
+	if !p.window.known() || p.intro.pausedAfter == p.newest() {
+		return false
+	}
+	for i := range members(p.window.at(p.window.next).holders[stream.ManifestPiece]) {
+		if q := &p.parents.all[i]; q.proven() && q.failures >= silenceCost {
+			return true
+		}
+	}
+	return false
+}
+
 // presumable reports whether to take it that segments are still being made on the
 // timetable. A feed that is known to have paused has left its timetable for good.
 func (p *Peer) presumable(now mesh.Time) bool {

@@ -50,7 +50,11 @@ func TestWhenTheFeedStopsTheViewerIsToldAndNothingIsSkipped(t *testing.T) {
 			if !slices.Equal(v.states, []mesh.State{mesh.OffAir}) {
 				t.Errorf("the viewer was told %v", v.states)
 			}
-			if slices.Contains(v.picture[:len(v.picture)-2], '0') || v.last != v.live().Seq {
+			played := v.picture
+			if v.parent(ann).gone { // and took with it blocks that were yet to be fetched
+				played = played[:len(played)-2]
+			}
+			if slices.Contains(played, '0') || v.last != v.live().Seq {
 				t.Errorf("the last segment was %d, but it played %q, up to %d", v.live().Seq, v.picture, v.last)
 			}
 		})
@@ -79,6 +83,22 @@ func TestAViewerThatIsLeftOutWhenTheBroadcastReturnsIsToldToWait(t *testing.T) {
 		v.run(v.show.Format.Delay)
 		v.wantState(mesh.Queued)
 		v.wantEverySkipOnTime(10 * time.Second)
+	}
+}
+
+func TestAParentThatSpeaksOfNewerSegmentsIsBelievedOnlyIfNoTrackerAnswers(t *testing.T) {
+	for noTracker, want := range map[bool]mesh.State{true: mesh.Queued, false: mesh.OffAir} {
+		v := watching(t, ann, bob, cat, dan)
+		v.offAir, v.noTracker = v.Now, noTracker
+		v.run(12 * time.Second)
+		v.wantState(mesh.OffAir)
+		for range 8 {
+			newer := wire.Holding{Seq: v.last + 1, Pieces: stream.Only(stream.ManifestPiece)}
+			v.Say(ann, &wire.Advert{Sent: wire.StampAt(v.Now), Holdings: []wire.Holding{newer}})
+			v.run(200 * time.Millisecond)
+		}
+		v.wantState(want)
+		v.wantUnbroken()
 	}
 }
 

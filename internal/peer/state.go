@@ -53,7 +53,7 @@ func (p *Peer) withoutNews(now mesh.Time) {
 		p.playout.offAirAt = min(now, p.intro.inquiry.next) // a Hello that goes unanswered is a bad sign
 	}
 	switch {
-	case now-p.playout.offAirAt < newsWait && !p.choked(now):
+	case now-p.playout.offAirAt < newsWait && !p.choked(now) && !p.leftOut():
 		if p.playout.started { // so many may be skipped before it hears that the broadcast is back
 			p.playout.blank = max(p.playout.blank, min(int(newsWait/p.window.format.Segment), mostBlank))
 		}
