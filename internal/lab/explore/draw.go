@@ -143,19 +143,20 @@ func (d dice) fault(s *scenario.Scenario) scenario.Event {
 }
 
 // heal brings in fast viewers, if those who remain cannot carry the base with ease.
+// If nobody remains it brings in one, or there would be nobody to show a recovery.
 func heal(s *scenario.Scenario, base, full float64) {
-	short := -s.Origin.UploadMbps
+	short, deserted := -s.Origin.UploadMbps, true
 	for _, v := range s.Plan().Audience {
 		if v.Exit == scenario.Stays {
-			short += healedCover * base
+			short, deserted = short+healedCover*base, false
 			if v.Class.Behaviour == scenario.Honest {
 				short -= v.Rates[0].Upload / mesh.Kbps / 1000
 			}
 		}
 	}
-	if short > 0 {
+	if short > 0 || deserted {
 		upload := round(4 * healedCover * base)
-		needed := math.Ceil(short / (upload - healedCover*base))
+		needed := max(math.Ceil(short/(upload-healedCover*base)), 1)
 		s.Classes = append(s.Classes, scenario.Class{
 			Name: "relief", Behaviour: scenario.Honest,
 			UploadMbps: scenario.Range{upload, upload}, DownloadMbps: scenario.Range{round(4 * full), round(4 * full)},
