@@ -52,6 +52,22 @@ func TestEveryChildHearsOfASegmentAtOnceButMayHaveOnlyWhatItIsOffered(t *testing
 	}
 }
 
+func TestManifestsAreRationedOnlyWhileTheUplinkIsBehind(t *testing.T) {
+	s := newStudio(t, 4)
+	crowd, seq := s.crowd(3), s.show.First
+	s.Announce(s.Now, s.show.Segment(seq))
+	s.Seeder.Spent(s.Now, int(s.upload))
+	for i, child := range crowd {
+		if s.Say(child, script.Ask(seq, 255, stream.ManifestPiece)); len(s.Refused(child)) != i/2 {
+			t.Errorf("child %d was refused %v", i, s.Refused(child))
+		}
+	}
+	s.Now += 2 * time.Second
+	if s.Say(crowd[2], script.Ask(seq, 255, stream.ManifestPiece)); len(script.Heard[*wire.Piece](s.Scene, crowd[2])) != 1 {
+		t.Error("the third is still refused")
+	}
+}
+
 func TestAChildIsOfferedOnlyTheLayersThatItWants(t *testing.T) {
 	s := newStudio(t, 4)
 	s.Say(ann, &wire.Subscribe{Stream: s.show.Tag(), Aim: 1})
