@@ -43,5 +43,7 @@ every other request, so the answer would come too late, and it needs a new messa
 - *Waiting longer for a handshake after a slow one* made no difference (59 of 336 hard runs failed, against 58). Nor did crediting the
   gauge with bytes that overtake a block (105 of 395, against 106).
 
-**Left.** A viewer cut to under about 20 kbit/s can have filled its queue before it notices, and then still loses up to ten seconds (seed 441).
+It has [since](fault-explorer.md#from-17-to-9) stopped answering handshakes too, stops dialling at the first sign, and keeps parents that seem to fail it.
+
+**Left, before that.** A viewer cut to under about 20 kbit/s can have filled its queue before it notices, and then still loses up to ten seconds (seed 441).
 One that joins at 80 kbit/s, believing that it has 640, can still be short of parents when the base is first owed (seeds 733 and 1936).

@@ -78,9 +78,9 @@ Tried without clear gain, and dropped: counting the origin's places by trust (64
 (62 of 237, against 65), capping the supply that a viewer will believe (65 of 237, against 59), and going back for fewer segments on
 joining (57 and 58 of 336, against 58).
 
-## Not met
+## From 44 to 17
 
-The goal is 2,000 clean seeds. `layermesh explore --from N --seeds M` gives:
+`layermesh explore --from N --seeds M` gives:
 
 | seeds | 3545051 | 1b26b97 | |
 | --- | --- | --- | --- |
@@ -107,6 +107,62 @@ reported a picture, in a spare bit of its reply, and that seed has no violation.
 Among those, **5922 gave a wrong answer**: in a mesh with half the upload that the base needs, a queued viewer whose parents
 had no newer manifest either said `off_air` for 2.5 s, and then reported three skips up to 3.6 s late. It is of the same family as 292 and 4389:
 neighbours' silence is poor evidence that a broadcast has stopped. A viewer now [asks a tracker instead](off-air.md), and none of the three has a violation.
+
+## From 17 to 9
+
+The hard set was now the 51 scenarios, of 116 that had failed before, that still failed at 61066ad in one of two runs. For each we printed, second by
+second, where the whole audience's upload went and how much of the base it held at each age. We expected upper layers given up too late,
+and mostly found other things. The counts are of hard runs on working trees; a difference under about 6 is noise.
+
+| cause | seeds | mend | failed runs, without and with |
+| --- | --- | --- | --- |
+| Shunned viewers dialled again and again. The handshakes took a third of a slow uplink and were not counted, so its estimate fell too | 1601, 5469 | The driver leaves them unanswered (6bd870f) | 57 and 45 of 102 |
+| A boaster was first with an opinion of the supply. Everyone repeated it, and read a cover in the thousands for seconds | 5393 | Believe at most twice what the parents' shares bear out (bf9a501) | 76 and 65 of 153 |
+| Uploads that were only guessed raised the tide as a slow crowd came | 809 | Count a guess as 1.5 base layers at most (cdf0348) | 75 and 65 of 153 |
+| At a cover of 2, a crowd went back for a whole delay of base | 4298 | That takes a cover of 4 (d98aaf8) | 77 and 65 of 153 |
+| A choked viewer went on shaking hands and dropped its last parents. A parent with stuck blocks kept its estimate for as long as it kept sending | 1860, 4653 | 148fa58, 9503104 | 55 and 40 of 95, with other trials |
+| When the fast vanished, the rest kept their aim and counted them as holders, and the origin sat idle on offers that nobody would take | 869, 5192 | Retreat when a third of the parents are quiet; offer more while idle (f955672, 99c0d64) | fewer viewers missed, in about as many runs |
+| A small origin, on its return, sent every child every manifest | 296 | It rations them while it is behind (8b75be8) | helps some runs; the seed still fails |
+| The origin spent over half its upload on upper layers while the base was late | 4683, 5551 | Two copies of the base for each of the rest, and more while it is taken late (85b5b98) | 102 and 85 of 190 |
+| Liars who share among themselves decline the origin's probes, which it takes for proof | 2835, 4248 | New children start doubted, and three must decline (8086e8b) | 85 and 83 of 190: fewer viewers missed, but see below |
+
+In all, on round trips that no tuning had used, **114 of 153 hard runs failed at 61066ad, and 44 after**. The named scenarios did not pay for it
+(`layermesh sim NAME --viewers 2000`, seed 1; [other changes](price-of-priority.md) came between, and `hostile` owes some of its gain to them).
+No viewer was under 99% in any.
+
+| efficiency | `cup-final` | the same at 10,000 | `base-only` | `overload` | `rough` | `hostile` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 61066ad | 0.936 | 0.934 | 0.769 | 0.783 | 0.906 | 0.839 |
+| 8086e8b | 0.936 | 0.936 | 0.771 | 0.780 | 0.906 | 0.854 |
+
+The worst 1% of `rough` fell, from 0.964 to 0.950. Tried and dropped:
+
+- *Copies of a layer in proportion to the origin's children who want it.* It gained little (69 and 65 of 153), and `base-only` fell from 0.772 to 0.758.
+- *Behaving as a tight mesh does whenever the base is late*: 91 of 153, against 54. Raising the cover at which a mesh counts as roomy was worse too.
+- *A last call*, offering every child the base blocks with few copies. Children who could have had them elsewhere took them, and young blocks waited.
+- Excusing the gauge for handshakes, raising a cut estimate faster, a lower first guess or first yield, and dialling as soon as a parent is quiet: no clear gain.
+
+Seeds 2280 and 2775 were faults of the draw. If nobody stays to the end, it now brings in one viewer with the relief (f4b501f). That changes 16 of
+the first 7,000 scenarios and removes no fault; all 16 pass.
+
+## Not met
+
+The goal is 2,000 clean seeds.
+
+| seeds | 61066ad | 8086e8b | |
+| --- | --- | --- | --- |
+| 1 to 2,000 | 17 fail (at 26f1253) | **9 fail** | the fixes were made against these and others up to 6,000 |
+| 6,001 to 7,000 | 12 fail | **5 fail** | run once, last of all |
+
+None of the 14 has a violation. Ten miss the base with upload to spare, three miss it after healing, and 6899 has low quality after healing.
+Five of the nine had passed at 26f1253. As far as we traced them:
+
+- **An origin that can send three copies** (296, 1175, 1353). In 1175 four liars hold its kept places, undoubted because they vouch for each
+  other, and whole segments are lost to everyone. Doubting newcomers may have made that seed worse: it favours whoever came first.
+  Drawing the probes evenly, and not by merit, nearly mended it and broke two others.
+- **An uplink cut to 18 kbit/s during an outage** (441), which now loses three segments and not thirteen.
+- **The fastest half vanishes, with a delay of 5.5 s** (869).
+- Not traced: 674, 1591 and 1801, where a few viewers miss the base just after an outage, and 122, a slow audience that is let out of the queue.
 
 `make test` runs seeds 1 to 18, and four that once failed. It stops there because 19 is marginal. Holding the base promise from a cover of
 1.25, as the README states it, and not from 2, failed 11 of the first 200 seeds and not 4 (at 1f4c172).

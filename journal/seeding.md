@@ -14,7 +14,7 @@ count of copies, and gives the whole uplink to the base when nobody wants more. 
 | **go on offering until a child declines** (c717c28) | 0.90; and 100% of the base in that hostile case. With four copies it rose from 0.75 to 0.83. |
 
 A child declines because it has the block already, so a refusal is the one piece of evidence that cannot be had by swallowing.
-A base block is offered until two decline.
+A base block was offered until two declined, and [now three](fault-explorer.md#from-17-to-9).
 
 **Whom it feeds.** Fast children give the best start, but speed is only a claim. The baseline kept the fastest claimants, and a few
 greedy viewers took every place. Three ways out were weighed:
