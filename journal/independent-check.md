@@ -2,13 +2,14 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in five minutes.
 
-**The latest run, at 6f4497f, passed: every promise checked holds, and 1 of 6,742 segments owed was missed.** It was made once, by someone
-who wrote none of the product. The run before it, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
+**The latest run, at ccb8ef6, passed: every promise checked holds, and none of 6,782 segments owed was missed.** It was made once, by someone
+who wrote none of the product. The run before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
 two were told the wrong state (O). Both are fixed.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
 it. Up to d8a65ed the third promise was broken (findings C and E). Two findings that the audit does not try are **only partly fixed**: on a long and
-jittery path a first picture can take minutes (N), and a viewer that sleeps into a pause can still lose video (P). Another, that distant viewers take
+jittery path a first picture can take minutes (N), and a viewer that sleeps into a pause can still lose video (P). One is **not fixed**: with no tracker, a liar in a pause can cost a viewer its place in a full mesh (Q).
+Another, that distant viewers take
 themselves for choked (I), is mostly fixed in simulation, and **has not been rechecked on real processes**.
 
 ## What is promised
@@ -26,7 +27,7 @@ themselves for choked (I), is mostly fixed in simulation, and **has not been rec
 | 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`. |
 
 Rows 1 to 5 are the README's five. The faults below test the rest: killing, pausing, cutting off or restarting a node may cost time,
-never a right answer.
+never a right answer. Row 4 allows what the README's "no gap" does not mention: in run 17 the numbers jumped by 3, 6 and 3, at the three restarts that lost both disk and receipt.
 
 ### Promised, but not checked by the audit
 
@@ -94,6 +95,7 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 14 | 421d0a1 | All hold, with none of 3,981 missed. Every picture came 75 to 254 ms before it was due. The load was 46 to 49. |
 | 15 | 8b75be8 | The first with the last two acts. **3, 5 and 9 broken**, all in the pause, by findings L and O. The rest hold; 17 of 6,766 were missed, 15 of them by one viewer. |
 | 16 | 6f4497f | All hold, with 1 of 6,742 missed, by one of the poor crowd. Every picture came 47 to 254 ms before it was due. All 51 viewers said `off_air` through the pause, and played the first segment after it. The three stranded ones each reported 26 skips, all on time. The load was 57 at the end. |
+| 17 | ccb8ef6 | Built at fb233af. All hold, with none of 6,782 missed. Every picture came 25 to 254 ms before it was due. All 51 viewers played the first segment after the pause, and the stranded ones reported every skip on time. Nobody was still queued 7 s after room returned. A second reading of the record, by a separate script, agreed on bytes, order and times. The load was 45 to 59. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
@@ -225,7 +227,22 @@ If that first Hello is lost it still skips: 9 segments, after a freeze of 15 s. 
 
 We found no stampede or amplification. In the first 15 s of a pause a viewer says 5 Hellos to one tracker, or 12 among eight, and a Probe's answer is its own size and is charged for.
 
+**Q. With no tracker, one lying parent in a pause can cost a viewer its place. New in ccb8ef6, and not fixed.** A parent that has served, and now offers a manifest that it does not send,
+has the viewer say `queued`. Nothing is skipped in the pause. But `admitted` takes anyone so told for a newcomer with nothing to lose, and sends it to the queue if the cover is under 1.18, not 1.13.
+A scripted viewer with upload for one base layer, at a cover of 1.16, was lied to for the last 3 s of a pause. It lost 32 of the 40 segments that followed; without the lie, or without
+that commit's change, it lost none. At covers of 1.22, 1.3 and 10 it lost none. It is told that it is queued, so none of the five promises breaks. The audit has no liars.
+
 ## Tests that their own authors had changed
+
+The last two changes were checked by a second reader:
+
+| test | verdict |
+| --- | --- |
+| The explorer's draw, which brings in a viewer if nobody stays (f4b501f) | At least as strict. We ran both forms of the 16 scenarios that differ in seeds 1 to 7,000. Each keeps every viewer and fault, and gains one viewer. Fourteen pass both ways, with the same least cover, and now have a recovery to show. Seeds 2280 and 2775 had failed only for having too few segments to score, and now pass. |
+| A feed that stops (ccb8ef6) | Stricter than at 61066ad. No skip is allowed while the parents live. The last two may be skipped only where a parent dies, which the old form did not try. |
+| A parent that speaks of newer segments (ccb8ef6) | Stricter than none, but **not the whole of the old test**. It has the old steps and assertions with no tracker, and fails without the change. With a live tracker it requires the opposite of the old form, and rightly: the pause is true. If a tracker confirms the pause and then dies, the viewer stays `off_air` whatever a parent offers, as we saw for a minute; no test covers that. The tests of `peer` also pass if any parent's bare offer is believed. |
+
+Those before them:
 
 | test | verdict |
 | --- | --- |
