@@ -47,5 +47,9 @@ decline is thin evidence. It now asks a second child (7dcf32f).
 
 Asking twice at once, as for the base, was as good with three copies, and with two fell from 0.60 to 0.48 (seed 1).
 
+Those runs still had the first price, which applied at the origin too and probably caught flooders there. **An origin of two copies among liars remains bad, and erratic.**
+Seeds 2 to 5 gave 0.42, 0.22, 0.40 and 0.40 at 61066ad, and 0.47, 0.12, 0.48 and 0.12 at 6f4497f, with the base held in all. No one commit or constant between
+them accounts for that. On the same seeds, `cup-final` with a 6 Mbit/s origin went from a mean of 0.910 to 0.888, which may be the cost of [favouring the base](fault-explorer.md).
+
 **Left.** The other four kinds of adversary are served as well as anyone, and take about 9% of the honest upload. A flooder that asks politely, at an
 ordinary priority, of a hundred parents would get a share from each. Nothing short of rewarding those who give can stop either.
