@@ -227,7 +227,7 @@ If that first Hello is lost it still skips: 9 segments, after a freeze of 15 s. 
 
 We found no stampede or amplification. In the first 15 s of a pause a viewer says 5 Hellos to one tracker, or 12 among eight, and a Probe's answer is its own size and is charged for.
 
-**Q. With no tracker, one lying parent in a pause can cost a viewer its place. New in ccb8ef6, and not fixed.** A parent that has served, and now offers a manifest that it does not send,
+**Q. With no tracker, one lying parent in a pause can cost a viewer its place. New in ccb8ef6, and since fixed.** A parent that has served, and now offers a manifest that it does not send,
 has the viewer say `queued`. Nothing is skipped in the pause. But `admitted` takes anyone so told for a newcomer with nothing to lose, and sends it to the queue if the cover is under 1.18, not 1.13.
 A scripted viewer with upload for one base layer, at a cover of 1.16, was lied to for the last 3 s of a pause. It lost 32 of the 40 segments that followed; without the lie, or without
 that commit's change, it lost none. At covers of 1.22, 1.3 and 10 it lost none. It is told that it is queued, so none of the five promises breaks. The audit has no liars.

@@ -170,7 +170,7 @@ func (p *Peer) admitted(now mesh.Time) bool {
 		rate := entryRate * math.Pow((min(a.cover, owedCover)-openCover)/(owedCover-openCover), 3) * min(brings, 1)
 		turn := float64(longestTurn) * (1 - brings/paysItsWay) * p.tide.lot * owedCover / a.cover
 		in = now-a.since > leastWait && (in || float64(now-a.fullAt) > turn || chance(rate) && p.tide.late < entryLateness)
-	case p.stats.State == mesh.Joining || p.stats.State == mesh.Queued:
+	case (p.stats.State == mesh.Joining || p.stats.State == mesh.Queued) && !p.resuming(now):
 		// It has no picture yet, so it loses nothing by thinking again.
 		in = in || !chance(withdrawRate*(withdrawCover-a.cover)) && (p.playout.dark < giveUp || p.roomy())
 	default:

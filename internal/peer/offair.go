@@ -81,6 +81,12 @@ func (p *Peer) leftOut() bool {
 	return false
 }
 
+// resuming reports whether the viewer was watching before a pause that has just ended.
+// Whatever it was told in the pause, it is no newcomer.
+func (p *Peer) resuming(now mesh.Time) bool {
+	return p.playout.started && p.playout.offAirAt > 0 && now-p.playout.offAirAt < 2*p.window.format.Delay
+}
+
 // presumable reports whether to take it that segments are still being made on the
 // timetable. A feed that is known to have paused has left its timetable for good.
 func (p *Peer) presumable(now mesh.Time) bool {

@@ -24,6 +24,15 @@ func (v *viewer) strand() {
 	}
 }
 
+// speakOfNewer has a parent advertise, for a while, a manifest that it never sends.
+func (v *viewer) speakOfNewer(addr mesh.Addr, d time.Duration) {
+	for range d / (200 * time.Millisecond) {
+		newer := wire.Holding{Seq: v.last + 1, Pieces: stream.Only(stream.ManifestPiece)}
+		v.Say(addr, &wire.Advert{Sent: wire.StampAt(v.Now), Holdings: []wire.Holding{newer}})
+		v.run(200 * time.Millisecond)
+	}
+}
+
 // wantEverySkipOnTime lets time pass, and checks that each segment is reported by when it is due.
 func (v *viewer) wantEverySkipOnTime(d time.Duration) {
 	v.T.Helper()
@@ -92,14 +101,22 @@ func TestAParentThatSpeaksOfNewerSegmentsIsBelievedOnlyIfNoTrackerAnswers(t *tes
 		v.offAir, v.noTracker = v.Now, noTracker
 		v.run(12 * time.Second)
 		v.wantState(mesh.OffAir)
-		for range 8 {
-			newer := wire.Holding{Seq: v.last + 1, Pieces: stream.Only(stream.ManifestPiece)}
-			v.Say(ann, &wire.Advert{Sent: wire.StampAt(v.Now), Holdings: []wire.Holding{newer}})
-			v.run(200 * time.Millisecond)
-		}
+		v.speakOfNewer(ann, 1600*time.Millisecond)
 		v.wantState(want)
 		v.wantUnbroken()
 	}
+}
+
+func TestAParentsWordInAPauseDoesNotCostAViewerItsPlace(t *testing.T) {
+	v := arriving(t, 1, 1.3)
+	v.run(40 * time.Second)
+	v.cover, v.offAir, v.noTracker = 1.16, v.Now, true
+	v.run(27 * time.Second)
+	v.speakOfNewer(ann, 3*time.Second)
+	v.show.First -= 30 // so that the next number is made now
+	v.offAir, v.noTracker = 0, false
+	v.run(40 * time.Second)
+	v.wantUnbroken()
 }
 
 func TestALongPauseCostsNothingToAViewerThatLosesItsLinkInIt(t *testing.T) {
