@@ -2,13 +2,15 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in five minutes.
 
-**The latest run, at ccb8ef6, passed: every promise checked holds, and none of 6,782 segments owed was missed.** It was made once, by someone
-who wrote none of the product. The run before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
+**The latest run, at 7b4ef4d, passed: every promise checked holds, and 1 of 6,742 segments owed was missed.** It was made once, by someone
+who wrote none of the product. The two runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
 two were told the wrong state (O). Both are fixed.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
 it. Up to d8a65ed the third promise was broken (findings C and E). Two findings that the audit does not try are **only partly fixed**: on a long and
-jittery path a first picture can take minutes (N), and a viewer that sleeps into a pause can still lose video (P). One is **not fixed**: with no tracker, a liar in a pause can cost a viewer its place in a full mesh (Q).
+jittery path a first picture can take minutes (N), and a viewer that sleeps into a pause can still lose video (P).
+A third, that a liar in a pause could cost a viewer its place (Q), is **fixed in 7b4ef4d**. The audit has no liars, so the evidence is scripted: the case that lost 32 segments now loses none,
+and nor do 192 variations of cover, parents, pause, lie and tracker, of which 100 lose some without the fix. The new test fails without it, and the test that now shares its helper keeps every step and assertion.
 Another, that distant viewers take
 themselves for choked (I), is mostly fixed in simulation, and **has not been rechecked on real processes**.
 
@@ -96,6 +98,7 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 15 | 8b75be8 | The first with the last two acts. **3, 5 and 9 broken**, all in the pause, by findings L and O. The rest hold; 17 of 6,766 were missed, 15 of them by one viewer. |
 | 16 | 6f4497f | All hold, with 1 of 6,742 missed, by one of the poor crowd. Every picture came 47 to 254 ms before it was due. All 51 viewers said `off_air` through the pause, and played the first segment after it. The three stranded ones each reported 26 skips, all on time. The load was 57 at the end. |
 | 17 | ccb8ef6 | Built at fb233af. All hold, with none of 6,782 missed. Every picture came 25 to 254 ms before it was due. All 51 viewers played the first segment after the pause, and the stranded ones reported every skip on time. Nobody was still queued 7 s after room returned. A second reading of the record, by a separate script, agreed on bytes, order and times. The load was 45 to 59. |
+| 18 | 7b4ef4d | All hold, with 1 of 6,742 missed. Every picture came 42 to 252 ms before it was due. All 51 viewers said `off_air` in the pause, and played the first segment after it. The three stranded ones each reported 27 skips, all on time. The numbers jumped only at the three restarts that lost both disk and receipt. A separate script agreed on bytes, order and times. The load was 44 at the start and 60 at the end. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
