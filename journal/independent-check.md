@@ -29,7 +29,7 @@ themselves for choked (I), is mostly fixed in simulation, and **has not been rec
 | 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`. |
 
 Rows 1 to 5 are the README's five. The faults below test the rest: killing, pausing, cutting off or restarting a node may cost time,
-never a right answer. Row 4 allows what the README's "no gap" does not mention: in run 17 the numbers jumped by 3, 6 and 3, at the three restarts that lost both disk and receipt.
+never a right answer. Row 4 allows the one gap that the README owns to: in run 17 the numbers jumped by 3, 6 and 3, at the three restarts that lost both disk and receipt.
 
 ### Promised, but not checked by the audit
 
@@ -44,7 +44,7 @@ never a right answer. Row 4 allows what the README's "no gap" does not mention: 
 | A hostile minority costs quality, not the picture; and each listed defence. | security | The authors' tests. Reading found two that did not hold (G and H). |
 | It works through NATs, delay and loss, and keeps to its upload. | transport, operating | `make test-netns` and the lab. The audit has none of these; see I. |
 | No slowness of a tracker makes a picture early. | protocol | The authors' tests. The audit freezes one twice, but its record does not show whether a Hello waited. |
-| Memory, disk and delay hold steady for the length of a match. | README, results | The authors' one [soak](soak.md), at aaddd30; the core has changed since. |
+| Memory, disk and delay hold steady for the length of a match. | README, results | The authors' [soaks](soak.md), the latest at 6ba0279. |
 | Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. Introduction gained a flag in 26f1253, also within version 1; an older viewer reads it as nine more hours to wait. 7cff15a made it version 2. |
 | Limits and duties on the wire; renewed certificates; the census; browsers, video and the encoder; the swarm; every figure. | protocol, transport, operating, video, swarm, results | The authors' tests and runs alone. |
 
@@ -230,8 +230,8 @@ If that first Hello is lost it still skips: 9 segments, after a freeze of 15 s. 
 
 We found no stampede or amplification. In the first 15 s of a pause a viewer says 5 Hellos to one tracker, or 12 among eight, and a Probe's answer is its own size and is charged for.
 
-**Q. With no tracker, one lying parent in a pause can cost a viewer its place. New in ccb8ef6, and since fixed.** A parent that has served, and now offers a manifest that it does not send,
-has the viewer say `queued`. Nothing is skipped in the pause. But `admitted` takes anyone so told for a newcomer with nothing to lose, and sends it to the queue if the cover is under 1.18, not 1.13.
+**Q. With no tracker, one lying parent in a pause can cost a viewer its place. New in ccb8ef6, and fixed in 7b4ef4d.** A parent that has served, and now offers a manifest that it does not send,
+has the viewer say `queued`. Nothing is skipped in the pause. But `admitted` took anyone so told for a newcomer with nothing to lose, and sent it to the queue if the cover was under 1.18, not 1.13.
 A scripted viewer with upload for one base layer, at a cover of 1.16, was lied to for the last 3 s of a pause. It lost 32 of the 40 segments that followed; without the lie, or without
 that commit's change, it lost none. At covers of 1.22, 1.3 and 10 it lost none. It is told that it is queued, so none of the five promises breaks. The audit has no liars.
 

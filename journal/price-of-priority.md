@@ -51,5 +51,7 @@ Those runs still had the first price, which applied at the origin too and probab
 Seeds 2 to 5 gave 0.42, 0.22, 0.40 and 0.40 at 61066ad, and 0.47, 0.12, 0.48 and 0.12 at 6f4497f, with the base held in all. No one commit or constant between
 them accounts for that. On the same seeds, `cup-final` with a 6 Mbit/s origin went from a mean of 0.910 to 0.888, which may be the cost of [favouring the base](fault-explorer.md).
 
-**Left.** The other four kinds of adversary are served as well as anyone, and take about 9% of the honest upload. A flooder that asks politely, at an
+**Result.** With the other changes up to 6f4497f, the whole scenario gives 0.818 at 200,000 (seed 301), and 0.860 at 10,000, where it was 0.821.
+
+**Left.** At 200,000 an upper layer still goes missing for everyone now and then, and we have not traced it there. The other four kinds of adversary are served as well as anyone, and take about 9% of the honest upload. A flooder that asks politely, at an
 ordinary priority, of a hundred parents would get a share from each. Nothing short of rewarding those who give can stop either.

@@ -21,8 +21,9 @@ second by 10% and 4 MB for memory, 10% and 4 for open files, 5% for disk, 10 s f
 | before aaddd30 | 80 s | Tried the harness, and was stopped. With both broadcasts at 4 Mbps it took over five cores. |
 | aaddd30 | 105 minutes | **Passes.** |
 | ba1971f | 215 s | Tried the verdict. It fails, as it should: the origin's two minutes of history were still filling. |
+| 6ba0279 | 105 minutes | **Passes**, beside simulations that filled the machine. The swarm no longer grew; Chromium gained 25 MB. |
 
-## What grew
+## What grew, at aaddd30
 
 - **The demo's record**, found by reading. Its viewers kept 8 bytes for each segment, which nothing read, and they no longer do. The
   emulated origin's logbook still grows by ten lines a second. It belongs to the lab, and is left out of the disk's figure.
@@ -41,4 +42,4 @@ page's Go held them until its own collector ran. These are 840 visitors in seven
 | before, two runs | 314 and 271 | 54 and 36 |
 | letting go at once (c648e23), one run | 203 | 0 |
 
-That change came after the soak began, so the soak does not include it.
+That change came after the soak began, so only the second soak includes it.
