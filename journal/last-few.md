@@ -57,7 +57,7 @@ The first 25 s of a steep ramp into a tight mesh swing, with a period of about 1
 reading overshoots, and they all come back. No scenario scores that time, but a real audience would see it. Part of it is physical: a mesh
 that grows by a seventh each second, with a cover of 1.3, really is short, since newcomers give nothing at first.
 
-The table is `base-only` with 1,000 viewers arriving in 30 s, unknown rates and a rough network, scored from 12 s: the base on time, over two to four seeds.
+The table is `base-only` with 1,000 viewers arriving in 30 s, unknown rates and a rough network, scored from 12 s: the base on time, over two to four seeds. Only the last row was committed.
 
 | | | |
 | --- | --- | --- |

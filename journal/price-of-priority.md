@@ -9,7 +9,7 @@ first minute and 6.5 by the end of the second, and three quarters of it came ove
 links on which it had not been found out. The rule was to ask for eight fair shares, and a slow parent hardly holds that much. So a flooder could
 take everything that one had, ahead of its other children, and such links only accumulated.
 
-**Options.** A short `hostile` with a 60 Mbit/s origin, 120 s long, at 4,000 viewers and seed 1, on working trees after 61066ad.
+**Options.** None of the losers was committed. A short `hostile` with a 60 Mbit/s origin, 120 s long, at 4,000 viewers and seed 1, on working trees after 61066ad.
 
 | | kbit/s to a flooder, at the end | efficiency |
 | --- | --- | --- |

@@ -46,10 +46,6 @@ const (
 	spareRank  = 1000
 	probeAge   = 0.25
 	verdictAge = 0.45
-	// A child may decline for reasons of its own. So an origin with copies to spare
-	// asks a second one about the other layers too, after their third copies.
-	recheckProof = 2
-	recheckRank  = 2.9
 	// doubtGain is the weight of one such verdict. A new child starts at firstDoubt,
 	// or a liar would gain by being replaced with another.
 	doubtGain  = 0.2
@@ -57,6 +53,10 @@ const (
 	// A base block that is still being taken after that is late. It no longer waits for
 	// one child at a time, and gets lateFavour times the copies of a young one.
 	lateFavour = 6
+	// A child may decline for reasons of its own. So an origin with copies to spare
+	// asks a second one about the other layers too, after their third copies.
+	recheckProof = 2
+	recheckRank  = 2.9
 )
 
 // seed follows the offers made of one segment's pieces.

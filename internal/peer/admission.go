@@ -50,8 +50,8 @@ const (
 	heavyBurden = 0.2
 	// Under baseOnlyCover nobody takes more than the base, since others may be waiting.
 	baseOnlyCover = 1.35
-	// For wariness after a mesh was full, any cover under waryCover is treated as no more
-	// than that: it is high only because those who bring least have yet to come back.
+	// For wariness after a mesh was full, nobody hurries or takes a second layer on a cover
+	// under waryCover: it is high only because those who bring least have yet to come back.
 	wariness  = 10 * time.Second
 	waryCover = 2.2
 	// paysItsWay is the upload, in base layers, at which a viewer brings as much

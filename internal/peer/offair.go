@@ -18,13 +18,15 @@ const (
 	newsWait = 1500 * time.Millisecond
 	// firstWait is as much of that as a skip can wait, and still be reported in time.
 	firstWait = 500 * time.Millisecond
+	// resumeDelays covers the wait for a picture after a pause, and as much again for a safe start.
+	resumeDelays = 2
 )
 
 // inquiry is the latest Hello that is known to have got out.
 type inquiry struct {
 	sent mesh.Time
-	next mesh.Time // when the one after it was sent, or is to be
-	took time.Duration
+	next mesh.Time     // when the one after it was sent, or is to be
+	took time.Duration // until the first answer
 }
 
 // newest returns the newest segment that the viewer knows to have been made.
@@ -84,7 +86,7 @@ func (p *Peer) leftOut() bool {
 // resuming reports whether the viewer was watching before a pause that has just ended.
 // Whatever it was told in the pause, it is no newcomer.
 func (p *Peer) resuming(now mesh.Time) bool {
-	return p.playout.started && p.playout.offAirAt > 0 && now-p.playout.offAirAt < 2*p.window.format.Delay
+	return p.playout.started && p.playout.offAirAt > 0 && now-p.playout.offAirAt < resumeDelays*p.window.format.Delay
 }
 
 // presumable reports whether to take it that segments are still being made on the

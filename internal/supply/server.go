@@ -35,8 +35,8 @@ const (
 	// flood gets only what nobody else wants, whatever priority it claims.
 	fairGreed    = 4
 	greedPenalty = 40
-	// Priority is not free, or all would claim the most. Above dearPriority, which few
-	// honest requests reach, each priceStep counts the block against its child once more.
+	// Priority is not free, or all would claim the most. Above dearPriority, which honest
+	// viewers reach only for a rare or old block, each priceStep counts it against them once more.
 	dearPriority = 150
 	priceStep    = 25
 	// settling is how long a new child may be catching up, and so is not typical.
