@@ -74,7 +74,9 @@ func (p *Peer) missManifest(now mesh.Time, i int, advert mesh.Time) {
 func (p *Peer) timeHandshake(now mesh.Time, to mesh.Addr, took time.Duration) {
 	c := &p.choke
 	c.quickest = min(cmp.Or(c.quickest, took), took)
-	p.witness(now, to, took > max(slowDial, 2*c.quickest) && !p.idleAndClear(now))
+	// In a pause no receipts show that the uplink is clear, but the answers to Hellos do.
+	idle := p.belief(now) == paused && now-p.inquiry.unanswered < chokeDelay
+	p.witness(now, to, took > max(slowDial, 2*c.quickest) && !idle)
 }
 
 // witness notes whether something small was held up on its way to a node. If that

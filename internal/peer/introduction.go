@@ -24,11 +24,8 @@ const (
 type introduction struct {
 	nonce       uint64
 	sent        mesh.Time
-	first       mesh.Time   // when the first Hello to be answered was sent
-	newest      stream.Mark // that any tracker has named
-	pausedAfter stream.Mark // by a tracker's own word, and not just its silence
-	noticed     mesh.Time   // when it found that the next was overdue
-	inquiry     inquiry
+	first       mesh.Time     // when the first Hello to be answered was sent
+	newest      stream.Mark   // that any tracker has named
 	tracker     int           // the last one asked; they are taken in turn
 	tries       int           // since the viewer last had no need of a tracker
 	earliest    mesh.Time     // of the next Hello
@@ -38,15 +35,15 @@ type introduction struct {
 
 // visitTracker says Hello if the viewer needs contacts or the time, or is expected.
 func (p *Peer) visitTracker(now mesh.Time) {
-	in := &p.intro
+	in, q := &p.intro, &p.inquiry
 	overdue := p.overdue(now)
-	if overdue && !p.overdue(in.sent) {
-		in.tries, in.earliest, in.noticed = 0, now, now // it must know before the segment falls due
+	if overdue && !p.hasAsked() {
+		in.tries, in.earliest, q.began = 0, now, now // it must know before the segment falls due
 	}
-	if overdue && in.sent == in.inquiry.next && in.sent != in.inquiry.sent {
+	if overdue && in.sent == q.unanswered {
 		in.earliest = min(in.earliest, in.sent+firstRetry) // one lost Hello must not end a pause
 	}
-	needy := overdue || p.offAir(now) || !p.clock.set || p.lonely(now) || p.unsureOfTime()
+	needy := p.belief(now) != onAir || !p.clock.set || p.lonely(now) || p.unsureOfTime()
 	expected := now >= in.appointment
 	if !needy && !expected {
 		in.tries = 0
@@ -55,9 +52,7 @@ func (p *Peer) visitTracker(now mesh.Time) {
 		return
 	}
 
-	if in.sent == in.inquiry.sent {
-		in.inquiry.next = now
-	}
+	q.unanswered = min(q.unanswered, now)
 	in.nonce, in.sent, in.tracker = p.rng.Uint64(), now, (in.tracker+1)%p.cfg.Trackers
 	m := wire.Hello{
 		Stream: p.tag, Nonce: in.nonce, Upload: p.upload(), First: !p.clock.set,
@@ -102,9 +97,9 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if !p.clock.set {
 		in.first, p.admission.since = in.sent, in.sent
 	}
-	p.helloGotOut(now)
+	p.helloGotOut()
 	if p.overdue(in.sent) && m.Newest == p.newest() {
-		in.pausedAfter = m.Newest
+		p.inquiry.pausedAfter = m.Newest
 	}
 	if p.clock.observe(in.sent, now, m.Time); p.clock.readings == 1 && now-in.sent > slowAnswer {
 		in.earliest = now // the tracker is back, and the time that it gave is vague

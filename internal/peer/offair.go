@@ -18,15 +18,49 @@ const (
 	newsWait = 1500 * time.Millisecond
 	// firstWait is as much of that as a skip can wait, and still be reported in time.
 	firstWait = 500 * time.Millisecond
-	// resumeDelays covers the wait for a picture after a pause, and as much again for a safe start.
-	resumeDelays = 2
+	// mostPresumed is how long after the last known segment a viewer can be cutOff.
+	mostPresumed = 30 * time.Second
 )
 
-// inquiry is the latest Hello that is known to have got out.
+// belief is what a viewer makes of the segment after the newest that it knows of.
+type belief int
+
+const (
+	onAir   belief = iota // it is not overdue
+	asking                // it is, and an answer may yet come
+	paused                // a Hello got out since, and no tracker named it
+	cutOff                // nobody answers, so it is taken to be made, and is skipped when due
+	unknown               // nobody answers, and there is no timetable left to skip by
+)
+
+// inquiry is the evidence for a belief.
 type inquiry struct {
-	sent mesh.Time
-	next mesh.Time     // when the one after it was sent, or is to be
-	took time.Duration // until the first answer
+	woke        mesh.Time   // when the viewer last came out of a freeze
+	began       mesh.Time   // when it found that it had to ask
+	gotOut      mesh.Time   // when it sent the latest Hello to be answered
+	unanswered  mesh.Time   // when it sent the one after that, or Never
+	pausedAfter stream.Mark // by a tracker's own word, which ends the timetable for good
+}
+
+// belief weighs the evidence. A segment made since the viewer last asked, or woke, cannot
+// be due for a delay, and no earlier one is owed a prompt skip. So it can wait that long.
+func (p *Peer) belief(now mesh.Time) belief {
+	q, newest, delay := &p.inquiry, p.newest(), p.window.format.Delay
+	switch {
+	case !p.window.known() && p.clock.set && newest.Due < q.gotOut+p.clock.ahead() && now-p.joined > earlyWait:
+		return paused // with no manifest to go by, only once all that was made is past due
+	case !p.overdue(now):
+		return onAir
+	case !p.hasAsked() || now-q.began < firstWait:
+		return asking
+	case p.overdue(q.gotOut) && (now-max(q.gotOut, q.woke) < delay || now-q.unanswered < newsWait):
+		return paused
+	case now-q.woke < delay:
+		return asking
+	case q.pausedAfter != newest && now < p.playTime(newest.Due)+mostPresumed:
+		return cutOff
+	}
+	return unknown
 }
 
 // newest returns the newest segment that the viewer knows to have been made.
@@ -44,56 +78,14 @@ func (p *Peer) overdue(at mesh.Time) bool {
 	return p.window.known() && p.clock.set && p.playTime(p.newest().Due+f.Segment)-at < time.Duration((1-starvedAfter)*float64(f.Delay))
 }
 
-// offAir reports whether the broadcast has stopped. A segment made since the viewer
-// last asked cannot be due for a delay, so the answer holds for that long, or if
-// need be until it has asked again.
-func (p *Peer) offAir(now mesh.Time) bool {
-	q := p.intro.inquiry
-	if !p.window.known() {
-		return p.clock.set && p.intro.newest.Due < q.sent+p.clock.ahead() && now-p.joined > earlyWait
+// hasAsked reports whether the viewer has said Hello since then, and since it woke.
+func (p *Peer) hasAsked() bool { return p.overdue(p.intro.sent) && p.intro.sent >= p.inquiry.woke }
+
+// noticeFreeze goes by the viewer's own timer. In a shorter freeze, no answer is missed.
+func (p *Peer) noticeFreeze(now mesh.Time) {
+	if now-p.nextTick > newsWait {
+		p.inquiry.woke = now
 	}
-	return p.overdue(q.sent) && (p.intro.sent == q.sent || now < max(q.sent+p.window.format.Delay, q.next+newsWait))
-}
-
-// asking reports whether the viewer has only just noticed that a segment is overdue. If
-// it was frozen, that segment is already due, and may be one that has yet to be made.
-func (p *Peer) asking(now mesh.Time) bool {
-	return p.cfg.Trackers > 0 && p.newest().Seq < p.window.next && (!p.overdue(p.intro.sent) || now < p.intro.noticed+firstWait)
-}
-
-// idleAndClear reports whether the broadcast has stopped, and the uplink is known to be
-// clear. No receipts say so then, but the answer to the latest Hello does.
-func (p *Peer) idleAndClear(now mesh.Time) bool {
-	q := p.intro.inquiry
-	return p.offAir(now) && q.took < chokeDelay && (p.intro.sent == q.sent || now-p.intro.sent < chokeDelay)
-}
-
-// leftOut reports whether, with no tracker to say otherwise, a parent that has served the
-// viewer offers the next manifest and has failed to send it. That is too little to skip
-// by, but enough not to tell the viewer that there is nothing to watch.
-func (p *Peer) leftOut() bool {
-	if !p.window.known() || p.intro.pausedAfter == p.newest() {
-		return false
-	}
-	for i := range members(p.window.at(p.window.next).holders[stream.ManifestPiece]) {
-		if q := &p.parents.all[i]; q.proven() && q.failures >= silenceCost {
-			return true
-		}
-	}
-	return false
-}
-
-// resuming reports whether the viewer was watching before a pause that has just ended.
-// Whatever it was told in the pause, it is no newcomer.
-func (p *Peer) resuming(now mesh.Time) bool {
-	return p.playout.started && p.playout.offAirAt > 0 && now-p.playout.offAirAt < resumeDelays*p.window.format.Delay
-}
-
-// presumable reports whether to take it that segments are still being made on the
-// timetable. A feed that is known to have paused has left its timetable for good.
-func (p *Peer) presumable(now mesh.Time) bool {
-	newest := p.newest()
-	return !p.offAir(now) && p.intro.pausedAfter != newest && now < p.playTime(newest.Due)+mostPresumed
 }
 
 // followHello sends the parents something that they must answer. The tracker may have
@@ -117,16 +109,10 @@ func (p *Peer) onProbe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		return p.server.Echo(now, from, m)
 	}
 	if m.Nonce == p.intro.nonce && m.Nonce != 0 {
-		p.helloGotOut(now)
+		p.helloGotOut()
 	}
 	return nil
 }
 
 // helloGotOut notes an answer to the latest Hello, or to the probes that followed it.
-func (p *Peer) helloGotOut(now mesh.Time) {
-	in := &p.intro
-	if in.inquiry.sent != in.sent {
-		in.inquiry.took = now - in.sent
-	}
-	in.inquiry.sent, in.inquiry.next = in.sent, in.earliest
-}
+func (p *Peer) helloGotOut() { p.inquiry.gotOut, p.inquiry.unanswered = p.intro.sent, mesh.Never }

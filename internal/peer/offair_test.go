@@ -259,3 +259,46 @@ func TestHandshakesThatWaitAtARelayInAPauseAreNotAChokedUplink(t *testing.T) {
 		t.Errorf("it was told %v, and its upload went from %.0f to %.0f", v.states, before, least)
 	}
 }
+
+func TestAViewerThatSleepsIntoAPauseLosesNothingIfAnyoneAnswersWithinADelay(t *testing.T) {
+	for name, wake := range map[string]func(*viewer){
+		"one Hello is lost":        func(v *viewer) { v.choke(300 * time.Millisecond) },
+		"its link comes up slowly": func(v *viewer) { v.choke(4 * time.Second) },
+		"only parents answer":      func(v *viewer) { v.noTracker = true; v.choke(2 * time.Second) },
+		"it nods off again":        func(v *viewer) { v.choke(time.Second); v.Now += 9 * time.Second; v.choke(time.Second) },
+		"one tracker of four lives": func(v *viewer) {
+			v.Hear = func(f script.Sent) {
+				if f.To == mesh.Tracker(0) {
+					v.answer(f)
+				}
+			}
+		},
+	} {
+		for _, awake := range []time.Duration{time.Second, 6 * time.Second} {
+			for frozen := 3 * time.Second; frozen < 30*time.Second; frozen += 4 * time.Second {
+				v := newViewer(t, ann, bob, cat, dan)
+				v.trackers = 4
+				v.join(10).run(20 * time.Second)
+				v.offAir, v.noTracker = v.Now, true // so that no tracker confirms it beforehand
+				v.run(awake)
+				v.Now, v.noTracker = v.Now+frozen, false
+				wake(v)
+				if v.run(20 * time.Second); v.last > v.live().Seq {
+					t.Errorf("frozen for %v, %v into the pause, and %s: %d were skipped", frozen, awake, name, v.last-v.live().Seq)
+				}
+			}
+		}
+	}
+}
+
+func TestAViewerThatWakesCutOffReportsInTimeWhatIsMadeFromThenOn(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.strand()
+	v.Now, v.Hear = v.Now+10*time.Second, nil
+	first := v.show.Segment(v.live().Seq + 1)
+	if v.runUntil(first.Due); v.last < first.Seq {
+		t.Fatalf("it has reported up to %d, and %d is due", v.last, first.Seq)
+	}
+	v.wantEverySkipOnTime(10 * time.Second)
+	v.wantState(mesh.Queued)
+}

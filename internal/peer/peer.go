@@ -113,6 +113,7 @@ type Peer struct {
 	stats            Stats
 
 	intro      introduction
+	inquiry    inquiry
 	clock      clock
 	parents    parents
 	dials      []dial
@@ -148,6 +149,7 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player Player, rng *rand.R
 		up: up, server: server, down: newDownlink(now, cfg.Download),
 		joined: now, nextTick: now, dialCredit: freeDials,
 		intro:     introduction{appointment: mesh.Never, earliest: now, tracker: rng.IntN(max(cfg.Trackers, 1))},
+		inquiry:   inquiry{unanswered: mesh.Never},
 		parents:   parents{wanted: leastParents},
 		admission: admission{since: now},
 		tide:      newTide(now, rng),
@@ -160,6 +162,7 @@ func (p *Peer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if p.left {
 		return
 	}
+	p.noticeFreeze(now)
 	p.down.checkTimer(now, p.nextTick)
 	p.down.arrived(now, f)
 	if from.IsTracker() {
@@ -233,6 +236,7 @@ func (p *Peer) Wake(now mesh.Time) {
 	if p.left {
 		return
 	}
+	p.noticeFreeze(now)
 	if now >= p.playout.at {
 		p.play(now)
 	}

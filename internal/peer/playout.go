@@ -13,9 +13,6 @@ const (
 	playLead = 250 * time.Millisecond
 	// tooLate is how long after it is due a segment is skipped even if whole.
 	tooLate = 30 * time.Millisecond
-	// mostPresumed is how long a viewer that can ask nobody goes on reporting
-	// skips, on the presumption that the broadcast carries on without it.
-	mostPresumed = 30 * time.Second
 	// startPatience is how long, in delays, a viewer that has been let in waits for
 	// a safe start. After that it takes any.
 	startPatience = 1.15
@@ -65,7 +62,7 @@ func (p *Peer) nextDue(now mesh.Time) (due mesh.Time, sure bool) {
 		}
 	}
 	newest := p.newest()
-	made := newest.Seq >= w.next || p.presumable(now)
+	made := newest.Seq >= w.next || p.belief(now) == cutOff
 	// Nothing signed vouches for it, so no tracker may make skips come faster than segments do.
 	hasty := time.Duration(w.next-held)*w.format.Segment > now-p.playout.fedAt+w.format.Delay
 	return newest.Due + time.Duration(int32(w.next-newest.Seq))*w.format.Segment, p.playout.started && made && !hasty
@@ -81,9 +78,6 @@ func (p *Peer) play(now mesh.Time) {
 		due, sure := p.nextDue(now)
 		if at := p.playTime(due); now < at {
 			p.playout.at = at
-			return
-		}
-		if p.playout.started && p.asking(now) {
 			return
 		}
 		if !sure {

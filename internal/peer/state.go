@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
 )
 
 // What the viewer is told.
@@ -18,6 +19,8 @@ const (
 	// is no room for it, whatever the peer is trying meanwhile. A picture takes back
 	// only one of them, so that a lucky one does not start the count again.
 	mostBlank = 7
+	// resumeDelays covers the wait for a picture after a pause, and as much again for a safe start.
+	resumeDelays = 2
 )
 
 // takeStock notes how a segment went, and tells the viewer where it stands.
@@ -48,9 +51,13 @@ func (p *Peer) takeStock(now mesh.Time, layers, aim int) {
 // withoutNews tells a viewer why no segment is falling due. If the broadcast has not
 // stopped, the mesh has no way to reach it, and after a while it is told that it has to wait.
 func (p *Peer) withoutNews(now mesh.Time) {
+	belief := p.belief(now)
+	if belief == asking {
+		return
+	}
 	p.playout.idleAt = now
-	if p.offAir(now) {
-		p.playout.offAirAt = min(now, p.intro.inquiry.next) // a Hello that goes unanswered is a bad sign
+	if belief == paused {
+		p.playout.offAirAt = min(now, p.inquiry.unanswered) // a Hello that goes unanswered is a bad sign
 	}
 	switch {
 	case now-p.playout.offAirAt < newsWait && !p.choked(now) && !p.leftOut():
@@ -61,6 +68,27 @@ func (p *Peer) withoutNews(now mesh.Time) {
 	case p.tide.aim == 0 || now-p.joined > longestJoin:
 		p.setState(now, mesh.Queued)
 	}
+}
+
+// leftOut reports whether, with no tracker to say otherwise, a parent that has served the
+// viewer offers the next manifest and has failed to send it. That is too little to skip
+// by, but enough not to tell the viewer that there is nothing to watch.
+func (p *Peer) leftOut() bool {
+	if !p.window.known() || p.inquiry.pausedAfter == p.newest() {
+		return false
+	}
+	for i := range members(p.window.at(p.window.next).holders[stream.ManifestPiece]) {
+		if q := &p.parents.all[i]; q.proven() && q.failures >= silenceCost {
+			return true
+		}
+	}
+	return false
+}
+
+// resuming reports whether the viewer was watching before a pause that has just ended.
+// Whatever it was told in the pause, it is no newcomer.
+func (p *Peer) resuming(now mesh.Time) bool {
+	return p.playout.started && p.playout.offAirAt > 0 && now-p.playout.offAirAt < resumeDelays*p.window.format.Delay
 }
 
 // hadItsChance reports whether a skip now says anything about the mesh. The
