@@ -2,7 +2,8 @@ package peer
 
 // A tracker's answer puts the origin's time between two bounds, a round trip apart.
 // A picture may be up to a segment early, but not late. So bounds that are closer
-// than a segment always leave a right time to play, and wider ones do not.
+// than a segment always leave a right time to play. With wider ones the viewer has to
+// judge which way is the longer, and in doubt it would rather be early.
 
 import (
 	"time"
@@ -13,10 +14,14 @@ import (
 const (
 	// clockTries bounds the asking for a better time, when the one in hand will do.
 	clockTries = 3
-	// A queue comes and goes, but distance does not. If steadyTrips round trips in a row
-	// are within tripSpread of the first, the path is long, and no answer will be quicker.
-	steadyTrips = 4
-	tripSpread  = 0.1
+	// A queue comes and goes, but distance does not. Bounds that are still too wide after
+	// enoughTrips answers and settling are put down to a long path, and the viewer plays.
+	// It goes on asking until mostTrips, in case it was a queue after all.
+	enoughTrips = 4
+	settling    = 8 * time.Second
+	mostTrips   = 12
+	// A queue that never empties is taken to hide up to hiddenQueue times what it varies by.
+	hiddenQueue = 10
 	// drift is the most by which two clocks are taken to part, as a divisor of
 	// the time passed: 100 parts in a million.
 	drift = 10_000
@@ -35,54 +40,68 @@ type clock struct {
 	measuredAt  mesh.Time
 
 	// Since either clock last jumped:
-	readings, steady int
-	closest          time.Duration // that the bounds have been
-	usual            time.Duration // the first of the steady round trips
+	since    mesh.Time
+	readings int
+	closest  time.Duration // that the bounds have been
+	usual    time.Duration // the mean of recent answers' earlier bounds
+	freshest time.Duration // the estimate, if the freshest manifest took no time to come
 }
 
 // observe takes in that the origin's clock showed t between sent and now.
 func (c *clock) observe(sent, now, t mesh.Time) {
 	least, most := t-now, t+time.Millisecond-sent
-	trip := most - least
-	if slack := (now - c.measuredAt) / drift; c.set && c.least-slack <= most && c.most+slack >= least {
-		least, most = max(least, c.least-slack), min(most, c.most+slack)
-	} else {
-		*c = clock{set: true, closest: trip}
+	slack := (now - c.measuredAt) / drift
+	if !c.set || c.least-slack > most || c.most+slack < least {
+		*c, slack = clock{set: true, least: least, most: most, since: sent, closest: most - least, freshest: least}, 0
 	}
-	if c.steady < steadyTrips && (trip-c.usual).Abs() > time.Duration(tripSpread*float64(c.usual)) {
-		c.steady, c.usual = 0, trip
-	}
-	c.steady, c.closest = c.steady+1, min(c.closest, most-least)
-	c.least, c.most, c.measuredAt, c.readings = least, most, now, c.readings+1
+	c.least, c.most = max(least, c.least-slack), min(most, c.most+slack)
+	c.measuredAt, c.readings, c.closest = now, c.readings+1, min(c.closest, c.most-c.least)
+	c.usual += (least - c.usual) / time.Duration(min(c.readings, mostTrips))
 }
+
+// sawMade takes in that a segment made at t, by the origin's clock, has arrived.
+func (c *clock) sawMade(now, t mesh.Time) { c.freshest = max(c.freshest, t-now) }
 
 // ahead returns the estimate to add to local time to get the origin's.
 func (c *clock) ahead() time.Duration { return max((c.least+c.most)/2, c.most-lateRisk) }
+
+// likely returns the estimate for a long path: that it is as long each way. The way back is
+// the longer if it varies as a queue does, or if a manifest has come before it could be made.
+func (c *clock) likely() time.Duration {
+	middle := (c.least + c.most) / 2
+	if c.freshest > middle+lateRisk {
+		return c.ahead()
+	}
+	return min(middle+hiddenQueue*max(c.least-c.usual, 0), c.ahead())
+}
 
 // earlyLimit returns how early a picture may be at worst.
 func (p *Peer) earlyLimit() time.Duration {
 	return time.Duration(mostEarly * float64(p.window.format.Segment))
 }
 
-// lostInTime reports whether the bounds are too wide for any picture to be sure of being
-// on time. On a long path they always will be, and the viewer has to take its chance.
-func (p *Peer) lostInTime() bool {
-	return p.clock.closest > p.earlyLimit()+lateRisk && p.clock.steady < steadyTrips
+// vague reports whether the bounds are too wide for any picture to be sure of being on time.
+func (p *Peer) vague() bool { return p.clock.closest > p.earlyLimit()+lateRisk }
+
+// lostInTime reports whether to show nothing until that has been put to the test.
+func (p *Peer) lostInTime(now mesh.Time) bool {
+	return p.vague() && (p.clock.readings < enoughTrips || now-p.clock.since < settling)
 }
 
 // unsureOfTime reports whether to ask for a better time.
 func (p *Peer) unsureOfTime() bool {
 	c := &p.clock
-	return p.window.known() && (p.lostInTime() || c.ahead()-c.least > p.window.format.Segment/2 && c.readings < clockTries)
+	return p.window.known() && (p.vague() && c.readings < mostTrips || c.ahead()-c.least > p.window.format.Segment/2 && c.readings < clockTries)
 }
 
 // playTime returns the local time at which to play a segment with the given due time.
-// However vague the clock, that is never too early.
+// It risks being too early only where it would otherwise be likely to be late.
 func (p *Peer) playTime(due mesh.Time) mesh.Time {
-	return due - min(p.clock.ahead()+p.lead(), p.clock.least+p.earlyLimit())
+	c := &p.clock
+	return due - min(c.ahead()+p.lead(), max(c.least+p.earlyLimit(), c.likely()))
 }
 
 // inTime reports whether a segment that has fallen due can be played without being late.
 func (p *Peer) inTime(now, due mesh.Time) bool {
-	return now <= p.playTime(due)+p.lead()+tooLate && !p.lostInTime()
+	return now <= max(p.playTime(due), due-p.clock.ahead())+tooLate && !p.lostInTime(now)
 }

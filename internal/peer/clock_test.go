@@ -1,7 +1,10 @@
 package peer_test
 
 import (
+	"cmp"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,4 +90,85 @@ func TestOneLuckyAnswerDoesNotKeepAViewerOnALongPathWaiting(t *testing.T) {
 	}
 	v.run(15 * time.Second)
 	v.wantUnbroken()
+}
+
+func TestAViewerOnAPathLongerThanASegmentSoonPlaysAndOnTime(t *testing.T) {
+	const ms = time.Millisecond
+	type leg struct{ least, most time.Duration }
+	for name, c := range map[string]struct {
+		segment     time.Duration
+		there, back leg
+	}{
+		"steady":                    {1000 * ms, leg{1200 * ms, 1200 * ms}, leg{1200 * ms, 1200 * ms}},
+		"steady, of three segments": {250 * ms, leg{400 * ms, 400 * ms}, leg{400 * ms, 400 * ms}},
+		"jittery":                   {1000 * ms, leg{500 * ms, 750 * ms}, leg{500 * ms, 750 * ms}},
+		"very jittery":              {250 * ms, leg{150 * ms, 300 * ms}, leg{150 * ms, 300 * ms}},
+		"a queue on the way there":  {1000 * ms, leg{1300 * ms, 1900 * ms}, leg{20 * ms, 20 * ms}},
+		"a queue on the way back":   {1000 * ms, leg{20 * ms, 20 * ms}, leg{1300 * ms, 1900 * ms}},
+		"a long way back":           {1000 * ms, leg{}, leg{1800 * ms, 1800 * ms}},
+	} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(name, ", ", seed), func(t *testing.T) {
+				rng := rand.New(rand.NewPCG(seed, 0))
+				draw := func(l leg) time.Duration { return l.least + time.Duration(rng.Int64N(int64(l.most-l.least+1))) }
+				v := newViewer(t, ann, bob)
+				v.show.Format.Segment, v.show.Format.Delay = c.segment, 8*c.segment
+				run := v.join(10).farFromTracker(func() (there, back time.Duration) { return draw(c.there), draw(c.back) })
+				if run(16 * time.Second); len(v.picture) == 0 {
+					t.Errorf("it has no picture, and was told %v", v.states)
+				}
+				run(30 * time.Second)
+				v.wantUnbroken()
+			})
+		}
+	}
+}
+
+func TestAQueueThatHoldsUpManifestsTooDoesNotMakeAViewerPlayLate(t *testing.T) {
+	v := newViewer(t, ann, bob)
+	v.Now += time.Minute
+	answers := 0
+	run := v.join(10).farFromTracker(func() (there, back time.Duration) {
+		answers++
+		return 0, 1300*time.Millisecond + time.Duration(answers%3)*200*time.Millisecond
+	})
+	for range 200 {
+		v.offAir = v.Now - 2*time.Second // so that parents have nothing newer
+		run(200 * time.Millisecond)
+	}
+	v.wantUnbroken()
+}
+
+// farFromTracker has each Hello take so long to get there, and its answer so long to come
+// back. It returns a function that lets time pass meanwhile.
+func (v *viewer) farFromTracker(legs func() (there, back time.Duration)) (run func(time.Duration)) {
+	type answer struct {
+		at mesh.Time
+		wire.Introduction
+	}
+	var coming []answer
+	v.noTracker = true
+	v.Hear = func(f script.Sent) {
+		if m, ok := f.Message().(*wire.Hello); ok {
+			there, back := legs()
+			coming = append(coming, answer{v.Now + there + back, wire.Introduction{
+				Nonce: m.Nonce, Time: v.originTime() + there, ComeBack: time.Minute, Contacts: []mesh.Addr{ann, bob},
+			}})
+			slices.SortFunc(coming, func(a, b answer) int { return cmp.Compare(a.at, b.at) })
+		}
+		v.answer(f)
+	}
+	return func(d time.Duration) {
+		for end := v.Now + d; v.Now < end; {
+			step := min(end-v.Now, 100*time.Millisecond)
+			if len(coming) > 0 {
+				step = min(step, coming[0].at-v.Now)
+			}
+			if v.run(step); len(coming) > 0 && coming[0].at <= v.Now {
+				m := coming[0].Introduction
+				coming = coming[1:]
+				v.Say(mesh.Tracker(0), &m)
+			}
+		}
+	}
 }

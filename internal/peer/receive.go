@@ -146,6 +146,7 @@ func (p *Peer) onManifest(now mesh.Time, seq uint32, raw []byte) error {
 	}
 	p.server.Open(m)
 	p.playout.fedAt = now
+	p.clock.sawMade(now, m.Due-m.Format.Delay)
 	p.news.gained(bits.OnesCount32(p.window.at(seq).holders[stream.ManifestPiece]))
 	p.window.at(seq).aim = p.aimFor(now, m)
 	p.play(now)
