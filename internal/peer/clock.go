@@ -98,9 +98,6 @@ func (p *Peer) unsureOfTime() bool {
 // It risks being too early only where it would otherwise be likely to be late.
 func (p *Peer) playTime(due mesh.Time) mesh.Time {
 	c := &p.clock
-	if p.cfg.Rules.NeverLate {
-		return due - min(c.ahead()+p.lead(), max(c.least+p.earlyLimit(), c.ahead()))
-	}
 	return due - min(c.ahead()+p.lead(), max(c.least+p.earlyLimit(), c.likely()))
 }
 

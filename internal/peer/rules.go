@@ -15,6 +15,4 @@ type Rules struct {
 	// InTurn serves requests first come, first served, and lets them queue for
 	// this long. It leaves to the scheduler how many to have open.
 	InTurn time.Duration
-	// NeverLate plays by the later bound on the time, however early that may be.
-	NeverLate bool
 }
