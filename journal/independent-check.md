@@ -9,6 +9,7 @@ two were told the wrong state (O). Both are fixed.
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
 it. Up to d8a65ed the third promise was broken (findings C and E). Two findings that the audit does not try are **only partly fixed**: on a long and
 jittery path a first picture can take minutes (N), and a viewer that sleeps into a pause can still lose video (P).
+(The authors have since [changed both](off-air.md), in 0c211d7 and d7b2118. That has not been checked independently.)
 A third, that a liar in a pause could cost a viewer its place (Q), is **fixed in 7b4ef4d**. The audit has no liars, so the evidence is scripted: the case that lost 32 segments now loses none,
 and nor do 192 variations of cover, parents, pause, lie and tracker, of which 100 lose some without the fix. The new test fails without it, and the test that now shares its helper keeps every step and assertion.
 Another, that distant viewers take
@@ -43,7 +44,7 @@ never a right answer. Row 4 allows the one gap that the README owns to: in run 1
 | No input crashes a node or grows it without bound. | security | We read the core's changes from 3545051 to dbcc816, and fuzzed viewer, origin, tracker and wire for a minute each. Neither found a panic, a table without a bound, or a wrong byte. |
 | A hostile minority costs quality, not the picture; and each listed defence. | security | The authors' tests. Reading found two that did not hold (G and H). |
 | It works through NATs, delay and loss, and keeps to its upload. | transport, operating | `make test-netns` and the lab. The audit has none of these; see I. |
-| No slowness of a tracker makes a picture early. | protocol | The authors' tests. The audit freezes one twice, but its record does not show whether a Hello waited. |
+| No passing slowness of a tracker makes a picture early. | protocol | The authors' tests. The audit freezes one twice, but its record does not show whether a Hello waited. |
 | Memory, disk and delay hold steady for the length of a match. | README, results | The authors' [soaks](soak.md), the latest at 6ba0279. |
 | Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. Introduction gained a flag in 26f1253, also within version 1; an older viewer reads it as nine more hours to wait. 7cff15a made it version 2. |
 | Limits and duties on the wire; renewed certificates; the census; browsers, video and the encoder; the swarm; every figure. | protocol, transport, operating, video, swarm, results | The authors' tests and runs alone. |

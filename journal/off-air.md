@@ -50,11 +50,18 @@ These runs were what we tuned on. For others, see [below](#what-it-cost).
 - With one bad tracker of two, drawn at random, a stranded viewer could ask only the bad one for a whole delay. It now takes them in turn, and keeps the later answer.
 - On a long path, one answer quicker than the rest set a standard that no other met, and the viewer never played. Round trips are now compared with their neighbours.
 
+**Sleeping into a pause** ([finding P](independent-check.md), mended in d7b2118). A viewer that woke with a segment already due gave a tracker half a second, and then skipped
+everything since the pause began. We had hurried for nothing. What fell due in its sleep is late however soon it is reported, and what is made after it wakes cannot be due for a delay.
+So it now asks for that long, taking the trackers in turn. Of the 70 stories in the test, with lost Hellos, dead trackers and a second freeze, 49 lost video before, and none does now.
+The price is that one which wakes and hears from nobody is told nothing new for that delay. Asking every tracker at once would not have helped a link that is slow to come up, so we did not build it.
+
+The same change gathered the rules into one function, which gives one of [five beliefs](../docs/protocol.md#duties). It is easier to follow, but no shorter.
+
 **Left.** Three cases cannot be told from their opposites by anything that the viewer can reach.
 
 - Every tracker is silent, the origin is not, and the viewer's parents answer but have had nothing for a whole delay. It says `off_air`, and reports its skips late.
-- It hears from nobody during the first 30 s of a pause, as when the origin was its only parent and its only tracker. It says `queued`, and loses as much of what
-  follows as it skipped. It did before too.
+- No tracker has confirmed a pause, and in its first 30 s neither a tracker nor a parent answers: for 0.6 of a delay as it begins, or a whole delay from the last answered Hello or from waking.
+  That is so when the origin was its only parent and its only tracker. It looks just like a choked uplink on air, where skips are owed. It says `queued`, and loses as much of what follows as it skipped.
 - A tracker confirms a pause, and the viewer is cut off from everyone before the feed returns. It says `queued`, and reports its skips only once it hears again.
 
 And in an audience of many thousands, a viewer asks as seldom as every 30 s once an outage is long, to spare the trackers. If it is then left out when the
@@ -65,15 +72,50 @@ broadcast returns, it can be that slow to find out.
 A tracker's answer puts the origin's time between two bounds, a round trip apart. The viewer took the later bound, so as never to be late, and so played
 [up to 1.7 s early](independent-check.md) if its Hello had waited at a frozen tracker. It would wait half a delay for a better answer, but then played anyway.
 
-Now (`peer/clock.go`) it never plays more than 0.9 of a segment before the *earlier* bound says that a segment is due, so no slowness can make it early. And while the
+Now (`peer/clock.go`) it does not play more than 0.9 of a segment before the *earlier* bound says that a segment is due, so no passing slowness can make it early. And while the
 bounds are too far apart for that to be sure of being in time, it shows nothing, is told `queued` in due course, and keeps asking. The count of answers starts
 again when a clock jumps.
 
 A viewer on a path that long must still play, so at first we let it after any three answers. In seed 296 an origin's full uplink held three in a row
-for 724, 628 and 367 ms, with segments of 250 ms, and 541 segments were played late. Queues vary and distance does not, so it now takes four round trips in a row within
-a tenth of each other. It is then late only if the way back alone takes over 0.9 of a segment and 100 ms.
+for 724, 628 and 367 ms, with segments of 250 ms, and 541 segments were played late. So next we required four round trips in a row within a tenth of each other.
+That was wrong twice over ([finding N](independent-check.md)): under jitter it took minutes, and it still played by the earlier bound, which on a long path is late.
 
-A manifest also shows that the origin's time is at least so much. We do not use that: an encoder may run a whole segment ahead, so the bound is too loose to play by.
+No exchange of messages can show how a steady round trip divides between its two ways, so with bounds wider than a segment every rule is wrong on some path.
+Now (0c211d7) the viewer waits for four answers and 8 s, and goes on asking until it has twelve. It plays by the middle of the bounds, if that is sooner than the old
+rule. Two things move it to the later bound, where it cannot be late: a way back that varies, as a queue does, and a manifest that comes before the middle says it was made.
+Neither is proof, since an encoder may run a segment ahead, but a false alarm only makes it early.
+
+We also tried always playing by the later bound (9ddf041), which makes "never late" unconditional. But it is over a segment early on any even path longer than two.
+
+| | four steady trips (305229b) | the later bound | **the middle, unless** |
+| --- | --- | --- | --- |
+| `layermesh sim scenarios/extra/far.toml`, seeds 1 to 3: violations | 17,076; 16,495; 19,569 | 23,236; 23,275; 23,268 | **0; 0; 0** |
+| the same: `join_p50_s` | 7.6, 7.2, 7.3 | 8.7, 8.2, 8.2 | 8.5, 8.3, 8.5 |
+
+Each row below is 20 scripted viewers, made with `farFromTracker` in `peer/clock_test.go`, whose parents are near. It gives the longest wait for a picture, and
+how many played any segment late, or over a segment early, in the minute after.
+
+| segment; way there; way back, in ms | four steady trips | the later bound | **the middle, unless** |
+| --- | --- | --- | --- |
+| 1,000; 500 to 750 each | 85 s | 12 s | 12 s |
+| 250; 150 to 300 each | none in 3 minutes | 8 s | 8 s |
+| 1,000; 1,200 each | 12 s, 20 late | 12 s, 20 early | 13 s |
+| 250; 400 each | 6 s, 20 late | 8 s, 20 early | 8 s |
+| 250; 350 to 450 each | 33 s, 20 late | 8 s, 20 early | 8 s, **20 early** |
+| 250; 20; 350 to 750 | none in 3 minutes, 14 late | 8 s | 8 s |
+| 1,000; 20; 1,300 to 1,900 | 145 s, 20 late | 13 s | 13 s |
+| 1,000; 0; 1,800 | 13 s, 20 late | 11 s | 13 s |
+| 250; 350 to 750; 20 | none in 3 minutes | 8 s, 20 early | 8 s, **1 early** |
+| 1,000; 1,300 to 1,900; 20 | none in 3 minutes | 13 s, 20 early | 12 s |
+| 1,000; 1,800; 0 | 12 s | 11 s, 20 early | 12 s |
+
+Our first form allowed for a queue of twice the way back's mean variation, not ten times. It passed every test, and 19 of 20 played late on the path of 1,300 to 1,900 ms back.
+
+**Left.** A viewer can be over a segment early if the way there alone always takes over a segment, which the old rule never allowed. It is late only if the way
+back always takes over 0.9 of a segment and 100 ms, exceeds the way there by over 200 ms, hardly varies, and its manifests are held up as well. And one whose trips do agree now waits up to 3 s longer.
+
+With this and the longer wait on waking (f502363), `layermesh explore` fails seeds 122, 296, 441, 674, 869 and 1175 of 1 to 1,200, none with a violation. Each also fails at 305229b,
+where we ran the first 300 and those four. Seed 292's scenario has no violation under seeds 1 to 100, before or after.
 
 ## A busy process is not a full downlink
 
