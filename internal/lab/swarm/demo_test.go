@@ -57,7 +57,7 @@ func TestARealViewerFetchesFromAndServesEmulatedOnes(t *testing.T) {
 	t.Parallel()
 	s := load(t, "testdata/small.toml")
 	s.Viewers, s.DurationS = 20, 3600
-	m, printed := newMachines(t, s, 3), new(screen)
+	m, printed := newMachines(t, s, 3), newScreen()
 	m.cfg.Gateway, m.cfg.UDP = "127.0.0.1:0", "127.0.0.1"
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan error)

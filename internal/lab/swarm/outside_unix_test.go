@@ -18,7 +18,7 @@ import (
 func TestFaultsFromOutsideAreSurvivedAndRecorded(t *testing.T) {
 	t.Parallel()
 	const hosts, killed, frozen, origin = 6, 0, 2, 6
-	out, printed := t.TempDir(), new(screen)
+	out, printed := t.TempDir(), newScreen()
 	var processes sync.Map
 	done := make(chan error, 1)
 	go func() {

@@ -102,14 +102,14 @@ func (m *machines) runAll(ctx context.Context, stdout io.Writer) error {
 
 // screen is what a run has printed so far.
 type screen struct {
-	mu   sync.Mutex
+	sharedWriter
 	text strings.Builder
 }
 
-func (s *screen) Write(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.text.Write(p)
+func newScreen() *screen {
+	s := new(screen)
+	s.w = &s.text
+	return s
 }
 
 func (s *screen) String() string {
@@ -180,7 +180,7 @@ func TestEveryEventIsPlayed(t *testing.T) {
 		{AtS: 12, Do: scenario.Partition, Share: 0.1, ForS: 2},
 		{AtS: 16, Do: scenario.OriginCrash, ForS: 1},
 	}
-	m, printed := newMachines(t, s, 3), new(screen)
+	m, printed := newMachines(t, s, 3), newScreen()
 	if err := m.runAll(t.Context(), printed); err != nil {
 		t.Fatal(err)
 	}
@@ -206,7 +206,7 @@ func TestEveryBehaviourIsPlayed(t *testing.T) {
 		class.Name, class.Behaviour, class.Share = string(b), b, 0.04
 		s.Classes = append(s.Classes, class)
 	}
-	m, printed := newMachines(t, s, 3), new(screen)
+	m, printed := newMachines(t, s, 3), newScreen()
 	if err := m.runAll(t.Context(), printed); err != nil {
 		t.Fatal(err)
 	}
@@ -217,7 +217,7 @@ func TestShortenedPayloadsArePlayedWholeAndOwnedUpTo(t *testing.T) {
 	t.Parallel()
 	s := load(t, "testdata/small.toml")
 	s.DurationS = 15
-	m, printed := newMachines(t, s, 3), new(screen)
+	m, printed := newMachines(t, s, 3), newScreen()
 	m.cfg.Short = true
 	if err := m.runAll(t.Context(), printed); err != nil {
 		t.Fatal(err)
@@ -232,7 +232,7 @@ func TestALateHostCostsOnlyItsOwnViewers(t *testing.T) {
 	t.Parallel()
 	s := load(t, "testdata/small.toml")
 	s.DurationS, s.Events = 16, []scenario.Event{{AtS: 12, Do: scenario.Join, Share: 0.125}}
-	m, printed := newMachines(t, s, 4), new(screen)
+	m, printed := newMachines(t, s, 4), newScreen()
 	m.cfg.Wait = 4 * time.Second
 	// Until host 2 comes, nothing answers at its address.
 	m.listeners[2].Close()
