@@ -19,6 +19,8 @@ const (
 	// If every frame for downEpoch is jamDelay late, the downlink is full.
 	downEpoch = 500 * time.Millisecond
 	jamDelay  = 120 * time.Millisecond
+	// Behind a queue of swampedLag, a viewer asks only for the base.
+	swampedLag = 2 * jamDelay
 	// longestLag is the most that a viewer excuses its parents for its own queue.
 	longestLag = 2 * time.Second
 	// It takes jamSamples of them to tell.
@@ -49,13 +51,13 @@ type downlink struct {
 	least         time.Duration
 	busyAt        mesh.Time // when the process was last found to have been held up
 
-	ceiling float64 // the rate of the last jam
+	ceiling float64 // the rate of the last jam, or the limit before any
 	clear   float64 // seconds since
 	sure    int     // how many jams in a row were at about that rate
 }
 
 func newDownlink(now mesh.Time, limit float64) downlink {
-	return downlink{limit: limit, rate: limit, refilled: now, began: now}
+	return downlink{limit: limit, rate: limit, ceiling: limit, refilled: now, began: now}
 }
 
 // delayed notes by how much a frame was later than its sender's link explains.
@@ -91,7 +93,9 @@ func (d *downlink) arrived(now mesh.Time, f mesh.Frame) {
 	}
 	// An epoch that was long, or had a pause in it, says nothing of the link.
 	if d.samples >= jamSamples && d.least > jamDelay && span < 3*downEpoch && d.busyAt < d.began-jamDelay {
-		measured := max(float64(d.bytes)/span.Seconds(), d.rate/2, d.floor)
+		// One epoch may mislead, so it takes off at most half of what the link was last known
+		// to carry. The estimate is no guide to that: it grows whether or not it is tested.
+		measured := max(float64(d.bytes)/span.Seconds(), d.ceiling/2, d.floor)
 		if d.clear > 1 { // a fresh jam: the same limit again, or a new one?
 			if d.sure++; math.Abs(measured-d.ceiling) > sameLimit*d.ceiling {
 				d.sure = 0
@@ -134,4 +138,11 @@ func (d *downlink) layers(f stream.Format) int {
 // cramped reports whether the link is queueing, or has little room beyond a rate.
 func (d *downlink) cramped(rate float64) bool {
 	return d.lag > jamDelay || d.rate > 0 && rate > crampedUse*d.rate
+}
+
+// swamped reports whether the viewer's own queue must be left to drain. Asking at the link's
+// rate would keep it there, and a segment's advert, manifest and base each wait in it in turn.
+// Most parents must show it, or one could keep the viewer to the base by backdating its adverts.
+func (p *Peer) swamped() bool {
+	return p.down.lag > swampedLag && p.parents.median(func(q *parent) float64 { return max(q.late, time.Millisecond).Seconds() }) > swampedLag.Seconds()
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/script"
 	"layermesh/internal/wire"
 )
 
@@ -38,4 +39,47 @@ func TestLateFramesMeanAFullDownlinkUnlessTheViewerItselfWasBusy(t *testing.T) {
 	if v.lateAdverts(v.Run); v.Stats().Download == 0 {
 		t.Error("it did not notice a full downlink")
 	}
+}
+
+func TestAnEstimateThatGrewUntestedFallsAtOnce(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.lateAdverts(v.Run)
+	limit := v.Stats().Download
+
+	v.Hear = v.answer
+	if v.run(40 * time.Second); v.Stats().Download < 200*limit {
+		t.Fatalf("the estimate only grew from %.0f to %.0f", limit, v.Stats().Download)
+	}
+	if v.lateAdverts(v.Run); v.Stats().Download > limit {
+		t.Errorf("on meeting a limit of %.0f again, it believed in %.0f", limit, v.Stats().Download)
+	}
+}
+
+func TestOnlyTheBaseIsAskedForThroughALongQueue(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.parent(ann).late, v.parent(bob).late = 400*time.Millisecond, 400*time.Millisecond
+	v.run(time.Second)
+	v.wipe()
+	v.run(10 * time.Second)
+	for _, q := range v.parents {
+		for _, m := range script.Heard[*wire.Request](v.Scene, q.addr) {
+			for _, w := range m.Wants {
+				if layer := v.show.Segment(w.Seq).LayerOf(w.Piece); layer > 0 {
+					t.Fatalf("it asked for layer %d of segment %d", layer, w.Seq)
+				}
+			}
+		}
+	}
+
+	v.parent(ann).late, v.parent(bob).late = 0, 0
+	v.run(30 * time.Second)
+	v.wantLately("333")
+	v.wantUnbroken()
+}
+
+func TestAFewParentsCannotFeignAQueue(t *testing.T) {
+	v := watching(t, ann, bob, cat, dan, eve)
+	v.parent(dan).late, v.parent(eve).late = time.Second, time.Second
+	v.run(15 * time.Second)
+	v.wantLately("333")
 }

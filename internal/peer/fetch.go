@@ -163,7 +163,7 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 
 // listWants lists the missing pieces that one of the free parents holds.
 func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
-	r, silent := &p.round, p.parents.silent(now)
+	r, silent, swamped := &p.round, p.parents.silent(now), p.swamped()
 	for seq := p.window.next; seq != p.window.end(); seq++ {
 		seg := p.window.at(seq)
 		missing := seg.offered &^ seg.asked
@@ -177,6 +177,9 @@ func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
 		} else {
 			w.Left, w.Age = p.playTime(slot.Due)-now, p.age(now, slot.Manifest)
 			missing &= p.wanted(slot, seg, w.Age) &^ slot.Have
+			if swamped {
+				missing &= slot.Upto(1)
+			}
 		}
 		for piece := range missing.All() {
 			w.Ref, w.Holders = wire.Ref{Seq: seq, Piece: piece}, seg.holders[piece]&^silent

@@ -38,7 +38,8 @@ type parent struct {
 	answered   bool // it has sent an advert
 	missed     bool // one of its adverts could not be used, so it must be asked again
 
-	transit    wire.Stamp // the shortest delay seen on the link, plus the clocks' difference
+	transit    wire.Stamp    // the shortest delay seen on the link, plus the clocks' difference
+	late       time.Duration // its last advert, beyond that
 	hasReceipt bool
 	receipt    wire.Receipt
 

@@ -21,11 +21,11 @@ func (p *Peer) onAdvert(now mesh.Time, i int, f mesh.Frame) error {
 	transit := wire.StampAt(now) - m.Sent
 	if !q.answered {
 		q.answered, q.rtt, q.transit = true, now-q.since, transit
-	} else if late := transit.Since(q.transit); late < 0 {
+	} else if q.late = transit.Since(q.transit); q.late < 0 {
 		q.transit = transit
 	} else {
-		p.down.advertDelayed(late)
-		p.missManifest(now, i, now-late)
+		p.down.advertDelayed(q.late)
+		p.missManifest(now, i, now-q.late)
 	}
 	q.ready = now + m.Wait
 	if m.HasReport {

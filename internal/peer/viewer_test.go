@@ -48,6 +48,7 @@ type parent struct {
 	holds      func(stream.Segment) stream.Set
 	serve      func(stream.Segment, int) []byte // returns nil to stay silent
 	report     func(*wire.Report)
+	late       time.Duration // its adverts, by their stamps
 	gone       bool
 	subscribed bool
 }
@@ -118,7 +119,7 @@ func (v *viewer) wipe() { v.Wipe(); v.dialled = 0 }
 func (v *viewer) advertise(q *parent) {
 	f, live := v.show.Format, v.live().Seq
 	supply := v.cover * f.Rate(1)
-	m := wire.Advert{Sent: wire.StampAt(v.Now), HasReport: true}
+	m := wire.Advert{Sent: wire.StampAt(v.Now - q.late), HasReport: true}
 	m.Report = wire.Report{Upload: 1e6, Share: supply / float64(len(v.parents)), Supply: supply, Yield: 0.8, Aim: len(f.Ladder)}
 	q.report(&m.Report)
 	for seq := max(live+1-uint32(f.Window()), v.show.First); seq-1 != live; seq++ {
