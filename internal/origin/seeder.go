@@ -4,7 +4,8 @@
 // The origin can send only a handful of copies. Were it to advertise everything
 // to every child, each would ask for the low layers first, and the high ones
 // would barely leave it. So it offers each piece to different children in turn,
-// the piece offered least first, just fast enough to keep its uplink full.
+// the piece offered least first, just fast enough to keep its uplink full. Once a
+// piece should have spread, the children say whether it has.
 package origin
 
 import (
@@ -71,6 +72,8 @@ type Seeder struct {
 	seeds          []seed // the segments not yet due
 	displaced      []displaced
 	opened         []wire.Holding
+	needs          wire.Needs
+	wanting        [stream.MaxLayers]int // children, for each layer
 	witnessed      *stream.Manifest
 	nextTick       mesh.Time
 	asks, lateAsks float64 // for the base, fading
@@ -131,6 +134,10 @@ func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	case kind == wire.KindProbe:
 		var m wire.Probe
 		if m.Decode(f) != nil || s.server.Echo(now, from, m) != nil {
+			s.dismiss(now, from)
+		}
+	case kind == wire.KindNeeds:
+		if s.noteNeeds(c, f) != nil {
 			s.dismiss(now, from)
 		}
 	case kind == wire.KindRequest:
@@ -238,6 +245,7 @@ func (s *Seeder) Wake(now mesh.Time) {
 	for _, c := range s.server.Children() {
 		s.server.Tell(now, c, s.report(), nil)
 	}
+	s.poll()
 	s.age(now)
 	s.measure()
 	s.sow(now)

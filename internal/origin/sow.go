@@ -27,97 +27,106 @@ const (
 	offerLife     = 500 * time.Millisecond
 	declinedWorth = 0.35
 	// baseFavour is how many copies of the base are sent for each of the other layers.
-	// If all the base were being taken late, they would get lateThrift times fewer still:
-	// a mesh that is behind needs the next base too, and will finish no other layer.
 	baseFavour = 2
-	lateThrift = 10
+	// If all the base were being taken late, the other layers would count lateHandicap
+	// copies that they have not had, and get lateThrift times fewer besides: a mesh
+	// that is behind needs the next base too, and will finish no other layer.
+	lateHandicap = 4
+	lateThrift   = 10
 	// askFade is the part of the count of those requests that is forgotten each round.
 	askFade = 0.02
-	// Until a base block has safeCopies, its first copy and its probes come before
+	// Until a base block has safeCopies, its first copy and its replacements come before
 	// every other layer. That matters after an outage, when all of them are behind.
 	safeCopies = 3
-	// From probeAge of its delay, a piece is offered to one child after another until
-	// one declines it (baseProof, for the base), in case all who took it kept it to
-	// themselves. These probes rank just behind the first copy of a new piece, and
-	// any further offers behind everything, lowest layer first. If a probe has been taken
-	// by verdictAge, the child who had the piece first is doubted.
-	baseProof  = 3
-	probeRank  = 0.9
-	spareRank  = 1000
-	probeAge   = 0.25
-	verdictAge = 0.45
-	// doubtGain is the weight of one such verdict. A new child starts at firstDoubt,
-	// or a liar would gain by being replaced with another.
-	doubtGain  = 0.2
-	firstDoubt = 0.4
-	// A base block that is still being taken after that is late. It no longer waits for
-	// one child at a time, and gets lateFavour times the copies of a young one.
+	// By ripeAge of its delay, a block should have spread. If lostShare of the children
+	// need it then, it is offered to one after another of them, just behind the first copy
+	// of a new block; and if scarceShare do, just behind the second.
+	ripeAge     = 0.25
+	lostShare   = 0.4
+	lostRank    = 0.9
+	scarceShare = 0.1
+	scarceRank  = 2.9
+	// From lateAge, a base block goes at once to any child that needs it, and gets
+	// lateFavour times the copies of a young one.
+	lateAge    = 0.45
 	lateFavour = 6
-	// A child may decline for reasons of its own. So an origin with copies to spare
-	// asks a second one about the other layers too, after their third copies.
-	recheckProof = 2
-	recheckRank  = 2.9
+	// Any other offer of a ripe block ranks behind everything, lowest layer first.
+	spareRank = 1000
+	// While under rareLayers of the children want more than the base, those who do are
+	// offered only rareRelief of their part of it: nobody else can pass on the rest.
+	rareLayers = 0.6
+	rareRelief = 1.0 / 8
 )
 
 // seed follows the offers made of one segment's pieces.
 type seed struct {
 	*supply.Slot
-	seq            uint32
-	due            mesh.Time
-	probed, judged bool
-	unwanted       stream.Set // pieces that no further child could be offered, this round
-	pieces         [stream.MaxPieces]sowing
+	seq        uint32
+	due        mesh.Time
+	ripe, late bool
+	unwanted   stream.Set            // pieces that no further child could be offered, this round
+	needy      [stream.MaxPieces]int // see poll
+	pieces     [stream.MaxPieces]sowing
 }
 
 type sowing struct {
-	offers                  int
-	last                    mesh.Time // of the latest offer
-	first                   mesh.Addr // the child that was offered it before any copy was sent
-	atProbe, untakenAtProbe int       // copies, and offers that were not taken
+	offers int
+	last   mesh.Time // of the latest offer
 }
 
-// spread ranks a piece for the next offer, lowest first. While the piece is
-// young it is the number of copies that are out or on their way.
-func (sd *seed) spread(now mesh.Time, piece int) float64 {
-	p, copies, base := &sd.pieces[piece], sd.Copies(piece), sd.LayerOf(piece) == 0
-	untaken, pending := max(p.offers-copies, 0), now-p.last < offerLife
-	declined := untaken - p.untakenAtProbe
-	favour, proof := 1.0, 1
-	if base {
-		favour, proof = baseFavour, baseProof
-	}
+// rank orders the blocks for the next offer, lowest first. While a block is young,
+// it goes by the number of copies that are out or on their way.
+func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
+	p, copies, layer := &sd.pieces[piece], float64(sd.Copies(piece)), sd.LayerOf(piece)
+	untaken, pending := max(float64(p.offers)-copies, 0), now-p.last < offerLife
 	rank := 0.0
-	switch young := sd.young(piece); {
+	switch young, lack := sd.young(piece), s.lack(sd, piece); {
 	case young && pending:
-		rank = float64(copies + untaken)
+		rank = copies + untaken
 	case young:
-		rank = float64(copies) + declinedWorth*float64(untaken)
-	case !pending && declined < proof && copies > 0:
-		rank = probeRank
-	case !pending && declined < recheckProof && copies > 0:
-		rank = recheckRank
-	case base && declined <= proof && sd.judged:
-		return float64(copies+untaken) / favour / lateFavour
+		rank = copies + declinedWorth*untaken
+	case !pending && copies > 0 && lack > lostShare:
+		rank = lostRank
+	case layer == 0 && sd.late && lack > 0:
+		return (copies + untaken) / baseFavour / lateFavour
+	case !pending && copies > 0 && lack > scarceShare:
+		rank = scarceRank
 	default:
-		return spareRank*float64(1+sd.LayerOf(piece)) + float64(p.offers)
+		return spareRank*float64(1+layer) + float64(p.offers)
 	}
-	if base && rank < 1 && copies < safeCopies {
+	if layer > 0 {
+		return s.upperRank(rank, layer)
+	}
+	if rank < 1 && copies < safeCopies {
 		rank-- // ahead of the first copy of any other layer
 	}
-	return rank / favour
+	return rank / baseFavour
+}
+
+// upperRank puts a block further back, the fewer children want its layer and the
+// later the mesh is with the base.
+func (s *Seeder) upperRank(rank float64, layer int) float64 {
+	if rank >= 1 {
+		rank *= float64(s.wanting[1]+1) / float64(s.wanting[layer]+1)
+	}
+	late := s.lateAsks / (s.asks + 1)
+	if rank += lateHandicap * late * late; rank > lostRank {
+		rank *= 1 + lateThrift*late
+	}
+	return rank
 }
 
 // young reports whether a piece is still getting its first copies. After an outage
 // the base gets one however old it is, and the rest only while they can be of use.
 func (sd *seed) young(piece int) bool {
-	return !sd.probed || sd.Copies(piece) == 0 && (sd.LayerOf(piece) == 0 || !sd.judged)
+	return !sd.ripe || sd.Copies(piece) == 0 && (sd.LayerOf(piece) == 0 || !sd.late)
 }
 
 func (sd *seed) blocks() stream.Set {
 	return sd.Upto(stream.MaxLayers) &^ stream.Only(stream.ManifestPiece)
 }
 
-// age probes and judges each segment as it grows old, and drops it when it is due.
+// age judges the children by each segment as it ripens, and drops it when it is due.
 func (s *Seeder) age(now mesh.Time) {
 	for len(s.seeds) > 0 && s.seeds[0].due < now {
 		s.server.Drop(s.seeds[0].seq)
@@ -125,26 +134,11 @@ func (s *Seeder) age(now mesh.Time) {
 	}
 	for i := range s.seeds {
 		sd := &s.seeds[i]
-		switch age := 1 - float64(sd.due-now)/float64(s.cfg.Format.Delay); {
-		case !sd.probed && age > probeAge:
-			sd.probed = true
-			for piece := range sd.blocks().All() {
-				p := &sd.pieces[piece]
-				p.atProbe, p.untakenAtProbe = sd.Copies(piece), max(p.offers-sd.Copies(piece), 0)
-			}
-		case !sd.judged && age > verdictAge:
-			sd.judged = true
+		age := 1 - float64(sd.due-now)/float64(s.cfg.Format.Delay)
+		if !sd.ripe && age > ripeAge {
 			s.judge(sd)
 		}
-	}
-}
-
-func (s *Seeder) judge(sd *seed) {
-	for piece := range sd.blocks().All() {
-		p := &sd.pieces[piece]
-		if c := s.server.Child(p.first); c != nil && p.atProbe > 0 {
-			c.Doubt += doubtGain * (float64(min(sd.Copies(piece)-p.atProbe, 1)) - c.Doubt)
-		}
+		sd.ripe, sd.late = age > ripeAge, age > lateAge
 	}
 }
 
@@ -155,7 +149,7 @@ func (s *Seeder) measure() {
 	s.asks, s.lateAsks = s.asks*(1-askFade), s.lateAsks*(1-askFade)
 	for i := range s.seeds {
 		sd := &s.seeds[i]
-		if s.asks += float64(sd.Asked[0]); sd.judged {
+		if s.asks += float64(sd.Asked[0]); sd.late {
 			s.lateAsks += float64(sd.Asked[0])
 		}
 		sd.Asked[0] = 0
@@ -172,7 +166,7 @@ func (s *Seeder) sow(now mesh.Time) {
 		s.seeds[i].unwanted = 0
 	}
 	for s.credit > 0 {
-		sd, piece := s.leastSpread(now)
+		sd, piece := s.mostUrgent(now)
 		if sd == nil {
 			return
 		}
@@ -182,37 +176,28 @@ func (s *Seeder) sow(now mesh.Time) {
 			continue
 		}
 		s.offer(now, c, sd.seq, stream.Only(piece))
-		s.credit -= sd.offered(now, piece, c.Addr)
+		s.credit -= sd.offered(now, piece)
 	}
 }
 
 // offered notes an offer, and returns the bytes that it can be expected to take. One
-// that others have declined is cheap, or proving what is about would idle the uplink.
-func (sd *seed) offered(now mesh.Time, piece int, to mesh.Addr) (bytes float64) {
-	p, copies := &sd.pieces[piece], sd.Copies(piece)
-	if bytes = float64(sd.Len(piece)); sd.probed || now-p.last > offerLife {
-		bytes *= float64(copies+1) / float64(p.offers+1)
+// that others have declined is cheap, or offering what is about would idle the uplink.
+func (sd *seed) offered(now mesh.Time, piece int) (bytes float64) {
+	p := &sd.pieces[piece]
+	if bytes = float64(sd.Len(piece)); sd.ripe || now-p.last > offerLife {
+		bytes *= float64(sd.Copies(piece)+1) / float64(p.offers+1)
 	}
-	if sd.young(piece) {
-		p.untakenAtProbe = max(p.offers-copies, 0)
-	}
-	if p.offers, p.last = p.offers+1, now; copies == 0 {
-		p.first = to
-	}
+	p.offers, p.last, sd.needy[piece] = p.offers+1, now, max(sd.needy[piece]-1, 0)
 	return bytes
 }
 
-func (s *Seeder) leastSpread(now mesh.Time) (best *seed, bestPiece int) {
+func (s *Seeder) mostUrgent(now mesh.Time) (best *seed, bestPiece int) {
 	var least float64
 	for i := range s.seeds {
 		sd := &s.seeds[i]
 		for piece := range (sd.blocks() &^ sd.unwanted).All() {
-			spread := sd.spread(now, piece)
-			if sd.LayerOf(piece) > 0 && spread > probeRank && spread < spareRank { // neither a first copy nor a probe
-				spread *= 1 + lateThrift*s.lateAsks/(s.asks+1)
-			}
-			if best == nil || spread < least {
-				best, bestPiece, least = sd, piece, spread
+			if rank := s.rank(now, sd, piece); best == nil || rank < least {
+				best, bestPiece, least = sd, piece, rank
 			}
 		}
 	}
@@ -220,15 +205,21 @@ func (s *Seeder) leastSpread(now mesh.Time) (best *seed, bestPiece int) {
 }
 
 // taker draws a child that wants a piece and has not been offered it, in
-// proportion to merit.
+// proportion to merit. If any need it, it draws among those.
 func (s *Seeder) taker(sd *seed, piece int) (chosen *supply.Child) {
-	total := 0.0
+	total, layer := 0.0, sd.LayerOf(piece)
+	relieve := layer == 0 && float64(s.wanting[1]) < rareLayers*float64(s.wanting[0])
 	for _, c := range s.server.Children() {
-		if max(c.Aim, 1) > sd.LayerOf(piece) && !c.Offer(sd.seq).Pieces.Has(piece) {
-			weight := s.merit(c)
-			if total += weight; s.rng.Float64()*total < weight {
-				chosen = c
-			}
+		o := c.Offer(sd.seq)
+		if max(c.Aim, 1) <= layer || o.Pieces.Has(piece) || sd.needy[piece] > 0 && !o.Needed.Has(piece) {
+			continue
+		}
+		weight := s.merit(c)
+		if relieve && c.Aim > 1 {
+			weight *= rareRelief
+		}
+		if total += weight; s.rng.Float64()*total < weight {
+			chosen = c
 		}
 	}
 	return chosen

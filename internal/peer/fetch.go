@@ -29,8 +29,6 @@ const (
 	rescueAge  = 0.25
 	rescueWait = 250 * time.Millisecond
 	rescueLack = 0.25
-	// mainstay is the part of the supply from which one parent's share is much of it.
-	mainstay = 0.4
 	// keepalive is how often a parent hears from a child with nothing to ask.
 	keepalive = 2 * time.Second
 )
@@ -148,7 +146,7 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 			Addr: q.addr, Open: q.open, Delivered: q.delivered,
 			Slots: slots - q.open, RTT: q.rtt, Wait: max(q.ready-now, 0),
 			Upload: max(q.report.Upload, 1), Share: q.report.Share,
-			Origin: q.addr == mesh.Origin, Mainstay: p.tide.supply > 0 && q.report.Share >= mainstay*p.tide.supply,
+			Origin: q.addr == mesh.Origin, Mainstay: p.mainstay(q),
 			Doubtful: !q.proven() && (q.via == 0 || p.playout.started) || q.failures >= silenceCost,
 		}
 		if slots > q.open {

@@ -123,11 +123,12 @@ func soonest(r *Round, w *Want) int {
 	for i := range members(w.Free) {
 		s := &r.Sources[i]
 		transfer := s.RTT + s.Time(w.Size)
-		if s.Slots < 0 || s.Slots == 0 && !w.Endangered || transfer > w.Left || s.scarce() && about(w) {
+		spared := s.scarce() && !lateBase(w.Layer, w.Age)
+		if s.Slots < 0 || s.Slots == 0 && !w.Endangered || transfer > w.Left || spared && about(w) {
 			continue
 		}
 		eta := transfer + s.Wait
-		if s.scarce() || s.Doubtful && (w.Piece == stream.ManifestPiece || w.Age > doubtAge) {
+		if spared || s.Doubtful && (w.Piece == stream.ManifestPiece || w.Age > doubtAge) {
 			eta += w.Left // a last resort
 		}
 		if eta < least {

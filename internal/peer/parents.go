@@ -117,6 +117,16 @@ func (ps *parents) silent(now mesh.Time) (set uint32) {
 	return set
 }
 
+// serving returns the set of parents that have been seen to serve, and are still there.
+func (ps *parents) serving(now mesh.Time) (set uint32) {
+	for i := range ps.each() {
+		if q := &ps.all[i]; q.proven() && !q.quiet(now) {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
 // heardLately counts the parents that are known to be alive.
 func (ps *parents) heardLately(now mesh.Time) (n int) {
 	for i := range ps.each() {

@@ -17,6 +17,7 @@
 //	window.go        who holds what
 //	fetch.go         a round of requests
 //	greedy.go        which piece to ask of which parent
+//	needs.go         what to tell the origin that the mesh lacks
 //	downlink.go      how fast to ask
 //	choke.go         an uplink too slow even for requests
 //	receive.go       adverts, refusals and pieces coming in
@@ -124,6 +125,7 @@ type Peer struct {
 	open       []request
 	playout    playout
 	news       news
+	needs      needs
 	admission  admission
 
 	// Scratch space, kept to spare the allocator.
@@ -260,6 +262,7 @@ func (p *Peer) onTick(now mesh.Time) {
 	p.findParents(now)
 	if p.ticks%p.ticksToRound() == 0 {
 		p.fetch(now)
+		p.tellNeeds(now)
 	}
 	p.advertise(now)
 	p.ticks++

@@ -37,7 +37,7 @@ type Child struct {
 	// Offered, if not nil, is a ring of what the child may ask for. Otherwise it
 	// is told of, and may ask for, all that the server holds.
 	Offered []Offer
-	// Doubt is how often, from 0 to 1, what it was offered went no further.
+	// Doubt is how much of the mesh, from 0 to 1, lacked what it had lately been offered.
 	Doubt float64
 
 	heard, reported mesh.Time
@@ -53,6 +53,7 @@ type Child struct {
 // queue full with repeats would keep anything from being offered to the others.
 type Offer struct {
 	wire.Holding
+	Needed      stream.Set // what it says that it cannot get elsewhere
 	once, twice stream.Set // sent
 }
 

@@ -57,6 +57,25 @@ type Holding struct {
 	Pieces stream.Set
 }
 
+func appendHoldings(b []byte, holdings []Holding) []byte {
+	var last uint32
+	for _, h := range holdings {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(h.Seq-last)), uint64(h.Pieces))
+		last = h.Seq
+	}
+	return b
+}
+
+// holdings reads them to the end of the frame.
+func (r *reader) holdings(into []Holding) []Holding {
+	into = into[:0]
+	for seq := uint32(0); r.more() && len(into) < MaxHoldings; {
+		seq += r.seq()
+		into = append(into, Holding{seq, stream.Set(r.uvarint())})
+	}
+	return into
+}
+
 // Report is how a parent sees itself and the mesh. Rates are in bytes a second.
 type Report struct {
 	Upload float64 // what it can send in all
@@ -88,12 +107,7 @@ func (m *Advert) Append(b []byte) []byte {
 		b = appendRate(appendRate(appendRate(b, m.Report.Upload), m.Report.Share), m.Report.Supply)
 		b = append(appendRate(b, m.Report.Yield*yieldScale), byte(m.Report.Aim))
 	}
-	var last uint32
-	for _, h := range m.Holdings {
-		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(h.Seq-last)), uint64(h.Pieces))
-		last = h.Seq
-	}
-	return b
+	return appendHoldings(b, m.Holdings)
 }
 
 // Decode implements the decoding.
@@ -105,11 +119,25 @@ func (m *Advert) Decode(f mesh.Frame) error {
 	if m.HasReport {
 		m.Report = Report{r.rate(), r.rate(), r.rate(), r.rate() / yieldScale, r.upto(stream.MaxLayers)}
 	}
-	m.Holdings = m.Holdings[:0]
-	for seq := uint32(0); r.more() && len(m.Holdings) < MaxHoldings; {
-		seq += r.seq()
-		m.Holdings = append(m.Holdings, Holding{seq, stream.Set(r.uvarint())})
-	}
+	m.Holdings = r.holdings(m.Holdings)
+	return r.end()
+}
+
+// Needs tells the origin of the blocks that a child cannot get elsewhere, or not
+// in time. Each takes the place of the last.
+type Needs struct {
+	Holdings []Holding // in increasing order of Seq
+}
+
+// Append implements the encoding.
+func (m *Needs) Append(b []byte) []byte {
+	return appendHoldings(append(b, byte(KindNeeds)), m.Holdings)
+}
+
+// Decode implements the decoding.
+func (m *Needs) Decode(f mesh.Frame) error {
+	r := read(f, KindNeeds)
+	m.Holdings = r.holdings(m.Holdings)
 	return r.end()
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Version is the protocol's version. It is named in the first message of every
 // exchange.
-const Version = 2
+const Version = 3
 
 // MaxFrame is the length of the longest valid frame.
 const MaxFrame = stream.BlockHeader + stream.MaxBlockLen
@@ -33,6 +33,7 @@ const (
 	KindHello                        // to a tracker
 	KindIntroduction                 // from a tracker
 	KindProbe                        // up: can you hear me? down: I can
+	KindNeeds                        // up, to the origin: I cannot get these elsewhere
 )
 
 // KindOf returns a frame's kind, or 0 if it is empty.

@@ -109,7 +109,8 @@ func (h *Havoc) message() Message {
 	return []Message{
 		&wire.Refusal{Wait: h.span(), Refs: []wire.Ref{h.ref()}}, &wire.Contacts{Parents: h.several(), Children: h.several()},
 		wire.KindUnsubscribe, wire.KindDismiss, wire.KindAskContacts, &wire.Probe{Echo: h.flip(), Nonce: h.nonce},
-	}[h.upto(5)]
+		&wire.Needs{Holdings: []wire.Holding{{Seq: h.seq(), Pieces: stream.Set(h.number())}}},
+	}[h.upto(6)]
 }
 
 // take returns the story's next n bytes, with zeros once it has ended.

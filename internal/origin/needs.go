@@ -1,0 +1,72 @@
+package origin
+
+// The children are the origin's sample of the mesh. Each says which blocks it cannot
+// get there. No few of them can hide that a block is lost, or make one seem so.
+
+import (
+	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
+	"layermesh/internal/supply"
+)
+
+const (
+	// doubtGain is the weight of one block in the doubt of a child. A new child starts
+	// at firstDoubt, or a liar would gain by being replaced with another.
+	doubtGain  = 0.1
+	firstDoubt = 0.4
+)
+
+// noteNeeds takes in what a child needs, in place of what it needed before.
+func (s *Seeder) noteNeeds(c *supply.Child, f mesh.Frame) error {
+	if err := s.needs.Decode(f); err != nil {
+		return err
+	}
+	for i := range c.Offered {
+		c.Offered[i].Needed = 0
+	}
+	for _, h := range s.needs.Holdings {
+		if s.server.Slot(h.Seq) != nil {
+			c.Offer(h.Seq).Needed = h.Pieces
+		}
+	}
+	return nil
+}
+
+// poll counts the children who want each layer, and those who need each block and
+// have yet to be offered it.
+func (s *Seeder) poll() {
+	s.wanting = [stream.MaxLayers]int{}
+	for i := range s.seeds {
+		s.seeds[i].needy = [stream.MaxPieces]int{}
+	}
+	for _, c := range s.server.Children() {
+		if c.Glutton {
+			continue
+		}
+		for layer := range c.Aim {
+			s.wanting[layer]++
+		}
+		for i := range s.seeds {
+			sd := &s.seeds[i]
+			o := c.Offer(sd.seq)
+			for piece := range (o.Needed & sd.blocks() & sd.Upto(c.Aim) &^ o.Pieces).All() {
+				sd.needy[piece]++
+			}
+		}
+	}
+}
+
+// lack returns the part of the children who want a block that need it.
+func (s *Seeder) lack(sd *seed, piece int) float64 {
+	return float64(sd.needy[piece]) / float64(max(s.wanting[sd.LayerOf(piece)], 1))
+}
+
+// judge doubts each child by how many of the others lack what it was offered. Whether
+// it kept a block to itself or never took it, the mesh has lost that copy.
+func (s *Seeder) judge(sd *seed) {
+	for _, c := range s.server.Children() {
+		for piece := range (c.Offer(sd.seq).Pieces & sd.blocks()).All() {
+			c.Doubt += doubtGain * (s.lack(sd, piece) - c.Doubt)
+		}
+	}
+}

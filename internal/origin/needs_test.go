@@ -1,0 +1,76 @@
+package origin_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
+	"layermesh/internal/wire"
+)
+
+// need has children say that they cannot get some pieces of a segment.
+func (s *studio) need(seq uint32, pieces stream.Set, children ...mesh.Addr) {
+	for _, child := range children {
+		s.Say(child, &wire.Needs{Holdings: []wire.Holding{{Seq: seq, Pieces: pieces}}})
+	}
+}
+
+// without returns the children who have not been sent a block.
+func (s *studio) without(ref wire.Ref, children []mesh.Addr) []mesh.Addr {
+	return slices.DeleteFunc(slices.Clone(children), func(c mesh.Addr) bool { return slices.Contains(s.Blocks(c), ref) })
+}
+
+func TestARipeBlockIsSentAgainOnlyIfChildrenNeedIt(t *testing.T) {
+	s := newStudio(t, 2)
+	crowd, seq := s.crowd(12), s.show.First+5
+	s.run(7500 * time.Millisecond)
+	top := s.show.Segment(seq).Manifest.Pieces() - 1
+	lost, about := wire.Ref{Seq: seq, Piece: top}, wire.Ref{Seq: seq, Piece: top - 1}
+	before := s.copies(crowd...)
+	s.need(seq, stream.Only(top), s.without(lost, crowd)...)
+	s.run(2 * time.Second)
+	if after := s.copies(crowd...); after[lost] < before[lost]+3 || after[about] != before[about] {
+		t.Errorf("the lost block went from %d copies to %d, and the other from %d to %d", before[lost], after[lost], before[about], after[about])
+	}
+}
+
+func TestOneChildIsSentALateBaseButCannotCallForOtherLayers(t *testing.T) {
+	s := newStudio(t, 2)
+	crowd, seq := s.crowd(12), s.show.First+5
+	s.run(10 * time.Second)
+	m := s.show.Segment(seq).Manifest
+	s.Wipe()
+	s.need(seq, m.Upto(stream.MaxLayers), crowd[0])
+	s.run(time.Second)
+	var sent stream.Set
+	for _, ref := range s.Blocks(crowd[0]) {
+		if ref.Seq == seq {
+			sent |= stream.Only(ref.Piece)
+		}
+	}
+	if sent == 0 || sent&^m.Upto(1) != 0 {
+		t.Errorf("it was sent %b, of which %b is the base", sent, m.Upto(1))
+	}
+}
+
+func TestAChildWhoseBlocksGoNoFurtherIsOfferedFew(t *testing.T) {
+	s := newStudio(t, 2)
+	honest := s.crowd(11)
+	s.join(eve, 100_000)
+	for range 80 {
+		s.run(500 * time.Millisecond)
+		var m wire.Needs
+		live := s.show.Live(s.Now)
+		for seq := max(live-2, s.show.First); seq <= live; seq++ {
+			m.Holdings = append(m.Holdings, wire.Holding{Seq: seq, Pieces: s.Advertised(eve, seq)})
+		}
+		for _, child := range honest {
+			s.Say(child, &m)
+		}
+	}
+	if liar, other := len(s.Blocks(eve)), len(s.Blocks(honest[0])); liar > other/3 {
+		t.Errorf("eve was sent %d blocks, and an honest child %d", liar, other)
+	}
+}
