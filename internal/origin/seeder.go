@@ -31,6 +31,8 @@ const (
 	leastChildren, mostChildren = 12, 400
 	// It keeps more if they would not want leastDemand times its upload.
 	leastDemand = 2.6
+	// It also takes more while under slackUse of its uplink is used: many may have vanished.
+	slackUse = 0.7
 	// One place in keptDivisor is kept for those who claim to be fastest. No claim
 	// counts beyond believedCopies of the stream.
 	keptDivisor    = 4
@@ -86,7 +88,7 @@ type Seeder struct {
 func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Seeder {
 	up := supply.NewUplink(now, net, cfg.Upload)
 	up.SetFloor(trustedUpload * cfg.Upload)
-	return &Seeder{cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: supply.NewServer(up), nextTick: now}
+	return &Seeder{cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: supply.NewServer(up), nextTick: now, use: 1}
 }
 
 // Announce starts to seed a segment, which must already be safe on disk.
@@ -185,7 +187,7 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
 		wanted += s.cfg.Format.Rate(max(c.Aim, 1))
 	}
 	copies := s.cfg.Upload / s.cfg.Format.Rate(stream.MaxLayers)
-	few := len(children) < max(int(childrenPerCopy*copies), leastChildren) || wanted < leastDemand*s.cfg.Upload
+	few := len(children) < max(int(childrenPerCopy*copies), leastChildren) || wanted < leastDemand*s.cfg.Upload || s.use < slackUse
 	if few && len(children) < mostChildren {
 		return true
 	}
