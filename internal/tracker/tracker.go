@@ -35,8 +35,11 @@ const (
 	referralBurst  = 40
 	referralRivals = 3
 	// A small origin gets one a second for each uploadPerReferral bytes a second,
-	// or it would spend its upload on handshakes.
+	// or it would spend its upload on handshakes. At once, it gets as many as it
+	// can greet in burstTime, or leastBurst.
 	uploadPerReferral = 60_000
+	burstTime         = 125 * time.Millisecond
+	leastBurst        = 4
 )
 
 // Config names the broadcast, and the upload of the tracker's host.
@@ -81,15 +84,16 @@ func (a *allowance) refill(now mesh.Time) {
 func New(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Tracker {
 	rate := replyShare * cfg.Upload
 	most := rate*replyBurst.Seconds() + float64(mesh.Cost(wire.HelloLen))
-	referrals := float64(referralRate)
+	referrals, burst := float64(referralRate), float64(referralBurst)
 	if cfg.Upload > 0 {
 		referrals = min(referralRate, cfg.Upload/uploadPerReferral)
+		burst = min(burst, max(cfg.Upload*burstTime.Seconds()/supply.HandshakeBytes, leastBurst))
 	}
 	return &Tracker{
 		tag: cfg.Stream.Tag(), net: net, rng: rng, index: map[mesh.Addr]int{},
 		census:    census{began: now, at: now},
 		replies:   allowance{rate, most, most, now},
-		referrals: allowance{referrals, referralBurst, referralBurst, now},
+		referrals: allowance{referrals, burst, burst, now},
 	}
 }
 
@@ -156,7 +160,7 @@ func (t *Tracker) refer(now mesh.Time, upload float64) bool {
 	if t.referrals.refill(now); t.referrals.tokens < 1 {
 		return false
 	}
-	if t.referrals.tokens < referralBurst/2 {
+	if t.referrals.tokens < t.referrals.most/2 {
 		for range referralRivals {
 			if t.draw(now).upload > upload {
 				return false
