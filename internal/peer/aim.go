@@ -137,8 +137,12 @@ func (p *Peer) mark(layer int) float64 {
 // before the viewer joined or while it was cut off, the base is enough; and the
 // tighter the mesh, the fewer of them a newcomer goes back for.
 func (p *Peer) aimFor(now mesh.Time, m *stream.Manifest) int {
+	back := max(p.room(catchUpCover), modestCatchUp)
+	if p.intro.first-p.joined > m.Format.Delay/2 {
+		back = 1 // it has waited out an outage, and its picture is overdue
+	}
 	switch ageOnJoining := p.age(p.intro.first-m.Format.Segment/4, m); {
-	case ageOnJoining > min(p.haste(), max(p.room(catchUpCover), modestCatchUp)):
+	case ageOnJoining > min(p.haste(), back):
 		return 0
 	case ageOnJoining > 0 || p.age(now, m) > staleAge:
 		return min(p.tide.aim, 1)

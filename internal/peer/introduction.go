@@ -13,6 +13,8 @@ const (
 	// of them more slowly, at random, so that an outage does not end in a stampede.
 	firstRetry = 700 * time.Millisecond
 	lastRetry  = 4 * time.Second
+	// One that has never been answered has no other way in, and no head start when it is.
+	strangerRetry = 1500 * time.Millisecond
 	// One that has parents waits longer the larger the audience, up to calmRetry.
 	calmRetry   = 30 * time.Second
 	calmDivisor = 4 // of the wait that the tracker asked for
@@ -70,6 +72,9 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	}
 
 	longest := lastRetry
+	if !p.clock.set {
+		longest = strangerRetry
+	}
 	if p.parents.heardLately(now) >= fewParents {
 		longest = min(max(in.away/calmDivisor, lastRetry), calmRetry)
 	}
