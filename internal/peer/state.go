@@ -13,8 +13,9 @@ const (
 	// earlyWait is how long a newcomer waits for a first manifest from its parents
 	// before it takes a tracker's word that there is nothing to watch.
 	earlyWait = 3 * time.Second
-	// longestJoin is how long one that gets nowhere is left to think it is joining.
-	longestJoin = 7 * time.Second
+	// longestJoin is how long one without a manifest is left to think it is joining. It
+	// does not know the delay or the segments' length, so both are taken to be short.
+	longestJoin = 4 * time.Second
 	// mostBlank is how many skips a viewer sits through without being told that there
 	// is no room for it, whatever the peer is trying meanwhile. A picture takes back
 	// only one of them, so that a lucky one does not start the count again.
