@@ -37,8 +37,13 @@ type choke struct {
 	witness   mesh.Addr // who was last asked for something small, if that was held up
 	suspected mesh.Time // until when that alone keeps the viewer from dialling
 	until     mesh.Time
+	through   mesh.Time     // when the latest message to be answered was sent
 	quickest  time.Duration // of its handshakes
 }
+
+// answered notes that a message sent at the given time has left the uplink, and so
+// have all before it.
+func (c *choke) answered(sent mesh.Time) { c.through = max(c.through, sent) }
 
 // choked reports whether the viewer should take no children, blame no parent, and
 // shake hands only if it is nearly alone.

@@ -22,6 +22,12 @@ const (
 	freeDials     = 24
 	dialShare     = 1.0 / 30
 	idleDialShare = 0.15
+	// The uplink may be far slower than the viewer believes. While that is only a guess,
+	// guessedDials may be in progress. And until something sent after them is answered, only
+	// blindDials may, or as many as would take a second if it were worstSlump times slower.
+	guessedDials = 8
+	blindDials   = 3
+	worstSlump   = 20
 	// dialDebt is how many handshakes one that is nearly cut off may have in advance.
 	dialDebt = 4
 	// unansweredCost is the part of a handshake that is spent even if nobody answers.
@@ -119,13 +125,25 @@ func (p *Peer) saveForDials(now mesh.Time) {
 // leave some of a second's upload free, or each would hold up the rest until it was doubted.
 func (p *Peer) mayDial(now mesh.Time) bool {
 	room := min(max(int(p.dialsASecond())-1, 1), mostDials)
-	switch n := len(p.dials); {
+	if !p.up.Measured() {
+		room = min(room, guessedDials)
+	}
+	blind := max(blindDials, int(p.dialsASecond()/worstSlump))
+	if p.nearlyAlone(now) {
+		blind = max(blind, joinDials)
+	}
+	switch recently := now - dialTimeout/2; {
 	case p.choked(now), now < p.choke.suspected:
-		return n == 0 && p.nearlyAlone(now)
-	case n >= room && now-p.dials[n-room].at < dialTimeout/2:
+		return len(p.dials) == 0 && p.nearlyAlone(now)
+	case p.dialledSince(recently, room), p.dialledSince(max(recently, p.choke.through), blind):
 		return false
 	}
 	return p.dialCredit > 0 || p.parents.count() < fewParents && p.dialCredit > -dialDebt
+}
+
+// dialledSince reports whether n of the dials in progress were begun after a given time.
+func (p *Peer) dialledSince(t mesh.Time, n int) bool {
+	return len(p.dials) >= n && p.dials[len(p.dials)-n].at > t
 }
 
 // mayInvite reports whether the viewer can afford a handshake for another child. One
@@ -149,6 +167,7 @@ func (p *Peer) Bars(now mesh.Time, from mesh.Addr) bool {
 func (p *Peer) Connected(now mesh.Time, to mesh.Addr) {
 	p.dialCredit -= 1 - unansweredCost
 	if i := p.dialing(to); i >= 0 {
+		p.choke.answered(p.dials[i].at)
 		p.timeHandshake(now, to, now-p.dials[i].at)
 	}
 	switch i := p.dialing(to); { // if that showed it to be choked, the dial is abandoned

@@ -82,7 +82,8 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 	}
 	// An answer may be waiting in the viewer's own downlink, and asking again
 	// would only lengthen that queue.
-	seen, silent := now-p.down.lag, uint32(0)
+	seen := now - p.down.lag
+	var silent, stuck uint32
 	for i := len(p.open) - 1; i >= 0; i-- {
 		r := &p.open[i]
 		q := &p.parents.all[r.parent]
@@ -98,10 +99,16 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 			if !r.failed && !p.choked(now) {
 				silent |= 1 << r.parent
 			}
+			if !r.failed && r.at > p.choke.through {
+				stuck |= 1 << r.parent // nothing sent since has been answered either
+			}
 			r.failed = true
 		case seg != nil && (seen < r.at+q.rtt+rescueWait || !p.endangered(now, r.Ref)):
 			seg.asked |= stream.Only(r.Piece)
 		}
+	}
+	for i := range members(stuck & p.parents.serving(now)) {
+		p.witness(now, p.parents.all[i].addr, true)
 	}
 	for i := range members(silent) { // once, however many requests one stall held up
 		p.parents.all[i].failures += silenceCost

@@ -115,4 +115,7 @@ func (p *Peer) onProbe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 }
 
 // helloGotOut notes an answer to the latest Hello, or to the probes that followed it.
-func (p *Peer) helloGotOut() { p.inquiry.gotOut, p.inquiry.unanswered = p.intro.sent, mesh.Never }
+func (p *Peer) helloGotOut() {
+	p.inquiry.gotOut, p.inquiry.unanswered = p.intro.sent, mesh.Never
+	p.choke.answered(p.intro.sent)
+}

@@ -72,6 +72,7 @@ func (p *Peer) onRefusal(now mesh.Time, i int, f mesh.Frame) error {
 	for _, ref := range m.Refs {
 		if r, ok := p.closeRequest(i, ref); ok {
 			p.down.credit += float64(mesh.Cost(r.size))
+			p.choke.answered(r.at)
 			p.stats.Refused++
 			q.failures++
 		}
@@ -86,6 +87,9 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	}
 	q := &p.parents.all[i]
 	r, asked := p.closeRequest(i, m.Ref)
+	if asked {
+		p.choke.answered(r.at)
+	}
 	late := (wire.StampAt(now) - m.Sent).Since(q.transit)
 	if m.Piece == stream.ManifestPiece {
 		if asked {
