@@ -65,7 +65,7 @@ func (p *Peer) onSubscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	} else if !p.related(from) {
 		p.up.Answered(now)
 	}
-	if p.choked(now) || p.server.Child(from) == nil && !p.roomForChild(invited, m.Aim) {
+	if p.choked(now) || p.server.Child(from) == nil && !p.roomForChild(invited || p.servedBy(from), m.Aim) {
 		p.sendContacts(now, from)
 		p.dismiss(now, from)
 		p.release(from)
@@ -75,7 +75,14 @@ func (p *Peer) onSubscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	return nil
 }
 
-func (p *Peer) roomForChild(invited bool, aim int) bool {
+// servedBy reports whether a node has served this one. It may be able to reach nobody else.
+func (p *Peer) servedBy(addr mesh.Addr) bool {
+	i := p.parents.index(addr)
+	return i >= 0 && p.parents.all[i].proven()
+}
+
+// roomForChild reports whether to take a child. One that is welcome needs no share to spare.
+func (p *Peer) roomForChild(welcome bool, aim int) bool {
 	children := len(p.server.Children())
 	usual, _ := p.usualShare()
 	switch {
@@ -86,7 +93,7 @@ func (p *Peer) roomForChild(invited bool, aim int) bool {
 	case aim == 0: // queued, and so a small burden
 		return children-p.server.Watching() <= max(p.server.Watching(), fewParents)
 	}
-	return invited || p.tide.aim > 0 && (children < leastChildren || p.share(1) >= refuseBelow*usual)
+	return welcome || p.tide.aim > 0 && (children < leastChildren || p.tide.idle > ventureIdle || p.share(1) >= refuseBelow*usual)
 }
 
 // venture follows up an invitation that was accepted. An idle viewer may be on an
