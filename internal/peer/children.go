@@ -108,10 +108,10 @@ func (p *Peer) venture(now mesh.Time, child mesh.Addr) {
 }
 
 // recruit invites children while this viewer's share is well above the usual,
-// and returns how many more it would like.
+// and returns how many more it would like. One that is underfed keeps its handshakes for parents.
 func (p *Peer) recruit(now mesh.Time) int {
 	usual, ok := p.usualShare()
-	if !ok || p.cfg.Rules.EvenDegree {
+	if !ok || p.cfg.Rules.EvenDegree || p.tide.aim > 0 && p.underfed(now) {
 		return 0
 	}
 	due := min(int(p.netUpload()/(recruitAbove*max(usual, 1))), mostChildren)
