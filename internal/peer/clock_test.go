@@ -23,7 +23,7 @@ func (v *viewer) answerSlowly(there, back time.Duration) {
 		for len(hellos()) == n {
 			v.run(10 * time.Millisecond)
 		}
-		if v.run(there + back); len(hellos()) == n+1 { // or else it gave up waiting
+		if v.run(there + back); n == 0 || len(hellos()) == n+1 { // only a stranger waits for more than its latest
 			v.Say(mesh.Tracker(0), &wire.Introduction{
 				Nonce: hellos()[n].Nonce, Time: v.originTime() - back, ComeBack: time.Minute, Contacts: []mesh.Addr{ann, bob},
 			})

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -22,10 +23,15 @@ const (
 	slowAnswer = 500 * time.Millisecond
 )
 
+type hello struct {
+	nonce uint64
+	sent  mesh.Time
+}
+
 // introduction is the state of a viewer's dealings with the trackers.
 type introduction struct {
-	nonce       uint64
-	sent        mesh.Time
+	hello                     // the latest
+	strays      []hello       // before the first answer, those of the last lastRetry: the path may be that long
 	first       mesh.Time     // when the first Hello to be answered was sent
 	newest      stream.Mark   // that any tracker has named
 	tracker     int           // the last one asked; they are taken in turn
@@ -74,6 +80,7 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	longest := lastRetry
 	if !p.clock.set {
 		longest = strangerRetry
+		in.strays = append(slices.DeleteFunc(in.strays, func(h hello) bool { return now-h.sent > lastRetry }), in.hello)
 	}
 	if p.parents.heardLately(now) >= fewParents {
 		longest = min(max(in.away/calmDivisor, lastRetry), calmRetry)
@@ -95,10 +102,13 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if m.Newest.Seq >= in.newest.Seq { // a tracker may have lost touch with the origin
 		in.newest = m.Newest
 	}
+	if i := slices.IndexFunc(in.strays, func(h hello) bool { return h.nonce == m.Nonce }); i >= 0 {
+		in.hello = in.strays[i]
+	}
 	if m.Nonce != in.nonce || in.nonce == 0 {
 		return // too slow to tell the time by, though what it says was made, was
 	}
-	in.nonce, in.away, in.appointment = 0, m.ComeBack, now+m.ComeBack
+	in.nonce, in.strays, in.away, in.appointment = 0, nil, m.ComeBack, now+m.ComeBack
 	if !p.clock.set {
 		in.first, p.admission.since = in.sent, in.sent
 	}
