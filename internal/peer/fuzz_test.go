@@ -33,8 +33,10 @@ func FuzzPeer(f *testing.F) {
 func TestALongRiotLeavesNoMark(t *testing.T) {
 	havoc(t, true, 0, script.Noise(0, 100_000))
 
-	v := havoc(t, false, 10, script.Noise(1, 40_000))
-	v.parents = newViewer(t, script.Crowd+2000).parents
-	v.run(time.Minute)
-	v.wantLately("333")
+	for seed := range byte(12) {
+		v := havoc(t, false, 10, script.Noise(1+seed, 40_000))
+		v.parents = newViewer(t, script.Crowd+2000).parents
+		v.run(time.Minute)
+		v.wantLately("333")
+	}
 }

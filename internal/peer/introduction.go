@@ -99,7 +99,7 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if m.Decode(f) != nil {
 		return
 	}
-	if m.Newest.Seq >= in.newest.Seq { // a tracker may have lost touch with the origin
+	if m.Newest.Seq >= in.newest.Seq || !p.possible(in.newest) { // a tracker may have lost touch with the origin
 		in.newest = m.Newest
 	}
 	if i := slices.IndexFunc(in.strays, func(h hello) bool { return h.nonce == m.Nonce }); i >= 0 {

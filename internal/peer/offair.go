@@ -20,6 +20,8 @@ const (
 	firstWait = 500 * time.Millisecond
 	// mostPresumed is how long after the last known segment a viewer can be cutOff.
 	mostPresumed = 30 * time.Second
+	// No two segments are due closer together than leastStep of their length.
+	leastStep = 0.9
 )
 
 // belief is what a viewer makes of the segment after the newest that it knows of.
@@ -65,10 +67,22 @@ func (p *Peer) belief(now mesh.Time) belief {
 
 // newest returns the newest segment that the viewer knows to have been made.
 func (p *Peer) newest() stream.Mark {
-	if m := p.server.Newest(); m != nil && m.Seq >= p.intro.newest.Seq {
+	if m := p.server.Newest(); m != nil && !p.possible(p.intro.newest) {
 		return m.Mark()
 	}
 	return p.intro.newest
+}
+
+// possible reports whether a segment that a tracker names can have been made since the
+// newest that the viewer holds. Believing in one that cannot, it would skip for ever.
+func (p *Peer) possible(named stream.Mark) bool {
+	m := p.server.Newest()
+	if m == nil {
+		return true
+	}
+	steps := (named.Due - m.Due).Seconds() / (leastStep * m.Format.Segment.Seconds())
+	horizon := p.nextTick + p.clock.most + m.Format.Delay + 2*m.Format.Segment
+	return named.Seq > m.Seq && float64(named.Seq-m.Seq) <= steps && named.Due <= horizon
 }
 
 // overdue reports whether, at the given time, the segment after that one should long
