@@ -74,3 +74,43 @@ Since each of these changes the record's scenario, none can pass unseen as a cle
 Ten hosts and an origin in two network namespaces, with 400 viewers (76bbd1c): one host was cut off for 12 s, the origin was killed for 2 s, and another host was killed. The record had a
 `partition` of 12.9 s, an `origin_crash` of 2.09 s, `lost_viewers = 46` and no violation. Seven viewers were under 99% base, and seven evicted: the peer of the time queued for several seconds after a partition.
 An earlier attempt happened to span a 5 s pause of the whole virtual machine. No host took that for a freeze, and the record had 1,367 violations.
+
+## One viewer in `rough`
+
+`swarm rough --viewers 2000 --seed 301` once left one viewer under 99% of the base (7b4ef4d), and its record was not kept. We suspected the machine, which
+was full. The progress lines cleared it: timers were 14 ms late. They also showed two skips between 95 s and 100 s, just after the throttle, which left the
+total between 125 s and 130 s. Of the 30 viewers who leave about then, one has 2.7 Mbit/s for a stream of 2.6, and has it halved at 92 s.
+
+So we noted the age at which each base became whole, and kept the last 20 s of any viewer who came close. Sockets made little difference to that tail: over 0.9 of the
+delay, `rough` had one segment in `swarm` and none in `sim`. To see more, `scenarios/extra/narrow.toml` throttles phones with narrow downloads eight times. It skips in `sim`
+too, and all 12 skips of nine seeds were by viewers whose download was halved at the time. Two things were wrong.
+
+- **The estimate of the downlink grows after a jam whether or not it is tested**, in one trace to 125 Mbit/s on a link of 1.7. A jam could only halve it, so the way back took up to
+  3.5 s, spent asking for four layers. A viewer that had never met a jam got there in one step. A cut is now limited by the last jam's rate.
+- **Asking at exactly the link's rate keeps the queue**, of one or two seconds. A segment's advert, manifest and base each wait in it in turn, and so does a second request for
+  a block that a throttled parent is sitting on. Behind a queue of 240 ms a viewer now asks only for the base. At first any two late adverts proved a queue, which would have let
+  a liar hold its children to the base, so most parents must show it.
+
+| `sim narrow.toml`: bases whole after | 0.8 of the delay | 0.9 | never | efficiency | worst 1% |
+| --- | --- | --- | --- | --- | --- |
+| seeds 1 to 3, as it was (305229b) | 195 | 29 | 7 | 0.855 | 0.843 |
+| cut from the last jam | 124 | 6 | 2 | 0.860 | 0.812 |
+| and only the base behind 240 ms | 71 | 3 | 0 | 0.862 | 0.827 |
+| the same, behind 120 ms | 75 | 4 | 1 | 0.860 | 0.838 |
+| behind 240 ms, and a second request earlier by the queue | 77 | 4 | 0 | 0.861 | 0.818 |
+| seeds 4 to 9, as it was | 280 | 37 | 5 | 0.863 | 0.836 |
+| **with the change of 0e3b992** | 144 | 4 | 0 | 0.867 | 0.816 |
+
+Each count includes those to its right, and a viewer's first 12 s are left out. The price is the worst 1%. At 2,000 viewers and seed 301, `sim` went from 0.9355 to 0.9359 for `cup-final`,
+and from 0.9076 to 0.9084 for `rough`. These are all the runs on sockets, and every host kept up:
+
+| `swarm` | before: skips, and bases after 0.9 | after |
+| --- | --- | --- |
+| `rough`, 2,000 viewers, seed 301 | none in two runs; 1 in the one that was traced | none in two runs; 0 in the one that was traced |
+| `narrow.toml`, seed 1 | 1; 7 | none; 2 |
+
+**It is the likely cause, and not a proven one.** The failure never came again, and no viewer of the stand-in skipped twice. But of 640 throttled copies of the suspect, in `sim`, eight had
+a base after 0.9 and one skipped, at the same point of the throttle. With the change, one was that late and none skipped. Copies of the next likeliest, a phone cut to 121 kbit/s of upload, were never that late.
+
+**Left.** The last block of a base can still sit for seconds with parents whose own upload was just cut. And of the explorer's seeds 1 to 1,500, one more fails with the change:
+716, where the fastest viewers lose most of their upload. That scenario was already marginal. Over 60 seeds of its own, 33 had a viewer under 99% before, and 30 do now.
