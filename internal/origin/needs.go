@@ -62,10 +62,15 @@ func (s *Seeder) lack(sd *seed, piece int) float64 {
 }
 
 // judge doubts each child by how many of the others lack what it was offered. Whether
-// it kept a block to itself or never took it, the mesh has lost that copy.
+// it kept a block to itself or never took it, the mesh has lost that copy. Only the
+// layers that most children want count, or liars could earn trust on one of their own.
 func (s *Seeder) judge(sd *seed) {
+	common := 1
+	for common < stream.MaxLayers && 2*s.wanting[common] > s.wanting[0] {
+		common++
+	}
 	for _, c := range s.server.Children() {
-		for piece := range (c.Offer(sd.seq).Pieces & sd.blocks()).All() {
+		for piece := range (c.Offer(sd.seq).Pieces & sd.blocks() & sd.Upto(common)).All() {
 			c.Doubt += doubtGain * (s.lack(sd, piece) - c.Doubt)
 		}
 	}
