@@ -63,7 +63,7 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	q.unanswered = min(q.unanswered, now)
 	in.nonce, in.sent, in.tracker = p.rng.Uint64(), now, (in.tracker+1)%p.cfg.Trackers
 	m := wire.Hello{
-		Stream: p.tag, Nonce: in.nonce, Upload: p.upload(), First: !p.clock.set,
+		Stream: p.tag, Nonce: in.nonce, Upload: p.upload(), First: !p.clock.set, Seeded: p.parents.index(mesh.Origin) >= 0,
 		State: p.stats.State, Layers: p.stats.Layers, BaseOnTime: p.playout.onTime,
 	}
 	if p.tide.supply > 0 {

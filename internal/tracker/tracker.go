@@ -119,7 +119,7 @@ func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	t.booked = min(max(t.booked+time.Second/returnRate, now+leastAway), now+mostAway)
 	t.census.count(now, t.booked, m)
 	away := (t.booked - now + time.Duration(t.rng.Int64N(int64(leastAway)))).Truncate(time.Second)
-	t.reply = wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: away, Newest: t.newest, Contacts: t.contacts(now, m.Upload)}
+	t.reply = wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: away, Newest: t.newest, Contacts: t.contacts(now, m)}
 	t.head = t.reply.Append(t.head[:0])
 	t.net.Send(from, mesh.Frame{Head: t.head})
 
@@ -133,13 +133,13 @@ func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	t.visitors = append(t.visitors, visitor{from, m.Upload, now, now + away + leastAway})
 }
 
-// contacts chooses whom to introduce to a viewer with the given upload. Half
+// contacts chooses whom to introduce to the sender of a Hello. Half
 // lean to fast viewers, who can serve it at once, and half to those seen
 // lately, who are likely to be there still. Neither leans far: an even spread is
 // what keeps the mesh shallow, and claims of speed are free.
-func (t *Tracker) contacts(now mesh.Time, upload float64) []mesh.Addr {
+func (t *Tracker) contacts(now mesh.Time, m wire.Hello) []mesh.Addr {
 	contacts := t.reply.Contacts[:0]
-	if t.refer(now, upload) {
+	if !m.Seeded && t.refer(now, m.Upload) {
 		contacts = append(contacts, mesh.Origin)
 	}
 	for try := 0; try < 2*wire.MaxContacts && len(contacts) < wire.MaxContacts; try++ {

@@ -94,6 +94,16 @@ func TestOnlyAWholeHelloForThisStreamIsAnswered(t *testing.T) {
 	}
 }
 
+func TestAChildOfTheOriginUsesUpNoReferral(t *testing.T) {
+	d := newDesk(t, 0)
+	for range 2 * referralBurst {
+		if slices.Contains(d.hello(ann, wire.Hello{Seeded: true, Upload: 1e6}).Contacts, mesh.Origin) {
+			t.Fatal("she was sent there again")
+		}
+	}
+	d.wantContacts(bob, mesh.Origin, ann)
+}
+
 func TestAStampedeGetsOnlyAShareOfTheUploadAndIsKeptFromTheOrigin(t *testing.T) {
 	const upload, seconds, viewers = 200_000, 10, 20_000
 	d := newDesk(t, upload)

@@ -103,6 +103,7 @@ type Hello struct {
 	// appointment, and otherwise 0. It is the viewer's weight in the census.
 	Away       time.Duration
 	First      bool // the viewer has not been introduced yet
+	Seeded     bool // it is a child of the origin already
 	State      mesh.State
 	Layers     int     // of the last segment played
 	BaseOnTime float64 // of recent segments
@@ -114,7 +115,7 @@ func (m *Hello) Append(b []byte) []byte {
 	end := len(b) + HelloLen
 	b = appendRate(be.AppendUint64(opening(b, KindHello, m.Stream), m.Nonce), m.Upload)
 	b = be.AppendUint16(b, uint16(m.Away/time.Second))
-	b = append(b, flagByte(m.First), byte(m.State), byte(m.Layers), fractionByte(m.BaseOnTime), fractionByte(m.Room))
+	b = append(b, flagByte(m.First), flagByte(m.Seeded), byte(m.State), byte(m.Layers), fractionByte(m.BaseOnTime), fractionByte(m.Room))
 	return append(b, make([]byte, end-len(b))...)
 }
 
@@ -124,7 +125,7 @@ func (m *Hello) Decode(f mesh.Frame) error {
 	r.require(len(f.Head) == HelloLen)
 	*m = Hello{
 		Stream: r.opening(), Nonce: r.u64(), Upload: r.rate(), Away: time.Duration(r.u16()) * time.Second,
-		First: r.flag(), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers),
+		First: r.flag(), Seeded: r.flag(), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers),
 		BaseOnTime: r.fraction(), Room: r.fraction(),
 	}
 	r.rest = nil // padding
