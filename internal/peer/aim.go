@@ -23,8 +23,8 @@ const (
 	// The base is in trouble if troubleLack of it is missing at troubleAge.
 	troubleAge  = 0.7
 	troubleLack = 0.4
-	// If more than one parent, and over desertion of them, have gone quiet, it is in
-	// trouble if any of it is missing at desertedAge.
+	// If more than one parent, and over desertion of them, have gone quiet or stalled,
+	// it is in trouble if any of it is missing at desertedAge.
 	desertion   = 0.3
 	desertedAge = 0.4
 	// replanAge is the age up to which a segment follows a change of aim, and
@@ -94,7 +94,7 @@ func (p *Peer) linkLayers() int {
 // because the viewer is new. It then gives up all but the base for a while,
 // without waiting for the tide, which may be wrong or may not share its trouble.
 func (p *Peer) baseInTrouble(now mesh.Time) bool {
-	silent := bits.OnesCount32(p.parents.silent(now))
+	silent := bits.OnesCount32(p.parents.silent(now) | p.stalled(now))
 	deserted := float64(silent) > max(1, desertion*float64(p.parents.count()))
 	for slot := range p.server.All() {
 		base, aim := slot.Upto(1), p.window.at(slot.Seq).aim
@@ -107,6 +107,16 @@ func (p *Peer) baseInTrouble(now mesh.Time) bool {
 		}
 	}
 	return false
+}
+
+// stalled returns the parents that have served the viewer, but now sit on a request.
+func (p *Peer) stalled(now mesh.Time) (set uint32) {
+	for _, r := range p.open {
+		if r.failed {
+			set |= 1 << r.parent
+		}
+	}
+	return set & p.parents.serving(now)
 }
 
 // followTide aims for the layers whose marks the tide covers.
