@@ -14,10 +14,6 @@ const (
 	// at firstDoubt, or a liar would gain by being replaced with another.
 	doubtGain  = 0.1
 	firstDoubt = 0.4
-	// Only lack beyond the usual counts, since in a large mesh every block is lacked at first.
-	usualGain   = 0.02
-	forgiveness = 0.2
-	mostDoubt   = 0.9
 )
 
 // noteNeeds takes in what a child needs, in place of what it needed before.
@@ -73,14 +69,9 @@ func (s *Seeder) judge(sd *seed) {
 	for common < stream.MaxLayers && 2*s.wanting[common] > s.wanting[0] {
 		common++
 	}
-	for piece := range sd.blocks().All() {
-		usual := &s.usualLack[sd.LayerOf(piece)]
-		*usual += usualGain * (s.lack(sd, piece) - *usual)
-	}
 	for _, c := range s.server.Children() {
 		for piece := range (c.Offer(sd.seq).Pieces & sd.blocks() & sd.Upto(common)).All() {
-			excess := s.lack(sd, piece) - s.usualLack[sd.LayerOf(piece)]
-			c.Doubt = min(max(c.Doubt+doubtGain*(excess+forgiveness*(firstDoubt-c.Doubt)), 0), mostDoubt)
+			c.Doubt += doubtGain * (s.lack(sd, piece) - c.Doubt)
 		}
 	}
 }

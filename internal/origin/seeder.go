@@ -76,7 +76,6 @@ type Seeder struct {
 	opened         []wire.Holding
 	needs          wire.Needs
 	wanting        [stream.MaxLayers]int // children, for each layer
-	usualLack      [stream.MaxLayers]float64
 	witnessed      *stream.Manifest
 	nextTick       mesh.Time
 	asks, lateAsks float64 // for the base, fading
