@@ -28,11 +28,9 @@ const (
 	declinedWorth = 0.35
 	// baseFavour is how many copies of the base are sent for each of the other layers.
 	baseFavour = 2
-	// If all the base were being taken late, the other layers would count lateHandicap
-	// copies that they have not had, and get lateThrift times fewer besides: a mesh
-	// that is behind needs the next base too, and will finish no other layer.
-	lateHandicap = 4
-	lateThrift   = 10
+	// If all the base were being taken late, they would get lateThrift times fewer still:
+	// a mesh that is behind needs the next base too, and will finish no other layer.
+	lateThrift = 10
 	// askFade is the part of the count of those requests that is forgotten each round.
 	askFade = 0.02
 	// Until a base block has safeCopies, its first copy and its replacements come before
@@ -104,16 +102,13 @@ func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 }
 
 // upperRank puts a block further back, the fewer children want its layer and the
-// later the mesh is with the base.
+// later the mesh is with the base. A first copy, or one that replaces it, keeps its place.
 func (s *Seeder) upperRank(rank float64, layer int) float64 {
-	if rank >= 1 {
-		rank *= float64(s.wanting[1]+1) / float64(s.wanting[layer]+1)
+	if rank <= lostRank {
+		return rank
 	}
-	late := s.lateAsks / (s.asks + 1)
-	if rank += lateHandicap * late * late; rank > lostRank {
-		rank *= 1 + lateThrift*late
-	}
-	return rank
+	rarity := float64(s.wanting[1]+1) / float64(s.wanting[layer]+1)
+	return rank * rarity * (1 + lateThrift*s.lateAsks/(s.asks+1))
 }
 
 // young reports whether a piece is still getting its first copies. After an outage
