@@ -14,6 +14,9 @@ const (
 	// at firstDoubt, or a liar would gain by being replaced with another.
 	doubtGain  = 0.1
 	firstDoubt = 0.4
+	// Needs cost nothing to claim, so those of a child that already takes over
+	// believedGreed fair shares of the uplink go unheard.
+	believedGreed = 1.5
 )
 
 // noteNeeds takes in what a child needs, in place of what it needed before.
@@ -32,6 +35,8 @@ func (s *Seeder) noteNeeds(c *supply.Child, f mesh.Frame) error {
 	return nil
 }
 
+func (s *Seeder) believed(c *supply.Child) bool { return s.server.Greed(c) <= believedGreed }
+
 // poll counts the children who want each layer, and those who need each block and
 // have yet to be offered it.
 func (s *Seeder) poll() {
@@ -45,6 +50,9 @@ func (s *Seeder) poll() {
 		}
 		for layer := range c.Aim {
 			s.wanting[layer]++
+		}
+		if !s.believed(c) {
+			continue
 		}
 		for i := range s.seeds {
 			sd := &s.seeds[i]

@@ -200,13 +200,14 @@ func (s *Seeder) mostUrgent(now mesh.Time) (best *seed, bestPiece int) {
 }
 
 // taker draws a child that wants a piece and has not been offered it, in
-// proportion to merit. If any need it, it draws among those.
+// proportion to merit. If it is ripe and any need it, it draws among those.
 func (s *Seeder) taker(sd *seed, piece int) (chosen *supply.Child) {
 	total, layer := 0.0, sd.LayerOf(piece)
+	onlyNeedy := sd.ripe && sd.needy[piece] > 0
 	relieve := layer == 0 && float64(s.wanting[1]) < rareLayers*float64(s.wanting[0])
 	for _, c := range s.server.Children() {
 		o := c.Offer(sd.seq)
-		if max(c.Aim, 1) <= layer || o.Pieces.Has(piece) || sd.needy[piece] > 0 && !o.Needed.Has(piece) {
+		if max(c.Aim, 1) <= layer || o.Pieces.Has(piece) || onlyNeedy && !(o.Needed.Has(piece) && s.believed(c)) {
 			continue
 		}
 		weight := s.merit(c)

@@ -94,8 +94,8 @@ func (c *Child) setAim(aim int) {
 	c.Aim = aim
 }
 
-// greed returns what a child has been asking for, in fair shares of the uplink.
-func (s *Server) greed(c *Child) float64 {
+// Greed returns what a child has been asking for, in fair shares of the uplink.
+func (s *Server) Greed(c *Child) float64 {
 	return c.appetite / appetiteSpan.Seconds() * float64(max(s.watching, 1)) / s.up.Rate()
 }
 
@@ -114,7 +114,7 @@ func (s *Server) Review(now mesh.Time, gone func(mesh.Addr)) {
 	keep := math.Exp(-float64(now-s.reviewed) / float64(appetiteSpan))
 	s.reviewed = now
 	for _, c := range slices.Backward(s.children) {
-		if s.greed(c) > gluttonGreed && s.InTurn == 0 {
+		if s.Greed(c) > gluttonGreed && s.InTurn == 0 {
 			c.fast(now + min(now-c.Since, longestFast) + appetiteSpan)
 		}
 		c.appetite, c.Glutton = c.appetite*keep, now < c.fasting

@@ -135,7 +135,7 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 			if c.Offered != nil {
 				r.priority = 0 // the offer was the decision
 			}
-			r.priority -= int(greedPenalty * max(s.greed(c)-fairGreed, 0))
+			r.priority -= int(greedPenalty * max(s.Greed(c)-fairGreed, 0))
 			s.queue = append(s.queue, r)
 			s.queued += size
 			c.open++
