@@ -55,6 +55,8 @@ func (p *Peer) belief(now mesh.Time) belief {
 		return onAir
 	case !p.hasAsked() || now-q.began < firstWait:
 		return asking
+	case p.intro.newest.Seq > newest.Seq && p.intro.newest.Due > now+p.clock.ahead():
+		return unknown // the numbers have jumped: it goes on, but there is nothing to skip by
 	case p.overdue(q.gotOut) && (now-max(q.gotOut, q.woke) < delay || now-q.unanswered < newsWait):
 		return paused
 	case now-q.woke < delay:
