@@ -99,8 +99,8 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 			if !r.failed && !p.choked(now) {
 				silent |= 1 << r.parent
 			}
-			if !r.failed && r.at > p.choke.through {
-				stuck |= 1 << r.parent // nothing sent since has been answered either
+			if !r.failed && r.at > p.choke.through && q.heard > r.at+q.rtt+grace {
+				stuck |= 1 << r.parent // it lived to get the request, and nothing sent since was answered either
 			}
 			r.failed = true
 		case seg != nil && (seen < r.at+q.rtt+rescueWait || !p.endangered(now, r.Ref)):
