@@ -94,12 +94,9 @@ func (s *scorer) auditLeavers(e scenario.Event) {
 	}
 	picked := min(e.Share*float64(max(0, s.Scenario.Viewers-s.Scenario.LostViewers)), float64(len(candidates)))
 	if e.Pick == scenario.PickFastest {
-		slices.SortFunc(candidates, func(a, b *record.Viewer) int { return slower(b, a) })
-		n := int(picked)
-		for n > 0 && n < len(candidates) && slower(candidates[n], candidates[n-1]) == 0 {
-			n++ // of those who tie for the last place, any will do
-		}
-		candidates = candidates[:n]
+		// Of those who tie, any will do, so the first to go are taken to be the ones picked.
+		slices.SortFunc(candidates, func(a, b *record.Viewer) int { return cmp.Or(slower(b, a), cmp.Compare(a.LeftMs, b.LeftMs)) })
+		candidates = candidates[:int(picked)]
 	}
 	went := 0.0
 	for _, v := range candidates {
