@@ -11,7 +11,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [tracker](tracker.md) | introducing and counting any audience, at a fixed cost |
 | [tide](tide.md) | how many layers a viewer aims for |
 | [priority](priority.md) | what it asks for first, and why urgency collapses a tight mesh |
-| [seeding](seeding.md) | how the origin spends its few copies, among liars |
+| [seeding](seeding.md), [needs](needs.md) | how the origin spends its few copies, among liars; why it now asks its children, and no longer guesses |
 | [price-of-priority](price-of-priority.md) | why flooders gained with time and size, and what urgency now costs |
 | [admission](admission.md) | who watches when upload is short |
 | [last-few](last-few.md), [crowds](crowds.md) | tracing the last viewers in 400,000 to miss the base; a crowd that comes faster than the news of it |

@@ -3,6 +3,8 @@
 **Problem.** The origin can send about thirteen copies of each block, or three on a weak link. Every copy that goes to someone who
 does not pass it on is a thirteenth of the mesh's start; and if all of one base block's do, that second is lost to everyone.
 
+The probes described here have since given way to [children saying what they need](needs.md).
+
 **How it offers.** Each block is offered to one child at a time, the least spread first, as fast as the uplink drains. That needs no
 count of copies, and gives the whole uplink to the base when nobody wants more. The hard part was what to do about a block that is lost.
 

@@ -74,3 +74,24 @@ func TestAChildWhoseBlocksGoNoFurtherIsOfferedFew(t *testing.T) {
 		t.Errorf("eve was sent %d blocks, and an honest child %d", liar, other)
 	}
 }
+
+func TestFalseNeedsBuyLittle(t *testing.T) {
+	for story, back := range map[string][]uint32{"of the newest segment": {0}, "of those nearly due": {7, 6, 5, 4}} {
+		t.Run(story, func(t *testing.T) {
+			s := newStudio(t, 2)
+			s.join(eve, 100_000)
+			honest := s.crowd(11)
+			for range 400 {
+				var m wire.Needs
+				for _, n := range back {
+					m.Holdings = append(m.Holdings, wire.Holding{Seq: s.show.Live(s.Now) - n, Pieces: ^stream.Set(0)})
+				}
+				s.Say(eve, &m)
+				s.run(100 * time.Millisecond)
+			}
+			if liar, other := len(s.Blocks(eve)), len(s.Blocks(honest[0])); liar > 3*other {
+				t.Errorf("eve was sent %d blocks, and an honest child %d", liar, other)
+			}
+		})
+	}
+}

@@ -99,3 +99,17 @@ func TestAViewerThatIsFarFromEveryoneDoesNotThinkItselfChoked(t *testing.T) {
 		t.Errorf("its upload fell from %.0f to %.0f", before, after)
 	}
 }
+
+func TestParentsThatCrashTogetherDoNotMakeAViewerThinkItselfChoked(t *testing.T) {
+	for phase := range time.Duration(10) {
+		v := watching(t, ann, bob, dan)
+		v.run(phase * 1100 * time.Millisecond)
+		before := v.Stats().Upload
+		v.parents[phase%3].gone, v.parents[(phase+1)%3].gone = true, true
+		for range 30 {
+			if v.run(200 * time.Millisecond); v.Stats().Upload < before/2 {
+				t.Fatalf("in phase %d its upload fell from %.0f to %.0f", phase, before, v.Stats().Upload)
+			}
+		}
+	}
+}

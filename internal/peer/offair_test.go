@@ -302,3 +302,19 @@ func TestAViewerThatWakesCutOffReportsInTimeWhatIsMadeFromThenOn(t *testing.T) {
 	v.wantEverySkipOnTime(10 * time.Second)
 	v.wantState(mesh.Queued)
 }
+
+func TestAJumpInTheNumbersIsNotTakenForAPause(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.parent(ann).gone, v.parent(bob).gone = true, true
+	v.Hear = func(f script.Sent) {
+		if m, ok := f.Message().(*wire.Hello); ok {
+			newest := v.live().Mark()
+			newest.Seq += 100 // the origin has come back from an old disk
+			v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute, Newest: newest})
+		}
+	}
+	v.run(time.Minute)
+	if v.wantState(mesh.Queued); slices.Contains(v.states, mesh.OffAir) {
+		t.Errorf("it was told %v", v.states)
+	}
+}

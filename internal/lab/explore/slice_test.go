@@ -18,7 +18,11 @@ func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
 	for seed, story := range map[int64]string{
 		292:  "uplinks choked just after an outage",
 		443:  "a backlog of every layer at a small origin",
+		441:  "an uplink cut to 18 kbit/s while the origin is away",
+		869:  "the fastest half vanishes, with a short delay",
 		1130: "a few slow viewers and a fast origin",
+		1175: "liars who vouch for each other at a small origin",
+		1591: "newcomers who arrive during an outage",
 		1992: "liars at an origin that can send two copies",
 	} {
 		t.Run(story, func(t *testing.T) {

@@ -1,0 +1,50 @@
+# Asking the children
+
+**Problem.** The origin cannot see the mesh. It [guessed](seeding.md) that a block had spread when a child declined it, and four constants had
+grown up around that guess. Of 6,000 seeds of [the explorer](fault-explorer.md), 27 failed at 305229b, and tracing them showed the guess going wrong in three ways.
+
+- Liars who share among themselves decline too. In seed 1175 about half of all blocks were lost so, and in 3462 the mesh went dark for good.
+- A decline says nothing of the other children. In seed 869 the origin used 35% of its upload while its own children missed the base.
+- A child was doubted only as the first to take a block, which is too few verdicts to find a liar by.
+
+With only two copies and a tenth of the audience hostile (`scenarios/extra/thin.toml`), efficiency was 0.12 to 0.48, and we had written that off as the price of a weak origin.
+
+**The design that avoids it.** Each child knows what it cannot find, so it says so: a message four times a second, from at most 400 viewers, to a node whose download is idle.
+A count over all of them cannot be swayed by a few. It also says whom to send the block to, and whom to doubt: whoever was offered what the others lack.
+The viewer still pulls. A need only earns an offer.
+
+| efficiency | 305229b | 7e84d29 | seeds |
+| --- | --- | --- | --- |
+| `thin` | 0.122, 0.131, 0.118 | 0.822, 0.857, 0.818 | 7 to 9, not tuned on |
+| `cup-final`, short, with 1,500 viewers and an origin of 6 Mbit/s | 0.883, 0.866, 0.869 | 0.933, 0.934, 0.931 | the same |
+| switches a minute, in that | 9.0 | 0.3 | |
+
+With the usual 60 Mbit/s, the named scenarios at 10,000 viewers [hardly moved](../docs/results.md#the-targets): thirteen copies forgive a bad guess.
+
+## Whom to doubt
+
+| a child's doubt follows | `thin`, seeds 4 to 6 | failed, of 66 hard runs | |
+| --- | --- | --- | --- |
+| how far the lack of its blocks exceeds the usual (014f21f) | 0.49 | 20 | A liar who is offered everything sets the usual, and so is never doubted. |
+| **the lack itself** (7fe0c6c) | 0.33 | 12 | In a large mesh all are lacked at first, so all are doubted alike, which does no harm. |
+
+We chose by the base. Both figures for `thin` are low because both commits had the second wrong turn below; without it, an earlier form of each gave 0.84 and 0.81.
+Counting what a child was *offered*, and not what it took, also catches those who have vanished (19 and 13 of 96 hard runs failed).
+
+## Wrong turns
+
+- **The old verdict was doing a second job.** Without it, `base-only` at 1,000 viewers fell from 0.81 to 0.78. We guessed that fast children were getting too little, and
+  favouring them made it 0.76. The reverse was true. The few who want the second layer are the only ones who can pass it on, and the old doubt had, by accident, kept the base away from them.
+  That is now a rule of its own (`rareRelief`), and gives 0.815.
+- **Holding back the upper layers' first copies while the base is late** (`lateHandicap`, 1a9747e) mended one seed of the explorer, and we kept it without running `thin` again.
+  It had cost that 0.24 (0.59 against 0.83, on four seeds), which we saw only when measuring something else.
+- Telling children of a manifest only once the base had left, and starting a new child at the others' mean doubt: no gain (9 and 11 of 162 hard runs failed without them, and 10 with). Never committed.
+
+## Lies
+
+An independent reader found that the first form let a need decide who got a *young* block. One liar in twelve then took 54% of a small origin's blocks, and with a tenth of
+the audience lying, efficiency fell from 0.84 to between 0.53 and 0.76. Needs now count only once a block is ripe, and not from a child that already takes one and a half shares. By the reader's
+measure of that fix, the same attack gives 0.83 to 0.84.
+
+**Left.** Three children in twelve who claim the late base still keep 37 upper blocks in 120 from a two-copy origin's honest children, where before there were needs they kept 11.
+And an honest child that can reach nobody but a small origin may take over a share and a half too, and so go unheard.
