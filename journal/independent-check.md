@@ -2,18 +2,19 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in five minutes.
 
-**The latest run, at 7b4ef4d, passed: every promise checked holds, and 1 of 6,742 segments owed was missed.** It was made once, by someone
-who wrote none of the product. The two runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
+**The latest run, at 7e84d29, passed: every promise checked holds, and none of 6,750 segments owed was missed.** It was made once, by someone
+who wrote none of the product. The three runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
 two were told the wrong state (O). Both are fixed.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
-it. Up to d8a65ed the third promise was broken (findings C and E). Two findings that the audit does not try are **only partly fixed**: on a long and
-jittery path a first picture can take minutes (N), and a viewer that sleeps into a pause can still lose video (P).
-(The authors have since [changed both](off-air.md), in 0c211d7 and d7b2118. That has not been checked independently.)
-A third, that a liar in a pause could cost a viewer its place (Q), is **fixed in 7b4ef4d**. The audit has no liars, so the evidence is scripted: the case that lost 32 segments now loses none,
-and nor do 192 variations of cover, parents, pause, lie and tracker, of which 100 lose some without the fix. The new test fails without it, and the test that now shares its helper keeps every step and assertion.
-Another, that distant viewers take
-themselves for choked (I), is mostly fixed in simulation, and **has not been rechecked on real processes**.
+it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these at 7e84d29:
+
+- **Not fixed: after an outage, a viewer gives up base that it is owed and could have had** (W). With a delay of 6 s, a crash of 3 s costs nearly everyone a segment that they would otherwise have played.
+- **Partly fixed:** false Needs for the late base still pay, at a small origin (S). After a jump in the numbers, a delay of 2 s can still bring a false `off_air` (T).
+- **Mostly fixed:** a long and jittery path now starts in seconds, but can play over a segment early (N). A viewer that sleeps into a pause loses nothing if its link is back within 3 s (P).
+- Distant viewers' taking themselves for choked (I) is mostly fixed in simulation, and **has not been rechecked on real processes**.
+
+Findings Q, R, U and V are fixed.
 
 ## What is promised
 
@@ -30,7 +31,7 @@ themselves for choked (I), is mostly fixed in simulation, and **has not been rec
 | 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`. |
 
 Rows 1 to 5 are the README's five. The faults below test the rest: killing, pausing, cutting off or restarting a node may cost time,
-never a right answer. Row 4 allows the one gap that the README owns to: in run 17 the numbers jumped by 3, 6 and 3, at the three restarts that lost both disk and receipt.
+never a right answer. Row 4 allows the one gap that the README owns to: in run 19 the numbers jumped by 3, 6 and 3, at the three restarts that lost both disk and receipt.
 
 ### Promised, but not checked by the audit
 
@@ -44,9 +45,12 @@ never a right answer. Row 4 allows the one gap that the README owns to: in run 1
 | No input crashes a node or grows it without bound. | security | We read the core's changes from 3545051 to dbcc816, and fuzzed viewer, origin, tracker and wire for a minute each. Neither found a panic, a table without a bound, or a wrong byte. |
 | A hostile minority costs quality, not the picture; and each listed defence. | security | The authors' tests. Reading found two that did not hold (G and H). |
 | It works through NATs, delay and loss, and keeps to its upload. | transport, operating | `make test-netns` and the lab. The audit has none of these; see I. |
-| No passing slowness of a tracker makes a picture early. | protocol | The authors' tests. The audit freezes one twice, but its record does not show whether a Hello waited. |
+| A viewer that is unsure of the time shows nothing for four answers and 8 s, and then takes its path to be even. | README, protocol | Scripts; see N. This replaces the promise that no passing slowness of a tracker makes a picture early, **which no longer holds**. The audit freezes one twice, but its record does not show whether a Hello waited. |
+| A viewer skips, waits or says `off_air` by one of five beliefs, and after a freeze may put off skips for a delay. | protocol | Row 9 and the stranded viewers try the usual cases. The rest are scripts; see P and T. |
+| A tracker is not believed about a segment that cannot have been made. | protocol | The authors' riot test; see V. |
+| A false need has no bearing on a block's first copies, and none is heard from a child that takes over one and a half shares. | security | Scripts; see R and S. The audit's viewers speak version 3, but none lies, and its record does not hold Needs. |
 | Memory, disk and delay hold steady for the length of a match. | README, results | The authors' [soaks](soak.md), the latest at 6ba0279. |
-| Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. Introduction gained a flag in 26f1253, also within version 1; an older viewer reads it as nine more hours to wait. 7cff15a made it version 2. |
+| Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. Introduction gained a flag in 26f1253, also within version 1; an older viewer reads it as nine more hours to wait. 7cff15a made it version 2. Needs made it version 3 (1a9747e), and Hello then gained a flag within that version (fcf667f), in what had been padding. |
 | Limits and duties on the wire; renewed certificates; the census; browsers, video and the encoder; the swarm; every figure. | protocol, transport, operating, video, swarm, results | The authors' tests and runs alone. |
 
 The trials by hand were at 22722d7, as was the fuzzing; the viewer was fuzzed again at 84df7ad.
@@ -100,6 +104,7 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 16 | 6f4497f | All hold, with 1 of 6,742 missed, by one of the poor crowd. Every picture came 47 to 254 ms before it was due. All 51 viewers said `off_air` through the pause, and played the first segment after it. The three stranded ones each reported 26 skips, all on time. The load was 57 at the end. |
 | 17 | ccb8ef6 | Built at fb233af. All hold, with none of 6,782 missed. Every picture came 25 to 254 ms before it was due. All 51 viewers played the first segment after the pause, and the stranded ones reported every skip on time. Nobody was still queued 7 s after room returned. A second reading of the record, by a separate script, agreed on bytes, order and times. The load was 45 to 59. |
 | 18 | 7b4ef4d | All hold, with 1 of 6,742 missed. Every picture came 42 to 252 ms before it was due. All 51 viewers said `off_air` in the pause, and played the first segment after it. The three stranded ones each reported 27 skips, all on time. The numbers jumped only at the three restarts that lost both disk and receipt. A separate script agreed on bytes, order and times. The load was 44 at the start and 60 at the end. |
+| 19 | 7e84d29 | Built at cd9d8ff. All hold, with none of 6,750 missed. Every picture came 81 to 255 ms before it was due. All 51 viewers said `off_air` in the pause, and played the first segment after it. The three stranded ones reported 29, 30 and 30 skips, all on time. A separate script agreed on bytes, order and times. The load was 34 at the start and 50 at the end. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
@@ -214,7 +219,7 @@ everything since the pause began. A freeze of 4 s could do the same. In run 15 a
 **M. One bad tracker of two put a stranded viewer off air. Fixed in 6ba0279.** With the other tracker well, and the first dead or out of touch with the origin, it swung
 between `off_air` and `queued`, and reported skips 8 s late.
 
-**N. A viewer on a long path could wait for ever. New in 7cff15a, and partly fixed in 6ba0279.** After one round trip of 1.0 s, and the rest of 1.2 s, it had no picture in five
+**N. A viewer on a long path could wait for ever. New in 7cff15a, partly fixed in 6ba0279, and mostly in 0c211d7.** After one round trip of 1.0 s, and the rest of 1.2 s, it had no picture in five
 minutes. It now starts. But it needs four round trips in a row within a tenth of the first, and with jitter those are rare. It is told `queued` meanwhile, with room to spare, against promise 3.
 
 | segment | round trips, drawn evenly | first picture at 6f4497f, of 20 scripted viewers: median | worst |
@@ -223,11 +228,39 @@ minutes. It now starts. But it needs four round trips in a row within a tenth of
 | 250 ms | 300 to 450 ms | 43 s | 213 s |
 | 250 ms | 300 to 600 ms | 185 s | none in 10 minutes |
 
+We checked [the second fix](off-air.md#the-time) with scripts of our own, in which the two ways are drawn apart. The delay is 8 s, and each row is 20 viewers.
+*Early* is over a segment early, and *late* over 100 ms late.
+
+| segment | round trips | at 7b4ef4d: the longest wait | at 7e84d29 |
+| --- | --- | --- | --- |
+| 1 s | 1.0 to 1.5 s | 63 s | 10 s |
+| 1 s | the same, with a fifth lost | 103 s | 18 s |
+| 250 ms | 300 to 450 ms | 57 s | 8 s |
+| 250 ms | 300 to 600 ms | none in 3 minutes | 9 s |
+| 250 ms | 500 to 900 ms | 166 s, 1 late | 8 s, **5 early** |
+| 1 s | 2 to 3 s | 93 s, 20 late | 16 s, **13 early** |
+| 1 s | 4.2 to 4.3 s | none in 3 minutes | **none in 3 minutes** |
+
+So the wait is mended, and nobody plays late. The README owns to the early pictures, but only for a path that is always long, and **a passing spell is enough**.
+If a newcomer's Hellos each wait 2.5 s for its first 12 s, and are prompt after that, 6 viewers in 10 play up to 1.28 s early; none did at 7b4ef4d. Waits of 1.8 s, or a spell
+of 6 s, do no harm. That is the price of a larger gain: of 90 whose answers were held on the way back, 38 played late, and now none does. In the last row, by our reading,
+each Hello is replaced by the next before its answer comes.
+
 **O. In a pause, a healthy viewer could take itself for choked. Fixed in 6f4497f.** No receipts come then, so two slow handshakes were enough. In run 15, while the tracker and a viewer were frozen, one dropped
 its 21 children and cut its upload from 1,112 to 296 kbit/s, and it and another were told `queued`. The record does not hold handshakes; a script with slow ones does the same.
 
-**P. A viewer that slept into a pause skipped before it asked. Partly fixed in 6f4497f.** Frozen for 25 s, it lost 18 segments, as it did at 61066ad. It now waits half a second for a tracker.
+**P. A viewer that slept into a pause skipped before it asked. Partly fixed in 6f4497f, and mostly in d7b2118.** Frozen for 25 s, it lost 18 segments, as it did at 61066ad. It now waits half a second for a tracker.
 If that first Hello is lost it still skips: 9 segments, after a freeze of 15 s. By our reading, so it does if the answer is slower, as when its socket must be opened again.
+
+Since d7b2118 it asks for a whole delay. We froze a viewer for 2 to 45 s, from 0 to 6 s into a pause, in 24 ways, and counted those in which it skipped a segment that was yet to be made.
+
+| on waking, with a delay of 8 s | at 7b4ef4d | at 7e84d29 |
+| --- | --- | --- |
+| its link is down for 1 s; 3 s; 5 s | 10; 13; 14 | 0; 0; **8** |
+| its parents are gone, and each answer from the tracker takes 1 s; 2 s; 3 s | 11; 15; 15 | 0; **1**; **8** |
+
+Those lose up to 29 segments. It retries less and less often, so a link that is back within the delay can still be too late; with a delay of 4 s, 2 s without one cost 3 of the 24.
+The README owns to the first row. In the second a tracker does answer, but by our reading only the latest Hello's answer counts.
 
 We found no stampede or amplification. In the first 15 s of a pause a viewer says 5 Hellos to one tracker, or 12 among eight, and a Probe's answer is its own size and is charged for.
 
@@ -235,10 +268,70 @@ We found no stampede or amplification. In the first 15 s of a pause a viewer say
 has the viewer say `queued`. Nothing is skipped in the pause. But `admitted` took anyone so told for a newcomer with nothing to lose, and sent it to the queue if the cover was under 1.18, not 1.13.
 A scripted viewer with upload for one base layer, at a cover of 1.16, was lied to for the last 3 s of a pause. It lost 32 of the 40 segments that followed; without the lie, or without
 that commit's change, it lost none. At covers of 1.22, 1.3 and 10 it lost none. It is told that it is queued, so none of the five promises breaks. The audit has no liars.
+With the fix that case loses none, and nor do 192 variations of cover, parents, pause, lie and tracker, of which 100 lose some without it. The new test fails without it too.
+
+Findings R to U are a first reader's, at fcf667f. A second ran the same scripts on the fixes.
+
+**R. False Needs captured young blocks. New in 1a9747e, and fixed in 19f09b3.** At an origin that can send two copies, one liar among twelve children took 54% of the blocks, and
+90 upper blocks in 120 never reached an honest child. It now takes 9%, and keeps 7. In all twelve cases of origin and liars, the figures are now just those of children who claim nothing.
+
+**S. False Needs for the late base starved the upper layers. New in 1a9747e, and partly fixed in 19f09b3.** These are the blocks that never reached an honest child of the same origin, where the liars pass nothing on:
+
+| liars, of 12 | upper, of 120: at fcf667f | at 7e84d29 | if they claim nothing | base, of 60: at fcf667f | at 7e84d29 | if they claim nothing |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 101 | 28 | 29 | 2 | 2 | 0 |
+| 5 | 120 | 51 | 51 | 29 | **26** | 2 |
+
+So the lie no longer costs upper blocks, but with five liars it still costs the base, which [needs.md](needs.md#lies) does not say. Before there were Needs, three such children kept 11 upper
+blocks, whatever they claimed. With four copies, five liars in 24 keep 29 upper blocks, against 1 if they claim nothing, and no base. With fifteen, five in 90 keep nothing.
+
+**T. A jump in the numbers was taken for a pause. Mostly fixed in dc9756c.** A viewer with no parents, whose tracker truly named a segment beyond the jump, said `off_air` while the broadcast ran.
+It now says `queued`, at delays of 2, 4 and 8 s. But the tracker's word counts only until that segment is due. With a delay of 2 s, four live parents as stranded as itself, and a tracker that
+asks for a minute between visits, it still swings between the two, and says `off_air` for 48 s of 120. At 4 and 8 s it does not.
+
+**U. Parents that crashed together made a viewer take itself for choked. Fixed in f360527.** With two of three gone, in one timing of ten, it dismissed its child and cut its upload to a sixth.
+That now happens in none of 240 runs, in which up to three of three to eight parents crash or sit on requests.
+
+**V. One false answer from a tracker blacked a viewer out for good. Fixed in 7b99acb.** It named a segment far ahead, and the viewer skipped ahead of the broadcast from then on. The authors' riot test
+showed it, once Needs were added to its stories. That test fails without the fix.
+
+**W. After an outage, a viewer gives up base that it is owed and could have had. New in dad041e, and not fixed.** Under a cover of 4, it does not ask for a segment that is past 0.55 of its delay
+when news comes back (`lostCause` in `peer/aim.go`). The reason is that everyone would be fetching it at once, but the viewer does not know whether everyone is. A scripted one whose parents had nothing new for 7 s, and
+then everything, skipped up to 3 segments that were not yet due, and 10 after 26 s of a delay of 30 s. Without that commit it skipped none.
+
+We then simulated 100 viewers for 70 s, scored from 25 s, with layers of 400, 500 and 700 kbit/s, an origin of 8 Mbit/s, and round trips of 20 to 120 ms. The origin crashes at 39.95 s.
+Each row is seeds 1 to 4: the mean `base_on_time`, and the viewers under 99%, of 400.
+
+| uploads, in Mbit/s | cover | delay | crash | at 7e84d29 | without dad041e |
+| --- | --- | --- | --- | --- | --- |
+| 1.0 to 1.6 | 3.5 | 5 s | 3 s | 0.976, 27 | **0.987, 0** |
+| the same | 3.5 | 6 s | 3 s | 0.980, 0 | **1, 0** |
+| 0.6 to 1.2 | 2.5 | 5 s | 3 s | 0.974, 64 | **0.978, 18** |
+| the same | 2.5 | 6 s | 3 s | 0.979, 0 | **0.998, 0** |
+| the same | 2.5 | 8 s | 3 s, or 6 s | 1, 0 | 1, 0 |
+| 0.55 to 0.9 | 2.1 | 6 s | 3 s | 0.979, 0 | 0.993, 2 |
+| 0.45 to 0.7 | 1.7 | 6 s | 3 s | **0.974, 97** | 0.972, 144 |
+| the same | 1.7 | 8 s | 6 s | **0.998, 0** | 0.985, 32 |
+
+So the rule does its job at a cover of 1.7, and from 2.5 up we saw only harm: its limit of 4 looks too high. At the usual delay of 8 s, a crash cost nothing that was owed. Cutting off 85% of 600 viewers for 8 s cost the rest a little more with it
+than without (0.99955 and 0.99967, at a cover of 2.3). The explorer cannot see the worst of this, since it owes no base in a run with a crash and a delay under 8 s. The rule came with no test of its own.
 
 ## Tests that their own authors had changed
 
-The last two changes were checked by a second reader:
+From 7b4ef4d to cd9d8ff, the audit and the explorer's thresholds did not change. Two readers checked these:
+
+| test | verdict |
+| --- | --- |
+| The score's audit of departures, on viewers who tie for fastest (e52c6e6, 7e84d29) | The first form was **weaker** than the one that it replaced: a slower leaver could stand in for a faster one who stayed. The second is sound. On 60,000 random audiences, we held each form to whether any true choice of the fastest would pass. The old one (305229b) wrongly failed 7,046, the first wrongly passed 1,666, and the second errs on none. So it passes more than the old one, but only records that are right; with no ties the two agree. No test of the score covers ties. |
+| False Needs buy little (cd9d8ff) | New, and fails without 19f09b3, but **it guards little**. It passes if either half of that fix is taken out, and its case of segments nearly due passes without both. So nothing guards S. |
+| A jump in the numbers; parents that crash together (cd9d8ff) | New, and each fails without its fix. |
+| A long path; sleeping into a pause (0c211d7, d7b2118) | New. Both of the clock's, and the one of sleeping, fail at 7b4ef4d. The last is named for an answer within a delay, but tries at most 4 s of 8; see P. |
+| A ripe block is sent again (7b99acb) | **Eased**, from three more copies to two, in a commit that does not mention it. It failed as first committed, in 1a9747e, and that form still fails, so no regression is hidden. It still requires that the needed block is sent again, and the other not. |
+| The riot (1a9747e, 7b99acb) | Stricter: twelve stories, not one, and Needs among them. It found V. |
+| The helper that answers a Hello slowly (d125724) | As strict as before. |
+| The explorer's slice (cd9d8ff) | Stricter: four more seeds that once failed. |
+
+Two earlier changes were checked by a second reader:
 
 | test | verdict |
 | --- | --- |
