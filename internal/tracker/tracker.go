@@ -68,6 +68,7 @@ type visitor struct {
 	addr         mesh.Addr
 	upload       float64
 	seen, expiry mesh.Time
+	eligible     mesh.Time // when it may next be sent to the origin
 }
 
 // allowance is a token bucket.
@@ -114,12 +115,22 @@ func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		}
 		t.replies.tokens -= cost
 	}
+	var eligible mesh.Time
+	if i, ok := t.index[from]; ok {
+		eligible = t.visitors[i].eligible
+	}
 	t.Closed(now, from)
 
 	t.booked = min(max(t.booked+time.Second/returnRate, now+leastAway), now+mostAway)
 	t.census.count(now, t.booked, m)
 	away := (t.booked - now + time.Duration(t.rng.Int64N(int64(leastAway)))).Truncate(time.Second)
-	t.reply = wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: away, Newest: t.newest, Contacts: t.contacts(now, m)}
+	// A visitor has one chance of the origin for each round of appointments. Liars, whom
+	// everyone shuns, come back every few seconds, and would otherwise win every place.
+	referred := false
+	if !m.Seeded && now >= eligible {
+		referred, eligible = t.refer(now, m.Upload), t.booked-leastAway
+	}
+	t.reply = wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: away, Newest: t.newest, Contacts: t.contacts(now, referred)}
 	t.head = t.reply.Append(t.head[:0])
 	t.net.Send(from, mesh.Frame{Head: t.head})
 
@@ -130,16 +141,16 @@ func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		t.Closed(now, t.visitors[t.rng.IntN(mostVisitors)].addr)
 	}
 	t.index[from] = len(t.visitors)
-	t.visitors = append(t.visitors, visitor{from, m.Upload, now, now + away + leastAway})
+	t.visitors = append(t.visitors, visitor{from, m.Upload, now, now + away + leastAway, eligible})
 }
 
-// contacts chooses whom to introduce to the sender of a Hello. Half
+// contacts chooses whom to introduce to a viewer, besides the origin if it is referred. Half
 // lean to fast viewers, who can serve it at once, and half to those seen
 // lately, who are likely to be there still. Neither leans far: an even spread is
 // what keeps the mesh shallow, and claims of speed are free.
-func (t *Tracker) contacts(now mesh.Time, m wire.Hello) []mesh.Addr {
+func (t *Tracker) contacts(now mesh.Time, referred bool) []mesh.Addr {
 	contacts := t.reply.Contacts[:0]
-	if !m.Seeded && t.refer(now, m.Upload) {
+	if referred {
 		contacts = append(contacts, mesh.Origin)
 	}
 	for try := 0; try < 2*wire.MaxContacts && len(contacts) < wire.MaxContacts; try++ {

@@ -104,6 +104,22 @@ func TestAChildOfTheOriginUsesUpNoReferral(t *testing.T) {
 	d.wantContacts(bob, mesh.Origin, ann)
 }
 
+func TestComingBackOftenDoesNotWinTheOriginsPlaces(t *testing.T) {
+	d := newDesk(t, 0)
+	for i := range mesh.Addr(100 * returnRate) { // so that a round of appointments takes 100 s
+		d.hello(script.Crowd+i, wire.Hello{First: true, Upload: 1e5})
+	}
+	referred := 0
+	for range 60 {
+		if d.Now += time.Second; slices.Contains(d.hello(ann, wire.Hello{Upload: 1e9}).Contacts, mesh.Origin) {
+			referred++
+		}
+	}
+	if referred != 1 {
+		t.Errorf("ann was sent to the origin %d times", referred)
+	}
+}
+
 func TestAStampedeGetsOnlyAShareOfTheUploadAndIsKeptFromTheOrigin(t *testing.T) {
 	const upload, seconds, viewers = 200_000, 10, 20_000
 	d := newDesk(t, upload)
