@@ -38,7 +38,7 @@ const (
 	// Going back modestCatchUp of the way needs only haste.
 	catchUpCover  = 4
 	modestCatchUp = 0.25
-	// Below that cover, a segment that is past lostCause when the stream comes back is
+	// In a mesh without room, a segment that is past lostCause when the stream comes back is
 	// left. Everyone fetching it at once would finish neither it nor those behind it.
 	lostCause = 0.55
 )
@@ -157,7 +157,7 @@ func (p *Peer) aimFor(now mesh.Time, m *stream.Manifest) int {
 	switch ageOnJoining := p.age(p.intro.first-m.Format.Segment/4, m); {
 	case ageOnJoining > min(p.haste(), back):
 		return 0
-	case p.tide.upset > p.joined && p.age(p.tide.upset, m) > lostCause && p.room(catchUpCover) < 1:
+	case p.tide.upset > p.joined && p.age(p.tide.upset, m) > lostCause && !p.roomy():
 		return 0
 	case ageOnJoining > 0 || p.age(now, m) > staleAge:
 		return min(p.tide.aim, 1)
