@@ -75,22 +75,36 @@ func TestAChildWhoseBlocksGoNoFurtherIsOfferedFew(t *testing.T) {
 	}
 }
 
-func TestFalseNeedsBuyLittle(t *testing.T) {
-	for story, back := range map[string][]uint32{"of the newest segment": {0}, "of those nearly due": {7, 6, 5, 4}} {
+func TestFalseNeedsWinLittleMoreThanAFairShare(t *testing.T) {
+	for story, c := range map[string]struct {
+		back []uint32 // from the newest segment
+		most float64  // of the blocks, for the quarter of the children who lie
+	}{
+		"of the newest segment": {[]uint32{0}, 0.3},
+		"of those nearly due":   {[]uint32{7, 6, 5, 4}, 0.47},
+	} {
 		t.Run(story, func(t *testing.T) {
 			s := newStudio(t, 2)
-			s.join(eve, 100_000)
-			honest := s.crowd(11)
-			for range 400 {
+			crowd := s.crowd(12)
+			liars := crowd[:3]
+			for range 2000 {
+				s.run(20 * time.Millisecond)
 				var m wire.Needs
-				for _, n := range back {
+				for _, n := range c.back {
 					m.Holdings = append(m.Holdings, wire.Holding{Seq: s.show.Live(s.Now) - n, Pieces: ^stream.Set(0)})
 				}
-				s.Say(eve, &m)
-				s.run(100 * time.Millisecond)
+				for _, liar := range liars {
+					s.Say(liar, &m)
+				}
 			}
-			if liar, other := len(s.Blocks(eve)), len(s.Blocks(honest[0])); liar > 3*other {
-				t.Errorf("eve was sent %d blocks, and an honest child %d", liar, other)
+			sent := func(children []mesh.Addr) (blocks float64) {
+				for _, child := range children {
+					blocks += float64(len(s.Blocks(child)))
+				}
+				return blocks
+			}
+			if part := sent(liars) / sent(crowd); part > c.most {
+				t.Errorf("the liars were sent %.2f of the blocks", part)
 			}
 		})
 	}

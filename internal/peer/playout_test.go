@@ -104,6 +104,24 @@ func TestAViewerThatWasCutOffReportsItsSkipsAndFindsItsWayBack(t *testing.T) {
 	v.wantLately("333")
 }
 
+func TestWhenTheStreamComesBackOnlyATightMeshLeavesTheOldestSegments(t *testing.T) {
+	for cover, leaves := range map[float64]bool{1.5: true, 2: false, 3.5: false} {
+		v := newViewer(t, ann, bob, cat, dan)
+		v.cover = cover
+		v.join(cover).run(time.Minute)
+		v.wantUnbroken()
+		v.strand()
+		v.run(7 * time.Second)
+		for _, q := range v.parents {
+			q.holds = func(stream.Segment) stream.Set { return everything }
+		}
+		v.run(15 * time.Second)
+		if slices.Contains(v.picture, '0') != leaves || v.picture[len(v.picture)-1] == '0' {
+			t.Errorf("at a cover of %v it played %q", cover, v.picture)
+		}
+	}
+}
+
 func TestReplayedSegmentsAreNotPlayedAgain(t *testing.T) {
 	v := watching(t, ann, eve)
 	before := slices.Clone(v.picture)
