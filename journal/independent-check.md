@@ -2,19 +2,19 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in five minutes.
 
-**The latest run, at 7e84d29, passed: every promise checked holds, and none of 6,750 segments owed was missed.** It was made once, by someone
-who wrote none of the product. The three runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
+**The latest run, at aeaf719, passed: every promise checked holds, and 3 of 6,852 segments owed were missed.** It was made once, by someone
+who wrote none of the product. The four runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
 two were told the wrong state (O). Both are fixed.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
-it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these at 7e84d29:
+it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these. W and X were tried at aeaf719, and the rest at 7e84d29:
 
-- **Not fixed: after an outage, a viewer gives up base that it is owed and could have had** (W). With a delay of 6 s, a crash of 3 s costs nearly everyone a segment that they would otherwise have played.
+- **Not fixed: a liar can get round the limit of one chance of the origin in a round**, and that limit slows recovery when 99% of an audience vanishes (X).
 - **Partly fixed:** false Needs for the late base still pay, at a small origin (S). After a jump in the numbers, a delay of 2 s can still bring a false `off_air` (T).
 - **Mostly fixed:** a long and jittery path now starts in seconds, but can play over a segment early (N). A viewer that sleeps into a pause loses nothing if its link is back within 3 s (P).
 - Distant viewers' taking themselves for choked (I) is mostly fixed in simulation, and **has not been rechecked on real processes**.
 
-Findings Q, R, U and V are fixed.
+Findings Q, R, U and V are fixed. So is W, except in a tight mesh, where it is the lesser loss.
 
 ## What is promised
 
@@ -31,7 +31,7 @@ Findings Q, R, U and V are fixed.
 | 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`. |
 
 Rows 1 to 5 are the README's five. The faults below test the rest: killing, pausing, cutting off or restarting a node may cost time,
-never a right answer. Row 4 allows the one gap that the README owns to: in run 19 the numbers jumped by 3, 6 and 3, at the three restarts that lost both disk and receipt.
+never a right answer. Row 4 allows the one gap that the README owns to: in run 20 the numbering skipped 3, 7 and 3, at the three restarts that lost both disk and receipt.
 
 ### Promised, but not checked by the audit
 
@@ -105,6 +105,7 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 17 | ccb8ef6 | Built at fb233af. All hold, with none of 6,782 missed. Every picture came 25 to 254 ms before it was due. All 51 viewers played the first segment after the pause, and the stranded ones reported every skip on time. Nobody was still queued 7 s after room returned. A second reading of the record, by a separate script, agreed on bytes, order and times. The load was 45 to 59. |
 | 18 | 7b4ef4d | All hold, with 1 of 6,742 missed. Every picture came 42 to 252 ms before it was due. All 51 viewers said `off_air` in the pause, and played the first segment after it. The three stranded ones each reported 27 skips, all on time. The numbers jumped only at the three restarts that lost both disk and receipt. A separate script agreed on bytes, order and times. The load was 44 at the start and 60 at the end. |
 | 19 | 7e84d29 | Built at cd9d8ff. All hold, with none of 6,750 missed. Every picture came 81 to 255 ms before it was due. All 51 viewers said `off_air` in the pause, and played the first segment after it. The three stranded ones reported 29, 30 and 30 skips, all on time. A separate script agreed on bytes, order and times. The load was 34 at the start and 50 at the end. |
+| 20 | aeaf719 | All hold, with 3 of 6,852 missed. Every picture came 27 to 254 ms before it was due. A separate script agreed on bytes, order and times. The load was 18 at the start and 52 at the end. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
@@ -295,35 +296,61 @@ That now happens in none of 240 runs, in which up to three of three to eight par
 **V. One false answer from a tracker blacked a viewer out for good. Fixed in 7b99acb.** It named a segment far ahead, and the viewer skipped ahead of the broadcast from then on. The authors' riot test
 showed it, once Needs were added to its stories. That test fails without the fix.
 
-**W. After an outage, a viewer gives up base that it is owed and could have had. New in dad041e, and not fixed.** Under a cover of 4, it does not ask for a segment that is past 0.55 of its delay
-when news comes back (`lostCause` in `peer/aim.go`). The reason is that everyone would be fetching it at once, but the viewer does not know whether everyone is. A scripted one whose parents had nothing new for 7 s, and
+**W. After an outage, a viewer gives up base that it is owed and could have had. New in dad041e, and fixed in aeaf719 but for a tight mesh.** Under a cover of 4, it did not ask for a segment that was past 0.55 of its delay
+when news came back (`lostCause` in `peer/aim.go`). The reason is that everyone would be fetching it at once, but the viewer does not know whether everyone is. A scripted one whose parents had nothing new for 7 s, and
 then everything, skipped up to 3 segments that were not yet due, and 10 after 26 s of a delay of 30 s. Without that commit it skipped none.
 
 We then simulated 100 viewers for 70 s, scored from 25 s, with layers of 400, 500 and 700 kbit/s, an origin of 8 Mbit/s, and round trips of 20 to 120 ms. The origin crashes at 39.95 s.
 Each row is seeds 1 to 4: the mean `base_on_time`, and the viewers under 99%, of 400.
 
-| uploads, in Mbit/s | cover | delay | crash | at 7e84d29 | without dad041e |
-| --- | --- | --- | --- | --- | --- |
-| 1.0 to 1.6 | 3.5 | 5 s | 3 s | 0.976, 27 | **0.987, 0** |
-| the same | 3.5 | 6 s | 3 s | 0.980, 0 | **1, 0** |
-| 0.6 to 1.2 | 2.5 | 5 s | 3 s | 0.974, 64 | **0.978, 18** |
-| the same | 2.5 | 6 s | 3 s | 0.979, 0 | **0.998, 0** |
-| the same | 2.5 | 8 s | 3 s, or 6 s | 1, 0 | 1, 0 |
-| 0.55 to 0.9 | 2.1 | 6 s | 3 s | 0.979, 0 | 0.993, 2 |
-| 0.45 to 0.7 | 1.7 | 6 s | 3 s | **0.974, 97** | 0.972, 144 |
-| the same | 1.7 | 8 s | 6 s | **0.998, 0** | 0.985, 32 |
+| uploads, in Mbit/s | cover | delay | crash | at 7e84d29 | without dad041e | at aeaf719 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1.0 to 1.6 | 3.5 | 5 s | 3 s | 0.976, 27 | 0.987, 0 | 0.987, 0 |
+| the same | 3.5 | 6 s | 3 s | 0.980, 0 | 1, 0 | 1, 0 |
+| 0.6 to 1.2 | 2.5 | 5 s | 3 s | 0.974, 64 | 0.978, 18 | 0.978, 18 |
+| the same | 2.5 | 6 s | 3 s | 0.979, 0 | 0.998, 0 | 0.998, 0 |
+| the same | 2.5 | 8 s | 3 s, or 6 s | 1, 0 | 1, 0 | 1, 0 |
+| 0.55 to 0.9 | 2.1 | 6 s | 3 s | 0.979, 0 | 0.993, 2 | 0.993, 2 |
+| 0.45 to 0.7 | 1.7 | 6 s | 3 s | 0.974, 97 | 0.972, 144 | 0.972, 123 |
+| the same | 1.7 | 8 s | 6 s | 0.998, 0 | 0.985, 32 | 0.998, 0 |
 
-So the rule does its job at a cover of 1.7, and from 2.5 up we saw only harm: its limit of 4 looks too high. At the usual delay of 8 s, a crash cost nothing that was owed. Cutting off 85% of 600 viewers for 8 s cost the rest a little more with it
-than without (0.99955 and 0.99967, at a cover of 2.3). The explorer cannot see the worst of this, since it owes no base in a run with a crash and a delay under 8 s. The rule came with no test of its own.
+So the rule did its job at a cover of 1.7, and from 2.5 up did only harm. It now applies only under 1.7. From 2.1 up, every run gives just what it does without the rule; at 1.7, the gain after the longer crash is kept.
+Cutting off 85% of 600 viewers for 8 s, at a cover of 2.3, cost the rest a little more with it (0.99955), and no longer does (0.99967). A viewer in a tight mesh still leaves those segments, even if it alone was cut off.
+With or without the rule, **a crash of 3 s can leave viewers under 99% if the delay is 6 s or less**. The explorer cannot see that, since it owes no base in a run with a crash and a delay under 8 s.
+
+**X. One chance of the origin in a round does not bind a liar who knows of it, and has a price. New in 715f514, and not fixed.** The tracker keeps the limit in its entry for a visitor, and drops that entry
+when the visitor's socket closes, or when it claims a feeble upload. With a round of 100 s, a scripted liar who asks each second for a minute is sent to the origin once. If it reconnects or says
+one feeble Hello between tries, it is sent 60 times, as it was before the change. The origin's own limits on who may displace a child still apply.
+
+The price is that an honest viewer must wait for its round, even if the origin has no children left. We simulated one layer of 400 kbit/s, uploads of 1.0 to 1.6 Mbit/s, an origin of 4 Mbit/s and a delay of 8 s.
+Most viewers crash at 25 s. This is the mean `base_on_time` of the rest, from 30 s to 90 s:
+
+| viewers | who stay | seeds | without 715f514 | at aeaf719 |
+| --- | --- | --- | --- | --- |
+| 8,000 | 800 | 1 to 8 | 0.993 | 0.991 |
+| 8,000 | 80 | 1 to 4 | 0.769 | **0.726** |
+| 24,000 | 79 | 1 | 0.438 | **0.328** |
+
+The first row is within the spread of its seeds; in the second, every seed is worse. Either way, **so great a loss breaks the third promise for a while**, at a cover of 3.3.
+A scripted tracker shows the wait. With 100 left of 10,000, the twelfth referral comes after 9 s, not 2 s; with a tenth left, it is no later. If 2,000 have all been asking every 3 s for two minutes, even the first takes 20 s.
+By our reading a restart is safe: the origin's former children redial it with no referral, and a tracker that restarts forgets the limit. A real tracker also forgets all but its latest 4,096 visitors, and the simulator's does not.
+So on sockets a larger audience should wait less than these figures say. We have not tried that.
 
 ## Tests that their own authors had changed
+
+From cd9d8ff to aeaf719, one test was added, of the tracker's limit; it does not try the ways round it (X). The checker then wrote these two, which nobody else has read:
+
+| test | verdict |
+| --- | --- |
+| False Needs win little more than a fair share | Replaces "False Needs buy little", below, and is stricter. Three liars of twelve get 0.27 of the blocks by needing the newest segment, and 0.42 by needing those nearly due. Each half of 19f09b3, taken out, fails one case (0.48 and 0.51), on each of 30 seeds. It still passes if only one of the two places that disbelieve a greedy child is taken out. |
+| Only a tight mesh leaves the oldest segments | New. It fails at covers of 2 and 3.5 without aeaf719, and at 1.5 without the rule. |
 
 From 7b4ef4d to cd9d8ff, the audit and the explorer's thresholds did not change. Two readers checked these:
 
 | test | verdict |
 | --- | --- |
 | The score's audit of departures, on viewers who tie for fastest (e52c6e6, 7e84d29) | The first form was **weaker** than the one that it replaced: a slower leaver could stand in for a faster one who stayed. The second is sound. On 60,000 random audiences, we held each form to whether any true choice of the fastest would pass. The old one (305229b) wrongly failed 7,046, the first wrongly passed 1,666, and the second errs on none. So it passes more than the old one, but only records that are right; with no ties the two agree. No test of the score covers ties. |
-| False Needs buy little (cd9d8ff) | New, and fails without 19f09b3, but **it guards little**. It passes if either half of that fix is taken out, and its case of segments nearly due passes without both. So nothing guards S. |
+| False Needs buy little (cd9d8ff) | New, and fails without 19f09b3, but **it guards little**. It passes if either half of that fix is taken out, and its case of segments nearly due passes without both. It has since been replaced. |
 | A jump in the numbers; parents that crash together (cd9d8ff) | New, and each fails without its fix. |
 | A long path; sleeping into a pause (0c211d7, d7b2118) | New. Both of the clock's, and the one of sleeping, fail at 7b4ef4d. The last is named for an answer within a delay, but tries at most 4 s of 8; see P. |
 | A ripe block is sent again (7b99acb) | **Eased**, from three more copies to two, in a commit that does not mention it. It failed as first committed, in 1a9747e, and that form still fails, so no regression is hidden. It still requires that the needed block is sent again, and the other not. |
