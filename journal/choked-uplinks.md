@@ -47,3 +47,20 @@ It has [since](fault-explorer.md#from-17-to-9) stopped answering handshakes too,
 
 **Left, before that.** A viewer cut to under about 20 kbit/s can have filled its queue before it notices, and then still loses up to ten seconds (seed 441).
 One that joins at 80 kbit/s, believing that it has 640, can still be short of parents when the base is first owed (seeds 733 and 1936).
+
+## Before it notices
+
+Those seeds had one thing in common. In the two or three seconds before a viewer knew that it was choked, its parents seemed to fail, and it began a dozen handshakes:
+four seconds' worth of an uplink of 18 kbit/s. And it knew only by manifests, of which there are none in an outage. Since 56ba848:
+
+- It remembers when the latest message to be answered was sent. Only three dials may be begun after that, so they go no faster than the uplink drains.
+- Any request that is overdue at a live parent, with nothing sent since answered either, is a witness.
+
+| on 12 hard scenarios, 8 runs each | failed |
+| --- | --- |
+| neither | 38 |
+| the limit on dials alone | 38 |
+| both | **22** |
+
+On a wider set of 162 runs, taking the limit out again raised the failures from 10 to 21, so each needs the other. Budgeting dials by the last *measured* upload, and not one raised
+on hope, did no good (10 with, 6 without), and was never committed. A reviewer found that two parents crashing together could pass for two witnesses; a parent now has to be heard from after the request (f360527).

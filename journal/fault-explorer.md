@@ -145,9 +145,7 @@ The worst 1% of `rough` fell, from 0.964 to 0.950. Tried and dropped:
 Seeds 2280 and 2775 were faults of the draw. If nobody stays to the end, it now brings in one viewer with the relief (f4b501f). That changes 16 of
 the first 7,000 scenarios and removes no fault; all 16 pass.
 
-## Not met
-
-The goal is 2,000 clean seeds.
+At that point:
 
 | seeds | 61066ad | 8086e8b | |
 | --- | --- | --- | --- |
@@ -164,5 +162,31 @@ Five of the nine had passed at 26f1253. As far as we traced them:
 - **The fastest half vanishes, with a delay of 5.5 s** (869).
 - Not traced: 674, 1591 and 1801, where a few viewers miss the base just after an outage, and 122, a slow audience that is let out of the queue.
 
-`make test` runs seeds 1 to 18, and four that once failed. It stops there because 19 is marginal. Holding the base promise from a cover of
+## From 9 to FINAL1
+
+Nine was flattering. On 4,000 seeds that nothing had been tuned on, 305229b failed 35. We traced the 27 failures among the first 6,000, and many led to the origin.
+
+| cause | seeds | mend |
+| --- | --- | --- |
+| The origin could not tell which blocks were lost, or which children were late | 674, 1175, 3462, 5551 | [It asks them](needs.md): 88 to 55 of 112 hard runs |
+| It sat idle, its places held by children that had vanished | 869 | It takes more while under 70% busy (6c779e7) |
+| Back from an outage, a small one spent five seconds greeting 40 referrals and its old children | 296 | It is sent as many as it can greet in an eighth of a second (6bbb7e8) |
+| Referrals were spent on viewers that were its children already, so the slowest never had one | 1936 | A Hello says so (fcf667f): 40 to 23 of 177 |
+| One who arrived during an outage asked the tracker only every 4 s, and then went back for little | 1591, 1801, 4076 | Every 1.5 s, and for all of it (da45b4d) |
+| Handshakes begun before a choke was noticed | 441, 3438 | [Dials wait for answers](choked-uplinks.md#before-it-notices) |
+| Parents whose upload had been cut sat on requests, and the viewer kept its aim | 11076, 12034 | They count as gone (70f3a64): 38 to 26 of 114 |
+| After an outage, a tight mesh fetched eight seconds of base at once, and finished none in time | 10373 | It leaves the oldest (dad041e) |
+| A newcomer with no manifest went untold for ten short segments: **a violation** | 2347 | It is told after 4 s, not 7 (a8a4d90) |
+
+Two of these mends did harm at first. Leaving the oldest segments applied up to a cover of 4, and gave up base that was owed; a [reviewer found that](independent-check.md), since the explorer
+excuses such runs. And the quicker Hellos shut out anyone over 1.5 s from the tracker, until an answer to an earlier one counted too (d125724).
+Tried without gain, and never committed: rescuing the base from 65% of its life (40 of 112, against 28), asking faster than the downlink's estimate when the base is late, and sparing a viewer the queue just after an outage.
+
+## Not met
+
+The goal is 2,000 clean seeds.
+
+FINALTABLE
+
+`make test` runs seeds 1 to 18, and eight that once failed. Holding the base promise from a cover of
 1.25, as the README states it, and not from 2, failed 11 of the first 200 seeds and not 4 (at 1f4c172).

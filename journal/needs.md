@@ -46,5 +46,25 @@ An independent reader found that the first form let a need decide who got a *you
 the audience lying, efficiency fell from 0.84 to between 0.53 and 0.76. Needs now count only once a block is ripe, and not from a child that already takes one and a half shares. By the reader's
 measure of that fix, the same attack gives 0.83 to 0.84.
 
-**Left.** Three children in twelve who claim the late base still keep 37 upper blocks in 120 from a two-copy origin's honest children, where before there were needs they kept 11.
+**Left.** A second reader [measured the rest](independent-check.md), at an origin that can send two copies. Claiming the late base no longer costs upper blocks, but five liars in twelve keep 26 base
+blocks in 60 from the honest children, and only 2 if they claim nothing. Three who pass nothing on keep 28 upper blocks in 120, where before there were needs they kept 11.
 And an honest child that can reach nobody but a small origin may take over a share and a half too, and so go unheard.
+
+## What only 200,000 showed
+
+With needs, `hostile` still gave 0.858 at 10,000 viewers. But at 200,000 it gave **0.600** (7e84d29), down from 0.818. Twice, everyone fell to the base for half a minute.
+
+Our first guess was that a deep mesh is always late with the base, and so drew the origin's upload into rescues. But a small mesh with a delay of 4.5 s lost nothing, and nor did any
+of six variants. The clue was the timing: each collapse came 40 s after arrivals stopped. The tracker refers six viewers a second to the origin, out of those who say Hello. Once the
+audience is in, the honest say it 200 times a second in all, and ten thousand shunned flooders every few seconds each. So, we infer, they get nearly every place, and a count of children is
+then a count of liars. The old guess had survived that, though it is probably why `hostile` lost a layer now and then at that size.
+
+A stand-in has the same ratio: 2,000 viewers, no halftime, and `returnRate=2,exile=time.Second`. It shows the takeover, though not the collapse.
+
+| the tracker considers a viewer for the origin | honest children, of 90, after 90 s | efficiency, on two seeds | at 200,000 |
+| --- | --- | --- | --- |
+| at every Hello | 53 | 0.848 | 0.600 |
+| **once in each round of appointments** (715f514) | 82 | 0.856 | HOSTILE200 |
+
+In a small audience a round takes no time, so nothing changes there. It is a thin defence: a reviewer [got round it](independent-check.md) by reconnecting, and by claiming a feeble upload
+between tries, so the figure holds only against liars who do not adapt. It also slows the recovery when 99% of a large audience leaves at once (0.77 to 0.73 of the base on time).
