@@ -162,7 +162,7 @@ Five of the nine had passed at 26f1253. As far as we traced them:
 - **The fastest half vanishes, with a delay of 5.5 s** (869).
 - Not traced: 674, 1591 and 1801, where a few viewers miss the base just after an outage, and 122, a slow audience that is let out of the queue.
 
-## From 9 to FINAL1
+## From 9 to 3
 
 Nine was flattering. On 4,000 seeds that nothing had been tuned on, 305229b failed 35. We traced the 27 failures among the first 6,000, and many led to the origin.
 
@@ -186,7 +186,20 @@ Tried without gain, and never committed: rescuing the base from 65% of its life 
 
 The goal is 2,000 clean seeds.
 
-FINALTABLE
+| seeds | 305229b | after | |
+| --- | --- | --- | --- |
+| 1 to 2,000 | 9 fail | **3 fail** (aeaf719) | the fixes were made against these, and others up to 12,200 |
+| 8,201 to 12,200 | 35 fail | 13 fail (53c7a8f and fcf667f, half each) | fresh then, and tuned on afterwards |
+| 12,201 to 14,200 | 10 fail | none fails (7e84d29) | run once |
+| 14,201 to 16,200 | not run | **2 fail** (aeaf719) | run once, last of all |
+
+One run of 2,000 was clean, but that was luck at a rate of about one in a thousand, and the goal is not met. None of the five that fail at aeaf719 has a violation.
+
+- **1353**: of five viewers, one reaches only the origin and three others only the fifth. By our count the base needs 96% of all that the origin can send.
+- **733**: uplinks of 85 kbit/s, a delay of 6 s and a cover of 2.1. When we traced it, one last block of the base kept waiting while the second layer was played.
+- Not traced: 341, 14893 and 15905.
+
+Which seeds fail still changes with any edit. Near copies of a few others fail every time, nearly all at a cover of 2.0 to 2.2 with a crowd, an opening at unknown rates, or a long outage (4457, 9424, 10124, 10128, 11427).
 
 `make test` runs seeds 1 to 18, and eight that once failed. Holding the base promise from a cover of
 1.25, as the README states it, and not from 2, failed 11 of the first 200 seeds and not 4 (at 1f4c172).

@@ -64,7 +64,7 @@ A stand-in has the same ratio: 2,000 viewers, no halftime, and `returnRate=2,exi
 | the tracker considers a viewer for the origin | honest children, of 90, after 90 s | efficiency, on two seeds | at 200,000 |
 | --- | --- | --- | --- |
 | at every Hello | 53 | 0.848 | 0.600 |
-| **once in each round of appointments** (715f514) | 82 | 0.856 | HOSTILE200 |
+| **once in each round of appointments** (715f514) | 82 | 0.856 | 0.856 |
 
 In a small audience a round takes no time, so nothing changes there. It is a thin defence: a reviewer [got round it](independent-check.md) by reconnecting, and by claiming a feeble upload
 between tries, so the figure holds only against liars who do not adapt. It also slows the recovery when 99% of a large audience leaves at once (0.77 to 0.73 of the base on time).
