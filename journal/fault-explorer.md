@@ -168,7 +168,7 @@ Nine was flattering. On 4,000 seeds that nothing had been tuned on, 305229b fail
 
 | cause | seeds | mend |
 | --- | --- | --- |
-| The origin could not tell which blocks were lost, or which children were late | 674, 1175, 3462, 5551 | [It asks them](needs.md): 88 to 55 of 112 hard runs |
+| The origin could not tell which blocks were lost, or which children were late | 674, 1175, 3462, 5551 | [It asks them](needs.md): 79 to 55 of 112 hard runs |
 | It sat idle, its places held by children that had vanished | 869 | It takes more while under 70% busy (6c779e7) |
 | Back from an outage, a small one spent five seconds greeting 40 referrals and its old children | 296 | It is sent as many as it can greet in an eighth of a second (6bbb7e8) |
 | Referrals were spent on viewers that were its children already, so the slowest never had one | 1936 | A Hello says so (fcf667f): 40 to 23 of 177 |

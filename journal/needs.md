@@ -52,7 +52,7 @@ And an honest child that can reach nobody but a small origin may take over a sha
 
 ## What only 200,000 showed
 
-With needs, `hostile` still gave 0.858 at 10,000 viewers. But at 200,000 it gave **0.600** (7e84d29), down from 0.818. Twice, everyone fell to the base for half a minute.
+With needs, `hostile` still gave 0.858 at 10,000 viewers (7b99acb, seed 1). But at 200,000 it gave **0.600** (7e84d29), down from 0.818. Twice, everyone fell to the base for half a minute.
 
 Our first guess was that a deep mesh is always late with the base, and so drew the origin's upload into rescues. But a small mesh with a delay of 4.5 s lost nothing, and nor did any
 of six variants. The clue was the timing: each collapse came 40 s after arrivals stopped. The tracker refers six viewers a second to the origin, out of those who say Hello. Once the
