@@ -12,7 +12,7 @@ import (
 
 var stateNews = map[mesh.State]string{
 	mesh.Joining:  "Joining. You will share upload with other viewers, and they will see your IP address.",
-	mesh.Queued:   "The mesh is full. You are queued, and will be let in when there is room.",
+	mesh.Queued:   "Queued: the mesh is full, or the stream is not reaching you. Playing starts by itself when it can.",
 	mesh.BaseOnly: "Playing at base quality, which is all that there is room for.",
 	mesh.Playing:  "Playing.",
 	mesh.OffAir:   "Off air. Playing resumes by itself when the broadcast does.",

@@ -10,7 +10,7 @@ const video = $("video"), screen = new Screen(video);
 // For each state: its label, and then any heading and words that cover the picture.
 const WORDS = {
   joining: ["Joining", "Joining the broadcast", "Finding other viewers to receive it from."],
-  queued: ["Queued", "You are in the queue", "The broadcast is full just now. It will start by itself when there is room; viewers who share get in sooner."],
+  queued: ["Queued", "You are in the queue", "The broadcast is full, or is not reaching you just now. It will start by itself; viewers who share get in sooner."],
   base_only: ["Basic quality"],
   playing: ["Live"],
   waiting: ["Reconnecting", "The picture is not getting through", "Looking for other viewers to receive it from."],
