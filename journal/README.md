@@ -1,25 +1,27 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, and what failed.
+One file for each decision: the problem, the options with their numbers, and what failed. Entries tell how things stood when they were
+written. [docs/architecture.md](../docs/architecture.md) says how they stand now and defines the words used here, and
+[docs/lab.md](../docs/lab.md) defines the scenarios and figures.
 
 | the mesh | |
 | --- | --- |
 | [00-baseline](00-baseline.md) | the first version that worked, against which others are measured |
-| [literature](literature.md), [anchors](anchors.md) | what we took from PRIME and flow scheduling; how they fare here |
+| [literature](literature.md), [anchors](anchors.md) | what we took from three published designs; how they fare on this mesh |
 | [one-core](one-core.md) | why the simulator, the native viewer and the page run the same state machines |
 | [blocks](blocks.md), [parents](parents.md) | how finely a layer is cut; how many neighbours to have |
 | [tracker](tracker.md) | introducing and counting any audience, at a fixed cost |
-| [tide](tide.md) | how many layers a viewer aims for |
-| [priority](priority.md) | what it asks for first, and why urgency collapses a tight mesh |
-| [seeding](seeding.md), [needs](needs.md) | how the origin spends its few copies, among liars; why it now asks its children, and no longer guesses |
-| [price-of-priority](price-of-priority.md) | why flooders gained with time and size, and what urgency now costs |
-| [admission](admission.md) | who watches when upload is short |
-| [last-few](last-few.md), [crowds](crowds.md) | tracing the last viewers in 400,000 to miss the base; a crowd that comes faster than the news of it |
-| [what-earns-its-place](what-earns-its-place.md) | judging mechanisms by near misses, and tuning a tight mesh |
-| [choked-uplinks](choked-uplinks.md) | keeping the base, and telling the truth, at 15 kbit/s |
-| [off-air](off-air.md) | telling a broadcast that has stopped from one that no longer arrives; when the time is too vague to play by |
+| [tide](tide.md) | how a viewer decides how many layers to fetch |
+| [priority](priority.md) | what it asks for first, and why asking for the most urgent collapses a mesh that is short of upload |
+| [seeding](seeding.md), [needs](needs.md) | how the origin spends its few copies, among liars; why it asks the viewers that it feeds what they lack |
+| [price-of-priority](price-of-priority.md) | stopping a viewer that asks for everything, at top priority |
+| [admission](admission.md) | who watches, and who is queued, when upload is short |
+| [last-few](last-few.md), [crowds](crowds.md) | why a handful of viewers in 400,000 missed the base; a crowd that arrives before anyone can tell that the mesh is full |
+| [what-earns-its-place](what-earns-its-place.md) | whether to keep the mechanisms that moved no score when switched off |
+| [choked-uplinks](choked-uplinks.md) | keeping the picture when an uplink falls to 15 kbps |
+| [off-air](off-air.md) | telling a broadcast that has stopped from one that no longer arrives; learning the time over a slow path |
 | [islands](islands.md) | mending the mesh after a partition |
-| [measuring-links](measuring-links.md), [real-uplinks](real-uplinks.md) | finding a link's rate, in the lab and behind real shapers |
+| [measuring-links](measuring-links.md), [real-uplinks](real-uplinks.md) | finding a link's rate, in the lab and behind the kernel's traffic shaping |
 
 | the product | |
 | --- | --- |
@@ -30,9 +32,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 | the evidence | |
 | --- | --- |
 | [simulator](simulator.md), [records](records.md) | virtual time on many cores; what a run leaves behind |
-| [swarm](swarm.md), [many-machines](many-machines.md) | real sockets, on one machine and on hundreds |
+| [swarm](swarm.md), [many-machines](many-machines.md) | emulated viewers on real sockets, on one machine and on many |
 | [comparison](comparison.md) | a fair race with p2p-media-loader, and finding its best settings |
-| [fault-explorer](fault-explorer.md), [independent-check](independent-check.md) | looking for broken promises |
+| [fault-explorer](fault-explorer.md), [independent-check](independent-check.md) | looking for broken promises: with random faults in simulation, and by auditing real processes |
 | [soak](soak.md) | what grows in the length of a match |
 
 ## About the figures
