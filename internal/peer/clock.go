@@ -1,9 +1,10 @@
 package peer
 
-// A tracker's answer puts the origin's time between two bounds, a round trip apart.
-// A picture may be up to a segment early, but not late. So bounds that are closer
-// than a segment always leave a right time to play. With wider ones the viewer has to
-// judge which way is the longer, and in doubt it would rather be early.
+// The origin's time lies between two bounds. Each answer from a tracker gives a pair, a
+// round trip apart, and can only narrow them. A picture may be up to a segment early, but
+// not late, so bounds that are closer than a segment always leave a right time to play.
+// Wider ones leave none that is sure: the viewer waits for better, then judges which way
+// is the longer, and never stops asking. In doubt it would rather be early.
 
 import (
 	"time"
@@ -15,13 +16,22 @@ const (
 	// clockTries bounds the asking for a better time, when the one in hand will do.
 	clockTries = 3
 	// A queue comes and goes, but distance does not. Bounds that are still too wide after
-	// enoughTrips answers and settling are put down to a long path, and the viewer plays.
-	// It goes on asking until mostTrips, in case it was a queue after all.
-	enoughTrips = 4
-	settling    = 8 * time.Second
-	mostTrips   = 12
+	// enoughAnswers, settling and settlingTrips of their own width are put down to a long
+	// path, and the viewer plays. The wider they are, the more a wrong guess would cost.
+	enoughAnswers = 4
+	settling      = 8 * time.Second
+	settlingTrips = 6
+	// In case it was a queue after all, it asks again whenever its doubt has lasted longer
+	// by one part in doubtDivisor. That costs few Hellos, and a mistake soon ends with its cause.
+	doubtDivisor = 4
+	// recentAnswers is about how many show how much each way varies.
+	recentAnswers = 12
 	// A queue that never empties is taken to hide up to hiddenQueue times what it varies by.
+	// Allowing for safeLean of a segment does no harm if the path is even after all. More is
+	// allowed only for what the way back varies beyond lopsided times the way there.
 	hiddenQueue = 10
+	safeLean    = 0.7
+	lopsided    = 1.5
 	// drift is the most by which two clocks are taken to part, as a divisor of
 	// the time passed: 100 parts in a million.
 	drift = 10_000
@@ -42,9 +52,9 @@ type clock struct {
 	// Since either clock last jumped:
 	since    mesh.Time
 	readings int
-	closest  time.Duration // that the bounds have been
-	usual    time.Duration // the mean of recent answers' earlier bounds
-	freshest time.Duration // the estimate, if the freshest manifest took no time to come
+	closest  time.Duration                       // that the bounds have been
+	usual    struct{ least, most time.Duration } // the means of recent answers' bounds
+	freshest time.Duration                       // the estimate, if the freshest manifest took no time to come
 }
 
 // observe takes in that the origin's clock showed t between sent and now.
@@ -56,7 +66,9 @@ func (c *clock) observe(sent, now, t mesh.Time) {
 	}
 	c.least, c.most = max(least, c.least-slack), min(most, c.most+slack)
 	c.measuredAt, c.readings, c.closest = now, c.readings+1, min(c.closest, c.most-c.least)
-	c.usual += (least - c.usual) / time.Duration(min(c.readings, mostTrips))
+	n := time.Duration(min(c.readings, recentAnswers))
+	c.usual.least += (least - c.usual.least) / n
+	c.usual.most += (most - c.usual.most) / n
 }
 
 // sawMade takes in that a segment made at t, by the origin's clock, has arrived.
@@ -67,12 +79,14 @@ func (c *clock) ahead() time.Duration { return max((c.least+c.most)/2, c.most-la
 
 // likely returns the estimate for a long path: that it is as long each way. The way back is
 // the longer if it varies as a queue does, or if a manifest has come before it could be made.
-func (c *clock) likely() time.Duration {
+func (c *clock) likely(segment time.Duration) time.Duration {
 	middle := (c.least + c.most) / 2
 	if c.freshest > middle+lateRisk {
 		return c.ahead()
 	}
-	return min(middle+hiddenQueue*max(c.least-c.usual, 0), c.ahead())
+	there, back := max(c.usual.most-c.most, 0).Seconds(), max(c.least-c.usual.least, 0).Seconds()
+	lean := max(min(hiddenQueue*back, safeLean*segment.Seconds()), hiddenQueue*(back-lopsided*there))
+	return min(middle+time.Duration(lean*float64(time.Second)), c.ahead())
 }
 
 // earlyLimit returns how early a picture may be at worst.
@@ -85,20 +99,22 @@ func (p *Peer) vague() bool { return p.clock.closest > p.earlyLimit()+lateRisk }
 
 // lostInTime reports whether to show nothing until that has been put to the test.
 func (p *Peer) lostInTime(now mesh.Time) bool {
-	return p.vague() && (p.clock.readings < enoughTrips || now-p.clock.since < settling)
+	c := &p.clock
+	return p.vague() && (c.readings < enoughAnswers || now-c.since < max(settling, settlingTrips*c.closest))
 }
 
 // unsureOfTime reports whether to ask for a better time.
-func (p *Peer) unsureOfTime() bool {
-	c := &p.clock
-	return p.window.known() && (p.vague() && c.readings < mostTrips || c.ahead()-c.least > p.window.format.Segment/2 && c.readings < clockTries)
+func (p *Peer) unsureOfTime(now mesh.Time) bool {
+	c, asked := &p.clock, p.intro.sent
+	again := p.lostInTime(now) || now-asked > (asked-c.since)/doubtDivisor
+	return p.window.known() && (p.vague() && again || c.ahead()-c.least > p.window.format.Segment/2 && c.readings < clockTries)
 }
 
 // playTime returns the local time at which to play a segment with the given due time.
 // It risks being too early only where it would otherwise be likely to be late.
 func (p *Peer) playTime(due mesh.Time) mesh.Time {
 	c := &p.clock
-	return due - min(c.ahead()+p.lead(), max(c.least+p.earlyLimit(), c.likely()))
+	return due - min(c.ahead()+p.lead(), max(c.least+p.earlyLimit(), c.likely(p.window.format.Segment)))
 }
 
 // inTime reports whether a segment that has fallen due can be played without being late.

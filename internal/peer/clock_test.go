@@ -18,18 +18,12 @@ import (
 func (v *viewer) answerSlowly(there, back time.Duration) {
 	v.noTracker = true
 	hellos := func() []*wire.Hello { return script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0)) }
-	for {
-		n := len(hellos())
-		for len(hellos()) == n {
-			v.run(10 * time.Millisecond)
-		}
-		if v.run(there + back); n == 0 || len(hellos()) == n+1 { // only a stranger waits for more than its latest
-			v.Say(mesh.Tracker(0), &wire.Introduction{
-				Nonce: hellos()[n].Nonce, Time: v.originTime() - back, ComeBack: time.Minute, Contacts: []mesh.Addr{ann, bob},
-			})
-			return
-		}
+	n := len(hellos())
+	for len(hellos()) == n {
+		v.run(10 * time.Millisecond)
 	}
+	v.run(there + back)
+	v.Say(mesh.Tracker(0), &wire.Introduction{Nonce: hellos()[n].Nonce, Time: v.originTime() - back, ComeBack: v.comeBack, Contacts: v.contacts()})
 }
 
 func TestANewcomerPlaysOnlyOnceItKnowsTheTimeWellEnough(t *testing.T) {
@@ -124,6 +118,61 @@ func TestAViewerOnAPathLongerThanASegmentSoonPlaysAndOnTime(t *testing.T) {
 	}
 }
 
+func TestAViewerOnAnEvenPathOfAnyLengthPlaysOnTimeOrIsToldToWait(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		segment, least, most time.Duration // the last two are of each way
+		plays                bool
+	}{
+		{250 * ms, 350 * ms, 450 * ms, true},
+		{1000 * ms, 1000 * ms, 1500 * ms, true},
+		{1000 * ms, 2100 * ms, 2150 * ms, true},
+		{1000 * ms, 3000 * ms, 3500 * ms, true},
+		{1000 * ms, 20_000 * ms, 20_000 * ms, false},
+	} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(c.least, " to ", c.most, ", ", seed), func(t *testing.T) {
+				rng := rand.New(rand.NewPCG(seed, 0))
+				draw := func() time.Duration { return c.least + time.Duration(rng.Int64N(int64(c.most-c.least+1))) }
+				v := newViewer(t, ann, bob)
+				v.show.Format.Segment, v.show.Format.Delay = c.segment, 8*c.segment
+				run := v.join(10).farFromTracker(func() (there, back time.Duration) { return draw(), draw() })
+				if run(10 * time.Second); len(v.picture) == 0 {
+					v.wantState(mesh.Queued)
+				}
+				if run(50 * time.Second); c.plays {
+					v.wantLately("3333333333")
+				} else {
+					v.wantState(mesh.Queued)
+				}
+			})
+		}
+	}
+}
+
+// While a spell lasts, nothing tells it from a path that is 1.25 s long each way.
+func TestAPassingSpellOfSlowAnswersMisleadsAViewerOnlyIfLongAndNotForLongAfter(t *testing.T) {
+	for spell, misled := range map[time.Duration]time.Duration{12 * time.Second: 0, 2 * time.Minute: 150 * time.Second} {
+		v := newViewer(t, ann, bob, cat, dan)
+		v.comeBack = 15 * time.Minute
+		ends := v.Now + spell
+		run := v.join(10).farFromTracker(func() (there, back time.Duration) {
+			if v.Now < ends {
+				return 2500 * time.Millisecond, 0
+			}
+			return 0, 0
+		})
+		v.deceived = true
+		run(misled)
+		v.deceived = false
+		run(30 * time.Second)
+		v.wantLately("333")
+		if n := len(script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0))); n > 40 {
+			t.Errorf("it said Hello %d times, for a spell of %v", n, spell)
+		}
+	}
+}
+
 func TestAQueueThatHoldsUpManifestsTooDoesNotMakeAViewerPlayLate(t *testing.T) {
 	v := newViewer(t, ann, bob)
 	v.Now += time.Minute
@@ -152,7 +201,7 @@ func (v *viewer) farFromTracker(legs func() (there, back time.Duration)) (run fu
 		if m, ok := f.Message().(*wire.Hello); ok {
 			there, back := legs()
 			coming = append(coming, answer{v.Now + there + back, wire.Introduction{
-				Nonce: m.Nonce, Time: v.originTime() + there, ComeBack: time.Minute, Contacts: []mesh.Addr{ann, bob},
+				Nonce: m.Nonce, Time: v.originTime() + there, ComeBack: v.comeBack, Newest: v.live().Mark(), Contacts: v.contacts(),
 			}})
 			slices.SortFunc(coming, func(a, b answer) int { return cmp.Compare(a.at, b.at) })
 		}

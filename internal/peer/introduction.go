@@ -21,6 +21,8 @@ const (
 	calmDivisor = 4 // of the wait that the tracker asked for
 	// An answer that takes slowAnswer may have waited at a frozen tracker.
 	slowAnswer = 500 * time.Millisecond
+	// One that takes lostAnswer is no longer waited for.
+	lostAnswer = 30 * time.Second
 )
 
 type hello struct {
@@ -30,8 +32,8 @@ type hello struct {
 
 // introduction is the state of a viewer's dealings with the trackers.
 type introduction struct {
-	hello                     // the latest
-	strays      []hello       // before the first answer, those of the last lastRetry: the path may be that long
+	sent        mesh.Time     // when the latest Hello was
+	awaited     []hello       // those since the last that a tracker answered, oldest first
 	first       mesh.Time     // when the first Hello to be answered was sent
 	newest      stream.Mark   // that any tracker has named
 	tracker     int           // the last one asked; they are taken in turn
@@ -39,6 +41,11 @@ type introduction struct {
 	earliest    mesh.Time     // of the next Hello
 	appointment mesh.Time     // when the tracker asked to hear from it again
 	away        time.Duration // the wait that it asked for
+}
+
+// find returns the place among those awaited of the Hello with a nonce, or -1.
+func (in *introduction) find(nonce uint64) int {
+	return slices.IndexFunc(in.awaited, func(h hello) bool { return h.nonce == nonce })
 }
 
 // visitTracker says Hello if the viewer needs contacts or the time, or is expected.
@@ -51,7 +58,8 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	if overdue && in.sent == q.unanswered {
 		in.earliest = min(in.earliest, in.sent+firstRetry) // one lost Hello must not end a pause
 	}
-	needy := p.belief(now) != onAir || !p.clock.set || p.lonely(now) || p.unsureOfTime()
+	belief := p.belief(now)
+	needy := belief != onAir || !p.clock.set || p.lonely(now) || p.unsureOfTime(now)
 	expected := now >= in.appointment
 	if !needy && !expected {
 		in.tries = 0
@@ -61,9 +69,11 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	}
 
 	q.unanswered = min(q.unanswered, now)
-	in.nonce, in.sent, in.tracker = p.rng.Uint64(), now, (in.tracker+1)%p.cfg.Trackers
+	nonce := p.rng.Uint64()
+	in.sent, in.tracker = now, (in.tracker+1)%p.cfg.Trackers
+	in.awaited = append(slices.DeleteFunc(in.awaited, func(h hello) bool { return now-h.sent > lostAnswer }), hello{nonce, now})
 	m := wire.Hello{
-		Stream: p.tag, Nonce: in.nonce, Upload: p.upload(), First: !p.clock.set, Seeded: p.parents.index(mesh.Origin) >= 0,
+		Stream: p.tag, Nonce: nonce, Upload: p.upload(), First: !p.clock.set, Seeded: p.parents.index(mesh.Origin) >= 0,
 		State: p.stats.State, Layers: p.stats.Layers, BaseOnTime: p.playout.onTime,
 	}
 	if p.tide.supply > 0 {
@@ -74,13 +84,12 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	}
 	p.up.Send(now, mesh.Tracker(in.tracker), m.Append(p.up.Buffer()))
 	if overdue {
-		p.followHello(now)
+		p.followHello(now, nonce)
 	}
 
 	longest := lastRetry
 	if !p.clock.set {
 		longest = strangerRetry
-		in.strays = append(slices.DeleteFunc(in.strays, func(h hello) bool { return now-h.sent > lastRetry }), in.hello)
 	}
 	if p.parents.heardLately(now) >= fewParents {
 		longest = min(max(in.away/calmDivisor, lastRetry), calmRetry)
@@ -88,35 +97,42 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	if overdue && p.window.format.Delay < 2*lastRetry { // twice in a delay, however short
 		longest = max(time.Duration(float64(longest)*float64(p.window.format.Delay)/float64(2*lastRetry)), firstRetry)
 	}
+	if p.window.known() && p.lostInTime(now) { // it shows nothing meanwhile, and then has to guess
+		longest = min(longest, strangerRetry)
+	}
+	if belief == asking { // an answer that comes after the skips is too late
+		longest = firstRetry
+	}
 	wait := min(firstRetry<<min(in.tries/p.cfg.Trackers, 8), longest)
 	in.earliest = now + wait/2 + time.Duration(p.rng.Int64N(int64(wait/2)))
-	in.tries++
+	if in.tries++; overdue && in.tries < p.cfg.Trackers {
+		in.earliest = now // this one may have lost touch with the origin, and the next not
+	}
 }
 
+// onIntroduction takes in a tracker's answer. However slow, it is evidence about the
+// time since its own Hello was sent, whether or not others have been sent since.
 func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	var m wire.Introduction
 	in := &p.intro
 	if m.Decode(f) != nil {
 		return
 	}
-	if m.Newest.Seq >= in.newest.Seq || !p.possible(in.newest) { // a tracker may have lost touch with the origin
-		in.newest = m.Newest
+	p.hearOf(m.Newest)
+	i := in.find(m.Nonce)
+	if i < 0 {
+		return // overtaken by a later one, though what it says was made, was
 	}
-	if i := slices.IndexFunc(in.strays, func(h hello) bool { return h.nonce == m.Nonce }); i >= 0 {
-		in.hello = in.strays[i]
-	}
-	if m.Nonce != in.nonce || in.nonce == 0 {
-		return // too slow to tell the time by, though what it says was made, was
-	}
-	in.nonce, in.strays, in.away, in.appointment = 0, nil, m.ComeBack, now+m.ComeBack
+	sent := in.awaited[i].sent
+	p.helloGotOut(i)
+	in.awaited, in.away, in.appointment = slices.Delete(in.awaited, 0, i+1), m.ComeBack, now+m.ComeBack
 	if !p.clock.set {
-		in.first, p.admission.since = in.sent, in.sent
+		in.first, p.admission.since = sent, sent
 	}
-	p.helloGotOut()
-	if p.overdue(in.sent) && m.Newest == p.newest() {
+	if p.overdue(sent) && m.Newest == p.newest() {
 		p.inquiry.pausedAfter = m.Newest
 	}
-	if p.clock.observe(in.sent, now, m.Time); p.clock.readings == 1 && now-in.sent > slowAnswer {
+	if p.clock.observe(sent, now, m.Time); p.clock.readings == 1 && now-sent > slowAnswer {
 		in.earliest = now // the tracker is back, and the time that it gave is vague
 	}
 	for _, addr := range m.Contacts {

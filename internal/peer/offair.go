@@ -41,6 +41,7 @@ type inquiry struct {
 	began       mesh.Time   // when it found that it had to ask
 	gotOut      mesh.Time   // when it sent the latest Hello to be answered
 	unanswered  mesh.Time   // when it sent the one after that, or Never
+	lastDue     mesh.Time   // of any segment that a tracker has named, whatever its number
 	pausedAfter stream.Mark // by a tracker's own word, which ends the timetable for good
 }
 
@@ -55,7 +56,7 @@ func (p *Peer) belief(now mesh.Time) belief {
 		return onAir
 	case !p.hasAsked() || now-q.began < firstWait:
 		return asking
-	case p.intro.newest.Seq > newest.Seq && p.intro.newest.Due > now+p.clock.ahead():
+	case q.lastDue > newest.Due && now < p.playTime(q.lastDue+p.window.format.Segment):
 		return unknown // the numbers have jumped: it goes on, but there is nothing to skip by
 	case p.overdue(q.gotOut) && (now-max(q.gotOut, q.woke) < delay || now-q.unanswered < newsWait):
 		return paused
@@ -65,6 +66,22 @@ func (p *Peer) belief(now mesh.Time) belief {
 		return cutOff
 	}
 	return unknown
+}
+
+// hearOf takes in the newest segment that a tracker knows of. It may have lost touch with
+// the origin. Its number is needed to skip by, but its time alone shows a broadcast going on.
+func (p *Peer) hearOf(named stream.Mark) {
+	if named.Seq >= p.intro.newest.Seq || !p.possible(p.intro.newest) {
+		p.intro.newest = named
+	}
+	if p.window.known() && p.clock.set && named.Due <= p.horizon() {
+		p.inquiry.lastDue = max(p.inquiry.lastDue, named.Due)
+	}
+}
+
+// horizon returns the latest that a segment which has been made can be due.
+func (p *Peer) horizon() mesh.Time {
+	return p.nextTick + p.clock.most + p.window.format.Delay + 2*p.window.format.Segment
 }
 
 // newest returns the newest segment that the viewer knows to have been made.
@@ -83,15 +100,14 @@ func (p *Peer) possible(named stream.Mark) bool {
 		return true
 	}
 	steps := (named.Due - m.Due).Seconds() / (leastStep * m.Format.Segment.Seconds())
-	horizon := p.nextTick + p.clock.most + m.Format.Delay + 2*m.Format.Segment
-	return named.Seq > m.Seq && float64(named.Seq-m.Seq) <= steps && named.Due <= horizon
+	return named.Seq > m.Seq && float64(named.Seq-m.Seq) <= steps && named.Due <= p.horizon()
 }
 
-// overdue reports whether, at the given time, the segment after that one should long
-// since have been heard of.
+// overdue reports whether, at the given time, a later segment than any that the viewer
+// has heard of should long since have been made.
 func (p *Peer) overdue(at mesh.Time) bool {
-	f := p.window.format
-	return p.window.known() && p.clock.set && p.playTime(p.newest().Due+f.Segment)-at < time.Duration((1-starvedAfter)*float64(f.Delay))
+	f, last := p.window.format, max(p.newest().Due, p.inquiry.lastDue)
+	return p.window.known() && p.clock.set && p.playTime(last+f.Segment)-at < time.Duration((1-starvedAfter)*float64(f.Delay))
 }
 
 // hasAsked reports whether the viewer has said Hello since then, and since it woke.
@@ -106,10 +122,10 @@ func (p *Peer) noticeFreeze(now mesh.Time) {
 
 // followHello sends the parents something that they must answer. The tracker may have
 // died with the origin, and then only this tells its silence from a broken uplink.
-func (p *Peer) followHello(now mesh.Time) {
+func (p *Peer) followHello(now mesh.Time, nonce uint64) {
 	for i := range p.parents.each() {
 		if q := &p.parents.all[i]; q.answered && !q.quiet(now) {
-			m := wire.Probe{Nonce: p.intro.nonce}
+			m := wire.Probe{Nonce: nonce}
 			p.up.Send(now, q.addr, m.Append(p.up.Buffer()))
 		}
 	}
@@ -124,14 +140,21 @@ func (p *Peer) onProbe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	if !m.Echo {
 		return p.server.Echo(now, from, m)
 	}
-	if m.Nonce == p.intro.nonce && m.Nonce != 0 {
-		p.helloGotOut()
+	if i := p.intro.find(m.Nonce); i >= 0 {
+		p.helloGotOut(i)
 	}
 	return nil
 }
 
-// helloGotOut notes an answer to the latest Hello, or to the probes that followed it.
-func (p *Peer) helloGotOut() {
-	p.inquiry.gotOut, p.inquiry.unanswered = p.intro.sent, mesh.Never
-	p.choke.answered(p.intro.sent)
+// helloGotOut notes an answer to an awaited Hello, or to the probes that followed it.
+func (p *Peer) helloGotOut(i int) {
+	q, hellos := &p.inquiry, p.intro.awaited[i:]
+	if hellos[0].sent < q.gotOut {
+		return
+	}
+	q.gotOut, q.unanswered = hellos[0].sent, mesh.Never
+	if len(hellos) > 1 {
+		q.unanswered = hellos[1].sent
+	}
+	p.choke.answered(q.gotOut)
 }

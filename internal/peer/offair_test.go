@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -291,6 +292,49 @@ func TestAViewerThatSleepsIntoAPauseLosesNothingIfAnyoneAnswersWithinADelay(t *t
 	}
 }
 
+func TestAnyAnswerThatComesWithinADelayOfWakingSavesWhatFollowsAPause(t *testing.T) {
+	for name, wake := range map[string]func(v *viewer, wait time.Duration){
+		"its link is down for": func(v *viewer, wait time.Duration) {
+			v.choke(wait)
+			v.run(20 * time.Second)
+		},
+		"its parents are gone, and each answer takes": func(v *viewer, wait time.Duration) {
+			for _, q := range v.parents {
+				q.gone = true
+			}
+			v.farFromTracker(func() (there, back time.Duration) { return wait / 2, wait / 2 })(20 * time.Second)
+		},
+	} {
+		for wait := 2 * time.Second; wait < 7*time.Second; wait += 750 * time.Millisecond {
+			v := watching(t, ann, bob, cat, dan)
+			v.offAir = v.Now
+			v.Now += 15 * time.Second
+			if wake(v, wait); v.last > v.live().Seq {
+				t.Errorf("%s %v: %d were skipped", name, wait, v.last-v.live().Seq)
+			}
+		}
+	}
+}
+
+func TestAProbeThatComesBackAfterTheNextHelloStillShowsAPause(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.offAir, v.noTracker = v.Now, true
+	var coming []*wire.Probe
+	v.Hear = func(f script.Sent) {
+		if m, ok := f.Message().(*wire.Probe); !ok {
+			v.answer(f)
+		} else if f.To == ann {
+			coming = append(coming, m)
+		}
+	}
+	for range 300 {
+		for v.run(100 * time.Millisecond); len(coming) > 1; coming = coming[1:] {
+			v.Say(ann, &wire.Probe{Echo: true, Nonce: coming[0].Nonce})
+		}
+	}
+	v.wantUnbroken()
+}
+
 func TestAViewerThatWakesCutOffReportsInTimeWhatIsMadeFromThenOn(t *testing.T) {
 	v := watching(t, ann, bob)
 	v.strand()
@@ -316,5 +360,38 @@ func TestAJumpInTheNumbersIsNotTakenForAPause(t *testing.T) {
 	v.run(time.Minute)
 	if v.wantState(mesh.Queued); slices.Contains(v.states, mesh.OffAir) {
 		t.Errorf("it was told %v", v.states)
+	}
+}
+
+func TestAStrandedViewerSaysOffAirAfterAJumpOnlyWhenTheFeedStops(t *testing.T) {
+	for _, delay := range []time.Duration{2 * time.Second, 4 * time.Second, 8 * time.Second} {
+		for trackers := 1; trackers <= 2; trackers++ {
+			t.Run(fmt.Sprint(delay, ", ", trackers), func(t *testing.T) {
+				v := newViewer(t, ann, bob, cat, dan)
+				v.show.Format.Delay, v.trackers = delay, trackers
+				v.join(10).run(20 * time.Second)
+				v.strand()
+				stale := v.live().Mark()
+				v.Hear = func(f script.Sent) {
+					m, ok := f.Message().(*wire.Hello)
+					if !ok {
+						v.answer(f)
+						return
+					}
+					newest := stream.Mark{Seq: v.live().Seq + 100, Due: v.live().Due}
+					if f.To != mesh.Tracker(0) { // it has lost the origin
+						newest = stale
+					}
+					v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute, Newest: newest})
+				}
+				v.run(2 * time.Minute)
+				if v.wantState(mesh.Queued); slices.Contains(v.states, mesh.OffAir) {
+					t.Errorf("it was told %v", v.states)
+				}
+				v.offAir = v.Now
+				v.run(delay + 2*time.Second)
+				v.wantState(mesh.OffAir)
+			})
+		}
 	}
 }

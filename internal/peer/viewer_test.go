@@ -32,6 +32,7 @@ type viewer struct {
 	cover     float64       // what parents report as the supply, in base layers
 	deceived  bool          // it may have been told the wrong time
 	trackers  int
+	comeBack  time.Duration // the wait that they ask for
 	noTracker bool
 	parents   []*parent
 	dialled   int // how many of the peer's dials have been dealt with
@@ -54,7 +55,7 @@ type parent struct {
 }
 
 func newViewer(t testing.TB, parents ...mesh.Addr) *viewer {
-	v := &viewer{Scene: script.NewScene(t), show: script.Final(), cover: 10, trackers: 1}
+	v := &viewer{Scene: script.NewScene(t), show: script.Final(), cover: 10, trackers: 1, comeBack: time.Minute}
 	for _, addr := range parents {
 		v.parents = append(v.parents, &parent{
 			addr:   addr,
@@ -89,6 +90,13 @@ func (v *viewer) parent(addr mesh.Addr) *parent {
 		return v.parents[i]
 	}
 	return nil
+}
+
+func (v *viewer) contacts() (addrs []mesh.Addr) {
+	for _, q := range v.parents {
+		addrs = append(addrs, q.addr)
+	}
+	return addrs
 }
 
 func (v *viewer) originTime() mesh.Time { return v.Now - v.skew }
@@ -132,11 +140,7 @@ func (v *viewer) advertise(q *parent) {
 
 func (v *viewer) answer(f script.Sent) {
 	if m, ok := f.Message().(*wire.Hello); ok && !v.noTracker {
-		reply := wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute, Newest: v.live().Mark()}
-		for _, q := range v.parents {
-			reply.Contacts = append(reply.Contacts, q.addr)
-		}
-		v.Say(f.To, &reply)
+		v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Contacts: v.contacts()})
 	}
 	q := v.parent(f.To)
 	if q == nil || q.gone {
