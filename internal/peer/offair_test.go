@@ -395,3 +395,36 @@ func TestAStrandedViewerSaysOffAirAfterAJumpOnlyWhenTheFeedStops(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerThatArrivesBeforeTheBroadcastIsNotToldToWaitWhenItBegins(t *testing.T) {
+	v := newViewer(t, ann, bob, cat, dan)
+	v.offAir = v.Now
+	old := v.live().Seq
+	for _, q := range v.parents {
+		q.holds = func(seg stream.Segment) stream.Set {
+			if seg.Seq <= old {
+				return 0
+			}
+			return everything
+		}
+	}
+	v.Now += time.Minute
+	v.Hear = func(f script.Sent) { // an origin with nothing to show sends no manifest
+		if _, ok := f.Message().(*wire.Subscribe); ok {
+			v.parent(f.To).subscribed = true
+		} else {
+			v.answer(f)
+		}
+	}
+	v.join(10).run(20 * time.Second)
+	v.wantState(mesh.OffAir)
+	v.show.First -= 79 // so that the next number is made now
+	v.offAir, v.Hear = 0, v.answer
+	for _, q := range v.parents {
+		v.Give(q.addr, v.live(), stream.ManifestPiece)
+	}
+	v.run(20 * time.Second)
+	if v.wantUnbroken(); slices.Contains(v.states, mesh.Queued) {
+		t.Errorf("it was told %v", v.states)
+	}
+}

@@ -59,6 +59,7 @@ func (p *Peer) withoutNews(now mesh.Time) {
 	p.playout.idleAt = now
 	if belief == paused {
 		p.playout.offAirAt = min(now, p.inquiry.unanswered) // a Hello that goes unanswered is a bad sign
+		p.playout.stoppedAt = p.newest().Seq
 	}
 	switch {
 	case now-p.playout.offAirAt < newsWait && !p.choked(now) && !p.leftOut():
@@ -94,9 +95,12 @@ func (p *Peer) resuming(now mesh.Time) bool {
 
 // hadItsChance reports whether a skip now says anything about the mesh. The
 // burst that follows an outage or a freeze does not, and would queue everyone at once.
+// Nor does a segment from before a pause, which a newcomer's window may reach back to.
+// That rests on a tracker's word, so it is no excuse for long.
 func (p *Peer) hadItsChance(now mesh.Time) bool {
 	f := p.window.format
-	return now-p.joined > f.Delay/2 && now-p.playout.darkAt > f.Segment/2
+	bygone := p.window.next <= p.playout.stoppedAt && now-p.playout.offAirAt < resumeDelays*f.Delay
+	return now-p.joined > f.Delay/2 && now-p.playout.darkAt > f.Segment/2 && !bygone
 }
 
 // stateFor returns what to tell a viewer that is playing so many layers.
