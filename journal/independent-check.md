@@ -7,14 +7,14 @@ who wrote none of the product. The four runs before it passed too. Run 15, the f
 two were told the wrong state (O). Both are fixed.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
-it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these. W and X were tried at aeaf719, and the rest at 7e84d29:
+it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these. W and X were tried at aeaf719; N, P and T at 8d1a883, by the one who mended them; and the rest at 7e84d29:
 
 - **Not fixed: a liar can get round the limit of one chance of the origin in a round**, and that limit slows recovery when 99% of an audience vanishes (X).
-- **Partly fixed:** false Needs for the late base still pay, at a small origin (S). After a jump in the numbers, a delay of 2 s can still bring a false `off_air` (T).
-- **Mostly fixed:** a long and jittery path now starts in seconds, but can play over a segment early (N). A viewer that sleeps into a pause loses nothing if its link is back within 3 s (P).
+- **Partly fixed:** false Needs for the late base still pay, at a small origin (S).
+- **Fixed, but for [what cannot be known](off-air.md#what-cannot-be-known):** a viewer whose every round trip is longer than a segment can still play early or late (N). One that sleeps into a pause loses what follows if nobody answers it for about a delay (P).
 - Distant viewers' taking themselves for choked (I) is mostly fixed in simulation, and **has not been rechecked on real processes**.
 
-Findings Q, R, U and V are fixed. So is W, except in a tight mesh, where it is the lesser loss.
+Findings Q, R, T, U and V are fixed. So is W, except in a tight mesh, where it is the lesser loss.
 
 ## What is promised
 
@@ -45,7 +45,7 @@ never a right answer. Row 4 allows the one gap that the README owns to: in run 2
 | No input crashes a node or grows it without bound. | security | We read the core's changes from 3545051 to dbcc816, and fuzzed viewer, origin, tracker and wire for a minute each. Neither found a panic, a table without a bound, or a wrong byte. |
 | A hostile minority costs quality, not the picture; and each listed defence. | security | The authors' tests. Reading found two that did not hold (G and H). |
 | It works through NATs, delay and loss, and keeps to its upload. | transport, operating | `make test-netns` and the lab. The audit has none of these; see I. |
-| A viewer that is unsure of the time shows nothing for four answers and 8 s, and then takes its path to be even. | README, protocol | Scripts; see N. This replaces the promise that no passing slowness of a tracker makes a picture early, **which no longer holds**. The audit freezes one twice, but its record does not show whether a Hello waited. |
+| A viewer that is unsure of the time shows nothing for four answers, six round trips and 8 s, and then takes its path to be even. | README, protocol | Scripts; see N. This replaces the promise that no passing slowness of a tracker makes a picture early, **which no longer holds**. The audit freezes one twice, but its record does not show whether a Hello waited. |
 | A viewer skips, waits or says `off_air` by one of five beliefs, and after a freeze may put off skips for a delay. | protocol | Row 9 and the stranded viewers try the usual cases. The rest are scripts; see P and T. |
 | A tracker is not believed about a segment that cannot have been made. | protocol | The authors' riot test; see V. |
 | A false need has no bearing on a block's first copies, and none is heard from a child that takes over one and a half shares. | security | Scripts; see R and S. The audit's viewers speak version 3, but none lies, and its record does not hold Needs. |
@@ -220,7 +220,7 @@ everything since the pause began. A freeze of 4 s could do the same. In run 15 a
 **M. One bad tracker of two put a stranded viewer off air. Fixed in 6ba0279.** With the other tracker well, and the first dead or out of touch with the origin, it swung
 between `off_air` and `queued`, and reported skips 8 s late.
 
-**N. A viewer on a long path could wait for ever. New in 7cff15a, partly fixed in 6ba0279, and mostly in 0c211d7.** After one round trip of 1.0 s, and the rest of 1.2 s, it had no picture in five
+**N. A viewer on a long path could wait for ever. New in 7cff15a, partly fixed in 6ba0279 and 0c211d7, and further in 2ead1d1.** After one round trip of 1.0 s, and the rest of 1.2 s, it had no picture in five
 minutes. It now starts. But it needs four round trips in a row within a tenth of the first, and with jitter those are rare. It is told `queued` meanwhile, with room to spare, against promise 3.
 
 | segment | round trips, drawn evenly | first picture at 6f4497f, of 20 scripted viewers: median | worst |
@@ -247,10 +247,13 @@ If a newcomer's Hellos each wait 2.5 s for its first 12 s, and are prompt after 
 of 6 s, do no harm. That is the price of a larger gain: of 90 whose answers were held on the way back, 38 played late, and now none does. In the last row, by our reading,
 each Hello is replaced by the next before its answer comes.
 
+At 2ead1d1 the same scripts have nobody early or late in any row, and the last row plays within 26 s. The spell of 12 s misleads none of the 10. **One of 20 s still misleads all 10**, for
+[nothing tells it from a long path](off-air.md#what-cannot-be-known) while it lasts; and other seeds have a few early on even paths.
+
 **O. In a pause, a healthy viewer could take itself for choked. Fixed in 6f4497f.** No receipts come then, so two slow handshakes were enough. In run 15, while the tracker and a viewer were frozen, one dropped
 its 21 children and cut its upload from 1,112 to 296 kbit/s, and it and another were told `queued`. The record does not hold handshakes; a script with slow ones does the same.
 
-**P. A viewer that slept into a pause skipped before it asked. Partly fixed in 6f4497f, and mostly in d7b2118.** Frozen for 25 s, it lost 18 segments, as it did at 61066ad. It now waits half a second for a tracker.
+**P. A viewer that slept into a pause skipped before it asked. Partly fixed in 6f4497f and d7b2118, and further in 2ead1d1.** Frozen for 25 s, it lost 18 segments, as it did at 61066ad. It now waits half a second for a tracker.
 If that first Hello is lost it still skips: 9 segments, after a freeze of 15 s. By our reading, so it does if the answer is slower, as when its socket must be opened again.
 
 Since d7b2118 it asks for a whole delay. We froze a viewer for 2 to 45 s, from 0 to 6 s into a pause, in 24 ways, and counted those in which it skipped a segment that was yet to be made.
@@ -262,6 +265,9 @@ Since d7b2118 it asks for a whole delay. We froze a viewer for 2 to 45 s, from 0
 
 Those lose up to 29 segments. It retries less and less often, so a link that is back within the delay can still be too late; with a delay of 4 s, 2 s without one cost 3 of the 24.
 The README owns to the first row. In the second a tracker does answer, but by our reading only the latest Hello's answer counts.
+
+That reading was right. At 2ead1d1 every figure in the table is 0, as is that for a delay of 4 s. Nothing is lost with the link down for 7 s, or answers that take 5 s. With answers that take 7 s,
+2 of the 24 lose up to 4 segments. With no answer for 9 s, which is over the delay, 15 lose up to 29, and [that cannot be helped](off-air.md#what-cannot-be-known).
 
 We found no stampede or amplification. In the first 15 s of a pause a viewer says 5 Hellos to one tracker, or 12 among eight, and a Probe's answer is its own size and is charged for.
 
@@ -286,9 +292,10 @@ Findings R to U are a first reader's, at fcf667f. A second ran the same scripts 
 So the lie no longer costs upper blocks, but with five liars it still costs the base, which [needs.md](needs.md#lies) does not say. Before there were Needs, three such children kept 11 upper
 blocks, whatever they claimed. With four copies, five liars in 24 keep 29 upper blocks, against 1 if they claim nothing, and no base. With fifteen, five in 90 keep nothing.
 
-**T. A jump in the numbers was taken for a pause. Mostly fixed in dc9756c.** A viewer with no parents, whose tracker truly named a segment beyond the jump, said `off_air` while the broadcast ran.
-It now says `queued`, at delays of 2, 4 and 8 s. But the tracker's word counts only until that segment is due. With a delay of 2 s, four live parents as stranded as itself, and a tracker that
-asks for a minute between visits, it still swings between the two, and says `off_air` for 48 s of 120. At 4 and 8 s it does not.
+**T. A jump in the numbers was taken for a pause. Mostly fixed in dc9756c, and the rest in 2ead1d1.** A viewer with no parents, whose tracker truly named a segment beyond the jump, said `off_air` while the broadcast ran.
+After the first fix it said `queued`, at delays of 2, 4 and 8 s. But the tracker's word counted only until that segment was due. With a delay of 2 s, four live parents as stranded as itself, and a tracker that
+asks for a minute between visits, it still swung between the two, and said `off_air` for 48 s of 120. With a second tracker that had lost the origin, it swung at
+every delay. Now it does in none of these, and still says `off_air` when the feed does stop.
 
 **U. Parents that crashed together made a viewer take itself for choked. Fixed in f360527.** With two of three gone, in one timing of ten, it dismissed its child and cut its upload to a sixth.
 That now happens in none of 240 runs, in which up to three of three to eight parents crash or sit on requests.
@@ -338,12 +345,19 @@ So on sockets a larger audience should wait less than these figures say. We have
 
 ## Tests that their own authors had changed
 
-From cd9d8ff to aeaf719, one test was added, of the tracker's limit; it does not try the ways round it (X). The checker then wrote these two, which nobody else has read:
+From cd9d8ff to aeaf719, one test was added, of the tracker's limit; it does not try the ways round it (X). The checker then wrote these two (135b885):
 
 | test | verdict |
 | --- | --- |
 | False Needs win little more than a fair share | Replaces "False Needs buy little", below, and is stricter. Three liars of twelve get 0.27 of the blocks by needing the newest segment, and 0.42 by needing those nearly due. Each half of 19f09b3, taken out, fails one case (0.48 and 0.51), on each of 30 seeds. It still passes if only one of the two places that disbelieve a greedy child is taken out. |
 | Only a tight mesh leaves the oldest segments | New. It fails at covers of 2 and 3.5 without aeaf719, and at 1.5 without the rule. |
+
+A second reader repeated those edits at 8d1a883, on the tests' own seeds, and got the same figures and the same failures. **Both tests are sound, and each fails without its defence.**
+The first's limit of 0.47 for the segments nearly due records what liars still win (S), and is well over their fair 0.25. The second does not bound how much a tight mesh leaves: it
+passes with `lostCause` at 0.
+
+In 2ead1d1 the helper `answerSlowly` changed, and **nobody else has read that**. It used to wait for a Hello that had not been repeated, since no other's answer counted. A viewer that is waiting to know the time now
+repeats each within 1.5 s or so, and it would wait for ever. It now answers the next Hello. The tests that use it keep their waits and assertions.
 
 From 7b4ef4d to cd9d8ff, the audit and the explorer's thresholds did not change. Two readers checked these:
 

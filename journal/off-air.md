@@ -81,7 +81,7 @@ for 724, 628 and 367 ms, with segments of 250 ms, and 541 segments were played l
 That was wrong twice over ([finding N](independent-check.md)): under jitter it took minutes, and it still played by the earlier bound, which on a long path is late.
 
 No exchange of messages can show how a steady round trip divides between its two ways, so with bounds wider than a segment every rule is wrong on some path.
-Now (0c211d7) the viewer waits for four answers and 8 s, and goes on asking until it has twelve. It plays by the middle of the bounds, if that is sooner than the old
+From 0c211d7 the viewer waits for four answers and 8 s, and goes on asking until it has twelve. It plays by the middle of the bounds, if that is sooner than the old
 rule. Two things move it to the later bound, where it cannot be late: a way back that varies, as a queue does, and a manifest that comes before the middle says it was made.
 Neither is proof, since an encoder may run a segment ahead, but a false alarm only makes it early.
 
@@ -111,11 +111,59 @@ how many played any segment late, or over a segment early, in the minute after.
 
 Our first form allowed for a queue of twice the way back's mean variation, not ten times. It passed every test, and 19 of 20 played late on the path of 1,300 to 1,900 ms back.
 
-**Left.** A viewer can be over a segment early if the way there alone always takes over a segment, which the old rule never allowed. It is late only if the way
+**Left at 0c211d7.** A viewer can be over a segment early if the way there alone always takes over a segment, which the old rule never allowed. It is late only if the way
 back always takes over 0.9 of a segment and 100 ms, exceeds the way there by over 200 ms, hardly varies, and its manifests are held up as well. And one whose trips do agree now waits up to 3 s longer.
 
 With this and the longer wait on waking (f502363), `layermesh explore` fails seeds 122, 296, 441, 674, 869 and 1175 of 1 to 1,200, none with a violation. Each also fails at 305229b,
 where we ran the first 300 and those four. Seed 292's scenario has no violation under seeds 1 to 100, before or after.
+
+## Every answer counts
+
+A reader's scripts still got [three wrong answers](independent-check.md) out of all this (N, P and T). Each came of throwing evidence away. So the rule now (2ead1d1) is that **an answer is
+evidence about the time since its own Hello was sent, however late it comes, and evidence is only ever added to.** The viewer keeps three things, and none goes back:
+
+| what it keeps | what was thrown away | what that cost |
+| --- | --- | --- |
+| The latest Hello known to have got out | Any answer to a Hello or Probe that had since been repeated | A slow tracker was as good as none, so a pause cost up to 29 segments |
+| The latest due time that any tracker has named | That of a segment whose number had jumped, once it was due or another tracker had answered | `off_air` while the broadcast ran |
+| The bounds on the origin's time, which only narrow, but for drift or a clock that jumps | The same slow answers; and it stopped asking after twelve | No picture beyond 4 s; early until the next appointment, up to 20 minutes |
+
+Evidence must also be asked for in time. A viewer does not back off while it is `asking`, and backs off no more than a stranger while it waits to know the time. When a manifest falls overdue it tries
+each tracker once without backing off. While its bounds are too wide it asks again whenever its doubt has lasted a quarter longer, so a mistake outlives its cause by about that quarter.
+
+Answers now come sooner, so the wait before a guess is six round trips, where four made one after another used to take about as long. And jitter on both ways is no longer taken for a queue on the way back: it moves a picture no more than 0.7 of a segment before the middle, unless the way back varies half as much again as the way there.
+
+Each row is 20 scripted viewers made with `farFromTracker`, on seeds that nothing was tuned on. *Lag* is how old the newest segment that parents hold is. These are the rows, of 25, in which anyone was wrong or had no picture.
+
+| segment; way there; way back; lag, in ms | before (4410f7e) | after (8d1a883) |
+| --- | --- | --- |
+| 250; 350 to 450 each | 20 early | 2 early |
+| 250; 250 to 450 each | 6 early | 1 early |
+| 1,000; 1,000 to 1,500 each | 16 early | 1 early |
+| the same, with a lag of 2,000 | 13 early, and not all had a picture in a minute | 1 early |
+| 1,000; 2,100 to 2,150 each | no picture | none wrong; a picture within 26 s |
+| 1,000; 3,000 to 3,500 each | no picture | none wrong; within 38 s |
+| 250; 350 to 750; 20 | 4 early | 1 early |
+| 1,000; 1,200; 1,200 to 1,400; 2,000 | 3 early | **10 early** |
+| 1,000; 20 to 220; 1,300 to 1,900; 2,000 | 1 late | none wrong |
+| 1,000; 20 to 60; 2,500 to 3,100; 3,000 | 9 late | none wrong |
+| 1,000; 20 to 220; 2,500 to 3,100; 3,000 | 5 late | **10 late** |
+| all 500 viewers | 62 early, 15 late | 16 early, 10 late |
+
+Two rows are worse. Our first form leaned only for jitter that was three times that of the way there. On the tuning seeds it had nobody early where both ways jitter alike, but 58 late, where the old rule had 16.
+A late picture breaks a promise, so we dropped it.
+
+`layermesh explore --seeds 300` fails none, before or after. Of seeds 301 to 1,200, the same two fail on both sides (341 and 733).
+`layermesh sim rough --viewers 2000`, seeds 11 and 12, has an efficiency of 0.910 and 0.904 before and 0.911 and 0.904 after, with the same joining times and nobody under 99%.
+`scenarios/extra/far.toml` has no violation on seeds 1 to 3, before or after.
+
+### What cannot be known
+
+- **The time, from round trips longer than a segment and 100 ms.** A viewer whose Hellos take 2.5 s and whose answers take none receives just what one does whose path is 1.25 s each way and whose
+  origin's clock is 1.25 s further on, so any moment to play is over a segment early for the first or over 100 ms late for the second. Only waiting can tell a spell from a path, and a spell can outlast any wait.
+  Never playing would never be wrong, but would give no picture to anyone in `far.toml`. So the viewer says `queued` while it waits, and then guesses.
+- **A pause, when nobody answers.** A viewer that hears nothing cannot tell a pause from a broadcast that goes on without it. In the second it owes a skip when each segment is due, and in the first
+  that same skip throws away a segment yet to be made, since none is reported twice.
 
 ## A busy process is not a full downlink
 
