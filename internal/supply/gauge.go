@@ -2,6 +2,7 @@ package supply
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -53,6 +54,11 @@ const (
 	silenceFactor = 2
 	// deepestCut is the least that one epoch may leave of the estimate.
 	deepestCut = 0.4
+	// A queue's draining is timed over at least drainSpan of the last drainMemory. The
+	// estimate is kept to drainShare of that rate, so that the queue does not stay.
+	drainSpan   = 500 * time.Millisecond
+	drainMemory = 4 * time.Second
+	drainShare  = 0.95
 )
 
 // gauge estimates an uplink's rate from the delays that children report.
@@ -71,16 +77,17 @@ type gauge struct {
 	heard     mesh.Time   // the same, or when its absence was last acted on
 	through   mesh.Time   // when the newest block with a receipt was sent, or the rest were given up
 	mark      departure   // the receipt that decided the last one
-	cut       mesh.Time   // when the rate was last cut; blocks sent before then say nothing of the new one
+	cut       mesh.Time   // when the rate was last cut; blocks sent before then show only how the queue drains
 }
 
 // departure is a block's passage through the uplink.
 type departure struct {
-	at    mesh.Time // when it was handed over
-	total int64     // bytes sent up to its end
-	size  int32
-	run   int32 // bytes sent up to its end since the uplink was last idle
-	delay time.Duration
+	at        mesh.Time // when it was handed over
+	total     int64     // bytes sent up to its end
+	size      int32
+	run       int32 // bytes sent up to its end since the uplink was last idle
+	delay     time.Duration
+	receipted bool
 }
 
 func (d departure) left() mesh.Time { return d.at + d.delay }
@@ -88,6 +95,9 @@ func (d departure) left() mesh.Time { return d.at + d.delay }
 func (g *gauge) time(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / g.rate * float64(time.Second))
 }
+
+// queued returns how long a block waited behind others.
+func (g *gauge) queued(d departure) time.Duration { return d.delay - g.time(int(d.size)) }
 
 func (g *gauge) back(n uint8) *departure { return &g.timed[int(g.next-n)%len(g.timed)] }
 
@@ -99,30 +109,63 @@ func (g *gauge) note(d departure) {
 	}
 }
 
-// receipt takes a child's word on how long a block took. If that shows the
-// uplink to be overfull, it returns the block that proves it.
-func (g *gauge) receipt(now mesh.Time, r wire.Receipt) (proof departure, overfull bool) {
+// receipt takes a child's word on how long a block took. It returns that block, if it
+// was timed, and whether the epoch has ended with the uplink found overfull.
+func (g *gauge) receipt(now mesh.Time, r wire.Receipt) (block departure, overfull bool) {
 	g.heard, g.receipted = now, now
-	g.through = max(g.through, now-max(wire.StampAt(now).Since(r.Sent)-time.Millisecond, 0))
-	for n := range uint8(len(g.timed)) {
-		d := *g.back(n + 1)
-		if d.size == 0 || d.at <= max(g.mark.at, g.cut) {
-			break // older than what is already known
-		}
-		if wire.StampAt(d.at) == r.Sent {
-			d.delay = min(r.Delay, now-d.at)
-			g.receipts = append(g.receipts, d)
+	sent := now - max(wire.StampAt(now).Since(r.Sent)-time.Millisecond, 0)
+	g.through = max(g.through, sent)
+	for n := uint8(1); int(n) <= len(g.timed) && g.back(n).at > sent-sampleGap; n++ {
+		if d := g.back(n); wire.StampAt(d.at) == r.Sent && d.size > 0 {
+			d.delay, d.receipted = min(r.Delay, now-d.at), true
+			block = *d
 			break
 		}
 	}
+	switch {
+	case !block.receipted:
+	case block.at <= g.cut: // the cut may have gone too deep
+		g.rate = max(g.rate, g.draining(now))
+		g.ceiling = max(g.ceiling, g.rate)
+	case block.at > g.mark.at:
+		g.receipts = append(g.receipts, block)
+	}
 	n, age := len(g.receipts), now-g.began
 	if n >= epochReceipts && age >= epoch || n >= 1 && min(age, now-g.receipts[0].at) >= longEpoch || n >= len(g.timed) {
-		if overfull = g.judge(); overfull {
+		if overfull = g.judge(now); overfull {
 			g.cut = now
 		}
 		g.began, g.receipts = now, g.receipts[:0]
 	}
-	return g.mark, overfull
+	return block, overfull
+}
+
+// draining returns a rate that the uplink is sure to manage, or 0. While there is a
+// queue the link is never idle, so blocks leave exactly as fast as it can send. The
+// span is the widest that any receipt allows, so that a liar can only lower the result.
+func (g *gauge) draining(now mesh.Time) float64 {
+	var newest, oldest *departure
+	from, to := mesh.Never, mesh.Time(0)
+	for n := range uint8(len(g.timed)) {
+		d := g.back(n + 1)
+		if !d.receipted {
+			continue
+		}
+		if g.queued(*d) < fullDelay || now-d.left() > drainMemory {
+			break
+		}
+		newest, oldest, from, to = cmp.Or(newest, d), d, min(from, d.left()), max(to, d.left())
+	}
+	if newest == nil || to-from < drainSpan {
+		return 0
+	}
+	span := max(to-from, now-longEpoch-from, newest.at-oldest.at) // if receipts have stopped, so may the link have
+	return min(drainShare*float64(newest.total-oldest.total)/span.Seconds(), cmp.Or(g.limit, math.Inf(1)))
+}
+
+// lower cuts the estimate to a rate, but no further than the evidence allows.
+func (g *gauge) lower(now mesh.Time, rate float64) {
+	g.rate = max(rate, g.rate*deepestCut, leastRate, min(g.draining(now), g.rate*(1-leastStep)))
 }
 
 // review draws conclusions from having had no receipts. If blocks were sent,
@@ -131,7 +174,8 @@ func (g *gauge) receipt(now mesh.Time, r wire.Receipt) (proof departure, overful
 func (g *gauge) review(now mesh.Time) {
 	switch silence, sending := now-g.heard, g.back(1).at > g.heard; {
 	case g.stuck(now):
-		g.rate, g.through = max(g.rate*deepestCut, leastRate), now
+		g.lower(now, 0)
+		g.through = now
 	case !sending && silence >= longSilence && now-g.cut >= chokeMemory:
 		g.rate = max(g.rate, min(g.rate*silenceFactor, cmp.Or(g.limit, firstGuess/silenceFactor)))
 	case !sending || silence < 2*longSilence:
@@ -155,14 +199,13 @@ func (g *gauge) stuck(now mesh.Time) bool {
 // judge ends an epoch. A queue in the uplink delays every block, whereas loss or
 // a child's slow download delays only some; so the verdict rests on the lower
 // quartile, and the rate on the median, which a few children cannot sway.
-func (g *gauge) judge() (overfull bool) {
-	queued := func(d departure) time.Duration { return d.delay - g.time(int(d.size)) }
-	slices.SortFunc(g.receipts, func(a, b departure) int { return cmp.Compare(queued(a), queued(b)) })
+func (g *gauge) judge(now mesh.Time) (overfull bool) {
+	slices.SortFunc(g.receipts, func(a, b departure) int { return cmp.Compare(g.queued(a), g.queued(b)) })
 	n := len(g.receipts)
-	q, d := queued(g.receipts[max(n/4, min(n/3, 1))]), g.receipts[n/2] // from three on, one cannot decide
+	q, d := g.queued(g.receipts[max(n/4, min(n/3, 1))]), g.receipts[n/2] // from three on, one cannot decide
 
 	tested := slices.ContainsFunc(g.receipts, func(d departure) bool {
-		return queued(d) < clearDelay && g.time(int(d.run)) >= provingRun
+		return g.queued(d) < clearDelay && g.time(int(d.run)) >= provingRun
 	})
 	// If there is a queue, the rate is what the uplink kept up since it was last
 	// idle or, if that is longer ago, since the last verdict.
@@ -172,7 +215,7 @@ func (g *gauge) judge() (overfull bool) {
 	}
 	switch {
 	case q > fullDelay+g.time(overtaking):
-		g.rate = max(min(kept, g.rate)*(1-leastStep), g.rate*deepestCut, leastRate, g.floor)
+		g.lower(now, max(min(kept, g.rate)*(1-leastStep), g.floor))
 		g.step, g.ceiling, overfull = leastStep, g.rate, true
 	case q > clearDelay+g.time(overtaking/4):
 		if g.step = max(g.step/2, leastStep); g.limit == 0 && g.rate > kept*(1+2*largestStep) {

@@ -195,3 +195,14 @@ func TestAnEstimateThatSingleBlocksOutrunSoonRises(t *testing.T) {
 		t.Errorf("ten seconds after a false alarm, the estimate is %.0f", l.up.Rate())
 	}
 }
+
+func TestAnUplinkIsBackAtWorkOnceItsQueueHasDrained(t *testing.T) {
+	l := newLine(t, 400_000, 0)
+	l.wantFound(l.rate)
+	l.rate /= 12
+	l.run(5 * time.Second)
+	l.Wipe()
+	if l.run(5 * time.Second); float64(l.Spent()) < 0.7*5*l.rate {
+		t.Errorf("%d bytes were sent in 5 s, where %.0f would fit", l.Spent(), 5*l.rate)
+	}
+}

@@ -121,13 +121,21 @@ func (u *Uplink) Answered(now mesh.Time) { u.Spend(now, HandshakeBytes) }
 func (u *Uplink) Hangup(to mesh.Addr) { u.net.Hangup(to) }
 
 // receipt learns from a child's word on how long a block took. If the uplink is
-// overfull, nothing more is sent until the queue should have drained.
+// overfull, nothing more is sent until the queue should have drained. That is a
+// guess by a rate that has just been cut, so each block from the queue revises it.
 func (u *Uplink) receipt(now mesh.Time, r wire.Receipt) {
-	if d, overfull := u.gauge.receipt(now, r); overfull {
-		drained := d.left() + u.time(int(u.sent-d.total)) - clearDelay
+	switch block, overfull := u.gauge.receipt(now, r); {
+	case overfull:
+		drained := u.drained(u.mark) - clearDelay
 		if u.floor > 0 {
 			drained = min(drained, now+fullDelay)
 		}
 		u.free = max(u.free, drained)
+	case block.receipted && block.at <= u.cut:
+		block.delay = max(block.delay, u.time(int(block.size))) // or a liar could hurry it past its limit
+		u.free = min(u.free, u.drained(block))
 	}
 }
+
+// drained returns when all that has been sent since a block will have left.
+func (u *Uplink) drained(d departure) mesh.Time { return d.left() + u.time(int(u.sent-d.total)) }
