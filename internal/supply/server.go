@@ -39,6 +39,10 @@ const (
 	// viewers reach only for a rare or old block, each priceStep counts it against them once more.
 	dearPriority = 150
 	priceStep    = 25
+	// A child that has been sent over fairFeed times its share loses feedPenalty for
+	// each further multiple, whatever priority it claims.
+	fairFeed    = 1.5
+	feedPenalty = 80
 	// settling is how long a new child may be catching up, and so is not typical.
 	settling = 4 * time.Second
 )
@@ -134,6 +138,8 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 			r := request{w.Ref, int(w.Priority), c, slot, size, now + wait}
 			if c.Offered != nil {
 				r.priority = 0 // the offer was the decision
+			} else {
+				r.priority -= int(feedPenalty * max(c.fed/appetiteSpan.Seconds()/2*float64(max(s.watching, 1))/s.up.Rate()-fairFeed, 0))
 			}
 			r.priority -= int(greedPenalty * max(s.Greed(c)-fairGreed, 0))
 			s.queue = append(s.queue, r)
@@ -222,6 +228,7 @@ func (s *Server) send(now mesh.Time, c *Child, slot *Slot, piece int) {
 	ref, data := wire.Ref{Seq: slot.Seq, Piece: piece}, slot.Pieces[piece]
 	s.up.SendPiece(now, c.Addr, wire.Piece{Ref: ref, Wait: s.Wait(now) + s.up.time(len(data))}, data)
 	s.served[min(slot.LayerOf(piece), 1)] += int64(len(data))
+	c.fed += float64(len(data))
 	c.served, c.unreceipted = c.served+1, c.unreceipted || piece != stream.ManifestPiece
 	if c.Offered != nil {
 		o := c.Offer(slot.Seq)
