@@ -44,7 +44,6 @@ type Child struct {
 	fasting         mesh.Time // until when it is a Glutton
 	open, served    int       // requests
 	appetite        float64   // bytes asked for, fading
-	fed             float64   // bytes sent, fading half as fast
 	stale           bool      // it needs to be told of everything again
 	unreceipted     bool      // it was sent a block since its last receipt
 }
@@ -118,7 +117,6 @@ func (s *Server) Review(now mesh.Time, gone func(mesh.Addr)) {
 		if s.Greed(c) > gluttonGreed && s.InTurn == 0 {
 			c.fast(now + min(now-c.Since, longestFast) + appetiteSpan)
 		}
-		c.fed *= math.Sqrt(keep)
 		c.appetite, c.Glutton = c.appetite*keep, now < c.fasting
 		if now-c.heard > childSilence {
 			s.Forget(c.Addr)

@@ -39,10 +39,6 @@ const (
 	// viewers reach only for a rare or old block, each priceStep counts it against them once more.
 	dearPriority = 150
 	priceStep    = 25
-	// A child that has been sent over fairFeed times its share loses feedPenalty for
-	// each further multiple, whatever priority it claims.
-	fairFeed    = 1.5
-	feedPenalty = 80
 	// settling is how long a new child may be catching up, and so is not typical.
 	settling = 4 * time.Second
 )
@@ -112,7 +108,7 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 	for _, w := range m.Wants {
 		slot := s.Slot(w.Seq)
 		if slot != nil {
-			c.appetite += float64(slot.Len(w.Piece)) * c.price(slot, w)
+			c.appetite += float64(slot.Len(w.Piece)) * s.price(c, slot, w)
 		}
 		// A viewer earns each request that it may have open by a delivery. Whoever
 		// takes more is served nothing for as long as it stays.
@@ -138,8 +134,6 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 			r := request{w.Ref, int(w.Priority), c, slot, size, now + wait}
 			if c.Offered != nil {
 				r.priority = 0 // the offer was the decision
-			} else {
-				r.priority -= int(feedPenalty * max(c.fed/appetiteSpan.Seconds()/2*float64(max(s.watching, 1))/s.up.Rate()-fairFeed, 0))
 			}
 			r.priority -= int(greedPenalty * max(s.Greed(c)-fairGreed, 0))
 			s.queue = append(s.queue, r)
@@ -159,10 +153,11 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 }
 
 // price returns how many times a request counts towards the child's appetite. The
-// base is never dear, since a viewer that is about to miss it has every reason to
-// shout; nor is what was offered, since there priority buys nothing.
-func (c *Child) price(slot *Slot, w wire.Want) float64 {
-	if slot.LayerOf(w.Piece) == 0 || c.Offered != nil {
+// older half of the base is never dear, since a viewer that is about to miss it has
+// every reason to shout; nor is what was offered, since there priority buys nothing.
+func (s *Server) price(c *Child, slot *Slot, w wire.Want) float64 {
+	old := 2*int(s.newest.Seq-slot.Seq) >= slot.Format.Window()
+	if w.Piece == stream.ManifestPiece || slot.LayerOf(w.Piece) == 0 && old || c.Offered != nil {
 		return 1
 	}
 	return 1 + max(float64(w.Priority)-dearPriority, 0)/priceStep
@@ -228,7 +223,6 @@ func (s *Server) send(now mesh.Time, c *Child, slot *Slot, piece int) {
 	ref, data := wire.Ref{Seq: slot.Seq, Piece: piece}, slot.Pieces[piece]
 	s.up.SendPiece(now, c.Addr, wire.Piece{Ref: ref, Wait: s.Wait(now) + s.up.time(len(data))}, data)
 	s.served[min(slot.LayerOf(piece), 1)] += int64(len(data))
-	c.fed += float64(len(data))
 	c.served, c.unreceipted = c.served+1, c.unreceipted || piece != stream.ManifestPiece
 	if c.Offered != nil {
 		o := c.Offer(slot.Seq)

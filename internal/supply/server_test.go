@@ -114,6 +114,22 @@ func TestAFloodAtTopPriorityLeavesTheOthersTheirBlocks(t *testing.T) {
 	}
 }
 
+func TestOnlyTheOlderHalfOfTheBaseMayBeShoutedFor(t *testing.T) {
+	s := newShop(t, 200_000, ann, bob, cat, eve)
+	young := s.seq + uint32(s.show.Format.Window()) - 1
+	s.stock(young)
+	for range 100 { // ann and eve each ask for about twice their share
+		s.Say(eve, script.Ask(young, 255, 1))
+		s.askHonestly(ann, script.Ask(s.seq, 255, 1))
+		s.Say(bob, script.Ask(s.seq, 0))
+		s.Say(cat, script.Ask(s.seq, 0))
+		s.Run(45 * time.Millisecond)
+	}
+	if s.Child(ann).Glutton || !s.Child(eve).Glutton {
+		t.Errorf("ann is a glutton: %v; eve is: %v", s.Child(ann).Glutton, s.Child(eve).Glutton)
+	}
+}
+
 func TestAChildThatAlwaysClaimsTopPrioritySoonGetsNothing(t *testing.T) {
 	s := newShop(t, 200_000, ann, bob, cat, eve)
 	upper := s.show.Segment(s.seq).Upto(1).Len()
