@@ -24,8 +24,8 @@ const (
 	grace        = 250 * time.Millisecond
 	abandonAfter = 3 * time.Second
 	// In the last rescueAge of its delay, a base block is asked of a second parent
-	// if the first has not delivered within rescueWait of a round trip. In a tight
-	// mesh that is done only if no more than rescueLack of the base is missing.
+	// if the first is rescueWait later than it would be with one block ahead in its queue.
+	// In a tight mesh that is done only if no more than rescueLack of the base is missing.
 	rescueAge  = 0.25
 	rescueWait = 250 * time.Millisecond
 	rescueLack = 0.25
@@ -38,6 +38,7 @@ type request struct {
 	wire.Ref
 	parent      int
 	size        int
+	sending     time.Duration // how long that takes the parent
 	at, overdue mesh.Time
 	failed      bool // it has been counted against the parent
 }
@@ -103,7 +104,7 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 				stuck |= 1 << r.parent // it lived to get the request, and nothing sent since was answered either
 			}
 			r.failed = true
-		case seg != nil && (seen < r.at+q.rtt+rescueWait || !p.endangered(now, r.Ref)):
+		case seg != nil && (seen < r.at+q.rtt+2*r.sending+rescueWait || !p.endangered(now, r.Ref)):
 			seg.asked |= stream.Only(r.Piece)
 		}
 	}
@@ -225,14 +226,14 @@ func (p *Peer) sendRequest(now mesh.Time, i int) {
 		if a.Source != i {
 			continue
 		}
-		wait := q.rtt + grace
+		wait, sending := q.rtt+grace, time.Duration(0)
 		if a.Piece != stream.ManifestPiece {
-			sending := p.round.Sources[i].Time(a.Size)
+			sending = p.round.Sources[i].Time(a.Size)
 			wait += max(p.server.Patience(), 2*sending) + sending
 			q.ready = max(q.ready, now) + sending
 		}
 		m.Wants = append(m.Wants, wire.Want{Ref: a.Ref, Priority: a.Priority})
-		p.open = append(p.open, request{Ref: a.Ref, parent: i, size: a.Size, at: now, overdue: now + min(wait, abandonAfter)})
+		p.open = append(p.open, request{Ref: a.Ref, parent: i, size: a.Size, sending: sending, at: now, overdue: now + min(wait, abandonAfter)})
 		p.down.credit -= float64(mesh.Cost(a.Size))
 		q.open++
 		p.stats.Requested++
