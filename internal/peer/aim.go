@@ -147,19 +147,18 @@ func (p *Peer) mark(layer int) float64 {
 }
 
 // aimFor returns the layers to fetch of a segment. Of those that were under way
-// before the viewer joined or while it was cut off, the base is enough; and the
-// tighter the mesh, the fewer of them a newcomer goes back for.
+// before the viewer arrived or while it was cut off, the base is enough.
 func (p *Peer) aimFor(now mesh.Time, m *stream.Manifest) int {
-	back := max(p.room(catchUpCover), modestCatchUp)
-	if p.intro.first-p.joined > m.Format.Delay/2 {
-		back = 1 // it has waited out an outage, and its picture is overdue
-	}
-	switch ageOnJoining := p.age(p.intro.first-m.Format.Segment/4, m); {
-	case ageOnJoining > min(p.haste(), back):
+	// Time spent waiting out a silent tracker counts as watching, since a picture is owed as soon.
+	arrived := min(p.intro.first, p.joined+firstRetry)
+	resumed := max(p.tide.upset, p.intro.first)
+	ageOnArrival := p.age(arrived-m.Format.Segment/4, m)
+	switch {
+	case ageOnArrival > min(p.haste(), max(p.room(catchUpCover), modestCatchUp)):
 		return 0
-	case p.tide.upset > p.joined && p.age(p.tide.upset, m) > lostCause && !p.roomy():
+	case resumed > arrived && p.age(resumed, m) > lostCause && !p.roomy():
 		return 0
-	case ageOnJoining > 0 || p.age(now, m) > staleAge:
+	case ageOnArrival > 0 || p.age(now, m) > staleAge:
 		return min(p.tide.aim, 1)
 	}
 	return p.tide.aim
