@@ -302,7 +302,9 @@ func (p *Peer) failing(now mesh.Time) bool {
 	return p.starved(now) || p.playout.dark > 1 || p.underfed(now)
 }
 
-// underfed reports whether the viewer's parents are a poor corner of a mesh that has room.
+// underfed reports whether the viewer's parents are a poor corner of the mesh. A poor corner
+// underrates the cover too, so that need not look roomy once the viewer has a settled place.
 func (p *Peer) underfed(now mesh.Time) bool {
-	return now-p.joined > trial && p.tide.supply > 0 && p.roomy() && p.ownSupply(now) < min(p.tide.supply/2, roomyCover*p.window.format.Rate(1))
+	settled := p.tide.aim > 0 && now-p.admission.since > trial
+	return now-p.joined > trial && p.tide.supply > 0 && (settled || p.roomy()) && p.ownSupply(now) < min(p.tide.supply/2, roomyCover*p.window.format.Rate(1))
 }
