@@ -160,7 +160,7 @@ func (p *Peer) abandonDial(i int) {
 
 // Bars implements [mesh.Doorkeeper].
 func (p *Peer) Bars(now mesh.Time, from mesh.Addr) bool {
-	return p.choked(now) || p.contacts.shuns(now, from)
+	return p.choked(now) || now < p.choke.suspected || p.contacts.shuns(now, from)
 }
 
 // Connected implements [mesh.Machine].
