@@ -37,10 +37,20 @@ func (s *Seeder) noteNeeds(c *supply.Child, f mesh.Frame) error {
 
 func (s *Seeder) believed(c *supply.Child) bool { return s.server.Greed(c) <= believedGreed }
 
-// poll counts the children who want each layer, and those who need each block and
-// have yet to be offered it.
+// lags reports whether a child needs a base block that is late.
+func (s *Seeder) lags(c *supply.Child) bool {
+	for i := 0; i < len(s.seeds) && s.seeds[i].late; i++ {
+		if sd := &s.seeds[i]; c.Offer(sd.seq).Needed&sd.Upto(1) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// poll counts the children who want each layer, those who lag, and those who need each
+// block and have yet to be offered it.
 func (s *Seeder) poll() {
-	s.wanting = [stream.MaxLayers]int{}
+	s.wanting, s.lagging = [stream.MaxLayers]int{}, 0
 	for i := range s.seeds {
 		s.seeds[i].needy = [stream.MaxPieces]int{}
 	}
@@ -50,6 +60,9 @@ func (s *Seeder) poll() {
 		}
 		for layer := range c.Aim {
 			s.wanting[layer]++
+		}
+		if s.lags(c) {
+			s.lagging++
 		}
 		if !s.believed(c) {
 			continue

@@ -75,6 +75,7 @@ type Seeder struct {
 	displaced      []displaced
 	opened         []wire.Holding
 	needs          wire.Needs
+	lagging        int                   // children who need a late base block
 	wanting        [stream.MaxLayers]int // children, for each layer
 	witnessed      *stream.Manifest
 	nextTick       mesh.Time

@@ -51,9 +51,10 @@ const (
 	// Any other offer of a ripe block ranks behind everything, lowest layer first.
 	spareRank = 1000
 	// While under rareLayers of the children want more than the base, those who do are
-	// offered only rareRelief of their part of it: nobody else can pass on the rest.
+	// offered only relief of their part of it: nobody else can pass on the rest. So are
+	// those who keep up while half of the children lag: the mesh feeds them well enough.
 	rareLayers = 0.6
-	rareRelief = 1.0 / 8
+	relief     = 1.0 / 8
 )
 
 // seed follows the offers made of one segment's pieces.
@@ -204,15 +205,15 @@ func (s *Seeder) mostUrgent(now mesh.Time) (best *seed, bestPiece int) {
 func (s *Seeder) taker(sd *seed, piece int) (chosen *supply.Child) {
 	total, layer := 0.0, sd.LayerOf(piece)
 	onlyNeedy := sd.ripe && sd.needy[piece] > 0
-	relieve := layer == 0 && float64(s.wanting[1]) < rareLayers*float64(s.wanting[0])
+	rare, behind := float64(s.wanting[1]) < rareLayers*float64(s.wanting[0]), 2*s.lagging >= s.wanting[0]
 	for _, c := range s.server.Children() {
 		o := c.Offer(sd.seq)
 		if max(c.Aim, 1) <= layer || o.Pieces.Has(piece) || onlyNeedy && !(o.Needed.Has(piece) && s.believed(c)) {
 			continue
 		}
 		weight := s.merit(c)
-		if relieve && c.Aim > 1 {
-			weight *= rareRelief
+		if layer == 0 && (rare && c.Aim > 1 || behind && !s.lags(c)) {
+			weight *= relief
 		}
 		if total += weight; s.rng.Float64()*total < weight {
 			chosen = c
