@@ -161,6 +161,7 @@ func (s *Server) Forget(addr mesh.Addr) bool {
 		_ = s.charge(s.reviewed, addr, floodPrice) // or it could come back with a clean record
 	}
 	s.cancel(s.children[i])
+	s.up.excuse(addr)
 	s.addrs, s.children = slices.Delete(s.addrs, i, i+1), slices.Delete(s.children, i, i+1)
 	s.recount()
 	return true

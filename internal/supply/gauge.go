@@ -82,13 +82,15 @@ type gauge struct {
 
 // departure is a block's passage through the uplink.
 type departure struct {
-	at        mesh.Time // when it was handed over
-	total     int64     // bytes sent up to its end
-	size      int32
-	run       int32 // bytes sent up to its end since the uplink was last idle
-	delay     time.Duration
-	receipted bool
+	to    mesh.Addr // or 0, once that child has gone
+	at    mesh.Time // when it was handed over
+	total int64     // bytes sent up to its end
+	size  int32
+	run   int32         // bytes sent up to its end since the uplink was last idle
+	delay time.Duration // 0 until its receipt comes
 }
+
+func (d departure) receipted() bool { return d.delay > 0 }
 
 func (d departure) left() mesh.Time { return d.at + d.delay }
 
@@ -117,13 +119,13 @@ func (g *gauge) receipt(now mesh.Time, r wire.Receipt) (block departure, overful
 	g.through = max(g.through, sent)
 	for n := uint8(1); int(n) <= len(g.timed) && g.back(n).at > sent-sampleGap; n++ {
 		if d := g.back(n); wire.StampAt(d.at) == r.Sent && d.size > 0 {
-			d.delay, d.receipted = min(r.Delay, now-d.at), true
+			d.delay = max(min(r.Delay, now-d.at), 1)
 			block = *d
 			break
 		}
 	}
 	switch {
-	case !block.receipted:
+	case !block.receipted():
 	case block.at <= g.cut: // the cut may have gone too deep
 		g.rate = max(g.rate, g.draining(now))
 		g.ceiling = max(g.ceiling, g.rate)
@@ -148,7 +150,7 @@ func (g *gauge) draining(now mesh.Time) float64 {
 	from, to := mesh.Never, mesh.Time(0)
 	for n := range uint8(len(g.timed)) {
 		d := g.back(n + 1)
-		if !d.receipted {
+		if !d.receipted() {
 			continue
 		}
 		if g.queued(*d) < fullDelay || now-d.left() > drainMemory {
@@ -189,11 +191,20 @@ func (g *gauge) review(now mesh.Time) {
 func (g *gauge) stuck(now mesh.Time) bool {
 	n := 0
 	for k := uint8(1); int(k) <= len(g.timed) && g.back(k).at > g.through; k++ {
-		if now-g.back(k).at > stuckAfter {
+		if d := g.back(k); d.to != 0 && now-d.at > stuckAfter {
 			n++
 		}
 	}
 	return n >= stuckBlocks
+}
+
+// excuse stops waiting for the receipts of a child that has gone.
+func (g *gauge) excuse(child mesh.Addr) {
+	for i := range g.timed {
+		if g.timed[i].to == child {
+			g.timed[i].to = 0
+		}
+	}
 }
 
 // judge ends an epoch. A queue in the uplink delays every block, whereas loss or
@@ -221,7 +232,7 @@ func (g *gauge) judge(now mesh.Time) (overfull bool) {
 		if g.step = max(g.step/2, leastStep); g.limit == 0 && g.rate > kept*(1+2*largestStep) {
 			g.rate = max(g.rate*(1-largestStep), leastRate) // too few children to overfill it
 		}
-	case g.time(int(d.size)) > 2*(d.delay+fullDelay):
+	case g.time(int(d.size)).Seconds() > (1+firstStep)*(d.delay+fullDelay).Seconds():
 		g.rate *= 1 + firstStep // the block alone was far quicker than the estimate allows
 	case tested || g.limit > 0:
 		g.rate *= 1 + g.step

@@ -206,3 +206,15 @@ func TestAnUplinkIsBackAtWorkOnceItsQueueHasDrained(t *testing.T) {
 		t.Errorf("%d bytes were sent in 5 s, where %.0f would fit", l.Spent(), 5*l.rate)
 	}
 }
+
+func TestChildrenThatLeaveWithoutSendingReceiptsCostNothing(t *testing.T) {
+	s := newShop(t, 500_000, ann, bob, eve)
+	for _, child := range []mesh.Addr{ann, bob, eve} {
+		s.Say(child, script.Ask(s.seq, 0, 1))
+		s.Run(100 * time.Millisecond)
+		s.Forget(child)
+	}
+	if s.Run(3 * time.Second); s.up.Rate() < 500_000 {
+		t.Errorf("the estimate fell to %.0f", s.up.Rate())
+	}
+}

@@ -103,7 +103,7 @@ func (u *Uplink) SendPiece(now mesh.Time, to mesh.Addr, m wire.Piece, data []byt
 	cost := mesh.Cost(f.Len())
 	u.Spend(now, cost)
 	if wire.Bulk(f) {
-		u.note(departure{at: now, total: u.sent, size: int32(cost), run: u.run})
+		u.note(departure{to: to, at: now, total: u.sent, size: int32(cost), run: u.run})
 	}
 	u.net.Send(to, f)
 }
@@ -131,7 +131,7 @@ func (u *Uplink) receipt(now mesh.Time, r wire.Receipt) {
 			drained = min(drained, now+fullDelay)
 		}
 		u.free = max(u.free, drained)
-	case block.receipted && block.at <= u.cut:
+	case block.receipted() && block.at <= u.cut:
 		block.delay = max(block.delay, u.time(int(block.size))) // or a liar could hurry it past its limit
 		u.free = min(u.free, u.drained(block))
 	}
