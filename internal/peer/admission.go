@@ -176,7 +176,10 @@ func (p *Peer) admitted(now mesh.Time) bool {
 	default:
 		// The newest go first, and of them those who bring least.
 		duty := (paysItsWay - brings) * (seniorDuty + p.juniority(now))
-		rate := shedRate * max(shedCover-a.cover, 0)
+		var rate float64
+		if a.cover < shedCover && p.ownSupply(now) < roomyCover*p.window.format.Rate(1) { // or its parents' gloom is not its own
+			rate = shedRate * (shedCover - a.cover)
+		}
 		if a.cover < baseOnlyCover {
 			rate += skipRate * max(p.playout.letDown-forgivenSkips, 0)
 		}
