@@ -291,6 +291,7 @@ Findings R to U are a first reader's, at fcf667f. A second ran the same scripts 
 
 So the lie no longer costs upper blocks, but with five liars it still costs the base, which [needs.md](needs.md#lies) does not say. Before there were Needs, three such children kept 11 upper
 blocks, whatever they claimed. With four copies, five liars in 24 keep 29 upper blocks, against 1 if they claim nothing, and no base. With fifteen, five in 90 keep nothing.
+The authors reply that this script's honest children send no Needs, and that [when they do](needs.md#lies) no base is lost. The checker has not rerun that.
 
 **T. A jump in the numbers was taken for a pause. Mostly fixed in dc9756c, and the rest in 2ead1d1.** A viewer with no parents, whose tracker truly named a segment beyond the jump, said `off_air` while the broadcast ran.
 After the first fix it said `queued`, at delays of 2, 4 and 8 s. But the tracker's word counted only until that segment was due. With a delay of 2 s, four live parents as stranded as itself, and a tracker that

@@ -48,6 +48,15 @@ measure of that fix, the same attack gives 0.83 to 0.84.
 
 **Left.** A second reader [measured the rest](independent-check.md), at an origin that can send two copies. Claiming the late base no longer costs upper blocks, but five liars in twelve keep 26 base
 blocks in 60 from the honest children, and only 2 if they claim nothing. Three who pass nothing on keep 28 upper blocks in 120, where before there were needs they kept 11.
+In those scripts, though, the honest children never say what they need, as real ones do. We ran 86 segments both ways, with five liars who claim all of the base:
+
+| blocks that reached no honest child | base, of 258 | upper, of 516 |
+| --- | --- | --- |
+| the honest say nothing | 103 | 203 |
+| they say what none of them has | **0** | 65, and none if the liars claim nothing |
+
+So the lie costs upper blocks, and we changed nothing. `TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack` requires each base block to reach an honest child
+with half of its delay left. It takes a block that one honest child has to be within reach of all, which is kinder than a mesh.
 And an honest child that can reach nobody but a small origin may take over a share and a half too, and so go unheard.
 
 ## What only 200,000 showed

@@ -109,3 +109,36 @@ func TestFalseNeedsWinLittleMoreThanAFairShare(t *testing.T) {
 		})
 	}
 }
+
+func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T) {
+	s := newStudio(t, 2)
+	crowd := s.crowd(12)
+	liars, honest := crowd[:5], crowd[5:]
+	about := map[uint32]stream.Set{} // what any honest child has, and so all can get
+	for range 400 {
+		s.run(250 * time.Millisecond)
+		for ref := range s.copies(honest...) {
+			about[ref.Seq] |= stream.Only(ref.Piece)
+		}
+		s.Wipe()
+		var lie, truth wire.Needs
+		live := s.show.Live(s.Now)
+		for seq := max(live-7, s.show.First); seq <= live; seq++ {
+			m := s.show.Segment(seq).Manifest
+			left := m.Due - s.Now
+			lie.Holdings = append(lie.Holdings, wire.Holding{Seq: seq, Pieces: m.Upto(1)})
+			if left < s.show.Format.Delay*4/5 { // as a viewer does
+				truth.Holdings = append(truth.Holdings, wire.Holding{Seq: seq, Pieces: m.Upto(stream.MaxLayers) &^ about[seq]})
+			}
+			if lost := m.Upto(1) &^ stream.Only(stream.ManifestPiece) &^ about[seq]; lost != 0 && left < s.show.Format.Delay/2 {
+				t.Fatalf("with %v left, only liars have blocks %b of segment %d", left, lost, seq)
+			}
+		}
+		for _, child := range liars {
+			s.Say(child, &lie)
+		}
+		for _, child := range honest {
+			s.Say(child, &truth)
+		}
+	}
+}
