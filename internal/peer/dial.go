@@ -94,6 +94,13 @@ func (p *Peer) dial(now mesh.Time, c contact, r role) bool {
 	return true
 }
 
+// dialOrigin approaches the origin, which is worth a handshake unless the uplink is choked.
+func (p *Peer) dialOrigin(now mesh.Time, via mesh.Addr) {
+	if !p.choked(now) || p.mayDial(now) {
+		p.dial(now, contact{mesh.Origin, via}, asChild)
+	}
+}
+
 func (p *Peer) worthDialing(now mesh.Time, c contact, r role) bool {
 	switch {
 	case p.dialing(c.addr) >= 0:

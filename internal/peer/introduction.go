@@ -137,7 +137,7 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	}
 	for _, addr := range m.Contacts {
 		if addr == mesh.Origin {
-			p.dial(now, contact{addr, from}, asChild)
+			p.dialOrigin(now, from)
 		} else {
 			p.contacts.audience.add(contact{addr, from})
 			p.contacts.strangers.add(contact{addr, from})

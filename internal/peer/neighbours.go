@@ -59,6 +59,9 @@ func (p *Peer) reviewDegree(now mesh.Time) {
 		p.parents.wanted = parents(p.Stats())
 		return
 	}
+	if p.parents.originVia != 0 && now-p.parents.originLost < trial {
+		return // it may be back soon, and until then no other parent will have anything new
+	}
 	ideal := min(leastParents+min(p.tide.supply, p.window.format.Rate(stream.MaxLayers))/supplyPerParent, mostParents) + p.tide.lot - 0.5
 	// The origin stands in for as many parents as its share is worth, which frees
 	// their links, and so brings its upload into everyone's reading of the supply.
@@ -86,7 +89,7 @@ func (p *Peer) lonely(now mesh.Time) bool {
 // probably crashed, and will need its children back the moment it restarts.
 func (p *Peer) loseOrigin(addr mesh.Addr) {
 	if i := p.parents.index(addr); i >= 0 && addr == mesh.Origin {
-		p.parents.originVia = p.parents.all[i].via
+		p.parents.originVia, p.parents.originLost = p.parents.all[i].via, p.parents.all[i].heard
 	}
 }
 
@@ -177,11 +180,11 @@ func (p *Peer) mostCrowdedParent() (worst *parent) {
 
 // findParents dials until the viewer has, or soon will have, the parents it needs.
 func (p *Peer) findParents(now mesh.Time) {
-	if via := p.parents.originVia; via != 0 && now >= p.parents.originNext && (!p.choked(now) || p.mayDial(now)) {
+	if via := p.parents.originVia; via != 0 && now >= p.parents.originNext {
 		if i := p.dialing(mesh.Origin); i >= 0 && now-p.dials[i].at > dialDoubt+time.Duration(originPatience/p.dialsASecond()*float64(time.Second)) {
 			p.abandonDial(i)
 		}
-		p.dial(now, contact{mesh.Origin, via}, asChild)
+		p.dialOrigin(now, via)
 		p.parents.originNext = now + originRetry
 	}
 

@@ -67,6 +67,7 @@ type parents struct {
 	all    [maxParents]parent
 
 	originVia  mesh.Addr // if the origin was a parent and was lost, how to reach it
+	originLost mesh.Time // when it was last heard
 	originNext mesh.Time // when to try
 }
 
