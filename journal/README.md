@@ -13,7 +13,7 @@ written. [docs/architecture.md](../docs/architecture.md) says how they stand now
 | [tracker](tracker.md) | introducing and counting any audience, at a fixed cost |
 | [tide](tide.md) | how a viewer decides how many layers to fetch |
 | [priority](priority.md) | what it asks for first, and why asking for the most urgent collapses a mesh that is short of upload |
-| [seeding](seeding.md), [needs](needs.md) | how the origin spends its few copies, among liars; why it asks the viewers that it feeds what they lack |
+| [seeding](seeding.md), [needs](needs.md), [places](places.md) | how the origin spends its few copies, among liars; why it asks the viewers that it feeds what they lack; who gets to be one |
 | [price-of-priority](price-of-priority.md) | stopping a viewer that asks for everything, at top priority |
 | [admission](admission.md) | who watches, and who is queued, when upload is short |
 | [last-few](last-few.md), [crowds](crowds.md) | why a handful of viewers in 400,000 missed the base; a crowd that arrives before anyone can tell that the mesh is full |

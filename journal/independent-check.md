@@ -9,7 +9,7 @@ two were told the wrong state (O). Both are fixed.
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
 it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these. W and X were tried at aeaf719; N, P and T at 8d1a883, by the one who mended them; and the rest at 7e84d29:
 
-- **Not fixed: a liar can get round the limit of one chance of the origin in a round**, and that limit slows recovery when 99% of an audience vanishes (X).
+- **Not fixed: a liar can get round the limit of one chance of the origin in a round**, and that limit slows recovery when 99% of an audience vanishes (X). The authors have since [changed who holds the origin's places](places.md); that has not been checked here.
 - **Partly fixed:** false Needs for the late base still pay, at a small origin (S).
 - **Fixed, but for [what cannot be known](off-air.md#what-cannot-be-known):** a viewer whose every round trip is longer than a segment can still play early or late (N). One that sleeps into a pause loses what follows if nobody answers it for about a delay (P).
 - Distant viewers' taking themselves for choked (I) is mostly fixed in simulation, and **has not been rechecked on real processes**.

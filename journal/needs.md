@@ -77,3 +77,4 @@ A stand-in has the same ratio: 2,000 viewers, no halftime, and `returnRate=2,exi
 
 In a small audience a round takes no time, so nothing changes there. It is a thin defence: a reviewer [got round it](independent-check.md) by reconnecting, and by claiming a feeble upload
 between tries, so the figure holds only against liars who do not adapt. It also slows the recovery when 99% of a large audience leaves at once (0.77 to 0.73 of the base on time).
+[The origin now defends its places itself](places.md).

@@ -35,6 +35,9 @@ func (s *Seeder) noteNeeds(c *supply.Child, f mesh.Frame) error {
 	return nil
 }
 
+// trust falls fast if what a child is given goes no further.
+func trust(c *supply.Child) float64 { return (1 - c.Doubt) * (1 - c.Doubt) * (1 - c.Doubt) }
+
 func (s *Seeder) believed(c *supply.Child) bool { return s.server.Greed(c) <= believedGreed }
 
 // lags reports whether a child needs a base block that is late.

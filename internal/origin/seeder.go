@@ -33,9 +33,11 @@ const (
 	leastDemand = 2.6
 	// It also takes more while under slackUse of its uplink is used: many may have vanished.
 	slackUse = 0.7
-	// One place in keptDivisor is kept for those who claim to be fastest. No claim
-	// counts beyond believedCopies of the stream.
-	keptDivisor    = 4
+	// One place in seniorDivisor is kept for those who have served longest, and one in
+	// fastDivisor for those who claim to be fastest, whom a tight mesh cannot do without.
+	seniorDivisor = 2
+	fastDivisor   = 8
+	// No claim of speed counts beyond believedCopies of the stream.
 	believedCopies = 1.5
 	// tenure is how long a child is safe from being displaced.
 	tenure = 12 * time.Second
@@ -178,10 +180,10 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	s.server.Tell(now, c, s.report(), all)
 }
 
-// makeRoom reports whether a newcomer can be taken, if need be in place of the
-// child that has stayed longest. Only a quarter of the places are kept for those
-// who claim to be fastest: the claim cannot be checked, and if it won every
-// place, a few liars could swallow the stream.
+// makeRoom reports whether a newcomer can be taken, if need be in another's place.
+// Anyone can come, under any number of addresses, so every newcomer may be a liar. Half
+// of the places are out of their reach, since length of service cannot be claimed. Most
+// of the rest turn over, so that liars who came first cannot keep them all.
 func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
 	children, wanted := slices.Clone(s.server.Children()), 0.0
 	for _, c := range children {
@@ -200,8 +202,10 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
 		s.dismiss(now, children[i].Addr)
 		return true
 	}
-	slices.SortStableFunc(children, func(a, b *supply.Child) int { return cmp.Compare(s.merit(b), s.merit(a)) })
-	oldest := slices.MinFunc(children[len(children)/keptDivisor:], func(a, b *supply.Child) int { return cmp.Compare(a.Since, b.Since) })
+	slices.SortStableFunc(children, func(a, b *supply.Child) int { return cmp.Compare(s.standing(now, b), s.standing(now, a)) })
+	juniors := children[len(children)/seniorDivisor:]
+	slices.SortStableFunc(juniors, func(a, b *supply.Child) int { return cmp.Compare(s.merit(b), s.merit(a)) })
+	oldest := slices.MinFunc(juniors[len(children)/fastDivisor:], func(a, b *supply.Child) int { return cmp.Compare(a.Since, b.Since) })
 	s.displaced = slices.DeleteFunc(s.displaced, func(d displaced) bool { return now-d.at > exile })
 	if now-oldest.Since < tenure || slices.ContainsFunc(s.displaced, func(d displaced) bool { return d.addr == newcomer }) {
 		return false
@@ -211,15 +215,22 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
 	return true
 }
 
+// standing is a child's title to a kept place: how long it has served, less what is
+// doubted. To claim upload for the base qualifies it, and to claim more adds nothing.
+func (s *Seeder) standing(now mesh.Time, c *supply.Child) float64 {
+	if c.Glutton {
+		return 0
+	}
+	return (now - c.Since).Seconds() * trust(c) * min(c.Upload/s.cfg.Format.Rate(1), 1)
+}
+
 // merit is how much a child counts. It grows slowly with the upload claimed, and
-// not at all beyond a copy or two of the stream, so that a lie gains little; and
-// it falls fast if what the child is given goes no further.
+// not at all beyond a copy or two of the stream, so that a lie gains little.
 func (s *Seeder) merit(c *supply.Child) float64 {
 	if c.Glutton {
 		return 1
 	}
-	trust := 1 - c.Doubt
-	return 1 + math.Sqrt(min(c.Upload, believedCopies*s.cfg.Format.Rate(stream.MaxLayers)))*trust*trust*trust
+	return 1 + math.Sqrt(min(c.Upload, believedCopies*s.cfg.Format.Rate(stream.MaxLayers)))*trust(c)
 }
 
 func (s *Seeder) dismiss(now mesh.Time, addr mesh.Addr) {

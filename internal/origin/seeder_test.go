@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -114,9 +115,14 @@ func TestLiarsThatTakeEveryPlaceDoNotKeepThem(t *testing.T) {
 		t.Fatalf("the origin took %d children", s.Stats().Children)
 	}
 	s.run(time.Minute)
-	s.join(ann, 50_000)
-	if s.run(5 * time.Second); len(s.Blocks(ann)) == 0 {
-		t.Error("a minute later there is still no place for ann")
+	s.Wipe()
+	var slow []mesh.Addr
+	for i := range mesh.Addr(s.Stats().Children / 3) {
+		slow = append(slow, script.Crowd+500+i)
+		s.join(slow[i], 50_000)
+	}
+	if s.run(5 * time.Second); slices.ContainsFunc(slow, s.HungUp) || len(s.copies(slow...)) < len(slow) {
+		t.Errorf("a minute later, it hung up on %v, and sent the %d newcomers %d blocks", s.Left, len(slow), len(s.copies(slow...)))
 	}
 }
 

@@ -25,15 +25,19 @@ const (
 	leastAway  = 10 * time.Second
 	// mostVisitors bounds the table.
 	mostVisitors = 1 << 20
+	// turnSlots is the appointments in the longest round. Addresses may share a slot.
+	turnSlots = returnRate * mesh.Addr(mostAway/time.Second)
 	// replyShare is the most of its host's upload that the tracker takes, and
 	// replyBurst how much of that it may save up. Viewers left over ask again.
 	replyShare = 0.3
 	replyBurst = 500 * time.Millisecond
 	// referralRate is how many viewers a second are sent to the origin, and
-	// referralBurst how many at once. Each must be faster than referralRivals others.
+	// referralBurst how many at once. Only for the lastReferrals must a viewer claim to be
+	// faster than referralRivals others, so the origin's first children are a fair sample.
 	referralRate   = 6
 	referralBurst  = 40
 	referralRivals = 3
+	lastReferrals  = 2
 	// A small origin gets one a second for each uploadPerReferral bytes a second,
 	// or it would spend its upload on handshakes. At once, it gets as many as it
 	// can greet in burstTime, or leastBurst.
@@ -57,7 +61,8 @@ type Tracker struct {
 	index    map[mesh.Addr]int
 	census   census
 	newest   stream.Mark
-	booked   mesh.Time // the latest appointment given out
+	booked   mesh.Time               // the latest appointment given out
+	turns    map[mesh.Addr]mesh.Time // see takeTurn
 
 	replies, referrals allowance
 	reply              wire.Introduction
@@ -68,7 +73,6 @@ type visitor struct {
 	addr         mesh.Addr
 	upload       float64
 	seen, expiry mesh.Time
-	eligible     mesh.Time // when it may next be sent to the origin
 }
 
 // allowance is a token bucket.
@@ -91,7 +95,7 @@ func New(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Tracker {
 		burst = min(burst, max(cfg.Upload*burstTime.Seconds()/supply.HandshakeBytes, leastBurst))
 	}
 	return &Tracker{
-		tag: cfg.Stream.Tag(), net: net, rng: rng, index: map[mesh.Addr]int{},
+		tag: cfg.Stream.Tag(), net: net, rng: rng, index: map[mesh.Addr]int{}, turns: map[mesh.Addr]mesh.Time{},
 		census:    census{began: now, at: now},
 		replies:   allowance{rate, most, most, now},
 		referrals: allowance{referrals, burst, burst, now},
@@ -115,21 +119,12 @@ func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		}
 		t.replies.tokens -= cost
 	}
-	var eligible mesh.Time
-	if i, ok := t.index[from]; ok {
-		eligible = t.visitors[i].eligible
-	}
 	t.Closed(now, from)
 
 	t.booked = min(max(t.booked+time.Second/returnRate, now+leastAway), now+mostAway)
 	t.census.count(now, t.booked, m)
 	away := (t.booked - now + time.Duration(t.rng.Int64N(int64(leastAway)))).Truncate(time.Second)
-	// A visitor has one chance of the origin for each round of appointments. Liars, whom
-	// everyone shuns, come back every few seconds, and would otherwise win every place.
-	referred := false
-	if !m.Seeded && now >= eligible {
-		referred, eligible = t.refer(now, m.Upload), t.booked-leastAway
-	}
+	referred := !m.Seeded && t.refer(now, from, m.Upload)
 	t.reply = wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: away, Newest: t.newest, Contacts: t.contacts(now, referred)}
 	t.head = t.reply.Append(t.head[:0])
 	t.net.Send(from, mesh.Frame{Head: t.head})
@@ -141,7 +136,7 @@ func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		t.Closed(now, t.visitors[t.rng.IntN(mostVisitors)].addr)
 	}
 	t.index[from] = len(t.visitors)
-	t.visitors = append(t.visitors, visitor{from, m.Upload, now, now + away + leastAway, eligible})
+	t.visitors = append(t.visitors, visitor{from, m.Upload, now, now + away + leastAway})
 }
 
 // contacts chooses whom to introduce to a viewer, besides the origin if it is referred. Half
@@ -166,12 +161,14 @@ func (t *Tracker) contacts(now mesh.Time, referred bool) []mesh.Addr {
 }
 
 // refer decides whether to send a viewer to the origin. It is choosy only when
-// more viewers come than the origin could greet.
-func (t *Tracker) refer(now mesh.Time, upload float64) bool {
-	if t.referrals.refill(now); t.referrals.tokens < 1 {
+// more viewers come than the origin could greet. One who comes out of turn gets only
+// a referral that would go to waste, as they do when most of the audience has gone.
+func (t *Tracker) refer(now mesh.Time, addr mesh.Addr, upload float64) bool {
+	t.referrals.refill(now)
+	if !t.takeTurn(now, addr) && t.referrals.tokens < t.referrals.most || t.referrals.tokens < 1 {
 		return false
 	}
-	if t.referrals.tokens < t.referrals.most/2 {
+	if t.referrals.tokens < lastReferrals {
 		for range referralRivals {
 			if t.draw(now).upload > upload {
 				return false
@@ -179,6 +176,18 @@ func (t *Tracker) refer(now mesh.Time, upload float64) bool {
 		}
 	}
 	t.referrals.tokens--
+	return true
+}
+
+// takeTurn reports whether an address has its one turn in a round of appointments.
+// Liars, whom everyone shuns, come back every few seconds, and would otherwise be most
+// of those referred. Turns are kept apart from visitors, whom a liar can have forgotten.
+func (t *Tracker) takeTurn(now mesh.Time, addr mesh.Addr) bool {
+	slot := addr % turnSlots
+	if now < t.turns[slot] {
+		return false
+	}
+	t.turns[slot] = t.booked - leastAway
 	return true
 }
 

@@ -104,19 +104,43 @@ func TestAChildOfTheOriginUsesUpNoReferral(t *testing.T) {
 	d.wantContacts(bob, mesh.Origin, ann)
 }
 
-func TestComingBackOftenDoesNotWinTheOriginsPlaces(t *testing.T) {
-	d := newDesk(t, 0)
-	for i := range mesh.Addr(100 * returnRate) { // so that a round of appointments takes 100 s
-		d.hello(script.Crowd+i, wire.Hello{First: true, Upload: 1e5})
+// pester has ann come back every second for a minute, with a round of appointments
+// taking 100 s, and so many others coming after her each time. It returns her referrals.
+func (d *desk) pester(others int, between func()) (referred int) {
+	next := script.Crowd
+	arrive := func(viewers int) {
+		for range viewers {
+			d.hello(next, wire.Hello{First: true, Upload: 1e5})
+			next++
+		}
 	}
-	referred := 0
+	arrive(100 * returnRate)
 	for range 60 {
 		if d.Now += time.Second; slices.Contains(d.hello(ann, wire.Hello{Upload: 1e9}).Contacts, mesh.Origin) {
 			referred++
 		}
+		arrive(others)
+		between()
 	}
-	if referred != 1 {
-		t.Errorf("ann was sent to the origin %d times", referred)
+	return referred
+}
+
+func TestComingBackOftenDoesNotWinTheOriginsPlaces(t *testing.T) {
+	for story, trick := range map[string]func(*desk){
+		"plainly":                   func(*desk) {},
+		"on a new socket":           func(d *desk) { d.Closed(d.Now, ann) },
+		"after claiming to be slow": func(d *desk) { d.hello(ann, wire.Hello{Upload: 3000, Seeded: true}) },
+	} {
+		d := newDesk(t, 0)
+		if n := d.pester(referralRate, func() { trick(d) }); n != 1 {
+			t.Errorf("coming back %s, ann was sent to the origin %d times", story, n)
+		}
+	}
+}
+
+func TestTheLastViewersLeftNeedNotWaitTheirTurnForTheOrigin(t *testing.T) {
+	if n := newDesk(t, 0).pester(0, func() {}); n < 50 {
+		t.Errorf("ann was sent to the origin only %d times", n)
 	}
 }
 
