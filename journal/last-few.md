@@ -73,7 +73,7 @@ The last is safe, and small. With 2,000 viewers scored from 45 s, it took those 
 ## Earlier losses
 
 Twelve variants of the tight scenarios were run before the first of this work (3545051) and near its end (690b52e or just after), once each:
-2,000 viewers, a weak origin, a ramp of 30 s and scoring from 45 s. These four were clearly worse, and are not mended.
+2,000 viewers, a weak origin, a ramp of 30 s and scoring from 45 s. These four were clearly worse.
 
 | variant | before | after |
 | --- | --- | --- |
@@ -82,4 +82,4 @@ Twelve variants of the tight scenarios were run before the first of this work (3
 | `overload` with a crowd at 150 kbit/s, in 10 s: efficiency, and evicted | 0.721, 24 | 0.642, 140 |
 | `base-only` with layers of 300, 100, 300 and 1,000 kbit/s: efficiency | 0.844 | 0.811 |
 
-No single constant that we put back restored the first or the last.
+No single constant that we put back restored the first or the last. The first two were later [traced to the measuring of uplinks](measuring-links.md#a-cut-that-silenced-the-uplink), and are all but gone.

@@ -27,3 +27,38 @@ queue in the modem delays its own requests, and everyone else in the house.
 **Left.** `scenarios/extra/choke.toml` cuts three viewers in ten to a tenth of their upload, some to 32 kbit/s. Of 1,000 viewers, 15 fell under
 99% before the mend for 50 kbit/s (and 28 with half of it, before dials were limited), and 8 still did, since it took up to eight seconds to notice. [None does now](choked-uplinks.md). Where most children have slow downlinks, the
 median reads a little low: a test audience of that kind went from 0.90 to 0.86.
+
+## A cut that silenced the uplink
+
+**Problem.** Tight meshes with unknown rates had long lost the base in their first minute, and we had blamed [a swing in admission](last-few.md#the-opening-swing). Tracing a seed of the fault explorer (15905)
+receipt by receipt showed something else. A viewer with 213 kbit/s began at the guess of 640, and cut that twice, to 97. It then paused until the queue should have drained *at 97*,
+counting all that it had sent since, and sent no block for nine seconds. The queue had gone in one. The receipts that showed this were for blocks sent before the cut, which we had
+taught it to ignore (the third row above).
+
+**Mend** (4641a2b). While there is a queue the link is never idle, so those blocks leave at exactly its rate. A cut now stops at that rate, a cut that went too deep is undone, and each
+such receipt brings the end of the pause up to date. On working trees, with seven hard seeds run six times each:
+
+| | failed runs, of 42 |
+| --- | --- |
+| as it was | 31 |
+| revising only the pause | 27 |
+| **and the rate, by how the queue drains** | 18 |
+| and reckoning the first pause from the newest receipt | 18; not kept |
+
+**Two more, found by one eviction** (aa74021). In `overload` at 200,000, one viewer of 400,000 lost its place (aeaf719, seed 401). Replayed, it had 300 kbit/s and believed 155. So it took itself for a burden, asked behind
+everyone, starved and stepped back. We did not log its gauge; at 5,000 viewers, low estimates had two causes. Children who left without a last receipt made the uplink look stuck, and one block held up, probably by
+handshakes, could cut it by 60%, from which it climbed by 1% a step. Blocks sent to a child that has gone no longer count, and a block that outruns the estimate by 1.4 times, not 2, raises it.
+At 12,000 viewers, the viewer-seconds spent under 0.6 of the true upload fell from 2,948 to 184.
+
+**Result.** `base-only` and `overload` with 2,000 viewers arriving in 30 s, a 10 Mbit/s origin, unknown rates, 1.5% loss and round trips up to 250 ms, scored from 45 s to 181 s.
+Seeds 1 to 3, not tuned on; the other changes up to e347271 share the credit.
+
+| | aeaf719 | e347271 |
+| --- | --- | --- |
+| `base-only`: viewers under 99% | 355, 291, 514 | 0, 0, 2 |
+| efficiency | 0.755 | 0.762 |
+| `overload`: viewers under 99% | 32, 15, 10 | 0, 2, 0 |
+| efficiency | 0.738 | 0.761 |
+
+**It made the lab's adversaries stronger.** `hostile` at 2,000 fell from 0.854 and 0.857 to 0.843 and 0.846 with aa74021 (seeds 1 and 2). The adversaries run our own peer, and their victims hang up on them
+without a receipt, so they had been throttling themselves. With the old rule put back for them alone, it gives 0.853 and 0.855. We left them strong: a real one would not oblige.

@@ -33,7 +33,7 @@ lab's flooder to ask at 200, to see (3,000 viewers):
 
 From 150, honest viewers pay too, for rare pieces. That cost `cup-final` with a 6 Mbit/s origin 0.015, until we stopped charging at the origin,
 where priority buys nothing; then four seeds gave 0.905 with the price and 0.896 without, which is within their spread. A short `herd` lost 0.003,
-on one seed. The base is never dear, or a viewer about to miss it would be taken for a flooder.
+on one seed. The base was left free, or a viewer about to miss it would be taken for a flooder; [half of it no longer is](#where-there-is-only-the-base).
 
 **A layer lost to everyone.** The same counts, with a 20 Mbit/s origin and 15,000 viewers, showed seconds in which the whole audience played one layer, or two.
 Liars held a third of the origin's places, and so sometimes every copy of a block. The origin goes on offering until a child declines, but one
@@ -55,3 +55,19 @@ them accounts for that. On the same seeds, `cup-final` with a 6 Mbit/s origin we
 
 **Left.** At 200,000 an upper layer still goes missing for everyone now and then, and we have not traced it there. The other four kinds of adversary are served as well as anyone, and take about 9% of the honest upload. A flooder that asks politely, at an
 ordinary priority, of a hundred parents would get a share from each. Nothing short of rewarding those who give can stop either.
+
+## Where there is only the base
+
+In a tight mesh a flooder asks for too little to be found out, since there is little to ask for, and its free priority wins every block. In seed 9424 of the fault explorer, a tenth of the
+audience took about half of the base that the rest sent. We tried two cures, on 600 viewers at a cover of 1.8, one in twenty a flooder (seeds 1 and 2, on working trees).
+
+| | efficiency | seed 9424: viewers under 99%, of 97 |
+| --- | --- | --- |
+| as it was | 0.790, 0.766 | 42 |
+| hold a child back by what it has been *sent*, 80 for each share beyond 1.5 (d93e393) | 0.771, 0.759 | not counted; it failed |
+| the same, 160 | 0.728, 0.742 | 23 |
+| a young base block is dear above 200 | 0.794, 0.763 | not counted; it failed |
+| **dear above 150, like any other** (db21337) | 0.800, 0.796 | 18 |
+
+The first asks nothing about claims, which we liked, but it lost efficiency: probably because a slow parent sends a child a block a second, so chance alone puts honest children over the line. The older half of the base stays free.
+Seed 9424 still fails.
