@@ -43,7 +43,7 @@ func (s *Seeder) believed(c *supply.Child) bool { return s.server.Greed(c) <= be
 // lags reports whether a child needs a base block that is late.
 func (s *Seeder) lags(c *supply.Child) bool {
 	for i := 0; i < len(s.seeds) && s.seeds[i].late; i++ {
-		if sd := &s.seeds[i]; c.Offer(sd.seq).Needed&sd.Upto(1) != 0 {
+		if sd := &s.seeds[i]; c.Offer(sd.seq).Needed&sd.blocks()&sd.Upto(1) != 0 {
 			return true
 		}
 	}
@@ -64,7 +64,7 @@ func (s *Seeder) poll() {
 		for layer := range c.Aim {
 			s.wanting[layer]++
 		}
-		if s.lags(c) {
+		if c.Aim > 0 && s.lags(c) {
 			s.lagging++
 		}
 		if !s.believed(c) {

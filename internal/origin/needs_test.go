@@ -142,3 +142,35 @@ func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T)
 		}
 	}
 }
+
+func TestYoungBaseFavoursLateChildrenOnlyIfTheyAreMost(t *testing.T) {
+	const block, manifest = 1, stream.ManifestPiece
+	for _, c := range []struct {
+		late, needing int // children of twelve, and the piece that they say they need
+		favoured      bool
+	}{{7, block, true}, {6, block, false}, {7, manifest, false}} {
+		s := newStudio(t, 2)
+		crowd := s.crowd(12)
+		var toLate, toAll float64
+		for range 240 {
+			s.Wipe()
+			old := s.show.Live(s.Now) - uint32(s.show.Format.Window()) + 2
+			for _, child := range crowd[:c.late] {
+				s.Say(child, &wire.Needs{Holdings: []wire.Holding{{Seq: old, Pieces: stream.Only(c.needing)}}})
+			}
+			s.run(250 * time.Millisecond)
+			for i, child := range crowd {
+				for _, ref := range s.Blocks(child) {
+					if ref.Seq == s.show.Live(s.Now) && s.show.Segment(ref.Seq).LayerOf(ref.Piece) == 0 {
+						if toAll++; i < c.late {
+							toLate++
+						}
+					}
+				}
+			}
+		}
+		if part := toLate / toAll; (part > 0.75) != c.favoured {
+			t.Errorf("%d children that need piece %d got %.2f of the newest base", c.late, c.needing, part)
+		}
+	}
+}

@@ -52,7 +52,8 @@ const (
 	spareRank = 1000
 	// While under rareLayers of the children want more than the base, those who do are
 	// offered only relief of their part of it: nobody else can pass on the rest. So are
-	// those who keep up while half of the children lag: the mesh feeds them well enough.
+	// those who keep up while most children lag: the mesh feeds them well enough. It
+	// must be most, since liars can win half of the places just by coming.
 	rareLayers = 0.6
 	relief     = 1.0 / 8
 )
@@ -205,7 +206,7 @@ func (s *Seeder) mostUrgent(now mesh.Time) (best *seed, bestPiece int) {
 func (s *Seeder) taker(sd *seed, piece int) (chosen *supply.Child) {
 	total, layer := 0.0, sd.LayerOf(piece)
 	onlyNeedy := sd.ripe && sd.needy[piece] > 0
-	rare, behind := float64(s.wanting[1]) < rareLayers*float64(s.wanting[0]), 2*s.lagging >= s.wanting[0]
+	rare, behind := float64(s.wanting[1]) < rareLayers*float64(s.wanting[0]), 2*s.lagging > s.wanting[0]
 	for _, c := range s.server.Children() {
 		o := c.Offer(sd.seq)
 		if max(c.Aim, 1) <= layer || o.Pieces.Has(piece) || onlyNeedy && !(o.Needed.Has(piece) && s.believed(c)) {
