@@ -61,8 +61,7 @@ type Config struct {
 
 // Stats is a summary for the operator.
 type Stats struct {
-	Children    int
-	ServedBytes int64
+	Children int
 }
 
 // Seeder is the [mesh.Machine] at [mesh.Origin]. It never dials: trackers send
@@ -116,10 +115,7 @@ func (s *Seeder) Spent(now mesh.Time, bytes int) { s.up.Spend(now, bytes) }
 func (s *Seeder) Witnessed() *stream.Manifest { return s.witnessed }
 
 // Stats returns a summary.
-func (s *Seeder) Stats() Stats {
-	base, upper := s.server.Served()
-	return Stats{len(s.server.Children()), base + upper}
-}
+func (s *Seeder) Stats() Stats { return Stats{len(s.server.Children())} }
 
 // Receive implements [mesh.Machine].
 func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {

@@ -140,8 +140,7 @@ func (p *Peer) deference(now mesh.Time) float64 {
 // readCover brings the viewer's idea of the cover, and of what it gives, up to date.
 func (p *Peer) readCover(now mesh.Time) {
 	a := &p.admission
-	base, upper := p.server.Served()
-	balance := base + upper - p.stats.FromOrigin - p.stats.FromPeers
+	balance := p.server.Served() - p.stats.FromOrigin - p.stats.FromPeers
 	a.given += smoothing / 2 * (float64(balance-a.balance)/upkeep.Seconds() - a.given)
 	a.balance = balance
 	if p.up.Measured() {

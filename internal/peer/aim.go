@@ -146,20 +146,34 @@ func (p *Peer) mark(layer int) float64 {
 	return without + (with-without)*math.Pow(p.tide.lot, p.upload()/with)
 }
 
-// aimFor returns the layers to fetch of a segment. Of those that were under way
-// before the viewer arrived or while it was cut off, the base is enough.
+// aimFor returns the layers to fetch of a segment. Of one that was under way before
+// the viewer arrived, or is old when it is heard of, the base is enough.
 func (p *Peer) aimFor(now mesh.Time, m *stream.Manifest) int {
-	// Time spent waiting out a silent tracker counts as watching, since a picture is owed as soon.
-	arrived := min(p.intro.first, p.joined+firstRetry)
-	resumed := max(p.tide.upset, p.intro.first)
-	ageOnArrival := p.age(arrived-m.Format.Segment/4, m)
-	switch {
-	case ageOnArrival > min(p.haste(), max(p.room(catchUpCover), modestCatchUp)):
+	switch age := p.ageOnArrival(m); {
+	case age > p.catchUp(), p.lostInOutage(m):
 		return 0
-	case resumed > arrived && p.age(resumed, m) > lostCause && !p.roomy():
-		return 0
-	case ageOnArrival > 0 || p.age(now, m) > staleAge:
+	case age > 0, p.age(now, m) > staleAge:
 		return min(p.tide.aim, 1)
 	}
 	return p.tide.aim
+}
+
+// arrival returns when the viewer began to watch. Time spent waiting out a silent
+// tracker counts as watching, since a picture is owed as soon.
+func (p *Peer) arrival() mesh.Time { return min(p.intro.first, p.joined+firstRetry) }
+
+// ageOnArrival returns how old a segment was just before the viewer arrived.
+func (p *Peer) ageOnArrival(m *stream.Manifest) float64 {
+	return p.age(p.arrival()-m.Format.Segment/4, m)
+}
+
+// catchUp returns the age up to which a newcomer goes back for the segments that were
+// under way. The tighter the mesh, the lower it is.
+func (p *Peer) catchUp() float64 { return min(p.haste(), max(p.room(catchUpCover), modestCatchUp)) }
+
+// lostInOutage reports whether a segment was a lost cause by the time that the stream
+// reached the viewer again.
+func (p *Peer) lostInOutage(m *stream.Manifest) bool {
+	resumed := max(p.tide.upset, p.intro.first)
+	return resumed > p.arrival() && p.age(resumed, m) > lostCause && !p.roomy()
 }

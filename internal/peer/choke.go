@@ -49,6 +49,9 @@ func (c *choke) answered(sent mesh.Time) { c.through = max(c.through, sent) }
 // shake hands only if it is nearly alone.
 func (p *Peer) choked(now mesh.Time) bool { return now < p.choke.until }
 
+// mayBeChoked is also true while there is only one witness, which is enough to hold back handshakes.
+func (p *Peer) mayBeChoked(now mesh.Time) bool { return p.choked(now) || now < p.choke.suspected }
+
 func (p *Peer) nearlyAlone(now mesh.Time) bool { return p.parents.heardLately(now) < fewParents-1 }
 
 // ticksToRound returns how many ticks pass between rounds of requests.

@@ -13,7 +13,6 @@ const (
 	// mostDials bounds the handshakes in progress. One that takes longer than
 	// dialDoubt is no longer counted on, and after dialTimeout it is abandoned.
 	mostDials   = 16
-	joinDials   = 6
 	dialDoubt   = 800 * time.Millisecond
 	dialTimeout = 5 * time.Second
 	// A viewer may spend a second's upload on handshakes in a burst, up to freeDials
@@ -28,6 +27,8 @@ const (
 	guessedDials = 8
 	blindDials   = 3
 	worstSlump   = 20
+	// joinDials is how many parents a viewer approaches at once: enough for a first few to answer.
+	joinDials = 6
 	// dialDebt is how many handshakes one that is nearly cut off may have in advance.
 	dialDebt = 4
 	// unansweredCost is the part of a handshake that is spent even if nobody answers.
@@ -128,24 +129,36 @@ func (p *Peer) saveForDials(now mesh.Time) {
 	p.dialCredit = min(max(p.dialCredit, -dialDebt)+saved, p.dialsASecond(), freeDials)
 }
 
-// mayDial reports whether the viewer can afford a handshake. Those in progress must
-// leave some of a second's upload free, or each would hold up the rest until it was doubted.
+// mayDial reports whether the viewer can afford a handshake.
 func (p *Peer) mayDial(now mesh.Time) bool {
-	room := min(max(int(p.dialsASecond())-1, 1), mostDials)
-	if !p.up.Measured() {
-		room = min(room, guessedDials)
-	}
-	blind := max(blindDials, int(p.dialsASecond()/worstSlump))
-	if p.nearlyAlone(now) {
-		blind = max(blind, joinDials)
-	}
-	switch recently := now - dialTimeout/2; {
-	case p.choked(now), now < p.choke.suspected:
+	if p.mayBeChoked(now) {
 		return len(p.dials) == 0 && p.nearlyAlone(now)
-	case p.dialledSince(recently, room), p.dialledSince(max(recently, p.choke.through), blind):
+	}
+	recently := now - dialTimeout/2
+	if p.dialledSince(recently, p.dialRoom()) || p.dialledSince(max(recently, p.choke.through), p.blindRoom(now)) {
 		return false
 	}
 	return p.dialCredit > 0 || p.parents.count() < fewParents && p.dialCredit > -dialDebt
+}
+
+// dialRoom returns how many handshakes may be in progress. They must leave some of a
+// second's upload free, or each would hold up the rest until it was doubted.
+func (p *Peer) dialRoom() int {
+	room := min(max(int(p.dialsASecond())-1, 1), mostDials)
+	if !p.up.Measured() {
+		return min(room, guessedDials)
+	}
+	return room
+}
+
+// blindRoom returns how many of them may have been begun after the last message that is
+// known to have got out.
+func (p *Peer) blindRoom(now mesh.Time) int {
+	room := max(blindDials, int(p.dialsASecond()/worstSlump))
+	if p.nearlyAlone(now) {
+		return max(room, joinDials)
+	}
+	return room
 }
 
 // dialledSince reports whether n of the dials in progress were begun after a given time.
@@ -167,7 +180,7 @@ func (p *Peer) abandonDial(i int) {
 
 // Bars implements [mesh.Doorkeeper].
 func (p *Peer) Bars(now mesh.Time, from mesh.Addr) bool {
-	return p.choked(now) || now < p.choke.suspected || p.contacts.shuns(now, from)
+	return p.mayBeChoked(now) || p.contacts.shuns(now, from)
 }
 
 // Connected implements [mesh.Machine].

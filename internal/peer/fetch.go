@@ -236,7 +236,6 @@ func (p *Peer) sendRequest(now mesh.Time, i int) {
 		p.open = append(p.open, request{Ref: a.Ref, parent: i, size: a.Size, sending: sending, at: now, overdue: now + min(wait, abandonAfter)})
 		p.down.credit -= float64(mesh.Cost(a.Size))
 		q.open++
-		p.stats.Requested++
 	}
 	q.told, q.toldAim, q.hasReceipt = now, m.Aim, false
 	p.up.Send(now, q.addr, m.Append(p.up.Buffer()))

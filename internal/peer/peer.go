@@ -94,7 +94,6 @@ type Stats struct {
 	PlayedBytes, DuplicateBytes, UnfinishedBytes int64
 	FromOrigin, FromPeers, ServedBytes           int64
 	SentBytes                                    int64 // of every kind, with packet headers
-	Requested, Refused                           int64 // pieces
 }
 
 // Peer is one viewer.
@@ -300,8 +299,7 @@ func (p *Peer) upload() float64 {
 // Stats returns a summary.
 func (p *Peer) Stats() Stats {
 	s := p.stats
-	base, upper := p.server.Served()
-	s.Aim, s.Tide, s.Supply, s.ServedBytes = p.tide.aim, p.tide.level(), p.tide.supply, base+upper
+	s.Aim, s.Tide, s.Supply, s.ServedBytes = p.tide.aim, p.tide.level(), p.tide.supply, p.server.Served()
 	s.Parents, s.Children = p.parents.count(), len(p.server.Children())
 	s.SentBytes = p.up.Sent()
 	s.Upload, s.Download = p.upload(), p.down.rate

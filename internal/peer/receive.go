@@ -73,7 +73,6 @@ func (p *Peer) onRefusal(now mesh.Time, i int, f mesh.Frame) error {
 		if r, ok := p.closeRequest(i, ref); ok {
 			p.down.credit += float64(mesh.Cost(r.size))
 			p.choke.answered(r.at)
-			p.stats.Refused++
 			q.failures++
 		}
 	}

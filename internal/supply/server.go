@@ -57,7 +57,7 @@ type Server struct {
 	reviewed mesh.Time
 	queue    []request
 	queued   int // bytes
-	served   [2]int64
+	served   int64
 	tabs     []tab
 
 	request wire.Request
@@ -77,8 +77,8 @@ type request struct {
 // NewServer returns a server with nothing to serve, and nobody to serve it to.
 func NewServer(up *Uplink) *Server { return &Server{up: up} }
 
-// Served returns the bytes of pieces sent: of the base layer, and of the rest.
-func (s *Server) Served() (base, upper int64) { return s.served[0], s.served[1] }
+// Served returns the bytes of pieces sent.
+func (s *Server) Served() int64 { return s.served }
 
 // Patience returns how long a request may queue. The shelf must not be empty.
 func (s *Server) Patience() time.Duration {
@@ -222,7 +222,7 @@ func (s *Server) remove(i int) request {
 func (s *Server) send(now mesh.Time, c *Child, slot *Slot, piece int) {
 	ref, data := wire.Ref{Seq: slot.Seq, Piece: piece}, slot.Pieces[piece]
 	s.up.SendPiece(now, c.Addr, wire.Piece{Ref: ref, Wait: s.Wait(now) + s.up.time(len(data))}, data)
-	s.served[min(slot.LayerOf(piece), 1)] += int64(len(data))
+	s.served += int64(len(data))
 	c.served, c.unreceipted = c.served+1, c.unreceipted || piece != stream.ManifestPiece
 	if c.Offered != nil {
 		o := c.Offer(slot.Seq)

@@ -99,8 +99,8 @@ type Hello struct {
 	Stream uint64
 	Nonce  uint64
 	Upload float64
-	// Away is the wait that the tracker asked for, if this Hello keeps that
-	// appointment, and otherwise 0. It is the viewer's weight in the census.
+	// Away is the time since the viewer's last Introduction, up to the wait that it was
+	// asked for, or 0 before the first. It is the viewer's weight in the census.
 	Away       time.Duration
 	First      bool // the viewer has not been introduced yet
 	Seeded     bool // it is a child of the origin already
