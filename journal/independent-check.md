@@ -2,15 +2,17 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in five minutes.
 
-**The latest run, at aeaf719, passed: every promise checked holds, and 3 of 6,852 segments owed were missed.** It was made once, by someone
-who wrote none of the product. The four runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
+**The latest run, at 17fc90c, passed: every promise checked holds, and 3 of 6,824 segments owed were missed.** It was made once, by someone
+who wrote none of the product. The six runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
 two were told the wrong state (O). Both are fixed.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
-it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these. W and X were tried at aeaf719; N, P and T at 8d1a883, by the one who mended them; and the rest at 7e84d29:
+it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these. Y, Z and AA were tried at 17fc90c; W and X at aeaf719; N, P and T at 8d1a883, by the one who mended them; and the rest at 7e84d29:
 
-- **Not fixed: a liar can get round the limit of one chance of the origin in a round**, and that limit slows recovery when 99% of an audience vanishes (X). The authors have since [changed who holds the origin's places](places.md); that has not been checked here.
-- **Partly fixed:** false Needs for the late base still pay, at a small origin (S).
+- **Not fixed: one parent that sits on manifests can stop a viewer from shaking hands**, and one viewer in ten doing so breaks the third promise for a few (AA).
+- **Not fixed:** at a small origin, false Needs can unseat the children who have served longest (Z).
+- **Partly fixed:** false Needs for the late base still pay, and at a small origin can cost everyone a base block (S and Y).
+- **Partly fixed:** reconnecting [no longer buys a turn at the origin](places.md), though a new address does. Recovery is still slow when 99% of an audience vanishes (X).
 - **Fixed, but for [what cannot be known](off-air.md#what-cannot-be-known):** a viewer whose every round trip is longer than a segment can still play early or late (N). One that sleeps into a pause loses what follows if nobody answers it for about a delay (P).
 - Distant viewers' taking themselves for choked (I) is mostly fixed in simulation, and **has not been rechecked on real processes**.
 
@@ -31,7 +33,7 @@ Findings Q, R, T, U and V are fixed. So is W, except in a tight mesh, where it i
 | 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`. |
 
 Rows 1 to 5 are the README's five. The faults below test the rest: killing, pausing, cutting off or restarting a node may cost time,
-never a right answer. Row 4 allows the one gap that the README owns to: in run 20 the numbering skipped 3, 7 and 3, at the three restarts that lost both disk and receipt.
+never a right answer. Row 4 allows the one gap that the README owns to: in run 22 the numbering skipped 3, 7 and 3, at the three restarts that lost both disk and receipt.
 
 ### Promised, but not checked by the audit
 
@@ -48,7 +50,8 @@ never a right answer. Row 4 allows the one gap that the README owns to: in run 2
 | A viewer that is unsure of the time shows nothing for four answers, six round trips and 8 s, and then takes its path to be even. | README, protocol | Scripts; see N. This replaces the promise that no passing slowness of a tracker makes a picture early, **which no longer holds**. The audit freezes one twice, but its record does not show whether a Hello waited. |
 | A viewer skips, waits or says `off_air` by one of five beliefs, and after a freeze may put off skips for a delay. | protocol | Row 9 and the stranded viewers try the usual cases. The rest are scripts; see P and T. |
 | A tracker is not believed about a segment that cannot have been made. | protocol | The authors' riot test; see V. |
-| A false need has no bearing on a block's first copies, and none is heard from a child that takes over one and a half shares. | security | Scripts; see R and S. The audit's viewers speak version 3, but none lies, and its record does not hold Needs. |
+| A false need has no bearing on a block's first copies unless most children are late, and brings no further copy to a child that takes over one and a half shares. | security | Scripts; see R, S and Y. The audit's viewers speak version 3, but none lies, and its record does not hold Needs. |
+| Half of the origin's places go by length of service, and an address has one turn in a round. | security, architecture | Scripts; see Z. The audit has no liars, and too few viewers for a round to take any time. |
 | Memory, disk and delay hold steady for the length of a match. | README, results | The authors' [soaks](soak.md), the latest at 6ba0279. |
 | Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. Introduction gained a flag in 26f1253, also within version 1; an older viewer reads it as nine more hours to wait. 7cff15a made it version 2. Needs made it version 3 (1a9747e), and Hello then gained a flag within that version (fcf667f), in what had been padding. |
 | Limits and duties on the wire; renewed certificates; the census; browsers, video and the encoder; the swarm; every figure. | protocol, transport, operating, video, swarm, results | The authors' tests and runs alone. |
@@ -106,6 +109,8 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 18 | 7b4ef4d | All hold, with 1 of 6,742 missed. Every picture came 42 to 252 ms before it was due. All 51 viewers said `off_air` in the pause, and played the first segment after it. The three stranded ones each reported 27 skips, all on time. The numbers jumped only at the three restarts that lost both disk and receipt. A separate script agreed on bytes, order and times. The load was 44 at the start and 60 at the end. |
 | 19 | 7e84d29 | Built at cd9d8ff. All hold, with none of 6,750 missed. Every picture came 81 to 255 ms before it was due. All 51 viewers said `off_air` in the pause, and played the first segment after it. The three stranded ones reported 29, 30 and 30 skips, all on time. A separate script agreed on bytes, order and times. The load was 34 at the start and 50 at the end. |
 | 20 | aeaf719 | All hold, with 3 of 6,852 missed. Every picture came 27 to 254 ms before it was due. A separate script agreed on bytes, order and times. The load was 18 at the start and 52 at the end. |
+| 21 | 974e4ec | All hold, with 4 of 6,902 missed. Every picture came 51 to 253 ms before it was due. A separate script agreed on bytes, order and times. The load was 42 at the start and 68 at the end. |
+| 22 | 17fc90c | Made because the product changed after run 21. All hold, with 3 of 6,824 missed. Every picture came 80 to 255 ms before it was due. In both runs all 51 viewers said `off_air` in the pause, and played the first segment after it. The same script agreed. The load was 43 at the start and 57 at the end. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
@@ -326,7 +331,7 @@ So the rule did its job at a cover of 1.7, and from 2.5 up did only harm. It now
 Cutting off 85% of 600 viewers for 8 s, at a cover of 2.3, cost the rest a little more with it (0.99955), and no longer does (0.99967). A viewer in a tight mesh still leaves those segments, even if it alone was cut off.
 With or without the rule, **a crash of 3 s can leave viewers under 99% if the delay is 6 s or less**. The explorer cannot see that, since it owes no base in a run with a crash and a delay under 8 s.
 
-**X. One chance of the origin in a round does not bind a liar who knows of it, and has a price. New in 715f514, and not fixed.** The tracker keeps the limit in its entry for a visitor, and drops that entry
+**X. One chance of the origin in a round does not bind a liar who knows of it, and has a price. New in 715f514, and [partly fixed](places.md) in 974e4ec.** The tracker keeps the limit in its entry for a visitor, and drops that entry
 when the visitor's socket closes, or when it claims a feeble upload. With a round of 100 s, a scripted liar who asks each second for a minute is sent to the origin once. If it reconnects or says
 one feeble Hello between tries, it is sent 60 times, as it was before the change. The origin's own limits on who may displace a child still apply.
 
@@ -344,6 +349,55 @@ A scripted tracker shows the wait. With 100 left of 10,000, the twelfth referral
 By our reading a restart is safe: the origin's former children redial it with no referral, and a tracker that restarts forgets the limit. A real tracker also forgets all but its latest 4,096 visitors, and the simulator's does not.
 So on sockets a larger audience should wait less than these figures say. We have not tried that.
 
+## From 4410f7e to 17fc90c
+
+A new reader went through the core's changes, and **found no wrong answer, panic or table without a bound.** The audit, the score, the explorer and the scenarios
+are as they were at aeaf719. The README's five promises are still rows 1 to 5. These are what an attacker can still do; each is a denial of service.
+
+**Y. Liars who claim to be late capture the young base. New in 88f70d2, and narrowed in e7ceb6a.** The origin favoured late children once they were half of all, and half
+is just what newcomers can take. Claiming a late manifest was enough. It now takes more than half, and a block. This is the liars' part of the base sent in a segment's first 2 s, in a script:
+
+| liars, of 90 children | claiming nothing | claiming to be late |
+| --- | --- | --- |
+| 45, at 974e4ec | 0.49 | **0.83** |
+| 45, at 17fc90c | 0.49 | 0.49 |
+| 46, at 17fc90c | 0.50 | **0.86** |
+
+So one more place, or one honest child that is late, still sets it off. With 90 children every base block reached an honest one by half of its delay. With 7 liars of 12 who claim all of
+the base, 12 blocks of about 175 had not with 2 s left. In simulations of 1,000 viewers at 974e4ec, with 20% and 40% of them black holes that told this lie and the tracker's turns off, the rule cost nothing.
+
+**Z. Newcomers can unseat the origin's seniors by slander. Not fixed.** A child's standing falls with doubt, and doubt rests on the others' Needs. In a script, liars took the places that turn over, and claimed to need
+whatever had been offered only to honest children. At an origin of 12 places, the honest fell from 6 to 2 in 210 s if they had served a minute, and to 5 in 300 s if they had served ten. Of 90 places they kept 50 after 300 s.
+
+**AA. One parent can keep a viewer from every handshake. Not fixed.** It serves blocks, offers the next manifest, and never sends it. That makes it a witness to a choked uplink, over and over. One witness
+already stopped a viewer from dialling, and since 6b6a2ca it stops it answering too. In a script with five parents, the viewer refused strangers 99% of the time, kept the liar, and played on.
+None of the lab's liars does this, so we had `forge` send no manifests. These are 1,000 viewers of `hostile`'s honest classes, one in ten of them such a liar, for 110 s, on seeds 1 and 2:
+
+| product | efficiency | viewers under 99% of the base |
+| --- | --- | --- |
+| 4410f7e | 0.83, 0.81 | **2, 4** |
+| 974e4ec | 0.92, 0.85 | **4, 1** |
+| 974e4ec without 6b6a2ca | 0.83, 0.82 | **2, 1** |
+
+So the harm is older than that commit, and two seeds do not show that the commit adds to it. It is a hostile minority that does cost a few the picture, briefly.
+
+**Smaller things.** Since 4641a2b, a receipt can end the wait for a full uplink to drain. One child of 13 that denies all delay now has its parent overrate its upload by up to 1.5 times, not 1.06.
+The queue reached 540 ms, not 256, and was over 300 ms for 1% of the time at worst. No script got it past a stated limit by over 1%. By reading, a base block's age is priced by the newest manifest, so the last few before a pause stay dear.
+
+| test | verdict |
+| --- | --- |
+| The helper `answerSlowly` (2ead1d1) | **As strict.** The old form waits for ever on the new code. We broke the clock in eleven ways, at both commits, and every test that caught one before still does. One edit passes at both: taking `closest` from the latest answer alone. |
+| Liars that take every place (974e4ec) | Stricter about places: four newcomers must keep one, not one. It alone catches `fastDivisor` at 3. It asks for four blocks among them, not one for each. The old form still passes, and failed by chance on 5 of 30 other seeds; the new one failed on 1. |
+| Coming back often (974e4ec) | Stricter in its two new tricks, which fail without the fix. But **it promises less**: others now want all six referrals a second. With five wanted the liar is referred 26 times in 60, and the old form fails with 55. That is the design, and the next test requires it. |
+| False Needs cannot keep the base (b3b6986) | New, and fails without either defence. But **its name is true of its seed, not of the origin**: on 13 of 30 other seeds a base block never reaches an honest child, in 12 of them among the first 13 segments. With six liars it fails on its own seed. |
+| A passing spell of slow answers (2ead1d1) | New. It passes on the old code, so it guards only that commit: it fails without `settlingTrips`, or if the asking stops at twelve. Its bound on Hellos passes without `doubtDivisor`. |
+| Liars who never tire (974e4ec) | New, and fails without the seniors, the turns or the fair sample. Its liars send no Needs; see Z. |
+| Young base favours late children (e7ceb6a) | New, passes on 30 other seeds, and fails without the rule, the strict majority, or the need for a block. |
+| The other nine new ones, of `peer`, `supply` and `tracker` | Each fails on the code of 4410f7e. |
+
+No test of its own package fails without these: either use of the gauge's `draining`, its two guards against liars, doubt in a child's standing, or any of 6b6a2ca, e347271, cb41364, 7b306cc, 29f5a71 and c710a79.
+We did not try whether the simulated tests notice.
+
 ## Tests that their own authors had changed
 
 From cd9d8ff to aeaf719, one test was added, of the tracker's limit; it does not try the ways round it (X). The checker then wrote these two (135b885):
@@ -356,9 +410,6 @@ From cd9d8ff to aeaf719, one test was added, of the tracker's limit; it does not
 A second reader repeated those edits at 8d1a883, on the tests' own seeds, and got the same figures and the same failures. **Both tests are sound, and each fails without its defence.**
 The first's limit of 0.47 for the segments nearly due records what liars still win (S), and is well over their fair 0.25. The second does not bound how much a tight mesh leaves: it
 passes with `lostCause` at 0.
-
-In 2ead1d1 the helper `answerSlowly` changed, and **nobody else has read that**. It used to wait for a Hello that had not been repeated, since no other's answer counted. A viewer that is waiting to know the time now
-repeats each within 1.5 s or so, and it would wait for ever. It now answers the next Hello. The tests that use it keep their waits and assertions.
 
 From 7b4ef4d to cd9d8ff, the audit and the explorer's thresholds did not change. Two readers checked these:
 

@@ -57,6 +57,7 @@ In those scripts, though, the honest children never say what they need, as real 
 
 So the lie costs upper blocks, and we changed nothing. `TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack` requires each base block to reach an honest child
 with half of its delay left. It takes a block that one honest child has to be within reach of all, which is kinder than a mesh.
+The 0 above is of one seed. A second reader tried 30 others, and [on 13 a base block was lost](independent-check.md#from-4410f7e-to-17fc90c), nearly always in the first 13 segments.
 And an honest child that can reach nobody but a small origin may take over a share and a half too, and so go unheard.
 
 ## What only 200,000 showed
