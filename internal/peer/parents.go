@@ -32,6 +32,7 @@ type parent struct {
 	offered    mesh.Time // when it last advertised a block
 	fetched    int64     // the bytes that the viewer had fetched by then
 	told       mesh.Time // when it was last sent a Request or Subscribe
+	passedOver mesh.Time // when it was found to have left a manifest unsent, until it sends one
 	toldAim    int
 	ready      mesh.Time // when it expects to have emptied its queue
 	rtt        time.Duration
