@@ -2,14 +2,14 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in five minutes.
 
-**The latest run, at 17fc90c, passed: every promise checked holds, and 3 of 6,824 segments owed were missed.** It was made once, by someone
-who wrote none of the product. The six runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
+**The latest run, at 1cfe22e, passed: every promise checked holds, and 5 of 6,899 segments owed were missed.** It was made once, by someone
+who wrote none of the product. The seven runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
 two were told the wrong state (O). Both are fixed.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
-it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these. Y, Z and AA were tried at 17fc90c; W and X at aeaf719; N, P and T at 8d1a883, by the one who mended them; and the rest at 7e84d29:
+it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these. AA was tried at 1cfe22e; Y and Z at 17fc90c; W and X at aeaf719; N, P and T at 8d1a883, by the one who mended them; and the rest at 7e84d29:
 
-- **Not fixed: one parent that sits on manifests can stop a viewer from shaking hands**, and one viewer in ten doing so breaks the third promise for a few (AA).
+- **Partly fixed: one viewer in ten sitting on manifests breaks the third promise** for up to 7 in 900, some of whom lose most of a minute. Such a parent is now shunned, but not once it has helped to surround a viewer, and a small change to the lie escapes the rule (AA).
 - **Not fixed:** at a small origin, false Needs can unseat the children who have served longest (Z).
 - **Partly fixed:** false Needs for the late base still pay, and at a small origin can cost everyone a base block (S and Y).
 - **Partly fixed:** reconnecting [no longer buys a turn at the origin](places.md), though a new address does. Recovery is still slow when 99% of an audience vanishes (X).
@@ -33,7 +33,7 @@ Findings Q, R, T, U and V are fixed. So is W, except in a tight mesh, where it i
 | 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`. |
 
 Rows 1 to 5 are the README's five. The faults below test the rest: killing, pausing, cutting off or restarting a node may cost time,
-never a right answer. Row 4 allows the one gap that the README owns to: in run 22 the numbering skipped 3, 7 and 3, at the three restarts that lost both disk and receipt.
+never a right answer. Row 4 allows the one gap that the README owns to: in runs 22 and 23 the numbering skipped 3, 7 and 3, at the three restarts that lost both disk and receipt.
 
 ### Promised, but not checked by the audit
 
@@ -45,7 +45,7 @@ never a right answer. Row 4 allows the one gap that the README owns to: in run 2
 | The dashboard and metrics need a token through a proxy; metrics and ingest are not on the public port. | operating | Tried by hand: 401 and 404. |
 | One who is queued is let in as room returns. | README | Only indirectly: 20 s after the cover passes 1.25, a queued viewer's segments count as missed. |
 | No input crashes a node or grows it without bound. | security | We read the core's changes from 3545051 to dbcc816, and fuzzed viewer, origin, tracker and wire for a minute each. Neither found a panic, a table without a bound, or a wrong byte. |
-| A hostile minority costs quality, not the picture; and each listed defence. | security | The authors' tests. Reading found two that did not hold (G and H). |
+| A hostile minority costs quality, not the picture; and each listed defence. | security | The authors' tests. Reading found two that did not hold (G and H), and a minority that sits on manifests does cost a few the picture (AA). |
 | It works through NATs, delay and loss, and keeps to its upload. | transport, operating | `make test-netns` and the lab. The audit has none of these; see I. |
 | A viewer that is unsure of the time shows nothing for four answers, six round trips and 8 s, and then takes its path to be even. | README, protocol | Scripts; see N. This replaces the promise that no passing slowness of a tracker makes a picture early, **which no longer holds**. The audit freezes one twice, but its record does not show whether a Hello waited. |
 | A viewer skips, waits or says `off_air` by one of five beliefs, and after a freeze may put off skips for a delay. | protocol | Row 9 and the stranded viewers try the usual cases. The rest are scripts; see P and T. |
@@ -111,6 +111,7 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 20 | aeaf719 | All hold, with 3 of 6,852 missed. Every picture came 27 to 254 ms before it was due. A separate script agreed on bytes, order and times. The load was 18 at the start and 52 at the end. |
 | 21 | 974e4ec | All hold, with 4 of 6,902 missed. Every picture came 51 to 253 ms before it was due. A separate script agreed on bytes, order and times. The load was 42 at the start and 68 at the end. |
 | 22 | 17fc90c | Made because the product changed after run 21. All hold, with 3 of 6,824 missed. Every picture came 80 to 255 ms before it was due. In both runs all 51 viewers said `off_air` in the pause, and played the first segment after it. The same script agreed. The load was 43 at the start and 57 at the end. |
+| 23 | 1cfe22e | Made because the product changed again. All hold, with 5 of 6,899 missed. Every picture came 42 to 260 ms before it was due. All 51 viewers said `off_air` in the pause, and played the first segment after it. Nobody was still queued 9 s after room returned. A new script agreed on bytes, order, times and numbering. The load was 42 at the start and 62 at the end. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
@@ -369,7 +370,7 @@ the base, 12 blocks of about 175 had not with 2 s left. In simulations of 1,000 
 **Z. Newcomers can unseat the origin's seniors by slander. Not fixed.** A child's standing falls with doubt, and doubt rests on the others' Needs. In a script, liars took the places that turn over, and claimed to need
 whatever had been offered only to honest children. At an origin of 12 places, the honest fell from 6 to 2 in 210 s if they had served a minute, and to 5 in 300 s if they had served ten. Of 90 places they kept 50 after 300 s.
 
-**AA. One parent can keep a viewer from every handshake. Not fixed.** It serves blocks, offers the next manifest, and never sends it. That makes it a witness to a choked uplink, over and over. One witness
+**AA. One parent can keep a viewer from every handshake. Partly fixed in 1cfe22e; see [below](#the-rule-against-sitting-on-manifests).** It serves blocks, offers the next manifest, and never sends it. That makes it a witness to a choked uplink, over and over. One witness
 already stopped a viewer from dialling, and since 6b6a2ca it stops it answering too. In a script with five parents, the viewer refused strangers 99% of the time, kept the liar, and played on.
 None of the lab's liars does this, so we had `forge` send no manifests. These are 1,000 viewers of `hostile`'s honest classes, one in ten of them such a liar, for 110 s, on seeds 1 and 2:
 
@@ -379,7 +380,7 @@ None of the lab's liars does this, so we had `forge` send no manifests. These ar
 | 974e4ec | 0.92, 0.85 | **4, 1** |
 | 974e4ec without 6b6a2ca | 0.83, 0.82 | **2, 1** |
 
-So the harm is older than that commit, and two seeds do not show that the commit adds to it. It is a hostile minority that does cost a few the picture, briefly.
+So the harm is older than that commit, and two seeds do not show that the commit adds to it. It is a hostile minority that does cost a few the picture.
 
 **Smaller things.** Since 4641a2b, a receipt can end the wait for a full uplink to drain. One child of 13 that denies all delay now has its parent overrate its upload by up to 1.5 times, not 1.06.
 The queue reached 540 ms, not 256, and was over 300 ms for 1% of the time at worst. No script got it past a stated limit by over 1%. By reading, a base block's age is priced by the newest manifest, so the last few before a pause stay dear.
@@ -397,6 +398,39 @@ The queue reached 540 ms, not 256, and was over 300 ms for 1% of the time at wor
 
 No test of its own package fails without these: either use of the gauge's `draining`, its two guards against liars, doubt in a child's standing, or any of 6b6a2ca, e347271, cb41364, 7b306cc, 29f5a71 and c710a79.
 We did not try whether the simulated tests notice.
+
+## The rule against sitting on manifests
+
+1cfe22e, the only change to the product since 17fc90c, shuns a parent that twice sends a block asked for over a second after a manifest that it has left unsent. A new reader checked it. **It restores the
+audience's quality against that liar, but does not mend the third promise (AA).** These are the simulations of AA, one run of each; the skips are honest viewers', in the last minute.
+
+| seeds | | efficiency | viewers under 99% of the base, by seed | skips | most by one viewer |
+| --- | --- | --- | --- | --- | --- |
+| 1 to 3, tuned on and run by its author | before | | 4, 1, 3 | | |
+| | after | | 0, 2, 0 | | |
+| 11 to 20, untuned | before | 0.80 to 0.95 | 3, 1, 3, 0, 3, 3, 2, 1, 3, 1 | 536 | 58 |
+| | after | 1.00 to 1.04 | 0, **7**, 0, 1, 0, 1, **5**, 1, 0, 0 | 388 | 51 |
+
+Seeds 11 and 12 were chosen first, and the rest added because they disagreed. With 20 viewers before and 15 after, and three seeds worse, ten seeds do not show a gain in the base. Efficiency can pass 1 because these liars serve good blocks.
+
+**What is left is an eclipse.** At 376 of the 388 skips, every parent of the viewer was a liar, and at 360 it believed itself choked, and so blamed none of them. With no manifest it asks for no block, and the rule needs a block. It was so before, too (505 of 536).
+
+**A liar can get round it.** In a script of a minute with one liar among five parents, the viewer played on, and refused strangers for this much of the time:
+
+| the liar | before | after |
+| --- | --- | --- |
+| sends no manifest | 99% | 6%; shunned in 4 s |
+| also sends one byte, unasked, as an old segment's manifest, twice a second | 99% | **99%**; kept |
+| refuses each manifest after 0.9 s | 50% | **50%**; kept |
+
+The second works because any Piece that calls itself a manifest clears the first offence, before it is checked or matched to a request.
+
+**It can shun an honest parent, but should seldom.** None of 170,934 shunnings in the ten runs was of one, though that network loses nothing. Its author found the records of the explorer's seeds 1 to 100, and of `hostile` and `rough` at 500
+viewers, unchanged to the byte. But a first offence never expires: in a script, a parent whose answer was lost twice, a minute apart with no manifest from it between, was shunned. On WebRTC, by reading alone, that could come of two things. Manifests and blocks travel on separate
+channels, so blocks can pass a manifest whose packet is lost again and again, though a second offence needs that to last over 2 s. And a node whose limiter is 2 s in debt drops manifests and requests, while it queues blocks. The cost is one parent, for two minutes. The audit has no packet loss outside its cuts, and does not record shunning.
+
+**Its test is sound, but narrow.** It fails without the rule. A first form, never committed, shunned at one offence: its author measured 0, 0, 0, but it shunned honest parents after an outage. The test of a choked viewer catches that form, and one that counts the same request twice.
+The tests of `peer` all pass with no allowance for loss or distance, or if a manifest never clears an offence.
 
 ## Tests that their own authors had changed
 
