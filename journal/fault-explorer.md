@@ -182,24 +182,43 @@ Two of these mends did harm at first. Leaving the oldest segments applied up to 
 excuses such runs. And the quicker Hellos shut out anyone over 1.5 s from the tracker, until an answer to an earlier one counted too (d125724).
 Tried without gain, and never committed: rescuing the base from 65% of its life (40 of 112, against 28), asking faster than the downlink's estimate when the base is late, and sparing a viewer the queue just after an outage.
 
-## Not met
+At aeaf719, 3 of the first 2,000 failed, and 2 of 14,201 to 16,200. Seeds 12,201 to 14,200 were clean at 7e84d29, where 305229b failed 10; that was luck.
 
-The goal is 2,000 clean seeds.
+## From 3 to none, of the first 2,000
 
-| seeds | 305229b | after | |
+This time we followed single viewers, down to each receipt and each frame queued in their uplinks. The counts are of hard runs, on working trees.
+
+| cause | seeds | mend | failed runs, without and with |
 | --- | --- | --- | --- |
-| 1 to 2,000 | 9 fail | **3 fail** (aeaf719) | the fixes were made against these, and others up to 12,200 |
-| 8,201 to 12,200 | 35 fail | 13 fail (53c7a8f and fcf667f, half each) | fresh then, and tuned on afterwards |
-| 12,201 to 14,200 | 10 fail | none fails (7e84d29) | run once |
-| 14,201 to 16,200 | not run | **2 fail** (aeaf719) | run once, last of all |
+| After a cut, a slow viewer sent no block for nine seconds | 341, 733, 15905 | [Time the uplink by how its queue drains](measuring-links.md#a-cut-that-silenced-the-uplink) (4641a2b) | 34 and 21 of 188 |
+| In a tight mesh, flooders took half of the base | 9424 | [A price on young base](price-of-priority.md#where-there-is-only-the-base) (db21337) | as many runs; 42 viewers and 18 |
+| Slow parents were given less time than a block takes, so it was sent twice | 10128 | c710a79 | 43 and 37 of 108, near the noise |
+| One who arrived late in an outage passed over segments that it was owed | 10124, 11027 | It counts as watching since it arrived (29f5a71) | 19 and 8 of 48 |
+| A poor corner thought the mesh tight, and so never looked further | 122 | cb41364 | 4 and 3 of 10; with the other mends, 2 of 48 |
+| A child that the mesh fed well took a fifth of a copy that the others needed of the origin | 1353 | Late children go first, if they are most (88f70d2, e7ceb6a) | 28 and 1 of 30 |
+| When the origin crashed, its children all dialled for more parents at once, and choked the slowest | 441 | They wait 6 s (e347271) | 29 and 1 of 72 |
 
-One run of 2,000 was clean, but that was luck at a rate of about one in a thousand, and the goal is not met. None of the five that fail at aeaf719 has a violation.
+We had called 1353 all but impossible, since it needs 96% of what the origin can send. That was a wrong excuse. Seed 441 we had put down to a choked viewer's own requests, and
+we tried four cures for that before looking at its queue: never asking again for what had not left, gathering requests to fewer parents, probing fewer, and dialling less afterwards.
+None clearly helped, and none was committed. Leaving the oldest segments after an outage up to a cover of 2.5 did help (8 to 5 of 48), but it gives up base that is owed, and a test said so.
+Fewer parents in a slow mesh gained little (43, and 39 and 38 of 108).
 
-- **1353**: of five viewers, one reaches only the origin and three others only the fifth. By our count the base needs 96% of all that the origin can send.
-- **733**: uplinks of 85 kbit/s, a delay of 6 s and a cover of 2.1. When we traced it, one last block of the base kept waiting while the second layer was played.
-- Not traced: 341, 14893 and 15905.
+## Where it stands
 
-Which seeds fail still changes with any edit. Near copies of a few others fail every time, nearly all at a cover of 2.0 to 2.2 with a crowd, an opening at unknown rates, or a long outage (4457, 9424, 10124, 10128, 11427).
+The goal is 2,000 clean seeds. `layermesh explore` runs the first 2,000, and **they are clean. Other seeds are not**: about one in 500 still misses the base, no fewer than before.
 
-`make test` runs seeds 1 to 18, and eight that once failed. Holding the base promise from a cover of
+| seeds | | |
+| --- | --- | --- |
+| 1 to 2,000 | **none fails** (151ec4d and 1cfe22e) | the fixes were made against these |
+| 16,201 to 18,200 | 4 fail (7b306cc) | all four fail at aeaf719 too |
+| 20,001 to 22,000 | **4 fail** (151ec4d) | run once, last of all |
+
+Which seeds fail still changes with any edit, so the first row may not survive the next. None of the eight has a violation.
+
+- **An uplink cut to between 6 and 17 kbit/s** (16823, 20578, 21000, 21107), where asking for the base takes much of it.
+- **A cover of 2.0 to 2.2, among liars**, after a long outage or in the opening rush (16520, 17721, 21705). Near copies of 9424, 10373 and 14893 fail most times too.
+  A crowd's handshakes alone take over a second of the whole audience's upload, about twice what its links need.
+- **Five viewers fed by the origin, one of them a flooder** (17230). The rest fetch four layers and finish one or two.
+
+`make test` runs seeds 1 to 18, and twelve that once failed. Holding the base promise from a cover of
 1.25, as the README states it, and not from 2, failed 11 of the first 200 seeds and not 4 (at 1f4c172).

@@ -16,14 +16,18 @@ func TestSimulatedFaultsBreakNoPromise(t *testing.T) {
 
 func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
 	for seed, story := range map[int64]string{
-		292:  "uplinks choked just after an outage",
-		443:  "a backlog of every layer at a small origin",
-		441:  "an uplink cut to 18 kbit/s while the origin is away",
-		869:  "the fastest half vanishes, with a short delay",
-		1130: "a few slow viewers and a fast origin",
-		1175: "liars who vouch for each other at a small origin",
-		1591: "newcomers who arrive during an outage",
-		1992: "liars at an origin that can send two copies",
+		122:   "a slow audience let out of the queue, some into a poor corner",
+		292:   "uplinks choked just after an outage",
+		441:   "an uplink cut to 18 kbit/s while the origin is away",
+		443:   "a backlog of every layer at a small origin",
+		869:   "the fastest half vanishes, with a short delay",
+		1130:  "a few slow viewers and a fast origin",
+		1175:  "liars who vouch for each other at a small origin",
+		1353:  "viewers who can reach hardly anyone but a small origin",
+		1591:  "newcomers who arrive during an outage",
+		1992:  "liars at an origin that can send two copies",
+		10124: "one who arrives four seconds before an outage ends",
+		15905: "uplinks of a third of the first guess",
 	} {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()
