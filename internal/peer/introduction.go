@@ -127,7 +127,9 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	p.helloGotOut(i)
 	in.awaited, in.away, in.appointment = slices.Delete(in.awaited, 0, i+1), m.ComeBack, now+m.ComeBack
 	if !p.clock.set {
-		in.first, p.admission.since = sent, sent
+		in.first, p.admission.since, p.inquiry.old = sent, sent, in.newest
+	} else if !p.window.known() && in.newest == p.inquiry.old {
+		p.inquiry.stillOld = sent
 	}
 	if p.overdue(sent) && m.Newest == p.newest() {
 		p.inquiry.pausedAfter = m.Newest

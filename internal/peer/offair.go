@@ -43,15 +43,20 @@ type inquiry struct {
 	unanswered  mesh.Time   // when it sent the one after that, or Never
 	lastDue     mesh.Time   // of any segment that a tracker has named, whatever its number
 	pausedAfter stream.Mark // by a tracker's own word, which ends the timetable for good
+	old         stream.Mark // the newest when the viewer came, or when it last believed in a pause
+	stillOld    mesh.Time   // when it sent the latest Hello to find that nothing had followed that
 }
 
 // belief weighs the evidence. A segment made since the viewer last asked, or woke, cannot
 // be due for a delay, and no earlier one is owed a prompt skip. So it can wait that long.
 func (p *Peer) belief(now mesh.Time) belief {
 	q, newest, delay := &p.inquiry, p.newest(), p.window.format.Delay
+	empty := !p.window.known() && p.clock.set && now-p.joined >= earlyWait
 	switch {
-	case !p.window.known() && p.clock.set && newest.Due < q.gotOut+p.clock.ahead() && now-p.joined > earlyWait:
+	case empty && newest.Due < q.gotOut+p.clock.ahead():
 		return paused // with no manifest to go by, only once all that was made is past due
+	case empty && newest == q.old && p.mayBeJoining(now):
+		return asking
 	case !p.overdue(now):
 		return onAir
 	case !p.hasAsked() || now-q.began < firstWait:

@@ -34,7 +34,6 @@ type playout struct {
 	fedAt     mesh.Time // when a manifest last came
 	idleAt    mesh.Time // when there was last nothing to play or skip
 	offAirAt  mesh.Time // when the broadcast was last seen to have stopped
-	stoppedAt uint32    // and after which segment
 	letDown   float64   // the share of recent segments that were wanted and skipped
 	onTime    float64   // the share of recent segments that were played
 }

@@ -59,7 +59,7 @@ func (p *Peer) withoutNews(now mesh.Time) {
 	p.playout.idleAt = now
 	if belief == paused {
 		p.playout.offAirAt = min(now, p.inquiry.unanswered) // a Hello that goes unanswered is a bad sign
-		p.playout.stoppedAt = p.newest().Seq
+		p.inquiry.old = p.newest()
 	}
 	switch {
 	case now-p.playout.offAirAt < newsWait && !p.choked(now) && !p.leftOut():
@@ -67,9 +67,15 @@ func (p *Peer) withoutNews(now mesh.Time) {
 			p.playout.blank = max(p.playout.blank, min(int(newsWait/p.window.format.Segment), mostBlank))
 		}
 		p.setState(now, mesh.OffAir)
-	case p.tide.aim == 0 || now-p.joined > longestJoin:
+	case p.tide.aim == 0 || !p.mayBeJoining(now):
 		p.setState(now, mesh.Queued)
 	}
+}
+
+// mayBeJoining reports whether it is too soon to blame the mesh for the want of a first
+// manifest. Time in which nothing was made does not count.
+func (p *Peer) mayBeJoining(now mesh.Time) bool {
+	return now-max(p.joined, p.inquiry.stillOld) <= longestJoin
 }
 
 // leftOut reports whether, with no tracker to say otherwise, a parent that has served the
@@ -98,8 +104,8 @@ func (p *Peer) resuming(now mesh.Time) bool {
 // Nor does a segment from before a pause, which a newcomer's window may reach back to.
 // That rests on a tracker's word, so it is no excuse for long.
 func (p *Peer) hadItsChance(now mesh.Time) bool {
-	f := p.window.format
-	bygone := p.window.next <= p.playout.stoppedAt && now-p.playout.offAirAt < resumeDelays*f.Delay
+	f, old := p.window.format, p.inquiry.old
+	bygone := p.window.next <= old.Seq && old.Due < now+p.clock.ahead() && now-max(p.joined, p.playout.offAirAt) < resumeDelays*f.Delay
 	return now-p.joined > f.Delay/2 && now-p.playout.darkAt > f.Segment/2 && !bygone
 }
 
