@@ -156,3 +156,28 @@ func TestAViewerKeepsToTheBaseForAWhileAfterTheMeshWasFull(t *testing.T) {
 		t.Error("it still aims for the base alone")
 	}
 }
+
+func TestAViewerWhoseOwnLinksAreAmpleKeepsItsPlaceWhateverItsParentsSay(t *testing.T) {
+	for own, want := range map[float64]mesh.State{2: mesh.BaseOnly, 1: mesh.Queued} { // in base layers
+		v := arriving(t, 0.5, 2)
+		v.cover = 0.6
+		for _, q := range v.parents {
+			q.report = func(r *wire.Report) { r.Share *= own / v.cover }
+		}
+		v.run(time.Minute)
+		if supply := v.Stats().Supply / v.show.Format.Rate(1); supply > 1.1 {
+			t.Fatalf("it reads a cover of %.2f, which would queue nobody", supply)
+		}
+		v.wantState(want)
+	}
+}
+
+func TestTimeSpentWaitingOutASilentTrackerDoesNotPutOffTheFirstPicture(t *testing.T) {
+	v := newViewer(t, ann, bob, cat, dan)
+	v.Now += time.Minute
+	v.cover, v.noTracker = 1.3, true // too tight to go back for what was made before it came
+	v.join(3).run(1500 * time.Millisecond)
+	v.noTracker = false
+	v.run(v.show.Format.Delay)
+	v.wantUnbroken()
+}

@@ -113,3 +113,17 @@ func TestParentsThatCrashTogetherDoNotMakeAViewerThinkItselfChoked(t *testing.T)
 		}
 	}
 }
+
+func TestAChokedViewerDoesNotFollowUpAReferralToTheOrigin(t *testing.T) {
+	v := watching(t, ann, bob, dan)
+	v.wipe()
+	v.choke(4 * time.Second)
+	hellos := script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0))
+	if len(hellos) == 0 {
+		t.Fatal("it never asked the tracker")
+	}
+	v.Say(mesh.Tracker(0), &wire.Introduction{Nonce: hellos[len(hellos)-1].Nonce, Time: v.Now, ComeBack: v.comeBack, Contacts: []mesh.Addr{mesh.Origin}})
+	if slices.Contains(v.Dialled, mesh.Origin) {
+		t.Error("it dialled the origin")
+	}
+}

@@ -131,20 +131,53 @@ func TestOneStallDoesNotCostAGoodParent(t *testing.T) {
 	}
 }
 
-func TestAViewerInAPoorCornerOfARoomyMeshLooksFurther(t *testing.T) {
-	var corner []mesh.Addr
+// tenViewers are more than a viewer needs for parents.
+func tenViewers() (addrs []mesh.Addr) {
 	for i := range mesh.Addr(10) {
-		corner = append(corner, script.Crowd+i)
+		addrs = append(addrs, script.Crowd+i)
 	}
+	return addrs
+}
+
+// wantToLookFurther cuts the share behind the viewer's links, and checks whether it asks a tracker.
+func (v *viewer) wantToLookFurther(share float64, looks bool) {
+	v.T.Helper()
+	for _, q := range v.parents {
+		q.report = func(r *wire.Report) { r.Share *= share }
+	}
+	v.wipe()
+	v.run(5 * time.Second)
+	if asked := v.Told(mesh.Tracker(0), wire.KindHello); asked != looks {
+		v.T.Errorf("with %v of the usual share behind its links, it asked a tracker: %v", share, asked)
+	}
+}
+
+func TestAViewerInAPoorCornerOfARoomyMeshLooksFurther(t *testing.T) {
 	for share, looks := range map[float64]bool{1: false, 0.1: true} {
-		v := watching(t, corner...)
-		for _, q := range v.parents {
-			q.report = func(r *wire.Report) { r.Share *= share }
-		}
-		v.wipe()
-		v.run(5 * time.Second)
-		if asked := v.Told(mesh.Tracker(0), wire.KindHello); asked != looks {
-			t.Errorf("with %v of the usual share behind its links, it asked a tracker: %v", share, asked)
-		}
+		watching(t, tenViewers()...).wantToLookFurther(share, looks)
+	}
+}
+
+func TestASettledViewerLooksFurtherThoughItsPoorCornerThinksTheMeshTight(t *testing.T) {
+	for share, looks := range map[float64]bool{1: false, 0.1: true} {
+		v := newViewer(t, tenViewers()...)
+		v.cover = 1.5
+		v.join(3).run(20 * time.Second)
+		v.wantToLookFurther(share, looks)
+	}
+}
+
+func TestAChildOfTheOriginDoesNotRushForMoreParentsWhenItIsLost(t *testing.T) {
+	v := newViewer(t, append([]mesh.Addr{mesh.Origin}, tenViewers()...)...)
+	v.parent(mesh.Origin).report = func(r *wire.Report) { r.Share = r.Supply } // so it needs few others
+	v.comeBack = 2 * time.Second                                               // and always knows of more
+	v.join(10).run(30 * time.Second)
+	before := v.Stats().Parents
+	v.parent(mesh.Origin).gone = true
+	v.Closed(v.Now, mesh.Origin)
+	v.run(5 * time.Second)
+	soon := v.Stats().Parents
+	if v.run(10 * time.Second); soon > before || v.Stats().Parents <= before {
+		t.Errorf("it had %d parents, %d soon after the loss, and %d in the end", before, soon, v.Stats().Parents)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
+	"layermesh/internal/wire"
 )
 
 // lacking makes every parent lack some pieces of one segment that is yet to be
@@ -146,4 +147,29 @@ func TestAReplayedManifestDoesNotDelayANewcomer(t *testing.T) {
 	v.run(20 * time.Second)
 	v.wantLately("333")
 	v.wantUnbroken()
+}
+
+func TestASlowParentIsGivenLongerThanAFastOneToSendANearlyDueBlock(t *testing.T) {
+	const enough = 500 * time.Millisecond // for two blocks at the slow one's rate, but little more
+	for upload, waits := range map[float64]bool{150_000 / 8: true, 1e6: false} {
+		v := watching(t, ann, bob)
+		victim := v.lacking(lastBlockOf(0))
+		v.runUntil(victim.Due - 1800*time.Millisecond)
+		var asked []mesh.Time
+		for _, q := range v.parents {
+			q.holds = func(stream.Segment) stream.Set { return everything }
+			q.report = func(r *wire.Report) { r.Upload = upload }
+			q.serve = func(seg stream.Segment, piece int) []byte {
+				if seg.Seq == victim.Seq && lastBlockOf(0)(seg).Has(piece) {
+					asked = append(asked, v.Now)
+					return nil
+				}
+				return seg.Pieces[piece]
+			}
+		}
+		v.runUntil(victim.Due)
+		if len(asked) < 2 || (asked[1]-asked[0] > enough) != waits {
+			t.Errorf("parents that can send %.0f were asked at %v", upload, asked)
+		}
+	}
 }

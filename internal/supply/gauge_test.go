@@ -218,3 +218,63 @@ func TestChildrenThatLeaveWithoutSendingReceiptsCostNothing(t *testing.T) {
 		t.Errorf("the estimate fell to %.0f", s.up.Rate())
 	}
 }
+
+// A convoy is a block to each of some children, convoyGap apart, from a shop that may send
+// convoyLimit. That is slowly enough for it to think its uplink idle in between.
+const (
+	convoyGap   = 210 * time.Millisecond
+	convoyLimit = 32_000
+)
+
+// convoy sends n blocks through a queue that holds each for so many gaps. The last child
+// reports a part of that delay. It returns the estimate, as a part of the rate that got through.
+func convoy(t *testing.T, n, queue int, lastAdmits float64) float64 {
+	var children []mesh.Addr
+	for i := range mesh.Addr(n) {
+		children = append(children, script.Crowd+i)
+	}
+	s := newShop(t, convoyLimit, children...)
+	s.Run(time.Second)
+	for step := range n + queue {
+		if step < n {
+			s.Say(children[step], script.Ask(s.seq, 0, 1))
+		}
+		if i := step - queue; i >= 0 {
+			delay := time.Duration(queue) * convoyGap
+			r := wire.Receipt{Sent: wire.StampAt(s.Now - delay), Delay: delay}
+			if i == n-1 {
+				r.Delay = time.Duration(lastAdmits * float64(delay))
+			}
+			s.Say(children[i], &wire.Request{Aim: 1, HasReceipt: true, Receipt: r})
+		}
+		s.Run(convoyGap)
+	}
+	return s.up.Rate() / (float64(s.Spent()) / float64(n) / convoyGap.Seconds())
+}
+
+func TestACutGoesNoDeeperThanTheRateAtWhichTheQueueIsDraining(t *testing.T) {
+	if part := convoy(t, 4, 2, 1); part < 0.9 || part > 1 {
+		t.Errorf("the estimate is %.2f of what got through", part)
+	}
+}
+
+func TestACutMadeOnOneLateReceiptIsMendedByThoseThatFollow(t *testing.T) {
+	if part := convoy(t, 8, 9, 1); part < 0.9 || part > 1 {
+		t.Errorf("the estimate is %.2f of what got through", part)
+	}
+}
+
+func TestAChildThatUnderstatesItsDelayCannotMakeAQueueSeemToDrainFaster(t *testing.T) {
+	if honest, lied := convoy(t, 8, 9, 1), convoy(t, 8, 9, 0.25); lied > honest {
+		t.Errorf("the lie took the estimate from %.2f of what got through to %.2f", honest, lied)
+	}
+}
+
+func TestAChildThatDeniesAllDelayCannotHurryAnUplinkPastItsLimit(t *testing.T) {
+	s := newShop(t, 30_000, eve)
+	s.Say(eve, script.Ask(s.seq, 0, 1))
+	s.up.Choked(s.Now) // so that her receipt is taken for news of the queue
+	if s.askHonestly(eve, script.Ask(s.seq, 0, 2)); len(s.Blocks(eve)) != 1 {
+		t.Errorf("eve was sent %v in one instant", s.Blocks(eve))
+	}
+}
