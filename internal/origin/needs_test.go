@@ -1,6 +1,8 @@
 package origin_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -55,10 +57,8 @@ func TestOneChildIsSentALateBaseButCannotCallForOtherLayers(t *testing.T) {
 	}
 }
 
-func TestAChildWhoseBlocksGoNoFurtherIsOfferedFew(t *testing.T) {
-	s := newStudio(t, 2)
-	honest := s.crowd(11)
-	s.join(eve, 100_000)
+// hoard has eve pass nothing on for 40 s, so that the honest need whatever she is offered.
+func (s *studio) hoard(honest []mesh.Addr) {
 	for range 80 {
 		s.run(500 * time.Millisecond)
 		var m wire.Needs
@@ -70,8 +70,25 @@ func TestAChildWhoseBlocksGoNoFurtherIsOfferedFew(t *testing.T) {
 			s.Say(child, &m)
 		}
 	}
+}
+
+func TestAChildWhoseBlocksGoNoFurtherIsOfferedFew(t *testing.T) {
+	s := newStudio(t, 2)
+	honest := s.crowd(11)
+	s.join(eve, 100_000)
+	s.hoard(honest)
 	if liar, other := len(s.Blocks(eve)), len(s.Blocks(honest[0])); liar > other/3 {
 		t.Errorf("eve was sent %d blocks, and an honest child %d", liar, other)
+	}
+}
+
+func TestAChildWhoseBlocksGoNoFurtherLosesItsPlaceHoweverLongItHasServed(t *testing.T) {
+	s := newStudio(t, 2)
+	s.join(eve, 100_000)
+	s.run(5 * time.Second)
+	s.hoard(s.crowd(11))
+	if s.join(ann, 100_000); !s.HungUp(eve) {
+		t.Errorf("eve kept her place, and %v made way", s.Left)
 	}
 }
 
@@ -111,9 +128,28 @@ func TestFalseNeedsWinLittleMoreThanAFairShare(t *testing.T) {
 }
 
 func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T) {
-	s := newStudio(t, 2)
-	crowd := s.crowd(12)
-	liars, honest := crowd[:5], crowd[5:]
+	for story, claim := range map[string]func(base, about stream.Set) stream.Set{
+		"all of the base":             func(base, _ stream.Set) stream.Set { return base },
+		"all but what they swallowed": func(base, about stream.Set) stream.Set { return base & about },
+	} {
+		for _, liars := range []int{5, 6} {
+			t.Run(fmt.Sprint(liars, " of 12 claim ", story), func(t *testing.T) {
+				for seed := range uint64(32) {
+					s := newStudio(t, 2)
+					*s.Rand = *rand.New(rand.NewPCG(seed, 2))
+					crowd := s.crowd(12)
+					if err := s.contend(crowd[:liars], crowd[liars:], claim); err != nil {
+						t.Errorf("seed %d: %v", seed, err)
+					}
+				}
+			})
+		}
+	}
+}
+
+// contend has liars claim to need some of each base and pass nothing on, while the honest
+// say what they lack. It fails if only liars have a base block by half of its delay.
+func (s *studio) contend(liars, honest []mesh.Addr, claim func(base, about stream.Set) stream.Set) error {
 	about := map[uint32]stream.Set{} // what any honest child has, and so all can get
 	for range 400 {
 		s.run(250 * time.Millisecond)
@@ -126,12 +162,12 @@ func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T)
 		for seq := max(live-7, s.show.First); seq <= live; seq++ {
 			m := s.show.Segment(seq).Manifest
 			left := m.Due - s.Now
-			lie.Holdings = append(lie.Holdings, wire.Holding{Seq: seq, Pieces: m.Upto(1)})
+			lie.Holdings = append(lie.Holdings, wire.Holding{Seq: seq, Pieces: claim(m.Upto(1), about[seq])})
 			if left < s.show.Format.Delay*4/5 { // as a viewer does
 				truth.Holdings = append(truth.Holdings, wire.Holding{Seq: seq, Pieces: m.Upto(stream.MaxLayers) &^ about[seq]})
 			}
 			if lost := m.Upto(1) &^ stream.Only(stream.ManifestPiece) &^ about[seq]; lost != 0 && left < s.show.Format.Delay/2 {
-				t.Fatalf("with %v left, only liars have blocks %b of segment %d", left, lost, seq)
+				return fmt.Errorf("with %v left, only liars have blocks %b of segment %d", left, lost, seq)
 			}
 		}
 		for _, child := range liars {
@@ -141,6 +177,7 @@ func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T)
 			s.Say(child, &truth)
 		}
 	}
+	return nil
 }
 
 func TestYoungBaseFavoursLateChildrenOnlyIfTheyAreMost(t *testing.T) {

@@ -44,6 +44,12 @@ const (
 	lostRank    = 0.9
 	scarceShare = 0.1
 	scarceRank  = 2.9
+	// A base block that is lost in spite of its safeCopies has probably been swallowed by liars,
+	// whose false needs would keep it waiting for good. It goes to one child after another with no
+	// pause, just ahead of the other layers' first copies. It stops at swallowedOffers, which is more
+	// than half of a small origin's children: a block with so many out is only slow to spread.
+	swallowedRank   = -0.02
+	swallowedOffers = 8
 	// From lateAge, a base block goes at once to any child that needs it, and gets
 	// lateFavour times the copies of a young one.
 	lateAge    = 0.45
@@ -85,6 +91,8 @@ func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 		rank = copies + untaken
 	case young:
 		rank = copies + declinedWorth*untaken
+	case layer == 0 && lack > lostShare && copies >= safeCopies && p.offers < swallowedOffers:
+		return swallowedRank
 	case !pending && copies > 0 && lack > lostShare:
 		rank = lostRank
 	case layer == 0 && sd.late && lack > 0:
