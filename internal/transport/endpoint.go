@@ -161,7 +161,7 @@ func (e *Endpoint) relay(now mesh.Time, from, to mesh.Addr, s signal) {
 func (e *Endpoint) sweep(now mesh.Time) {
 	for _, set := range []map[mesh.Addr]*conn{e.handshakes, e.conns} {
 		for _, c := range set {
-			if c.state == handshaking && c.answered() && c.age(now) > fairHandshake {
+			if c.pathless(now) {
 				e.hindrance = NoPath
 			}
 			if c.expired(now) {

@@ -67,6 +67,12 @@ func (c *conn) hopeless(now mesh.Time) bool {
 	return !c.dialled && (c.age(now) > fairHandshake || !c.answered() && c.age(now) > fairHandshake/2)
 }
 
+// pathless reports whether a handshake has stalled for want of a way between its ends.
+// A browser that is set to hide its addresses may have none even to offer.
+func (c *conn) pathless(now mesh.Time) bool {
+	return c.state == handshaking && c.age(now) > fairHandshake && (c.answered() || len(c.local.Candidates) == 0)
+}
+
 // describe sends the offer or answer, if it is time and there is news in it.
 func (c *conn) describe(now mesh.Time, gathered bool) {
 	c.gathered = c.gathered || gathered

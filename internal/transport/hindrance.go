@@ -17,7 +17,7 @@ func (h Hindrance) String() string {
 		Unhindered: "",
 		NoTracker:  "No tracker answers for this stream; the broadcast may be over, or the link wrong.",
 		NoOrigin:   "The tracker knows of nobody who has the stream; the broadcast may not have begun.",
-		NoPath:     "Cannot connect to anyone; a firewall may be blocking UDP, and a TURN server would help.",
+		NoPath:     "Cannot connect to anyone; a firewall or a privacy setting may be blocking UDP, and a TURN server would help.",
 	}[h]
 }
 
