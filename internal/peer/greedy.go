@@ -15,6 +15,7 @@ import (
 // A common one is urgent as it grows old. Age alone would make every young
 // segment wait until it was the next emergency.
 const (
+	// neutral leaves room below for what a piece can lose, since priorities are unsigned.
 	neutral = 60
 	// rarityWeight is for a piece that one parent holds. It falls by rarityFade
 	// over the piece's life, and each further holder adds rareFall to its divisor.
@@ -50,9 +51,9 @@ const (
 )
 
 const (
-	// The origin is not asked for a piece over aboutAge that has aboutHolders.
-	aboutAge     = 0.2
-	aboutHolders = 3
+	// The origin is not asked for a piece over spreadAge that has spreadHolders.
+	spreadAge     = 0.2
+	spreadHolders = 3
 	// doubtAge is the age up to which a block can be risked on a doubtful parent.
 	doubtAge = 0.6
 )
@@ -88,6 +89,8 @@ func (Greedy) Priority(r *Round, w *Want) uint8 {
 	if w.Piece == stream.ManifestPiece {
 		return math.MaxUint8
 	}
+	// A piece gains by being rare, the more while it is young, and by being ripe as it
+	// grows old. It is ripe as far as it is common, or the rest of its layer is in.
 	holders := bits.OnesCount32(w.Holders)
 	rare := 1 / (1 + float64(holders-1)*rareFall)
 	ripe := max(1-rare, w.Progress)
@@ -99,8 +102,8 @@ func (Greedy) Priority(r *Round, w *Want) uint8 {
 	case w.Layer > 0:
 		p += ripe*ageWeight*w.Age - layerWeight*float64(w.Layer)
 	case r.Cramped || holders == 1 && r.Sources[bits.TrailingZeros32(w.Holders)].Origin:
-		p = pipeStart + pipeAgeWeight*w.Age
-	default:
+		p = pipeStart + pipeAgeWeight*w.Age // one pipe for all layers, so the base goes first
+	default: // the base starts behind and gains faster, as far as the mesh has room
 		start := tightStart + r.Haste*(baseStart-tightStart)
 		slope := tightAgeWeight + r.Haste*(baseAgeWeight-tightAgeWeight)
 		p += start + ripe*min(slope*w.Age, ageWeight+baseLead-start)
@@ -111,9 +114,9 @@ func (Greedy) Priority(r *Round, w *Want) uint8 {
 	return uint8(min(max(p-r.Deference, 0), math.MaxUint8-jitter))
 }
 
-// about reports whether a piece is so widespread that the origin should be spared.
-func about(w *Want) bool {
-	return w.Age > aboutAge && bits.OnesCount32(w.Holders) >= aboutHolders && !w.Endangered
+// widespread reports whether so many hold a piece that the origin should be spared.
+func widespread(w *Want) bool {
+	return w.Age > spreadAge && bits.OnesCount32(w.Holders) >= spreadHolders && !w.Endangered
 }
 
 // soonest returns the source that should deliver a piece first, or -1 if none
@@ -124,7 +127,7 @@ func soonest(r *Round, w *Want) int {
 		s := &r.Sources[i]
 		transfer := s.RTT + s.Time(w.Size)
 		spared := s.scarce() && !lateBase(w.Layer, w.Age)
-		if s.Slots < 0 || s.Slots == 0 && !w.Endangered || transfer > w.Left || spared && about(w) {
+		if s.Slots < 0 || s.Slots == 0 && !w.Endangered || transfer > w.Left || spared && widespread(w) {
 			continue
 		}
 		eta := transfer + s.Wait
