@@ -1,32 +1,45 @@
 // Package peer is a viewer: a [mesh.Machine] that finds neighbours, decides what
 // to fetch from whom, serves its children and plays each segment when it is due.
 //
-// Each concern has a file:
+// [Peer.Receive] and [Peer.Wake] are the ways in, and each concern has a file.
+//
+// Finding neighbours:
 //
 //	introduction.go  dealings with the trackers
-//	clock.go         the origin's time
 //	contacts.go      addresses worth trying, and those to avoid
 //	dial.go          opening and closing connections
 //	parents.go       what is known of each parent
 //	neighbours.go    which parents to have
 //	children.go      how many children to have
+//
+// Deciding how much to take:
+//
 //	tide.go          what the mesh can carry
 //	admission.go     whether to watch or to wait
 //	helper.go        what to fetch while waiting
 //	aim.go           how many layers to fetch
-//	window.go        who holds what
-//	fetch.go         a round of requests
-//	greedy.go        which piece to ask of which parent
-//	needs.go         what to tell the origin that the mesh lacks
 //	downlink.go      how fast to ask
 //	choke.go         an uplink too slow even for requests
+//
+// Fetching it, and passing it on:
+//
+//	window.go        who holds what
+//	fetch.go         a round of requests
+//	schedule.go      that round, as a problem for any scheduler
+//	greedy.go        the default one: which piece to ask of which parent
 //	receive.go       adverts, refusals and pieces coming in
 //	advertise.go     when to tell the children
+//	needs.go         what to tell the origin that the mesh lacks
+//
+// Playing it:
+//
+//	clock.go         the origin's time
 //	playout.go       handing segments to the player
 //	offair.go        whether the broadcast has stopped
 //	state.go         what the viewer is told
 //
-// Serving is in package supply. docs/architecture.md explains the whole.
+// rules.go lets the lab put published designs in place of some of these.
+// Serving is in package supply, and docs/architecture.md explains the whole.
 package peer
 
 import (
