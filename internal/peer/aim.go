@@ -1,19 +1,20 @@
 package peer
 
-import (
-	"math"
-	"math/bits"
-
-	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
-	"layermesh/internal/supply"
-)
-
 // How many layers to aim for.
 //
 // Each viewer has a fixed mark in every layer, and aims for the layers whose
 // marks the tide covers. So everyone has a layer before anyone has the next,
 // and when the tide moves a little, only a few viewers change quality.
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
+	"layermesh/internal/supply"
+)
 
 const (
 	// hysteresis is how far the tide must pass a mark to change the aim.
@@ -27,6 +28,9 @@ const (
 	// it is in trouble if any of it is missing at desertedAge.
 	desertion   = 0.3
 	desertedAge = 0.4
+	// retreatSpell is for how much of the delay it then takes only the base: about long enough
+	// for the segments that were behind to fall due.
+	retreatSpell = 0.5
 	// replanAge is the age up to which a segment follows a change of aim, and
 	// staleAge that beyond which one just heard of is worth only its base.
 	replanAge = 0.25
@@ -48,11 +52,11 @@ const (
 func (p *Peer) takeAim(now mesh.Time) {
 	t, most := &p.tide, p.linkLayers()
 	if p.baseInTrouble(now) && p.cfg.Rules.Layers == nil {
-		t.retreat = now + p.window.format.Delay/2
+		t.retreat = now + time.Duration(retreatSpell*float64(p.window.format.Delay))
 	}
 	if layers := p.cfg.Rules.Layers; layers != nil {
-		t.due = min(layers(p.Stats()), most)
-		t.aim = t.due
+		t.covered = min(layers(p.Stats()), most)
+		t.aim = t.covered
 	} else if p.admitted(now) {
 		p.followTide()
 	} else {
@@ -125,17 +129,17 @@ func (p *Peer) stalled(now mesh.Time) (set uint32) {
 // followTide aims for the layers whose marks the tide covers.
 func (p *Peer) followTide() {
 	t, f := &p.tide, p.window.format
-	for t.due < len(f.Ladder) && t.level() > p.mark(t.due)*(1+hysteresis) {
-		t.due++
+	for t.covered < len(f.Ladder) && t.level() > p.mark(t.covered)*(1+hysteresis) {
+		t.covered++
 	}
-	for t.due > 1 && t.level() < p.mark(t.due-1)*(1-hysteresis) {
-		t.due--
+	for t.covered > 1 && t.level() < p.mark(t.covered-1)*(1-hysteresis) {
+		t.covered--
 	}
-	t.due = min(t.due, p.linkLayers())
+	t.covered = min(t.covered, p.linkLayers())
 	if p.cover() < baseOnlyCover || p.admission.wary {
-		t.due = 1
+		t.covered = 1
 	}
-	t.aim = t.due
+	t.aim = t.covered
 }
 
 // mark returns the tide at which the viewer takes a layer: somewhere between

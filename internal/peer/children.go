@@ -1,17 +1,17 @@
 package peer
 
+// Links are directed. Every viewer keeps about the same number of parents, and
+// children in proportion to its upload, so that every link has about the same
+// share of an uplink behind it. Nobody knows what that share is: a viewer whose
+// own share is above its parents' invites more children, and whoever accepts
+// then leaves its most crowded parent.
+
 import (
 	"slices"
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/wire"
 )
-
-// Links are directed. Every viewer keeps about the same number of parents, and
-// children in proportion to its upload, so that every link has about the same
-// share of an uplink behind it. Nobody knows what that share is: a viewer whose
-// own share is above its parents' invites more children, and whoever accepts
-// then leaves its most crowded parent.
 
 const (
 	// Even a slow viewer takes leastChildren, or its upload would go unused.
@@ -24,6 +24,9 @@ const (
 	refuseBelow  = 0.6
 	// ventureIdle is how idle an uplink must be for its viewer to invite more than that.
 	ventureIdle = 0.5
+	// venturesEarned is how many strangers it tries for each who accepts. It is over
+	// one, so that the search spreads for as long as it succeeds.
+	venturesEarned = 2
 	// An upload that is only a guess counts for guessedCover base layers at most, or a
 	// crowd of slow newcomers would raise the tide just when it should fall.
 	guessedCover = 1.5
@@ -98,11 +101,10 @@ func (p *Peer) roomForChild(welcome bool, aim int) bool {
 
 // venture follows up an invitation that was accepted. An idle viewer may be on an
 // island of plenty, where its own share looks usual. So it invites a stranger now
-// and then, and two more, from that one's neighbours, for each who finds it an
-// improvement.
+// and then, and more, from that one's neighbours, for each who finds it an improvement.
 func (p *Peer) venture(now mesh.Time, child mesh.Addr) {
 	if p.tide.idle > ventureIdle && now-p.joined > trial {
-		p.contacts.ventures = min(p.contacts.ventures+2, mostInvites)
+		p.contacts.ventures = min(p.contacts.ventures+venturesEarned, mostInvites)
 		p.up.Send(now, child, wire.KindAskContacts.Append(p.up.Buffer()))
 	}
 }
@@ -114,11 +116,11 @@ func (p *Peer) recruit(now mesh.Time) int {
 	if !ok || p.cfg.Rules.EvenDegree || p.tide.aim > 0 && p.underfed(now) {
 		return 0
 	}
-	due := min(int(p.netUpload()/(recruitAbove*max(usual, 1))), mostChildren)
+	wanted := min(int(p.netUpload()/(recruitAbove*max(usual, 1))), mostChildren)
 	if p.tide.aim == 0 && p.upload() > 0 {
-		due = helperChildren
+		wanted = helperChildren
 	}
-	short := min(due-p.server.Watching()-p.pending(now, asParent), mostInvites)
+	short := min(wanted-p.server.Watching()-p.pending(now, asParent), mostInvites)
 	for n := 0; n < short && len(p.contacts.audience) > 0 && p.mayInvite(now); {
 		if p.dial(now, p.pick(&p.contacts.audience), asParent) {
 			n++

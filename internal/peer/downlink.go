@@ -16,15 +16,15 @@ const (
 	crampedUse = 0.6
 	// askAhead is how much of its download a viewer may request in one go.
 	askAhead = 300 * time.Millisecond
-	// If every frame for downEpoch is jamDelay late, the downlink is full.
-	downEpoch = 500 * time.Millisecond
-	jamDelay  = 120 * time.Millisecond
+	// If every frame for downEpoch is jamDelay late, the downlink is full. It takes
+	// jamSamples of them to tell.
+	downEpoch  = 500 * time.Millisecond
+	jamDelay   = 120 * time.Millisecond
+	jamSamples = 3
 	// Behind a queue of swampedLag, a viewer asks only for the base.
 	swampedLag = 2 * jamDelay
 	// longestLag is the most that a viewer excuses its parents for its own queue.
 	longestLag = 2 * time.Second
-	// It takes jamSamples of them to tell.
-	jamSamples = 3
 	// So that a link that has got better is noticed, the estimate grows each second
 	// by downStep for every second since the last jam, up to downStepLimit. Meeting
 	// the same limit again, to within sameLimit, halves that, up to mostSure times.
@@ -32,6 +32,8 @@ const (
 	downStepLimit = 0.2
 	mostSure      = 4
 	sameLimit     = 0.3
+	// Jams that are under oneJam seconds apart are the same queue, and teach nothing new.
+	oneJam = 1
 	// An estimate over boundless bytes a second is no limit at all.
 	boundless = 1e8
 )
@@ -96,7 +98,7 @@ func (d *downlink) arrived(now mesh.Time, f mesh.Frame) {
 		// One epoch may mislead, so it takes off at most half of what the link was last known
 		// to carry. The estimate is no guide to that: it grows whether or not it is tested.
 		measured := max(float64(d.bytes)/span.Seconds(), d.ceiling/2, d.floor)
-		if d.clear > 1 { // a fresh jam: the same limit again, or a new one?
+		if d.clear > oneJam { // a fresh jam: the same limit again, or a new one?
 			if d.sure++; math.Abs(measured-d.ceiling) > sameLimit*d.ceiling {
 				d.sure = 0
 			}

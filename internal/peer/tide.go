@@ -71,7 +71,7 @@ func (o opinion) level() float64 { return o.supply * o.yield }
 type tide struct {
 	opinion         // its parents' consensus
 	vote    opinion // what it tells its children
-	due     int     // the layers whose marks the tide covers, as far as its download goes
+	covered int     // the layers whose marks the tide covers, as far as its own link allows
 	aim     int     // layers; 0 while queued
 	lot     float64 // drawn once, from 0 to 1: it places the viewer's marks
 
@@ -84,14 +84,14 @@ type tide struct {
 }
 
 func newTide(now mesh.Time, rng *rand.Rand) tide {
-	return tide{due: 1, aim: 1, lot: rng.Float64(), at: now, upset: now}
+	return tide{covered: 1, aim: 1, lot: rng.Float64(), at: now, upset: now}
 }
 
 // report is what the viewer tells its children.
 func (p *Peer) report() wire.Report {
 	r := wire.Report{Upload: p.upload(), Share: p.share(0), Supply: p.tide.vote.supply, Yield: p.tide.vote.yield}
 	if p.tide.aim > 0 {
-		r.Aim = p.tide.due
+		r.Aim = p.tide.covered
 	}
 	return r
 }
