@@ -48,12 +48,9 @@ func (c Config) Identity() stream.Identity {
 	return stream.Identity{Key: c.Key.Public().(ed25519.PublicKey), Name: c.Name}
 }
 
-// Receipt is a segment's place in the broadcast. Numbers start at 1, so the
-// zero Receipt stands for none.
-type Receipt struct {
-	Seq uint32
-	Due mesh.Time
-}
+// Receipt is the place in the broadcast that a segment was given. Numbers start
+// at 1, so the zero Receipt stands for none.
+type Receipt stream.Mark
 
 // Handover is a segment as the encoder gives it. An encoder hands over one at
 // a time, and repeats it until it gets a receipt or is told to drop it.

@@ -111,7 +111,7 @@ func (g *seeding) measure(s *dashboard.Snapshot) {
 }
 
 // extrapolate turns one tracker's census into the whole audience's. A viewer
-// picks a tracker at random for each visit, so each sees an equal share.
+// visits the trackers in turn, starting at random, so each sees an equal share.
 func extrapolate(c tracker.Census, trackers int) tracker.Census {
 	c.Audience *= trackers
 	for _, counts := range [][]int{c.States[:], c.Layers[:]} {
