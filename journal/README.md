@@ -1,47 +1,86 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, and what failed. Entries tell how things stood when they were
-written. [docs/architecture.md](../docs/architecture.md) says how they stand now and defines the words used here, and
-[docs/lab.md](../docs/lab.md) defines the scenarios and figures.
+Each key decision has a file here, which gives the problem, the options with their numbers, and what failed. An entry tells how things stood
+when it was written, so it may name code that has since been removed. [docs/architecture.md](../docs/architecture.md) says how things stand now,
+and defines the words used here. [docs/lab.md](../docs/lab.md) defines the scenarios and the figures.
 
-| the mesh | |
-| --- | --- |
-| [00-baseline](00-baseline.md) | the first version that worked, against which others are measured |
-| [literature](literature.md), [anchors](anchors.md) | what we took from three published designs; how they fare on this mesh |
-| [one-core](one-core.md) | why the simulator, the native viewer and the page run the same state machines |
-| [blocks](blocks.md), [parents](parents.md) | how finely a layer is cut; how many neighbours to have |
-| [tracker](tracker.md) | introducing and counting any audience, at a fixed cost |
-| [tide](tide.md) | how a viewer decides how many layers to fetch |
-| [priority](priority.md) | what it asks for first, and why asking for the most urgent collapses a mesh that is short of upload |
-| [seeding](seeding.md), [needs](needs.md), [places](places.md) | how the origin spends its few copies, among liars; why it asks the viewers that it feeds what they lack; who gets to be one |
-| [price-of-priority](price-of-priority.md) | stopping a viewer that asks for everything, at top priority |
-| [admission](admission.md) | who watches, and who is queued, when upload is short |
-| [last-few](last-few.md), [crowds](crowds.md) | why a handful of viewers in 400,000 missed the base; a crowd that arrives before anyone can tell that the mesh is full |
-| [what-earns-its-place](what-earns-its-place.md) | whether to keep the mechanisms that moved no score when switched off |
-| [choked-uplinks](choked-uplinks.md) | keeping the picture when an uplink falls to 15 kbps |
-| [off-air](off-air.md) | telling a broadcast that has stopped from one that no longer arrives; learning the time over a slow path |
-| [islands](islands.md) | mending the mesh after a partition |
-| [measuring-links](measuring-links.md), [real-uplinks](real-uplinks.md) | finding a link's rate, in the lab and behind the kernel's traffic shaping |
+If you read only three, read [tide](tide.md), [priority](priority.md) and [admission](admission.md).
 
-| the product | |
-| --- | --- |
-| [saving-segments](saving-segments.md), [old-disk](old-disk.md) | the origin's disk, and never reusing a number |
-| [webrtc-transport](webrtc-transport.md) | connections, addresses and signalling |
-| [layered-video](layered-video.md), [browser-peer](browser-peer.md) | VP9 in layers; the core in a page |
+## The design
 
-| the evidence | |
+| entry | the question that it answers |
 | --- | --- |
-| [simulator](simulator.md), [records](records.md) | virtual time on many cores; what a run leaves behind |
-| [swarm](swarm.md), [many-machines](many-machines.md) | emulated viewers on real sockets, on one machine and on many |
-| [comparison](comparison.md) | a fair race with p2p-media-loader, and finding its best settings |
-| [fault-explorer](fault-explorer.md), [independent-check](independent-check.md) | looking for broken promises: with random faults in simulation, and by auditing real processes |
-| [soak](soak.md) | what grows in the length of a match |
+| [pull](pull.md) | Why do viewers ask for each block, and not have it pushed to them? |
+| [one-core](one-core.md) | Why do the simulator, the native viewer and the page run the same code? |
+| [literature](literature.md) | What did we take from three published designs, and what did we leave? |
+| [blocks](blocks.md) | How finely is a layer cut? |
+| [parents](parents.md) | How many neighbours should a viewer have? |
+| [tide](tide.md) | How does a viewer decide how many layers to fetch? |
+| [priority](priority.md) | What does it ask for first, and why does "the most urgent" collapse a mesh that is short of upload? |
+| [tracker](tracker.md) | How can one tracker introduce and count an audience of any size? |
+| [what-earns-its-place](what-earns-its-place.md) | Should we keep the mechanisms that moved no score when they were switched off? |
+
+## When upload is short
+
+| entry | the question that it answers |
+| --- | --- |
+| [admission](admission.md) | Who watches, and who is queued? |
+| [last-few](last-few.md) | Why did a handful of viewers in 400,000 still miss the base? |
+| [crowds](crowds.md) | What happens when a crowd arrives before anyone can tell that the mesh is full? |
+
+## Liars
+
+| entry | the question that it answers |
+| --- | --- |
+| [seeding](seeding.md) | How does the origin spend its few copies, when some who take them pass nothing on? |
+| [needs](needs.md) | Why does it ask the viewers that it feeds what they lack? |
+| [places](places.md) | Who gets to be one of those viewers? |
+| [price-of-priority](price-of-priority.md) | What stops a viewer that asks for everything, at top priority? |
+
+## Bad networks
+
+| entry | the question that it answers |
+| --- | --- |
+| [measuring-links](measuring-links.md) | How does a viewer find out what its links carry? |
+| [real-uplinks](real-uplinks.md) | Does that work behind real NATs, and uplinks shaped by the kernel? |
+| [choked-uplinks](choked-uplinks.md) | How does it keep the picture when its uplink falls to 15 kbps? |
+| [off-air](off-air.md) | How does it tell a broadcast that has stopped from one that no longer arrives, and learn the time over a slow path? |
+| [islands](islands.md) | How does the mesh join up again after the network has been split? |
+
+## The programs
+
+| entry | the question that it answers |
+| --- | --- |
+| [saving-segments](saving-segments.md) | How does the origin save a segment, and choose when it is due? |
+| [old-disk](old-disk.md) | How does it avoid using a number twice, if it comes back with an old or empty disk? |
+| [webrtc-transport](webrtc-transport.md) | How do two nodes meet, and prove who they are? |
+| [layered-video](layered-video.md) | How is VP9 made in layers, and played by ordinary players? |
+| [browser-peer](browser-peer.md) | What does it take to run a viewer in a browser tab? |
+
+## The evidence
+
+| entry | the question that it answers |
+| --- | --- |
+| [00-baseline](00-baseline.md) | How good was the first version that worked? |
+| [anchors](anchors.md) | How do the three published designs fare on this mesh? |
+| [comparison](comparison.md) | How did we find p2p-media-loader's best settings, and keep the race fair? |
+| [simulator](simulator.md) | How does virtual time run on many cores, and give the same result on any number? |
+| [records](records.md) | What does a run leave behind, and how is it scored? |
+| [swarm](swarm.md) | How are thousands of viewers emulated on real sockets? |
+| [many-machines](many-machines.md) | What went wrong in spreading them over many machines? |
+| [fault-explorer](fault-explorer.md) | Which promises did random faults break in simulation, and what mended them? |
+| [independent-check](independent-check.md) | What did reviewers who had not written the code find, in it and in real processes? |
+| [soak](soak.md) | What grows in the length of a match? |
 
 ## About the figures
 
-The entries on the mesh quote runs made while tuning: seed 1, once each, and often of a working tree between two commits. They show why
-a choice was made, and differences under about 0.01 are noise. [docs/results.md](../docs/results.md) has figures from named commits, on
-other seeds.
+Most figures here are from runs made while tuning. Unless an entry says otherwise, each is from one run on seed 1, often of uncommitted code.
+They show why a choice was made, and differences in efficiency of under about 0.01 are noise. [docs/results.md](../docs/results.md) has figures
+from named commits, on other seeds.
 
-A scenario's *short form* has `ramp_s = 20`, `score_from_s = 50` and `duration_s = 110`, with its events twice as close together and
-halftime at 60 s. Small runs often had a weaker origin or a shorter delay as well, so that a block has nearly as far to go as in a large one.
+Two terms recur:
+
+- A scenario's *short form* has `ramp_s = 20`, `score_from_s = 50` and `duration_s = 110`, with its events twice as close together and
+  halftime at 60 s. Small runs often had a weaker origin or a shorter delay as well, so that a block has nearly as far to go as in a large one.
+- *Hard runs* are scenarios that had failed in [the fault explorer](fault-explorer.md#the-last-44), each run several times with slightly
+  different round trips.
