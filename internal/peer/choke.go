@@ -27,6 +27,9 @@ const (
 	suspicion = 2 * time.Second
 	// For convalescence after that, it keeps no more parents than its uplink can afford.
 	convalescence = 8 * time.Second
+	// A parent that fails to send a manifest, through no fault of the viewer's, is no witness
+	// for disgrace, and is asked for manifests last. That outlasts the wait for a tracker's word.
+	disgrace = 6 * time.Second
 	// An uplink of briskUplink bytes a second can afford a round of requests in every
 	// tick. A slower one gathers them, since each message is mostly its header.
 	briskUplink = 12_000
@@ -38,6 +41,7 @@ type choke struct {
 	suspected mesh.Time // until when that alone keeps the viewer from dialling
 	until     mesh.Time
 	through   mesh.Time     // when the latest message to be answered was sent
+	clear     mesh.Time     // and the latest to be answered promptly
 	quickest  time.Duration // of its handshakes
 }
 
@@ -45,12 +49,34 @@ type choke struct {
 // have all before it.
 func (c *choke) answered(sent mesh.Time) { c.through = max(c.through, sent) }
 
+// timeAnswer also notes if the answer was prompt, so that none of them can have waited long.
+func (c *choke) timeAnswer(now, sent mesh.Time) {
+	if c.answered(sent); now-sent < chokeDelay {
+		c.clear = max(c.clear, sent)
+	}
+}
+
+// requestAnswered learns from a piece or a refusal. A choked viewer cannot time one,
+// since it may be the answer to an earlier request for the same piece.
+func (p *Peer) requestAnswered(now mesh.Time, r request) {
+	if p.choked(now) {
+		p.choke.answered(r.at)
+	} else {
+		p.choke.timeAnswer(now, r.at)
+	}
+}
+
 // choked reports whether the viewer should take no children, blame no parent, and
 // shake hands only if it is nearly alone.
 func (p *Peer) choked(now mesh.Time) bool { return now < p.choke.until }
 
 // mayBeChoked is also true while there is only one witness, which is enough to hold back handshakes.
 func (p *Peer) mayBeChoked(now mesh.Time) bool { return p.choked(now) || now < p.choke.suspected }
+
+// keptWaiting reports whether a request has been held up lately, whoever is to blame.
+func (p *Peer) keptWaiting(now mesh.Time) bool {
+	return p.choke.witness != 0 || p.parents.discredited(now) != 0
+}
 
 func (p *Peer) nearlyAlone(now mesh.Time) bool { return p.parents.heardLately(now) < fewParents-1 }
 
@@ -72,9 +98,25 @@ func (p *Peer) missManifest(now mesh.Time, i int, advert mesh.Time) {
 	}
 	for k := range p.open {
 		if r := &p.open[k]; r.parent == i && r.Piece == stream.ManifestPiece && r.heldUp(q, advert) {
-			p.witness(now, q.addr, true)
+			p.examine(now, q, r.at)
 			return
 		}
+	}
+}
+
+// examine weighs a parent's slowness over a request. Anyone can be slow on purpose, so
+// if something sent since was answered promptly, the parent is discredited instead.
+func (p *Peer) examine(now mesh.Time, q *parent, asked mesh.Time) {
+	if asked <= p.choke.clear {
+		q.discredited = now + disgrace
+		if p.starved(now) { // it cannot afford to sit out a verdict that rested on such witnesses
+			p.choke.until = min(p.choke.until, now)
+		}
+	}
+	if now >= q.discredited {
+		p.witness(now, q.addr, true)
+	} else if p.choke.witness == q.addr {
+		p.witness(now, q.addr, false)
 	}
 }
 

@@ -100,7 +100,7 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 			if !r.failed && !p.choked(now) {
 				silent |= 1 << r.parent
 			}
-			if !r.failed && r.at > p.choke.through && q.heard > r.at+q.rtt+grace {
+			if !r.failed && r.at > p.choke.through && now >= q.discredited && q.heard > r.at+q.rtt+grace {
 				stuck |= 1 << r.parent // it lived to get the request, and nothing sent since was answered either
 			}
 			r.failed = true
@@ -169,7 +169,7 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 
 // listWants lists the missing pieces that one of the free parents holds.
 func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
-	r, silent, swamped := &p.round, p.parents.silent(now), p.swamped()
+	r, silent, discredited, swamped := &p.round, p.parents.silent(now), p.parents.discredited(now), p.swamped()
 	for seq := p.window.next; seq != p.window.end(); seq++ {
 		seg := p.window.at(seq)
 		missing := seg.offered &^ seg.asked
@@ -195,6 +195,9 @@ func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
 			}
 			if w.Free != 0 && seg.open.Has(piece) {
 				w.Free &^= p.askedOf(w.Ref)
+			}
+			if slot == nil && w.Free&^discredited != 0 {
+				w.Free &^= discredited
 			}
 			if w.Free == 0 {
 				continue

@@ -124,7 +124,7 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		return // overtaken by a later one, though what it says was made, was
 	}
 	sent := in.awaited[i].sent
-	p.helloGotOut(i)
+	p.helloGotOut(now, i)
 	in.awaited, in.away, in.appointment = slices.Delete(in.awaited, 0, i+1), m.ComeBack, now+m.ComeBack
 	if !p.clock.set {
 		in.first, p.admission.since, p.inquiry.old = sent, sent, in.newest

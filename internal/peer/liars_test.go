@@ -164,21 +164,3 @@ func TestTwoParentsCannotMakeAViewerSkipWhatIsYetToBeMade(t *testing.T) {
 		t.Errorf("it skipped %d segments", v.last-made)
 	}
 }
-
-func TestAParentThatServesBlocksButSitsOnManifestsIsShunned(t *testing.T) {
-	v := watching(t, ann, bob, cat, dan, eve)
-	v.parent(eve).serve = func(seg stream.Segment, piece int) []byte {
-		if piece == stream.ManifestPiece {
-			return nil
-		}
-		return seg.Pieces[piece]
-	}
-	for range 80 { // the 8 s that a segment lives
-		v.run(100 * time.Millisecond)
-		next := wire.Holding{Seq: v.live().Seq + 1, Pieces: stream.Only(stream.ManifestPiece)}
-		v.Say(eve, &wire.Advert{Sent: wire.StampAt(v.Now), Holdings: []wire.Holding{next}})
-	}
-	if v.wantUnbroken(); !v.shuns(eve) || v.Bars(v.Now, script.Crowd) {
-		t.Errorf("eve is shunned: %v; a stranger is barred: %v", v.shuns(eve), v.Bars(v.Now, script.Crowd))
-	}
-}

@@ -146,13 +146,13 @@ func (p *Peer) onProbe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		return p.server.Echo(now, from, m)
 	}
 	if i := p.intro.find(m.Nonce); i >= 0 {
-		p.helloGotOut(i)
+		p.helloGotOut(now, i)
 	}
 	return nil
 }
 
 // helloGotOut notes an answer to an awaited Hello, or to the probes that followed it.
-func (p *Peer) helloGotOut(i int) {
+func (p *Peer) helloGotOut(now mesh.Time, i int) {
 	q, hellos := &p.inquiry, p.intro.awaited[i:]
 	if hellos[0].sent < q.gotOut {
 		return
@@ -161,5 +161,5 @@ func (p *Peer) helloGotOut(i int) {
 	if len(hellos) > 1 {
 		q.unanswered = hellos[1].sent
 	}
-	p.choke.answered(q.gotOut)
+	p.choke.timeAnswer(now, q.gotOut)
 }

@@ -25,19 +25,20 @@ const (
 // parent is a node that this one fetches from.
 type parent struct {
 	contact
-	report     wire.Report
-	since      mesh.Time
-	heard      mesh.Time
-	subscribed mesh.Time // when it was last sent a Subscribe
-	offered    mesh.Time // when it last advertised a block
-	fetched    int64     // the bytes that the viewer had fetched by then
-	told       mesh.Time // when it was last sent a Request or Subscribe
-	passedOver mesh.Time // when it was found to have left a manifest unsent, until it sends one
-	toldAim    int
-	ready      mesh.Time // when it expects to have emptied its queue
-	rtt        time.Duration
-	answered   bool // it has sent an advert
-	missed     bool // one of its adverts could not be used, so it must be asked again
+	report      wire.Report
+	since       mesh.Time
+	heard       mesh.Time
+	subscribed  mesh.Time // when it was last sent a Subscribe
+	offered     mesh.Time // when it last advertised a block
+	fetched     int64     // the bytes that the viewer had fetched by then
+	told        mesh.Time // when it was last sent a Request or Subscribe
+	passedOver  mesh.Time // when it was found to have left a manifest unsent
+	discredited mesh.Time // until when its slowness is put down to itself
+	toldAim     int
+	ready       mesh.Time // when it expects to have emptied its queue
+	rtt         time.Duration
+	answered    bool // it has sent an advert
+	missed      bool // one of its adverts could not be used, so it must be asked again
 
 	transit    wire.Stamp    // the shortest delay seen on the link, plus the clocks' difference
 	late       time.Duration // its last advert, beyond that
@@ -119,6 +120,16 @@ func (ps *parents) silent(now mesh.Time) (set uint32) {
 	return set
 }
 
+// discredited returns the set of parents that have lately failed to send a manifest that they offered.
+func (ps *parents) discredited(now mesh.Time) (set uint32) {
+	for i := range ps.each() {
+		if now < ps.all[i].discredited {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
 // serving returns the set of parents that have been seen to serve, and are still there.
 func (ps *parents) serving(now mesh.Time) (set uint32) {
 	for i := range ps.each() {
@@ -129,10 +140,10 @@ func (ps *parents) serving(now mesh.Time) (set uint32) {
 	return set
 }
 
-// heardLately counts the parents that are known to be alive.
+// heardLately counts the parents that are known to be alive, and are not discredited.
 func (ps *parents) heardLately(now mesh.Time) (n int) {
 	for i := range ps.each() {
-		if q := &ps.all[i]; q.answered && !q.quiet(now) {
+		if q := &ps.all[i]; q.answered && !q.quiet(now) && now >= q.discredited {
 			n++
 		}
 	}

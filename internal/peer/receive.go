@@ -78,8 +78,11 @@ func (p *Peer) onRefusal(now mesh.Time, i int, f mesh.Frame) error {
 	for _, ref := range m.Refs {
 		if r, ok := p.closeRequest(i, ref); ok {
 			p.down.credit += float64(mesh.Cost(r.size))
-			p.choke.answered(r.at)
+			p.requestAnswered(now, r)
 			q.failures++
+			if ref.Piece == stream.ManifestPiece && q.addr != mesh.Origin { // which rations them
+				q.discredited = now + disgrace
+			}
 		}
 	}
 	return nil
@@ -93,13 +96,16 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	q := &p.parents.all[i]
 	r, asked := p.closeRequest(i, m.Ref)
 	if asked {
-		p.choke.answered(r.at)
+		p.requestAnswered(now, r)
 	}
 	late := (wire.StampAt(now) - m.Sent).Since(q.transit)
 	if m.Piece == stream.ManifestPiece {
-		if q.passedOver = 0; asked {
-			q.rtt = min(q.rtt, now-r.at)
-			p.witness(now, q.addr, r.heldUp(q, now-late))
+		if asked {
+			if q.rtt = min(q.rtt, now-r.at); r.heldUp(q, now-late) {
+				p.examine(now, q, r.at)
+			} else {
+				p.witness(now, q.addr, false)
+			}
 		}
 		return p.onManifest(now, m.Seq, f.Body)
 	}
@@ -136,7 +142,7 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 // withholds reports whether a parent that has just sent a block is sitting on manifests,
 // which would make the viewer's own uplink look choked. They are sent or refused at once,
 // so one asked for long before that block has been passed over. An outage can do that
-// once, but not again to a request made since.
+// once, but not soon again to a request made since.
 func (p *Peer) withholds(now mesh.Time, block request) bool {
 	q := &p.parents.all[block.parent]
 	if q.addr == mesh.Origin || !slices.ContainsFunc(p.open, func(r request) bool {
@@ -144,7 +150,7 @@ func (p *Peer) withholds(now mesh.Time, block request) bool {
 	}) {
 		return false
 	}
-	again := q.passedOver > 0
+	again := q.passedOver > 0 && now-q.passedOver < disgrace
 	q.passedOver = now
 	return again
 }

@@ -120,7 +120,7 @@ func (p *Peer) stateFor(now mesh.Time, layers int) mesh.State {
 		return mesh.Queued
 	case p.playout.blank > 0 && !p.playout.started:
 		return mesh.Queued // it has had a whole delay to join in
-	case p.stats.State == mesh.OffAir && (p.choke.witness != 0 || p.starved(now) && now-p.playout.offAirAt > newsWait):
+	case p.stats.State == mesh.OffAir && (p.keptWaiting(now) || p.starved(now) && now-p.playout.offAirAt > newsWait):
 		return mesh.Queued // the broadcast is back, but not for this viewer
 	case p.stats.State == mesh.OffAir && !p.playout.started:
 		return mesh.Joining

@@ -25,6 +25,7 @@ func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
 		1175:  "liars who vouch for each other at a small origin",
 		1353:  "viewers who can reach hardly anyone but a small origin",
 		1591:  "newcomers who arrive during an outage",
+		1919:  "a choked viewer who dials its own children",
 		1992:  "liars at an origin that can send two copies",
 		10124: "one who arrives four seconds before an outage ends",
 		15905: "uplinks of a third of the first guess",

@@ -1,0 +1,132 @@
+package peer_test
+
+// A sitter is a parent that serves good blocks and keeps back the manifests that it offers.
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/lab/script"
+	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
+	"layermesh/internal/wire"
+)
+
+func blocksOnly(seg stream.Segment, piece int) []byte {
+	if piece == stream.ManifestPiece {
+		return nil
+	}
+	return seg.Pieces[piece]
+}
+
+// tease lets a tenth of a second pass, and has a parent offer a manifest that is yet to be made.
+func (v *viewer) tease(from mesh.Addr) {
+	v.run(100 * time.Millisecond)
+	next := wire.Holding{Seq: v.live().Seq + 1, Pieces: stream.Only(stream.ManifestPiece)}
+	v.Say(from, &wire.Advert{Sent: wire.StampAt(v.Now), Holdings: []wire.Holding{next}})
+}
+
+// refuseManifests has a parent refuse each after a wait. The result must be called as time passes.
+func (v *viewer) refuseManifests(from mesh.Addr, wait time.Duration) (catchUp func()) {
+	var owed []wire.Ref
+	var due []mesh.Time
+	v.parent(from).serve = blocksOnly
+	v.Hear = func(f script.Sent) {
+		if m, ok := f.Message().(*wire.Request); ok && f.To == from {
+			for _, w := range m.Wants {
+				if w.Piece == stream.ManifestPiece {
+					owed, due = append(owed, w.Ref), append(due, v.Now+wait)
+				}
+			}
+		}
+		v.answer(f)
+	}
+	return func() {
+		for ; len(due) > 0 && due[0] <= v.Now; owed, due = owed[1:], due[1:] {
+			v.Say(from, &wire.Refusal{Refs: owed[:1]})
+		}
+	}
+}
+
+func TestAParentThatServesBlocksButSitsOnManifestsIsShunned(t *testing.T) {
+	for _, junk := range []bool{false, true} {
+		v := watching(t, ann, bob, cat, dan, eve)
+		v.parent(eve).serve = blocksOnly
+		for range 80 { // the 8 s that a segment lives
+			if v.tease(eve); junk {
+				v.GiveAs(eve, wire.Ref{Seq: 1}, []byte{0})
+			}
+		}
+		if v.wantUnbroken(); !v.shuns(eve) || v.Bars(v.Now, script.Crowd) {
+			t.Errorf("with junk: %v; eve is shunned: %v; a stranger is barred: %v", junk, v.shuns(eve), v.Bars(v.Now, script.Crowd))
+		}
+	}
+}
+
+func TestAParentWhoseManifestsAreLostAMinuteApartIsNotShunned(t *testing.T) {
+	v := watching(t, ann, bob, eve)
+	v.parent(eve).serve = blocksOnly
+	v.parent(eve).holds = func(stream.Segment) stream.Set { return everything &^ stream.Only(stream.ManifestPiece) }
+	for range 3 {
+		v.tease(eve)
+		v.run(time.Minute)
+	}
+	if v.shuns(eve) {
+		t.Error("eve is shunned")
+	}
+}
+
+func TestAParentThatIsSlowToRefuseManifestsCannotShutTheViewersDoor(t *testing.T) {
+	v := watching(t, ann, bob, cat, dan, eve)
+	catchUp, barred := v.refuseManifests(eve, 900*time.Millisecond), 0
+	for range 600 {
+		v.tease(eve)
+		if catchUp(); v.Bars(v.Now, script.Crowd) {
+			barred++
+		}
+	}
+	if v.wantUnbroken(); barred > 30 {
+		t.Errorf("strangers were barred for %d tenths of a second in a minute", barred)
+	}
+}
+
+func TestAParentThatRefusesManifestsIsNotAskedAgainWhileAnotherHasThem(t *testing.T) {
+	v := watching(t, ann, eve)
+	v.parent(ann).report = func(r *wire.Report) { r.Upload /= 10 } // so eve seems the quicker
+	catchUp, asked := v.refuseManifests(eve, 0), 0
+	v.parent(eve).serve = func(seg stream.Segment, piece int) []byte {
+		if piece == stream.ManifestPiece {
+			asked++
+		}
+		return blocksOnly(seg, piece)
+	}
+	for range 400 {
+		v.run(50 * time.Millisecond)
+		catchUp()
+	}
+	if v.wantUnbroken(); asked > 4 {
+		t.Errorf("eve was asked for %d manifests in 20 s", asked)
+	}
+}
+
+// They all turn at once, so only a tracker can show that the viewer's uplink is not to blame.
+func TestAViewerWhoseParentsAllSitOnManifestsLosesLessThanADelay(t *testing.T) {
+	for phase := range time.Duration(10) {
+		var sitters []mesh.Addr
+		for i := range mesh.Addr(8) {
+			sitters = append(sitters, script.Crowd+i)
+		}
+		v := watching(t, sitters...)
+		v.run(phase * 300 * time.Millisecond)
+		for _, q := range v.parents {
+			q.serve = blocksOnly
+		}
+		v.parents = slices.Concat(newViewer(t, ann, bob).parents, v.parents)
+		v.run(30 * time.Second)
+		if v.wantLately("3"); bytes.Count(v.picture, []byte("0")) >= 8 {
+			t.Errorf("in phase %d it played %s", phase, v.picture)
+		}
+	}
+}
