@@ -31,13 +31,15 @@ const (
 	onAir   belief = iota // it is not overdue
 	asking                // it is, and an answer may yet come
 	paused                // a Hello got out since, and no tracker named it
-	cutOff                // nobody answers, so it is taken to be made, and is skipped when due
-	unknown               // nobody answers, and there is no timetable left to skip by
+	cutOff                // others are heard but do not answer, so it is taken to be made, and is skipped when due
+	unknown               // nobody is heard, or nobody answers and there is no timetable left to skip by
 )
 
 // inquiry is the evidence for a belief.
 type inquiry struct {
 	woke        mesh.Time   // when the viewer last came out of a freeze
+	heard       mesh.Time   // when anything last came from anyone
+	deaf        mesh.Time   // when it last found that nothing could reach it
 	began       mesh.Time   // when it found that it had to ask
 	gotOut      mesh.Time   // when it sent the latest Hello to be answered
 	unanswered  mesh.Time   // when it sent the one after that, or Never
@@ -47,8 +49,8 @@ type inquiry struct {
 	stillOld    mesh.Time   // when it sent the latest Hello to find that nothing had followed that
 }
 
-// belief weighs the evidence. A segment made since the viewer last asked, or woke, cannot
-// be due for a delay, and no earlier one is owed a prompt skip. So it can wait that long.
+// belief weighs the evidence. A segment made since the viewer last asked, woke or could hear
+// again cannot be due for a delay, and no earlier one is owed a prompt skip. So it can wait that long.
 func (p *Peer) belief(now mesh.Time) belief {
 	q, newest, delay := &p.inquiry, p.newest(), p.window.format.Delay
 	empty := !p.window.known() && p.clock.set && now-p.joined >= earlyWait
@@ -67,7 +69,7 @@ func (p *Peer) belief(now mesh.Time) belief {
 		return paused
 	case now-q.woke < delay:
 		return asking
-	case q.pausedAfter != newest && now < p.playTime(newest.Due)+mostPresumed:
+	case now-q.deaf >= delay && q.pausedAfter != newest && now < p.playTime(newest.Due)+mostPresumed:
 		return cutOff
 	}
 	return unknown
@@ -122,6 +124,17 @@ func (p *Peer) hasAsked() bool { return p.overdue(p.intro.sent) && p.intro.sent 
 func (p *Peer) noticeFreeze(now mesh.Time) {
 	if now-p.nextTick > newsWait {
 		p.inquiry.woke = now
+	}
+}
+
+// noticeSilence goes by what comes in. A viewer that hears nobody at all has lost its link,
+// or the origin that was all it had. It cannot know what is made meanwhile, and a skip
+// can be reported late but never taken back. One that knew itself to be choked or left
+// behind has a likelier reason for being alone, and keeps to the timetable.
+func (p *Peer) noticeSilence(now mesh.Time) {
+	failing := max(p.choke.until, p.choke.suspected) > p.playout.fedAt || p.possible(p.intro.newest)
+	if now-p.inquiry.heard > goneAfter && !failing {
+		p.inquiry.deaf = now
 	}
 }
 

@@ -476,3 +476,72 @@ func TestANewcomerThatIsLeftOutIsToldToWaitWhateverCameBefore(t *testing.T) {
 		}
 	}
 }
+
+// hearNothing lets time pass in which nothing comes in or gets out.
+func (v *viewer) hearNothing(d time.Duration) {
+	v.Hear = nil
+	v.Run(d)
+	v.Hear = v.answer
+}
+
+func TestAViewerThatHearsNobodyAsAPauseBeginsLosesNothingThatFollows(t *testing.T) {
+	for _, parents := range [][]mesh.Addr{{mesh.Origin}, {ann, bob}} {
+		for _, noTracker := range []bool{false, true} {
+			for _, heard := range []time.Duration{2 * time.Second, 3 * time.Second, 6 * time.Second} {
+				for silence := 12 * time.Second; silence < 50*time.Second; silence += 9 * time.Second {
+					v := watching(t, parents...)
+					v.offAir, v.noTracker = v.Now, noTracker
+					old := v.live().Seq
+					v.run(heard)
+					v.hearNothing(silence)
+					if v.last > old {
+						t.Fatalf("with parents %v, it skipped %d that are yet to be made", parents, v.last-old)
+					}
+					v.wantState(mesh.Queued)
+					v.choke(2 * time.Second) // it hears its parents again before anyone answers
+					v.noTracker = false
+					v.run(10 * time.Second)
+					v.wantState(mesh.OffAir)
+					v.show.First -= v.show.Live(v.Now) - (old + 1)
+					v.offAir = 0
+					if v.run(20 * time.Second); v.last <= old || slices.Contains(v.picture, '0') {
+						t.Errorf("with parents %v, silent for %v from %v into the pause, it played %q", parents, silence, heard, v.picture)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAViewerThatHeardNobodyOnAirReportsInTimeWhatIsMadeOnceItHearsAgain(t *testing.T) {
+	for _, answered := range []bool{false, true} {
+		v := watching(t, ann, bob)
+		v.strand()
+		v.hearNothing(15 * time.Second)
+		if v.wantState(mesh.Queued); !answered {
+			v.Hear = nil
+		}
+		first := v.show.Segment(v.live().Seq + 1)
+		if v.runUntil(first.Due); v.last < first.Seq {
+			t.Fatalf("it has reported up to %d, and %d is due", v.last, first.Seq)
+		}
+		v.wantEverySkipOnTime(5 * time.Second)
+	}
+}
+
+func TestAViewerThatWasFailingBeforeAllFellSilentGoesOnReportingSkips(t *testing.T) {
+	for name, fail := range map[string]func(*viewer){
+		"choked":      func(v *viewer) { v.choke(4 * time.Second) },
+		"left behind": func(v *viewer) { v.strand(); v.run(6 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := watching(t, ann, bob, cat, dan)
+			fail(v)
+			for _, q := range v.parents {
+				q.gone = true
+			}
+			v.Hear = nil
+			v.wantEverySkipOnTime(20 * time.Second)
+		})
+	}
+}

@@ -177,6 +177,7 @@ func (p *Peer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		return
 	}
 	p.noticeFreeze(now)
+	p.inquiry.heard = now
 	p.down.checkTimer(now, p.nextTick)
 	p.down.arrived(now, f)
 	if from.IsTracker() {
@@ -263,6 +264,7 @@ func (p *Peer) Wake(now mesh.Time) {
 func (p *Peer) onTick(now mesh.Time) {
 	p.down.checkTimer(now, p.nextTick)
 	p.nextTick = now + tick
+	p.noticeSilence(now)
 	if p.ticks%upkeepTicks == 0 {
 		p.up.Review(now)
 		p.saveForDials(now)
