@@ -13,7 +13,7 @@ it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and s
 - **Not fixed:** at a small origin, false Needs can unseat the children who have served longest (Z).
 - **Partly fixed:** false Needs for the late base still pay, and at a small origin can cost everyone a base block (S and Y).
 - **Partly fixed:** reconnecting [no longer buys a turn at the origin](places.md), though a new address does. Recovery is still slow when 99% of an audience vanishes (X).
-- **Fixed, but for [what cannot be known](off-air.md#what-cannot-be-known):** a viewer whose every round trip is longer than a segment can still play early or late (N). One that sleeps into a pause loses what follows if nobody answers it for about a delay (P).
+- **Fixed, but for [what cannot be known](off-air.md#what-cannot-be-known):** a viewer whose every round trip is longer than a segment can still play early or late (N). One that sleeps into a pause loses what follows if nobody answers it for about a delay (P). A [later change](off-air.md#silence), not checked here, spares one that hears nobody at all.
 - Distant viewers' taking themselves for choked (I) is mostly fixed in simulation, and **has not been rechecked on real processes**.
 
 Findings Q, R, T, U and V are fixed. So is W, except in a tight mesh, where it is the lesser loss.
@@ -273,7 +273,7 @@ Those lose up to 29 segments. It retries less and less often, so a link that is 
 The README owns to the first row. In the second a tracker does answer, but by our reading only the latest Hello's answer counts.
 
 That reading was right. At 2ead1d1 every figure in the table is 0, as is that for a delay of 4 s. Nothing is lost with the link down for 7 s, or answers that take 5 s. With answers that take 7 s,
-2 of the 24 lose up to 4 segments. With no answer for 9 s, which is over the delay, 15 lose up to 29, and [that cannot be helped](off-air.md#what-cannot-be-known).
+2 of the 24 lose up to 4 segments. With no answer for 9 s, which is over the delay, 15 lose up to 29, and [that cannot be helped](off-air.md#what-cannot-be-known) unless it [hears nobody at all](off-air.md#silence).
 
 We found no stampede or amplification. In the first 15 s of a pause a viewer says 5 Hellos to one tracker, or 12 among eight, and a Probe's answer is its own size and is charged for.
 
@@ -500,7 +500,7 @@ From dbcc816 to 26f1253, that last commit is the only change to the product or i
 the broadcast is on, and adds one test and alters none. The test fails without the viewer's half of the change, but the tests of `tracker`, `wire` and `peer`
 all pass with a tracker that never sets the flag. The explorer's seed 4389 has two violations before it, and none after. The flag decides only what a viewer
 with no manifest is told. It [rests on any one viewer's word](../docs/security.md#not-defended), and outlasts the last reported picture by 20 s, so an honest newcomer
-early in an outage can also be told `joining` and then `queued`, not `off_air`, until a tracker tells it otherwise.
+early in an outage can also be told `joining` and then `queued`, not `off_air`, until a tracker tells it otherwise. ([Since mended](off-air.md#arriving-in-a-pause).)
 
 From 84df7ad to dbcc816, that last commit is the only change to the product or its tests. It adds one test and alters none.
 

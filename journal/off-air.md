@@ -61,7 +61,7 @@ The same change gathered the rules into one function, which gives one of [five b
 
 - Every tracker is silent, the origin is not, and the viewer's parents answer but have had nothing for a whole delay. It says `off_air`, and reports its skips late.
 - No tracker has confirmed a pause, and in its first 30 s neither a tracker nor a parent answers: for 0.6 of a delay as it begins, or a whole delay from the last answered Hello or from waking.
-  That is so when the origin was its only parent and its only tracker. It looks just like a choked uplink on air, where skips are owed. It says `queued`, and loses as much of what follows as it skipped.
+  It looks just like a choked uplink on air, where skips are owed. It says `queued`, and loses as much of what follows as it skipped. This no longer befalls one that [hears nobody at all](#silence).
 - A tracker confirms a pause, and the viewer is cut off from everyone before the feed returns. It says `queued`, and reports its skips only once it hears again.
 
 And in an audience of many thousands, a viewer asks as seldom as every 30 s once an outage is long, to spare the trackers. If it is then left out when the
@@ -162,8 +162,53 @@ A late picture breaks a promise, so we dropped it.
 - **The time, from round trips longer than a segment and 100 ms.** A viewer whose Hellos take 2.5 s and whose answers take none receives just what one does whose path is 1.25 s each way and whose
   origin's clock is 1.25 s further on, so any moment to play is over a segment early for the first or over 100 ms late for the second. Only waiting can tell a spell from a path, and a spell can outlast any wait.
   Never playing would never be wrong, but would give no picture to anyone in `far.toml`. So the viewer says `queued` while it waits, and then guesses.
-- **A pause, when nobody answers.** A viewer that hears nothing cannot tell a pause from a broadcast that goes on without it. In the second it owes a skip when each segment is due, and in the first
+  Scripted, with segments of 1 s: 2.5 s there and none back plays 1.25 s early; none there and 2.5 s back, with parents 3 s behind, plays 1.25 s late.
+  A signed manifest shows only that the time is no *earlier* than its making, and the viewer uses that already. Near parents could tell it their time, but that takes a new message,
+  lets liars spoil a guess that is right on an even path, and is no help when the slow part is the viewer's own link. We did not build it.
+- **A pause, when others are heard but nobody answers.** A viewer whose uplink is dead cannot tell a pause from a broadcast that goes on without it and its parents. In the second it owes a skip when each segment is due, and in the first
   that same skip throws away a segment yet to be made, since none is reported twice.
+
+## Silence
+
+**Problem.** We had a viewer that hears nobody skip on the timetable for 30 s. The smallest broadcast meets that: one viewer, and an origin that
+dies with its encoder. It cannot know, but its two mistakes are not alike. A skip reported late loses nothing, and a prompt one is not owed by a viewer that was cut off or whose origin was down. A skip made early loses video for good.
+
+| option | verdict |
+| --- | --- |
+| Take the skips back when a signed manifest shows that one was early | It would save the video in every case, but hands the player a number twice, against promise 2. Not built |
+| Presume for less than 30 s | Only shortens the loss, and leaves a viewer that is choked for longer owing skips. Not built |
+| Do not presume if the origin itself fell silent | Passes a script with the origin for a parent, but still skips 29 when a link goes down |
+| Do not presume if nothing is heard | Passes both |
+| **The same, unless the viewer already knew itself choked or left behind** | Passes both, and keeps the timetable where silence has a likelier cause |
+
+The last three were tried in a working tree, and only the last was committed (95430c7). A viewer that has had no frame from anyone for 2.5 s says `queued` when a segment falls due, and skips nothing on a guess
+until a delay after it hears again. Without that delay, the first advert to come would set off all the skips before a tracker could answer.
+
+The risk is a viewer that is on air and not cut off, but has lost every neighbour while the tracker is too busy to answer: it would report late. We looked for one, and found no violation in any of these:
+
+- `layermesh explore --seeds 2000`, all clean (made before 02923b1 was merged; seeds 1 to 400 again after); and seed 292's scenario, of choked uplinks, under seeds 1 to 100.
+- Eight runs of `fast-exodus`'s audience at 2,000 viewers, in which 80% or 90% crash at once, the fastest or at random. The tracker's `replyShare` was cut to a hundredth, as if for 200,000.
+  That is too few viewers to rule out one in a real 200,000.
+
+We also ran one `layermesh watch` on loopback with each build. It joined 2 s before a feed of 15 segments; the origin was then killed for 30 s, and a new feed made 30 more.
+
+| | before (a3909a5) | after |
+| --- | --- | --- |
+| segments played, of the 30 | 6 | 30 |
+| told `queued` before its first picture | for 1 s | no |
+
+## Arriving in a pause
+
+A newcomer was wrongly told `queued` in two ways, both mended in 2127658.
+
+- **It came up to 3 s before the feed started**, too late to conclude that there was a pause. Its window reached back to segments from before the pause, and it counted them as missed.
+  Now it keeps the newest segment that its first answer named, and holds none up to that against the mesh once that one is past due.
+- **It came early in an outage, and no parent had a manifest.** It gave up on joining after 4 s, but could not say `off_air` until the last segment was past due, as it does not know how long a segment is.
+  We thought of taking 3 s without a new one for a pause, which would be wrong for long segments. Instead the 4 s now run from the latest Hello to find that nothing has been made since it came.
+  It stays `joining`, and asks, until it can tell.
+
+One that no tracker answers is still told `queued` after 4 s. So, for a moment, may one be whose first answer is over a segment in coming, if the feed starts meanwhile; that is by reading alone.
+Of the explorer's seeds 1 to 400, the change altered what was played, sent or told in one, and none fails.
 
 ## A busy process is not a full downlink
 
