@@ -132,13 +132,14 @@ func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T)
 		"all of the base":             func(base, _ stream.Set) stream.Set { return base },
 		"all but what they swallowed": func(base, about stream.Set) stream.Set { return base & about },
 	} {
-		for _, liars := range []int{5, 6} {
+		for liars, spare := range map[int]time.Duration{5: 4 * time.Second, 6: 4 * time.Second, 7: 2 * time.Second} {
 			t.Run(fmt.Sprint(liars, " of 12 claim ", story), func(t *testing.T) {
+				t.Parallel()
 				for seed := range uint64(32) {
 					s := newStudio(t, 2)
 					*s.Rand = *rand.New(rand.NewPCG(seed, 2))
 					crowd := s.crowd(12)
-					if err := s.contend(crowd[:liars], crowd[liars:], claim); err != nil {
+					if err := s.contend(crowd[:liars], crowd[liars:], spare, claim); err != nil {
 						t.Errorf("seed %d: %v", seed, err)
 					}
 				}
@@ -148,8 +149,8 @@ func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T)
 }
 
 // contend has liars claim to need some of each base and pass nothing on, while the honest
-// say what they lack. It fails if only liars have a base block by half of its delay.
-func (s *studio) contend(liars, honest []mesh.Addr, claim func(base, about stream.Set) stream.Set) error {
+// say what they lack. It fails if only liars have a base block with less than spare left of its 8 s.
+func (s *studio) contend(liars, honest []mesh.Addr, spare time.Duration, claim func(base, about stream.Set) stream.Set) error {
 	about := map[uint32]stream.Set{} // what any honest child has, and so all can get
 	for range 400 {
 		s.run(250 * time.Millisecond)
@@ -166,7 +167,7 @@ func (s *studio) contend(liars, honest []mesh.Addr, claim func(base, about strea
 			if left < s.show.Format.Delay*4/5 { // as a viewer does
 				truth.Holdings = append(truth.Holdings, wire.Holding{Seq: seq, Pieces: m.Upto(stream.MaxLayers) &^ about[seq]})
 			}
-			if lost := m.Upto(1) &^ stream.Only(stream.ManifestPiece) &^ about[seq]; lost != 0 && left < s.show.Format.Delay/2 {
+			if lost := m.Upto(1) &^ stream.Only(stream.ManifestPiece) &^ about[seq]; lost != 0 && left < spare {
 				return fmt.Errorf("with %v left, only liars have blocks %b of segment %d", left, lost, seq)
 			}
 		}

@@ -95,6 +95,8 @@ func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 		return swallowedRank
 	case !pending && copies > 0 && lack > lostShare:
 		rank = lostRank
+	case !pending && copies == 1 && lack > scarceShare && layer == 0 && sd.late:
+		rank = lostRank // or liars enough to make other blocks seem swallowed could keep it waiting
 	case layer == 0 && sd.late && lack > 0:
 		return (copies + untaken) / baseFavour / lateFavour
 	case !pending && copies > 0 && lack > scarceShare:
