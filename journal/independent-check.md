@@ -399,6 +399,10 @@ The queue reached 540 ms, not 256, and was over 300 ms for 1% of the time at wor
 No test of its own package fails without these: either use of the gauge's `draining`, its two guards against liars, doubt in a child's standing, or any of 6b6a2ca, e347271, cb41364, 7b306cc, 29f5a71 and c710a79.
 We did not try whether the simulated tests notice.
 
+*Since then, by their author and not checked by another reader:* a36cbe6 and be85a1e add a test for each of those but 6b6a2ca, which fails with its fix taken out. The lost base blocks were
+[a fault of the origin's ranking](needs.md#a-base-block-that-liars-have-swallowed), mended in be85a1e and 6761521, and that test now runs 32 seeds, its old one among them, with five, six and seven liars.
+**Y and Z are not fixed.** At be85a1e, 46 liars of 90 still got 0.86 of the young base, and slander still left the honest 3 places of 12 after 300 s.
+
 ## The rule against sitting on manifests
 
 1cfe22e, the only change to the product since 17fc90c, shuns a parent that twice sends a block asked for over a second after a manifest that it has left unsent. A new reader checked it. **It restores the

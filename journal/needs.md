@@ -55,10 +55,46 @@ In those scripts, though, the honest children never say what they need, as real 
 | the honest say nothing | 103 | 203 |
 | they say what none of them has | **0** | 65, and none if the liars claim nothing |
 
-So the lie costs upper blocks, and we changed nothing. `TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack` requires each base block to reach an honest child
-with half of its delay left. It takes a block that one honest child has to be within reach of all, which is kinder than a mesh.
-The 0 above is of one seed. A second reader tried 30 others, and [on 13 a base block was lost](independent-check.md#from-4410f7e-to-17fc90c), nearly always in the first 13 segments.
-And an honest child that can reach nobody but a small origin may take over a share and a half too, and so go unheard.
+We concluded that the lie costs only upper blocks, and changed nothing. But that 0 is of one seed. A second reader tried 30 others, and
+[on 13 a base block was lost](independent-check.md#from-4410f7e-to-17fc90c), nearly always in the first 13 segments.
+
+## A base block that liars have swallowed
+
+**Why it was lost.** Before doubt is learnt, a block's first three copies may all go to liars. A trace showed what came next: nothing.
+Nine children of twelve needed the block, and it was not offered again. A lost block with three copies ranked behind any late one with fewer than six, and the liars
+always had such a one to claim. So the block that nobody had waited behind those that everybody had.
+
+**What we chose.** A base block that is still lost after three copies goes to one child after another, without the usual half second between, until it is no longer lost or has been offered
+eight times (be85a1e). That let seven liars make *other* blocks seem swallowed, and so hold up a block with a single copy, which the five honest were too few to call lost. So a late block of
+the base with one copy now counts as lost if a tenth need it (6761521).
+
+These are the base blocks that no honest child had by half of their delay, in 100 s on each of 100 seeds that we did not tune on, of about 29,000. The *sly* claim all of the base but what they swallowed.
+
+| liars, of 12 | before | the first rule | **both** | upper blocks that no honest child got, of 516 a run: before, and with both |
+| --- | --- | --- | --- | --- |
+| 5 who claim all of the base | 51, on 40 seeds | 0 | 0 | 57, 56 |
+| 6 | 130, on 78 | 0 | 0 | 87, 87 |
+| 7 | 1,632, on all | 17 | 17, each there with 2.5 s left | 104, **226** |
+| 5 who are sly | 7 | 0 | 0 | 68, 67 |
+| 6 | 16 | 0 | 0 | 118, 118 |
+| 7 | 20 | **559** | 1, there with 3.5 s left | 167, 139 |
+
+`TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack` now tells all six stories, each on 32 seeds. It allows no such block from five or six liars, and from seven none with under 2 s left.
+
+| tried on 60 seeds, and never committed | blocks lost to 6 liars who claim all of the base |
+| --- | --- |
+| nothing | 80 |
+| a lost block ranks no worse than a late one with as many copies | 66 |
+| it goes first, but still only every half second | 1 |
+| it goes without a pause, but behind the other layers' first copies | 2 |
+| it goes first, and its offers double after each half second | 0, but 150 to seven liars, where the rule above lost 7 |
+
+**What it costs.** Nothing at a large origin: `cup-final`, `base-only` and `hostile` at 500 viewers gave the same records to the byte (seed 1).
+`thin` went from 0.832 and 0.850 to 0.841 and 0.850 (seeds 7 and 8). The explorer's seeds 1 to 2,000 are clean. We feared for its seed 296, which [a like idea had ruined](places.md). That scenario, on
+seeds 1 to 100, left someone under 99% of the base in 20 runs before and 14 after, which may be chance.
+
+**Left.** The test takes a block that one honest child has to be within reach of all, which is kinder than a mesh. Eight liars could swallow every offer that the rule makes. Liars who are over 40% of a small
+origin's children can call on it falsely, at the cost of upper blocks. And an honest child that can reach nobody but a small origin may take over a share and a half, and so go unheard.
 
 ## What only 200,000 showed
 
