@@ -144,11 +144,7 @@ func TestAnIntroductionMustComeFromATrackerAndEchoTheNonce(t *testing.T) {
 }
 
 func TestTwoParentsCannotMakeAViewerSkipWhatIsYetToBeMade(t *testing.T) {
-	var all []mesh.Addr
-	for i := range mesh.Addr(12) {
-		all = append(all, script.Crowd+i)
-	}
-	v := watching(t, all...)
+	v := watching(t, crowd(12)...)
 	v.offAir = v.Now
 	v.run(2 * time.Second)
 	made := v.live().Seq

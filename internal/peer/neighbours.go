@@ -178,6 +178,18 @@ func (p *Peer) mostCrowdedParent() (worst *parent) {
 	return worst
 }
 
+// leastWantedParent returns the first to part with, or nil. Liars are often fast, so going
+// by share alone, a viewer would in time be left with nobody else.
+func (p *Peer) leastWantedParent(now mesh.Time) *parent {
+	worst := p.mostCrowdedParent()
+	for i := range members(p.parents.discredited(now)) {
+		if q := &p.parents.all[i]; q.addr != mesh.Origin {
+			worst = q
+		}
+	}
+	return worst
+}
+
 // findParents dials until the viewer has, or soon will have, the parents it needs.
 func (p *Peer) findParents(now mesh.Time) {
 	if via := p.parents.originVia; via != 0 && now >= p.parents.originNext {
@@ -230,8 +242,8 @@ func (p *Peer) reviewNeighbours(now mesh.Time) {
 	}
 }
 
-// reviewParents parts with those that are gone or failing, and with the most
-// crowded if there are more than enough.
+// reviewParents parts with those that are gone or failing, and with the least
+// wanted if there are more than enough.
 func (p *Peer) reviewParents(now mesh.Time) {
 	settled := 0
 	for i := range p.parents.each() {
@@ -267,7 +279,7 @@ func (p *Peer) reviewParents(now mesh.Time) {
 	}
 	// A queued viewer's few parents may all underrate the supply, so it keeps changing them.
 	restless := p.tide.aim == 0 && p.parentsShort() == 0 && p.rng.Float64() < upkeep.Seconds()/restlessness.Seconds()
-	if worst := p.mostCrowdedParent(); (settled > p.parents.wanted || restless) && worst != nil {
+	if worst := p.leastWantedParent(now); (settled > p.parents.wanted || restless) && worst != nil {
 		p.unsubscribe(now, worst.addr)
 	}
 }

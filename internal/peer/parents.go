@@ -32,7 +32,6 @@ type parent struct {
 	offered     mesh.Time // when it last advertised a block
 	fetched     int64     // the bytes that the viewer had fetched by then
 	told        mesh.Time // when it was last sent a Request or Subscribe
-	passedOver  mesh.Time // when it was found to have left a manifest unsent
 	discredited mesh.Time // until when its slowness is put down to itself
 	toldAim     int
 	ready       mesh.Time // when it expects to have emptied its queue

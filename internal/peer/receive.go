@@ -11,13 +11,7 @@ import (
 	"layermesh/internal/wire"
 )
 
-// lossDelay is longer, beyond two round trips, than lost packets would hold up a manifest.
-const lossDelay = time.Second
-
-var (
-	errBadBlock = errors.New("block does not match its manifest")
-	errWithheld = errors.New("manifests offered and withheld")
-)
+var errBadBlock = errors.New("block does not match its manifest")
 
 func (p *Peer) onAdvert(now mesh.Time, i int, f mesh.Frame) error {
 	m, q := &p.advert, &p.parents.all[i]
@@ -110,9 +104,6 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 		return p.onManifest(now, m.Seq, f.Body)
 	}
 
-	if asked && p.withholds(now, r) {
-		return errWithheld
-	}
 	if asked && r.at >= q.subscribed {
 		q.earned++
 	}
@@ -137,22 +128,6 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	p.news.gained(bits.OnesCount32(p.window.at(m.Seq).holders[m.Piece]))
 	q.delivered, q.failures = q.delivered+1, 0
 	return nil
-}
-
-// withholds reports whether a parent that has just sent a block is sitting on manifests,
-// which would make the viewer's own uplink look choked. They are sent or refused at once,
-// so one asked for long before that block has been passed over. An outage can do that
-// once, but not soon again to a request made since.
-func (p *Peer) withholds(now mesh.Time, block request) bool {
-	q := &p.parents.all[block.parent]
-	if q.addr == mesh.Origin || !slices.ContainsFunc(p.open, func(r request) bool {
-		return r.parent == block.parent && r.Piece == stream.ManifestPiece && r.at > q.passedOver && block.at-r.at > lossDelay+2*q.rtt
-	}) {
-		return false
-	}
-	again := q.passedOver > 0 && now-q.passedOver < disgrace
-	q.passedOver = now
-	return again
 }
 
 func (p *Peer) onManifest(now mesh.Time, seq uint32, raw []byte) error {

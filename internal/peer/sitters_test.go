@@ -14,6 +14,13 @@ import (
 	"layermesh/internal/wire"
 )
 
+func crowd(n mesh.Addr) (addrs []mesh.Addr) {
+	for i := range n {
+		addrs = append(addrs, script.Crowd+i)
+	}
+	return addrs
+}
+
 func blocksOnly(seg stream.Segment, piece int) []byte {
 	if piece == stream.ManifestPiece {
 		return nil
@@ -50,45 +57,42 @@ func (v *viewer) refuseManifests(from mesh.Addr, wait time.Duration) (catchUp fu
 	}
 }
 
-func TestAParentThatServesBlocksButSitsOnManifestsIsShunned(t *testing.T) {
-	for _, junk := range []bool{false, true} {
-		v := watching(t, ann, bob, cat, dan, eve)
-		v.parent(eve).serve = blocksOnly
-		for range 80 { // the 8 s that a segment lives
-			if v.tease(eve); junk {
-				v.GiveAs(eve, wire.Ref{Seq: 1}, []byte{0})
+func TestOneSitterCostsNoPictureAndCannotShutTheViewersDoor(t *testing.T) {
+	for name, trick := range map[string]func(*viewer) func(){
+		"silent":         func(*viewer) func() { return func() {} },
+		"sending junk":   func(v *viewer) func() { return func() { v.GiveAs(eve, wire.Ref{Seq: 1}, []byte{0}) } },
+		"slow to refuse": func(v *viewer) func() { return v.refuseManifests(eve, 900*time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := watching(t, ann, bob, cat, dan, eve)
+			v.parent(eve).serve = blocksOnly
+			play, upload := trick(v), v.Stats().Upload
+			for tenths := range 600 {
+				v.tease(eve)
+				if play(); tenths >= 40 && v.Bars(v.Now, script.Crowd) {
+					t.Fatalf("a stranger was barred after %d tenths of a second", tenths)
+				}
 			}
-		}
-		if v.wantUnbroken(); !v.shuns(eve) || v.Bars(v.Now, script.Crowd) {
-			t.Errorf("with junk: %v; eve is shunned: %v; a stranger is barred: %v", junk, v.shuns(eve), v.Bars(v.Now, script.Crowd))
-		}
+			if v.wantUnbroken(); v.Stats().Upload < upload {
+				t.Errorf("its upload fell from %.0f to %.0f", upload, v.Stats().Upload)
+			}
+		})
 	}
 }
 
-func TestAParentWhoseManifestsAreLostAMinuteApartIsNotShunned(t *testing.T) {
-	v := watching(t, ann, bob, eve)
-	v.parent(eve).serve = blocksOnly
-	v.parent(eve).holds = func(stream.Segment) stream.Set { return everything &^ stream.Only(stream.ManifestPiece) }
-	for range 3 {
-		v.tease(eve)
-		v.run(time.Minute)
+func TestAViewerWithAParentTooManyPartsWithASitterThoughItIsTheFastest(t *testing.T) {
+	v := watching(t, crowd(17)...)
+	sitter := v.parents[slices.IndexFunc(v.parents, func(q *parent) bool { return q.subscribed })]
+	sitter.serve, sitter.report = blocksOnly, func(r *wire.Report) { r.Share *= 2 }
+	for range 20 {
+		v.tease(sitter.addr)
 	}
-	if v.shuns(eve) {
-		t.Error("eve is shunned")
+	v.cover = 3 // which calls for fewer parents
+	for range 50 {
+		v.tease(sitter.addr)
 	}
-}
-
-func TestAParentThatIsSlowToRefuseManifestsCannotShutTheViewersDoor(t *testing.T) {
-	v := watching(t, ann, bob, cat, dan, eve)
-	catchUp, barred := v.refuseManifests(eve, 900*time.Millisecond), 0
-	for range 600 {
-		v.tease(eve)
-		if catchUp(); v.Bars(v.Now, script.Crowd) {
-			barred++
-		}
-	}
-	if v.wantUnbroken(); barred > 30 {
-		t.Errorf("strangers were barred for %d tenths of a second in a minute", barred)
+	if sitter.subscribed {
+		t.Errorf("it is still among the viewer's %d parents", v.Stats().Parents)
 	}
 }
 
@@ -114,11 +118,7 @@ func TestAParentThatRefusesManifestsIsNotAskedAgainWhileAnotherHasThem(t *testin
 // They all turn at once, so only a tracker can show that the viewer's uplink is not to blame.
 func TestAViewerWhoseParentsAllSitOnManifestsLosesLessThanADelay(t *testing.T) {
 	for phase := range time.Duration(10) {
-		var sitters []mesh.Addr
-		for i := range mesh.Addr(8) {
-			sitters = append(sitters, script.Crowd+i)
-		}
-		v := watching(t, sitters...)
+		v := watching(t, crowd(8)...)
 		v.run(phase * 300 * time.Millisecond)
 		for _, q := range v.parents {
 			q.serve = blocksOnly
