@@ -95,6 +95,7 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 		switch {
 		case seen > r.at+abandonAfter:
 			q.earned-- // the request may yet arrive, and count against the limit
+			q.owing = now + p.window.format.Delay
 			p.closeRequest(r.parent, r.Ref)
 		case seen > r.overdue || q.quiet(now):
 			if !r.failed && !p.choked(now) {

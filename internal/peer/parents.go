@@ -33,6 +33,7 @@ type parent struct {
 	fetched     int64     // the bytes that the viewer had fetched by then
 	told        mesh.Time // when it was last sent a Request or Subscribe
 	discredited mesh.Time // until when its slowness is put down to itself
+	owing       mesh.Time // until when a request of it may repeat one that was abandoned
 	toldAim     int
 	ready       mesh.Time // when it expects to have emptied its queue
 	rtt         time.Duration

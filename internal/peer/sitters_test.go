@@ -81,17 +81,26 @@ func TestOneSitterCostsNoPictureAndCannotShutTheViewersDoor(t *testing.T) {
 }
 
 func TestAViewerWithAParentTooManyPartsWithASitterThoughItIsTheFastest(t *testing.T) {
-	v := watching(t, crowd(17)...)
-	sitter := v.parents[slices.IndexFunc(v.parents, func(q *parent) bool { return q.subscribed })]
-	sitter.serve, sitter.report = blocksOnly, func(r *wire.Report) { r.Share *= 2 }
-	for range 20 {
-		v.tease(sitter.addr)
+	v := newViewer(t, crowd(7)...)
+	for i, q := range v.parents { // each has blocks that the others lack, and so is seen to serve
+		q.holds = func(seg stream.Segment) stream.Set {
+			if int(seg.Seq)%7 == i {
+				return everything
+			}
+			return 0
+		}
 	}
-	v.cover = 3 // which calls for fewer parents
-	for range 50 {
+	v.join(10).run(20 * time.Second)
+	sitter := v.parents[3]
+	sitter.report = func(r *wire.Report) { r.Share *= 2 }
+	catchUp := v.refuseManifests(sitter.addr, 0)
+	v.parents = append(v.parents, newViewer(t, ann).parents...)
+	v.Say(ann, &wire.Invite{Stream: v.show.Tag(), Share: 1e6})
+	for range 30 {
 		v.tease(sitter.addr)
+		catchUp()
 	}
-	if sitter.subscribed {
+	if !v.Told(sitter.addr, wire.KindUnsubscribe) || v.Stats().Parents != 7 {
 		t.Errorf("it is still among the viewer's %d parents", v.Stats().Parents)
 	}
 }
