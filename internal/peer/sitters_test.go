@@ -80,28 +80,22 @@ func TestOneSitterCostsNoPictureAndCannotShutTheViewersDoor(t *testing.T) {
 	}
 }
 
-func TestAViewerWithAParentTooManyPartsWithASitterThoughItIsTheFastest(t *testing.T) {
-	v := newViewer(t, crowd(7)...)
-	for i, q := range v.parents { // each has blocks that the others lack, and so is seen to serve
-		q.holds = func(seg stream.Segment) stream.Set {
-			if int(seg.Seq)%7 == i {
-				return everything
-			}
-			return 0
-		}
-	}
-	v.join(10).run(20 * time.Second)
-	sitter := v.parents[3]
-	sitter.report = func(r *wire.Report) { r.Share *= 2 }
-	catchUp := v.refuseManifests(sitter.addr, 0)
-	v.parents = append(v.parents, newViewer(t, ann).parents...)
-	v.Say(ann, &wire.Invite{Stream: v.show.Tag(), Share: 1e6})
-	for range 30 {
-		v.tease(sitter.addr)
+func TestAViewerWithAParentTooManyPartsWithASitterThoughItsShareIsTheLargest(t *testing.T) {
+	v := watching(t, eve, ann)
+	v.parent(eve).report = func(r *wire.Report) { r.Share *= 2 }
+	v.parent(eve).holds = func(stream.Segment) stream.Set { return everything &^ stream.Only(stream.ManifestPiece) }
+	catchUp := v.refuseManifests(eve, 0)
+	for i, q := range newViewer(t, crowd(8)...).parents {
+		q.report = func(r *wire.Report) { r.Upload *= float64(2 + i) } // each is the quickest yet, and so is tried
+		v.parents = append(v.parents, q)
+		v.Say(q.addr, &wire.Invite{Stream: v.show.Tag(), Share: 1e6})
+		v.tease(eve)
+		v.run(200 * time.Millisecond)
 		catchUp()
+		v.run(2 * time.Second)
 	}
-	if !v.Told(sitter.addr, wire.KindUnsubscribe) || v.Stats().Parents != 7 {
-		t.Errorf("it is still among the viewer's %d parents", v.Stats().Parents)
+	if !v.Told(eve, wire.KindUnsubscribe) {
+		t.Errorf("eve is still among the viewer's %d parents", v.Stats().Parents)
 	}
 }
 
