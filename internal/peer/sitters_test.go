@@ -81,8 +81,9 @@ func TestOneSitterCostsNoPictureAndCannotShutTheViewersDoor(t *testing.T) {
 }
 
 func TestAViewerWithAParentTooManyPartsWithASitterThoughItsShareIsTheLargest(t *testing.T) {
-	v := watching(t, eve, ann)
-	v.parent(eve).report = func(r *wire.Report) { r.Share *= 2 }
+	v := newViewer(t, eve, ann)
+	v.parent(eve).report = func(r *wire.Report) { r.Upload, r.Share = 1.5*r.Upload, 2*r.Share }
+	v.join(10).run(20 * time.Second)
 	v.parent(eve).holds = func(stream.Segment) stream.Set { return everything &^ stream.Only(stream.ManifestPiece) }
 	catchUp := v.refuseManifests(eve, 0)
 	for i, q := range newViewer(t, crowd(8)...).parents {
