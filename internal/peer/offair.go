@@ -31,8 +31,8 @@ const (
 	onAir   belief = iota // it is not overdue
 	asking                // it is, and an answer may yet come
 	paused                // a Hello got out since, and no tracker named it
-	cutOff                // others are heard but do not answer, so it is taken to be made, and is skipped when due
-	unknown               // nobody is heard, or nobody answers and there is no timetable left to skip by
+	cutOff                // nobody answers, so it is taken to be made, and is skipped when due
+	unknown               // nobody answers, and there is no timetable to skip by
 )
 
 // inquiry is the evidence for a belief.
@@ -127,13 +127,13 @@ func (p *Peer) noticeFreeze(now mesh.Time) {
 	}
 }
 
-// noticeSilence goes by what comes in. A viewer that hears nobody at all has lost its link,
-// or the origin that was all it had. It cannot know what is made meanwhile, and a skip
-// can be reported late but never taken back. One that knew itself to be choked or left
-// behind has a likelier reason for being alone, and keeps to the timetable.
+// noticeSilence goes by what comes in. A viewer that has only ever been fed by the origin, and
+// hears nobody, has probably lost it. It cannot know what is made meanwhile, and a skip can be
+// reported late but never taken back. Any other, or one that knew itself to be choked or
+// left behind, has a likelier reason for the silence, and keeps to the timetable.
 func (p *Peer) noticeSilence(now mesh.Time) {
 	failing := max(p.choke.until, p.choke.suspected) > p.playout.fedAt || p.possible(p.intro.newest)
-	if now-p.inquiry.heard > goneAfter && !failing {
+	if now-p.inquiry.heard > goneAfter && !failing && p.stats.FromPeers == 0 {
 		p.inquiry.deaf = now
 	}
 }

@@ -484,29 +484,27 @@ func (v *viewer) hearNothing(d time.Duration) {
 	v.Hear = v.answer
 }
 
-func TestAViewerThatHearsNobodyAsAPauseBeginsLosesNothingThatFollows(t *testing.T) {
-	for _, parents := range [][]mesh.Addr{{mesh.Origin}, {ann, bob}} {
-		for _, noTracker := range []bool{false, true} {
-			for _, heard := range []time.Duration{2 * time.Second, 3 * time.Second, 6 * time.Second} {
-				for silence := 12 * time.Second; silence < 50*time.Second; silence += 9 * time.Second {
-					v := watching(t, parents...)
-					v.offAir, v.noTracker = v.Now, noTracker
-					old := v.live().Seq
-					v.run(heard)
-					v.hearNothing(silence)
-					if v.last > old {
-						t.Fatalf("with parents %v, it skipped %d that are yet to be made", parents, v.last-old)
-					}
-					v.wantState(mesh.Queued)
-					v.choke(2 * time.Second) // it hears its parents again before anyone answers
-					v.noTracker = false
-					v.run(10 * time.Second)
-					v.wantState(mesh.OffAir)
-					v.show.First -= v.show.Live(v.Now) - (old + 1)
-					v.offAir = 0
-					if v.run(20 * time.Second); v.last <= old || slices.Contains(v.picture, '0') {
-						t.Errorf("with parents %v, silent for %v from %v into the pause, it played %q", parents, silence, heard, v.picture)
-					}
+func TestAViewerWhoseOnlyParentIsAnOriginThatDiesLosesNothingThatFollows(t *testing.T) {
+	for _, noTracker := range []bool{false, true} {
+		for _, heard := range []time.Duration{2 * time.Second, 3 * time.Second, 6 * time.Second} {
+			for silence := 12 * time.Second; silence < 50*time.Second; silence += 9 * time.Second {
+				v := watching(t, mesh.Origin)
+				v.offAir, v.noTracker = v.Now, noTracker
+				old := v.live().Seq
+				v.run(heard)
+				v.hearNothing(silence)
+				if v.last > old {
+					t.Fatalf("it skipped %d that are yet to be made", v.last-old)
+				}
+				v.wantState(mesh.Queued)
+				v.choke(2 * time.Second) // it hears its parents again before anyone answers
+				v.noTracker = false
+				v.run(10 * time.Second)
+				v.wantState(mesh.OffAir)
+				v.show.First -= v.show.Live(v.Now) - (old + 1)
+				v.offAir = 0
+				if v.run(20 * time.Second); v.last <= old || slices.Contains(v.picture, '0') {
+					t.Errorf("silent for %v from %v into the pause, it played %q", silence, heard, v.picture)
 				}
 			}
 		}
