@@ -36,6 +36,7 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 | [needs](needs.md) | Why does it ask the viewers that it feeds what they lack? |
 | [places](places.md) | Who gets to be one of those viewers? |
 | [price-of-priority](price-of-priority.md) | What stops a viewer that asks for everything, at top priority? |
+| [sitters](sitters.md) | How does a viewer tell parents who keep back manifests from an uplink of its own that is choked? |
 
 ## Bad networks
 
