@@ -511,9 +511,16 @@ func TestAViewerWhoseOnlyParentIsAnOriginThatDiesLosesNothingThatFollows(t *test
 	}
 }
 
+// Its download may have dwindled to nothing, and then it owes every skip on time.
+func TestAViewerThatOthersHaveFedGoesOnReportingSkipsWhenItHearsNobody(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.parent(ann).gone, v.parent(bob).gone, v.Hear = true, true, nil
+	v.wantEverySkipOnTime(25 * time.Second)
+}
+
 func TestAViewerThatHeardNobodyOnAirReportsInTimeWhatIsMadeOnceItHearsAgain(t *testing.T) {
 	for _, answered := range []bool{false, true} {
-		v := watching(t, ann, bob)
+		v := watching(t, mesh.Origin)
 		v.strand()
 		v.hearNothing(15 * time.Second)
 		if v.wantState(mesh.Queued); !answered {
@@ -533,13 +540,15 @@ func TestAViewerThatWasFailingBeforeAllFellSilentGoesOnReportingSkips(t *testing
 		"left behind": func(v *viewer) { v.strand(); v.run(6 * time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			v := watching(t, ann, bob, cat, dan)
-			fail(v)
-			for _, q := range v.parents {
-				q.gone = true
+			for _, parents := range [][]mesh.Addr{{mesh.Origin}, {ann, bob, cat, dan}} {
+				v := watching(t, parents...)
+				fail(v)
+				for _, q := range v.parents {
+					q.gone = true
+				}
+				v.Hear = nil
+				v.wantEverySkipOnTime(20 * time.Second)
 			}
-			v.Hear = nil
-			v.wantEverySkipOnTime(20 * time.Second)
 		})
 	}
 }
