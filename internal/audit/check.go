@@ -21,9 +21,10 @@ const (
 	timetable   = "7 due times stay in place"
 	carriesOn   = "8 processes carry on, under the same link"
 	pauses      = "9 a pause is told as one, and costs no video"
+	toldTruly   = "10 a viewer is told the state that it is in"
 )
 
-var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses}
+var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses, toldTruly}
 
 // verdict is what a record shows.
 type verdict struct {

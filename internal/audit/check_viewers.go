@@ -47,15 +47,17 @@ func (c *checker) checkViewers() {
 
 // checkPlays checks what no fault excuses, and returns the viewer's reports by number.
 func (c *checker) checkPlays(v *node, byHash map[string]event) map[int]event {
-	reports, last := map[int]event{}, 0
+	reports, last, state := map[int]event{}, 0, "joining"
 	for _, e := range v.said {
-		if e.Kind != played {
+		if e.Kind == told {
+			state = e.Text
 			continue
 		}
 		c.expect(inOrder, last == 0 || e.Seq == last+1, e.At, "%s reported %d after %d", v.name, e.Seq, last)
 		if reports[e.Seq], last = e, e.Seq; e.Layers == 0 {
 			continue
 		}
+		c.expect(toldTruly, state == "playing" || state == "base_only", e.At, "%s played %d, and was %s", v.name, e.Seq, state)
 		is := byHash[e.Text]
 		if _, ok := c.numbered[e.Seq]; !ok { // it was signed, but its encoder died before hearing so
 			c.numbered[e.Seq] = event{ID: is.ID, Due: e.Due}
@@ -98,6 +100,9 @@ func (c *checker) checkService(v *node, reports map[int]event) (t tally) {
 			c.expect(onTime, reported && report.At <= a.Due+reportMs || cannotKnow && (state == "off_air" || state == "queued"),
 				a.Due, "%s had said nothing of %d a second after it was due, and was %s", v.name, a.Seq, state)
 		}
+		if v.stranded.within(a.ready, a.Due) == a.Due-a.ready && c.onAir(a) {
+			c.expect(toldTruly, v.state(a.Due) != "off_air", a.Due, "%s could reach a tracker, and was off_air when %d was due", v.name, a.Seq)
+		}
 		if !reachable || a.ready < v.joined {
 			dark = 0
 			continue
@@ -132,9 +137,15 @@ func (c *checker) beforePause(a *ack) bool { return c.unfed.within(0, a.ready) =
 
 // checkPauses checks that once the last segment has been played, and until the feed
 // returns, each viewer that has had time to ask says that the broadcast is off air.
+// One that arrives meanwhile is not told to wait for room while it finds that out.
 func (c *checker) checkPauses() {
 	for _, pause := range c.unfed {
 		for _, v := range c.viewers {
+			for _, e := range v.said {
+				if e.Kind == told && v.joined > pause.from && e.At < pause.to {
+					c.expect(toldTruly, e.Text != "queued", e.At, "%s arrived in a pause, and was queued", v.name)
+				}
+			}
 			for at := pause.from + delayMs + segmentMs + reportMs; at < min(pause.to, v.left); at += segmentMs / 4 {
 				if at > v.joined+joinMs && v.absent.within(at-2*reportMs, at) == 0 {
 					c.expect(pauses, v.state(at) == "off_air", at, "%s was %s in a pause", v.name, v.state(at))

@@ -20,6 +20,7 @@ type forgery struct {
 const witness = "v08.1"
 
 func pictureSeen(e *event) bool { return e.Node == witness && e.Seq > 5 && e.Layers > 0 }
+func toldPlaying(e *event) bool { return e.Node == witness && e.Text == "playing" }
 func thirdAck(e *event) bool    { return e.Seq == 3 }
 func always(*event) bool        { return true }
 
@@ -39,6 +40,7 @@ var forgeries = []forgery{
 	{"a broken rule accepted", answers, probed, 1, func(e *event) bool { return e.Want == 409 }, func(e *event) { e.Status = 200 }},
 	{"an uneven due time", timetable, answered, 1, thirdAck, func(e *event) { e.Due += 5 * slewMs }},
 	{"a skip of what was yet to be made", pauses, played, 1, pictureSeen, func(e *event) { e.At, e.Layers = e.Due-2*delayMs, 0 }},
+	{"a picture for one who is queued", toldTruly, told, 1, toldPlaying, func(e *event) { e.Text = "queued" }},
 	{"a crash", carriesOn, killed, 1, always, func(e *event) { e.Kind = died }},
 }
 
