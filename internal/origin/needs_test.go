@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/script"
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
 	"layermesh/internal/wire"
@@ -54,6 +55,27 @@ func TestOneChildIsSentALateBaseButCannotCallForOtherLayers(t *testing.T) {
 	}
 	if sent == 0 || sent&^m.Upto(1) != 0 {
 		t.Errorf("it was sent %b, of which %b is the base", sent, m.Upto(1))
+	}
+}
+
+func TestGreedyChildrensWordDoesNotMakeABlockSeemLost(t *testing.T) {
+	for _, greedy := range []bool{false, true} {
+		s := newStudio(t, 2)
+		crowd, seq := s.crowd(12), s.show.First+5
+		s.run(7500 * time.Millisecond)
+		top := s.show.Segment(seq).Manifest.Pieces() - 1
+		block := wire.Ref{Seq: seq, Piece: top}
+		needy := s.without(block, crowd)[:8]
+		for _, child := range needy[:4] { // the other four are too few
+			for piece := 1; greedy && piece <= top; piece++ {
+				s.Say(child, script.Ask(seq, 0, piece, piece))
+			}
+		}
+		s.need(seq, stream.Only(top), needy...)
+		s.run(2 * time.Second)
+		if sent := len(s.without(block, needy)) < len(needy); sent == greedy {
+			t.Errorf("half of the needy were greedy: %v; any was sent the block: %v", greedy, sent)
+		}
 	}
 }
 
