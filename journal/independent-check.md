@@ -2,18 +2,19 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in five minutes.
 
-**The latest run, at 1cfe22e, passed: every promise checked holds, and 5 of 6,899 segments owed were missed.** It was made once, by someone
-who wrote none of the product. The seven runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
+**The latest run, at 76b3a97, passed: every promise checked holds, and 6 of 6,787 segments owed were missed.** It was made once, by someone
+who wrote none of the product. The nine runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
 two were told the wrong state (O). Both are fixed.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
-it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these. AA was tried at 1cfe22e; Y and Z at 17fc90c; W and X at aeaf719; N, P and T at 8d1a883, by the one who mended them; and the rest at 7e84d29:
+it. Up to d8a65ed the third promise was broken (findings C and E). Scripts and simulations, which try what the audit does not, leave these. AA and AB were tried at 76b3a97; Y and Z at 17fc90c; W and X at aeaf719; N, P and T at 8d1a883, by the one who mended them; and the rest at 7e84d29:
 
-- **Partly fixed: one viewer in ten sitting on manifests breaks the third promise** for up to 7 in 900, some of whom lose most of a minute. Such a parent is now shunned, but not once it has helped to surround a viewer, and a small change to the lie escapes the rule (AA).
+- **Mostly fixed:** parents who sit on manifests took the picture from up to 7 viewers in 900 (AA). [They are now discredited](sitters.md), and in our 16 simulations nobody fell under 99%. A viewer whose parents all turn at once still loses some segments.
+- **Fixed, but for a viewer that only the origin has fed:** one whose download had all but failed reported its skips late (AB).
 - **Not fixed:** at a small origin, false Needs can unseat the children who have served longest (Z).
-- **Partly fixed:** false Needs for the late base still pay, and at a small origin can cost everyone a base block (S and Y).
+- **Partly fixed:** false Needs for the late base still pay, and at a small origin a majority of liars can delay a base block (S and Y).
 - **Partly fixed:** reconnecting [no longer buys a turn at the origin](places.md), though a new address does. Recovery is still slow when 99% of an audience vanishes (X).
-- **Fixed, but for [what cannot be known](off-air.md#what-cannot-be-known):** a viewer whose every round trip is longer than a segment can still play early or late (N). One that sleeps into a pause loses what follows if nobody answers it for about a delay (P). A [later change](off-air.md#silence), not checked here, spares one that hears nobody at all.
+- **Fixed, but for [what cannot be known](off-air.md#what-cannot-be-known):** a viewer whose every round trip is longer than a segment can still play early or late (N). One that sleeps into a pause loses what follows if nobody answers it for about a delay (P). A [later change](off-air.md#silence) spares one that had only the origin, and hears nobody at all.
 - Distant viewers' taking themselves for choked (I) is mostly fixed in simulation, and **has not been rechecked on real processes**.
 
 Findings Q, R, T, U and V are fixed. So is W, except in a tight mesh, where it is the lesser loss.
@@ -31,9 +32,11 @@ Findings Q, R, T, U and V are fixed. So is W, except in a tight mesh, where it i
 | 7 | Due times are even to 0.2%, and stay in place through an outage. | ingest | Each is compared with the last, and with when the segment was ready. |
 | 8 | The origin resumes under the same link, resumes by itself when space is freed, and exits 0 on SIGTERM. | operating | No process ends unasked, and an able origin accepts a segment within 10 s. |
 | 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`. |
+| 10 | A viewer is told the state that it is in. | lab, protocol, [off-air](off-air.md#arriving-in-a-pause) | A picture comes only in `playing` or `base_only`. One that can reach only a tracker is never `off_air` while the broadcast goes on. One that arrives in a pause is not `queued` during it. |
 
-Rows 1 to 5 are the README's five. The faults below test the rest: killing, pausing, cutting off or restarting a node may cost time,
-never a right answer. Row 4 allows the one gap that the README owns to: in runs 22 and 23 the numbering skipped 3, 7 and 3, at the three restarts that lost both disk and receipt.
+Rows 1 to 5 are the README's five. The README says that the third takes about 1.26 times the base's rate, and the audit owes it from 1.25. The faults below test the rest: killing, pausing, cutting off or restarting a node may cost time,
+never a right answer. Row 4 allows the one gap that the README owns to: in run 25 the numbering skipped 3, 7 and 5, at the three restarts that lost both disk and receipt.
+Row 2 is looser than the README's "never stalls": a viewer that is cut off may report its skips late, as the README's limits admit.
 
 ### Promised, but not checked by the audit
 
@@ -45,10 +48,13 @@ never a right answer. Row 4 allows the one gap that the README owns to: in runs 
 | The dashboard and metrics need a token through a proxy; metrics and ingest are not on the public port. | operating | Tried by hand: 401 and 404. |
 | One who is queued is let in as room returns. | README | Only indirectly: 20 s after the cover passes 1.25, a queued viewer's segments count as missed. |
 | No input crashes a node or grows it without bound. | security | We read the core's changes from 3545051 to dbcc816, and fuzzed viewer, origin, tracker and wire for a minute each. Neither found a panic, a table without a bound, or a wrong byte. |
-| A hostile minority costs quality, not the picture; and each listed defence. | security | The authors' tests. Reading found two that did not hold (G and H), and a minority that sits on manifests does cost a few the picture (AA). |
+| A hostile minority costs quality, not the picture; and each listed defence. | security | The authors' tests. Reading found two that did not hold (G and H), and a minority that sat on manifests cost a few the picture until [that was mended](sitters.md) (AA). |
 | It works through NATs, delay and loss, and keeps to its upload. | transport, operating | `make test-netns` and the lab. The audit has none of these; see I. |
 | A viewer that is unsure of the time shows nothing for four answers, six round trips and 8 s, and then takes its path to be even. | README, protocol | Scripts; see N. This replaces the promise that no passing slowness of a tracker makes a picture early, **which no longer holds**. The audit freezes one twice, but its record does not show whether a Hello waited. |
-| A viewer skips, waits or says `off_air` by one of five beliefs, and after a freeze may put off skips for a delay. | protocol | Row 9 and the stranded viewers try the usual cases. The rest are scripts; see P and T. |
+| A viewer skips, waits or says `off_air` by one of five beliefs, and after a freeze, or a silence with only the origin for a parent, may put off skips for a delay. | protocol | Rows 9 and 10 try the usual cases. The rest are scripts; see P, T and AB. |
+| A parent that is slow over manifests, or refuses them, is discredited, and is the first to go. | security, protocol | Scripts and simulations; see AA. The audit has no liars. |
+| A viewer that can find no path, or whose browser hides its addresses, is told so. | operating | A test of `transport`, which fails without the change. The audit has no browsers. |
+| A first picture usually takes about 2 s, and 8 s in a mesh that barely carries the base. | README, operating | The lab. The audit owes the base only from 10 s after a viewer arrives. |
 | A tracker is not believed about a segment that cannot have been made. | protocol | The authors' riot test; see V. |
 | A false need has no bearing on a block's first copies unless most children are late, and brings no further copy to a child that takes over one and a half shares. | security | Scripts; see R, S and Y. The audit's viewers speak version 3, but none lies, and its record does not hold Needs. |
 | Half of the origin's places go by length of service, and an address has one turn in a round. | security, architecture | Scripts; see Z. The audit has no liars, and too few viewers for a round to take any time. |
@@ -56,7 +62,7 @@ never a right answer. Row 4 allows the one gap that the README owns to: in runs 
 | Any change to a frame takes a new version. | protocol | Subscribe gained a byte in ba1971f, within version 1. That was before the first release; older builds cannot join newer ones. Introduction gained a flag in 26f1253, also within version 1; an older viewer reads it as nine more hours to wait. 7cff15a made it version 2. Needs made it version 3 (1a9747e), and Hello then gained a flag within that version (fcf667f), in what had been padding. |
 | Limits and duties on the wire; renewed certificates; the census; browsers, video and the encoder; the swarm; every figure. | protocol, transport, operating, video, swarm, results | The authors' tests and runs alone. |
 
-The trials by hand were at 22722d7, as was the fuzzing; the viewer was fuzzed again at 84df7ad.
+The trials by hand were at 22722d7, as was the fuzzing; the viewer was fuzzed again at 84df7ad and 046e965. Both tables were last compared with the README, `operating`, `security` and the protocol's duties at 76b3a97.
 
 ## Method
 
@@ -76,7 +82,7 @@ goes into one record, on the audit's clock. [The plan](../internal/audit/plan.go
 | 220 to 246 | The feed pauses. The origin is restarted, a viewer and the tracker are frozen, and a newcomer arrives. |
 | 258 to 302 | For 30 s three viewers can reach only the trackers, and one of those is killed. |
 
-A promise that the record never tests counts as broken. Each run also doctors its own record in sixteen ways, such as one wrong hash or
+A promise that the record never tests counts as broken. Each run also doctors its own record in seventeen ways, such as one wrong hash or
 one picture 101 ms late, and fails unless the checker catches each. Stalls of the audit's own timer are reported, and excuse nothing.
 
 A segment is not owed if the origin was away for over 3 s of its delay, or if its disk was destroyed within 3 s of saving it. The
@@ -112,11 +118,14 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 21 | 974e4ec | All hold, with 4 of 6,902 missed. Every picture came 51 to 253 ms before it was due. A separate script agreed on bytes, order and times. The load was 42 at the start and 68 at the end. |
 | 22 | 17fc90c | Made because the product changed after run 21. All hold, with 3 of 6,824 missed. Every picture came 80 to 255 ms before it was due. In both runs all 51 viewers said `off_air` in the pause, and played the first segment after it. The same script agreed. The load was 43 at the start and 57 at the end. |
 | 23 | 1cfe22e | Made because the product changed again. All hold, with 5 of 6,899 missed. Every picture came 42 to 260 ms before it was due. All 51 viewers said `off_air` in the pause, and played the first segment after it. Nobody was still queued 9 s after room returned. A new script agreed on bytes, order, times and numbering. The load was 42 at the start and 62 at the end. |
+| 24 | 046e965 | All hold, with 2 of 6,841 missed. Every picture came 23 to 254 ms before it was due. This product had finding AB, which the audit cannot show, as it slows no link. The load was 8 at the start and 40 at the end. |
+| 25 | 76b3a97 | Made once, because AB was mended. All hold, with 6 of 6,787 missed. Every picture came 35 to 254 ms before it was due. The load was 31 at the start and 48 at the end. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
 owed. The figures above are from the mended checker. No limit has ever changed, and nor has the plan's first 220 s, but that the origin is now stopped at 230 s.
 The last two acts and row 9 came in 4a3b060. The third promise is judged both with them and without, so they buy no allowance.
+Row 10 was written after run 24, and before run 25 had ended. Both records were held to it afterwards, and both keep it.
 
 ## Findings
 
@@ -273,7 +282,7 @@ Those lose up to 29 segments. It retries less and less often, so a link that is 
 The README owns to the first row. In the second a tracker does answer, but by our reading only the latest Hello's answer counts.
 
 That reading was right. At 2ead1d1 every figure in the table is 0, as is that for a delay of 4 s. Nothing is lost with the link down for 7 s, or answers that take 5 s. With answers that take 7 s,
-2 of the 24 lose up to 4 segments. With no answer for 9 s, which is over the delay, 15 lose up to 29, and [that cannot be helped](off-air.md#what-cannot-be-known) unless it [hears nobody at all](off-air.md#silence).
+2 of the 24 lose up to 4 segments. With no answer for 9 s, which is over the delay, 15 lose up to 29, and [that cannot be helped](off-air.md#what-cannot-be-known) unless it [had only the origin, and hears nobody at all](off-air.md#silence).
 
 We found no stampede or amplification. In the first 15 s of a pause a viewer says 5 Hellos to one tracker, or 12 among eight, and a Probe's answer is its own size and is charged for.
 
@@ -370,7 +379,7 @@ the base, 12 blocks of about 175 had not with 2 s left. In simulations of 1,000 
 **Z. Newcomers can unseat the origin's seniors by slander. Not fixed.** A child's standing falls with doubt, and doubt rests on the others' Needs. In a script, liars took the places that turn over, and claimed to need
 whatever had been offered only to honest children. At an origin of 12 places, the honest fell from 6 to 2 in 210 s if they had served a minute, and to 5 in 300 s if they had served ten. Of 90 places they kept 50 after 300 s.
 
-**AA. One parent can keep a viewer from every handshake. Partly fixed in 1cfe22e; see [below](#the-rule-against-sitting-on-manifests).** It serves blocks, offers the next manifest, and never sends it. That makes it a witness to a choked uplink, over and over. One witness
+**AA. One parent can keep a viewer from every handshake. Partly fixed in 1cfe22e (see [below](#the-rule-against-sitting-on-manifests)), and then in another way: see [sitters.md](sitters.md).** It serves blocks, offers the next manifest, and never sends it. That makes it a witness to a choked uplink, over and over. One witness
 already stopped a viewer from dialling, and since 6b6a2ca it stops it answering too. In a script with five parents, the viewer refused strangers 99% of the time, kept the liar, and played on.
 None of the lab's liars does this, so we had `forge` send no manifests. These are 1,000 viewers of `hostile`'s honest classes, one in ten of them such a liar, for 110 s, on seeds 1 and 2:
 
@@ -399,11 +408,13 @@ The queue reached 540 ms, not 256, and was over 300 ms for 1% of the time at wor
 No test of its own package fails without these: either use of the gauge's `draining`, its two guards against liars, doubt in a child's standing, or any of 6b6a2ca, e347271, cb41364, 7b306cc, 29f5a71 and c710a79.
 We did not try whether the simulated tests notice.
 
-*Since then, by their author and not checked by another reader:* a36cbe6 and be85a1e add a test for each of those but 6b6a2ca, which fails with its fix taken out. The lost base blocks were
+*Since then, by their author, and [checked below](#from-a3909a5-to-76b3a97):* a36cbe6 and be85a1e add a test for each of those but 6b6a2ca, which fails with its fix taken out. The lost base blocks were
 [a fault of the origin's ranking](needs.md#a-base-block-that-liars-have-swallowed), mended in be85a1e and 6761521, and that test now runs 32 seeds, its old one among them, with five, six and seven liars.
 **Y and Z are not fixed.** At be85a1e, 46 liars of 90 still got 0.86 of the young base, and slander still left the honest 3 places of 12 after 300 s.
 
 ## The rule against sitting on manifests
+
+*This rule has since been removed, and [sitters.md](sitters.md) says what took its place.*
 
 1cfe22e, the only change to the product since 17fc90c, shuns a parent that twice sends a block asked for over a second after a manifest that it has left unsent. A new reader checked it. **It restores the
 audience's quality against that liar, but does not mend the third promise (AA).** These are the simulations of AA, one run of each; the skips are honest viewers', in the last minute.
@@ -435,6 +446,37 @@ channels, so blocks can pass a manifest whose packet is lost again and again, th
 
 **Its test is sound, but narrow.** It fails without the rule. A first form, never committed, shunned at one offence: its author measured 0, 0, 0, but it shunned honest parents after an outage. The test of a choked viewer catches that form, and one that counts the same request twice.
 The tests of `peer` all pass with no allowance for loss or distance, or if a manifest never clears an offence.
+
+## From a3909a5 to 76b3a97
+
+A new reader read every change to the product in this span. It found no panic and no wrong byte, and one broken promise.
+
+**AB. A viewer whose download had all but failed reported its skips late. New in 95430c7, and fixed in 76b3a97.** That commit had a viewer that hears nobody for 2.5 s [stop skipping](off-air.md#silence), since it is probably
+cut off. But one behind a very slow download is still connected, and owes its skips. We took `rough` on seed 1 for 90 s, with a ramp of 10 s, and replaced its events with one `throttle` of 25 s at 30 s. These are the violations:
+
+| viewers, and the part throttled | download factor | a3909a5 | 046e965 | with the fix |
+| --- | --- | --- | --- | --- |
+| 150, and 40% | 0.005; 0.003; 0.002 | 0 | **12; 56; 133** | 0 |
+| 60, and 20% | 0.001; 0.0002 | 0 | **38; 148** | 0 |
+| the same, with the upload cut alike | 0.001 | 0 | **140**, up to 21 s late | 0 |
+
+A factor of 0.01 did no harm. The rule now holds only for a viewer that nobody but the origin has fed. By reading, such a viewer can still be misled, though audiences of 1, 2 and 5, all throttled, had no violation.
+The reader proposed the fix and wrote its test, which fails without it. Five other odd scenarios had no violation at a3909a5 or 046e965: long paths, heavy loss, choked uplinks, and crowds with segments of 250 ms and of 4 s.
+
+**AA, again.** We ran the experiment of [sitters.md](sitters.md) on the product of 76b3a97, with seeds 31 and 32, which nobody had tuned on. That is both audiences and every trick but *late*: 16 runs. None had a violation or
+an honest viewer under 99%. The tricks are their author's, and we tried no new one.
+
+We ran the old form of each changed test on the new code, and took each fix out in turn:
+
+| test | verdict |
+| --- | --- |
+| A parent that sits on manifests is shunned (removed) | The old form fails, only because nobody is shunned now. Its replacement is **stricter in what the viewer gets**: it has three tricks, not one, and a stranger must be let in at every moment from 4 s to 60 s, not just at 8 s. It no longer requires that the liar goes, unless there is a parent too many. |
+| The four tests of sitters | Each fails at a3909a5. We took out eleven parts of the new rule, and the tests of `peer` catch nine. "A parent too many" passed without its rule as first committed, and fails without it since b02e585. **Two parts have no test there** or in the explorer's slice: that a discredited witness is withdrawn, and that an answer which may be to an abandoned request is not timed. |
+| False Needs cannot keep the base | Stricter in what it asks: the old story, seed and limit are among its 192 runs, and the old form passes. Only its new stories of seven liars have a looser limit. It passes on 200 other seeds, and fails without either new rule. But **it guards less**: it now passes without doubt, or if a greedy child's needs are counted, since the new rules save the base anyway. Other tests catch the first. None caught the second, so the reader added one. The bound on offers is caught only by the explorer's slice. |
+| A viewer that arrives before the broadcast | As strict. Only its setup moved, the assertions are the same, and the old form passes. It and the new test beside it catch each of the three parts of 2127658 that we took out. |
+| A viewer that hears nobody as a pause begins (76b3a97) | **Eased, and rightly**: it lost its case of a viewer with other viewers for parents, whose reprieve was the cause of AB. The README again owns to that loss. The fix also left two nearby tests short of the rule that they were for, so the reader gave them the origin for a parent. |
+| A poor corner; two parents who lie | The same steps and assertions, in shared helpers. The old forms pass. |
+| New tests of earlier fixes (a36cbe6, be85a1e) | The six of `peer`, the two of the gauge's draining and the one of standing each fail with their fix out. We did not try the gauge's two of liars. |
 
 ## Tests that their own authors had changed
 

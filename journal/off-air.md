@@ -61,7 +61,7 @@ The same change gathered the rules into one function, which gives one of [five b
 
 - Every tracker is silent, the origin is not, and the viewer's parents answer but have had nothing for a whole delay. It says `off_air`, and reports its skips late.
 - No tracker has confirmed a pause, and in its first 30 s neither a tracker nor a parent answers: for 0.6 of a delay as it begins, or a whole delay from the last answered Hello or from waking.
-  It looks just like a choked uplink on air, where skips are owed. It says `queued`, and loses as much of what follows as it skipped. This no longer befalls one that [hears nobody at all](#silence).
+  It looks just like a choked uplink on air, where skips are owed. It says `queued`, and loses as much of what follows as it skipped. This no longer befalls one that [had only the origin, and hears nobody at all](#silence).
 - A tracker confirms a pause, and the viewer is cut off from everyone before the feed returns. It says `queued`, and reports its skips only once it hears again.
 
 And in an audience of many thousands, a viewer asks as seldom as every 30 s once an outage is long, to spare the trackers. If it is then left out when the
@@ -179,20 +179,26 @@ dies with its encoder. It cannot know, but its two mistakes are not alike. A ski
 | Presume for less than 30 s | Only shortens the loss, and leaves a viewer that is choked for longer owing skips. Not built |
 | Do not presume if the origin itself fell silent | Passes a script with the origin for a parent, but still skips 29 when a link goes down |
 | Do not presume if nothing is heard | Passes both |
-| **The same, unless the viewer already knew itself choked or left behind** | Passes both, and keeps the timetable where silence has a likelier cause |
+| The same, unless the viewer already knew itself choked or left behind (95430c7) | Passes both, but **breaks promise 2** for a viewer whose download dwindles; see below |
+| **The same, and only if the origin alone has ever fed it** (76b3a97) | Passes the script with the origin for a parent, and keeps promise 2. Any other viewer whose link goes down as a pause begins still loses what it skips |
 
-The last three were tried in a working tree, and only the last was committed (95430c7). A viewer that has had no frame from anyone for 2.5 s says `queued` when a segment falls due, and skips nothing on a guess
+The third and fourth were tried only in a working tree. A viewer that only the origin has fed, and that has had no frame from anyone for 2.5 s, says `queued` when a segment falls due, and skips nothing on a guess
 until a delay after it hears again. Without that delay, the first advert to come would set off all the skips before a tracker could answer.
 
-The risk is a viewer that is on air and not cut off, but has lost every neighbour while the tracker is too busy to answer: it would report late. We looked for one, and found no violation in any of these:
+**A wrong guess.** At first the rule was for every viewer. We took the risk to be one that is on air and not cut off, but has lost every neighbour while the tracker is too busy to answer, and so
+reports late. We looked for one, and found no violation in any of these:
 
 - `layermesh explore --seeds 2000`, all clean (made before 02923b1 was merged; seeds 1 to 400 again after); and seed 292's scenario, of choked uplinks, under seeds 1 to 100.
 - Eight runs of `fast-exodus`'s audience at 2,000 viewers, in which 80% or 90% crash at once, the fastest or at random. The tracker's `replyShare` was cut to a hundredth, as if for 200,000.
   That is too few viewers to rule out one in a real 200,000.
 
+[A reviewer](independent-check.md#from-a3909a5-to-76b3a97) found a plainer one. Behind a download that has all but failed, one block can take longer than 2.5 s to arrive, so a viewer
+that is still connected hears nothing. It reported skips up to 21 s late. The explorer never cuts a download by more than half, and so could not show it. We kept the rule only
+for the case that called for it, since a broken promise is worse than a known loss. A viewer that only the origin has fed can still be misled in this way.
+
 We also ran one `layermesh watch` on loopback with each build. It joined 2 s before a feed of 15 segments; the origin was then killed for 30 s, and a new feed made 30 more.
 
-| | before (a3909a5) | after |
+| | before (a3909a5) | after (95430c7) |
 | --- | --- | --- |
 | segments played, of the 30 | 6 | 30 |
 | told `queued` before its first picture | for 1 s | no |
