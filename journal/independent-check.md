@@ -471,7 +471,7 @@ We ran the old form of each changed test on the new code, and took each fix out 
 | test | verdict |
 | --- | --- |
 | A parent that sits on manifests is shunned (removed) | The old form fails, only because nobody is shunned now. Its replacement is **stricter in what the viewer gets**: it has three tricks, not one, and a stranger must be let in at every moment from 4 s to 60 s, not just at 8 s. It no longer requires that the liar goes, unless there is a parent too many. |
-| The four tests of sitters | Each fails at a3909a5. We took out eleven parts of the new rule, and the tests of `peer` catch nine. "A parent too many" passed without its rule as first committed, and fails without it since b02e585. **Two parts have no test there** or in the explorer's slice: that a discredited witness is withdrawn, and that an answer which may be to an abandoned request is not timed. |
+| The four tests of sitters | Each fails at a3909a5. We took out eleven parts of the new rule, and the tests of `peer` catch nine. "A parent too many" passed without its rule as first committed, and fails without it since b02e585. The explorer's slice catches neither of the other two. The reader added a test for one, that an answer which may be to an abandoned request is not timed. **The other has no test**: that a witness who is then discredited no longer counts. |
 | False Needs cannot keep the base | Stricter in what it asks: the old story, seed and limit are among its 192 runs, and the old form passes. Only its new stories of seven liars have a looser limit. It passes on 200 other seeds, and fails without either new rule. But **it guards less**: it now passes without doubt, or if a greedy child's needs are counted, since the new rules save the base anyway. Other tests catch the first. None caught the second, so the reader added one. The bound on offers is caught only by the explorer's slice. |
 | A viewer that arrives before the broadcast | As strict. Only its setup moved, the assertions are the same, and the old form passes. It and the new test beside it catch each of the three parts of 2127658 that we took out. |
 | A viewer that hears nobody as a pause begins (76b3a97) | **Eased, and rightly**: it lost its case of a viewer with other viewers for parents, whose reprieve was the cause of AB. The README again owns to that loss. The fix also left two nearby tests short of the rule that they were for, so the reader gave them the origin for a parent. |

@@ -127,3 +127,20 @@ func TestAChokedViewerDoesNotFollowUpAReferralToTheOrigin(t *testing.T) {
 		t.Error("it dialled the origin")
 	}
 }
+
+// A request is abandoned and made again, and the answer to the first then seems a prompt one to the second.
+func TestALateAnswerToAnAbandonedRequestDoesNotEndAChoke(t *testing.T) {
+	const queue = 3500 * time.Millisecond
+	v := watching(t, ann, bob, dan)
+	var held []script.Sent
+	var due []mesh.Time
+	v.Hear = func(f script.Sent) { held, due = append(held, f), append(due, v.Now+queue) }
+	for began := v.Now; v.Now < began+20*time.Second; v.run(50 * time.Millisecond) {
+		for ; len(due) > 0 && due[0] <= v.Now; held, due = held[1:], due[1:] {
+			v.answer(held[0])
+		}
+		if v.Now > began+queue && !v.Bars(v.Now, script.Crowd) {
+			t.Fatalf("it would answer a stranger's handshake after %v", v.Now-began)
+		}
+	}
+}
