@@ -205,20 +205,24 @@ Fewer parents in a slow mesh gained little (43, and 39 and 38 of 108).
 
 ## Where it stands
 
-The goal is 2,000 clean seeds. `layermesh explore` runs the first 2,000, and **they are clean. Other seeds are not**: about one in 500 still misses the base, no fewer than before.
+The goal is 2,000 clean seeds. `layermesh explore` runs the first 2,000, and **they are clean. Other seeds are not**: between one and four in 2,000 still miss the base.
 
 | seeds | | |
 | --- | --- | --- |
-| 1 to 2,000 | **none fails** (151ec4d and 1cfe22e) | the fixes were made against these |
+| 1 to 2,000 | **none fails** (151ec4d, 1cfe22e and 76b3a97) | the fixes were made against these |
 | 16,201 to 18,200 | 4 fail (7b306cc) | all four fail at aeaf719 too |
-| 20,001 to 22,000 | **4 fail** (151ec4d) | run once, last of all |
+| 20,001 to 22,000 | 4 fail (151ec4d) | all four still failed just before 02923b1 |
+| 22,001 to 24,000 | **1 fails** (76b3a97) | run once, last of all; too few to show a gain |
 
-Which seeds fail still changes with any edit, so the first row may not survive the next. None of the eight has a violation.
+Which seeds fail still changes with any edit, so the first row may not survive the next. Seed 122 failed at two trials shortly before 76b3a97, and nothing was done to mend it: its queue
+takes about 30 s to empty once relief has come, and 4 of 30 near copies of it fail, both at a3909a5 and then. None of the nine above has a violation.
 
 - **An uplink cut to between 6 and 17 kbit/s** (16823, 20578, 21000, 21107), where asking for the base takes much of it.
 - **A cover of 2.0 to 2.2, among liars**, after a long outage or in the opening rush (16520, 17721, 21705). Near copies of 9424, 10373 and 14893 fail most times too.
   A crowd's handshakes alone take over a second of the whole audience's upload, about twice what its links need.
 - **Five viewers fed by the origin, one of them a flooder** (17230). The rest fetch four layers and finish one or two.
+- **An origin that can send only 3.4 copies of the base, after a long spell at a cover as low as 0.5** (22413). Whole segments are lost to all 190 viewers
+  until 35 s after relief has come. It fails at a3909a5 too, and we have not traced it.
 
-`make test` runs seeds 1 to 18, and twelve that once failed. Holding the base promise from a cover of
+`make test` runs seeds 1 to 18, and thirteen that once failed. Holding the base promise from a cover of
 1.25, as the README states it, and not from 2, failed 11 of the first 200 seeds and not 4 (at 1f4c172).
