@@ -87,3 +87,17 @@ A pause of the browser may be read as a full downlink, whose estimate recovers s
 
 The surprise was that with five renditions and 20 viewers the rival played less than with sharing switched off. Its viewers share only within a
 rendition, which splits a small audience, but we did not trace the cause.
+
+## The earlier comparison
+
+The whole comparison was first run at 696f424, and the core changed a good deal afterwards. [docs/comparison.md](../docs/comparison.md) has the repeat, at 76b3a97.
+Every earlier run is in that page's history, at a3909a5. These are the medians: Mbps played, and the share of the time with no picture since the first.
+
+| viewers | layermesh, 696f424 | 76b3a97 | five renditions, then | now |
+| --- | --- | --- | --- | --- |
+| 10 | 4.00; 0.00% | 4.00; 0.00% | 4.00; 0.00% | 4.00; 0.01% |
+| 20 | 4.00; 0.00% | 3.63; 0.06% | 2.62; 0.32% | 2.63; 0.53% |
+| 40 | 3.07; 0.09% | 3.35; 0.00% | 1.66; 2.01% | 1.67; 2.15% |
+
+Ours move with the CPU that the browsers get, and the rival's hardly do. At 40, three more runs at 2b1879d, on a quiet host, played 3.43 to 3.77 Mbps with a picture throughout.
+One rehearsal at a3909a5, on seed 104 and partly beside simulations, played 2.65.
