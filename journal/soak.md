@@ -23,6 +23,7 @@ second by 10% and 4 MB for memory, 10% and 4 for open files, 5% for disk, 10 s f
 | ba1971f | 215 s | Tried the verdict. It fails, as it should: the origin's two minutes of history were still filling. |
 | 6ba0279 | 105 minutes | **Passes**, beside simulations that filled the machine. The swarm no longer grew; Chromium gained 25 MB. |
 | 974e4ec | 105 minutes | **Passes**, again on a full machine. The swarm gained 5 MB, and Chromium 16. |
+| 76b3a97 | 105 minutes | **Passes**, beside simulations and the browser comparison. The swarm gained 9 MB, and Chromium 30. One tab skipped 3 segments, and ran out of video 48 times. |
 
 ## What grew, at aaddd30
 
