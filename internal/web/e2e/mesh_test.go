@@ -102,9 +102,15 @@ func TestABrowserResumesAfterTheOriginRestarts(t *testing.T) {
 	b.watch(1)
 
 	o.kill()
-	b.await("the picture to stop", func(v view) bool { return v.lately(1, 0, 0) || v.State == "off_air" })
+	// One that hears nobody at all does not guess at skips. It plays what it has, and says that it must wait.
+	stopped := b.await("the picture to stop", func(v view) bool {
+		return v.lately(1, 0, 0) || v.State == "off_air" || v.State == "queued" && v.Stalls > 0
+	})
 	o.start()
-	b.await("the picture to return", func(v view) bool { return v.lately(2, 1, 3) })
+	b.await("the picture to return", func(v view) bool {
+		playing := v.State == "playing" || v.State == "base_only"
+		return playing && v.Frames > stopped.Frames && len(v.Layers) >= len(stopped.Layers)+2 && v.lately(2, 1, 3)
+	})
 	v := b.watch(2)
 	if t.Logf("layers %v, %.2f s in hand", v.Layers, v.Ahead); v.Ahead > mostInHand {
 		t.Error("it has drifted from live")
