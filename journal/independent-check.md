@@ -480,6 +480,10 @@ We ran the old form of each changed test on the new code, and took each fix out 
 
 ## Tests that their own authors had changed
 
+After 76b3a97, the browser's test of an origin that restarts passed once and then **failed once**. It waited for a skip or `off_air`, but since 95430c7 a viewer alone with a dead origin
+guesses no skips, and says `queued`. A second reader agreed that the test was at fault. Its replacement also accepts `queued`, if the video has run out since the kill, which was
+that reader's condition for calling it as strict. It asks more of the return: new frames, two new segments, and a state that allows a picture.
+
 From cd9d8ff to aeaf719, one test was added, of the tracker's limit; it does not try the ways round it (X). The checker then wrote these two (135b885):
 
 | test | verdict |

@@ -102,9 +102,10 @@ func TestABrowserResumesAfterTheOriginRestarts(t *testing.T) {
 	b.watch(1)
 
 	o.kill()
+	killed := b.look()
 	// One that hears nobody at all does not guess at skips. It plays what it has, and says that it must wait.
 	stopped := b.await("the picture to stop", func(v view) bool {
-		return v.lately(1, 0, 0) || v.State == "off_air" || v.State == "queued" && v.Stalls > 0
+		return v.lately(1, 0, 0) || v.State == "off_air" || v.State == "queued" && v.Stalls > killed.Stalls
 	})
 	o.start()
 	b.await("the picture to return", func(v view) bool {
