@@ -41,6 +41,11 @@ func Tracker(i int) Addr { return FirstTracker + Addr(i) }
 // IsTracker reports whether a names a tracker.
 func (a Addr) IsTracker() bool { return a >= FirstTracker && a < FirstViewer }
 
+// Source names where a node's traffic comes from: an IPv4 address, or an IPv6 /56.
+// Addresses cost nothing to make, and sources do. To the core it is only a key, and
+// zero says that the node shares its source with nobody.
+type Source uint64
+
 // Frame is one encoded message. On the wire it is Head followed by Body.
 //
 // Head is lent for the length of a call, and must be copied to be kept. Body

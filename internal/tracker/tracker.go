@@ -50,6 +50,8 @@ const (
 type Config struct {
 	Stream stream.Identity
 	Upload float64 // bytes a second; 0 for no limit
+	// SourceOf, if set, is asked for the source of a viewer whose frame is being received.
+	SourceOf func(mesh.Addr) mesh.Source
 }
 
 // Tracker is the [mesh.Machine] at a tracker's address.
