@@ -130,7 +130,7 @@ func (p *Peer) burden(now mesh.Time) float64 {
 // that has a picture and is too light to step back, or it would lose every tie, and
 // miss the base in a mesh that has room for it.
 func (p *Peer) deference(now mesh.Time) float64 {
-	burden, watching := p.burden(now), p.playout.started && p.stats.State != mesh.Queued
+	burden, watching := p.burden(now), p.playout.Watching()
 	if p.tide.aim == 0 || watching && burden <= heavyBurden {
 		return 0
 	}
@@ -169,9 +169,9 @@ func (p *Peer) admitted(now mesh.Time) bool {
 		rate := entryRate * math.Pow((min(a.cover, owedCover)-openCover)/(owedCover-openCover), 3) * min(brings, 1)
 		turn := float64(longestTurn) * (1 - brings/paysItsWay) * p.tide.lot * owedCover / a.cover
 		in = now-a.since > leastWait && (in || float64(now-a.fullAt) > turn || chance(rate) && p.tide.late < entryLateness)
-	case (p.stats.State == mesh.Joining || p.stats.State == mesh.Queued) && !p.resuming(now):
+	case p.playout.Waiting(now):
 		// It has no picture yet, so it loses nothing by thinking again.
-		in = in || !chance(withdrawRate*(withdrawCover-a.cover)) && (p.playout.dark < giveUp || p.roomy())
+		in = in || !chance(withdrawRate*(withdrawCover-a.cover)) && (p.playout.Dark() < giveUp || p.roomy())
 	default:
 		// The newest go first, and of them those who bring least.
 		duty := (paysItsWay - brings) * (seniorDuty + p.juniority(now))
@@ -180,7 +180,7 @@ func (p *Peer) admitted(now mesh.Time) bool {
 			rate = shedRate * (shedCover - a.cover)
 		}
 		if a.cover < baseOnlyCover {
-			rate += skipRate * max(p.playout.letDown-forgivenSkips, 0)
+			rate += skipRate * max(p.playout.LetDown()-forgivenSkips, 0)
 		}
 		in = in || !chance(duty*rate)
 	}
@@ -193,7 +193,7 @@ func (p *Peer) admitted(now mesh.Time) bool {
 // stepBack queues a heavy newcomer that has missed a segment, not for the first
 // time. It is served last, so that is the earliest sign that the mesh is overfull.
 func (p *Peer) stepBack(now mesh.Time) {
-	if p.tide.aim > 0 && p.stats.Skipped > 0 && !p.roomy() && p.burden(now) > heavyBurden {
+	if p.tide.aim > 0 && p.playout.Skipped() > 0 && !p.roomy() && p.burden(now) > heavyBurden {
 		p.tide.aim = 0
 		p.changePlaces(now)
 	}
@@ -202,5 +202,5 @@ func (p *Peer) stepBack(now mesh.Time) {
 // changePlaces notes that the viewer has joined the queue, or left it.
 func (p *Peer) changePlaces(now mesh.Time) {
 	p.admission.since, p.admission.queued = now, true
-	p.playout.dark, p.playout.letDown = 0, 0
+	p.playout.Forgive()
 }

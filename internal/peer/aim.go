@@ -67,9 +67,9 @@ func (p *Peer) takeAim(now mesh.Time) {
 	}
 	// A segment that was passed over may be worth going back for after all, but one
 	// that leaves the queue for a tight mesh would only fall behind by trying.
-	goBack := p.roomy() || !p.admission.queued || p.playout.started && p.stats.State != mesh.Queued
+	goBack := p.roomy() || !p.admission.queued || p.playout.Watching()
 	for slot := range p.server.All() {
-		if seg := p.window.at(slot.Seq); t.aim == 0 || seg.aim == 0 && goBack || p.age(now, slot.Manifest) < replanAge {
+		if seg := p.window.at(slot.Seq); t.aim == 0 || seg.aim == 0 && goBack || p.clock.Age(now, slot.Manifest) < replanAge {
 			seg.aim = p.aimFor(now, slot.Manifest)
 		} else {
 			seg.aim = min(seg.aim, most)
@@ -105,11 +105,11 @@ func (p *Peer) baseInTrouble(now mesh.Time) bool {
 	deserted := float64(silent) > max(1, desertion*float64(p.parents.count()))
 	for slot := range p.server.All() {
 		base, aim := slot.Upto(1), p.window.at(slot.Seq).aim
-		if deserted && aim > 1 && p.age(now, slot.Manifest) > desertedAge && base&^slot.Have != 0 {
+		if deserted && aim > 1 && p.clock.Age(now, slot.Manifest) > desertedAge && base&^slot.Have != 0 {
 			return true
 		}
-		catchingUp := !p.playout.started || p.age(p.joined, slot.Manifest) >= 0
-		if (aim > 1 || aim == 1 && !catchingUp) && p.age(now, slot.Manifest) > troubleAge && float64((base&^slot.Have).Len()) > troubleLack*float64(base.Len()) {
+		catchingUp := !p.playout.Started() || p.clock.Age(p.joined, slot.Manifest) >= 0
+		if (aim > 1 || aim == 1 && !catchingUp) && p.clock.Age(now, slot.Manifest) > troubleAge && float64((base&^slot.Have).Len()) > troubleLack*float64(base.Len()) {
 			return true
 		}
 	}
@@ -156,7 +156,7 @@ func (p *Peer) aimFor(now mesh.Time, m *stream.Manifest) int {
 	switch age := p.ageOnArrival(m); {
 	case age > p.catchUp(), p.lostInOutage(m):
 		return 0
-	case age > 0, p.age(now, m) > staleAge:
+	case age > 0, p.clock.Age(now, m) > staleAge:
 		return min(p.tide.aim, 1)
 	}
 	return p.tide.aim
@@ -164,11 +164,11 @@ func (p *Peer) aimFor(now mesh.Time, m *stream.Manifest) int {
 
 // arrival returns when the viewer began to watch. Time spent waiting out a silent
 // tracker counts as watching, since a picture is owed as soon.
-func (p *Peer) arrival() mesh.Time { return min(p.intro.first, p.joined+firstRetry) }
+func (p *Peer) arrival() mesh.Time { return min(p.intro.First(), p.joined+firstRetry) }
 
 // ageOnArrival returns how old a segment was just before the viewer arrived.
 func (p *Peer) ageOnArrival(m *stream.Manifest) float64 {
-	return p.age(p.arrival()-m.Format.Segment/4, m)
+	return p.clock.Age(p.arrival()-m.Format.Segment/4, m)
 }
 
 // catchUp returns the age up to which a newcomer goes back for the segments that were
@@ -178,6 +178,6 @@ func (p *Peer) catchUp() float64 { return min(p.haste(), max(p.room(catchUpCover
 // lostInOutage reports whether a segment was a lost cause by the time that the stream
 // reached the viewer again.
 func (p *Peer) lostInOutage(m *stream.Manifest) bool {
-	resumed := max(p.tide.upset, p.intro.first)
-	return resumed > p.arrival() && p.age(resumed, m) > lostCause && !p.roomy()
+	resumed := max(p.tide.upset, p.intro.First())
+	return resumed > p.arrival() && p.clock.Age(resumed, m) > lostCause && !p.roomy()
 }

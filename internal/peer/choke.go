@@ -125,7 +125,7 @@ func (p *Peer) timeHandshake(now mesh.Time, to mesh.Addr, took time.Duration) {
 	c := &p.choke
 	c.quickest = min(cmp.Or(c.quickest, took), took)
 	// In a pause no receipts show that the uplink is clear, but the answers to Hellos do.
-	idle := p.belief(now) == paused && now-p.inquiry.unanswered < chokeDelay
+	idle := p.idleAndAnswered(now)
 	p.witness(now, to, took > max(slowDial, 2*c.quickest) && !idle)
 }
 

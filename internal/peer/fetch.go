@@ -48,7 +48,7 @@ type request struct {
 func (p *Peer) fetch(now mesh.Time) {
 	r := &p.round
 	*r = Round{Wants: r.Wants[:0], Sources: r.Sources, Asks: r.Asks[:0], Rand: p.rng, order: r.order}
-	if p.window.known() && p.clock.set {
+	if p.window.known() && p.clock.Known() {
 		p.reviewRequests(now)
 		r.Now, r.Haste, r.Deference = now, p.haste(), p.deference(now)
 		r.Format, r.Allowance = p.window.format, p.down.allowance(now)
@@ -122,7 +122,7 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 // from younger segments and make them the next emergency.
 func (p *Peer) endangered(now mesh.Time, ref wire.Ref) bool {
 	slot := p.server.Slot(ref.Seq)
-	if slot == nil || slot.LayerOf(ref.Piece) > 0 || p.age(now, slot.Manifest) < 1-rescueAge {
+	if slot == nil || slot.LayerOf(ref.Piece) > 0 || p.clock.Age(now, slot.Manifest) < 1-rescueAge {
 		return false
 	}
 	base := slot.Upto(1)
@@ -156,7 +156,7 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 			Slots: slots - q.open, RTT: q.rtt, Wait: max(q.ready-now, 0),
 			Upload: max(q.report.Upload, 1), Share: q.report.Share,
 			Origin: q.addr == mesh.Origin, Mainstay: p.mainstay(q),
-			Doubtful: !q.proven() && (q.via == 0 || p.playout.started) || q.failures >= silenceCost,
+			Doubtful: !q.proven() && (q.via == 0 || p.playout.Started()) || q.failures >= silenceCost,
 		}
 		if slots > q.open {
 			free |= 1 << i
@@ -182,7 +182,7 @@ func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
 		if slot == nil {
 			missing &= stream.Only(stream.ManifestPiece)
 		} else {
-			w.Left, w.Age = p.playTime(slot.Due)-now, p.age(now, slot.Manifest)
+			w.Left, w.Age = p.clock.PlayTime(slot.Due)-now, p.clock.Age(now, slot.Manifest)
 			missing &= p.wanted(slot, seg, w.Age) &^ slot.Have
 			if swamped {
 				missing &= slot.Upto(1)

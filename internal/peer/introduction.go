@@ -43,6 +43,9 @@ type introduction struct {
 	away        time.Duration // the wait that it asked for
 }
 
+// First returns when the first Hello to be answered was sent.
+func (in *introduction) First() mesh.Time { return in.first }
+
 // find returns the place among those awaited of the Hello with a nonce, or -1.
 func (in *introduction) find(nonce uint64) int {
 	return slices.IndexFunc(in.awaited, func(h hello) bool { return h.nonce == nonce })
@@ -59,7 +62,7 @@ func (p *Peer) visitTracker(now mesh.Time) {
 		in.earliest = min(in.earliest, in.sent+firstRetry) // one lost Hello must not end a pause
 	}
 	belief := p.belief(now)
-	needy := belief != onAir || !p.clock.set || p.lonely(now) || p.unsureOfTime(now)
+	needy := belief != onAir || !p.clock.Known() || p.lonely(now) || p.clock.WantsAnswer(now, in.sent)
 	expected := now >= in.appointment
 	if !needy && !expected {
 		in.tries = 0
@@ -73,14 +76,14 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	in.sent, in.tracker = now, (in.tracker+1)%p.cfg.Trackers
 	in.awaited = append(slices.DeleteFunc(in.awaited, func(h hello) bool { return now-h.sent > lostAnswer }), hello{nonce, now})
 	m := wire.Hello{
-		Stream: p.tag, Nonce: nonce, Upload: p.upload(), First: !p.clock.set, Seeded: p.parents.index(mesh.Origin) >= 0,
-		State: p.stats.State, Layers: p.stats.Layers, BaseOnTime: p.playout.onTime,
+		Stream: p.tag, Nonce: nonce, Upload: p.upload(), First: !p.clock.Known(), Seeded: p.parents.index(mesh.Origin) >= 0,
+		State: p.playout.state, Layers: p.stats.Layers, BaseOnTime: p.playout.onTime,
 	}
 	if p.tide.supply > 0 {
 		m.Room = 1 - 1/p.cover()
 	}
-	if p.clock.set {
-		m.Away = min(in.away, now-p.clock.measuredAt)
+	if p.clock.Known() {
+		m.Away = min(in.away, now-p.clock.MeasuredAt())
 	}
 	p.up.Send(now, mesh.Tracker(in.tracker), m.Append(p.up.Buffer()))
 	if overdue {
@@ -88,7 +91,7 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	}
 
 	longest := lastRetry
-	if !p.clock.set {
+	if !p.clock.Known() {
 		longest = strangerRetry
 	}
 	if p.parents.heardLately(now) >= fewParents {
@@ -97,7 +100,7 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	if overdue && p.window.format.Delay < 2*lastRetry { // twice in a delay, however short
 		longest = max(time.Duration(float64(longest)*float64(p.window.format.Delay)/float64(2*lastRetry)), firstRetry)
 	}
-	if p.window.known() && p.lostInTime(now) { // it shows nothing meanwhile, and then has to guess
+	if p.window.known() && p.clock.Lost(now) { // it shows nothing meanwhile, and then has to guess
 		longest = min(longest, strangerRetry)
 	}
 	if belief == asking { // an answer that comes after the skips is too late
@@ -126,7 +129,7 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	sent := in.awaited[i].sent
 	p.helloGotOut(now, i)
 	in.awaited, in.away, in.appointment = slices.Delete(in.awaited, 0, i+1), m.ComeBack, now+m.ComeBack
-	if !p.clock.set {
+	if !p.clock.Known() {
 		in.first, p.admission.since, p.inquiry.old = sent, sent, in.newest
 	} else if !p.window.known() && in.newest == p.inquiry.old {
 		p.inquiry.stillOld = sent
@@ -134,7 +137,7 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if p.overdue(sent) && m.Newest == p.newest() {
 		p.inquiry.pausedAfter = m.Newest
 	}
-	if p.clock.observe(sent, now, m.Time); p.clock.readings == 1 && now-sent > slowAnswer {
+	if p.clock.Observe(sent, now, m.Time); p.clock.Readings() == 1 && now-sent > slowAnswer {
 		in.earliest = now // the tracker is back, and the time that it gave is vague
 	}
 	for _, addr := range m.Contacts {

@@ -31,7 +31,7 @@ type needs struct {
 // tellNeeds tells the origin, if it is a parent, which blocks the viewer needs of it.
 func (p *Peer) tellNeeds(now mesh.Time) {
 	n, origin := &p.needs, p.parents.index(mesh.Origin)
-	if origin < 0 || !p.clock.set || now-n.told < time.Duration(p.ticksToRound())*needsEvery {
+	if origin < 0 || !p.clock.Known() || now-n.told < time.Duration(p.ticksToRound())*needsEvery {
 		return
 	}
 	var serving uint32
@@ -41,7 +41,7 @@ func (p *Peer) tellNeeds(now mesh.Time) {
 	wasInNeed := len(n.Holdings) > 0
 	n.Holdings = n.Holdings[:0]
 	for slot := range p.server.All() {
-		seg, age := p.window.at(slot.Seq), p.age(now, slot.Manifest)
+		seg, age := p.window.at(slot.Seq), p.clock.Age(now, slot.Manifest)
 		if age < unseenAge {
 			break
 		}

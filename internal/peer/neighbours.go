@@ -314,7 +314,7 @@ func (p *Peer) reachOut(now mesh.Time) {
 
 // failing reports whether the viewer is going without the stream or its base, or soon may.
 func (p *Peer) failing(now mesh.Time) bool {
-	return p.starved(now) || p.playout.dark > 1 || p.underfed(now)
+	return p.starved(now) || p.playout.Dark() > 1 || p.underfed(now)
 }
 
 // underfed reports whether the viewer's parents are a poor corner of the mesh. A poor corner

@@ -53,9 +53,9 @@ type inquiry struct {
 // again cannot be due for a delay, and no earlier one is owed a prompt skip. So it can wait that long.
 func (p *Peer) belief(now mesh.Time) belief {
 	q, newest, delay := &p.inquiry, p.newest(), p.window.format.Delay
-	empty := !p.window.known() && p.clock.set && now-p.joined >= earlyWait
+	empty := !p.window.known() && p.clock.Known() && now-p.joined >= earlyWait
 	switch {
-	case empty && newest.Due < q.gotOut+p.clock.ahead():
+	case empty && newest.Due < q.gotOut+p.clock.Ahead():
 		return paused // with no manifest to go by, only once all that was made is past due
 	case empty && newest == q.old && p.mayBeJoining(now):
 		return asking
@@ -63,13 +63,13 @@ func (p *Peer) belief(now mesh.Time) belief {
 		return onAir
 	case !p.hasAsked() || now-q.began < firstWait:
 		return asking
-	case q.lastDue > newest.Due && now < p.playTime(q.lastDue+p.window.format.Segment):
+	case q.lastDue > newest.Due && now < p.clock.PlayTime(q.lastDue+p.window.format.Segment):
 		return unknown // the numbers have jumped: it goes on, but there is nothing to skip by
 	case p.overdue(q.gotOut) && (now-max(q.gotOut, q.woke) < delay || now-q.unanswered < newsWait):
 		return paused
 	case now-q.woke < delay:
 		return asking
-	case now-q.deaf >= delay && q.pausedAfter != newest && now < p.playTime(newest.Due)+mostPresumed:
+	case now-q.deaf >= delay && q.pausedAfter != newest && now < p.clock.PlayTime(newest.Due)+mostPresumed:
 		return cutOff
 	}
 	return unknown
@@ -81,14 +81,14 @@ func (p *Peer) hearOf(named stream.Mark) {
 	if named.Seq >= p.intro.newest.Seq || !p.possible(p.intro.newest) {
 		p.intro.newest = named
 	}
-	if p.window.known() && p.clock.set && named.Due <= p.horizon() {
+	if p.window.known() && p.clock.Known() && named.Due <= p.horizon() {
 		p.inquiry.lastDue = max(p.inquiry.lastDue, named.Due)
 	}
 }
 
 // horizon returns the latest that a segment which has been made can be due.
 func (p *Peer) horizon() mesh.Time {
-	return p.nextTick + p.clock.most + p.window.format.Delay + 2*p.window.format.Segment
+	return p.nextTick + p.clock.Most() + p.window.format.Delay + 2*p.window.format.Segment
 }
 
 // newest returns the newest segment that the viewer knows to have been made.
@@ -114,7 +114,7 @@ func (p *Peer) possible(named stream.Mark) bool {
 // has heard of should long since have been made.
 func (p *Peer) overdue(at mesh.Time) bool {
 	f, last := p.window.format, max(p.newest().Due, p.inquiry.lastDue)
-	return p.window.known() && p.clock.set && p.playTime(last+f.Segment)-at < time.Duration((1-starvedAfter)*float64(f.Delay))
+	return p.window.known() && p.clock.Known() && p.clock.PlayTime(last+f.Segment)-at < time.Duration((1-starvedAfter)*float64(f.Delay))
 }
 
 // hasAsked reports whether the viewer has said Hello since then, and since it woke.
@@ -175,4 +175,9 @@ func (p *Peer) helloGotOut(now mesh.Time, i int) {
 		q.unanswered = hellos[1].sent
 	}
 	p.choke.timeAnswer(now, q.gotOut)
+}
+
+// idleAndAnswered reports whether the broadcast is paused, and Hellos are promptly answered.
+func (p *Peer) idleAndAnswered(now mesh.Time) bool {
+	return p.belief(now) == paused && now-p.inquiry.unanswered < chokeDelay
 }

@@ -33,7 +33,7 @@
 //
 // Playing it:
 //
-//	clock.go         the origin's time
+//	clock/           the origin's time
 //	playout.go       handing segments to the player
 //	offair.go        whether the broadcast has stopped
 //	state.go         what the viewer is told
@@ -47,6 +47,7 @@ import (
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/peer/clock"
 	"layermesh/internal/stream"
 	"layermesh/internal/supply"
 	"layermesh/internal/wire"
@@ -127,7 +128,7 @@ type Peer struct {
 
 	intro      introduction
 	inquiry    inquiry
-	clock      clock
+	clock      clock.Clock
 	parents    parents
 	dials      []dial
 	dialCredit float64 // handshakes that it can afford
@@ -314,6 +315,7 @@ func (p *Peer) upload() float64 {
 // Stats returns a summary.
 func (p *Peer) Stats() Stats {
 	s := p.stats
+	s.State, s.Skipped = p.playout.state, p.playout.Skipped()
 	s.Aim, s.Tide, s.Supply, s.ServedBytes = p.tide.aim, p.tide.level(), p.tide.supply, p.server.Served()
 	s.Parents, s.Children = p.parents.count(), len(p.server.Children())
 	s.SentBytes = p.up.Sent()

@@ -8,11 +8,6 @@ import (
 )
 
 const (
-	// playLead is how long before it is due a segment is handed to the player, so
-	// that a timer that fires late does no harm.
-	playLead = 250 * time.Millisecond
-	// tooLate is how long after it is due a segment is skipped even if whole.
-	tooLate = 30 * time.Millisecond
 	// startPatience is how long, in delays, a viewer that has been let in waits for
 	// a safe start. After that it takes any.
 	startPatience = 1.15
@@ -25,6 +20,9 @@ const (
 
 // playout is the state of playback.
 type playout struct {
+	state     mesh.State
+	delay     time.Duration
+	skipped   int
 	at        mesh.Time // when the next segment is to be played, if that is known
 	started   bool      // there has been a picture
 	fellShort bool      // the last segment had fewer layers than were aimed for
@@ -38,8 +36,46 @@ type playout struct {
 	onTime    float64   // the share of recent segments that were played
 }
 
-// lead returns how long before it is due a segment is handed to the player.
-func (p *Peer) lead() time.Duration { return min(playLead, p.window.format.Segment/4) }
+// Started reports whether there has been a picture.
+func (o *playout) Started() bool { return o.started }
+
+// Watching reports whether the viewer has had a picture, and has kept its place.
+func (o *playout) Watching() bool { return o.started && o.state != mesh.Queued }
+
+// Waiting reports whether the viewer has no picture to lose. One that was watching
+// before a pause that has just ended is no newcomer, whatever it was told in the pause.
+func (o *playout) Waiting(now mesh.Time) bool {
+	resuming := o.started && o.offAirAt > 0 && now-o.offAirAt < resumeDelays*o.delay
+	return (o.state == mesh.Joining || o.state == mesh.Queued) && !resuming
+}
+
+// Skipped returns how many skips have been reported.
+func (o *playout) Skipped() int { return o.skipped }
+
+// FellShort reports whether the last segment had fewer layers than were aimed for.
+func (o *playout) FellShort() bool { return o.fellShort }
+
+// Dark returns how many segments in a row were wanted and skipped.
+func (o *playout) Dark() int { return o.dark }
+
+// LetDown returns the share of recent segments that were wanted and skipped.
+func (o *playout) LetDown() float64 { return o.letDown }
+
+// Forgive starts both of those afresh.
+func (o *playout) Forgive() { o.dark, o.letDown = 0, 0 }
+
+// openWindow begins at the oldest segment that can be in flight with a first manifest.
+func (p *Peer) openWindow(m *stream.Manifest) {
+	p.window.open(m.Format, m.Seq-min(m.Seq, uint32(m.Format.Window())))
+	p.clock.SetSegment(m.Format.Segment)
+	p.playout.delay = m.Format.Delay
+}
+
+// sawManifest takes in a manifest that is new to the viewer.
+func (p *Peer) sawManifest(now mesh.Time, m *stream.Manifest) {
+	p.playout.fedAt = now
+	p.clock.SawMade(now, m.Due-m.Format.Delay)
+}
 
 // starved reports whether news of the stream has stopped reaching the viewer.
 func (p *Peer) starved(now mesh.Time) bool {
@@ -47,7 +83,7 @@ func (p *Peer) starved(now mesh.Time) bool {
 	if m == nil {
 		return now-p.joined > trial
 	}
-	return p.clock.set && p.age(now-m.Format.Segment, m) > starvedAfter
+	return p.clock.Known() && p.clock.Age(now-m.Format.Segment, m) > starvedAfter
 }
 
 // nextDue returns when the next segment is due, and whether that is sure enough
@@ -71,12 +107,12 @@ func (p *Peer) nextDue(now mesh.Time) (due mesh.Time, sure bool) {
 // play plays or skips every segment that has fallen due.
 func (p *Peer) play(now mesh.Time) {
 	p.playout.at = mesh.Never
-	if !p.window.known() || !p.clock.set {
+	if !p.window.known() || !p.clock.Known() {
 		p.withoutNews(now)
 	}
-	for p.window.known() && p.clock.set {
+	for p.window.known() && p.clock.Known() {
 		due, sure := p.nextDue(now)
-		if at := p.playTime(due); now < at {
+		if at := p.clock.PlayTime(due); now < at {
 			p.playout.at = at
 			return
 		}
@@ -85,7 +121,7 @@ func (p *Peer) play(now mesh.Time) {
 			return
 		}
 		layers := 0
-		if slot := p.server.Slot(p.window.next); slot != nil && p.inTime(now, due) && (p.playout.started && p.stats.State != mesh.Queued || p.mayStart(now)) {
+		if slot := p.server.Slot(p.window.next); slot != nil && p.clock.InTime(now, due) && (p.playout.started && p.playout.state != mesh.Queued || p.mayStart(now)) {
 			layers = slot.Playable(slot.Have)
 		}
 		p.pass(now, layers)
@@ -135,16 +171,10 @@ func (p *Peer) pass(now mesh.Time, layers int) {
 		if layers > 0 {
 			p.stats.Played++
 		} else {
-			p.stats.Skipped++
+			p.playout.skipped++
 		}
 		p.player.Play(now, play)
 	}
 	p.server.Drop(play.Seq)
 	p.window.advance()
-}
-
-// age returns how much of a segment's delay has passed: 0 when the origin is
-// handed it, and 1 when it is due.
-func (p *Peer) age(now mesh.Time, m *stream.Manifest) float64 {
-	return 1 - float64(p.playTime(m.Due)-now)/float64(m.Format.Delay)
 }

@@ -143,10 +143,10 @@ func (p *Peer) onManifest(now mesh.Time, seq uint32, raw []byte) error {
 	}
 	if !p.window.known() {
 		p.down.floor = m.Format.Rate(1) / downlinkUse
-		p.window.open(m.Format, seq-min(seq, uint32(m.Format.Window())))
+		p.openWindow(m)
 	}
 	for emptied := p.window.end(); seq >= p.window.end(); {
-		if p.window.next == emptied && !p.playout.started {
+		if p.window.next == emptied && !p.playout.Started() {
 			// No skips are owed yet, and a replay of any age may have opened the window.
 			p.window.next += seq + 1 - p.window.end()
 			break
@@ -154,8 +154,7 @@ func (p *Peer) onManifest(now mesh.Time, seq uint32, raw []byte) error {
 		p.pass(now, 0) // more than a window older than a signed segment, so past due
 	}
 	p.server.Open(m)
-	p.playout.fedAt = now
-	p.clock.sawMade(now, m.Due-m.Format.Delay)
+	p.sawManifest(now, m)
 	p.news.gained(bits.OnesCount32(p.window.at(seq).holders[stream.ManifestPiece]))
 	p.window.at(seq).aim = p.aimFor(now, m)
 	p.play(now)

@@ -30,7 +30,7 @@ func (p *Peer) takeStock(now mesh.Time, layers, aim int) {
 	p.playout.letDown *= 1 - fade
 	if layers > 0 {
 		p.playout.dark, p.playout.blank = 0, max(p.playout.blank-1, 0)
-		if !p.playout.started || p.stats.State == mesh.Queued && !p.roomy() { // not luck: see mayStart
+		if !p.playout.started || p.playout.state == mesh.Queued && !p.roomy() { // not luck: see mayStart
 			p.playout.blank, p.playout.letDown = 0, 0
 		}
 	} else if p.hadItsChance(now) {
@@ -93,19 +93,13 @@ func (p *Peer) leftOut() bool {
 	return false
 }
 
-// resuming reports whether the viewer was watching before a pause that has just ended.
-// Whatever it was told in the pause, it is no newcomer.
-func (p *Peer) resuming(now mesh.Time) bool {
-	return p.playout.started && p.playout.offAirAt > 0 && now-p.playout.offAirAt < resumeDelays*p.window.format.Delay
-}
-
 // hadItsChance reports whether a skip now says anything about the mesh. The
 // burst that follows an outage or a freeze does not, and would queue everyone at once.
 // Nor does a segment from before a pause, which a newcomer's window may reach back to.
 // That rests on a tracker's word, so it is no excuse for long.
 func (p *Peer) hadItsChance(now mesh.Time) bool {
 	f, old := p.window.format, p.inquiry.old
-	bygone := p.window.next <= old.Seq && old.Due < now+p.clock.ahead() && now-max(p.joined, p.playout.offAirAt) < resumeDelays*f.Delay
+	bygone := p.window.next <= old.Seq && old.Due < now+p.clock.Ahead() && now-max(p.joined, p.playout.offAirAt) < resumeDelays*f.Delay
 	return now-p.joined > f.Delay/2 && now-p.playout.darkAt > f.Segment/2 && !bygone
 }
 
@@ -120,17 +114,17 @@ func (p *Peer) stateFor(now mesh.Time, layers int) mesh.State {
 		return mesh.Queued
 	case p.playout.blank > 0 && !p.playout.started:
 		return mesh.Queued // it has had a whole delay to join in
-	case p.stats.State == mesh.OffAir && (p.keptWaiting(now) || p.starved(now) && now-p.playout.offAirAt > newsWait):
+	case p.playout.state == mesh.OffAir && (p.keptWaiting(now) || p.starved(now) && now-p.playout.offAirAt > newsWait):
 		return mesh.Queued // the broadcast is back, but not for this viewer
-	case p.stats.State == mesh.OffAir && !p.playout.started:
+	case p.playout.state == mesh.OffAir && !p.playout.started:
 		return mesh.Joining
 	}
-	return p.stats.State
+	return p.playout.state
 }
 
 func (p *Peer) setState(now mesh.Time, s mesh.State) {
-	if s != p.stats.State {
-		p.stats.State = s
+	if s != p.playout.state {
+		p.playout.state = s
 		p.player.State(now, s)
 	}
 }

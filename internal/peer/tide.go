@@ -99,7 +99,7 @@ func (p *Peer) report() wire.Report {
 // moveTide forms the viewer's opinion afresh, and sets its aim by it.
 func (p *Peer) moveTide(now mesh.Time) {
 	t := &p.tide
-	if !p.window.known() || !p.clock.set {
+	if !p.window.known() || !p.clock.Known() {
 		return
 	}
 	// Cut off from the stream, a viewer learns nothing of what the mesh can carry.
@@ -205,7 +205,7 @@ func (p *Peer) castVote(now mesh.Time) {
 
 	over := max(t.late-comfortable, 0)
 	push := lateGain*(comfortable-t.late) - alarmGain*over*over
-	if p.playout.fellShort {
+	if p.playout.FellShort() {
 		push = min(push, 0) - missGain
 	} else {
 		push += idleGain * t.idle * (1 + 2*t.idle)
@@ -243,7 +243,7 @@ func (p *Peer) lateness(now mesh.Time) float64 {
 	for k := range t.asks {
 		t.asks[k], t.ages[k] = t.asks[k]*(1-smoothing), t.ages[k]*(1-smoothing)
 		for slot := range p.server.All() {
-			age := min(max(p.age(now, slot.Manifest), 0), 1)
+			age := min(max(p.clock.Age(now, slot.Manifest), 0), 1)
 			t.asks[k] += float64(slot.Asked[k])
 			t.ages[k] += float64(slot.Asked[k]) * age * age * age * age
 			slot.Asked[k] = 0

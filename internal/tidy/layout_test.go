@@ -22,13 +22,14 @@ const (
 // core gives the height of each package of the protocol. One may import only
 // those below it, and nothing else of the module.
 var core = map[string]int{
-	"internal/mesh":    0,
-	"internal/stream":  1,
-	"internal/wire":    2,
-	"internal/supply":  3,
-	"internal/peer":    4,
-	"internal/origin":  4,
-	"internal/tracker": 4,
+	"internal/mesh":       0,
+	"internal/stream":     1,
+	"internal/wire":       2,
+	"internal/supply":     3,
+	"internal/peer/clock": 3,
+	"internal/peer":       4,
+	"internal/origin":     4,
+	"internal/tracker":    4,
 }
 
 // productCommands share a package with the lab's commands, but not its code.

@@ -1,15 +1,17 @@
-package peer
-
-// The origin's time lies between two bounds. Each answer from a tracker gives a pair, a
+// Package clock is what a viewer knows of the origin's time.
+//
+// That lies between two bounds. Each answer from a tracker gives a pair, a
 // round trip apart, and can only narrow them. A picture may be up to a segment early, but
 // not late, so bounds that are closer than a segment always leave a right time to play.
 // Wider ones leave none that is sure: the viewer waits for better, then judges which way
 // is the longer, and never stops asking. In doubt it would rather be early.
+package clock
 
 import (
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
 )
 
 const (
@@ -40,11 +42,17 @@ const (
 	lateRisk = 50 * time.Millisecond
 	// mostEarly is how early a picture may be at worst, in segments. The rest of one is for drift.
 	mostEarly = 0.9
+	// playLead is how long before it is due a segment is handed to the player, so
+	// that a timer that fires late does no harm.
+	playLead = 250 * time.Millisecond
+	// tooLate is how long after it is due a segment is skipped even if whole.
+	tooLate = 30 * time.Millisecond
 )
 
-// clock bounds how far the origin's clock is ahead of the local one. The local
+// Clock bounds how far the origin's clock is ahead of the local one. The local
 // wall clock counts for nothing: it may be wrong by any amount.
-type clock struct {
+type Clock struct {
+	segment     time.Duration
 	set         bool
 	least, most time.Duration
 	measuredAt  mesh.Time
@@ -57,12 +65,12 @@ type clock struct {
 	freshest time.Duration                       // the estimate, if the freshest manifest took no time to come
 }
 
-// observe takes in that the origin's clock showed t between sent and now.
-func (c *clock) observe(sent, now, t mesh.Time) {
+// Observe takes in that the origin's clock showed t between sent and now.
+func (c *Clock) Observe(sent, now, t mesh.Time) {
 	least, most := t-now, t+time.Millisecond-sent
 	slack := (now - c.measuredAt) / drift
 	if !c.set || c.least-slack > most || c.most+slack < least {
-		*c, slack = clock{set: true, least: least, most: most, since: sent, closest: most - least, freshest: least}, 0
+		*c, slack = Clock{segment: c.segment, set: true, least: least, most: most, since: sent, closest: most - least, freshest: least}, 0
 	}
 	c.least, c.most = max(least, c.least-slack), min(most, c.most+slack)
 	c.measuredAt, c.readings, c.closest = now, c.readings+1, min(c.closest, c.most-c.least)
@@ -71,53 +79,69 @@ func (c *clock) observe(sent, now, t mesh.Time) {
 	c.usual.most += (most - c.usual.most) / n
 }
 
-// sawMade takes in that a segment made at t, by the origin's clock, has arrived.
-func (c *clock) sawMade(now, t mesh.Time) { c.freshest = max(c.freshest, t-now) }
+// SawMade takes in that a segment made at t, by the origin's clock, has arrived.
+func (c *Clock) SawMade(now, t mesh.Time) { c.freshest = max(c.freshest, t-now) }
 
-// ahead returns the estimate to add to local time to get the origin's.
-func (c *clock) ahead() time.Duration { return max((c.least+c.most)/2, c.most-lateRisk) }
+// Ahead returns the estimate to add to local time to get the origin's.
+func (c *Clock) Ahead() time.Duration { return max((c.least+c.most)/2, c.most-lateRisk) }
 
 // likely returns the estimate for a long path: that it is as long each way. The way back is
 // the longer if it varies as a queue does, or if a manifest has come before it could be made.
-func (c *clock) likely(segment time.Duration) time.Duration {
+func (c *Clock) likely(segment time.Duration) time.Duration {
 	middle := (c.least + c.most) / 2
 	if c.freshest > middle+lateRisk {
-		return c.ahead()
+		return c.Ahead()
 	}
 	there, back := max(c.usual.most-c.most, 0).Seconds(), max(c.least-c.usual.least, 0).Seconds()
 	lean := max(min(hiddenQueue*back, safeLean*segment.Seconds()), hiddenQueue*(back-lopsided*there))
-	return min(middle+time.Duration(lean*float64(time.Second)), c.ahead())
+	return min(middle+time.Duration(lean*float64(time.Second)), c.Ahead())
 }
+
+// SetSegment gives the length of a segment, once a manifest has shown it.
+func (c *Clock) SetSegment(d time.Duration) { c.segment = d }
+
+// Known reports whether any tracker has answered.
+func (c *Clock) Known() bool { return c.set }
+
+// Most returns the most by which the origin's clock can be ahead.
+func (c *Clock) Most() time.Duration { return c.most }
+
+// MeasuredAt returns when the latest answer came.
+func (c *Clock) MeasuredAt() mesh.Time { return c.measuredAt }
+
+// Readings returns how many answers have come since either clock last jumped.
+func (c *Clock) Readings() int { return c.readings }
 
 // earlyLimit returns how early a picture may be at worst.
-func (p *Peer) earlyLimit() time.Duration {
-	return time.Duration(mostEarly * float64(p.window.format.Segment))
-}
+func (c *Clock) earlyLimit() time.Duration { return time.Duration(mostEarly * float64(c.segment)) }
 
 // vague reports whether the bounds are too wide for any picture to be sure of being on time.
-func (p *Peer) vague() bool { return p.clock.closest > p.earlyLimit()+lateRisk }
+func (c *Clock) vague() bool { return c.closest > c.earlyLimit()+lateRisk }
 
-// lostInTime reports whether to show nothing until that has been put to the test.
-func (p *Peer) lostInTime(now mesh.Time) bool {
-	c := &p.clock
-	return p.vague() && (c.readings < enoughAnswers || now-c.since < max(settling, settlingTrips*c.closest))
+// Lost reports whether to show nothing until that has been put to the test.
+func (c *Clock) Lost(now mesh.Time) bool {
+	return c.vague() && (c.readings < enoughAnswers || now-c.since < max(settling, settlingTrips*c.closest))
 }
 
-// unsureOfTime reports whether to ask for a better time.
-func (p *Peer) unsureOfTime(now mesh.Time) bool {
-	c, asked := &p.clock, p.intro.sent
-	again := p.lostInTime(now) || now-asked > (asked-c.since)/doubtDivisor
-	return p.window.known() && (p.vague() && again || c.ahead()-c.least > p.window.format.Segment/2 && c.readings < clockTries)
+// WantsAnswer reports whether to ask for a better time, given when the viewer last asked.
+func (c *Clock) WantsAnswer(now, asked mesh.Time) bool {
+	again := c.Lost(now) || now-asked > (asked-c.since)/doubtDivisor
+	return c.segment > 0 && (c.vague() && again || c.Ahead()-c.least > c.segment/2 && c.readings < clockTries)
 }
 
-// playTime returns the local time at which to play a segment with the given due time.
+// PlayTime returns the local time at which to play a segment with the given due time.
 // It risks being too early only where it would otherwise be likely to be late.
-func (p *Peer) playTime(due mesh.Time) mesh.Time {
-	c := &p.clock
-	return due - min(c.ahead()+p.lead(), max(c.least+p.earlyLimit(), c.likely(p.window.format.Segment)))
+func (c *Clock) PlayTime(due mesh.Time) mesh.Time {
+	return due - min(c.Ahead()+min(playLead, c.segment/4), max(c.least+c.earlyLimit(), c.likely(c.segment)))
 }
 
-// inTime reports whether a segment that has fallen due can be played without being late.
-func (p *Peer) inTime(now, due mesh.Time) bool {
-	return now <= max(p.playTime(due), due-p.clock.ahead())+tooLate && !p.lostInTime(now)
+// InTime reports whether a segment that has fallen due can be played without being late.
+func (c *Clock) InTime(now, due mesh.Time) bool {
+	return now <= max(c.PlayTime(due), due-c.Ahead())+tooLate && !c.Lost(now)
+}
+
+// Age returns how much of a segment's delay has passed: 0 when the origin is
+// handed it, and 1 when it is due.
+func (c *Clock) Age(now mesh.Time, m *stream.Manifest) float64 {
+	return 1 - float64(c.PlayTime(m.Due)-now)/float64(m.Format.Delay)
 }
