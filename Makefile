@@ -1,9 +1,8 @@
 # build and demo need only Go, which fetches and pins the rest (see go.mod).
-# The encoder and the tests also need system packages, and install any that are missing.
+# The tests also need system packages, and install any that are missing.
 
 FUZZTIME ?= 20s
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
-TAGS := -tags libvpx
 COMMIT := $(shell git describe --always --dirty --exclude '*' 2>/dev/null || echo unknown)
 BUILD := go build -trimpath -ldflags '-X layermesh/internal/version.commit=$(COMMIT)'
 
@@ -11,7 +10,7 @@ SUDO := $(shell test "$$(id -u)" = 0 || echo sudo)
 install = { command -v apt-get >/dev/null || { echo "install these, or their equivalents: $(1)"; exit 1; }; \
 	$(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(1); }
 
-.PHONY: build player encoder video-tools demo test test-browser bench-browser soak browser-tools test-netns compare audit lint fuzz bench cross clean help
+.PHONY: build player video-tools race-tools demo test test-browser bench-browser soak browser-tools test-netns compare audit lint fuzz bench cross clean help
 
 build: player ## Build bin/layermesh, with the player page in it
 	CGO_ENABLED=0 $(BUILD) -o bin/ ./cmd/layermesh
@@ -19,27 +18,28 @@ build: player ## Build bin/layermesh, with the player page in it
 player:
 	go generate ./internal/web
 
-encoder: video-tools ## Build bin/layermesh-encode
-	$(BUILD) $(TAGS) -o bin/ ./cmd/layermesh-encode
-
 video-tools:
-	@{ command -v ffmpeg && command -v cc; } >/dev/null && pkg-config --exists vpx opus || $(call install,ffmpeg gcc libc6-dev pkg-config libvpx-dev libopus-dev)
+	@command -v ffmpeg >/dev/null || $(call install,ffmpeg)
+
+# The race detector needs a C compiler.
+race-tools:
+	@command -v cc >/dev/null || $(call install,gcc libc6-dev)
 
 demo: build ## Run an origin and a small audience, and print the link to watch
 	bin/layermesh demo
 
-test: lint player ## Lint, then run every test under the race detector
-	go test $(TAGS) -race -count=1 -timeout 20m ./...
+test: lint player video-tools race-tools ## Lint, then run every test under the race detector
+	go test -race -count=1 -timeout 20m ./...
 	go test -count=1 -run ^TestSimulated ./internal/lab/sim ./internal/lab/explore
 	$(MAKE) test-browser
 
-test-browser: build encoder browser-tools ## Put real video through Chromium and ffmpeg (Linux)
+test-browser: build video-tools browser-tools ## Put real video through Chromium and ffmpeg (Linux)
 	go test -tags browser -count=1 -v ./internal/web/e2e
 
 bench-browser: build browser-tools ## Measure a browser's first picture, its CPU and its cost to the origin
 	go test -tags browser -run '^$$' -bench 'Join|Tab' -benchtime 11x -timeout 20m ./internal/web/e2e
 
-soak: build encoder browser-tools ## Check that nothing grows in 105 minutes, and draw it in runs/soak (Linux; 4 cores)
+soak: build video-tools browser-tools ## Check that nothing grows in 105 minutes, and draw it in runs/soak (Linux; 4 cores)
 	go test -tags browser -run '^$$' -bench Soak -benchtime 1x -timeout 0 ./internal/web/e2e
 
 browser-tools:
@@ -50,7 +50,7 @@ test-netns: ## Run viewers behind shaped uplinks and NATs (Linux, as root; 4 min
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run BehindNATs ./internal/e2e
 
-compare: build encoder browser-tools ## Race p2p-media-loader in real browsers (Linux, as root, 32 cores; 75 minutes)
+compare: build video-tools browser-tools ## Race p2p-media-loader in real browsers (Linux, as root, 32 cores; 75 minutes)
 	@command -v npm >/dev/null || $(call install,npm)
 	npm ci --prefix internal/e2e/testdata/compare --ignore-scripts --no-audit --no-fund
 	go mod download # while there is still a network
@@ -62,16 +62,15 @@ audit: ## Hold real processes to every promise while they fail (Linux, as root; 
 	rm -rf bin/audit/run
 	unshare --net --mount bin/audit/audit bin/audit/layermesh bin/audit/run
 
-lint: video-tools ## Check formatting, go.mod, go vet and staticcheck
+lint: ## Check formatting, go.mod, go vet and staticcheck
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l $$(go list -f '{{.Dir}}' ./...) | sort -u); \
 	test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go mod tidy -diff
 	go vet ./...
-	go vet $(TAGS) ./...
 	GOOS=linux go vet -tags netns ./internal/e2e
 	GOOS=linux go vet -tags browser ./internal/web/e2e
 	GOOS=js GOARCH=wasm go vet ./internal/web/wasm
-	go tool staticcheck $(TAGS) ./...
+	go tool staticcheck ./...
 
 fuzz: ## Run each fuzzer for FUZZTIME
 	@go test -list '^Fuzz' ./... | awk '/^Fuzz/ { f[n++] = $$1 } /^ok/ { while (n) print $$2, f[--n] }' | \
@@ -81,7 +80,7 @@ fuzz: ## Run each fuzzer for FUZZTIME
 	done
 
 bench: video-tools ## Run the benchmarks
-	go test $(TAGS) -run '^$$' -bench . -benchmem ./...
+	go test -run '^$$' -bench . -benchmem ./...
 
 cross: player ## Build for each of PLATFORMS, into bin/OS-ARCH/
 	@for platform in $(PLATFORMS); do \

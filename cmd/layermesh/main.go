@@ -13,6 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"layermesh/internal/ingest"
 	"layermesh/internal/version"
 )
 
@@ -30,6 +31,7 @@ type commands struct {
 
 	Demo    demoCmd    `cmd:"" group:"Broadcasting and watching:" help:"Broadcast a clip to a small emulated audience that you can join, until Ctrl-C."`
 	Origin  originCmd  `cmd:"" group:"Broadcasting and watching:" help:"Broadcast: take segments from an encoder, sign them and seed the mesh. Prints the stream link."`
+	Encode  encodeCmd  `cmd:"" group:"Broadcasting and watching:" help:"Turn a feed into layers of H.264, and hand them to an origin. Needs ffmpeg."`
 	Watch   watchCmd   `cmd:"" group:"Broadcasting and watching:" help:"Play a stream, and pass it on to other viewers."`
 	Tracker trackerCmd `cmd:"" group:"Broadcasting and watching:" help:"Introduce viewers to each other, apart from the origin. Name it in the origin's trackers."`
 	Player  playerCmd  `cmd:"" group:"Broadcasting and watching:" help:"Write out the player page, to host on any web server or CDN."`
@@ -54,7 +56,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	parser := kong.Must(&commands{},
 		kong.Name("layermesh"),
 		kong.Description("A peer-to-peer mesh for layered live video."),
-		kong.Vars{"version": "layermesh " + version.String()},
+		kong.Vars{"version": "layermesh " + version.String(), "origin": ingest.DefaultURL},
 		kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),

@@ -72,7 +72,7 @@ func (o *originLives) live(end func(*os.Process)) error {
 
 func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 	const kills = 40
-	format := stream.Format{Segment: 100 * time.Millisecond, Delay: 8 * time.Second, Ladder: station.DefaultConfig().LayersKbps}
+	format := stream.Format{Segment: 100 * time.Millisecond, Delay: 8 * time.Second, Ladder: []int{400, 500, 700, 1000, 1400}}
 	o := &originLives{t: t, data: t.TempDir(), announced: map[uint32]int64{}}
 	segments := filepath.Join(o.data, "broadcasts", "final")
 	const token = "known-to-origin-and-encoder"
@@ -174,6 +174,7 @@ func savedSegments(t *testing.T, data, folder string, f stream.Format) []stream.
 		t.Fatal(err)
 	}
 	defer dir.Close()
+	f.Ladder = nil // as in the origin's settings: the folder says what the encoder chose
 	p, err := publish.Open(0, publish.Config{Key: key, Name: "final", Format: f}, dir)
 	if err != nil {
 		t.Fatal(err)

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"time"
 
+	"layermesh/internal/publish"
 	"layermesh/internal/stream"
 )
 
@@ -20,6 +22,9 @@ const (
 	// requestTimeout gives up on an origin that lost power with a request open,
 	// soon enough to reach its successor while the segment is still of use.
 	requestTimeout = 5 * time.Second
+	// awaitEvery is how often an origin that is not up yet is asked. Nobody is
+	// watching so far, so there is no hurry.
+	awaitEvery = time.Second
 	// longestReply is ample for any of ours, in case the address is something else's.
 	longestReply = 4 << 10
 )
@@ -52,6 +57,9 @@ type Segment struct {
 // Client makes single requests of an origin. A [Feed] adds the retries.
 type Client struct {
 	HTTP *http.Client
+	// Ladder, if set, is the rates at which the segments were made. The origin
+	// takes it for a broadcast that has none yet, and refuses any other.
+	Ladder []int
 
 	base, token string
 }
@@ -62,23 +70,44 @@ func NewClient(address, token string) (*Client, error) {
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
 		return nil, fmt.Errorf("%q is not an origin's address; use one like %s", address, DefaultURL)
 	}
-	return &Client{&http.Client{Timeout: requestTimeout}, strings.TrimRight(address, "/") + Path, token}, nil
+	return &Client{HTTP: &http.Client{Timeout: requestTimeout}, base: strings.TrimRight(address, "/") + Path, token: token}, nil
 }
 
-// Format asks what the broadcast's segments must be like.
+// Format asks what the broadcast's segments must be like. The ladder is empty
+// while the encoder may still choose it.
 func (c *Client) Format(ctx context.Context) (stream.Format, error) {
 	var d description
 	if err := c.do(ctx, http.MethodGet, "", http.Header{}, nil, &d); err != nil {
 		return stream.Format{}, err
 	}
 	f := stream.Format{Segment: time.Duration(d.SegmentMs) * time.Millisecond, Delay: time.Duration(d.DelayMs) * time.Millisecond, Ladder: d.LayersKbps}
-	return f, f.Validate()
+	return f, publish.WithLadder(f).Validate()
+}
+
+// AwaitFormat is Format, but waits for an origin that is not up yet, so that
+// the two can be started in either order.
+func (c *Client) AwaitFormat(ctx context.Context, log *slog.Logger) (stream.Format, error) {
+	for first := true; ; first = false {
+		format, err := c.Format(ctx)
+		if !Passing(err) {
+			return format, err
+		}
+		if first {
+			log.Warn("waiting for the origin; start it, or check --origin", "why", err)
+		}
+		select {
+		case <-time.After(awaitEvery):
+		case <-ctx.Done():
+			return format, ctx.Err()
+		}
+	}
 }
 
 // Put hands over a segment once, with the last receipt, or "" if there is none.
 func (c *Client) Put(ctx context.Context, s Segment, receipt string) (ack Ack, err error) {
 	header := http.Header{
-		layersHeader:  {joinSizes(s.Layers)},
+		layersHeader:  {join(s.Layers, func(l []byte) int { return len(l) })},
+		ladderHeader:  {join(c.Ladder, func(kbps int) int { return kbps })},
 		ageHeader:     {strconv.FormatInt(max(time.Since(s.Ready).Milliseconds(), 0), 10)},
 		receiptHeader: {receipt},
 	}

@@ -34,8 +34,9 @@ var (
 // Handler is the origin's end. It must be served at [Path].
 type Handler struct {
 	Stream stream.Identity
-	Format stream.Format
 	Token  string
+	// Format returns the broadcast's, with no ladder while it has none.
+	Format func() stream.Format
 	// Publish saves and announces a segment. Calls never overlap.
 	Publish func(publish.Handover) (publish.Receipt, error)
 
@@ -56,7 +57,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	feed, index, _ := strings.Cut(id, "/")
 	switch {
 	case r.Method == http.MethodGet && id == "":
-		reply(w, description{h.Stream.Name, h.Format.Segment.Milliseconds(), h.Format.Delay.Milliseconds(), h.Format.Ladder})
+		f := h.Format()
+		reply(w, description{h.Stream.Name, f.Segment.Milliseconds(), f.Delay.Milliseconds(), f.Ladder})
 	case r.Method == http.MethodPut && feed != "" && index != "":
 		ack, err := h.put(r, feed, id)
 		if err != nil {
@@ -95,10 +97,14 @@ func (h *Handler) put(r *http.Request, feed, id string) (Ack, error) {
 		return Ack{}, err
 	}
 	handover.ID = id
+	// Even a standby hears of a wrong ladder now, and not when it is needed.
+	if _, err := publish.Agree(h.Format(), handover); err != nil {
+		return Ack{}, err
+	}
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if feed != h.feed && node.Now() < h.heard+floorSegments*h.Format.Segment {
+	if feed != h.feed && node.Now() < h.heard+floorSegments*h.Format().Segment {
 		return Ack{}, errStandby
 	}
 	if feed == h.feed && h.heldUp(arrived) {
@@ -114,7 +120,7 @@ func (h *Handler) put(r *http.Request, feed, id string) (Ack, error) {
 // the origin was frozen or cut off, its age is out of date, and believing it
 // would put the rest of the broadcast that much further behind live.
 func (h *Handler) heldUp(arrived mesh.Time) bool {
-	if h.fresh <= h.heard && arrived > h.heard+h.Format.Segment+publish.Patience(h.Format) {
+	if f := h.Format(); h.fresh <= h.heard && arrived > h.heard+f.Segment+publish.Patience(f) {
 		h.fresh = arrived + staleFor
 	}
 	return arrived < h.fresh
@@ -148,18 +154,25 @@ func (h *Handler) read(r *http.Request) (out publish.Handover, err error) {
 		}
 	}
 
-	sizes, total := strings.SplitN(r.Header.Get(layersHeader), ",", stream.MaxLayers+1), uint64(0)
-	for _, text := range sizes {
-		size, err := strconv.ParseUint(strings.TrimSpace(text), 10, 32)
-		if total += size; err != nil || total > stream.MaxSegmentBytes || len(sizes) != len(h.Format.Ladder) {
-			return out, bad(layersHeader, fmt.Sprintf("the lengths of %d layers, at most %d bytes in all", len(h.Format.Ladder), stream.MaxSegmentBytes))
+	if text := r.Header.Get(ladderHeader); text != "" {
+		if out.Ladder = split(text); out.Ladder == nil {
+			return out, bad(ladderHeader, "each layer's rate")
 		}
-		out.Layers = append(out.Layers, make([]byte, size))
+	}
+
+	sizes, total := split(r.Header.Get(layersHeader)), 0
+	for _, size := range sizes {
+		total += size
+	}
+	if sizes == nil || total > stream.MaxSegmentBytes {
+		return out, bad(layersHeader, fmt.Sprintf("each layer's length, at most %d bytes in all", stream.MaxSegmentBytes))
 	}
 	if r.ContentLength != int64(total) {
 		return out, bad(layersHeader, "lengths that add up to the Content-Length")
 	}
-	for _, layer := range out.Layers {
+	for _, size := range sizes {
+		layer := make([]byte, size)
+		out.Layers = append(out.Layers, layer)
 		if _, err := io.ReadFull(r.Body, layer); err != nil {
 			return out, fmt.Errorf("the segment was cut short: %w", err)
 		}

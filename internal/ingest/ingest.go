@@ -8,6 +8,8 @@ import (
 	"os"
 	"strconv"
 	"strings"
+
+	"layermesh/internal/stream"
 )
 
 // Where an encoder finds an origin that has the default settings.
@@ -18,6 +20,7 @@ const (
 
 const (
 	layersHeader  = "Layermesh-Layers"
+	ladderHeader  = "Layermesh-Layers-Kbps"
 	ageHeader     = "Layermesh-Age-Ms"
 	receiptHeader = "Layermesh-Receipt"
 )
@@ -27,7 +30,7 @@ type description struct {
 	Name       string `json:"name"`
 	SegmentMs  int64  `json:"segment_ms"`
 	DelayMs    int64  `json:"delay_ms"`
-	LayersKbps []int  `json:"layers_kbps"`
+	LayersKbps []int  `json:"layers_kbps,omitempty"` // once it is fixed
 }
 
 // Ack is the origin's word that a segment is on its disk and announced.
@@ -58,10 +61,24 @@ func ReadToken(path string) (string, error) {
 	return token, nil
 }
 
-func joinSizes(layers [][]byte) string {
-	sizes := make([]string, len(layers))
-	for j, l := range layers {
-		sizes[j] = strconv.Itoa(len(l))
+// join writes a header that lists a number for each item.
+func join[T any](items []T, number func(T) int) string {
+	numbers := make([]string, len(items))
+	for j, item := range items {
+		numbers[j] = strconv.Itoa(number(item))
 	}
-	return strings.Join(sizes, ",")
+	return strings.Join(numbers, ",")
+}
+
+// split reads such a header. It returns nil unless each of 1 to
+// [stream.MaxLayers] numbers is whole and far from overflowing.
+func split(header string) (numbers []int) {
+	for text := range strings.SplitSeq(header, ",") {
+		n, err := strconv.ParseUint(strings.TrimSpace(text), 10, 27)
+		if err != nil || len(numbers) == stream.MaxLayers {
+			return nil
+		}
+		numbers = append(numbers, int(n))
+	}
+	return numbers
 }

@@ -30,7 +30,7 @@ func origin(t testing.TB, name string, f stream.Format, isNew bool) *Handler {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Handler{Stream: cfg.Identity(), Format: f, Token: token, Publish: func(h publish.Handover) (publish.Receipt, error) {
+	return &Handler{Stream: cfg.Identity(), Format: p.Format, Token: token, Publish: func(h publish.Handover) (publish.Receipt, error) {
 		r, err := p.Publish(node.Now(), h)
 		return r.Receipt, err
 	}}

@@ -1,14 +1,53 @@
 package media
 
-// Frame is one raw picture, with the sound that goes with it. So frames can be
-// dropped, or taken from another feed, without the two drifting apart.
-type Frame struct {
-	Picture []byte // planar YUV 4:2:0, in BT.709
-	Sound   []byte // interleaved 16-bit little-endian samples
-}
+import (
+	"math"
+	"time"
+)
+
+// Sound is always stereo, at one rate.
+const (
+	SampleRate = 48000
+	Channels   = 2
+	// SampleLen is the length of one raw sample of every channel.
+	SampleLen = Channels * 2
+)
+
+// Size is a picture's size in pixels.
+type Size struct{ Width, Height int }
 
 // PictureLen returns the length of a raw picture of this size.
 func (s Size) PictureLen() int { return s.Width * s.Height * 3 / 2 }
 
-// SoundLen returns the length of one frame's raw sound.
-func SoundLen(fps int) int { return SampleRate / fps * Channels * 2 }
+// Frame is one raw picture, with the sound and captions that go with it. So
+// frames can be dropped without the three drifting apart.
+type Frame struct {
+	Picture  []byte // planar YUV 4:2:0, in BT.709
+	Sound    []byte // interleaved 16-bit little-endian samples
+	Captions []byte // CTA-708's triplets, which also carry CTA-608
+}
+
+// Cadence is a frame rate, as a whole number of frames to a segment.
+type Cadence struct {
+	Frames int
+	// Length is the segment's own. At 59.94 frames a second and its kin it is a
+	// thousandth over the nominal, which the origin's timetable follows.
+	Length time.Duration
+}
+
+// NewCadence returns the cadence that is nearest to a frame rate.
+func NewCadence(fps float64, segment time.Duration) Cadence {
+	const stretch, tolerance = 1.001, 1e-4
+	if whole := math.Round(fps * stretch); math.Abs(fps*stretch/whole-1) < tolerance {
+		segment += segment / 1000
+	}
+	return Cadence{max(1, int(math.Round(fps*segment.Seconds()))), segment}
+}
+
+// FPS returns the frames in a second.
+func (c Cadence) FPS() float64 { return float64(c.Frames) / c.Length.Seconds() }
+
+// Ticks returns when the n'th frame begins, by a clock with so many ticks to a second.
+func (c Cadence) Ticks(n, perSecond int64) int64 {
+	return int64(math.Round(float64(n) * float64(perSecond) / c.FPS()))
+}

@@ -1,88 +1,120 @@
 // Package media says what is inside a segment's layers, and turns the layers
 // that a viewer holds into video that an ordinary player accepts.
 //
-// Layer j holds the j'th VP9 spatial layer of every picture, and the base also
-// holds the sound. docs/video.md gives the format for other encoders.
+// Each layer is a whole H.264 rendition of the segment, as a CMAF track, and
+// the base has a second track, of AAC. A viewer shows the highest rendition that
+// it holds. docs/video.md gives the format for other encoders.
 package media
 
 import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"time"
+	"io"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"layermesh/internal/stream"
 )
 
-// The sound is always stereo Opus, in packets of one length.
 const (
-	SampleRate   = 48000
-	Channels     = 2
-	PacketLength = 20 * time.Millisecond
+	// VideoScale is the ticks in a second of video. Every usual frame, and every
+	// sample of sound, lasts a whole number of them.
+	VideoScale = 240_000
+	// PacketSamples is the length of a packet of AAC.
+	PacketSamples = 1024
+
+	// fileType is the box that opens a CMAF header.
+	fileType = "\x00\x00\x00\x18ftyp" + "cmfc\x00\x00\x00\x00" + "cmfciso6"
+	// boxHeadLen covers a box's length and type.
+	boxHeadLen = 8
 )
 
-// magic opens every layer. Its last byte is the format's version.
-const magic = "LMV\x01"
+// ErrNotVideo is returned for bytes that are not a layer of video.
+var ErrNotVideo = errors.New("the stream does not carry H.264 and AAC in CMAF")
 
-// ErrNotVideo is returned for bytes that are not a [Layer].
-var ErrNotVideo = errors.New("the stream does not carry layered VP9 video")
-
-// Size is a picture's size in pixels.
-type Size struct{ Width, Height int }
-
-// Layer is one layer of one segment.
-type Layer struct {
-	Size   Size     // of this layer's pictures
-	Full   Size     // of the top layer's, which the viewer may never receive
-	Frames [][]byte // one VP9 frame for each picture, evenly spaced
-	Sound  [][]byte // in the base only: Opus packets that fill the segment
+// Track is a stretch of pictures or of sound.
+type Track struct {
+	Codec   codecs.Codec
+	Scale   uint32 // ticks in a second
+	Start   uint64 // when the first sample is decoded, on the encoder's timeline
+	Samples []*fmp4.Sample
 }
 
-// Marshal returns the layer's bytes.
-func (l Layer) Marshal() []byte {
-	b := []byte(magic)
-	for _, n := range []int{l.Size.Width, l.Size.Height, l.Full.Width, l.Full.Height} {
-		b = binary.BigEndian.AppendUint16(b, uint16(n))
+// Append appends the track as a CMAF header and one fragment, the n'th of its
+// encoder. The header is repeated so that a segment needs no other.
+func (t Track) Append(layer []byte, n uint32) ([]byte, error) {
+	header, err := marshal(fmp4.Init{Tracks: []*fmp4.InitTrack{{ID: 1, TimeScale: t.Scale, Codec: t.Codec}}})
+	if err != nil {
+		return nil, err
 	}
-	for _, list := range [][][]byte{l.Frames, l.Sound} {
-		b = binary.BigEndian.AppendUint16(b, uint16(len(list)))
-		for _, item := range list {
-			b = append(binary.AppendUvarint(b, uint64(len(item))), item...)
-		}
-	}
-	return b
+	movie := header[binary.BigEndian.Uint32(header):]
+	fragment, err := marshal(fmp4.Part{SequenceNumber: n, Tracks: []*fmp4.PartTrack{{ID: 1, BaseTime: t.Start, Samples: t.Samples}}})
+	return bytes.Join([][]byte{layer, []byte(fileType), movie, fragment}, nil), err
 }
 
-// Unmarshal reads a layer, whose frames and packets alias b. Whatever follows
-// the layer is padding.
-func Unmarshal(b []byte) (l Layer, err error) {
-	b, ok := bytes.CutPrefix(b, []byte(magic))
-	if !ok {
-		return Layer{}, ErrNotVideo
+func marshal(boxes interface{ Marshal(io.WriteSeeker) error }) ([]byte, error) {
+	var out seekablebuffer.Buffer
+	err := boxes.Marshal(&out)
+	return out.Bytes(), err
+}
+
+// Pad lengthens a layer to about the given size, with a box that players ignore.
+func Pad(layer []byte, size int) []byte {
+	if size < len(layer)+boxHeadLen {
+		return layer
 	}
-	for _, n := range []*int{&l.Size.Width, &l.Size.Height, &l.Full.Width, &l.Full.Height} {
-		if *n, b = cutUint16(b); *n <= 0 {
-			return Layer{}, ErrNotVideo
-		}
-	}
-	for _, list := range []*[][]byte{&l.Frames, &l.Sound} {
-		var count int
-		if count, b = cutUint16(b); count < 0 {
-			return Layer{}, ErrNotVideo
-		}
-		for range count {
-			size, n := binary.Uvarint(b)
-			if n <= 0 || size == 0 || size > uint64(len(b)-n) {
-				return Layer{}, ErrNotVideo
+	padded := append(make([]byte, 0, size), layer...)
+	return append(binary.BigEndian.AppendUint32(padded, uint32(size-len(layer))), "free"...)[:size]
+}
+
+// Reader reads fragments of one track each: a layer's, or those that ffmpeg writes.
+type Reader struct {
+	from   io.Reader
+	header *fmp4.InitTrack // the latest
+}
+
+// NewReader returns a reader of boxes that begin with a header.
+func NewReader(from io.Reader) *Reader { return &Reader{from: from} }
+
+// Next returns the next fragment, or [io.EOF] if there are no more.
+func (r *Reader) Next() (Track, error) {
+	var boxes bytes.Buffer
+	for {
+		kind, err := r.copyBox(&boxes)
+		switch {
+		case err != nil:
+			return Track{}, err
+		case kind == "moov":
+			var header fmp4.Init
+			if header.Unmarshal(bytes.NewReader(boxes.Bytes())) != nil || len(header.Tracks) != 1 || header.Tracks[0].TimeScale == 0 {
+				return Track{}, ErrNotVideo
 			}
-			*list, b = append(*list, b[n:][:size:size]), b[n:][size:]
+			r.header, boxes = header.Tracks[0], bytes.Buffer{}
+		case kind == "mdat":
+			var parts fmp4.Parts
+			if r.header == nil || parts.Unmarshal(boxes.Bytes()) != nil || len(parts) != 1 || len(parts[0].Tracks) != 1 || len(parts[0].Tracks[0].Samples) == 0 {
+				return Track{}, ErrNotVideo
+			}
+			return Track{r.header.Codec, r.header.TimeScale, parts[0].Tracks[0].BaseTime, parts[0].Tracks[0].Samples}, nil
 		}
 	}
-	return l, nil
 }
 
-// cutUint16 returns -1 if b is too short.
-func cutUint16(b []byte) (int, []byte) {
-	if len(b) < 2 {
-		return -1, nil
+func (r *Reader) copyBox(to *bytes.Buffer) (kind string, err error) {
+	var head [boxHeadLen]byte
+	if _, err := io.ReadFull(r.from, head[:]); err != nil {
+		return "", err
 	}
-	return int(binary.BigEndian.Uint16(b)), b[2:]
+	size := int64(binary.BigEndian.Uint32(head[:]))
+	if size < boxHeadLen || size > stream.MaxSegmentBytes {
+		return "", ErrNotVideo
+	}
+	to.Write(head[:])
+	if _, err = io.CopyN(to, r.from, size-boxHeadLen); err == io.EOF {
+		err = io.ErrUnexpectedEOF
+	}
+	return string(head[4:]), err
 }

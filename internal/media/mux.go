@@ -2,24 +2,21 @@ package media
 
 import (
 	"bytes"
-	"fmt"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"layermesh/internal/stream"
 )
 
-// MIME is the type of what a [Muxer] makes. Level 4.1 covers 1080p at 60 frames a second.
-const MIME = `video/mp4; codecs="vp09.00.41.08,opus"`
-
 const (
 	videoTrack = 1
 	soundTrack = 2
-	// Both tracks count time in samples, which every usual frame rate divides.
-	packetTicks = uint32(SampleRate * PacketLength / time.Second)
+
+	// decodeLead is how long before they are shown that pictures are decoded.
+	// Given less than their reordering needs, ffmpeg's players show them late.
+	decodeLead = VideoScale / 5
 )
 
 // Layers returns the lowest layers of a segment, each in one piece.
@@ -31,87 +28,93 @@ func Layers(s stream.Segment, count int) [][]byte {
 	return layers
 }
 
-// Fragment is one segment as fragmented MP4.
+// Fragment is one segment as fragmented MP4, with pictures and sound together.
 type Fragment struct {
-	Init   []byte // what a player must be given first; the same for every fragment
+	Init   []byte // the header of its rendition; that of any other will also do
 	Data   []byte
 	Length time.Duration
 }
 
-// Muxer turns segments into fragments. Its zero value is ready for use.
+// Muxer turns segments into one stream of fragments. Its zero value is ready for use.
 //
-// Each fragment starts where the last ended, even after a skipped segment:
-// players stall or lose sync at a hole, but all of them can wait for data.
-// A change of quality needs no announcement, since VP9 frames carry their size.
+// Each fragment's sound starts where the last one's ended, even after a skipped
+// segment or a new encoder, and the pictures keep their place beside it: players
+// stall or lose sync at a hole, but all of them can wait for data. A change of
+// rendition needs no new header, since each key frame is given its parameter sets.
 type Muxer struct {
-	init  []byte
-	count uint32
-	ticks uint64
+	count            uint32
+	decoded, sounded int64 // where each track has got to, in ticks of video, the sound's less decodeLead
 }
 
-// Mux makes the next fragment from the lowest layers of a segment.
-func (m *Muxer) Mux(raw [][]byte) (Fragment, error) {
-	layers, err := unmarshalAll(raw)
+// Mux makes the next fragment from the lowest layers of a segment: the pictures
+// of the highest, and the sound of the base.
+func (m *Muxer) Mux(layers [][]byte) (Fragment, error) {
+	video, sound, err := choose(layers)
 	if err != nil {
 		return Fragment{}, err
 	}
-	base := layers[0]
-	if m.init == nil {
-		if m.init, err = initSection(base.Full); err != nil {
-			return Fragment{}, err
-		}
+	header, err := marshal(fmp4.Init{Tracks: []*fmp4.InitTrack{
+		{ID: videoTrack, TimeScale: VideoScale, Codec: video.Codec},
+		{ID: soundTrack, TimeScale: SampleRate, Codec: sound.Codec},
+	}})
+	if err != nil {
+		return Fragment{}, err
 	}
 
-	video := &fmp4.PartTrack{ID: videoTrack, BaseTime: m.ticks}
-	sound := &fmp4.PartTrack{ID: soundTrack, BaseTime: m.ticks}
-	ticks, frames := uint64(len(base.Sound))*uint64(packetTicks), uint64(len(base.Frames))
-	for i := range frames {
-		picture, err := superframe(layers, int(i))
-		if err != nil {
-			return Fragment{}, err
-		}
-		length := uint32(ticks*(i+1)/frames - ticks*i/frames)
-		video.Samples = append(video.Samples, &fmp4.Sample{Duration: length, IsNonSyncSample: i > 0, Payload: picture})
-	}
-	for _, packet := range base.Sound {
-		sound.Samples = append(sound.Samples, &fmp4.Sample{Duration: packetTicks, Payload: packet})
-	}
+	const ticksPerSample = VideoScale / SampleRate
 	m.count++
-	m.ticks += ticks
-
-	var out seekablebuffer.Buffer
-	part := fmp4.Part{SequenceNumber: m.count, Tracks: []*fmp4.PartTrack{video, sound}}
-	err = part.Marshal(&out)
-	return Fragment{m.init, out.Bytes(), time.Duration(len(base.Sound)) * PacketLength}, err
-}
-
-func unmarshalAll(raw [][]byte) (layers []Layer, err error) {
-	if len(raw) == 0 || len(raw) > maxSuperframe {
-		return nil, ErrNotVideo
-	}
-	layers = make([]Layer, len(raw))
-	for j := range raw {
-		if layers[j], err = Unmarshal(raw[j]); err != nil {
-			return nil, err
-		}
-		if got, want := len(layers[j].Frames), len(layers[0].Frames); got != want {
-			return nil, fmt.Errorf("layer %d has %d frames, but the base has %d", j+1, got, want)
-		}
-	}
-	if len(layers[0].Frames) == 0 || len(layers[0].Sound) == 0 {
-		return nil, ErrNotVideo
-	}
-	return layers, nil
-}
-
-func initSection(full Size) ([]byte, error) {
-	const yuv420 = 1
-	vp9 := &codecs.VP9{Width: full.Width, Height: full.Height, BitDepth: 8, ChromaSubsampling: yuv420}
-	section := fmp4.Init{Tracks: []*fmp4.InitTrack{
-		{ID: videoTrack, TimeScale: SampleRate, Codec: vp9},
-		{ID: soundTrack, TimeScale: SampleRate, Codec: &codecs.Opus{ChannelCount: Channels}},
+	part := fmp4.Part{SequenceNumber: m.count, Tracks: []*fmp4.PartTrack{
+		{ID: videoTrack, BaseTime: uint64(m.decoded), Samples: video.Samples},
+		{ID: soundTrack, BaseTime: uint64(m.sounded+decodeLead) / ticksPerSample, Samples: sound.Samples},
 	}}
-	var out seekablebuffer.Buffer
-	err := section.Marshal(&out)
-	return out.Bytes(), err
+	from := m.decoded
+	m.decoded = retime(video, m.sounded-int64(sound.Start)*ticksPerSample, from)
+	m.sounded += int64(len(sound.Samples)) * PacketSamples * ticksPerSample
+
+	sets, key := video.Codec.(*codecs.H264), video.Samples[0]
+	key.Payload = insert(key.Payload, isDelimiter, sets.SPS, sets.PPS)
+	data, err := marshal(part)
+	return Fragment{header, data, time.Duration(m.decoded-from) * time.Second / VideoScale}, err
+}
+
+// choose returns the two tracks that are to be played.
+func choose(layers [][]byte) (video, sound Track, err error) {
+	if len(layers) == 0 {
+		return video, sound, ErrNotVideo
+	}
+	base := NewReader(bytes.NewReader(layers[0]))
+	if video, err = base.Next(); err == nil {
+		sound, err = base.Next()
+	}
+	if err == nil && len(layers) > 1 {
+		video, err = NewReader(bytes.NewReader(layers[len(layers)-1])).Next()
+	}
+	_, isH264 := video.Codec.(*codecs.H264)
+	_, isAAC := sound.Codec.(*codecs.MPEG4Audio)
+	if err != nil || !isH264 || !isAAC || sound.Scale != SampleRate {
+		return video, sound, ErrNotVideo
+	}
+	return video, sound, nil
+}
+
+// retime has pictures shown later by shift, and decoded evenly from the given
+// time until the one that it returns. All three are in ticks of [VideoScale].
+func retime(video Track, shift, from int64) (until int64) {
+	moved := func(ticks int64) int64 {
+		scale := int64(video.Scale)
+		return ticks/scale*VideoScale + ticks%scale*VideoScale/scale + shift
+	}
+	at, count := int64(video.Start), int64(len(video.Samples))
+	end := at
+	for _, s := range video.Samples {
+		end += int64(s.Duration)
+	}
+	until = max(moved(end), from+count)
+	decodeAt := func(i int) int64 { return from + (until-from)*int64(i)/count }
+	for i, s := range video.Samples {
+		shown := moved(at+int64(s.PTSOffset)) + decodeLead
+		at += int64(s.Duration)
+		s.Duration, s.PTSOffset = uint32(decodeAt(i+1)-decodeAt(i)), int32(shown-decodeAt(i))
+	}
+	return until
 }

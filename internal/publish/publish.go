@@ -6,6 +6,7 @@
 package publish
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ var (
 type Config struct {
 	Key    ed25519.PrivateKey
 	Name   string
-	Format stream.Format
+	Format stream.Format // with no ladder, if the first segment is to bring it
 	// Keep is how many segments stay on disk, and so how long a retry is
 	// recognised. Those that are not yet due always stay.
 	Keep int
@@ -58,6 +59,7 @@ type Handover struct {
 	ID     string    // the encoder's name for the segment, never used for another
 	Handed mesh.Time // when the encoder first had it ready, on the origin's clock
 	Layers [][]byte  // base first; never written to again
+	Ladder []int     // the rates that they were made for, if the encoder says
 	Acked  Receipt   // the last receipt that this encoder got in this broadcast
 }
 
@@ -73,7 +75,9 @@ type Result struct {
 // Publisher numbers one broadcast. It is not safe for concurrent use.
 type Publisher struct {
 	cfg      Config
+	fs       store.FS
 	store    *store.Store
+	unsaved  bool // the ladder is neither in the settings nor yet on the disk
 	opened   mesh.Time
 	returned uint32 // the newest segment given out to be announced
 
@@ -84,7 +88,7 @@ type Publisher struct {
 // Open begins or resumes the broadcast on a disk.
 func Open(now mesh.Time, cfg Config, fs store.FS) (*Publisher, error) {
 	f := cfg.Format
-	if err := f.Validate(); err != nil {
+	if err := WithLadder(f).Validate(); err != nil {
 		return nil, err
 	}
 	label := fmt.Sprintf("%s by key %x, %v segments of %v kbit/s, %v delay", cfg.Name, cfg.Identity().Key[:8], f.Segment, f.Ladder, f.Delay)
@@ -92,7 +96,12 @@ func Open(now mesh.Time, cfg Config, fs store.FS) (*Publisher, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Publisher{cfg: cfg, store: s, opened: now}
+	if len(f.Ladder) == 0 {
+		if cfg.Format.Ladder, err = savedLadder(fs); err != nil {
+			return nil, err
+		}
+	}
+	p := &Publisher{cfg: cfg, fs: fs, store: s, opened: now, unsaved: len(cfg.Format.Ladder) == 0}
 	if cfg.New && s.Last().Seq == 0 {
 		p.trusted = true
 		return p, s.Claim()
@@ -121,6 +130,9 @@ func (p *Publisher) Saved(now mesh.Time) (segments []stream.Segment, damage erro
 	return segments, damage
 }
 
+// Format returns the broadcast's, with no ladder while it has none.
+func (p *Publisher) Format() stream.Format { return p.cfg.Format }
+
 // Last returns the newest segment on disk.
 func (p *Publisher) Last() Receipt {
 	e := p.store.Last()
@@ -130,7 +142,8 @@ func (p *Publisher) Last() Receipt {
 // Publish numbers, saves and signs a segment. One that was handed over before
 // gets the same number, due time and manifest again.
 func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
-	if err := p.check(h); err != nil {
+	f, err := Agree(p.cfg.Format, h)
+	if err = cmp.Or(err, p.check(h)); err != nil {
 		return Result{}, err
 	}
 	if e, ok := p.store.Find(h.ID); ok {
@@ -146,6 +159,12 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	if p.cfg.Format = f; p.unsaved {
+		if err := saveLadder(p.fs, f.Ladder); err != nil {
+			return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
+		}
+		p.unsaved = false
+	}
 	if err := p.store.Append(r.Seq, r.Due, h.ID, h.Layers); err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
 	}
@@ -155,11 +174,9 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 
 // check refuses what could be saved but never signed, which would leave a gap.
 func (p *Publisher) check(h Handover) error {
-	switch misfit := p.cfg.Format.Fits(h.Layers); {
+	switch {
 	case h.ID == "":
 		return fmt.Errorf("%w: it has no id", ErrInvalid)
-	case misfit != nil:
-		return fmt.Errorf("%w: %w", ErrInvalid, misfit)
 	case h.Acked.Seq >= stream.MaxSeq:
 		return fmt.Errorf("%w: its receipt leaves it no number", ErrInvalid)
 	case h.Handed+p.cfg.Format.Delay < 0:

@@ -65,7 +65,7 @@ func (s *studio) handAt(i int, ready mesh.Time) (Result, error) {
 	s.Helper()
 	s.now = max(s.now, ready)
 	layers := [][]byte{fmt.Append(nil, "base ", i), fmt.Append(nil, "detail ", i)}
-	r, err := s.origin.Publish(s.now, Handover{fmt.Sprint(i), ready, layers, s.acked})
+	r, err := s.origin.Publish(s.now, Handover{fmt.Sprint(i), ready, layers, nil, s.acked})
 	if err == nil {
 		s.saw(r.Segment.Manifest)
 		s.acked = r.Receipt

@@ -24,7 +24,9 @@ func (p *Publisher) Witness(m *stream.Manifest) bool {
 	if m == nil || m.Seq <= p.Last().Seq || p.witness != nil && m.Seq <= p.witness.Seq {
 		return false
 	}
-	p.witness = m
+	if p.witness = m; len(p.cfg.Format.Ladder) == 0 {
+		p.cfg.Format.Ladder = m.Format.Ladder
+	}
 	return true
 }
 

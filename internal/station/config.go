@@ -18,6 +18,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/publish"
 	"layermesh/internal/stream"
 	"layermesh/internal/streamlink"
 )
@@ -64,7 +65,7 @@ type Config struct {
 // DefaultConfig returns the settings of an origin that is told nothing.
 func DefaultConfig() Config {
 	return Config{
-		Data: "layermesh-data", SegmentMs: 1000, DelayMs: 8000, LayersKbps: []int{400, 500, 700, 1000, 1400},
+		Data: "layermesh-data", SegmentMs: 1000, DelayMs: 8000,
 		HistoryS: 120, RecoverS: 60, UploadMbps: 60, Listen: ":8080", OwnTracker: true,
 		Admin: "127.0.0.1:8081", LogFormat: "text",
 	}
@@ -140,7 +141,7 @@ func literal(t reflect.Type, value string) string {
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 func (c Config) validate() error {
-	f := c.format()
+	f := publish.WithLadder(c.format())
 	if err := f.Validate(); err != nil {
 		return fmt.Errorf("check segment_ms, delay_ms and layers_kbps: %w", err)
 	}

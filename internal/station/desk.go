@@ -30,15 +30,15 @@ type outlet interface {
 // desk runs a publisher for many goroutines, and knows how it is faring. It
 // writes off the mesh's loop, so a slow disk delays nothing already announced.
 type desk struct {
-	format stream.Format
-	log    *slog.Logger
+	log *slog.Logger
 
 	writing   sync.Mutex // held for as long as the disk takes
 	publisher *publish.Publisher
 	out       outlet
 	settle    func() error // makes a copied or blank folder the broadcast's own, once it has caught up
 
-	mu        sync.Mutex // never held for long
+	mu        sync.Mutex    // never held for long
+	agreed    stream.Format // with no ladder until the broadcast has one
 	last      publish.Receipt
 	fed       mesh.Time // when a segment was last announced
 	busySince mesh.Time // zero between writes
@@ -46,8 +46,9 @@ type desk struct {
 	lost      bool
 }
 
-func newDesk(p *publish.Publisher, f stream.Format, log *slog.Logger) *desk {
-	return &desk{format: f, log: log, publisher: p, last: p.Last(), fed: p.Last().Due - f.Delay, lost: p.Lost()}
+func newDesk(p *publish.Publisher, log *slog.Logger) *desk {
+	f := p.Format()
+	return &desk{agreed: f, log: log, publisher: p, last: p.Last(), fed: p.Last().Due - f.Delay, lost: p.Lost()}
 }
 
 // resume announces again what was saved and is not yet due.
@@ -66,6 +67,11 @@ func (d *desk) update(change func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	change()
+}
+
+func (d *desk) format() (f stream.Format) {
+	d.update(func() { f = d.agreed })
+	return f
 }
 
 // publish saves and announces a segment.
@@ -88,7 +94,7 @@ func (d *desk) publish(h publish.Handover) (publish.Receipt, error) {
 	}
 	d.update(func() {
 		d.busySince, d.err, d.last, d.lost = 0, err, d.publisher.Last(), d.publisher.Lost()
-		if r.Fresh {
+		if d.agreed = d.publisher.Format(); r.Fresh {
 			d.fed = node.Now()
 		}
 	})
@@ -106,7 +112,7 @@ func (d *desk) listen() {
 func (d *desk) witness() {
 	if m := d.out.witnessed(); d.publisher.Witness(m) {
 		d.log.Warn("a viewer holds a segment that the disk does not, so the disk is an old one", "disk", d.last.Seq, "seq", m.Seq)
-		d.update(func() { d.lost = false })
+		d.update(func() { d.lost, d.agreed = false, d.publisher.Format() })
 	}
 }
 
@@ -129,7 +135,7 @@ func (d *desk) condition() condition {
 		c.status, c.problem = dashboard.Failing, d.err.Error()
 	case d.lost:
 		c.status, c.problem = dashboard.Recovering, "the data folder has no trace of this broadcast: "+publish.ErrListening.Error()+"; if it is a new one, start with --new"
-	case now-d.fed < quietSegments*d.format.Segment:
+	case now-d.fed < quietSegments*d.agreed.Segment:
 		c.status = dashboard.OnAir
 	case errors.Is(d.err, publish.ErrListening), errors.Is(d.err, publish.ErrStale):
 		c.status, c.problem = dashboard.Recovering, d.err.Error()

@@ -112,7 +112,7 @@ func (s *Station) openBroadcast(begin bool) error {
 	if begin && p.Last().Seq > 0 {
 		return fmt.Errorf("the broadcast %q has already begun; resume it without --new, or choose another name", s.broadcast.Name)
 	}
-	s.desk = newDesk(p, s.broadcast.Format, s.log)
+	s.desk = newDesk(p, s.log)
 	remember := func() error { return s.folder.note(currentFile, s.broadcast.Name) }
 	s.desk.settle = func() error { return errors.Join(dir.Settle(), remember()) }
 	if p.Lost() {

@@ -73,7 +73,7 @@ func (s *Station) adminHandler() (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	var feed http.Handler = &ingest.Handler{Stream: s.link.Stream, Format: s.broadcast.Format, Token: ingestToken, Publish: s.desk.publish}
+	var feed http.Handler = &ingest.Handler{Stream: s.link.Stream, Format: s.desk.format, Token: ingestToken, Publish: s.desk.publish}
 	if s.cfg.Synthetic {
 		feed = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "this origin takes no encoder; restart it without --synthetic", http.StatusForbidden)

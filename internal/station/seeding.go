@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/mesh"
 	"layermesh/internal/node"
 	"layermesh/internal/origin"
+	"layermesh/internal/publish"
 	"layermesh/internal/rtc"
 	"layermesh/internal/stream"
 	"layermesh/internal/tracker"
@@ -23,6 +24,9 @@ type seeding struct {
 	limiter  *node.Limiter
 	meter    meter
 	trackers int // in the link
+	// ladder is lent to the seeder, which must take viewers before the first
+	// segment has brought the rates. Layers that the broadcast lacks have none.
+	ladder [stream.MaxLayers]int
 
 	// These are nil if the trackers are all elsewhere.
 	tracker *tracker.Tracker
@@ -59,7 +63,10 @@ func (s *Station) joinMesh() error {
 		endpoint := site.Endpoint(stack, transport.Vouched(s.broadcast.Key, mesh.Origin))
 		g.endpoint, g.meter.Network = endpoint, endpoint
 		g.limiter = g.loop.Limit(&g.meter, cfg.upload())
-		g.seeder = origin.NewSeeder(now, origin.Config{Stream: id, Format: s.broadcast.Format, Upload: cfg.upload()}, g.limiter, rng)
+		format := publish.WithLadder(s.desk.format())
+		copy(g.ladder[:], format.Ladder)
+		format.Ladder = g.ladder[:]
+		g.seeder = origin.NewSeeder(now, origin.Config{Stream: id, Format: format, Upload: cfg.upload()}, g.limiter, rng)
 		leave = append(leave, endpoint.Close)
 		if cfg.OwnTracker {
 			board := site.Switchboard(0)
@@ -87,6 +94,7 @@ func (g *seeding) spent(now mesh.Time, bytes int) {
 
 func (g *seeding) announce(seg stream.Segment) {
 	g.loop.Do(func(now mesh.Time) {
+		clear(g.ladder[copy(g.ladder[:], seg.Format.Ladder):])
 		g.seeder.Announce(now, seg)
 		g.endpoint.Newest = seg.Mark()
 		if g.tracker != nil {

@@ -109,7 +109,7 @@ func (s *Station) start(o Options) error {
 	s.desk.resume(s.seeding)
 	s.watch()
 	if last := s.desk.last; cfg.Synthetic {
-		s.tasks.Go(func() { ingest.Synthesize(s.ctx, s.broadcast.Format, last, s.desk.publish) })
+		s.tasks.Go(func() { ingest.Synthesize(s.ctx, publish.WithLadder(s.desk.format()), last, s.desk.publish) })
 	}
 	s.serve(s.public, s.publicHandler())
 	s.serve(s.admin, adminHandler)
@@ -141,7 +141,7 @@ func (s *Station) watch() {
 		s.desk.listen()
 		c := s.desk.condition()
 		snap := dashboard.Snapshot{
-			Name: s.broadcast.Name, Link: s.link.String(), Format: s.broadcast.Format,
+			Name: s.broadcast.Name, Link: s.link.String(), Format: publish.WithLadder(s.desk.format()),
 			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
 		}
 		s.seeding.measure(&snap)

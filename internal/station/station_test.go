@@ -230,7 +230,7 @@ func (s *shelf) witnessed() *stream.Manifest { return nil }
 func TestFullDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
 	format, disk, out := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}, &store.Mem{}, shelf{}
 	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
-	s := &Station{desk: newDesk(must(publish.Open(node.Now(), cfg, disk)), format, quiet)}
+	s := &Station{desk: newDesk(must(publish.Open(node.Now(), cfg, disk)), quiet)}
 	s.desk.resume(&out)
 	for _, step := range []struct {
 		capacity, health, announced int

@@ -33,7 +33,7 @@ var core = map[string]int{
 }
 
 // productCommands share a package with the lab's commands, but not its code.
-var productCommands = []string{"main.go", "keygen.go", "origin.go", "tracker.go", "watch.go", "watch_video.go", "player.go"}
+var productCommands = []string{"main.go", "encode.go", "keygen.go", "origin.go", "tracker.go", "watch.go", "watch_video.go", "player.go"}
 
 // ignored matches the folders that hold none of our packages.
 var ignored = regexp.MustCompile(`^([._].+|testdata|node_modules)$`)
@@ -119,7 +119,7 @@ func TestUpwardImportsWouldBeCaught(t *testing.T) {
 		"internal/wire/x.go":     "internal/peer",
 		"internal/origin/x.go":   "internal/tracker",
 		"internal/peer/x.go":     "internal/node",
-		"internal/rtc/x.go":      "internal/media/svc",
+		"internal/rtc/x.go":      "internal/media/encode",
 		"internal/node/x.go":     "internal/lab/link",
 		"cmd/layermesh/watch.go": "internal/lab/scenario",
 	} {

@@ -1,23 +1,25 @@
-// Package clip holds twelve seconds of a drawn match, in five layers, so that
+// Package clip holds twelve seconds of a drawn match, in three layers, so that
 // the demo and the tests have real video without needing an encoder.
 package clip
 
 import (
+	"bytes"
 	_ "embed"
 	"encoding/binary"
 	"sync"
 
+	"layermesh/internal/media"
 	"layermesh/internal/mesh"
 )
 
-//go:generate go run -tags libvpx ./draw match.bin
+//go:generate go run ./draw match.bin
 
 // Seconds is the clip's length. Its end runs smoothly into its start.
 const Seconds = 12
 
 // Ladder returns the rates, in kbit/s, at which the clip was encoded. They are
 // low, to keep the program small.
-func Ladder() []int { return []int{110, 130, 170, 350, 480} }
+func Ladder() []int { return []int{180, 290, 480} }
 
 // file is each segment's layers in turn, each behind its length.
 //
@@ -33,14 +35,14 @@ var layers = sync.OnceValue(func() (all [][]byte) {
 })
 
 // Segment returns the n'th one-second segment of the clip, played in a loop. It
-// has a layer for each rate in the ladder, five at most. A layer that is short
-// of its rate is padded, so that a mesh has as much to carry as the ladder says.
+// has a layer for each rate in the ladder; any above the third repeat it. A layer
+// that is short of its rate is padded, so that a mesh has as much to carry as the
+// ladder says.
 func Segment(n int, ladder []int) [][]byte {
 	own := layers()[n%Seconds*len(Ladder()):][:len(Ladder())]
 	segment := make([][]byte, len(ladder))
 	for j, kbps := range ladder {
-		segment[j] = make([]byte, max(len(own[j]), kbps*mesh.Kbps))
-		copy(segment[j], own[j])
+		segment[j] = media.Pad(bytes.Clone(own[min(j, len(own)-1)]), kbps*mesh.Kbps)
 	}
 	return segment
 }

@@ -12,26 +12,21 @@ import (
 // maxSoundLen bounds the sound that may run ahead of the pictures.
 const maxSoundLen = 16 << 20
 
-// readAVI emits frames until its input fails or ends.
+// The tags of ffmpeg's three streams.
+const (
+	pictureTag = "00dc"
+	captionTag = "01dc"
+	soundTag   = "02wb"
+)
+
+// readAVI gives a pacer what ffmpeg writes, until that fails or ends.
 //
-// AVI is the simplest way to get pictures and sound from ffmpeg down one pipe,
-// in step: after the lists are opened it is a flat run of tagged chunks in
-// order of time. So a frame's sound has all come once the next picture has.
-func readAVI(r io.Reader, pictureLen, soundLen int, emit func(media.Frame)) error {
-	var (
-		picture, sound []byte
-		owed           int // silence that stood in for sound which may yet come
-	)
-	flush := func() {
-		if picture != nil {
-			f := media.Frame{Picture: picture, Sound: make([]byte, soundLen)}
-			n := copy(f.Sound, sound)
-			sound, owed = sound[n:], owed+soundLen-n
-			emit(f)
-		}
-	}
-	defer flush()
-	for {
+// AVI is the simplest way to get several streams down one pipe, in step: after
+// the lists are opened it is a flat run of tagged chunks in order of time. It
+// has no timestamps. Instead each slot of time has a chunk, which may be empty.
+func readAVI(r io.Reader, pictureLen int, p *pacer) error {
+	defer p.finish()
+	for slot := int64(0); ; {
 		var head [8]byte
 		if _, err := io.ReadFull(r, head[:]); err != nil {
 			return err
@@ -47,20 +42,37 @@ func readAVI(r io.Reader, pictureLen, soundLen int, emit func(media.Frame)) erro
 		if _, err := io.ReadFull(r, chunk); err != nil {
 			return err
 		}
-		switch {
-		case tag == "00dc" && size == 0: // the same picture again
-			flush()
-		case tag == "00dc" && size == pictureLen:
-			flush()
-			picture = chunk
-		case tag == "00dc":
+		switch chunk = chunk[:size]; {
+		case tag == "strh" && p.slotRate == 0:
+			if p.slotRate = slotRate(chunk); p.slotRate == 0 {
+				return errors.New("ffmpeg wrote no frame rate")
+			}
+		case tag == pictureTag && size == 0:
+			slot++
+		case tag == pictureTag && size == pictureLen && p.slotRate > 0:
+			p.addPicture(slot, chunk)
+			slot++
+		case tag == pictureTag:
 			return fmt.Errorf("ffmpeg wrote a picture of %d bytes, not %d", size, pictureLen)
-		case tag == "01wb":
-			late := min(owed, size)
-			sound, owed = append(sound, chunk[late:size]...), owed-late
-			if len(sound) > maxSoundLen {
+		case tag == captionTag:
+			p.addCaptions(media.FindCaptions(chunk))
+		case tag == soundTag:
+			if p.addSound(chunk) > maxSoundLen {
 				return errors.New("the feed has sound but no pictures")
 			}
 		}
 	}
+}
+
+// slotRate returns the slots in a second, by a stream's header, or 0 if they are absurd.
+func slotRate(header []byte) float64 {
+	const scaleAt, rateAt, least, most = 20, 24, 0.1, 1000
+	if len(header) < rateAt+4 {
+		return 0
+	}
+	rate := float64(binary.LittleEndian.Uint32(header[rateAt:])) / float64(binary.LittleEndian.Uint32(header[scaleAt:]))
+	if rate >= least && rate <= most {
+		return rate
+	}
+	return 0
 }

@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"os"
@@ -20,7 +21,17 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 func config(input string) Config {
-	return Config{FFmpeg: "ffmpeg", Input: input, Size: media.Size{Width: 128, Height: 72}, FPS: 30}
+	return Config{FFmpeg: "ffmpeg", Input: input, Size: media.Size{Width: 128, Height: 72}, Segment: time.Second}
+}
+
+// each calls a function with each frame.
+func each(do func(media.Frame)) Consumer {
+	return func(_ context.Context, _ media.Cadence, frames <-chan media.Frame) error {
+		for f := range frames {
+			do(f)
+		}
+		return nil
+	}
 }
 
 func loud(f media.Frame) bool { return slices.Max(f.Sound) > 0 }
@@ -29,7 +40,7 @@ func loud(f media.Frame) bool { return slices.Max(f.Sound) > 0 }
 func film(t *testing.T, graph string) (frames []media.Frame) {
 	path := filepath.Join(t.TempDir(), "film.mkv")
 	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", graph, "-c:a", "pcm_s16le", path)
-	if err := Run(t.Context(), config(path), quiet, func(f media.Frame) { frames = append(frames, f) }); err != nil {
+	if err := Run(t.Context(), config(path), quiet, each(func(f media.Frame) { frames = append(frames, f) })); err != nil {
 		t.Fatal(err)
 	}
 	return frames
@@ -40,7 +51,7 @@ func TestSoundStaysWithItsPicture(t *testing.T) {
 	// After one second the picture turns white and a tone starts.
 	frames := film(t, "color=black:s=320x180:r=25:d=2,negate=enable='gte(t,1)'[out0];sine=r=44100:d=1,adelay=1000[out1]")
 	light := slices.IndexFunc(frames, func(f media.Frame) bool { return f.Picture[0] > 128 })
-	if tone := slices.IndexFunc(frames, loud); len(frames) != 60 || light != 30 || tone < 29 || tone > 30 {
+	if tone := slices.IndexFunc(frames, loud); len(frames) != 50 || light != 25 || tone < 24 || tone > 25 {
 		t.Errorf("of %d frames, the light is in number %d and the tone in %d", len(frames), light, tone)
 	}
 }
@@ -49,7 +60,7 @@ func TestASilentSquarePictureGetsBarsAndSilence(t *testing.T) {
 	t.Parallel()
 	frames := film(t, "color=white:s=200x200:r=60:d=1")
 	row := frames[0].Picture[:128]
-	if len(frames) != 30 || row[20] > 20 || row[64] < 200 || slices.ContainsFunc(frames, loud) {
+	if len(frames) != 60 || row[20] > 20 || row[64] < 200 || slices.ContainsFunc(frames, loud) {
 		t.Errorf("got %d frames, whose first row is %v", len(frames), row)
 	}
 }
@@ -86,9 +97,9 @@ func TestAFeedThatDropsAndReturnsCarriesOn(t *testing.T) {
 				mediatest.Send(ctx, c.Input)
 			})
 			var log strings.Builder
-			heard := map[int]int{} // frames with sound, for each time that the feed came up
-			err := Run(ctx, c, slog.New(slog.NewTextHandler(&log, nil)), func(f media.Frame) {
-				if ups := strings.Count(log.String(), "the feed is up"); loud(f) {
+			heard, ups := map[int]int{}, 0 // frames with sound, for each time that the feed came up
+			listen := each(func(f media.Frame) {
+				if loud(f) {
 					heard[ups]++
 				}
 				if heard[1] == 30 {
@@ -97,6 +108,10 @@ func TestAFeedThatDropsAndReturnsCarriesOn(t *testing.T) {
 				if heard[2] == 30 {
 					cancel()
 				}
+			})
+			err := Run(ctx, c, slog.New(slog.NewTextHandler(&log, nil)), func(ctx context.Context, c media.Cadence, frames <-chan media.Frame) error {
+				ups++
+				return listen(ctx, c, frames)
 			})
 			if err != nil || heard[2] < 30 || strings.Contains(log.String(), "/key") {
 				t.Errorf("error %v; heard %v; the log:\n%s", err, heard, &log)
@@ -128,13 +143,21 @@ func TestASourceThatAnswersAndSaysNothingIsCalledAgain(t *testing.T) {
 	}
 }
 
+func TestAConsumerThatFailsEndsTheFeed(t *testing.T) {
+	want := errors.New("the encoder has crashed")
+	if err := Run(t.Context(), config(TestPattern), quiet, func(context.Context, media.Cadence, <-chan media.Frame) error { return want }); err != want {
+		t.Errorf("got %v", err)
+	}
+}
+
 func FuzzReadAVI(f *testing.F) {
-	f.Add([]byte("RIFF\xff\xff\xff\xffAVI 00dc\x02\x00\x00\x00ab01wb\x03\x00\x00\x00xyz\x0000dc\x00\x00\x00\x00"))
+	header := "strh\x1c\x00\x00\x00" + strings.Repeat("\x00", 20) + "\x01\x00\x00\x00\x3c\x00\x00\x00"
+	f.Add([]byte("RIFF\xff\xff\xff\xffAVI " + header + "00dc\x02\x00\x00\x00ab02wb\x03\x00\x00\x00xyz\x0000dc\x00\x00\x00\x00"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		readAVI(bytes.NewReader(data), 2, 4, func(f media.Frame) {
-			if len(f.Picture) != 2 || len(f.Sound) != 4 {
-				t.Fatalf("got %v", f)
+		readAVI(bytes.NewReader(data), 2, &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(c media.Cadence, f media.Frame) {
+			if len(f.Picture) != 2 || len(f.Sound) == 0 || len(f.Sound)%media.SampleLen != 0 || c.Frames > MostFPS {
+				t.Fatalf("got %v at %v", f, c)
 			}
-		})
+		}})
 	})
 }

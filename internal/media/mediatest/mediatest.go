@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"layermesh/internal/media"
@@ -70,4 +71,17 @@ func PSNR(got, want [][]byte) float64 {
 		count += len(got[i])
 	}
 	return 10 * math.Log10(255*255*float64(count)/float64(squares))
+}
+
+// Times returns when each picture ("v") or packet of sound ("a") of a file is played, in seconds.
+func Times(t testing.TB, file []byte, kind string) (times []float64) {
+	t.Helper()
+	lines := FFmpeg(t, file, "-copyts", "-i", "-", "-map", "0:"+kind, "-fps_mode", "passthrough", "-enc_time_base", "1:240000", "-f", "framecrc", "-")
+	for line := range strings.Lines(string(lines)) {
+		var decoded, shown int64
+		if _, err := fmt.Sscanf(line, "0, %d, %d", &decoded, &shown); err == nil {
+			times = append(times, float64(shown)/240000)
+		}
+	}
+	return times
 }

@@ -85,7 +85,7 @@ func (h *HLS) playlist() []byte {
 	from := max(0, len(h.kept)-listed)
 	b := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n"+
 		"#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-MAP:URI=%q\n",
-		math.Ceil(h.kept[0].Length.Seconds()), h.first+from, initPath)
+		max(1, math.Round(h.kept[0].Length.Seconds())), h.first+from, initPath)
 	for i := from; i < len(h.kept); i++ {
 		b = fmt.Appendf(b, "#EXTINF:%.3f,\n"+fragmentPath+"\n", h.kept[i].Length.Seconds(), h.first+i)
 	}

@@ -3,6 +3,7 @@ package output
 import (
 	"bytes"
 	"context"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -40,19 +41,21 @@ func drain(t *testing.T, p *Pipe) []byte {
 	return file.Bytes()
 }
 
-func TestBothDecodersAgreeThroughChangesOfQualityAndASkip(t *testing.T) {
-	p := NewPipe()
-	play(t, p.Add, 1, 5, 2, 4, 0, 3, 5)
+func TestFFmpegLosesNothingThroughChangesOfQualityAndASkip(t *testing.T) {
+	played, p := []int{1, 3, 2, 3, 0, 1, 3}, NewPipe()
+	play(t, p.Add, played...)
 	file := drain(t, p)
-	native := mediatest.Pictures(t, file, small, "-c:v", "vp9")
-	if len(native) != 6*30 {
-		t.Fatalf("six seconds came out as %d pictures", len(native))
+	var alone [][]byte
+	for n, layers := range played {
+		if layers > 0 {
+			alone = append(alone, mediatest.Pictures(t, mediatest.MP4(t, clip.Segment(n, clip.Ladder()[:layers])), small)...)
+		}
 	}
-	if !reflect.DeepEqual(native, mediatest.Pictures(t, file, small, "-c:v", "libvpx-vp9")) {
-		t.Error("ffmpeg's decoder and libvpx made different pictures")
+	if got := mediatest.Pictures(t, file, small); len(got) != 6*30 || !reflect.DeepEqual(got, alone) {
+		t.Errorf("six seconds came out as %d pictures, or not as each segment's do alone", len(got))
 	}
-	if got := len(mediatest.Sound(t, file)) / media.SoundLen(30); got < 6*30-1 || got > 6*30 {
-		t.Errorf("the sound lasts %d frames", got)
+	if got := len(mediatest.Sound(t, file)) / media.SampleLen; math.Abs(float64(got-6*media.SampleRate)) > media.PacketSamples {
+		t.Errorf("the sound lasts %d samples", got)
 	}
 }
 
@@ -68,14 +71,14 @@ func TestAPausedPlayerLosesTheOldestFragments(t *testing.T) {
 
 func TestFFmpegPlaysTheHLSAddress(t *testing.T) {
 	h := NewHLS()
-	play(t, h.Add, 1, 1, 1, 1, 1, 1, 1, 1, 1, 5, 0, 2, 4, 1, 1)
+	play(t, h.Add, 1, 1, 1, 1, 1, 1, 1, 1, 1, 3, 0, 2, 3, 1, 1)
 	server := httptest.NewServer(h)
 	defer server.Close()
 
 	// The playlist starts eight seconds in, and there must be no hole at the
-	// skip. Without -copyts, ffmpeg invents one when the layers increase.
-	out := mediatest.FFmpeg(t, nil, "-copyts", "-live_start_index", "0", "-i", server.URL+PlaylistPath,
-		"-an", "-to", "12", "-fps_mode", "passthrough", "-f", "framecrc", "-")
+	// skip.
+	out := mediatest.FFmpeg(t, nil, "-live_start_index", "0", "-i", server.URL+PlaylistPath,
+		"-an", "-t", "3.99", "-fps_mode", "passthrough", "-f", "framecrc", "-")
 	if got := strings.Count(string(out), "\n0,"); got != 4*30 {
 		t.Errorf("four seconds came out as %d pictures", got)
 	}

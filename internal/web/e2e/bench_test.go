@@ -16,7 +16,7 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-var full = []int{400, 500, 700, 1000, 1400}
+var full = []int{400, 1200, 2400}
 
 const usualDelay = "DELAY_MS=8000"
 

@@ -18,7 +18,6 @@ import (
 
 const (
 	layermesh = "../../../bin/layermesh"
-	encoder   = "../../../bin/layermesh-encode"
 
 	insideVariable = "LAYERMESH_E2E_INSIDE"
 	// Chromium offers no address unless it has a default route, even one to nowhere.

@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"encoding/binary"
 	"hash/fnv"
 	"os/exec"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/chromedp"
 
-	"layermesh/internal/media"
 	"layermesh/internal/media/clip"
 	"layermesh/internal/media/mediatest"
 	"layermesh/internal/mesh"
@@ -26,7 +24,7 @@ import (
 func TestAFeedOverSRTPlaysInEightBrowsersFromTwoCopies(t *testing.T) {
 	o := startOrigin(t, []int{120, 80, 80, 100, 120}, 2)
 	srt := mediatest.FreeAddress(t, "srt")
-	start(t, exec.Command(encoder, "--listen", srt, "--origin", o.admin, "--token-file", o.token, "--size", "320x176", "--sound-kbps", "32"))
+	start(t, exec.Command(layermesh, "encode", "--listen", srt, "--origin", o.admin, "--token-file", o.token, "--size", "320x176", "--sound-kbps", "32"))
 	go mediatest.Send(t.Context(), srt)
 
 	var tabs []tab
@@ -141,15 +139,15 @@ func wantOnlyTheClip(t *testing.T, v view) {
 	genuine := map[uint32]bool{}
 	for n := range clip.Seconds {
 		for j := range small {
-			data := must(new(media.Muxer).Mux(clip.Segment(n, small[:j+1]))).Data
-			hash := fnv.New32a()
-			hash.Write(data[binary.BigEndian.Uint32(data):])
+			layers, hash := clip.Segment(n, small), fnv.New32a()
+			hash.Write(layers[0])
+			hash.Write(layers[j])
 			genuine[hash.Sum32()] = true
 		}
 	}
 	for i, sum := range v.Sums {
 		if !genuine[sum] {
-			t.Errorf("fragment %d is not the broadcaster's", i)
+			t.Errorf("segment %d is not the broadcaster's", i)
 		}
 	}
 }
@@ -172,7 +170,7 @@ type vandalConn struct {
 
 func (c vandalConn) Send(lane transport.Lane, msg []byte) {
 	const longerThanAManifest = 2000
-	if len(msg) > longerThanAManifest && msg[100] != 0 { // a zero may be padding, which is never played
+	if len(msg) > longerThanAManifest {
 		msg[100] ^= 1
 		c.spoiled.Add(1)
 	} else if lane == transport.Bulk {

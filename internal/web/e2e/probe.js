@@ -9,15 +9,16 @@ function report() {
   const quality = video.getVideoPlaybackQuality();
   top.postMessage({
     ...seen, State: document.body.dataset.state, Hidden: document.hidden,
-    Frames: quality.totalVideoFrames, SoundBytes: video.webkitAudioDecodedByteCount, Time: video.currentTime,
+    Frames: quality.totalVideoFrames, SoundBytes: video.webkitAudioDecodedByteCount,
+    Time: video.played.length ? video.currentTime - video.played.start(0) : 0,
     Ahead: video.buffered.length ? video.buffered.end(0) - video.currentTime : 0, Height: video.videoHeight,
   }, "*");
 }
 
-// The FNV-1a of a fragment's second box, which holds the frames.
-function sum(data) {
+// The FNV-1a of some layers.
+function sum(...layers) {
   let hash = 0x811c9dc5;
-  for (let i = new DataView(data.buffer).getUint32(0); i < data.length; i++) hash = Math.imul(hash ^ data[i], 0x01000193);
+  for (const layer of layers) for (const byte of layer) hash = Math.imul(hash ^ byte, 0x01000193);
   return hash >>> 0;
 }
 
@@ -25,11 +26,11 @@ addEventListener("message", (e) => (window.seen = e.data));
 addEventListener("layermesh:stats", (e) => ((seen.Stats = e.detail), report()));
 addEventListener("layermesh:segment", ({ detail }) => {
   seen.Layers.push(detail.layers);
-  if (detail.fragment) seen.Sums.push(sum(detail.fragment.data));
+  if (detail.layers) seen.Sums.push(sum(detail.base, detail.top));
   report();
 });
 addEventListener("error", (e) => seen.Errors.push(e.message ?? e.target.error?.message ?? e.target.outerHTML), true);
 addEventListener("unhandledrejection", (e) => seen.Errors.push(String(e.reason)));
-addEventListener("waiting", (e) => e.target.currentTime > 0 && seen.Stalls++, true);
+addEventListener("waiting", (e) => e.target.played.length && seen.Stalls++, true);
 addEventListener("loadeddata", () => ((seen.FirstPictureMs ||= performance.now()), report()), true);
 console.warn = console.log = (...words) => (seen.Errors.push(words.join(" ")), report());

@@ -1,5 +1,6 @@
 // The page: says what is happening, and takes the viewer's choices.
 
+import { choose } from "./cmaf.js";
 import { join } from "./mesh.js";
 import { chartSegment, showStats } from "./panel.js";
 import { canPlay, Screen } from "./screen.js";
@@ -16,7 +17,7 @@ const WORDS = {
   waiting: ["Reconnecting", "The picture is not getting through", "Looking for other viewers to receive it from."],
   off_air: ["Off air", "The broadcast is off air", "Leave this page open, and it will carry on by itself when the picture returns."],
   bad_link: ["Stopped", "This link is not complete", "Ask the broadcaster for it again, and copy all of it."],
-  unsupported: ["Stopped", "This browser cannot play the broadcast", "It needs WebRTC and VP9 video. Try a recent Chrome, Edge or Firefox."],
+  unsupported: ["Stopped", "This browser cannot play the broadcast", "It needs WebRTC and H.264 video. Try a recent Chrome, Edge, Firefox or Safari."],
   no_video: ["No video", "This broadcast has no picture", "It carries test data, which this page is receiving and passing on."],
   failed: ["Stopped", "The player has stopped", "Reload the page to try again."],
 };
@@ -60,18 +61,18 @@ const player = {
     show();
   },
   play(segment) {
-    const { layers, ladder, fragment } = segment;
+    const { layers, ladder } = segment, tracks = layers && choose(segment.base, segment.top);
     skips = layers ? 0 : skips + 1;
     if (layers) {
-      [noVideo, delay] = [!fragment, segment.delay];
+      [noVideo, delay] = [!tracks, segment.delay];
       $("meter").style.setProperty("--share", layers / ladder);
       $("meter").ariaLabel = $("meter").title = `Quality: ${layers} of ${ladder} layers`;
     }
-    if (fragment && !canPlay(fragment.type)) {
+    if (tracks && !canPlay()) {
       peer.leave();
       stop("unsupported");
-    } else if (fragment) {
-      screen.add(fragment);
+    } else if (tracks) {
+      screen.add(tracks);
     }
     chartSegment(segment);
     show();
@@ -135,6 +136,7 @@ const KEYS = {
   k: () => (video.paused ? video.play() : video.pause()),
   m: () => (video.muted = !video.muted),
   f: () => (document.fullscreenElement ? document.exitFullscreen() : $("stage").requestFullscreen()),
+  c: () => screen.captions.next(),
   d: $("details").onclick,
   Escape: () => showPanel(false),
 };

@@ -6,9 +6,9 @@
 package main
 
 import (
+	"bytes"
 	"syscall/js"
 
-	"layermesh/internal/media"
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer"
 	"layermesh/internal/streamlink"
@@ -23,7 +23,7 @@ func main() {
 		host.Call("badLink", err.Error())
 		return
 	}
-	v := viewer.Join(newStack(link.ICE), link, peer.Config{Upload: host.Get("upload").Float()}, &player{})
+	v := viewer.Join(newStack(link.ICE), link, peer.Config{Upload: host.Get("upload").Float()}, player{})
 	host.Call("joined", map[string]any{
 		"name":      link.Stream.Name,
 		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
@@ -44,20 +44,17 @@ func stats(v *viewer.Viewer) map[string]any {
 }
 
 // player implements [peer.Player].
-type player struct{ muxer media.Muxer }
+type player struct{}
 
-func (*player) State(_ mesh.Time, s mesh.State) { host.Call("state", s.String()) }
+func (player) State(_ mesh.Time, s mesh.State) { host.Call("state", s.String()) }
 
-func (p *player) Play(_ mesh.Time, play peer.Play) {
+func (player) Play(_ mesh.Time, play peer.Play) {
 	segment := map[string]any{"seq": play.Seq, "layers": play.Layers}
 	if play.Layers > 0 {
 		format := play.Segment.Format
 		segment["ladder"], segment["delay"] = len(format.Ladder), format.Delay.Seconds()
-		if f, err := p.muxer.Mux(media.Layers(play.Segment, play.Layers)); err != nil {
-			segment["error"] = err.Error()
-		} else {
-			segment["fragment"] = map[string]any{"type": media.MIME, "init": toJS(f.Init), "data": toJS(f.Data), "seconds": f.Length.Seconds()}
-		}
+		layer := func(j int) js.Value { return toJS(bytes.Join(play.Segment.Layer(j), nil)) }
+		segment["base"], segment["top"] = layer(0), layer(play.Layers-1)
 	}
 	host.Call("play", segment)
 }

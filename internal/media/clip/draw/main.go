@@ -3,16 +3,17 @@
 package main
 
 import (
+	"context"
 	"encoding/binary"
 	"log"
+	"log/slog"
 	"math"
 	"os"
 	"time"
 
 	"layermesh/internal/media"
 	"layermesh/internal/media/clip"
-	"layermesh/internal/media/svc"
-	"layermesh/internal/stream"
+	"layermesh/internal/media/encode"
 )
 
 const width, height, fps = 1280, 720, 30
@@ -21,27 +22,33 @@ func main() {
 	if len(os.Args) != 2 {
 		log.Fatal("usage: draw FILE")
 	}
-	encoder, err := svc.New(svc.Config{
-		Format: stream.Format{Segment: time.Second, Delay: time.Second, Ladder: clip.Ladder()},
-		Size:   media.Size{Width: width, Height: height}, FPS: fps, SoundKbps: 24, Speed: 5,
-	})
-	if err != nil {
-		log.Fatal(err)
+	// The seconds before the start let the rate control settle.
+	const settling = 2
+	frames := make(chan media.Frame)
+	go func() {
+		defer close(frames)
+		var roar float64
+		for i := -settling * fps; i < clip.Seconds*fps; i++ {
+			t := float64(i) / fps
+			frames <- media.Frame{Picture: draw(t).yuv(), Sound: crowdNoise(t, &roar)}
+		}
+	}()
+	cfg := encode.Config{
+		FFmpeg: "ffmpeg", Codec: "libx264", Preset: "veryslow",
+		Segment: time.Second, Ladder: clip.Ladder(), Size: media.Size{Width: width, Height: height}, SoundKbps: 32,
 	}
 	var file []byte
-	var roar float64
-	// The two seconds before the start let the rate control settle.
-	for i := -2 * fps; i < clip.Seconds*fps; i++ {
-		t := float64(i) / fps
-		layers, err := encoder.Encode(media.Frame{Picture: draw(t).yuv(), Sound: crowdNoise(t, &roar)})
-		if err != nil {
-			log.Fatal(err)
-		}
-		for _, l := range layers {
-			if i >= 0 {
+	count := 0
+	err := encode.Run(context.Background(), cfg, media.NewCadence(fps, cfg.Segment), frames, slog.Default(), func(layers [][]byte) error {
+		if count++; count > settling {
+			for _, l := range layers {
 				file = append(binary.BigEndian.AppendUint32(file, uint32(len(l))), l...)
 			}
 		}
+		return nil
+	})
+	if err != nil {
+		log.Fatal(err)
 	}
 	if err := os.WriteFile(os.Args[1], file, 0o644); err != nil {
 		log.Fatal(err)

@@ -1,6 +1,7 @@
-package main
+package feed
 
 import (
+	"context"
 	"log/slog"
 
 	"layermesh/internal/media"
@@ -10,7 +11,8 @@ import (
 // the origin, at the usual delay, lets a segment be without moving the timetable.
 const backlogSeconds = 2
 
-const remedy = "lower --size or --fps, raise --speed, or give it more cores"
+// Remedy is what to do about an encoder that cannot keep up.
+const Remedy = "lower --size or --fps, choose a faster --preset, or give it more cores"
 
 // backlog holds the frames that wait for the encoder. A feed cannot be made to
 // wait, so when the backlog is full a second of it is lost: better one jump
@@ -27,7 +29,7 @@ func newBacklog(fps int, log *slog.Logger) backlog {
 
 func (b backlog) add(f media.Frame) {
 	if len(b.frames) == cap(b.frames) {
-		b.log.Error("THE ENCODER HAS FALLEN BEHIND LIVE and is dropping a second of video; " + remedy)
+		b.log.Error("THE ENCODER HAS FALLEN BEHIND LIVE and is dropping a second of video; " + Remedy)
 		for range b.fps {
 			select {
 			case <-b.frames:
@@ -36,4 +38,12 @@ func (b backlog) add(f media.Frame) {
 		}
 	}
 	b.frames <- f
+}
+
+// addOrWait is for a source that can wait.
+func (b backlog) addOrWait(ctx context.Context, f media.Frame) {
+	select {
+	case b.frames <- f:
+	case <-ctx.Done():
+	}
 }

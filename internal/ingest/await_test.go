@@ -1,4 +1,4 @@
-package main
+package ingest
 
 import (
 	"log/slog"
@@ -7,13 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/ingest"
 	"layermesh/internal/stream"
 )
 
 func TestTheEncoderWaitsForAnOriginThatIsDownBehindAProxy(t *testing.T) {
 	want := stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400}}
-	origin, up := &ingest.Handler{Format: want, Token: "secret"}, false
+	origin, up := &Handler{Format: func() stream.Format { return want }, Token: "secret"}, false
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if up {
 			origin.ServeHTTP(w, r)
@@ -23,8 +22,8 @@ func TestTheEncoderWaitsForAnOriginThatIsDownBehindAProxy(t *testing.T) {
 		}
 	}))
 	defer proxy.Close()
-	client, _ := ingest.NewClient(proxy.URL, origin.Token)
-	if got, err := awaitFormat(t.Context(), client, slog.New(slog.DiscardHandler)); err != nil || got.Delay != want.Delay {
+	client, _ := NewClient(proxy.URL, origin.Token)
+	if got, err := client.AwaitFormat(t.Context(), slog.New(slog.DiscardHandler)); err != nil || got.Delay != want.Delay {
 		t.Errorf("got %v, %v", got, err)
 	}
 }

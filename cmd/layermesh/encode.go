@@ -1,0 +1,132 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"layermesh/internal/ingest"
+	"layermesh/internal/media"
+	"layermesh/internal/media/encode"
+	"layermesh/internal/media/feed"
+	"layermesh/internal/media/ffmpeg"
+	"layermesh/internal/media/output"
+)
+
+// previewSegment is the length of a segment when there is no origin to ask.
+const previewSegment = time.Second
+
+type encodeCmd struct {
+	Input  string   `arg:"" help:"An address (srt://, rtmp://, udp://, ...), a file, a device, or \"test\" for a test pattern."`
+	FFArgs []string `arg:"" optional:"" name:"ffmpeg-options" help:"Input options for ffmpeg, after --, such as: -- -f v4l2"`
+	Listen bool     `help:"Wait at the SRT or RTMP address for a sender such as OBS."`
+	Loop   bool     `help:"Play a file again and again."`
+
+	Origin    string `default:"${origin}" placeholder:"URL" help:"The origin's admin address (default: ${origin})."`
+	TokenFile string `default:"layermesh-data/ingest.token" help:"The file that holds the origin's ingest token."`
+	Token     string `env:"LAYERMESH_INGEST_TOKEN" help:"The token itself, in place of the file."`
+	Preview   string `placeholder:"DIR" help:"Broadcast nothing, and write 1.mp4, 2.mp4 and so on: what a viewer with that many layers is shown."`
+
+	LayersKbps []int  `placeholder:"N" help:"Each layer's own rate, base first (default: the broadcast's if it has begun, or else 400,1200,2400)."`
+	Size       string `default:"1280x720" help:"The size of the top layer's picture."`
+	FPS        int    `placeholder:"N" help:"The most frames a second (default: the feed's, up to 60)."`
+	SoundKbps  int    `default:"48" help:"How much of the base layer's rate goes on sound."`
+	Codec      string `placeholder:"NAME" help:"One of ffmpeg's H.264 encoders, such as h264_nvenc (default: libx264, or else any that works)."`
+	Preset     string `placeholder:"NAME" help:"That encoder's preset. With libx264, veryfast saves CPU and medium improves the picture."`
+	FFmpeg     string `default:"ffmpeg" name:"ffmpeg" help:"The ffmpeg program."`
+}
+
+func (c *encodeCmd) Run(ctx context.Context) error {
+	if err := c.run(ctx, slog.Default()); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
+	cfg := encode.Config{FFmpeg: ffmpeg.Program(c.FFmpeg), Codec: c.Codec, Preset: c.Preset, Segment: previewSegment, Ladder: c.LayersKbps, SoundKbps: c.SoundKbps}
+	if _, err := fmt.Sscanf(c.Size+"\n", "%dx%d\n", &cfg.Size.Width, &cfg.Size.Height); err != nil {
+		return fmt.Errorf("--size %q is not a size; write one like 1280x720", c.Size)
+	}
+	if c.FPS < 0 || c.FPS > feed.MostFPS {
+		return fmt.Errorf("--fps is %d; use 1 to %d, or leave it out", c.FPS, feed.MostFPS)
+	}
+	if err := cfg.FFmpeg.Check(); err != nil {
+		return err
+	}
+	var client *ingest.Client
+	if c.Preview == "" {
+		if client, err = c.consult(ctx, &cfg, log); err != nil {
+			return err
+		}
+	}
+	if len(cfg.Ladder) == 0 {
+		cfg.Ladder = encode.DefaultLadder()
+	}
+	if err := cfg.Validate(); err != nil {
+		return err
+	}
+	if !slices.IsSorted(cfg.Ladder) {
+		log.Warn("a layer has a lower rate than one below it, and so may look worse: each is a whole picture", "layers_kbps", cfg.Ladder)
+	}
+	if cfg.Codec, err = encode.FindCodec(ctx, cfg); err != nil {
+		return err
+	}
+
+	if c.Preview != "" {
+		preview, err := output.NewPreview(c.Preview, len(cfg.Ladder))
+		if err != nil {
+			return fmt.Errorf("%w; choose another folder with --preview", err)
+		}
+		return cmp.Or(c.encode(ctx, cfg, log, preview.Add), preview.Close())
+	}
+	client.Ladder = cfg.Ladder
+	segments := ingest.NewFeed(client, log)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return segments.Run(ctx) })
+	group.Go(func() error {
+		defer segments.Close()
+		return c.encode(ctx, cfg, log, func(layers [][]byte) error {
+			segments.Add(layers)
+			return nil
+		})
+	})
+	return group.Wait()
+}
+
+// consult takes from the origin what it has already decided.
+func (c *encodeCmd) consult(ctx context.Context, cfg *encode.Config, log *slog.Logger) (client *ingest.Client, err error) {
+	token := c.Token
+	if token == "" {
+		if token, err = ingest.ReadToken(c.TokenFile); err != nil {
+			return nil, err
+		}
+	}
+	if client, err = ingest.NewClient(c.Origin, token); err != nil {
+		return nil, err
+	}
+	format, err := client.AwaitFormat(ctx, log)
+	switch cfg.Segment = format.Segment; {
+	case len(cfg.Ladder) == 0:
+		cfg.Ladder = format.Ladder
+	case len(format.Ladder) > 0 && !slices.Equal(cfg.Ladder, format.Ladder):
+		return nil, fmt.Errorf("--layers-kbps is %v, but this broadcast's ladder is %v; leave it out, or begin another with `layermesh origin --new`", cfg.Ladder, format.Ladder)
+	}
+	return client, err
+}
+
+// encode emits the input's segments.
+func (c *encodeCmd) encode(ctx context.Context, cfg encode.Config, log *slog.Logger, emit func([][]byte) error) error {
+	source := feed.Config{
+		FFmpeg: cfg.FFmpeg, Input: c.Input, Listen: c.Listen, Loop: c.Loop, Hurry: c.Preview != "", Options: c.FFArgs,
+		Size: cfg.Size, FPS: c.FPS, Segment: cfg.Segment,
+	}
+	return feed.Run(ctx, source, log, func(ctx context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
+		return encode.Run(ctx, cfg, cadence, frames, log, emit)
+	})
+}

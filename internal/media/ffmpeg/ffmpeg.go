@@ -1,0 +1,68 @@
+// Package ffmpeg runs the program of that name, and explains its failures.
+package ffmpeg
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"strings"
+)
+
+// Program is ffmpeg's name or path.
+type Program string
+
+// Check says if the program is not there.
+func (p Program) Check() error {
+	if _, err := exec.LookPath(string(p)); err != nil {
+		return fmt.Errorf("cannot run %s; install ffmpeg 5.1 or later, or name it with --ffmpeg", p)
+	}
+	return nil
+}
+
+// Process is a running ffmpeg.
+type Process struct {
+	In  io.WriteCloser
+	Out io.Reader
+
+	cmd       *exec.Cmd
+	complaint firstLine
+}
+
+// Start runs the program until it ends, or the context does.
+func (p Program) Start(ctx context.Context, args ...string) (*Process, error) {
+	run := &Process{cmd: exec.CommandContext(ctx, string(p), append([]string{"-nostdin", "-v", "error"}, args...)...)}
+	run.cmd.Stderr = &run.complaint
+	var err error
+	if run.In, err = run.cmd.StdinPipe(); err != nil {
+		return nil, err
+	}
+	if run.Out, err = run.cmd.StdoutPipe(); err != nil {
+		return nil, err
+	}
+	return run, run.cmd.Start()
+}
+
+// Wait returns, in ffmpeg's own words if it has any, why it failed. Nothing more can be read afterwards.
+func (p *Process) Wait() error {
+	switch err := p.cmd.Wait(); {
+	case err == nil:
+		return nil
+	case p.complaint.text != "":
+		return errors.New("ffmpeg: " + p.complaint.text)
+	default:
+		return fmt.Errorf("ffmpeg: %w", err)
+	}
+}
+
+// firstLine keeps ffmpeg's first complaint, of which the rest are usually consequences.
+type firstLine struct{ text string }
+
+func (l *firstLine) Write(p []byte) (int, error) {
+	if l.text == "" {
+		line, _, _ := strings.Cut(string(p), "\n")
+		l.text = strings.TrimSpace(line)
+	}
+	return len(p), nil
+}

@@ -1,0 +1,66 @@
+// Finds the tracks in a segment's layers. docs/video.md gives their format.
+
+// High profile at level 4.2 covers 1080p at 60 frames a second.
+export const TYPES = { video: 'video/mp4; codecs="avc1.64002a"', sound: 'audio/mp4; codecs="mp4a.40.2"' };
+
+const HEAD = 8; // a box's length and type
+
+// boxes yields each box's type, where its contents begin, and where it ends.
+function* boxes(view, from, to) {
+  while (from + HEAD <= to) {
+    const end = from + view.getUint32(from);
+    if (end < from + HEAD || end > to) return;
+    yield { type: String.fromCharCode(...[4, 5, 6, 7].map((i) => view.getUint8(from + i))), start: from + HEAD, end };
+    from = end;
+  }
+}
+
+function find(view, box, ...path) {
+  for (const type of path) box = [...boxes(view, box.start, box.end)].find((b) => b.type === type);
+  return box;
+}
+
+// samples returns where a fragment's samples are, and their times in seconds.
+function samples(view, moov, moof) {
+  const [mdhd, tfhd, tfdt, trun] = [[moov, "trak", "mdia", "mdhd"], ...["tfhd", "tfdt", "trun"].map((type) => [moof, "traf", type])]
+    .map((path) => find(view, ...path).start);
+  const scale = view.getUint32(mdhd + (view.getUint8(mdhd) ? 20 : 12));
+  let ticks = view.getUint8(tfdt) ? Number(view.getBigUint64(tfdt + 4)) : view.getUint32(tfdt + 4);
+
+  // A box's flags say which of its fields are there.
+  let at, flags;
+  const open = (box) => ([at, flags] = [box + 8, view.getUint32(box)]);
+  const field = (flag) => (flags & flag ? view.getInt32((at += 4) - 4) : undefined);
+  open(tfhd);
+  const [, usualLength, usualSize] = [0x2, 0x8, 0x10].map(field);
+  open(trun);
+  let offset = moof.start - HEAD + [0x1, 0x4].map(field)[0];
+  return Array.from({ length: Math.min(view.getUint32(trun + 4), view.byteLength) }, () => {
+    const [length = usualLength, size = usualSize, , delay = 0] = [0x100, 0x200, 0x400, 0x800].map(field);
+    const sample = { offset, size, start: (ticks + delay) / scale, end: (ticks + delay + length) / scale };
+    [offset, ticks] = [offset + size, ticks + length];
+    return sample;
+  });
+}
+
+function* tracks(layer) {
+  const view = new DataView(layer.buffer, layer.byteOffset, layer.length);
+  let start = 0, moov, moof;
+  for (const box of boxes(view, 0, layer.length)) {
+    if (box.type === "moov") moov = box;
+    if (box.type === "moof") moof = box;
+    if (box.type === "mdat") {
+      yield { header: layer.subarray(start, moov.end), fragment: layer.subarray(moov.end, box.end), view, samples: samples(view, moov, moof) };
+      start = box.end;
+    }
+  }
+}
+
+// choose returns the pictures of the top layer and the sound of the base, or
+// nothing if the layers are not video.
+export function choose(base, top) {
+  try {
+    const [video] = tracks(top), [, sound] = tracks(base);
+    if (video?.samples.length && sound?.samples.length) return { video, sound };
+  } catch {} // a box is missing, or is too short
+}
