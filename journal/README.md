@@ -71,6 +71,7 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 | [many-machines](many-machines.md) | What went wrong in spreading them over many machines? |
 | [fault-explorer](fault-explorer.md) | Which promises did random faults break in simulation, and what mended them? |
 | [independent-check](independent-check.md) | What did reviewers who had not written the code find, in it and in real processes? |
+| [public-port](public-port.md) | How does a flood get no more than its share of the origin? |
 | [soak](soak.md) | What grows in the length of a match? |
 
 ## About the figures

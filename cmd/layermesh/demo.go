@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"os"
 
@@ -33,7 +32,7 @@ func (c *demoCmd) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	return swarm.Demo(ctx, swarm.DemoConfig{
 		Viewers: int(c.Viewers), Listen: c.Listen, Dashboard: c.Dashboard, UDP: c.UDP,
-		Feed: clip.Segment, Page: web.Handler(math.Inf(1), nil),
+		Feed: clip.Segment, Page: web.Handler(),
 		Ready: func(link, dashboard string) {
 			fmt.Fprintf(stdout, demoGreeting, c.Viewers, link, os.Args[0], dashboard)
 		},

@@ -15,11 +15,12 @@ import (
 )
 
 type trackerCmd struct {
-	Link       string  `arg:"" help:"The stream's link, in quotes."`
-	Listen     string  `default:":8082" placeholder:"ADDR" help:"The address to serve (default: ${default})."`
-	UploadMbps float64 `default:"60" placeholder:"N" help:"This computer's upload (default: ${default})."`
-	TLSCert    string  `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve https with this certificate. A renewal needs no restart."`
-	TLSKey     string  `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key."`
+	Link       string        `arg:"" help:"The stream's link, in quotes."`
+	Listen     string        `default:":8082" placeholder:"ADDR" help:"The address to serve (default: ${default})."`
+	UploadMbps float64       `default:"60" placeholder:"N" help:"This computer's upload (default: ${default})."`
+	Proxies    []httpd.Proxy `placeholder:"ADDR" help:"Believe X-Forwarded-For from these addresses or ranges."`
+	TLSCert    string        `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve https with this certificate. A renewal needs no restart."`
+	TLSKey     string        `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's key."`
 }
 
 func (c *trackerCmd) Run(ctx context.Context) error {
@@ -32,8 +33,9 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; choose another address with --listen", err)
 	}
-	defer listener.Close()
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	listener = httpd.NewGate(listener, httpd.Limits{Upload: upload, Proxies: c.Proxies}, log)
+	defer listener.Close()
 	if c.TLSCert != "" {
 		secure, err := httpd.TLS(c.TLSCert, c.TLSKey, log)
 		if err != nil {

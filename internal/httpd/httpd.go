@@ -1,5 +1,6 @@
 // Package httpd runs a web server that is fit to face strangers for weeks: no
-// client can hold a connection for ever, and a renewed certificate needs no restart.
+// client can hold a connection for ever, a renewed certificate needs no restart, and
+// behind a [Gate] no crowd or flood can take more than it has been allowed.
 package httpd
 
 import (
@@ -25,8 +26,16 @@ const (
 // the listener fails. Either way it closes the listener.
 func Serve(ctx context.Context, l net.Listener, h http.Handler, log *slog.Logger) error {
 	server := &http.Server{
-		Handler: h, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug), MaxHeaderBytes: longestHeader,
+		Handler: attributed(h), ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug), MaxHeaderBytes: longestHeader,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, connKey{}, gated(c))
+		},
+		ConnState: func(c net.Conn, state http.ConnState) {
+			if c := gated(c); c != nil && state == http.StateIdle {
+				c.end()
+			}
+		},
 	}
 	defer server.Close()
 	failed := make(chan error, 1)

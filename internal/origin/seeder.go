@@ -107,8 +107,11 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 	}
 }
 
-// Spent accounts for upload that went on something else, such as a tracker.
-func (s *Seeder) Spent(now mesh.Time, bytes int) { s.up.Spend(now, bytes) }
+// Spent accounts for upload that went on something else, such as a tracker. It takes
+// its share of the stated upload, so that a lower estimate cannot leave seeding with nothing.
+func (s *Seeder) Spent(now mesh.Time, bytes int) {
+	s.up.Spend(now, int(float64(bytes)*s.up.Rate()/s.cfg.Upload))
+}
 
 // Witnessed returns the newest manifest that a viewer has shown, or nil. If it
 // is newer than what the origin has on disk, the disk is an old one.

@@ -27,9 +27,6 @@ const (
 	smoothing    = 8
 	leap         = 250 * time.Millisecond
 	leapReadings = 3
-	// relayShare is the part of its upload that may go on relaying handshakes,
-	// which leaves room for the introductions that they follow from.
-	relayShare = 0.5
 	// originSilence is how long without a reading counts as the origin's absence:
 	// several of its pings.
 	originSilence = 5 * time.Second
@@ -50,11 +47,11 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 	r := &Replica{Handler: mux, loop: node.NewLoop()}
 	r.loop.Do(func(mesh.Time) {
 		r.board = transport.NewSite(r.loop, link).Switchboard(0) // its own place in the link is never used
-		r.board.RelayRate = relayShare * upload
+		r.board.HelloRate = tracker.HelloRate(upload)
 		var t *tracker.Tracker
 		r.machine.start = func(now mesh.Time) mesh.Machine {
 			log.Info("following the origin's clock", "ahead", r.machine.ahead.Round(time.Millisecond))
-			t = tracker.New(now, tracker.Config{Stream: link.Stream, Upload: upload}, r.board, node.Rand())
+			t = tracker.New(now, tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf}, r.board, node.Rand())
 			return t
 		}
 		r.board.OriginPing = func(now, origin mesh.Time, newest stream.Mark) {
@@ -64,7 +61,7 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 		r.board.Serve(&r.machine)
 	})
 	mux.Handle(streamlink.TrackerPath, rtc.Handler(r.board))
-	mux.Handle("/", web.Handler(upload, nil))
+	mux.Handle("/", web.Handler())
 	mux.HandleFunc("GET /healthz", r.health)
 	return r
 }

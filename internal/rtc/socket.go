@@ -3,11 +3,13 @@ package rtc
 import (
 	"context"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 
+	"layermesh/internal/httpd"
 	"layermesh/internal/transport"
 )
 
@@ -43,6 +45,8 @@ func (s *Stack) Socket(url string, ev transport.Events) transport.Pipe {
 
 // Handler serves a tracker's sockets. Mount it at [streamlink.TrackerPath].
 func Handler(sb *transport.Switchboard) http.Handler {
+	// However many visitors speak at once, only one is ahead of the seeder for the loop.
+	var oneAtATime sync.Mutex
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The player page may be hosted anywhere, and there is no cookie to abuse.
 		ws, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
@@ -50,7 +54,13 @@ func Handler(sb *transport.Switchboard) http.Handler {
 			return // Accept has replied
 		}
 		sock := newSocket()
-		ev := sb.Accept(sock)
+		ev := sb.Accept(sock, httpd.Client(r))
+		deliver := ev.Message
+		ev.Message = func(lane transport.Lane, msg []byte) {
+			oneAtATime.Lock()
+			defer oneAtATime.Unlock()
+			deliver(lane, msg)
+		}
 		sock.run(ws, ev)
 		ev.Closed()
 	})

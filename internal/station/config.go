@@ -17,6 +17,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"layermesh/internal/httpd"
 	"layermesh/internal/mesh"
 	"layermesh/internal/publish"
 	"layermesh/internal/stream"
@@ -31,6 +32,9 @@ var SampleConfig string
 const (
 	envPrefix = "LAYERMESH_ORIGIN_"
 	seeSample = "see `layermesh origin --sample-config`"
+	// reservedCopies of the stream are kept for seeding, or half of a small upload.
+	// Each block then still has a few ways into the mesh, and arrivals get the rest.
+	reservedCopies = 3
 )
 
 // Config holds an origin's settings. origin.toml says what each one means.
@@ -48,6 +52,7 @@ type Config struct {
 	UploadMbps float64                `toml:"upload_mbps"`
 	Listen     string                 `toml:"listen"`
 	URL        string                 `toml:"url"`
+	Proxies    []httpd.Proxy          `toml:"proxies"`
 	UDP        string                 `toml:"udp"`
 	PublicIPs  []netip.Addr           `toml:"public_ips"`
 	ICE        []streamlink.ICEServer `toml:"ice"`
@@ -169,6 +174,11 @@ func (c Config) validate() error {
 }
 
 func (c Config) upload() float64 { return c.UploadMbps * mesh.Mbps }
+
+// spare returns the upload that strangers may use, which is all but seeding's reserve.
+func (c Config) spare() float64 {
+	return c.upload() - min(reservedCopies*c.format().Rate(stream.MaxLayers), c.upload()/2)
+}
 
 func (c Config) format() stream.Format {
 	return stream.Format{

@@ -14,7 +14,6 @@ import (
 	"layermesh/internal/dashboard"
 	"layermesh/internal/httpd"
 	"layermesh/internal/ingest"
-	"layermesh/internal/mesh"
 	"layermesh/internal/streamlink"
 	"layermesh/internal/web"
 )
@@ -26,11 +25,15 @@ type port struct {
 	loopback bool
 }
 
-// listen opens the address of a setting. With a certificate it speaks TLS.
-func (s *Station) listen(setting, address string, secure *tls.Config) (port, error) {
+// listen opens the address of a setting. With limits it has a gate, and with a
+// certificate it speaks TLS.
+func (s *Station) listen(setting, address string, limits *httpd.Limits, secure *tls.Config) (port, error) {
 	l, err := net.Listen("tcp", address)
 	if err != nil {
 		return port{}, fmt.Errorf("%w; choose another address with --%s", err, setting)
+	}
+	if limits != nil {
+		l = httpd.NewGate(l, *limits, s.log)
 	}
 	s.onClose(func() { l.Close() })
 	at := l.Addr().(*net.TCPAddr)
@@ -54,9 +57,7 @@ func (s *Station) serve(p port, h http.Handler) {
 // publicHandler serves what viewers need, and nothing else.
 func (s *Station) publicHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/", web.Handler(s.cfg.upload(), func(bytes int) {
-		s.seeding.loop.Do(func(now mesh.Time) { s.seeding.spent(now, bytes) })
-	}))
+	mux.Handle("/", web.Handler())
 	if s.seeding.socket != nil {
 		mux.Handle(streamlink.TrackerPath, s.seeding.socket)
 	}

@@ -23,6 +23,7 @@ type seeding struct {
 	endpoint *transport.Endpoint
 	limiter  *node.Limiter
 	meter    meter
+	loan     loan
 	trackers int // in the link
 	// ladder is lent to the seeder, which must take viewers before the first
 	// segment has brought the rates. Layers that the broadcast lacks have none.
@@ -51,7 +52,7 @@ func (s *Station) joinMesh() error {
 	if err != nil {
 		return fmt.Errorf("--udp: %w", err)
 	}
-	g := &seeding{loop: node.NewLoop(), trackers: len(s.link.Trackers)}
+	g := &seeding{loop: node.NewLoop(), loan: loan{rate: cfg.spare()}, trackers: len(s.link.Trackers)}
 	s.onClose(g.loop.Stop)
 	s.onClose(func() { stack.Close() })
 
@@ -70,7 +71,8 @@ func (s *Station) joinMesh() error {
 		leave = append(leave, endpoint.Close)
 		if cfg.OwnTracker {
 			board := site.Switchboard(0)
-			g.tracker = tracker.New(now, tracker.Config{Stream: id, Upload: cfg.upload()}, board, rng)
+			board.HelloRate = tracker.HelloRate(cfg.upload())
+			g.tracker = tracker.New(now, tracker.Config{Stream: id, Upload: cfg.upload(), SourceOf: board.SourceOf}, board, rng)
 			board.Serve(g.tracker)
 			g.socket, leave = rtc.Handler(board), append(leave, board.Close)
 		}
@@ -82,14 +84,16 @@ func (s *Station) joinMesh() error {
 		}
 	})
 	s.seeding = g
+	s.charged.Store(g)
 	return nil
 }
 
 // spent charges the origin for upload that did not come from the seeder.
 func (g *seeding) spent(now mesh.Time, bytes int) {
+	g.meter.bytes += int64(bytes)
+	bytes = g.loan.collect(now, bytes)
 	g.seeder.Spent(now, bytes)
 	g.limiter.Spent(now, bytes)
-	g.meter.bytes += int64(bytes)
 }
 
 func (g *seeding) announce(seg stream.Segment) {

@@ -13,11 +13,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/dashboard"
 	"layermesh/internal/httpd"
 	"layermesh/internal/ingest"
+	"layermesh/internal/mesh"
 	"layermesh/internal/publish"
 	"layermesh/internal/streamlink"
 	"layermesh/internal/web"
@@ -40,6 +42,7 @@ type Station struct {
 	public, admin port
 	desk          *desk
 	seeding       *seeding
+	charged       atomic.Pointer[seeding] // the same, for the gate, which opens first
 	dashboard     *dashboard.Dashboard
 
 	ctx     context.Context
@@ -79,10 +82,15 @@ func (s *Station) start(o Options) error {
 	if err := s.openBroadcast(o.New); err != nil {
 		return err
 	}
-	if s.public, err = s.listen("listen", cfg.Listen, secure); err != nil {
+	limits := &httpd.Limits{Upload: cfg.spare(), Proxies: cfg.Proxies, Spent: func(bytes int) {
+		if g := s.charged.Load(); g != nil {
+			g.loop.Do(func(now mesh.Time) { g.spent(now, bytes) })
+		}
+	}}
+	if s.public, err = s.listen("listen", cfg.Listen, limits, secure); err != nil {
 		return err
 	}
-	if s.admin, err = s.listen("admin", cfg.Admin, secure); err != nil {
+	if s.admin, err = s.listen("admin", cfg.Admin, nil, secure); err != nil {
 		return err
 	}
 	if err := s.makeLink(cmp.Or(cfg.URL, s.public.url)); err != nil {

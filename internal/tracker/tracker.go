@@ -87,6 +87,11 @@ func (a *allowance) refill(now mesh.Time) {
 	a.tokens, a.at = min(a.most, a.tokens+a.rate*(now-a.at).Seconds()), now
 }
 
+// HelloRate returns how many Hellos a second a tracker answers on a host with this upload.
+func HelloRate(upload float64) float64 {
+	return replyShare * upload / float64(mesh.Cost(wire.HelloLen))
+}
+
 // New returns a tracker that knows nobody.
 func New(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Tracker {
 	rate := replyShare * cfg.Upload

@@ -47,7 +47,7 @@ func TestAnOfferKeepsWhatMattersAndLittleElse(t *testing.T) {
 	if sample.Ufrag != "Kq3/" || sample.Fingerprint[31] != 32 || !reflect.DeepEqual(sample.Candidates, want) {
 		t.Errorf("read as %+v", sample)
 	}
-	if n := len(envelope(msgRelay, 100, signal{sigOffer, 1, sample})); n != 148 {
+	if n := len(envelope(msgRelay, 100, offer)); n != 148 {
 		t.Errorf("%d bytes of SDP became %d, but docs/transport.md says 148", len(chromium), n)
 	}
 }
@@ -55,7 +55,7 @@ func TestAnOfferKeepsWhatMattersAndLittleElse(t *testing.T) {
 func FuzzSignal(f *testing.F) {
 	injected := sample
 	injected.Ufrag = "abcd\r\na=ice-lite"
-	for _, s := range []signal{{sigOffer, 7, sample}, {sigAnswer, 7, injected}, {kind: sigBusy}} {
+	for _, s := range []signal{{sigOffer, 7, sample, far}, {sigAnswer, 7, injected, sameMachine}, {kind: sigBusy}} {
 		f.Add(s.append(nil))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -73,7 +73,7 @@ func FuzzSDP(f *testing.F) {
 	f.Add(chromium)
 	f.Fuzz(func(t *testing.T, sdp string) {
 		if d, ok := ParseSDP(sdp); ok {
-			s, _ := decodeSignal(signal{sigOffer, 1, d}.append(nil))
+			s, _ := decodeSignal(signal{sigOffer, 1, d, far}.append(nil))
 			if again, _ := ParseSDP(s.SDP(true)); !reflect.DeepEqual(d, again) {
 				t.Fatalf("%+v arrived as %+v", d, again)
 			}

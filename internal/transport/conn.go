@@ -21,6 +21,10 @@ const (
 	// enough for a newcomer to dial all of its parents through one relay.
 	signalRate  = 20
 	signalBurst = 80
+	// All of them together may have this many passed on: several times what the
+	// busiest honest relay does, and under a megabit a second.
+	relayRate  = 400
+	relayBurst = 2 * relayRate
 )
 
 type connState uint8
@@ -124,10 +128,10 @@ func (c *conn) receiveSignal(now mesh.Time, msg []byte) {
 		return
 	}
 	c.stay(now)
-	if msg[0] == msgRelay {
-		c.e.relay(now, c.addr, addr, s)
-	} else {
+	if s.near = min(s.near, c.near); msg[0] == msgRelayed {
 		c.e.signalled(now, c.addr, addr, s)
+	} else if c.e.relays.Take(now, mesh.Source(c.addr), relayRate, relayBurst) {
+		c.e.relay(now, c.addr, addr, s)
 	}
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 
+	"layermesh/internal/fair"
 	"layermesh/internal/mesh"
 	"layermesh/internal/node"
 	"layermesh/internal/stream"
@@ -19,11 +20,11 @@ type Endpoint struct {
 	id      Identity
 	machine mesh.Machine
 
-	conns      map[mesh.Addr]*conn // whose far end has proved its address
-	handshakes map[mesh.Addr]*conn // the rest
-	lines      []*line             // to each tracker
-	answers    allowance
-	hindrance  Hindrance
+	conns           map[mesh.Addr]*conn // whose far end has proved its address
+	handshakes      map[mesh.Addr]*conn // the rest
+	lines           []*line             // to each tracker
+	answers, relays fair.Ration         // by who brought the signal
+	hindrance       Hindrance
 }
 
 // Endpoint adds a node to the site. Call Serve before leaving the loop.
@@ -134,6 +135,7 @@ func (e *Endpoint) line(addr mesh.Addr) *line {
 
 // signal sends s to an address through a relay, if there is a way to the relay.
 func (e *Endpoint) signal(now mesh.Time, via, to mesh.Addr, s signal) bool {
+	s.near = sameMachine // to itself; each step of the way may lower that
 	if c := e.conns[via]; c != nil {
 		c.sendSignal(now, envelope(msgRelay, to, s))
 	} else if p := e.site.find(via); p != nil {

@@ -38,6 +38,7 @@ type handshake struct {
 	rerouted      bool
 	told          int // how many candidates the far end has been sent
 	local, remote Description
+	near          nearness // of the far end
 }
 
 func (e *Endpoint) offer(now mesh.Time, to, via mesh.Addr) {
@@ -80,7 +81,7 @@ func (c *conn) describe(now mesh.Time, gathered bool) {
 		return
 	}
 	c.told = len(c.local.Candidates)
-	s := signal{sigAnswer, c.session, c.local}
+	s := signal{kind: sigAnswer, session: c.session, Description: c.local}
 	if c.offerer {
 		s.kind = sigOffer
 	}
@@ -93,19 +94,36 @@ func (c *conn) describe(now mesh.Time, gathered bool) {
 // through a tracker. It never opens a line for that: the tracker's load must
 // not grow with the audience.
 func (c *conn) reroute(now mesh.Time) {
-	i := slices.IndexFunc(c.e.lines, func(l *line) bool { return l.ready && l.addr != c.via })
-	if i < 0 || !c.offerer || !c.dialled || c.rerouted {
+	l := c.otherLine()
+	if l == nil || !c.offerer || !c.dialled || c.rerouted {
 		c.fail(now)
 		return
 	}
-	c.via, c.rerouted, c.told = c.e.lines[i].addr, true, 0
+	c.via, c.rerouted, c.told = l.addr, true, 0
 	c.describe(now, true)
+}
+
+// seekLocalPath repeats an offer through a tracker if the two ends seem to share a NAT.
+// A distant neighbour cannot vouch for that, and a tracker can.
+func (c *conn) seekLocalPath(now mesh.Time) {
+	if l := c.otherLine(); l != nil && c.near == far && !c.via.IsTracker() && sharePublicAddress(c.local, c.remote) {
+		c.e.signal(now, l.addr, c.addr, signal{kind: sigOffer, session: c.session, Description: c.local})
+	}
+}
+
+// otherLine returns an open line that the handshake has not been through, or nil.
+func (c *conn) otherLine() *line {
+	if i := slices.IndexFunc(c.e.lines, func(l *line) bool { return l.ready && l.addr != c.via }); i >= 0 {
+		return c.e.lines[i]
+	}
+	return nil
 }
 
 // signalled handles a signal that a relay says is from the given address. That
 // is only hearsay until the proof, so it never disturbs an open connection.
 func (e *Endpoint) signalled(now mesh.Time, via, from mesh.Addr, s signal) {
 	c := e.handshakes[from]
+	s.Candidates = within(s.near, s.Candidates)
 	switch {
 	case c == nil || c.session != s.session:
 		if s.kind == sigOffer {
@@ -122,9 +140,11 @@ func (e *Endpoint) signalled(now mesh.Time, via, from mesh.Addr, s signal) {
 			c.reroute(now)
 		}
 	case !c.answered():
-		c.remote = s.Description
+		c.remote, c.near = s.Description, s.near
 		c.pipe.Accept(s.Description)
+		c.seekLocalPath(now)
 	default:
+		c.near = max(c.near, s.near)
 		for _, candidate := range s.Candidates {
 			if c.remote.Add(candidate) {
 				c.pipe.AddCandidate(candidate)
@@ -140,13 +160,13 @@ func (e *Endpoint) answer(now mesh.Time, via, from mesh.Addr, s signal) {
 		return
 	case old != nil && old.offerer && e.id.addr < from && !old.hopeless(now):
 		return // both dialled at once, and the lower address's offer stands
-	case old == nil && !e.roomToAnswer(now, via), !e.answers.take(now, 1, answerRate, maxAnswering):
+	case old == nil && !e.roomToAnswer(now, via), !e.answers.Take(now, mesh.Source(via), answerRate, 2*maxAnswering):
 		e.signal(now, via, from, signal{kind: sigBusy, session: s.session})
 		return
 	case old != nil:
 		old.discard()
 	}
-	h := handshake{via: via, session: s.session, dialled: old != nil && old.dialled, remote: s.Description}
+	h := handshake{via: via, session: s.session, dialled: old != nil && old.dialled, remote: s.Description, near: s.near}
 	h.remote.Candidates = slices.Clone(s.Candidates)
 	e.connect(now, from, h, &s.Description)
 }

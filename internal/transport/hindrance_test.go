@@ -25,7 +25,7 @@ func TestAViewerIsToldWhenNoPathCanBeFound(t *testing.T) {
 			r.last().Described(c.local, true)
 			if c.answered {
 				r.site.loop.Do(func(now mesh.Time) {
-					r.signalled(now, mesh.Tracker(0), ann.addr, signal{sigAnswer, r.handshakes[ann.addr].session, sample})
+					r.signalled(now, mesh.Tracker(0), ann.addr, signal{sigAnswer, r.handshakes[ann.addr].session, sample, far})
 				})
 			}
 			if r.after(fairHandshake + sweepEvery); r.Hindrance() != c.want {

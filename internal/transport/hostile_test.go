@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -17,14 +18,15 @@ import (
 type pipe struct {
 	Events
 	sent   [][]byte
+	probed []Candidate
 	closed bool
 }
 
-func (p *pipe) Send(_ Lane, msg []byte) { p.sent = append(p.sent, msg) }
-func (p *pipe) Buffered(Lane) int       { return 0 }
-func (p *pipe) Close()                  { p.closed = true }
-func (p *pipe) Accept(Description)      {}
-func (p *pipe) AddCandidate(Candidate)  {}
+func (p *pipe) Send(_ Lane, msg []byte)  { p.sent = append(p.sent, msg) }
+func (p *pipe) Buffered(Lane) int        { return 0 }
+func (p *pipe) Close()                   { p.closed = true }
+func (p *pipe) Accept(d Description)     { p.probed = append(p.probed, d.Candidates...) }
+func (p *pipe) AddCandidate(c Candidate) { p.probed = append(p.probed, c) }
 
 // rig is an endpoint and a tracker, and is their stack and their machine.
 type rig struct {
@@ -48,8 +50,10 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
-func (r *rig) Connect(_ *Description, ev Events) Conn {
-	r.pipes = append(r.pipes, &pipe{Events: ev})
+func (r *rig) Connect(offer *Description, ev Events) Conn {
+	if r.pipes = append(r.pipes, &pipe{Events: ev}); offer != nil {
+		r.last().Accept(*offer)
+	}
 	return r.last()
 }
 func (r *rig) Socket(_ string, ev Events) Pipe          { return r.Connect(nil, ev) }
@@ -73,7 +77,7 @@ func (r *rig) unclosed() (n int) {
 }
 
 var (
-	offer = signal{sigOffer, 1, sample}
+	offer = signal{sigOffer, 1, sample, far}
 	frame = []byte{byte(wire.KindAdvert)}
 )
 
@@ -92,9 +96,11 @@ func (r *rig) neighbour(id Identity) *pipe {
 	return p
 }
 
-func (r *rig) visitor(id Identity) *pipe {
+func (r *rig) visitor(id Identity) *pipe { return r.visitorFrom(id, here) }
+
+func (r *rig) visitorFrom(id Identity, ip netip.Addr) *pipe {
 	p := &pipe{}
-	p.Events = r.board.Accept(p)
+	p.Events = r.board.Accept(p, ip)
 	p.Message(Control, id.prove(r.site.link.Stream, p.sent[0][1:]))
 	p.sent = nil
 	return p
@@ -164,7 +170,7 @@ func TestHalfOpenAndUnusedConnectionsAreBounded(t *testing.T) {
 	began, before := time.Now(), len(r.pipes)
 	r.site.loop.Do(func(now mesh.Time) {
 		for session := range uint32(1000) {
-			r.signalled(now+time.Second, mesh.Tracker(0), 200, signal{sigOffer, session, sample})
+			r.signalled(now+time.Second, mesh.Tracker(0), 200, signal{sigOffer, session, sample, far})
 		}
 	})
 	if got := len(r.pipes) - before; float64(got) > maxAnswering+answerRate*time.Since(began).Seconds() {
@@ -201,7 +207,7 @@ func TestAnImpatientMachineDoesNotRestartItsHandshake(t *testing.T) {
 func TestSilentSocketsAreDropped(t *testing.T) {
 	r := newRig(t)
 	mute, proved := &pipe{}, r.visitor(Anonymous())
-	r.board.Accept(mute)
+	r.board.Accept(mute, here)
 	if r.after(lineTimeout); !mute.closed || proved.closed {
 		t.Errorf("closed: mute %v, proved %v", mute.closed, proved.closed)
 	}

@@ -22,6 +22,7 @@ type signal struct {
 	kind    byte
 	session uint32 // chosen by the dialler, to tell its attempts apart
 	Description
+	near nearness // of its sender, as far as whoever hands it over knows
 }
 
 // Description is the part of an offer or answer that is not the same every time.
@@ -57,7 +58,7 @@ const (
 )
 
 func (s signal) append(b []byte) []byte {
-	b = be.AppendUint32(append(b, s.kind), s.session)
+	b = be.AppendUint32(append(b, byte(s.near)<<4|s.kind), s.session)
 	if s.kind > sigAnswer {
 		return b
 	}
@@ -80,7 +81,8 @@ func appendText(b []byte, s string) []byte { return append(append(b, byte(len(s)
 
 func decodeSignal(b []byte) (s signal, ok bool) {
 	r := reader{rest: b}
-	s.kind, s.session = r.next(1)[0], be.Uint32(r.next(4))
+	first := r.next(1)[0]
+	s.kind, s.near, s.session = first&0xf, nearness(first>>4), be.Uint32(r.next(4))
 	if s.kind == sigOffer || s.kind == sigAnswer {
 		copy(s.Fingerprint[:], r.next(sha256.Size))
 		s.Ufrag, s.Password = r.text(), r.text()
@@ -91,7 +93,7 @@ func decodeSignal(b []byte) (s signal, ok bool) {
 			return s, false
 		}
 	}
-	return s, !r.short && len(r.rest) == 0 && s.kind >= sigOffer && s.kind <= sigUnreachable
+	return s, !r.short && len(r.rest) == 0 && s.kind >= sigOffer && s.kind <= sigUnreachable && s.near <= sameMachine
 }
 
 // reader yields zeroes once its bytes run out, and remembers that they did.

@@ -16,7 +16,7 @@ const sweepEvery = 250 * time.Millisecond
 // the origin and its tracker. They reach each other without the network.
 type Site struct {
 	// Spent, if set, is told of upload that no endpoint's machine knows of:
-	// signals, and all that a switchboard sends.
+	// signals and pings. A switchboard's sockets are counted by their server.
 	Spent func(now mesh.Time, bytes int)
 	// Summon, if set, is called with an address that a signal is for or must
 	// pass through, when no other way to it is known. It may add an endpoint

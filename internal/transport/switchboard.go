@@ -1,10 +1,12 @@
 package transport
 
 import (
-	"container/list"
 	"crypto/rand"
+	"net/netip"
 	"slices"
+	"time"
 
+	"layermesh/internal/fair"
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
 	"layermesh/internal/wire"
@@ -20,20 +22,22 @@ const (
 	// usualPool is a few seconds of the fastest arrivals, so that a handshake
 	// has time to finish.
 	usualPool = 4096
-	// usualRelayRate, in bytes a second, is about a thousand handshakes.
-	usualRelayRate = 500_000
-	// acceptCost is what TCP and HTTP upload to open and close a socket.
-	acceptCost = 600
+	// visitGrace is the time that a visitor needs for its handshakes.
+	visitGrace = 2 * time.Second
+	// A visitor is passed this many signals a second, and this many at once. That is
+	// less than it will answer, so a shortage falls here, where sources are known.
+	inboxRate  = 0.8 * answerRate
+	inboxBurst = 2 * maxAnswering
 )
 
 // Switchboard is the [mesh.Network] of a tracker. It keeps the sockets of the
-// origin and of recent visitors, and relays handshakes among them. Its cost is
-// set by its two limits, whatever the audience.
+// origin and of recent visitors, and relays handshakes among them. Its memory is
+// set by its pool, whatever the audience.
 type Switchboard struct {
-	// Pool is the most visitors that it keeps.
+	// Pool is the most visitors that it keeps. The source that has most gives way.
 	Pool int
-	// RelayRate is the most bytes a second that it relays between visitors.
-	RelayRate float64
+	// HelloRate, if set, is the most frames a second that its machine is handed.
+	HelloRate float64
 	// OriginPing, if set, is told the origin's time and newest segment whenever it pings.
 	OriginPing func(now, origin mesh.Time, newest stream.Mark)
 
@@ -41,26 +45,39 @@ type Switchboard struct {
 	addr     mesh.Addr
 	machine  mesh.Machine
 	visitors map[mesh.Addr]*visitor // those who have proved their address
-	recent   list.List              // of all but the origin, the last to say Hello in front
-	relayed  allowance
+	pool     fair.Table[*visitor]   // every socket but the origin's, by when it said Hello
+	hellos   fair.Ration
+	inbox    fair.Ration // of the site's own endpoints
 }
 
 // visitor is one socket.
 type visitor struct {
 	pipe      Pipe // nil once closed
-	place     *list.Element
+	ip        netip.Addr
 	challenge [challengeLen]byte
 	addr      mesh.Addr
 	deadline  mesh.Time
 	messages  allowance
+	inbox     fair.Ration
 }
 
 // Switchboard adds the link's i'th tracker to the site. Call Serve before
 // leaving the loop.
 func (s *Site) Switchboard(i int) *Switchboard {
-	sb := &Switchboard{Pool: usualPool, RelayRate: usualRelayRate, site: s, addr: mesh.Tracker(i), visitors: map[mesh.Addr]*visitor{}}
+	sb := &Switchboard{Pool: usualPool, site: s, addr: mesh.Tracker(i), visitors: map[mesh.Addr]*visitor{}}
+	sb.pool.Grace = visitGrace
 	s.parties[sb.addr] = sb
 	return sb
+}
+
+// SourceOf returns where a visitor comes from.
+func (sb *Switchboard) SourceOf(addr mesh.Addr) mesh.Source { return fair.SourceOf(sb.ipOf(addr)) }
+
+func (sb *Switchboard) ipOf(addr mesh.Addr) netip.Addr {
+	if v := sb.visitors[addr]; v != nil {
+		return v.ip
+	}
+	return here
 }
 
 // Serve gives m what arrives, and wakes it when it asks. It replaces any
@@ -80,21 +97,22 @@ func (sb *Switchboard) Close() {
 	delete(sb.site.parties, sb.addr)
 }
 
-// Accept takes a new socket, and returns where its events go. It takes the loop
-// itself, so it must be called off it.
-func (sb *Switchboard) Accept(p Pipe) Events {
-	v, accepted := &visitor{pipe: p}, false
+// Accept takes a new socket from an IP address, which is invalid if unknown, and returns
+// where its events go. It takes the loop itself, so it must be called off it.
+func (sb *Switchboard) Accept(p Pipe, ip netip.Addr) Events {
+	v, accepted := &visitor{pipe: p, ip: ip}, false
 	rand.Read(v.challenge[:])
 	sb.site.loop.Do(func(now mesh.Time) {
 		if accepted = sb.site.parties[sb.addr] == sb; !accepted {
 			return
 		}
-		v.deadline, v.place = now+lineTimeout, sb.recent.PushFront(v)
-		if sb.recent.Len() > sb.Pool {
-			sb.drop(sb.recent.Back().Value.(*visitor))
+		if sb.pool.Len() >= sb.Pool {
+			victim, _ := sb.pool.Victim(now)
+			sb.drop(victim)
 		}
-		sb.site.spend(acceptCost)
-		sb.send(v, append([]byte{msgChallenge}, v.challenge[:]...))
+		v.deadline = now + lineTimeout
+		sb.pool.Add(now, fair.SourceOf(ip), v)
+		send(v.pipe, append([]byte{msgChallenge}, v.challenge[:]...))
 	})
 	if !accepted {
 		v.pipe = nil
@@ -112,7 +130,7 @@ func (sb *Switchboard) Dial(to, _ mesh.Addr) { sb.tellClosed(to) }
 func (sb *Switchboard) Send(to mesh.Addr, f mesh.Frame) {
 	msg := slices.Concat(f.Head, f.Body)
 	if v := sb.visitors[to]; v != nil {
-		sb.send(v, msg)
+		send(v.pipe, msg)
 	} else if e, ok := sb.site.parties[to].(*Endpoint); ok {
 		sb.site.later(to, sb.addr, func(now mesh.Time) { e.machine.Receive(now, sb.addr, wire.Split(msg)) })
 	}
@@ -137,16 +155,16 @@ func (sb *Switchboard) message(now mesh.Time, v *visitor, msg []byte) {
 	}
 	switch {
 	case isFrame(msg):
-		sb.recent.MoveToFront(v.place)
-		sb.machine.Receive(now, v.addr, wire.Split(msg))
+		if sb.HelloRate == 0 || sb.hellos.Take(now, fair.SourceOf(v.ip), sb.HelloRate, sb.HelloRate) {
+			sb.pool.Use(v)
+			sb.machine.Receive(now, v.addr, wire.Split(msg))
+		}
 	case msg[0] == msgRelay:
-		// The origin's answers are never rationed: each was paid for by an offer.
-		if to, s, ok := openEnvelope(msg); ok &&
-			(v.addr == mesh.Origin || sb.relayed.take(now, float64(len(msg)+socketOverhead), sb.RelayRate, sb.RelayRate)) {
+		if to, s, ok := openEnvelope(msg); ok {
 			sb.relay(now, v.addr, to, s)
 		}
 	case msg[0] == msgPing && len(msg) == pingLen:
-		sb.send(v, []byte{msgPong})
+		send(v.pipe, []byte{msgPong})
 		if v.addr == mesh.Origin && sb.OriginPing != nil {
 			sb.OriginPing(now, mesh.Time(be.Uint64(msg[1:])), stream.Mark{Seq: be.Uint32(msg[9:]), Due: mesh.Time(be.Uint64(msg[13:]))})
 		}
@@ -164,24 +182,28 @@ func (sb *Switchboard) admit(v *visitor, msg []byte) bool {
 	}
 	v.addr, sb.visitors[addr] = addr, v
 	if addr == mesh.Origin {
-		sb.recent.Remove(v.place)
+		sb.pool.Remove(v)
 	}
 	return true
 }
 
 func (sb *Switchboard) relay(now mesh.Time, from, to mesh.Addr, s signal) {
 	forward(from, to, s, func(from, to mesh.Addr, s signal) bool {
-		if v := sb.visitors[to]; v != nil {
-			sb.send(v, envelope(msgRelayed, from, s))
+		v, inbox := sb.visitors[to], &sb.inbox
+		if v != nil {
+			inbox = &v.inbox
+		} else if sb.site.find(to) == nil {
+			return false
+		}
+		if !inbox.Take(now, sb.SourceOf(from), inboxRate, inboxBurst) {
+			return true // and lost
+		}
+		if s.near = between(sb.ipOf(from), sb.ipOf(to)); v != nil {
+			send(v.pipe, envelope(msgRelayed, from, s))
 			return true
 		}
 		return sb.site.deliver(now, sb.addr, from, to, s)
 	})
-}
-
-func (sb *Switchboard) send(v *visitor, msg []byte) {
-	sb.site.spend(len(msg) + socketOverhead)
-	send(v.pipe, msg)
 }
 
 func (sb *Switchboard) drop(v *visitor) {
@@ -190,7 +212,7 @@ func (sb *Switchboard) drop(v *visitor) {
 	}
 	v.pipe.Close()
 	v.pipe = nil
-	sb.recent.Remove(v.place)
+	sb.pool.Remove(v)
 	if v.addr != 0 {
 		delete(sb.visitors, v.addr)
 		sb.tellClosed(v.addr)
@@ -211,13 +233,7 @@ func (sb *Switchboard) sweep(now mesh.Time) {
 
 // all yields every socket. Each may be dropped as it is yielded.
 func (sb *Switchboard) all(yield func(*visitor) bool) {
-	if v := sb.visitors[mesh.Origin]; v != nil && !yield(v) {
-		return
-	}
-	for place := sb.recent.Front(); place != nil; {
-		v := place.Value.(*visitor)
-		if place = place.Next(); !yield(v) {
-			return
-		}
+	if v := sb.visitors[mesh.Origin]; v == nil || yield(v) {
+		sb.pool.All(yield)
 	}
 }

@@ -1,0 +1,53 @@
+package httpd
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	headersIPv4, headersIPv6 = 20 + 20, 40 + 20
+	// The kernel's flag for timestamps, and what they add to each packet.
+	optionTimestamps, timestampsLen = 1, 12
+	// synOptionsLen is what a SYN-ACK has besides.
+	synOptionsLen = 8
+)
+
+func (c *conn) usage() usage {
+	var info *unix.TCPInfo
+	control(c.socket, func(fd int) { info, _ = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO) })
+	if info == nil {
+		return c.guess()
+	}
+	headers := headersIPv6
+	if c.socket.RemoteAddr().(*net.TCPAddr).IP.To4() != nil {
+		headers = headersIPv4
+	}
+	if info.Options&optionTimestamps != 0 {
+		headers += timestampsLen
+	}
+	u := usage{
+		sent:    int(info.Bytes_sent) + (int(info.Segs_out)+1)*headers + synOptionsLen, // the SYN-ACK was the listener's
+		headers: headers,
+		ended:   info.State != unix.BPF_TCP_ESTABLISHED,
+		silent:  time.Duration(info.Last_data_recv) * time.Millisecond,
+	}
+	if info.State != unix.BPF_TCP_CLOSE { // after a reset, nothing more leaves
+		u.unsent, u.pending = int(info.Notsent_bytes), info.Notsent_bytes+info.Unacked > 0
+	}
+	return u
+}
+
+// limitUnsent bounds what waits in the kernel, and leaves alone what is in flight.
+func limitUnsent(socket *net.TCPConn, bytes int) {
+	control(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}
+
+// control does nothing if the socket is closed.
+func control(socket *net.TCPConn, f func(fd int)) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+	}
+}
