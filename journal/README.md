@@ -46,6 +46,7 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 | [real-uplinks](real-uplinks.md) | Does that work behind real NATs, and uplinks shaped by the kernel? |
 | [choked-uplinks](choked-uplinks.md) | How does it keep the picture when its uplink falls to 15 kbps? |
 | [off-air](off-air.md) | How does it tell a broadcast that has stopped from one that no longer arrives, and learn the time over a slow path? |
+| [evidence](evidence.md) | Why does it now wait and say so, where it used to guess the time, or whether there was a pause? |
 | [islands](islands.md) | How does the mesh join up again after the network has been split? |
 
 ## The programs

@@ -1,5 +1,7 @@
 # Has the broadcast stopped?
 
+The guesses described here have since been [replaced by evidence](evidence.md).
+
 **Problem.** When manifests stop coming, a viewer has to choose. If the broadcast goes on without it, it owes a skip for each segment as it falls due,
 and the word `queued`. If the feed has paused, it must skip nothing: the next segment keeps the next number and gets a later due time, so a skip throws
 away video that is yet to be made.

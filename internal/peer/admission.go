@@ -193,7 +193,7 @@ func (p *Peer) admitted(now mesh.Time) bool {
 // stepBack queues a heavy newcomer that has missed a segment, not for the first
 // time. It is served last, so that is the earliest sign that the mesh is overfull.
 func (p *Peer) stepBack(now mesh.Time) {
-	if p.tide.aim > 0 && p.playout.Skipped() > 0 && !p.roomy() && p.burden(now) > heavyBurden {
+	if p.tide.aim > 0 && p.playout.Skipped() > 1 && !p.roomy() && p.burden(now) > heavyBurden {
 		p.tide.aim = 0
 		p.changePlaces(now)
 	}

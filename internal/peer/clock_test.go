@@ -3,13 +3,13 @@ package peer_test
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"layermesh/internal/lab/script"
 	"layermesh/internal/mesh"
+	"layermesh/internal/peer/status"
 	"layermesh/internal/wire"
 )
 
@@ -45,17 +45,6 @@ func TestANewcomerPlaysOnlyOnceItKnowsTheTimeWellEnough(t *testing.T) {
 	}
 }
 
-func TestAViewerWhoseEveryAnswerIsSlowPlaysButNotEarly(t *testing.T) {
-	for _, back := range []time.Duration{0, 900 * time.Millisecond} {
-		v := newViewer(t, ann, bob).join(10)
-		for range 4 {
-			v.answerSlowly(1800*time.Millisecond-back, back)
-		}
-		v.run(15 * time.Second)
-		v.wantUnbroken()
-	}
-}
-
 func TestAnswersThatQueueOnTheWayBackDoNotMakeAViewerPlayLate(t *testing.T) {
 	v := newViewer(t, ann, bob).join(10)
 	for _, back := range []time.Duration{1900, 1600, 1800, 1300, 1700} {
@@ -77,82 +66,44 @@ func TestAViewerWhoseClockJumpsAsksAgainIfTheNewTimeIsVague(t *testing.T) {
 	v.wantLately("333")
 }
 
-func TestOneLuckyAnswerDoesNotKeepAViewerOnALongPathWaiting(t *testing.T) {
-	v := newViewer(t, ann, bob).join(10)
-	for _, leg := range []time.Duration{500, 600, 600, 600, 600} {
-		v.answerSlowly(leg*time.Millisecond, leg*time.Millisecond)
+// The viewer fails any test in which it plays late, or over a segment early.
+func TestOnAnyPathToTheTrackerAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) {
+	const ms = time.Millisecond
+	for _, segment := range []time.Duration{250 * ms, 1000 * ms, 2000 * ms} {
+		for _, trip := range []time.Duration{0, 240 * ms, 500 * ms, 999 * ms, 1200 * ms, 2500 * ms, 8000 * ms, 30_000 * ms} {
+			for _, there := range []time.Duration{0, trip / 2, trip} {
+				t.Run(fmt.Sprint(segment, " segments, ", there, " of ", trip), func(t *testing.T) {
+					v := newViewer(t, ann, bob)
+					v.show.Format.Segment, v.show.Format.Delay = segment, 8*segment
+					run := v.join(10).farFromTracker(func() (_, _ time.Duration) { return there, trip - there })
+					if run(trip + 12*segment + 3*time.Second); trip <= segment {
+						v.wantUnbroken()
+						return
+					}
+					if v.wantReason(status.ClockUnsure); len(v.picture) > 0 || !slices.Equal(v.states, []mesh.State{mesh.Queued}) {
+						t.Errorf("it played %q, and was told %v", v.picture, v.states)
+					}
+				})
+			}
+		}
 	}
-	v.run(15 * time.Second)
+}
+
+func TestAQuickWayThereAndAQuickWayBackNeedNotComeTogether(t *testing.T) {
+	v := newViewer(t, ann, bob)
+	hellos := 0
+	v.join(10).farFromTracker(func() (there, back time.Duration) {
+		if hellos++; hellos == 5 {
+			return 0, 6 * time.Second // and so is overtaken
+		}
+		return 3 * time.Second, 0
+	})(30 * time.Second)
+	v.wantLately("333")
 	v.wantUnbroken()
 }
 
-func TestAViewerOnAPathLongerThanASegmentSoonPlaysAndOnTime(t *testing.T) {
-	const ms = time.Millisecond
-	type leg struct{ least, most time.Duration }
-	for name, c := range map[string]struct {
-		segment     time.Duration
-		there, back leg
-	}{
-		"steady":                    {1000 * ms, leg{1200 * ms, 1200 * ms}, leg{1200 * ms, 1200 * ms}},
-		"steady, of three segments": {250 * ms, leg{400 * ms, 400 * ms}, leg{400 * ms, 400 * ms}},
-		"jittery":                   {1000 * ms, leg{500 * ms, 750 * ms}, leg{500 * ms, 750 * ms}},
-		"very jittery":              {250 * ms, leg{150 * ms, 300 * ms}, leg{150 * ms, 300 * ms}},
-		"a queue on the way there":  {1000 * ms, leg{1300 * ms, 1900 * ms}, leg{20 * ms, 20 * ms}},
-		"a queue on the way back":   {1000 * ms, leg{20 * ms, 20 * ms}, leg{1300 * ms, 1900 * ms}},
-		"a long way back":           {1000 * ms, leg{}, leg{1800 * ms, 1800 * ms}},
-	} {
-		for seed := range uint64(3) {
-			t.Run(fmt.Sprint(name, ", ", seed), func(t *testing.T) {
-				rng := rand.New(rand.NewPCG(seed, 0))
-				draw := func(l leg) time.Duration { return l.least + time.Duration(rng.Int64N(int64(l.most-l.least+1))) }
-				v := newViewer(t, ann, bob)
-				v.show.Format.Segment, v.show.Format.Delay = c.segment, 8*c.segment
-				run := v.join(10).farFromTracker(func() (there, back time.Duration) { return draw(c.there), draw(c.back) })
-				if run(16 * time.Second); len(v.picture) == 0 {
-					t.Errorf("it has no picture, and was told %v", v.states)
-				}
-				run(30 * time.Second)
-				v.wantUnbroken()
-			})
-		}
-	}
-}
-
-func TestAViewerOnAnEvenPathOfAnyLengthPlaysOnTimeOrIsToldToWait(t *testing.T) {
-	const ms = time.Millisecond
-	for _, c := range []struct {
-		segment, least, most time.Duration // the last two are of each way
-		plays                bool
-	}{
-		{250 * ms, 350 * ms, 450 * ms, true},
-		{1000 * ms, 1000 * ms, 1500 * ms, true},
-		{1000 * ms, 2100 * ms, 2150 * ms, true},
-		{1000 * ms, 3000 * ms, 3500 * ms, true},
-		{1000 * ms, 20_000 * ms, 20_000 * ms, false},
-	} {
-		for seed := range uint64(3) {
-			t.Run(fmt.Sprint(c.least, " to ", c.most, ", ", seed), func(t *testing.T) {
-				rng := rand.New(rand.NewPCG(seed, 0))
-				draw := func() time.Duration { return c.least + time.Duration(rng.Int64N(int64(c.most-c.least+1))) }
-				v := newViewer(t, ann, bob)
-				v.show.Format.Segment, v.show.Format.Delay = c.segment, 8*c.segment
-				run := v.join(10).farFromTracker(func() (there, back time.Duration) { return draw(), draw() })
-				if run(10 * time.Second); len(v.picture) == 0 {
-					v.wantState(mesh.Queued)
-				}
-				if run(50 * time.Second); c.plays {
-					v.wantLately("3333333333")
-				} else {
-					v.wantState(mesh.Queued)
-				}
-			})
-		}
-	}
-}
-
-// While a spell lasts, nothing tells it from a path that is 1.25 s long each way.
-func TestAPassingSpellOfSlowAnswersMisleadsAViewerOnlyIfLongAndNotForLongAfter(t *testing.T) {
-	for spell, misled := range map[time.Duration]time.Duration{12 * time.Second: 0, 2 * time.Minute: 150 * time.Second} {
+func TestAPassingSpellOfSlowAnswersKeepsAViewerWaitingNotMuchLongerThanItLasts(t *testing.T) {
+	for spell, after := range map[time.Duration]time.Duration{12 * time.Second: 18 * time.Second, 2 * time.Minute: time.Minute} {
 		v := newViewer(t, ann, bob, cat, dan)
 		v.comeBack = 15 * time.Minute
 		ends := v.Now + spell
@@ -162,10 +113,9 @@ func TestAPassingSpellOfSlowAnswersMisleadsAViewerOnlyIfLongAndNotForLongAfter(t
 			}
 			return 0, 0
 		})
-		v.deceived = true
-		run(misled)
-		v.deceived = false
-		run(30 * time.Second)
+		run(spell)
+		v.wantReason(status.ClockUnsure)
+		run(after)
 		v.wantLately("333")
 		if n := len(script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0))); n > 40 {
 			t.Errorf("it said Hello %d times, for a spell of %v", n, spell)
@@ -173,18 +123,10 @@ func TestAPassingSpellOfSlowAnswersMisleadsAViewerOnlyIfLongAndNotForLongAfter(t
 	}
 }
 
-func TestAQueueThatHoldsUpManifestsTooDoesNotMakeAViewerPlayLate(t *testing.T) {
-	v := newViewer(t, ann, bob)
-	v.Now += time.Minute
-	answers := 0
-	run := v.join(10).farFromTracker(func() (there, back time.Duration) {
-		answers++
-		return 0, 1300*time.Millisecond + time.Duration(answers%3)*200*time.Millisecond
-	})
-	for range 200 {
-		v.offAir = v.Now - 2*time.Second // so that parents have nothing newer
-		run(200 * time.Millisecond)
-	}
+func TestAViewerWithLittleToSpareAsksBeforeDriftCostsItThePicture(t *testing.T) {
+	v := newViewer(t, ann, bob, cat, dan)
+	v.comeBack = 20 * time.Minute
+	v.join(10).farFromTracker(func() (there, back time.Duration) { return 0, 999 * time.Millisecond })(6 * time.Minute)
 	v.wantUnbroken()
 }
 

@@ -5,7 +5,7 @@
 //
 // Finding neighbours:
 //
-//	introduction.go  dealings with the trackers
+//	visit/           when to ask a tracker; introduction.go does the asking
 //	contacts.go      addresses worth trying, and those to avoid
 //	dial.go          opening and closing connections
 //	parents.go       what is known of each parent
@@ -34,9 +34,9 @@
 // Playing it:
 //
 //	clock/           the origin's time
-//	playout.go       handing segments to the player
-//	offair.go        whether the broadcast has stopped
-//	state.go         what the viewer is told
+//	timetable/       how far the broadcast has got, and whether it has paused
+//	playout/         when to play how much; playout.go hands it to the player
+//	status/          what the viewer is told, and why
 //
 // rules.go lets the lab put published designs in place of some of these.
 // Serving is in package supply, and docs/architecture.md explains the whole.
@@ -48,6 +48,10 @@ import (
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer/clock"
+	"layermesh/internal/peer/playout"
+	"layermesh/internal/peer/status"
+	"layermesh/internal/peer/timetable"
+	"layermesh/internal/peer/visit"
 	"layermesh/internal/stream"
 	"layermesh/internal/supply"
 	"layermesh/internal/wire"
@@ -81,8 +85,8 @@ type Config struct {
 type Player interface {
 	// Play is called once for each segment, in order, from the first picture on.
 	Play(now mesh.Time, p Play)
-	// State is called on each change. A new peer is [mesh.Joining].
-	State(now mesh.Time, s mesh.State)
+	// Status is called on each change, which may leave the state as it was. A new peer is [status.Starting].
+	Status(now mesh.Time, r status.Reason)
 }
 
 // Play is a segment that has fallen due.
@@ -97,6 +101,7 @@ type Play struct {
 // Stats is a summary of a peer.
 type Stats struct {
 	State             mesh.State
+	Reason            status.Reason
 	Aim, Layers       int // layers aimed for, and last played
 	Parents, Children int
 	Upload, Download  float64 // as estimated; Download is 0 if no limit has been met
@@ -126,9 +131,9 @@ type Peer struct {
 	left             bool
 	stats            Stats
 
-	intro      introduction
-	inquiry    inquiry
+	intro      *visit.Schedule
 	clock      clock.Clock
+	timetable  *timetable.Timetable
 	parents    parents
 	dials      []dial
 	dialCredit float64 // handshakes that it can afford
@@ -136,7 +141,7 @@ type Peer struct {
 	tide       tide
 	window     window
 	open       []request
-	playout    playout
+	playout    *playout.Playout
 	news       news
 	needs      needs
 	admission  admission
@@ -159,17 +164,18 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player Player, rng *rand.R
 	up := supply.NewUplink(now, net, max(cfg.Upload, 0))
 	server := supply.NewServer(up)
 	server.InTurn = cfg.Rules.InTurn
-	return &Peer{
+	p := &Peer{
 		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, player: player,
 		up: up, server: server, down: newDownlink(now, cfg.Download),
 		joined: now, nextTick: now, dialCredit: freeDials,
-		intro:     introduction{appointment: mesh.Never, earliest: now, tracker: rng.IntN(max(cfg.Trackers, 1))},
-		inquiry:   inquiry{unanswered: mesh.Never},
+		intro:     visit.New(now, cfg.Trackers, rng),
 		parents:   parents{wanted: leastParents},
 		admission: admission{since: now},
 		tide:      newTide(now, rng),
-		playout:   playout{at: mesh.Never, onTime: 1},
 	}
+	p.timetable = timetable.New(&p.clock)
+	p.playout = playout.New(now, &p.clock, p.timetable, buffer{&p.window, server})
+	return p
 }
 
 // Receive implements [mesh.Machine]. A node that breaks the protocol is shunned.
@@ -177,8 +183,6 @@ func (p *Peer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if p.left {
 		return
 	}
-	p.noticeFreeze(now)
-	p.inquiry.heard = now
 	p.down.checkTimer(now, p.nextTick)
 	p.down.arrived(now, f)
 	if from.IsTracker() {
@@ -228,8 +232,6 @@ func (p *Peer) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		if p.related(from) {
 			p.sendContacts(now, from)
 		}
-	case wire.KindProbe:
-		return p.onProbe(now, from, f)
 	case wire.KindContacts:
 		return p.onContacts(from, f)
 	default:
@@ -244,7 +246,7 @@ func (p *Peer) NextWake() mesh.Time {
 	if p.left {
 		return mesh.Never
 	}
-	return min(p.nextTick, p.playout.at, p.server.NextWake())
+	return min(p.nextTick, p.playout.NextWake(), p.server.NextWake())
 }
 
 // Wake implements [mesh.Machine].
@@ -252,8 +254,7 @@ func (p *Peer) Wake(now mesh.Time) {
 	if p.left {
 		return
 	}
-	p.noticeFreeze(now)
-	if now >= p.playout.at {
+	if now >= p.playout.NextWake() {
 		p.play(now)
 	}
 	if now >= p.nextTick {
@@ -265,7 +266,6 @@ func (p *Peer) Wake(now mesh.Time) {
 func (p *Peer) onTick(now mesh.Time) {
 	p.down.checkTimer(now, p.nextTick)
 	p.nextTick = now + tick
-	p.noticeSilence(now)
 	if p.ticks%upkeepTicks == 0 {
 		p.up.Review(now)
 		p.saveForDials(now)
@@ -315,7 +315,8 @@ func (p *Peer) upload() float64 {
 // Stats returns a summary.
 func (p *Peer) Stats() Stats {
 	s := p.stats
-	s.State, s.Skipped = p.playout.state, p.playout.Skipped()
+	s.State, s.Reason = p.playout.Reason().State(), p.playout.Reason()
+	s.Layers, s.Played, s.Skipped = p.playout.Layers(), p.playout.Played(), p.playout.Skipped()
 	s.Aim, s.Tide, s.Supply, s.ServedBytes = p.tide.aim, p.tide.level(), p.tide.supply, p.server.Served()
 	s.Parents, s.Children = p.parents.count(), len(p.server.Children())
 	s.SentBytes = p.up.Sent()

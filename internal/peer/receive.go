@@ -145,6 +145,7 @@ func (p *Peer) onManifest(now mesh.Time, seq uint32, raw []byte) error {
 		p.down.floor = m.Format.Rate(1) / downlinkUse
 		p.openWindow(m)
 	}
+	p.timetable.Saw(now, m)
 	for emptied := p.window.end(); seq >= p.window.end(); {
 		if p.window.next == emptied && !p.playout.Started() {
 			// No skips are owed yet, and a replay of any age may have opened the window.
@@ -154,7 +155,6 @@ func (p *Peer) onManifest(now mesh.Time, seq uint32, raw []byte) error {
 		p.pass(now, 0) // more than a window older than a signed segment, so past due
 	}
 	p.server.Open(m)
-	p.sawManifest(now, m)
 	p.news.gained(bits.OnesCount32(p.window.at(seq).holders[stream.ManifestPiece]))
 	p.window.at(seq).aim = p.aimFor(now, m)
 	p.play(now)

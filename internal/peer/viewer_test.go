@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/lab/script"
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer"
+	"layermesh/internal/peer/status"
 	"layermesh/internal/stream"
 	"layermesh/internal/wire"
 )
@@ -40,6 +41,7 @@ type viewer struct {
 	picture []byte // the layers of each segment played, as digits; 0 is a skip
 	last    uint32 // the number of the last of them
 	states  []mesh.State
+	reason  status.Reason
 }
 
 // parent is a scripted neighbour. Unless told otherwise it is honest, and has
@@ -162,8 +164,6 @@ func (v *viewer) answer(f script.Sent) {
 				v.GiveAs(q.addr, w.Ref, data)
 			}
 		}
-	case *wire.Probe:
-		v.Say(q.addr, &wire.Probe{Echo: true, Nonce: m.Nonce})
 	case wire.Kind:
 		q.subscribed = q.subscribed && m != wire.KindUnsubscribe
 	}
@@ -189,8 +189,20 @@ func (v *viewer) Play(now mesh.Time, p peer.Play) {
 	}
 }
 
-// State implements [peer.Player].
-func (v *viewer) State(_ mesh.Time, s mesh.State) { v.states = append(v.states, s) }
+// Status implements [peer.Player].
+func (v *viewer) Status(_ mesh.Time, r status.Reason) {
+	if r.State() != v.reason.State() {
+		v.states = append(v.states, r.State())
+	}
+	v.reason = r
+}
+
+func (v *viewer) wantReason(r status.Reason) {
+	v.T.Helper()
+	if v.reason != r {
+		v.T.Fatalf("the viewer was told %v because of %v, want %v", v.states, v.reason, r)
+	}
+}
 
 func (v *viewer) wantLately(layers string) {
 	v.T.Helper()

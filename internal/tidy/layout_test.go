@@ -22,14 +22,18 @@ const (
 // core gives the height of each package of the protocol. One may import only
 // those below it, and nothing else of the module.
 var core = map[string]int{
-	"internal/mesh":       0,
-	"internal/stream":     1,
-	"internal/wire":       2,
-	"internal/supply":     3,
-	"internal/peer/clock": 3,
-	"internal/peer":       4,
-	"internal/origin":     4,
-	"internal/tracker":    4,
+	"internal/mesh":           0,
+	"internal/stream":         1,
+	"internal/wire":           2,
+	"internal/supply":         3,
+	"internal/peer/clock":     2,
+	"internal/peer/visit":     1,
+	"internal/peer/timetable": 3,
+	"internal/peer/status":    4,
+	"internal/peer/playout":   5,
+	"internal/peer":           6,
+	"internal/origin":         6,
+	"internal/tracker":        6,
 }
 
 // productCommands share a package with the lab's commands, but not its code.

@@ -29,6 +29,7 @@ type PlayLine struct {
 // StatusLine is a [Status]. Its counts are since the start.
 type StatusLine struct {
 	State        string `json:"state"`
+	Reason       string `json:"reason"`
 	Hindrance    string `json:"hindrance,omitempty"`
 	Aim          int    `json:"aim"`
 	Parents      int    `json:"parents"`
@@ -65,7 +66,7 @@ func (j jsonLines) Play(at mesh.Time, p peer.Play) error {
 
 func (j jsonLines) Status(at mesh.Time, s Status) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
-		State: s.State.String(), Hindrance: s.Hindrance.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
+		State: s.State.String(), Reason: s.Reason.String(), Hindrance: s.Hindrance.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
 		UploadKbps: int((s.Upload + s.Overhead) / mesh.Kbps), OverheadKbps: int(s.Overhead / mesh.Kbps),
 		DownloadKbps: int(s.Download / mesh.Kbps),
 		Played:       s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, Served: s.ServedBytes,

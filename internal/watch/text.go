@@ -12,7 +12,7 @@ import (
 
 var stateNews = map[mesh.State]string{
 	mesh.Joining:  "Joining. You will share upload with other viewers, and they will see your IP address.",
-	mesh.Queued:   "Queued: the mesh is full, or the stream is not reaching you. Playing starts by itself when it can.",
+	mesh.Queued:   "Queued. Playing starts by itself when it can.",
 	mesh.BaseOnly: "Playing at base quality, which is all that there is room for.",
 	mesh.Playing:  "Playing.",
 	mesh.OffAir:   "Off air. Playing resumes by itself when the broadcast does.",
@@ -48,7 +48,7 @@ func (t *text) Play(_ mesh.Time, p peer.Play) error {
 }
 
 func (t *text) Status(at mesh.Time, s Status) error {
-	news := [2]string{stateNews[s.State], t.news[1]}
+	news := [2]string{strings.TrimSpace(stateNews[s.State] + " " + s.Reason.Text()), t.news[1]}
 	if s.Hindrance != transport.Unhindered || s.Parents > 0 {
 		news[1] = s.Hindrance.String()
 	}

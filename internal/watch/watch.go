@@ -12,6 +12,7 @@ import (
 	"layermesh/internal/mesh"
 	"layermesh/internal/node"
 	"layermesh/internal/peer"
+	"layermesh/internal/peer/status"
 	"layermesh/internal/rtc"
 	"layermesh/internal/streamlink"
 	"layermesh/internal/transport"
@@ -41,7 +42,7 @@ type Config struct {
 // while without harm to the mesh. An error ends the viewing.
 type Output interface {
 	Play(at mesh.Time, p peer.Play) error
-	// Status comes every second, and whenever the state changes.
+	// Status comes every second, and whenever the state or its reason changes.
 	Status(at mesh.Time, s Status) error
 }
 
@@ -82,7 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 				p.waiting.Add(-1)
 			}
 		case <-ticker.C:
-			e = event{at: node.Now(), state: e.state}
+			e = event{at: node.Now(), reason: e.reason}
 		case <-ctx.Done():
 			if err := context.Cause(ctx); err == errNotRead {
 				return err
@@ -96,9 +97,9 @@ var errNotRead = errors.New("nothing is reading the output; send it to a file, o
 
 // event is a play, or else an occasion to give the status.
 type event struct {
-	at    mesh.Time
-	state mesh.State
-	play  *peer.Play
+	at     mesh.Time
+	reason status.Reason
+	play   *peer.Play
 }
 
 func (e event) tell(outputs []Output, s Status) (err error) {
@@ -106,7 +107,7 @@ func (e event) tell(outputs []Output, s Status) (err error) {
 		if e.play != nil {
 			err = out.Play(e.at, *e.play)
 		} else {
-			s.State = e.state // as it was then, so that it agrees with the plays around it
+			s.State, s.Reason = e.reason.State(), e.reason // as it was then, so that it agrees with the plays around it
 			err = out.Status(e.at, s)
 		}
 		if err != nil {
@@ -120,7 +121,7 @@ func (e event) tell(outputs []Output, s Status) (err error) {
 type player struct {
 	events  chan event
 	waiting atomic.Int32 // events that hold a segment
-	state   mesh.State
+	reason  status.Reason
 	stop    context.CancelCauseFunc
 }
 
@@ -131,12 +132,12 @@ func (p *player) Play(now mesh.Time, play peer.Play) {
 		play.Segment.Pieces = slices.Clone(play.Segment.Pieces)
 		p.waiting.Add(1)
 	}
-	p.post(event{now, p.state, &play})
+	p.post(event{now, p.reason, &play})
 }
 
-func (p *player) State(now mesh.Time, s mesh.State) {
-	p.state = s
-	p.post(event{at: now, state: s})
+func (p *player) Status(now mesh.Time, r status.Reason) {
+	p.reason = r
+	p.post(event{at: now, reason: r})
 }
 
 func (p *player) post(e event) {

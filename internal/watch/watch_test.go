@@ -8,6 +8,7 @@ import (
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer"
+	"layermesh/internal/peer/status"
 	"layermesh/internal/rtc"
 	"layermesh/internal/stream"
 	"layermesh/internal/streamlink"
@@ -79,5 +80,16 @@ func TestAViewerSaysWhenNoTrackerAnswers(t *testing.T) {
 	})
 	if err != nil || out.got != transport.NoTracker {
 		t.Errorf("got %q, %v", out.got, err)
+	}
+}
+
+func TestTheReasonForAWaitIsGivenAndSoIsAChangeOfIt(t *testing.T) {
+	var text, json strings.Builder
+	outputs := []Output{Text(&text, false), JSON(&json)}
+	for _, r := range []status.Reason{status.ClockUnsure, status.NoSignal} {
+		event{reason: r}.tell(outputs, Status{})
+		if !strings.Contains(text.String(), r.Text()) || !strings.Contains(json.String(), `"state":"queued","reason":"`+r.String()+`"`) {
+			t.Errorf("for %v, got:\n%s%s", r, &text, &json)
+		}
 	}
 }

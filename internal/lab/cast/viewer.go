@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer"
+	"layermesh/internal/peer/status"
 	"layermesh/internal/stream"
 )
 
@@ -166,7 +167,7 @@ func (p *player) Play(_ mesh.Time, play peer.Play) {
 	}
 }
 
-func (p *player) State(_ mesh.Time, s mesh.State) { p.recorder.State(p.link.Now(), s) }
+func (p *player) Status(_ mesh.Time, r status.Reason) { p.recorder.State(p.link.Now(), r.State()) }
 
 // sampler notes the age of each good block of a scored segment.
 type sampler struct {

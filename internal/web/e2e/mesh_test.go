@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/media/mediatest"
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer"
+	"layermesh/internal/peer/status"
 	"layermesh/internal/rtc"
 	"layermesh/internal/transport"
 	"layermesh/internal/viewer"
@@ -181,5 +182,5 @@ func (c vandalConn) Send(lane transport.Lane, msg []byte) {
 
 type unseen struct{}
 
-func (unseen) Play(mesh.Time, peer.Play)   {}
-func (unseen) State(mesh.Time, mesh.State) {}
+func (unseen) Play(mesh.Time, peer.Play)       {}
+func (unseen) Status(mesh.Time, status.Reason) {}

@@ -20,6 +20,7 @@ import (
 
 	"layermesh/internal/media"
 	"layermesh/internal/media/mediatest"
+	"layermesh/internal/peer/status"
 )
 
 func TestThePageSaysWhatIsHappeningAndObeysTheKeyboard(t *testing.T) {
@@ -32,6 +33,10 @@ func TestThePageSaysWhatIsHappeningAndObeysTheKeyboard(t *testing.T) {
 		eval[any](b, fmt.Sprintf("layermeshHost.state(%q)", state)) // as the peer would
 		b.awaitState(state)
 	}
+	eval[any](b, fmt.Sprintf("layermeshHost.state('queued', %q, %q)", status.ClockUnsure, status.ClockUnsure.Text()))
+	b.await("the reason", func(view) bool {
+		return strings.Contains(eval[string](b, "words.textContent"), status.ClockUnsure.Text())
+	})
 	held := o.playClip()
 	b.watch(3)
 	b.awaitState("playing")

@@ -5,7 +5,7 @@ import "./built/wasm_exec.js";
 import { Connection, Socket } from "./pipes.js";
 
 // join resolves to the running peer: {name, stats(), setUpload(limit), leave()}.
-// The player has state(name), play(segment) and stopped(error).
+// The player has state(name, reason, explanation), play(segment) and stopped(error).
 export async function join(link, upload, player) {
   const response = await fetch(new URL("built/mesh.bin", import.meta.url));
   if (!response.ok) throw new Error(`the player could not be fetched (status ${response.status})`);
@@ -21,7 +21,7 @@ export async function join(link, upload, player) {
       connect: (...args) => new Connection(...args),
       socket: (...args) => new Socket(...args),
       // An exception must never reach Go, where it would be a panic.
-      state: (name) => queueMicrotask(() => player.state(name)),
+      state: (...status) => queueMicrotask(() => player.state(...status)),
       play: (segment) => queueMicrotask(() => player.play(segment)),
     };
     go.exit = (status) => status && player.stopped(new Error("the peer has crashed"));

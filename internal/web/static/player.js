@@ -8,10 +8,12 @@ import { canPlay, Screen } from "./screen.js";
 const $ = (id) => document.getElementById(id);
 const video = $("video"), screen = new Screen(video);
 
-// For each state: its label, and then any heading and words that cover the picture.
+// For each state, and each reason that its state's words would misdescribe: its label, and then any heading and words that cover the picture.
 const WORDS = {
   joining: ["Joining", "Joining the broadcast", "Finding other viewers to receive it from."],
   queued: ["Queued", "You are in the queue", "The broadcast is full, or is not reaching you just now. It will start by itself; viewers who share get in sooner."],
+  no_signal: ["No signal", "The broadcast is not coming through"],
+  clock_unsure: ["Queued", "Finding out the broadcast's time"],
   base_only: ["Basic quality"],
   playing: ["Live"],
   waiting: ["Reconnecting", "The picture is not getting through", "Looking for other viewers to receive it from."],
@@ -27,7 +29,7 @@ const SKIPS_EXPLAINED = 3;
 // So many seconds without a connection are more than a slow start.
 const HINDRANCE_EXPLAINED = 5;
 
-let peer, meshState = "joining";
+let peer, meshState = "joining", reason = "", explanation = "";
 let fatal; // the state that the page has stopped in, if it has
 let noVideo = false, skips = 0, delay = 0; // of the latest segments
 let hindrance = "", hindered = 0; // why there is no connection, and for how many seconds
@@ -39,9 +41,11 @@ function show() {
     if (skips >= SKIPS_EXPLAINED) state = "waiting";
     else if (noVideo) state = "no_video";
   }
-  const [label, heading = "", words = ""] = WORDS[state];
+  const explained = state === meshState && explanation;
+  const [label, heading = "", usual = ""] = explained && WORDS[reason] || WORDS[state];
+  const words = explained ? `${explanation} Leave this page open, and it will play by itself.` : usual;
   const texts = { label, heading, words: (!fatal && hindered >= HINDRANCE_EXPLAINED && hindrance) || words };
-  document.body.dataset.state = state;
+  Object.assign(document.body.dataset, { state, reason });
   // A screen reader reads out whatever is set, changed or not.
   for (const [id, text] of Object.entries(texts)) if ($(id).textContent !== text) $(id).textContent = text;
   $("cover").hidden = !heading;
@@ -56,8 +60,8 @@ function stop(state, error) {
 }
 
 const player = {
-  state(name) {
-    meshState = name;
+  state(name, why = "", words = "") {
+    [meshState, reason, explanation] = [name, why, words];
     show();
   },
   play(segment) {

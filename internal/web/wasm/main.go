@@ -11,6 +11,7 @@ import (
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer"
+	"layermesh/internal/peer/status"
 	"layermesh/internal/streamlink"
 	"layermesh/internal/viewer"
 )
@@ -46,7 +47,9 @@ func stats(v *viewer.Viewer) map[string]any {
 // player implements [peer.Player].
 type player struct{}
 
-func (player) State(_ mesh.Time, s mesh.State) { host.Call("state", s.String()) }
+func (player) Status(_ mesh.Time, r status.Reason) {
+	host.Call("state", r.State().String(), r.String(), r.Text())
+}
 
 func (player) Play(_ mesh.Time, play peer.Play) {
 	segment := map[string]any{"seq": play.Seq, "layers": play.Layers}

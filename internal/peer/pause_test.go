@@ -3,11 +3,13 @@ package peer_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"layermesh/internal/lab/script"
 	"layermesh/internal/mesh"
+	"layermesh/internal/peer/status"
 	"layermesh/internal/stream"
 	"layermesh/internal/wire"
 )
@@ -57,7 +59,11 @@ func TestWhenTheFeedStopsTheViewerIsToldAndNothingIsSkipped(t *testing.T) {
 			v.offAir, v.states = v.Now, nil
 			befall(v)
 			v.run(2 * time.Minute)
-			if !slices.Equal(v.states, []mesh.State{mesh.OffAir}) {
+			want := status.Paused
+			if v.noTracker { // nothing tells this from a broadcast that goes on without it and its parents
+				want = status.NoSignal
+			}
+			if v.wantReason(want); len(v.states) != 1 {
 				t.Errorf("the viewer was told %v", v.states)
 			}
 			played := v.picture
@@ -81,29 +87,25 @@ func TestAViewerWhoseParentsAreAsCutOffAsItIsGoesOnReportingSkips(t *testing.T) 
 }
 
 func TestAViewerThatIsLeftOutWhenTheBroadcastReturnsIsToldToWait(t *testing.T) {
-	for _, choked := range []bool{false, true} {
+	for _, noTracker := range []bool{false, true} {
 		v := watching(t, ann, bob)
 		v.strand()
-		v.offAir, v.noTracker = v.Now, true
+		v.offAir, v.noTracker = v.Now, noTracker
 		v.run(15 * time.Second)
-		v.wantState(mesh.OffAir)
-		if v.offAir, v.noTracker = 0, false; choked {
-			v.Hear = nil
-		}
+		v.offAir, v.noTracker = 0, false
 		v.run(v.show.Format.Delay)
-		v.wantState(mesh.Queued)
+		v.wantReason(status.NotReceiving)
 		v.wantEverySkipOnTime(10 * time.Second)
 	}
 }
 
-func TestAParentThatSpeaksOfNewerSegmentsIsBelievedOnlyIfNoTrackerAnswers(t *testing.T) {
-	for noTracker, want := range map[bool]mesh.State{true: mesh.Queued, false: mesh.OffAir} {
+func TestAParentThatSpeaksOfNewerSegmentsIsNotBelieved(t *testing.T) {
+	for noTracker, want := range map[bool]status.Reason{true: status.NoSignal, false: status.Paused} {
 		v := watching(t, ann, bob, cat, dan)
 		v.offAir, v.noTracker = v.Now, noTracker
 		v.run(12 * time.Second)
-		v.wantState(mesh.OffAir)
 		v.speakOfNewer(ann, 1600*time.Millisecond)
-		v.wantState(want)
+		v.wantReason(want)
 		v.wantUnbroken()
 	}
 }
@@ -155,18 +157,6 @@ func TestATrackerCannotSkipAViewerFarIntoTheFuture(t *testing.T) {
 	v.Say(mesh.Tracker(0), &wire.Introduction{Newest: stream.Mark{Seq: v.last + 1e6, Due: v.Now}})
 	if v.run(10 * time.Second); v.last > v.show.Live(v.Now+v.show.Format.Delay) {
 		t.Errorf("it skipped to %d, when the newest that can have been made is %d", v.last, v.show.Live(v.Now))
-	}
-}
-
-func TestOnlyAChildsProbeIsAnsweredAndNoneIsSentOnAir(t *testing.T) {
-	v := watching(t, ann)
-	v.Say(cat, v.show.Subscribe(0))
-	v.Say(cat, &wire.Probe{Nonce: 7})
-	v.Say(eve, &wire.Probe{Nonce: 8})
-	for to, want := range map[mesh.Addr]int{ann: 0, cat: 1, eve: 0} {
-		if got := script.Heard[*wire.Probe](v.Scene, to); len(got) != want || want > 0 && *got[0] != (wire.Probe{Echo: true, Nonce: 7}) {
-			t.Errorf("%d was sent %v", to, got)
-		}
 	}
 }
 
@@ -314,37 +304,6 @@ func TestAnyAnswerThatComesWithinADelayOfWakingSavesWhatFollowsAPause(t *testing
 			}
 		}
 	}
-}
-
-func TestAProbeThatComesBackAfterTheNextHelloStillShowsAPause(t *testing.T) {
-	v := watching(t, ann, bob)
-	v.offAir, v.noTracker = v.Now, true
-	var coming []*wire.Probe
-	v.Hear = func(f script.Sent) {
-		if m, ok := f.Message().(*wire.Probe); !ok {
-			v.answer(f)
-		} else if f.To == ann {
-			coming = append(coming, m)
-		}
-	}
-	for range 300 {
-		for v.run(100 * time.Millisecond); len(coming) > 1; coming = coming[1:] {
-			v.Say(ann, &wire.Probe{Echo: true, Nonce: coming[0].Nonce})
-		}
-	}
-	v.wantUnbroken()
-}
-
-func TestAViewerThatWakesCutOffReportsInTimeWhatIsMadeFromThenOn(t *testing.T) {
-	v := watching(t, ann, bob)
-	v.strand()
-	v.Now, v.Hear = v.Now+10*time.Second, nil
-	first := v.show.Segment(v.live().Seq + 1)
-	if v.runUntil(first.Due); v.last < first.Seq {
-		t.Fatalf("it has reported up to %d, and %d is due", v.last, first.Seq)
-	}
-	v.wantEverySkipOnTime(10 * time.Second)
-	v.wantState(mesh.Queued)
 }
 
 func TestAJumpInTheNumbersIsNotTakenForAPause(t *testing.T) {
@@ -511,44 +470,79 @@ func TestAViewerWhoseOnlyParentIsAnOriginThatDiesLosesNothingThatFollows(t *test
 	}
 }
 
-// Its download may have dwindled to nothing, and then it owes every skip on time.
-func TestAViewerThatOthersHaveFedGoesOnReportingSkipsWhenItHearsNobody(t *testing.T) {
-	v := watching(t, ann, bob)
-	v.parent(ann).gone, v.parent(bob).gone, v.Hear = true, true, nil
-	v.wantEverySkipOnTime(25 * time.Second)
+// lapses are the ways in which a viewer can be left without word. Each lasts for the time given.
+var lapses = map[string]func(*viewer, time.Duration){
+	"its link is down":   (*viewer).hearNothing,
+	"its uplink is dead": (*viewer).choke,
+	"it has slept, and its link is down": func(v *viewer, d time.Duration) {
+		v.Now += d / 2
+		v.hearNothing(d / 2)
+	},
+	"its uplink dies, and then its link": func(v *viewer, d time.Duration) {
+		v.choke(4 * time.Second)
+		v.hearNothing(d - 4*time.Second)
+	},
+	"no tracker answers": func(v *viewer, d time.Duration) {
+		v.noTracker = true
+		v.run(d)
+		v.noTracker = false
+	},
 }
 
-func TestAViewerThatHeardNobodyOnAirReportsInTimeWhatIsMadeOnceItHearsAgain(t *testing.T) {
-	for _, answered := range []bool{false, true} {
-		v := watching(t, mesh.Origin)
-		v.strand()
-		v.hearNothing(15 * time.Second)
-		if v.wantState(mesh.Queued); !answered {
-			v.Hear = nil
-		}
-		first := v.show.Segment(v.live().Seq + 1)
-		if v.runUntil(first.Due); v.last < first.Seq {
-			t.Fatalf("it has reported up to %d, and %d is due", v.last, first.Seq)
-		}
-		v.wantEverySkipOnTime(5 * time.Second)
-	}
-}
-
-func TestAViewerThatWasFailingBeforeAllFellSilentGoesOnReportingSkips(t *testing.T) {
-	for name, fail := range map[string]func(*viewer){
-		"choked":      func(v *viewer) { v.choke(4 * time.Second) },
-		"left behind": func(v *viewer) { v.strand(); v.run(6 * time.Second) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			for _, parents := range [][]mesh.Addr{{mesh.Origin}, {ann, bob, cat, dan}} {
-				v := watching(t, parents...)
-				fail(v)
-				for _, q := range v.parents {
-					q.gone = true
-				}
-				v.Hear = nil
-				v.wantEverySkipOnTime(20 * time.Second)
+func TestAViewerWithoutWordSaysSoAndResumesPromptlyAfterAPause(t *testing.T) {
+	for name, lapse := range lapses {
+		for _, from := range []time.Duration{0, 2 * time.Second, 20 * time.Second} {
+			for _, d := range []time.Duration{12 * time.Second, 45 * time.Second} {
+				t.Run(fmt.Sprint(name, " for ", d, ", from ", from, " into the pause"), func(t *testing.T) {
+					v := watching(t, ann, bob, cat, dan)
+					v.offAir = v.Now
+					old := v.live().Seq
+					v.run(from)
+					lapse(v, d)
+					var mostLost uint32
+					if strings.Contains(name, "uplink") && from < v.show.Format.Delay { // it knows itself choked
+						mostLost = 3
+					}
+					if v.wantState(mesh.Queued); v.last > old+mostLost {
+						t.Fatalf("it has reported up to %d, and the last to be made was %d", v.last, old)
+					}
+					v.show.First -= v.show.Live(v.Now) - (old + 1) // so that the next number is made now
+					v.offAir = 0
+					v.runUntil(v.show.Segment(old + 15).Due)
+					if v.picture = v.picture[len(v.picture)-15+int(mostLost):]; v.last != old+15 {
+						t.Errorf("it played %q, up to %d, after %d", v.picture, v.last, old)
+					}
+					v.wantUnbroken()
+				})
 			}
-		})
+		}
 	}
+}
+
+func TestAViewerWithoutWordNeverSaysOffAirAndCatchesUpWithItsSkipsOnceItHasAny(t *testing.T) {
+	for name, lapse := range lapses {
+		for _, parents := range [][]mesh.Addr{{mesh.Origin}, {ann, bob}, {ann, bob, cat, dan}} {
+			t.Run(fmt.Sprint(name, ", ", parents), func(t *testing.T) {
+				v := newViewer(t, parents...)
+				v.comeBack = 15 * time.Second
+				v.join(10).run(20 * time.Second)
+				v.strand()
+				lapse(v, 40*time.Second)
+				v.wantState(mesh.Queued)
+				v.runUntil(v.show.Segment(v.live().Seq+1).Due - 3*time.Second)
+				v.wantEverySkipOnTime(20 * time.Second)
+				if v.wantState(mesh.Queued); slices.Contains(v.states, mesh.OffAir) {
+					t.Errorf("it was told %v", v.states)
+				}
+			})
+		}
+	}
+}
+
+func TestAChokedViewerReportsItsFirstSkipsOnTimeWithoutWord(t *testing.T) {
+	v := watching(t, ann, bob, cat, dan)
+	v.Hear = nil
+	v.wantEverySkipOnTime(v.show.Format.Delay + 2*time.Second)
+	v.run(5 * time.Second)
+	v.wantReason(status.NoSignal)
 }
