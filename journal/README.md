@@ -18,6 +18,8 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 | [tide](tide.md) | How does a viewer decide how many layers to fetch? |
 | [priority](priority.md) | What does it ask for first, and why does "the most urgent" collapse a mesh that is short of upload? |
 | [tracker](tracker.md) | How can one tracker introduce and count an audience of any size? |
+| [census](census.md) | How can the operator's figures be prompt, and proof against a few liars? |
+| [phantoms](phantoms.md) | How does a newcomer find real viewers in a tracker full of false ones? |
 | [what-earns-its-place](what-earns-its-place.md) | Should we keep the mechanisms that moved no score when they were switched off? |
 
 ## When upload is short

@@ -1,5 +1,7 @@
 # What the tracker knows
 
+The appointments decided here still stand. The census that rested on them has given way to [a panel](census.md).
+
 **Problem.** A newcomer needs addresses that are alive, and the origin's time; the operator needs to know how the audience fares. The tracker
 shares the origin's uplink and dies with it, so it can afford neither a message from everyone every few seconds nor a memory that matters.
 

@@ -65,6 +65,8 @@ type Action struct {
 type point struct {
 	AtMs       int64   `json:"at_ms"`
 	Audience   int     `json:"audience"`
+	Margin     int     `json:"margin"`
+	Reports    int     `json:"reports"` // without any, BaseOnTime and Spare are unknown
 	States     []int   `json:"states"`
 	Layers     []int   `json:"layers"` // viewers playing none, one, and so on
 	BaseOnTime float64 `json:"base_on_time"`
@@ -104,7 +106,7 @@ func New(actions ...Action) *Dashboard {
 func (d *Dashboard) Record(s Snapshot) {
 	c := s.Census
 	p := point{
-		AtMs: s.At.Milliseconds(), Audience: c.Audience, States: c.States[:],
+		AtMs: s.At.Milliseconds(), Audience: c.Audience, Margin: c.Margin, Reports: c.Reports, States: c.States[:],
 		Layers: c.Layers[:len(s.Format.Ladder)+1], BaseOnTime: c.BaseOnTime, Spare: c.Spare,
 	}
 	for layers, viewers := range p.Layers {

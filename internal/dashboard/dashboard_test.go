@@ -45,6 +45,19 @@ func TestFigures(t *testing.T) {
 	}
 }
 
+func TestTheRatiosAreAbsentWithoutFreshReports(t *testing.T) {
+	d := New()
+	for _, reports := range []int{5, 0} {
+		d.Record(Snapshot{Census: tracker.Census{Audience: 7, Reports: reports}})
+		metrics := request(d, "GET", "/metrics", "none").Body.String()
+		for _, name := range []string{"base_on_time_ratio", "spare_capacity_ratio"} {
+			if shown := strings.Contains(metrics, "\nlayermesh_"+name+" 0\n"); shown != (reports > 0) {
+				t.Errorf("with %d reports, %s is shown: %v", reports, name, shown)
+			}
+		}
+	}
+}
+
 func TestOnlyThePageCanPressItsButtons(t *testing.T) {
 	pressed := 0
 	d := New(Action{"Halftime", func() { pressed++ }})

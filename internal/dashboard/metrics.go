@@ -50,8 +50,10 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	for layers, n := range p.Layers {
 		by("layers", strconv.Itoa(layers), "viewers_by_layers", "Viewers playing each number of layers.", n)
 	}
-	if p.Audience > 0 { // else a zero would look like an emergency
-		one(gauge, "base_on_time_ratio", "The share of base segments that viewers played.", p.BaseOnTime)
+	one(gauge, "viewers_margin", "The margin of error of the sum of viewers, at 95%.", float64(p.Margin))
+	one(gauge, "census_reports", "Fresh reports behind the two ratios. With none they are unknown, and absent.", float64(p.Reports))
+	if p.Reports > 0 {
+		one(gauge, "base_on_time_ratio", "The share of viewers, but for those joining, who played the last base segment.", p.BaseOnTime)
 		one(gauge, "spare_capacity_ratio", "The share of viewers' upload that the base leaves free.", p.Spare)
 	}
 	one(gauge, "played_bytes_per_second", "What the audience is playing, at the ladder's nominal rates.", p.Played)

@@ -11,8 +11,14 @@ import (
 	"layermesh/internal/wire"
 )
 
-// An answer that takes slowAnswer may have waited at a frozen tracker.
-const slowAnswer = 500 * time.Millisecond
+const (
+	// An answer that takes slowAnswer may have waited at a frozen tracker.
+	slowAnswer = 500 * time.Millisecond
+	// A viewer with fewer than strandedParents alive, strandedAfter it came, is stranded. Nearly all
+	// have several by then, which matters: the stranded are all sent to the same few.
+	strandedParents = 2
+	strandedAfter   = 1500 * time.Millisecond
+)
 
 // visitTracker says Hello if the viewer needs contacts, the time or word of the feed, or is expected.
 func (p *Peer) visitTracker(now mesh.Time) {
@@ -30,12 +36,27 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	}
 	m := wire.Hello{
 		Stream: p.tag, Nonce: nonce, Upload: p.upload(), First: !p.clock.Known(), Seeded: p.parents.index(mesh.Origin) >= 0,
-		State: p.playout.Reason().State(), Layers: p.playout.Layers(), BaseOnTime: p.playout.OnTime(), Away: p.intro.Away(now),
+		State: p.playout.Reason().State(), Layers: p.playout.Layers(), Floor: p.intro.Floor(),
+		Stranded: now-p.joined > strandedAfter && p.parents.heardLately(now) < strandedParents, Parent: p.parents.vouchFor(now, nonce),
 	}
 	if p.tide.supply > 0 {
 		m.Room = 1 - 1/p.cover()
 	}
 	p.up.Send(now, to, m.Append(p.up.Buffer()))
+}
+
+// vouchFor returns a viewer that is serving this one, chosen by a random lot, or 0.
+func (ps *parents) vouchFor(now mesh.Time, lot uint64) mesh.Addr {
+	serving := make([]mesh.Addr, 0, maxParents)
+	for i := range members(ps.serving(now)) {
+		if addr := ps.all[i].addr; addr != mesh.Origin {
+			serving = append(serving, addr)
+		}
+	}
+	if len(serving) == 0 {
+		return 0
+	}
+	return serving[lot%uint64(len(serving))]
 }
 
 // onIntroduction takes in a tracker's answer. However slow, it is evidence.
@@ -49,6 +70,7 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		p.timetable.Hear(now, m.Newest, m.Time)
 		return
 	}
+	p.intro.Seat(from, m.OnPanel, m.Floor)
 	p.choke.timeAnswer(now, sent)
 	if !p.clock.Known() {
 		p.admission.since = sent

@@ -51,7 +51,7 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 		var t *tracker.Tracker
 		r.machine.start = func(now mesh.Time) mesh.Machine {
 			log.Info("following the origin's clock", "ahead", r.machine.ahead.Round(time.Millisecond))
-			t = tracker.New(now, tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf}, r.board, node.Rand())
+			t = tracker.New(now, tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Replica: true}, r.board, node.Rand())
 			return t
 		}
 		r.board.OriginPing = func(now, origin mesh.Time, newest stream.Mark) {

@@ -2,6 +2,9 @@ package station
 
 import (
 	"cmp"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"fmt"
 	"net/http"
 
@@ -14,6 +17,7 @@ import (
 	"layermesh/internal/stream"
 	"layermesh/internal/tracker"
 	"layermesh/internal/transport"
+	"layermesh/internal/wire"
 )
 
 // seeding is the origin's part in the mesh. Its fields belong to the loop.
@@ -72,7 +76,7 @@ func (s *Station) joinMesh() error {
 		if cfg.OwnTracker {
 			board := site.Switchboard(0)
 			board.HelloRate = tracker.HelloRate(cfg.upload())
-			g.tracker = tracker.New(now, tracker.Config{Stream: id, Upload: cfg.upload(), SourceOf: board.SourceOf}, board, rng)
+			g.tracker = tracker.New(now, tracker.Config{Stream: id, Upload: cfg.upload(), SourceOf: board.SourceOf, PanelKey: panelKey(s.broadcast.Key, id)}, board, rng)
 			board.Serve(g.tracker)
 			g.socket, leave = rtc.Handler(board), append(leave, board.Close)
 		}
@@ -117,19 +121,23 @@ func (g *seeding) measure(s *dashboard.Snapshot) {
 	g.loop.Do(func(now mesh.Time) {
 		s.At, s.Children, s.SentBytes = now, g.seeder.Stats().Children, g.meter.bytes
 		if g.tracker != nil {
-			s.Census = extrapolate(g.tracker.Census(now), g.trackers)
+			s.Census = g.tracker.Census(now)
+			g.tellReplicas()
 		}
 	})
 }
 
-// extrapolate turns one tracker's census into the whole audience's. A viewer
-// visits the trackers in turn, starting at random, so each sees an equal share.
-func extrapolate(c tracker.Census, trackers int) tracker.Census {
-	c.Audience *= trackers
-	for _, counts := range [][]int{c.States[:], c.Layers[:]} {
-		for i := range counts {
-			counts[i] *= trackers
-		}
+// tellReplicas lets the other trackers send the origin's own its census's panel.
+func (g *seeding) tellReplicas() {
+	panel := g.tracker.Panel()
+	for i := 1; i < g.trackers; i++ {
+		g.meter.Send(mesh.Tracker(i), mesh.Frame{Head: panel.Append(nil)})
 	}
-	return c
+}
+
+// panelKey derives a secret that lasts as long as the broadcast, and says nothing of the signing key.
+func panelKey(key ed25519.PrivateKey, id stream.Identity) [wire.PanelKeyLen]byte {
+	mac := hmac.New(sha256.New, key.Seed())
+	fmt.Fprintf(mac, "layermesh panel %x", id.Tag())
+	return [wire.PanelKeyLen]byte(mac.Sum(nil))
 }

@@ -15,13 +15,13 @@ import (
 	"layermesh/internal/wire"
 )
 
-// caller is a machine that only notes the newest segment that each tracker names.
-type caller map[mesh.Addr]uint32
+// caller is a machine that only notes each tracker's latest answer.
+type caller map[mesh.Addr]wire.Introduction
 
 func (c caller) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
 	var m wire.Introduction
 	if m.Decode(f) == nil {
-		c[from] = m.Newest.Seq
+		c[from] = m
 	}
 }
 
@@ -30,7 +30,7 @@ func (caller) Closed(mesh.Time, mesh.Addr)    {}
 func (caller) Wake(mesh.Time)                 {}
 func (caller) NextWake() mesh.Time            { return mesh.Never }
 
-func TestEveryTrackerNamesTheNewestSegment(t *testing.T) {
+func TestEveryTrackerNamesTheNewestSegmentAndKnowsThePanel(t *testing.T) {
 	cfg := testConfig(t)
 	var apart atomic.Pointer[replica.Replica] // which needs the link, which needs its address
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -57,9 +57,9 @@ func TestEveryTrackerNamesTheNewestSegment(t *testing.T) {
 	defer loop.Do(func(mesh.Time) { endpoint.Close() })
 	hello := wire.Hello{Stream: origin.Link().Stream.Tag()}
 	for i := range origin.Link().Trackers {
-		for deadline, got := time.Now().Add(time.Minute), uint32(0); got != newest; time.Sleep(200 * time.Millisecond) {
+		for deadline, got := time.Now().Add(time.Minute), (wire.Introduction{}); got.Newest.Seq != newest || !got.OnPanel; time.Sleep(200 * time.Millisecond) {
 			if time.Now().After(deadline) {
-				t.Fatalf("tracker %d names segment %d, not %d", i, got, newest)
+				t.Fatalf("tracker %d says %+v; want segment %d, and a seat", i, got, newest)
 			}
 			loop.Do(func(mesh.Time) {
 				got = named[mesh.Tracker(i)]

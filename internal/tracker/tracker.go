@@ -1,14 +1,14 @@
 // Package tracker introduces viewers to each other, tells them the time and how
 // far the broadcast has got, and keeps a census of the audience.
 //
-// All of its state is soft. It asks each viewer to come back after a wait that
-// grows with the audience, so its load stays the same at any size, and a
-// tracker that has lost its memory fills up again by itself.
+// All of its state is soft. It asks a panel of fixed size to report every few seconds,
+// and the rest to come back after a wait that grows with the audience. So its load stays
+// the same at any size, and a tracker that has lost its memory fills up again by itself.
 package tracker
 
 import (
+	"cmp"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -18,32 +18,15 @@ import (
 )
 
 const (
-	// returnRate is how many viewers a second are asked to come back, and
+	// returnRate is how many viewers a second are asked to come back, besides the panel, and
 	// leastAway and mostAway how soon and how late. A viewer's clock drifts meanwhile.
 	returnRate = 200
 	mostAway   = 20 * time.Minute
 	leastAway  = 10 * time.Second
-	// mostVisitors bounds the table.
-	mostVisitors = 1 << 20
-	// turnSlots is the appointments in the longest round. Addresses may share a slot.
-	turnSlots = returnRate * mesh.Addr(mostAway/time.Second)
 	// replyShare is the most of its host's upload that the tracker takes, and
 	// replyBurst how much of that it may save up. Viewers left over ask again.
 	replyShare = 0.3
 	replyBurst = 500 * time.Millisecond
-	// referralRate is how many viewers a second are sent to the origin, and
-	// referralBurst how many at once. Only for the lastReferrals must a viewer claim to be
-	// faster than referralRivals others, so the origin's first children are a fair sample.
-	referralRate   = 6
-	referralBurst  = 40
-	referralRivals = 3
-	lastReferrals  = 2
-	// A small origin gets one a second for each uploadPerReferral bytes a second,
-	// or it would spend its upload on handshakes. At once, it gets as many as it
-	// can greet in burstTime, or leastBurst.
-	uploadPerReferral = 60_000
-	burstTime         = 125 * time.Millisecond
-	leastBurst        = 4
 )
 
 // Config names the broadcast, and the upload of the tracker's host.
@@ -52,6 +35,11 @@ type Config struct {
 	Upload float64 // bytes a second; 0 for no limit
 	// SourceOf, if set, is asked for the source of a viewer whose frame is being received.
 	SourceOf func(mesh.Addr) mesh.Source
+	// PanelKey chooses the census's panel. It must be secret, and the same after a restart.
+	PanelKey [wire.PanelKeyLen]byte
+	// Replica says that this is not the origin's own tracker. It keeps no census,
+	// but sends that tracker its panel, once the origin has said who they are.
+	Replica bool
 }
 
 // Tracker is the [mesh.Machine] at a tracker's address.
@@ -59,22 +47,19 @@ type Tracker struct {
 	tag      uint64
 	net      mesh.Network
 	rng      *rand.Rand
-	visitors []visitor
-	index    map[mesh.Addr]int
-	census   census
-	newest   stream.Mark
-	booked   mesh.Time               // the latest appointment given out
-	turns    map[mesh.Addr]mesh.Time // see takeTurn
+	sourceOf func(mesh.Addr) mesh.Source
 
-	replies, referrals allowance
-	reply              wire.Introduction
-	head               []byte
-}
+	directory directory
+	referrals referrals
+	panel     panel
+	census    *census // nil in a replica
 
-type visitor struct {
-	addr         mesh.Addr
-	upload       float64
-	seen, expiry mesh.Time
+	newest  stream.Mark
+	booked  mesh.Time // the latest appointment given out
+	joins   int64
+	replies allowance
+	reply   wire.Introduction
+	head    []byte
 }
 
 // allowance is a token bucket.
@@ -96,133 +81,119 @@ func HelloRate(upload float64) float64 {
 func New(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Tracker {
 	rate := replyShare * cfg.Upload
 	most := rate*replyBurst.Seconds() + float64(mesh.Cost(wire.HelloLen))
-	referrals, burst := float64(referralRate), float64(referralBurst)
-	if cfg.Upload > 0 {
-		referrals = min(referralRate, cfg.Upload/uploadPerReferral)
-		burst = min(burst, max(cfg.Upload*burstTime.Seconds()/supply.HandshakeBytes, leastBurst))
+	t := &Tracker{
+		tag: cfg.Stream.Tag(), net: net, rng: rng, sourceOf: cfg.SourceOf,
+		directory: directory{rng: rng}, referrals: newReferrals(now, cfg.Upload),
+		panel: panel{Cutoff: wire.Ranks}, replies: allowance{rate, most, most, now},
 	}
-	return &Tracker{
-		tag: cfg.Stream.Tag(), net: net, rng: rng, index: map[mesh.Addr]int{}, turns: map[mesh.Addr]mesh.Time{},
-		census:    census{began: now, at: now},
-		replies:   allowance{rate, most, most, now},
-		referrals: allowance{referrals, burst, burst, now},
+	if !cfg.Replica {
+		t.panel, t.census = panel{Key: cfg.PanelKey}, newCensus(now)
 	}
+	return t
 }
 
 // Announce tells the tracker of the origin's newest segment. It passes that on, so that
 // a viewer who hears nothing can tell whether the broadcast has stopped.
 func (t *Tracker) Announce(newest stream.Mark) { t.newest = newest }
 
+// Census returns the present estimate. A replica has none.
+func (t *Tracker) Census(now mesh.Time) (c Census) {
+	if t.census != nil {
+		c = t.census.estimate(now)
+	}
+	c.Joins = t.joins
+	return c
+}
+
+// Panel returns what the origin should tell the replicas, every second or so.
+func (t *Tracker) Panel() wire.Panel { return wire.Panel(t.panel) }
+
 // Receive implements [mesh.Machine].
 func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
-	var m wire.Hello
-	if from < mesh.FirstViewer || m.Decode(f) != nil || m.Stream != t.tag {
+	var hello wire.Hello
+	var told wire.Panel
+	switch {
+	case from >= mesh.FirstViewer && hello.Decode(f) == nil && hello.Stream == t.tag:
+		t.onHello(now, from, &hello)
+	case from == mesh.Origin && t.census == nil && told.Decode(f) == nil:
+		t.panel = panel(told)
+	}
+}
+
+func (t *Tracker) onHello(now mesh.Time, from mesh.Addr, m *wire.Hello) {
+	ticket, floor := t.panel.draw(from), 0
+	if t.census != nil { // even if there is no upload to answer with, as in a blackout
+		t.census.count(now, from, ticket, m)
+		t.panel.Cutoff, floor = t.census.cutoff, t.census.floor(now)
+	}
+	if !t.affordReply(now) {
 		return
 	}
-	if t.replies.refill(now); t.replies.rate > 0 {
-		cost := float64(mesh.Cost(wire.HelloLen))
-		if t.replies.tokens < cost {
-			return
-		}
-		t.replies.tokens -= cost
+	if m.First {
+		t.joins++
 	}
-	t.Closed(now, from)
+	if m.Parent != from {
+		t.directory.vouch(m.Parent)
+	}
 
-	t.booked = min(max(t.booked+time.Second/returnRate, now+leastAway), now+mostAway)
-	t.census.count(now, t.booked, m)
-	away := (t.booked - now + time.Duration(t.rng.Int64N(int64(leastAway)))).Truncate(time.Second)
-	referred := !m.Seeded && t.refer(now, from, m.Upload)
-	t.reply = wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: away, Newest: t.newest, Contacts: t.contacts(now, referred)}
+	away := t.appoint(now, ticket)
+	v := visitor{addr: from, source: t.source(from), upload: m.Upload, seen: now, expiry: now + away + leastAway}
+	contacts := t.reply.Contacts[:0]
+	if !m.Seeded && t.referrals.grant(now, v, t.booked-leastAway, &t.directory) {
+		contacts = append(contacts, mesh.Origin)
+	}
+	t.reply = wire.Introduction{
+		Nonce: m.Nonce, Time: now, ComeBack: away, OnPanel: t.panel.includes(ticket), Floor: floor,
+		Newest: t.newest, Contacts: t.directory.contacts(now, contacts, from, m.Stranded),
+	}
 	t.head = t.reply.Append(t.head[:0])
 	t.net.Send(from, mesh.Frame{Head: t.head})
 
 	if supply.Feeble(m.Upload) {
-		return
+		t.directory.remove(from)
+	} else {
+		t.directory.enter(v)
 	}
-	if len(t.visitors) == mostVisitors {
-		t.Closed(now, t.visitors[t.rng.IntN(mostVisitors)].addr)
-	}
-	t.index[from] = len(t.visitors)
-	t.visitors = append(t.visitors, visitor{from, m.Upload, now, now + away + leastAway})
 }
 
-// contacts chooses whom to introduce to a viewer, besides the origin if it is referred. Half
-// lean to fast viewers, who can serve it at once, and half to those seen
-// lately, who are likely to be there still. Neither leans far: an even spread is
-// what keeps the mesh shallow, and claims of speed are free.
-func (t *Tracker) contacts(now mesh.Time, referred bool) []mesh.Addr {
-	contacts := t.reply.Contacts[:0]
-	if referred {
-		contacts = append(contacts, mesh.Origin)
+func (t *Tracker) affordReply(now mesh.Time) bool {
+	if t.replies.rate == 0 {
+		return true
 	}
-	for try := 0; try < 2*wire.MaxContacts && len(contacts) < wire.MaxContacts; try++ {
-		a, b := t.draw(now), t.draw(now)
-		if try%2 == 0 && b.upload > a.upload || try%2 == 1 && b.seen > a.seen {
-			a = b
-		}
-		if a.addr != 0 && !slices.Contains(contacts, a.addr) {
-			contacts = append(contacts, a.addr)
-		}
-	}
-	return contacts
-}
-
-// refer decides whether to send a viewer to the origin. It is choosy only when
-// more viewers come than the origin could greet. One who comes out of turn gets only
-// a referral that would go to waste, as they do when most of the audience has gone.
-func (t *Tracker) refer(now mesh.Time, addr mesh.Addr, upload float64) bool {
-	t.referrals.refill(now)
-	if !t.takeTurn(now, addr) && t.referrals.tokens < t.referrals.most || t.referrals.tokens < 1 {
+	cost := float64(mesh.Cost(wire.HelloLen))
+	if t.replies.refill(now); t.replies.tokens < cost {
 		return false
 	}
-	if t.referrals.tokens < lastReferrals {
-		for range referralRivals {
-			if t.draw(now).upload > upload {
-				return false
-			}
-		}
-	}
-	t.referrals.tokens--
+	t.replies.tokens -= cost
 	return true
 }
 
-// takeTurn reports whether an address has its one turn in a round of appointments.
-// Liars, whom everyone shuns, come back every few seconds, and would otherwise be most
-// of those referred. Turns are kept apart from visitors, whom a liar can have forgotten.
-func (t *Tracker) takeTurn(now mesh.Time, addr mesh.Addr) bool {
-	slot := addr % turnSlots
-	if now < t.turns[slot] {
-		return false
+// source returns a viewer's source. One that shares it with nobody has its address for a key.
+func (t *Tracker) source(addr mesh.Addr) mesh.Source {
+	if t.sourceOf == nil {
+		return mesh.Source(addr)
 	}
-	t.turns[slot] = t.booked - leastAway
-	return true
+	return cmp.Or(t.sourceOf(addr), mesh.Source(addr))
 }
 
-// draw returns a random visitor, or the zero one if there are none. It forgets
-// those that it finds overdue.
-func (t *Tracker) draw(now mesh.Time) visitor {
-	for len(t.visitors) > 0 {
-		v := t.visitors[t.rng.IntN(len(t.visitors))]
-		if now <= v.expiry {
-			return v
-		}
-		t.Closed(now, v.addr)
+// appoint returns how long a viewer is to stay away.
+func (t *Tracker) appoint(now mesh.Time, ticket ticket) time.Duration {
+	if t.panel.includes(ticket) {
+		return ticket.untilNextPeriod(now)
 	}
-	return visitor{}
+	t.booked = min(max(t.booked+time.Second/returnRate, now+leastAway), now+longestRound(t.panel.Cutoff))
+	return (t.booked - now + time.Duration(t.rng.Int64N(int64(leastAway)))).Truncate(time.Second)
 }
 
-// Closed implements [mesh.Machine]: the viewer is no longer introduced to others.
-func (t *Tracker) Closed(_ mesh.Time, addr mesh.Addr) {
-	i, ok := t.index[addr]
-	if !ok {
-		return
-	}
-	last := len(t.visitors) - 1
-	t.visitors[i] = t.visitors[last]
-	t.index[t.visitors[i].addr] = i
-	t.visitors = t.visitors[:last]
-	delete(t.index, addr)
+// longestRound returns the time in which the largest audience that has a given cutoff can all
+// come back. No appointment is later than that, however many a pest has asked for.
+func longestRound(cutoff int) time.Duration {
+	return min(time.Duration(panelSize/share(cutoff)/returnRate*float64(time.Second)), mostAway)
 }
+
+// Closed implements [mesh.Machine]: the viewer is no longer introduced to others. It is
+// still counted, since a tracker short of sockets closes those of viewers who stay.
+func (t *Tracker) Closed(_ mesh.Time, addr mesh.Addr) { t.directory.remove(addr) }
 
 // Connected implements [mesh.Machine].
 func (t *Tracker) Connected(mesh.Time, mesh.Addr) {}

@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -162,77 +161,6 @@ func TestAStampedeGetsOnlyAShareOfTheUploadAndIsKeptFromTheOrigin(t *testing.T) 
 	}
 	if referred == 0 || referred > answered/10 {
 		t.Errorf("%d of %d viewers were sent to the origin", referred, answered)
-	}
-}
-
-func TestAFullTableMakesRoom(t *testing.T) {
-	d := newDesk(t, 0)
-	// Far quicker than a million Hellos.
-	d.visitors, d.index = make([]visitor, mostVisitors), map[mesh.Addr]int{bob: 0}
-	for i := range d.visitors {
-		d.visitors[i] = visitor{addr: bob, expiry: mesh.Never}
-	}
-	d.hello(ann, wire.Hello{})
-	if _, known := d.index[ann]; !known || len(d.visitors) != mostVisitors {
-		t.Errorf("the table has %d entries; ann is there: %v", len(d.visitors), known)
-	}
-}
-
-// audience has so many viewers keep their appointments for two minutes, every
-// fourth of them queued. It returns the Hellos a second of the last minute.
-func (d *desk) audience(viewers int) (load float64) {
-	const step = 100 * time.Millisecond
-	type appointment struct {
-		addr mesh.Addr
-		away time.Duration
-	}
-	diary := map[int][]appointment{}
-	for i := range viewers {
-		diary[i%100] = append(diary[i%100], appointment{addr: script.Crowd + mesh.Addr(i)})
-	}
-	for n := range int(2 * time.Minute / step) {
-		for _, a := range diary[n] {
-			m := wire.Hello{Away: a.away, First: a.away == 0, State: mesh.Playing, Layers: 3, BaseOnTime: 1, Room: 0.4}
-			if a.addr%4 == 0 {
-				m.State, m.Layers = mesh.Queued, 0
-			}
-			a.away = d.hello(a.addr, m).ComeBack
-			diary[n+int(a.away/step)] = append(diary[n+int(a.away/step)], a)
-			if n >= int(time.Minute/step) {
-				load += 1.0 / 60
-			}
-		}
-		d.Run(step)
-	}
-	return load
-}
-
-func TestTheCensusIsCloseAndTheLoadDoesNotGrowWithTheAudience(t *testing.T) {
-	near := func(got, want float64) bool { return math.Abs(got-want) <= 0.15*want }
-	var loads []float64
-	for _, viewers := range []int{400, 4000, 8000} {
-		d, n := newDesk(t, 0), float64(viewers)
-		loads = append(loads, d.audience(viewers))
-		c := d.Census(d.Now)
-		if !near(float64(c.Audience), n) || !near(float64(c.States[mesh.Queued]), n/4) || !near(float64(c.Layers[3]), n*3/4) ||
-			!near(c.BaseOnTime, 1) || !near(c.Spare, 0.4) || c.Joins != int64(viewers) {
-			t.Errorf("the census of %d viewers is %+v", viewers, c)
-		}
-		if c := d.Census(d.Now + time.Hour); c.Audience != 0 {
-			t.Errorf("an hour after the last Hello, the audience is %d", c.Audience)
-		}
-	}
-	if loads[2] > 1.2*loads[1] {
-		t.Errorf("Hellos a second: %.0f", loads)
-	}
-}
-
-func TestTheCensusCountsACrowdLongBeforeItsFirstAppointments(t *testing.T) {
-	const viewers = 100_000
-	d := newDesk(t, 0)
-	d.audience(viewers)
-	if c := d.Census(d.Now); math.Abs(float64(c.Audience)/viewers-1) > 0.05 {
-		t.Errorf("two minutes after %d viewers came, the census is %+v", viewers, c)
 	}
 }
 

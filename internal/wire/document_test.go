@@ -49,8 +49,9 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 	tag := stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: "final"}.Tag()
 	base, more := wire.Ref{Seq: 300, Piece: 1}, wire.Ref{Seq: 300, Piece: 2}
 	messages := map[string]script.Message{
-		"hello":        &wire.Hello{Stream: tag, Nonce: nonce, Upload: upload, Away: 15 * time.Second, State: mesh.Playing, Layers: 2, BaseOnTime: 1, Room: 0.4},
-		"introduction": &wire.Introduction{Nonce: nonce, Time: script.Start, ComeBack: 15 * time.Second, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}, Contacts: []mesh.Addr{mesh.Origin, viewer | 0xa11}},
+		"panel":        &wire.Panel{Key: [wire.PanelKeyLen]byte([]byte("a secret for two")), Cutoff: 27},
+		"hello":        &wire.Hello{Stream: tag, Nonce: nonce, Upload: upload, Parent: 0x8000000000000a11, Floor: 27, State: mesh.Playing, Layers: 2, Room: 0.4},
+		"introduction": &wire.Introduction{Nonce: nonce, Time: script.Start, ComeBack: 7 * time.Second, OnPanel: true, Floor: 27, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}, Contacts: []mesh.Addr{mesh.Origin, viewer | 0xa11}},
 		"subscribe":    &wire.Subscribe{Stream: tag, Aim: 2, Upload: upload, Beyond: 300},
 		"probe":        &wire.Probe{Nonce: nonce},
 		"invite":       &wire.Invite{Stream: tag, Share: share},

@@ -34,6 +34,7 @@ const (
 	KindIntroduction                 // from a tracker
 	KindProbe                        // up: can you hear me? down: I can
 	KindNeeds                        // up, to the origin: I cannot get these elsewhere
+	KindPanel                        // from the origin to a tracker: who is to report to the census
 )
 
 // KindOf returns a frame's kind, or 0 if it is empty.

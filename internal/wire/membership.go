@@ -92,30 +92,29 @@ func (m *Contacts) Decode(f mesh.Frame) error {
 
 // HelloLen is the length of a Hello. It is padded to that of the longest
 // Introduction, so that a tracker cannot amplify traffic at a spoofed address.
-const HelloLen = 1 + 8 + instantLen + 2 + 4 + instantLen + 1 + MaxContacts*8
+const HelloLen = 1 + 8 + instantLen + 2 + 1 + 1 + 4 + instantLen + 1 + MaxContacts*8
 
 // Hello asks a tracker for contacts and the time, and says how the viewer fares.
 type Hello struct {
-	Stream uint64
-	Nonce  uint64
-	Upload float64
-	// Away is the time since the viewer's last Introduction, up to the wait that it was
-	// asked for, or 0 before the first. It is the viewer's weight in the census.
-	Away       time.Duration
-	First      bool // the viewer has not been introduced yet
-	Seeded     bool // it is a child of the origin already
-	State      mesh.State
-	Layers     int     // of the last segment played
-	BaseOnTime float64 // of recent segments
-	Room       float64 // the part of the mesh's upload that the base layer leaves free
+	Stream   uint64
+	Nonce    uint64
+	Upload   float64
+	First    bool      // the viewer has not been introduced yet
+	Seeded   bool      // it is a child of the origin already
+	Stranded bool      // it has had time to find parents, and has hardly any
+	Parent   mesh.Addr // a viewer that is serving it, or 0
+	Floor    int       // that the first tracker last named
+	State    mesh.State
+	Layers   int     // of the last segment to fall due
+	Room     float64 // the part of the mesh's upload that the base layer leaves free
 }
 
 // Append implements the encoding.
 func (m *Hello) Append(b []byte) []byte {
 	end := len(b) + HelloLen
 	b = appendRate(be.AppendUint64(opening(b, KindHello, m.Stream), m.Nonce), m.Upload)
-	b = be.AppendUint16(b, uint16(m.Away/time.Second))
-	b = append(b, flagByte(m.First), flagByte(m.Seeded), byte(m.State), byte(m.Layers), fractionByte(m.BaseOnTime), fractionByte(m.Room))
+	b = be.AppendUint64(append(b, flagByte(m.First), flagByte(m.Seeded), flagByte(m.Stranded)), uint64(m.Parent))
+	b = append(b, byte(m.Floor), byte(m.State), byte(m.Layers), fractionByte(m.Room))
 	return append(b, make([]byte, end-len(b))...)
 }
 
@@ -124,9 +123,9 @@ func (m *Hello) Decode(f mesh.Frame) error {
 	r := read(f, KindHello)
 	r.require(len(f.Head) == HelloLen)
 	*m = Hello{
-		Stream: r.opening(), Nonce: r.u64(), Upload: r.rate(), Away: time.Duration(r.u16()) * time.Second,
-		First: r.flag(), Seeded: r.flag(), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers),
-		BaseOnTime: r.fraction(), Room: r.fraction(),
+		Stream: r.opening(), Nonce: r.u64(), Upload: r.rate(),
+		First: r.flag(), Seeded: r.flag(), Stranded: r.flag(), Parent: mesh.Addr(r.u64()),
+		Floor: r.upto(Ranks), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
 	}
 	r.rest = nil // padding
 	return r.end()
@@ -137,6 +136,8 @@ type Introduction struct {
 	Nonce    uint64
 	Time     mesh.Time     // on the origin's clock, in whole milliseconds
 	ComeBack time.Duration // when to say Hello again, in whole seconds
+	OnPanel  bool          // and to say it to the first tracker, which keeps the census
+	Floor    int           // the lowest rank that it counts, for viewers to remind it of after a restart
 	Newest   stream.Mark   // the origin's, as far as the tracker knows
 	Contacts []mesh.Addr
 }
@@ -144,16 +145,45 @@ type Introduction struct {
 // Append implements the encoding.
 func (m *Introduction) Append(b []byte) []byte {
 	b = appendInstant(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Time)
-	b = be.AppendUint32(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), m.Newest.Seq)
-	return appendAddrs(appendInstant(b, m.Newest.Due), m.Contacts)
+	b = append(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), flagByte(m.OnPanel), byte(m.Floor))
+	return appendAddrs(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
 }
 
 // Decode implements the decoding.
 func (m *Introduction) Decode(f mesh.Frame) error {
 	r := read(f, KindIntroduction)
 	m.Nonce, m.Time, m.ComeBack = r.u64(), r.instant(), time.Duration(r.u16())*time.Second
+	m.OnPanel, m.Floor = r.flag(), r.upto(Ranks)
 	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
 	m.Contacts = r.addrs(m.Contacts, r.upto(MaxContacts))
+	return r.end()
+}
+
+// A key of PanelKeyLen bytes gives each viewer a rank that is less than Ranks.
+const (
+	PanelKeyLen = 16
+	Ranks       = 64
+)
+
+// Panel tells a tracker which viewers are to report to the census: those
+// whose rank is at least the cutoff.
+type Panel struct {
+	Key    [PanelKeyLen]byte
+	Cutoff int
+}
+
+// Append implements the encoding.
+func (m *Panel) Append(b []byte) []byte {
+	return append(append(append(b, byte(KindPanel)), m.Key[:]...), byte(m.Cutoff))
+}
+
+// Decode implements the decoding.
+func (m *Panel) Decode(f mesh.Frame) error {
+	r := read(f, KindPanel)
+	for i := range m.Key {
+		m.Key[i] = r.u8()
+	}
+	m.Cutoff = r.upto(Ranks)
 	return r.end()
 }
 

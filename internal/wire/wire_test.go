@@ -52,10 +52,11 @@ var (
 		&wire.Refusal{Refs: slices.Repeat([]wire.Ref{lastRef}, wire.MaxWants)},
 		&wire.Subscribe{Stream: math.MaxUint64, Aim: stream.MaxLayers, Beyond: math.MaxUint32},
 		&wire.Contacts{Parents: everyone, Children: everyone},
-		&wire.Hello{Away: math.MaxUint16 * time.Second, First: true, Seeded: true, State: mesh.OffAir, Layers: stream.MaxLayers, BaseOnTime: 1, Room: 1},
-		&wire.Introduction{Time: script.Start, ComeBack: time.Hour, Newest: stream.Mark{Seq: math.MaxUint32, Due: script.Start}, Contacts: everyone},
+		&wire.Hello{First: true, Seeded: true, Stranded: true, Parent: math.MaxUint64, Floor: wire.Ranks, State: mesh.OffAir, Layers: stream.MaxLayers, Room: 1},
+		&wire.Introduction{Time: script.Start, ComeBack: time.Hour, OnPanel: true, Floor: wire.Ranks, Newest: stream.Mark{Seq: math.MaxUint32, Due: script.Start}, Contacts: everyone},
 		&wire.Needs{Holdings: []wire.Holding{{Seq: 7, Pieces: 0b110}, {Seq: math.MaxUint32, Pieces: math.MaxUint64}}},
 		&wire.Probe{Echo: true, Nonce: math.MaxUint64},
+		&wire.Panel{Key: [wire.PanelKeyLen]byte{0: 1, 15: 255}, Cutoff: wire.Ranks},
 	}
 )
 

@@ -19,15 +19,22 @@ function round(v) {
   return [1, 1.2, 1.5, 2, 2.5, 3, 4, 5, 6, 8, 10].map((m) => m * power).find((step) => step >= v);
 }
 
-// spark draws one value as a line, on a scale from zero to at least top.
+// spark draws one value as a line, on a scale from zero to at least top, with gaps where it is null.
 export function spark(svg, points, span, value, top) {
   const { clientWidth: w, clientHeight: h } = svg;
   const x = across(points, span, 0, w);
   const most = Math.max(top, ...points.map(value));
-  const line = points.map((p) => `${x(p)},${h - 2 - (value(p) / most) * (h - 4)}`).join(" ");
+  const runs = [[]];
+  for (const p of points) {
+    if (value(p) === null) runs.push([]);
+    else runs.at(-1).push(p);
+  }
   svg.replaceChildren();
-  add(svg, "polygon", { points: `${x(points[0])},${h} ${line} ${w},${h}`, fill: "currentColor", opacity: 0.1 });
-  add(svg, "polyline", { points: line, fill: "none", stroke: "currentColor", "stroke-width": 1.5 });
+  for (const run of runs.filter((r) => r.length)) {
+    const line = run.map((p) => `${x(p)},${h - 2 - (value(p) / most) * (h - 4)}`).join(" ");
+    add(svg, "polygon", { points: `${x(run[0])},${h} ${line} ${x(run.at(-1))},${h}`, fill: "currentColor", opacity: 0.1 });
+    add(svg, "polyline", { points: line, fill: "none", stroke: "currentColor", "stroke-width": 1.5 });
+  }
 }
 
 // stack draws bands of {value, colour}, the first at the bottom. The axis counts

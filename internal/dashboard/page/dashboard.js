@@ -4,6 +4,7 @@ import { spark, stack } from "./charts.js";
 const POLL_MS = 1000;
 const PROMISE = 0.99; // of base segments on time
 const TIGHT = 0.2; // spare capacity under which newcomers may soon be queued
+const UNKNOWN = ["unknown"];
 const MBPS = 125_000; // in bytes a second
 
 const STATUSES = {
@@ -80,23 +81,25 @@ function tile(id, { figure, note, tone = "", value, top = 1 }) {
 }
 
 function showTiles(now) {
-  const anyone = now.audience > 0;
+  const known = now.reports > 0;
+  const margin = now.margin ? `±${count(now.margin)} · ` : "";
   const queued = now.states[QUEUED];
   const saved = (p) => Math.max(p.played - p.upload, 0);
   tile("audience", {
-    figure: [count(now.audience)], note: `${count(state.children)} fed by the origin`, value: (p) => p.audience,
+    figure: [count(now.audience)], note: `${margin}${count(state.children)} fed by the origin`, value: (p) => p.audience,
   });
   tile("base", {
-    figure: anyone && percent(now.base_on_time, 2), note: "the promise is 99%", value: (p) => p.base_on_time,
-    tone: !anyone ? "" : now.base_on_time >= PROMISE ? "good" : "bad",
+    figure: known ? percent(now.base_on_time, 2) : UNKNOWN, note: known ? "the promise is 99%" : "no fresh reports",
+    value: (p) => (p.reports ? p.base_on_time : null),
+    tone: !known ? "warn" : now.base_on_time >= PROMISE ? "good" : "bad",
   });
   tile("queued", {
     figure: [count(queued)], note: queued ? "waiting for room" : "nobody is waiting", value: (p) => p.states[QUEUED],
     tone: queued ? "warn" : "",
   });
   tile("spare", {
-    figure: anyone && percent(now.spare, 0), note: "of upload, after the base", value: (p) => p.spare,
-    tone: anyone && now.spare < TIGHT ? "warn" : "",
+    figure: known ? percent(now.spare, 0) : UNKNOWN, note: "of upload, after the base", value: (p) => (p.reports ? p.spare : null),
+    tone: known && now.spare < TIGHT ? "warn" : "",
   });
   tile("upload", {
     figure: rate(now.upload), note: `of ${rate(state.upload_limit).join(" ")} allowed`, value: (p) => p.upload,

@@ -101,7 +101,7 @@ func (h *Havoc) message() Message {
 	case 8:
 		return &wire.Invite{Stream: tag, Share: h.rate()}
 	case 9:
-		return &wire.Hello{Stream: tag, Upload: h.rate(), Away: h.span(), First: h.flip(), State: mesh.State(aim % 5), Layers: aim}
+		return &wire.Hello{Stream: tag, Upload: h.rate(), First: h.flip(), Stranded: h.flip(), Parent: Me + mesh.Addr(h.upto(6)), Floor: h.upto(wire.Ranks), State: mesh.State(aim % 5), Layers: aim}
 	case 10:
 		at := []mesh.Time{h.Now - h.span(), h.Now + h.span(), mesh.Time(h.number() >> 2)}[h.upto(2)]
 		return &wire.Introduction{Nonce: h.nonce, Time: at, ComeBack: h.span(), Newest: stream.Mark{Seq: h.seq(), Due: at + h.span()}, Contacts: h.several()}

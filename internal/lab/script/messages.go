@@ -38,6 +38,8 @@ func Decode(f mesh.Frame) (Message, error) {
 		m = &wire.Hello{}
 	case wire.KindIntroduction:
 		m = &wire.Introduction{}
+	case wire.KindPanel:
+		m = &wire.Panel{}
 	case wire.KindNeeds:
 		m = &wire.Needs{}
 	case wire.KindProbe:

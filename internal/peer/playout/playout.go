@@ -73,7 +73,6 @@ type Playout struct {
 	dark            int       // segments wanted and skipped, in a row
 	blank           int       // recent skips, wanted or not, less the pictures since
 	letDown         float64   // the share of recent segments that were wanted and skipped
-	onTime          float64   // the share of recent segments that were played
 	missedAt        mesh.Time // when a skip last counted
 	stalledAt       mesh.Time // when there was last nothing to play or skip
 	interruptedAt   mesh.Time // when that was last through no fault of the mesh
@@ -81,7 +80,7 @@ type Playout struct {
 
 // New returns the playout of a viewer that has just arrived.
 func New(now mesh.Time, c *clock.Clock, t *timetable.Timetable, b Buffer) *Playout {
-	return &Playout{clock: c, timetable: t, buffer: b, joined: now, wake: mesh.Never, onTime: 1}
+	return &Playout{clock: c, timetable: t, buffer: b, joined: now, wake: mesh.Never}
 }
 
 // Open gives the stream's format, once the buffer is ready.
@@ -173,12 +172,10 @@ func (o *Playout) Note(now mesh.Time, layers int, place Place) (missed bool) {
 			o.blank, o.letDown = 0, 0
 		}
 		o.played++
-		o.onTime += fade * (1 - o.onTime)
 		return false
 	}
 	if o.Started() {
 		o.skipped++
-		o.onTime -= fade * o.onTime
 	}
 	if !o.hadItsChance(now, next) {
 		return false
@@ -246,9 +243,6 @@ func (o *Playout) Played() int { return o.played }
 
 // Skipped returns how many skips have been reported.
 func (o *Playout) Skipped() int { return o.skipped }
-
-// OnTime returns the share of recent segments that were played.
-func (o *Playout) OnTime() float64 { return o.onTime }
 
 // FellShort reports whether the last segment had fewer layers than were aimed for.
 func (o *Playout) FellShort() bool { return o.fellShort }

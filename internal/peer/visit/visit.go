@@ -52,13 +52,16 @@ type Schedule struct {
 	earliest    mesh.Time     // of the next Hello
 	appointment mesh.Time     // when the tracker asked to hear from it again
 	away        time.Duration // the wait that it asked for
+
+	report mesh.Time // when the first tracker's census expects a Hello, or Never
+	floor  int       // to be quoted back to that tracker, in case it has restarted
 }
 
 // New returns the schedule of a viewer whose link names so many trackers.
 func New(now mesh.Time, trackers int, rng *rand.Rand) *Schedule {
 	return &Schedule{
 		trackers: trackers, rng: rng, tracker: rng.IntN(max(trackers, 1)),
-		earliest: now, appointment: mesh.Never, unanswered: mesh.Never, answeredAt: mesh.Never,
+		earliest: now, appointment: mesh.Never, unanswered: mesh.Never, answeredAt: mesh.Never, report: mesh.Never,
 	}
 }
 
@@ -73,11 +76,13 @@ func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 	if overdue && s.sent == s.unanswered {
 		s.earliest = min(s.earliest, s.sent+FirstRetry) // one lost Hello must not leave it without word
 	}
-	if !need.Wanted && now < s.appointment {
+	switch {
+	case now >= s.report:
+		s.report, s.tracker = mesh.Never, -1 // so that the first is next
+	case !need.Wanted && now < s.appointment:
 		s.tries = 0
 		return 0, 0, false
-	}
-	if now < s.earliest || s.trackers == 0 {
+	case now < s.earliest || s.trackers == 0:
 		return 0, 0, false
 	}
 
@@ -130,6 +135,20 @@ func (s *Schedule) Answered(now mesh.Time, nonce uint64, comeBack time.Duration)
 	return sent, true
 }
 
+// Seat takes in what the answer just taken said of the census's panel. Any tracker can put
+// the viewer on it, but only the first, which keeps the census, can put off a report.
+func (s *Schedule) Seat(from mesh.Addr, onPanel bool, floor int) {
+	if from == mesh.Tracker(0) {
+		s.report, s.floor = mesh.Never, floor
+	}
+	if onPanel {
+		s.report = min(s.report, s.appointment)
+	}
+}
+
+// Floor returns the one that the first tracker last named.
+func (s *Schedule) Floor() int { return s.floor }
+
 // Hurry lets the next Hello go without waiting.
 func (s *Schedule) Hurry(now mesh.Time) { s.earliest = now }
 
@@ -141,6 +160,3 @@ func (s *Schedule) Sent() mesh.Time { return s.sent }
 
 // Unanswered returns how long the viewer has been waiting for an answer.
 func (s *Schedule) Unanswered(now mesh.Time) time.Duration { return now - min(s.unanswered, now) }
-
-// Away returns the time since the latest answer, up to the wait that it asked for.
-func (s *Schedule) Away(now mesh.Time) time.Duration { return min(s.away, now-min(s.answeredAt, now)) }
