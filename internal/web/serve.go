@@ -62,7 +62,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	body := f.plain
-	if f.zipped != nil && strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+	if accepted := r.Header.Get("Accept-Encoding"); f.brotli != nil && strings.Contains(accepted, "br") {
+		header.Set("Content-Encoding", "br")
+		body = f.brotli
+	} else if f.zipped != nil && strings.Contains(accepted, "gzip") {
 		header.Set("Content-Encoding", "gzip")
 		body = f.zipped
 	}

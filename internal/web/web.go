@@ -41,6 +41,7 @@ var kinds = map[string]string{
 type file struct {
 	kind, etag    string
 	plain, zipped []byte // zipped is nil if it would be no use
+	brotli        []byte // from a file of the same name with .br added, as web servers have it
 }
 
 func newFile(kind string, data []byte) file {
@@ -63,7 +64,9 @@ func load() (map[string]file, error) {
 			return err
 		}
 		data, err := embedded.ReadFile(name)
-		files[strings.TrimPrefix(name, "static/")] = newFile(kind, data)
+		f := newFile(kind, data)
+		f.brotli, _ = embedded.ReadFile(name + ".br") // most have none
+		files[strings.TrimPrefix(name, "static/")] = f
 		return err
 	})
 	if err == nil && !Built() {
@@ -86,7 +89,11 @@ func Export(dir string) error {
 	}
 	for name, f := range files {
 		name = filepath.Join(dir, filepath.FromSlash(name))
-		if err := cmp.Or(os.MkdirAll(filepath.Dir(name), 0o755), os.WriteFile(name, f.plain, 0o644)); err != nil {
+		err := cmp.Or(os.MkdirAll(filepath.Dir(name), 0o755), os.WriteFile(name, f.plain, 0o644))
+		if err == nil && f.brotli != nil {
+			err = os.WriteFile(name+".br", f.brotli, 0o644)
+		}
+		if err != nil {
 			return fmt.Errorf("%w; name a folder that you can write to", err)
 		}
 	}

@@ -1,7 +1,6 @@
 package web
 
 import (
-	"cmp"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -28,12 +27,15 @@ func TestThePageIsSmallOrSaysThatItIsMissing(t *testing.T) {
 		}
 		return
 	}
-	total := 0
-	for _, f := range files {
-		total += cmp.Or(len(f.zipped), len(f.plain))
-	}
-	if t.Logf("%d bytes in %d files", total, len(files)); err != nil || total > 1_500_000 {
-		t.Errorf("want 1.5 MB at most; error %v", err)
+	// A browser accepts brotli only over https.
+	for encodings, most := range map[string]int{"gzip, deflate, br, zstd": 1_000_000, "gzip, deflate": 1_300_000} {
+		h, total := Handler(), 0
+		for name := range files {
+			total += get(h, "/"+name, "Accept-Encoding", encodings).Body.Len()
+		}
+		if t.Logf("%d bytes in %d files, with %s", total, len(files), encodings); err != nil || total > most {
+			t.Errorf("want %d at most; error %v", most, err)
+		}
 	}
 }
 

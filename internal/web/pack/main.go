@@ -4,17 +4,22 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+
+	"github.com/andybalholm/brotli"
 )
 
 const (
 	built = "static/built/"
 	raw   = built + "mesh.wasm"
+	// The best quality saves 3% more, in twice the time. The window, in bits, holds the whole module.
+	brotliQuality, brotliWindow = 10, 23
 )
 
 func main() {
@@ -22,6 +27,8 @@ func main() {
 	wasm, err := os.ReadFile(raw)
 	check(err)
 	check(os.Remove(raw))
+	wasm, err = joinData(wasm)
+	check(err)
 
 	// The page unzips it, so that it is small on any host, however that is set up.
 	var zipped bytes.Buffer
@@ -30,12 +37,25 @@ func main() {
 	_, err = z.Write(wasm)
 	check(err)
 	check(z.Close())
-	check(os.WriteFile(built+"mesh.bin", zipped.Bytes(), 0o644))
+	if old, _ := os.ReadFile(built + "mesh.bin"); !bytes.Equal(old, zipped.Bytes()) || missing(built+"mesh.bin.br") {
+		// A host that can will send this in its place, for the browser to unpack. It takes seconds to make.
+		var small bytes.Buffer
+		br := brotli.NewWriterOptions(&small, brotli.WriterOptions{Quality: brotliQuality, LGWin: brotliWindow})
+		_, err = br.Write(wasm)
+		check(cmp.Or(err, br.Close()))
+		check(os.WriteFile(built+"mesh.bin.br", small.Bytes(), 0o644))
+		check(os.WriteFile(built+"mesh.bin", zipped.Bytes(), 0o644))
+	}
 
 	// The glue must come from the same release as the compiler.
 	glue, err := os.ReadFile(filepath.Join(goTool("env", "GOROOT"), "lib", "wasm", "wasm_exec.js"))
 	check(err)
 	check(os.WriteFile(built+"wasm_exec.js", glue, 0o644))
+}
+
+func missing(name string) bool {
+	_, err := os.Stat(name)
+	return err != nil
 }
 
 func goTool(args ...string) string {

@@ -4,14 +4,22 @@ import "./timers.js";
 import "./built/wasm_exec.js";
 import { Connection, Socket } from "./pipes.js";
 
+// The file is gzipped, unless the host sent mesh.bin.br for it, which the browser has unpacked already.
+async function unpacked(body) {
+  const GZIP = 0x1f;
+  const [sample, whole] = body.tee();
+  const reader = sample.getReader();
+  const { value } = await reader.read();
+  reader.cancel();
+  return value?.[0] === GZIP ? whole.pipeThrough(new DecompressionStream("gzip")) : whole;
+}
+
 // join resolves to the running peer: {name, stats(), setUpload(limit), leave()}.
 // The player has state(name, reason, explanation), play(segment) and stopped(error).
 export async function join(link, upload, player) {
   const response = await fetch(new URL("built/mesh.bin", import.meta.url));
   if (!response.ok) throw new Error(`the player could not be fetched (status ${response.status})`);
-  const wasm = new Response(response.body.pipeThrough(new DecompressionStream("gzip")), {
-    headers: { "Content-Type": "application/wasm" },
-  });
+  const wasm = new Response(await unpacked(response.body), { headers: { "Content-Type": "application/wasm" } });
   const go = new Go();
   const { instance } = await WebAssembly.instantiateStreaming(wasm, go.importObject);
   return new Promise((joined, reject) => {
