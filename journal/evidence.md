@@ -40,6 +40,11 @@ with 1 to 3 Mbps up and 5 to 20 down, of whom 30% are throttled for 30 s, under 
 | download cut to 15 to 60 kbps | 0 of 6 | 6 of 6 | **6 of 6** |
 | upload cut to 1 to 3 kbps | 0 of 6 | 6 of 6 | **6 of 6** |
 
+**Word must reach everyone.** A tracker cannot answer a large audience once in each delay, so most of it would say that it had no signal all through halftime.
+The origin therefore signs a notice of a pause, which each viewer passes to its children once. While those come, a viewer with parents does not say Hello at all.
+We had [turned that down](off-air.md) because a dead origin signs nothing, and everyone would then have skipped. That no longer follows. A notice speaks only of its own time, so it
+needs no rule against replay.
+
 ## What is left
 
 The bold figures are worse than before. Those viewers are connected, but no word reaches them for over a delay and 4 s. They say `queued`, and report their skips

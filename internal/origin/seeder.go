@@ -10,6 +10,7 @@ package origin
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -55,6 +56,7 @@ type displaced struct {
 // Config describes a broadcast and the upload that it may use.
 type Config struct {
 	Stream stream.Identity
+	Key    ed25519.PrivateKey // signs notices of a pause
 	Format stream.Format
 	Upload float64 // bytes a second, for all that the broadcaster sends
 }
@@ -79,6 +81,7 @@ type Seeder struct {
 	lagging        int                   // children who need a late base block
 	wanting        [stream.MaxLayers]int // children, for each layer
 	witnessed      *stream.Manifest
+	pause          pause
 	nextTick       mesh.Time
 	asks, lateAsks float64 // for the base, fading
 	credit         float64 // bytes that may be offered
@@ -90,12 +93,13 @@ type Seeder struct {
 func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Seeder {
 	up := supply.NewUplink(now, net, cfg.Upload)
 	up.SetFloor(trustedUpload * cfg.Upload)
-	return &Seeder{cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: supply.NewServer(up), nextTick: now, use: 1}
+	return &Seeder{pause: newPause(now, cfg.Format), cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: supply.NewServer(up), nextTick: now, use: 1}
 }
 
 // Announce starts to seed a segment, which must already be safe on disk.
 // Segments are announced in increasing order.
 func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
+	s.pause.announced(now, seg.Mark())
 	slot := s.server.Open(seg.Manifest)
 	for piece, data := range seg.Pieces {
 		slot.Put(piece, data)
@@ -135,11 +139,6 @@ func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		s.witness(now, from, f.Body)
 	case c == nil || kind == wire.KindUnsubscribe:
 		s.dismiss(now, from)
-	case kind == wire.KindProbe:
-		var m wire.Probe
-		if m.Decode(f) != nil || s.server.Echo(now, from, m) != nil {
-			s.dismiss(now, from)
-		}
 	case kind == wire.KindNeeds:
 		if s.noteNeeds(c, f) != nil {
 			s.dismiss(now, from)
@@ -262,6 +261,9 @@ func (s *Seeder) Wake(now mesh.Time) {
 	s.age(now)
 	s.measure()
 	s.sow(now)
+	if s.pause.due(now) {
+		s.server.Notify(now, wire.Notice(stream.SignNotice(s.cfg.Key, s.cfg.Stream.Name, now, s.pause.newest)))
+	}
 }
 
 func (s *Seeder) offer(now mesh.Time, c *supply.Child, seq uint32, pieces stream.Set) {

@@ -150,21 +150,6 @@ func TestChildrenComeAndGo(t *testing.T) {
 	}
 }
 
-func TestAChildsProbesAreSentBackUnlessItFloods(t *testing.T) {
-	s := newStudio(t, 4)
-	child := s.crowd(1)[0]
-	s.Say(child, &wire.Probe{Nonce: 7})
-	if got := script.Heard[*wire.Probe](s.Scene, child); len(got) != 1 || *got[0] != (wire.Probe{Echo: true, Nonce: 7}) {
-		t.Errorf("it was sent %v", got)
-	}
-	for range 1000 {
-		s.Say(child, &wire.Probe{})
-	}
-	if !s.HungUp(child) {
-		t.Error("it put up with a flood")
-	}
-}
-
 func TestOnlyTheBroadcastersOwnManifestsBearWitness(t *testing.T) {
 	s := newStudio(t, 4)
 	s.Give(ann, s.show.Segment(500), stream.ManifestPiece)

@@ -28,7 +28,7 @@ type studio struct {
 func newStudio(t testing.TB, copies float64) *studio {
 	s := &studio{Scene: script.NewScene(t), show: script.Final(), children: map[mesh.Addr]float64{}}
 	s.upload, s.next = copies*s.show.Format.Rate(stream.MaxLayers), s.show.First
-	s.Seeder = origin.NewSeeder(s.Now, origin.Config{Stream: s.show.Identity, Format: s.show.Format, Upload: s.upload}, s.Scene, s.Rand)
+	s.Seeder = origin.NewSeeder(s.Now, origin.Config{Stream: s.show.Identity, Key: s.show.PrivateKey(), Format: s.show.Format, Upload: s.upload}, s.Scene, s.Rand)
 	s.Machine, s.Hear = s.Seeder, s.take
 	return s
 }

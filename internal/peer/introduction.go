@@ -25,10 +25,15 @@ func (p *Peer) visitTracker(now mesh.Time) {
 	feed := p.timetable.Feed(now)
 	// A newcomer that has heard of nothing new has only so long to find out whether there is a pause.
 	urgent := !p.window.known() && feed == timetable.Running && p.timetable.Quiet() && p.playout.Joining(now) && now-p.joined >= earlyWait
+	fewAlive := p.parents.heardLately(now) < fewParents
+	needy := fewAlive // while notices come, or a whole audience would ask at once
+	if !p.timetable.Notified(now) {
+		needy = urgent || feed != timetable.Running || p.lonely(now)
+	}
 	to, nonce, send := p.intro.Poll(now, visit.Need{
-		Wanted:  urgent || feed != timetable.Running || p.lonely(now) || p.clock.WantsAnswer(now, p.intro.Sent()),
+		Wanted:  needy || p.clock.WantsAnswer(now, p.intro.Sent()),
 		Urgent:  urgent,
-		Calm:    p.parents.heardLately(now) >= fewParents && feed != timetable.Paused,
+		Calm:    !fewAlive && feed != timetable.Paused,
 		Overdue: p.timetable.OverdueAt(), Delay: p.window.format.Delay,
 	})
 	if !send {

@@ -232,6 +232,10 @@ func (p *Peer) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		if p.related(from) {
 			p.sendContacts(now, from)
 		}
+	case wire.KindNotice:
+		if p.parents.index(from) >= 0 {
+			return p.onNotice(now, f)
+		}
 	case wire.KindContacts:
 		return p.onContacts(from, f)
 	default:

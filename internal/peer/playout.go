@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/peer/status"
 	"layermesh/internal/stream"
 	"layermesh/internal/supply"
+	"layermesh/internal/wire"
 )
 
 // buffer implements [playout.Buffer].
@@ -25,6 +26,21 @@ func (p *Peer) openWindow(m *stream.Manifest) {
 	p.window.open(m.Format, m.Seq-min(m.Seq, uint32(m.Format.Window())))
 	p.clock.SetSegment(m.Format.Segment)
 	p.playout.Open(m.Format)
+}
+
+// onNotice takes in the origin's word of a pause, and passes it on if it is news.
+func (p *Peer) onNotice(now mesh.Time, f mesh.Frame) error {
+	var m wire.Notice
+	if err := m.Decode(f); err != nil || !p.timetable.IsNews(now, m.At) {
+		return err
+	}
+	if !p.cfg.Stream.Issued(stream.Notice(m)) {
+		return stream.ErrForged
+	}
+	p.timetable.HearNotice(now, stream.Notice(m))
+	p.server.Notify(now, m)
+	p.play(now)
+	return nil
 }
 
 // starved reports whether news of the stream has stopped reaching the viewer.

@@ -71,7 +71,7 @@ func (s *Station) joinMesh() error {
 		format := publish.WithLadder(s.desk.format())
 		copy(g.ladder[:], format.Ladder)
 		format.Ladder = g.ladder[:]
-		g.seeder = origin.NewSeeder(now, origin.Config{Stream: id, Format: format, Upload: cfg.upload()}, g.limiter, rng)
+		g.seeder = origin.NewSeeder(now, origin.Config{Stream: id, Key: s.broadcast.Key, Format: format, Upload: cfg.upload()}, g.limiter, rng)
 		leave = append(leave, endpoint.Close)
 		if cfg.OwnTracker {
 			board := site.Switchboard(0)

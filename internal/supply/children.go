@@ -167,12 +167,9 @@ func (s *Server) Forget(addr mesh.Addr) bool {
 	return true
 }
 
-// Echo answers a child's probe. It fails if the child has asked for too much.
-func (s *Server) Echo(now mesh.Time, from mesh.Addr, m wire.Probe) error {
-	err := s.Oblige(now, from)
-	if err == nil && s.Child(from) != nil {
-		m.Echo = true
-		s.up.Send(now, from, m.Append(s.up.Buffer()))
+// Notify passes a notice of a pause to every child.
+func (s *Server) Notify(now mesh.Time, m wire.Notice) {
+	for _, c := range s.children {
+		s.up.Send(now, c.Addr, m.Append(s.up.Buffer()))
 	}
-	return err
 }

@@ -53,7 +53,7 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 		"hello":        &wire.Hello{Stream: tag, Nonce: nonce, Upload: upload, Parent: 0x8000000000000a11, Floor: 27, State: mesh.Playing, Layers: 2, Room: 0.4},
 		"introduction": &wire.Introduction{Nonce: nonce, Time: script.Start, ComeBack: 7 * time.Second, OnPanel: true, Floor: 27, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}, Contacts: []mesh.Addr{mesh.Origin, viewer | 0xa11}},
 		"subscribe":    &wire.Subscribe{Stream: tag, Aim: 2, Upload: upload, Beyond: 300},
-		"probe":        &wire.Probe{Nonce: nonce},
+		"notice":       new(wire.Notice(stream.SignNotice(key, "final", script.Start+3*time.Second, stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}))),
 		"invite":       &wire.Invite{Stream: tag, Share: share},
 		"contacts":     &wire.Contacts{Parents: []mesh.Addr{viewer | 0xb0b}, Children: []mesh.Addr{viewer | 0xca7}},
 		"advert": &wire.Advert{

@@ -32,7 +32,7 @@ const (
 	KindContacts                     // some of my neighbours
 	KindHello                        // to a tracker
 	KindIntroduction                 // from a tracker
-	KindProbe                        // up: can you hear me? down: I can
+	KindNotice                       // down: the origin says that its feed has paused
 	KindNeeds                        // up, to the origin: I cannot get these elsewhere
 	KindPanel                        // from the origin to a tracker: who is to report to the census
 )

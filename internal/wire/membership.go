@@ -186,21 +186,3 @@ func (m *Panel) Decode(f mesh.Frame) error {
 	m.Cutoff = r.upto(Ranks)
 	return r.end()
 }
-
-// Probe asks a parent to send it back, which shows that the link works both ways.
-type Probe struct {
-	Echo  bool // it is on its way back
-	Nonce uint64
-}
-
-// Append implements the encoding.
-func (m *Probe) Append(b []byte) []byte {
-	return be.AppendUint64(append(b, byte(KindProbe), flagByte(m.Echo)), m.Nonce)
-}
-
-// Decode implements the decoding.
-func (m *Probe) Decode(f mesh.Frame) error {
-	r := read(f, KindProbe)
-	*m = Probe{r.flag(), r.u64()}
-	return r.end()
-}

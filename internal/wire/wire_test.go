@@ -55,8 +55,8 @@ var (
 		&wire.Hello{First: true, Seeded: true, Stranded: true, Parent: math.MaxUint64, Floor: wire.Ranks, State: mesh.OffAir, Layers: stream.MaxLayers, Room: 1},
 		&wire.Introduction{Time: script.Start, ComeBack: time.Hour, OnPanel: true, Floor: wire.Ranks, Newest: stream.Mark{Seq: math.MaxUint32, Due: script.Start}, Contacts: everyone},
 		&wire.Needs{Holdings: []wire.Holding{{Seq: 7, Pieces: 0b110}, {Seq: math.MaxUint32, Pieces: math.MaxUint64}}},
-		&wire.Probe{Echo: true, Nonce: math.MaxUint64},
 		&wire.Panel{Key: [wire.PanelKeyLen]byte{0: 1, 15: 255}, Cutoff: wire.Ranks},
+		&wire.Notice{At: script.Start, Newest: stream.Mark{Seq: math.MaxUint32, Due: script.Start}, Signature: [64]byte{0: 1, 63: 2}},
 	}
 )
 
@@ -90,10 +90,10 @@ func TestAValueOutOfRangeIsMalformed(t *testing.T) {
 }
 
 func TestAMessageOfFixedShapeMustBeExactlyThat(t *testing.T) {
-	for _, m := range []script.Message{&wire.Subscribe{}, &wire.Invite{}, &wire.Hello{}, &wire.Introduction{}, &wire.Contacts{}, &wire.Probe{}} {
+	for _, m := range []script.Message{&wire.Subscribe{}, &wire.Invite{}, &wire.Hello{}, &wire.Introduction{}, &wire.Contacts{}, &wire.Notice{}} {
 		b := m.Append(nil)
 		wrong := [][]byte{append(bytes.Clone(b), 0), slices.Concat(b[:1], []byte{wire.Version + 1}, b[2:])}
-		if wire.Kind(b[0]) == wire.KindIntroduction {
+		if kind := wire.Kind(b[0]); kind == wire.KindIntroduction || kind == wire.KindNotice {
 			wrong = wrong[:1] // it names no version
 		}
 		for n := range b {

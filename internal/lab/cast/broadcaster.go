@@ -162,7 +162,7 @@ func (b *Broadcaster) start(now mesh.Time) (err error) {
 		return err
 	}
 	upload := s.Plan.OriginUpload()
-	b.Seeder = origin.NewSeeder(clock, origin.Config{Stream: s.Stream, Format: b.encoder.format, Upload: upload}, b.link, b.rng)
+	b.Seeder = origin.NewSeeder(clock, origin.Config{Stream: s.Stream, Key: s.Key, Format: b.encoder.format, Upload: upload}, b.link, b.rng)
 	b.Tracker = tracker.New(clock, tracker.Config{Stream: s.Stream, Upload: upload}, b.link.TrackerNetwork(), b.rng)
 	b.link.Attach(now, b.Seeder, b.Tracker)
 	saved, damage := b.publisher.Saved(clock)

@@ -40,6 +40,9 @@ func NewBroadcast(broadcaster, name string) *Broadcast {
 // Final returns the broadcast that most tests watch.
 func Final() *Broadcast { return NewBroadcast("the club", "final") }
 
+// PrivateKey returns the broadcaster's.
+func (b *Broadcast) PrivateKey() ed25519.PrivateKey { return b.key }
+
 // Live returns the number of the newest segment at a time on the origin's clock.
 func (b *Broadcast) Live(now mesh.Time) uint32 { return b.First + uint32((now-Start)/b.Format.Segment) }
 

@@ -42,8 +42,8 @@ func Decode(f mesh.Frame) (Message, error) {
 		m = &wire.Panel{}
 	case wire.KindNeeds:
 		m = &wire.Needs{}
-	case wire.KindProbe:
-		m = &wire.Probe{}
+	case wire.KindNotice:
+		m = &wire.Notice{}
 	default:
 		return nil, wire.ErrMalformed
 	}

@@ -8,6 +8,7 @@
 package timetable
 
 import (
+	"cmp"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -27,6 +28,8 @@ const (
 	// trust, which is the most that a pause can cost it, and only while a skip would be prompt.
 	mostPresumed = 3 * time.Second
 	promptSkip   = time.Second
+	// trackerError is the most by which a tracker's time is taken to be off the origin's.
+	trackerError = time.Second
 	// assumedDelay is how long word stays fresh for a viewer with no manifest to give the delay.
 	assumedDelay = 8 * time.Second
 )
@@ -41,7 +44,8 @@ const (
 	Paused              // it had not been made so lately that it cannot be due yet
 )
 
-// Timetable gathers the evidence: signed manifests, and word of the origin's newest segment.
+// Timetable gathers the evidence: signed manifests, and word of the origin's newest
+// segment, which is a tracker's answer or the origin's own notice of a pause.
 type Timetable struct {
 	clock  *clock.Clock
 	format stream.Format
@@ -53,6 +57,8 @@ type Timetable struct {
 	named   stream.Mark // the newest in any
 	lastDue mesh.Time   // of any segment named, whatever its number
 	asOf    mesh.Time   // locally, the latest that nothing is known to have followed that
+
+	noticed mesh.Time // on the origin's clock, the time of the latest notice
 
 	old     stream.Mark // the newest when the viewer came, or when it last heard of a pause
 	oldAsOf mesh.Time   // the latest that nothing had followed that
@@ -90,6 +96,33 @@ func (t *Timetable) Hear(now mesh.Time, named stream.Mark, at mesh.Time) {
 		t.old, t.oldAsOf = named, t.asOf
 	}
 }
+
+// IsNews reports whether a notice of the given time is fresh, and later than any taken in.
+func (t *Timetable) IsNews(now, at mesh.Time) bool {
+	latest := t.clock.Latest(now)
+	limit := latest + trackerError // the last one is beyond this if the origin's clock has been put back
+	return t.clock.Known() && at <= limit && latest-at < t.delay() && (at > t.noticed || t.noticed > limit)
+}
+
+// HearNotice takes in a verified notice. An origin that has restarted may name an older
+// segment than the viewer knows of, but it is never out of touch with its own feed.
+func (t *Timetable) HearNotice(now mesh.Time, n stream.Notice) {
+	t.noticed = n.At
+	newest := n.Newest
+	for _, known := range [...]stream.Mark{t.held, t.named} {
+		if known.Due > newest.Due {
+			newest = known
+		}
+	}
+	t.Hear(now, newest, n.At)
+}
+
+// Notified reports whether notices are coming often enough to keep word fresh.
+func (t *Timetable) Notified(now mesh.Time) bool {
+	return (t.clock.Latest(now)-t.noticed).Abs() < t.delay()/2 && t.noticed > 0
+}
+
+func (t *Timetable) delay() time.Duration { return cmp.Or(t.format.Delay, assumedDelay) }
 
 func (t *Timetable) hasFormat() bool { return t.format.Segment > 0 }
 
