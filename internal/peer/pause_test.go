@@ -620,3 +620,20 @@ func TestReplayedNoticesDoNotHideThatTheFeedIsBack(t *testing.T) {
 	}
 	v.wantState(mesh.Queued)
 }
+
+func TestANewcomerInAPauseWaitsForANoticeIfItsTrackerHasForgottenTheNewestSegment(t *testing.T) {
+	v := newViewer(t, ann, bob, cat, dan)
+	v.offAir = v.Now
+	v.Now += time.Minute
+	v.Hear = func(f script.Sent) {
+		if m, ok := f.Message().(*wire.Hello); ok {
+			v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute, Contacts: v.contacts()})
+		} else {
+			v.answer(f)
+		}
+	}
+	v.join(10).run(3 * time.Second)
+	if v.giveNotice(10*time.Second, stream.Mark{}); !slices.Equal(v.states, []mesh.State{mesh.OffAir}) {
+		t.Errorf("it was told %v", v.states)
+	}
+}

@@ -30,8 +30,8 @@ const (
 	// manifestWait is how long a newcomer waits for a first manifest from its parents
 	// before it goes by word that there is nothing to watch.
 	manifestWait = 3 * time.Second
-	// longestJoin is how long one without a manifest is left to think it is joining. It
-	// does not know the delay or the segments' length, so both are taken to be short.
+	// longestJoin is how long one without a current manifest is left to think it is joining. It
+	// may not know the delay or the segments' length, so both are taken to be short.
 	longestJoin = 4 * time.Second
 )
 
@@ -105,6 +105,9 @@ func (o *Playout) Poll(now mesh.Time, place Place) (e status.Event, layers int) 
 		return status.Waited, 0
 	}
 	if !made {
+		if now-o.joined <= longestJoin && o.timetable.Feed(now) == timetable.Unknown {
+			return status.Waited, 0 // a newcomer has yet to find out why its manifests are old
+		}
 		return status.Stalled, 0
 	}
 	next, _ := o.buffer.Span()
