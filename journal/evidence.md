@@ -35,15 +35,25 @@ with 1 to 3 Mbps up and 5 to 20 down, of whom 30% are throttled for 30 s, under 
 
 | | b67ec26 | only on evidence | **and 3 s on trust** |
 | --- | --- | --- | --- |
-| uplinks choked to 9 to 18 kbps just after an outage | 0 of 400 | 5 of 200 | **1 of 400** |
+| uplinks choked to 9 to 18 kbps just after an outage | 0 of 400 | 5 of 200 | **1 of 400** as first written; 0 of 400 at be31f7d, by luck as far as we know |
 | download cut to 50 to 200 kbps | 0 of 6 | 1 of 6 | 0 of 6 |
 | download cut to 15 to 60 kbps | 0 of 6 | 6 of 6 | **6 of 6** |
+| download cut to 5 to 20 kbps | 0 of 6 | 6 of 6 | **6 of 6** |
+| upload cut to 3 to 9 kbps | 0 of 6 | 0 of 6 | 0 of 6 |
 | upload cut to 1 to 3 kbps | 0 of 6 | 6 of 6 | **6 of 6** |
 
 **Word must reach everyone.** A tracker cannot answer a large audience once in each delay, so most of it would say that it had no signal all through halftime.
 The origin therefore signs a notice of a pause, which each viewer passes to its children once. While those come, a viewer with parents does not say Hello at all.
 We had [turned that down](off-air.md) because a dead origin signs nothing, and everyone would then have skipped. That no longer follows. A notice speaks only of its own time, so it
 needs no rule against replay.
+
+## Checks
+
+- `layermesh explore --seeds 1000`, at 3217479: no violation, and one failure, seed 441, in which a viewer misses 2 of 96 segments. It is clean at b67ec26. Its scenario under
+  seeds 1 to 24 has a viewer under 99% twice at b67ec26, and once at be31f7d.
+- `layermesh sim --viewers 500 --seed 7` of `rough`, `base-only`, `overload`, `hostile` and `fast-exodus`: efficiency moved by 0.0013 at most, with nobody under 99%.
+- `make audit`, on real processes, failed the first time: a newcomer in a pause was `queued` for a second, because a restarted origin's tracker names no segment. A newcomer
+  now has 4 s to find out (be31f7d), and it holds.
 
 ## What is left
 
