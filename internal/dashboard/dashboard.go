@@ -109,8 +109,10 @@ func (d *Dashboard) Record(s Snapshot) {
 		AtMs: s.At.Milliseconds(), Audience: c.Audience, Margin: c.Margin, Reports: c.Reports, States: c.States[:],
 		Layers: c.Layers[:len(s.Format.Ladder)+1], BaseOnTime: c.BaseOnTime, Spare: c.Spare,
 	}
-	for layers, viewers := range p.Layers {
-		p.Played += float64(viewers) * s.Format.Rate(layers)
+	if c.Reports > 0 { // else viewers who have gone would pass for bandwidth saved
+		for layers, viewers := range p.Layers {
+			p.Played += float64(viewers) * s.Format.Rate(layers)
+		}
 	}
 
 	d.mu.Lock()

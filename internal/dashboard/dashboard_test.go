@@ -25,7 +25,7 @@ func TestFigures(t *testing.T) {
 		d.Record(Snapshot{
 			At: time.Duration(i+1) * time.Second, Status: OnAir, SentBytes: int64(i) * 1000,
 			Format: stream.Format{Ladder: []int{8, 16}},
-			Census: tracker.Census{Audience: 7, States: [5]int{1: 1, 3: 6}, Layers: [9]int{1, 2, 4}},
+			Census: tracker.Census{Audience: 7, Reports: 7, States: [5]int{1: 1, 3: 6}, Layers: [9]int{1, 2, 4}},
 		})
 	}
 	for path, want := range map[string]int{"/state": points, "/state?after=598000": 2} {
@@ -45,10 +45,13 @@ func TestFigures(t *testing.T) {
 	}
 }
 
-func TestTheRatiosAreAbsentWithoutFreshReports(t *testing.T) {
+func TestNothingIsClaimedWithoutFreshReports(t *testing.T) {
 	d := New()
 	for _, reports := range []int{5, 0} {
-		d.Record(Snapshot{Census: tracker.Census{Audience: 7, Reports: reports}})
+		d.Record(Snapshot{Format: stream.Format{Ladder: []int{8}}, Census: tracker.Census{Audience: 7, Layers: [9]int{1: 7}, Reports: reports}})
+		if played := d.history[len(d.history)-1].Played; (played > 0) != (reports > 0) {
+			t.Errorf("with %d reports, %v is played", reports, played)
+		}
 		metrics := request(d, "GET", "/metrics", "none").Body.String()
 		for _, name := range []string{"base_on_time_ratio", "spare_capacity_ratio"} {
 			if shown := strings.Contains(metrics, "\nlayermesh_"+name+" 0\n"); shown != (reports > 0) {
