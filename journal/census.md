@@ -38,4 +38,5 @@ exactly than the whole. With 6,000 simulated peers the count was 6,115; 20 s aft
 back from a 15 s crash it was 4,295.
 
 **Left.** A report is of one segment in seven, so among a handful of viewers a single skip may be missed, or shown for 7 s. Whoever makes up addresses
-makes up viewers. A viewer that cannot reach the origin's tracker is not counted.
+makes up viewers. A viewer that cannot reach the origin's tracker is not counted. In a rush the pool of sockets turns over faster than the panel reports,
+and each report then costs a new connection.

@@ -36,7 +36,15 @@ With this and [the panel](census.md), `sim` at 2,000 viewers on seeds 1 and 2:
 | `cup-final` | 0.9366, 0.9362 | 0.9357, 0.9354 | 1.35, 1.35 s | 1.35, 1.35 s |
 | `hostile` | 0.8391, 0.8418 | 0.8398, 0.8429 | 1.35, 1.55 s | 1.55, 1.55 s |
 
-The 99th percentile was 2.15 s in all eight runs.
+The 99th percentile was 2.15 s in all eight runs. Repeated on top of the new playout, against 2957f2d:
+
+| | efficiency before | after | first picture, median, before | after |
+| --- | --- | --- | --- | --- |
+| `cup-final` | 0.9360, 0.9362 | 0.9363, 0.9361 | 1.35, 1.35 s | 1.35, 1.35 s |
+| `hostile` | 0.8386, 0.8422 | 0.8394, 0.8429 | 1.35, 1.55 s | 1.55, 1.55 s |
+
+There the 99th percentile of `hostile` on seed 1 rose to 2.35 s. Under attack the medians were as above, and the 99th percentiles 1.75 to 2.75 s,
+or 5.75 to 6.75 s with 4,000 sources or real viewers who share one. The last row was not repeated.
 
 **Wrong guesses.** That the panel's more frequent Introductions cost that 0.001, by prompting invitations to strangers: spacing those out gave 0.9355 and
 0.9362, which is no clear gain, and was dropped. And when the honest share of the origin's places fell to 0.54 in the test of tireless liars, which asks for
