@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -34,14 +33,15 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%w; choose another address with --listen", err)
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	listener = httpd.NewGate(listener, httpd.Limits{Upload: upload, Proxies: c.Proxies}, log)
-	defer listener.Close()
+	gate := httpd.NewGate(listener, httpd.Limits{Upload: upload, Proxies: c.Proxies}, log)
+	defer gate.Close()
+	listener = gate
 	if c.TLSCert != "" {
 		secure, err := httpd.TLS(c.TLSCert, c.TLSKey, log)
 		if err != nil {
 			return fmt.Errorf("%w; give --tls-cert and --tls-key a matching pair of PEM files", err)
 		}
-		listener = tls.NewListener(listener, secure)
+		listener = gate.Secure(secure)
 	}
 
 	r := replica.New(link, upload, log)

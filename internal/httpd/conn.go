@@ -205,12 +205,16 @@ func (c *conn) release() {
 	if c.state != draining {
 		close(c.done)
 	}
+	used := c.state != waiting
 	c.state = released
 	g.lobby.Remove(c)
 	g.conns.Remove(c)
 	delete(g.unsettled, c)
-	// Closing waits for the socket's users to let go, which none does while holding the lock.
-	c.socket.Close()
+	if used {
+		go c.socket.Close() // which waits for its reader to wake
+	} else {
+		c.socket.Close()
+	}
 }
 
 // guess stands in for the kernel's account.

@@ -35,6 +35,8 @@ const (
 	entryFee = 3500
 	// leastTurn is what a read or write counts for, however short: each takes CPU.
 	leastTurn = 128
+	// stepsAtOnce is how many sources are served before the dispatcher yields: a few milliseconds of work at most.
+	stepsAtOnce = 8
 
 	// burst is the upload that may be saved up, and mostDebt what may be owed for
 	// packets that the kernel sent unasked.
@@ -96,7 +98,7 @@ func NewGate(l net.Listener, limits Limits, log *slog.Logger) *Gate {
 	}
 	g := &Gate{
 		Listener: l, limits: limits, log: log, lobbySize: min(limits.Conns/4, mostInLobby),
-		admitted: make(chan *conn), work: make(chan struct{}, 1), room: make(chan struct{}, 1), closed: make(chan struct{}),
+		admitted: make(chan *conn, stepsAtOnce), work: make(chan struct{}, 1), room: make(chan struct{}, 1), closed: make(chan struct{}),
 		warning: rate.Sometimes{Interval: time.Hour}, unsettled: map[*conn]struct{}{}, filled: node.Now(),
 	}
 	g.conns.Grace = connGrace
@@ -188,18 +190,22 @@ func (g *Gate) makeRoom() bool {
 func (g *Gate) dispatch() {
 	for {
 		g.pace()
-		var entered *conn
-		g.mu.Lock()
-		g.lanes.step(g.grant, func(c *conn) bool {
-			if g.admit(c) {
-				entered = c
+		var entered []*conn
+		admit := func(c *conn) bool {
+			ok := g.admit(c)
+			if ok {
+				entered = append(entered, c)
 			}
-			return entered != nil
-		})
+			return ok
+		}
+		g.mu.Lock()
+		for i := 0; i < stepsAtOnce && g.tokens >= 0 && g.lanes.busy(); i++ {
+			g.lanes.step(g.grant, admit)
+		}
 		busy := g.lanes.busy()
 		g.mu.Unlock()
-		if entered != nil {
-			g.handOver(entered)
+		for _, c := range entered {
+			g.handOver(c)
 		}
 		if !busy {
 			select {

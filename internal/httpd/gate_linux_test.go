@@ -2,6 +2,7 @@ package httpd
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -184,5 +185,15 @@ func TestOnlyAListedProxyIsBelieved(t *testing.T) {
 		if got := p.dial(c.source, c.forwarded).get(0).Get("Client"); got != c.want {
 			t.Errorf("%q from source %d is taken for %s", c.forwarded, c.source, got)
 		}
+	}
+}
+
+func TestAHandshakeIsSparedPostQuantumKeys(t *testing.T) {
+	g := NewGate(must(net.Listen("tcp", "127.0.0.1:0")), Limits{Upload: 1e9}, quiet)
+	go Serve(t.Context(), g.Secure(&tls.Config{Certificates: []tls.Certificate{must(tls.X509KeyPair(issue(1)))}}), http.NotFoundHandler(), quiet)
+	c := must(tls.Dial("tcp", g.Addr().String(), &tls.Config{InsecureSkipVerify: true}))
+	defer c.Close()
+	if curve := c.ConnectionState().CurveID; curve != tls.X25519 {
+		t.Errorf("the keys were agreed by %v", curve)
 	}
 }

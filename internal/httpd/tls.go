@@ -3,6 +3,7 @@ package httpd
 import (
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,14 @@ import (
 // renewEvery is how stale a certificate may be. Renewals come weeks before they
 // are needed, so this only has to be short enough for an operator to check one.
 const renewEvery = time.Minute
+
+// Secure puts TLS on top of the gate. It declines post-quantum key exchange, which would
+// add 1.1 kB to every visit to keep secret what anyone with the link can ask for.
+func (g *Gate) Secure(config *tls.Config) net.Listener {
+	config = config.Clone()
+	config.CurvePreferences = []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP384}
+	return tls.NewListener(g, config)
+}
 
 // TLS returns a configuration that serves the certificate in a pair of PEM
 // files, and follows changes to them. While they are unusable, as when a renewal

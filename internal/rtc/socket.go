@@ -23,10 +23,11 @@ type socket struct {
 	cancel   context.CancelFunc
 	queue    chan []byte
 	buffered atomic.Int64
+	hangup   func() // comes before the usual closing
 }
 
 func newSocket() *socket {
-	s := &socket{queue: make(chan []byte, socketQueue)}
+	s := &socket{queue: make(chan []byte, socketQueue), hangup: func() {}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -48,12 +49,14 @@ func Handler(sb *transport.Switchboard) http.Handler {
 	// However many visitors speak at once, only one is ahead of the seeder for the loop.
 	var oneAtATime sync.Mutex
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header()["Date"] = nil // every byte counts at kick-off
 		// The player page may be hosted anywhere, and there is no cookie to abuse.
 		ws, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
 		if err != nil {
 			return // Accept has replied
 		}
 		sock := newSocket()
+		sock.hangup = func() { httpd.Hangup(r) }
 		ev := sb.Accept(sock, httpd.Client(r))
 		deliver := ev.Message
 		ev.Message = func(lane transport.Lane, msg []byte) {
@@ -83,6 +86,7 @@ func (s *socket) run(ws *websocket.Conn, ev transport.Events) {
 
 func (s *socket) write(ws *websocket.Conn) {
 	defer ws.CloseNow()
+	defer s.hangup()
 	context.AfterFunc(s.ctx, func() { time.AfterFunc(drainWait, func() { ws.CloseNow() }) })
 	for s.ctx.Err() == nil || len(s.queue) > 0 {
 		select {

@@ -42,7 +42,9 @@ func (s *Station) listen(setting, address string, limits *httpd.Limits, secure *
 		u.Host = fmt.Sprint("localhost:", at.Port)
 	}
 	// No certificate names 127.0.0.1, and nothing sent there leaves the machine.
-	if secure != nil && !(setting == "admin" && p.loopback) {
+	if gate, ok := l.(*httpd.Gate); ok && secure != nil {
+		p.Listener, u.Scheme = gate.Secure(secure), "https"
+	} else if secure != nil && !p.loopback {
 		p.Listener, u.Scheme = tls.NewListener(l, secure), "https"
 	}
 	p.url = u.String()

@@ -90,14 +90,14 @@ func (d *directory) present(now mesh.Time, v visitor) bool {
 	return now <= v.expiry
 }
 
-// contacts fills a list with visitors to introduce to a viewer.
+// contacts fills a list, up to a length, with visitors to introduce to a viewer.
 //
 // As a rule, half lean to fast viewers, who can serve it at once, and half to those seen
 // lately, who are likely to be there still. Neither leans far: an even spread is what keeps
 // the mesh shallow. But if that has left it stranded, the directory may be full of phantoms,
 // and it is given those likeliest to be real. One will do, who can name the others.
-func (d *directory) contacts(now mesh.Time, list []mesh.Addr, to mesh.Addr, stranded bool) []mesh.Addr {
-	for try := 0; try < 2*wire.MaxContacts && len(list) < wire.MaxContacts; try++ {
+func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to mesh.Addr, stranded bool) []mesh.Addr {
+	for try := 0; try < 2*wire.MaxContacts && len(list) < most; try++ {
 		var v visitor
 		switch {
 		case stranded && try < vouchedContacts:

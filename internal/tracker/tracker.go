@@ -51,6 +51,7 @@ type Tracker struct {
 
 	directory directory
 	referrals referrals
+	rush      rush
 	panel     panel
 	census    *census // nil in a replica
 
@@ -83,7 +84,7 @@ func New(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Tracker {
 	most := rate*replyBurst.Seconds() + float64(mesh.Cost(wire.HelloLen))
 	t := &Tracker{
 		tag: cfg.Stream.Tag(), net: net, rng: rng, sourceOf: cfg.SourceOf,
-		directory: directory{rng: rng}, referrals: newReferrals(now, cfg.Upload),
+		directory: directory{rng: rng}, referrals: newReferrals(now, cfg.Upload), rush: newRush(now, cfg.Upload),
 		panel: panel{Cutoff: wire.Ranks}, replies: allowance{rate, most, most, now},
 	}
 	if !cfg.Replica {
@@ -144,7 +145,7 @@ func (t *Tracker) onHello(now mesh.Time, from mesh.Addr, m *wire.Hello) {
 	}
 	t.reply = wire.Introduction{
 		Nonce: m.Nonce, Time: now, ComeBack: away, OnPanel: t.panel.includes(ticket), Floor: floor,
-		Newest: t.newest, Contacts: t.directory.contacts(now, contacts, from, m.Stranded),
+		Newest: t.newest, Contacts: t.directory.contacts(now, contacts, t.rush.contacts(now, m), from, m.Stranded),
 	}
 	t.head = t.reply.Append(t.head[:0])
 	t.net.Send(from, mesh.Frame{Head: t.head})

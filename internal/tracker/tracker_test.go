@@ -187,3 +187,25 @@ func TestAViewerWithAFeebleUplinkIsAnsweredButNotIntroducedToOthers(t *testing.T
 	}
 	d.wantContacts(bob, mesh.Origin)
 }
+
+func TestInARushOnlyThoseWhoKnowNobodyAreGivenAFewContacts(t *testing.T) {
+	d, next := newDesk(t, 60*mesh.Mbps), mesh.Addr(1000)
+	arrive := func(perSecond int) (contacts int) {
+		for range 3 * perSecond {
+			d.Run(time.Second / time.Duration(perSecond))
+			next++
+			contacts = len(d.hello(next, wire.Hello{First: true}).Contacts)
+		}
+		return contacts
+	}
+	if calm, rush := arrive(300), arrive(1100); calm != wire.MaxContacts || rush != rushContacts {
+		t.Errorf("a newcomer got %d contacts, and in a rush %d", calm, rush)
+	}
+	settled, stranded := d.hello(ann, wire.Hello{Seeded: true}), d.hello(bob, wire.Hello{Stranded: true})
+	if len(settled.Contacts) != 0 || len(stranded.Contacts) != rushContacts {
+		t.Errorf("a settled viewer got %v, and a stranded one %v", settled.Contacts, stranded.Contacts)
+	}
+	if got := arrive(300); got != wire.MaxContacts {
+		t.Errorf("after the rush a newcomer got %d contacts", got)
+	}
+}

@@ -9,6 +9,7 @@ const (
 	NoTracker            // none answers, or none serves this stream
 	NoOrigin             // a tracker answers, but knows of nobody to connect to
 	NoPath               // handshakes begin but do not finish
+	Crowded              // a tracker is keeping it waiting
 )
 
 // String explains the hindrance, and what may help.
@@ -18,6 +19,7 @@ func (h Hindrance) String() string {
 		NoTracker:  "No tracker answers for this stream; the broadcast may be over, or the link wrong.",
 		NoOrigin:   "The tracker knows of nobody who has the stream; the broadcast may not have begun.",
 		NoPath:     "Cannot connect to anyone; a firewall or a privacy setting may be blocking UDP, and a TURN server would help.",
+		Crowded:    "Waiting for a turn to join. The tracker is slow to answer, as it is when many arrive at once.",
 	}[h]
 }
 

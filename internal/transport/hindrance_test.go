@@ -34,3 +34,21 @@ func TestAViewerIsToldWhenNoPathCanBeFound(t *testing.T) {
 		})
 	}
 }
+
+func TestAViewerThatIsKeptWaitingIsToldSoAndKeepsItsPlace(t *testing.T) {
+	r := newRig(t)
+	r.site.loop.Do(func(mesh.Time) {
+		r.board.Close()
+		for range 3 {
+			r.Send(mesh.Tracker(0), mesh.Frame{Head: frame})
+		}
+	})
+	socket := r.last()
+	if r.after(lineTimeout + sweepEvery); r.Hindrance() != Crowded || socket.closed {
+		t.Errorf("it is told %q; it gave up: %v", r.Hindrance(), socket.closed)
+	}
+	socket.Message(Control, append([]byte{msgChallenge}, make([]byte, challengeLen)...))
+	if socket.Message(Control, frame); r.Hindrance() != Unhindered || len(socket.sent) != 2 {
+		t.Errorf("it is told %q, and sent %d messages, not a proof and its latest Hello", r.Hindrance(), len(socket.sent))
+	}
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -8,8 +9,12 @@ import (
 )
 
 const (
-	// lineTimeout is how long a tracker has to accept a socket or answer a ping.
+	// lineTimeout is how long a tracker has to answer a ping, or accept the origin's socket.
 	lineTimeout = 4 * time.Second
+	// A viewer waits turnTimeout for its socket, since a crowded tracker admits them in turn.
+	// After slowTurn it takes that for the reason, and keeps to it for a turnTimeout more.
+	turnTimeout = 8 * time.Second
+	slowTurn    = 2 * time.Second
 	// A viewer pings often enough that proxies leave its socket alone. The origin
 	// pings, and redials, often enough to be back within a segment's delay.
 	viewerPing = 25 * time.Second
@@ -37,6 +42,7 @@ type line struct {
 	waiting   [][]byte
 	asked     mesh.Time // when the socket was opened or last pinged
 	awaited   bool      // and the tracker has yet to respond
+	crowded   mesh.Time // when it was last slow to open
 	roundTrip time.Duration
 }
 
@@ -48,7 +54,12 @@ func (l *line) send(now mesh.Time, msg []byte) {
 		send(l.pipe, msg)
 		// Find out soon if the socket died unnoticed, as it does in sleep.
 		l.pingIfQuiet(now, lineTimeout)
-	} else if len(l.waiting) < maxWaiting {
+		return
+	}
+	if isFrame(msg) { // each says all that the one before did, and would draw an answer of its own
+		l.waiting = slices.DeleteFunc(l.waiting, isFrame)
+	}
+	if len(l.waiting) < maxWaiting {
 		l.waiting = append(l.waiting, msg)
 	}
 }
@@ -84,7 +95,7 @@ func (l *line) message(now mesh.Time, msg []byte) {
 	case !l.ready:
 		l.fail(now)
 	case isFrame(msg):
-		if l.e.hindrance == NoTracker {
+		if l.e.hindrance == NoTracker || l.e.hindrance == Crowded {
 			l.e.hindrance = Unhindered
 		}
 		l.e.machine.Receive(now, l.addr, wire.Split(msg))
@@ -109,6 +120,10 @@ func (l *line) pingIfQuiet(now mesh.Time, quiet time.Duration) {
 
 func (l *line) sweep(now mesh.Time) {
 	switch {
+	case l.awaited && !l.ready && l.e.id.addr != mesh.Origin && now < l.asked+turnTimeout:
+		if now >= l.asked+slowTurn {
+			l.e.hindrance, l.crowded = Crowded, now
+		}
 	case l.awaited && now >= l.asked+lineTimeout:
 		l.fail(now)
 	case l.e.id.addr != mesh.Origin:
@@ -123,7 +138,9 @@ func (l *line) sweep(now mesh.Time) {
 // fail closes the line, and gives up on the offers that went down it unanswered.
 func (l *line) fail(now mesh.Time) {
 	l.close()
-	l.e.hindrance = NoTracker
+	if l.e.hindrance != Crowded || now > l.crowded+turnTimeout {
+		l.e.hindrance = NoTracker
+	}
 	for _, c := range l.e.handshakes {
 		if c.via == l.addr && !c.answered() {
 			c.reroute(now)

@@ -199,6 +199,7 @@ func (sb *Switchboard) relay(now mesh.Time, from, to mesh.Addr, s signal) {
 			return true // and lost
 		}
 		if s.near = between(sb.ipOf(from), sb.ipOf(to)); v != nil {
+			s.Candidates = within(s.near, s.Candidates) // the rest would be ignored, and a browser's are a third of it
 			send(v.pipe, envelope(msgRelayed, from, s))
 			return true
 		}
