@@ -10,7 +10,7 @@ SUDO := $(shell test "$$(id -u)" = 0 || echo sudo)
 install = { command -v apt-get >/dev/null || { echo "install these, or their equivalents: $(1)"; exit 1; }; \
 	$(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(1); }
 
-.PHONY: build player video-tools race-tools demo test test-browser bench-browser soak browser-tools test-netns compare audit lint fuzz bench cross clean help
+.PHONY: build player video-tools race-tools demo test test-browser bench-browser soak browser-tools test-netns kick-off compare audit lint fuzz bench cross clean help
 
 build: player ## Build bin/layermesh, with the player page in it
 	CGO_ENABLED=0 $(BUILD) -o bin/ ./cmd/layermesh
@@ -49,6 +49,11 @@ test-netns: ## Run viewers behind shaped uplinks and NATs (Linux, as root; 4 min
 	@{ command -v nft && command -v tc; } >/dev/null || $(call install,nftables iproute2)
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run BehindNATs ./internal/e2e
+
+kick-off: ## Bring 1,100 browsers a second to a real origin for a minute (Linux, as root; 8 cores)
+	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
+	go mod download # while there is still a network
+	go test -tags netns -exec 'unshare --net' -count=1 -v -run KickOff ./internal/e2e $(KICKOFF)
 
 compare: build video-tools browser-tools ## Race p2p-media-loader in real browsers (Linux, as root, 32 cores; 75 minutes)
 	@command -v npm >/dev/null || $(call install,npm)

@@ -29,19 +29,24 @@ const patience = 90 * time.Second
 
 // program is built without the race detector, under which twenty viewers would
 // need more than two cores.
-var program string
+var program, programs string
 
 func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "layermesh-e2e")
-	if err != nil {
+	var err error
+	if programs, err = os.MkdirTemp("", "layermesh-e2e"); err != nil {
 		panic(err)
 	}
-	defer os.RemoveAll(dir)
-	program = filepath.Join(dir, "layermesh.exe") // Windows needs the suffix, and the rest do not mind
-	if out, err := exec.Command("go", "build", "-o", program, "layermesh/cmd/layermesh").CombinedOutput(); err != nil {
+	defer os.RemoveAll(programs)
+	program = build("layermesh/cmd/layermesh")
+	m.Run()
+}
+
+func build(command string) (file string) {
+	file = filepath.Join(programs, filepath.Base(command)+".exe") // Windows needs the suffix, and the rest do not mind
+	if out, err := exec.Command("go", "build", "-o", file, command).CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, out))
 	}
-	m.Run()
+	return file
 }
 
 // process is a running command.

@@ -1,0 +1,133 @@
+//go:build netns
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
+	"encoding/pem"
+	"flag"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+)
+
+var (
+	arrivals = flag.Int("arrivals", 1100, "browsers a second at kick-off")
+	rush     = flag.Duration("rush", time.Minute, "how long they keep coming")
+	watching = flag.Int("watching", 30, "real viewers meanwhile")
+	useRSA   = flag.Bool("rsa", false, "give the origin an RSA certificate, whose chain is longer")
+)
+
+func TestKickOffFitsThroughTheOrigin(t *testing.T) {
+	const lineMbps = 60
+	if addrs, _ := net.InterfaceAddrs(); len(addrs) > 0 {
+		t.Fatal("this test rewires the network, so it needs an empty namespace: run make kick-off")
+	}
+	shell(t, nil, "ip link set lo up mtu 1500 gso_max_segs 1; ip route add local 198.18.0.0/15 dev lo")
+	s := prepare(t, fullLadder)
+	s.env = append(s.env, certify(t)...)
+	_, port, _ := net.SplitHostPort(s.public)
+	shell(t, nil, `nft 'add table ip origin; add chain ip origin out { type filter hook output priority 0; }
+		add rule ip origin out ip saddr 127.0.0.1 tcp sport %[1]s counter; add rule ip origin out udp sport %[1]s counter'`, port)
+	s.start()
+	for range *watching {
+		s.viewers = append(s.viewers, s.watch(nil, loopback))
+	}
+	s.await(s.viewers, "[1-5]", "before the crowd")
+
+	// count returns the megabits that have left by TCP and by UDP.
+	count := func() (sent [2]float64) {
+		for i, m := range regexp.MustCompile(`bytes (\d+)`).FindAllSubmatch(shell(t, nil, "nft list table ip origin"), -1) {
+			sent[i] = must(strconv.ParseFloat(string(m[1]), 64)) / 125_000
+		}
+		return sent
+	}
+	stranger()
+	began, report := time.Now(), make(chan string)
+	ctx, stop := context.WithCancel(t.Context())
+	go func() {
+		r := s.play(t, "crowd", *rush, fmt.Sprint("-rate=", *arrivals))
+		stop()
+		report <- r
+	}()
+	go s.watchTheOrigin(t, ctx)
+	var totals []float64
+	for before, then := count(), time.Now(); ctx.Err() == nil; {
+		time.Sleep(5 * time.Second)
+		after, seconds := count(), time.Since(then).Seconds()
+		tcp, udp := (after[0]-before[0])/seconds, (after[1]-before[1])/seconds
+		t.Logf("%3.0f s: %.1f Mbps of visits and %.1f of seeding", time.Since(began).Seconds(), tcp, udp)
+		totals, before, then = append(totals, tcp+udp), after, time.Now()
+	}
+	said := <-report
+	t.Logf("%s; %.0f MB of visits", said, count()[0]/8)
+	var introduced, came int
+	if fmt.Sscanf(said, "%d of %d", &introduced, &came); came == 0 || introduced < came {
+		t.Error("not all were introduced")
+	}
+	if most := slices.Max(totals); most > lineMbps {
+		t.Errorf("the origin sent %.1f Mbps", most)
+	}
+	wantTheBase(t, s.viewers, began)
+}
+
+// certify returns the origin's settings for a chain like a public authority's, and has viewers
+// trust it: a leaf with two proofs of transparency, under an intermediate, under an RSA-4096 root.
+func certify(t *testing.T) (env []string) {
+	var root, middle, leaf crypto.Signer = must(rsa.GenerateKey(rand.Reader, 4096)),
+		must(ecdsa.GenerateKey(elliptic.P384(), rand.Reader)), must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	if *useRSA {
+		middle, leaf = must(rsa.GenerateKey(rand.Reader, 2048)), must(rsa.GenerateKey(rand.Reader, 2048))
+	}
+	template := func(name string, authority bool) *x509.Certificate {
+		return &x509.Certificate{
+			Subject:  pkix.Name{Country: []string{"US"}, Organization: []string{"Example Certificate Authority"}, CommonName: name},
+			NotAfter: time.Now().Add(time.Hour), IsCA: authority, BasicConstraintsValid: true, SubjectKeyId: make([]byte, 20),
+			KeyUsage:              x509.KeyUsageDigitalSignature | x509.KeyUsageCertSign,
+			ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+			Policies:              []x509.OID{must(x509.ParseOID("2.23.140.1.2.1"))},
+			IssuingCertificateURL: []string{"http://i.example.org/"}, CRLDistributionPoints: []string{"http://c.example.org/1.crl"},
+		}
+	}
+	top, under, own := template("Root", true), template("E1", true), template("live.example.org", false)
+	own.Subject = pkix.Name{CommonName: own.Subject.CommonName}
+	own.DNSNames, own.IPAddresses = []string{own.Subject.CommonName}, []net.IP{net.IPv4(127, 0, 0, 1)}
+	own.ExtraExtensions = []pkix.Extension{{Id: asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, 11129, 2, 4, 2}, Value: make([]byte, 245)}}
+
+	write := func(kind string, blocks ...[]byte) string {
+		var text bytes.Buffer
+		for _, b := range blocks {
+			pem.Encode(&text, &pem.Block{Type: kind, Bytes: b})
+		}
+		name := filepath.Join(t.TempDir(), "file.pem")
+		if err := os.WriteFile(name, text.Bytes(), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return name
+	}
+	chain := [][]byte{
+		must(x509.CreateCertificate(rand.Reader, own, under, leaf.Public(), middle)),
+		must(x509.CreateCertificate(rand.Reader, under, top, middle.Public(), root)),
+	}
+	t.Logf("the chain is %d and %d bytes", len(chain[0]), len(chain[1]))
+	t.Setenv("SSL_CERT_FILE", write("CERTIFICATE", must(x509.CreateCertificate(rand.Reader, top, top, root.Public(), root))))
+	return []string{
+		"LAYERMESH_ORIGIN_TLS_CERT=" + write("CERTIFICATE", chain...),
+		"LAYERMESH_ORIGIN_TLS_KEY=" + write("PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(leaf))),
+	}
+}
