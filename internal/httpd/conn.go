@@ -73,6 +73,7 @@ func newConn(g *Gate, socket *net.TCPConn) *conn {
 	// These only tighten limits. The protocols above have timeouts of their own.
 	_, _ = socket.SetKeepAlive(false), socket.SetReadBuffer(socketBuffer)
 	limitUnsent(socket, socketBuffer)
+	delayAcks(socket)
 	return c
 }
 

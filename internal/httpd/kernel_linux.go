@@ -45,6 +45,12 @@ func limitUnsent(socket *net.TCPConn, bytes int) {
 	control(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
+// delayAcks lets acknowledgements ride with replies from the start, which the kernel
+// otherwise does only once a connection is older than most visits get.
+func delayAcks(socket *net.TCPConn) {
+	control(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) })
+}
+
 // control does nothing if the socket is closed.
 func control(socket *net.TCPConn, f func(fd int)) {
 	if raw, err := socket.SyscallConn(); err == nil {
