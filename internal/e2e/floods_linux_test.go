@@ -100,7 +100,8 @@ func (s *siege) withstand(t *testing.T, attack string, newcomer ownIP) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	running.Go(func() { t.Log(s.play(t, attack, attackTime, fmt.Sprint("-sources=", s.sources))) })
+	// An attacker would have a computer of its own, so it gets only the CPU that is left.
+	running.Go(func() { t.Log(s.play(t, "nice", attack, attackTime, fmt.Sprint("-sources=", s.sources))) })
 	if attack == "false-reports" {
 		running.Go(func() { s.watchTheCensus(t, ctx) })
 	}
@@ -112,11 +113,11 @@ func (s *siege) withstand(t *testing.T, attack string, newcomer ownIP) {
 	wantTheBase(t, s.viewers, began)
 }
 
-// play runs the stranger. It would have a computer of its own, so it gets only the CPU that is left.
-func (s *siege) play(t *testing.T, part string, length time.Duration, flags ...string) string {
+// play runs the stranger under a wrapper, which decides how it shares the CPU.
+func (s *siege) play(t *testing.T, wrapper, part string, length time.Duration, flags ...string) string {
 	ctx, stop := context.WithTimeout(t.Context(), length+patience)
 	defer stop()
-	out, err := exec.CommandContext(ctx, "nice", slices.Concat([]string{stranger(), fmt.Sprint("-for=", length)}, flags, []string{part, s.broadcast.link})...).CombinedOutput()
+	out, err := exec.CommandContext(ctx, wrapper, slices.Concat([]string{stranger(), fmt.Sprint("-for=", length)}, flags, []string{part, s.broadcast.link})...).CombinedOutput()
 	if err != nil {
 		t.Errorf("the stranger says %v: %s", err, out)
 	}

@@ -40,7 +40,8 @@ func TestKickOffFitsThroughTheOrigin(t *testing.T) {
 	}
 	shell(t, nil, "ip link set lo up mtu 1500 gso_max_segs 1; ip route add local 198.18.0.0/15 dev lo")
 	s := prepare(t, fullLadder)
-	s.env = append(s.env, certify(t)...)
+	// Linux shares the CPU among sessions, so the origin and the crowd each get one, as they would a computer.
+	s.command, s.env = append([]string{"setsid"}, s.command...), append(s.env, certify(t)...)
 	_, port, _ := net.SplitHostPort(s.public)
 	shell(t, nil, `nft 'add table ip origin; add chain ip origin out { type filter hook output priority 0; }
 		add rule ip origin out ip saddr 127.0.0.1 tcp sport %[1]s counter; add rule ip origin out udp sport %[1]s counter'`, port)
@@ -61,7 +62,7 @@ func TestKickOffFitsThroughTheOrigin(t *testing.T) {
 	began, report := time.Now(), make(chan string)
 	ctx, stop := context.WithCancel(t.Context())
 	go func() {
-		r := s.play(t, "crowd", *rush, fmt.Sprint("-rate=", *arrivals))
+		r := s.play(t, "setsid", "crowd", *rush, fmt.Sprint("-rate=", *arrivals))
 		stop()
 		report <- r
 	}()

@@ -118,9 +118,18 @@ func (sb *Switchboard) Accept(p Pipe, ip netip.Addr) Events {
 		v.pipe = nil
 		p.Close()
 	}
-	return sb.site.events(func() {},
-		func(now mesh.Time, _ Lane, msg []byte) { sb.message(now, v, msg) },
+	var proved mesh.Addr
+	ev := sb.site.events(func() {},
+		func(now mesh.Time, _ Lane, msg []byte) { sb.message(now, v, proved, msg) },
 		func(mesh.Time) { sb.drop(v) })
+	onLoop, first := ev.Message, true
+	ev.Message = func(lane Lane, msg []byte) {
+		if first { // it must prove its address, and seeding need not wait for that sum
+			first, proved = false, verify(sb.site.link.Stream, v.challenge[:], msg)
+		}
+		onLoop(lane, msg)
+	}
+	return ev
 }
 
 // Dial implements [mesh.Network]. A tracker only ever answers, so it fails.
@@ -144,10 +153,13 @@ func (sb *Switchboard) Hangup(to mesh.Addr) {
 	sb.site.retract(sb.addr, to)
 }
 
-func (sb *Switchboard) message(now mesh.Time, v *visitor, msg []byte) {
-	if v.pipe == nil || v.addr == 0 && !sb.admit(v, msg) {
+func (sb *Switchboard) message(now mesh.Time, v *visitor, proved mesh.Addr, msg []byte) {
+	if v.pipe == nil || proved == 0 {
 		sb.drop(v)
 		return
+	}
+	if v.addr == 0 {
+		sb.admit(v, proved)
 	}
 	v.deadline = now + visitorSilence
 	if v.addr != mesh.Origin && !v.messages.take(now, 1, visitorRate, visitorBurst) {
@@ -171,12 +183,8 @@ func (sb *Switchboard) message(now mesh.Time, v *visitor, msg []byte) {
 	}
 }
 
-// admit checks a socket's first message, which must prove its address.
-func (sb *Switchboard) admit(v *visitor, msg []byte) bool {
-	addr := verify(sb.site.link.Stream, v.challenge[:], msg)
-	if addr == 0 {
-		return false
-	}
+// admit gives a socket the address that it has proved.
+func (sb *Switchboard) admit(v *visitor, addr mesh.Addr) {
 	if old := sb.visitors[addr]; old != nil {
 		sb.Hangup(addr) // its owner has given up on it
 	}
@@ -184,7 +192,6 @@ func (sb *Switchboard) admit(v *visitor, msg []byte) bool {
 	if addr == mesh.Origin {
 		sb.pool.Remove(v)
 	}
-	return true
 }
 
 func (sb *Switchboard) relay(now mesh.Time, from, to mesh.Addr, s signal) {
