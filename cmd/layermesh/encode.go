@@ -37,7 +37,7 @@ type encodeCmd struct {
 	FPS        int    `placeholder:"N" help:"The most frames a second (default: the feed's, up to 60)."`
 	SoundKbps  int    `default:"48" help:"How much of the base layer's rate goes on sound."`
 	Codec      string `placeholder:"NAME" help:"One of ffmpeg's H.264 encoders, such as h264_nvenc (default: libx264, or else any that works)."`
-	Preset     string `placeholder:"NAME" help:"That encoder's preset. With libx264, veryfast saves CPU and medium improves the picture."`
+	Preset     string `placeholder:"NAME" help:"That encoder's preset. A slower one improves the picture, and takes more CPU (default for libx264: faster, or veryfast beyond 720p30)."`
 	FFmpeg     string `default:"ffmpeg" name:"ffmpeg" help:"The ffmpeg program."`
 }
 

@@ -16,9 +16,12 @@ import (
 const (
 	// lookAhead is how many seconds of pictures x264 sees before it encodes one.
 	// It delays the broadcast by as much, and earns it: see journal/renditions.md.
-	lookAhead = 0.7
+	lookAhead = 0.5
 	// threadsAhead is the delay, in seconds, that its threads may add: a frame each.
 	threadsAhead = 0.1
+	// A rendition with more than leisurePixels a second gets a quicker preset, so
+	// that 720p50 fits in four cores with time to spare.
+	leisurePixels = 1280 * 720 * 32
 )
 
 // preferred lists the encoders that are tried when none is named, best picture first.
@@ -94,8 +97,11 @@ func (c Config) videoArguments(r rendition) []string {
 	preset, device, own := c.Preset, "", ""
 	switch fps := r.cadence.FPS(); c.Codec {
 	case "libx264":
+		if fps*float64(r.size.Width*r.size.Height) > leisurePixels {
+			preset = cmp.Or(preset, "veryfast")
+		}
 		preset = cmp.Or(preset, "faster")
-		own = fmt.Sprintf("-profile:v high -threads %.0f -x264-params scenecut=0:sync-lookahead=0:rc-lookahead=%.0f",
+		own = fmt.Sprintf("-profile:v high -threads %.0f -x264-params scenecut=0:force-cfr=1:sync-lookahead=0:rc-lookahead=%.0f",
 			math.Ceil(threadsAhead*fps), lookAhead*fps)
 	case "h264_nvenc":
 		own = "-profile:v high -no-scenecut 1 -forced-idr 1"

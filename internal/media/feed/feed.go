@@ -189,8 +189,9 @@ func (c Config) advice() string {
 
 func (c Config) arguments() ([]string, error) {
 	// By default ffmpeg studies a feed for five seconds, which then come in a rush.
+	// It decodes with a thread for each core, and each thread holds back a frame.
 	// And it takes pictures that do not name their colours for standard definition.
-	args := append([]string{"-analyzeduration", "500000", "-colorspace", "bt709"}, c.Options...)
+	args := append([]string{"-analyzeduration", "500000", "-threads", "3", "-colorspace", "bt709"}, c.Options...)
 	input := c.Input
 	switch scheme := c.scheme(); {
 	case c.Listen && scheme == "srt":

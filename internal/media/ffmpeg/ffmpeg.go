@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"strings"
 )
@@ -40,6 +41,11 @@ func (p Program) Start(ctx context.Context, args ...string) (*Process, error) {
 	}
 	if run.Out, err = run.cmd.StdoutPipe(); err != nil {
 		return nil, err
+	}
+	for _, pipe := range []any{run.In, run.Out} {
+		if file, ok := pipe.(*os.File); ok {
+			widen(file)
+		}
 	}
 	return run, run.cmd.Start()
 }
