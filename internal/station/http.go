@@ -14,6 +14,9 @@ import (
 	"layermesh/internal/dashboard"
 	"layermesh/internal/httpd"
 	"layermesh/internal/ingest"
+	"layermesh/internal/mesh"
+	"layermesh/internal/publish"
+	"layermesh/internal/stream"
 	"layermesh/internal/streamlink"
 	"layermesh/internal/web"
 )
@@ -76,7 +79,7 @@ func (s *Station) adminHandler() (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	var feed http.Handler = &ingest.Handler{Stream: s.link.Stream, Format: s.desk.format, Token: ingestToken, Publish: s.desk.publish}
+	var feed http.Handler = &ingest.Handler{Stream: s.link.Stream, Format: s.desk.format, Token: ingestToken, Publish: s.publish}
 	if s.cfg.Synthetic {
 		feed = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "this origin takes no encoder; restart it without --synthetic", http.StatusForbidden)
@@ -87,6 +90,14 @@ func (s *Station) adminHandler() (http.Handler, error) {
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle("/", operatorsOnly(adminToken, s.dashboard))
 	return mux, nil
+}
+
+// publish refuses a ladder of which the origin cannot send even one copy.
+func (s *Station) publish(h publish.Handover) (publish.Receipt, error) {
+	if need := (stream.Format{Ladder: h.Ladder}).Rate(stream.MaxLayers); need > s.cfg.upload() {
+		return publish.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other", publish.ErrInvalid, need/mesh.Mbps)
+	}
+	return s.desk.publish(h)
 }
 
 // health answers 200 if the origin would announce what it was handed. Having no

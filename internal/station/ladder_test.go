@@ -28,6 +28,9 @@ func TestTheFirstEncoderChoosesTheLadderForGood(t *testing.T) {
 	if f := must(s.encoder().Format(t.Context())); f.Ladder != nil {
 		t.Fatalf("before any segment, the ladder is %v", f.Ladder)
 	}
+	if _, err := s.encoder(400, 60_000).Put(t.Context(), segment(0, 2), ""); err == nil || !strings.Contains(err.Error(), "upload_mbps") {
+		t.Fatalf("a ladder beyond the upload got %v", err)
+	}
 	must(s.encoder(chosen...).Put(t.Context(), segment(0, 3), ""))
 	for range 2 {
 		if f := must(s.encoder().Format(t.Context())); !slices.Equal(f.Ladder, chosen) {
