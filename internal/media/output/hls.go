@@ -27,7 +27,8 @@ type HLS struct {
 	started chan struct{} // closed by the first fragment
 
 	mu    sync.Mutex
-	first int // the number of kept[0]
+	init  []byte // of the first fragment, which does for all
+	first int    // the number of kept[0]
 	kept  []media.Fragment
 }
 
@@ -39,6 +40,7 @@ func (h *HLS) Add(f media.Fragment) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.kept == nil {
+		h.init = f.Init
 		close(h.started)
 	}
 	if h.kept = append(h.kept, f); len(h.kept) > 2*listed {
@@ -60,6 +62,7 @@ func (h *HLS) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", kind)
+	w.Header().Set("Access-Control-Allow-Origin", "*") // for a player in a page, such as hls.js
 	w.Header().Set("Cache-Control", "no-store")
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
 }
@@ -71,7 +74,7 @@ func (h *HLS) find(path string) (body []byte, kind string) {
 	case PlaylistPath:
 		return h.playlist(), "application/vnd.apple.mpegurl"
 	case initPath:
-		return h.kept[0].Init, "video/mp4"
+		return h.init, "video/mp4"
 	}
 	for i, f := range h.kept {
 		if path == fmt.Sprintf(fragmentPath, h.first+i) {
