@@ -10,7 +10,7 @@ SUDO := $(shell test "$$(id -u)" = 0 || echo sudo)
 install = { command -v apt-get >/dev/null || { echo "install these, or their equivalents: $(1)"; exit 1; }; \
 	$(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(1); }
 
-.PHONY: build player video-tools race-tools demo test test-browser bench-browser soak browser-tools test-netns kick-off compare audit lint fuzz bench cross clean help
+.PHONY: build player video-tools race-tools demo test test-browser bench-browser bench-video soak browser-tools test-netns kick-off compare audit lint fuzz bench cross clean help
 
 build: player ## Build bin/layermesh, with the player page in it
 	CGO_ENABLED=0 $(BUILD) -o bin/ ./cmd/layermesh
@@ -38,6 +38,13 @@ test-browser: build video-tools browser-tools ## Put real video through Chromium
 
 bench-browser: build browser-tools ## Measure a browser's first picture, its CPU and its cost to the origin
 	go test -tags browser -run '^$$' -bench 'Join|Tab' -benchtime 11x -timeout 20m ./internal/web/e2e
+
+bench-video: build video-tools browser-tools ## Measure the encoder's speed, the delay, and switching in three browsers (Linux; 30 minutes)
+	@{ command -v Xvfb && command -v parec && command -v firefox-esr && command -v WebKitWebDriver; } >/dev/null || $(call install,xvfb pulseaudio pulseaudio-utils \
+		firefox-esr webkit2gtk-driver dbus-x11 gstreamer1.0-gl gstreamer1.0-libav gstreamer1.0-plugins-good gstreamer1.0-plugins-bad)
+	taskset -c 0-3 go test -run '^$$' -bench Live -benchtime 3x ./internal/media/encode
+	go test -tags browser -run '^$$' -bench CameraToScreen -benchtime 20x ./internal/web/e2e
+	go test -tags browser -run '^$$' -bench Switching -benchtime 1x -timeout 0 ./internal/web/e2e
 
 soak: build video-tools browser-tools ## Check that nothing grows in 105 minutes, and draw it in runs/soak (Linux; 4 cores)
 	go test -tags browser -run '^$$' -bench Soak -benchtime 1x -timeout 0 ./internal/web/e2e

@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"hash/fnv"
-	"os/exec"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -25,7 +24,7 @@ import (
 func TestAFeedOverSRTPlaysInEightBrowsersFromTwoCopies(t *testing.T) {
 	o := startOrigin(t, []int{120, 80, 80, 100, 120}, 2)
 	srt := mediatest.FreeAddress(t, "srt")
-	start(t, exec.Command(layermesh, "encode", "--listen", srt, "--origin", o.admin, "--token-file", o.token, "--size", "320x176", "--sound-kbps", "32"))
+	o.encode("--listen", srt, "--size", "320x176", "--sound-kbps", "32")
 	go mediatest.Send(t.Context(), srt)
 
 	var tabs []tab

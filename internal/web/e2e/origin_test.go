@@ -55,8 +55,9 @@ type origin struct {
 	link         streamlink.Link
 }
 
-// startOrigin starts one that can send so many copies of the ladder. Its link
-// is to the page at site, unless the settings say otherwise.
+// startOrigin starts one that can send so many copies of the ladder or, with no
+// ladder, has the usual upload and takes the encoder's. Its link is to the page
+// at site, unless the settings say otherwise.
 func startOrigin(t testing.TB, ladder []int, copies float64, settings ...string) *origin {
 	data, admin, kbps := t.TempDir(), newAddress(), 0
 	for _, rate := range ladder {
@@ -64,7 +65,10 @@ func startOrigin(t testing.TB, ladder []int, copies float64, settings ...string)
 	}
 	o := &origin{
 		t: t, ladder: ladder, admin: "http://" + admin, token: filepath.Join(data, "ingest.token"), env: os.Environ(),
-		args: []string{"origin", "--data", data, "--listen", newAddress(), "--admin", admin, "--upload-mbps", fmt.Sprint(copies * float64(kbps) / 1000)},
+		args: []string{"origin", "--data", data, "--listen", newAddress(), "--admin", admin},
+	}
+	if ladder != nil {
+		o.args = append(o.args, "--upload-mbps", fmt.Sprint(copies*float64(kbps)/1000))
 	}
 	rates := strings.ReplaceAll(strings.Trim(fmt.Sprint(ladder), "[]"), " ", ",")
 	for _, s := range append([]string{"LAYERS_KBPS=" + rates, "DELAY_MS=5000", "PAGE=" + site}, settings...) {
