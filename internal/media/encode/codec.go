@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	// lookAhead is how many seconds of pictures x264 sees before it encodes one.
-	// It delays the broadcast by as much, and earns it: see journal/renditions.md.
-	lookAhead = 0.5
-	// threadsAhead is the delay, in seconds, that its threads may add: a frame each.
-	threadsAhead = 0.1
+	// heldBack is how many seconds of pictures x264 may hold. Each further thread
+	// holds one, and it looks ahead through the rest. That delays the broadcast by
+	// as much, and earns it: see journal/renditions.md.
+	heldBack = 0.6
+	// It gets a thread for each threadPixels a second, up to mostThreads.
+	threadPixels, mostThreads = 10e6, 6
 	// A rendition with more than leisurePixels a second gets a quicker preset, so
 	// that 720p50 fits in four cores with time to spare.
 	leisurePixels = 1280 * 720 * 32
@@ -97,12 +98,14 @@ func (c Config) videoArguments(r rendition) []string {
 	preset, device, own := c.Preset, "", ""
 	switch fps := r.cadence.FPS(); c.Codec {
 	case "libx264":
-		if fps*float64(r.size.Width*r.size.Height) > leisurePixels {
+		pixels := fps * float64(r.size.Width*r.size.Height)
+		if pixels > leisurePixels {
 			preset = cmp.Or(preset, "veryfast")
 		}
 		preset = cmp.Or(preset, "faster")
+		threads := min(math.Ceil(pixels/threadPixels), mostThreads)
 		own = fmt.Sprintf("-profile:v high -threads %.0f -x264-params scenecut=0:force-cfr=1:sync-lookahead=0:rc-lookahead=%.0f",
-			math.Ceil(threadsAhead*fps), lookAhead*fps)
+			threads, max(0, heldBack*fps-threads+1))
 	case "h264_nvenc":
 		own = "-profile:v high -no-scenecut 1 -forced-idr 1"
 	case "h264_qsv":
