@@ -28,6 +28,7 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 | --- | --- |
 | [admission](admission.md) | Who watches, and who is queued? |
 | [last-few](last-few.md) | Why did a handful of viewers in 400,000 still miss the base? |
+| [kick-off](kick-off.md) | How do 1,100 browsers a second fit through one origin? |
 | [crowds](crowds.md) | What happens when a crowd arrives before anyone can tell that the mesh is full? |
 
 ## Liars
@@ -38,6 +39,7 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 | [needs](needs.md) | Why does it ask the viewers that it feeds what they lack? |
 | [places](places.md) | Who gets to be one of those viewers? |
 | [price-of-priority](price-of-priority.md) | What stops a viewer that asks for everything, at top priority? |
+| [public-port](public-port.md) | How does a flood get no more than its share of the origin? |
 | [sitters](sitters.md) | How does a viewer tell parents who keep back manifests from an uplink of its own that is choked? |
 
 ## Bad networks
@@ -74,7 +76,6 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 | [many-machines](many-machines.md) | What went wrong in spreading them over many machines? |
 | [fault-explorer](fault-explorer.md) | Which promises did random faults break in simulation, and what mended them? |
 | [independent-check](independent-check.md) | What did reviewers who had not written the code find, in it and in real processes? |
-| [public-port](public-port.md) | How does a flood get no more than its share of the origin? |
 | [soak](soak.md) | What grows in the length of a match? |
 
 ## About the figures
