@@ -96,7 +96,8 @@ type Advert struct {
 
 const (
 	reportFlag = 0x80
-	yieldScale = 1 << 16 // lets a yield travel as a rate
+	// YieldScale lets a yield travel as a rate.
+	YieldScale = 1 << 16
 )
 
 // Append implements the encoding.
@@ -105,7 +106,7 @@ func (m *Advert) Append(b []byte) []byte {
 	if m.HasReport {
 		b[len(b)-1] |= reportFlag
 		b = appendRate(appendRate(appendRate(b, m.Report.Upload), m.Report.Share), m.Report.Supply)
-		b = append(appendRate(b, m.Report.Yield*yieldScale), byte(m.Report.Aim))
+		b = append(appendRate(b, m.Report.Yield*YieldScale), byte(m.Report.Aim))
 	}
 	return appendHoldings(b, m.Holdings)
 }
@@ -117,7 +118,7 @@ func (m *Advert) Decode(f mesh.Frame) error {
 	wait := r.u8()
 	m.Wait, m.HasReport, m.Report = waitOf(wait), wait&reportFlag != 0, Report{}
 	if m.HasReport {
-		m.Report = Report{r.rate(), r.rate(), r.rate(), r.rate() / yieldScale, r.upto(stream.MaxLayers)}
+		m.Report = Report{r.rate(), r.rate(), r.rate(), r.rate() / YieldScale, r.upto(stream.MaxLayers)}
 	}
 	m.Holdings = r.holdings(m.Holdings)
 	return r.end()

@@ -77,6 +77,7 @@ func NewStage(plan *scenario.Plan, o Options) *Stage {
 func (s *Stage) newLink(now mesh.Time, cfg link.Config) *link.Link {
 	cfg.Clock += s.Epoch
 	cfg.Loss, cfg.Seed, cfg.World = s.Plan.Network.LossPercent/100, uint64(s.Plan.Seed), s.World
+	cfg.WebRTC = s.Plan.Network.Wire == scenario.WebRTC
 	return link.New(now, cfg)
 }
 

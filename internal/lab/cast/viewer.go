@@ -120,6 +120,9 @@ func (v *Viewer) join(now mesh.Time) {
 	if s.Plan.Network.RatesKnown {
 		cfg.Upload, cfg.Download = rate.Upload, rate.Download
 	}
+	if v.Plan.Class.KeepsUpload {
+		cfg.Upload = -1
+	}
 	if v.Plan.Class.Behaviour == scenario.Honest && v.Plan.ID%(len(s.Plan.Audience)/spreadSample+1) == 0 {
 		v.outcome.Spread = new(record.Spread)
 		cfg.Verifier = sampler{s.library, v}
@@ -150,7 +153,7 @@ func (v *Viewer) Finish(now mesh.Time) Outcome {
 	v.recorder.Sent(record.Sent{
 		Blocks:  use.Bytes[link.Blocks],
 		Control: use.Bytes[link.Control] + use.Bytes[link.Handshakes],
-		Headers: use.Bytes[link.Headers] + use.Bytes[link.Resends],
+		Headers: use.Bytes[link.Headers] + use.Bytes[link.Acks] + use.Bytes[link.Resends],
 	}, use.Peak)
 	line := v.recorder.Finish(now, record.Received{Played: stats.PlayedBytes, Duplicate: stats.DuplicateBytes, Unfinished: stats.UnfinishedBytes})
 	v.outcome.Line, v.outcome.Usage, v.outcome.Stats = line, use, stats

@@ -21,6 +21,7 @@ type World struct {
 	// cache: microseconds, by viewer.
 	legs      []int32
 	originLeg time.Duration
+	barriers  bool // some pairs are unreachable
 	splits    bool // some partition is planned
 }
 
@@ -31,6 +32,7 @@ func NewWorld(plan *scenario.Plan) *World {
 	for i := range plan.Audience {
 		w.legs[i] = int32(leg(plan.Audience[i].RTT).Microseconds())
 	}
+	w.barriers = plan.Network.UnreachablePercent > 0 || slices.ContainsFunc(plan.Classes, func(c scenario.Class) bool { return c.NAT == scenario.SymmetricNAT })
 	w.splits = slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return e.Do == scenario.Partition })
 	return w
 }
@@ -46,6 +48,6 @@ func (w *World) Leg(a mesh.Addr) time.Duration {
 
 // Route implements link.World.
 func (w *World) Route(now mesh.Time, from, to mesh.Addr) (time.Duration, bool) {
-	cut := w.plan.Unreachable(from, to) || w.splits && w.plan.Partitioned(from, to, now)
+	cut := w.barriers && w.plan.Unreachable(from, to) || w.splits && w.plan.Partitioned(from, to, now)
 	return w.Leg(from) + w.Leg(to), !cut
 }

@@ -53,6 +53,10 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player peer.Player, rng *r
 		a = &glutton{braggart: braggart{h}, cfg: cfg, next: now}
 	case scenario.Forge:
 		a = &forger{host: h, earlier: cfg.Earlier}
+	case scenario.Understate:
+		a = &misreporter{h, leastSaid}
+	case scenario.Overstate:
+		a = &misreporter{h, mostSaid}
 	default:
 		panic("hostile: unknown behaviour " + cfg.Behaviour)
 	}

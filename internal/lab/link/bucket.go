@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -28,6 +29,30 @@ func (b *bucket) span(bytes int) time.Duration { return time.Duration(float64(by
 // refill discards the tokens that an idle bucket could not have held.
 func (b *bucket) refill(now mesh.Time) { b.free = max(b.free, now-burst) }
 
+// outlet is a node's upload bucket, and the way from there to the others.
+type outlet struct {
+	bucket
+	departed mesh.Time // when the last frame left
+	world    World
+	carrier  Carrier
+	loss     uint64 // out of 1<<32
+	Usage
+	meter meter
+	rng   rand.PCG
+}
+
+// charge takes a packet's bytes from the bucket, and reports whether it is then lost.
+func (o *outlet) charge(use Use, payload, headers int32) (lost bool) {
+	o.Bytes[use] += int64(payload)
+	if use <= Blocks {
+		use = Headers
+	}
+	o.Bytes[use] += int64(headers)
+	o.meter.add(o.free, int64(payload+headers))
+	o.free += o.span(int(payload + headers))
+	return o.loss > 0 && o.rng.Uint64()>>32 < o.loss
+}
+
 // downlink passes packets in the order of their arrival.
 type downlink struct {
 	bucket
@@ -41,13 +66,13 @@ type waiting struct {
 }
 
 // admit reports whether a packet passes at once. If not, it is queued or dropped.
-func (d *downlink) admit(now mesh.Time, p *Packet, frozen bool) bool {
+func (d *downlink) admit(now mesh.Time, p *Packet, cost int, frozen bool) bool {
 	if d.free > now+maxWait || frozen && d.queue.n >= maxFrozen {
 		d.dropped++
 		return false
 	}
 	d.refill(now)
-	d.free += d.span(p.cost())
+	d.free += d.span(cost)
 	if d.free <= now && d.queue.n == 0 && !frozen {
 		return true
 	}

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
 )
 
 // minSleep is how long a machine waits if, having just been woken, it asks for
@@ -37,6 +36,7 @@ type Carrier interface {
 type Config struct {
 	Self             mesh.Addr
 	Upload, Download float64   // bytes a second; a Download of 0 has no limit
+	WebRTC           bool      // or else the plain wire
 	Loss             float64   // the chance that a packet must be sent again
 	Clock            mesh.Time // what the machine's clock shows at the start of the run
 	Seed             uint64
@@ -55,16 +55,45 @@ type Link struct {
 	paused  bool
 	machine mesh.Machine
 	tracker mesh.Machine
-	conns   table
 	opened  []mesh.Addr // dialled when already open, and not yet told so
 	down    downlink
-	up      uplink
+	up      *outlet
+	wire    wireModel
+}
+
+// wireModel is what differs between the wires: how connections are made, what
+// a message costs, and in what order messages leave.
+type wireModel interface {
+	mesh.Network
+	// reply sends a frame from the tracker that shares the link.
+	reply(to mesh.Addr, f mesh.Frame)
+	// cost returns what a packet takes from the download bucket.
+	cost(p *Packet) int
+	// receive takes a packet that has passed it.
+	receive(p *Packet)
+	connected(to mesh.Addr) bool
+	// advance sends what has fallen due, and nextWake says when that next matters.
+	advance(now mesh.Time)
+	// wake does that, and whatever else is due, which may call the machines.
+	wake(now mesh.Time)
+	nextWake() mesh.Time
+	setRate(now mesh.Time, upload float64)
+	// flush lets last words leave, and reset forgets everything.
+	flush(now mesh.Time)
+	reset()
 }
 
 // New returns a link with nothing attached.
 func New(now mesh.Time, cfg Config) *Link {
 	l := &Link{now: now, next: mesh.Never, alarm: mesh.Never, clock: cfg.Clock, self: cfg.Self}
-	l.up = uplink{world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self))}
+	out := outlet{world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self))}
+	if cfg.WebRTC {
+		w := &webrtc{link: l, outlet: out, sweepAt: now + sweepEvery}
+		l.wire, l.up = w, &w.outlet
+	} else {
+		w := &plain{link: l, uplink: uplink{outlet: out}}
+		l.wire, l.up = w, &w.outlet
+	}
 	l.up.free, l.down.free = now-burst, now-burst
 	l.SetRates(now, cfg.Upload, cfg.Download)
 	return l
@@ -82,18 +111,17 @@ func (l *Link) Attach(now mesh.Time, machine, tracker mesh.Machine) {
 // are gone, and nobody is told. The link is silent until the next Attach.
 func (l *Link) Detach(now mesh.Time) {
 	if !l.paused {
-		l.up.advance(now)
+		l.wire.advance(now)
 	}
-	l.up.clear()
-	l.down.queue, l.conns, l.opened = ring[waiting]{}, table{}, nil
+	l.wire.reset()
+	l.down.queue, l.opened = ring[waiting]{}, nil
 	l.machine, l.tracker, l.next = nil, nil, mesh.Never
 }
 
 // Quit is Detach, but lets the machine's goodbyes leave first.
 func (l *Link) Quit(now mesh.Time) {
 	if !l.paused {
-		l.up.blocks = queue{}
-		l.up.drain(now+l.up.span(lastWords), now)
+		l.wire.flush(now)
 	}
 	l.Detach(now)
 }
@@ -115,9 +143,9 @@ func (l *Link) Clock(now mesh.Time) mesh.Time { return now + l.clock }
 func (l *Link) SetRates(now mesh.Time, upload, download float64) {
 	l.now = now
 	if !l.paused {
-		l.up.advance(now)
+		l.wire.advance(now)
 	}
-	l.up.setRate(max(upload, 1))
+	l.wire.setRate(now, max(upload, 1))
 	l.down.setRate(now, download)
 	l.settle()
 }
@@ -129,7 +157,7 @@ func (l *Link) SetPaused(now mesh.Time, paused bool) {
 		return
 	}
 	if paused {
-		l.up.advance(now)
+		l.wire.advance(now)
 	} else {
 		l.up.refill(now)
 	}
@@ -140,7 +168,7 @@ func (l *Link) SetPaused(now mesh.Time, paused bool) {
 // Usage returns what the link has been charged for.
 func (l *Link) Usage(now mesh.Time) Usage {
 	if !l.paused {
-		l.up.advance(now)
+		l.wire.advance(now)
 	}
 	u := l.up.Usage
 	u.Peak = l.up.meter.peak()
@@ -154,8 +182,8 @@ func (l *Link) Arrive(now mesh.Time, p *Packet) {
 		return
 	}
 	l.now = now
-	if l.down.admit(now, p, l.paused) {
-		l.deliver(p)
+	if l.down.admit(now, p, l.wire.cost(p), l.paused) {
+		l.wire.receive(p)
 	}
 	l.settle()
 }
@@ -166,9 +194,9 @@ func (l *Link) Wake(now mesh.Time) {
 		return
 	}
 	l.now = now
-	l.up.advance(now)
+	l.wire.wake(now)
 	for l.down.nextWake() <= now {
-		l.deliver(&l.down.queue.front().Packet)
+		l.wire.receive(&l.down.queue.front().Packet)
 		l.down.queue.pop()
 	}
 	if l.alarm > now {
@@ -185,7 +213,7 @@ func (l *Link) Wake(now mesh.Time) {
 	l.settle()
 	if l.alarm <= now {
 		l.alarm = now + minSleep
-		l.next = min(l.alarm, l.up.nextWake(), l.down.nextWake())
+		l.next = min(l.alarm, l.wire.nextWake(), l.down.nextWake())
 	}
 }
 
@@ -208,41 +236,34 @@ func (l *Link) settle() {
 	if l.alarm != mesh.Never {
 		l.alarm = max(l.alarm, l.Clock(l.now)) - l.clock
 	}
-	l.next = min(l.alarm, l.up.nextWake(), l.down.nextWake())
+	l.next = min(l.alarm, l.wire.nextWake(), l.down.nextWake())
 }
 
-func (l *Link) deliver(p *Packet) {
-	from := p.From
-	switch {
-	case p.Signal != Data:
-		l.signalled(from, p.Signal)
-	case p.To != l.self:
-		if l.tracker != nil {
-			l.tracker.Receive(l.Clock(l.now), from, p.Frame())
+func (l *Link) reportOpened() {
+	for i := 0; i < len(l.opened); i++ { // the machine may dial again
+		if to := l.opened[i]; l.wire.connected(to) {
+			l.machine.Connected(l.Clock(l.now), to)
 		}
-	case from.IsTracker() || l.hears(from):
-		l.machine.Receive(l.Clock(l.now), from, p.Frame())
+	}
+	l.opened = l.opened[:0]
+}
+
+// Dial implements [mesh.Network].
+func (l *Link) Dial(to, via mesh.Addr) {
+	switch {
+	case to == 0 || to == l.self:
+	case l.wire.connected(to):
+		l.opened = append(l.opened, to)
+	default:
+		l.wire.Dial(to, via)
 	}
 }
 
 // Send implements [mesh.Network].
-func (l *Link) Send(to mesh.Addr, f mesh.Frame) {
-	if to.IsTracker() || l.conns.get(to) == open {
-		l.send(l.self, to, f)
-	}
-}
+func (l *Link) Send(to mesh.Addr, f mesh.Frame) { l.wire.Send(to, f) }
 
-func (l *Link) send(from, to mesh.Addr, f mesh.Frame) {
-	o := outgoing{Packet: Packet{From: from, To: to}, left: int32(mesh.Cost(f.Len()))}
-	o.SetFrame(f)
-	switch {
-	case from != l.self:
-		o.use = Introductions
-	case wire.Bulk(f):
-		o.use = Blocks
-	}
-	l.up.send(l.now, &o)
-}
+// Hangup implements [mesh.Network].
+func (l *Link) Hangup(to mesh.Addr) { l.wire.Hangup(to) }
 
 // TrackerNetwork returns the network of a tracker that shares this link.
 func (l *Link) TrackerNetwork() mesh.Network { return trackerNetwork{l} }
@@ -253,4 +274,4 @@ type trackerNetwork struct{ link *Link }
 func (trackerNetwork) Dial(_, _ mesh.Addr) {}
 func (trackerNetwork) Hangup(mesh.Addr)    {}
 
-func (t trackerNetwork) Send(to mesh.Addr, f mesh.Frame) { t.link.send(mesh.Tracker(0), to, f) }
+func (t trackerNetwork) Send(to mesh.Addr, f mesh.Frame) { t.link.wire.reply(to, f) }

@@ -17,16 +17,8 @@ const (
 // Signal says what a packet is for.
 type Signal uint8
 
-// A packet carries a frame, one leg of a handshake, or a hang-up.
-const (
-	Data     Signal = 0
-	firstLeg Signal = 1 // odd legs are the dialler's
-	lastLeg  Signal = 6 // three round trips
-	hangup   Signal = 7
-)
-
-// handshakeBytes is what a new connection costs each end.
-const handshakeBytes = 2000
+// Data is a packet that carries a frame. The other values are each wire's own.
+const Data Signal = 0
 
 // Packet is one whole message on its way between two links. It is a value, so
 // that carrying one allocates nothing.
@@ -57,16 +49,23 @@ func (p *Packet) Frame() mesh.Frame {
 	return mesh.Frame{Head: p.head[:p.headLen], Body: p.body}
 }
 
-// cost returns what the packet takes from a bucket.
-func (p *Packet) cost() int {
-	const legs = int(lastLeg) / 2
-	switch {
-	case p.Signal == hangup:
-		return mesh.Cost(1)
-	case p.Signal != Data:
-		return (handshakeBytes + legs - 1) / legs
-	case p.headLen == spilled:
-		return mesh.Cost(len(p.body))
+// len returns the length of the frame.
+func (p *Packet) len() int {
+	if p.headLen == spilled {
+		return len(p.body)
 	}
-	return mesh.Cost(int(p.headLen) + len(p.body))
+	return int(p.headLen) + len(p.body)
+}
+
+// outgoingFrame returns a frame that is ready to leave, but for its length.
+func outgoingFrame(from, to mesh.Addr, f mesh.Frame) outgoing {
+	o := outgoing{Packet: Packet{From: from, To: to}}
+	o.SetFrame(f)
+	switch {
+	case from.IsTracker():
+		o.use = Introductions
+	case wire.Bulk(f):
+		o.use = Blocks
+	}
+	return o
 }

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -18,20 +17,13 @@ const (
 	lastWords = 6 * fullPacket
 )
 
-// uplink sends packet by packet: urgent frames first, then blocks, each in the
+// uplink is the plain wire's. It sends packet by packet: urgent frames first, then blocks, each in the
 // order given. It works out what has left only when something depends on it.
 type uplink struct {
-	bucket
+	outlet
 	ahead          time.Duration // the lead, at the current rate
-	departed       mesh.Time     // when the last frame left
 	urgent, blocks queue
 	again          []outgoing // frames with lost packets, by the time At which to resend them
-	world          World
-	carrier        Carrier
-	loss           uint64 // out of 1<<32
-	Usage
-	meter meter
-	rng   rand.PCG
 }
 
 type outgoing struct {
@@ -56,7 +48,7 @@ func (q *queue) add(o *outgoing) {
 func beforeLast(bytes int32) int32 { return max(bytes-1, 0) / fullPacket * fullPacket }
 
 // setRate applies to the packets that have not yet had their turn.
-func (u *uplink) setRate(rate float64) {
+func (u *uplink) setRate(_ mesh.Time, rate float64) {
 	u.perByte = float64(time.Second) / rate
 	u.ahead = min(u.span(lead), burst)
 }
@@ -121,14 +113,7 @@ func (u *uplink) step(now mesh.Time, q *queue) {
 func (u *uplink) transmit(o *outgoing) int32 {
 	n := min(o.left, fullPacket)
 	o.left -= n
-	u.Bytes[o.use] += int64(n)
-	if o.use <= Blocks {
-		u.Bytes[o.use] -= mesh.PacketHeader
-		u.Bytes[Headers] += mesh.PacketHeader
-	}
-	u.meter.add(u.free, int64(n))
-	u.free += u.span(int(n))
-	if u.loss > 0 && u.rng.Uint64()>>32 < u.loss {
+	if u.charge(o.use, n-mesh.PacketHeader, mesh.PacketHeader) {
 		o.lost += n
 	}
 	return n
@@ -189,4 +174,7 @@ func (u *uplink) cancelBlocks(now mesh.Time, to mesh.Addr) {
 	}
 }
 
-func (u *uplink) clear() { u.urgent, u.blocks, u.again = queue{}, queue{}, nil }
+func (u *uplink) flush(now mesh.Time) {
+	u.blocks = queue{}
+	u.drain(now+u.span(lastWords), now)
+}

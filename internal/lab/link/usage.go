@@ -14,6 +14,7 @@ const (
 	Control Use = iota // manifests, and every frame that is not a block
 	Blocks
 	Headers       // of the packets of those two
+	Acks          // and keepalives
 	Handshakes    // and hang-ups
 	Introductions // whatever a tracker sends
 	Resends       // of lost packets
@@ -22,10 +23,11 @@ const (
 
 // Usage is what a link has been charged for.
 type Usage struct {
-	Frames  int64       // that it was asked to send
-	Bytes   [uses]int64 // by Use
-	Peak    int64       // the most bytes in any second
-	Dropped int64       // frames, either way, that would have waited too long
+	Frames     int64       // that it was asked to send
+	Bytes      [uses]int64 // by Use
+	Peak       int64       // the most bytes in any second
+	Overflowed int64       // packets that met a full buffer in the uplink
+	Dropped    int64       // frames, either way, that would have waited too long
 }
 
 // Sent returns all the bytes charged.
@@ -42,6 +44,7 @@ func (u *Usage) Add(other Usage) {
 		u.Bytes[i] += n
 	}
 	u.Frames += other.Frames
+	u.Overflowed += other.Overflowed
 	u.Dropped += other.Dropped
 	u.Peak = max(u.Peak, other.Peak)
 }

@@ -96,8 +96,12 @@ func (p *Plan) Viewer(a mesh.Addr) *Viewer {
 // Unreachable reports whether two nodes can never connect. Everyone can reach
 // the origin and the trackers.
 func (p *Plan) Unreachable(a, b mesh.Addr) bool {
-	if p.Network.UnreachablePercent == 0 || p.Viewer(a) == nil || p.Viewer(b) == nil {
+	va, vb := p.Viewer(a), p.Viewer(b)
+	if va == nil || vb == nil {
 		return false
+	}
+	if !va.Class.NAT.Meets(vb.Class.NAT) {
+		return true
 	}
 	// A generator seeded with the pair serves as a hash of it.
 	var pair rand.PCG

@@ -46,11 +46,21 @@ type Origin struct {
 // Network is what lies between the nodes.
 type Network struct {
 	RTTMs              Range   `toml:"rtt_ms"`
+	Wire               Wire    `toml:"wire,omitempty"` // Plain if empty
 	LossPercent        float64 `toml:"loss_percent,omitempty"`
 	UnreachablePercent float64 `toml:"unreachable_percent,omitempty"`
 	RatesKnown         bool    `toml:"rates_known"`
 	ClockSkewMs        float64 `toml:"clock_skew_ms,omitempty"`
 }
+
+// Wire is how the links charge for what is sent.
+type Wire string
+
+// The wires.
+const (
+	Plain  Wire = "plain"
+	WebRTC Wire = "webrtc"
+)
 
 // Range is a pair [low, high], from which each viewer draws once.
 type Range []float64
@@ -62,6 +72,25 @@ type Class struct {
 	UploadMbps   Range     `toml:"upload_mbps"`
 	DownloadMbps Range     `toml:"download_mbps"`
 	Behaviour    Behaviour `toml:"behaviour"`
+	NAT          NAT       `toml:"nat,omitempty"` // OpenNAT if empty
+	// KeepsUpload is an honest viewer's choice to share nothing.
+	KeepsUpload bool `toml:"keeps_upload,omitempty"`
+}
+
+// NAT is what stands between a viewer and the internet.
+type NAT string
+
+// The kinds of NAT.
+const (
+	OpenNAT      NAT = "open"
+	ConeNAT      NAT = "cone"
+	SymmetricNAT NAT = "symmetric"
+)
+
+// Meets reports whether viewers behind two NATs can connect.
+func (n NAT) Meets(other NAT) bool {
+	closed := func(n NAT) bool { return n == ConeNAT || n == SymmetricNAT }
+	return !closed(n) || !closed(other) || n == ConeNAT && other == ConeNAT
 }
 
 // Behaviour is how a viewer treats the others.
@@ -69,12 +98,14 @@ type Behaviour string
 
 // The behaviours.
 const (
-	Honest    Behaviour = "honest"
-	Freeride  Behaviour = "freeride"  // never serves
-	Corrupt   Behaviour = "corrupt"   // serves wrong bytes
-	Blackhole Behaviour = "blackhole" // advertises everything and top speed, serves nothing
-	Greedy    Behaviour = "greedy"    // claims top speed, requests all it can, serves nothing
-	Forge     Behaviour = "forge"     // sends its own manifests
+	Honest     Behaviour = "honest"
+	Freeride   Behaviour = "freeride"   // never serves
+	Corrupt    Behaviour = "corrupt"    // serves wrong bytes
+	Blackhole  Behaviour = "blackhole"  // advertises everything and top speed, serves nothing
+	Greedy     Behaviour = "greedy"     // claims top speed, requests all it can, serves nothing
+	Forge      Behaviour = "forge"      // sends its own manifests
+	Understate Behaviour = "understate" // serves honestly, but says that the mesh is as poor as can be
+	Overstate  Behaviour = "overstate"  // or as rich
 )
 
 // Event is something that happens to a share of the audience, or to the origin.
@@ -116,6 +147,16 @@ const (
 	HowCrash    = "crash"
 	HowBye      = "bye"
 )
+
+// Class returns the class of a name, or nil.
+func (s *Scenario) Class(name string) *Class {
+	for i := range s.Classes {
+		if s.Classes[i].Name == name {
+			return &s.Classes[i]
+		}
+	}
+	return nil
+}
 
 // Format returns the format of the scenario's broadcast.
 func (s *Scenario) Format() stream.Format {

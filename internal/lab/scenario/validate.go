@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -73,6 +74,7 @@ func (s *Scenario) Validate() error {
 
 	c.table = "[network]: "
 	c.pair("rtt_ms", s.Network.RTTMs, 0, 60_000)
+	oneOf(c, "wire", cmp.Or(s.Network.Wire, Plain), Plain, WebRTC)
 	c.within("loss_percent", s.Network.LossPercent, 0, 99)
 	c.within("unreachable_percent", s.Network.UnreachablePercent, 0, 100)
 	c.within("clock_skew_ms", s.Network.ClockSkewMs, 0, maxSeconds*1000)
@@ -100,7 +102,9 @@ func (c *checker) classes(classes []Class) (names []string) {
 		c.within("share", class.Share, 0, 1)
 		c.pair("upload_mbps", class.UploadMbps, minMbps, maxMbps)
 		c.pair("download_mbps", class.DownloadMbps, minMbps, maxMbps)
-		oneOf(c, "behaviour", class.Behaviour, Honest, Freeride, Corrupt, Blackhole, Greedy, Forge)
+		oneOf(c, "behaviour", class.Behaviour, Honest, Freeride, Corrupt, Blackhole, Greedy, Forge, Understate, Overstate)
+		oneOf(c, "nat", cmp.Or(class.NAT, OpenNAT), OpenNAT, ConeNAT, SymmetricNAT)
+		c.that(!class.KeepsUpload || class.Behaviour == Honest, "keeps_upload is for honest viewers; remove it, or the behaviour")
 		names, total = append(names, class.Name), total+class.Share
 	}
 	c.table = ""

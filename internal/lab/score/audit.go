@@ -17,6 +17,9 @@ const (
 	burstMs = 50 + playSlackMs
 	// messageBytes covers a message that is counted whole on one side of a line.
 	messageBytes = 20_000
+	// Requests, acknowledgements and keepalives may take askingShare of what is played, and askingKbps.
+	askingShare = 0.15
+	askingKbps  = 50
 	// originStride is the number of segments over which the origin's rate is checked.
 	originStride = 5
 )
@@ -87,6 +90,13 @@ func (s *service) auditUpload(v *record.Viewer, canSend float64) {
 	}
 }
 
+// auditKept checks that a viewer who chose to share nothing sent no more than it takes to ask.
+func (s *service) auditKept(v *record.Viewer, played int64) {
+	if s.keepsUpload(v) && float64(v.SentBytes) > askingShare*float64(played)+bytesIn(stay(v).length(), askingKbps)+messageBytes {
+		s.found.add(Unwilling, "viewer %d sent %d bytes, and played %d", v.ID, v.SentBytes, played)
+	}
+}
+
 // auditPlays checks what an honest viewer's player was handed, and when,
 // and returns how many bytes that came to.
 func (s *service) auditPlays(v *record.Viewer) (played int64) {
@@ -147,7 +157,7 @@ func (s *scorer) auditBalance() {
 	for i, v := range s.Viewers {
 		sent, played = sent+v.SentBytes, played+s.Outcomes[i].PlayedBytes
 	}
-	if played > sent {
+	if _, leastCost := allowances(s.Scenario.Network.Wire); float64(played)*leastCost > float64(sent) {
 		s.Violations.add(OutOfNowhere, "%d bytes were played, and %d sent", played, sent)
 	}
 }

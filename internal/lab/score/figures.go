@@ -140,7 +140,7 @@ func (s *scorer) summariseOutcomes() {
 // summariseUpload ranks the honest viewers, and compares the two ends.
 func (s *scorer) summariseUpload() {
 	for i, v := range s.Viewers {
-		if v.Behaviour == scenario.Honest && stay(v).length() > 0 {
+		if v.Behaviour == scenario.Honest && !s.keepsUpload(v) && stay(v).length() > 0 {
 			s.BySpeed = append(s.BySpeed, i)
 		}
 	}

@@ -31,6 +31,7 @@ func (s *scorer) measureService() {
 			outcome := part.follow(v)
 			part.auditUpload(v, outcome.CanSend)
 			outcome.PlayedBytes = part.auditPlays(v)
+			part.auditKept(v, outcome.PlayedBytes)
 			s.Outcomes[first+i] = outcome
 		}
 		return part

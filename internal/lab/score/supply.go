@@ -1,13 +1,21 @@
 package score
 
-import "layermesh/internal/lab/record"
-
-const (
-	// tightCover is the cover under which a mesh may turn newcomers away.
-	tightCover = 1.25
-	// drainMs is how long it then has to let its queue in.
-	drainMs = 20_000
+import (
+	"layermesh/internal/lab/record"
+	"layermesh/internal/lab/scenario"
 )
+
+// drainMs is how long a mesh that was tight has to let its queue in.
+const drainMs = 20_000
+
+// allowances returns, for a wire, the cover under which a mesh may turn newcomers
+// away, and the fewest bytes that can be sent for one that is played.
+func allowances(w scenario.Wire) (tightCover, leastCost float64) {
+	if w == scenario.WebRTC {
+		return 1.40, 1.06
+	}
+	return 1.25, 1
+}
 
 // supply is what the live viewers could take and give during one segment.
 type supply struct {
@@ -31,6 +39,7 @@ func (s *scorer) measureSupply() {
 	})
 
 	run, queueUntil := s.Scenario, 0.0
+	tightCover, _ := allowances(run.Network.Wire)
 	s.Moments = make([]Moment, len(s.Segments))
 	for i, segment := range s.Segments {
 		m := &s.Moments[i]

@@ -73,10 +73,18 @@ func (s *scorer) capacity(v *record.Viewer, w window) (most int, upload float64)
 		return 0, 0
 	}
 	upload, download := link(v, w)
+	if s.keepsUpload(v) {
+		upload = 0
+	}
 	for most = len(s.Scenario.Stream.LayersKbps); most > 0 && s.ladder[most] > usable*download; {
 		most--
 	}
 	return most, upload
+}
+
+func (s *scorer) keepsUpload(v *record.Viewer) bool {
+	c := s.Scenario.Class(v.Class)
+	return c != nil && c.KeepsUpload
 }
 
 // told reports whether a viewer was in a state at any time in a window.

@@ -20,6 +20,7 @@ const (
 	Numbering        Kind = "gap or reuse in numbering"
 	LateAnnouncement Kind = "late announcement"
 	OverUpload       Kind = "more sent than the link allows"
+	Unwilling        Kind = "shared against its will"
 	OutOfNowhere     Kind = "more played than sent"
 	Timetable        Kind = "wrong timetable"
 	WrongAudience    Kind = "wrong audience"

@@ -75,14 +75,14 @@ func (r *Result) PrintUpload(w io.Writer) {
 	blocks := r.Audience.Bytes[link.Blocks] + r.Origin.Bytes[link.Blocks]
 	fmt.Fprintln(w, "blocks sent:    ", shares(float64(blocks), "lost or left behind",
 		part{"played", got.Played}, part{"duplicate", got.Duplicate}, part{"unfinished layers", got.Unfinished}))
-	fmt.Fprintf(w, "frames:          %.0f a viewer-second; %d dropped from full queues\n",
-		float64(r.Audience.Frames)/max(seconds, 1), r.Audience.Dropped+r.Origin.Dropped)
+	fmt.Fprintf(w, "frames:          %.0f a viewer-second; %d dropped from full queues; %.2f packets a viewer-second met a full buffer\n",
+		float64(r.Audience.Frames)/max(seconds, 1), r.Audience.Dropped+r.Origin.Dropped, float64(r.Audience.Overflowed)/max(seconds, 1))
 }
 
 func uses(u link.Usage, capacity float64) string {
 	return shares(capacity, "idle",
 		part{"blocks", u.Bytes[link.Blocks]}, part{"control", u.Bytes[link.Control]}, part{"headers", u.Bytes[link.Headers]},
-		part{"handshakes", u.Bytes[link.Handshakes]}, part{"tracker", u.Bytes[link.Introductions]}, part{"resends", u.Bytes[link.Resends]})
+		part{"acknowledgements", u.Bytes[link.Acks]}, part{"handshakes", u.Bytes[link.Handshakes]}, part{"tracker", u.Bytes[link.Introductions]}, part{"resends", u.Bytes[link.Resends]})
 }
 
 type part struct {

@@ -1,0 +1,37 @@
+package hostile
+
+import (
+	"math"
+
+	"layermesh/internal/mesh"
+	"layermesh/internal/wire"
+)
+
+// The ends of what a rate on the wire can say. Zero would be no opinion at all.
+const (
+	leastSaid = 1.001
+	mostSaid  = math.MaxUint32
+)
+
+// misreporter fetches and serves like anyone else, so that it is trusted, but every
+// figure that it gives for the mesh's capacity is the same extreme.
+type misreporter struct {
+	*host
+	said float64
+}
+
+func (r *misreporter) Send(to mesh.Addr, f mesh.Frame) {
+	switch wire.KindOf(f) {
+	case wire.KindAdvert:
+		_ = r.advert.Decode(f)
+		r.advert.Report.Supply, r.advert.Report.Yield = r.said, r.said/wire.YieldScale
+		r.say(to, &r.advert, nil)
+	case wire.KindHello:
+		var m wire.Hello
+		_ = m.Decode(f)
+		m.Room = 1 - 1/r.said
+		r.say(to, &m, nil)
+	default:
+		r.Network.Send(to, f)
+	}
+}

@@ -1,0 +1,205 @@
+package link
+
+// How the WebRTC wire carries a message: in packets, through one buffer, under a
+// congestion window, and again if they are lost. journal/webrtc-wire.md has the
+// measurements behind the figures.
+
+import (
+	"slices"
+	"time"
+
+	"layermesh/internal/mesh"
+)
+
+const (
+	// A packet holds chunkPayload bytes of one message, under chunkHeaders: IP, UDP,
+	// DTLS, and SCTP's own two.
+	chunkPayload = 1160
+	chunkHeaders = 77 + 16
+	// Every second packet is acknowledged at once, and an odd one after ackDelay. An
+	// acknowledgement always has a packet to itself: the native stack never bundles one.
+	ackBytes = chunkHeaders
+	ackDelay = 200 * time.Millisecond
+	// A link's buffer holds so much of its rate, and no less than leastBuffer bytes.
+	buffer      = 200 * time.Millisecond
+	leastBuffer = 3000
+	// A lost packet is sent again after two round trips and repairWait. That doubles
+	// each time that it is lost again, up to longestRepair.
+	repairWait    = 105 * time.Millisecond
+	longestRepair = 3 * time.Second
+	// A window grows by a packet in each round trip that fills it, and is halved by a
+	// loss, down to the native stack's leastWindow.
+	leastWindow = 18_000
+)
+
+// association is one end's share of a reliable, ordered exchange of messages.
+type association struct {
+	backlog  []outgoing // waiting for the window, for a repair, or for an earlier one of their lane
+	wake     mesh.Time  // when the backlog can next move
+	roundEnd mesh.Time  // when acknowledgements of the packets in flight begin to return
+	ackAt    mesh.Time  // when an odd packet is to be acknowledged, or 0
+	flight   int32
+	grown    int32 // the window, less leastWindow
+	repairs  uint8 // in a row
+}
+
+type delayedAck struct {
+	at mesh.Time
+	of *association
+}
+
+func packetsIn(bytes int) int { return max(bytes+chunkPayload-1, chunkPayload) / chunkPayload }
+
+// room reports whether the uplink's buffer would take a packet.
+func (w *webrtc) room(now mesh.Time, bytes int32) bool {
+	return w.free+w.span(int(bytes)) <= now+max(buffer, w.span(leastBuffer))
+}
+
+// post sends a message of o.left bytes, or as much of it as can leave now.
+func (w *webrtc) post(a *association, o *outgoing) {
+	now := w.link.now
+	w.advance(now)
+	w.Frames++
+	if len(a.backlog) > 0 {
+		if now-a.backlog[0].At > maxWait {
+			w.Dropped++
+			return
+		}
+		o.At = now
+		a.backlog = append(a.backlog, *o)
+		w.pump(now, a)
+	} else if o.At, a.wake = now, mesh.Never; w.transmit(now, a, o) {
+		w.depart(now, o)
+	} else {
+		a.backlog, w.waiting = append(a.backlog, *o), append(w.waiting, a)
+	}
+}
+
+// pump sends what it can of a backlog, and hands on the messages that are whole.
+func (w *webrtc) pump(now mesh.Time, a *association) {
+	var held [2]bool // control and blocks are ordered apart
+	a.wake = mesh.Never
+	kept := a.backlog[:0]
+	for i := range a.backlog {
+		o := &a.backlog[i]
+		lane := &held[min(o.use^Blocks, 1)]
+		if w.transmit(now, a, o) && !*lane {
+			w.depart(now, o)
+		} else {
+			*lane, kept = true, append(kept, *o)
+		}
+	}
+	clear(a.backlog[len(kept):])
+	a.backlog = kept
+}
+
+// transmit sends a message's packets as far as the window allows, and reports whether
+// all have got through. Until then, o.At is when it may next try.
+func (w *webrtc) transmit(now mesh.Time, a *association, o *outgoing) bool {
+	if o.left == 0 && o.lost == 0 {
+		return true
+	}
+	if o.At > now {
+		a.wake = min(a.wake, o.At)
+		return false
+	}
+	use := o.use
+	if o.left == 0 {
+		o.left, o.lost, use = o.lost, 0, Resends
+	}
+	delay, _ := w.world.Route(now, o.From, o.To)
+	w.refill(now)
+	if now >= a.roundEnd {
+		a.flight, a.roundEnd = 0, max(now, w.free)+2*delay
+	}
+	for o.left > 0 && a.flight < leastWindow+a.grown {
+		n := min(o.left, chunkPayload)
+		o.left, a.flight = o.left-n, a.flight+n
+		if !w.room(now, n+chunkHeaders) {
+			w.Overflowed++
+			o.lost += n
+		} else if w.charge(use, n, chunkHeaders) {
+			o.lost += n
+		}
+	}
+	switch {
+	case o.left > 0:
+		o.At, a.grown = a.roundEnd, a.grown+chunkPayload
+	case o.lost > 0:
+		o.At = max(now, w.free) + min((4*delay+repairWait)<<a.repairs, longestRepair)
+		a.grown, a.repairs = max(a.grown-leastWindow, 0)/2, min(a.repairs+1, 8)
+	default:
+		a.repairs = 0
+		return true
+	}
+	a.wake = min(a.wake, o.At)
+	return false
+}
+
+// depart follows a message's last packet.
+func (w *webrtc) depart(now mesh.Time, o *outgoing) {
+	w.departed = max(w.departed+1, w.free, now)
+	if delay, ok := w.world.Route(w.departed, o.From, o.To); ok {
+		o.At = w.departed + delay
+		w.carrier.Carry(o.Packet)
+	}
+}
+
+// acknowledge pays for the acknowledgements of a message that has come.
+func (w *webrtc) acknowledge(a *association, packets int) {
+	now := w.link.now
+	w.advance(now)
+	if a.ackAt != 0 {
+		packets++
+	}
+	w.overhead(now, Acks, packets/2, ackBytes)
+	if a.ackAt = 0; packets%2 == 1 {
+		a.ackAt = now + ackDelay
+		*w.acks.push() = delayedAck{a.ackAt, a}
+	}
+}
+
+// overhead sends packets that the far end does nothing with, and whose loss does no harm.
+func (w *webrtc) overhead(now mesh.Time, use Use, packets int, bytes int32) {
+	for w.refill(now); packets > 0 && w.room(now, bytes); packets-- {
+		w.charge(use, 0, bytes)
+	}
+}
+
+// advance does what has fallen due, in order. Acknowledgements need no wake-up of
+// their own, since nothing depends on them until something else is sent.
+func (w *webrtc) advance(now mesh.Time) {
+	for ; w.acks.n > 0 && w.acks.front().at <= now; w.acks.pop() {
+		if ack := w.acks.front(); ack.of.ackAt == ack.at {
+			ack.of.ackAt = 0
+			w.overhead(ack.at, Acks, 1, ackBytes)
+		}
+	}
+	if len(w.waiting) > 0 {
+		w.waiting = slices.DeleteFunc(w.waiting, func(a *association) bool {
+			if a.wake <= now {
+				w.pump(now, a)
+			}
+			return len(a.backlog) == 0
+		})
+	}
+}
+
+func (w *webrtc) nextWake() mesh.Time {
+	next := w.sweepAt
+	for _, a := range w.waiting {
+		next = min(next, a.wake)
+	}
+	return next
+}
+
+// setRate applies to what is in the buffer too.
+func (w *webrtc) setRate(now mesh.Time, rate float64) {
+	was := w.perByte
+	if w.perByte = float64(time.Second) / rate; w.free > now && was != w.perByte {
+		w.free = now + time.Duration(float64(w.free-now)*w.perByte/was)
+	}
+}
+
+// flush has nothing to do: what the buffer took has been given to the carrier.
+func (w *webrtc) flush(mesh.Time) {}

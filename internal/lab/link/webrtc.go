@@ -1,0 +1,384 @@
+package link
+
+// The connections of the WebRTC wire. They follow package transport: an offer and its
+// answer go through a relay, a connection lingers after a goodbye, and a tracker is
+// reached by a socket that it keeps for only so many visitors.
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"layermesh/internal/mesh"
+	"layermesh/internal/wire"
+)
+
+// What a packet carries, if not a frame. A signal to a relay names whom it is for,
+// and one from a relay, which has relayed added, whom it is from.
+const (
+	offer Signal = 16 + iota
+	answer
+	refusal // busy, or unreachable
+	bye
+	resume
+	resumed
+	visit     // opens a tracker's socket
+	welcome   // it is open
+	eviction  // it is closed
+	overflow  // so many packets met a full downlink, and were sent again
+	firstTurn // of a handshake; even turns from here are the dialler's
+	lastTurn  = firstTurn + 2*handshakeTrips - 1
+	relayed   = 64
+)
+
+const (
+	// After its signals, a connection takes handshakeTrips, and connectBytes each way.
+	signalBytes    = 148
+	handshakeTrips = 5
+	connectBytes   = 2100
+	// Each end sends keepaliveBytes, a question and an answer, every keepaliveEvery.
+	keepaliveBytes = 250
+	keepaliveEvery = 5 * time.Second
+	sweepEvery     = 500 * time.Millisecond
+
+	// The rest are the transport's own limits: see docs/transport.md.
+	handshakeTimeout = 10 * time.Second
+	freshHandshake   = 1500 * time.Millisecond
+	linger           = 5 * time.Second
+	strangerTimeout  = 20 * time.Second
+	signalRate       = 20
+	signalBurst      = 80
+	answerRate       = 50
+	answerBurst      = 128
+)
+
+type phase uint8
+
+const (
+	unconnected phase = iota
+	established
+	parted // by a goodbye: only signals pass
+)
+
+// connection is one end's view of a peer connection, and of a handshake for a new one.
+type connection struct {
+	phase phase
+	association
+	addr      mesh.Addr
+	expiry    mesh.Time // of its phase
+	keepalive mesh.Time
+	signals   quota
+
+	began   mesh.Time // the handshake or resumption, if awaits is not Data
+	awaits  Signal
+	via     mesh.Addr
+	dialled bool // the machine is waiting to hear
+}
+
+// quota is a token bucket, kept as the time at which it is full again.
+type quota struct{ full mesh.Time }
+
+func (q *quota) take(now mesh.Time, perSecond, depth int) bool {
+	each := time.Second / time.Duration(perSecond)
+	if q.full > now+each*time.Duration(depth) {
+		return false
+	}
+	q.full = max(q.full, now) + each
+	return true
+}
+
+// webrtc is the wire that viewers really use.
+type webrtc struct {
+	link *Link
+	outlet
+	conns   map[mesh.Addr]*connection
+	order   []*connection // the same, since a map's order would differ between runs
+	waiting []*association
+	acks    ring[delayedAck]
+	sweepAt mesh.Time
+	answers quota
+	line    line
+	board   switchboard
+}
+
+func (w *webrtc) reset() {
+	*w = webrtc{link: w.link, outlet: w.outlet, sweepAt: w.sweepAt}
+}
+
+func (w *webrtc) connected(to mesh.Addr) bool {
+	c := w.conns[to]
+	return c != nil && c.phase == established
+}
+
+func (w *webrtc) connection(addr mesh.Addr) *connection {
+	c := w.conns[addr]
+	if c == nil {
+		if c = (&connection{addr: addr}); w.conns == nil {
+			w.conns = map[mesh.Addr]*connection{}
+		}
+		w.conns[addr], w.order = c, append(w.order, c)
+	}
+	return c
+}
+
+// Dial implements [mesh.Network].
+func (w *webrtc) Dial(to, via mesh.Addr) {
+	c, now := w.connection(to), w.link.now
+	switch c.dialled = true; {
+	case c.awaits != Data && (c.awaits != answer || now-c.began < freshHandshake):
+	case c.phase == parted:
+		c.began, c.awaits, c.via = now, resumed, via
+		w.signal(&c.association, w.link.self, to, resume, 0)
+	default:
+		w.offer(c, via)
+	}
+}
+
+func (w *webrtc) offer(c *connection, via mesh.Addr) {
+	c.began, c.awaits, c.via = w.link.now, answer, via
+	if !w.through(via, c.addr, offer) {
+		c.began, c.awaits = w.link.now-handshakeTimeout, answer // the next sweep says so
+	}
+}
+
+// Send implements [mesh.Network].
+func (w *webrtc) Send(to mesh.Addr, f mesh.Frame) {
+	o := outgoingFrame(w.link.self, to, f)
+	o.left = int32(f.Len())
+	if to.IsTracker() {
+		w.toTracker(&o)
+	} else if c := w.conns[to]; c != nil && c.phase == established {
+		c.expiry = mesh.Never
+		w.post(&c.association, &o)
+	}
+}
+
+// Hangup implements [mesh.Network].
+func (w *webrtc) Hangup(to mesh.Addr) {
+	if c := w.conns[to]; c != nil {
+		if c.dialled = false; c.phase == established {
+			w.part(c)
+		}
+	}
+}
+
+func (w *webrtc) part(c *connection) {
+	c.phase, c.expiry = parted, w.link.now+linger
+	w.signal(&c.association, w.link.self, c.addr, bye, 0)
+}
+
+// signal sends something that is not a frame. It may name a third node.
+func (w *webrtc) signal(a *association, from, to mesh.Addr, s Signal, named mesh.Addr) {
+	o := signalling(from, to, s, named)
+	w.post(a, &o)
+}
+
+func signalling(from, to mesh.Addr, s Signal, named mesh.Addr) outgoing {
+	o := outgoing{Packet: Packet{From: from, To: to, Signal: s, headLen: 8}, use: Handshakes, left: int32(signalLen(s))}
+	binary.BigEndian.PutUint64(o.head[:], uint64(named))
+	if from.IsTracker() {
+		o.use = Introductions
+	}
+	return o
+}
+
+func (p *Packet) named() mesh.Addr { return mesh.Addr(binary.BigEndian.Uint64(p.head[:])) }
+
+func signalLen(s Signal) int {
+	switch s &^= relayed; {
+	case s == offer, s == answer:
+		return signalBytes
+	case s == visit, s == welcome:
+		return socketBytes - packetsIn(socketBytes)*chunkHeaders
+	case s >= firstTurn:
+		return connectBytes/handshakeTrips - chunkHeaders
+	}
+	return 1
+}
+
+// through sends a signal by way of a relay, if there is a way to the relay.
+func (w *webrtc) through(via, to mesh.Addr, s Signal) bool {
+	switch c := w.conns[via]; {
+	case via.IsTracker() && w.link.tracker != nil:
+		w.switchSignal(w.link.self, to, s)
+	case via.IsTracker():
+		o := signalling(w.link.self, via, s, to)
+		w.toTracker(&o)
+	case c != nil && c.phase != unconnected:
+		w.carrySignal(c, s, to)
+	default:
+		return false
+	}
+	return true
+}
+
+// carrySignal also keeps a lingering connection for the reply.
+func (w *webrtc) carrySignal(c *connection, s Signal, named mesh.Addr) {
+	if c.phase == parted {
+		c.expiry = w.link.now + linger
+	}
+	w.signal(&c.association, w.link.self, c.addr, s, named)
+}
+
+func (w *webrtc) cost(p *Packet) int {
+	n := p.len()
+	if p.Signal == overflow {
+		return 0
+	} else if p.Signal != Data {
+		n = signalLen(p.Signal)
+	}
+	cost, down := n+packetsIn(n)*chunkHeaders, &w.link.down
+	if over := max(down.free, w.link.now-burst) + down.span(cost) - w.link.now - buffer; over > 0 && p.Signal == Data && wire.Bulk(p.Frame()) && !w.link.paused {
+		// The message keeps its place in the queue, and its sender pays for the repair.
+		o := signalling(w.link.self, p.From, overflow, mesh.Addr(min(int(over/down.span(chunkPayload))+1, packetsIn(n))))
+		w.depart(w.link.now, &o)
+	}
+	return cost
+}
+
+func (w *webrtc) receive(p *Packet) {
+	l, c := w.link, w.conns[p.From]
+	switch {
+	case p.To != l.self:
+		w.atTracker(p)
+	case p.From.IsTracker():
+		w.fromTracker(p)
+	case c == nil:
+	case p.Signal == overflow:
+		w.overhead(l.now, Resends, int(p.named()), chunkPayload+chunkHeaders)
+	case p.Signal >= firstTurn && p.Signal <= lastTurn:
+		w.turn(c, p.Signal)
+	case c.phase == unconnected && c.awaits != lastTurn:
+	case p.Signal == Data:
+		if c.awaits == lastTurn { // the frame overtook the last turn, and proves as much
+			w.establish(c)
+		}
+		if w.acknowledge(&c.association, packetsIn(p.len())); c.phase == established {
+			l.machine.Receive(l.Clock(l.now), p.From, p.Frame())
+		}
+	default:
+		w.acknowledge(&c.association, 1)
+		w.signalled(c, p.Signal, p.named())
+	}
+}
+
+// signalled takes what a neighbour says that is not a frame.
+func (w *webrtc) signalled(c *connection, s Signal, named mesh.Addr) {
+	switch l := w.link; {
+	case s == bye && c.phase == established:
+		w.part(c)
+		l.machine.Closed(l.Clock(l.now), c.addr)
+	case s == resume && c.phase == parted:
+		w.signal(&c.association, l.self, c.addr, resumed, 0)
+		w.establish(c)
+	case s == resumed && c.awaits == resumed:
+		w.establish(c)
+	case s&^relayed > refusal || !c.signals.take(l.now, signalRate, signalBurst):
+	case s&relayed != 0:
+		w.negotiate(c.addr, named, s&^relayed)
+	default:
+		if to := w.conns[named]; to != nil && to.phase != unconnected {
+			w.carrySignal(to, s|relayed, c.addr)
+		} else if s == offer {
+			w.carrySignal(c, refusal|relayed, named)
+		}
+	}
+}
+
+// negotiate takes an offer, or the reply to one.
+func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
+	l, c := w.link, w.conns[from]
+	offering := c != nil && c.awaits == answer
+	switch {
+	case s == answer && offering:
+		c.awaits = firstTurn + 1
+		w.signal(&c.association, l.self, from, firstTurn, 0)
+	case s == refusal && offering:
+		w.fail(c)
+	case s != offer, offering && l.self < from && l.now-c.began < freshHandshake, mesh.Bars(l.machine, l.Clock(l.now), from):
+	case !w.answers.take(l.now, answerRate, answerBurst):
+		w.through(via, from, refusal)
+	default:
+		c = w.connection(from)
+		c.began, c.awaits = l.now, firstTurn
+		w.through(via, from, answer)
+	}
+}
+
+// turn takes the next step of a handshake.
+func (w *webrtc) turn(c *connection, s Signal) {
+	if s != c.awaits {
+		return
+	}
+	if c.awaits = s + 2; s < lastTurn {
+		w.signal(&c.association, w.link.self, c.addr, s+1, 0)
+	}
+	if s+1 >= lastTurn {
+		w.establish(c)
+	}
+}
+
+func (w *webrtc) establish(c *connection) {
+	l, was, abandoned := w.link, c.phase, c.awaits == lastTurn+2 && !c.dialled
+	c.phase, c.awaits, c.expiry, c.keepalive = established, Data, l.now+strangerTimeout, l.now+keepaliveEvery
+	if was == established { // the far end had given up on the old one
+		l.machine.Closed(l.Clock(l.now), c.addr)
+	}
+	if c.dialled {
+		c.dialled = false
+		l.machine.Connected(l.Clock(l.now), c.addr)
+	} else if abandoned {
+		w.part(c)
+	}
+}
+
+// fail ends a handshake. An offer gets one more chance if a tracker's socket is open.
+func (w *webrtc) fail(c *connection) {
+	l, awaited := w.link, c.awaits
+	switch c.awaits = Data; {
+	case !c.dialled:
+	case awaited == resumed:
+		c.phase = unconnected
+		w.offer(c, c.via)
+	case awaited == answer && w.line.open && !c.via.IsTracker():
+		w.offer(c, mesh.Tracker(0))
+	default:
+		c.dialled = false
+		l.machine.Closed(l.Clock(l.now), c.addr)
+	}
+}
+
+func (w *webrtc) wake(now mesh.Time) {
+	if w.advance(now); now >= w.sweepAt {
+		w.sweep(now)
+	}
+}
+
+// sweep sends keepalives, and ends what has outstayed its time.
+func (w *webrtc) sweep(now mesh.Time) {
+	l := w.link
+	w.sweepAt = now + sweepEvery
+	w.sweepLine(now)
+	for i := 0; i < len(w.order); i++ { // the machine may dial
+		c := w.order[i]
+		if age := now - c.began; c.awaits != Data && (age >= handshakeTimeout || c.awaits == resumed && age >= freshHandshake) {
+			w.fail(c)
+		}
+		switch was := c.phase; {
+		case was != unconnected && now >= c.expiry:
+			if c.phase = unconnected; was == established {
+				l.machine.Closed(l.Clock(now), c.addr)
+			}
+		case was != unconnected && now >= c.keepalive:
+			c.keepalive += keepaliveEvery
+			w.overhead(now, Acks, 1, keepaliveBytes)
+		}
+	}
+	w.order = slices.DeleteFunc(w.order, func(c *connection) bool {
+		gone := c.phase == unconnected && c.awaits == Data
+		if gone {
+			delete(w.conns, c.addr)
+		}
+		return gone
+	})
+}
