@@ -69,6 +69,10 @@ func Cost(n int) int {
 	return n + (n+PacketPayload-1)/PacketPayload*PacketHeader
 }
 
+// Meter returns all the bytes that have left by a node's uplink, with whatever its transport
+// adds to them, as far as the driver can tell. It may lag a moment behind [Network.Send].
+type Meter func() int64
+
 // Machine is one node's share of the protocol. A driver makes one call at a
 // time, never from inside a [Network] call, and asks NextWake after each.
 type Machine interface {

@@ -59,6 +59,7 @@ type Config struct {
 	Key    ed25519.PrivateKey // signs notices of a pause
 	Format stream.Format
 	Upload float64 // bytes a second, for all that the broadcaster sends
+	Meter  mesh.Meter
 }
 
 // Stats is a summary for the operator.
@@ -76,7 +77,6 @@ type Seeder struct {
 	server         *supply.Server
 	seeds          []seed // the segments not yet due
 	displaced      []displaced
-	opened         []wire.Holding
 	needs          wire.Needs
 	lagging        int                   // children who need a late base block
 	wanting        [stream.MaxLayers]int // children, for each layer
@@ -91,7 +91,7 @@ type Seeder struct {
 
 // NewSeeder returns a seeder with nothing announced.
 func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Seeder {
-	up := supply.NewUplink(now, net, cfg.Upload)
+	up := supply.NewUplink(now, net, cfg.Meter, cfg.Upload)
 	up.SetFloor(trustedUpload * cfg.Upload)
 	return &Seeder{pause: newPause(now, cfg.Format), cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: supply.NewServer(up), nextTick: now, use: 1}
 }
@@ -114,7 +114,7 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 // Spent accounts for upload that went on something else, such as a tracker. It takes
 // its share of the stated upload, so that a lower estimate cannot leave seeding with nothing.
 func (s *Seeder) Spent(now mesh.Time, bytes int) {
-	s.up.Spend(now, int(float64(bytes)*s.up.Rate()/s.cfg.Upload))
+	s.up.Spend(now, int64(float64(bytes)*s.up.Rate()/s.cfg.Upload))
 }
 
 // Witnessed returns the newest manifest that a viewer has shown, or nil. If it
@@ -169,13 +169,8 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if c.Offered == nil {
 		c.Offered, c.Doubt = make([]supply.Offer, supply.RingSize(s.cfg.Format)), firstDoubt
 	}
-	var all []wire.Holding
-	for slot := range s.server.All() {
-		h := c.Offer(slot.Seq)
-		h.Pieces |= stream.Only(stream.ManifestPiece)
-		all = append(all, h.Holding)
-	}
-	s.server.Tell(now, c, s.report(), all)
+	s.server.SetReport(s.report())
+	s.server.Tell(now, c)
 }
 
 // makeRoom reports whether a newcomer can be taken, if need be in another's place.
@@ -254,9 +249,8 @@ func (s *Seeder) Wake(now mesh.Time) {
 	}
 	s.nextTick = now + sowEvery
 	s.server.Review(now, s.up.Hangup)
-	for _, c := range s.server.Children() {
-		s.server.Tell(now, c, s.report(), nil)
-	}
+	s.server.SetReport(s.report())
+	s.server.Advertise(now)
 	s.poll()
 	s.age(now)
 	s.measure()
@@ -268,11 +262,10 @@ func (s *Seeder) Wake(now mesh.Time) {
 
 func (s *Seeder) offer(now mesh.Time, c *supply.Child, seq uint32, pieces stream.Set) {
 	c.Offer(seq).Pieces |= pieces
-	s.opened = append(s.opened[:0], wire.Holding{Seq: seq, Pieces: pieces})
-	s.server.Tell(now, c, s.report(), s.opened)
+	s.server.Tell(now, c)
 }
 
 // report has no opinion on the tide.
 func (s *Seeder) report() wire.Report {
-	return wire.Report{Upload: s.up.Rate(), Share: s.up.Rate() / float64(max(s.server.Watching(), 1))}
+	return wire.Report{Upload: s.up.Goodput(), Share: s.up.Goodput() / float64(max(s.server.Watching(), 1))}
 }

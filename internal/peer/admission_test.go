@@ -160,12 +160,12 @@ func TestAViewerKeepsToTheBaseForAWhileAfterTheMeshWasFull(t *testing.T) {
 func TestAViewerWhoseOwnLinksAreAmpleKeepsItsPlaceWhateverItsParentsSay(t *testing.T) {
 	for own, want := range map[float64]mesh.State{2: mesh.BaseOnly, 1: mesh.Queued} { // in base layers
 		v := arriving(t, 0.5, 2)
-		v.cover = 0.6
+		v.cover = 0.8 // any lower would not be believed
 		for _, q := range v.parents {
 			q.report = func(r *wire.Report) { r.Share *= own / v.cover }
 		}
 		v.run(time.Minute)
-		if supply := v.Stats().Supply / v.show.Format.Rate(1); supply > 1.1 {
+		if supply := v.Stats().Supply / v.show.Format.Rate(1); supply > goodput*1.1 {
 			t.Fatalf("it reads a cover of %.2f, which would queue nobody", supply)
 		}
 		v.wantState(want)

@@ -1,15 +1,10 @@
 package peer
 
-// How many layers to aim for.
-//
-// Each viewer has a fixed mark in every layer, and aims for the layers whose
-// marks the tide covers. So everyone has a layer before anyone has the next,
-// and when the tide moves a little, only a few viewers change quality.
+// Applying the choice of layers to each segment in the window.
 
 import (
-	"math"
+	"layermesh/internal/peer/admission"
 	"math/bits"
-	"time"
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
@@ -17,8 +12,6 @@ import (
 )
 
 const (
-	// hysteresis is how far the tide must pass a mark to change the aim.
-	hysteresis = 0.02
 	// askingCost is the upload, in bytes, to allow for each piece fetched.
 	askingCost = 300
 	// The base is in trouble if troubleLack of it is missing at troubleAge.
@@ -28,9 +21,6 @@ const (
 	// it is in trouble if any of it is missing at desertedAge.
 	desertion   = 0.3
 	desertedAge = 0.4
-	// retreatSpell is for how much of the delay it then takes only the base: about long enough
-	// for the segments that were behind to fall due.
-	retreatSpell = 0.5
 	// replanAge is the age up to which a segment follows a change of aim, and
 	// staleAge that beyond which one just heard of is worth only its base.
 	replanAge = 0.25
@@ -40,8 +30,11 @@ const (
 	// From a cover of catchUpCover, a newcomer goes back for all that is not yet due. That
 	// is a whole delay of base at once, and with less a crowd would take it from everyone.
 	// Going back modestCatchUp of the way needs only haste.
-	catchUpCover  = 4
+	catchUpCover  = 3.6
 	modestCatchUp = 0.25
+	// With that cover it takes every layer of the segments under settleAge, which is as far back
+	// as it can finish them. So it is at its lasting quality three segments after its first picture.
+	settleAge = 0.6
 	// In a mesh without room, a segment that is past lostCause when the stream comes back is
 	// left. Everyone fetching it at once would finish neither it nor those behind it.
 	lostCause = 0.55
@@ -50,30 +43,38 @@ const (
 // takeAim sets the viewer's aim, and applies it to the segments that are still
 // young enough to follow. Older ones finish the layers that are well under way.
 func (p *Peer) takeAim(now mesh.Time) {
-	t, most := &p.tide, p.linkLayers()
-	if p.baseInTrouble(now) && p.cfg.Rules.Layers == nil {
-		t.retreat = now + time.Duration(retreatSpell*float64(p.window.format.Delay))
-	}
+	f, most := p.window.format, p.linkLayers()
 	if layers := p.cfg.Rules.Layers; layers != nil {
-		t.covered = min(layers(p.Stats()), most)
-		t.aim = t.covered
-	} else if p.admitted(now) {
-		p.followTide()
+		p.quality.Set(min(layers(p.Stats()), most))
 	} else {
-		t.aim = 0
+		if p.baseInTrouble(now) {
+			p.quality.Retreat(now, f)
+		}
+		if p.gate.Tight(p.cover()) {
+			p.quality.Set(1)
+		} else {
+			p.quality.Follow(f, p.tide.Belief().Level(), p.upload(), most)
+		}
 	}
-	if now < t.retreat {
-		most, t.aim = 1, min(t.aim, 1)
+	if p.aim = p.quality.Layers(now); p.gate.State().Queued() {
+		p.aim = 0
+	}
+	if p.quality.Retreating(now) {
+		most = 1
 	}
 	// A segment that was passed over may be worth going back for after all, but one
 	// that leaves the queue for a tight mesh would only fall behind by trying.
-	goBack := p.roomy() || !p.admission.queued || p.playout.Watching()
+	goBack := p.roomy() || !p.gate.EverQueued() || p.playout.Watching()
+	replan := replanAge
+	if p.settling(now) {
+		replan = settleAge
+	}
 	for slot := range p.server.All() {
-		if seg := p.window.at(slot.Seq); t.aim == 0 || seg.aim == 0 && goBack || p.clock.Age(now, slot.Manifest) < replanAge {
+		if seg := p.window.at(slot.Seq); p.aim == 0 || seg.aim == 0 && goBack || p.clock.Age(now, slot.Manifest) < replan {
 			seg.aim = p.aimFor(now, slot.Manifest)
 		} else {
 			seg.aim = min(seg.aim, most)
-			for seg.aim > t.aim && progress(slot, seg.aim-1) < halfDone {
+			for seg.aim > p.aim && progress(slot, seg.aim-1) < halfDone {
 				seg.aim--
 			}
 		}
@@ -90,7 +91,7 @@ func progress(slot *supply.Slot, layer int) float64 {
 // the download to take them in, and the upload to ask for them.
 func (p *Peer) linkLayers() int {
 	f := p.window.format
-	layers := p.down.layers(f)
+	layers := p.down.Layers(f)
 	for layers > 1 && float64(p.server.Newest().Upto(layers).Len())*askingCost > p.up.Rate()*f.Segment.Seconds() {
 		layers--
 	}
@@ -126,41 +127,21 @@ func (p *Peer) stalled(now mesh.Time) (set uint32) {
 	return set & p.parents.serving(now)
 }
 
-// followTide aims for the layers whose marks the tide covers.
-func (p *Peer) followTide() {
-	t, f := &p.tide, p.window.format
-	for t.covered < len(f.Ladder) && t.level() > p.mark(t.covered)*(1+hysteresis) {
-		t.covered++
-	}
-	for t.covered > 1 && t.level() < p.mark(t.covered-1)*(1-hysteresis) {
-		t.covered--
-	}
-	t.covered = min(t.covered, p.linkLayers())
-	if p.cover() < baseOnlyCover || p.admission.wary {
-		t.covered = 1
-	}
-	t.aim = t.covered
-}
-
-// mark returns the tide at which the viewer takes a layer: somewhere between
-// the rates of the ladder without it and with it. A faster viewer's marks tend to
-// lie lower: it should get a contested layer first, because it passes it on.
-func (p *Peer) mark(layer int) float64 {
-	without, with := p.window.format.Rate(layer), p.window.format.Rate(layer+1)
-	return without + (with-without)*math.Pow(p.tide.lot, p.upload()/with)
-}
-
 // aimFor returns the layers to fetch of a segment. Of one that was under way before
 // the viewer arrived, or is old when it is heard of, the base is enough.
 func (p *Peer) aimFor(now mesh.Time, m *stream.Manifest) int {
 	switch age := p.ageOnArrival(m); {
 	case age > p.catchUp(), p.lostInOutage(m):
 		return 0
+	case p.settling(now) && p.clock.Age(now, m) < settleAge:
 	case age > 0, p.clock.Age(now, m) > staleAge:
-		return min(p.tide.aim, 1)
+		return min(p.aim, 1)
 	}
-	return p.tide.aim
+	return p.aim
 }
+
+// settling reports whether the viewer is a newcomer that may go back for more than the base.
+func (p *Peer) settling(now mesh.Time) bool { return p.starting(now) && p.room(catchUpCover) == 1 }
 
 // arrival returns when the viewer began to watch. Time spent waiting out a silent
 // tracker counts as watching, since a picture is owed as soon.
@@ -173,11 +154,13 @@ func (p *Peer) ageOnArrival(m *stream.Manifest) float64 {
 
 // catchUp returns the age up to which a newcomer goes back for the segments that were
 // under way. The tighter the mesh, the lower it is.
-func (p *Peer) catchUp() float64 { return min(p.haste(), max(p.room(catchUpCover), modestCatchUp)) }
+func (p *Peer) catchUp() float64 {
+	return min(p.room(admission.RoomyCover), max(p.room(catchUpCover), modestCatchUp))
+}
 
 // lostInOutage reports whether a segment was a lost cause by the time that the stream
 // reached the viewer again.
 func (p *Peer) lostInOutage(m *stream.Manifest) bool {
-	resumed := max(p.tide.upset, p.intro.First())
+	resumed := max(p.upset, p.intro.First())
 	return resumed > p.arrival() && p.clock.Age(resumed, m) > lostCause && !p.roomy()
 }

@@ -29,7 +29,7 @@ const (
 	venturesEarned = 2
 	// An upload that is only a guess counts for guessedCover base layers at most, or a
 	// crowd of slow newcomers would raise the tide just when it should fall.
-	guessedCover = 1.5
+	guessedCover = 1.35
 	// mostInvites is how many invitations go out in one review.
 	mostInvites = 8
 )
@@ -43,16 +43,12 @@ func (p *Peer) share(more int) float64 {
 // only what it has been seen to give beyond what it takes.
 func (p *Peer) netUpload() float64 {
 	switch {
-	case p.tide.aim == 0:
-		return max(p.admission.given, 0)
+	case p.aim == 0:
+		return max(p.up.Surplus(), 0)
 	case !p.up.Measured() && p.window.known():
-		return min(p.upload(), guessedCover*p.window.format.Rate(1))
+		return min(p.goodput(), guessedCover*p.window.format.Rate(1))
 	}
-	return p.upload()
-}
-
-func (p *Peer) usualShare() (float64, bool) {
-	return p.parents.consensus(func(r *wire.Report) float64 { return r.Share })
+	return p.goodput()
 }
 
 func (p *Peer) onSubscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
@@ -65,8 +61,6 @@ func (p *Peer) onSubscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	if invited {
 		p.endDial(from)
 		p.venture(now, from)
-	} else if !p.related(from) {
-		p.up.Answered(now)
 	}
 	if p.choked(now) || p.server.Child(from) == nil && !p.roomForChild(invited || p.servedBy(from), m.Aim) {
 		p.sendContacts(now, from)
@@ -74,7 +68,9 @@ func (p *Peer) onSubscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		p.release(from)
 		return nil
 	}
-	p.server.AdvertiseAll(now, p.server.Adopt(now, from, m), p.report())
+	c := p.server.Adopt(now, from, m)
+	p.server.SetReport(p.report())
+	p.server.Tell(now, c)
 	return nil
 }
 
@@ -87,7 +83,7 @@ func (p *Peer) servedBy(addr mesh.Addr) bool {
 // roomForChild reports whether to take a child. One that is welcome needs no share to spare.
 func (p *Peer) roomForChild(welcome bool, aim int) bool {
 	children := len(p.server.Children())
-	usual, _ := p.usualShare()
+	usual, _ := p.parents.usualShare()
 	switch {
 	case p.upload() == 0 || children >= mostChildren:
 		return false
@@ -96,14 +92,14 @@ func (p *Peer) roomForChild(welcome bool, aim int) bool {
 	case aim == 0: // queued, and so a small burden
 		return children-p.server.Watching() <= max(p.server.Watching(), fewParents)
 	}
-	return welcome || p.tide.aim > 0 && (children < leastChildren || p.tide.idle > ventureIdle || p.share(1) >= refuseBelow*usual)
+	return welcome || p.aim > 0 && (children < leastChildren || p.up.Idle() > ventureIdle || p.share(1) >= refuseBelow*usual)
 }
 
 // venture follows up an invitation that was accepted. An idle viewer may be on an
 // island of plenty, where its own share looks usual. So it invites a stranger now
 // and then, and more, from that one's neighbours, for each who finds it an improvement.
 func (p *Peer) venture(now mesh.Time, child mesh.Addr) {
-	if p.tide.idle > ventureIdle && now-p.joined > trial {
+	if p.up.Idle() > ventureIdle && now-p.joined > trial {
 		p.contacts.ventures = min(p.contacts.ventures+venturesEarned, mostInvites)
 		p.up.Send(now, child, wire.KindAskContacts.Append(p.up.Buffer()))
 	}
@@ -112,22 +108,27 @@ func (p *Peer) venture(now mesh.Time, child mesh.Addr) {
 // recruit invites children while this viewer's share is well above the usual,
 // and returns how many more it would like. One that is underfed keeps its handshakes for parents.
 func (p *Peer) recruit(now mesh.Time) int {
-	usual, ok := p.usualShare()
-	if !ok || p.cfg.Rules.EvenDegree || p.tide.aim > 0 && p.underfed(now) {
+	usual, ok := p.parents.usualShare()
+	if !ok || p.cfg.Rules.EvenDegree || p.aim > 0 && p.underfed(now) {
 		return 0
 	}
 	wanted := min(int(p.netUpload()/(recruitAbove*max(usual, 1))), mostChildren)
-	if p.tide.aim == 0 && p.upload() > 0 {
+	if p.aim == 0 && p.upload() > 0 {
 		wanted = helperChildren
 	}
 	short := min(wanted-p.server.Watching()-p.pending(now, asParent), mostInvites)
+	for i := range p.parents.each() {
+		if q := &p.parents.all[i]; short > 0 && p.aim > 0 && q.answered && !q.helper() && !q.quiet(now) && p.reciprocate(now, q.addr, asParent) {
+			short--
+		}
+	}
 	for n := 0; n < short && len(p.contacts.audience) > 0 && p.mayInvite(now); {
 		if p.dial(now, p.pick(&p.contacts.audience), asParent) {
 			n++
 		}
 	}
 	for c := &p.contacts; c.ventures > 0 && len(c.strangers) > 0; c.ventures-- {
-		if to := p.pick(&c.strangers); p.tide.idle > ventureIdle && !p.related(to.addr) && p.roomForChild(true, 1) && p.mayDial(now) {
+		if to := p.pick(&c.strangers); p.up.Idle() > ventureIdle && !p.related(to.addr) && p.roomForChild(true, 1) && p.mayDial(now) {
 			p.dial(now, to, asParent)
 		}
 	}

@@ -91,7 +91,18 @@ func (p *Peer) dial(now mesh.Time, c contact, r role) bool {
 	}
 	p.dials = append(p.dials, dial{c, r, now})
 	p.dialCredit -= unansweredCost
-	p.up.Dial(now, c.addr, c.via)
+	p.up.Dial(c.addr, c.via)
+	return true
+}
+
+// reciprocate asks a neighbour, once, to carry blocks the other way as well, and reports whether it
+// did. That takes no handshake, and what each sends can ride with what it sends anyway.
+func (p *Peer) reciprocate(now mesh.Time, addr mesh.Addr, r role) bool {
+	if slices.Contains(p.reciprocated, addr) || !p.dial(now, contact{addr, addr}, r) {
+		return false
+	}
+	p.reciprocated = append(slices.DeleteFunc(p.reciprocated, func(a mesh.Addr) bool { return !p.related(a) }), addr)
+	p.dialCredit++
 	return true
 }
 
@@ -121,7 +132,7 @@ func (p *Peer) dialsASecond() float64 { return p.up.Rate() / supply.HandshakeByt
 
 // saveForDials adds the savings since the last upkeep to what the viewer may spend on handshakes.
 func (p *Peer) saveForDials(now mesh.Time) {
-	spare := p.tide.idle
+	spare := p.up.Idle()
 	if p.underfed(now) {
 		spare = 1 // its own base comes before its children's
 	}
@@ -169,7 +180,7 @@ func (p *Peer) dialledSince(t mesh.Time, n int) bool {
 // mayInvite reports whether the viewer can afford a handshake for another child. One
 // that is queued saves enough for the parents that it will need when it is let in.
 func (p *Peer) mayInvite(now mesh.Time) bool {
-	return p.mayDial(now) && (p.tide.aim > 0 || p.dialCredit > min(joinDials, p.dialsASecond()/2))
+	return p.mayDial(now) && (p.aim > 0 || p.dialCredit > min(joinDials, p.dialsASecond()/2))
 }
 
 func (p *Peer) abandonDial(i int) {
@@ -195,7 +206,7 @@ func (p *Peer) Connected(now mesh.Time, to mesh.Addr) {
 		p.release(to)
 	case p.dials[i].role == asParent:
 		m := wire.Invite{Stream: p.tag}
-		if p.tide.aim > 0 {
+		if p.aim > 0 {
 			m.Share = p.share(1)
 		}
 		p.up.Send(now, to, m.Append(p.up.Buffer()))

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"layermesh/internal/peer/admission"
+	"layermesh/internal/peer/downlink"
 	"math"
 	"math/bits"
 	"time"
@@ -12,10 +14,15 @@ import (
 )
 
 const (
-	// A viewer may have one request open with a parent, and enough more to cover
-	// linkDepth, and two round trips, of that parent's share. In a tight mesh it is
-	// half the depth: there a second request is mostly a refusal that it can ill afford.
-	linkDepth = 550 * time.Millisecond
+	// A viewer may have one request open with a parent, and enough more to cover linkDepth, and
+	// two round trips, of that parent's share. More would mostly be refused, at two messages
+	// each, and meanwhile keep it from asking a parent that has come free.
+	linkDepth = 150 * time.Millisecond
+	// Until its first picture it asks every eagerRound, and has up to startSlots open with a parent.
+	// It passes over a segment that has less than startLeft to go for a whole base.
+	eagerRound = 15 * time.Millisecond
+	startSlots = 4
+	startLeft  = 250 * time.Millisecond
 	// Each tick that goes without a round of requests adds skippedDepth: the slots
 	// are refilled more seldom, and over a slower uplink.
 	skippedDepth = 3 * tick
@@ -41,6 +48,26 @@ type request struct {
 	sending     time.Duration // how long that takes the parent
 	at, overdue mesh.Time
 	failed      bool // it has been counted against the parent
+	slices      assembly
+}
+
+// progressed gives a parent that has begun to answer the time to finish.
+func (r *request) progressed(now mesh.Time) {
+	left := r.sending * time.Duration(r.size-r.slices.bytes) / time.Duration(r.size)
+	r.overdue = min(max(r.overdue, now+left+grace), r.at+abandonAfter)
+}
+
+// starting reports whether the viewer is hurrying to its first picture.
+func (p *Peer) starting(now mesh.Time) bool {
+	return !p.playout.Started() && p.window.known() && now-p.joined < p.window.format.Delay/2 && p.roomy()
+}
+
+// roundTime returns how long to leave between rounds of requests.
+func (p *Peer) roundTime(now mesh.Time) time.Duration {
+	if n := p.ticksToRound(); n > 1 || !p.starting(now) {
+		return time.Duration(n) * tick
+	}
+	return eagerRound
 }
 
 // fetch is one round of scheduling: it lists what is missing and who has room to
@@ -50,10 +77,11 @@ func (p *Peer) fetch(now mesh.Time) {
 	*r = Round{Wants: r.Wants[:0], Sources: r.Sources, Asks: r.Asks[:0], Rand: p.rng, order: r.order}
 	if p.window.known() && p.clock.Known() {
 		p.reviewRequests(now)
-		r.Now, r.Haste, r.Deference = now, p.haste(), p.deference(now)
-		r.Format, r.Allowance = p.window.format, p.down.allowance(now)
-		playing := r.Format.Rate(max(p.tide.aim, 1))
-		r.Cramped, r.Speed = p.down.cramped(playing), min(max(math.Log2(p.upload()/playing), 0), mostSpeed)
+		r.Now, r.Haste, r.Deference = now, p.room(admission.RoomyCover), p.gate.Deference(now, p.room(admission.RoomyCover), p.playout.Watching())
+		r.Format, r.Allowance = p.window.format, p.down.Allowance(now)
+		playing := r.Format.Rate(max(p.aim, 1))
+		r.Cramped, r.Speed = p.down.Cramped(playing), min(max(math.Log2(p.upload()/playing), 0), mostSpeed)
+		r.Starting = p.starting(now)
 		if r.Allowance > 0 {
 			free, spare := p.listSources(now)
 			p.listWants(now, free, spare)
@@ -70,7 +98,7 @@ func (p *Peer) fetch(now mesh.Time) {
 		if q.missed && now-q.told > q.rtt+tick {
 			p.subscribe(now, q)
 		}
-		if asked&(1<<i) != 0 || q.toldAim != p.tide.aim || now-q.told > keepalive {
+		if asked&(1<<i) != 0 || q.toldAim != p.aim || now-q.told > keepalive {
 			p.sendRequest(now, i)
 		}
 	}
@@ -83,7 +111,7 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 	}
 	// An answer may be waiting in the viewer's own downlink, and asking again
 	// would only lengthen that queue.
-	seen := now - p.down.lag
+	seen := now - p.down.Lag()
 	var silent, stuck uint32
 	for i := len(p.open) - 1; i >= 0; i-- {
 		r := &p.open[i]
@@ -134,9 +162,8 @@ func (p *Peer) endangered(now mesh.Time, ref wire.Ref) bool {
 func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 	r := &p.round
 	r.Sources = append(r.Sources[:0], make([]Source, bits.Len32(p.parents.used))...)
-	depth := time.Duration(float64(linkDepth) * (1 + r.Haste) / 2)
-	depth += time.Duration(p.ticksToRound()-1) * skippedDepth
-	layers, f := max(p.tide.aim, 1), p.window.format
+	depth := linkDepth + time.Duration(p.ticksToRound()-1)*skippedDepth
+	layers, f := max(p.aim, 1), p.window.format
 	block := f.Rate(layers) * f.Segment.Seconds() / float64(p.server.Newest().Upto(layers).Len())
 	for i := range p.parents.each() {
 		q := &p.parents.all[i]
@@ -148,6 +175,9 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 			slots = supply.MaxOpen
 		}
 		slots = min(slots, 1+q.earned) // trust is earned
+		if r.Starting {
+			slots = min(supply.FirstOpen+q.earned, startSlots)
+		}
 		if q.addr == mesh.Origin {
 			slots = supply.MaxOpen // it rations by what it offers
 		}
@@ -161,7 +191,7 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 		if slots > q.open {
 			free |= 1 << i
 		}
-		if slots >= q.open && q.open < supply.MaxOpen && q.proven() {
+		if r.Sources[i].Strict = slots >= min(supply.MaxOpen, supply.FirstOpen+q.earned) || !q.proven(); !r.Sources[i].Strict && slots >= q.open {
 			spare |= 1 << i
 		}
 	}
@@ -170,7 +200,7 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 
 // listWants lists the missing pieces that one of the free parents holds.
 func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
-	r, silent, discredited, swamped := &p.round, p.parents.silent(now), p.parents.discredited(now), p.swamped()
+	r, silent, discredited, swamped := &p.round, p.parents.silent(now), p.parents.discredited(now), p.down.Lag() > downlink.Swamped && p.parents.mostlyLate(downlink.Swamped)
 	for seq := p.window.next; seq != p.window.end(); seq++ {
 		seg := p.window.at(seq)
 		missing := seg.offered &^ seg.asked
@@ -184,6 +214,9 @@ func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
 		} else {
 			w.Left, w.Age = p.clock.PlayTime(slot.Due)-now, p.clock.Age(now, slot.Manifest)
 			missing &= p.wanted(slot, seg, w.Age) &^ slot.Have
+			if r.Starting && w.Left < time.Duration(float64(startLeft)*(1-progress(slot, 0))) {
+				continue
+			}
 			if swamped {
 				missing &= slot.Upto(1)
 			}
@@ -193,6 +226,8 @@ func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
 			w.Free, w.Endangered = w.Holders&free, w.Age > 1-rescueAge && p.endangered(now, w.Ref)
 			if w.Endangered {
 				w.Free = w.Holders & spare
+			} else if slot == nil {
+				w.Free = w.Holders // a manifest does not queue, and takes no slot
 			}
 			if w.Free != 0 && seg.open.Has(piece) {
 				w.Free &^= p.askedOf(w.Ref)
@@ -225,7 +260,7 @@ func (p *Peer) askedOf(ref wire.Ref) (set uint32) {
 // sendRequest sends a parent this round's asks of it, if any.
 func (p *Peer) sendRequest(now mesh.Time, i int) {
 	m, q := &p.request, &p.parents.all[i]
-	*m = wire.Request{Aim: p.tide.aim, Upload: p.upload(), HasReceipt: q.hasReceipt, Receipt: q.receipt, Wants: m.Wants[:0]}
+	*m = wire.Request{Aim: p.aim, Upload: p.upload(), HasReceipt: q.hasReceipt, Receipt: q.receipt, Wants: m.Wants[:0]}
 	for _, a := range p.round.Asks {
 		if a.Source != i {
 			continue
@@ -238,9 +273,14 @@ func (p *Peer) sendRequest(now mesh.Time, i int) {
 		}
 		m.Wants = append(m.Wants, wire.Want{Ref: a.Ref, Priority: a.Priority})
 		p.open = append(p.open, request{Ref: a.Ref, parent: i, size: a.Size, sending: sending, at: now, overdue: now + min(wait, abandonAfter)})
-		p.down.credit -= float64(mesh.Cost(a.Size))
-		q.open++
+		p.down.Reserve(a.Size)
+		if a.Piece != stream.ManifestPiece {
+			q.open++
+		}
 	}
 	q.told, q.toldAim, q.hasReceipt = now, m.Aim, false
+	if c := p.server.Child(q.addr); c != nil {
+		p.server.Ride(now, c)
+	}
 	p.up.Send(now, q.addr, m.Append(p.up.Buffer()))
 }

@@ -44,6 +44,9 @@ const (
 	// helps nobody. There the base comes before any other block, oldest first.
 	pipeStart     = 180
 	pipeAgeWeight = 30
+	// A newcomer finishes its oldest base first, so that one is whole as soon as can be.
+	firstStart     = 120
+	firstAgeWeight = 120
 	// rescueWeight is for an endangered piece.
 	rescueWeight = 40
 	// jitter is added at random, so that neighbours choose differently.
@@ -101,6 +104,8 @@ func (Greedy) Priority(r *Round, w *Want) uint8 {
 	switch {
 	case w.Layer > 0:
 		p += ripe*ageWeight*w.Age - layerWeight*float64(w.Layer)
+	case r.Starting: // nothing is added, or a rare block of a later segment could come first
+		return uint8(firstStart + firstAgeWeight*min(max(w.Age, 0), 1))
 	case r.Cramped || holders == 1 && r.Sources[bits.TrailingZeros32(w.Holders)].Origin:
 		p = pipeStart + pipeAgeWeight*w.Age // one pipe for all layers, so the base goes first
 	default: // the base starts behind and gains faster, as far as the mesh has room
@@ -127,7 +132,7 @@ func soonest(r *Round, w *Want) int {
 		s := &r.Sources[i]
 		transfer := s.RTT + s.Time(w.Size)
 		spared := s.scarce() && !lateBase(w.Layer, w.Age)
-		if s.Slots < 0 || s.Slots == 0 && !w.Endangered || transfer > w.Left || spared && widespread(w) {
+		if !s.Takes(w) || transfer > w.Left || spared && widespread(w) {
 			continue
 		}
 		eta := transfer + s.Wait

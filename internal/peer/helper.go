@@ -22,12 +22,12 @@ const (
 
 // helperQuota returns how many blocks of a segment a queued viewer fetches.
 func (p *Peer) helperQuota(baseBlocks int) int {
-	return int(p.brings()*float64(baseBlocks)/helperCopies + 0.5)
+	return int(p.gate.Brings()*1.11*float64(baseBlocks)/helperCopies + 0.5)
 }
 
 // wanted returns the pieces of a segment that the viewer would like to hold.
 func (p *Peer) wanted(slot *supply.Slot, seg *segment, age float64) stream.Set {
-	if p.tide.aim > 0 {
+	if p.aim > 0 {
 		return slot.Upto(seg.aim)
 	}
 	// A queued viewer takes the rarest base block on offer, one at a time.

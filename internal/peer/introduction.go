@@ -44,7 +44,7 @@ func (p *Peer) visitTracker(now mesh.Time) {
 		State: p.playout.Reason().State(), Layers: p.playout.Layers(), Floor: p.intro.Floor(),
 		Stranded: now-p.joined > strandedAfter && p.parents.heardLately(now) < strandedParents, Parent: p.parents.vouchFor(now, nonce),
 	}
-	if p.tide.supply > 0 {
+	if p.supply() > 0 {
 		m.Room = 1 - 1/p.cover()
 	}
 	p.up.Send(now, to, m.Append(p.up.Buffer()))
@@ -78,7 +78,7 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	p.intro.Seat(from, m.OnPanel, m.Floor)
 	p.choke.timeAnswer(now, sent)
 	if !p.clock.Known() {
-		p.admission.since = sent
+		p.gate.Introduced(sent)
 	}
 	if p.clock.Observe(sent, now, m.Time); p.clock.Answers() == 1 && now-sent > slowAnswer {
 		p.intro.Hurry(now) // the tracker is back, and the time that it gave is vague

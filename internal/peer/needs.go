@@ -65,5 +65,5 @@ func lateBase(layer int, age float64) bool { return layer == 0 && age > lateAge 
 
 // mainstay reports whether much of the supply is one parent's share alone.
 func (p *Peer) mainstay(q *parent) bool {
-	return p.tide.supply > 0 && q.report.Share >= mainstayShare*p.tide.supply
+	return p.supply() > 0 && q.report.Share >= mainstayShare*p.supply()
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"layermesh/internal/peer/admission"
 	"math"
 	"slices"
 	"time"
@@ -13,9 +14,9 @@ import (
 const (
 	// A viewer keeps leastParents, and one more for each supplyPerParent bytes a
 	// second of supply, up to mostParents. One that is queued keeps queuedParents.
-	leastParents    = 7
+	leastParents    = 6
+	mostParents     = 16
 	supplyPerParent = 35_000
-	mostParents     = 17
 	queuedParents   = 4
 	// degreeSlack is how far the ideal number may stray before the viewer follows it.
 	degreeSlack = 0.8
@@ -62,19 +63,19 @@ func (p *Peer) reviewDegree(now mesh.Time) {
 	if p.parents.originVia != 0 && now-p.parents.originLost < trial {
 		return // it may be back soon, and until then no other parent will have anything new
 	}
-	ideal := min(leastParents+min(p.tide.supply, p.window.format.Rate(stream.MaxLayers))/supplyPerParent, mostParents) + p.tide.lot - 0.5
+	ideal := min(leastParents+min(p.supply(), p.window.format.Rate(stream.MaxLayers))/supplyPerParent, mostParents) + p.lot - 0.5
 	// The origin stands in for as many parents as its share is worth, which frees
 	// their links, and so brings its upload into everyone's reading of the supply.
-	if i := p.parents.index(mesh.Origin); i >= 0 && p.tide.supply > 0 {
-		ideal = min(ideal, max(ideal*(1-p.parents.all[i].report.Share/p.tide.supply)+1, leanParents))
+	if i := p.parents.index(mesh.Origin); i >= 0 && p.supply() > 0 {
+		ideal = min(ideal, max(ideal*(1-p.parents.all[i].report.Share/p.supply())+1, leanParents))
 	}
 	if now < p.choke.until+convalescence {
 		ideal = min(ideal, max(1+p.dialsASecond(), leanParents)) // each costs too much to find and to ask
 	}
-	if p.tide.aim == 0 {
+	if p.aim == 0 {
 		ideal = queuedParents
 	}
-	if p.tide.supply > 0 && math.Abs(ideal-float64(p.parents.wanted)) > degreeSlack {
+	if p.supply() > 0 && math.Abs(ideal-float64(p.parents.wanted)) > degreeSlack {
 		p.parents.wanted = int(ideal + 0.5)
 	}
 }
@@ -118,7 +119,7 @@ func (p *Peer) addParent(now mesh.Time, c contact) {
 }
 
 func (p *Peer) subscribe(now mesh.Time, q *parent) {
-	m := wire.Subscribe{Stream: p.tag, Aim: p.tide.aim, Upload: p.upload(), Childless: p.server.Watching() == 0}
+	m := wire.Subscribe{Stream: p.tag, Aim: p.aim, Upload: p.upload(), Childless: p.server.Watching() == 0}
 	if newest := p.server.Newest(); newest != nil {
 		m.Beyond = newest.Seq + 1
 	}
@@ -148,9 +149,6 @@ func (p *Peer) onInvite(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	if m.Decode(f) != nil || m.Stream != p.tag || p.contacts.shuns(now, from) {
 		return wire.ErrMalformed
 	}
-	if !p.related(from) {
-		p.up.Answered(now)
-	}
 	worst := p.mostCrowdedParent()
 	better := worst != nil && m.Share > swapGain*worst.report.Share
 	_, onTrial, helpers := p.parents.kinds()
@@ -160,7 +158,7 @@ func (p *Peer) onInvite(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	}
 	// An inviter can end its trial by claiming to be queued, so keep places back.
 	welcome = welcome && helpers+mostOnTrial+mostParents < maxParents
-	if p.parents.index(from) >= 0 || p.tide.aim > 0 && onTrial < mostOnTrial && welcome && !p.contacts.doubted.has(now, from) {
+	if p.parents.index(from) >= 0 || p.aim > 0 && onTrial < mostOnTrial && welcome && !p.contacts.doubted.has(now, from) {
 		p.addParent(now, contact{addr: from})
 	} else {
 		p.unsubscribe(now, from)
@@ -203,6 +201,11 @@ func (p *Peer) findParents(now mesh.Time) {
 	short := p.parentsShort()
 	if short <= 0 {
 		return
+	}
+	for _, k := range p.server.Children() {
+		if short > p.pending(now, asChild) && k.Aim > 0 && k.Upload > p.supply()/2 && p.aim > 0 {
+			p.reciprocate(now, k.Addr, asChild)
+		}
 	}
 	c := &p.contacts
 	for pending := p.pending(now, asChild); pending < min(short, joinDials) && p.mayDial(now); {
@@ -261,7 +264,7 @@ func (p *Peer) reviewParents(now mesh.Time) {
 			p.forget(addr)
 			p.up.Hangup(addr)
 		case q.addr == mesh.Origin:
-		case q.helper() && p.tide.aim == 0 && (p.parentsShort() < 2 || p.parents.count() > queuedParents):
+		case q.helper() && p.aim == 0 && (p.parentsShort() < 2 || p.parents.count() > queuedParents):
 			// It has little but manifests to offer, which matter only if there is nobody else.
 			p.unsubscribe(now, q.addr)
 		case !q.proven() && q.failures >= silenceCost && q.report.Upload > noExcuse:
@@ -278,7 +281,7 @@ func (p *Peer) reviewParents(now mesh.Time) {
 		}
 	}
 	// A queued viewer's few parents may all underrate the supply, so it keeps changing them.
-	restless := p.tide.aim == 0 && p.parentsShort() == 0 && p.rng.Float64() < upkeep.Seconds()/restlessness.Seconds()
+	restless := p.aim == 0 && p.parentsShort() == 0 && p.rng.Float64() < upkeep.Seconds()/restlessness.Seconds()
 	if worst := p.leastWantedParent(now); (settled > p.parents.wanted || restless) && worst != nil {
 		p.unsubscribe(now, worst.addr)
 	}
@@ -303,7 +306,7 @@ func (p *Peer) reachOut(now mesh.Time) {
 	case len(c.lost) == 0:
 	case p.starved(now):
 		p.dial(now, c.lost[p.rng.IntN(len(c.lost))], asChild)
-	case now-p.tide.upset < reunion:
+	case now-p.upset < reunion:
 		p.dial(now, p.pick(&c.lost), asChild)
 		c.ventures = max(c.ventures, 1)
 	}
@@ -320,6 +323,6 @@ func (p *Peer) failing(now mesh.Time) bool {
 // underfed reports whether the viewer's parents are a poor corner of the mesh. A poor corner
 // underrates the cover too, so that need not look roomy once the viewer has a settled place.
 func (p *Peer) underfed(now mesh.Time) bool {
-	settled := p.tide.aim > 0 && now-p.admission.since > trial
-	return now-p.joined > trial && p.tide.supply > 0 && (settled || p.roomy()) && p.ownSupply(now) < min(p.tide.supply/2, roomyCover*p.window.format.Rate(1))
+	settled := p.aim > 0 && now-p.gate.Since() > trial
+	return now-p.joined > trial && p.supply() > 0 && (settled || p.roomy()) && p.parents.supply(now) < min(p.supply()/2, admission.RoomyCover*p.window.format.Rate(1))
 }

@@ -11,11 +11,12 @@ import (
 	"layermesh/internal/wire"
 )
 
-func TestAChildIsGivenTheNewestManifestThenWhatItAsksFor(t *testing.T) {
+func TestAChildIsGivenTheNewestManifestAndOneToStartWithThenWhatItAsksFor(t *testing.T) {
 	v := watching(t, ann)
 	seg := v.show.Segment(v.live().Seq - 3)
 	v.Say(cat, v.show.Subscribe(0))
-	if pieces := script.Heard[*wire.Piece](v.Scene, cat); len(pieces) != 1 || pieces[0].Piece != stream.ManifestPiece || pieces[0].Seq <= seg.Seq {
+	if pieces := script.Heard[*wire.Piece](v.Scene, cat); len(pieces) != 2 || pieces[0].Piece != stream.ManifestPiece || pieces[0].Seq <= seg.Seq ||
+		pieces[1].Ref != (wire.Ref{Seq: pieces[0].Seq + 2 - uint32(seg.Format.Window())}) {
 		t.Errorf("cat was greeted with %+v", pieces)
 	}
 	if told := v.Advertised(cat, seg.Seq); told != seg.Upto(3) {

@@ -1,7 +1,9 @@
 package peer
 
 import (
+	"cmp"
 	"iter"
+	"layermesh/internal/peer/tide"
 	"math/bits"
 	"slices"
 	"time"
@@ -150,21 +152,36 @@ func (ps *parents) heardLately(now mesh.Time) (n int) {
 	return n
 }
 
-// consensus returns the mean of the middle half of one figure in the proven
-// parents' reports, so that a quarter of them can lie to no effect. If none is
-// proven yet, it trusts those that the viewer chose itself.
-func (ps *parents) consensus(figure func(*wire.Report) float64) (float64, bool) {
+// trusted yields the parents whose reports are listened to: those that have been seen
+// to serve or, if there are none yet, those that the viewer chose itself.
+func (ps *parents) trusted() iter.Seq[int] {
+	var proven, chosen uint32
+	for i := range ps.each() {
+		switch q := &ps.all[i]; {
+		case q.report.Supply == 0 || q.helper():
+		case q.proven():
+			proven |= 1 << i
+		case q.via != 0:
+			chosen |= 1 << i
+		}
+	}
+	return members(cmp.Or(proven, chosen))
+}
+
+// votes appends their opinions of the tide.
+func (ps *parents) votes(votes []tide.Opinion) []tide.Opinion {
+	for i := range ps.trusted() {
+		votes = append(votes, tide.Opinion{Supply: ps.all[i].report.Supply, Yield: ps.all[i].report.Yield})
+	}
+	return votes
+}
+
+// usualShare returns the mean of the middle half of their shares, if there are any.
+func (ps *parents) usualShare() (float64, bool) {
 	var room [maxParents]float64
 	xs := room[:0]
-	for _, onTrust := range []bool{false, true} {
-		for i := range ps.each() {
-			if q := &ps.all[i]; (q.proven() || onTrust && q.via != 0) && q.report.Supply > 0 && !q.helper() {
-				xs = append(xs, figure(&q.report))
-			}
-		}
-		if len(xs) > 0 {
-			break
-		}
+	for i := range ps.trusted() {
+		xs = append(xs, ps.all[i].report.Share)
 	}
 	if len(xs) == 0 {
 		return 0, false
@@ -175,6 +192,40 @@ func (ps *parents) consensus(figure func(*wire.Report) float64) (float64, bool) 
 		sum += x
 	}
 	return sum / float64(len(xs)-2*trim), true
+}
+
+// supply returns the video that the links from them can carry.
+func (ps *parents) supply(now mesh.Time) (supply float64) {
+	usual, _ := ps.usualShare()
+	for i := range ps.each() {
+		switch q := &ps.all[i]; {
+		case q.quiet(now): // probably gone, and waiting to be sure would slow the tide
+		case q.addr == mesh.Origin:
+			supply += q.report.Share
+		case q.helper():
+			supply += min(q.report.Share, usual)
+		case q.proven():
+			supply += min(q.report.Share, believableShare*usual)
+		case q.answered && q.via != 0:
+			supply += usual
+		}
+	}
+	return supply
+}
+
+// impliedSupply returns what a full set of parents like these would give, or 0 if
+// there are none to go by.
+func (ps *parents) impliedSupply() float64 {
+	supply := float64(max(ps.wanted, leastParents)) * ps.median(func(q *parent) float64 {
+		if q.addr == mesh.Origin || q.helper() {
+			return 0
+		}
+		return q.report.Share
+	})
+	if i := ps.index(mesh.Origin); i >= 0 && supply > 0 {
+		supply += ps.all[i].report.Share
+	}
+	return supply
 }
 
 // hearsay returns the median supply in all parents' reports, or 0 if none has one.
@@ -197,4 +248,9 @@ func (ps *parents) median(figure func(*parent) float64) float64 {
 	}
 	slices.Sort(xs)
 	return xs[(len(xs)-1)/2]
+}
+
+// mostlyLate reports whether most parents' last adverts were later than d.
+func (ps *parents) mostlyLate(d time.Duration) bool {
+	return ps.median(func(q *parent) float64 { return max(q.late, time.Millisecond).Seconds() }) > d.Seconds()
 }

@@ -43,6 +43,10 @@
 package peer
 
 import (
+	"layermesh/internal/peer/admission"
+	"layermesh/internal/peer/downlink"
+	"layermesh/internal/peer/quality"
+	"layermesh/internal/peer/tide"
 	"math/rand/v2"
 	"time"
 
@@ -71,6 +75,7 @@ type Config struct {
 	Verifier stream.Verifier // nil for Stream itself
 	Trackers int             // how many the stream's link names
 	Self     mesh.Addr
+	Meter    mesh.Meter
 
 	// Upload and Download are the most to use, or 0 for whatever the peer finds
 	// that the link can carry. A negative Upload shares nothing.
@@ -106,6 +111,7 @@ type Stats struct {
 	Parents, Children int
 	Upload, Download  float64 // as estimated; Download is 0 if no limit has been met
 	Tide, Supply      float64 // what the mesh can play, and send, for each viewer
+	Goodput           float64 // the part of Upload that can be video
 	Played, Skipped   int     // segments
 
 	// Bytes of blocks received: played, received twice or too late, or of layers
@@ -123,7 +129,7 @@ type Peer struct {
 	player Player
 	up     *supply.Uplink
 	server *supply.Server
-	down   downlink
+	down   *downlink.Downlink
 	choke  choke
 
 	joined, nextTick mesh.Time
@@ -131,20 +137,25 @@ type Peer struct {
 	left             bool
 	stats            Stats
 
-	intro      *visit.Schedule
-	clock      clock.Clock
-	timetable  *timetable.Timetable
-	parents    parents
-	dials      []dial
-	dialCredit float64 // handshakes that it can afford
-	contacts   contacts
-	tide       tide
-	window     window
-	open       []request
-	playout    *playout.Playout
-	news       news
-	needs      needs
-	admission  admission
+	intro        *visit.Schedule
+	clock        clock.Clock
+	timetable    *timetable.Timetable
+	parents      parents
+	dials        []dial
+	reciprocated []mesh.Addr // neighbours that have been asked to
+	dialCredit   float64     // handshakes that it can afford
+	contacts     contacts
+	tide         tide.Tide
+	quality      quality.Selector
+	aim          int       // layers; 0 while queued
+	upset        mesh.Time // when the viewer joined, or was last cut off
+	lot          float64
+	nextFetch    mesh.Time
+	window       window
+	open         []request
+	playout      *playout.Playout
+	needs        needs
+	gate         *admission.Gate
 
 	// Scratch space, kept to spare the allocator.
 	round   Round
@@ -161,17 +172,16 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player Player, rng *rand.R
 	if cfg.Scheduler == nil {
 		cfg.Scheduler = Greedy{}
 	}
-	up := supply.NewUplink(now, net, max(cfg.Upload, 0))
+	up := supply.NewUplink(now, net, cfg.Meter, max(cfg.Upload, 0))
 	server := supply.NewServer(up)
-	server.InTurn = cfg.Rules.InTurn
+	server.InTurn, server.AdvertPeriod = cfg.Rules.InTurn, cfg.Rules.AdvertPeriod
 	p := &Peer{
 		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, player: player,
-		up: up, server: server, down: newDownlink(now, cfg.Download),
+		up: up, server: server, down: downlink.New(now, cfg.Download),
 		joined: now, nextTick: now, dialCredit: freeDials,
-		intro:     visit.New(now, cfg.Trackers, rng),
-		parents:   parents{wanted: leastParents},
-		admission: admission{since: now},
-		tide:      newTide(now, rng),
+		intro:   visit.New(now, cfg.Trackers, rng),
+		parents: parents{wanted: leastParents},
+		gate:    admission.New(now, rng), quality: quality.New(rng.Float64()), lot: rng.Float64(), aim: 1, upset: now, nextFetch: now,
 	}
 	p.timetable = timetable.New(&p.clock)
 	p.playout = playout.New(now, &p.clock, p.timetable, buffer{&p.window, server})
@@ -183,11 +193,11 @@ func (p *Peer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if p.left {
 		return
 	}
-	p.down.checkTimer(now, p.nextTick)
-	p.down.arrived(now, f)
+	p.down.CheckTimer(now, p.nextTick)
+	p.down.Arrived(now, f)
 	if from.IsTracker() {
 		p.onIntroduction(now, from, f)
-	} else if p.dispatch(now, from, f) != nil {
+	} else if rider, rest := wire.Dismount(f); rider.Len() > 0 && p.dispatch(now, from, rider) != nil || p.dispatch(now, from, rest) != nil {
 		p.shun(now, from)
 	}
 }
@@ -250,7 +260,7 @@ func (p *Peer) NextWake() mesh.Time {
 	if p.left {
 		return mesh.Never
 	}
-	return min(p.nextTick, p.playout.NextWake(), p.server.NextWake())
+	return min(p.nextTick, p.nextFetch, p.playout.NextWake(), p.server.NextWake())
 }
 
 // Wake implements [mesh.Machine].
@@ -264,11 +274,16 @@ func (p *Peer) Wake(now mesh.Time) {
 	if now >= p.nextTick {
 		p.onTick(now)
 	}
+	if now >= p.nextFetch {
+		p.fetch(now)
+		p.tellNeeds(now)
+		p.nextFetch = now + p.roundTime(now)
+	}
 	p.server.Serve(now)
 }
 
 func (p *Peer) onTick(now mesh.Time) {
-	p.down.checkTimer(now, p.nextTick)
+	p.down.CheckTimer(now, p.nextTick)
 	p.nextTick = now + tick
 	if p.ticks%upkeepTicks == 0 {
 		p.up.Review(now)
@@ -276,14 +291,11 @@ func (p *Peer) onTick(now mesh.Time) {
 		p.reviewNeighbours(now)
 		p.visitTracker(now)
 		p.moveTide(now)
+		p.server.SetReport(p.report())
 		p.play(now)
 	}
 	p.findParents(now)
-	if p.ticks%p.ticksToRound() == 0 {
-		p.fetch(now)
-		p.tellNeeds(now)
-	}
-	p.advertise(now)
+	p.server.Advertise(now)
 	p.ticks++
 }
 
@@ -316,14 +328,22 @@ func (p *Peer) upload() float64 {
 	return p.up.Rate()
 }
 
+func (p *Peer) goodput() float64 {
+	if p.cfg.Upload < 0 {
+		return 0
+	}
+	return p.up.Goodput()
+}
+
 // Stats returns a summary.
 func (p *Peer) Stats() Stats {
 	s := p.stats
 	s.State, s.Reason = p.playout.Reason().State(), p.playout.Reason()
 	s.Layers, s.Played, s.Skipped = p.playout.Layers(), p.playout.Played(), p.playout.Skipped()
-	s.Aim, s.Tide, s.Supply, s.ServedBytes = p.tide.aim, p.tide.level(), p.tide.supply, p.server.Served()
+	s.Aim, s.Tide, s.Supply, s.ServedBytes = p.aim, p.tide.Belief().Level(), p.supply(), p.server.Served()
 	s.Parents, s.Children = p.parents.count(), len(p.server.Children())
+	s.Goodput = p.goodput()
 	s.SentBytes = p.up.Sent()
-	s.Upload, s.Download = p.upload(), p.down.rate
+	s.Upload, s.Download = p.upload(), p.down.Rate()
 	return s
 }

@@ -51,9 +51,9 @@ func (p *Peer) starved(now mesh.Time) bool {
 // place gathers what playout needs to know of the other parts.
 func (p *Peer) place(now mesh.Time) playout.Place {
 	return playout.Place{
-		Aim: p.tide.aim, Since: p.admission.since, EverQueued: p.admission.queued,
-		Roomy: p.window.known() && p.roomy(), Choked: p.choked(now), HeldUp: p.keptWaiting(now), Starved: p.tide.upset,
-		Congested: p.mayBeChoked(now) || p.down.lag > chokeDelay,
+		Aim: p.aim, Since: p.gate.Since(), EverQueued: p.gate.EverQueued(),
+		Roomy: p.window.known() && p.roomy(), Choked: p.choked(now), HeldUp: p.keptWaiting(now), Starved: p.upset,
+		Congested: p.mayBeChoked(now) || p.down.Lag() > chokeDelay,
 	}
 }
 
@@ -82,8 +82,9 @@ func (p *Peer) pass(now mesh.Time, layers int) {
 			}
 		}
 	}
-	if p.playout.Note(now, layers, p.place(now)) {
-		p.stepBack(now)
+	if p.playout.Note(now, layers, p.place(now)) && p.playout.Skipped() > 1 && !p.roomy() && p.gate.Missed(now) {
+		p.aim = 0
+		p.playout.Forgive()
 	}
 	if layers > 0 {
 		p.tell(now, status.Played)

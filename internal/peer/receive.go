@@ -2,7 +2,6 @@ package peer
 
 import (
 	"errors"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -10,6 +9,9 @@ import (
 	"layermesh/internal/stream"
 	"layermesh/internal/wire"
 )
+
+// recency is how much slower than the quickest a later slice may be, and still be the one reported.
+const recency = 5 * time.Millisecond
 
 var errBadBlock = errors.New("block does not match its manifest")
 
@@ -24,7 +26,7 @@ func (p *Peer) onAdvert(now mesh.Time, i int, f mesh.Frame) error {
 	} else if q.late = transit.Since(q.transit); q.late < 0 {
 		q.transit = transit
 	} else {
-		p.down.advertDelayed(q.late)
+		p.down.AdvertDelayed(q.late)
 		p.missManifest(now, i, now-q.late)
 	}
 	q.ready = now + m.Wait
@@ -59,7 +61,9 @@ func (p *Peer) closeRequest(parent int, ref wire.Ref) (request, bool) {
 	}
 	r := p.open[i]
 	p.open = slices.Delete(p.open, i, i+1)
-	p.parents.all[parent].open--
+	if ref.Piece != stream.ManifestPiece {
+		p.parents.all[parent].open--
+	}
 	return r, true
 }
 
@@ -71,7 +75,7 @@ func (p *Peer) onRefusal(now mesh.Time, i int, f mesh.Frame) error {
 	q.ready = now + m.Wait
 	for _, ref := range m.Refs {
 		if r, ok := p.closeRequest(i, ref); ok {
-			p.down.credit += float64(mesh.Cost(r.size))
+			p.down.Release(r.size)
 			p.requestAnswered(now, r)
 			q.failures++
 			if ref.Piece == stream.ManifestPiece && q.addr != mesh.Origin { // which rations them
@@ -88,13 +92,10 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 		return err
 	}
 	q := &p.parents.all[i]
-	r, asked := p.closeRequest(i, m.Ref)
-	if asked {
-		p.requestAnswered(now, r)
-	}
 	late := (wire.StampAt(now) - m.Sent).Since(q.transit)
 	if m.Piece == stream.ManifestPiece {
-		if asked {
+		if r, asked := p.closeRequest(i, m.Ref); asked {
+			p.requestAnswered(now, r)
 			if q.rtt = min(q.rtt, now-r.at); r.heldUp(q, now-late) {
 				p.examine(now, q, r.at)
 			} else {
@@ -104,19 +105,39 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 		return p.onManifest(now, m.Seq, f.Body)
 	}
 
-	if asked && r.at >= q.subscribed {
-		q.earned++
-	}
-	size := int64(len(f.Body))
 	q.ready = now + m.Wait
-	p.down.delayed(late - time.Duration(float64(size)/max(q.report.Upload, 1)*float64(time.Second)))
-	q.hasReceipt, q.receipt = true, wire.Receipt{Sent: m.Sent, Delay: late}
-	slot := p.server.Slot(m.Seq)
+	p.down.Delayed(late - time.Duration(float64(len(f.Body))/max(q.report.Upload, 1)*float64(time.Second)))
+	if !q.hasReceipt || late <= q.receipt.Delay+recency { // the quickest met the least besides the parent's queue
+		q.hasReceipt, q.receipt = true, wire.Receipt{Sent: m.Sent, Delay: late}
+	}
+	slot, block := p.server.Slot(m.Seq), f.Body
+	k := slices.IndexFunc(p.open, func(r request) bool { return r.Ref == m.Ref && r.parent == i })
+	switch {
+	case k >= 0 && len(block) < p.open[k].size:
+		r := &p.open[k]
+		if whole, err := r.slices.add(m.Offset, block, r.size); !whole {
+			r.progressed(now)
+			return err
+		}
+		if slot != nil && !slot.Have.Has(m.Piece) {
+			block = p.cfg.Verifier.Join(slot.Manifest, m.Piece, r.slices.parts)
+		}
+	case slot != nil && len(block) < slot.Len(m.Piece): // a slice of a block that was given up
+		p.stats.DuplicateBytes += int64(len(block))
+		return nil
+	}
+	size := int64(len(block))
+	if r, asked := p.closeRequest(i, m.Ref); asked {
+		p.requestAnswered(now, r)
+		if size = int64(r.size); r.at >= q.subscribed {
+			q.earned++
+		}
+	}
 	if slot == nil || slot.Have.Has(m.Piece) {
 		p.stats.DuplicateBytes += size
 		return nil
 	}
-	if !p.cfg.Verifier.Check(slot.Manifest, m.Piece, f.Body) {
+	if !p.cfg.Verifier.Check(slot.Manifest, m.Piece, block) {
 		return errBadBlock
 	}
 	if q.addr == mesh.Origin {
@@ -124,9 +145,12 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	} else {
 		p.stats.FromPeers += size
 	}
-	slot.Put(m.Piece, f.Body)
-	p.news.gained(bits.OnesCount32(p.window.at(m.Seq).holders[m.Piece]))
+	p.up.Took(len(block))
+	slot.Put(m.Piece, block)
 	q.delivered, q.failures = q.delivered+1, 0
+	if !p.playout.Started() {
+		p.play(now)
+	}
 	return nil
 }
 
@@ -142,8 +166,9 @@ func (p *Peer) onManifest(now mesh.Time, seq uint32, raw []byte) error {
 		return stream.ErrMalformed
 	}
 	if !p.window.known() {
-		p.down.floor = m.Format.Rate(1) / downlinkUse
+		p.down.Open(m.Format)
 		p.openWindow(m)
+		p.nextFetch = now + eagerRound
 	}
 	p.timetable.Saw(now, m)
 	for emptied := p.window.end(); seq >= p.window.end(); {
@@ -155,7 +180,6 @@ func (p *Peer) onManifest(now mesh.Time, seq uint32, raw []byte) error {
 		p.pass(now, 0) // more than a window older than a signed segment, so past due
 	}
 	p.server.Open(m)
-	p.news.gained(bits.OnesCount32(p.window.at(seq).holders[stream.ManifestPiece]))
 	p.window.at(seq).aim = p.aimFor(now, m)
 	p.play(now)
 	return nil

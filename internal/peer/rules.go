@@ -10,7 +10,7 @@ type Rules struct {
 	Layers, Parents func(Stats) int
 	// EvenDegree takes on about as many children as parents, whatever the upload.
 	EvenDegree bool
-	// AdvertPeriod sends adverts by the clock, whatever the news is worth.
+	// AdvertPeriod sends adverts by the clock, whatever they cost.
 	AdvertPeriod time.Duration
 	// InTurn serves requests first come, first served, and lets them queue for
 	// this long. It leaves to the scheduler how many to have open.

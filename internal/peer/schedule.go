@@ -9,6 +9,9 @@ import (
 	"layermesh/internal/wire"
 )
 
+// roundManifests is the most manifests that one source is asked for in a round.
+const roundManifests = 8
+
 // Scheduler decides which missing pieces to ask of which parents.
 type Scheduler interface {
 	// Schedule calls [Round.Ask] for each request to be made.
@@ -25,6 +28,7 @@ type Round struct {
 	Haste     float64  // from 0 in a mesh that barely covers the base, to 1 in one with room
 	Deference float64  // the priority that it gives up to those who were there first
 	Cramped   bool     // its download has little to spare
+	Starting  bool     // it is hurrying to a first picture
 	Now       mesh.Time
 	Format    stream.Format
 	Rand      *rand.Rand
@@ -49,18 +53,29 @@ type Source struct {
 	Addr          mesh.Addr
 	Open          int // requests that it has yet to answer
 	Delivered     int // blocks, ever
-	Slots         int // further requests that it may be sent
+	Slots         int // further requests for blocks that it may be sent
 	RTT           time.Duration
 	Wait          time.Duration // how long a request would queue there
 	Upload, Share float64
 	Origin        bool
 	Mainstay      bool // much of the supply is its share alone
+	Strict        bool // it may not be sent one more than Slots, even for an endangered piece
 	Doubtful      bool // it has yet to deliver, or has been failing to
+
+	manifests int // asked for in this round
 }
 
 // scarce reports whether the source should be spared what others can send. An origin
 // that is the mainstay has few besides its children to feed, and would only be left idle.
 func (s *Source) scarce() bool { return s.Origin && !s.Mainstay }
+
+// Takes reports whether the source can be asked for one more piece.
+func (s *Source) Takes(w *Want) bool {
+	if w.Piece == stream.ManifestPiece {
+		return s.manifests < roundManifests
+	}
+	return s.Slots > 0 || s.Slots == 0 && w.Endangered && !s.Strict
+}
 
 // Time returns how long the source takes to send so many bytes.
 func (s *Source) Time(bytes int) time.Duration {
@@ -74,11 +89,14 @@ type Ask struct {
 	Priority     uint8
 }
 
-// Ask requests a piece of a source, which must hold it and have a slot free. An
-// endangered piece may take one slot more than that.
+// Ask requests a piece of a source, which must hold it, and which [Source.Takes] it.
 func (r *Round) Ask(w *Want, source int, priority uint8) {
 	s := &r.Sources[source]
-	s.Slots--
+	if w.Piece == stream.ManifestPiece {
+		s.manifests++
+	} else {
+		s.Slots--
+	}
 	s.Wait += s.Time(w.Size)
 	r.Allowance -= float64(w.Size)
 	r.Asks = append(r.Asks, Ask{w.Ref, w.Size, source, priority})

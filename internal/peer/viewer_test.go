@@ -18,6 +18,9 @@ import (
 const (
 	ann, bob, cat, dan, eve = script.Ann, script.Bob, script.Cat, script.Dan, script.Eve
 
+	// goodput is the part of an upload that can be video, on the plain wire.
+	goodput = 0.9
+
 	everything = ^stream.Set(0)
 )
 
@@ -30,7 +33,7 @@ type viewer struct {
 	show      *script.Broadcast
 	skew      time.Duration // how far the viewer's clock is ahead of the origin's
 	offAir    mesh.Time     // when the origin stopped, if it has
-	cover     float64       // what parents report as the supply, in base layers
+	cover     float64       // the upload behind what parents report as the supply, in base layers
 	deceived  bool          // it may have been told the wrong time
 	trackers  int
 	comeBack  time.Duration // the wait that they ask for
@@ -128,7 +131,7 @@ func (v *viewer) wipe() { v.Wipe(); v.dialled = 0 }
 
 func (v *viewer) advertise(q *parent) {
 	f, live := v.show.Format, v.live().Seq
-	supply := v.cover * f.Rate(1)
+	supply := v.cover * goodput * f.Rate(1)
 	m := wire.Advert{Sent: wire.StampAt(v.Now - q.late), HasReport: true}
 	m.Report = wire.Report{Upload: 1e6, Share: supply / float64(len(v.parents)), Supply: supply, Yield: 0.8, Aim: len(f.Ladder)}
 	q.report(&m.Report)

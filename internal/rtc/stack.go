@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pion/dtls/v3"
 	"github.com/pion/ice/v4"
 	"github.com/pion/interceptor"
 	"github.com/pion/logging"
@@ -125,6 +126,8 @@ func newAPI(m *mux) *webrtc.API {
 	e.SetPrflxAcceptanceMinWait(0)
 	e.SetRelayAcceptanceMinWait(relayWait)
 	e.SetDTLSInsecureSkipHelloVerify(true) // ICE has already checked the address
+	// ChaCha20 has no nonce in the packet, which saves 8 bytes in each: 1% of all upload.
+	e.SetDTLSCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256)
 	e.SetDTLSRetransmissionInterval(leastRetransmit)
 	e.SetSCTPRTOMin(leastRetransmit)
 	e.SetSCTPRTOMax(mostRetransmit)

@@ -26,7 +26,8 @@ type seeding struct {
 	seeder   *origin.Seeder
 	endpoint *transport.Endpoint
 	limiter  *node.Limiter
-	meter    meter
+	udp      mesh.Meter
+	tcp      int64 // bytes sent
 	loan     loan
 	trackers int // in the link
 	// ladder is lent to the seeder, which must take viewers before the first
@@ -36,17 +37,6 @@ type seeding struct {
 	// These are nil if the trackers are all elsewhere.
 	tracker *tracker.Tracker
 	socket  http.Handler
-}
-
-// meter counts what is sent through a network.
-type meter struct {
-	mesh.Network
-	bytes int64
-}
-
-func (m *meter) Send(to mesh.Addr, f mesh.Frame) {
-	m.bytes += int64(mesh.Cost(f.Len()))
-	m.Network.Send(to, f)
 }
 
 // joinMesh starts the seeder and the tracker on WebRTC.
@@ -66,12 +56,12 @@ func (s *Station) joinMesh() error {
 		site := transport.NewSite(g.loop, s.link)
 		site.Spent = g.spent
 		endpoint := site.Endpoint(stack, transport.Vouched(s.broadcast.Key, mesh.Origin))
-		g.endpoint, g.meter.Network = endpoint, endpoint
-		g.limiter = g.loop.Limit(&g.meter, cfg.upload())
+		g.endpoint, g.udp = endpoint, stack.Sent
+		g.limiter = g.loop.Limit(endpoint, cfg.upload())
 		format := publish.WithLadder(s.desk.format())
 		copy(g.ladder[:], format.Ladder)
 		format.Ladder = g.ladder[:]
-		g.seeder = origin.NewSeeder(now, origin.Config{Stream: id, Key: s.broadcast.Key, Format: format, Upload: cfg.upload()}, g.limiter, rng)
+		g.seeder = origin.NewSeeder(now, origin.Config{Stream: id, Key: s.broadcast.Key, Format: format, Upload: cfg.upload(), Meter: g.udp}, g.limiter, rng)
 		leave = append(leave, endpoint.Close)
 		if cfg.OwnTracker {
 			board := site.Switchboard(0)
@@ -94,7 +84,7 @@ func (s *Station) joinMesh() error {
 
 // spent charges the origin for upload that did not come from the seeder.
 func (g *seeding) spent(now mesh.Time, bytes int) {
-	g.meter.bytes += int64(bytes)
+	g.tcp += int64(bytes)
 	bytes = g.loan.collect(now, bytes)
 	g.seeder.Spent(now, bytes)
 	g.limiter.Spent(now, bytes)
@@ -119,7 +109,7 @@ func (g *seeding) witnessed() (m *stream.Manifest) {
 // measure fills in the mesh's part of a snapshot.
 func (g *seeding) measure(s *dashboard.Snapshot) {
 	g.loop.Do(func(now mesh.Time) {
-		s.At, s.Children, s.SentBytes = now, g.seeder.Stats().Children, g.meter.bytes
+		s.At, s.Children, s.SentBytes = now, g.seeder.Stats().Children, g.udp()+g.tcp
 		if g.tracker != nil {
 			s.Census = g.tracker.Census(now)
 			g.tellReplicas()
@@ -131,7 +121,7 @@ func (g *seeding) measure(s *dashboard.Snapshot) {
 func (g *seeding) tellReplicas() {
 	panel := g.tracker.Panel()
 	for i := 1; i < g.trackers; i++ {
-		g.meter.Send(mesh.Tracker(i), mesh.Frame{Head: panel.Append(nil)})
+		g.endpoint.Send(mesh.Tracker(i), mesh.Frame{Head: panel.Append(nil)})
 	}
 }
 

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"layermesh/internal/lab/script"
-	"layermesh/internal/mesh"
 	"layermesh/internal/stream"
+	"layermesh/internal/wire"
 )
 
 var (
@@ -92,18 +92,20 @@ func TestEveryLengthOfLadderComesBackWhole(t *testing.T) {
 }
 
 func TestLayersMayBeEmptyTinyOrFarFromTheirRate(t *testing.T) {
-	const packet = mesh.PacketPayload - stream.BlockHeader
-	for _, sizes := range [][]int{{0, 0, 0}, {0, 50_000, 0}, {1, 1, 1}, {packet - 1, packet, packet + 1}, {3_000_000, 1, 0}} {
+	block := len(roundTrip(t, format(400), noise(50_000)).Pieces[1])
+	for _, sizes := range [][]int{{0, 0, 0}, {0, 50_000, 0}, {1, 1, 1}, {block - 1, block, block + 1}, {3_000_000, 1, 0}} {
 		roundTrip(t, format(400, 500, 700), noise(sizes...))
 	}
 }
 
-func TestBlocksFillWholePackets(t *testing.T) {
+func TestBlocksFillAnEvenNumberOfPacketsButForHeadersAndAnAdvert(t *testing.T) {
 	seg := roundTrip(t, format(400, 1400), noise(50_000, 175_000))
 	for j := range 2 {
 		blocks := seg.Layer(j)
 		for _, block := range blocks[:len(blocks)-1] {
-			if (stream.BlockHeader+len(block))%mesh.PacketPayload != 0 {
+			const pair, advert = 2 * stream.PacketLen, 40
+			pairs := len(block)/pair + 1
+			if room := pairs*pair - len(block); room < pairs*wire.PieceHeader+advert || room > pairs*2*wire.PieceHeader+advert {
 				t.Errorf("layer %d has a block of %d bytes", j, len(block))
 			}
 		}

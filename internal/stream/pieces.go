@@ -4,8 +4,6 @@ import (
 	"iter"
 	"math/bits"
 	"time"
-
-	"layermesh/internal/mesh"
 )
 
 // A segment travels as at most MaxPieces pieces, so that what a node holds of
@@ -38,9 +36,14 @@ func (s Set) All() iter.Seq[int] {
 	}
 }
 
-// BlockHeader is the length of the message header that a block travels under.
-// Blocks are cut so that header and block together fill whole packets.
-const BlockHeader = 9
+// PacketLen is the most of a message that WebRTC fits in a packet. Blocks are cut to fill
+// an even number, since every second one is acknowledged, but for room to travel in slices:
+// sliceRoom in each packet for their headers, and riderRoom for the adverts that ride with them.
+const (
+	PacketLen = 1156
+	sliceRoom = 9
+	riderRoom = 40
+)
 
 // A block is forwarded only once it is whole, so short ones spread faster; but
 // each costs a request, so long ones are cheaper. A layer is hardest to spread
@@ -59,10 +62,10 @@ func cut(f Format, sizes []int) []int {
 		pieces := 1
 		for j, size := range sizes {
 			uplink := (f.Rate(j) + f.Rate(j+1)) / 2
-			longest := min(max(uplink*blockTime.Seconds()/mesh.PacketPayload, leastPackets), mostPackets)
+			longest := min(max(uplink*blockTime.Seconds()/PacketLen, leastPackets), mostPackets)
 			// Even out the blocks, rather than leave a runt at the end.
-			blocks := max(1, ceilDiv(size, blockLen(min(int(longest*stretch), MaxBlockLen/mesh.PacketPayload))))
-			packets[j] = ceilDiv(ceilDiv(size, blocks)+BlockHeader, mesh.PacketPayload)
+			blocks := max(1, ceilDiv(size, blockLen(min(int(longest*stretch), MaxBlockLen/PacketLen)&^1)))
+			packets[j] = 2 * ceilDiv(ceilDiv(size, blocks)+riderRoom, 2*(PacketLen-sliceRoom))
 			pieces += ceilDiv(size, blockLen(packets[j]))
 		}
 		if pieces <= MaxPieces {
@@ -71,6 +74,6 @@ func cut(f Format, sizes []int) []int {
 	}
 }
 
-func blockLen(packets int) int { return packets*mesh.PacketPayload - BlockHeader }
+func blockLen(packets int) int { return packets*(PacketLen-sliceRoom) - riderRoom }
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -105,4 +106,9 @@ type Verifier interface {
 	Open(raw []byte) (*Manifest, error)
 	// Check reports whether data is the given block of m's segment.
 	Check(m *Manifest, piece int, data []byte) bool
+	// Join returns the slices of what may be that block as one, to be checked.
+	Join(m *Manifest, piece int, parts [][]byte) []byte
 }
+
+// Join implements [Verifier].
+func (Identity) Join(_ *Manifest, _ int, parts [][]byte) []byte { return slices.Concat(parts...) }

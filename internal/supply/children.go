@@ -41,11 +41,13 @@ type Child struct {
 	Doubt float64
 
 	heard, reported mesh.Time
-	fasting         mesh.Time // until when it is a Glutton
-	open, served    int       // requests
-	appetite        float64   // bytes asked for, fading
-	stale           bool      // it needs to be told of everything again
-	unreceipted     bool      // it was sent a block since its last receipt
+	fasting         mesh.Time      // until when it is a Glutton
+	open, served    int            // requests
+	appetite        float64        // bytes asked for, fading
+	told            []wire.Holding // a ring of what it has been told of
+	toldAt          mesh.Time
+	toldGains       int  // how many pieces the shelf had ever gained by then
+	unreceipted     bool // it was sent a block since its last receipt
 }
 
 // Offer is what a child may ask for of one segment. It may have each block a
@@ -65,7 +67,7 @@ func (s *Server) entitled(now mesh.Time, c *Child, slot *Slot, piece int) bool {
 	case c.Offered == nil:
 		return true
 	case piece == stream.ManifestPiece:
-		return slot.Copies(piece) < manifestCopies || s.up.free < now+manifestBacklog+s.up.time(slot.Len(1))
+		return slot.Copies(piece) < manifestCopies || s.up.Next() < now+manifestBacklog+s.time(slot.Len(1))
 	}
 	ref := wire.Ref{Seq: slot.Seq, Piece: piece}
 	o := c.Offer(ref.Seq)
@@ -90,7 +92,9 @@ func (s *Server) Watching() int { return s.watching }
 func (c *Child) fast(until mesh.Time) { c.Glutton, c.fasting = true, max(c.fasting, until) }
 
 func (c *Child) setAim(aim int) {
-	c.stale = c.stale || aim > max(c.Aim, 1)
+	if aim > max(c.Aim, 1) {
+		c.toldGains = 0
+	}
 	c.Aim = aim
 }
 
@@ -144,11 +148,23 @@ func (s *Server) Adopt(now mesh.Time, addr mesh.Addr, m wire.Subscribe) *Child {
 	}
 	c.setAim(m.Aim)
 	s.recount()
-	c.Upload, c.heard, c.reported, c.stale = m.Upload, now, now-Heartbeat, true
-	if newest := s.Newest(); newest != nil && newest.Seq >= m.Beyond && s.charge(now, addr, s.manifestPrice()) == nil {
-		s.up.SendPiece(now, addr, wire.Piece{Ref: wire.Ref{Seq: newest.Seq}}, newest.Raw)
+	c.Upload, c.heard, c.reported, c.told, c.toldGains = m.Upload, now, now-Heartbeat, nil, 0
+	newest := s.Newest()
+	if newest == nil || newest.Seq < m.Beyond {
+		return c
+	}
+	if s.volunteer(now, addr, newest); m.Beyond == 0 { // and the one that it may play first
+		if slot := s.Slot(newest.Seq + 2 - uint32(newest.Format.Window())); slot != nil && slot.Manifest != newest {
+			s.volunteer(now, addr, slot.Manifest)
+		}
 	}
 	return c
+}
+
+func (s *Server) volunteer(now mesh.Time, to mesh.Addr, m *stream.Manifest) {
+	if s.charge(now, to, s.manifestPrice()) == nil {
+		s.up.SendPiece(now, to, wire.Piece{Ref: wire.Ref{Seq: m.Seq}}, m.Raw)
+	}
 }
 
 // Forget removes a child and its requests, and reports whether there was one.
@@ -161,7 +177,7 @@ func (s *Server) Forget(addr mesh.Addr) bool {
 		_ = s.charge(s.reviewed, addr, floodPrice) // or it could come back with a clean record
 	}
 	s.cancel(s.children[i])
-	s.up.excuse(addr)
+	s.up.Excuse(addr)
 	s.addrs, s.children = slices.Delete(s.addrs, i, i+1), slices.Delete(s.children, i, i+1)
 	s.recount()
 	return true

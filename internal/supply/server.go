@@ -23,8 +23,9 @@ const (
 	// patienceBlocks stretches that on a slow uplink, which would otherwise
 	// refuse the very request that it is about to need.
 	patienceBlocks = 1.5
-	// MaxOpen is how many requests a child may have queued.
-	MaxOpen = 16
+	// A child may have FirstOpen requests queued, and one more for each that is served, up to MaxOpen.
+	FirstOpen = 2
+	MaxOpen   = 16
 	// copyPenalty is the priority that a piece loses with each copy sent, so that
 	// children get different pieces and have something to give each other. It
 	// stops at mostCopies.
@@ -49,6 +50,8 @@ type Server struct {
 	// InTurn, if set, is a patience with which to serve first come, first served,
 	// and judge no child. It is for comparison with plainer designs.
 	InTurn time.Duration
+	// AdvertPeriod, likewise, sends every child its news this often, whatever the cost.
+	AdvertPeriod time.Duration
 
 	up       *Uplink
 	addrs    []mesh.Addr // of children, apart for a quick search
@@ -56,9 +59,16 @@ type Server struct {
 	watching int
 	reviewed mesh.Time
 	queue    []request
-	queued   int // bytes
+	sending  request // its child is nil between blocks
+	queued   int     // bytes yet to send, of both
 	served   int64
 	tabs     []tab
+
+	asks, ages [2]float64 // the fading sums behind Lateness
+	report     wire.Report
+	turn       int     // of the children, to be sent an advert
+	credit     float64 // adverts that may be sent
+	advertised mesh.Time
 
 	request wire.Request
 	advert  wire.Advert
@@ -67,11 +77,11 @@ type Server struct {
 
 type request struct {
 	wire.Ref
-	priority int
-	child    *Child
-	slot     *Slot
-	size     int
-	expiry   mesh.Time
+	priority   int
+	child      *Child
+	slot       *Slot
+	size, sent int
+	expiry     mesh.Time
 }
 
 // NewServer returns a server with nothing to serve, and nobody to serve it to.
@@ -87,7 +97,12 @@ func (s *Server) Patience() time.Duration {
 
 // Wait returns how long a request would queue if nothing passed it.
 func (s *Server) Wait(now mesh.Time) time.Duration {
-	return max(s.up.free-now, 0) + s.up.time(s.queued)
+	return max(s.up.Next()-now, 0) + s.time(s.queued)
+}
+
+// time returns how long so many bytes of blocks take to send.
+func (s *Server) time(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / s.up.Goodput() * float64(time.Second))
 }
 
 // Request takes a request from a child. Manifests are sent at once: they are
@@ -101,7 +116,7 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 	c.setAim(m.Aim)
 	if m.HasReceipt && c.unreceipted {
 		c.unreceipted = false
-		s.up.receipt(now, m.Receipt)
+		s.up.Receipt(now, m.Receipt)
 	}
 
 	s.refusal.Refs = s.refusal.Refs[:0]
@@ -112,7 +127,7 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 		}
 		// A viewer earns each request that it may have open by a delivery. Whoever
 		// takes more is served nothing for as long as it stays.
-		if c.Offered == nil && c.open > c.served+1 {
+		if c.Offered == nil && c.open >= c.served+FirstOpen {
 			c.fast(mesh.Never)
 			s.cancel(c) // or every new victim would be worth two blocks
 		}
@@ -123,15 +138,17 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 			if err := s.charge(now, c.Addr, s.manifestPrice()); err != nil {
 				return err
 			}
-			s.send(now, c, slot, w.Piece)
+			s.count(c, slot, w.Piece)
+			s.Ride(now, c)
+			s.up.SendPiece(now, c.Addr, wire.Piece{Ref: w.Ref, Wait: s.Wait(now)}, slot.Raw)
 		default:
-			size := mesh.Cost(stream.BlockHeader + slot.Len(w.Piece))
+			size := slot.Len(w.Piece)
 			wait := s.Patience()
 			if c.Aim <= 1 && s.InTurn == 0 {
 				wait = time.Duration(basePatience * float64(wait))
 			}
-			wait = max(wait, s.up.time(int(patienceBlocks*float64(size))))
-			r := request{w.Ref, int(w.Priority), c, slot, size, now + wait}
+			wait = max(wait, s.time(int(patienceBlocks*float64(size))))
+			r := request{w.Ref, int(w.Priority), c, slot, size, 0, now + wait}
 			if c.Offered != nil {
 				r.priority = 0 // the offer was the decision
 			}
@@ -165,28 +182,23 @@ func (s *Server) price(c *Child, slot *Slot, w wire.Want) float64 {
 
 // NextWake returns when Serve next has something to do.
 func (s *Server) NextWake() mesh.Time {
-	if len(s.queue) == 0 {
-		return mesh.Never
+	switch {
+	case len(s.queue) > 0:
+		return min(s.up.Next(), s.queue[0].expiry)
+	case s.sending.child != nil:
+		return s.up.Next()
 	}
-	return min(s.up.free-lead/3, s.queue[0].expiry)
+	return mesh.Never
 }
 
-// Serve sends as many blocks as the uplink has room for, then refuses the
+// Serve sends as many slices as the uplink has room for, then refuses the
 // requests that have waited too long.
 func (s *Server) Serve(now mesh.Time) {
-	for len(s.queue) > 0 && s.up.free <= now+lead {
-		best, top := 0, s.queue[0].worth()
-		for i := 1; i < len(s.queue) && s.InTurn == 0; i++ {
-			if w := s.queue[i].worth(); w > top {
-				best, top = i, w
-			}
+	for (s.sending.child != nil || len(s.queue) > 0) && s.up.Ready(now) {
+		if s.sending.child == nil {
+			s.begin()
 		}
-		if r := s.remove(best); r.held() {
-			s.send(now, r.child, r.slot, r.Piece)
-		} else {
-			s.refusal.Refs = append(s.refusal.Refs[:0], r.Ref)
-			s.refuse(now, r.child)
-		}
+		s.sendSlice(now)
 	}
 	for len(s.queue) > 0 && s.queue[0].expiry <= now {
 		r := s.remove(0)
@@ -204,6 +216,9 @@ func (r *request) held() bool { return r.slot.held && r.slot.seq == r.Seq }
 
 // cancel drops a child's queued requests.
 func (s *Server) cancel(c *Child) {
+	if s.sending.child == c {
+		s.finish()
+	}
 	for i := len(s.queue) - 1; i >= 0 && c.open > 0; i-- {
 		if s.queue[i].child == c {
 			s.remove(i)
@@ -219,11 +234,48 @@ func (s *Server) remove(i int) request {
 	return r
 }
 
-func (s *Server) send(now mesh.Time, c *Child, slot *Slot, piece int) {
-	ref, data := wire.Ref{Seq: slot.Seq, Piece: piece}, slot.Pieces[piece]
-	s.up.SendPiece(now, c.Addr, wire.Piece{Ref: ref, Wait: s.Wait(now) + s.up.time(len(data))}, data)
-	s.served += int64(len(data))
-	c.served, c.unreceipted = c.served+1, c.unreceipted || piece != stream.ManifestPiece
+// begin takes the most valuable request from the queue. One block is sent at a time,
+// since none can be passed on until it is whole.
+func (s *Server) begin() {
+	best, top := 0, s.queue[0].worth()
+	for i := 1; i < len(s.queue) && s.InTurn == 0; i++ {
+		if w := s.queue[i].worth(); w > top {
+			best, top = i, w
+		}
+	}
+	r := s.remove(best)
+	if s.sending, s.queued = r, s.queued+r.size; r.held() {
+		s.count(r.child, r.slot, r.Piece)
+	}
+}
+
+func (s *Server) sendSlice(now mesh.Time) {
+	r, c := &s.sending, s.sending.child
+	if !r.held() {
+		s.refusal.Refs = append(s.refusal.Refs[:0], r.Ref)
+		s.finish()
+		s.refuse(now, c)
+		return
+	}
+	if r.size-r.sent <= s.up.SliceLen() { // the last, which the child will answer
+		s.Ride(now, c)
+	}
+	n := s.up.SendPiece(now, c.Addr, wire.Piece{Ref: r.Ref, Offset: r.sent, Wait: s.Wait(now)}, r.slot.Pieces[r.Piece])
+	s.served, s.queued, c.unreceipted = s.served+int64(n), s.queued-n, true
+	if r.sent += n; r.sent == r.size {
+		s.finish()
+	}
+}
+
+// finish is done with the block that is being sent, whether or not it has all gone.
+func (s *Server) finish() {
+	s.queued -= s.sending.size - s.sending.sent
+	s.sending = request{}
+}
+
+// count notes that a piece is going to a child.
+func (s *Server) count(c *Child, slot *Slot, piece int) {
+	c.served++
 	if c.Offered != nil {
 		o := c.Offer(slot.Seq)
 		o.once, o.twice = o.once|stream.Only(piece), o.twice|o.once&stream.Only(piece)
@@ -238,6 +290,7 @@ func (s *Server) send(now mesh.Time, c *Child, slot *Slot, piece int) {
 func (s *Server) refuse(now mesh.Time, c *Child) {
 	if len(s.refusal.Refs) > 0 {
 		s.refusal.Wait = s.Wait(now)
+		s.Ride(now, c)
 		s.up.Send(now, c.Addr, s.refusal.Append(s.up.Buffer()))
 	}
 }

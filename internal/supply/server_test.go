@@ -13,13 +13,13 @@ import (
 )
 
 // busy fills the uplink for a moment, so that requests have to queue.
-func (s *shop) busy(d time.Duration) { s.up.Spend(s.Now, int(s.up.Rate()*d.Seconds())) }
+func (s *shop) busy(d time.Duration) { s.up.Spend(s.Now, int64(s.up.Rate()*d.Seconds())) }
 
 func (s *shop) wantServed(children ...mesh.Addr) {
 	s.T.Helper()
 	var got []mesh.Addr
 	for _, f := range s.Sent {
-		if wire.Bulk(f.Frame) {
+		if wire.Bulk(f.Frame) && f.Message().(*wire.Piece).Offset == 0 {
 			got = append(got, f.To)
 		}
 	}
@@ -150,8 +150,9 @@ func TestAChildHearsOnceOfEachPieceInTheLayersThatItWants(t *testing.T) {
 	s := newShop(t, 100_000, ann)
 	s.Say(ann, &wire.Request{Aim: 1})
 	advertised := func(seq uint32) stream.Set {
+		s.Run(supply.Heartbeat / 4) // no child is sent adverts closer together
 		s.Wipe()
-		s.Advertise(s.Now, wire.Report{})
+		s.Advertise(s.Now)
 		return s.Advertised(ann, seq)
 	}
 	advertised(s.seq)
@@ -169,7 +170,7 @@ func TestAChildHearsOnceOfEachPieceInTheLayersThatItWants(t *testing.T) {
 		t.Errorf("for a heartbeat, ann was sent %v", s.Sent)
 	}
 	s.Say(ann, &wire.Request{Aim: 2})
-	if got := advertised(seg.Seq); got != seg.Upto(2) {
+	if got := advertised(seg.Seq); got != seg.Upto(2)&^seg.Upto(1) {
 		t.Errorf("wanting a layer more, ann was told of %b", got)
 	}
 }

@@ -16,6 +16,7 @@ type Shelf struct {
 	slots  []Slot // a ring, indexed by segment number
 	last   uint32 // the number of newest
 	newest *stream.Manifest
+	gains  int // pieces, ever
 }
 
 // Slot is what a node holds of one segment.
@@ -23,8 +24,8 @@ type Slot struct {
 	held  bool // this and seq spare a lookup the trip to the manifest
 	seq   uint32
 	Have  stream.Set
-	Asked [2]int     // requests for its base and upper blocks, since its owner last cleared the count
-	fresh stream.Set // gained since the last advert
+	Asked [2]int // requests for its base and upper blocks, since its owner last cleared the count
+	gains *int
 	stream.Segment
 	copies [stream.MaxPieces]uint8
 }
@@ -59,7 +60,7 @@ func (s *Shelf) Open(m *stream.Manifest) *Slot {
 	}
 	slot := s.place(m.Seq)
 	clear(slot.Pieces)
-	*slot = Slot{held: true, seq: m.Seq, Segment: stream.Segment{Manifest: m, Pieces: append(slot.Pieces[:0], make([][]byte, m.Pieces())...)}}
+	*slot = Slot{held: true, seq: m.Seq, gains: &s.gains, Segment: stream.Segment{Manifest: m, Pieces: append(slot.Pieces[:0], make([][]byte, m.Pieces())...)}}
 	slot.Put(stream.ManifestPiece, m.Raw)
 	return slot
 }
@@ -87,7 +88,7 @@ func (s *Shelf) All() iter.Seq[*Slot] {
 func (slot *Slot) Put(piece int, data []byte) {
 	slot.Pieces[piece] = data
 	slot.Have |= stream.Only(piece)
-	slot.fresh |= stream.Only(piece)
+	*slot.gains++
 }
 
 // Copies returns how many times a piece has been sent, up to 255.

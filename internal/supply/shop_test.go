@@ -27,7 +27,7 @@ type shop struct {
 func newShop(t testing.TB, limit float64, children ...mesh.Addr) *shop {
 	s := &shop{Scene: script.NewScene(t), show: script.Final()}
 	s.show.Format.Ladder = []int{400, 400, 400}
-	s.up = supply.NewUplink(s.Now, s.Scene, limit)
+	s.up = supply.NewUplink(s.Now, s.Scene, nil, limit)
 	s.Server, s.Machine, s.seq, s.reviewed = supply.NewServer(s.up), till{s}, s.show.First, s.Now
 	s.stock(s.seq)
 	for _, child := range children {

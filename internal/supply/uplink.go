@@ -1,141 +1,170 @@
 package supply
 
 import (
-	"cmp"
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/pacer"
+	"layermesh/internal/stream"
 	"layermesh/internal/wire"
 )
 
 const (
 	// HandshakeBytes is roughly what opening a connection costs each side.
 	HandshakeBytes = 2000
-	// burst is how much idle time the uplink may make up for afterwards.
-	burst = 40 * time.Millisecond
-	// lead is how far ahead of the uplink blocks are committed. Beyond that
-	// they wait in the Server, where a more urgent one can still pass them.
-	lead = 15 * time.Millisecond
+	// A block leaves in slices that take sliceTime, since a home router's buffer holds little more
+	// than a fifth of a second. A slice is an even number of packets, as every second one is
+	// acknowledged, and no more than the mostPackets that Chromium sends without waiting for that.
+	sliceTime   = 40 * time.Millisecond
+	mostPackets = 4
+	// meterLag is the longest that a meter takes to show what has been sent.
+	meterLag = 250 * time.Millisecond
+	// usageMemory is the time over which the use of the uplink is averaged.
+	usageMemory = 3 * time.Second
+	// Of upload that is idle, payloadShare could become video. However much else is being
+	// sent, leastGoodput of the uplink is taken to be left for it.
+	payloadShare = 0.93
+	leastGoodput = 0.25
 )
 
 // Feeble reports whether an upload is at or near the least that is ever estimated. Such
 // a node is not named to others: each handshake would cost it a second of requests.
-func Feeble(upload float64) bool { return upload > 0 && upload < 1.5*leastRate }
+func Feeble(upload float64) bool { return upload > 0 && upload < 1.5*pacer.LeastRate }
 
 // Uplink is the way out of a node. Everything sent passes through it, so that
-// it can tell when there is room for another block.
+// it can tell when there is room for more of a block.
 type Uplink struct {
-	net  mesh.Network
-	head []byte
-	free mesh.Time // when all that was sent will have left
-	sent int64
-	run  int32 // bytes sent since it was last idle
-	gauge
+	*pacer.Pacer
+	net mesh.Network
+
+	meter     mesh.Meter
+	metered   int64 // its last reading
+	unmetered int64 // bytes that have been spent, and that it has yet to show
+
+	reviewed          mesh.Time
+	all, given, taken average // bytes of every kind sent, and of video sent and received
+
+	head, frame []byte
 }
 
-// NewUplink returns an uplink that keeps within limit, if that is not 0.
-func NewUplink(now mesh.Time, net mesh.Network, limit float64) *Uplink {
-	return &Uplink{net: net, free: now, gauge: gauge{limit: limit, rate: cmp.Or(limit, firstGuess), step: firstStep, began: now, heard: now}}
+// average is a count, and how fast it has lately grown.
+type average struct {
+	total, seen int64
+	rate        float64
 }
 
-// SetLimit changes the most that the uplink may use.
-func (u *Uplink) SetLimit(limit float64) {
-	u.limit, u.step = limit, firstStep
-	if limit > 0 {
-		u.rate = min(u.rate, limit)
-	}
+func (a *average) update(span time.Duration) {
+	a.rate += min(span.Seconds()/usageMemory.Seconds(), 1) * (float64(a.total-a.seen)/span.Seconds() - a.rate)
+	a.seen = a.total
 }
 
-// SetFloor sets a rate below which no child's word can bring the estimate.
-func (u *Uplink) SetFloor(floor float64) { u.floor = floor }
-
-// Choked says that even the smallest messages are queueing in the uplink. No
-// block gets through such a link, so no receipt would ever say so. It reports
-// whether that is believed.
-func (u *Uplink) Choked(now mesh.Time) bool {
-	if now-u.receipted < longEpoch {
-		return false // blocks are getting through, and their receipts will tell
+// NewUplink returns an uplink that keeps within limit, if that is not 0. Without
+// a meter, it takes a frame to cost [mesh.Cost] and nothing else to cost anything.
+func NewUplink(now mesh.Time, net mesh.Network, meter mesh.Meter, limit float64) *Uplink {
+	if meter == nil {
+		meter = func() int64 { return 0 }
 	}
-	if now-u.cut > longEpoch { // any sooner, it is the same queue again
-		u.rate = max(u.rate*deepestCut*deepestCut, leastRate)
-		u.step, u.ceiling, u.cut = leastStep, u.rate, now
-	}
-	return true
+	return &Uplink{Pacer: pacer.New(now, limit), net: net, meter: meter, metered: meter(), reviewed: now}
 }
 
 // Review should be called about twice a second on an uplink that is measured.
-func (u *Uplink) Review(now mesh.Time) { u.review(now) }
-
-// Rate returns the uplink's estimated capacity in bytes a second.
-func (u *Uplink) Rate() float64 { return u.rate }
-
-// Measured reports whether Rate is more than a guess.
-func (u *Uplink) Measured() bool { return u.limit > 0 || u.ceiling > 0 || u.rate > firstGuess }
-
-// Sent returns the bytes spent so far, packet headers included.
-func (u *Uplink) Sent() int64 { return u.sent }
-
-// Spend accounts for bytes that leave by the uplink.
-func (u *Uplink) Spend(now mesh.Time, bytes int) {
-	if u.free < now-burst {
-		u.run = 0
+func (u *Uplink) Review(now mesh.Time) {
+	u.readMeter(now)
+	if span := now - u.reviewed; span > 0 {
+		u.reviewed, u.all.total = now, u.Sent()
+		u.all.update(span)
+		u.given.update(span)
+		u.taken.update(span)
 	}
-	u.run = min(u.run, 1<<30) + int32(bytes)
-	u.free = max(u.free, now-burst) + u.time(bytes)
-	u.sent += int64(bytes)
+	u.Pacer.Review(now)
+}
+
+// Goodput returns the bytes a second of video that the uplink can carry: what it
+// has lately carried, and what would have fitted in the rest.
+func (u *Uplink) Goodput() float64 {
+	overhead := max(u.all.rate*payloadShare-u.given.rate, 0)
+	return max(u.Rate()*payloadShare-overhead, u.Rate()*leastGoodput)
+}
+
+// Idle returns the part of the uplink that has lately gone unused.
+func (u *Uplink) Idle() float64 { return max(1-u.all.rate/u.Rate(), 0) }
+
+// Took notes bytes of video that the node has been given.
+func (u *Uplink) Took(bytes int) { u.taken.total += int64(bytes) }
+
+// Surplus returns by how much the video that the node has lately sent exceeds what it has taken.
+func (u *Uplink) Surplus() float64 { return u.given.rate - u.taken.rate }
+
+// Ready reports whether there is room for another slice.
+func (u *Uplink) Ready(now mesh.Time) bool {
+	u.readMeter(now)
+	return u.Next() <= now
+}
+
+// SliceLen returns the longest frame to send at once.
+func (u *Uplink) SliceLen() int {
+	packets := int(u.Rate()*sliceTime.Seconds()/stream.PacketLen) &^ 1
+	return stream.PacketLen * min(max(packets, 2), mostPackets)
 }
 
 // Buffer returns an empty buffer in which to encode a message for Send.
 func (u *Uplink) Buffer() []byte { return u.head[:0] }
 
 // Send sends a message that has no body.
-func (u *Uplink) Send(now mesh.Time, to mesh.Addr, head []byte) {
-	u.head = head
-	u.Spend(now, mesh.Cost(len(head)))
-	u.net.Send(to, mesh.Frame{Head: head})
+func (u *Uplink) Send(now mesh.Time, to mesh.Addr, head []byte) { u.send(now, to, head, nil) }
+
+// Mount is Send, but has the message ride with the next, which must be for the same node.
+func (u *Uplink) Mount(now mesh.Time, to mesh.Addr, head []byte) {
+	if len(head) > wire.MaxRider {
+		u.Send(now, to, head)
+	} else {
+		u.head, u.frame = head, wire.Mount(u.frame[:0], head)
+	}
 }
 
-// SendPiece sends a manifest or a block.
-func (u *Uplink) SendPiece(now mesh.Time, to mesh.Addr, m wire.Piece, data []byte) {
-	m.Sent = wire.StampAt(now)
-	u.head = m.Append(u.Buffer())
-	f := mesh.Frame{Head: u.head, Body: data}
-	cost := mesh.Cost(f.Len())
-	u.Spend(now, cost)
-	if wire.Bulk(f) {
-		u.note(departure{to: to, at: now, total: u.sent, size: int32(cost), run: u.run})
+// SendPiece sends a manifest, or as much of a block from m.Offset on as makes a slice.
+// It returns the bytes of the piece that it sent.
+func (u *Uplink) SendPiece(now mesh.Time, to mesh.Addr, m wire.Piece, data []byte) int {
+	m.Sent, data = wire.StampAt(now), data[m.Offset:]
+	if m.Piece == stream.ManifestPiece {
+		u.send(now, to, m.Append(u.Buffer()), data)
+		return len(data)
 	}
+	if room := u.SliceLen() - len(u.frame) - wire.PieceHeader; len(data) > room+wire.MaxRider { // or it would leave a runt
+		data = data[:room]
+	}
+	before := u.Sent()
+	u.send(now, to, m.Append(u.Buffer()), data)
+	u.given.total += int64(len(data))
+	u.Expect(now, to, u.Sent()-before)
+	return len(data)
+}
+
+// send spends the least that the frame can cost, without waiting for the meter.
+func (u *Uplink) send(now mesh.Time, to mesh.Addr, head, body []byte) {
+	u.head, u.frame = head, append(u.frame, head...)
+	f := mesh.Frame{Head: u.frame, Body: body}
+	u.frame = u.frame[:0]
 	u.net.Send(to, f)
+
+	least := int64(mesh.Cost(f.Len()))
+	u.Spend(now, least)
+	u.unmetered = min(u.unmetered, int64(u.Rate()*meterLag.Seconds())) + least
+	u.readMeter(now)
+}
+
+// readMeter spends the rest: longer headers, acknowledgements, keepalives, handshakes and repairs.
+func (u *Uplink) readMeter(now mesh.Time) {
+	reading := u.meter()
+	if u.unmetered -= reading - u.metered; u.unmetered < 0 {
+		u.Spend(now, -u.unmetered)
+		u.unmetered = 0
+	}
+	u.metered = reading
 }
 
 // Dial opens a connection.
-func (u *Uplink) Dial(now mesh.Time, to, via mesh.Addr) {
-	u.Answered(now)
-	u.net.Dial(to, via)
-}
-
-// Answered accounts for a connection that another node opened.
-func (u *Uplink) Answered(now mesh.Time) { u.Spend(now, HandshakeBytes) }
+func (u *Uplink) Dial(to, via mesh.Addr) { u.net.Dial(to, via) }
 
 // Hangup closes a connection.
 func (u *Uplink) Hangup(to mesh.Addr) { u.net.Hangup(to) }
-
-// receipt learns from a child's word on how long a block took. If the uplink is
-// overfull, nothing more is sent until the queue should have drained. That is a
-// guess by a rate that has just been cut, so each block from the queue revises it.
-func (u *Uplink) receipt(now mesh.Time, r wire.Receipt) {
-	switch block, overfull := u.gauge.receipt(now, r); {
-	case overfull:
-		drained := u.drained(u.mark) - clearDelay
-		if u.floor > 0 {
-			drained = min(drained, now+fullDelay)
-		}
-		u.free = max(u.free, drained)
-	case block.receipted() && block.at <= u.cut:
-		block.delay = max(block.delay, u.time(int(block.size))) // or a liar could hurry it past its limit
-		u.free = min(u.free, u.drained(block))
-	}
-}
-
-// drained returns when all that has been sent since a block will have left.
-func (u *Uplink) drained(d departure) mesh.Time { return d.left() + u.time(int(u.sent-d.total)) }

@@ -118,7 +118,6 @@ func (c *conn) resume(now mesh.Time, via mesh.Addr) {
 
 func (c *conn) sendSignal(now mesh.Time, msg []byte) {
 	c.stay(now)
-	c.e.site.spend(mesh.Cost(len(msg)))
 	send(c.pipe, msg)
 }
 

@@ -41,12 +41,6 @@ func (v *Viewer) Stats() (s peer.Stats) {
 	return s
 }
 
-// Sent returns the [mesh.Cost] of all frames sent so far.
-func (v *Viewer) Sent() (bytes int64) {
-	v.loop.Do(func(mesh.Time) { bytes = v.limiter.Sent() })
-	return bytes
-}
-
 // Hindrance says what, if anything, is keeping the viewer from the mesh.
 func (v *Viewer) Hindrance() (h transport.Hindrance) {
 	v.loop.Do(func(mesh.Time) { h = v.endpoint.Hindrance() })

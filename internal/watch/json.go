@@ -35,7 +35,7 @@ type StatusLine struct {
 	Parents      int    `json:"parents"`
 	Children     int    `json:"children"`
 	UploadKbps   int    `json:"upload_kbps"`   // what the uplink is thought to carry
-	OverheadKbps int    `json:"overhead_kbps"` // the part of that which WebRTC takes
+	OverheadKbps int    `json:"overhead_kbps"` // the part of that which is not video
 	DownloadKbps int    `json:"download_kbps"` // as estimated; 0 if no limit has been met
 	Played       int    `json:"played"`
 	Skipped      int    `json:"skipped"`
@@ -67,7 +67,7 @@ func (j jsonLines) Play(at mesh.Time, p peer.Play) error {
 func (j jsonLines) Status(at mesh.Time, s Status) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
 		State: s.State.String(), Reason: s.Reason.String(), Hindrance: s.Hindrance.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
-		UploadKbps: int((s.Upload + s.Overhead) / mesh.Kbps), OverheadKbps: int(s.Overhead / mesh.Kbps),
+		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),
 		DownloadKbps: int(s.Download / mesh.Kbps),
 		Played:       s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, Served: s.ServedBytes,
 	}})

@@ -50,9 +50,6 @@ type Output interface {
 type Status struct {
 	peer.Stats
 	Hindrance transport.Hindrance
-	// Overhead is the upload, in bytes a second, that WebRTC is adding. With
-	// Stats.Upload it makes up what the uplink is thought to carry.
-	Overhead float64
 }
 
 // Run watches until the context ends or an output fails.
@@ -65,16 +62,15 @@ func Run(ctx context.Context, cfg Config) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	p := &player{events: make(chan event, mostEvents), stop: stop}
+	cfg.Peer.Meter = stack.Sent
 	v := viewer.Join(stack, cfg.Link, cfg.Peer, p)
 	context.AfterFunc(ctx, v.Leave) // even if an output is stuck
 	defer v.Leave()
 
 	ticker := time.NewTicker(statusEvery)
 	defer ticker.Stop()
-	var extra overhead
 	for e := (event{at: node.Now()}); ; {
-		extra.update(node.Now(), stack.Sent(), v.Sent())
-		if err := e.tell(cfg.Outputs, Status{v.Stats(), v.Hindrance(), max(extra.rate, 0)}); err != nil {
+		if err := e.tell(cfg.Outputs, Status{v.Stats(), v.Hindrance()}); err != nil {
 			return err
 		}
 		select {

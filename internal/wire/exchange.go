@@ -29,17 +29,21 @@ func (ref Ref) append(b []byte) []byte {
 
 func (r *reader) ref() Ref { return Ref{r.seq(), r.upto(stream.MaxPieces - 1)} }
 
-// Piece carries a manifest or a block, in the frame's Body.
+// PieceHeader is the length of a Piece before its Body.
+const PieceHeader = 12
+
+// Piece carries a manifest, a block or a slice of a block, in the frame's Body.
 type Piece struct {
 	Ref
-	Sent Stamp         // when it was handed to the uplink
-	Wait time.Duration // how long a request arriving now would queue
+	Offset int           // of a slice, in its block
+	Sent   Stamp         // when it was handed to the uplink
+	Wait   time.Duration // how long a request arriving now would queue
 }
 
-// Append adds the piece's header, [stream.BlockHeader] bytes long.
+// Append adds the piece's header.
 func (m *Piece) Append(b []byte) []byte {
 	b = be.AppendUint32(append(b, byte(KindPiece), byte(m.Piece)), m.Seq)
-	return append(be.AppendUint16(b, uint16(m.Sent)), waitByte(m.Wait))
+	return be.AppendUint32(be.AppendUint16(b, uint16(m.Sent)), uint32(waitByte(m.Wait))<<24|uint32(m.Offset))
 }
 
 // Decode reads the header.
@@ -47,7 +51,8 @@ func (m *Piece) Decode(f mesh.Frame) error {
 	r := read(f, KindPiece)
 	m.Piece = r.upto(stream.MaxPieces - 1)
 	m.Seq, m.Sent, m.Wait = r.u32(), Stamp(r.u16()), waitOf(r.u8())
-	r.require(len(f.Body) > 0)
+	m.Offset = int(r.u8())<<16 | int(r.u16())
+	r.require(len(f.Body) > 0 && (m.Offset == 0 || m.Piece != stream.ManifestPiece))
 	return r.end()
 }
 

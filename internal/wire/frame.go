@@ -10,10 +10,10 @@ import (
 
 // Version is the protocol's version. It is named in the first message of every
 // exchange.
-const Version = 3
+const Version = 4
 
 // MaxFrame is the length of the longest valid frame.
-const MaxFrame = stream.BlockHeader + stream.MaxBlockLen
+const MaxFrame = riderHeader + MaxRider + PieceHeader + stream.MaxBlockLen
 
 // Kind is a frame's first byte.
 type Kind uint8
@@ -35,6 +35,7 @@ const (
 	KindNotice                       // down: the origin says that its feed has paused
 	KindNeeds                        // up, to the origin: I cannot get these elsewhere
 	KindPanel                        // from the origin to a tracker: who is to report to the census
+	KindRider                        // another message, which shares the frame with the one that follows
 )
 
 // KindOf returns a frame's kind, or 0 if it is empty.
@@ -45,17 +46,40 @@ func KindOf(f mesh.Frame) Kind {
 	return Kind(f.Head[0])
 }
 
+// A small message costs far more in headers and acknowledgements than in bytes, so one
+// of up to MaxRider bytes may ride in front of another that is going the same way.
+const (
+	MaxRider    = 255
+	riderHeader = 2
+)
+
+// Mount adds a rider to a buffer, to which the message that carries it is then appended.
+func Mount(b, rider []byte) []byte {
+	return append(append(b, byte(KindRider), byte(len(rider))), rider...)
+}
+
+// Dismount returns a frame's rider, which is empty if it has none, and the rest of the
+// frame. A frame that has no rest is returned whole, and its kind is then malformed.
+func Dismount(f mesh.Frame) (rider, rest mesh.Frame) {
+	if KindOf(f) != KindRider || len(f.Head) <= riderHeader || len(f.Head) <= riderHeader+int(f.Head[1]) {
+		return mesh.Frame{}, f
+	}
+	end := riderHeader + int(f.Head[1])
+	return mesh.Frame{Head: f.Head[riderHeader:end]}, mesh.Frame{Head: f.Head[end:], Body: f.Body}
+}
+
 // Split makes a frame of bytes read from a transport. The frame's Body aliases
 // b, so if it has one, b must not be reused.
 func Split(b []byte) mesh.Frame {
-	if len(b) > stream.BlockHeader && Kind(b[0]) == KindPiece {
-		return mesh.Frame{Head: b[:stream.BlockHeader], Body: b[stream.BlockHeader:]}
+	if _, rest := Dismount(mesh.Frame{Head: b}); KindOf(rest) == KindPiece && rest.Len() > PieceHeader {
+		head := len(b) - rest.Len() + PieceHeader
+		return mesh.Frame{Head: b[:head], Body: b[head:]}
 	}
 	return mesh.Frame{Head: b}
 }
 
-// Bulk reports whether a frame carries a block. Other frames, manifests among
+// Bulk reports whether a frame carries some of a block. Other frames, manifests among
 // them, are small and urgent, and should be sent ahead of it.
 func Bulk(f mesh.Frame) bool {
-	return len(f.Body) > 0 && len(f.Head) == stream.BlockHeader && f.Head[1] != stream.ManifestPiece
+	return len(f.Body) > 0 && len(f.Head) >= PieceHeader && f.Head[len(f.Head)-PieceHeader+1] != stream.ManifestPiece
 }

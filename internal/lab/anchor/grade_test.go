@@ -35,9 +35,7 @@ func (g *grader) Schedule(r *peer.Round) {
 	peer.Greedy{}.Schedule(r)
 	got, blocks := 0.0, 0
 	for _, a := range r.Asks {
-		if a.Piece == stream.ManifestPiece {
-			exact.Sources[a.Source].Slots--
-		} else {
+		if a.Piece != stream.ManifestPiece {
 			got, blocks = got+worth[a.Ref], blocks+1
 		}
 	}

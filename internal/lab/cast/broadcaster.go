@@ -62,7 +62,6 @@ type Broadcaster struct {
 	outages   []scenario.Span // that have yet to end
 	cue       mesh.Time
 	earlier   int64 // bytes sent by earlier processes
-	spent     int64 // bytes that the seeder has been told of
 }
 
 // NewBroadcaster returns a broadcaster that starts at its first Wake.
@@ -81,7 +80,6 @@ func (s *Stage) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaste
 // Arrive implements [Node].
 func (b *Broadcaster) Arrive(now mesh.Time, p *link.Packet) {
 	b.link.Arrive(now, p)
-	b.reportSpent(now)
 }
 
 // Wake implements [Node].
@@ -90,7 +88,6 @@ func (b *Broadcaster) Wake(now mesh.Time) {
 		b.follow(now)
 	}
 	b.link.Wake(now)
-	b.reportSpent(now)
 }
 
 // NextWake implements [Node].
@@ -98,18 +95,6 @@ func (b *Broadcaster) NextWake() mesh.Time { return min(b.cue, b.link.NextWake()
 
 // Usage returns what the broadcaster's link has been charged for.
 func (b *Broadcaster) Usage() link.Usage { return b.link.Usage(b.link.Now()) }
-
-// reportSpent tells the seeder of upload that others took, as a real origin does.
-func (b *Broadcaster) reportSpent(now mesh.Time) {
-	if b.Seeder == nil {
-		return
-	}
-	use := b.link.Usage(now)
-	if spent := use.Bytes[link.Introductions] + use.Bytes[link.Handshakes]; spent > b.spent {
-		b.link.Do(now, func(clock mesh.Time) { b.Seeder.Spent(clock, int(spent-b.spent)) })
-		b.spent = spent
-	}
-}
 
 // follow crashes, restarts and publishes, as the time requires.
 func (b *Broadcaster) follow(now mesh.Time) {
@@ -162,7 +147,7 @@ func (b *Broadcaster) start(now mesh.Time) (err error) {
 		return err
 	}
 	upload := s.Plan.OriginUpload()
-	b.Seeder = origin.NewSeeder(clock, origin.Config{Stream: s.Stream, Key: s.Key, Format: b.encoder.format, Upload: upload}, b.link, b.rng)
+	b.Seeder = origin.NewSeeder(clock, origin.Config{Stream: s.Stream, Key: s.Key, Format: b.encoder.format, Upload: upload, Meter: b.link.Sent}, b.link, b.rng)
 	b.Tracker = tracker.New(clock, tracker.Config{Stream: s.Stream, Upload: upload}, b.link.TrackerNetwork(), b.rng)
 	b.link.Attach(now, b.Seeder, b.Tracker)
 	saved, damage := b.publisher.Saved(clock)

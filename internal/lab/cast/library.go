@@ -16,8 +16,9 @@ import (
 // even equal ones, are really verified. It is a [stream.Verifier].
 type library struct {
 	id     stream.Identity
-	shelf  []atomic.Pointer[volume] // the latest segments, by number
-	byData sync.Map                 // from the first byte of a signed manifest to its volume
+	shelf  []atomic.Pointer[volume]                   // the latest segments, by number
+	joined [][stream.MaxPieces]atomic.Pointer[[]byte] // the same, where none is announced
+	byData sync.Map                                   // from the first byte of a signed manifest to its volume
 }
 
 // volume is a segment that has passed real verification.
@@ -27,7 +28,8 @@ type volume struct {
 }
 
 func newLibrary(id stream.Identity, f stream.Format) *library {
-	return &library{id: id, shelf: make([]atomic.Pointer[volume], 2*f.Window()+2)}
+	n := 2*f.Window() + 2
+	return &library{id: id, shelf: make([]atomic.Pointer[volume], n), joined: make([][stream.MaxPieces]atomic.Pointer[[]byte], n)}
 }
 
 // add verifies a segment, and returns the copy of it to announce: after a
@@ -79,6 +81,31 @@ func (l *library) Check(m *stream.Manifest, piece int, data []byte) bool {
 	v := l.find(m)
 	known := v != nil && piece > stream.ManifestPiece && piece < len(v.Pieces) && same(v.Pieces[piece], data)
 	return known || l.id.Check(m, piece, data)
+}
+
+// Join implements [stream.Verifier]. Slices that are equal, every byte, to a block that
+// was announced or joined before share its memory.
+func (l *library) Join(m *stream.Manifest, piece int, parts [][]byte) []byte {
+	if v := l.find(m); v != nil && makeUp(parts, v.Pieces[piece]) {
+		return v.Pieces[piece]
+	}
+	place := &l.joined[int(m.Seq)%len(l.joined)][piece]
+	if last := place.Load(); last != nil && makeUp(parts, *last) {
+		return *last
+	}
+	block := l.id.Join(m, piece, parts)
+	place.Store(&block)
+	return block
+}
+
+func makeUp(parts [][]byte, block []byte) bool {
+	for _, part := range parts {
+		if len(part) > len(block) || !same(part, block[:len(part)]) && !bytes.Equal(part, block[:len(part)]) {
+			return false
+		}
+		block = block[len(part):]
+	}
+	return len(block) == 0
 }
 
 // checksum returns the CRC-32C of a segment's lowest layers, joined.

@@ -112,6 +112,13 @@ func (g *glutton) Closed(now mesh.Time, to mesh.Addr) {
 }
 
 func (g *glutton) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+	rider, rest := wire.Dismount(f)
+	g.overhear(now, from, rider)
+	g.overhear(now, from, rest)
+	g.Peer.Receive(now, from, f)
+}
+
+func (g *glutton) overhear(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	switch v := g.victim(from); wire.KindOf(f) {
 	case wire.KindAdvert:
 		if v == nil { // one of the peer's own parents
@@ -143,7 +150,6 @@ func (g *glutton) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 			g.leads = append(g.leads, m.Contacts...)
 		}
 	}
-	g.Peer.Receive(now, from, f)
 }
 
 func (v *victim) offer(h wire.Holding) {

@@ -37,7 +37,8 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player peer.Player, rng *r
 		p := peer.New(now, cfg.Peer, net, player, rng)
 		return p, p
 	}
-	h := &host{Network: net, rng: rng, verifier: cmp.Or[stream.Verifier](cfg.Peer.Verifier, cfg.Peer.Stream)}
+	out := &bundler{Network: net}
+	h := &host{Network: out, rng: rng, verifier: cmp.Or[stream.Verifier](cfg.Peer.Verifier, cfg.Peer.Stream)}
 	var a adversary
 	switch cfg.Behaviour {
 	case scenario.Freeride:
@@ -61,7 +62,7 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player peer.Player, rng *r
 		panic("hostile: unknown behaviour " + cfg.Behaviour)
 	}
 	cfg.Peer.Verifier = h
-	h.Peer = peer.New(now, cfg.Peer, a, player, rng)
+	h.Peer = peer.New(now, cfg.Peer, unbundler{a, out}, player, rng)
 	return a, h.Peer
 }
 
@@ -97,6 +98,11 @@ func (h *host) Open(raw []byte) (*stream.Manifest, error) {
 // Check implements [stream.Verifier].
 func (h *host) Check(m *stream.Manifest, piece int, data []byte) bool {
 	return h.verifier.Check(m, piece, data)
+}
+
+// Join implements [stream.Verifier].
+func (h *host) Join(m *stream.Manifest, piece int, parts [][]byte) []byte {
+	return h.verifier.Join(m, piece, parts)
 }
 
 type message interface {

@@ -37,6 +37,7 @@ type outlet struct {
 	carrier  Carrier
 	loss     uint64 // out of 1<<32
 	Usage
+	total int64 // of Usage
 	meter meter
 	rng   rand.PCG
 }
@@ -48,6 +49,7 @@ func (o *outlet) charge(use Use, payload, headers int32) (lost bool) {
 		use = Headers
 	}
 	o.Bytes[use] += int64(headers)
+	o.total += int64(payload + headers)
 	o.meter.add(o.free, int64(payload+headers))
 	o.free += o.span(int(payload + headers))
 	return o.loss > 0 && o.rng.Uint64()>>32 < o.loss

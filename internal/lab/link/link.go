@@ -165,6 +165,9 @@ func (l *Link) SetPaused(now mesh.Time, paused bool) {
 	l.settle()
 }
 
+// Sent is a [mesh.Meter].
+func (l *Link) Sent() int64 { return l.up.total }
+
 // Usage returns what the link has been charged for.
 func (l *Link) Usage(now mesh.Time) Usage {
 	if !l.paused {

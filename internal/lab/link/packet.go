@@ -7,12 +7,8 @@ import (
 	"layermesh/internal/wire"
 )
 
-const (
-	// inlineHead makes a Packet 96 bytes, and holds nearly every head.
-	inlineHead = 46
-	// spilled, as a head's length, says that the body is the whole frame.
-	spilled = inlineHead + 1
-)
+// inlineHead makes a Packet 128 bytes, and holds nearly every head.
+const inlineHead = 70
 
 // Signal says what a packet is for.
 type Signal uint8
@@ -26,6 +22,7 @@ type Packet struct {
 	At      mesh.Time // when its last byte reaches the receiver's download bucket
 	From    mesh.Addr // no two packets share both From and At
 	body    []byte
+	long    *[]byte // the head, if it is not inline
 	Signal  Signal
 	headLen uint8
 	head    [inlineHead]byte
@@ -34,28 +31,21 @@ type Packet struct {
 
 // SetFrame copies the frame's head, and keeps its body.
 func (p *Packet) SetFrame(f mesh.Frame) {
+	p.headLen, p.long, p.body = uint8(copy(p.head[:], f.Head)), nil, f.Body
 	if len(f.Head) > inlineHead {
-		p.headLen, p.body = spilled, slices.Concat(f.Head, f.Body)
-		return
+		p.long = new(slices.Clone(f.Head))
 	}
-	p.headLen, p.body = uint8(copy(p.head[:], f.Head)), f.Body
 }
 
 // Frame returns the frame, whose head is valid as long as the packet is.
 func (p *Packet) Frame() mesh.Frame {
-	if p.headLen == spilled {
-		return wire.Split(p.body)
+	if p.long != nil {
+		return mesh.Frame{Head: *p.long, Body: p.body}
 	}
 	return mesh.Frame{Head: p.head[:p.headLen], Body: p.body}
 }
 
-// len returns the length of the frame.
-func (p *Packet) len() int {
-	if p.headLen == spilled {
-		return len(p.body)
-	}
-	return int(p.headLen) + len(p.body)
-}
+func (p *Packet) len() int { return p.Frame().Len() }
 
 // outgoingFrame returns a frame that is ready to leave, but for its length.
 func outgoingFrame(from, to mesh.Addr, f mesh.Frame) outgoing {

@@ -14,11 +14,11 @@ import (
 const (
 	// A packet holds chunkPayload bytes of one message, under chunkHeaders: IP, UDP,
 	// DTLS, and SCTP's own two.
-	chunkPayload = 1160
-	chunkHeaders = 77 + 16
+	chunkPayload = 1156
+	chunkHeaders = 77 + 20
 	// Every second packet is acknowledged at once, and an odd one after ackDelay. An
 	// acknowledgement always has a packet to itself: the native stack never bundles one.
-	ackBytes = chunkHeaders
+	ackBytes = 77 + 16
 	ackDelay = 200 * time.Millisecond
 	// A link's buffer holds so much of its rate, and no less than leastBuffer bytes.
 	buffer      = 200 * time.Millisecond

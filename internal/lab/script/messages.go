@@ -89,7 +89,7 @@ func (s *Scene) Advertised(to mesh.Addr, seq uint32) (pieces stream.Set) {
 // Blocks returns the blocks that a node was sent, in order.
 func (s *Scene) Blocks(to mesh.Addr) (refs []wire.Ref) {
 	for _, m := range Heard[*wire.Piece](s, to) {
-		if m.Piece != stream.ManifestPiece {
+		if m.Piece != stream.ManifestPiece && m.Offset == 0 {
 			refs = append(refs, m.Ref)
 		}
 	}

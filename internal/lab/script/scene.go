@@ -30,11 +30,12 @@ const (
 // is taken to be spinning.
 const mostWakes = 3
 
-// Sent is a frame that the machine sent.
+// Sent is a message that the machine sent.
 type Sent struct {
 	At mesh.Time
 	To mesh.Addr
 	mesh.Frame
+	Cost int // to the uplink; a rider's is counted with its carrier
 }
 
 // Scene is the [mesh.Network] and the driver of one machine.
@@ -67,10 +68,18 @@ func (s *Scene) Hangup(to mesh.Addr) { s.Left = append(s.Left, to) }
 
 // Send implements [mesh.Network]. A frame that does not decode fails the test.
 func (s *Scene) Send(to mesh.Addr, f mesh.Frame) {
+	rider, rest := wire.Dismount(f)
+	if rider.Len() > 0 {
+		s.record(to, rider, 0)
+	}
+	s.record(to, rest, mesh.Cost(f.Len()))
+}
+
+func (s *Scene) record(to mesh.Addr, f mesh.Frame, cost int) {
 	if _, err := Decode(f); err != nil {
 		s.T.Fatalf("the machine sent %x to %d: %v", f.Head, to, err)
 	}
-	sent := Sent{s.Now, to, mesh.Frame{Head: bytes.Clone(f.Head), Body: f.Body}}
+	sent := Sent{s.Now, to, mesh.Frame{Head: bytes.Clone(f.Head), Body: f.Body}, cost}
 	s.Sent = append(s.Sent, sent)
 	if s.Hear != nil {
 		s.unheard = append(s.unheard, sent)
@@ -86,7 +95,7 @@ func (s *Scene) HungUp(on mesh.Addr) bool { return slices.Contains(s.Left, on) }
 // Spent returns what the frames on record cost the machine's uplink.
 func (s *Scene) Spent() (bytes int) {
 	for _, f := range s.Sent {
-		bytes += mesh.Cost(f.Len())
+		bytes += f.Cost
 	}
 	return bytes
 }

@@ -61,7 +61,7 @@ func (l *larder) shorten(f mesh.Frame) []byte {
 // place returns where a frame's body would be kept. Any will do for a malformed one.
 func (l *larder) place(f mesh.Frame) *atomic.Pointer[kept] {
 	var piece wire.Piece
-	if piece.Decode(f) != nil {
+	if _, f = wire.Dismount(f); piece.Decode(f) != nil {
 		return &l[0][0]
 	}
 	return &l[piece.Seq%larderSegments][piece.Piece]

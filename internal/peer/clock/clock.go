@@ -108,6 +108,12 @@ func (c *Clock) PlayTime(due mesh.Time) mesh.Time {
 	return max(first, min(max(best, first+c.segment/earlyDivisor), last))
 }
 
+// LastChance returns the last local time that is surely before a due time, with room for a late timer.
+func (c *Clock) LastChance(due mesh.Time) mesh.Time {
+	_, most := c.bounds(due - c.least)
+	return due - most - timerSlack
+}
+
 // InTime reports whether a segment whose [Clock.PlayTime] has come can still be played.
 func (c *Clock) InTime(now, due mesh.Time) bool {
 	return !c.Vague(now) && c.Latest(now) <= due+lateRisk+timerSlack

@@ -115,6 +115,11 @@ func (o *Playout) Poll(now mesh.Time, place Place) (e status.Event, layers int) 
 		if layers = slot.Playable(slot.Have); layers > 0 {
 			return status.Played, layers
 		}
+		// A first picture may be handed over at the last moment, since none is there to run dry.
+		if last := o.clock.LastChance(due); !o.Started() && now < last {
+			o.wake = last
+			return status.Waited, 0
+		}
 	}
 	return status.Skipped, 0
 }

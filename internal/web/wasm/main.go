@@ -24,7 +24,8 @@ func main() {
 		host.Call("badLink", err.Error())
 		return
 	}
-	v := viewer.Join(newStack(link.ICE), link, peer.Config{Upload: host.Get("upload").Float()}, player{})
+	stack := newStack(link.ICE)
+	v := viewer.Join(stack, link, peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read}, player{})
 	host.Call("joined", map[string]any{
 		"name":      link.Stream.Name,
 		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),

@@ -10,14 +10,17 @@ import (
 )
 
 // stack implements [transport.Stack] with static/pipes.js.
-type stack struct{ ice js.Value }
+type stack struct {
+	ice   js.Value
+	meter *meter
+}
 
 func newStack(servers []streamlink.ICEServer) stack {
 	var ice []any
 	for _, s := range servers {
 		ice = append(ice, map[string]any{"urls": s.URL, "username": s.Username, "credential": s.Password})
 	}
-	return stack{js.ValueOf(ice)}
+	return stack{js.ValueOf(ice), new(meter)}
 }
 
 func (s stack) Connect(offer *transport.Description, ev transport.Events) transport.Conn {
@@ -25,11 +28,27 @@ func (s stack) Connect(offer *transport.Description, ev transport.Events) transp
 	if offer != nil {
 		sdp = offer.SDP(true)
 	}
-	return &pipe{host.Call("connect", s.ice, sdp, listener(ev))}
+	open, metered := false, ev
+	metered.Opened = func() {
+		open = true
+		s.meter.opened()
+		ev.Opened()
+	}
+	metered.Message = func(lane transport.Lane, msg []byte) {
+		s.meter.received(len(msg))
+		ev.Message(lane, msg)
+	}
+	metered.Closed = func() {
+		if open {
+			s.meter.closed()
+		}
+		ev.Closed()
+	}
+	return &pipe{host.Call("connect", s.ice, sdp, listener(metered)), s.meter}
 }
 
-func (stack) Socket(url string, ev transport.Events) transport.Pipe {
-	return &pipe{host.Call("socket", url, listener(ev))}
+func (s stack) Socket(url string, ev transport.Events) transport.Pipe {
+	return &pipe{host.Call("socket", url, listener(ev)), s.meter}
 }
 
 // The events of a pipe, as pipes.js numbers them. A message's is its lane.
@@ -65,12 +84,16 @@ func listener(ev transport.Events) (f js.Func) {
 }
 
 // pipe is handed out by pointer, because the transport compares pipes.
-type pipe struct{ js.Value }
+type pipe struct {
+	js.Value
+	meter *meter
+}
 
 // outbox carries every message out, since the browser copies what it is given.
 var outbox = uint8Array.New(transport.MaxMessage)
 
 func (p pipe) Send(lane transport.Lane, msg []byte) {
+	p.meter.sent(len(msg))
 	p.Call("send", int(lane), outbox, js.CopyBytesToJS(outbox, msg))
 }
 

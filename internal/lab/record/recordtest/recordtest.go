@@ -66,6 +66,9 @@ func watch(r *record.Record, v *scenario.Viewer, layers func(*scenario.Viewer, u
 	var sent, peak int64
 	for at := v.Join; at+time.Second <= v.Leave; at += time.Second {
 		upload := int64(UploadUse * min(v.RateAt(at).Upload, v.RateAt(at+time.Second).Upload))
+		if v.Class.KeepsUpload {
+			upload = 0
+		}
 		sent, peak = sent+upload, max(peak, upload)
 	}
 	recorder.Sent(record.Sent{Blocks: sent - 2*(sent/25), Control: sent / 25, Headers: sent / 25}, peak)

@@ -40,7 +40,15 @@ func newLineFor(t *testing.T, rate, limit float64, children int) *line {
 		l.arrivals = append(l.arrivals, arrival{child: script.Crowd + i})
 	}
 	l.Hear = func(f script.Sent) {
-		l.free = max(l.free, f.At) + time.Duration(float64(mesh.Cost(f.Len()))/l.rate*float64(time.Second))
+		l.free = max(l.free, f.At) + time.Duration(float64(f.Cost)/l.rate*float64(time.Second))
+		switch m := f.Message().(type) {
+		case *wire.Advert:
+			return
+		case *wire.Piece:
+			if m.Offset+len(f.Body) < l.Slot(m.Seq).Len(m.Piece) {
+				return // a child answers only a whole block
+			}
+		}
 		a := arrival{l.free, f.At, f.To, wire.Bulk(f.Frame)}
 		if f.To == l.slow {
 			a.at += 300 * time.Millisecond

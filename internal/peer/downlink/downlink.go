@@ -1,4 +1,6 @@
-package peer
+// Package downlink paces a viewer's requests to what its link can take in, and says how
+// many layers that is. It knows the link is full when frames from all parents are late at once.
+package downlink
 
 import (
 	"math"
@@ -21,8 +23,8 @@ const (
 	downEpoch  = 500 * time.Millisecond
 	jamDelay   = 120 * time.Millisecond
 	jamSamples = 3
-	// Behind a queue of swampedLag, a viewer asks only for the base.
-	swampedLag = 2 * jamDelay
+	// Behind a queue of Swamped, a viewer asks only for the base.
+	Swamped = 2 * jamDelay
 	// longestLag is the most that a viewer excuses its parents for its own queue.
 	longestLag = 2 * time.Second
 	// So that a link that has got better is noticed, the estimate grows each second
@@ -38,9 +40,8 @@ const (
 	boundless = 1e8
 )
 
-// downlink paces a viewer's requests to what its link can take in. It knows the
-// link is full when frames from all parents are late at once.
-type downlink struct {
+// Downlink is the estimate of one link.
+type Downlink struct {
 	limit, rate float64 // bytes a second; 0 if there is none
 	floor       float64 // the least that it will believe
 	credit      float64 // bytes that may be requested
@@ -58,33 +59,34 @@ type downlink struct {
 	sure    int     // how many jams in a row were at about that rate
 }
 
-func newDownlink(now mesh.Time, limit float64) downlink {
-	return downlink{limit: limit, rate: limit, ceiling: limit, refilled: now, began: now}
+// New returns a downlink that keeps within limit, if that is not 0.
+func New(now mesh.Time, limit float64) *Downlink {
+	return &Downlink{limit: limit, rate: limit, ceiling: limit, refilled: now, began: now}
 }
 
-// delayed notes by how much a frame was later than its sender's link explains.
-func (d *downlink) delayed(by time.Duration) {
+// Delayed notes by how much a frame was later than its sender's link explains.
+func (d *Downlink) Delayed(by time.Duration) {
 	if d.samples++; d.samples == 1 || by < d.least {
 		d.least = by
 	}
 }
 
-// advertDelayed is delayed for an advert, which no uplink holds up for long.
-func (d *downlink) advertDelayed(by time.Duration) {
-	d.delayed(by)
+// AdvertDelayed is delayed for an advert, which no uplink holds up for long.
+func (d *Downlink) AdvertDelayed(by time.Duration) {
+	d.Delayed(by)
 	d.lag, d.previous = min(by, d.previous, longestLag), by
 }
 
-// checkTimer notes that a timer set for the given time has yet to be served. If it is
+// CheckTimer notes that a timer set for the given time has yet to be served. If it is
 // late, so are the frames, and through no fault of the link.
-func (d *downlink) checkTimer(now, at mesh.Time) {
+func (d *Downlink) CheckTimer(now, at mesh.Time) {
 	if now-at > jamDelay {
 		d.busyAt = now
 	}
 }
 
-// arrived notes a frame.
-func (d *downlink) arrived(now mesh.Time, f mesh.Frame) {
+// Arrived notes a frame.
+func (d *Downlink) Arrived(now mesh.Time, f mesh.Frame) {
 	cost := mesh.Cost(f.Len())
 	if d.bytes += cost; len(f.Body) == 0 {
 		d.credit -= float64(cost) // pieces were paid for when they were requested
@@ -117,8 +119,8 @@ func (d *downlink) arrived(now mesh.Time, f mesh.Frame) {
 	d.began, d.bytes, d.samples = now, 0, 0
 }
 
-// allowance returns the bytes that may be requested now.
-func (d *downlink) allowance(now mesh.Time) float64 {
+// Allowance returns the bytes that may be requested now.
+func (d *Downlink) Allowance(now mesh.Time) float64 {
 	if d.rate == 0 {
 		d.credit = stream.MaxSegmentBytes
 	} else {
@@ -128,8 +130,8 @@ func (d *downlink) allowance(now mesh.Time) float64 {
 	return d.credit
 }
 
-// layers returns how many layers the link can carry. The base is always tried.
-func (d *downlink) layers(f stream.Format) int {
+// Layers returns how many layers the link can carry. The base is always tried.
+func (d *Downlink) Layers(f stream.Format) int {
 	layers := len(f.Ladder)
 	for layers > 1 && d.rate > 0 && f.Rate(layers) > downlinkUse*d.rate {
 		layers--
@@ -137,14 +139,22 @@ func (d *downlink) layers(f stream.Format) int {
 	return layers
 }
 
-// cramped reports whether the link is queueing, or has little room beyond a rate.
-func (d *downlink) cramped(rate float64) bool {
+// Cramped reports whether the link is queueing, or has little room beyond a rate.
+func (d *Downlink) Cramped(rate float64) bool {
 	return d.lag > jamDelay || d.rate > 0 && rate > crampedUse*d.rate
 }
 
-// swamped reports whether the viewer's own queue must be left to drain. Asking at the link's
-// rate would keep it there, and a segment's advert, manifest and base each wait in it in turn.
-// Most parents must show it, or one could keep the viewer to the base by backdating its adverts.
-func (p *Peer) swamped() bool {
-	return p.down.lag > swampedLag && p.parents.median(func(q *parent) float64 { return max(q.late, time.Millisecond).Seconds() }) > swampedLag.Seconds()
-}
+// Open gives the stream's format. The link is never believed to be too slow for the base.
+func (d *Downlink) Open(f stream.Format) { d.floor = f.Rate(1) / downlinkUse }
+
+// Reserve takes a piece that has been requested out of the allowance.
+func (d *Downlink) Reserve(size int) { d.credit -= float64(mesh.Cost(size)) }
+
+// Release puts back one that will not come after all.
+func (d *Downlink) Release(size int) { d.credit += float64(mesh.Cost(size)) }
+
+// Lag returns the queue that arrivals are meeting.
+func (d *Downlink) Lag() time.Duration { return d.lag }
+
+// Rate returns the link's estimated capacity in bytes a second, or 0 if no limit has been met.
+func (d *Downlink) Rate() float64 { return d.rate }
