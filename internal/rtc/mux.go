@@ -58,6 +58,7 @@ type port struct {
 	local   net.Addr
 	packets chan packet
 	closed  chan struct{}
+	acks    ackFilter
 
 	// Guarded by mux.mu.
 	probes map[netip.Addr]int
@@ -147,7 +148,7 @@ func (m *mux) GetConn(ufrag string, local net.Addr) (net.PacketConn, error) {
 
 func (m *mux) open(ufrag string, local *net.UDPAddr) *port {
 	p := &port{
-		mux: m, name: portName{ufrag, local != nil && local.IP.To4() != nil}, local: local,
+		mux: m, acks: ackFilter{write: m.write}, name: portName{ufrag, local != nil && local.IP.To4() != nil}, local: local,
 		packets: make(chan packet, portQueue), closed: make(chan struct{}),
 		probes: map[netip.Addr]int{}, routes: map[netip.AddrPort]bool{},
 	}
@@ -190,12 +191,16 @@ func (p *port) ReadFrom(b []byte) (int, net.Addr, error) {
 	}
 }
 
-// WriteTo treats every failure as a lost packet: the network may come back.
+// write treats every failure as a lost packet: the network may come back.
+func (m *mux) write(packet []byte, to netip.AddrPort) {
+	m.sent.count(packet, to.Addr().Is4())
+	_, _ = m.socket.WriteToUDPAddrPort(packet, to)
+}
+
 func (p *port) WriteTo(b []byte, addr net.Addr) (int, error) {
 	if udp, ok := addr.(*net.UDPAddr); ok {
 		if to := unmapped(udp.AddrPort()); p.mayWrite(stunType(b), to) {
-			p.mux.sent.count(b, to.Addr().Is4())
-			_, _ = p.mux.socket.WriteToUDPAddrPort(b, to)
+			p.acks.send(b, to)
 		}
 	}
 	return len(b), nil
