@@ -42,7 +42,11 @@ func TestARipeBlockIsSentAgainOnlyIfChildrenNeedIt(t *testing.T) {
 func TestOneChildIsSentALateBaseButCannotCallForOtherLayers(t *testing.T) {
 	s := newStudio(t, 2)
 	crowd, seq := s.crowd(12), s.show.First+5
-	s.run(10 * time.Second)
+	s.run(8 * time.Second)
+	s.Wipe()
+	s.run(2 * time.Second)
+	// The needs of a child that chance has lately given over its share go unheard.
+	slices.SortFunc(crowd, func(a, b mesh.Addr) int { return len(s.Blocks(a)) - len(s.Blocks(b)) })
 	m := s.show.Segment(seq).Manifest
 	s.Wipe()
 	s.need(seq, m.Upto(stream.MaxLayers), crowd[0])

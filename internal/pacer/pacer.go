@@ -55,6 +55,8 @@ const (
 	drainSpan   = 400 * time.Millisecond
 	drainMemory = 4 * time.Second
 	drainShare  = 0.95
+	// A link is taken to have headroom times what it carries unpaced.
+	headroom = 2
 	// If stuckSlices have gone stuckAfter with no receipt for them or for any later one,
 	// they are stuck. That is longer than a child with nothing more to ask may sit on one.
 	stuckSlices = 3
@@ -84,6 +86,7 @@ type Pacer struct {
 	receipted mesh.Time // when the last receipt came
 	heard     mesh.Time // the same, or when its absence was last acted on
 	through   mesh.Time // when the newest slice with a receipt was sent, or the rest were given up
+	choked    mesh.Time // when even small messages last queued
 	cut       mesh.Time // when the rate last fell by more than noise explains
 }
 
@@ -209,14 +212,15 @@ func (p *Pacer) correct(now mesh.Time) {
 	queued := d.expected - d.at - p.Time(int64(d.size))
 	factor := func(e time.Duration) float64 { return span.Seconds() / (span + max(e, -span/3)).Seconds() }
 	switch drain := p.draining(now); {
-	case drain > 0:
-		p.lower(now, drain)
+	case drain > p.rate: // an earlier cut went too deep
+		p.setRate(drain)
 	case surprise > noise:
-		p.lower(now, p.rate*max(factor(surprise-time.Duration((1-rateGain)*float64(noise))), deepestCut))
+		p.lower(now, max(p.rate*max(factor(surprise-time.Duration((1-rateGain)*float64(noise))), deepestCut), drain))
+	case drain > 0:
 	case surprise >= -emptyBy && queued > standingQueue/2 || surprise > 0:
 		p.setRate(p.rate * factor(time.Duration(rateGain*float64(surprise))))
 		p.step, p.measured = leastStep, true
-	case p.Time(int64(d.run)) >= provingRun || p.limit > 0:
+	case p.Time(int64(d.run)) >= provingRun && surprise < -emptyBy || p.limit > 0:
 		p.setRate(p.rate * (1 + p.step) * factor(time.Duration(rateGain*float64(surprise))))
 		p.step, p.measured = min(2*p.step, largestStep), p.measured || p.rate > 2*firstGuess
 	}
@@ -270,7 +274,7 @@ func (p *Pacer) Choked(now mesh.Time) bool {
 	if now-p.receipted < longSilence/2 {
 		return false // slices are getting through, and their receipts will tell
 	}
-	if now-p.cut > longSilence/2 { // any sooner, it is the same queue again
+	if p.choked = now; now-p.cut > longSilence/2 { // any sooner, it is the same queue again
 		p.lower(now, p.rate*deepestCut*deepestCut)
 	}
 	return true
@@ -285,18 +289,28 @@ func (p *Pacer) Review(now mesh.Time) {
 		p.lower(now, p.rate*deepestCut)
 		p.through = now
 	case !sending && silence >= longSilence && now-p.cut >= cutMemory:
-		p.setRate(max(p.rate, min(2*p.rate, cmp.Or(p.limit, firstGuess))))
+		p.setRate(max(p.rate, min(2*p.rate, cmp.Or(p.limit, firstGuess/2))))
 	case !sending || silence < 2*longSilence:
 		return
 	}
 	p.heard = now
 }
 
+// Carries says that the link has been carrying so much that is not paced. Unless that has been
+// choking it, the rate must be higher. If it were not, the model's queue would never leave room
+// for a slice, and no receipt would ever come to mend it.
+func (p *Pacer) Carries(now mesh.Time, unpaced float64) {
+	if rate := unpaced * headroom; rate > p.rate && now-p.choked > cutMemory {
+		p.setRate(rate)
+		p.free = min(p.free, now+longQueue)
+	}
+}
+
 // stuck goes by when slices were sent, since receipts for older ones may trickle in all the while.
 func (p *Pacer) stuck(now mesh.Time) bool {
 	n := 0
 	for k := uint8(1); int(k) <= len(p.timed) && p.at(p.next-k).at > p.through; k++ {
-		if d := p.at(p.next - k); d.to != 0 && now-d.at > stuckAfter {
+		if d := p.at(p.next - k); d.to != 0 && now-max(d.at, d.expected) > stuckAfter {
 			n++
 		}
 	}

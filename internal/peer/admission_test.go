@@ -160,7 +160,7 @@ func TestAViewerKeepsToTheBaseForAWhileAfterTheMeshWasFull(t *testing.T) {
 func TestAViewerWhoseOwnLinksAreAmpleKeepsItsPlaceWhateverItsParentsSay(t *testing.T) {
 	for own, want := range map[float64]mesh.State{2: mesh.BaseOnly, 1: mesh.Queued} { // in base layers
 		v := arriving(t, 0.5, 2)
-		v.cover = 0.8 // any lower would not be believed
+		v.cover = 0.95 // any lower would not be believed
 		for _, q := range v.parents {
 			q.report = func(r *wire.Report) { r.Share *= own / v.cover }
 		}

@@ -53,7 +53,7 @@ func (p *Peer) takeAim(now mesh.Time) {
 		if p.gate.Tight(p.cover()) {
 			p.quality.Set(1)
 		} else {
-			p.quality.Follow(f, p.tide.Belief().Level(), p.upload(), most)
+			p.quality.Follow(f, p.tide.Belief().Level(), p.goodput()/p.supply(), most)
 		}
 	}
 	if p.aim = p.quality.Layers(now); p.gate.State().Queued() {

@@ -146,7 +146,7 @@ func (p *Peer) mayDial(now mesh.Time) bool {
 		return len(p.dials) == 0 && p.nearlyAlone(now)
 	}
 	recently := now - dialTimeout/2
-	if p.dialledSince(recently, p.dialRoom()) || p.dialledSince(max(recently, p.choke.through), p.blindRoom(now)) {
+	if p.dialledSince(max(recently, p.choke.through), min(p.dialRoom(), p.blindRoom(now))) || p.dialledSince(now-dialDoubt, p.dialRoom()) {
 		return false
 	}
 	return p.dialCredit > 0 || p.parents.count() < fewParents && p.dialCredit > -dialDebt

@@ -23,6 +23,8 @@ const (
 	eagerRound = 15 * time.Millisecond
 	startSlots = 4
 	startLeft  = 250 * time.Millisecond
+	// A round of requests is made every tick, or roundsPerDelay times in a delay that is short.
+	roundsPerDelay = 64
 	// Each tick that goes without a round of requests adds skippedDepth: the slots
 	// are refilled more seldom, and over a slower uplink.
 	skippedDepth = 3 * tick
@@ -31,11 +33,14 @@ const (
 	grace        = 250 * time.Millisecond
 	abandonAfter = 3 * time.Second
 	// In the last rescueAge of its delay, a base block is asked of a second parent
-	// if the first is rescueWait later than it would be with one block ahead in its queue.
+	// if the first is rescueWait later than it would be with one block ahead in its queue, or than
+	// a request may queue anywhere.
 	// In a tight mesh that is done only if no more than rescueLack of the base is missing.
 	rescueAge  = 0.25
 	rescueWait = 250 * time.Millisecond
 	rescueLack = 0.25
+	// A receipt waits for the next request, unless it tells of a queue of urgentReceipt.
+	urgentReceipt = 300 * time.Millisecond
 	// keepalive is how often a parent hears from a child with nothing to ask.
 	keepalive = 2 * time.Second
 )
@@ -64,10 +69,13 @@ func (p *Peer) starting(now mesh.Time) bool {
 
 // roundTime returns how long to leave between rounds of requests.
 func (p *Peer) roundTime(now mesh.Time) time.Duration {
-	if n := p.ticksToRound(); n > 1 || !p.starting(now) {
+	switch n := p.ticksToRound(); {
+	case n > 1 || !p.window.known():
 		return time.Duration(n) * tick
+	case p.starting(now):
+		return eagerRound
 	}
-	return eagerRound
+	return min(max(p.window.format.Delay/roundsPerDelay, eagerRound), tick)
 }
 
 // fetch is one round of scheduling: it lists what is missing and who has room to
@@ -98,7 +106,7 @@ func (p *Peer) fetch(now mesh.Time) {
 		if q.missed && now-q.told > q.rtt+tick {
 			p.subscribe(now, q)
 		}
-		if asked&(1<<i) != 0 || q.toldAim != p.aim || now-q.told > keepalive {
+		if asked&(1<<i) != 0 || q.toldAim != p.aim || now-q.told > keepalive || q.hasReceipt && q.receipt.Delay > urgentReceipt {
 			p.sendRequest(now, i)
 		}
 	}
@@ -133,7 +141,7 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 				stuck |= 1 << r.parent // it lived to get the request, and nothing sent since was answered either
 			}
 			r.failed = true
-		case seg != nil && (seen < r.at+q.rtt+2*r.sending+rescueWait || !p.endangered(now, r.Ref)):
+		case seg != nil && (seen < r.at+q.rtt+min(2*r.sending, p.server.Patience())+rescueWait || !p.endangered(now, r.Ref)):
 			seg.asked |= stream.Only(r.Piece)
 		}
 	}

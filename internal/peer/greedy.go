@@ -83,6 +83,31 @@ func (g Greedy) Schedule(r *Round) {
 		w := &r.Wants[uint16(key)]
 		if source := soonest(r, w); source >= 0 {
 			r.Ask(w, source, uint8(key>>24))
+		} else if w.Piece != stream.ManifestPiece {
+			makeWay(r, w, uint8(key>>24))
+		}
+	}
+}
+
+// makeWay asks for a block whose holders are all taken, if one of them was given a block
+// that another parent could send as well. With a slot or two to each parent, that is common.
+func makeWay(r *Round, w *Want, priority uint8) {
+	for i, a := range r.Asks {
+		if w.Free&(1<<a.Source) == 0 || a.Piece == stream.ManifestPiece || a.want.Endangered || r.Starting {
+			continue
+		}
+		elsewhere := *a.want
+		elsewhere.Free &^= 1 << a.Source
+		if other := soonest(r, &elsewhere); other >= 0 {
+			r.withdraw(i)
+			source := soonest(r, w)
+			if source < 0 {
+				r.Ask(a.want, a.Source, a.Priority)
+				return
+			}
+			r.Ask(w, source, priority)
+			r.Ask(a.want, other, a.Priority)
+			return
 		}
 	}
 }

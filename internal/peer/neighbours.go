@@ -14,7 +14,7 @@ import (
 const (
 	// A viewer keeps leastParents, and one more for each supplyPerParent bytes a
 	// second of supply, up to mostParents. One that is queued keeps queuedParents.
-	leastParents    = 6
+	leastParents    = 7
 	mostParents     = 16
 	supplyPerParent = 35_000
 	queuedParents   = 4

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -87,6 +88,7 @@ type Ask struct {
 	wire.Ref
 	Size, Source int
 	Priority     uint8
+	want         *Want
 }
 
 // Ask requests a piece of a source, which must hold it, and which [Source.Takes] it.
@@ -99,5 +101,15 @@ func (r *Round) Ask(w *Want, source int, priority uint8) {
 	}
 	s.Wait += s.Time(w.Size)
 	r.Allowance -= float64(w.Size)
-	r.Asks = append(r.Asks, Ask{w.Ref, w.Size, source, priority})
+	r.Asks = append(r.Asks, Ask{w.Ref, w.Size, source, priority, w})
+}
+
+// withdraw takes back the ask for a block.
+func (r *Round) withdraw(i int) {
+	a := r.Asks[i]
+	s := &r.Sources[a.Source]
+	s.Slots++
+	s.Wait -= s.Time(a.Size)
+	r.Allowance += float64(a.Size)
+	r.Asks = slices.Delete(r.Asks, i, i+1)
 }

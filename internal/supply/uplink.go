@@ -21,6 +21,9 @@ const (
 	meterLag = 250 * time.Millisecond
 	// usageMemory is the time over which the use of the uplink is averaged.
 	usageMemory = 3 * time.Second
+	// Overhead is averaged again, over overheadMemory. A newcomer's burst of handshakes
+	// would otherwise make a growing mesh look full, and queueing people takes more handshakes still.
+	overheadMemory = 12 * time.Second
 	// Of upload that is idle, payloadShare could become video. However much else is being
 	// sent, leastGoodput of the uplink is taken to be left for it.
 	payloadShare = 0.93
@@ -43,6 +46,8 @@ type Uplink struct {
 
 	reviewed          mesh.Time
 	all, given, taken average // bytes of every kind sent, and of video sent and received
+
+	overhead float64 // bytes a second that are not video, beyond what payloadShare allows for
 
 	head, frame []byte
 }
@@ -75,6 +80,9 @@ func (u *Uplink) Review(now mesh.Time) {
 		u.all.update(span)
 		u.given.update(span)
 		u.taken.update(span)
+		overhead := max(u.all.rate*payloadShare-u.given.rate, 0)
+		u.overhead += min(span.Seconds()/overheadMemory.Seconds(), 1) * (overhead - u.overhead)
+		u.Carries(now, overhead)
 	}
 	u.Pacer.Review(now)
 }
@@ -82,8 +90,7 @@ func (u *Uplink) Review(now mesh.Time) {
 // Goodput returns the bytes a second of video that the uplink can carry: what it
 // has lately carried, and what would have fitted in the rest.
 func (u *Uplink) Goodput() float64 {
-	overhead := max(u.all.rate*payloadShare-u.given.rate, 0)
-	return max(u.Rate()*payloadShare-overhead, u.Rate()*leastGoodput)
+	return max(u.Rate()*payloadShare-u.overhead, u.Rate()*leastGoodput)
 }
 
 // Idle returns the part of the uplink that has lately gone unused.

@@ -19,10 +19,10 @@ import (
 const (
 	// A newcomer is let straight in if the mean of its firstReadings is over openCover.
 	firstReadings = 4
-	openCover     = 1.07
+	openCover     = 1.09
 	// One that was queued is let in with a chance that rises steeply from there, to
 	// entryRate a second at owedCover, unless base requests are older than entryLateness.
-	owedCover     = 1.11
+	owedCover     = 1.12
 	entryRate     = 0.2
 	entryLateness = 0.65
 	// Beyond owedCover everyone is owed a place. They take turns over longestTurn, those
@@ -30,7 +30,7 @@ const (
 	longestTurn = 8 * time.Second
 	// Until its first picture, a viewer goes back to the queue with a chance each
 	// second of withdrawRate times the cover's shortfall from withdrawCover.
-	withdrawCover = 1.05
+	withdrawCover = 1.06
 	withdrawRate  = 10
 	// After that it gives up its place with a chance of shedRate times the shortfall
 	// from shedCover; plus, since the cover may be wrong, skipRate times the part of

@@ -17,6 +17,9 @@ const (
 	// startPatience is how long, in delays, a viewer that has been let in waits for
 	// a safe start. After that it takes any.
 	startPatience = 1.15
+	// Even where there is room, a first picture waits for headStart of the next base. A newcomer
+	// that can reach few others may be getting it more slowly than it plays.
+	headStart = 0.4
 	// fade is the weight of the latest segment in a share of recent ones.
 	fade = 1.0 / 32
 	// mostBlank is how many skips a viewer sits through without being told that it has
@@ -148,8 +151,9 @@ func (o *Playout) nextDue(now mesh.Time, place Place) (due mesh.Time, made bool)
 // has passed over no later segment and the next few are whole. One that was never
 // queued is owed a picture, and asks for fewer as it nears the end of its patience.
 func (o *Playout) mayStart(now mesh.Time, place Place) bool {
+	next, end := o.buffer.Span()
 	if place.Aim == 0 || place.Roomy {
-		return place.Aim > 0
+		return place.Aim > 0 && (o.Started() || begun(o.buffer.Slot(next+1)))
 	}
 	f := o.format
 	whole := f.Window() / 4
@@ -157,7 +161,6 @@ func (o *Playout) mayStart(now mesh.Time, place Place) bool {
 		patience := place.Since + time.Duration(startPatience*float64(f.Delay)) - now
 		whole = min(whole, int((patience+f.Segment-1)/f.Segment))
 	}
-	next, end := o.buffer.Span()
 	for seq := next; seq != end; seq++ {
 		slot := o.buffer.Slot(seq)
 		if (slot == nil || slot.Playable(slot.Have) == 0) && (int(seq-next) <= whole || slot != nil && o.buffer.Aim(seq) == 0) {
@@ -165,6 +168,12 @@ func (o *Playout) mayStart(now mesh.Time, place Place) bool {
 		}
 	}
 	return true
+}
+
+// begun reports whether enough of a segment's base is in for the rest to follow in a segment's time.
+// One that is not known to exist holds nobody back.
+func begun(slot *supply.Slot) bool {
+	return slot == nil || float64((slot.Have&slot.Upto(1)).Len()-1) >= headStart*float64(slot.Upto(1).Len()-1)
 }
 
 // Note records that so many layers of the next segment are played. It reports

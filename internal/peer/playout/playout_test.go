@@ -76,9 +76,10 @@ func TestStories(t *testing.T) {
 		{"no skip is owed before the first picture", "00123", roomy, "123", status.Playing},
 		{"a later manifest shows that one was made", "33--3", roomy, "33003", status.Playing},
 		{"nothing else does", "33-----", roomy, "33", status.NoSignal},
-		{"six skips are sat through", "3000000", roomy, "3000000", status.Playing},
-		{"but not seven", "30000000", roomy, "30000000", status.NotReceiving},
-		{"a lucky picture does not start the count again", "3000000100", roomy, "3000000100", status.NotReceiving},
+		{"a first picture waits until the next has begun to come", "3033", roomy, "33", status.Playing},
+		{"six skips are sat through", "33000000", roomy, "33000000", status.Playing},
+		{"but not seven", "330000000", roomy, "330000000", status.NotReceiving},
+		{"a lucky picture does not start the count again", "33000000100", roomy, "33000000100", status.NotReceiving},
 		{"a tight mesh waits for a safe start", "1101111", tight, "1111", status.BaseOnly},
 		{"one that is not admitted plays nothing", "111", playout.Place{}, "", status.NoRoom},
 	} {

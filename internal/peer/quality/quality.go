@@ -16,6 +16,9 @@ import (
 const (
 	// hysteresis is how far the tide must pass a mark to change the choice.
 	hysteresis = 0.02
+	// favour is how steeply a viewer's marks fall with its speed. Those who take a contested layer
+	// should be mostly the fast, who have each other for parents and so can spread it in few hops.
+	favour = 2
 	// retreatSpell is for how much of the delay a viewer whose base is in trouble takes
 	// nothing else: about long enough for the segments that were behind to fall due.
 	retreatSpell = 0.5
@@ -32,11 +35,12 @@ type Selector struct {
 func New(lot float64) Selector { return Selector{lot: lot, covered: 1} }
 
 // Follow chooses the layers whose marks a tide covers, up to the most that are allowed.
-func (s *Selector) Follow(f stream.Format, tide, upload float64, most int) {
-	for s.covered < len(f.Ladder) && tide > s.mark(f, s.covered, upload)*(1+hysteresis) {
+// Speed is the viewer's upload, as a multiple of the mean.
+func (s *Selector) Follow(f stream.Format, tide, speed float64, most int) {
+	for s.covered < len(f.Ladder) && tide > s.mark(f, s.covered, speed)*(1+hysteresis) {
 		s.covered++
 	}
-	for s.covered > 1 && tide < s.mark(f, s.covered-1, upload)*(1-hysteresis) {
+	for s.covered > 1 && tide < s.mark(f, s.covered-1, speed)*(1-hysteresis) {
 		s.covered--
 	}
 	s.covered = min(s.covered, most)
@@ -45,9 +49,9 @@ func (s *Selector) Follow(f stream.Format, tide, upload float64, most int) {
 // mark returns the tide at which the viewer takes a layer: somewhere between
 // the rates of the ladder without it and with it. A faster viewer's marks tend to
 // lie lower: it should get a contested layer first, because it passes it on.
-func (s *Selector) mark(f stream.Format, layer int, upload float64) float64 {
+func (s *Selector) mark(f stream.Format, layer int, speed float64) float64 {
 	without, with := f.Rate(layer), f.Rate(layer+1)
-	return without + (with-without)*math.Pow(s.lot, upload/with)
+	return without + (with-without)*math.Pow(s.lot, math.Pow(speed, favour))
 }
 
 // Set takes the place of Follow, for a design that has no tide.
