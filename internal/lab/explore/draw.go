@@ -30,6 +30,11 @@ const (
 	healedCover = 2.5
 )
 
+// FirstVaried is the first seed that may draw the WebRTC wire, NATs, viewers who keep their
+// upload, and liars about capacity. Those before it are the scenarios that the regression
+// tests and the journal know them by.
+const FirstVaried = 1_000_001
+
 // dice draws round numbers, so that a failing scenario is easy to read.
 type dice struct{ *rand.Rand }
 
@@ -76,7 +81,13 @@ func Draw(seed int64) *scenario.Scenario {
 		LossPercent: d.sometimes(d.between(0, 3)), UnreachablePercent: d.sometimes(d.between(0, 25)),
 		RatesKnown: d.chance(0.5), ClockSkewMs: d.sometimes(math.Round(d.scale(100, 1e8))),
 	}
-	d.classes(s, base, full)
+	hostile := []scenario.Behaviour{scenario.Freeride, scenario.Corrupt, scenario.Blackhole, scenario.Greedy, scenario.Forge}
+	if seed < FirstVaried {
+		d.classes(s, hostile, base, full)
+	} else {
+		d.classes(s, append(hostile, scenario.Understate, scenario.Overstate), base, full)
+		d.vary(s)
+	}
 	for range d.IntN(mostFaults + 1) {
 		s.Events = append(s.Events, d.fault(s))
 	}
@@ -85,7 +96,7 @@ func Draw(seed int64) *scenario.Scenario {
 }
 
 // classes deals the audience in twentieths, one or two of which may be hostile.
-func (d dice) classes(s *scenario.Scenario, base, full float64) {
+func (d dice) classes(s *scenario.Scenario, hostile []scenario.Behaviour, base, full float64) {
 	left := 20
 	add := func(name string, twentieths int, b scenario.Behaviour, upload, download float64) {
 		left -= twentieths
@@ -95,7 +106,7 @@ func (d dice) classes(s *scenario.Scenario, base, full float64) {
 			DownloadMbps: scenario.Range{download, round(download * d.scale(1, 5))},
 		})
 	}
-	for _, b := range []scenario.Behaviour{scenario.Freeride, scenario.Corrupt, scenario.Blackhole, scenario.Greedy, scenario.Forge} {
+	for _, b := range hostile {
 		if left > 16 && d.chance(0.12) {
 			add(string(b), 1+d.IntN(2), b, d.scale(full, 5*full), d.scale(2*full, 10*full))
 		}
@@ -106,6 +117,21 @@ func (d dice) classes(s *scenario.Scenario, base, full float64) {
 			n = 1 + d.IntN(left/2)
 		}
 		add(name, n, scenario.Honest, d.scale(0.4*base, 3*full), d.scale(4*base, 6*full))
+	}
+}
+
+// vary draws the wire, the NATs, and who keeps their upload. The last class, which is
+// honest and the largest, always shares, and everyone can connect to it.
+func (d dice) vary(s *scenario.Scenario) {
+	s.Network.Wire = pick(d, scenario.Plain, scenario.WebRTC)
+	others, rest := s.Classes[:len(s.Classes)-1], &s.Classes[len(s.Classes)-1]
+	rest.NAT = pick(d, scenario.OpenNAT, scenario.OpenNAT, scenario.ConeNAT)
+	for i := range others {
+		c := &others[i]
+		if c.NAT = pick(d, scenario.OpenNAT, scenario.ConeNAT, scenario.SymmetricNAT); !c.NAT.Meets(rest.NAT) {
+			c.NAT = scenario.ConeNAT
+		}
+		c.KeepsUpload = c.Behaviour == scenario.Honest && d.chance(0.25)
 	}
 }
 
@@ -149,7 +175,7 @@ func heal(s *scenario.Scenario, base, full float64) {
 	for _, v := range s.Plan().Audience {
 		if v.Exit == scenario.Stays {
 			short, deserted = short+healedCover*base, false
-			if v.Class.Behaviour == scenario.Honest {
+			if v.Class.Behaviour == scenario.Honest && !v.Class.KeepsUpload {
 				short -= v.Rates[0].Upload / mesh.Kbps / 1000
 			}
 		}

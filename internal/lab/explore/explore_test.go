@@ -1,6 +1,8 @@
 package explore
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -13,7 +15,8 @@ import (
 )
 
 func TestEveryDrawIsAValidScenarioThatHeals(t *testing.T) {
-	for seed := range int64(2000) {
+	for i := range int64(4000) {
+		seed := i/2 + i%2*FirstVaried
 		s := Draw(seed)
 		read, err := scenario.Parse(s.Marshal())
 		if err != nil || !reflect.DeepEqual(read.Plan().Audience, s.Plan().Audience) {
@@ -22,6 +25,35 @@ func TestEveryDrawIsAValidScenarioThatHeals(t *testing.T) {
 		for _, e := range s.Events {
 			if e.AtS+e.OverS+e.ForS > healed+0.01 {
 				t.Fatalf("seed %d: %+v outlasts the healing", seed, e)
+			}
+		}
+	}
+}
+
+func TestEarlySeedsKeepTheirScenarios(t *testing.T) {
+	sum := sha256.New()
+	for seed := range int64(16_000) {
+		sum.Write(Draw(seed).Marshal())
+	}
+	if got := fmt.Sprintf("%.8x", sum.Sum(nil)); got != "10c751f2c62eddd5" {
+		t.Errorf("their digest is now %s, so the seeds that once broke a promise no longer test it", got)
+	}
+}
+
+func TestLaterSeedsDrawEveryKindOfViewerOnBothWires(t *testing.T) {
+	drawn := map[string]int{}
+	for seed := range int64(1000) {
+		s := Draw(FirstVaried + seed)
+		for _, c := range s.Classes {
+			for _, kind := range []any{c.Behaviour, c.NAT, c.KeepsUpload} {
+				drawn[fmt.Sprint(s.Network.Wire, " ", kind)]++
+			}
+		}
+	}
+	for _, wire := range []scenario.Wire{scenario.Plain, scenario.WebRTC} {
+		for _, kind := range []any{scenario.Understate, scenario.Overstate, scenario.Forge, scenario.ConeNAT, scenario.SymmetricNAT, true} {
+			if name := fmt.Sprint(wire, " ", kind); drawn[name] < 20 {
+				t.Errorf("%s was drawn %d times in 1,000", name, drawn[name])
 			}
 		}
 	}
