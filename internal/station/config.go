@@ -19,6 +19,7 @@ import (
 
 	"layermesh/internal/httpd"
 	"layermesh/internal/mesh"
+	"layermesh/internal/origin"
 	"layermesh/internal/publish"
 	"layermesh/internal/stream"
 	"layermesh/internal/streamlink"
@@ -32,9 +33,6 @@ var SampleConfig string
 const (
 	envPrefix = "LAYERMESH_ORIGIN_"
 	seeSample = "see `layermesh origin --sample-config`"
-	// reservedCopies of the stream are kept for seeding, or half of a small upload.
-	// Each block then still has a few ways into the mesh, and arrivals get the rest.
-	reservedCopies = 3
 )
 
 // Config holds an origin's settings. origin.toml says what each one means.
@@ -175,10 +173,8 @@ func (c Config) validate() error {
 
 func (c Config) upload() float64 { return c.UploadMbps * mesh.Mbps }
 
-// spare returns the upload that strangers may use, which is all but seeding's reserve.
-func (c Config) spare() float64 {
-	return c.upload() - min(reservedCopies*c.format().Rate(stream.MaxLayers), c.upload()/2)
-}
+// spare returns the upload that strangers may use.
+func (c Config) spare() float64 { return origin.Spare(c.upload(), c.format()) }
 
 func (c Config) format() stream.Format {
 	return stream.Format{

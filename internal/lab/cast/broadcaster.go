@@ -67,7 +67,8 @@ type Broadcaster struct {
 // NewBroadcaster returns a broadcaster that starts at its first Wake.
 func (s *Stage) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster {
 	b := &Broadcaster{stage: s, cfg: cfg, rng: s.rng(mesh.Origin), outages: s.Plan.Outages(), cue: now}
-	b.link = s.newLink(now, link.Config{Self: mesh.Origin, Upload: s.Plan.OriginUpload(), Carrier: cfg.Carrier})
+	upload := s.Plan.OriginUpload()
+	b.link = s.newLink(now, link.Config{Self: mesh.Origin, Upload: upload, Spare: origin.Spare(upload, s.Plan.Format()), Carrier: cfg.Carrier})
 	b.encoder = encoder{format: s.Plan.Format(), jitter: s.Plan.Stream.SizeJitter, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start, next: len(cfg.Resume)}
 	if n := len(cfg.Resume); n > 0 {
 		last := cfg.Resume[n-1]

@@ -29,6 +29,12 @@ func (b *bucket) span(bytes int) time.Duration { return time.Duration(float64(by
 // refill discards the tokens that an idle bucket could not have held.
 func (b *bucket) refill(now mesh.Time) { b.free = max(b.free, now-burst) }
 
+// spend takes bytes, whether or not they are there.
+func (b *bucket) spend(now mesh.Time, bytes int) {
+	b.refill(now)
+	b.free += b.span(bytes)
+}
+
 // outlet is a node's upload bucket, and the way from there to the others.
 type outlet struct {
 	bucket
@@ -73,8 +79,7 @@ func (d *downlink) admit(now mesh.Time, p *Packet, cost int, frozen bool) bool {
 		d.dropped++
 		return false
 	}
-	d.refill(now)
-	d.free += d.span(cost)
+	d.spend(now, cost)
 	if d.free <= now && d.queue.n == 0 && !frozen {
 		return true
 	}

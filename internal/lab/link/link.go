@@ -42,6 +42,12 @@ type Config struct {
 	Seed             uint64
 	World            World
 	Carrier          Carrier
+
+	// Spare is the part of Upload that a tracker's visitors may take on the WebRTC wire
+	// before new ones must wait, or 0 for no limit.
+	Spare float64
+	// Signalled says that the node's offers have been relayed already, by other means.
+	Signalled bool
 }
 
 // Link is the [mesh.Network] of the machine attached to it. A driver makes one
@@ -88,7 +94,10 @@ func New(now mesh.Time, cfg Config) *Link {
 	l := &Link{now: now, next: mesh.Never, alarm: mesh.Never, clock: cfg.Clock, self: cfg.Self}
 	out := outlet{world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self))}
 	if cfg.WebRTC {
-		w := &webrtc{link: l, outlet: out, sweepAt: now + sweepEvery}
+		w := &webrtc{link: l, outlet: out, sweepAt: now + sweepEvery, signalled: cfg.Signalled}
+		if w.gate.free = now - burst; cfg.Spare > 0 {
+			w.gate.perByte = float64(time.Second) / cfg.Spare
+		}
 		l.wire, l.up = w, &w.outlet
 	} else {
 		w := &plain{link: l, uplink: uplink{outlet: out}}
@@ -120,7 +129,7 @@ func (l *Link) Detach(now mesh.Time) {
 
 // Quit is Detach, but lets the machine's goodbyes leave first.
 func (l *Link) Quit(now mesh.Time) {
-	if !l.paused {
+	if l.now = now; !l.paused {
 		l.wire.flush(now)
 	}
 	l.Detach(now)

@@ -2,6 +2,7 @@ package link
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -78,16 +79,24 @@ func (p *pair) send(frames ...mesh.Frame) {
 
 func (p *pair) run(span time.Duration) {
 	for end := p.now + span; p.now < end; {
-		slices.SortFunc(p.flying, func(a, b Packet) int { return int(a.At - b.At) })
-		p.now = min(end, p.links[ann].NextWake(), p.links[bob].NextWake())
+		slices.SortStableFunc(p.flying, func(a, b Packet) int { return int(a.At - b.At) })
+		p.now = end
+		for _, l := range p.links {
+			p.now = min(p.now, l.NextWake())
+		}
 		if len(p.flying) > 0 && p.flying[0].At <= p.now {
 			k := p.flying[0]
 			p.now, p.flying = k.At, p.flying[1:]
-			p.links[k.To].Arrive(p.now, &k)
+			if k.To.IsTracker() {
+				p.links[mesh.Origin].Arrive(p.now, &k)
+			} else if l := p.links[k.To]; l != nil {
+				l.Arrive(p.now, &k)
+			}
 			continue
 		}
-		p.links[ann].Wake(p.now)
-		p.links[bob].Wake(p.now)
+		for _, a := range slices.Sorted(maps.Keys(p.links)) {
+			p.links[a].Wake(p.now)
+		}
 	}
 }
 

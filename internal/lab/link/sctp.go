@@ -1,14 +1,14 @@
 package link
 
 // How the WebRTC wire carries a message: in packets, through one buffer, under a
-// congestion window, and again if they are lost. journal/webrtc-wire.md has the
-// measurements behind the figures.
+// congestion window, and again if they are lost. docs/lab.md lists the figures.
 
 import (
 	"slices"
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/wire"
 )
 
 const (
@@ -32,6 +32,9 @@ const (
 	leastWindow = 18_000
 )
 
+// maxBacklog is the bytes that may wait in each lane, as in package transport. More are dropped.
+var maxBacklog = [2]int{2 * wire.MaxFrame, 256 << 10}
+
 // association is one end's share of a reliable, ordered exchange of messages.
 type association struct {
 	backlog  []outgoing // waiting for the window, for a repair, or for an earlier one of their lane
@@ -42,6 +45,23 @@ type association struct {
 	grown    int32 // the window, less leastWindow
 	repairs  uint8 // in a row
 }
+
+// shrink halves the window.
+func (a *association) shrink() { a.grown = max(a.grown-leastWindow, 0) / 2 }
+
+// full reports whether a lane can take no more.
+func (a *association) full(lane int) bool {
+	bytes := 0
+	for i := range a.backlog {
+		if o := &a.backlog[i]; o.lane() == lane {
+			bytes += o.payload() + chunkHeaders
+		}
+	}
+	return bytes >= maxBacklog[lane]
+}
+
+// lane is 0 for blocks and 1 for the rest, which are ordered apart.
+func (o *outgoing) lane() int { return int(min(o.use^Blocks, 1)) }
 
 type delayedAck struct {
 	at mesh.Time
@@ -61,7 +81,7 @@ func (w *webrtc) post(a *association, o *outgoing) {
 	w.advance(now)
 	w.Frames++
 	if len(a.backlog) > 0 {
-		if now-a.backlog[0].At > maxWait {
+		if a.full(o.lane()) {
 			w.Dropped++
 			return
 		}
@@ -77,12 +97,12 @@ func (w *webrtc) post(a *association, o *outgoing) {
 
 // pump sends what it can of a backlog, and hands on the messages that are whole.
 func (w *webrtc) pump(now mesh.Time, a *association) {
-	var held [2]bool // control and blocks are ordered apart
+	var held [2]bool // by lane
 	a.wake = mesh.Never
 	kept := a.backlog[:0]
 	for i := range a.backlog {
 		o := &a.backlog[i]
-		lane := &held[min(o.use^Blocks, 1)]
+		lane := &held[o.lane()]
 		if w.transmit(now, a, o) && !*lane {
 			w.depart(now, o)
 		} else {
@@ -103,7 +123,7 @@ func (w *webrtc) transmit(now mesh.Time, a *association, o *outgoing) bool {
 		a.wake = min(a.wake, o.At)
 		return false
 	}
-	use := o.use
+	use, headers := o.use, int32(o.headers())
 	if o.left == 0 {
 		o.left, o.lost, use = o.lost, 0, Resends
 	}
@@ -115,11 +135,17 @@ func (w *webrtc) transmit(now mesh.Time, a *association, o *outgoing) bool {
 	for o.left > 0 && a.flight < leastWindow+a.grown {
 		n := min(o.left, chunkPayload)
 		o.left, a.flight = o.left-n, a.flight+n
-		if !w.room(now, n+chunkHeaders) {
+		if o.From.IsTracker() {
+			w.gate.spend(now, int(n+headers))
+		}
+		switch {
+		case !w.room(now, n+headers):
 			w.Overflowed++
 			o.lost += n
-		} else if w.charge(use, n, chunkHeaders) {
+		case w.charge(use, n, headers):
 			o.lost += n
+		default:
+			w.link.down.spend(now, ackBytes/2) // its acknowledgement comes back through the downlink
 		}
 	}
 	switch {
@@ -127,7 +153,8 @@ func (w *webrtc) transmit(now mesh.Time, a *association, o *outgoing) bool {
 		o.At, a.grown = a.roundEnd, a.grown+chunkPayload
 	case o.lost > 0:
 		o.At = max(now, w.free) + min((4*delay+repairWait)<<a.repairs, longestRepair)
-		a.grown, a.repairs = max(a.grown-leastWindow, 0)/2, min(a.repairs+1, 8)
+		a.repairs = min(a.repairs+1, 8)
+		a.shrink()
 	default:
 		a.repairs = 0
 		return true
@@ -187,6 +214,9 @@ func (w *webrtc) advance(now mesh.Time) {
 
 func (w *webrtc) nextWake() mesh.Time {
 	next := w.sweepAt
+	if w.board.lobby.n > 0 {
+		next = min(next, w.gate.free)
+	}
 	for _, a := range w.waiting {
 		next = min(next, a.wake)
 	}
@@ -201,5 +231,9 @@ func (w *webrtc) setRate(now mesh.Time, rate float64) {
 	}
 }
 
-// flush has nothing to do: what the buffer took has been given to the carrier.
-func (w *webrtc) flush(mesh.Time) {}
+// flush closes the tracker's socket. What the buffer took has been given to the carrier.
+func (w *webrtc) flush(mesh.Time) {
+	if w.line.open() {
+		w.signal(&w.line.association, w.link.self, mesh.Tracker(0), eviction, 0)
+	}
+}

@@ -1,154 +1,269 @@
 package link
 
-// On the WebRTC wire, a tracker is at the far end of a socket.
+// On the WebRTC wire, a tracker is at the far end of a socket. The sizes are the
+// origin's packets as the kernel counted them: see docs/lab.md.
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
 )
 
 const (
 	// TCP, TLS and WebSocket take socketTrips, and socketBytes each way with a real
-	// certificate chain. Signals and frames are charged as they pass.
-	socketTrips = 3
-	socketBytes = 3000
-	// An opening socket tries again after socketRetry, and gives up after socketTimeout.
-	socketRetry   = time.Second
-	socketTimeout = 4 * time.Second
-	// A tracker keeps the pool of sockets that most recently said Hello, and relays
-	// switchRate signals a second among them.
-	pool       = 4096
-	switchRate = 500_000 / (signalBytes + chunkHeaders)
+	// certificate chain, closing included. Resuming TLS costs the tracker resumedBytes.
+	socketTrips  = 3
+	socketBytes  = 3190
+	resumedBytes = 930
+	// A message on a socket travels under socketHeaders. An offer or answer that the
+	// tracker passes on costs it switchedBytes, with its acknowledgements.
+	socketHeaders = 76
+	switchedBytes = 200
+	// An unanswered socket knocks again every socketRetry, as TCP would.
+	socketRetry = time.Second
+
+	// The rest are the limits of packages transport and httpd.
+	turnTimeout    = 8 * time.Second
+	lineTimeout    = 4 * time.Second
+	viewerPing     = 25 * time.Second
+	visitorSilence = 2*viewerPing + lineTimeout
+	lobbyPatience  = 3 * time.Second
+	maxHeld        = 64
+	pool           = 4096
+	visitorRate    = 10
+	visitorBurst   = 100
+	inboxRate      = 40
+	inboxBurst     = 256
+)
+
+type lineState uint8
+
+const (
+	lineClosed lineState = iota
+	lineOpening
+	lineOpen
+	linePinged // open, and a pong is awaited
 )
 
 // line is a viewer's socket.
 type line struct {
 	association
-	open           bool
-	began, retryAt mesh.Time
+	state          lineState
+	asked, retryAt mesh.Time  // when it was opened or last pinged; when to knock again
+	ticket         mesh.Addr  // with which to resume TLS
 	held           []outgoing // while it opens
 }
 
+func (l *line) open() bool { return l.state >= lineOpen }
+
 func (w *webrtc) toTracker(o *outgoing) {
 	l := &w.line
-	if l.open {
+	if l.open() {
 		w.post(&l.association, o)
+		w.pingIfQuiet(lineTimeout)
 		return
 	}
-	if l.held = append(l.held, *o); len(l.held) == 1 {
-		l.began = w.link.now
-		w.knock()
+	if l.state == lineClosed {
+		l.state, l.asked = lineOpening, w.link.now
+		w.knock(visit)
+	}
+	if o.Signal == Data { // each frame says all that the one before did
+		l.held = slices.DeleteFunc(l.held, func(o outgoing) bool { return o.Signal == Data })
+	}
+	if len(l.held) < maxHeld {
+		l.held = append(l.held, *o)
 	}
 }
 
-// knock sends all of the opening of a socket as one packet, which is held back for
+// knock sends all of the opening of a socket as one message, which is held back for
 // the round trips that come before the last.
-func (w *webrtc) knock() {
+func (w *webrtc) knock(s Signal) {
 	now, l := w.link.now, &w.line
 	delay, _ := w.world.Route(now, w.link.self, mesh.Tracker(0))
-	o := signalling(w.link.self, mesh.Tracker(0), visit, 0)
+	o := signalling(w.link.self, mesh.Tracker(0), s, l.ticket)
 	o.At = now + (socketTrips-1)*2*delay
-	if l.retryAt = o.At + 2*delay + socketRetry; len(l.backlog) == 0 {
+	if w.advance(now); len(l.backlog) == 0 {
 		l.backlog, l.wake, w.waiting = append(l.backlog, o), o.At, append(w.waiting, &l.association)
+	}
+	l.retryAt = o.At + 2*delay + socketRetry
+}
+
+func (w *webrtc) pingIfQuiet(quiet time.Duration) {
+	if l := &w.line; l.state == lineOpen && w.link.now >= l.asked+quiet {
+		l.state, l.asked = linePinged, w.link.now
+		w.signal(&l.association, w.link.self, mesh.Tracker(0), ping, 0)
 	}
 }
 
 func (w *webrtc) sweepLine(now mesh.Time) {
 	switch l := &w.line; {
-	case len(l.held) == 0:
-	case now-l.began >= socketTimeout:
-		l.held = nil
-	case now >= l.retryAt:
-		w.knock()
+	case l.state == lineOpening && now >= l.asked+turnTimeout, l.state == linePinged && now >= l.asked+lineTimeout:
+		w.closeLine()
+	case l.state == lineOpening && now >= l.retryAt:
+		w.knock(knockAgain)
+	default:
+		w.pingIfQuiet(viewerPing)
+	}
+}
+
+// closeLine also gives up on the offers that went down it unanswered.
+func (w *webrtc) closeLine() {
+	w.line.state, w.line.held, w.line.backlog = lineClosed, nil, nil
+	for _, c := range w.order {
+		if c.awaits == answer && c.via.IsTracker() {
+			c.doom(w.link.now)
+		}
 	}
 }
 
 func (w *webrtc) fromTracker(p *Packet) {
-	switch l := &w.line; p.Signal {
-	case welcome:
-		held := l.held
-		l.open, l.held = true, nil
-		for i := range held {
-			w.post(&l.association, &held[i])
+	switch l, s := &w.line, p.Signal; {
+	case s == welcome || s == welcomeBack:
+		if held := l.held; l.state == lineOpening {
+			l.state, l.ticket, l.held = lineOpen, p.named(), nil
+			for i := range held {
+				w.post(&l.association, &held[i])
+			}
 		}
-	case eviction:
-		l.open = false
-	case Data:
+	case s == turnedAway && l.state == lineOpening, s == eviction && l.open():
+		w.closeLine()
+	case !l.open():
+	case s == pong:
+		l.state = lineOpen
+	case s == Data:
 		w.acknowledge(&l.association, 1)
 		w.link.machine.Receive(w.link.Clock(w.link.now), p.From, p.Frame())
-	default:
+	case s&relayed != 0:
 		w.acknowledge(&l.association, 1)
-		w.negotiate(p.From, p.named(), p.Signal&^relayed)
+		w.negotiate(p.From, p.named(), s&^relayed)
 	}
 }
 
-// switchboard is a tracker's sockets.
+// switchboard is a tracker's sockets, and the gate in front of them.
 type switchboard struct {
 	sockets map[mesh.Addr]*socket
-	recent  list.List // of addresses, the last to say Hello in front
-	relayed quota
+	recent  list.List // of those that have been let in, the last to say Hello in front
+	lobby   ring[*socket]
+	ticket  mesh.Addr // a restart loses the key to earlier ones
+	inbox   quota     // the origin's own
 }
 
 type socket struct {
 	association
-	place *list.Element
+	addr, ticket    mesh.Addr
+	place           *list.Element // nil while it is in the lobby
+	heard           mesh.Time
+	messages, inbox quota
+}
+
+// socket returns a visitor's socket, or nil if it has none that is open.
+func (b *switchboard) socket(visitor mesh.Addr) *socket {
+	if s := b.sockets[visitor]; s != nil && s.place != nil {
+		return s
+	}
+	return nil
 }
 
 func (w *webrtc) atTracker(p *Packet) {
 	l, b := w.link, &w.board
 	switch s := b.sockets[p.From]; {
 	case l.tracker == nil:
-	case p.Signal == visit:
-		if s == nil {
-			s = w.accept(p.From)
+	case p.Signal == visit, p.Signal == knockAgain && s == nil:
+		w.drop(s)
+		if b.sockets == nil {
+			b.sockets, b.ticket = map[mesh.Addr]*socket{}, mesh.Addr(l.now)+1
 		}
-		w.signal(&s.association, p.To, p.From, welcome, 0)
+		s = &socket{addr: p.From, ticket: p.named(), heard: l.now}
+		b.sockets[p.From], *b.lobby.push() = s, s
+		w.admit()
+	case p.Signal == eviction:
+		w.drop(s)
 	case s == nil:
 		w.signal(new(association), p.To, p.From, eviction, 0)
-	case p.Signal != Data:
-		w.switchSignal(p.From, p.named(), p.Signal)
-	default:
-		if wire.KindOf(p.Frame()) == wire.KindHello {
-			b.recent.MoveToFront(s.place)
-		}
+	case s.place == nil, p.Signal == knockAgain, !s.messages.take(l.now, visitorRate, visitorBurst):
+	case p.Signal == Data:
+		s.heard = l.now
+		b.recent.MoveToFront(s.place)
 		l.tracker.Receive(l.Clock(l.now), p.From, p.Frame())
+	case p.Signal == ping:
+		s.heard = l.now
+		w.signal(&s.association, p.To, p.From, pong, 0)
+	default:
+		w.switchSignal(p.From, p.named(), p.Signal)
 	}
 }
 
-func (w *webrtc) accept(visitor mesh.Addr) *socket {
-	l, b := w.link, &w.board
-	if b.sockets == nil {
-		b.sockets = map[mesh.Addr]*socket{}
+// admit lets in as many from the lobby as the visitors' part of the upload can answer.
+func (w *webrtc) admit() {
+	now, b := w.link.now, &w.board
+	for b.lobby.n > 0 && w.gate.free <= now {
+		s := *b.lobby.front()
+		switch b.lobby.pop(); {
+		case b.sockets[s.addr] != s:
+		case now-s.heard > lobbyPatience:
+			w.drop(s)
+			w.signal(&s.association, mesh.Tracker(0), s.addr, turnedAway, 0)
+		default:
+			if b.recent.Len() == pool {
+				w.evict(b.recent.Back().Value.(*socket))
+			}
+			greeting := welcome
+			if s.place, s.heard = b.recent.PushFront(s), now; s.ticket == b.ticket {
+				greeting = welcomeBack
+			}
+			w.signal(&s.association, mesh.Tracker(0), s.addr, greeting, b.ticket)
+		}
 	}
-	if len(b.sockets) == pool {
-		oldest := b.recent.Remove(b.recent.Back()).(mesh.Addr)
-		w.signal(&b.sockets[oldest].association, mesh.Tracker(0), oldest, eviction, 0)
-		delete(b.sockets, oldest)
-		l.tracker.Closed(l.Clock(l.now), oldest)
+}
+
+func (w *webrtc) sweepSockets(now mesh.Time) {
+	for e := w.board.recent.Front(); e != nil; {
+		s := e.Value.(*socket)
+		if e = e.Next(); now >= s.heard+visitorSilence {
+			w.evict(s)
+		}
 	}
-	b.sockets[visitor] = &socket{place: b.recent.PushFront(visitor)}
-	return b.sockets[visitor]
+}
+
+// evict closes a socket, which was paid for when it was opened.
+func (w *webrtc) evict(s *socket) {
+	w.drop(s)
+	o := signalling(mesh.Tracker(0), s.addr, eviction, 0)
+	w.depart(w.link.now, &o)
+}
+
+func (w *webrtc) drop(s *socket) {
+	if s == nil {
+		return
+	}
+	s.backlog = nil
+	if delete(w.board.sockets, s.addr); s.place != nil {
+		w.board.recent.Remove(s.place)
+		w.link.tracker.Closed(w.link.Clock(w.link.now), s.addr)
+	}
 }
 
 // switchSignal relays a signal between two visitors, or one of them and the origin.
 func (w *webrtc) switchSignal(from, to mesh.Addr, s Signal) {
-	b, tracker := &w.board, mesh.Tracker(0)
-	switch {
+	b, tracker, now := &w.board, mesh.Tracker(0), w.link.now
+	switch far, near := b.socket(to), b.socket(from); {
 	case to == w.link.self:
-		w.negotiate(tracker, from, s)
-	case from != w.link.self && !b.relayed.take(w.link.now, switchRate, switchRate):
-	case b.sockets[to] != nil:
-		w.signal(&b.sockets[to].association, tracker, to, s|relayed, from)
-	case s == offer && b.sockets[from] != nil:
-		w.signal(&b.sockets[from].association, tracker, from, refusal|relayed, to)
+		if b.inbox.take(now, inboxRate, inboxBurst) {
+			w.negotiate(tracker, from, s)
+		}
+	case far != nil:
+		if far.inbox.take(now, inboxRate, inboxBurst) {
+			w.signal(&far.association, tracker, to, s|relayed, from)
+		}
+	case s == offer && near != nil:
+		w.signal(&near.association, tracker, from, unreachable|relayed, to)
 	}
 }
 
 func (w *webrtc) reply(to mesh.Addr, f mesh.Frame) {
-	if s := w.board.sockets[to]; s != nil {
+	if s := w.board.socket(to); s != nil {
 		o := outgoingFrame(mesh.Tracker(0), to, f)
 		o.left = int32(f.Len())
 		w.post(&s.association, &o)

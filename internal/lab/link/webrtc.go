@@ -18,13 +18,20 @@ import (
 const (
 	offer Signal = 16 + iota
 	answer
-	refusal // busy, or unreachable
+	busy        // from the node that was dialled
+	unreachable // from the relay
 	bye
 	resume
 	resumed
-	visit     // opens a tracker's socket
-	welcome   // it is open
-	eviction  // it is closed
+	direct      // an offer that needs no relay: see Config.Signalled
+	visit       // opens a tracker's socket, and names a ticket
+	knockAgain  // in case that was lost
+	welcome     // it is open, and here is a ticket
+	welcomeBack // the same, if the old ticket was good
+	turnedAway  // it waited too long
+	eviction    // it is closed
+	ping
+	pong
 	overflow  // so many packets met a full downlink, and were sent again
 	firstTurn // of a handshake; even turns from here are the dialler's
 	lastTurn  = firstTurn + 2*handshakeTrips - 1
@@ -39,17 +46,24 @@ const (
 	// Each end sends keepaliveBytes, a question and an answer, every keepaliveEvery.
 	keepaliveBytes = 250
 	keepaliveEvery = 5 * time.Second
-	sweepEvery     = 500 * time.Millisecond
+	// Where no path is found, each end has tried fruitlessChecks, each half a keepalive.
+	fruitlessChecks = 7
+	sweepEvery      = 500 * time.Millisecond
 
 	// The rest are the transport's own limits: see docs/transport.md.
 	handshakeTimeout = 10 * time.Second
-	freshHandshake   = 1500 * time.Millisecond
+	fairHandshake    = 3 * time.Second
+	resumeTimeout    = 1500 * time.Millisecond
 	linger           = 5 * time.Second
 	strangerTimeout  = 20 * time.Second
 	signalRate       = 20
 	signalBurst      = 80
 	answerRate       = 50
-	answerBurst      = 128
+	answerBurst      = 2 * maxAnswering
+	maxAnswering     = 128
+	maxAnsweringEach = 16
+	relayRate        = 400
+	relayBurst       = 2 * relayRate
 )
 
 type phase uint8
@@ -75,12 +89,23 @@ type connection struct {
 	dialled bool // the machine is waiting to hear
 }
 
+// answering reports whether the far end began the handshake that is under way.
+func (c *connection) answering() bool { return c.awaits >= firstTurn && (c.awaits-firstTurn)%2 == 0 }
+
+// hopeless reports whether a new handshake would do better than that.
+func (c *connection) hopeless(now mesh.Time) bool {
+	return !c.dialled && (now-c.began > fairHandshake || c.awaits == answer && now-c.began > fairHandshake/2)
+}
+
+// doom has the next sweep end it, since the machine may be the caller.
+func (c *connection) doom(now mesh.Time) { c.began = now - handshakeTimeout }
+
 // quota is a token bucket, kept as the time at which it is full again.
 type quota struct{ full mesh.Time }
 
 func (q *quota) take(now mesh.Time, perSecond, depth int) bool {
 	each := time.Second / time.Duration(perSecond)
-	if q.full > now+each*time.Duration(depth) {
+	if q.full > now+each*time.Duration(depth-1) {
 		return false
 	}
 	q.full = max(q.full, now) + each
@@ -91,18 +116,20 @@ func (q *quota) take(now mesh.Time, perSecond, depth int) bool {
 type webrtc struct {
 	link *Link
 	outlet
-	conns   map[mesh.Addr]*connection
-	order   []*connection // the same, since a map's order would differ between runs
-	waiting []*association
-	acks    ring[delayedAck]
-	sweepAt mesh.Time
-	answers quota
-	line    line
-	board   switchboard
+	conns           map[mesh.Addr]*connection
+	order           []*connection // the same, since a map's order would differ between runs
+	waiting         []*association
+	acks            ring[delayedAck]
+	sweepAt         mesh.Time
+	answers, relays quota
+	signalled       bool   // see Config.Signalled
+	gate            bucket // the part of the upload that a tracker's visitors may take
+	line            line
+	board           switchboard
 }
 
 func (w *webrtc) reset() {
-	*w = webrtc{link: w.link, outlet: w.outlet, sweepAt: w.sweepAt}
+	*w = webrtc{link: w.link, outlet: w.outlet, sweepAt: w.sweepAt, signalled: w.signalled, gate: w.gate}
 }
 
 func (w *webrtc) connected(to mesh.Addr) bool {
@@ -124,8 +151,9 @@ func (w *webrtc) connection(addr mesh.Addr) *connection {
 // Dial implements [mesh.Network].
 func (w *webrtc) Dial(to, via mesh.Addr) {
 	c, now := w.connection(to), w.link.now
+	underWay := c.awaits != Data && !c.hopeless(now)
 	switch c.dialled = true; {
-	case c.awaits != Data && (c.awaits != answer || now-c.began < freshHandshake):
+	case underWay:
 	case c.phase == parted:
 		c.began, c.awaits, c.via = now, resumed, via
 		w.signal(&c.association, w.link.self, to, resume, 0)
@@ -136,9 +164,21 @@ func (w *webrtc) Dial(to, via mesh.Addr) {
 
 func (w *webrtc) offer(c *connection, via mesh.Addr) {
 	c.began, c.awaits, c.via = w.link.now, answer, via
-	if !w.through(via, c.addr, offer) {
-		c.began, c.awaits = w.link.now-handshakeTimeout, answer // the next sweep says so
+	if w.signalled {
+		c.awaits = firstTurn + 1
+		w.signal(&c.association, w.link.self, c.addr, direct, 0)
+	} else if !w.through(via, c.addr, offer) && !w.reroute(c) {
+		c.doom(w.link.now)
 	}
+}
+
+// reroute gives an offer that its relay could not deliver one more chance, if a tracker's socket is open.
+func (w *webrtc) reroute(c *connection) bool {
+	if !c.dialled || c.via.IsTracker() || !w.line.open() {
+		return false
+	}
+	c.via = mesh.Tracker(0)
+	return w.through(c.via, c.addr, offer)
 }
 
 // Send implements [mesh.Network].
@@ -174,7 +214,8 @@ func (w *webrtc) signal(a *association, from, to mesh.Addr, s Signal, named mesh
 }
 
 func signalling(from, to mesh.Addr, s Signal, named mesh.Addr) outgoing {
-	o := outgoing{Packet: Packet{From: from, To: to, Signal: s, headLen: 8}, use: Handshakes, left: int32(signalLen(s))}
+	o := outgoing{Packet: Packet{From: from, To: to, Signal: s, headLen: 8}, use: Handshakes}
+	o.left = int32(o.payload())
 	binary.BigEndian.PutUint64(o.head[:], uint64(named))
 	if from.IsTracker() {
 		o.use = Introductions
@@ -184,14 +225,30 @@ func signalling(from, to mesh.Addr, s Signal, named mesh.Addr) outgoing {
 
 func (p *Packet) named() mesh.Addr { return mesh.Addr(binary.BigEndian.Uint64(p.head[:])) }
 
-func signalLen(s Signal) int {
-	switch s &^= relayed; {
+// headers returns what each of a message's packets costs besides its payload.
+func (p *Packet) headers() int {
+	if p.From.IsTracker() || p.To.IsTracker() {
+		return socketHeaders
+	}
+	return chunkHeaders
+}
+
+// payload returns the length of a frame, or of what a signal stands for.
+func (p *Packet) payload() int {
+	costing := func(bytes int) int { return bytes - packetsIn(bytes)*p.headers() }
+	switch s := p.Signal &^ relayed; {
+	case s == Data:
+		return p.len()
+	case (s == offer || s == answer) && p.From.IsTracker():
+		return costing(switchedBytes)
 	case s == offer, s == answer:
 		return signalBytes
 	case s == visit, s == welcome:
-		return socketBytes - packetsIn(socketBytes)*chunkHeaders
-	case s >= firstTurn:
-		return connectBytes/handshakeTrips - chunkHeaders
+		return costing(socketBytes)
+	case s == welcomeBack:
+		return costing(resumedBytes)
+	case s >= firstTurn, s == direct:
+		return costing(connectBytes / handshakeTrips)
 	}
 	return 1
 }
@@ -221,13 +278,11 @@ func (w *webrtc) carrySignal(c *connection, s Signal, named mesh.Addr) {
 }
 
 func (w *webrtc) cost(p *Packet) int {
-	n := p.len()
 	if p.Signal == overflow {
 		return 0
-	} else if p.Signal != Data {
-		n = signalLen(p.Signal)
 	}
-	cost, down := n+packetsIn(n)*chunkHeaders, &w.link.down
+	n := p.payload()
+	cost, down := n+packetsIn(n)*p.headers(), &w.link.down
 	if over := max(down.free, w.link.now-burst) + down.span(cost) - w.link.now - buffer; over > 0 && p.Signal == Data && wire.Bulk(p.Frame()) && !w.link.paused {
 		// The message keeps its place in the queue, and its sender pays for the repair.
 		o := signalling(w.link.self, p.From, overflow, mesh.Addr(min(int(over/down.span(chunkPayload))+1, packetsIn(n))))
@@ -243,8 +298,13 @@ func (w *webrtc) receive(p *Packet) {
 		w.atTracker(p)
 	case p.From.IsTracker():
 		w.fromTracker(p)
+	case p.Signal == direct && !mesh.Bars(l.machine, l.Clock(l.now), p.From):
+		c = w.connection(p.From)
+		c.began, c.awaits = l.now, firstTurn
+		w.turn(c, firstTurn)
 	case c == nil:
 	case p.Signal == overflow:
+		c.shrink()
 		w.overhead(l.now, Resends, int(p.named()), chunkPayload+chunkHeaders)
 	case p.Signal >= firstTurn && p.Signal <= lastTurn:
 		w.turn(c, p.Signal)
@@ -258,12 +318,12 @@ func (w *webrtc) receive(p *Packet) {
 		}
 	default:
 		w.acknowledge(&c.association, 1)
-		w.signalled(c, p.Signal, p.named())
+		w.hear(c, p.Signal, p.named())
 	}
 }
 
-// signalled takes what a neighbour says that is not a frame.
-func (w *webrtc) signalled(c *connection, s Signal, named mesh.Addr) {
+// hear takes what a neighbour says that is not a frame.
+func (w *webrtc) hear(c *connection, s Signal, named mesh.Addr) {
 	switch l := w.link; {
 	case s == bye && c.phase == established:
 		w.part(c)
@@ -273,14 +333,14 @@ func (w *webrtc) signalled(c *connection, s Signal, named mesh.Addr) {
 		w.establish(c)
 	case s == resumed && c.awaits == resumed:
 		w.establish(c)
-	case s&^relayed > refusal || !c.signals.take(l.now, signalRate, signalBurst):
+	case s&^relayed > unreachable || !c.signals.take(l.now, signalRate, signalBurst):
 	case s&relayed != 0:
 		w.negotiate(c.addr, named, s&^relayed)
-	default:
+	case w.relays.take(l.now, relayRate, relayBurst):
 		if to := w.conns[named]; to != nil && to.phase != unconnected {
 			w.carrySignal(to, s|relayed, c.addr)
 		} else if s == offer {
-			w.carrySignal(c, refusal|relayed, named)
+			w.carrySignal(c, unreachable|relayed, named)
 		}
 	}
 }
@@ -293,16 +353,32 @@ func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
 	case s == answer && offering:
 		c.awaits = firstTurn + 1
 		w.signal(&c.association, l.self, from, firstTurn, 0)
-	case s == refusal && offering:
+	case offering && (s == busy || s == unreachable && via == c.via && !w.reroute(c)):
 		w.fail(c)
-	case s != offer, offering && l.self < from && l.now-c.began < freshHandshake, mesh.Bars(l.machine, l.Clock(l.now), from):
-	case !w.answers.take(l.now, answerRate, answerBurst):
-		w.through(via, from, refusal)
+	case s != offer, mesh.Bars(l.machine, l.Clock(l.now), from):
+	case offering && l.self < from && !c.hopeless(l.now): // both dialled at once, and the lower address's offer stands
+	case !w.roomToAnswer(via), !w.answers.take(l.now, answerRate, answerBurst):
+		w.through(via, from, busy)
 	default:
 		c = w.connection(from)
-		c.began, c.awaits = l.now, firstTurn
+		c.began, c.awaits, c.via = l.now, firstTurn, via
 		w.through(via, from, answer)
 	}
+}
+
+// roomToAnswer lets a neighbour bring only a few of the handshakes being answered. One
+// that has had a fair time would give way, so it does not count towards them all.
+func (w *webrtc) roomToAnswer(via mesh.Addr) bool {
+	all, same := 0, 0
+	for _, c := range w.order {
+		if c.answering() && w.link.now-c.began < fairHandshake {
+			all++
+		}
+		if c.answering() && c.via == via {
+			same++
+		}
+	}
+	return all < maxAnswering && (same < maxAnsweringEach || via.IsTracker())
 }
 
 // turn takes the next step of a handshake.
@@ -319,7 +395,7 @@ func (w *webrtc) turn(c *connection, s Signal) {
 }
 
 func (w *webrtc) establish(c *connection) {
-	l, was, abandoned := w.link, c.phase, c.awaits == lastTurn+2 && !c.dialled
+	l, was, abandoned := w.link, c.phase, (c.awaits == lastTurn+2 || c.awaits == resumed) && !c.dialled
 	c.phase, c.awaits, c.expiry, c.keepalive = established, Data, l.now+strangerTimeout, l.now+keepaliveEvery
 	if was == established { // the far end had given up on the old one
 		l.machine.Closed(l.Clock(l.now), c.addr)
@@ -332,16 +408,17 @@ func (w *webrtc) establish(c *connection) {
 	}
 }
 
-// fail ends a handshake. An offer gets one more chance if a tracker's socket is open.
+// fail ends a handshake, or falls back on one from a resumption.
 func (w *webrtc) fail(c *connection) {
 	l, awaited := w.link, c.awaits
+	if awaited >= firstTurn {
+		w.overhead(l.now, Handshakes, fruitlessChecks, keepaliveBytes/2)
+	}
 	switch c.awaits = Data; {
 	case !c.dialled:
 	case awaited == resumed:
 		c.phase = unconnected
 		w.offer(c, c.via)
-	case awaited == answer && w.line.open && !c.via.IsTracker():
-		w.offer(c, mesh.Tracker(0))
 	default:
 		c.dialled = false
 		l.machine.Closed(l.Clock(l.now), c.addr)
@@ -349,7 +426,8 @@ func (w *webrtc) fail(c *connection) {
 }
 
 func (w *webrtc) wake(now mesh.Time) {
-	if w.advance(now); now >= w.sweepAt {
+	w.advance(now)
+	if w.admit(); now >= w.sweepAt {
 		w.sweep(now)
 	}
 }
@@ -359,9 +437,10 @@ func (w *webrtc) sweep(now mesh.Time) {
 	l := w.link
 	w.sweepAt = now + sweepEvery
 	w.sweepLine(now)
+	w.sweepSockets(now)
 	for i := 0; i < len(w.order); i++ { // the machine may dial
 		c := w.order[i]
-		if age := now - c.began; c.awaits != Data && (age >= handshakeTimeout || c.awaits == resumed && age >= freshHandshake) {
+		if age := now - c.began; c.awaits != Data && (age >= handshakeTimeout || c.awaits == resumed && age >= resumeTimeout) {
 			w.fail(c)
 		}
 		switch was := c.phase; {
@@ -372,11 +451,13 @@ func (w *webrtc) sweep(now mesh.Time) {
 		case was != unconnected && now >= c.keepalive:
 			c.keepalive += keepaliveEvery
 			w.overhead(now, Acks, 1, keepaliveBytes)
+			l.down.spend(now, keepaliveBytes)
 		}
 	}
 	w.order = slices.DeleteFunc(w.order, func(c *connection) bool {
 		gone := c.phase == unconnected && c.awaits == Data
 		if gone {
+			c.backlog = nil
 			delete(w.conns, c.addr)
 		}
 		return gone
