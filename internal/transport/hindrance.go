@@ -5,23 +5,30 @@ type Hindrance uint8
 
 // The hindrances.
 const (
-	Unhindered Hindrance = iota
-	NoTracker            // none answers, or none serves this stream
-	NoOrigin             // a tracker answers, but knows of nobody to connect to
-	NoPath               // handshakes begin but do not finish
-	Crowded              // a tracker is keeping it waiting
+	Unhindered   Hindrance = iota
+	NoTracker              // none answers, or none serves this stream
+	NoOrigin               // a tracker answers, but knows of nobody to connect to
+	NoPath                 // handshakes begin but do not finish
+	Crowded                // a tracker is keeping it waiting
+	NewerTracker           // it speaks a later version of the protocol
+	OlderTracker           // or an earlier one
 )
 
 // String explains the hindrance, and what may help.
 func (h Hindrance) String() string {
 	return [...]string{
-		Unhindered: "",
-		NoTracker:  "No tracker answers for this stream; the broadcast may be over, or the link wrong.",
-		NoOrigin:   "The tracker knows of nobody who has the stream; the broadcast may not have begun.",
-		NoPath:     "Cannot connect to anyone; a firewall or a privacy setting may be blocking UDP, and a TURN server would help.",
-		Crowded:    "Waiting for a turn to join. The tracker is slow to answer, as it is when many arrive at once.",
+		Unhindered:   "",
+		NoTracker:    "No tracker answers for this stream; the broadcast may be over, or the link wrong.",
+		NoOrigin:     "The tracker knows of nobody who has the stream; the broadcast may not have begun.",
+		NoPath:       "Cannot connect to anyone; a firewall or a privacy setting may be blocking UDP, and a TURN server would help.",
+		Crowded:      "Waiting for a turn to join. The tracker is slow to answer, as it is when many arrive at once.",
+		NewerTracker: "This broadcast needs a newer version of layermesh. Reload the page, or update the program.",
+		OlderTracker: "This broadcast runs an older version of layermesh. Use the player from its own link, or ask the broadcaster to update.",
 	}[h]
 }
+
+// final reports whether waiting will not help. Only a tracker's answer then changes what is said.
+func (h Hindrance) final() bool { return h == NewerTracker || h == OlderTracker }
 
 // Hindrance returns what the endpoint last ran into, if it has no connections.
 func (e *Endpoint) Hindrance() Hindrance {

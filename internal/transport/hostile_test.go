@@ -221,7 +221,7 @@ func TestSilentSocketsAreDropped(t *testing.T) {
 func FuzzPipes(f *testing.F) {
 	for _, msg := range [][]byte{
 		frame, {msgBye}, {msgBye, 0xff, 0, msgResume}, {msgFragment, 1, 0xff, 4, msgLast, 2}, {msgPing, 1, 2, 3, 4, 5, 6, 7, 8, pingLen - 1: 9},
-		envelope(msgRelay, 100, offer), envelope(msgRelayed, 100, offer), append([]byte{msgChallenge}, make([]byte, challengeLen)...),
+		envelope(msgRelay, 100, offer), envelope(msgRelayed, 100, offer), challenge(wire.Version),
 	} {
 		for pick := range byte(8) {
 			f.Add(append([]byte{pick}, msg...))

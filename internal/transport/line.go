@@ -24,8 +24,9 @@ const (
 	// socketOverhead is what IP, TCP, TLS and WebSocket add to a short message.
 	socketOverhead = 80
 
-	// challengeLen is too long for a proof ever to be asked for twice.
-	challengeLen = 16
+	// A challenge is the tracker's version of the protocol, and then too many random
+	// bytes for a proof ever to be asked for twice. Release 0.1 sent only those.
+	challengeLen = 1 + 16
 	pingLen      = 1 + 8 + 4 + 8 // its kind, a time, and a segment's number and due time
 )
 
@@ -82,6 +83,9 @@ func (l *line) open(now mesh.Time) {
 
 func (l *line) message(now mesh.Time, msg []byte) {
 	switch {
+	case !l.ready && msg[0] == msgChallenge && mismatch(msg[1:]) != Unhindered:
+		l.e.hindrance = mismatch(msg[1:])
+		l.fail(now)
 	case !l.ready && msg[0] == msgChallenge && len(msg) == 1+challengeLen:
 		l.ready, l.awaited = true, false
 		send(l.pipe, l.e.id.prove(l.e.site.link.Stream, msg[1:]))
@@ -95,7 +99,7 @@ func (l *line) message(now mesh.Time, msg []byte) {
 	case !l.ready:
 		l.fail(now)
 	case isFrame(msg):
-		if l.e.hindrance == NoTracker || l.e.hindrance == Crowded {
+		if h := l.e.hindrance; h == NoTracker || h == Crowded || h.final() {
 			l.e.hindrance = Unhindered
 		}
 		l.e.machine.Receive(now, l.addr, wire.Split(msg))
@@ -106,6 +110,17 @@ func (l *line) message(now mesh.Time, msg []byte) {
 			l.e.signalled(now, l.addr, from, s)
 		}
 	}
+}
+
+// mismatch compares the version in a tracker's challenge with this node's.
+func mismatch(challenge []byte) Hindrance {
+	switch {
+	case len(challenge) < challengeLen || challenge[0] < wire.Version:
+		return OlderTracker
+	case challenge[0] > wire.Version:
+		return NewerTracker
+	}
+	return Unhindered
 }
 
 // pingIfQuiet sends the time that it will be when the ping arrives, and the newest segment.
@@ -121,7 +136,7 @@ func (l *line) pingIfQuiet(now mesh.Time, quiet time.Duration) {
 func (l *line) sweep(now mesh.Time) {
 	switch {
 	case l.awaited && !l.ready && l.e.id.addr != mesh.Origin && now < l.asked+turnTimeout:
-		if now >= l.asked+slowTurn {
+		if now >= l.asked+slowTurn && !l.e.hindrance.final() {
 			l.e.hindrance, l.crowded = Crowded, now
 		}
 	case l.awaited && now >= l.asked+lineTimeout:
@@ -138,7 +153,7 @@ func (l *line) sweep(now mesh.Time) {
 // fail closes the line, and gives up on the offers that went down it unanswered.
 func (l *line) fail(now mesh.Time) {
 	l.close()
-	if l.e.hindrance != Crowded || now > l.crowded+turnTimeout {
+	if h := l.e.hindrance; !h.final() && (h != Crowded || now > l.crowded+turnTimeout) {
 		l.e.hindrance = NoTracker
 	}
 	for _, c := range l.e.handshakes {

@@ -101,7 +101,8 @@ func (sb *Switchboard) Close() {
 // where its events go. It takes the loop itself, so it must be called off it.
 func (sb *Switchboard) Accept(p Pipe, ip netip.Addr) Events {
 	v, accepted := &visitor{pipe: p, ip: ip}, false
-	rand.Read(v.challenge[:])
+	v.challenge[0] = wire.Version
+	rand.Read(v.challenge[1:])
 	sb.site.loop.Do(func(now mesh.Time) {
 		if accepted = sb.site.parties[sb.addr] == sb; !accepted {
 			return

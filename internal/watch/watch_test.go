@@ -2,9 +2,13 @@ package watch
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/coder/websocket"
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer"
@@ -13,6 +17,7 @@ import (
 	"layermesh/internal/stream"
 	"layermesh/internal/streamlink"
 	"layermesh/internal/transport"
+	"layermesh/internal/wire"
 )
 
 var fiveLayers = stream.Segment{Manifest: &stream.Manifest{Sizes: make([]int, 5)}}
@@ -70,15 +75,32 @@ func (u *untilHindered) Status(_ mesh.Time, s Status) error {
 }
 
 func TestAViewerSaysWhenNoTrackerAnswers(t *testing.T) {
+	wantHindrance(t, "http://127.0.0.1:1", transport.NoTracker)
+}
+
+func TestAViewerSaysWhenItsTrackerIsOfAnotherVersion(t *testing.T) {
+	const challenge = 0x82
+	tracker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if ws, err := websocket.Accept(w, r, nil); err == nil {
+			defer ws.CloseNow()
+			ws.Write(r.Context(), websocket.MessageBinary, append([]byte{challenge, wire.Version + 1}, make([]byte, 16)...))
+			ws.Read(r.Context())
+		}
+	}))
+	defer tracker.Close()
+	wantHindrance(t, tracker.URL, transport.NewerTracker)
+}
+
+func wantHindrance(t *testing.T, tracker string, want transport.Hindrance) {
 	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
 	defer stop()
 	out := &untilHindered{stop: stop}
 	err := Run(ctx, Config{
-		Link:    streamlink.Link{Trackers: []string{"http://127.0.0.1:1"}},
+		Link:    streamlink.Link{Trackers: []string{tracker}},
 		Network: rtc.Config{Listen: "127.0.0.1:0"},
 		Outputs: []Output{out},
 	})
-	if err != nil || out.got != transport.NoTracker {
+	if err != nil || out.got != want {
 		t.Errorf("got %q, %v", out.got, err)
 	}
 }
