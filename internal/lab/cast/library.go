@@ -89,13 +89,17 @@ func (l *library) Join(m *stream.Manifest, piece int, parts [][]byte) []byte {
 	if v := l.find(m); v != nil && makeUp(parts, v.Pieces[piece]) {
 		return v.Pieces[piece]
 	}
-	place := &l.joined[int(m.Seq)%len(l.joined)][piece]
+	place := l.joint(m.Seq, piece)
 	if last := place.Load(); last != nil && makeUp(parts, *last) {
 		return *last
 	}
 	block := l.id.Join(m, piece, parts)
 	place.Store(&block)
 	return block
+}
+
+func (l *library) joint(seq uint32, piece int) *atomic.Pointer[[]byte] {
+	return &l.joined[seq%uint32(len(l.joined))][piece]
 }
 
 func makeUp(parts [][]byte, block []byte) bool {

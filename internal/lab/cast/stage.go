@@ -20,6 +20,7 @@ import (
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer"
 	"layermesh/internal/stream"
+	"layermesh/internal/wire"
 )
 
 // Node is a member of the cast. A driver makes one call at a time, with times
@@ -79,6 +80,15 @@ func (s *Stage) newLink(now mesh.Time, cfg link.Config) *link.Link {
 	cfg.Loss, cfg.Seed, cfg.World = s.Plan.Network.LossPercent/100, uint64(s.Plan.Seed), s.World
 	cfg.WebRTC = s.Plan.Network.Wire == scenario.WebRTC
 	return link.New(now, cfg)
+}
+
+// Joined returns what a viewer last made of the slices of a block, or of an older one in
+// its place, or nil. Nobody has vouched for it: it is only memory that equal bytes may share.
+func (s *Stage) Joined(ref wire.Ref) []byte {
+	if block := s.library.joint(ref.Seq, ref.Piece).Load(); block != nil {
+		return *block
+	}
+	return nil
 }
 
 // earlier stands for a forger's recording of the broadcaster's last show.

@@ -42,6 +42,7 @@ type Config struct {
 	Now     func() mesh.Time // the run's clock
 	World   link.World
 	Carrier link.Carrier
+	WebRTC  bool // the emulated wire
 }
 
 // Gateway is an [http.Handler] for the tracker's address.

@@ -73,7 +73,10 @@ func (g *Gateway) guest(addr mesh.Addr) *guest {
 			return nil
 		}
 		v = &guest{g: g, addr: addr, pairs: map[mesh.Addr]*pair{}}
-		v.link = link.New(now, link.Config{Self: addr, Upload: guestUpload, World: g.cfg.World, Carrier: g.cfg.Carrier})
+		v.link = link.New(now, link.Config{
+			Self: addr, Upload: guestUpload, WebRTC: g.cfg.WebRTC, World: g.cfg.World, Carrier: g.cfg.Carrier,
+			Signalled: true, // it dials only whom the real viewer has reached
+		})
 		v.link.Attach(now, v, nil)
 		g.guests[addr] = v
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/scenario"
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer"
 	"layermesh/internal/rtc"
@@ -55,8 +56,15 @@ func wantToTakePart(t *testing.T, text string) {
 
 func TestARealViewerFetchesFromAndServesEmulatedOnes(t *testing.T) {
 	t.Parallel()
+	for _, wire := range []scenario.Wire{scenario.Plain, scenario.WebRTC} {
+		t.Run(string(wire), func(t *testing.T) { hostAGuest(t, wire) })
+	}
+}
+
+func hostAGuest(t *testing.T, wire scenario.Wire) {
+	t.Parallel()
 	s := load(t, "testdata/small.toml")
-	s.Viewers, s.DurationS = 20, 3600
+	s.Viewers, s.DurationS, s.Network.Wire = 20, 3600, wire
 	m, printed := newMachines(t, s, 3), newScreen()
 	m.cfg.Gateway, m.cfg.UDP = "127.0.0.1:0", "127.0.0.1"
 	ctx, stop := context.WithCancel(t.Context())

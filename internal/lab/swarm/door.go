@@ -9,6 +9,7 @@ import (
 
 	"layermesh/internal/httpd"
 	"layermesh/internal/lab/gateway"
+	"layermesh/internal/lab/scenario"
 	"layermesh/internal/rtc"
 	"layermesh/internal/streamlink"
 )
@@ -37,7 +38,7 @@ func (h *host) openDoor() (*door, error) {
 	d := &door{link: streamlink.Link{Stream: h.stage.Stream, Trackers: []string{"http://" + address}}}
 	d.gateway = gateway.Open(gateway.Config{
 		Link: d.link, Key: h.stage.Key, RTC: rtc.Config{Listen: net.JoinHostPort(h.UDP, "0"), Loopback: true},
-		Now: h.run.Now, World: h.stage.World, Carrier: h.newCarrier(),
+		Now: h.run.Now, World: h.stage.World, Carrier: h.newCarrier(), WebRTC: h.Scenario.Network.Wire == scenario.WebRTC,
 	})
 	mux := http.NewServeMux()
 	mux.Handle(streamlink.TrackerPath, d.gateway)

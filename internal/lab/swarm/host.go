@@ -97,6 +97,7 @@ func (h *host) join(ctx context.Context) (err error) {
 		Epoch: mesh.Time(h.run.Epoch.UnixNano()), Key: ed25519.NewKeyFromSeed(h.derive("key")), Tune: h.Tune,
 		Endless: h.Scenario.Duration() == endless,
 	})
+	h.blocks.joined = h.stage.Joined
 	if h.Rank != h.origin() {
 		h.seatViewers()
 	} else if h.studio, err = h.openStudio(); err != nil {

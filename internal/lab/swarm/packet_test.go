@@ -22,6 +22,32 @@ func TestOnlyEqualBlocksShareMemory(t *testing.T) {
 	}
 }
 
+func TestSlicesShareTheMemoryOfABlockThatWasJoined(t *testing.T) {
+	whole := restore([]byte("layermesh carries these sixty-four bytes, and repeats them later"), 5000)
+	l := larder{joined: func(wire.Ref) []byte { return whole }}
+	for _, short := range []*larder{nil, &l} {
+		cross := func(offset int, body []byte) (shared bool) {
+			t.Helper()
+			var sent, got link.Packet
+			piece := wire.Piece{Ref: wire.Ref{Seq: 7, Piece: 3}, Offset: offset}
+			sent.SetFrame(mesh.Frame{Head: piece.Append(wire.Mount(nil, wire.KindDismiss.Append(nil))), Body: body})
+			head, crossed := encodePacket(nil, &sent, short)
+			if !decodePacket(append(head, crossed...), &got, &l) || !bytes.Equal(got.Frame().Body, body) {
+				t.Fatalf("%q came out as %q", body, got.Frame().Body)
+			}
+			return &got.Frame().Body[0] == &whole[offset]
+		}
+		for _, offset := range []int{0, 1201, 2999} {
+			good := whole[offset : offset+2001]
+			spoilt := bytes.Clone(good)
+			spoilt[2000] ^= 1
+			if !cross(offset, bytes.Clone(good)) || cross(offset, spoilt) || cross(offset+1, good) {
+				t.Errorf("at %d, the good slice should share memory, and neither the spoilt nor the misplaced one", offset)
+			}
+		}
+	}
+}
+
 func TestShorteningLosesNothing(t *testing.T) {
 	var l larder
 	cross := func(body []byte, want int) []byte {

@@ -20,7 +20,11 @@ const ShortPayload = stream.MaxPieces
 const larderSegments = 32
 
 // larder holds the copy of each piece that last reached the host.
-type larder [larderSegments][stream.MaxPieces]atomic.Pointer[kept]
+type larder struct {
+	pieces [larderSegments][stream.MaxPieces]atomic.Pointer[kept]
+	// joined, if set, returns what one of the host's viewers last made of a block's slices.
+	joined func(wire.Ref) []byte
+}
 
 type kept struct {
 	body    []byte
@@ -31,12 +35,19 @@ type kept struct {
 //
 // Hundreds of a host's viewers receive each block, and giving each its own
 // copy is much of what a viewer would cost. So bytes that are equal, every one,
-// to those that came before share their memory. No verdict is shared: each
-// viewer still hashes what it is given, and checksums what it plays.
+// to those that came before, whole or in slices, share their memory.
+// No verdict is shared: each viewer still hashes what it is given, and checksums
+// what it plays.
 func (l *larder) keep(f mesh.Frame, length int) []byte {
-	place := l.place(f)
+	piece := header(f)
+	place := l.place(piece)
 	if k := place.Load(); k != nil && len(k.body) == length && bytes.Equal(k.body[:k.crossed], f.Body) {
 		return k.body
+	}
+	if l.joined != nil {
+		if block, end := l.joined(piece.Ref), piece.Offset+length; end <= len(block) && repeats(block[piece.Offset:end], f.Body) {
+			return block[piece.Offset:end:end]
+		}
 	}
 	fresh := &kept{restore(f.Body, length), len(f.Body)}
 	place.Store(fresh)
@@ -49,22 +60,30 @@ func (l *larder) shorten(f mesh.Frame) []byte {
 	if len(f.Body) <= ShortPayload {
 		return f.Body
 	}
-	if k := l.place(f).Load(); k != nil && len(k.body) == len(f.Body) && &k.body[0] == &f.Body[0] {
+	if k := l.place(header(f)).Load(); k != nil && len(k.body) == len(f.Body) && &k.body[0] == &f.Body[0] {
 		return f.Body[:k.crossed] // as it came
 	}
-	if bytes.Equal(f.Body[ShortPayload:], f.Body[:len(f.Body)-ShortPayload]) {
+	if repeats(f.Body, f.Body[:ShortPayload]) {
 		return f.Body[:ShortPayload]
 	}
 	return f.Body
 }
 
-// place returns where a frame's body would be kept. Any will do for a malformed one.
-func (l *larder) place(f mesh.Frame) *atomic.Pointer[kept] {
-	var piece wire.Piece
+// header returns the piece that a frame names. Any will do for a malformed one.
+func header(f mesh.Frame) (piece wire.Piece) {
 	if _, f = wire.Dismount(f); piece.Decode(f) != nil {
-		return &l[0][0]
+		return wire.Piece{}
 	}
-	return &l[piece.Seq%larderSegments][piece.Piece]
+	return piece
+}
+
+func (l *larder) place(piece wire.Piece) *atomic.Pointer[kept] {
+	return &l.pieces[piece.Seq%larderSegments][piece.Piece]
+}
+
+// repeats reports whether b is start, over and over.
+func repeats(b, start []byte) bool {
+	return bytes.HasPrefix(b, start) && bytes.Equal(b[len(start):], b[:len(b)-len(start)])
 }
 
 // restore undoes shorten, in new memory.

@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -225,6 +226,33 @@ func TestShortenedPayloadsArePlayedWholeAndOwnedUpTo(t *testing.T) {
 	r := wantPromisesKept(t, m.cfg.Out, printed)
 	if played, crossed := traffic(t, r, m.cfg.Out); crossed > played/2 || !r.Run.ShortPayloads || !strings.Contains(printed.String(), shortNotice) {
 		t.Errorf("%d bytes were played and %d crossed a socket, in %+v\n%s", played, crossed, r.Run, printed)
+	}
+}
+
+func TestTheWebRTCWireCarriesShortenedSlicesAmongEveryNewKindOfViewer(t *testing.T) {
+	t.Parallel()
+	s := load(t, "testdata/small.toml")
+	s.DurationS, s.Network.Wire, s.Classes[0].Share = 15, scenario.WebRTC, 0.6
+	for i, c := range []scenario.Class{
+		{NAT: scenario.ConeNAT}, {NAT: scenario.SymmetricNAT}, {KeepsUpload: true}, {Behaviour: scenario.Understate}, {Behaviour: scenario.Overstate},
+	} {
+		c.Name, c.Share, c.Behaviour = strconv.Itoa(i), 0.08, cmp.Or(c.Behaviour, scenario.Honest)
+		c.UploadMbps, c.DownloadMbps = s.Classes[0].UploadMbps, s.Classes[0].DownloadMbps
+		s.Classes = append(s.Classes, c)
+	}
+	m, printed := newMachines(t, s, 3), newScreen()
+	m.cfg.Short = true
+	if err := m.runAll(t.Context(), printed); err != nil {
+		t.Fatal(err)
+	}
+	r := wantPromisesKept(t, m.cfg.Out, printed)
+	if played, crossed := traffic(t, r, m.cfg.Out); crossed > played/2 {
+		t.Errorf("%d bytes were played and %d crossed a socket", played, crossed)
+	}
+	for _, v := range r.Viewers {
+		if s.Class(v.Class).KeepsUpload && v.Sent.Blocks > 0 {
+			t.Errorf("viewer %d chose to share nothing, and sent %+v", v.ID, v.Sent)
+		}
 	}
 }
 
