@@ -55,9 +55,9 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player peer.Player, rng *r
 	case scenario.Forge:
 		a = &forger{host: h, earlier: cfg.Earlier}
 	case scenario.Understate:
-		a = &misreporter{h, leastSaid}
+		a = &misreporter{h, leastSaid, 1}
 	case scenario.Overstate:
-		a = &misreporter{h, mostSaid}
+		a = &misreporter{h, mostSaid, stream.MaxLayers}
 	default:
 		panic("hostile: unknown behaviour " + cfg.Behaviour)
 	}

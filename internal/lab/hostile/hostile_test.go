@@ -71,11 +71,13 @@ func (w watchman) Check(m *stream.Manifest, piece int, data []byte) bool {
 
 func TestEachDoesItsWorstAndBreaksNoPromise(t *testing.T) {
 	for behaviour, shows := range map[scenario.Behaviour]func(harm) bool{
-		scenario.Freeride:  func(h harm) bool { return h.served == 0 && h.children == 0 && h.taken > 0 },
-		scenario.Corrupt:   func(h harm) bool { return h.badBlocks > 0 && h.badManifests == 0 },
-		scenario.Blackhole: func(h harm) bool { return h.served == 0 && h.children > 0 },
-		scenario.Greedy:    func(h harm) bool { return h.served == 0 && h.taken > 0 },
-		scenario.Forge:     func(h harm) bool { return h.badManifests > 0 && h.badBlocks == 0 },
+		scenario.Freeride:   func(h harm) bool { return h.served == 0 && h.children == 0 && h.taken > 0 },
+		scenario.Corrupt:    func(h harm) bool { return h.badBlocks > 0 && h.badManifests == 0 },
+		scenario.Blackhole:  func(h harm) bool { return h.served == 0 && h.children > 0 },
+		scenario.Greedy:     func(h harm) bool { return h.served == 0 && h.taken > 0 },
+		scenario.Forge:      func(h harm) bool { return h.badManifests > 0 && h.badBlocks == 0 },
+		scenario.Understate: func(h harm) bool { return h.served > h.taken && h.badManifests+h.badBlocks == 0 },
+		scenario.Overstate:  func(h harm) bool { return h.served > h.taken && h.badManifests+h.badBlocks == 0 },
 	} {
 		t.Run(string(behaviour), func(t *testing.T) {
 			t.Parallel()

@@ -14,10 +14,12 @@ const (
 )
 
 // misreporter fetches and serves like anyone else, so that it is trusted, but every
-// figure that it gives for the mesh's capacity is the same extreme.
+// figure that it gives for the mesh's capacity is the same extreme. What it says of its
+// own upload and aim stays true, since that decides what it is asked for and offered.
 type misreporter struct {
 	*host
-	said float64
+	said   float64
+	layers int // that it says the tide gives it
 }
 
 func (r *misreporter) Send(to mesh.Addr, f mesh.Frame) {
@@ -25,6 +27,9 @@ func (r *misreporter) Send(to mesh.Addr, f mesh.Frame) {
 	case wire.KindAdvert:
 		_ = r.advert.Decode(f)
 		r.advert.Report.Supply, r.advert.Report.Yield = r.said, r.said/wire.YieldScale
+		if r.advert.Report.Aim > 0 { // none would say that it is queued
+			r.advert.Report.Aim = r.layers
+		}
 		r.say(to, &r.advert, nil)
 	case wire.KindHello:
 		var m wire.Hello
