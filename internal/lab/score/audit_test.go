@@ -79,10 +79,17 @@ func TestEveryBrokenPromiseIsCaught(t *testing.T) {
 			addEvent(scenario.Event{Do: scenario.OriginCrash, AtS: 119, ForS: 2})(r)
 		}},
 
-		"an origin too fast":    {OverUpload, func(r *run) { r.Segments[119].SentBytes += 500_000 }},
-		"a viewer too fast":     {OverUpload, func(r *run) { r.Viewers[0].SentBytes *= 2 }},
-		"a burst":               {OverUpload, func(r *run) { r.Viewers[0].PeakBytes *= 2 }},
-		"free bytes":            {OutOfNowhere, everyone(func(v *record.Viewer) { v.SentBytes /= 2 })},
+		"an origin too fast": {OverUpload, func(r *run) { r.Segments[119].SentBytes += 500_000 }},
+		"a viewer too fast":  {OverUpload, func(r *run) { r.Viewers[0].SentBytes *= 2 }},
+		"a burst":            {OverUpload, func(r *run) { r.Viewers[0].PeakBytes *= 2 }},
+		"free bytes":         {OutOfNowhere, everyone(func(v *record.Viewer) { v.SentBytes /= 2 })},
+		"a kept upload used": {Unwilling, func(r *run) { r.Scenario.Classes[0].KeepsUpload = true }},
+		"a kept upload that only asks": {allowed, func(r *run) {
+			keeper := r.Scenario.Classes[0]
+			keeper.Name, keeper.Share, keeper.KeepsUpload, r.Scenario.Classes[0].Share = "keeper", 0.01, true, 0.99
+			r.Scenario.Classes = append(r.Scenario.Classes, keeper)
+			r.Viewers[0].Class, r.Viewers[0].SentBytes = keeper.Name, 2_800_000 // 15% of 14 MB, and 50 kbit/s, but for a little
+		}},
 		"a peak under the mean": {Malformed, func(r *run) { r.Viewers[0].PeakBytes /= 2 }},
 		"no rates":              {Malformed, func(r *run) { r.Viewers[0].Rates = nil }},
 		"no checksums":          {Malformed, func(r *run) { r.Segments[3].CRC = nil }},

@@ -26,6 +26,7 @@ var Glossary = []Term{
 	{"viewers_under_99", "viewers who got under 99% of the base that they were owed"},
 	{"join_p50_s", "seconds from arrival to first picture, at the median"},
 	{"join_p99_s", "the same, at the 99th percentile"},
+	{"settle_p50_s", "seconds from first picture to a newcomer's lasting quality, at the median"},
 	{"queued_share", "viewing time spent rightly in the queue"},
 	{"evicted", "viewers queued after they had had a picture"},
 	{"cover_min", "upload at its scarcest, in base layers for each viewer"},
@@ -123,6 +124,7 @@ func efficiency(moments []*Moment) float64 {
 
 func (s *scorer) summariseOutcomes() {
 	var under99, evicted float64
+	var settles []float64
 	for _, o := range s.Outcomes {
 		// One miss is forgiven even to those owed under a hundred.
 		if o.Missed > 1 && 100*o.Missed > o.Owed {
@@ -131,10 +133,15 @@ func (s *scorer) summariseOutcomes() {
 		if o.Evicted {
 			evicted++
 		}
+		if o.SettleS >= 0 {
+			settles = append(settles, o.SettleS)
+		}
 	}
 	f, joins := s.Figures, s.Joins()
 	f["worst_1pct"], f["viewers_under_99"], f["evicted"] = Quantile(s.Shares(), 0.01), under99, evicted
 	f["join_p50_s"], f["join_p99_s"] = Quantile(joins, 0.5), Quantile(joins, 0.99)
+	slices.Sort(settles)
+	f["settle_p50_s"] = Quantile(settles, 0.5)
 }
 
 // summariseUpload ranks the honest viewers, and compares the two ends.

@@ -70,6 +70,7 @@ type Outcome struct {
 	Evicted  bool
 	Newcomer bool    // it counts towards the times to a first picture
 	JoinS    float64 // from arrival to first picture, or NoPicture
+	SettleS  float64 // from then until it first played its median number of layers, or -1 if it was not timed
 
 	// Over its whole stay, scored or not.
 	CanSend     float64 // bytes that its upload allowed

@@ -69,7 +69,15 @@ func TestFigures(t *testing.T) {
 			"queued_share": 0.01, "viewers_under_99": 0, "evicted": 0, "cover_min": 1.1}},
 		"queued after a picture": {tight, except(3, 50, 60, queued), Figures{"evicted": 3}},
 		"newcomers": {even + `event = [{ do = "join", at_s = 50, share = 0.1 }]`, steady, Figures{
-			"join_p50_s": 2, "join_p99_s": 2, "viewers": 110, "violations": 0}},
+			"join_p50_s": 2, "join_p99_s": 2, "settle_p50_s": 0, "viewers": 110, "violations": 0}},
+		"newcomers who climb to their lasting quality": {even + `event = [{ do = "join", at_s = 50, share = 0.1 }]`, except(110, 40, 49, 1), Figures{
+			"settle_p50_s": 5}},
+		"those who keep their upload are scored, but add none": {strings.Replace(even, "share = 1,", "share = 1, keeps_upload = true,", 1), steady, Figures{
+			"cover_min": 0.1, "mean_kbps": 1000}},
+		"the WebRTC wire excuses a queue at a higher cover": {strings.NewReplacer("[1.2, 1.2]", "[0.6, 0.6]", "120] }", `120], wire = "webrtc" }`).Replace(even), except(10, 0, 22, queued), Figures{
+			"queued_share": 0.01, "viewers_under_99": 0, "cover_min": 1.3}},
+		"than the plain wire does": {strings.Replace(even, "[1.2, 1.2]", "[0.6, 0.6]", 1), except(10, 0, 22, queued), Figures{
+			"queued_share": 0, "viewers_under_99": 10}},
 		"newcomers who never see a picture": {even + `event = [{ do = "join", at_s = 50, share = 0.1 }]`, except(110, 40, 999, queued), Figures{
 			"join_p50_s": NoPicture}},
 		"nothing is owed to the paused": {even + `event = [{ do = "pause", at_s = 50, share = 1, for_s = 20 }]`, except(100, 43, 70, 0), Figures{

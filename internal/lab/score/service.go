@@ -2,8 +2,10 @@ package score
 
 import (
 	"math"
+	"slices"
 
 	"layermesh/internal/lab/record"
+	"layermesh/internal/lab/scenario"
 	"layermesh/internal/mesh"
 )
 
@@ -12,6 +14,8 @@ const (
 	graceMs = 10_000
 	// starvedSegments without a picture or a word of the queue break a promise.
 	starvedSegments = 10
+	// settledSegments must be played or skipped before a viewer has a lasting quality.
+	settledSegments = 40
 )
 
 // service is what one shard of the audience played.
@@ -95,7 +99,7 @@ func (s *service) follow(v *record.Viewer) (o Outcome) {
 		}
 	}
 	o.JoinS = min((firstPicture-v.JoinedMs)/1000, NoPicture)
-	o.Newcomer = s.newcomer(v, firstPicture)
+	o.Newcomer, o.SettleS = s.newcomer(v, firstPicture), s.settling(v, firstPicture)
 	upload, _ := link(v, stay(v))
 	o.CanSend = bytesIn(stay(v).length(), upload)
 	return o
@@ -112,6 +116,25 @@ func (s *service) unpack(v *record.Viewer) (firstPicture float64) {
 		}
 	}
 	return firstPicture
+}
+
+// settling returns the seconds that a viewer who came in scored time took to reach its
+// lasting quality, in whole segments from its first picture, or -1 if there is no telling.
+func (s *scorer) settling(v *record.Viewer, firstPicture float64) float64 {
+	if v.Behaviour != scenario.Honest || v.JoinedMs < s.Scenario.ScoreFromS*1000 {
+		return -1
+	}
+	var shown []int
+	for p := range v.Plays.All() {
+		if float64(p.AtMs) >= firstPicture {
+			shown = append(shown, int(p.Layers))
+		}
+	}
+	if len(shown) < settledSegments {
+		return -1
+	}
+	median := slices.Sorted(slices.Values(shown))[(len(shown)-1)/2]
+	return float64(slices.IndexFunc(shown, func(layers int) bool { return layers >= median })) * s.Scenario.Stream.SegmentMs / 1000
 }
 
 // newcomer reports whether a viewer's wait for a picture is the mesh's to answer
