@@ -6,6 +6,7 @@ import (
 
 	"layermesh/internal/lab/script"
 	"layermesh/internal/mesh"
+	"layermesh/internal/stream"
 )
 
 // Among honest parents and a true tracker, every check on what is played holds.
@@ -27,6 +28,25 @@ func FuzzPeer(f *testing.F) {
 	f.Fuzz(func(t *testing.T, alone bool, upload int8, story []byte) {
 		v := havoc(t, alone, upload, story)
 		v.Leave(v.Now)
+	})
+}
+
+func FuzzRidersAndSlices(f *testing.F) {
+	for seed := range byte(12) {
+		f.Add(seed%2 == 0, script.Noise(seed, 3000))
+	}
+	f.Fuzz(func(t *testing.T, withheld bool, story []byte) {
+		v := newViewer(t, ann, bob, mesh.Origin)
+		for _, q := range v.parents {
+			q.serve = func(seg stream.Segment, piece int) []byte {
+				if withheld && piece != stream.ManifestPiece { // so that the story's slices find requests open
+					return nil
+				}
+				return seg.Pieces[piece]
+			}
+		}
+		v.join(10).run(3 * time.Second)
+		script.Havoc{Scene: v.Scene, Show: v.show, Pass: v.run, Packed: true}.Play(story)
 	})
 }
 

@@ -20,6 +20,8 @@ type Havoc struct {
 	*Scene
 	Show *Broadcast
 	Pass func(time.Duration) // lets time pass, with whatever honest nodes do meanwhile
+	// Packed has the story also give messages riders, and cut pieces into slices.
+	Packed bool
 
 	rest  []byte
 	nonce uint64 // of the machine's last Hello
@@ -74,10 +76,37 @@ func (h *Havoc) step() {
 		if h.upto(15) == 15 {
 			ref = h.ref()
 		}
-		h.GiveAs(from, ref, data)
+		for range h.slices() {
+			offset := h.cut(len(data) - 1)
+			h.say(from, &wire.Piece{Ref: ref, Offset: offset, Sent: wire.StampAt(h.Now)}, data[offset:len(data)-h.cut(len(data)-offset-1)])
+		}
 	default:
-		h.Say(from, h.message())
+		h.say(from, h.message(), nil)
 	}
+}
+
+func (h *Havoc) say(from mesh.Addr, m Message, body []byte) {
+	var head []byte
+	if h.Packed && h.flip() {
+		rider := h.message().Append(nil)
+		head = wire.Mount(nil, rider[:min(len(rider), wire.MaxRider)])
+	}
+	h.Deliver(from, mesh.Frame{Head: m.Append(head), Body: body})
+}
+
+func (h *Havoc) slices() int {
+	if !h.Packed {
+		return 1
+	}
+	return 1 + h.upto(3)
+}
+
+// cut returns a whole number of packets, or most if that is less.
+func (h *Havoc) cut(most int) int {
+	if !h.Packed {
+		return 0
+	}
+	return min(h.upto(3)*stream.PacketLen, most)
 }
 
 func (h *Havoc) message() Message {
