@@ -131,7 +131,8 @@ func (b *Broadcaster) broadcast(now mesh.Time) error {
 		}
 		b.encoder.next, b.encoder.acked = b.encoder.next+1, r.Receipt
 		line.Seq, line.DueMs = r.Seq, record.Millis(r.Due-b.stage.Epoch)
-		line.AnnouncedMs, line.SentBytes = record.Millis(now), b.earlier+b.link.Usage(now).Sent()
+		use := b.link.Usage(now)
+		line.AnnouncedMs, line.SentBytes = record.Millis(now), b.earlier+use.Sent()-use.Buffered
 		b.cfg.Note(line)
 		if r.Fresh {
 			b.announce(now, r.Segment)

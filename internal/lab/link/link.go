@@ -84,6 +84,8 @@ type wireModel interface {
 	wake(now mesh.Time)
 	nextWake() mesh.Time
 	setRate(now mesh.Time, upload float64)
+	// buffered returns the bytes that have been charged ahead of their leaving.
+	buffered(now mesh.Time) int64
 	// flush lets last words leave, and reset forgets everything.
 	flush(now mesh.Time)
 	reset()
@@ -185,6 +187,7 @@ func (l *Link) Usage(now mesh.Time) Usage {
 	u := l.up.Usage
 	u.Peak = l.up.meter.peak()
 	u.Dropped += l.down.dropped
+	u.Buffered = l.wire.buffered(now)
 	return u
 }
 

@@ -80,6 +80,8 @@ func (w *plain) receive(p *Packet) {
 
 func (w *plain) wake(now mesh.Time) { w.advance(now) }
 
+func (w *plain) buffered(mesh.Time) int64 { return 0 }
+
 func (w *plain) connected(to mesh.Addr) bool { return w.conns.get(to) == open }
 
 func (w *plain) reset() { w.conns, w.urgent, w.blocks, w.again = table{}, queue{}, queue{}, nil }

@@ -223,6 +223,8 @@ func (w *webrtc) nextWake() mesh.Time {
 	return next
 }
 
+func (w *webrtc) buffered(now mesh.Time) int64 { return int64(float64(max(w.free-now, 0)) / w.perByte) }
+
 // setRate applies to what is in the buffer too.
 func (w *webrtc) setRate(now mesh.Time, rate float64) {
 	was := w.perByte

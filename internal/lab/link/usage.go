@@ -25,6 +25,7 @@ const (
 type Usage struct {
 	Frames     int64       // that it was asked to send
 	Bytes      [uses]int64 // by Use
+	Buffered   int64       // of those, the bytes that have yet to leave the WebRTC wire's buffer
 	Peak       int64       // the most bytes in any second
 	Overflowed int64       // packets that met a full buffer in the uplink
 	Dropped    int64       // frames, either way, that would have waited too long

@@ -149,6 +149,9 @@ func TestAnIdleConnectionCostsEachEndAKeepalive(t *testing.T) {
 func TestControlDoesNotOvertakeBlocksInTheUplink(t *testing.T) {
 	w := linked(Config{Upload: rtcSlow})
 	w.send(slice(14*1156), control(1156))
+	if u := w.links[ann].Usage(w.now); u.Buffered != 10*rtcPacket {
+		t.Errorf("%d bytes are in the buffer", u.Buffered)
+	}
 	w.want(t, "2110 bob 16184; 2120 bob 1156")
 }
 
