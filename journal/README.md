@@ -60,7 +60,8 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 | [saving-segments](saving-segments.md) | How does the origin save a segment, and choose when it is due? |
 | [old-disk](old-disk.md) | How does it avoid using a number twice, if it comes back with an old or empty disk? |
 | [webrtc-transport](webrtc-transport.md) | How do two nodes meet, and prove who they are? |
-| [layered-video](layered-video.md) | How is VP9 made in layers, and played by ordinary players? |
+| [renditions](renditions.md) | Why is each layer a whole picture in H.264, and what does that cost in CPU and delay? |
+| [layered-video](layered-video.md) | How did release 0.1 make VP9 in layers, and play it in ordinary players? |
 | [browser-peer](browser-peer.md) | What does it take to run a viewer in a browser tab? |
 
 ## The evidence

@@ -1,5 +1,7 @@
 # Getting layered VP9 in and out
 
+**Replaced** by [a chain of H.264 renditions](renditions.md). What it says of the pipe from ffmpeg, of ffplay and of skips still holds.
+
 The mesh needs layers that truly nest, and viewers need video that ordinary players accept. libvpx's spatial layers give the
 first. Most of the work was the second. Figures are from libvpx 1.12 and ffmpeg 5.1 on a shared AMD EPYC.
 
