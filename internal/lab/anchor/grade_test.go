@@ -57,14 +57,18 @@ func (g *grader) unsolved(r *peer.Round, wants []peer.Want) *peer.Round {
 	return &peer.Round{Wants: slices.Clone(wants), Sources: slices.Clone(r.Sources), Allowance: r.Allowance, Speed: r.Speed, Format: r.Format, Rand: g.rng}
 }
 
-// acceptable returns the sources that could send a block in time, unless the
-// default would pass it over even if it were the only one wanted.
-func (g *grader) acceptable(r *peer.Round, w *peer.Want) uint32 {
-	alone := g.unsolved(r, []peer.Want{*w})
-	if (peer.Greedy{}).Schedule(alone); len(alone.Asks) == 0 {
-		return 0
+// acceptable returns the sources that could send a block in time, but for those that the default
+// would pass over even with no other block and no other source. It spares the origin on purpose.
+func (g *grader) acceptable(r *peer.Round, w *peer.Want) (set uint32) {
+	for rest := usable(r, w); rest != 0; rest &= rest - 1 {
+		only := *w
+		only.Free = rest & -rest
+		alone := g.unsolved(r, []peer.Want{only})
+		if (peer.Greedy{}).Schedule(alone); len(alone.Asks) > 0 {
+			set |= only.Free
+		}
 	}
-	return usable(r, w)
+	return set
 }
 
 func (g *grader) require(t *testing.T, floor float64) {
@@ -81,11 +85,11 @@ func TestGreedyIsNearlyOptimalOnRandomRounds(t *testing.T) {
 	for range 5000 {
 		g.Schedule(randomRound(rng, 17, 40))
 	}
-	g.require(t, 0.95)
+	g.require(t, 0.99)
 }
 
 func TestGreedyIsNearlyOptimalOnSimulatedRounds(t *testing.T) {
 	g := newGrader()
 	simulate(t, func(cfg *peer.Config) { cfg.Scheduler = g })
-	g.require(t, 0.97)
+	g.require(t, 0.99)
 }
