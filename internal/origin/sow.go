@@ -105,7 +105,7 @@ func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 		return spareRank*float64(1+layer) + float64(p.offers)
 	}
 	if layer > 0 {
-		return s.upperRank(rank, layer)
+		return s.upperRank(rank)
 	}
 	if rank < 1 && copies < safeCopies {
 		rank-- // ahead of the first copy of any other layer
@@ -113,14 +113,13 @@ func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 	return rank / baseFavour
 }
 
-// upperRank puts a block further back, the fewer children want its layer and the
-// later the mesh is with the base. A first copy, or one that replaces it, keeps its place.
-func (s *Seeder) upperRank(rank float64, layer int) float64 {
+// upperRank puts a block further back, the later the mesh is with the base.
+// A first copy, or one that replaces it, keeps its place.
+func (s *Seeder) upperRank(rank float64) float64 {
 	if rank <= lostRank {
 		return rank
 	}
-	rarity := float64(s.wanting[1]+1) / float64(s.wanting[layer]+1)
-	return rank * rarity * (1 + lateThrift*s.lateAsks/(s.asks+1))
+	return rank * (1 + lateThrift*s.lateAsks/(s.asks+1))
 }
 
 // young reports whether a piece is still getting its first copies. After an outage

@@ -29,9 +29,6 @@ const (
 	mostSpeed   = 2
 	// ageWeight is gained by a common piece from the origin to its deadline.
 	ageWeight = 80
-	// layerWeight is lost for each layer. It is small, because the tide has already
-	// left out what cannot be had, and a half-fetched layer is waste.
-	layerWeight = 4
 	// The base starts behind the other layers, lest it keep their few holders from
 	// spreading them, but gains faster and is baseLead ahead of the oldest by three
 	// quarters of its life. In a tight mesh it starts ahead and gains slowly.
@@ -128,7 +125,7 @@ func (Greedy) Priority(r *Round, w *Want) uint8 {
 	p := neutral + rare*(rarityWeight+speedWeight*r.Speed*r.Haste)*(1-rarityFade*w.Age)
 	switch {
 	case w.Layer > 0:
-		p += ripe*ageWeight*w.Age - layerWeight*float64(w.Layer)
+		p += ripe * ageWeight * w.Age // the tide has already left out the layers that cannot be had
 	case r.Starting: // nothing is added, or a rare block of a later segment could come first
 		return uint8(firstStart + firstAgeWeight*min(max(w.Age, 0), 1))
 	case r.Cramped || holders == 1 && r.Sources[bits.TrailingZeros32(w.Holders)].Origin:

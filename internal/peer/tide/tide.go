@@ -38,7 +38,7 @@ const (
 	// no older than comfortable, as a part of the delay. A mesh with no backlog leaves slow
 	// uplinks idle, but each further part of the delay takes lateCost of that.
 	fullUse     = 1.01
-	comfortable = 0.5
+	comfortable = 0.53
 	lateCost    = 0.6
 	// A mesh that is far behind must also catch up, which takes alarmCost of the square.
 	alarmCost = 3
