@@ -106,10 +106,10 @@ func (p *Peer) venture(now mesh.Time, child mesh.Addr) {
 }
 
 // recruit invites children while this viewer's share is well above the usual,
-// and returns how many more it would like. One that is underfed keeps its handshakes for parents.
+// and returns how many more it would like. One that is underfed or starved keeps its handshakes for parents.
 func (p *Peer) recruit(now mesh.Time) int {
 	usual, ok := p.parents.usualShare()
-	if !ok || p.cfg.Rules.EvenDegree || p.aim > 0 && p.underfed(now) {
+	if !ok || p.cfg.Rules.EvenDegree || p.aim > 0 && (p.underfed(now) || p.starved(now)) {
 		return 0
 	}
 	wanted := min(int(p.netUpload()/(recruitAbove*max(usual, 1))), mostChildren)

@@ -271,7 +271,7 @@ func (p *Peer) reviewParents(now mesh.Time) {
 			p.shun(now, q.addr)
 		case q.answered && !p.barren(now, q) && (p.choked(now) || p.parents.count() <= fewParents):
 			// The fault may be the viewer's own, and a poor parent is better than none.
-		case !q.proven() && q.failures >= silenceCost, p.barren(now, q):
+		case !q.proven() && q.failures >= silenceCost, p.barren(now, q), q.failures >= mostFailures && p.starved(now):
 			p.contacts.doubted.add(q.addr, now+doubting)
 			p.unsubscribe(now, q.addr)
 		case q.failures >= mostFailures, !q.proven() && now-q.since > trial && (q.via == 0 || p.parentsShort() < 0):
