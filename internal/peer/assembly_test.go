@@ -39,12 +39,15 @@ func TestSlicesInAnyOrderMakeTheirBlockWithTheLast(t *testing.T) {
 }
 
 // An honest parent must never seem to have sent a bad block, and its second answer must be enough.
-func TestASecondAnswerCutDifferentlyCompletesOneThatWasBrokenOff(t *testing.T) {
+func TestASecondAnswerCutDifferentlyCompletesWhatTheFirstLeft(t *testing.T) {
 	stuck := 0
 	for seed := range uint64(2000) {
 		rng, block, slicing := cutUp(seed)
 		first, a, whole := slicing(), assembly{}, false
-		cuts := first[:rng.IntN(len(first))]
+		cuts := first[:rng.IntN(len(first))] // it was broken off
+		if seed%2 == 0 {
+			cuts = first[1+rng.IntN(len(first)):] // or had begun before it was asked for again
+		}
 		for _, c := range append(cuts, slicing()...) {
 			var err error
 			if whole, err = a.add(c.from, block[c.from:c.to], len(block)); err != nil {

@@ -21,10 +21,14 @@ func (a *assembly) add(offset int, part []byte, size int) (whole bool, err error
 		return false, errBadBlock
 	}
 	i, _ := slices.BinarySearch(a.offsets, offset)
-	if i > 0 && a.offsets[i-1]+len(a.parts[i-1]) > offset || i < len(a.offsets) && a.offsets[i] < end {
-		*a, i = assembly{}, 0 // the others were of an earlier answer
+	j, _ := slices.BinarySearch(a.offsets, end)
+	if i > 0 && a.offsets[i-1]+len(a.parts[i-1]) > offset {
+		i--
 	}
-	a.offsets, a.parts = slices.Insert(a.offsets, i, offset), slices.Insert(a.parts, i, part)
+	for _, old := range a.parts[i:j] { // those that it overlaps were of an earlier answer
+		a.bytes -= len(old)
+	}
+	a.offsets, a.parts = slices.Replace(a.offsets, i, j, offset), slices.Replace(a.parts, i, j, part)
 	a.bytes += len(part)
 	return a.bytes == size, nil
 }
