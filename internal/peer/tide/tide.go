@@ -31,6 +31,8 @@ const (
 	springTide = 1.15
 	// Of the rest, those within agreement of the median are averaged.
 	agreement = 1.25
+	// A yield moves slowly, so honest ones lie closer, and a lie within their band weighs more.
+	yieldAgreement = 1.04
 	// supplyGain and yieldGain are the weights of a viewer's own samples.
 	supplyGain = 0.3
 	yieldGain  = 0.1
@@ -100,7 +102,7 @@ func (t *Tide) Listen(votes []Opinion, implied float64) bool {
 	}
 	switch {
 	case len(s) > 0:
-		t.belief = Opinion{consensus(s, t.belief.Supply), consensus(y, t.belief.Yield)}
+		t.belief = Opinion{consensus(s, t.belief.Supply, agreement), consensus(y, t.belief.Yield, yieldAgreement)}
 	case t.vote.Supply > 0:
 		t.belief = t.vote
 	case implied > 0:
@@ -113,7 +115,7 @@ func within(x, of, factor float64) bool { return x <= of*factor && x >= of/facto
 
 // consensus returns the mean of the figures that agree with their median. Where there
 // are two medians, it takes the one nearer to what was believed before.
-func consensus(xs []float64, before float64) float64 {
+func consensus(xs []float64, before, band float64) float64 {
 	slices.Sort(xs)
 	median, other := xs[(len(xs)-1)/2], xs[len(xs)/2]
 	if math.Abs(other-before) < math.Abs(median-before) {
@@ -121,7 +123,7 @@ func consensus(xs []float64, before float64) float64 {
 	}
 	sum, n := 0.0, 0.0
 	for _, x := range xs {
-		if within(x, median, agreement) {
+		if within(x, median, band) {
 			sum, n = sum+x, n+1
 		}
 	}

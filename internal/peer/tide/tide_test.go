@@ -134,11 +134,11 @@ func TestItDoesNotWindUpWhereDemandCannotFollow(t *testing.T) {
 	}
 }
 
-func TestAFifthOfTheVotesFarFromTheRestMoveItLittle(t *testing.T) {
+func TestAFifthOfTheVotesMoveItLittle(t *testing.T) {
 	times := func(supply, yield float64) func(Opinion) Opinion {
 		return func(o Opinion) Opinion { return Opinion{o.Supply * supply, o.Yield * yield} }
 	}
-	const credibly = credible * 0.85
+	const credibly, agreeably = credible * 0.85, agreement * 0.95
 	for name, c := range map[string]struct {
 		lie  func(Opinion) Opinion
 		most float64
@@ -147,6 +147,10 @@ func TestAFifthOfTheVotesFarFromTheRestMoveItLittle(t *testing.T) {
 		"as high":                 {func(Opinion) Opinion { return Opinion{1 << 32, 1 << 16} }, 0.01},
 		"low, but just credible":  {times(1/credibly, 1/credibly), 0.05},
 		"high, but just credible": {times(credibly, credibly), 0.05},
+		"low, in both bands":      {times(1/agreeably, 1/(1+(yieldAgreement-1)*0.8)), 0.3},
+		"high, in both bands":     {times(agreeably, 1+(yieldAgreement-1)*0.8), 0.3},
+		"low, but just agreeing":  {times(1/agreeably, 1/agreeably), 0.3},
+		"high, but just agreeing": {times(agreeably, agreeably), 0.3},
 	} {
 		worst := 0.0
 		for seed := range uint64(seeds) {
