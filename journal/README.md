@@ -11,6 +11,7 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 | entry | the question that it answers |
 | --- | --- |
 | [pull](pull.md) | Why do viewers ask for each block, and not have it pushed to them? |
+| [standing-requests](standing-requests.md) | Why do they ask for some once and for all? |
 | [one-core](one-core.md) | Why do the simulator, the native viewer and the page run the same code? |
 | [literature](literature.md) | What did we take from three published designs, and what did we leave? |
 | [blocks](blocks.md) | How finely is a layer cut? |

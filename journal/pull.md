@@ -23,5 +23,5 @@ afterwards. Its figures are from the pages that it names.
 - Every hop costs an advert's wait and a round trip, so short delays suffer. `cup-final` has an efficiency of 0.936 at 8 s, and
   [0.808 at 3 s](../docs/results.md#size-and-delay).
 
-**Left.** A standing request for a stripe of the base would be a push that the child has chosen, and might recover some of both. It has not
-been tried.
+**Left.** A standing request for a stripe of the base would be a push that the child has chosen, and might recover some of both. It has since
+[been built](standing-requests.md).

@@ -22,6 +22,7 @@ type studio struct {
 	upload   float64
 	next     uint32                // to be announced
 	children map[mesh.Addr]float64 // and the upload that each claims
+	stripe   wire.Stripe           // of every child
 }
 
 // newStudio returns an origin with the upload for so many copies of the stream.
@@ -54,7 +55,7 @@ func (s *studio) take(f script.Sent) {
 	if !ok || !playing {
 		return
 	}
-	m := wire.Request{Aim: stream.MaxLayers, Upload: claim}
+	m := wire.Request{Aim: stream.MaxLayers, Upload: claim, Stripe: s.stripe}
 	for _, h := range advert.Holdings {
 		for piece := range (h.Pieces &^ stream.Only(stream.ManifestPiece)).All() {
 			m.Wants = append(m.Wants, wire.Want{Ref: wire.Ref{Seq: h.Seq, Piece: piece}})

@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/peer/stripe"
 	"layermesh/internal/wire"
 )
 
 const (
 	// maxParents lets a set of parents fit in a word.
-	maxParents = 32
+	maxParents = stripe.MaxParents
 	// Every creepTicks, a link's shortest delay is raised by a millisecond, or the
 	// drift between two clocks would in time pass for a queue.
 	creepTicks = 8 * upkeepTicks
