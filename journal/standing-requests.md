@@ -1,7 +1,17 @@
 # Standing requests, with pull for repair
 
-**Decided.** In a roomy mesh, a piece number that one parent keeps delivering is asked of it for every segment, and whatever is then late or
-refused is pulled. It gains 0.04 to 0.07 of efficiency in large audiences at a delay of 4 s, and costs up to 0.007 at 8 s. It saves time, and no messages.
+**Decided.** They are built (1f13456), measured and removed. A piece number that one parent kept delivering was asked of it for every segment, and
+whatever was then late or refused was pulled. That saves time and no messages, so it wins only where time is short. At the default delay of 8 s it loses a little,
+it is some 500 lines more in the core, and it let one slow child of a weak origin hold back a whole stripe. For a broadcast at 4 s it is the first thing to bring back.
+
+| simulated, seed 12 | pull (105706a) | stripes (1f13456) |
+| --- | --- | --- |
+| `rtc-low-delay`, 10,000 viewers | 0.788 | **0.819** |
+| `rtc-cup-final`, 7,000 | **0.838** | 0.836 |
+| `rtc-exodus`, 7,000; its worst 10 s | **0.843; 0.76** | 0.842; 0.74 |
+| `rtc-match-day`, 7,000 | **0.832** | 0.830 |
+
+The gap at 4 s was twice that until pull stopped [ranking upper layers behind lower ones](tide-of-measurements.md#short-delays). All that follows is from before that.
 
 **Problem.** Each hop of a pulled block costs an advert's wait, a round's wait and a round trip. In `rtc-low-delay` at 6,000 viewers, blocks grew
 old, the tide fell, and 15% of the upload was idle.
@@ -43,15 +53,15 @@ The first try promoted after two deliveries, at priority 140, with the manifest 
 | priority 80; 110; 170 | 2 | 0.820; 0.827; 0.820 | 0.7; 0.9; 2.1 | 20%; 30%; 40% |
 | three deliveries, priority 110, the manifest at one parent | 2 | 0.827 | 1.0 | 12% |
 
-What was kept is the last, at priority 120. Only about a block in eight stands. We take those to be the early hops, where a parent is
+What was committed is the last, at priority 120. Only about a block in eight stands. We take those to be the early hops, where a parent is
 reliably first, but did not check.
 
 **What failed.**
 
 - *The guess that it would save messages.* Frames rose from 146 to about 150 a viewer-second. Receipts still flow, and each change of stripe is a message.
-- *Stripes in a tight mesh* raised control from 1.7% of the upload to 3.0%, and lost 0.004. Nothing stands there now.
-- *Lasting roots for every child of the origin* left some with no blocks at all when a segment had few. Only a child with a stripe has them now. The
+- *Stripes in a tight mesh* raised control from 1.7% of the upload to 3.0%, and lost 0.004. So nothing stood there.
+- *Lasting roots for every child of the origin* left some with no blocks at all when a segment had few. So only a child with a stripe had them. The
   share of those is still uneven over few blocks, but follows merit, so a root that passes nothing on loses its pieces.
-- *A lone viewer of the origin* missed two segments of base around a partition while everything stood. Nothing stands now where the origin is the mainstay.
+- *A lone viewer of the origin* missed two segments of base around a partition while everything stood. So nothing stood where the origin is the mainstay.
 - *Not mended:* `herd` with 150 viewers and an 8 Mbps origin scores 0.82, under its test's 0.87. It passes without lasting roots, or with no
   blocks standing between viewers, so the likely cause is a slow child as the lasting root of a piece that has only two copies.

@@ -73,7 +73,6 @@ type Seeder struct {
 	cfg            Config
 	tag            uint64
 	rng            *rand.Rand
-	salt           uint64 // so that no child can choose its affinities
 	up             *supply.Uplink
 	server         *supply.Server
 	seeds          []seed // the segments not yet due
@@ -94,7 +93,7 @@ type Seeder struct {
 func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Seeder {
 	up := supply.NewUplink(now, net, cfg.Meter, cfg.Upload)
 	up.SetFloor(trustedUpload * cfg.Upload)
-	return &Seeder{pause: newPause(now, cfg.Format), cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, salt: rng.Uint64() | 1, up: up, server: supply.NewServer(up), nextTick: now, use: 1}
+	return &Seeder{pause: newPause(now, cfg.Format), cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: supply.NewServer(up), nextTick: now, use: 1}
 }
 
 // Announce starts to seed a segment, which must already be safe on disk.
@@ -108,7 +107,7 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq})
 	s.seeds = slices.DeleteFunc(s.seeds, func(sd seed) bool { return s.server.Slot(sd.seq) == nil })
 	for _, c := range s.server.Children() {
-		s.offer(now, c, slot, stream.ManifestPiece, true)
+		s.offer(now, c, seg.Seq, stream.Only(stream.ManifestPiece))
 	}
 }
 
@@ -261,12 +260,9 @@ func (s *Seeder) Wake(now mesh.Time) {
 	}
 }
 
-// offer lets a child have a piece. Nobody can hold a first copy already, so that is sent at once if it stands.
-func (s *Seeder) offer(now mesh.Time, c *supply.Child, slot *supply.Slot, piece int, first bool) {
-	c.Offer(slot.Seq).Pieces |= stream.Only(piece)
-	if !first || !s.server.Push(now, c, slot, piece) {
-		s.server.Tell(now, c)
-	}
+func (s *Seeder) offer(now mesh.Time, c *supply.Child, seq uint32, pieces stream.Set) {
+	c.Offer(seq).Pieces |= pieces
+	s.server.Tell(now, c)
 }
 
 // report has no opinion on the tide.

@@ -1,8 +1,6 @@
 package origin
 
 import (
-	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -183,7 +181,7 @@ func (s *Seeder) sow(now mesh.Time) {
 			sd.unwanted |= stream.Only(piece)
 			continue
 		}
-		s.offer(now, c, sd.Slot, piece, sd.pieces[piece].offers == 0)
+		s.offer(now, c, sd.seq, stream.Only(piece))
 		s.credit -= sd.offered(now, piece)
 	}
 }
@@ -212,18 +210,10 @@ func (s *Seeder) mostUrgent(now mesh.Time) (best *seed, bestPiece int) {
 	return best, bestPiece
 }
 
-// affinity is a number between 0 and 1 that looks random, but is the same for every segment.
-func (s *Seeder) affinity(child mesh.Addr, piece int) float64 {
-	var pcg rand.PCG
-	pcg.Seed(uint64(child)<<8|uint64(piece), uint64(child)*s.salt)
-	return float64(pcg.Uint64()>>11) / (1 << 53)
-}
-
 // taker draws a child that wants a piece and has not been offered it, in
-// proportion to merit. If it is ripe and any need it, it draws among those. Among those
-// with whom a young piece stands, it goes to the same in every segment, or no stripe would have a root.
+// proportion to merit. If it is ripe and any need it, it draws among those.
 func (s *Seeder) taker(sd *seed, piece int) (chosen *supply.Child) {
-	best, layer := 0.0, sd.LayerOf(piece)
+	total, layer := 0.0, sd.LayerOf(piece)
 	onlyNeedy := sd.ripe && sd.needy[piece] > 0
 	rare, behind := float64(s.wanting[1]) < rareLayers*float64(s.wanting[0]), 2*s.lagging > s.wanting[0]
 	for _, c := range s.server.Children() {
@@ -235,12 +225,8 @@ func (s *Seeder) taker(sd *seed, piece int) (chosen *supply.Child) {
 		if layer == 0 && (rare && c.Aim > 1 || behind && !s.lags(c)) {
 			weight *= relief
 		}
-		luck := s.rng.Float64()
-		if !sd.ripe && c.Stands(piece) {
-			luck = s.affinity(c.Addr, piece)
-		}
-		if draw := weight / -math.Log(luck); draw > best {
-			chosen, best = c, draw
+		if total += weight; s.rng.Float64()*total < weight {
+			chosen = c
 		}
 	}
 	return chosen

@@ -22,7 +22,6 @@ type studio struct {
 	upload   float64
 	next     uint32                // to be announced
 	children map[mesh.Addr]float64 // and the upload that each claims
-	stripe   wire.Stripe           // of every child
 }
 
 // newStudio returns an origin with the upload for so many copies of the stream.
@@ -55,7 +54,7 @@ func (s *studio) take(f script.Sent) {
 	if !ok || !playing {
 		return
 	}
-	m := wire.Request{Aim: stream.MaxLayers, Upload: claim, Stripe: s.stripe}
+	m := wire.Request{Aim: stream.MaxLayers, Upload: claim}
 	for _, h := range advert.Holdings {
 		for piece := range (h.Pieces &^ stream.Only(stream.ManifestPiece)).All() {
 			m.Wants = append(m.Wants, wire.Want{Ref: wire.Ref{Seq: h.Seq, Piece: piece}})

@@ -59,9 +59,6 @@ func (c *choke) timeAnswer(now, sent mesh.Time) {
 // requestAnswered learns from a piece or a refusal. It cannot be timed if it may be
 // the answer to an earlier request for the same piece, which the viewer gave up on.
 func (p *Peer) requestAnswered(now mesh.Time, r request) {
-	if r.standing {
-		return
-	}
 	if r.at < p.parents.all[r.parent].owing {
 		p.choke.answered(r.at)
 	} else {

@@ -53,7 +53,6 @@ type request struct {
 	sending     time.Duration // how long that takes the parent
 	at, overdue mesh.Time
 	failed      bool // it has been counted against the parent
-	standing    bool // it was opened by its first slice, so its answer says nothing of the uplink
 	slices      assembly
 }
 
@@ -86,7 +85,6 @@ func (p *Peer) fetch(now mesh.Time) {
 	*r = Round{Wants: r.Wants[:0], Sources: r.Sources, Asks: r.Asks[:0], Rand: p.rng, order: r.order}
 	if p.window.known() && p.clock.Known() {
 		p.reviewRequests(now)
-		p.reviewStripes(now)
 		r.Now, r.Haste, r.Deference = now, p.room(admission.RoomyCover), p.gate.Deference(now, p.room(admission.RoomyCover), p.playout.Watching())
 		r.Format, r.Allowance = p.window.format, p.down.Allowance(now)
 		playing := r.Format.Rate(max(p.aim, 1))
@@ -108,7 +106,7 @@ func (p *Peer) fetch(now mesh.Time) {
 		if q.missed && now-q.told > q.rtt+tick {
 			p.subscribe(now, q)
 		}
-		if asked&(1<<i) != 0 || q.toldAim != p.aim || now-q.told > keepalive || q.hasReceipt && q.receipt.Delay > urgentReceipt || p.owesWord(now, i) {
+		if asked&(1<<i) != 0 || q.toldAim != p.aim || now-q.told > keepalive || q.hasReceipt && q.receipt.Delay > urgentReceipt {
 			p.sendRequest(now, i)
 		}
 	}
@@ -139,7 +137,7 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 			if !r.failed && !p.choked(now) {
 				silent |= 1 << r.parent
 			}
-			if !r.failed && !r.standing && r.at > p.choke.through && now >= q.discredited && q.heard > r.at+q.rtt+grace {
+			if !r.failed && r.at > p.choke.through && now >= q.discredited && q.heard > r.at+q.rtt+grace {
 				stuck |= 1 << r.parent // it lived to get the request, and nothing sent since was answered either
 			}
 			r.failed = true
@@ -271,7 +269,6 @@ func (p *Peer) askedOf(ref wire.Ref) (set uint32) {
 func (p *Peer) sendRequest(now mesh.Time, i int) {
 	m, q := &p.request, &p.parents.all[i]
 	*m = wire.Request{Aim: p.aim, Upload: p.upload(), HasReceipt: q.hasReceipt, Receipt: q.receipt, Wants: m.Wants[:0]}
-	p.stripes.Tell(i, m)
 	for _, a := range p.round.Asks {
 		if a.Source != i {
 			continue

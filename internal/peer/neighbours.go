@@ -139,7 +139,6 @@ func (p *Peer) forgetParent(addr mesh.Addr) {
 		p.parents.used &^= 1 << i
 		p.parents.addrs[i] = 0
 		p.window.forgetHolder(i)
-		p.stripes.Forget(i)
 		p.open = slices.DeleteFunc(p.open, func(r request) bool { return r.parent == i })
 	}
 }

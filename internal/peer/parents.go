@@ -9,13 +9,12 @@ import (
 	"time"
 
 	"layermesh/internal/mesh"
-	"layermesh/internal/peer/stripe"
 	"layermesh/internal/wire"
 )
 
 const (
 	// maxParents lets a set of parents fit in a word.
-	maxParents = stripe.MaxParents
+	maxParents = 32
 	// Every creepTicks, a link's shortest delay is raised by a millisecond, or the
 	// drift between two clocks would in time pass for a queue.
 	creepTicks = 8 * upkeepTicks

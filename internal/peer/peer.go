@@ -27,7 +27,6 @@
 //	fetch.go         a round of requests
 //	schedule.go      that round, as a problem for any scheduler
 //	greedy.go        the default one: which piece to ask of which parent
-//	stripe/          what to ask of a parent for every segment; standing.go applies it
 //	receive.go       adverts, refusals and pieces coming in
 //	advertise.go     when to tell the children
 //	needs.go         what to tell the origin that the mesh lacks
@@ -55,7 +54,6 @@ import (
 	"layermesh/internal/peer/clock"
 	"layermesh/internal/peer/playout"
 	"layermesh/internal/peer/status"
-	"layermesh/internal/peer/stripe"
 	"layermesh/internal/peer/timetable"
 	"layermesh/internal/peer/visit"
 	"layermesh/internal/stream"
@@ -155,7 +153,6 @@ type Peer struct {
 	nextFetch    mesh.Time
 	window       window
 	open         []request
-	stripes      stripe.Book
 	playout      *playout.Playout
 	needs        needs
 	gate         *admission.Gate

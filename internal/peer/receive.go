@@ -81,8 +81,6 @@ func (p *Peer) onRefusal(now mesh.Time, i int, f mesh.Frame) error {
 			if ref.Piece == stream.ManifestPiece && q.addr != mesh.Origin { // which rations them
 				q.discredited = now + disgrace
 			}
-		} else {
-			p.standingRefused(i, ref)
 		}
 	}
 	return nil
@@ -104,7 +102,7 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 				p.witness(now, q.addr, false)
 			}
 		}
-		return p.onManifest(now, i, m.Seq, f.Body)
+		return p.onManifest(now, m.Seq, f.Body)
 	}
 
 	q.ready = now + m.Wait
@@ -114,9 +112,6 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	}
 	slot, block := p.server.Slot(m.Seq), f.Body
 	k := slices.IndexFunc(p.open, func(r request) bool { return r.Ref == m.Ref && r.parent == i })
-	if k < 0 {
-		k = p.openStanding(now, i, slot, m.Ref)
-	}
 	switch {
 	case k >= 0 && len(block) < p.open[k].size:
 		r := &p.open[k]
@@ -152,8 +147,6 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	}
 	p.up.Took(len(block))
 	slot.Put(m.Piece, block)
-	p.server.Gained(now, slot, m.Piece, q.addr)
-	p.stripes.Delivered(i, m.Piece)
 	q.delivered, q.failures = q.delivered+1, 0
 	if !p.playout.Started() {
 		p.play(now)
@@ -161,7 +154,7 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	return nil
 }
 
-func (p *Peer) onManifest(now mesh.Time, i int, seq uint32, raw []byte) error {
+func (p *Peer) onManifest(now mesh.Time, seq uint32, raw []byte) error {
 	if p.window.known() && (seq < p.window.next || p.server.Slot(seq) != nil) {
 		return nil
 	}
@@ -186,12 +179,8 @@ func (p *Peer) onManifest(now mesh.Time, i int, seq uint32, raw []byte) error {
 		}
 		p.pass(now, 0) // more than a window older than a signed segment, so past due
 	}
-	p.server.Gained(now, p.server.Open(m), stream.ManifestPiece, p.parents.all[i].addr)
+	p.server.Open(m)
 	p.window.at(seq).aim = p.aimFor(now, m)
-	if p.server.Newest() == m {
-		p.stripes.Delivered(i, stream.ManifestPiece)
-		p.turnStripes(now, m)
-	}
 	p.play(now)
 	return nil
 }

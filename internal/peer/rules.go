@@ -12,8 +12,6 @@ type Rules struct {
 	EvenDegree bool
 	// AdvertPeriod sends adverts by the clock, whatever they cost.
 	AdvertPeriod time.Duration
-	// PullOnly makes no standing requests.
-	PullOnly bool
 	// InTurn serves requests first come, first served, and lets them queue for
 	// this long. It leaves to the scheduler how many to have open.
 	InTurn time.Duration

@@ -57,9 +57,6 @@ type parent struct {
 	late       time.Duration // its adverts, by their stamps
 	gone       bool
 	subscribed bool
-
-	stripe wire.Stripe
-	owed   wire.Holding // of the newest segment that it has advertised
 }
 
 func newViewer(t testing.TB, parents ...mesh.Addr) *viewer {
@@ -144,24 +141,6 @@ func (v *viewer) advertise(q *parent) {
 		}
 	}
 	v.Say(q.addr, &m)
-	v.push(q, live)
-}
-
-// push sends a parent's stripe of a segment at the advert after the one that told of it.
-func (v *viewer) push(q *parent, live uint32) {
-	owed := q.owed
-	if q.owed.Pieces = 0; live > owed.Seq {
-		if q.owed.Seq = live; live >= q.stripe.From && q.addr != mesh.Origin { // which advertises what it does not send
-			q.owed.Pieces = q.stripe.Pieces &^ stream.Only(stream.ManifestPiece)
-		}
-	}
-	for piece := range owed.Pieces.All() {
-		if seg := v.show.Segment(owed.Seq); q.holds(seg).Has(piece) {
-			if data := q.serve(seg, piece); data != nil {
-				v.GiveAs(q.addr, wire.Ref{Seq: owed.Seq, Piece: piece}, data)
-			}
-		}
-	}
 }
 
 func (v *viewer) answer(f script.Sent) {
@@ -180,7 +159,6 @@ func (v *viewer) answer(f script.Sent) {
 		q.subscribed = true
 		v.advertise(q)
 	case *wire.Request:
-		q.stripe = m.Stripe
 		for _, w := range m.Wants {
 			if w.Seq > v.live().Seq {
 				continue

@@ -20,7 +20,6 @@ type segment struct {
 	holders [stream.MaxPieces]uint32 // for each piece, the set of those parents
 	open    stream.Set               // pieces with a request open, as of this round
 	asked   stream.Set               // those of them that can be expected in time
-	spilt   stream.Set               // blocks that came before the manifest, and so could not be kept
 }
 
 func (w *window) known() bool { return w.segments != nil }

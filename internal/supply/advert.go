@@ -82,18 +82,6 @@ func (s *Server) advertFor(now mesh.Time, c *Child, news []wire.Holding) []byte 
 	return s.advert.Append(s.up.Buffer())
 }
 
-// toldOf returns what a child has been told of a segment.
-func (s *Server) toldOf(c *Child, seq uint32) *wire.Holding {
-	if c.told == nil {
-		c.told = make([]wire.Holding, len(s.slots))
-	}
-	told := &c.told[int(seq)&(len(c.told)-1)]
-	if told.Seq != seq {
-		*told = wire.Holding{Seq: seq}
-	}
-	return told
-}
-
 // news returns the pieces that a child wants, may have, and has yet to be told of. It
 // takes them to be told.
 func (s *Server) news(c *Child) []wire.Holding {
@@ -101,11 +89,16 @@ func (s *Server) news(c *Child) []wire.Holding {
 	if c.Offered == nil && (c.Glutton || c.toldGains == s.gains) {
 		return news
 	}
-	c.toldGains = s.gains
+	if c.toldGains = s.gains; c.told == nil && s.slots != nil {
+		c.told = make([]wire.Holding, len(s.slots))
+	}
 	for slot := range s.All() {
-		told, pieces := s.toldOf(c, slot.seq), slot.Have&slot.Upto(max(c.Aim, 1))
+		told, pieces := &c.told[int(slot.seq)&(len(c.told)-1)], slot.Have&slot.Upto(max(c.Aim, 1))
 		if c.Offered != nil {
 			pieces = c.Offer(slot.seq).Pieces | stream.Only(stream.ManifestPiece)
+		}
+		if told.Seq != slot.seq {
+			*told = wire.Holding{Seq: slot.seq}
 		}
 		if pieces &^= told.Pieces; pieces != 0 {
 			told.Pieces |= pieces

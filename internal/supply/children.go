@@ -45,7 +45,6 @@ type Child struct {
 	open, served    int            // requests
 	appetite        float64        // bytes asked for, fading
 	told            []wire.Holding // a ring of what it has been told of
-	standing        standing
 	toldAt          mesh.Time
 	toldGains       int  // how many pieces the shelf had ever gained by then
 	unreceipted     bool // it was sent a block since its last receipt

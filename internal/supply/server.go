@@ -82,7 +82,6 @@ type request struct {
 	slot       *Slot
 	size, sent int
 	expiry     mesh.Time
-	standing   bool // it does not count as open
 }
 
 // NewServer returns a server with nothing to serve, and nobody to serve it to.
@@ -120,8 +119,6 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 		s.up.Receipt(now, m.Receipt)
 	}
 
-	s.stand(c, m)
-
 	s.refusal.Refs = s.refusal.Refs[:0]
 	for _, w := range m.Wants {
 		slot := s.Slot(w.Seq)
@@ -141,9 +138,27 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 			if err := s.charge(now, c.Addr, s.manifestPrice()); err != nil {
 				return err
 			}
-			s.sendManifest(now, c, slot)
+			s.count(c, slot, w.Piece)
+			s.Ride(now, c)
+			s.up.SendPiece(now, c.Addr, wire.Piece{Ref: w.Ref, Wait: s.Wait(now)}, slot.Raw)
 		default:
-			s.enqueue(now, c, slot, w, false)
+			size := slot.Len(w.Piece)
+			wait := s.Patience()
+			if c.Aim <= 1 && s.InTurn == 0 {
+				wait = time.Duration(basePatience * float64(wait))
+			}
+			wait = max(wait, s.time(int(patienceBlocks*float64(size))))
+			r := request{w.Ref, int(w.Priority), c, slot, size, 0, now + wait}
+			if c.Offered != nil {
+				r.priority = 0 // the offer was the decision
+			}
+			r.priority -= int(greedPenalty * max(s.Greed(c)-fairGreed, 0))
+			s.queue = append(s.queue, r)
+			s.queued += size
+			c.open++
+			if now-c.Since > settling {
+				slot.Asked[min(slot.LayerOf(w.Piece), 1)]++
+			}
 		}
 	}
 	if len(s.refusal.Refs) > 0 && s.Oblige(now, c.Addr) != nil {
@@ -152,34 +167,6 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 	s.refuse(now, c)
 	s.Serve(now)
 	return nil
-}
-
-func (s *Server) sendManifest(now mesh.Time, c *Child, slot *Slot) {
-	s.count(c, slot, stream.ManifestPiece)
-	s.Ride(now, c)
-	s.up.SendPiece(now, c.Addr, wire.Piece{Ref: wire.Ref{Seq: slot.seq}, Wait: s.Wait(now)}, slot.Raw)
-}
-
-func (s *Server) enqueue(now mesh.Time, c *Child, slot *Slot, w wire.Want, standing bool) {
-	size := slot.Len(w.Piece)
-	wait := s.Patience()
-	if c.Aim <= 1 && s.InTurn == 0 {
-		wait = time.Duration(basePatience * float64(wait))
-	}
-	wait = max(wait, s.time(int(patienceBlocks*float64(size))))
-	r := request{w.Ref, int(w.Priority), c, slot, size, 0, now + wait, standing}
-	if c.Offered != nil {
-		r.priority = 0 // the offer was the decision
-	}
-	r.priority -= int(greedPenalty * max(s.Greed(c)-fairGreed, 0))
-	s.queue = append(s.queue, r)
-	s.queued += size
-	if !standing {
-		c.open++
-	}
-	if now-c.Since > settling {
-		slot.Asked[min(slot.LayerOf(w.Piece), 1)]++
-	}
 }
 
 // price returns how many times a request counts towards the child's appetite. The
@@ -232,7 +219,7 @@ func (s *Server) cancel(c *Child) {
 	if s.sending.child == c {
 		s.finish()
 	}
-	for i := len(s.queue) - 1; i >= 0; i-- {
+	for i := len(s.queue) - 1; i >= 0 && c.open > 0; i-- {
 		if s.queue[i].child == c {
 			s.remove(i)
 		}
@@ -243,9 +230,7 @@ func (s *Server) remove(i int) request {
 	r := s.queue[i]
 	s.queue = slices.Delete(s.queue, i, i+1)
 	s.queued -= r.size
-	if !r.standing {
-		r.child.open--
-	}
+	r.child.open--
 	return r
 }
 

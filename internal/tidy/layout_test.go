@@ -34,7 +34,6 @@ var core = map[string]int{
 	"internal/peer/clock":     2,
 	"internal/peer/visit":     1,
 	"internal/peer/timetable": 3,
-	"internal/peer/stripe":    3,
 	"internal/peer/status":    4,
 	"internal/peer/playout":   5,
 	"internal/peer":           6,

@@ -65,9 +65,6 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 			Aim: 2, Upload: upload, HasReceipt: true, Receipt: wire.Receipt{Sent: stamp, Delay: 25 * time.Millisecond},
 			Wants: []wire.Want{{Ref: base, Priority: 200}, {Ref: more, Priority: 100}},
 		},
-		"stripe": &wire.Request{
-			Aim: 2, Upload: upload, Stripe: wire.Stripe{From: 301, Pieces: 0b101, Priority: 120}, Withdrawn: []wire.Ref{base},
-		},
 		"needs":   &wire.Needs{Holdings: []wire.Holding{{Seq: 300, Pieces: 0b100}}},
 		"piece":   &wire.Piece{Ref: base, Sent: stamp, Wait: 48 * time.Millisecond},
 		"refusal": &wire.Refusal{Wait: 512 * time.Millisecond, Refs: []wire.Ref{more}},

@@ -160,29 +160,16 @@ type Receipt struct {
 	Delay time.Duration
 }
 
-// Stripe is a standing request: for the same pieces of every segment, until the child names others.
-type Stripe struct {
-	From     uint32 // the first segment
-	Pieces   stream.Set
-	Priority uint8
-}
-
 // Request asks a parent for pieces. With no Wants, it shows that the child lives.
 type Request struct {
 	Aim        int     // the layers that the child wants to hear of
 	Upload     float64 // what the child can send
 	HasReceipt bool
 	Receipt    Receipt
-	Stripe     Stripe
-	Withdrawn  []Ref // from its stripe
 	Wants      []Want
 }
 
-const (
-	receiptFlag   = 0x80
-	stripeFlag    = 0x40
-	withdrawnFlag = 0x20
-)
+const receiptFlag = 0x80
 
 // Append implements the encoding.
 func (m *Request) Append(b []byte) []byte {
@@ -190,25 +177,10 @@ func (m *Request) Append(b []byte) []byte {
 	if m.HasReceipt {
 		aim |= receiptFlag
 	}
-	if m.Stripe.Pieces != 0 {
-		aim |= stripeFlag
-	}
-	if len(m.Withdrawn) > 0 {
-		aim |= withdrawnFlag
-	}
 	b = appendRate(append(b, byte(KindRequest), aim), m.Upload)
 	if m.HasReceipt {
 		b = be.AppendUint16(b, uint16(m.Receipt.Sent))
 		b = binary.AppendUvarint(b, uint64(max(m.Receipt.Delay, 0).Milliseconds()))
-	}
-	if m.Stripe.Pieces != 0 {
-		b = append(binary.AppendUvarint(binary.AppendUvarint(b, uint64(m.Stripe.From)), uint64(m.Stripe.Pieces)), m.Stripe.Priority)
-	}
-	if len(m.Withdrawn) > 0 {
-		b = append(b, byte(len(m.Withdrawn)))
-		for _, ref := range m.Withdrawn {
-			b = ref.append(b)
-		}
 	}
 	for _, w := range m.Wants {
 		b = append(w.append(b), w.Priority)
@@ -220,23 +192,13 @@ func (m *Request) Append(b []byte) []byte {
 func (m *Request) Decode(f mesh.Frame) error {
 	r := read(f, KindRequest)
 	aim := r.u8()
-	m.Aim, m.HasReceipt, m.Receipt = int(aim&^(receiptFlag|stripeFlag|withdrawnFlag)), aim&receiptFlag != 0, Receipt{}
+	m.Aim, m.HasReceipt, m.Receipt = int(aim&^receiptFlag), aim&receiptFlag != 0, Receipt{}
 	r.require(m.Aim <= stream.MaxLayers)
 	m.Upload = r.rate()
 	if m.HasReceipt {
 		m.Receipt = Receipt{Stamp(r.u16()), time.Duration(r.seq()) * time.Millisecond}
 	}
-	m.Stripe, m.Withdrawn, m.Wants = Stripe{}, m.Withdrawn[:0], m.Wants[:0]
-	if aim&stripeFlag != 0 {
-		m.Stripe = Stripe{r.seq(), stream.Set(r.uvarint()), r.u8()}
-		r.require(m.Stripe.Pieces != 0)
-	}
-	if aim&withdrawnFlag != 0 {
-		for range r.upto(MaxWants) {
-			m.Withdrawn = append(m.Withdrawn, r.ref())
-		}
-		r.require(len(m.Withdrawn) > 0)
-	}
+	m.Wants = m.Wants[:0]
 	for r.more() && len(m.Wants) < MaxWants {
 		m.Wants = append(m.Wants, Want{r.ref(), r.u8()})
 	}

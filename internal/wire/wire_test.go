@@ -47,7 +47,6 @@ var (
 		},
 		&wire.Request{
 			Aim: stream.MaxLayers, HasReceipt: true, Receipt: wire.Receipt{Sent: 1, Delay: time.Hour},
-			Stripe: wire.Stripe{From: math.MaxUint32, Pieces: math.MaxUint64, Priority: 255}, Withdrawn: slices.Repeat([]wire.Ref{lastRef}, wire.MaxWants),
 			Wants: slices.Repeat([]wire.Want{{Ref: lastRef, Priority: 255}}, wire.MaxWants),
 		},
 		&wire.Refusal{Refs: slices.Repeat([]wire.Ref{lastRef}, wire.MaxWants)},
@@ -74,7 +73,6 @@ func TestAValueOutOfRangeIsMalformed(t *testing.T) {
 		&wire.Advert{HasReport: true, Report: wire.Report{Aim: stream.MaxLayers + 1}},
 		&wire.Advert{Holdings: make([]wire.Holding, wire.MaxHoldings+1)},
 		&wire.Request{Aim: stream.MaxLayers + 1},
-		&wire.Request{Withdrawn: make([]wire.Ref, wire.MaxWants+1)},
 		&wire.Request{Wants: make([]wire.Want, wire.MaxWants+1)},
 		&wire.Request{Wants: []wire.Want{{Ref: wire.Ref{Piece: stream.MaxPieces}}}},
 		&wire.Refusal{Refs: make([]wire.Ref, wire.MaxWants+1)},

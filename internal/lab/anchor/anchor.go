@@ -46,7 +46,7 @@ func Tune(name string) func(*peer.Config) {
 		return func(cfg *peer.Config) {
 			v := &viewer{design: d, layers: 1}
 			cfg.Scheduler = v
-			cfg.Rules = peer.Rules{Parents: v.chooseParents, EvenDegree: variant == "even", AdvertPeriod: period, InTurn: d.patience, PullOnly: true}
+			cfg.Rules = peer.Rules{Parents: v.chooseParents, EvenDegree: variant == "even", AdvertPeriod: period, InTurn: d.patience}
 			if variant != "tide" {
 				cfg.Rules.Layers = v.chooseLayers
 			}
