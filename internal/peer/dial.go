@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/peer/thrift"
 	"layermesh/internal/supply"
 	"layermesh/internal/wire"
 )
@@ -145,11 +146,24 @@ func (p *Peer) mayDial(now mesh.Time) bool {
 	if p.mayBeChoked(now) {
 		return len(p.dials) == 0 && p.nearlyAlone(now)
 	}
+	if !p.allows(now, 1) && (len(p.dials) > 0 || p.parents.count() > 0) { // with nobody at all, it has to try
+		return false
+	}
 	recently := now - dialTimeout/2
 	if p.dialledSince(max(recently, p.choke.through), min(p.dialRoom(), p.blindRoom(now))) || p.dialledSince(now-dialDoubt, p.dialRoom()) {
 		return false
 	}
 	return p.dialCredit > 0 || p.parents.count() < fewParents && p.dialCredit > -dialDebt
+}
+
+// allows reports whether the viewer's choice of what to share leaves it enough for so many
+// handshakes, besides those in progress.
+func (p *Peer) allows(now mesh.Time, handshakes int) bool {
+	return p.cfg.Upload >= 0 || p.allowance.Left(now, p.totals()) >= float64((p.pending(now, asChild)+handshakes)*supply.HandshakeBytes)
+}
+
+func (p *Peer) totals() thrift.Totals {
+	return thrift.Totals{Sent: p.up.Sent(), Played: p.stats.PlayedBytes}
 }
 
 // dialRoom returns how many handshakes may be in progress. They must leave some of a
@@ -189,9 +203,9 @@ func (p *Peer) abandonDial(i int) {
 	p.release(addr)
 }
 
-// Bars implements [mesh.Doorkeeper].
+// Bars implements [mesh.Doorkeeper]. Callers cannot spend what the viewer needs for dials of its own.
 func (p *Peer) Bars(now mesh.Time, from mesh.Addr) bool {
-	return p.mayBeChoked(now) || p.contacts.shuns(now, from)
+	return p.mayBeChoked(now) || !p.allows(now, joinDials) || p.contacts.shuns(now, from)
 }
 
 // Connected implements [mesh.Machine].

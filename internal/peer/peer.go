@@ -8,6 +8,7 @@
 //	visit/           when to ask a tracker; introduction.go does the asking
 //	contacts.go      addresses worth trying, and those to avoid
 //	dial.go          opening and closing connections
+//	thrift/          what one who shares nothing may spend on them
 //	parents.go       what is known of each parent
 //	neighbours.go    which parents to have
 //	children.go      how many children to have
@@ -54,6 +55,7 @@ import (
 	"layermesh/internal/peer/clock"
 	"layermesh/internal/peer/playout"
 	"layermesh/internal/peer/status"
+	"layermesh/internal/peer/thrift"
 	"layermesh/internal/peer/timetable"
 	"layermesh/internal/peer/visit"
 	"layermesh/internal/stream"
@@ -142,8 +144,9 @@ type Peer struct {
 	timetable    *timetable.Timetable
 	parents      parents
 	dials        []dial
-	reciprocated []mesh.Addr // neighbours that have been asked to
-	dialCredit   float64     // handshakes that it can afford
+	reciprocated []mesh.Addr      // neighbours that have been asked to
+	dialCredit   float64          // handshakes that it can afford
+	allowance    thrift.Allowance // while it shares nothing
 	contacts     contacts
 	tide         tide.Tide
 	quality      quality.Selector
@@ -178,7 +181,7 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player Player, rng *rand.R
 	p := &Peer{
 		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, player: player,
 		up: up, server: server, down: downlink.New(now, cfg.Download),
-		joined: now, nextTick: now, dialCredit: freeDials,
+		joined: now, nextTick: now, dialCredit: freeDials, allowance: thrift.New(now, thrift.Totals{}),
 		intro:   visit.New(now, cfg.Trackers, rng),
 		parents: parents{wanted: leastParents},
 		gate:    admission.New(now, rng), quality: quality.New(rng.Float64()), lot: rng.Float64(), aim: 1, upset: now, nextFetch: now,
@@ -313,6 +316,9 @@ func (p *Peer) Leave(now mesh.Time) {
 
 // SetUpload replaces [Config.Upload].
 func (p *Peer) SetUpload(now mesh.Time, limit float64) {
+	if p.cfg.Upload >= 0 {
+		p.allowance = thrift.New(now, p.totals())
+	}
 	p.cfg.Upload = limit
 	p.up.SetLimit(max(limit, 0))
 	if limit < 0 {

@@ -16,19 +16,22 @@ func TestSimulatedFaultsBreakNoPromise(t *testing.T) {
 
 func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
 	for seed, story := range map[int64]string{
-		122:   "a slow audience let out of the queue, some into a poor corner",
-		292:   "uplinks choked just after an outage",
-		441:   "an uplink cut to 18 kbit/s while the origin is away",
-		443:   "a backlog of every layer at a small origin",
-		869:   "the fastest half vanishes, with a short delay",
-		1130:  "a few slow viewers and a fast origin",
-		1175:  "liars who vouch for each other at a small origin",
-		1353:  "viewers who can reach hardly anyone but a small origin",
-		1591:  "newcomers who arrive during an outage",
-		1919:  "a choked viewer who dials its own children",
-		1992:  "liars at an origin that can send two copies",
-		10124: "one who arrives four seconds before an outage ends",
-		15905: "uplinks of a third of the first guess",
+		122:     "a slow audience let out of the queue, some into a poor corner",
+		292:     "uplinks choked just after an outage",
+		441:     "an uplink cut to 18 kbit/s while the origin is away",
+		443:     "a backlog of every layer at a small origin",
+		869:     "the fastest half vanishes, with a short delay",
+		1130:    "a few slow viewers and a fast origin",
+		1175:    "liars who vouch for each other at a small origin",
+		1353:    "viewers who can reach hardly anyone but a small origin",
+		1591:    "newcomers who arrive during an outage",
+		1919:    "a choked viewer who dials its own children",
+		1992:    "liars at an origin that can send two copies",
+		10124:   "one who arrives four seconds before an outage ends",
+		15905:   "uplinks of a third of the first guess",
+		1000047: "viewers who share nothing, with too few parents to be had",
+		1000100: "one who shares nothing, and leaves after waiting in a full mesh",
+		1000132: "one who shares nothing, in and out of the queue for a minute",
 	} {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()
