@@ -98,6 +98,7 @@ type departure struct {
 	size, run int32     // its own bytes, and those since the queue was last empty
 	expected  mesh.Time // when the model has it leave
 	left      mesh.Time // when it did, once its receipt has come
+	witness   mesh.Addr // whose receipt that was
 }
 
 func (d *departure) surprise() time.Duration { return d.left - max(d.expected, d.at) }
@@ -175,15 +176,17 @@ func (p *Pacer) Excuse(child mesh.Addr) {
 	}
 }
 
-// Receipt takes a child's word on how long a slice took.
-func (p *Pacer) Receipt(now mesh.Time, r wire.Receipt) {
+// Receipt takes a child's word on how long a slice took. On a fast uplink few slices are timed, and
+// one stands for those just after it. The nearest child would always be the first to speak for it,
+// so once a child has been heard in an epoch, it speaks only for slices that were sent to itself.
+func (p *Pacer) Receipt(now mesh.Time, from mesh.Addr, r wire.Receipt) {
 	p.heard, p.receipted = now, now
 	sent := now - max(wire.StampAt(now).Since(r.Sent)-time.Millisecond, 0)
 	p.through = max(p.through, sent)
 	for n := uint8(1); int(n) <= len(p.timed) && p.at(p.next-n).at > max(sent-sampleGap-2*time.Millisecond, p.mark.at); n++ {
 		if d := p.at(p.next - n); r.Sent.Since(wire.StampAt(d.at)) >= 0 { // it, or the timed one just before
-			if d.left == 0 {
-				d.left, p.receipts = min(d.at+r.Delay, now), append(p.receipts, p.next-n)
+			if d.left == 0 && (d.to == from || !p.heardFrom(from)) {
+				d.left, d.witness, p.receipts = min(d.at+r.Delay, now), from, append(p.receipts, p.next-n)
 			}
 			break
 		}
@@ -192,6 +195,11 @@ func (p *Pacer) Receipt(now mesh.Time, r wire.Receipt) {
 	if n >= epochReceipts && age >= epoch || n > 0 && min(age, now-p.at(p.receipts[0]).at) >= longEpoch || n >= len(p.timed)/4 {
 		p.correct(now)
 	}
+}
+
+// heardFrom reports whether a child has supplied one of this epoch's receipts.
+func (p *Pacer) heardFrom(child mesh.Addr) bool {
+	return slices.ContainsFunc(p.receipts, func(place uint8) bool { return p.at(place).witness == child })
 }
 
 // correct ends an epoch. A queue in the uplink delays every slice, whereas loss or a

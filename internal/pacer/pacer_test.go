@@ -31,7 +31,8 @@ type link struct {
 }
 
 type receipt struct {
-	at mesh.Time
+	at   mesh.Time
+	from mesh.Addr
 	wire.Receipt
 }
 
@@ -71,14 +72,14 @@ func (l *link) run(d time.Duration) outcome {
 			l.carry(int64(l.acks / 50))
 		}
 		for ; len(l.receipts) > 0 && l.receipts[0].at <= l.now; l.receipts = l.receipts[1:] {
-			l.Receipt(l.now, l.receipts[0].Receipt)
+			l.Receipt(l.now, l.receipts[0].from, l.receipts[0].Receipt)
 		}
 		for l.Next() <= l.now {
 			child := l.rng.IntN(10)
 			queues = append(queues, l.free-l.now)
 			l.carry(slice)
 			l.Expect(l.now, mesh.FirstViewer+mesh.Addr(child), slice)
-			r := receipt{l.free + time.Duration(30+10*child)*ms, wire.Receipt{Sent: wire.StampAt(l.now), Delay: l.free - l.now + time.Duration(l.rng.IntN(5))*ms}}
+			r := receipt{l.free + time.Duration(30+10*child)*ms, mesh.FirstViewer + mesh.Addr(child), wire.Receipt{Sent: wire.StampAt(l.now), Delay: l.free - l.now + time.Duration(l.rng.IntN(5))*ms}}
 			if l.says != nil {
 				r.Delay = l.says(child, r.Delay)
 			}
@@ -129,8 +130,8 @@ func TestAChangeOfRateIsFollowedBothWays(t *testing.T) {
 	})
 }
 
-func TestOneChildInTenCannotTalkItDown(t *testing.T) {
-	for _, lie := range []time.Duration{300 * ms, time.Second} {
+func TestOneChildInTenCannotMisleadIt(t *testing.T) {
+	for _, lie := range []time.Duration{0, 300 * ms, time.Second} {
 		onEverySeed(t, func(l *link, rate float64) (string, any) {
 			l.says = func(child int, delay time.Duration) time.Duration {
 				if child == 0 {

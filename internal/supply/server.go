@@ -116,7 +116,7 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 	c.setAim(m.Aim)
 	if m.HasReceipt && c.unreceipted {
 		c.unreceipted = false
-		s.up.Receipt(now, m.Receipt)
+		s.up.Receipt(now, c.Addr, m.Receipt)
 	}
 
 	s.refusal.Refs = s.refusal.Refs[:0]
