@@ -29,6 +29,7 @@ func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
 		1992:    "liars at an origin that can send two copies",
 		10124:   "one who arrives four seconds before an outage ends",
 		15905:   "uplinks of a third of the first guess",
+		1000046: "one who comes back from a partition to a tracker that holds its old socket",
 		1000047: "viewers who share nothing, with too few parents to be had",
 		1000100: "one who shares nothing, and leaves after waiting in a full mesh",
 		1000132: "one who shares nothing, in and out of the queue for a minute",

@@ -155,6 +155,7 @@ type socket struct {
 	addr, ticket    mesh.Addr
 	place           *list.Element // nil while it is in the lobby
 	heard           mesh.Time
+	used            bool // so its visitor knew it to be open, and any knock is for a new one
 	messages, inbox quota
 }
 
@@ -170,7 +171,7 @@ func (w *webrtc) atTracker(p *Packet) {
 	l, b := w.link, &w.board
 	switch s := b.sockets[p.From]; {
 	case l.tracker == nil:
-	case p.Signal == visit, p.Signal == knockAgain && s == nil:
+	case p.Signal == visit, p.Signal == knockAgain && (s == nil || s.used):
 		w.drop(s)
 		if b.sockets == nil {
 			b.sockets, b.ticket = map[mesh.Addr]*socket{}, mesh.Addr(l.now)+1
@@ -184,7 +185,7 @@ func (w *webrtc) atTracker(p *Packet) {
 		w.signal(new(association), p.To, p.From, eviction, 0)
 	case s.place == nil, p.Signal == knockAgain, !s.messages.take(l.now, visitorRate, visitorBurst):
 	case p.Signal == Data:
-		s.heard = l.now
+		s.heard, s.used = l.now, true
 		b.recent.MoveToFront(s.place)
 		l.tracker.Receive(l.Clock(l.now), p.From, p.Frame())
 	case p.Signal == ping:

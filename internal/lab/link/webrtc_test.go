@@ -373,6 +373,21 @@ func TestAViewerGivesUpOnASilentTrackerAndTriesAfresh(t *testing.T) {
 	}
 }
 
+func TestAViewerThatWasCutOffIsLetBackInThoughItsOldSocketRemains(t *testing.T) {
+	w := introduced(Config{Upload: fast})
+	w.hello(ann)
+	w.run(5 * time.Second)
+	w.cut, w.diary = true, nil
+	w.hello(ann) // and gives the socket up
+	w.run(5 * time.Second)
+	w.hello(ann) // whose first knock is lost
+	w.run(500 * ms)
+	w.cut = false
+	if w.run(2 * time.Second); w.count("ann 100") != 1 {
+		t.Error(w.diary)
+	}
+}
+
 func TestACrowdWaitsItsTurnForAWhile(t *testing.T) {
 	const perSecond = 20
 	w := newTown(Config{Upload: fast, Spare: perSecond * (3190 + 176)}, Config{Upload: fast})
