@@ -230,6 +230,7 @@ func (w *webrtc) setRate(now mesh.Time, rate float64) {
 	was := w.perByte
 	if w.perByte = float64(time.Second) / rate; w.free > now && was != w.perByte {
 		w.free = now + time.Duration(float64(w.free-now)*w.perByte/was)
+		w.meter.rewind(w.free)
 	}
 }
 

@@ -78,4 +78,7 @@ func (m *meter) add(at mesh.Time, bytes int64) {
 	m.current += bytes
 }
 
+// rewind says that all that was added will have left by a given time after all.
+func (m *meter) rewind(to mesh.Time) { m.end = min(m.end, to+binSpan) }
+
 func (m *meter) peak() int64 { return max(m.most, m.sum+m.current) }

@@ -166,6 +166,20 @@ func TestWhatOverflowsTheUplinkIsRepairedLater(t *testing.T) {
 	}
 }
 
+func TestAMomentsSlumpDoesNotCountSecondsOfSendingAsOne(t *testing.T) {
+	w := linked(Config{Upload: rtcSlow})
+	w.links[ann].SetRates(w.now, rtcSlow/400, fast)
+	w.send(control(1156), control(1156)) // four seconds each
+	w.links[ann].SetRates(w.now, rtcSlow, fast)
+	for range 100 {
+		w.send(control(1156), control(1156))
+		w.run(40 * ms)
+	}
+	if peak := w.links[ann].Usage(w.now).Peak; peak > rtcSlow {
+		t.Errorf("%d bytes were counted in one second", peak)
+	}
+}
+
 func TestLossCostsTimeAndBytesButNeverOrder(t *testing.T) {
 	for seed := range uint64(10) {
 		w := linked(Config{Upload: fast, Seed: seed})
