@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"iter"
 	"layermesh/internal/peer/tide"
 	"math/bits"
@@ -153,7 +152,8 @@ func (ps *parents) heardLately(now mesh.Time) (n int) {
 }
 
 // trusted yields the parents whose reports are listened to: those that have been seen
-// to serve or, if there are none yet, those that the viewer chose itself.
+// to serve and, while they are too few to outvote a liar, those that the viewer chose itself.
+// One that is queued may fetch so little that no more are ever seen to.
 func (ps *parents) trusted() iter.Seq[int] {
 	var proven, chosen uint32
 	for i := range ps.each() {
@@ -165,7 +165,10 @@ func (ps *parents) trusted() iter.Seq[int] {
 			chosen |= 1 << i
 		}
 	}
-	return members(cmp.Or(proven, chosen))
+	if bits.OnesCount32(proven) < fewParents {
+		proven |= chosen
+	}
+	return members(proven)
 }
 
 // votes appends their opinions of the tide.

@@ -4,6 +4,7 @@ package peer
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"layermesh/internal/mesh"
@@ -41,7 +42,8 @@ func (p *Peer) moveTide(now mesh.Time) {
 		return
 	}
 	var room [maxParents]tide.Opinion
-	heard := p.tide.Listen(p.parents.votes(room[:0]), p.parents.impliedSupply())
+	votes := p.parents.votes(room[:0])
+	heard := p.tide.Listen(votes, p.yardstick(votes))
 	if !heard && (!p.tide.Known() || p.aim == 0) && p.parents.index(mesh.Origin) >= 0 && p.parents.hearsay() == 0 && p.heardAll(now) {
 		// The first viewers found the tide. The origin's upload will not go far.
 		// Nor have they any links to each other yet, which is no reason to queue.
@@ -54,6 +56,17 @@ func (p *Peer) moveTide(now mesh.Time) {
 		p.admit(now, s.Lateness)
 		p.takeAim(now)
 	}
+}
+
+// yardstick returns the supply by which to judge votes, which is what the viewer's links imply. But one
+// that is queued has few links and takes no samples, so if they all happened to be poor it would believe
+// nobody, and wait for ever. It grants what even the gloomiest of several parents says.
+func (p *Peer) yardstick(votes []tide.Opinion) float64 {
+	implied := p.parents.impliedSupply()
+	if p.aim > 0 || len(votes) < fewParents {
+		return implied
+	}
+	return max(implied, slices.MinFunc(votes, func(a, b tide.Opinion) int { return cmp.Compare(a.Supply, b.Supply) }).Supply)
 }
 
 // heardAll reports whether the viewer has heard from all whom it has approached.

@@ -33,6 +33,8 @@ func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
 		1000047: "viewers who share nothing, with too few parents to be had",
 		1000100: "one who shares nothing, and leaves after waiting in a full mesh",
 		1000132: "one who shares nothing, in and out of the queue for a minute",
+		1000831: "one who is queued behind parents too poor to be believed",
+		1001470: "one who is queued, and has been served only by a liar",
 	} {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()
