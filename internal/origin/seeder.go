@@ -57,8 +57,8 @@ type displaced struct {
 type Config struct {
 	Stream stream.Identity
 	Key    ed25519.PrivateKey // signs notices of a pause
-	Format stream.Format
-	Upload float64 // bytes a second, for all that the broadcaster sends
+	Format stream.Format      // its ladder is a guess, to take viewers by until a segment is announced
+	Upload float64            // bytes a second, for all that the broadcaster sends
 	Meter  mesh.Meter
 }
 
@@ -99,6 +99,7 @@ func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *See
 // Announce starts to seed a segment, which must already be safe on disk.
 // Segments are announced in increasing order.
 func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
+	s.cfg.Format.Ladder = seg.Format.Ladder
 	s.pause.announced(now, seg.Mark())
 	slot := s.server.Open(seg.Manifest)
 	for piece, data := range seg.Pieces {

@@ -7,6 +7,7 @@ import (
 
 	"layermesh/internal/lab/script"
 	"layermesh/internal/mesh"
+	"layermesh/internal/origin"
 	"layermesh/internal/stream"
 	"layermesh/internal/wire"
 )
@@ -199,5 +200,21 @@ func TestAChildThatMadeWayCannotDisplaceAnotherAtOnce(t *testing.T) {
 	s.Wipe()
 	if s.join(displaced, 4e9); len(s.Left) != 1 || !s.HungUp(displaced) {
 		t.Errorf("when %d came back, the origin hung up on %v", displaced, s.Left)
+	}
+}
+
+func TestTheFirstSegmentPutsRightAGuessAtTheLadder(t *testing.T) {
+	places := func(ladder []int) int {
+		s := newStudio(t, 2)
+		guess := s.show.Format
+		guess.Ladder = ladder
+		s.Seeder = origin.NewSeeder(s.Now, origin.Config{Stream: s.show.Identity, Key: s.show.PrivateKey(), Format: guess, Upload: s.upload}, s.Scene, s.Rand)
+		s.Machine = s.Seeder
+		s.Announce(s.Now, s.show.Segment(s.show.First))
+		s.crowd(100)
+		return s.Stats().Children
+	}
+	if got, want := places([]int{100}), places(script.Final().Format.Ladder); got != want {
+		t.Errorf("it took %d children, where the right ladder gives %d", got, want)
 	}
 }

@@ -30,9 +30,6 @@ type seeding struct {
 	tcp      int64 // bytes sent
 	loan     loan
 	trackers int // in the link
-	// ladder is lent to the seeder, which must take viewers before the first
-	// segment has brought the rates. Layers that the broadcast lacks have none.
-	ladder [stream.MaxLayers]int
 
 	// These are nil if the trackers are all elsewhere.
 	tracker *tracker.Tracker
@@ -59,8 +56,6 @@ func (s *Station) joinMesh() error {
 		g.endpoint, g.udp = endpoint, stack.Sent
 		g.limiter = g.loop.Limit(endpoint, cfg.upload())
 		format := publish.WithLadder(s.desk.format())
-		copy(g.ladder[:], format.Ladder)
-		format.Ladder = g.ladder[:]
 		g.seeder = origin.NewSeeder(now, origin.Config{Stream: id, Key: s.broadcast.Key, Format: format, Upload: cfg.upload(), Meter: g.udp}, g.limiter, rng)
 		leave = append(leave, endpoint.Close)
 		if cfg.OwnTracker {
@@ -92,7 +87,6 @@ func (g *seeding) spent(now mesh.Time, bytes int) {
 
 func (g *seeding) announce(seg stream.Segment) {
 	g.loop.Do(func(now mesh.Time) {
-		clear(g.ladder[copy(g.ladder[:], seg.Format.Ladder):])
 		g.seeder.Announce(now, seg)
 		g.endpoint.Newest = seg.Mark()
 		if g.tracker != nil {
