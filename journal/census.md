@@ -20,7 +20,8 @@ nothing fell due, so the dashboard said 100% in a blackout. It now reports only 
 
 Two things follow from sampling. A panel cannot grow at once, since those it lacks are away: so a rank counts only when its last absentee is due
 back, and meanwhile the dashboard shows a wider margin. And a restarted tracker would take the returning panel for the whole audience: so viewers
-quote the rank that it counted from, and it believes the median of the 101 highest ranked.
+quote the rank that it counted from, and once 500 are back it believes the median of the 101 highest ranked. When it asked as soon as 101 were
+back, a hundred liars had an audience of 131 sampled, and read as 139.
 
 **Results.** Simulated, the tracker alone, the worst of seeds 1 to 50: `go test ./internal/tracker -v -run 'Census|Liar|Blackout|Fresh' -seed N`.
 

@@ -131,8 +131,7 @@ func (s *siege) watchTheCensus(t *testing.T, ctx context.Context) {
 	for honest := float64(len(s.viewers)); ctx.Err() == nil; time.Sleep(time.Second) {
 		metrics, liars := s.get("/metrics"), float64(s.sources)
 		audience, ratio, reports := metric(metrics, "viewers"), metric(metrics, "base_on_time_ratio"), metric(metrics, "census_reports")
-		// Liars who are most of the audience can have it sampled, and the margin then says so.
-		if audience > honest+1+liars+2*metric(metrics, "viewers_margin") || reports > honest+1+liars || (1-ratio)*reports > liars+0.5 {
+		if audience > honest+1+liars || reports > honest+1+liars || (1-ratio)*reports > liars+0.5 {
 			t.Errorf("the audience reads %.0f, and the base on time %.3f", audience, ratio)
 			return
 		}

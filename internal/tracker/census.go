@@ -21,6 +21,9 @@ const (
 	// predecessor knew. They are enough that liars will not be half of them.
 	recallFor = time.Minute
 	witnesses = 101
+	// Nobody is sent away until the panel is nearly full, so it asks only once a quorum
+	// is back. In a small audience, which is counted exactly, a hundred liars would be believed.
+	quorum = panelSize / 4
 )
 
 // Census estimates the audience from a random panel of viewers. It rests on their
@@ -103,7 +106,7 @@ func (c *census) review(now mesh.Time) {
 // recall finds out whom the tracker sent away before it restarted. It would otherwise
 // take the old panel, who are back within seconds, for the whole audience.
 func (c *census) recall(now mesh.Time) {
-	if c.seats.len() < witnesses {
+	if c.seats.len() < quorum {
 		return
 	}
 	top := slices.SortedFunc(slices.Values(c.seats.values), func(a, b seat) int { return b.rank - a.rank })[:witnesses]

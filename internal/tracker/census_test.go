@@ -190,6 +190,19 @@ func TestTheCensusOutlivesARestartOfAnyTracker(t *testing.T) {
 	}
 }
 
+func TestLiarsCannotHaveASmallAudienceSampled(t *testing.T) {
+	const honest, liars = 30, 400
+	c := newCrowd(t, 1)
+	c.say = func(viewer mesh.Addr, m *wire.Hello) bool {
+		if viewer >= script.Crowd+honest {
+			m.Floor = wire.Ranks - 1 // as if the tracker had restarted, and had sent nearly all away
+		}
+		return true
+	}
+	c.arrive(honest+liars, 5*time.Second)
+	c.wantAudience(2*recallFor, honest+liars, 0)
+}
+
 func TestTheCensusSaysHowViewersFareAtALoadThatDoesNotGrow(t *testing.T) {
 	for story, viewers := range map[string]int{"few": 400, "more": 20_000, "a cup final": cupFinal} {
 		t.Run(story, func(t *testing.T) {
