@@ -174,10 +174,14 @@ func savedSegments(t *testing.T, data, folder string, f stream.Format) []stream.
 		t.Fatal(err)
 	}
 	defer dir.Close()
+	chosen := f.Ladder
 	f.Ladder = nil // as in the origin's settings: the folder says what the encoder chose
 	p, err := publish.Open(0, publish.Config{Key: key, Name: "final", Format: f}, dir)
 	if err != nil {
 		t.Fatal(err)
+	}
+	if got := p.Format().Ladder; !slices.Equal(got, chosen) {
+		t.Fatalf("the folder's ladder is %v, want %v", got, chosen)
 	}
 	saved, err := p.Saved(0)
 	if err != nil {

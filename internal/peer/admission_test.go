@@ -158,17 +158,24 @@ func TestAViewerKeepsToTheBaseForAWhileAfterTheMeshWasFull(t *testing.T) {
 }
 
 func TestAViewerWhoseOwnLinksAreAmpleKeepsItsPlaceWhateverItsParentsSay(t *testing.T) {
-	for own, want := range map[float64]mesh.State{2: mesh.BaseOnly, 1: mesh.Queued} { // in base layers
+	for _, c := range []struct {
+		said, own float64 // in base layers
+		believed  bool
+		want      mesh.State
+	}{
+		{0.9, 2, true, mesh.BaseOnly}, {0.9, 1, true, mesh.Queued},
+		{0.6, 2, false, mesh.BaseOnly}, {0.6, 1, true, mesh.Queued},
+	} {
 		v := arriving(t, 0.5, 2)
-		v.cover = 0.95 // any lower would not be believed
+		v.cover = c.said
 		for _, q := range v.parents {
-			q.report = func(r *wire.Report) { r.Share *= own / v.cover }
+			q.report = func(r *wire.Report) { r.Share *= c.own / v.cover }
 		}
 		v.run(time.Minute)
-		if supply := v.Stats().Supply / v.show.Format.Rate(1); supply > goodput*1.1 {
+		if supply := v.Stats().Supply / v.show.Format.Rate(1); c.believed && supply > goodput*1.1 {
 			t.Fatalf("it reads a cover of %.2f, which would queue nobody", supply)
 		}
-		v.wantState(want)
+		v.wantState(c.want)
 	}
 }
 

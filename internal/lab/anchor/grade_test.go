@@ -57,15 +57,18 @@ func (g *grader) unsolved(r *peer.Round, wants []peer.Want) *peer.Round {
 	return &peer.Round{Wants: slices.Clone(wants), Sources: slices.Clone(r.Sources), Allowance: r.Allowance, Speed: r.Speed, Format: r.Format, Rand: g.rng}
 }
 
-// acceptable returns the sources that could send a block in time, but for those that the default
-// would pass over even with no other block and no other source. It spares the origin on purpose.
-func (g *grader) acceptable(r *peer.Round, w *peer.Want) (set uint32) {
-	for rest := usable(r, w); rest != 0; rest &= rest - 1 {
+// acceptable returns the sources that could send a block in time. It leaves out the origin where the
+// default spares it on purpose, even with no other block and no other source. No viewer is left out.
+func (g *grader) acceptable(r *peer.Round, w *peer.Want) uint32 {
+	set := usable(r, w)
+	for i, s := range r.Sources {
 		only := *w
-		only.Free = rest & -rest
+		if only.Free = set & (1 << i); only.Free == 0 || !s.Origin {
+			continue
+		}
 		alone := g.unsolved(r, []peer.Want{only})
-		if (peer.Greedy{}).Schedule(alone); len(alone.Asks) > 0 {
-			set |= only.Free
+		if (peer.Greedy{}).Schedule(alone); len(alone.Asks) == 0 {
+			set &^= only.Free
 		}
 	}
 	return set

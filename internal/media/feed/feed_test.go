@@ -51,8 +51,13 @@ func TestSoundStaysWithItsPicture(t *testing.T) {
 	// After one second the picture turns white and a tone starts.
 	frames := film(t, "color=black:s=320x180:r=25:d=2,negate=enable='gte(t,1)'[out0];sine=r=44100:d=1,adelay=1000[out1]")
 	light := slices.IndexFunc(frames, func(f media.Frame) bool { return f.Picture[0] > 128 })
-	if tone := slices.IndexFunc(frames, loud); len(frames) != 50 || light != 25 || tone < 24 || tone > 25 {
-		t.Errorf("of %d frames, the light is in number %d and the tone in %d", len(frames), light, tone)
+	var sound []byte
+	for _, f := range frames {
+		sound = append(sound, f.Sound...)
+	}
+	tone := float64(slices.IndexFunc(sound, func(b byte) bool { return b > 0 })/media.SampleLen) / media.SampleRate
+	if len(frames) != 50 || light != 25 || tone < 0.997 || tone > 1.003 {
+		t.Errorf("of %d frames, the light is in number %d, and the tone starts at %.4f s", len(frames), light, tone)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -75,12 +76,14 @@ func TestFFmpegPlaysTheHLSAddress(t *testing.T) {
 	server := httptest.NewServer(h)
 	defer server.Close()
 
-	// The playlist starts eight seconds in, and there must be no hole at the
-	// skip.
-	out := mediatest.FFmpeg(t, nil, "-live_start_index", "0", "-i", server.URL+PlaylistPath,
-		"-an", "-t", "3.99", "-fps_mode", "passthrough", "-f", "framecrc", "-")
-	if got := strings.Count(string(out), "\n0,"); got != 4*30 {
-		t.Errorf("four seconds came out as %d pictures", got)
+	// There must be no hole at the skip, by the player's clock or by the stream's own,
+	// on which the playlist starts eight seconds in and pictures are shown 0.2 s after that.
+	for _, until := range [][]string{{"-t", "3.99"}, {"-copyts", "-to", "12.19"}} {
+		out := mediatest.FFmpeg(t, nil, slices.Concat([]string{"-live_start_index", "0", "-i", server.URL + PlaylistPath},
+			until, []string{"-an", "-fps_mode", "passthrough", "-f", "framecrc", "-"})...)
+		if got := strings.Count(string(out), "\n0,"); got != 4*30 {
+			t.Errorf("with %v, four seconds came out as %d pictures", until, got)
+		}
 	}
 	for path, want := range map[string]int{"/1.m4s": http.StatusNotFound, "/2.m4s": http.StatusOK, "/14.m4s": http.StatusNotFound} {
 		w := httptest.NewRecorder()
