@@ -63,6 +63,9 @@ func (p *Peer) requestAnswered(now mesh.Time, r request) {
 		p.choke.answered(r.at)
 	} else {
 		p.choke.timeAnswer(now, r.at)
+		if now-r.at < chokeDelay && !p.mayBeChoked(now) {
+			p.signs.Served()
+		}
 	}
 }
 
@@ -132,6 +135,9 @@ func (p *Peer) timeHandshake(now mesh.Time, to mesh.Addr, took time.Duration) {
 // witness notes whether something small was held up on its way to a node. If that
 // happens with two nodes in a row, the fault is the viewer's own.
 func (p *Peer) witness(now mesh.Time, node mesh.Addr, heldUp bool) {
+	if heldUp {
+		p.signs.HeldUp()
+	}
 	c := &p.choke
 	switch {
 	case !heldUp:

@@ -3,6 +3,7 @@ package peer_test
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -87,6 +88,75 @@ func TestOnAnyPathToTheTrackerAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) 
 			}
 		}
 	}
+}
+
+func TestOnAJitteryPathAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		segment     time.Duration
+		there, back leg
+		plays       bool // if not, even its quickest round trip leaves no moment that is surely right
+	}{
+		"within a segment":            {1000 * ms, leg{20 * ms, 500 * ms}, leg{20 * ms, 500 * ms}, true},
+		"mostly beyond one":           {1000 * ms, leg{300 * ms, 900 * ms}, leg{300 * ms, 900 * ms}, true},
+		"short segments":              {250 * ms, leg{50 * ms, 300 * ms}, leg{50 * ms, 300 * ms}, true},
+		"a queue that comes and goes": {1000 * ms, leg{20 * ms, 20 * ms}, leg{20 * ms, 1900 * ms}, true},
+		"a queue on the way there":    {1000 * ms, leg{1300 * ms, 1900 * ms}, leg{20 * ms, 20 * ms}, false},
+		"a queue on the way back":     {1000 * ms, leg{20 * ms, 20 * ms}, leg{1300 * ms, 1900 * ms}, false},
+		"very jittery":                {250 * ms, leg{150 * ms, 300 * ms}, leg{150 * ms, 300 * ms}, false},
+		"three segments":              {250 * ms, leg{350 * ms, 450 * ms}, leg{350 * ms, 450 * ms}, false},
+		"two to three":                {1000 * ms, leg{1000 * ms, 1500 * ms}, leg{1000 * ms, 1500 * ms}, false},
+		"four":                        {1000 * ms, leg{2100 * ms, 2150 * ms}, leg{2100 * ms, 2150 * ms}, false},
+		"six to seven":                {1000 * ms, leg{3000 * ms, 3500 * ms}, leg{3000 * ms, 3500 * ms}, false},
+	} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(name, ", ", seed), func(t *testing.T) {
+				v := newViewer(t, ann, bob)
+				v.show.Format.Segment, v.show.Format.Delay = c.segment, 8*c.segment
+				run := v.join(10).farFromTracker(jitter(seed, c.there, c.back))
+				if run(16 * time.Second); c.plays && len(v.picture) == 0 {
+					t.Errorf("it has no picture, and was told %v", v.states)
+				}
+				if run(44 * time.Second); c.plays {
+					v.wantUnbroken()
+				} else {
+					v.wantReason(status.ClockUnsure)
+				}
+			})
+		}
+	}
+}
+
+// Whether it plays depends on its luck, but it must not play wrongly, or wait without being told.
+func TestOnAPathThatJittersAroundASegmentAViewerIsNeverLeftJoining(t *testing.T) {
+	each := leg{500 * time.Millisecond, 750 * time.Millisecond}
+	for seed := range uint64(10) {
+		v := newViewer(t, ann, bob)
+		if v.join(10).farFromTracker(jitter(seed, each, each))(time.Minute); len(v.picture) == 0 {
+			v.wantReason(status.ClockUnsure)
+		}
+	}
+}
+
+func TestAQueueThatHoldsUpManifestsTooDoesNotMakeAViewerPlayLate(t *testing.T) {
+	v := newViewer(t, ann, bob)
+	v.Now += time.Minute
+	run := v.join(10).farFromTracker(jitter(0, leg{}, leg{1300 * time.Millisecond, 1700 * time.Millisecond}))
+	for range 200 {
+		v.offAir = v.Now - 2*time.Second // so that parents have nothing newer
+		run(200 * time.Millisecond)
+	}
+	v.wantReason(status.ClockUnsure)
+}
+
+// leg is how long one way of a path may take.
+type leg struct{ least, most time.Duration }
+
+// jitter returns a path for [viewer.farFromTracker] whose two ways are drawn afresh each time.
+func jitter(seed uint64, there, back leg) func() (there, back time.Duration) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	draw := func(l leg) time.Duration { return l.least + time.Duration(rng.Int64N(int64(l.most-l.least+1))) }
+	return func() (_, _ time.Duration) { return draw(there), draw(back) }
 }
 
 func TestAQuickWayThereAndAQuickWayBackNeedNotComeTogether(t *testing.T) {

@@ -255,7 +255,7 @@ func (p *Peer) reviewParents(now mesh.Time) {
 			q.transit++
 		}
 		switch {
-		case now-q.heard > goneAfter, q.addr == mesh.Origin && q.quiet(now):
+		case p.gone(now, q):
 			if q.proven() {
 				p.contacts.lost.add(q.contact)
 			}
@@ -285,6 +285,17 @@ func (p *Peer) reviewParents(now mesh.Time) {
 	if worst := p.leastWantedParent(now); (settled > p.parents.wanted || restless) && worst != nil {
 		p.unsubscribe(now, worst.addr)
 	}
+}
+
+// gone reports whether to give up a parent for its silence. If nothing else has come either,
+// one frame may be crawling down the viewer's own link. Hanging up would lose it, and
+// with it the only sign that the link is congested, so it has until the first skip is owed.
+func (p *Peer) gone(now mesh.Time, q *parent) bool {
+	if q.addr == mesh.Origin && q.quiet(now) && p.parents.count() == 1 {
+		return true // it will need its children back at once
+	}
+	overdue := now-q.heard > goneAfter || q.addr == mesh.Origin && q.quiet(now)
+	return overdue && (p.heard-q.heard > quietAfter || now-p.heard > p.window.format.Delay+p.window.format.Segment)
 }
 
 // barren reports whether a parent has offered nothing for as long as a trial, while

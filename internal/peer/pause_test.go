@@ -77,6 +77,17 @@ func TestWhenTheFeedStopsTheViewerIsToldAndNothingIsSkipped(t *testing.T) {
 	}
 }
 
+func TestWhenTheFeedStopsAViewerWithNoTrackerIsToldByAnyParentThatIsLeft(t *testing.T) {
+	for _, annGone := range []bool{false, true} {
+		v := watching(t, ann, bob)
+		v.offAir, v.noTracker, v.states, v.parent(ann).gone = v.Now, true, nil, annGone
+		v.run(3 * time.Second)
+		if v.giveNotice(2*time.Minute, v.live().Mark()); !slices.Equal(v.states, []mesh.State{mesh.OffAir}) || v.last != v.live().Seq {
+			t.Errorf("the last segment was %d, but it played up to %d, and was told %v", v.live().Seq, v.last, v.states)
+		}
+	}
+}
+
 func TestAViewerWhoseParentsAreAsCutOffAsItIsGoesOnReportingSkips(t *testing.T) {
 	v := watching(t, ann, bob, cat, dan)
 	v.strand()
@@ -95,6 +106,22 @@ func TestAViewerThatIsLeftOutWhenTheBroadcastReturnsIsToldToWait(t *testing.T) {
 		v.offAir, v.noTracker = 0, false
 		v.run(v.show.Format.Delay)
 		v.wantReason(status.NotReceiving)
+		v.wantEverySkipOnTime(10 * time.Second)
+	}
+}
+
+func TestAChokedViewerThatIsLeftOutWhenTheBroadcastReturnsIsToldToWait(t *testing.T) {
+	for _, noTracker := range []bool{false, true} {
+		v := watching(t, ann, bob)
+		v.strand()
+		v.offAir, v.noTracker = v.Now, noTracker
+		v.run(3 * time.Second)
+		v.giveNotice(12*time.Second, v.live().Mark())
+		v.wantState(mesh.OffAir)
+		v.offAir, v.noTracker = 0, false
+		v.choke(v.show.Format.Delay)
+		v.wantState(mesh.Queued)
+		v.run(4 * time.Second) // it has nothing to skip by until a Hello gets out
 		v.wantEverySkipOnTime(10 * time.Second)
 	}
 }
@@ -539,12 +566,74 @@ func TestAViewerWithoutWordNeverSaysOffAirAndCatchesUpWithItsSkipsOnceItHasAny(t
 	}
 }
 
-func TestAChokedViewerReportsItsFirstSkipsOnTimeWithoutWord(t *testing.T) {
-	v := watching(t, ann, bob, cat, dan)
+// congestions are the ways in which a viewer's link can fill up, after which nothing gets out.
+var congestions = map[string]func(*viewer){
+	"its uplink is choked": func(v *viewer) { v.Hear = nil },
+	"and its parents give it up": func(v *viewer) {
+		v.choke(4 * time.Second)
+		v.fallSilent()
+	},
+	"one frame crawls down its link": func(v *viewer) {
+		q := v.parents[len(v.parents)-1]
+		v.fallSilent()
+		v.run(6 * time.Second)
+		q.late = 6 * time.Second
+		v.advertise(q)
+	},
+}
+
+func (v *viewer) fallSilent() {
 	v.Hear = nil
-	v.wantEverySkipOnTime(v.show.Format.Delay + 2*time.Second)
-	v.run(5 * time.Second)
-	v.wantReason(status.NoSignal)
+	for _, q := range v.parents {
+		q.gone = true
+	}
+}
+
+func TestACongestedViewerReportsItsSkipsOnTimeForAMinuteWithoutWord(t *testing.T) {
+	for name, congest := range congestions {
+		for _, parents := range [][]mesh.Addr{{ann}, {mesh.Origin, ann}, {ann, bob, cat, dan}} {
+			t.Run(fmt.Sprint(name, ", ", parents), func(t *testing.T) {
+				v := watching(t, parents...)
+				congest(v)
+				v.wantEverySkipOnTime(time.Minute)
+				v.run(15 * time.Second)
+				if v.wantReason(status.NoSignal); slices.Contains(v.states, mesh.OffAir) {
+					t.Errorf("it was told %v", v.states)
+				}
+			})
+		}
+	}
+}
+
+func TestAPauseCostsACongestedViewerAMinuteAtMostAndNothingOnceItHasWord(t *testing.T) {
+	for name, congest := range congestions {
+		for _, notified := range []bool{false, true} {
+			v := watching(t, ann)
+			congest(v)
+			v.offAir = v.Now
+			mostLost := uint32(60)
+			if notified && !v.parent(ann).gone {
+				v.giveNotice(6*time.Second, v.live().Mark())
+				mostLost = 0
+			}
+			if v.run(3 * time.Minute); v.last > v.live().Seq+mostLost {
+				t.Errorf("%s: it skipped %d that are yet to be made", name, v.last-v.live().Seq)
+			}
+		}
+	}
+}
+
+func TestOneLyingParentCannotMakeAViewerSkipThroughAnOutage(t *testing.T) {
+	v := watching(t, ann, bob, cat, dan)
+	v.offAir, v.noTracker = v.Now, true
+	for range 150 {
+		newer := wire.Holding{Seq: v.show.Live(v.Now), Pieces: stream.Only(stream.ManifestPiece)}
+		v.Say(ann, &wire.Advert{Sent: wire.StampAt(v.Now), Holdings: []wire.Holding{newer}})
+		v.run(200 * time.Millisecond)
+	}
+	if v.last > v.live().Seq+3 {
+		t.Errorf("it skipped %d that are yet to be made", v.last-v.live().Seq)
+	}
 }
 
 // notice returns the origin's word that its feed had paused so long ago.
@@ -557,7 +646,9 @@ func (v *viewer) giveNotice(d time.Duration, newest stream.Mark) {
 	for range d / (2 * time.Second) {
 		m := v.notice(0, newest)
 		for _, q := range v.parents {
-			v.Say(q.addr, m)
+			if !q.gone {
+				v.Say(q.addr, m)
+			}
 		}
 		v.run(2 * time.Second)
 	}

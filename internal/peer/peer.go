@@ -36,6 +36,7 @@
 //
 //	clock/           the origin's time
 //	timetable/       how far the broadcast has got, and whether it has paused
+//	congestion/      whether its own link is why it has no news
 //	playout/         when to play how much; playout.go hands it to the player
 //	status/          what the viewer is told, and why
 //
@@ -53,6 +54,7 @@ import (
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer/clock"
+	"layermesh/internal/peer/congestion"
 	"layermesh/internal/peer/playout"
 	"layermesh/internal/peer/status"
 	"layermesh/internal/peer/thrift"
@@ -133,6 +135,8 @@ type Peer struct {
 	server *supply.Server
 	down   *downlink.Downlink
 	choke  choke
+	signs  congestion.Signs
+	heard  mesh.Time // when any frame last came
 
 	joined, nextTick mesh.Time
 	ticks            int
@@ -198,6 +202,7 @@ func (p *Peer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	}
 	p.down.CheckTimer(now, p.nextTick)
 	p.down.Arrived(now, f)
+	p.heard = now
 	if from.IsTracker() {
 		p.onIntroduction(now, from, f)
 	} else if rider, rest := wire.Dismount(f); rider.Len() > 0 && p.dispatch(now, from, rider) != nil || p.dispatch(now, from, rest) != nil {

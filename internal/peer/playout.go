@@ -6,6 +6,7 @@ import (
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer/playout"
 	"layermesh/internal/peer/status"
+	"layermesh/internal/peer/timetable"
 	"layermesh/internal/stream"
 	"layermesh/internal/supply"
 	"layermesh/internal/wire"
@@ -53,8 +54,19 @@ func (p *Peer) place(now mesh.Time) playout.Place {
 	return playout.Place{
 		Aim: p.aim, Since: p.gate.Since(), EverQueued: p.gate.EverQueued(),
 		Roomy: p.window.known() && p.roomy(), Choked: p.choked(now), HeldUp: p.keptWaiting(now), Starved: p.upset,
-		Congested: p.mayBeChoked(now) || p.down.Lag() > chokeDelay,
+		Link: p.link(now),
 	}
+}
+
+// link returns how far the viewer's own link, either way, may be what keeps word from it.
+func (p *Peer) link(now mesh.Time) timetable.Link {
+	switch {
+	case p.signs.Congested(p.window.format.Segment):
+		return timetable.Congested
+	case p.mayBeChoked(now) || p.down.Lag() > chokeDelay:
+		return timetable.Suspect
+	}
+	return timetable.Blameless
 }
 
 // play plays or skips every segment that has fallen due.

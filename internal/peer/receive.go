@@ -29,6 +29,7 @@ func (p *Peer) onAdvert(now mesh.Time, i int, f mesh.Frame) error {
 		p.down.AdvertDelayed(q.late)
 		p.missManifest(now, i, now-q.late)
 	}
+	p.signs.Heard(now, q.queued(q.late))
 	q.ready = now + m.Wait
 	if m.HasReport {
 		q.report = m.Report
@@ -39,6 +40,7 @@ func (p *Peer) onAdvert(now mesh.Time, i int, f mesh.Frame) error {
 			q.missed = q.missed || h.Seq >= p.window.next
 			continue
 		}
+		p.signs.Offered(now, h.Seq, q.addr, p.parents.count() == 1)
 		if h.Pieces&^stream.Only(stream.ManifestPiece) != 0 {
 			q.offered, q.fetched = now, p.fetched()
 		}
@@ -93,6 +95,12 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	}
 	q := &p.parents.all[i]
 	late := (wire.StampAt(now) - m.Sent).Since(q.transit)
+	if q.answered {
+		p.signs.Heard(now, q.queued(late))
+	}
+	if late > goneAfter {
+		p.play(now) // it may be the first sign of congestion, and only just in time
+	}
 	if m.Piece == stream.ManifestPiece {
 		if r, asked := p.closeRequest(i, m.Ref); asked {
 			p.requestAnswered(now, r)

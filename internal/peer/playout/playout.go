@@ -56,8 +56,8 @@ type Place struct {
 	Roomy      bool      // the mesh has upload well beyond what the base needs
 	Choked     bool      // its own uplink
 	HeldUp     bool      // a request has been lately, whoever is to blame
-	Congested  bool      // its own link may be, either way
 	Starved    mesh.Time // when it last went without manifests
+	Link       timetable.Link
 }
 
 // Playout is the state of playback.
@@ -142,7 +142,7 @@ func (o *Playout) nextDue(now mesh.Time, place Place) (due mesh.Time, made bool)
 			return slot.Due - time.Duration(seq-next)*o.format.Segment, true
 		}
 	}
-	due, made = o.timetable.Due(now, next, place.Congested)
+	due, made = o.timetable.Due(now, next, place.Link)
 	return due, made && o.Started() // until then no skip is owed
 }
 

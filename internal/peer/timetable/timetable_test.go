@@ -59,26 +59,29 @@ func TestTheFeedIsPausedOnlyOnFreshWord(t *testing.T) {
 
 func TestOnlyWhatWasMadeIsSkippedButForACongestedViewersGrace(t *testing.T) {
 	for name, c := range map[string]struct {
-		named     stream.Mark
-		congested bool
-		last      uint32
+		named stream.Mark
+		link  timetable.Link
+		last  uint32
 	}{
-		"no word":                 {stream.Mark{}, false, 100},
-		"word of later ones":      {made(105), false, 105},
-		"word that cannot be so":  {stream.Mark{Seq: 900, Due: made(105).Due}, false, 100},
-		"congested":               {stream.Mark{}, true, 103},
-		"congested, in a pause":   {made(100), true, 100},
-		"congested, and has word": {made(105), true, 108},
+		"no word":                 {stream.Mark{}, timetable.Blameless, 100},
+		"word of later ones":      {made(105), timetable.Blameless, 105},
+		"word that cannot be so":  {stream.Mark{Seq: 900, Due: made(105).Due}, timetable.Blameless, 100},
+		"suspect":                 {stream.Mark{}, timetable.Suspect, 103},
+		"suspect, in a pause":     {made(100), timetable.Suspect, 100},
+		"suspect, and has word":   {made(105), timetable.Suspect, 108},
+		"congested":               {stream.Mark{}, timetable.Congested, 160},
+		"congested, in a pause":   {made(100), timetable.Congested, 100},
+		"congested, and has word": {made(105), timetable.Congested, 165},
 	} {
 		tt := upTo100()
 		tt.Hear(105*s, c.named, 105*s)
-		for seq := uint32(101); seq < 120; seq++ {
-			if due, skip := tt.Due(made(seq).Due, seq, c.congested); due != made(seq).Due || skip != (seq <= c.last) {
+		for seq := uint32(101); seq < 180; seq++ {
+			if due, skip := tt.Due(made(seq).Due, seq, c.link); due != made(seq).Due || skip != (seq <= c.last) {
 				t.Errorf("%s: segment %d is due at %v, and to be skipped: %v", name, seq, due, skip)
 			}
 		}
 	}
-	if _, skip := upTo100().Due(115*s, 101, true); skip {
+	if _, skip := upTo100().Due(115*s, 101, timetable.Congested); skip {
 		t.Error("it would skip on trust what it can no longer skip in time")
 	}
 }
