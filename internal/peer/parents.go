@@ -55,10 +55,6 @@ type parent struct {
 
 func (q *parent) quiet(now mesh.Time) bool { return now-q.heard > quietAfter }
 
-// queued returns how long a frame that came so late has spent in queues. The
-// quickest that it is measured against has too, if the round trip is more than distance explains.
-func (q *parent) queued(late time.Duration) time.Duration { return late + max(q.rtt-longestTrip, 0) }
-
 // helper reports whether the parent is queued, and so holds only a few blocks.
 func (q *parent) helper() bool { return q.report.Supply > 0 && q.report.Aim == 0 }
 

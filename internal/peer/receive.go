@@ -29,7 +29,7 @@ func (p *Peer) onAdvert(now mesh.Time, i int, f mesh.Frame) error {
 		p.down.AdvertDelayed(q.late)
 		p.missManifest(now, i, now-q.late)
 	}
-	p.signs.Heard(now, q.queued(q.late))
+	p.signs.Heard(now, q.late, q.since)
 	q.ready = now + m.Wait
 	if m.HasReport {
 		q.report = m.Report
@@ -96,7 +96,7 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	q := &p.parents.all[i]
 	late := (wire.StampAt(now) - m.Sent).Since(q.transit)
 	if q.answered {
-		p.signs.Heard(now, q.queued(late))
+		p.signs.Heard(now, late, q.since)
 	}
 	if late > goneAfter {
 		p.play(now) // it may be the first sign of congestion, and only just in time

@@ -32,12 +32,15 @@ type Signs struct {
 	offeredAt mesh.Time
 }
 
-// Heard notes a frame from a parent, which has queued for so long.
-func (s *Signs) Heard(now mesh.Time, queued time.Duration) {
-	if queued <= lateBy {
-		s.prompt, s.jammed = now, false
-	} else if now-s.prompt > lateBy {
+// Heard notes a frame that is so much later than the quickest from a parent, which has been one since the given time.
+func (s *Signs) Heard(now mesh.Time, late time.Duration, since mesh.Time) {
+	switch {
+	case late > lateBy && now-s.prompt > lateBy:
 		s.jammed, s.strained = true, true
+	case late > lateBy:
+	case s.jammed && since > s.prompt: // its quickest came through the same queue
+	default:
+		s.prompt, s.jammed = now, false
 	}
 }
 
@@ -45,7 +48,7 @@ func (s *Signs) Heard(now mesh.Time, queued time.Duration) {
 func (s *Signs) HeldUp() { s.strained = true }
 
 // Served notes that a request has been answered promptly.
-func (s *Signs) Served() { s.strained = false }
+func (s *Signs) Served() { s.jammed, s.strained = false, false }
 
 // Offered notes that a parent has advertised a segment. That is believed
 // once another has too, or at once if it is the origin or the only one.
