@@ -287,7 +287,7 @@ func (p *Peer) reviewParents(now mesh.Time) {
 	}
 }
 
-// gone reports whether to give up a parent for its silence. If nothing else has come either,
+// gone reports whether to give up a parent for its silence. If no other has been heard either,
 // one frame may be crawling down the viewer's own link. Hanging up would lose it, and
 // with it the only sign that the link is congested, so it has until the first skip is owed.
 func (p *Peer) gone(now mesh.Time, q *parent) bool {

@@ -136,7 +136,7 @@ type Peer struct {
 	down   *downlink.Downlink
 	choke  choke
 	signs  congestion.Signs
-	heard  mesh.Time // when any frame last came
+	heard  mesh.Time // when a parent or a tracker last was
 
 	joined, nextTick mesh.Time
 	ticks            int
@@ -202,8 +202,8 @@ func (p *Peer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	}
 	p.down.CheckTimer(now, p.nextTick)
 	p.down.Arrived(now, f)
-	p.heard = now
 	if from.IsTracker() {
+		p.heard = now
 		p.onIntroduction(now, from, f)
 	} else if rider, rest := wire.Dismount(f); rider.Len() > 0 && p.dispatch(now, from, rider) != nil || p.dispatch(now, from, rest) != nil {
 		p.shun(now, from)
@@ -223,7 +223,7 @@ func (p *Peer) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		if i < 0 {
 			break // sent before it heard that we had parted
 		}
-		p.parents.all[i].heard = now
+		p.parents.all[i].heard, p.heard = now, now
 		switch kind {
 		case wire.KindAdvert:
 			return p.onAdvert(now, i, f)

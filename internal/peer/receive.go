@@ -34,13 +34,14 @@ func (p *Peer) onAdvert(now mesh.Time, i int, f mesh.Frame) error {
 	if m.HasReport {
 		q.report = m.Report
 	}
+	only := p.parents.used&^p.parents.silent(now) == 1<<i
 	for _, h := range m.Holdings {
 		seg := p.window.at(h.Seq)
 		if seg == nil {
 			q.missed = q.missed || h.Seq >= p.window.next
 			continue
 		}
-		p.signs.Offered(now, h.Seq, q.addr, p.parents.count() == 1)
+		p.signs.Offered(now, h.Seq, q.addr, only)
 		if h.Pieces&^stream.Only(stream.ManifestPiece) != 0 {
 			q.offered, q.fetched = now, p.fetched()
 		}

@@ -51,7 +51,7 @@ func (s *Signs) HeldUp() { s.strained = true }
 func (s *Signs) Served() { s.jammed, s.strained = false, false }
 
 // Offered notes that a parent has advertised a segment. That is believed
-// once another has too, or at once if it is the origin or the only one.
+// once another has too, or at once if it is the origin or the only one still heard.
 func (s *Signs) Offered(now mesh.Time, seq uint32, by mesh.Addr, only bool) {
 	seconded := seq <= s.claimed && by != s.claimant
 	if seq > s.claimed {
