@@ -1,7 +1,7 @@
 # Play and skip on evidence
 
 **Decided.** A viewer plays only at a moment that is right wherever within its bounds the origin's time lies. It says `off_air` only on fresh word
-that nothing is being made, and skips only what it knows was made, but for 3 s if its own link is congested. Otherwise it says `queued`, with the reason.
+that nothing is being made, and skips only what it knows was made, but for up to a minute while its own link is congested. Otherwise it says `queued`, with the reason.
 Each guess that this replaces was wrong on some path, and a viewer that waits and says why has lost nothing that it could have been sure of.
 
 **Problem.** [The earlier design](off-air.md) guessed twice. With bounds wider than a segment it took the path to be even, and 10 of 500 scripted
@@ -28,19 +28,41 @@ throws away a segment yet to be made, which will keep that number. So the choice
 | Skip on the timetable, and take skips back | Hands the player a number twice, against promise 2. Not built |
 | Skip on the timetable unless there is word of a pause (b67ec26) | Loses up to 30 s |
 | Skip only on evidence (`mostPresumed` = 0) | Loses nothing, but word can be seconds in a choked uplink |
-| **The same, and 3 s on trust if the viewer's own link is congested** | Loses 3 s at most, and only then |
+| The same, and 3 s on trust if something has just been held up (be31f7d) | Loses 3 s at most, but one throttled link breaks promise 2 |
+| **The same, and a minute on trust while the last sign was of congestion** | Loses a minute at most, and only if a congested link meets a pause of which no word gets through |
+| The same, and on trust after any sudden silence | No late skip even at 0.5 to 2 kbps (0 of 6 on each wire), but a viewer whose link went down as a pause began lost 39 segments of it in a script. Tried in a working tree |
 
-Simulated runs with a violation, each a skip reported over 1 s late. The first row is the scenario of `layermesh explore --seed 292`, under other seeds. The others are 40 viewers
-with 1 to 3 Mbps up and 5 to 20 down, of whom 30% are throttled for 30 s, under seeds 1 to 6.
+### Congestion is not silence
 
-| | b67ec26 | only on evidence | **and 3 s on trust** |
+We first expected a throttled viewer to go on hearing its parents, late. It heard nothing for up to 21 s: one block takes seconds to arrive, and by then it had hung up on the sender.
+So a viewer that hears from no parent or tracker now keeps its parents for a delay and a segment. And a sign of congestion, which is a late frame or a request held up, stands until
+a request is answered promptly, or prompt parents have nothing new (`peer/congestion`). An offer counts once two parents have made it, so one liar among others cannot prolong the trust.
+A limit of 30 s was too short: after a cut of 30 s on the WebRTC wire, one viewer had no word for 18 s more.
+
+Simulated runs with a skip reported over 1 s late, by the judge. They are `layermesh sim scenarios/extra/trickle.toml --seed N`, from 1 up, with the event changed as each row says:
+40 viewers, of whom 30% are hit for 30 s. Where there are two figures, the second is for the WebRTC wire, which release 0.1's lab did not have.
+
+| | release 0.1 (b67ec26), of 6 | 3 s on trust (39a0cc4), of 6 | **now**, of 12 |
 | --- | --- | --- | --- |
-| uplinks choked to 9 to 18 kbps just after an outage | 0 of 400 | 5 of 200 | **1 of 400** as first written; 0 of 400 at be31f7d, by luck as far as we know |
-| download cut to 50 to 200 kbps | 0 of 6 | 1 of 6 | 0 of 6 |
-| download cut to 15 to 60 kbps | 0 of 6 | 6 of 6 | **6 of 6** |
-| download cut to 5 to 20 kbps | 0 of 6 | 6 of 6 | **6 of 6** |
-| upload cut to 3 to 9 kbps | 0 of 6 | 0 of 6 | 0 of 6 |
-| upload cut to 1 to 3 kbps | 0 of 6 | 6 of 6 | **6 of 6** |
+| download cut to 50 to 200 kbps | 1 | 0; 4 | 0; 0 |
+| download cut to 15 to 60 kbps | 0 | 5; 6 | 0; 0 |
+| download cut to 5 to 20 kbps | 0 | 6; 6 | 0; **1** |
+| download cut to 0.5 to 2 kbps | 0 | 6; 6 | **12; 12** |
+| upload cut to 3 to 9 kbps | 0 | 0; 6 | 0; 0 |
+| upload cut to 1 to 3 kbps | 0 | 6; 6 | 0; 0 |
+| upload cut to 0.1 to 0.3 kbps | 0 | 6; 6 | 0; 0 |
+| download cut to 5 to 20 kbps, and upload to 1 to 3 | 0 | 6; 6 | 0; **1** |
+| a partition, or a freeze | 0 | 0; 0 | 0; 0 |
+| one viewer cut off alone | 0 | 0 | 0 |
+| delay of 2 s, segments of 250 ms: download cut to 15 to 60 kbps | 0 | 6; 6 | 0; **4** |
+| the same: upload cut to 1 to 3 kbps | 0 | 6; 6 | 0; 0 |
+| for 120 s: download cut to 15 to 60 kbps | 1 | not run | 0; **1** |
+| for 120 s: upload cut to 1 to 3 kbps | 6 | not run | **12; 12** |
+
+A viewer that is cut off or frozen reports its skips when it has word again. It owes none sooner, so that is no violation.
+
+Uplinks choked to 9 to 18 kbps just after an outage, which is b67ec26's `layermesh explore --seed 292` under other seeds, had a violation in 0 of 400 runs at b67ec26,
+5 of 200 with no trust at all, and 1 of 200 now.
 
 **Word must reach everyone.** A tracker cannot answer a large audience once in each delay, so most of it would say that it had no signal all through halftime.
 The origin therefore signs a notice of a pause, which each viewer passes to its children once. While those come, a viewer with parents does not say Hello at all.
@@ -57,5 +79,10 @@ needs no rule against replay.
 
 ## What is left
 
-The bold figures are worse than before. Those viewers are connected, but no word reaches them for over a delay and 4 s. They say `queued`, and report their skips
-when it does. Trusting for longer would mend that, and would cost as much again after a pause. We took a late report, which loses nothing, over lost video.
+The bold figures in the table are violations.
+
+- **A download too slow for one block in a delay**, which is about 5 kbps at a delay of 8 s and 20 kbps at 2 s, delivers just what a dead link does: nothing. Such a viewer says `queued` and
+  reports its skips late, where release 0.1 was on time. We kept that rather than lose video whenever a dead link meets a pause. The transport could tell the two apart, if it told the core of packets as they arrive.
+  The same goes for a viewer whose only parent is the origin, which it gives up after 1.3 s so as to be back as soon as the origin is.
+- **A congested viewer with no word for over a minute** stops skipping until it has some. We did not trace the one late run with a download cut for 120 s.
+- On the WebRTC wire, most runs with an upload cut to 3 kbps or less, and some at 3 to 9, have a viewer that sends more than its link allows. That was so before this change. We take it for a fault of the lab's link, and have not traced it.
