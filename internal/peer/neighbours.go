@@ -295,7 +295,7 @@ func (p *Peer) gone(now mesh.Time, q *parent) bool {
 		return true // it will need its children back at once
 	}
 	overdue := now-q.heard > goneAfter || q.addr == mesh.Origin && q.quiet(now)
-	return overdue && (p.heard-q.heard > quietAfter || now-p.heard > p.window.format.Delay+p.window.format.Segment)
+	return overdue && (now-p.heard < upkeep || p.heard-q.heard > quietAfter || now-p.heard > p.window.format.Delay+p.window.format.Segment)
 }
 
 // barren reports whether a parent has offered nothing for as long as a trial, while

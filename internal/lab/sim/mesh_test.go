@@ -86,11 +86,8 @@ func TestSkipsAreReportedOnTimeWhateverBefallsTheViewersLink(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for _, v := range score.Of(r.Record).Violations {
-				// The lab's WebRTC link itself overspends after so deep a cut: see journal/evidence.md.
-				if v.Kind != score.OverUpload || c.wire != scenario.WebRTC {
-					t.Error(v)
-				}
+			if found := score.Of(r.Record).Violations; found.Count() > 0 {
+				t.Error(found)
 			}
 		})
 	}
