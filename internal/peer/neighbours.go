@@ -287,15 +287,17 @@ func (p *Peer) reviewParents(now mesh.Time) {
 	}
 }
 
-// gone reports whether to give up a parent for its silence. If no other has been heard either,
-// one frame may be crawling down the viewer's own link. Hanging up would lose it, and
-// with it the only sign that the link is congested, so it has until the first skip is owed.
+// gone reports whether to give up a parent for its silence. If no other is being heard either,
+// one frame may be crawling down the viewer's own link. Hanging up would lose the only sign
+// that the link is congested, so a viewer that will owe skips waits until the first is due.
 func (p *Peer) gone(now mesh.Time, q *parent) bool {
-	if q.addr == mesh.Origin && q.quiet(now) && p.parents.count() == 1 {
-		return true // it will need its children back at once
+	if now-q.heard <= goneAfter && (q.addr != mesh.Origin || !q.quiet(now)) {
+		return false
 	}
-	overdue := now-q.heard > goneAfter || q.addr == mesh.Origin && q.quiet(now)
-	return overdue && (now-p.heard < upkeep || p.heard-q.heard > quietAfter || now-p.heard > p.window.format.Delay+p.window.format.Segment)
+	f, silence := p.window.format, now-p.heard
+	deaf := silence >= upkeep && p.heard-q.heard <= quietAfter
+	soleOrigin := q.addr == mesh.Origin && p.parents.count() == 1 // it will need its children back at once
+	return !deaf || soleOrigin || !p.playout.Started() || silence > f.Delay+f.Segment
 }
 
 // barren reports whether a parent has offered nothing for as long as a trial, while

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/peer/status"
 	"layermesh/internal/stream"
 	"layermesh/internal/wire"
 )
@@ -99,7 +100,7 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	if q.answered {
 		p.signs.Heard(now, late, q.since)
 	}
-	if late > goneAfter {
+	if late > goneAfter && p.playout.Reason() == status.NoSignal {
 		p.play(now) // it may be the first sign of congestion, and only just in time
 	}
 	if m.Piece == stream.ManifestPiece {
