@@ -35,7 +35,7 @@ throws away a segment yet to be made, which will keep that number. So the choice
 ### Congestion is not silence
 
 We first expected a throttled viewer to go on hearing its parents, late. It heard nothing for up to 21 s: one block takes seconds to arrive, and by then it had hung up on the sender.
-So a viewer that hears from no parent or tracker now keeps its parents for a delay and a segment. And a sign of congestion, which is a late frame or a request held up, stands until
+So a viewer that has had a picture, and hears from no parent or tracker, now keeps its parents for a delay and a segment. And a sign of congestion, which is a late frame or a request held up, stands until
 a request is answered promptly, or prompt parents have nothing new (`peer/congestion`). An offer counts once two parents have made it, so one liar among others cannot prolong the trust.
 A limit of 30 s was too short: after a cut of 30 s on the WebRTC wire, one viewer had no word for 18 s more.
 
@@ -46,23 +46,24 @@ Simulated runs with a skip reported over 1 s late, by the judge. They are `layer
 | --- | --- | --- | --- |
 | download cut to 50 to 200 kbps | 1 | 0; 4 | 0; 0 |
 | download cut to 15 to 60 kbps | 0 | 5; 6 | 0; 0 |
-| download cut to 5 to 20 kbps | 0 | 6; 6 | 0; **1** |
+| download cut to 5 to 20 kbps | 0 | 6; 6 | 0; 0 |
 | download cut to 0.5 to 2 kbps | 0 | 6; 6 | **12; 12** |
 | upload cut to 3 to 9 kbps | 0 | 0; 6 | 0; 0 |
 | upload cut to 1 to 3 kbps | 0 | 6; 6 | 0; 0 |
 | upload cut to 0.1 to 0.3 kbps | 0 | 6; 6 | 0; 0 |
-| download cut to 5 to 20 kbps, and upload to 1 to 3 | 0 | 6; 6 | 0; **1** |
+| download cut to 5 to 20 kbps, and upload to 1 to 3 | 0 | 6; 6 | 0; 0 |
 | a partition, or a freeze | 0 | 0; 0 | 0; 0 |
 | one viewer cut off alone | 0 | 0 | 0 |
-| delay of 2 s, segments of 250 ms: download cut to 15 to 60 kbps | 0 | 6; 6 | 0; **4** |
+| delay of 2 s, segments of 250 ms: download cut to 15 to 60 kbps | 0 | 6; 6 | 0; **2** |
 | the same: upload cut to 1 to 3 kbps | 0 | 6; 6 | 0; 0 |
-| for 120 s: download cut to 15 to 60 kbps | 1 | not run | 0; **1** |
+| for 120 s: download cut to 15 to 60 kbps | 1 | not run | 0; 0 |
 | for 120 s: upload cut to 1 to 3 kbps | 6 | not run | **12; 12** |
 
+On the WebRTC wire, the rows with 5 kbps down are at the limit given below: drafts of this change had 1 to 3 late runs of 12 there, and one with the download cut for 120 s.
 A viewer that is cut off or frozen reports its skips when it has word again. It owes none sooner, so that is no violation.
 
 Uplinks choked to 9 to 18 kbps just after an outage, which is b67ec26's `layermesh explore --seed 292` under other seeds, had a violation in 0 of 400 runs at b67ec26,
-5 of 200 with no trust at all, and 1 of 200 now.
+5 of 200 with no trust at all, and 0 of 200 now.
 
 **Word must reach everyone.** A tracker cannot answer a large audience once in each delay, so most of it would say that it had no signal all through halftime.
 The origin therefore signs a notice of a pause, which each viewer passes to its children once. While those come, a viewer with parents does not say Hello at all.
@@ -84,5 +85,4 @@ The bold figures in the table are violations.
 - **A download too slow for one block in a delay**, which is about 5 kbps at a delay of 8 s and 20 kbps at 2 s, delivers just what a dead link does: nothing. Such a viewer says `queued` and
   reports its skips late, where release 0.1 was on time. We kept that rather than lose video whenever a dead link meets a pause. The transport could tell the two apart, if it told the core of packets as they arrive.
   The same goes for a viewer whose only parent is the origin, which it gives up after 1.3 s so as to be back as soon as the origin is.
-- **A congested viewer with no word for over a minute** stops skipping until it has some. We did not trace the one late run with a download cut for 120 s.
-- On the WebRTC wire, most runs with an upload cut to 3 kbps or less, and some at 3 to 9, have a viewer that sends more than its link allows. That was so before this change. We take it for a fault of the lab's link, and have not traced it.
+- **A congested viewer with no word for over a minute** stops skipping until it has some.
