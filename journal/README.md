@@ -31,6 +31,7 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 | [last-few](last-few.md) | Why did a handful of viewers in 400,000 still miss the base? |
 | [kick-off](kick-off.md) | How do 1,100 browsers a second fit through one origin? |
 | [crowds](crowds.md) | What happens when a crowd arrives before anyone can tell that the mesh is full? |
+| [allowance](allowance.md) | How much may a viewer who shares nothing spend on finding parents? |
 
 ## Liars
 
