@@ -33,6 +33,7 @@ var core = map[string]int{
 	"internal/peer/admission": 1,
 	"internal/peer/clock":     2,
 	"internal/peer/visit":     1,
+	"internal/peer/thrift":    1,
 	"internal/peer/timetable": 3,
 	"internal/peer/status":    4,
 	"internal/peer/playout":   5,
