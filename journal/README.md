@@ -4,14 +4,13 @@ Each key decision has a file here, which gives the problem, the options with the
 when it was written, so it may name code that has since been removed. [docs/architecture.md](../docs/architecture.md) says how things stand now,
 and defines the words used here. [docs/lab.md](../docs/lab.md) defines the scenarios and the figures.
 
-If you read only three, read [tide](tide.md), [priority](priority.md) and [admission](admission.md).
+If you read only three, read [spending-packets](spending-packets.md), [tide](tide.md) and [priority](priority.md).
 
 ## The design
 
 | entry | the question that it answers |
 | --- | --- |
 | [pull](pull.md) | Why do viewers ask for each block, and not have it pushed to them? |
-| [standing-requests](standing-requests.md) | Why do they ask for some once and for all? |
 | [one-core](one-core.md) | Why do the simulator, the native viewer and the page run the same code? |
 | [literature](literature.md) | What did we take from three published designs, and what did we leave? |
 | [blocks](blocks.md) | How finely is a layer cut? |
@@ -22,6 +21,14 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 | [census](census.md) | How can the operator's figures be prompt, and proof against a few liars? |
 | [phantoms](phantoms.md) | How does a newcomer find real viewers in a tracker full of false ones? |
 | [what-earns-its-place](what-earns-its-place.md) | Should we keep the mechanisms that moved no score when they were switched off? |
+
+## The real wire
+
+| entry | the question that it answers |
+| --- | --- |
+| [webrtc-wire](webrtc-wire.md) | Why did the simulator say 0.93 when real viewers got 0.76? |
+| [spending-packets](spending-packets.md) | Where did the upload go, and what won it back? |
+| [standing-requests](standing-requests.md) | Why not ask a parent once for a whole stripe? |
 
 ## When upload is short
 
@@ -37,6 +44,7 @@ If you read only three, read [tide](tide.md), [priority](priority.md) and [admis
 
 | entry | the question that it answers |
 | --- | --- |
+| [tide-of-measurements](tide-of-measurements.md) | How could a fifth of the audience talk the tide down, and what stops them now? |
 | [seeding](seeding.md) | How does the origin spend its few copies, when some who take them pass nothing on? |
 | [needs](needs.md) | Why does it ask the viewers that it feeds what they lack? |
 | [places](places.md) | Who gets to be one of those viewers? |

@@ -24,4 +24,4 @@ afterwards. Its figures are from the pages that it names.
   [0.808 at 3 s](../docs/results.md#size-and-delay).
 
 **Left.** A standing request for a stripe of the base would be a push that the child has chosen, and might recover some of both. It has since
-[been built](standing-requests.md).
+[been built, and removed](standing-requests.md).

@@ -3,10 +3,10 @@ package peer
 // Applying the choice of layers to each segment in the window.
 
 import (
-	"layermesh/internal/peer/admission"
 	"math/bits"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/peer/admission"
 	"layermesh/internal/stream"
 	"layermesh/internal/supply"
 )

@@ -1,13 +1,13 @@
 package peer
 
 import (
-	"layermesh/internal/peer/admission"
-	"layermesh/internal/peer/downlink"
 	"math"
 	"math/bits"
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/peer/admission"
+	"layermesh/internal/peer/downlink"
 	"layermesh/internal/stream"
 	"layermesh/internal/supply"
 	"layermesh/internal/wire"

@@ -1,12 +1,12 @@
 package peer
 
 import (
-	"layermesh/internal/peer/admission"
 	"math"
 	"slices"
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/peer/admission"
 	"layermesh/internal/stream"
 	"layermesh/internal/wire"
 )

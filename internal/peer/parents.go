@@ -2,12 +2,12 @@ package peer
 
 import (
 	"iter"
-	"layermesh/internal/peer/tide"
 	"math/bits"
 	"slices"
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/peer/tide"
 	"layermesh/internal/wire"
 )
 

@@ -15,11 +15,12 @@
 //
 // Deciding how much to take:
 //
-//	tide.go          what the mesh can carry
-//	admission.go     whether to watch or to wait
+//	tide/            what the mesh can carry
+//	admission/       whether to watch or to wait
+//	tide.go          the measurements that those two go by
+//	quality/         how many layers to fetch; aim.go acts on it
 //	helper.go        what to fetch while waiting
-//	aim.go           how many layers to fetch
-//	downlink.go      how fast to ask
+//	downlink/        how fast to ask
 //	choke.go         an uplink too slow even for requests
 //
 // Fetching it, and passing it on:
@@ -29,7 +30,7 @@
 //	schedule.go      that round, as a problem for any scheduler
 //	greedy.go        the default one: which piece to ask of which parent
 //	receive.go       adverts, refusals and pieces coming in
-//	advertise.go     when to tell the children
+//	slices.go        putting a block together
 //	needs.go         what to tell the origin that the mesh lacks
 //
 // Playing it:
@@ -45,19 +46,19 @@
 package peer
 
 import (
-	"layermesh/internal/peer/admission"
-	"layermesh/internal/peer/downlink"
-	"layermesh/internal/peer/quality"
-	"layermesh/internal/peer/tide"
 	"math/rand/v2"
 	"time"
 
 	"layermesh/internal/mesh"
+	"layermesh/internal/peer/admission"
 	"layermesh/internal/peer/clock"
 	"layermesh/internal/peer/congestion"
+	"layermesh/internal/peer/downlink"
 	"layermesh/internal/peer/playout"
+	"layermesh/internal/peer/quality"
 	"layermesh/internal/peer/status"
 	"layermesh/internal/peer/thrift"
+	"layermesh/internal/peer/tide"
 	"layermesh/internal/peer/timetable"
 	"layermesh/internal/peer/visit"
 	"layermesh/internal/stream"

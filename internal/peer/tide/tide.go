@@ -10,7 +10,7 @@
 //     What a viewer's children aim for is a sample of that.
 //
 // Both are tied to measurements in every round, so a lie cannot add up over time. One that
-// is far from the truth is left out, and one that is near moves the result by less than itself.
+// is far from the truth is left out. One that is near is not: docs/security.md says what it costs.
 package tide
 
 import (
