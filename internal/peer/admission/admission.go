@@ -174,7 +174,7 @@ func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 	case g.readings < firstReadings:
 		return Arriving
 	case g.brings >= paysItsWay:
-	case g.state == Arriving:
+	case g.state == Arriving && r.Waiting: // one that was quick to a picture is not to lose it at the door
 		if g.cover <= openCover {
 			return TurnedAway
 		}

@@ -73,6 +73,14 @@ func TestANewcomerIsTurnedAwayFromAFullMeshUntilThereIsRoom(t *testing.T) {
 	})
 }
 
+func TestOneWhosePictureCameBeforeTheDecisionIsNotTurnedAway(t *testing.T) {
+	always(t, light, func(v *viewer) bool {
+		v.read(time.Second, shedCover)
+		v.Waiting = false
+		return v.read(time.Minute, (shedCover+openCover)/2) == 0 && v.State() == Admitted
+	})
+}
+
 func TestOneWhoPaysItsWayIsNeverQueuedButAGuessDoesNotCount(t *testing.T) {
 	always(t, fair, func(v *viewer) bool {
 		v.Dark, v.LetDown = giveUp, 1
