@@ -19,7 +19,7 @@ import (
 const (
 	// A newcomer is let straight in if the mean of its firstReadings is over openCover.
 	firstReadings = 4
-	openCover     = 1.09
+	openCover     = 1.1
 	// One that was queued is let in with a chance that rises steeply from there, to
 	// entryRate a second at owedCover, unless base requests are older than entryLateness.
 	owedCover     = 1.12
@@ -30,7 +30,7 @@ const (
 	longestTurn = 8 * time.Second
 	// Until its first picture, a viewer goes back to the queue with a chance each
 	// second of withdrawRate times the cover's shortfall from withdrawCover.
-	withdrawCover = 1.06
+	withdrawCover = 1.085
 	withdrawRate  = 10
 	// After that it gives up its place with a chance of shedRate times the shortfall
 	// from shedCover; plus, since the cover may be wrong, skipRate times the part of
@@ -45,9 +45,11 @@ const (
 	seniority     = 30 * time.Second
 	seniorDuty    = 0.15
 	// A viewer gives up deferWeight of priority for a whole burden, and roomyDefer of
-	// that in a roomy mesh, where it would otherwise rank behind every upper layer.
-	deferWeight = 100
-	roomyDefer  = 0.5
+	// that in a roomy mesh, where it would otherwise rank behind every upper layer. Once it
+	// has a picture it gives up watchingDefer of that, so those with none to lose come last.
+	deferWeight   = 100
+	roomyDefer    = 0.5
+	watchingDefer = 0.3
 	// With more than heavyBurden, it leaves a tight mesh on its second skip.
 	heavyBurden = 0.2
 	// For wariness after a mesh was full, nobody hurries or takes a second layer on a cover
@@ -233,6 +235,9 @@ func (g *Gate) Deference(now mesh.Time, room float64, watching bool) float64 {
 	burden := g.burden(now)
 	if g.state.Queued() || watching && burden <= heavyBurden {
 		return 0
+	}
+	if watching {
+		burden *= watchingDefer
 	}
 	return deferWeight * burden * (1 - (1-roomyDefer)*room)
 }
