@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// hysteresis is how far the tide must pass a mark to change the choice.
-	hysteresis = 0.02
+	// hysteresis is how far the tide must pass a mark to change the choice. With much
+	// more, the tide of a small audience overshoots, and there are more changes, not fewer.
+	hysteresis = 0.03
 	// favour is how steeply a viewer's marks fall with its speed. Those who take a contested layer
 	// should be mostly the fast, who have each other for parents and so can spread it in few hops.
 	favour = 2
