@@ -30,7 +30,7 @@ const (
 	// mostOnTrial is how many parents beyond those it needs a viewer will try at once.
 	mostOnTrial = 3
 	// restlessness is how long, on average, a queued viewer keeps the same parents.
-	restlessness = 6 * time.Second
+	restlessness = 3 * time.Second
 	// reunion is how long after being cut off a viewer seeks out the parents it lost.
 	reunion = 10 * time.Second
 	// trial is how long a new parent has to deliver something.
