@@ -10,7 +10,7 @@ SUDO := $(shell test "$$(id -u)" = 0 || echo sudo)
 install = { command -v apt-get >/dev/null || { echo "install these, or their equivalents: $(1)"; exit 1; }; \
 	$(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(1); }
 
-.PHONY: build player video-tools race-tools demo test test-browser bench-browser bench-video soak browser-tools test-netns kick-off compare audit lint fuzz bench cross clean help
+.PHONY: build player video-tools race-tools demo test test-browser bench-browser bench-video soak browser-tools test-netns kick-off floods compare audit lint fuzz bench cross clean help
 
 build: player ## Build bin/layermesh, with the player page in it
 	CGO_ENABLED=0 $(BUILD) -o bin/ ./cmd/layermesh
@@ -61,6 +61,12 @@ kick-off: ## Bring 1,100 browsers a second to a real origin for a minute (Linux,
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run KickOff ./internal/e2e $(KICKOFF)
+
+floods: player ## Flood a real origin in ten ways, from one address and from 100 (Linux, as root; 8 cores; 12 minutes)
+	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
+	go mod download # while there is still a network
+	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/e2e -rsa -sources 1
+	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/e2e -rsa -sources 100
 
 compare: build video-tools browser-tools ## Race p2p-media-loader in real browsers (Linux, as root, 32 cores; 75 minutes)
 	@command -v npm >/dev/null || $(call install,npm)

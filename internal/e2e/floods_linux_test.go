@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	// An attack runs for buildUp before the newcomer arrives, and for a delay more
-	// than that, so that some segments spend their whole lives under it.
-	buildUp    = 6 * time.Second
-	attackTime = buildUp + 10*time.Second
+	// An attack builds up before the newcomer arrives, and then lasts over a delay
+	// more, so that some segments spend their whole lives under it.
+	usualBuildUp = 6 * time.Second
+	atItsHeight  = 10 * time.Second
 	// What is promised meanwhile.
 	firstPicture = 10 * time.Second
 	mostLate     = time.Second
@@ -37,6 +37,7 @@ type siege struct {
 	link          streamlink.Link
 	public, admin string
 	sources       int
+	buildUp       time.Duration
 	viewers       []*viewer
 }
 
@@ -64,7 +65,7 @@ func TestNoStrangerStopsTheMatch(t *testing.T) {
 
 // prepare returns an origin of fifteen copies that has yet to start.
 func prepare(t *testing.T, ladder []int) *siege {
-	s := &siege{public: freeAddress(t), admin: freeAddress(t)}
+	s := &siege{public: freeAddress(t), admin: freeAddress(t), buildUp: usualBuildUp}
 	s.broadcast = newBroadcast(t, ladder, 15, "--admin", s.admin, "--listen", s.public)
 	return s
 }
@@ -95,7 +96,7 @@ func newSiege(t *testing.T, loneTracker bool, sources int) *siege {
 
 // withstand holds the broadcast to its promises for the length of one attack.
 func (s *siege) withstand(t *testing.T, attack string, newcomer ownIP) {
-	began := time.Now()
+	began, attackTime := time.Now(), s.buildUp+atItsHeight
 	ctx, stop := context.WithTimeout(t.Context(), attackTime)
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -107,7 +108,7 @@ func (s *siege) withstand(t *testing.T, attack string, newcomer ownIP) {
 	}
 	running.Go(func() { s.watchTheOrigin(t, ctx) })
 
-	time.Sleep(buildUp)
+	time.Sleep(s.buildUp)
 	s.arrive(t, newcomer)
 	<-ctx.Done()
 	wantTheBase(t, s.viewers, began)
@@ -190,7 +191,7 @@ func (s *siege) arrive(t *testing.T, from ownIP) {
 	client.Timeout = firstPicture
 	defer client.CloseIdleConnections()
 	for _, path := range []string{"/", "/built/mesh.bin"} {
-		reply, err := client.Get("http://" + s.public + path)
+		reply, err := client.Get(s.link.Trackers[0] + path)
 		if err == nil {
 			_, err = io.Copy(io.Discard, reply.Body)
 		}
@@ -199,7 +200,7 @@ func (s *siege) arrive(t *testing.T, from ownIP) {
 		}
 	}
 	loaded, b, link := time.Since(began), *s.broadcast, s.link
-	link.Trackers = []string{"http://" + from.forward(t, s.public)}
+	link.Trackers = []string{strings.Replace(link.Trackers[0], s.public, from.forward(t, s.public), 1)}
 	b.t, b.link = t, link.String()
 	for v := b.watch(nil, loopback); strings.Trim(v.layers(began), "0") == ""; time.Sleep(50 * time.Millisecond) {
 		if time.Since(began) > firstPicture {

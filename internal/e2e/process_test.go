@@ -53,6 +53,7 @@ func build(command string) (file string) {
 type process struct {
 	stdout *bufio.Scanner
 	kill   func()
+	pid    int
 }
 
 func start(t *testing.T, env []string, command ...string) process {
@@ -84,7 +85,7 @@ func start(t *testing.T, env []string, command ...string) process {
 			t.Logf("%v said:\n%s", command[1:], &stderr)
 		}
 	})
-	return process{bufio.NewScanner(stdout), kill}
+	return process{bufio.NewScanner(stdout), kill, cmd.Process.Pid}
 }
 
 // freeAddress returns a loopback address for a process that must come back on

@@ -11,10 +11,16 @@ import (
 	"net/netip"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"layermesh/internal/streamlink"
 )
+
+// uplink is the most that a flood sends, in bytes a second: 10 Mbps.
+const uplink = 1_250_000
 
 // run is one part, played until its context ends.
 type run struct {
@@ -24,21 +30,34 @@ type run struct {
 	sources int
 	rate    int
 	length  time.Duration
+
+	uplink      *rate.Limiter
+	sent, drawn atomic.Int64 // bytes, by the parts that count them
 }
 
 // Each part reports how much it got done.
 var parts = map[string]func(*run) string{
-	"idle-connections": (*run).holdConnections,
-	"unread-replies":   (*run).readNothing,
-	"mute-identities":  (*run).poseAsMany,
-	"false-reports":    (*run).lieToTheCensus,
-	"prying-offers":    (*run).offerLoopback,
-	"babble":           (*run).babble,
-	"crowd":            (*run).kickOff,
+	"idle-connections":    (*run).holdConnections,
+	"unread-replies":      (*run).readNothing,
+	"mute-identities":     (*run).poseAsMany,
+	"false-reports":       (*run).lieToTheCensus,
+	"prying-offers":       (*run).offerLoopback,
+	"babble":              (*run).babble,
+	"slow-requests":       (*run).dribble,
+	"downloads":           (*run).download,
+	"tls-hellos":          (*run).shakeHands,
+	"socket-fragments":    (*run).fragment,
+	"vain-offers":         (*run).offerToAll,
+	"udp-junk":            (*run).junk,
+	"ice-checks":          (*run).checkAndDownload,
+	"goodbyes":            (*run).revolve,
+	"pestering-children":  (*run).pester,
+	"swallowing-children": (*run).swallow,
+	"crowd":               (*run).kickOff,
 }
 
 func main() {
-	var r run
+	r := run{uplink: rate.NewLimiter(uplink, uplink/10)}
 	flag.IntVar(&r.sources, "sources", 1, "how many IP addresses an attack comes from")
 	flag.IntVar(&r.rate, "rate", 1100, "arrivals a second, for a crowd")
 	flag.DurationVar(&r.length, "for", 10*time.Second, "how long it lasts")
@@ -64,6 +83,21 @@ func (r *run) many(n, perSecond int, play func(i int, from source)) {
 		all.Go(func() { play(i, nthSource(i%r.sources)) })
 	}
 	all.Wait()
+}
+
+// spend waits until the uplink has room for so many bytes, and reports whether the part goes on.
+func (r *run) spend(bytes int) bool {
+	if r.uplink.WaitN(r, min(bytes, r.uplink.Burst())) != nil {
+		<-r.Done()
+		return false
+	}
+	r.sent.Add(int64(bytes))
+	return true
+}
+
+func (r *run) spent() string {
+	mbps := func(bytes int64) float64 { return float64(bytes) / 125_000 / r.length.Seconds() }
+	return fmt.Sprintf("%.1f Mbps sent, and %.1f read", mbps(r.sent.Load()), mbps(r.drawn.Load()))
 }
 
 func must[T any](v T, err error) T {

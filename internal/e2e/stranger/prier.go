@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"log"
 	"net"
@@ -9,8 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/coder/websocket"
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/node"
@@ -132,23 +129,9 @@ func (p *prier) Connect(offer *transport.Description, ev transport.Events) trans
 }
 
 func (p *prier) Socket(url string, ev transport.Events) transport.Pipe {
-	s := make(queue, 100)
-	go func() {
-		ws, err := p.from.socket(context.Background(), url)
-		if err != nil {
-			return
-		}
-		go func() {
-			for msg := range s {
-				say(ws, msg)
-			}
-			ws.Close(websocket.StatusNormalClosure, "")
-		}()
-		for _, msg, err := ws.Read(context.Background()); err == nil; _, msg, err = ws.Read(context.Background()) {
-			ev.Message(transport.Control, p.unguarded(msg))
-		}
-	}()
-	return s
+	message := ev.Message
+	ev.Message = func(lane transport.Lane, msg []byte) { message(lane, p.unguarded(msg)) }
+	return p.from.pipe(url, ev)
 }
 
 // unguarded lets the prier connect, as it would to nodes that had public addresses. It marks
@@ -170,10 +153,3 @@ func (p *prier) unguarded(msg []byte) []byte {
 	}
 	return msg
 }
-
-// queue is the sending half of a socket.
-type queue chan []byte
-
-func (q queue) Send(_ transport.Lane, msg []byte) { q <- msg }
-func (q queue) Buffered(transport.Lane) int       { return 0 }
-func (q queue) Close()                            { close(q) }

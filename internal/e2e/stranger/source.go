@@ -15,6 +15,7 @@ import (
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/streamlink"
+	"layermesh/internal/transport"
 	"layermesh/internal/wire"
 )
 
@@ -22,10 +23,13 @@ var be = binary.BigEndian
 
 // The messages of docs/transport.md that a stranger has use for.
 const (
-	msgProof   = 0x83
-	msgRelay   = 0x84
-	msgRelayed = 0x85
-	msgPing    = 0x89
+	msgFragment = 0x80
+	msgProof    = 0x83
+	msgRelay    = 0x84
+	msgRelayed  = 0x85
+	msgBye      = 0x86
+	msgResume   = 0x87
+	msgPing     = 0x89
 )
 
 // source is where a visitor comes from. All of 127.0.0.0/8 is loopback on Linux,
@@ -82,3 +86,31 @@ func addrOf(key ed25519.PrivateKey) mesh.Addr {
 func say(ws *websocket.Conn, msg []byte) bool {
 	return ws.Write(context.Background(), websocket.MessageBinary, msg) == nil
 }
+
+// pipe is a socket for an endpoint to use.
+func (s source) pipe(url string, ev transport.Events) transport.Pipe {
+	q := make(queue, 100)
+	go func() {
+		ws, err := s.socket(context.Background(), url)
+		if err != nil {
+			return
+		}
+		go func() {
+			for msg := range q {
+				say(ws, msg)
+			}
+			ws.Close(websocket.StatusNormalClosure, "")
+		}()
+		for _, msg, err := ws.Read(context.Background()); err == nil; _, msg, err = ws.Read(context.Background()) {
+			ev.Message(transport.Control, msg)
+		}
+	}()
+	return q
+}
+
+// queue is the sending half of a socket.
+type queue chan []byte
+
+func (q queue) Send(_ transport.Lane, msg []byte) { q <- msg }
+func (q queue) Buffered(transport.Lane) int       { return 0 }
+func (q queue) Close()                            { close(q) }
