@@ -74,7 +74,7 @@ compare: build video-tools browser-tools ## Race p2p-media-loader in real browse
 	go mod download # while there is still a network
 	go test -C internal/e2e -tags netns -exec 'nice -n -10 unshare --net' -timeout 0 -run P2PMediaLoader $(COMPARE)
 
-audit: ## Hold real processes to every promise while they fail (Linux, as root; 5 minutes)
+audit: ## Hold real processes to every promise while they fail (Linux, as root; 6 minutes)
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
 	CGO_ENABLED=0 go build -trimpath -o bin/audit/ ./cmd/layermesh ./internal/audit
 	rm -rf bin/audit/run

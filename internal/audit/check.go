@@ -22,9 +22,11 @@ const (
 	carriesOn   = "8 processes carry on, under the same link"
 	pauses      = "9 a pause is told as one, and costs no video"
 	toldTruly   = "10 a viewer is told the state that it is in"
+	reasons     = "11 each state has a reason, which can be true"
+	uploads     = "12 nobody sends more than its limit"
 )
 
-var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses, toldTruly}
+var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses, toldTruly, reasons, uploads}
 
 // verdict is what a record shows.
 type verdict struct {
@@ -94,12 +96,16 @@ type node struct {
 	stranded     spans
 	absent       spans // dead, paused, cut off or stranded
 	said         []event
+	counts       []event // of its upload
 }
 
 // checker holds a record to the promises.
 type checker struct {
 	verdict
 	origin   node
+	tracker  node
+	hidden   int64       // when the trackers were put out of reach, or 0
+	busiest  map[int]int // the most sent, by limit
 	viewers  []*node
 	unfed    spans
 	made     map[string]event // by ID
@@ -108,12 +114,14 @@ type checker struct {
 }
 
 func check(events []event) *verdict {
-	c := &checker{made: map[string]event{}, numbered: map[int]event{}}
+	c := &checker{made: map[string]event{}, numbered: map[int]event{}, busiest: map[int]int{}}
+	c.origin = node{name: origin, kbps: originKbps}
 	c.verdict = verdict{began: events[0].At, tested: map[string]int{}, broken: map[string][]string{}}
 	c.gather(events)
 	c.checkIngest(events)
 	c.checkViewers()
 	c.checkPauses()
+	c.checkUploads()
 	for _, p := range promises {
 		if c.tested[p] == 0 {
 			c.expect(p, false, c.began, "the record does not test this")
@@ -124,7 +132,7 @@ func check(events []event) *verdict {
 
 // gather sorts the record by node.
 func (c *checker) gather(events []event) {
-	nodes, link, stalls := map[string]*node{origin: &c.origin, "tracker": {}}, "", ""
+	nodes, link, stalls := map[string]*node{origin: &c.origin, "tracker": &c.tracker}, "", ""
 	for _, e := range events {
 		n := nodes[e.Node]
 		switch e.Kind {
@@ -158,6 +166,10 @@ func (c *checker) gather(events []event) {
 			n.absent.shut(e.At)
 		case played, told:
 			n.said = append(n.said, e)
+		case counted:
+			n.counts = append(n.counts, e)
+		case hidden:
+			c.hidden = e.At
 		case linked:
 			c.expect(carriesOn, link == "" || link == e.Text, e.At, "the link became %s", e.Text)
 			link = e.Text

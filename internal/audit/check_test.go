@@ -14,13 +14,14 @@ func byTime(a, b event) int { return cmp.Compare(a.At, b.At) }
 // faultless is the record of a short broadcast to one viewer.
 func faultless() []event {
 	const segments = 40
-	events := []event{{Kind: started, Node: origin}, {Kind: started, Node: witness}, {Kind: probed, Status: 409, Want: 409},
-		{At: delayMs, Kind: told, Node: witness, Text: "playing"}}
+	events := []event{{Kind: started, Node: origin}, {Kind: started, Node: witness, Kbps: slow}, {Kind: probed, Status: 409, Want: 409},
+		{At: delayMs, Kind: told, Node: witness, Text: "playing", Reason: "playing"}}
 	survey := event{At: segments*segmentMs + delayMs, Kind: surveyed}
 	for seq := 1; seq <= segments; seq++ {
 		id, ready := fmt.Sprint("feed/", seq), int64(seq*segmentMs)
 		ack := event{At: ready + 5, Kind: answered, ID: id, Status: 200, Seq: seq, Due: ready + delayMs}
 		events = append(events, event{At: ready, Kind: made, ID: id, Hashes: []string{"base of " + id, "all of " + id}}, ack, ack,
+			event{At: ready, Kind: counted, Node: witness, Bytes: int64(seq) * slow * segmentMs / 8},
 			event{At: ack.Due - 5, Kind: played, Node: witness, Seq: seq, Layers: 1, Due: ack.Due, Text: "base of " + id})
 		survey.IDs = append(survey.IDs, id)
 	}

@@ -28,6 +28,7 @@ func (c *checker) checkViewers() {
 	}
 	var all tally
 	for _, v := range c.viewers {
+		c.checkReasons(v)
 		t := c.checkService(v, c.checkPlays(v, byHash))
 		all = tally{all.owed + t.owed, append(all.missed, t.missed...), all.queued + t.queued}
 	}
@@ -82,7 +83,7 @@ type tally struct {
 
 // checkService checks that a viewer got what it was owed, or was told why not.
 func (c *checker) checkService(v *node, reports map[int]event) (t tally) {
-	var early tally
+	var early, unhidden tally
 	first, dark := math.MaxInt, 0
 	for seq := range reports {
 		first = min(first, seq)
@@ -114,7 +115,7 @@ func (c *checker) checkService(v *node, reports map[int]event) (t tally) {
 		c.expect(notStarved, dark != mostDark, a.Due, "%s had no picture for %d segments up to %d, and was %s", v.name, dark, a.Seq, v.state(a.Due))
 		switch {
 		case a.Seq < first && a.Due < v.joined+joinMs:
-		case report.Layers == 0 && queued && c.wasFull(a.Due):
+		case report.Layers == 0 && queued && c.coverWasUnder(queueCover, a.Due):
 			t.queued++
 		default:
 			if t.owed++; report.Layers == 0 {
@@ -124,8 +125,11 @@ func (c *checker) checkService(v *node, reports map[int]event) (t tally) {
 		if c.beforePause(a) {
 			early = t
 		}
+		if a.Due+reportMs <= c.hidden { // likewise, the last act buys no allowance
+			unhidden = t
+		}
 	}
-	for _, t := range []tally{early, t} {
+	for _, t := range []tally{early, unhidden, t} {
 		c.expect(baseOnTime, len(t.missed) <= max(1, t.owed/100), v.joined, "%s (%d kbit/s) missed %d of %d: %v", v.name, v.kbps, len(t.missed), t.owed, t.missed)
 	}
 	return t
@@ -161,8 +165,8 @@ func (c *checker) onAir(a *ack) bool {
 	return away <= outageMs && (a.lost == 0 || a.lost-a.At > outageMs)
 }
 
-// wasFull reports whether upload has lately been too short to owe everyone a place.
-func (c *checker) wasFull(now int64) bool {
+// coverWasUnder reports whether upload has lately been under so many times the base for everyone.
+func (c *checker) coverWasUnder(cover float64, now int64) bool {
 	for at := now - queueAfterMs; at <= now; at += segmentMs / 4 {
 		supply, demand := originKbps, 0
 		for _, v := range c.viewers {
@@ -170,7 +174,7 @@ func (c *checker) wasFull(now int64) bool {
 				supply, demand = supply+v.kbps, demand+layerKbps
 			}
 		}
-		if float64(supply) < queueCover*float64(demand) {
+		if float64(supply) < cover*float64(demand) {
 			return true
 		}
 	}

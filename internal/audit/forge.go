@@ -41,6 +41,9 @@ var forgeries = []forgery{
 	{"an uneven due time", timetable, answered, 1, thirdAck, func(e *event) { e.Due += 5 * slewMs }},
 	{"a skip of what was yet to be made", pauses, played, 1, pictureSeen, func(e *event) { e.At, e.Layers = e.Due-2*delayMs, 0 }},
 	{"a picture for one who is queued", toldTruly, told, 1, toldPlaying, func(e *event) { e.Text = "queued" }},
+	{"another state's reason", reasons, told, 1, toldPlaying, func(e *event) { e.Reason = "no_room" }},
+	{"a full mesh that had room", reasons, told, 1, toldPlaying, func(e *event) { e.Text, e.Reason = "queued", "no_room" }},
+	{"a limit exceeded", uploads, counted, 1, func(e *event) bool { return e.Node == witness }, func(e *event) { e.Bytes -= 1 << 30 }},
 	{"a crash", carriesOn, killed, 1, always, func(e *event) { e.Kind = died }},
 }
 

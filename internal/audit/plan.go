@@ -117,7 +117,14 @@ func (w *world) play() {
 	at(258, func() { w.strand(stranded, 10, 16, 17) })
 	signal(270, killed, trackerHost)
 	at(288, func() { w.strand(rescued, 10, 16, 17) })
-	at(302, w.stopOrigin)
+
+	// The feed pauses with no tracker in reach, so only the origin's notices can say so. A viewer freezes meanwhile.
+	at(302, w.hideTrackers)
+	at(304, w.encoder.pause)
+	signal(316, paused, 11)
+	signal(319, resumed, 11)
+	at(324, w.encoder.restart)
+	at(346, w.stopOrigin)
 
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.second, b.second) })
 	began := time.Now()

@@ -36,6 +36,8 @@ type event struct {
 	Layers int      `json:"layers,omitempty"`
 	Kbps   int      `json:"kbps,omitempty"`
 	Ms     int64    `json:"ms,omitempty"`
+	Bytes  int64    `json:"bytes,omitempty"`
+	Reason string   `json:"reason,omitempty"`
 	Text   string   `json:"text,omitempty"`
 
 	Said json.RawMessage `json:"said,omitempty"` // a viewer's line, untouched
@@ -60,6 +62,8 @@ const (
 
 	stranded = "stranded" // a viewer can reach the trackers, and nobody else
 	rescued  = "rescued"
+	hidden   = "hidden"  // from now on, nobody can reach a tracker
+	counted  = "counted" // the Bytes that a node's host has sent, by the kernel's count
 
 	linked   = "linked"    // the origin printed its link: Text
 	surveyed = "surveyed"  // the IDs whose bytes are on a dead origin's disk
@@ -68,7 +72,7 @@ const (
 	diskFree = "disk free"
 
 	played  = "played"  // Seq, Layers, Due, the hash as Text, and the viewer's own clock as Ms
-	told    = "told"    // a viewer's state: Text
+	told    = "told"    // a viewer's state: Text, and its Reason
 	stalled = "stalled" // the audit's own timer fired Ms late
 	ended   = "ended"
 )

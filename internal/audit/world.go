@@ -11,10 +11,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // Every process has a host: a network namespace, joined to the others by a
@@ -35,6 +39,7 @@ type world struct {
 	link          string
 	running       [hostCount]*process
 	lives         [hostCount]int
+	residents     sync.Map // the name of the last process at each address
 }
 
 type process struct {
@@ -62,6 +67,7 @@ func perform(program, path string) error {
 	w := &world{recorder: r, program: program, logs: filepath.Dir(path), encoder: &encoder{recorder: r}}
 	w.build()
 	go w.watchClock()
+	go w.countUploads()
 	w.play()
 	w.note(event{Kind: ended})
 	w.mu.Lock()
@@ -88,6 +94,8 @@ func (w *world) build() {
 		ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
 		nft 'add table ip audit; add set ip audit far { type ipv4_addr; }; add set ip audit alone { type ipv4_addr; }
 			add chain ip audit router { type filter hook forward priority 0; }
+			add set ip audit sent { type ipv4_addr; flags dynamic; }
+			add rule ip audit router update @sent { ip saddr counter }
 			add rule ip audit router ip saddr @far ip daddr != @far drop
 			add rule ip audit router ip saddr != @far ip daddr @far drop
 			add rule ip audit router ip saddr @alone ip protocol udp drop
@@ -119,6 +127,7 @@ func (w *world) start(host int, name string, kbps int, hear func(line []byte), a
 	w.note(event{Kind: started, Node: name, Kbps: kbps})
 	must(p.Start())
 	w.running[host] = p
+	w.residents.Store(address(host), name)
 	go func() {
 		defer close(p.gone)
 		for lines := bufio.NewScanner(stdout); lines.Scan(); {
@@ -163,7 +172,7 @@ func (w *world) startViewer(host, kbps int) {
 	w.start(host, name, kbps, func(text []byte) {
 		var line struct {
 			AtMs   int64 `json:"at_ms"`
-			Status struct{ State string }
+			Status struct{ State, Reason string }
 			Play   *struct {
 				Seq, Layers int
 				DueMs       int64 `json:"due_ms"`
@@ -176,7 +185,7 @@ func (w *world) startViewer(host, kbps int) {
 		if p := line.Play; p != nil {
 			w.note(event{Kind: played, Node: name, Seq: p.Seq, Layers: p.Layers, Due: p.DueMs, Text: p.SHA256, Ms: line.AtMs})
 		} else {
-			w.note(event{Kind: told, Node: name, Text: line.Status.State, Said: text})
+			w.note(event{Kind: told, Node: name, Text: line.Status.State, Reason: line.Status.Reason, Said: text})
 		}
 	}, "watch", w.link, "--json", "--quiet", upload)
 }
@@ -212,6 +221,28 @@ func (w *world) filter(set, kind string, add bool, hosts []int) {
 		w.note(event{Kind: kind, Node: w.running[host].name})
 	}
 	shell("nft %s element ip audit %s '{ %s }'", map[bool]string{true: "add", false: "delete"}[add], set, strings.Join(addresses, ","))
+}
+
+// hideTrackers takes TCP from everyone, so that word of a pause can come only through the mesh.
+func (w *world) hideTrackers() {
+	w.note(event{Kind: hidden})
+	shell("nft add rule ip audit router ip protocol tcp drop")
+}
+
+// countUploads notes every second what each host has sent. The encoder is on the router, so its answers are left out.
+func (w *world) countUploads() {
+	counter := regexp.MustCompile(`([\d.]+) counter packets \d+ bytes (\d+)`)
+	for range time.Tick(time.Second) {
+		out, err := exec.Command("nft", "list", "set", "ip", "audit", "sent").Output()
+		must(err)
+		for _, m := range counter.FindAllStringSubmatch(string(out), -1) {
+			if name, ok := w.residents.Load(m[1]); ok {
+				bytes, err := strconv.ParseInt(m[2], 10, 64)
+				must(err)
+				w.note(event{Kind: counted, Node: name.(string), Bytes: bytes})
+			}
+		}
+	}
 }
 
 func (w *world) killOrigin() {
