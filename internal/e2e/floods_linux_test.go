@@ -37,6 +37,7 @@ type siege struct {
 	link          streamlink.Link
 	public, admin string
 	sources       int
+	loneTracker   bool
 	buildUp       time.Duration
 	viewers       []*viewer
 }
@@ -76,7 +77,7 @@ func newSiege(t *testing.T, loneTracker bool, sources int) *siege {
 		ladder, audience = fullLadder, 30
 	}
 	s := prepare(t, ladder)
-	s.sources = sources
+	s.sources, s.loneTracker = sources, loneTracker
 	fewFiles := []string{"sh", "-c", `ulimit -n 4096 && exec "$@"`, "sh"}
 	s.command, s.env = slices.Concat(fewFiles, s.command), append(s.env, "LAYERMESH_ORIGIN_PROXIES="+proxyIP)
 	if loneTracker {
@@ -103,7 +104,7 @@ func (s *siege) withstand(t *testing.T, attack string, newcomer ownIP) {
 	defer stop()
 	// An attacker would have a computer of its own, so it gets only the CPU that is left.
 	running.Go(func() { t.Log(s.play(t, "nice", attack, attackTime, fmt.Sprint("-sources=", s.sources))) })
-	if attack == "false-reports" {
+	if attack == "false-reports" && !s.loneTracker { // which shows its census to nobody
 		running.Go(func() { s.watchTheCensus(t, ctx) })
 	}
 	running.Go(func() { s.watchTheOrigin(t, ctx) })
@@ -127,13 +128,16 @@ func (s *siege) play(t *testing.T, wrapper, part string, length time.Duration, f
 
 var stranger = sync.OnceValue(func() string { return build("layermesh/internal/e2e/stranger") })
 
-// watchTheCensus checks that no false report counts for more than one viewer.
+// watchTheCensus checks that no false report counts for more than one viewer, and that no true one is lost.
 func (s *siege) watchTheCensus(t *testing.T, ctx context.Context) {
+	// The base on time is unknown until viewers have reported that they are past joining.
+	knownBy := time.Now().Add(10 * time.Second)
 	for honest := float64(len(s.viewers)); ctx.Err() == nil; time.Sleep(time.Second) {
 		metrics, liars := s.get("/metrics"), float64(s.sources)
 		audience, ratio, reports := metric(metrics, "viewers"), metric(metrics, "base_on_time_ratio"), metric(metrics, "census_reports")
-		if audience > honest+1+liars || reports > honest+1+liars || (1-ratio)*reports > liars+0.5 {
-			t.Errorf("the audience reads %.0f, and the base on time %.3f", audience, ratio)
+		lost := audience < honest || reports == 0 && time.Now().After(knownBy)
+		if lost || audience > honest+1+liars || reports > honest+1+liars || (1-ratio)*reports > liars+0.5 {
+			t.Errorf("the audience reads %.0f, and the base on time %.3f from %.0f reports", audience, ratio, reports)
 			return
 		}
 	}
