@@ -58,6 +58,8 @@ type Limits struct {
 	Proxies []Proxy
 	// Spent, if set, is told of the bytes that have left, headers included.
 	Spent func(bytes int)
+	// Elsewhere, if set, is asked how many more bytes of the same upload have left by other ways.
+	Elsewhere func() (bytes int)
 }
 
 // Gate is the listener of a public port. It holds all that comes through it to a
@@ -293,7 +295,12 @@ func (g *Gate) account() {
 		case <-g.closed:
 			return
 		}
+		elsewhere := 0
+		if g.limits.Elsewhere != nil {
+			elsewhere = g.limits.Elsewhere()
+		}
 		g.mu.Lock()
+		g.pay(elsewhere)
 		now := node.Now()
 		for c := range g.unsettled {
 			c.review(now)

@@ -76,3 +76,15 @@ func TestABlockLostOnItsWayMayBeAskedForAgain(t *testing.T) {
 		t.Errorf("ann was refused %v", s.Refused(ann))
 	}
 }
+
+func TestARequestMayRideWithAnotherFrame(t *testing.T) {
+	s := newStudio(t, 4)
+	s.join(ann, 100_000)
+	s.run(900 * time.Millisecond)
+	s.Wipe()
+	frame := new(wire.Needs).Append(wire.Mount(nil, script.Ask(s.show.First, 0, 1).Append(nil)))
+	s.Receive(s.Now, ann, wire.Split(frame))
+	if len(s.Blocks(ann)) != 1 {
+		t.Error("the origin did not hear it")
+	}
+}

@@ -65,6 +65,7 @@ type Config struct {
 // Stats is a summary for the operator.
 type Stats struct {
 	Children int
+	Served   int64 // bytes of blocks
 }
 
 // Seeder is the [mesh.Machine] at [mesh.Origin]. It never dials: trackers send
@@ -123,13 +124,21 @@ func (s *Seeder) Spent(now mesh.Time, bytes int) {
 func (s *Seeder) Witnessed() *stream.Manifest { return s.witnessed }
 
 // Stats returns a summary.
-func (s *Seeder) Stats() Stats { return Stats{len(s.server.Children())} }
+func (s *Seeder) Stats() Stats { return Stats{len(s.server.Children()), s.server.Served()} }
 
 // Receive implements [mesh.Machine].
 func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if from < mesh.FirstViewer {
 		return
 	}
+	rider, rest := wire.Dismount(f)
+	if rider.Len() > 0 {
+		s.dispatch(now, from, rider)
+	}
+	s.dispatch(now, from, rest)
+}
+
+func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	c, kind := s.server.Child(from), wire.KindOf(f)
 	switch {
 	case (kind == wire.KindSubscribe || kind == wire.KindPiece) && s.server.Oblige(now, from) != nil:

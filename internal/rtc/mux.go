@@ -11,6 +11,10 @@ import (
 	"time"
 
 	"github.com/pion/stun/v4"
+
+	"layermesh/internal/fair"
+	"layermesh/internal/mesh"
+	"layermesh/internal/node"
 )
 
 const (
@@ -27,6 +31,9 @@ const (
 	maxProbes = 7
 	// maxRoutes bounds the addresses that one connection may involve.
 	maxRoutes = 32
+	// checkRate bounds the ICE checks taken in a second, since each draws an answer and may draw a
+	// check. It is over twice what the most connections and handshakes need, and is shared among them.
+	checkRate = 2000
 )
 
 // mux shares one UDP socket among ICE agents, as an ice.UDPMux.
@@ -43,6 +50,8 @@ type mux struct {
 	mu     sync.Mutex
 	ports  map[portName]*port
 	owners map[netip.AddrPort]*port
+	checks fair.Ration
+	opened mesh.Source // how many ports there have been
 }
 
 // portName picks out a port: an agent has one for each IP version.
@@ -55,6 +64,7 @@ type portName struct {
 type port struct {
 	mux     *mux
 	name    portName
+	serial  mesh.Source
 	local   net.Addr
 	packets chan packet
 	closed  chan struct{}
@@ -110,6 +120,10 @@ func (m *mux) route(in packet) {
 		username, _ := check.Get(stun.AttrUsername)
 		ufrag, _, _ := strings.Cut(string(username), ":")
 		to = m.ports[portName{ufrag, in.from.Addr().Is4()}]
+		// By port and not by sender, which can be forged: only its far end knows a port's name.
+		if to == nil || !m.checks.Take(node.Now(), to.serial, checkRate, checkRate) {
+			return
+		}
 	case stun.BindingSuccess, stun.BindingError:
 		// Whoever did not ask will not know the transaction.
 		for _, p := range m.ports {
@@ -155,7 +169,8 @@ func (m *mux) open(ufrag string, local *net.UDPAddr) *port {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.remove(p.name)
-	m.ports[p.name] = p
+	m.opened++
+	p.serial, m.ports[p.name] = m.opened, p
 	return p
 }
 

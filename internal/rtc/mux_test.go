@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/pion/stun/v4"
 )
@@ -40,6 +41,24 @@ func TestAHostThatIsSilentGetsFewProbes(t *testing.T) {
 	}
 	if p.mayWrite(stun.BindingSuccess, parent); !p.mayWrite(stun.BindingRequest, parent) {
 		t.Error("it got none after it had spoken")
+	}
+}
+
+func TestAFloodOfChecksIsCutShortAndSparesOtherAgents(t *testing.T) {
+	m, taken := newMux(), 0
+	honest, flooded := m.open("honest", loopback), m.open("flooded", loopback)
+	check := func(p *port) {
+		m.route(packet{stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(p.name.ufrag+":them")).Raw, parent})
+	}
+	began := time.Now()
+	for range 10 * checkRate {
+		if check(flooded); len(flooded.packets) > 0 {
+			<-flooded.packets
+			taken++
+		}
+	}
+	if check(honest); len(honest.packets) != 1 || float64(taken) > checkRate*(1+time.Since(began).Seconds()) {
+		t.Errorf("the honest agent got %d checks, and the other %d", len(honest.packets), taken)
 	}
 }
 

@@ -29,6 +29,7 @@ type seeding struct {
 	udp      mesh.Meter
 	tcp      int64 // bytes sent
 	loan     loan
+	chatter  chatter
 	trackers int // in the link
 
 	// These are nil if the trackers are all elsewhere.

@@ -86,6 +86,11 @@ func (s *Station) start(o Options) error {
 		if g := s.charged.Load(); g != nil {
 			g.loop.Do(func(now mesh.Time) { g.spent(now, bytes) })
 		}
+	}, Elsewhere: func() (bytes int) {
+		if g := s.charged.Load(); g != nil {
+			g.loop.Do(func(mesh.Time) { bytes = g.chatter.since(g.udp(), g.seeder.Stats().Served) })
+		}
+		return bytes
 	}}
 	if s.public, err = s.listen("listen", cfg.Listen, limits, secure); err != nil {
 		return err

@@ -118,12 +118,14 @@ func (r *run) check() string {
 	})
 }
 
-// checkAndDownload spends on checks what a download, which takes all the upload that can be lent, leaves of the uplink.
-func (r *run) checkAndDownload() string {
-	var downloads sync.WaitGroup
-	defer downloads.Wait()
-	downloads.Go(func() { r.download() })
-	return r.check()
+// whileDownloading adds to a flood a download, which takes all the upload that can be lent.
+func whileDownloading(flood func(*run) string) func(*run) string {
+	return func(r *run) string {
+		var downloads sync.WaitGroup
+		defer downloads.Wait()
+		downloads.Go(func() { r.download() })
+		return flood(r)
+	}
 }
 
 // revolve says goodbye and comes back, over and over. Each time it subscribes, or shows a false manifest, and is answered.
