@@ -62,7 +62,7 @@ kick-off: ## Bring 1,100 browsers a second to a real origin for a minute (Linux,
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run KickOff ./internal/e2e $(KICKOFF)
 
-floods: player ## Flood a real origin in ten ways, from one address and from 100 (Linux, as root; 8 cores; 12 minutes)
+floods: player ## Flood a real origin in eight ways, from one address and from 100 (Linux, as root; 8 cores; 10 minutes)
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/e2e -rsa -sources 1

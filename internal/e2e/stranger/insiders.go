@@ -36,7 +36,7 @@ type insider struct {
 	// These are set once it has connected.
 	transport.Conn
 	local, remote transport.Description
-	heard         atomic.Pointer[func(mesh.Frame)]
+	heard         atomic.Pointer[func(wire.Advert)]
 }
 
 // inside connects up to n insiders, as fast as the origin answers, and has each play.
@@ -140,31 +140,36 @@ func (r *run) revolve() string {
 	})
 }
 
-// pester is a child that sends what costs no debt: the longest Needs, empty Requests, Riders, and parts of long frames.
-func (r *run) pester() string {
-	var needs wire.Needs
-	for seq := range uint32(240) {
-		needs.Holdings = append(needs.Holdings, wire.Holding{Seq: seq, Pieces: 0x7e})
-	}
+// pester is children that ask for no block, and send what costs no debt: the longest Needs, empty Requests, Riders,
+// and parts of long frames. They claim to need the first blocks of the segments from so far beyond the newest.
+func pester(beyond int) func(*run) string {
 	request := (&wire.Request{Aim: 1, Upload: mesh.Mbps}).Append(nil)
-	round := slices.Concat([][]byte{needs.Append(nil), append(wire.Mount(nil, request), request...)}, slices.Repeat([][]byte{request}, 40))
-	return r.inside(200, func(s *insider) {
-		s.send(transport.Control, (&wire.Subscribe{Stream: r.link.Stream.Tag(), Aim: 1, Upload: mesh.Mbps}).Append(nil))
-		for s.send(transport.Control, round...) && s.send(transport.Bulk, []byte{msgFragment, 0}, []byte{msgFragment, 0}) {
-		}
-	})
+	requests := append(slices.Repeat([][]byte{request}, 40), append(wire.Mount(nil, request), request...))
+	return func(r *run) string {
+		var newest atomic.Int64
+		return r.inside(400, func(s *insider) {
+			s.onAdvert(func(m wire.Advert) {
+				for _, h := range m.Holdings {
+					newest.Store(max(newest.Load(), int64(h.Seq)))
+				}
+			})
+			s.send(transport.Control, (&wire.Subscribe{Stream: r.link.Stream.Tag(), Aim: 1, Upload: mesh.Mbps}).Append(nil))
+			for s.send(transport.Control, requests...) && s.send(transport.Bulk, []byte{msgFragment, 0}, []byte{msgFragment, 0}) {
+				var needs wire.Needs
+				for i := range uint32(240) {
+					needs.Holdings = append(needs.Holdings, wire.Holding{Seq: uint32(max(newest.Load()+int64(beyond), 0)) + i, Pieces: 0x7e})
+				}
+				s.Send(transport.Control, needs.Append(nil))
+			}
+		})
+	}
 }
 
 // swallow is children that claim top speed, take all that they are offered, twice, and pass nothing on.
 func (r *run) swallow() string {
 	const upload = 100 * mesh.Mbps
 	return r.inside(600, func(s *insider) {
-		s.heard.Store(new(func(f mesh.Frame) {
-			rider, rest := wire.Dismount(f)
-			var m wire.Advert
-			if m.Decode(rider) != nil && m.Decode(rest) != nil {
-				return
-			}
+		s.onAdvert(func(m wire.Advert) {
 			request := wire.Request{Aim: 5, Upload: upload}
 			for _, h := range m.Holdings {
 				for piece := range (h.Pieces &^ stream.Only(stream.ManifestPiece)).All() {
@@ -174,7 +179,7 @@ func (r *run) swallow() string {
 			}
 			request.Wants = request.Wants[:min(len(request.Wants), 16)]
 			s.Send(transport.Control, request.Append(nil))
-		}))
+		})
 		s.send(transport.Control, (&wire.Subscribe{Stream: r.link.Stream.Tag(), Aim: 5, Upload: upload}).Append(nil))
 		for s.send(transport.Control) {
 			time.Sleep(100 * time.Millisecond)
@@ -183,10 +188,14 @@ func (r *run) swallow() string {
 }
 
 func (s *insider) Receive(_ mesh.Time, _ mesh.Addr, f mesh.Frame) {
-	if heard := s.heard.Load(); heard != nil {
-		(*heard)(f)
+	var m wire.Advert
+	rider, rest := wire.Dismount(f)
+	if heard := s.heard.Load(); heard != nil && (m.Decode(rider) == nil || m.Decode(rest) == nil) {
+		(*heard)(m)
 	}
 }
+
+func (s *insider) onAdvert(heard func(wire.Advert)) { s.heard.Store(&heard) }
 
 func (s *insider) Connected(mesh.Time, mesh.Addr) { close(s.connected) }
 func (s *insider) Closed(mesh.Time, mesh.Addr)    {}

@@ -51,7 +51,8 @@ var parts = map[string]func(*run) string{
 	"udp-junk":            (*run).junk,
 	"ice-checks":          whileDownloading((*run).check),
 	"goodbyes":            whileDownloading((*run).revolve),
-	"pestering-children":  (*run).pester,
+	"idle-children":       pester(1000),
+	"false-needs":         pester(-10),
 	"swallowing-children": (*run).swallow,
 	"crowd":               (*run).kickOff,
 }
