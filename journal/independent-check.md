@@ -1,9 +1,9 @@
 # The independent check
 
-Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in five minutes.
+Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in six minutes.
 
-**The latest run, at 76b3a97, passed: every promise checked holds, and 6 of 6,787 segments owed were missed.** It was made once, by someone
-who wrote none of the product. The nine runs before it passed too. Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
+**The latest run, the 28th, showed no wrong answer, but failed: one viewer sent 8% over its upload limit for 10 s.** The two before it passed, as did the ten up to 76b3a97.
+**A stranger who poses as hundreds of the origin's children can still [take the picture from everyone](#heavy-floods).** Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
 two were told the wrong state (O). Both are fixed.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
@@ -33,6 +33,8 @@ Findings Q, R, T, U and V are fixed. So is W, except in a tight mesh, where it i
 | 8 | The origin resumes under the same link, resumes by itself when space is freed, and exits 0 on SIGTERM. | operating | No process ends unasked, and an able origin accepts a segment within 10 s. |
 | 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`. |
 | 10 | A viewer is told the state that it is in. | lab, protocol, [off-air](off-air.md#arriving-in-a-pause) | A picture comes only in `playing` or `base_only`. One that can reach only a tracker is never `off_air` while the broadcast goes on. One that arrives in a pause is not `queued` during it. |
+| 11 | Each state has a reason, and it is true. | transport, [evidence](evidence.md) | The reason is one of its state's. `no_room` needs a cover under 1.40, `slow_uplink` an upload under the base, and `clock_unsure` or `no_signal` a fault, within 20 s. Nobody stays `off_air` over a segment saved on time. |
+| 12 | Nobody sends more than its limit. | `--upload-mbps`, lab | By the router's count of IP bytes, within 5% over any 10 s. One that shares nothing sends under 15% of what it plays and 50 kbit/s. |
 
 Rows 1 to 5 are the README's five. The README says that the third takes about 1.26 times the base's rate, and the audit owes it from 1.25. The faults below test the rest: killing, pausing, cutting off or restarting a node may cost time,
 never a right answer. Row 4 allows the one gap that the README owns to: in run 25 the numbering skipped 3, 7 and 5, at the three restarts that lost both disk and receipt.
@@ -81,8 +83,9 @@ goes into one record, on the audit's clock. [The plan](../internal/audit/plan.go
 | 162 to 220 | The four fast viewers are killed, and thirty arrive with 0.1 Mbps or nothing, which leaves a cover of 1.0. At 190 s fast viewers return. |
 | 220 to 246 | The feed pauses. The origin is restarted, a viewer and the tracker are frozen, and a newcomer arrives. |
 | 258 to 302 | For 30 s three viewers can reach only the trackers, and one of those is killed. |
+| 302 to 346 | Nobody can reach a tracker, and the feed pauses for 20 s, so only the origin's signed notices can say so. This buys promise 3 no allowance. |
 
-A promise that the record never tests counts as broken. Each run also doctors its own record in seventeen ways, such as one wrong hash or
+A promise that the record never tests counts as broken. Each run also doctors its own record in twenty ways, such as one wrong hash or
 one picture 101 ms late, and fails unless the checker catches each. Stalls of the audit's own timer are reported, and excuse nothing.
 
 A segment is not owed if the origin was away for over 3 s of its delay, or if its disk was destroyed within 3 s of saving it. The
@@ -120,6 +123,9 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 23 | 1cfe22e | Made because the product changed again. All hold, with 5 of 6,899 missed. Every picture came 42 to 260 ms before it was due. All 51 viewers said `off_air` in the pause, and played the first segment after it. Nobody was still queued 9 s after room returned. A new script agreed on bytes, order, times and numbering. The load was 42 at the start and 62 at the end. |
 | 24 | 046e965 | All hold, with 2 of 6,841 missed. Every picture came 23 to 254 ms before it was due. This product had finding AB, which the audit cannot show, as it slows no link. The load was 8 at the start and 40 at the end. |
 | 25 | 76b3a97 | Made once, because AB was mended. All hold, with 6 of 6,787 missed. Every picture came 35 to 254 ms before it was due. The load was 31 at the start and 48 at the end. |
+| 26 | c1bd956 | All hold, with 4 of 6,692 missed. |
+| 27 | 87300c1 | The first with rows 11 and 12 and the last act. All hold, with 5 of 7,910 missed. Every picture came 241 to 252 ms before it was due. All 51 viewers played the first segment after the last pause. Nobody was told `slow_uplink` or `clock_unsure`, so those are untried. |
+| 28 | 39a0cc4, with the mend of [the floods](#heavy-floods) | **12 broken**: `v26.1 may send 100 kbit/s, and had sent 108 for 10 s`, with 159 in one second as a pause began. Other limits were kept within 1%. The rest hold, with 26 of 7,880 missed. The load was 79 to 108. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
@@ -478,7 +484,35 @@ We ran the old form of each changed test on the new code, and took each fix out 
 | A poor corner; two parents who lie | The same steps and assertions, in shared helpers. The old forms pass. |
 | New tests of earlier fixes (a36cbe6, be85a1e) | The six of `peer`, the two of the gauge's draining and the one of standing each fail with their fix out. We did not try the gauge's two of liars. |
 
+## Heavy floods
+
+Real, in a network namespace: `make floods`, whose test takes others by `-floods`. It has 30 viewers and an origin of 60 Mbps with TLS. Each flood lasts 26 s and writes up to
+10 Mbps; with the kernel's acknowledgements, fragments came to 27. No segment was ever saved late. The table has the base segments skipped, of about 780.
+
+| flood | from 100 addresses, at c1bd956 | from 1, mended | from 100, mended, at a load of 79 to 127 on 32 cores |
+| --- | --- | --- | --- |
+| slow headers and bodies; downloads; TLS hellos; WebSocket fragments and pings | 0 | 0 | 0 |
+| offers that lead nowhere, to every node | 0 | 0 | **5** |
+| junk STUN and DTLS, with 600 connections | 0 | 0 | **5** |
+| authentic ICE checks, during downloads | **540**, and no picture for the newcomer | 0 | 0 |
+| goodbyes and returns; once mended, during downloads | 0 | 0 | **5** |
+| 200 idle children, with Needs, Requests, Riders and fragments | **30** | **30** | |
+| 400 of them | | **30** | |
+| 400 that falsely need the base | | **480**, and no picture for the newcomer | |
+| 600 children that take all and pass on nothing | 0 | 0 | |
+
+- **Mended:** the reserve of upload held against TCP alone. Downloads took the 48 Mbps that may be lent, and answers to checks another 16, which left seeding 0.5.
+  Now UDP that is not video comes out of what is lent, and checks are rationed. The origin also ignored Riders, against the protocol.
+- **Not mended:** false children, and a crowd of downloads. [security.md](../docs/security.md#not-defended) has both. The downloads pass above only because
+  their addresses were already known to be heavy: in one run from 100 new ones, the newcomer got 503 and had no picture in 10 s.
+- The fives are single skips of single viewers. We suspect the busy machine, and have not shown it.
+- `make kick-off` **fails** at 39a0cc4, with the mend and without: the origin sent 60.2 and 60.3 Mbps for 5 s. All 66,000 were introduced, and no base was missed.
+
 ## Tests that their own authors had changed
+
+The attack on the census was eased in d2aaec9, to allow twice the census's own margin. That is fair to a sample, which is outside its margin one time in twenty, and
+the sample's 139 for 131 was not a wrong answer. But any margin would have done, and a count of nobody passed, as did a lone tracker, which shows none. The check now
+bounds the margin, wants none under 100 viewers, bounds the count from below too, and is not claimed for a lone tracker.
 
 After 76b3a97, the browser's test of an origin that restarts passed once and then **failed once**. It waited for a skip or `off_air`, but since 95430c7 a viewer alone with a dead origin
 guesses no skips, and says `queued`. A second reader agreed that the test was at fault. Its replacement also accepts `queued`, if the video has run out since the kill, which was
