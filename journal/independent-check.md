@@ -512,7 +512,8 @@ Real, in a network namespace: `make floods`, whose test takes others by `-floods
 
 The attack on the census was eased in d2aaec9, to allow twice the census's own margin. **That hid a wrong answer**: the guide said that the count is exact up to 2,000, and
 131 read as 139. Any margin would have done, too. 250c8e8 mended the census and restored the check. A count of nobody still passed, as did a lone tracker, which shows none, so
-it is now bounded from below too, and not claimed for a lone tracker. That bound's first form wanted reports at once and failed, wrongly: the census may take 10 s to have them.
+it is now bounded from below too, and not claimed for a lone tracker. Two stricter forms failed, each once: they wanted reports at once, and then from 10 s on.
+But the census rightly says "unknown" while all are joining, and when 100 liars of 107 fall silent.
 
 After 76b3a97, the browser's test of an origin that restarts passed once and then **failed once**. It waited for a skip or `off_air`, but since 95430c7 a viewer alone with a dead origin
 guesses no skips, and says `queued`. A second reader agreed that the test was at fault. Its replacement also accepts `queued`, if the video has run out since the kill, which was
