@@ -18,7 +18,8 @@ const (
 	// a safe start. After that it takes any.
 	startPatience = 1.15
 	// Even where there is room, a first picture waits for headStart of the next base. A newcomer
-	// that can reach few others may be getting it more slowly than it plays.
+	// that can reach few others may be getting it more slowly than it plays. After a delay
+	// it has had the time to catch up, and takes any.
 	headStart = 0.4
 	// fade is the weight of the latest segment in a share of recent ones.
 	fade = 1.0 / 32
@@ -153,7 +154,7 @@ func (o *Playout) nextDue(now mesh.Time, place Place) (due mesh.Time, made bool)
 func (o *Playout) mayStart(now mesh.Time, place Place) bool {
 	next, end := o.buffer.Span()
 	if place.Aim == 0 || place.Roomy {
-		return place.Aim > 0 && (o.Started() || begun(o.buffer.Slot(next+1)))
+		return place.Aim > 0 && (o.Started() || now-place.Since > o.format.Delay || begun(o.buffer.Slot(next+1)))
 	}
 	f := o.format
 	whole := f.Window() / 4

@@ -77,6 +77,7 @@ func TestStories(t *testing.T) {
 		{"a later manifest shows that one was made", "33--3", roomy, "33003", status.Playing},
 		{"nothing else does", "33-----", roomy, "33", status.NoSignal},
 		{"a first picture waits until the next has begun to come", "3033", roomy, "33", status.Playing},
+		{"but not for ever", "3030303", roomy, "30303", status.Playing},
 		{"six skips are sat through", "33000000", roomy, "33000000", status.Playing},
 		{"but not seven", "330000000", roomy, "330000000", status.NotReceiving},
 		{"a lucky picture does not start the count again", "33000000100", roomy, "33000000100", status.NotReceiving},
