@@ -209,6 +209,7 @@ func (p *Peer) listSources(now mesh.Time) (free, spare uint32) {
 // listWants lists the missing pieces that one of the free parents holds.
 func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
 	r, silent, discredited, swamped := &p.round, p.parents.silent(now), p.parents.discredited(now), p.down.Lag() > downlink.Swamped && p.parents.mostlyLate(downlink.Swamped)
+	baseOnly := swamped || p.cfg.Upload < 0 && p.allowance.Strained(now, p.totals())
 	for seq := p.window.next; seq != p.window.end(); seq++ {
 		seg := p.window.at(seq)
 		missing := seg.offered &^ seg.asked
@@ -225,7 +226,7 @@ func (p *Peer) listWants(now mesh.Time, free, spare uint32) {
 			if r.Starting && w.Left < time.Duration(float64(startLeft)*(1-progress(slot, 0))) {
 				continue
 			}
-			if swamped {
+			if baseOnly {
 				missing &= slot.Upto(1)
 			}
 		}

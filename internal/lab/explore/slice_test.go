@@ -4,7 +4,11 @@
 
 package explore
 
-import "testing"
+import (
+	"testing"
+
+	"layermesh/internal/lab/sim"
+)
 
 // A slice guards against regressions. It does not show that the search is clean:
 // see journal/fault-explorer.md.
@@ -42,5 +46,17 @@ func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
 				t.Error(s)
 			}
 		})
+	}
+}
+
+func TestSimulatedNewcomersWhoShareNothingAndSoonLeaveOweNothing(t *testing.T) {
+	s := Draw(1000501)
+	s.Seed = 1 // under which two of them were over the promise
+	r, err := sim.Run(t.Context(), s, sim.Options{Cores: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, failure := range check(r.Record) {
+		t.Error(failure)
 	}
 }

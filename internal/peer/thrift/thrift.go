@@ -8,12 +8,15 @@ package thrift
 import "layermesh/internal/mesh"
 
 const (
-	// The allowance is playedShare of what is played, and stipend bytes a second. Both are a fifth
-	// under the promise, because requests and acknowledgements go out whatever is left.
-	playedShare = 0.12
-	stipend     = 40 * mesh.Kbps
+	// The promise is playedShare of what is played, and stipend bytes a second.
+	playedShare = 0.15
+	stipend     = 50 * mesh.Kbps
+	// Handshakes stop at dialShare of that, which leaves the rest for fetching.
+	dialShare = 0.8
 	// advance pays for the first handshakes, and for a visit to a tracker.
 	advance = 20_000
+	// reserve pays for acknowledging what has been asked for already, and for the base.
+	reserve = 10_000
 )
 
 // Totals are a viewer's counts of bytes, from its arrival.
@@ -31,8 +34,15 @@ type Allowance struct {
 // New returns the allowance of a viewer that has just made that choice.
 func New(now mesh.Time, t Totals) Allowance { return Allowance{now, t} }
 
-// Left returns the bytes that are unspent. It is negative while the viewer is in debt.
-func (a Allowance) Left(now mesh.Time, t Totals) float64 {
+// Left returns the bytes that may be spent on handshakes. It is negative while the viewer is in debt.
+func (a Allowance) Left(now mesh.Time, t Totals) float64 { return a.balance(now, t, dialShare) }
+
+// Strained reports whether the viewer should fetch only the base. Video costs as it comes and earns
+// only when it is played, so a newcomer that filled its buffer with every layer might leave in debt.
+func (a Allowance) Strained(now mesh.Time, t Totals) bool { return a.balance(now, t, 1) < reserve }
+
+// balance returns what is unspent of the advance and a share of the promise.
+func (a Allowance) balance(now mesh.Time, t Totals, share float64) float64 {
 	earned := stipend*(now-a.since).Seconds() + playedShare*float64(t.Played-a.before.Played)
-	return advance + earned - float64(t.Sent-a.before.Sent)
+	return advance + share*earned - float64(t.Sent-a.before.Sent)
 }

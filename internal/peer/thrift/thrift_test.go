@@ -20,7 +20,7 @@ func TestSpendingAllThatIsLeftKeepsThePromise(t *testing.T) {
 }
 
 func TestADebtIsPaidOffByWaiting(t *testing.T) {
-	a, spent := New(0, Totals{}), Totals{Sent: advance + 2*stipend}
+	a, spent := New(0, Totals{}), Totals{Sent: advance + 2*dialShare*stipend}
 	if early, late := a.Left(time.Second, spent), a.Left(3*time.Second, spent); early >= 0 || late <= 0 {
 		t.Errorf("two seconds in debt, it has %.0f left after one and %.0f after three", early, late)
 	}
@@ -30,5 +30,14 @@ func TestWhatWentBeforeTheChoiceDoesNotCount(t *testing.T) {
 	shared := Totals{Sent: 1e9, Played: 1e8}
 	if left := New(time.Hour, shared).Left(time.Hour, shared); left != advance {
 		t.Errorf("it starts with %.0f", left)
+	}
+}
+
+func TestHandshakesStrainOnlyANewcomer(t *testing.T) {
+	a := New(0, Totals{})
+	for now, want := range map[time.Duration]bool{time.Second: true, 10 * time.Second: false, time.Hour: false} {
+		if spent := (Totals{Sent: int64(a.Left(now, Totals{}))}); a.Strained(now, spent) != want {
+			t.Errorf("with all spent on handshakes after %v, strained is %v", now, !want)
+		}
 	}
 }
