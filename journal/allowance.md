@@ -22,4 +22,4 @@ it was 8.95, 6.55 and 4.35 s at bfd474c, and 3.95, 7.55 and 5.95 s at 79800cf, w
 
 **Those who leave early.** Video is paid for when it is fetched, and earns only when it is played. So a newcomer that filled its buffer with every layer, and left
 within 11 s, could still be over. The scenario of seed 1000501, simulated under seeds 1 to 8, had that violation in four runs, and has it in none now that the upper layers wait.
-Efficiency was 0.952 to 0.991 before, and 0.975 to 0.991 after; it fell in six of the eight, by 0.009 at most. Requests for the base are never held back, so this is no guarantee.
+Efficiency was 0.952 to 0.991 before, and 0.975 to 0.991 after; it fell in four of the eight, by 0.009 at most. Requests for the base are never held back, so this is no guarantee.

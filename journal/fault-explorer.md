@@ -226,3 +226,28 @@ takes about 30 s to empty once relief has come, and 4 of 30 near copies of it fa
 
 `make test` runs seeds 1 to 18, and thirteen that once failed. Holding the base promise from a cover of
 1.25, as the README states it, and not from 2, failed 11 of the first 200 seeds and not 4 (at 1f4c172).
+
+## Seeds from 1000001
+
+These also draw the WebRTC wire, NATs, viewers who share nothing, and liars about capacity. **They are not clean**: at 79800cf, 20 of the first 1,000 failed,
+three with a violation. The thousand have not been run since, only the single seeds named here. All of it is simulated.
+
+| cause | seeds | mend |
+| --- | --- | --- |
+| A viewer who shares nothing spent more than it is promised on handshakes | 1000047, 1000100, 1000132 | [An allowance](allowance.md) (0c61e6d) |
+| Or on video that it left without playing | 1000501 | It fetches only the base while it is near the limit |
+| A queued viewer's reading of the supply froze | 1000831, 1001470 | 79800cf |
+| Behind an uplink cut to 7 to 19 kbit/s, skips were up to 10 s late | 1000582, 1001730 | [Skips go on behind a congested link](evidence.md) (a0419ee). At facc666 neither has a violation, under its own seed or 1 to 8; one viewer of 1000582 still misses the base |
+| A newcomer in a roomy mesh that got only every other base never started | found by review | It waits for a head start for only one delay |
+| The lab's own: a tracker that held a viewer's old socket, and the meter after a throttle | 1000046 | 39a0cc4, ec861e2 |
+
+What remains:
+
+- **The mesh collapses on an origin under 1.5 Mbit/s** (1000621, 1000723, 1000596), whose tracker takes 30 to 49% of its upload. **In 1000621 that gives a violation**
+  at facc666: a viewer with no parent is turned away by the tracker for the last 40 s, so it has no word that segments are being made, and reports no skips.
+  Those who have a socket use all that the tracker may send; after the first minute it let in 42 and turned away 1,120. The lab's tracker serves them ahead of its lobby,
+  where the real one takes turns, so the lab may be the harsher; we have not measured that. The violation comes and goes with any edit, and neither it nor the collapse is mended.
+- The audience doubles, and the tide falls too slowly (1000190). The tide aims above what gets through (1000133, 1000344).
+- Slow first pictures among liars or symmetric NATs (1000223, 1000360).
+- An uplink of 28 kbit/s (1000366), and a download that is underestimated (1000747).
+- Not diagnosed: 1000211, 1000425, 1000451, 1000592, 1000669, 1000810, 1000825 and 1000881.
