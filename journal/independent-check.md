@@ -3,7 +3,7 @@
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in six minutes.
 
 **The latest run, the 28th, showed no wrong answer, but failed: one viewer sent 8% over its upload limit for 10 s.** The two before it passed, as did the ten up to 76b3a97.
-**A stranger who poses as hundreds of the origin's children can still [take the picture from everyone](#heavy-floods).** Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
+**A stranger who poses as hundreds of the origin's children can still [cost everyone a segment in nine](#heavy-floods).** Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
 two were told the wrong state (O). Both are fixed.
 
 No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged
@@ -503,7 +503,9 @@ Real, in a network namespace: `make floods`, whose test takes others by `-floods
 
 - **Mended:** the reserve of upload held against TCP alone. Downloads took the 48 Mbps that may be lent, and answers to checks another 16, which left seeding 0.5.
   Now UDP that is not video comes out of what is lent, and checks are rationed. The origin also ignored Riders, against the protocol.
-- **Not mended:** false children, and a crowd of downloads. [security.md](../docs/security.md#not-defended) has both. The downloads pass above only because
+- **Mended after the table:** idle children made a fair share so small that honest ones passed for gluttons, and their Needs went unheard. With 400 from one address,
+  idle ones now cost no skip, and those with false Needs 90. Believing every need of a block that had never left, and not only of the base, failed two of the explorer's seeds.
+- **Not mended:** false Needs, and a crowd of downloads. [security.md](../docs/security.md#not-defended) has both. The downloads pass above only because
   their addresses were already known to be heavy: in one run from 100 new ones, the newcomer got 503 and had no picture in 10 s.
 - The fives are single skips of single viewers. We suspect the busy machine, and have not shown it.
 - `make kick-off` **fails** at 39a0cc4, with the mend and without: the origin sent 60.2 and 60.3 Mbps for 5 s. All 66,000 were introduced, and no base was missed.

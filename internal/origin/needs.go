@@ -38,7 +38,11 @@ func (s *Seeder) noteNeeds(c *supply.Child, f mesh.Frame) error {
 // trust falls fast if what a child is given goes no further.
 func trust(c *supply.Child) float64 { return (1 - c.Doubt) * (1 - c.Doubt) * (1 - c.Doubt) }
 
-func (s *Seeder) believed(c *supply.Child) bool { return s.server.Greed(c) <= believedGreed }
+// believed reports whether a child's need of a block counts. A base block that has never left the origin is
+// needed beyond doubt: idle children could otherwise so shrink a fair share that nobody who asks is heard.
+func (s *Seeder) believed(c *supply.Child, sd *seed, piece int) bool {
+	return sd.LayerOf(piece) == 0 && sd.Copies(piece) == 0 || s.server.Greed(c) <= believedGreed
+}
 
 // lags reports whether a child needs a base block that is late.
 func (s *Seeder) lags(c *supply.Child) bool {
@@ -67,14 +71,13 @@ func (s *Seeder) poll() {
 		if c.Aim > 0 && s.lags(c) {
 			s.lagging++
 		}
-		if !s.believed(c) {
-			continue
-		}
 		for i := range s.seeds {
 			sd := &s.seeds[i]
 			o := c.Offer(sd.seq)
 			for piece := range (o.Needed & sd.blocks() & sd.Upto(c.Aim) &^ o.Pieces).All() {
-				sd.needy[piece]++
+				if s.believed(c, sd, piece) {
+					sd.needy[piece]++
+				}
 			}
 		}
 	}

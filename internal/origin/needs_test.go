@@ -238,3 +238,42 @@ func TestYoungBaseFavoursLateChildrenOnlyIfTheyAreMost(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleChildrenCannotKeepTheBaseFromLeaving(t *testing.T) {
+	const idlers, first, segments = 300, 12, 20
+	s := newStudio(t, 15)
+	crowd := s.crowd(4)
+	s.run(2 * time.Second)
+	for range 4 * (first + segments + 8) {
+		for i := range mesh.Addr(idlers) {
+			if idler := script.Crowd + 1000 + i; s.Stats().Children <= idlers {
+				s.Say(idler, s.show.Subscribe(1e6))
+			} else {
+				s.Say(idler, &wire.Request{Aim: 1, Upload: 1e6})
+			}
+		}
+		var needs wire.Needs
+		copies := s.copies(crowd...)
+		for seq := max(s.next-6, s.show.First); seq < s.next-2; seq++ {
+			h := wire.Holding{Seq: seq}
+			for piece := range s.show.Segment(seq).Manifest.Upto(1).All() {
+				if copies[wire.Ref{Seq: seq, Piece: piece}] == 0 {
+					h.Pieces |= stream.Only(piece)
+				}
+			}
+			needs.Holdings = append(needs.Holdings, h)
+		}
+		for _, child := range crowd {
+			s.Say(child, &needs)
+		}
+		s.run(250 * time.Millisecond)
+	}
+	copies := s.copies(crowd...)
+	for seq := s.show.First + first; seq < s.show.First+first+segments; seq++ {
+		for piece := range (s.show.Segment(seq).Manifest.Upto(1) &^ stream.Only(stream.ManifestPiece)).All() {
+			if copies[wire.Ref{Seq: seq, Piece: piece}] == 0 {
+				t.Fatalf("block %d of segment %d never left the origin", piece, seq)
+			}
+		}
+	}
+}

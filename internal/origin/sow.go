@@ -218,7 +218,7 @@ func (s *Seeder) taker(sd *seed, piece int) (chosen *supply.Child) {
 	rare, behind := float64(s.wanting[1]) < rareLayers*float64(s.wanting[0]), 2*s.lagging > s.wanting[0]
 	for _, c := range s.server.Children() {
 		o := c.Offer(sd.seq)
-		if max(c.Aim, 1) <= layer || o.Pieces.Has(piece) || onlyNeedy && !(o.Needed.Has(piece) && s.believed(c)) {
+		if max(c.Aim, 1) <= layer || o.Pieces.Has(piece) || onlyNeedy && !(o.Needed.Has(piece) && s.believed(c, sd, piece)) {
 			continue
 		}
 		weight := s.merit(c)

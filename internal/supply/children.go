@@ -17,6 +17,9 @@ const (
 	appetiteSpan = 2 * time.Second
 	// gluttonGreed is the fair shares of the uplink that only a glutton asks for.
 	gluttonGreed = 2 * fairGreed
+	// Taking what was offered harms nobody while slackIdle of the uplink is unused. Children who ask
+	// for nothing could otherwise make a share so small that all the others are gluttons.
+	slackIdle = 0.1
 	// A glutton is served nothing for as long as it has been a child, up to longestFast.
 	longestFast = 30 * time.Second
 	// After manifestCopies, a manifest is rationed if the uplink is more than a block
@@ -118,7 +121,7 @@ func (s *Server) Review(now mesh.Time, gone func(mesh.Addr)) {
 	keep := math.Exp(-float64(now-s.reviewed) / float64(appetiteSpan))
 	s.reviewed = now
 	for _, c := range slices.Backward(s.children) {
-		if s.Greed(c) > gluttonGreed && s.InTurn == 0 {
+		if s.Greed(c) > gluttonGreed && s.InTurn == 0 && (c.Offered == nil || s.up.Idle() < slackIdle) {
 			c.fast(now + min(now-c.Since, longestFast) + appetiteSpan)
 		}
 		c.appetite, c.Glutton = c.appetite*keep, now < c.fasting
