@@ -20,6 +20,10 @@ import (
 	"layermesh/internal/wire"
 )
 
+// paced is the part of the upload limit that the seeder aims for. It hears of resends, acknowledgements and
+// visitors' bytes only after they have left, so aiming for the limit itself would pass it now and then.
+const paced = 0.985
+
 // seeding is the origin's part in the mesh. Its fields belong to the loop.
 type seeding struct {
 	loop     *node.Loop
@@ -57,7 +61,7 @@ func (s *Station) joinMesh() error {
 		g.endpoint, g.udp = endpoint, stack.Sent
 		g.limiter = g.loop.Limit(endpoint, cfg.upload())
 		format := publish.WithLadder(s.desk.format())
-		g.seeder = origin.NewSeeder(now, origin.Config{Stream: id, Key: s.broadcast.Key, Format: format, Upload: cfg.upload(), Meter: g.udp}, g.limiter, rng)
+		g.seeder = origin.NewSeeder(now, origin.Config{Stream: id, Key: s.broadcast.Key, Format: format, Upload: paced * cfg.upload(), Meter: g.udp}, g.limiter, rng)
 		leave = append(leave, endpoint.Close)
 		if cfg.OwnTracker {
 			board := site.Switchboard(0)
