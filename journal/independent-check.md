@@ -2,7 +2,8 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in six minutes.
 
-**The latest run, the 28th, showed no wrong answer, but failed: one viewer sent 8% over its upload limit for 10 s.** The two before it passed, as did the ten up to 76b3a97.
+**The latest run, the 29th, passed at fa81884, but only just on upload.** The 28th failed, as a viewer sent 8% over its limit for 10 s. [The cause is unmended](#over-the-limit), and this time
+it came to 4.6%, where 5% is allowed. The twelve runs before those passed.
 **A stranger who poses as hundreds of the origin's children can still [cost everyone a segment in nine](#heavy-floods).** Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
 two were told the wrong state (O). Both are fixed.
 
@@ -126,12 +127,20 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 26 | c1bd956 | All hold, with 4 of 6,692 missed. |
 | 27 | 87300c1 | The first with rows 11 and 12 and the last act. All hold, with 5 of 7,910 missed. Every picture came 241 to 252 ms before it was due. All 51 viewers played the first segment after the last pause. Nobody was told `slow_uplink` or `clock_unsure`, so those are untried. |
 | 28 | 39a0cc4, with the mend of [the floods](#heavy-floods) | **12 broken**: `v26.1 may send 100 kbit/s, and had sent 108 for 10 s`, with 159 in one second as a pause began. Other limits were kept within 1%. The rest hold, with 26 of 7,880 missed. The load was 79 to 108. |
+| 29 | fa81884 | By a new checker, with the audit unchanged. All hold, with 3 of 7,934 missed. Every picture came 233 to 253 ms before it was due. The numbers jumped only at the three restarts that lost both disk and receipt. **Two viewers limited to 100 kbit/s sent 104.6 and 104.5**; other limits were kept within 1%. Nobody was told `clock_unsure`. The load was 30 to 44. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not
 owed. The figures above are from the mended checker. No limit has ever changed, and nor has the plan's first 220 s, but that the origin is now stopped at 230 s.
 The last two acts and row 9 came in 4a3b060. The third promise is judged both with them and without, so they buy no allowance.
 Row 10 was written after run 24, and before run 25 had ended. Both records were held to it afterwards, and both keep it.
+
+### Over the limit
+
+A viewer's limit is hard only for blocks. The pacer counts every packet, but can repay an excess only by holding back pieces. `node.Limiter` counts frames and not UDP packets, so it never
+sees acknowledgements or WebRTC's handshakes, and lets control frames run 2 s into debt. At 100 kbit/s, over 60 go on such overhead, and blocks fill the rest, so a burst of overhead has no room.
+In runs 28 and 29 the worst second was the 224th, 4 s into the pause, as the viewer gained neighbours (one, and then three). It sent 159 and 133 kbit/s, of which about 18 were video.
+So a busy machine is not needed. That the burst was handshakes is inferred: the record has no packets. Nothing was changed, since holding back requests could cost the base. **Row 12 may fail again.**
 
 ## Findings
 
@@ -516,6 +525,14 @@ The attack on the census was eased in d2aaec9, to allow twice the census's own m
 131 read as 139. Any margin would have done, too. 250c8e8 mended the census and restored the check. A count of nobody still passed, as did a lone tracker, which shows none, so
 it is now bounded from below too, and not claimed for a lone tracker. Two stricter forms failed, each once: they wanted reports at once, and then from 10 s on.
 But the census rightly says "unknown" while all are joining, and when 100 liars of 107 fall silent.
+
+A second reader checked that, and two changes to the lab, at fa81884:
+
+| change | verdict |
+| --- | --- |
+| The census under attack (7c58d57) | Stricter than any form before 6cabdcb: the upper bounds are the first ones, and a lone tracker had passed only by showing nothing. But it is **weaker than 6cabdcb, by more than its reason needs**. One report at any time now passes, and with one liar that came in the first second. A lone liar who blanked the figure from then on would pass; in our one run it stayed known. With 100 liars it was unknown for the last 5 readings of 16, as the guide allows. |
+| A simulated viewer's return to a tracker (39a0cc4) | As strict: no limit changed, and the slice gained a seed. The model is kinder, but rightly, as the real tracker also replaces an old socket. Its new test fails without it. |
+| The busiest simulated second (ec861e2) | As strict: no limit changed, and no byte goes uncounted. It only stops several seconds' sending from being counted as one. Its new test fails without it. |
 
 After 76b3a97, the browser's test of an origin that restarts passed once and then **failed once**. It waited for a skip or `off_air`, but since 95430c7 a viewer alone with a dead origin
 guesses no skips, and says `queued`. A second reader agreed that the test was at fault. Its replacement also accepts `queued`, if the video has run out since the kill, which was
