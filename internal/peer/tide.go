@@ -58,15 +58,19 @@ func (p *Peer) moveTide(now mesh.Time) {
 	}
 }
 
-// yardstick returns the supply by which to judge votes, which is what the viewer's links imply. But one
-// that is queued has few links and takes no samples, so if they all happened to be poor it would believe
-// nobody, and wait for ever. It grants what even the gloomiest of several parents says.
+// yardstick returns the supply by which to judge votes, which is what the viewer's links imply. But if
+// they all happened to be poor it would believe nobody, and would queue in a mesh with room. So it grants
+// what even the gloomiest of several parents says: up to a roomy cover, or all of it while it takes no samples.
 func (p *Peer) yardstick(votes []tide.Opinion) float64 {
 	implied := p.parents.impliedSupply()
-	if p.aim > 0 || len(votes) < fewParents {
+	if len(votes) < fewParents {
 		return implied
 	}
-	return max(implied, slices.MinFunc(votes, func(a, b tide.Opinion) int { return cmp.Compare(a.Supply, b.Supply) }).Supply)
+	granted := slices.MinFunc(votes, func(a, b tide.Opinion) int { return cmp.Compare(a.Supply, b.Supply) }).Supply
+	if p.aim > 0 {
+		granted = min(granted, admission.RoomyCover*p.window.format.Rate(1))
+	}
+	return max(implied, granted)
 }
 
 // heardAll reports whether the viewer has heard from all whom it has approached.
