@@ -4,6 +4,7 @@ package peer
 
 import (
 	"math/bits"
+	"time"
 
 	"layermesh/internal/mesh"
 	"layermesh/internal/peer/admission"
@@ -14,6 +15,10 @@ import (
 const (
 	// askingCost is the upload, in bytes, to allow for each piece fetched.
 	askingCost = 300
+	// A layer enters the mesh only through those of the origin's children who aim for it, and a weak origin
+	// may have none. So one that has been its child for rootAfter counts as rootSpeed times as fast.
+	rootAfter = 30 * time.Second
+	rootSpeed = 5
 	// The base is in trouble if troubleLack of it is missing at troubleAge.
 	troubleAge  = 0.7
 	troubleLack = 0.4
@@ -53,7 +58,7 @@ func (p *Peer) takeAim(now mesh.Time) {
 		if p.gate.Tight(p.cover()) {
 			p.quality.Set(1)
 		} else {
-			p.quality.Follow(f, p.tide.Belief().Level(), p.goodput()/p.supply(), most)
+			p.quality.Follow(f, p.tide.Belief().Level(), p.reach(now), most)
 		}
 	}
 	if p.aim = p.quality.Layers(now); p.gate.State().Queued() {
@@ -79,6 +84,15 @@ func (p *Peer) takeAim(now mesh.Time) {
 			}
 		}
 	}
+}
+
+// reach returns how well the viewer would spread a contested layer, as a multiple of the mean.
+func (p *Peer) reach(now mesh.Time) float64 {
+	speed := p.goodput() / p.supply()
+	if i := p.parents.index(mesh.Origin); i >= 0 && now-p.parents.all[i].since > rootAfter {
+		return rootSpeed * speed
+	}
+	return speed
 }
 
 // progress returns the part of a layer that is held.
