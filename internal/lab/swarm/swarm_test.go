@@ -73,7 +73,13 @@ type machines struct {
 	listeners []net.Listener
 }
 
+// swarms admits two tests at a time, as a machine of two cores would. Under the race detector, one process
+// with seven swarms in it takes several times the CPU that they take apart, and stalls them all.
+var swarms = make(chan struct{}, 2)
+
 func newMachines(t testing.TB, s *scenario.Scenario, hosts int) *machines {
+	swarms <- struct{}{}
+	t.Cleanup(func() { <-swarms })
 	m := &machines{cfg: Config{Plan: s.Plan(), Secret: "ours", Out: t.TempDir(), Data: t.TempDir(), Wait: time.Minute}}
 	for range hosts {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
