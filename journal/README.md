@@ -35,6 +35,7 @@ If you read only three, read [spending-packets](spending-packets.md), [tide](tid
 | entry | the question that it answers |
 | --- | --- |
 | [admission](admission.md) | Who watches, and who is queued? |
+| [admission-on-webrtc](admission-on-webrtc.md) | Who still missed the base on the new wire, and why? |
 | [last-few](last-few.md) | Why did a handful of viewers in 400,000 still miss the base? |
 | [kick-off](kick-off.md) | How do 1,100 browsers a second fit through one origin? |
 | [crowds](crowds.md) | What happens when a crowd arrives before anyone can tell that the mesh is full? |

@@ -2,8 +2,8 @@
 
 Made by someone who wrote none of the product before checking it. `make audit` repeats it, as root on Linux, in six minutes.
 
-**The latest run, the 29th, passed at fa81884, but only just on upload.** The 28th failed, as a viewer sent 8% over its limit for 10 s. [The cause is unmended](#over-the-limit), and this time
-it came to 4.6%, where 5% is allowed. The twelve runs before those passed.
+**The latest runs, the 29th and 30th, passed at fa81884 and 36aaa22, but only just on upload.** The 28th failed, as a viewer sent 8% over its limit for 10 s. [The cause is unmended](#over-the-limit), and in those two
+it came to 4.6% and about 4%, where 5% is allowed. The twelve runs before those passed.
 **A stranger who poses as hundreds of the origin's children can still [cost everyone a segment in nine](#heavy-floods).** Run 15, the first to pause the feed, **failed**: a viewer that had been frozen lost 15 segments (finding L), and
 two were told the wrong state (O). Both are fixed.
 
@@ -128,6 +128,7 @@ Every run is listed. No stall of 100 ms was seen in any. Runs 8 to 10 were made 
 | 27 | 87300c1 | The first with rows 11 and 12 and the last act. All hold, with 5 of 7,910 missed. Every picture came 241 to 252 ms before it was due. All 51 viewers played the first segment after the last pause. Nobody was told `slow_uplink` or `clock_unsure`, so those are untried. |
 | 28 | 39a0cc4, with the mend of [the floods](#heavy-floods) | **12 broken**: `v26.1 may send 100 kbit/s, and had sent 108 for 10 s`, with 159 in one second as a pause began. Other limits were kept within 1%. The rest hold, with 26 of 7,880 missed. The load was 79 to 108. |
 | 29 | fa81884 | By a new checker, with the audit unchanged. All hold, with 3 of 7,934 missed. Every picture came 233 to 253 ms before it was due. The numbers jumped only at the three restarts that lost both disk and receipt. **Two viewers limited to 100 kbit/s sent 104.6 and 104.5**; other limits were kept within 1%. Nobody was told `clock_unsure`. The load was 30 to 44. |
+| 30 | 36aaa22 | The same audit, run by the author of the last two fixes. All hold, with 6 of 7,926 missed. |
 
 Run 1 also showed two faults in the audit. The shell's job control hung up on a frozen viewer, and the checker took an origin that had
 died for one that never came back, and so *passed* promise 3. Both were mended, and a run now fails if a third of its segments are not

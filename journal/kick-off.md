@@ -36,6 +36,8 @@ Real, with `make kick-off`: 66,000 browsers in 60 s and 30 `watch` processes, on
 | ECDSA chain | all | 2.6 s, 11.5 s | none | **61.1 Mbps** |
 | RSA chain, which fills the 48 Mbps | all | 2.6 s, 23.8 s | none | **61.2 Mbps** |
 | ECDSA, once the seeder too went by the kernel's count | all | 0.00 s, 0.09 s | none | 52.7 Mbps |
+| with the seeder's full share, at 39a0cc4 | all | | none | **60.3 Mbps** |
+| aiming at 98.5% of the limit, at fa81884 | all | 3.1 s, 29.9 s | none | 59.5 Mbps |
 
 In the first two the gate kept to its 48 Mbps within 1%, and the seeder did not count WebRTC's headers. In the third, seeding took only 6 to 11 Mbps.
 In earlier runs the origin, the crowd and the viewers had one share of a busy CPU between them. Four of those five introduced under half of the crowd.
