@@ -293,17 +293,19 @@ func TestAHostOfAnotherSwarmIsToldSo(t *testing.T) {
 		fabric.ErrSecret:  func(c *Config) { c.Secret = "theirs" },
 		fabric.ErrPurpose: func(c *Config) { c.Scheduler = "another" },
 	} {
-		ours := newMachines(t, load(t, "testdata/small.toml"), 2)
-		theirs := *ours
-		spoil(&theirs.cfg)
-		ctx, stop := context.WithCancel(t.Context())
-		var wg sync.WaitGroup
-		wg.Go(func() { ours.run(ctx, 0, io.Discard) })
-		if err := theirs.run(ctx, 1, io.Discard); !errors.Is(err, want) {
-			t.Errorf("got %v, want %v", err, want)
-		}
-		stop()
-		wg.Wait()
+		t.Run(want.Error(), func(t *testing.T) {
+			ours := newMachines(t, load(t, "testdata/small.toml"), 2)
+			theirs := *ours
+			spoil(&theirs.cfg)
+			ctx, stop := context.WithCancel(t.Context())
+			var wg sync.WaitGroup
+			wg.Go(func() { ours.run(ctx, 0, io.Discard) })
+			if err := theirs.run(ctx, 1, io.Discard); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+			stop()
+			wg.Wait()
+		})
 	}
 }
 
