@@ -36,3 +36,9 @@ Both rules are gone (d18d22a), and we took 0.53.
 A newcomer reached its lasting quality 6 s after its first picture, because the segments that it had begun as base stayed so. It now goes back for their upper layers.
 That makes it 3 s, and costs about 0.005 of efficiency. The first picture came forward from 2.6 s to 2.0 s when manifests stopped taking a parent's slots, and the
 oldest base was finished first.
+
+## Hysteresis
+
+Simulated switches a minute, with 240 viewers on seeds 1 to 3: a hysteresis of 0.02 gave 1.4, 1.3 and 1.7; 0.035 gave 0.8, 1.1 and 1.6; 0.05 gave 1.2, 1.2 and 2.3;
+and 0.07 gave 1.9, 1.9 and 2.4. But 0.035 took `base-only` at 150 viewers to 0.7195, under its test's 0.72, so we took 0.03 (cf9e620). That was not swept,
+and later runs with it gave 1.3, 1.5 and 1.2, so the gain may be noise.
