@@ -4,7 +4,7 @@
 FUZZTIME ?= 20s
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 COMMIT := $(shell git describe --always --dirty --exclude '*' 2>/dev/null || echo unknown)
-BUILD := go build -trimpath -ldflags '-X layermesh/internal/version.commit=$(COMMIT)'
+BUILD := go build -trimpath -ldflags '-X layermesh/internal/programs/version.commit=$(COMMIT)'
 
 SUDO := $(shell test "$$(id -u)" = 0 || echo sudo)
 install = { command -v apt-get >/dev/null || { echo "install these, or their equivalents: $(1)"; exit 1; }; \
@@ -16,7 +16,7 @@ build: player ## Build bin/layermesh, with the player page in it
 	CGO_ENABLED=0 $(BUILD) -o bin/ ./cmd/layermesh
 
 player:
-	go generate ./internal/web
+	go generate ./internal/programs/web
 
 video-tools:
 	@command -v ffmpeg >/dev/null || $(call install,ffmpeg)
@@ -35,20 +35,20 @@ test: lint player video-tools race-tools ## Lint, then run every test under the 
 	$(MAKE) test-browser
 
 test-browser: build video-tools browser-tools ## Put real video through Chromium and ffmpeg (Linux)
-	go test -tags browser -count=1 -v ./internal/web/e2e
+	go test -tags browser -count=1 -v ./internal/programs/web/e2e
 
 bench-browser: build browser-tools ## Measure a browser's first picture, its CPU and its cost to the origin
-	go test -tags browser -run '^$$' -bench 'Join|Tab' -benchtime 11x -timeout 20m ./internal/web/e2e
+	go test -tags browser -run '^$$' -bench 'Join|Tab' -benchtime 11x -timeout 20m ./internal/programs/web/e2e
 
 bench-video: build video-tools browser-tools ## Measure the encoder's speed, the delay, and switching in three browsers (Linux; 30 minutes)
 	@{ command -v Xvfb && command -v parec && command -v firefox-esr && command -v WebKitWebDriver; } >/dev/null || $(call install,xvfb pulseaudio pulseaudio-utils \
 		firefox-esr webkit2gtk-driver dbus-x11 gstreamer1.0-gl gstreamer1.0-libav gstreamer1.0-plugins-good gstreamer1.0-plugins-bad)
-	taskset -c 0-3 go test -run '^$$' -bench Live -benchtime 3x ./internal/media/encode
-	go test -tags browser -run '^$$' -bench CameraToScreen -benchtime 20x ./internal/web/e2e
-	go test -tags browser -run '^$$' -bench Switching -benchtime 1x -timeout 0 ./internal/web/e2e
+	taskset -c 0-3 go test -run '^$$' -bench Live -benchtime 3x ./internal/video/encode
+	go test -tags browser -run '^$$' -bench CameraToScreen -benchtime 20x ./internal/programs/web/e2e
+	go test -tags browser -run '^$$' -bench Switching -benchtime 1x -timeout 0 ./internal/programs/web/e2e
 
 soak: build video-tools browser-tools ## Check that nothing grows in 105 minutes, and draw it in runs/soak (Linux; 4 cores)
-	go test -tags browser -run '^$$' -bench Soak -benchtime 1x -timeout 0 ./internal/web/e2e
+	go test -tags browser -run '^$$' -bench Soak -benchtime 1x -timeout 0 ./internal/programs/web/e2e
 
 browser-tools:
 	@{ command -v chromium && command -v ip && command -v nft; } >/dev/null || $(call install,chromium iproute2 nftables)
@@ -56,28 +56,28 @@ browser-tools:
 test-netns: ## Run viewers behind shaped uplinks and NATs (Linux, as root; 4 minutes)
 	@{ command -v nft && command -v tc; } >/dev/null || $(call install,nftables iproute2)
 	go mod download # while there is still a network
-	go test -tags netns -exec 'unshare --net' -count=1 -v -run BehindNATs ./internal/e2e
+	go test -tags netns -exec 'unshare --net' -count=1 -v -run BehindNATs ./internal/lab/e2e
 
 kick-off: ## Bring 1,100 browsers a second to a real origin for a minute (Linux, as root; 8 cores)
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
 	go mod download # while there is still a network
-	go test -tags netns -exec 'unshare --net' -count=1 -v -run KickOff ./internal/e2e $(KICKOFF)
+	go test -tags netns -exec 'unshare --net' -count=1 -v -run KickOff ./internal/lab/e2e $(KICKOFF)
 
 floods: player ## Flood a real origin in eight ways, from one address and from 100 (Linux, as root; 8 cores; 10 minutes)
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
 	go mod download # while there is still a network
-	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/e2e -rsa -sources 1
-	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/e2e -rsa -sources 100
+	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/lab/e2e -rsa -sources 1
+	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/lab/e2e -rsa -sources 100
 
 compare: build video-tools browser-tools ## Race p2p-media-loader in real browsers (Linux, as root, 32 cores; 75 minutes)
 	@command -v npm >/dev/null || $(call install,npm)
-	npm ci --prefix internal/e2e/testdata/compare --ignore-scripts --no-audit --no-fund
+	npm ci --prefix internal/lab/e2e/testdata/compare --ignore-scripts --no-audit --no-fund
 	go mod download # while there is still a network
-	go test -C internal/e2e -tags netns -exec 'nice -n -10 unshare --net' -timeout 0 -run P2PMediaLoader $(COMPARE)
+	go test -C internal/lab/e2e -tags netns -exec 'nice -n -10 unshare --net' -timeout 0 -run P2PMediaLoader $(COMPARE)
 
 audit: ## Hold real processes to every promise while they fail (Linux, as root; 6 minutes)
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
-	CGO_ENABLED=0 go build -trimpath -o bin/audit/ ./cmd/layermesh ./internal/audit
+	CGO_ENABLED=0 go build -trimpath -o bin/audit/ ./cmd/layermesh ./internal/lab/audit
 	rm -rf bin/audit/run
 	unshare --net --mount bin/audit/audit bin/audit/layermesh bin/audit/run
 
@@ -86,9 +86,9 @@ lint: ## Check formatting, go.mod, go vet and staticcheck
 	test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go mod tidy -diff
 	go vet ./...
-	GOOS=linux go vet -tags netns ./internal/e2e
-	GOOS=linux go vet -tags browser ./internal/web/e2e
-	GOOS=js GOARCH=wasm go vet ./internal/web/wasm
+	GOOS=linux go vet -tags netns ./internal/lab/e2e
+	GOOS=linux go vet -tags browser ./internal/programs/web/e2e
+	GOOS=js GOARCH=wasm go vet ./internal/programs/web/wasm
 	go tool staticcheck ./...
 
 fuzz: ## Run each fuzzer for FUZZTIME

@@ -72,7 +72,7 @@ The trials by hand were at 22722d7, as was the fuzzing; the viewer was fuzzed ag
 `internal/audit` imports only Go's standard library. Each process has a network namespace, behind a router that can cut it off. The
 audit's own encoder, written from ingest.md, sends three random layers of 400 kbit/s and throws away every seventh acknowledgement.
 The origin has 4 Mbps; there is a stand-alone tracker, and 21 viewers with 0.6 to 4 Mbps. Every request, answer, fault and viewer's line
-goes into one record, on the audit's clock. [The plan](../internal/audit/plan.go) is fixed:
+goes into one record, on the audit's clock. [The plan](../internal/lab/audit/plan.go) is fixed:
 
 | seconds | what happens |
 | --- | --- |

@@ -9,8 +9,8 @@ import (
 	"os"
 
 	"layermesh/internal/lab/swarm"
-	"layermesh/internal/media/clip"
-	"layermesh/internal/web"
+	"layermesh/internal/programs/web"
+	"layermesh/internal/video/clip"
 )
 
 type demoCmd struct {

@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"layermesh/internal/ingest"
-	"layermesh/internal/media"
-	"layermesh/internal/media/encode"
-	"layermesh/internal/media/feed"
-	"layermesh/internal/media/ffmpeg"
-	"layermesh/internal/media/output"
+	"layermesh/internal/video/encode"
+	"layermesh/internal/video/feed"
+	"layermesh/internal/video/ffmpeg"
+	"layermesh/internal/video/ingest"
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/output"
 )
 
 // previewSegment is the length of a segment when there is no origin to ask.

@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/ingest"
-	"layermesh/internal/media"
-	"layermesh/internal/media/mediatest"
-	"layermesh/internal/publish"
-	"layermesh/internal/stream"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/video/ingest"
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/media/mediatest"
+	"layermesh/internal/video/publish"
 )
 
 // encoding returns a good command line, and what its origin, which has this ladder or none, is handed.

@@ -8,7 +8,7 @@ import (
 	"io"
 	"runtime"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/explore"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/score"
@@ -46,7 +46,7 @@ func (c *exploreCmd) replay(ctx context.Context, stdout io.Writer) error {
 		}
 	}
 	fmt.Fprintf(stdout, "%s\n", explore.Draw(*c.Seed).Marshal())
-	r, failures := explore.Try(ctx, *c.Seed, cast.Options{})
+	r, failures := explore.Try(ctx, *c.Seed, emulate.Options{})
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

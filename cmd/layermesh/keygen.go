@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 
-	"layermesh/internal/station"
+	"layermesh/internal/programs/origin"
 )
 
 type keygenCmd struct {
@@ -14,7 +14,7 @@ type keygenCmd struct {
 }
 
 func (c *keygenCmd) Run(stdout io.Writer) error {
-	key, err := station.CreateKey(c.File)
+	key, err := origin.CreateKey(c.File)
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"layermesh/internal/ingest"
-	"layermesh/internal/version"
+	"layermesh/internal/programs/version"
+	"layermesh/internal/video/ingest"
 )
 
 // Exit statuses.

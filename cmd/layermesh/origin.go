@@ -6,7 +6,7 @@ import (
 	"io"
 	"os"
 
-	"layermesh/internal/station"
+	"layermesh/internal/programs/origin"
 )
 
 // originCmd has flags for the settings that are often changed by hand. Those
@@ -29,10 +29,10 @@ type originCmd struct {
 
 func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if c.SampleConfig {
-		_, err := io.WriteString(stdout, station.SampleConfig)
+		_, err := io.WriteString(stdout, origin.SampleConfig)
 		return err
 	}
-	cfg, err := station.LoadConfig(c.Config, os.Environ())
+	cfg, err := origin.LoadConfig(c.Config, os.Environ())
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 	override(&cfg.UDP, c.UDP)
 	override(&cfg.Admin, c.Admin)
 
-	s, err := station.Start(ctx, cfg, station.Options{New: c.New, Log: cfg.Logger(os.Stderr)})
+	s, err := origin.Start(ctx, cfg, origin.Options{New: c.New, Log: cfg.Logger(os.Stderr)})
 	if err != nil {
 		return err
 	}

@@ -19,11 +19,11 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/ingest"
-	"layermesh/internal/publish"
-	"layermesh/internal/station"
-	"layermesh/internal/store"
-	"layermesh/internal/stream"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/programs/origin"
+	"layermesh/internal/video/ingest"
+	"layermesh/internal/video/publish"
+	"layermesh/internal/video/store"
 )
 
 // originLives runs one origin after another on a folder, and reads their logs.
@@ -165,7 +165,7 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 }
 
 func savedSegments(t *testing.T, data, folder string, f stream.Format) []stream.Segment {
-	key, err := station.ReadKey(filepath.Join(data, "origin.key"))
+	key, err := origin.ReadKey(filepath.Join(data, "origin.key"))
 	if err != nil {
 		t.Fatal(err)
 	}

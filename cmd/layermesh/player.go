@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"layermesh/internal/web"
+	"layermesh/internal/programs/web"
 )
 
 type playerCmd struct {

@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"layermesh/internal/lab/anchor"
+	"layermesh/internal/lab/published"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
@@ -39,7 +39,7 @@ func (c *simCmd) Run(ctx context.Context, stdout io.Writer) error {
 
 	sim.Prepare(1, s.Viewers)
 	o := sim.Options{Cores: c.Cores}
-	o.Tune = anchor.Tune(c.Scheduler)
+	o.Tune = published.Tune(c.Scheduler)
 	if !c.Quiet {
 		o.Observe = sim.Progress(os.Stderr)
 	}

@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"time"
 
-	"layermesh/internal/lab/anchor"
+	"layermesh/internal/lab/published"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 	"layermesh/internal/lab/swarm"
@@ -46,7 +46,7 @@ func (c *swarmCmd) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	cfg := swarm.Config{Plan: s.Plan(), Secret: c.Secret, Scheduler: c.Scheduler, Out: c.Out, Data: cmp.Or(c.Data, c.Out), Wait: c.Wait, MaxWrites: int(c.MaxWrites)}
-	cfg.Gateway, cfg.Tune, cfg.Short = c.Gateway, anchor.Tune(c.Scheduler), c.Short
+	cfg.Gateway, cfg.Tune, cfg.Short = c.Gateway, published.Tune(c.Scheduler), c.Short
 	cfg.UDP, _, _ = net.SplitHostPort(c.Gateway) // a bad address is reported when it is listened on
 	if cfg.Roster, err = swarm.FindRoster(c.Hosts, c.Rank, int(c.Port), os.Getenv); err != nil {
 		return err

@@ -8,9 +8,9 @@ import (
 	"net"
 	"os"
 
-	"layermesh/internal/httpd"
-	"layermesh/internal/replica"
-	"layermesh/internal/streamlink"
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/replica"
 )
 
 type trackerCmd struct {

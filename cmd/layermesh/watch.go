@@ -11,10 +11,10 @@ import (
 	"os"
 	"slices"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/rtc"
-	"layermesh/internal/streamlink"
-	"layermesh/internal/watch"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/watch"
 )
 
 type watchCmd struct {

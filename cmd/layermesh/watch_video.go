@@ -12,9 +12,9 @@ import (
 	"syscall"
 	"time"
 
-	"layermesh/internal/media"
-	"layermesh/internal/media/output"
-	"layermesh/internal/watch"
+	"layermesh/internal/programs/watch"
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/output"
 )
 
 // lastWrite is how long, at the end, a player has to take what is waiting for it.

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
 )
 
 // Every run has the same acts, in seconds: the audience arrives, faults begin,

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/score"
 	"layermesh/internal/lab/sim"
@@ -24,7 +24,7 @@ import (
 
 // Try runs one seed, on one core. The record is nil if the run did not finish.
 // If that is because the context ended, the failures mean nothing.
-func Try(ctx context.Context, seed int64, o cast.Options) (_ *record.Record, failures []Failure) {
+func Try(ctx context.Context, seed int64, o emulate.Options) (_ *record.Record, failures []Failure) {
 	defer func() {
 		if p := recover(); p != nil {
 			failures = []Failure{{Panicked, fmt.Sprintf("%v\n%s", p, debug.Stack())}}
@@ -57,7 +57,7 @@ func Search(ctx context.Context, first int64, count, cores int, w io.Writer) Sum
 	group.SetLimit(cores)
 	for seed := first; seed-first < int64(count) && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
-			_, failures := Try(ctx, seed, cast.Options{})
+			_, failures := Try(ctx, seed, emulate.Options{})
 			if ctx.Err() == nil {
 				mu.Lock()
 				defer mu.Unlock()

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"testing"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
-	"layermesh/internal/peer"
-	"layermesh/internal/stream"
 )
 
 func TestEveryDrawIsAValidScenarioThatHeals(t *testing.T) {
@@ -80,7 +80,7 @@ func TestBrokenPeersAreCaught(t *testing.T) {
 		NoRecovery:       func(c *peer.Config) { c.Scheduler = idler{} },
 		Panicked:         func(*peer.Config) { panic("on purpose") },
 	} {
-		_, failures := Try(t.Context(), seed, cast.Options{Tune: tune})
+		_, failures := Try(t.Context(), seed, emulate.Options{Tune: tune})
 		if !slices.ContainsFunc(failures, func(f Failure) bool { return f.Kind == want }) {
 			t.Errorf("seed %d: wanted %q among %v", seed, want, failures)
 		}

@@ -14,12 +14,12 @@ import (
 	"sync"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/link"
-	"layermesh/internal/mesh"
-	"layermesh/internal/node"
-	"layermesh/internal/rtc"
-	"layermesh/internal/streamlink"
-	"layermesh/internal/transport"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/transport"
 )
 
 const (

@@ -3,10 +3,10 @@ package gateway
 import (
 	"bytes"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/link"
-	"layermesh/internal/mesh"
-	"layermesh/internal/rtc"
-	"layermesh/internal/transport"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/transport"
 )
 
 const (

@@ -3,9 +3,9 @@ package hostile
 import (
 	"slices"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 // braggart claims top speed and an empty queue to everyone, the tracker and the

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 // forger serves good blocks, to be trusted, and never a good manifest. It offers

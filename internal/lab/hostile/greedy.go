@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
-	"layermesh/internal/supply"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 const (
@@ -190,7 +190,7 @@ func (g *glutton) raid(now mesh.Time, v *victim) {
 	for i := range v.unasked {
 		h := &v.unasked[i]
 		for piece := range h.Pieces.All() {
-			if g.credit > 0 && len(g.request.Wants) < supply.MaxOpen {
+			if g.credit > 0 && len(g.request.Wants) < serving.MaxOpen {
 				g.request.Wants = append(g.request.Wants, wire.Want{Ref: wire.Ref{Seq: h.Seq, Piece: piece}})
 				h.Pieces &^= stream.Only(piece)
 			}

@@ -8,11 +8,11 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
-	"layermesh/internal/peer"
-	"layermesh/internal/stream"
-	"layermesh/internal/wire"
 )
 
 // topSpeed is a gigabit: more than any honest viewer has, but not absurd.

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 	"layermesh/internal/lab/sim"
-	"layermesh/internal/peer"
-	"layermesh/internal/stream"
 )
 
 const audience = `
@@ -94,7 +94,7 @@ func TestEachDoesItsWorstAndBreaksNoPromise(t *testing.T) {
 					}
 				}
 			}
-			r, err := sim.Run(t.Context(), s, sim.Options{Cores: 1, Observe: count, Options: cast.Options{Tune: watch}})
+			r, err := sim.Run(t.Context(), s, sim.Options{Cores: 1, Observe: count, Options: emulate.Options{Tune: watch}})
 			if err != nil {
 				t.Fatal(err)
 			}

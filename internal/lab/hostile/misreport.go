@@ -3,8 +3,8 @@ package hostile
 import (
 	"math"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 )
 
 // The ends of what a rate on the wire can say. Zero would be no opinion at all.

@@ -4,10 +4,10 @@ import (
 	"reflect"
 	"testing"
 
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
-	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
-	"layermesh/internal/wire"
 )
 
 // framesOut counts the frames that leave, riders apart.

@@ -1,8 +1,8 @@
 package hostile
 
 import (
-	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 )
 
 // unbundler shows an adversary its peer's messages one at a time. What the adversary

@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"layermesh/internal/mesh"
+	"layermesh/internal/core/mesh"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"layermesh/internal/mesh"
+	"layermesh/internal/core/mesh"
 )
 
 // minSleep is how long a machine waits if, having just been woken, it asks for

@@ -3,8 +3,8 @@ package link
 import (
 	"slices"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 )
 
 // inlineHead makes a Packet 128 bytes, and holds nearly every head.

@@ -1,6 +1,6 @@
 package link
 
-import "layermesh/internal/mesh"
+import "layermesh/internal/core/mesh"
 
 // On the plain wire, a packet carries a frame, one leg of a handshake, or a hang-up.
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/mesh"
+	"layermesh/internal/core/mesh"
 )
 
 const (

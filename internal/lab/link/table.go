@@ -1,6 +1,6 @@
 package link
 
-import "layermesh/internal/mesh"
+import "layermesh/internal/core/mesh"
 
 // An entry is one word: an address of up to maxPacked, then the state.
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/mesh"
+	"layermesh/internal/core/mesh"
 )
 
 const (

@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	"layermesh/internal/mesh"
+	"layermesh/internal/core/mesh"
 )
 
 // Use is something that upload is spent on.

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 )
 
 // What a packet carries, if not a frame. A signal to a relay names whom it is for,

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 )
 
 const (

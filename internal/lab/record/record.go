@@ -10,8 +10,8 @@ import (
 	"fmt"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
 )
 
 // Record is a whole run.

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/record/recordtest"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
 )
 
 const ms = time.Millisecond

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
 )
 
 // Recorder notes what happens to one viewer. Its times count from the start of

@@ -3,7 +3,7 @@ package record
 import (
 	"time"
 
-	"layermesh/internal/stream"
+	"layermesh/internal/core/stream"
 )
 
 // SpreadBin is the width of a bin of a [Spread].

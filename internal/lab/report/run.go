@@ -7,11 +7,11 @@ import (
 	"math"
 	"slices"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/chart"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
-	"layermesh/internal/mesh"
 )
 
 // Run is what a report needs of one record. It keeps nothing for each viewer,

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/mesh"
+	"layermesh/internal/core/mesh"
 )
 
 // Plan is a scenario with every draw made. It depends on the scenario alone, so

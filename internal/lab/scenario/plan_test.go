@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/mesh"
+	"layermesh/internal/core/mesh"
 )
 
 const sec = time.Second

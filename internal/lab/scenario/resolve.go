@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/mesh"
+	"layermesh/internal/core/mesh"
 )
 
 // Plan makes the scenario's draws. The scenario must be valid.

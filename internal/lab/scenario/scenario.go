@@ -8,8 +8,8 @@ import (
 	"math"
 	"time"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 )
 
 // Scenario is a scenario file. Its numbers are in the file's own units, and its

@@ -3,9 +3,9 @@ package score
 import (
 	"math"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
 )
 
 // What the audit forgives, as a real clock and whole messages cannot be exact.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
 )
 
 type (

@@ -8,8 +8,8 @@ package score
 import (
 	"sync"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/record"
-	"layermesh/internal/stream"
 )
 
 // Score is the verdict on a run, with the workings that a report draws.

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 // Start is when every scene begins, and when a broadcast's first segment is handed over.

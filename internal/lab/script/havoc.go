@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 // Havoc reads a fuzzer's bytes as a story in which anyone may say anything at any

@@ -3,9 +3,9 @@ package script
 import (
 	"slices"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 // Message is a pointer to one of package wire's messages, or a bare [wire.Kind].

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 // The viewers that tests speak of.

@@ -6,12 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/link"
-	"layermesh/internal/mesh"
 )
 
-// The network is a star (see cast.World), and the engine keeps its time at the
+// The network is a star (see emulate.World), and the engine keeps its time at the
 // hub, in steps. Once every packet that passes the hub before time T is known,
 // a node whose leg is d can run until T+d, and whatever it sends after that
 // cannot pass the hub before T+2d. So the nodes of one step need nothing from
@@ -37,7 +37,7 @@ const (
 // engine runs nodes in virtual time. Node 0 is the broadcaster, and the viewers
 // follow in order of address.
 type engine struct {
-	world *cast.World
+	world *emulate.World
 	nodes int
 	end   mesh.Time
 	step  time.Duration
@@ -83,7 +83,7 @@ func (e *engine) nodeAt(a mesh.Addr) int {
 func log2Up(n int) int { return bits.Len(uint(n - 1)) }
 
 // newEngine makes each node with spawn.
-func newEngine(world *cast.World, nodes, workers int, end mesh.Time, spawn func(node int, c link.Carrier) cast.Node) *engine {
+func newEngine(world *emulate.World, nodes, workers int, end mesh.Time, spawn func(node int, c link.Carrier) emulate.Node) *engine {
 	e := &engine{world: world, nodes: nodes, end: end, step: mesh.Never}
 	for i := range nodes {
 		leg := world.Leg(addrOf(i))

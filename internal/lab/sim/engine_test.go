@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
 )
 
 // chatterer does next to nothing but send a peer's mix of frames, so that what
@@ -55,18 +55,18 @@ func (c *chatterer) Wake(now mesh.Time) {
 }
 
 type chat struct {
-	world  *cast.World
+	world  *emulate.World
 	people []*chatterer
 }
 
 func newChat(viewers int, rttMs scenario.Range) *chat {
 	s := scenario.Scenario{Viewers: viewers, DurationS: 1, Network: scenario.Network{RTTMs: rttMs}}
 	s.Classes = []scenario.Class{{Share: 1, UploadMbps: scenario.Range{1, 1}, DownloadMbps: scenario.Range{1, 1}}}
-	return &chat{cast.NewWorld(s.Plan()), make([]*chatterer, 1+viewers)}
+	return &chat{emulate.NewWorld(s.Plan()), make([]*chatterer, 1+viewers)}
 }
 
-func (c *chat) spawner(upload, loss float64) func(int, link.Carrier) cast.Node {
-	return func(node int, carrier link.Carrier) cast.Node {
+func (c *chat) spawner(upload, loss float64) func(int, link.Carrier) emulate.Node {
+	return func(node int, carrier link.Carrier) emulate.Node {
 		rng := rand.New(rand.NewPCG(1, uint64(node)))
 		l := link.New(0, link.Config{Self: addrOf(node), Upload: upload * (1 + rng.Float64()), Download: 5 * upload, Loss: loss, World: c.world, Carrier: carrier})
 		me := &chatterer{Link: l, next: mesh.Time(rng.IntN(100)) * time.Millisecond}
@@ -96,9 +96,9 @@ func (q *queue) Carry(p link.Packet) {
 	q.packets = slices.Insert(q.packets, i, p)
 }
 
-func (q *queue) run(nodes []cast.Node, end mesh.Time) {
+func (q *queue) run(nodes []emulate.Node, end mesh.Time) {
 	for {
-		first := slices.MinFunc(nodes, func(a, b cast.Node) int { return int(a.NextWake() - b.NextWake()) })
+		first := slices.MinFunc(nodes, func(a, b emulate.Node) int { return int(a.NextWake() - b.NextWake()) })
 		if n := len(q.packets) - 1; n >= 0 && q.packets[n].At < min(first.NextWake(), end) {
 			p := q.packets[n]
 			q.packets = q.packets[:n]
@@ -124,7 +124,7 @@ func TestEngineAgreesWithOneQueue(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			obvious, q := newChat(viewers, c.rttMs), new(queue)
-			var nodes []cast.Node
+			var nodes []emulate.Node
 			for node := range obvious.people {
 				nodes = append(nodes, obvious.spawner(c.upload, loss)(node, q))
 			}

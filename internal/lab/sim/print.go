@@ -6,10 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
 )
 
 // progressEvery is the least real time between two lines of progress.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/link"
-	"layermesh/internal/mesh"
 )
 
 // shard is the nodes that one worker runs at a time, and their [link.Carrier].
@@ -20,7 +20,7 @@ type shard struct {
 
 // member is what is needed to pass over a node without touching it.
 type member struct {
-	node          cast.Node
+	node          emulate.Node
 	wake          mesh.Time
 	leg           time.Duration
 	visit, period int

@@ -9,12 +9,12 @@ import (
 	"runtime/debug"
 	"time"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
-	"layermesh/internal/store"
+	"layermesh/internal/video/store"
 )
 
 // viewersPerCore is the fewest that repay waking another core at every step.
@@ -36,7 +36,7 @@ const (
 // Prepare tunes the process for runs with so many viewers in all, side by side.
 // It saves time and memory, and changes nothing else. Call it once, first.
 func Prepare(runs, viewers int) {
-	cast.UseHugePages(runs*heapBase + viewers*heapPerViewer)
+	emulate.UseHugePages(runs*heapBase + viewers*heapPerViewer)
 	if viewers >= largeAudience {
 		debug.SetGCPercent(leanGC)
 	}
@@ -44,7 +44,7 @@ func Prepare(runs, viewers int) {
 
 // Options adjust a run. The zero value is ready to use.
 type Options struct {
-	cast.Options
+	emulate.Options
 	// Cores is how many to use. The default is all that the audience can keep busy.
 	Cores int
 	// Observe, if set, is called once a virtual second while no node is running.
@@ -54,27 +54,27 @@ type Options struct {
 
 // Cast is the nodes of a run.
 type Cast struct {
-	*cast.Stage
-	Broadcaster *cast.Broadcaster
-	Viewers     []*cast.Viewer // by ID; one that is not present has a nil Peer
+	*emulate.Stage
+	Broadcaster *emulate.Broadcaster
+	Viewers     []*emulate.Viewer // by ID; one that is not present has a nil Peer
 }
 
 // Result is a finished run.
 type Result struct {
 	*record.Record
-	Outcomes         []cast.Outcome // by viewer ID
-	Audience, Origin link.Usage     // what their links were charged for
+	Outcomes         []emulate.Outcome // by viewer ID
+	Audience, Origin link.Usage        // what their links were charged for
 }
 
 // Run simulates a valid scenario.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) {
-	c := &Cast{Stage: cast.NewStage(s.Plan(), o.Options)}
-	c.Viewers = make([]*cast.Viewer, len(c.Plan.Audience))
+	c := &Cast{Stage: emulate.NewStage(s.Plan(), o.Options)}
+	c.Viewers = make([]*emulate.Viewer, len(c.Plan.Audience))
 	r := &Result{Record: &record.Record{Scenario: s, Run: record.Run{Driver: "sim"}}}
 	if o.Cores <= 0 {
 		o.Cores = min(runtime.GOMAXPROCS(0), len(c.Viewers)/viewersPerCore+1)
 	}
-	e := newEngine(c.World, 1+len(c.Viewers), o.Cores, s.Duration(), func(node int, carrier link.Carrier) cast.Node {
+	e := newEngine(c.World, 1+len(c.Viewers), o.Cores, s.Duration(), func(node int, carrier link.Carrier) emulate.Node {
 		if node == 0 {
 			c.Broadcaster = goLive(c.Stage, carrier, func(line record.Segment) { r.Segments = append(r.Segments, line) })
 			return c.Broadcaster
@@ -105,10 +105,10 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 }
 
 // goLive returns a broadcaster at time zero. It may have started before then.
-func goLive(stage *cast.Stage, carrier link.Carrier, note func(record.Segment)) *cast.Broadcaster {
+func goLive(stage *emulate.Stage, carrier link.Carrier, note func(record.Segment)) *emulate.Broadcaster {
 	plan := stage.Plan
 	start := plan.FirstSegment()
-	b := stage.NewBroadcaster(start, cast.BroadcasterConfig{
+	b := stage.NewBroadcaster(start, emulate.BroadcasterConfig{
 		Carrier: carrier, Disk: new(store.Mem), Secret: fmt.Append(nil, "payload ", plan.Seed), Start: start, Note: note,
 	})
 	for b.NextWake() < 0 {

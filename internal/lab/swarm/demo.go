@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"layermesh/internal/dashboard"
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
+	"layermesh/internal/programs/dashboard"
 )
 
 //go:embed demo.toml

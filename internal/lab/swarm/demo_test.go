@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
-	"layermesh/internal/peer"
-	"layermesh/internal/rtc"
-	"layermesh/internal/streamlink"
-	"layermesh/internal/watch"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/watch"
 )
 
 var errSatisfied = errors.New("seen enough")

@@ -7,11 +7,11 @@ import (
 	"net/http"
 	"strconv"
 
-	"layermesh/internal/httpd"
 	"layermesh/internal/lab/gateway"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/rtc"
-	"layermesh/internal/streamlink"
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
 )
 
 // door is where real viewers come in: a gateway, and the web server in front of it.

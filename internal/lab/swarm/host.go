@@ -12,12 +12,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/fabric"
 	"layermesh/internal/lab/link"
-	"layermesh/internal/lab/muster"
-	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
+	"layermesh/internal/lab/rendezvous"
 )
 
 const (
@@ -33,13 +33,13 @@ const (
 type host struct {
 	Config
 	fabric *fabric.Fabric
-	muster *muster.Muster
+	muster *rendezvous.Muster
 	blocks larder
 
 	// The rest is set by join. Packets that come before then are dropped.
 	joined  atomic.Bool
-	run     *muster.Run
-	stage   *cast.Stage
+	run     *rendezvous.Run
+	stage   *emulate.Stage
 	workers []*worker
 	seats   []seat  // by place
 	studio  *studio // on the origin's host
@@ -60,7 +60,7 @@ func newHost(cfg Config, listener net.Listener, fail func(error)) *host {
 		cfg.MaxWrites = 0 // it has few to make, and every viewer waits on them
 	}
 	h := &host{Config: cfg}
-	h.muster = muster.New(muster.Config{
+	h.muster = rendezvous.New(rendezvous.Config{
 		Rank: cfg.Rank, Hosts: len(cfg.Hosts), Needed: cfg.origin(), Wait: cfg.Wait, Prelude: -cfg.Scenario.FirstSegment(),
 		Call: func(ctx context.Context, rank int) (net.Conn, error) { return h.fabric.Call(ctx, rank) },
 	})
@@ -93,7 +93,7 @@ func (h *host) join(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	h.stage = cast.NewStage(h.Plan, cast.Options{
+	h.stage = emulate.NewStage(h.Plan, emulate.Options{
 		Epoch: mesh.Time(h.run.Epoch.UnixNano()), Key: ed25519.NewKeyFromSeed(h.derive("key")), Tune: h.Tune,
 		Endless: h.Scenario.Duration() == endless,
 	})
@@ -154,11 +154,11 @@ func (h *host) receive(_ int, record []byte) {
 }
 
 // eachViewer calls f for each of the host's viewers, while it is not running.
-func (h *host) eachViewer(f func(v *cast.Viewer)) {
+func (h *host) eachViewer(f func(v *emulate.Viewer)) {
 	for _, w := range h.workers {
 		w.mu.Lock()
 		for _, n := range w.nodes {
-			if v, ok := n.(*cast.Viewer); ok {
+			if v, ok := n.(*emulate.Viewer); ok {
 				f(v)
 			}
 		}
@@ -194,7 +194,7 @@ func (h *host) play(parent context.Context, alongside func(context.Context)) (*p
 	}
 
 	end := h.run.Now()
-	h.eachViewer(func(v *cast.Viewer) {
+	h.eachViewer(func(v *emulate.Viewer) {
 		outcome := v.Finish(end)
 		if outcome.Line != nil {
 			p.Viewers = append(p.Viewers, outcome.Line)

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
 )
 
 const (
@@ -58,7 +58,7 @@ func (h *host) monitor(ctx context.Context) *part {
 // sample adds to the host's health, and brings its news up to date.
 func (h *host) sample(now time.Duration, g *gauge) {
 	var n news
-	h.eachViewer(func(v *cast.Viewer) {
+	h.eachViewer(func(v *emulate.Viewer) {
 		if v.Peer == nil {
 			return
 		}

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"time"
 
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/fabric"
 	"layermesh/internal/lab/link"
-	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"testing"
 
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/link"
-	"layermesh/internal/mesh"
-	"layermesh/internal/wire"
 )
 
 func block(body []byte) mesh.Frame {

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"layermesh/internal/mesh"
-	"layermesh/internal/stream"
-	"layermesh/internal/wire"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 // ShortPayload is how many bytes of a block cross a socket when payloads are

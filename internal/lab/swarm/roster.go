@@ -11,7 +11,7 @@ import (
 	"strings"
 	"unicode"
 
-	"layermesh/internal/mesh"
+	"layermesh/internal/core/mesh"
 )
 
 // maxHosts catches a mistyped range before it fills the memory.

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/record"
-	"layermesh/internal/mesh"
-	"layermesh/internal/store"
+	"layermesh/internal/video/store"
 )
 
 // heartbeat is how often the origin notes that it is alive, and so how closely
@@ -22,7 +22,7 @@ const heartbeat = 100 * time.Millisecond
 
 // studio is the origin's host: the broadcaster, its disk and its logbook.
 type studio struct {
-	*cast.Broadcaster
+	*emulate.Broadcaster
 	worker  *worker
 	folder  string
 	disk    *store.Dir
@@ -50,7 +50,7 @@ func (h *host) openStudio() (s *studio, err error) {
 	if h.Short {
 		period = ShortPayload
 	}
-	s.Broadcaster = h.stage.NewBroadcaster(h.run.Now(), cast.BroadcasterConfig{
+	s.Broadcaster = h.stage.NewBroadcaster(h.run.Now(), emulate.BroadcasterConfig{
 		Carrier: h.newCarrier(), Disk: s.disk, Secret: h.derive("payload"), Period: period, Feed: h.Feed,
 		Start: h.Scenario.FirstSegment(), Resume: resume,
 		Note: func(line record.Segment) {

@@ -13,10 +13,10 @@ import (
 	"net/http"
 	"time"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/peer"
 )
 
 // heapPerViewer is more than a viewer adds to a host's heap, with the collector's room to work.
@@ -53,7 +53,7 @@ func Run(ctx context.Context, cfg Config, listener net.Listener, stdout io.Write
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	if cfg.Rank != cfg.origin() {
-		cast.UseHugePages(heapPerViewer * len(cfg.Audience) / cfg.origin())
+		emulate.UseHugePages(heapPerViewer * len(cfg.Audience) / cfg.origin())
 	}
 	h := newHost(cfg, listener, stop)
 	defer h.close()

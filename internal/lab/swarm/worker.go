@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"layermesh/internal/lab/cast"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/link"
-	"layermesh/internal/mesh"
 )
 
 const (
@@ -32,7 +32,7 @@ type worker struct {
 
 	// mu is held for a round. Whoever takes it may touch the nodes.
 	mu       sync.Mutex
-	nodes    []cast.Node
+	nodes    []emulate.Node
 	wakes    []mesh.Time     // by node; close together, since each round reads them all
 	mail     [][]link.Packet // by node: those that have yet to arrive, in the order posted
 	spare    []delivery
@@ -49,7 +49,7 @@ func newWorker(now func() time.Duration) *worker { return &worker{now: now} }
 
 // add takes on a node, and returns its number. The caller holds mu, or the
 // worker is not yet running.
-func (w *worker) add(n cast.Node) int {
+func (w *worker) add(n emulate.Node) int {
 	w.nodes, w.wakes, w.mail = append(w.nodes, n), append(w.wakes, n.NextWake()), append(w.mail, nil)
 	return len(w.nodes) - 1
 }

@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/fabric"
 	"layermesh/internal/lab/link"
-	"layermesh/internal/mesh"
 )
 
 // punctual is a node that notes how late each packet is, and wants waking once.

@@ -5,9 +5,9 @@ package recordtest
 import (
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/mesh"
 )
 
 // FirstPicture is how soon after its arrival a made-up viewer can play.

@@ -1,0 +1,243 @@
+// Package admission decides who watches when upload is short.
+//
+// Nobody keeps the queue. A viewer that would take more than it brings reads the
+// mesh's cover, which is the video that it can send for each viewer, in base layers,
+// and waits while that is too low. A reading is seconds old, and a crowd can arrive in
+// less. So a newcomer that brings little also asks behind everyone else, and is the
+// first to find the mesh full.
+package admission
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+// Headers, acknowledgements and control are already taken out of a cover, so these hold on any wire.
+const (
+	// A newcomer is let straight in if the mean of its firstReadings is over openCover.
+	firstReadings = 4
+	openCover     = 1.1
+	// One that was queued is let in with a chance that rises steeply from there, to
+	// entryRate a second at owedCover, unless base requests are older than entryLateness.
+	owedCover     = 1.12
+	entryRate     = 0.2
+	entryLateness = 0.65
+	// Beyond owedCover everyone is owed a place. They take turns over longestTurn, those
+	// who bring most first, because the cover takes seconds to show who has come in.
+	longestTurn = 8 * time.Second
+	// Until its first picture, a viewer goes back to the queue with a chance each
+	// second of withdrawRate times the cover's shortfall from withdrawCover.
+	withdrawCover = 1.085
+	withdrawRate  = 10
+	// After that it gives up its place with a chance of shedRate times the shortfall
+	// from shedCover; plus, since the cover may be wrong, skipRate times the part of
+	// recent segments that let it down, beyond forgivenSkips. That chance fades over
+	// seniority, to seniorDuty of what it was.
+	shedCover = 1.0
+	// Under TightCover nobody takes more than the base, since others may be waiting.
+	TightCover    = 1.22
+	shedRate      = 2
+	skipRate      = 2
+	forgivenSkips = 0.04
+	seniority     = 30 * time.Second
+	seniorDuty    = 0.15
+	// A viewer gives up deferWeight of priority for a whole burden, and roomyDefer of
+	// that in a roomy mesh, where it would otherwise rank behind every upper layer. Once it
+	// has a picture it gives up watchingDefer of that, so those with none to lose come last.
+	deferWeight   = 100
+	roomyDefer    = 0.5
+	watchingDefer = 0.3
+	// With more than heavyBurden, it leaves a tight mesh on its second skip.
+	heavyBurden = 0.2
+	// For wariness after a mesh was full, nobody hurries or takes a second layer on a cover
+	// under waryCover: it is high only because those who bring least have yet to come back.
+	wariness  = 10 * time.Second
+	waryCover = 2.0
+	// paysItsWay is the video, in base layers, that a viewer must be able to send to bring
+	// as much as it costs. Such a viewer is never queued for want of cover.
+	paysItsWay = 1.12
+	// RoomyCover is where a mesh can afford haste: a first picture at once, or a
+	// late segment fetched twice over.
+	RoomyCover = 1.53
+	// A viewer that has waited in vain for giveUp segments queues itself, unless there
+	// is room, when it needs more parents and not fewer. Any wait lasts leastWait.
+	giveUp    = 6
+	leastWait = 3 * time.Second
+	// smoothing is the weight of the latest reading of the cover.
+	smoothing = 0.3
+)
+
+// State is where a viewer stands, and why.
+type State uint8
+
+// The states. A viewer fetches the stream in the first two.
+const (
+	Arriving   State = iota // it has too few readings to decide by
+	Admitted                //
+	TurnedAway              // the mesh was full when it came
+	Withdrawn               // it filled up before the viewer had a picture
+	Shed                    // or afterwards
+)
+
+// Queued reports whether the viewer waits.
+func (s State) Queued() bool { return s > Admitted }
+
+// Reading is what a decision goes by. Rates are in base layers.
+type Reading struct {
+	Cover    float64
+	OwnCover float64 // behind the viewer's own links
+	Brings   float64 // the video that it can send
+	Measured bool    // which is more than a guess
+	Lateness float64 // of its children's requests
+	Waiting  bool    // it has no picture to lose
+	Dark     int     // segments wanted and skipped, in a row
+	LetDown  float64 // the share of recent ones that were
+}
+
+// Gate is one viewer's place in the mesh.
+type Gate struct {
+	rng  *rand.Rand
+	turn float64 // drawn once, from 0 to 1
+
+	state      State
+	since      mesh.Time
+	everQueued bool
+
+	readAt   mesh.Time
+	readings int
+	cover    float64   // smoothed
+	fullAt   mesh.Time // when that was last too low to owe everyone a place
+	wary     bool
+	brings   float64
+	brought  float64 // the most that it has lately brought: a dip may be a bad measurement
+}
+
+// New returns the gate of a viewer that has just arrived, and brings so many base layers if that is known.
+func New(now mesh.Time, rng *rand.Rand) *Gate {
+	return &Gate{rng: rng, turn: rng.Float64(), since: now, readAt: now, brings: 1}
+}
+
+// State returns where the viewer stands.
+func (g *Gate) State() State { return g.state }
+
+// Since returns when the viewer was introduced, or was last queued or let in.
+func (g *Gate) Since() mesh.Time { return g.since }
+
+// Introduced says when a tracker was first reached, which is when the viewer's time began.
+func (g *Gate) Introduced(at mesh.Time) { g.since = at }
+
+// EverQueued reports whether the viewer has had to wait.
+func (g *Gate) EverQueued() bool { return g.everQueued }
+
+// Brings returns the video that the viewer can send, in base layers. A mere guess does not pay its way.
+func (g *Gate) Brings() float64 { return g.brings }
+
+// Tight reports whether to take nothing but the base, at a cover.
+func (g *Gate) Tight(cover float64) bool { return g.wary || cover < TightCover }
+
+// Room returns how far a cover has come from TightCover towards an ample one, from 0 to 1.
+func (g *Gate) Room(cover, ample float64) float64 {
+	if g.wary {
+		return 0
+	}
+	return min(max((cover-TightCover)/(ample-TightCover), 0), 1)
+}
+
+// Review takes a reading, about twice a second, and reports whether the viewer has changed places.
+func (g *Gate) Review(now mesh.Time, r Reading) bool {
+	span := min(now-g.readAt, time.Second)
+	g.readAt, g.readings, g.brings = now, g.readings+1, r.Brings
+	if r.Measured {
+		g.brought = max(r.Brings, g.brought*math.Exp(-float64(span)/float64(seniority)))
+	} else {
+		g.brings = min(r.Brings, 1)
+	}
+	if g.cover += max(smoothing, 1/float64(g.readings)) * (r.Cover - g.cover); g.cover <= owedCover {
+		g.fullAt = now
+	}
+	g.wary = g.fullAt > 0 && now-g.fullAt < wariness && g.cover < waryCover
+	return g.become(now, g.next(now, span, r))
+}
+
+// next holds every change of state, but for [Gate.Missed].
+func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
+	chance := func(perSecond float64) bool { return g.rng.Float64() < perSecond*span.Seconds() }
+	switch {
+	case g.state.Queued():
+		rate := entryRate * math.Pow((min(g.cover, owedCover)-openCover)/(owedCover-openCover), 3) * min(g.brings, 1)
+		turn := float64(longestTurn) * (1 - g.brings/paysItsWay) * g.turn * owedCover / g.cover
+		if now-g.since > leastWait && (float64(now-g.fullAt) > turn || chance(rate) && r.Lateness < entryLateness) {
+			return Admitted
+		}
+		return g.state
+	case g.readings < firstReadings:
+		return Arriving
+	case g.brings >= paysItsWay:
+	case g.state == Arriving && r.Waiting: // one that was quick to a picture is not to lose it at the door
+		if g.cover <= openCover {
+			return TurnedAway
+		}
+	case r.Waiting: // so it loses nothing by thinking again
+		if chance(withdrawRate*(withdrawCover-g.cover)) || r.Dark >= giveUp && g.Room(r.Cover, RoomyCover) < 1 {
+			return Withdrawn
+		}
+	default:
+		var rate float64
+		if g.cover < shedCover && r.OwnCover < RoomyCover { // or its parents' gloom is not its own
+			rate = shedRate * (shedCover - g.cover)
+		}
+		if g.cover < TightCover {
+			rate += skipRate * max(r.LetDown-forgivenSkips, 0)
+		}
+		// The newest go first, and of them those who bring least.
+		if chance(rate * (paysItsWay - g.brings) * (seniorDuty + g.juniority(now))) {
+			return Shed
+		}
+	}
+	return Admitted
+}
+
+// Missed says that the viewer has skipped a segment in a mesh without room, not for the first time. A heavy
+// newcomer is served last, so that is the earliest sign that the mesh is overfull. It reports whether
+// the viewer has changed places.
+func (g *Gate) Missed(now mesh.Time) bool {
+	return !g.state.Queued() && g.burden(now) > heavyBurden && g.become(now, Shed)
+}
+
+func (g *Gate) become(now mesh.Time, s State) (moved bool) {
+	if moved = s.Queued() != g.state.Queued(); moved {
+		g.since, g.everQueued = now, true
+	}
+	g.state = s
+	return moved
+}
+
+// juniority is 1 for a viewer that has just been let in, and fades to 0.
+func (g *Gate) juniority(now mesh.Time) float64 {
+	return math.Exp(-float64(now-g.since) / float64(seniority))
+}
+
+// burden is 1 for a newcomer that brings nothing, and 0 for one that brings a base
+// layer or has long been watching. It is squared, so that a little short is nearly 0.
+func (g *Gate) burden(now mesh.Time) float64 {
+	lack := max(1-max(g.brings, g.brought)*1.25/paysItsWay, 0)
+	return lack * lack * g.juniority(now)
+}
+
+// Deference returns the priority that the viewer gives up on every block, given how far the mesh
+// has room. One that is queued gives up none: it asks for little, and only to pass it on. Nor does
+// one that is watching and is too light to be shed, or it would lose every tie, and miss
+// the base in a mesh that has room for it.
+func (g *Gate) Deference(now mesh.Time, room float64, watching bool) float64 {
+	burden := g.burden(now)
+	if g.state.Queued() || watching && burden <= heavyBurden {
+		return 0
+	}
+	if watching {
+		burden *= watchingDefer
+	}
+	return deferWeight * burden * (1 - (1-roomyDefer)*room)
+}

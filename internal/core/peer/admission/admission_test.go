@@ -1,0 +1,193 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	start = 1000 * time.Hour
+	// crowd is how many viewers, each with its own seed, are put through a story.
+	crowd = 1000
+	// Covers and contributions, in base layers.
+	full, ample = 0.9, 3.0
+	light, fair = 0.2, 2.0
+)
+
+type viewer struct {
+	*Gate
+	now mesh.Time
+	Reading
+}
+
+// read lets time pass at a cover, and returns how often the viewer changed places.
+func (v *viewer) read(d time.Duration, cover float64) (moves int) {
+	v.Cover = cover
+	for end := v.now + d; v.now < end; {
+		if v.now += time.Second / 2; v.Review(v.now, v.Reading) {
+			moves++
+		}
+	}
+	return moves
+}
+
+// share returns the part of a crowd of newcomers of whom a story is true.
+func share(brings float64, story func(*viewer) bool) float64 {
+	n := 0
+	for seed := range uint64(crowd) {
+		if story(&viewer{New(start, rand.New(rand.NewPCG(seed, 1))), start, Reading{Brings: brings, Measured: true, Waiting: true}}) {
+			n++
+		}
+	}
+	return float64(n) / crowd
+}
+
+func always(t *testing.T, brings float64, story func(*viewer) bool) {
+	t.Helper()
+	if got := share(brings, story); got < 1 {
+		t.Errorf("of those who bring %v, that holds for only %.1f%%", brings, 100*got)
+	}
+}
+
+// watch has a viewer come while there is room, and watch for a while.
+func (v *viewer) watch(d time.Duration) {
+	v.read(2*time.Second, TightCover)
+	v.Waiting = false
+	v.read(d, TightCover)
+}
+
+func TestANewcomerIsLetStraightIntoAMeshWithRoom(t *testing.T) {
+	always(t, 0, func(v *viewer) bool {
+		return v.read(time.Minute, owedCover) == 0 && v.State() == Admitted && !v.EverQueued()
+	})
+}
+
+func TestANewcomerIsTurnedAwayFromAFullMeshUntilThereIsRoom(t *testing.T) {
+	always(t, light, func(v *viewer) bool {
+		undecided := v.read(time.Second, full) == 0 && v.State() == Arriving
+		waits := v.read(time.Minute, full) == 1 && v.State() == TurnedAway && v.EverQueued()
+		return undecided && waits && v.read(longestTurn+3*time.Second, TightCover) == 1 && v.State() == Admitted
+	})
+}
+
+func TestOneWhosePictureCameBeforeTheDecisionIsNotTurnedAway(t *testing.T) {
+	always(t, light, func(v *viewer) bool {
+		v.read(time.Second, shedCover)
+		v.Waiting = false
+		return v.read(time.Minute, (shedCover+openCover)/2) == 0 && v.State() == Admitted
+	})
+}
+
+func TestOneWhoPaysItsWayIsNeverQueuedButAGuessDoesNotCount(t *testing.T) {
+	always(t, fair, func(v *viewer) bool {
+		v.Dark, v.LetDown = giveUp, 1
+		return v.read(time.Minute, 0.5) == 0 && !v.Missed(v.now)
+	})
+	always(t, fair, func(v *viewer) bool {
+		v.Measured = false
+		return v.read(time.Minute, 0.5) == 1
+	})
+}
+
+func TestTheQueueComesInByTurnsAndThoseWhoBringMostFirst(t *testing.T) {
+	inBy := func(d time.Duration) func(*viewer) bool {
+		return func(v *viewer) bool {
+			v.read(10*time.Second, full)
+			return v.read(d, TightCover) > 0
+		}
+	}
+	if poor, rich := share(0, inBy(3*time.Second)), share(1, inBy(3*time.Second)); poor > 0.5 || rich < 0.9 {
+		t.Errorf("after 3 s, %.2f of those who bring nothing are in, and %.2f of those who bring a base layer", poor, rich)
+	}
+}
+
+func TestAWaitIsNeverOnlyAFlicker(t *testing.T) {
+	always(t, 1, func(v *viewer) bool { return v.read(2*time.Second, full) == 1 && v.read(leastWait, ample) == 0 })
+}
+
+func TestOneWithNoPictureWithdrawsWhenTheMeshFillsOrNothingComes(t *testing.T) {
+	always(t, light, func(v *viewer) bool {
+		v.read(2*time.Second, TightCover)
+		return v.read(10*time.Second, full) == 1 && v.State() == Withdrawn
+	})
+	for cover, want := range map[float64]State{TightCover: Withdrawn, ample: Admitted} {
+		always(t, light, func(v *viewer) bool {
+			v.read(2*time.Second, cover)
+			v.Dark = giveUp
+			v.read(time.Second, cover)
+			return v.State() == want
+		})
+	}
+}
+
+func TestOneWhoIsWatchingKeepsItsPlaceWhileTheBaseIsCovered(t *testing.T) {
+	always(t, 0, func(v *viewer) bool {
+		v.watch(time.Second)
+		return v.read(5*time.Minute, shedCover) == 0
+	})
+	always(t, 0, func(v *viewer) bool { // or its own links belie its parents
+		v.watch(time.Second)
+		v.OwnCover = ample
+		return v.read(time.Minute, 0.5) == 0
+	})
+}
+
+func TestTheNewestAndThoseWhoBringLeastAreShedFirst(t *testing.T) {
+	shedAfter := func(watched time.Duration) func(*viewer) bool {
+		return func(v *viewer) bool {
+			v.watch(watched)
+			return v.read(5*time.Second, full) > 0 && v.State() == Shed
+		}
+	}
+	junior, senior, giver := share(light, shedAfter(0)), share(light, shedAfter(3*time.Minute)), share(0.9, shedAfter(0))
+	if senior == 0 || junior < 2*senior || junior < 2*giver {
+		t.Errorf("%.2f of newcomers were shed, %.2f of old hands, and %.2f of newcomers who bring more", junior, senior, giver)
+	}
+}
+
+func TestSkipsShedAViewerOnlyInATightMesh(t *testing.T) {
+	shedAt := func(cover float64) float64 {
+		return share(light, func(v *viewer) bool {
+			v.watch(0)
+			v.LetDown = 0.5
+			return v.read(20*time.Second, cover) > 0
+		})
+	}
+	if tight, roomy := shedAt(owedCover), shedAt(ample); tight < 0.99 || roomy > 0 {
+		t.Errorf("%.2f left a tight mesh, and %.2f a roomy one", tight, roomy)
+	}
+}
+
+func TestAHeavyNewcomerAsksLastAndLeavesFirstUntilItHasSeniority(t *testing.T) {
+	always(t, 0, func(v *viewer) bool {
+		v.watch(0)
+		tight, roomy := v.Deference(v.now, 0, true), v.Deference(v.now, 1, true)
+		return tight > roomy && roomy > 0 && v.Missed(v.now) && v.State() == Shed && v.Deference(v.now, 0, false) == 0 && !v.Missed(v.now)
+	})
+	always(t, 0, func(v *viewer) bool {
+		v.watch(2 * time.Minute)
+		return v.Deference(v.now, 0, true) == 0 && !v.Missed(v.now)
+	})
+}
+
+func TestADipInItsOwnUploadDoesNotMakeAViewerHeavy(t *testing.T) {
+	always(t, fair, func(v *viewer) bool {
+		v.watch(0)
+		v.Reading.Brings = 0
+		v.read(2*time.Second, TightCover)
+		return !v.Missed(v.now)
+	})
+}
+
+func TestAMeshThatWasFullIsTreatedAsTightForAWhile(t *testing.T) {
+	always(t, fair, func(v *viewer) bool {
+		v.read(5*time.Second, full)
+		v.read(wariness/2, RoomyCover)
+		wary := v.Tight(RoomyCover) && v.Room(RoomyCover, RoomyCover) == 0
+		v.read(wariness, RoomyCover)
+		return wary && !v.Tight(RoomyCover) && v.Room(RoomyCover, RoomyCover) == 1
+	})
+}

@@ -1,0 +1,93 @@
+package clock_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/clock"
+)
+
+const ms = time.Millisecond
+
+// origin is a clock that is some way ahead of the local one, and gains so many parts in a million.
+type origin struct {
+	ahead time.Duration
+	ppm   int64
+}
+
+func (o origin) at(local mesh.Time) mesh.Time {
+	return local + o.ahead + local/1e6*time.Duration(o.ppm)
+}
+
+// answer has a Hello take so long each way, and returns when the answer came.
+func (o origin) answer(c *clock.Clock, sent mesh.Time, there, back time.Duration) mesh.Time {
+	c.Observe(sent, sent+there+back, o.at(sent+there).Truncate(ms))
+	return sent + there + back
+}
+
+func TestNoPlayIsLateOrOverASegmentEarlyOnAnyPath(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	upto := func(d time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(d) + 1)) }
+	for range 200_000 {
+		segment := []time.Duration{100 * ms, 250 * ms, time.Second, 4 * time.Second}[rng.IntN(4)]
+		longest := []time.Duration{segment, 2 * segment, 30 * time.Second}[rng.IntN(3)]
+		o := origin{upto(1000 * time.Hour), rng.Int64N(199) - 99}
+		var c clock.Clock
+		c.SetSegment(segment)
+		var now mesh.Time
+		var trip time.Duration
+		for range 1 + rng.IntN(4) {
+			trip = upto(longest)
+			there := []time.Duration{0, trip, upto(trip)}[rng.IntN(3)]
+			now = o.answer(&c, now+upto(time.Minute), there, trip-there)
+		}
+		wait := upto([]time.Duration{time.Minute, 3 * time.Hour}[rng.IntN(2)])
+		due := o.at(now + longest + segment + wait)
+		at := c.PlayTime(due)
+		if early := due - o.at(at); early > segment {
+			t.Fatalf("%+v would report a segment %v early, for %+v", c, early, o)
+		}
+		if trip <= segment && wait <= time.Minute && !c.InTime(at+30*ms, due) {
+			t.Fatalf("%+v would not play after a round trip of %v", c, trip)
+		}
+		if at += upto(400 * ms); c.InTime(at, due) && o.at(at)-due > 100*ms {
+			t.Fatalf("%+v would play %v late, for %+v", c, o.at(at)-due, o)
+		}
+	}
+}
+
+func TestBoundsNarrowUntilAClockJumps(t *testing.T) {
+	var c clock.Clock
+	c.SetSegment(time.Second)
+	o := origin{ahead: time.Hour}
+	now := o.answer(&c, 0, 5*time.Second, 0)
+	if !c.Vague(now) {
+		t.Error("one slow answer was enough")
+	}
+	if now = o.answer(&c, now, 0, 5*time.Second); c.Vague(now) {
+		t.Error("a quick way there and a quick way back were not enough")
+	}
+	o.ahead += time.Minute
+	if now = o.answer(&c, now, time.Second, time.Second); !c.Vague(now) || c.Answers() != 1 {
+		t.Errorf("after a jump it is left with %+v", c)
+	}
+}
+
+func TestAVagueClockAsksEverMoreSeldomButNeverStops(t *testing.T) {
+	var c clock.Clock
+	c.SetSegment(time.Second)
+	asked, asks := mesh.Time(0), 0
+	for now := mesh.Time(0); now < time.Hour; now += 500 * ms {
+		if now-asked > 31*time.Second {
+			t.Fatalf("at %v it had not asked since %v", now, asked)
+		}
+		if c.WantsAnswer(now, asked) {
+			asked, asks, now = now, asks+1, origin{}.answer(&c, now, time.Second, time.Second)
+		}
+	}
+	if asks > 150 {
+		t.Errorf("it asked %d times in an hour", asks)
+	}
+}

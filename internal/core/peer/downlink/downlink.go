@@ -1,0 +1,160 @@
+// Package downlink paces a viewer's requests to what its link can take in, and says how
+// many layers that is. It knows the link is full when frames from all parents are late at once.
+package downlink
+
+import (
+	"math"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// downlinkUse is the part of its download that a viewer fills with video. The
+	// rest goes on packet headers, adverts and unevenness.
+	downlinkUse = 0.9
+	// Beyond crampedUse, the order in which blocks arrive begins to matter.
+	crampedUse = 0.6
+	// askAhead is how much of its download a viewer may request in one go.
+	askAhead = 300 * time.Millisecond
+	// If every frame for downEpoch is jamDelay late, the downlink is full. It takes
+	// jamSamples of them to tell.
+	downEpoch  = 500 * time.Millisecond
+	jamDelay   = 120 * time.Millisecond
+	jamSamples = 3
+	// Behind a queue of Swamped, a viewer asks only for the base.
+	Swamped = 2 * jamDelay
+	// longestLag is the most that a viewer excuses its parents for its own queue.
+	longestLag = 2 * time.Second
+	// So that a link that has got better is noticed, the estimate grows each second
+	// by downStep for every second since the last jam, up to downStepLimit. Meeting
+	// the same limit again, to within sameLimit, halves that, up to mostSure times.
+	downStep      = 0.02
+	downStepLimit = 0.2
+	mostSure      = 4
+	sameLimit     = 0.3
+	// Jams that are under oneJam seconds apart are the same queue, and teach nothing new.
+	oneJam = 1
+	// An estimate over boundless bytes a second is no limit at all.
+	boundless = 1e8
+)
+
+// Downlink is the estimate of one link.
+type Downlink struct {
+	limit, rate float64 // bytes a second; 0 if there is none
+	floor       float64 // the least that it will believe
+	credit      float64 // bytes that may be requested
+	refilled    mesh.Time
+
+	began         mesh.Time // this epoch
+	bytes         int
+	samples       int
+	lag, previous time.Duration // the queue that arrivals are meeting: the lesser of the last two delays
+	least         time.Duration
+	busyAt        mesh.Time // when the process was last found to have been held up
+
+	ceiling float64 // the rate of the last jam, or the limit before any
+	clear   float64 // seconds since
+	sure    int     // how many jams in a row were at about that rate
+}
+
+// New returns a downlink that keeps within limit, if that is not 0.
+func New(now mesh.Time, limit float64) *Downlink {
+	return &Downlink{limit: limit, rate: limit, ceiling: limit, refilled: now, began: now}
+}
+
+// Delayed notes by how much a frame was later than its sender's link explains.
+func (d *Downlink) Delayed(by time.Duration) {
+	if d.samples++; d.samples == 1 || by < d.least {
+		d.least = by
+	}
+}
+
+// AdvertDelayed is delayed for an advert, which no uplink holds up for long.
+func (d *Downlink) AdvertDelayed(by time.Duration) {
+	d.Delayed(by)
+	d.lag, d.previous = min(by, d.previous, longestLag), by
+}
+
+// CheckTimer notes that a timer set for the given time has yet to be served. If it is
+// late, so are the frames, and through no fault of the link.
+func (d *Downlink) CheckTimer(now, at mesh.Time) {
+	if now-at > jamDelay {
+		d.busyAt = now
+	}
+}
+
+// Arrived notes a frame.
+func (d *Downlink) Arrived(now mesh.Time, f mesh.Frame) {
+	cost := mesh.Cost(f.Len())
+	if d.bytes += cost; len(f.Body) == 0 {
+		d.credit -= float64(cost) // pieces were paid for when they were requested
+	}
+	span := now - d.began
+	if span < downEpoch || d.samples < jamSamples && span < 2*downEpoch {
+		return
+	}
+	// An epoch that was long, or had a pause in it, says nothing of the link.
+	if d.samples >= jamSamples && d.least > jamDelay && span < 3*downEpoch && d.busyAt < d.began-jamDelay {
+		// One epoch may mislead, so it takes off at most half of what the link was last known
+		// to carry. The estimate is no guide to that: it grows whether or not it is tested.
+		measured := max(float64(d.bytes)/span.Seconds(), d.ceiling/2, d.floor)
+		if d.clear > oneJam { // a fresh jam: the same limit again, or a new one?
+			if d.sure++; math.Abs(measured-d.ceiling) > sameLimit*d.ceiling {
+				d.sure = 0
+			}
+		}
+		d.rate, d.ceiling, d.clear = measured, measured, 0
+		d.credit = min(d.credit, -measured*(d.least-jamDelay).Seconds()/2) // let the queue drain
+	} else if d.rate > 0 {
+		d.clear += span.Seconds()
+		d.rate *= 1 + min(span, 2*downEpoch).Seconds()*min(downStep*d.clear/float64(int(1)<<min(d.sure, mostSure)), downStepLimit)
+	}
+	if d.limit > 0 {
+		d.rate = min(d.rate, d.limit)
+	} else if d.rate > boundless {
+		d.rate = 0
+	}
+	d.began, d.bytes, d.samples = now, 0, 0
+}
+
+// Allowance returns the bytes that may be requested now.
+func (d *Downlink) Allowance(now mesh.Time) float64 {
+	if d.rate == 0 {
+		d.credit = stream.MaxSegmentBytes
+	} else {
+		d.credit = min(max(d.credit, -d.rate*longestLag.Seconds())+d.rate*(now-d.refilled).Seconds(), d.rate*askAhead.Seconds())
+	}
+	d.refilled = now
+	return d.credit
+}
+
+// Layers returns how many layers the link can carry. The base is always tried.
+func (d *Downlink) Layers(f stream.Format) int {
+	layers := len(f.Ladder)
+	for layers > 1 && d.rate > 0 && f.Rate(layers) > downlinkUse*d.rate {
+		layers--
+	}
+	return layers
+}
+
+// Cramped reports whether the link is queueing, or has little room beyond a rate.
+func (d *Downlink) Cramped(rate float64) bool {
+	return d.lag > jamDelay || d.rate > 0 && rate > crampedUse*d.rate
+}
+
+// Open gives the stream's format. The link is never believed to be too slow for the base.
+func (d *Downlink) Open(f stream.Format) { d.floor = f.Rate(1) / downlinkUse }
+
+// Reserve takes a piece that has been requested out of the allowance.
+func (d *Downlink) Reserve(size int) { d.credit -= float64(mesh.Cost(size)) }
+
+// Release puts back one that will not come after all.
+func (d *Downlink) Release(size int) { d.credit += float64(mesh.Cost(size)) }
+
+// Lag returns the queue that arrivals are meeting.
+func (d *Downlink) Lag() time.Duration { return d.lag }
+
+// Rate returns the link's estimated capacity in bytes a second, or 0 if no limit has been met.
+func (d *Downlink) Rate() float64 { return d.rate }

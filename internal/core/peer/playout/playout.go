@@ -1,0 +1,275 @@
+// Package playout decides when each segment falls due and how much of it to play, and
+// keeps the record of how that has gone, from which the viewer's status follows.
+package playout
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/peer/timetable"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// startPatience is how long, in delays, a viewer that has been let in waits for
+	// a safe start. After that it takes any.
+	startPatience = 1.15
+	// Even where there is room, a first picture waits for headStart of the next base. A newcomer
+	// that can reach few others may be getting it more slowly than it plays. After a delay
+	// it has had the time to catch up, and takes any.
+	headStart = 0.4
+	// fade is the weight of the latest segment in a share of recent ones.
+	fade = 1.0 / 32
+	// mostBlank is how many skips a viewer sits through without being told that it has
+	// to wait, whatever the peer is trying meanwhile. A picture takes back only one of
+	// them, so that a lucky one does not start the count again.
+	mostBlank = 7
+	// resumeDelays covers the wait for a picture after a pause, and as much again for a safe start.
+	resumeDelays = 2
+	// returnWait is how long the first manifest may fairly take to follow word that the feed is back.
+	returnWait = 1500 * time.Millisecond
+	// manifestWait is how long a newcomer waits for a first manifest from its parents
+	// before it goes by word that there is nothing to watch.
+	manifestWait = 3 * time.Second
+	// longestJoin is how long one without a current manifest is left to think it is joining. It
+	// may not know the delay or the segments' length, so both are taken to be short.
+	longestJoin = 4 * time.Second
+)
+
+// Buffer is the segments from the next to be played onwards.
+type Buffer interface {
+	// Span returns the next, and the first beyond those that there is room for.
+	Span() (next, end uint32)
+	// Slot returns what is held of one, or nil if not even its manifest is.
+	Slot(seq uint32) *serving.Slot
+	// Aim returns how many of its layers are being fetched.
+	Aim(seq uint32) int
+}
+
+// Place is the viewer's place in the mesh, which other parts decide.
+type Place struct {
+	Aim        int       // layers; 0 if it is not admitted
+	Since      mesh.Time // when it was introduced, or was last queued or let in
+	EverQueued bool
+	Roomy      bool      // the mesh has upload well beyond what the base needs
+	Choked     bool      // its own uplink
+	HeldUp     bool      // a request has been lately, whoever is to blame
+	Starved    mesh.Time // when it last went without manifests
+	Link       timetable.Link
+}
+
+// Playout is the state of playback.
+type Playout struct {
+	clock     *clock.Clock
+	timetable *timetable.Timetable
+	buffer    Buffer
+	format    stream.Format
+	joined    mesh.Time
+	wake      mesh.Time
+
+	reason          status.Reason
+	layers          int // of the last segment to fall due
+	played, skipped int
+	fellShort       bool
+	dark            int       // segments wanted and skipped, in a row
+	blank           int       // recent skips, wanted or not, less the pictures since
+	letDown         float64   // the share of recent segments that were wanted and skipped
+	missedAt        mesh.Time // when a skip last counted
+	stalledAt       mesh.Time // when there was last nothing to play or skip
+	interruptedAt   mesh.Time // when that was last through no fault of the mesh
+}
+
+// New returns the playout of a viewer that has just arrived.
+func New(now mesh.Time, c *clock.Clock, t *timetable.Timetable, b Buffer) *Playout {
+	return &Playout{clock: c, timetable: t, buffer: b, joined: now, wake: mesh.Never}
+}
+
+// Open gives the stream's format, once the buffer is ready.
+func (o *Playout) Open(f stream.Format) { o.format = f }
+
+// NextWake returns when [Playout.Poll] will next have a segment, if that is known.
+func (o *Playout) NextWake() mesh.Time { return o.wake }
+
+// Poll says what has become of the next segment, and how many of its layers to play.
+// If it has fallen due, the caller is to call [Playout.Note] and move the buffer on.
+func (o *Playout) Poll(now mesh.Time, place Place) (e status.Event, layers int) {
+	o.wake = mesh.Never
+	if o.format.Segment == 0 || !o.clock.Known() {
+		if paused := o.timetable.Feed(now) == timetable.Paused; o.Joining(now) && !(paused && now-o.joined >= manifestWait) {
+			return status.Waited, 0
+		}
+		return status.Stalled, 0
+	}
+	due, made := o.nextDue(now, place)
+	if at := o.clock.PlayTime(due); now < at {
+		o.wake = at
+		return status.Waited, 0
+	}
+	if !made {
+		if now-o.joined <= longestJoin && o.timetable.Feed(now) == timetable.Unknown {
+			return status.Waited, 0 // a newcomer has yet to find out why its manifests are old
+		}
+		return status.Stalled, 0
+	}
+	next, _ := o.buffer.Span()
+	if slot := o.buffer.Slot(next); slot != nil && o.clock.InTime(now, due) && (o.Watching() || o.mayStart(now, place)) {
+		if layers = slot.Playable(slot.Have); layers > 0 {
+			return status.Played, layers
+		}
+		// A first picture may be handed over at the last moment, since none is there to run dry.
+		if last := o.clock.LastChance(due); !o.Started() && now < last {
+			o.wake = last
+			return status.Waited, 0
+		}
+	}
+	return status.Skipped, 0
+}
+
+// Joining reports whether it is too soon to blame the mesh for the want of a first
+// manifest. Time in which nothing was made does not count.
+func (o *Playout) Joining(now mesh.Time) bool {
+	return now-max(o.joined, o.timetable.QuietUntil()) <= longestJoin
+}
+
+// nextDue returns when the next segment is due, and whether it can be taken to have been made.
+// Without its manifest, a later segment gives the latest that it can be due.
+func (o *Playout) nextDue(now mesh.Time, place Place) (due mesh.Time, made bool) {
+	next, end := o.buffer.Span()
+	for seq := next; seq != end; seq++ {
+		if slot := o.buffer.Slot(seq); slot != nil {
+			return slot.Due - time.Duration(seq-next)*o.format.Segment, true
+		}
+	}
+	due, made = o.timetable.Due(now, next, place.Link)
+	return due, made && o.Started() // until then no skip is owed
+}
+
+// mayStart reports whether to show a first picture. A late start is better than a
+// false one, and in a tight mesh a newcomer catches up slowly. So it waits until it
+// has passed over no later segment and the next few are whole. One that was never
+// queued is owed a picture, and asks for fewer as it nears the end of its patience.
+func (o *Playout) mayStart(now mesh.Time, place Place) bool {
+	next, end := o.buffer.Span()
+	if place.Aim == 0 || place.Roomy {
+		return place.Aim > 0 && (o.Started() || now-place.Since > o.format.Delay || begun(o.buffer.Slot(next+1)))
+	}
+	f := o.format
+	whole := f.Window() / 4
+	if !place.EverQueued {
+		patience := place.Since + time.Duration(startPatience*float64(f.Delay)) - now
+		whole = min(whole, int((patience+f.Segment-1)/f.Segment))
+	}
+	for seq := next; seq != end; seq++ {
+		slot := o.buffer.Slot(seq)
+		if (slot == nil || slot.Playable(slot.Have) == 0) && (int(seq-next) <= whole || slot != nil && o.buffer.Aim(seq) == 0) {
+			return false
+		}
+	}
+	return true
+}
+
+// begun reports whether enough of a segment's base is in for the rest to follow in a segment's time.
+// One that is not known to exist holds nobody back.
+func begun(slot *serving.Slot) bool {
+	return slot == nil || float64((slot.Have&slot.Upto(1)).Len()-1) >= headStart*float64(slot.Upto(1).Len()-1)
+}
+
+// Note records that so many layers of the next segment are played. It reports
+// whether that is a skip of one that was wanted, and that the mesh is to blame for.
+func (o *Playout) Note(now mesh.Time, layers int, place Place) (missed bool) {
+	next, _ := o.buffer.Span()
+	aim := o.buffer.Aim(next)
+	o.layers, o.fellShort = layers, layers < aim
+	o.letDown *= 1 - fade
+	if layers > 0 {
+		o.dark, o.blank = 0, max(o.blank-1, 0)
+		if !o.Started() || o.reason.Sidelined() && !place.Roomy { // not luck: see mayStart
+			o.blank, o.letDown = 0, 0
+		}
+		o.played++
+		return false
+	}
+	if o.Started() {
+		o.skipped++
+	}
+	if !o.hadItsChance(now, next) {
+		return false
+	}
+	o.missedAt = now
+	if now-o.joined > o.format.Delay {
+		o.blank = min(o.blank+1, mostBlank)
+	}
+	if place.Aim > 0 && aim > 0 && now-max(place.Starved, o.stalledAt) > o.format.Delay {
+		o.dark++
+		o.letDown += fade
+	}
+	return aim > 0
+}
+
+// hadItsChance reports whether a skip now says anything about the mesh. The
+// burst that follows an outage or a freeze does not, and would queue everyone at once.
+// Nor does a segment from before a pause, which a newcomer's window may reach back to.
+// That may rest on a tracker's word, so it is no excuse for long.
+func (o *Playout) hadItsChance(now mesh.Time, seq uint32) bool {
+	f := o.format
+	bygone := o.timetable.Bygone(now, seq) && now-max(o.joined, o.interruptedAt) < resumeDelays*f.Delay
+	return now-o.joined > f.Delay/2 && now-o.missedAt > f.Segment/2 && !bygone && !o.clock.Vague(now)
+}
+
+// Review brings the viewer's status up to date after an event, and reports whether it changed.
+func (o *Playout) Review(now mesh.Time, e status.Event, place Place) (changed bool) {
+	was, starved := o.reason, o.format.Segment == 0 || o.timetable.Starved(now)
+	o.reason = was.Next(status.Facts{
+		Event: e, Feed: o.timetable.Feed(now), Starved: starved, Vague: o.clock.Vague(now),
+		Admitted: place.Aim > 0, BaseOnly: place.Aim <= 1 && len(o.format.Ladder) > 1, Choked: place.Choked,
+		LeftOut: place.HeldUp || starved && now-o.interruptedAt > returnWait,
+		Failing: o.blank >= mostBlank || o.blank > 0 && !o.Started(), // a newcomer has had a whole delay
+	})
+	if e == status.Stalled {
+		o.stalledAt, o.layers = now, 0
+	}
+	if o.reason.Interrupted() && e == status.Stalled || o.reason == status.ClockUnsure {
+		o.interruptedAt = now
+	}
+	return o.reason != was
+}
+
+// Reason returns the viewer's status.
+func (o *Playout) Reason() status.Reason { return o.reason }
+
+// Started reports whether there has been a picture.
+func (o *Playout) Started() bool { return o.played > 0 }
+
+// Watching reports whether the viewer has had a picture, and has kept its place.
+func (o *Playout) Watching() bool { return o.Started() && !o.reason.Sidelined() }
+
+// Waiting reports whether the viewer has no picture to lose. One that was watching
+// before an interruption that has just ended is no newcomer, whatever it was told meanwhile.
+func (o *Playout) Waiting(now mesh.Time) bool {
+	resuming := o.interruptedAt > 0 && now-o.interruptedAt < resumeDelays*o.format.Delay
+	return !o.Started() || o.reason.Sidelined() && !resuming
+}
+
+// Layers returns how many were played of the last segment to fall due.
+func (o *Playout) Layers() int { return o.layers }
+
+// Played returns how many segments have had a picture.
+func (o *Playout) Played() int { return o.played }
+
+// Skipped returns how many skips have been reported.
+func (o *Playout) Skipped() int { return o.skipped }
+
+// FellShort reports whether the last segment had fewer layers than were aimed for.
+func (o *Playout) FellShort() bool { return o.fellShort }
+
+// Dark returns how many segments in a row were wanted and skipped.
+func (o *Playout) Dark() int { return o.dark }
+
+// LetDown returns the share of recent segments that were wanted and skipped.
+func (o *Playout) LetDown() float64 { return o.letDown }
+
+// Forgive starts both of those afresh.
+func (o *Playout) Forgive() { o.dark, o.letDown = 0, 0 }

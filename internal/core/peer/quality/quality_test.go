@@ -1,0 +1,100 @@
+package quality_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/peer/quality"
+	"layermesh/internal/core/stream"
+)
+
+var format = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 500, 700, 1000, 1400}}
+
+const all = 5
+
+// choices returns the layers that viewers with every lot choose at a tide.
+func choices(tide, speed float64) (layers []int) {
+	for lot := 0.0005; lot < 1; lot += 0.001 {
+		s := quality.New(lot)
+		s.Follow(format, tide, speed, all)
+		layers = append(layers, s.Covered())
+	}
+	return layers
+}
+
+func meanRate(layers []int) (rate float64) {
+	for _, n := range layers {
+		rate += format.Rate(n) / float64(len(layers))
+	}
+	return rate
+}
+
+func TestEveryoneHasALayerBeforeAnyoneHasTheNext(t *testing.T) {
+	for n := 1; n < all; n++ {
+		tide := (format.Rate(n) + format.Rate(n+1)) / 2
+		for _, speed := range []float64{0, 0.5, 10} {
+			for _, got := range choices(tide, speed) {
+				if got != n && got != n+1 {
+					t.Fatalf("between %d layers and %d, a viewer chose %d", n, n+1, got)
+				}
+			}
+		}
+	}
+}
+
+func TestAnAudienceTakesAboutTheTideAndItsFastestGoFirst(t *testing.T) {
+	for n := 1; n < all; n++ {
+		for _, part := range []float64{0.25, 0.5, 0.75} {
+			with := format.Rate(n + 1)
+			tide := format.Rate(n) + part*(with-format.Rate(n))
+			slow, even, fast := meanRate(choices(tide, 0.5)), meanRate(choices(tide, 1)), meanRate(choices(tide, 2))
+			if math.Abs(even/tide-1) > 0.05 || slow >= even || even >= fast {
+				t.Errorf("at a tide of %.0f, the slow take %.0f, the middling %.0f and the fast %.0f", tide, slow, even, fast)
+			}
+		}
+	}
+}
+
+func TestARipplingTideChangesAChoiceAtMostOnce(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		lot, tide, speed := rng.Float64(), rng.Float64()*1.2*format.Rate(all), rng.Float64()*3
+		s, switches := quality.New(lot), 0
+		s.Follow(format, tide, speed, all)
+		first := s.Covered()
+		for range 100 {
+			before := s.Covered()
+			if s.Follow(format, tide*(0.99+0.02*rng.Float64()), speed, all); s.Covered() != before {
+				switches++
+			}
+		}
+		if switches > s.Covered()-first {
+			t.Fatalf("with a lot of %v and a speed of %v, a tide near %v made %d switches", lot, speed, tide, switches)
+		}
+	}
+}
+
+func TestTheChoiceIsAtLeastTheBaseAndAtMostWhatIsAllowed(t *testing.T) {
+	s := quality.New(0.5)
+	for _, c := range []struct {
+		tide       float64
+		most, want int
+	}{{1e9, all, all}, {1e9, 2, 2}, {1e9, stream.MaxLayers, all}, {0, all, 1}} {
+		if s.Follow(format, c.tide, 1, c.most); s.Layers(time.Hour) != c.want {
+			t.Errorf("%+v gave %d", c, s.Layers(time.Hour))
+		}
+	}
+}
+
+func TestARetreatTakesOnlyTheBaseAndEndsWithinTheDelay(t *testing.T) {
+	const now = time.Hour
+	s := quality.New(0.5)
+	s.Follow(format, 1e9, 1, all)
+	s.Retreat(now, format)
+	s.Follow(format, 1e9, 1, all)
+	if !s.Retreating(now+time.Second) || s.Layers(now+time.Second) != 1 || s.Covered() != all || s.Layers(now+format.Delay) != all {
+		t.Errorf("it takes %d layers, and later %d", s.Layers(now+time.Second), s.Layers(now+format.Delay))
+	}
+}

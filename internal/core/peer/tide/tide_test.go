@@ -1,0 +1,193 @@
+package tide
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+)
+
+var format = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 500, 700, 1000, 1400}}
+
+const (
+	seeds   = 5
+	viewers = 300
+	parents = 10
+	// usual is between the ladder's ends.
+	usual = 300_000
+)
+
+// sea is an audience's tides. Each viewer hears some others at random, samples the
+// supply with an error of up to a third, and has children that aim as its tide tells it.
+type sea struct {
+	rng      *rand.Rand
+	tides    [viewers]Tide
+	parents  [viewers][]int
+	supply   float64
+	lateness float64
+	tight    bool
+	lie      func(honest Opinion) Opinion // told by every fifth viewer
+}
+
+func newSea(seed uint64) *sea {
+	s := &sea{rng: rand.New(rand.NewPCG(seed, 1)), supply: usual}
+	for i := range s.tides {
+		s.tides[i].Found(usual)
+		s.parents[i] = s.rng.Perm(viewers)[:parents]
+	}
+	return s
+}
+
+func (s *sea) honest(i int) bool { return s.lie == nil || i%5 > 0 }
+
+// mean returns what the honest believe.
+func (s *sea) mean() (o Opinion) {
+	n := 0.0
+	for i := range s.tides {
+		if b := s.tides[i].Belief(); s.honest(i) {
+			o.Supply, o.Yield, n = o.Supply+b.Supply, o.Yield+b.Yield, n+1
+		}
+	}
+	return Opinion{o.Supply / n, o.Yield / n}
+}
+
+// run returns the honest viewers' level at the end, as a part of the true supply.
+func (s *sea) run(d time.Duration) float64 {
+	var votes []Opinion
+	for range d / (time.Second / 2) {
+		mean := s.mean()
+		for i := range s.tides {
+			votes = votes[:0]
+			for _, j := range s.parents[i] {
+				if !s.honest(j) {
+					votes = append(votes, s.lie(mean))
+				} else if v := s.tides[j].Vote(); v.Supply > 0 {
+					votes = append(votes, v)
+				}
+			}
+			s.tides[i].Listen(votes, s.supply)
+			s.tides[i].Measure(Sample{
+				Supply: s.supply * (1 + (2*s.rng.Float64()-1)/3), Demand: mean.Level(), Lateness: s.lateness, Tight: s.tight,
+			}, format)
+		}
+	}
+	return s.mean().Level() / s.supply
+}
+
+func TestTheTideRisesUntilTheSupplyIsUsed(t *testing.T) {
+	for seed := range uint64(seeds) {
+		s := newSea(seed)
+		if level := s.run(time.Minute); math.Abs(level-1) > 0.05 {
+			t.Errorf("seed %d: the tide is %.3f of the supply", seed, level)
+		}
+		for i := range s.tides {
+			if own := s.tides[i].Belief().Level() / usual; math.Abs(own-1) > 0.2 {
+				t.Errorf("seed %d: viewer %d has it at %.3f", seed, i, own)
+			}
+		}
+	}
+}
+
+func TestItFollowsAnExodusAndAReturnWithinSeconds(t *testing.T) {
+	for seed := range uint64(seeds) {
+		s := newSea(seed)
+		s.run(30 * time.Second)
+		for _, s.supply = range []float64{usual / 2, usual} {
+			if level := s.run(5 * time.Second); math.Abs(level-1) > 0.1 {
+				t.Errorf("seed %d: five seconds after the supply became %.0f, the tide is %.3f of it", seed, s.supply, level)
+			}
+		}
+	}
+}
+
+func TestItFallsAsBlocksGrowLateButNeverBelowTheBase(t *testing.T) {
+	s, last := newSea(1), math.Inf(1)
+	for _, s.lateness = range []float64{0.2, 0.6, 0.75, 1} {
+		level := s.run(time.Minute)
+		if level > 0.95*last || level*usual < format.Rate(1) {
+			t.Errorf("with a lateness of %v, it went from %.3f to %.3f", s.lateness, last, level)
+		}
+		last = level
+	}
+}
+
+func TestItDoesNotWindUpWhereDemandCannotFollow(t *testing.T) {
+	top := format.Rate(stream.MaxLayers)
+	for _, c := range []struct {
+		Sample
+		most float64
+	}{
+		{Sample{Supply: 1.1 * format.Rate(1), Demand: format.Rate(1), Tight: true}, FirstYield * 1.1 * format.Rate(1)},
+		{Sample{Supply: 1.1 * top, Demand: top}, springTide * top},
+	} {
+		var tide Tide
+		tide.Found(c.Supply)
+		for range 1000 {
+			tide.Listen(nil, 0)
+			tide.Measure(c.Sample, format)
+		}
+		if level := tide.Belief().Level(); level > c.most*1.001 {
+			t.Errorf("%+v raised it to %.0f", c, level)
+		}
+	}
+}
+
+func TestAFifthOfTheVotesMoveItLittle(t *testing.T) {
+	times := func(supply, yield float64) func(Opinion) Opinion {
+		return func(o Opinion) Opinion { return Opinion{o.Supply * supply, o.Yield * yield} }
+	}
+	const credibly, agreeably = credible * 0.85, agreement * 0.95
+	for name, c := range map[string]struct {
+		lie  func(Opinion) Opinion
+		most float64
+	}{
+		"as low as can be said":   {func(Opinion) Opinion { return Opinion{1, 1.0 / (1 << 16)} }, 0.01},
+		"as high":                 {func(Opinion) Opinion { return Opinion{1 << 32, 1 << 16} }, 0.01},
+		"low, but just credible":  {times(1/credibly, 1/credibly), 0.05},
+		"high, but just credible": {times(credibly, credibly), 0.05},
+		"low, in both bands":      {times(1/agreeably, 1/(1+(yieldAgreement-1)*0.8)), 0.3},
+		"high, in both bands":     {times(agreeably, 1+(yieldAgreement-1)*0.8), 0.3},
+		"low, but just agreeing":  {times(1/agreeably, 1/agreeably), 0.3},
+		"high, but just agreeing": {times(agreeably, agreeably), 0.3},
+	} {
+		worst := 0.0
+		for seed := range uint64(seeds) {
+			s, honest := newSea(seed), newSea(seed).run(time.Minute)
+			s.lie = c.lie
+			moved := s.run(time.Minute)/honest - 1
+			if math.Abs(moved) > math.Abs(worst) {
+				worst = moved
+			}
+		}
+		if t.Logf("%s: %+.3f", name, worst); math.Abs(worst) > c.most {
+			t.Errorf("votes that are %s moved it by %+.3f", name, worst)
+		}
+	}
+}
+
+func TestAViewerWithNoCredibleVotesGoesByItsOwnLinks(t *testing.T) {
+	var tide Tide
+	if tide.Listen(nil, usual) || tide.Known() {
+		t.Errorf("from nothing, it believes %+v", tide.Belief())
+	}
+	lies := []Opinion{{1, 1}, {usual, 1000}, {math.Inf(1), 1}, {math.NaN(), 1}}
+	if !tide.Listen(lies, usual) || tide.Belief() != (Opinion{usual, FirstYield}) {
+		t.Errorf("it believes %+v", tide.Belief())
+	}
+	tide.Measure(Sample{Supply: 2 * usual}, format)
+	if tide.Listen(lies, usual); tide.Belief() != tide.Vote() || tide.Belief().Supply <= usual {
+		t.Errorf("having measured more, it believes %+v", tide.Belief())
+	}
+}
+
+func TestAnEvenSplitIsSettledByWhatWasBelieved(t *testing.T) {
+	for _, before := range []float64{usual, 2 * usual} {
+		var tide Tide
+		tide.Found(before)
+		if tide.Listen([]Opinion{{usual, 1}, {2 * usual, 1}}, usual); tide.Belief().Supply != before {
+			t.Errorf("it went from %.0f to %.0f", before, tide.Belief().Supply)
+		}
+	}
+}

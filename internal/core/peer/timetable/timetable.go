@@ -1,0 +1,229 @@
+// Package timetable is what a viewer knows of how far the broadcast has got.
+//
+// When manifests stop coming, either the feed has paused or it goes on without this viewer.
+// In a pause the next segment keeps its number and gets a later due time, so a skip would
+// throw away video that is yet to be made. So the viewer skips what it has evidence was made,
+// takes the feed for paused only on fresh evidence that nothing was, and otherwise says that
+// it does not know.
+package timetable
+
+import (
+	"cmp"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// A segment is overdue once this part of the delay has passed with no news of it.
+	// The rest is for finding other parents, or an answer.
+	overdueAge = 0.4
+	// Word that it had not been made by missingAge shows a pause, and not an encoder's jitter.
+	missingAge = 0.2
+	// No two segments are due closer together than leastStep of their length.
+	leastStep = 0.9
+	// Word can be long in a congested link. Its viewer skips up to mostPresumed of video on trust,
+	// which is the most that a pause can cost it, and only while a skip would be prompt.
+	// One that only suspects its link skips up to mostSuspected.
+	mostPresumed  = time.Minute
+	mostSuspected = 3 * time.Second
+	promptSkip    = time.Second
+	// trackerError is the most by which a tracker's time is taken to be off the origin's.
+	trackerError = time.Second
+	// assumedDelay is how long word stays fresh for a viewer with no manifest to give the delay.
+	assumedDelay = 8 * time.Second
+)
+
+// Feed is what is known of the segment after the newest that the viewer has heard of.
+type Feed uint8
+
+// What can be known of the feed.
+const (
+	Unknown Feed = iota // it is overdue, and there is no fresh word of why
+	Running             // it is not overdue
+	Paused              // it had not been made so lately that it cannot be due yet
+)
+
+// Link is how far the viewer's own link may be to blame for the want of word.
+type Link uint8
+
+// What can be known of the link.
+const (
+	Blameless Link = iota // it is clear, or silent
+	Suspect               // something has just been held up
+	Congested             // it was too full when last there was any sign
+)
+
+// presumed is how much video may be skipped on trust behind each.
+var presumed = [...]time.Duration{Suspect: mostSuspected, Congested: mostPresumed}
+
+// Timetable gathers the evidence: signed manifests, and word of the origin's newest
+// segment, which is a tracker's answer or the origin's own notice of a pause.
+type Timetable struct {
+	clock  *clock.Clock
+	format stream.Format
+
+	held  stream.Mark // the newest manifest's
+	fedAt mesh.Time   // when a manifest last came
+
+	heard   bool        // there has been word
+	named   stream.Mark // the newest in any
+	lastDue mesh.Time   // of any segment named, whatever its number
+	asOf    mesh.Time   // locally, the latest that nothing is known to have followed that
+
+	noticed mesh.Time // on the origin's clock, the time of the latest notice
+
+	old     stream.Mark // the newest when the viewer came, or when it last heard of a pause
+	oldAsOf mesh.Time   // the latest that nothing had followed that
+}
+
+// New returns a timetable with no evidence.
+func New(c *clock.Clock) *Timetable { return &Timetable{clock: c} }
+
+// Saw takes in a verified manifest.
+func (t *Timetable) Saw(now mesh.Time, m *stream.Manifest) {
+	if t.format, t.fedAt = m.Format, now; m.Seq >= t.held.Seq {
+		t.held = m.Mark()
+	}
+}
+
+// Hear takes in word that, at a time on the origin's clock, its newest segment was the one
+// named. A tracker may have lost touch with the origin, so word never takes knowledge away.
+func (t *Timetable) Hear(now mesh.Time, named stream.Mark, at mesh.Time) {
+	if !t.clock.Known() || t.hasFormat() && named.Due > t.horizon(now) {
+		return
+	}
+	if named.Seq >= t.named.Seq || !t.possible(now) {
+		t.named = named
+	}
+	if t.lastDue > t.horizon(now) && t.hasFormat() {
+		t.lastDue = 0 // it was named before that could be checked
+	}
+	if named.Due < t.lastDue {
+		return
+	}
+	t.lastDue, t.asOf = named.Due, max(t.asOf, now-max(t.clock.Latest(now)-at, 0))
+	if first := !t.heard; first || named == t.old {
+		t.heard, t.old, t.oldAsOf = true, named, t.asOf
+	} else if t.Feed(now) == Paused {
+		t.old, t.oldAsOf = named, t.asOf
+	}
+}
+
+// IsNews reports whether a notice of the given time is fresh, and later than any taken in.
+func (t *Timetable) IsNews(now, at mesh.Time) bool {
+	latest := t.clock.Latest(now)
+	limit := latest + trackerError // the last one is beyond this if the origin's clock has been put back
+	return t.clock.Known() && at <= limit && latest-at < t.delay() && (at > t.noticed || t.noticed > limit)
+}
+
+// HearNotice takes in a verified notice. An origin that has restarted may name an older
+// segment than the viewer knows of, but it is never out of touch with its own feed.
+func (t *Timetable) HearNotice(now mesh.Time, n stream.Notice) {
+	t.noticed = n.At
+	newest := n.Newest
+	for _, known := range [...]stream.Mark{t.held, t.named} {
+		if known.Due > newest.Due {
+			newest = known
+		}
+	}
+	t.Hear(now, newest, n.At)
+}
+
+// Notified reports whether notices are coming often enough to keep word fresh.
+func (t *Timetable) Notified(now mesh.Time) bool {
+	return (t.clock.Latest(now)-t.noticed).Abs() < t.delay()/2 && t.noticed > 0
+}
+
+func (t *Timetable) delay() time.Duration { return cmp.Or(t.format.Delay, assumedDelay) }
+
+func (t *Timetable) hasFormat() bool { return t.format.Segment > 0 }
+
+// horizon returns the latest that a segment which has been made can be due.
+func (t *Timetable) horizon(now mesh.Time) mesh.Time {
+	return t.clock.Latest(now) + t.format.Delay + 2*t.format.Segment
+}
+
+// possible reports whether the newest segment named can have been made since the newest
+// held. Believing in one that cannot, the viewer would skip for ever.
+func (t *Timetable) possible(now mesh.Time) bool {
+	if !t.hasFormat() {
+		return true
+	}
+	steps := (t.named.Due - t.held.Due).Seconds() / (leastStep * t.format.Segment.Seconds())
+	return t.named.Seq > t.held.Seq && float64(t.named.Seq-t.held.Seq) <= steps && t.named.Due <= t.horizon(now)
+}
+
+// Due returns when a segment beyond the newest manifest is due, had the feed run on, and
+// whether it may be skipped then. A congested viewer needs no evidence: see mostPresumed.
+func (t *Timetable) Due(now mesh.Time, seq uint32, link Link) (due mesh.Time, skip bool) {
+	newest := t.held
+	if t.possible(now) {
+		newest = t.named
+	}
+	// Nothing signed vouches for it, so no tracker may make skips come faster than segments do.
+	hasty := time.Duration(seq-t.held.Seq)*t.format.Segment > now-t.fedAt+t.format.Delay
+	beyond := time.Duration(int32(seq-newest.Seq)) * t.format.Segment
+	due = newest.Due + beyond
+	trusted := beyond <= presumed[link] && now < t.clock.PlayTime(due)+promptSkip && !t.missing()
+	return due, (beyond <= 0 || trusted) && !hasty
+}
+
+// reaches returns the local time at which the segment after one with the given due time is of an age.
+func (t *Timetable) reaches(due mesh.Time, age float64) mesh.Time {
+	return t.clock.PlayTime(due+t.format.Segment) - time.Duration((1-age)*float64(t.format.Delay))
+}
+
+// OverdueAt returns when a later segment than any heard of is overdue, or Never if the viewer cannot tell.
+func (t *Timetable) OverdueAt() mesh.Time {
+	if !t.hasFormat() || !t.clock.Known() {
+		return mesh.Never
+	}
+	return t.reaches(max(t.held.Due, t.lastDue), overdueAge)
+}
+
+// Starved reports whether the next manifest is overdue, whatever the cause.
+func (t *Timetable) Starved(now mesh.Time) bool {
+	return t.hasFormat() && t.clock.Known() && now > t.reaches(t.held.Due, overdueAge)
+}
+
+// missing reports whether there has been word, however long ago, that the feed had stopped where it stands.
+func (t *Timetable) missing() bool {
+	return t.heard && t.lastDue >= t.held.Due && t.asOf > t.reaches(t.lastDue, missingAge)
+}
+
+// Feed weighs the evidence.
+func (t *Timetable) Feed(now mesh.Time) Feed {
+	if !t.hasFormat() {
+		switch {
+		case !t.heard || now-t.asOf >= assumedDelay:
+			return Unknown
+		case t.lastDue < t.clock.Latest(t.asOf): // with no format to go by, only once all that was made is past due
+			return Paused
+		}
+		return Running
+	}
+	switch {
+	case !t.clock.Known():
+		return Unknown
+	case now <= t.OverdueAt():
+		return Running
+	case t.missing() && now-t.asOf < t.format.Delay:
+		return Paused
+	}
+	return Unknown
+}
+
+// QuietUntil returns the latest that nothing is known to have been made since the
+// viewer came, or since it last heard of a pause.
+func (t *Timetable) QuietUntil() mesh.Time { return t.oldAsOf }
+
+// Quiet reports whether no segment has been named since then.
+func (t *Timetable) Quiet() bool { return t.heard && t.named == t.old }
+
+// Bygone reports whether a segment is from before then, and all of those are past due.
+func (t *Timetable) Bygone(now mesh.Time, seq uint32) bool {
+	return seq <= t.old.Seq && t.old.Due < t.clock.Latest(now)
+}

@@ -1,0 +1,162 @@
+// Package visit decides when a viewer says Hello to which tracker, and matches the answers.
+package visit
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// FirstRetry is how soon a viewer in need asks again. With each round of the trackers it
+	// waits longer, at random, so that an outage does not end in a stampede, up to lastRetry.
+	FirstRetry = 700 * time.Millisecond
+	lastRetry  = 4 * time.Second
+	// One that has never been answered has no other way in, and no head start when it is.
+	strangerRetry = 1500 * time.Millisecond
+	// One that is calm waits longer the larger the audience, up to calmRetry.
+	calmRetry   = 30 * time.Second
+	calmDivisor = 4 // of the wait that the tracker asked for
+	// An answer that takes lostAnswer is no longer waited for.
+	lostAnswer = time.Minute
+)
+
+// Need is why a viewer would ask now, and how badly.
+type Need struct {
+	Wanted  bool          // contacts, the time, or word of the feed
+	Urgent  bool          // so that it must not back off
+	Calm    bool          // it has parents, and no word to keep fresh
+	Overdue mesh.Time     // when the next segment is overdue, or Never
+	Delay   time.Duration // of the stream, if Overdue is known
+}
+
+type hello struct {
+	nonce uint64
+	sent  mesh.Time
+}
+
+// Schedule is the state of a viewer's dealings with the trackers.
+type Schedule struct {
+	trackers int
+	rng      *rand.Rand
+
+	tracker     int           // the last one asked; they are taken in turn
+	tries       int           // since the viewer last had no need of a tracker
+	awaited     []hello       // oldest first
+	sent        mesh.Time     // when the latest Hello was
+	unanswered  mesh.Time     // the first since the latest to be answered, or Never
+	first       mesh.Time     // the first to be answered
+	answeredAt  mesh.Time     // when the latest answer came, or Never
+	earliest    mesh.Time     // of the next Hello
+	appointment mesh.Time     // when the tracker asked to hear from it again
+	away        time.Duration // the wait that it asked for
+
+	report mesh.Time // when the first tracker's census expects a Hello, or Never
+	floor  int       // to be quoted back to that tracker, in case it has restarted
+}
+
+// New returns the schedule of a viewer whose link names so many trackers.
+func New(now mesh.Time, trackers int, rng *rand.Rand) *Schedule {
+	return &Schedule{
+		trackers: trackers, rng: rng, tracker: rng.IntN(max(trackers, 1)),
+		earliest: now, appointment: mesh.Never, unanswered: mesh.Never, answeredAt: mesh.Never, report: mesh.Never,
+	}
+}
+
+// Poll says whether to send a Hello now, to whom, and with what nonce.
+func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, send bool) {
+	overdue := need.Wanted && now > need.Overdue
+	if overdue && s.sent <= need.Overdue {
+		s.tries, s.earliest = 0, now // it must know before the segment falls due
+	}
+	longest := s.longestWait(need, overdue)
+	s.earliest = min(s.earliest, s.sent+longest) // its need may have grown since
+	if overdue && s.sent == s.unanswered {
+		s.earliest = min(s.earliest, s.sent+FirstRetry) // one lost Hello must not leave it without word
+	}
+	switch {
+	case now >= s.report:
+		s.report, s.tracker = mesh.Never, -1 // so that the first is next
+	case !need.Wanted && now < s.appointment:
+		s.tries = 0
+		return 0, 0, false
+	case now < s.earliest || s.trackers == 0:
+		return 0, 0, false
+	}
+
+	nonce = s.rng.Uint64()
+	s.sent, s.unanswered, s.tracker = now, min(s.unanswered, now), (s.tracker+1)%s.trackers
+	s.awaited = append(slices.DeleteFunc(s.awaited, func(h hello) bool { return now-h.sent > lostAnswer }), hello{nonce, now})
+	wait := min(FirstRetry<<min(s.tries/s.trackers, 8), longest)
+	s.earliest = now + wait/2 + time.Duration(s.rng.Int64N(int64(wait/2)))
+	if s.tries++; overdue && s.tries < s.trackers {
+		s.earliest = now // this one may have lost touch with the origin, and the next not
+	}
+	return mesh.Tracker(s.tracker), nonce, true
+}
+
+// longestWait returns the most that it may be from one Hello to the next.
+func (s *Schedule) longestWait(need Need, overdue bool) time.Duration {
+	longest := lastRetry
+	switch {
+	case need.Urgent:
+		return FirstRetry
+	case need.Calm:
+		longest = min(max(s.away/calmDivisor, lastRetry), calmRetry)
+	case s.answeredAt == mesh.Never:
+		longest = strangerRetry
+	}
+	if overdue && need.Delay < 2*lastRetry { // twice in a delay, however short
+		longest = max(time.Duration(float64(longest)*float64(need.Delay)/float64(2*lastRetry)), FirstRetry)
+	}
+	return longest
+}
+
+// Answered takes in an answer that asks the viewer to come back after a wait. It returns
+// when its Hello was sent, unless that is not awaited. Answers may come in any order.
+func (s *Schedule) Answered(now mesh.Time, nonce uint64, comeBack time.Duration) (sent mesh.Time, ok bool) {
+	i := slices.IndexFunc(s.awaited, func(h hello) bool { return h.nonce == nonce })
+	if i < 0 {
+		return 0, false
+	}
+	sent = s.awaited[i].sent
+	s.awaited = slices.Delete(s.awaited, i, i+1)
+	if sent >= s.unanswered {
+		if s.unanswered = mesh.Never; i < len(s.awaited) {
+			s.unanswered = s.awaited[i].sent
+		}
+	}
+	if s.answeredAt == mesh.Never {
+		s.first = sent
+	}
+	s.answeredAt, s.away, s.appointment = now, comeBack, now+comeBack
+	return sent, true
+}
+
+// Seat takes in what the answer just taken said of the census's panel. Any tracker can put
+// the viewer on it, but only the first, which keeps the census, can put off a report.
+func (s *Schedule) Seat(from mesh.Addr, onPanel bool, floor int) {
+	if from == mesh.Tracker(0) {
+		s.report, s.floor = mesh.Never, floor
+	}
+	if onPanel {
+		s.report = min(s.report, s.appointment)
+	}
+}
+
+// Floor returns the one that the first tracker last named.
+func (s *Schedule) Floor() int { return s.floor }
+
+// Hurry lets the next Hello go without waiting.
+func (s *Schedule) Hurry(now mesh.Time) { s.earliest = now }
+
+// First returns when the first Hello to be answered was sent.
+func (s *Schedule) First() mesh.Time { return s.first }
+
+// Sent returns when the latest Hello was.
+func (s *Schedule) Sent() mesh.Time { return s.sent }
+
+// Unanswered returns how long the viewer has been waiting for an answer.
+func (s *Schedule) Unanswered(now mesh.Time) time.Duration { return now - min(s.unanswered, now) }

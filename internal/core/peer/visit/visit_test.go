@@ -1,0 +1,81 @@
+package visit_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/visit"
+)
+
+const s = time.Second
+
+type hello struct {
+	at    mesh.Time
+	to    mesh.Addr
+	nonce uint64
+}
+
+// poll lets time pass with nothing answered, and returns the Hellos sent.
+func poll(v *visit.Schedule, from, to mesh.Time, need visit.Need) (sent []hello) {
+	for now := from; now < to; now += s / 10 {
+		if to, nonce, send := v.Poll(now, need); send {
+			sent = append(sent, hello{now, to, nonce})
+		}
+	}
+	return sent
+}
+
+// introduced returns the schedule of a viewer that was asked at the start to come back after a wait.
+func introduced(trackers int, comeBack time.Duration) *visit.Schedule {
+	v := visit.New(0, trackers, rand.New(rand.NewPCG(1, 2)))
+	_, nonce, _ := v.Poll(0, visit.Need{Wanted: true, Overdue: mesh.Never})
+	v.Answered(0, nonce, comeBack)
+	return v
+}
+
+func TestAViewerInNoNeedKeepsOnlyItsAppointment(t *testing.T) {
+	if sent := poll(introduced(1, time.Minute), 0, time.Minute+s/10, visit.Need{Overdue: mesh.Never}); len(sent) != 1 || sent[0].at != time.Minute {
+		t.Errorf("it sent %v", sent)
+	}
+}
+
+func TestAViewerBacksOffAsFarAsItsNeedAllows(t *testing.T) {
+	for longest, need := range map[time.Duration]visit.Need{
+		30 * s:           {Wanted: true, Calm: true, Overdue: mesh.Never},
+		4 * s:            {Wanted: true, Overdue: mesh.Never},
+		s:                {Wanted: true, Overdue: s, Delay: 2 * s},
+		visit.FirstRetry: {Wanted: true, Urgent: true, Overdue: mesh.Never},
+	} {
+		sent := poll(introduced(1, 20*time.Minute), s, 10*time.Minute, need)
+		for i := 8; i < len(sent); i++ {
+			if gap := sent[i].at - sent[i-1].at; gap < longest/2 || gap > longest {
+				t.Fatalf("with %+v it waited %v", need, gap)
+			}
+		}
+	}
+}
+
+func TestEveryTrackerIsAskedAtOnceWhenASegmentIsOverdue(t *testing.T) {
+	sent := poll(introduced(3, time.Minute), 10*s, 10*s+3*s/10, visit.Need{Wanted: true, Calm: true, Overdue: 9 * s, Delay: 8 * s})
+	for i := range 3 {
+		if !slices.ContainsFunc(sent, func(h hello) bool { return h.to == mesh.Tracker(i) }) {
+			t.Errorf("it sent %v", sent)
+		}
+	}
+}
+
+func TestEachAnswerCountsOnceInAnyOrder(t *testing.T) {
+	v := introduced(1, time.Minute)
+	sent := poll(v, s, 10*s, visit.Need{Wanted: true, Overdue: mesh.Never})
+	for _, h := range slices.Backward(sent) {
+		if at, ok := v.Answered(31*s, h.nonce, time.Minute); !ok || at != h.at || v.Unanswered(31*s) != 0 {
+			t.Errorf("the answer to %v gave %v, %v", h, at, ok)
+		}
+		if _, ok := v.Answered(31*s, h.nonce, time.Minute); ok {
+			t.Errorf("the answer to %v counted twice", h)
+		}
+	}
+}

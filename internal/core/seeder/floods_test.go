@@ -1,0 +1,90 @@
+package seeder_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
+)
+
+func TestOneChildCannotSpendTheUplinkOnManifests(t *testing.T) {
+	for name, pester := range map[string]func(*studio){
+		"by asking": func(s *studio) {
+			s.Say(eve, script.Ask(s.show.First, 0, slices.Repeat([]int{stream.ManifestPiece}, wire.MaxWants)...))
+		},
+		"by subscribing": func(s *studio) { s.Say(eve, s.show.Subscribe(0)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t, 4)
+			crowd := s.crowd(8)
+			s.run(time.Millisecond)
+			s.Say(eve, s.show.Subscribe(0))
+			for i := 0; i < 10_000 && !s.HungUp(eve); i++ {
+				pester(s)
+			}
+			s.run(10 * time.Second)
+			s.wantSeeded(s.show.First, 6, crowd...)
+		})
+	}
+}
+
+func TestAStrangerCannotKeepTheOriginCheckingSignatures(t *testing.T) {
+	s := newStudio(t, 4)
+	for range 200 {
+		s.Give(eve, s.show.Segment(s.show.First), stream.ManifestPiece)
+	}
+	if !s.HungUp(eve) {
+		t.Error("the origin is still listening to eve")
+	}
+}
+
+func TestAskingAgainAndAgainDoesNotStopTheSeeding(t *testing.T) {
+	s := newStudio(t, 4)
+	crowd := s.crowd(16)
+	pests := []mesh.Addr{script.Cat, script.Dan, eve}
+	for _, pest := range pests {
+		s.join(pest, 1e9)
+	}
+	// Between them they keep the origin's queue full, yet none asks for enough to be a glutton.
+	for range 50 {
+		s.run(200 * time.Millisecond)
+		for _, pest := range pests {
+			if had := s.Blocks(pest); len(had) > 0 {
+				again := &wire.Request{Aim: 3}
+				for range serving.MaxOpen / 4 {
+					again.Wants = append(again.Wants, wire.Want{Ref: had[len(had)-1]})
+				}
+				s.Say(pest, again)
+			}
+		}
+	}
+	s.wantSeeded(s.show.First, 6, crowd...)
+}
+
+func TestABlockLostOnItsWayMayBeAskedForAgain(t *testing.T) {
+	s := newStudio(t, 4)
+	s.join(ann, 100_000)
+	s.run(900 * time.Millisecond)
+	s.Wipe()
+	s.Say(ann, script.Ask(s.show.First, 0, 1))
+	if len(s.Blocks(ann)) != 1 {
+		t.Errorf("ann was refused %v", s.Refused(ann))
+	}
+}
+
+func TestARequestMayRideWithAnotherFrame(t *testing.T) {
+	s := newStudio(t, 4)
+	s.join(ann, 100_000)
+	s.run(900 * time.Millisecond)
+	s.Wipe()
+	frame := new(wire.Needs).Append(wire.Mount(nil, script.Ask(s.show.First, 0, 1).Append(nil)))
+	s.Receive(s.Now, ann, wire.Split(frame))
+	if len(s.Blocks(ann)) != 1 {
+		t.Error("the origin did not hear it")
+	}
+}

@@ -1,0 +1,279 @@
+package seeder_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
+)
+
+// need has children say that they cannot get some pieces of a segment.
+func (s *studio) need(seq uint32, pieces stream.Set, children ...mesh.Addr) {
+	for _, child := range children {
+		s.Say(child, &wire.Needs{Holdings: []wire.Holding{{Seq: seq, Pieces: pieces}}})
+	}
+}
+
+// without returns the children who have not been sent a block.
+func (s *studio) without(ref wire.Ref, children []mesh.Addr) []mesh.Addr {
+	return slices.DeleteFunc(slices.Clone(children), func(c mesh.Addr) bool { return slices.Contains(s.Blocks(c), ref) })
+}
+
+func TestARipeBlockIsSentAgainOnlyIfChildrenNeedIt(t *testing.T) {
+	s := newStudio(t, 2)
+	crowd, seq := s.crowd(12), s.show.First+5
+	s.run(7500 * time.Millisecond)
+	top := s.show.Segment(seq).Manifest.Pieces() - 1
+	lost, about := wire.Ref{Seq: seq, Piece: top}, wire.Ref{Seq: seq, Piece: top - 1}
+	before := s.copies(crowd...)
+	s.need(seq, stream.Only(top), s.without(lost, crowd)...)
+	s.run(2 * time.Second)
+	if after := s.copies(crowd...); after[lost] < before[lost]+2 || after[about] != before[about] {
+		t.Errorf("the lost block went from %d copies to %d, and the other from %d to %d", before[lost], after[lost], before[about], after[about])
+	}
+}
+
+func TestOneChildIsSentALateBaseButCannotCallForOtherLayers(t *testing.T) {
+	s := newStudio(t, 2)
+	crowd, seq := s.crowd(12), s.show.First+5
+	s.run(8 * time.Second)
+	s.Wipe()
+	s.run(2 * time.Second)
+	// The needs of a child that chance has lately given over its share go unheard.
+	slices.SortFunc(crowd, func(a, b mesh.Addr) int { return len(s.Blocks(a)) - len(s.Blocks(b)) })
+	m := s.show.Segment(seq).Manifest
+	s.Wipe()
+	s.need(seq, m.Upto(stream.MaxLayers), crowd[0])
+	s.run(time.Second)
+	var sent stream.Set
+	for _, ref := range s.Blocks(crowd[0]) {
+		if ref.Seq == seq {
+			sent |= stream.Only(ref.Piece)
+		}
+	}
+	if sent == 0 || sent&^m.Upto(1) != 0 {
+		t.Errorf("it was sent %b, of which %b is the base", sent, m.Upto(1))
+	}
+}
+
+func TestGreedyChildrensWordDoesNotMakeABlockSeemLost(t *testing.T) {
+	for _, greedy := range []bool{false, true} {
+		s := newStudio(t, 2)
+		crowd, seq := s.crowd(12), s.show.First+5
+		s.run(7500 * time.Millisecond)
+		top := s.show.Segment(seq).Manifest.Pieces() - 1
+		block := wire.Ref{Seq: seq, Piece: top}
+		needy := s.without(block, crowd)[:8]
+		for _, child := range needy[:4] { // the other four are too few
+			for piece := 1; greedy && piece <= top; piece++ {
+				s.Say(child, script.Ask(seq, 0, piece, piece))
+			}
+		}
+		s.need(seq, stream.Only(top), needy...)
+		s.run(2 * time.Second)
+		if sent := len(s.without(block, needy)) < len(needy); sent == greedy {
+			t.Errorf("half of the needy were greedy: %v; any was sent the block: %v", greedy, sent)
+		}
+	}
+}
+
+// hoard has eve pass nothing on for 40 s, so that the honest need whatever she is offered.
+func (s *studio) hoard(honest []mesh.Addr) {
+	for range 80 {
+		s.run(500 * time.Millisecond)
+		var m wire.Needs
+		live := s.show.Live(s.Now)
+		for seq := max(live-2, s.show.First); seq <= live; seq++ {
+			m.Holdings = append(m.Holdings, wire.Holding{Seq: seq, Pieces: s.Advertised(eve, seq)})
+		}
+		for _, child := range honest {
+			s.Say(child, &m)
+		}
+	}
+}
+
+func TestAChildWhoseBlocksGoNoFurtherIsOfferedFew(t *testing.T) {
+	s := newStudio(t, 2)
+	honest := s.crowd(11)
+	s.join(eve, 100_000)
+	s.hoard(honest)
+	if liar, other := len(s.Blocks(eve)), len(s.Blocks(honest[0])); liar > other/3 {
+		t.Errorf("eve was sent %d blocks, and an honest child %d", liar, other)
+	}
+}
+
+func TestAChildWhoseBlocksGoNoFurtherLosesItsPlaceHoweverLongItHasServed(t *testing.T) {
+	s := newStudio(t, 2)
+	s.join(eve, 100_000)
+	s.run(5 * time.Second)
+	s.hoard(s.crowd(11))
+	if s.join(ann, 100_000); !s.HungUp(eve) {
+		t.Errorf("eve kept her place, and %v made way", s.Left)
+	}
+}
+
+func TestFalseNeedsWinLittleMoreThanAFairShare(t *testing.T) {
+	for story, c := range map[string]struct {
+		back []uint32 // from the newest segment
+		most float64  // of the blocks, for the quarter of the children who lie
+	}{
+		"of the newest segment": {[]uint32{0}, 0.3},
+		"of those nearly due":   {[]uint32{7, 6, 5, 4}, 0.47},
+	} {
+		t.Run(story, func(t *testing.T) {
+			s := newStudio(t, 2)
+			crowd := s.crowd(12)
+			liars := crowd[:3]
+			for range 2000 {
+				s.run(20 * time.Millisecond)
+				var m wire.Needs
+				for _, n := range c.back {
+					m.Holdings = append(m.Holdings, wire.Holding{Seq: s.show.Live(s.Now) - n, Pieces: ^stream.Set(0)})
+				}
+				for _, liar := range liars {
+					s.Say(liar, &m)
+				}
+			}
+			sent := func(children []mesh.Addr) (blocks float64) {
+				for _, child := range children {
+					blocks += float64(len(s.Blocks(child)))
+				}
+				return blocks
+			}
+			if part := sent(liars) / sent(crowd); part > c.most {
+				t.Errorf("the liars were sent %.2f of the blocks", part)
+			}
+		})
+	}
+}
+
+func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T) {
+	for story, claim := range map[string]func(base, about stream.Set) stream.Set{
+		"all of the base":             func(base, _ stream.Set) stream.Set { return base },
+		"all but what they swallowed": func(base, about stream.Set) stream.Set { return base & about },
+	} {
+		for liars, spare := range map[int]time.Duration{5: 4 * time.Second, 6: 4 * time.Second, 7: 2 * time.Second} {
+			t.Run(fmt.Sprint(liars, " of 12 claim ", story), func(t *testing.T) {
+				t.Parallel()
+				for seed := range uint64(32) {
+					s := newStudio(t, 2)
+					*s.Rand = *rand.New(rand.NewPCG(seed, 2))
+					crowd := s.crowd(12)
+					if err := s.contend(crowd[:liars], crowd[liars:], spare, claim); err != nil {
+						t.Errorf("seed %d: %v", seed, err)
+					}
+				}
+			})
+		}
+	}
+}
+
+// contend has liars claim to need some of each base and pass nothing on, while the honest
+// say what they lack. It fails if only liars have a base block with less than spare left of its 8 s.
+func (s *studio) contend(liars, honest []mesh.Addr, spare time.Duration, claim func(base, about stream.Set) stream.Set) error {
+	about := map[uint32]stream.Set{} // what any honest child has, and so all can get
+	for range 400 {
+		s.run(250 * time.Millisecond)
+		for ref := range s.copies(honest...) {
+			about[ref.Seq] |= stream.Only(ref.Piece)
+		}
+		s.Wipe()
+		var lie, truth wire.Needs
+		live := s.show.Live(s.Now)
+		for seq := max(live-7, s.show.First); seq <= live; seq++ {
+			m := s.show.Segment(seq).Manifest
+			left := m.Due - s.Now
+			lie.Holdings = append(lie.Holdings, wire.Holding{Seq: seq, Pieces: claim(m.Upto(1), about[seq])})
+			if left < s.show.Format.Delay*4/5 { // as a viewer does
+				truth.Holdings = append(truth.Holdings, wire.Holding{Seq: seq, Pieces: m.Upto(stream.MaxLayers) &^ about[seq]})
+			}
+			if lost := m.Upto(1) &^ stream.Only(stream.ManifestPiece) &^ about[seq]; lost != 0 && left < spare {
+				return fmt.Errorf("with %v left, only liars have blocks %b of segment %d", left, lost, seq)
+			}
+		}
+		for _, child := range liars {
+			s.Say(child, &lie)
+		}
+		for _, child := range honest {
+			s.Say(child, &truth)
+		}
+	}
+	return nil
+}
+
+func TestYoungBaseFavoursLateChildrenOnlyIfTheyAreMost(t *testing.T) {
+	const block, manifest = 1, stream.ManifestPiece
+	for _, c := range []struct {
+		late, needing int // children of twelve, and the piece that they say they need
+		favoured      bool
+	}{{7, block, true}, {6, block, false}, {7, manifest, false}} {
+		s := newStudio(t, 2)
+		crowd := s.crowd(12)
+		var toLate, toAll float64
+		for range 240 {
+			s.Wipe()
+			old := s.show.Live(s.Now) - uint32(s.show.Format.Window()) + 2
+			for _, child := range crowd[:c.late] {
+				s.Say(child, &wire.Needs{Holdings: []wire.Holding{{Seq: old, Pieces: stream.Only(c.needing)}}})
+			}
+			s.run(250 * time.Millisecond)
+			for i, child := range crowd {
+				for _, ref := range s.Blocks(child) {
+					if ref.Seq == s.show.Live(s.Now) && s.show.Segment(ref.Seq).LayerOf(ref.Piece) == 0 {
+						if toAll++; i < c.late {
+							toLate++
+						}
+					}
+				}
+			}
+		}
+		if part := toLate / toAll; (part > 0.75) != c.favoured {
+			t.Errorf("%d children that need piece %d got %.2f of the newest base", c.late, c.needing, part)
+		}
+	}
+}
+
+func TestIdleChildrenCannotKeepTheBaseFromLeaving(t *testing.T) {
+	const idlers, first, segments = 300, 12, 20
+	s := newStudio(t, 15)
+	crowd := s.crowd(4)
+	s.run(2 * time.Second)
+	for range 4 * (first + segments + 8) {
+		for i := range mesh.Addr(idlers) {
+			if idler := script.Crowd + 1000 + i; s.Stats().Children <= idlers {
+				s.Say(idler, s.show.Subscribe(1e6))
+			} else {
+				s.Say(idler, &wire.Request{Aim: 1, Upload: 1e6})
+			}
+		}
+		var needs wire.Needs
+		copies := s.copies(crowd...)
+		for seq := max(s.next-6, s.show.First); seq < s.next-2; seq++ {
+			h := wire.Holding{Seq: seq}
+			for piece := range s.show.Segment(seq).Manifest.Upto(1).All() {
+				if copies[wire.Ref{Seq: seq, Piece: piece}] == 0 {
+					h.Pieces |= stream.Only(piece)
+				}
+			}
+			needs.Holdings = append(needs.Holdings, h)
+		}
+		for _, child := range crowd {
+			s.Say(child, &needs)
+		}
+		s.run(250 * time.Millisecond)
+	}
+	copies := s.copies(crowd...)
+	for seq := s.show.First + first; seq < s.show.First+first+segments; seq++ {
+		for piece := range (s.show.Segment(seq).Manifest.Upto(1) &^ stream.Only(stream.ManifestPiece)).All() {
+			if copies[wire.Ref{Seq: seq, Piece: piece}] == 0 {
+				t.Fatalf("block %d of segment %d never left the origin", piece, seq)
+			}
+		}
+	}
+}

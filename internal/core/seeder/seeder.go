@@ -1,0 +1,281 @@
+// Package seeder is the broadcaster's part in the mesh: it hands each new piece
+// to a few fast viewers, who pass it on.
+//
+// The origin can send only a handful of copies. Were it to advertise everything
+// to every child, each would ask for the low layers first, and the high ones
+// would barely leave it. So it offers each piece to different children in turn,
+// the piece offered least first, just fast enough to keep its uplink full. Once a
+// piece should have spread, the children say whether it has.
+package seeder
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// trustedUpload is the part of its stated upload that the origin goes on using
+	// whatever its children report, or a few could talk it into starving the mesh.
+	trustedUpload = 0.85
+	// childrenPerCopy is how many children the origin keeps for each copy of the
+	// stream that it can send, so that no child matters much.
+	childrenPerCopy             = 6
+	leastChildren, mostChildren = 12, 400
+	// It keeps more if they would not want leastDemand times its upload.
+	leastDemand = 2.6
+	// It also takes more while under slackUse of its uplink is used: many may have vanished.
+	slackUse = 0.7
+	// One place in seniorDivisor is kept for those who have served longest, and one in
+	// fastDivisor for those who claim to be fastest, whom a tight mesh cannot do without.
+	seniorDivisor = 2
+	fastDivisor   = 8
+	// No claim of speed counts beyond believedCopies of the stream.
+	believedCopies = 1.5
+	// tenure is how long a child is safe from being displaced.
+	tenure = 12 * time.Second
+	// For exile after that it displaces nobody, or those who come back soonest would
+	// hold most of the places; and liars, whom everyone else shuns, do.
+	exile = time.Minute
+)
+
+// displaced is a former child, and when it made way for another.
+type displaced struct {
+	addr mesh.Addr
+	at   mesh.Time
+}
+
+// Config describes a broadcast and the upload that it may use.
+type Config struct {
+	Stream stream.Identity
+	Key    ed25519.PrivateKey // signs notices of a pause
+	Format stream.Format      // its ladder is a guess, to take viewers by until a segment is announced
+	Upload float64            // bytes a second, for all that the broadcaster sends
+	Meter  mesh.Meter
+}
+
+// Stats is a summary for the operator.
+type Stats struct {
+	Children int
+	Served   int64 // bytes of blocks
+}
+
+// Seeder is the [mesh.Machine] at [mesh.Origin]. It never dials: trackers send
+// viewers to it.
+type Seeder struct {
+	cfg            Config
+	tag            uint64
+	rng            *rand.Rand
+	up             *serving.Uplink
+	server         *serving.Server
+	seeds          []seed // the segments not yet due
+	displaced      []displaced
+	needs          wire.Needs
+	lagging        int                   // children who need a late base block
+	wanting        [stream.MaxLayers]int // children, for each layer
+	witnessed      *stream.Manifest
+	pause          pause
+	nextTick       mesh.Time
+	asks, lateAsks float64 // for the base, fading
+	credit         float64 // bytes that may be offered
+	use            float64 // the part of the uplink lately used
+	sent           int64   // as of the last round of offers
+}
+
+// NewSeeder returns a seeder with nothing announced.
+func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Seeder {
+	up := serving.NewUplink(now, net, cfg.Meter, cfg.Upload)
+	up.SetFloor(trustedUpload * cfg.Upload)
+	return &Seeder{pause: newPause(now, cfg.Format), cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: serving.NewServer(up), nextTick: now, use: 1}
+}
+
+// Announce starts to seed a segment, which must already be safe on disk.
+// Segments are announced in increasing order.
+func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
+	s.cfg.Format.Ladder = seg.Format.Ladder
+	s.pause.announced(now, seg.Mark())
+	slot := s.server.Open(seg.Manifest)
+	for piece, data := range seg.Pieces {
+		slot.Put(piece, data)
+	}
+	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq})
+	s.seeds = slices.DeleteFunc(s.seeds, func(sd seed) bool { return s.server.Slot(sd.seq) == nil })
+	for _, c := range s.server.Children() {
+		s.offer(now, c, seg.Seq, stream.Only(stream.ManifestPiece))
+	}
+}
+
+// Spent accounts for upload that went on something else, such as a tracker. It takes
+// its share of the stated upload, so that a lower estimate cannot leave seeding with nothing.
+func (s *Seeder) Spent(now mesh.Time, bytes int) {
+	s.up.Spend(now, int64(float64(bytes)*s.up.Rate()/s.cfg.Upload))
+}
+
+// Witnessed returns the newest manifest that a viewer has shown, or nil. If it
+// is newer than what the origin has on disk, the disk is an old one.
+func (s *Seeder) Witnessed() *stream.Manifest { return s.witnessed }
+
+// Stats returns a summary.
+func (s *Seeder) Stats() Stats { return Stats{len(s.server.Children()), s.server.Served()} }
+
+// Receive implements [mesh.Machine].
+func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+	if from < mesh.FirstViewer {
+		return
+	}
+	rider, rest := wire.Dismount(f)
+	if rider.Len() > 0 {
+		s.dispatch(now, from, rider)
+	}
+	s.dispatch(now, from, rest)
+}
+
+func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+	c, kind := s.server.Child(from), wire.KindOf(f)
+	switch {
+	case (kind == wire.KindSubscribe || kind == wire.KindPiece) && s.server.Oblige(now, from) != nil:
+		s.dismiss(now, from)
+	case kind == wire.KindSubscribe:
+		s.subscribe(now, from, f)
+	case kind == wire.KindPiece:
+		s.witness(now, from, f.Body)
+	case c == nil || kind == wire.KindUnsubscribe:
+		s.dismiss(now, from)
+	case kind == wire.KindNeeds:
+		if s.noteNeeds(c, f) != nil {
+			s.dismiss(now, from)
+		}
+	case kind == wire.KindRequest:
+		if s.server.Request(now, c, f) != nil {
+			s.dismiss(now, from)
+		}
+	}
+}
+
+func (s *Seeder) witness(now mesh.Time, from mesh.Addr, raw []byte) {
+	m, err := s.cfg.Stream.Open(raw)
+	if err != nil {
+		s.dismiss(now, from)
+	} else if s.witnessed == nil || m.Seq > s.witnessed.Seq {
+		s.witnessed = m
+	}
+}
+
+func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+	var m wire.Subscribe
+	if m.Decode(f) != nil || m.Stream != s.tag || s.server.Child(from) == nil && !s.makeRoom(now, from, m.Aim) {
+		s.dismiss(now, from)
+		return
+	}
+	c := s.server.Adopt(now, from, m)
+	if c.Offered == nil {
+		c.Offered, c.Doubt = make([]serving.Offer, serving.RingSize(s.cfg.Format)), firstDoubt
+	}
+	s.server.SetReport(s.report())
+	s.server.Tell(now, c)
+}
+
+// makeRoom reports whether a newcomer can be taken, if need be in another's place.
+// Anyone can come, under any number of addresses, so every newcomer may be a liar. Half
+// of the places are out of their reach, since length of service cannot be claimed. Most
+// of the rest turn over, so that liars who came first cannot keep them all.
+func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
+	children, wanted := slices.Clone(s.server.Children()), 0.0
+	for _, c := range children {
+		wanted += s.cfg.Format.Rate(max(c.Aim, 1))
+	}
+	copies := s.cfg.Upload / s.cfg.Format.Rate(stream.MaxLayers)
+	few := len(children) < max(int(childrenPerCopy*copies), leastChildren) || wanted < leastDemand*s.cfg.Upload || s.use < slackUse
+	if few && len(children) < mostChildren {
+		return true
+	}
+	// A queued viewer takes few blocks and spreads them slowly, so it only keeps a place warm.
+	if aim == 0 {
+		return false
+	}
+	if i := slices.IndexFunc(children, func(c *serving.Child) bool { return c.Aim == 0 }); i >= 0 {
+		s.dismiss(now, children[i].Addr)
+		return true
+	}
+	slices.SortStableFunc(children, func(a, b *serving.Child) int { return cmp.Compare(s.standing(now, b), s.standing(now, a)) })
+	juniors := children[len(children)/seniorDivisor:]
+	slices.SortStableFunc(juniors, func(a, b *serving.Child) int { return cmp.Compare(s.merit(b), s.merit(a)) })
+	oldest := slices.MinFunc(juniors[len(children)/fastDivisor:], func(a, b *serving.Child) int { return cmp.Compare(a.Since, b.Since) })
+	s.displaced = slices.DeleteFunc(s.displaced, func(d displaced) bool { return now-d.at > exile })
+	if now-oldest.Since < tenure || slices.ContainsFunc(s.displaced, func(d displaced) bool { return d.addr == newcomer }) {
+		return false
+	}
+	s.displaced = append(s.displaced, displaced{oldest.Addr, now})
+	s.dismiss(now, oldest.Addr)
+	return true
+}
+
+// standing is a child's title to a kept place: how long it has served, less what is
+// doubted. To claim upload for the base qualifies it, and to claim more adds nothing.
+func (s *Seeder) standing(now mesh.Time, c *serving.Child) float64 {
+	if c.Glutton {
+		return 0
+	}
+	return (now - c.Since).Seconds() * trust(c) * min(c.Upload/s.cfg.Format.Rate(1), 1)
+}
+
+// merit is how much a child counts. It grows slowly with the upload claimed, and
+// not at all beyond a copy or two of the stream, so that a lie gains little.
+func (s *Seeder) merit(c *serving.Child) float64 {
+	if c.Glutton {
+		return 1
+	}
+	return 1 + math.Sqrt(min(c.Upload, believedCopies*s.cfg.Format.Rate(stream.MaxLayers)))*trust(c)
+}
+
+func (s *Seeder) dismiss(now mesh.Time, addr mesh.Addr) {
+	s.server.Forget(addr)
+	s.up.Send(now, addr, wire.KindDismiss.Append(s.up.Buffer()))
+	s.up.Hangup(addr)
+}
+
+// Connected implements [mesh.Machine].
+func (s *Seeder) Connected(mesh.Time, mesh.Addr) {}
+
+// Closed implements [mesh.Machine].
+func (s *Seeder) Closed(_ mesh.Time, addr mesh.Addr) { s.server.Forget(addr) }
+
+// NextWake implements [mesh.Machine].
+func (s *Seeder) NextWake() mesh.Time { return min(s.nextTick, s.server.NextWake()) }
+
+// Wake implements [mesh.Machine].
+func (s *Seeder) Wake(now mesh.Time) {
+	s.server.Serve(now)
+	if now < s.nextTick {
+		return
+	}
+	s.nextTick = now + sowEvery
+	s.server.Review(now, s.up.Hangup)
+	s.server.SetReport(s.report())
+	s.server.Advertise(now)
+	s.poll()
+	s.age(now)
+	s.measure()
+	s.sow(now)
+	if s.pause.due(now) {
+		s.server.Notify(now, wire.Notice(stream.SignNotice(s.cfg.Key, s.cfg.Stream.Name, now, s.pause.newest)))
+	}
+}
+
+func (s *Seeder) offer(now mesh.Time, c *serving.Child, seq uint32, pieces stream.Set) {
+	c.Offer(seq).Pieces |= pieces
+	s.server.Tell(now, c)
+}
+
+// report has no opinion on the tide.
+func (s *Seeder) report() wire.Report {
+	return wire.Report{Upload: s.up.Goodput(), Share: s.up.Goodput() / float64(max(s.server.Watching(), 1))}
+}

@@ -1,0 +1,109 @@
+package serving
+
+// An advert by itself costs some 200 bytes of upload, and one that rides with a block
+// only its own 20 or so. So a busy uplink lets its adverts ride: each block that it sends
+// brings the next request. It sends them alone only when it is running out of requests.
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// Heartbeat is the longest that a child goes without an advert, and how
+	// often an advert carries a report.
+	Heartbeat = 800 * time.Millisecond
+	// advertCost is roughly what a lone advert costs its two ends.
+	advertCost = 200
+	// With less than hungry of requests queued, a server spends up to hungryShare of its
+	// upload on lone adverts. No child gets two within leastLull.
+	hungry      = 150 * time.Millisecond
+	hungryShare = 0.05
+	leastLull   = 200 * time.Millisecond
+)
+
+// SetReport sets what adverts say of the node and the mesh.
+func (s *Server) SetReport(r wire.Report) { s.report = r }
+
+// Advertise sends the adverts that cannot wait for a ride. It should be called several times a second.
+func (s *Server) Advertise(now mesh.Time) {
+	if s.credit = min(s.credit, 1); s.Wait(now) < hungry {
+		s.credit += hungryShare * s.up.Rate() * min(now-s.advertised, Heartbeat).Seconds() / advertCost
+	}
+	s.advertised = now
+	if s.AdvertPeriod > 0 {
+		s.credit = float64(len(s.children))
+	}
+	first := s.turn
+	for i := range s.children {
+		k := (first + i) % len(s.children)
+		c := s.children[k]
+		if lull := now - c.toldAt; lull >= Heartbeat*7/8 { // the next chance may be a while off
+			s.Tell(now, c)
+		} else if s.credit >= 1 && s.awaitsNews(c, lull) {
+			if news := s.news(c); len(news) > 0 {
+				s.tell(now, c, news)
+				s.credit, s.turn = s.credit-1, k+1
+			}
+		}
+	}
+}
+
+// awaitsNews reports whether a child that was last told so long ago has no ride coming.
+func (s *Server) awaitsNews(c *Child, lull time.Duration) bool {
+	if s.AdvertPeriod > 0 {
+		return lull >= s.AdvertPeriod
+	}
+	return lull >= leastLull && c.open == 0 && c != s.sending.child
+}
+
+// Tell tells a child at once of all that it has yet to hear of.
+func (s *Server) Tell(now mesh.Time, c *Child) { s.tell(now, c, s.news(c)) }
+
+func (s *Server) tell(now mesh.Time, c *Child, news []wire.Holding) {
+	s.up.Send(now, c.Addr, s.advertFor(now, c, news))
+}
+
+// Ride has a child's news, if it has any, go with the next message, which must be for it.
+func (s *Server) Ride(now mesh.Time, c *Child) {
+	if news := s.news(c); len(news) > 0 || now-c.reported >= Heartbeat/2 {
+		s.up.Mount(now, c.Addr, s.advertFor(now, c, news))
+	}
+}
+
+func (s *Server) advertFor(now mesh.Time, c *Child, news []wire.Holding) []byte {
+	s.advert = wire.Advert{Sent: wire.StampAt(now), Wait: s.Wait(now), HasReport: now-c.reported >= Heartbeat/2, Report: s.report, Holdings: news}
+	if c.toldAt = now; s.advert.HasReport {
+		c.reported = now
+	}
+	return s.advert.Append(s.up.Buffer())
+}
+
+// news returns the pieces that a child wants, may have, and has yet to be told of. It
+// takes them to be told.
+func (s *Server) news(c *Child) []wire.Holding {
+	news := s.advert.Holdings[:0]
+	if c.Offered == nil && (c.Glutton || c.toldGains == s.gains) {
+		return news
+	}
+	if c.toldGains = s.gains; c.told == nil && s.slots != nil {
+		c.told = make([]wire.Holding, len(s.slots))
+	}
+	for slot := range s.All() {
+		told, pieces := &c.told[int(slot.seq)&(len(c.told)-1)], slot.Have&slot.Upto(max(c.Aim, 1))
+		if c.Offered != nil {
+			pieces = c.Offer(slot.seq).Pieces | stream.Only(stream.ManifestPiece)
+		}
+		if told.Seq != slot.seq {
+			*told = wire.Holding{Seq: slot.seq}
+		}
+		if pieces &^= told.Pieces; pieces != 0 {
+			told.Pieces |= pieces
+			news = append(news, wire.Holding{Seq: slot.seq, Pieces: pieces})
+		}
+	}
+	return news
+}

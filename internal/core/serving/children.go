@@ -1,0 +1,194 @@
+package serving
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// childSilence is how long a child may say nothing before it is taken for gone.
+	childSilence = 5 * time.Second
+	// appetiteSpan is the time over which a child's requests are remembered.
+	appetiteSpan = 2 * time.Second
+	// gluttonGreed is the fair shares of the uplink that only a glutton asks for.
+	gluttonGreed = 2 * fairGreed
+	// Taking what was offered harms nobody while slackIdle of the uplink is unused. Children who ask
+	// for nothing could otherwise make a share so small that all the others are gluttons.
+	slackIdle = 0.1
+	// A glutton is served nothing for as long as it has been a child, up to longestFast.
+	longestFast = 30 * time.Second
+	// After manifestCopies, a manifest is rationed if the uplink is more than a block
+	// and manifestBacklog behind.
+	manifestCopies  = 2
+	manifestBacklog = 100 * time.Millisecond
+)
+
+// Child is a node that this one serves.
+type Child struct {
+	Addr      mesh.Addr
+	Aim       int     // the layers that it wants
+	Upload    float64 // what it claims it can send
+	Since     mesh.Time
+	Childless bool // it had none of its own when it subscribed
+	Glutton   bool // it asks for far more than a viewer needs of one parent
+
+	// Offered, if not nil, is a ring of what the child may ask for. Otherwise it
+	// is told of, and may ask for, all that the server holds.
+	Offered []Offer
+	// Doubt is how much of the mesh, from 0 to 1, lacked what it had lately been offered.
+	Doubt float64
+
+	heard, reported mesh.Time
+	fasting         mesh.Time      // until when it is a Glutton
+	open, served    int            // requests
+	appetite        float64        // bytes asked for, fading
+	told            []wire.Holding // a ring of what it has been told of
+	toldAt          mesh.Time
+	toldGains       int  // how many pieces the shelf had ever gained by then
+	unreceipted     bool // it was sent a block since its last receipt
+}
+
+// Offer is what a child may ask for of one segment. It may have each block a
+// second time, in case the first was lost, but no more: a child that kept the
+// queue full with repeats would keep anything from being offered to the others.
+type Offer struct {
+	wire.Holding
+	Needed      stream.Set // what it says that it cannot get elsewhere
+	once, twice stream.Set // sent
+}
+
+// entitled reports whether a child may have a piece that the server holds. One that
+// is rationed must do without a manifest that others have, while the uplink is
+// behind: after an outage, a window of them for every child can take seconds.
+func (s *Server) entitled(now mesh.Time, c *Child, slot *Slot, piece int) bool {
+	switch {
+	case c.Offered == nil:
+		return true
+	case piece == stream.ManifestPiece:
+		return slot.Copies(piece) < manifestCopies || s.up.Next() < now+manifestBacklog+s.time(slot.Len(1))
+	}
+	ref := wire.Ref{Seq: slot.Seq, Piece: piece}
+	o := c.Offer(ref.Seq)
+	return (o.Pieces &^ o.twice).Has(ref.Piece) && !slices.ContainsFunc(s.queue, func(r request) bool { return r.child == c && r.Ref == ref })
+}
+
+// Offer returns the child's place in Offered for a segment.
+func (c *Child) Offer(seq uint32) *Offer {
+	h := &c.Offered[int(seq)&(len(c.Offered)-1)]
+	if h.Seq != seq {
+		*h = Offer{Holding: wire.Holding{Seq: seq}}
+	}
+	return h
+}
+
+// Children returns the children. The slice is valid until one is added or removed.
+func (s *Server) Children() []*Child { return s.children }
+
+// Watching returns how many of the children are neither queued nor gluttons.
+func (s *Server) Watching() int { return s.watching }
+
+func (c *Child) fast(until mesh.Time) { c.Glutton, c.fasting = true, max(c.fasting, until) }
+
+func (c *Child) setAim(aim int) {
+	if aim > max(c.Aim, 1) {
+		c.toldGains = 0
+	}
+	c.Aim = aim
+}
+
+// Greed returns what a child has been asking for, in fair shares of the uplink.
+func (s *Server) Greed(c *Child) float64 {
+	return c.appetite / appetiteSpan.Seconds() * float64(max(s.watching, 1)) / s.up.Rate()
+}
+
+func (s *Server) recount() {
+	s.watching = 0
+	for _, c := range s.children {
+		if c.Aim > 0 && !c.Glutton {
+			s.watching++
+		}
+	}
+}
+
+// Review forgets the children that have fallen silent, calling gone for each,
+// and takes stock of the rest. It should be called about twice a second.
+func (s *Server) Review(now mesh.Time, gone func(mesh.Addr)) {
+	keep := math.Exp(-float64(now-s.reviewed) / float64(appetiteSpan))
+	s.reviewed = now
+	for _, c := range slices.Backward(s.children) {
+		if s.Greed(c) > gluttonGreed && s.InTurn == 0 && (c.Offered == nil || s.up.Idle() < slackIdle) {
+			c.fast(now + min(now-c.Since, longestFast) + appetiteSpan)
+		}
+		c.appetite, c.Glutton = c.appetite*keep, now < c.fasting
+		if now-c.heard > childSilence {
+			s.Forget(c.Addr)
+			gone(c.Addr)
+		}
+	}
+	s.recount()
+}
+
+// Child returns the child at an address, or nil.
+func (s *Server) Child(addr mesh.Addr) *Child {
+	if i := slices.Index(s.addrs, addr); i >= 0 {
+		return s.children[i]
+	}
+	return nil
+}
+
+// Adopt makes a subscriber a child, if it is not one already, and sends it the
+// newest manifest if that is news. The next advert tells it the rest.
+func (s *Server) Adopt(now mesh.Time, addr mesh.Addr, m wire.Subscribe) *Child {
+	c := s.Child(addr)
+	if c == nil {
+		c = &Child{Addr: addr, Since: now, Childless: m.Childless}
+		s.addrs, s.children = append(s.addrs, addr), append(s.children, c)
+	}
+	c.setAim(m.Aim)
+	s.recount()
+	c.Upload, c.heard, c.reported, c.told, c.toldGains = m.Upload, now, now-Heartbeat, nil, 0
+	newest := s.Newest()
+	if newest == nil || newest.Seq < m.Beyond {
+		return c
+	}
+	if s.volunteer(now, addr, newest); m.Beyond == 0 { // and the one that it may play first
+		if slot := s.Slot(newest.Seq + 2 - uint32(newest.Format.Window())); slot != nil && slot.Manifest != newest {
+			s.volunteer(now, addr, slot.Manifest)
+		}
+	}
+	return c
+}
+
+func (s *Server) volunteer(now mesh.Time, to mesh.Addr, m *stream.Manifest) {
+	if s.charge(now, to, s.manifestPrice()) == nil {
+		s.up.SendPiece(now, to, wire.Piece{Ref: wire.Ref{Seq: m.Seq}}, m.Raw)
+	}
+}
+
+// Forget removes a child and its requests, and reports whether there was one.
+func (s *Server) Forget(addr mesh.Addr) bool {
+	i := slices.Index(s.addrs, addr)
+	if i < 0 {
+		return false
+	}
+	if s.children[i].fasting == mesh.Never {
+		_ = s.charge(s.reviewed, addr, floodPrice) // or it could come back with a clean record
+	}
+	s.cancel(s.children[i])
+	s.up.Excuse(addr)
+	s.addrs, s.children = slices.Delete(s.addrs, i, i+1), slices.Delete(s.children, i, i+1)
+	s.recount()
+	return true
+}
+
+// Notify passes a notice of a pause to every child.
+func (s *Server) Notify(now mesh.Time, m wire.Notice) {
+	for _, c := range s.children {
+		s.up.Send(now, c.Addr, m.Append(s.up.Buffer()))
+	}
+}

@@ -1,0 +1,296 @@
+package serving
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// patience is how long a request may queue before it is refused, as a part of
+	// the delay and up to mostPatience. A request that waits at a busy parent keeps
+	// its child from asking an idle one; but each refusal costs two messages.
+	patience     = 0.1
+	mostPatience = 800 * time.Millisecond
+	// A child that takes only the base gets basePatience of that: others hold it too.
+	// Requests are refused in turn, so this tells mostly where nothing else is asked for.
+	basePatience = 0.6
+	// patienceBlocks stretches that on a slow uplink, which would otherwise
+	// refuse the very request that it is about to need.
+	patienceBlocks = 1.5
+	// A child may have FirstOpen requests queued, and one more for each that is served, up to MaxOpen.
+	FirstOpen = 2
+	MaxOpen   = 16
+	// copyPenalty is the priority that a piece loses with each copy sent, so that
+	// children get different pieces and have something to give each other. It
+	// stops at mostCopies.
+	copyPenalty = 2
+	mostCopies  = 12
+	// A child may ask for fairGreed times its share, since some of that will be
+	// refused. Each further multiple costs its requests greedPenalty, so that a
+	// flood gets only what nobody else wants, whatever priority it claims.
+	fairGreed    = 4
+	greedPenalty = 40
+	// Priority is not free, or all would claim the most. Above dearPriority, which honest
+	// viewers reach only for a rare or old block, each priceStep counts it against them once more.
+	dearPriority = 150
+	priceStep    = 25
+	// settling is how long a new child may be catching up, and so is not typical.
+	settling = 4 * time.Second
+)
+
+// Server answers children's requests from a Shelf, most valuable first.
+type Server struct {
+	Shelf
+	// InTurn, if set, is a patience with which to serve first come, first served,
+	// and judge no child. It is for comparison with plainer designs.
+	InTurn time.Duration
+	// AdvertPeriod, likewise, sends every child its news this often, whatever the cost.
+	AdvertPeriod time.Duration
+
+	up       *Uplink
+	addrs    []mesh.Addr // of children, apart for a quick search
+	children []*Child
+	watching int
+	reviewed mesh.Time
+	queue    []request
+	sending  request // its child is nil between blocks
+	queued   int     // bytes yet to send, of both
+	served   int64
+	tabs     []tab
+
+	asks, ages [2]float64 // the fading sums behind Lateness
+	report     wire.Report
+	turn       int     // of the children, to be sent an advert
+	credit     float64 // adverts that may be sent
+	advertised mesh.Time
+
+	request wire.Request
+	advert  wire.Advert
+	refusal wire.Refusal
+}
+
+type request struct {
+	wire.Ref
+	priority   int
+	child      *Child
+	slot       *Slot
+	size, sent int
+	expiry     mesh.Time
+}
+
+// NewServer returns a server with nothing to serve, and nobody to serve it to.
+func NewServer(up *Uplink) *Server { return &Server{up: up} }
+
+// Served returns the bytes of pieces sent.
+func (s *Server) Served() int64 { return s.served }
+
+// Patience returns how long a request may queue. The shelf must not be empty.
+func (s *Server) Patience() time.Duration {
+	return cmp.Or(s.InTurn, min(time.Duration(patience*float64(s.newest.Format.Delay)), mostPatience))
+}
+
+// Wait returns how long a request would queue if nothing passed it.
+func (s *Server) Wait(now mesh.Time) time.Duration {
+	return max(s.up.Next()-now, 0) + s.time(s.queued)
+}
+
+// time returns how long so many bytes of blocks take to send.
+func (s *Server) time(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / s.up.Goodput() * float64(time.Second))
+}
+
+// Request takes a request from a child. Manifests are sent at once: they are
+// small, and nothing else can be asked for without them.
+func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
+	m := &s.request
+	if err := m.Decode(f); err != nil {
+		return err
+	}
+	c.heard, c.Upload = now, m.Upload
+	c.setAim(m.Aim)
+	if m.HasReceipt && c.unreceipted {
+		c.unreceipted = false
+		s.up.Receipt(now, c.Addr, m.Receipt)
+	}
+
+	s.refusal.Refs = s.refusal.Refs[:0]
+	for _, w := range m.Wants {
+		slot := s.Slot(w.Seq)
+		if slot != nil {
+			c.appetite += float64(slot.Len(w.Piece)) * s.price(c, slot, w)
+		}
+		// A viewer earns each request that it may have open by a delivery. Whoever
+		// takes more is served nothing for as long as it stays.
+		if c.Offered == nil && c.open >= c.served+FirstOpen {
+			c.fast(mesh.Never)
+			s.cancel(c) // or every new victim would be worth two blocks
+		}
+		switch {
+		case slot == nil || !slot.Have.Has(w.Piece) || c.open >= MaxOpen || c.Glutton || !s.entitled(now, c, slot, w.Piece):
+			s.refusal.Refs = append(s.refusal.Refs, w.Ref)
+		case w.Piece == stream.ManifestPiece:
+			if err := s.charge(now, c.Addr, s.manifestPrice()); err != nil {
+				return err
+			}
+			s.count(c, slot, w.Piece)
+			s.Ride(now, c)
+			s.up.SendPiece(now, c.Addr, wire.Piece{Ref: w.Ref, Wait: s.Wait(now)}, slot.Raw)
+		default:
+			size := slot.Len(w.Piece)
+			wait := s.Patience()
+			if c.Aim <= 1 && s.InTurn == 0 {
+				wait = time.Duration(basePatience * float64(wait))
+			}
+			wait = max(wait, s.time(int(patienceBlocks*float64(size))))
+			r := request{w.Ref, int(w.Priority), c, slot, size, 0, now + wait}
+			if c.Offered != nil {
+				r.priority = 0 // the offer was the decision
+			}
+			r.priority -= int(greedPenalty * max(s.Greed(c)-fairGreed, 0))
+			s.queue = append(s.queue, r)
+			s.queued += size
+			c.open++
+			if now-c.Since > settling {
+				slot.Asked[min(slot.LayerOf(w.Piece), 1)]++
+			}
+		}
+	}
+	if len(s.refusal.Refs) > 0 && s.Oblige(now, c.Addr) != nil {
+		return ErrFlood
+	}
+	s.refuse(now, c)
+	s.Serve(now)
+	return nil
+}
+
+// price returns how many times a request counts towards the child's appetite. The
+// older half of the base is never dear, since a viewer that is about to miss it has
+// every reason to shout; nor is what was offered, since there priority buys nothing.
+func (s *Server) price(c *Child, slot *Slot, w wire.Want) float64 {
+	old := 2*int(s.newest.Seq-slot.Seq) >= slot.Format.Window()
+	if w.Piece == stream.ManifestPiece || slot.LayerOf(w.Piece) == 0 && old || c.Offered != nil {
+		return 1
+	}
+	return 1 + max(float64(w.Priority)-dearPriority, 0)/priceStep
+}
+
+// NextWake returns when Serve next has something to do.
+func (s *Server) NextWake() mesh.Time {
+	switch {
+	case len(s.queue) > 0:
+		return min(s.up.Next(), s.queue[0].expiry)
+	case s.sending.child != nil:
+		return s.up.Next()
+	}
+	return mesh.Never
+}
+
+// Serve sends as many slices as the uplink has room for, then refuses the
+// requests that have waited too long.
+func (s *Server) Serve(now mesh.Time) {
+	for (s.sending.child != nil || len(s.queue) > 0) && s.up.Ready(now) {
+		if s.sending.child == nil {
+			s.begin()
+		}
+		s.sendSlice(now)
+	}
+	for len(s.queue) > 0 && s.queue[0].expiry <= now {
+		r := s.remove(0)
+		s.refusal.Refs = append(s.refusal.Refs[:0], r.Ref)
+		s.refuse(now, r.child)
+	}
+}
+
+func (r *request) worth() int {
+	return r.priority - copyPenalty*int(min(r.slot.copies[r.Piece], mostCopies))
+}
+
+// held reports whether the request's slot still holds its segment.
+func (r *request) held() bool { return r.slot.held && r.slot.seq == r.Seq }
+
+// cancel drops a child's queued requests.
+func (s *Server) cancel(c *Child) {
+	if s.sending.child == c {
+		s.finish()
+	}
+	for i := len(s.queue) - 1; i >= 0 && c.open > 0; i-- {
+		if s.queue[i].child == c {
+			s.remove(i)
+		}
+	}
+}
+
+func (s *Server) remove(i int) request {
+	r := s.queue[i]
+	s.queue = slices.Delete(s.queue, i, i+1)
+	s.queued -= r.size
+	r.child.open--
+	return r
+}
+
+// begin takes the most valuable request from the queue. One block is sent at a time,
+// since none can be passed on until it is whole.
+func (s *Server) begin() {
+	best, top := 0, s.queue[0].worth()
+	for i := 1; i < len(s.queue) && s.InTurn == 0; i++ {
+		if w := s.queue[i].worth(); w > top {
+			best, top = i, w
+		}
+	}
+	r := s.remove(best)
+	if s.sending, s.queued = r, s.queued+r.size; r.held() {
+		s.count(r.child, r.slot, r.Piece)
+	}
+}
+
+func (s *Server) sendSlice(now mesh.Time) {
+	r, c := &s.sending, s.sending.child
+	if !r.held() {
+		s.refusal.Refs = append(s.refusal.Refs[:0], r.Ref)
+		s.finish()
+		s.refuse(now, c)
+		return
+	}
+	if r.size-r.sent <= s.up.SliceLen() { // the last, which the child will answer
+		s.Ride(now, c)
+	}
+	n := s.up.SendPiece(now, c.Addr, wire.Piece{Ref: r.Ref, Offset: r.sent, Wait: s.Wait(now)}, r.slot.Pieces[r.Piece])
+	s.served, s.queued, c.unreceipted = s.served+int64(n), s.queued-n, true
+	if r.sent += n; r.sent == r.size {
+		s.finish()
+	}
+}
+
+// finish is done with the block that is being sent, whether or not it has all gone.
+func (s *Server) finish() {
+	s.queued -= s.sending.size - s.sending.sent
+	s.sending = request{}
+}
+
+// count notes that a piece is going to a child.
+func (s *Server) count(c *Child, slot *Slot, piece int) {
+	c.served++
+	if c.Offered != nil {
+		o := c.Offer(slot.Seq)
+		o.once, o.twice = o.once|stream.Only(piece), o.twice|o.once&stream.Only(piece)
+		if o.twice.Has(piece) {
+			return // a repeat spreads it no further
+		}
+	}
+	slot.copies[piece] = min(slot.copies[piece], math.MaxUint8-1) + 1
+}
+
+// refuse sends the refusal that has been gathered, if any.
+func (s *Server) refuse(now mesh.Time, c *Child) {
+	if len(s.refusal.Refs) > 0 {
+		s.refusal.Wait = s.Wait(now)
+		s.Ride(now, c)
+		s.up.Send(now, c.Addr, s.refusal.Append(s.up.Buffer()))
+	}
+}

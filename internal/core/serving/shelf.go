@@ -1,0 +1,95 @@
+// Package serving is the serving half of a node, which viewers and the origin
+// have in common: what it holds, who its children are, which request it serves
+// next, and how fast it may send.
+package serving
+
+import (
+	"iter"
+	"math/bits"
+
+	"layermesh/internal/core/stream"
+)
+
+// Shelf holds the verified pieces of the segments in flight. Its zero value is
+// empty, and takes its size from the first manifest.
+type Shelf struct {
+	slots  []Slot // a ring, indexed by segment number
+	last   uint32 // the number of newest
+	newest *stream.Manifest
+	gains  int // pieces, ever
+}
+
+// Slot is what a node holds of one segment.
+type Slot struct {
+	held  bool // this and seq spare a lookup the trip to the manifest
+	seq   uint32
+	Have  stream.Set
+	Asked [2]int // requests for its base and upper blocks, since its owner last cleared the count
+	gains *int
+	stream.Segment
+	copies [stream.MaxPieces]uint8
+}
+
+// RingSize returns the length of a ring, a power of two, with a place for every
+// segment in flight and some to spare for clocks that disagree.
+func RingSize(f stream.Format) int { return 1 << bits.Len(uint(f.Window()+3)) }
+
+// Newest returns the newest manifest that the shelf has ever held, or nil.
+func (s *Shelf) Newest() *stream.Manifest { return s.newest }
+
+// Slot returns what is held of a segment, or nil if not even its manifest is.
+func (s *Shelf) Slot(seq uint32) *Slot {
+	if s.slots == nil {
+		return nil
+	}
+	if slot := s.place(seq); slot.held && slot.seq == seq {
+		return slot
+	}
+	return nil
+}
+
+func (s *Shelf) place(seq uint32) *Slot { return &s.slots[int(seq)&(len(s.slots)-1)] }
+
+// Open makes a slot for a verified manifest, in place of an older segment's.
+func (s *Shelf) Open(m *stream.Manifest) *Slot {
+	if s.slots == nil {
+		s.slots = make([]Slot, RingSize(m.Format))
+	}
+	if s.newest == nil || m.Seq > s.newest.Seq {
+		s.newest, s.last = m, m.Seq
+	}
+	slot := s.place(m.Seq)
+	clear(slot.Pieces)
+	*slot = Slot{held: true, seq: m.Seq, gains: &s.gains, Segment: stream.Segment{Manifest: m, Pieces: append(slot.Pieces[:0], make([][]byte, m.Pieces())...)}}
+	slot.Put(stream.ManifestPiece, m.Raw)
+	return slot
+}
+
+// Drop lets go of a segment.
+func (s *Shelf) Drop(seq uint32) {
+	if slot := s.Slot(seq); slot != nil {
+		clear(slot.Pieces)
+		slot.held, slot.Manifest = false, nil
+	}
+}
+
+// All yields the segments held, oldest first.
+func (s *Shelf) All() iter.Seq[*Slot] {
+	return func(yield func(*Slot) bool) {
+		for back := len(s.slots) - 1; back >= 0; back-- {
+			if slot := s.Slot(s.last - uint32(back)); slot != nil && !yield(slot) {
+				return
+			}
+		}
+	}
+}
+
+// Put stores a verified piece.
+func (slot *Slot) Put(piece int, data []byte) {
+	slot.Pieces[piece] = data
+	slot.Have |= stream.Only(piece)
+	*slot.gains++
+}
+
+// Copies returns how many times a piece has been sent, up to 255.
+func (slot *Slot) Copies(piece int) int { return int(slot.copies[piece]) }

@@ -1,0 +1,59 @@
+package serving
+
+// Blocks wait their turn at the uplink, but other answers go at once, and a few
+// bytes can call for a kilobyte. So each neighbour runs up a tab for them, which
+// is counted in time and paid off as time passes.
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// answerPrice is for a small answer. An honest node needs a few a second.
+	answerPrice = 30 * time.Millisecond
+	// A node may have manifestsPerSegment times the manifests that it could need.
+	manifestsPerSegment = 4
+	// floodPrice is for leaving after opening more requests than were earned.
+	floodPrice = 2 * time.Minute
+	// leeway is how much it may owe, beyond the price of a full shelf of manifests.
+	leeway = 2 * time.Second
+	// mostTabs bounds the table, at which the oldest is written off. Honest tabs are
+	// soon paid, so it stays short.
+	mostTabs = 1024
+)
+
+// ErrFlood is the reason for parting with a node that calls for too many answers.
+var ErrFlood = errors.New("too many messages")
+
+type tab struct {
+	addr mesh.Addr
+	paid mesh.Time
+}
+
+// Oblige accounts for a small answer to any node, unless it has had too many.
+func (s *Server) Oblige(now mesh.Time, addr mesh.Addr) error { return s.charge(now, addr, answerPrice) }
+
+func (s *Server) manifestPrice() time.Duration {
+	if s.newest == nil {
+		return 0
+	}
+	return s.newest.Format.Segment / manifestsPerSegment
+}
+
+func (s *Server) charge(now mesh.Time, addr mesh.Addr, price time.Duration) error {
+	s.tabs = slices.DeleteFunc(s.tabs, func(t tab) bool { return t.paid <= now })
+	i := slices.IndexFunc(s.tabs, func(t tab) bool { return t.addr == addr })
+	switch {
+	case i < 0:
+		s.tabs = append(s.tabs[len(s.tabs)/mostTabs:], tab{addr, now + price})
+	case price < floodPrice && s.tabs[i].paid-now > leeway+time.Duration(len(s.slots))*s.manifestPrice():
+		return ErrFlood
+	default:
+		s.tabs[i].paid += price
+	}
+	return nil
+}

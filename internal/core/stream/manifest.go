@@ -1,0 +1,193 @@
+package stream
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	manifestVersion = 1
+	signingContext  = "layermesh manifest\x00"
+
+	// DigestLen is how much of a block's SHA-256 the manifest keeps. Only the
+	// broadcaster chooses the blocks, so a forger needs a second preimage, not
+	// a collision, and has seconds to find it. Every viewer pays for every
+	// byte here, even one that plays only the base.
+	DigestLen = 16
+
+	fixedLen = 1 + 8 + 4 + 8 + 4 + 4 + 1 // version, tag, number, due, length, delay, layers
+	layerLen = 4 + 4 + 2                 // rate, size, packets in a block
+
+	// MaxManifestLen and MaxBlockLen bound the length of a piece.
+	MaxManifestLen = fixedLen + MaxLayers*layerLen + (MaxPieces-1)*DigestLen + ed25519.SignatureSize
+	MaxBlockLen    = 1 << 20
+)
+
+// Reasons to reject a manifest.
+var (
+	ErrMalformed   = errors.New("malformed manifest")
+	ErrOtherStream = errors.New("manifest of another broadcast")
+	ErrForged      = errors.New("manifest not signed by the broadcaster")
+)
+
+// Manifest is the broadcaster's word on one segment. It never changes once made.
+type Manifest struct {
+	Seq    uint32
+	Due    mesh.Time // on the origin's clock, in whole milliseconds
+	Format Format
+	Sizes  []int  // of each layer, in bytes
+	Raw    []byte // the signed encoding
+
+	first   [MaxLayers + 1]uint8 // each layer's first piece, then the number of pieces
+	layer   [MaxPieces]uint8
+	length  [MaxPieces]int32
+	digests []byte
+}
+
+// Pieces returns the number of pieces, counting the manifest.
+func (m *Manifest) Pieces() int { return int(m.first[len(m.Sizes)]) }
+
+// Upto returns the pieces needed to play the given number of layers.
+func (m *Manifest) Upto(layers int) Set { return Only(int(m.first[min(layers, len(m.Sizes))])) - 1 }
+
+// Playable returns how many layers can be played from the given pieces.
+func (m *Manifest) Playable(have Set) int {
+	layers := 0
+	for layers < len(m.Sizes) && m.Upto(layers+1)&^have == 0 {
+		layers++
+	}
+	return layers
+}
+
+// LayerOf returns the layer that a piece belongs to. The base is layer 0, and
+// the manifest counts as part of it.
+func (m *Manifest) LayerOf(piece int) int { return int(m.layer[piece]) }
+
+// Len returns a piece's length in bytes.
+func (m *Manifest) Len(piece int) int { return int(m.length[piece]) }
+
+// Digest returns the first [DigestLen] bytes of a block's SHA-256.
+func (m *Manifest) Digest(piece int) []byte { return m.digests[(piece-1)*DigestLen:][:DigestLen] }
+
+// Sign cuts a segment's layers into blocks, which alias them, and signs their
+// manifest. The same arguments always give the same bytes.
+func Sign(key ed25519.PrivateKey, name string, f Format, seq uint32, due mesh.Time, layers [][]byte) (Segment, error) {
+	if err := f.Validate(); err != nil {
+		return Segment{}, err
+	}
+	if seq > MaxSeq {
+		return Segment{}, errors.New("the broadcast has used every segment number; start another")
+	}
+	if err := f.Fits(layers); err != nil {
+		return Segment{}, err
+	}
+	sizes := make([]int, len(layers))
+	for j, l := range layers {
+		sizes[j] = len(l)
+	}
+
+	be := binary.BigEndian
+	id := Identity{key.Public().(ed25519.PublicKey), name}
+	raw := be.AppendUint64([]byte{manifestVersion}, id.Tag())
+	raw = be.AppendUint32(raw, seq)
+	raw = be.AppendUint64(raw, uint64(due.Milliseconds()))
+	raw = be.AppendUint32(raw, uint32(f.Segment.Milliseconds()))
+	raw = be.AppendUint32(raw, uint32(f.Delay.Milliseconds()))
+	raw = append(raw, byte(len(layers)))
+	pieces := [][]byte{nil}
+	for j, packets := range cut(f, sizes) {
+		raw = be.AppendUint32(raw, uint32(f.Ladder[j]))
+		raw = be.AppendUint32(raw, uint32(sizes[j]))
+		raw = be.AppendUint16(raw, uint16(packets))
+		pieces = slices.AppendSeq(pieces, slices.Chunk(layers[j], blockLen(packets)))
+	}
+	for _, block := range pieces[1:] {
+		sum := sha256.Sum256(block)
+		raw = append(raw, sum[:DigestLen]...)
+	}
+	raw = append(raw, ed25519.Sign(key, append([]byte(signingContext), raw...))...)
+	pieces[ManifestPiece] = raw
+
+	m, err := decode(raw)
+	return Segment{m, pieces}, err
+}
+
+// Open implements [Verifier].
+func (id Identity) Open(raw []byte) (*Manifest, error) {
+	m, err := decode(raw)
+	if err != nil {
+		return nil, err
+	}
+	if binary.BigEndian.Uint64(raw[1:]) != id.Tag() {
+		return nil, ErrOtherStream
+	}
+	n := len(raw) - ed25519.SignatureSize
+	if len(id.Key) != ed25519.PublicKeySize || !ed25519.Verify(id.Key, append([]byte(signingContext), raw[:n]...), raw[n:]) {
+		return nil, ErrForged
+	}
+	return m, nil
+}
+
+// Check implements [Verifier].
+func (Identity) Check(m *Manifest, piece int, data []byte) bool {
+	if piece <= ManifestPiece || piece >= m.Pieces() || len(data) != m.Len(piece) {
+		return false
+	}
+	sum := sha256.Sum256(data)
+	return bytes.Equal(sum[:DigestLen], m.Digest(piece))
+}
+
+// decode reads a manifest without checking who made it.
+func decode(raw []byte) (*Manifest, error) {
+	if len(raw) < fixedLen || raw[0] != manifestVersion {
+		return nil, ErrMalformed
+	}
+	be := binary.BigEndian
+	dueMs, layers, rest := be.Uint64(raw[13:]), int(raw[29]), raw[fixedLen:]
+	if dueMs > math.MaxInt64/2/uint64(time.Millisecond) || layers > MaxLayers || len(rest) < layers*layerLen {
+		return nil, ErrMalformed
+	}
+	m := &Manifest{Seq: be.Uint32(raw[9:]), Due: mesh.Time(dueMs) * time.Millisecond, Raw: raw}
+	m.Format.Segment = time.Duration(be.Uint32(raw[21:])) * time.Millisecond
+	m.Format.Delay = time.Duration(be.Uint32(raw[25:])) * time.Millisecond
+	m.length[ManifestPiece] = int32(len(raw))
+
+	piece, total := 1, int64(0)
+	for j := range layers {
+		size, block := int(be.Uint32(rest[4:])), blockLen(int(be.Uint16(rest[8:])))
+		total += int64(be.Uint32(rest[4:]))
+		if total > MaxSegmentBytes || block <= 0 || block > MaxBlockLen || piece+ceilDiv(size, block) > MaxPieces {
+			return nil, ErrMalformed
+		}
+		m.Format.Ladder = append(m.Format.Ladder, int(be.Uint32(rest)))
+		m.Sizes = append(m.Sizes, size)
+		m.first[j] = uint8(piece)
+		for ; size > 0; size, piece = size-block, piece+1 {
+			m.layer[piece], m.length[piece] = uint8(j), int32(min(size, block))
+		}
+		rest = rest[layerLen:]
+	}
+	m.first[layers] = uint8(piece)
+	if m.Seq > MaxSeq || m.Format.Validate() != nil || len(rest) != (piece-1)*DigestLen+ed25519.SignatureSize {
+		return nil, ErrMalformed
+	}
+	m.digests = rest[:(piece-1)*DigestLen]
+	return m, nil
+}
+
+// Mark is a segment's place in the broadcast. The zero Mark stands for none.
+type Mark struct {
+	Seq uint32
+	Due mesh.Time
+}
+
+// Mark returns the place of the manifest's segment.
+func (m *Manifest) Mark() Mark { return Mark{m.Seq, m.Due} }

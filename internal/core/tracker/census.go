@@ -1,0 +1,187 @@
+package tracker
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// A report is fresh until the next is overdue, and a viewer is taken to have left
+	// when it has missed two, and the retries between them.
+	freshFor  = reportEvery + 2*time.Second
+	goneAfter = 20 * time.Second
+	// reviewEvery is how often those who have left are looked for.
+	reviewEvery = time.Second
+	// For its first recallFor, a census asks the top witnesses of the panel what its
+	// predecessor knew. They are enough that liars will not be half of them.
+	recallFor = time.Minute
+	witnesses = 101
+	// Nobody is sent away until the panel is nearly full, so it asks only once a quorum
+	// is back. In a small audience, which is counted exactly, a hundred liars would be believed.
+	quorum = panelSize / 4
+)
+
+// Census estimates the audience from a random panel of viewers. It rests on their
+// word, so it informs the operator and decides nothing about the stream.
+type Census struct {
+	Audience int
+	Margin   int                       // of Audience, nineteen times in twenty; 0 if everyone is counted
+	States   [mesh.OffAir + 1]int      // viewers in each state
+	Layers   [stream.MaxLayers + 1]int // viewers playing each number of layers
+	Joins    int64                     // through this tracker, since it started
+
+	// Reports is how many fresh reports the figures below rest on. It is 0, and they are
+	// unknown, if most of the panel has fallen silent or nobody is past joining.
+	Reports    int
+	BaseOnTime float64 // the share of viewers, but for those joining, who played the last base segment
+	Spare      float64 // the share of their upload that the base leaves free
+}
+
+// census keeps the latest report of each viewer on the panel, and sizes the panel. Each has
+// one seat, and all seats weigh the same, whatever their holders say and however often.
+type census struct {
+	seats bag[mesh.Addr, seat]
+	heads [wire.Ranks]int // seats of each rank
+	// away is until when viewers of a rank, or a lower one, may be keeping a distant appointment.
+	// A panel can shrink at once, but a rank that rejoins it counts only when they are all back.
+	away            [wire.Ranks]mesh.Time
+	cutoff          int
+	began, reviewed mesh.Time
+}
+
+type seat struct {
+	ticket
+	reported mesh.Time
+	recalled int // the floor that its first Hello quoted
+	state    mesh.State
+	layers   int
+	room     float64
+}
+
+func newCensus(now mesh.Time) *census {
+	return &census{began: now, reviewed: now}
+}
+
+// count takes in a Hello. Only the first in each period is a report: viewers in
+// trouble say Hello more often, and their later ones would darken the picture.
+func (c *census) count(now mesh.Time, from mesh.Addr, t ticket, m *wire.Hello) {
+	if now >= c.reviewed+reviewEvery {
+		c.review(now)
+	}
+	s := c.seats.find(from)
+	if t.rank < c.cutoff || s != nil && t.period(now) == t.period(s.reported) {
+		return
+	}
+	if s == nil {
+		s = c.seats.put(from, seat{ticket: t, recalled: m.Floor})
+		c.heads[t.rank]++
+		c.resize(now)
+	}
+	s.reported, s.state, s.layers, s.room = now, m.State, 0, m.Room
+	if m.State == mesh.Playing || m.State == mesh.BaseOnly { // else the last segment was long ago
+		s.layers = m.Layers
+	}
+}
+
+// review unseats those who have left or are no longer needed.
+func (c *census) review(now mesh.Time) {
+	c.reviewed = now
+	for i, s := range slices.Backward(c.seats.values) {
+		if now-s.reported > goneAfter || s.rank < c.cutoff {
+			c.heads[s.rank]--
+			c.seats.remove(c.seats.keys[i])
+		}
+	}
+	if now < c.began+recallFor {
+		c.recall(now)
+	}
+	c.resize(now)
+}
+
+// recall finds out whom the tracker sent away before it restarted. It would otherwise
+// take the old panel, who are back within seconds, for the whole audience.
+func (c *census) recall(now mesh.Time) {
+	if c.seats.len() < quorum {
+		return
+	}
+	top := slices.SortedFunc(slices.Values(c.seats.values), func(a, b seat) int { return b.rank - a.rank })[:witnesses]
+	lowest := top[witnesses-1].rank
+	slices.SortFunc(top, func(a, b seat) int { return a.recalled - b.recalled })
+	c.sendAway(now, min(top[witnesses/2].recalled, lowest))
+}
+
+// resize sets the lowest cutoff at which the panel has room for all that it includes.
+func (c *census) resize(now mesh.Time) {
+	floor := c.floor(now)
+	audience := float64(c.headsFrom(floor)) / share(floor)
+	c.cutoff = 0
+	for c.cutoff < wire.Ranks-1 && (audience*share(c.cutoff) > panelSize || c.headsFrom(c.cutoff) > panelSize) {
+		c.cutoff++
+	}
+	c.sendAway(now, c.cutoff)
+}
+
+// sendAway notes that viewers under a cutoff are given distant appointments, by any tracker.
+func (c *census) sendAway(now mesh.Time, cutoff int) {
+	if cutoff > 0 {
+		c.away[cutoff-1] = now + longestRound(cutoff) + leastAway + freshFor
+	}
+}
+
+// floor returns the lowest rank from which every viewer is on the panel.
+func (c *census) floor(now mesh.Time) int {
+	rank := wire.Ranks - 1
+	for rank > 0 && now >= c.away[rank-1] {
+		rank--
+	}
+	return rank
+}
+
+func (c *census) headsFrom(rank int) (heads int) {
+	for _, n := range c.heads[rank:] {
+		heads += n
+	}
+	return heads
+}
+
+func (c *census) estimate(now mesh.Time) (out Census) {
+	c.review(now)
+	floor := c.floor(now)
+	var fresh, pictures int
+	var room float64
+	for _, s := range c.seats.values {
+		if s.rank < floor {
+			continue
+		}
+		out.Audience++
+		out.States[s.state]++
+		out.Layers[s.layers]++
+		if now-s.reported > freshFor {
+			continue
+		}
+		if fresh++; s.state != mesh.Joining {
+			out.Reports, pictures, room = out.Reports+1, pictures+min(s.layers, 1), room+s.room
+		}
+	}
+	if out.Reports == 0 || 2*fresh < out.Audience {
+		out.Reports = 0
+	} else {
+		out.BaseOnTime, out.Spare = float64(pictures)/float64(out.Reports), room/float64(out.Reports)
+	}
+
+	sampled := share(floor)
+	viewers := func(seats int) int { return int(float64(seats)/sampled + 0.5) }
+	for _, counts := range [][]int{out.States[:], out.Layers[:]} {
+		for i, seats := range counts {
+			counts[i] = viewers(seats)
+		}
+	}
+	out.Margin = int(2 * math.Sqrt(float64(out.Audience+1)*(1-sampled)) / sampled)
+	out.Audience = viewers(out.Audience)
+	return out
+}

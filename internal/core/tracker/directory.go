@@ -1,0 +1,161 @@
+package tracker
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// mostVisitors bounds the directory.
+	mostVisitors = 1 << 20
+	// vouchedContacts is how many of a stranded viewer's contacts are vouched for, if so
+	// many are. The rest are for when none is yet, or liars have vouched for each other.
+	vouchedContacts = 8
+)
+
+// visitor is a viewer that can be introduced to others.
+type visitor struct {
+	addr         mesh.Addr
+	source       mesh.Source
+	upload       float64
+	seen, expiry mesh.Time
+}
+
+// directory holds the visitors, and chooses among them.
+type directory struct {
+	rng      *rand.Rand
+	visitors bag[mesh.Addr, visitor]
+	// Of everyone, and of those that another viewer says have served it.
+	everyone, vouched bySource
+}
+
+// enter lists a visitor, or renews its entry.
+func (d *directory) enter(v visitor) {
+	if old := d.visitors.find(v.addr); old != nil && old.source == v.source {
+		*old = v
+		return
+	}
+	if d.remove(v.addr); d.visitors.len() == mostVisitors {
+		d.remove(d.visitors.draw(d.rng).addr)
+	}
+	d.visitors.put(v.addr, v)
+	d.everyone.add(v)
+}
+
+func (d *directory) remove(addr mesh.Addr) {
+	if v := d.visitors.find(addr); v != nil {
+		d.everyone.remove(*v)
+		d.vouched.remove(*v)
+		d.visitors.remove(addr)
+	}
+}
+
+// vouch notes that a visitor has served someone. That holds for as long as it is listed.
+func (d *directory) vouch(addr mesh.Addr) {
+	if v := d.visitors.find(addr); v != nil {
+		d.vouched.add(*v)
+	}
+}
+
+func (d *directory) isVouched(addr mesh.Addr) bool { return d.vouched.has(addr) }
+
+// draw returns a random visitor, or the zero one if there are none.
+func (d *directory) draw(now mesh.Time) visitor {
+	for d.visitors.len() > 0 {
+		if v := *d.visitors.draw(d.rng); d.present(now, v) {
+			return v
+		}
+	}
+	return visitor{}
+}
+
+// drawBySource is like draw, but from part of the directory, and with one chance for each source.
+func (d *directory) drawBySource(now mesh.Time, from *bySource) visitor {
+	for from.sources.len() > 0 {
+		if v := *d.visitors.find(from.draw(d.rng)); d.present(now, v) {
+			return v
+		}
+	}
+	return visitor{}
+}
+
+// present reports whether a visitor is not yet overdue, and forgets it if it is.
+func (d *directory) present(now mesh.Time, v visitor) bool {
+	if now > v.expiry {
+		d.remove(v.addr)
+	}
+	return now <= v.expiry
+}
+
+// contacts fills a list, up to a length, with visitors to introduce to a viewer.
+//
+// As a rule, half lean to fast viewers, who can serve it at once, and half to those seen
+// lately, who are likely to be there still. Neither leans far: an even spread is what keeps
+// the mesh shallow. But if that has left it stranded, the directory may be full of phantoms,
+// and it is given those likeliest to be real. One will do, who can name the others.
+func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to mesh.Addr, stranded bool) []mesh.Addr {
+	for try := 0; try < 2*wire.MaxContacts && len(list) < most; try++ {
+		var v visitor
+		switch {
+		case stranded && try < vouchedContacts:
+			v = d.drawBySource(now, &d.vouched)
+		case stranded:
+			v = d.drawBySource(now, &d.everyone)
+		default:
+			v = d.draw(now)
+			if rival := d.draw(now); try%2 == 0 && rival.upload > v.upload || try%2 == 1 && rival.seen > v.seen {
+				v = rival
+			}
+		}
+		if v.addr != 0 && v.addr != to && !slices.Contains(list, v.addr) {
+			list = append(list, v.addr)
+		}
+	}
+	return list
+}
+
+// bySource is a set of addresses, grouped by their sources.
+type bySource struct {
+	sources bag[mesh.Source, []mesh.Addr]
+	places  map[mesh.Addr]int // in its source's group
+}
+
+func (s *bySource) has(addr mesh.Addr) bool {
+	_, ok := s.places[addr]
+	return ok
+}
+
+func (s *bySource) add(v visitor) {
+	if s.has(v.addr) {
+		return
+	}
+	if s.places == nil {
+		s.places = map[mesh.Addr]int{}
+	}
+	group := s.sources.find(v.source)
+	if group == nil {
+		group = s.sources.put(v.source, nil)
+	}
+	s.places[v.addr], *group = len(*group), append(*group, v.addr)
+}
+
+func (s *bySource) remove(v visitor) {
+	if !s.has(v.addr) {
+		return
+	}
+	group := s.sources.find(v.source)
+	i, last := s.places[v.addr], len(*group)-1
+	(*group)[i], s.places[(*group)[last]] = (*group)[last], i
+	delete(s.places, v.addr)
+	if *group = (*group)[:last]; last == 0 {
+		s.sources.remove(v.source)
+	}
+}
+
+func (s *bySource) draw(rng *rand.Rand) mesh.Addr {
+	group := *s.sources.draw(rng)
+	return group[rng.IntN(len(group))]
+}

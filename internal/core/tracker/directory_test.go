@@ -1,0 +1,177 @@
+package tracker
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
+)
+
+const (
+	realViewers = 30
+	phantoms    = 4000
+	phantomWait = 22 * time.Second
+	// The ranges of addresses.
+	firstPhantom  mesh.Addr = 10_000
+	firstNewcomer mesh.Addr = 20_000
+)
+
+// haunting is a tracker with a few real viewers, and many phantoms that claim top speed.
+type haunting struct {
+	*desk
+	collude bool // the phantoms vouch for each other
+	said    mesh.Addr
+}
+
+// newHaunting puts the phantoms at so many sources. With none, each has its own.
+func newHaunting(t *testing.T, sources mesh.Addr, collude bool) *haunting {
+	h := &haunting{desk: newDesk(t, 0), collude: collude}
+	h.sourceOf = func(addr mesh.Addr) mesh.Source {
+		if addr < firstPhantom || addr >= firstNewcomer || sources == 0 {
+			return 0
+		}
+		return mesh.Source(1<<32 + addr%sources)
+	}
+	for range 2 * phantomWait / time.Second {
+		h.second()
+	}
+	return h
+}
+
+// second lets one pass, and returns how many real viewers were referred in it.
+func (h *haunting) second() (referred int) {
+	const each = phantoms / int(phantomWait/time.Second)
+	turn := h.Rand.IntN(each)
+	for i := range each {
+		h.Run(time.Second / time.Duration(each))
+		h.said++
+		m := wire.Hello{Upload: 1e9, Stranded: true}
+		if h.collude {
+			m.Parent = firstPhantom + (h.said-1)%phantoms
+		}
+		h.hello(firstPhantom+h.said%phantoms, m)
+		if i%(each/3) == turn%(each/3) { // so each real viewer comes every ten seconds
+			v := script.Crowd + h.said/mesh.Addr(each/3)%realViewers
+			referred += count(h.hello(v, wire.Hello{Upload: 1e5, Parent: script.Crowd + mesh.Addr(h.Rand.IntN(realViewers))}), isOrigin)
+		}
+	}
+	return referred
+}
+
+func isOrigin(addr mesh.Addr) bool { return addr == mesh.Origin }
+func isReal(addr mesh.Addr) bool   { return addr >= script.Crowd && addr < firstPhantom }
+
+func count(m *wire.Introduction, is func(mesh.Addr) bool) int {
+	return len(slices.DeleteFunc(m.Contacts, func(a mesh.Addr) bool { return !is(a) }))
+}
+
+func TestAStrandedViewerMeetsRealOnesAmongPhantoms(t *testing.T) {
+	for _, c := range []struct {
+		sources mesh.Addr
+		collude bool
+		least   float64 // real viewers in an Introduction
+	}{{1, false, 8}, {100, false, 6}, {0, false, 6}, {1, true, 8}, {100, true, 2}} {
+		h, met := newHaunting(t, c.sources, c.collude), 0.0
+		for range 100 {
+			met += float64(count(h.hello(firstNewcomer, wire.Hello{Stranded: true}), isReal)) / 100
+		}
+		if t.Logf("%+v: it met %.1f", c, met); met < c.least {
+			t.Error("that is too few")
+		}
+	}
+}
+
+func TestPhantomsCannotTakeEveryReferral(t *testing.T) {
+	for _, c := range []struct {
+		sources mesh.Addr
+		collude bool
+	}{{1, false}, {100, false}, {0, false}, {1, true}, {100, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			h, watching, newcomers := newHaunting(t, c.sources, c.collude), 0, 0
+			for i := range mesh.Addr(30) {
+				watching += h.second()
+				newcomers += count(h.hello(firstNewcomer+i, wire.Hello{First: true, Upload: 1e5}), isOrigin)
+			}
+			t.Logf("it referred %d of those watching, and %d of 30 newcomers", watching, newcomers)
+			// Nothing tells a newcomer from a phantom with a source of its own.
+			if watching < realViewers*2/3 || c.sources > 0 && newcomers < 27 {
+				t.Error("that is too few")
+			}
+		})
+	}
+}
+
+func TestThousandsBehindOneAddressAreIntroducedAndReferredLikeAnyOthers(t *testing.T) {
+	const inside, outside, seconds = 5000, 10, 10
+	d := newDesk(t, 0)
+	d.sourceOf = func(addr mesh.Addr) mesh.Source { return mesh.Source(min(addr/firstPhantom, 1)) }
+	for i := range mesh.Addr(outside) {
+		d.hello(script.Crowd+i, wire.Hello{Upload: 1e5})
+	}
+	referred, named := 0, 0
+	for i := range mesh.Addr(inside) {
+		d.Run(seconds * time.Second / inside)
+		m := d.hello(firstPhantom+i, wire.Hello{First: true, Upload: 1e5})
+		if i > 100 && len(m.Contacts) < wire.MaxContacts {
+			t.Fatalf("viewer %d was given %v", i, m.Contacts)
+		}
+		if slices.Contains(m.Contacts, mesh.Origin) {
+			referred++
+		}
+		if i >= inside/2 {
+			named += count(m, isReal)
+		}
+	}
+	if referred < referralRate*seconds || named > inside/2*wire.MaxContacts/100 {
+		t.Errorf("%d were referred, and the few outside were named %d times", referred, named)
+	}
+}
+
+func TestNobodyCanVouchForItselfOrForAStranger(t *testing.T) {
+	d := newDesk(t, 0)
+	d.hello(ann, wire.Hello{})
+	d.hello(ann, wire.Hello{Parent: ann})
+	d.hello(cat, wire.Hello{Parent: bob})
+	d.hello(bob, wire.Hello{Parent: cat})
+	d.hello(cat, wire.Hello{}) // which does not undo it
+	for addr, want := range map[mesh.Addr]bool{ann: false, bob: false, cat: true} {
+		if d.directory.isVouched(addr) != want {
+			t.Errorf("%d is vouched for: %v", addr, !want)
+		}
+	}
+}
+
+func TestTheDirectoryAgreesWithAPlainMap(t *testing.T) {
+	d, plain := newDesk(t, 0).directory, map[mesh.Addr]mesh.Source{}
+	for range 10_000 {
+		switch addr := script.Crowd + mesh.Addr(d.rng.IntN(20)); d.rng.IntN(3) {
+		case 0:
+			plain[addr] = mesh.Source(d.rng.IntN(4))
+			d.enter(visitor{addr: addr, source: plain[addr]})
+		case 1:
+			delete(plain, addr)
+			d.remove(addr)
+		default:
+			d.vouch(addr)
+		}
+		for _, v := range []visitor{d.draw(0), d.drawBySource(0, &d.everyone), d.drawBySource(0, &d.vouched)} {
+			if source, ok := plain[v.addr]; v.addr != 0 && (!ok || source != v.source) || len(d.everyone.places) != len(plain) {
+				t.Fatalf("it drew %+v from %v", v, plain)
+			}
+		}
+	}
+}
+
+func TestAFullDirectoryMakesRoom(t *testing.T) {
+	d := newDesk(t, 0).directory
+	for i := range mesh.Addr(mostVisitors) {
+		d.enter(visitor{addr: script.Crowd + i})
+	}
+	if d.enter(visitor{addr: ann}); d.visitors.find(ann) == nil || d.visitors.len() != mostVisitors {
+		t.Errorf("it has %d entries, and ann's is %v", d.visitors.len(), d.visitors.find(ann))
+	}
+}

@@ -1,0 +1,56 @@
+package tracker
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// panelSize is the most viewers that report regularly. It puts the audience within
+	// 5% nineteen times in twenty, and makes it unlikely that 1% of liars hold 2% of the seats.
+	panelSize = 2000
+	// reportEvery leaves time to hear from them all, a little late, in ten seconds.
+	reportEvery = 7 * time.Second
+	// ranksPerHalving is how finely the panel can be sized: to within a sixth.
+	ranksPerHalving = 4
+)
+
+// panel is the rule for who reports to the census: the viewers whose rank reaches the cutoff.
+// A rank is a keyed hash of an address. So every tracker with the key makes the same choice,
+// before a restart and after, and nothing that a viewer says can improve its chance.
+type panel wire.Panel
+
+// ticket is one viewer's draw.
+type ticket struct {
+	rank  int
+	phase time.Duration // which spreads the reports over reportEvery
+}
+
+func (p *panel) draw(addr mesh.Addr) ticket {
+	var text [len(p.Key) + 8]byte
+	binary.BigEndian.PutUint64(text[copy(text[:], p.Key[:]):], uint64(addr))
+	hash := sha256.Sum256(text[:])
+	lot := (float64(binary.BigEndian.Uint32(hash[:])) + 1) / (1 << 32)
+	return ticket{
+		rank:  min(int(-ranksPerHalving*math.Log2(lot)), wire.Ranks-1),
+		phase: time.Duration(binary.BigEndian.Uint64(hash[8:]) % uint64(reportEvery)),
+	}
+}
+
+func (p *panel) includes(t ticket) bool { return t.rank >= p.Cutoff }
+
+// share returns the part of any audience that has at least the given rank.
+func share(rank int) float64 { return math.Exp2(-float64(rank) / ranksPerHalving) }
+
+// period numbers the spans of reportEvery, in each of which the viewer owes one report.
+func (t ticket) period(now mesh.Time) int64 { return int64((now + t.phase) / reportEvery) }
+
+// untilNextPeriod returns the wait in whole seconds, rounded up.
+func (t ticket) untilNextPeriod(now mesh.Time) time.Duration {
+	return (reportEvery - (now+t.phase)%reportEvery + time.Second - 1).Truncate(time.Second)
+}

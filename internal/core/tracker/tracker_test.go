@@ -1,0 +1,211 @@
+package tracker
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
+)
+
+const ann, bob, cat = script.Ann, script.Bob, script.Cat
+
+// desk is a tracker whose visitors are played by the test.
+type desk struct {
+	*script.Scene
+	*Tracker
+	show *script.Broadcast
+}
+
+func newDesk(t testing.TB, upload float64) *desk {
+	d := &desk{Scene: script.NewScene(t), show: script.Final()}
+	d.Tracker = New(d.Now, Config{Stream: d.show.Identity, Upload: upload}, d.Scene, d.Rand)
+	d.Machine = d.Tracker
+	return d
+}
+
+// hello returns the answer to a Hello, or nil.
+func (d *desk) hello(from mesh.Addr, m wire.Hello) *wire.Introduction {
+	d.Wipe()
+	m.Stream = d.show.Tag()
+	d.Say(from, &m)
+	if len(d.Sent) == 0 {
+		return nil
+	}
+	if len(d.Sent) > 1 || d.Sent[0].To != from || d.Sent[0].Len() > wire.HelloLen {
+		d.T.Fatalf("one Hello drew %v", d.Sent)
+	}
+	return d.Sent[0].Message().(*wire.Introduction)
+}
+
+func (d *desk) wantContacts(of mesh.Addr, want ...mesh.Addr) {
+	d.T.Helper()
+	if got := slices.Sorted(slices.Values(d.hello(of, wire.Hello{}).Contacts)); !slices.Equal(got, want) {
+		d.T.Errorf("%d was introduced to %v, want %v", of, got, want)
+	}
+}
+
+func TestAnIntroductionGivesTheTimeAndAnAppointment(t *testing.T) {
+	d := newDesk(t, 0)
+	if m := d.hello(ann, wire.Hello{Nonce: 42}); m.Nonce != 42 || m.Time != d.Now || m.ComeBack < time.Second {
+		t.Errorf("got %+v", m)
+	}
+}
+
+func TestAnIntroductionNamesTheOriginsNewestSegmentWhateverViewersSay(t *testing.T) {
+	d := newDesk(t, 0)
+	if m := d.hello(ann, wire.Hello{State: mesh.Playing}); m.Newest != (stream.Mark{}) {
+		t.Errorf("before the broadcast it named %+v", m.Newest)
+	}
+	newest := d.show.Segment(d.show.First).Mark()
+	if d.Announce(newest); d.hello(bob, wire.Hello{}).Newest != newest {
+		t.Errorf("it did not name %+v", newest)
+	}
+}
+
+func TestViewersMeetThoseWhoAreStillThere(t *testing.T) {
+	d := newDesk(t, 0)
+	d.wantContacts(ann, mesh.Origin)
+	d.wantContacts(bob, mesh.Origin, ann)
+	d.wantContacts(ann, mesh.Origin, bob) // never herself
+
+	d.Closed(d.Now, bob)
+	d.wantContacts(cat, mesh.Origin, ann)
+
+	d.Run(time.Hour) // in which nobody keeps an appointment
+	d.wantContacts(bob, mesh.Origin)
+}
+
+func TestOnlyAWholeHelloForThisStreamIsAnswered(t *testing.T) {
+	d := newDesk(t, 0)
+	hello := (&wire.Hello{Stream: d.show.Tag()}).Append(nil)
+	for n := range hello {
+		d.Deliver(ann, mesh.Frame{Head: hello[:n]}) // an answer to this would be longer than it
+	}
+	d.Say(ann, &wire.Hello{Stream: d.show.Tag() + 1})
+	d.Say(ann, d.show.Subscribe(0))
+	d.Deliver(mesh.Tracker(1), mesh.Frame{Head: hello})
+	if len(d.Sent) > 0 {
+		t.Errorf("the tracker sent %v", d.Sent)
+	}
+}
+
+func TestAChildOfTheOriginUsesUpNoReferral(t *testing.T) {
+	d := newDesk(t, 0)
+	for range 2 * referralBurst {
+		if slices.Contains(d.hello(ann, wire.Hello{Seeded: true, Upload: 1e6}).Contacts, mesh.Origin) {
+			t.Fatal("she was sent there again")
+		}
+	}
+	d.wantContacts(bob, mesh.Origin, ann)
+}
+
+// pester has ann come back every second for a minute, with a round of appointments
+// taking 100 s, and so many others coming after her each time. It returns her referrals.
+func (d *desk) pester(others int, between func()) (referred int) {
+	next := script.Crowd
+	arrive := func(viewers int) {
+		for range viewers {
+			d.hello(next, wire.Hello{First: true, Upload: 1e5})
+			next++
+		}
+	}
+	arrive(100 * returnRate)
+	for range 60 {
+		if d.Now += time.Second; slices.Contains(d.hello(ann, wire.Hello{Upload: 1e9}).Contacts, mesh.Origin) {
+			referred++
+		}
+		arrive(others)
+		between()
+	}
+	return referred
+}
+
+func TestComingBackOftenDoesNotWinTheOriginsPlaces(t *testing.T) {
+	for story, trick := range map[string]func(*desk){
+		"plainly":                   func(*desk) {},
+		"on a new socket":           func(d *desk) { d.Closed(d.Now, ann) },
+		"after claiming to be slow": func(d *desk) { d.hello(ann, wire.Hello{Upload: 3000, Seeded: true}) },
+	} {
+		d := newDesk(t, 0)
+		if n := d.pester(referralRate, func() { trick(d) }); n != 1 {
+			t.Errorf("coming back %s, ann was sent to the origin %d times", story, n)
+		}
+	}
+}
+
+func TestTheLastViewersLeftNeedNotWaitTheirTurnForTheOrigin(t *testing.T) {
+	if n := newDesk(t, 0).pester(0, func() {}); n < 50 {
+		t.Errorf("ann was sent to the origin only %d times", n)
+	}
+}
+
+func TestAStampedeGetsOnlyAShareOfTheUploadAndIsKeptFromTheOrigin(t *testing.T) {
+	const upload, seconds, viewers = 200_000, 10, 20_000
+	d := newDesk(t, upload)
+	var spent, answered, referred int
+	for i := range mesh.Addr(viewers) {
+		d.Run(seconds * time.Second / viewers)
+		if m := d.hello(script.Crowd+i, wire.Hello{Upload: 1e9}); m != nil {
+			spent, answered = spent+d.Spent(), answered+1
+			if slices.Contains(m.Contacts, mesh.Origin) {
+				referred++
+			}
+		}
+	}
+	if spent > upload*seconds/2 || spent < upload*seconds/20 {
+		t.Errorf("answers took %d of %d bytes", spent, upload*seconds)
+	}
+	if referred == 0 || referred > answered/10 {
+		t.Errorf("%d of %d viewers were sent to the origin", referred, answered)
+	}
+}
+
+func FuzzTracker(f *testing.F) {
+	f.Add(script.Noise(0, 3000))
+	f.Fuzz(func(t *testing.T, story []byte) {
+		d := newDesk(t, 1e6)
+		d.Hear = func(f script.Sent) {
+			if f.Len() > wire.HelloLen {
+				t.Errorf("an answer of %d bytes is longer than any question", f.Len())
+			}
+		}
+		script.Havoc{Scene: d.Scene, Show: d.show, Pass: d.Run}.Play(story)
+		if c := d.Census(d.Now); c.Audience < 0 || !(c.BaseOnTime <= 1) || !(c.Spare <= 1) {
+			t.Errorf("the census is %+v", c)
+		}
+	})
+}
+
+func TestAViewerWithAFeebleUplinkIsAnsweredButNotIntroducedToOthers(t *testing.T) {
+	d := newDesk(t, 0)
+	if d.hello(ann, wire.Hello{Upload: 4000}) == nil {
+		t.Error("ann got no answer")
+	}
+	d.wantContacts(bob, mesh.Origin)
+}
+
+func TestInARushOnlyThoseWhoKnowNobodyAreGivenAFewContacts(t *testing.T) {
+	d, next := newDesk(t, 60*mesh.Mbps), mesh.Addr(1000)
+	arrive := func(perSecond int) (contacts int) {
+		for range 3 * perSecond {
+			d.Run(time.Second / time.Duration(perSecond))
+			next++
+			contacts = len(d.hello(next, wire.Hello{First: true}).Contacts)
+		}
+		return contacts
+	}
+	if calm, rush := arrive(300), arrive(1100); calm != wire.MaxContacts || rush != rushContacts {
+		t.Errorf("a newcomer got %d contacts, and in a rush %d", calm, rush)
+	}
+	settled, stranded := d.hello(ann, wire.Hello{Seeded: true}), d.hello(bob, wire.Hello{Stranded: true})
+	if len(settled.Contacts) != 0 || len(stranded.Contacts) != rushContacts {
+		t.Errorf("a settled viewer got %v, and a stranded one %v", settled.Contacts, stranded.Contacts)
+	}
+	if got := arrive(300); got != wire.MaxContacts {
+		t.Errorf("after the rush a newcomer got %d contacts", got)
+	}
+}

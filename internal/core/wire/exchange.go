@@ -1,0 +1,231 @@
+package wire
+
+// The messages that move video. Each message type has an Append, which adds its
+// encoding to a buffer, and a Decode, which reuses the message's slices.
+
+import (
+	"encoding/binary"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+// Bounds on the lists in a message.
+const (
+	MaxHoldings = 2 * stream.MaxWindow
+	MaxWants    = 32
+)
+
+// Ref names a piece of a segment.
+type Ref struct {
+	Seq   uint32
+	Piece int
+}
+
+func (ref Ref) append(b []byte) []byte {
+	return append(binary.AppendUvarint(b, uint64(ref.Seq)), byte(ref.Piece))
+}
+
+func (r *reader) ref() Ref { return Ref{r.seq(), r.upto(stream.MaxPieces - 1)} }
+
+// PieceHeader is the length of a Piece before its Body.
+const PieceHeader = 12
+
+// Piece carries a manifest, a block or a slice of a block, in the frame's Body.
+type Piece struct {
+	Ref
+	Offset int           // of a slice, in its block
+	Sent   Stamp         // when it was handed to the uplink
+	Wait   time.Duration // how long a request arriving now would queue
+}
+
+// Append adds the piece's header.
+func (m *Piece) Append(b []byte) []byte {
+	b = be.AppendUint32(append(b, byte(KindPiece), byte(m.Piece)), m.Seq)
+	return be.AppendUint32(be.AppendUint16(b, uint16(m.Sent)), uint32(waitByte(m.Wait))<<24|uint32(m.Offset))
+}
+
+// Decode reads the header.
+func (m *Piece) Decode(f mesh.Frame) error {
+	r := read(f, KindPiece)
+	m.Piece = r.upto(stream.MaxPieces - 1)
+	m.Seq, m.Sent, m.Wait = r.u32(), Stamp(r.u16()), waitOf(r.u8())
+	m.Offset = int(r.u8())<<16 | int(r.u16())
+	r.require(len(f.Body) > 0 && (m.Offset == 0 || m.Piece != stream.ManifestPiece))
+	return r.end()
+}
+
+// Holding is some of what a node holds of one segment.
+type Holding struct {
+	Seq    uint32
+	Pieces stream.Set
+}
+
+func appendHoldings(b []byte, holdings []Holding) []byte {
+	var last uint32
+	for _, h := range holdings {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(h.Seq-last)), uint64(h.Pieces))
+		last = h.Seq
+	}
+	return b
+}
+
+// holdings reads them to the end of the frame.
+func (r *reader) holdings(into []Holding) []Holding {
+	into = into[:0]
+	for seq := uint32(0); r.more() && len(into) < MaxHoldings; {
+		seq += r.seq()
+		into = append(into, Holding{seq, stream.Set(r.uvarint())})
+	}
+	return into
+}
+
+// Report is how a parent sees itself and the mesh. Rates are in bytes a second.
+type Report struct {
+	Upload float64 // what it can send in all
+	Share  float64 // its upload divided among its children
+	Supply float64 // the mesh's upload for each viewer; 0 for no opinion
+	Yield  float64 // the part of that which becomes video
+	Aim    int     // the layers that the tide gives it
+}
+
+// Advert tells a child of pieces that its parent has gained.
+type Advert struct {
+	Sent      Stamp
+	Wait      time.Duration // how long a request arriving now would queue
+	HasReport bool
+	Report    Report
+	Holdings  []Holding // in increasing order of Seq
+}
+
+const (
+	reportFlag = 0x80
+	// YieldScale lets a yield travel as a rate.
+	YieldScale = 1 << 16
+)
+
+// Append implements the encoding.
+func (m *Advert) Append(b []byte) []byte {
+	b = append(be.AppendUint16(append(b, byte(KindAdvert)), uint16(m.Sent)), waitByte(m.Wait))
+	if m.HasReport {
+		b[len(b)-1] |= reportFlag
+		b = appendRate(appendRate(appendRate(b, m.Report.Upload), m.Report.Share), m.Report.Supply)
+		b = append(appendRate(b, m.Report.Yield*YieldScale), byte(m.Report.Aim))
+	}
+	return appendHoldings(b, m.Holdings)
+}
+
+// Decode implements the decoding.
+func (m *Advert) Decode(f mesh.Frame) error {
+	r := read(f, KindAdvert)
+	m.Sent = Stamp(r.u16())
+	wait := r.u8()
+	m.Wait, m.HasReport, m.Report = waitOf(wait), wait&reportFlag != 0, Report{}
+	if m.HasReport {
+		m.Report = Report{r.rate(), r.rate(), r.rate(), r.rate() / YieldScale, r.upto(stream.MaxLayers)}
+	}
+	m.Holdings = r.holdings(m.Holdings)
+	return r.end()
+}
+
+// Needs tells the origin of the blocks that a child cannot get elsewhere, or not
+// in time. Each takes the place of the last.
+type Needs struct {
+	Holdings []Holding // in increasing order of Seq
+}
+
+// Append implements the encoding.
+func (m *Needs) Append(b []byte) []byte {
+	return appendHoldings(append(b, byte(KindNeeds)), m.Holdings)
+}
+
+// Decode implements the decoding.
+func (m *Needs) Decode(f mesh.Frame) error {
+	r := read(f, KindNeeds)
+	m.Holdings = r.holdings(m.Holdings)
+	return r.end()
+}
+
+// Want is a request for one piece. A parent serves higher priorities first.
+type Want struct {
+	Ref
+	Priority uint8
+}
+
+// Receipt tells a parent how long its latest block took to arrive, beyond the
+// shortest delay seen on the link. It is how a node measures its upload.
+type Receipt struct {
+	Sent  Stamp // of the block
+	Delay time.Duration
+}
+
+// Request asks a parent for pieces. With no Wants, it shows that the child lives.
+type Request struct {
+	Aim        int     // the layers that the child wants to hear of
+	Upload     float64 // what the child can send
+	HasReceipt bool
+	Receipt    Receipt
+	Wants      []Want
+}
+
+const receiptFlag = 0x80
+
+// Append implements the encoding.
+func (m *Request) Append(b []byte) []byte {
+	aim := byte(m.Aim)
+	if m.HasReceipt {
+		aim |= receiptFlag
+	}
+	b = appendRate(append(b, byte(KindRequest), aim), m.Upload)
+	if m.HasReceipt {
+		b = be.AppendUint16(b, uint16(m.Receipt.Sent))
+		b = binary.AppendUvarint(b, uint64(max(m.Receipt.Delay, 0).Milliseconds()))
+	}
+	for _, w := range m.Wants {
+		b = append(w.append(b), w.Priority)
+	}
+	return b
+}
+
+// Decode implements the decoding.
+func (m *Request) Decode(f mesh.Frame) error {
+	r := read(f, KindRequest)
+	aim := r.u8()
+	m.Aim, m.HasReceipt, m.Receipt = int(aim&^receiptFlag), aim&receiptFlag != 0, Receipt{}
+	r.require(m.Aim <= stream.MaxLayers)
+	m.Upload = r.rate()
+	if m.HasReceipt {
+		m.Receipt = Receipt{Stamp(r.u16()), time.Duration(r.seq()) * time.Millisecond}
+	}
+	m.Wants = m.Wants[:0]
+	for r.more() && len(m.Wants) < MaxWants {
+		m.Wants = append(m.Wants, Want{r.ref(), r.u8()})
+	}
+	return r.end()
+}
+
+// Refusal tells a child to look elsewhere for pieces that it asked for.
+type Refusal struct {
+	Wait time.Duration
+	Refs []Ref
+}
+
+// Append implements the encoding.
+func (m *Refusal) Append(b []byte) []byte {
+	b = append(b, byte(KindRefusal), waitByte(m.Wait))
+	for _, ref := range m.Refs {
+		b = ref.append(b)
+	}
+	return b
+}
+
+// Decode implements the decoding.
+func (m *Refusal) Decode(f mesh.Frame) error {
+	r := read(f, KindRefusal)
+	m.Wait, m.Refs = waitOf(r.u8()), m.Refs[:0]
+	for r.more() && len(m.Refs) < MaxWants {
+		m.Refs = append(m.Refs, r.ref())
+	}
+	return r.end()
+}

@@ -1,0 +1,85 @@
+// Package wire encodes and decodes the protocol's messages, which
+// docs/protocol.md specifies. Decoding never panics, and what it allocates is
+// bounded whatever the input.
+package wire
+
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+// Version is the protocol's version. It is named in the first message of every
+// exchange.
+const Version = 4
+
+// MaxFrame is the length of the longest valid frame.
+const MaxFrame = riderHeader + MaxRider + PieceHeader + stream.MaxBlockLen
+
+// Kind is a frame's first byte.
+type Kind uint8
+
+// The kinds of message. Those that flow from parent to child, or back, say so.
+const (
+	KindPiece        Kind = iota + 1 // down: a manifest or a block
+	KindAdvert                       // down: what I hold, and how busy I am
+	KindRequest                      // up: send me these
+	KindRefusal                      // down: ask someone else for these
+	KindSubscribe                    // up: be my parent
+	KindInvite                       // down: I have upload to spare for you
+	KindUnsubscribe                  // up: you are no longer my parent
+	KindDismiss                      // down: you are no longer my child
+	KindAskContacts                  // name some of your neighbours
+	KindContacts                     // some of my neighbours
+	KindHello                        // to a tracker
+	KindIntroduction                 // from a tracker
+	KindNotice                       // down: the origin says that its feed has paused
+	KindNeeds                        // up, to the origin: I cannot get these elsewhere
+	KindPanel                        // from the origin to a tracker: who is to report to the census
+	KindRider                        // another message, which shares the frame with the one that follows
+)
+
+// KindOf returns a frame's kind, or 0 if it is empty.
+func KindOf(f mesh.Frame) Kind {
+	if len(f.Head) == 0 {
+		return 0
+	}
+	return Kind(f.Head[0])
+}
+
+// A small message costs far more in headers and acknowledgements than in bytes, so one
+// of up to MaxRider bytes may ride in front of another that is going the same way.
+const (
+	MaxRider    = 255
+	riderHeader = 2
+)
+
+// Mount adds a rider to a buffer, to which the message that carries it is then appended.
+func Mount(b, rider []byte) []byte {
+	return append(append(b, byte(KindRider), byte(len(rider))), rider...)
+}
+
+// Dismount returns a frame's rider, which is empty if it has none, and the rest of the
+// frame. A frame that has no rest is returned whole, and its kind is then malformed.
+func Dismount(f mesh.Frame) (rider, rest mesh.Frame) {
+	if KindOf(f) != KindRider || len(f.Head) <= riderHeader || len(f.Head) <= riderHeader+int(f.Head[1]) {
+		return mesh.Frame{}, f
+	}
+	end := riderHeader + int(f.Head[1])
+	return mesh.Frame{Head: f.Head[riderHeader:end]}, mesh.Frame{Head: f.Head[end:], Body: f.Body}
+}
+
+// Split makes a frame of bytes read from a transport. The frame's Body aliases
+// b, so if it has one, b must not be reused.
+func Split(b []byte) mesh.Frame {
+	if _, rest := Dismount(mesh.Frame{Head: b}); KindOf(rest) == KindPiece && rest.Len() > PieceHeader {
+		head := len(b) - rest.Len() + PieceHeader
+		return mesh.Frame{Head: b[:head], Body: b[head:]}
+	}
+	return mesh.Frame{Head: b}
+}
+
+// Bulk reports whether a frame carries some of a block. Other frames, manifests among
+// them, are small and urgent, and should be sent ahead of it.
+func Bulk(f mesh.Frame) bool {
+	return len(f.Body) > 0 && len(f.Head) >= PieceHeader && f.Head[len(f.Head)-PieceHeader+1] != stream.ManifestPiece
+}

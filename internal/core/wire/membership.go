@@ -1,0 +1,188 @@
+package wire
+
+// The messages that make and break links. Unsubscribe, Dismiss and AskContacts
+// are a Kind and nothing more.
+
+import (
+	"encoding/binary"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+// MaxContacts bounds each list of addresses.
+const MaxContacts = 12
+
+// Append adds the message that consists of a kind alone.
+func (k Kind) Append(b []byte) []byte { return append(b, byte(k)) }
+
+// opening starts the first message of an exchange: its kind, the protocol's
+// version and the stream's tag.
+func opening(b []byte, kind Kind, tag uint64) []byte {
+	return be.AppendUint64(append(b, byte(kind), Version), tag)
+}
+
+func (r *reader) opening() (tag uint64) {
+	r.require(r.u8() == Version)
+	return r.u64()
+}
+
+// Subscribe asks a node to become the sender's parent. The parent answers with
+// its newest manifest, if that is news, and an Advert of all it holds. A child
+// that has lost track of the stream may subscribe again.
+type Subscribe struct {
+	Stream    uint64
+	Aim       int
+	Upload    float64
+	Childless bool   // so its upload is not yet part of anyone's supply
+	Beyond    uint32 // one more than the number of the newest manifest held, or 0
+}
+
+// Append implements the encoding.
+func (m *Subscribe) Append(b []byte) []byte {
+	b = appendRate(append(opening(b, KindSubscribe, m.Stream), byte(m.Aim)), m.Upload)
+	return binary.AppendUvarint(append(b, flagByte(m.Childless)), uint64(m.Beyond))
+}
+
+// Decode implements the decoding.
+func (m *Subscribe) Decode(f mesh.Frame) error {
+	r := read(f, KindSubscribe)
+	*m = Subscribe{r.opening(), r.upto(stream.MaxLayers), r.rate(), r.flag(), r.seq()}
+	return r.end()
+}
+
+// Invite offers the sender as a parent. The answer is Subscribe or Unsubscribe.
+type Invite struct {
+	Stream uint64
+	Share  float64 // the sender's upload for each child, counting this one; 0 if it is queued
+}
+
+// Append implements the encoding.
+func (m *Invite) Append(b []byte) []byte {
+	return appendRate(opening(b, KindInvite, m.Stream), m.Share)
+}
+
+// Decode implements the decoding.
+func (m *Invite) Decode(f mesh.Frame) error {
+	r := read(f, KindInvite)
+	*m = Invite{r.opening(), r.rate()}
+	return r.end()
+}
+
+// Contacts names some of the sender's neighbours, drawn at random. Since nodes
+// keep children in proportion to their upload, Parents is a sample of the
+// mesh's upload, and Children a sample of its audience.
+type Contacts struct {
+	Parents, Children []mesh.Addr
+}
+
+// Append implements the encoding.
+func (m *Contacts) Append(b []byte) []byte {
+	return appendAddrs(appendAddrs(append(b, byte(KindContacts)), m.Parents), m.Children)
+}
+
+// Decode implements the decoding.
+func (m *Contacts) Decode(f mesh.Frame) error {
+	r := read(f, KindContacts)
+	m.Parents = r.addrs(m.Parents, r.upto(MaxContacts))
+	m.Children = r.addrs(m.Children, r.upto(MaxContacts))
+	return r.end()
+}
+
+// HelloLen is the length of a Hello. It is padded to that of the longest
+// Introduction, so that a tracker cannot amplify traffic at a spoofed address.
+const HelloLen = 1 + 8 + instantLen + 2 + 1 + 1 + 4 + instantLen + 1 + MaxContacts*8
+
+// Hello asks a tracker for contacts and the time, and says how the viewer fares.
+type Hello struct {
+	Stream   uint64
+	Nonce    uint64
+	Upload   float64
+	First    bool      // the viewer has not been introduced yet
+	Seeded   bool      // it is a child of the origin already
+	Stranded bool      // it has had time to find parents, and has hardly any
+	Parent   mesh.Addr // a viewer that is serving it, or 0
+	Floor    int       // that the first tracker last named
+	State    mesh.State
+	Layers   int     // of the last segment to fall due
+	Room     float64 // the part of the mesh's upload that the base layer leaves free
+}
+
+// Append implements the encoding.
+func (m *Hello) Append(b []byte) []byte {
+	end := len(b) + HelloLen
+	b = appendRate(be.AppendUint64(opening(b, KindHello, m.Stream), m.Nonce), m.Upload)
+	b = be.AppendUint64(append(b, flagByte(m.First), flagByte(m.Seeded), flagByte(m.Stranded)), uint64(m.Parent))
+	b = append(b, byte(m.Floor), byte(m.State), byte(m.Layers), fractionByte(m.Room))
+	return append(b, make([]byte, end-len(b))...)
+}
+
+// Decode implements the decoding.
+func (m *Hello) Decode(f mesh.Frame) error {
+	r := read(f, KindHello)
+	r.require(len(f.Head) == HelloLen)
+	*m = Hello{
+		Stream: r.opening(), Nonce: r.u64(), Upload: r.rate(),
+		First: r.flag(), Seeded: r.flag(), Stranded: r.flag(), Parent: mesh.Addr(r.u64()),
+		Floor: r.upto(Ranks), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
+	}
+	r.rest = nil // padding
+	return r.end()
+}
+
+// Introduction answers a Hello.
+type Introduction struct {
+	Nonce    uint64
+	Time     mesh.Time     // on the origin's clock, in whole milliseconds
+	ComeBack time.Duration // when to say Hello again, in whole seconds
+	OnPanel  bool          // and to say it to the first tracker, which keeps the census
+	Floor    int           // the lowest rank that it counts, for viewers to remind it of after a restart
+	Newest   stream.Mark   // the origin's, as far as the tracker knows
+	Contacts []mesh.Addr
+}
+
+// Append implements the encoding.
+func (m *Introduction) Append(b []byte) []byte {
+	b = appendInstant(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Time)
+	b = append(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), flagByte(m.OnPanel), byte(m.Floor))
+	return appendAddrs(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
+}
+
+// Decode implements the decoding.
+func (m *Introduction) Decode(f mesh.Frame) error {
+	r := read(f, KindIntroduction)
+	m.Nonce, m.Time, m.ComeBack = r.u64(), r.instant(), time.Duration(r.u16())*time.Second
+	m.OnPanel, m.Floor = r.flag(), r.upto(Ranks)
+	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
+	m.Contacts = r.addrs(m.Contacts, r.upto(MaxContacts))
+	return r.end()
+}
+
+// A key of PanelKeyLen bytes gives each viewer a rank that is less than Ranks.
+const (
+	PanelKeyLen = 16
+	Ranks       = 64
+)
+
+// Panel tells a tracker which viewers are to report to the census: those
+// whose rank is at least the cutoff.
+type Panel struct {
+	Key    [PanelKeyLen]byte
+	Cutoff int
+}
+
+// Append implements the encoding.
+func (m *Panel) Append(b []byte) []byte {
+	return append(append(append(b, byte(KindPanel)), m.Key[:]...), byte(m.Cutoff))
+}
+
+// Decode implements the decoding.
+func (m *Panel) Decode(f mesh.Frame) error {
+	r := read(f, KindPanel)
+	for i := range m.Key {
+		m.Key[i] = r.u8()
+	}
+	m.Cutoff = r.upto(Ranks)
+	return r.end()
+}

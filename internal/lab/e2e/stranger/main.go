@@ -1,0 +1,109 @@
+// Stranger plays the public to a broadcast on this machine: one of the attacks of
+// docs/security.md, or a crowd of browsers. The tests in the folder above run it as a
+// process of its own. It sends nothing off the machine, and stops by itself.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"net/netip"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"layermesh/internal/network/streamlink"
+)
+
+// uplink is the most that a flood sends, in bytes a second: 10 Mbps.
+const uplink = 1_250_000
+
+// run is one part, played until its context ends.
+type run struct {
+	context.Context
+	link    streamlink.Link
+	address string // of the first tracker
+	sources int
+	rate    int
+	length  time.Duration
+
+	uplink      *rate.Limiter
+	sent, drawn atomic.Int64 // bytes, by the parts that count them
+}
+
+// Each part reports how much it got done.
+var parts = map[string]func(*run) string{
+	"idle-connections":    (*run).holdConnections,
+	"unread-replies":      (*run).readNothing,
+	"mute-identities":     (*run).poseAsMany,
+	"false-reports":       (*run).lieToTheCensus,
+	"prying-offers":       (*run).offerLoopback,
+	"babble":              (*run).babble,
+	"slow-requests":       (*run).dribble,
+	"downloads":           (*run).download,
+	"tls-hellos":          (*run).shakeHands,
+	"socket-fragments":    (*run).fragment,
+	"vain-offers":         (*run).offerToAll,
+	"udp-junk":            (*run).junk,
+	"ice-checks":          whileDownloading((*run).check),
+	"goodbyes":            whileDownloading((*run).revolve),
+	"idle-children":       pester(1000),
+	"false-needs":         pester(-10),
+	"swallowing-children": (*run).swallow,
+	"crowd":               (*run).kickOff,
+}
+
+func main() {
+	r := run{uplink: rate.NewLimiter(uplink, uplink/10)}
+	flag.IntVar(&r.sources, "sources", 1, "how many IP addresses an attack comes from")
+	flag.IntVar(&r.rate, "rate", 1100, "arrivals a second, for a crowd")
+	flag.DurationVar(&r.length, "for", 10*time.Second, "how long it lasts")
+	if flag.Parse(); flag.NArg() != 2 || parts[flag.Arg(0)] == nil {
+		log.Fatal("usage: stranger [flags] PART LINK")
+	}
+	r.link = must(streamlink.Parse(flag.Arg(1)))
+	r.address = must(url.Parse(r.link.Trackers[0])).Host
+	if at, err := netip.ParseAddrPort(r.address); err != nil || !at.Addr().IsLoopback() {
+		log.Fatal("the tracker must be at a loopback address")
+	}
+	var stop func()
+	r.Context, stop = context.WithTimeout(context.Background(), r.length)
+	defer stop()
+	fmt.Println(parts[flag.Arg(0)](&r))
+}
+
+// many starts n strangers at so many a second, from each source in turn, and waits for them.
+func (r *run) many(n, perSecond int, play func(i int, from source)) {
+	var all sync.WaitGroup
+	for i, began := 0, time.Now(); i < n && r.Err() == nil; i++ {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / time.Duration(perSecond))))
+		all.Go(func() { play(i, nthSource(i%r.sources)) })
+	}
+	all.Wait()
+}
+
+// spend waits until the uplink has room for so many bytes, and reports whether the part goes on.
+func (r *run) spend(bytes int) bool {
+	if r.uplink.WaitN(r, min(bytes, r.uplink.Burst())) != nil {
+		<-r.Done()
+		return false
+	}
+	r.sent.Add(int64(bytes))
+	return true
+}
+
+func (r *run) spent() string {
+	mbps := func(bytes int64) float64 { return float64(bytes) / 125_000 / r.length.Seconds() }
+	return fmt.Sprintf("%.1f Mbps sent, and %.1f read", mbps(r.sent.Load()), mbps(r.drawn.Load()))
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		log.Fatal(err)
+	}
+	return v
+}

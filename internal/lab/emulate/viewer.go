@@ -1,0 +1,187 @@
+package emulate
+
+import (
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/hostile"
+	"layermesh/internal/lab/link"
+	"layermesh/internal/lab/record"
+	"layermesh/internal/lab/scenario"
+)
+
+const (
+	// countEvery is how often a viewer's neighbours are counted for its record.
+	countEvery = 2 * time.Second
+	// spreadSample is about how many viewers note when each block reaches them.
+	spreadSample = 100
+)
+
+// Viewer is a [Node] that joins, suffers and leaves as its plan says. It holds
+// little memory before it joins and after it leaves.
+type Viewer struct {
+	link *link.Link // nil unless present
+	cue  mesh.Time  // when the plan next needs attention
+
+	// Plan is read at every cue, so a driver may bring Leave forward between calls.
+	Plan *scenario.Viewer
+	// Peer is nil unless the viewer is present. It is there to be observed.
+	Peer *peer.Peer
+
+	stage    *Stage
+	carrier  link.Carrier
+	recorder *record.Recorder
+	outcome  Outcome
+}
+
+// Outcome is what a viewer leaves behind.
+type Outcome struct {
+	Line   *record.Viewer // nil if it never joined
+	Spread *record.Spread // nil unless it was in the sample
+	Usage  link.Usage
+	Stats  peer.Stats
+}
+
+// NewViewer returns a viewer who has yet to join.
+func (s *Stage) NewViewer(plan *scenario.Viewer, carrier link.Carrier) *Viewer {
+	return &Viewer{cue: plan.Join, Plan: plan, stage: s, carrier: carrier}
+}
+
+// Arrive implements [Node].
+func (v *Viewer) Arrive(now mesh.Time, p *link.Packet) {
+	if v.link != nil {
+		v.link.Arrive(now, p)
+	}
+}
+
+// Wake implements [Node].
+func (v *Viewer) Wake(now mesh.Time) {
+	if v.cue <= now {
+		v.follow(now)
+	}
+	if v.link != nil {
+		v.link.Wake(now)
+	}
+}
+
+// NextWake implements [Node]. It is [mesh.Never] once the viewer has gone.
+func (v *Viewer) NextWake() mesh.Time {
+	if v.link == nil {
+		return v.cue
+	}
+	return min(v.cue, v.link.NextWake())
+}
+
+// follow brings the viewer into line with its plan.
+func (v *Viewer) follow(now mesh.Time) {
+	if v.link == nil {
+		v.join(now)
+	}
+	plan := v.Plan
+	if now >= plan.Leave {
+		v.Finish(now)
+		return
+	}
+	rate := plan.RateAt(now)
+	v.link.SetRates(now, rate.Upload, rate.Download)
+	v.link.SetPaused(now, v.paused(now))
+	stats := v.Peer.Stats()
+	v.recorder.Neighbours(now, stats.Parents+stats.Children)
+
+	v.cue = min(now+countEvery, plan.Leave)
+	expect := func(at mesh.Time) {
+		if at > now {
+			v.cue = min(v.cue, at)
+		}
+	}
+	for _, r := range plan.Rates {
+		expect(r.From)
+	}
+	for _, p := range plan.Pauses {
+		expect(p.From)
+		expect(p.To)
+	}
+}
+
+func (v *Viewer) paused(now mesh.Time) bool {
+	return slices.ContainsFunc(v.Plan.Pauses, func(s scenario.Span) bool { return s.Contains(now) })
+}
+
+func (v *Viewer) join(now mesh.Time) {
+	s, self, rate := v.stage, v.Plan.Addr(), v.Plan.Rates[0]
+	v.recorder = record.NewRecorder(v.Plan)
+	v.link = s.newLink(now, link.Config{Self: self, Upload: rate.Upload, Download: rate.Download, Clock: v.Plan.Skew, Carrier: v.carrier})
+
+	cfg := peer.Config{Stream: s.Stream, Verifier: s.library, Trackers: 1, Self: self, Meter: v.link.Sent}
+	if s.Plan.Network.RatesKnown {
+		cfg.Upload, cfg.Download = rate.Upload, rate.Download
+	}
+	if v.Plan.Class.KeepsUpload {
+		cfg.Upload = -1
+	}
+	if v.Plan.Class.Behaviour == scenario.Honest && v.Plan.ID%(len(s.Plan.Audience)/spreadSample+1) == 0 {
+		v.outcome.Spread = new(record.Spread)
+		cfg.Verifier = sampler{s.library, v}
+	}
+	if s.Tune != nil {
+		s.Tune(&cfg)
+	}
+	var machine mesh.Machine
+	machine, v.Peer = hostile.New(v.link.Clock(now), hostile.Config{
+		Behaviour: v.Plan.Class.Behaviour, Peer: cfg, Upload: rate.Upload, Download: rate.Download, Earlier: s.earlier,
+	}, v.link, (*player)(v), s.rng(self))
+	v.link.Attach(now, machine, nil)
+}
+
+// Finish makes the viewer leave, if it has not yet, and returns its outcome.
+func (v *Viewer) Finish(now mesh.Time) Outcome {
+	v.cue = mesh.Never
+	if v.link == nil {
+		return v.outcome
+	}
+	if v.Plan.Exit == scenario.SaysBye && !v.paused(now) {
+		v.link.Do(now, v.Peer.Leave)
+		v.link.Quit(now)
+	} else {
+		v.link.Detach(now)
+	}
+	use, stats := v.link.Usage(now), v.Peer.Stats()
+	v.recorder.Sent(record.Sent{
+		Blocks:  use.Bytes[link.Blocks],
+		Control: use.Bytes[link.Control] + use.Bytes[link.Handshakes],
+		Headers: use.Bytes[link.Headers] + use.Bytes[link.Acks] + use.Bytes[link.Resends],
+	}, use.Peak)
+	line := v.recorder.Finish(now, record.Received{Played: stats.PlayedBytes, Duplicate: stats.DuplicateBytes, Unfinished: stats.UnfinishedBytes})
+	v.outcome.Line, v.outcome.Usage, v.outcome.Stats = line, use, stats
+	v.link, v.Peer, v.recorder = nil, nil, nil
+	return v.outcome
+}
+
+// player records what the peer hands over, on the harness's clock.
+type player Viewer
+
+func (p *player) Play(_ mesh.Time, play peer.Play) {
+	if !p.stage.Endless {
+		p.recorder.Play(p.link.Now(), play.Seq, play.Layers, p.stage.library.checksum(play.Segment, play.Layers))
+	}
+}
+
+func (p *player) Status(_ mesh.Time, r status.Reason) { p.recorder.State(p.link.Now(), r.State()) }
+
+// sampler notes the age of each good block of a scored segment.
+type sampler struct {
+	*library
+	viewer *Viewer
+}
+
+func (s sampler) Check(m *stream.Manifest, piece int, data []byte) bool {
+	ok, v := s.library.Check(m, piece, data), s.viewer
+	if due := m.Due - v.stage.Epoch; ok && due.Seconds() >= v.stage.Plan.ScoreFromS {
+		v.outcome.Spread.Add(m.LayerOf(piece), v.link.Now()-due+m.Format.Delay)
+	}
+	return ok
+}

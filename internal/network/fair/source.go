@@ -1,0 +1,25 @@
+// Package fair shares out what strangers compete for: places, turns and rates.
+//
+// Identities and connections cost nothing to make, so shares go by [mesh.Source].
+// Each part treats all alike while there is enough, so a carrier's NAT
+// with thousands of viewers behind it is held back only in a shortage. None has a
+// clock or a lock of its own.
+package fair
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"layermesh/internal/core/mesh"
+)
+
+// SourceOf returns the source of an IP address: itself for IPv4, and for IPv6 its /56,
+// which is what one home is given. All invalid addresses share a source. The top
+// byte is never zero, which leaves callers the keys below for their own use.
+func SourceOf(ip netip.Addr) mesh.Source {
+	b := ip.As16()
+	if ip.Unmap().Is4() {
+		return 4<<56 | mesh.Source(binary.BigEndian.Uint32(b[12:]))
+	}
+	return 6<<56 | mesh.Source(binary.BigEndian.Uint64(b[:])>>8)
+}

@@ -1,0 +1,225 @@
+package httpd
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/node"
+)
+
+const (
+	// socketBuffer bounds the kernel's memory for what a connection has yet to
+	// read, and for what it has yet to send.
+	socketBuffer = 16 << 10
+	// stallTimeout ends a connection that takes none of what is waiting for it.
+	stallTimeout = 10 * time.Second
+	// slowReview is how often the kernel is asked about one that has not moved.
+	slowReview = 200 * time.Millisecond
+
+	// Until the kernel has said, a packet is taken to be these, as for IPv4 with timestamps.
+	usualHeaders = 20 + 32
+	usualPayload = 1500 - usualHeaders
+)
+
+type connState uint8
+
+const (
+	waiting  connState = iota // in the lobby
+	open                      // taking turns
+	draining                  // closed by its user, with bytes still to leave
+	released
+)
+
+// usage is the kernel's account of a connection.
+type usage struct {
+	sent    int           // in all its packets, with their headers
+	headers int           // of one packet
+	unsent  int           // written, and yet to leave
+	pending bool          // some of what was written has not been acknowledged
+	ended   bool          // the far end has closed it
+	silent  time.Duration // since anything came
+}
+
+// conn is a connection that came through a gate.
+type conn struct {
+	net.Conn // and no more of the socket, so that no byte can go around Write
+	socket   *net.TCPConn
+	gate     *Gate
+	proxied  bool
+	done     chan struct{} // closed once it is no longer open
+	written  atomic.Int64  // a guess at what has been sent, for a kernel that does not say
+
+	// Guarded by gate.mu.
+	state           connState
+	client          netip.Addr // invalid while a proxy has named nobody
+	source          mesh.Source
+	paid            int // taken from the upload's bucket
+	credit          int // the part of that which may be written without a turn
+	sent            int // as last reported
+	moved, reviewed mesh.Time
+}
+
+func newConn(g *Gate, socket *net.TCPConn) *conn {
+	c := &conn{Conn: socket, socket: socket, gate: g, done: make(chan struct{}), moved: node.Now()}
+	ip := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	if c.proxied = g.isProxy(ip); !c.proxied {
+		c.client, c.source = ip, fair.SourceOf(ip)
+	}
+	// These only tighten limits. The protocols above have timeouts of their own.
+	_, _ = socket.SetKeepAlive(false), socket.SetReadBuffer(socketBuffer)
+	limitUnsent(socket, socketBuffer)
+	delayAcks(socket)
+	return c
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	n, err := c.socket.Read(b[:min(len(b), quantum)])
+	if n > 0 && !c.await(n, 0) {
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+func (c *conn) Write(b []byte) (written int, err error) {
+	const longest = 3 * usualPayload // about a quantum, in whole packets
+	for part := range slices.Chunk(b, longest) {
+		cost := len(part) + (len(part)+usualPayload-1)/usualPayload*usualHeaders
+		if !c.await(cost, cost) {
+			return written, net.ErrClosed
+		}
+		n, err := c.socket.Write(part)
+		if written += n; err != nil {
+			return written, err
+		}
+		c.written.Add(int64(cost))
+	}
+	return written, nil
+}
+
+// await waits for a turn, and reports false if the connection ends first.
+func (c *conn) await(weight, cost int) bool {
+	g := c.gate
+	g.mu.Lock()
+	if isOpen := c.state == open; !isOpen || c.credit > 0 && c.credit >= cost {
+		c.credit -= max(cost, leastTurn)
+		g.mu.Unlock()
+		return isOpen
+	}
+	t := turn{c, max(weight, leastTurn), cost, make(chan struct{})}
+	g.lanes.of(node.Now(), c.source).turns.Push(c.source, t)
+	g.mu.Unlock()
+	signal(g.work)
+	select {
+	case <-t.granted:
+		return true
+	case <-c.done:
+		return false
+	}
+}
+
+// Close keeps the socket until what was written has left, so that this too is counted.
+func (c *conn) Close() error {
+	c.gate.mu.Lock()
+	defer c.gate.mu.Unlock()
+	if c.state != open {
+		return nil
+	}
+	if c.usage().unsent == 0 {
+		c.release()
+		return nil
+	}
+	close(c.done)
+	c.state = draining
+	c.prepay(0)
+	return c.socket.SetDeadline(time.Unix(1, 0))
+}
+
+// The rest need gate.mu.
+
+// attribute puts the connection down to a client. With none, it is a source by itself.
+func (c *conn) attribute(client netip.Addr) {
+	g := c.gate
+	if c.client, c.source = client, fair.SourceOf(client); !client.IsValid() {
+		g.serial++
+		c.source = g.serial
+	}
+	if c.state == open {
+		g.conns.Add(node.Now(), c.source, c)
+	}
+}
+
+func (c *conn) worthAdmitting() bool {
+	u := c.usage()
+	return !u.ended && max(u.silent, node.Now()-c.moved) < lobbyPatience
+}
+
+// prepay takes bytes from the upload's bucket, until the account is next settled.
+func (c *conn) prepay(bytes int) {
+	c.gate.pay(bytes)
+	c.paid, c.moved = c.paid+bytes, node.Now()
+	c.gate.unsettled[c] = struct{}{}
+}
+
+// settle corrects what has been paid to what has been sent, and is waiting to be.
+func (c *conn) settle(sent, unsent int) {
+	c.gate.pay(sent + unsent - c.paid)
+	c.gate.unreported += sent - c.sent
+	c.paid, c.sent, c.credit = sent+unsent, sent, 0
+}
+
+// review settles the account of a connection that has been busy.
+func (c *conn) review(now mesh.Time) {
+	// A turn that has just been granted may not have been used yet.
+	if idle := now - c.moved; (idle < settleEvery/2 || idle > slowReview) && now-c.reviewed < slowReview {
+		return
+	}
+	u := c.usage()
+	if c.reviewed = now; u.sent-c.sent > usualPayload { // more than probes of a closed window
+		c.moved = now
+	}
+	switch c.settle(u.sent, u.unsent); {
+	case c.state == draining && u.unsent == 0:
+		c.release()
+	case u.pending && now-c.moved > stallTimeout:
+		c.abort()
+	case !u.pending && now-c.moved > settleEvery:
+		delete(c.gate.unsettled, c)
+	}
+}
+
+// abort ends the connection with a reset, which frees the kernel's memory at once.
+func (c *conn) abort() {
+	if c.state != released {
+		_ = c.socket.SetLinger(0) // at worst it is closed in the usual way
+		c.release()
+	}
+}
+
+func (c *conn) release() {
+	g, u := c.gate, c.usage()
+	c.settle(max(u.sent, c.sent)+u.headers, 0) // and a last packet
+	if c.state != draining {
+		close(c.done)
+	}
+	used := c.state != waiting
+	c.state = released
+	g.lobby.Remove(c)
+	g.conns.Remove(c)
+	delete(g.unsettled, c)
+	if used {
+		go c.socket.Close() // which waits for its reader to wake
+	} else {
+		c.socket.Close()
+	}
+}
+
+// guess stands in for the kernel's account.
+func (c *conn) guess() usage {
+	const opening = 3 // packets that carry nothing
+	return usage{sent: max(int(c.written.Load())+opening*usualHeaders, c.sent), headers: usualHeaders}
+}

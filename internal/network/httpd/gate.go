@@ -1,0 +1,322 @@
+package httpd
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/node"
+)
+
+const (
+	// mostConns bounds memory. It is twice the visitors that a tracker keeps.
+	mostConns = 8192
+	// The process keeps spareFiles of its descriptors, and one in spareDivisor of the rest.
+	spareFiles   = 64
+	spareDivisor = 4
+	// connGrace is the time that a visit needs.
+	connGrace = 2 * time.Second
+
+	// mostInLobby is about a second of the fastest arrivals. Any more wait in the
+	// kernel, where they cost nothing.
+	mostInLobby = 1024
+	// lobbyPatience ends a wait that has left too little of a viewer's own patience
+	// for the visit: its handshake would be paid for, and then abandoned.
+	lobbyPatience = 3 * time.Second
+	// entryFee is set aside for a new connection's handshake, so that no more are
+	// let in than can be answered.
+	entryFee = 3500
+	// leastTurn is what a read or write counts for, however short: each takes CPU.
+	leastTurn = 128
+	// stepsAtOnce is how many sources are served before the dispatcher yields: a few milliseconds of work at most.
+	stepsAtOnce = 8
+
+	// burst is the upload that may be saved up, and mostDebt what may be owed for
+	// packets that the kernel sent unasked.
+	burst    = 50 * time.Millisecond
+	mostDebt = time.Second
+	// settleEvery is how often the kernel is asked what busy connections have sent.
+	settleEvery = 20 * time.Millisecond
+	// acceptRetry follows a failure to accept, which is usually a passing want of descriptors.
+	acceptRetry = 50 * time.Millisecond
+)
+
+// Limits says what a [Gate] may use.
+type Limits struct {
+	// Upload is in bytes a second, as the kernel counts them.
+	Upload float64
+	// Conns is the most connections. If zero, it follows the limit on open files.
+	Conns int
+	// Proxies are believed when they say, in X-Forwarded-For, whom a request is from.
+	Proxies []Proxy
+	// Spent, if set, is told of the bytes that have left, headers included.
+	Spent func(bytes int)
+	// Elsewhere, if set, is asked how many more bytes of the same upload have left by other ways.
+	Elsewhere func() (bytes int)
+}
+
+// Gate is the listener of a public port. It holds all that comes through it to a
+// number of connections, an upload, and the CPU that the process can spare. Whichever
+// of those is short, it shares among sources, and not among connections.
+//
+// A connection first waits in the lobby, where it costs a descriptor and nothing more.
+// Once admitted, it takes a turn for each read and write. A write is paid for in advance,
+// and the account is then settled by the kernel's count, so that bytes which never
+// left cost nothing.
+type Gate struct {
+	net.Listener
+	limits     Limits
+	log        *slog.Logger
+	lobbySize  int
+	admitted   chan *conn
+	work, room chan struct{} // someone is waiting; the lobby may have room
+	closed     chan struct{}
+	close      func() error
+	warning    rate.Sometimes
+
+	mu         sync.Mutex
+	lobby      fair.Table[*conn]
+	conns      fair.Table[*conn]
+	lanes      lanes
+	unsettled  map[*conn]struct{}
+	tokens     float64
+	filled     mesh.Time
+	unreported int
+	serial     mesh.Source
+}
+
+// NewGate takes over a TCP listener. TLS goes on top of the gate.
+func NewGate(l net.Listener, limits Limits, log *slog.Logger) *Gate {
+	if limits.Conns == 0 {
+		files := max(fileLimit()-spareFiles, spareFiles)
+		limits.Conns = min(files-files/spareDivisor, mostConns+mostInLobby)
+	}
+	g := &Gate{
+		Listener: l, limits: limits, log: log, lobbySize: min(limits.Conns/4, mostInLobby),
+		admitted: make(chan *conn, stepsAtOnce), work: make(chan struct{}, 1), room: make(chan struct{}, 1), closed: make(chan struct{}),
+		warning: rate.Sometimes{Interval: time.Hour}, unsettled: map[*conn]struct{}{}, filled: node.Now(),
+	}
+	g.conns.Grace = connGrace
+	g.close = sync.OnceValue(func() error {
+		close(g.closed)
+		return l.Close()
+	})
+	go g.listen()
+	go g.dispatch()
+	go g.account()
+	return g
+}
+
+// Accept returns the next connection whose turn has come.
+func (g *Gate) Accept() (net.Conn, error) {
+	select {
+	case c := <-g.admitted:
+		return c, nil
+	case <-g.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// Close frees the port, and ends every connection.
+func (g *Gate) Close() error {
+	err := g.close()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, table := range []*fair.Table[*conn]{&g.lobby, &g.conns} {
+		for c := range table.All {
+			c.release()
+		}
+	}
+	return err
+}
+
+// listen fills the lobby.
+func (g *Gate) listen() {
+	for {
+		socket, err := g.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			g.Close()
+			return
+		} else if err != nil {
+			time.Sleep(acceptRetry)
+			continue
+		}
+		c := newConn(g, socket.(*net.TCPConn))
+		if c.proxied { // whom it speaks for is not known until it has been heard
+			g.mu.Lock()
+			g.enter(c)
+			g.mu.Unlock()
+			g.handOver(c)
+			continue
+		}
+		g.mu.Lock()
+		g.lobby.Add(0, c.source, c)
+		g.lanes.note(c.moved, c.source, 1)
+		g.lanes.of(c.moved, c.source).arrivals.Push(c.source, c)
+		g.mu.Unlock()
+		signal(g.work)
+		for !g.makeRoom() {
+			select {
+			case <-g.room:
+			case <-g.closed:
+				g.Close()
+				return
+			}
+		}
+	}
+}
+
+// makeRoom reports whether the lobby can take another. A source that holds several
+// places gives one up. If none does, this is a crowd, and the rest of it must wait.
+func (g *Gate) makeRoom() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.lobby.Len() < g.lobbySize {
+		return true
+	}
+	c, held := g.lobby.Victim(0)
+	if held > 1 {
+		c.abort()
+	}
+	return held > 1
+}
+
+// dispatch gives out turns.
+func (g *Gate) dispatch() {
+	for {
+		g.pace()
+		var entered []*conn
+		admit := func(c *conn) bool {
+			ok := g.admit(c)
+			if ok {
+				entered = append(entered, c)
+			}
+			return ok
+		}
+		g.mu.Lock()
+		for i := 0; i < stepsAtOnce && g.tokens >= 0 && g.lanes.busy(); i++ {
+			g.lanes.step(g.grant, admit)
+		}
+		busy := g.lanes.busy()
+		g.mu.Unlock()
+		for _, c := range entered {
+			g.handOver(c)
+		}
+		if !busy {
+			select {
+			case <-g.work:
+			case <-g.closed:
+				return
+			}
+		}
+	}
+}
+
+// pace waits until there is upload and CPU to spare. Yielding puts the dispatcher
+// behind whatever else can run, so that strangers' work never piles up ahead of the
+// process's own: on a busy machine the turns just come more slowly.
+func (g *Gate) pace() {
+	for runtime.Gosched(); ; {
+		g.mu.Lock()
+		g.pay(0)
+		wait := time.Duration(-g.tokens / g.limits.Upload * float64(time.Second))
+		g.mu.Unlock()
+		if wait <= 0 {
+			return
+		}
+		time.Sleep(min(wait, settleEvery)) // a refund may end the wait
+	}
+}
+
+// grant lets a read or write go ahead, if its connection is still open.
+func (g *Gate) grant(t turn) bool {
+	if t.conn.state != open {
+		return false
+	}
+	t.conn.prepay(t.cost)
+	g.lanes.note(node.Now(), t.conn.source, float64(t.weight)/bytesPerAsk)
+	g.conns.Use(t.conn)
+	close(t.granted)
+	return true
+}
+
+// admit lets a connection in from the lobby, if it is still waiting.
+func (g *Gate) admit(c *conn) bool {
+	signal(g.room)
+	if c.state != waiting || !c.worthAdmitting() {
+		c.abort()
+		return false
+	}
+	g.lobby.Remove(c)
+	g.enter(c)
+	c.prepay(entryFee)
+	c.credit = entryFee
+	return true
+}
+
+// enter gives a connection a place, if need be another's.
+func (g *Gate) enter(c *conn) {
+	now := node.Now()
+	if g.conns.Len() >= g.limits.Conns-g.lobbySize {
+		victim, _ := g.conns.Victim(now)
+		victim.abort()
+	}
+	c.state = open
+	c.attribute(c.client)
+}
+
+func (g *Gate) handOver(c *conn) {
+	select {
+	case g.admitted <- c:
+	case <-g.closed:
+		c.Close()
+	}
+}
+
+// pay takes bytes out of the upload's bucket, or puts them back.
+func (g *Gate) pay(bytes int) {
+	now, upload := node.Now(), g.limits.Upload
+	g.tokens = min(g.tokens+upload*(now-g.filled).Seconds(), upload*burst.Seconds())
+	g.tokens, g.filled = max(g.tokens-float64(bytes), -upload*mostDebt.Seconds()), now
+}
+
+// account settles with the kernel, and reports what has been sent.
+func (g *Gate) account() {
+	for ticks := time.Tick(settleEvery); ; {
+		select {
+		case <-ticks:
+		case <-g.closed:
+			return
+		}
+		elsewhere := 0
+		if g.limits.Elsewhere != nil {
+			elsewhere = g.limits.Elsewhere()
+		}
+		g.mu.Lock()
+		g.pay(elsewhere)
+		now := node.Now()
+		for c := range g.unsettled {
+			c.review(now)
+		}
+		bytes := g.unreported
+		g.unreported = 0
+		g.mu.Unlock()
+		if bytes > 0 && g.limits.Spent != nil {
+			g.limits.Spent(bytes)
+		}
+	}
+}
+
+func signal(ch chan<- struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,115 @@
+package httpd
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
+)
+
+const (
+	// In each round of a lane, every waiting source may move a quantum of bytes, and then
+	// entriesPerRound connections come in. So those who have begun always finish.
+	quantum         = 4096
+	entriesPerRound = 32
+
+	// A connection, a request, and each bytesPerAsk of a reply add askDebt to a source's
+	// debt. Loading the page and joining come to about forty of them, so a source that
+	// owes more than heavyDebt is many viewers, or a flood.
+	askDebt     = 2 * time.Second
+	bytesPerAsk = 64 << 10
+	heavyDebt   = 64 * askDebt
+	// mostLead is how many bytes one lane may make up for, after the other has had the port to itself.
+	mostLead = 4 * quantum
+)
+
+// turn is a wait to read or write.
+type turn struct {
+	conn         *conn
+	weight, cost int // against its source's quantum, and against the upload
+	granted      chan struct{}
+}
+
+// lane is the waiting of one class of source.
+type lane struct {
+	turns    fair.Queue[turn]
+	arrivals fair.Queue[*conn] // its part of the lobby, and some who have left that
+
+	sourcesLeft, entriesLeft int // of this round
+	bytes, lastBytes         int // in this round, and in the one before
+}
+
+// lanes decides who is next at a gate. Sources that have asked for no more than a visit
+// needs are in the light lane, and the rest in the heavy one. While both are busy they
+// get half each. So a hundred floods together cost a newcomer half of its speed, and a
+// carrier's NAT is not held to one viewer's share of a crowd.
+type lanes struct {
+	light, heavy lane
+	asked        fair.Tally
+	lead         int // how many more bytes the light lane has had
+}
+
+func (l *lane) busy() bool { return l.turns.Sources()+l.arrivals.Sources() > 0 }
+
+func (ls *lanes) busy() bool { return ls.light.busy() || ls.heavy.busy() }
+
+// note adds to what a source has asked for.
+func (ls *lanes) note(now mesh.Time, source mesh.Source, asks float64) {
+	ls.asked.Add(now, source, time.Duration(asks*float64(askDebt)), 2*heavyDebt)
+}
+
+// of returns the lane in which a source waits.
+func (ls *lanes) of(now mesh.Time, source mesh.Source) *lane {
+	if ls.asked.Debt(now, source) > heavyDebt {
+		return &ls.heavy
+	}
+	return &ls.light
+}
+
+// step either hands one source's quantum of turns to grant, or one arrival to admit.
+// Each reports false if that connection has gone, and then the next is tried.
+func (ls *lanes) step(grant func(turn) bool, admit func(*conn) bool) {
+	if ls.light.busy() && (ls.lead <= 0 || !ls.heavy.busy()) {
+		ls.lead = min(ls.lead+ls.light.step(grant, admit), mostLead)
+	} else {
+		ls.lead = max(ls.lead-ls.heavy.step(grant, admit), -mostLead)
+	}
+}
+
+func (l *lane) step(grant func(turn) bool, admit func(*conn) bool) (weight int) {
+	if l.sourcesLeft == 0 && (l.entriesLeft == 0 || l.arrivals.Sources() == 0) {
+		l.sourcesLeft, l.entriesLeft, l.lastBytes, l.bytes = l.turns.Sources(), entriesPerRound, l.bytes, 0
+	}
+	if l.sourcesLeft > 0 {
+		l.sourcesLeft--
+		l.turns.Serve(func(t turn) bool {
+			if grant(t) {
+				weight += t.weight
+			}
+			return weight < quantum
+		})
+	} else {
+		l.arrivals.Serve(func(c *conn) bool {
+			if admit(c) {
+				weight, l.entriesLeft = entryFee, l.entriesLeft-1
+			}
+			return weight == 0
+		})
+	}
+	l.bytes += weight
+	return weight
+}
+
+// stretch returns how many bytes the port is sending for each that one more of a source's
+// connections would get.
+func (ls *lanes) stretch(now mesh.Time, source mesh.Source) float64 {
+	l := ls.of(now, source)
+	stretch := float64(l.turns.Waiting(source) + 1)
+	if l.busy() {
+		stretch *= max(float64(l.lastBytes)/quantum, 1)
+	}
+	if l == &ls.light && ls.heavy.busy() || l == &ls.heavy && ls.light.busy() {
+		stretch *= 2
+	}
+	return stretch
+}

@@ -1,0 +1,97 @@
+// Package node runs the protocol's machines on a real clock, with real
+// randomness and a hard limit on upload.
+package node
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+// longestNap bounds a wait for the next wake-up. Timers stand still while the
+// computer sleeps, so this is how late the machines may learn that it has.
+const longestNap = 250 * time.Millisecond
+
+// Rand returns randomness for the machines of one loop, which no other run shares.
+func Rand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
+// Waker is the part of a [mesh.Machine] that keeps time.
+type Waker interface {
+	Wake(now mesh.Time)
+	NextWake() mesh.Time
+}
+
+// Loop gives a few machines, and everything that talks to them, one call at a
+// time. Code that runs inside [Loop.Do] or a wake-up is "on the loop".
+//
+// It has no queue: a caller waits its turn and does the work itself. So nothing
+// piles up, a flood pushes back on its sender, and no hand-over adds delay that
+// a machine would mistake for a queue in the network.
+type Loop struct {
+	mu      sync.Mutex
+	wakers  []Waker
+	timer   *time.Timer
+	alarm   mesh.Time // when timer fires
+	stopped bool
+}
+
+// NewLoop returns a running loop.
+func NewLoop() *Loop {
+	l := &Loop{alarm: mesh.Never}
+	l.timer = time.AfterFunc(mesh.Never, func() { l.Do(l.wake) })
+	return l
+}
+
+// Do runs f on the loop and waits for it, unless the loop has stopped. It must
+// not be called on the loop, and f must not block.
+func (l *Loop) Do(f func(now mesh.Time)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.stopped {
+		return
+	}
+	f(Now())
+	next := mesh.Never
+	for _, w := range l.wakers {
+		next = min(next, w.NextWake())
+	}
+	if next < l.alarm {
+		now := Now()
+		l.alarm = min(max(next, now), now+longestNap)
+		l.timer.Reset(l.alarm - now)
+	}
+}
+
+// After runs f on the loop once d has passed. It may be called from anywhere.
+func (l *Loop) After(d time.Duration, f func(now mesh.Time)) {
+	time.AfterFunc(d, func() { l.Do(f) })
+}
+
+// Add has w woken whenever it asks to be. It must be called on the loop.
+func (l *Loop) Add(w Waker) { l.wakers = append(l.wakers, w) }
+
+// Remove undoes Add. It must be called on the loop.
+func (l *Loop) Remove(w Waker) {
+	// A copy, because wake may be going through the old list.
+	l.wakers = slices.DeleteFunc(slices.Clone(l.wakers), func(v Waker) bool { return v == w })
+}
+
+// Stop ends the loop: once it returns, nothing more runs on it.
+func (l *Loop) Stop() {
+	l.Do(func(mesh.Time) {
+		l.stopped, l.wakers = true, nil
+		l.timer.Stop()
+	})
+}
+
+func (l *Loop) wake(now mesh.Time) {
+	l.alarm = mesh.Never
+	for _, w := range l.wakers {
+		if w.NextWake() <= now {
+			w.Wake(now)
+		}
+	}
+}

@@ -1,0 +1,257 @@
+package rtc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/node"
+)
+
+const (
+	// socketBuffer holds a burst from every parent at once. The system may
+	// grant less.
+	socketBuffer = 4 << 20
+	// maxPacket is more than any WebRTC stack sends.
+	maxPacket = 2048
+	// portQueue bounds the packets waiting for one connection.
+	portQueue = 512
+	// maxProbes bounds the packets that a connection sends to a host that has
+	// not proved it wants them. An offer may name anyone's address, and must
+	// not buy much more traffic than it cost.
+	maxProbes = 7
+	// maxRoutes bounds the addresses that one connection may involve.
+	maxRoutes = 32
+	// checkRate bounds the ICE checks taken in a second, since each draws an answer and may draw a
+	// check. It is over twice what the most connections and handshakes need, and is shared among them.
+	checkRate = 2000
+)
+
+// mux shares one UDP socket among ICE agents, as an ice.UDPMux.
+//
+// pion's own gives a remote address to whichever agent last wrote to it, so a
+// stranger could cut a viewer off from its parent by offering the parent's
+// address as a candidate. Here an agent gets an address only by answering an
+// authentic check from it.
+type mux struct {
+	socket *net.UDPConn
+	addr   netip.AddrPort
+	sent   meter
+
+	mu     sync.Mutex
+	ports  map[portName]*port
+	owners map[netip.AddrPort]*port
+	checks fair.Ration
+	opened mesh.Source // how many ports there have been
+}
+
+// portName picks out a port: an agent has one for each IP version.
+type portName struct {
+	ufrag string
+	ipv4  bool
+}
+
+// port is one agent's share of the socket, as a net.PacketConn.
+type port struct {
+	mux     *mux
+	name    portName
+	serial  mesh.Source
+	local   net.Addr
+	packets chan packet
+	closed  chan struct{}
+	acks    ackFilter
+
+	// Guarded by mux.mu.
+	probes map[netip.Addr]int
+	routes map[netip.AddrPort]bool // everywhere it has written; true if that was wanted
+}
+
+type packet struct {
+	data []byte
+	from netip.AddrPort
+}
+
+func listenMux(address string) (*mux, error) {
+	socket, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	m := &mux{socket: socket.(*net.UDPConn), ports: map[portName]*port{}, owners: map[netip.AddrPort]*port{}}
+	m.addr = unmapped(socket.LocalAddr().(*net.UDPAddr).AddrPort())
+	_, _ = m.socket.SetReadBuffer(socketBuffer), m.socket.SetWriteBuffer(socketBuffer)
+	go m.read()
+	return m, nil
+}
+
+func unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
+
+func (m *mux) read() {
+	buf := make([]byte, maxPacket)
+	for {
+		n, from, err := m.socket.ReadFromUDPAddrPort(buf)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err == nil { // Windows reports an earlier packet's bounce here
+			m.route(packet{bytes.Clone(buf[:n]), unmapped(from)})
+		}
+	}
+}
+
+func (m *mux) route(in packet) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	to := m.owners[in.from]
+	switch stunType(in.data) {
+	case stun.BindingRequest:
+		check := stun.Message{Raw: in.data}
+		if check.Decode() != nil {
+			return
+		}
+		username, _ := check.Get(stun.AttrUsername)
+		ufrag, _, _ := strings.Cut(string(username), ":")
+		to = m.ports[portName{ufrag, in.from.Addr().Is4()}]
+		// By port and not by sender, which can be forged: only its far end knows a port's name.
+		if to == nil || !m.checks.Take(node.Now(), to.serial, checkRate, checkRate) {
+			return
+		}
+	case stun.BindingSuccess, stun.BindingError:
+		// Whoever did not ask will not know the transaction.
+		for _, p := range m.ports {
+			if _, asked := p.routes[in.from]; asked {
+				offerTo(p.packets, in)
+			}
+		}
+		return
+	}
+	if to != nil {
+		offerTo(to.packets, in)
+	}
+}
+
+// stunType returns the zero type for a packet that is not STUN.
+func stunType(b []byte) (t stun.MessageType) {
+	if stun.IsMessage(b) && b[0] < 4 { // RFC 7983
+		t.ReadValue(binary.BigEndian.Uint16(b))
+	}
+	return t
+}
+
+// GetListenAddresses gives pion one stand-in address for each IP version. The
+// system picks the real source of each packet, and the finder names them all.
+func (m *mux) GetListenAddresses() []net.Addr {
+	port := int(m.addr.Port())
+	if !m.addr.Addr().IsUnspecified() {
+		return []net.Addr{net.UDPAddrFromAddrPort(m.addr)}
+	}
+	return []net.Addr{&net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}, &net.UDPAddr{IP: net.IPv6loopback, Port: port}}
+}
+
+func (m *mux) GetConn(ufrag string, local net.Addr) (net.PacketConn, error) {
+	return m.open(ufrag, local.(*net.UDPAddr)), nil
+}
+
+func (m *mux) open(ufrag string, local *net.UDPAddr) *port {
+	p := &port{
+		mux: m, acks: ackFilter{write: m.write}, name: portName{ufrag, local != nil && local.IP.To4() != nil}, local: local,
+		packets: make(chan packet, portQueue), closed: make(chan struct{}),
+		probes: map[netip.Addr]int{}, routes: map[netip.AddrPort]bool{},
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.remove(p.name)
+	m.opened++
+	p.serial, m.ports[p.name] = m.opened, p
+	return p
+}
+
+func (m *mux) RemoveConnByUfrag(ufrag string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.remove(portName{ufrag, true})
+	m.remove(portName{ufrag, false})
+}
+
+func (m *mux) remove(name portName) {
+	p := m.ports[name]
+	if p == nil {
+		return
+	}
+	delete(m.ports, name)
+	for addr := range p.routes {
+		if m.owners[addr] == p {
+			delete(m.owners, addr)
+		}
+	}
+	close(p.closed)
+}
+
+func (m *mux) Close() error { return m.socket.Close() }
+
+func (p *port) ReadFrom(b []byte) (int, net.Addr, error) {
+	select {
+	case in := <-p.packets:
+		return copy(b, in.data), net.UDPAddrFromAddrPort(in.from), nil
+	case <-p.closed:
+		return 0, nil, net.ErrClosed
+	}
+}
+
+// write treats every failure as a lost packet: the network may come back.
+func (m *mux) write(packet []byte, to netip.AddrPort) {
+	m.sent.count(packet, to.Addr().Is4())
+	_, _ = m.socket.WriteToUDPAddrPort(packet, to)
+}
+
+func (p *port) WriteTo(b []byte, addr net.Addr) (int, error) {
+	if udp, ok := addr.(*net.UDPAddr); ok {
+		if to := unmapped(udp.AddrPort()); p.mayWrite(stunType(b), to) {
+			p.acks.send(b, to)
+		}
+	}
+	return len(b), nil
+}
+
+func (p *port) mayWrite(t stun.MessageType, to netip.AddrPort) bool {
+	m := p.mux
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	wanted, known := p.routes[to]
+	switch {
+	case m.ports[p.name] != p, !known && len(p.routes) >= maxRoutes:
+		return false
+	case t == stun.BindingSuccess: // the agent has found a check from there authentic
+		p.routes[to], m.owners[to] = true, p
+	case t == stun.BindingRequest && !wanted:
+		p.routes[to] = false
+		p.probes[to.Addr()]++
+		return p.probes[to.Addr()] <= maxProbes
+	}
+	return true
+}
+
+func (p *port) Close() error {
+	p.mux.mu.Lock()
+	defer p.mux.mu.Unlock()
+	if p.mux.ports[p.name] == p {
+		p.mux.remove(p.name)
+	}
+	return nil
+}
+
+func (p *port) LocalAddr() net.Addr { return p.local }
+
+// pion sets a deadline only to interrupt a port that it is about to close.
+
+func (p *port) SetDeadline(time.Time) error      { return nil }
+func (p *port) SetReadDeadline(time.Time) error  { return nil }
+func (p *port) SetWriteDeadline(time.Time) error { return nil }

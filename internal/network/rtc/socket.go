@@ -1,0 +1,111 @@
+package rtc
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/transport"
+)
+
+// socketQueue bounds the messages waiting for one socket. The origin's may get
+// a burst of offers from a whole crowd of newcomers.
+const socketQueue = 256
+
+// socket implements [transport.Pipe] on a WebSocket.
+type socket struct {
+	ctx      context.Context
+	cancel   context.CancelFunc
+	queue    chan []byte
+	buffered atomic.Int64
+	hangup   func() // comes before the usual closing
+}
+
+func newSocket() *socket {
+	s := &socket{queue: make(chan []byte, socketQueue), hangup: func() {}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// Socket implements [transport.Stack].
+func (s *Stack) Socket(url string, ev transport.Events) transport.Pipe {
+	sock := newSocket()
+	s.pipes.Go(func() {
+		if ws, _, err := websocket.Dial(sock.ctx, url, nil); err == nil {
+			sock.run(ws, ev)
+		}
+		ev.Closed()
+	})
+	return sock
+}
+
+// Handler serves a tracker's sockets. Mount it at [streamlink.TrackerPath].
+func Handler(sb *transport.Switchboard) http.Handler {
+	// However many visitors speak at once, only one is ahead of the seeder for the loop.
+	var oneAtATime sync.Mutex
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header()["Date"] = nil // every byte counts at kick-off
+		// The player page may be hosted anywhere, and there is no cookie to abuse.
+		ws, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+		if err != nil {
+			return // Accept has replied
+		}
+		sock := newSocket()
+		sock.hangup = func() { httpd.Hangup(r) }
+		ev := sb.Accept(sock, httpd.Client(r))
+		deliver := ev.Message
+		ev.Message = func(lane transport.Lane, msg []byte) {
+			oneAtATime.Lock()
+			defer oneAtATime.Unlock()
+			deliver(lane, msg)
+		}
+		sock.run(ws, ev)
+		ev.Closed()
+	})
+}
+
+func (s *socket) run(ws *websocket.Conn, ev transport.Events) {
+	defer ws.CloseNow()
+	defer s.cancel()
+	ws.SetReadLimit(transport.MaxSocketMessage)
+	go s.write(ws)
+	ev.Opened()
+	for {
+		_, msg, err := ws.Read(context.Background()) // write ends it
+		if err != nil {
+			return
+		}
+		ev.Message(transport.Control, msg)
+	}
+}
+
+func (s *socket) write(ws *websocket.Conn) {
+	defer ws.CloseNow()
+	defer s.hangup()
+	context.AfterFunc(s.ctx, func() { time.AfterFunc(drainWait, func() { ws.CloseNow() }) })
+	for s.ctx.Err() == nil || len(s.queue) > 0 {
+		select {
+		case msg := <-s.queue:
+			s.buffered.Add(-int64(len(msg)))
+			if ws.Write(context.Background(), websocket.MessageBinary, msg) != nil {
+				return
+			}
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+func (s *socket) Send(_ transport.Lane, msg []byte) {
+	if offerTo(s.queue, msg) {
+		s.buffered.Add(int64(len(msg)))
+	}
+}
+
+func (s *socket) Buffered(transport.Lane) int { return int(s.buffered.Load()) }
+
+func (s *socket) Close() { s.cancel() }

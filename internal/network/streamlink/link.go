@@ -1,0 +1,148 @@
+// Package streamlink reads and writes the one link that a viewer needs.
+//
+//	https://live.example.org/#key=KEY&name=final&ice=stun:stun.example.org
+//
+// It is a web address, so that it opens the player page. What the mesh needs is
+// in the fragment, which a browser keeps to itself, so the page can be a static
+// file hosted anywhere.
+package streamlink
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+// TrackerPath is where, under its address, a tracker accepts WebSockets.
+const TrackerPath = "/tracker"
+
+// MaxTrackers is how many trackers the mesh has addresses for.
+const MaxTrackers = int(mesh.FirstViewer - mesh.FirstTracker)
+
+// Link names a broadcast and says how to reach it.
+type Link struct {
+	Stream stream.Identity
+	// Trackers holds each tracker's http or https address. The i'th is
+	// mesh.Tracker(i).
+	Trackers []string
+	// Page is the address of the player page. If empty, it is the first tracker.
+	Page string
+	// ICE lists the STUN and TURN servers that viewers may use.
+	ICE []ICEServer
+}
+
+// Parse reads a link. An error says what is wrong with it and what to do.
+func Parse(s string) (Link, error) {
+	l, err := parse(strings.TrimSpace(s))
+	if err != nil {
+		return Link{}, fmt.Errorf("bad stream link: %w; copy the whole link from the broadcaster, and put it in quotes", err)
+	}
+	return l, nil
+}
+
+func parse(s string) (l Link, err error) {
+	page, fragment, _ := strings.Cut(s, "#")
+	if l.Page, err = ParseAddress(page); err != nil {
+		return l, err
+	}
+	fields, err := url.ParseQuery(fragment)
+	if err != nil {
+		return l, errors.New("the part after # is garbled")
+	}
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		if !slices.Contains([]string{"key", "name", "tracker", "ice"}, name) {
+			return l, fmt.Errorf("it has an unknown field %q", name)
+		}
+	}
+	for _, name := range []string{"key", "name"} {
+		if len(fields[name]) != 1 {
+			return l, fmt.Errorf("it needs one %s= after the #", name)
+		}
+	}
+	key, err := base64.RawURLEncoding.DecodeString(fields.Get("key"))
+	if err != nil || len(key) != ed25519.PublicKeySize {
+		return l, errors.New("its key is cut short or garbled")
+	}
+	l.Stream = stream.Identity{Key: key, Name: fields.Get("name")}
+
+	if l.Trackers, err = parseAll(fields["tracker"], ParseAddress); err != nil {
+		return l, err
+	}
+	if len(l.Trackers) > MaxTrackers {
+		return l, fmt.Errorf("it names more than %d trackers", MaxTrackers)
+	}
+	if len(l.Trackers) == 0 {
+		l.Trackers = []string{l.Page}
+	}
+	if l.Page == l.Trackers[0] {
+		l.Page = ""
+	}
+	l.ICE, err = parseAll(fields["ice"], ParseICEServer)
+	return l, err
+}
+
+func parseAll[T any](texts []string, parse func(string) (T, error)) (all []T, err error) {
+	for _, text := range texts {
+		v, err := parse(text)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, v)
+	}
+	return all, nil
+}
+
+// ParseAddress checks the address of a tracker or page, and returns it in the
+// form that a [Link] holds.
+func ParseAddress(s string) (string, error) {
+	u, err := url.Parse(s)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" || strings.Contains(s, "#") {
+		return "", fmt.Errorf("%q is not an address like https://host:port", s)
+	}
+	if u.Path == "/" {
+		u.Path = ""
+	}
+	return u.String(), nil
+}
+
+// String writes the link, which must name a tracker.
+func (l Link) String() string {
+	page := l.Page
+	if page == "" {
+		page = l.Trackers[0]
+	}
+	s := page
+	if strings.Count(page, "/") == 2 && !strings.Contains(page, "?") {
+		s += "/"
+	}
+	s += "#key=" + base64.RawURLEncoding.EncodeToString(l.Stream.Key) + "&name=" + escape(l.Stream.Name)
+	if len(l.Trackers) > 1 || l.Trackers[0] != page {
+		for _, t := range l.Trackers {
+			s += "&tracker=" + escape(t)
+		}
+	}
+	for _, server := range l.ICE {
+		s += "&ice=" + escape(server.String())
+	}
+	return s
+}
+
+// Socket returns the WebSocket address of the i'th tracker. It leaves out any
+// query, since the sites on which a link is shared add their own to the page's.
+func (l Link) Socket(i int) string {
+	address, _, _ := strings.Cut(l.Trackers[i], "?")
+	return "ws" + strings.TrimRight(strings.TrimPrefix(address, "http"), "/") + TrackerPath
+}
+
+// escape leaves alone the characters that keep an address readable.
+func escape(s string) string {
+	return strings.NewReplacer("%3A", ":", "%2F", "/", "%40", "@").Replace(url.QueryEscape(s))
+}

@@ -1,0 +1,168 @@
+package transport
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// linger is how long a connection stays, for signals only, after a goodbye.
+	// A full node names its neighbours and hangs up, and is then the only one
+	// who can introduce them.
+	linger = 5 * time.Second
+	// resumeTimeout is a few round trips on a connection that was just working.
+	resumeTimeout = 1500 * time.Millisecond
+	// strangerTimeout ends a connection that the machine has never used.
+	strangerTimeout = 20 * time.Second
+
+	// A neighbour may send this many signals a second, and this many at once:
+	// enough for a newcomer to dial all of its parents through one relay.
+	signalRate  = 20
+	signalBurst = 80
+	// All of them together may have this many passed on: several times what the
+	// busiest honest relay does, and under a megabit a second.
+	relayRate  = 400
+	relayBurst = 2 * relayRate
+)
+
+type connState uint8
+
+const (
+	handshaking connState = iota
+	open                  // frames pass
+	parting               // this side has said goodbye
+	parted                // both have
+	resuming              // this side has asked to be open again
+	gone
+)
+
+// conn is a WebRTC connection to one address.
+type conn struct {
+	e        *Endpoint
+	addr     mesh.Addr
+	pipe     Conn
+	state    connState
+	deadline mesh.Time
+	used     mesh.Time // when the machine last wanted it, or 0
+	signals  allowance
+	partial  assembler
+	handshake
+}
+
+func (c *conn) expired(now mesh.Time) bool {
+	return now >= c.deadline && (c.state != open || c.used == 0)
+}
+
+func (c *conn) enter(state connState, deadline mesh.Time) { c.state, c.deadline = state, deadline }
+
+func (c *conn) message(now mesh.Time, lane Lane, msg []byte) {
+	switch {
+	case c.state == gone:
+	case lane == Bulk:
+		if frame, ok := c.partial.add(msg); ok {
+			c.frame(now, frame)
+		} else {
+			c.fail(now)
+		}
+	case c.state == handshaking:
+		c.proved(now, msg)
+	case isFrame(msg):
+		c.frame(now, msg)
+	case msg[0] == msgRelay || msg[0] == msgRelayed:
+		c.receiveSignal(now, msg)
+	case msg[0] == msgBye && c.state == open:
+		c.e.tellClosed(c.addr)
+		send(c.pipe, []byte{msgBye})
+		c.enter(parted, now+linger)
+		c.used = 0
+	case msg[0] == msgBye && c.state == parting:
+		c.state = parted
+	case msg[0] == msgResume && c.state == parted:
+		send(c.pipe, []byte{msgResumed})
+		c.open(now, false)
+	case (msg[0] == msgResume || msg[0] == msgResumed) && c.state == resuming:
+		c.open(now, true)
+	}
+}
+
+func (c *conn) frame(now mesh.Time, b []byte) {
+	if c.state == open && len(b) > 0 {
+		c.e.machine.Receive(now, c.addr, wire.Split(b))
+	}
+}
+
+func (c *conn) open(now mesh.Time, dialled bool) {
+	c.enter(open, now+strangerTimeout)
+	if c.used = 0; dialled {
+		c.used = now
+		c.e.tellConnected(c.addr)
+	}
+}
+
+func (c *conn) hangup(now mesh.Time) {
+	if c.state == open || c.state == resuming {
+		send(c.pipe, []byte{msgBye})
+		c.enter(parting, now+linger)
+		c.used = 0
+	}
+}
+
+// resume saves a handshake when the machine dials someone it has just left.
+func (c *conn) resume(now mesh.Time, via mesh.Addr) {
+	send(c.pipe, []byte{msgResume})
+	c.enter(resuming, now+resumeTimeout)
+	c.via, c.used = via, now
+}
+
+func (c *conn) sendSignal(now mesh.Time, msg []byte) {
+	c.stay(now)
+	send(c.pipe, msg)
+}
+
+func (c *conn) receiveSignal(now mesh.Time, msg []byte) {
+	addr, s, ok := openEnvelope(msg)
+	if !ok || !c.signals.take(now, 1, signalRate, signalBurst) {
+		return
+	}
+	c.stay(now)
+	if s.near = min(s.near, c.near); msg[0] == msgRelayed {
+		c.e.signalled(now, c.addr, addr, s)
+	} else if c.e.relays.Take(now, mesh.Source(c.addr), relayRate, relayBurst) {
+		c.e.relay(now, c.addr, addr, s)
+	}
+}
+
+// stay keeps a lingering connection for the reply to a signal.
+func (c *conn) stay(now mesh.Time) {
+	if c.state == parting || c.state == parted {
+		c.deadline = now + linger
+	}
+}
+
+// fail ends the connection, and tells the machine if it has reason to care.
+func (c *conn) fail(now mesh.Time) {
+	was := c.state
+	c.discard()
+	switch {
+	case was == resuming:
+		c.e.Dial(c.addr, c.via)
+	case was == open, was == handshaking && c.dialled:
+		c.e.tellClosed(c.addr)
+	}
+}
+
+// discard ends the connection in silence.
+func (c *conn) discard() {
+	switch c.state {
+	case gone:
+		return
+	case handshaking:
+		delete(c.e.handshakes, c.addr)
+	default:
+		delete(c.e.conns, c.addr)
+	}
+	c.state = gone
+	c.pipe.Close()
+}

@@ -1,0 +1,177 @@
+package transport
+
+import (
+	"slices"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/node"
+)
+
+// Endpoint is the [mesh.Network] of a viewer or of the origin.
+type Endpoint struct {
+	// Newest is for the origin to set. Its pings tell the trackers.
+	Newest stream.Mark
+
+	site    *Site
+	stack   Stack
+	id      Identity
+	machine mesh.Machine
+
+	conns           map[mesh.Addr]*conn // whose far end has proved its address
+	handshakes      map[mesh.Addr]*conn // the rest
+	lines           []*line             // to each tracker
+	answers, relays fair.Ration         // by who brought the signal
+	hindrance       Hindrance
+}
+
+// Endpoint adds a node to the site. Call Serve before leaving the loop.
+func (s *Site) Endpoint(stack Stack, id Identity) *Endpoint {
+	e := &Endpoint{site: s, stack: stack, id: id, conns: map[mesh.Addr]*conn{}, handshakes: map[mesh.Addr]*conn{}}
+	for i := range s.link.Trackers {
+		e.lines = append(e.lines, &line{e: e, addr: mesh.Tracker(i), url: s.link.Socket(i)})
+	}
+	s.parties[id.addr] = e
+	return e
+}
+
+// Addr returns the endpoint's own address.
+func (e *Endpoint) Addr() mesh.Addr { return e.id.addr }
+
+// Serve gives m what arrives, and wakes it when it asks.
+func (e *Endpoint) Serve(m mesh.Machine) {
+	e.machine = m
+	e.site.loop.Add(m)
+}
+
+// Close hangs up on everyone. The machine is not called again.
+func (e *Endpoint) Close() {
+	for _, c := range e.handshakes {
+		c.discard()
+	}
+	for _, c := range e.conns {
+		c.hangup(node.Now())
+		c.discard()
+	}
+	for _, l := range e.lines {
+		l.close()
+	}
+	e.lines = nil
+	e.site.loop.Remove(e.machine)
+	delete(e.site.parties, e.id.addr)
+}
+
+// Dial implements [mesh.Network].
+func (e *Endpoint) Dial(to, via mesh.Addr) {
+	now := node.Now()
+	switch c, h := e.conns[to], e.handshakes[to]; {
+	case to.IsTracker():
+		e.tellConnected(to)
+	case to == e.id.addr:
+		e.tellClosed(to)
+	case c != nil && c.state == open:
+		c.used = now
+		e.tellConnected(to)
+	case c != nil && c.state == resuming:
+	case h != nil && !h.hopeless(now):
+		h.dialled = true
+	case h != nil:
+		h.discard()
+		e.Dial(to, via)
+	case c != nil && c.state == parted:
+		c.resume(now, via)
+	default:
+		if c != nil {
+			c.discard() // it never acknowledged the goodbye, and may be dead
+		}
+		e.offer(now, to, via)
+	}
+}
+
+// Send implements [mesh.Network].
+func (e *Endpoint) Send(to mesh.Addr, f mesh.Frame) {
+	if c := e.conns[to]; c != nil && c.state == open {
+		c.used = node.Now()
+		sendFrame(c.pipe, f)
+	} else if l := e.line(to); l != nil {
+		msg := slices.Concat(f.Head, f.Body)
+		if sb, ok := e.site.parties[to].(*Switchboard); ok {
+			e.site.later(to, e.id.addr, func(now mesh.Time) { sb.machine.Receive(now, e.id.addr, wire.Split(msg)) })
+		} else {
+			l.send(node.Now(), msg)
+		}
+	}
+}
+
+// Hangup implements [mesh.Network].
+func (e *Endpoint) Hangup(to mesh.Addr) {
+	e.site.retract(e.id.addr, to)
+	if h := e.handshakes[to]; h != nil {
+		// Let it run: a machine that tires of waiting often dials again at once.
+		h.dialled = false
+	}
+	if c := e.conns[to]; c != nil {
+		c.hangup(node.Now())
+	}
+}
+
+func (e *Endpoint) tellConnected(to mesh.Addr) {
+	e.site.later(e.id.addr, to, func(now mesh.Time) { e.machine.Connected(now, to) })
+}
+
+func (e *Endpoint) tellClosed(to mesh.Addr) {
+	e.site.later(e.id.addr, to, func(now mesh.Time) { e.machine.Closed(now, to) })
+}
+
+// line returns the line to a tracker, or nil if the link names none by addr.
+func (e *Endpoint) line(addr mesh.Addr) *line {
+	if !addr.IsTracker() || addr >= mesh.Tracker(len(e.lines)) {
+		return nil
+	}
+	return e.lines[addr-mesh.FirstTracker]
+}
+
+// signal sends s to an address through a relay, if there is a way to the relay.
+func (e *Endpoint) signal(now mesh.Time, via, to mesh.Addr, s signal) bool {
+	s.near = sameMachine // to itself; each step of the way may lower that
+	if c := e.conns[via]; c != nil {
+		c.sendSignal(now, envelope(msgRelay, to, s))
+	} else if p := e.site.find(via); p != nil {
+		p.relay(now, e.id.addr, to, s)
+	} else if l := e.line(via); l != nil {
+		msg := envelope(msgRelay, to, s)
+		e.site.spend(len(msg) + socketOverhead)
+		l.send(now, msg)
+	} else {
+		return false
+	}
+	return true
+}
+
+func (e *Endpoint) relay(now mesh.Time, from, to mesh.Addr, s signal) {
+	forward(from, to, s, func(from, to mesh.Addr, s signal) bool {
+		if c := e.conns[to]; c != nil {
+			c.sendSignal(now, envelope(msgRelayed, from, s))
+			return true
+		}
+		return e.site.deliver(now, e.id.addr, from, to, s)
+	})
+}
+
+func (e *Endpoint) sweep(now mesh.Time) {
+	for _, set := range []map[mesh.Addr]*conn{e.handshakes, e.conns} {
+		for _, c := range set {
+			if c.pathless(now) {
+				e.hindrance = NoPath
+			}
+			if c.expired(now) {
+				c.fail(now)
+			}
+		}
+	}
+	for _, l := range e.lines {
+		l.sweep(now)
+	}
+}

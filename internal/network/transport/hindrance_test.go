@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"testing"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+func TestAViewerIsToldWhenNoPathCanBeFound(t *testing.T) {
+	hidden := sample
+	hidden.Candidates = nil
+	for name, c := range map[string]struct {
+		local    Description
+		answered bool
+		want     Hindrance
+	}{
+		"the far end is silent":        {sample, false, Unhindered},
+		"a firewall drops its packets": {sample, true, NoPath},
+		"its browser names no address": {hidden, false, NoPath},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, ann := newRig(t), Anonymous()
+			r.visitor(ann)
+			r.site.loop.Do(func(mesh.Time) { r.Dial(ann.addr, mesh.Tracker(0)) })
+			r.last().Described(c.local, true)
+			if c.answered {
+				r.site.loop.Do(func(now mesh.Time) {
+					r.signalled(now, mesh.Tracker(0), ann.addr, signal{sigAnswer, r.handshakes[ann.addr].session, sample, far})
+				})
+			}
+			if r.after(fairHandshake + sweepEvery); r.Hindrance() != c.want {
+				t.Errorf("it is told %q, want %q", r.Hindrance(), c.want)
+			}
+		})
+	}
+}
+
+func challenge(version byte) []byte {
+	return append([]byte{msgChallenge, version}, make([]byte, challengeLen-1)...)
+}
+
+func TestAViewerIsToldThatItsTrackerIsOfAnotherVersion(t *testing.T) {
+	for name, c := range map[string]struct {
+		challenge []byte
+		want      Hindrance
+	}{
+		"the next":                      {challenge(wire.Version + 1), NewerTracker},
+		"one with a longer challenge":   {append(challenge(wire.Version+2), 0), NewerTracker},
+		"the last":                      {challenge(wire.Version - 1), OlderTracker},
+		"release 0.1, which names none": {challenge(wire.Version)[:challengeLen], OlderTracker},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.site.loop.Do(func(mesh.Time) { r.board.Close() })
+			visit := func() *pipe {
+				r.site.loop.Do(func(mesh.Time) { r.Send(mesh.Tracker(0), mesh.Frame{Head: frame}) })
+				return r.last()
+			}
+			socket := visit()
+			if socket.Message(Control, c.challenge); r.Hindrance() != c.want || !socket.closed || len(socket.sent) > 0 {
+				t.Fatalf("it is told %q, and left the socket as %+v", r.Hindrance(), socket)
+			}
+			visit()
+			r.after(slowTurn + sweepEvery)
+			if r.after(turnTimeout + sweepEvery); r.Hindrance() != c.want {
+				t.Errorf("after a visit that went unanswered, it is told %q", r.Hindrance())
+			}
+			socket = visit()
+			socket.Message(Control, challenge(wire.Version))
+			if socket.Message(Control, frame); r.Hindrance() != Unhindered {
+				t.Errorf("once the versions agree, it is told %q", r.Hindrance())
+			}
+		})
+	}
+}
+
+func TestAViewerThatIsKeptWaitingIsToldSoAndKeepsItsPlace(t *testing.T) {
+	r := newRig(t)
+	r.site.loop.Do(func(mesh.Time) {
+		r.board.Close()
+		for range 3 {
+			r.Send(mesh.Tracker(0), mesh.Frame{Head: frame})
+		}
+	})
+	socket := r.last()
+	if r.after(lineTimeout + sweepEvery); r.Hindrance() != Crowded || socket.closed {
+		t.Errorf("it is told %q; it gave up: %v", r.Hindrance(), socket.closed)
+	}
+	socket.Message(Control, challenge(wire.Version))
+	if socket.Message(Control, frame); r.Hindrance() != Unhindered || len(socket.sent) != 2 {
+		t.Errorf("it is told %q, and sent %d messages, not a proof and its latest Hello", r.Hindrance(), len(socket.sent))
+	}
+}

@@ -1,0 +1,171 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// lineTimeout is how long a tracker has to answer a ping, or accept the origin's socket.
+	lineTimeout = 4 * time.Second
+	// A viewer waits turnTimeout for its socket, since a crowded tracker admits them in turn.
+	// After slowTurn it takes that for the reason, and keeps to it for a turnTimeout more.
+	turnTimeout = 8 * time.Second
+	slowTurn    = 2 * time.Second
+	// A viewer pings often enough that proxies leave its socket alone. The origin
+	// pings, and redials, often enough to be back within a segment's delay.
+	viewerPing = 25 * time.Second
+	originPing = time.Second
+	// maxWaiting bounds the messages held while a socket opens.
+	maxWaiting = 64
+	// socketOverhead is what IP, TCP, TLS and WebSocket add to a short message.
+	socketOverhead = 80
+
+	// A challenge is the tracker's version of the protocol, and then too many random
+	// bytes for a proof ever to be asked for twice. Release 0.1 sent only those.
+	challengeLen = 1 + 16
+	pingLen      = 1 + 8 + 4 + 8 // its kind, a time, and a segment's number and due time
+)
+
+// line is an endpoint's socket to one tracker. A viewer's opens when there is
+// something to send, and stays until the tracker ends it. The origin's is
+// always open, so that viewers can dial it.
+type line struct {
+	e    *Endpoint
+	addr mesh.Addr
+	url  string
+
+	pipe      Pipe
+	ready     bool // the challenge has been answered
+	waiting   [][]byte
+	asked     mesh.Time // when the socket was opened or last pinged
+	awaited   bool      // and the tracker has yet to respond
+	crowded   mesh.Time // when it was last slow to open
+	roundTrip time.Duration
+}
+
+func (l *line) send(now mesh.Time, msg []byte) {
+	if l.pipe == nil {
+		l.open(now)
+	}
+	if l.ready {
+		send(l.pipe, msg)
+		// Find out soon if the socket died unnoticed, as it does in sleep.
+		l.pingIfQuiet(now, lineTimeout)
+		return
+	}
+	if isFrame(msg) { // each says all that the one before did, and would draw an answer of its own
+		l.waiting = slices.DeleteFunc(l.waiting, isFrame)
+	}
+	if len(l.waiting) < maxWaiting {
+		l.waiting = append(l.waiting, msg)
+	}
+}
+
+func (l *line) open(now mesh.Time) {
+	var pipe Pipe
+	pipe = l.e.stack.Socket(l.url, l.e.site.events(func() {},
+		func(now mesh.Time, _ Lane, msg []byte) {
+			if l.pipe == pipe {
+				l.message(now, msg)
+			}
+		},
+		func(now mesh.Time) {
+			if l.pipe == pipe {
+				l.fail(now)
+			}
+		}))
+	l.pipe, l.asked, l.awaited = pipe, now, true
+}
+
+func (l *line) message(now mesh.Time, msg []byte) {
+	switch {
+	case !l.ready && msg[0] == msgChallenge && mismatch(msg[1:]) != Unhindered:
+		l.e.hindrance = mismatch(msg[1:])
+		l.fail(now)
+	case !l.ready && msg[0] == msgChallenge && len(msg) == 1+challengeLen:
+		l.ready, l.awaited = true, false
+		send(l.pipe, l.e.id.prove(l.e.site.link.Stream, msg[1:]))
+		if l.e.id.addr == mesh.Origin {
+			l.pingIfQuiet(now, 0) // the tracker needs its clock
+		}
+		for _, msg := range l.waiting {
+			send(l.pipe, msg)
+		}
+		l.waiting = nil
+	case !l.ready:
+		l.fail(now)
+	case isFrame(msg):
+		if h := l.e.hindrance; h == NoTracker || h == Crowded || h.final() {
+			l.e.hindrance = Unhindered
+		}
+		l.e.machine.Receive(now, l.addr, wire.Split(msg))
+	case msg[0] == msgPong:
+		l.awaited, l.roundTrip = false, now-l.asked
+	case msg[0] == msgRelayed:
+		if from, s, ok := openEnvelope(msg); ok {
+			l.e.signalled(now, l.addr, from, s)
+		}
+	}
+}
+
+// mismatch compares the version in a tracker's challenge with this node's.
+func mismatch(challenge []byte) Hindrance {
+	switch {
+	case len(challenge) < challengeLen || challenge[0] < wire.Version:
+		return OlderTracker
+	case challenge[0] > wire.Version:
+		return NewerTracker
+	}
+	return Unhindered
+}
+
+// pingIfQuiet sends the time that it will be when the ping arrives, and the newest segment.
+func (l *line) pingIfQuiet(now mesh.Time, quiet time.Duration) {
+	if l.ready && !l.awaited && now >= l.asked+quiet {
+		l.asked, l.awaited = now, true
+		l.e.site.spend(pingLen + socketOverhead)
+		msg := be.AppendUint64([]byte{msgPing}, uint64(now+l.roundTrip/2))
+		send(l.pipe, be.AppendUint64(be.AppendUint32(msg, l.e.Newest.Seq), uint64(l.e.Newest.Due)))
+	}
+}
+
+func (l *line) sweep(now mesh.Time) {
+	switch {
+	case l.awaited && !l.ready && l.e.id.addr != mesh.Origin && now < l.asked+turnTimeout:
+		if now >= l.asked+slowTurn && !l.e.hindrance.final() {
+			l.e.hindrance, l.crowded = Crowded, now
+		}
+	case l.awaited && now >= l.asked+lineTimeout:
+		l.fail(now)
+	case l.e.id.addr != mesh.Origin:
+		l.pingIfQuiet(now, viewerPing)
+	case l.pipe != nil:
+		l.pingIfQuiet(now, originPing)
+	case l.e.site.parties[l.addr] == nil && now >= l.asked+originPing/2:
+		l.open(now)
+	}
+}
+
+// fail closes the line, and gives up on the offers that went down it unanswered.
+func (l *line) fail(now mesh.Time) {
+	l.close()
+	if h := l.e.hindrance; !h.final() && (h != Crowded || now > l.crowded+turnTimeout) {
+		l.e.hindrance = NoTracker
+	}
+	for _, c := range l.e.handshakes {
+		if c.via == l.addr && !c.answered() {
+			c.reroute(now)
+		}
+	}
+}
+
+func (l *line) close() {
+	if l.pipe != nil {
+		l.pipe.Close()
+	}
+	l.pipe, l.ready, l.awaited, l.waiting = nil, false, false, nil
+}

@@ -1,0 +1,116 @@
+package transport
+
+import (
+	"slices"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+// The longest message on a data channel is what every WebRTC stack accepts
+// (RFC 8841). A tracker has no use for long ones, and has many sockets.
+const (
+	MaxMessage       = 64 << 10
+	MaxSocketMessage = 8 << 10
+)
+
+// A message is one of the mesh's frames, unchanged, unless its first byte is
+// one of these.
+const (
+	msgFragment  = 0x80 + iota // part of a long frame
+	msgLast                    // its last part
+	msgChallenge               // from a tracker: sign this
+	msgProof                   // this address is mine
+	msgRelay                   // pass this signal on to an address
+	msgRelayed                 // a signal, and the address it came from
+	msgBye                     // no more frames, though signals may still pass
+	msgResume                  // let frames pass again
+	msgResumed                 // they may
+	msgPing                    // to a tracker, with my clock
+	msgPong
+)
+
+// What a pipe may have queued on each lane before more is dropped. Bulk is the
+// size of the two longest frames; control is thousands of ordinary ones.
+var maxBuffered = [...]int{Control: 256 << 10, Bulk: 2 * wire.MaxFrame}
+
+func isFrame(msg []byte) bool { return msg[0] < msgFragment }
+
+// send queues a message unless the far end has stopped reading.
+func send(p Pipe, msg []byte) {
+	if p.Buffered(Control) < maxBuffered[Control] {
+		p.Send(Control, msg)
+	}
+}
+
+// sendFrame queues a whole frame, or none of it.
+func sendFrame(p Pipe, f mesh.Frame) {
+	lane := Control
+	if wire.Bulk(f) || f.Len() > MaxMessage {
+		lane = Bulk
+	}
+	if p.Buffered(lane) >= maxBuffered[lane] {
+		return
+	}
+	b := slices.Concat(f.Head, f.Body)
+	if len(b) <= MaxMessage {
+		p.Send(lane, b)
+		return
+	}
+	for len(b) > 0 {
+		kind, n := byte(msgFragment), MaxMessage-1
+		if len(b) <= n {
+			kind, n = msgLast, len(b)
+		}
+		p.Send(lane, append([]byte{kind}, b[:n]...))
+		b = b[n:]
+	}
+}
+
+// assembler joins the fragments that arrive on a bulk lane.
+type assembler []byte
+
+// add returns the frame that a message completes, if any. It is not ok if the
+// message has no place on the lane.
+func (a *assembler) add(msg []byte) (frame []byte, ok bool) {
+	switch {
+	case isFrame(msg):
+		return msg, true
+	case msg[0] > msgLast || len(*a)+len(msg)-1 > wire.MaxFrame:
+		return nil, false
+	}
+	*a = append(*a, msg[1:]...)
+	if msg[0] == msgLast {
+		frame, *a = *a, nil
+	}
+	return frame, true
+}
+
+// envelope wraps a signal with the address that it is for, or from.
+func envelope(kind byte, addr mesh.Addr, s signal) []byte {
+	return s.append(be.AppendUint64([]byte{kind}, uint64(addr)))
+}
+
+func openEnvelope(msg []byte) (addr mesh.Addr, s signal, ok bool) {
+	if len(msg) < 1+addrLen {
+		return 0, s, false
+	}
+	s, ok = decodeSignal(msg[1+addrLen:])
+	return mesh.Addr(be.Uint64(msg[1:])), s, ok
+}
+
+// allowance is a token bucket that starts full.
+type allowance struct {
+	used float64
+	at   mesh.Time
+}
+
+// take spends n if a bucket of this rate a second and this depth holds it.
+func (a *allowance) take(now mesh.Time, n, rate, depth float64) bool {
+	a.used, a.at = max(0, a.used-rate*(now-a.at).Seconds()), now
+	if a.used+n > depth {
+		return false
+	}
+	a.used += n
+	return true
+}

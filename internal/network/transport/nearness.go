@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"net/netip"
+	"slices"
+
+	"layermesh/internal/network/fair"
+)
+
+// nearness is how close the sender of a signal is known to be. It decides which of
+// its candidates may be probed: an offer can name any address, and a stranger's must
+// not reach what only this machine, or its network, can.
+//
+// A tracker sees both addresses, and says. A neighbour passes on what it knows, but
+// nobody is taken to be nearer than the neighbour that vouches for it.
+type nearness uint8
+
+const (
+	far         nearness = iota // anywhere on the internet
+	sameNetwork                 // on a private network, or behind the same public address
+	sameMachine
+)
+
+// inside holds what netip calls global, and is not: this network, carriers' NATs,
+// translators and tunnels that embed any IPv4 address, and ranges retired or reserved.
+var inside = func() (all []netip.Prefix) {
+	for _, p := range []string{"100.64.0.0/10", "192.0.0.0/24", "240.0.0.0/4", "64:ff9b::/32", "2002::/16", "fec0::/10"} {
+		all = append(all, netip.MustParsePrefix(p))
+	}
+	return all
+}()
+
+// reach returns how near one must be to have any business with an address.
+func reach(ip netip.Addr) nearness {
+	switch b := ip.As16(); {
+	case ip.IsLoopback(), ip.Is4() && b[12] == 0, ip.Is6() && [12]byte(b[:]) == [12]byte{}:
+		return sameMachine
+	case !ip.IsGlobalUnicast(), ip.IsPrivate(), slices.ContainsFunc(inside, func(p netip.Prefix) bool { return p.Contains(ip) }):
+		return sameNetwork // and so is a name in .local, which has no address
+	}
+	return far
+}
+
+// here is the address of a tracker's own process, as the tracker sees it.
+var here = netip.IPv6Loopback()
+
+// between returns the nearness of two nodes, from their addresses as a tracker sees them.
+func between(a, b netip.Addr) nearness {
+	switch {
+	case !a.IsValid() || !b.IsValid():
+		return far
+	case reach(a) == far && fair.SourceOf(a) == fair.SourceOf(b):
+		return sameNetwork
+	}
+	return min(reach(a), reach(b))
+}
+
+// within returns the candidates that a node so near may name.
+func within(near nearness, candidates []Candidate) []Candidate {
+	return slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return reach(c.IP) > near })
+}
+
+// sharePublicAddress reports whether two nodes claim to be behind the same one.
+func sharePublicAddress(a, b Description) bool {
+	return slices.ContainsFunc(within(far, a.Candidates), func(c Candidate) bool {
+		return slices.ContainsFunc(b.Candidates, func(d Candidate) bool { return c.IP == d.IP })
+	})
+}

@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"layermesh/internal/core/mesh"
+)
+
+// prying is an offer that names one address of each kind.
+func prying(kind byte, near nearness) signal {
+	s := signal{kind, 1, sample, near}
+	s.Candidates = []Candidate{sample.Candidates[0]}
+	for _, ip := range []string{"203.0.113.9", "192.168.1.1", "127.0.0.1"} {
+		s.Candidates = append(s.Candidates, Candidate{IP: netip.MustParseAddr(ip), Port: 9})
+	}
+	return s
+}
+
+// probes is how many of those a sender of each nearness may have probed.
+var probes = [...]int{far: 1, sameNetwork: 3, sameMachine: 4}
+
+func TestOnlyPublicAddressesAreAnyonesToName(t *testing.T) {
+	for want, all := range map[nearness][]string{
+		far:         {"203.0.113.9", "2001:db8::1"},
+		sameNetwork: {"10.0.0.1", "172.16.0.1", "169.254.169.254", "100.64.0.1", "fd00::1", "fe80::1", "64:ff9b::a00:1", "224.0.0.251"},
+		sameMachine: {"127.0.0.53", "::1", "0.0.0.1", "::7f00:1"},
+	} {
+		for _, ip := range all {
+			if got := reach(netip.MustParseAddr(ip)); got != want {
+				t.Errorf("%s needs nearness %d, want %d", ip, got, want)
+			}
+		}
+	}
+}
+
+func TestATrackerSaysHowNearASenderIs(t *testing.T) {
+	for _, c := range []struct {
+		from, to string
+		want     nearness
+	}{
+		{"203.0.113.1", "203.0.113.2", far},
+		{"203.0.113.1", "192.168.1.2", far},
+		{"203.0.113.1", "127.0.0.1", far},
+		{"unknown", "unknown", far},
+		{"203.0.113.1", "203.0.113.1", sameNetwork},
+		{"2001:db8:0:100::1", "2001:db8:0:101::1", sameNetwork},
+		{"10.0.0.1", "192.168.1.2", sameNetwork},
+		{"10.0.0.1", "127.0.0.1", sameNetwork},
+		{"127.0.0.1", "::1", sameMachine},
+	} {
+		r, target := newRig(t), Anonymous()
+		fromIP, _ := netip.ParseAddr(c.from)
+		toIP, _ := netip.ParseAddr(c.to)
+		from, to := r.visitorFrom(Anonymous(), fromIP), r.visitorFrom(target, toIP)
+		from.Message(Control, envelope(msgRelay, target.addr, prying(sigOffer, sameMachine)))
+		if _, s, _ := openEnvelope(to.sent[0]); s.near != c.want {
+			t.Errorf("from %s to %s: nearness %d, want %d", c.from, c.to, s.near, c.want)
+		}
+	}
+}
+
+func TestANeighbourCannotVouchForMoreThanItself(t *testing.T) {
+	for relay := range sameMachine + 1 {
+		for claim := range sameMachine + 1 {
+			t.Run(fmt.Sprint(relay, claim), func(t *testing.T) {
+				r, ann, bob, want := newRig(t), Anonymous(), Anonymous(), min(relay, claim)
+				p, q := r.neighbour(ann), r.neighbour(bob)
+				r.conns[ann.addr].near = relay
+
+				p.Message(Control, envelope(msgRelay, bob.addr, prying(sigOffer, claim)))
+				if _, s, _ := openEnvelope(q.sent[0]); s.near != want {
+					t.Errorf("it was passed on with nearness %d", s.near)
+				}
+				bare := signal{sigOffer, 1, sample, claim}
+				bare.Candidates = nil
+				for from, signals := range [][]signal{{prying(sigOffer, claim)}, {bare, prying(sigOffer, claim)}, {prying(sigAnswer, claim)}} {
+					addr := mesh.Addr(100 + from)
+					if signals[0].kind == sigAnswer {
+						r.site.loop.Do(func(mesh.Time) {
+							r.Dial(addr, ann.addr)
+							r.handshakes[addr].session = 1
+						})
+					}
+					for _, s := range signals {
+						p.Message(Control, envelope(msgRelayed, addr, s))
+					}
+					if got := r.last().probed; len(got) != probes[want] {
+						t.Errorf("case %d probed %v", from, got)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestTwoBehindOneNATAskATrackerToVouchForThem(t *testing.T) {
+	r, ann, bob := newRig(t), Anonymous(), Anonymous()
+	relay, line := r.neighbour(ann), &pipe{}
+	r.site.loop.Do(func(mesh.Time) {
+		r.board.Close()
+		r.lines[0].pipe, r.lines[0].ready = line, true
+		r.Dial(bob.addr, ann.addr)
+	})
+	r.last().Described(sample, true)
+	_, offer, _ := openEnvelope(relay.sent[0])
+	relay.Message(Control, envelope(msgRelayed, bob.addr, signal{sigAnswer, offer.session, sample, far}))
+	if !slices.ContainsFunc(line.sent, func(msg []byte) bool { return slices.Equal(msg, relay.sent[0]) }) {
+		t.Error("the offer was not repeated through the tracker")
+	}
+}
+
+func TestAFloodOfOffersLeavesRoomForAnotherSources(t *testing.T) {
+	r, target := newRig(t), Anonymous()
+	to, msg := r.visitor(target), envelope(msgRelay, target.addr, offer)
+	for range 1000 {
+		r.visitorFrom(Anonymous(), netip.MustParseAddr("203.0.113.1")).Message(Control, msg)
+	}
+	flood := len(to.sent)
+	if r.visitorFrom(Anonymous(), netip.MustParseAddr("203.0.113.2")).Message(Control, msg); flood > 900 || len(to.sent) == flood {
+		t.Errorf("%d of the flood were passed on, and %d of the other's", flood, len(to.sent)-flood)
+	}
+}
+
+func TestOneSourcesIdentitiesDisplaceOnlyEachOther(t *testing.T) {
+	r := newRig(t)
+	r.board.Pool = 10
+	honest := r.visitorFrom(Anonymous(), netip.MustParseAddr("203.0.113.2"))
+	for range 100 {
+		r.visitorFrom(Anonymous(), netip.MustParseAddr("203.0.113.1"))
+	}
+	if honest.closed || len(r.closed) != 91 {
+		t.Errorf("%d were dropped; the honest one: %v", len(r.closed), honest.closed)
+	}
+}

@@ -1,0 +1,248 @@
+package transport
+
+import (
+	"crypto/rand"
+	"net/netip"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/fair"
+)
+
+const (
+	// A visitor may send this many messages a second, and this many at once. A
+	// newcomer sends a burst of offers; one who stays answers a few.
+	visitorRate  = 10
+	visitorBurst = 100
+	// visitorSilence lets a visitor miss one ping.
+	visitorSilence = 2*viewerPing + lineTimeout
+	// usualPool is a few seconds of the fastest arrivals, so that a handshake
+	// has time to finish.
+	usualPool = 4096
+	// visitGrace is the time that a visitor needs for its handshakes.
+	visitGrace = 2 * time.Second
+	// A visitor is passed this many signals a second, and this many at once. That is
+	// less than it will answer, so a shortage falls here, where sources are known.
+	inboxRate  = 0.8 * answerRate
+	inboxBurst = 2 * maxAnswering
+)
+
+// Switchboard is the [mesh.Network] of a tracker. It keeps the sockets of the
+// origin and of recent visitors, and relays handshakes among them. Its memory is
+// set by its pool, whatever the audience.
+type Switchboard struct {
+	// Pool is the most visitors that it keeps. The source that has most gives way.
+	Pool int
+	// HelloRate, if set, is the most frames a second that its machine is handed.
+	HelloRate float64
+	// OriginPing, if set, is told the origin's time and newest segment whenever it pings.
+	OriginPing func(now, origin mesh.Time, newest stream.Mark)
+
+	site     *Site
+	addr     mesh.Addr
+	machine  mesh.Machine
+	visitors map[mesh.Addr]*visitor // those who have proved their address
+	pool     fair.Table[*visitor]   // every socket but the origin's, by when it said Hello
+	hellos   fair.Ration
+	inbox    fair.Ration // of the site's own endpoints
+}
+
+// visitor is one socket.
+type visitor struct {
+	pipe      Pipe // nil once closed
+	ip        netip.Addr
+	challenge [challengeLen]byte
+	addr      mesh.Addr
+	deadline  mesh.Time
+	messages  allowance
+	inbox     fair.Ration
+}
+
+// Switchboard adds the link's i'th tracker to the site. Call Serve before
+// leaving the loop.
+func (s *Site) Switchboard(i int) *Switchboard {
+	sb := &Switchboard{Pool: usualPool, site: s, addr: mesh.Tracker(i), visitors: map[mesh.Addr]*visitor{}}
+	sb.pool.Grace = visitGrace
+	s.parties[sb.addr] = sb
+	return sb
+}
+
+// SourceOf returns where a visitor comes from.
+func (sb *Switchboard) SourceOf(addr mesh.Addr) mesh.Source { return fair.SourceOf(sb.ipOf(addr)) }
+
+func (sb *Switchboard) ipOf(addr mesh.Addr) netip.Addr {
+	if v := sb.visitors[addr]; v != nil {
+		return v.ip
+	}
+	return here
+}
+
+// Serve gives m what arrives, and wakes it when it asks. It replaces any
+// machine served before.
+func (sb *Switchboard) Serve(m mesh.Machine) {
+	sb.site.loop.Remove(sb.machine)
+	sb.machine = m
+	sb.site.loop.Add(m)
+}
+
+// Close ends every socket. The machine is not called again.
+func (sb *Switchboard) Close() {
+	for v := range sb.all {
+		sb.drop(v)
+	}
+	sb.site.loop.Remove(sb.machine)
+	delete(sb.site.parties, sb.addr)
+}
+
+// Accept takes a new socket from an IP address, which is invalid if unknown, and returns
+// where its events go. It takes the loop itself, so it must be called off it.
+func (sb *Switchboard) Accept(p Pipe, ip netip.Addr) Events {
+	v, accepted := &visitor{pipe: p, ip: ip}, false
+	v.challenge[0] = wire.Version
+	rand.Read(v.challenge[1:])
+	sb.site.loop.Do(func(now mesh.Time) {
+		if accepted = sb.site.parties[sb.addr] == sb; !accepted {
+			return
+		}
+		if sb.pool.Len() >= sb.Pool {
+			victim, _ := sb.pool.Victim(now)
+			sb.drop(victim)
+		}
+		v.deadline = now + lineTimeout
+		sb.pool.Add(now, fair.SourceOf(ip), v)
+		send(v.pipe, append([]byte{msgChallenge}, v.challenge[:]...))
+	})
+	if !accepted {
+		v.pipe = nil
+		p.Close()
+	}
+	var proved mesh.Addr
+	ev := sb.site.events(func() {},
+		func(now mesh.Time, _ Lane, msg []byte) { sb.message(now, v, proved, msg) },
+		func(mesh.Time) { sb.drop(v) })
+	onLoop, first := ev.Message, true
+	ev.Message = func(lane Lane, msg []byte) {
+		if first { // it must prove its address, and seeding need not wait for that sum
+			first, proved = false, verify(sb.site.link.Stream, v.challenge[:], msg)
+		}
+		onLoop(lane, msg)
+	}
+	return ev
+}
+
+// Dial implements [mesh.Network]. A tracker only ever answers, so it fails.
+func (sb *Switchboard) Dial(to, _ mesh.Addr) { sb.tellClosed(to) }
+
+// Send implements [mesh.Network].
+func (sb *Switchboard) Send(to mesh.Addr, f mesh.Frame) {
+	msg := slices.Concat(f.Head, f.Body)
+	if v := sb.visitors[to]; v != nil {
+		send(v.pipe, msg)
+	} else if e, ok := sb.site.parties[to].(*Endpoint); ok {
+		sb.site.later(to, sb.addr, func(now mesh.Time) { e.machine.Receive(now, sb.addr, wire.Split(msg)) })
+	}
+}
+
+// Hangup implements [mesh.Network].
+func (sb *Switchboard) Hangup(to mesh.Addr) {
+	if v := sb.visitors[to]; v != nil {
+		sb.drop(v)
+	}
+	sb.site.retract(sb.addr, to)
+}
+
+func (sb *Switchboard) message(now mesh.Time, v *visitor, proved mesh.Addr, msg []byte) {
+	if v.pipe == nil || proved == 0 {
+		sb.drop(v)
+		return
+	}
+	if v.addr == 0 {
+		sb.admit(v, proved)
+	}
+	v.deadline = now + visitorSilence
+	if v.addr != mesh.Origin && !v.messages.take(now, 1, visitorRate, visitorBurst) {
+		return
+	}
+	switch {
+	case isFrame(msg):
+		if sb.HelloRate == 0 || sb.hellos.Take(now, fair.SourceOf(v.ip), sb.HelloRate, sb.HelloRate) {
+			sb.pool.Use(v)
+			sb.machine.Receive(now, v.addr, wire.Split(msg))
+		}
+	case msg[0] == msgRelay:
+		if to, s, ok := openEnvelope(msg); ok {
+			sb.relay(now, v.addr, to, s)
+		}
+	case msg[0] == msgPing && len(msg) == pingLen:
+		send(v.pipe, []byte{msgPong})
+		if v.addr == mesh.Origin && sb.OriginPing != nil {
+			sb.OriginPing(now, mesh.Time(be.Uint64(msg[1:])), stream.Mark{Seq: be.Uint32(msg[9:]), Due: mesh.Time(be.Uint64(msg[13:]))})
+		}
+	}
+}
+
+// admit gives a socket the address that it has proved.
+func (sb *Switchboard) admit(v *visitor, addr mesh.Addr) {
+	if old := sb.visitors[addr]; old != nil {
+		sb.Hangup(addr) // its owner has given up on it
+	}
+	v.addr, sb.visitors[addr] = addr, v
+	if addr == mesh.Origin {
+		sb.pool.Remove(v)
+	}
+}
+
+func (sb *Switchboard) relay(now mesh.Time, from, to mesh.Addr, s signal) {
+	forward(from, to, s, func(from, to mesh.Addr, s signal) bool {
+		v, inbox := sb.visitors[to], &sb.inbox
+		if v != nil {
+			inbox = &v.inbox
+		} else if sb.site.find(to) == nil {
+			return false
+		}
+		if !inbox.Take(now, sb.SourceOf(from), inboxRate, inboxBurst) {
+			return true // and lost
+		}
+		if s.near = between(sb.ipOf(from), sb.ipOf(to)); v != nil {
+			s.Candidates = within(s.near, s.Candidates) // the rest would be ignored, and a browser's are a third of it
+			send(v.pipe, envelope(msgRelayed, from, s))
+			return true
+		}
+		return sb.site.deliver(now, sb.addr, from, to, s)
+	})
+}
+
+func (sb *Switchboard) drop(v *visitor) {
+	if v.pipe == nil {
+		return
+	}
+	v.pipe.Close()
+	v.pipe = nil
+	sb.pool.Remove(v)
+	if v.addr != 0 {
+		delete(sb.visitors, v.addr)
+		sb.tellClosed(v.addr)
+	}
+}
+
+func (sb *Switchboard) tellClosed(addr mesh.Addr) {
+	sb.site.later(sb.addr, addr, func(now mesh.Time) { sb.machine.Closed(now, addr) })
+}
+
+func (sb *Switchboard) sweep(now mesh.Time) {
+	for v := range sb.all {
+		if now >= v.deadline {
+			sb.drop(v)
+		}
+	}
+}
+
+// all yields every socket. Each may be dropped as it is yielded.
+func (sb *Switchboard) all(yield func(*visitor) bool) {
+	if v := sb.visitors[mesh.Origin]; v == nil || yield(v) {
+		sb.pool.All(yield)
+	}
+}

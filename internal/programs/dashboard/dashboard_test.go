@@ -1,0 +1,72 @@
+package dashboard
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/tracker"
+)
+
+func request(d *Dashboard, method, path, site string) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest(method, path, nil)
+	r.Header.Set("Sec-Fetch-Site", site)
+	d.ServeHTTP(w, r)
+	return w
+}
+
+func TestFigures(t *testing.T) {
+	d := New()
+	for i := range 2 * points {
+		d.Record(Snapshot{
+			At: time.Duration(i+1) * time.Second, Status: OnAir, SentBytes: int64(i) * 1000,
+			Format: stream.Format{Ladder: []int{8, 16}},
+			Census: tracker.Census{Audience: 7, Reports: 7, States: [5]int{1: 1, 3: 6}, Layers: [9]int{1, 2, 4}},
+		})
+	}
+	for path, want := range map[string]int{"/state": points, "/state?after=598000": 2} {
+		var state struct{ Points []point }
+		if err := json.NewDecoder(request(d, "GET", path, "none").Body).Decode(&state); err != nil || len(state.Points) != want {
+			t.Fatalf("%s has %d points, %v", path, len(state.Points), err)
+		}
+		if p := state.Points[0]; p.Played != 2*1000+4*3000 || p.Upload != 1000 {
+			t.Errorf("got %+v", p)
+		}
+	}
+	metrics := request(d, "GET", "/metrics", "none").Body.String()
+	for _, want := range []string{`status{status="on_air"} 1`, `viewers{state="queued"} 1`, `viewers_by_layers{layers="2"} 4`, "saved_bytes_total 7.787e+06"} {
+		if !strings.Contains(metrics, "\nlayermesh_"+want+"\n") {
+			t.Errorf("the metrics lack %s", want)
+		}
+	}
+}
+
+func TestNothingIsClaimedWithoutFreshReports(t *testing.T) {
+	d := New()
+	for _, reports := range []int{5, 0} {
+		d.Record(Snapshot{Format: stream.Format{Ladder: []int{8}}, Census: tracker.Census{Audience: 7, Layers: [9]int{1: 7}, Reports: reports}})
+		if played := d.history[len(d.history)-1].Played; (played > 0) != (reports > 0) {
+			t.Errorf("with %d reports, %v is played", reports, played)
+		}
+		metrics := request(d, "GET", "/metrics", "none").Body.String()
+		for _, name := range []string{"base_on_time_ratio", "spare_capacity_ratio"} {
+			if shown := strings.Contains(metrics, "\nlayermesh_"+name+" 0\n"); shown != (reports > 0) {
+				t.Errorf("with %d reports, %s is shown: %v", reports, name, shown)
+			}
+		}
+	}
+}
+
+func TestOnlyThePageCanPressItsButtons(t *testing.T) {
+	pressed := 0
+	d := New(Action{"Halftime", func() { pressed++ }})
+	request(d, "POST", "/actions/0", "cross-site")
+	request(d, "GET", "/actions/0", "same-origin")
+	if w := request(d, "POST", "/actions/0", "same-origin"); w.Code != http.StatusOK || pressed != 1 {
+		t.Fatalf("status %d after %d presses", w.Code, pressed)
+	}
+}

@@ -1,0 +1,194 @@
+package origin
+
+import (
+	"bytes"
+	_ "embed"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/netip"
+	"os"
+	"reflect"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/seeder"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/video/publish"
+)
+
+// SampleConfig is a configuration file that explains every setting.
+//
+//go:embed origin.toml
+var SampleConfig string
+
+const (
+	envPrefix = "LAYERMESH_ORIGIN_"
+	seeSample = "see `layermesh origin --sample-config`"
+)
+
+// Config holds an origin's settings. origin.toml says what each one means.
+type Config struct {
+	Data       string `toml:"data"`
+	Key        string `toml:"key"`
+	Name       string `toml:"name"`
+	SegmentMs  int32  `toml:"segment_ms"`
+	DelayMs    int32  `toml:"delay_ms"`
+	LayersKbps []int  `toml:"layers_kbps"`
+	HistoryS   int32  `toml:"history_s"`
+	RecoverS   int32  `toml:"recover_s"`
+	Synthetic  bool   `toml:"synthetic"`
+
+	UploadMbps float64                `toml:"upload_mbps"`
+	Listen     string                 `toml:"listen"`
+	URL        string                 `toml:"url"`
+	Proxies    []httpd.Proxy          `toml:"proxies"`
+	UDP        string                 `toml:"udp"`
+	PublicIPs  []netip.Addr           `toml:"public_ips"`
+	ICE        []streamlink.ICEServer `toml:"ice"`
+	OwnTracker bool                   `toml:"own_tracker"`
+	Trackers   []string               `toml:"trackers"`
+	Page       string                 `toml:"page"`
+
+	Admin     string     `toml:"admin"`
+	TLSCert   string     `toml:"tls_cert"`
+	TLSKey    string     `toml:"tls_key"`
+	LogLevel  slog.Level `toml:"log_level"`
+	LogFormat string     `toml:"log_format"`
+}
+
+// DefaultConfig returns the settings of an origin that is told nothing.
+func DefaultConfig() Config {
+	return Config{
+		Data: "layermesh-data", SegmentMs: 1000, DelayMs: 8000,
+		HistoryS: 120, RecoverS: 60, UploadMbps: 60, Listen: ":8080", OwnTracker: true,
+		Admin: "127.0.0.1:8081", LogFormat: "text",
+	}
+}
+
+// LoadConfig returns the defaults, overridden by a file, if path is not empty,
+// and then by an environment in the form of [os.Environ].
+func LoadConfig(path string, environ []string) (Config, error) {
+	c := DefaultConfig()
+	if path != "" {
+		text, err := os.ReadFile(path)
+		if err == nil {
+			err = c.decode(text)
+		}
+		if err != nil {
+			return c, fmt.Errorf("%s: %w; %s", path, err, seeSample)
+		}
+	}
+	for _, variable := range environ {
+		name, value, _ := strings.Cut(variable, "=")
+		if key, ok := strings.CutPrefix(name, envPrefix); ok {
+			if err := c.set(strings.ToLower(key), value); err != nil {
+				return c, fmt.Errorf("%s: %w; %s", name, err, seeSample)
+			}
+		}
+	}
+	return c, nil
+}
+
+func (c *Config) decode(text []byte) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return fmt.Errorf("there is no setting %q", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		source := bytes.Split(text, []byte("\n"))
+		return fmt.Errorf("line %d, %.80q, is not a valid setting", line, bytes.TrimSpace(source[min(line, len(source))-1]))
+	}
+	return err
+}
+
+// set changes one setting, given as it would be in the environment.
+func (c *Config) set(key, value string) error {
+	for field, v := range reflect.ValueOf(c).Elem().Fields() {
+		if field.Tag.Get("toml") == key {
+			v.SetZero()
+			if c.decode([]byte(key+" = "+literal(field.Type, value))) != nil {
+				return fmt.Errorf("%q is not a valid %s", value, key)
+			}
+			return nil
+		}
+	}
+	return fmt.Errorf("there is no setting %q", key)
+}
+
+// literal writes a value of the given type in TOML.
+func literal(t reflect.Type, value string) string {
+	switch {
+	case t.Kind() == reflect.Slice:
+		var items []string
+		for item := range strings.FieldsFuncSeq(value, func(r rune) bool { return r == ',' }) {
+			items = append(items, literal(t.Elem(), strings.TrimSpace(item)))
+		}
+		return "[" + strings.Join(items, ",") + "]"
+	case t.Kind() == reflect.String, t.Kind() == reflect.Struct, t == reflect.TypeFor[slog.Level]():
+		return strconv.Quote(value)
+	}
+	return value
+}
+
+// A name is also a folder's, and must be safe as one on every system.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+func (c Config) validate() error {
+	f := publish.WithLadder(c.format())
+	if err := f.Validate(); err != nil {
+		return fmt.Errorf("check segment_ms, delay_ms and layers_kbps: %w", err)
+	}
+	switch need := f.Rate(stream.MaxLayers); {
+	case c.Data == "":
+		return errors.New("data is empty; name a folder")
+	case c.Name != "" && !namePattern.MatchString(c.Name):
+		return fmt.Errorf("name is %q; use up to 64 letters, digits, dots and dashes", c.Name)
+	case !(c.upload() >= need && c.UploadMbps <= 1e6):
+		return fmt.Errorf("upload_mbps is %v; use from %v, which is one copy of the stream, to a million", c.UploadMbps, need/mesh.Mbps)
+	case c.HistoryS < 0 || c.RecoverS < 0:
+		return errors.New("history_s or recover_s is negative; use a number of seconds")
+	case !c.OwnTracker && len(c.Trackers) == 0:
+		return errors.New("own_tracker is false, so nobody could join; list some trackers")
+	case len(c.Trackers) >= streamlink.MaxTrackers:
+		return fmt.Errorf("trackers is too long; list fewer than %d", streamlink.MaxTrackers)
+	case (c.TLSCert == "") != (c.TLSKey == ""):
+		return errors.New("only one of tls_cert and tls_key is set; set both")
+	case c.Listen == "" || c.Admin == "":
+		return errors.New("listen or admin is empty; use an address like 127.0.0.1:8081")
+	case c.LogFormat != "text" && c.LogFormat != "json":
+		return fmt.Errorf(`log_format is %q; use "text" or "json"`, c.LogFormat)
+	}
+	return nil
+}
+
+func (c Config) upload() float64 { return c.UploadMbps * mesh.Mbps }
+
+// spare returns the upload that strangers may use.
+func (c Config) spare() float64 { return seeder.Spare(c.upload(), c.format()) }
+
+func (c Config) format() stream.Format {
+	return stream.Format{
+		Segment: time.Duration(c.SegmentMs) * time.Millisecond,
+		Delay:   time.Duration(c.DelayMs) * time.Millisecond,
+		Ladder:  c.LayersKbps,
+	}
+}
+
+// Logger returns a log of the configured level and format.
+func (c Config) Logger(w io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(w, options))
+	}
+	return slog.New(slog.NewTextHandler(w, options))
+}

@@ -1,0 +1,134 @@
+package origin
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"layermesh/internal/network/node"
+	"layermesh/internal/video/ingest"
+	"layermesh/internal/video/publish"
+	"layermesh/internal/video/store"
+)
+
+// What the data folder holds.
+const (
+	keyFile         = "origin.key"
+	ingestTokenFile = "ingest.token"
+	adminTokenFile  = "admin.token"
+	linkFile        = "link"
+	currentFile     = "current"    // the name of the last broadcast
+	broadcastsDir   = "broadcasts" // a folder of segments for each name
+)
+
+const beginAnew = "begin a new broadcast, which has a new link, with --new and a name never used before (or none)"
+
+// folder is the origin's data folder.
+type folder struct {
+	*store.Dir
+	path string
+}
+
+func (f folder) has(name string) bool {
+	_, err := os.Stat(filepath.Join(f.path, name))
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// note saves a line of text. It leaves the disk alone if the line is already
+// there, so that an origin can restart, and serve what it has, on a full one.
+func (f folder) note(name, line string) error {
+	if was, _ := f.Read(name); string(was) == line+"\n" {
+		return nil
+	}
+	return store.WriteFile(f, name, []byte(line+"\n"))
+}
+
+// token returns a secret, which it makes if there is none.
+func (f folder) token(name string) (string, error) {
+	if !f.has(name) {
+		if err := f.note(name, rand.Text()); err != nil {
+			return "", err
+		}
+	}
+	return ingest.ReadToken(filepath.Join(f.path, name))
+}
+
+// choose decides which broadcast this is, and whether it is certainly new.
+func (f folder) choose(cfg Config, begin bool) (publish.Config, error) {
+	b := publish.Config{Name: cfg.Name, Format: cfg.format(), New: begin}
+	b.Keep = int(time.Duration(cfg.HistoryS) * time.Second / b.Format.Segment)
+
+	if b.Name == "" && !begin && f.has(currentFile) {
+		text, err := f.Read(currentFile)
+		if b.Name = strings.TrimSpace(string(text)); err != nil || !namePattern.MatchString(b.Name) {
+			return b, fmt.Errorf("%s is damaged; give the broadcast's name with --name", filepath.Join(f.path, currentFile))
+		}
+	}
+	if b.Name == "" {
+		// With a name that nobody has used, it does not matter what the disk forgot.
+		b.Name, b.New = time.Now().Format("2006-01-02-")+strings.ToLower(rand.Text()[:8]), true
+	}
+	if cfg.Key == "" && !f.has(keyFile) && !f.has(currentFile) {
+		if err := store.WriteFile(f, keyFile, newKey()); err != nil {
+			return b, err
+		}
+		b.New = true // and likewise with a new key
+	}
+	var err error
+	b.Key, err = ReadKey(cmp.Or(cfg.Key, filepath.Join(f.path, keyFile)))
+	return b, err
+}
+
+// openBroadcast takes the data folder and opens the broadcast in it.
+func (s *Station) openBroadcast(begin bool) error {
+	path := s.cfg.Data
+	dir, err := s.hold(path)
+	if err != nil {
+		return err
+	}
+	s.folder = folder{dir, path}
+	if s.broadcast, err = s.folder.choose(s.cfg, begin); err != nil {
+		return err
+	}
+	path = filepath.Join(path, broadcastsDir, s.broadcast.Name)
+	if dir, err = s.hold(path); err != nil {
+		return err
+	}
+	if s.broadcast.Copied = dir.Copied(); s.broadcast.Copied {
+		s.log.Warn("the data folder is a copy, and may be an old one; unless the encoder knows better, some numbers will be passed over")
+	} else if err := dir.Settle(); err != nil {
+		return err
+	}
+	p, err := publish.Open(node.Now(), s.broadcast, dir)
+	if err != nil {
+		return fmt.Errorf("%s: %w; put that right, or %s", path, err, beginAnew)
+	}
+	// Left in a service's command line, --new would one day bless a lost disk.
+	if begin && p.Last().Seq > 0 {
+		return fmt.Errorf("the broadcast %q has already begun; resume it without --new, or choose another name", s.broadcast.Name)
+	}
+	s.desk = newDesk(p, s.log)
+	remember := func() error { return s.folder.note(currentFile, s.broadcast.Name) }
+	s.desk.settle = func() error { return errors.Join(dir.Settle(), remember()) }
+	if p.Lost() {
+		return nil // until it recovers, the name may be a slip of the finger
+	}
+	return remember()
+}
+
+// hold locks a folder until the station closes.
+func (s *Station) hold(path string) (*store.Dir, error) {
+	dir, err := store.OpenDir(path)
+	if errors.Is(err, store.ErrLocked) {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("cannot use the data folder: %w; choose another with --data", err)
+	}
+	s.onClose(func() { dir.Close() })
+	return dir, nil
+}

@@ -1,0 +1,140 @@
+package origin
+
+import (
+	"crypto/subtle"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/web"
+	"layermesh/internal/video/ingest"
+	"layermesh/internal/video/publish"
+)
+
+// port is a TCP address that the station listens on.
+type port struct {
+	net.Listener
+	url      string // as reached from this machine
+	loopback bool
+}
+
+// listen opens the address of a setting. With limits it has a gate, and with a
+// certificate it speaks TLS.
+func (s *Station) listen(setting, address string, limits *httpd.Limits, secure *tls.Config) (port, error) {
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return port{}, fmt.Errorf("%w; choose another address with --%s", err, setting)
+	}
+	if limits != nil {
+		l = httpd.NewGate(l, *limits, s.log)
+	}
+	s.onClose(func() { l.Close() })
+	at := l.Addr().(*net.TCPAddr)
+	p, u := port{Listener: l, loopback: at.IP.IsLoopback()}, url.URL{Scheme: "http", Host: at.String()}
+	if at.IP.IsUnspecified() {
+		u.Host = fmt.Sprint("localhost:", at.Port)
+	}
+	// No certificate names 127.0.0.1, and nothing sent there leaves the machine.
+	if gate, ok := l.(*httpd.Gate); ok && secure != nil {
+		p.Listener, u.Scheme = gate.Secure(secure), "https"
+	} else if secure != nil && !p.loopback {
+		p.Listener, u.Scheme = tls.NewListener(l, secure), "https"
+	}
+	p.url = u.String()
+	return p, nil
+}
+
+// serve answers on a port until the station closes.
+func (s *Station) serve(p port, h http.Handler) {
+	s.tasks.Go(func() { s.fail(httpd.Serve(s.ctx, p, h, s.log)) })
+}
+
+// publicHandler serves what viewers need, and nothing else.
+func (s *Station) publicHandler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", web.Handler())
+	if s.seeding.socket != nil {
+		mux.Handle(streamlink.TrackerPath, s.seeding.socket)
+	}
+	return mux
+}
+
+// adminHandler serves the encoder and the operator.
+func (s *Station) adminHandler() (http.Handler, error) {
+	ingestToken, err := s.folder.token(ingestTokenFile)
+	if err != nil {
+		return nil, err
+	}
+	adminToken, err := s.folder.token(adminTokenFile)
+	if err != nil {
+		return nil, err
+	}
+	var feed http.Handler = &ingest.Handler{Stream: s.link.Stream, Format: s.desk.format, Token: ingestToken, Publish: s.publish}
+	if s.cfg.Synthetic {
+		feed = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, "this origin takes no encoder; restart it without --synthetic", http.StatusForbidden)
+		})
+	}
+	mux := http.NewServeMux()
+	mux.Handle(ingest.Path, feed)
+	mux.HandleFunc("GET /healthz", s.health)
+	mux.Handle("/", operatorsOnly(adminToken, s.dashboard))
+	return mux, nil
+}
+
+// publish refuses a ladder of which the origin cannot send even one copy.
+func (s *Station) publish(h publish.Handover) (publish.Receipt, error) {
+	if need := (stream.Format{Ladder: h.Ladder}).Rate(stream.MaxLayers); need > s.cfg.upload() {
+		return publish.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other", publish.ErrInvalid, need/mesh.Mbps)
+	}
+	return s.desk.publish(h)
+}
+
+// health answers 200 if the origin would announce what it was handed. Having no
+// feed is not its fault, and restarting it would not help.
+func (s *Station) health(w http.ResponseWriter, _ *http.Request) {
+	c := s.desk.condition()
+	w.Header().Set("Content-Type", "application/json")
+	if c.status == dashboard.Failing || c.status == dashboard.Recovering {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	json.NewEncoder(w).Encode(map[string]any{"status": c.status, "seq": c.seq})
+}
+
+// operatorsOnly admits requests made on this machine, and those with the token
+// as a bearer token or a password.
+func operatorsOnly(token string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, given, ok := r.BasicAuth()
+		if !ok {
+			given = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		}
+		if !isLocal(r) && subtle.ConstantTimeCompare([]byte(given), []byte(token)) != 1 {
+			w.Header().Set("WWW-Authenticate", `Basic realm="layermesh"`)
+			http.Error(w, "give any user name, with the origin's "+adminTokenFile+" as the password", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// isLocal reports whether a request was made on this machine and meant for it.
+// A proxy, or a hostile site whose name resolves to 127.0.0.1, also connects
+// from here, but gives itself away in the headers.
+func isLocal(r *http.Request) bool {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	host := (&url.URL{Host: r.Host}).Hostname()
+	to, _ := netip.ParseAddr(host)
+	proxied := r.Header.Get("Forwarded") != "" || r.Header.Get("X-Forwarded-For") != ""
+	return from.Addr().IsLoopback() && (host == "localhost" || to.IsLoopback()) && !proxied
+}

@@ -1,0 +1,47 @@
+package origin
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+)
+
+// newKey returns a key file's contents: PKCS #8 in PEM, as OpenSSL writes it.
+func newKey() []byte {
+	_, key, _ := ed25519.GenerateKey(nil)      // the system's randomness cannot fail
+	der, _ := x509.MarshalPKCS8PrivateKey(key) // nor can this, for a key of this type
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
+}
+
+// CreateKey writes a new signing key to a file that must not exist.
+func CreateKey(path string) (ed25519.PrivateKey, error) {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, os.ErrExist) {
+		return nil, fmt.Errorf("%s already exists, and links may depend on it; name another file", path)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; name a file that you can write", err)
+	}
+	_, err = f.Write(newKey())
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return nil, errors.Join(err, os.Remove(path))
+	}
+	return ReadKey(path)
+}
+
+// ReadKey reads a signing key.
+func ReadKey(path string) (ed25519.PrivateKey, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the signing key: %w; restore it, or make one with `layermesh keygen %s`", err, path)
+	}
+	if block, _ := pem.Decode(text); block != nil {
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, ok := parsed.(ed25519.PrivateKey); ok {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s is not an Ed25519 key in PEM; restore it, or make another with `layermesh keygen`", path)
+}

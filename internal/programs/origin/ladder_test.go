@@ -1,0 +1,62 @@
+package origin
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/video/ingest"
+)
+
+func (r running) encoder(ladder ...int) *ingest.Client {
+	c := must(ingest.NewClient(r.admin.url, must(r.folder.token(ingestTokenFile))))
+	c.Ladder = ladder
+	return c
+}
+
+func segment(index, layers int) ingest.Segment {
+	return ingest.Segment{Feed: "test", Index: index, Ready: time.Now(), Layers: make([][]byte, layers)}
+}
+
+func TestTheFirstEncoderChoosesTheLadderForGood(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.LayersKbps, cfg.SegmentMs, cfg.DelayMs = nil, 1000, 100_000
+	s, chosen := start(t, cfg, false), []int{400, 1200, 2400}
+	if f := must(s.encoder().Format(t.Context())); f.Ladder != nil {
+		t.Fatalf("before any segment, the ladder is %v", f.Ladder)
+	}
+	if _, err := s.encoder(400, 60_000).Put(t.Context(), segment(0, 2), ""); err == nil || !strings.Contains(err.Error(), "upload_mbps") {
+		t.Fatalf("a ladder beyond the upload got %v", err)
+	}
+	must(s.encoder(chosen...).Put(t.Context(), segment(0, 3), ""))
+	for range 2 {
+		if f := must(s.encoder().Format(t.Context())); !slices.Equal(f.Ladder, chosen) {
+			t.Fatalf("the ladder is %v", f.Ladder)
+		}
+		_, err := s.encoder(400, 1200, 3000).Put(t.Context(), segment(1, 3), "")
+		if r, ok := errors.AsType[*ingest.Refusal](err); !ok || r.Status != http.StatusBadRequest || !strings.Contains(r.Reason, "[400 1200 2400]") {
+			t.Fatalf("another ladder got %v", err)
+		}
+		s.stop()
+		s = start(t, cfg, false)
+	}
+	if ack := must(s.encoder(chosen...).Put(t.Context(), segment(1, 3), "")); ack.Seq != 2 {
+		t.Errorf("resumed with segment %d", ack.Seq)
+	}
+}
+
+func TestAFeedThatNamesNoLadderHasFiveLayers(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.LayersKbps = nil
+	c := start(t, cfg, false).encoder()
+	if _, err := c.Put(t.Context(), segment(0, 3), ""); err == nil {
+		t.Error("three layers were taken, with no word of their rates")
+	}
+	must(c.Put(t.Context(), segment(1, 5), ""))
+	if f := must(c.Format(t.Context())); !slices.Equal(f.Ladder, []int{400, 500, 700, 1000, 1400}) {
+		t.Errorf("the ladder is %v", f.Ladder)
+	}
+}

@@ -1,0 +1,215 @@
+// Package origin assembles the origin process: its settings and data folder,
+// the ingest, the publisher, the seeder and tracker on WebRTC, and the
+// operator's dashboard.
+package origin
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/web"
+	"layermesh/internal/video/ingest"
+	"layermesh/internal/video/publish"
+)
+
+// Options is what a program gives a station besides its settings.
+type Options struct {
+	// New begins a broadcast, on the operator's word that its name is unused.
+	New bool
+	Log *slog.Logger
+}
+
+// Station is a running origin.
+type Station struct {
+	cfg           Config
+	log           *slog.Logger
+	folder        folder
+	broadcast     publish.Config
+	link          streamlink.Link
+	public, admin port
+	desk          *desk
+	seeding       *seeding
+	charged       atomic.Pointer[seeding] // the same, for the gate, which opens first
+	dashboard     *dashboard.Dashboard
+
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	tasks   sync.WaitGroup
+	closers []func()
+}
+
+// Start returns an origin that is serving viewers and taking segments. It runs
+// until the context ends; [Station.Wait] must then be called.
+func Start(ctx context.Context, cfg Config, o Options) (*Station, error) {
+	if err := cfg.validate(); err != nil {
+		return nil, err
+	}
+	s := &Station{cfg: cfg, log: o.Log, dashboard: dashboard.New()}
+	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { s.fail(nil) })
+	s.onClose(func() { stop() })
+	if err := s.start(o); err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Station) start(o Options) error {
+	cfg := s.cfg
+	var secure *tls.Config
+	var err error
+	if cfg.TLSCert != "" {
+		if secure, err = httpd.TLS(cfg.TLSCert, cfg.TLSKey, s.log); err != nil {
+			return fmt.Errorf("cannot use tls_cert and tls_key: %w; name a certificate and its key, in PEM", err)
+		}
+	}
+	// The folder comes before the ports: of a second origin's two complaints,
+	// it is the one that matters.
+	if err := s.openBroadcast(o.New); err != nil {
+		return err
+	}
+	limits := &httpd.Limits{Upload: cfg.spare(), Proxies: cfg.Proxies, Spent: func(bytes int) {
+		if g := s.charged.Load(); g != nil {
+			g.loop.Do(func(now mesh.Time) { g.spent(now, bytes) })
+		}
+	}, Elsewhere: func() (bytes int) {
+		if g := s.charged.Load(); g != nil {
+			g.loop.Do(func(mesh.Time) { bytes = g.chatter.since(g.udp(), g.seeder.Stats().Served) })
+		}
+		return bytes
+	}}
+	if s.public, err = s.listen("listen", cfg.Listen, limits, secure); err != nil {
+		return err
+	}
+	if s.admin, err = s.listen("admin", cfg.Admin, nil, secure); err != nil {
+		return err
+	}
+	if err := s.makeLink(cmp.Or(cfg.URL, s.public.url)); err != nil {
+		return err
+	}
+	if err := s.joinMesh(); err != nil {
+		return err
+	}
+	adminHandler, err := s.adminHandler()
+	if err != nil {
+		return err
+	}
+
+	s.log.Info("origin started", "name", s.broadcast.Name, "new", s.broadcast.New, "last_seq", s.desk.last.Seq, "data", cfg.Data, "dashboard", s.admin.url)
+	if cfg.URL == "" && strings.Contains(s.public.url, "//localhost:") {
+		s.log.Warn("the link works only on this machine; give the address that viewers use with --url")
+	}
+	if cfg.Page == "" && !web.Built() {
+		s.log.Warn("browsers cannot watch", "why", web.ErrNotBuilt)
+	}
+	if !s.admin.loopback && secure == nil {
+		s.log.Warn("tokens will cross the network in the clear; set tls_cert and tls_key")
+	}
+	s.desk.resume(s.seeding)
+	s.watch()
+	if last := s.desk.last; cfg.Synthetic {
+		s.tasks.Go(func() { ingest.Synthesize(s.ctx, publish.WithLadder(s.desk.format()), last, s.desk.publish) })
+	}
+	s.serve(s.public, s.publicHandler())
+	s.serve(s.admin, adminHandler)
+	return nil
+}
+
+// makeLink makes the stream link, and leaves a copy in the data folder.
+func (s *Station) makeLink(own string) error {
+	addresses := append([]string{cmp.Or(s.cfg.Page, own), own}, s.cfg.Trackers...)
+	for i, text := range addresses {
+		var err error
+		if addresses[i], err = streamlink.ParseAddress(text); err != nil {
+			return fmt.Errorf("check url, page and trackers: %w", err)
+		}
+	}
+	s.link = streamlink.Link{Stream: s.broadcast.Identity(), Page: addresses[0], Trackers: addresses[1:], ICE: s.cfg.ICE}
+	if !s.cfg.OwnTracker {
+		s.link.Trackers = addresses[2:]
+	}
+	return s.folder.note(linkFile, s.link.String())
+}
+
+// watch keeps the dashboard and the log up with the broadcast, and gives up on
+// one that cannot be recovered.
+func (s *Station) watch() {
+	var was dashboard.Status
+	patience, began := time.Duration(s.cfg.RecoverS)*time.Second, time.Now()
+	look := func() {
+		s.desk.listen()
+		c := s.desk.condition()
+		snap := dashboard.Snapshot{
+			Name: s.broadcast.Name, Link: s.link.String(), Format: publish.WithLadder(s.desk.format()),
+			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
+		}
+		s.seeding.measure(&snap)
+		s.dashboard.Record(snap)
+
+		switch {
+		case c.lost && time.Since(began) > patience:
+			s.fail(fmt.Errorf("%s has no trace of the broadcast %q, and no viewer or encoder has shown how far it had got; restore the folder, or %s",
+				s.cfg.Data, s.broadcast.Name, beginAnew))
+		case c.status == was:
+		case c.status == dashboard.OnAir:
+			s.log.Info("on air", "seq", c.seq)
+		case c.status == dashboard.Failing:
+			s.log.Error(c.problem, "status", c.status, "seq", c.seq)
+		case c.status == dashboard.NoFeed && was == "":
+			s.log.Info("waiting for the feed")
+		default:
+			s.log.Warn(c.problem, "status", c.status, "seq", c.seq)
+		}
+		was = c.status
+	}
+	look()
+	s.tasks.Go(func() {
+		for ticks := time.Tick(dashboard.Interval); ; look() {
+			select {
+			case <-ticks:
+			case <-s.ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+// Link returns what a viewer needs to watch.
+func (s *Station) Link() streamlink.Link { return s.link }
+
+// Wait blocks until the station's context ends, when it returns nil, or until
+// the station fails. Either way it has then let go of its ports and its folder.
+func (s *Station) Wait() error {
+	<-s.ctx.Done()
+	s.close()
+	if err := context.Cause(s.ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	s.log.Info("origin stopped", "last_seq", s.desk.condition().seq)
+	return nil
+}
+
+// onClose adds a step to closing. Steps run in reverse, like deferred calls.
+func (s *Station) onClose(step func()) { s.closers = append(s.closers, step) }
+
+func (s *Station) close() {
+	s.fail(nil)
+	s.tasks.Wait()
+	for _, step := range slices.Backward(s.closers) {
+		step()
+	}
+}

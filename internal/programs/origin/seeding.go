@@ -1,0 +1,132 @@
+package origin
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/seeder"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/tracker"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/video/publish"
+)
+
+// paced is the part of the upload limit that the seeder aims for. It hears of resends, acknowledgements and
+// visitors' bytes only after they have left, so aiming for the limit itself would pass it now and then.
+const paced = 0.985
+
+// seeding is the origin's part in the mesh. Its fields belong to the loop.
+type seeding struct {
+	loop     *node.Loop
+	seeder   *seeder.Seeder
+	endpoint *transport.Endpoint
+	limiter  *node.Limiter
+	udp      mesh.Meter
+	tcp      int64 // bytes sent
+	loan     loan
+	chatter  chatter
+	trackers int // in the link
+
+	// These are nil if the trackers are all elsewhere.
+	tracker *tracker.Tracker
+	socket  http.Handler
+}
+
+// joinMesh starts the seeder and the tracker on WebRTC.
+func (s *Station) joinMesh() error {
+	cfg, id := s.cfg, s.link.Stream
+	stack, err := rtc.Listen(rtc.Config{Listen: cmp.Or(cfg.UDP, cfg.Listen), ICE: cfg.ICE, Public: cfg.PublicIPs, Loopback: true})
+	if err != nil {
+		return fmt.Errorf("--udp: %w", err)
+	}
+	g := &seeding{loop: node.NewLoop(), loan: loan{rate: cfg.spare()}, trackers: len(s.link.Trackers)}
+	s.onClose(g.loop.Stop)
+	s.onClose(func() { stack.Close() })
+
+	var leave []func()
+	g.loop.Do(func(now mesh.Time) {
+		rng := node.Rand()
+		site := transport.NewSite(g.loop, s.link)
+		site.Spent = g.spent
+		endpoint := site.Endpoint(stack, transport.Vouched(s.broadcast.Key, mesh.Origin))
+		g.endpoint, g.udp = endpoint, stack.Sent
+		g.limiter = g.loop.Limit(endpoint, cfg.upload())
+		format := publish.WithLadder(s.desk.format())
+		g.seeder = seeder.NewSeeder(now, seeder.Config{Stream: id, Key: s.broadcast.Key, Format: format, Upload: paced * cfg.upload(), Meter: g.udp}, g.limiter, rng)
+		leave = append(leave, endpoint.Close)
+		if cfg.OwnTracker {
+			board := site.Switchboard(0)
+			board.HelloRate = tracker.HelloRate(cfg.upload())
+			g.tracker = tracker.New(now, tracker.Config{Stream: id, Upload: cfg.upload(), SourceOf: board.SourceOf, PanelKey: panelKey(s.broadcast.Key, id)}, board, rng)
+			board.Serve(g.tracker)
+			g.socket, leave = rtc.Handler(board), append(leave, board.Close)
+		}
+		endpoint.Serve(g.seeder)
+	})
+	s.onClose(func() {
+		for _, f := range leave {
+			g.loop.Do(func(mesh.Time) { f() })
+		}
+	})
+	s.seeding = g
+	s.charged.Store(g)
+	return nil
+}
+
+// spent charges the origin for upload that did not come from the seeder.
+func (g *seeding) spent(now mesh.Time, bytes int) {
+	g.tcp += int64(bytes)
+	bytes = g.loan.collect(now, bytes)
+	g.seeder.Spent(now, bytes)
+	g.limiter.Spent(now, bytes)
+}
+
+func (g *seeding) announce(seg stream.Segment) {
+	g.loop.Do(func(now mesh.Time) {
+		g.seeder.Announce(now, seg)
+		g.endpoint.Newest = seg.Mark()
+		if g.tracker != nil {
+			g.tracker.Announce(seg.Mark())
+		}
+	})
+}
+
+func (g *seeding) witnessed() (m *stream.Manifest) {
+	g.loop.Do(func(mesh.Time) { m = g.seeder.Witnessed() })
+	return m
+}
+
+// measure fills in the mesh's part of a snapshot.
+func (g *seeding) measure(s *dashboard.Snapshot) {
+	g.loop.Do(func(now mesh.Time) {
+		s.At, s.Children, s.SentBytes = now, g.seeder.Stats().Children, g.udp()+g.tcp
+		if g.tracker != nil {
+			s.Census = g.tracker.Census(now)
+			g.tellReplicas()
+		}
+	})
+}
+
+// tellReplicas lets the other trackers send the origin's own its census's panel.
+func (g *seeding) tellReplicas() {
+	panel := g.tracker.Panel()
+	for i := 1; i < g.trackers; i++ {
+		g.endpoint.Send(mesh.Tracker(i), mesh.Frame{Head: panel.Append(nil)})
+	}
+}
+
+// panelKey derives a secret that lasts as long as the broadcast, and says nothing of the signing key.
+func panelKey(key ed25519.PrivateKey, id stream.Identity) [wire.PanelKeyLen]byte {
+	mac := hmac.New(sha256.New, key.Seed())
+	fmt.Fprintf(mac, "layermesh panel %x", id.Tag())
+	return [wire.PanelKeyLen]byte(mac.Sum(nil))
+}

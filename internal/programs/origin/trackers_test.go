@@ -1,0 +1,70 @@
+package origin
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/replica"
+)
+
+// caller is a machine that only notes each tracker's latest answer.
+type caller map[mesh.Addr]wire.Introduction
+
+func (c caller) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
+	var m wire.Introduction
+	if m.Decode(f) == nil {
+		c[from] = m
+	}
+}
+
+func (caller) Connected(mesh.Time, mesh.Addr) {}
+func (caller) Closed(mesh.Time, mesh.Addr)    {}
+func (caller) Wake(mesh.Time)                 {}
+func (caller) NextWake() mesh.Time            { return mesh.Never }
+
+func TestEveryTrackerNamesTheNewestSegmentAndKnowsThePanel(t *testing.T) {
+	cfg := testConfig(t)
+	var apart atomic.Pointer[replica.Replica] // which needs the link, which needs its address
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if h := apart.Load(); h != nil {
+			h.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(front.Close)
+	cfg.Trackers = []string{front.URL}
+	origin := start(t, cfg, true)
+	apart.Store(replica.New(origin.Link(), mesh.Mbps, quiet))
+	t.Cleanup(apart.Load().Close)
+	must(origin.put(t, 0))
+	newest := must(origin.put(t, 1)).Seq
+
+	stack, loop, named := must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"})), node.NewLoop(), caller{}
+	defer stack.Close()
+	defer loop.Stop()
+	var endpoint *transport.Endpoint
+	loop.Do(func(mesh.Time) {
+		endpoint = transport.NewSite(loop, origin.Link()).Endpoint(stack, transport.Anonymous())
+		endpoint.Serve(&named)
+	})
+	defer loop.Do(func(mesh.Time) { endpoint.Close() })
+	hello := wire.Hello{Stream: origin.Link().Stream.Tag()}
+	for i := range origin.Link().Trackers {
+		for deadline, got := time.Now().Add(time.Minute), (wire.Introduction{}); got.Newest.Seq != newest || !got.OnPanel; time.Sleep(200 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("tracker %d says %+v; want segment %d, and a seat", i, got, newest)
+			}
+			loop.Do(func(mesh.Time) {
+				got = named[mesh.Tracker(i)]
+				endpoint.Send(mesh.Tracker(i), mesh.Frame{Head: hello.Append(nil)})
+			})
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package watch
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"io"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
+)
+
+// Line is one line of the JSON output. It has either Play or Status.
+type Line struct {
+	AtMs   int64       `json:"at_ms"` // on this computer's clock, from the Unix epoch
+	Play   *PlayLine   `json:"play,omitempty"`
+	Status *StatusLine `json:"status,omitempty"`
+}
+
+// PlayLine is a segment that was played, or with no layers, skipped.
+type PlayLine struct {
+	Seq    uint32 `json:"seq"`
+	Layers int    `json:"layers"`
+	DueMs  int64  `json:"due_ms,omitempty"` // on the origin's clock
+	Bytes  int    `json:"bytes,omitempty"`
+	SHA256 string `json:"sha256,omitempty"` // of the layers joined, base first
+}
+
+// StatusLine is a [Status]. Its counts are since the start.
+type StatusLine struct {
+	State        string `json:"state"`
+	Reason       string `json:"reason"`
+	Hindrance    string `json:"hindrance,omitempty"`
+	Aim          int    `json:"aim"`
+	Parents      int    `json:"parents"`
+	Children     int    `json:"children"`
+	UploadKbps   int    `json:"upload_kbps"`   // what the uplink is thought to carry
+	OverheadKbps int    `json:"overhead_kbps"` // the part of that which is not video
+	DownloadKbps int    `json:"download_kbps"` // as estimated; 0 if no limit has been met
+	Played       int    `json:"played"`
+	Skipped      int    `json:"skipped"`
+	FromOrigin   int64  `json:"from_origin_bytes"`
+	FromPeers    int64  `json:"from_peers_bytes"`
+	Served       int64  `json:"served_bytes"`
+}
+
+// JSON returns an output that writes a [Line] for everything that happens.
+func JSON(w io.Writer) Output { return jsonLines{json.NewEncoder(w)} }
+
+type jsonLines struct{ *json.Encoder }
+
+func (j jsonLines) Play(at mesh.Time, p peer.Play) error {
+	line := PlayLine{Seq: p.Seq, Layers: p.Layers}
+	if p.Layers > 0 {
+		digest := sha256.New()
+		for layer := range p.Layers {
+			for _, block := range p.Segment.Layer(layer) {
+				digest.Write(block)
+				line.Bytes += len(block)
+			}
+		}
+		line.DueMs, line.SHA256 = p.Segment.Due.Milliseconds(), hex.EncodeToString(digest.Sum(nil))
+	}
+	return j.Encode(Line{AtMs: at.Milliseconds(), Play: &line})
+}
+
+func (j jsonLines) Status(at mesh.Time, s Status) error {
+	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
+		State: s.State.String(), Reason: s.Reason.String(), Hindrance: s.Hindrance.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
+		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),
+		DownloadKbps: int(s.Download / mesh.Kbps),
+		Played:       s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, Served: s.ServedBytes,
+	}})
+}

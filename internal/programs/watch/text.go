@@ -1,0 +1,87 @@
+package watch
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/network/transport"
+)
+
+var stateNews = map[mesh.State]string{
+	mesh.Joining:  "Joining. You will share upload with other viewers, and they will see your IP address.",
+	mesh.Queued:   "Queued. Playing starts by itself when it can.",
+	mesh.BaseOnly: "Playing at base quality, which is all that there is room for.",
+	mesh.Playing:  "Playing.",
+	mesh.OffAir:   "Off air. Playing resumes by itself when the broadcast does.",
+}
+
+// Text returns an output for a person: a line for each piece of news, and one
+// with the figures. On a terminal that one is redrawn in place.
+func Text(w io.Writer, terminal bool) Output { return &text{w: w, terminal: terminal} }
+
+type text struct {
+	w        io.Writer
+	terminal bool
+	width    int // of the figures now on the terminal
+
+	news           [2]string // about the state and the hindrance, as last given
+	seq            uint32
+	layers, ladder int
+
+	// Rates are taken between one status and the next.
+	then     mesh.Time
+	before   peer.Stats
+	down, up float64
+}
+
+func (t *text) Play(_ mesh.Time, p peer.Play) error {
+	if p.Layers > 0 {
+		t.ladder = len(p.Segment.Sizes)
+	} else if t.layers > 0 {
+		t.line(fmt.Sprintf("Skipping from segment %d, which did not come in time.", p.Seq), "\n")
+	}
+	t.seq, t.layers = p.Seq, p.Layers
+	return nil
+}
+
+func (t *text) Status(at mesh.Time, s Status) error {
+	news := [2]string{strings.TrimSpace(stateNews[s.State] + " " + s.Reason.Text()), t.news[1]}
+	if s.Hindrance != transport.Unhindered || s.Parents > 0 {
+		news[1] = s.Hindrance.String()
+	}
+	for i := range news {
+		if news[i] != t.news[i] && news[i] != "" {
+			t.line(news[i], "\n")
+		}
+	}
+	t.news = news
+
+	if elapsed := at - t.then; elapsed >= statusEvery/2 {
+		mbps := func(bytes int64) float64 { return float64(bytes) / elapsed.Seconds() / mesh.Mbps }
+		t.down = mbps(s.FromOrigin + s.FromPeers - t.before.FromOrigin - t.before.FromPeers)
+		t.up = mbps(s.ServedBytes - t.before.ServedBytes)
+		t.then, t.before = at, s.Stats
+	}
+	figures := s.State.String()
+	if t.ladder > 0 {
+		figures += fmt.Sprintf(" #%d  layers %d/%d  skips %d", t.seq, t.layers, t.ladder, s.Skipped)
+	}
+	figures += fmt.Sprintf("  parents %d children %d  Mbps %.1f in %.1f out", s.Parents, s.Children, t.down, t.up)
+	if t.terminal {
+		t.line(figures, "\r")
+		t.width = len(figures)
+	} else {
+		t.line(figures, "\n")
+	}
+	return nil
+}
+
+// line covers the figures with spaces, which every terminal understands. A
+// person who has closed the window is no reason to stop, so errors are ignored.
+func (t *text) line(s, end string) {
+	fmt.Fprint(t.w, s, strings.Repeat(" ", max(0, t.width-len(s))), end)
+	t.width = 0
+}

@@ -1,0 +1,145 @@
+// Package watch is the native viewer: it plays a stream, and tells a person or a
+// program how that is going.
+package watch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/network/viewer"
+)
+
+const (
+	// statusEvery is as often as a person can read a line of figures.
+	statusEvery = time.Second
+	// mostWaiting bounds the segments held for outputs that are slow to take them.
+	// Beyond it they become skips, which take no room to speak of.
+	mostWaiting = 16
+	// mostEvents is hours of skips. A viewer that wakes from sleep reports a
+	// great many at once.
+	mostEvents = 1 << 14
+)
+
+// Config says what to watch, and how.
+type Config struct {
+	Link    streamlink.Link
+	Network rtc.Config
+	Peer    peer.Config // only its rates need be set
+	Outputs []Output
+}
+
+// Output is told what happens, in order, by one goroutine. It may block for a
+// while without harm to the mesh. An error ends the viewing.
+type Output interface {
+	Play(at mesh.Time, p peer.Play) error
+	// Status comes every second, and whenever the state or its reason changes.
+	Status(at mesh.Time, s Status) error
+}
+
+// Status is how the viewer is faring.
+type Status struct {
+	peer.Stats
+	Hindrance transport.Hindrance
+}
+
+// Run watches until the context ends or an output fails.
+func Run(ctx context.Context, cfg Config) error {
+	stack, err := rtc.Listen(cfg.Network)
+	if err != nil {
+		return err
+	}
+	defer stack.Close()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	p := &player{events: make(chan event, mostEvents), stop: stop}
+	cfg.Peer.Meter = stack.Sent
+	v := viewer.Join(stack, cfg.Link, cfg.Peer, p)
+	context.AfterFunc(ctx, v.Leave) // even if an output is stuck
+	defer v.Leave()
+
+	ticker := time.NewTicker(statusEvery)
+	defer ticker.Stop()
+	for e := (event{at: node.Now()}); ; {
+		if err := e.tell(cfg.Outputs, Status{v.Stats(), v.Hindrance()}); err != nil {
+			return err
+		}
+		select {
+		case e = <-p.events:
+			if e.play != nil && e.play.Layers > 0 {
+				p.waiting.Add(-1)
+			}
+		case <-ticker.C:
+			e = event{at: node.Now(), reason: e.reason}
+		case <-ctx.Done():
+			if err := context.Cause(ctx); err == errNotRead {
+				return err
+			}
+			return nil
+		}
+	}
+}
+
+var errNotRead = errors.New("nothing is reading the output; send it to a file, or to a program that keeps up")
+
+// event is a play, or else an occasion to give the status.
+type event struct {
+	at     mesh.Time
+	reason status.Reason
+	play   *peer.Play
+}
+
+func (e event) tell(outputs []Output, s Status) (err error) {
+	for _, out := range outputs {
+		if e.play != nil {
+			err = out.Play(e.at, *e.play)
+		} else {
+			s.State, s.Reason = e.reason.State(), e.reason // as it was then, so that it agrees with the plays around it
+			err = out.Status(e.at, s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// player gets events off the peer's loop, where nothing may block.
+type player struct {
+	events  chan event
+	waiting atomic.Int32 // events that hold a segment
+	reason  status.Reason
+	stop    context.CancelCauseFunc
+}
+
+func (p *player) Play(now mesh.Time, play peer.Play) {
+	if play.Layers == 0 || p.waiting.Load() >= mostWaiting {
+		play = peer.Play{Seq: play.Seq}
+	} else {
+		play.Segment.Pieces = slices.Clone(play.Segment.Pieces)
+		p.waiting.Add(1)
+	}
+	p.post(event{now, p.reason, &play})
+}
+
+func (p *player) Status(now mesh.Time, r status.Reason) {
+	p.reason = r
+	p.post(event{at: now, reason: r})
+}
+
+func (p *player) post(e event) {
+	select {
+	case p.events <- e:
+	default:
+		p.stop(errNotRead)
+	}
+}

@@ -1,0 +1,117 @@
+package watch
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/transport"
+)
+
+var fiveLayers = stream.Segment{Manifest: &stream.Manifest{Sizes: make([]int, 5)}}
+
+func TestAPersonIsToldEachPieceOfNewsOnce(t *testing.T) {
+	var b strings.Builder
+	out := Text(&b, false)
+	out.Status(1*time.Second, Status{Hindrance: transport.NoOrigin})
+	out.Status(2*time.Second, Status{Hindrance: transport.NoOrigin})
+	for i, layers := range []int{3, 0, 0, 2} {
+		out.Play(0, peer.Play{Seq: uint32(7 + i), Layers: layers, Segment: fiveLayers})
+	}
+	out.Status(3*time.Second, Status{Stats: peer.Stats{State: mesh.Playing, Parents: 9, Children: 4, Skipped: 2, FromPeers: 250_000}})
+	const want = `Joining. You will share upload with other viewers, and they will see your IP address.
+The tracker knows of nobody who has the stream; the broadcast may not have begun.
+joining  parents 0 children 0  Mbps 0.0 in 0.0 out
+joining  parents 0 children 0  Mbps 0.0 in 0.0 out
+Skipping from segment 8, which did not come in time.
+Playing.
+playing #10  layers 2/5  skips 2  parents 9 children 4  Mbps 2.0 in 0.0 out
+`
+	if b.String() != want {
+		t.Errorf("got:\n%swant:\n%s", &b, want)
+	}
+}
+
+func TestAStuckOutputCostsSegmentsAndNotMemory(t *testing.T) {
+	ctx, stop := context.WithCancelCause(t.Context())
+	p := &player{events: make(chan event, mostEvents), stop: stop}
+	for seq := range uint32(mostEvents + 1) {
+		p.Play(0, peer.Play{Seq: seq, Layers: 5, Segment: fiveLayers})
+	}
+	for seq := range uint32(mostEvents) {
+		if play := (<-p.events).play; play.Seq != seq || (play.Layers > 0) != (seq < mostWaiting) {
+			t.Fatalf("event %d is segment %d with %d layers", seq, play.Seq, play.Layers)
+		}
+	}
+	if context.Cause(ctx) != errNotRead {
+		t.Error("it would have gone on for ever")
+	}
+}
+
+// untilHindered ends the viewing with the first hindrance.
+type untilHindered struct {
+	Output
+	got  transport.Hindrance
+	stop context.CancelFunc
+}
+
+func (u *untilHindered) Status(_ mesh.Time, s Status) error {
+	if u.got = s.Hindrance; u.got != transport.Unhindered {
+		u.stop()
+	}
+	return nil
+}
+
+func TestAViewerSaysWhenNoTrackerAnswers(t *testing.T) {
+	wantHindrance(t, "http://127.0.0.1:1", transport.NoTracker)
+}
+
+func TestAViewerSaysWhenItsTrackerIsOfAnotherVersion(t *testing.T) {
+	const challenge = 0x82
+	tracker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if ws, err := websocket.Accept(w, r, nil); err == nil {
+			defer ws.CloseNow()
+			ws.Write(r.Context(), websocket.MessageBinary, append([]byte{challenge, wire.Version + 1}, make([]byte, 16)...))
+			ws.Read(r.Context())
+		}
+	}))
+	defer tracker.Close()
+	wantHindrance(t, tracker.URL, transport.NewerTracker)
+}
+
+func wantHindrance(t *testing.T, tracker string, want transport.Hindrance) {
+	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+	defer stop()
+	out := &untilHindered{stop: stop}
+	err := Run(ctx, Config{
+		Link:    streamlink.Link{Trackers: []string{tracker}},
+		Network: rtc.Config{Listen: "127.0.0.1:0"},
+		Outputs: []Output{out},
+	})
+	if err != nil || out.got != want {
+		t.Errorf("got %q, %v", out.got, err)
+	}
+}
+
+func TestTheReasonForAWaitIsGivenAndSoIsAChangeOfIt(t *testing.T) {
+	var text, json strings.Builder
+	outputs := []Output{Text(&text, false), JSON(&json)}
+	for _, r := range []status.Reason{status.ClockUnsure, status.NoSignal} {
+		event{reason: r}.tell(outputs, Status{})
+		if !strings.Contains(text.String(), r.Text()) || !strings.Contains(json.String(), `"state":"queued","reason":"`+r.String()+`"`) {
+			t.Errorf("for %v, got:\n%s%s", r, &text, &json)
+		}
+	}
+}

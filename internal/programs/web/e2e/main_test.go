@@ -1,0 +1,85 @@
+//go:build browser
+
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+)
+
+const (
+	layermesh = "../../../../bin/layermesh"
+
+	insideVariable = "LAYERMESH_E2E_INSIDE"
+	// Chromium offers no address unless it has a default route, even one to nowhere.
+	// It also abandons what it is loading when an address appears, as an IPv6 one
+	// would a second or two from now.
+	makeNetwork = `ip link set lo up && ip link add lan type veth peer name nowhere && ip addr add 192.0.2.1/24 dev lan &&
+		ip link set lan addrgenmode none && ip link set nowhere addrgenmode none &&
+		ip link set nowhere up && ip link set lan up && ip route add default dev lan && exec "$@"`
+)
+
+var (
+	chromium context.Context
+	// site is a plain web server with the exported page, as a CDN would be.
+	site string
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(insideVariable) == "" {
+		// The namespace of processes sees to it that none outlives the tests.
+		cmd := exec.Command("unshare", append([]string{"--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc",
+			"sh", "-c", makeNetwork, "sh"}, os.Args...)...)
+		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), insideVariable+"=1"), os.Stdout, os.Stderr
+		err := cmd.Run()
+		if _, ran := errors.AsType[*exec.ExitError](err); err != nil && !ran {
+			log.Fatal(err)
+		}
+		os.Exit(cmd.ProcessState.ExitCode())
+	}
+	if err := run(m); err != nil {
+		log.Fatal(err, "; `make test-browser` installs and builds what these tests need")
+	}
+}
+
+func run(m *testing.M) error {
+	dir, err := os.MkdirTemp("", "layermesh-page-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	if out, err := exec.Command(layermesh, "player", dir).CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	server := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	defer server.Close()
+	site = server.URL
+
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), chromedp.Headless, chromedp.NoSandbox, chromedp.DisableGPU,
+		chromedp.NoFirstRun, chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-dev-shm-usage", true),
+		// No name resolves, so that the browser cannot even try to call home.
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE *.local"))
+	defer stop()
+	chromium, _ = chromedp.NewContext(allocator)
+	if err := chromedp.Do(chromium); err != nil {
+		return err
+	}
+	m.Run()
+	return nil
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

@@ -1,0 +1,112 @@
+//go:build browser
+
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/video/clip"
+	"layermesh/internal/video/ingest"
+)
+
+// small is three layers of the clip, which two cores can decode many times over.
+var small = []int{200, 300, 500}
+
+// The namespace is ours alone, so ports need only be counted.
+var ports atomic.Int32
+
+func newAddress() string { return fmt.Sprint("127.0.0.1:", 20000+ports.Add(1)) }
+
+// start runs a program until the test ends, and shows its log if the test fails.
+func start(t testing.TB, cmd *exec.Cmd) {
+	t.Helper()
+	log := must(os.CreateTemp(t.TempDir(), "log"))
+	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Setpgid: true}
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+		cmd.Wait()
+		if log.Close(); t.Failed() {
+			t.Logf("%s said:\n%s", cmd.Args[:2], must(os.ReadFile(log.Name())))
+		}
+	})
+}
+
+// origin is a `layermesh origin` process.
+type origin struct {
+	t            testing.TB
+	ladder       []int
+	admin, token string // the ingest's address, and the token's file
+	args, env    []string
+	cmd          *exec.Cmd
+	link         streamlink.Link
+}
+
+// startOrigin starts one that can send so many copies of the ladder or, with no
+// ladder, has the usual upload and takes the encoder's. Its link is to the page
+// at site, unless the settings say otherwise.
+func startOrigin(t testing.TB, ladder []int, copies float64, settings ...string) *origin {
+	data, admin, kbps := t.TempDir(), newAddress(), 0
+	for _, rate := range ladder {
+		kbps += rate
+	}
+	o := &origin{
+		t: t, ladder: ladder, admin: "http://" + admin, token: filepath.Join(data, "ingest.token"), env: os.Environ(),
+		args: []string{"origin", "--data", data, "--listen", newAddress(), "--admin", admin},
+	}
+	if ladder != nil {
+		o.args = append(o.args, "--upload-mbps", fmt.Sprint(copies*float64(kbps)/1000))
+	}
+	rates := strings.ReplaceAll(strings.Trim(fmt.Sprint(ladder), "[]"), " ", ",")
+	for _, s := range append([]string{"LAYERS_KBPS=" + rates, "DELAY_MS=5000", "PAGE=" + site}, settings...) {
+		o.env = append(o.env, "LAYERMESH_ORIGIN_"+s)
+	}
+	o.start()
+	return o
+}
+
+func (o *origin) start() {
+	o.cmd = exec.Command(layermesh, o.args...)
+	o.cmd.Env = o.env
+	stdout := must(o.cmd.StdoutPipe())
+	start(o.t, o.cmd)
+	line, _ := bufio.NewReader(stdout).ReadString('\n')
+	var err error
+	if o.link, err = streamlink.Parse(line); err != nil {
+		o.t.Fatal(err)
+	}
+}
+
+func (o *origin) kill() {
+	o.cmd.Process.Kill()
+	o.cmd.Wait()
+}
+
+// playClip feeds the origin until the test ends, except while it is held.
+func (o *origin) playClip() (held *atomic.Bool) {
+	ctx, held := o.t.Context(), new(atomic.Bool)
+	feed := ingest.NewFeed(must(ingest.NewClient(o.admin, must(ingest.ReadToken(o.token)))), slog.New(slog.DiscardHandler))
+	go feed.Run(ctx)
+	go func() {
+		for n, second := 0, time.Tick(time.Second); ctx.Err() == nil; n++ {
+			if !held.Load() {
+				feed.Add(clip.Segment(n, o.ladder))
+			}
+			<-second
+		}
+	}()
+	return held
+}

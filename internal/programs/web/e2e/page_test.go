@@ -1,0 +1,121 @@
+//go:build browser
+
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"html"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/media/mediatest"
+)
+
+func TestThePageSaysWhatIsHappeningAndObeysTheKeyboard(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 60, "PAGE=") // served by the origin itself
+	b := newTab(t)
+	b.do(chromedp.EmulateViewport(1100, 678), chromedp.Navigate(o.link.String()))
+	b.await("the peer", func(view) bool { return strings.Contains(eval[string](b, "document.title"), o.link.Stream.Name) })
+	for _, state := range []string{"queued", "joining"} {
+		eval[any](b, fmt.Sprintf("layermeshHost.state(%q)", state)) // as the peer would
+		b.awaitState(state)
+	}
+	eval[any](b, fmt.Sprintf("layermeshHost.state('queued', %q, %q)", status.ClockUnsure, status.ClockUnsure.Text()))
+	b.await("the reason", func(view) bool {
+		return strings.Contains(eval[string](b, "words.textContent"), status.ClockUnsure.Text())
+	})
+	held := o.playClip()
+	b.watch(3)
+	b.awaitState("playing")
+
+	b.do(chromedp.KeyEvent("m"), chromedp.KeyEvent("d"), chromedp.Focus("#sharing"), chromedp.KeyEvent(kb.End))
+	b.watch(1)
+	b.photograph("details")
+	for _, claim := range []string{
+		`!video.muted && !video.paused && !panel.hidden`,
+		`notice.textContent.startsWith("You are not sharing") && localStorage["layermesh.sharing"] == -1`,
+		`parents.textContent == 1`,
+	} {
+		if !eval[bool](b, claim) {
+			t.Errorf("not so: %s", claim)
+		}
+	}
+	b.do(chromedp.KeyEvent(kb.Home+kb.ArrowDown), chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile, chromedp.EmulateTouch))
+	if b.watch(1); !eval[bool](b, `document.body.scrollWidth == 360 && video.clientWidth == 360 && details.offsetHeight >= 44`) {
+		t.Error("the page does not suit a phone")
+	}
+	b.photograph("phone")
+
+	held.Store(true)
+	b.awaitState("off_air")
+	b.do(chromedp.Navigate(o.link.Trackers[0] + "/?again#key=cut"))
+	b.awaitState("bad_link")
+}
+
+// The origin cannot send two copies, so the embedded page needs the hidden one.
+func TestAHiddenTabKeepsServingAnEmbeddedPage(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 1.4)
+	o.playClip()
+	hidden := open(t, o.link)
+	hidden.watch(1)
+	hidden.hide()
+	before := hidden.await("the tab to be hidden", func(v view) bool { return v.Hidden })
+	eval[any](hidden, "window.ticks = 0; (function tick() { ticks++; setTimeout(tick, 50) })()")
+
+	article := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `<h1>Cup final</h1><iframe src="%s" width="640" height="440" allow="autoplay; fullscreen"></iframe>`, html.EscapeString(o.link.String()))
+	}))
+	defer article.Close()
+	b := newTab(t)
+	b.do(chromedp.Navigate(article.URL))
+	b.watch(6)
+	b.photograph("embedded")
+
+	v := hidden.await("a second's worth to be served", func(v view) bool { return v.Stats.Served > 125_000 })
+	if t.Logf("hidden: layers %v, %+v", v.Layers, v.Stats); slices.Contains(v.Layers[len(before.Layers):], 0) {
+		t.Error("the hidden tab skipped a segment")
+	}
+	if ticks, seconds := eval[int](hidden, "ticks"), len(v.Layers)-len(before.Layers); ticks < 3*seconds {
+		t.Errorf("its timers were throttled: %d fired in %d s", ticks, seconds)
+	}
+	must(chromedp.Call(hidden.ctx, page.BringToFront, cdp.Empty{}))
+	if v := hidden.watch(1); v.Ahead > mostInHand {
+		t.Errorf("it came back %.1f s behind", v.Ahead)
+	}
+}
+
+func TestFFmpegDecodesAllThatWatchPlays(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	o.playClip()
+	const seconds = 4
+	watch := exec.Command(layermesh, "watch", o.link.String(), "--udp", "127.0.0.1:0", "-o", "-")
+	pipe := must(watch.StdoutPipe())
+	start(t, watch)
+
+	var file []byte
+	for buf := make([]byte, 4096); bytes.Count(file, []byte("moof")) <= seconds; {
+		file = append(file, buf[:must(pipe.Read(buf))]...)
+	}
+	file = file[:bytes.LastIndex(file, []byte("moof"))-4]
+	if got := mediatest.Pictures(t, file, media.Size{Width: 64, Height: 36}); len(got) != seconds*30 {
+		t.Errorf("%d segments came out as %d pictures", seconds, len(got))
+	}
+	if pipe.Close(); watch.Wait() != nil {
+		t.Errorf("closing the player ended watch with %v", watch.ProcessState)
+	}
+}

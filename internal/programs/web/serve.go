@@ -1,0 +1,77 @@
+package web
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"layermesh/internal/network/httpd"
+)
+
+// longestLoad is the slowest that the player may be expected to load. Beyond that,
+// new visitors are asked to wait, so that those who have begun can finish.
+const longestLoad = 15 * time.Second
+
+const busyPage = `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width"><title>Live</title>
+<body style="background:#0b0f17;color:#e9eef7;font:18px system-ui;text-align:center;padding:30vh 1em">
+Many people are arriving at once. This page will try again by itself.`
+
+type server struct {
+	files    map[string]file
+	forecast func(r *http.Request, bytes int) time.Duration
+}
+
+// Handler serves the page. Behind an [httpd.Gate], it asks a crowd to wait.
+func Handler() http.Handler {
+	files, err := load()
+	if err != nil {
+		apology := fmt.Appendf(nil, "Sorry: %v.\nYou can still watch with: layermesh watch 'THE WHOLE LINK' -o - | ffplay -\n", err)
+		files = map[string]file{index: newFile("text/plain; charset=utf-8", apology)}
+	}
+	return &server{files, httpd.Forecast}
+}
+
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	name, header := cmp.Or(strings.TrimPrefix(r.URL.Path, "/"), index), w.Header()
+	f, ok := s.files[name]
+	load := s.forecast(r, len(s.files[peer].plain))
+	switch {
+	case !ok:
+		http.NotFound(w, r)
+		return
+	case r.Method != http.MethodGet && r.Method != http.MethodHead:
+		http.Error(w, "use GET", http.StatusMethodNotAllowed)
+		return
+	case name == index && load > longestLoad, name == peer && load > 2*longestLoad: // the second, for those who skip the page
+		header.Set("Refresh", fmt.Sprint(int((longestLoad/3 + rand.N(longestLoad)).Seconds())))
+		header.Set("Content-Type", kinds[".html"])
+		w.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(w, busyPage)
+		return
+	}
+
+	// A returning viewer asks each time, but downloads only what has changed.
+	header.Set("Cache-Control", "no-cache")
+	header.Set("ETag", f.etag)
+	header.Set("Vary", "Accept-Encoding")
+	if strings.Contains(r.Header.Get("If-None-Match"), f.etag) {
+		w.WriteHeader(http.StatusNotModified)
+		return
+	}
+	body := f.plain
+	if accepted := r.Header.Get("Accept-Encoding"); f.brotli != nil && strings.Contains(accepted, "br") {
+		header.Set("Content-Encoding", "br")
+		body = f.brotli
+	} else if f.zipped != nil && strings.Contains(accepted, "gzip") {
+		header.Set("Content-Encoding", "gzip")
+		body = f.zipped
+	}
+	header.Set("Content-Type", f.kind)
+	header.Set("Content-Length", fmt.Sprint(len(body)))
+	if r.Method == http.MethodGet {
+		w.Write(body) // a visitor who has gone needs no more
+	}
+}

@@ -1,0 +1,72 @@
+//go:build js
+
+// Wasm is the peer that runs in the player page. It is the native viewer's
+// code, with the page supplying the network and the screen through the object
+// that static/mesh.js leaves in globalThis.layermeshHost.
+package main
+
+import (
+	"bytes"
+	"syscall/js"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/viewer"
+)
+
+var host = js.Global().Get("layermeshHost")
+
+func main() {
+	link, err := streamlink.Parse(host.Get("link").String())
+	if err != nil {
+		host.Call("badLink", err.Error())
+		return
+	}
+	stack := newStack(link.ICE)
+	v := viewer.Join(stack, link, peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read}, player{})
+	host.Call("joined", map[string]any{
+		"name":      link.Stream.Name,
+		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
+		"setUpload": js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetUpload(args[0].Float()); return nil }),
+		"leave":     js.FuncOf(func(js.Value, []js.Value) any { v.Leave(); return nil }),
+	})
+	select {}
+}
+
+func stats(v *viewer.Viewer) map[string]any {
+	s := v.Stats()
+	return map[string]any{
+		"hindrance": v.Hindrance().String(),
+		"parents":   s.Parents, "children": s.Children,
+		"played": s.Played, "skipped": s.Skipped,
+		"fromOrigin": s.FromOrigin, "fromPeers": s.FromPeers, "served": s.ServedBytes,
+	}
+}
+
+// player implements [peer.Player].
+type player struct{}
+
+func (player) Status(_ mesh.Time, r status.Reason) {
+	host.Call("state", r.State().String(), r.String(), r.Text())
+}
+
+func (player) Play(_ mesh.Time, play peer.Play) {
+	segment := map[string]any{"seq": play.Seq, "layers": play.Layers}
+	if play.Layers > 0 {
+		format := play.Segment.Format
+		segment["ladder"], segment["delay"] = len(format.Ladder), format.Delay.Seconds()
+		layer := func(j int) js.Value { return toJS(bytes.Join(play.Segment.Layer(j), nil)) }
+		segment["base"], segment["top"] = layer(0), layer(play.Layers-1)
+	}
+	host.Call("play", segment)
+}
+
+var uint8Array = js.Global().Get("Uint8Array")
+
+func toJS(b []byte) js.Value {
+	array := uint8Array.New(len(b))
+	js.CopyBytesToJS(array, b)
+	return array
+}

@@ -1,0 +1,103 @@
+//go:build js
+
+package main
+
+import (
+	"syscall/js"
+
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/transport"
+)
+
+// stack implements [transport.Stack] with static/pipes.js.
+type stack struct {
+	ice   js.Value
+	meter *meter
+}
+
+func newStack(servers []streamlink.ICEServer) stack {
+	var ice []any
+	for _, s := range servers {
+		ice = append(ice, map[string]any{"urls": s.URL, "username": s.Username, "credential": s.Password})
+	}
+	return stack{js.ValueOf(ice), new(meter)}
+}
+
+func (s stack) Connect(offer *transport.Description, ev transport.Events) transport.Conn {
+	sdp := ""
+	if offer != nil {
+		sdp = offer.SDP(true)
+	}
+	open, metered := false, ev
+	metered.Opened = func() {
+		open = true
+		s.meter.opened()
+		ev.Opened()
+	}
+	metered.Message = func(lane transport.Lane, msg []byte) {
+		s.meter.received(len(msg))
+		ev.Message(lane, msg)
+	}
+	metered.Closed = func() {
+		if open {
+			s.meter.closed()
+		}
+		ev.Closed()
+	}
+	return &pipe{host.Call("connect", s.ice, sdp, listener(metered)), s.meter}
+}
+
+func (s stack) Socket(url string, ev transport.Events) transport.Pipe {
+	return &pipe{host.Call("socket", url, listener(ev)), s.meter}
+}
+
+// The events of a pipe, as pipes.js numbers them. A message's is its lane.
+const (
+	described = iota + transport.Bulk + 1
+	opened
+	closed
+)
+
+// listener takes a pipe's events, of which closed is always the last.
+func listener(ev transport.Events) (f js.Func) {
+	f = js.FuncOf(func(_ js.Value, args []js.Value) any {
+		switch kind := transport.Lane(args[0].Int()); kind {
+		case described:
+			if d, ok := transport.ParseSDP(args[1].String()); ok {
+				ev.Described(d, args[2].Bool())
+			}
+		case opened:
+			ev.Opened()
+		case closed:
+			f.Release()
+			ev.Closed()
+		default:
+			if n := args[2].Int(); n <= transport.MaxMessage {
+				msg := make([]byte, n)
+				js.CopyBytesToGo(msg, args[1])
+				ev.Message(kind, msg)
+			}
+		}
+		return nil
+	})
+	return f
+}
+
+// pipe is handed out by pointer, because the transport compares pipes.
+type pipe struct {
+	js.Value
+	meter *meter
+}
+
+// outbox carries every message out, since the browser copies what it is given.
+var outbox = uint8Array.New(transport.MaxMessage)
+
+func (p pipe) Send(lane transport.Lane, msg []byte) {
+	p.meter.sent(len(msg))
+	p.Call("send", int(lane), outbox, js.CopyBytesToJS(outbox, msg))
+}
+
+func (p pipe) Buffered(lane transport.Lane) int    { return p.Call("buffered", int(lane)).Int() }
+func (p pipe) Accept(answer transport.Description) { p.Call("accept", answer.SDP(false)) }
+func (p pipe) AddCandidate(c transport.Candidate)  { p.Call("addCandidate", c.SDP()) }
+func (p pipe) Close()                              { p.Call("close") }

@@ -1,0 +1,125 @@
+package encode
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"slices"
+	"strings"
+
+	"layermesh/internal/video/media"
+)
+
+const (
+	// heldBack is how many seconds of pictures x264 may hold. Each further thread
+	// holds one, and it looks ahead through the rest. That delays the broadcast by
+	// as much, and earns it: see journal/renditions.md.
+	heldBack = 0.6
+	// It gets a thread for each threadPixels a second, up to mostThreads.
+	threadPixels, mostThreads = 10e6, 6
+	// A rendition with more than leisurePixels a second gets a quicker preset, so
+	// that 720p50 fits in four cores with time to spare.
+	leisurePixels = 1280 * 720 * 32
+)
+
+// preferred lists the encoders that are tried when none is named, best picture first.
+var preferred = []string{"libx264", "h264_nvenc", "h264_qsv", "h264_videotoolbox", "h264_amf", "h264_vaapi", "h264_mf", "libopenh264"}
+
+// FindCodec returns the encoder that c names or, if it names none, the best that
+// ffmpeg offers. Either way it has been seen to work: ffmpeg also lists those for
+// which the machine has no hardware.
+func FindCodec(ctx context.Context, c Config) (string, error) {
+	if err := c.FFmpeg.Check(); err != nil {
+		return "", err
+	}
+	offered, err := c.offered(ctx)
+	if err != nil {
+		return "", err
+	}
+	candidates := preferred
+	if c.Codec != "" {
+		candidates = []string{c.Codec}
+	}
+	var failure error
+	for _, codec := range candidates {
+		if c.Codec = codec; slices.Contains(offered, codec) {
+			err := c.try(ctx)
+			if err == nil {
+				return codec, nil
+			}
+			failure = cmp.Or(failure, fmt.Errorf("the encoder %s does not work here (%w); choose another with --codec", codec, err))
+		}
+	}
+	switch {
+	case failure != nil:
+		return "", failure
+	case len(offered) == 0:
+		return "", fmt.Errorf("%s has no H.264 encoder; install an ffmpeg that was built with libx264, or name one with --ffmpeg", c.FFmpeg)
+	}
+	return "", fmt.Errorf("%s has no H.264 encoder named %s; give --codec one of %s", c.FFmpeg, candidates[0], strings.Join(offered, ", "))
+}
+
+// offered returns the H.264 encoders that ffmpeg was built with.
+func (c Config) offered(ctx context.Context) (names []string, err error) {
+	p, err := c.FFmpeg.Start(ctx, "-encoders")
+	if err != nil {
+		return nil, err
+	}
+	list, err := io.ReadAll(p.Out)
+	for line := range strings.Lines(string(list)) {
+		if words := strings.Fields(line); len(words) > 2 && strings.Contains(line, "(codec h264)") {
+			names = append(names, words[1])
+		}
+	}
+	return names, cmp.Or(err, p.Wait())
+}
+
+// try encodes a blank segment of two frames.
+func (c Config) try(ctx context.Context) error {
+	blank := make(chan media.Frame, 1)
+	blank <- media.Frame{Picture: make([]byte, c.Size.PictureLen())}
+	close(blank)
+	return Run(ctx, c, media.Cadence{Frames: 2, Length: c.Segment}, blank, slog.New(slog.DiscardHandler), func([][]byte) error { return nil })
+}
+
+// fragments has ffmpeg write MP4 that can be read as it comes.
+const fragments = "-f mp4 -flush_packets 1 -movflags delay_moov+default_base_moof+skip_trailer"
+
+func (c Config) soundArguments() []string {
+	return strings.Fields(fmt.Sprintf("-probesize 32 -f s16le -ar %d -ac %d -i pipe:0 -c:a aac -b:a %dk %s -frag_duration 100000 pipe:1",
+		media.SampleRate, media.Channels, c.SoundKbps, fragments))
+}
+
+func (c Config) videoArguments(r rendition) []string {
+	filter := fmt.Sprintf("scale=%d:%d:flags=lanczos,setsar=1", r.size.Width, r.size.Height)
+	preset, device, own := c.Preset, "", ""
+	switch fps := r.cadence.FPS(); c.Codec {
+	case "libx264":
+		pixels := fps * float64(r.size.Width*r.size.Height)
+		if pixels > leisurePixels {
+			preset = cmp.Or(preset, "veryfast")
+		}
+		preset = cmp.Or(preset, "faster")
+		threads := min(math.Ceil(pixels/threadPixels), mostThreads)
+		own = fmt.Sprintf("-profile:v high -threads %.0f -x264-params scenecut=0:force-cfr=1:sync-lookahead=0:rc-lookahead=%.0f",
+			threads, max(0, heldBack*fps-threads+1))
+	case "h264_nvenc":
+		own = "-profile:v high -no-scenecut 1 -forced-idr 1"
+	case "h264_qsv":
+		own = "-profile:v high -forced_idr 1"
+	case "h264_vaapi":
+		device, filter = "-init_hw_device vaapi=gpu -filter_hw_device gpu", filter+",format=nv12,hwupload"
+	}
+	args := strings.Fields(fmt.Sprintf("%s -probesize 32 -f rawvideo -pix_fmt yuv420p -video_size %dx%d -framerate %d/%d -i pipe:0 "+
+		"-filter_threads 1 -vf %s -fps_mode passthrough -c:v %s %s -b:v %[9]dk -maxrate %[9]dk -bufsize %[9]dk "+
+		"-g %[10]d -force_key_frames expr:not(mod(n,%[10]d)) -colorspace bt709 -color_primaries bt709 -color_trc bt709 -color_range tv %s+frag_keyframe",
+		device, c.Size.Width, c.Size.Height, int64(r.cadence.Frames)*1e6, r.cadence.Length.Microseconds(),
+		filter, c.Codec, own, r.kbps, r.cadence.Frames, fragments))
+	if preset != "" {
+		args = append(args, "-preset", preset)
+	}
+	return append(args, "pipe:1")
+}

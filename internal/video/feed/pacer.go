@@ -1,0 +1,128 @@
+package feed
+
+import (
+	"math"
+	"time"
+
+	"layermesh/internal/video/media"
+)
+
+const (
+	// studied is how many pictures the frame rate is judged by.
+	studied = 10
+	// span is how many steps between them are averaged, to see through uneven timestamps.
+	span = 4
+	// leeway is how far, in frames, a picture may be from its place. Over a half,
+	// so that one whose timestamps jitter is not dropped and repeated by turns.
+	leeway = 0.9
+)
+
+// pacer turns pictures, sound and captions, which come in order of time, into
+// even frames. It learns their rate from the first pictures, since ffmpeg cannot
+// say in advance whether it will make a picture of each field or of each frame.
+type pacer struct {
+	segment  time.Duration
+	mostFPS  float64
+	slotRate float64 // slots in a second; set before the first picture
+	emit     func(media.Cadence, media.Frame)
+
+	cadence media.Cadence // zero while the first pictures are studied
+	start   int64         // when the first frame begins, in samples
+	next    int64         // the number of the next frame
+
+	waiting  []picture
+	shown    []byte
+	sound    []byte
+	owed     int // sound that is no longer wanted, and may yet come
+	captions []byte
+}
+
+type picture struct {
+	slot int64
+	data []byte
+}
+
+func (p *pacer) addPicture(slot int64, data []byte) {
+	if p.waiting = append(p.waiting, picture{slot, data}); p.cadence.Frames == 0 && len(p.waiting) == studied {
+		p.settle()
+	}
+	// A frame's sound has all come once a picture from after it has.
+	for p.cadence.Frames > 0 && p.frameTime(p.next+1) <= p.slotTime(slot) {
+		p.frame()
+	}
+}
+
+// addSound returns how much sound is waiting.
+func (p *pacer) addSound(samples []byte) int {
+	late := min(p.owed, len(samples))
+	p.sound, p.owed = append(p.sound, samples[late:]...), p.owed-late
+	return len(p.sound)
+}
+
+func (p *pacer) addCaptions(triplets []byte) { p.captions = append(p.captions, triplets...) }
+
+// finish emits what is waiting.
+func (p *pacer) finish() {
+	if p.cadence.Frames == 0 && len(p.waiting) > 0 {
+		p.settle()
+	}
+	for len(p.waiting) > 0 && p.lateness(p.waiting[len(p.waiting)-1]) <= leeway {
+		p.frame()
+	}
+}
+
+// settle chooses the cadence, and begins the first frame at the first picture.
+func (p *pacer) settle() {
+	step, w := 1.0, p.waiting
+	if reach := min(span, len(w)-2); reach > 0 {
+		least := int64(math.MaxInt64) // since a feed that is starting up may lose pictures
+		for i := 1; i+reach < len(w); i++ {
+			least = min(least, w[i+reach].slot-w[i].slot)
+		}
+		step = math.Round(float64(least) / float64(reach))
+		// AVI puts the first picture in the first slot, however late it was.
+		w[0].slot = max(0, w[1].slot-int64(step))
+	}
+	fps := p.slotRate / step
+	p.cadence = media.NewCadence(fps/math.Ceil(math.Round(max(fps, 1))/p.mostFPS), p.segment)
+	p.start, p.shown = p.slotTime(w[0].slot), w[0].data
+	p.takeSound(p.start)
+}
+
+func (p *pacer) slotTime(slot int64) int64 {
+	return int64(math.Round(float64(slot) * media.SampleRate / p.slotRate))
+}
+
+func (p *pacer) frameTime(n int64) int64 { return p.start + p.cadence.Ticks(n, media.SampleRate) }
+
+// lateness returns by how many frames the next one would show a picture late.
+func (p *pacer) lateness(pic picture) float64 {
+	return float64(p.frameTime(p.next)-p.slotTime(pic.slot)) * p.cadence.FPS() / media.SampleRate
+}
+
+// frame emits the next frame. If it has no picture of its own, it repeats the last.
+func (p *pacer) frame() {
+	for len(p.waiting) > 0 {
+		late := p.lateness(p.waiting[0])
+		if late < -leeway {
+			break
+		}
+		p.shown, p.waiting = p.waiting[0].data, p.waiting[1:]
+		if late <= leeway {
+			break
+		}
+	}
+	samples := p.frameTime(p.next+1) - p.frameTime(p.next)
+	f := media.Frame{Picture: p.shown, Sound: make([]byte, samples*media.SampleLen), Captions: p.captions}
+	copy(f.Sound, p.takeSound(samples))
+	p.next, p.captions = p.next+1, nil
+	p.emit(p.cadence, f)
+}
+
+// takeSound returns as many of the next samples as have come.
+func (p *pacer) takeSound(samples int64) (sound []byte) {
+	wanted := int(samples) * media.SampleLen
+	n := min(wanted, len(p.sound))
+	sound, p.sound, p.owed = p.sound[:n], p.sound[n:], p.owed+wanted-n
+	return sound
+}

@@ -1,0 +1,84 @@
+// Package ingest carries segments from an encoder to the origin over HTTP, as
+// docs/ingest.md lays down: [Handler] is the origin's end, and [Feed] with
+// [Client] the encoder's. [Synthesize] stands in for both.
+package ingest
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"layermesh/internal/core/stream"
+)
+
+// Where an encoder finds an origin that has the default settings.
+const (
+	DefaultURL = "http://127.0.0.1:8081"
+	Path       = "/ingest/"
+)
+
+const (
+	layersHeader  = "Layermesh-Layers"
+	ladderHeader  = "Layermesh-Layers-Kbps"
+	ageHeader     = "Layermesh-Age-Ms"
+	receiptHeader = "Layermesh-Receipt"
+)
+
+// description answers a GET of Path.
+type description struct {
+	Name       string `json:"name"`
+	SegmentMs  int64  `json:"segment_ms"`
+	DelayMs    int64  `json:"delay_ms"`
+	LayersKbps []int  `json:"layers_kbps,omitempty"` // once it is fixed
+}
+
+// Ack is the origin's word that a segment is on its disk and announced.
+type Ack struct {
+	Seq   uint32 `json:"seq"`
+	DueMs int64  `json:"due_ms"`
+	// Receipt goes back with the next segment, and tells an origin that has
+	// lost its disk how far it had got.
+	Receipt string `json:"receipt"`
+}
+
+// receiptFormat is the stream's tag, the number and the due time.
+const receiptFormat = "%x.%d.%d"
+
+// shortestToken keeps out passwords that could be guessed.
+const shortestToken = 16
+
+// ReadToken reads the secret that an origin and its encoders share.
+func ReadToken(path string) (string, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return "", fmt.Errorf("cannot read the ingest token: %w; the origin writes it when it first starts", err)
+	}
+	token := strings.TrimSpace(string(data))
+	if len(token) < shortestToken || strings.ContainsAny(token, " \t\r\n") {
+		return "", fmt.Errorf("%s is not a token; put one word of at least %d random characters in it", path, shortestToken)
+	}
+	return token, nil
+}
+
+// join writes a header that lists a number for each item.
+func join[T any](items []T, number func(T) int) string {
+	numbers := make([]string, len(items))
+	for j, item := range items {
+		numbers[j] = strconv.Itoa(number(item))
+	}
+	return strings.Join(numbers, ",")
+}
+
+// split reads such a header. It returns nil unless each of 1 to
+// [stream.MaxLayers] numbers is whole and far from overflowing.
+func split(header string) (numbers []int) {
+	for text := range strings.SplitSeq(header, ",") {
+		n, err := strconv.ParseUint(strings.TrimSpace(text), 10, 27)
+		if err != nil || len(numbers) == stream.MaxLayers {
+			return nil
+		}
+		numbers = append(numbers, int(n))
+	}
+	return numbers
+}

@@ -1,0 +1,196 @@
+// Package publish turns what an encoder hands over into the broadcast: it
+// numbers each segment, gives it a due time, saves it, and only then signs it.
+//
+// It has no clock or goroutine, and reaches the disk through [store.FS], so the
+// simulator runs the same code as a real origin.
+package publish
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/video/store"
+)
+
+// Reasons that a segment was not published. After the first three, the encoder
+// should drop the segment; after any other error, hand it over again.
+var (
+	ErrInvalid  = errors.New("unusable segment")
+	ErrConflict = errors.New("this id was already used for different bytes")
+	ErrStale    = errors.New("the segment's place in the timetable may already be taken")
+
+	ErrEarly     = errors.New("the feed is ahead of the clock")
+	ErrListening = errors.New("waiting for viewers or the encoder to show how far the broadcast had got")
+	ErrDisk      = errors.New("cannot save segments, so none are being announced")
+	ErrRival     = errors.New("another origin is signing this broadcast; stop one of the two, then restart the other")
+)
+
+// Config describes a broadcast.
+type Config struct {
+	Key    ed25519.PrivateKey
+	Name   string
+	Format stream.Format // with no ladder, if the first segment is to bring it
+	// Keep is how many segments stay on disk, and so how long a retry is
+	// recognised. Those that are not yet due always stay.
+	Keep int
+	// New is the caller's word that a disk with no segments means a name that
+	// has never been used. Without it, a blank disk is taken for a lost one.
+	New bool
+	// Copied says that the disk is a copy, and so may be an old one.
+	Copied bool
+}
+
+// Identity returns what viewers know the broadcast by.
+func (c Config) Identity() stream.Identity {
+	return stream.Identity{Key: c.Key.Public().(ed25519.PublicKey), Name: c.Name}
+}
+
+// Receipt is the place in the broadcast that a segment was given. Numbers start
+// at 1, so the zero Receipt stands for none.
+type Receipt stream.Mark
+
+// Handover is a segment as the encoder gives it. An encoder hands over one at
+// a time, and repeats it until it gets a receipt or is told to drop it.
+type Handover struct {
+	ID     string    // the encoder's name for the segment, never used for another
+	Handed mesh.Time // when the encoder first had it ready, on the origin's clock
+	Layers [][]byte  // base first; never written to again
+	Ladder []int     // the rates that they were made for, if the encoder says
+	Acked  Receipt   // the last receipt that this encoder got in this broadcast
+}
+
+// Result is a segment that is safe on disk.
+type Result struct {
+	Receipt
+	Segment stream.Segment
+	// Fresh says to announce the segment. It is false if this or a later one
+	// has been returned before, by Publish or Saved.
+	Fresh bool
+}
+
+// Publisher numbers one broadcast. It is not safe for concurrent use.
+type Publisher struct {
+	cfg      Config
+	fs       store.FS
+	store    *store.Store
+	unsaved  bool // the ladder is neither in the settings nor yet on the disk
+	opened   mesh.Time
+	returned uint32 // the newest segment given out to be announced
+
+	trusted bool             // the disk has been believed once, and there is no going back
+	witness *stream.Manifest // the mesh's proof that the disk is behind
+}
+
+// Open begins or resumes the broadcast on a disk.
+func Open(now mesh.Time, cfg Config, fs store.FS) (*Publisher, error) {
+	f := cfg.Format
+	if err := WithLadder(f).Validate(); err != nil {
+		return nil, err
+	}
+	label := fmt.Sprintf("%s by key %x, %v segments of %v kbit/s, %v delay", cfg.Name, cfg.Identity().Key[:8], f.Segment, f.Ladder, f.Delay)
+	s, err := store.Open(fs, label, max(cfg.Keep, 2*f.Window()+2))
+	if err != nil {
+		return nil, err
+	}
+	if len(f.Ladder) == 0 {
+		if cfg.Format.Ladder, err = savedLadder(fs); err != nil {
+			return nil, err
+		}
+	}
+	p := &Publisher{cfg: cfg, fs: fs, store: s, opened: now, unsaved: len(cfg.Format.Ladder) == 0}
+	if cfg.New && s.Last().Seq == 0 {
+		p.trusted = true
+		return p, s.Claim()
+	}
+	return p, nil
+}
+
+// Saved returns the segments on disk that are not yet due, to be announced
+// again after a restart. The error lists any that had to be left out as
+// damaged; their numbers stay used, and the broadcast can go on.
+func (p *Publisher) Saved(now mesh.Time) (segments []stream.Segment, damage error) {
+	for _, e := range p.store.Entries() {
+		if e.Due <= now {
+			continue
+		}
+		layers, err := p.store.Read(e)
+		var r Result
+		if err == nil {
+			r, err = p.sign(Receipt{e.Seq, e.Due}, layers)
+		}
+		if r.Fresh {
+			segments = append(segments, r.Segment)
+		}
+		damage = errors.Join(damage, err)
+	}
+	return segments, damage
+}
+
+// Format returns the broadcast's, with no ladder while it has none.
+func (p *Publisher) Format() stream.Format { return p.cfg.Format }
+
+// Last returns the newest segment on disk.
+func (p *Publisher) Last() Receipt {
+	e := p.store.Last()
+	return Receipt{e.Seq, e.Due}
+}
+
+// Publish numbers, saves and signs a segment. One that was handed over before
+// gets the same number, due time and manifest again.
+func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
+	f, err := Agree(p.cfg.Format, h)
+	if err = cmp.Or(err, p.check(h)); err != nil {
+		return Result{}, err
+	}
+	if e, ok := p.store.Find(h.ID); ok {
+		if !p.store.Holds(e, h.Layers) {
+			return Result{}, fmt.Errorf("segment %q: %w", h.ID, ErrConflict)
+		}
+		if err := p.store.Repair(e, h.Layers); err != nil {
+			return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
+		}
+		return p.sign(Receipt{e.Seq, e.Due}, h.Layers)
+	}
+	r, err := p.place(now, h)
+	if err != nil {
+		return Result{}, err
+	}
+	if p.cfg.Format = f; p.unsaved {
+		if err := saveLadder(p.fs, f.Ladder); err != nil {
+			return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
+		}
+		p.unsaved = false
+	}
+	if err := p.store.Append(r.Seq, r.Due, h.ID, h.Layers); err != nil {
+		return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	p.trusted = true
+	return p.sign(r, h.Layers)
+}
+
+// check refuses what could be saved but never signed, which would leave a gap.
+func (p *Publisher) check(h Handover) error {
+	switch {
+	case h.ID == "":
+		return fmt.Errorf("%w: it has no id", ErrInvalid)
+	case h.Acked.Seq >= stream.MaxSeq:
+		return fmt.Errorf("%w: its receipt leaves it no number", ErrInvalid)
+	case h.Handed+p.cfg.Format.Delay < 0:
+		return fmt.Errorf("%w: it would be due before 1970", ErrInvalid)
+	}
+	return nil
+}
+
+func (p *Publisher) sign(r Receipt, layers [][]byte) (Result, error) {
+	seg, err := stream.Sign(p.cfg.Key, p.cfg.Name, p.cfg.Format, r.Seq, r.Due, layers)
+	if err != nil {
+		return Result{}, err
+	}
+	fresh := r.Seq > p.returned
+	p.returned = max(p.returned, r.Seq)
+	return Result{r, seg, fresh}, nil
+}

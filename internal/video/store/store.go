@@ -1,0 +1,176 @@
+// Package store keeps a broadcast's latest segments on disk, so that they and
+// their numbers outlast a crash or a power cut.
+//
+// Each segment is one file, which gets its name only once it is whole and
+// synced. So a file with a name may have been announced, whatever has happened
+// to its bytes since, and a file without one never was.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"layermesh/internal/core/mesh"
+)
+
+// ErrDamaged says that a file no longer holds the bytes that were saved.
+var ErrDamaged = errors.New("damaged")
+
+// labelPrefix starts the name of the file that says whose folder this is. The
+// name ends in the label's digest; the contents are only for people.
+const labelPrefix = "broadcast-"
+
+// Store is one broadcast's folder. It is not safe for concurrent use.
+type Store struct {
+	fs      FS
+	label   string
+	keep    int
+	claimed bool
+	entries []Entry // oldest first
+	doubt   string  // a file that a failed Append may have left
+}
+
+// Open reads a folder's index. The label describes the broadcast, and a folder
+// claimed under another is refused. The newest keep segments are kept.
+func Open(fs FS, label string, keep int) (*Store, error) {
+	// A process killed just after a rename leaves a name that a power cut could
+	// still take away. Nothing may be announced on the strength of that.
+	if err := fs.Sync(); err != nil {
+		return nil, err
+	}
+	names, err := fs.List()
+	if err != nil {
+		return nil, err
+	}
+	// Room is made before each write, and must never cost the newest segment.
+	s := &Store{fs: fs, label: label, keep: max(keep, 2)}
+	for _, name := range names {
+		e, isSegment := parseName(name)
+		switch {
+		case isSegment && len(s.entries) > 0 && e.Seq == s.Last().Seq:
+			return nil, fmt.Errorf("the folder has two segments numbered %d, so it is a mix of two disks", e.Seq)
+		case isSegment:
+			s.entries = append(s.entries, e)
+		case name == s.labelFile():
+			s.claimed = true
+		case strings.HasPrefix(name, labelPrefix):
+			was, _ := fs.Read(name) // the refusal stands even if it can't be explained
+			return nil, fmt.Errorf("the folder holds %.200q, not %q", was, label)
+		}
+	}
+	return s, nil
+}
+
+func (s *Store) labelFile() string { return labelPrefix + digest([]byte(s.label)) }
+
+// Blank reports whether the folder shows no sign of the broadcast.
+func (s *Store) Blank() bool { return !s.claimed && len(s.entries) == 0 }
+
+// Claim marks the folder as this broadcast's. Append does so too.
+func (s *Store) Claim() error {
+	if s.claimed {
+		return nil
+	}
+	err := WriteFile(s.fs, s.labelFile(), []byte(s.label))
+	s.claimed = err == nil
+	return err
+}
+
+// Entries returns the saved segments, oldest first, lent until the next Append.
+func (s *Store) Entries() []Entry { return s.entries }
+
+// Last returns the newest entry, or the zero Entry.
+func (s *Store) Last() Entry {
+	if len(s.entries) == 0 {
+		return Entry{}
+	}
+	return s.entries[len(s.entries)-1]
+}
+
+// Find returns the entry that was appended under an encoder's id.
+func (s *Store) Find(id string) (Entry, bool) {
+	want := digest([]byte(id))
+	if i := slices.IndexFunc(s.entries, func(e Entry) bool { return e.id == want }); i >= 0 {
+		return s.entries[i], true
+	}
+	return Entry{}, false
+}
+
+func (s *Store) sum(e Entry, layers [][]byte) string {
+	head := fmt.Appendf(nil, "%q %d %d\n", s.label, e.Seq, e.Due.Milliseconds())
+	return digest(append([][]byte{head}, encode(layers)...)...)
+}
+
+// Holds reports whether the entry was made from exactly these layers.
+func (s *Store) Holds(e Entry, layers [][]byte) bool { return s.sum(e, layers) == e.sum }
+
+// Read returns an entry's layers, or an error if they are not as saved.
+func (s *Store) Read(e Entry) ([][]byte, error) {
+	data, err := s.fs.Read(e.name())
+	if err != nil {
+		return nil, err
+	}
+	layers, ok := decode(data)
+	if !ok || !s.Holds(e, layers) {
+		return nil, fmt.Errorf("segment %d is %w", e.Seq, ErrDamaged)
+	}
+	return layers, nil
+}
+
+// Repair rewrites an entry's file, if it is damaged, from layers that it Holds.
+func (s *Store) Repair(e Entry, layers [][]byte) error {
+	if _, err := s.Read(e); err == nil {
+		return nil
+	}
+	return WriteFile(s.fs, e.name(), encode(layers)...)
+}
+
+// Append saves a segment under a number above every other. If it fails, the
+// number is still free, and it is safe to try again.
+func (s *Store) Append(seq uint32, due mesh.Time, id string, layers [][]byte) error {
+	if seq <= s.Last().Seq {
+		return fmt.Errorf("segment %d does not follow %d", seq, s.Last().Seq)
+	}
+	if err := s.tidy(); err != nil {
+		return err
+	}
+	e := Entry{Seq: seq, Due: due, id: digest([]byte(id))}
+	e.sum = s.sum(e, layers)
+	if err := WriteFile(s.fs, e.name(), encode(layers)...); err != nil {
+		s.doubt = e.name()
+		return err
+	}
+	s.entries = append(s.entries, e)
+	return nil
+}
+
+// tidy makes the folder ready for one more segment.
+func (s *Store) tidy() error {
+	if s.doubt != "" {
+		// It must be gone for good before another file takes its number.
+		if err := s.remove(s.doubt); err != nil {
+			return err
+		}
+		if err := s.fs.Sync(); err != nil {
+			return err
+		}
+		s.doubt = ""
+	}
+	for len(s.entries) >= s.keep {
+		if err := s.remove(s.entries[0].name()); err != nil {
+			return err
+		}
+		s.entries = s.entries[1:]
+	}
+	return s.Claim()
+}
+
+func (s *Store) remove(name string) error {
+	if err := s.fs.Remove(name); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
