@@ -19,7 +19,7 @@ ways for upload to go unused, and a cure for each.
 | --- | --- | --- |
 | bandwidth-degree condition | **Taken**, on the sending side: all keep about as many parents, and children in proportion to upload. Nobody is told the rate of a link; a viewer invites children while its share is above its parents'. | `peer/children.go` |
 | parents in proportion to download | Left. Upload is what is scarce; a slow download is met by asking more slowly. | `peer/downlink.go` |
-| distinct parts to the source's children | **Taken.** The origin offers the least offered piece next, to one child at a time. | `origin/sow.go` |
+| distinct parts to the source's children | **Taken.** The origin offers the least offered piece next, to one child at a time. | `origin/offers.go` |
 | diffusion, then swarming | **Taken**, as a slope and not two phases: a piece that few parents hold ranks highest while young, and a common one rises with age. Parents serve in that order too. | `peer/greedy.go`, `supply/server.go` |
 | reports and requests once an interval | Left. Each level of the tree costs an interval, and the paper's is seconds long. News of a rare piece goes out on the next tick that its cost allows, and requests are topped up as they are answered. | `peer/advertise.go`, `peer/fetch.go` |
 | quality from one's own parents' bandwidth | Left. It suits descriptions, of which any is useful. A layer that only some take up arrives in part and is wasted, so neighbours agree on a tide and the fast take a contested layer first. | `peer/tide.go` |

@@ -98,7 +98,7 @@ type departure struct {
 	size, run int32     // its own bytes, and those since the queue was last empty
 	expected  mesh.Time // when the model has it leave
 	left      mesh.Time // when it did, once its receipt has come
-	witness   mesh.Addr // whose receipt that was
+	reporter  mesh.Addr // whose receipt that was
 }
 
 func (d *departure) surprise() time.Duration { return d.left - max(d.expected, d.at) }
@@ -186,7 +186,7 @@ func (p *Pacer) Receipt(now mesh.Time, from mesh.Addr, r wire.Receipt) {
 	for n := uint8(1); int(n) <= len(p.timed) && p.at(p.next-n).at > max(sent-sampleGap-2*time.Millisecond, p.mark.at); n++ {
 		if d := p.at(p.next - n); r.Sent.Since(wire.StampAt(d.at)) >= 0 { // it, or the timed one just before
 			if d.left == 0 && (d.to == from || !p.heardFrom(from)) {
-				d.left, d.witness, p.receipts = min(d.at+r.Delay, now), from, append(p.receipts, p.next-n)
+				d.left, d.reporter, p.receipts = min(d.at+r.Delay, now), from, append(p.receipts, p.next-n)
 			}
 			break
 		}
@@ -199,7 +199,7 @@ func (p *Pacer) Receipt(now mesh.Time, from mesh.Addr, r wire.Receipt) {
 
 // heardFrom reports whether a child has supplied one of this epoch's receipts.
 func (p *Pacer) heardFrom(child mesh.Addr) bool {
-	return slices.ContainsFunc(p.receipts, func(place uint8) bool { return p.at(place).witness == child })
+	return slices.ContainsFunc(p.receipts, func(place uint8) bool { return p.at(place).reporter == child })
 }
 
 // correct ends an epoch. A queue in the uplink delays every slice, whereas loss or a

@@ -13,14 +13,14 @@ import (
 )
 
 func TestOneChildCannotSpendTheUplinkOnManifests(t *testing.T) {
-	for name, pester := range map[string]func(*studio){
-		"by asking": func(s *studio) {
+	for name, pester := range map[string]func(*fixture){
+		"by asking": func(s *fixture) {
 			s.Say(eve, script.Ask(s.show.First, 0, slices.Repeat([]int{stream.ManifestPiece}, wire.MaxWants)...))
 		},
-		"by subscribing": func(s *studio) { s.Say(eve, s.show.Subscribe(0)) },
+		"by subscribing": func(s *fixture) { s.Say(eve, s.show.Subscribe(0)) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStudio(t, 4)
+			s := newFixture(t, 4)
 			crowd := s.crowd(8)
 			s.run(time.Millisecond)
 			s.Say(eve, s.show.Subscribe(0))
@@ -34,7 +34,7 @@ func TestOneChildCannotSpendTheUplinkOnManifests(t *testing.T) {
 }
 
 func TestAStrangerCannotKeepTheOriginCheckingSignatures(t *testing.T) {
-	s := newStudio(t, 4)
+	s := newFixture(t, 4)
 	for range 200 {
 		s.Give(eve, s.show.Segment(s.show.First), stream.ManifestPiece)
 	}
@@ -44,7 +44,7 @@ func TestAStrangerCannotKeepTheOriginCheckingSignatures(t *testing.T) {
 }
 
 func TestAskingAgainAndAgainDoesNotStopTheSeeding(t *testing.T) {
-	s := newStudio(t, 4)
+	s := newFixture(t, 4)
 	crowd := s.crowd(16)
 	pests := []mesh.Addr{script.Cat, script.Dan, eve}
 	for _, pest := range pests {
@@ -67,7 +67,7 @@ func TestAskingAgainAndAgainDoesNotStopTheSeeding(t *testing.T) {
 }
 
 func TestABlockLostOnItsWayMayBeAskedForAgain(t *testing.T) {
-	s := newStudio(t, 4)
+	s := newFixture(t, 4)
 	s.join(ann, 100_000)
 	s.run(900 * time.Millisecond)
 	s.Wipe()
@@ -78,7 +78,7 @@ func TestABlockLostOnItsWayMayBeAskedForAgain(t *testing.T) {
 }
 
 func TestARequestMayRideWithAnotherFrame(t *testing.T) {
-	s := newStudio(t, 4)
+	s := newFixture(t, 4)
 	s.join(ann, 100_000)
 	s.run(900 * time.Millisecond)
 	s.Wipe()

@@ -7,8 +7,8 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-func havoc(t *testing.T, story []byte) *studio {
-	s := newStudio(t, 4)
+func havoc(t *testing.T, story []byte) *fixture {
+	s := newFixture(t, 4)
 	s.join(ann, 100_000)
 	script.Havoc{Scene: s.Scene, Show: s.show, Pass: s.run}.Play(story)
 	return s

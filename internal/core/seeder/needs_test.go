@@ -14,19 +14,19 @@ import (
 )
 
 // need has children say that they cannot get some pieces of a segment.
-func (s *studio) need(seq uint32, pieces stream.Set, children ...mesh.Addr) {
+func (s *fixture) need(seq uint32, pieces stream.Set, children ...mesh.Addr) {
 	for _, child := range children {
 		s.Say(child, &wire.Needs{Holdings: []wire.Holding{{Seq: seq, Pieces: pieces}}})
 	}
 }
 
 // without returns the children who have not been sent a block.
-func (s *studio) without(ref wire.Ref, children []mesh.Addr) []mesh.Addr {
+func (s *fixture) without(ref wire.Ref, children []mesh.Addr) []mesh.Addr {
 	return slices.DeleteFunc(slices.Clone(children), func(c mesh.Addr) bool { return slices.Contains(s.Blocks(c), ref) })
 }
 
 func TestARipeBlockIsSentAgainOnlyIfChildrenNeedIt(t *testing.T) {
-	s := newStudio(t, 2)
+	s := newFixture(t, 2)
 	crowd, seq := s.crowd(12), s.show.First+5
 	s.run(7500 * time.Millisecond)
 	top := s.show.Segment(seq).Manifest.Pieces() - 1
@@ -40,7 +40,7 @@ func TestARipeBlockIsSentAgainOnlyIfChildrenNeedIt(t *testing.T) {
 }
 
 func TestOneChildIsSentALateBaseButCannotCallForOtherLayers(t *testing.T) {
-	s := newStudio(t, 2)
+	s := newFixture(t, 2)
 	crowd, seq := s.crowd(12), s.show.First+5
 	s.run(8 * time.Second)
 	s.Wipe()
@@ -64,7 +64,7 @@ func TestOneChildIsSentALateBaseButCannotCallForOtherLayers(t *testing.T) {
 
 func TestGreedyChildrensWordDoesNotMakeABlockSeemLost(t *testing.T) {
 	for _, greedy := range []bool{false, true} {
-		s := newStudio(t, 2)
+		s := newFixture(t, 2)
 		crowd, seq := s.crowd(12), s.show.First+5
 		s.run(7500 * time.Millisecond)
 		top := s.show.Segment(seq).Manifest.Pieces() - 1
@@ -84,7 +84,7 @@ func TestGreedyChildrensWordDoesNotMakeABlockSeemLost(t *testing.T) {
 }
 
 // hoard has eve pass nothing on for 40 s, so that the honest need whatever she is offered.
-func (s *studio) hoard(honest []mesh.Addr) {
+func (s *fixture) hoard(honest []mesh.Addr) {
 	for range 80 {
 		s.run(500 * time.Millisecond)
 		var m wire.Needs
@@ -99,7 +99,7 @@ func (s *studio) hoard(honest []mesh.Addr) {
 }
 
 func TestAChildWhoseBlocksGoNoFurtherIsOfferedFew(t *testing.T) {
-	s := newStudio(t, 2)
+	s := newFixture(t, 2)
 	honest := s.crowd(11)
 	s.join(eve, 100_000)
 	s.hoard(honest)
@@ -109,7 +109,7 @@ func TestAChildWhoseBlocksGoNoFurtherIsOfferedFew(t *testing.T) {
 }
 
 func TestAChildWhoseBlocksGoNoFurtherLosesItsPlaceHoweverLongItHasServed(t *testing.T) {
-	s := newStudio(t, 2)
+	s := newFixture(t, 2)
 	s.join(eve, 100_000)
 	s.run(5 * time.Second)
 	s.hoard(s.crowd(11))
@@ -127,7 +127,7 @@ func TestFalseNeedsWinLittleMoreThanAFairShare(t *testing.T) {
 		"of those nearly due":   {[]uint32{7, 6, 5, 4}, 0.47},
 	} {
 		t.Run(story, func(t *testing.T) {
-			s := newStudio(t, 2)
+			s := newFixture(t, 2)
 			crowd := s.crowd(12)
 			liars := crowd[:3]
 			for range 2000 {
@@ -162,7 +162,7 @@ func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T)
 			t.Run(fmt.Sprint(liars, " of 12 claim ", story), func(t *testing.T) {
 				t.Parallel()
 				for seed := range uint64(32) {
-					s := newStudio(t, 2)
+					s := newFixture(t, 2)
 					*s.Rand = *rand.New(rand.NewPCG(seed, 2))
 					crowd := s.crowd(12)
 					if err := s.contend(crowd[:liars], crowd[liars:], spare, claim); err != nil {
@@ -176,7 +176,7 @@ func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T)
 
 // contend has liars claim to need some of each base and pass nothing on, while the honest
 // say what they lack. It fails if only liars have a base block with less than spare left of its 8 s.
-func (s *studio) contend(liars, honest []mesh.Addr, spare time.Duration, claim func(base, about stream.Set) stream.Set) error {
+func (s *fixture) contend(liars, honest []mesh.Addr, spare time.Duration, claim func(base, about stream.Set) stream.Set) error {
 	about := map[uint32]stream.Set{} // what any honest child has, and so all can get
 	for range 400 {
 		s.run(250 * time.Millisecond)
@@ -213,7 +213,7 @@ func TestYoungBaseFavoursLateChildrenOnlyIfTheyAreMost(t *testing.T) {
 		late, needing int // children of twelve, and the piece that they say they need
 		favoured      bool
 	}{{7, block, true}, {6, block, false}, {7, manifest, false}} {
-		s := newStudio(t, 2)
+		s := newFixture(t, 2)
 		crowd := s.crowd(12)
 		var toLate, toAll float64
 		for range 240 {
@@ -241,7 +241,7 @@ func TestYoungBaseFavoursLateChildrenOnlyIfTheyAreMost(t *testing.T) {
 
 func TestIdleChildrenCannotKeepTheBaseFromLeaving(t *testing.T) {
 	const idlers, first, segments = 300, 12, 20
-	s := newStudio(t, 15)
+	s := newFixture(t, 15)
 	crowd := s.crowd(4)
 	s.run(2 * time.Second)
 	for range 4 * (first + segments + 8) {

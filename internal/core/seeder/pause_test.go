@@ -10,7 +10,7 @@ import (
 )
 
 func TestEveryChildIsGivenNoticeOfAPauseForAsLongAsItLasts(t *testing.T) {
-	s := newStudio(t, 4)
+	s := newFixture(t, 4)
 	crowd := s.crowd(3)
 	notices := func(i int) []*wire.Notice { return script.Heard[*wire.Notice](s.Scene, crowd[i]) }
 	if s.run(10 * time.Second); len(notices(0)) > 0 {

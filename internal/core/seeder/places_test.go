@@ -25,7 +25,7 @@ const (
 
 // siege is a large origin, its tracker, and an audience with liars in it.
 type siege struct {
-	*studio
+	*fixture
 	*tracker.Tracker
 	desk  *script.Scene
 	diary map[mesh.Time][]mesh.Addr
@@ -33,7 +33,7 @@ type siege struct {
 }
 
 func newSiege(t *testing.T) *siege {
-	s := &siege{studio: newStudio(t, 15), desk: script.NewScene(t), diary: map[mesh.Time][]mesh.Addr{}, fresh: 2 * audience}
+	s := &siege{fixture: newFixture(t, 15), desk: script.NewScene(t), diary: map[mesh.Time][]mesh.Addr{}, fresh: 2 * audience}
 	s.Tracker = tracker.New(s.Now, tracker.Config{Stream: s.show.Identity}, s.desk, s.desk.Rand)
 	s.desk.Machine = s.Tracker
 	for i := range mesh.Addr(audience) {

@@ -40,11 +40,11 @@ const (
 	fastDivisor   = 8
 	// No claim of speed counts beyond believedCopies of the stream.
 	believedCopies = 1.5
-	// tenure is how long a child is safe from being displaced.
-	tenure = 12 * time.Second
-	// For exile after that it displaces nobody, or those who come back soonest would
+	// minStay is how long a child is safe from being displaced.
+	minStay = 12 * time.Second
+	// For cooldown after that it displaces nobody, or those who come back soonest would
 	// hold most of the places; and liars, whom everyone else shuns, do.
-	exile = time.Minute
+	cooldown = time.Minute
 )
 
 // displaced is a former child, and when it made way for another.
@@ -81,7 +81,7 @@ type Seeder struct {
 	needs          wire.Needs
 	lagging        int                   // children who need a late base block
 	wanting        [stream.MaxLayers]int // children, for each layer
-	witnessed      *stream.Manifest
+	newestShown    *stream.Manifest
 	pause          pause
 	nextTick       mesh.Time
 	asks, lateAsks float64 // for the base, fading
@@ -119,9 +119,9 @@ func (s *Seeder) Spent(now mesh.Time, bytes int) {
 	s.up.Spend(now, int64(float64(bytes)*s.up.Rate()/s.cfg.Upload))
 }
 
-// Witnessed returns the newest manifest that a viewer has shown, or nil. If it
+// NewestShown returns the newest manifest that a viewer has shown, or nil. If it
 // is newer than what the origin has on disk, the disk is an old one.
-func (s *Seeder) Witnessed() *stream.Manifest { return s.witnessed }
+func (s *Seeder) NewestShown() *stream.Manifest { return s.newestShown }
 
 // Stats returns a summary.
 func (s *Seeder) Stats() Stats { return Stats{len(s.server.Children()), s.server.Served()} }
@@ -146,7 +146,7 @@ func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	case kind == wire.KindSubscribe:
 		s.subscribe(now, from, f)
 	case kind == wire.KindPiece:
-		s.witness(now, from, f.Body)
+		s.noteManifest(now, from, f.Body)
 	case c == nil || kind == wire.KindUnsubscribe:
 		s.dismiss(now, from)
 	case kind == wire.KindNeeds:
@@ -160,12 +160,12 @@ func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	}
 }
 
-func (s *Seeder) witness(now mesh.Time, from mesh.Addr, raw []byte) {
+func (s *Seeder) noteManifest(now mesh.Time, from mesh.Addr, raw []byte) {
 	m, err := s.cfg.Stream.Open(raw)
 	if err != nil {
 		s.dismiss(now, from)
-	} else if s.witnessed == nil || m.Seq > s.witnessed.Seq {
-		s.witnessed = m
+	} else if s.newestShown == nil || m.Seq > s.newestShown.Seq {
+		s.newestShown = m
 	}
 }
 
@@ -209,8 +209,8 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
 	juniors := children[len(children)/seniorDivisor:]
 	slices.SortStableFunc(juniors, func(a, b *serving.Child) int { return cmp.Compare(s.merit(b), s.merit(a)) })
 	oldest := slices.MinFunc(juniors[len(children)/fastDivisor:], func(a, b *serving.Child) int { return cmp.Compare(a.Since, b.Since) })
-	s.displaced = slices.DeleteFunc(s.displaced, func(d displaced) bool { return now-d.at > exile })
-	if now-oldest.Since < tenure || slices.ContainsFunc(s.displaced, func(d displaced) bool { return d.addr == newcomer }) {
+	s.displaced = slices.DeleteFunc(s.displaced, func(d displaced) bool { return now-d.at > cooldown })
+	if now-oldest.Since < minStay || slices.ContainsFunc(s.displaced, func(d displaced) bool { return d.addr == newcomer }) {
 		return false
 	}
 	s.displaced = append(s.displaced, displaced{oldest.Addr, now})
@@ -257,14 +257,14 @@ func (s *Seeder) Wake(now mesh.Time) {
 	if now < s.nextTick {
 		return
 	}
-	s.nextTick = now + sowEvery
+	s.nextTick = now + offerEvery
 	s.server.Review(now, s.up.Hangup)
 	s.server.SetReport(s.report())
 	s.server.Advertise(now)
 	s.poll()
 	s.age(now)
 	s.measure()
-	s.sow(now)
+	s.makeOffers(now)
 	if s.pause.due(now) {
 		s.server.Notify(now, wire.Notice(stream.SignNotice(s.cfg.Key, s.cfg.Stream.Name, now, s.pause.newest)))
 	}

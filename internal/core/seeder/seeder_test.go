@@ -13,7 +13,7 @@ import (
 )
 
 func TestWithLittleUploadEveryBlockLeavesAndNoChildGetsThemAll(t *testing.T) {
-	s := newStudio(t, 2)
+	s := newFixture(t, 2)
 	crowd := s.crowd(8)
 	s.run(20 * time.Second)
 	s.wantSeeded(s.show.First, 15, crowd...)
@@ -28,7 +28,7 @@ func TestWithLittleUploadEveryBlockLeavesAndNoChildGetsThemAll(t *testing.T) {
 func TestTheUplinkIsFilledButNeverOverfilled(t *testing.T) {
 	const seconds = 20
 	for _, elsewhere := range []float64{0, 0.4} {
-		s := newStudio(t, 4)
+		s := newFixture(t, 4)
 		s.crowd(12)
 		for range seconds * 10 {
 			s.Seeder.Spent(s.Now, int(elsewhere*s.upload/10))
@@ -41,7 +41,7 @@ func TestTheUplinkIsFilledButNeverOverfilled(t *testing.T) {
 }
 
 func TestEveryChildHearsOfASegmentAtOnceButMayHaveOnlyWhatItIsOffered(t *testing.T) {
-	s := newStudio(t, 4)
+	s := newFixture(t, 4)
 	s.Say(ann, s.show.Subscribe(0))
 	seq := s.show.First
 	s.Announce(s.Now, s.show.Segment(seq))
@@ -55,7 +55,7 @@ func TestEveryChildHearsOfASegmentAtOnceButMayHaveOnlyWhatItIsOffered(t *testing
 }
 
 func TestManifestsAreRationedOnlyWhileTheUplinkIsBehind(t *testing.T) {
-	s := newStudio(t, 4)
+	s := newFixture(t, 4)
 	crowd, seq := s.crowd(3), s.show.First
 	s.Announce(s.Now, s.show.Segment(seq))
 	s.Seeder.Spent(s.Now, int(s.upload))
@@ -71,7 +71,7 @@ func TestManifestsAreRationedOnlyWhileTheUplinkIsBehind(t *testing.T) {
 }
 
 func TestAChildIsOfferedOnlyTheLayersThatItWants(t *testing.T) {
-	s := newStudio(t, 4)
+	s := newFixture(t, 4)
 	s.Say(ann, &wire.Subscribe{Stream: s.show.Tag(), Aim: 1})
 	s.run(2 * time.Second)
 	if seg := s.show.Segment(s.show.First); s.Advertised(ann, seg.Seq) != seg.Upto(1) {
@@ -80,7 +80,7 @@ func TestAChildIsOfferedOnlyTheLayersThatItWants(t *testing.T) {
 }
 
 func TestAnOutrageousClaimOfSpeedBuysLittle(t *testing.T) {
-	s := newStudio(t, 3)
+	s := newFixture(t, 3)
 	crowd := s.crowd(9)
 	s.join(eve, 4e9)
 	s.run(20 * time.Second)
@@ -90,7 +90,7 @@ func TestAnOutrageousClaimOfSpeedBuysLittle(t *testing.T) {
 }
 
 func TestChildrenCannotTalkTheOriginOutOfItsUpload(t *testing.T) {
-	s := newStudio(t, 4)
+	s := newFixture(t, 4)
 	s.crowd(12)
 	for range 20 * 4 {
 		from := len(s.Sent)
@@ -107,7 +107,7 @@ func TestChildrenCannotTalkTheOriginOutOfItsUpload(t *testing.T) {
 }
 
 func TestLiarsThatTakeEveryPlaceDoNotKeepThem(t *testing.T) {
-	s := newStudio(t, 2)
+	s := newFixture(t, 2)
 	for i := range mesh.Addr(500) {
 		s.join(script.Crowd+i, 4e9)
 	}
@@ -128,7 +128,7 @@ func TestLiarsThatTakeEveryPlaceDoNotKeepThem(t *testing.T) {
 }
 
 func TestNothingIsServedOnceItIsDue(t *testing.T) {
-	s := newStudio(t, 4)
+	s := newFixture(t, 4)
 	s.join(ann, 100_000)
 	s.run(s.show.Format.Delay + time.Second)
 	s.Wipe()
@@ -139,7 +139,7 @@ func TestNothingIsServedOnceItIsDue(t *testing.T) {
 }
 
 func TestChildrenComeAndGo(t *testing.T) {
-	s := newStudio(t, 4)
+	s := newFixture(t, 4)
 	crowd := s.crowd(4)
 	s.Say(eve, script.NewBroadcast("the club", "semi").Subscribe(0))
 	s.Say(crowd[0], wire.KindUnsubscribe)
@@ -151,19 +151,19 @@ func TestChildrenComeAndGo(t *testing.T) {
 	}
 }
 
-func TestOnlyTheBroadcastersOwnManifestsBearWitness(t *testing.T) {
-	s := newStudio(t, 4)
+func TestOnlyTheBroadcastersOwnManifestsAreTakenAsProof(t *testing.T) {
+	s := newFixture(t, 4)
 	s.Give(ann, s.show.Segment(500), stream.ManifestPiece)
 	s.Give(bob, s.show.Segment(400), stream.ManifestPiece)
 	s.Give(eve, script.NewBroadcast("eve", "final").Segment(600), stream.ManifestPiece)
 	s.Give(eve, script.NewBroadcast("the club", "semi").Segment(700), stream.ManifestPiece)
-	if m := s.Witnessed(); m == nil || m.Seq != 500 || !s.HungUp(eve) || s.HungUp(bob) {
+	if m := s.NewestShown(); m == nil || m.Seq != 500 || !s.HungUp(eve) || s.HungUp(bob) {
 		t.Errorf("the origin believes in %+v, and hung up on %v", m, s.Left)
 	}
 }
 
 func TestAfterAnOutageEveryBaseLeavesBeforeAnyOtherLayer(t *testing.T) {
-	s := newStudio(t, 3)
+	s := newFixture(t, 3)
 	s.crowd(8)
 	s.Now += 5 * time.Second
 	for child := range s.children {
@@ -191,7 +191,7 @@ func TestAfterAnOutageEveryBaseLeavesBeforeAnyOtherLayer(t *testing.T) {
 }
 
 func TestAChildThatMadeWayCannotDisplaceAnotherAtOnce(t *testing.T) {
-	s := newStudio(t, 2)
+	s := newFixture(t, 2)
 	s.crowd(40)
 	s.run(20 * time.Second)
 	s.Wipe()
@@ -205,7 +205,7 @@ func TestAChildThatMadeWayCannotDisplaceAnotherAtOnce(t *testing.T) {
 
 func TestTheFirstSegmentPutsRightAGuessAtTheLadder(t *testing.T) {
 	places := func(ladder []int) int {
-		s := newStudio(t, 2)
+		s := newFixture(t, 2)
 		guess := s.show.Format
 		guess.Ladder = ladder
 		s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{Stream: s.show.Identity, Key: s.show.PrivateKey(), Format: guess, Upload: s.upload}, s.Scene, s.Rand)

@@ -13,16 +13,16 @@ import (
 const (
 	// childSilence is how long a child may say nothing before it is taken for gone.
 	childSilence = 5 * time.Second
-	// appetiteSpan is the time over which a child's requests are remembered.
-	appetiteSpan = 2 * time.Second
-	// gluttonGreed is the fair shares of the uplink that only a glutton asks for.
-	gluttonGreed = 2 * fairGreed
+	// requestMemory is the time over which a child's requests are remembered.
+	requestMemory = 2 * time.Second
+	// throttleGreed is the fair shares of the uplink that only a glutton asks for.
+	throttleGreed = 2 * fairGreed
 	// Taking what was offered harms nobody while slackIdle of the uplink is unused. Children who ask
 	// for nothing could otherwise make a share so small that all the others are gluttons.
 	slackIdle = 0.1
-	// A glutton is served nothing for as long as it has been a child, up to longestFast.
-	longestFast = 30 * time.Second
-	// After manifestCopies, a manifest is rationed if the uplink is more than a block
+	// A glutton is served nothing for as long as it has been a child, up to maxThrottle.
+	maxThrottle = 30 * time.Second
+	// After manifestCopies, a manifest is withheld if the uplink is more than a block
 	// and manifestBacklog behind.
 	manifestCopies  = 2
 	manifestBacklog = 100 * time.Millisecond
@@ -44,9 +44,9 @@ type Child struct {
 	Doubt float64
 
 	heard, reported mesh.Time
-	fasting         mesh.Time      // until when it is a Glutton
+	throttledUntil  mesh.Time      // until when it is a Glutton
 	open, served    int            // requests
-	appetite        float64        // bytes asked for, fading
+	requested       float64        // bytes asked for, fading
 	told            []wire.Holding // a ring of what it has been told of
 	toldAt          mesh.Time
 	toldGains       int  // how many pieces the shelf had ever gained by then
@@ -63,7 +63,7 @@ type Offer struct {
 }
 
 // entitled reports whether a child may have a piece that the server holds. One that
-// is rationed must do without a manifest that others have, while the uplink is
+// is made offers must do without a manifest that others have, while the uplink is
 // behind: after an outage, a window of them for every child can take seconds.
 func (s *Server) entitled(now mesh.Time, c *Child, slot *Slot, piece int) bool {
 	switch {
@@ -92,7 +92,9 @@ func (s *Server) Children() []*Child { return s.children }
 // Watching returns how many of the children are neither queued nor gluttons.
 func (s *Server) Watching() int { return s.watching }
 
-func (c *Child) fast(until mesh.Time) { c.Glutton, c.fasting = true, max(c.fasting, until) }
+func (c *Child) throttle(until mesh.Time) {
+	c.Glutton, c.throttledUntil = true, max(c.throttledUntil, until)
+}
 
 func (c *Child) setAim(aim int) {
 	if aim > max(c.Aim, 1) {
@@ -103,7 +105,7 @@ func (c *Child) setAim(aim int) {
 
 // Greed returns what a child has been asking for, in fair shares of the uplink.
 func (s *Server) Greed(c *Child) float64 {
-	return c.appetite / appetiteSpan.Seconds() * float64(max(s.watching, 1)) / s.up.Rate()
+	return c.requested / requestMemory.Seconds() * float64(max(s.watching, 1)) / s.up.Rate()
 }
 
 func (s *Server) recount() {
@@ -118,13 +120,13 @@ func (s *Server) recount() {
 // Review forgets the children that have fallen silent, calling gone for each,
 // and takes stock of the rest. It should be called about twice a second.
 func (s *Server) Review(now mesh.Time, gone func(mesh.Addr)) {
-	keep := math.Exp(-float64(now-s.reviewed) / float64(appetiteSpan))
+	keep := math.Exp(-float64(now-s.reviewed) / float64(requestMemory))
 	s.reviewed = now
 	for _, c := range slices.Backward(s.children) {
-		if s.Greed(c) > gluttonGreed && s.InTurn == 0 && (c.Offered == nil || s.up.Idle() < slackIdle) {
-			c.fast(now + min(now-c.Since, longestFast) + appetiteSpan)
+		if s.Greed(c) > throttleGreed && s.InTurn == 0 && (c.Offered == nil || s.up.Idle() < slackIdle) {
+			c.throttle(now + min(now-c.Since, maxThrottle) + requestMemory)
 		}
-		c.appetite, c.Glutton = c.appetite*keep, now < c.fasting
+		c.requested, c.Glutton = c.requested*keep, now < c.throttledUntil
 		if now-c.heard > childSilence {
 			s.Forget(c.Addr)
 			gone(c.Addr)
@@ -176,7 +178,7 @@ func (s *Server) Forget(addr mesh.Addr) bool {
 	if i < 0 {
 		return false
 	}
-	if s.children[i].fasting == mesh.Never {
+	if s.children[i].throttledUntil == mesh.Never {
 		_ = s.charge(s.reviewed, addr, floodPrice) // or it could come back with a clean record
 	}
 	s.cancel(s.children[i])

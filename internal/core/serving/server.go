@@ -62,7 +62,7 @@ type Server struct {
 	sending  request // its child is nil between blocks
 	queued   int     // bytes yet to send, of both
 	served   int64
-	tabs     []tab
+	debts    []debt
 
 	asks, ages [2]float64 // the fading sums behind Lateness
 	report     wire.Report
@@ -123,12 +123,12 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 	for _, w := range m.Wants {
 		slot := s.Slot(w.Seq)
 		if slot != nil {
-			c.appetite += float64(slot.Len(w.Piece)) * s.price(c, slot, w)
+			c.requested += float64(slot.Len(w.Piece)) * s.price(c, slot, w)
 		}
 		// A viewer earns each request that it may have open by a delivery. Whoever
 		// takes more is served nothing for as long as it stays.
 		if c.Offered == nil && c.open >= c.served+FirstOpen {
-			c.fast(mesh.Never)
+			c.throttle(mesh.Never)
 			s.cancel(c) // or every new victim would be worth two blocks
 		}
 		switch {
@@ -169,7 +169,7 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 	return nil
 }
 
-// price returns how many times a request counts towards the child's appetite. The
+// price returns how many times a request counts towards the child's share. The
 // older half of the base is never dear, since a viewer that is about to miss it has
 // every reason to shout; nor is what was offered, since there priority buys nothing.
 func (s *Server) price(c *Child, slot *Slot, w wire.Want) float64 {

@@ -13,9 +13,9 @@ import (
 )
 
 // busy fills the uplink for a moment, so that requests have to queue.
-func (s *shop) busy(d time.Duration) { s.up.Spend(s.Now, int64(s.up.Rate()*d.Seconds())) }
+func (s *fixture) busy(d time.Duration) { s.up.Spend(s.Now, int64(s.up.Rate()*d.Seconds())) }
 
-func (s *shop) wantServed(children ...mesh.Addr) {
+func (s *fixture) wantServed(children ...mesh.Addr) {
 	s.T.Helper()
 	var got []mesh.Addr
 	for _, f := range s.Sent {
@@ -29,7 +29,7 @@ func (s *shop) wantServed(children ...mesh.Addr) {
 }
 
 func TestTheMostUrgentRequestIsServedFirst(t *testing.T) {
-	s := newShop(t, 100_000, ann, bob, cat)
+	s := newFixture(t, 100_000, ann, bob, cat)
 	s.busy(200 * time.Millisecond)
 	s.Say(ann, script.Ask(s.seq, 10, 1))
 	s.Say(bob, script.Ask(s.seq, 200, 2))
@@ -39,7 +39,7 @@ func TestTheMostUrgentRequestIsServedFirst(t *testing.T) {
 }
 
 func TestAmongEqualsThePieceSentLeastGoesFirst(t *testing.T) {
-	s := newShop(t, 100_000, ann, bob, cat)
+	s := newFixture(t, 100_000, ann, bob, cat)
 	s.Say(ann, script.Ask(s.seq, 100, 1))
 	s.busy(200 * time.Millisecond)
 	s.Say(bob, script.Ask(s.seq, 100, 1))
@@ -49,7 +49,7 @@ func TestAmongEqualsThePieceSentLeastGoesFirst(t *testing.T) {
 }
 
 func TestAManifestDoesNotWaitItsTurn(t *testing.T) {
-	s := newShop(t, 100_000, ann)
+	s := newFixture(t, 100_000, ann)
 	s.busy(time.Second)
 	s.Say(ann, script.Ask(s.seq, 0, 1, stream.ManifestPiece))
 	if pieces := script.Heard[*wire.Piece](s.Scene, ann); len(pieces) != 1 || pieces[0].Piece != stream.ManifestPiece {
@@ -58,7 +58,7 @@ func TestAManifestDoesNotWaitItsTurn(t *testing.T) {
 }
 
 func TestWhatCannotBeServedIsRefused(t *testing.T) {
-	s := newShop(t, 100_000, ann, bob, cat)
+	s := newFixture(t, 100_000, ann, bob, cat)
 	s.Say(ann, script.Ask(s.seq, 0, stream.MaxPieces-1))
 	s.Say(ann, script.Ask(s.seq+1, 0, stream.ManifestPiece))
 	if len(s.Refused(ann)) != 2 {
@@ -82,7 +82,7 @@ func TestWhatCannotBeServedIsRefused(t *testing.T) {
 }
 
 func TestAChildThatLeavesOrFallsSilentIsForgotten(t *testing.T) {
-	s := newShop(t, 100_000, ann, bob, cat)
+	s := newFixture(t, 100_000, ann, bob, cat)
 	s.busy(200 * time.Millisecond)
 	s.Say(ann, script.Ask(s.seq, 0, 1))
 	s.Forget(ann)
@@ -98,7 +98,7 @@ func TestAChildThatLeavesOrFallsSilentIsForgotten(t *testing.T) {
 
 func TestAFloodAtTopPriorityLeavesTheOthersTheirBlocks(t *testing.T) {
 	honest := []mesh.Addr{ann, bob, cat}
-	s := newShop(t, 100_000, append(honest, eve)...)
+	s := newFixture(t, 100_000, append(honest, eve)...)
 	const rounds = 20
 	for range rounds {
 		for _, child := range honest {
@@ -115,7 +115,7 @@ func TestAFloodAtTopPriorityLeavesTheOthersTheirBlocks(t *testing.T) {
 }
 
 func TestOnlyTheOlderHalfOfTheBaseMayBeShoutedFor(t *testing.T) {
-	s := newShop(t, 200_000, ann, bob, cat, eve)
+	s := newFixture(t, 200_000, ann, bob, cat, eve)
 	young := s.seq + uint32(s.show.Format.Window()) - 1
 	s.stock(young)
 	for range 100 { // ann and eve each ask for about twice their share
@@ -131,7 +131,7 @@ func TestOnlyTheOlderHalfOfTheBaseMayBeShoutedFor(t *testing.T) {
 }
 
 func TestAChildThatAlwaysClaimsTopPrioritySoonGetsNothing(t *testing.T) {
-	s := newShop(t, 200_000, ann, bob, cat, eve)
+	s := newFixture(t, 200_000, ann, bob, cat, eve)
 	upper := s.show.Segment(s.seq).Upto(1).Len()
 	const rounds = 100 // in which ann and eve each ask for about twice their share
 	for range rounds {
@@ -147,7 +147,7 @@ func TestAChildThatAlwaysClaimsTopPrioritySoonGetsNothing(t *testing.T) {
 }
 
 func TestAChildHearsOnceOfEachPieceInTheLayersThatItWants(t *testing.T) {
-	s := newShop(t, 100_000, ann)
+	s := newFixture(t, 100_000, ann)
 	s.Say(ann, &wire.Request{Aim: 1})
 	advertised := func(seq uint32) stream.Set {
 		s.Run(serving.Heartbeat / 4) // no child is sent adverts closer together
@@ -176,7 +176,7 @@ func TestAChildHearsOnceOfEachPieceInTheLayersThatItWants(t *testing.T) {
 }
 
 func TestTheShelfKeepsOnlyTheLatestSegments(t *testing.T) {
-	s := newShop(t, 0)
+	s := newFixture(t, 0)
 	for seq := s.seq; seq <= s.seq+40; seq++ {
 		s.stock(seq)
 	}

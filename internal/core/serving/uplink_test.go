@@ -12,10 +12,10 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-// line is a real uplink under a shop, of which the shop knows nothing. Each child
+// line is a real uplink under a fixture, of which the fixture knows nothing. Each child
 // keeps one request open, and sends a receipt with the next.
 type line struct {
-	*shop
+	*fixture
 	rate     float64
 	slow     mesh.Addr // a child whose own downlink delays everything
 	liar     mesh.Addr // a child who says that nothing is ever delayed
@@ -34,7 +34,7 @@ func newLine(t *testing.T, rate, limit float64) *line {
 }
 
 func newLineFor(t *testing.T, rate, limit float64, children int) *line {
-	l := &line{shop: newShop(t, limit), rate: rate}
+	l := &line{fixture: newFixture(t, limit), rate: rate}
 	for i := range mesh.Addr(children) {
 		l.Adopt(l.Now, script.Crowd+i, *l.show.Subscribe(0))
 		l.arrivals = append(l.arrivals, arrival{child: script.Crowd + i})
@@ -129,7 +129,7 @@ func TestAnUploadIsFoundWithFewChildren(t *testing.T) {
 }
 
 func TestAChildHasNoSayOnTheUploadUntilItIsSentABlock(t *testing.T) {
-	s := newShop(t, 500_000, ann, eve)
+	s := newFixture(t, 500_000, ann, eve)
 	for range 10 {
 		sent := wire.StampAt(s.Now)
 		s.Say(ann, script.Ask(s.seq, 0, 1))
@@ -145,7 +145,7 @@ func TestAChildHasNoSayOnTheUploadUntilItIsSentABlock(t *testing.T) {
 }
 
 // report has each child in turn fetch a block, and says how long each took.
-func (s *shop) report(gap time.Duration, delays map[mesh.Addr]time.Duration, order ...mesh.Addr) {
+func (s *fixture) report(gap time.Duration, delays map[mesh.Addr]time.Duration, order ...mesh.Addr) {
 	for _, child := range order {
 		sent := wire.StampAt(s.Now)
 		s.Say(child, script.Ask(s.seq, 0, 1))
@@ -155,7 +155,7 @@ func (s *shop) report(gap time.Duration, delays map[mesh.Addr]time.Duration, ord
 }
 
 func TestTheFirstReceiptAfterALullDoesNotDecideAlone(t *testing.T) {
-	s := newShop(t, 500_000, ann, bob, eve)
+	s := newFixture(t, 500_000, ann, bob, eve)
 	s.Run(2 * time.Second)
 	if s.report(400*time.Millisecond, map[mesh.Addr]time.Duration{eve: time.Minute}, eve, ann, bob, ann); s.up.Rate() < 500_000 {
 		t.Errorf("eve talked the estimate down to %.0f", s.up.Rate())
@@ -163,7 +163,7 @@ func TestTheFirstReceiptAfterALullDoesNotDecideAlone(t *testing.T) {
 }
 
 func TestOneReceiptInThreeDoesNotHideAQueue(t *testing.T) {
-	s := newShop(t, 500_000, ann, bob, eve)
+	s := newFixture(t, 500_000, ann, bob, eve)
 	const queue = 600 * time.Millisecond
 	if s.report(queue, map[mesh.Addr]time.Duration{ann: queue, bob: queue}, eve, ann, bob); s.up.Rate() == 500_000 {
 		t.Error("the estimate was not cut")
@@ -171,7 +171,7 @@ func TestOneReceiptInThreeDoesNotHideAQueue(t *testing.T) {
 }
 
 func TestAChildThatSitsOnItsReceiptUntilItsKeepaliveCostsNothing(t *testing.T) {
-	s := newShop(t, 500_000, ann, bob, eve)
+	s := newFixture(t, 500_000, ann, bob, eve)
 	s.Run(time.Second)
 	for _, child := range []mesh.Addr{ann, bob, eve} {
 		s.Say(child, script.Ask(s.seq, 0, 1))
@@ -183,7 +183,7 @@ func TestAChildThatSitsOnItsReceiptUntilItsKeepaliveCostsNothing(t *testing.T) {
 }
 
 func TestAnUplinkThatHasStoppedIsNoticedThoughChildrenKeepAsking(t *testing.T) {
-	s := newShop(t, 500_000, ann, bob, eve)
+	s := newFixture(t, 500_000, ann, bob, eve)
 	for range 4 {
 		for _, child := range []mesh.Addr{ann, bob, eve} {
 			s.Say(child, script.Ask(s.seq, 0, 1))
@@ -216,7 +216,7 @@ func TestAnUplinkIsBackAtWorkOnceItsQueueHasDrained(t *testing.T) {
 }
 
 func TestChildrenThatLeaveWithoutSendingReceiptsCostNothing(t *testing.T) {
-	s := newShop(t, 500_000, ann, bob, eve)
+	s := newFixture(t, 500_000, ann, bob, eve)
 	for _, child := range []mesh.Addr{ann, bob, eve} {
 		s.Say(child, script.Ask(s.seq, 0, 1))
 		s.Run(100 * time.Millisecond)
@@ -227,7 +227,7 @@ func TestChildrenThatLeaveWithoutSendingReceiptsCostNothing(t *testing.T) {
 	}
 }
 
-// A convoy is a block to each of some children, convoyGap apart, from a shop that may send
+// A convoy is a block to each of some children, convoyGap apart, from a fixture that may send
 // convoyLimit. That is slowly enough for it to think its uplink idle in between.
 const (
 	convoyGap   = 210 * time.Millisecond
@@ -241,7 +241,7 @@ func convoy(t *testing.T, n, queue int, lastAdmits float64) float64 {
 	for i := range mesh.Addr(n) {
 		children = append(children, script.Crowd+i)
 	}
-	s := newShop(t, convoyLimit, children...)
+	s := newFixture(t, convoyLimit, children...)
 	s.Run(time.Second)
 	for step := range n + queue {
 		if step < n {
@@ -279,7 +279,7 @@ func TestAChildThatUnderstatesItsDelayCannotMakeAQueueSeemToDrainFaster(t *testi
 }
 
 func TestAChildThatDeniesAllDelayCannotHurryAnUplinkPastItsLimit(t *testing.T) {
-	s := newShop(t, 30_000, eve)
+	s := newFixture(t, 30_000, eve)
 	s.Say(eve, script.Ask(s.seq, 0, 1))
 	s.up.Choked(s.Now) // so that her receipt is taken for news of the queue
 	if s.askHonestly(eve, script.Ask(s.seq, 0, 2)); len(s.Blocks(eve)) != 1 {

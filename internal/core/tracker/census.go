@@ -17,10 +17,10 @@ const (
 	goneAfter = 20 * time.Second
 	// reviewEvery is how often those who have left are looked for.
 	reviewEvery = time.Second
-	// For its first recallFor, a census asks the top witnesses of the panel what its
+	// For its first recallFor, a census asks the recallSample highest of the panel what its
 	// predecessor knew. They are enough that liars will not be half of them.
-	recallFor = time.Minute
-	witnesses = 101
+	recallFor    = time.Minute
+	recallSample = 101
 	// Nobody is sent away until the panel is nearly full, so it asks only once a quorum
 	// is back. In a small audience, which is counted exactly, a hundred liars would be believed.
 	quorum = panelSize / 4
@@ -45,7 +45,7 @@ type Census struct {
 // census keeps the latest report of each viewer on the panel, and sizes the panel. Each has
 // one seat, and all seats weigh the same, whatever their holders say and however often.
 type census struct {
-	seats bag[mesh.Addr, seat]
+	seats indexMap[mesh.Addr, seat]
 	heads [wire.Ranks]int // seats of each rank
 	// away is until when viewers of a rank, or a lower one, may be keeping a distant appointment.
 	// A panel can shrink at once, but a rank that rejoins it counts only when they are all back.
@@ -55,7 +55,7 @@ type census struct {
 }
 
 type seat struct {
-	ticket
+	lot
 	reported mesh.Time
 	recalled int // the floor that its first Hello quoted
 	state    mesh.State
@@ -69,7 +69,7 @@ func newCensus(now mesh.Time) *census {
 
 // count takes in a Hello. Only the first in each period is a report: viewers in
 // trouble say Hello more often, and their later ones would darken the picture.
-func (c *census) count(now mesh.Time, from mesh.Addr, t ticket, m *wire.Hello) {
+func (c *census) count(now mesh.Time, from mesh.Addr, t lot, m *wire.Hello) {
 	if now >= c.reviewed+reviewEvery {
 		c.review(now)
 	}
@@ -78,7 +78,7 @@ func (c *census) count(now mesh.Time, from mesh.Addr, t ticket, m *wire.Hello) {
 		return
 	}
 	if s == nil {
-		s = c.seats.put(from, seat{ticket: t, recalled: m.Floor})
+		s = c.seats.put(from, seat{lot: t, recalled: m.Floor})
 		c.heads[t.rank]++
 		c.resize(now)
 	}
@@ -109,10 +109,10 @@ func (c *census) recall(now mesh.Time) {
 	if c.seats.len() < quorum {
 		return
 	}
-	top := slices.SortedFunc(slices.Values(c.seats.values), func(a, b seat) int { return b.rank - a.rank })[:witnesses]
-	lowest := top[witnesses-1].rank
+	top := slices.SortedFunc(slices.Values(c.seats.values), func(a, b seat) int { return b.rank - a.rank })[:recallSample]
+	lowest := top[recallSample-1].rank
 	slices.SortFunc(top, func(a, b seat) int { return a.recalled - b.recalled })
-	c.sendAway(now, min(top[witnesses/2].recalled, lowest))
+	c.sendAway(now, min(top[recallSample/2].recalled, lowest))
 }
 
 // resize sets the lowest cutoff at which the panel has room for all that it includes.

@@ -27,7 +27,7 @@ type visitor struct {
 // directory holds the visitors, and chooses among them.
 type directory struct {
 	rng      *rand.Rand
-	visitors bag[mesh.Addr, visitor]
+	visitors indexMap[mesh.Addr, visitor]
 	// Of everyone, and of those that another viewer says have served it.
 	everyone, vouched bySource
 }
@@ -119,7 +119,7 @@ func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to mesh.
 
 // bySource is a set of addresses, grouped by their sources.
 type bySource struct {
-	sources bag[mesh.Source, []mesh.Addr]
+	sources indexMap[mesh.Source, []mesh.Addr]
 	places  map[mesh.Addr]int // in its source's group
 }
 

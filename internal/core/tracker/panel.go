@@ -25,32 +25,32 @@ const (
 // before a restart and after, and nothing that a viewer says can improve its chance.
 type panel wire.Panel
 
-// ticket is one viewer's draw.
-type ticket struct {
+// lot is one viewer's draw.
+type lot struct {
 	rank  int
 	phase time.Duration // which spreads the reports over reportEvery
 }
 
-func (p *panel) draw(addr mesh.Addr) ticket {
+func (p *panel) draw(addr mesh.Addr) lot {
 	var text [len(p.Key) + 8]byte
 	binary.BigEndian.PutUint64(text[copy(text[:], p.Key[:]):], uint64(addr))
 	hash := sha256.Sum256(text[:])
-	lot := (float64(binary.BigEndian.Uint32(hash[:])) + 1) / (1 << 32)
-	return ticket{
-		rank:  min(int(-ranksPerHalving*math.Log2(lot)), wire.Ranks-1),
+	uniform := (float64(binary.BigEndian.Uint32(hash[:])) + 1) / (1 << 32)
+	return lot{
+		rank:  min(int(-ranksPerHalving*math.Log2(uniform)), wire.Ranks-1),
 		phase: time.Duration(binary.BigEndian.Uint64(hash[8:]) % uint64(reportEvery)),
 	}
 }
 
-func (p *panel) includes(t ticket) bool { return t.rank >= p.Cutoff }
+func (p *panel) includes(t lot) bool { return t.rank >= p.Cutoff }
 
 // share returns the part of any audience that has at least the given rank.
 func share(rank int) float64 { return math.Exp2(-float64(rank) / ranksPerHalving) }
 
 // period numbers the spans of reportEvery, in each of which the viewer owes one report.
-func (t ticket) period(now mesh.Time) int64 { return int64((now + t.phase) / reportEvery) }
+func (t lot) period(now mesh.Time) int64 { return int64((now + t.phase) / reportEvery) }
 
 // untilNextPeriod returns the wait in whole seconds, rounded up.
-func (t ticket) untilNextPeriod(now mesh.Time) time.Duration {
+func (t lot) untilNextPeriod(now mesh.Time) time.Duration {
 	return (reportEvery - (now+t.phase)%reportEvery + time.Second - 1).Truncate(time.Second)
 }

@@ -31,9 +31,9 @@ const (
 	turnSlots = returnRate * mesh.Addr(mostAway/time.Second)
 )
 
-// referrals rations the viewers that are sent to the origin.
+// referrals limits the viewers that are sent to the origin.
 type referrals struct {
-	allowance
+	tokenBucket
 	// turns is when each address has its next: a round after it last asked. Liars, whom everyone shuns,
 	// come back every few seconds, and would otherwise be most of those referred.
 	turns  map[mesh.Addr]mesh.Time
@@ -51,7 +51,7 @@ func newReferrals(now mesh.Time, upload float64) referrals {
 		rate = min(rate, upload/uploadPerReferral)
 		burst = min(burst, max(upload*burstTime.Seconds()/serving.HandshakeBytes, leastBurst))
 	}
-	return referrals{allowance: allowance{rate, burst, burst, now}, turns: map[mesh.Addr]mesh.Time{}}
+	return referrals{tokenBucket: tokenBucket{rate, burst, burst, now}, turns: map[mesh.Addr]mesh.Time{}}
 }
 
 // grant decides whether to refer a viewer, whose next turn is to be at nextTurn. It is choosy only

@@ -51,25 +51,25 @@ type Tracker struct {
 
 	directory directory
 	referrals referrals
-	rush      rush
+	surge     surge
 	panel     panel
 	census    *census // nil in a replica
 
 	newest  stream.Mark
 	booked  mesh.Time // the latest appointment given out
 	joins   int64
-	replies allowance
+	replies tokenBucket
 	reply   wire.Introduction
 	head    []byte
 }
 
-// allowance is a token bucket.
-type allowance struct {
+// tokenBucket is a token bucket.
+type tokenBucket struct {
 	rate, most, tokens float64
 	at                 mesh.Time
 }
 
-func (a *allowance) refill(now mesh.Time) {
+func (a *tokenBucket) refill(now mesh.Time) {
 	a.tokens, a.at = min(a.most, a.tokens+a.rate*(now-a.at).Seconds()), now
 }
 
@@ -84,8 +84,8 @@ func New(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Tracker {
 	most := rate*replyBurst.Seconds() + float64(mesh.Cost(wire.HelloLen))
 	t := &Tracker{
 		tag: cfg.Stream.Tag(), net: net, rng: rng, sourceOf: cfg.SourceOf,
-		directory: directory{rng: rng}, referrals: newReferrals(now, cfg.Upload), rush: newRush(now, cfg.Upload),
-		panel: panel{Cutoff: wire.Ranks}, replies: allowance{rate, most, most, now},
+		directory: directory{rng: rng}, referrals: newReferrals(now, cfg.Upload), surge: newSurge(now, cfg.Upload),
+		panel: panel{Cutoff: wire.Ranks}, replies: tokenBucket{rate, most, most, now},
 	}
 	if !cfg.Replica {
 		t.panel, t.census = panel{Key: cfg.PanelKey}, newCensus(now)
@@ -122,9 +122,9 @@ func (t *Tracker) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 }
 
 func (t *Tracker) onHello(now mesh.Time, from mesh.Addr, m *wire.Hello) {
-	ticket, floor := t.panel.draw(from), 0
+	lot, floor := t.panel.draw(from), 0
 	if t.census != nil { // even if there is no upload to answer with, as in a blackout
-		t.census.count(now, from, ticket, m)
+		t.census.count(now, from, lot, m)
 		t.panel.Cutoff, floor = t.census.cutoff, t.census.floor(now)
 	}
 	if !t.affordReply(now) {
@@ -137,15 +137,15 @@ func (t *Tracker) onHello(now mesh.Time, from mesh.Addr, m *wire.Hello) {
 		t.directory.vouch(m.Parent)
 	}
 
-	away := t.appoint(now, ticket)
+	away := t.appoint(now, lot)
 	v := visitor{addr: from, source: t.source(from), upload: m.Upload, seen: now, expiry: now + away + leastAway}
 	contacts := t.reply.Contacts[:0]
 	if !m.Seeded && t.referrals.grant(now, v, t.booked-leastAway, &t.directory) {
 		contacts = append(contacts, mesh.Origin)
 	}
 	t.reply = wire.Introduction{
-		Nonce: m.Nonce, Time: now, ComeBack: away, OnPanel: t.panel.includes(ticket), Floor: floor,
-		Newest: t.newest, Contacts: t.directory.contacts(now, contacts, t.rush.contacts(now, m), from, m.Stranded),
+		Nonce: m.Nonce, Time: now, ComeBack: away, OnPanel: t.panel.includes(lot), Floor: floor,
+		Newest: t.newest, Contacts: t.directory.contacts(now, contacts, t.surge.contacts(now, m), from, m.Stranded),
 	}
 	t.head = t.reply.Append(t.head[:0])
 	t.net.Send(from, mesh.Frame{Head: t.head})
@@ -178,9 +178,9 @@ func (t *Tracker) source(addr mesh.Addr) mesh.Source {
 }
 
 // appoint returns how long a viewer is to stay away.
-func (t *Tracker) appoint(now mesh.Time, ticket ticket) time.Duration {
-	if t.panel.includes(ticket) {
-		return ticket.untilNextPeriod(now)
+func (t *Tracker) appoint(now mesh.Time, lot lot) time.Duration {
+	if t.panel.includes(lot) {
+		return lot.untilNextPeriod(now)
 	}
 	t.booked = min(max(t.booked+time.Second/returnRate, now+leastAway), now+longestRound(t.panel.Cutoff))
 	return (t.booked - now + time.Duration(t.rng.Int64N(int64(leastAway)))).Truncate(time.Second)

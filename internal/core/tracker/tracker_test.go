@@ -188,7 +188,7 @@ func TestAViewerWithAFeebleUplinkIsAnsweredButNotIntroducedToOthers(t *testing.T
 	d.wantContacts(bob, mesh.Origin)
 }
 
-func TestInARushOnlyThoseWhoKnowNobodyAreGivenAFewContacts(t *testing.T) {
+func TestInASurgeOnlyThoseWhoKnowNobodyAreGivenAFewContacts(t *testing.T) {
 	d, next := newDesk(t, 60*mesh.Mbps), mesh.Addr(1000)
 	arrive := func(perSecond int) (contacts int) {
 		for range 3 * perSecond {
@@ -198,14 +198,14 @@ func TestInARushOnlyThoseWhoKnowNobodyAreGivenAFewContacts(t *testing.T) {
 		}
 		return contacts
 	}
-	if calm, rush := arrive(300), arrive(1100); calm != wire.MaxContacts || rush != rushContacts {
-		t.Errorf("a newcomer got %d contacts, and in a rush %d", calm, rush)
+	if calm, surge := arrive(300), arrive(1100); calm != wire.MaxContacts || surge != surgeContacts {
+		t.Errorf("a newcomer got %d contacts, and in a surge %d", calm, surge)
 	}
 	settled, stranded := d.hello(ann, wire.Hello{Seeded: true}), d.hello(bob, wire.Hello{Stranded: true})
-	if len(settled.Contacts) != 0 || len(stranded.Contacts) != rushContacts {
+	if len(settled.Contacts) != 0 || len(stranded.Contacts) != surgeContacts {
 		t.Errorf("a settled viewer got %v, and a stranded one %v", settled.Contacts, stranded.Contacts)
 	}
 	if got := arrive(300); got != wire.MaxContacts {
-		t.Errorf("after the rush a newcomer got %d contacts", got)
+		t.Errorf("after the surge a newcomer got %d contacts", got)
 	}
 }

@@ -124,7 +124,7 @@ func (b *Broadcaster) broadcast(now mesh.Time) error {
 	}
 	for b.encoder.ready() <= now {
 		handover, line := b.encoder.encode(b.stage.Epoch)
-		b.publisher.Witness(b.Seeder.Witnessed())
+		b.publisher.Witness(b.Seeder.NewestShown())
 		r, err := b.publisher.Publish(b.link.Clock(now), handover)
 		if err != nil {
 			return fmt.Errorf("the origin refused segment %s: %w", handover.ID, err)

@@ -54,7 +54,7 @@ type Gateway struct {
 
 	// The rest belongs to the loop.
 	site    *transport.Site
-	tracker *transport.Switchboard
+	tracker *transport.SignalServer
 	guests  map[mesh.Addr]*guest
 	doubles map[mesh.Addr]*double
 	pending []link.Packet // for guests, by time
@@ -67,7 +67,7 @@ func Open(cfg Config) *Gateway {
 	g.loop.Do(func(mesh.Time) {
 		g.site = transport.NewSite(g.loop, cfg.Link)
 		g.site.Summon = func(a mesh.Addr) { g.double(a) }
-		g.tracker = g.site.Switchboard(0)
+		g.tracker = g.site.SignalServer(0)
 		g.tracker.Serve(reception{g: g})
 		g.loop.Add(g)
 	})

@@ -112,7 +112,7 @@ func TestSourcesAreServedInRotation(t *testing.T) {
 func TestARationIsKeptForThoseWithinTheirShare(t *testing.T) {
 	const rate, depth, seconds = 40, 100, 30
 	for _, floods := range []int{1, 100} {
-		var r Ration
+		var r Bucket
 		taken := 0
 		for ms := range seconds * 1000 {
 			now := time.Duration(ms) * time.Millisecond

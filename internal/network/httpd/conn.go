@@ -29,7 +29,7 @@ const (
 type connState uint8
 
 const (
-	waiting  connState = iota // in the lobby
+	waiting  connState = iota // in the backlog
 	open                      // taking turns
 	draining                  // closed by its user, with bytes still to leave
 	released
@@ -155,7 +155,7 @@ func (c *conn) attribute(client netip.Addr) {
 
 func (c *conn) worthAdmitting() bool {
 	u := c.usage()
-	return !u.ended && max(u.silent, node.Now()-c.moved) < lobbyPatience
+	return !u.ended && max(u.silent, node.Now()-c.moved) < backlogTimeout
 }
 
 // prepay takes bytes from the upload's bucket, until the account is next settled.
@@ -208,7 +208,7 @@ func (c *conn) release() {
 	}
 	used := c.state != waiting
 	c.state = released
-	g.lobby.Remove(c)
+	g.backlog.Remove(c)
 	g.conns.Remove(c)
 	delete(g.unsettled, c)
 	if used {

@@ -24,15 +24,15 @@ const (
 	// connGrace is the time that a visit needs.
 	connGrace = 2 * time.Second
 
-	// mostInLobby is about a second of the fastest arrivals. Any more wait in the
+	// maxBacklog is about a second of the fastest arrivals. Any more wait in the
 	// kernel, where they cost nothing.
-	mostInLobby = 1024
-	// lobbyPatience ends a wait that has left too little of a viewer's own patience
+	maxBacklog = 1024
+	// backlogTimeout ends a wait that has left too little of a viewer's own patience
 	// for the visit: its handshake would be paid for, and then abandoned.
-	lobbyPatience = 3 * time.Second
-	// entryFee is set aside for a new connection's handshake, so that no more are
+	backlogTimeout = 3 * time.Second
+	// handshakeCost is set aside for a new connection's handshake, so that no more are
 	// let in than can be answered.
-	entryFee = 3500
+	handshakeCost = 3500
 	// leastTurn is what a read or write counts for, however short: each takes CPU.
 	leastTurn = 128
 	// stepsAtOnce is how many sources are served before the dispatcher yields: a few milliseconds of work at most.
@@ -66,23 +66,23 @@ type Limits struct {
 // number of connections, an upload, and the CPU that the process can spare. Whichever
 // of those is short, it shares among sources, and not among connections.
 //
-// A connection first waits in the lobby, where it costs a descriptor and nothing more.
+// A connection first waits in the backlog, where it costs a descriptor and nothing more.
 // Once admitted, it takes a turn for each read and write. A write is paid for in advance,
 // and the account is then settled by the kernel's count, so that bytes which never
 // left cost nothing.
 type Gate struct {
 	net.Listener
-	limits     Limits
-	log        *slog.Logger
-	lobbySize  int
-	admitted   chan *conn
-	work, room chan struct{} // someone is waiting; the lobby may have room
-	closed     chan struct{}
-	close      func() error
-	warning    rate.Sometimes
+	limits      Limits
+	log         *slog.Logger
+	backlogSize int
+	admitted    chan *conn
+	work, room  chan struct{} // someone is waiting; the backlog may have room
+	closed      chan struct{}
+	close       func() error
+	warning     rate.Sometimes
 
 	mu         sync.Mutex
-	lobby      fair.Table[*conn]
+	backlog    fair.Table[*conn]
 	conns      fair.Table[*conn]
 	lanes      lanes
 	unsettled  map[*conn]struct{}
@@ -96,10 +96,10 @@ type Gate struct {
 func NewGate(l net.Listener, limits Limits, log *slog.Logger) *Gate {
 	if limits.Conns == 0 {
 		files := max(fileLimit()-spareFiles, spareFiles)
-		limits.Conns = min(files-files/spareDivisor, mostConns+mostInLobby)
+		limits.Conns = min(files-files/spareDivisor, mostConns+maxBacklog)
 	}
 	g := &Gate{
-		Listener: l, limits: limits, log: log, lobbySize: min(limits.Conns/4, mostInLobby),
+		Listener: l, limits: limits, log: log, backlogSize: min(limits.Conns/4, maxBacklog),
 		admitted: make(chan *conn, stepsAtOnce), work: make(chan struct{}, 1), room: make(chan struct{}, 1), closed: make(chan struct{}),
 		warning: rate.Sometimes{Interval: time.Hour}, unsettled: map[*conn]struct{}{}, filled: node.Now(),
 	}
@@ -129,7 +129,7 @@ func (g *Gate) Close() error {
 	err := g.close()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, table := range []*fair.Table[*conn]{&g.lobby, &g.conns} {
+	for _, table := range []*fair.Table[*conn]{&g.backlog, &g.conns} {
 		for c := range table.All {
 			c.release()
 		}
@@ -137,7 +137,7 @@ func (g *Gate) Close() error {
 	return err
 }
 
-// listen fills the lobby.
+// listen fills the backlog.
 func (g *Gate) listen() {
 	for {
 		socket, err := g.Listener.Accept()
@@ -157,7 +157,7 @@ func (g *Gate) listen() {
 			continue
 		}
 		g.mu.Lock()
-		g.lobby.Add(0, c.source, c)
+		g.backlog.Add(0, c.source, c)
 		g.lanes.note(c.moved, c.source, 1)
 		g.lanes.of(c.moved, c.source).arrivals.Push(c.source, c)
 		g.mu.Unlock()
@@ -173,15 +173,15 @@ func (g *Gate) listen() {
 	}
 }
 
-// makeRoom reports whether the lobby can take another. A source that holds several
+// makeRoom reports whether the backlog can take another. A source that holds several
 // places gives one up. If none does, this is a crowd, and the rest of it must wait.
 func (g *Gate) makeRoom() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.lobby.Len() < g.lobbySize {
+	if g.backlog.Len() < g.backlogSize {
 		return true
 	}
-	c, held := g.lobby.Victim(0)
+	c, held := g.backlog.Victim(0)
 	if held > 1 {
 		c.abort()
 	}
@@ -247,24 +247,24 @@ func (g *Gate) grant(t turn) bool {
 	return true
 }
 
-// admit lets a connection in from the lobby, if it is still waiting.
+// admit lets a connection in from the backlog, if it is still waiting.
 func (g *Gate) admit(c *conn) bool {
 	signal(g.room)
 	if c.state != waiting || !c.worthAdmitting() {
 		c.abort()
 		return false
 	}
-	g.lobby.Remove(c)
+	g.backlog.Remove(c)
 	g.enter(c)
-	c.prepay(entryFee)
-	c.credit = entryFee
+	c.prepay(handshakeCost)
+	c.credit = handshakeCost
 	return true
 }
 
 // enter gives a connection a place, if need be another's.
 func (g *Gate) enter(c *conn) {
 	now := node.Now()
-	if g.conns.Len() >= g.limits.Conns-g.lobbySize {
+	if g.conns.Len() >= g.limits.Conns-g.backlogSize {
 		victim, _ := g.conns.Victim(now)
 		victim.abort()
 	}

@@ -33,7 +33,7 @@ type turn struct {
 // lane is the waiting of one class of source.
 type lane struct {
 	turns    fair.Queue[turn]
-	arrivals fair.Queue[*conn] // its part of the lobby, and some who have left that
+	arrivals fair.Queue[*conn] // its part of the backlog, and some who have left that
 
 	sourcesLeft, entriesLeft int // of this round
 	bytes, lastBytes         int // in this round, and in the one before
@@ -91,7 +91,7 @@ func (l *lane) step(grant func(turn) bool, admit func(*conn) bool) (weight int) 
 	} else {
 		l.arrivals.Serve(func(c *conn) bool {
 			if admit(c) {
-				weight, l.entriesLeft = entryFee, l.entriesLeft-1
+				weight, l.entriesLeft = handshakeCost, l.entriesLeft-1
 			}
 			return weight == 0
 		})

@@ -50,7 +50,7 @@ type mux struct {
 	mu     sync.Mutex
 	ports  map[portName]*port
 	owners map[netip.AddrPort]*port
-	checks fair.Ration
+	checks fair.Bucket
 	opened mesh.Source // how many ports there have been
 }
 

@@ -45,7 +45,7 @@ func (s *Stack) Socket(url string, ev transport.Events) transport.Pipe {
 }
 
 // Handler serves a tracker's sockets. Mount it at [streamlink.TrackerPath].
-func Handler(sb *transport.Switchboard) http.Handler {
+func Handler(sb *transport.SignalServer) http.Handler {
 	// However many visitors speak at once, only one is ahead of the seeder for the loop.
 	var oneAtATime sync.Mutex
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -100,7 +100,7 @@ type world struct {
 	link    streamlink.Link
 	tracker *party
 	site    *transport.Site
-	board   *transport.Switchboard
+	board   *transport.SignalServer
 	server  *httptest.Server
 	wrap    func(*Stack) transport.Stack // for the endpoints started next
 }
@@ -124,7 +124,7 @@ func (w *world) startTracker(address string) {
 	p := newParty(w.t)
 	p.loop.Do(func(mesh.Time) {
 		w.site = transport.NewSite(p.loop, w.link)
-		w.board = w.site.Switchboard(0)
+		w.board = w.site.SignalServer(0)
 		w.board.Serve(p)
 	})
 	board := w.board

@@ -23,8 +23,8 @@ type Endpoint struct {
 	conns           map[mesh.Addr]*conn // whose far end has proved its address
 	handshakes      map[mesh.Addr]*conn // the rest
 	lines           []*line             // to each tracker
-	answers, relays fair.Ration         // by who brought the signal
-	hindrance       Hindrance
+	answers, relays fair.Bucket         // by who brought the signal
+	diagnosis       Diagnosis
 }
 
 // Endpoint adds a node to the site. Call Serve before leaving the loop.
@@ -97,7 +97,7 @@ func (e *Endpoint) Send(to mesh.Addr, f mesh.Frame) {
 		sendFrame(c.pipe, f)
 	} else if l := e.line(to); l != nil {
 		msg := slices.Concat(f.Head, f.Body)
-		if sb, ok := e.site.parties[to].(*Switchboard); ok {
+		if sb, ok := e.site.parties[to].(*SignalServer); ok {
 			e.site.later(to, e.id.addr, func(now mesh.Time) { sb.machine.Receive(now, e.id.addr, wire.Split(msg)) })
 		} else {
 			l.send(node.Now(), msg)
@@ -164,7 +164,7 @@ func (e *Endpoint) sweep(now mesh.Time) {
 	for _, set := range []map[mesh.Addr]*conn{e.handshakes, e.conns} {
 		for _, c := range set {
 			if c.pathless(now) {
-				e.hindrance = NoPath
+				e.diagnosis = NoPath
 			}
 			if c.expired(now) {
 				c.fail(now)

@@ -134,8 +134,8 @@ func (e *Endpoint) signalled(now mesh.Time, via, from mesh.Addr, s signal) {
 		c.fail(now)
 	case s.kind == sigUnreachable:
 		if via == c.via {
-			if from == mesh.Origin && e.hindrance != NoPath {
-				e.hindrance = NoOrigin
+			if from == mesh.Origin && e.diagnosis != NoPath {
+				e.diagnosis = NoOrigin
 			}
 			c.reroute(now)
 		}
@@ -222,7 +222,7 @@ func (c *conn) proved(now mesh.Time, msg []byte) {
 		e.leastUsed().fail(now)
 	}
 	delete(e.handshakes, c.addr)
-	e.conns[c.addr], e.hindrance = c, Unhindered
+	e.conns[c.addr], e.diagnosis = c, NoProblem
 	if c.open(now, c.dialled); c.offerer && !c.dialled {
 		c.hangup(now)
 	}

@@ -31,7 +31,7 @@ func (p *pipe) AddCandidate(c Candidate) { p.probed = append(p.probed, c) }
 // rig is an endpoint and a tracker, and is their stack and their machine.
 type rig struct {
 	*Endpoint
-	board  *Switchboard
+	board  *SignalServer
 	pipes  []*pipe
 	frames int
 	closed []mesh.Addr
@@ -43,7 +43,7 @@ func newRig(t *testing.T) *rig {
 	loop.Do(func(mesh.Time) {
 		site := NewSite(loop, streamlink.Link{Trackers: []string{"http://a"}})
 		loop.Remove(site) // time passes only when the test says
-		r.Endpoint, r.board = site.Endpoint(r, Anonymous()), site.Switchboard(0)
+		r.Endpoint, r.board = site.Endpoint(r, Anonymous()), site.SignalServer(0)
 		r.Serve(r)
 		r.board.Serve(r)
 	})

@@ -83,8 +83,8 @@ func (l *line) open(now mesh.Time) {
 
 func (l *line) message(now mesh.Time, msg []byte) {
 	switch {
-	case !l.ready && msg[0] == msgChallenge && mismatch(msg[1:]) != Unhindered:
-		l.e.hindrance = mismatch(msg[1:])
+	case !l.ready && msg[0] == msgChallenge && mismatch(msg[1:]) != NoProblem:
+		l.e.diagnosis = mismatch(msg[1:])
 		l.fail(now)
 	case !l.ready && msg[0] == msgChallenge && len(msg) == 1+challengeLen:
 		l.ready, l.awaited = true, false
@@ -99,8 +99,8 @@ func (l *line) message(now mesh.Time, msg []byte) {
 	case !l.ready:
 		l.fail(now)
 	case isFrame(msg):
-		if h := l.e.hindrance; h == NoTracker || h == Crowded || h.final() {
-			l.e.hindrance = Unhindered
+		if h := l.e.diagnosis; h == NoTracker || h == Crowded || h.final() {
+			l.e.diagnosis = NoProblem
 		}
 		l.e.machine.Receive(now, l.addr, wire.Split(msg))
 	case msg[0] == msgPong:
@@ -113,14 +113,14 @@ func (l *line) message(now mesh.Time, msg []byte) {
 }
 
 // mismatch compares the version in a tracker's challenge with this node's.
-func mismatch(challenge []byte) Hindrance {
+func mismatch(challenge []byte) Diagnosis {
 	switch {
 	case len(challenge) < challengeLen || challenge[0] < wire.Version:
 		return OlderTracker
 	case challenge[0] > wire.Version:
 		return NewerTracker
 	}
-	return Unhindered
+	return NoProblem
 }
 
 // pingIfQuiet sends the time that it will be when the ping arrives, and the newest segment.
@@ -136,8 +136,8 @@ func (l *line) pingIfQuiet(now mesh.Time, quiet time.Duration) {
 func (l *line) sweep(now mesh.Time) {
 	switch {
 	case l.awaited && !l.ready && l.e.id.addr != mesh.Origin && now < l.asked+turnTimeout:
-		if now >= l.asked+slowTurn && !l.e.hindrance.final() {
-			l.e.hindrance, l.crowded = Crowded, now
+		if now >= l.asked+slowTurn && !l.e.diagnosis.final() {
+			l.e.diagnosis, l.crowded = Crowded, now
 		}
 	case l.awaited && now >= l.asked+lineTimeout:
 		l.fail(now)
@@ -153,8 +153,8 @@ func (l *line) sweep(now mesh.Time) {
 // fail closes the line, and gives up on the offers that went down it unanswered.
 func (l *line) fail(now mesh.Time) {
 	l.close()
-	if h := l.e.hindrance; !h.final() && (h != Crowded || now > l.crowded+turnTimeout) {
-		l.e.hindrance = NoTracker
+	if h := l.e.diagnosis; !h.final() && (h != Crowded || now > l.crowded+turnTimeout) {
+		l.e.diagnosis = NoTracker
 	}
 	for _, c := range l.e.handshakes {
 		if c.via == l.addr && !c.answered() {

@@ -16,7 +16,7 @@ const sweepEvery = 250 * time.Millisecond
 // the origin and its tracker. They reach each other without the network.
 type Site struct {
 	// Spent, if set, is told of upload that no endpoint's machine knows of:
-	// signals and pings. A switchboard's sockets are counted by their server.
+	// signals and pings. A signalling server's sockets are counted by their server.
 	Spent func(now mesh.Time, bytes int)
 	// Summon, if set, is called with an address that a signal is for or must
 	// pass through, when no other way to it is known. It may add an endpoint
@@ -32,7 +32,7 @@ type Site struct {
 	unreported int
 }
 
-// party is an endpoint or a switchboard.
+// party is an endpoint or a signalling server.
 type party interface {
 	// relay passes a signal on, or tells its sender that it cannot.
 	relay(now mesh.Time, from, to mesh.Addr, s signal)

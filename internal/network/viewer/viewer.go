@@ -41,9 +41,9 @@ func (v *Viewer) Stats() (s peer.Stats) {
 	return s
 }
 
-// Hindrance says what, if anything, is keeping the viewer from the mesh.
-func (v *Viewer) Hindrance() (h transport.Hindrance) {
-	v.loop.Do(func(mesh.Time) { h = v.endpoint.Hindrance() })
+// Diagnosis says what, if anything, is keeping the viewer from the mesh.
+func (v *Viewer) Diagnosis() (h transport.Diagnosis) {
+	v.loop.Do(func(mesh.Time) { h = v.endpoint.Diagnosis() })
 	return h
 }
 

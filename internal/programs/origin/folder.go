@@ -85,7 +85,7 @@ func (f folder) choose(cfg Config, begin bool) (publish.Config, error) {
 }
 
 // openBroadcast takes the data folder and opens the broadcast in it.
-func (s *Station) openBroadcast(begin bool) error {
+func (s *Server) openBroadcast(begin bool) error {
 	path := s.cfg.Data
 	dir, err := s.hold(path)
 	if err != nil {
@@ -112,17 +112,17 @@ func (s *Station) openBroadcast(begin bool) error {
 	if begin && p.Last().Seq > 0 {
 		return fmt.Errorf("the broadcast %q has already begun; resume it without --new, or choose another name", s.broadcast.Name)
 	}
-	s.desk = newDesk(p, s.log)
+	s.announcer = newAnnouncer(p, s.log)
 	remember := func() error { return s.folder.note(currentFile, s.broadcast.Name) }
-	s.desk.settle = func() error { return errors.Join(dir.Settle(), remember()) }
+	s.announcer.settle = func() error { return errors.Join(dir.Settle(), remember()) }
 	if p.Lost() {
 		return nil // until it recovers, the name may be a slip of the finger
 	}
 	return remember()
 }
 
-// hold locks a folder until the station closes.
-func (s *Station) hold(path string) (*store.Dir, error) {
+// hold locks a folder until the server closes.
+func (s *Server) hold(path string) (*store.Dir, error) {
 	dir, err := store.OpenDir(path)
 	if errors.Is(err, store.ErrLocked) {
 		return nil, err

@@ -21,7 +21,7 @@ import (
 	"layermesh/internal/video/publish"
 )
 
-// port is a TCP address that the station listens on.
+// port is a TCP address that the server listens on.
 type port struct {
 	net.Listener
 	url      string // as reached from this machine
@@ -30,7 +30,7 @@ type port struct {
 
 // listen opens the address of a setting. With limits it has a gate, and with a
 // certificate it speaks TLS.
-func (s *Station) listen(setting, address string, limits *httpd.Limits, secure *tls.Config) (port, error) {
+func (s *Server) listen(setting, address string, limits *httpd.Limits, secure *tls.Config) (port, error) {
 	l, err := net.Listen("tcp", address)
 	if err != nil {
 		return port{}, fmt.Errorf("%w; choose another address with --%s", err, setting)
@@ -54,13 +54,13 @@ func (s *Station) listen(setting, address string, limits *httpd.Limits, secure *
 	return p, nil
 }
 
-// serve answers on a port until the station closes.
-func (s *Station) serve(p port, h http.Handler) {
+// serve answers on a port until the server closes.
+func (s *Server) serve(p port, h http.Handler) {
 	s.tasks.Go(func() { s.fail(httpd.Serve(s.ctx, p, h, s.log)) })
 }
 
 // publicHandler serves what viewers need, and nothing else.
-func (s *Station) publicHandler() http.Handler {
+func (s *Server) publicHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
 	if s.seeding.socket != nil {
@@ -70,7 +70,7 @@ func (s *Station) publicHandler() http.Handler {
 }
 
 // adminHandler serves the encoder and the operator.
-func (s *Station) adminHandler() (http.Handler, error) {
+func (s *Server) adminHandler() (http.Handler, error) {
 	ingestToken, err := s.folder.token(ingestTokenFile)
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func (s *Station) adminHandler() (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	var feed http.Handler = &ingest.Handler{Stream: s.link.Stream, Format: s.desk.format, Token: ingestToken, Publish: s.publish}
+	var feed http.Handler = &ingest.Handler{Stream: s.link.Stream, Format: s.announcer.format, Token: ingestToken, Publish: s.publish}
 	if s.cfg.Synthetic {
 		feed = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "this origin takes no encoder; restart it without --synthetic", http.StatusForbidden)
@@ -93,17 +93,17 @@ func (s *Station) adminHandler() (http.Handler, error) {
 }
 
 // publish refuses a ladder of which the origin cannot send even one copy.
-func (s *Station) publish(h publish.Handover) (publish.Receipt, error) {
+func (s *Server) publish(h publish.Handover) (publish.Receipt, error) {
 	if need := (stream.Format{Ladder: h.Ladder}).Rate(stream.MaxLayers); need > s.cfg.upload() {
 		return publish.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other", publish.ErrInvalid, need/mesh.Mbps)
 	}
-	return s.desk.publish(h)
+	return s.announcer.publish(h)
 }
 
 // health answers 200 if the origin would announce what it was handed. Having no
 // feed is not its fault, and restarting it would not help.
-func (s *Station) health(w http.ResponseWriter, _ *http.Request) {
-	c := s.desk.condition()
+func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
+	c := s.announcer.condition()
 	w.Header().Set("Content-Type", "application/json")
 	if c.status == dashboard.Failing || c.status == dashboard.Recovering {
 		w.WriteHeader(http.StatusServiceUnavailable)

@@ -25,22 +25,22 @@ import (
 	"layermesh/internal/video/publish"
 )
 
-// Options is what a program gives a station besides its settings.
+// Options is what a program gives a server besides its settings.
 type Options struct {
 	// New begins a broadcast, on the operator's word that its name is unused.
 	New bool
 	Log *slog.Logger
 }
 
-// Station is a running origin.
-type Station struct {
+// Server is a running origin.
+type Server struct {
 	cfg           Config
 	log           *slog.Logger
 	folder        folder
 	broadcast     publish.Config
 	link          streamlink.Link
 	public, admin port
-	desk          *desk
+	announcer     *announcer
 	seeding       *seeding
 	charged       atomic.Pointer[seeding] // the same, for the gate, which opens first
 	dashboard     *dashboard.Dashboard
@@ -52,12 +52,12 @@ type Station struct {
 }
 
 // Start returns an origin that is serving viewers and taking segments. It runs
-// until the context ends; [Station.Wait] must then be called.
-func Start(ctx context.Context, cfg Config, o Options) (*Station, error) {
+// until the context ends; [Server.Wait] must then be called.
+func Start(ctx context.Context, cfg Config, o Options) (*Server, error) {
 	if err := cfg.validate(); err != nil {
 		return nil, err
 	}
-	s := &Station{cfg: cfg, log: o.Log, dashboard: dashboard.New()}
+	s := &Server{cfg: cfg, log: o.Log, dashboard: dashboard.New()}
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	stop := context.AfterFunc(ctx, func() { s.fail(nil) })
 	s.onClose(func() { stop() })
@@ -68,7 +68,7 @@ func Start(ctx context.Context, cfg Config, o Options) (*Station, error) {
 	return s, nil
 }
 
-func (s *Station) start(o Options) error {
+func (s *Server) start(o Options) error {
 	cfg := s.cfg
 	var secure *tls.Config
 	var err error
@@ -88,7 +88,7 @@ func (s *Station) start(o Options) error {
 		}
 	}, Elsewhere: func() (bytes int) {
 		if g := s.charged.Load(); g != nil {
-			g.loop.Do(func(mesh.Time) { bytes = g.chatter.since(g.udp(), g.seeder.Stats().Served) })
+			g.loop.Do(func(mesh.Time) { bytes = g.overhead.since(g.udp(), g.seeder.Stats().Served) })
 		}
 		return bytes
 	}}
@@ -109,7 +109,7 @@ func (s *Station) start(o Options) error {
 		return err
 	}
 
-	s.log.Info("origin started", "name", s.broadcast.Name, "new", s.broadcast.New, "last_seq", s.desk.last.Seq, "data", cfg.Data, "dashboard", s.admin.url)
+	s.log.Info("origin started", "name", s.broadcast.Name, "new", s.broadcast.New, "last_seq", s.announcer.last.Seq, "data", cfg.Data, "dashboard", s.admin.url)
 	if cfg.URL == "" && strings.Contains(s.public.url, "//localhost:") {
 		s.log.Warn("the link works only on this machine; give the address that viewers use with --url")
 	}
@@ -119,10 +119,10 @@ func (s *Station) start(o Options) error {
 	if !s.admin.loopback && secure == nil {
 		s.log.Warn("tokens will cross the network in the clear; set tls_cert and tls_key")
 	}
-	s.desk.resume(s.seeding)
+	s.announcer.resume(s.seeding)
 	s.watch()
-	if last := s.desk.last; cfg.Synthetic {
-		s.tasks.Go(func() { ingest.Synthesize(s.ctx, publish.WithLadder(s.desk.format()), last, s.desk.publish) })
+	if last := s.announcer.last; cfg.Synthetic {
+		s.tasks.Go(func() { ingest.Synthesize(s.ctx, publish.WithLadder(s.announcer.format()), last, s.announcer.publish) })
 	}
 	s.serve(s.public, s.publicHandler())
 	s.serve(s.admin, adminHandler)
@@ -130,7 +130,7 @@ func (s *Station) start(o Options) error {
 }
 
 // makeLink makes the stream link, and leaves a copy in the data folder.
-func (s *Station) makeLink(own string) error {
+func (s *Server) makeLink(own string) error {
 	addresses := append([]string{cmp.Or(s.cfg.Page, own), own}, s.cfg.Trackers...)
 	for i, text := range addresses {
 		var err error
@@ -147,14 +147,14 @@ func (s *Station) makeLink(own string) error {
 
 // watch keeps the dashboard and the log up with the broadcast, and gives up on
 // one that cannot be recovered.
-func (s *Station) watch() {
+func (s *Server) watch() {
 	var was dashboard.Status
 	patience, began := time.Duration(s.cfg.RecoverS)*time.Second, time.Now()
 	look := func() {
-		s.desk.listen()
-		c := s.desk.condition()
+		s.announcer.listen()
+		c := s.announcer.condition()
 		snap := dashboard.Snapshot{
-			Name: s.broadcast.Name, Link: s.link.String(), Format: publish.WithLadder(s.desk.format()),
+			Name: s.broadcast.Name, Link: s.link.String(), Format: publish.WithLadder(s.announcer.format()),
 			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
 		}
 		s.seeding.measure(&snap)
@@ -189,24 +189,24 @@ func (s *Station) watch() {
 }
 
 // Link returns what a viewer needs to watch.
-func (s *Station) Link() streamlink.Link { return s.link }
+func (s *Server) Link() streamlink.Link { return s.link }
 
-// Wait blocks until the station's context ends, when it returns nil, or until
-// the station fails. Either way it has then let go of its ports and its folder.
-func (s *Station) Wait() error {
+// Wait blocks until the server's context ends, when it returns nil, or until
+// the server fails. Either way it has then let go of its ports and its folder.
+func (s *Server) Wait() error {
 	<-s.ctx.Done()
 	s.close()
 	if err := context.Cause(s.ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}
-	s.log.Info("origin stopped", "last_seq", s.desk.condition().seq)
+	s.log.Info("origin stopped", "last_seq", s.announcer.condition().seq)
 	return nil
 }
 
 // onClose adds a step to closing. Steps run in reverse, like deferred calls.
-func (s *Station) onClose(step func()) { s.closers = append(s.closers, step) }
+func (s *Server) onClose(step func()) { s.closers = append(s.closers, step) }
 
-func (s *Station) close() {
+func (s *Server) close() {
 	s.fail(nil)
 	s.tasks.Wait()
 	for _, step := range slices.Backward(s.closers) {

@@ -34,9 +34,9 @@ func testConfig(t *testing.T) Config {
 	return c
 }
 
-// running is a station that stops at the end of the test, if not before.
+// running is a server that stops at the end of the test, if not before.
 type running struct {
-	*Station
+	*Server
 	stop func() error
 }
 
@@ -135,13 +135,13 @@ func TestRestoredBackupReusesNoNumber(t *testing.T) {
 	}
 }
 
-func TestEmptyFolderWithNoWitnessRefusesToBroadcast(t *testing.T) {
+func TestEmptyFolderWithNoViewerRefusesToBroadcast(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.Synthetic, cfg.RecoverS = filepath.Join(t.TempDir(), "key"), "final", true, 1
 	must(CreateKey(cfg.Key))
 	s := must(Start(t.Context(), cfg, Options{Log: quiet}))
-	if err := s.Wait(); err == nil || !strings.Contains(err.Error(), "--new") || s.desk.condition().seq != 0 {
-		t.Fatalf("got %v after segment %d", err, s.desk.condition().seq)
+	if err := s.Wait(); err == nil || !strings.Contains(err.Error(), "--new") || s.announcer.condition().seq != 0 {
+		t.Fatalf("got %v after segment %d", err, s.announcer.condition().seq)
 	}
 }
 
@@ -151,12 +151,12 @@ func TestRecoveredFolderResumesWithoutBeingNamed(t *testing.T) {
 	must(CreateKey(cfg.Key))
 	recovered := start(t, cfg, false)
 	now := node.Now()
-	must(recovered.desk.publish(publish.Handover{ID: "next", Handed: now, Layers: make([][]byte, 2), Acked: publish.Receipt{Seq: 7, Due: now}}))
+	must(recovered.announcer.publish(publish.Handover{ID: "next", Handed: now, Layers: make([][]byte, 2), Acked: publish.Receipt{Seq: 7, Due: now}}))
 	recovered.stop()
 
 	cfg.Name = ""
-	if again := start(t, cfg, false); again.broadcast.Name != "final" || again.desk.condition().seq != 8 {
-		t.Fatalf("went on with %q, after segment %d", again.broadcast.Name, again.desk.condition().seq)
+	if again := start(t, cfg, false); again.broadcast.Name != "final" || again.announcer.condition().seq != 8 {
+		t.Fatalf("went on with %q, after segment %d", again.broadcast.Name, again.announcer.condition().seq)
 	}
 }
 
@@ -224,24 +224,24 @@ func TestTLS(t *testing.T) {
 // shelf is an outlet with no viewers.
 type shelf []stream.Segment
 
-func (s *shelf) announce(seg stream.Segment) { *s = append(*s, seg) }
-func (s *shelf) witnessed() *stream.Manifest { return nil }
+func (s *shelf) announce(seg stream.Segment)   { *s = append(*s, seg) }
+func (s *shelf) newestShown() *stream.Manifest { return nil }
 
 func TestFullDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
 	format, disk, out := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}, &store.Mem{}, shelf{}
 	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
-	s := &Station{desk: newDesk(must(publish.Open(node.Now(), cfg, disk)), quiet)}
-	s.desk.resume(&out)
+	s := &Server{announcer: newAnnouncer(must(publish.Open(node.Now(), cfg, disk)), quiet)}
+	s.announcer.resume(&out)
 	for _, step := range []struct {
 		capacity, health, announced int
 		status                      dashboard.Status
 		err                         error
 	}{{1, 503, 0, dashboard.Failing, store.ErrNoSpace}, {0, 200, 1, dashboard.OnAir, nil}} {
 		disk.Capacity = step.capacity
-		_, err := s.desk.publish(publish.Handover{ID: "first", Handed: node.Now(), Layers: [][]byte{{1}}})
+		_, err := s.announcer.publish(publish.Handover{ID: "first", Handed: node.Now(), Layers: [][]byte{{1}}})
 		w := httptest.NewRecorder()
 		s.health(w, nil)
-		if !errors.Is(err, step.err) || w.Code != step.health || len(out) != step.announced || s.desk.condition().status != step.status {
+		if !errors.Is(err, step.err) || w.Code != step.health || len(out) != step.announced || s.announcer.condition().status != step.status {
 			t.Errorf("%+v: got %v, %d %s with %d announced", step, err, w.Code, w.Body, len(out))
 		}
 	}

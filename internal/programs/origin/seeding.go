@@ -32,8 +32,8 @@ type seeding struct {
 	limiter  *node.Limiter
 	udp      mesh.Meter
 	tcp      int64 // bytes sent
-	loan     loan
-	chatter  chatter
+	reserve  reserveGuard
+	overhead overhead
 	trackers int // in the link
 
 	// These are nil if the trackers are all elsewhere.
@@ -42,13 +42,13 @@ type seeding struct {
 }
 
 // joinMesh starts the seeder and the tracker on WebRTC.
-func (s *Station) joinMesh() error {
+func (s *Server) joinMesh() error {
 	cfg, id := s.cfg, s.link.Stream
 	stack, err := rtc.Listen(rtc.Config{Listen: cmp.Or(cfg.UDP, cfg.Listen), ICE: cfg.ICE, Public: cfg.PublicIPs, Loopback: true})
 	if err != nil {
 		return fmt.Errorf("--udp: %w", err)
 	}
-	g := &seeding{loop: node.NewLoop(), loan: loan{rate: cfg.spare()}, trackers: len(s.link.Trackers)}
+	g := &seeding{loop: node.NewLoop(), reserve: reserveGuard{rate: cfg.spare()}, trackers: len(s.link.Trackers)}
 	s.onClose(g.loop.Stop)
 	s.onClose(func() { stack.Close() })
 
@@ -60,11 +60,11 @@ func (s *Station) joinMesh() error {
 		endpoint := site.Endpoint(stack, transport.Vouched(s.broadcast.Key, mesh.Origin))
 		g.endpoint, g.udp = endpoint, stack.Sent
 		g.limiter = g.loop.Limit(endpoint, cfg.upload())
-		format := publish.WithLadder(s.desk.format())
+		format := publish.WithLadder(s.announcer.format())
 		g.seeder = seeder.NewSeeder(now, seeder.Config{Stream: id, Key: s.broadcast.Key, Format: format, Upload: paced * cfg.upload(), Meter: g.udp}, g.limiter, rng)
 		leave = append(leave, endpoint.Close)
 		if cfg.OwnTracker {
-			board := site.Switchboard(0)
+			board := site.SignalServer(0)
 			board.HelloRate = tracker.HelloRate(cfg.upload())
 			g.tracker = tracker.New(now, tracker.Config{Stream: id, Upload: cfg.upload(), SourceOf: board.SourceOf, PanelKey: panelKey(s.broadcast.Key, id)}, board, rng)
 			board.Serve(g.tracker)
@@ -85,7 +85,7 @@ func (s *Station) joinMesh() error {
 // spent charges the origin for upload that did not come from the seeder.
 func (g *seeding) spent(now mesh.Time, bytes int) {
 	g.tcp += int64(bytes)
-	bytes = g.loan.collect(now, bytes)
+	bytes = g.reserve.collect(now, bytes)
 	g.seeder.Spent(now, bytes)
 	g.limiter.Spent(now, bytes)
 }
@@ -100,8 +100,8 @@ func (g *seeding) announce(seg stream.Segment) {
 	})
 }
 
-func (g *seeding) witnessed() (m *stream.Manifest) {
-	g.loop.Do(func(mesh.Time) { m = g.seeder.Witnessed() })
+func (g *seeding) newestShown() (m *stream.Manifest) {
+	g.loop.Do(func(mesh.Time) { m = g.seeder.NewestShown() })
 	return m
 }
 

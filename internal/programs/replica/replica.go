@@ -36,7 +36,7 @@ const (
 type Replica struct {
 	http.Handler
 	loop    *node.Loop
-	board   *transport.Switchboard
+	board   *transport.SignalServer
 	machine machine
 }
 
@@ -46,7 +46,7 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 	mux := http.NewServeMux()
 	r := &Replica{Handler: mux, loop: node.NewLoop()}
 	r.loop.Do(func(mesh.Time) {
-		r.board = transport.NewSite(r.loop, link).Switchboard(0) // its own place in the link is never used
+		r.board = transport.NewSite(r.loop, link).SignalServer(0) // its own place in the link is never used
 		r.board.HelloRate = tracker.HelloRate(upload)
 		var t *tracker.Tracker
 		r.machine.start = func(now mesh.Time) mesh.Machine {

@@ -30,7 +30,7 @@ type PlayLine struct {
 type StatusLine struct {
 	State        string `json:"state"`
 	Reason       string `json:"reason"`
-	Hindrance    string `json:"hindrance,omitempty"`
+	Diagnosis    string `json:"diagnosis,omitempty"`
 	Aim          int    `json:"aim"`
 	Parents      int    `json:"parents"`
 	Children     int    `json:"children"`
@@ -66,7 +66,7 @@ func (j jsonLines) Play(at mesh.Time, p peer.Play) error {
 
 func (j jsonLines) Status(at mesh.Time, s Status) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
-		State: s.State.String(), Reason: s.Reason.String(), Hindrance: s.Hindrance.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
+		State: s.State.String(), Reason: s.Reason.String(), Diagnosis: s.Diagnosis.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
 		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),
 		DownloadKbps: int(s.Download / mesh.Kbps),
 		Played:       s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, Served: s.ServedBytes,

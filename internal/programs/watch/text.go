@@ -27,7 +27,7 @@ type text struct {
 	terminal bool
 	width    int // of the figures now on the terminal
 
-	news           [2]string // about the state and the hindrance, as last given
+	news           [2]string // about the state and the diagnosis, as last given
 	seq            uint32
 	layers, ladder int
 
@@ -49,8 +49,8 @@ func (t *text) Play(_ mesh.Time, p peer.Play) error {
 
 func (t *text) Status(at mesh.Time, s Status) error {
 	news := [2]string{strings.TrimSpace(stateNews[s.State] + " " + s.Reason.Text()), t.news[1]}
-	if s.Hindrance != transport.Unhindered || s.Parents > 0 {
-		news[1] = s.Hindrance.String()
+	if s.Diagnosis != transport.NoProblem || s.Parents > 0 {
+		news[1] = s.Diagnosis.String()
 	}
 	for i := range news {
 		if news[i] != t.news[i] && news[i] != "" {

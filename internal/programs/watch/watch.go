@@ -49,7 +49,7 @@ type Output interface {
 // Status is how the viewer is faring.
 type Status struct {
 	peer.Stats
-	Hindrance transport.Hindrance
+	Diagnosis transport.Diagnosis
 }
 
 // Run watches until the context ends or an output fails.
@@ -70,7 +70,7 @@ func Run(ctx context.Context, cfg Config) error {
 	ticker := time.NewTicker(statusEvery)
 	defer ticker.Stop()
 	for e := (event{at: node.Now()}); ; {
-		if err := e.tell(cfg.Outputs, Status{v.Stats(), v.Hindrance()}); err != nil {
+		if err := e.tell(cfg.Outputs, Status{v.Stats(), v.Diagnosis()}); err != nil {
 			return err
 		}
 		select {

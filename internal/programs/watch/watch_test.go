@@ -25,8 +25,8 @@ var fiveLayers = stream.Segment{Manifest: &stream.Manifest{Sizes: make([]int, 5)
 func TestAPersonIsToldEachPieceOfNewsOnce(t *testing.T) {
 	var b strings.Builder
 	out := Text(&b, false)
-	out.Status(1*time.Second, Status{Hindrance: transport.NoOrigin})
-	out.Status(2*time.Second, Status{Hindrance: transport.NoOrigin})
+	out.Status(1*time.Second, Status{Diagnosis: transport.NoOrigin})
+	out.Status(2*time.Second, Status{Diagnosis: transport.NoOrigin})
 	for i, layers := range []int{3, 0, 0, 2} {
 		out.Play(0, peer.Play{Seq: uint32(7 + i), Layers: layers, Segment: fiveLayers})
 	}
@@ -60,22 +60,22 @@ func TestAStuckOutputCostsSegmentsAndNotMemory(t *testing.T) {
 	}
 }
 
-// untilHindered ends the viewing with the first hindrance.
-type untilHindered struct {
+// untilDiagnosed ends the viewing with the first diagnosis.
+type untilDiagnosed struct {
 	Output
-	got  transport.Hindrance
+	got  transport.Diagnosis
 	stop context.CancelFunc
 }
 
-func (u *untilHindered) Status(_ mesh.Time, s Status) error {
-	if u.got = s.Hindrance; u.got != transport.Unhindered {
+func (u *untilDiagnosed) Status(_ mesh.Time, s Status) error {
+	if u.got = s.Diagnosis; u.got != transport.NoProblem {
 		u.stop()
 	}
 	return nil
 }
 
 func TestAViewerSaysWhenNoTrackerAnswers(t *testing.T) {
-	wantHindrance(t, "http://127.0.0.1:1", transport.NoTracker)
+	wantDiagnosis(t, "http://127.0.0.1:1", transport.NoTracker)
 }
 
 func TestAViewerSaysWhenItsTrackerIsOfAnotherVersion(t *testing.T) {
@@ -88,13 +88,13 @@ func TestAViewerSaysWhenItsTrackerIsOfAnotherVersion(t *testing.T) {
 		}
 	}))
 	defer tracker.Close()
-	wantHindrance(t, tracker.URL, transport.NewerTracker)
+	wantDiagnosis(t, tracker.URL, transport.NewerTracker)
 }
 
-func wantHindrance(t *testing.T, tracker string, want transport.Hindrance) {
+func wantDiagnosis(t *testing.T, tracker string, want transport.Diagnosis) {
 	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
 	defer stop()
-	out := &untilHindered{stop: stop}
+	out := &untilDiagnosed{stop: stop}
 	err := Run(ctx, Config{
 		Link:    streamlink.Link{Trackers: []string{tracker}},
 		Network: rtc.Config{Listen: "127.0.0.1:0"},

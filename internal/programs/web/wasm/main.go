@@ -38,7 +38,7 @@ func main() {
 func stats(v *viewer.Viewer) map[string]any {
 	s := v.Stats()
 	return map[string]any{
-		"hindrance": v.Hindrance().String(),
+		"hindrance": v.Diagnosis().String(),
 		"parents":   s.Parents, "children": s.Children,
 		"played": s.Played, "skipped": s.Skipped,
 		"fromOrigin": s.FromOrigin, "fromPeers": s.FromPeers, "served": s.ServedBytes,

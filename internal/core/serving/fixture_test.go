@@ -12,9 +12,9 @@ import (
 
 const ann, bob, cat, eve = script.Ann, script.Bob, script.Cat, script.Eve
 
-// shop is the least that makes a machine of a Server. It holds one whole segment,
+// fixture is the least that makes a machine of a Server. It holds one whole segment,
 // of many blocks.
-type shop struct {
+type fixture struct {
 	*script.Scene
 	*serving.Server
 	up       *serving.Uplink
@@ -24,11 +24,11 @@ type shop struct {
 	gone     []mesh.Addr
 }
 
-func newShop(t testing.TB, limit float64, children ...mesh.Addr) *shop {
-	s := &shop{Scene: script.NewScene(t), show: script.Final()}
+func newFixture(t testing.TB, limit float64, children ...mesh.Addr) *fixture {
+	s := &fixture{Scene: script.NewScene(t), show: script.Final()}
 	s.show.Format.Ladder = []int{400, 400, 400}
 	s.up = serving.NewUplink(s.Now, s.Scene, nil, limit)
-	s.Server, s.Machine, s.seq, s.reviewed = serving.NewServer(s.up), till{s}, s.show.First, s.Now
+	s.Server, s.Machine, s.seq, s.reviewed = serving.NewServer(s.up), machine{s}, s.show.First, s.Now
 	s.stock(s.seq)
 	for _, child := range children {
 		s.Adopt(s.Now, child, *s.show.Subscribe(0))
@@ -38,7 +38,7 @@ func newShop(t testing.TB, limit float64, children ...mesh.Addr) *shop {
 	return s
 }
 
-func (s *shop) stock(seq uint32) {
+func (s *fixture) stock(seq uint32) {
 	seg := s.show.Segment(seq)
 	slot := s.Open(seg.Manifest)
 	for piece, data := range seg.Pieces {
@@ -47,31 +47,31 @@ func (s *shop) stock(seq uint32) {
 }
 
 // askHonestly sends a request with a receipt for the child's latest piece. Without
-// any, the shop would in time take its uplink to be stuck.
-func (s *shop) askHonestly(child mesh.Addr, m *wire.Request) {
+// any, the fixture would in time take its uplink to be stuck.
+func (s *fixture) askHonestly(child mesh.Addr, m *wire.Request) {
 	if got := script.Heard[*wire.Piece](s.Scene, child); len(got) > 0 {
 		m.HasReceipt, m.Receipt = true, wire.Receipt{Sent: got[len(got)-1].Sent}
 	}
 	s.Say(child, m)
 }
 
-// till is the shop as a [mesh.Machine].
-type till struct{ s *shop }
+// machine is the fixture as a [mesh.Machine].
+type machine struct{ s *fixture }
 
-func (t till) Connected(mesh.Time, mesh.Addr) {}
-func (t till) Closed(mesh.Time, mesh.Addr)    {}
+func (t machine) Connected(mesh.Time, mesh.Addr) {}
+func (t machine) Closed(mesh.Time, mesh.Addr)    {}
 
-func (t till) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+func (t machine) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if c := t.s.Child(from); c != nil && t.s.Request(now, c, f) != nil {
 		t.s.Forget(from)
 	}
 }
 
-func (t till) NextWake() mesh.Time {
+func (t machine) NextWake() mesh.Time {
 	return min(t.s.reviewed+500*time.Millisecond, t.s.Server.NextWake())
 }
 
-func (t till) Wake(now mesh.Time) {
+func (t machine) Wake(now mesh.Time) {
 	s := t.s
 	if s.Serve(now); now >= s.reviewed+500*time.Millisecond {
 		s.reviewed = now

@@ -30,10 +30,10 @@ const (
 	inboxBurst = 2 * maxAnswering
 )
 
-// Switchboard is the [mesh.Network] of a tracker. It keeps the sockets of the
+// SignalServer is the [mesh.Network] of a tracker. It keeps the sockets of the
 // origin and of recent visitors, and relays handshakes among them. Its memory is
 // set by its pool, whatever the audience.
-type Switchboard struct {
+type SignalServer struct {
 	// Pool is the most visitors that it keeps. The source that has most gives way.
 	Pool int
 	// HelloRate, if set, is the most frames a second that its machine is handed.
@@ -46,8 +46,8 @@ type Switchboard struct {
 	machine  mesh.Machine
 	visitors map[mesh.Addr]*visitor // those who have proved their address
 	pool     fair.Table[*visitor]   // every socket but the origin's, by when it said Hello
-	hellos   fair.Ration
-	inbox    fair.Ration // of the site's own endpoints
+	hellos   fair.Bucket
+	inbox    fair.Bucket // of the site's own endpoints
 }
 
 // visitor is one socket.
@@ -58,22 +58,22 @@ type visitor struct {
 	addr      mesh.Addr
 	deadline  mesh.Time
 	messages  allowance
-	inbox     fair.Ration
+	inbox     fair.Bucket
 }
 
-// Switchboard adds the link's i'th tracker to the site. Call Serve before
+// SignalServer adds the link's i'th tracker to the site. Call Serve before
 // leaving the loop.
-func (s *Site) Switchboard(i int) *Switchboard {
-	sb := &Switchboard{Pool: usualPool, site: s, addr: mesh.Tracker(i), visitors: map[mesh.Addr]*visitor{}}
+func (s *Site) SignalServer(i int) *SignalServer {
+	sb := &SignalServer{Pool: usualPool, site: s, addr: mesh.Tracker(i), visitors: map[mesh.Addr]*visitor{}}
 	sb.pool.Grace = visitGrace
 	s.parties[sb.addr] = sb
 	return sb
 }
 
 // SourceOf returns where a visitor comes from.
-func (sb *Switchboard) SourceOf(addr mesh.Addr) mesh.Source { return fair.SourceOf(sb.ipOf(addr)) }
+func (sb *SignalServer) SourceOf(addr mesh.Addr) mesh.Source { return fair.SourceOf(sb.ipOf(addr)) }
 
-func (sb *Switchboard) ipOf(addr mesh.Addr) netip.Addr {
+func (sb *SignalServer) ipOf(addr mesh.Addr) netip.Addr {
 	if v := sb.visitors[addr]; v != nil {
 		return v.ip
 	}
@@ -82,14 +82,14 @@ func (sb *Switchboard) ipOf(addr mesh.Addr) netip.Addr {
 
 // Serve gives m what arrives, and wakes it when it asks. It replaces any
 // machine served before.
-func (sb *Switchboard) Serve(m mesh.Machine) {
+func (sb *SignalServer) Serve(m mesh.Machine) {
 	sb.site.loop.Remove(sb.machine)
 	sb.machine = m
 	sb.site.loop.Add(m)
 }
 
 // Close ends every socket. The machine is not called again.
-func (sb *Switchboard) Close() {
+func (sb *SignalServer) Close() {
 	for v := range sb.all {
 		sb.drop(v)
 	}
@@ -99,7 +99,7 @@ func (sb *Switchboard) Close() {
 
 // Accept takes a new socket from an IP address, which is invalid if unknown, and returns
 // where its events go. It takes the loop itself, so it must be called off it.
-func (sb *Switchboard) Accept(p Pipe, ip netip.Addr) Events {
+func (sb *SignalServer) Accept(p Pipe, ip netip.Addr) Events {
 	v, accepted := &visitor{pipe: p, ip: ip}, false
 	v.challenge[0] = wire.Version
 	rand.Read(v.challenge[1:])
@@ -134,10 +134,10 @@ func (sb *Switchboard) Accept(p Pipe, ip netip.Addr) Events {
 }
 
 // Dial implements [mesh.Network]. A tracker only ever answers, so it fails.
-func (sb *Switchboard) Dial(to, _ mesh.Addr) { sb.tellClosed(to) }
+func (sb *SignalServer) Dial(to, _ mesh.Addr) { sb.tellClosed(to) }
 
 // Send implements [mesh.Network].
-func (sb *Switchboard) Send(to mesh.Addr, f mesh.Frame) {
+func (sb *SignalServer) Send(to mesh.Addr, f mesh.Frame) {
 	msg := slices.Concat(f.Head, f.Body)
 	if v := sb.visitors[to]; v != nil {
 		send(v.pipe, msg)
@@ -147,14 +147,14 @@ func (sb *Switchboard) Send(to mesh.Addr, f mesh.Frame) {
 }
 
 // Hangup implements [mesh.Network].
-func (sb *Switchboard) Hangup(to mesh.Addr) {
+func (sb *SignalServer) Hangup(to mesh.Addr) {
 	if v := sb.visitors[to]; v != nil {
 		sb.drop(v)
 	}
 	sb.site.retract(sb.addr, to)
 }
 
-func (sb *Switchboard) message(now mesh.Time, v *visitor, proved mesh.Addr, msg []byte) {
+func (sb *SignalServer) message(now mesh.Time, v *visitor, proved mesh.Addr, msg []byte) {
 	if v.pipe == nil || proved == 0 {
 		sb.drop(v)
 		return
@@ -185,7 +185,7 @@ func (sb *Switchboard) message(now mesh.Time, v *visitor, proved mesh.Addr, msg 
 }
 
 // admit gives a socket the address that it has proved.
-func (sb *Switchboard) admit(v *visitor, addr mesh.Addr) {
+func (sb *SignalServer) admit(v *visitor, addr mesh.Addr) {
 	if old := sb.visitors[addr]; old != nil {
 		sb.Hangup(addr) // its owner has given up on it
 	}
@@ -195,7 +195,7 @@ func (sb *Switchboard) admit(v *visitor, addr mesh.Addr) {
 	}
 }
 
-func (sb *Switchboard) relay(now mesh.Time, from, to mesh.Addr, s signal) {
+func (sb *SignalServer) relay(now mesh.Time, from, to mesh.Addr, s signal) {
 	forward(from, to, s, func(from, to mesh.Addr, s signal) bool {
 		v, inbox := sb.visitors[to], &sb.inbox
 		if v != nil {
@@ -215,7 +215,7 @@ func (sb *Switchboard) relay(now mesh.Time, from, to mesh.Addr, s signal) {
 	})
 }
 
-func (sb *Switchboard) drop(v *visitor) {
+func (sb *SignalServer) drop(v *visitor) {
 	if v.pipe == nil {
 		return
 	}
@@ -228,11 +228,11 @@ func (sb *Switchboard) drop(v *visitor) {
 	}
 }
 
-func (sb *Switchboard) tellClosed(addr mesh.Addr) {
+func (sb *SignalServer) tellClosed(addr mesh.Addr) {
 	sb.site.later(sb.addr, addr, func(now mesh.Time) { sb.machine.Closed(now, addr) })
 }
 
-func (sb *Switchboard) sweep(now mesh.Time) {
+func (sb *SignalServer) sweep(now mesh.Time) {
 	for v := range sb.all {
 		if now >= v.deadline {
 			sb.drop(v)
@@ -241,7 +241,7 @@ func (sb *Switchboard) sweep(now mesh.Time) {
 }
 
 // all yields every socket. Each may be dropped as it is yielded.
-func (sb *Switchboard) all(yield func(*visitor) bool) {
+func (sb *SignalServer) all(yield func(*visitor) bool) {
 	if v := sb.visitors[mesh.Origin]; v == nil || yield(v) {
 		sb.pool.All(yield)
 	}

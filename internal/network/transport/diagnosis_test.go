@@ -13,9 +13,9 @@ func TestAViewerIsToldWhenNoPathCanBeFound(t *testing.T) {
 	for name, c := range map[string]struct {
 		local    Description
 		answered bool
-		want     Hindrance
+		want     Diagnosis
 	}{
-		"the far end is silent":        {sample, false, Unhindered},
+		"the far end is silent":        {sample, false, NoProblem},
 		"a firewall drops its packets": {sample, true, NoPath},
 		"its browser names no address": {hidden, false, NoPath},
 	} {
@@ -29,8 +29,8 @@ func TestAViewerIsToldWhenNoPathCanBeFound(t *testing.T) {
 					r.signalled(now, mesh.Tracker(0), ann.addr, signal{sigAnswer, r.handshakes[ann.addr].session, sample, far})
 				})
 			}
-			if r.after(fairHandshake + sweepEvery); r.Hindrance() != c.want {
-				t.Errorf("it is told %q, want %q", r.Hindrance(), c.want)
+			if r.after(fairHandshake + sweepEvery); r.Diagnosis() != c.want {
+				t.Errorf("it is told %q, want %q", r.Diagnosis(), c.want)
 			}
 		})
 	}
@@ -43,7 +43,7 @@ func challenge(version byte) []byte {
 func TestAViewerIsToldThatItsTrackerIsOfAnotherVersion(t *testing.T) {
 	for name, c := range map[string]struct {
 		challenge []byte
-		want      Hindrance
+		want      Diagnosis
 	}{
 		"the next":                      {challenge(wire.Version + 1), NewerTracker},
 		"one with a longer challenge":   {append(challenge(wire.Version+2), 0), NewerTracker},
@@ -58,18 +58,18 @@ func TestAViewerIsToldThatItsTrackerIsOfAnotherVersion(t *testing.T) {
 				return r.last()
 			}
 			socket := visit()
-			if socket.Message(Control, c.challenge); r.Hindrance() != c.want || !socket.closed || len(socket.sent) > 0 {
-				t.Fatalf("it is told %q, and left the socket as %+v", r.Hindrance(), socket)
+			if socket.Message(Control, c.challenge); r.Diagnosis() != c.want || !socket.closed || len(socket.sent) > 0 {
+				t.Fatalf("it is told %q, and left the socket as %+v", r.Diagnosis(), socket)
 			}
 			visit()
 			r.after(slowTurn + sweepEvery)
-			if r.after(turnTimeout + sweepEvery); r.Hindrance() != c.want {
-				t.Errorf("after a visit that went unanswered, it is told %q", r.Hindrance())
+			if r.after(turnTimeout + sweepEvery); r.Diagnosis() != c.want {
+				t.Errorf("after a visit that went unanswered, it is told %q", r.Diagnosis())
 			}
 			socket = visit()
 			socket.Message(Control, challenge(wire.Version))
-			if socket.Message(Control, frame); r.Hindrance() != Unhindered {
-				t.Errorf("once the versions agree, it is told %q", r.Hindrance())
+			if socket.Message(Control, frame); r.Diagnosis() != NoProblem {
+				t.Errorf("once the versions agree, it is told %q", r.Diagnosis())
 			}
 		})
 	}
@@ -84,11 +84,11 @@ func TestAViewerThatIsKeptWaitingIsToldSoAndKeepsItsPlace(t *testing.T) {
 		}
 	})
 	socket := r.last()
-	if r.after(lineTimeout + sweepEvery); r.Hindrance() != Crowded || socket.closed {
-		t.Errorf("it is told %q; it gave up: %v", r.Hindrance(), socket.closed)
+	if r.after(lineTimeout + sweepEvery); r.Diagnosis() != Crowded || socket.closed {
+		t.Errorf("it is told %q; it gave up: %v", r.Diagnosis(), socket.closed)
 	}
 	socket.Message(Control, challenge(wire.Version))
-	if socket.Message(Control, frame); r.Hindrance() != Unhindered || len(socket.sent) != 2 {
-		t.Errorf("it is told %q, and sent %d messages, not a proof and its latest Hello", r.Hindrance(), len(socket.sent))
+	if socket.Message(Control, frame); r.Diagnosis() != NoProblem || len(socket.sent) != 2 {
+		t.Errorf("it is told %q, and sent %d messages, not a proof and its latest Hello", r.Diagnosis(), len(socket.sent))
 	}
 }

@@ -67,7 +67,7 @@ func TestBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 	t.Cleanup(func() { <-left })
 	played.after(t, 0)
 	first.stop()
-	used := first.desk.condition().seq
+	used := first.announcer.condition().seq
 	time.Sleep(cfg.format().Delay + time.Second)
 
 	cfg.Data = t.TempDir()

@@ -1,11 +1,11 @@
 package transport
 
-// Hindrance is why an endpoint has no connections, for telling a person.
-type Hindrance uint8
+// Diagnosis is why an endpoint has no connections, for telling a person.
+type Diagnosis uint8
 
-// The hindrances.
+// The diagnoses.
 const (
-	Unhindered   Hindrance = iota
+	NoProblem    Diagnosis = iota
 	NoTracker              // none answers, or none serves this stream
 	NoOrigin               // a tracker answers, but knows of nobody to connect to
 	NoPath                 // handshakes begin but do not finish
@@ -14,10 +14,10 @@ const (
 	OlderTracker           // or an earlier one
 )
 
-// String explains the hindrance, and what may help.
-func (h Hindrance) String() string {
+// String explains the diagnosis, and what may help.
+func (h Diagnosis) String() string {
 	return [...]string{
-		Unhindered:   "",
+		NoProblem:    "",
 		NoTracker:    "No tracker answers for this stream; the broadcast may be over, or the link wrong.",
 		NoOrigin:     "The tracker knows of nobody who has the stream; the broadcast may not have begun.",
 		NoPath:       "Cannot connect to anyone; a firewall or a privacy setting may be blocking UDP, and a TURN server would help.",
@@ -28,12 +28,12 @@ func (h Hindrance) String() string {
 }
 
 // final reports whether waiting will not help. Only a tracker's answer then changes what is said.
-func (h Hindrance) final() bool { return h == NewerTracker || h == OlderTracker }
+func (h Diagnosis) final() bool { return h == NewerTracker || h == OlderTracker }
 
-// Hindrance returns what the endpoint last ran into, if it has no connections.
-func (e *Endpoint) Hindrance() Hindrance {
+// Diagnosis returns what the endpoint last ran into, if it has no connections.
+func (e *Endpoint) Diagnosis() Diagnosis {
 	if len(e.conns) > 0 {
-		return Unhindered
+		return NoProblem
 	}
-	return e.hindrance
+	return e.diagnosis
 }

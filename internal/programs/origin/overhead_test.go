@@ -2,9 +2,9 @@ package origin
 
 import "testing"
 
-func TestVideoIsNotChatterAndSavesUpNoAllowanceForIt(t *testing.T) {
+func TestVideoIsNotOverheadAndSavesUpNoAllowanceForIt(t *testing.T) {
 	const block, flood = 10_000, 10 * mostAhead
-	var c chatter
+	var c overhead
 	var sent, served int64
 	for range 10_000 {
 		served += block

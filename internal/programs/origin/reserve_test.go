@@ -8,7 +8,7 @@ import (
 func TestSeedingIsChargedInFullButNeverBeyondWhatItCanSpare(t *testing.T) {
 	const rate, tick = 1_000_000, 20 * time.Millisecond
 	for _, spent := range []int{rate / 2, 10 * rate} {
-		l, charged := loan{rate: rate}, 0
+		l, charged := reserveGuard{rate: rate}, 0
 		for now := time.Hour; now < time.Hour+10*time.Second; now += tick {
 			charged += l.collect(now, spent/int(time.Second/tick))
 		}

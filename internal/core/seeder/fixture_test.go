@@ -13,9 +13,9 @@ import (
 
 const ann, bob, eve = script.Ann, script.Bob, script.Eve
 
-// studio is a seeder whose children are played by the test. Each child asks at
+// fixture is a seeder whose children are played by the test. Each child asks at
 // once for every block that it is offered.
-type studio struct {
+type fixture struct {
 	*script.Scene
 	*seeder.Seeder
 	show     *script.Broadcast
@@ -24,22 +24,22 @@ type studio struct {
 	children map[mesh.Addr]float64 // and the upload that each claims
 }
 
-// newStudio returns an origin with the upload for so many copies of the stream.
-func newStudio(t testing.TB, copies float64) *studio {
-	s := &studio{Scene: script.NewScene(t), show: script.Final(), children: map[mesh.Addr]float64{}}
+// newFixture returns an origin with the upload for so many copies of the stream.
+func newFixture(t testing.TB, copies float64) *fixture {
+	s := &fixture{Scene: script.NewScene(t), show: script.Final(), children: map[mesh.Addr]float64{}}
 	s.upload, s.next = copies*s.show.Format.Rate(stream.MaxLayers), s.show.First
 	s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{Stream: s.show.Identity, Key: s.show.PrivateKey(), Format: s.show.Format, Upload: s.upload}, s.Scene, s.Rand)
 	s.Machine, s.Hear = s.Seeder, s.take
 	return s
 }
 
-func (s *studio) join(child mesh.Addr, claim float64) {
+func (s *fixture) join(child mesh.Addr, claim float64) {
 	s.children[child] = claim
 	s.Say(child, s.show.Subscribe(claim))
 }
 
 // crowd subscribes n children, and returns them.
-func (s *studio) crowd(n int) (crowd []mesh.Addr) {
+func (s *fixture) crowd(n int) (crowd []mesh.Addr) {
 	for i := range mesh.Addr(n) {
 		s.join(script.Crowd+i, 100_000)
 		crowd = append(crowd, script.Crowd+i)
@@ -48,7 +48,7 @@ func (s *studio) crowd(n int) (crowd []mesh.Addr) {
 }
 
 // take answers an advert, even an empty one, which keeps the child alive.
-func (s *studio) take(f script.Sent) {
+func (s *fixture) take(f script.Sent) {
 	advert, ok := f.Message().(*wire.Advert)
 	claim, playing := s.children[f.To]
 	if !ok || !playing {
@@ -64,7 +64,7 @@ func (s *studio) take(f script.Sent) {
 }
 
 // run lets time pass, announcing segments as the encoder would hand them over.
-func (s *studio) run(d time.Duration) {
+func (s *fixture) run(d time.Duration) {
 	for end := s.Now + d; s.Now < end; s.Run(min(end-s.Now, 20*time.Millisecond)) {
 		live := s.show.Live(s.Now)
 		for s.next = max(s.next, live-uint32(s.show.Format.Window())); s.next <= live; s.next++ {
@@ -74,7 +74,7 @@ func (s *studio) run(d time.Duration) {
 }
 
 // copies counts how often each block was sent to the given children.
-func (s *studio) copies(children ...mesh.Addr) map[wire.Ref]int {
+func (s *fixture) copies(children ...mesh.Addr) map[wire.Ref]int {
 	copies := map[wire.Ref]int{}
 	for _, child := range children {
 		for _, ref := range s.Blocks(child) {
@@ -85,7 +85,7 @@ func (s *studio) copies(children ...mesh.Addr) map[wire.Ref]int {
 }
 
 // wantSeeded checks that every block of so many segments went to one of the children.
-func (s *studio) wantSeeded(first, segments uint32, children ...mesh.Addr) {
+func (s *fixture) wantSeeded(first, segments uint32, children ...mesh.Addr) {
 	s.T.Helper()
 	copies := s.copies(children...)
 	for seq := first; seq < first+segments; seq++ {

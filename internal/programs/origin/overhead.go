@@ -7,13 +7,13 @@ const (
 	mostAhead = 256 << 10
 )
 
-// chatter is what the origin sends by UDP that is not seeding: handshakes, and answers to checks and
+// overhead is what the origin sends by UDP that is not seeding: handshakes, and answers to checks and
 // goodbyes. Strangers can call for any amount, so it comes out of the upload that is lent to them.
 // The page and the tracker would otherwise take all of that, and leave it to come out of the reserve.
-type chatter struct{ counted int64 }
+type overhead struct{ counted int64 }
 
 // since returns how much there has been since the last call, given all that was ever sent and served.
-func (c *chatter) since(sent, served int64) int {
+func (c *overhead) since(sent, served int64) int {
 	total := sent - int64(videoCost*float64(served))
 	fresh := max(total-c.counted, 0)
 	c.counted = min(c.counted+fresh, total+mostAhead)

@@ -1,7 +1,7 @@
 package serving
 
 // Blocks wait their turn at the uplink, but other answers go at once, and a few
-// bytes can call for a kilobyte. So each neighbour runs up a tab for them, which
+// bytes can call for a kilobyte. So each neighbour runs up a debt for them, which
 // is counted in time and paid off as time passes.
 
 import (
@@ -21,15 +21,15 @@ const (
 	floodPrice = 2 * time.Minute
 	// leeway is how much it may owe, beyond the price of a full shelf of manifests.
 	leeway = 2 * time.Second
-	// mostTabs bounds the table, at which the oldest is written off. Honest tabs are
+	// maxDebtors bounds the table, at which the oldest is written off. Honest debts are
 	// soon paid, so it stays short.
-	mostTabs = 1024
+	maxDebtors = 1024
 )
 
 // ErrFlood is the reason for parting with a node that calls for too many answers.
 var ErrFlood = errors.New("too many messages")
 
-type tab struct {
+type debt struct {
 	addr mesh.Addr
 	paid mesh.Time
 }
@@ -45,15 +45,15 @@ func (s *Server) manifestPrice() time.Duration {
 }
 
 func (s *Server) charge(now mesh.Time, addr mesh.Addr, price time.Duration) error {
-	s.tabs = slices.DeleteFunc(s.tabs, func(t tab) bool { return t.paid <= now })
-	i := slices.IndexFunc(s.tabs, func(t tab) bool { return t.addr == addr })
+	s.debts = slices.DeleteFunc(s.debts, func(t debt) bool { return t.paid <= now })
+	i := slices.IndexFunc(s.debts, func(t debt) bool { return t.addr == addr })
 	switch {
 	case i < 0:
-		s.tabs = append(s.tabs[len(s.tabs)/mostTabs:], tab{addr, now + price})
-	case price < floodPrice && s.tabs[i].paid-now > leeway+time.Duration(len(s.slots))*s.manifestPrice():
+		s.debts = append(s.debts[len(s.debts)/maxDebtors:], debt{addr, now + price})
+	case price < floodPrice && s.debts[i].paid-now > leeway+time.Duration(len(s.slots))*s.manifestPrice():
 		return ErrFlood
 	default:
-		s.tabs[i].paid += price
+		s.debts[i].paid += price
 	}
 	return nil
 }

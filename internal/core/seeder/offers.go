@@ -10,16 +10,16 @@ import (
 )
 
 const (
-	// sowEvery is how often offers are made.
-	sowEvery = 25 * time.Millisecond
+	// offerEvery is how often offers are made.
+	offerEvery = 25 * time.Millisecond
 	// backlog is the queue at which offers stop, and overbooking how much more is
 	// offered than can be sent, since children decline what they already have.
 	backlog     = 60 * time.Millisecond
 	overbooking = 1.8
-	// While under fullUse of the uplink is used, up to mostZeal times that is offered:
+	// While under fullUse of the uplink is used, up to maxBoost times that is offered:
 	// children that have vanished take nothing, and are not forgotten for seconds.
 	fullUse  = 0.9
-	mostZeal = 4
+	maxBoost = 4
 	// useGain is the weight of one round in the measure of that.
 	useGain = 0.05
 	// An offer counts as a copy for offerLife. If it has not been taken by then,
@@ -28,9 +28,9 @@ const (
 	declinedWorth = 0.35
 	// baseFavour is how many copies of the base are sent for each of the other layers.
 	baseFavour = 2
-	// If all the base were being taken late, they would get lateThrift times fewer still:
+	// If all the base were being taken late, they would get latePenalty times fewer still:
 	// a mesh that is behind needs the next base too, and will finish no other layer.
-	lateThrift = 10
+	latePenalty = 10
 	// askFade is the part of the count of those requests that is forgotten each round.
 	askFade = 0.02
 	// Until a base block has safeCopies, its first copy and its replacements come before
@@ -57,11 +57,11 @@ const (
 	// Any other offer of a ripe block ranks behind everything, lowest layer first.
 	spareRank = 1000
 	// While under rareLayers of the children want more than the base, those who do are
-	// offered only relief of their part of it: nobody else can pass on the rest. So are
+	// offered only reducedShare of their part of it: nobody else can pass on the rest. So are
 	// those who keep up while most children lag: the mesh feeds them well enough. It
 	// must be most, since liars can win half of the places just by coming.
-	rareLayers = 0.6
-	relief     = 1.0 / 8
+	rareLayers   = 0.6
+	reducedShare = 1.0 / 8
 )
 
 // seed follows the offers made of one segment's pieces.
@@ -72,10 +72,10 @@ type seed struct {
 	ripe, late bool
 	unwanted   stream.Set            // pieces that no further child could be offered, this round
 	needy      [stream.MaxPieces]int // see poll
-	pieces     [stream.MaxPieces]sowing
+	pieces     [stream.MaxPieces]offerCount
 }
 
-type sowing struct {
+type offerCount struct {
 	offers int
 	last   mesh.Time // of the latest offer
 }
@@ -119,7 +119,7 @@ func (s *Seeder) upperRank(rank float64) float64 {
 	if rank <= lostRank {
 		return rank
 	}
-	return rank * (1 + lateThrift*s.lateAsks/(s.asks+1))
+	return rank * (1 + latePenalty*s.lateAsks/(s.asks+1))
 }
 
 // young reports whether a piece is still getting its first copies. After an outage
@@ -150,7 +150,7 @@ func (s *Seeder) age(now mesh.Time) {
 
 // measure notes how the last round of offers was taken up.
 func (s *Seeder) measure() {
-	s.use += useGain * (float64(s.up.Sent()-s.sent)/(s.up.Rate()*sowEvery.Seconds()) - s.use)
+	s.use += useGain * (float64(s.up.Sent()-s.sent)/(s.up.Rate()*offerEvery.Seconds()) - s.use)
 	s.sent = s.up.Sent()
 	s.asks, s.lateAsks = s.asks*(1-askFade), s.lateAsks*(1-askFade)
 	for i := range s.seeds {
@@ -162,12 +162,12 @@ func (s *Seeder) measure() {
 	}
 }
 
-// sow makes one round of offers.
-func (s *Seeder) sow(now mesh.Time) {
+// makeOffers makes one round of offers.
+func (s *Seeder) makeOffers(now mesh.Time) {
 	if s.server.Wait(now) > backlog {
 		return
 	}
-	s.credit = min(s.credit, 0) + overbooking*s.up.Rate()*sowEvery.Seconds()/min(max(s.use/fullUse, 1.0/mostZeal), 1)
+	s.credit = min(s.credit, 0) + overbooking*s.up.Rate()*offerEvery.Seconds()/min(max(s.use/fullUse, 1.0/maxBoost), 1)
 	for i := range s.seeds {
 		s.seeds[i].unwanted = 0
 	}
@@ -223,7 +223,7 @@ func (s *Seeder) taker(sd *seed, piece int) (chosen *serving.Child) {
 		}
 		weight := s.merit(c)
 		if layer == 0 && (rare && c.Aim > 1 || behind && !s.lags(c)) {
-			weight *= relief
+			weight *= reducedShare
 		}
 		if total += weight; s.rng.Float64()*total < weight {
 			chosen = c

@@ -5,19 +5,19 @@ import (
 	"slices"
 )
 
-// bag is a map whose values are in a slice, to be walked in a fixed order or drawn at random.
+// indexMap is a map whose values are in a slice, to be walked in a fixed order or drawn at random.
 // Pointers into it last until it changes.
-type bag[K comparable, V any] struct {
+type indexMap[K comparable, V any] struct {
 	keys   []K
 	values []V
 	places map[K]int
 }
 
-func (b *bag[K, V]) len() int { return len(b.keys) }
+func (b *indexMap[K, V]) len() int { return len(b.keys) }
 
-func (b *bag[K, V]) draw(rng *rand.Rand) *V { return &b.values[rng.IntN(len(b.values))] }
+func (b *indexMap[K, V]) draw(rng *rand.Rand) *V { return &b.values[rng.IntN(len(b.values))] }
 
-func (b *bag[K, V]) find(key K) *V {
+func (b *indexMap[K, V]) find(key K) *V {
 	if i, ok := b.places[key]; ok {
 		return &b.values[i]
 	}
@@ -25,7 +25,7 @@ func (b *bag[K, V]) find(key K) *V {
 }
 
 // put adds a key that is not there.
-func (b *bag[K, V]) put(key K, value V) *V {
+func (b *indexMap[K, V]) put(key K, value V) *V {
 	if b.places == nil {
 		b.places = map[K]int{}
 	}
@@ -34,7 +34,7 @@ func (b *bag[K, V]) put(key K, value V) *V {
 }
 
 // remove takes out a key that is there.
-func (b *bag[K, V]) remove(key K) {
+func (b *indexMap[K, V]) remove(key K) {
 	i, last := b.places[key], len(b.keys)-1
 	b.keys[i], b.values[i], b.places[b.keys[last]] = b.keys[last], b.values[last], i
 	b.keys, b.values = slices.Delete(b.keys, last, last+1), slices.Delete(b.values, last, last+1)

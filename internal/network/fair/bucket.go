@@ -15,10 +15,10 @@ const (
 	memory = time.Second
 )
 
-// Ration is a token bucket for requests that cannot wait. Its upper half is for
+// Bucket is a token bucket for requests that cannot wait. Its upper half is for
 // anyone, and its lower half only for sources that are within an equal share of the
 // rate. The zero value is full.
-type Ration struct {
+type Bucket struct {
 	used       float64
 	at, pruned mesh.Time
 	next       map[mesh.Source]mesh.Time // when each recent source is within its share again
@@ -26,7 +26,7 @@ type Ration struct {
 
 // Take reports whether a source may have one more, from a bucket of this rate a
 // second and this depth.
-func (r *Ration) Take(now mesh.Time, source mesh.Source, rate, depth float64) bool {
+func (r *Bucket) Take(now mesh.Time, source mesh.Source, rate, depth float64) bool {
 	if now > r.at {
 		r.used, r.at = max(0, r.used-rate*(now-r.at).Seconds()), now
 	}
