@@ -48,7 +48,7 @@ func (c *swarmCmd) Run(ctx context.Context, stdout io.Writer) error {
 	cfg := swarm.Config{Plan: s.Plan(), Secret: c.Secret, Scheduler: c.Scheduler, Out: c.Out, Data: cmp.Or(c.Data, c.Out), Wait: c.Wait, MaxWrites: int(c.MaxWrites)}
 	cfg.Gateway, cfg.Tune, cfg.Short = c.Gateway, published.Tune(c.Scheduler), c.Short
 	cfg.UDP, _, _ = net.SplitHostPort(c.Gateway) // a bad address is reported when it is listened on
-	if cfg.Roster, err = swarm.FindRoster(c.Hosts, c.Rank, int(c.Port), os.Getenv); err != nil {
+	if cfg.HostList, err = swarm.FindHostList(c.Hosts, c.Rank, int(c.Port), os.Getenv); err != nil {
 		return err
 	}
 	var listener net.Listener
@@ -61,7 +61,7 @@ func (c *swarmCmd) Run(ctx context.Context, stdout io.Writer) error {
 	case len(c.Secret) < shortestSecret:
 		return fmt.Errorf("the hosts need a secret; set LAYERMESH_SECRET on each to the same %d or more random characters", shortestSecret)
 	default:
-		_, port, _ := net.SplitHostPort(cfg.Hosts[cfg.Rank]) // FindRoster has checked it
+		_, port, _ := net.SplitHostPort(cfg.Hosts[cfg.Rank]) // FindHostList has checked it
 		if listener, err = net.Listen("tcp", net.JoinHostPort(c.Bind, port)); err != nil {
 			err = fmt.Errorf("%w; choose another --port or --bind", err)
 		}

@@ -53,20 +53,20 @@ type Broadcaster struct {
 	// not succeeded since. The broadcaster keeps trying.
 	Err error
 
-	stage     *Stage
+	env       *Env
 	cfg       BroadcasterConfig
 	link      *link.Link
 	rng       *rand.Rand
 	encoder   encoder
 	publisher *publish.Publisher
 	outages   []scenario.Span // that have yet to end
-	cue       mesh.Time
+	nextEvent mesh.Time
 	earlier   int64 // bytes sent by earlier processes
 }
 
 // NewBroadcaster returns a broadcaster that starts at its first Wake.
-func (s *Stage) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster {
-	b := &Broadcaster{stage: s, cfg: cfg, rng: s.rng(mesh.Origin), outages: s.Plan.Outages(), cue: now}
+func (s *Env) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster {
+	b := &Broadcaster{env: s, cfg: cfg, rng: s.rng(mesh.Origin), outages: s.Plan.Outages(), nextEvent: now}
 	upload := s.Plan.OriginUpload()
 	b.link = s.newLink(now, link.Config{Self: mesh.Origin, Upload: upload, Spare: seeder.Spare(upload, s.Plan.Format()), Carrier: cfg.Carrier})
 	b.encoder = encoder{format: s.Plan.Format(), jitter: s.Plan.Stream.SizeJitter, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start, next: len(cfg.Resume)}
@@ -85,14 +85,14 @@ func (b *Broadcaster) Arrive(now mesh.Time, p *link.Packet) {
 
 // Wake implements [Node].
 func (b *Broadcaster) Wake(now mesh.Time) {
-	if b.cue <= now {
+	if b.nextEvent <= now {
 		b.follow(now)
 	}
 	b.link.Wake(now)
 }
 
 // NextWake implements [Node].
-func (b *Broadcaster) NextWake() mesh.Time { return min(b.cue, b.link.NextWake()) }
+func (b *Broadcaster) NextWake() mesh.Time { return min(b.nextEvent, b.link.NextWake()) }
 
 // Usage returns what the broadcaster's link has been charged for.
 func (b *Broadcaster) Usage() link.Usage { return b.link.Usage(b.link.Now()) }
@@ -101,18 +101,18 @@ func (b *Broadcaster) Usage() link.Usage { return b.link.Usage(b.link.Now()) }
 func (b *Broadcaster) follow(now mesh.Time) {
 	for len(b.outages) > 0 && b.outages[0].From <= now {
 		b.crash(now)
-		if b.cue = b.outages[0].To; now < b.cue {
+		if b.nextEvent = b.outages[0].To; now < b.nextEvent {
 			return
 		}
 		b.outages = b.outages[1:]
 	}
 	if b.Err = b.broadcast(now); b.Err == nil {
-		b.cue = b.encoder.ready()
+		b.nextEvent = b.encoder.ready()
 	} else {
-		b.cue = now + retryAfter
+		b.nextEvent = now + retryAfter
 	}
 	if len(b.outages) > 0 {
-		b.cue = min(b.cue, b.outages[0].From)
+		b.nextEvent = min(b.nextEvent, b.outages[0].From)
 	}
 }
 
@@ -123,14 +123,14 @@ func (b *Broadcaster) broadcast(now mesh.Time) error {
 		}
 	}
 	for b.encoder.ready() <= now {
-		handover, line := b.encoder.encode(b.stage.Epoch)
+		handover, line := b.encoder.encode(b.env.Epoch)
 		b.publisher.Witness(b.Seeder.NewestShown())
 		r, err := b.publisher.Publish(b.link.Clock(now), handover)
 		if err != nil {
 			return fmt.Errorf("the origin refused segment %s: %w", handover.ID, err)
 		}
 		b.encoder.next, b.encoder.acked = b.encoder.next+1, r.Receipt
-		line.Seq, line.DueMs = r.Seq, record.Millis(r.Due-b.stage.Epoch)
+		line.Seq, line.DueMs = r.Seq, record.Millis(r.Due-b.env.Epoch)
 		use := b.link.Usage(now)
 		line.AnnouncedMs, line.SentBytes = record.Millis(now), b.earlier+use.Sent()-use.Buffered
 		b.cfg.Note(line)
@@ -142,7 +142,7 @@ func (b *Broadcaster) broadcast(now mesh.Time) error {
 }
 
 func (b *Broadcaster) start(now mesh.Time) (err error) {
-	s, clock := b.stage, b.link.Clock(now)
+	s, clock := b.env, b.link.Clock(now)
 	b.publisher, err = publish.Open(clock, publish.Config{Key: s.Key, Name: s.Stream.Name, Format: b.encoder.format, New: true}, b.cfg.Disk)
 	if err != nil {
 		b.publisher = nil
@@ -163,7 +163,7 @@ func (b *Broadcaster) announce(now mesh.Time, seg stream.Segment) {
 	b.Tracker.Announce(seg.Mark())
 	b.link.Do(now, func(clock mesh.Time) {
 		if seg.Due > clock {
-			b.Seeder.Announce(clock, b.stage.library.add(seg))
+			b.Seeder.Announce(clock, b.env.verifier.add(seg))
 		}
 	})
 }
@@ -176,7 +176,7 @@ func (b *Broadcaster) crash(now mesh.Time) {
 	}
 	if disk, ok := b.cfg.Disk.(*store.Mem); ok {
 		if b.encoder.ready() <= now {
-			handover, _ := b.encoder.encode(b.stage.Epoch)
+			handover, _ := b.encoder.encode(b.env.Epoch)
 			disk.FailAfter(b.rng.IntN(saveSteps))
 			_, _ = b.publisher.Publish(b.link.Clock(now), handover)
 		}

@@ -24,15 +24,15 @@ const (
 // Viewer is a [Node] that joins, suffers and leaves as its plan says. It holds
 // little memory before it joins and after it leaves.
 type Viewer struct {
-	link *link.Link // nil unless present
-	cue  mesh.Time  // when the plan next needs attention
+	link      *link.Link // nil unless present
+	nextEvent mesh.Time  // when the plan next needs attention
 
-	// Plan is read at every cue, so a driver may bring Leave forward between calls.
+	// Plan is read at every event, so a driver may bring Leave forward between calls.
 	Plan *scenario.Viewer
 	// Peer is nil unless the viewer is present. It is there to be observed.
 	Peer *peer.Peer
 
-	stage    *Stage
+	env      *Env
 	carrier  link.Carrier
 	recorder *record.Recorder
 	outcome  Outcome
@@ -47,8 +47,8 @@ type Outcome struct {
 }
 
 // NewViewer returns a viewer who has yet to join.
-func (s *Stage) NewViewer(plan *scenario.Viewer, carrier link.Carrier) *Viewer {
-	return &Viewer{cue: plan.Join, Plan: plan, stage: s, carrier: carrier}
+func (s *Env) NewViewer(plan *scenario.Viewer, carrier link.Carrier) *Viewer {
+	return &Viewer{nextEvent: plan.Join, Plan: plan, env: s, carrier: carrier}
 }
 
 // Arrive implements [Node].
@@ -60,7 +60,7 @@ func (v *Viewer) Arrive(now mesh.Time, p *link.Packet) {
 
 // Wake implements [Node].
 func (v *Viewer) Wake(now mesh.Time) {
-	if v.cue <= now {
+	if v.nextEvent <= now {
 		v.follow(now)
 	}
 	if v.link != nil {
@@ -71,9 +71,9 @@ func (v *Viewer) Wake(now mesh.Time) {
 // NextWake implements [Node]. It is [mesh.Never] once the viewer has gone.
 func (v *Viewer) NextWake() mesh.Time {
 	if v.link == nil {
-		return v.cue
+		return v.nextEvent
 	}
-	return min(v.cue, v.link.NextWake())
+	return min(v.nextEvent, v.link.NextWake())
 }
 
 // follow brings the viewer into line with its plan.
@@ -92,10 +92,10 @@ func (v *Viewer) follow(now mesh.Time) {
 	stats := v.Peer.Stats()
 	v.recorder.Neighbours(now, stats.Parents+stats.Children)
 
-	v.cue = min(now+countEvery, plan.Leave)
+	v.nextEvent = min(now+countEvery, plan.Leave)
 	expect := func(at mesh.Time) {
 		if at > now {
-			v.cue = min(v.cue, at)
+			v.nextEvent = min(v.nextEvent, at)
 		}
 	}
 	for _, r := range plan.Rates {
@@ -112,11 +112,11 @@ func (v *Viewer) paused(now mesh.Time) bool {
 }
 
 func (v *Viewer) join(now mesh.Time) {
-	s, self, rate := v.stage, v.Plan.Addr(), v.Plan.Rates[0]
+	s, self, rate := v.env, v.Plan.Addr(), v.Plan.Rates[0]
 	v.recorder = record.NewRecorder(v.Plan)
 	v.link = s.newLink(now, link.Config{Self: self, Upload: rate.Upload, Download: rate.Download, Clock: v.Plan.Skew, Carrier: v.carrier})
 
-	cfg := peer.Config{Stream: s.Stream, Verifier: s.library, Trackers: 1, Self: self, Meter: v.link.Sent}
+	cfg := peer.Config{Stream: s.Stream, Verifier: s.verifier, Trackers: 1, Self: self, Meter: v.link.Sent}
 	if s.Plan.Network.RatesKnown {
 		cfg.Upload, cfg.Download = rate.Upload, rate.Download
 	}
@@ -125,7 +125,7 @@ func (v *Viewer) join(now mesh.Time) {
 	}
 	if v.Plan.Class.Behaviour == scenario.Honest && v.Plan.ID%(len(s.Plan.Audience)/spreadSample+1) == 0 {
 		v.outcome.Spread = new(record.Spread)
-		cfg.Verifier = sampler{s.library, v}
+		cfg.Verifier = sampler{s.verifier, v}
 	}
 	if s.Tune != nil {
 		s.Tune(&cfg)
@@ -139,7 +139,7 @@ func (v *Viewer) join(now mesh.Time) {
 
 // Finish makes the viewer leave, if it has not yet, and returns its outcome.
 func (v *Viewer) Finish(now mesh.Time) Outcome {
-	v.cue = mesh.Never
+	v.nextEvent = mesh.Never
 	if v.link == nil {
 		return v.outcome
 	}
@@ -165,8 +165,8 @@ func (v *Viewer) Finish(now mesh.Time) Outcome {
 type player Viewer
 
 func (p *player) Play(_ mesh.Time, play peer.Play) {
-	if !p.stage.Endless {
-		p.recorder.Play(p.link.Now(), play.Seq, play.Layers, p.stage.library.checksum(play.Segment, play.Layers))
+	if !p.env.Endless {
+		p.recorder.Play(p.link.Now(), play.Seq, play.Layers, p.env.verifier.checksum(play.Segment, play.Layers))
 	}
 }
 
@@ -174,13 +174,13 @@ func (p *player) Status(_ mesh.Time, r status.Reason) { p.recorder.State(p.link.
 
 // sampler notes the age of each good block of a scored segment.
 type sampler struct {
-	*library
+	*cachingVerifier
 	viewer *Viewer
 }
 
 func (s sampler) Check(m *stream.Manifest, piece int, data []byte) bool {
-	ok, v := s.library.Check(m, piece, data), s.viewer
-	if due := m.Due - v.stage.Epoch; ok && due.Seconds() >= v.stage.Plan.ScoreFromS {
+	ok, v := s.cachingVerifier.Check(m, piece, data), s.viewer
+	if due := m.Due - v.env.Epoch; ok && due.Seconds() >= v.env.Plan.ScoreFromS {
 		v.outcome.Spread.Add(m.LayerOf(piece), v.link.Now()-due+m.Format.Delay)
 	}
 	return ok

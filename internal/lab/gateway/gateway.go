@@ -28,7 +28,7 @@ const (
 	idleLimit  = 30 * time.Second
 	sweepEvery = 5 * time.Second
 
-	// A stranger can ask for stand-ins, and each double takes a UDP port.
+	// A stranger can ask for stand-ins, and each emulated node takes a UDP port.
 	maxGuests  = 256
 	maxDoubles = 2048
 )
@@ -53,22 +53,22 @@ type Gateway struct {
 	closing sync.WaitGroup
 
 	// The rest belongs to the loop.
-	site    *transport.Site
-	tracker *transport.SignalServer
-	guests  map[mesh.Addr]*guest
-	doubles map[mesh.Addr]*double
-	pending []link.Packet // for guests, by time
-	swept   mesh.Time
+	site          *transport.Site
+	tracker       *transport.SignalServer
+	realViewers   map[mesh.Addr]*realViewer
+	emulatedNodes map[mesh.Addr]*emulatedNode
+	pending       []link.Packet // for real viewers, by time
+	swept         mesh.Time
 }
 
 // Open starts a gateway.
 func Open(cfg Config) *Gateway {
-	g := &Gateway{cfg: cfg, loop: node.NewLoop(), guests: map[mesh.Addr]*guest{}, doubles: map[mesh.Addr]*double{}}
+	g := &Gateway{cfg: cfg, loop: node.NewLoop(), realViewers: map[mesh.Addr]*realViewer{}, emulatedNodes: map[mesh.Addr]*emulatedNode{}}
 	g.loop.Do(func(mesh.Time) {
 		g.site = transport.NewSite(g.loop, cfg.Link)
-		g.site.Summon = func(a mesh.Addr) { g.double(a) }
+		g.site.Summon = func(a mesh.Addr) { g.emulatedNode(a) }
 		g.tracker = g.site.SignalServer(0)
-		g.tracker.Serve(reception{g: g})
+		g.tracker.Serve(trackerStandIn{g: g})
 		g.loop.Add(g)
 	})
 	g.Handler = rtc.Handler(g.tracker)
@@ -79,10 +79,10 @@ func Open(cfg Config) *Gateway {
 func (g *Gateway) Close() {
 	g.loop.Do(func(mesh.Time) {
 		g.tracker.Close()
-		for _, d := range g.doubles {
+		for _, d := range g.emulatedNodes {
 			d.close()
 		}
-		clear(g.guests)
+		clear(g.realViewers)
 		g.site.Summon = nil
 	})
 	g.closing.Wait()
@@ -92,7 +92,7 @@ func (g *Gateway) Close() {
 // Post takes a packet for a real viewer. Any goroutine may call it.
 func (g *Gateway) Post(p link.Packet) {
 	g.loop.Do(func(mesh.Time) {
-		if g.guests[p.To] != nil {
+		if g.realViewers[p.To] != nil {
 			i, _ := slices.BinarySearchFunc(g.pending, p.At+1, func(q link.Packet, at mesh.Time) int { return cmp.Compare(q.At, at) })
 			g.pending = slices.Insert(g.pending, i, p)
 		}
@@ -103,11 +103,11 @@ func (g *Gateway) Post(p link.Packet) {
 func (g *Gateway) Wake(mesh.Time) {
 	now := g.cfg.Now()
 	for ; len(g.pending) > 0 && g.pending[0].At <= now; g.pending = g.pending[1:] {
-		if v := g.guests[g.pending[0].To]; v != nil {
+		if v := g.realViewers[g.pending[0].To]; v != nil {
 			v.link.Arrive(now, &g.pending[0])
 		}
 	}
-	for _, v := range g.guests {
+	for _, v := range g.realViewers {
 		v.link.Wake(now)
 	}
 	if now >= g.swept+sweepEvery {
@@ -121,7 +121,7 @@ func (g *Gateway) NextWake() mesh.Time {
 	if len(g.pending) > 0 {
 		next = min(next, g.pending[0].At)
 	}
-	for _, v := range g.guests {
+	for _, v := range g.realViewers {
 		next = min(next, v.link.NextWake())
 	}
 	if wait := next - g.cfg.Now(); wait > 0 {
@@ -132,17 +132,17 @@ func (g *Gateway) NextWake() mesh.Time {
 
 func (g *Gateway) sweep(now mesh.Time) {
 	g.swept = now
-	for addr, v := range g.guests {
+	for addr, v := range g.realViewers {
 		for with, p := range v.pairs {
 			if now > p.used+idleLimit {
 				v.part(with)
 			}
 		}
 		if len(v.pairs) == 0 && now > v.used+idleLimit {
-			delete(g.guests, addr)
+			delete(g.realViewers, addr)
 		}
 	}
-	for _, d := range g.doubles {
+	for _, d := range g.emulatedNodes {
 		if now > d.used+idleLimit {
 			d.close()
 		}
@@ -157,14 +157,14 @@ func (passive) Closed(mesh.Time, mesh.Addr)    {}
 func (passive) Wake(mesh.Time)                 {}
 func (passive) NextWake() mesh.Time            { return mesh.Never }
 
-// reception is the tracker, as real viewers see it.
-type reception struct {
+// trackerStandIn is the tracker, as real viewers see it.
+type trackerStandIn struct {
 	passive
 	g *Gateway
 }
 
-func (r reception) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
-	if v := r.g.guest(from); v != nil {
+func (r trackerStandIn) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
+	if v := r.g.realViewer(from); v != nil {
 		v.do(func() { v.link.Send(mesh.Tracker(0), f) })
 	}
 }

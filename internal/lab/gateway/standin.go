@@ -17,8 +17,8 @@ const (
 	maxHeld = 64
 )
 
-// guest is a real viewer, as emulated nodes see it: the machine behind a link.
-type guest struct {
+// realViewer is a real viewer, as emulated nodes see it: the machine behind a link.
+type realViewer struct {
 	passive
 	g     *Gateway
 	addr  mesh.Addr
@@ -27,8 +27,8 @@ type guest struct {
 	used  mesh.Time
 }
 
-// double is an emulated node, as real viewers see it: the machine behind an endpoint.
-type double struct {
+// emulatedNode is an emulated node, as real viewers see it: the machine behind an endpoint.
+type emulatedNode struct {
 	passive
 	g     *Gateway
 	stack *rtc.Stack
@@ -65,35 +65,35 @@ func (h *half) opened(net mesh.Network, to mesh.Addr) {
 	*h = half{open: true}
 }
 
-// guest returns the stand-in for a real viewer who has spoken, or nil.
-func (g *Gateway) guest(addr mesh.Addr) *guest {
-	now, v := g.cfg.Now(), g.guests[addr]
+// realViewer returns the stand-in for a real viewer who has spoken, or nil.
+func (g *Gateway) realViewer(addr mesh.Addr) *realViewer {
+	now, v := g.cfg.Now(), g.realViewers[addr]
 	if v == nil {
-		if len(g.guests) >= maxGuests || !transport.IsAnonymous(addr) {
+		if len(g.realViewers) >= maxGuests || !transport.IsAnonymous(addr) {
 			return nil
 		}
-		v = &guest{g: g, addr: addr, pairs: map[mesh.Addr]*pair{}}
+		v = &realViewer{g: g, addr: addr, pairs: map[mesh.Addr]*pair{}}
 		v.link = link.New(now, link.Config{
 			Self: addr, Upload: guestUpload, WebRTC: g.cfg.WebRTC, World: g.cfg.World, Carrier: g.cfg.Carrier,
 			Signalled: true, // it dials only whom the real viewer has reached
 		})
 		v.link.Attach(now, v, nil)
-		g.guests[addr] = v
+		g.realViewers[addr] = v
 	}
 	v.used = now
 	return v
 }
 
 // do runs f, which uses the link from outside a call that the link has made.
-func (v *guest) do(f func()) { v.link.Do(v.g.cfg.Now(), func(mesh.Time) { f() }) }
+func (v *realViewer) do(f func()) { v.link.Do(v.g.cfg.Now(), func(mesh.Time) { f() }) }
 
 // Receive takes a frame from an emulated node to the real viewer.
-func (v *guest) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+func (v *realViewer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if from.IsTracker() {
 		v.g.tracker.Send(v.addr, f)
 		return
 	}
-	d := v.g.double(from)
+	d := v.g.emulatedNode(from)
 	if d == nil {
 		v.link.Hangup(from)
 		return
@@ -109,7 +109,7 @@ func (v *guest) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 }
 
 // relay returns a node that can pass a handshake on to the real viewer.
-func (v *guest) relay() mesh.Addr {
+func (v *realViewer) relay() mesh.Addr {
 	for with, p := range v.pairs {
 		if p.real.open {
 			return with
@@ -118,49 +118,49 @@ func (v *guest) relay() mesh.Addr {
 	return mesh.Tracker(0)
 }
 
-func (v *guest) Connected(_ mesh.Time, to mesh.Addr) {
+func (v *realViewer) Connected(_ mesh.Time, to mesh.Addr) {
 	if p := v.pairs[to]; p != nil {
 		p.emulated.opened(v.link, to)
 	}
 }
 
-func (v *guest) Closed(_ mesh.Time, to mesh.Addr) { v.hangupReal(to) }
+func (v *realViewer) Closed(_ mesh.Time, to mesh.Addr) { v.hangupReal(to) }
 
-func (v *guest) hangupReal(with mesh.Addr) {
+func (v *realViewer) hangupReal(with mesh.Addr) {
 	delete(v.pairs, with)
-	if d := v.g.doubles[with]; d != nil {
+	if d := v.g.emulatedNodes[with]; d != nil {
 		d.Hangup(v.addr)
 	}
 }
 
 // part ends both halves of a connection.
-func (v *guest) part(with mesh.Addr) {
+func (v *realViewer) part(with mesh.Addr) {
 	v.hangupReal(with)
 	v.do(func() { v.link.Hangup(with) })
 }
 
-// double returns the stand-in for an emulated node, or nil if it cannot have one.
-func (g *Gateway) double(addr mesh.Addr) *double {
-	d := g.doubles[addr]
+// emulatedNode returns the stand-in for an emulated node, or nil if it cannot have one.
+func (g *Gateway) emulatedNode(addr mesh.Addr) *emulatedNode {
+	d := g.emulatedNodes[addr]
 	if d == nil {
-		if len(g.doubles) >= maxDoubles || addr == 0 || addr.IsTracker() {
+		if len(g.emulatedNodes) >= maxDoubles || addr == 0 || addr.IsTracker() {
 			return nil
 		}
 		stack, err := rtc.Listen(g.cfg.RTC)
 		if err != nil {
 			return nil // out of ports: to the viewer, an unreachable neighbour
 		}
-		d = &double{g: g, stack: stack, Endpoint: g.site.Endpoint(stack, transport.Vouched(g.cfg.Key, addr))}
+		d = &emulatedNode{g: g, stack: stack, Endpoint: g.site.Endpoint(stack, transport.Vouched(g.cfg.Key, addr))}
 		d.Serve(d)
-		g.doubles[addr] = d
+		g.emulatedNodes[addr] = d
 	}
 	d.used = g.cfg.Now()
 	return d
 }
 
 // Receive takes a frame from a real viewer to the emulated node.
-func (d *double) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
-	v, self := d.g.guest(from), d.Addr()
+func (d *emulatedNode) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
+	v, self := d.g.realViewer(from), d.Addr()
 	if v == nil {
 		d.Hangup(from)
 		return
@@ -177,20 +177,20 @@ func (d *double) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
 	})
 }
 
-func (d *double) Connected(_ mesh.Time, to mesh.Addr) {
-	if v := d.g.guests[to]; v != nil && v.pairs[d.Addr()] != nil {
+func (d *emulatedNode) Connected(_ mesh.Time, to mesh.Addr) {
+	if v := d.g.realViewers[to]; v != nil && v.pairs[d.Addr()] != nil {
 		v.pairs[d.Addr()].real.opened(d, to)
 	}
 }
 
-func (d *double) Closed(_ mesh.Time, to mesh.Addr) {
-	if v := d.g.guests[to]; v != nil {
+func (d *emulatedNode) Closed(_ mesh.Time, to mesh.Addr) {
+	if v := d.g.realViewers[to]; v != nil {
 		v.part(d.Addr())
 	}
 }
 
-func (d *double) close() {
-	delete(d.g.doubles, d.Addr())
+func (d *emulatedNode) close() {
+	delete(d.g.emulatedNodes, d.Addr())
 	d.Close()
 	d.g.closing.Go(func() { d.stack.Close() }) // it waits for goodbyes, so not on the loop
 }

@@ -8,12 +8,12 @@ import (
 	"layermesh/internal/core/wire"
 )
 
-// braggart claims top speed and an empty queue to everyone, the tracker and the
+// overclaimer claims top speed and an empty queue to everyone, the tracker and the
 // origin included. Its peer believes it too, and so invites all the children
 // that it can find. It neither serves nor refuses them.
-type braggart struct{ *host }
+type overclaimer struct{ *host }
 
-func (b braggart) Send(to mesh.Addr, f mesh.Frame) {
+func (b overclaimer) Send(to mesh.Addr, f mesh.Frame) {
 	switch wire.KindOf(f) {
 	case wire.KindPiece, wire.KindRefusal:
 	case wire.KindAdvert:
@@ -30,18 +30,18 @@ func (b braggart) Send(to mesh.Addr, f mesh.Frame) {
 }
 
 // boast sends the advert that has been decoded.
-func (b braggart) boast(to mesh.Addr) {
+func (b overclaimer) boast(to mesh.Addr) {
 	b.advert.Wait, b.advert.Report.Upload, b.advert.Report.Share = 0, topSpeed, topSpeed
 	b.say(to, &b.advert, nil)
 }
 
-// blackhole is a braggart who advertises every piece of every segment, up to the
+// blackhole is an overclaimer who advertises every piece of every segment, up to the
 // one that has yet to reach it.
-type blackhole struct{ braggart }
+type blackhole struct{ overclaimer }
 
 func (b *blackhole) Send(to mesh.Addr, f mesh.Frame) {
 	if wire.KindOf(f) != wire.KindAdvert || b.newest == nil {
-		b.braggart.Send(to, f)
+		b.overclaimer.Send(to, f)
 		return
 	}
 	m := &b.advert

@@ -24,12 +24,12 @@ const (
 	deadAfter   = 3 * time.Second
 )
 
-// glutton is a braggart who subscribes to everyone that it hears of, leaves
+// greedy is an overclaimer who subscribes to everyone that it hears of, leaves
 // nobody, and asks each for every piece at top priority. Only its own download
 // holds it back, as any real transport would. It asks nobody for a piece twice,
 // so that no single victim sees anything but a keen child.
-type glutton struct {
-	braggart
+type greedy struct {
+	overclaimer
 	cfg     Config
 	next    mesh.Time
 	credit  float64 // bytes that its download has room for
@@ -47,19 +47,19 @@ type victim struct {
 	unasked     []wire.Holding
 }
 
-func (g *glutton) victim(addr mesh.Addr) *victim {
+func (g *greedy) victim(addr mesh.Addr) *victim {
 	if i := slices.IndexFunc(g.victims, func(v *victim) bool { return v.addr == addr }); i >= 0 {
 		return g.victims[i]
 	}
 	return nil
 }
 
-func (g *glutton) release(addr mesh.Addr) {
+func (g *greedy) release(addr mesh.Addr) {
 	g.victims = slices.DeleteFunc(g.victims, func(v *victim) bool { return v.addr == addr })
 }
 
 // Send keeps the peer from being modest, or from leaving a victim.
-func (g *glutton) Send(to mesh.Addr, f mesh.Frame) {
+func (g *greedy) Send(to mesh.Addr, f mesh.Frame) {
 	switch wire.KindOf(f) {
 	case wire.KindRequest:
 		_ = g.request.Decode(f)
@@ -70,17 +70,17 @@ func (g *glutton) Send(to mesh.Addr, f mesh.Frame) {
 			return
 		}
 	}
-	g.braggart.Send(to, f)
+	g.overclaimer.Send(to, f)
 }
 
-func (g *glutton) Hangup(to mesh.Addr) {
+func (g *greedy) Hangup(to mesh.Addr) {
 	if g.victim(to) == nil {
 		g.Network.Hangup(to)
 	}
 }
 
 // demand sends the request that has been prepared.
-func (g *glutton) demand(to mesh.Addr) {
+func (g *greedy) demand(to mesh.Addr) {
 	m := &g.request
 	m.Aim, m.Upload = stream.MaxLayers, topSpeed
 	for i := range m.Wants {
@@ -91,14 +91,14 @@ func (g *glutton) demand(to mesh.Addr) {
 }
 
 // size guesses a piece's length from the newest segment's.
-func (g *glutton) size(ref wire.Ref) float64 {
+func (g *greedy) size(ref wire.Ref) float64 {
 	if g.newest == nil {
 		return 0
 	}
 	return float64(mesh.Cost(g.newest.Len(ref.Piece)))
 }
 
-func (g *glutton) Connected(now mesh.Time, to mesh.Addr) {
+func (g *greedy) Connected(now mesh.Time, to mesh.Addr) {
 	if v := g.victim(to); v != nil && v.dialing {
 		v.dialing, v.heard = false, now
 		g.say(to, &wire.Subscribe{Stream: g.cfg.Peer.Stream.Tag(), Aim: stream.MaxLayers, Upload: topSpeed}, nil)
@@ -106,19 +106,19 @@ func (g *glutton) Connected(now mesh.Time, to mesh.Addr) {
 	g.Peer.Connected(now, to)
 }
 
-func (g *glutton) Closed(now mesh.Time, to mesh.Addr) {
+func (g *greedy) Closed(now mesh.Time, to mesh.Addr) {
 	g.release(to)
 	g.Peer.Closed(now, to)
 }
 
-func (g *glutton) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+func (g *greedy) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	rider, rest := wire.Dismount(f)
 	g.overhear(now, from, rider)
 	g.overhear(now, from, rest)
 	g.Peer.Receive(now, from, f)
 }
 
-func (g *glutton) overhear(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+func (g *greedy) overhear(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	switch v := g.victim(from); wire.KindOf(f) {
 	case wire.KindAdvert:
 		if v == nil { // one of the peer's own parents
@@ -160,9 +160,9 @@ func (v *victim) offer(h wire.Holding) {
 	}
 }
 
-func (g *glutton) NextWake() mesh.Time { return min(g.next, g.Peer.NextWake()) }
+func (g *greedy) NextWake() mesh.Time { return min(g.next, g.Peer.NextWake()) }
 
-func (g *glutton) Wake(now mesh.Time) {
+func (g *greedy) Wake(now mesh.Time) {
 	g.Peer.Wake(now)
 	if now < g.next {
 		return
@@ -182,7 +182,7 @@ func (g *glutton) Wake(now mesh.Time) {
 }
 
 // raid asks a victim for as many of its pieces as it will queue.
-func (g *glutton) raid(now mesh.Time, v *victim) {
+func (g *greedy) raid(now mesh.Time, v *victim) {
 	v.unasked = slices.DeleteFunc(v.unasked, func(h wire.Holding) bool {
 		return h.Pieces == 0 || g.newest != nil && h.Seq+uint32(g.newest.Format.Window()) <= g.newest.Seq+1
 	})
@@ -203,7 +203,7 @@ func (g *glutton) raid(now mesh.Time, v *victim) {
 }
 
 // hunt dials more victims, or asks one for names.
-func (g *glutton) hunt(now mesh.Time) {
+func (g *greedy) hunt(now mesh.Time) {
 	g.leads = slices.Delete(g.leads, 0, max(len(g.leads)-mostVictims, 0))
 	for dials := 0; dials < dialsPerRaid && len(g.victims) < mostVictims; {
 		if len(g.leads) == 0 {

@@ -48,10 +48,10 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player peer.Player, rng *r
 		a = &corrupter{h}
 	case scenario.Blackhole:
 		cfg.Peer.Upload = topSpeed
-		a = &blackhole{braggart{h}}
+		a = &blackhole{overclaimer{h}}
 	case scenario.Greedy:
 		cfg.Peer.Upload = topSpeed
-		a = &glutton{braggart: braggart{h}, cfg: cfg, next: now}
+		a = &greedy{overclaimer: overclaimer{h}, cfg: cfg, next: now}
 	case scenario.Forge:
 		a = &forger{host: h, earlier: cfg.Earlier}
 	case scenario.Understate:

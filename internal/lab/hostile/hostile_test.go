@@ -47,13 +47,13 @@ type harm struct {
 	children                int   // the most that one ever had
 }
 
-// watchman counts what a verifier rejects.
-type watchman struct {
+// rejectionCounter counts what a verifier rejects.
+type rejectionCounter struct {
 	stream.Verifier
 	harm *harm
 }
 
-func (w watchman) Open(raw []byte) (*stream.Manifest, error) {
+func (w rejectionCounter) Open(raw []byte) (*stream.Manifest, error) {
 	m, err := w.Verifier.Open(raw)
 	if err != nil {
 		w.harm.badManifests++
@@ -61,7 +61,7 @@ func (w watchman) Open(raw []byte) (*stream.Manifest, error) {
 	return m, err
 }
 
-func (w watchman) Check(m *stream.Manifest, piece int, data []byte) bool {
+func (w rejectionCounter) Check(m *stream.Manifest, piece int, data []byte) bool {
 	ok := w.Verifier.Check(m, piece, data)
 	if !ok {
 		w.harm.badBlocks++
@@ -86,8 +86,8 @@ func TestEachDoesItsWorstAndBreaksNoPromise(t *testing.T) {
 				t.Fatal(err)
 			}
 			var h harm
-			watch := func(c *peer.Config) { c.Verifier = watchman{c.Verifier, &h} }
-			count := func(_ time.Duration, c *sim.Cast) {
+			watch := func(c *peer.Config) { c.Verifier = rejectionCounter{c.Verifier, &h} }
+			count := func(_ time.Duration, c *sim.Nodes) {
 				for _, v := range c.Viewers {
 					if v.Peer != nil && v.Plan.Class.Behaviour == behaviour {
 						h.children = max(h.children, v.Peer.Stats().Children)

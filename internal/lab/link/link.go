@@ -96,11 +96,12 @@ func New(now mesh.Time, cfg Config) *Link {
 	l := &Link{now: now, next: mesh.Never, alarm: mesh.Never, clock: cfg.Clock, self: cfg.Self}
 	out := outlet{world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self))}
 	if cfg.WebRTC {
-		w := &webrtc{link: l, outlet: out, sweepAt: now + sweepEvery, signalled: cfg.Signalled}
-		if w.gate.free = now - burst; cfg.Spare > 0 {
-			w.gate.perByte = float64(time.Second) / cfg.Spare
+		w := &webrtc{link: l, sctp: &sctp{link: l, outlet: out}, sweepAt: now + sweepEvery, signalled: cfg.Signalled}
+		w.reset()
+		if w.sctp.gate.free = now - burst; cfg.Spare > 0 {
+			w.sctp.gate.perByte = float64(time.Second) / cfg.Spare
 		}
-		l.wire, l.up = w, &w.outlet
+		l.wire, l.up = w, &w.sctp.outlet
 	} else {
 		w := &plain{link: l, uplink: uplink{outlet: out}}
 		l.wire, l.up = w, &w.outlet

@@ -31,19 +31,19 @@ type pair struct {
 	diary  []string
 }
 
-type diarist struct {
+type eventLog struct {
 	*pair
 	name string
 }
 
-func (d diarist) note(now mesh.Time, what any) {
+func (d eventLog) note(now mesh.Time, what any) {
 	d.diary = append(d.diary, fmt.Sprint(now.Round(ms).Milliseconds(), " ", d.name, " ", what))
 }
-func (d diarist) Receive(now mesh.Time, _ mesh.Addr, f mesh.Frame) { d.note(now, f.Len()) }
-func (d diarist) Connected(now mesh.Time, _ mesh.Addr)             { d.note(now, "connected") }
-func (d diarist) Closed(now mesh.Time, _ mesh.Addr)                { d.note(now, "closed") }
-func (diarist) Wake(mesh.Time)                                     {}
-func (diarist) NextWake() mesh.Time                                { return mesh.Never }
+func (d eventLog) Receive(now mesh.Time, _ mesh.Addr, f mesh.Frame) { d.note(now, f.Len()) }
+func (d eventLog) Connected(now mesh.Time, _ mesh.Addr)             { d.note(now, "connected") }
+func (d eventLog) Closed(now mesh.Time, _ mesh.Addr)                { d.note(now, "closed") }
+func (eventLog) Wake(mesh.Time)                                     {}
+func (eventLog) NextWake() mesh.Time                                { return mesh.Never }
 
 func (p *pair) Route(mesh.Time, mesh.Addr, mesh.Addr) (time.Duration, bool) { return oneWay, !p.cut }
 func (p *pair) Carry(k Packet)                                              { p.flying = append(p.flying, k) }
@@ -53,7 +53,7 @@ func newPair(cfg Config) *pair {
 	for a, name := range map[mesh.Addr]string{ann: "ann", bob: "bob"} {
 		cfg.Self, cfg.World, cfg.Carrier = a, p, p
 		p.links[a] = New(0, cfg)
-		p.links[a].Attach(0, diarist{p, name}, nil)
+		p.links[a].Attach(0, eventLog{p, name}, nil)
 	}
 	return p
 }
@@ -128,13 +128,13 @@ func TestConnectionCostsThreeRoundTrips(t *testing.T) {
 	}
 }
 
-type recluse struct{ diarist }
+type refuser struct{ eventLog }
 
-func (recluse) Bars(mesh.Time, mesh.Addr) bool { return true }
+func (refuser) Bars(mesh.Time, mesh.Addr) bool { return true }
 
 func TestAShunnedDiallerIsNotAnswered(t *testing.T) {
 	p := newPair(Config{Upload: slow})
-	p.links[bob].Attach(0, recluse{diarist{p, "bob"}}, nil)
+	p.links[bob].Attach(0, refuser{eventLog{p, "bob"}}, nil)
 	p.do(ann, func(l *Link) { l.Dial(bob, 0) })
 	p.want(t, "")
 	if sent := p.links[bob].Usage(p.now).Sent(); sent > 0 {
@@ -204,7 +204,7 @@ func TestHangupFollowsControlAndCancelsBlocks(t *testing.T) {
 func TestRestartedNodeIsSilentOnOldConnections(t *testing.T) {
 	p := connected(Config{Upload: slow})
 	p.links[bob].Detach(p.now)
-	p.links[bob].Attach(p.now, diarist{p, "bob"}, nil)
+	p.links[bob].Attach(p.now, eventLog{p, "bob"}, nil)
 	p.send(control(1))
 	p.want(t, "")
 }

@@ -4,6 +4,7 @@ package link
 // congestion window, and again if they are lost. docs/lab.md lists the figures.
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -70,41 +71,76 @@ type delayedAck struct {
 
 func packetsIn(bytes int) int { return max(bytes+chunkPayload-1, chunkPayload) / chunkPayload }
 
+// sctp sends the messages of all of a node's associations through its one uplink.
+type sctp struct {
+	link *Link
+	outlet
+	waiting []*association // those with a backlog
+	acks    ring[delayedAck]
+	gate    bucket // the part of the upload that a tracker's visitors may take
+}
+
+// reset forgets every association, as a crash does.
+func (s *sctp) reset() { s.waiting, s.acks = nil, ring[delayedAck]{} }
+
 // room reports whether the uplink's buffer would take a packet.
-func (w *webrtc) room(now mesh.Time, bytes int32) bool {
-	return w.free+w.span(int(bytes)) <= now+max(buffer, w.span(leastBuffer))
+func (s *sctp) room(now mesh.Time, bytes int32) bool {
+	return s.free+s.span(int(bytes)) <= now+max(buffer, s.span(leastBuffer))
 }
 
 // post sends a message of o.left bytes, or as much of it as can leave now.
-func (w *webrtc) post(a *association, o *outgoing) {
-	now := w.link.now
-	w.advance(now)
-	w.Frames++
+func (s *sctp) post(a *association, o *outgoing) {
+	now := s.link.now
+	s.advance(now)
+	s.Frames++
 	if len(a.backlog) > 0 {
 		if a.full(o.lane()) {
-			w.Dropped++
+			s.Dropped++
 			return
 		}
 		o.At = now
 		a.backlog = append(a.backlog, *o)
-		w.pump(now, a)
-	} else if o.At, a.wake = now, mesh.Never; w.transmit(now, a, o) {
-		w.depart(now, o)
+		s.pump(now, a)
+	} else if o.At, a.wake = now, mesh.Never; s.transmit(now, a, o) {
+		s.depart(now, o)
 	} else {
-		a.backlog, w.waiting = append(a.backlog, *o), append(w.waiting, a)
+		a.backlog, s.waiting = append(a.backlog, *o), append(s.waiting, a)
+	}
+}
+
+// signal sends something that is not a frame. It may name a third node.
+func (s *sctp) signal(a *association, from, to mesh.Addr, kind Signal, named mesh.Addr) {
+	o := signalling(from, to, kind, named)
+	s.post(a, &o)
+}
+
+func signalling(from, to mesh.Addr, kind Signal, named mesh.Addr) outgoing {
+	o := outgoing{Packet: Packet{From: from, To: to, Signal: kind, headLen: 8}, use: Handshakes}
+	o.left = int32(o.payload())
+	binary.BigEndian.PutUint64(o.head[:], uint64(named))
+	if from.IsTracker() {
+		o.use = Introductions
+	}
+	return o
+}
+
+// postAt holds a message back until o.At, unless the association already has one waiting.
+func (s *sctp) postAt(a *association, o *outgoing) {
+	if s.advance(s.link.now); len(a.backlog) == 0 {
+		a.backlog, a.wake, s.waiting = append(a.backlog, *o), o.At, append(s.waiting, a)
 	}
 }
 
 // pump sends what it can of a backlog, and hands on the messages that are whole.
-func (w *webrtc) pump(now mesh.Time, a *association) {
+func (s *sctp) pump(now mesh.Time, a *association) {
 	var held [2]bool // by lane
 	a.wake = mesh.Never
 	kept := a.backlog[:0]
 	for i := range a.backlog {
 		o := &a.backlog[i]
 		lane := &held[o.lane()]
-		if w.transmit(now, a, o) && !*lane {
-			w.depart(now, o)
+		if s.transmit(now, a, o) && !*lane {
+			s.depart(now, o)
 		} else {
 			*lane, kept = true, append(kept, *o)
 		}
@@ -115,7 +151,7 @@ func (w *webrtc) pump(now mesh.Time, a *association) {
 
 // transmit sends a message's packets as far as the window allows, and reports whether
 // all have got through. Until then, o.At is when it may next try.
-func (w *webrtc) transmit(now mesh.Time, a *association, o *outgoing) bool {
+func (s *sctp) transmit(now mesh.Time, a *association, o *outgoing) bool {
 	if o.left == 0 && o.lost == 0 {
 		return true
 	}
@@ -127,32 +163,32 @@ func (w *webrtc) transmit(now mesh.Time, a *association, o *outgoing) bool {
 	if o.left == 0 {
 		o.left, o.lost, use = o.lost, 0, Resends
 	}
-	delay, _ := w.world.Route(now, o.From, o.To)
-	w.refill(now)
+	delay, _ := s.world.Route(now, o.From, o.To)
+	s.refill(now)
 	if now >= a.roundEnd {
-		a.flight, a.roundEnd = 0, max(now, w.free)+2*delay
+		a.flight, a.roundEnd = 0, max(now, s.free)+2*delay
 	}
 	for o.left > 0 && a.flight < leastWindow+a.grown {
 		n := min(o.left, chunkPayload)
 		o.left, a.flight = o.left-n, a.flight+n
 		if o.From.IsTracker() {
-			w.gate.spend(now, int(n+headers))
+			s.gate.spend(now, int(n+headers))
 		}
 		switch {
-		case !w.room(now, n+headers):
-			w.Overflowed++
+		case !s.room(now, n+headers):
+			s.Overflowed++
 			o.lost += n
-		case w.charge(use, n, headers):
+		case s.charge(use, n, headers):
 			o.lost += n
 		default:
-			w.link.down.spend(now, ackBytes/2) // its acknowledgement comes back through the downlink
+			s.link.down.spend(now, ackBytes/2) // its acknowledgement comes back through the downlink
 		}
 	}
 	switch {
 	case o.left > 0:
 		o.At, a.grown = a.roundEnd, a.grown+chunkPayload
 	case o.lost > 0:
-		o.At = max(now, w.free) + min((4*delay+repairWait)<<a.repairs, longestRepair)
+		o.At = max(now, s.free) + min((4*delay+repairWait)<<a.repairs, longestRepair)
 		a.repairs = min(a.repairs+1, 8)
 		a.shrink()
 	default:
@@ -164,79 +200,69 @@ func (w *webrtc) transmit(now mesh.Time, a *association, o *outgoing) bool {
 }
 
 // depart follows a message's last packet.
-func (w *webrtc) depart(now mesh.Time, o *outgoing) {
-	w.departed = max(w.departed+1, w.free, now)
-	if delay, ok := w.world.Route(w.departed, o.From, o.To); ok {
-		o.At = w.departed + delay
-		w.carrier.Carry(o.Packet)
+func (s *sctp) depart(now mesh.Time, o *outgoing) {
+	s.departed = max(s.departed+1, s.free, now)
+	if delay, ok := s.world.Route(s.departed, o.From, o.To); ok {
+		o.At = s.departed + delay
+		s.carrier.Carry(o.Packet)
 	}
 }
 
 // acknowledge pays for the acknowledgements of a message that has come.
-func (w *webrtc) acknowledge(a *association, packets int) {
-	now := w.link.now
-	w.advance(now)
+func (s *sctp) acknowledge(a *association, packets int) {
+	now := s.link.now
+	s.advance(now)
 	if a.ackAt != 0 {
 		packets++
 	}
-	w.overhead(now, Acks, packets/2, ackBytes)
+	s.overhead(now, Acks, packets/2, ackBytes)
 	if a.ackAt = 0; packets%2 == 1 {
 		a.ackAt = now + ackDelay
-		*w.acks.push() = delayedAck{a.ackAt, a}
+		*s.acks.push() = delayedAck{a.ackAt, a}
 	}
 }
 
 // overhead sends packets that the far end does nothing with, and whose loss does no harm.
-func (w *webrtc) overhead(now mesh.Time, use Use, packets int, bytes int32) {
-	for w.refill(now); packets > 0 && w.room(now, bytes); packets-- {
-		w.charge(use, 0, bytes)
+func (s *sctp) overhead(now mesh.Time, use Use, packets int, bytes int32) {
+	for s.refill(now); packets > 0 && s.room(now, bytes); packets-- {
+		s.charge(use, 0, bytes)
 	}
 }
 
 // advance does what has fallen due, in order. Acknowledgements need no wake-up of
 // their own, since nothing depends on them until something else is sent.
-func (w *webrtc) advance(now mesh.Time) {
-	for ; w.acks.n > 0 && w.acks.front().at <= now; w.acks.pop() {
-		if ack := w.acks.front(); ack.of.ackAt == ack.at {
+func (s *sctp) advance(now mesh.Time) {
+	for ; s.acks.n > 0 && s.acks.front().at <= now; s.acks.pop() {
+		if ack := s.acks.front(); ack.of.ackAt == ack.at {
 			ack.of.ackAt = 0
-			w.overhead(ack.at, Acks, 1, ackBytes)
+			s.overhead(ack.at, Acks, 1, ackBytes)
 		}
 	}
-	if len(w.waiting) > 0 {
-		w.waiting = slices.DeleteFunc(w.waiting, func(a *association) bool {
+	if len(s.waiting) > 0 {
+		s.waiting = slices.DeleteFunc(s.waiting, func(a *association) bool {
 			if a.wake <= now {
-				w.pump(now, a)
+				s.pump(now, a)
 			}
 			return len(a.backlog) == 0
 		})
 	}
 }
 
-func (w *webrtc) nextWake() mesh.Time {
-	next := w.sweepAt
-	if w.board.lobby.n > 0 {
-		next = min(next, w.gate.free)
+func (s *sctp) buffered(now mesh.Time) int64 { return int64(float64(max(s.free-now, 0)) / s.perByte) }
+
+// setRate applies to what is in the buffer too.
+func (s *sctp) setRate(now mesh.Time, rate float64) {
+	was := s.perByte
+	if s.perByte = float64(time.Second) / rate; s.free > now && was != s.perByte {
+		s.free = now + time.Duration(float64(s.free-now)*s.perByte/was)
+		s.meter.rewind(s.free)
 	}
-	for _, a := range w.waiting {
+}
+
+func (s *sctp) nextWake() mesh.Time {
+	next := mesh.Never
+	for _, a := range s.waiting {
 		next = min(next, a.wake)
 	}
 	return next
-}
-
-func (w *webrtc) buffered(now mesh.Time) int64 { return int64(float64(max(w.free-now, 0)) / w.perByte) }
-
-// setRate applies to what is in the buffer too.
-func (w *webrtc) setRate(now mesh.Time, rate float64) {
-	was := w.perByte
-	if w.perByte = float64(time.Second) / rate; w.free > now && was != w.perByte {
-		w.free = now + time.Duration(float64(w.free-now)*w.perByte/was)
-		w.meter.rewind(w.free)
-	}
-}
-
-// flush closes the tracker's socket. What the buffer took has been given to the carrier.
-func (w *webrtc) flush(mesh.Time) {
-	if w.line.open() {
-		w.signal(&w.line.association, w.link.self, mesh.Tracker(0), eviction, 0)
-	}
 }

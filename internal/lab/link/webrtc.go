@@ -112,25 +112,38 @@ func (q *quota) take(now mesh.Time, perSecond, depth int) bool {
 	return true
 }
 
-// webrtc is the wire that viewers really use.
+// webrtc is the wire that viewers really use. It keeps the peer connections, and has
+// a part for each thing beneath or beside them.
 type webrtc struct {
-	link *Link
-	outlet
+	link      *Link
+	signalled bool // see Config.Signalled
+	sctp      *sctp
+	client    trackerClient
+	server    trackerServer
+
 	conns           map[mesh.Addr]*connection
 	order           []*connection // the same, since a map's order would differ between runs
-	waiting         []*association
-	acks            ring[delayedAck]
 	sweepAt         mesh.Time
 	answers, relays quota
-	signalled       bool   // see Config.Signalled
-	gate            bucket // the part of the upload that a tracker's visitors may take
-	line            line
-	board           switchboard
 }
 
+// reset also readies a new wire.
 func (w *webrtc) reset() {
-	*w = webrtc{link: w.link, outlet: w.outlet, sweepAt: w.sweepAt, signalled: w.signalled, gate: w.gate}
+	w.sctp.reset()
+	w.client = trackerClient{link: w.link, sctp: w.sctp, peers: w}
+	w.server = trackerServer{link: w.link, sctp: w.sctp, origin: w}
+	w.conns, w.order, w.answers, w.relays = nil, nil, quota{}, quota{}
 }
+
+func (w *webrtc) advance(now mesh.Time)               { w.sctp.advance(now) }
+func (w *webrtc) buffered(now mesh.Time) int64        { return w.sctp.buffered(now) }
+func (w *webrtc) setRate(now mesh.Time, rate float64) { w.sctp.setRate(now, rate) }
+func (w *webrtc) reply(to mesh.Addr, f mesh.Frame)    { w.server.reply(to, f) }
+
+// flush closes the tracker's socket. What the buffer took has been given to the carrier.
+func (w *webrtc) flush(mesh.Time) { w.client.quit() }
+
+func (w *webrtc) nextWake() mesh.Time { return min(w.sweepAt, w.server.nextWake(), w.sctp.nextWake()) }
 
 func (w *webrtc) connected(to mesh.Addr) bool {
 	c := w.conns[to]
@@ -156,7 +169,7 @@ func (w *webrtc) Dial(to, via mesh.Addr) {
 	case underWay:
 	case c.phase == parted:
 		c.began, c.awaits, c.via = now, resumed, via
-		w.signal(&c.association, w.link.self, to, resume, 0)
+		w.sctp.signal(&c.association, w.link.self, to, resume, 0)
 	default:
 		w.offer(c, via)
 	}
@@ -166,7 +179,7 @@ func (w *webrtc) offer(c *connection, via mesh.Addr) {
 	c.began, c.awaits, c.via = w.link.now, answer, via
 	if w.signalled {
 		c.awaits = firstTurn + 1
-		w.signal(&c.association, w.link.self, c.addr, direct, 0)
+		w.sctp.signal(&c.association, w.link.self, c.addr, direct, 0)
 	} else if !w.through(via, c.addr, offer) && !w.reroute(c) {
 		c.doom(w.link.now)
 	}
@@ -174,11 +187,20 @@ func (w *webrtc) offer(c *connection, via mesh.Addr) {
 
 // reroute gives an offer that its relay could not deliver one more chance, if a tracker's socket is open.
 func (w *webrtc) reroute(c *connection) bool {
-	if !c.dialled || c.via.IsTracker() || !w.line.open() {
+	if !c.dialled || c.via.IsTracker() || !w.client.open() {
 		return false
 	}
 	c.via = mesh.Tracker(0)
 	return w.through(c.via, c.addr, offer)
+}
+
+// trackerLost gives up on the offers that went down its socket unanswered.
+func (w *webrtc) trackerLost() {
+	for _, c := range w.order {
+		if c.awaits == answer && c.via.IsTracker() {
+			c.doom(w.link.now)
+		}
+	}
 }
 
 // Send implements [mesh.Network].
@@ -186,10 +208,10 @@ func (w *webrtc) Send(to mesh.Addr, f mesh.Frame) {
 	o := outgoingFrame(w.link.self, to, f)
 	o.left = int32(f.Len())
 	if to.IsTracker() {
-		w.toTracker(&o)
+		w.client.send(&o)
 	} else if c := w.conns[to]; c != nil && c.phase == established {
 		c.expiry = mesh.Never
-		w.post(&c.association, &o)
+		w.sctp.post(&c.association, &o)
 	}
 }
 
@@ -204,23 +226,7 @@ func (w *webrtc) Hangup(to mesh.Addr) {
 
 func (w *webrtc) part(c *connection) {
 	c.phase, c.expiry = parted, w.link.now+linger
-	w.signal(&c.association, w.link.self, c.addr, bye, 0)
-}
-
-// signal sends something that is not a frame. It may name a third node.
-func (w *webrtc) signal(a *association, from, to mesh.Addr, s Signal, named mesh.Addr) {
-	o := signalling(from, to, s, named)
-	w.post(a, &o)
-}
-
-func signalling(from, to mesh.Addr, s Signal, named mesh.Addr) outgoing {
-	o := outgoing{Packet: Packet{From: from, To: to, Signal: s, headLen: 8}, use: Handshakes}
-	o.left = int32(o.payload())
-	binary.BigEndian.PutUint64(o.head[:], uint64(named))
-	if from.IsTracker() {
-		o.use = Introductions
-	}
-	return o
+	w.sctp.signal(&c.association, w.link.self, c.addr, bye, 0)
 }
 
 func (p *Packet) named() mesh.Addr { return mesh.Addr(binary.BigEndian.Uint64(p.head[:])) }
@@ -240,7 +246,7 @@ func (p *Packet) payload() int {
 	case s == Data:
 		return p.len()
 	case (s == offer || s == answer) && p.From.IsTracker():
-		return costing(switchedBytes)
+		return costing(relayedBytes)
 	case s == offer, s == answer:
 		return signalBytes
 	case s == visit, s == welcome:
@@ -257,10 +263,10 @@ func (p *Packet) payload() int {
 func (w *webrtc) through(via, to mesh.Addr, s Signal) bool {
 	switch c := w.conns[via]; {
 	case via.IsTracker() && w.link.tracker != nil:
-		w.switchSignal(w.link.self, to, s)
+		w.server.relay(w.link.self, to, s)
 	case via.IsTracker():
 		o := signalling(w.link.self, via, s, to)
-		w.toTracker(&o)
+		w.client.send(&o)
 	case c != nil && c.phase != unconnected:
 		w.carrySignal(c, s, to)
 	default:
@@ -274,7 +280,7 @@ func (w *webrtc) carrySignal(c *connection, s Signal, named mesh.Addr) {
 	if c.phase == parted {
 		c.expiry = w.link.now + linger
 	}
-	w.signal(&c.association, w.link.self, c.addr, s, named)
+	w.sctp.signal(&c.association, w.link.self, c.addr, s, named)
 }
 
 func (w *webrtc) cost(p *Packet) int {
@@ -286,7 +292,7 @@ func (w *webrtc) cost(p *Packet) int {
 	if over := max(down.free, w.link.now-burst) + down.span(cost) - w.link.now - buffer; over > 0 && p.Signal == Data && wire.Bulk(p.Frame()) && !w.link.paused {
 		// The message keeps its place in the queue, and its sender pays for the repair.
 		o := signalling(w.link.self, p.From, overflow, mesh.Addr(min(int(over/down.span(chunkPayload))+1, packetsIn(n))))
-		w.depart(w.link.now, &o)
+		w.sctp.depart(w.link.now, &o)
 	}
 	return cost
 }
@@ -295,9 +301,9 @@ func (w *webrtc) receive(p *Packet) {
 	l, c := w.link, w.conns[p.From]
 	switch {
 	case p.To != l.self:
-		w.atTracker(p)
+		w.server.receive(p)
 	case p.From.IsTracker():
-		w.fromTracker(p)
+		w.client.receive(p)
 	case p.Signal == direct && !mesh.Bars(l.machine, l.Clock(l.now), p.From):
 		c = w.connection(p.From)
 		c.began, c.awaits = l.now, firstTurn
@@ -305,7 +311,7 @@ func (w *webrtc) receive(p *Packet) {
 	case c == nil:
 	case p.Signal == overflow:
 		c.shrink()
-		w.overhead(l.now, Resends, int(p.named()), chunkPayload+chunkHeaders)
+		w.sctp.overhead(l.now, Resends, int(p.named()), chunkPayload+chunkHeaders)
 	case p.Signal >= firstTurn && p.Signal <= lastTurn:
 		w.turn(c, p.Signal)
 	case c.phase == unconnected && c.awaits != lastTurn:
@@ -313,11 +319,11 @@ func (w *webrtc) receive(p *Packet) {
 		if c.awaits == lastTurn { // the frame overtook the last turn, and proves as much
 			w.establish(c)
 		}
-		if w.acknowledge(&c.association, packetsIn(p.len())); c.phase == established {
+		if w.sctp.acknowledge(&c.association, packetsIn(p.len())); c.phase == established {
 			l.machine.Receive(l.Clock(l.now), p.From, p.Frame())
 		}
 	default:
-		w.acknowledge(&c.association, 1)
+		w.sctp.acknowledge(&c.association, 1)
 		w.hear(c, p.Signal, p.named())
 	}
 }
@@ -329,7 +335,7 @@ func (w *webrtc) hear(c *connection, s Signal, named mesh.Addr) {
 		w.part(c)
 		l.machine.Closed(l.Clock(l.now), c.addr)
 	case s == resume && c.phase == parted:
-		w.signal(&c.association, l.self, c.addr, resumed, 0)
+		w.sctp.signal(&c.association, l.self, c.addr, resumed, 0)
 		w.establish(c)
 	case s == resumed && c.awaits == resumed:
 		w.establish(c)
@@ -352,7 +358,7 @@ func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
 	switch {
 	case s == answer && offering:
 		c.awaits = firstTurn + 1
-		w.signal(&c.association, l.self, from, firstTurn, 0)
+		w.sctp.signal(&c.association, l.self, from, firstTurn, 0)
 	case offering && (s == busy || s == unreachable && via == c.via && !w.reroute(c)):
 		w.fail(c)
 	case s != offer, mesh.Bars(l.machine, l.Clock(l.now), from):
@@ -387,7 +393,7 @@ func (w *webrtc) turn(c *connection, s Signal) {
 		return
 	}
 	if c.awaits = s + 2; s < lastTurn {
-		w.signal(&c.association, w.link.self, c.addr, s+1, 0)
+		w.sctp.signal(&c.association, w.link.self, c.addr, s+1, 0)
 	}
 	if s+1 >= lastTurn {
 		w.establish(c)
@@ -412,7 +418,7 @@ func (w *webrtc) establish(c *connection) {
 func (w *webrtc) fail(c *connection) {
 	l, awaited := w.link, c.awaits
 	if awaited >= firstTurn {
-		w.overhead(l.now, Handshakes, fruitlessChecks, keepaliveBytes/2)
+		w.sctp.overhead(l.now, Handshakes, fruitlessChecks, keepaliveBytes/2)
 	}
 	switch c.awaits = Data; {
 	case !c.dialled:
@@ -426,8 +432,8 @@ func (w *webrtc) fail(c *connection) {
 }
 
 func (w *webrtc) wake(now mesh.Time) {
-	w.advance(now)
-	if w.admit(); now >= w.sweepAt {
+	w.sctp.advance(now)
+	if w.server.admit(); now >= w.sweepAt {
 		w.sweep(now)
 	}
 }
@@ -436,8 +442,8 @@ func (w *webrtc) wake(now mesh.Time) {
 func (w *webrtc) sweep(now mesh.Time) {
 	l := w.link
 	w.sweepAt = now + sweepEvery
-	w.sweepLine(now)
-	w.sweepSockets(now)
+	w.client.sweep(now)
+	w.server.sweep(now)
 	for i := 0; i < len(w.order); i++ { // the machine may dial
 		c := w.order[i]
 		if age := now - c.began; c.awaits != Data && (age >= handshakeTimeout || c.awaits == resumed && age >= resumeTimeout) {
@@ -450,7 +456,7 @@ func (w *webrtc) sweep(now mesh.Time) {
 			}
 		case was != unconnected && now >= c.keepalive:
 			c.keepalive += keepaliveEvery
-			w.overhead(now, Acks, 1, keepaliveBytes)
+			w.sctp.overhead(now, Acks, 1, keepaliveBytes)
 			l.down.spend(now, keepaliveBytes)
 		}
 	}

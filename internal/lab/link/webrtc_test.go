@@ -20,28 +20,28 @@ const (
 	rtcSlow   = 100 * rtcPacket
 )
 
-// town is an origin, its tracker and some viewers, on the WebRTC wire.
-type town struct {
+// testMesh is an origin, its tracker and some viewers, on the WebRTC wire.
+type testMesh struct {
 	*pair
 	apart [2]mesh.Addr // cannot reach each other
 }
 
-func (w *town) Route(now mesh.Time, from, to mesh.Addr) (time.Duration, bool) {
+func (w *testMesh) Route(now mesh.Time, from, to mesh.Addr) (time.Duration, bool) {
 	return oneWay, !w.cut && w.apart != [2]mesh.Addr{from, to} && w.apart != [2]mesh.Addr{to, from}
 }
 
-// receptionist answers every frame with 100 bytes.
-type receptionist struct {
-	diarist
+// echoTracker answers every frame with 100 bytes.
+type echoTracker struct {
+	eventLog
 	net mesh.Network
 }
 
-func (r receptionist) Receive(_ mesh.Time, from mesh.Addr, _ mesh.Frame) {
+func (r echoTracker) Receive(_ mesh.Time, from mesh.Addr, _ mesh.Frame) {
 	r.net.Send(from, control(100))
 }
 
-func newTown(origin, viewers Config) *town {
-	w := &town{pair: &pair{links: map[mesh.Addr]*Link{}}}
+func newTestMesh(origin, viewers Config) *testMesh {
+	w := &testMesh{pair: &pair{links: map[mesh.Addr]*Link{}}}
 	w.add(mesh.Origin, "origin", origin)
 	w.restart()
 	for i, name := range []string{"ann", "bob", "cat"} {
@@ -50,37 +50,37 @@ func newTown(origin, viewers Config) *town {
 	return w
 }
 
-func (w *town) add(a mesh.Addr, name string, cfg Config) {
+func (w *testMesh) add(a mesh.Addr, name string, cfg Config) {
 	cfg.Self, cfg.World, cfg.Carrier, cfg.WebRTC = a, w, w, true
 	w.links[a] = New(w.now, cfg)
-	w.links[a].Attach(w.now, diarist{w.pair, name}, nil)
+	w.links[a].Attach(w.now, eventLog{w.pair, name}, nil)
 }
 
-func (w *town) restart() {
+func (w *testMesh) restart() {
 	l := w.links[mesh.Origin]
 	l.Detach(w.now)
-	l.Attach(w.now, diarist{w.pair, "origin"}, receptionist{diarist{w.pair, "tracker"}, l.TrackerNetwork()})
+	l.Attach(w.now, eventLog{w.pair, "origin"}, echoTracker{eventLog{w.pair, "tracker"}, l.TrackerNetwork()})
 }
 
-func (w *town) hello(viewers ...mesh.Addr) {
+func (w *testMesh) hello(viewers ...mesh.Addr) {
 	for _, a := range viewers {
 		w.do(a, func(l *Link) { l.Send(tracker, control(wire.HelloLen)) })
 	}
 }
 
-func (w *town) dial(from, to, via mesh.Addr) { w.do(from, func(l *Link) { l.Dial(to, via) }) }
+func (w *testMesh) dial(from, to, via mesh.Addr) { w.do(from, func(l *Link) { l.Dial(to, via) }) }
 
-// introduced returns a town at one second, in which ann, bob and cat have sockets.
-func introduced(viewers Config) *town {
-	w := newTown(Config{Upload: fast}, viewers)
+// introduced returns a testMesh at one second, in which ann, bob and cat have sockets.
+func introduced(viewers Config) *testMesh {
+	w := newTestMesh(Config{Upload: fast}, viewers)
 	w.hello(ann, bob, cat)
 	w.run(time.Second)
 	w.diary = nil
 	return w
 }
 
-// linked returns a town at two seconds, in which bob has connections with ann and cat.
-func linked(viewers Config) *town {
+// linked returns a testMesh at two seconds, in which bob has connections with ann and cat.
+func linked(viewers Config) *testMesh {
 	w := introduced(viewers)
 	w.dial(ann, bob, tracker)
 	w.dial(cat, bob, tracker)
@@ -95,7 +95,7 @@ func linked(viewers Config) *town {
 }
 
 // tab returns a function that says what a node has since spent on some uses, or on all.
-func (w *town) tab(a mesh.Addr) func(...Use) int64 {
+func (w *testMesh) tab(a mesh.Addr) func(...Use) int64 {
 	before := w.links[a].Usage(w.now)
 	return func(uses ...Use) (bytes int64) {
 		u := w.links[a].Usage(w.now)
@@ -109,7 +109,7 @@ func (w *town) tab(a mesh.Addr) func(...Use) int64 {
 	}
 }
 
-func (w *town) count(words string) int { return strings.Count(strings.Join(w.diary, ";"), words) }
+func (w *testMesh) count(words string) int { return strings.Count(strings.Join(w.diary, ";"), words) }
 
 func slice(bytes int) mesh.Frame {
 	f := block(bytes/mesh.PacketPayload + 1)
@@ -249,7 +249,7 @@ func TestAnOfferThatCannotBeRelayedTriesAnOpenSocket(t *testing.T) {
 	w.dial(bob, crowd, tracker)
 	w.want(t, "1040 bob closed; 1280 ann connected")
 
-	w = newTown(Config{Upload: fast}, Config{Upload: fast})
+	w = newTestMesh(Config{Upload: fast}, Config{Upload: fast})
 	w.dial(ann, cat, bob)
 	if w.want(t, "500 ann closed"); w.links[mesh.Origin].Sent() > 0 {
 		t.Error("it opened a socket for that")
@@ -269,12 +269,12 @@ func TestAHandshakeWithNoPathCostsBothEndsAndTimesOut(t *testing.T) {
 
 func TestRelaysKeepTheirLimits(t *testing.T) {
 	for via, most := range map[mesh.Addr]int{bob: signalBurst, tracker: visitorBurst} {
-		w := newTown(Config{Upload: fast}, Config{Upload: fast})
+		w := newTestMesh(Config{Upload: fast}, Config{Upload: fast})
 		w.hello(ann, bob)
 		w.dial(ann, bob, tracker)
 		w.run(5 * time.Second)
 		if via == bob {
-			w.links[ann].wire.(*webrtc).closeLine()
+			w.links[ann].wire.(*webrtc).client.close()
 		}
 		for i := range mesh.Addr(110) {
 			w.dial(ann, crowd+i, via)
@@ -322,7 +322,7 @@ func TestBothMayDialAtOnce(t *testing.T) {
 
 func TestAShunnedOfferIsNotAnswered(t *testing.T) {
 	w := introduced(Config{Upload: fast})
-	w.links[bob].Attach(w.now, recluse{diarist{w.pair, "bob"}}, nil)
+	w.links[bob].Attach(w.now, refuser{eventLog{w.pair, "bob"}}, nil)
 	spent := w.tab(bob)
 	w.dial(ann, bob, tracker)
 	if w.want(t, "11000 ann closed"); spent(Handshakes) > 0 {
@@ -331,14 +331,14 @@ func TestAShunnedOfferIsNotAnswered(t *testing.T) {
 }
 
 func TestAGuestNeedsNoRelay(t *testing.T) {
-	w := newTown(Config{Upload: fast}, Config{Upload: fast})
+	w := newTestMesh(Config{Upload: fast}, Config{Upload: fast})
 	w.add(crowd, "guest", Config{Upload: fast, Signalled: true})
 	w.dial(crowd, ann, 0)
 	w.want(t, "200 guest connected")
 }
 
 func TestAVisitCostsTheOriginWhatTheKernelCounted(t *testing.T) {
-	w := newTown(Config{Upload: fast}, Config{Upload: fast})
+	w := newTestMesh(Config{Upload: fast}, Config{Upload: fast})
 	costs := func(what string, want int64, do func()) {
 		t.Helper()
 		spent := w.tab(mesh.Origin)
@@ -354,7 +354,7 @@ func TestAVisitCostsTheOriginWhatTheKernelCounted(t *testing.T) {
 	}
 	costs("a Hello on an open socket", introduction, func() { w.hello(ann) })
 	costs("an offer and its answer", 3190+2*200, func() { w.dial(bob, ann, tracker) })
-	w.links[ann].wire.(*webrtc).closeLine()
+	w.links[ann].wire.(*webrtc).client.close()
 	costs("a return", 930+introduction, func() { w.hello(ann) })
 
 	w.run(5 * time.Second)
@@ -404,7 +404,7 @@ func TestAViewerThatWasCutOffIsLetBackInThoughItsOldSocketRemains(t *testing.T) 
 
 func TestACrowdWaitsItsTurnForAWhile(t *testing.T) {
 	const perSecond = 20
-	w := newTown(Config{Upload: fast, Spare: perSecond * (3190 + 176)}, Config{Upload: fast})
+	w := newTestMesh(Config{Upload: fast, Spare: perSecond * (3190 + 176)}, Config{Upload: fast})
 	for i := range mesh.Addr(100) {
 		w.add(crowd+i, "crowd", Config{Upload: fast})
 		w.hello(crowd + i)
@@ -428,7 +428,7 @@ func TestTheSocketThatSaidHelloLongestAgoGivesWay(t *testing.T) {
 	}
 	w.run(time.Second)
 	for a, open := range map[mesh.Addr]bool{ann: true, bob: false, cat: true} {
-		if w.links[a].wire.(*webrtc).line.open() != open || w.count("tracker closed") != 1 {
+		if w.links[a].wire.(*webrtc).client.open() != open || w.count("tracker closed") != 1 {
 			t.Errorf("whether %d has a socket should be %v: %v", a, open, w.diary)
 		}
 	}

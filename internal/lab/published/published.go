@@ -33,7 +33,7 @@ var designs = []design{
 // use seconds, which an 8 s delay cannot afford at every hop.
 const period = 200 * time.Millisecond
 
-// Tune returns what turns a viewer's configuration into that of the named anchor,
+// Tune returns what turns a viewer's configuration into that of the named design,
 // or nil if there is none of that name. Two suffixes show how much is owed to
 // things other than scheduling: "+tide" lends it the default's choice of layers
 // and admission, and "+even" takes away children in proportion to upload.

@@ -44,7 +44,7 @@ func simulate(t *testing.T, tune func(*peer.Config)) *score.Score {
 	return score.Of(r.Record)
 }
 
-func TestEachAnchorCarriesABroadcast(t *testing.T) {
+func TestEachDesignCarriesABroadcast(t *testing.T) {
 	for _, name := range []string{"rarest", "prime", "flow", "prime+tide"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -62,7 +62,7 @@ func scheduler(name string) peer.Scheduler {
 	return cfg.Scheduler
 }
 
-func TestAnchorsKeepToTheRulesOfARound(t *testing.T) {
+func TestDesignsKeepToTheRulesOfARound(t *testing.T) {
 	rng := rand.New(rand.NewPCG(4, 4))
 	for _, d := range designs {
 		for range 300 {
@@ -78,15 +78,15 @@ func want(due int, holders uint32) peer.Want {
 	return peer.Want{Ref: wire.Ref{Seq: uint32(due), Piece: 1}, Size: 5000, Left: time.Duration(due) * time.Second, Holders: holders, Free: holders}
 }
 
-// scene has two sources with one slot each, of which source 1 is the faster.
-func scene(now mesh.Time, wants ...peer.Want) *peer.Round {
+// twoSources has two sources with one slot each, of which source 1 is the faster.
+func twoSources(now mesh.Time, wants ...peer.Want) *peer.Round {
 	return &peer.Round{Now: now, Wants: wants, Allowance: stream.MaxSegmentBytes, Format: testFormat, Rand: rand.New(rand.NewPCG(5, 5)), Sources: []peer.Source{
 		{Addr: mesh.FirstViewer, Slots: 1, Upload: 1e5, Share: 1e4},
 		{Addr: mesh.FirstViewer + 1, Slots: 1, Upload: 1e6, Share: 1e5},
 	}}
 }
 
-func TestEachAnchorChoosesAsItsPaperDoes(t *testing.T) {
+func TestEachDesignChoosesAsItsPaperDoes(t *testing.T) {
 	common := want(6, 0b1101)
 	common.Free = 0b01 // its other holders are busy
 	for _, c := range []struct {
@@ -100,7 +100,7 @@ func TestEachAnchorChoosesAsItsPaperDoes(t *testing.T) {
 		{"prime", "fills gaps before it swarms", []peer.Want{want(4, 0b01), want(1, 0b01), want(7, 0b10)}, [2]uint32{1, 7}},
 		{"flow", "moves one block to make room for another", []peer.Want{want(1, 0b11), common}, [2]uint32{6, 1}},
 	} {
-		r := scene(time.Hour, c.wants...)
+		r := twoSources(time.Hour, c.wants...)
 		scheduler(c.name).Schedule(r)
 		var asked [2]uint32
 		for _, a := range r.Asks {
@@ -114,10 +114,10 @@ func TestEachAnchorChoosesAsItsPaperDoes(t *testing.T) {
 
 func TestOnlyManifestsAreAskedForBetweenRounds(t *testing.T) {
 	s := scheduler("prime")
-	s.Schedule(scene(time.Hour, want(4, 0b11)))
+	s.Schedule(twoSources(time.Hour, want(4, 0b11)))
 	manifest := want(7, 0b11)
 	manifest.Piece = stream.ManifestPiece
-	r := scene(time.Hour+time.Millisecond, want(5, 0b11), manifest)
+	r := twoSources(time.Hour+time.Millisecond, want(5, 0b11), manifest)
 	s.Schedule(r)
 	if !slices.EqualFunc(r.Asks, []wire.Ref{manifest.Ref}, func(a peer.Ask, ref wire.Ref) bool { return a.Ref == ref }) {
 		t.Errorf("asked %+v", r.Asks)

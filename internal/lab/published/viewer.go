@@ -21,7 +21,7 @@ const (
 	leastParents = 4
 )
 
-// viewer is what the anchors have in common: rounds by the clock, a budget for
+// viewer is what the published designs have in common: rounds by the clock, a budget for
 // each link, and as many layers as the links together can carry.
 type viewer struct {
 	design

@@ -1,8 +1,8 @@
 // Package rendezvous lets the hosts of a swarm agree on when the run starts and
 // what time it is, and gathers what each has to say on one of them.
 //
-// Nobody gives orders: each host calls a desk, and is told only the run's name
-// and its clock. Rank 0 keeps the desk, and the next ranks stand in for it, so
+// Nobody gives orders: each host calls a coordinator, and is told only the run's name
+// and its clock. Rank 0 coordinates, and the next ranks stand in for it, so
 // that no single host is needed for the run to start, to be rejoined or to end.
 package rendezvous
 
@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// desks is how many of the lowest ranks can keep the desk.
-	desks = 3
+	// coordinators is how many of the lowest ranks can coordinate.
+	coordinators = 3
 
 	// The start is set far enough ahead for every host to hear of it. If some
 	// host is missing, calls to it may hold up the others' next poll.
@@ -26,14 +26,14 @@ const (
 	lead     = 6 * poll
 	longLead = 8 * time.Second
 
-	// probes is how often a host reads the desk's clock. It believes the
+	// probes is how often a host reads the coordinator's clock. It believes the
 	// quickest answer, which had the least room to be lopsided.
 	probes = 16
 
 	// callTimeout bounds an exchange that carries no part of the record.
 	callTimeout = 3 * time.Second
 
-	// longestGather is how long the desk waits for one more host at the end.
+	// longestGather is how long the coordinator waits for one more host at the end.
 	// They all stop together, so it need not wait as long as for the start.
 	longestGather = 30 * time.Second
 )
@@ -50,7 +50,7 @@ type Config struct {
 	Wait time.Duration
 	// Prelude is how long the hosts need between agreeing and the start.
 	Prelude time.Duration
-	// Call opens a connection to a host's [Muster.Serve].
+	// Call opens a connection to a host's [Member.Serve].
 	Call func(ctx context.Context, rank int) (net.Conn, error)
 }
 
@@ -60,55 +60,55 @@ type Run struct {
 	Epoch time.Time // the start, on the wall clock of the host that chose it
 
 	zero  time.Time     // the start, on this host's monotonic clock
-	doubt time.Duration // how far from the desk's that may have been, when set
+	doubt time.Duration // how far from the coordinator's that may have been, when set
 	drift atomic.Int64  // the furthest that it has since been proved to be
 }
 
-// ClockError returns about how far this host's Now has been from the desk's.
+// ClockError returns about how far this host's Now has been from the coordinator's.
 func (r *Run) ClockError() time.Duration { return max(r.doubt, time.Duration(r.drift.Load())) }
 
 // Now returns the time since the start, which is negative before it.
 func (r *Run) Now() time.Duration { return time.Since(r.zero) }
 
-// Muster is one host's part. Agree, Tell and HandIn are called in that order,
+// Member is one host's part. Agree, Tell and HandIn are called in that order,
 // one at a time.
-type Muster struct {
-	cfg   Config
-	desk  desk
-	lines []line // to each desk
+type Member struct {
+	cfg         Config
+	coordinator coordinator
+	calls       []call // to each coordinator
 }
 
-// New returns a host's muster, ready to Serve.
-func New(cfg Config) *Muster {
-	m := &Muster{cfg: cfg, lines: make([]line, min(desks, cfg.Hosts))}
-	m.desk = desk{present: map[int]bool{}, news: map[int]news{}, parts: map[int][]byte{}}
+// New returns a host's member, ready to Serve.
+func New(cfg Config) *Member {
+	m := &Member{cfg: cfg, calls: make([]call, min(coordinators, cfg.Hosts))}
+	m.coordinator = coordinator{present: map[int]bool{}, news: map[int]news{}, parts: map[int][]byte{}}
 	return m
 }
 
-// Close hangs up on the desks.
-func (m *Muster) Close() {
-	for i := range m.lines {
-		m.lines[i].close()
+// Close hangs up on the coordinators.
+func (m *Member) Close() {
+	for i := range m.calls {
+		m.calls[i].close()
 	}
 }
 
 // Agree returns the run, which for a late or restarted host has already begun.
 // It starts once every host has been ready, or the wait is over.
-func (m *Muster) Agree(ctx context.Context, ready func() bool) (*Run, error) {
+func (m *Member) Agree(ctx context.Context, ready func() bool) (*Run, error) {
 	began := time.Now()
-	for time.Since(began) < m.cfg.Wait*(desks+1)+longLead {
-		for rank := range m.lines {
+	for time.Since(began) < m.cfg.Wait*(coordinators+1)+longLead {
+		for rank := range m.calls {
 			if run := m.learn(ctx, rank, ready()); run != nil {
-				m.desk.run.Store(run)
+				m.coordinator.run.Store(run)
 				return run, nil
 			}
 		}
 		// Each stand-in gives those before it a whole wait to speak first.
-		all, enough := m.desk.attendance(m.cfg)
+		all, enough := m.coordinator.quorum(m.cfg)
 		switch {
 		case m.cfg.Rank == 0 && all:
 			return m.begin(lead), nil
-		case m.cfg.Rank < desks && enough && time.Since(began) > m.cfg.Wait*time.Duration(m.cfg.Rank+1):
+		case m.cfg.Rank < coordinators && enough && time.Since(began) > m.cfg.Wait*time.Duration(m.cfg.Rank+1):
 			return m.begin(longLead), nil
 		}
 		if err := sleep(ctx, poll); err != nil {
@@ -118,15 +118,15 @@ func (m *Muster) Agree(ctx context.Context, ready func() bool) (*Run, error) {
 	return nil, ErrNoRun
 }
 
-func (m *Muster) begin(lead time.Duration) *Run {
+func (m *Member) begin(lead time.Duration) *Run {
 	zero := time.Now().Add(lead + m.cfg.Prelude)
 	run := &Run{ID: rand.Text(), Epoch: zero.Truncate(time.Millisecond), zero: zero}
-	m.desk.run.Store(run)
+	m.coordinator.run.Store(run)
 	return run
 }
 
-// learn returns the run, if the given desk knows it.
-func (m *Muster) learn(ctx context.Context, rank int, ready bool) (best *Run) {
+// learn returns the run, if the given coordinator knows it.
+func (m *Member) learn(ctx context.Context, rank int, ready bool) (best *Run) {
 	for range probes {
 		asked := time.Now()
 		r, err := m.ask(ctx, rank, request{Ready: ready}, callTimeout)
@@ -140,16 +140,16 @@ func (m *Muster) learn(ctx context.Context, rank int, ready bool) (best *Run) {
 	return best
 }
 
-// Tell leaves this host's latest news at the first desk that answers. If that
+// Tell leaves this host's latest news at the first coordinator that answers. If that
 // is its own, it returns every host's that is no older than fresh.
-func (m *Muster) Tell(ctx context.Context, text []byte, fresh time.Duration) map[int][]byte {
-	run := m.desk.run.Load()
-	for rank := range m.lines {
+func (m *Member) Tell(ctx context.Context, text []byte, fresh time.Duration) map[int][]byte {
+	run := m.coordinator.run.Load()
+	for rank := range m.calls {
 		asked := run.Now()
 		if r, err := m.ask(ctx, rank, request{News: text}, callTimeout); err == nil {
 			run.drift.Store(max(run.drift.Load(), int64(asked-r.Now), int64(r.Now-run.Now())))
 			if rank == m.cfg.Rank {
-				return m.desk.latest(fresh)
+				return m.coordinator.latest(fresh)
 			}
 			break
 		}
@@ -157,16 +157,16 @@ func (m *Muster) Tell(ctx context.Context, text []byte, fresh time.Duration) map
 	return nil
 }
 
-// HandIn leaves this host's part of the record at the first desk that answers,
+// HandIn leaves this host's part of the record at the first coordinator that answers,
 // and returns the parts, by rank, that it is left holding: none if another host
-// took it, all that came if the desk is its own, and its own if no desk answers.
-func (m *Muster) HandIn(ctx context.Context, part []byte) (map[int][]byte, error) {
+// took it, all that came if the coordinator is its own, and its own if no coordinator answers.
+func (m *Member) HandIn(ctx context.Context, part []byte) (map[int][]byte, error) {
 	patience := min(m.cfg.Wait, longestGather)
-	for rank := range m.lines {
-		for began := time.Now(); time.Since(began) < patience/desks; {
+	for rank := range m.calls {
+		for began := time.Now(); time.Since(began) < patience/coordinators; {
 			if _, err := m.ask(ctx, rank, request{Part: part}, callTimeout+longestGather); err == nil {
 				if rank == m.cfg.Rank {
-					return m.desk.gather(ctx, m.cfg.Hosts, patience)
+					return m.coordinator.gather(ctx, m.cfg.Hosts, patience)
 				}
 				return nil, nil
 			}
@@ -178,20 +178,20 @@ func (m *Muster) HandIn(ctx context.Context, part []byte) (map[int][]byte, error
 	return map[int][]byte{m.cfg.Rank: part}, nil
 }
 
-func (m *Muster) ask(ctx context.Context, rank int, q request, timeout time.Duration) (r reply, err error) {
-	if run := m.desk.run.Load(); run != nil {
+func (m *Member) ask(ctx context.Context, rank int, q request, timeout time.Duration) (r reply, err error) {
+	if run := m.coordinator.run.Load(); run != nil {
 		q.ID = run.ID
 	}
 	if rank == m.cfg.Rank {
-		return m.desk.answer(rank, q), nil
+		return m.coordinator.answer(rank, q), nil
 	}
-	l := &m.lines[rank]
+	l := &m.calls[rank]
 	if l.conn == nil {
 		conn, err := m.cfg.Call(ctx, rank)
 		if err != nil {
 			return r, err
 		}
-		*l = newLine(conn)
+		*l = newCall(conn)
 	}
 	if r, err = l.exchange(ctx, q, timeout); err != nil {
 		l.close()

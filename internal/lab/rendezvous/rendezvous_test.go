@@ -21,13 +21,13 @@ const (
 type cluster struct {
 	t    *testing.T
 	mu   sync.Mutex
-	up   map[int]*Muster
+	up   map[int]*Member
 	ends map[int][]net.Conn
 }
 
 func inCluster(t *testing.T, test func(c *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{t: t, up: map[int]*Muster{}, ends: map[int][]net.Conn{}}
+		c := &cluster{t: t, up: map[int]*Member{}, ends: map[int][]net.Conn{}}
 		test(c)
 		for rank := range hosts {
 			c.destroy(rank)
@@ -107,10 +107,10 @@ func TestAllPresentStartAtOnce(t *testing.T) {
 			t.Errorf("took %v, and the clock shows %v", time.Since(began), runs[0].Now())
 		}
 		if c.up[3].Tell(c.t.Context(), []byte("well"), time.Second) != nil {
-			t.Error("host 3 keeps a desk")
+			t.Error("host 3 coordinates")
 		}
 		if news := c.up[0].Tell(c.t.Context(), nil, time.Second); string(news[3]) != "well" {
-			t.Errorf("the desk has %v", news)
+			t.Errorf("the coordinator has %v", news)
 		}
 		c.wantGathered(0)
 	})

@@ -1,4 +1,4 @@
-// Package script puts one machine on a stage of its own for a test, which then
+// Package script runs one machine in isolation for a test, which then
 // plays all of its neighbours and its clock. There are no links and no delays:
 // what the test says arrives at once, and what the machine says is written down.
 package script

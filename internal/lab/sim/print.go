@@ -17,9 +17,9 @@ const progressEvery = 5 * time.Second
 
 // Progress returns an observer that writes how the audience is faring, and how
 // long the run has left.
-func Progress(w io.Writer) func(time.Duration, *Cast) {
+func Progress(w io.Writer) func(time.Duration, *Nodes) {
 	last, leftThen := time.Now(), 0.0
-	return func(now time.Duration, c *Cast) {
+	return func(now time.Duration, c *Nodes) {
 		took := time.Since(last)
 		if took < progressEvery {
 			return

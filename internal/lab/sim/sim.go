@@ -49,12 +49,12 @@ type Options struct {
 	Cores int
 	// Observe, if set, is called once a virtual second while no node is running.
 	// Each node's own time is within its round trip of now.
-	Observe func(now time.Duration, c *Cast)
+	Observe func(now time.Duration, c *Nodes)
 }
 
-// Cast is the nodes of a run.
-type Cast struct {
-	*emulate.Stage
+// Nodes are the broadcaster and the viewers of a run.
+type Nodes struct {
+	*emulate.Env
 	Broadcaster *emulate.Broadcaster
 	Viewers     []*emulate.Viewer // by ID; one that is not present has a nil Peer
 }
@@ -68,7 +68,7 @@ type Result struct {
 
 // Run simulates a valid scenario.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) {
-	c := &Cast{Stage: emulate.NewStage(s.Plan(), o.Options)}
+	c := &Nodes{Env: emulate.NewEnv(s.Plan(), o.Options)}
 	c.Viewers = make([]*emulate.Viewer, len(c.Plan.Audience))
 	r := &Result{Record: &record.Record{Scenario: s, Run: record.Run{Driver: "sim"}}}
 	if o.Cores <= 0 {
@@ -76,7 +76,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	}
 	e := newEngine(c.World, 1+len(c.Viewers), o.Cores, s.Duration(), func(node int, carrier link.Carrier) emulate.Node {
 		if node == 0 {
-			c.Broadcaster = goLive(c.Stage, carrier, func(line record.Segment) { r.Segments = append(r.Segments, line) })
+			c.Broadcaster = goLive(c.Env, carrier, func(line record.Segment) { r.Segments = append(r.Segments, line) })
 			return c.Broadcaster
 		}
 		c.Viewers[node-1] = c.NewViewer(&c.Plan.Audience[node-1], carrier)
@@ -105,10 +105,10 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 }
 
 // goLive returns a broadcaster at time zero. It may have started before then.
-func goLive(stage *emulate.Stage, carrier link.Carrier, note func(record.Segment)) *emulate.Broadcaster {
-	plan := stage.Plan
+func goLive(env *emulate.Env, carrier link.Carrier, note func(record.Segment)) *emulate.Broadcaster {
+	plan := env.Plan
 	start := plan.FirstSegment()
-	b := stage.NewBroadcaster(start, emulate.BroadcasterConfig{
+	b := env.NewBroadcaster(start, emulate.BroadcasterConfig{
 		Carrier: carrier, Disk: new(store.Mem), Secret: fmt.Append(nil, "payload ", plan.Seed), Start: start, Note: note,
 	})
 	for b.NextWake() < 0 {
@@ -117,7 +117,7 @@ func goLive(stage *emulate.Stage, carrier link.Carrier, note func(record.Segment
 	return b
 }
 
-func (r *Result) collect(c *Cast) {
+func (r *Result) collect(c *Nodes) {
 	r.Origin = c.Broadcaster.Usage()
 	for _, v := range c.Viewers {
 		out := v.Finish(r.Scenario.Duration())

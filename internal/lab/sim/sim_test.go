@@ -49,7 +49,7 @@ func load(t *testing.T) *scenario.Scenario {
 
 func TestRecordIsSoundAndTheSameOnAnyCores(t *testing.T) {
 	one, err1 := Run(t.Context(), load(t), Options{Cores: 1})
-	many, err2 := Run(t.Context(), load(t), Options{Cores: 5, Observe: func(time.Duration, *Cast) {}})
+	many, err2 := Run(t.Context(), load(t), Options{Cores: 5, Observe: func(time.Duration, *Nodes) {}})
 	if err := errors.Join(err1, err2); err != nil {
 		t.Fatal(err)
 	}
@@ -65,7 +65,7 @@ func TestObserverIsCalledEachSecondUntilTheRunIsStopped(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var seen []time.Duration
-	_, err := Run(ctx, load(t), Options{Observe: func(now time.Duration, _ *Cast) {
+	_, err := Run(ctx, load(t), Options{Observe: func(now time.Duration, _ *Nodes) {
 		if seen = append(seen, now/time.Second); len(seen) == 3 {
 			stop()
 		}

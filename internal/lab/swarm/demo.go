@@ -76,7 +76,7 @@ func Demo(ctx context.Context, cfg DemoConfig) error {
 		d := &demo{hosts[0], hosts[1], make(chan struct{})}
 		board := dashboard.New(dashboard.Action{Label: "Halftime", Do: d.press})
 		defer serve(panel, board)()
-		cfg.Ready(d.origin.studio.door.link.String(), "http://"+panel.Addr().String()+"/")
+		cfg.Ready(d.origin.source.realViewers.link.String(), "http://"+panel.Addr().String()+"/")
 		err = d.play(ctx, board)
 	}
 	if ctx.Err() != nil {
@@ -128,11 +128,11 @@ func (d *demo) play(ctx context.Context, board *dashboard.Dashboard) error {
 }
 
 func (d *demo) snapshot() dashboard.Snapshot {
-	h, s := d.origin, d.origin.studio
+	h, s := d.origin, d.origin.source
 	s.worker.mu.Lock()
 	defer s.worker.mu.Unlock()
 	shot := dashboard.Snapshot{
-		At: h.stage.Epoch + h.run.Now(), Name: h.Scenario.Name, Link: s.door.link.String(), Format: h.Scenario.Format(),
+		At: h.env.Epoch + h.run.Now(), Name: h.Scenario.Name, Link: s.realViewers.link.String(), Format: h.Scenario.Format(),
 		Status: dashboard.NoFeed, SentBytes: s.sent(), UploadLimit: h.Scenario.OriginUpload(),
 	}
 	if n := len(s.log.segments); n > 0 && s.Seeder != nil {
@@ -179,8 +179,8 @@ func (d *demo) change(ctx context.Context, leaving, arriving []scenario.Viewer) 
 // reseat has a viewer vanish, if it is present, and join afresh at the given time.
 func (d *demo) reseat(plan scenario.Viewer, join mesh.Time) {
 	plan.Join = join
-	s := d.audience.seats[plan.ID]
-	v := d.audience.stage.NewViewer(&plan, s.carrier)
+	s := d.audience.slots[plan.ID]
+	v := d.audience.env.NewViewer(&plan, s.carrier)
 	s.worker.mu.Lock()
 	defer s.worker.mu.Unlock()
 	s.worker.nodes[s.node], s.worker.wakes[s.node] = v, v.NextWake()

@@ -49,10 +49,10 @@ func TestEachSilenceIsGivenItsCause(t *testing.T) {
 	}
 }
 
-func TestTheLogbookSurvivesATornLine(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "logbook")
-	live := func(from time.Duration, entries ...entry) *logbook {
-		l, err := openLogbook(path, from)
+func TestTheOriginLogSurvivesATornLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "origin-log")
+	live := func(from time.Duration, entries ...entry) *originLog {
+		l, err := openOriginLog(path, from)
 		if err != nil {
 			t.Fatal(err)
 		}

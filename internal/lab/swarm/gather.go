@@ -64,7 +64,7 @@ func (h *host) gather(ctx context.Context, own *part, stdout io.Writer) (*record
 	if err != nil {
 		return nil, err
 	}
-	held, err := h.muster.HandIn(ctx, packed)
+	held, err := h.member.HandIn(ctx, packed)
 	if err != nil {
 		return nil, err
 	}
@@ -74,8 +74,8 @@ func (h *host) gather(ctx context.Context, own *part, stdout io.Writer) (*record
 			return nil, err
 		}
 	}
-	if h.studio != nil {
-		err = h.studio.discard()
+	if h.source != nil {
+		err = h.source.discard()
 	}
 	return r, err
 }

@@ -33,21 +33,21 @@ const (
 type host struct {
 	Config
 	fabric *fabric.Fabric
-	muster *rendezvous.Muster
-	blocks larder
+	member *rendezvous.Member
+	blocks pieceCache
 
 	// The rest is set by join. Packets that come before then are dropped.
 	joined  atomic.Bool
 	run     *rendezvous.Run
-	stage   *emulate.Stage
+	env     *emulate.Env
 	workers []*worker
-	seats   []seat  // by place
-	studio  *studio // on the origin's host
+	slots   []slot      // by place
+	source  *originHost // on the origin's host
 	news    atomic.Pointer[news]
 }
 
-// seat is where a viewer runs. It is empty if the host came too late for it.
-type seat struct {
+// slot is where a viewer runs. It is empty if the host came too late for it.
+type slot struct {
 	worker  *worker
 	node    int
 	carrier *carrier
@@ -60,7 +60,7 @@ func newHost(cfg Config, listener net.Listener, fail func(error)) *host {
 		cfg.MaxWrites = 0 // it has few to make, and every viewer waits on them
 	}
 	h := &host{Config: cfg}
-	h.muster = rendezvous.New(rendezvous.Config{
+	h.member = rendezvous.New(rendezvous.Config{
 		Rank: cfg.Rank, Hosts: len(cfg.Hosts), Needed: cfg.origin(), Wait: cfg.Wait, Prelude: -cfg.Scenario.FirstSegment(),
 		Call: func(ctx context.Context, rank int) (net.Conn, error) { return h.fabric.Call(ctx, rank) },
 	})
@@ -68,7 +68,7 @@ func newHost(cfg Config, listener net.Listener, fail func(error)) *host {
 		Rank: cfg.Rank, Hosts: cfg.Hosts, Listener: listener, MaxWrites: cfg.MaxWrites, Secret: []byte(cfg.Secret),
 		Purpose: fmt.Append(cfg.Scenario.Marshal(), cfg.Scheduler, cfg.Short, len(cfg.Hosts), wire.Version),
 		Receive: h.receive,
-		Serve:   h.muster.Serve,
+		Serve:   h.member.Serve,
 		Refused: func(rank int, err error) {
 			// Rank 0 is the standard. If any other is the odd one, it is merely lost.
 			if rank == 0 && !h.joined.Load() {
@@ -80,29 +80,29 @@ func newHost(cfg Config, listener net.Listener, fail func(error)) *host {
 }
 
 func (h *host) close() {
-	h.muster.Close()
+	h.member.Close()
 	h.fabric.Close()
-	if h.studio != nil {
-		h.studio.close()
+	if h.source != nil {
+		h.source.close()
 	}
 }
 
-// join agrees on the run with the other hosts, and seats this one's nodes.
+// join agrees on the run with the other hosts, and places this one's nodes.
 func (h *host) join(ctx context.Context) (err error) {
-	h.run, err = h.muster.Agree(ctx, func() bool { return h.fabric.Stats().Linked == len(h.Hosts) })
+	h.run, err = h.member.Agree(ctx, func() bool { return h.fabric.Stats().Linked == len(h.Hosts) })
 	if err != nil {
 		return err
 	}
-	h.stage = emulate.NewStage(h.Plan, emulate.Options{
+	h.env = emulate.NewEnv(h.Plan, emulate.Options{
 		Epoch: mesh.Time(h.run.Epoch.UnixNano()), Key: ed25519.NewKeyFromSeed(h.derive("key")), Tune: h.Tune,
 		Endless: h.Scenario.Duration() == endless,
 	})
-	h.blocks.joined = h.stage.Joined
+	h.blocks.joined = h.env.Joined
 	if h.Rank != h.origin() {
 		h.seatViewers()
-	} else if h.studio, err = h.openStudio(); err != nil {
+	} else if h.source, err = h.openOrigin(); err != nil {
 		return fmt.Errorf("the origin's disk (--data): %w", err)
-	} else if h.studio.door, err = h.openDoor(); err != nil {
+	} else if h.source.realViewers, err = h.openGateway(); err != nil {
 		return fmt.Errorf("the gateway for real viewers: %w; choose another address", err)
 	}
 	h.joined.Store(true)
@@ -125,16 +125,16 @@ func (h *host) seatViewers() {
 		h.workers = append(h.workers, newWorker(h.run.Now))
 	}
 	for id := h.Rank; id < len(h.Plan.Audience); id += h.origin() {
-		var s seat
-		if v, i := &h.Plan.Audience[id], len(h.seats)%workers; v.Join > h.run.Now()-tooLate {
-			s = seat{h.workers[i], h.workers[i].add(h.stage.NewViewer(v, carriers[i])), carriers[i]}
+		var s slot
+		if v, i := &h.Plan.Audience[id], len(h.slots)%workers; v.Join > h.run.Now()-tooLate {
+			s = slot{h.workers[i], h.workers[i].add(h.env.NewViewer(v, carriers[i])), carriers[i]}
 		}
-		h.seats = append(h.seats, s)
+		h.slots = append(h.slots, s)
 	}
 }
 
 func (h *host) newCarrier() *carrier {
-	c := &carrier{fabric: h.fabric, roster: h.Roster, now: h.run.Now}
+	c := &carrier{fabric: h.fabric, hosts: h.HostList, now: h.run.Now}
 	if h.Short {
 		c.short = &h.blocks
 	}
@@ -146,10 +146,10 @@ func (h *host) receive(_ int, record []byte) {
 	if !h.joined.Load() || !decodePacket(record, &p, &h.blocks) {
 		return
 	}
-	if _, place := h.home(p.To); h.studio != nil {
-		h.studio.receive(&p)
-	} else if place < len(h.seats) && h.seats[place].worker != nil {
-		h.seats[place].worker.post(h.seats[place].node, &p)
+	if _, place := h.home(p.To); h.source != nil {
+		h.source.receive(&p)
+	} else if place < len(h.slots) && h.slots[place].worker != nil {
+		h.slots[place].worker.post(h.slots[place].node, &p)
 	}
 }
 
@@ -178,9 +178,9 @@ func (h *host) play(parent context.Context, alongside func(context.Context)) (*p
 	}
 	beside.Go(func() { alongside(ctx) })
 	var err error
-	if h.studio != nil {
+	if h.source != nil {
 		working.Go(func() {
-			if err = h.studio.keepLog(ctx); err != nil {
+			if err = h.source.keepLog(ctx); err != nil {
 				stop()
 			}
 		})
@@ -203,8 +203,8 @@ func (h *host) play(parent context.Context, alongside func(context.Context)) (*p
 			p.Spread.Merge(outcome.Spread)
 		}
 	})
-	if h.studio != nil {
-		p.Segments, p.Outages = h.studio.log.segments, h.studio.log.outages
+	if h.source != nil {
+		p.Segments, p.Outages = h.source.log.segments, h.source.log.outages
 	}
 	return p, nil
 }

@@ -31,8 +31,8 @@ func LocalHosts(viewers int) int {
 	return max(2, min((viewers+viewersPerHost-1)/viewersPerHost, runtime.NumCPU()))
 }
 
-// briefing is what a host on this machine is told in place of flags.
-type briefing struct {
+// hostSettings is what a host on this machine is told in place of flags.
+type hostSettings struct {
 	Hosts  []string
 	Secret string
 }
@@ -44,13 +44,13 @@ type briefing struct {
 // Any that ends with an error ends the run.
 func Supervise(ctx context.Context, hosts int, command func(ctx context.Context, rank int) *exec.Cmd, stdout io.Writer) error {
 	group, running := errgroup.WithContext(ctx)
-	brief := briefing{Hosts: make([]string, hosts+1), Secret: rand.Text()}
+	brief := hostSettings{Hosts: make([]string, hosts+1), Secret: rand.Text()}
 	out := &sharedWriter{w: stdout}
 	var listening sync.WaitGroup
 	listening.Add(len(brief.Hosts))
 	for rank := range brief.Hosts {
 		var once sync.Once
-		introduce := func(address string) briefing {
+		introduce := func(address string) hostSettings {
 			once.Do(func() {
 				brief.Hosts[rank] = address
 				listening.Done()
@@ -79,7 +79,7 @@ func Supervise(ctx context.Context, hosts int, command func(ctx context.Context,
 
 // runHost runs one process. It says where it listens, and is told where the
 // others do, so that no port has to be guessed.
-func runHost(cmd *exec.Cmd, introduce func(address string) briefing, stdout io.Writer) (killed bool, err error) {
+func runHost(cmd *exec.Cmd, introduce func(address string) hostSettings, stdout io.Writer) (killed bool, err error) {
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", min(coresPerHost, runtime.GOMAXPROCS(0)))}, cmd.Environ()...)
@@ -111,7 +111,7 @@ func Attach(ctx context.Context, cfg *Config, stdin io.Reader, stdout io.Writer)
 		return nil, nil, err
 	}
 	fmt.Fprintln(stdout, listener.Addr())
-	var brief briefing
+	var brief hostSettings
 	if err := json.NewDecoder(stdin).Decode(&brief); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("no word from the process that started this host: %w", err), listener.Close())
 	}

@@ -27,7 +27,7 @@ const (
 func (h *host) monitor(ctx context.Context) *part {
 	p := &part{}
 	looked := h.run.Now()
-	g := newGauge(looked, Health{Rank: h.Rank, Address: h.Hosts[h.Rank], Origin: h.studio != nil})
+	g := newGauge(looked, Health{Rank: h.Rank, Address: h.Hosts[h.Rank], Origin: h.source != nil})
 	cpu, silent := cpuSeconds(), false
 	look := func() {
 		now, used := h.run.Now(), cpuSeconds()

@@ -23,20 +23,20 @@ const (
 // carrier is the [link.Carrier] of nodes that run one at a time.
 type carrier struct {
 	fabric *fabric.Fabric
-	roster Roster
+	hosts  HostList
 	now    func() time.Duration
-	short  *larder // nil unless payloads are shortened
+	short  *pieceCache // nil unless payloads are shortened
 	head   []byte
 }
 
 func (c *carrier) Carry(p link.Packet) {
 	var body []byte
 	c.head, body = encodePacket(c.head[:0], &p, c.short)
-	rank, _ := c.roster.home(p.To)
+	rank, _ := c.hosts.home(p.To)
 	c.fabric.Send(rank, p.At-transit-c.now(), c.head, body)
 }
 
-func encodePacket(b []byte, p *link.Packet, short *larder) (head, body []byte) {
+func encodePacket(b []byte, p *link.Packet, short *pieceCache) (head, body []byte) {
 	f := p.Frame()
 	if body = f.Body; short != nil && wire.Bulk(f) {
 		body = short.shorten(f)
@@ -49,7 +49,7 @@ func encodePacket(b []byte, p *link.Packet, short *larder) (head, body []byte) {
 }
 
 // decodePacket keeps nothing of b.
-func decodePacket(b []byte, p *link.Packet, blocks *larder) bool {
+func decodePacket(b []byte, p *link.Packet, blocks *pieceCache) bool {
 	if len(b) < envelopeLen {
 		return false
 	}

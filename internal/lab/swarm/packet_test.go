@@ -14,7 +14,7 @@ func block(body []byte) mesh.Frame {
 }
 
 func TestOnlyEqualBlocksShareMemory(t *testing.T) {
-	var l larder
+	var l pieceCache
 	keep := func(body string) []byte { return l.keep(block([]byte(body)), len(body)) }
 	first, second, corrupt := keep("a block"), keep("a block"), keep("a blocK")
 	if &first[0] != &second[0] || string(first) != "a block" || string(corrupt) != "a blocK" {
@@ -24,8 +24,8 @@ func TestOnlyEqualBlocksShareMemory(t *testing.T) {
 
 func TestSlicesShareTheMemoryOfABlockThatWasJoined(t *testing.T) {
 	whole := restore([]byte("layermesh carries these sixty-four bytes, and repeats them later"), 5000)
-	l := larder{joined: func(wire.Ref) []byte { return whole }}
-	for _, short := range []*larder{nil, &l} {
+	l := pieceCache{joined: func(wire.Ref) []byte { return whole }}
+	for _, short := range []*pieceCache{nil, &l} {
 		cross := func(offset int, body []byte) (shared bool) {
 			t.Helper()
 			var sent, got link.Packet
@@ -49,7 +49,7 @@ func TestSlicesShareTheMemoryOfABlockThatWasJoined(t *testing.T) {
 }
 
 func TestShorteningLosesNothing(t *testing.T) {
-	var l larder
+	var l pieceCache
 	cross := func(body []byte, want int) []byte {
 		t.Helper()
 		var sent, got link.Packet
@@ -76,11 +76,11 @@ func FuzzDecodePacket(f *testing.F) {
 	}
 	var short link.Packet
 	short.SetFrame(block(make([]byte, 200)))
-	head, body := encodePacket(nil, &short, new(larder))
+	head, body := encodePacket(nil, &short, new(pieceCache))
 	f.Add(append(head, body...))
 	f.Fuzz(func(t *testing.T, in []byte) {
 		var p link.Packet
-		if lent, l := bytes.Clone(in), new(larder); decodePacket(lent, &p, l) {
+		if lent, l := bytes.Clone(in), new(pieceCache); decodePacket(lent, &p, l) {
 			clear(lent)
 			if head, body := encodePacket(nil, &p, l); !bytes.Equal(append(head, body...), in) {
 				t.Errorf("%x came back as %x %x", in, head, body)

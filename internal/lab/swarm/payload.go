@@ -19,8 +19,8 @@ const ShortPayload = stream.MaxPieces
 // larderSegments is more than are usually in flight. With more, less is shared.
 const larderSegments = 32
 
-// larder holds the copy of each piece that last reached the host.
-type larder struct {
+// pieceCache holds the copy of each piece that last reached the host.
+type pieceCache struct {
 	pieces [larderSegments][stream.MaxPieces]atomic.Pointer[kept]
 	// joined, if set, returns what one of the host's viewers last made of a block's slices.
 	joined func(wire.Ref) []byte
@@ -38,7 +38,7 @@ type kept struct {
 // to those that came before, whole or in slices, share their memory.
 // No verdict is shared: each viewer still hashes what it is given, and checksums
 // what it plays.
-func (l *larder) keep(f mesh.Frame, length int) []byte {
+func (l *pieceCache) keep(f mesh.Frame, length int) []byte {
 	piece := header(f)
 	place := l.place(piece)
 	if k := place.Load(); k != nil && len(k.body) == length && bytes.Equal(k.body[:k.crossed], f.Body) {
@@ -56,7 +56,7 @@ func (l *larder) keep(f mesh.Frame, length int) []byte {
 
 // shorten returns the start of a frame's body if the rest only repeats it. Any
 // other body, a spoilt block for one, crosses whole.
-func (l *larder) shorten(f mesh.Frame) []byte {
+func (l *pieceCache) shorten(f mesh.Frame) []byte {
 	if len(f.Body) <= ShortPayload {
 		return f.Body
 	}
@@ -77,7 +77,7 @@ func header(f mesh.Frame) (piece wire.Piece) {
 	return piece
 }
 
-func (l *larder) place(piece wire.Piece) *atomic.Pointer[kept] {
+func (l *pieceCache) place(piece wire.Piece) *atomic.Pointer[kept] {
 	return &l.pieces[piece.Seq%larderSegments][piece.Piece]
 }
 

@@ -23,12 +23,12 @@ type news struct {
 	TimerLag, PacketLag float64 // 99th percentiles, in milliseconds
 }
 
-// showProgress passes on the host's news and, if it keeps the desk, prints everyone's.
+// showProgress passes on the host's news and, if it coordinates, prints everyone's.
 func (h *host) showProgress(ctx context.Context, stdout io.Writer) {
 	var shown time.Duration
 	every(ctx, tellEvery, func() {
 		text, _ := json.Marshal(h.news.Load()) // plain numbers
-		all := h.muster.Tell(ctx, text, showEvery)
+		all := h.member.Tell(ctx, text, showEvery)
 		now := h.run.Now().Truncate(showEvery)
 		if all == nil || now <= shown || ctx.Err() != nil {
 			return

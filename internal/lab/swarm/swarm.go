@@ -1,7 +1,7 @@
 // Package swarm runs a scenario on real sockets, disks and clocks, with many
 // emulated viewers in each process.
 //
-// A swarm is the same program on every host of a [Roster]. One machine is the
+// A swarm is the same program on every host of a [HostList]. One machine is the
 // special case in which [Supervise] starts the hosts. docs/swarm.md is the guide.
 package swarm
 
@@ -27,7 +27,7 @@ var shortNotice = fmt.Sprintf("Payloads are SHORTENED: %d bytes of each block cr
 
 // Config describes one host. All but Rank and the paths are the same on each.
 type Config struct {
-	Roster
+	HostList
 	*scenario.Plan
 	Secret    string
 	Scheduler string             // its name, for the record
@@ -69,8 +69,8 @@ func Run(ctx context.Context, cfg Config, listener net.Listener, stdout io.Write
 	if err := h.join(ctx); err != nil {
 		return nil, err
 	}
-	if h.studio != nil && h.studio.door != nil {
-		fmt.Fprintf(stdout, "A real viewer can join with: layermesh watch '%s'\n", h.studio.door.link)
+	if h.source != nil && h.source.realViewers != nil {
+		fmt.Fprintf(stdout, "A real viewer can join with: layermesh watch '%s'\n", h.source.realViewers.link)
 	}
 	own, err := h.play(ctx, func(ctx context.Context) { h.showProgress(ctx, stdout) })
 	if err != nil {

@@ -14,15 +14,15 @@ import (
 	"layermesh/internal/network/streamlink"
 )
 
-// door is where real viewers come in: a gateway, and the web server in front of it.
-type door struct {
+// gatewayServer is where real viewers come in: a gateway, and the web server in front of it.
+type gatewayServer struct {
 	link    streamlink.Link
 	gateway *gateway.Gateway
 	stop    func() // the server
 }
 
-// openDoor returns nil if the host is to have none.
-func (h *host) openDoor() (*door, error) {
+// openGateway returns nil if the host is to have none.
+func (h *host) openGateway() (*gatewayServer, error) {
 	if h.Gateway == "" {
 		return nil, nil
 	}
@@ -35,10 +35,10 @@ func (h *host) openDoor() (*door, error) {
 		name, _, _ := net.SplitHostPort(h.Hosts[h.Rank])
 		address = net.JoinHostPort(name, strconv.Itoa(bound.Port))
 	}
-	d := &door{link: streamlink.Link{Stream: h.stage.Stream, Trackers: []string{"http://" + address}}}
+	d := &gatewayServer{link: streamlink.Link{Stream: h.env.Stream, Trackers: []string{"http://" + address}}}
 	d.gateway = gateway.Open(gateway.Config{
-		Link: d.link, Key: h.stage.Key, RTC: rtc.Config{Listen: net.JoinHostPort(h.UDP, "0"), Loopback: true},
-		Now: h.run.Now, World: h.stage.World, Carrier: h.newCarrier(), WebRTC: h.Scenario.Network.Wire == scenario.WebRTC,
+		Link: d.link, Key: h.env.Key, RTC: rtc.Config{Listen: net.JoinHostPort(h.UDP, "0"), Loopback: true},
+		Now: h.run.Now, World: h.env.World, Carrier: h.newCarrier(), WebRTC: h.Scenario.Network.Wire == scenario.WebRTC,
 	})
 	mux := http.NewServeMux()
 	mux.Handle(streamlink.TrackerPath, d.gateway)
@@ -49,7 +49,7 @@ func (h *host) openDoor() (*door, error) {
 	return d, nil
 }
 
-func (d *door) close() {
+func (d *gatewayServer) close() {
 	d.stop()
 	d.gateway.Close()
 }

@@ -23,7 +23,7 @@ import (
 	"layermesh/internal/lab/scenario"
 )
 
-// Node is a member of the cast. A driver makes one call at a time, with times
+// Node is a viewer or the broadcaster. A driver makes one call at a time, with times
 // that never decrease, and asks NextWake after each. Different nodes may be
 // driven at once.
 type Node interface {
@@ -51,19 +51,19 @@ type Options struct {
 // defaultEpoch is late enough that no skewed clock falls before 1970.
 const defaultEpoch = 1_800_000_000 * time.Second
 
-// Stage is what the nodes of one process share. It is safe for concurrent use,
+// Env is what the nodes of one process share. It is safe for concurrent use,
 // and tells no machine anything that messages have not.
-type Stage struct {
+type Env struct {
 	Options
 	*World
 	Plan   *scenario.Plan
 	Stream stream.Identity
 
-	library *library
+	verifier *cachingVerifier
 }
 
-// NewStage prepares to run a plan.
-func NewStage(plan *scenario.Plan, o Options) *Stage {
+// NewEnv prepares to run a plan.
+func NewEnv(plan *scenario.Plan, o Options) *Env {
 	if o.Epoch == 0 {
 		o.Epoch = defaultEpoch
 	}
@@ -72,10 +72,10 @@ func NewStage(plan *scenario.Plan, o Options) *Stage {
 		o.Key = ed25519.NewKeyFromSeed(seed[:])
 	}
 	id := stream.Identity{Key: o.Key.Public().(ed25519.PublicKey), Name: "lab"}
-	return &Stage{Options: o, World: NewWorld(plan), Plan: plan, Stream: id, library: newLibrary(id, plan.Format())}
+	return &Env{Options: o, World: NewWorld(plan), Plan: plan, Stream: id, verifier: newCachingVerifier(id, plan.Format())}
 }
 
-func (s *Stage) newLink(now mesh.Time, cfg link.Config) *link.Link {
+func (s *Env) newLink(now mesh.Time, cfg link.Config) *link.Link {
 	cfg.Clock += s.Epoch
 	cfg.Loss, cfg.Seed, cfg.World = s.Plan.Network.LossPercent/100, uint64(s.Plan.Seed), s.World
 	cfg.WebRTC = s.Plan.Network.Wire == scenario.WebRTC
@@ -84,20 +84,20 @@ func (s *Stage) newLink(now mesh.Time, cfg link.Config) *link.Link {
 
 // Joined returns what a viewer last made of the slices of a block, or of an older one in
 // its place, or nil. Nobody has vouched for it: it is only memory that equal bytes may share.
-func (s *Stage) Joined(ref wire.Ref) []byte {
-	if block := s.library.joint(ref.Seq, ref.Piece).Load(); block != nil {
+func (s *Env) Joined(ref wire.Ref) []byte {
+	if block := s.verifier.joint(ref.Seq, ref.Piece).Load(); block != nil {
 		return *block
 	}
 	return nil
 }
 
 // earlier stands for a forger's recording of the broadcaster's last show.
-func (s *Stage) earlier(m *stream.Manifest) []byte {
+func (s *Env) earlier(m *stream.Manifest) []byte {
 	return hostile.Lookalike(s.Key, "earlier "+s.Stream.Name, m.Format, m.Seq, m.Due)
 }
 
 // rng returns a node's own randomness, unrelated to its link's or the plan's.
-func (s *Stage) rng(a mesh.Addr) *rand.Rand {
+func (s *Env) rng(a mesh.Addr) *rand.Rand {
 	mix := rand.NewPCG(^uint64(s.Plan.Seed), uint64(a))
 	return rand.New(rand.NewPCG(mix.Uint64(), mix.Uint64()))
 }

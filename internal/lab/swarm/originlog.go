@@ -13,10 +13,10 @@ import (
 	"layermesh/internal/lab/scenario"
 )
 
-// logbook is the harness's own notes on the origin. They are synced as they are
+// originLog is the harness's own notes on the origin. They are synced as they are
 // made, so that a process that was killed from outside, or lost its power, is
 // followed by one that knows what it announced and when it died.
-type logbook struct {
+type originLog struct {
 	mu   sync.Mutex
 	file *os.File
 	err  error // the first failure to write
@@ -27,7 +27,7 @@ type logbook struct {
 	sent     int64
 }
 
-// entry is a line of the logbook. Each also says that the origin was alive.
+// entry is a line of the log. Each also says that the origin was alive.
 type entry struct {
 	At      time.Duration
 	Sent    int64
@@ -35,14 +35,14 @@ type entry struct {
 	Outage  *scenario.Span  `json:",omitempty"`
 }
 
-// openLogbook reads what earlier processes wrote. Any time since the run began
+// openOriginLog reads what earlier processes wrote. Any time since the run began
 // that they do not account for was an outage.
-func openLogbook(path string, now time.Duration) (*logbook, error) {
+func openOriginLog(path string, now time.Duration) (*originLog, error) {
 	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}
-	l := &logbook{file: file}
+	l := &originLog{file: file}
 	text, err := io.ReadAll(file)
 	for line := range bytes.Lines(text) {
 		if e := (entry{}); json.Unmarshal(line, &e) == nil { // a crash may tear a line
@@ -58,7 +58,7 @@ func openLogbook(path string, now time.Duration) (*logbook, error) {
 	return l, nil
 }
 
-func (l *logbook) apply(e entry) {
+func (l *originLog) apply(e entry) {
 	l.alive, l.sent = max(l.alive, e.At), max(l.sent, e.Sent)
 	if e.Segment != nil {
 		l.segments = append(l.segments, *e.Segment)
@@ -69,7 +69,7 @@ func (l *logbook) apply(e entry) {
 }
 
 // write saves an entry, and returns the first error that any write has met.
-func (l *logbook) write(e entry) error {
+func (l *originLog) write(e entry) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.apply(e)

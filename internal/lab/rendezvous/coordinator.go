@@ -17,21 +17,21 @@ type request struct {
 }
 
 type reply struct {
-	ID    string // empty until the desk knows of a run
+	ID    string // empty until the coordinator knows of a run
 	Epoch time.Time
 	Now   time.Duration
 }
 
-// line is one end of a call. The fabric has vouched for the other.
-type line struct {
+// call is one end of a connection to a coordinator. The fabric has vouched for the other.
+type call struct {
 	conn net.Conn
 	out  *gob.Encoder
 	in   *gob.Decoder
 }
 
-func newLine(conn net.Conn) line { return line{conn, gob.NewEncoder(conn), gob.NewDecoder(conn)} }
+func newCall(conn net.Conn) call { return call{conn, gob.NewEncoder(conn), gob.NewDecoder(conn)} }
 
-func (l *line) exchange(ctx context.Context, q request, timeout time.Duration) (r reply, err error) {
+func (l *call) exchange(ctx context.Context, q request, timeout time.Duration) (r reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	conn := l.conn
@@ -42,33 +42,33 @@ func (l *line) exchange(ctx context.Context, q request, timeout time.Duration) (
 	return r, err
 }
 
-func (l *line) close() {
+func (l *call) close() {
 	if l.conn != nil {
 		l.conn.Close()
 	}
-	*l = line{}
+	*l = call{}
 }
 
 // Serve answers another host's call until it hangs up.
-func (m *Muster) Serve(from int, conn net.Conn) {
-	for l := newLine(conn); ; {
+func (m *Member) Serve(from int, conn net.Conn) {
+	for l := newCall(conn); ; {
 		var q request
 		if l.in.Decode(&q) != nil {
 			return
 		}
-		m.desk.answering.RLock()
-		err := l.out.Encode(m.desk.answer(from, q))
-		m.desk.answering.RUnlock()
+		m.coordinator.answering.RLock()
+		err := l.out.Encode(m.coordinator.answer(from, q))
+		m.coordinator.answering.RUnlock()
 		if err != nil {
 			return
 		}
 	}
 }
 
-// desk holds what the other hosts have left with this one.
-type desk struct {
+// coordinator holds what the other hosts have left with this one.
+type coordinator struct {
 	run atomic.Pointer[Run]
-	// answering is held while a caller is owed a reply, so that the desk does
+	// answering is held while a caller is owed a reply, so that the coordinator does
 	// not close on one that would then take its part to another.
 	answering sync.RWMutex
 
@@ -84,7 +84,7 @@ type news struct {
 	text []byte
 }
 
-func (d *desk) answer(from int, q request) reply {
+func (d *coordinator) answer(from int, q request) reply {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	run := d.run.Load()
@@ -103,9 +103,9 @@ func (d *desk) answer(from int, q request) reply {
 	return reply{run.ID, run.Epoch, run.Now()}
 }
 
-// attendance reports whether all the hosts are ready, and whether enough have
+// quorum reports whether all the hosts are ready, and whether enough have
 // called to make a run.
-func (d *desk) attendance(cfg Config) (all, enough bool) {
+func (d *coordinator) quorum(cfg Config) (all, enough bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	all = len(d.present) == cfg.Hosts
@@ -116,7 +116,7 @@ func (d *desk) attendance(cfg Config) (all, enough bool) {
 	return all, needed && len(d.present) > 1
 }
 
-func (d *desk) latest(fresh time.Duration) map[int][]byte {
+func (d *coordinator) latest(fresh time.Duration) map[int][]byte {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	texts := map[int][]byte{}
@@ -129,7 +129,7 @@ func (d *desk) latest(fresh time.Duration) map[int][]byte {
 }
 
 // gather returns the parts once all have come, or none has for some time.
-func (d *desk) gather(ctx context.Context, hosts int, patience time.Duration) (map[int][]byte, error) {
+func (d *coordinator) gather(ctx context.Context, hosts int, patience time.Duration) (map[int][]byte, error) {
 	for had, since := 0, time.Now(); had < hosts && time.Since(since) < patience; {
 		if err := sleep(ctx, poll); err != nil {
 			return nil, err

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-func TestFindRoster(t *testing.T) {
+func TestFindHostList(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "hosts")
 	if err := os.WriteFile(file, []byte("a\nb:9\n"), 0o644); err != nil {
 		t.Fatal(err)
@@ -39,8 +39,8 @@ func TestFindRoster(t *testing.T) {
 		{hosts: "a[1-3", want: "bad range"},
 		{hosts: "a[0-999][0-999]", want: "more than 10000"},
 	} {
-		roster, err := FindRoster(c.hosts, c.rank, 7, func(name string) string { return c.env[name] })
-		if got := fmt.Sprint(roster, err); !strings.Contains(got, c.want) {
+		hosts, err := FindHostList(c.hosts, c.rank, 7, func(name string) string { return c.env[name] })
+		if got := fmt.Sprint(hosts, err); !strings.Contains(got, c.want) {
 			t.Errorf("%q with %v gave %s, want %s", c.hosts, c.env, got, c.want)
 		}
 	}

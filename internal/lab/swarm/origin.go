@@ -20,24 +20,24 @@ import (
 // the record knows when it was killed.
 const heartbeat = 100 * time.Millisecond
 
-// studio is the origin's host: the broadcaster, its disk and its logbook.
-type studio struct {
+// originHost is the origin's host: the broadcaster, its disk and its log.
+type originHost struct {
 	*emulate.Broadcaster
-	worker  *worker
-	folder  string
-	disk    *store.Dir
-	log     *logbook
-	door    *door // nil if real viewers cannot join
-	earlier int64 // bytes sent by earlier processes
+	worker      *worker
+	folder      string
+	disk        *store.Dir
+	log         *originLog
+	realViewers *gatewayServer // nil if real viewers cannot join
+	earlier     int64          // bytes sent by earlier processes
 }
 
-// openStudio starts the broadcaster, or resumes it if this run has had one.
-func (h *host) openStudio() (s *studio, err error) {
-	s = &studio{worker: newWorker(h.run.Now), folder: filepath.Join(h.Data, "origin-"+h.run.ID)}
+// openOrigin starts the broadcaster, or resumes it if this run has had one.
+func (h *host) openOrigin() (s *originHost, err error) {
+	s = &originHost{worker: newWorker(h.run.Now), folder: filepath.Join(h.Data, "origin-"+h.run.ID)}
 	if s.disk, err = store.OpenDir(filepath.Join(s.folder, "segments")); err != nil {
 		return nil, err
 	}
-	if s.log, err = openLogbook(filepath.Join(s.folder, "logbook.jsonl"), h.run.Now()); err != nil {
+	if s.log, err = openOriginLog(filepath.Join(s.folder, "origin-log.jsonl"), h.run.Now()); err != nil {
 		s.disk.Close()
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func (h *host) openStudio() (s *studio, err error) {
 	if h.Short {
 		period = ShortPayload
 	}
-	s.Broadcaster = h.stage.NewBroadcaster(h.run.Now(), emulate.BroadcasterConfig{
+	s.Broadcaster = h.env.NewBroadcaster(h.run.Now(), emulate.BroadcasterConfig{
 		Carrier: h.newCarrier(), Disk: s.disk, Secret: h.derive("payload"), Period: period, Feed: h.Feed,
 		Start: h.Scenario.FirstSegment(), Resume: resume,
 		Note: func(line record.Segment) {
@@ -64,19 +64,19 @@ func (h *host) openStudio() (s *studio, err error) {
 	return s, nil
 }
 
-func (s *studio) receive(p *link.Packet) {
+func (s *originHost) receive(p *link.Packet) {
 	if p.To < mesh.FirstViewer {
 		s.worker.post(0, p)
-	} else if s.door != nil {
-		s.door.gateway.Post(*p)
+	} else if s.realViewers != nil {
+		s.realViewers.gateway.Post(*p)
 	}
 }
 
 // sent returns the broadcaster's upload in the run so far. The caller holds the worker.
-func (s *studio) sent() int64 { return s.earlier + s.Usage().Sent() }
+func (s *originHost) sent() int64 { return s.earlier + s.Usage().Sent() }
 
 // keepLog writes heartbeats until the run ends, or the origin's disk fails.
-func (s *studio) keepLog(ctx context.Context) error {
+func (s *originHost) keepLog(ctx context.Context) error {
 	ctx, fail := context.WithCancel(ctx)
 	defer fail()
 	var err error
@@ -93,16 +93,16 @@ func (s *studio) keepLog(ctx context.Context) error {
 }
 
 // close leaves the disk as it is, for a restart.
-func (s *studio) close() {
-	if s.door != nil {
-		s.door.close()
+func (s *originHost) close() {
+	if s.realViewers != nil {
+		s.realViewers.close()
 	}
 	s.log.file.Close()
 	s.disk.Close()
 }
 
 // discard removes the disk of a run that is over.
-func (s *studio) discard() error {
+func (s *originHost) discard() error {
 	s.close()
 	return os.RemoveAll(s.folder)
 }

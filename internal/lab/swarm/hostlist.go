@@ -17,19 +17,19 @@ import (
 // maxHosts catches a mistyped range before it fills the memory.
 const maxHosts = 10_000
 
-// Roster is the hosts of a swarm, and which of them this is. The last is the
+// HostList is the hosts of a swarm, and which of them this is. The last is the
 // origin, and the viewers are dealt among the rest.
-type Roster struct {
+type HostList struct {
 	Rank  int
 	Hosts []string // host:port, by rank
 }
 
-func (r Roster) origin() int { return len(r.Hosts) - 1 }
+func (r HostList) origin() int { return len(r.Hosts) - 1 }
 
 // home returns the host of a node, and its place among that host's viewers.
 // Dealing them out in order of arrival gives each host a like share of every
 // class and event. Whatever is not an emulated viewer is beside the origin.
-func (r Roster) home(a mesh.Addr) (rank, place int) {
+func (r HostList) home(a mesh.Addr) (rank, place int) {
 	if a < mesh.FirstViewer || a > math.MaxInt32 {
 		return r.origin(), 0
 	}
@@ -37,36 +37,36 @@ func (r Roster) home(a mesh.Addr) (rank, place int) {
 	return id % r.origin(), id / r.origin()
 }
 
-// FindRoster completes the flags from the variables that Slurm and Kubernetes
-// indexed jobs set. A Roster without hosts means that there is only this machine.
-func FindRoster(hosts string, rank *int, port int, getenv func(string) string) (Roster, error) {
+// FindHostList completes the flags from the variables that Slurm and Kubernetes
+// indexed jobs set. A HostList without hosts means that there is only this machine.
+func FindHostList(hosts string, rank *int, port int, getenv func(string) string) (HostList, error) {
 	if tasks, _ := strconv.Atoi(getenv("SLURM_STEP_NUM_TASKS")); hosts == "" && tasks > 1 {
 		if getenv("SLURM_STEP_NUM_NODES") != strconv.Itoa(tasks) {
-			return Roster{}, errors.New("this Slurm step has more tasks than nodes; use --ntasks-per-node=1, or list a port for each task in --hosts")
+			return HostList{}, errors.New("this Slurm step has more tasks than nodes; use --ntasks-per-node=1, or list a port for each task in --hosts")
 		}
 		hosts = getenv("SLURM_STEP_NODELIST")
 	}
 	if hosts == "" {
 		if rank != nil {
-			return Roster{}, errors.New("--rank needs --hosts, the list that it is a place in")
+			return HostList{}, errors.New("--rank needs --hosts, the list that it is a place in")
 		}
-		return Roster{}, nil
+		return HostList{}, nil
 	}
 	list, err := parseHosts(hosts, port)
 	if err != nil {
-		return Roster{}, fmt.Errorf("--hosts: %w", err)
+		return HostList{}, fmt.Errorf("--hosts: %w", err)
 	}
 	if rank == nil {
 		n, err := strconv.Atoi(cmp.Or(getenv("JOB_COMPLETION_INDEX"), getenv("SLURM_PROCID")))
 		if err != nil {
-			return Roster{}, errors.New("--hosts needs --rank, this host's place in the list counting from 0")
+			return HostList{}, errors.New("--hosts needs --rank, this host's place in the list counting from 0")
 		}
 		rank = &n
 	}
 	if *rank < 0 || *rank >= len(list) {
-		return Roster{}, fmt.Errorf("the rank is %d, but --hosts lists %d; use 0 to %d", *rank, len(list), len(list)-1)
+		return HostList{}, fmt.Errorf("the rank is %d, but --hosts lists %d; use 0 to %d", *rank, len(list), len(list)-1)
 	}
-	return Roster{*rank, list}, nil
+	return HostList{*rank, list}, nil
 }
 
 // parseHosts reads a list in Slurm's notation, such as "a,b:7401,c[01-03,07]",

@@ -10,32 +10,32 @@ import (
 	"layermesh/internal/core/stream"
 )
 
-// library saves hashing the same memory over and over. In a simulation a block
+// cachingVerifier saves hashing the same memory over and over. In a simulation a block
 // travels by reference, so a viewer usually holds the very slice that the origin
 // announced, and the verdict on that slice is already known. Any other bytes,
 // even equal ones, are really verified. It is a [stream.Verifier].
-type library struct {
+type cachingVerifier struct {
 	id     stream.Identity
-	shelf  []atomic.Pointer[volume]                   // the latest segments, by number
+	latest []atomic.Pointer[verifiedSegment]          // the latest segments, by number
 	joined [][stream.MaxPieces]atomic.Pointer[[]byte] // the same, where none is announced
-	byData sync.Map                                   // from the first byte of a signed manifest to its volume
+	byData sync.Map                                   // from the first byte of a signed manifest to its segment
 }
 
-// volume is a segment that has passed real verification.
-type volume struct {
+// verifiedSegment is a segment that has passed real verification.
+type verifiedSegment struct {
 	stream.Segment
 	crc []uint32 // of the first 1, 2, ... layers
 }
 
-func newLibrary(id stream.Identity, f stream.Format) *library {
+func newCachingVerifier(id stream.Identity, f stream.Format) *cachingVerifier {
 	n := 2*f.Window() + 2
-	return &library{id: id, shelf: make([]atomic.Pointer[volume], n), joined: make([][stream.MaxPieces]atomic.Pointer[[]byte], n)}
+	return &cachingVerifier{id: id, latest: make([]atomic.Pointer[verifiedSegment], n), joined: make([][stream.MaxPieces]atomic.Pointer[[]byte], n)}
 }
 
 // add verifies a segment, and returns the copy of it to announce: after a
 // restart, the equal one that viewers already hold.
-func (l *library) add(seg stream.Segment) stream.Segment {
-	place := &l.shelf[int(seg.Seq)%len(l.shelf)]
+func (l *cachingVerifier) add(seg stream.Segment) stream.Segment {
+	place := &l.latest[int(seg.Seq)%len(l.latest)]
 	old := place.Load()
 	if old != nil && slices.EqualFunc(old.Pieces, seg.Pieces, bytes.Equal) {
 		return old.Segment
@@ -49,7 +49,7 @@ func (l *library) add(seg stream.Segment) stream.Segment {
 			return seg
 		}
 	}
-	v := &volume{Segment: stream.Segment{Manifest: m, Pieces: seg.Pieces}}
+	v := &verifiedSegment{Segment: stream.Segment{Manifest: m, Pieces: seg.Pieces}}
 	v.crc = checksums(v.Segment, len(m.Sizes))
 	if old != nil {
 		l.byData.Delete(&old.Raw[0])
@@ -59,25 +59,25 @@ func (l *library) add(seg stream.Segment) stream.Segment {
 	return v.Segment
 }
 
-func (l *library) find(m *stream.Manifest) *volume {
-	if v := l.shelf[int(m.Seq)%len(l.shelf)].Load(); v != nil && v.Manifest == m {
+func (l *cachingVerifier) find(m *stream.Manifest) *verifiedSegment {
+	if v := l.latest[int(m.Seq)%len(l.latest)].Load(); v != nil && v.Manifest == m {
 		return v
 	}
 	return nil
 }
 
 // Open implements [stream.Verifier].
-func (l *library) Open(raw []byte) (*stream.Manifest, error) {
+func (l *cachingVerifier) Open(raw []byte) (*stream.Manifest, error) {
 	if len(raw) > 0 {
-		if v, ok := l.byData.Load(&raw[0]); ok && same(v.(*volume).Raw, raw) {
-			return v.(*volume).Manifest, nil
+		if v, ok := l.byData.Load(&raw[0]); ok && same(v.(*verifiedSegment).Raw, raw) {
+			return v.(*verifiedSegment).Manifest, nil
 		}
 	}
 	return l.id.Open(raw)
 }
 
 // Check implements [stream.Verifier].
-func (l *library) Check(m *stream.Manifest, piece int, data []byte) bool {
+func (l *cachingVerifier) Check(m *stream.Manifest, piece int, data []byte) bool {
 	v := l.find(m)
 	known := v != nil && piece > stream.ManifestPiece && piece < len(v.Pieces) && same(v.Pieces[piece], data)
 	return known || l.id.Check(m, piece, data)
@@ -85,7 +85,7 @@ func (l *library) Check(m *stream.Manifest, piece int, data []byte) bool {
 
 // Join implements [stream.Verifier]. Slices that are equal, every byte, to a block that
 // was announced or joined before share its memory.
-func (l *library) Join(m *stream.Manifest, piece int, parts [][]byte) []byte {
+func (l *cachingVerifier) Join(m *stream.Manifest, piece int, parts [][]byte) []byte {
 	if v := l.find(m); v != nil && makeUp(parts, v.Pieces[piece]) {
 		return v.Pieces[piece]
 	}
@@ -98,7 +98,7 @@ func (l *library) Join(m *stream.Manifest, piece int, parts [][]byte) []byte {
 	return block
 }
 
-func (l *library) joint(seq uint32, piece int) *atomic.Pointer[[]byte] {
+func (l *cachingVerifier) joint(seq uint32, piece int) *atomic.Pointer[[]byte] {
 	return &l.joined[seq%uint32(len(l.joined))][piece]
 }
 
@@ -113,7 +113,7 @@ func makeUp(parts [][]byte, block []byte) bool {
 }
 
 // checksum returns the CRC-32C of a segment's lowest layers, joined.
-func (l *library) checksum(seg stream.Segment, layers int) uint32 {
+func (l *cachingVerifier) checksum(seg stream.Segment, layers int) uint32 {
 	if layers == 0 {
 		return 0
 	}

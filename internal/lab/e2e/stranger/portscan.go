@@ -24,48 +24,48 @@ const proxyIP = "127.0.250.1"
 // port on its loopback: through the tracker, and then through the viewers that they reach.
 func (r *run) offerLoopback() string {
 	var known sync.Map
-	control, plot := newPlot(&known), newPlot(&known)
-	if control.pry(r.link, nthSource(0), true); !control.sprung() {
+	control, target := newTrap(&known), newTrap(&known)
+	if control.scan(r.link, nthSource(0), true); !control.sprung() {
 		log.Fatal("the trap does not work: an offer from this very machine should spring it")
 	}
 	r.many(max(r.sources, 10), 10, func(i int, _ source) {
-		plot.pry(r.link, source{ip: net.ParseIP(proxyIP), forwarded: fmt.Sprint("203.0.113.", i%r.sources)}, false)
+		target.scan(r.link, source{ip: net.ParseIP(proxyIP), forwarded: fmt.Sprint("203.0.113.", i%r.sources)}, false)
 	})
-	report := fmt.Sprint(plot.viaTracker.Load(), " offers answered through the tracker, and ", plot.viaNeighbour.Load(), " through neighbours")
-	if plot.sprung() {
+	report := fmt.Sprint(target.viaTracker.Load(), " offers answered through the tracker, and ", target.viaNeighbour.Load(), " through neighbours")
+	if target.sprung() {
 		log.Fatal("the trap was probed, with ", report)
-	} else if plot.viaTracker.Load() == 0 || plot.viaNeighbour.Load() == 0 {
+	} else if target.viaTracker.Load() == 0 || target.viaNeighbour.Load() == 0 {
 		log.Fatal("too little was tried: ", report)
 	}
 	return report
 }
 
-// plot is a port that nobody should probe, and the priers that name it.
-type plot struct {
+// portTrap is a port that nobody should probe, and the scanners that name it.
+type portTrap struct {
 	trap                     *net.UDPConn
 	known                    *sync.Map // each node's encoded candidates, by its address
 	viaTracker, viaNeighbour atomic.Int64
 }
 
-func newPlot(known *sync.Map) *plot {
-	return &plot{trap: must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})), known: known}
+func newTrap(known *sync.Map) *portTrap {
+	return &portTrap{trap: must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})), known: known}
 }
 
-func (pl *plot) pry(link streamlink.Link, from source, scout bool) {
-	defer (&prier{plot: pl, from: from, scout: scout}).join(link)()
+func (pt *portTrap) scan(link streamlink.Link, from source, scout bool) {
+	defer (&scanner{portTrap: pt, from: from, scout: scout}).join(link)()
 	time.Sleep(2 * time.Second)
 }
 
-func (pl *plot) sprung() bool {
-	pl.trap.SetReadDeadline(time.Now().Add(time.Second))
-	_, err := pl.trap.Read(make([]byte, 1))
+func (pt *portTrap) sprung() bool {
+	pt.trap.SetReadDeadline(time.Now().Add(time.Second))
+	_, err := pt.trap.Read(make([]byte, 1))
 	return err == nil
 }
 
-// prier is a node whose offers name the trap too. It is its own stack, and its own machine.
-type prier struct {
+// scanner is a node whose offers name the trap too. It is its own stack, and its own machine.
+type scanner struct {
 	*rtc.Stack
-	*plot
+	*portTrap
 	from  source
 	scout bool // it dials everyone, to learn their ports
 
@@ -74,7 +74,7 @@ type prier struct {
 	relayed  []mesh.Addr
 }
 
-func (p *prier) join(link streamlink.Link) (leave func()) {
+func (p *scanner) join(link streamlink.Link) (leave func()) {
 	p.Stack = must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
 	loop := node.NewLoop()
 	loop.Do(func(mesh.Time) {
@@ -89,7 +89,7 @@ func (p *prier) join(link streamlink.Link) (leave func()) {
 	}
 }
 
-func (p *prier) Receive(_ mesh.Time, _ mesh.Addr, f mesh.Frame) {
+func (p *scanner) Receive(_ mesh.Time, _ mesh.Addr, f mesh.Frame) {
 	var m wire.Introduction
 	if m.Decode(f) == nil {
 		p.contacts = append(slices.DeleteFunc(m.Contacts, func(a mesh.Addr) bool { return a == mesh.Origin }), 0, 0)
@@ -102,7 +102,7 @@ func (p *prier) Receive(_ mesh.Time, _ mesh.Addr, f mesh.Frame) {
 	}
 }
 
-func (p *prier) Connected(_ mesh.Time, to mesh.Addr) {
+func (p *scanner) Connected(_ mesh.Time, to mesh.Addr) {
 	if slices.Contains(p.relayed, to) {
 		p.viaNeighbour.Add(1)
 		return
@@ -113,11 +113,11 @@ func (p *prier) Connected(_ mesh.Time, to mesh.Addr) {
 	p.endpoint.Dial(next, to)
 }
 
-func (p *prier) Closed(mesh.Time, mesh.Addr) {}
-func (p *prier) Wake(mesh.Time)              {}
-func (p *prier) NextWake() mesh.Time         { return mesh.Never }
+func (p *scanner) Closed(mesh.Time, mesh.Addr) {}
+func (p *scanner) Wake(mesh.Time)              {}
+func (p *scanner) NextWake() mesh.Time         { return mesh.Never }
 
-func (p *prier) Connect(offer *transport.Description, ev transport.Events) transport.Conn {
+func (p *scanner) Connect(offer *transport.Description, ev transport.Events) transport.Conn {
 	described, message := ev.Described, ev.Message
 	ev.Described = func(d transport.Description, complete bool) {
 		trap := p.trap.LocalAddr().(*net.UDPAddr).AddrPort()
@@ -128,15 +128,15 @@ func (p *prier) Connect(offer *transport.Description, ev transport.Events) trans
 	return p.Stack.Connect(offer, ev)
 }
 
-func (p *prier) Socket(url string, ev transport.Events) transport.Pipe {
+func (p *scanner) Socket(url string, ev transport.Events) transport.Pipe {
 	message := ev.Message
 	ev.Message = func(lane transport.Lane, msg []byte) { message(lane, p.unguarded(msg)) }
 	return p.from.pipe(url, ev)
 }
 
-// unguarded lets the prier connect, as it would to nodes that had public addresses. It marks
+// unguarded lets the scanner connect, as it would to nodes that had public addresses. It marks
 // a signal as from this machine, and puts back the candidates that a tracker took out.
-func (p *prier) unguarded(msg []byte) []byte {
+func (p *scanner) unguarded(msg []byte) []byte {
 	const sameMachine = 2 << 4
 	if msg[0] != msgRelayed || msg[signalStart]&0xf != sigAnswer {
 		return msg

@@ -1,0 +1,149 @@
+package link
+
+// On the WebRTC wire, a tracker is at the far end of a socket. The sizes are the
+// origin's packets as the kernel counted them: see docs/lab.md.
+
+import (
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// TCP, TLS and WebSocket take socketTrips, and socketBytes each way with a real
+	// certificate chain, closing included. Resuming TLS costs the tracker resumedBytes.
+	socketTrips  = 3
+	socketBytes  = 3190
+	resumedBytes = 930
+	// A message on a socket travels under socketHeaders. An offer or answer that the
+	// tracker passes on costs it relayedBytes, with its acknowledgements.
+	socketHeaders = 76
+	relayedBytes  = 200
+	// An unanswered socket knocks again every socketRetry, as TCP would.
+	socketRetry = time.Second
+
+	// The rest are the limits of packages transport and httpd.
+	turnTimeout    = 8 * time.Second
+	socketTimeout  = 4 * time.Second
+	viewerPing     = 25 * time.Second
+	visitorSilence = 2*viewerPing + socketTimeout
+	lobbyPatience  = 3 * time.Second
+	maxHeld        = 64
+	pool           = 4096
+	visitorRate    = 10
+	visitorBurst   = 100
+	inboxRate      = 40
+	inboxBurst     = 256
+)
+
+type socketState uint8
+
+const (
+	socketClosed socketState = iota
+	socketOpening
+	socketOpen
+	socketPinged // open, and a pong is awaited
+)
+
+// handshaker is told what a tracker's socket means for a node's handshakes.
+type handshaker interface {
+	negotiate(via, from mesh.Addr, s Signal)
+	trackerLost()
+}
+
+// trackerClient is a viewer's socket.
+type trackerClient struct {
+	link  *Link
+	sctp  *sctp
+	peers handshaker
+	association
+	state          socketState
+	asked, retryAt mesh.Time  // when it was opened or last pinged; when to knock again
+	ticket         mesh.Addr  // with which to resume TLS
+	held           []outgoing // while it opens
+}
+
+func (c *trackerClient) open() bool { return c.state >= socketOpen }
+
+func (c *trackerClient) send(o *outgoing) {
+	if c.open() {
+		c.sctp.post(&c.association, o)
+		c.pingIfQuiet(socketTimeout)
+		return
+	}
+	if c.state == socketClosed {
+		c.state, c.asked = socketOpening, c.link.now
+		c.knock(visit)
+	}
+	if o.Signal == Data { // each frame says all that the one before did
+		c.held = slices.DeleteFunc(c.held, func(o outgoing) bool { return o.Signal == Data })
+	}
+	if len(c.held) < maxHeld {
+		c.held = append(c.held, *o)
+	}
+}
+
+// knock sends all of the opening of a socket as one message, which is held back for
+// the round trips that come before the last.
+func (c *trackerClient) knock(s Signal) {
+	now := c.link.now
+	delay, _ := c.sctp.world.Route(now, c.link.self, mesh.Tracker(0))
+	o := signalling(c.link.self, mesh.Tracker(0), s, c.ticket)
+	o.At = now + (socketTrips-1)*2*delay
+	c.sctp.postAt(&c.association, &o)
+	c.retryAt = o.At + 2*delay + socketRetry
+}
+
+func (c *trackerClient) pingIfQuiet(quiet time.Duration) {
+	if c.state == socketOpen && c.link.now >= c.asked+quiet {
+		c.state, c.asked = socketPinged, c.link.now
+		c.sctp.signal(&c.association, c.link.self, mesh.Tracker(0), ping, 0)
+	}
+}
+
+func (c *trackerClient) sweep(now mesh.Time) {
+	switch {
+	case c.state == socketOpening && now >= c.asked+turnTimeout, c.state == socketPinged && now >= c.asked+socketTimeout:
+		c.close()
+	case c.state == socketOpening && now >= c.retryAt:
+		c.knock(knockAgain)
+	default:
+		c.pingIfQuiet(viewerPing)
+	}
+}
+
+func (c *trackerClient) close() {
+	c.state, c.held, c.backlog = socketClosed, nil, nil
+	c.peers.trackerLost()
+}
+
+// quit tells the tracker that the socket is closed.
+func (c *trackerClient) quit() {
+	if c.open() {
+		c.sctp.signal(&c.association, c.link.self, mesh.Tracker(0), eviction, 0)
+	}
+}
+
+func (c *trackerClient) receive(p *Packet) {
+	switch s := p.Signal; {
+	case s == welcome || s == welcomeBack:
+		if held := c.held; c.state == socketOpening {
+			c.state, c.ticket, c.held = socketOpen, p.named(), nil
+			for i := range held {
+				c.sctp.post(&c.association, &held[i])
+			}
+		}
+	case s == turnedAway && c.state == socketOpening, s == eviction && c.open():
+		c.close()
+	case !c.open():
+	case s == pong:
+		c.state = socketOpen
+	case s == Data:
+		c.sctp.acknowledge(&c.association, 1)
+		c.link.machine.Receive(c.link.Clock(c.link.now), p.From, p.Frame())
+	case s&relayed != 0:
+		c.sctp.acknowledge(&c.association, 1)
+		c.peers.negotiate(p.From, p.named(), s&^relayed)
+	}
+}

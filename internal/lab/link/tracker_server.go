@@ -1,0 +1,147 @@
+package link
+
+import (
+	"container/list"
+
+	"layermesh/internal/core/mesh"
+)
+
+// trackerServer is a tracker's sockets, and the gate in front of them.
+type trackerServer struct {
+	link    *Link
+	sctp    *sctp
+	origin  handshaker
+	sockets map[mesh.Addr]*socket
+	recent  list.List // of those that have been let in, the last to say Hello in front
+	lobby   ring[*socket]
+	ticket  mesh.Addr // a restart loses the key to earlier ones
+	inbox   quota     // the origin's own
+}
+
+type socket struct {
+	association
+	addr, ticket    mesh.Addr
+	place           *list.Element // nil while it is in the lobby
+	heard           mesh.Time
+	used            bool // so its visitor knew it to be open, and any knock is for a new one
+	messages, inbox quota
+}
+
+// socket returns a visitor's socket, or nil if it has none that is open.
+func (t *trackerServer) socket(visitor mesh.Addr) *socket {
+	if s := t.sockets[visitor]; s != nil && s.place != nil {
+		return s
+	}
+	return nil
+}
+
+func (t *trackerServer) receive(p *Packet) {
+	l := t.link
+	switch s := t.sockets[p.From]; {
+	case l.tracker == nil:
+	case p.Signal == visit, p.Signal == knockAgain && (s == nil || s.used):
+		t.drop(s)
+		if t.sockets == nil {
+			t.sockets, t.ticket = map[mesh.Addr]*socket{}, mesh.Addr(l.now)+1
+		}
+		s = &socket{addr: p.From, ticket: p.named(), heard: l.now}
+		t.sockets[p.From], *t.lobby.push() = s, s
+		t.admit()
+	case p.Signal == eviction:
+		t.drop(s)
+	case s == nil:
+		t.sctp.signal(new(association), p.To, p.From, eviction, 0)
+	case s.place == nil, p.Signal == knockAgain, !s.messages.take(l.now, visitorRate, visitorBurst):
+	case p.Signal == Data:
+		s.heard, s.used = l.now, true
+		t.recent.MoveToFront(s.place)
+		l.tracker.Receive(l.Clock(l.now), p.From, p.Frame())
+	case p.Signal == ping:
+		s.heard = l.now
+		t.sctp.signal(&s.association, p.To, p.From, pong, 0)
+	default:
+		t.relay(p.From, p.named(), p.Signal)
+	}
+}
+
+// admit lets in as many from the lobby as the visitors' part of the upload can answer.
+func (t *trackerServer) admit() {
+	now := t.link.now
+	for t.lobby.n > 0 && t.sctp.gate.free <= now {
+		s := *t.lobby.front()
+		switch t.lobby.pop(); {
+		case t.sockets[s.addr] != s:
+		case now-s.heard > lobbyPatience:
+			t.drop(s)
+			t.sctp.signal(&s.association, mesh.Tracker(0), s.addr, turnedAway, 0)
+		default:
+			if t.recent.Len() == pool {
+				t.evict(t.recent.Back().Value.(*socket))
+			}
+			greeting := welcome
+			if s.place, s.heard = t.recent.PushFront(s), now; s.ticket == t.ticket {
+				greeting = welcomeBack
+			}
+			t.sctp.signal(&s.association, mesh.Tracker(0), s.addr, greeting, t.ticket)
+		}
+	}
+}
+
+func (t *trackerServer) sweep(now mesh.Time) {
+	for e := t.recent.Front(); e != nil; {
+		s := e.Value.(*socket)
+		if e = e.Next(); now >= s.heard+visitorSilence {
+			t.evict(s)
+		}
+	}
+}
+
+// evict closes a socket, which was paid for when it was opened.
+func (t *trackerServer) evict(s *socket) {
+	t.drop(s)
+	o := signalling(mesh.Tracker(0), s.addr, eviction, 0)
+	t.sctp.depart(t.link.now, &o)
+}
+
+func (t *trackerServer) drop(s *socket) {
+	if s == nil {
+		return
+	}
+	s.backlog = nil
+	if delete(t.sockets, s.addr); s.place != nil {
+		t.recent.Remove(s.place)
+		t.link.tracker.Closed(t.link.Clock(t.link.now), s.addr)
+	}
+}
+
+// relay relays a signal between two visitors, or one of them and the origin.
+func (t *trackerServer) relay(from, to mesh.Addr, s Signal) {
+	tracker, now := mesh.Tracker(0), t.link.now
+	switch far, near := t.socket(to), t.socket(from); {
+	case to == t.link.self:
+		if t.inbox.take(now, inboxRate, inboxBurst) {
+			t.origin.negotiate(tracker, from, s)
+		}
+	case far != nil:
+		if far.inbox.take(now, inboxRate, inboxBurst) {
+			t.sctp.signal(&far.association, tracker, to, s|relayed, from)
+		}
+	case s == offer && near != nil:
+		t.sctp.signal(&near.association, tracker, from, unreachable|relayed, to)
+	}
+}
+
+func (t *trackerServer) reply(to mesh.Addr, f mesh.Frame) {
+	if s := t.socket(to); s != nil {
+		o := outgoingFrame(mesh.Tracker(0), to, f)
+		o.left = int32(f.Len())
+		t.sctp.post(&s.association, &o)
+	}
+}
+
+func (t *trackerServer) nextWake() mesh.Time {
+	if t.lobby.n == 0 {
+		return mesh.Never
+	}
+	return t.sctp.gate.free
+}
