@@ -13,6 +13,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"layermesh/internal/network/httpd"
 	"layermesh/internal/programs/version"
 	"layermesh/internal/video/ingest"
 )
@@ -56,7 +57,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	parser := kong.Must(&commands{},
 		kong.Name("layermesh"),
 		kong.Description("A peer-to-peer mesh for layered live video."),
-		kong.Vars{"version": "layermesh " + version.String(), "origin": ingest.DefaultURL},
+		kong.Vars{"version": "layermesh " + version.String(), "origin": ingest.DefaultURL, "acme": httpd.LetsEncrypt},
 		kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),

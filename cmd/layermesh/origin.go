@@ -21,7 +21,8 @@ type originCmd struct {
 	Name       *string  `placeholder:"NAME" help:"The broadcast's name (default: the folder's last, or a new one)."`
 	Synthetic  *bool    `help:"Broadcast noise, with no encoder."`
 	UploadMbps *float64 `placeholder:"N" help:"The most that the origin sends (default: 60)."`
-	Listen     *string  `placeholder:"ADDR" help:"The public address of the page and tracker (default: :8080)."`
+	Host       *string  `placeholder:"NAME" help:"Serve https under this name, with a certificate from Let's Encrypt, whose terms you thereby accept. The name's port 443 must lead here."`
+	Listen     *string  `placeholder:"ADDR" help:"The public address of the page and tracker (default: :443 with --host, or else :8080)."`
 	URL        *string  `placeholder:"URL" help:"That address as viewers see it, for the link."`
 	UDP        *string  `placeholder:"ADDR" help:"The address for WebRTC (default: as --listen)."`
 	Admin      *string  `placeholder:"ADDR" help:"The private address of the ingest and dashboard (default: 127.0.0.1:8081)."`
@@ -41,6 +42,7 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 	override(&cfg.Name, c.Name)
 	override(&cfg.Synthetic, c.Synthetic)
 	override(&cfg.UploadMbps, c.UploadMbps)
+	override(&cfg.Host, c.Host)
 	override(&cfg.Listen, c.Listen)
 	override(&cfg.URL, c.URL)
 	override(&cfg.UDP, c.UDP)

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed"
 	"errors"
 	"fmt"
@@ -48,6 +49,7 @@ type Config struct {
 	Synthetic  bool   `toml:"synthetic"`
 
 	UploadMbps float64                `toml:"upload_mbps"`
+	Host       string                 `toml:"host"`
 	Listen     string                 `toml:"listen"`
 	URL        string                 `toml:"url"`
 	Proxies    []httpd.Proxy          `toml:"proxies"`
@@ -58,19 +60,21 @@ type Config struct {
 	Trackers   []string               `toml:"trackers"`
 	Page       string                 `toml:"page"`
 
-	Admin     string     `toml:"admin"`
-	TLSCert   string     `toml:"tls_cert"`
-	TLSKey    string     `toml:"tls_key"`
-	LogLevel  slog.Level `toml:"log_level"`
-	LogFormat string     `toml:"log_format"`
+	Admin         string     `toml:"admin"`
+	ACMEDirectory string     `toml:"acme_directory"`
+	ACMEEmail     string     `toml:"acme_email"`
+	TLSCert       string     `toml:"tls_cert"`
+	TLSKey        string     `toml:"tls_key"`
+	LogLevel      slog.Level `toml:"log_level"`
+	LogFormat     string     `toml:"log_format"`
 }
 
 // DefaultConfig returns the settings of an origin that is told nothing.
 func DefaultConfig() Config {
 	return Config{
 		Data: "layermesh-data", SegmentMs: 1000, DelayMs: 8000,
-		HistoryS: 120, RecoverS: 60, UploadMbps: 60, Listen: ":8080", OwnTracker: true,
-		Admin: "127.0.0.1:8081", LogFormat: "text",
+		HistoryS: 120, RecoverS: 60, UploadMbps: 60, OwnTracker: true,
+		Admin: "127.0.0.1:8081", ACMEDirectory: httpd.LetsEncrypt, LogFormat: "text",
 	}
 }
 
@@ -163,12 +167,31 @@ func (c Config) validate() error {
 		return fmt.Errorf("trackers is too long; list fewer than %d", streamlink.MaxTrackers)
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("only one of tls_cert and tls_key is set; set both")
-	case c.Listen == "" || c.Admin == "":
-		return errors.New("listen or admin is empty; use an address like 127.0.0.1:8081")
+	case c.Host != "" && c.TLSCert != "":
+		return errors.New("host and tls_cert are both set; with a certificate of your own, set url in place of host")
+	case c.Admin == "":
+		return errors.New("admin is empty; use an address like 127.0.0.1:8081")
 	case c.LogFormat != "text" && c.LogFormat != "json":
 		return fmt.Errorf(`log_format is %q; use "text" or "json"`, c.LogFormat)
+	case c.Host != "":
+		return c.ACME().Validate()
 	}
 	return nil
+}
+
+// Resolved returns the settings with the addresses filled in that follow from others.
+func (c Config) Resolved() Config {
+	if c.Host != "" {
+		c.Listen, c.URL = cmp.Or(c.Listen, ":443"), cmp.Or(c.URL, "https://"+c.Host)
+	}
+	c.Listen = cmp.Or(c.Listen, ":8080")
+	c.UDP = cmp.Or(c.UDP, c.Listen)
+	return c
+}
+
+// ACME says where the certificate comes from, if Host is set.
+func (c Config) ACME() httpd.ACME {
+	return httpd.ACME{Host: c.Host, Directory: c.ACMEDirectory, Email: c.ACMEEmail, Data: c.Data}
 }
 
 func (c Config) upload() float64 { return c.UploadMbps * mesh.Mbps }

@@ -47,6 +47,18 @@ func TestEnvironmentOverridesTheFile(t *testing.T) {
 	}
 }
 
+func TestAHostIsAllThatAPublicOriginNeeds(t *testing.T) {
+	for file, want := range map[string]string{
+		"":                                     ":8080 :8080 ",
+		"host = 'a.example'":                   ":443 :443 https://a.example",
+		"host = 'a.example'\nlisten = ':8443'": ":8443 :8443 https://a.example",
+	} {
+		if c := must(load(t, file)).Resolved(); c.Listen+" "+c.UDP+" "+c.URL != want {
+			t.Errorf("%q: got %+v, want %s", file, c, want)
+		}
+	}
+}
+
 func TestBadSettingIsNamedInOneLine(t *testing.T) {
 	for _, c := range []struct{ file, variable, want string }{
 		{file: "uplod_mbps = 3", want: `no setting "uplod_mbps"`},
@@ -57,6 +69,8 @@ func TestBadSettingIsNamedInOneLine(t *testing.T) {
 		{file: "upload_mbps = nan", want: "upload_mbps"},
 		{file: "own_tracker = false", want: "trackers"},
 		{file: "tls_cert = 'a.pem'", want: "tls_key"},
+		{file: "host = 'https://a.example'", want: "host"},
+		{file: "host = 'a.example'\ntls_cert = 'a.pem'\ntls_key = 'a.key'", want: "both"},
 		{variable: envPrefix + "DELAY=1", want: envPrefix + "DELAY"},
 		{variable: envPrefix + "DELAY_MS=soon", want: `"soon" is not a valid delay_ms`},
 		{variable: envPrefix + "LOG_LEVEL=loud", want: "log_level"},

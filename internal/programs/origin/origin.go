@@ -57,7 +57,7 @@ func Start(ctx context.Context, cfg Config, o Options) (*Server, error) {
 	if err := cfg.validate(); err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, log: o.Log, dashboard: dashboard.New()}
+	s := &Server{cfg: cfg.Resolved(), log: o.Log, dashboard: dashboard.New()}
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	stop := context.AfterFunc(ctx, func() { s.fail(nil) })
 	s.onClose(func() { stop() })
@@ -81,6 +81,13 @@ func (s *Server) start(o Options) error {
 	// it is the one that matters.
 	if err := s.openBroadcast(o.New); err != nil {
 		return err
+	}
+	var manager *httpd.Manager
+	if cfg.Host != "" {
+		if manager, err = httpd.NewManager(cfg.ACME(), s.log); err != nil {
+			return err
+		}
+		secure = manager.TLS()
 	}
 	limits := &httpd.Limits{Upload: cfg.spare(), Proxies: cfg.Proxies, Spent: func(bytes int) {
 		if g := s.charged.Load(); g != nil {
@@ -111,13 +118,13 @@ func (s *Server) start(o Options) error {
 
 	s.log.Info("origin started", "name", s.broadcast.Name, "new", s.broadcast.New, "last_seq", s.announcer.last.Seq, "data", cfg.Data, "dashboard", s.admin.url)
 	if cfg.URL == "" && strings.Contains(s.public.url, "//localhost:") {
-		s.log.Warn("the link works only on this machine; give the address that viewers use with --url")
+		s.log.Warn("the link works only on this machine; give its name with --host, or the address that viewers use with --url")
 	}
 	if cfg.Page == "" && !web.Built() {
 		s.log.Warn("browsers cannot watch", "why", web.ErrNotBuilt)
 	}
 	if !s.admin.loopback && secure == nil {
-		s.log.Warn("tokens will cross the network in the clear; set tls_cert and tls_key")
+		s.log.Warn("tokens will cross the network in the clear; set host, or tls_cert and tls_key")
 	}
 	s.announcer.resume(s.seeding)
 	s.watch()
@@ -126,6 +133,9 @@ func (s *Server) start(o Options) error {
 	}
 	s.serve(s.public, s.publicHandler())
 	s.serve(s.admin, adminHandler)
+	if manager != nil {
+		s.tasks.Go(func() { manager.Run(s.ctx) })
+	}
 	return nil
 }
 

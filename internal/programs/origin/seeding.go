@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -44,7 +43,7 @@ type seeding struct {
 // joinMesh starts the seeder and the tracker on WebRTC.
 func (s *Server) joinMesh() error {
 	cfg, id := s.cfg, s.link.Stream
-	stack, err := rtc.Listen(rtc.Config{Listen: cmp.Or(cfg.UDP, cfg.Listen), ICE: cfg.ICE, Public: cfg.PublicIPs, Loopback: true})
+	stack, err := rtc.Listen(rtc.Config{Listen: cfg.UDP, ICE: cfg.ICE, Public: cfg.PublicIPs, Loopback: true})
 	if err != nil {
 		return fmt.Errorf("--udp: %w", err)
 	}
