@@ -24,7 +24,7 @@ import (
 // TrackerPath is where, under its address, a tracker accepts WebSockets.
 const TrackerPath = "/tracker"
 
-// MaxTrackers is how many trackers the mesh has addresses for.
+// MaxTrackers is how many trackers and relays, together, the mesh has addresses for.
 const MaxTrackers = int(mesh.FirstViewer - mesh.FirstTracker)
 
 // Link names a broadcast and says how to reach it.
@@ -37,6 +37,10 @@ type Link struct {
 	Page string
 	// ICE lists the STUN and TURN servers that viewers may use.
 	ICE []ICEServer
+	// Relays holds each relay's http or https address.
+	Relays []string
+	// CDN, if not empty, is the address of a cache in front of the relays' HLS.
+	CDN string
 }
 
 // Parse reads a link. An error says what is wrong with it and what to do.
@@ -58,7 +62,7 @@ func parse(s string) (l Link, err error) {
 		return l, errors.New("the part after # is garbled")
 	}
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		if !slices.Contains([]string{"key", "name", "tracker", "ice"}, name) {
+		if !slices.Contains([]string{"key", "name", "tracker", "ice", "relay", "cdn"}, name) {
 			return l, fmt.Errorf("it has an unknown field %q", name)
 		}
 	}
@@ -76,11 +80,19 @@ func parse(s string) (l Link, err error) {
 	if l.Trackers, err = parseAll(fields["tracker"], ParseAddress); err != nil {
 		return l, err
 	}
-	if len(l.Trackers) > MaxTrackers {
-		return l, fmt.Errorf("it names more than %d trackers", MaxTrackers)
-	}
 	if len(l.Trackers) == 0 {
 		l.Trackers = []string{l.Page}
+	}
+	if l.Relays, err = parseAll(fields["relay"], ParseAddress); err != nil {
+		return l, err
+	}
+	if len(l.Trackers)+len(l.Relays) > MaxTrackers {
+		return l, fmt.Errorf("it names more than %d trackers and relays", MaxTrackers)
+	}
+	if fields.Has("cdn") {
+		if l.CDN, err = ParseAddress(fields.Get("cdn")); err != nil {
+			return l, err
+		}
 	}
 	if l.Page == l.Trackers[0] {
 		l.Page = ""
@@ -132,14 +144,26 @@ func (l Link) String() string {
 	for _, server := range l.ICE {
 		s += "&ice=" + escape(server.String())
 	}
+	for _, r := range l.Relays {
+		s += "&relay=" + escape(r)
+	}
+	if l.CDN != "" {
+		s += "&cdn=" + escape(l.CDN)
+	}
 	return s
 }
 
 // Socket returns the WebSocket address of the i'th tracker. It leaves out any
 // query, since the sites on which a link is shared add their own to the page's.
-func (l Link) Socket(i int) string {
-	address, _, _ := strings.Cut(l.Trackers[i], "?")
-	return "ws" + strings.TrimRight(strings.TrimPrefix(address, "http"), "/") + TrackerPath
+func (l Link) Socket(i int) string { return socket(l.Trackers[i], TrackerPath) }
+
+func socket(address, path string) string {
+	return "ws" + strings.TrimPrefix(under(address, path), "http")
+}
+
+func under(address, path string) string {
+	address, _, _ = strings.Cut(address, "?")
+	return strings.TrimRight(address, "/") + path
 }
 
 // escape leaves alone the characters that keep an address readable.

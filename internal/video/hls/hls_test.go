@@ -1,0 +1,136 @@
+package hls
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/video/clip"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// signed returns a segment of the clip, whose own times start again every twelve.
+func signed(seq uint32) stream.Segment {
+	f := stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: clip.Ladder()}
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	return must(stream.Sign(key, "final", f, seq, time.Duration(seq)*time.Second, clip.Segment(int(seq), f.Ladder)))
+}
+
+type site struct {
+	*Server
+	url string
+}
+
+// newSite returns a server that got so many layers of each segment from the first on.
+func newSite(t *testing.T, first uint32, layers ...int) site {
+	s, mux := NewServer(), http.NewServeMux()
+	mux.Handle("/hls/{playlist}", s.Playlists())
+	mux.Handle("/hls/{variant}/{segment}", s.Segments())
+	web := httptest.NewServer(mux)
+	t.Cleanup(web.Close)
+	for i, n := range layers {
+		if err := s.Add(first+uint32(i), signed(first+uint32(i)), n); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return site{s, web.URL + "/hls/"}
+}
+
+func (s site) get(name string) (*http.Response, []byte) {
+	resp := must(http.Get(s.url + name))
+	defer resp.Body.Close()
+	return resp, must(io.ReadAll(resp.Body))
+}
+
+// names returns the addresses in a playlist.
+func (s site) names(playlist string) []string {
+	_, body := s.get(playlist)
+	return slices.DeleteFunc(strings.Fields(string(body)), func(line string) bool { return line[0] == '#' })
+}
+
+func TestServersThatBeganApartGiveTheSameBytesByTheSameName(t *testing.T) {
+	early, late := newSite(t, 5, 3, 0, 1, 3, 3), newSite(t, 8, 3, 3)
+	for _, variant := range late.names("live.m3u8") {
+		if !slices.Equal(early.names(variant)[3:], late.names(variant)) {
+			t.Fatal(early.names(variant), late.names(variant))
+		}
+		for _, name := range late.names(variant) {
+			resp, a := early.get(name)
+			if _, b := late.get(name); resp.StatusCode != 200 || !bytes.Equal(a, b) || resp.Header.Get("Cache-Control") != immutable {
+				t.Errorf("%s: %v, with %d and %d bytes", name, resp, len(a), len(b))
+			}
+		}
+	}
+}
+
+func TestWhatIsMissingIsNeverPassedOffAsAnother(t *testing.T) {
+	s := newSite(t, 5, 3, 1, 0)
+	s.Add(9, signed(9), 3) // and 8 never came
+	names := s.names("3.m3u8")
+	if resp, _ := s.get(names[1]); resp.StatusCode != 200 || !strings.HasSuffix(resp.Request.URL.Path, "/hls/1"+names[1][1:]) {
+		t.Errorf("a rendition that is missing led to %v", resp.Request.URL)
+	}
+	guessed := fmt.Sprintf("3/5-%032d.ts", 0)
+	for _, name := range []string{names[2], names[3], guessed, "0" + names[0][1:], "3/99-0.ts", "4.m3u8"} {
+		if resp, _ := s.get(name); resp.StatusCode != 404 || resp.Header.Get("Cache-Control") != "no-store" {
+			t.Errorf("%s: %v", name, resp)
+		}
+	}
+	if _, body := s.get("3.m3u8"); len(names) != 5 || bytes.Count(body, []byte("#EXT-X-GAP")) != 2 {
+		t.Errorf("got\n%s", body)
+	}
+}
+
+func TestASegmentThatAnotherServerHasListedIsWaitedFor(t *testing.T) {
+	ahead, behind := newSite(t, 5, 3, 3), newSite(t, 5, 3)
+	time.AfterFunc(50*time.Millisecond, func() { behind.Add(6, signed(6), 3) })
+	if resp, _ := behind.get(ahead.names("2.m3u8")[1]); resp.StatusCode != 200 {
+		t.Error(resp.Status)
+	}
+}
+
+func TestOnlyTheLatestAreKept(t *testing.T) {
+	s := newSite(t, 1, 1)
+	old := s.names("1.m3u8")[0]
+	s.Add(1e6, signed(1e6), 1)
+	names := s.names("1.m3u8")
+	gone, _ := s.get(old)
+	if resp, _ := s.get(names[len(names)-1]); gone.StatusCode != 404 || resp.StatusCode != 200 || len(s.kept) != 2*len(names) {
+		t.Errorf("%s and %s, with %d listed of %d", gone.Status, resp.Status, len(names), len(s.kept))
+	}
+}
+
+// The run crosses a jump in the encoder's times, and the wrap of a transport stream's.
+func TestFFmpegDecodesEachVariantWithoutComplaint(t *testing.T) {
+	s := newSite(t, 95_430, slices.Repeat([]int{3}, 8)...)
+	for _, variant := range s.names("live.m3u8") {
+		var joined bytes.Buffer
+		for _, name := range s.names(variant) {
+			_, body := s.get(name)
+			joined.Write(body)
+		}
+		var complaints strings.Builder
+		cmd := exec.Command("ffmpeg", "-v", "warning", "-i", "-", "-map", "0", "-fps_mode", "passthrough", "-f", "framecrc", "-")
+		cmd.Stdin, cmd.Stderr = &joined, &complaints
+		out, err := cmd.Output()
+		pictures, packets := bytes.Count(out, []byte("\n0,")), bytes.Count(out, []byte("\n1,"))
+		if err != nil || complaints.Len() > 0 || pictures != 8*30 || packets != 376 { // the clip ends in half a packet
+			t.Errorf("%s: %d pictures and %d packets of sound: %v\n%s", variant, pictures, packets, err, &complaints)
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package hls
+
+import (
+	"fmt"
+	"math"
+
+	"layermesh/internal/network/streamlink"
+)
+
+const (
+	// Players keep three target durations behind the end. With less than leastTarget
+	// seconds, a cache that holds a playlist for one would leave them nothing in hand.
+	leastTarget = 2
+	// A transport stream is packaging times what it carries, and has packetPadding bits a
+	// second of part-filled packets. A segment may be peak times its nominal rate.
+	packaging     = 1.03
+	packetPadding = 50_000
+	peak          = 1.1
+	// soundBits is the usual rate of the sound, which the ladder counts only in the base.
+	soundBits = 48_000
+	// anyCodecs is the most that the format allows, for a rendition that has yet to be seen.
+	anyCodecs = "avc1.64002a,mp4a.40.2"
+)
+
+// write returns every playlist, by name.
+func (s *Server) write() map[string][]byte {
+	playlists := map[string][]byte{streamlink.MasterPlaylist: s.master()}
+	for j := range s.format.Ladder {
+		playlists[fmt.Sprintf("%d.m3u8", j+1)] = s.variant(j + 1)
+	}
+	return playlists
+}
+
+// master lists even the renditions that the mesh has no room for, since a player reads it only once.
+func (s *Server) master() []byte {
+	b := []byte("#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-INDEPENDENT-SEGMENTS\n")
+	for j, kbps := range s.format.Ladder {
+		bits := float64(1000*kbps+min(j, 1)*soundBits)*packaging + packetPadding
+		b = fmt.Appendf(b, "#EXT-X-STREAM-INF:BANDWIDTH=%.0f,AVERAGE-BANDWIDTH=%.0f,", bits*peak, bits)
+		if j < len(s.latest) {
+			t := s.latest[j]
+			b = fmt.Appendf(b, "CODECS=%q,RESOLUTION=%dx%d,FRAME-RATE=%.3f", t.Codecs, t.Size.Width, t.Size.Height, t.FPS)
+		} else {
+			b = fmt.Appendf(b, "CODECS=%q", anyCodecs)
+		}
+		b = fmt.Appendf(b, "\n%d.m3u8\n", j+1)
+	}
+	return b
+}
+
+func (s *Server) variant(n int) []byte {
+	listed, length := s.kept[max(len(s.kept)-s.listed(), 0):], s.latest[0].Length.Seconds()
+	b := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n",
+		max(math.Round(length), leastTarget), listed[0].seq)
+	for _, seg := range listed {
+		if seg.renditions == nil {
+			b = append(b, "#EXT-X-GAP\n"...)
+		}
+		b = fmt.Appendf(b, "#EXTINF:%.3f,\n%d/%s\n", length, n, seg.name)
+	}
+	return b
+}
