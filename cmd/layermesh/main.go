@@ -35,6 +35,7 @@ type commands struct {
 	Encode  encodeCmd  `cmd:"" group:"Broadcasting and watching:" help:"Turn a feed into layers of H.264, and hand them to an origin. Needs ffmpeg."`
 	Watch   watchCmd   `cmd:"" group:"Broadcasting and watching:" help:"Play a stream, and pass it on to other viewers."`
 	Tracker trackerCmd `cmd:"" group:"Broadcasting and watching:" help:"Introduce viewers to each other, apart from the origin. Name it in the origin's trackers."`
+	Relay   relayCmd   `cmd:"" group:"Broadcasting and watching:" help:"Give a server's upload to the mesh, to viewers who cannot use WebRTC, and to televisions."`
 	Player  playerCmd  `cmd:"" group:"Broadcasting and watching:" help:"Write out the player page, to host on any web server or CDN."`
 	Keygen  keygenCmd  `cmd:"" group:"Broadcasting and watching:" help:"Make a broadcaster's signing key."`
 

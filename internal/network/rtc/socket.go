@@ -37,6 +37,7 @@ func (s *Stack) Socket(url string, ev transport.Events) transport.Pipe {
 	sock := newSocket()
 	s.pipes.Go(func() {
 		if ws, _, err := websocket.Dial(sock.ctx, url, nil); err == nil {
+			ws.SetReadLimit(transport.MaxMessage) // a relay sends blocks
 			sock.run(ws, ev)
 		}
 		ev.Closed()
@@ -44,7 +45,7 @@ func (s *Stack) Socket(url string, ev transport.Events) transport.Pipe {
 	return sock
 }
 
-// Handler serves a tracker's sockets. Mount it at [streamlink.TrackerPath].
+// Handler serves a tracker's sockets, at [streamlink.TrackerPath], or a relay's.
 func Handler(sb *transport.SignalServer) http.Handler {
 	// However many visitors speak at once, only one is ahead of the seeder for the loop.
 	var oneAtATime sync.Mutex
@@ -55,6 +56,7 @@ func Handler(sb *transport.SignalServer) http.Handler {
 		if err != nil {
 			return // Accept has replied
 		}
+		ws.SetReadLimit(transport.MaxSocketMessage)
 		sock := newSocket()
 		sock.hangup = func() { httpd.Hangup(r) }
 		ev := sb.Accept(sock, httpd.Client(r))
@@ -72,7 +74,6 @@ func Handler(sb *transport.SignalServer) http.Handler {
 func (s *socket) run(ws *websocket.Conn, ev transport.Events) {
 	defer ws.CloseNow()
 	defer s.cancel()
-	ws.SetReadLimit(transport.MaxSocketMessage)
 	go s.write(ws)
 	ev.Opened()
 	for {

@@ -12,6 +12,7 @@ const (
 	Crowded                // a tracker is keeping it waiting
 	NewerTracker           // it speaks a later version of the protocol
 	OlderTracker           // or an earlier one
+	RelaysFull             // it needs a relay, and none has a place
 )
 
 // String explains the diagnosis, and what may help.
@@ -20,10 +21,11 @@ func (h Diagnosis) String() string {
 		NoProblem:    "",
 		NoTracker:    "No tracker answers for this stream; the broadcast may be over, or the link wrong.",
 		NoOrigin:     "The tracker knows of nobody who has the stream; the broadcast may not have begun.",
-		NoPath:       "Cannot connect to anyone; a firewall or a privacy setting may be blocking UDP, and a TURN server would help.",
+		NoPath:       "Cannot connect to anyone; a firewall or a privacy setting may be blocking UDP, and a relay would help.",
 		Crowded:      "Waiting for a turn to join. The tracker is slow to answer, as it is when many arrive at once.",
 		NewerTracker: "This broadcast needs a newer version of layermesh. Reload the page, or update the program.",
 		OlderTracker: "This broadcast runs an older version of layermesh. Use the player from its own link, or ask the broadcaster to update.",
+		RelaysFull:   "Your network keeps you from connecting to other viewers, and every relay is full. You will be let in when there is room.",
 	}[h]
 }
 

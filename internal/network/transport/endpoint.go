@@ -22,7 +22,7 @@ type Endpoint struct {
 
 	conns           map[mesh.Addr]*conn // whose far end has proved its address
 	handshakes      map[mesh.Addr]*conn // the rest
-	lines           []*line             // to each tracker
+	lines           []*line             // to each tracker, then each relay
 	answers, relays fair.Bucket         // by who brought the signal
 	diagnosis       Diagnosis
 }
@@ -32,6 +32,11 @@ func (s *Site) Endpoint(stack Stack, id Identity) *Endpoint {
 	e := &Endpoint{site: s, stack: stack, id: id, conns: map[mesh.Addr]*conn{}, handshakes: map[mesh.Addr]*conn{}}
 	for i := range s.link.Trackers {
 		e.lines = append(e.lines, &line{e: e, addr: mesh.Tracker(i), url: s.link.Socket(i)})
+	}
+	for i, addr := range s.link.RelayAddrs() {
+		if id.addr != mesh.Origin {
+			e.lines = append(e.lines, &line{e: e, addr: addr, url: s.link.RelaySocket(i), toRelay: true})
+		}
 	}
 	s.parties[id.addr] = e
 	return e
@@ -115,6 +120,9 @@ func (e *Endpoint) Hangup(to mesh.Addr) {
 	if c := e.conns[to]; c != nil {
 		c.hangup(node.Now())
 	}
+	if l := e.line(to); l != nil {
+		l.close()
+	}
 }
 
 func (e *Endpoint) tellConnected(to mesh.Addr) {
@@ -125,7 +133,7 @@ func (e *Endpoint) tellClosed(to mesh.Addr) {
 	e.site.later(e.id.addr, to, func(now mesh.Time) { e.machine.Closed(now, to) })
 }
 
-// line returns the line to a tracker, or nil if the link names none by addr.
+// line returns the line to a tracker or relay, or nil if the link names none by addr.
 func (e *Endpoint) line(addr mesh.Addr) *line {
 	if !addr.IsTracker() || addr >= mesh.Tracker(len(e.lines)) {
 		return nil

@@ -32,11 +32,14 @@ const (
 
 // line is an endpoint's socket to one tracker. A viewer's opens when there is
 // something to send, and stays until the tracker ends it. The origin's is
-// always open, so that viewers can dial it.
+// always open, so that viewers can dial it. A line to a relay is the same, but
+// carries blocks too.
 type line struct {
 	e    *Endpoint
 	addr mesh.Addr
 	url  string
+	// A relay is only a second way in, so its silence explains nothing to a person. The machine is told instead.
+	toRelay bool
 
 	pipe      Pipe
 	ready     bool // the challenge has been answered
@@ -136,7 +139,7 @@ func (l *line) pingIfQuiet(now mesh.Time, quiet time.Duration) {
 func (l *line) sweep(now mesh.Time) {
 	switch {
 	case l.awaited && !l.ready && l.e.id.addr != mesh.Origin && now < l.asked+turnTimeout:
-		if now >= l.asked+slowTurn && !l.e.diagnosis.final() {
+		if now >= l.asked+slowTurn && !l.toRelay && !l.e.diagnosis.final() {
 			l.e.diagnosis, l.crowded = Crowded, now
 		}
 	case l.awaited && now >= l.asked+lineTimeout:
@@ -153,7 +156,9 @@ func (l *line) sweep(now mesh.Time) {
 // fail closes the line, and gives up on the offers that went down it unanswered.
 func (l *line) fail(now mesh.Time) {
 	l.close()
-	if h := l.e.diagnosis; !h.final() && (h != Crowded || now > l.crowded+turnTimeout) {
+	if l.toRelay {
+		l.e.tellClosed(l.addr)
+	} else if h := l.e.diagnosis; !h.final() && (h != Crowded || now > l.crowded+turnTimeout) {
 		l.e.diagnosis = NoTracker
 	}
 	for _, c := range l.e.handshakes {

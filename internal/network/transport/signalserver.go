@@ -17,6 +17,8 @@ const (
 	// newcomer sends a burst of offers; one who stays answers a few.
 	visitorRate  = 10
 	visitorBurst = 100
+	// A relay's may send childRate: a round of requests every 15 ms, until its first picture.
+	childRate = 100
 	// visitorSilence lets a visitor miss one ping.
 	visitorSilence = 2*viewerPing + lineTimeout
 	// usualPool is a few seconds of the fastest arrivals, so that a handshake
@@ -36,6 +38,9 @@ const (
 type SignalServer struct {
 	// Pool is the most visitors that it keeps. The source that has most gives way.
 	Pool int
+	// Relay says that the machine is a parent to its visitors. They may send more, and
+	// it must watch their Backlog, since nothing that it sends is dropped.
+	Relay bool
 	// HelloRate, if set, is the most frames a second that its machine is handed.
 	HelloRate float64
 	// OriginPing, if set, is told the origin's time and newest segment whenever it pings.
@@ -139,11 +144,21 @@ func (sb *SignalServer) Dial(to, _ mesh.Addr) { sb.tellClosed(to) }
 // Send implements [mesh.Network].
 func (sb *SignalServer) Send(to mesh.Addr, f mesh.Frame) {
 	msg := slices.Concat(f.Head, f.Body)
-	if v := sb.visitors[to]; v != nil {
+	if v := sb.visitors[to]; v != nil && sb.Relay {
+		v.pipe.Send(Control, msg)
+	} else if v != nil {
 		send(v.pipe, msg)
 	} else if e, ok := sb.site.parties[to].(*Endpoint); ok {
 		sb.site.later(to, sb.addr, func(now mesh.Time) { e.machine.Receive(now, sb.addr, wire.Split(msg)) })
 	}
+}
+
+// Backlog returns the bytes that are waiting to go to a visitor.
+func (sb *SignalServer) Backlog(to mesh.Addr) int {
+	if v := sb.visitors[to]; v != nil {
+		return v.pipe.Buffered(Control)
+	}
+	return 0
 }
 
 // Hangup implements [mesh.Network].
@@ -163,7 +178,11 @@ func (sb *SignalServer) message(now mesh.Time, v *visitor, proved mesh.Addr, msg
 		sb.admit(v, proved)
 	}
 	v.deadline = now + visitorSilence
-	if v.addr != mesh.Origin && !v.messages.take(now, 1, visitorRate, visitorBurst) {
+	rate := float64(visitorRate)
+	if sb.Relay {
+		rate = childRate
+	}
+	if v.addr != mesh.Origin && !v.messages.take(now, 1, rate, visitorBurst) {
 		return
 	}
 	switch {

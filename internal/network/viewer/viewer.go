@@ -5,6 +5,7 @@ package viewer
 import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/network/fallback"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
@@ -17,33 +18,93 @@ type Viewer struct {
 	endpoint *transport.Endpoint
 	limiter  *node.Limiter
 	peer     *peer.Peer
+	fallback *fallback.Fallback // nil if the link names no relay
+	relays   []string
 }
 
 // Join starts watching. It fills in what cfg says about the stream and the
 // viewer's address, and makes cfg.Upload a hard limit.
 func Join(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player) *Viewer {
-	v := &Viewer{loop: node.NewLoop()}
+	return JoinThrough(stack, link, cfg, player, func(now mesh.Time, _ *transport.Site, e *transport.Endpoint) Shim {
+		if len(link.Relays) == 0 {
+			return direct{e}
+		}
+		return fallback.New(now, e, link.RelayAddrs(), node.Rand())
+	})
+}
+
+// Shim stands between a peer and its endpoint.
+type Shim interface {
+	mesh.Network
+	// Wrap returns the machine that the endpoint is to call in place of the peer.
+	Wrap(peer mesh.Machine) mesh.Machine
+}
+
+type direct struct{ mesh.Network }
+
+func (direct) Wrap(peer mesh.Machine) mesh.Machine { return peer }
+
+// JoinThrough is Join with a shim of the caller's, which is made on the loop.
+func JoinThrough(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player,
+	newShim func(mesh.Time, *transport.Site, *transport.Endpoint) Shim) *Viewer {
+	v := &Viewer{loop: node.NewLoop(), relays: link.Relays}
 	v.loop.Do(func(now mesh.Time) {
 		site := transport.NewSite(v.loop, link)
 		v.endpoint = site.Endpoint(stack, transport.Anonymous())
-		v.limiter = v.loop.Limit(v.endpoint, cfg.Upload)
+		shim := newShim(now, site, v.endpoint)
+		v.fallback, _ = shim.(*fallback.Fallback)
+		v.limiter = v.loop.Limit(shim, cfg.Upload)
 		site.Spent = v.limiter.Spent
 		cfg.Stream, cfg.Trackers, cfg.Self = link.Stream, len(link.Trackers), v.endpoint.Addr()
 		v.peer = peer.New(now, cfg, v.limiter, player, node.Rand())
-		v.endpoint.Serve(v.peer)
+		v.endpoint.Serve(shim.Wrap(v.peer))
 	})
 	return v
 }
 
-// Stats returns a summary of the peer.
+// Do runs f on the viewer's loop.
+func (v *Viewer) Do(f func(now mesh.Time)) { v.loop.Do(f) }
+
+// Stats returns a summary of the peer. A relay counts as a peer, whatever the peer takes it for.
 func (v *Viewer) Stats() (s peer.Stats) {
-	v.loop.Do(func(mesh.Time) { s = v.peer.Stats() })
+	v.loop.Do(func(mesh.Time) {
+		s = v.peer.Stats()
+		relayed := min(v.relayStatus().Bytes, s.FromOrigin)
+		s.FromOrigin, s.FromPeers = s.FromOrigin-relayed, s.FromPeers+relayed
+	})
 	return s
+}
+
+// Relay returns the address of the relay that is serving the viewer over a WebSocket, or "",
+// and the bytes of blocks that have ever come that way.
+func (v *Viewer) Relay() (address string, bytes int64) {
+	v.loop.Do(func(mesh.Time) {
+		s := v.relayStatus()
+		if bytes = s.Bytes; s.State == fallback.Served {
+			address = v.relays[s.Relay]
+		}
+	})
+	return address, bytes
+}
+
+func (v *Viewer) relayStatus() fallback.Status {
+	if v.fallback == nil {
+		return fallback.Status{}
+	}
+	return v.fallback.Status()
 }
 
 // Diagnosis says what, if anything, is keeping the viewer from the mesh.
 func (v *Viewer) Diagnosis() (h transport.Diagnosis) {
-	v.loop.Do(func(mesh.Time) { h = v.endpoint.Diagnosis() })
+	v.loop.Do(func(mesh.Time) {
+		switch s := v.relayStatus(); {
+		case s.State == fallback.Served:
+		case s.Full && s.State != fallback.Unneeded:
+			h = transport.RelaysFull
+		default:
+			h = v.endpoint.Diagnosis()
+		}
+	})
 	return h
 }
 

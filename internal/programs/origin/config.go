@@ -59,6 +59,8 @@ type Config struct {
 	OwnTracker bool                   `toml:"own_tracker"`
 	Trackers   []string               `toml:"trackers"`
 	Page       string                 `toml:"page"`
+	Relays     []string               `toml:"relays"`
+	CDN        string                 `toml:"cdn"`
 
 	Admin         string     `toml:"admin"`
 	ACMEDirectory string     `toml:"acme_directory"`
@@ -163,8 +165,8 @@ func (c Config) validate() error {
 		return errors.New("history_s or recover_s is negative; use a number of seconds")
 	case !c.OwnTracker && len(c.Trackers) == 0:
 		return errors.New("own_tracker is false, so nobody could join; list some trackers")
-	case len(c.Trackers) >= streamlink.MaxTrackers:
-		return fmt.Errorf("trackers is too long; list fewer than %d", streamlink.MaxTrackers)
+	case len(c.Trackers)+len(c.Relays) >= streamlink.MaxTrackers:
+		return fmt.Errorf("trackers and relays are too many; list fewer than %d in all", streamlink.MaxTrackers)
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("only one of tls_cert and tls_key is set; set both")
 	case c.Host != "" && c.TLSCert != "":

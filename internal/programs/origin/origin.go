@@ -152,6 +152,10 @@ func (s *Server) makeLink(own string) error {
 	if !s.cfg.OwnTracker {
 		s.link.Trackers = addresses[2:]
 	}
+	s.link.Relays, s.link.CDN = s.cfg.Relays, s.cfg.CDN
+	if _, err := streamlink.Parse(s.link.String()); err != nil {
+		return fmt.Errorf("check relays and cdn: %w", errors.Unwrap(err))
+	}
 	return s.folder.note(linkFile, s.link.String())
 }
 

@@ -31,6 +31,7 @@ type StatusLine struct {
 	State        string `json:"state"`
 	Reason       string `json:"reason"`
 	Diagnosis    string `json:"diagnosis,omitempty"`
+	Relay        string `json:"relay,omitempty"`
 	Aim          int    `json:"aim"`
 	Parents      int    `json:"parents"`
 	Children     int    `json:"children"`
@@ -68,7 +69,7 @@ func (j jsonLines) Status(at mesh.Time, s Status) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
 		State: s.State.String(), Reason: s.Reason.String(), Diagnosis: s.Diagnosis.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
 		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),
-		DownloadKbps: int(s.Download / mesh.Kbps),
-		Played:       s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, Served: s.ServedBytes,
+		DownloadKbps: int(s.Download / mesh.Kbps), Relay: s.Relay,
+		Played: s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, Served: s.ServedBytes,
 	}})
 }

@@ -52,6 +52,9 @@ func (t *text) Status(at mesh.Time, s Status) error {
 	if s.Diagnosis != transport.NoProblem || s.Parents > 0 {
 		news[1] = s.Diagnosis.String()
 	}
+	if s.Relay != "" {
+		news[1] = "No other viewer can be reached, so the video comes from the relay at " + s.Relay + "."
+	}
 	for i := range news {
 		if news[i] != t.news[i] && news[i] != "" {
 			t.line(news[i], "\n")

@@ -50,6 +50,7 @@ type Output interface {
 type Status struct {
 	peer.Stats
 	Diagnosis transport.Diagnosis
+	Relay     string // the address of the one that is serving it over a WebSocket, if any
 }
 
 // Run watches until the context ends or an output fails.
@@ -70,7 +71,8 @@ func Run(ctx context.Context, cfg Config) error {
 	ticker := time.NewTicker(statusEvery)
 	defer ticker.Stop()
 	for e := (event{at: node.Now()}); ; {
-		if err := e.tell(cfg.Outputs, Status{v.Stats(), v.Diagnosis()}); err != nil {
+		relay, _ := v.Relay()
+		if err := e.tell(cfg.Outputs, Status{v.Stats(), v.Diagnosis(), relay}); err != nil {
 			return err
 		}
 		select {

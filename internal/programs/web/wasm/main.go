@@ -26,8 +26,10 @@ func main() {
 	}
 	stack := newStack(link.ICE)
 	v := viewer.Join(stack, link, peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read}, player{})
+	hls := link.HLS()
 	host.Call("joined", map[string]any{
 		"name":      link.Stream.Name,
+		"hls":       js.FuncOf(func(js.Value, []js.Value) any { return hls }),
 		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
 		"setUpload": js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetUpload(args[0].Float()); return nil }),
 		"leave":     js.FuncOf(func(js.Value, []js.Value) any { v.Leave(); return nil }),
@@ -37,11 +39,13 @@ func main() {
 
 func stats(v *viewer.Viewer) map[string]any {
 	s := v.Stats()
+	relay, fromRelay := v.Relay()
 	return map[string]any{
 		"hindrance": v.Diagnosis().String(),
 		"parents":   s.Parents, "children": s.Children,
 		"played": s.Played, "skipped": s.Skipped,
 		"fromOrigin": s.FromOrigin, "fromPeers": s.FromPeers, "served": s.ServedBytes,
+		"relay": relay, "fromRelay": fromRelay,
 	}
 }
 

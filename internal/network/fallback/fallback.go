@@ -1,0 +1,270 @@
+// Package fallback takes a viewer that cannot use WebRTC to a relay, and back.
+//
+// It stands between a peer and its network. While no neighbour is heard, it lets one of the
+// link's relays stand in for the origin and the trackers. So the peer knows nothing of relays:
+// it is the only child of an origin, whose every block it checks as usual. And the real origin
+// and trackers hear nothing more from it, until a handshake shows that WebRTC works.
+package fallback
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// A relay has connectWait to answer, and as much again for each round of them that has
+	// failed, up to mostRounds: the viewer may only be far away.
+	connectWait = 2 * time.Second
+	mostRounds  = 4
+	// After a round in which none answered, it rests for about restWait times the rounds.
+	restWait = time.Second
+	// If all are full it waits at one for about queueWait, and then looks at the others again.
+	queueWait = 8 * time.Second
+)
+
+// State is where a viewer stands with the relays.
+type State uint8
+
+// The states.
+const (
+	Unneeded   State = iota // it is in the mesh, or has only just come
+	Connecting              // a relay has been asked for a place
+	Served                  // and has given one
+	Queued                  // every relay is full, and it waits at the last
+	Resting                 // none answers
+)
+
+// Status is what there is to tell a person.
+type Status struct {
+	State State
+	Relay int   // its place in the link, while Served
+	Full  bool  // the last relay to answer had no place
+	Bytes int64 // of blocks, from all relays
+}
+
+// Fallback is both the [mesh.Network] of a peer, and the [mesh.Machine] that the real network calls.
+type Fallback struct {
+	net    mesh.Network
+	peer   mesh.Machine
+	relays []mesh.Addr
+	rng    *rand.Rand
+
+	status     Status
+	deadline   mesh.Time // of the state
+	tried      int       // relays, in this round
+	rounds     int       // since it last had a place
+	subscribed bool      // the peer takes the relay for a parent
+	hello      []byte    // the peer's latest
+	parents    parents
+	news       []func(now mesh.Time) // for the peer, which cannot be called while it is calling
+}
+
+// New returns the fallback of a viewer that has just arrived. There must be a relay.
+func New(now mesh.Time, net mesh.Network, relays []mesh.Addr, rng *rand.Rand) *Fallback {
+	return &Fallback{net: net, relays: relays, rng: rng, status: Status{Relay: rng.IntN(len(relays))}, parents: newParents(now)}
+}
+
+// Wrap takes the peer, and returns the machine to serve in its place.
+func (f *Fallback) Wrap(peer mesh.Machine) mesh.Machine {
+	f.peer = peer
+	return f
+}
+
+// Status returns where the viewer stands.
+func (f *Fallback) Status() Status { return f.status }
+
+func (f *Fallback) relay() mesh.Addr { return f.relays[f.status.Relay] }
+
+func (f *Fallback) is(s State) bool { return f.status.State == s }
+
+func (f *Fallback) enter(s State, deadline mesh.Time) { f.status.State, f.deadline = s, deadline }
+
+func (f *Fallback) later(call func(now mesh.Time)) { f.news = append(f.news, call) }
+
+// about returns a time within half of d, so that a relay's viewers do not all act at once.
+func (f *Fallback) about(d time.Duration) time.Duration {
+	return d/2 + time.Duration(f.rng.Int64N(int64(d)))
+}
+
+// review makes the changes of state that time brings.
+func (f *Fallback) review(now mesh.Time) {
+	switch alone := f.parents.missing(now); {
+	case f.is(Unneeded):
+		if alone && f.hello != nil {
+			f.connect(now)
+		}
+	case f.is(Served):
+		if f.parents.settled(now) {
+			f.leave()
+		}
+	case !alone:
+		f.leave()
+	case now < f.deadline:
+	case f.is(Resting):
+		f.connect(now)
+	case f.is(Queued) && len(f.relays) == 1:
+	default:
+		f.moveOn(now)
+	}
+}
+
+// connect asks the current relay for a place. Any Hello does that.
+func (f *Fallback) connect(now mesh.Time) {
+	f.enter(Connecting, now+connectWait*time.Duration(1+f.rounds))
+	f.net.Send(f.relay(), mesh.Frame{Head: f.hello})
+}
+
+// leave parts with the current relay. To the peer, the origin has dismissed it.
+func (f *Fallback) leave() {
+	f.net.Hangup(f.relay())
+	if f.is(Served) {
+		f.later(func(now mesh.Time) { f.peer.Receive(now, mesh.Origin, mesh.Frame{Head: wire.KindDismiss.Append(nil)}) })
+	}
+	f.subscribed = false
+	f.enter(Unneeded, mesh.Never)
+}
+
+// moveOn gives up on the current relay, for the next.
+func (f *Fallback) moveOn(now mesh.Time) {
+	if f.tried++; f.is(Queued) {
+		f.tried = 0
+	}
+	f.leave()
+	f.status.Relay = (f.status.Relay + 1) % len(f.relays)
+	if f.tried < len(f.relays) || f.status.Full && f.tried < 2*len(f.relays) { // and so back to one at which to wait
+		f.connect(now)
+		return
+	}
+	f.status.Full, f.tried, f.rounds = false, 0, min(f.rounds+1, mostRounds)
+	f.enter(Resting, now+f.about(restWait*time.Duration(f.rounds)))
+}
+
+// hear takes a frame from the current relay.
+func (f *Fallback) hear(now mesh.Time, frame mesh.Frame) {
+	switch kind := wire.KindOf(frame); {
+	case kind == wire.KindIntroduction:
+		f.peer.Receive(now, f.relay(), frame)
+	case kind == wire.KindDismiss:
+		if f.status.Full = true; f.is(Served) || f.tried+1 < len(f.relays) {
+			f.moveOn(now)
+		} else {
+			f.enter(Queued, now+f.about(queueWait))
+		}
+	case f.is(Served):
+		if wire.Bulk(frame) {
+			f.status.Bytes += int64(len(frame.Body))
+		}
+		f.peer.Receive(now, mesh.Origin, frame)
+	case kind == wire.KindInvite:
+		f.net.Hangup(mesh.Origin) // the real one, which it may be dialling
+		f.peer.Closed(now, mesh.Origin)
+		f.status.Full, f.tried, f.rounds = false, 0, 0
+		f.enter(Served, mesh.Never)
+		f.peer.Receive(now, mesh.Origin, frame)
+	}
+}
+
+// masks reports whether an address is the origin's, and a relay has taken it.
+func (f *Fallback) masks(addr mesh.Addr) bool { return addr == mesh.Origin && f.is(Served) }
+
+func (f *Fallback) isRelay(addr mesh.Addr) bool { return slices.Contains(f.relays, addr) }
+
+// talking reports whether an address is that of a relay with which a socket is open.
+func (f *Fallback) talking(addr mesh.Addr) bool {
+	return addr == f.relay() && !f.is(Unneeded) && !f.is(Resting)
+}
+
+// Dial implements [mesh.Network].
+func (f *Fallback) Dial(to, via mesh.Addr) {
+	switch {
+	case f.masks(to):
+		f.later(func(now mesh.Time) { f.peer.Connected(now, to) })
+	case to == mesh.Origin && !f.is(Unneeded) && !f.is(Resting): // a relay is about to take its place
+		f.later(func(now mesh.Time) { f.peer.Closed(now, to) })
+	case f.isRelay(via) && !f.talking(via):
+		f.net.Dial(to, mesh.Tracker(0))
+	default:
+		f.net.Dial(to, via)
+	}
+}
+
+// Send implements [mesh.Network].
+func (f *Fallback) Send(to mesh.Addr, frame mesh.Frame) {
+	switch kind := wire.KindOf(frame); {
+	case to.IsTracker():
+		f.hello = bytes.Clone(frame.Head)
+		if (f.is(Served) || f.is(Queued)) && f.parents.none() {
+			to = f.relay()
+		}
+	case f.masks(to):
+		f.subscribed = kind == wire.KindSubscribe || f.subscribed && kind != wire.KindUnsubscribe
+		to = f.relay()
+	}
+	f.net.Send(to, frame)
+}
+
+// Hangup implements [mesh.Network]. A peer hangs up on a parent that is silent, or lies.
+func (f *Fallback) Hangup(to mesh.Addr) {
+	switch relay := f.relay(); {
+	case !f.masks(to):
+		f.net.Hangup(to)
+	case f.subscribed:
+		f.subscribed = false
+		f.later(func(now mesh.Time) { f.Closed(now, relay) })
+	}
+}
+
+// Receive implements [mesh.Machine].
+func (f *Fallback) Receive(now mesh.Time, from mesh.Addr, frame mesh.Frame) {
+	switch {
+	case f.talking(from):
+		f.hear(now, frame)
+	case !f.isRelay(from) && !f.masks(from):
+		f.parents.hear(now, from, frame)
+		f.peer.Receive(now, from, frame)
+	}
+}
+
+// Connected implements [mesh.Machine].
+func (f *Fallback) Connected(now mesh.Time, to mesh.Addr) {
+	if !f.masks(to) {
+		f.peer.Connected(now, to)
+	}
+}
+
+// Closed implements [mesh.Machine].
+func (f *Fallback) Closed(now mesh.Time, addr mesh.Addr) {
+	if f.talking(addr) {
+		f.moveOn(now)
+	} else if !f.masks(addr) {
+		f.peer.Closed(now, addr)
+	}
+}
+
+// Bars implements [mesh.Doorkeeper].
+func (f *Fallback) Bars(now mesh.Time, from mesh.Addr) bool { return mesh.Bars(f.peer, now, from) }
+
+// Wake implements [mesh.Machine]. The peer wakes often enough for both.
+func (f *Fallback) Wake(now mesh.Time) {
+	f.parents.review(now)
+	f.review(now)
+	for len(f.news) > 0 {
+		call := f.news[0]
+		f.news = f.news[1:]
+		call(now)
+	}
+	f.peer.Wake(now)
+}
+
+// NextWake implements [mesh.Machine].
+func (f *Fallback) NextWake() mesh.Time {
+	if len(f.news) > 0 {
+		return 0
+	}
+	return f.peer.NextWake()
+}

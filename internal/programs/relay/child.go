@@ -1,0 +1,155 @@
+package relay
+
+import (
+	"errors"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/transport"
+)
+
+const (
+	// heartbeat is well within the silence after which a child looks for another relay.
+	heartbeat = 500 * time.Millisecond
+	// Requests are refused while a socket has mostBacklog to send: more than a child keeps open
+	// of usual blocks. With twice that and the longest block, it is not reading, and is dropped.
+	mostBacklog = 512 << 10
+	// sliceLen is the most of a block that fits in a message.
+	sliceLen = transport.MaxMessage - wire.PieceHeader
+	// A child may subscribe mostSubscribes times between heartbeats. Each is answered with manifests.
+	mostSubscribes = 8
+)
+
+var (
+	errFull  = errors.New("the queue is full")
+	errFlood = errors.New("it asks for more than it could need")
+)
+
+// child is a viewer on a WebSocket.
+type child struct {
+	addr          mesh.Addr
+	source        mesh.Source
+	placed        bool
+	subscribed    bool
+	heard, probed mesh.Time
+	beat          mesh.Time // when it was last sent a report
+	subscribes    int       // since then
+	segments      []ledger  // a ring, like the shelf
+}
+
+// ledger is what has passed between a child and the relay, of one segment. Each piece may be
+// sent twice, in case the child gave up on the first. So no child can take much more than its share.
+type ledger struct {
+	seq               uint32
+	told, once, twice stream.Set
+}
+
+func (p *parent) ledger(c *child, seq uint32) *ledger {
+	if c.segments == nil {
+		c.segments = make([]ledger, serving.RingSize(p.source.shelf.Newest().Format))
+	}
+	l := &c.segments[int(seq)%len(c.segments)]
+	if l.seq != seq {
+		*l = ledger{seq: seq}
+	}
+	return l
+}
+
+// onSubscribe answers as any parent does: with the newest manifest, then the one that a
+// newcomer may play first, and then all that it holds.
+func (p *parent) onSubscribe(now mesh.Time, c *child, f mesh.Frame) error {
+	var m wire.Subscribe
+	if m.Decode(f) != nil || m.Stream != p.tag {
+		return wire.ErrMalformed
+	}
+	if c.subscribes++; c.subscribes > mostSubscribes {
+		return errFlood
+	}
+	c.subscribed, c.heard = true, now
+	for i := range c.segments {
+		c.segments[i].told = 0
+	}
+	if newest := p.source.shelf.Newest(); newest != nil && newest.Seq >= m.Beyond {
+		p.sendPiece(now, c, wire.Ref{Seq: newest.Seq}, newest.Raw)
+		if first := p.source.shelf.Slot(newest.Seq + 2 - uint32(newest.Format.Window())); first != nil && m.Beyond == 0 {
+			p.sendPiece(now, c, wire.Ref{Seq: first.Seq}, first.Raw)
+		}
+	}
+	return p.answer(c, p.advert(now, p.news(c)))
+}
+
+func (p *parent) onRequest(now mesh.Time, c *child, f mesh.Frame) error {
+	if err := p.request.Decode(f); err != nil {
+		return err
+	}
+	c.heard = now
+	var refusal wire.Refusal
+	for _, w := range p.request.Wants {
+		slot, piece := p.source.shelf.Slot(w.Seq), stream.Only(w.Piece)
+		if slot == nil || !p.offered(w.Ref) || p.ledger(c, w.Seq).twice&piece != 0 || p.net.Backlog(c.addr) > mostBacklog {
+			refusal.Refs = append(refusal.Refs, w.Ref)
+			continue
+		}
+		l := p.ledger(c, w.Seq)
+		l.once, l.twice = l.once|piece, l.twice|l.once&piece
+		p.sendPiece(now, c, w.Ref, slot.Pieces[w.Piece])
+	}
+	if refusal.Refs == nil {
+		return nil
+	}
+	return p.answer(c, refusal.Append(p.head[:0]))
+}
+
+// advertise tells a child what is new, or that the relay is still there.
+func (p *parent) advertise(now mesh.Time, c *child) {
+	news := p.news(c)
+	if now-c.beat >= heartbeat {
+		c.beat, c.subscribes = now, 0
+	} else if news == nil {
+		return
+	}
+	if p.answer(c, p.advert(now, news)) != nil {
+		p.drop(c.addr)
+	}
+}
+
+// news returns what a child has yet to be told of, and takes it to be told.
+func (p *parent) news(c *child) (news []wire.Holding) {
+	for _, h := range p.offer {
+		l := p.ledger(c, h.Seq)
+		if h.Pieces &^= l.told; h.Pieces != 0 {
+			l.told, news = l.told|h.Pieces, append(news, h)
+		}
+	}
+	return news
+}
+
+func (p *parent) advert(now mesh.Time, news []wire.Holding) []byte {
+	m := wire.Advert{Sent: wire.StampAt(now), HasReport: true, Report: p.report(), Holdings: news}
+	return m.Append(p.head[:0])
+}
+
+func (p *parent) sendPiece(now mesh.Time, c *child, ref wire.Ref, data []byte) {
+	for at := 0; at < len(data); at += sliceLen {
+		m := wire.Piece{Ref: ref, Offset: at, Sent: wire.StampAt(now)}
+		p.send(c, m.Append(p.head[:0]), data[at:min(at+sliceLen, len(data))])
+	}
+	p.served += int64(len(data))
+}
+
+// answer sends a message, unless the child has stopped reading them.
+func (p *parent) answer(c *child, head []byte) error {
+	if p.net.Backlog(c.addr) > 2*mostBacklog+stream.MaxBlockLen {
+		return errFlood
+	}
+	p.send(c, head, nil)
+	return nil
+}
+
+func (p *parent) send(c *child, head, body []byte) {
+	p.head = head
+	p.net.Send(c.addr, mesh.Frame{Head: head, Body: body})
+}

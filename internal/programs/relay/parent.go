@@ -1,0 +1,206 @@
+package relay
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// tick is how often children are told what is new.
+	tick = 200 * time.Millisecond
+	// A child is asked for a Hello every comeBack, and is taken for gone after childSilence.
+	comeBack     = 10 * time.Second
+	childSilence = 2*comeBack + 5*time.Second
+	// A child may try WebRTC, with the relay's own peer, every probeEvery. All of them
+	// together may begin probeRate handshakes a second, a tenth of what a node will answer.
+	probeEvery = 10 * time.Second
+	probeRate  = 5
+)
+
+// sockets is the network of a [parent].
+type sockets interface {
+	Send(to mesh.Addr, f mesh.Frame)
+	Hangup(to mesh.Addr)
+	Backlog(to mesh.Addr) int
+	SourceOf(addr mesh.Addr) mesh.Source
+}
+
+// parent is the [mesh.Machine] behind a relay's WebSockets. To each child it is a tracker and an
+// origin in one. It has no scheduler, since a place is a promise that there is upload enough.
+type parent struct {
+	net      sockets
+	source   *source
+	tag      uint64
+	self     mesh.Addr // of the relay's own peer
+	children map[mesh.Addr]*child
+	places   places
+	probes   *rate.Limiter
+	nextTick mesh.Time
+	noticed  mesh.Time // the time in the last notice that was passed on
+
+	layers int            // that the plan allows
+	caps   map[uint32]int // the fewest that it has allowed of each segment
+	offer  []wire.Holding // what any child may ask for
+	served int64
+
+	request wire.Request
+	head    []byte
+}
+
+func newParent(net sockets, s *source, self mesh.Addr) *parent {
+	return &parent{
+		net: net, source: s, tag: s.Tag(), self: self, layers: 1,
+		children: map[mesh.Addr]*child{}, caps: map[uint32]int{}, probes: rate.NewLimiter(probeRate, probeRate),
+	}
+}
+
+func (p *parent) follow(plan plan) { p.places.limit, p.layers = plan.places, plan.layers }
+
+// Receive implements [mesh.Machine]. It hangs up on whoever breaks the protocol.
+func (p *parent) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+	if p.dispatch(now, from, f) != nil {
+		p.drop(from)
+	}
+}
+
+func (p *parent) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
+	c, kind := p.children[from], wire.KindOf(f)
+	switch {
+	case kind == wire.KindHello:
+		return p.onHello(now, from, f)
+	case c == nil:
+		return wire.ErrMalformed
+	case !c.placed: // it has yet to hear so
+	case kind == wire.KindSubscribe:
+		return p.onSubscribe(now, c, f)
+	case kind == wire.KindRequest && c.subscribed:
+		return p.onRequest(now, c, f)
+	case kind == wire.KindUnsubscribe:
+		c.subscribed = false
+	}
+	return nil // the rest are for a real origin
+}
+
+// onHello answers as a tracker would. The first also asks for a place.
+func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
+	var m wire.Hello
+	if m.Decode(f) != nil || m.Stream != p.tag || !p.source.fresh(now) {
+		return wire.ErrMalformed
+	}
+	c := p.children[from]
+	if c == nil {
+		c = &child{addr: from, source: p.net.SourceOf(from), probed: now}
+		p.children[from] = c
+		if displaced := p.places.ask(now, c); displaced != nil {
+			p.tellPlace(displaced)
+		}
+		if p.tellPlace(c); !c.placed && len(p.places.queue) > mostQueued {
+			return errFull
+		}
+	}
+	c.heard = now
+	// The latest that the time can be, since a picture may be early but not late.
+	answer := wire.Introduction{Nonce: m.Nonce, Time: p.source.clock.Latest(now), ComeBack: comeBack, Newest: p.source.newest()}
+	if c.placed {
+		answer.Contacts = append(answer.Contacts, mesh.Origin)
+	}
+	if now-c.probed >= probeEvery && p.probes.AllowN(time.Unix(0, int64(now)), 1) {
+		c.probed, answer.Contacts = now, append(answer.Contacts, p.self)
+	}
+	return p.answer(c, answer.Append(p.head[:0]))
+}
+
+// tellPlace tells a child whether it has one.
+func (p *parent) tellPlace(c *child) {
+	if c.subscribed = false; c.placed {
+		p.send(c, (&wire.Invite{Stream: p.tag, Share: p.report().Share}).Append(p.head[:0]), nil)
+	} else {
+		p.send(c, wire.KindDismiss.Append(p.head[:0]), nil)
+	}
+}
+
+// report is a tide that just covers the layers on offer, in a mesh with room for haste.
+func (p *parent) report() wire.Report {
+	const cover, yield = 4, 0.26
+	rate := float64(mesh.Mbps) // until there is a ladder, any will do
+	if m := p.source.shelf.Newest(); m != nil {
+		rate = m.Format.Rate(p.layers)
+	}
+	return wire.Report{Upload: cover * rate, Share: cover * rate, Supply: cover * rate, Yield: yield, Aim: p.layers}
+}
+
+// Wake implements [mesh.Machine].
+func (p *parent) Wake(now mesh.Time) {
+	if now < p.nextTick {
+		return
+	}
+	p.nextTick = now + tick
+	for c := p.places.adjust(now); c != nil; c = p.places.adjust(now) {
+		p.tellPlace(c)
+	}
+	p.takeStock(now)
+	fresh, notice := p.source.fresh(now), &p.source.notice
+	for _, c := range p.children {
+		switch {
+		case !fresh || now-c.heard > childSilence: // another relay may be better off
+			p.drop(c.addr)
+		case c.subscribed:
+			if notice.At > p.noticed {
+				p.send(c, notice.Append(p.head[:0]), nil)
+			}
+			p.advertise(now, c)
+		}
+	}
+	p.noticed = notice.At
+}
+
+// takeStock lists what is on offer. A segment never gains layers, or the children would all
+// go back for them at once.
+func (p *parent) takeStock(now mesh.Time) {
+	caps := map[uint32]int{}
+	p.offer = p.offer[:0]
+	for slot := range p.source.shelf.All() {
+		if slot.Due > p.source.clock.Latest(now) {
+			layers, known := p.caps[slot.Seq]
+			if !known || layers > p.layers {
+				layers = p.layers
+			}
+			caps[slot.Seq] = layers
+			p.offer = append(p.offer, wire.Holding{Seq: slot.Seq, Pieces: slot.Have & slot.Upto(layers)})
+		}
+	}
+	p.caps = caps
+}
+
+func (p *parent) offered(ref wire.Ref) bool {
+	for _, h := range p.offer {
+		if h.Seq == ref.Seq {
+			return h.Pieces&stream.Only(ref.Piece) != 0
+		}
+	}
+	return false
+}
+
+func (p *parent) drop(addr mesh.Addr) {
+	p.Closed(0, addr)
+	p.net.Hangup(addr)
+}
+
+// Closed implements [mesh.Machine].
+func (p *parent) Closed(_ mesh.Time, addr mesh.Addr) {
+	if c := p.children[addr]; c != nil {
+		p.places.remove(c)
+		delete(p.children, addr)
+	}
+}
+
+// Connected implements [mesh.Machine]. A parent never dials.
+func (p *parent) Connected(mesh.Time, mesh.Addr) {}
+
+// NextWake implements [mesh.Machine].
+func (p *parent) NextWake() mesh.Time { return p.nextTick }

@@ -1,0 +1,223 @@
+// Package relay is a viewer on a server. It fetches every layer from the mesh, and gives its
+// upload to the mesh, to viewers who cannot use WebRTC, and to players of HLS.
+//
+//	source.go   what it has to give, learned from its own peer
+//	budget.go   how its upload is divided
+//	places.go   which viewers it serves over WebSockets, and which wait
+//	parent.go   being their tracker; child.go, being their origin
+//
+// The viewers' side is in package fallback, and docs/relays.md explains the whole.
+package relay
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"math"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/network/viewer"
+	"layermesh/internal/video/hls"
+)
+
+const (
+	// The upload is divided afresh every planEvery. What HLS takes is averaged over hlsMemory of those.
+	planEvery = 500 * time.Millisecond
+	hlsMemory = 6
+	// The mesh's part is changed only by more than planSlack, since its pacer then starts afresh.
+	planSlack = 0.05
+	// mostWaiting bounds the segments that are waiting to be packaged as HLS.
+	mostWaiting = 16
+)
+
+// Config says what to relay, and how.
+type Config struct {
+	Link    streamlink.Link
+	Network rtc.Config
+	Upload  float64 // in bytes a second, for everything
+}
+
+// Relay is a relay's web service: its sockets, its HLS and /healthz.
+type Relay struct {
+	http.Handler
+	upload  float64
+	log     *slog.Logger
+	stack   *rtc.Stack
+	viewer  *viewer.Viewer
+	hls     *hls.Server
+	plays   chan peer.Play
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	// These belong to the viewer's loop.
+	source *source
+	server *transport.SignalServer
+	parent *parent
+}
+
+// Start joins the mesh. Serve the relay behind a gate with its [Relay.Limits].
+func Start(cfg Config, log *slog.Logger) (*Relay, error) {
+	stack, err := rtc.Listen(cfg.Network)
+	if err != nil {
+		return nil, err
+	}
+	link, mux := cfg.Link, http.NewServeMux()
+	link.Relays = nil // it must not be the child of one, least of all itself
+	r := &Relay{
+		Handler: mux, upload: cfg.Upload, log: log, stack: stack,
+		hls: hls.NewServer(), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
+	}
+	own := peer.Config{
+		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now},
+		Rules: peer.Rules{Layers: func(peer.Stats) int { return stream.MaxLayers }},
+	}
+	r.viewer = viewer.JoinThrough(stack, link, own, player{r}, func(_ mesh.Time, site *transport.Site, e *transport.Endpoint) viewer.Shim {
+		r.server = site.SignalServer(len(link.Trackers))
+		r.server.Relay, r.server.Pool = true, mostPlaces+2*mostQueued
+		r.parent = newParent(r.server, r.source, e.Addr())
+		r.server.Serve(r.parent)
+		return tap{r.source, e, node.Now}
+	})
+	mux.Handle(streamlink.RelayPath, rtc.Handler(r.server))
+	mux.Handle("GET "+link.HLSPath()+"{playlist}", r.hls.Playlists())
+	mux.Handle("GET "+link.HLSPath()+"{variant}/{segment}", r.hls.Segments())
+	mux.HandleFunc("GET /healthz", r.health)
+
+	var ctx context.Context
+	ctx, r.stop = context.WithCancel(context.Background())
+	r.running.Go(func() { r.divide(ctx) })
+	r.running.Go(func() { r.packageHLS(ctx) })
+	return r, nil
+}
+
+// Limits returns those of the relay's port, which shares one upload with the mesh.
+func (r *Relay) Limits() httpd.Limits {
+	counted := r.stack.Sent()
+	return httpd.Limits{Upload: r.upload, Elsewhere: func() int {
+		before := counted
+		counted = r.stack.Sent()
+		return int(counted - before)
+	}}
+}
+
+// Close sends the relay's children elsewhere, and leaves the mesh.
+func (r *Relay) Close() {
+	r.stop()
+	r.running.Wait()
+	r.viewer.Do(func(mesh.Time) { r.server.Close() })
+	r.viewer.Leave()
+	r.stack.Close()
+}
+
+// divide keeps the plan up with the demand.
+func (r *Relay) divide(ctx context.Context) {
+	b, given, counted := budget{upload: r.upload}, r.upload, int64(0)
+	var d demand
+	for ticks := time.Tick(planEvery); ; {
+		sent := r.hls.Sent()
+		d.hls += (float64(sent-counted)/planEvery.Seconds() - d.hls) / hlsMemory
+		d.supply, counted = r.viewer.Stats().Supply, sent
+		var p plan
+		r.viewer.Do(func(mesh.Time) {
+			if m := r.source.shelf.Newest(); m != nil {
+				d.format = m.Format
+			}
+			d.children = r.parent.places.held.Len()
+			p = b.plan(d)
+			r.parent.follow(p)
+		})
+		if math.Abs(p.mesh-given) > planSlack*p.mesh {
+			given = p.mesh
+			r.viewer.SetUpload(given)
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *Relay) packageHLS(ctx context.Context) {
+	var once sync.Once
+	for {
+		select {
+		case play := <-r.plays:
+			if err := r.hls.Add(play.Seq, play.Segment, play.Layers); err != nil {
+				once.Do(func() { r.log.Warn("cannot serve this stream as HLS", "segment", play.Seq, "error", err) })
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// player implements [peer.Player].
+type player struct{ *Relay }
+
+func (p player) Play(_ mesh.Time, play peer.Play) {
+	play.Segment.Pieces = slices.Clone(play.Segment.Pieces)
+	select {
+	case p.plays <- play:
+	default: // it becomes a gap
+	}
+}
+
+func (p player) Status(_ mesh.Time, r status.Reason) {
+	go p.log.Info("relay is "+r.State().String(), "reason", r.String())
+}
+
+// Health is what /healthz says. Its counts of bytes are since the start.
+type Health struct {
+	OK           bool   `json:"ok"` // it has the stream, or word of a pause
+	Stream       string `json:"stream"`
+	State        string `json:"state"`
+	Diagnosis    string `json:"diagnosis,omitempty"`
+	Layers       int    `json:"layers"` // of the last segment that it got
+	Parents      int    `json:"parents"`
+	MeshChildren int    `json:"mesh_children"`
+	Places       int    `json:"places"`
+	Children     int    `json:"children"`
+	ChildLayers  int    `json:"child_layers"`
+	Queued       int    `json:"queued"`
+	MeshBytes    int64  `json:"mesh_bytes"`
+	SocketBytes  int64  `json:"socket_bytes"`
+	HLSBytes     int64  `json:"hls_bytes"`
+}
+
+// Health returns how the relay is faring.
+func (r *Relay) Health() Health {
+	s := r.viewer.Stats()
+	h := Health{
+		Stream: r.source.Name, State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
+		Parents: s.Parents, MeshChildren: s.Children, MeshBytes: s.ServedBytes, HLSBytes: r.hls.Sent(),
+	}
+	r.viewer.Do(func(now mesh.Time) {
+		p := r.parent
+		h.OK, h.ChildLayers, h.SocketBytes = r.source.fresh(now), p.layers, p.served
+		h.Places, h.Children, h.Queued = p.places.limit, p.places.held.Len(), len(p.places.queue)
+	})
+	return h
+}
+
+func (r *Relay) health(w http.ResponseWriter, _ *http.Request) {
+	h := r.Health()
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	if !h.OK {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	json.NewEncoder(w).Encode(h)
+}

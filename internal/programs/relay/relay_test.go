@@ -1,0 +1,166 @@
+package relay
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/network/viewer"
+	"layermesh/internal/programs/origin"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// await allows far more than anything should take.
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for", what)
+		}
+	}
+}
+
+// broadcast starts an origin with a base of 100 kbps.
+func broadcast(t *testing.T) streamlink.Link {
+	t.Parallel()
+	c := origin.DefaultConfig()
+	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", true, []int{100, 200}
+	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))
+	t.Cleanup(func() { o.Wait() })
+	return o.Link()
+}
+
+type running struct {
+	*Relay
+	address string
+	kill    func()
+}
+
+// start starts a relay, adds it to the link, and waits until it has the stream.
+func start(t *testing.T, link *streamlink.Link, mbps float64) running {
+	r := must(Start(Config{Link: *link, Upload: mbps * mesh.Mbps, Network: rtc.Config{Listen: "127.0.0.1:0"}}, quiet))
+	gate := httpd.NewGate(must(net.Listen("tcp", "127.0.0.1:0")), r.Limits(), quiet)
+	go httpd.Serve(context.Background(), gate, r, quiet)
+	run := running{r, "http://" + gate.Addr().String(), sync.OnceFunc(func() { gate.Close(); r.Close() })}
+	t.Cleanup(run.kill)
+	link.Relays = append(link.Relays, run.address)
+	await(t, "a relay to have the stream", func() bool { h := r.Health(); return h.OK && h.Places < mostPlaces })
+	return run
+}
+
+// firewalled is a viewer whose WebRTC gets nowhere, while it is blocked.
+type firewalled struct {
+	*rtc.Stack
+	viewer  *viewer.Viewer
+	blocked atomic.Bool
+
+	mu     sync.Mutex
+	layers []int
+}
+
+func join(t *testing.T, link streamlink.Link) *firewalled {
+	f := &firewalled{Stack: must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))}
+	f.blocked.Store(true)
+	f.viewer = viewer.Join(f, link, peer.Config{}, f)
+	t.Cleanup(func() { f.viewer.Leave(); f.Close() })
+	return f
+}
+
+func (f *firewalled) Connect(offer *transport.Description, ev transport.Events) transport.Conn {
+	if f.blocked.Load() {
+		ev.Described = func(transport.Description, bool) {}
+	}
+	return f.Stack.Connect(offer, ev)
+}
+
+func (f *firewalled) Status(mesh.Time, status.Reason) {}
+
+func (f *firewalled) Play(_ mesh.Time, p peer.Play) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.layers = append(f.layers, p.Layers)
+}
+
+func (f *firewalled) played() []int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.layers)
+}
+
+func (f *firewalled) relay() string {
+	address, _ := f.viewer.Relay()
+	return address
+}
+
+// watch waits for so many more segments, and fails if any has ever been skipped.
+func (f *firewalled) watch(t *testing.T, segments int) {
+	t.Helper()
+	until := len(f.played()) + segments
+	await(t, "segments", func() bool { return len(f.played()) >= until })
+	if slices.Contains(f.played(), 0) {
+		t.Fatal("a segment was skipped:", f.played())
+	}
+}
+
+func TestAViewerWithoutWebRTCOutlivesItsRelay(t *testing.T) {
+	link := broadcast(t)
+	a, b := start(t, &link, 20), start(t, &link, 20)
+	v := join(t, link)
+	await(t, "every layer", func() bool { return slices.Contains(v.played(), 2) })
+	if v.relay() == b.address {
+		a, b = b, a
+	}
+	a.kill()
+	v.watch(t, 10) // more than it can have had in hand
+	if s := v.viewer.Stats(); v.relay() != b.address || s.FromOrigin != 0 {
+		t.Errorf("it is at %q, with %+v", v.relay(), s)
+	}
+}
+
+func TestAViewerGoesBackToTheMeshWhenItCan(t *testing.T) {
+	link := broadcast(t)
+	a, b := start(t, &link, 20), start(t, &link, 20)
+	v := join(t, link)
+	await(t, "a relay", func() bool { return v.relay() != "" })
+	v.blocked.Store(false)
+	await(t, "the mesh", func() bool { return v.relay() == "" && a.Health().Children+b.Health().Children == 0 })
+	v.watch(t, 10)
+}
+
+func TestAFullRelaySendsViewersOnOrQueuesThem(t *testing.T) {
+	link := broadcast(t)
+	a, b := start(t, &link, 0.25), start(t, &link, 0.25) // a place each
+	viewers := []*firewalled{join(t, link), join(t, link), join(t, link)}
+	waiting := -1
+	await(t, "one to be queued", func() bool {
+		waiting = slices.IndexFunc(viewers, func(v *firewalled) bool {
+			return v.viewer.Stats().State == mesh.Queued && v.viewer.Diagnosis() == transport.RelaysFull
+		})
+		return waiting >= 0 && a.Health().Children == 1 && b.Health().Children == 1
+	})
+	stays, goes := viewers[(waiting+1)%3], viewers[(waiting+2)%3]
+	goes.watch(t, 2)
+	goes.viewer.Leave()
+	viewers[waiting].watch(t, 2)
+	stays.watch(t, 1)
+}
