@@ -18,6 +18,18 @@ build: player ## Build bin/layermesh, with the player page in it
 player:
 	go generate ./internal/programs/web
 
+.PHONY: npm-package npm-tools test-embed
+NPM_OUT ?= bin/npm
+npm-package: player npm-tools ## Pack the <layermesh-player> element for npm, into NPM_OUT
+	rm -rf bin/npm-package && mkdir -p bin/npm-package $(NPM_OUT) && rm -f $(NPM_OUT)/layermesh-player-*.tgz
+	cp internal/programs/web/static/built/* internal/programs/web/player/package.json internal/programs/web/player/*.d.ts LICENSE bin/npm-package
+	sed -E 's/\[([^]]*)\]\([^)]*\)/\1/g' docs/embedding.md >bin/npm-package/README.md # its links lead nowhere from there
+	cd bin/npm-package && npm pkg set version=$$(go run ../../cmd/layermesh version | cut -d' ' -f2) && npm pack --silent --pack-destination $(abspath $(NPM_OUT))
+	rm -r bin/npm-package
+
+npm-tools:
+	@command -v npm >/dev/null || $(call install,npm)
+
 video-tools:
 	@command -v ffmpeg >/dev/null || $(call install,ffmpeg)
 

@@ -41,7 +41,9 @@ func TestThePageSaysWhatIsHappeningAndObeysTheKeyboard(t *testing.T) {
 	b.watch(3)
 	b.awaitState("playing")
 
-	b.do(chromedp.KeyEvent("m"), chromedp.KeyEvent("d"), chromedp.Focus("#sharing"), chromedp.KeyEvent(kb.End))
+	b.do(chromedp.KeyEvent("m"), chromedp.KeyEvent("d"))
+	eval[any](b, "sharing.focus()")
+	b.do(chromedp.KeyEvent(kb.End))
 	b.watch(1)
 	b.photograph("details")
 	for _, claim := range []string{
@@ -74,7 +76,8 @@ func TestAHiddenTabKeepsServingAnEmbeddedPage(t *testing.T) {
 	hidden.watch(1)
 	hidden.hide()
 	before := hidden.await("the tab to be hidden", func(v view) bool { return v.Hidden })
-	eval[any](hidden, "window.ticks = 0; (function tick() { ticks++; setTimeout(tick, 50) })()")
+	// A pipe reports its closing on one of the player's timers, which are not the page's.
+	eval[any](hidden, "window.ticks = 0; (function tick() { if (++ticks < 500) layermeshHost.socket('', tick).close() })()")
 
 	article := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, `<h1>Cup final</h1><iframe src="%s" width="640" height="440" allow="autoplay; fullscreen"></iframe>`, html.EscapeString(o.link.String()))

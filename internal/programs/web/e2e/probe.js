@@ -3,12 +3,24 @@
 
 const seen = { Layers: [], Sums: [], Stats: {}, Errors: [], Stalls: 0, FirstPictureMs: 0 };
 
+// A test may name the player, the nodes inside it, and the host of its peer.
+const inside = (id) => window.player?.shadowRoot?.getElementById(id);
+Object.defineProperty(window, "player", { get: () => document.querySelector("layermesh-player") });
+for (const id of "address agree ask cast details heading notice panel parents refuse sharing start television video words".split(" ")) {
+  Object.defineProperty(window, id, { get: () => inside(id) });
+}
+Object.defineProperty(Object.prototype, "layermeshHost", {
+  set(value) {
+    for (const owner of [this, window]) Object.defineProperty(owner, "layermeshHost", { value, configurable: true });
+  },
+});
+
 function report() {
-  const video = document.querySelector("video");
   if (!video) return;
+  video.onerror = () => seen.Errors.push(video.error.message);
   const quality = video.getVideoPlaybackQuality();
   top.postMessage({
-    ...seen, State: document.body.dataset.state, Hidden: document.hidden,
+    ...seen, State: player.state, Hidden: document.hidden,
     Frames: quality.totalVideoFrames, SoundBytes: video.webkitAudioDecodedByteCount,
     Time: video.played.length ? video.currentTime - video.played.start(0) : 0,
     Ahead: video.buffered.length ? video.buffered.end(0) - video.currentTime : 0, Height: video.videoHeight,
@@ -29,7 +41,8 @@ addEventListener("layermesh:segment", ({ detail }) => {
   if (detail.layers) seen.Sums.push(sum(detail.base, detail.top));
   report();
 });
-addEventListener("error", (e) => seen.Errors.push(e.message ?? e.target.error?.message ?? e.target.outerHTML), true);
+addEventListener("error", (e) => e.target === player || seen.Errors.push(e.message ?? e.target.error?.message ?? e.target.outerHTML), true);
+addEventListener("securitypolicyviolation", (e) => (seen.Errors.push(`${e.violatedDirective} refused ${e.blockedURI}`), report()));
 addEventListener("unhandledrejection", (e) => seen.Errors.push(String(e.reason)));
 addEventListener("waiting", (e) => e.target.played.length && seen.Stalls++, true);
 addEventListener("loadeddata", () => ((seen.FirstPictureMs ||= performance.now()), report()), true);

@@ -118,7 +118,7 @@ const blipLength = 2 * time.Millisecond
 // play returns when each frame first appeared, and all that was heard.
 func play(b *testing.B, command string, segments [][][]byte, layers func(second int) int) (shown map[int]time.Time, heard []blip) {
 	done, mux := make(chan string, 1), http.NewServeMux()
-	mux.Handle("/", http.FileServer(http.Dir("../static")))
+	mux.Handle("/", http.FileServer(http.Dir("../player")))
 	mux.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, switchPage) })
 	mux.HandleFunc("/done", func(_ http.ResponseWriter, r *http.Request) { done <- string(must(io.ReadAll(r.Body))) })
 	mux.HandleFunc("/{layer}/{n}", func(w http.ResponseWriter, r *http.Request) {

@@ -52,8 +52,15 @@ type tab struct {
 	close func()
 }
 
-// newTab opens a window that shares no cache, process or socket with any other.
+// newTab opens a window whose viewer has agreed to share before.
 func newTab(t testing.TB) tab {
+	b := newVisitor(t)
+	b.before(`try { localStorage["layermesh.sharing"] ??= 25 } catch {}`)
+	return b
+}
+
+// newVisitor opens a window that shares no cache, storage, process or socket with any other.
+func newVisitor(t testing.TB) tab {
 	ctx, cancel := chromedp.NewContext(chromium, chromedp.WithNewBrowserContext())
 	b := tab{t, ctx, cancel}
 	t.Cleanup(cancel)

@@ -1,5 +1,5 @@
-// Pack builds the player's WebAssembly into static/built. It is run in the
-// folder above, by go generate.
+// Pack builds the player's WebAssembly and scripts into static/built, which is also
+// what the npm package holds. It is run in the folder above, by go generate.
 package main
 
 import (
@@ -50,7 +50,7 @@ func main() {
 	// The glue must come from the same release as the compiler.
 	glue, err := os.ReadFile(filepath.Join(goTool("env", "GOROOT"), "lib", "wasm", "wasm_exec.js"))
 	check(err)
-	check(os.WriteFile(built+"wasm_exec.js", glue, 0o644))
+	check(bundle(string(glue)))
 }
 
 func missing(name string) bool {

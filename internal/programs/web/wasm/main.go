@@ -2,7 +2,7 @@
 
 // Wasm is the peer that runs in the player page. It is the native viewer's
 // code, with the page supplying the network and the screen through the object
-// that static/mesh.js leaves in globalThis.layermeshHost.
+// that player/mesh.js gives it as the global layermeshHost.
 package main
 
 import (
@@ -41,10 +41,10 @@ func stats(v *viewer.Viewer) map[string]any {
 	s := v.Stats()
 	relay, fromRelay := v.Relay()
 	return map[string]any{
-		"hindrance": v.Diagnosis().String(),
+		"diagnosis": v.Diagnosis().String(),
 		"parents":   s.Parents, "children": s.Children,
 		"played": s.Played, "skipped": s.Skipped,
-		"fromOrigin": s.FromOrigin, "fromPeers": s.FromPeers, "served": s.ServedBytes,
+		"fromOrigin": s.FromOrigin, "fromPeers": s.FromPeers, "served": s.ServedBytes, "sent": s.SentBytes,
 		"relay": relay, "fromRelay": fromRelay,
 	}
 }

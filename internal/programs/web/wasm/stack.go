@@ -9,7 +9,7 @@ import (
 	"layermesh/internal/network/transport"
 )
 
-// stack implements [transport.Stack] with static/pipes.js.
+// stack implements [transport.Stack] with player/pipes.js.
 type stack struct {
 	ice   js.Value
 	meter *meter

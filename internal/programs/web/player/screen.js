@@ -5,6 +5,7 @@
 
 import { Captions } from "./captions.js";
 import { TYPES } from "./cmaf.js";
+import { setTimeout } from "./timers.js";
 
 // Times are in seconds. The cushion is what is left to play when a segment comes.
 const CUSHION = 0.4;
@@ -52,6 +53,7 @@ class Lane {
 }
 
 export class Screen {
+  autoplay = true; // whether the first picture starts it playing
   #steps = Promise.resolve();
   #lanes;
   #end; // of the sound so far
@@ -60,7 +62,7 @@ export class Screen {
   constructor(video) {
     this.video = video;
     this.captions = new Captions(video);
-    video.disableRemotePlayback = !globalThis.MediaSource; // which the managed kind demands
+    video.disableRemotePlayback = true; // a television cannot fetch this source, and the managed kind demands it
     video.addEventListener("play", () => this.#catchUp(this.#newestLength + CUSHION));
   }
 
@@ -69,6 +71,15 @@ export class Screen {
     this.#steps = this.#steps.then(() => this.#add(tracks)).catch((error) => {
       console.warn("restarting the video:", this.video.error?.message ?? error);
       this.#lanes = null;
+    });
+  }
+
+  // clear drops the picture, once the segments in hand have been added.
+  clear() {
+    this.#steps = this.#steps.then(() => {
+      this.#lanes = null;
+      this.video.removeAttribute("src");
+      this.video.load();
     });
   }
 
@@ -101,7 +112,7 @@ export class Screen {
     const start = video.buffered.start(0), end = video.currentTime + this.ahead;
     if (fresh) {
       video.currentTime = start;
-      this.#start();
+      if (this.autoplay) this.#start();
     } else if (!video.paused) {
       this.#catchUp(seconds + CUSHION);
     }

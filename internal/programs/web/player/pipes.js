@@ -1,6 +1,8 @@
 // The browser's WebRTC and WebSockets, in the shape of Go's transport.Stack.
 // No call throws, or reports an event before it has returned.
 
+import { setTimeout } from "./timers.js";
+
 // Events, as wasm/stack.go numbers them. A message's is its lane.
 const CONTROL = 0, BULK = 1, DESCRIBED = 2, OPENED = 3, CLOSED = 4;
 

@@ -1,0 +1,112 @@
+// Whether the viewer shares its upload, and how much. Nothing is shared until someone says so.
+//
+// A limit is in Mbps: 0 shares nothing, Infinity has no limit, and null is no answer yet.
+
+import { h, size, write } from "./view.js";
+
+// Agreeing sets a limit, because sending costs a browser a lot of CPU.
+const AGREED = 25;
+const OFFERED = [Infinity, AGREED, 10, 5, 2, 0.5, 0];
+
+// Storage, like the peer, has 0 for no limit and -1 for nothing.
+const KEY = "layermesh.sharing";
+const encode = (limit) => (limit === Infinity ? 0 : limit || -1);
+
+// An embedded page may be refused storage, and then a choice lasts only as long as the page.
+function recall() {
+  try {
+    const stored = parseFloat(localStorage.getItem(KEY));
+    if (!Number.isNaN(stored)) return stored ? Math.max(stored, 0) : Infinity;
+  } catch {}
+  return null;
+}
+
+function remember(limit) {
+  try {
+    localStorage.setItem(KEY, encode(limit));
+  } catch {}
+}
+
+// parse reads the element's attribute. What it does not understand is no consent.
+function parse(answer) {
+  if (answer === null || answer === "ask") return null;
+  return answer === "on" ? AGREED : Math.max(Number(answer), 0) || 0;
+}
+
+// One who pays by the byte is not even asked.
+const metered = () => navigator.connection?.saveData || navigator.connection?.type === "cellular";
+
+const name = (limit) => (limit === Infinity ? "Share freely" : limit ? `Share ≤ ${limit} Mbps` : "Don’t share");
+
+export class Consent {
+  limit = null;
+  #ui; #changed;
+  #site = null; // the embedding page's answer
+  #sent = 0; #served = 0;
+
+  constructor(ui, changed) {
+    [this.#ui, this.#changed] = [ui, changed];
+    write(ui.question, `Share up to ${AGREED} Mbps of your upload, to pass this video on to other viewers?`);
+    ui.agree.onclick = () => this.#choose(AGREED);
+    ui.refuse.onclick = () => this.#choose(0);
+    ui.sharing.onchange = () => this.#choose(Number(ui.sharing.value));
+    this.limit = this.#standing();
+    this.#show();
+  }
+
+  // upload is the limit as the peer takes it, in bytes a second.
+  get upload() {
+    return encode(this.limit) * 125000;
+  }
+
+  siteAnswers(answer) {
+    this.#site = parse(answer);
+    this.#set(this.#standing());
+  }
+
+  // follow takes up what the viewer chooses in the site's other tabs, until the signal aborts.
+  follow(signal) {
+    addEventListener("storage", (e) => (e.key ?? KEY) === KEY && this.#set(this.#standing()), { signal });
+  }
+
+  everySecond({ sent, served }) {
+    [this.#sent, this.#served] = [sent, served];
+    this.#showNotice();
+  }
+
+  // Where both the site and the viewer have answered, the lower holds.
+  #standing() {
+    const answers = [this.#site, recall()].filter((limit) => limit !== null);
+    return answers.length ? Math.min(...answers) : metered() ? 0 : null;
+  }
+
+  #choose(limit) {
+    remember(limit);
+    this.#set(limit);
+    this.#ui.sharing.focus(); // the button has gone
+  }
+
+  #set(limit) {
+    if (limit === this.limit) return;
+    this.limit = limit;
+    this.#show();
+    this.#changed();
+  }
+
+  #show() {
+    const { ask, notice, sharing } = this.#ui, asking = this.limit === null;
+    [ask.hidden, notice.hidden, sharing.hidden] = [!asking, asking, asking];
+    const limits = [...new Set([...OFFERED, this.limit ?? 0])].sort((a, b) => b - a);
+    if (limits.join() !== [...sharing.options].map((o) => o.value).join()) {
+      sharing.replaceChildren(...limits.map((value) => h("option", { value }, name(value))));
+    }
+    sharing.value = this.limit ?? 0;
+    this.#showNotice();
+  }
+
+  #showNotice() {
+    write(this.#ui.notice, this.limit
+      ? `You have sent ${size(this.#sent)}. Viewers you connect to can see your IP address.`
+      : `You are not sharing${this.#served ? ` now, and have sent ${size(this.#sent)}` : ""}. Viewers you connect to can see your IP address.`);
+  }
+}

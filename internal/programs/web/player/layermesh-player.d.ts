@@ -1,0 +1,89 @@
+/** The last three are final, and come with an `error` event. */
+export type State =
+  | "idle" | "joining" | "queued" | "base_only" | "playing" | "waiting" | "off_air" | "no_video"
+  | "bad_link" | "unsupported" | "failed";
+
+/** Counts are from when the player joined. */
+export interface Stats {
+  /** Layers played in the newest segment, which is 0 if it was skipped, and layers in the broadcast. */
+  layers: number;
+  ladder: number;
+  /** Seconds from when the origin has a segment until it is played. */
+  delay: number;
+  /** Segments. */
+  played: number;
+  skipped: number;
+  /** Neighbours that it receives from, and sends to. */
+  parents: number;
+  children: number;
+  /** Bytes of video received: in all, and from each kind of parent. */
+  received: number;
+  fromOrigin: number;
+  fromPeers: number;
+  /** Bytes of video sent to other viewers. */
+  served: number;
+  /** Bytes sent of every kind, with an estimate of headers and acknowledgements. */
+  sent: number;
+  /** Why it has no connection, in words for the viewer, or "". */
+  diagnosis: string;
+}
+
+export interface Segment {
+  seq: number;
+  /** 0 if it was skipped. */
+  layers: number;
+}
+
+/** These bubble, up to the window. */
+export interface LayermeshEventMap {
+  "layermesh:state": CustomEvent<{ state: State; reason: string; message: string }>;
+  /** Once a second. */
+  "layermesh:stats": CustomEvent<Stats>;
+  /** As each falls due. */
+  "layermesh:segment": CustomEvent<Segment>;
+  /** When `uploadLimit` changes, whoever changed it. */
+  "layermesh:sharing": CustomEvent<{ limit: number | null }>;
+}
+
+/** These are the `<video>`'s own. */
+export interface LayermeshPlayer extends Pick<HTMLVideoElement,
+  | "buffered" | "currentTime" | "duration" | "ended" | "muted" | "played" | "readyState" | "seekable" | "seeking" | "textTracks"
+  | "videoHeight" | "videoWidth" | "volume" | "getVideoPlaybackQuality" | "requestPictureInPicture"> {}
+
+/** `<layermesh-player>`, which importing this module defines. */
+export class LayermeshPlayer extends HTMLElement {
+  /** The broadcast's whole link. Changing it leaves one broadcast for another. */
+  src: string;
+  /** Join at once. Otherwise nothing is fetched until `play()`, or the viewer's click. */
+  autoplay: boolean;
+  /** The site's answer, in place of the player's question: "on" for up to 25 Mbps, "off", or a limit in Mbps. A lower choice by the viewer still holds. */
+  get sharing(): string;
+  set sharing(answer: "ask" | "on" | "off" | number);
+  /** What is shared now, in Mbps: 0 for nothing, Infinity for no limit, and null while nobody has answered, which also shares nothing. */
+  readonly uploadLimit: number | null;
+
+  readonly state: State;
+  readonly paused: boolean;
+  /** The latest, or null until it has joined. */
+  readonly stats: Stats | null;
+  /** Why it stopped, if it has. */
+  readonly error: Error | null;
+  /** The broadcast's name, once it has joined. */
+  readonly name: string;
+  /** The broadcast's HLS address, once it has joined, or "" if the link names no relay. */
+  readonly hls: string;
+
+  /** Joins if need be, and resolves when the picture moves. It starts muted if the browser insists. */
+  play(): Promise<void>;
+  /** Holds the picture. It stays in the mesh, and `play()` returns to live. */
+  pause(): void;
+  /** Leaves the mesh, as removing the element does, and joins again if `autoplay` is set. */
+  load(): void;
+}
+
+declare global {
+  interface HTMLElementTagNameMap {
+    "layermesh-player": LayermeshPlayer;
+  }
+  interface GlobalEventHandlersEventMap extends LayermeshEventMap {}
+}

@@ -1,0 +1,58 @@
+// Starts the peer, which is Go's, as WebAssembly. See ../wasm.
+
+import newGo from "go:wasm_exec";
+import { Connection, Socket } from "./pipes.js";
+import { clearTimeout, setTimeout, startWorker } from "./timers.js";
+
+// The file is gzipped, unless the host sent mesh.bin.br for it, which the browser has unpacked already.
+async function unpacked(body) {
+  const GZIP = 0x1f;
+  const [sample, whole] = body.tee();
+  const reader = sample.getReader();
+  const { value } = await reader.read();
+  reader.cancel();
+  return value?.[0] === GZIP ? whole.pipeThrough(new DecompressionStream("gzip")) : whole;
+}
+
+async function compile() {
+  const response = await fetch(new URL("./mesh.bin", import.meta.url));
+  if (!response.ok) throw new Error(`the player could not be fetched (status ${response.status})`);
+  return WebAssembly.compileStreaming(new Response(await unpacked(response.body), { headers: { "Content-Type": "application/wasm" } }));
+}
+
+let compiled; // once for all the page's players
+
+export const canJoin = () => Boolean(globalThis.RTCPeerConnection && globalThis.WebAssembly && globalThis.DecompressionStream);
+
+// join resolves to the running peer: {name, hls(), stats(), setUpload(limit), leave()}.
+// The player has upload(), state(name, reason, explanation), play(segment) and stopped(error).
+// Once the signal aborts, the peer leaves or never starts, and the player hears no more.
+export async function join(link, player, signal) {
+  startWorker();
+  const module = await (compiled ??= compile()).catch((error) => {
+    compiled = null;
+    throw error;
+  });
+  const globals = { Object, Array, Uint8Array, Date, TextEncoder, TextDecoder, crypto, performance };
+  const go = newGo(globals, setTimeout, clearTimeout), instance = await WebAssembly.instantiate(module, go.importObject);
+  signal.throwIfAborted();
+  // An exception must never reach Go, where it would be a panic.
+  const later = (call) => (...args) => queueMicrotask(() => signal.aborted || call(...args));
+  return new Promise((resolve, reject) => {
+    globals.layermeshHost = {
+      link,
+      upload: Math.min(player.upload(), 0), // a peer given a limit at birth would take it for what the link can carry
+      joined(peer) {
+        signal.onabort = () => go.exited || peer.leave();
+        resolve(peer);
+      },
+      badLink: (why) => reject(new URIError(why)),
+      connect: (...args) => new Connection(...args),
+      socket: (...args) => new Socket(...args),
+      state: later(player.state),
+      play: later(player.play),
+    };
+    go.exit = later((status) => status && player.stopped(new Error("the peer has crashed")));
+    go.run(instance);
+  });
+}

@@ -1,0 +1,45 @@
+// The details: layers, neighbours and traffic.
+
+import { h, size, write } from "./view.js";
+
+// How many segments the chart shows, and how many seconds a rate is averaged over.
+const SHOWN = 40, AVERAGED = 5;
+
+const mbps = (bytes, ms) => `${(ms > 0 ? (bytes * 8) / 1000 / ms : 0).toFixed(1)} Mbps`;
+
+export class Panel {
+  #ui;
+  #samples = [];
+
+  constructor(ui) {
+    this.#ui = ui;
+    ui.chart.replaceChildren(...Array.from({ length: SHOWN }, () => h("i")));
+  }
+
+  segment({ layers, ladder }) {
+    const { chart, meter } = this.#ui, bar = chart.firstChild;
+    bar.className = layers ? "played" : "skipped";
+    bar.style.height = `${layers ? (100 * layers) / ladder : 100}%`;
+    chart.append(bar);
+    write(this.#ui.layers, layers ? `${layers} of ${ladder}` : "skipped");
+    if (!layers) return;
+    meter.style.setProperty("--share", layers / ladder);
+    meter.ariaLabel = meter.title = `Quality: ${layers} of ${ladder} layers`;
+  }
+
+  everySecond(s) {
+    const now = { at: performance.now(), received: s.received, sent: s.sent };
+    if (this.#samples.push(now) > AVERAGED + 1) this.#samples.shift();
+    const [then] = this.#samples, { videoWidth, videoHeight } = this.#ui.video;
+    const traffic = (way) => `${mbps(now[way] - then[way], now.at - then.at)} · ${size(now[way])}`;
+    const figures = {
+      picture: videoHeight ? `${videoWidth} × ${videoHeight}` : "–",
+      delay: s.delay ? `${s.delay.toFixed(1)} s` : "–",
+      skipped: `${s.skipped} of ${s.played + s.skipped}`,
+      parents: s.parents, children: s.children,
+      down: traffic("received"), up: traffic("sent"),
+      fromPeers: s.received ? `${Math.round((100 * s.fromPeers) / s.received)}%` : "–",
+    };
+    for (const [id, text] of Object.entries(figures)) write(this.#ui[id], text);
+  }
+}

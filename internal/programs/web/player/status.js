@@ -1,0 +1,59 @@
+// What the viewer is told, from what the peer says and what has been played.
+
+// For each state, and each reason that its state's words would misdescribe: its label, and then any heading and words that cover the picture.
+const WORDS = {
+  idle: ["Not started", "Live broadcast"],
+  joining: ["Joining", "Joining the broadcast", "Finding other viewers to receive it from."],
+  queued: ["Queued", "You are in the queue", "The broadcast is full, or is not reaching you just now. It will start by itself; viewers who share get in sooner."],
+  no_signal: ["No signal", "The broadcast is not coming through"],
+  clock_unsure: ["Queued", "Finding out the broadcast's time"],
+  base_only: ["Basic quality"],
+  playing: ["Live"],
+  waiting: ["Reconnecting", "The picture is not getting through", "Looking for other viewers to receive it from."],
+  off_air: ["Off air", "The broadcast is off air", "Leave this page open, and it will carry on by itself when the picture returns."],
+  bad_link: ["Stopped", "This link is not complete", "Ask the broadcaster for it again, and copy all of it."],
+  unsupported: ["Stopped", "This browser cannot play the broadcast", "It needs WebRTC and H.264 video. Try a recent Chrome, Edge, Firefox or Safari."],
+  no_video: ["No video", "This broadcast has no picture", "It carries test data, which this page is receiving."],
+  failed: ["Stopped", "The player has stopped", "Reload the page to try again."],
+};
+
+// So many skips in a row are more than a hiccup, and get an explanation.
+const SKIPS_EXPLAINED = 3;
+// So many seconds without a connection are more than a slow start.
+const DIAGNOSIS_EXPLAINED = 5;
+
+export class Status {
+  #state; #reason = ""; #explanation = "";
+  #noVideo = false; #skips = 0; // of the latest segments
+  #diagnosis = ""; #unconnected = 0; // why there is no connection, and for how many seconds
+
+  constructor(state) {
+    this.#state = state;
+  }
+
+  peerSays(state, reason = "", explanation = "") {
+    [this.#state, this.#reason, this.#explanation] = [state, reason, explanation];
+  }
+
+  segment(layers, isVideo) {
+    this.#skips = layers ? 0 : this.#skips + 1;
+    if (layers) this.#noVideo = !isVideo;
+  }
+
+  everySecond({ diagnosis }) {
+    [this.#diagnosis, this.#unconnected] = [diagnosis, diagnosis ? this.#unconnected + 1 : 0];
+  }
+
+  // A heading means that there is no picture to show.
+  describe() {
+    let state = this.#state;
+    if (state === "playing" || state === "base_only") {
+      if (this.#skips >= SKIPS_EXPLAINED) state = "waiting";
+      else if (this.#noVideo) state = "no_video";
+    }
+    const explained = state === this.#state && this.#explanation;
+    const [label, heading = "", usual = ""] = (explained && WORDS[this.#reason]) || WORDS[state];
+    const words = explained ? `${explained} Leave this page open, and it will play by itself.` : usual;
+    return { state, reason: this.#reason, label, heading, words: this.#unconnected >= DIAGNOSIS_EXPLAINED ? this.#diagnosis : words };
+  }
+}

@@ -1,0 +1,69 @@
+// Offers the broadcast's HLS address, and casts it where the browser can. A television
+// cannot play what the mesh feeds the page, so it is given a <video> of its own.
+
+import { write } from "./view.js";
+
+export class Television {
+  #ui;
+  #address; // a function that resolves to it
+
+  constructor(ui) {
+    this.#ui = ui;
+    const { cast, copy, remote: video } = ui;
+    copy.onclick = () => this.#copy();
+    this.offer(null);
+    if (!video.remote) return;
+    // Closing the browser's list of devices is a refusal too, and needs no words.
+    cast.onclick = () => video.remote.prompt().catch((error) => error.name === "NotAllowedError" || this.#say("Nothing could be cast to."));
+    video.remote.onconnect = () => this.#casting(true);
+    video.remote.ondisconnect = () => this.#casting(false);
+  }
+
+  // offer takes a function that resolves to the address, or null if there is none.
+  offer(address) {
+    this.#address = address;
+    this.#ui.television.hidden = !address;
+    if (address) return;
+    this.#ui.remote.removeAttribute("src");
+    this.#ui.remote.load();
+  }
+
+  // Nothing is asked of a relay, nor is the home searched for devices, until the viewer looks.
+  async opened() {
+    const { address, cast, remote: video } = this.#ui;
+    if (video.remote?.state === "connected") return;
+    this.#say("");
+    try {
+      address.value = await this.#address();
+    } catch (error) {
+      return this.#say(error.message);
+    }
+    if (!video.remote || !video.canPlayType("application/vnd.apple.mpegurl")) return;
+    video.src = address.value;
+    // A browser that cannot watch for devices may still find one when it is asked to.
+    video.remote.cancelWatchAvailability().then(() => video.remote.watchAvailability((found) => (cast.hidden = !found)))
+      .catch(() => (cast.hidden = false));
+  }
+
+  #casting(on) {
+    const { cast, remote, video } = this.#ui;
+    (on ? video : remote).pause();
+    (on ? remote : video).play().catch(() => {}); // its controls are still there
+    write(cast, on ? "Change or stop casting" : "Cast");
+    this.#say(on ? "Playing on your television." : "");
+  }
+
+  async #copy() {
+    this.#ui.address.select();
+    try {
+      await navigator.clipboard.writeText(this.#ui.address.value);
+      this.#say("Copied.");
+    } catch {
+      this.#say("The address is selected, for you to copy."); // only a secure page has the clipboard
+    }
+  }
+
+  #say(words) {
+    write(this.#ui.outcome, words);
+  }
+}

@@ -1,0 +1,38 @@
+// A browser runs a hidden page's timers once a second at best, which would make
+// this viewer a useless parent. A worker's timers are left alone, so the player
+// hands its timeouts to one. Until it has loaded, or if it is refused, the page's serve.
+
+const pending = new Map();
+let last = 0, loading, worker;
+
+function fire(id) {
+  const callback = pending.get(id);
+  pending.delete(id);
+  callback?.();
+}
+
+// A site that demands Trusted Types must allow the policy "layermesh".
+function trusted(url) {
+  try {
+    return trustedTypes.createPolicy("layermesh", { createScriptURL: () => url }).createScriptURL("");
+  } catch {
+    return url;
+  }
+}
+
+export function startWorker() {
+  try {
+    // Without the query, Vite makes so small a file a data: address, which a strict policy refuses.
+    loading ??= new Worker(trusted(new URL("./timer-worker.js?no-inline", import.meta.url).href));
+    loading.onmessage = ({ data: id }) => ((worker = loading), fire(id));
+  } catch {} // the script is on another site
+}
+
+export function setTimeout(callback, ms = 0) {
+  pending.set(++last, callback);
+  if (worker) worker.postMessage([last, ms]);
+  else globalThis.setTimeout(fire, ms, last);
+  return last;
+}
+
+export const clearTimeout = (id) => pending.delete(id);
