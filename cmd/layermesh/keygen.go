@@ -1,24 +1,30 @@
 package main
 
 import (
+	"cmp"
 	"crypto/ed25519"
-	"encoding/base64"
 	"fmt"
 	"io"
 
+	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/origin"
 )
 
 type keygenCmd struct {
-	File string `arg:"" optional:"" default:"origin.key" help:"Where to write it (default: ${default})."`
+	File    string `arg:"" optional:"" help:"Where to write it (default: origin.key, or tickets.key)."`
+	Tickets bool   `help:"Make the key with which your site signs tickets, rather than the one that signs video."`
 }
 
 func (c *keygenCmd) Run(stdout io.Writer) error {
-	key, err := origin.CreateKey(c.File)
+	file, use := "origin.key", "Links will show its public half: key=%[2]s\nBroadcast with: layermesh origin --key %[1]s\n"
+	if c.Tickets {
+		file, use = "tickets.key", "Give %[1]s to your site, and the origin only its public half: layermesh origin --ticket-issuer=%[2]s\n"
+	}
+	file = cmp.Or(c.File, file)
+	key, err := origin.CreateKey(file)
 	if err != nil {
 		return err
 	}
-	public := base64.RawURLEncoding.EncodeToString(key.Public().(ed25519.PublicKey))
-	fmt.Fprintf(stdout, "Wrote %s. Keep it secret, and keep a copy.\nLinks will show its public half: key=%s\nBroadcast with: layermesh origin --key %[1]s\n", c.File, public)
+	fmt.Fprintf(stdout, "Wrote %s. Keep it secret, and keep a copy.\n"+use, file, ticket.KeyText(key.Public().(ed25519.PublicKey)))
 	return nil
 }

@@ -38,6 +38,7 @@ type commands struct {
 	Relay   relayCmd   `cmd:"" group:"Broadcasting and watching:" help:"Give a server's upload to the mesh, to viewers who cannot use WebRTC, and to televisions."`
 	Player  playerCmd  `cmd:"" group:"Broadcasting and watching:" help:"Write out the player page, to host on any web server or CDN."`
 	Keygen  keygenCmd  `cmd:"" group:"Broadcasting and watching:" help:"Make a broadcaster's signing key."`
+	Ticket  ticketCmd  `cmd:"" group:"Broadcasting and watching:" help:"Sign or check a ticket, for a broadcast that is not open to all."`
 
 	Sim     simCmd     `cmd:"" group:"The lab:" help:"Run a scenario in virtual time, and score it."`
 	Swarm   swarmCmd   `cmd:"" group:"The lab:" help:"Run a scenario on real sockets, on one machine or many, and score it."`

@@ -26,6 +26,9 @@ type originCmd struct {
 	URL        *string  `placeholder:"URL" help:"That address as viewers see it, for the link."`
 	UDP        *string  `placeholder:"ADDR" help:"The address for WebRTC (default: as --listen)."`
 	Admin      *string  `placeholder:"ADDR" help:"The private address of the ingest and dashboard (default: 127.0.0.1:8081)."`
+
+	TicketIssuer *string `placeholder:"KEY" help:"Admit only viewers with a ticket signed by this public key (default: anyone with the link)."`
+	TicketURL    *string `placeholder:"URL" help:"Where players ask your site for one."`
 }
 
 func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
@@ -47,6 +50,8 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 	override(&cfg.URL, c.URL)
 	override(&cfg.UDP, c.UDP)
 	override(&cfg.Admin, c.Admin)
+	override(&cfg.TicketIssuer, c.TicketIssuer)
+	override(&cfg.TicketURL, c.TicketURL)
 
 	s, err := origin.Start(ctx, cfg, origin.Options{New: c.New, Log: cfg.Logger(os.Stderr)})
 	if err != nil {

@@ -20,7 +20,8 @@ import (
 type watchCmd struct {
 	Link string `arg:"" help:"The stream's link, in quotes."`
 
-	Video videoFlags `embed:""`
+	Video   videoFlags  `embed:""`
+	Tickets ticketFlags `embed:""`
 
 	UploadMbps   *float64 `placeholder:"N" xor:"share" help:"The most to upload (default: what the link is found to carry)."`
 	NoUpload     bool     `xor:"share" help:"Share nothing. When the mesh is full, such viewers wait longest."`
@@ -38,7 +39,8 @@ func (c *watchCmd) Run(ctx context.Context, stdout io.Writer) error {
 	link, linkErr := streamlink.Parse(c.Link)
 	upload, uploadErr := bytesPerSecond("--upload-mbps", c.UploadMbps)
 	download, downloadErr := bytesPerSecond("--download-mbps", c.DownloadMbps)
-	if err := cmp.Or(linkErr, uploadErr, downloadErr); err != nil {
+	tickets, ticketErr := c.Tickets.source(link)
+	if err := cmp.Or(linkErr, uploadErr, downloadErr, ticketErr); err != nil {
 		return err
 	}
 	if c.JSON && c.Video.Output == "-" {
@@ -47,7 +49,7 @@ func (c *watchCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if c.NoUpload {
 		upload = -1
 	}
-	cfg := watch.Config{Link: link, Network: rtc.Config{
+	cfg := watch.Config{Link: link, Tickets: tickets, Network: rtc.Config{
 		Listen: c.UDP, ICE: slices.Concat(c.ICE, link.ICE), Public: c.PublicIP, Loopback: isLocal(link.Trackers[0]),
 	}}
 	cfg.Peer.Upload, cfg.Peer.Download = upload, download

@@ -41,6 +41,10 @@ type Link struct {
 	Relays []string
 	// CDN, if not empty, is the address of a cache in front of the relays' HLS.
 	CDN string
+	// Issuer is the key that signs tickets, or nil if the broadcast is open to all.
+	Issuer ed25519.PublicKey
+	// TicketURL is where a viewer asks for a ticket, unless it is told otherwise.
+	TicketURL string
 }
 
 // Parse reads a link. An error says what is wrong with it and what to do.
@@ -62,7 +66,7 @@ func parse(s string) (l Link, err error) {
 		return l, errors.New("the part after # is garbled")
 	}
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		if !slices.Contains([]string{"key", "name", "tracker", "ice", "relay", "cdn"}, name) {
+		if !slices.Contains([]string{"key", "name", "tracker", "ice", "relay", "cdn", "issuer", "tickets"}, name) {
 			return l, fmt.Errorf("it has an unknown field %q", name)
 		}
 	}
@@ -71,11 +75,19 @@ func parse(s string) (l Link, err error) {
 			return l, fmt.Errorf("it needs one %s= after the #", name)
 		}
 	}
-	key, err := base64.RawURLEncoding.DecodeString(fields.Get("key"))
-	if err != nil || len(key) != ed25519.PublicKeySize {
+	key, ok := ParseKey(fields.Get("key"))
+	if !ok {
 		return l, errors.New("its key is cut short or garbled")
 	}
 	l.Stream = stream.Identity{Key: key, Name: fields.Get("name")}
+	if l.Issuer, ok = ParseKey(fields.Get("issuer")); !ok && fields.Has("issuer") {
+		return l, errors.New("its issuer is cut short or garbled")
+	}
+	if fields.Has("tickets") {
+		if l.TicketURL, err = ParseAddress(fields.Get("tickets")); err != nil {
+			return l, err
+		}
+	}
 
 	if l.Trackers, err = parseAll(fields["tracker"], ParseAddress); err != nil {
 		return l, err
@@ -99,6 +111,15 @@ func parse(s string) (l Link, err error) {
 	}
 	l.ICE, err = parseAll(fields["ice"], ParseICEServer)
 	return l, err
+}
+
+// ParseKey reads a public key in unpadded base64url.
+func ParseKey(s string) (key ed25519.PublicKey, ok bool) {
+	key, err := base64.RawURLEncoding.DecodeString(s)
+	if err != nil || len(key) != ed25519.PublicKeySize {
+		return nil, false
+	}
+	return key, true
 }
 
 func parseAll[T any](texts []string, parse func(string) (T, error)) (all []T, err error) {
@@ -136,6 +157,12 @@ func (l Link) String() string {
 		s += "/"
 	}
 	s += "#key=" + base64.RawURLEncoding.EncodeToString(l.Stream.Key) + "&name=" + escape(l.Stream.Name)
+	if l.Issuer != nil {
+		s += "&issuer=" + base64.RawURLEncoding.EncodeToString(l.Issuer)
+	}
+	if l.TicketURL != "" {
+		s += "&tickets=" + escape(l.TicketURL)
+	}
 	if len(l.Trackers) > 1 || l.Trackers[0] != page {
 		for _, t := range l.Trackers {
 			s += "&tracker=" + escape(t)

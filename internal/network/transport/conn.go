@@ -48,11 +48,13 @@ type conn struct {
 	used     mesh.Time // when the machine last wanted it, or 0
 	signals  allowance
 	partial  assembler
+	far      credential
+	shown    string // the ticket that the far end has seen
 	handshake
 }
 
 func (c *conn) expired(now mesh.Time) bool {
-	return now >= c.deadline && (c.state != open || c.used == 0)
+	return now >= c.deadline && (c.state != open || c.used == 0) || c.state != handshaking && !c.e.site.admits(now, c.far.term)
 }
 
 func (c *conn) enter(state connState, deadline mesh.Time) { c.state, c.deadline = state, deadline }
@@ -72,6 +74,8 @@ func (c *conn) message(now mesh.Time, lane Lane, msg []byte) {
 		c.frame(now, msg)
 	case msg[0] == msgRelay || msg[0] == msgRelayed:
 		c.receiveSignal(now, msg)
+	case msg[0] == msgTicket:
+		c.e.site.renew(now, &c.far, msg)
 	case msg[0] == msgBye && c.state == open:
 		c.e.tellClosed(c.addr)
 		send(c.pipe, []byte{msgBye})

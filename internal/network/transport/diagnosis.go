@@ -13,6 +13,8 @@ const (
 	NewerTracker           // it speaks a later version of the protocol
 	OlderTracker           // or an earlier one
 	RelaysFull             // it needs a relay, and none has a place
+	NoTicket               // a tracker wants one, and the link does not say so
+	BadTicket              // it has refused the one shown
 )
 
 // String explains the diagnosis, and what may help.
@@ -26,11 +28,15 @@ func (h Diagnosis) String() string {
 		NewerTracker: "This broadcast needs a newer version of layermesh. Reload the page, or update the program.",
 		OlderTracker: "This broadcast runs an older version of layermesh. Use the player from its own link, or ask the broadcaster to update.",
 		RelaysFull:   "Your network keeps you from connecting to other viewers, and every relay is full. You will be let in when there is room.",
+		NoTicket:     "This broadcast needs a ticket, and this link cannot get one. Take the whole link from the broadcaster's own site.",
+		BadTicket:    "The broadcaster's servers do not accept your ticket. Take the link again from the broadcaster's own site.",
 	}[h]
 }
 
 // final reports whether waiting will not help. Only a tracker's answer then changes what is said.
-func (h Diagnosis) final() bool { return h == NewerTracker || h == OlderTracker }
+func (h Diagnosis) final() bool {
+	return h == NewerTracker || h == OlderTracker || h == NoTicket || h == BadTicket
+}
 
 // Diagnosis returns what the endpoint last ran into, if it has no connections.
 func (e *Endpoint) Diagnosis() Diagnosis {

@@ -18,6 +18,7 @@ type Endpoint struct {
 	site    *Site
 	stack   Stack
 	id      Identity
+	ticket  string
 	machine mesh.Machine
 
 	conns           map[mesh.Addr]*conn // whose far end has proved its address
@@ -37,6 +38,9 @@ func (s *Site) Endpoint(stack Stack, id Identity) *Endpoint {
 		if id.addr != mesh.Origin {
 			e.lines = append(e.lines, &line{e: e, addr: addr, url: s.link.RelaySocket(i), toRelay: true})
 		}
+	}
+	if id.addr == mesh.Origin {
+		s.clock.known = true // it is this one
 	}
 	s.parties[id.addr] = e
 	return e
@@ -179,6 +183,7 @@ func (e *Endpoint) sweep(now mesh.Time) {
 			}
 		}
 	}
+	e.spreadTicket()
 	for _, l := range e.lines {
 		l.sweep(now)
 	}

@@ -205,14 +205,15 @@ func binding(prover, verifier Description) []byte {
 
 func (c *conn) opened() {
 	if c.state == handshaking {
-		send(c.pipe, c.e.id.prove(c.e.site.link.Stream, binding(c.local, c.remote)))
+		c.shown = c.e.ticket
+		send(c.pipe, c.e.prove(binding(c.local, c.remote)))
 	}
 }
 
-// proved handles the first message, which must prove the far end's address.
+// proved handles the first message, which must prove the far end's address, and show a ticket if one is needed.
 func (c *conn) proved(now mesh.Time, msg []byte) {
 	e := c.e
-	if addr := verify(e.site.link.Stream, binding(c.remote, c.local), msg); addr == 0 || addr != c.addr {
+	if c.far = e.site.examine(binding(c.remote, c.local), msg); c.far.addr != c.addr || !e.site.admits(now, c.far.term) {
 		c.fail(now)
 		return
 	}

@@ -37,11 +37,13 @@ type rig struct {
 	closed []mesh.Addr
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigFor(t, streamlink.Link{Trackers: []string{"http://a"}}) }
+
+func newRigFor(t *testing.T, link streamlink.Link) *rig {
 	r, loop := &rig{}, node.NewLoop()
 	t.Cleanup(loop.Stop)
 	loop.Do(func(mesh.Time) {
-		site := NewSite(loop, streamlink.Link{Trackers: []string{"http://a"}})
+		site := NewSite(loop, link)
 		loop.Remove(site) // time passes only when the test says
 		r.Endpoint, r.board = site.Endpoint(r, Anonymous()), site.SignalServer(0)
 		r.Serve(r)

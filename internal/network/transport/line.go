@@ -47,11 +47,12 @@ type line struct {
 	asked     mesh.Time // when the socket was opened or last pinged
 	awaited   bool      // and the tracker has yet to respond
 	crowded   mesh.Time // when it was last slow to open
+	barred    mesh.Time // until when it is no use to come back with the same ticket
 	roundTrip time.Duration
 }
 
 func (l *line) send(now mesh.Time, msg []byte) {
-	if l.pipe == nil {
+	if l.pipe == nil && l.mayOpen(now) {
 		l.open(now)
 	}
 	if l.ready {
@@ -91,7 +92,7 @@ func (l *line) message(now mesh.Time, msg []byte) {
 		l.fail(now)
 	case !l.ready && msg[0] == msgChallenge && len(msg) == 1+challengeLen:
 		l.ready, l.awaited = true, false
-		send(l.pipe, l.e.id.prove(l.e.site.link.Stream, msg[1:]))
+		send(l.pipe, l.e.prove(msg[1:]))
 		if l.e.id.addr == mesh.Origin {
 			l.pingIfQuiet(now, 0) // the tracker needs its clock
 		}
@@ -105,7 +106,10 @@ func (l *line) message(now mesh.Time, msg []byte) {
 		if h := l.e.diagnosis; h == NoTracker || h == Crowded || h.final() {
 			l.e.diagnosis = NoProblem
 		}
+		l.e.site.clock.overhear(now, wire.Split(msg))
 		l.e.machine.Receive(now, l.addr, wire.Split(msg))
+	case msg[0] == msgRefused && len(msg) == refusedLen:
+		l.refused(now, mesh.Time(be.Uint64(msg[1:])))
 	case msg[0] == msgPong:
 		l.awaited, l.roundTrip = false, now-l.asked
 	case msg[0] == msgRelayed:

@@ -28,6 +28,8 @@ const (
 	msgResumed                 // they may
 	msgPing                    // to a tracker, with my clock
 	msgPong
+	msgTicket  // this replaces the one in my proof
+	msgRefused // from a tracker: your ticket will not do
 )
 
 // What a pipe may have queued on each lane before more is dropped. Bulk is the

@@ -10,6 +10,8 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/network/fair"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/ticket"
 )
 
 const (
@@ -61,6 +63,7 @@ type visitor struct {
 	ip        netip.Addr
 	challenge [challengeLen]byte
 	addr      mesh.Addr
+	term      ticket.Term
 	deadline  mesh.Time
 	messages  allowance
 	inbox     fair.Bucket
@@ -124,14 +127,16 @@ func (sb *SignalServer) Accept(p Pipe, ip netip.Addr) Events {
 		v.pipe = nil
 		p.Close()
 	}
-	var proved mesh.Addr
+	var shown credential
 	ev := sb.site.events(func() {},
-		func(now mesh.Time, _ Lane, msg []byte) { sb.message(now, v, proved, msg) },
+		func(now mesh.Time, _ Lane, msg []byte) { sb.message(now, v, shown, msg) },
 		func(mesh.Time) { sb.drop(v) })
 	onLoop, first := ev.Message, true
 	ev.Message = func(lane Lane, msg []byte) {
 		if first { // it must prove its address, and seeding need not wait for that sum
-			first, proved = false, verify(sb.site.link.Stream, v.challenge[:], msg)
+			first, shown = false, sb.site.examine(v.challenge[:], msg)
+		} else if len(msg) > 0 && msg[0] == msgTicket {
+			sb.site.renew(node.Now(), &shown, msg)
 		}
 		onLoop(lane, msg)
 	}
@@ -169,13 +174,16 @@ func (sb *SignalServer) Hangup(to mesh.Addr) {
 	sb.site.retract(sb.addr, to)
 }
 
-func (sb *SignalServer) message(now mesh.Time, v *visitor, proved mesh.Addr, msg []byte) {
-	if v.pipe == nil || proved == 0 {
+func (sb *SignalServer) message(now mesh.Time, v *visitor, shown credential, msg []byte) {
+	if v.pipe == nil || shown.addr == 0 {
 		sb.drop(v)
 		return
 	}
+	if v.term = shown.term; sb.turnAway(now, v) {
+		return
+	}
 	if v.addr == 0 {
-		sb.admit(v, proved)
+		sb.admit(v, shown.addr)
 	}
 	v.deadline = now + visitorSilence
 	rate := float64(visitorRate)
@@ -197,6 +205,9 @@ func (sb *SignalServer) message(now mesh.Time, v *visitor, proved mesh.Addr, msg
 		}
 	case msg[0] == msgPing && len(msg) == pingLen:
 		send(v.pipe, []byte{msgPong})
+		if v.addr == mesh.Origin {
+			sb.site.clock.set(now, mesh.Time(be.Uint64(msg[1:])))
+		}
 		if v.addr == mesh.Origin && sb.OriginPing != nil {
 			sb.OriginPing(now, mesh.Time(be.Uint64(msg[1:])), stream.Mark{Seq: be.Uint32(msg[9:]), Due: mesh.Time(be.Uint64(msg[13:]))})
 		}
@@ -255,6 +266,8 @@ func (sb *SignalServer) sweep(now mesh.Time) {
 	for v := range sb.all {
 		if now >= v.deadline {
 			sb.drop(v)
+		} else if v.addr != 0 {
+			sb.turnAway(now, v)
 		}
 	}
 }

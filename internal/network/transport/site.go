@@ -7,6 +7,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/ticket"
 )
 
 // sweepEvery is how often deadlines are checked. None of them needs to be exact.
@@ -25,6 +26,8 @@ type Site struct {
 
 	loop    *node.Loop
 	link    streamlink.Link
+	rule    ticket.Rule
+	clock   originClock
 	parties map[mesh.Addr]party
 	calls   []call
 	swept   mesh.Time
@@ -47,7 +50,7 @@ type call struct {
 
 // NewSite returns a site with nobody in it.
 func NewSite(loop *node.Loop, link streamlink.Link) *Site {
-	s := &Site{loop: loop, link: link, parties: map[mesh.Addr]party{}}
+	s := &Site{loop: loop, link: link, rule: ticket.RuleOf(link), parties: map[mesh.Addr]party{}}
 	loop.Add(s)
 	return s
 }

@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/network/fallback"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
 )
 
@@ -20,6 +21,7 @@ type Viewer struct {
 	peer     *peer.Peer
 	fallback *fallback.Fallback // nil if the link names no relay
 	relays   []string
+	tickets  *ticket.Holder // nil if the broadcast is open to all
 }
 
 // Join starts watching. It fills in what cfg says about the stream and the

@@ -62,6 +62,9 @@ type Config struct {
 	Relays     []string               `toml:"relays"`
 	CDN        string                 `toml:"cdn"`
 
+	TicketIssuer string `toml:"ticket_issuer"`
+	TicketURL    string `toml:"ticket_url"`
+
 	Admin         string     `toml:"admin"`
 	ACMEDirectory string     `toml:"acme_directory"`
 	ACMEEmail     string     `toml:"acme_email"`

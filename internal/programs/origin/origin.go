@@ -156,6 +156,9 @@ func (s *Server) makeLink(own string) error {
 	if _, err := streamlink.Parse(s.link.String()); err != nil {
 		return fmt.Errorf("check relays and cdn: %w", errors.Unwrap(err))
 	}
+	if err := s.cfg.requireTickets(&s.link); err != nil {
+		return err
+	}
 	return s.folder.note(linkFile, s.link.String())
 }
 

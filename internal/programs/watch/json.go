@@ -43,6 +43,9 @@ type StatusLine struct {
 	FromOrigin   int64  `json:"from_origin_bytes"`
 	FromPeers    int64  `json:"from_peers_bytes"`
 	Served       int64  `json:"served_bytes"`
+
+	Ticket        string `json:"ticket"`
+	TicketProblem string `json:"ticket_problem,omitempty"`
 }
 
 // JSON returns an output that writes a [Line] for everything that happens.
@@ -68,6 +71,7 @@ func (j jsonLines) Play(at mesh.Time, p peer.Play) error {
 func (j jsonLines) Status(at mesh.Time, s Status) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
 		State: s.State.String(), Reason: s.Reason.String(), Diagnosis: s.Diagnosis.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
+		Ticket: s.Ticket.State.String(), TicketProblem: s.Ticket.Message,
 		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),
 		DownloadKbps: int(s.Download / mesh.Kbps), Relay: s.Relay,
 		Played: s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, Served: s.ServedBytes,

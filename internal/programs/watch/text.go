@@ -7,6 +7,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
 )
 
@@ -27,7 +28,7 @@ type text struct {
 	terminal bool
 	width    int // of the figures now on the terminal
 
-	news           [2]string // about the state and the diagnosis, as last given
+	news           [3]string // about the state, the diagnosis and the ticket, as last given
 	seq            uint32
 	layers, ladder int
 
@@ -48,8 +49,10 @@ func (t *text) Play(_ mesh.Time, p peer.Play) error {
 }
 
 func (t *text) Status(at mesh.Time, s Status) error {
-	news := [2]string{strings.TrimSpace(stateNews[s.State] + " " + s.Reason.Text()), t.news[1]}
-	if s.Diagnosis != transport.NoProblem || s.Parents > 0 {
+	news := [3]string{strings.TrimSpace(stateNews[s.State] + " " + s.Reason.Text()), t.news[1], s.Ticket.Message}
+	if s.Ticket.State == ticket.Lacking { // which explains everything else
+		news[0], news[1] = "", ""
+	} else if s.Diagnosis != transport.NoProblem || s.Parents > 0 {
 		news[1] = s.Diagnosis.String()
 	}
 	if s.Relay != "" {

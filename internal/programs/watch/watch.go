@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
 	"layermesh/internal/network/viewer"
 )
@@ -33,6 +34,7 @@ const (
 // Config says what to watch, and how.
 type Config struct {
 	Link    streamlink.Link
+	Tickets ticket.Source // if the link has an issuer
 	Network rtc.Config
 	Peer    peer.Config // only its rates need be set
 	Outputs []Output
@@ -51,6 +53,7 @@ type Status struct {
 	peer.Stats
 	Diagnosis transport.Diagnosis
 	Relay     string // the address of the one that is serving it over a WebSocket, if any
+	Ticket    ticket.Status
 }
 
 // Run watches until the context ends or an output fails.
@@ -65,6 +68,7 @@ func Run(ctx context.Context, cfg Config) error {
 	p := &player{events: make(chan event, mostEvents), stop: stop}
 	cfg.Peer.Meter = stack.Sent
 	v := viewer.Join(stack, cfg.Link, cfg.Peer, p)
+	v.KeepTicket(ticket.RuleOf(cfg.Link), cfg.Tickets)
 	context.AfterFunc(ctx, v.Leave) // even if an output is stuck
 	defer v.Leave()
 
@@ -72,7 +76,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer ticker.Stop()
 	for e := (event{at: node.Now()}); ; {
 		relay, _ := v.Relay()
-		if err := e.tell(cfg.Outputs, Status{v.Stats(), v.Diagnosis(), relay}); err != nil {
+		if err := e.tell(cfg.Outputs, Status{v.Stats(), v.Diagnosis(), relay, v.Ticket()}); err != nil {
 			return err
 		}
 		select {

@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/ticket"
+)
+
+const (
+	// The far end of a pipe may show this many new tickets a second, and this many at once.
+	// Each costs a signature's check, and an honest one comes every few minutes.
+	renewalRate  = 1
+	renewalBurst = 4
+	// A new ticket goes to an endpoint's neighbours over this many sweeps, so that
+	// it does not fill a slow uplink.
+	renewalSweeps = 8
+	// refusalWait is how long a tracker is spared a ticket that it has refused.
+	refusalWait = 30 * time.Second
+
+	refusedLen = 1 + 8 // its kind, and the origin's time
+)
+
+// credential is what the far end of a pipe has shown of itself.
+type credential struct {
+	addr     mesh.Addr // 0 if it has proved none
+	key      ed25519.PublicKey
+	term     ticket.Term // zero if it has no good ticket
+	renewals allowance
+}
+
+// examine checks a proof, and the ticket that follows it. It may be called off the loop.
+func (s *Site) examine(binding, msg []byte) (c credential) {
+	proof, token := msg, ""
+	if s.rule.Issuer != nil && len(msg) > 1+proofLen {
+		proof, token = msg[:1+proofLen], string(msg[1+proofLen:])
+	}
+	switch c.addr = verify(s.link.Stream, binding, proof); {
+	case c.addr == 0:
+	case s.needsTicket(c.addr):
+		c.key = append(c.key, proof[2+addrLen:][:ed25519.PublicKeySize]...)
+		c.term, _ = s.rule.Check(token, c.key)
+	default:
+		c.term = ticket.Forever
+	}
+	return c
+}
+
+// needsTicket spares those for whom the broadcaster's own key vouches.
+func (s *Site) needsTicket(addr mesh.Addr) bool { return s.rule.Issuer != nil && IsAnonymous(addr) }
+
+// renew takes a Ticket message, whose ticket replaces the last, good or bad. It may be called off the loop.
+func (s *Site) renew(now mesh.Time, c *credential, msg []byte) {
+	if s.needsTicket(c.addr) && c.renewals.take(now, 1, renewalRate, renewalBurst) {
+		c.term, _ = s.rule.Check(string(msg[1:]), c.key)
+	}
+}
+
+// admits reports whether a ticket of this term is valid now. Until the time is known, none is.
+func (s *Site) admits(now mesh.Time, term ticket.Term) bool {
+	origin, known := s.clock.read(now)
+	return term == ticket.Forever || known && term.At(origin) == nil
+}
+
+// originClock is the origin's time as last heard, and how long ago. Tickets are judged by it,
+// and so the computer's own idea of the date never matters. It is right to a network's delay,
+// which is plenty for that.
+type originClock struct {
+	ahead time.Duration
+	known bool
+}
+
+func (c *originClock) set(now, origin mesh.Time) { *c = originClock{origin - now, true} }
+
+func (c originClock) read(now mesh.Time) (origin mesh.Time, known bool) {
+	return now + c.ahead, c.known
+}
+
+// overhear takes the time from a tracker's frame, if it is an Introduction.
+func (c *originClock) overhear(now mesh.Time, f mesh.Frame) {
+	var m wire.Introduction
+	if m.Decode(f) == nil {
+		c.set(now, m.Time)
+	}
+}
+
+// Key implements [ticket.Bearer].
+func (e *Endpoint) Key() ed25519.PublicKey { return e.id.key.Public().(ed25519.PublicKey) }
+
+// OriginTime implements [ticket.Bearer].
+func (e *Endpoint) OriginTime(now mesh.Time) (mesh.Time, bool) { return e.site.clock.read(now) }
+
+// Present implements [ticket.Bearer]. Trackers are shown the ticket at once, and neighbours soon.
+func (e *Endpoint) Present(now mesh.Time, token string) {
+	e.ticket = token
+	for _, l := range e.lines {
+		l.present(now)
+	}
+}
+
+// prove returns the first message for a pipe.
+func (e *Endpoint) prove(binding []byte) []byte {
+	return append(e.id.prove(e.site.link.Stream, binding), e.ticket...)
+}
+
+func (e *Endpoint) renewal() []byte { return append([]byte{msgTicket}, e.ticket...) }
+
+// spreadTicket shows the ticket to a few of the neighbours that have yet to see it.
+func (e *Endpoint) spreadTicket() {
+	few := 1 + len(e.conns)/renewalSweeps
+	for _, c := range e.conns {
+		if c.shown != e.ticket && few > 0 {
+			c.shown, few = e.ticket, few-1
+			send(c.pipe, e.renewal())
+		}
+	}
+}
+
+// mayOpen reports whether the line has any hope of being admitted.
+func (l *line) mayOpen(now mesh.Time) bool {
+	return now >= l.barred && (l.e.ticket != "" || !l.e.site.needsTicket(l.e.id.addr))
+}
+
+// present shows the tracker a new ticket, or sends what was waiting for one.
+func (l *line) present(now mesh.Time) {
+	if l.barred = 0; l.ready {
+		msg := l.e.renewal()
+		l.e.site.spend(len(msg) + socketOverhead)
+		send(l.pipe, msg)
+	} else if l.pipe == nil && len(l.waiting) > 0 {
+		l.open(now)
+	}
+}
+
+// refused takes a tracker's word that the ticket will not do.
+func (l *line) refused(now, origin mesh.Time) {
+	l.e.site.clock.set(now, origin)
+	if l.barred, l.e.diagnosis = now+refusalWait, BadTicket; l.e.ticket == "" {
+		l.e.diagnosis = NoTicket
+	}
+	l.fail(now)
+}
+
+// turnAway ends a visit if its ticket is not valid, and reports whether it did.
+func (sb *SignalServer) turnAway(now mesh.Time, v *visitor) bool {
+	if sb.site.admits(now, v.term) {
+		return false
+	}
+	if origin, known := sb.site.clock.read(now); known {
+		send(v.pipe, be.AppendUint64([]byte{msgRefused}, uint64(origin)))
+	}
+	sb.drop(v)
+	return true
+}

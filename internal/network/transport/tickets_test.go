@@ -1,0 +1,155 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/ticket"
+)
+
+// kickOff is the origin's time. It is decades from this computer's, which must not matter.
+var kickOff = time.Date(2060, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// gate is a rig at a broadcast that needs tickets.
+type gate struct {
+	*rig
+	issuer ticket.Issuer
+	origin Identity
+}
+
+func newGate(t *testing.T) gate {
+	streamKey, broadcaster, _ := ed25519.GenerateKey(nil)
+	issuer, site, _ := ed25519.GenerateKey(nil)
+	link := streamlink.Link{Stream: stream.Identity{Key: streamKey, Name: "final"}, Trackers: []string{"http://a"}, Issuer: issuer}
+	return gate{newRigFor(t, link), ticket.Issuer{Key: site, Audience: ticket.RuleOf(link).Audience}, Vouched(broadcaster, mesh.Origin)}
+}
+
+// learnTheTime has the origin ping the rig's tracker.
+func (g gate) learnTheTime() gate {
+	g.visitor(g.origin).Message(Control, slices.Concat(be.AppendUint64([]byte{msgPing}, uint64(kickOff.UnixNano())), make([]byte, 12)))
+	return g
+}
+
+func (g gate) ticketFor(id Identity, life time.Duration) string {
+	return g.issuer.Ticket(id.key.Public().(ed25519.PublicKey), kickOff.Add(life))
+}
+
+// doors returns the two ways in: as a neighbour, and as a visitor to a tracker or relay.
+func (g gate) doors() map[string]func(Identity, string) *pipe {
+	return map[string]func(Identity, string) *pipe{
+		"a neighbour": func(id Identity, token string) *pipe {
+			p := g.offered(id.addr)
+			p.Message(Control, append(id.prove(g.site.link.Stream, binding(sample, sample)), token...))
+			return p
+		},
+		"a tracker": func(id Identity, token string) *pipe {
+			p := &pipe{}
+			p.Events = g.board.Accept(p, here)
+			p.Message(Control, append(id.prove(g.site.link.Stream, p.sent[0][1:]), token...))
+			return p
+		},
+	}
+}
+
+func (g gate) hears(p *pipe) bool {
+	before := g.frames
+	p.Message(Control, frame)
+	return g.frames > before && !p.closed
+}
+
+func TestNobodyIsHeardWithoutAGoodTicketOfTheirOwn(t *testing.T) {
+	g, ann := newGate(t).learnTheTime(), Anonymous()
+	semi := g
+	semi.issuer.Audience += "2"
+	for door, enter := range g.doors() {
+		for name, token := range map[string]string{
+			"none": "", "expired": g.ticketFor(ann, -time.Second), "another broadcast's": semi.ticketFor(ann, time.Hour),
+			"copied": g.ticketFor(Anonymous(), time.Hour), "a television's": g.issuer.Bearer(kickOff.Add(time.Hour), time.Time{}),
+		} {
+			if p := enter(ann, token); g.hears(p) || !p.closed {
+				t.Errorf("%s admitted a ticket that is %s", door, name)
+			}
+		}
+		if !g.hears(enter(ann, g.ticketFor(ann, time.Hour))) || !g.hears(enter(g.origin, "")) {
+			t.Errorf("%s refused a good ticket, or the origin", door)
+		}
+	}
+}
+
+func TestNoTicketIsGoodUntilTheTimeIsKnown(t *testing.T) {
+	g, ann := newGate(t), Anonymous()
+	for door, enter := range g.doors() {
+		if g.hears(enter(ann, g.ticketFor(ann, time.Hour))) {
+			t.Errorf("%s admitted her", door)
+		}
+	}
+}
+
+func TestAPipeLastsAsLongAsItsLatestTicket(t *testing.T) {
+	for door := range newGate(t).doors() {
+		g, ann, bob, cat := newGate(t).learnTheTime(), Anonymous(), Anonymous(), Anonymous()
+		enter := func(id Identity) *pipe { return g.doors()[door](id, g.ticketFor(id, 10*time.Second)) }
+		renewed, lapsed, thief := enter(ann), enter(bob), enter(cat)
+		renewal := append([]byte{msgTicket}, g.ticketFor(ann, time.Hour)...)
+		renewed.Message(Control, renewal)
+		thief.Message(Control, renewal)
+		if g.after(11 * time.Second); !g.hears(renewed) || !lapsed.closed || !thief.closed || len(g.closed) != 2 {
+			t.Errorf("%s closed: renewed %v, lapsed %v, thief %v", door, renewed.closed, lapsed.closed, thief.closed)
+		}
+	}
+}
+
+func TestARenewalReachesEveryNeighbourSoonButNotAtOnce(t *testing.T) {
+	g := newGate(t).learnTheTime()
+	for range 30 {
+		id := Anonymous()
+		g.hears(g.doors()["a neighbour"](id, g.ticketFor(id, time.Hour)))
+	}
+	g.site.loop.Do(func(now mesh.Time) { g.Present(now, "new") })
+	var told []int
+	for i := range 2 * renewalSweeps {
+		g.after(time.Duration(i+1) * sweepEvery)
+		told = append(told, 0)
+		for _, p := range g.pipes {
+			told[i] += len(p.sent) - 1 // after the proof
+		}
+	}
+	if told[0] > 5 || told[renewalSweeps-1] != 30 || told[len(told)-1] != 30 {
+		t.Errorf("renewals sent by each sweep: %v", told)
+	}
+}
+
+func TestAViewerVisitsOnlyWithATicketThatHasNotBeenRefused(t *testing.T) {
+	g := newGate(t)
+	hello := func() {
+		g.site.loop.Do(func(mesh.Time) { g.board.Close(); g.Send(mesh.Tracker(0), mesh.Frame{Head: frame}) })
+	}
+	present := func(token string) *pipe {
+		g.site.loop.Do(func(now mesh.Time) { g.Present(now, token) })
+		g.last().Message(Control, challenge(wire.Version))
+		return g.last()
+	}
+	originTime := func() (origin mesh.Time) {
+		g.site.loop.Do(func(now mesh.Time) { origin, _ = g.OriginTime(now) })
+		return origin.Truncate(time.Hour)
+	}
+	if hello(); len(g.pipes) > 0 {
+		t.Fatal("it went without a ticket")
+	}
+	socket := present("old")
+	socket.Message(Control, be.AppendUint64([]byte{msgRefused}, uint64(time.Hour)))
+	if hello(); string(socket.sent[0][1+proofLen:]) != "old" || g.unclosed() > 0 || g.Diagnosis() != BadTicket || originTime() != time.Hour {
+		t.Fatalf("once refused, it has %d sockets, takes the time for %v, and is told %q", g.unclosed(), originTime(), g.Diagnosis())
+	}
+	socket = present("new")
+	socket.Message(Control, (&wire.Introduction{Time: 5 * time.Hour}).Append(nil))
+	if len(socket.sent) != 2 || g.Diagnosis() != NoProblem || originTime() != 5*time.Hour {
+		t.Errorf("it sent %d messages, takes the time for %v, and is told %q", len(socket.sent), originTime(), g.Diagnosis())
+	}
+}
