@@ -1,104 +1,86 @@
 # Journal
 
-Each key decision has a file here, which gives the problem, the options with their numbers, and what failed. An entry tells how things stood
-when it was written, so it may name code that has since been removed. [docs/architecture.md](../docs/architecture.md) says how things stand now,
-and defines the words used here. [docs/lab.md](../docs/lab.md) defines the scenarios and the figures.
+Each file is one decision. It opens with what was decided and why, then gives the problem, the options with their numbers, and what failed. It may name code that has since gone:
+[the architecture](../docs/architecture.md) says how things stand, and defines the words. Long tables of runs are in [results/](../results/README.md).
 
-If you read only three, read [spending-packets](spending-packets.md), [tide](tide.md) and [priority](priority.md).
-
-## The design
-
-| entry | the question that it answers |
-| --- | --- |
-| [pull](pull.md) | Why do viewers ask for each block, and not have it pushed to them? |
-| [one-core](one-core.md) | Why do the simulator, the native viewer and the page run the same code? |
-| [literature](literature.md) | What did we take from three published designs, and what did we leave? |
-| [blocks](blocks.md) | How finely is a layer cut? |
-| [parents](parents.md) | How many neighbours should a viewer have? |
-| [tide](tide.md) | How does a viewer decide how many layers to fetch? |
-| [priority](priority.md) | What does it ask for first, and why does "the most urgent" collapse a mesh that is short of upload? |
-| [tracker](tracker.md) | How can one tracker introduce and count an audience of any size? |
-| [census](census.md) | How can the operator's figures be prompt, and proof against a few liars? |
-| [phantoms](phantoms.md) | How does a newcomer find real viewers in a tracker full of false ones? |
-| [what-earns-its-place](what-earns-its-place.md) | Should we keep the mechanisms that moved no score when they were switched off? |
-
-## The real wire
-
-| entry | the question that it answers |
-| --- | --- |
-| [webrtc-wire](webrtc-wire.md) | Why did the simulator say 0.93 when real viewers got 0.76? |
-| [spending-packets](spending-packets.md) | Where did the upload go, and what won it back? |
-| [standing-requests](standing-requests.md) | Why not ask a parent once for a whole stripe? |
-
-## When upload is short
-
-| entry | the question that it answers |
-| --- | --- |
-| [admission](admission.md) | Who watches, and who is queued? |
-| [admission-on-webrtc](admission-on-webrtc.md) | Who still missed the base on the new wire, and why? |
-| [last-few](last-few.md) | Why did a handful of viewers in 400,000 still miss the base? |
-| [kick-off](kick-off.md) | How do 1,100 browsers a second fit through one origin? |
-| [crowds](crowds.md) | What happens when a crowd arrives before anyone can tell that the mesh is full? |
-| [allowance](allowance.md) | How much may a viewer who shares nothing spend on finding parents? |
-
-## Liars
-
-| entry | the question that it answers |
-| --- | --- |
-| [tide-of-measurements](tide-of-measurements.md) | How could a fifth of the audience talk the tide down, and what stops them now? |
-| [seeding](seeding.md) | How does the origin spend its few copies, when some who take them pass nothing on? |
-| [needs](needs.md) | Why does it ask the viewers that it feeds what they lack? |
-| [places](places.md) | Who gets to be one of those viewers? |
-| [price-of-priority](price-of-priority.md) | What stops a viewer that asks for everything, at top priority? |
-| [public-port](public-port.md) | How does a flood get no more than its share of the origin? |
-| [sitters](sitters.md) | How does a viewer tell parents who keep back manifests from an uplink of its own that is choked? |
-
-## Bad networks
-
-| entry | the question that it answers |
-| --- | --- |
-| [measuring-links](measuring-links.md) | How does a viewer find out what its links carry? |
-| [real-uplinks](real-uplinks.md) | Does that work behind real NATs, and uplinks shaped by the kernel? |
-| [choked-uplinks](choked-uplinks.md) | How does it keep the picture when its uplink falls to 15 kbps? |
-| [off-air](off-air.md) | How does it tell a broadcast that has stopped from one that no longer arrives, and learn the time over a slow path? |
-| [evidence](evidence.md) | Why does it now wait and say so, where it used to guess the time, or whether there was a pause? |
-| [islands](islands.md) | How does the mesh join up again after the network has been split? |
-
-## The programs
-
-| entry | the question that it answers |
-| --- | --- |
-| [saving-segments](saving-segments.md) | How does the origin save a segment, and choose when it is due? |
-| [old-disk](old-disk.md) | How does it avoid using a number twice, if it comes back with an old or empty disk? |
-| [webrtc-transport](webrtc-transport.md) | How do two nodes meet, and prove who they are? |
-| [renditions](renditions.md) | Why is each layer a whole picture in H.264, and what does that cost in CPU and delay? |
-| [layered-video](layered-video.md) | How did release 0.1 make VP9 in layers, and play it in ordinary players? |
-| [browser-peer](browser-peer.md) | What does it take to run a viewer in a browser tab? |
-
-## The evidence
-
-| entry | the question that it answers |
-| --- | --- |
-| [00-baseline](00-baseline.md) | How good was the first version that worked? |
-| [anchors](anchors.md) | How do the three published designs fare on this mesh? |
-| [comparison](comparison.md) | How did we find p2p-media-loader's best settings, and keep the race fair? |
-| [simulator](simulator.md) | How does virtual time run on many cores, and give the same result on any number? |
-| [records](records.md) | What does a run leave behind, and how is it scored? |
-| [swarm](swarm.md) | How are thousands of viewers emulated on real sockets? |
-| [many-machines](many-machines.md) | What went wrong in spreading them over many machines? |
-| [fault-explorer](fault-explorer.md) | Which promises did random faults break in simulation, and what mended them? |
-| [independent-check](independent-check.md) | What did reviewers who had not written the code find, in it and in real processes? |
-| [soak](soak.md) | What grows in the length of a match? |
+If you read only three, read [packet-overhead](packet-overhead.md), [quality-selection](quality-selection.md) and [request-priority](request-priority.md).
 
 ## About the figures
 
-Most figures here are from runs made while tuning. Unless an entry says otherwise, each is from one run on seed 1, often of uncommitted code.
-They show why a choice was made, and differences in efficiency of under about 0.01 are noise. [docs/results.md](../docs/results.md) has figures
-from named commits, on other seeds.
-
-Two terms recur:
+Unless an entry says otherwise, a figure is from one simulated run on seed 1, made while tuning, often of uncommitted code. Differences in efficiency under about 0.01 are noise.
+[docs/lab.md](../docs/lab.md) defines the figures, and [docs/results.md](../docs/results.md) has the current ones.
 
 - A scenario's *short form* has `ramp_s = 20`, `score_from_s = 50` and `duration_s = 110`, with its events twice as close together and
   halftime at 60 s. Small runs often had a weaker origin or a shorter delay as well, so that a block has nearly as far to go as in a large one.
-- *Hard runs* are scenarios that had failed in [the fault explorer](fault-explorer.md#the-last-44), each run several times with slightly
+- *Hard runs* are scenarios that had failed in [the fault explorer](fault-explorer.md#what-it-found), each run several times with slightly
   different round trips.
+
+## The mesh
+
+| entry | decision |
+| --- | --- |
+| [deterministic-core](deterministic-core.md) | The simulator, the native viewer and the page run the same state machines. |
+| [pull-versus-push](pull-versus-push.md) | Viewers request each block. Standing requests were built, and lost. |
+| [block-size](block-size.md) | Blocks are short in the base and long at the top, under one signed manifest. |
+| [mesh-degree](mesh-degree.md) | Children are in proportion to upload, and parents about equal for all. |
+| [request-priority](request-priority.md) | Rare blocks go first while young, and common ones when old. The base can wait. |
+| [quality-selection](quality-selection.md) | Neighbours agree on a rate from the measured supply, in a way that lies cannot pile up in. |
+| [published-schedulers](published-schedulers.md) | What we took from PRIME, min-cost flow and CoolStreaming, and how they fare here. |
+| [ablation](ablation.md) | Mechanisms are judged by near misses, as well as by the score. |
+
+## The network
+
+| entry | decision |
+| --- | --- |
+| [webrtc-transport](webrtc-transport.md) | Addresses are keys, signals are fields, and SCTP has a least window. |
+| [packet-overhead](packet-overhead.md) | Adverts ride with data, and blocks leave in paced slices. |
+| [bandwidth-estimation](bandwidth-estimation.md) | Rates are measured by one-way delay. |
+| [congested-uplinks](congested-uplinks.md) | A viewer whose requests queue in its own uplink stops dialling and serving. |
+| [partition-recovery](partition-recovery.md) | Idle viewers invite strangers until shares are even. |
+| [pause-detection](pause-detection.md) | A viewer skips, or says `off_air`, only on evidence. |
+| [clock-sync](clock-sync.md) | A viewer plays only at a moment that is surely right. |
+
+## Crowds, and too little upload
+
+| entry | decision |
+| --- | --- |
+| [admission-control](admission-control.md) | Each viewer reads the cover, and queues itself. |
+| [flash-crowds](flash-crowds.md) | Poor newcomers request at a lower priority. |
+| [kick-off](kick-off.md) | In a rush a tracker names three contacts, and borrows the origin's upload. |
+| [audience-census](audience-census.md) | Viewers return by appointment, and a secret random panel is counted. |
+| [non-sharing-viewers](non-sharing-viewers.md) | Their handshakes have an allowance. |
+
+## Liars and floods
+
+| entry | decision |
+| --- | --- |
+| [origin-seeding](origin-seeding.md) | The origin's children tell it which blocks they cannot find. |
+| [origin-children](origin-children.md) | Half of its places go by length of service. |
+| [request-floods](request-floods.md) | High priority uses up a child's fair share. |
+| [manifest-withholding](manifest-withholding.md) | A slow parent is discredited by any prompt answer. |
+| [sybil-contacts](sybil-contacts.md) | A stranded newcomer is given contacts that others vouch for. |
+| [public-port](public-port.md) | One gate shares the port among sources, by the kernel's count. |
+
+## Video, and the programs
+
+| entry | decision |
+| --- | --- |
+| [renditions](renditions.md) | Each layer is a whole H.264 rendition. |
+| [vp9-svc](vp9-svc.md) | Superseded: release 0.1's layered VP9. |
+| [segment-storage](segment-storage.md) | One synced file a segment, and even due times. |
+| [old-disk](old-disk.md) | An origin that may have been rolled back leaves a gap, and never reuses a number. |
+| [browser-peer](browser-peer.md) | The page runs the core as WebAssembly, with its timers in a worker. |
+
+## Measuring
+
+| entry | decision |
+| --- | --- |
+| [00-baseline](00-baseline.md) | The first version that worked. |
+| [simulator](simulator.md) | Virtual time on many cores, with the same record on any number. |
+| [webrtc-link-model](webrtc-link-model.md) | A simulated wire that had to reproduce the real failures first. |
+| [records](records.md) | Every draw is made beforehand, and the score trusts no peer. |
+| [swarm](swarm.md) | Thousands of emulated viewers on real sockets, under a budget of writes. |
+| [fault-explorer](fault-explorer.md) | Thousands of small random scenarios, and what they broke. |
+| [independent-check](independent-check.md) | An audit of real processes, and reviewers who did not write the code. |
+| [soak](soak.md) | What may grow in the length of a match. |
+| [p2p-media-loader](p2p-media-loader.md) | How the comparison was kept fair. |

@@ -1,11 +1,11 @@
-# Kick-off through one origin
+# Kick-off: 1,100 joins a second through one origin
 
-**Decided:** arrivals may borrow all of the origin's upload but three copies of the stream, and in a rush a tracker names three contacts, not
+**Decided.** Arrivals may borrow all of the origin's upload but three copies of the stream, and in a rush a tracker names three contacts, not
 twelve. Each contact becomes a handshake that the tracker relays, and those were nearly half of a visit. A visit now costs 4.5 kB, and 1,100 a second fit in 45 Mbps.
 
 ## Where a visit goes
 
-Real: IP bytes from the origin's TCP port, for the generator in `internal/e2e/stranger`, with a chain of 2,075 bytes.
+Real: IP bytes from the origin's TCP port, for the generator in `internal/lab/e2e/stranger`, with a chain of 2,075 bytes.
 
 | | first visit | census return, on a new socket |
 | --- | --- | --- |

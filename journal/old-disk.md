@@ -1,9 +1,9 @@
 # An origin that comes back with an old or empty disk
 
-Two promises pull against each other. After a crash, numbering resumes with **no gap**. After a rollback, **no number is used
-twice**. An origin that wakes to a disk whose last segment is 30 s old cannot tell from the bytes which has happened: it may have
-been down for 30 s, or this may be an image made 30 s before it died. One case needs the next number and the other forbids it. So
-no rule that looks only at the disk and the clock keeps both promises, and the work is in finding other evidence.
+**Decided.** The origin resumes at the next number if the encoder's receipt, or an original disk, says how far it got. On any sign that the disk is behind, it jumps past every number that the clock allows: a gap, and never a reuse.
+
+**Problem.** After a crash, numbering must resume with **no gap**. After a rollback, **no number may be used twice**. A disk whose last segment is 30 s old may have been down for 30 s, or be an image made 30 s before the origin died.
+No rule that looks only at the disk and the clock keeps both promises, so it takes other evidence.
 
 ## The evidence
 

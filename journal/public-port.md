@@ -1,13 +1,13 @@
 # One gate on the public port
 
-**Decided:** every byte of the public TCP port passes one gate (`httpd.Gate`), which holds it to the descriptors, upload and CPU that seeding
-can spare, and shares whatever is short among sources. It charges by the kernel's count. The page's pacer, the switchboard's relay budget and their
+**Decided.** Every byte of the public TCP port passes one gate (`httpd.Gate`), which holds it to the descriptors, upload and CPU that seeding
+can spare, and shares whatever is short among sources. It charges by the kernel's count. The page's pacer, the tracker's relay budget and their
 guesses at overhead are gone: each was a budget that one stranger could spend for everyone, and none knew what had really been sent.
 
 ## The problem
 
 Five cheap attacks from one laptop each took the picture from viewers, kept newcomers out, or made nodes probe their own loopback. They are
-now `TestNoStrangerStopsTheMatch`, in `internal/e2e`.
+now `TestNoStrangerStopsTheMatch`, in `internal/lab/e2e`.
 
 ## Options
 
@@ -23,7 +23,7 @@ The last choice has a price. Two viewers behind one NAT who meet through a dista
 
 ## Results
 
-Real, on loopback: `go test ./internal/e2e -run Stranger -full -v`, which has 30 viewers, 60 Mbps and 4,096 files. The five attacks, and 70,000 tiny messages a second, were made on the
+Real, on loopback: `go test ./internal/lab/e2e -run Stranger -full -v`, which has 30 viewers, 60 Mbps and 4,096 files. The five attacks, and 70,000 tiny messages a second, were made on the
 origin from 1 address and from 100, and on a lone tracker from 100. No viewer missed the base, no segment was late, and a newcomer had the page and a picture in 0.8 to 2.8 s.
 
 The default run is smaller. On two cores that other work shared, one viewer skipped one segment, during the attack of a single Hello; the cause was not found.

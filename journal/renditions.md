@@ -1,6 +1,6 @@
 # A chain of H.264 renditions
 
-**Decided:** each layer is a whole H.264 rendition in CMAF, and the default ladder is 400, 1,200 and 2,400 kbps. It looks much better
+**Decided.** Each layer is a whole H.264 rendition in CMAF, and the default ladder is 400, 1,200 and 2,400 kbps. It looks much better
 than layered VP9 did for the same bits, and it is the format that screens decode in hardware. `layermesh encode` runs one ffmpeg to decode,
 and one for each track. x264 holds back 0.6 s of pictures. The encoder chooses the ladder, and its first segment fixes it at the origin.
 

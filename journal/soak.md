@@ -1,20 +1,12 @@
-# A match's length
+# A soak for the length of a match
 
-Nothing had run for more than a few minutes, and a broadcast lasts 105. `make soak` (`internal/web/e2e/soak_test.go`) looks for whatever
-grows. [docs/results.md](../docs/results.md#the-soak) has its figures.
+**Decided.** `make soak` runs two broadcasts side by side for 105 minutes: the demo's swarm, which has the crowd, and the broadcaster's real programs, cut to 1 Mbps and 320×176 so that both fit in about four cores.
+Its rule was committed before the first full run. All four have passed, [the latest](../results/release-0.1.md#the-soak) at 76b3a97.
 
-## What is soaked
+**Problem.** Nothing had run for more than a few minutes.
 
-The swarm has the crowd, but neither the product's origin nor much WebRTC. So two broadcasts run side by side: the demo's swarm, and the
-programs that a broadcaster runs. The second is cut to 1 Mbps and 320×176, to fit both in about four cores.
-
-The delay is measured against the time at which the origin wrote the segment's file, so a mesh whose clock drifted could not hide it.
-
-The rule was committed with the soak, before the full run: the median of each figure in the last quarter of an hour may exceed that in the
-second by 10% and 4 MB for memory, 10% and 4 for open files, 5% for disk, 10 s for buffered video and 0.25 s for delay. Each tab must play
-99% of the segments. A leak of under about 80 kB a minute passes in a small process, and of 800 kB in Chromium.
-
-## The runs
+**The rule.** A figure's median in the last quarter of an hour may exceed that in the second by 10% and 4 MB for memory, 10% and 4 for open files, 5% for disk, 10 s for buffered video and 0.25 s for delay. Each tab must play
+99% of the segments. A leak of under about 80 kB a minute passes in a small process, and of 800 kB in Chromium. The delay is measured from when the origin wrote the file, so a drifting clock cannot hide it.
 
 | commit | length | |
 | --- | --- | --- |
@@ -28,7 +20,7 @@ second by 10% and 4 MB for memory, 10% and 4 for open files, 5% for disk, 10 s f
 ## What grew, at aaddd30
 
 - **The demo's record**, found by reading. Its viewers kept 8 bytes for each segment, which nothing read, and they no longer do. The
-  emulated origin's logbook still grows by ten lines a second. It belongs to the lab, and is left out of the disk's figure.
+  emulated origin's log still grows by ten lines a second. It belongs to the lab, and is left out of the disk's figure.
 - **The origin and the native viewer** seemed at ten minutes to gain 0.1 MB a minute. That was a wrong guess: in heap profiles either side of
   150 visitors they gained 0.2 MB each, mostly the runtime's own, and no goroutine. Both levelled off within 45 minutes.
 - **The swarm** gained 13 MB, ever more slowly. Profiles of a smaller one show queues keeping the room of their fullest moment.

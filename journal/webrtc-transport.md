@@ -1,21 +1,15 @@
 # Carrying the mesh over WebRTC
 
-[docs/transport.md](../docs/transport.md) says what was built. This says why.
+**Decided.** A node's address is the hash of its own Ed25519 key. Signals carry fields, not SDP. SCTP has a least window of 18 kB. Each reader runs the core under a mutex, with no queue.
+[docs/transport.md](../docs/transport.md) has the specification.
 
-## An address is a key's hash, and not a certificate's
+| question | chosen | rejected |
+| --- | --- | --- |
+| Addresses | A key's hash, with one 106-byte proof. The origin's is the same message under the broadcaster's key, so a swarm can stand in for its viewers | The DTLS fingerprint, our first idea. A browser cannot sign with that key, so anyone could take its place at a tracker, and the origin would need a second mechanism. Not built |
+| Signals | Fields: 103 bytes. The unplanned gain is that no stranger's text reaches an SDP parser | pion's SDP, of 699 bytes with one candidate, on the origin's uplink |
+| The event loop | A mutex. A flood fills its own SCTP window | A goroutine with a bounded inbox, as planned. News of a closed connection could wait there while the core redialled, and its delay would read as a full downlink. Not built |
 
-The first idea was to derive a node's address from its DTLS fingerprint, which costs nothing. It fails twice. A browser cannot
-sign with its certificate's key, so it could not prove its address to a tracker, and anyone could take over another's place
-there. And the origin would need a second mechanism anyway. So every node has an Ed25519 key and sends one 106-byte proof,
-over both fingerprints or over the tracker's challenge. The origin's proof is the same message under the broadcaster's key,
-which also let a swarm stand in for its emulated viewers with no special case. The fingerprint scheme was not built.
-
-## Signals carry fields, not SDP
-
-pion's offer with one candidate is 699 bytes of SDP, and 103 bytes as a signal in its envelope. That matters only at the
-tracker, which shares the origin's uplink. The larger gain was unplanned: no stranger's text reaches an SDP parser.
-
-## Three places where real dialling is harder than the model's
+## Where real dialling is harder than the model's
 
 All three were found by reading the core against the transport, not by measuring.
 
@@ -25,15 +19,15 @@ All three were found by reading the core against the transport, not by measuring
   origin was giving up on a dial after 800 ms, so on a long path it would never have got back. Now hanging up leaves the
   handshake running, and the next dial adopts it.
 - pion's shared UDP port gives a remote address to whichever connection last began writing to it. An offer that named a viewer's
-  parent as a candidate would have cut the viewer off from that parent. Our own, in `internal/rtc/mux.go`, hands an address over
+  parent as a candidate would have cut the viewer off from that parent. Our own, in `internal/network/rtc/mux.go`, hands an address over
   only for an authentic check, and is also where probes of silent hosts are capped.
 
 ## SCTP's settings
 
 One link in the mesh is nearly idle, and then carries a block. `BenchmarkBlock` does that with 16,800 bytes over a 60 ms round
-trip, so 30 ms is perfect. Each row changes `newAPI` in `internal/rtc/stack.go`.
+trip, so 30 ms is perfect. Each row changes `newAPI` in `internal/network/rtc/stack.go`.
 
-    go test ./internal/rtc -run '^$' -bench Block/loss=2 -benchtime 1000x
+    go test ./internal/network/rtc -run '^$' -bench Block/loss=2 -benchtime 1000x
 
 | at 2% loss each way | median | 90th percentile | 99th |
 | --- | --- | --- | --- |
@@ -47,27 +41,20 @@ With no loss, the median was 32 ms with or without the two settings. The guess w
 It hardly does; the window does, since after one loss every later block takes two round trips. A floor under the window makes
 one link less polite than TCP, which is tolerable only because the core paces the sum of its links by their delay.
 
-**A miss:** the link model resends a lost packet after one round trip, which would put the 90th percentile near 90 ms. It is 225,
-and no setting moved it. It looks like a 200 ms delayed acknowledgement, but that was not confirmed. On lossy paths the
-simulator is kinder than pion.
+**A miss.** The plain wire resends after one round trip, which would put the 90th percentile near 90 ms. It is 225, and no setting moved it; it looks like a 200 ms delayed acknowledgement.
+[The lab's WebRTC wire](webrtc-link-model.md) has since taken the measured figures.
 
-| cost, with IP and UDP headers | measured | the link model |
+| cost, with IP and UDP headers | measured | the plain wire |
 | --- | --- | --- |
 | bytes sent for each byte of a block | 1.09 | 1.04 |
 | bytes returned for each, with the next request | 0.04 | the request only |
 | a handshake, each way (`-bench Handshake`) | 2,100 bytes | 2,000 |
 | its round trips, with the relay close by | 5.3; 6.4 with DTLS's cookie exchange and ICE's waits | 3 |
 
-## The loop has no queue
-
-The plan was a goroutine with a bounded inbox. But then news of a closed connection could be waiting in the inbox while the
-machine dials the same address again, and the core would read the inbox's delay as a queue in its downlink. A mutex has neither
-fault and is shorter: each reader runs the machine itself, and a flood fills its own SCTP window. The inbox was not built.
-
 ## Twenty real viewers
 
-    taskset -c 0,1 go test -v ./internal/e2e
-    go test -v ./internal/e2e -run Twenty -full
+    taskset -c 0,1 go test -v ./internal/lab/e2e
+    go test -v ./internal/lab/e2e -run Twenty -full
 
 At 560d88e, with the origin held to three copies, the seven viewers that took most from it were killed, and then it was killed
 for 2 s. The 13 survivors played all five layers of each of their 28 segments, byte for byte: at 0.8 Mbps on two cores, and at

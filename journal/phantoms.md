@@ -1,51 +1,0 @@
-# Finding real viewers among phantoms
-
-**Decided.** Each Hello names a parent that has served its sender. A viewer that has fewer than two parents 1.5 s after it came says that it is
-stranded, and is given viewers who were named so, with one chance for each source (an IPv4 address, or an IPv6 /56). Everyone else gets the same even
-spread as before. Of the referrals to the origin, some are kept for the vouched, and some for sources that have had none in 30 s.
-
-**Problem.** 4,000 addresses that say Hello every 22 s, claim top speed and answer nobody were nearly every contact given out, and took the
-referrals too. Newcomers to a mesh with room stayed queued.
-
-**Options,** of which only the last was built.
-
-- *Always draw by source.* With 5,000 honest viewers behind a carrier's NAT and ten outside, those ten would be ten elevenths of all contacts. And against 100
-  sources it does nothing for honest viewers who share one.
-- *Always prefer the vouched.* In a rush they are a few thousand, and would be dialled by every newcomer.
-- *A chain of trust from the origin.* It would survive phantoms that vouch for each other. But in a large audience a viewer is heard once in 17 minutes,
-  so the chain would reach only a few.
-- **Both preferences, but only for a viewer that the even spread has failed.** One real contact is enough, since it names the others.
-
-**Results.** Simulated: 30 viewers, then the phantoms from 20 s, then 30 newcomers from 60 to 120 s; seeds 1 to 3. The phantoms' Hellos were handed straight to the
-tracker, by a patch to the lab that was not kept. `internal/tracker/directory_test.go` holds the tracker alone to the same attacks.
-
-| the phantoms' sources | first picture, median | 99th percentile |
-| --- | --- | --- |
-| no attack | 1.75 s | 1.75 s |
-| any, at 63abe72 | 14 to 25 s | never |
-| 1 | 1.75 s | 1.75 s |
-| 100, whether or not they vouch for each other | 1.75 s | 1.75 to 2.75 s |
-| 100, and all real viewers share one | 3.75 s | 5.75 to 6.75 s |
-| 4,000 | 3.75 s | 6.75 s |
-| 4,000, and they vouch for each other | **12 to 21 s** | **58 s to never** |
-
-With this and [the panel](census.md), `sim` at 2,000 viewers on seeds 1 and 2:
-
-| | efficiency before | after | first picture, median, before | after |
-| --- | --- | --- | --- | --- |
-| `cup-final` | 0.9366, 0.9362 | 0.9357, 0.9354 | 1.35, 1.35 s | 1.35, 1.35 s |
-| `hostile` | 0.8391, 0.8418 | 0.8398, 0.8429 | 1.35, 1.55 s | 1.55, 1.55 s |
-
-The 99th percentile was 2.15 s in all eight runs. Repeated on top of the new playout, against 2957f2d:
-
-| | efficiency before | after | first picture, median, before | after |
-| --- | --- | --- | --- | --- |
-| `cup-final` | 0.9360, 0.9362 | 0.9363, 0.9361 | 1.35, 1.35 s | 1.35, 1.35 s |
-| `hostile` | 0.8386, 0.8422 | 0.8394, 0.8429 | 1.35, 1.55 s | 1.55, 1.55 s |
-
-There the 99th percentile of `hostile` on seed 1 rose to 2.35 s. Under attack the medians were as above, and the 99th percentiles 1.75 to 2.75 s,
-or 5.75 to 6.75 s with 4,000 sources or real viewers who share one. The last row was not repeated.
-
-**Wrong guesses.** That the panel's more frequent Introductions cost that 0.001, by prompting invitations to strangers: spacing those out gave 0.9355 and
-0.9362, which is no clear gain, and was dropped. And when the honest share of the origin's places fell to 0.54 in the test of tireless liars, which asks for
-0.55, that shorter rounds were the cause: restoring them changed nothing. What mended it (0.61) was that asking out of turn now puts the turn off.
