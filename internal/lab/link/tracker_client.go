@@ -25,9 +25,9 @@ const (
 
 	// The rest are the limits of packages transport and httpd.
 	turnTimeout    = 8 * time.Second
-	socketTimeout  = 4 * time.Second
+	lineTimeout    = 4 * time.Second
 	viewerPing     = 25 * time.Second
-	visitorSilence = 2*viewerPing + socketTimeout
+	visitorSilence = 2*viewerPing + lineTimeout
 	lobbyPatience  = 3 * time.Second
 	maxHeld        = 64
 	pool           = 4096
@@ -69,7 +69,7 @@ func (c *trackerClient) open() bool { return c.state >= socketOpen }
 func (c *trackerClient) send(o *outgoing) {
 	if c.open() {
 		c.sctp.post(&c.association, o)
-		c.pingIfQuiet(socketTimeout)
+		c.pingIfQuiet(lineTimeout)
 		return
 	}
 	if c.state == socketClosed {
@@ -104,7 +104,7 @@ func (c *trackerClient) pingIfQuiet(quiet time.Duration) {
 
 func (c *trackerClient) sweep(now mesh.Time) {
 	switch {
-	case c.state == socketOpening && now >= c.asked+turnTimeout, c.state == socketPinged && now >= c.asked+socketTimeout:
+	case c.state == socketOpening && now >= c.asked+turnTimeout, c.state == socketPinged && now >= c.asked+lineTimeout:
 		c.close()
 	case c.state == socketOpening && now >= c.retryAt:
 		c.knock(knockAgain)
