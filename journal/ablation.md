@@ -1,7 +1,8 @@
 # Mechanisms that moved no score
 
-**Decided.** Judge a mechanism by *near misses* as well as by the score: each second, how many segments in a row has each viewer's base whole? None or one is rare enough to matter, and common enough to measure.
-By that and by the fault explorer, all six mechanisms in doubt stay. The same count put release 0.1's floor at a cover of **about 1.13**.
+**Decided.** Judge a mechanism by *near misses* as well as by the score: each second, how many segments in a row has each viewer's base whole? None or
+one is rare enough to matter, and common enough to measure. By that and by the fault explorer, all six mechanisms in doubt stay. The same count put
+release 0.1's floor at a cover of **about 1.13**.
 
 **Problem.** Six mechanisms moved no figure when switched off, and a small run has no skips either way. We had kept them for fear of 200,000.
 
@@ -16,8 +17,9 @@ The runs are short forms at 1,500 viewers, on seed 1. *Tight* is 2,000 viewers a
 | rescuing the base | the same | 42 with nothing whole against 0, when tight | kept |
 | the retreat in trouble | the same | the same | kept: see below |
 
-Four scenarios cannot show everything. Holders' speed turned out to be worth 0.005 in `hostile`, at 3,000 viewers. Without aiming lower after a miss, three seeds of the [fault explorer](fault-explorer.md) failed,
-so it is back (690b52e); and the explorer's fixes came to rely on the retreat while we were deleting it.
+Four scenarios cannot show everything. Holders' speed turned out to be worth 0.005 in `hostile`, at 3,000 viewers. Without aiming lower after a miss,
+three seeds of the [fault explorer](fault-explorer.md) failed, so it is back (690b52e); and the explorer's fixes came to rely on the retreat while we
+were deleting it.
 
 **Tuning a tight mesh.** The same count showed what makes the base late when there is little to spare. Each row changes one constant in *tight*.
 
@@ -30,9 +32,10 @@ so it is back (690b52e); and the explorer's fixes came to rely on the retreat wh
 | 13 parents, not 7 (and one or two for the supply) | 0.474 | 330 |
 | twice the depth of requests on a link | 0.482 | 1,246 |
 
-We took half as many adverts again, and a shorter wait for children that take only the base; for all layers it cost `cup-final` 0.003. Smaller blocks lost their
-gain at a cover of 1.15, where their headers tell. At 1.13 the mesh collapsed, unless it had five parents or asked twice only for a base
-that was four fifths whole. We took nearly the second, three quarters, since fewer parents are a risk when they leave. Together, at 1.15,
-these cut the near misses from 2,301 to 172.
+We took half as many adverts again, and a shorter wait for children that take only the base; for all layers it cost `cup-final` 0.003. Smaller blocks
+lost their gain at a cover of 1.15, where their headers tell. At 1.13 the mesh collapsed, unless it had five parents or asked twice only for a base
+that was four fifths whole. We took nearly the second, three quarters, since fewer parents are a risk when they leave. Together, at 1.15, these cut
+the near misses from 2,301 to 172.
 
-At 1.13, headers take 7.5% of upload, control 2% and handshakes 2%. Going nearer to 1.0 needs fewer messages for each block, which [standing requests](pull-versus-push.md#standing-requests) turned out not to give.
+At 1.13, headers take 7.5% of upload, control 2% and handshakes 2%. Going nearer to 1.0 needs fewer messages for each block, which [standing
+requests](pull-versus-push.md#standing-requests) turned out not to give.

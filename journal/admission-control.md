@@ -1,10 +1,11 @@
 # Admission control
 
-**Decided.** No server keeps the queue. Each viewer reads the cover from the supply behind its own links, and queues itself if the mesh is full. Queued viewers pass on base blocks, and so make room.
-Whoever has a picture is not turned away, and a viewer believes parents who all say that there is room. All figures are simulated.
+**Decided.** No server keeps the queue. Each viewer reads the cover from the supply behind its own links, and queues itself if the mesh is full.
+Queued viewers pass on base blocks, and so make room. Whoever has a picture is not turned away, and a viewer believes parents who all say that there
+is room. All figures are simulated.
 
-**Problem.** Without admission, an audience that cannot carry the base loses it all together. In `overload` the audience doubles in 30 s and the cover falls by a hundredth each second,
-so the decision must be right to a few hundredths within seconds, and those already watching must not notice.
+**Problem.** Without admission, an audience that cannot carry the base loses it all together. In `overload` the audience doubles in 30 s and the cover
+falls by a hundredth each second, so the decision must be right to a few hundredths within seconds, and those already watching must not notice.
 
 | signal | verdict |
 | --- | --- |
@@ -13,8 +14,9 @@ so the decision must be right to a few hundredths within seconds, and those alre
 | Lateness | It comes too late. At 200,000 an overfull mesh ran down its buffer for 30 s before the first miss. |
 | **The supply behind one's links** (ec89b07) | Within 1.5% of the truth at rest, and independent of load. It reads 3 to 4% low during a rush, since newcomers take links before they give any. |
 
-**Queued viewers help.** One that fetches a quarter of the base and passes each block on several times lifts `overload` at 2,000 from 0.721 to 0.761. At first helpers replaced a real parent and counted at 60% of their upload;
-they gave a third of that, and the mesh over-admitted. They are now extra parents, counted by what they have been seen to give.
+**Queued viewers help.** One that fetches a quarter of the base and passes each block on several times lifts `overload` at 2,000 from 0.721 to 0.761.
+At first helpers replaced a real parent and counted at 60% of their upload; they gave a third of that, and the mesh over-admitted. They are now extra
+parents, counted by what they have been seen to give.
 
 | what failed | how |
 | --- | --- |
@@ -26,7 +28,8 @@ they gave a third of that, and the mesh over-admitted. They are now extra parent
 
 ## The threshold
 
-These thresholds are release 0.1's, and are superseded [below](#on-webrtc), where the cover is counted after overhead. The margin depends on size, since a block needs more doublings: the first row had passed at 3,000. `overload`, at 200,000:
+These thresholds are release 0.1's, and are superseded [below](#on-webrtc), where the cover is counted after overhead. The margin depends on size,
+since a block needs more doublings: the first row had passed at 3,000. `overload`, at 200,000:
 
 | newcomers let in above a cover of | commit | efficiency | under 99% | evicted | `base-only`: under 99% |
 | --- | --- | --- | --- | --- | --- |
@@ -35,12 +38,15 @@ These thresholds are release 0.1's, and are superseded [below](#on-webrtc), wher
 | 1.235 | d136eb6, with three constants changed | 0.708 | 320 | 195 | 110 |
 | 1.22, and straight in at 1.25 | 9a6e759 | | 17 | 121 | 3 |
 
-A wider margin is not safer: it queues people at a true cover over 1.25, where they are owed the base. After the fixes below and [a quicker mesh](ablation.md), **1.20** carried 315,000 viewers, and gave 0.731 against 1.22's 0.707 on a smaller stand-in.
-[The lowest cover](../results/admission.md#the-lowest-cover) with nobody queued was then 1.31, and [later 1.26](../results/release-0.1.md#the-lowest-cover). In a tight mesh the first picture takes 8 s, since there is no upload for catching up.
+A wider margin is not safer: it queues people at a true cover over 1.25, where they are owed the base. After the fixes below and [a quicker
+mesh](ablation.md), **1.20** carried 315,000 viewers, and gave 0.731 against 1.22's 0.707 on a smaller stand-in. [The lowest
+cover](../results/admission.md#the-lowest-cover) with nobody queued was then 1.31, and [later 1.26](../results/release-0.1.md#the-lowest-cover). In a
+tight mesh the first picture takes 8 s, since there is no upload for catching up.
 
 ## Bugs that need 100,000 viewers to show
 
-**A wrong guess** blamed the last row's misses on the error of the reading, and planned a better one from the tracker. But traces showed the readings within 2% of their median, from the 1st to the 99th percentile. That was never built.
+**A wrong guess** blamed the last row's misses on the error of the reading, and planned a better one from the tracker. But traces showed the readings
+within 2% of their median, from the 1st to the 99th percentile. That was never built.
 
 | what the trace showed | cause | fix |
 | --- | --- | --- |
@@ -56,8 +62,9 @@ A wider margin is not safer: it queues people at a true cover over 1.25, where t
 
 ## The opening swing
 
-The first 25 s of a steep ramp into a tight mesh swing with a period of about 11 s: half the audience queues itself, the reading overshoots, and all come back. Part is physical, since a mesh that grows by a seventh
-each second at a cover of 1.3 really is short. This is the base on time in `base-only`, with 1,000 viewers arriving in 30 s, unknown rates and a rough network, scored from 12 s, over two to four seeds:
+The first 25 s of a steep ramp into a tight mesh swing with a period of about 11 s: half the audience queues itself, the reading overshoots, and all
+come back. Part is physical, since a mesh that grows by a seventh each second at a cover of 1.3 really is short. This is the base on time in
+`base-only`, with 1,000 viewers arriving in 30 s, unknown rates and a rough network, scored from 12 s, over two to four seeds:
 
 | option | base on time | |
 | --- | --- | --- |
@@ -68,12 +75,13 @@ each second at a cover of 1.3 really is short. This is the base on time in `base
 | founders who start lower, and a supply that rises more slowly | 0.70 | |
 | **no haste and no second layer for 10 s after the mesh was full** (fcc0b2d) | 0.80 | Against 0.75 at 8b75be8, over four seeds |
 
-Only the last was committed. With 2,000 viewers scored from 45 s, it took those under 99% from 518, 49, 675 and 34 to 117, 58, 308 and 36. **The swing is not cured**, though most of that loss was really
-[a fault in measuring uplinks](bandwidth-estimation.md#a-cut-that-silenced-the-uplink).
+Only the last was committed. With 2,000 viewers scored from 45 s, it took those under 99% from 518, 49, 675 and 34 to 117, 58, 308 and 36. **The swing
+is not cured**, though most of that loss was really [a fault in measuring uplinks](bandwidth-estimation.md#a-cut-that-silenced-the-uplink).
 
 ## On WebRTC
 
-In about half of the runs of `rtc-overload` at 10,000, which doubles a tight audience in 30 s, one to three viewers fell under 99% or lost their places.
+In about half of the runs of `rtc-overload` at 10,000, which doubles a tight audience in 30 s, one to three viewers fell under 99% or lost their
+places.
 
 | who skipped | why | change |
 | --- | --- | --- |
@@ -81,9 +89,11 @@ In about half of the runs of `rtc-overload` at 10,000, which doubles a tight aud
 | minutes old | The mesh ran overfull for some seconds | Newcomers withdraw under a cover of 1.085, not 1.06, and enter from 1.10, not 1.09 (f165dc7) |
 | 10 s old, with a low estimate of its uplink | It yielded to everyone, even those with no picture to lose | With a picture it yields 0.3 as much (f165dc7) |
 
-Five runs of five were then clean, at a cost of 0.017 of efficiency. We first guessed that the third kind was all of it, but yielding less, alone, changed nothing. Withdrawing three times as fast left viewers under 99% in two runs of three.
+Five runs of five were then clean, at a cost of 0.017 of efficiency. We first guessed that the third kind was all of it, but yielding less, alone,
+changed nothing. Withdrawing three times as fast left viewers under 99% in two runs of three.
 
-In two of the explorer's seeds, a few viewers stayed queued for half a minute after relief. A viewer throws out votes that are four times what its own links imply, so one with poor parents believed none of them. Still queued, summed over 32 runs:
+In two of the explorer's seeds, a few viewers stayed queued for half a minute after relief. A viewer throws out votes that are four times what its own
+links imply, so one with poor parents believed none of them. Still queued, summed over 32 runs:
 
 | | 20 s after relief | 28 s after |
 | --- | --- | --- |
@@ -93,4 +103,5 @@ In two of the explorer's seeds, a few viewers stayed queued for half a minute af
 | that, after other changes | 144 | 16 |
 | **and they are believed up to a roomy cover once it is let in** (b7365c0) | **17** | **0** |
 
-The middle rows treated the symptom, and were mostly noise: the viewer was let in, disbelieved its parents again, and went back. Believing them without limit did as well, but would believe a boast that every parent repeats.
+The middle rows treated the symptom, and were mostly noise: the viewer was let in, disbelieved its parents again, and went back. Believing them
+without limit did as well, but would believe a boast that every parent repeats.

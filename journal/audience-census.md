@@ -1,21 +1,24 @@
 # Tracker load, and counting the audience
 
-**Decided.** Viewers return to a tracker by appointment, 200 a second in all, whatever the audience. The operator's census is a random panel of at most 2,000, chosen by a keyed hash of their addresses, who report every
-7 s on sockets that stay open. So the figures are prompt at a fixed cost, and a liar has one vote.
+**Decided.** Viewers return to a tracker by appointment, 200 a second in all, whatever the audience. The operator's census is a random panel of at
+most 2,000, chosen by a keyed hash of their addresses, who report every 7 s on sockets that stay open. So the figures are prompt at a fixed cost, and
+a liar has one vote.
 
-**Problem.** A newcomer needs live addresses and the time, and the operator needs to know how the audience fares. But the tracker shares the origin's uplink and dies with it,
-so it can afford neither frequent word from everyone nor a memory that matters.
+**Problem.** A newcomer needs live addresses and the time, and the operator needs to know how the audience fares. But the tracker shares the origin's
+uplink and dies with it, so it can afford neither frequent word from everyone nor a memory that matters.
 
 ## Appointments
 
-A tracker alone, with viewers who arrive over a minute. The first row is 3545051 with `returnRate` at a million, and its answers would take over a quarter of a 60 Mbit/s uplink.
+A tracker alone, with viewers who arrive over a minute. The first row is 3545051 with `returnRate` at a million, and its answers would take over a
+quarter of a 60 Mbit/s uplink.
 
 | Hellos a second, once all have come | 2,000 viewers | 20,000 | 200,000 |
 | --- | --- | --- | --- |
 | everyone returns every 10 to 20 s | 137 | 1,378 | 13,790 |
 | **appointments, at 200 a second in all** | 137 | 199 | 200 |
 
-Among 200,000 a viewer is then heard every 17 minutes, may drift by 0.1 s, and can be told nothing between. A tracker that planned the mesh was not built: it never sees a crash, and neighbours can name each other.
+Among 200,000 a viewer is then heard every 17 minutes, may drift by 0.1 s, and can be told nothing between. A tracker that planned the mesh was not
+built: it never sees a crash, and neighbours can name each other.
 
 ## The census
 
@@ -50,5 +53,5 @@ exactly than the whole. With 6,000 simulated peers the count was 6,115; 20 s aft
 back from a 15 s crash it was 4,295.
 
 **Left.** A report is of one segment in seven, so among a handful of viewers a single skip may be missed, or shown for 7 s. Whoever makes up addresses
-makes up viewers. A viewer that cannot reach the origin's tracker is not counted. In a rush the pool of sockets turns over faster than the panel reports,
-and each report then costs a new connection.
+makes up viewers. A viewer that cannot reach the origin's tracker is not counted. In a rush the pool of sockets turns over faster than the panel
+reports, and each report then costs a new connection.

@@ -1,12 +1,14 @@
 # Block size
 
-**Decided.** Blocks run from 4 packets in the base to 18 at the top, so that each takes 90 ms on an uplink that can just afford its layer. That is within 0.003 of the best
-fixed length in each audience, and the origin need not know which audience it has. A segment has at most 64 pieces, under one signed manifest.
+**Decided.** Blocks run from 4 packets in the base to 18 at the top, so that each takes 90 ms on an uplink that can just afford its layer. That is
+within 0.003 of the best fixed length in each audience, and the origin need not know which audience it has. A segment has at most 64 pieces, under one
+signed manifest.
 
-**Problem.** A block is passed on only when it is whole and checked, so each hop costs its time on that uplink. But each block also costs a request, a place in adverts
-and a digest. Slow viewers want short blocks, and fast ones long.
+**Problem.** A block is passed on only when it is whole and checked, so each hop costs its time on that uplink. But each block also costs a request, a
+place in adverts and a digest. Slow viewers want short blocks, and fast ones long.
 
-**Options,** run once each at 3545051, after the choice. In the last two fixed rows the base is one block, and a poor mesh collapses; [a weaker origin](request-priority.md) shows that sooner.
+**Options,** run once each at 3545051, after the choice. In the last two fixed rows the base is one block, and a poor mesh collapses; [a weaker
+origin](request-priority.md) shows that sooner.
 
     scripts/ablate leastPackets=9,mostPackets=9 SCENARIO --viewers 1000 --seed 101
 
@@ -22,5 +24,6 @@ and a digest. Slow viewers want short blocks, and fast ones long.
 **Why 64 pieces at most.** What a node holds of a segment is then one word, so an advert is a few bytes, and comparing two nodes is one
 instruction. The price is that a stream of over about 10 Mbit/s gets blocks of over 18 packets, unless its segments are shorter than a second.
 
-**Why a manifest.** Checking a block is one hash, and a bad block convicts its sender. A signature on each block, or a hash tree, would add to every block what a manifest says once, and the first
-costs a verification each; neither was built. The price is that a manifest must arrive before its blocks can be asked for, so parents answer for manifests at once.
+**Why a manifest.** Checking a block is one hash, and a bad block convicts its sender. A signature on each block, or a hash tree, would add to every
+block what a manifest says once, and the first costs a verification each; neither was built. The price is that a manifest must arrive before its
+blocks can be asked for, so parents answer for manifests at once.

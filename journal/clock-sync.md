@@ -1,9 +1,11 @@
 # Playing by the origin's clock
 
-**Decided.** A tracker's answers put the origin's time between two bounds. A viewer plays only at a moment that is right wherever within them the time lies. Until there is one it says `queued`, with the reason, and keeps asking.
+**Decided.** A tracker's answers put the origin's time between two bounds. A viewer plays only at a moment that is right wherever within them the time
+lies. Until there is one it says `queued`, with the reason, and keeps asking.
 
-**Problem.** A right moment is from a segment before the due time to 100 ms after. No exchange can show how a steady round trip divides between its two ways. Hellos that take 2.5 s with instant answers look just like 1.25 s each way to an origin whose clock is 1.25 s on.
-So with bounds wider than a segment, every guess is wrong on some path. Only waiting can tell a slow spell from a slow path, and a spell can outlast any wait.
+**Problem.** A right moment is from a segment before the due time to 100 ms after. No exchange can show how a steady round trip divides between its
+two ways. Hellos that take 2.5 s with instant answers look just like 1.25 s each way to an origin whose clock is 1.25 s on. So with bounds wider than
+a segment, every guess is wrong on some path. Only waiting can tell a slow spell from a slow path, and a spell can outlast any wait.
 
 | rule | what went wrong |
 | --- | --- |
@@ -16,8 +18,9 @@ So with bounds wider than a segment, every guess is wrong on some path. Only wai
 | Ask near parents the time | Not built. It takes a new message, lets liars spoil a good guess, and is no help if one's own link is slow |
 | **Never guess** | Right by construction, at the price below |
 
-Bounds a segment and 50 ms apart, or closer, leave a right moment, with 30 ms for a late timer. The old rule trusted only 0.9 of a segment and 50 ms, but drift is now counted as it accrues. Overtaken answers count too, so a quick way there and
-a quick way back need not come in one round trip.
+Bounds a segment and 50 ms apart, or closer, leave a right moment, with 30 ms for a late timer. The old rule trusted only 0.9 of a segment and 50 ms,
+but drift is now counted as it accrues. Overtaken answers count too, so a quick way there and a quick way back need not come in one round trip.
 
-**The price.** Nobody in `scenarios/extra/far.toml`, whose round trips are two to four segments, has a picture now. All had one, by a guess that was right only because its paths are even.
-And with segments of 1 s, a viewer that no tracker answers for about 80 minutes stops until one does. [The runs](../results/pauses-and-clock.md#guessing-the-time) are of the rules that guessed.
+**The price.** Nobody in `scenarios/extra/far.toml`, whose round trips are two to four segments, has a picture now. All had one, by a guess that was
+right only because its paths are even. And with segments of 1 s, a viewer that no tracker answers for about 80 minutes stops until one does. [The
+runs](../results/pauses-and-clock.md#guessing-the-time) are of the rules that guessed.

@@ -1,10 +1,13 @@
 # An uplink too slow to request
 
-**Decided** (652d811, 690b52e, 56ba848). A viewer whose requests are held up at live parents takes its own uplink for *choked*. It dismisses its children, blames no parent, answers no handshake, dials only if nearly alone, and asks twice a second for more at once.
-Others stop naming it. Since noticing takes seconds, any viewer begins only three dials after its latest answered message.
+**Decided** (652d811, 690b52e, 56ba848). A viewer whose requests are held up at live parents takes its own uplink for *choked*. It dismisses its
+children, blames no parent, answers no handshake, dials only if nearly alone, and asks twice a second for more at once. Others stop naming it. Since
+noticing takes seconds, any viewer begins only three dials after its latest answered message.
 
-**Problem.** The base can be asked for with about 4 kbit/s, yet viewers [throttled](fault-explorer.md) to 10 or 20, or started at 80, lost it throughout. Their requests queued in their own uplinks, so every parent seemed to fail and was dropped.
-Each new one cost a handshake, a second of such a link; one over 0.8 s was doubted, so more began, until sixteen were open and none could finish. In seed 292 such a viewer believed equally choked parents, and said `off_air` while skips fell due.
+**Problem.** The base can be asked for with about 4 kbit/s, yet viewers [throttled](fault-explorer.md) to 10 or 20, or started at 80, lost it
+throughout. Their requests queued in their own uplinks, so every parent seemed to fail and was dropped. Each new one cost a handshake, a second of
+such a link; one over 0.8 s was doubted, so more began, until sixteen were open and none could finish. In seed 292 such a viewer believed equally
+choked parents, and said `off_air` while skips fell due.
 
 | | before (3545051) | after |
 | --- | --- | --- |
@@ -12,13 +15,16 @@ Each new one cost a handshake, a second of such a link; one over 0.8 s was doubt
 | The same: runs in which a viewer had no picture from ten segments, and was not told `queued` | 42 of 48 | **1 of 200** |
 | `scenarios/extra/choke.toml` at 1,000 viewers: under 99% | 3 | 0 |
 
-Two rules in that table are **superseded by [asking a tracker](pause-detection.md)**: `off_air` took the origin or up to three answering parents as witnesses, at the price of skipping up to 30 s after a pause, and was never said against a proven parent's newer manifest.
-With the round trip raised by 0 to 299 ms, 11 of 300 runs had a violation at 22722d7, and 3 with that last rule: at 15 kbit/s, after an outage of 8 s, two went untold for ten segments of 250 ms, and two reported skips up to 1.5 s late.
+Two rules in that table are **superseded by [asking a tracker](pause-detection.md)**: `off_air` took the origin or up to three answering parents as
+witnesses, at the price of skipping up to 30 s after a pause, and was never said against a proven parent's newer manifest. With the round trip raised
+by 0 to 299 ms, 11 of 300 runs had a violation at 22722d7, and 3 with that last rule: at 15 kbit/s, after an outage of 8 s, two went untold for ten
+segments of 250 ms, and two reported skips up to 1.5 s late.
 
 ## Before it notices
 
-Under about 20 kbit/s a viewer still lost up to ten seconds (seed 441), and one that joined at 80 believing 640 could lack parents (733, 1936). Before noticing, it began a dozen handshakes, four seconds of an uplink of 18 kbit/s.
-And it noticed only by manifests, late adverts and slow handshakes, and an outage has no manifests. So 56ba848 added the limit on dials, and made any overdue request a witness.
+Under about 20 kbit/s a viewer still lost up to ten seconds (seed 441), and one that joined at 80 believing 640 could lack parents (733, 1936). Before
+noticing, it began a dozen handshakes, four seconds of an uplink of 18 kbit/s. And it noticed only by manifests, late adverts and slow handshakes, and
+an outage has no manifests. So 56ba848 added the limit on dials, and made any overdue request a witness.
 
 | on 12 hard scenarios, 8 runs each | failed |
 | --- | --- |

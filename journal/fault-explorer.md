@@ -1,16 +1,21 @@
 # The fault explorer
 
-**Decided.** `layermesh explore` draws a whole scenario from each seed: ladder, delay, network, liars and faults. Audiences are small, 2 to about 100, because rare orderings come from many runs, and 2,000 seeds take about 30 CPU-minutes.
-Each draw leaves a good mesh able to keep every promise: the origin can send three copies, and each download twice the base. The 99% is enforced from a cover of 2. Those limits were fixed before the first run, and have not moved.
+**Decided.** `layermesh explore` draws a whole scenario from each seed: ladder, delay, network, liars and faults. Audiences are small, 2 to about 100,
+because rare orderings come from many runs, and 2,000 seeds take about 30 CPU-minutes. Each draw leaves a good mesh able to keep every promise: the
+origin can send three copies, and each download twice the base. The 99% is enforced from a cover of 2. Those limits were fixed before the first run,
+and have not moved.
 
-**Problem.** The named scenarios share one ladder, segment length and delay, and their faults are gentle. A policy tuned on them can break a promise anywhere else.
+**Problem.** The named scenarios share one ladder, segment length and delay, and their faults are gentle. A policy tuned on them can break a promise
+anywhere else.
 
-**It is not clean.** Release 0.1 went from 53 failures in 200 seeds to none in the 2,000 that it was tuned on, and one to four in 2,000 fresh ones. Seeds past a million add WebRTC, NATs and more liars, and
-[fail more often](../docs/results.md#simulated-on-both-wires). [The results](../results/fault-explorer.md) have every count and every seed left. `make test` runs seeds 1 to 18, and those that once failed.
+**It is not clean.** Release 0.1 went from 53 failures in 200 seeds to none in the 2,000 that it was tuned on, and one to four in 2,000 fresh ones.
+Seeds past a million add WebRTC, NATs and more liars, and [fail more often](../docs/results.md#simulated-on-both-wires). [The
+results](../results/fault-explorer.md) have every count and every seed left. `make test` runs seeds 1 to 18, and those that once failed.
 
 ## It catches a broken promise
 
-Each promise was broken by one edit to d5c48f7, and seeds 1 to 40 were run. With no edit 3 failed, two on the base and one on quality. `TestBrokenPeersAreCaught` keeps three such checks.
+Each promise was broken by one edit to d5c48f7, and seeds 1 to 40 were run. With no edit 3 failed, two on the base and one on quality.
+`TestBrokenPeersAreCaught` keeps three such checks.
 
 | edit | seeds that failed, and how |
 | --- | --- |
@@ -23,8 +28,9 @@ Each promise was broken by one edit to d5c48f7, and seeds 1 to 40 were run. With
 
 ## What it found
 
-Any change moves a marginal seed across the line, so mends were judged on *hard runs*: scenarios that had ever failed (70 to 80 at first), each run three to five times with its longest round trip a millisecond longer.
-The last column is the hard runs that failed without and with the mend, on working trees. A difference under about 6 is noise. Rows are in the order found, within each part.
+Any change moves a marginal seed across the line, so mends were judged on *hard runs*: scenarios that had ever failed (70 to 80 at first), each run
+three to five times with its longest round trip a millisecond longer. The last column is the hard runs that failed without and with the mend, on
+working trees. A difference under about 6 is noise. Rows are in the order found, within each part.
 
 | the origin | seeds | mend | failed |
 | --- | --- | --- | --- |
@@ -80,7 +86,8 @@ The last column is the hard runs that failed without and with the mend, on worki
 | Behind an uplink of 7 to 19 kbit/s, skips were up to 10 s late | 1000582, 1001730 | [Skips go on behind a congested link](pause-detection.md) (a0419ee) | |
 | A newcomer that got every other base never started | by review | It waits for a head start for only one delay | |
 
-The lab had its own faults: [a burst after a throttle](simulator.md#where-the-link-had-to-choose), rounding in the audit of departures, draws in which everyone left (2280 and 2775; f4b501f), and a stale socket and the meter (1000046; 39a0cc4, ec861e2).
+The lab had its own faults: [a burst after a throttle](simulator.md#where-the-link-had-to-choose), rounding in the audit of departures, draws in which
+everyone left (2280 and 2775; f4b501f), and a stale socket and the meter (1000046; 39a0cc4, ec861e2).
 
 ## Tried and dropped
 
@@ -106,6 +113,8 @@ The lab had its own faults: [a burst after a throttle](simulator.md#where-the-li
 - *That most failures were upper layers given up too late.* Tracing where the upload went mostly found other things.
 - *That nine failures in 2,000 was the rate.* On 4,000 fresh seeds, 305229b failed 35.
 - *That seed 1353 was all but impossible*, since it needs 96% of the origin's upload.
-- *That seed 441 was a choked viewer's own requests.* Four cures did nothing before we looked in its queue: never asking again for what had not left, fewer parents asked, fewer probed, and less dialling afterwards.
-- *Two mends did harm at first.* Leaving the oldest segments up to a cover of 4 gave up owed base, which only [a reviewer](independent-check.md#findings) could see (W). Quicker Hellos shut out anyone over 1.5 s from the tracker, until d125724.
-  And doubting the origin's new children may have made 1175 worse, where four liars vouched for each other.
+- *That seed 441 was a choked viewer's own requests.* Four cures did nothing before we looked in its queue: never asking again for what had not left,
+  fewer parents asked, fewer probed, and less dialling afterwards.
+- *Two mends did harm at first.* Leaving the oldest segments up to a cover of 4 gave up owed base, which only [a
+  reviewer](independent-check.md#findings) could see (W). Quicker Hellos shut out anyone over 1.5 s from the tracker, until d125724. And doubting the
+  origin's new children may have made 1175 worse, where four liars vouched for each other.

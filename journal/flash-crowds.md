@@ -1,10 +1,10 @@
 # A crowd that comes faster than the news of it
 
-**Decided.** A poor newcomer requests at a lower priority, and queues itself on its second skip; and the tide falls sooner (ba1971f). Those who came first are then served first whether or not the mesh is full, and
-the newcomer's own skips, which are never stale, become the signal.
+**Decided.** A poor newcomer requests at a lower priority, and queues itself on its second skip; and the tide falls sooner (ba1971f). Those who came
+first are then served first whether or not the mesh is full, and the newcomer's own skips, which are never stale, become the signal.
 
-**Problem.** In [the audit](independent-check.md), four fast viewers of 21 are killed, and 30 who bring little or nothing arrive within 5 s. The cover falls from 4 to 1, and the reading takes 10 s to follow.
-By then all are in, and everyone misses the base. No threshold helps with a stale figure.
+**Problem.** In [the audit](independent-check.md), four fast viewers of 21 are killed, and 30 who bring little or nothing arrive within 5 s. The cover
+falls from 4 to 1, and the reading takes 10 s to follow. By then all are in, and everyone misses the base. No threshold helps with a stale figure.
 
 **Options.** A like act in the simulator, with half the crowd at 100 kbit/s and half sharing nothing; the mean of seeds 1 to 12. The last
 column is a harsher one, run once: 486 viewers left of 600, and 858 arriving.
@@ -16,8 +16,8 @@ column is a harsher one, run once: 486 viewers left of 600, and 858 arriving.
 | and joins the queue on its second skip | 0 | 0.3 | 8 | 479 |
 | **and the tide falls sooner** (ba1971f) | 0 | 0 | 12 | 58 |
 
-Having the tracker count the crowd was not built: it sees no departures, and a viewer that does not know its upload cannot tell it. **A wrong guess** was that lower priority did nothing. That trial counted everyone
-under 99% together, and the misses had only moved to newcomers who were not told.
+Having the tracker count the crowd was not built: it sees no departures, and a viewer that does not know its upload cannot tell it. **A wrong guess**
+was that lower priority did nothing. That trial counted everyone under 99% together, and the misses had only moved to newcomers who were not told.
 
 The tide falls sooner in two ways. A parent stops counting towards the supply when it goes quiet, at 1.3 s and not 2.5. And when the aim
 falls, older segments give up the layers that they have barely begun. Both help elsewhere too: the worst ten seconds of a short

@@ -1,10 +1,13 @@
 # The independent check
 
-**Decided.** The promises are checked from outside, by people who did not write the code. `make audit` puts real processes through six minutes of faults, with a checker that shares no code with them.
-Reviewers read each change, attack it with scripts, and check every test that its own author changed.
+**Decided.** The promises are checked from outside, by people who did not write the code. `make audit` puts real processes through six minutes of
+faults, with a checker that shares no code with them. Reviewers read each change, attack it with scripts, and check every test that its own author
+changed.
 
-**Where it stands.** No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had acknowledged it. The third promise was broken up to d8a65ed.
-The latest of [30 runs](../results/audit.md) pass, but [only just on upload](#over-the-limit). [Findings](#findings) S, X, Y and Z are open, wholly or in part, and false Needs from hundreds of children can [cost everyone a segment in nine](#heavy-floods).
+**Where it stands.** No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had
+acknowledged it. The third promise was broken up to d8a65ed. The latest of [30 runs](../results/audit.md) pass, but [only just on
+upload](#over-the-limit). [Findings](#findings) S, X, Y and Z are open, wholly or in part, and false Needs from hundreds of children can [cost
+everyone a segment in nine](#heavy-floods).
 
 ## What is promised
 
@@ -23,8 +26,9 @@ The latest of [30 runs](../results/audit.md) pass, but [only just on upload](#ov
 | 11 | Each state has a reason, and it is true. | transport, [pauses](pause-detection.md) | The reason is one of its state's. `no_room` needs a cover under 1.40, `slow_uplink` an upload under the base, and `clock_unsure` or `no_signal` a fault, within 20 s. Nobody stays `off_air` over a segment saved on time. |
 | 12 | Nobody sends more than its limit. | `--upload-mbps`, lab | By the router's count of IP bytes, within 5% over any 10 s. One that shares nothing sends under 15% of what it plays and 50 kbit/s. |
 
-Rows 1 to 5 are the README's five. Row 3 is owed from a cover of 1.25, where release 0.1 needed about 1.26. Row 2 lets a viewer that is cut off report late. Row 4 allows one kind of gap: in run 25 the numbering skipped 3, 7 and 5, at the three restarts that lost both disk and receipt.
-[Other promises](../results/audit.md#promised-but-not-checked-by-the-audit) rest on tests, reading or trials by hand.
+Rows 1 to 5 are the README's five. Row 3 is owed from a cover of 1.25, where release 0.1 needed about 1.26. Row 2 lets a viewer that is cut off report
+late. Row 4 allows one kind of gap: in run 25 the numbering skipped 3, 7 and 5, at the three restarts that lost both disk and receipt. [Other
+promises](../results/audit.md#promised-but-not-checked-by-the-audit) rest on tests, reading or trials by hand.
 
 ## Method
 
@@ -52,11 +56,13 @@ A segment is not owed if the origin was away for over 3 s of its delay, or if it
 second is a real limit: **there is one disk, and an acknowledgement does not mean that any viewer has the segment.** In each run, the one
 acknowledged 0.3 s before the first disk was destroyed was skipped by everyone. Its number was not used again.
 
-The audit had two faults of its own in run 1. Job control hung up on a frozen viewer, and the checker took a dead origin for one that never came back, and so *passed* promise 3. A run now fails if a third of its segments are not owed.
+The audit had two faults of its own in run 1. Job control hung up on a frozen viewer, and the checker took a dead origin for one that never came back,
+and so *passed* promise 3. A run now fails if a third of its segments are not owed.
 
 ## Findings
 
-[The details](../results/audit-findings.md) have each one's figures. [The reviews of changed tests](../results/test-reviews.md) found several that had been eased, and one whose easing hid a wrong answer.
+[The details](../results/audit-findings.md) have each one's figures. [The reviews of changed tests](../results/test-reviews.md) found several that had
+been eased, and one whose easing hid a wrong answer.
 
 | | finding | state |
 | --- | --- | --- |
@@ -86,15 +92,17 @@ The audit had two faults of its own in run 1. Job control hung up on a frozen vi
 
 ## Over the limit
 
-A viewer's limit is hard only for blocks. The pacer counts every packet, but can repay an excess only by holding back pieces; `node.Limiter` never sees acknowledgements or handshakes, and lets control run 2 s into debt.
-At 100 kbit/s, over 60 go on such overhead, so a burst has no room. Run 28 was 8% over for 10 s, and the next two 4.6% and about 4%, where 5% is allowed.
-In runs 28 and 29 the worst second was the 224th, 4 s into the pause, as the viewer gained neighbours: 159 and 133 kbit/s, of which about 18 were video. That it was handshakes is inferred.
-Nothing was changed then, since holding back requests could cost the base.
+A viewer's limit is hard only for blocks. The pacer counts every packet, but can repay an excess only by holding back pieces; `node.Limiter` never
+sees acknowledgements or handshakes, and lets control run 2 s into debt. At 100 kbit/s, over 60 go on such overhead, so a burst has no room. Run 28
+was 8% over for 10 s, and the next two 4.6% and about 4%, where 5% is allowed. In runs 28 and 29 the worst second was the 224th, 4 s into the pause,
+as the viewer gained neighbours: 159 and 133 kbit/s, of which about 18 were video. That it was handshakes is inferred. Nothing was changed then, since
+holding back requests could cost the base.
 
 ## Heavy floods
 
-Real, in a network namespace: `make floods`, whose test takes others by `-floods`. It has 30 viewers and an origin of 60 Mbps with TLS. Each flood lasts 26 s and writes up to
-10 Mbps; with the kernel's acknowledgements, fragments came to 27. No segment was ever saved late. The table has the base segments skipped, of about 780.
+Real, in a network namespace: `make floods`, whose test takes others by `-floods`. It has 30 viewers and an origin of 60 Mbps with TLS. Each flood
+lasts 26 s and writes up to 10 Mbps; with the kernel's acknowledgements, fragments came to 27. No segment was ever saved late. The table has the base
+segments skipped, of about 780.
 
 | flood | from 100 addresses, at c1bd956 | from 1, mended | from 100, mended, at a load of 79 to 127 on 32 cores |
 | --- | --- | --- | --- |
@@ -108,11 +116,13 @@ Real, in a network namespace: `make floods`, whose test takes others by `-floods
 | 400 that falsely need the base | | **480**, and no picture for the newcomer | |
 | 600 children that take all and pass on nothing | 0 | 0 | |
 
-- **Mended:** the reserve of upload held against TCP alone. Downloads took the 48 Mbps that may be lent, and answers to checks another 16, which left seeding 0.5.
-  Now UDP that is not video comes out of what is lent, and checks are rationed. The origin also ignored Riders, against the protocol.
-- **Mended after the table:** idle children made a fair share so small that honest ones passed for flooders, and their Needs went unheard. With 400 from one address,
-  idle ones now cost no skip, and those with false Needs 90. Believing every need of a block that had never left, and not only of the base, failed two of the explorer's seeds.
-- **Not mended:** false Needs, and a crowd of downloads. [security.md](../docs/security.md#not-defended) has both. The downloads pass above only because
-  their addresses were already known to be heavy: in one run from 100 new ones, the newcomer got 503 and had no picture in 10 s.
+- **Mended:** the reserve of upload held against TCP alone. Downloads took the 48 Mbps that may be lent, and answers to checks another 16, which left
+  seeding 0.5. Now UDP that is not video comes out of what is lent, and checks are rationed. The origin also ignored Riders, against the protocol.
+- **Mended after the table:** idle children made a fair share so small that honest ones passed for flooders, and their Needs went unheard. With 400
+  from one address, idle ones now cost no skip, and those with false Needs 90. Believing every need of a block that had never left, and not only of
+  the base, failed two of the explorer's seeds.
+- **Not mended:** false Needs, and a crowd of downloads. [security.md](../docs/security.md#not-defended) has both. The downloads pass above only
+  because their addresses were already known to be heavy: in one run from 100 new ones, the newcomer got 503 and had no picture in 10 s.
 - The fives are single skips of single viewers. We suspect the busy machine, and have not shown it.
-- `make kick-off` **fails** at 39a0cc4, with the mend and without: the origin sent 60.2 and 60.3 Mbps for 5 s. All 66,000 were introduced, and no base was missed.
+- `make kick-off` **fails** at 39a0cc4, with the mend and without: the origin sent 60.2 and 60.3 Mbps for 5 s. All 66,000 were introduced, and no base
+  was missed.

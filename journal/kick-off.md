@@ -1,7 +1,8 @@
 # Kick-off: 1,100 joins a second through one origin
 
-**Decided.** Arrivals may borrow all of the origin's upload but three copies of the stream, and in a rush a tracker names three contacts, not
-twelve. Each contact becomes a handshake that the tracker relays, and those were nearly half of a visit. A visit now costs 4.5 kB, and 1,100 a second fit in 45 Mbps.
+**Decided.** Arrivals may borrow all of the origin's upload but three copies of the stream, and in a rush a tracker names three contacts, not twelve.
+Each contact becomes a handshake that the tracker relays, and those were nearly half of a visit. A visit now costs 4.5 kB, and 1,100 a second fit in
+45 Mbps.
 
 ## Where a visit goes
 
@@ -13,10 +14,11 @@ Real: IP bytes from the origin's TCP port, for the generator in `internal/lab/e2
 | three contacts, 700 a second | 4,630 | 1,650 |
 | and acknowledgements that wait for the reply | 4,490 | 1,580 |
 
-All three rows already decline post-quantum keys (1,088 bytes), leave out candidates that the recipient would ignore (46 bytes a signal), and close with one packet.
-Go's TLS cannot compress certificates, so the chain is half of what is left.
+All three rows already decline post-quantum keys (1,088 bytes), leave out candidates that the recipient would ignore (46 bytes a signal), and close
+with one packet. Go's TLS cannot compress certificates, so the chain is half of what is left.
 
-Fewer contacts cost little. These are simulated, with `sim NAME --viewers 1000 --seed 5` and the threshold lowered so that arrivals make a rush. Nobody fell under 99%.
+Fewer contacts cost little. These are simulated, with `sim NAME --viewers 1000 --seed 5` and the threshold lowered so that arrivals make a rush.
+Nobody fell under 99%.
 
 | twelve contacts → three | efficiency | first picture, median | 99th percentile |
 | --- | --- | --- | --- |
@@ -24,12 +26,13 @@ Fewer contacts cost little. These are simulated, with `sim NAME --viewers 1000 -
 | `rough` | 0.906 → 0.905 | 1.75 → 1.75 s | 2.35 → 2.55 s |
 | `base-only` | 0.827 → 0.818 | 6.15 → 6.15 s | 6.75 → 6.75 s |
 
-When 11,000 joined a `base-only` mesh of 2,000 in 10 s, with 15% of pairs unreachable, dials through the tracker fell from 7.8 a viewer to 4.0. That mesh failed
-either way, and a little worse with three: 3,517 viewers under 99%, against 3,027.
+When 11,000 joined a `base-only` mesh of 2,000 in 10 s, with 15% of pairs unreachable, dials through the tracker fell from 7.8 a viewer to 4.0. That
+mesh failed either way, and a little worse with three: 3,517 viewers under 99%, against 3,027.
 
 ## The crowd
 
-Real, with `make kick-off`: 66,000 browsers in 60 s and 30 `watch` processes, on 14 cores that other work shared. The origin took about four cores and 450 MB.
+Real, with `make kick-off`: 66,000 browsers in 60 s and 30 `watch` processes, on 14 cores that other work shared. The origin took about four cores and
+450 MB.
 
 | run | introduced | wait, median and longest | base missed | most in 5 s, by the kernel |
 | --- | --- | --- | --- | --- |
@@ -45,8 +48,8 @@ The worst introduced 32 of 33,000, and most of its viewers missed a base segment
 
 Offered 2,000 a second for 20 s, an origin admitted about 1,300 a second, and all within 22 s.
 
-**Those who wait work it out for themselves.** To tell a browser anything takes a TLS handshake, which is most of the cost of letting it in. So a viewer whose socket is slow
-to open says that it is waiting its turn. It says the same if the tracker's packets are being lost.
+**Those who wait work it out for themselves.** To tell a browser anything takes a TLS handshake, which is most of the cost of letting it in. So a
+viewer whose socket is slow to open says that it is waiting its turn. It says the same if the tracker's packets are being lost.
 
 ## The page
 
@@ -57,4 +60,5 @@ to open says that it is waiting its turn. It says the same if the tracker's pack
 | **brotli at quality 10, likewise**, in 7 s | 898 |
 | at quality 11, in 16 s | 870 |
 
-Turning off inlining saved 5%, and was not worth a browser's CPU. Browsers accept brotli only over https, so gzip stays for the rest: the whole page is 0.93 MB or 1.19.
+Turning off inlining saved 5%, and was not worth a browser's CPU. Browsers accept brotli only over https, so gzip stays for the rest: the whole page
+is 0.93 MB or 1.19.

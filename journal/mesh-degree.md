@@ -1,11 +1,13 @@
 # How many parents and children
 
-**Decided.** Children are in proportion to upload, which matters more than any other choice in the mesh. Parents are about as many for everyone, and more in a richer mesh.
-Links are directed, so that a fast viewer can have dozens of children without hearing dozens of parents' adverts.
+**Decided.** Children are in proportion to upload, which matters more than any other choice in the mesh. Parents are about as many for everyone, and
+more in a richer mesh. Links are directed, so that a fast viewer can have dozens of children without hearing dozens of parents' adverts.
 
-**Problem.** With few parents, all lack the same block, and their uplinks idle. With many, adverts and handshakes take the upload. And uplinks differ by a factor of eighty.
+**Problem.** With few parents, all lack the same block, and their uplinks idle. With many, adverts and handshakes take the upload. And uplinks differ
+by a factor of eighty.
 
-**Children.** Without recruiting, `cup-final` falls from 0.934 to 0.198 (at d136eb6). [PRIME](published-schedulers.md) with an even degree falls from 0.910 to 0.432.
+**Children.** Without recruiting, `cup-final` falls from 0.934 to 0.198 (at d136eb6). [PRIME](published-schedulers.md) with an even degree falls from
+0.910 to 0.432.
 
 **Parents.** These were run after the choice, to check it: at 3545051, once each. The overhead is control, headers and handshakes.
 

@@ -1,9 +1,11 @@
 # An origin that comes back with an old or empty disk
 
-**Decided.** The origin resumes at the next number if the encoder's receipt, or an original disk, says how far it got. On any sign that the disk is behind, it jumps past every number that the clock allows: a gap, and never a reuse.
+**Decided.** The origin resumes at the next number if the encoder's receipt, or an original disk, says how far it got. On any sign that the disk is
+behind, it jumps past every number that the clock allows: a gap, and never a reuse.
 
-**Problem.** After a crash, numbering must resume with **no gap**. After a rollback, **no number may be used twice**. A disk whose last segment is 30 s old may have been down for 30 s, or be an image made 30 s before the origin died.
-No rule that looks only at the disk and the clock keeps both promises, so it takes other evidence.
+**Problem.** After a crash, numbering must resume with **no gap**. After a rollback, **no number may be used twice**. A disk whose last segment is 30
+s old may have been down for 30 s, or be an image made 30 s before the origin died. No rule that looks only at the disk and the clock keeps both
+promises, so it takes other evidence.
 
 ## The evidence
 

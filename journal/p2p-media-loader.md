@@ -1,7 +1,7 @@
 # A fair race with p2p-media-loader
 
-**Decided.** Both systems get the same feed, origin and homes, in real browsers, measured from outside the player. The rival gets the best settings that we could find on another seed, and layermesh its defaults.
-[docs/comparison.md](../docs/comparison.md) has the result.
+**Decided.** Both systems get the same feed, origin and homes, in real browsers, measured from outside the player. The rival gets the best settings
+that we could find on another seed, and layermesh its defaults. [docs/comparison.md](../docs/comparison.md) has the result.
 
 | choice | why |
 | --- | --- |
@@ -12,8 +12,9 @@
 | Browsers yield the CPU to the encoder and the network | Before, one run of ours read 11.2 s behind the camera, and one of the rival's 5.4 s. We suspect an uneven feed |
 | hls.js's worker is off | With hls.js 1.6 it took buffers that the loader still needed, and nine viewers of ten stopped |
 
-**Its settings** were chosen by one rule: the most video, with under 0.5% of the minute without a picture. Of [the runs](../results/p2p-media-loader.md#finding-its-best-settings), the best were `fast-share+more-peers+urgent-4` for five renditions
-and `single+fastest-share+more-peers` for one. Sharing off stalled least of all, so it is in the results too.
+**Its settings** were chosen by one rule: the most video, with under 0.5% of the minute without a picture. Of [the
+runs](../results/p2p-media-loader.md#finding-its-best-settings), the best were `fast-share+more-peers+urgent-4` for five renditions and
+`single+fastest-share+more-peers` for one. Sharing off stalled least of all, so it is in the results too.
 
 On the overloaded machine one segment was skipped, and six viewers fell to one or two layers and took about twenty seconds to climb back.
 A pause of the browser may be read as a full downlink, whose estimate recovers slowly. That is a guess, and a slow phone may meet it.

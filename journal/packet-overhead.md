@@ -1,14 +1,17 @@
 # Cutting the overhead of packets
 
-**Decided.** Four changes of design, all in protocol 4 (eef7aa3). Adverts **ride** with blocks and requests. Blocks leave in paced **slices**. The **pacer** is charged
-with what the driver really sends. A neighbour is asked to carry blocks **both ways** before a stranger is dialled. Native nodes also thin their acknowledgements.
-A fifth, [standing requests](pull-versus-push.md#standing-requests), was built and lost. [The results](../docs/results.md#on-real-webrtc) have the real figures.
+**Decided.** Four changes of design, all in protocol 4 (eef7aa3). Adverts **ride** with blocks and requests. Blocks leave in paced **slices**. The
+**pacer** is charged with what the driver really sends. A neighbour is asked to carry blocks **both ways** before a stranger is dialled. Native nodes
+also thin their acknowledgements. A fifth, [standing requests](pull-versus-push.md#standing-requests), was built and lost. [The
+results](../docs/results.md#on-real-webrtc) have the real figures.
 
-**Problem.** On [the real wire](webrtc-link-model.md), a lone message of 20 bytes costs 190 with its headers and acknowledgement. A block of 21 kB is far more than a 300 kbps
-uplink's buffer, so its tail was dropped and sent again. And the core paced only what it had sent itself, while acknowledgements of a fast download filled a
-quarter of a slow uplink unseen. So the slowest viewers were always congested, and in a tight mesh they are the whole supply.
+**Problem.** On [the real wire](webrtc-link-model.md), a lone message of 20 bytes costs 190 with its headers and acknowledgement. A block of 21 kB is
+far more than a 300 kbps uplink's buffer, so its tail was dropped and sent again. And the core paced only what it had sent itself, while
+acknowledgements of a fast download filled a quarter of a slow uplink unseen. So the slowest viewers were always congested, and in a tight mesh they
+are the whole supply.
 
-**The steps.** Simulated on the `webrtc` wire, seed 1, each on top of the last. The roomy audience is 420 viewers at a cover of 8.5, and the tight one 780 at 1.45.
+**The steps.** Simulated on the `webrtc` wire, seed 1, each on top of the last. The roomy audience is 420 viewers at a cover of 8.5, and the tight one
+780 at 1.45.
 
 | step | roomy: efficiency | tight: under 99% of the base |
 | --- | --- | --- |
@@ -23,25 +26,27 @@ The third row showed that what was left was not the wire but the estimate, which
 
 ## Riders
 
-A busy parent sends an advert only in the same packet as a slice or a request, where it costs its own bytes. Each block then brings the next request. It sends adverts
-alone only when it has under 150 ms of work queued, and spends at most 5% of its upload on those. That replaced the rules on when each piece is worth an advert.
+A busy parent sends an advert only in the same packet as a slice or a request, where it costs its own bytes. Each block then brings the next request.
+It sends adverts alone only when it has under 150 ms of work queued, and spends at most 5% of its upload on those. That replaced the rules on when
+each piece is worth an advert.
 
 ## Slices, and Chromium
 
-A slice is two or four packets, about 40 ms of the uplink. Chromium sends four packets and then waits for an acknowledgement, so a whole block took several round
-trips, and its receipt read as a queue in the uplink. 80 real browsers scored **0.687** with whole blocks, and **0.841** with slices of four packets and a receipt for
-the quickest (one run each, the second with a standing queue of 50 ms).
+A slice is two or four packets, about 40 ms of the uplink. Chromium sends four packets and then waits for an acknowledgement, so a whole block took
+several round trips, and its receipt read as a queue in the uplink. 80 real browsers scored **0.687** with whole blocks, and **0.841** with slices of
+four packets and a receipt for the quickest (one run each, the second with a standing queue of 50 ms).
 
 ## The pacer
 
-The old estimate took the median of recent rates, and backed off when it saw a queue, so it swung between a full buffer and an idle link. The new one predicts when
-each slice will leave, and a child's receipt says when it did. The difference corrects both the queue and the rate, and it keeps 25 ms waiting (`internal/core/pacer`).
-Acknowledgements, resends and handshakes enter through the driver's meter. The supply is counted after all of them, so one set of thresholds serves both wires.
+The old estimate took the median of recent rates, and backed off when it saw a queue, so it swung between a full buffer and an idle link. The new one
+predicts when each slice will leave, and a child's receipt says when it did. The difference corrects both the queue and the rate, and it keeps 25 ms
+waiting (`internal/core/pacer`). Acknowledgements, resends and handshakes enter through the driver's meter. The supply is counted after all of them,
+so one set of thresholds serves both wires.
 
 ## Fewer open requests
 
-A third of all requests (36%) were being refused for having waited too long. Each cost two messages, and kept its block from being asked of a parent that was free.
-With less open, switches fell from 1.8 to 0.8 a minute. We kept 150 ms.
+A third of all requests (36%) were being refused for having waited too long. Each cost two messages, and kept its block from being asked of a parent
+that was free. With less open, switches fell from 1.8 to 0.8 a minute. We kept 150 ms.
 
 ## Links both ways
 
@@ -50,9 +55,9 @@ In the tight one, handshakes fell from 2.0% of the upload to 0.7%.
 
 ## Acknowledgements
 
-SCTP acknowledges every second packet. Each acknowledgement covers all before it, so a native node holds one for 20 ms and sends only the last of up to five
-(`rtc/acks.go`). 140 real viewers scored 0.822 without that and **0.842** with it, in one run each. It knows an acknowledgement by its length, since it sees it encrypted.
-A browser cannot do this.
+SCTP acknowledges every second packet. Each acknowledgement covers all before it, so a native node holds one for 20 ms and sends only the last of up
+to five (`rtc/acks.go`). 140 real viewers scored 0.822 without that and **0.842** with it, in one run each. It knows an acknowledgement by its length,
+since it sees it encrypted. A browser cannot do this.
 
 ## What failed
 

@@ -1,10 +1,12 @@
 # Telling a pause from a lost signal
 
-**Decided.** A viewer says `off_air` only on fresh word that nothing is being made: a notice that the origin signs and the mesh spreads, or else a tracker's answer. It skips only what it knows was made, but for up to a minute
-while its own link is congested. Otherwise it says `queued`, with the reason. Every guess that this replaced was wrong on some path, and needed a rule for each failing case.
+**Decided.** A viewer says `off_air` only on fresh word that nothing is being made: a notice that the origin signs and the mesh spreads, or else a
+tracker's answer. It skips only what it knows was made, but for up to a minute while its own link is congested. Otherwise it says `queued`, with the
+reason. Every guess that this replaced was wrong on some path, and needed a rule for each failing case.
 
-**Problem.** When manifests stop, a viewer that hears nothing cannot be right both ways. If the broadcast goes on, it owes a skip as each segment falls due. If the feed has paused, the same skip throws away a segment yet to be made,
-which will keep that number. A late skip loses nothing; an early one loses video for good.
+**Problem.** When manifests stop, a viewer that hears nothing cannot be right both ways. If the broadcast goes on, it owes a skip as each segment
+falls due. If the feed has paused, the same skip throws away a segment yet to be made, which will keep that number. A late skip loses nothing; an
+early one loses video for good.
 
 | option | verdict |
 | --- | --- |
@@ -18,23 +20,27 @@ which will keep that number. A late skip loses nothing; an early one loses video
 | **The same, and a minute on trust while the last sign was of congestion** | Loses a minute at most, and only if a congested link meets a pause of which no word gets through |
 | The same, and on trust after any sudden silence | No late skip even at 0.5 to 2 kbps (0 of 6 on each wire), but a viewer whose link went down as a pause began lost 39 segments of it in a script. Tried in a working tree |
 
-**A signed notice** was first turned down, because a dead origin signs nothing and everyone would then have skipped. Without skips on a guess, that no longer follows. It is needed because a tracker cannot answer a large audience
-once in each delay. A viewer passes each to its children once, and says no Hello while they come. A notice speaks only of its own time, so replay needs no rule.
+**A signed notice** was first turned down, because a dead origin signs nothing and everyone would then have skipped. Without skips on a guess, that no
+longer follows. It is needed because a tracker cannot answer a large audience once in each delay. A viewer passes each to its children once, and says
+no Hello while they come. A notice speaks only of its own time, so replay needs no rule.
 
-**Congestion is not silence.** We expected a throttled viewer to hear its parents late. It heard nothing for up to 21 s, since one block takes seconds, and by then it had hung up. So one that has had a picture and hears nobody
-keeps its parents for a delay and a segment. A late frame or a held request is a sign of congestion until a request is answered promptly, or prompt parents have nothing new. An offer counts once two parents make it, so one liar cannot prolong the trust.
-A limit of 30 s was too short: after a cut of 30 s, one viewer had no word for 18 s more.
+**Congestion is not silence.** We expected a throttled viewer to hear its parents late. It heard nothing for up to 21 s, since one block takes
+seconds, and by then it had hung up. So one that has had a picture and hears nobody keeps its parents for a delay and a segment. A late frame or a
+held request is a sign of congestion until a request is answered promptly, or prompt parents have nothing new. An offer counts once two parents make
+it, so one liar cannot prolong the trust. A limit of 30 s was too short: after a cut of 30 s, one viewer had no word for 18 s more.
 
 **Left.** We tried [fourteen kinds of cut](../results/pauses-and-clock.md#skips-on-evidence). Skips are still reported late in two cases:
 
-- **A download too slow for one block in a delay**, which is about 5 kbps at a delay of 8 s and 20 kbps at 2 s, delivers just what a dead link does: nothing. Such a viewer says `queued` and
-  reports its skips late, where release 0.1 was on time. We kept that rather than lose video whenever a dead link meets a pause. The transport could tell the two apart, if it told the core of packets as they arrive.
-  The same goes for a viewer whose only parent is the origin, which it gives up after 1.3 s so as to be back as soon as the origin is.
+- **A download too slow for one block in a delay**, which is about 5 kbps at a delay of 8 s and 20 kbps at 2 s, delivers just what a dead link does:
+  nothing. Such a viewer says `queued` and reports its skips late, where release 0.1 was on time. We kept that rather than lose video whenever a dead
+  link meets a pause. The transport could tell the two apart, if it told the core of packets as they arrive. The same goes for a viewer whose only
+  parent is the origin, which it gives up after 1.3 s so as to be back as soon as the origin is.
 - **A congested viewer with no word for over a minute** stops skipping until it has some.
 
 ## Wrong guesses in the superseded design
 
-Each is mended or removed. [The runs](../results/pauses-and-clock.md#asking-a-tracker) and [findings L to T](../results/audit-findings.md) have the figures.
+Each is mended or removed. [The runs](../results/pauses-and-clock.md#asking-a-tracker) and [findings L to T](../results/audit-findings.md) have the
+figures.
 
 | we assumed | what happened | mend |
 | --- | --- | --- |
@@ -51,5 +57,6 @@ Each is mended or removed. [The runs](../results/pauses-and-clock.md#asking-a-tr
 | Late frames mean a full downlink | A tab held up for 600 ms at a time cut its download to the base | Disregard any half second in which its own timer was late |
 | A newcomer in a pause can tell at once | `make audit` failed: a restarted origin's tracker names no segment, so one was `queued` for a second | It has 4 s to find out (be31f7d) |
 
-That design also left three cases that it could not tell from their opposites. With every tracker silent and parents who had nothing, it said `off_air` and skipped late. With nobody answering for 0.6 of a delay as a pause began, or a whole delay later, it lost what it skipped.
-Cut off in a confirmed pause, it reported skips only on hearing again. And a large audience asked as seldom as every 30 s.
+That design also left three cases that it could not tell from their opposites. With every tracker silent and parents who had nothing, it said
+`off_air` and skipped late. With nobody answering for 0.6 of a delay as a pause began, or a whole delay later, it lost what it skipped. Cut off in a
+confirmed pause, it reported skips only on hearing again. And a large audience asked as seldom as every 30 s.

@@ -19,12 +19,15 @@ now `TestNoStrangerStopsTheMatch`, in `internal/lab/e2e`.
 | What to charge | `TCP_INFO`'s bytes and segments, with writes paid for in advance. | Counting writes charges for bytes that never leave, and misses acknowledgements. |
 | Private candidates | The tracker says how near a sender is, and neighbours can only lower that. | Believing an offer that shows the same public address: anyone can write one. Asking the stack for a neighbour's address: browsers may hide it. |
 
-The last choice has a price. Two viewers behind one NAT who meet through a distant neighbour get their local path only while both still have a socket to a tracker.
+The last choice has a price. Two viewers behind one NAT who meet through a distant neighbour get their local path only while both still have a socket
+to a tracker.
 
 ## Results
 
-Real, on loopback: `go test ./internal/lab/e2e -run Stranger -full -v`, which has 30 viewers, 60 Mbps and 4,096 files. The five attacks, and 70,000 tiny messages a second, were made on the
-origin from 1 address and from 100, and on a lone tracker from 100. No viewer missed the base, no segment was late, and a newcomer had the page and a picture in 0.8 to 2.8 s.
+Real, on loopback: `go test ./internal/lab/e2e -run Stranger -full -v`, which has 30 viewers, 60 Mbps and 4,096 files. The five attacks, and 70,000
+tiny messages a second, were made on the origin from 1 address and from 100, and on a lone tracker from 100. No viewer missed the base, no segment was
+late, and a newcomer had the page and a picture in 0.8 to 2.8 s.
 
-The default run is smaller. On two cores that other work shared, one viewer skipped one segment, during the attack of a single Hello; the cause was not found.
-With the attackers inside the test's own process, under the race detector, every case failed on two cores. So they are a program of their own, run with `nice`.
+The default run is smaller. On two cores that other work shared, one viewer skipped one segment, during the attack of a single Hello; the cause was
+not found. With the attackers inside the test's own process, under the race detector, every case failed on two cores. So they are a program of their
+own, run with `nice`.

@@ -1,16 +1,19 @@
 # PRIME, min-cost flow and CoolStreaming
 
-**Decided.** From PRIME we take children in proportion to upload, and distinct blocks for the origin's children. From flow scheduling we take one priority for each block, matched
-greedily. From CoolStreaming we take that holdings alone decide who sends what. All three also run on this mesh, as `--scheduler prime`, `flow` and `rarest`. Well tuned they are good: the default
-leads the best by 0.025 on `cup-final` and 0.10 on `herd`, and much of that lead is not scheduling at all.
+**Decided.** From PRIME we take children in proportion to upload, and distinct blocks for the origin's children. From flow scheduling we take one
+priority for each block, matched greedily. From CoolStreaming we take that holdings alone decide who sends what. All three also run on this mesh, as
+`--scheduler prime`, `flow` and `rarest`. Well tuned they are good: the default leads the best by 0.025 on `cup-final` and 0.10 on `herd`, and much of
+that lead is not scheduling at all.
 
-Only the papers' abstracts could be had, so **every detail is from memory**. [The results](../results/published-schedulers.md) list the guesses and the tuning.
+Only the papers' abstracts could be had, so **every detail is from memory**. [The results](../results/published-schedulers.md) list the guesses and
+the tuning.
 
 ## How they did
 
     layermesh sim SCENARIO --viewers 2000 --seed 11 --scheduler NAME      # at 6b3b220
 
-Simulated efficiency, with the viewers under 99% of the base in brackets. It is one seed, and like runs differed by 0.01 to 0.03, so do not rank the three by it.
+Simulated efficiency, with the viewers under 99% of the base in brackets. It is one seed, and like runs differed by 0.01 to 0.03, so do not rank the
+three by it.
 
 | scheduler | cup-final | herd | base-only | herd: upload idle / blocks in unfinished layers |
 | --- | --- | --- | --- | --- |
@@ -25,7 +28,8 @@ Simulated efficiency, with the viewers under 99% of the base in brackets. It is 
 
 - The default **trails by 0.01 on `base-only`**, where it takes no second layer so as to keep room for newcomers.
 - `+tide` lends a design our choice of layers and admission. That closes 35 to 70% of the gap on `herd`.
-- `+even` gives everyone as many children, by a crude cap, and the mesh collapses, with violations. PRIME's condition matters more than any order of requests.
+- `+even` gives everyone as many children, by a crude cap, and the mesh collapses, with violations. PRIME's condition matters more than any order of
+  requests.
 
 ## What we took
 
@@ -46,8 +50,9 @@ Simulated efficiency, with the viewers under 99% of the base in brackets. It is 
 
 ## Greedy against the optimum
 
-`go test -v -run Greedy ./internal/lab/published` also solves each of the default's rounds exactly. That grades the matching, and not the priorities. No well-kept Go library for min-cost flow turned up, and
-none is needed: costs lie on one rank of edges, so augmenting in order of priority is exact. The solver is checked against every assignment of 3,000 small rounds.
+`go test -v -run Greedy ./internal/lab/published` also solves each of the default's rounds exactly. That grades the matching, and not the priorities.
+No well-kept Go library for min-cost flow turned up, and none is needed: costs lie on one rank of edges, so augmenting in order of priority is exact.
+The solver is checked against every assignment of 3,000 small rounds.
 
 | rounds | total priority, of the optimum | rounds solved perfectly | the test's floor |
 | --- | --- | --- | --- |
@@ -56,7 +61,7 @@ none is needed: costs lie on one rank of edges, so augmenting in order of priori
 
 ## Wrong guesses
 
-- *That lower layers should go first.* Any real weight on layer pinned all three near 0.78 to 0.81 on `cup-final`, which is four layers: the fifth got what was left, too late to finish.
-  So `flow`'s θ only breaks ties, and the others have none outside PRIME's playing window.
-- *A fault of ours, not theirs.* The first runs on seed 11 had 47 to 94 viewers under 99%, nearly all with slow downloads, which we paced by a cruder budget than the default's (285d961).
-  They now share its budget. That was checked on seeds 1 and 2, and seed 11 run again.
+- *That lower layers should go first.* Any real weight on layer pinned all three near 0.78 to 0.81 on `cup-final`, which is four layers: the fifth got
+  what was left, too late to finish. So `flow`'s θ only breaks ties, and the others have none outside PRIME's playing window.
+- *A fault of ours, not theirs.* The first runs on seed 11 had 47 to 94 viewers under 99%, nearly all with slow downloads, which we paced by a cruder
+  budget than the default's (285d961). They now share its budget. That was checked on seeds 1 and 2, and seed 11 run again.

@@ -1,10 +1,12 @@
 # How many layers to fetch
 
-**Decided.** Neighbours gossip one rate, the *tide*, and each viewer fetches the layers that it covers. The tide is the **supply** of upload for each viewer, times a **yield** that makes children's aims just use it up.
-Both are pulled towards a fresh measurement in every round, and votes far from the parents' median are left out, so a lie cannot pile up (eef7aa3).
+**Decided.** Neighbours gossip one rate, the *tide*, and each viewer fetches the layers that it covers. The tide is the **supply** of upload for each
+viewer, times a **yield** that makes children's aims just use it up. Both are pulled towards a fresh measurement in every round, and votes far from
+the parents' median are left out, so a lie cannot pile up (eef7aa3).
 
-**Problem.** In the baseline each viewer moved its own aim by how early its segments were complete. The whole audience swung between 0.75 and 0.97 every 45 s: lateness sums past excess, aims summed past
-lateness, and two integrators in a loop oscillate. Independent coin tosses also gave some viewers two layers while others had five.
+**Problem.** In the baseline each viewer moved its own aim by how early its segments were complete. The whole audience swung between 0.75 and 0.97
+every 45 s: lateness sums past excess, aims summed past lateness, and two integrators in a loop oscillate. Independent coin tosses also gave some
+viewers two layers while others had five.
 
 **Options.** All on `cup-final`, seed 1. The first two ran its full 240 s, the rest its [short form](README.md#about-the-figures) at 7 s of delay.
 
@@ -16,8 +18,9 @@ lateness, and two integrators in a loop oscillate. Independent coin tosses also 
 | the same, better damped | 41f8d2b | 1,000 | 0.928 | 0.921 | 0.99 | 0.3 |
 | **supply × yield, bounded by demand** | ec89b07 | 1,000 | 0.932 | 0.907 | 1.00 | 0.4 |
 
-The last two tie here. But feedback alone does not say where to start: `base-only` spent 45 s missing the base, then wound the level up to twice its supply. And admission needs the cover within seconds, where
-lateness takes five or more. Supply is free to measure, since the shares behind one's own links add up to the mean upload. On `base-only` at 10,000 viewers the middle 90% of readings were 518 to 530 kbit/s, against a true 519.
+The last two tie here. But feedback alone does not say where to start: `base-only` spent 45 s missing the base, then wound the level up to twice its
+supply. And admission needs the cover within seconds, where lateness takes five or more. Supply is free to measure, since the shares behind one's own
+links add up to the mean upload. On `base-only` at 10,000 viewers the middle 90% of readings were 518 to 530 kbit/s, against a true 519.
 
 | what failed | how | what we did |
 | --- | --- | --- |
@@ -32,22 +35,24 @@ In that design an outage's late requests pulled the yield down by a quarter, for
 
 ## Liars
 
-We had trusted a trimmed mean to ignore a quarter of the votes. But trimming a liar from one end trims an honest vote from the other, and release 0.1's yield, a sum of small steps, added that bias up.
-Honest audiences scored 0.91. With a fifth serving honestly but misreporting:
+We had trusted a trimmed mean to ignore a quarter of the votes. But trimming a liar from one end trims an honest vote from the other, and release
+0.1's yield, a sum of small steps, added that bias up. Honest audiences scored 0.91. With a fifth serving honestly but misreporting:
 
 | simulated efficiency | `doomsayers` | `boasters` |
 | --- | --- | --- |
 | trimmed mean, and a yield that creeps (release 0.1) | 0.38 | 0.62 |
 | mean of those near the median, both figures measured (eef7aa3) | 0.89 to 0.90 | 0.90 to 0.92 |
 
-**A wrong claim** was that a lie near the truth moves the result by less than itself. A reviewer's liars said 0.84 of their honest figures, just inside the band of agreement, and 400 viewers fell from 0.904 to **0.548**:
-a viewer's own sample has a weight of only a tenth. Honest yields lie close together, so the yield now has a band of 4% (105706a), and that run scores **0.824**. Honest viewers paid nothing: 0.839 and 0.838 in
+**A wrong claim** was that a lie near the truth moves the result by less than itself. A reviewer's liars said 0.84 of their honest figures, just
+inside the band of agreement, and 400 viewers fell from 0.904 to **0.548**: a viewer's own sample has a weight of only a tenth. Honest yields lie
+close together, so the yield now has a band of 4% (105706a), and that run scores **0.824**. Honest viewers paid nothing: 0.839 and 0.838 in
 `rtc-cup-final` at 7,000. **Not mended:** liars inside both bands can move the tide by about a quarter, in the package's own test.
 
 ## Short delays
 
-In `rtc-low-delay` the contested layer came late, so the tide fell and uplinks idled. A viewer ranked each layer behind the one below, and the origin gave fewer copies to a layer that few children
-wanted. But the layer with the fewest holders needs its copies soonest. Both rules are gone (d18d22a), and we took 0.53.
+In `rtc-low-delay` the contested layer came late, so the tide fell and uplinks idled. A viewer ranked each layer behind the one below, and the origin
+gave fewer copies to a layer that few children wanted. But the layer with the fewest holders needs its copies soonest. Both rules are gone (d18d22a),
+and we took 0.53.
 
 | 5,000 viewers, seed 1 | efficiency | switches a minute |
 | --- | --- | --- |
@@ -58,7 +63,8 @@ wanted. But the layer with the fewest holders needs its copies soonest. Both rul
 
 ## A layer that never left the origin
 
-The origin offers a layer only to children who aim for it. In `herd` with 150 viewers and an 8 Mbps origin, at times none of its 16 did, which lost 0.08. So its long-standing children take a contested layer first (36aaa22).
+The origin offers a layer only to children who aim for it. In `herd` with 150 viewers and an 8 Mbps origin, at times none of its 16 did, which lost
+0.08. So its long-standing children take a contested layer first (36aaa22).
 
 | a long-standing child of the origin counts as so many times as fast | 1 | 2 | 3 | **5** | 10 |
 | --- | --- | --- | --- | --- | --- |
@@ -68,8 +74,9 @@ A factor of 2 passed the failing test, and was no better over all seeds: one slo
 
 ## Newcomers
 
-A newcomer took 6 s from its first picture to its lasting quality, because segments begun as base stayed so. It now goes back for their upper layers, which makes it 3 s and costs about 0.005 of efficiency.
-The first picture went from 2.6 s to 2.0 s when manifests stopped taking a parent's slots, and the oldest base was finished first.
+A newcomer took 6 s from its first picture to its lasting quality, because segments begun as base stayed so. It now goes back for their upper layers,
+which makes it 3 s and costs about 0.005 of efficiency. The first picture went from 2.6 s to 2.0 s when manifests stopped taking a parent's slots, and
+the oldest base was finished first.
 
 ## Hysteresis
 
@@ -77,4 +84,5 @@ The first picture went from 2.6 s to 2.0 s when manifests stopped taking a paren
 | --- | --- | --- | --- | --- | --- |
 | simulated switches a minute: 240 viewers, seeds 1 to 3 | 1.4, 1.3, 1.7 | 0.8, 1.1, 1.6 | 1.2, 1.2, 2.3 | 1.9, 1.9, 2.4 | 1.3, 1.5, 1.2 |
 
-0.035 took `base-only` at 150 viewers to 0.7195, under its test's 0.72. The value that we took was not in the sweep, and was run later, so its gain may be noise.
+0.035 took `base-only` at 150 viewers to 0.7195, under its test's 0.72. The value that we took was not in the sweep, and was run later, so its gain
+may be noise.

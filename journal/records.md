@@ -1,6 +1,7 @@
 # Plans, records and scores
 
-**Decided.** Every random draw is made before the run, so the simulator and each host of a swarm deal the same audience. Plays are packed into 8 bytes. The score is computed from what players were handed, and trusts no peer.
+**Decided.** Every random draw is made before the run, so the simulator and each host of a swarm deal the same audience. Plays are packed into 8
+bytes. The score is computed from what players were handed, and trusts no peer.
 
 **Problem.** The simulator and the swarm must run the same audience, or their figures cannot be compared; and a
 record of the main job has 230,000 viewers with up to 240 plays each, which must fit beside the simulation that makes it.

@@ -65,17 +65,18 @@ These are all its full runs, in order. Only the steady ones did not switch. The 
 | WebKitGTK 2.50 | 30 | 24 of 3,600 | 0 | −157 to −77 |
 | | 30, steady | 0 | 1 | −103 to −78 |
 
-The bad runs came when the machine was overloaded, and then a steady picture suffers too. But a switch is where a busy browser
-loses a frame first, most often on rising from the base. We guessed that the new header was to blame, and tried parameter sets
-in the pictures instead: 39 frames were lost in Chromium and 27 in Firefox, at the same places. So each switch gives a header, as iPhones are said to want.
-WebKit's sound is early whether it switches or not, and in two of its runs it refused a segment near the start, and the page restarted it.
+The bad runs came when the machine was overloaded, and then a steady picture suffers too. But a switch is where a busy browser loses a frame first,
+most often on rising from the base. We guessed that the new header was to blame, and tried parameter sets in the pictures instead: 39 frames were lost
+in Chromium and 27 in Firefox, at the same places. So each switch gives a header, as iPhones are said to want. WebKit's sound is early whether it
+switches or not, and in two of its runs it refused a segment near the start, and the page restarted it.
 
 ## One ffmpeg, or several
 
 One ffmpeg could decode and encode it all. But it must be told the frame rate before the feed has come, it has no sound to encode
 if the feed has none, and nobody can drop a second when it falls behind. So raw frames pass through Go, as they did, and that option was not built.
 
-- **The frame rate** is judged from the first ten pictures. The deinterlacer always claims twice the feed's rate, whether or not it makes a picture of each field.
+- **The frame rate** is judged from the first ten pictures. The deinterlacer always claims twice the feed's rate, whether or not it makes a picture of
+  each field.
 - **Captions** do not survive as raw video. The decoder also encodes a 16×16 corner as MPEG-2, which has room for them, and Go
   puts them into each rendition. That works for any codec in and any encoder out, and for a base at half the rate.
 - **59.94 frames a second** makes segments of 1.001 s, which is within the 0.2% that the timetable follows.

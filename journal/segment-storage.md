@@ -1,7 +1,8 @@
 # Saving a segment, and giving it a due time
 
-**Decided.** Each segment is one file, written under a scratch name, synced and renamed, with its record in its name. So a file with a name was once whole, and the origin knows after a power cut which numbers it may have announced.
-A segment is due at handed + delay, clamped to within 0.2% of one segment after the last, so due times are even though encoders are not.
+**Decided.** Each segment is one file, written under a scratch name, synced and renamed, with its record in its name. So a file with a name was once
+whole, and the origin knows after a power cut which numbers it may have announced. A segment is due at handed + delay, clamped to within 0.2% of one
+segment after the last, so due times are even though encoders are not.
 
 ## One file a segment
 
@@ -21,8 +22,8 @@ passing error, a kill or a power cut: 2,178 cases. To see that it has teeth, fou
 | syncing the folder **on opening** | killed after the rename, restarted, announced, then lost to a power cut |
 | removing what a failed write left | two files under one number |
 
-**A wrong test.** The first one to kill real processes passed while testing nothing: it killed the origin before its first segment, and each successor while it was still listening for witnesses. It now starts once the
-broadcast is on air, and fails if too few origins announced anything.
+**A wrong test.** The first one to kill real processes passed while testing nothing: it killed the origin before its first segment, and each successor
+while it was still listening for witnesses. It now starts once the broadcast is on air, and fails if too few origins announced anything.
 
 ## Even due times
 

@@ -1,7 +1,8 @@
 # The simulator
 
-**Decided.** Time is kept at the hub of a star, so each node runs alone for two of its legs, on any core, with no lock or global queue. Blocks are real bytes that travel by reference, and are hashed once.
-A seed gives the same record on any number of cores. We missed our aim for speed threefold, because the cost is cache misses.
+**Decided.** Time is kept at the hub of a star, so each node runs alone for two of its legs, on any core, with no lock or global queue. Blocks are
+real bytes that travel by reference, and are hashed once. A seed gives the same record on any number of cores. We missed our aim for speed threefold,
+because the cost is cache misses.
 
 **Problem.** `cup-final` at 200,000 viewers is 42 million viewer-seconds, of about 170 frames each. It has to run on all
 cores, give the same record on any number of them, and be quick on one, because tuning means many small runs side by side.

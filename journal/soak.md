@@ -1,12 +1,14 @@
 # A soak for the length of a match
 
-**Decided.** `make soak` runs two broadcasts side by side for 105 minutes: the demo's swarm, which has the crowd, and the broadcaster's real programs, cut to 1 Mbps and 320×176 so that both fit in about four cores.
-Its rule was committed before the first full run. All four have passed, [the latest](../results/release-0.1.md#the-soak) at 76b3a97.
+**Decided.** `make soak` runs two broadcasts side by side for 105 minutes: the demo's swarm, which has the crowd, and the broadcaster's real programs,
+cut to 1 Mbps and 320×176 so that both fit in about four cores. Its rule was committed before the first full run. All four have passed, [the
+latest](../results/release-0.1.md#the-soak) at 76b3a97.
 
 **Problem.** Nothing had run for more than a few minutes.
 
-**The rule.** A figure's median in the last quarter of an hour may exceed that in the second by 10% and 4 MB for memory, 10% and 4 for open files, 5% for disk, 10 s for buffered video and 0.25 s for delay. Each tab must play
-99% of the segments. A leak of under about 80 kB a minute passes in a small process, and of 800 kB in Chromium. The delay is measured from when the origin wrote the file, so a drifting clock cannot hide it.
+**The rule.** A figure's median in the last quarter of an hour may exceed that in the second by 10% and 4 MB for memory, 10% and 4 for open files, 5%
+for disk, 10 s for buffered video and 0.25 s for delay. Each tab must play 99% of the segments. A leak of under about 80 kB a minute passes in a small
+process, and of 800 kB in Chromium. The delay is measured from when the origin wrote the file, so a drifting clock cannot hide it.
 
 | commit | length | |
 | --- | --- | --- |
@@ -24,8 +26,8 @@ Its rule was committed before the first full run. All four have passed, [the lat
 - **The origin and the native viewer** seemed at ten minutes to gain 0.1 MB a minute. That was a wrong guess: in heap profiles either side of
   150 visitors they gained 0.2 MB each, mostly the runtime's own, and no goroutine. Both levelled off within 45 minutes.
 - **The swarm** gained 13 MB, ever more slowly. Profiles of a smaller one show queues keeping the room of their fullest moment.
-- **Chromium** gained 27 MB, about 20 of them, a tenth of its size, in the tab that served the swarm 14 GB. It was still creeping in the last half hour. That tab's
-  JavaScript heap went from 2.7 to 4.9 MB. The probe's own lists are part of that; we have not accounted for the rest.
+- **Chromium** gained 27 MB, about 20 of them, a tenth of its size, in the tab that served the swarm 14 GB. It was still creeping in the last half
+  hour. That tab's JavaScript heap went from 2.7 to 4.9 MB. The probe's own lists are part of that; we have not accounted for the rest.
 
 Looking for the last turned up a hazard. Chromium lets a page have 500 connections, and counts closed ones until they are collected. The
 page's Go held them until its own collector ran. These are 840 visitors in seven minutes, twenty times the soak's pace, on a stream of

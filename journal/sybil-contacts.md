@@ -9,15 +9,16 @@ referrals too. Newcomers to a mesh with room stayed queued.
 
 **Options,** of which only the last was built.
 
-- *Always draw by source.* With 5,000 honest viewers behind a carrier's NAT and ten outside, those ten would be ten elevenths of all contacts. And against 100
-  sources it does nothing for honest viewers who share one.
+- *Always draw by source.* With 5,000 honest viewers behind a carrier's NAT and ten outside, those ten would be ten elevenths of all contacts. And
+  against 100 sources it does nothing for honest viewers who share one.
 - *Always prefer the vouched.* In a rush they are a few thousand, and would be dialled by every newcomer.
-- *A chain of trust from the origin.* It would survive false addresses that vouch for each other. But in a large audience a viewer is heard once in 17 minutes,
-  so the chain would reach only a few.
+- *A chain of trust from the origin.* It would survive false addresses that vouch for each other. But in a large audience a viewer is heard once in 17
+  minutes, so the chain would reach only a few.
 - **Both preferences, but only for a viewer that the even spread has failed.** One real contact is enough, since it names the others.
 
-**Results.** Simulated: 30 viewers, then the false addresses from 20 s, then 30 newcomers from 60 to 120 s; seeds 1 to 3. The false addresses' Hellos were handed straight to the
-tracker, by a patch to the lab that was not kept. `internal/core/tracker/directory_test.go` holds the tracker alone to the same attacks.
+**Results.** Simulated: 30 viewers, then the false addresses from 20 s, then 30 newcomers from 60 to 120 s; seeds 1 to 3. The false addresses' Hellos
+were handed straight to the tracker, by a patch to the lab that was not kept. `internal/core/tracker/directory_test.go` holds the tracker alone to the
+same attacks.
 
 | the false addresses' sources | first picture, median | 99th percentile |
 | --- | --- | --- |
@@ -38,10 +39,11 @@ With this and [the panel](audience-census.md), simulated at 2,000 viewers on see
 | `cup-final`, again | 0.9360, 0.9362 | 0.9363, 0.9361 | 1.35, 1.35 s | 1.35, 1.35 s |
 | `hostile`, again | 0.8386, 0.8422 | 0.8394, 0.8429 | 1.35, 1.55 s | 1.55, 1.55 s |
 
-The 99th percentile was 2.15 s, but for 2.35 s in the repeat of `hostile` on seed 1. The attacks, but for the last, were repeated too, with the same medians, and 99th percentiles of 1.75 to 2.75 s,
-or 5.75 to 6.75 s with 4,000 sources or real viewers who share one.
+The 99th percentile was 2.15 s, but for 2.35 s in the repeat of `hostile` on seed 1. The attacks, but for the last, were repeated too, with the same
+medians, and 99th percentiles of 1.75 to 2.75 s, or 5.75 to 6.75 s with 4,000 sources or real viewers who share one.
 
 **Wrong guesses.**
 
 - *That the panel's more frequent Introductions cost that 0.001*, by prompting invitations. Spacing those out gave 0.9355 and 0.9362, and was dropped.
-- *That shorter rounds took the honest share of the origin's places to 0.54*, where the test asks for 0.55. Restoring them changed nothing. Putting off the turn of whoever asks out of turn gave 0.61.
+- *That shorter rounds took the honest share of the origin's places to 0.54*, where the test asks for 0.55. Restoring them changed nothing. Putting
+  off the turn of whoever asks out of turn gave 0.61.

@@ -1,7 +1,8 @@
 # Layered VP9
 
-**Superseded** by [H.264 renditions](renditions.md). Release 0.1 used libvpx's spatial layers, which truly nest, at speed 9. Three decisions still stand: pictures and sound come down one pipe from ffmpeg,
-a skip leaves no hole in the timeline, and a player on a pipe gets a cushion. Figures are real, from libvpx 1.12 and ffmpeg 5.1 on a shared AMD EPYC.
+**Superseded** by [H.264 renditions](renditions.md). Release 0.1 used libvpx's spatial layers, which truly nest, at speed 9. Three decisions still
+stand: pictures and sound come down one pipe from ffmpeg, a skip leaves no hole in the timeline, and a player on a pipe gets a cushion. Figures are
+real, from libvpx 1.12 and ffmpeg 5.1 on a shared AMD EPYC.
 
 `taskset -c 24-27 go test -tags libvpx -run '^$' -bench 720p30 ./internal/media/svc`, five layers of grainy, panning 720p30:
 
@@ -16,10 +17,11 @@ We had expected to use 7. On this footage only 9 is safely live, so it is the de
 references below were set by hand.) With ffmpeg decoding an 8 Mbps SRT feed on the same four cores of the loaded machine, the
 encoder was 86 to 97% busy and dropped nothing in 40 s. That is little to spare, and is why it warns at 90%.
 
-**One pipe.** ffmpeg fails when an output has no stream, and a listener cannot know whether its feed has sound. So both come in one AVI stream, which takes about 50 lines to read. Each picture is paired with its
-samples at once, so dropping frames cannot part sound from picture.
+**One pipe.** ffmpeg fails when an output has no stream, and a listener cannot know whether its feed has sound. So both come in one AVI stream, which
+takes about 50 lines to read. Each picture is paired with its samples at once, so dropping frames cannot part sound from picture.
 
-**No holes.** A hole needs a different remedy in each player: a seek in a browser, a tag in HLS. With none, a player just waits, and is no further from live afterwards. A recording is shorter by what was skipped.
+**No holes.** A hole needs a different remedy in each player: a seek in a browser, a tag in HLS. With none, a player just waits, and is no further
+from live afterwards. A recording is shorter by what was skipped.
 
 ## What went wrong
 

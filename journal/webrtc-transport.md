@@ -1,7 +1,7 @@
 # Carrying the mesh over WebRTC
 
-**Decided.** A node's address is the hash of its own Ed25519 key. Signals carry fields, not SDP. SCTP has a least window of 18 kB. Each reader runs the core under a mutex, with no queue.
-[docs/transport.md](../docs/transport.md) has the specification.
+**Decided.** A node's address is the hash of its own Ed25519 key. Signals carry fields, not SDP. SCTP has a least window of 18 kB. Each reader runs
+the core under a mutex, with no queue. [docs/transport.md](../docs/transport.md) has the specification.
 
 | question | chosen | rejected |
 | --- | --- | --- |
@@ -41,8 +41,8 @@ With no loss, the median was 32 ms with or without the two settings. The guess w
 It hardly does; the window does, since after one loss every later block takes two round trips. A floor under the window makes
 one link less polite than TCP, which is tolerable only because the core paces the sum of its links by their delay.
 
-**A miss.** The plain wire resends after one round trip, which would put the 90th percentile near 90 ms. It is 225, and no setting moved it; it looks like a 200 ms delayed acknowledgement.
-[The lab's WebRTC wire](webrtc-link-model.md) has since taken the measured figures.
+**A miss.** The plain wire resends after one round trip, which would put the 90th percentile near 90 ms. It is 225, and no setting moved it; it looks
+like a 200 ms delayed acknowledgement. [The lab's WebRTC wire](webrtc-link-model.md) has since taken the measured figures.
 
 | cost, with IP and UDP headers | measured | the plain wire |
 | --- | --- | --- |
