@@ -11,6 +11,7 @@ anywhere else.
 **It is not clean.** Release 0.1 went from 53 failures in 200 seeds to none in the 2,000 that it was tuned on, and one to four in 2,000 fresh ones.
 Seeds past a million add WebRTC, NATs and more liars, and [fail more often](../docs/results.md#simulated-on-both-wires). [The
 results](../results/fault-explorer.md) have every count and every seed left. `make test` runs seeds 1 to 18, and those that once failed.
+The worst that remains is a collapse under an origin of less than 1.5 Mbit/s, whose own tracker takes 30 to 49% of its upload.
 
 ## It catches a broken promise
 

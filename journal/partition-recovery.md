@@ -1,7 +1,7 @@
 # Joining up after a partition
 
 **Decided.** A viewer goes back to parents that it lost. An idle one invites a stranger, and two more for each who accepts. A stranger accepts only if
-the inviter beats its worst parent, so this dies at once where shares are even, and doubles until they are where they are not.
+the inviter beats its worst parent, so invitations double until shares are even, and then die out.
 
 **Problem.** Every rule for choosing neighbours is local, and a mesh that is split heals each half separately. When the network comes
 back, a few links are enough to carry manifests across, so nobody feels cut off any longer, and the halves stay apart for good. The

@@ -42,7 +42,8 @@ It hardly does; the window does, since after one loss every later block takes tw
 one link less polite than TCP, which is tolerable only because the core paces the sum of its links by their delay.
 
 **A miss.** The plain wire resends after one round trip, which would put the 90th percentile near 90 ms. It is 225, and no setting moved it; it looks
-like a 200 ms delayed acknowledgement. [The lab's WebRTC wire](webrtc-link-model.md) has since taken the measured figures.
+like a 200 ms delayed acknowledgement, but that was not confirmed.
+[The lab's WebRTC wire](webrtc-link-model.md) has since taken the measured figures.
 
 | cost, with IP and UDP headers | measured | the plain wire |
 | --- | --- | --- |
