@@ -147,13 +147,20 @@ func (p *Peer) witness(now mesh.Time, node mesh.Addr, heldUp bool) {
 	default:
 		if c.witness = 0; p.up.Choked(now) {
 			c.until = now + chokeSpell
-			p.dismissAll(now)
-			for len(p.dials) > 0 && !p.nearlyAlone(now) {
-				p.abandonDial(0)
-			}
-			for i := range p.parents.each() {
-				p.parents.all[i].failures = 0
-			}
 		}
+	}
+}
+
+// relieve leaves a choked uplink nothing to send but requests, and blames no parent for it.
+func (p *Peer) relieve(now mesh.Time) {
+	if !p.choked(now) {
+		return
+	}
+	p.dismissAll(now)
+	for len(p.dials) > 0 && !p.nearlyAlone(now) {
+		p.abandonDial(0)
+	}
+	for i := range p.parents.each() {
+		p.parents.all[i].failures = 0
 	}
 }

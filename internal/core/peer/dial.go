@@ -215,7 +215,7 @@ func (p *Peer) Connected(now mesh.Time, to mesh.Addr) {
 		p.choke.answered(p.dials[i].at)
 		p.timeHandshake(now, to, now-p.dials[i].at)
 	}
-	switch i := p.dialing(to); { // if that showed it to be choked, the dial is abandoned
+	switch i := p.dialing(to); {
 	case i < 0 || p.left:
 		p.release(to)
 	case p.dials[i].role == asParent:

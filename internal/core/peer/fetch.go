@@ -134,7 +134,7 @@ func (p *Peer) reviewRequests(now mesh.Time) {
 			q.owing = now + p.window.format.Delay
 			p.closeRequest(r.parent, r.Ref)
 		case seen > r.overdue || q.quiet(now):
-			if !r.failed && !p.choked(now) {
+			if !r.failed {
 				silent |= 1 << r.parent
 			}
 			if !r.failed && r.at > p.choke.through && now >= q.discredited && q.heard > r.at+q.rtt+grace {

@@ -229,7 +229,11 @@ func (p *Peer) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		case wire.KindAdvert:
 			return p.onAdvert(now, i, f)
 		case wire.KindPiece:
-			return p.onPiece(now, i, f)
+			err := p.onPiece(now, i, f)
+			if p.playout.Reason() == status.NoSignal {
+				p.play(now) // it may be the first sign of congestion, and only just in time
+			}
+			return err
 		default:
 			return p.onRefusal(now, i, f)
 		}
@@ -294,6 +298,7 @@ func (p *Peer) Wake(now mesh.Time) {
 func (p *Peer) onTick(now mesh.Time) {
 	p.down.CheckTimer(now, p.nextTick)
 	p.nextTick = now + tick
+	p.relieve(now)
 	if p.ticks%upkeepTicks == 0 {
 		p.up.Review(now)
 		p.saveForDials(now)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
@@ -99,9 +98,6 @@ func (p *Peer) onPiece(now mesh.Time, i int, f mesh.Frame) error {
 	late := (wire.StampAt(now) - m.Sent).Since(q.transit)
 	if q.answered {
 		p.signs.Heard(now, late, q.since)
-	}
-	if late > goneAfter && p.playout.Reason() == status.NoSignal {
-		p.play(now) // it may be the first sign of congestion, and only just in time
 	}
 	if m.Piece == stream.ManifestPiece {
 		if r, asked := p.closeRequest(i, m.Ref); asked {
