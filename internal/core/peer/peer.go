@@ -1,48 +1,35 @@
 // Package peer is a viewer: a [mesh.Machine] that finds neighbours, decides what
 // to fetch from whom, serves its children and plays each segment when it is due.
 //
-// [Peer.Receive] and [Peer.Wake] are the ways in, and each concern has a file.
+// [Peer] only coordinates. [Peer.Wake] shows the order in which time goes through the parts, and
+// [Peer.Receive] which part takes each message. Each part is a package that owns its state.
 //
-// Finding neighbours:
+// What it knows:
 //
-//	visit/           when to ask a tracker; introduction.go does the asking
-//	contacts.go      addresses worth trying, and those to avoid
-//	dial.go          opening and closing connections
-//	thrift/          what one who shares nothing may spend on them
-//	parents.go       what is known of each parent
-//	neighbours.go    which parents to have
-//	children.go      how many children to have
+//	clock       the origin's time
+//	timetable   how far the broadcast has got, and whether it has paused
+//	window      the segments in flight: what it holds, and who offers the rest
+//	parents     what it has seen of each parent
+//	downlink    the rate of its download (package pacer has that of its upload)
+//	congestion  whether its own link is why things are slow
+//	sharing     how much upload it has chosen to give
 //
-// Deciding how much to take:
+// What it decides from that:
 //
-//	tide/            what the mesh can carry
-//	admission/       whether to watch or to wait
-//	tide.go          the measurements that those two go by
-//	quality/         how many layers to fetch; aim.go acts on it
-//	helper.go        what to fetch while waiting
-//	downlink/        how fast to ask
-//	choke.go         an uplink too slow even for requests
+//	tide        what the mesh can carry
+//	admission   whether to watch or to wait
+//	quality     how many layers to fetch, of each segment
+//	playout     when to play how much; status is what the viewer is told, and why
 //
-// Fetching it, and passing it on:
+// What it does:
 //
-//	window.go        who holds what
-//	fetch.go         a round of requests
-//	schedule.go      that round, as a problem for any scheduler
-//	greedy.go        the default one: which piece to ask of which parent
-//	receive.go       adverts, refusals and pieces coming in
-//	slices.go        putting a block together
-//	needs.go         what to tell the origin that the mesh lacks
+//	visit       says Hello to trackers
+//	neighbours  makes and ends links
+//	fetch       asks for pieces, as schedule chooses, and checks them
+//	serving     answers children, as the origin does
 //
-// Playing it:
-//
-//	clock/           the origin's time
-//	timetable/       how far the broadcast has got, and whether it has paused
-//	congestion/      whether its own link is why it has no news
-//	playout/         when to play how much; playout.go hands it to the player
-//	status/          what the viewer is told, and why
-//
-// rules.go lets the lab put published designs in place of some of these.
-// Serving is in package supply, and docs/architecture.md explains the whole.
+// Those that act hold none that decide. They are handed what was decided as a value, and
+// views.go makes those values. docs/architecture.md explains the whole.
 package peer
 
 import (
@@ -54,122 +41,55 @@ import (
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/congestion"
 	"layermesh/internal/core/peer/downlink"
+	"layermesh/internal/core/peer/fetch"
+	"layermesh/internal/core/peer/neighbours"
+	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/peer/playout"
 	"layermesh/internal/core/peer/quality"
+	"layermesh/internal/core/peer/schedule"
+	"layermesh/internal/core/peer/sharing"
 	"layermesh/internal/core/peer/status"
-	"layermesh/internal/core/peer/thrift"
 	"layermesh/internal/core/peer/tide"
 	"layermesh/internal/core/peer/timetable"
 	"layermesh/internal/core/peer/visit"
+	"layermesh/internal/core/peer/window"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
 
-const (
-	// tick is how often a peer schedules requests.
-	tick = 125 * time.Millisecond
-	// upkeepTicks is how many ticks pass between reviews of the neighbours and the tide.
-	upkeepTicks = 4
-	upkeep      = upkeepTicks * tick
-)
-
-// Config is what a viewer is told. Rates are in bytes a second.
-type Config struct {
-	Stream   stream.Identity
-	Verifier stream.Verifier // nil for Stream itself
-	Trackers int             // how many the stream's link names
-	Self     mesh.Addr
-	Meter    mesh.Meter
-
-	// Upload and Download are the most to use, or 0 for whatever the peer finds
-	// that the link can carry. A negative Upload shares nothing.
-	Upload, Download float64
-
-	Scheduler Scheduler // nil for [Greedy]
-	Rules     Rules
-}
-
-// Player receives what a peer plays. It is called from inside the peer's
-// methods, and must not block or call back.
-type Player interface {
-	// Play is called once for each segment, in order, from the first picture on.
-	Play(now mesh.Time, p Play)
-	// Status is called on each change, which may leave the state as it was. A new peer is [status.Starting].
-	Status(now mesh.Time, r status.Reason)
-}
-
-// Play is a segment that has fallen due.
-type Play struct {
-	Seq    uint32
-	Layers int // 0 for a skip
-	// Segment is whole up to Layers. Its blocks may be kept, but the slice that
-	// holds them is only lent. In a skip it may be empty.
-	Segment stream.Segment
-}
-
-// Stats is a summary of a peer.
-type Stats struct {
-	State             mesh.State
-	Reason            status.Reason
-	Aim, Layers       int // layers aimed for, and last played
-	Parents, Children int
-	Upload, Download  float64 // as estimated; Download is 0 if no limit has been met
-	Tide, Supply      float64 // what the mesh can play, and send, for each viewer
-	Goodput           float64 // the part of Upload that can be video
-	Played, Skipped   int     // segments
-
-	// Bytes of blocks received: played, received twice or too late, or of layers
-	// left unfinished.
-	PlayedBytes, DuplicateBytes, UnfinishedBytes int64
-	FromOrigin, FromPeers, ServedBytes           int64
-	SentBytes                                    int64 // of every kind, with packet headers
-}
+// tick is how often a viewer looks for parents and sends adverts. All else that is periodic is a multiple.
+const tick = 125 * time.Millisecond
 
 // Peer is one viewer.
 type Peer struct {
 	cfg    Config
-	tag    uint64
-	rng    *rand.Rand
+	tag    uint64 // the stream's
 	player Player
-	up     *serving.Uplink
-	server *serving.Server
-	down   *downlink.Downlink
-	choke  choke
-	signs  congestion.Signs
-	heard  mesh.Time // when a parent or a tracker last was
 
-	joined, nextTick mesh.Time
-	ticks            int
-	left             bool
-	stats            Stats
+	uplink     *serving.Uplink
+	server     *serving.Server
+	clock      *clock.Clock
+	timetable  *timetable.Timetable
+	window     *window.Window
+	parents    *parents.Table
+	downlink   *downlink.Downlink
+	congestion *congestion.Detector
+	budget     *sharing.Budget
+	tide       *tide.Estimator
+	gate       *admission.Gate
+	plan       *quality.Plan
+	playout    *playout.Playout
+	trackers   *visit.Client
+	fetcher    *fetch.Fetcher
+	neighbours *neighbours.Manager
 
-	intro        *visit.Schedule
-	clock        clock.Clock
-	timetable    *timetable.Timetable
-	parents      parents
-	dials        []dial
-	reciprocated []mesh.Addr      // neighbours that have been asked to
-	dialCredit   float64          // handshakes that it can afford
-	allowance    thrift.Allowance // while it shares nothing
-	contacts     contacts
-	tide         tide.Tide
-	quality      quality.Selector
-	aim          int       // layers; 0 while queued
-	upset        mesh.Time // when the viewer joined, or was last cut off
-	lot          float64
-	nextFetch    mesh.Time
-	window       window
-	open         []request
-	playout      *playout.Playout
-	needs        needs
-	gate         *admission.Gate
-
-	// Scratch space, kept to spare the allocator.
-	round   Round
-	advert  wire.Advert
-	request wire.Request
-	refusal wire.Refusal
+	joined, heard       mesh.Time // heard is of any parent or tracker
+	nextTick, nextRound mesh.Time
+	ticks               int
+	left                bool
+	counts              Stats                // those that no part keeps
+	view                neighbours.Situation // scratch space, kept to spare the allocator
 }
 
 // New returns a viewer that has just arrived. It sends nothing until woken.
@@ -178,94 +98,36 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player Player, rng *rand.R
 		cfg.Verifier = cfg.Stream
 	}
 	if cfg.Scheduler == nil {
-		cfg.Scheduler = Greedy{}
+		cfg.Scheduler = schedule.Greedy{}
 	}
-	up := serving.NewUplink(now, net, cfg.Meter, max(cfg.Upload, 0))
-	server := serving.NewServer(up)
-	server.InTurn, server.AdvertPeriod = cfg.Rules.InTurn, cfg.Rules.AdvertPeriod
-	p := &Peer{
-		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, player: player,
-		up: up, server: server, down: downlink.New(now, cfg.Download),
-		joined: now, nextTick: now, dialCredit: freeDials, allowance: thrift.New(now, thrift.Totals{}),
-		intro:   visit.New(now, cfg.Trackers, rng),
-		parents: parents{wanted: leastParents},
-		gate:    admission.New(now, rng), quality: quality.New(rng.Float64()), lot: rng.Float64(), aim: 1, upset: now, nextFetch: now,
+	p := &Peer{cfg: cfg, tag: cfg.Stream.Tag(), player: player, joined: now, nextTick: now, nextRound: now}
+	p.uplink = serving.NewUplink(now, net, cfg.Meter, max(cfg.Upload, 0))
+	p.server = serving.NewServer(p.uplink)
+	p.server.InTurn, p.server.AdvertPeriod = cfg.Rules.InTurn, cfg.Rules.AdvertPeriod
+	p.clock, p.parents, p.window = new(clock.Clock), parents.New(), window.New(&p.server.Shelf)
+	p.timetable = timetable.New(now, p.clock)
+	p.downlink = downlink.New(now, cfg.Download)
+	p.congestion = congestion.New(p.uplink)
+	p.budget = sharing.New(now, p.uplink, cfg.Upload)
+	p.trackers = visit.NewClient(now, cfg.Trackers, p.clock, p.timetable, p.parents, rng)
+	p.tide = tide.NewEstimator(now, p.parents, p.server)
+	p.gate = admission.New(now, rng)
+	p.plan = quality.NewPlan(now, p.window, p.clock, p.parents, rng.Float64())
+	p.playout = playout.New(now, p.clock, p.timetable, p.window)
+	p.fetcher = fetch.New(fetch.Config{
+		Stream: p.tag, Verifier: cfg.Verifier, Scheduler: cfg.Scheduler, Unpaced: cfg.Rules.InTurn > 0, Rand: rng,
+		Clock: p.clock, Timetable: p.timetable, Window: p.window, Parents: p.parents,
+		Congestion: p.congestion, Downlink: p.downlink, Uplink: p.uplink, Server: p.server,
+	})
+	var degree func() int
+	if cfg.Rules.Parents != nil {
+		degree = func() int { return cfg.Rules.Parents(p.Stats()) }
 	}
-	p.timetable = timetable.New(&p.clock)
-	p.playout = playout.New(now, &p.clock, p.timetable, buffer{&p.window, server})
+	p.neighbours = neighbours.New(neighbours.Config{
+		Stream: p.tag, Self: cfg.Self, Rand: rng, Parted: p.parted, Degree: degree, EvenDegree: cfg.Rules.EvenDegree,
+		Parents: p.parents, Server: p.server, Uplink: p.uplink, Budget: p.budget, Congestion: p.congestion, Fetcher: p.fetcher,
+	})
 	return p
-}
-
-// Receive implements [mesh.Machine]. A node that breaks the protocol is shunned.
-func (p *Peer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
-	if p.left {
-		return
-	}
-	p.down.CheckTimer(now, p.nextTick)
-	p.down.Arrived(now, f)
-	if from.IsTracker() {
-		p.heard = now
-		p.onIntroduction(now, from, f)
-	} else if rider, rest := wire.Dismount(f); rider.Len() > 0 && p.dispatch(now, from, rider) != nil || p.dispatch(now, from, rest) != nil {
-		p.shun(now, from)
-	}
-}
-
-func (p *Peer) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
-	kind := wire.KindOf(f)
-	if kind == wire.KindSubscribe || kind == wire.KindInvite || kind == wire.KindAskContacts {
-		if err := p.server.Oblige(now, from); err != nil {
-			return err
-		}
-	}
-	switch kind {
-	case wire.KindAdvert, wire.KindPiece, wire.KindRefusal:
-		i := p.parents.index(from)
-		if i < 0 {
-			break // sent before it heard that we had parted
-		}
-		p.parents.all[i].heard, p.heard = now, now
-		switch kind {
-		case wire.KindAdvert:
-			return p.onAdvert(now, i, f)
-		case wire.KindPiece:
-			err := p.onPiece(now, i, f)
-			if p.playout.Reason() == status.NoSignal {
-				p.play(now) // it may be the first sign of congestion, and only just in time
-			}
-			return err
-		default:
-			return p.onRefusal(now, i, f)
-		}
-	case wire.KindRequest:
-		if c := p.server.Child(from); c != nil {
-			return p.server.Request(now, c, f)
-		}
-		p.dismiss(now, from)
-	case wire.KindSubscribe:
-		return p.onSubscribe(now, from, f)
-	case wire.KindInvite:
-		return p.onInvite(now, from, f)
-	case wire.KindUnsubscribe:
-		p.server.Forget(from)
-		p.endDial(from)
-	case wire.KindDismiss:
-		p.forgetParent(from)
-	case wire.KindAskContacts:
-		if p.related(from) {
-			p.sendContacts(now, from)
-		}
-	case wire.KindNotice:
-		if p.parents.index(from) >= 0 {
-			return p.onNotice(now, f)
-		}
-	case wire.KindContacts:
-		return p.onContacts(from, f)
-	default:
-		return wire.ErrMalformed
-	}
-	p.release(from)
-	return nil
 }
 
 // NextWake implements [mesh.Machine].
@@ -273,7 +135,7 @@ func (p *Peer) NextWake() mesh.Time {
 	if p.left {
 		return mesh.Never
 	}
-	return min(p.nextTick, p.nextFetch, p.playout.NextWake(), p.server.NextWake())
+	return min(p.nextTick, p.nextRound, p.playout.NextWake(), p.server.NextWake())
 }
 
 // Wake implements [mesh.Machine].
@@ -285,82 +147,204 @@ func (p *Peer) Wake(now mesh.Time) {
 		p.play(now)
 	}
 	if now >= p.nextTick {
-		p.onTick(now)
+		p.downlink.CheckTimer(now, p.nextTick)
+		if p.congestion.Choked(now) {
+			p.neighbours.Relieve(now)
+		}
+		if p.every(parents.DriftPeriod) {
+			p.parents.AllowForDrift()
+		}
+		if p.every(neighbours.ReviewPeriod) {
+			p.uplink.Review(now)
+			p.neighbours.Review(p.situation(now))
+			p.sayHello(now)
+			p.adapt(now)
+			p.server.SetReport(p.report(now))
+			p.play(now)
+		}
+		p.neighbours.FindParents(p.situation(now))
+		p.server.Advertise(now)
+		p.nextTick, p.ticks = now+tick, p.ticks+1
 	}
-	if now >= p.nextFetch {
-		p.fetch(now)
-		p.tellNeeds(now)
-		p.nextFetch = now + p.roundTime(now)
+	if now >= p.nextRound {
+		policy := p.policy(now)
+		p.fetcher.Round(now, &policy)
+		p.nextRound = now + p.fetcher.Period(&policy)
 	}
 	p.server.Serve(now)
 }
 
-func (p *Peer) onTick(now mesh.Time) {
-	p.down.CheckTimer(now, p.nextTick)
-	p.nextTick = now + tick
-	p.relieve(now)
-	if p.ticks%upkeepTicks == 0 {
-		p.up.Review(now)
-		p.saveForDials(now)
-		p.reviewNeighbours(now)
-		p.visitTracker(now)
-		p.moveTide(now)
-		p.server.SetReport(p.report())
+func (p *Peer) every(period time.Duration) bool { return p.ticks%int(period/tick) == 0 }
+
+// sayHello asks a tracker, if the viewer needs to or is expected to.
+func (p *Peer) sayHello(now mesh.Time) {
+	to, m, send := p.trackers.Poll(now, visit.Viewer{
+		Joining: !p.window.IsOpen() && p.playout.Joining(now), Lonely: p.neighbours.Lonely(p.situation(now)), Delay: p.window.Format().Delay,
+	})
+	if !send {
+		return
+	}
+	m.Stream, m.Upload, m.State, m.Layers = p.tag, p.budget.Upload(), p.playout.Reason().State(), p.playout.Layers()
+	if p.tide.Supply() > 0 {
+		m.Room = 1 - 1/p.cover()
+	}
+	p.uplink.Send(now, to, m.Append(p.uplink.Buffer()))
+}
+
+// adapt estimates what the mesh can carry, then whether to watch, and then how many layers.
+func (p *Peer) adapt(now mesh.Time) {
+	if !p.window.IsOpen() || !p.clock.Known() {
+		return
+	}
+	if p.timetable.Starved(now) && p.aim() > 0 {
+		p.tide.CutOff(now)
+		return
+	}
+	v := tide.Viewer{Format: p.window.Format(), Aim: p.aim(), Goodput: p.budget.Goodput(), Dialling: p.neighbours.Dialling(now)}
+	if !p.tide.Listen(now, v) {
+		return
+	}
+	lateness := p.server.Lateness(func(m *stream.Manifest) float64 { return p.clock.Age(now, m) })
+	p.tide.Measure(now, v, lateness, p.playout.FellShort())
+	if rule := p.cfg.Rules.Layers; rule != nil {
+		p.plan.Set(now, p.standing(now), p.means(now), rule(p.Stats()))
+		return
+	}
+	if p.gate.Review(now, p.reading(now, lateness)) {
+		p.playout.Forgive()
+	}
+	p.plan.Follow(now, p.standing(now), p.means(now))
+}
+
+// Receive implements [mesh.Machine]. A node that breaks the protocol is shunned.
+func (p *Peer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+	if p.left {
+		return
+	}
+	p.downlink.CheckTimer(now, p.nextTick)
+	p.downlink.Arrived(now, f)
+	if from.IsTracker() {
+		p.heard = now
+		p.onIntroduction(now, from, f)
+	} else if rider, rest := wire.Dismount(f); rider.Len() > 0 && p.dispatch(now, from, rider) != nil || p.dispatch(now, from, rest) != nil {
+		p.neighbours.Shun(now, from)
+	}
+}
+
+func (p *Peer) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
+	kind := wire.KindOf(f)
+	if kind == wire.KindRequest {
+		if c := p.server.Child(from); c != nil {
+			return p.server.Request(now, c, f)
+		}
+	}
+	switch i := p.parents.Index(from); {
+	case i >= 0 && kind == wire.KindNotice:
+		return p.onNotice(now, f)
+	case i >= 0 && (kind == wire.KindAdvert || kind == wire.KindRefusal || kind == wire.KindPiece):
+		p.heard = now
+		p.parents.At(i).Hear(now)
+		switch kind {
+		case wire.KindAdvert:
+			return p.fetcher.Advert(now, i, f)
+		case wire.KindRefusal:
+			return p.fetcher.Refusal(now, i, f)
+		}
+		return p.onPiece(now, i, f)
+	}
+	child, err := p.neighbours.Receive(p.situation(now), from, f)
+	if child != nil {
+		p.server.SetReport(p.report(now))
+		p.server.Tell(now, child)
+	}
+	return err
+}
+
+func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+	var m wire.Introduction
+	if m.Decode(f) != nil {
+		return
+	}
+	first := !p.clock.Known()
+	sent, awaited := p.trackers.Answer(now, from, &m)
+	if !awaited {
+		return
+	}
+	if p.congestion.Answered(now, sent); first {
+		p.gate.Introduced(sent)
+	}
+	p.neighbours.Introduce(p.situation(now), from, m.Contacts)
+	p.play(now)
+}
+
+// onNotice takes in the origin's word of a pause, and passes it on if it is news.
+func (p *Peer) onNotice(now mesh.Time, f mesh.Frame) error {
+	var m wire.Notice
+	if err := m.Decode(f); err != nil || !p.timetable.IsNews(now, m.At) {
+		return err
+	}
+	if !p.cfg.Stream.Issued(stream.Notice(m)) {
+		return stream.ErrForged
+	}
+	p.timetable.HearNotice(now, stream.Notice(m))
+	p.server.Notify(now, m)
+	p.play(now)
+	return nil
+}
+
+func (p *Peer) onPiece(now mesh.Time, parent int, f mesh.Frame) (err error) {
+	var m wire.Piece
+	if err = m.Decode(f); err != nil {
+		return err
+	}
+	var awaited bool // by playout
+	if m.Piece != stream.ManifestPiece {
+		awaited, err = p.fetcher.Slice(now, parent, &m, f.Body)
+		awaited = awaited && !p.playout.Started()
+	} else if manifest, bad := p.fetcher.Manifest(now, parent, &m, f.Body); manifest != nil {
+		p.addManifest(now, manifest)
+		awaited = true
+	} else {
+		err = bad
+	}
+	if awaited || p.playout.Reason() == status.NoSignal { // any piece may be the first sign of congestion, and only just in time
 		p.play(now)
 	}
-	p.findParents(now)
-	p.server.Advertise(now)
-	p.ticks++
+	return err
+}
+
+// Connected implements [mesh.Machine].
+func (p *Peer) Connected(now mesh.Time, to mesh.Addr) {
+	// In a pause no receipts show that the uplink is clear, but the answers to Hellos do.
+	idle := p.timetable.Feed(now) == timetable.Paused && p.trackers.Unanswered(now) < congestion.Delay
+	p.neighbours.Connected(p.situation(now), to, idle)
+}
+
+// Closed implements [mesh.Machine].
+func (p *Peer) Closed(now mesh.Time, addr mesh.Addr) {
+	if !addr.IsTracker() {
+		p.neighbours.Closed(now, addr)
+	}
+}
+
+// Bars implements [mesh.Doorkeeper].
+func (p *Peer) Bars(now mesh.Time, from mesh.Addr) bool { return p.neighbours.Bars(now, from) }
+
+// SetUpload replaces [Config.Upload].
+func (p *Peer) SetUpload(now mesh.Time, limit float64) {
+	if p.budget.SetLimit(now, limit); limit < 0 {
+		p.neighbours.StopSharing(now)
+	}
 }
 
 // Leave says goodbye to every neighbour. The peer does nothing afterwards.
 func (p *Peer) Leave(now mesh.Time) {
-	p.dismissAll(now)
-	for i := range p.parents.each() {
-		p.unsubscribe(now, p.parents.all[i].addr)
-	}
-	for _, d := range p.dials {
-		p.up.Hangup(d.addr)
-	}
+	p.neighbours.Leave(now)
 	p.left = true
 }
 
-// SetUpload replaces [Config.Upload].
-func (p *Peer) SetUpload(now mesh.Time, limit float64) {
-	if p.cfg.Upload >= 0 {
-		p.allowance = thrift.New(now, p.totals())
+func (p *Peer) parted(now mesh.Time, addr mesh.Addr, why neighbours.Cause) {
+	if p.counts.Partings[why]++; p.cfg.Parted != nil {
+		p.cfg.Parted(now, addr, why)
 	}
-	p.cfg.Upload = limit
-	p.up.SetLimit(max(limit, 0))
-	if limit < 0 {
-		p.dismissAll(now)
-	}
-}
-
-// upload is what the peer offers the mesh.
-func (p *Peer) upload() float64 {
-	if p.cfg.Upload < 0 {
-		return 0
-	}
-	return p.up.Rate()
-}
-
-func (p *Peer) goodput() float64 {
-	if p.cfg.Upload < 0 {
-		return 0
-	}
-	return p.up.Goodput()
-}
-
-// Stats returns a summary.
-func (p *Peer) Stats() Stats {
-	s := p.stats
-	s.State, s.Reason = p.playout.Reason().State(), p.playout.Reason()
-	s.Layers, s.Played, s.Skipped = p.playout.Layers(), p.playout.Played(), p.playout.Skipped()
-	s.Aim, s.Tide, s.Supply, s.ServedBytes = p.aim, p.tide.Belief().Level(), p.supply(), p.server.Served()
-	s.Parents, s.Children = p.parents.count(), len(p.server.Children())
-	s.Goodput = p.goodput()
-	s.SentBytes = p.up.Sent()
-	s.Upload, s.Download = p.upload(), p.down.Rate()
-	return s
 }

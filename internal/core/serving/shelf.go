@@ -93,3 +93,11 @@ func (slot *Slot) Put(piece int, data []byte) {
 
 // Copies returns how many times a piece has been sent, up to 255.
 func (slot *Slot) Copies(piece int) int { return int(slot.copies[piece]) }
+
+// Bytes returns the size of the blocks among some pieces.
+func (slot *Slot) Bytes(pieces stream.Set) (n int64) {
+	for piece := range (pieces &^ stream.Only(stream.ManifestPiece)).All() {
+		n += int64(slot.Len(piece))
+	}
+	return n
+}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/scenario"
@@ -67,7 +68,7 @@ func (credulous) Check(*stream.Manifest, int, []byte) bool { return true }
 // idler never asks for anything.
 type idler struct{}
 
-func (idler) Schedule(*peer.Round) {}
+func (idler) Schedule(*schedule.Round) {}
 
 func TestBrokenPeersAreCaught(t *testing.T) {
 	// The first seed with a corrupter among a score or so of viewers.

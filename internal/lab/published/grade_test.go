@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
@@ -22,17 +24,17 @@ type grader struct {
 
 func newGrader() *grader { return &grader{rng: rand.New(rand.NewPCG(2, 2))} }
 
-func (g *grader) Schedule(r *peer.Round) {
+func (g *grader) Schedule(r *schedule.Round) {
 	exact := g.unsolved(r, r.Wants)
 	worth := map[wire.Ref]float64{}
 	for i := range r.Wants {
 		// A manifest's top priority would swamp the blocks that the contest is about.
 		if w := &r.Wants[i]; w.Piece != stream.ManifestPiece {
-			worth[w.Ref] = float64(peer.Greedy{}.Priority(r, w))
+			worth[w.Ref] = float64(schedule.Greedy{}.Priority(r, w))
 		}
 	}
 
-	peer.Greedy{}.Schedule(r)
+	schedule.Greedy{}.Schedule(r)
 	got, blocks := 0.0, 0
 	for _, a := range r.Asks {
 		if a.Piece != stream.ManifestPiece {
@@ -43,7 +45,7 @@ func (g *grader) Schedule(r *peer.Round) {
 	if r.Allowance > 0 {
 		blocks = len(r.Wants)
 	}
-	best := g.solver.Solve(exact, blocks, g.acceptable, func(w *peer.Want) float64 { return worth[w.Ref] })
+	best := g.solver.Solve(exact, blocks, g.acceptable, func(w *schedule.Want) float64 { return worth[w.Ref] })
 	if best > 0 {
 		g.got, g.best, g.rounds = g.got+got, g.best+best, g.rounds+1
 		if got >= best {
@@ -53,21 +55,21 @@ func (g *grader) Schedule(r *peer.Round) {
 }
 
 // unsolved returns a copy of a round's sources, with the given wants and no asks.
-func (g *grader) unsolved(r *peer.Round, wants []peer.Want) *peer.Round {
-	return &peer.Round{Wants: slices.Clone(wants), Sources: slices.Clone(r.Sources), Allowance: r.Allowance, Speed: r.Speed, Format: r.Format, Rand: g.rng}
+func (g *grader) unsolved(r *schedule.Round, wants []schedule.Want) *schedule.Round {
+	return &schedule.Round{Wants: slices.Clone(wants), Sources: slices.Clone(r.Sources), Allowance: r.Allowance, Speed: r.Speed, Format: r.Format, Rand: g.rng}
 }
 
 // acceptable returns the sources that could send a block in time. It leaves out the origin where the
 // default spares it on purpose, even with no other block and no other source. No viewer is left out.
-func (g *grader) acceptable(r *peer.Round, w *peer.Want) uint32 {
+func (g *grader) acceptable(r *schedule.Round, w *schedule.Want) parents.Set {
 	set := usable(r, w)
 	for i, s := range r.Sources {
 		only := *w
 		if only.Free = set & (1 << i); only.Free == 0 || !s.Origin {
 			continue
 		}
-		alone := g.unsolved(r, []peer.Want{only})
-		if (peer.Greedy{}).Schedule(alone); len(alone.Asks) == 0 {
+		alone := g.unsolved(r, []schedule.Want{only})
+		if (schedule.Greedy{}).Schedule(alone); len(alone.Asks) == 0 {
 			set &^= only.Free
 		}
 	}

@@ -3,21 +3,20 @@ package published
 import (
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
-	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/schedule"
 )
 
 // ranked is a want, and its place in the order of asking: lowest first.
 type ranked struct {
-	*peer.Want
+	*schedule.Want
 	rank float64
 }
 
 // inOrder gives each want, lowest rank first, to the source with the best score.
-func (v *viewer) inOrder(r *peer.Round, rank func(*peer.Want) float64, score func(*peer.Want, int) float64) {
+func (v *viewer) inOrder(r *schedule.Round, rank func(*schedule.Want) float64, score func(*schedule.Want, int) float64) {
 	v.ranking = v.ranking[:0]
 	for i := range r.Wants {
 		v.ranking = append(v.ranking, ranked{&r.Wants[i], rank(&r.Wants[i])})
@@ -32,10 +31,10 @@ func (v *viewer) inOrder(r *peer.Round, rank func(*peer.Want) float64, score fun
 
 // rarest is CoolStreaming: blocks with the fewest suppliers first, each from the
 // supplier with the most bandwidth that still has time for it.
-func rarest(v *viewer, r *peer.Round) {
+func rarest(v *viewer, r *schedule.Round) {
 	v.inOrder(r,
-		func(w *peer.Want) float64 { return rarestFirst(r, w) },
-		func(w *peer.Want, i int) float64 {
+		func(w *schedule.Want) float64 { return rarestFirst(r, w) },
+		func(w *schedule.Want, i int) float64 {
 			rate := v.links[i].rate
 			if assigned(r, i)*v.block > rate*w.Left.Seconds() {
 				return math.Inf(-1)
@@ -45,7 +44,7 @@ func rarest(v *viewer, r *peer.Round) {
 }
 
 // assigned counts the requests open with a source, this round's included.
-func assigned(r *peer.Round, source int) float64 {
+func assigned(r *schedule.Round, source int) float64 {
 	n := r.Sources[source].Open
 	for _, a := range r.Asks {
 		if a.Source == source {
@@ -70,11 +69,11 @@ const playingWindow = 1500 * time.Millisecond
 // down a tree. Then come the gaps in what is about to be played, and then
 // swarming, over the segments between. Each block goes to the parent that has
 // the least of its bandwidth assigned.
-func prime(v *viewer, r *peer.Round) {
+func prime(v *viewer, r *schedule.Round) {
 	const phaseGap = 100 // more than any rank within a phase
-	newest := slices.MaxFunc(r.Wants, func(a, b peer.Want) int { return cmp.Compare(a.Seq, b.Seq) }).Seq
+	newest := slices.MaxFunc(r.Wants, func(a, b schedule.Want) int { return cmp.Compare(a.Seq, b.Seq) }).Seq
 	v.inOrder(r,
-		func(w *peer.Want) float64 {
+		func(w *schedule.Want) float64 {
 			switch {
 			case w.Left < playingWindow:
 				return playing*phaseGap + float64(w.Layer) + float64(w.Left)/float64(playingWindow)
@@ -83,7 +82,7 @@ func prime(v *viewer, r *peer.Round) {
 			}
 			return swarming*phaseGap + rarestFirst(r, w)
 		},
-		func(_ *peer.Want, i int) float64 { return -(assigned(r, i) + 1) / (v.links[i].rate + 1) })
+		func(_ *schedule.Want, i int) float64 { return -(assigned(r, i) + 1) / (v.links[i].rate + 1) })
 }
 
 // Zhang's priority is a sum of three terms, each of which falls steeply.
@@ -95,17 +94,19 @@ const (
 )
 
 // flow is Zhang's scheduling: the assignment with the greatest total priority.
-func flow(v *viewer, r *peer.Round) {
+func flow(v *viewer, r *schedule.Round) {
 	steep := func(n int) float64 { return math.Pow10(steps - min(n, steps)) }
 	limit := int(math.Ceil(r.Allowance / v.block)) // a flow counts blocks, not bytes
-	v.solver.Solve(r, limit, usable, func(w *peer.Want) float64 {
+	v.solver.Solve(r, limit, usable, func(w *schedule.Want) float64 {
 		rarity, urgency := steep(holders(w)), steep(1+int(w.Left/period))
 		layer := math.Pow10(2 * (len(r.Format.Ladder) - 1 - w.Layer))
 		return (rarityWeight*rarity + (1-rarityWeight)*urgency + layerWeight*layer) * (1 + tieBreak*r.Rand.Float64())
 	})
 }
 
-func holders(w *peer.Want) int { return bits.OnesCount32(w.Holders) }
+func holders(w *schedule.Want) int { return w.Holders.Len() }
 
 // rarestFirst ranks a block by its holders, and equals at random.
-func rarestFirst(r *peer.Round, w *peer.Want) float64 { return float64(holders(w)) + r.Rand.Float64() }
+func rarestFirst(r *schedule.Round, w *schedule.Want) float64 {
+	return float64(holders(w)) + r.Rand.Float64()
+}

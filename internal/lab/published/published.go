@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/schedule"
 )
 
 // design is one paper's way of scheduling, and its tuning for an 8 s delay.
 type design struct {
 	name string
 	// assign asks for blocks: at most its Slots of each source, within the round's Allowance.
-	assign func(v *viewer, r *peer.Round)
+	assign func(v *viewer, r *schedule.Round)
 
 	patience time.Duration // how long a request may queue at a parent
 	horizon  time.Duration // a link may have this much of its recent rate on request

@@ -8,6 +8,8 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/emulate"
@@ -56,7 +58,7 @@ func TestEachDesignCarriesABroadcast(t *testing.T) {
 	}
 }
 
-func scheduler(name string) peer.Scheduler {
+func scheduler(name string) schedule.Scheduler {
 	var cfg peer.Config
 	Tune(name)(&cfg)
 	return cfg.Scheduler
@@ -74,13 +76,13 @@ func TestDesignsKeepToTheRulesOfARound(t *testing.T) {
 }
 
 // want is a block that is due in so many seconds, and held by a set of sources.
-func want(due int, holders uint32) peer.Want {
-	return peer.Want{Ref: wire.Ref{Seq: uint32(due), Piece: 1}, Size: 5000, Left: time.Duration(due) * time.Second, Holders: holders, Free: holders}
+func want(due int, holders parents.Set) schedule.Want {
+	return schedule.Want{Ref: wire.Ref{Seq: uint32(due), Piece: 1}, Size: 5000, Left: time.Duration(due) * time.Second, Holders: holders, Free: holders}
 }
 
 // twoSources has two sources with one slot each, of which source 1 is the faster.
-func twoSources(now mesh.Time, wants ...peer.Want) *peer.Round {
-	return &peer.Round{Now: now, Wants: wants, Allowance: stream.MaxSegmentBytes, Format: testFormat, Rand: rand.New(rand.NewPCG(5, 5)), Sources: []peer.Source{
+func twoSources(now mesh.Time, wants ...schedule.Want) *schedule.Round {
+	return &schedule.Round{Now: now, Wants: wants, Allowance: stream.MaxSegmentBytes, Format: testFormat, Rand: rand.New(rand.NewPCG(5, 5)), Sources: []schedule.Source{
 		{Addr: mesh.FirstViewer, Slots: 1, Upload: 1e5, Share: 1e4},
 		{Addr: mesh.FirstViewer + 1, Slots: 1, Upload: 1e6, Share: 1e5},
 	}}
@@ -91,14 +93,14 @@ func TestEachDesignChoosesAsItsPaperDoes(t *testing.T) {
 	common.Free = 0b01 // its other holders are busy
 	for _, c := range []struct {
 		name, story string
-		wants       []peer.Want
+		wants       []schedule.Want
 		asked       [2]uint32 // the segment asked of each source
 	}{
-		{"rarest", "asks the fastest supplier", []peer.Want{want(4, 0b11)}, [2]uint32{0, 4}},
-		{"rarest", "takes the rarer block first", []peer.Want{want(1, 0b11), want(4, 0b10)}, [2]uint32{1, 4}},
-		{"prime", "diffuses before all else", []peer.Want{want(1, 0b01), want(4, 0b01), want(7, 0b01)}, [2]uint32{7, 0}},
-		{"prime", "fills gaps before it swarms", []peer.Want{want(4, 0b01), want(1, 0b01), want(7, 0b10)}, [2]uint32{1, 7}},
-		{"flow", "moves one block to make room for another", []peer.Want{want(1, 0b11), common}, [2]uint32{6, 1}},
+		{"rarest", "asks the fastest supplier", []schedule.Want{want(4, 0b11)}, [2]uint32{0, 4}},
+		{"rarest", "takes the rarer block first", []schedule.Want{want(1, 0b11), want(4, 0b10)}, [2]uint32{1, 4}},
+		{"prime", "diffuses before all else", []schedule.Want{want(1, 0b01), want(4, 0b01), want(7, 0b01)}, [2]uint32{7, 0}},
+		{"prime", "fills gaps before it swarms", []schedule.Want{want(4, 0b01), want(1, 0b01), want(7, 0b10)}, [2]uint32{1, 7}},
+		{"flow", "moves one block to make room for another", []schedule.Want{want(1, 0b11), common}, [2]uint32{6, 1}},
 	} {
 		r := twoSources(time.Hour, c.wants...)
 		scheduler(c.name).Schedule(r)
@@ -119,7 +121,7 @@ func TestOnlyManifestsAreAskedForBetweenRounds(t *testing.T) {
 	manifest.Piece = stream.ManifestPiece
 	r := twoSources(time.Hour+time.Millisecond, want(5, 0b11), manifest)
 	s.Schedule(r)
-	if !slices.EqualFunc(r.Asks, []wire.Ref{manifest.Ref}, func(a peer.Ask, ref wire.Ref) bool { return a.Ref == ref }) {
+	if !slices.EqualFunc(r.Asks, []wire.Ref{manifest.Ref}, func(a schedule.Ask, ref wire.Ref) bool { return a.Ref == ref }) {
 		t.Errorf("asked %+v", r.Asks)
 	}
 }

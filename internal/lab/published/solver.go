@@ -2,10 +2,10 @@ package published
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 
-	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/schedule"
 )
 
 // Solver finds the asks of greatest total worth in a round. That is a min-cost flow:
@@ -23,15 +23,15 @@ type Solver struct {
 }
 
 type block struct {
-	*peer.Want
+	*schedule.Want
 	worth   float64
-	sources uint32 // those that could send it
-	source  int    // the one chosen, or -1
+	sources parents.Set // those that could send it
+	source  int         // the one chosen, or -1
 }
 
 // Solve asks for at most limit of a round's wants, each of one of the sources
 // given for it, and returns their total worth. No worth may be negative.
-func (s *Solver) Solve(r *peer.Round, limit int, sources func(*peer.Round, *peer.Want) uint32, worth func(*peer.Want) float64) (total float64) {
+func (s *Solver) Solve(r *schedule.Round, limit int, sources func(*schedule.Round, *schedule.Want) parents.Set, worth func(*schedule.Want) float64) (total float64) {
 	s.blocks, s.spare = s.blocks[:0], s.spare[:0]
 	for i := range r.Wants {
 		w := &r.Wants[i]
@@ -42,7 +42,7 @@ func (s *Solver) Solve(r *peer.Round, limit int, sources func(*peer.Round, *peer
 	}
 	slices.SortFunc(s.blocks, func(a, b block) int { return cmp.Compare(b.worth, a.worth) })
 
-	var full uint32 // sources from which no path leads to a spare slot
+	var full parents.Set // sources from which no path leads to a spare slot
 	for i := 0; i < len(s.blocks) && limit > 0; i++ {
 		if visited := full; s.place(&s.blocks[i], &visited) {
 			limit--
@@ -61,12 +61,12 @@ func (s *Solver) Solve(r *peer.Round, limit int, sources func(*peer.Round, *peer
 
 // place looks for an augmenting path: it gives a block to the roomiest of its
 // sources not yet visited, or to one that can pass another block on.
-func (s *Solver) place(b *block, visited *uint32) bool {
+func (s *Solver) place(b *block, visited *parents.Set) bool {
 	options := b.sources &^ *visited
 	*visited |= options
 	roomiest, most := -1, 0
 	for set := options; set != 0; set &= set - 1 {
-		if i := bits.TrailingZeros32(set); s.spare[i] > most {
+		if i := set.First(); s.spare[i] > most {
 			roomiest, most = i, s.spare[i]
 		}
 	}

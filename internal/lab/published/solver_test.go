@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
@@ -15,18 +16,18 @@ var testFormat = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Lad
 
 // randomRound draws a round with up to so many sources and wants. Slots are
 // scarce and rare blocks common, so that one choice often spoils another.
-func randomRound(rng *rand.Rand, sources, wants int) *peer.Round {
-	r := &peer.Round{Allowance: stream.MaxSegmentBytes, Format: testFormat, Rand: rng, Now: time.Hour}
+func randomRound(rng *rand.Rand, sources, wants int) *schedule.Round {
+	r := &schedule.Round{Allowance: stream.MaxSegmentBytes, Format: testFormat, Rand: rng, Now: time.Hour}
 	for i := range 1 + rng.IntN(sources) {
 		upload := 40_000 * float64(1+rng.IntN(30))
-		r.Sources = append(r.Sources, peer.Source{
+		r.Sources = append(r.Sources, schedule.Source{
 			Addr: mesh.FirstViewer + mesh.Addr(i), Slots: rng.IntN(4), Upload: upload, Share: upload / float64(1+rng.IntN(20)),
 			RTT: time.Duration(20+rng.IntN(100)) * time.Millisecond, Wait: time.Duration(rng.IntN(500)) * time.Millisecond,
 		})
 	}
 	for i := range 1 + rng.IntN(wants) {
 		age, common := rng.Float64(), rng.Float64()
-		w := peer.Want{
+		w := schedule.Want{
 			Ref: wire.Ref{Seq: uint32(i), Piece: 1}, Layer: rng.IntN(len(testFormat.Ladder)), Size: 5000 + rng.IntN(20_000),
 			Age: age, Left: time.Duration((1 - age) * float64(testFormat.Delay)), Progress: rng.Float64(),
 			Holders: 1 << rng.IntN(len(r.Sources)),
@@ -43,9 +44,9 @@ func randomRound(rng *rand.Rand, sources, wants int) *peer.Round {
 }
 
 // checkAsks fails the test if a round's asks break its rules.
-func checkAsks(t *testing.T, r *peer.Round) {
+func checkAsks(t *testing.T, r *schedule.Round) {
 	t.Helper()
-	free := map[wire.Ref]uint32{}
+	free := map[wire.Ref]parents.Set{}
 	for _, w := range r.Wants {
 		free[w.Ref] = w.Free
 	}
@@ -57,12 +58,12 @@ func checkAsks(t *testing.T, r *peer.Round) {
 	}
 }
 
-func anyHolder(_ *peer.Round, w *peer.Want) uint32 { return w.Free }
+func anyHolder(_ *schedule.Round, w *schedule.Want) parents.Set { return w.Free }
 
-func size(w *peer.Want) float64 { return float64(w.Size) }
+func size(w *schedule.Want) float64 { return float64(w.Size) }
 
 // tryAll returns the greatest total size among all assignments.
-func tryAll(wants []peer.Want, sources []peer.Source, limit int) float64 {
+func tryAll(wants []schedule.Want, sources []schedule.Source, limit int) float64 {
 	if len(wants) == 0 || limit == 0 {
 		return 0
 	}

@@ -2,11 +2,12 @@ package published
 
 import (
 	"math"
-	"math/bits"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/stream"
 )
 
@@ -45,8 +46,8 @@ type link struct {
 	rate      float64 // bytes a second
 }
 
-// Schedule implements [peer.Scheduler].
-func (v *viewer) Schedule(r *peer.Round) {
+// Schedule implements [schedule.Scheduler].
+func (v *viewer) Schedule(r *schedule.Round) {
 	blocks := r.Wants[:0]
 	for _, w := range r.Wants {
 		if w.Piece == stream.ManifestPiece {
@@ -72,7 +73,7 @@ func (v *viewer) Schedule(r *peer.Round) {
 
 // askManifest fetches a manifest without waiting for a round. The papers have
 // none, so they should not pay a round for it at every hop.
-func askManifest(r *peer.Round, w *peer.Want) {
+func askManifest(r *schedule.Round, w *schedule.Want) {
 	if i := best(r, w, func(i int) float64 { return -r.Sources[i].RTT.Seconds() }); i >= 0 {
 		r.Ask(w, i, 0)
 	}
@@ -80,7 +81,7 @@ func askManifest(r *peer.Round, w *peer.Want) {
 
 // budget estimates each link's rate from what it has delivered, and cuts its slots
 // down to match. A link always gets one request, or a low estimate would stand for ever.
-func (v *viewer) budget(r *peer.Round) {
+func (v *viewer) budget(r *schedule.Round) {
 	elapsed := min(r.Now-v.last, memory)
 	weight := float64(elapsed) / float64(memory)
 	v.last = r.Now
@@ -108,7 +109,7 @@ func (v *viewer) budget(r *peer.Round) {
 }
 
 // dither rounds at random, so that a slow link's budget is right on average.
-func dither(r *peer.Round, x float64) int { return int(x + r.Rand.Float64()) }
+func dither(r *schedule.Round, x float64) int { return int(x + r.Rand.Float64()) }
 
 // chooseLayers aims for what the parents' bandwidth adds up to, as PALS does.
 func (v *viewer) chooseLayers(s peer.Stats) int {
@@ -140,10 +141,10 @@ func (v *viewer) chooseParents(s peer.Stats) int {
 
 // best returns the source with the highest score among those that hold a block,
 // have a slot, and are near enough to send it in time; or -1.
-func best(r *peer.Round, w *peer.Want, score func(source int) float64) int {
+func best(r *schedule.Round, w *schedule.Want, score func(source int) float64) int {
 	chosen, top := -1, math.Inf(-1)
 	for set := usable(r, w); set != 0; set &= set - 1 {
-		if i := bits.TrailingZeros32(set); r.Sources[i].Slots > 0 && score(i) > top {
+		if i := set.First(); r.Sources[i].Slots > 0 && score(i) > top {
 			chosen, top = i, score(i)
 		}
 	}
@@ -151,7 +152,7 @@ func best(r *peer.Round, w *peer.Want, score func(source int) float64) int {
 }
 
 // usable returns the sources that may be asked for a block and could send it in time.
-func usable(r *peer.Round, w *peer.Want) uint32 {
+func usable(r *schedule.Round, w *schedule.Want) parents.Set {
 	set := w.Free
 	for i := range r.Sources {
 		if s := &r.Sources[i]; set&(1<<i) != 0 && s.RTT+s.Time(w.Size) > w.Left {

@@ -62,6 +62,8 @@ const (
 	// RoomyCover is where a mesh can afford haste: a first picture at once, or a
 	// late segment fetched twice over.
 	RoomyCover = 1.53
+	// endlessCover is more than anyone needs.
+	endlessCover = 100
 	// A viewer that has waited in vain for giveUp segments queues itself, unless there
 	// is room, when it needs more parents and not fewer. Any wait lasts leastWait.
 	giveUp    = 6
@@ -84,6 +86,20 @@ const (
 
 // Queued reports whether the viewer waits.
 func (s State) Queued() bool { return s > Admitted }
+
+// Room is the cover that a viewer may count on to hurry, or to take more than it needs.
+type Room float64
+
+// Towards returns how far it has come from TightCover towards an ample cover, from 0 to 1.
+func (r Room) Towards(ample float64) float64 {
+	return min(max((float64(r)-TightCover)/(ample-TightCover), 0), 1)
+}
+
+// Haste returns how far it has come towards RoomyCover.
+func (r Room) Haste() float64 { return r.Towards(RoomyCover) }
+
+// Roomy reports whether it is there.
+func (r Room) Roomy() bool { return r.Haste() >= 1 }
 
 // Reading is what a decision goes by. Rates are in base layers.
 type Reading struct {
@@ -138,12 +154,12 @@ func (g *Gate) Brings() float64 { return g.brings }
 // Tight reports whether to take nothing but the base, at a cover.
 func (g *Gate) Tight(cover float64) bool { return g.wary || cover < TightCover }
 
-// Room returns how far a cover has come from TightCover towards an ample one, from 0 to 1.
-func (g *Gate) Room(cover, ample float64) float64 {
+// Room returns the room that a cover leaves. There is none while the viewer is wary.
+func (g *Gate) Room(cover float64) Room {
 	if g.wary {
 		return 0
 	}
-	return min(max((cover-TightCover)/(ample-TightCover), 0), 1)
+	return Room(min(cover, endlessCover))
 }
 
 // Review takes a reading, about twice a second, and reports whether the viewer has changed places.
@@ -181,7 +197,7 @@ func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 			return TurnedAway
 		}
 	case r.Waiting: // so it loses nothing by thinking again
-		if chance(withdrawRate*(withdrawCover-g.cover)) || r.Dark >= giveUp && g.Room(r.Cover, RoomyCover) < 1 {
+		if chance(withdrawRate*(withdrawCover-g.cover)) || r.Dark >= giveUp && !g.Room(r.Cover).Roomy() {
 			return Withdrawn
 		}
 	default:

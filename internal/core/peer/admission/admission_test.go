@@ -186,8 +186,8 @@ func TestAMeshThatWasFullIsTreatedAsTightForAWhile(t *testing.T) {
 	always(t, fair, func(v *viewer) bool {
 		v.read(5*time.Second, full)
 		v.read(wariness/2, RoomyCover)
-		wary := v.Tight(RoomyCover) && v.Room(RoomyCover, RoomyCover) == 0
+		wary := v.Tight(RoomyCover) && v.Room(RoomyCover).Haste() == 0
 		v.read(wariness, RoomyCover)
-		return wary && !v.Tight(RoomyCover) && v.Room(RoomyCover, RoomyCover) == 1
+		return wary && !v.Tight(RoomyCover) && v.Room(RoomyCover).Haste() == 1
 	})
 }

@@ -31,7 +31,7 @@ func run(story string, place playout.Place) (reported string, last status.Reason
 	var c clock.Clock
 	c.Observe(start, start, start)
 	c.SetSegment(f.Segment)
-	b, tt := &buffer{next: first.Seq}, timetable.New(&c)
+	b, tt := &buffer{next: first.Seq}, timetable.New(script.Start, &c)
 	o := playout.New(start, &c, tt, b)
 	o.Open(f)
 	place.Since = start

@@ -21,6 +21,9 @@ const (
 	ClockUnsure                // no moment is sure to be neither late nor too early
 	NoSignal                   // it cannot find out whether the broadcast goes on
 	Paused                     // it has fresh word that nothing is being made
+
+	// Reasons is how many there are.
+	Reasons
 )
 
 var reasons = [...]struct {

@@ -14,7 +14,7 @@ var format = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder:
 const (
 	seeds   = 5
 	viewers = 300
-	parents = 10
+	degree  = 10
 	// usual is between the ladder's ends.
 	usual = 300_000
 )
@@ -35,7 +35,7 @@ func newSea(seed uint64) *sea {
 	s := &sea{rng: rand.New(rand.NewPCG(seed, 1)), supply: usual}
 	for i := range s.tides {
 		s.tides[i].Found(usual)
-		s.parents[i] = s.rng.Perm(viewers)[:parents]
+		s.parents[i] = s.rng.Perm(viewers)[:degree]
 	}
 	return s
 }

@@ -20,6 +20,8 @@ const (
 	// A segment is overdue once this part of the delay has passed with no news of it.
 	// The rest is for finding other parents, or an answer.
 	overdueAge = 0.4
+	// A newcomer's first manifest is overdue after firstManifest.
+	firstManifest = 6 * time.Second
 	// Word that it had not been made by missingAge shows a pause, and not an encoder's jitter.
 	missingAge = 0.2
 	// No two segments are due closer together than leastStep of their length.
@@ -63,6 +65,7 @@ var presumed = [...]time.Duration{Suspect: mostSuspected, Congested: mostPresume
 // segment, which is a tracker's answer or the origin's own notice of a pause.
 type Timetable struct {
 	clock  *clock.Clock
+	joined mesh.Time
 	format stream.Format
 
 	held  stream.Mark // the newest manifest's
@@ -80,7 +83,7 @@ type Timetable struct {
 }
 
 // New returns a timetable with no evidence.
-func New(c *clock.Clock) *Timetable { return &Timetable{clock: c} }
+func New(now mesh.Time, c *clock.Clock) *Timetable { return &Timetable{clock: c, joined: now} }
 
 // Saw takes in a verified manifest.
 func (t *Timetable) Saw(now mesh.Time, m *stream.Manifest) {
@@ -186,7 +189,10 @@ func (t *Timetable) OverdueAt() mesh.Time {
 
 // Starved reports whether the next manifest is overdue, whatever the cause.
 func (t *Timetable) Starved(now mesh.Time) bool {
-	return t.hasFormat() && t.clock.Known() && now > t.reaches(t.held.Due, overdueAge)
+	if !t.hasFormat() {
+		return now-t.joined > firstManifest
+	}
+	return t.clock.Known() && now > t.reaches(t.held.Due, overdueAge)
 }
 
 // missing reports whether there has been word, however long ago, that the feed had stopped where it stands.

@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/timetable"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/script"
 )
 
 const s = time.Second
@@ -22,7 +23,7 @@ func upTo100() *timetable.Timetable {
 	var c clock.Clock
 	c.Observe(0, 0, 0)
 	c.SetSegment(s)
-	t := timetable.New(&c)
+	t := timetable.New(script.Start, &c)
 	t.Saw(100*s, &stream.Manifest{Seq: 100, Due: made(100).Due, Format: format})
 	return t
 }

@@ -1,0 +1,85 @@
+package peer
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/neighbours"
+	"layermesh/internal/core/peer/schedule"
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
+)
+
+// Config is what a viewer is told. Rates are in bytes a second.
+type Config struct {
+	Stream   stream.Identity
+	Verifier stream.Verifier // nil for Stream itself
+	Trackers int             // how many the stream's link names
+	Self     mesh.Addr
+	Meter    mesh.Meter
+
+	// Upload and Download are the most to use, or 0 for whatever the peer finds
+	// that the link can carry. A negative Upload shares nothing.
+	Upload, Download float64
+
+	// Parted, if set, is told of each neighbour that is dropped or shunned, and why. Like
+	// a [Player], it must not block or call back.
+	Parted func(now mesh.Time, addr mesh.Addr, why neighbours.Cause)
+
+	Scheduler schedule.Scheduler // nil for [schedule.Greedy]
+	Rules     Rules
+}
+
+// Rules replace parts of a viewer's policy, so that other designs can be measured
+// on the same mesh. Each field's zero value leaves that part as it is.
+type Rules struct {
+	// Layers takes the place of the tide and of admission, and Parents sets how
+	// many parents to keep. Each is called twice a second.
+	Layers, Parents func(Stats) int
+	// EvenDegree takes on about as many children as parents, whatever the upload.
+	EvenDegree bool
+	// AdvertPeriod sends adverts by the clock, whatever they cost.
+	AdvertPeriod time.Duration
+	// InTurn serves requests first come, first served, and lets them queue for
+	// this long. It leaves to the scheduler how many to have open.
+	InTurn time.Duration
+}
+
+// Player receives what a peer plays. It is called from inside the peer's
+// methods, and must not block or call back.
+type Player interface {
+	// Play is called once for each segment, in order, from the first picture on.
+	Play(now mesh.Time, p Play)
+	// Status is called on each change, which may leave the state as it was. A new peer is [status.Starting].
+	Status(now mesh.Time, r status.Reason)
+}
+
+// Play is a segment that has fallen due.
+type Play struct {
+	Seq    uint32
+	Layers int // 0 for a skip
+	// Segment is whole up to Layers. Its blocks may be kept, but the slice that
+	// holds them is only lent. In a skip it may be empty.
+	Segment stream.Segment
+}
+
+// Stats is a summary of a peer.
+type Stats struct {
+	State             mesh.State
+	Reason            status.Reason
+	Aim, Layers       int // layers aimed for, and last played
+	Parents, Children int
+	Upload, Download  float64 // as estimated; Download is 0 if no limit has been met
+	Tide, Supply      float64 // what the mesh can play, and send, for each viewer
+	Goodput           float64 // the part of Upload that can be video
+	Played, Skipped   int     // segments
+
+	// Bytes of blocks received: played, received twice or too late, or of layers
+	// left unfinished.
+	PlayedBytes, DuplicateBytes, UnfinishedBytes int64
+	FromOrigin, FromPeers, ServedBytes           int64
+	SentBytes                                    int64 // of every kind, with packet headers
+
+	Changes  [status.Reasons]int    // how often it has come to stand where each says
+	Partings [neighbours.Causes]int // parents and children lost, for each
+}

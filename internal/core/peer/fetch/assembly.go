@@ -1,0 +1,37 @@
+package fetch
+
+import (
+	"errors"
+	"slices"
+
+	"layermesh/internal/core/stream"
+)
+
+var errBadBlock = errors.New("block does not match its manifest")
+
+// assembly is the slices of a block that have come so far, in order of offset.
+type assembly struct {
+	offsets []int
+	parts   [][]byte
+	bytes   int
+}
+
+// add takes a slice of a block of the given size, and reports whether that is now whole.
+// Slices may come in any order, and again if the block was asked for again.
+func (a *assembly) add(offset int, part []byte, size int) (whole bool, err error) {
+	end := offset + len(part)
+	if end > size || end < size && len(part) < stream.PacketLen {
+		return false, errBadBlock
+	}
+	i, _ := slices.BinarySearch(a.offsets, offset)
+	j, _ := slices.BinarySearch(a.offsets, end)
+	if i > 0 && a.offsets[i-1]+len(a.parts[i-1]) > offset {
+		i--
+	}
+	for _, old := range a.parts[i:j] { // those that it overlaps were of an earlier answer
+		a.bytes -= len(old)
+	}
+	a.offsets, a.parts = slices.Replace(a.offsets, i, j, offset), slices.Replace(a.parts, i, j, part)
+	a.bytes += len(part)
+	return a.bytes == size, nil
+}

@@ -1,0 +1,170 @@
+// Package fetch gets pieces from a viewer's parents into its window.
+//
+// Adverts say who holds what. Several times a second a round (round.go) lists what is missing and
+// who has room to be asked, lets a scheduler match them, and sends the requests. What comes back
+// (receive.go) is put together and checked before it is kept. How much to want is decided
+// elsewhere, and comes with each round as a [Policy].
+package fetch
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/admission"
+	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/peer/congestion"
+	"layermesh/internal/core/peer/downlink"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/schedule"
+	"layermesh/internal/core/peer/timetable"
+	"layermesh/internal/core/peer/window"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// A round is made every usualPeriod, or roundsPerDelay times in a delay that is short.
+	usualPeriod    = 125 * time.Millisecond
+	roundsPerDelay = 64
+	// EagerPeriod is the shortest, which is for the way to a first picture.
+	EagerPeriod = 15 * time.Millisecond
+	// An uplink of briskUplink bytes a second can afford that. A slower one gathers up to
+	// mostGathered rounds into one, since each message is mostly its header.
+	briskUplink  = 12_000
+	mostGathered = 4
+	// barrenAfter is how long a parent may offer nothing while others have something.
+	barrenAfter = 6 * time.Second
+	// mainstayShare is the part of the supply from which one parent's share is much of it.
+	mainstayShare = 0.4
+)
+
+// Config is what a [Fetcher] works with.
+type Config struct {
+	Stream    uint64 // its tag
+	Verifier  stream.Verifier
+	Scheduler schedule.Scheduler
+	Unpaced   bool // leave it to the scheduler how many requests to have open
+	Rand      *rand.Rand
+
+	Clock      *clock.Clock
+	Timetable  *timetable.Timetable
+	Window     *window.Window
+	Parents    *parents.Table
+	Congestion *congestion.Detector
+	Downlink   *downlink.Downlink
+	Uplink     *serving.Uplink
+	Server     *serving.Server // whose adverts go with requests to the same node
+}
+
+// Policy is what to fetch, and how urgently. Rates are in bytes a second.
+type Policy struct {
+	Aim       int // layers; 0 while queued
+	BaseOnly  bool
+	Room      admission.Room
+	Deference float64 // the priority to give up to those who were there first
+	Supply    float64 // of the mesh, for each viewer
+	Upload    float64 // that the viewer offers
+	Brings    float64 // the video that it can send, in base layers
+	Starting  bool    // it is hurrying to its first picture
+	Started   bool    // it has had that
+}
+
+// mainstay reports whether much of the supply is one parent's share alone.
+func (p *Policy) mainstay(q *parents.Parent) bool {
+	return p.Supply > 0 && q.Report().Share >= mainstayShare*p.Supply
+}
+
+// Totals are bytes of blocks received.
+type Totals struct {
+	FromOrigin, FromPeers int64
+	Duplicate             int64 // a second time, or too late
+}
+
+func (t *Totals) keep(from *parents.Parent, bytes int) {
+	if from.IsOrigin() {
+		t.FromOrigin += int64(bytes)
+	} else {
+		t.FromPeers += int64(bytes)
+	}
+}
+
+func (t *Totals) waste(bytes int) { t.Duplicate += int64(bytes) }
+
+func (t *Totals) kept() int64 { return t.FromOrigin + t.FromPeers }
+
+// Fetcher is one viewer's. Parents are named by their indexes in the table.
+type Fetcher struct {
+	Config
+	subscriptions [parents.Max]subscription
+	requests      requests
+	needs         []wire.Holding // what the origin was last told
+	needsTold     mesh.Time
+	totals        Totals
+
+	// Scratch space, kept to spare the allocator.
+	outlook outlook
+	round   schedule.Round
+	advert  wire.Advert
+	refusal wire.Refusal
+	wants   []wire.Want
+}
+
+// New returns a fetcher with no parents.
+func New(cfg Config) *Fetcher { return &Fetcher{Config: cfg, round: schedule.Round{Rand: cfg.Rand}} }
+
+// Subscribe begins with a new parent.
+func (f *Fetcher) Subscribe(now mesh.Time, i, aim int, upload float64) {
+	f.subscriptions[i] = subscription{offered: now, fetched: f.totals.kept()}
+	if m := f.Window.Newest(); m != nil && f.Parents.At(i).IsOrigin() {
+		// Show it how far the stream has got, in case it has forgotten.
+		f.Uplink.SendPiece(now, mesh.Origin, wire.Piece{Ref: wire.Ref{Seq: m.Seq}}, m.Raw)
+	}
+	f.renew(now, i, aim, upload)
+}
+
+func (f *Fetcher) renew(now mesh.Time, i, aim int, upload float64) {
+	m := wire.Subscribe{Stream: f.Stream, Aim: aim, Upload: upload, Childless: f.Server.Watching() == 0}
+	if newest := f.Window.Newest(); newest != nil {
+		m.Beyond = newest.Seq + 1
+	}
+	f.subscriptions[i].renew(now, aim)
+	f.Uplink.Send(now, f.Parents.At(i).Addr(), m.Append(f.Uplink.Buffer()))
+}
+
+// Forget drops a parent's offers, and the requests open with it.
+func (f *Fetcher) Forget(i int) {
+	f.Window.Withdraw(i)
+	f.requests.closeAll(i)
+}
+
+// Barren reports whether a parent has offered nothing for a while in which others sent
+// that much of the base, or has lost every request that it would allow.
+func (f *Fetcher) Barren(now mesh.Time, i int) bool {
+	s := &f.subscriptions[i]
+	idle := now-s.offered > barrenAfter && float64(f.totals.kept()-s.fetched) > f.Window.Format().Rate(1)*barrenAfter.Seconds()
+	return idle && !f.Parents.At(i).Queued() || s.earned < 0
+}
+
+// Stalled returns the parents that have served the viewer, but now sit on a request.
+func (f *Fetcher) Stalled(now mesh.Time) parents.Set {
+	return f.requests.failed() & f.Parents.Serving(now)
+}
+
+// Totals returns what has come so far.
+func (f *Fetcher) Totals() Totals { return f.totals }
+
+// gathered returns how many rounds the uplink makes the viewer gather into one.
+func (f *Fetcher) gathered() int { return min(1+int(briskUplink/f.Uplink.Rate()), mostGathered) }
+
+// Period returns how long to leave until the next round.
+func (f *Fetcher) Period(p *Policy) time.Duration {
+	switch n := f.gathered(); {
+	case n > 1 || !f.Window.IsOpen():
+		return time.Duration(n) * usualPeriod
+	case p.Starting:
+		return EagerPeriod
+	}
+	return min(max(f.Window.Format().Delay/roundsPerDelay, EagerPeriod), usualPeriod)
+}

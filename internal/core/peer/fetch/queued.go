@@ -1,0 +1,36 @@
+package fetch
+
+// A queued viewer does not wait idly. It fetches a few base blocks of each segment
+// and passes each on several times, which raises the cover and so shortens its wait.
+
+import (
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// It fetches enough to fill its uplink if it sends each block queuedCopies times,
+	// from segments younger than queuedAge.
+	queuedCopies = 3.5 / 1.11
+	queuedAge    = 0.8
+)
+
+// wanted returns the pieces of a segment that the viewer would like to hold.
+func (f *Fetcher) wanted(slot *serving.Slot, age float64, p *Policy) stream.Set {
+	if p.Aim > 0 {
+		return slot.Upto(f.Window.Aim(slot.Seq))
+	}
+	// The rarest base block on offer, one at a time.
+	base, coming := slot.Upto(1)&^stream.Only(stream.ManifestPiece), slot.Have|f.outlook.at(slot.Seq).expected
+	var rarest stream.Set
+	if quota := int(p.Brings*float64(base.Len())/queuedCopies + 0.5); age < queuedAge && (base&coming).Len() < quota {
+		fewest := parents.Max << 8
+		for piece := range (base & f.Window.Offered(slot.Seq) &^ coming).All() {
+			if n := f.Window.Holders(slot.Seq, piece).Len()<<8 + f.Rand.IntN(1<<8); n < fewest {
+				rarest, fewest = stream.Only(piece), n
+			}
+		}
+	}
+	return rarest
+}

@@ -1,0 +1,158 @@
+package fetch
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/congestion"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+// Advert takes in a parent's advert. Here and below, an error is the parent's doing.
+func (f *Fetcher) Advert(now mesh.Time, i int, frame mesh.Frame) error {
+	m, q, s := &f.advert, f.Parents.At(i), &f.subscriptions[i]
+	if err := m.Decode(frame); err != nil {
+		return err
+	}
+	excused := !q.Proven() && (!q.Chosen() || q.ClaimsSpeed()) // it may be a liar that never answers
+	late, measured := q.Advertised(now, m)
+	if measured {
+		if f.Downlink.AdvertDelayed(late); !excused {
+			f.missManifest(now, i, now-late)
+		}
+	}
+	f.Congestion.Signs().Heard(now, late, q.Since())
+	s.queue(now, m.Wait)
+	only := f.Parents.Used()&^f.Parents.Quiet(now) == parents.Only(i)
+	for _, h := range m.Holdings {
+		if !f.Window.Contains(h.Seq) {
+			if next, _ := f.Window.Span(); h.Seq >= next {
+				s.miss()
+			}
+			continue
+		}
+		f.Congestion.Signs().Offered(now, h.Seq, q.Addr(), only)
+		if h.Pieces&^stream.Only(stream.ManifestPiece) != 0 {
+			s.offer(now, f.totals.kept())
+		}
+		f.Window.Offer(i, h.Seq, h.Pieces)
+	}
+	return nil
+}
+
+// missManifest learns from an advert that came before a manifest, which a parent
+// sends at once. In a badly choked uplink, waiting for the answer would take too long.
+func (f *Fetcher) missManifest(now mesh.Time, i int, advert mesh.Time) {
+	q := f.Parents.At(i)
+	for k := range f.requests.all {
+		if r := &f.requests.all[k]; r.parent == i && r.Piece == stream.ManifestPiece && congestion.Overdue(q, r.at, advert) {
+			f.Congestion.Blame(now, q, r.at, f.Timetable.Starved(now))
+			return
+		}
+	}
+}
+
+// Refusal takes in a parent's refusal.
+func (f *Fetcher) Refusal(now mesh.Time, i int, frame mesh.Frame) error {
+	m, q := &f.refusal, f.Parents.At(i)
+	if err := m.Decode(frame); err != nil {
+		return err
+	}
+	f.subscriptions[i].queue(now, m.Wait)
+	for _, ref := range m.Refs {
+		if r, asked := f.answered(now, i, ref); asked {
+			f.Downlink.Release(r.size)
+			if q.Refuse(); ref.Piece == stream.ManifestPiece && !q.IsOrigin() { // which rations them
+				q.Discredit(now)
+			}
+		}
+	}
+	return nil
+}
+
+// answered closes a request and returns it, if there is one. The answer cannot be timed if it
+// may be to an earlier request for the same piece, which the viewer gave up on.
+func (f *Fetcher) answered(now mesh.Time, i int, ref wire.Ref) (r request, asked bool) {
+	switch r, asked = f.requests.close(i, ref); {
+	case asked && r.at < f.subscriptions[i].owing:
+		f.Congestion.GotOut(r.at)
+	case asked:
+		f.Congestion.RequestAnswered(now, r.at)
+	}
+	return r, asked
+}
+
+// arrived returns how much later than the parent's quickest frame a piece has come.
+func (f *Fetcher) arrived(now mesh.Time, q *parents.Parent, m *wire.Piece) time.Duration {
+	late := q.Late(now, m.Sent)
+	if q.Answered() {
+		f.Congestion.Signs().Heard(now, late, q.Since())
+	}
+	return late
+}
+
+// Manifest takes in a manifest, and returns it if it is genuine and new.
+// It is for the caller to make room in the window, and add it.
+func (f *Fetcher) Manifest(now mesh.Time, i int, m *wire.Piece, raw []byte) (*stream.Manifest, error) {
+	q := f.Parents.At(i)
+	late := f.arrived(now, q, m)
+	if r, asked := f.answered(now, i, m.Ref); asked {
+		if q.RoundTrip(now - r.at); congestion.Overdue(q, r.at, now-late) {
+			f.Congestion.Blame(now, q, r.at, f.Timetable.Starved(now))
+		} else {
+			f.Congestion.Prompt()
+		}
+	}
+	if next, _ := f.Window.Span(); m.Seq < next || f.Window.Slot(m.Seq) != nil {
+		return nil, nil
+	}
+	manifest, err := f.Verifier.Open(raw)
+	if err == nil && manifest.Seq != m.Seq {
+		return nil, stream.ErrMalformed
+	}
+	return manifest, err
+}
+
+// Slice takes in a block, or part of one, and reports whether the window has gained a block.
+func (f *Fetcher) Slice(now mesh.Time, i int, m *wire.Piece, block []byte) (gained bool, err error) {
+	q, s := f.Parents.At(i), &f.subscriptions[i]
+	late := f.arrived(now, q, m)
+	s.queue(now, m.Wait)
+	s.time(wire.Receipt{Sent: m.Sent, Delay: late})
+	f.Downlink.Delayed(late - time.Duration(float64(len(block))/max(q.Report().Upload, 1)*float64(time.Second)))
+
+	slot := f.Window.Slot(m.Seq)
+	wanted := slot != nil && !slot.Have.Has(m.Piece)
+	switch k := f.requests.index(i, m.Ref); {
+	case k >= 0 && len(block) < f.requests.all[k].size:
+		r := &f.requests.all[k]
+		if whole, err := r.addSlice(now, m.Offset, block); !whole {
+			return false, err
+		}
+		if wanted {
+			block = f.Verifier.Join(slot.Manifest, m.Piece, r.slices.parts)
+		}
+	case slot != nil && len(block) < slot.Len(m.Piece): // of a block that was given up
+		f.totals.waste(len(block))
+		return false, nil
+	}
+	size := len(block)
+	if r, asked := f.answered(now, i, m.Ref); asked {
+		size = r.size
+		s.served(r.at)
+	}
+	if !wanted {
+		f.totals.waste(size)
+		return false, nil
+	}
+	if !f.Verifier.Check(slot.Manifest, m.Piece, block) {
+		return false, errBadBlock
+	}
+	f.totals.keep(q, size)
+	f.Uplink.Took(len(block))
+	f.Window.Put(m.Seq, m.Piece, block)
+	q.Deliver()
+	return true, nil
+}

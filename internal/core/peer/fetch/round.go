@@ -1,0 +1,229 @@
+package fetch
+
+import (
+	"math"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/downlink"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/schedule"
+	"layermesh/internal/core/peer/window"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// A viewer may have one request open with a parent, and enough more to cover linkDepth, and
+	// two round trips, of that parent's share. More would mostly be refused, at two messages
+	// each, and meanwhile keep it from asking a parent that has come free.
+	linkDepth = 150 * time.Millisecond
+	// Each round that is gathered into another adds gatheredDepth: the slots are refilled
+	// more seldom, and over a slower uplink.
+	gatheredDepth = 3 * usualPeriod
+	// Until its first picture it has up to startSlots open with a parent. It passes over a
+	// segment that has less than startLeft to go for a whole base.
+	startSlots = 4
+	startLeft  = 250 * time.Millisecond
+	// In the last rescueAge of its delay, a base block is asked of a second parent if the first is
+	// rescueWait later than it would be with one block ahead in its queue, or than a request may queue
+	// anywhere. In a tight mesh that is done only if no more than rescueLack of the base is missing.
+	rescueAge  = 0.25
+	rescueWait = 250 * time.Millisecond
+	rescueLack = 0.25
+)
+
+// Round asks for what is missing, and tells the parents what they are owed.
+func (f *Fetcher) Round(now mesh.Time, p *Policy) {
+	f.round.Reset()
+	if f.Window.IsOpen() && f.Clock.Known() {
+		f.reviewRequests(now, p)
+		f.schedule(now, p)
+	}
+	var asked parents.Set
+	for _, a := range f.round.Asks {
+		asked |= parents.Only(a.Source)
+	}
+	for i, q := range f.Parents.All() {
+		s := &f.subscriptions[i]
+		if s.missed && now-s.told > q.RTT()+usualPeriod {
+			f.renew(now, i, p.Aim, p.Upload)
+		}
+		if asked.Has(i) || s.hasNews(now, p.Aim) {
+			f.sendRequest(now, i, p)
+		}
+	}
+	f.tellNeeds(now, p)
+}
+
+// reviewRequests finds the pieces that can be expected to arrive, and the parents that are sitting on others.
+func (f *Fetcher) reviewRequests(now mesh.Time, p *Policy) {
+	next, end := f.Window.Span()
+	f.outlook.reset(int(end - next))
+	// An answer may be waiting in the viewer's own downlink, and asking again would only lengthen that queue.
+	seen := now - f.Downlink.Lag()
+	var silent, stuck parents.Set
+	for i := len(f.requests.all) - 1; i >= 0; i-- {
+		r := &f.requests.all[i]
+		q, abandoned := f.Parents.At(r.parent), seen > r.at+abandonAfter
+		overdue := seen > r.overdue || q.Quiet(now)
+		if f.Window.Contains(r.Seq) {
+			patient := seen < r.at+q.RTT()+min(2*r.sending, f.Server.Patience())+rescueWait
+			f.outlook.add(r.Ref, !abandoned && !overdue && (patient || !f.endangered(now, r.Ref, p)))
+		}
+		if abandoned {
+			f.subscriptions[r.parent].abandon(now + f.Window.Format().Delay)
+			f.requests.close(r.parent, r.Ref)
+		} else if overdue && r.fail() {
+			silent |= parents.Only(r.parent)
+			if r.at > f.Congestion.Through() && !q.Discredited(now) && q.Heard() > r.at+q.RTT()+grace {
+				stuck |= parents.Only(r.parent) // it lived to get the request, and nothing sent since was answered either
+			}
+		}
+	}
+	for i := range (stuck & f.Parents.Serving(now)).All() {
+		f.Congestion.HeldUp(now, f.Parents.At(i).Addr())
+	}
+	for i := range silent.All() { // once, however many requests one stall held up
+		f.Parents.At(i).TimeOut()
+	}
+}
+
+// endangered reports whether a piece is among the last few that keep a nearly
+// due base from being played. Were there many, haste would only take upload
+// from younger segments and make them the next emergency.
+func (f *Fetcher) endangered(now mesh.Time, ref wire.Ref, p *Policy) bool {
+	slot := f.Window.Slot(ref.Seq)
+	if slot == nil || slot.LayerOf(ref.Piece) > 0 || f.Clock.Age(now, slot.Manifest) < 1-rescueAge {
+		return false
+	}
+	base := slot.Upto(1)
+	return p.Room.Roomy() || float64((base&^slot.Have).Len()) <= max(1, rescueLack*float64(base.Len()))
+}
+
+// schedule puts this round's problem to the scheduler.
+func (f *Fetcher) schedule(now mesh.Time, p *Policy) {
+	r, format := &f.round, f.Window.Format()
+	playing := format.Rate(max(p.Aim, 1))
+	r.Now, r.Format, r.Haste, r.Deference, r.Starting = now, format, p.Room.Haste(), p.Deference, p.Starting
+	r.Cramped, r.Speed = f.Downlink.Cramped(playing), max(math.Log2(p.Upload/playing), 0)
+	if r.Allowance = f.Downlink.Allowance(now); r.Allowance > 0 {
+		free, spare := f.listSources(now, p)
+		f.listWants(now, p, free, spare)
+		f.Scheduler.Schedule(r)
+	}
+}
+
+// listSources describes the parents, and returns those that can take a request,
+// and those that can in an emergency.
+func (f *Fetcher) listSources(now mesh.Time, p *Policy) (free, spare parents.Set) {
+	r, layers := &f.round, max(p.Aim, 1)
+	r.Sources = append(r.Sources, make([]schedule.Source, f.Parents.Used().End())...)
+	depth := linkDepth + time.Duration(f.gathered()-1)*gatheredDepth
+	block := r.Format.Rate(layers) * r.Format.Segment.Seconds() / float64(f.Window.Newest().Upto(layers).Len())
+	for i, q := range f.Parents.All() {
+		if !q.Answered() || q.Quiet(now) {
+			continue
+		}
+		s, open, report := &f.subscriptions[i], f.requests.blocks[i], q.Report()
+		slots, allowed := min(1+s.earned, serving.MaxOpen), min(serving.FirstOpen+s.earned, serving.MaxOpen) // trust is earned
+		switch {
+		case q.IsOrigin():
+			slots = serving.MaxOpen // it rations by what it offers
+		case p.Starting:
+			slots = min(allowed, startSlots)
+		case !f.Unpaced:
+			slots = min(slots, 1+int(report.Share*(depth+2*q.RTT()).Seconds()/block))
+		}
+		strict := slots >= allowed || !q.Proven()
+		r.Sources[i] = schedule.Source{
+			Addr: q.Addr(), Open: open, Delivered: q.Delivered(), Slots: slots - open, Strict: strict,
+			RTT: q.RTT(), Wait: max(s.ready-now, 0), Upload: max(report.Upload, 1), Share: report.Share,
+			Origin: q.IsOrigin(), Mainstay: p.mainstay(q),
+			Doubtful: !q.Proven() && (!q.Chosen() || p.Started) || q.Unreliable(),
+		}
+		if slots > open {
+			free |= parents.Only(i)
+		} else if slots == open && !strict {
+			spare |= parents.Only(i)
+		}
+	}
+	return free, free | spare
+}
+
+// listWants lists the missing pieces that one of the free parents holds.
+func (f *Fetcher) listWants(now mesh.Time, p *Policy, free, spare parents.Set) {
+	r, quiet, discredited := &f.round, f.Parents.Quiet(now), f.Parents.Discredited(now)
+	baseOnly := p.BaseOnly || f.Downlink.Lag() > downlink.Swamped && f.Parents.MostlyLate(downlink.Swamped)
+	for seq, end := f.Window.Span(); seq != end; seq++ {
+		pending := f.outlook.at(seq)
+		missing := f.Window.Offered(seq) &^ pending.expected
+		if missing == 0 {
+			continue
+		}
+		w := schedule.Want{Size: stream.MaxManifestLen, Left: r.Format.Delay}
+		slot := f.Window.Slot(seq)
+		if slot == nil {
+			missing &= stream.Only(stream.ManifestPiece)
+		} else {
+			w.Left, w.Age = f.Clock.PlayTime(slot.Due)-now, f.Clock.Age(now, slot.Manifest)
+			missing &= f.wanted(slot, w.Age, p) &^ slot.Have
+			if p.Starting && w.Left < time.Duration(float64(startLeft)*(1-window.Progress(slot, 0))) {
+				continue
+			}
+			if baseOnly {
+				missing &= slot.Upto(1)
+			}
+		}
+		for piece := range missing.All() {
+			w.Ref, w.Holders = wire.Ref{Seq: seq, Piece: piece}, f.Window.Holders(seq, piece)&^quiet
+			w.Free, w.Endangered = w.Holders&free, w.Age > 1-rescueAge && f.endangered(now, w.Ref, p)
+			if w.Endangered {
+				w.Free = w.Holders & spare
+			} else if slot == nil {
+				w.Free = w.Holders // a manifest does not queue, and takes no slot
+			}
+			if w.Free != 0 && pending.open.Has(piece) {
+				w.Free &^= f.requests.askedOf(w.Ref)
+			}
+			if slot == nil && w.Free&^discredited != 0 {
+				w.Free &^= discredited
+			}
+			if w.Free == 0 {
+				continue
+			}
+			if slot != nil {
+				w.Layer, w.Size = slot.LayerOf(piece), slot.Len(piece)
+				w.Progress = window.Progress(slot, w.Layer)
+			}
+			r.Wants = append(r.Wants, w)
+		}
+	}
+}
+
+// sendRequest sends a parent this round's asks of it, if any.
+func (f *Fetcher) sendRequest(now mesh.Time, i int, p *Policy) {
+	q, s := f.Parents.At(i), &f.subscriptions[i]
+	f.wants = f.wants[:0]
+	for _, a := range f.round.Asks {
+		if a.Source != i {
+			continue
+		}
+		wait, sending := q.RTT()+grace, time.Duration(0)
+		if a.Piece != stream.ManifestPiece {
+			sending = f.round.Sources[i].Time(a.Size)
+			wait += max(f.Server.Patience(), 2*sending) + sending
+			s.ask(now, sending)
+		}
+		f.wants = append(f.wants, wire.Want{Ref: a.Ref, Priority: a.Priority})
+		f.requests.add(request{Ref: a.Ref, parent: i, size: a.Size, sending: sending, at: now, overdue: now + min(wait, abandonAfter)})
+		f.Downlink.Reserve(a.Size)
+	}
+	m := wire.Request{Aim: p.Aim, Upload: p.Upload, Wants: f.wants}
+	m.Receipt, m.HasReceipt = s.tell(now, p.Aim)
+	if c := f.Server.Child(q.Addr()); c != nil {
+		f.Server.Ride(now, c)
+	}
+	f.Uplink.Send(now, q.Addr(), m.Append(f.Uplink.Buffer()))
+}

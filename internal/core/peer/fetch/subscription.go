@@ -1,0 +1,81 @@
+package fetch
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// keepalive is how often a parent hears from a child with nothing to ask.
+	keepalive = 2 * time.Second
+	// A receipt waits for the next request, unless it tells of a queue of urgentReceipt.
+	urgentReceipt = 300 * time.Millisecond
+	// recency is how much slower than the quickest a later slice may be, and still be the one reported.
+	recency = 5 * time.Millisecond
+)
+
+// subscription is the state of the conversation with one parent.
+type subscription struct {
+	since  mesh.Time // when the parent was last sent a Subscribe
+	missed bool      // one of its adverts could not be used, so it must be sent another
+
+	told       mesh.Time // when it was last sent that or a Request
+	toldAim    int
+	hasReceipt bool
+	receipt    wire.Receipt
+
+	ready  mesh.Time // when it expects to have emptied its queue
+	earned int       // requests that may be open, beyond the first
+	owing  mesh.Time // until when a request of it may repeat one that was abandoned
+
+	offered mesh.Time // when it last advertised a block
+	fetched int64     // the bytes that the viewer had fetched by then
+}
+
+// renew notes a Subscribe. The parent may have forgotten the viewer, and start its count afresh.
+func (s *subscription) renew(now mesh.Time, aim int) {
+	s.since, s.told, s.toldAim, s.missed, s.earned = now, now, aim, false, 0
+}
+
+func (s *subscription) miss() { s.missed = true }
+
+func (s *subscription) offer(now mesh.Time, fetched int64) { s.offered, s.fetched = now, fetched }
+
+// queue notes how long the parent says that a request would wait.
+func (s *subscription) queue(now mesh.Time, wait time.Duration) { s.ready = now + wait }
+
+// ask lengthens that by a block.
+func (s *subscription) ask(now mesh.Time, sending time.Duration) {
+	s.ready = max(s.ready, now) + sending
+}
+
+// served notes that a request made at the given time has been.
+func (s *subscription) served(asked mesh.Time) {
+	if asked >= s.since {
+		s.earned++
+	}
+}
+
+// abandon notes a request given up, which may yet arrive and count against the limit.
+func (s *subscription) abandon(until mesh.Time) { s.earned, s.owing = s.earned-1, until }
+
+// time keeps a slice's delay for the next receipt. The quickest met the least besides the parent's queue.
+func (s *subscription) time(r wire.Receipt) {
+	if !s.hasReceipt || r.Delay <= s.receipt.Delay+recency {
+		s.hasReceipt, s.receipt = true, r
+	}
+}
+
+// hasNews reports whether the parent should be sent a Request even if it asks for nothing.
+func (s *subscription) hasNews(now mesh.Time, aim int) bool {
+	return s.toldAim != aim || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt
+}
+
+// tell returns the receipt, if any, for a Request that is being sent.
+func (s *subscription) tell(now mesh.Time, aim int) (r wire.Receipt, ok bool) {
+	r, ok = s.receipt, s.hasReceipt
+	s.told, s.toldAim, s.hasReceipt = now, aim, false
+	return r, ok
+}

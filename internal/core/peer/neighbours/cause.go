@@ -1,0 +1,34 @@
+package neighbours
+
+// Cause is why a viewer parted with a neighbour.
+type Cause uint8
+
+// The causes. The zero value is none: the neighbour stays.
+const (
+	Closed        Cause = iota + 1 // the connection was
+	Quit                           // the neighbour said goodbye
+	Silent                         // nothing has come from it for too long
+	BrokeProtocol                  // or sent something false; it is shunned
+	NeverServed                    // it claims to be fast, and has answered no request; it is shunned
+	Unresponsive                   // it has answered none, but may only be slow
+	Barren                         // it offers nothing, though others do
+	Refusing                       // it turns down nearly everything
+	Unproven                       // it has delivered nothing, and is not needed
+	Surplus                        // the viewer has enough parents, and this was the least wanted
+	Rotated                        // the viewer is queued, and tries others in turn
+	BothQueued                     // so it has little but manifests to offer
+	Choked                         // the viewer's uplink has no room for children
+	NotSharing                     // the viewer has chosen to give no upload
+	Leaving                        // the viewer is
+
+	// Causes is one more than the highest.
+	Causes
+)
+
+var causeNames = [Causes]string{
+	"", "closed", "quit", "silent", "broke_protocol", "never_served", "unresponsive", "barren",
+	"refusing", "unproven", "surplus", "rotated", "both_queued", "choked", "not_sharing", "leaving",
+}
+
+// String returns the name that logs and programs use.
+func (c Cause) String() string { return causeNames[c] }

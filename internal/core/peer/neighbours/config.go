@@ -1,0 +1,89 @@
+package neighbours
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/admission"
+	"layermesh/internal/core/peer/congestion"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/sharing"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// ReviewPeriod is how often [Manager.Review] is to be called.
+	ReviewPeriod = 500 * time.Millisecond
+	// findingFeet is how long a viewer's neighbours take to become typical, after it joins or is let in.
+	findingFeet = 6 * time.Second
+)
+
+// Fetcher is told of parents as they come and go, by their indexes in the table.
+type Fetcher interface {
+	Subscribe(now mesh.Time, parent, aim int, upload float64)
+	Forget(parent int)
+	// Barren reports whether one has had nothing to give, though others have.
+	Barren(now mesh.Time, parent int) bool
+}
+
+// Config is what a [Manager] works with.
+type Config struct {
+	Stream uint64 // its tag
+	Self   mesh.Addr
+	Rand   *rand.Rand
+
+	Parents    *parents.Table
+	Server     *serving.Server // which holds the children
+	Uplink     *serving.Uplink
+	Budget     *sharing.Budget
+	Congestion *congestion.Detector
+	Fetcher    Fetcher
+
+	// Parted is told of each neighbour that is dropped, and of each node that is shunned.
+	Parted func(now mesh.Time, addr mesh.Addr, why Cause)
+
+	// For comparison with other designs: Degree, if set, says how many parents to keep,
+	// and EvenDegree takes on about as many children, whatever the upload.
+	Degree     func() int
+	EvenDegree bool
+}
+
+func (c *Config) related(addr mesh.Addr) bool {
+	return c.Parents.Has(addr) || c.Server.Child(addr) != nil
+}
+
+// Situation is how the viewer fares, which other parts know.
+type Situation struct {
+	Now    mesh.Time
+	Format stream.Format // zero until there is a manifest
+	Aim    int           // layers; 0 while queued
+	Supply float64       // of the mesh, for each viewer; 0 if unknown
+	Room   admission.Room
+
+	Started  bool // it has had a picture
+	Starved  bool // manifests have stopped reaching it
+	Skipping bool // it has missed the last two segments
+
+	Joined   mesh.Time
+	Admitted mesh.Time // or last queued
+	CutOff   mesh.Time // when it was last starved, or else joined
+	Heard    mesh.Time // when a parent or a tracker last was
+}
+
+func (s *Situation) queued() bool { return s.Aim == 0 }
+
+func (s *Situation) hasFormat() bool { return s.Format.Segment > 0 }
+
+func (s *Situation) newcomer() bool { return s.Now-s.Joined <= findingFeet }
+
+// underfed reports whether the viewer's parents are a poor corner of the mesh. A poor corner
+// underrates the cover too, so that need not look roomy once the viewer has a settled place.
+func (s *Situation) underfed(t *parents.Table) bool {
+	settled := !s.queued() && s.Now-s.Admitted > findingFeet
+	return !s.newcomer() && s.Supply > 0 && (settled || s.Room.Roomy()) && t.Supply(s.Now) < min(s.Supply/2, admission.RoomyCover*s.Format.Rate(1))
+}
+
+// failing reports whether the viewer is going without the stream or its base, or soon may.
+func (s *Situation) failing(t *parents.Table) bool { return s.Starved || s.Skipping || s.underfed(t) }

@@ -1,0 +1,207 @@
+package neighbours
+
+import (
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/serving"
+)
+
+const (
+	// mostDials bounds the handshakes in progress. One that takes longer than
+	// dialDoubt is no longer counted on, and after dialTimeout it is abandoned.
+	mostDials   = 16
+	dialDoubt   = 800 * time.Millisecond
+	dialTimeout = 5 * time.Second
+	// A viewer may spend a second's upload on handshakes in a burst, up to freeDials
+	// of them, and then dialShare of it, or it would spend the base on looking for the
+	// base. If it is more, it may spend idleDialShare of what would go unused.
+	freeDials     = 24
+	dialShare     = 1.0 / 30
+	idleDialShare = 0.15
+	// The uplink may be far slower than the viewer believes. While that is only a guess,
+	// guessedDials may be in progress. And until something sent after them is answered, only
+	// blindDials may, or as many as would take a second if it were worstSlump times slower.
+	guessedDials = 8
+	blindDials   = 3
+	worstSlump   = 20
+	// joinDials is how many parents a viewer approaches at once: enough for a first few to answer.
+	joinDials = 6
+	// dialDebt is how many handshakes one that is nearly cut off may have in advance.
+	dialDebt = 4
+	// unansweredCost is the part of a handshake that is spent even if nobody answers.
+	unansweredCost = 0.2
+)
+
+// role is what this node means to be to the one that it dials.
+type role bool
+
+const (
+	asChild  role = false
+	asParent role = true
+)
+
+// dial is a handshake in progress, or an invitation not yet answered.
+type dial struct {
+	contact
+	role role
+	at   mesh.Time
+}
+
+// dialer opens and closes connections, as fast as the uplink can afford the handshakes.
+type dialer struct {
+	*Config
+	book         *addressBook
+	dials        []dial      // oldest first
+	credit       float64     // handshakes
+	reciprocated []mesh.Addr // neighbours that have been asked to
+}
+
+func (d *dialer) index(addr mesh.Addr) int {
+	return slices.IndexFunc(d.dials, func(d dial) bool { return d.addr == addr })
+}
+
+func (d *dialer) find(addr mesh.Addr) (dial, bool) {
+	if i := d.index(addr); i >= 0 {
+		return d.dials[i], true
+	}
+	return dial{}, false
+}
+
+// pending counts the dials in a role that are likely to succeed.
+func (d *dialer) pending(now mesh.Time, r role) (n int) {
+	for _, d := range d.dials {
+		if d.role == r && now-d.at < dialDoubt {
+			n++
+		}
+	}
+	return n
+}
+
+// dial approaches a node, and reports false if that would be pointless.
+func (d *dialer) dial(now mesh.Time, c contact, r role) bool {
+	if !d.worthwhile(now, c, r) {
+		return false
+	}
+	if len(d.dials) == mostDials {
+		d.abandon(d.dials[0].addr)
+	}
+	d.dials = append(d.dials, dial{c, r, now})
+	d.credit -= unansweredCost
+	d.Uplink.Dial(c.addr, c.via)
+	return true
+}
+
+func (d *dialer) worthwhile(now mesh.Time, c contact, r role) bool {
+	switch {
+	case d.index(c.addr) >= 0:
+		return false
+	case c.addr == mesh.Origin: // only on a tracker's word, or anyone could swamp it
+		return r == asChild && c.via.IsTracker() && !d.Parents.Has(c.addr)
+	case c.addr < mesh.FirstViewer || c.addr == d.Self || d.book.shunned.has(now, c.addr):
+		return false
+	case r == asParent:
+		return d.Server.Child(c.addr) == nil
+	}
+	return !d.Parents.Has(c.addr) && !d.book.doubted.has(now, c.addr)
+}
+
+// reciprocate asks a neighbour, once, to carry blocks the other way as well, and reports whether it
+// did. That takes no handshake, and what each sends can go with what it sends anyway.
+func (d *dialer) reciprocate(now mesh.Time, addr mesh.Addr, r role) bool {
+	if slices.Contains(d.reciprocated, addr) || !d.dial(now, contact{addr, addr}, r) {
+		return false
+	}
+	d.reciprocated = append(slices.DeleteFunc(d.reciprocated, func(a mesh.Addr) bool { return !d.related(a) }), addr)
+	d.credit++
+	return true
+}
+
+// connected pays for the rest of a handshake.
+func (d *dialer) connected() { d.credit -= 1 - unansweredCost }
+
+// end forgets a dial, if there is one, and leaves its connection as it is.
+func (d *dialer) end(addr mesh.Addr) {
+	if i := d.index(addr); i >= 0 {
+		d.dials = slices.Delete(d.dials, i, i+1)
+	}
+}
+
+func (d *dialer) abandon(addr mesh.Addr) {
+	d.end(addr)
+	d.release(addr)
+}
+
+// abandonUntil abandons those begun no later than a time.
+func (d *dialer) abandonUntil(t mesh.Time) {
+	for len(d.dials) > 0 && d.dials[0].at <= t {
+		d.abandon(d.dials[0].addr)
+	}
+}
+
+// release hangs up on a node unless there is still a reason to be connected.
+func (d *dialer) release(addr mesh.Addr) {
+	if !d.related(addr) && d.index(addr) < 0 {
+		d.Uplink.Hangup(addr)
+	}
+}
+
+// perSecond returns how many handshakes would fill the viewer's uplink.
+func (d *dialer) perSecond() float64 { return d.Uplink.Rate() / serving.HandshakeBytes }
+
+// save adds what has been saved since the last review, with a part of the uplink to spare.
+func (d *dialer) save(spare float64) {
+	saved := max(dialShare, idleDialShare*spare) * d.perSecond() * ReviewPeriod.Seconds()
+	d.credit = min(max(d.credit, -dialDebt)+saved, d.perSecond(), freeDials)
+}
+
+// ready reports whether the viewer can afford a handshake.
+func (d *dialer) ready(now mesh.Time) bool {
+	if d.Congestion.Suspected(now) {
+		return len(d.dials) == 0 && d.Parents.NearlyAlone(now)
+	}
+	if !d.budgeted(now, 1) && (len(d.dials) > 0 || d.Parents.Len() > 0) { // with nobody at all, it has to try
+		return false
+	}
+	recently := now - dialTimeout/2
+	if d.begunSince(max(recently, d.Congestion.Through()), min(d.room(), d.blindRoom(now))) || d.begunSince(now-dialDoubt, d.room()) {
+		return false
+	}
+	return d.credit > 0 || d.Parents.Len() < parents.Few && d.credit > -dialDebt
+}
+
+// inFunds reports whether it has saved enough to look for a whole set of parents.
+func (d *dialer) inFunds() bool { return d.credit > min(joinDials, d.perSecond()/2) }
+
+// budgeted reports whether the viewer's choice of what to share leaves it enough for so many
+// handshakes, besides those in progress.
+func (d *dialer) budgeted(now mesh.Time, handshakes int) bool {
+	return d.Budget.Affords(now, (d.pending(now, asChild)+handshakes)*serving.HandshakeBytes)
+}
+
+// room returns how many handshakes may be in progress. They must leave some of a
+// second's upload free, or each would hold up the rest until it was doubted.
+func (d *dialer) room() int {
+	room := min(max(int(d.perSecond())-1, 1), mostDials)
+	if !d.Uplink.Measured() {
+		return min(room, guessedDials)
+	}
+	return room
+}
+
+// blindRoom returns how many of them may have been begun after the last message that is
+// known to have got out.
+func (d *dialer) blindRoom(now mesh.Time) int {
+	room := max(blindDials, int(d.perSecond()/worstSlump))
+	if d.Parents.NearlyAlone(now) {
+		return max(room, joinDials)
+	}
+	return room
+}
+
+// begunSince reports whether n of the dials in progress were begun after a given time.
+func (d *dialer) begunSince(t mesh.Time, n int) bool {
+	return len(d.dials) >= n && d.dials[len(d.dials)-n].at > t
+}

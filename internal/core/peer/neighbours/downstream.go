@@ -1,0 +1,142 @@
+package neighbours
+
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// Even a slow viewer takes leastChildren, or its upload would go unused.
+	leastChildren = 2
+	// mostChildren bounds a fast viewer's connections.
+	mostChildren = 250
+	// One that is queued keeps childrenWhileQueued, to pass its few blocks on to.
+	childrenWhileQueued = 8
+	// A viewer invites children while its share is over recruitAbove times the
+	// usual one, and turns them away when it is under refuseBelow times.
+	recruitAbove = 1.15
+	refuseBelow  = 0.6
+	// idleUplink is how idle an uplink must be for its viewer to invite more than that.
+	idleUplink = 0.5
+	// probesEarned is how many strangers it tries for each who accepts. It is over
+	// one, so that the search spreads for as long as it succeeds.
+	probesEarned = 2
+	// An upload that is only a guess counts for guessedCover base layers at most, or a
+	// crowd of slow newcomers would raise the tide just when it should fall.
+	guessedCover = 1.35
+	// mostInvites is how many invitations go out in one review.
+	mostInvites = 8
+)
+
+// downstream chooses a viewer's children.
+type downstream struct {
+	*Config
+	book     *addressBook
+	dialer   *dialer
+	exchange *exchange
+	links    *links
+}
+
+// share returns the upload behind each link, were there so many more children.
+func (d *downstream) share(s *Situation, more int) float64 {
+	return d.netUpload(s) / float64(max(d.Server.Watching()+more, 1))
+}
+
+// netUpload is the upload that counts as supply. Of a queued viewer's, that is
+// only what it has been seen to give beyond what it takes.
+func (d *downstream) netUpload(s *Situation) float64 {
+	switch {
+	case s.queued():
+		return max(d.Uplink.Surplus(), 0)
+	case !d.Uplink.Measured() && s.hasFormat():
+		return min(d.Budget.Goodput(), guessedCover*s.Format.Rate(1))
+	}
+	return d.Budget.Goodput()
+}
+
+func (d *downstream) idle() bool { return d.Uplink.Idle() > idleUplink }
+
+// subscribed returns a subscriber as a child, or turns it away and returns nil.
+func (d *downstream) subscribed(s *Situation, from mesh.Addr, m wire.Subscribe) *serving.Child {
+	dial, welcome := d.dialer.find(from)
+	if welcome = welcome && dial.role == asParent; welcome {
+		d.accepted(s, from)
+	} else if q := d.Parents.Find(from); q != nil {
+		welcome = q.Proven() // it has served this viewer, and may be able to reach nobody else
+	}
+	if d.Congestion.Choked(s.Now) || d.Server.Child(from) == nil && !d.hasRoom(s, welcome, m.Aim) {
+		d.exchange.answer(s.Now, from)
+		d.links.forgetChild(s.Now, from, Choked)
+		d.links.turnAway(s.Now, from)
+		return nil
+	}
+	return d.Server.Adopt(s.Now, from, m)
+}
+
+// hasRoom reports whether to take a child. One that is welcome needs no share to spare.
+func (d *downstream) hasRoom(s *Situation, welcome bool, aim int) bool {
+	children, watching := len(d.Server.Children()), d.Server.Watching()
+	usual, _ := d.Parents.UsualShare()
+	switch {
+	case d.Budget.Upload() == 0 || children >= mostChildren:
+		return false
+	case d.EvenDegree:
+		return children < d.Parents.Wanted()*3/2
+	case aim == 0: // queued, and so a small burden
+		return children-watching <= max(watching, parents.Few)
+	}
+	return welcome || !s.queued() && (children < leastChildren || d.idle() || d.share(s, 1) >= refuseBelow*usual)
+}
+
+// accepted follows up an invitation. An idle viewer may be on an island of plenty, where its own
+// share looks usual. So it invites a stranger now and then, and more, from that one's neighbours,
+// for each who finds it an improvement.
+func (d *downstream) accepted(s *Situation, child mesh.Addr) {
+	d.dialer.end(child)
+	if d.idle() && !s.newcomer() {
+		d.book.probeMore(probesEarned, mostInvites)
+		d.exchange.ask(s.Now, child)
+	}
+}
+
+// invite asks a node that the viewer has dialled to be its child.
+func (d *downstream) invite(s *Situation, to mesh.Addr) {
+	m := wire.Invite{Stream: d.Stream}
+	if !s.queued() {
+		m.Share = d.share(s, 1)
+	}
+	d.Uplink.Send(s.Now, to, m.Append(d.Uplink.Buffer()))
+}
+
+// recruit dials for children while this viewer's share is well above the usual, and returns
+// how many more it would like. One that is underfed or starved keeps its handshakes for parents.
+func (d *downstream) recruit(s *Situation) int {
+	usual, ok := d.Parents.UsualShare()
+	if !ok || d.EvenDegree || !s.queued() && (s.underfed(d.Parents) || s.Starved) {
+		return 0
+	}
+	wanted := min(int(d.netUpload(s)/(recruitAbove*max(usual, 1))), mostChildren)
+	if s.queued() && d.Budget.Upload() > 0 {
+		wanted = childrenWhileQueued
+	}
+	short := min(wanted-d.Server.Watching()-d.dialer.pending(s.Now, asParent), mostInvites)
+	for _, q := range d.Parents.All() {
+		if short > 0 && !s.queued() && q.Answered() && !q.Queued() && !q.Quiet(s.Now) && d.dialer.reciprocate(s.Now, q.Addr(), asParent) {
+			short--
+		}
+	}
+	// One that is queued saves for the parents that it will need when it is let in.
+	for n := 0; n < short && len(d.book.audience) > 0 && d.dialer.ready(s.Now) && (!s.queued() || d.dialer.inFunds()); {
+		if d.dialer.dial(s.Now, d.book.audience.take(d.Rand), asParent) {
+			n++
+		}
+	}
+	for to, ok := d.book.nextProbe(d.Rand); ok; to, ok = d.book.nextProbe(d.Rand) {
+		if d.idle() && !d.related(to.addr) && d.hasRoom(s, true, 1) && d.dialer.ready(s.Now) {
+			d.dialer.dial(s.Now, to, asParent)
+		}
+	}
+	return max(short, 0)
+}

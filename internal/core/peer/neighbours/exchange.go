@@ -1,0 +1,96 @@
+package neighbours
+
+import (
+	"slices"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/wire"
+)
+
+// How many of its parents and children a node names when asked. Few from
+// each of many neighbours makes for a better mix than many from one.
+const (
+	namedParents  = 3
+	namedChildren = 4
+)
+
+// exchange is peer exchange: neighbours name their own neighbours.
+type exchange struct {
+	*Config
+	book    *addressBook
+	answers [parents.Max]int // Contacts that each parent has sent, less those asked for
+}
+
+// begin starts the count for a new parent.
+func (e *exchange) begin(parent int) { e.answers[parent] = 0 }
+
+// askAny asks a random parent for more addresses.
+func (e *exchange) askAny(now mesh.Time) {
+	chosen, seen := -1, 0
+	for i, q := range e.Parents.All() {
+		if q.Answered() && !q.IsOrigin() && !q.Quiet(now) {
+			if seen++; e.Rand.IntN(seen) == 0 {
+				chosen = i
+			}
+		}
+	}
+	if chosen >= 0 {
+		e.askParent(now, chosen)
+	}
+}
+
+func (e *exchange) askParent(now mesh.Time, i int) {
+	e.answers[i]--
+	e.ask(now, e.Parents.At(i).Addr())
+}
+
+func (e *exchange) ask(now mesh.Time, addr mesh.Addr) {
+	e.Uplink.Send(now, addr, wire.KindAskContacts.Append(e.Uplink.Buffer()))
+}
+
+// answer names a few neighbours that are known to be alive, and of the parents, to serve.
+func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
+	var room [parents.Max + namedChildren]mesh.Addr
+	suppliers, audience := room[:0:parents.Max], room[parents.Max:parents.Max]
+	for i := range e.Parents.Serving(now).All() {
+		if q := e.Parents.At(i); !q.Queued() && !serving.Feeble(q.Report().Upload) && q.Addr() != to && !q.IsOrigin() {
+			suppliers = append(suppliers, q.Addr())
+		}
+	}
+	e.Rand.Shuffle(len(suppliers), func(i, j int) { suppliers[i], suppliers[j] = suppliers[j], suppliers[i] })
+
+	children := e.Server.Children()
+	for range min(len(children), namedChildren) {
+		if c := children[e.Rand.IntN(len(children))]; c.Addr != to && c.Aim > 0 && !c.Glutton && !serving.Feeble(c.Upload) && !slices.Contains(audience, c.Addr) {
+			audience = append(audience, c.Addr)
+		}
+	}
+	m := wire.Contacts{Parents: suppliers[:min(len(suppliers), namedParents)], Children: audience}
+	e.Uplink.Send(now, to, m.Append(e.Uplink.Buffer()))
+}
+
+// hear takes in an answer.
+func (e *exchange) hear(from mesh.Addr, f mesh.Frame) error {
+	var m wire.Contacts
+	if err := m.Decode(f); err != nil {
+		return err
+	}
+	add := func(s *stack, named []mesh.Addr, most int) {
+		for _, addr := range named[:min(len(named), most)] {
+			s.add(contact{addr, from})
+		}
+	}
+	switch i := e.Parents.Index(from); {
+	case i < 0 && e.Server.Child(from) != nil:
+		add(&e.book.strangers, m.Children, namedChildren)
+	case i >= 0 && e.answers[i] <= 0:
+		// One may come unasked, from a parent that is full. Any more would let a single
+		// parent fill the book with its own friends.
+		e.answers[i]++
+		add(&e.book.suppliers, m.Parents, namedParents)
+		add(&e.book.audience, m.Children, namedChildren)
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+// Package neighbours decides whom a viewer is linked to.
+//
+// Every viewer keeps about the same number of parents (upstream.go), and children in proportion to
+// its upload (downstream.go), so that every link has about the same share of an uplink behind it.
+// Nobody knows what that share is: a viewer whose own is above its parents' invites more children,
+// and whoever accepts then leaves its most crowded parent.
+//
+// Those two choose. The rest carry it out, each using only those after it: links.go makes and ends
+// links, origin.go gets back to a crashed origin, dialer.go rations handshakes, exchange.go swaps
+// addresses with neighbours, and addresses.go keeps them.
+package neighbours
+
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/wire"
+)
+
+// Manager is one viewer's.
+type Manager struct {
+	cfg        Config
+	book       addressBook
+	exchange   exchange
+	dialer     dialer
+	origin     originLink
+	links      links
+	upstream   upstream
+	downstream downstream
+}
+
+// New returns the manager of a viewer that knows nobody.
+func New(cfg Config) *Manager {
+	m := &Manager{cfg: cfg}
+	m.exchange = exchange{Config: &m.cfg, book: &m.book}
+	m.dialer = dialer{Config: &m.cfg, book: &m.book, credit: freeDials}
+	m.origin = originLink{Config: &m.cfg, dialer: &m.dialer}
+	m.links = links{&m.cfg, &m.book, &m.dialer, &m.exchange}
+	m.upstream = upstream{&m.cfg, &m.book, &m.dialer, &m.links, &m.origin, cfg.Rand.Float64()}
+	m.downstream = downstream{&m.cfg, &m.book, &m.dialer, &m.exchange, &m.links}
+	return m
+}
+
+// Relieve leaves a choked uplink nothing to send but requests, and blames no parent for it.
+func (m *Manager) Relieve(now mesh.Time) {
+	m.links.dropChildren(now, Choked)
+	if !m.cfg.Parents.NearlyAlone(now) {
+		m.dialer.abandonUntil(now)
+	}
+	for _, q := range m.cfg.Parents.All() {
+		q.Forgive()
+	}
+}
+
+// Review parts with the neighbours that are gone or not worth keeping,
+// and invites children if there is upload to spare.
+func (m *Manager) Review(s *Situation) {
+	spare := m.cfg.Uplink.Idle()
+	if s.underfed(m.cfg.Parents) {
+		spare = 1 // its own base comes before its children's
+	}
+	m.dialer.save(spare)
+	m.dialer.abandonUntil(s.Now - dialTimeout - 1)
+	m.cfg.Server.Review(s.Now, func(child mesh.Addr) {
+		m.cfg.Parted(s.Now, child, Silent)
+		m.dialer.release(child)
+	})
+	m.upstream.reviewDegree(s)
+	m.upstream.review(s)
+	invited := m.downstream.recruit(s)
+
+	if m.cfg.Parents.Short() > 0 && len(m.book.suppliers) < joinDials {
+		m.exchange.askAny(s.Now)
+	}
+	for range (invited + namedChildren - 2) / (namedChildren - 1) {
+		m.exchange.askAny(s.Now)
+	}
+	if m.dialer.ready(s.Now) {
+		m.upstream.reachOut(s)
+	}
+}
+
+// FindParents dials until the viewer has, or soon will have, those that it needs.
+func (m *Manager) FindParents(s *Situation) { m.upstream.find(s) }
+
+// Introduce takes in the addresses that a tracker has given.
+func (m *Manager) Introduce(s *Situation, tracker mesh.Addr, addrs []mesh.Addr) {
+	for _, addr := range addrs {
+		if addr == mesh.Origin {
+			m.origin.dial(s.Now, tracker)
+		} else {
+			m.book.audience.add(contact{addr, tracker})
+			m.book.strangers.add(contact{addr, tracker})
+		}
+	}
+	m.book.probeOnce()
+	m.upstream.find(s)
+}
+
+// Receive takes in a message that makes or ends a link, or is about addresses. It returns
+// a child that has just subscribed, which is owed an advert. An error is the sender's doing.
+func (m *Manager) Receive(s *Situation, from mesh.Addr, f mesh.Frame) (subscriber *serving.Child, err error) {
+	kind := wire.KindOf(f)
+	if kind == wire.KindSubscribe || kind == wire.KindInvite || kind == wire.KindAskContacts {
+		if err := m.cfg.Server.Oblige(s.Now, from); err != nil {
+			return nil, err
+		}
+	}
+	switch kind {
+	case wire.KindSubscribe:
+		var sub wire.Subscribe
+		if sub.Decode(f) != nil || sub.Stream != m.cfg.Stream || m.book.shunned.has(s.Now, from) {
+			return nil, wire.ErrMalformed
+		}
+		return m.downstream.subscribed(s, from, sub), nil
+	case wire.KindInvite:
+		var invite wire.Invite
+		if invite.Decode(f) != nil || invite.Stream != m.cfg.Stream || m.book.shunned.has(s.Now, from) {
+			return nil, wire.ErrMalformed
+		}
+		m.upstream.invited(s, from, invite)
+		m.origin.check()
+		return nil, nil
+	case wire.KindUnsubscribe:
+		m.links.forgetChild(s.Now, from, Quit)
+		m.dialer.end(from)
+	case wire.KindDismiss:
+		m.links.forgetParent(s.Now, from, Quit)
+	case wire.KindAskContacts:
+		if m.cfg.related(from) {
+			m.exchange.answer(s.Now, from)
+		}
+	case wire.KindContacts:
+		if err := m.exchange.hear(from, f); err != nil {
+			return nil, err
+		}
+	case wire.KindRequest: // from one that is no child
+		m.links.turnAway(s.Now, from)
+		return nil, nil
+	case wire.KindAdvert, wire.KindPiece, wire.KindRefusal, wire.KindNotice: // sent before it heard that we had parted
+	default:
+		return nil, wire.ErrMalformed
+	}
+	m.dialer.release(from)
+	return nil, nil
+}
+
+// Connected takes in that a dial succeeded. Idle says that the uplink is known to be clear.
+func (m *Manager) Connected(s *Situation, to mesh.Addr, idle bool) {
+	m.dialer.connected()
+	d, ok := m.dialer.find(to)
+	if !ok {
+		m.dialer.release(to)
+		return
+	}
+	if m.cfg.Congestion.Handshake(s.Now, d.at, to, idle); d.role == asParent {
+		m.downstream.invite(s, to)
+		return
+	}
+	m.dialer.end(to)
+	m.links.addParent(s, d.contact)
+	m.origin.check()
+}
+
+// Closed takes in that a connection or a dial has failed.
+func (m *Manager) Closed(now mesh.Time, addr mesh.Addr) {
+	m.origin.lose(addr)
+	m.links.forget(now, addr, Closed)
+}
+
+// Bars reports whether to leave a node's dial unanswered. Callers cannot spend what
+// the viewer needs for dials of its own.
+func (m *Manager) Bars(now mesh.Time, from mesh.Addr) bool {
+	return m.cfg.Congestion.Suspected(now) || !m.dialer.budgeted(now, joinDials) || m.book.shunned.has(now, from)
+}
+
+// Shun parts with a node that has broken the protocol, and avoids it for a while.
+func (m *Manager) Shun(now mesh.Time, addr mesh.Addr) { m.links.shun(now, addr, BrokeProtocol) }
+
+// StopSharing says goodbye to every child.
+func (m *Manager) StopSharing(now mesh.Time) { m.links.dropChildren(now, NotSharing) }
+
+// Leave says goodbye to everyone.
+func (m *Manager) Leave(now mesh.Time) {
+	m.links.dropChildren(now, Leaving)
+	for _, q := range m.cfg.Parents.All() {
+		m.links.dropParent(now, q.Addr(), Leaving)
+	}
+	m.dialer.abandonUntil(now)
+}
+
+// Lonely reports whether the viewer needs a tracker to find more of the mesh.
+func (m *Manager) Lonely(s *Situation) bool { return m.upstream.lonely(s) }
+
+// Dialling reports whether a handshake with a parent is likely to succeed soon.
+func (m *Manager) Dialling(now mesh.Time) bool { return m.dialer.pending(now, asChild) > 0 }
+
+// Share returns the upload behind each link to a child.
+func (m *Manager) Share(s *Situation) float64 { return m.downstream.share(s, 0) }

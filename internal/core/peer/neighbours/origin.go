@@ -1,0 +1,64 @@
+package neighbours
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// originRetry is how often a former child of the origin tries to get back to it. An
+	// unanswered try is given dialDoubt, and the time to send originPatience handshakes.
+	originRetry    = 400 * time.Millisecond
+	originPatience = 4
+	// restartWait is how long the origin is expected back at any moment.
+	restartWait = 6 * time.Second
+)
+
+// originLink dials the origin. If that goes without dismissing this child it has probably
+// crashed, and will need its children back the moment it restarts.
+type originLink struct {
+	*Config
+	dialer *dialer
+
+	via      mesh.Addr // if it was a parent and was lost, how to reach it
+	lastSeen mesh.Time
+	nextTry  mesh.Time
+}
+
+// dial approaches the origin, which is worth a handshake unless the uplink is choked.
+func (o *originLink) dial(now mesh.Time, via mesh.Addr) {
+	if !o.Congestion.Choked(now) || o.dialer.ready(now) {
+		o.dialer.dial(now, contact{mesh.Origin, via}, asChild)
+	}
+}
+
+// lose notes that a node is about to be forgotten without having said goodbye.
+func (o *originLink) lose(addr mesh.Addr) {
+	if q := o.Parents.Find(addr); q != nil && q.IsOrigin() {
+		o.via, o.lastSeen = q.Via(), q.Heard()
+	}
+}
+
+// check notes if the origin is a parent again.
+func (o *originLink) check() {
+	if o.Parents.Has(mesh.Origin) {
+		o.via = 0
+	}
+}
+
+// awaited reports whether it was lost a moment ago.
+func (o *originLink) awaited(now mesh.Time) bool { return o.via != 0 && now-o.lastSeen < restartWait }
+
+// retry dials a lost origin, if it is time to.
+func (o *originLink) retry(now mesh.Time) {
+	if o.via == 0 || now < o.nextTry {
+		return
+	}
+	patience := dialDoubt + time.Duration(originPatience/o.dialer.perSecond()*float64(time.Second))
+	if d, ok := o.dialer.find(mesh.Origin); ok && now-d.at > patience {
+		o.dialer.abandon(mesh.Origin)
+	}
+	o.dial(now, o.via)
+	o.nextTry = now + originRetry
+}

@@ -1,0 +1,245 @@
+package neighbours
+
+import (
+	"math"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// A viewer keeps parents.Least, and one more for each supplyPerParent bytes a
+	// second of supply, up to mostParents. One that is queued keeps parentsWhileQueued.
+	mostParents        = 16
+	supplyPerParent    = 35_000
+	parentsWhileQueued = 4
+	// degreeSlack is how far the ideal number may stray before the viewer follows it.
+	degreeSlack = 0.8
+	// Whatever reason it has to keep fewer than usual, it keeps leanParents.
+	leanParents = 5
+	// Beyond those that it needs, it takes up to mostOnTrial that have yet to deliver,
+	// and mostQueued that are queued themselves.
+	mostOnTrial = 3
+	mostQueued  = 6
+	// swapGain is how much better an inviter's share must be than the worst parent's.
+	swapGain = 1.15
+	// trial is how long a new parent has to deliver something.
+	trial = 6 * time.Second
+	// goneAfter is the silence after which a parent is given up.
+	goneAfter = 2500 * time.Millisecond
+	// deafAfter is the silence from all of them after which the viewer suspects its own link.
+	deafAfter = 500 * time.Millisecond
+	// rotation is how long, on average, a queued viewer keeps the same parents.
+	rotation = 3 * time.Second
+	// reunion is how long after being cut off a viewer seeks out the parents it lost.
+	reunion = 10 * time.Second
+)
+
+// upstream chooses a viewer's parents.
+type upstream struct {
+	*Config
+	book   *addressBook
+	dialer *dialer
+	links  *links
+	origin *originLink
+	lot    float64 // drawn once, from 0 to 1: it rounds the number of parents
+}
+
+// reviewDegree sets the number of parents by the supply, since a richer mesh can
+// afford more adverts. It ignores the aim, so that all sample the supply alike.
+func (u *upstream) reviewDegree(s *Situation) {
+	if u.Degree != nil {
+		u.Parents.Want(u.Degree())
+		return
+	}
+	if s.Supply == 0 || u.origin.awaited(s.Now) { // until it is back, no other parent will have anything new
+		return
+	}
+	ideal := min(parents.Least+min(s.Supply, s.Format.Rate(stream.MaxLayers))/supplyPerParent, mostParents) + u.lot - 0.5
+	// The origin stands in for as many parents as its share is worth, which frees
+	// their links, and so brings its upload into everyone's reading of the supply.
+	if origin := u.Parents.Find(mesh.Origin); origin != nil {
+		ideal = min(ideal, max(ideal*(1-origin.Report().Share/s.Supply)+1, leanParents))
+	}
+	if u.Congestion.LatelyChoked(s.Now) {
+		ideal = min(ideal, max(1+u.dialer.perSecond(), leanParents)) // each costs too much to find and to ask
+	}
+	if s.queued() {
+		ideal = parentsWhileQueued
+	}
+	if math.Abs(ideal-float64(u.Parents.Wanted())) > degreeSlack {
+		u.Parents.Want(int(ideal + 0.5))
+	}
+}
+
+// find dials until the viewer has, or soon will have, the parents it needs.
+func (u *upstream) find(s *Situation) {
+	u.origin.retry(s.Now)
+	short := u.Parents.Short()
+	if short <= 0 {
+		return
+	}
+	for _, c := range u.Server.Children() {
+		if short > u.dialer.pending(s.Now, asChild) && c.Aim > 0 && c.Upload > s.Supply/2 && !s.queued() {
+			u.dialer.reciprocate(s.Now, c.Addr, asChild)
+		}
+	}
+	for pending := u.dialer.pending(s.Now, asChild); pending < min(short, joinDials) && u.dialer.ready(s.Now); {
+		from := &u.book.suppliers
+		if len(*from) == 0 {
+			from = &u.book.audience
+		}
+		if len(*from) == 0 {
+			return
+		}
+		if u.dialer.dial(s.Now, from.take(u.Rand), asChild) {
+			pending++
+		}
+	}
+}
+
+// reachOut tries for more parents than usual while those that the viewer has are
+// failing it, since they may all be cut off together. Afterwards it goes back to
+// each parent that it lost. Those who were cut off will have found each other, and
+// would otherwise remain an island, fed by the few links that ended their hunger.
+func (u *upstream) reachOut(s *Situation) {
+	switch b := u.book; {
+	case len(b.lost) == 0:
+	case s.Starved:
+		u.dialer.dial(s.Now, b.lost[u.Rand.IntN(len(b.lost))], asChild)
+	case s.Now-s.CutOff < reunion:
+		u.dialer.dial(s.Now, b.lost.take(u.Rand), asChild)
+		b.probeOnce()
+	}
+	if s.failing(u.Parents) && len(u.book.audience) > 0 && u.Parents.Short() > -mostOnTrial {
+		u.dialer.dial(s.Now, u.book.audience.take(u.Rand), asChild)
+	}
+}
+
+// lonely reports whether the viewer needs a tracker to find more of the mesh.
+func (u *upstream) lonely(s *Situation) bool {
+	stuck := len(u.book.suppliers) == 0 || !s.newcomer()
+	return u.Parents.Alive(s.Now) < min(u.Parents.Wanted(), parents.Few+1) && stuck || s.failing(u.Parents)
+}
+
+// invited takes an inviter on trial, if it promises to be an improvement.
+func (u *upstream) invited(s *Situation, from mesh.Addr, m wire.Invite) {
+	worst := u.mostCrowded()
+	_, onTrial, queued := u.Parents.Kinds()
+	welcome := worst != nil && m.Share > swapGain*worst.Report().Share || u.Parents.Short() > 0
+	if m.Share == 0 { // it is queued, and offers to help
+		welcome = queued < mostQueued && s.hasFormat() && !s.Room.Roomy()
+	}
+	// An inviter can end its trial by claiming to be queued, so keep places back.
+	welcome = welcome && queued+mostOnTrial+mostParents < parents.Max
+	if u.Parents.Has(from) || !s.queued() && onTrial < mostOnTrial && welcome && !u.book.doubted.has(s.Now, from) {
+		u.links.addParent(s, contact{addr: from})
+	} else {
+		u.links.decline(s.Now, from)
+	}
+}
+
+// review parts with those that are gone or failing, and with the least wanted if there are more than enough.
+func (u *upstream) review(s *Situation) {
+	settled := 0
+	for i, q := range u.Parents.All() {
+		switch why, counts := u.judge(s, i, q); {
+		case why != 0:
+			u.drop(s, q, why)
+		case counts:
+			settled++
+		}
+	}
+	// A queued viewer's few parents may all underrate the supply, so it keeps changing them.
+	rotate := s.queued() && u.Parents.Short() == 0 && u.Rand.Float64() < ReviewPeriod.Seconds()/rotation.Seconds()
+	switch worst := u.leastWanted(s.Now); {
+	case worst == nil:
+	case settled > u.Parents.Wanted():
+		u.drop(s, worst, Surplus)
+	case rotate:
+		u.drop(s, worst, Rotated)
+	}
+}
+
+// judge returns why to part with a parent, if at all, or else whether it counts towards those wanted.
+func (u *upstream) judge(s *Situation, i int, q *parents.Parent) (why Cause, counts bool) {
+	unresponsive, barren := !q.Proven() && q.Unreliable(), u.Fetcher.Barren(s.Now, i)
+	switch {
+	case u.gone(s, q):
+		return Silent, false
+	case q.IsOrigin():
+		return 0, false
+	case q.Queued() && s.queued() && (u.Parents.Short() < 2 || u.Parents.Len() > parentsWhileQueued):
+		return BothQueued, false // its manifests matter only if there is nobody else
+	case unresponsive && q.ClaimsSpeed():
+		return NeverServed, false
+	case q.Answered() && !barren && (u.Congestion.Choked(s.Now) || u.Parents.Len() <= parents.Few):
+		return 0, false // the fault may be the viewer's own, and a poor parent is better than none
+	case unresponsive:
+		return Unresponsive, false
+	case barren:
+		return Barren, false
+	case q.Failing():
+		return Refusing, false
+	case !q.Proven() && s.Now-q.Since() > trial && (!q.Chosen() || u.Parents.Short() < 0):
+		return Unproven, false
+	}
+	return 0, q.Proven() && !q.Queued()
+}
+
+// gone reports whether to give up a parent for its silence. If no other is being heard either,
+// one frame may be crawling down the viewer's own link. Hanging up would lose the only sign
+// that the link is congested, so a viewer that will owe skips waits until the first is due.
+func (u *upstream) gone(s *Situation, q *parents.Parent) bool {
+	if s.Now-q.Heard() <= goneAfter && (!q.IsOrigin() || !q.Quiet(s.Now)) {
+		return false
+	}
+	silence := s.Now - s.Heard
+	deaf := silence >= deafAfter && s.Heard-q.Heard() <= parents.QuietAfter
+	soleOrigin := q.IsOrigin() && u.Parents.Len() == 1 // it will need its children back at once
+	return !deaf || soleOrigin || !s.Started || silence > s.Format.Delay+s.Format.Segment
+}
+
+// drop parts with a parent, and remembers what the cause says of it.
+func (u *upstream) drop(s *Situation, q *parents.Parent, why Cause) {
+	switch addr := q.Addr(); {
+	case why == Silent:
+		if q.Proven() {
+			u.book.lost.add(contact{addr, q.Via()})
+		}
+		u.origin.lose(addr)
+		u.links.hangUp(s.Now, addr, why)
+	case why == NeverServed:
+		u.links.shun(s.Now, addr, why)
+	case why == Unresponsive, why == Barren, why == Refusing && s.Starved:
+		u.book.doubt(s.Now, addr)
+		fallthrough
+	default:
+		u.links.dropParent(s.Now, addr, why)
+	}
+}
+
+// mostCrowded returns the parent with the least share to give, or nil.
+func (u *upstream) mostCrowded() (worst *parents.Parent) {
+	for _, q := range u.Parents.All() {
+		if q.Answered() && !q.IsOrigin() && !q.Queued() && (worst == nil || q.Report().Share < worst.Report().Share) {
+			worst = q
+		}
+	}
+	return worst
+}
+
+// leastWanted returns the first to part with, or nil. Liars are often fast, so going
+// by share alone, a viewer would in time be left with nobody else.
+func (u *upstream) leastWanted(now mesh.Time) *parents.Parent {
+	worst := u.mostCrowded()
+	for _, q := range u.Parents.All() {
+		if q.Discredited(now) && !q.IsOrigin() {
+			worst = q
+		}
+	}
+	return worst
+}

@@ -1,0 +1,136 @@
+package parents
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// QuietAfter is the silence after which a parent is asked for nothing more.
+	// Adverts come at least every serving.Heartbeat.
+	QuietAfter = 1300 * time.Millisecond
+	// mostFailures is how many requests in a row a parent may refuse. One that it
+	// leaves unanswered counts as timeoutCost.
+	mostFailures = 32
+	timeoutCost  = 8
+	// fastUpload is the upload, if claimed, at which silence cannot be mere slowness.
+	fastUpload = 500_000
+	// discredit is how long a parent's word counts for nothing after it has kept back a manifest.
+	// That outlasts the wait for a tracker's word.
+	discredit = 6 * time.Second
+)
+
+// Parent is what a viewer has seen of one node that it fetches from.
+type Parent struct {
+	addr, via    mesh.Addr
+	since, heard mesh.Time
+	answered     bool
+	report       wire.Report
+
+	rtt     time.Duration
+	transit wire.Stamp    // the shortest delay seen on the link, plus the clocks' difference
+	late    time.Duration // its last advert, beyond that
+
+	delivered   int       // blocks, ever
+	failures    int       // since the last of them
+	discredited mesh.Time // until when
+}
+
+// Addr returns its address.
+func (q *Parent) Addr() mesh.Addr { return q.addr }
+
+// Via returns who relayed the handshake to it, or 0 if it invited itself.
+func (q *Parent) Via() mesh.Addr { return q.via }
+
+// Chosen reports whether the viewer sought it out. Anyone can invite themselves.
+func (q *Parent) Chosen() bool { return q.via != 0 }
+
+// IsOrigin reports whether it is the origin.
+func (q *Parent) IsOrigin() bool { return q.addr == mesh.Origin }
+
+// Since returns when it became a parent.
+func (q *Parent) Since() mesh.Time { return q.since }
+
+// Hear notes that a frame has come from it.
+func (q *Parent) Hear(now mesh.Time) { q.heard = now }
+
+// Heard returns when the last one did.
+func (q *Parent) Heard() mesh.Time { return q.heard }
+
+// Quiet reports whether that is so long ago that it has probably gone.
+func (q *Parent) Quiet(now mesh.Time) bool { return now-q.heard > QuietAfter }
+
+// Advertised takes in an advert. It returns how much later than the quickest that came,
+// and whether there was a quicker one to measure it against.
+func (q *Parent) Advertised(now mesh.Time, m *wire.Advert) (late time.Duration, measured bool) {
+	if m.HasReport {
+		q.report = m.Report
+	}
+	transit := wire.StampAt(now) - m.Sent
+	if !q.answered {
+		q.answered, q.rtt, q.transit = true, now-q.since, transit
+		return 0, false
+	}
+	if q.late = transit.Since(q.transit); q.late < 0 {
+		q.transit = transit
+	}
+	return q.late, q.late >= 0
+}
+
+// Answered reports whether it has sent an advert.
+func (q *Parent) Answered() bool { return q.answered }
+
+// Report returns what it last said of itself and the mesh.
+func (q *Parent) Report() wire.Report { return q.report }
+
+// Queued reports whether it waits for a place, and so holds only a few blocks.
+func (q *Parent) Queued() bool { return q.report.Supply > 0 && q.report.Aim == 0 }
+
+// ClaimsSpeed reports whether it says that it is too fast to have an excuse for silence.
+func (q *Parent) ClaimsSpeed() bool { return q.report.Upload > fastUpload }
+
+// Late returns how much longer than its quickest advert a frame has taken.
+func (q *Parent) Late(now mesh.Time, sent wire.Stamp) time.Duration {
+	return (wire.StampAt(now) - sent).Since(q.transit)
+}
+
+// RoundTrip notes how long it took over something that it answers at once.
+func (q *Parent) RoundTrip(d time.Duration) { q.rtt = min(q.rtt, d) }
+
+// RTT returns the shortest round trip.
+func (q *Parent) RTT() time.Duration { return q.rtt }
+
+// Deliver notes a block that was new and genuine.
+func (q *Parent) Deliver() { q.delivered, q.failures = q.delivered+1, 0 }
+
+// Delivered returns how many there have been.
+func (q *Parent) Delivered() int { return q.delivered }
+
+// Proven reports whether there has been one. Until then what it says is only a claim.
+func (q *Parent) Proven() bool { return q.delivered > 0 }
+
+// Refuse notes a request that it turned down.
+func (q *Parent) Refuse() { q.failures++ }
+
+// TimeOut notes one or more that it left unanswered.
+func (q *Parent) TimeOut() { q.failures += timeoutCost }
+
+// Forgive forgets both kinds.
+func (q *Parent) Forgive() { q.failures = 0 }
+
+// Unreliable reports whether it has failed since its last block by as much as one timeout.
+func (q *Parent) Unreliable() bool { return q.failures >= timeoutCost }
+
+// Failing reports whether it has failed by so much that it is not worth keeping.
+func (q *Parent) Failing() bool { return q.failures >= mostFailures }
+
+// Discredit notes that it kept back a manifest, through no fault of the viewer's link.
+func (q *Parent) Discredit(now mesh.Time) { q.discredited = now + discredit }
+
+// Discredited reports whether it lately has. Its delays then say nothing of the viewer's
+// link, it is the last to be asked for a manifest, and it is the first to be dropped.
+func (q *Parent) Discredited(now mesh.Time) bool { return now < q.discredited }
+
+func (q *Parent) driftBy(ms wire.Stamp) { q.transit += ms }

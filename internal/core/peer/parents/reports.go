@@ -1,0 +1,89 @@
+package parents
+
+// What the parents' reports add up to. Any of them may be lying.
+
+import (
+	"slices"
+
+	"layermesh/internal/core/mesh"
+)
+
+// believableShare is the most, in usual shares, that one viewer adds to the supply.
+const believableShare = 4
+
+// Trusted returns the parents whose reports are listened to: those that have been seen
+// to serve and, while they are too few to outvote a liar, those that the viewer chose itself.
+// One that is queued may fetch so little that no more are ever seen to.
+func (t *Table) Trusted() Set {
+	var proven, chosen Set
+	for i, q := range t.All() {
+		switch {
+		case q.report.Supply == 0 || q.Queued():
+		case q.Proven():
+			proven |= Only(i)
+		case q.Chosen():
+			chosen |= Only(i)
+		}
+	}
+	if proven.Len() < Few {
+		return proven | chosen
+	}
+	return proven
+}
+
+// UsualShare returns the mean of the middle half of their shares, if there are any.
+func (t *Table) UsualShare() (float64, bool) {
+	var room [Max]float64
+	xs := room[:0]
+	for i := range t.Trusted().All() {
+		xs = append(xs, t.all[i].report.Share)
+	}
+	if len(xs) == 0 {
+		return 0, false
+	}
+	slices.Sort(xs)
+	trim, sum := (len(xs)+1)/4, 0.0
+	for _, x := range xs[trim : len(xs)-trim] {
+		sum += x
+	}
+	return sum / float64(len(xs)-2*trim), true
+}
+
+// Supply returns the video that the links from all parents can carry.
+func (t *Table) Supply(now mesh.Time) (supply float64) {
+	usual, _ := t.UsualShare()
+	for _, q := range t.All() {
+		switch {
+		case q.Quiet(now): // probably gone, and waiting to be sure would slow the tide
+		case q.IsOrigin():
+			supply += q.report.Share
+		case q.Queued():
+			supply += min(q.report.Share, usual)
+		case q.Proven():
+			supply += min(q.report.Share, believableShare*usual)
+		case q.Answered() && q.Chosen():
+			supply += usual
+		}
+	}
+	return supply
+}
+
+// ImpliedSupply returns what a full set of parents like these would give, or 0 if
+// there are none to go by.
+func (t *Table) ImpliedSupply() float64 {
+	supply := float64(max(t.wanted, Least)) * t.median(func(q *Parent) float64 {
+		if q.IsOrigin() || q.Queued() {
+			return 0
+		}
+		return q.report.Share
+	})
+	if origin := t.Find(mesh.Origin); origin != nil && supply > 0 {
+		supply += origin.report.Share
+	}
+	return supply
+}
+
+// ReportedSupply returns the median supply in all parents' reports, or 0 if none has one.
+func (t *Table) ReportedSupply() float64 {
+	return t.median(func(q *Parent) float64 { return q.report.Supply })
+}

@@ -1,0 +1,191 @@
+package quality
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/admission"
+	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/window"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// askingCost is the upload, in bytes, to allow for each piece fetched.
+	askingCost = 300
+	// A layer enters the mesh only through those of the origin's children who aim for it, and a weak origin
+	// may have none. So one that has been its child for rootAfter counts as rootSpeed times as fast.
+	rootAfter = 30 * time.Second
+	rootSpeed = 5
+	// The base is in trouble if troubleLack of it is missing at troubleAge.
+	troubleAge  = 0.7
+	troubleLack = 0.4
+	// If more than one parent, and over desertion of them, have gone quiet or stalled,
+	// it is in trouble if any of it is missing at desertedAge.
+	desertion   = 0.3
+	desertedAge = 0.4
+	// replanAge is the age up to which a segment follows a change of aim, and
+	// staleAge that beyond which one just heard of is worth only its base.
+	replanAge = 0.25
+	staleAge  = 0.5
+	// An older one gives up a layer with the aim, unless it holds halfDone of it.
+	halfDone = 0.4
+	// From a cover of catchUpCover, a newcomer goes back for all that is not yet due. That
+	// is a whole delay of base at once, and with less a crowd would take it from everyone.
+	// Going back modestCatchUp of the way needs only haste.
+	catchUpCover  = 3.6
+	modestCatchUp = 0.25
+	// With that cover it takes every layer of the segments under settleAge, which is as far back
+	// as it can finish them. So it is at its lasting quality three segments after its first picture.
+	settleAge = 0.6
+	// In a mesh without room, a segment that is past lostCause when the stream comes back is
+	// left. Everyone fetching it at once would finish neither it nor those behind it.
+	lostCause = 0.55
+	// A viewer's time runs from when it reached a tracker, but from no later than trackerWait after
+	// it came: a picture is owed as soon, however long the tracker was silent.
+	trackerWait = 700 * time.Millisecond
+)
+
+// Viewer is where the viewer stands.
+type Viewer struct {
+	Room               admission.Room
+	Queued, EverQueued bool
+	Starting           bool // it is hurrying to its first picture
+	Started, Watching  bool // it has had one, and has kept its place since
+	Introduced         mesh.Time
+	CutOff             mesh.Time // when it last was, or else when it joined
+}
+
+// Means is what the mesh and the viewer's links can carry. Rates are in bytes a second.
+type Means struct {
+	Tide    float64
+	Tight   bool        // nobody may take more than the base
+	Speed   float64     // the viewer's upload, as a multiple of the mean
+	Layers  int         // that its download has room for
+	Upload  float64     // with which to ask for them
+	Stalled parents.Set // those that have served it, but now sit on a request
+}
+
+// Plan applies a [Selector]'s choice to each segment in the window.
+type Plan struct {
+	window   *window.Window
+	clock    *clock.Clock
+	parents  *parents.Table
+	joined   mesh.Time
+	selector Selector
+	layers   int
+}
+
+// NewPlan returns the plan of a viewer that has just arrived. The lot is as for [New].
+func NewPlan(now mesh.Time, w *window.Window, c *clock.Clock, p *parents.Table, lot float64) *Plan {
+	return &Plan{window: w, clock: c, parents: p, joined: now, selector: New(lot), layers: 1}
+}
+
+// Layers returns how many the viewer aims for, unless it is queued.
+func (p *Plan) Layers() int { return p.layers }
+
+// Covered returns how many it would aim for if its base were in no trouble.
+func (p *Plan) Covered() int { return p.selector.Covered() }
+
+// Follow chooses the layers by the tide. It should be called about twice a second.
+func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {
+	f, most := p.window.Format(), p.most(m)
+	if p.baseInTrouble(now, v, m.Stalled) {
+		p.selector.Retreat(now, f)
+	}
+	if origin := p.parents.Find(mesh.Origin); origin != nil && now-origin.Since() > rootAfter {
+		m.Speed *= rootSpeed
+	}
+	if m.Tight {
+		p.selector.Set(1)
+	} else {
+		p.selector.Follow(f, m.Tide, m.Speed, most)
+	}
+	p.apply(now, v, most)
+}
+
+// Set takes the place of Follow, for a design that has no tide.
+func (p *Plan) Set(now mesh.Time, v Viewer, m Means, layers int) {
+	p.selector.Set(min(layers, p.most(m)))
+	p.apply(now, v, p.most(m))
+}
+
+// most returns how many layers the viewer's own link allows: it must have
+// the download to take them in, and the upload to ask for them.
+func (p *Plan) most(m Means) int {
+	layers := m.Layers
+	for layers > 1 && float64(p.window.Newest().Upto(layers).Len())*askingCost > m.Upload*p.window.Format().Segment.Seconds() {
+		layers--
+	}
+	return layers
+}
+
+// apply gives the choice to the segments that are still young enough to follow.
+// Older ones finish the layers that are well under way.
+func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
+	if p.layers = p.selector.Layers(now); p.selector.Retreating(now) {
+		most = 1
+	}
+	// A segment that was passed over may be worth going back for after all, but one
+	// that leaves the queue for a tight mesh would only fall behind by trying.
+	goBack := v.Room.Roomy() || !v.EverQueued || v.Watching
+	replan := replanAge
+	if v.settling() {
+		replan = settleAge
+	}
+	for slot := range p.window.All() {
+		aim := p.window.Aim(slot.Seq)
+		if v.Queued || aim == 0 && goBack || p.clock.Age(now, slot.Manifest) < replan {
+			aim = p.AimFor(now, v, slot.Manifest)
+		} else {
+			for aim = min(aim, most); aim > p.layers && window.Progress(slot, aim-1) < halfDone; {
+				aim--
+			}
+		}
+		p.window.SetAim(slot.Seq, aim)
+	}
+}
+
+// baseInTrouble reports whether the base of some segment is far behind, and not just
+// because the viewer is new.
+func (p *Plan) baseInTrouble(now mesh.Time, v Viewer, stalled parents.Set) bool {
+	deserted := float64((p.parents.Quiet(now) | stalled).Len()) > max(1, desertion*float64(p.parents.Len()))
+	for slot := range p.window.All() {
+		aim, age := p.window.Aim(slot.Seq), p.clock.Age(now, slot.Manifest)
+		base := slot.Upto(1)
+		lack := (base &^ slot.Have).Len()
+		if deserted && aim > 1 && age > desertedAge && lack > 0 {
+			return true
+		}
+		catchingUp := !v.Started || p.clock.Age(p.joined, slot.Manifest) >= 0
+		if (aim > 1 || aim == 1 && !catchingUp) && age > troubleAge && float64(lack) > troubleLack*float64(base.Len()) {
+			return true
+		}
+	}
+	return false
+}
+
+// AimFor returns the layers to fetch of a segment. Of one that was under way before
+// the viewer arrived, or is old when it is heard of, the base is enough.
+func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
+	arrived, resumed := min(v.Introduced, p.joined+trackerWait), max(v.CutOff, v.Introduced)
+	lostInOutage := resumed > arrived && p.clock.Age(resumed, m) > lostCause && !v.Room.Roomy()
+	switch ageOnArrival := p.clock.Age(arrived-m.Format.Segment/4, m); {
+	case v.Queued, ageOnArrival > v.catchUp(), lostInOutage:
+		return 0
+	case v.settling() && p.clock.Age(now, m) < settleAge:
+	case ageOnArrival > 0, p.clock.Age(now, m) > staleAge:
+		return 1
+	}
+	return p.layers
+}
+
+// settling reports whether the viewer is a newcomer that may go back for more than the base.
+func (v Viewer) settling() bool { return v.Starting && v.Room.Towards(catchUpCover) == 1 }
+
+// catchUp returns the age up to which a newcomer goes back for the segments that were
+// under way. The tighter the mesh, the lower it is.
+func (v Viewer) catchUp() float64 {
+	return min(v.Room.Haste(), max(v.Room.Towards(catchUpCover), modestCatchUp))
+}

@@ -1,0 +1,162 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/stream"
+)
+
+// A piece's priority orders the viewer's own choices, and travels with the
+// request to order the parent's. It has two main terms. A rare piece is urgent
+// while young, since it must double many times yet, and early copies are cheap.
+// A common one is urgent as it grows old. Age alone would make every young
+// segment wait until it was the next emergency.
+const (
+	// neutral leaves room below for what a piece can lose, since priorities are unsigned.
+	neutral = 60
+	// rarityWeight is for a piece that one parent holds. It falls by rarityFade
+	// over the piece's life, and each further holder adds rareFall to its divisor.
+	rarityWeight = 80
+	rarityFade   = 0.5
+	rareFall     = 2.0
+	// speedWeight is added to that for each doubling, up to mostSpeed, by which the
+	// viewer's upload exceeds what it plays: it will pass the piece on sooner. A
+	// tight mesh does without, since there it only makes the slow viewers late.
+	speedWeight = 20
+	mostSpeed   = 2
+	// ageWeight is gained by a common piece from the origin to its deadline.
+	ageWeight = 80
+	// The base starts behind the other layers, lest it keep their few holders from
+	// spreading them, but gains faster and is baseLead ahead of the oldest by three
+	// quarters of its life. In a tight mesh it starts ahead and gains slowly.
+	baseStart      = -20
+	baseAgeWeight  = 150
+	tightStart     = 15
+	tightAgeWeight = 50
+	baseLead       = 10
+	// Where all layers share one pipe, the origin's or a cramped download, waiting
+	// helps nobody. There the base comes before any other block, oldest first.
+	pipeStart     = 180
+	pipeAgeWeight = 30
+	// A newcomer finishes its oldest base first, so that one is whole as soon as can be.
+	firstStart     = 120
+	firstAgeWeight = 120
+	// rescueWeight is for an endangered piece.
+	rescueWeight = 40
+	// jitter is added at random, so that neighbours choose differently.
+	jitter = 4
+)
+
+const (
+	// The origin is not asked for a piece over spreadAge that has spreadHolders.
+	spreadAge     = 0.2
+	spreadHolders = 3
+	// doubtAge is the age up to which a block can be risked on a doubtful parent.
+	doubtAge = 0.6
+)
+
+// Greedy is the default scheduler. It takes the wants in order of priority, and
+// gives each to the parent that should deliver it soonest.
+type Greedy struct{}
+
+// Schedule implements [Scheduler].
+func (g Greedy) Schedule(r *Round) {
+	order := r.byRank(func(w *Want) uint16 { // a priority, and a random tie-break
+		return uint16(min(uint32(g.Priority(r, w))<<8+r.Rand.Uint32N(jitter<<8), math.MaxUint16))
+	})
+	for _, key := range slices.Backward(order) {
+		if r.Allowance <= 0 {
+			return
+		}
+		w := &r.Wants[uint16(key)]
+		if source := soonest(r, w); source >= 0 {
+			r.Ask(w, source, uint8(key>>24))
+		} else if w.Piece != stream.ManifestPiece {
+			makeWay(r, w, uint8(key>>24))
+		}
+	}
+}
+
+// makeWay asks for a block whose holders are all taken, if one of them was given a block
+// that another parent could send as well. With a slot or two to each parent, that is common.
+func makeWay(r *Round, w *Want, priority uint8) {
+	for i, a := range r.Asks {
+		if !w.Free.Has(a.Source) || a.Piece == stream.ManifestPiece || a.want.Endangered || r.Starting {
+			continue
+		}
+		elsewhere := *a.want
+		elsewhere.Free &^= 1 << a.Source
+		if other := soonest(r, &elsewhere); other >= 0 {
+			r.withdraw(i)
+			source := soonest(r, w)
+			if source < 0 {
+				r.Ask(a.want, a.Source, a.Priority)
+				return
+			}
+			r.Ask(w, source, priority)
+			r.Ask(a.want, other, a.Priority)
+			return
+		}
+	}
+}
+
+// Priority returns how much a piece matters, from 0 to 255.
+func (Greedy) Priority(r *Round, w *Want) uint8 {
+	if w.Piece == stream.ManifestPiece {
+		return math.MaxUint8
+	}
+	// A piece gains by being rare, the more while it is young, and by being ripe as it
+	// grows old. It is ripe as far as it is common, or the rest of its layer is in.
+	holders := w.Holders.Len()
+	rare := 1 / (1 + float64(holders-1)*rareFall)
+	ripe := max(1-rare, w.Progress)
+	if w.Endangered {
+		ripe = 1
+	}
+	p := neutral + rare*(rarityWeight+speedWeight*min(r.Speed, mostSpeed)*r.Haste)*(1-rarityFade*w.Age)
+	switch {
+	case w.Layer > 0:
+		p += ripe * ageWeight * w.Age // the tide has already left out the layers that cannot be had
+	case r.Starting: // nothing is added, or a rare block of a later segment could come first
+		return uint8(firstStart + firstAgeWeight*min(max(w.Age, 0), 1))
+	case r.Cramped || holders == 1 && r.Sources[w.Holders.First()].Origin:
+		p = pipeStart + pipeAgeWeight*w.Age // one pipe for all layers, so the base goes first
+	default: // the base starts behind and gains faster, as far as the mesh has room
+		start := tightStart + r.Haste*(baseStart-tightStart)
+		slope := tightAgeWeight + r.Haste*(baseAgeWeight-tightAgeWeight)
+		p += start + ripe*min(slope*w.Age, ageWeight+baseLead-start)
+	}
+	if w.Endangered {
+		p += rescueWeight
+	}
+	return uint8(min(max(p-r.Deference, 0), math.MaxUint8-jitter))
+}
+
+// widespread reports whether so many hold a piece that the origin should be spared.
+func widespread(w *Want) bool {
+	return w.Age > spreadAge && w.Holders.Len() >= spreadHolders && !w.Endangered
+}
+
+// soonest returns the source that should deliver a piece first, or -1 if none
+// can be asked or none would be in time.
+func soonest(r *Round, w *Want) int {
+	best, least := -1, time.Duration(math.MaxInt64)
+	for i := range w.Free.All() {
+		s := &r.Sources[i]
+		transfer := s.RTT + s.Time(w.Size)
+		spared := s.scarce() && !LateBase(w.Layer, w.Age)
+		if !s.Takes(w) || transfer > w.Left || spared && widespread(w) {
+			continue
+		}
+		eta := transfer + s.Wait
+		if spared || s.Doubtful && (w.Piece == stream.ManifestPiece || w.Age > doubtAge) {
+			eta += w.Left // a last resort
+		}
+		if eta < least {
+			best, least = i, eta
+		}
+	}
+	return best
+}

@@ -1,0 +1,105 @@
+package schedule_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/peer/schedule"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/script"
+)
+
+const blockSize = 10_000
+
+// traits is words such as "doubtful" or "age=0.5".
+type traits []string
+
+func (ts traits) has(word string) bool { return slices.Contains(ts, word) }
+
+func (ts traits) number(name string, otherwise float64) float64 {
+	for _, word := range ts {
+		if value, ok := strings.CutPrefix(word, name+"="); ok {
+			otherwise, _ = strconv.ParseFloat(value, 64)
+		}
+	}
+	return otherwise
+}
+
+func (ts traits) seconds(name string, otherwise float64) time.Duration {
+	return time.Duration(ts.number(name, otherwise) * float64(time.Second))
+}
+
+// solve puts a problem to the default scheduler, and returns its requests in
+// order. The wants are called a, b, c and so on. Each parent is its name, the
+// wants that it holds, and any traits; it has one slot unless they say otherwise.
+func solve(wants, parents string, room float64) string {
+	r := schedule.Round{Allowance: room * blockSize, Haste: 1, Format: script.Final().Format, Rand: rand.New(rand.NewPCG(1, 2))}
+	for i, want := range strings.Split(wants, "|") {
+		ts := traits(strings.Fields(want))
+		w := schedule.Want{Size: blockSize, Layer: int(ts.number("layer", 0)), Age: ts.number("age", 0.3), Endangered: ts.has("endangered")}
+		w.Seq, w.Piece = uint32(i), 1
+		w.Progress = ts.number("progress", 0)
+		w.Left = time.Duration((1 - w.Age) * float64(r.Format.Delay))
+		if ts.has("manifest") {
+			w.Piece = stream.ManifestPiece
+		}
+		r.Wants = append(r.Wants, w)
+	}
+	var names []string
+	for i, parent := range strings.Split(parents, "|") {
+		ts := traits(strings.Fields(parent))
+		names = append(names, ts[0])
+		for _, want := range ts[1] {
+			r.Wants[want-'a'].Holders |= 1 << i
+			r.Wants[want-'a'].Free |= 1 << i
+		}
+		r.Sources = append(r.Sources, schedule.Source{
+			Slots: int(ts.number("slots", 1)), RTT: ts.seconds("rtt", 0.05), Wait: ts.seconds("wait", 0),
+			Upload: ts.number("upload", 1e6), Origin: ts[0] == "origin", Mainstay: ts.has("mainstay"), Doubtful: ts.has("doubtful"),
+		})
+	}
+
+	schedule.Greedy{}.Schedule(&r)
+	var asks []string
+	for _, a := range r.Asks {
+		asks = append(asks, fmt.Sprintf("%c from %s", 'a'+a.Seq, names[a.Source]))
+	}
+	return strings.Join(asks, ", ")
+}
+
+func TestWhatIsAskedOfWhom(t *testing.T) {
+	for _, c := range []struct{ why, wants, parents, asks string }{
+		{"a manifest comes before anything", "age=0.9 endangered | manifest", "ann ab slots=2", "b from ann, a from ann"},
+		{"a rare piece gets its only holder", "age=0.2 | age=0.2", "ann ab | bob a | cat a wait=1", "b from ann, a from bob"},
+		{"of common pieces, the older first", "age=0.2 | age=0.7", "ann ab | bob ab slots=0 | cat ab slots=0", "b from ann"},
+		{"near the deadline, the base first", "age=0.8 layer=2 | age=0.8", "ann ab | bob ab slots=0", "b from ann"},
+		{"from the origin, the base first", "age=0.1 layer=1 | age=0.1", "origin ab", "b from origin"},
+		{"the shorter queue", "", "ann a wait=0.5 | bob a", "a from bob"},
+		{"the nearer parent", "", "ann a rtt=0.3 | bob a", "a from bob"},
+		{"the faster parent", "", "ann a upload=20000 | bob a", "a from bob"},
+		{"each request lengthens its queue", "age=0.7 | age=0.3", "ann ab slots=9 upload=50000 | bob ab upload=40000", "a from ann, b from bob"},
+		{"the origin is spared", "", "origin a | ann a wait=1", "a from ann"},
+		{"unless nobody else has it", "", "origin a", "a from origin"},
+		{"or it is much of the supply", "", "origin a mainstay | ann a wait=1", "a from origin"},
+		{"a doubtful parent is tried on a young block", "age=0.1", "ann a wait=0.5 | eve a doubtful", "a from eve"},
+		{"but not on an old one", "age=0.8", "ann a wait=0.5 | eve a doubtful", "a from ann"},
+		{"nothing that would come too late", "age=0.95", "ann a upload=5000", ""},
+		{"a busy parent is left alone", "", "ann a slots=0", ""},
+		{"except to save the base", "age=0.9 endangered", "ann a slots=0", "a from ann"},
+	} {
+		if got := solve(c.wants, c.parents, 100); got != c.asks {
+			t.Errorf("%s: asked %q, want %q", c.why, got, c.asks)
+		}
+	}
+}
+
+func TestAFullDownlinkGetsOnlyWhatMattersMost(t *testing.T) {
+	if got := solve("layer=2 | age=0.9 endangered | layer=1", "ann abc slots=9", 1); got != "b from ann" {
+		t.Errorf("asked %q", got)
+	}
+}

@@ -1,0 +1,86 @@
+// Package sharing holds a viewer to its choice of how much upload to give.
+//
+// One who shares nothing must still ask for video and acknowledge it, and is promised that this
+// takes no more than 15% of what it plays, plus 50 kbit/s. Its uplink is nearly idle, so the uplink
+// sets no limit: looking for parents that are not to be had would take several times as much.
+package sharing
+
+import "layermesh/internal/core/mesh"
+
+const (
+	// The promise is playedShare of what is played, and flatRate bytes a second.
+	playedShare = 0.15
+	flatRate    = 50 * mesh.Kbps
+	// Handshakes stop at dialShare of that, which leaves the rest for fetching.
+	dialShare = 0.8
+	// advance pays for the first handshakes, and for a visit to a tracker.
+	advance = 20_000
+	// reserve pays for acknowledging what has been asked for already, and for the base.
+	reserve = 10_000
+)
+
+// Uplink is the viewer's. Rates are in bytes a second.
+type Uplink interface {
+	SetLimit(float64)
+	Rate() float64
+	Goodput() float64 // the part of that which can be video
+	Sent() int64      // bytes of every kind, as the network charges them
+}
+
+// Budget is the choice, and the accounts of one who shares nothing.
+type Budget struct {
+	up      Uplink
+	nothing bool
+
+	since      mesh.Time // when it chose so
+	sentBefore int64
+	played     int64 // bytes, since
+}
+
+// New returns the budget of a viewer that has just arrived. A negative limit shares nothing.
+func New(now mesh.Time, up Uplink, limit float64) *Budget {
+	return &Budget{up: up, nothing: limit < 0, since: now}
+}
+
+// SetLimit changes the choice.
+func (b *Budget) SetLimit(now mesh.Time, limit float64) {
+	if !b.nothing {
+		b.since, b.sentBefore, b.played = now, b.up.Sent(), 0
+	}
+	b.nothing = limit < 0
+	b.up.SetLimit(max(limit, 0))
+}
+
+// Upload returns what the viewer offers the mesh.
+func (b *Budget) Upload() float64 {
+	if b.nothing {
+		return 0
+	}
+	return b.up.Rate()
+}
+
+// Goodput returns the part of that which can be video.
+func (b *Budget) Goodput() float64 {
+	if b.nothing {
+		return 0
+	}
+	return b.up.Goodput()
+}
+
+// Play notes bytes of video that have been played.
+func (b *Budget) Play(bytes int64) { b.played += bytes }
+
+// Affords reports whether so many bytes may be spent on handshakes.
+func (b *Budget) Affords(now mesh.Time, bytes int) bool {
+	return !b.nothing || b.balance(now, dialShare) >= float64(bytes)
+}
+
+// Strained reports whether the viewer should fetch only the base. Video costs as it comes and earns
+// only when it is played, so a newcomer that filled its buffer with every layer might leave in debt.
+func (b *Budget) Strained(now mesh.Time) bool { return b.nothing && b.balance(now, 1) < reserve }
+
+// balance returns what is unspent of the advance and a share of the promise.
+func (b *Budget) balance(now mesh.Time, share float64) float64 {
+	earned := flatRate*(now-b.since).Seconds() + playedShare*float64(b.played)
+	return advance + share*earned - float64(b.up.Sent()-b.sentBefore)
+}

@@ -1,0 +1,66 @@
+package sharing
+
+import (
+	"testing"
+	"time"
+)
+
+type uplink struct {
+	limit float64
+	sent  int64
+}
+
+func (u *uplink) SetLimit(limit float64) { u.limit = limit }
+func (u *uplink) Rate() float64          { return 1000 }
+func (u *uplink) Goodput() float64       { return 900 }
+func (u *uplink) Sent() int64            { return u.sent }
+
+// spendAll shakes hands until the budget says no.
+func (u *uplink) spendAll(now time.Duration, b *Budget) {
+	for b.Affords(now, 100) {
+		u.sent += 100
+	}
+}
+
+func TestSpendingAllThatIsLeftKeepsThePromise(t *testing.T) {
+	for _, playing := range []int64{0, 20_000, 500_000} { // bytes a second
+		var up uplink
+		b := New(0, &up, -1)
+		for now := time.Second; now <= time.Minute; now += time.Second {
+			b.Play(playing)
+			up.spendAll(now, b)
+		}
+		if promised := 60*playing*15/100 + 60*50_000/8; up.sent > promised || up.sent < promised*3/4 {
+			t.Errorf("playing %d bytes a second, it may send %d in a minute, where the promise is %d", playing, up.sent, promised)
+		}
+	}
+}
+
+func TestADebtIsPaidOffByWaiting(t *testing.T) {
+	b := New(0, &uplink{sent: advance + 2*dialShare*flatRate}, -1)
+	if early, late := b.Affords(time.Second, 0), b.Affords(3*time.Second, 1); early || !late {
+		t.Errorf("two seconds in debt, it can spend after one: %v; after three: %v", early, late)
+	}
+}
+
+func TestWhatWentBeforeTheChoiceDoesNotCount(t *testing.T) {
+	b := New(0, &uplink{sent: 1e9}, 0)
+	b.Play(1e8)
+	if !b.Affords(time.Hour, 1e9) || b.Upload() == 0 {
+		t.Error("one who shares is held back")
+	}
+	b.SetLimit(time.Hour, -1)
+	if !b.Affords(time.Hour, advance) || b.Affords(time.Hour, advance+1) || b.Upload() != 0 || b.Goodput() != 0 {
+		t.Error("it does not start with just the advance, and nothing to offer")
+	}
+}
+
+func TestHandshakesStrainOnlyANewcomer(t *testing.T) {
+	for now, want := range map[time.Duration]bool{time.Second: true, 10 * time.Second: false, time.Hour: false} {
+		var up uplink
+		b := New(0, &up, -1)
+		if up.spendAll(now, b); b.Strained(now) != want {
+			t.Errorf("with all spent on handshakes after %v, strained is %v", now, !want)
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package tide
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/admission"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// foundingWait is how long a newcomer waits to hear from those whom it has approached,
+	// before it takes itself for one of the first.
+	foundingWait = 3 * time.Second
+	// settling is how long a viewer's links take to become typical, after it joins or is cut off.
+	settling = 6 * time.Second
+	// linkingUp is how long a newcomer takes to have children that count on it.
+	linkingUp = 2 * time.Second
+)
+
+// Children is what a viewer learns of the mesh by serving it.
+type Children interface {
+	// Promised returns by what part those who came since a time will raise a supply.
+	Promised(since mesh.Time, supply float64) float64
+	// Demand returns the mean rate that they aim for, or 0.
+	Demand() float64
+}
+
+// Viewer is what the estimate needs to know of the viewer itself.
+type Viewer struct {
+	Format   stream.Format
+	Aim      int // layers; 0 while queued
+	Goodput  float64
+	Dialling bool // for parents
+}
+
+// Estimator keeps a [Tide] up to date from a viewer's parents and children.
+type Estimator struct {
+	tide           Tide
+	parents        *parents.Table
+	children       Children
+	joined, cutOff mesh.Time
+}
+
+// NewEstimator returns the estimator of a viewer that has just arrived.
+func NewEstimator(now mesh.Time, p *parents.Table, c Children) *Estimator {
+	return &Estimator{parents: p, children: c, joined: now, cutOff: now}
+}
+
+// Listen takes in the parents' votes, and reports whether the viewer has an opinion. It is to
+// be called twice a second, and followed by [Estimator.Measure] if so.
+func (e *Estimator) Listen(now mesh.Time, v Viewer) bool {
+	var room [parents.Max]Opinion
+	votes := room[:0]
+	for i := range e.parents.Trusted().All() {
+		r := e.parents.At(i).Report()
+		votes = append(votes, Opinion{r.Supply, r.Yield})
+	}
+	if heard := e.tide.Listen(votes, e.yardstick(votes, v)); !heard && (!e.tide.Known() || v.Aim == 0) && e.first(now, v) {
+		// The origin's upload will not go far. Nor have the first viewers any links to each other
+		// yet, which is no reason to queue.
+		base := v.Format.Rate(1)
+		e.tide.Found(min(max(e.parents.Supply(now), admission.TightCover*base), max(v.Goodput, admission.RoomyCover*base)))
+	}
+	return e.tide.Known()
+}
+
+// yardstick returns the supply by which to judge votes, which is what the viewer's links imply. But if
+// they all happened to be poor it would believe nobody, and would queue in a mesh with room. So it grants
+// what even the gloomiest of several parents says: up to a roomy cover, or all of it while it takes no samples.
+func (e *Estimator) yardstick(votes []Opinion, v Viewer) float64 {
+	implied := e.parents.ImpliedSupply()
+	if len(votes) < parents.Few {
+		return implied
+	}
+	granted := slices.MinFunc(votes, func(a, b Opinion) int { return cmp.Compare(a.Supply, b.Supply) }).Supply
+	if v.Aim > 0 {
+		granted = min(granted, admission.RoomyCover*v.Format.Rate(1))
+	}
+	return max(implied, granted)
+}
+
+// first reports whether the viewer is one of the first, who have to found the tide. A latecomer
+// that the origin answers before the others must not take itself for one.
+func (e *Estimator) first(now mesh.Time, v Viewer) bool {
+	heardAll := now-e.joined > foundingWait || !v.Dialling && e.parents.Alive(now) == e.parents.Len()
+	return heardAll && e.parents.Has(mesh.Origin) && e.parents.ReportedSupply() == 0
+}
+
+// Measure samples the mesh from where the viewer stands. A newcomer's links are not yet
+// typical, nor are those of one that is queued.
+func (e *Estimator) Measure(now mesh.Time, v Viewer, lateness float64, fellShort bool) {
+	s := Sample{Lateness: lateness, FellShort: fellShort, Tight: e.Supply()/v.Format.Rate(1) < admission.TightCover}
+	settled := now-e.cutOff > settling
+	if v.Aim > 0 && (settled || e.parents.Short() <= 0 || e.parents.Has(mesh.Origin) && e.cutOff == e.joined) {
+		// Newcomers take links seconds before they give any, so without what they
+		// promise, a growing mesh would look poorer than it is.
+		s.Supply = max(e.parents.Supply(now), 1) * (1 + e.children.Promised(now-linkingUp, e.Supply()))
+	}
+	if v.Aim > 0 && settled {
+		s.Demand = cmp.Or(e.children.Demand(), v.Format.Rate(v.Aim))
+	}
+	e.tide.Measure(s, v.Format)
+}
+
+// CutOff takes the place of both while the stream does not reach the viewer, which then
+// learns nothing of what the mesh can carry.
+func (e *Estimator) CutOff(now mesh.Time) { e.cutOff = now }
+
+// CutOffAt returns when that last was, or else when the viewer joined.
+func (e *Estimator) CutOffAt() mesh.Time { return e.cutOff }
+
+// Supply returns the video that the mesh can send for each viewer, or 0 if that is not known.
+func (e *Estimator) Supply() float64 { return e.tide.Belief().Supply }
+
+// Guess is Supply for those who cannot wait. A newcomer takes the word of parents that have yet to
+// prove themselves, and with no word at all takes the supply to be boundless.
+func (e *Estimator) Guess() float64 {
+	if supply := e.Supply(); supply > 0 {
+		return supply
+	}
+	return cmp.Or(e.parents.ReportedSupply(), math.Inf(1))
+}
+
+// Level returns the rate that the mesh can give each viewer.
+func (e *Estimator) Level() float64 { return e.tide.Belief().Level() }
+
+// Vote returns what the viewer tells its children.
+func (e *Estimator) Vote() Opinion { return e.tide.Vote() }

@@ -1,0 +1,103 @@
+package peer
+
+// What each part is told of the others. Nothing here changes anything.
+
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/admission"
+	"layermesh/internal/core/peer/fetch"
+	"layermesh/internal/core/peer/neighbours"
+	"layermesh/internal/core/peer/playout"
+	"layermesh/internal/core/peer/quality"
+	"layermesh/internal/core/wire"
+)
+
+// aim returns how many layers the viewer is fetching, which is none while it is queued.
+func (p *Peer) aim() int {
+	if p.gate.State().Queued() {
+		return 0
+	}
+	return p.plan.Layers()
+}
+
+// cover returns the supply in base layers.
+func (p *Peer) cover() float64 { return p.tide.Supply() / p.window.Format().Rate(1) }
+
+func (p *Peer) room() admission.Room { return p.gate.Room(p.tide.Guess() / p.window.Format().Rate(1)) }
+
+// starting reports whether the viewer is hurrying to its first picture.
+func (p *Peer) starting(now mesh.Time) bool {
+	return !p.playout.Started() && now-p.joined < p.window.Format().Delay/2 && p.room().Roomy()
+}
+
+func (p *Peer) reading(now mesh.Time, lateness float64) admission.Reading {
+	base := p.window.Format().Rate(1)
+	return admission.Reading{
+		Cover: p.cover(), OwnCover: p.parents.Supply(now) / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured(),
+		Lateness: lateness, Waiting: p.playout.Waiting(now), Dark: p.playout.Dark(), LetDown: p.playout.LetDown(),
+	}
+}
+
+func (p *Peer) standing(now mesh.Time) quality.Viewer {
+	return quality.Viewer{
+		Room: p.room(), Queued: p.aim() == 0, EverQueued: p.gate.EverQueued(),
+		Starting: p.starting(now), Started: p.playout.Started(), Watching: p.playout.Watching(),
+		Introduced: p.trackers.Introduced(), CutOff: p.tide.CutOffAt(),
+	}
+}
+
+func (p *Peer) means(now mesh.Time) quality.Means {
+	return quality.Means{
+		Tide: p.tide.Level(), Tight: p.gate.Tight(p.cover()), Speed: p.budget.Goodput() / p.tide.Supply(),
+		Layers: p.downlink.Layers(p.window.Format()), Upload: p.uplink.Rate(), Stalled: p.fetcher.Stalled(now),
+	}
+}
+
+func (p *Peer) place(now mesh.Time) playout.Place {
+	return playout.Place{
+		Aim: p.aim(), Since: p.gate.Since(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.room().Roomy(),
+		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
+		Starved: p.tide.CutOffAt(), Link: p.congestion.Link(now, p.window.Format().Segment, p.downlink.Lag()),
+	}
+}
+
+func (p *Peer) policy(now mesh.Time) fetch.Policy {
+	room := p.room()
+	return fetch.Policy{
+		Aim: p.aim(), BaseOnly: p.budget.Strained(now), Starting: p.starting(now), Started: p.playout.Started(),
+		Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
+		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(),
+	}
+}
+
+func (p *Peer) situation(now mesh.Time) *neighbours.Situation {
+	p.view = neighbours.Situation{
+		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(),
+		Started: p.playout.Started(), Starved: p.timetable.Starved(now), Skipping: p.playout.Dark() > 1,
+		Joined: p.joined, Admitted: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard,
+	}
+	return &p.view
+}
+
+// report is what the viewer tells its children.
+func (p *Peer) report(now mesh.Time) wire.Report {
+	vote := p.tide.Vote()
+	r := wire.Report{Upload: p.budget.Goodput(), Share: p.neighbours.Share(p.situation(now)), Supply: vote.Supply, Yield: vote.Yield}
+	if p.aim() > 0 {
+		r.Aim = p.plan.Covered()
+	}
+	return r
+}
+
+// Stats returns a summary.
+func (p *Peer) Stats() Stats {
+	s, fetched := p.counts, p.fetcher.Totals()
+	s.State, s.Reason = p.playout.Reason().State(), p.playout.Reason()
+	s.Aim, s.Layers, s.Played, s.Skipped = p.aim(), p.playout.Layers(), p.playout.Played(), p.playout.Skipped()
+	s.Parents, s.Children = p.parents.Len(), len(p.server.Children())
+	s.Upload, s.Goodput, s.Download = p.budget.Upload(), p.budget.Goodput(), p.downlink.Rate()
+	s.Tide, s.Supply = p.tide.Level(), p.tide.Supply()
+	s.FromOrigin, s.FromPeers, s.DuplicateBytes = fetched.FromOrigin, fetched.FromPeers, fetched.Duplicate
+	s.ServedBytes, s.SentBytes = p.server.Served(), p.uplink.Sent()
+	return s
+}

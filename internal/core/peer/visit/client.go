@@ -1,0 +1,102 @@
+package visit
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/timetable"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// An answer that takes slowAnswer may have waited at a frozen tracker.
+	slowAnswer = 500 * time.Millisecond
+	// A viewer with fewer than strandedParents alive, strandedAfter it came, is stranded. Nearly all
+	// have several by then, which matters: the stranded are all sent to the same few.
+	strandedParents = 2
+	strandedAfter   = 1500 * time.Millisecond
+	// manifestWait is how long a newcomer waits for a first manifest before it asks whether there is a pause.
+	manifestWait = 3 * time.Second
+)
+
+// Viewer is what decides whether a viewer needs a tracker, beyond the time, the feed and its parents.
+type Viewer struct {
+	Joining bool          // it has no manifest, and it is too soon to blame the mesh for that
+	Lonely  bool          // its neighbours cannot find it more of the mesh
+	Delay   time.Duration // of the stream, if that is known
+}
+
+// Client says Hello when the [Schedule] has it so, and tells the clock and the timetable of the answers.
+type Client struct {
+	schedule  *Schedule
+	clock     *clock.Clock
+	timetable *timetable.Timetable
+	parents   *parents.Table
+	joined    mesh.Time
+}
+
+// NewClient returns the client of a viewer whose link names so many trackers.
+func NewClient(now mesh.Time, trackers int, c *clock.Clock, t *timetable.Timetable, p *parents.Table, rng *rand.Rand) *Client {
+	return &Client{schedule: New(now, trackers, rng), clock: c, timetable: t, parents: p, joined: now}
+}
+
+// Poll returns a Hello and its tracker, if the viewer needs contacts, the time or word of the feed,
+// or is expected. The caller adds what the viewer reports of itself, and sends it.
+func (c *Client) Poll(now mesh.Time, v Viewer) (to mesh.Addr, m wire.Hello, send bool) {
+	feed, alive := c.timetable.Feed(now), c.parents.Alive(now)
+	// A newcomer that has heard of nothing new has only so long to find out whether there is a pause.
+	urgent := v.Joining && feed == timetable.Running && c.timetable.Quiet() && now-c.joined >= manifestWait
+	needy := alive < parents.Few // while notices come, or a whole audience would ask at once
+	if !c.timetable.Notified(now) {
+		needy = urgent || feed != timetable.Running || v.Lonely
+	}
+	to, nonce, send := c.schedule.Poll(now, Need{
+		Wanted:  needy || c.clock.WantsAnswer(now, c.schedule.Sent()),
+		Urgent:  urgent,
+		Calm:    alive >= parents.Few && feed != timetable.Paused,
+		Overdue: c.timetable.OverdueAt(), Delay: v.Delay,
+	})
+	if !send {
+		return 0, m, false
+	}
+	return to, wire.Hello{
+		Nonce: nonce, First: !c.clock.Known(), Seeded: c.parents.Has(mesh.Origin), Floor: c.schedule.Floor(),
+		Stranded: now-c.joined > strandedAfter && alive < strandedParents, Parent: c.vouchFor(now, nonce),
+	}, true
+}
+
+// vouchFor returns a viewer that is serving this one, chosen by a random lot, or 0.
+func (c *Client) vouchFor(now mesh.Time, lot uint64) mesh.Addr {
+	serving := make([]mesh.Addr, 0, parents.Max)
+	for i := range c.parents.Serving(now).All() {
+		if q := c.parents.At(i); !q.IsOrigin() {
+			serving = append(serving, q.Addr())
+		}
+	}
+	if len(serving) == 0 {
+		return 0
+	}
+	return serving[lot%uint64(len(serving))]
+}
+
+// Answer takes in a tracker's answer, which is evidence however slow it was.
+// It returns when the Hello was sent, unless that is not awaited.
+func (c *Client) Answer(now mesh.Time, from mesh.Addr, m *wire.Introduction) (sent mesh.Time, awaited bool) {
+	if sent, awaited = c.schedule.Answered(now, m.Nonce, m.ComeBack); awaited {
+		c.schedule.Seat(from, m.OnPanel, m.Floor)
+		if c.clock.Observe(sent, now, m.Time); c.clock.Answers() == 1 && now-sent > slowAnswer {
+			c.schedule.Hurry(now) // the tracker is back, and the time that it gave is vague
+		}
+	}
+	c.timetable.Hear(now, m.Newest, m.Time)
+	return sent, awaited
+}
+
+// Introduced returns when the first Hello to be answered was sent.
+func (c *Client) Introduced() mesh.Time { return c.schedule.First() }
+
+// Unanswered returns how long the viewer has been waiting for an answer.
+func (c *Client) Unanswered(now mesh.Time) time.Duration { return c.schedule.Unanswered(now) }
