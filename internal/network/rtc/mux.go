@@ -45,7 +45,7 @@ const (
 type mux struct {
 	socket *net.UDPConn
 	addr   netip.AddrPort
-	sent   meter
+	uplink uplink
 
 	mu     sync.Mutex
 	ports  map[portName]*port
@@ -80,12 +80,13 @@ type packet struct {
 	from netip.AddrPort
 }
 
-func listenMux(address string) (*mux, error) {
+func listenMux(address string, limit float64) (*mux, error) {
 	socket, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err
 	}
 	m := &mux{socket: socket.(*net.UDPConn), ports: map[portName]*port{}, owners: map[netip.AddrPort]*port{}}
+	m.uplink.rate = limit
 	m.addr = unmapped(socket.LocalAddr().(*net.UDPAddr).AddrPort())
 	_, _ = m.socket.SetReadBuffer(socketBuffer), m.socket.SetWriteBuffer(socketBuffer)
 	go m.read()
@@ -208,8 +209,7 @@ func (p *port) ReadFrom(b []byte) (int, net.Addr, error) {
 
 // write treats every failure as a lost packet: the network may come back.
 func (m *mux) write(packet []byte, to netip.AddrPort) {
-	m.sent.count(packet, to.Addr().Is4())
-	_, _ = m.socket.WriteToUDPAddrPort(packet, to)
+	m.uplink.send(packet, to.Addr().Is4(), func(b []byte) { _, _ = m.socket.WriteToUDPAddrPort(b, to) })
 }
 
 func (p *port) WriteTo(b []byte, addr net.Addr) (int, error) {

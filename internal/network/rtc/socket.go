@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -36,13 +37,27 @@ func newSocket() *socket {
 func (s *Stack) Socket(url string, ev transport.Events) transport.Pipe {
 	sock := newSocket()
 	s.pipes.Go(func() {
-		if ws, _, err := websocket.Dial(sock.ctx, url, nil); err == nil {
+		if ws, _, err := websocket.Dial(sock.ctx, url, &websocket.DialOptions{HTTPClient: s.client}); err == nil {
 			ws.SetReadLimit(transport.MaxMessage) // a relay sends blocks
 			sock.run(ws, ev)
 		}
 		ev.Closed()
 	})
 	return sock
+}
+
+// meteredClient is the usual HTTP client, but charges an uplink.
+func meteredClient(u *uplink) *http.Client {
+	t := http.DefaultTransport.(*http.Transport).Clone()
+	dial := t.DialContext
+	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		c, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return u.meterTCP(c), nil
+	}
+	return &http.Client{Transport: t}
 }
 
 // Handler serves a tracker's sockets, at [streamlink.TrackerPath], or a relay's.

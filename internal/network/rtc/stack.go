@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"net/http"
 	"net/netip"
 	"strings"
 	"sync"
@@ -63,6 +64,8 @@ type Config struct {
 	// Loopback offers 127.0.0.1 too when listening on every interface, for a
 	// mesh on one computer that may have no network.
 	Loopback bool
+	// Upload, if positive, is the most that may leave, in bytes of IP packets a second.
+	Upload float64
 }
 
 // Stack implements [transport.Stack]. A pair of ports carries one connection,
@@ -72,6 +75,7 @@ type Stack struct {
 	finder *finder
 	api    *webrtc.API
 	config webrtc.Configuration
+	client *http.Client
 	pipes  sync.WaitGroup
 }
 
@@ -85,11 +89,11 @@ func Listen(cfg Config) (*Stack, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, err := listenMux(cfg.Listen)
+	m, err := listenMux(cfg.Listen, cfg.Upload)
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for WebRTC: %w; choose another UDP address, such as :0", err)
 	}
-	s := &Stack{mux: m, finder: &finder{cfg: cfg, mux: m}, api: newAPI(m)}
+	s := &Stack{mux: m, finder: &finder{cfg: cfg, mux: m}, api: newAPI(m), client: meteredClient(&m.uplink)}
 	s.config.Certificates = []webrtc.Certificate{*certificate}
 	for _, server := range cfg.ICE {
 		// pion would ask STUN from a port of its own. The finder asks from ours.
@@ -118,7 +122,7 @@ func newAPI(m *mux) *webrtc.API {
 	var e webrtc.SettingEngine
 	e.LoggerFactory = &logging.DefaultLoggerFactory{Writer: io.Discard} // failed handshakes are routine
 	e.SetICEUDPMux(m)
-	e.SetNet(meteredNet{&stdnet.Net{}, &m.sent}) // which lists no interfaces: the finder does that
+	e.SetNet(turnNet{&stdnet.Net{}, &m.uplink}) // which lists no interfaces: the finder does that
 	e.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6})
 	e.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	e.SetICETimeouts(silence/2, silence/2, keepalive)
@@ -143,8 +147,8 @@ func newAPI(m *mux) *webrtc.API {
 // Addr returns the UDP address that the stack is listening on.
 func (s *Stack) Addr() netip.AddrPort { return s.mux.addr }
 
-// Sent returns the bytes of all UDP packets sent so far, headers included.
-func (s *Stack) Sent() int64 { return s.mux.sent.Load() }
+// Sent returns the bytes of all packets sent so far, headers included, but for those of sockets that others opened.
+func (s *Stack) Sent() int64 { return s.mux.uplink.sent.Load() }
 
 // Close waits a moment for closed pipes to say goodbye, and frees the port.
 // Close the endpoint first.

@@ -153,9 +153,7 @@ func (e *Endpoint) signal(now mesh.Time, via, to mesh.Addr, s signal) bool {
 	} else if p := e.site.find(via); p != nil {
 		p.relay(now, e.id.addr, to, s)
 	} else if l := e.line(via); l != nil {
-		msg := envelope(msgRelay, to, s)
-		e.site.spend(len(msg) + socketOverhead)
-		l.send(now, msg)
+		l.send(now, envelope(msgRelay, to, s))
 	} else {
 		return false
 	}

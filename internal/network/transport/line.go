@@ -21,8 +21,6 @@ const (
 	originPing = time.Second
 	// maxWaiting bounds the messages held while a socket opens.
 	maxWaiting = 64
-	// socketOverhead is what IP, TCP, TLS and WebSocket add to a short message.
-	socketOverhead = 80
 
 	// A challenge is the tracker's version of the protocol, and then too many random
 	// bytes for a proof ever to be asked for twice. Release 0.1 sent only those.
@@ -134,7 +132,6 @@ func mismatch(challenge []byte) Diagnosis {
 func (l *line) pingIfQuiet(now mesh.Time, quiet time.Duration) {
 	if l.ready && !l.awaited && now >= l.asked+quiet {
 		l.asked, l.awaited = now, true
-		l.e.site.spend(pingLen + socketOverhead)
 		msg := be.AppendUint64([]byte{msgPing}, uint64(now+l.roundTrip/2))
 		send(l.pipe, be.AppendUint64(be.AppendUint32(msg, l.e.Newest.Seq), uint64(l.e.Newest.Due)))
 	}

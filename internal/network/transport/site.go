@@ -16,9 +16,6 @@ const sweepEvery = 250 * time.Millisecond
 // Site is the nodes of one stream that live in one process: a viewer, say, or
 // the origin and its tracker. They reach each other without the network.
 type Site struct {
-	// Spent, if set, is told of upload that no endpoint's machine knows of:
-	// signals and pings. A signalling server's sockets are counted by their server.
-	Spent func(now mesh.Time, bytes int)
 	// Summon, if set, is called with an address that a signal is for or must
 	// pass through, when no other way to it is known. It may add an endpoint
 	// with that address to the site.
@@ -31,8 +28,6 @@ type Site struct {
 	parties map[mesh.Addr]party
 	calls   []call
 	swept   mesh.Time
-	// Spent may call a machine, so like calls, it waits.
-	unreported int
 }
 
 // party is an endpoint or a signalling server.
@@ -86,18 +81,12 @@ func (s *Site) flush(now mesh.Time) {
 			c.do(now)
 		}
 	}
-	if bytes := s.unreported; bytes > 0 && s.Spent != nil {
-		s.Spent(now, bytes)
-	}
-	s.unreported = 0
 }
 
 // retract drops news that a machine no longer expects.
 func (s *Site) retract(to, about mesh.Addr) {
 	s.calls = slices.DeleteFunc(s.calls, func(c call) bool { return c.to == to && c.about == about })
 }
-
-func (s *Site) spend(bytes int) { s.unreported += bytes }
 
 // find returns the party at an address, or nil.
 func (s *Site) find(addr mesh.Addr) party {

@@ -127,7 +127,6 @@ func (l *line) mayOpen(now mesh.Time) bool {
 func (l *line) present(now mesh.Time) {
 	if l.barred = 0; l.ready {
 		msg := l.e.renewal()
-		l.e.site.spend(len(msg) + socketOverhead)
 		send(l.pipe, msg)
 	} else if l.pipe == nil && len(l.waiting) > 0 {
 		l.open(now)

@@ -25,7 +25,7 @@ type Viewer struct {
 }
 
 // Join starts watching. It fills in what cfg says about the stream and the
-// viewer's address, and makes cfg.Upload a hard limit.
+// viewer's address, and holds its frames to cfg.Upload. Only the stack can limit what it adds to them.
 func Join(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player) *Viewer {
 	return JoinThrough(stack, link, cfg, player, func(now mesh.Time, _ *transport.Site, e *transport.Endpoint) Shim {
 		if len(link.Relays) == 0 {
@@ -56,7 +56,6 @@ func JoinThrough(stack transport.Stack, link streamlink.Link, cfg peer.Config, p
 		shim := newShim(now, site, v.endpoint)
 		v.fallback, _ = shim.(*fallback.Fallback)
 		v.limiter = v.loop.Limit(shim, cfg.Upload)
-		site.Spent = v.limiter.Spent
 		cfg.Stream, cfg.Trackers, cfg.Self = link.Stream, len(link.Trackers), v.endpoint.Addr()
 		v.peer = peer.New(now, cfg, v.limiter, player, node.Rand())
 		v.endpoint.Serve(shim.Wrap(v.peer))

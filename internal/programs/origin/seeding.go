@@ -55,7 +55,6 @@ func (s *Server) joinMesh() error {
 	g.loop.Do(func(now mesh.Time) {
 		rng := node.Rand()
 		site := transport.NewSite(g.loop, s.link)
-		site.Spent = g.spent
 		endpoint := site.Endpoint(stack, transport.Vouched(s.broadcast.Key, mesh.Origin))
 		g.endpoint, g.udp = endpoint, stack.Sent
 		g.limiter = g.loop.Limit(endpoint, cfg.upload())

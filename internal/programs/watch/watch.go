@@ -58,6 +58,7 @@ type Status struct {
 
 // Run watches until the context ends or an output fails.
 func Run(ctx context.Context, cfg Config) error {
+	cfg.Network.Upload = cfg.Peer.Upload
 	stack, err := rtc.Listen(cfg.Network)
 	if err != nil {
 		return err

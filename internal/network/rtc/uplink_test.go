@@ -1,0 +1,71 @@
+package rtc
+
+import (
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/node"
+)
+
+func TestNothingLeavesFasterThanTheLimit(t *testing.T) {
+	const rate, size, socketBytes = 100 * mesh.Kbps, 125, 2000
+	u, began := &uplink{rate: rate}, node.Now()
+	var written sync.WaitGroup
+	left, taken := socketBytes, 0
+	u.spend(socketBytes)
+	for i := range 1000 { // ten seconds' worth, of packets as short as acknowledgements
+		packet, before := make([]byte, size-headersIPv4), u.sent.Load()
+		packet[0] = byte(i)
+		written.Add(1)
+		u.send(packet, true, func(b []byte) {
+			defer written.Done()
+			left += size
+			if allowed := rate * (node.Now() - began + uplinkBurst).Seconds(); float64(left) > allowed || b[0] != byte(i) {
+				t.Errorf("packet %d left as %d, making %d bytes where %.0f were allowed", i, b[0], left, allowed)
+			}
+		})
+		if clear(packet); u.sent.Load() == before {
+			written.Done()
+		} else {
+			taken += size
+		}
+	}
+	offered := node.Now() - began
+	written.Wait()
+	if held := u.cost(taken); held < uplinkBuffer || held > uplinkBuffer+uplinkBurst+offered || u.sent.Load() != int64(left) {
+		t.Errorf("%v of packets were kept; %d bytes were counted, and %d left", held, u.sent.Load(), left)
+	}
+}
+
+func TestAPacketLongerThanTheBurstStillLeaves(t *testing.T) {
+	u, left := &uplink{rate: 50 * mesh.Kbps}, make(chan struct{}, 2)
+	for range cap(left) {
+		u.send(make([]byte, 1200), true, func([]byte) { left <- struct{}{} })
+	}
+	for range cap(left) {
+		select {
+		case <-left:
+		case <-time.After(10 * time.Second):
+			t.Fatal("it is still waiting")
+		}
+	}
+}
+
+func TestATrackersSocketIsCounted(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	var u uplink
+	c, before := u.meterTCP(near), u.sent.Load()
+	go func() {
+		far.Read(make([]byte, 100))
+		far.Write(make([]byte, 100))
+	}()
+	c.Write(make([]byte, 100))
+	c.Read(make([]byte, 100))
+	if got, want := u.sent.Load()-before, int64(100+2*(headersIPv6+tcpExtra)); got != want {
+		t.Errorf("a message and the acknowledgement of its answer cost %d bytes, not %d", got, want)
+	}
+}
