@@ -22,13 +22,17 @@ type fixture struct {
 	upload   float64
 	next     uint32                // to be announced
 	children map[mesh.Addr]float64 // and the upload that each claims
+	sources  map[mesh.Addr]mesh.Source
 }
 
 // newFixture returns an origin with the upload for so many copies of the stream.
 func newFixture(t testing.TB, copies float64) *fixture {
-	s := &fixture{Scene: script.NewScene(t), show: script.Final(), children: map[mesh.Addr]float64{}}
+	s := &fixture{Scene: script.NewScene(t), show: script.Final(), children: map[mesh.Addr]float64{}, sources: map[mesh.Addr]mesh.Source{}}
 	s.upload, s.next = copies*s.show.Format.Rate(stream.MaxLayers), s.show.First
-	s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{Stream: s.show.Identity, Key: s.show.PrivateKey(), Format: s.show.Format, Upload: s.upload}, s.Scene, s.Rand)
+	s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{
+		Stream: s.show.Identity, Key: s.show.PrivateKey(), Format: s.show.Format, Upload: s.upload,
+		SourceOf: func(a mesh.Addr) mesh.Source { return s.sources[a] },
+	}, s.Scene, s.Rand)
 	s.Machine, s.Hear = s.Seeder, s.take
 	return s
 }

@@ -54,29 +54,29 @@ func (s *Seeder) lags(c *serving.Child) bool {
 	return false
 }
 
-// poll counts the children who want each layer, those who lag, and those who need each
+// poll weighs the children who want each layer, those who lag, and those who need each
 // block and have yet to be offered it.
 func (s *Seeder) poll() {
-	s.wanting, s.lagging = [stream.MaxLayers]int{}, 0
+	s.wanting, s.lagging = [stream.MaxLayers]float64{}, 0
 	for i := range s.seeds {
-		s.seeds[i].needy = [stream.MaxPieces]int{}
+		s.seeds[i].needy = [stream.MaxPieces]float64{}
 	}
 	for _, c := range s.server.Children() {
 		if c.Glutton {
 			continue
 		}
 		for layer := range c.Aim {
-			s.wanting[layer]++
+			s.wanting[layer] += c.Weight
 		}
 		if c.Aim > 0 && s.lags(c) {
-			s.lagging++
+			s.lagging += c.Weight
 		}
 		for i := range s.seeds {
 			sd := &s.seeds[i]
 			o := c.Offer(sd.seq)
 			for piece := range (o.Needed & sd.blocks() & sd.Upto(c.Aim) &^ o.Pieces).All() {
 				if s.believed(c, sd, piece) {
-					sd.needy[piece]++
+					sd.needy[piece] += c.Weight
 				}
 			}
 		}
@@ -85,7 +85,7 @@ func (s *Seeder) poll() {
 
 // lack returns the part of the children who want a block that need it.
 func (s *Seeder) lack(sd *seed, piece int) float64 {
-	return float64(sd.needy[piece]) / float64(max(s.wanting[sd.LayerOf(piece)], 1))
+	return sd.needy[piece] / max(s.wanting[sd.LayerOf(piece)], 1)
 }
 
 // judge doubts each child by how many of the others lack what it was offered. Whether

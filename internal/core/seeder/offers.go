@@ -70,8 +70,8 @@ type seed struct {
 	seq        uint32
 	due        mesh.Time
 	ripe, late bool
-	unwanted   stream.Set            // pieces that no further child could be offered, this round
-	needy      [stream.MaxPieces]int // see poll
+	unwanted   stream.Set                // pieces that no further child could be offered, this round
+	needy      [stream.MaxPieces]float64 // see poll
 	pieces     [stream.MaxPieces]offerCount
 }
 
@@ -182,18 +182,18 @@ func (s *Seeder) makeOffers(now mesh.Time) {
 			continue
 		}
 		s.offer(now, c, sd.seq, stream.Only(piece))
-		s.credit -= sd.offered(now, piece)
+		s.credit -= sd.offered(now, c, piece)
 	}
 }
 
 // offered notes an offer, and returns the bytes that it can be expected to take. One
 // that others have declined is cheap, or offering what is about would idle the uplink.
-func (sd *seed) offered(now mesh.Time, piece int) (bytes float64) {
+func (sd *seed) offered(now mesh.Time, to *serving.Child, piece int) (bytes float64) {
 	p := &sd.pieces[piece]
 	if bytes = float64(sd.Len(piece)); sd.ripe || now-p.last > offerLife {
 		bytes *= float64(sd.Copies(piece)+1) / float64(p.offers+1)
 	}
-	p.offers, p.last, sd.needy[piece] = p.offers+1, now, max(sd.needy[piece]-1, 0)
+	p.offers, p.last, sd.needy[piece] = p.offers+1, now, max(sd.needy[piece]-to.Weight, 0)
 	return bytes
 }
 
@@ -215,13 +215,13 @@ func (s *Seeder) mostUrgent(now mesh.Time) (best *seed, bestPiece int) {
 func (s *Seeder) taker(sd *seed, piece int) (chosen *serving.Child) {
 	total, layer := 0.0, sd.LayerOf(piece)
 	onlyNeedy := sd.ripe && sd.needy[piece] > 0
-	rare, behind := float64(s.wanting[1]) < rareLayers*float64(s.wanting[0]), 2*s.lagging > s.wanting[0]
+	rare, behind := s.wanting[1] < rareLayers*s.wanting[0], 2*s.lagging > s.wanting[0]
 	for _, c := range s.server.Children() {
 		o := c.Offer(sd.seq)
 		if max(c.Aim, 1) <= layer || o.Pieces.Has(piece) || onlyNeedy && !(o.Needed.Has(piece) && s.believed(c, sd, piece)) {
 			continue
 		}
-		weight := s.merit(c)
+		weight := s.merit(c) * c.Weight
 		if layer == 0 && (rare && c.Aim > 1 || behind && !s.lags(c)) {
 			weight *= reducedShare
 		}

@@ -60,6 +60,8 @@ type Config struct {
 	Format stream.Format      // its ladder is a guess, to take viewers by until a segment is announced
 	Upload float64            // bytes a second, for all that the broadcaster sends
 	Meter  mesh.Meter
+	// SourceOf, if set, is asked for the source of a viewer whose frame is being received.
+	SourceOf func(mesh.Addr) mesh.Source
 }
 
 // Stats is a summary for the operator.
@@ -78,9 +80,10 @@ type Seeder struct {
 	server         *serving.Server
 	seeds          []seed // the segments not yet due
 	displaced      []displaced
+	sources        sources
 	needs          wire.Needs
-	lagging        int                   // children who need a late base block
-	wanting        [stream.MaxLayers]int // children, for each layer
+	lagging        float64                   // children who need a late base block
+	wanting        [stream.MaxLayers]float64 // children, for each layer
 	newestShown    *stream.Manifest
 	pause          pause
 	nextTick       mesh.Time
@@ -94,7 +97,13 @@ type Seeder struct {
 func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *Seeder {
 	up := serving.NewUplink(now, net, cfg.Meter, cfg.Upload)
 	up.SetFloor(trustedUpload * cfg.Upload)
-	return &Seeder{pause: newPause(now, cfg.Format), cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: serving.NewServer(up), nextTick: now, use: 1}
+	if cfg.SourceOf == nil {
+		cfg.SourceOf = func(mesh.Addr) mesh.Source { return 0 }
+	}
+	return &Seeder{
+		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: serving.NewServer(up),
+		sources: sources{held: map[mesh.Source]int{}}, pause: newPause(now, cfg.Format), nextTick: now, use: 1,
+	}
 }
 
 // Announce starts to seed a segment, which must already be safe on disk.
@@ -178,6 +187,8 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	c := s.server.Adopt(now, from, m)
 	if c.Offered == nil {
 		c.Offered, c.Doubt = make([]serving.Offer, serving.RingSize(s.cfg.Format)), firstDoubt
+		c.Source = s.cfg.SourceOf(from)
+		s.sources.weigh(s.server.Children())
 	}
 	s.server.SetReport(s.report())
 	s.server.Tell(now, c)
@@ -199,6 +210,14 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
 	}
 	// A queued viewer takes few blocks and spreads them slowly, so it only keeps a place warm.
 	if aim == 0 {
+		return false
+	}
+	source := s.cfg.SourceOf(newcomer)
+	if c := s.sources.surplus(children, source); c != nil {
+		s.dismiss(now, c.Addr)
+		return true
+	}
+	if s.sources.over(source) {
 		return false
 	}
 	if i := slices.IndexFunc(children, func(c *serving.Child) bool { return c.Aim == 0 }); i >= 0 {
@@ -258,6 +277,7 @@ func (s *Seeder) Wake(now mesh.Time) {
 		return
 	}
 	s.nextTick = now + offerEvery
+	s.sources.weigh(s.server.Children())
 	s.server.Review(now, s.up.Hangup)
 	s.server.SetReport(s.report())
 	s.server.Advertise(now)

@@ -37,6 +37,11 @@ type Child struct {
 	Childless bool // it had none of its own when it subscribed
 	Glutton   bool // it asks for far more than a viewer needs of one parent
 
+	// Source is where it is, if its parent cares. Weight is how much of a child it counts for:
+	// 1, unless its parent finds that too many come from there.
+	Source mesh.Source
+	Weight float64
+
 	// Offered, if not nil, is a ring of what the child may ask for. Otherwise it
 	// is told of, and may ask for, all that the server holds.
 	Offered []Offer
@@ -105,14 +110,14 @@ func (c *Child) setAim(aim int) {
 
 // Greed returns what a child has been asking for, in fair shares of the uplink.
 func (s *Server) Greed(c *Child) float64 {
-	return c.requested / requestMemory.Seconds() * float64(max(s.watching, 1)) / s.up.Rate()
+	return c.requested / requestMemory.Seconds() * max(s.weight, 1) / c.Weight / s.up.Rate()
 }
 
 func (s *Server) recount() {
-	s.watching = 0
+	s.watching, s.weight = 0, 0
 	for _, c := range s.children {
 		if c.Aim > 0 && !c.Glutton {
-			s.watching++
+			s.watching, s.weight = s.watching+1, s.weight+c.Weight
 		}
 	}
 }
@@ -148,7 +153,7 @@ func (s *Server) Child(addr mesh.Addr) *Child {
 func (s *Server) Adopt(now mesh.Time, addr mesh.Addr, m wire.Subscribe) *Child {
 	c := s.Child(addr)
 	if c == nil {
-		c = &Child{Addr: addr, Since: now, Childless: m.Childless}
+		c = &Child{Addr: addr, Since: now, Weight: 1, Childless: m.Childless}
 		s.addrs, s.children = append(s.addrs, addr), append(s.children, c)
 	}
 	c.setAim(m.Aim)

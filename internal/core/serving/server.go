@@ -57,6 +57,7 @@ type Server struct {
 	addrs    []mesh.Addr // of children, apart for a quick search
 	children []*Child
 	watching int
+	weight   float64 // of those
 	reviewed mesh.Time
 	queue    []request
 	sending  request // its child is nil between blocks

@@ -26,6 +26,7 @@ type conn struct {
 	answer     chan transport.Description
 	candidates chan transport.Candidate
 	lanes      atomic.Pointer[[2]lane] // once both are open
+	remote     netip.Addr              // set before Opened
 }
 
 type lane struct {
@@ -102,6 +103,9 @@ func (c *conn) run(pc *webrtc.PeerConnection, offer *transport.Description) erro
 			return err
 		}
 	}
+	if pair, _ := pc.SCTP().Transport().ICETransport().GetSelectedCandidatePair(); pair != nil {
+		c.remote, _ = netip.ParseAddr(pair.Remote.Address) // those with none all share a source
+	}
 	c.lanes.Store(&lanes)
 	c.ev.Opened()
 	// Only the control lane ends the connection, so that its last words are heard.
@@ -169,6 +173,9 @@ func (c *conn) drain() {
 		time.Sleep(drainPoll)
 	}
 }
+
+// RemoteIP implements [transport.Located].
+func (c *conn) RemoteIP() netip.Addr { return c.remote }
 
 func (c *conn) Accept(answer transport.Description) { offerTo(c.answer, answer) }
 

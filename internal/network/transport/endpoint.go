@@ -49,6 +49,16 @@ func (s *Site) Endpoint(stack Stack, id Identity) *Endpoint {
 // Addr returns the endpoint's own address.
 func (e *Endpoint) Addr() mesh.Addr { return e.id.addr }
 
+// SourceOf returns where a neighbour's packets come from, or 0 if the stack cannot tell.
+func (e *Endpoint) SourceOf(addr mesh.Addr) mesh.Source {
+	if c := e.conns[addr]; c != nil {
+		if pipe, ok := c.pipe.(Located); ok {
+			return fair.SourceOf(pipe.RemoteIP())
+		}
+	}
+	return 0
+}
+
 // Serve gives m what arrives, and wakes it when it asks.
 func (e *Endpoint) Serve(m mesh.Machine) {
 	e.machine = m

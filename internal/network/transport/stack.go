@@ -7,6 +7,8 @@
 // otherwise, everything here must be called on the [node.Loop].
 package transport
 
+import "net/netip"
+
 // Lane is one of a pipe's two reliable, ordered streams of messages.
 type Lane uint8
 
@@ -42,6 +44,12 @@ type Conn interface {
 	Accept(answer Description)
 	// AddCandidate takes a candidate that came after the offer or answer.
 	AddCandidate(c Candidate)
+}
+
+// Located is a [Conn] that can tell where its far end is. A browser's cannot.
+type Located interface {
+	// RemoteIP returns the address that answered its ICE checks, once it is open.
+	RemoteIP() netip.Addr
 }
 
 // Events is what a pipe reports. They take the loop themselves, so they must be

@@ -59,7 +59,7 @@ func (s *Server) joinMesh() error {
 		g.endpoint, g.udp = endpoint, stack.Sent
 		g.limiter = g.loop.Limit(endpoint, cfg.upload())
 		format := publish.WithLadder(s.announcer.format())
-		g.seeder = seeder.NewSeeder(now, seeder.Config{Stream: id, Key: s.broadcast.Key, Format: format, Upload: paced * cfg.upload(), Meter: g.udp}, g.limiter, rng)
+		g.seeder = seeder.NewSeeder(now, seeder.Config{Stream: id, Key: s.broadcast.Key, Format: format, Upload: paced * cfg.upload(), Meter: g.udp, SourceOf: endpoint.SourceOf}, g.limiter, rng)
 		leave = append(leave, endpoint.Close)
 		if cfg.OwnTracker {
 			board := site.SignalServer(0)
