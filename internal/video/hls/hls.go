@@ -25,9 +25,9 @@ import (
 )
 
 const (
-	// A playlist lists the last span of the broadcast, and at least leastListed segments. As many
+	// A playlist lists the last span of the broadcast, and at least leastListed segments. Twice as many
 	// again are kept, for a player that has an older copy of it (RFC 8216, 6.2.2).
-	span        = 24 * time.Second
+	span        = 12 * time.Second
 	leastListed = 6
 	// A segment that is asked for up to mostAhead early is waited for, up to earlyWait: behind a
 	// cache, the playlist may have come from a server that is a moment ahead.
@@ -86,7 +86,7 @@ func (s *Server) Add(seq uint32, signed stream.Segment, layers int) (err error) 
 	if s.latest == nil { // a playlist cannot begin with a gap
 		return err
 	}
-	most := 2 * s.listed()
+	most := 3 * s.listed()
 	if n := len(s.kept); n > 0 {
 		for missed := max(s.kept[n-1].seq+1, seq-min(seq, uint32(most))); missed < seq; missed++ {
 			s.kept = append(s.kept, gap(missed))
@@ -94,7 +94,10 @@ func (s *Server) Add(seq uint32, signed stream.Segment, layers int) (err error) 
 	}
 	s.kept = append(s.kept, seg)
 	s.kept = slices.Delete(s.kept, 0, max(len(s.kept)-most, 0))
-	s.playlists = s.write()
+	// A shorter playlist than another server's would seem, behind a cache, to go backwards.
+	if len(s.kept) >= s.listed() || s.kept[0].seq <= 1 {
+		s.playlists = s.write()
+	}
 	close(s.added)
 	s.added = make(chan struct{})
 	return err
@@ -113,7 +116,7 @@ func (s *Server) Playlists() http.Handler {
 		switch body := playlists[path.Base(r.URL.Path)]; {
 		case playlists == nil:
 			w.Header().Set("Retry-After", "2")
-			fail(w, "there is no picture yet", http.StatusServiceUnavailable)
+			fail(w, "there is too little of the broadcast here yet", http.StatusServiceUnavailable)
 		case body == nil:
 			fail(w, "there is no such playlist", http.StatusNotFound)
 		default:

@@ -64,9 +64,13 @@ func (s site) names(playlist string) []string {
 }
 
 func TestServersThatBeganApartGiveTheSameBytesByTheSameName(t *testing.T) {
-	early, late := newSite(t, 5, 3, 0, 1, 3, 3), newSite(t, 8, 3, 3)
+	early, late := newSite(t, 5, slices.Repeat([]int{3}, 15)...), newSite(t, 8, slices.Repeat([]int{3}, 11)...)
+	if resp, _ := late.get("1.m3u8"); resp.StatusCode != 503 {
+		t.Error("a short playlist was given:", resp.Status)
+	}
+	late.Add(19, signed(19), 3)
 	for _, variant := range late.names("live.m3u8") {
-		if !slices.Equal(early.names(variant)[3:], late.names(variant)) {
+		if !slices.Equal(early.names(variant), late.names(variant)) {
 			t.Fatal(early.names(variant), late.names(variant))
 		}
 		for _, name := range late.names(variant) {
@@ -79,13 +83,13 @@ func TestServersThatBeganApartGiveTheSameBytesByTheSameName(t *testing.T) {
 }
 
 func TestWhatIsMissingIsNeverPassedOffAsAnother(t *testing.T) {
-	s := newSite(t, 5, 3, 1, 0)
-	s.Add(9, signed(9), 3) // and 8 never came
+	s := newSite(t, 1, 3, 1, 0)
+	s.Add(5, signed(5), 3) // and 4 never came
 	names := s.names("3.m3u8")
 	if resp, _ := s.get(names[1]); resp.StatusCode != 200 || !strings.HasSuffix(resp.Request.URL.Path, "/hls/1"+names[1][1:]) {
 		t.Errorf("a rendition that is missing led to %v", resp.Request.URL)
 	}
-	guessed := fmt.Sprintf("3/5-%032d.ts", 0)
+	guessed := fmt.Sprintf("3/1-%032d.ts", 0)
 	for _, name := range []string{names[2], names[3], guessed, "0" + names[0][1:], "3/99-0.ts", "4.m3u8"} {
 		if resp, _ := s.get(name); resp.StatusCode != 404 || resp.Header.Get("Cache-Control") != "no-store" {
 			t.Errorf("%s: %v", name, resp)
@@ -97,8 +101,8 @@ func TestWhatIsMissingIsNeverPassedOffAsAnother(t *testing.T) {
 }
 
 func TestASegmentThatAnotherServerHasListedIsWaitedFor(t *testing.T) {
-	ahead, behind := newSite(t, 5, 3, 3), newSite(t, 5, 3)
-	time.AfterFunc(50*time.Millisecond, func() { behind.Add(6, signed(6), 3) })
+	ahead, behind := newSite(t, 1, 3, 3), newSite(t, 1, 3)
+	time.AfterFunc(50*time.Millisecond, func() { behind.Add(2, signed(2), 3) })
 	if resp, _ := behind.get(ahead.names("2.m3u8")[1]); resp.StatusCode != 200 {
 		t.Error(resp.Status)
 	}
@@ -110,14 +114,14 @@ func TestOnlyTheLatestAreKept(t *testing.T) {
 	s.Add(1e6, signed(1e6), 1)
 	names := s.names("1.m3u8")
 	gone, _ := s.get(old)
-	if resp, _ := s.get(names[len(names)-1]); gone.StatusCode != 404 || resp.StatusCode != 200 || len(s.kept) != 2*len(names) {
+	if resp, _ := s.get(names[len(names)-1]); gone.StatusCode != 404 || resp.StatusCode != 200 || len(s.kept) != 3*len(names) {
 		t.Errorf("%s and %s, with %d listed of %d", gone.Status, resp.Status, len(names), len(s.kept))
 	}
 }
 
 // The run crosses a jump in the encoder's times, and the wrap of a transport stream's.
 func TestFFmpegDecodesEachVariantWithoutComplaint(t *testing.T) {
-	s := newSite(t, 95_430, slices.Repeat([]int{3}, 8)...)
+	s := newSite(t, 95_430, slices.Repeat([]int{3}, 12)...)
 	for _, variant := range s.names("live.m3u8") {
 		var joined bytes.Buffer
 		for _, name := range s.names(variant) {
@@ -129,7 +133,7 @@ func TestFFmpegDecodesEachVariantWithoutComplaint(t *testing.T) {
 		cmd.Stdin, cmd.Stderr = &joined, &complaints
 		out, err := cmd.Output()
 		pictures, packets := bytes.Count(out, []byte("\n0,")), bytes.Count(out, []byte("\n1,"))
-		if err != nil || complaints.Len() > 0 || pictures != 8*30 || packets != 376 { // the clip ends in half a packet
+		if err != nil || complaints.Len() > 0 || pictures != 12*30 || packets != 563 { // the clip ends in half a packet
 			t.Errorf("%s: %d pictures and %d packets of sound: %v\n%s", variant, pictures, packets, err, &complaints)
 		}
 	}
