@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,12 +20,17 @@ type simCmd struct {
 	Out   string `placeholder:"DIR" help:"Write the record here."`
 	Cores int    `placeholder:"N" help:"Use this many cores. The record is the same for any number."`
 	Quiet bool   `help:"Show no progress."`
+
+	Tickets time.Duration `placeholder:"TIME" help:"Charge the WebRTC wire for tickets that last this long, such as 10m."`
 }
 
 func (c *simCmd) Run(ctx context.Context, stdout io.Writer) error {
 	s, err := scenario.Load(c.Scenario, c.Overrides)
 	if err != nil {
 		return err
+	}
+	if c.Tickets != 0 && (c.Tickets < time.Second || s.Network.Wire != scenario.WebRTC) {
+		return errors.New("--tickets needs a time of a second or more, and a scenario on the WebRTC wire, such as rtc-cup-final")
 	}
 	if c.Out != "" {
 		if err := record.Prepare(c.Out); err != nil {
@@ -39,7 +45,7 @@ func (c *simCmd) Run(ctx context.Context, stdout io.Writer) error {
 
 	sim.Prepare(1, s.Viewers)
 	o := sim.Options{Cores: c.Cores}
-	o.Tune = published.Tune(c.Scheduler)
+	o.Tune, o.TicketLife = published.Tune(c.Scheduler), c.Tickets
 	if !c.Quiet {
 		o.Observe = sim.Progress(os.Stderr)
 	}

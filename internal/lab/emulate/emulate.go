@@ -21,6 +21,8 @@ import (
 	"layermesh/internal/lab/hostile"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/scenario"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/ticket"
 )
 
 // Node is a viewer or the broadcaster. A driver makes one call at a time, with times
@@ -46,6 +48,8 @@ type Options struct {
 	Tune func(*peer.Config)
 	// Endless is for a run that leaves no record, whose lists of plays would only grow.
 	Endless bool
+	// TicketLife, if set, has viewers show tickets that last so long, and renew them.
+	TicketLife time.Duration
 }
 
 // defaultEpoch is late enough that no skewed clock falls before 1970.
@@ -60,6 +64,7 @@ type Env struct {
 	Stream stream.Identity
 
 	verifier *cachingVerifier
+	tickets  link.Tickets
 }
 
 // NewEnv prepares to run a plan.
@@ -72,13 +77,19 @@ func NewEnv(plan *scenario.Plan, o Options) *Env {
 		o.Key = ed25519.NewKeyFromSeed(seed[:])
 	}
 	id := stream.Identity{Key: o.Key.Public().(ed25519.PublicKey), Name: "lab"}
-	return &Env{Options: o, World: NewWorld(plan), Plan: plan, Stream: id, verifier: newCachingVerifier(id, plan.Format())}
+	var tickets link.Tickets
+	if o.TicketLife > 0 {
+		issuer := ticket.Issuer{Key: o.Key, Audience: ticket.RuleOf(streamlink.Link{Stream: id}).Audience}
+		tickets = link.Tickets{Bytes: len(issuer.Ticket(id.Key, time.Unix(0, int64(o.Epoch)))), Life: o.TicketLife}
+	}
+	return &Env{Options: o, tickets: tickets, World: NewWorld(plan), Plan: plan, Stream: id, verifier: newCachingVerifier(id, plan.Format())}
 }
 
 func (s *Env) newLink(now mesh.Time, cfg link.Config) *link.Link {
 	cfg.Clock += s.Epoch
 	cfg.Loss, cfg.Seed, cfg.World = s.Plan.Network.LossPercent/100, uint64(s.Plan.Seed), s.World
 	cfg.WebRTC = s.Plan.Network.Wire == scenario.WebRTC
+	cfg.Tickets = s.tickets
 	return link.New(now, cfg)
 }
 

@@ -48,6 +48,8 @@ type Config struct {
 	Spare float64
 	// Signalled says that the node's offers have been relayed already, by other means.
 	Signalled bool
+	// Tickets are charged for on the WebRTC wire.
+	Tickets Tickets
 }
 
 // Link is the [mesh.Network] of the machine attached to it. A driver makes one
@@ -96,7 +98,7 @@ func New(now mesh.Time, cfg Config) *Link {
 	l := &Link{now: now, next: mesh.Never, alarm: mesh.Never, clock: cfg.Clock, self: cfg.Self}
 	out := outlet{world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self))}
 	if cfg.WebRTC {
-		w := &webrtc{link: l, sctp: &sctp{link: l, outlet: out}, sweepAt: now + sweepEvery, signalled: cfg.Signalled}
+		w := &webrtc{link: l, sctp: &sctp{link: l, outlet: out}, sweepAt: now + sweepEvery, signalled: cfg.Signalled, holder: newTicketHolder(now, cfg)}
 		w.reset()
 		if w.sctp.gate.free = now - burst; cfg.Spare > 0 {
 			w.sctp.gate.perByte = float64(time.Second) / cfg.Spare

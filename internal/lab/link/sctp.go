@@ -114,8 +114,11 @@ func (s *sctp) signal(a *association, from, to mesh.Addr, kind Signal, named mes
 	s.post(a, &o)
 }
 
+// signalHead is the bytes of a signal's head that name a node.
+const signalHead = 8
+
 func signalling(from, to mesh.Addr, kind Signal, named mesh.Addr) outgoing {
-	o := outgoing{Packet: Packet{From: from, To: to, Signal: kind, headLen: 8}, use: Handshakes}
+	o := outgoing{Packet: Packet{From: from, To: to, Signal: kind, headLen: signalHead}, use: Handshakes}
 	o.left = int32(o.payload())
 	binary.BigEndian.PutUint64(o.head[:], uint64(named))
 	if from.IsTracker() {

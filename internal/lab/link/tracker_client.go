@@ -54,9 +54,10 @@ type handshaker interface {
 
 // trackerClient is a viewer's socket.
 type trackerClient struct {
-	link  *Link
-	sctp  *sctp
-	peers handshaker
+	link   *Link
+	sctp   *sctp
+	peers  handshaker
+	holder *ticketHolder
 	association
 	state          socketState
 	asked, retryAt mesh.Time  // when it was opened or last pinged; when to knock again
@@ -90,6 +91,9 @@ func (c *trackerClient) knock(s Signal) {
 	now := c.link.now
 	delay, _ := c.sctp.world.Route(now, c.link.self, mesh.Tracker(0))
 	o := signalling(c.link.self, mesh.Tracker(0), s, c.ticket)
+	if s == visit {
+		o = *c.holder.attach(o)
+	}
 	o.At = now + (socketTrips-1)*2*delay
 	c.sctp.postAt(&c.association, &o)
 	c.retryAt = o.At + 2*delay + socketRetry

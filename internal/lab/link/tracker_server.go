@@ -56,6 +56,8 @@ func (t *trackerServer) receive(p *Packet) {
 		s.heard, s.used = l.now, true
 		t.recent.MoveToFront(s.place)
 		l.tracker.Receive(l.Clock(l.now), p.From, p.Frame())
+	case p.Signal == renewal:
+		t.sctp.overhead(l.now, Introductions, 1, socketHeaders) // its acknowledgement
 	case p.Signal == ping:
 		s.heard = l.now
 		t.sctp.signal(&s.association, p.To, p.From, pong, 0)

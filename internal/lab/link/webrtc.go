@@ -32,6 +32,7 @@ const (
 	eviction    // it is closed
 	ping
 	pong
+	renewal   // of the ticket that admits a viewer
 	overflow  // so many packets met a full downlink, and were sent again
 	firstTurn // of a handshake; even turns from here are the dialler's
 	lastTurn  = firstTurn + 2*handshakeTrips - 1
@@ -82,6 +83,7 @@ type connection struct {
 	expiry    mesh.Time // of its phase
 	keepalive mesh.Time
 	signals   quota
+	shown     uint8 // the serial of the ticket that the far end has seen
 
 	began   mesh.Time // the handshake or resumption, if awaits is not Data
 	awaits  Signal
@@ -120,6 +122,7 @@ type webrtc struct {
 	sctp      *sctp
 	client    trackerClient
 	server    trackerServer
+	holder    ticketHolder
 
 	conns           map[mesh.Addr]*connection
 	order           []*connection // the same, since a map's order would differ between runs
@@ -130,7 +133,7 @@ type webrtc struct {
 // reset also readies a new wire.
 func (w *webrtc) reset() {
 	w.sctp.reset()
-	w.client = trackerClient{link: w.link, sctp: w.sctp, peers: w}
+	w.client = trackerClient{link: w.link, sctp: w.sctp, peers: w, holder: &w.holder}
 	w.server = trackerServer{link: w.link, sctp: w.sctp, origin: w}
 	w.conns, w.order, w.answers, w.relays = nil, nil, quota{}, quota{}
 }
@@ -250,11 +253,13 @@ func (p *Packet) payload() int {
 	case s == offer, s == answer:
 		return signalBytes
 	case s == visit, s == welcome:
-		return costing(socketBytes)
+		return costing(socketBytes) + p.ticketBytes()
+	case s == renewal:
+		return 1 + p.ticketBytes()
 	case s == welcomeBack:
 		return costing(resumedBytes)
 	case s >= firstTurn, s == direct:
-		return costing(connectBytes / handshakeTrips)
+		return costing(connectBytes/handshakeTrips) + p.ticketBytes()
 	}
 	return 1
 }
@@ -392,7 +397,10 @@ func (w *webrtc) turn(c *connection, s Signal) {
 	if s != c.awaits {
 		return
 	}
-	if c.awaits = s + 2; s < lastTurn {
+	if c.awaits = s + 2; s == lastTurn-2 || s == lastTurn-1 { // each side's last is its proof
+		c.shown = w.holder.serial
+		w.sctp.post(&c.association, w.holder.attach(signalling(w.link.self, c.addr, s+1, 0)))
+	} else if s < lastTurn {
 		w.sctp.signal(&c.association, w.link.self, c.addr, s+1, 0)
 	}
 	if s+1 >= lastTurn {
@@ -444,6 +452,7 @@ func (w *webrtc) sweep(now mesh.Time) {
 	w.sweepAt = now + sweepEvery
 	w.client.sweep(now)
 	w.server.sweep(now)
+	w.renew(now)
 	for i := 0; i < len(w.order); i++ { // the machine may dial
 		c := w.order[i]
 		if age := now - c.began; c.awaits != Data && (age >= handshakeTimeout || c.awaits == resumed && age >= resumeTimeout) {
