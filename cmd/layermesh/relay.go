@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"os"
@@ -21,16 +22,24 @@ type relayCmd struct {
 	Port       portFlags    `embed:"" set:"port=:8083"`
 	UDP        string       `placeholder:"ADDR" help:"The address for WebRTC (default: as --listen)."`
 	PublicIP   []netip.Addr `name:"public-ip" placeholder:"IP" help:"The address of a router that forwards that port here."`
+
+	Tickets   ticketFlags `embed:""`
+	HLSSecret string      `name:"hls-secret" env:"LAYERMESH_HLS_SECRET" placeholder:"TEXT" help:"With tickets, what keeps televisions admitted. Give every relay the same (default: from --ticket-key)."`
 }
 
 func (c *relayCmd) Run(ctx context.Context) error {
 	link, linkErr := streamlink.Parse(c.Link)
 	upload, uploadErr := bytesPerSecond("--upload-mbps", &c.UploadMbps)
-	if err := cmp.Or(linkErr, uploadErr); err != nil {
+	tickets, ticketErr := c.Tickets.source(link)
+	secret, secretErr := c.hlsSecret(link)
+	if err := cmp.Or(linkErr, uploadErr, ticketErr, secretErr); err != nil {
 		return err
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	r, err := relay.Start(relay.Config{Link: link, Upload: upload, Network: rtc.Config{
+	if link.Issuer != nil && secret == nil {
+		log.Warn("televisions will be refused; give every relay the same --hls-secret")
+	}
+	r, err := relay.Start(relay.Config{Link: link, Upload: upload, Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
 		Listen: cmp.Or(c.UDP, c.Port.address(relayPort)), ICE: link.ICE, Public: c.PublicIP, Loopback: isLocal(link.Trackers[0]),
 	}}, log)
 	if err != nil {
@@ -44,4 +53,18 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	defer listener.Close()
 	log.Info("relaying", "stream", link.Stream.Name, "listen", listener.Addr(), "hls", link.HLSPath()+streamlink.MasterPlaylist)
 	return httpd.Serve(ctx, listener, r, log)
+}
+
+func (c *relayCmd) hlsSecret(link streamlink.Link) ([]byte, error) {
+	const shortest = 16
+	switch {
+	case len(c.HLSSecret) >= shortest:
+		return []byte(c.HLSSecret), nil
+	case c.HLSSecret != "":
+		return nil, errors.New("--hls-secret could be guessed; use what `openssl rand -hex 16` prints")
+	case link.Issuer != nil && c.Tickets.TicketKey != "":
+		issuer, err := readIssuer(c.Tickets.TicketKey, link)
+		return issuer.Key, err
+	}
+	return nil, nil
 }

@@ -33,3 +33,9 @@ func (v *Viewer) Ticket() (s ticket.Status) {
 	})
 	return s
 }
+
+// OriginTime returns what the origin's clock shows, once a tracker has said.
+func (v *Viewer) OriginTime() (origin mesh.Time, known bool) {
+	v.loop.Do(func(now mesh.Time) { origin, known = v.endpoint.OriginTime(now) })
+	return origin, known
+}

@@ -27,6 +27,7 @@ import (
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
 	"layermesh/internal/network/viewer"
 	"layermesh/internal/video/hls"
@@ -47,6 +48,10 @@ type Config struct {
 	Link    streamlink.Link
 	Network rtc.Config
 	Upload  float64 // in bytes a second, for everything
+
+	// If the link has an issuer, the relay needs Tickets of its own, and signs the sessions of HLS players with HLSSecret.
+	Tickets   ticket.Source
+	HLSSecret []byte
 }
 
 // Relay is a relay's web service: its sockets, its HLS and /healthz.
@@ -90,6 +95,10 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		r.server.Serve(r.parent)
 		return tap{r.source, e, node.Now}
 	})
+	if rule := ticket.RuleOf(link); rule.Issuer != nil {
+		r.viewer.KeepTicket(rule, logged(cfg.Tickets, log))
+		r.hls.Admit = hlsGate{rule, cfg.HLSSecret, r.viewer.OriginTime}.admit
+	}
 	mux.Handle(streamlink.RelayPath, rtc.Handler(r.server))
 	mux.Handle("GET "+link.HLSPath()+"{playlist}", r.hls.Playlists())
 	mux.Handle("GET "+link.HLSPath()+"{variant}/{segment}", r.hls.Segments())
@@ -100,6 +109,17 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	r.running.Go(func() { r.divide(ctx) })
 	r.running.Go(func() { r.packageHLS(ctx) })
 	return r, nil
+}
+
+// logged tells the operator of each failure, long before the ticket in hand runs out.
+func logged(source ticket.Source, log *slog.Logger) ticket.Source {
+	return func(r ticket.Request) (string, error) {
+		token, err := source(r)
+		if err != nil {
+			log.Warn("cannot get a ticket", "error", err)
+		}
+		return token, err
+	}
 }
 
 // Limits returns those of the relay's port, which shares one upload with the mesh.
@@ -181,20 +201,21 @@ func (p player) Status(_ mesh.Time, r status.Reason) {
 
 // Health is what /healthz says. Its counts of bytes are since the start.
 type Health struct {
-	OK           bool   `json:"ok"` // it has the stream, or word of a pause
-	Stream       string `json:"stream"`
-	State        string `json:"state"`
-	Diagnosis    string `json:"diagnosis,omitempty"`
-	Layers       int    `json:"layers"` // of the last segment that it got
-	Parents      int    `json:"parents"`
-	MeshChildren int    `json:"mesh_children"`
-	Places       int    `json:"places"`
-	Children     int    `json:"children"`
-	ChildLayers  int    `json:"child_layers"`
-	Queued       int    `json:"queued"`
-	MeshBytes    int64  `json:"mesh_bytes"`
-	SocketBytes  int64  `json:"socket_bytes"`
-	HLSBytes     int64  `json:"hls_bytes"`
+	OK            bool   `json:"ok"` // it has the stream, or word of a pause
+	Stream        string `json:"stream"`
+	State         string `json:"state"`
+	Diagnosis     string `json:"diagnosis,omitempty"`
+	TicketProblem string `json:"ticket_problem,omitempty"`
+	Layers        int    `json:"layers"` // of the last segment that it got
+	Parents       int    `json:"parents"`
+	MeshChildren  int    `json:"mesh_children"`
+	Places        int    `json:"places"`
+	Children      int    `json:"children"`
+	ChildLayers   int    `json:"child_layers"`
+	Queued        int    `json:"queued"`
+	MeshBytes     int64  `json:"mesh_bytes"`
+	SocketBytes   int64  `json:"socket_bytes"`
+	HLSBytes      int64  `json:"hls_bytes"`
 }
 
 // Health returns how the relay is faring.
@@ -202,7 +223,8 @@ func (r *Relay) Health() Health {
 	s := r.viewer.Stats()
 	h := Health{
 		Stream: r.source.Name, State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
-		Parents: s.Parents, MeshChildren: s.Children, MeshBytes: s.ServedBytes, HLSBytes: r.hls.Sent(),
+		TicketProblem: r.viewer.Ticket().Message,
+		Parents:       s.Parents, MeshChildren: s.Children, MeshBytes: s.ServedBytes, HLSBytes: r.hls.Sent(),
 	}
 	r.viewer.Do(func(now mesh.Time) {
 		p := r.parent

@@ -13,6 +13,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"net/url"
 	"path"
 	"slices"
 	"strconv"
@@ -34,6 +35,8 @@ const (
 	mostAhead = 2
 	earlyWait = 3 * time.Second
 
+	playlistType = "application/vnd.apple.mpegurl"
+
 	immutable = "public, max-age=31536000, immutable"
 	briefly   = "public, max-age=1"
 )
@@ -47,6 +50,10 @@ type segment struct {
 
 // Server holds the latest segments. Its methods may be called from any goroutine.
 type Server struct {
+	// Admit, if set before serving, is asked about the query of each request for a playlist, and returns the one for
+	// the variants' addresses. Segments need no such care: only a playlist can tell a stranger their names.
+	Admit func(query url.Values) (onward string, err error)
+
 	sent atomic.Int64
 
 	mu        sync.Mutex
@@ -110,6 +117,10 @@ func (s *Server) listed() int { return max(int(span/s.format.Segment), leastList
 // Playlists serves the playlist that the last part of a path names.
 func (s *Server) Playlists() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		onward, refusal := "", error(nil)
+		if s.Admit != nil {
+			onward, refusal = s.Admit(r.URL.Query())
+		}
 		s.mu.Lock()
 		playlists := s.playlists
 		s.mu.Unlock()
@@ -117,10 +128,14 @@ func (s *Server) Playlists() http.Handler {
 		case playlists == nil:
 			w.Header().Set("Retry-After", "2")
 			fail(w, "there is too little of the broadcast here yet", http.StatusServiceUnavailable)
+		case refusal != nil:
+			fail(w, refusal.Error(), http.StatusForbidden)
 		case body == nil:
 			fail(w, "there is no such playlist", http.StatusNotFound)
+		case s.Admit != nil:
+			serve(w, r, playlistType, "private, no-store", bytes.ReplaceAll(body, []byte(".m3u8\n"), []byte(".m3u8?"+onward+"\n")))
 		default:
-			serve(w, r, "application/vnd.apple.mpegurl", briefly, body)
+			serve(w, r, playlistType, briefly, body)
 		}
 	})
 }

@@ -1,0 +1,85 @@
+package relay
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/url"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/ticket"
+)
+
+// A session is when it ends, then the start of its token's SHA-256, by which a
+// site can tell whose has leaked, then a MAC of those.
+const (
+	sessionBody = 8 + 8
+	sessionLen  = sessionBody + 16
+)
+
+var (
+	errNoSecret   = errors.New("this relay serves no HLS, since it was started without --hls-secret")
+	errNoTime     = errors.New("this relay has yet to join the broadcast; try again in a moment")
+	errBadSession = errors.New("this address was not given out here; start again from the broadcaster's site")
+	errEnded      = errors.New("the time that the ticket allowed is over")
+)
+
+// hlsGate decides which HLS players may read playlists, at a broadcast that needs tickets.
+//
+// A television cannot renew a token. So one that is valid when the master playlist is read is
+// exchanged for a session, which goes in the variants' addresses. It is signed and not stored,
+// so it holds after a restart, and at every relay that has the same secret.
+type hlsGate struct {
+	rule       ticket.Rule
+	secret     []byte
+	originTime func() (now mesh.Time, known bool)
+}
+
+// admit implements [hls.Server.Admit].
+func (g hlsGate) admit(query url.Values) (onward string, err error) {
+	now, known := g.originTime()
+	switch {
+	case len(g.secret) == 0:
+		return "", errNoSecret
+	case !known:
+		return "", errNoTime
+	}
+	session := query.Get("session")
+	if session == "" {
+		if session, err = g.begin(now, query.Get("token")); err != nil {
+			return "", fmt.Errorf("%w; take a new address from the broadcaster's site", err)
+		}
+	}
+	return "session=" + session, g.check(now, session)
+}
+
+func (g hlsGate) begin(now mesh.Time, token string) (session string, err error) {
+	admits, until, err := g.rule.CheckBearer(token)
+	if err != nil {
+		return "", err
+	}
+	digest := sha256.Sum256([]byte(token))
+	body := append(binary.BigEndian.AppendUint64(nil, uint64(until)), digest[:]...)[:sessionBody]
+	return base64.RawURLEncoding.EncodeToString(append(body, g.mac(body)...)), admits.At(now)
+}
+
+func (g hlsGate) check(now mesh.Time, session string) error {
+	b, err := base64.RawURLEncoding.DecodeString(session)
+	switch {
+	case err != nil || len(session) != base64.RawURLEncoding.EncodedLen(sessionLen) || len(b) != sessionLen,
+		!hmac.Equal(b[sessionBody:], g.mac(b[:sessionBody])):
+		return errBadSession
+	case now >= mesh.Time(binary.BigEndian.Uint64(b)):
+		return errEnded
+	}
+	return nil
+}
+
+func (g hlsGate) mac(body []byte) []byte {
+	mac := hmac.New(sha256.New, g.secret)
+	fmt.Fprintf(mac, "layermesh hls session\x00%s\x00%s", g.rule.Audience, body)
+	return mac.Sum(nil)[:sessionLen-sessionBody]
+}

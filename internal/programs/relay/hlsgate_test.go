@@ -1,0 +1,46 @@
+package relay
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"net/url"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/ticket"
+)
+
+func TestATelevisionOnceAdmittedPlaysToTheEndAtAnyRelay(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	site, hour := ticket.Issuer{Key: key, Audience: "final"}, func(n int64) time.Time { return time.Unix(3600*n, 0) }
+	at := func(hours mesh.Time, broadcast, secret, query string) (string, error) {
+		g := hlsGate{ticket.Rule{Issuer: public, Audience: broadcast}, []byte(secret), func() (mesh.Time, bool) { return hours * time.Hour, hours > 0 }}
+		return g.admit(must(url.ParseQuery(query)))
+	}
+	token := "token=" + site.Bearer(hour(2), time.Time{})
+	session, limited := must(at(1, "final", "s", token)), must(at(1, "final", "s", "token="+site.Bearer(hour(2), hour(5))))
+	for name, c := range map[string]struct {
+		hours                    mesh.Time
+		broadcast, secret, query string
+		want                     error
+	}{
+		"long after its token expired":  {99, "final", "s", session, nil},
+		"within the time allowed":       {4, "final", "s", limited, nil},
+		"after it":                      {5, "final", "s", limited, errEnded},
+		"with the time altered":         {5, "final", "s", session[:19] + limited[19:], errBadSession},
+		"at another broadcast":          {1, "semi", "s", session, errBadSession},
+		"at someone else's relay":       {1, "final", "t", session, errBadSession},
+		"with a line for the playlist":  {1, "final", "s", session + "%0A", errBadSession},
+		"with nothing":                  {1, "final", "s", "", ticket.ErrMissing},
+		"coming late":                   {2, "final", "s", token, ticket.ErrExpired},
+		"with another's token":          {1, "semi", "s", token, ticket.ErrOtherBroadcast},
+		"with a neighbour's ticket":     {1, "final", "s", "token=" + site.Ticket(public, hour(2)), ticket.ErrNotForHLS},
+		"before the time is known":      {0, "final", "s", token, errNoTime},
+		"at a relay that has no secret": {1, "final", "", token, errNoSecret},
+	} {
+		if _, err := at(c.hours, c.broadcast, c.secret, c.query); !errors.Is(err, c.want) {
+			t.Errorf("%s: %v, want %v", name, err, c.want)
+		}
+	}
+}
