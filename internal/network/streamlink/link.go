@@ -84,7 +84,7 @@ func parse(s string) (l Link, err error) {
 		return l, errors.New("its issuer is cut short or garbled")
 	}
 	if fields.Has("tickets") {
-		if l.TicketURL, err = ParseAddress(fields.Get("tickets")); err != nil {
+		if l.TicketURL, err = ParseTicketURL(fields.Get("tickets")); err != nil {
 			return l, err
 		}
 	}
@@ -120,6 +120,16 @@ func ParseKey(s string) (key ed25519.PublicKey, ok bool) {
 		return nil, false
 	}
 	return key, true
+}
+
+// ParseTicketURL is [ParseAddress] for where tickets are asked for. Anyone can write a link, and the page
+// posts to this address with the viewer's cookies. So it must not be able to name just any part of a site.
+func ParseTicketURL(s string) (string, error) {
+	address, err := ParseAddress(s)
+	if u, _ := url.Parse(address); err == nil && (u.RawQuery != "" || !strings.HasPrefix(u.Path[strings.LastIndex(u.Path, "/")+1:], "ticket")) {
+		return "", fmt.Errorf("%q is not an address like https://host/ticket, whose last part begins with ticket", s)
+	}
+	return address, err
 }
 
 func parseAll[T any](texts []string, parse func(string) (T, error)) (all []T, err error) {

@@ -9,6 +9,7 @@ import (
 const key = "key=AAECAwQFBgcICQoLDA0ODxAREhMUFRYXGBkaGxwdHh8"
 
 var good = []struct{ link, socket string }{
+	{"https://a.example/#" + key + "&name=x&issuer" + key[3:] + "&tickets=https://b.example/api/ticket.php", "wss://a.example/tracker"},
 	{"http://127.0.0.1:8080/#" + key + "&name=final", "ws://127.0.0.1:8080/tracker"},
 	{"https://a.example/live/#" + key + "&name=cup+final%26more", "wss://a.example/live/tracker"},
 	{"https://cdn.example/p.html#" + key + "&name=x&tracker=https://a.example&tracker=http://b.example:81", "wss://a.example/tracker"},
@@ -37,15 +38,17 @@ func TestALinkSurvivesTheQueryThatASocialNetworkAdds(t *testing.T) {
 func TestBadLinksSayWhatIsWrong(t *testing.T) {
 	const page = "https://a.example/#"
 	for link, want := range map[string]string{
-		"a.example":                              "not an address",
-		page:                                     "one key=",
-		page + key:                               "one name=", // the shell took the &
-		page + "key=AAEC&name=x":                 "cut short",
-		page + key + "&name=x&colour=red":        `"colour"`,
-		page + key + "&name=x&tracker=ftp://b":   "ftp://b",
-		page + key + "&name=x&ice=turn:no.user":  "turn:no.user",
-		page + key + "&name=x&ice=stun:s:347800": "stun:s:347800",
-		page + key + "&name=x&ice=stun:s:":       `"stun:s:"`,
+		"a.example":                    "not an address",
+		page:                           "one key=",
+		page + key:                     "one name=", // the shell took the &
+		page + "key=AAEC&name=x":       "cut short",
+		page + key + "&name=x&issuer=": "its issuer",
+		page + key + "&name=x&tickets=https://b/log-out": "begins with ticket",
+		page + key + "&name=x&colour=red":                `"colour"`,
+		page + key + "&name=x&tracker=ftp://b":           "ftp://b",
+		page + key + "&name=x&ice=turn:no.user":          "turn:no.user",
+		page + key + "&name=x&ice=stun:s:347800":         "stun:s:347800",
+		page + key + "&name=x&ice=stun:s:":               `"stun:s:"`,
 	} {
 		if _, err := Parse(link); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want a mention of %s", link, err, want)

@@ -18,7 +18,7 @@ func (c Config) requireTickets(link *streamlink.Link) (err error) {
 	case issuer.Equal(link.Stream.Key):
 		return errors.New("ticket_issuer is the key that signs video, which no web site should hold; make another with `layermesh keygen --tickets`")
 	case c.TicketURL != "":
-		if link.TicketURL, err = streamlink.ParseAddress(c.TicketURL); err != nil {
+		if link.TicketURL, err = streamlink.ParseTicketURL(c.TicketURL); err != nil {
 			return fmt.Errorf("check ticket_url: %w", err)
 		}
 	}

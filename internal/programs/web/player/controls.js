@@ -35,10 +35,10 @@ export class Controls {
     });
   }
 
-  show({ state, label, heading, words }) {
+  show({ state, label, heading, words, warning }) {
     const ui = this.#ui;
     ui.frame.dataset.state = state;
-    for (const [id, text] of Object.entries({ label, heading, words })) write(ui[id], text);
+    for (const [id, text] of Object.entries({ label, heading, words, warning })) write(ui[id], text);
     // The controls go with the picture, and must not take the keyboard's place with them.
     if (heading && ui.video.matches(":focus")) ui.stage.focus();
     [ui.cover.hidden, ui.video.controls, ui.start.hidden] = [!heading, !heading, state !== "idle"];

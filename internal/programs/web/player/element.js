@@ -9,6 +9,7 @@ import { Panel } from "./panel.js";
 import { canPlay, Screen } from "./screen.js";
 import { Status } from "./status.js";
 import { Television } from "./television.js";
+import { askForTicket } from "./tickets.js";
 import { setTimeout } from "./timers.js";
 import { render } from "./view.js";
 
@@ -73,6 +74,11 @@ export class LayermeshPlayer extends (globalThis.HTMLElement ?? Object) {
   get error() { return this.#error; }
   get name() { return this.#peer?.name ?? ""; }
   get hls() { return this.#peer?.hls?.() ?? ""; }
+
+  async hlsAddress() {
+    const { hls } = this, { broadcast, address } = this.#peer?.tickets ?? {};
+    return hls && broadcast ? `${hls}?token=${encodeURIComponent(await askForTicket(this, { broadcast }, address))}` : hls;
+  }
 
   play() {
     if (this.#hasPicture()) return this.#ui.video.play();
@@ -142,6 +148,7 @@ export class LayermeshPlayer extends (globalThis.HTMLElement ?? Object) {
         upload: () => this.#consent.upload,
         state: (...said) => (this.#status.peerSays(...said), this.#show()),
         play: (segment) => this.#segment(segment),
+        ticket: (request, address) => askForTicket(this, request, address),
         stopped: (error) => this.#fail("failed", error),
       }, signal);
       signal.throwIfAborted();
@@ -150,7 +157,7 @@ export class LayermeshPlayer extends (globalThis.HTMLElement ?? Object) {
       return signal.aborted || this.#fail(error instanceof URIError ? "bad_link" : "failed", error);
     }
     this.#peer.setUpload(this.#consent.upload);
-    this.#television.offer(this.hls ? async () => this.hls : null);
+    this.#television.offer(this.hls ? () => this.hlsAddress() : null);
     this.#everySecond(signal);
   }
 

@@ -1,6 +1,6 @@
 /** The last three are final, and come with an `error` event. */
 export type State =
-  | "idle" | "joining" | "queued" | "base_only" | "playing" | "waiting" | "off_air" | "no_video"
+  | "idle" | "joining" | "queued" | "base_only" | "playing" | "waiting" | "off_air" | "no_video" | "no_ticket"
   | "bad_link" | "unsupported" | "failed";
 
 /** Counts are from when the player joined. */
@@ -26,6 +26,8 @@ export interface Stats {
   sent: number;
   /** Why it has no connection, in words for the viewer, or "". */
   diagnosis: string;
+  /** "expiring" means that renewal is failing. It and "lacking" have a message, which the viewer is shown. */
+  ticket: { state: "unneeded" | "awaited" | "valid" | "expiring" | "lacking"; message: string };
 }
 
 export interface Segment {
@@ -72,6 +74,13 @@ export class LayermeshPlayer extends HTMLElement {
   readonly name: string;
   /** The broadcast's HLS address, once it has joined, or "" if the link names no relay. */
   readonly hls: string;
+  /** The same, with a fresh token if the broadcast needs tickets. */
+  hlsAddress(): Promise<string>;
+  /**
+   * Gets a ticket for a viewer's key or, with no key, a token for a television. The viewer is shown the message of what it throws.
+   * Without this, the player posts the request, with cookies, to the attribute `ticket-url`, or else to the address in the link.
+   */
+  getTicket?: (request: { broadcast: string; key?: string }) => Promise<string> | string;
 
   /** Joins if need be, and resolves when the picture moves. It starts muted if the browser insists. */
   play(): Promise<void>;

@@ -24,8 +24,8 @@ let compiled; // once for all the page's players
 
 export const canJoin = () => Boolean(globalThis.RTCPeerConnection && globalThis.WebAssembly && globalThis.DecompressionStream);
 
-// join resolves to the running peer: {name, hls(), stats(), setUpload(limit), leave()}.
-// The player has upload(), state(name, reason, explanation), play(segment) and stopped(error).
+// join resolves to the running peer: {name, tickets, hls(), stats(), setUpload(limit), leave()}.
+// The player has upload(), state(name, reason, explanation), play(segment), ticket(request, address) and stopped(error).
 // Once the signal aborts, the peer leaves or never starts, and the player hears no more.
 export async function join(link, player, signal) {
   startWorker();
@@ -33,7 +33,7 @@ export async function join(link, player, signal) {
     compiled = null;
     throw error;
   });
-  const globals = { Object, Array, Uint8Array, Date, TextEncoder, TextDecoder, crypto, performance };
+  const globals = { Object, Array, Uint8Array, JSON, Date, TextEncoder, TextDecoder, crypto, performance };
   const go = newGo(globals, setTimeout, clearTimeout), instance = await WebAssembly.instantiate(module, go.importObject);
   signal.throwIfAborted();
   // An exception must never reach Go, where it would be a panic.
@@ -51,6 +51,7 @@ export async function join(link, player, signal) {
       socket: (...args) => new Socket(...args),
       state: later(player.state),
       play: later(player.play),
+      ticket: later((request, address, done) => player.ticket(request, address).then(later(done), later((error) => done("", `${error?.message ?? error}`)))),
     };
     go.exit = later((status) => status && player.stopped(new Error("the peer has crashed")));
     go.run(instance);

@@ -11,6 +11,7 @@ const WORDS = {
   playing: ["Live"],
   waiting: ["Reconnecting", "The picture is not getting through", "Looking for other viewers to receive it from."],
   off_air: ["Off air", "The broadcast is off air", "Leave this page open, and it will carry on by itself when the picture returns."],
+  no_ticket: ["No ticket", "You need a ticket to watch"],
   bad_link: ["Stopped", "This link is not complete", "Ask the broadcaster for it again, and copy all of it."],
   unsupported: ["Stopped", "This browser cannot play the broadcast", "It needs WebRTC and H.264 video. Try a recent Chrome, Edge, Firefox or Safari."],
   no_video: ["No video", "This broadcast has no picture", "It carries test data, which this page is receiving."],
@@ -26,6 +27,7 @@ export class Status {
   #state; #reason = ""; #explanation = "";
   #noVideo = false; #skips = 0; // of the latest segments
   #diagnosis = ""; #unconnected = 0; // why there is no connection, and for how many seconds
+  #ticket = {};
 
   constructor(state) {
     this.#state = state;
@@ -40,12 +42,19 @@ export class Status {
     if (layers) this.#noVideo = !isVideo;
   }
 
-  everySecond({ diagnosis }) {
+  everySecond({ diagnosis, ticket }) {
+    this.#ticket = ticket;
     [this.#diagnosis, this.#unconnected] = [diagnosis, diagnosis ? this.#unconnected + 1 : 0];
   }
 
-  // A heading means that there is no picture to show.
+  // A heading means that there is no picture to show. A warning goes over whatever is shown.
   describe() {
+    const { state: ticket, message = "" } = this.#ticket, [label, heading] = WORDS.no_ticket;
+    if (ticket === "lacking") return { state: "no_ticket", reason: "", label, heading, words: message, warning: "" };
+    return { ...this.#describeStream(), warning: message };
+  }
+
+  #describeStream() {
     let state = this.#state;
     if (state === "playing" || state === "base_only") {
       if (this.#skips >= SKIPS_EXPLAINED) state = "waiting";

@@ -28,7 +28,8 @@ const stage = () => h("div", { id: "stage", tabindex: -1 },
   h("div", { id: "cover" },
     h("div", { id: "mark", "aria-hidden": true }, ...Array.from({ length: 5 }, () => h("i"))),
     h("div", { role: "status" }, h("p", { id: "heading" }), h("p", { id: "words" })),
-    h("button", { id: "start", class: "main", hidden }, "Watch")));
+    h("button", { id: "start", class: "main", hidden }, "Watch")),
+  h("p", { id: "warning", role: "alert" }));
 
 const bar = () => h("div", { id: "bar", part: "bar" },
   h("span", { id: "label", role: "status" }),

@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/viewer"
 )
 
@@ -26,9 +27,15 @@ func main() {
 	}
 	stack := newStack(link.ICE)
 	v := viewer.Join(stack, link, peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read}, player{})
-	hls := link.HLS()
+	rule, hls := ticket.RuleOf(link), link.HLS()
+	v.KeepTicket(rule, fromPage(link.TicketURL))
+	var tickets any
+	if rule.Issuer != nil {
+		tickets = map[string]any{"broadcast": rule.Audience, "address": link.TicketURL}
+	}
 	host.Call("joined", map[string]any{
 		"name":      link.Stream.Name,
+		"tickets":   tickets,
 		"hls":       js.FuncOf(func(js.Value, []js.Value) any { return hls }),
 		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
 		"setUpload": js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetUpload(args[0].Float()); return nil }),
@@ -38,7 +45,7 @@ func main() {
 }
 
 func stats(v *viewer.Viewer) map[string]any {
-	s := v.Stats()
+	s, t := v.Stats(), v.Ticket()
 	relay, fromRelay := v.Relay()
 	return map[string]any{
 		"diagnosis": v.Diagnosis().String(),
@@ -46,6 +53,7 @@ func stats(v *viewer.Viewer) map[string]any {
 		"played": s.Played, "skipped": s.Skipped,
 		"fromOrigin": s.FromOrigin, "fromPeers": s.FromPeers, "served": s.ServedBytes, "sent": s.SentBytes,
 		"relay": relay, "fromRelay": fromRelay,
+		"ticket": map[string]any{"state": t.State.String(), "message": t.Message},
 	}
 }
 
