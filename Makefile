@@ -49,6 +49,12 @@ test: lint player video-tools race-tools ## Lint, then run every test under the 
 test-browser: build video-tools browser-tools ## Put real video through Chromium and ffmpeg (Linux)
 	go test -tags browser -count=1 -v ./internal/programs/web/e2e
 
+.PHONY: test-tickets
+test-tickets: build video-tools browser-tools npm-tools ## Put the example paywall in front of Chromium, a relay and ffmpeg (Linux; 2 minutes)
+	npm install --prefix examples/paywall --no-package-lock --ignore-scripts --no-audit --no-fund
+	GOOS=js GOARCH=wasm go test -count=1 -exec "$$(go env GOROOT)/lib/wasm/go_js_wasm_exec" ./internal/network/ticket
+	go test -tags browser,tickets -count=1 -v -run Ticket ./internal/programs/web/e2e
+
 bench-browser: build browser-tools ## Measure a browser's first picture, its CPU and its cost to the origin
 	go test -tags browser -run '^$$' -bench 'Join|Tab' -benchtime 11x -timeout 20m ./internal/programs/web/e2e
 
@@ -99,7 +105,7 @@ lint: ## Check formatting, go.mod, go vet and staticcheck
 	go mod tidy -diff
 	go vet ./...
 	GOOS=linux go vet -tags netns ./internal/lab/e2e
-	GOOS=linux go vet -tags browser ./internal/programs/web/e2e
+	GOOS=linux go vet -tags browser,tickets ./internal/programs/web/e2e
 	GOOS=js GOARCH=wasm go vet ./internal/programs/web/wasm
 	go tool staticcheck ./...
 
