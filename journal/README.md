@@ -59,6 +59,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [request-floods](request-floods.md) | High priority uses up a child's fair share. |
 | [manifest-withholding](manifest-withholding.md) | A slow parent is discredited by any prompt answer. |
 | [sybil-contacts](sybil-contacts.md) | A stranded newcomer is given contacts that others vouch for. |
+| [tickets](tickets.md) | A JWT over the viewer's key, checked in the handshake by the origin's time. |
 | [public-port](public-port.md) | One gate shares the port among sources, by the kernel's count. |
 
 ## Video, and the programs

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto"
 	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
@@ -24,6 +25,9 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"layermesh/internal/network/ticket"
+	"layermesh/internal/programs/origin"
 )
 
 var (
@@ -31,6 +35,7 @@ var (
 	rush     = flag.Duration("rush", time.Minute, "how long they keep coming")
 	watching = flag.Int("watching", 30, "real viewers meanwhile")
 	useRSA   = flag.Bool("rsa", false, "give the origin an RSA certificate, whose chain is longer")
+	ticketed = flag.Bool("tickets", false, "have everyone at kick-off show a ticket")
 )
 
 func TestKickOffFitsThroughTheOrigin(t *testing.T) {
@@ -45,9 +50,14 @@ func TestKickOffFitsThroughTheOrigin(t *testing.T) {
 	_, port, _ := net.SplitHostPort(s.public)
 	shell(t, nil, `nft 'add table ip origin; add chain ip origin out { type filter hook output priority 0; }
 		add rule ip origin out ip saddr 127.0.0.1 tcp sport %[1]s counter; add rule ip origin out udp sport %[1]s counter'`, port)
+	ticketKey := ""
+	if *ticketed {
+		ticketKey = filepath.Join(t.TempDir(), "tickets.key")
+		s.command = append(s.command, "--ticket-issuer="+ticket.KeyText(must(origin.CreateKey(ticketKey)).Public().(ed25519.PublicKey)))
+	}
 	s.start()
 	for range *watching {
-		s.viewers = append(s.viewers, s.watch(nil, loopback))
+		s.viewers = append(s.viewers, s.watch(nil, loopback, "--ticket-key="+ticketKey))
 	}
 	s.await(s.viewers, "[1-5]", "before the crowd")
 
@@ -62,7 +72,7 @@ func TestKickOffFitsThroughTheOrigin(t *testing.T) {
 	began, report := time.Now(), make(chan string)
 	ctx, stop := context.WithCancel(t.Context())
 	go func() {
-		r := s.play(t, "setsid", "crowd", *rush, fmt.Sprint("-rate=", *arrivals))
+		r := s.play(t, "setsid", "crowd", *rush, fmt.Sprint("-rate=", *arrivals), "-ticket-key="+ticketKey)
 		stop()
 		report <- r
 	}()

@@ -19,6 +19,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/network/ticket"
 )
 
 const (
@@ -68,7 +69,11 @@ func (r *run) kickOff() string {
 			InsecureSkipVerify: true, ClientSessionCache: tls.NewLRUClientSessionCache(1),
 			CurvePreferences: []tls.CurveID{tls.X25519}, NextProtos: padding,
 		}
-		(&browser{crowd: c, from: from, key: newKey()}).watch()
+		key := newKey()
+		if r.issuer.Key != nil {
+			from.ticket = r.issuer.Ticket(key.Public().(ed25519.PublicKey), time.Now().Add(ticket.UsualLife))
+		}
+		(&browser{crowd: c, from: from, key: key}).watch()
 	})
 	if slices.Sort(c.waits); len(c.waits) == 0 {
 		log.Fatal("nobody was introduced; run this with make kick-off")

@@ -17,6 +17,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/ticket"
+	"layermesh/internal/programs/origin"
 )
 
 // uplink is the most that a flood sends, in bytes a second: 10 Mbps.
@@ -30,6 +32,7 @@ type run struct {
 	sources int
 	rate    int
 	length  time.Duration
+	issuer  ticket.Issuer
 
 	uplink      *rate.Limiter
 	sent, drawn atomic.Int64 // bytes, by the parts that count them
@@ -62,10 +65,14 @@ func main() {
 	flag.IntVar(&r.sources, "sources", 1, "how many IP addresses an attack comes from")
 	flag.IntVar(&r.rate, "rate", 1100, "arrivals a second, for a crowd")
 	flag.DurationVar(&r.length, "for", 10*time.Second, "how long it lasts")
+	ticketKey := flag.String("ticket-key", "", "the file with which a crowd signs its tickets")
 	if flag.Parse(); flag.NArg() != 2 || parts[flag.Arg(0)] == nil {
 		log.Fatal("usage: stranger [flags] PART LINK")
 	}
 	r.link = must(streamlink.Parse(flag.Arg(1)))
+	if *ticketKey != "" {
+		r.issuer = ticket.Issuer{Key: must(origin.ReadKey(*ticketKey)), Audience: ticket.RuleOf(r.link).Audience}
+	}
 	r.address = must(url.Parse(r.link.Trackers[0])).Host
 	if at, err := netip.ParseAddrPort(r.address); err != nil || !at.Addr().IsLoopback() {
 		log.Fatal("the tracker must be at a loopback address")

@@ -38,6 +38,7 @@ type source struct {
 	ip        net.IP
 	forwarded string // whom it says that it is a proxy for
 	tls       *tls.Config
+	ticket    string // if it has one
 }
 
 func nthSource(n int) source { return source{ip: net.IPv4(127, byte(1+n>>16), byte(n>>8), byte(n))} }
@@ -68,7 +69,7 @@ func (s source) visit(ctx context.Context, link streamlink.Link, key ed25519.Pri
 	}
 	addr := be.AppendUint64(nil, uint64(addrOf(key)))
 	claim := slices.Concat(be.AppendUint64([]byte("layermesh proof\x00"), link.Stream.Tag()), addr, challenge[1:])
-	say(ws, slices.Concat([]byte{msgProof, wire.Version}, addr, key.Public().(ed25519.PublicKey), ed25519.Sign(key, claim)))
+	say(ws, slices.Concat([]byte{msgProof, wire.Version}, addr, key.Public().(ed25519.PublicKey), ed25519.Sign(key, claim), []byte(s.ticket)))
 	return ws, nil
 }
 
