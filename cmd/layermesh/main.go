@@ -14,6 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/programs/doctor"
 	"layermesh/internal/programs/version"
 	"layermesh/internal/video/ingest"
 )
@@ -36,6 +37,7 @@ type commands struct {
 	Watch   watchCmd   `cmd:"" group:"Broadcasting and watching:" help:"Play a stream, and pass it on to other viewers."`
 	Tracker trackerCmd `cmd:"" group:"Broadcasting and watching:" help:"Introduce viewers to each other, apart from the origin. Name it in the origin's trackers."`
 	Relay   relayCmd   `cmd:"" group:"Broadcasting and watching:" help:"Give a server's upload to the mesh, to viewers who cannot use WebRTC, and to televisions."`
+	Doctor  doctorCmd  `cmd:"" group:"Broadcasting and watching:" help:"Check a set-up before match day, and say what to do about each failure."`
 	Player  playerCmd  `cmd:"" group:"Broadcasting and watching:" help:"Write out the player page, to host on any web server or CDN."`
 	Keygen  keygenCmd  `cmd:"" group:"Broadcasting and watching:" help:"Make a broadcaster's signing key."`
 	Ticket  ticketCmd  `cmd:"" group:"Broadcasting and watching:" help:"Sign or check a ticket, for a broadcast that is not open to all."`
@@ -59,7 +61,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	parser := kong.Must(&commands{},
 		kong.Name("layermesh"),
 		kong.Description("A peer-to-peer mesh for layered live video."),
-		kong.Vars{"version": "layermesh " + version.String(), "origin": ingest.DefaultURL, "acme": httpd.LetsEncrypt},
+		kong.Vars{"version": "layermesh " + version.String(), "origin": ingest.DefaultURL, "acme": httpd.LetsEncrypt, "topics": strings.Join(doctor.Topics, ",")},
 		kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),

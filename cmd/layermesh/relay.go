@@ -40,7 +40,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 		log.Warn("televisions will be refused; give every relay the same --hls-secret")
 	}
 	r, err := relay.Start(relay.Config{Link: link, Upload: upload, Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
-		Listen: cmp.Or(c.UDP, c.Port.address(relayPort)), ICE: link.ICE, Public: c.PublicIP, Loopback: isLocal(link.Trackers[0]),
+		Listen: cmp.Or(c.UDP, c.Port.address(relayPort)), ICE: link.ICE, Public: c.PublicIP, Loopback: link.IsLocal(),
 	}}, log)
 	if err != nil {
 		return err

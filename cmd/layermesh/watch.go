@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
-	"net/url"
 	"os"
 	"slices"
 
@@ -50,7 +49,7 @@ func (c *watchCmd) Run(ctx context.Context, stdout io.Writer) error {
 		upload = -1
 	}
 	cfg := watch.Config{Link: link, Tickets: tickets, Network: rtc.Config{
-		Listen: c.UDP, ICE: slices.Concat(c.ICE, link.ICE), Public: c.PublicIP, Loopback: isLocal(link.Trackers[0]),
+		Listen: c.UDP, ICE: slices.Concat(c.ICE, link.ICE), Public: c.PublicIP, Loopback: link.IsLocal(),
 	}}
 	cfg.Peer.Upload, cfg.Peer.Download = upload, download
 	if c.JSON {
@@ -75,14 +74,4 @@ func bytesPerSecond(flag string, mbps *float64) (float64, error) {
 		return 0, fmt.Errorf("%s is %v; use from 0.1 to a million, or leave it out", flag, *mbps)
 	}
 	return *mbps * mesh.Mbps, nil
-}
-
-// isLocal reports whether a web address is on this computer's loopback.
-func isLocal(address string) bool {
-	u, err := url.Parse(address)
-	if err != nil {
-		return false
-	}
-	ip, _ := netip.ParseAddr(u.Hostname())
-	return ip.IsLoopback() || u.Hostname() == "localhost"
 }

@@ -4,4 +4,5 @@ package httpd
 
 import "math"
 
-func fileLimit() int { return math.MaxInt32 }
+// FileLimit returns how many files the process may have open.
+func FileLimit() int { return math.MaxInt32 }

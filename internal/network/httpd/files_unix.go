@@ -7,8 +7,8 @@ import (
 	"syscall"
 )
 
-// fileLimit returns how many files the process may have open.
-func fileLimit() int {
+// FileLimit returns how many files the process may have open.
+func FileLimit() int {
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return math.MaxInt32

@@ -95,7 +95,7 @@ type Gate struct {
 // NewGate takes over a TCP listener. TLS goes on top of the gate.
 func NewGate(l net.Listener, limits Limits, log *slog.Logger) *Gate {
 	if limits.Conns == 0 {
-		files := max(fileLimit()-spareFiles, spareFiles)
+		files := max(FileLimit()-spareFiles, spareFiles)
 		limits.Conns = min(files-files/spareDivisor, mostConns+maxBacklog)
 	}
 	g := &Gate{

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
@@ -188,6 +189,16 @@ func (l Link) String() string {
 		s += "&cdn=" + escape(l.CDN)
 	}
 	return s
+}
+
+// IsLocal reports whether the first tracker is on this computer's loopback.
+func (l Link) IsLocal() bool {
+	u, err := url.Parse(l.Trackers[0])
+	if err != nil {
+		return false
+	}
+	ip, _ := netip.ParseAddr(u.Hostname())
+	return ip.IsLoopback() || u.Hostname() == "localhost"
 }
 
 // Socket returns the WebSocket address of the i'th tracker. It leaves out any

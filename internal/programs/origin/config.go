@@ -152,8 +152,9 @@ func literal(t reflect.Type, value string) string {
 // A name is also a folder's, and must be safe as one on every system.
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
-func (c Config) validate() error {
-	f := publish.WithLadder(c.format())
+// Validate says what, if anything, makes the settings unusable.
+func (c Config) Validate() error {
+	f := publish.WithLadder(c.Format())
 	if err := f.Validate(); err != nil {
 		return fmt.Errorf("check segment_ms, delay_ms and layers_kbps: %w", err)
 	}
@@ -202,9 +203,10 @@ func (c Config) ACME() httpd.ACME {
 func (c Config) upload() float64 { return c.UploadMbps * mesh.Mbps }
 
 // spare returns the upload that strangers may use.
-func (c Config) spare() float64 { return seeder.Spare(c.upload(), c.format()) }
+func (c Config) spare() float64 { return seeder.Spare(c.upload(), c.Format()) }
 
-func (c Config) format() stream.Format {
+// Format returns that of the stream. Its ladder is empty if the encoder is to choose.
+func (c Config) Format() stream.Format {
 	return stream.Format{
 		Segment: time.Duration(c.SegmentMs) * time.Millisecond,
 		Delay:   time.Duration(c.DelayMs) * time.Millisecond,

@@ -16,7 +16,7 @@ func load(t *testing.T, file string, environ ...string) (Config, error) {
 	}
 	c, err := LoadConfig(path, environ)
 	if err == nil {
-		err = c.validate()
+		err = c.Validate()
 	}
 	return c, err
 }
@@ -87,6 +87,6 @@ func FuzzConfig(f *testing.F) {
 		c := DefaultConfig()
 		c.decode([]byte(file))
 		c.set(key, value)
-		c.validate()
+		c.Validate()
 	})
 }

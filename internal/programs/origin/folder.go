@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/video/ingest"
 	"layermesh/internal/video/publish"
 	"layermesh/internal/video/store"
@@ -58,9 +59,24 @@ func (f folder) token(name string) (string, error) {
 	return ingest.ReadToken(filepath.Join(f.path, name))
 }
 
+// ReadLink returns the link that an origin has left in its data folder.
+func ReadLink(data string) (streamlink.Link, error) {
+	text, err := os.ReadFile(filepath.Join(data, linkFile))
+	if err != nil {
+		return streamlink.Link{}, err
+	}
+	return streamlink.Parse(string(text))
+}
+
+// ReadAdminToken returns the operator's token from a data folder, or "".
+func ReadAdminToken(data string) string {
+	token, _ := ingest.ReadToken(filepath.Join(data, adminTokenFile))
+	return token
+}
+
 // choose decides which broadcast this is, and whether it is certainly new.
 func (f folder) choose(cfg Config, begin bool) (publish.Config, error) {
-	b := publish.Config{Name: cfg.Name, Format: cfg.format(), New: begin}
+	b := publish.Config{Name: cfg.Name, Format: cfg.Format(), New: begin}
 	b.Keep = int(time.Duration(cfg.HistoryS) * time.Second / b.Format.Segment)
 
 	if b.Name == "" && !begin && f.has(currentFile) {

@@ -54,7 +54,7 @@ type Server struct {
 // Start returns an origin that is serving viewers and taking segments. It runs
 // until the context ends; [Server.Wait] must then be called.
 func Start(ctx context.Context, cfg Config, o Options) (*Server, error) {
-	if err := cfg.validate(); err != nil {
+	if err := cfg.Validate(); err != nil {
 		return nil, err
 	}
 	s := &Server{cfg: cfg.Resolved(), log: o.Log, dashboard: dashboard.New()}

@@ -68,7 +68,7 @@ func TestBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 	played.after(t, 0)
 	first.stop()
 	used := first.announcer.condition().seq
-	time.Sleep(cfg.format().Delay + time.Second)
+	time.Sleep(cfg.Format().Delay + time.Second)
 
 	cfg.Data = t.TempDir()
 	second := start(t, cfg, false)

@@ -1,0 +1,88 @@
+// Package doctor checks a set-up before match day, and says what to do about each failure.
+//
+// [ForOrigin] lists the checks of an origin's machine, and [ForLink] those of a broadcast
+// as a viewer finds it. None changes anything, so they may be run during a match.
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+)
+
+// patience is how long a check may take. A viewer that is getting nowhere has worked out why by then.
+const patience = 20 * time.Second
+
+// Verdict is how a check came out.
+type Verdict string
+
+// The verdicts.
+const (
+	OK   Verdict = "ok"
+	Warn Verdict = "warn" // the broadcast can go on, but not at its best, or the check could not tell
+	Fail Verdict = "FAIL"
+)
+
+// Finding is what a check saw. Unless that is OK, it has a remedy.
+type Finding struct {
+	Verdict      Verdict
+	Text, Remedy string
+}
+
+func ok(format string, args ...any) Finding {
+	return Finding{Verdict: OK, Text: fmt.Sprintf(format, args...)}
+}
+
+func warn(format string, args ...any) Finding {
+	return Finding{Verdict: Warn, Text: fmt.Sprintf(format, args...)}
+}
+
+func fail(format string, args ...any) Finding {
+	return Finding{Verdict: Fail, Text: fmt.Sprintf(format, args...)}
+}
+
+// so adds the remedy.
+func (f Finding) so(format string, args ...any) Finding {
+	f.Remedy = fmt.Sprintf(format, args...)
+	return f
+}
+
+// Check is one question about a set-up.
+type Check struct {
+	Topic string // one of [Topics]
+	Run   func(context.Context) Finding
+}
+
+// Topics lists what is checked, in the order of a report.
+var Topics = []string{"origin", "ports", "address", "certificate", "stun", "turn", "clock", "disk", "files", "ffmpeg", "page", "tracker", "relay"}
+
+// known is a check whose answer is already in.
+func known(topic string, f Finding) Check {
+	return Check{topic, func(context.Context) Finding { return f }}
+}
+
+// Run makes all the checks at once, reports them by topic, and returns how many failed.
+func Run(ctx context.Context, checks []Check, w io.Writer) (failed int) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	findings := map[string][]chan Finding{}
+	for _, c := range checks {
+		found := make(chan Finding, 1)
+		findings[c.Topic] = append(findings[c.Topic], found)
+		go func() { found <- c.Run(ctx) }()
+	}
+	for _, topic := range Topics {
+		for _, found := range findings[topic] {
+			f := <-found
+			fmt.Fprintf(w, "%-4s  %-11s  %s\n", f.Verdict, topic, f.Text)
+			if f.Remedy != "" {
+				fmt.Fprintf(w, "%17s  %s\n", "->", f.Remedy)
+			}
+			if f.Verdict == Fail {
+				failed++
+			}
+		}
+	}
+	return failed
+}

@@ -1,0 +1,120 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/programs/origin"
+	"layermesh/internal/video/encode"
+	"layermesh/internal/video/ffmpeg"
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/publish"
+)
+
+const (
+	// wantedFiles lets the public port hold all the visitors that it ever would.
+	wantedFiles = 16384
+	// spareDisk is for logs, and for whatever else grows during a match.
+	spareDisk = 500e6
+	// syncTrials is enough that one stall does not decide.
+	syncTrials = 5
+	// A segment's saving comes out of its time to spread, and should take under this part of its length.
+	syncShare = 0.25
+)
+
+// checkClock judges the kernel's word on whether something is keeping the time.
+func checkClock(synchronized bool, err error) Finding {
+	switch {
+	case err != nil:
+		return warn("cannot tell whether this machine's clock is kept set: %v", err).so("See that it follows a time server.")
+	case !synchronized:
+		return warn("nothing is keeping this machine's clock set").so("Install systemd-timesyncd or chrony. In a container or a guest, see that the host has one.")
+	}
+	return ok("this machine's follows a time server")
+}
+
+// checkFiles judges a limit on open files, of which 0 is unknown.
+func checkFiles(whose string, limit int) Finding {
+	remedy := "Allow %d or more, with LimitNOFILE in its unit, or ulimit -n."
+	switch {
+	case limit == 0:
+		return warn("cannot tell how many files %s may open", whose).so(remedy, wantedFiles)
+	case limit < wantedFiles:
+		return fail("%s may open only %d files, so a crowd would be kept waiting", whose, limit).so(remedy, wantedFiles)
+	}
+	return ok("%s may open %d", whose, limit)
+}
+
+// checkDisk saves what the origin would, in its data folder or where that will be.
+func checkDisk(cfg origin.Config, free func(dir string) (float64, error)) Finding {
+	dir := filepath.Clean(cfg.Data)
+	for _, err := os.Stat(dir); errors.Is(err, os.ErrNotExist) && dir != filepath.Dir(dir); _, err = os.Stat(dir) {
+		dir = filepath.Dir(dir)
+	}
+	format := publish.WithLadder(cfg.Format())
+	rate := format.Rate(stream.MaxLayers)
+	space, err := free(dir)
+	if need := rate*float64(cfg.HistoryS) + spareDisk; err == nil && space < need {
+		return fail("%s has %.0f MB free", dir, space/1e6).so("Make that %.0f MB, or lower history_s.", need/1e6)
+	}
+	took, syncErr := timeSaving(dir, int(rate*format.Segment.Seconds()))
+	if err = cmp.Or(syncErr, err); err != nil {
+		return fail("%v", err).so("Run this with sudo, or set data to a folder that the origin can write.")
+	}
+	return judgeSaving(dir, space, took, format.Segment)
+}
+
+func judgeSaving(dir string, space float64, took, segment time.Duration) Finding {
+	if took = took.Round(time.Millisecond); took.Seconds() > syncShare*segment.Seconds() {
+		return fail("%s takes %v to save a segment of %v", dir, took, segment).so("Set data to a folder on a local disk that nothing else keeps busy.")
+	}
+	return ok("%s has %.1f GB free, and saves a segment in %v", dir, space/1e9, took)
+}
+
+// timeSaving returns the median time to write and sync a file.
+func timeSaving(dir string, bytes int) (time.Duration, error) {
+	var times []time.Duration
+	for range syncTrials {
+		began := time.Now()
+		f, err := os.CreateTemp(dir, "doctor-")
+		if err != nil {
+			return 0, err
+		}
+		_, err = f.Write(make([]byte, bytes))
+		err = cmp.Or(err, f.Sync())
+		times = append(times, time.Since(began))
+		if err := cmp.Or(err, f.Close(), os.Remove(f.Name())); err != nil {
+			return 0, err
+		}
+	}
+	slices.Sort(times)
+	return times[len(times)/2], nil
+}
+
+// checkFFmpeg encodes a picture as the encoder would.
+func checkFFmpeg(ctx context.Context, program ffmpeg.Program) Finding {
+	codec, err := encode.FindCodec(ctx, encode.Config{
+		FFmpeg: program, Segment: time.Second, Ladder: encode.DefaultLadder(), Size: media.Size{Width: 1280, Height: 720}, SoundKbps: 48,
+	})
+	if err != nil {
+		problem, _, _ := strings.Cut(err.Error(), "; ")
+		return fail("%s", problem).so("Install ffmpeg 5.1 or later, with libx264. If the encoder is on another machine, add --skip ffmpeg.")
+	}
+	var protocols []byte
+	if p, err := program.Start(ctx, "-protocols"); err == nil {
+		protocols, _ = io.ReadAll(p.Out)
+		_ = p.Wait() // what it listed is the answer
+	}
+	if !slices.Contains(strings.Fields(string(protocols)), "srt") {
+		return warn("it encodes with %s, but cannot take SRT", codec).so("Install one that was built with libsrt, or have OBS send RTMP.")
+	}
+	return ok("it encodes with %s, and takes SRT", codec)
+}

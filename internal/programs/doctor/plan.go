@@ -1,0 +1,109 @@
+package doctor
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/ticket"
+	"layermesh/internal/programs/origin"
+	"layermesh/internal/video/ffmpeg"
+)
+
+// ForOrigin returns the checks of this machine, for an origin with these settings. If that
+// is running, they include those that forLink gives for its link.
+func ForOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, forLink func(streamlink.Link) []Check) []Check {
+	if err := cfg.Validate(); err != nil {
+		return []Check{known("origin", fail("%v", err).so("Correct the settings; `layermesh origin --sample-config` explains them."))}
+	}
+	cfg = cfg.Resolved()
+	checks := []Check{
+		{"disk", func(context.Context) Finding { return checkDisk(cfg, freeSpace) }},
+		{"ffmpeg", func(ctx context.Context) Finding { return checkFFmpeg(ctx, encoder) }},
+		{"address", func(ctx context.Context) Finding {
+			return checkAddress(ctx, cfg, ownAddresses(), net.DefaultResolver.LookupNetIP)
+		}},
+		known("clock", checkClock(clockSynchronized())),
+	}
+	o, running := findOrigin(ctx, cfg)
+	checks = append(checks, known("origin", o.finding))
+	if !running {
+		return slices.Concat(checks, iceChecks(cfg.ICE), []Check{
+			known("ports", checkFree("tcp", cfg.Listen, "listen")),
+			known("ports", checkFree("udp", cfg.UDP, "udp")),
+			known("ports", checkFree("tcp", cfg.Admin, "admin")),
+			known("files", checkFiles("this shell", httpd.FileLimit())),
+			{"certificate", func(ctx context.Context) Finding { return checkSaved(ctx, cfg, nil, http.DefaultClient) }},
+		})
+	}
+	checks = append(checks,
+		known("ports", ok("the origin has TCP %s and UDP %s", cfg.Listen, cfg.UDP)),
+		known("files", checkFiles("the origin", o.files)))
+	link, err := origin.ReadLink(cfg.Data)
+	if err != nil {
+		return append(checks, known("tracker", fail("cannot read the link: %v", err).so("Run this with sudo, and give --config the origin's own settings.")))
+	}
+	return append(checks, forLink(link)...)
+}
+
+// ForLink returns the checks of every server that a link names. With no source of tickets,
+// a broadcast that needs them is not joined.
+func ForLink(link streamlink.Link, tickets ticket.Source) []Check {
+	checks := iceChecks(link.ICE)
+	if link.Page != "" {
+		checks = append(checks, Check{"page", func(ctx context.Context) Finding { return checkPage(ctx, link.Page) }})
+	}
+	for i := range link.Trackers {
+		checks = append(checks, Check{"tracker", func(ctx context.Context) Finding { return checkTracker(ctx, link, i, tickets) }})
+	}
+	for i := range link.Relays {
+		checks = append(checks, Check{"relay", func(ctx context.Context) Finding { return checkRelay(ctx, link, i) }})
+	}
+	if len(link.Relays) == 0 {
+		checks = append(checks, known("relay", warn("there is none, so televisions and networks that block UDP cannot watch").
+			so("Run `layermesh relay` on another server, and list it in relays.")))
+	}
+	servers := slices.Concat(link.Trackers, link.Relays)
+	for _, server := range servers {
+		checks = append(checks, Check{"clock", func(ctx context.Context) Finding { return compareClock(ctx, server) }})
+	}
+	var seen []string
+	for _, address := range append(servers, link.Page, link.CDN) {
+		if u, _ := url.Parse(address); address != "" && !slices.Contains(seen, u.Host) {
+			seen = append(seen, u.Host)
+			checks = append(checks, Check{"certificate", func(ctx context.Context) Finding { return checkServed(ctx, u, nil) }})
+		}
+	}
+	return checks
+}
+
+func iceChecks(servers []streamlink.ICEServer) (checks []Check) {
+	for _, server := range servers {
+		if strings.HasPrefix(server.URL, "stun:") {
+			checks = append(checks, Check{"stun", func(ctx context.Context) Finding { return checkSTUN(ctx, server) }})
+		} else {
+			checks = append(checks, Check{"turn", func(ctx context.Context) Finding { return checkTURN(ctx, server) }})
+		}
+	}
+	if len(servers) == 0 {
+		checks = append(checks, known("stun", fail("there is no STUN server, so viewers behind NATs cannot find each other").
+			so(`Run coturn with stun-only, and set ice = ["stun:HOST:3478"].`)))
+	}
+	return checks
+}
+
+func ownAddresses() (ips []netip.Addr) {
+	addrs, _ := net.InterfaceAddrs() // with none, the check says that the name leads elsewhere
+	for _, addr := range addrs {
+		if prefix, err := netip.ParsePrefix(addr.String()); err == nil {
+			ips = append(ips, prefix.Addr())
+		}
+	}
+	return ips
+}

@@ -1,0 +1,199 @@
+package doctor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/ticket"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/relay"
+	"layermesh/internal/programs/watch"
+)
+
+const (
+	// longestReply is far more than the page's HTML, or the metrics.
+	longestReply = 1 << 20
+	// mostSkew is what two clocks may differ by. HTTP gives the time only to the second.
+	mostSkew = 2 * time.Second
+
+	openIt = "See that it is running, that its TCP port is open to all, and that any proxy in front of it passes WebSockets."
+)
+
+func get(ctx context.Context, client *http.Client, address string) (*http.Response, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	reply, err := client.Do(request)
+	if err != nil {
+		return nil, nil, cause(err)
+	}
+	defer reply.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(reply.Body, longestReply))
+	return reply, body, err
+}
+
+// cause leaves out the layers that only repeat the address.
+func cause(err error) error {
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		return failed.Err
+	}
+	return err
+}
+
+// expect wants a success.
+func expect(ctx context.Context, client *http.Client, address string) error {
+	reply, _, err := get(ctx, client, address)
+	if err == nil && reply.StatusCode != http.StatusOK {
+		return fmt.Errorf("it answers %s", reply.Status)
+	}
+	return err
+}
+
+func healthAddress(server string) string {
+	address, _ := url.JoinPath(server, "healthz") // a link's addresses have been parsed before
+	return address
+}
+
+// knock opens a WebSocket, and hangs up.
+func knock(ctx context.Context, address string) error {
+	ws, _, err := websocket.Dial(ctx, address, nil)
+	if err != nil {
+		return cause(err)
+	}
+	ws.CloseNow()
+	return nil
+}
+
+func checkPage(ctx context.Context, address string) Finding {
+	if err := expect(ctx, http.DefaultClient, address); err != nil {
+		return fail("%s: %v", address, err).so("Put the files from `layermesh player DIR` there, or correct the setting page.")
+	}
+	return ok("%s is there", address)
+}
+
+// compareClock reads a server's time from the Date of any reply.
+func compareClock(ctx context.Context, server string) Finding {
+	sent := make(chan time.Time, 1)
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		select {
+		case sent <- time.Now():
+		default: // a redirection
+		}
+	}})
+	reply, _, err := get(ctx, http.DefaultClient, healthAddress(server))
+	var theirs time.Time
+	if err == nil {
+		theirs, err = http.ParseTime(reply.Header.Get("Date"))
+	}
+	if err != nil {
+		return warn("%s did not tell its time", server).so("Mend whatever else is wrong with that server first.")
+	}
+	// It was stamped at some moment between the request and the reply.
+	if skew := max(time.Until(theirs), (<-sent).Sub(theirs)); skew > mostSkew {
+		return fail("%s and this machine differ by %v", server, skew.Round(time.Second)).so("Have both follow a time server: tickets and certificates go by the time.")
+	}
+	return ok("%s agrees with this machine", server)
+}
+
+// checkTracker joins the mesh through one tracker alone, and leaves once it has a parent.
+func checkTracker(ctx context.Context, link streamlink.Link, i int, tickets ticket.Source) Finding {
+	name := link.Trackers[i]
+	if err := knock(ctx, link.Socket(i)); err != nil {
+		return fail("%s: %v", name, err).so(openIt)
+	}
+	if link.Issuer != nil && tickets == nil {
+		return warn("%s answers, but the mesh cannot be joined without a ticket", name).so("Add --ticket-url or --ticket-key.")
+	}
+	link.Trackers, link.Relays = link.Trackers[i:i+1], nil
+	network := rtc.Config{Listen: ":0", ICE: link.ICE}
+	if link.IsLocal() {
+		network.Listen = "127.0.0.1:0"
+	}
+	var j joining
+	err := watch.Run(ctx, watch.Config{Link: link, Tickets: tickets, Network: network, Peer: peer.Config{Upload: -1}, Outputs: []watch.Output{&j}})
+	if err == errJoined {
+		return ok("%s introduced this machine to the mesh, and WebRTC connected", name)
+	} else if err != nil {
+		return fail("%s: %v", name, err).so("Let this machine open a UDP port.")
+	}
+	return j.judge(name)
+}
+
+// judge explains a failure to join.
+func (j joining) judge(name string) Finding {
+	if j.ticket.State == ticket.Lacking {
+		return fail("%s was not tried, for want of a ticket: %s", name, j.ticket.Message).so("See that the site or key is that of the link's issuer; `layermesh ticket --check` tests a ticket.")
+	}
+	switch j.diagnosis {
+	case transport.NoTicket, transport.BadTicket:
+		return fail("%s and this link disagree about tickets", name).so("Give it the link that the origin now prints, and check its clock.")
+	case transport.NoPath:
+		return fail("%s answers, but WebRTC does not connect", name).so("Open the origin's UDP port to all. If it is behind a NAT, set public_ips.")
+	case transport.NewerTracker, transport.OlderTracker:
+		return fail("%s runs another version of layermesh", name).so("Install the same release everywhere, and restart it.")
+	}
+	return fail("%s is up, but did not introduce this machine to the broadcast", name).
+		so("See that the origin is running and lists it in trackers, and that it was given this very link.")
+}
+
+var errJoined = errors.New("joined")
+
+// joining implements [watch.Output].
+type joining struct {
+	diagnosis transport.Diagnosis
+	ticket    ticket.Status
+}
+
+func (*joining) Play(mesh.Time, peer.Play) error { return errJoined }
+
+func (j *joining) Status(_ mesh.Time, s watch.Status) error {
+	if s.Parents > 0 {
+		return errJoined
+	}
+	if j.ticket = s.Ticket; s.Diagnosis != transport.NoProblem {
+		j.diagnosis = s.Diagnosis
+	}
+	return nil
+}
+
+func checkRelay(ctx context.Context, link streamlink.Link, i int) Finding {
+	name := link.Relays[i]
+	if err := knock(ctx, link.RelaySocket(i)); err != nil {
+		return fail("%s: %v", name, err).so(openIt)
+	}
+	var h relay.Health
+	_, body, err := get(ctx, http.DefaultClient, healthAddress(name))
+	if err == nil {
+		err = json.Unmarshal(body, &h)
+	}
+	if err != nil {
+		return warn("%s takes viewers, but its /healthz says nothing: %v", name, err).so("Have any proxy in front of it pass that path too.")
+	}
+	return judgeRelay(name, link.Stream.Name, h)
+}
+
+func judgeRelay(name, stream string, h relay.Health) Finding {
+	switch {
+	case h.Stream != stream:
+		return fail("%s is relaying %q, and not %q", name, h.Stream, stream).so("Give it this link, and restart it.")
+	case !h.OK:
+		return fail("%s does not have the stream. %s", name, h.Diagnosis).so("See that the origin is on air, that the relay was given this very link, and that its UDP port is open.")
+	case h.Queued > 0:
+		return warn("%s is full, with %d waiting", name, h.Queued).so("Raise its --upload-mbps if its line allows, or add another relay.")
+	}
+	return ok("%s has the stream, and %d of its %d places are taken", name, h.Children, h.Places)
+}

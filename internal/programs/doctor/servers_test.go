@@ -1,0 +1,161 @@
+package doctor
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/ticket"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/relay"
+	"layermesh/internal/programs/replica"
+)
+
+func settings(t *testing.T) origin.Config {
+	t.Parallel()
+	c := origin.DefaultConfig()
+	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), "127.0.0.1:0", unused(), []int{40}
+	return c
+}
+
+func broadcast(t *testing.T, cfg origin.Config) streamlink.Link {
+	o := must(origin.Start(t.Context(), cfg, origin.Options{Log: quiet}))
+	t.Cleanup(func() { o.Wait() })
+	return o.Link()
+}
+
+func serve(t *testing.T, h http.Handler) string {
+	server := httptest.NewServer(h)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// within ends a check that would wait for ever.
+func within(t *testing.T, d time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestAnOriginBeforeAndAfterItStarts(t *testing.T) {
+	cfg := settings(t)
+	topic := func(topic string) []Finding {
+		return answers(t, ForOrigin(t.Context(), cfg, "ffmpeg", func(l streamlink.Link) []Check { return ForLink(l, nil) }), topic)
+	}
+	want(t, topic("origin")[0], Warn, "not running")
+	want(t, topic("ports")[2], OK, cfg.Admin+" is free")
+	want(t, topic("certificate")[0], Warn, "Set host")
+
+	broadcast(t, cfg)
+	want(t, topic("origin")[0], Warn, "no feed")
+	want(t, topic("ports")[0], OK, "the origin has")
+	want(t, topic("clock")[1], OK, "agrees")
+	want(t, topic("tracker")[0], OK, "WebRTC connected")
+	want(t, topic("relay")[0], Warn, "there is none")
+
+	os.Remove(filepath.Join(cfg.Data, "link"))
+	want(t, topic("tracker")[0], Fail, "cannot read the link")
+	cfg.DelayMs = 1
+	want(t, topic("origin")[0], Fail, "delay_ms")
+}
+
+func TestWhatAnOriginSaysOfItself(t *testing.T) {
+	ask := func(status int, metrics string) localOrigin {
+		address := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, metrics, status) }))
+		o, _ := findOrigin(t.Context(), origin.Config{Admin: address[len("http://"):]})
+		return o
+	}
+	o := ask(200, "layermesh_status{status=\"failing\"} 0\nlayermesh_status{status=\"on_air\"} 1\nprocess_max_fds 1.048576e+06")
+	if want(t, o.finding, OK, "on air"); o.files != 1<<20 {
+		t.Errorf("it may open %d files", o.files)
+	}
+	want(t, ask(200, `layermesh_status{status="failing"} 1`).finding, Fail, "journalctl")
+	want(t, ask(401, "").finding, Warn, "sudo")
+	want(t, ask(404, "some other program").finding, Warn, "not running")
+}
+
+func TestTrackers(t *testing.T) {
+	cfg := settings(t)
+	link := broadcast(t, cfg)
+	unlisted := replica.New(link, mesh.Mbps, quiet)
+	defer unlisted.Close()
+	link.Trackers = append(link.Trackers, "http://"+unused(), serve(t, http.NotFoundHandler()), serve(t, unlisted))
+	want(t, checkTracker(within(t, time.Minute), link, 0, nil), OK, "introduced")
+	want(t, checkTracker(t.Context(), link, 1, nil), Fail, "refused")
+	want(t, checkTracker(t.Context(), link, 2, nil), Fail, "passes WebSockets")
+	want(t, checkTracker(within(t, 2*time.Second), link, 3, nil), Fail, link.Trackers[3])
+
+	// packaging/test-deb blocks UDP in earnest.
+	want(t, joining{diagnosis: transport.NoPath}.judge("it"), Fail, "UDP port")
+	want(t, joining{diagnosis: transport.NoOrigin}.judge("it"), Fail, "lists it in trackers")
+	want(t, joining{diagnosis: transport.OlderTracker}.judge("it"), Fail, "same release")
+	want(t, joining{diagnosis: transport.BadTicket}.judge("it"), Fail, "about tickets")
+	want(t, joining{ticket: ticket.Status{State: ticket.Lacking, Message: "Pay first."}}.judge("it"), Fail, "Pay first.")
+}
+
+func TestATrackerThatWantsATicket(t *testing.T) {
+	cfg := settings(t)
+	public, key, _ := ed25519.GenerateKey(nil)
+	cfg.TicketIssuer = ticket.KeyText(public)
+	link := broadcast(t, cfg)
+	issuer := ticket.Issuer{Key: key, Audience: ticket.RuleOf(link).Audience}
+	want(t, checkTracker(t.Context(), link, 0, nil), Warn, "--ticket-key")
+	want(t, checkTracker(within(t, time.Minute), link, 0, issuer.Source()), OK, "introduced")
+	refuse := func(ticket.Request) (string, error) { return "", errors.New("pay first") }
+	want(t, checkTracker(within(t, 2*time.Second), link, 0, refuse), Fail, link.Trackers[0])
+}
+
+func TestRelays(t *testing.T) {
+	cfg := settings(t)
+	cfg.Synthetic = true
+	link := broadcast(t, cfg)
+	start := func(link streamlink.Link) *relay.Relay {
+		r := must(relay.Start(relay.Config{Link: link, Upload: 10 * mesh.Mbps, Network: rtc.Config{Listen: "127.0.0.1:0"}}, quiet))
+		t.Cleanup(r.Close)
+		return r
+	}
+	cutOff := link
+	cutOff.Trackers = []string{"http://" + unused()}
+	good := start(link)
+	for ctx := within(t, time.Minute); !good.Health().OK && ctx.Err() == nil; {
+		time.Sleep(50 * time.Millisecond)
+	}
+	socketsOnly := http.NewServeMux()
+	socketsOnly.Handle(streamlink.RelayPath, good)
+	link.Relays = []string{serve(t, good), "http://" + unused(), serve(t, start(cutOff)), serve(t, socketsOnly)}
+	found := answers(t, ForLink(link, nil), "relay")
+	want(t, found[0], OK, "has the stream")
+	want(t, found[1], Fail, "refused")
+	want(t, found[2], Fail, "does not have the stream")
+	want(t, found[3], Warn, "/healthz")
+	link.Stream.Name = "replay"
+	want(t, checkRelay(t.Context(), link, 0), Fail, `and not "replay"`)
+	want(t, judgeRelay("it", "", relay.Health{OK: true, Queued: 3}), Warn, "3 waiting")
+}
+
+func TestAServersClock(t *testing.T) {
+	check := func(ahead time.Duration) Finding {
+		return compareClock(t.Context(), serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Date", time.Now().Add(ahead).UTC().Format(http.TimeFormat))
+		})))
+	}
+	want(t, check(0), OK, "agrees")
+	want(t, check(time.Hour), Fail, "time server")
+	want(t, check(-time.Minute), Fail, "time server")
+	want(t, compareClock(t.Context(), "http://"+unused()), Warn, "did not tell")
+}
+
+func TestPage(t *testing.T) {
+	want(t, checkPage(t.Context(), serve(t, http.FileServer(http.Dir(t.TempDir())))), OK, "is there")
+	want(t, checkPage(t.Context(), serve(t, http.NotFoundHandler())), Fail, "404")
+}
