@@ -10,7 +10,7 @@ SUDO := $(shell test "$$(id -u)" = 0 || echo sudo)
 install = { command -v apt-get >/dev/null || { echo "install these, or their equivalents: $(1)"; exit 1; }; \
 	$(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(1); }
 
-.PHONY: build player video-tools race-tools demo test test-browser bench-browser bench-video soak browser-tools test-netns kick-off floods compare audit lint fuzz bench cross clean help
+.PHONY: build player video-tools race-tools demo test test-browser bench-browser bench-video soak browser-tools test-netns kick-off floods compare audit lint fuzz bench cross dist test-deb clean help
 
 build: player ## Build bin/layermesh, with the player page in it
 	CGO_ENABLED=0 $(BUILD) -o bin/ ./cmd/layermesh
@@ -124,6 +124,16 @@ cross: player ## Build for each of PLATFORMS, into bin/OS-ARCH/
 		os=$${platform%/*} arch=$${platform#*/}; echo "bin/$$os-$$arch/"; \
 		CGO_ENABLED=0 GOOS=$$os GOARCH=$$arch $(BUILD) -o "bin/$$os-$$arch/" ./cmd/layermesh || exit 1; \
 	done
+
+dist: cross npm-package ## Pack archives, Debian packages, the npm tarball and their checksums into bin/dist/ (Linux)
+	@command -v zip >/dev/null || $(call install,zip)
+	rm -rf bin/dist && mkdir bin/dist && cp $(NPM_OUT)/layermesh-player-*.tgz bin/dist
+	packaging/dist $(PLATFORMS)
+
+test-deb: dist video-tools ## Follow the operating guide on clean Debian servers, under systemd (Linux, as root; 5 minutes)
+	@{ command -v debootstrap && command -v systemd-nspawn && command -v pebble && command -v nft && command -v ip; } >/dev/null || \
+		$(call install,debootstrap systemd-container pebble nftables iproute2 openssl curl)
+	packaging/test-deb
 
 clean: ## Remove what was built
 	rm -rf bin

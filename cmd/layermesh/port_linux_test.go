@@ -15,6 +15,7 @@ func TestServersGivenAHostGetTheirOwnCertificates(t *testing.T) {
 	link := "http://127.0.0.1:1/#name=final&key=" + strings.Repeat("A", 43)
 	for _, args := range [][]string{
 		{"origin", "--admin", "127.0.0.1:0", "--udp", "127.0.0.1:0"},
+		{"relay", link, "--udp", "127.0.0.1:0"},
 		{"tracker", link},
 	} {
 		t.Run(args[0], func(t *testing.T) {

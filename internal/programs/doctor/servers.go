@@ -190,6 +190,8 @@ func judgeRelay(name, stream string, h relay.Health) Finding {
 	switch {
 	case h.Stream != stream:
 		return fail("%s is relaying %q, and not %q", name, h.Stream, stream).so("Give it this link, and restart it.")
+	case h.TicketProblem != "":
+		return fail("%s cannot get its tickets. %s", name, h.TicketProblem).so("Correct its --ticket-url or --ticket-key.")
 	case !h.OK:
 		return fail("%s does not have the stream. %s", name, h.Diagnosis).so("See that the origin is on air, that the relay was given this very link, and that its UDP port is open.")
 	case h.Queued > 0:

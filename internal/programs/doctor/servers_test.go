@@ -140,6 +140,7 @@ func TestRelays(t *testing.T) {
 	want(t, found[3], Warn, "/healthz")
 	link.Stream.Name = "replay"
 	want(t, checkRelay(t.Context(), link, 0), Fail, `and not "replay"`)
+	want(t, judgeRelay("it", "", relay.Health{OK: true, TicketProblem: "Pay first."}), Fail, "--ticket-url")
 	want(t, judgeRelay("it", "", relay.Health{OK: true, Queued: 3}), Warn, "3 waiting")
 }
 

@@ -1,0 +1,54 @@
+# A broadcast in containers, on a Linux server. In this folder:
+#
+#     echo LAYERMESH_HOST=live.example.org >.env
+#     docker compose up -d
+#     docker compose exec origin layermesh doctor
+#     docker compose exec origin cat layermesh-data/link
+#
+# On a relay's server, put its own name and LAYERMESH_LINK='...' in .env, and run:
+#
+#     docker compose --profile relay up -d relay
+
+x-server: &server
+  image: localhost/layermesh
+  build: ..
+  restart: always
+  # A published port can hide visitors' addresses, by which a flood is told from a crowd.
+  network_mode: host
+  ulimits:
+    nofile: 65536
+
+services:
+  origin:
+    <<: *server
+    command: [origin]
+    environment: # any setting of `layermesh origin --sample-config`
+      LAYERMESH_ORIGIN_HOST: ${LAYERMESH_HOST:?set it to this server's name}
+      LAYERMESH_ORIGIN_ICE: stun:${LAYERMESH_HOST}:3478
+    volumes:
+      - origin:/var/lib/layermesh # it holds the signing key: keep a copy
+
+  encode:
+    <<: *server
+    # For OBS: [encode, --listen, "srt://0.0.0.0:9000?passphrase=A-LONG-SECRET"]
+    command: [encode, test]
+    depends_on: [origin]
+    volumes:
+      - origin:/var/lib/layermesh:ro # for the ingest's token
+
+  stun:
+    image: docker.io/coturn/coturn:4
+    command: [-n, --stun-only, --no-cli, --log-file=stdout]
+    restart: always
+    network_mode: host
+
+  relay:
+    <<: *server
+    profiles: [relay]
+    command: [relay, "${LAYERMESH_LINK:-}", --host, "${LAYERMESH_HOST}", --upload-mbps, "100"]
+    volumes:
+      - relay:/var/lib/layermesh # its certificate
+
+volumes:
+  origin:
+  relay:
