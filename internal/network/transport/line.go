@@ -46,6 +46,7 @@ type line struct {
 	awaited   bool      // and the tracker has yet to respond
 	crowded   mesh.Time // when it was last slow to open
 	barred    mesh.Time // until when it is no use to come back with the same ticket
+	proved    string    // the ticket that was in its proof
 	roundTrip time.Duration
 }
 
@@ -90,6 +91,7 @@ func (l *line) message(now mesh.Time, msg []byte) {
 		l.fail(now)
 	case !l.ready && msg[0] == msgChallenge && len(msg) == 1+challengeLen:
 		l.ready, l.awaited = true, false
+		l.proved = l.e.ticket
 		send(l.pipe, l.e.prove(msg[1:]))
 		if l.e.id.addr == mesh.Origin {
 			l.pingIfQuiet(now, 0) // the tracker needs its clock

@@ -136,8 +136,12 @@ func (l *line) present(now mesh.Time) {
 // refused takes a tracker's word that the ticket will not do.
 func (l *line) refused(now, origin mesh.Time) {
 	l.e.site.clock.set(now, origin)
-	if l.barred, l.e.diagnosis = now+refusalWait, BadTicket; l.e.ticket == "" {
-		l.e.diagnosis = NoTicket
+	switch l.e.ticket {
+	case "":
+		l.barred, l.e.diagnosis = now+refusalWait, NoTicket
+	case l.proved:
+		l.barred, l.e.diagnosis = now+refusalWait, BadTicket
+	default: // the refusal may have crossed a renewal, as it does when a computer wakes
 	}
 	l.fail(now)
 }

@@ -147,7 +147,14 @@ func TestAViewerVisitsOnlyWithATicketThatHasNotBeenRefused(t *testing.T) {
 	if hello(); string(socket.sent[0][1+proofLen:]) != "old" || g.unclosed() > 0 || g.Diagnosis() != BadTicket || originTime() != time.Hour {
 		t.Fatalf("once refused, it has %d sockets, takes the time for %v, and is told %q", g.unclosed(), originTime(), g.Diagnosis())
 	}
-	socket = present("new")
+	socket = present("as old")
+	g.site.loop.Do(func(now mesh.Time) { g.Present(now, "new") })
+	socket.Message(Control, be.AppendUint64([]byte{msgRefused}, uint64(time.Hour)))
+	if hello(); g.unclosed() != 1 {
+		t.Fatal("a refusal that crossed a renewal was held against the new ticket")
+	}
+	socket = g.last()
+	socket.Message(Control, challenge(wire.Version))
 	socket.Message(Control, (&wire.Introduction{Time: 5 * time.Hour}).Append(nil))
 	if len(socket.sent) != 2 || g.Diagnosis() != NoProblem || originTime() != 5*time.Hour {
 		t.Errorf("it sent %d messages, takes the time for %v, and is told %q", len(socket.sent), originTime(), g.Diagnosis())
