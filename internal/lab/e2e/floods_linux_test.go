@@ -131,12 +131,13 @@ var stranger = sync.OnceValue(func() string { return build("layermesh/internal/l
 // watchTheCensus checks that no false report counts for more than one viewer, and that no true one is lost.
 func (s *siege) watchTheCensus(t *testing.T, ctx context.Context) {
 	// The base on time is unknown while all are joining, and again once liars who are most of the panel fall silent.
-	known := false
+	known, knownBy := false, time.Now().Add(10*time.Second)
 	for honest := float64(len(s.viewers)); ctx.Err() == nil; time.Sleep(time.Second) {
 		metrics, liars := s.get("/metrics"), float64(s.sources)
 		audience, ratio, reports := metric(metrics, "viewers"), metric(metrics, "base_on_time_ratio"), metric(metrics, "census_reports")
 		known = known || reports > 0
-		if audience < honest || audience > honest+1+liars || reports > honest+1+liars || (1-ratio)*reports > liars+0.5 {
+		lost := audience < honest || reports == 0 && liars < honest && time.Now().After(knownBy)
+		if lost || audience > honest+1+liars || reports > honest+1+liars || (1-ratio)*reports > liars+0.5 {
 			t.Errorf("the audience reads %.0f, and the base on time %.3f from %.0f reports", audience, ratio, reports)
 			return
 		}

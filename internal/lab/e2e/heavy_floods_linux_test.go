@@ -17,8 +17,8 @@ import (
 )
 
 // These floods each use up to 10 Mbps, and were written by someone who had not written the defences.
-// docs/security.md lists those that the stranger also knows, and that still do harm.
-const withstood = "slow-requests,downloads,tls-hellos,socket-fragments,vain-offers,udp-junk,ice-checks,goodbyes,idle-children,false-needs"
+// The downloads come first, while their addresses are new to the origin.
+const withstood = "downloads,slow-requests,tls-hellos,socket-fragments,vain-offers,udp-junk,ice-checks,goodbyes,idle-children,false-needs"
 
 var (
 	floods       = flag.String("floods", withstood, "the stranger's parts to play, in order")

@@ -72,6 +72,16 @@ func Forecast(r *http.Request, bytes int) time.Duration {
 	return time.Duration(g.lanes.stretch(node.Now(), c.source) * float64(bytes) / g.limits.Upload * float64(time.Second))
 }
 
+// NoteDownload says that a request is for something large, which a visit needs only once. A
+// flood of them is then told from a crowd by what it asks for, long before it has had that.
+func NoteDownload(r *http.Request) {
+	if c := connOf(r); c != nil {
+		c.gate.mu.Lock()
+		defer c.gate.mu.Unlock()
+		c.gate.lanes.noteDownload(node.Now(), c.source)
+	}
+}
+
 // Hangup ends a request's connection with one packet, where TLS and TCP would take three
 // to say goodbye. It does nothing if that might lose something that was written.
 func Hangup(r *http.Request) {

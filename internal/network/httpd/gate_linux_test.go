@@ -22,7 +22,10 @@ type port struct {
 	spent atomic.Int64
 }
 
-const proxy = 250
+const (
+	proxy = 250
+	large = 1 << 21 // a reply that a visit needs only once
+)
 
 func newPort(t *testing.T, limits Limits) *port {
 	t.Parallel()
@@ -32,6 +35,9 @@ func newPort(t *testing.T, limits Limits) *port {
 	p.Gate = NewGate(must(net.Listen("tcp", "127.0.0.1:0")), limits, quiet)
 	go Serve(t.Context(), p.Gate, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		n := must(strconv.Atoi(r.URL.Path[1:]))
+		if n >= large {
+			NoteDownload(r)
+		}
 		w.Header().Set("Client", Client(r).String())
 		w.Header().Set("Forecast", Forecast(r, 1e6).String())
 		w.Write(make([]byte, n))
@@ -135,6 +141,23 @@ func TestUploadIsSharedBySourceAndNotByConnection(t *testing.T) {
 			p.await("the account", func() bool { return p.spent.Load() > (hogs+1)*size })
 			if float64(p.spent.Load()) > 1.03*upload*took.Seconds() {
 				t.Errorf("%d bytes were sent in %v", p.spent.Load(), took)
+			}
+		})
+	}
+}
+
+func TestThoseWhoAskTwiceForThePlayerAreNotTakenForACrowd(t *testing.T) {
+	const sources = 40
+	for asks, crowd := range map[int]bool{1: true, 2: false} {
+		t.Run(fmt.Sprint(asks), func(t *testing.T) {
+			p := newPort(t, Limits{Upload: 1e6})
+			for i := range sources * asks {
+				go p.dial(1+i%sources, "").get(large)
+			}
+			p.await("the downloads", func() bool { return p.spent.Load() > 6*sources*quantum })
+			// Alone, a megabyte would take a second.
+			if told := must(time.ParseDuration(p.dial(100, "").get(0).Get("Forecast"))); told > sources/4*time.Second != crowd {
+				t.Errorf("a newcomer is told %v", told)
 			}
 		})
 	}

@@ -19,6 +19,8 @@ const (
 	askDebt     = 2 * time.Second
 	bytesPerAsk = 64 << 10
 	heavyDebt   = 64 * askDebt
+	// A visit needs the player once. A source that asks for it again within downloadMemory is heavy at once.
+	downloadMemory = time.Minute
 	// mostLead is how many bytes one lane may make up for, after the other has had the port to itself.
 	mostLead = 4 * quantum
 )
@@ -46,6 +48,7 @@ type lane struct {
 type lanes struct {
 	light, heavy lane
 	asked        fair.Tally
+	downloads    fair.Tally
 	lead         int // how many more bytes the light lane has had
 }
 
@@ -58,9 +61,14 @@ func (ls *lanes) note(now mesh.Time, source mesh.Source, asks float64) {
 	ls.asked.Add(now, source, time.Duration(asks*float64(askDebt)), 2*heavyDebt)
 }
 
+// noteDownload adds a request for something that a visit needs only once.
+func (ls *lanes) noteDownload(now mesh.Time, source mesh.Source) {
+	ls.downloads.Add(now, source, downloadMemory, 2*downloadMemory)
+}
+
 // of returns the lane in which a source waits.
 func (ls *lanes) of(now mesh.Time, source mesh.Source) *lane {
-	if ls.asked.Debt(now, source) > heavyDebt {
+	if ls.asked.Debt(now, source) > heavyDebt || ls.downloads.Debt(now, source) > downloadMemory {
 		return &ls.heavy
 	}
 	return &ls.light

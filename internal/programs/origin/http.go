@@ -26,21 +26,26 @@ type port struct {
 	net.Listener
 	url      string // as reached from this machine
 	loopback bool
+	guard    *httpd.Guard // if others can reach it, and it has no gate
 }
 
-// listen opens the address of a setting. With limits it has a gate, and with a
-// certificate it speaks TLS.
+// listen opens the address of a setting. With limits it has a gate, and otherwise a guard.
+// With a certificate it speaks TLS.
 func (s *Server) listen(setting, address string, limits *httpd.Limits, secure *tls.Config) (port, error) {
 	l, err := net.Listen("tcp", address)
 	if err != nil {
 		return port{}, fmt.Errorf("%w; choose another address with --%s", err, setting)
 	}
+	at := l.Addr().(*net.TCPAddr)
+	p, u := port{loopback: at.IP.IsLoopback()}, url.URL{Scheme: "http", Host: at.String()}
 	if limits != nil {
 		l = httpd.NewGate(l, *limits, s.log)
+	} else if !p.loopback {
+		p.guard = httpd.NewGuard(l)
+		l = p.guard
 	}
+	p.Listener = l
 	s.onClose(func() { l.Close() })
-	at := l.Addr().(*net.TCPAddr)
-	p, u := port{Listener: l, loopback: at.IP.IsLoopback()}, url.URL{Scheme: "http", Host: at.String()}
 	if at.IP.IsUnspecified() {
 		u.Host = fmt.Sprint("localhost:", at.Port)
 	}
@@ -89,7 +94,10 @@ func (s *Server) adminHandler() (http.Handler, error) {
 	mux.Handle(ingest.Path, feed)
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle("/", operatorsOnly(adminToken, s.dashboard))
-	return mux, nil
+	if s.admin.guard == nil {
+		return mux, nil
+	}
+	return s.admin.guard.Handler(func(r *http.Request) bool { return isLocal(r) || hasToken(r, ingestToken) || hasToken(r, adminToken) }, mux), nil
 }
 
 // publish refuses a ladder of which the origin cannot send even one copy.
@@ -111,21 +119,25 @@ func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
 	json.NewEncoder(w).Encode(map[string]any{"status": c.status, "seq": c.seq})
 }
 
-// operatorsOnly admits requests made on this machine, and those with the token
-// as a bearer token or a password.
+// operatorsOnly admits requests made on this machine, and those with the token.
 func operatorsOnly(token string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_, given, ok := r.BasicAuth()
-		if !ok {
-			given = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
-		}
-		if !isLocal(r) && subtle.ConstantTimeCompare([]byte(given), []byte(token)) != 1 {
+		if !isLocal(r) && !hasToken(r, token) {
 			w.Header().Set("WWW-Authenticate", `Basic realm="layermesh"`)
 			http.Error(w, "give any user name, with the origin's "+adminTokenFile+" as the password", http.StatusUnauthorized)
 			return
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// hasToken reports whether a request gives it as a bearer token or a password.
+func hasToken(r *http.Request, token string) bool {
+	_, given, ok := r.BasicAuth()
+	if !ok {
+		given = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	}
+	return subtle.ConstantTimeCompare([]byte(given), []byte(token)) == 1
 }
 
 // isLocal reports whether a request was made on this machine and meant for it.

@@ -37,6 +37,10 @@ func Handler() http.Handler {
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	name, header := cmp.Or(strings.TrimPrefix(r.URL.Path, "/"), index), w.Header()
 	f, ok := s.files[name]
+	cached := ok && strings.Contains(r.Header.Get("If-None-Match"), f.etag)
+	if name == peer && r.Method == http.MethodGet && !cached {
+		httpd.NoteDownload(r)
+	}
 	load := s.forecast(r, len(s.files[peer].plain))
 	switch {
 	case !ok:
@@ -57,7 +61,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("Cache-Control", "no-cache")
 	header.Set("ETag", f.etag)
 	header.Set("Vary", "Accept-Encoding")
-	if strings.Contains(r.Header.Get("If-None-Match"), f.etag) {
+	if cached {
 		w.WriteHeader(http.StatusNotModified)
 		return
 	}
