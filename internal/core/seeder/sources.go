@@ -30,20 +30,21 @@ type sources struct {
 // weigh counts the children by source, and sets the weight of each.
 func (s *sources) weigh(children []*serving.Child) {
 	clear(s.held)
+	var distinct []mesh.Source
 	alone := 0
 	for _, c := range children {
 		if c.Source == 0 {
 			alone++
-		} else {
-			s.held[c.Source]++
+		} else if s.held[c.Source]++; s.held[c.Source] == 1 {
+			distinct = append(distinct, c.Source)
 		}
 	}
-	parts := min(alone+len(s.held), sourceDivisor)
+	parts := min(alone+len(distinct), sourceDivisor)
 	// Cutting the largest makes the whole smaller, and so the part that each may have.
 	for s.quota = len(children); s.quota > leastQuota; {
 		whole := alone
-		for _, n := range s.held {
-			whole += min(n, s.quota)
+		for _, source := range distinct {
+			whole += min(s.held[source], s.quota)
 		}
 		if whole/parts >= s.quota {
 			break
