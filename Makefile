@@ -2,6 +2,7 @@
 # The tests also need system packages, and install any that are missing.
 
 FUZZTIME ?= 20s
+SEEDS ?= $(shell seq 50)
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 COMMIT := $(shell git describe --always --dirty --exclude '*' 2>/dev/null || echo unknown)
 BUILD := go build -trimpath -ldflags '-X layermesh/internal/programs/version.commit=$(COMMIT)'
@@ -10,7 +11,7 @@ SUDO := $(shell test "$$(id -u)" = 0 || echo sudo)
 install = { command -v apt-get >/dev/null || { echo "install these, or their equivalents: $(1)"; exit 1; }; \
 	$(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(1); }
 
-.PHONY: build player video-tools race-tools demo test test-browser bench-browser bench-video soak browser-tools test-netns kick-off floods compare audit lint fuzz bench cross dist test-deb clean help
+.PHONY: build player video-tools race-tools demo test test-seeds test-browser bench-browser bench-video soak browser-tools test-netns kick-off floods compare audit lint fuzz bench cross dist test-deb clean help
 
 build: player ## Build bin/layermesh, with the player page in it
 	CGO_ENABLED=0 $(BUILD) -o bin/ ./cmd/layermesh
@@ -45,6 +46,12 @@ test: lint player video-tools race-tools ## Lint, then run every test under the 
 	go test -race -count=1 ./internal/lab/swarm # alone: its viewers have deadlines, and the floods and encoders fill every core
 	go test -count=1 -run ^TestSimulated ./internal/lab/sim ./internal/lab/explore
 	$(MAKE) test-browser
+
+test-seeds: ## Run the core's tests on each of SEEDS, by default 1 to 50
+	@failed=; for seed in $(SEEDS); do \
+		out=$$(LAYERMESH_SEED=$$seed go test -count=1 ./internal/core/... 2>&1) && echo "seed $$seed: ok" || \
+		{ echo "seed $$seed:"; echo "$$out" | grep -v '^ok\|^?'; failed="$$failed $$seed"; }; \
+	done; test -z "$$failed" || { echo "failed on seeds$$failed"; exit 1; }
 
 test-browser: build video-tools browser-tools ## Put real video through Chromium and ffmpeg (Linux)
 	go test -tags browser -count=1 -v ./internal/programs/web/e2e

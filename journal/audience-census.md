@@ -37,7 +37,7 @@ back, and meanwhile the dashboard shows a wider margin. And a restarted tracker 
 quote the rank that it counted from, and once 500 are back it believes the median of the 101 highest ranked. When it asked as soon as 101 were
 back, a hundred liars had an audience of 131 sampled, and read as 139.
 
-**Results.** Simulated, the tracker alone, the worst of seeds 1 to 50: `go test ./internal/core/tracker -v -run 'Census|Liar|Blackout|Fresh' -seed N`.
+**Results.** Simulated, the tracker alone, the worst of seeds 1 to 50: `go test ./internal/core/tracker -v -run 'Census|Liar|Blackout|Fresh' -seed N` (now `LAYERMESH_SEED=N`).
 
 | | worst |
 | --- | --- |

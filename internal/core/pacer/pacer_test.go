@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/pacer"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
 )
 
 const (
@@ -41,7 +42,7 @@ func onEverySeed(t *testing.T, story func(l *link, rate float64) (failure string
 	t.Helper()
 	for seed := range uint64(20) {
 		for _, rate := range []float64{40e3, 125e3, 600e3, 2500e3} {
-			l := &link{Pacer: pacer.New(start, 0), rng: rand.New(rand.NewPCG(seed, 1)), now: start, rate: rate}
+			l := &link{Pacer: pacer.New(start, 0), rng: script.Rand(seed, 1), now: start, rate: rate}
 			if failure, got := story(l, rate); failure != "" {
 				t.Errorf("seed %d, at %.0f bytes a second: %s: %v", seed, rate, failure, got)
 			}

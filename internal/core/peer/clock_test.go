@@ -3,7 +3,6 @@ package peer_test
 import (
 	"cmp"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -154,7 +153,7 @@ type leg struct{ least, most time.Duration }
 
 // jitter returns a path for [viewer.farFromTracker] whose two ways are drawn afresh each time.
 func jitter(seed uint64, there, back leg) func() (there, back time.Duration) {
-	rng := rand.New(rand.NewPCG(seed, 0))
+	rng := script.Rand(seed, 0)
 	draw := func(l leg) time.Duration { return l.least + time.Duration(rng.Int64N(int64(l.most-l.least+1))) }
 	return func() (_, _ time.Duration) { return draw(there), draw(back) }
 }

@@ -2,7 +2,6 @@ package seeder_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -163,7 +162,7 @@ func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T)
 				t.Parallel()
 				for seed := range uint64(32) {
 					s := newFixture(t, 2)
-					*s.Rand = *rand.New(rand.NewPCG(seed, 2))
+					*s.Rand = *script.Rand(seed, 2)
 					crowd := s.crowd(12)
 					if err := s.contend(crowd[:liars], crowd[liars:], spare, claim); err != nil {
 						t.Errorf("seed %d: %v", seed, err)

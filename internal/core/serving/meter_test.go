@@ -3,7 +3,6 @@ package serving_test
 import (
 	"bytes"
 	"math"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -52,7 +51,7 @@ func TestALimitIsOfWhatTheMeterCountsHoweverLateItShows(t *testing.T) {
 	const limit, seconds = 125_000, 30
 	for seed := range uint64(10) {
 		for _, lag := range []time.Duration{0, 20 * time.Millisecond, 200 * time.Millisecond} {
-			rng := rand.New(rand.NewPCG(seed, 1))
+			rng := script.Rand(seed, 1)
 			k := &kernel{now: script.Start, lag: lag, shown: 1 << 30} // it counted before there was an uplink
 			up, video := serving.NewUplink(k.now, k, k.read, limit), 0
 			for ; k.now < script.Start+seconds*time.Second; k.now += time.Millisecond {

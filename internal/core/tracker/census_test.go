@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"flag"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -11,8 +10,6 @@ import (
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
-
-var seed = flag.Uint64("seed", 1, "of the panel's key and the audience")
 
 const (
 	cupFinal = 200_000
@@ -46,7 +43,7 @@ type member struct {
 
 func newCrowd(t *testing.T, trackers int) *crowd {
 	t.Parallel()
-	c := &crowd{T: t, now: script.Start, rng: rand.New(rand.NewPCG(*seed, 0)), diary: map[mesh.Time][]member{}, next: script.Crowd}
+	c := &crowd{T: t, now: script.Start, rng: script.Rand(1, 0), diary: map[mesh.Time][]member{}, next: script.Crowd}
 	c.cfg.Stream = script.Final().Identity
 	for i := range c.cfg.PanelKey {
 		c.cfg.PanelKey[i] = byte(c.rng.Uint32())

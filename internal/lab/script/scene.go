@@ -57,7 +57,7 @@ type Scene struct {
 
 // NewScene returns a scene at [Start], to be given its Machine.
 func NewScene(t testing.TB) *Scene {
-	return &Scene{T: t, Now: Start, Rand: rand.New(rand.NewPCG(1, 2))}
+	return &Scene{T: t, Now: Start, Rand: Rand(1, 2)}
 }
 
 // Dial implements [mesh.Network].

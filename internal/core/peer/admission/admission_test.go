@@ -1,11 +1,11 @@
 package admission
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/script"
 )
 
 const (
@@ -38,7 +38,7 @@ func (v *viewer) read(d time.Duration, cover float64) (moves int) {
 func share(brings float64, story func(*viewer) bool) float64 {
 	n := 0
 	for seed := range uint64(crowd) {
-		if story(&viewer{New(start, rand.New(rand.NewPCG(seed, 1))), start, Reading{Brings: brings, Measured: true, Waiting: true}}) {
+		if story(&viewer{New(start, script.Rand(seed, 1)), start, Reading{Brings: brings, Measured: true, Waiting: true}}) {
 			n++
 		}
 	}

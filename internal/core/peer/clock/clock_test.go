@@ -1,12 +1,12 @@
 package clock_test
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/lab/script"
 )
 
 const ms = time.Millisecond
@@ -28,7 +28,7 @@ func (o origin) answer(c *clock.Clock, sent mesh.Time, there, back time.Duration
 }
 
 func TestNoPlayIsLateOrOverASegmentEarlyOnAnyPath(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 2))
+	rng := script.Rand(1, 2)
 	upto := func(d time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(d) + 1)) }
 	for range 200_000 {
 		segment := []time.Duration{100 * ms, 250 * ms, time.Second, 4 * time.Second}[rng.IntN(4)]

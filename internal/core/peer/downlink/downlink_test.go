@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/downlink"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/script"
 )
 
 const (
@@ -35,7 +36,7 @@ type link struct {
 type arrival struct{ at, late time.Duration }
 
 func newLink(seed uint64, rate, limit float64) *link {
-	l := &link{Downlink: downlink.New(start, limit), rng: rand.New(rand.NewPCG(seed, 1)), rate: rate, now: start}
+	l := &link{Downlink: downlink.New(start, limit), rng: script.Rand(seed, 1), rate: rate, now: start}
 	l.Open(format)
 	return l
 }

@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/script"
 )
 
 type cut struct{ from, to int }
 
 // cutUp returns a block, and a function that cuts it anew each time, as a parent might.
 func cutUp(seed uint64) (*rand.Rand, []byte, func() []cut) {
-	rng := rand.New(rand.NewPCG(seed, 1))
+	rng := script.Rand(seed, 1)
 	block := make([]byte, 1+rng.IntN(20*stream.PacketLen))
 	rand.NewChaCha8([32]byte{}).Read(block)
 	return rng, block, func() (cuts []cut) {

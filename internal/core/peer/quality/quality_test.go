@@ -2,12 +2,12 @@ package quality_test
 
 import (
 	"math"
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/peer/quality"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/script"
 )
 
 var format = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 500, 700, 1000, 1400}}
@@ -58,7 +58,7 @@ func TestAnAudienceTakesAboutTheTideAndItsFastestGoFirst(t *testing.T) {
 }
 
 func TestARipplingTideChangesAChoiceAtMostOnce(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 2))
+	rng := script.Rand(1, 2)
 	for range 2000 {
 		lot, tide, speed := rng.Float64(), rng.Float64()*1.2*format.Rate(all), rng.Float64()*3
 		s, switches := quality.New(lot), 0

@@ -2,7 +2,6 @@ package schedule_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,7 +37,7 @@ func (ts traits) seconds(name string, otherwise float64) time.Duration {
 // order. The wants are called a, b, c and so on. Each parent is its name, the
 // wants that it holds, and any traits; it has one slot unless they say otherwise.
 func solve(wants, parents string, room float64) string {
-	r := schedule.Round{Allowance: room * blockSize, Haste: 1, Format: script.Final().Format, Rand: rand.New(rand.NewPCG(1, 2))}
+	r := schedule.Round{Allowance: room * blockSize, Haste: 1, Format: script.Final().Format, Rand: script.Rand(1, 2)}
 	for i, want := range strings.Split(wants, "|") {
 		ts := traits(strings.Fields(want))
 		w := schedule.Want{Size: blockSize, Layer: int(ts.number("layer", 0)), Age: ts.number("age", 0.3), Endangered: ts.has("endangered")}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/script"
 )
 
 var format = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 500, 700, 1000, 1400}}
@@ -32,7 +33,7 @@ type sea struct {
 }
 
 func newSea(seed uint64) *sea {
-	s := &sea{rng: rand.New(rand.NewPCG(seed, 1)), supply: usual}
+	s := &sea{rng: script.Rand(seed, 1), supply: usual}
 	for i := range s.tides {
 		s.tides[i].Found(usual)
 		s.parents[i] = s.rng.Perm(viewers)[:degree]

@@ -1,13 +1,13 @@
 package visit_test
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/visit"
+	"layermesh/internal/lab/script"
 )
 
 const s = time.Second
@@ -30,7 +30,7 @@ func poll(v *visit.Schedule, from, to mesh.Time, need visit.Need) (sent []hello)
 
 // introduced returns the schedule of a viewer that was asked at the start to come back after a wait.
 func introduced(trackers int, comeBack time.Duration) *visit.Schedule {
-	v := visit.New(0, trackers, rand.New(rand.NewPCG(1, 2)))
+	v := visit.New(0, trackers, script.Rand(1, 2))
 	_, nonce, _ := v.Poll(0, visit.Need{Wanted: true, Overdue: mesh.Never})
 	v.Answered(0, nonce, comeBack)
 	return v
