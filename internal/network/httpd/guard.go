@@ -42,7 +42,7 @@ type guarded struct {
 
 // NewGuard takes over a TCP listener. TLS goes on top of it, and requests must pass [Guard.Handler].
 func NewGuard(l net.Listener) *Guard {
-	return &Guard{Listener: l, places: min(fileLimit()/strangerDivisor, maxStrangers), strangers: map[string]*guarded{}}
+	return &Guard{Listener: l, places: min(FileLimit()/strangerDivisor, maxStrangers), strangers: map[string]*guarded{}}
 }
 
 // Accept returns the next connection whose source is within its share.
