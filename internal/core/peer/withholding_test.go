@@ -1,6 +1,6 @@
 package peer_test
 
-// A sitter is a parent that serves good blocks and keeps back the manifests that it offers.
+// Parents that serve good blocks, and withhold the manifests that they offer.
 
 import (
 	"bytes"
@@ -57,7 +57,7 @@ func (v *viewer) refuseManifests(from mesh.Addr, wait time.Duration) (catchUp fu
 	}
 }
 
-func TestOneSitterCostsNoPictureAndCannotShutTheViewersDoor(t *testing.T) {
+func TestOneParentThatWithholdsManifestsCostsNoPictureAndGetsNobodyBarred(t *testing.T) {
 	for name, trick := range map[string]func(*viewer) func(){
 		"silent":         func(*viewer) func() { return func() {} },
 		"sending junk":   func(v *viewer) func() { return func() { v.GiveAs(eve, wire.Ref{Seq: 1}, []byte{0}) } },
@@ -80,7 +80,7 @@ func TestOneSitterCostsNoPictureAndCannotShutTheViewersDoor(t *testing.T) {
 	}
 }
 
-func TestAViewerWithAParentTooManyPartsWithASitterThoughItsShareIsTheLargest(t *testing.T) {
+func TestAViewerWithAParentTooManyDropsOneThatWithholdsManifestsThoughItsShareIsTheLargest(t *testing.T) {
 	v := newViewer(t, eve, ann)
 	v.parent(eve).report = func(r *wire.Report) { r.Upload, r.Share = 1.5*r.Upload, 2*r.Share }
 	v.join(10).run(20 * time.Second)
@@ -120,7 +120,7 @@ func TestAParentThatRefusesManifestsIsNotAskedAgainWhileAnotherHasThem(t *testin
 }
 
 // They all turn at once, so only a tracker can show that the viewer's uplink is not to blame.
-func TestAViewerWhoseParentsAllSitOnManifestsLosesLessThanADelay(t *testing.T) {
+func TestAViewerWhoseParentsAllWithholdManifestsLosesLessThanADelay(t *testing.T) {
 	for phase := range time.Duration(10) {
 		v := watching(t, crowd(8)...)
 		v.run(phase * 300 * time.Millisecond)

@@ -1,0 +1,220 @@
+package peer_test
+
+// A viewer that sleeps, or hears nothing, in or around a pause.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/script"
+)
+
+func TestALongPauseCostsNothingToAViewerThatLosesItsLinkInIt(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.offAir = v.Now
+	v.run(time.Minute)
+	v.choke(20 * time.Second)
+	v.run(10 * time.Second)
+	v.wantState(mesh.OffAir)
+	v.wantUnbroken()
+}
+
+func TestALapseInAPauseSkipsNothingThatIsYetToBeMade(t *testing.T) {
+	freeze := func(v *viewer, d time.Duration) { v.Now += d }
+	for name, c := range map[string]struct {
+		lapse     func(*viewer, time.Duration)
+		longest   time.Duration
+		noTracker bool
+	}{
+		"frozen":                       {freeze, 9 * time.Second, false},
+		"choked":                       {(*viewer).choke, 9 * time.Second, false},
+		"frozen, with no tracker":      {freeze, 9 * time.Second, true},
+		"a Hello lost, and no tracker": {(*viewer).choke, time.Second, true},
+	} {
+		for _, d := range []time.Duration{c.longest / 9, c.longest / 4, c.longest / 2, c.longest} {
+			for at := 10 * time.Second; at < 36*time.Second; at += time.Second {
+				v := watching(t, ann, bob, cat, dan)
+				v.offAir, v.noTracker = v.Now, c.noTracker
+				v.run(at)
+				c.lapse(v, d)
+				if v.run(30 * time.Second); v.last > v.live().Seq {
+					t.Errorf("%s for %v, %v into the pause: %d were skipped", name, d, at, v.last-v.live().Seq)
+				}
+			}
+		}
+	}
+}
+
+func TestAViewerThatSleepsIntoAPauseAsksBeforeItSkips(t *testing.T) {
+	for _, d := range []time.Duration{10 * time.Second, 15 * time.Second, 25 * time.Second} {
+		v := watching(t, ann, bob, cat, dan)
+		v.offAir = v.Now
+		v.run(time.Second)
+		v.Now += d
+		if v.run(10 * time.Second); v.last > v.live().Seq {
+			t.Errorf("frozen for %v: it skipped %d segments that are yet to be made", d, v.last-v.live().Seq)
+		}
+	}
+}
+
+func TestAViewerThatSleepsIntoAPauseLosesNothingIfAnyoneAnswersWithinADelay(t *testing.T) {
+	for name, wake := range map[string]func(*viewer){
+		"one Hello is lost":        func(v *viewer) { v.choke(300 * time.Millisecond) },
+		"its link comes up slowly": func(v *viewer) { v.choke(4 * time.Second) },
+		"only parents answer":      func(v *viewer) { v.noTracker = true; v.choke(2 * time.Second) },
+		"it nods off again":        func(v *viewer) { v.choke(time.Second); v.Now += 9 * time.Second; v.choke(time.Second) },
+		"one tracker of four lives": func(v *viewer) {
+			v.Hear = func(f script.Sent) {
+				if f.To == mesh.Tracker(0) {
+					v.answer(f)
+				}
+			}
+		},
+	} {
+		for _, awake := range []time.Duration{time.Second, 6 * time.Second} {
+			for frozen := 3 * time.Second; frozen < 30*time.Second; frozen += 4 * time.Second {
+				v := newViewer(t, ann, bob, cat, dan)
+				v.trackers = 4
+				v.join(10).run(20 * time.Second)
+				v.offAir, v.noTracker = v.Now, true // so that no tracker confirms it beforehand
+				v.run(awake)
+				v.Now, v.noTracker = v.Now+frozen, false
+				wake(v)
+				if v.run(20 * time.Second); v.last > v.live().Seq {
+					t.Errorf("frozen for %v, %v into the pause, and %s: %d were skipped", frozen, awake, name, v.last-v.live().Seq)
+				}
+			}
+		}
+	}
+}
+
+func TestAnyAnswerThatComesWithinADelayOfWakingSavesWhatFollowsAPause(t *testing.T) {
+	for name, wake := range map[string]func(v *viewer, wait time.Duration){
+		"its link is down for": func(v *viewer, wait time.Duration) {
+			v.choke(wait)
+			v.run(20 * time.Second)
+		},
+		"its parents are gone, and each answer takes": func(v *viewer, wait time.Duration) {
+			for _, q := range v.parents {
+				q.gone = true
+			}
+			v.farFromTracker(func() (there, back time.Duration) { return wait / 2, wait / 2 })(20 * time.Second)
+		},
+	} {
+		for wait := 2 * time.Second; wait < 7*time.Second; wait += 750 * time.Millisecond {
+			v := watching(t, ann, bob, cat, dan)
+			v.offAir = v.Now
+			v.Now += 15 * time.Second
+			if wake(v, wait); v.last > v.live().Seq {
+				t.Errorf("%s %v: %d were skipped", name, wait, v.last-v.live().Seq)
+			}
+		}
+	}
+}
+
+// hearNothing lets time pass in which nothing comes in or gets out.
+func (v *viewer) hearNothing(d time.Duration) {
+	v.Hear = nil
+	v.Run(d)
+	v.Hear = v.answer
+}
+
+func TestAViewerWhoseOnlyParentIsAnOriginThatDiesLosesNothingThatFollows(t *testing.T) {
+	for _, noTracker := range []bool{false, true} {
+		for _, heard := range []time.Duration{2 * time.Second, 3 * time.Second, 6 * time.Second} {
+			for silence := 12 * time.Second; silence < 50*time.Second; silence += 9 * time.Second {
+				v := watching(t, mesh.Origin)
+				v.offAir, v.noTracker = v.Now, noTracker
+				old := v.live().Seq
+				v.run(heard)
+				v.hearNothing(silence)
+				if v.last > old {
+					t.Fatalf("it skipped %d that are yet to be made", v.last-old)
+				}
+				v.wantState(mesh.Queued)
+				v.choke(2 * time.Second) // it hears its parents again before anyone answers
+				v.noTracker = false
+				v.run(10 * time.Second)
+				v.wantState(mesh.OffAir)
+				v.show.First -= v.show.Live(v.Now) - (old + 1)
+				v.offAir = 0
+				if v.run(20 * time.Second); v.last <= old || slices.Contains(v.picture, '0') {
+					t.Errorf("silent for %v from %v into the pause, it played %q", silence, heard, v.picture)
+				}
+			}
+		}
+	}
+}
+
+// lapses are the ways in which a viewer can be left without word. Each lasts for the time given.
+var lapses = map[string]func(*viewer, time.Duration){
+	"its link is down":   (*viewer).hearNothing,
+	"its uplink is dead": (*viewer).choke,
+	"it has slept, and its link is down": func(v *viewer, d time.Duration) {
+		v.Now += d / 2
+		v.hearNothing(d / 2)
+	},
+	"its uplink dies, and then its link": func(v *viewer, d time.Duration) {
+		v.choke(4 * time.Second)
+		v.hearNothing(d - 4*time.Second)
+	},
+	"no tracker answers": func(v *viewer, d time.Duration) {
+		v.noTracker = true
+		v.run(d)
+		v.noTracker = false
+	},
+}
+
+func TestAViewerWithoutWordSaysSoAndResumesPromptlyAfterAPause(t *testing.T) {
+	for name, lapse := range lapses {
+		for _, from := range []time.Duration{0, 2 * time.Second, 20 * time.Second} {
+			for _, d := range []time.Duration{12 * time.Second, 45 * time.Second} {
+				t.Run(fmt.Sprint(name, " for ", d, ", from ", from, " into the pause"), func(t *testing.T) {
+					v := watching(t, ann, bob, cat, dan)
+					v.offAir = v.Now
+					old := v.live().Seq
+					v.run(from)
+					lapse(v, d)
+					var mostLost uint32
+					if strings.Contains(name, "uplink") && from < v.show.Format.Delay { // it knows itself choked
+						mostLost = 3
+					}
+					if v.wantState(mesh.Queued); v.last > old+mostLost {
+						t.Fatalf("it has reported up to %d, and the last to be made was %d", v.last, old)
+					}
+					v.show.First -= v.show.Live(v.Now) - (old + 1) // so that the next number is made now
+					v.offAir = 0
+					v.runUntil(v.show.Segment(old + 15).Due)
+					if v.picture = v.picture[len(v.picture)-15+int(mostLost):]; v.last != old+15 {
+						t.Errorf("it played %q, up to %d, after %d", v.picture, v.last, old)
+					}
+					v.wantUnbroken()
+				})
+			}
+		}
+	}
+}
+
+func TestAViewerWithoutWordNeverSaysOffAirAndCatchesUpWithItsSkipsOnceItHasAny(t *testing.T) {
+	for name, lapse := range lapses {
+		for _, parents := range [][]mesh.Addr{{mesh.Origin}, {ann, bob}, {ann, bob, cat, dan}} {
+			t.Run(fmt.Sprint(name, ", ", parents), func(t *testing.T) {
+				v := newViewer(t, parents...)
+				v.comeBack = 15 * time.Second
+				v.join(10).run(20 * time.Second)
+				v.strand()
+				lapse(v, 40*time.Second)
+				v.wantState(mesh.Queued)
+				v.runUntil(v.show.Segment(v.live().Seq+1).Due - 3*time.Second)
+				v.wantEverySkipOnTime(20 * time.Second)
+				if v.wantState(mesh.Queued); slices.Contains(v.states, mesh.OffAir) {
+					t.Errorf("it was told %v", v.states)
+				}
+			})
+		}
+	}
+}
