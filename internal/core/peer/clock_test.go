@@ -19,8 +19,10 @@ func (v *viewer) answerSlowly(there, back time.Duration) {
 	v.noTracker = true
 	hellos := func() []*wire.Hello { return script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0)) }
 	n := len(hellos())
-	for len(hellos()) == n {
-		v.run(10 * time.Millisecond)
+	for end := v.Now + 2*v.comeBack; len(hellos()) == n; v.run(10 * time.Millisecond) {
+		if v.Now > end {
+			v.T.Fatal("it says no Hello")
+		}
 	}
 	v.run(there + back)
 	v.Say(mesh.Tracker(0), &wire.Introduction{Nonce: hellos()[n].Nonce, Time: v.originTime() - back, ComeBack: v.comeBack, Contacts: v.contacts()})

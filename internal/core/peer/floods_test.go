@@ -95,9 +95,12 @@ func TestARequestThatWasGivenUpStillCountsAgainstTheLimit(t *testing.T) {
 		return serve(seg, piece)
 	}
 	// With one block served, a parent takes three more requests and no fourth.
-	for v.join(10); !v.Told(ann, wire.KindUnsubscribe); v.run(200 * time.Millisecond) {
+	for end := v.join(10).Now + 10*time.Second; !v.Told(ann, wire.KindUnsubscribe); v.run(200 * time.Millisecond) {
 		if v.asked(ann) > 1+3 {
 			t.Fatalf("ann was asked for %d blocks", v.asked(ann))
+		}
+		if v.Now > end {
+			t.Fatal("ann was kept, though she can be asked for nothing more")
 		}
 	}
 }
