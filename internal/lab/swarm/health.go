@@ -50,6 +50,25 @@ type Health struct {
 	// Kernel is the bytes sent and received on each of the machine's network
 	// interfaces during the run, by any program.
 	Kernel map[string][2]uint64 `json:"kernel_bytes,omitempty"`
+	// Machine is where its processors' time went, from the start of scoring.
+	Machine Load `json:"machine,omitzero"`
+}
+
+// Load is shares of the time of all a machine's processors.
+type Load struct {
+	Busy   float64 `json:"busy"`   // by any program, or the kernel
+	Stolen float64 `json:"stolen"` // wanted, but withheld by a hypervisor
+}
+
+// loadBetween returns the load between two readings of the kernel's counters.
+func loadBetween(a, b procfs.CPUStat) Load {
+	working := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }
+	busy, stolen := working(b)-working(a), b.Steal-a.Steal
+	all := busy + stolen + b.Idle - a.Idle + b.Iowait - a.Iowait
+	if all <= 0 {
+		return Load{}
+	}
+	return Load{math.Round(1000*busy/all) / 1000, math.Round(1000*stolen/all) / 1000}
 }
 
 // Lag sums up a [histogram], in milliseconds.
@@ -103,12 +122,13 @@ type gauge struct {
 	lags
 	firstCPU float64
 	firstNet procfs.NetDev
+	unscored procfs.CPUStat // the machine's, as scoring began
 	sampled  time.Duration
 }
 
 func newGauge(now time.Duration, h Health) *gauge {
 	h.Cores = runtime.GOMAXPROCS(0)
-	return &gauge{Health: h, firstCPU: cpuSeconds(), firstNet: interfaces(), sampled: now}
+	return &gauge{Health: h, firstCPU: cpuSeconds(), firstNet: interfaces(), unscored: processors(), sampled: now}
 }
 
 // memory returns the process's resident bytes or, off Linux, what Go has asked for.
@@ -131,6 +151,15 @@ func interfaces() (counters procfs.NetDev) {
 	return counters
 }
 
+// processors returns the kernel's counters of processor time or, off Linux, zeros.
+func processors() procfs.CPUStat {
+	var stat procfs.Stat
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		stat, _ = fs.Stat()
+	}
+	return stat.CPUTotal
+}
+
 // sample adds the time since the last sample, and returns the cores used in it.
 func (g *gauge) sample(now time.Duration, scored bool, viewers int, l *lags, f fabric.Stats) (cores float64) {
 	span, used := max(now-g.sampled, time.Millisecond).Seconds(), cpuSeconds()-g.firstCPU
@@ -140,6 +169,8 @@ func (g *gauge) sample(now time.Duration, scored bool, viewers int, l *lags, f f
 	}
 	if scored {
 		g.ScoredCPUS, g.ScoredViewerS = g.ScoredCPUS+used-g.CPUS, g.ScoredViewerS+span*float64(viewers)
+	} else {
+		g.unscored = processors()
 	}
 	g.sampled, g.CPUS, g.PeakViewers = now, used, max(g.PeakViewers, viewers)
 	g.Fabric, g.PeakBacklog = f, max(g.PeakBacklog, f.Backlog)
@@ -157,6 +188,7 @@ func (g *gauge) finish() Health {
 	h := g.Health
 	h.TimerLag, h.PacketLag = g.timers.lag(), g.packets.lag()
 	h.KeptUp = len(h.BehindAtS) <= tolerableSeconds
+	h.Machine = loadBetween(g.unscored, processors())
 	h.Kernel = map[string][2]uint64{}
 	for name, now := range interfaces() {
 		if was := g.firstNet[name]; now.TxBytes > was.TxBytes {

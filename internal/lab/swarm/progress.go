@@ -34,25 +34,29 @@ func (h *host) showProgress(ctx context.Context, stdout io.Writer) {
 			return
 		}
 		if shown == 0 {
-			fmt.Fprintln(stdout, "  time  viewers  playing  layers  skipped      hosts   cores  timers late  packets late")
+			fmt.Fprintln(stdout, "  time  viewers  playing  layers  skipped      hosts   cores  timers late  on host  packets late")
 		}
 		shown = now
-		sum := addUp(all)
-		fmt.Fprintf(stdout, "%5.0fs %8d %8d %7.2f %8d %10s %7.1f %9.0f ms %10.0f ms\n",
+		sum, latest := addUp(all)
+		fmt.Fprintf(stdout, "%5.0fs %8d %8d %7.2f %8d %10s %7.1f %9.0f ms %8d %10.0f ms\n",
 			now.Seconds(), sum.Viewers, sum.Playing, float64(sum.Layers)/float64(max(sum.Playing, 1)), sum.Skipped,
-			fmt.Sprint(len(all), "/", len(h.Hosts)), sum.Cores, sum.TimerLag, sum.PacketLag)
+			fmt.Sprint(len(all), "/", len(h.Hosts)), sum.Cores, sum.TimerLag, latest, sum.PacketLag)
 	})
 }
 
-// addUp sums the hosts' counts, and takes the worst of their lags.
-func addUp(texts map[int][]byte) (sum news) {
-	for _, text := range texts {
+// addUp sums the hosts' counts, and takes the worst of their lags. It also
+// returns the rank of the host whose timers were latest.
+func addUp(texts map[int][]byte) (sum news, latest int) {
+	for rank, text := range texts {
 		if n := (news{}); json.Unmarshal(text, &n) == nil {
+			if n.TimerLag > sum.TimerLag {
+				latest = rank
+			}
 			sum = news{
 				sum.Viewers + n.Viewers, sum.Playing + n.Playing, sum.Layers + n.Layers, sum.Skipped + n.Skipped,
 				sum.Cores + n.Cores, max(sum.TimerLag, n.TimerLag), max(sum.PacketLag, n.PacketLag),
 			}
 		}
 	}
-	return sum
+	return sum, latest
 }

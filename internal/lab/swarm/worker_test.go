@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/fabric"
 	"layermesh/internal/lab/link"
@@ -61,5 +63,23 @@ func TestAFewBadSecondsAreNotHiddenByManyGoodOnes(t *testing.T) {
 	}
 	if h := g.finish(); h.KeptUp || !slices.Equal(h.BehindAtS, []int{501, 502, 503}) || h.TimerLag.P99 != 1 {
 		t.Errorf("got %+v", h)
+	}
+}
+
+func TestStolenTimeIsNotTakenForWork(t *testing.T) {
+	before := procfs.CPUStat{User: 100, Idle: 900, Steal: 7}
+	after := procfs.CPUStat{User: 103, System: 1, SoftIRQ: 1, Idle: 903, Steal: 9}
+	if got := loadBetween(before, after); got != (Load{Busy: 0.5, Stolen: 0.2}) {
+		t.Errorf("got %+v", got)
+	}
+	if got := loadBetween(before, before); got != (Load{}) {
+		t.Errorf("with no counters, got %+v", got)
+	}
+}
+
+func TestProgressNamesTheLatestHost(t *testing.T) {
+	sum, latest := addUp(map[int][]byte{0: []byte(`{"Viewers":3,"TimerLag":12}`), 7: []byte(`{"Viewers":4,"TimerLag":260}`), 9: []byte("null")})
+	if sum != (news{Viewers: 7, TimerLag: 260}) || latest != 7 {
+		t.Errorf("got %+v on host %d", sum, latest)
 	}
 }
