@@ -1,0 +1,147 @@
+//go:build browser && relay
+
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+)
+
+const nginxConfig = `daemon off; master_process off; user root; pid nginx.pid; error_log stderr; events {}
+http {
+	log_format cache '$request_uri $status $upstream_cache_status';
+	access_log access.log cache;
+	client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;
+	proxy_cache_path cache keys_zone=hls:1m;
+	upstream relays { server %s; server %s; }
+	server {
+		listen %s;
+		location /hls/ {
+			proxy_pass https://relays;
+			proxy_cache hls;
+			proxy_cache_lock on;
+			proxy_next_upstream error timeout http_404 http_503;
+			proxy_set_header X-Forwarded-For $remote_addr;
+		}
+	}
+}`
+
+// cdn is nginx, taking turns at two relays and obeying their Cache-Control.
+type cdn struct {
+	dir, address string // of the master playlist
+	relays       []relayProcess
+}
+
+func startCDN(t *testing.T) cdn {
+	o := startOrigin(t, nil, 0, usualDelay)
+	o.ladder = full
+	o.encode("test", "--layers-kbps", "400,1200,2400")
+	a, b, own := newAddress(), newAddress(), newAddress()
+	c := cdn{dir: t.TempDir(), relays: []relayProcess{o.startRelay(a, "--proxies", "127.0.0.1"), o.startRelay(b, "--proxies", "127.0.0.1")}}
+	if err := os.WriteFile(filepath.Join(c.dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, a, b, own), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	start(t, exec.Command("nginx", "-e", "stderr", "-p", c.dir, "-c", "nginx.conf"))
+	o.link.CDN = "http://" + own
+	c.address = o.link.HLS()
+	for _, r := range c.relays {
+		eventually(t, "a playlist", func() bool {
+			resp := must(http.Get(r.url + o.link.HLSPath() + "1.m3u8"))
+			defer resp.Body.Close()
+			return strings.Count(string(must(io.ReadAll(resp.Body))), ".ts") >= 12
+		})
+	}
+	return c
+}
+
+// count returns how many lines of the proxy's log match.
+func (c cdn) count(pattern string) int {
+	return len(regexp.MustCompile(pattern).FindAll(must(os.ReadFile(filepath.Join(c.dir, "access.log"))), -1))
+}
+
+const hlsPage = `{
+	const video = document.body.appendChild(Object.assign(document.createElement("video"), { muted: true, autoplay: true }));
+	window.hls = new Hls();
+	window.faults = [];
+	hls.on(Hls.Events.ERROR, (_, e) => faults.push(e.details + (e.fatal ? " (fatal)" : "")));
+	hls.loadSource(%q);
+	hls.attachMedia(video);
+}`
+
+func TestRelayHLSPlaysInHLSJSThroughACache(t *testing.T) {
+	c := startCDN(t)
+	open := func() tab {
+		b := newTab(t)
+		b.limitDownload(0)
+		b.do(chromedp.Navigate(site + "/built/")) // any page of another site
+		eval[bool](b, string(must(os.ReadFile("testdata/hlsjs/node_modules/hls.js/dist/hls.min.js")))+"\n"+fmt.Sprintf(hlsPage, c.address)+"true")
+		return b
+	}
+	plays := func(b tab, variant int) {
+		t.Helper()
+		const state = `(v => [hls.currentLevel + 1, v.getVideoPlaybackQuality().totalVideoFrames, v.webkitAudioDecodedByteCount, v.videoHeight])(hls.media)`
+		eventually(t, fmt.Sprint("variant ", variant), func() bool { return eval[[]int](b, state)[0] == variant })
+		from := eval[[]int](b, state)
+		eventually(t, "pictures and sound", func() bool { now := eval[[]int](b, state); return now[1] > from[1]+200 && now[2] > from[2] })
+		faults := eval[string](b, "faults.join()")
+		if t.Logf("variant %d, %d lines, faults so far: %q", variant, eval[[]int](b, state)[3], faults); strings.Contains(faults, "fatal") {
+			t.FailNow()
+		}
+	}
+	steady, cramped := open(), open()
+	plays(cramped, 3)
+	cramped.limitDownload(1000)
+	plays(cramped, 1)
+	c.relays[0].Process.Kill()
+	cramped.limitDownload(0)
+	plays(cramped, 3)
+	plays(steady, 3)
+	hits, faults := c.count(`\.ts 200 HIT`), eval[string](steady, "faults.join()")
+	if t.Logf("segments: %d from the cache, %d from a relay", hits, c.count(`\.ts 200 MISS`)); hits == 0 || faults != "" {
+		t.Error("nothing was cached, or the player with a clear link had a fault")
+	}
+}
+
+func TestRelayHLSPlaysInFFmpegThroughACache(t *testing.T) {
+	c := startCDN(t)
+	for program := range 3 {
+		var complaints strings.Builder
+		cmd := exec.Command("ffmpeg", "-v", "warning", "-i", c.address, "-map", fmt.Sprint("0:p:", program), "-t", "10", "-f", "framecrc", "-")
+		cmd.Stderr = &complaints
+		out, err := cmd.Output()
+		pictures, packets := strings.Count(string(out), "\n0,"), strings.Count(string(out), "\n1,")
+		if t.Logf("variant %d: %d pictures, %d packets of sound", program+1, pictures, packets); err != nil || complaints.Len() > 0 || pictures < 240 || packets < 460 {
+			t.Error(err, &complaints)
+		}
+	}
+
+	// ffmpeg never changes variant by itself. Its player does at a key.
+	log, display := filepath.Join(c.dir, "ffplay.log"), append(os.Environ(), "DISPLAY=:77", "SDL_AUDIODRIVER=dummy")
+	start(t, exec.Command("Xvfb", ":77", "-nolock", "-nolisten", "unix"))
+	press := func(args ...string) error {
+		cmd := exec.Command("xdotool", args...)
+		cmd.Env = display
+		return cmd.Run()
+	}
+	eventually(t, "a display", func() bool { return press("mousemove", "640", "512") == nil })
+	player := exec.Command("ffplay", "-nostats", "-vf", "showinfo", "-vst", "0", c.address)
+	player.Env = append(display, "FFREPORT=level=32:file="+log)
+	start(t, player)
+	shown := func(height int) int {
+		text, _ := os.ReadFile(log)
+		return strings.Count(string(text), fmt.Sprintf("x%d i:", height))
+	}
+	eventually(t, "the base in ffplay", func() bool { return shown(432) > 100 })
+	press("key", "c")
+	eventually(t, "the next variant in ffplay", func() bool { return shown(720) > 200 })
+	t.Logf("ffplay showed %d pictures of 432 lines, and then %d of 720", shown(432), shown(720))
+}
