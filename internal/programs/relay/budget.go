@@ -18,8 +18,8 @@ const (
 	mostPlaces = 6000
 )
 
-// budget divides a relay's upload. Every child's base comes first; then the base in the mesh,
-// if that is short of it; then the children's other layers. The mesh has all that is left.
+// budget divides a relay's upload. Every child's base comes first; then HLS; then the base in the
+// mesh, if that is short of it; then the children's other layers. The mesh has all that is left.
 type budget struct {
 	upload float64
 	tight  bool // the mesh
@@ -27,9 +27,10 @@ type budget struct {
 
 // plan is a division of the upload.
 type plan struct {
-	places int     // for children on WebSockets
-	layers int     // for each of them
-	mesh   float64 // bytes a second
+	places    int     // for children on WebSockets
+	most      int     // who may keep theirs: none is put out for a television
+	layers    int     // for each of them
+	hls, mesh float64 // the most for each, in bytes a second
 }
 
 // demand is what a plan goes by. Rates are in bytes a second.
@@ -43,13 +44,14 @@ type demand struct {
 func (b *budget) plan(d demand) plan {
 	port := portShare * b.upload
 	if len(d.format.Ladder) == 0 { // nothing has been broadcast, so nobody costs anything yet
-		return plan{places: mostPlaces, layers: 1, mesh: b.upload}
+		return plan{places: mostPlaces, most: mostPlaces, layers: 1, hls: port, mesh: b.upload}
 	}
 	cost := func(layers int) float64 { return headroom * d.format.Rate(layers) }
 	if cover := d.supply / d.format.Rate(1); cover > 0 {
 		b.tight = cover < admission.TightCover || b.tight && cover < admission.RoomyCover
 	}
-	p := plan{places: min(int((port-min(d.hls, mostHLS*port))/cost(1)), mostPlaces), layers: 1}
+	fit := func(upload float64) int { return min(int(upload/cost(1)), mostPlaces) }
+	p := plan{places: fit(port - min(d.hls, mostHLS*port)), most: fit(port), layers: 1, hls: max(port-float64(d.children)*cost(1), 0)}
 	taken := func(layers int) float64 { return float64(d.children)*cost(layers) + headroom*d.hls }
 	for !b.tight && p.layers < len(d.format.Ladder) && taken(p.layers+1) <= port {
 		p.layers++

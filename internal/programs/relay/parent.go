@@ -59,7 +59,9 @@ func newParent(net sockets, s *source, self mesh.Addr) *parent {
 	}
 }
 
-func (p *parent) follow(plan plan) { p.places.limit, p.layers = plan.places, plan.layers }
+func (p *parent) follow(plan plan) {
+	p.places.limit, p.places.most, p.layers = plan.places, plan.most, plan.layers
+}
 
 // Receive implements [mesh.Machine]. It hangs up on whoever breaks the protocol.
 func (p *parent) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {

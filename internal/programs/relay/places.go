@@ -13,10 +13,10 @@ const mostQueued = 1000
 // places decides who is served: first come, first served, but for a source that has taken more
 // than its share. Addresses cost nothing to make, so one stranger could otherwise hold them all.
 type places struct {
-	limit int
-	held  fair.Table[*child]
-	of    map[mesh.Source]int
-	queue []*child
+	limit, most int // to be given out, and to be kept
+	held        fair.Table[*child]
+	of          map[mesh.Source]int
+	queue       []*child
 }
 
 // ask gives a newcomer a place, or queues it. Whoever must give up a place for it is
@@ -41,7 +41,7 @@ func (p *places) adjust(now mesh.Time) (moved *child) {
 	case p.held.Len() < p.limit && len(p.queue) > 0:
 		moved, p.queue = p.queue[0], p.queue[1:]
 		p.seat(now, moved)
-	case float64(p.held.Len()) > float64(p.limit)*headroom: // and so the base is no longer covered
+	case p.held.Len() > p.most: // they came before the ladder was known
 		victim, _ := p.held.Victim(now)
 		moved = p.demote(victim)
 	}

@@ -2,7 +2,7 @@
 // upload to the mesh, to viewers who cannot use WebRTC, and to players of HLS.
 //
 //	source.go   what it has to give, learned from its own peer
-//	budget.go   how its upload is divided
+//	budget.go   how its upload is divided; ration.go holds HLS to that
 //	places.go   which viewers it serves over WebSockets, and which wait
 //	parent.go   being their tracker; child.go, being their origin
 //
@@ -62,6 +62,7 @@ type Relay struct {
 	stack   *rtc.Stack
 	viewer  *viewer.Viewer
 	hls     *hls.Server
+	ration  ration
 	plays   chan peer.Play
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -84,6 +85,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		Handler: mux, upload: cfg.Upload, log: log, stack: stack,
 		hls: hls.NewServer(), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
 	}
+	r.ration.sent = r.hls.Sent
 	own := peer.Config{
 		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now},
 		Rules: peer.Rules{Layers: func(peer.Stats) int { return stream.MaxLayers }},
@@ -101,7 +103,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	}
 	mux.Handle(streamlink.RelayPath, rtc.Handler(r.server))
 	mux.Handle("GET "+link.HLSPath()+"{playlist}", r.hls.Playlists())
-	mux.Handle("GET "+link.HLSPath()+"{variant}/{segment}", r.hls.Segments())
+	mux.Handle("GET "+link.HLSPath()+"{variant}/{segment}", r.ration.guard(r.hls.Segments()))
 	mux.HandleFunc("GET /healthz", r.health)
 
 	var ctx context.Context
@@ -158,6 +160,7 @@ func (r *Relay) divide(ctx context.Context) {
 			p = b.plan(d)
 			r.parent.follow(p)
 		})
+		r.ration.refill(p.hls, planEvery)
 		if math.Abs(p.mesh-given) > planSlack*p.mesh {
 			given = p.mesh
 			r.viewer.SetUpload(given)

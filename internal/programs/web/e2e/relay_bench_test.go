@@ -117,11 +117,16 @@ func BenchmarkRelay(b *testing.B) {
 	} {
 		b.Run(fmt.Sprintf("%s/viewers=%d", c.kind, c.viewers), func(b *testing.B) {
 			o := startOrigin(b, c.ladder, 15, usualDelay)
-			o.playClip()
+			if c.kind == "hls" { // which leaves out the clip's padding
+				o.encode("test")
+			} else {
+				o.playClip()
+			}
 			b.Setenv("GOMAXPROCS", "1")
 			r := o.startRelay(newAddress(), "--upload-mbps", "10000")
 			a := &audience{}
 			if c.kind == "hls" {
+				time.Sleep(12 * time.Second) // for a playlist
 				for range c.viewers {
 					go a.television(b.Context(), r.url+o.link.HLSPath())
 					time.Sleep(10 * time.Millisecond)

@@ -23,6 +23,9 @@ import (
 	"github.com/chromedp/cdproto/security"
 	"github.com/chromedp/chromedp"
 
+	"layermesh/internal/core/peer"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/viewer"
 	"layermesh/internal/programs/relay"
 )
 
@@ -171,5 +174,34 @@ func TestRelayViewersCostTheOriginNothingOnceTheyHaveJoined(t *testing.T) {
 	t.Logf("the origin sent %.0f kbps with no viewer at the relay, and %.0f with 100; %s", alone, with, crowd)
 	if with > 1.05*alone || crowd.skipped.Load() > 0 {
 		t.Error("its upload grew, or they skipped")
+	}
+}
+
+// Thirty viewers who share nothing need 6 Mbps for the base, and the origin has 2.
+func TestRelayGivesItsUploadToTheMeshBaseFirst(t *testing.T) {
+	for _, mbps := range []string{"none", "10", "60"} {
+		t.Run(mbps, func(t *testing.T) {
+			o := startOrigin(t, small, 2, usualDelay)
+			o.playClip()
+			link, a := o.link, &audience{} // which names no relay, so that none is reached but by WebRTC
+			if mbps != "none" {
+				o.startRelay(newAddress(), "--upload-mbps", mbps)
+			}
+			const viewers, seconds = 30, 30
+			for range viewers {
+				stack := must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
+				v := viewer.Join(stack, link, peer.Config{Upload: -1, Meter: stack.Sent}, a)
+				t.Cleanup(func() { v.Leave(); stack.Close() })
+				time.Sleep(200 * time.Millisecond)
+			}
+			time.Sleep(40 * time.Second)
+			whole, part := a.whole.Load(), a.part.Load()
+			time.Sleep(seconds * time.Second)
+			whole, part = a.whole.Load()-whole, a.part.Load()-part
+			t.Logf("of %d segments, %d had the base, and %d every layer", viewers*seconds, whole+part, whole)
+			if mbps != "none" && whole+part < viewers*seconds*99/100 {
+				t.Error("that is under 99%")
+			}
+		})
 	}
 }

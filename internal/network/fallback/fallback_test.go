@@ -1,0 +1,153 @@
+package fallback
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+// scene plays the network and the peer, on either side of a fallback.
+type scene struct {
+	mesh.Network
+	mesh.Machine
+	f       *Fallback
+	now     mesh.Time
+	answers map[mesh.Addr]wire.Kind // what each relay says to a newcomer, if anything
+	open    mesh.Addr               // the relay with which there is a socket
+	opened  int
+	inbox   []func()
+	parents []mesh.Addr // who advertise over WebRTC
+	sentTo  mesh.Addr
+	last    wire.Kind // that the peer had from the origin
+}
+
+func frame(k wire.Kind) mesh.Frame { return mesh.Frame{Head: k.Append(nil)} }
+
+// newScene has a relay for each answer. The viewer tries them in that order.
+func newScene(answers ...wire.Kind) *scene {
+	s := &scene{answers: map[mesh.Addr]wire.Kind{}}
+	var relays []mesh.Addr
+	for i, k := range answers {
+		relays, s.answers[mesh.Tracker(1+i)] = append(relays, mesh.Tracker(1+i)), k
+	}
+	s.f = New(0, s, relays, rand.New(rand.NewPCG(1, 2)))
+	s.f.status.Relay = 0
+	s.f.Wrap(s)
+	s.hello()
+	return s
+}
+
+func (s *scene) Send(to mesh.Addr, _ mesh.Frame) {
+	answer, isRelay := s.answers[to]
+	if s.sentTo = to; isRelay && s.open != to {
+		if s.open, s.opened = to, s.opened+1; answer != 0 {
+			s.inbox = append(s.inbox, func() { s.f.Receive(s.now, to, frame(answer)) })
+		}
+	}
+}
+
+func (s *scene) Hangup(to mesh.Addr) {
+	if to == s.open {
+		s.open = 0
+	}
+}
+
+func (s *scene) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
+	if from == mesh.Origin {
+		if s.last = wire.KindOf(f); s.last == wire.KindInvite {
+			s.f.Send(from, frame(wire.KindSubscribe))
+		}
+	}
+}
+
+func (s *scene) Closed(mesh.Time, mesh.Addr) {}
+func (s *scene) Wake(mesh.Time)              {}
+
+// hello returns where a Hello goes.
+func (s *scene) hello() mesh.Addr {
+	s.f.Send(mesh.Tracker(0), frame(wire.KindHello))
+	return s.sentTo
+}
+
+func (s *scene) pass(d time.Duration) {
+	for end := s.now + d; s.now < end; s.now += 100 * time.Millisecond {
+		inbox := s.inbox
+		s.inbox = nil
+		for _, deliver := range inbox {
+			deliver()
+		}
+		for _, p := range s.parents {
+			s.f.Receive(s.now, p, frame(wire.KindAdvert))
+		}
+		s.f.Wake(s.now)
+	}
+}
+
+func (s *scene) want(t *testing.T, state State, socket, hello mesh.Addr) {
+	t.Helper()
+	if got := s.hello(); s.f.Status().State != state || s.open != socket || got != hello {
+		t.Fatalf("%+v, with a socket to %d and Hellos to %d", s.f.Status(), s.open, got)
+	}
+}
+
+const place, full, silent = wire.KindInvite, wire.KindDismiss, wire.Kind(0)
+
+var tracker, first, second, third = mesh.Tracker(0), mesh.Tracker(1), mesh.Tracker(2), mesh.Tracker(3)
+
+func TestAViewerInTheMeshLeavesRelaysAlone(t *testing.T) {
+	s := newScene(place)
+	s.pass(time.Second)
+	s.parents = []mesh.Addr{100}
+	if s.pass(time.Minute); s.opened > 0 {
+		t.Error("it went to one")
+	}
+}
+
+func TestItPassesOverRelaysThatAreSilentOrFull(t *testing.T) {
+	s := newScene(silent, full, place)
+	s.pass(4200 * time.Millisecond)
+	s.want(t, Served, third, third)
+}
+
+func TestARelayThatThePeerGivesUpOnIsLeftForTheNext(t *testing.T) {
+	s := newScene(place, place)
+	s.pass(2 * time.Second)
+	s.f.Hangup(mesh.Origin)
+	s.pass(300 * time.Millisecond)
+	s.want(t, Served, second, second)
+}
+
+func TestWhenAllAreFullItWaitsAtOneAndKeepsLooking(t *testing.T) {
+	s := newScene(full, silent)
+	s.pass(4500 * time.Millisecond)
+	s.want(t, Queued, first, first)
+	s.answers[second] = place
+	s.pass(2 * queueWait)
+	s.want(t, Served, second, second)
+}
+
+func TestWhenNoneAnswersItBacksOffAndKeepsToTheTracker(t *testing.T) {
+	s := newScene(silent)
+	if s.pass(2 * time.Minute); s.opened < 5 || s.opened > 15 || s.hello() != tracker {
+		t.Error("it tried", s.opened, "times")
+	}
+}
+
+func TestItLeavesItsRelayOnlyOnceTheMeshHasProvedItself(t *testing.T) {
+	s := newScene(place)
+	s.pass(2 * time.Second)
+	s.parents = []mesh.Addr{100}
+	s.pass(time.Minute)
+	s.want(t, Served, first, tracker)
+	s.parents = slices.Concat(s.parents, []mesh.Addr{101})
+	s.pass(trial - time.Second)
+	s.want(t, Served, first, tracker)
+	s.pass(2 * time.Second)
+	if s.want(t, Unneeded, 0, tracker); s.last != wire.KindDismiss {
+		t.Error("the peer still takes the relay for the origin")
+	}
+}

@@ -1,0 +1,178 @@
+package relay
+
+import (
+	"crypto/ed25519"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+var format = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 1200, 2400}}
+
+func TestUploadGoesToEveryBaseBeforeAnyOtherLayer(t *testing.T) {
+	base := format.Rate(1)
+	for name, c := range map[string]struct {
+		demand
+		places, layers int
+		meshMbps       float64
+	}{
+		"idle":                 {demand{}, 180, 3, 100},
+		"a few children":       {demand{children: 10}, 180, 3, 50},
+		"more":                 {demand{children: 40}, 180, 2, 20},
+		"full":                 {demand{children: 180}, 180, 1, 10},
+		"a mesh short of base": {demand{children: 10, supply: 1.1 * base}, 180, 1, 95},
+		"televisions":          {demand{children: 10, hls: 40 * mesh.Mbps}, 100, 2, 30},
+		"a flood of them":      {demand{children: 10, hls: 85 * mesh.Mbps}, 90, 1, 10},
+	} {
+		b := budget{upload: 100 * mesh.Mbps}
+		c.format = format
+		p := b.plan(c.demand)
+		if p.places != c.places || p.most != 180 || p.layers != c.layers || p.mesh != c.meshMbps*mesh.Mbps || p.hls+float64(c.children)*base > b.upload {
+			t.Errorf("%s: %+v", name, p)
+		}
+	}
+}
+
+func TestHLSIsRefusedUntilItsDebtIsPaid(t *testing.T) {
+	var sent int64
+	r := ration{sent: func() int64 { return sent }}
+	h, served := r.guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { sent += 5000 })), 0
+	for range 100 {
+		r.refill(1000, time.Second)
+		w := httptest.NewRecorder()
+		if h.ServeHTTP(w, httptest.NewRequest("GET", "/", nil)); w.Code == http.StatusOK {
+			served++
+		}
+	}
+	if served != 20 {
+		t.Error(served, "were served")
+	}
+}
+
+// scene is a parent whose children are played by a test. A child's source is its address's hundreds.
+type scene struct {
+	*parent
+	now     mesh.Time
+	key     ed25519.PrivateKey
+	got     map[mesh.Addr][]wire.Kind
+	hungUp  []mesh.Addr
+	backlog int
+}
+
+func newScene(places, layers int) *scene {
+	public, key, _ := ed25519.GenerateKey(nil)
+	s := &scene{now: time.Hour, key: key, got: map[mesh.Addr][]wire.Kind{}}
+	s.parent = newParent(s, newSource(stream.Identity{Key: public}), mesh.FirstViewer)
+	s.source.clock.Observe(s.now, s.now, s.now)
+	s.follow(plan{places: places, most: places, layers: layers})
+	s.announce(1)
+	return s
+}
+
+func (s *scene) Send(to mesh.Addr, f mesh.Frame)  { s.got[to] = append(s.got[to], wire.KindOf(f)) }
+func (s *scene) Hangup(to mesh.Addr)              { s.hungUp = append(s.hungUp, to) }
+func (s *scene) Backlog(mesh.Addr) int            { return s.backlog }
+func (s *scene) SourceOf(a mesh.Addr) mesh.Source { return mesh.Source(a / 100) }
+
+// announce gives the relay a segment with one block to a layer.
+func (s *scene) announce(seq uint32) {
+	seg := must(stream.Sign(s.key, "", format, seq, s.now+format.Delay, [][]byte{{1}, {2}, {3}}))
+	s.source.shelve(s.now, seg.Manifest)
+	for piece := 1; piece < len(seg.Pieces); piece++ {
+		s.source.Check(seg.Manifest, piece, seg.Pieces[piece])
+	}
+	s.pass(tick)
+}
+
+func (s *scene) pass(d time.Duration) {
+	s.now += d
+	s.Wake(s.now)
+}
+
+// say returns the kinds of message that answer one.
+func (s *scene) say(from mesh.Addr, m interface{ Append([]byte) []byte }) []wire.Kind {
+	s.got[from] = nil
+	s.Receive(s.now, from, mesh.Frame{Head: m.Append(nil)})
+	return s.got[from]
+}
+
+func (s *scene) come(from mesh.Addr) (placed bool) {
+	placed = slices.Contains(s.say(from, &wire.Hello{Stream: s.tag}), wire.KindInvite)
+	s.say(from, &wire.Subscribe{Stream: s.tag})
+	return placed
+}
+
+func (s *scene) fetch(from mesh.Addr, seq uint32, piece int) bool {
+	return slices.Contains(s.say(from, &wire.Request{Wants: []wire.Want{{Ref: wire.Ref{Seq: seq, Piece: piece}}}}), wire.KindPiece)
+}
+
+func TestOneSourceCannotHoldEveryPlace(t *testing.T) {
+	s := newScene(4, 1)
+	var placed []bool
+	for _, addr := range []mesh.Addr{101, 102, 103, 104, 105, 201, 202, 203} {
+		placed = append(placed, s.come(addr))
+	}
+	if !slices.Equal(placed, []bool{true, true, true, true, false, true, true, false}) || s.fetch(101, 1, 1) || s.fetch(105, 1, 1) {
+		t.Fatal(placed)
+	}
+	s.Closed(s.now, 201)
+	if s.pass(tick); !slices.Contains(s.got[105], wire.KindInvite) || len(s.places.queue) != 3 {
+		t.Error("the first in the queue was not let in")
+	}
+}
+
+func TestAChildGetsOnlyWhatIsOnOfferAndNoMoreThanTwice(t *testing.T) {
+	s := newScene(1, 2)
+	s.come(100)
+	if !s.fetch(100, 1, 1) || !s.fetch(100, 1, 1) || s.fetch(100, 1, 1) || s.fetch(100, 1, 3) || s.fetch(100, 1, 63) || s.fetch(100, 2, 1) {
+		t.Error("it got too much, or too little")
+	}
+	s.follow(plan{places: 1, most: 1, layers: 3})
+	if s.announce(2); s.fetch(100, 1, 3) || !s.fetch(100, 2, 3) {
+		t.Error("a new layer should begin with a new segment")
+	}
+	if s.backlog = 1 << 20; s.fetch(100, 2, 1) {
+		t.Error("a socket that is behind was sent more")
+	}
+	if s.backlog = 1 << 22; s.fetch(100, 2, 1) || len(s.children) > 0 {
+		t.Error("one that does not read was kept")
+	}
+}
+
+func TestARelayWithoutTheStreamSendsItsChildrenAwayButNotInAPause(t *testing.T) {
+	s := newScene(1, 1)
+	s.come(100)
+	_, forger, _ := ed25519.GenerateKey(nil)
+	for _, key := range []ed25519.PrivateKey{s.key, forger} {
+		for range 3 {
+			notice := wire.Notice(stream.SignNotice(key, "", s.now, s.source.newest()))
+			s.source.received(s.now, mesh.Origin, mesh.Frame{Head: notice.Append(nil)})
+			s.pass(2 * time.Second)
+		}
+		if kept := len(s.hungUp) == 0; kept != key.Equal(s.key) || !slices.Contains(s.got[100], wire.KindNotice) {
+			t.Fatalf("kept: %v, having been sent %v", kept, s.got[100])
+		}
+	}
+	if s.come(200) {
+		t.Error("a newcomer was given a place")
+	}
+}
+
+func FuzzParent(f *testing.F) {
+	f.Add((&wire.Request{Wants: []wire.Want{{Ref: wire.Ref{Seq: 1, Piece: 1}}}}).Append(nil))
+	f.Fuzz(func(_ *testing.T, frame []byte) {
+		s := newScene(1, 3)
+		s.come(100)
+		s.come(200)
+		for _, from := range []mesh.Addr{100, 200, 300} {
+			s.Receive(s.now, from, wire.Split(frame))
+		}
+		s.pass(tick)
+	})
+}
