@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"net/http"
 	"net/http/httptest"
@@ -16,24 +17,23 @@ import (
 var format = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 1200, 2400}}
 
 func TestUploadGoesToEveryBaseBeforeAnyOtherLayer(t *testing.T) {
-	base := format.Rate(1)
+	base, upload := format.Rate(1), 100.0*mesh.Mbps
 	for name, c := range map[string]struct {
 		demand
 		places, layers int
 		meshMbps       float64
 	}{
-		"idle":                 {demand{}, 180, 3, 100},
+		"idle":                 {demand{}, 180, 3, 90},
 		"a few children":       {demand{children: 10}, 180, 3, 50},
 		"more":                 {demand{children: 40}, 180, 2, 20},
 		"full":                 {demand{children: 180}, 180, 1, 10},
-		"a mesh short of base": {demand{children: 10, supply: 1.1 * base}, 180, 1, 95},
+		"a mesh short of base": {demand{children: 10, layers: 1}, 180, 1, 90},
 		"televisions":          {demand{children: 10, hls: 40 * mesh.Mbps}, 100, 2, 30},
 		"a flood of them":      {demand{children: 10, hls: 85 * mesh.Mbps}, 90, 1, 10},
 	} {
-		b := budget{upload: 100 * mesh.Mbps}
-		c.format = format
-		p := b.plan(c.demand)
-		if p.places != c.places || p.most != 180 || p.layers != c.layers || p.mesh != c.meshMbps*mesh.Mbps || p.hls+float64(c.children)*base > b.upload {
+		c.format, c.demand.layers = format, cmp.Or(c.demand.layers, 3)
+		p := divide(upload, c.demand)
+		if p.places != c.places || p.most != 180 || p.layers != c.layers || p.mesh != c.meshMbps*mesh.Mbps || p.hls+float64(c.children)*base > upload {
 			t.Errorf("%s: %+v", name, p)
 		}
 	}

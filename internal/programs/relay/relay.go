@@ -1,5 +1,5 @@
-// Package relay is a viewer on a server. It fetches every layer from the mesh, and gives its
-// upload to the mesh, to viewers who cannot use WebRTC, and to players of HLS.
+// Package relay is a viewer on a server. It fetches from the mesh like any other, and gives
+// its upload to the mesh, to viewers who cannot use WebRTC, and to players of HLS.
 //
 //	source.go   what it has to give, learned from its own peer
 //	budget.go   how its upload is divided; ration.go holds HLS to that
@@ -22,7 +22,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
@@ -88,7 +87,6 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	r.ration.sent = r.hls.Sent
 	own := peer.Config{
 		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now},
-		Rules: peer.Rules{Layers: func(peer.Stats) int { return stream.MaxLayers }},
 	}
 	r.viewer = viewer.JoinThrough(stack, link, own, player{r}, func(_ mesh.Time, site *transport.Site, e *transport.Endpoint) viewer.Shim {
 		r.server = site.SignalServer(len(link.Trackers))
@@ -108,7 +106,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
-	r.running.Go(func() { r.divide(ctx) })
+	r.running.Go(func() { r.replan(ctx) })
 	r.running.Go(func() { r.packageHLS(ctx) })
 	return r, nil
 }
@@ -143,21 +141,21 @@ func (r *Relay) Close() {
 	r.stack.Close()
 }
 
-// divide keeps the plan up with the demand.
-func (r *Relay) divide(ctx context.Context) {
-	b, given, counted := budget{upload: r.upload}, r.upload, int64(0)
+// replan keeps the plan up with the demand.
+func (r *Relay) replan(ctx context.Context) {
+	given, counted := r.upload, int64(0)
 	var d demand
 	for ticks := time.Tick(planEvery); ; {
 		sent := r.hls.Sent()
 		d.hls += (float64(sent-counted)/planEvery.Seconds() - d.hls) / hlsMemory
-		d.supply, counted = r.viewer.Stats().Supply, sent
+		d.layers, counted = r.viewer.Stats().Aim, sent
 		var p plan
 		r.viewer.Do(func(mesh.Time) {
 			if m := r.source.shelf.Newest(); m != nil {
 				d.format = m.Format
 			}
 			d.children = r.parent.places.held.Len()
-			p = b.plan(d)
+			p = divide(r.upload, d)
 			r.parent.follow(p)
 		})
 		r.ration.refill(p.hls, planEvery)
