@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
@@ -175,4 +176,20 @@ func FuzzParent(f *testing.F) {
 		}
 		s.pass(tick)
 	})
+}
+
+func TestARelayFetchesWhatTheMeshOrItsOwnUploadHasRoomForUnlessTheBaseIsLate(t *testing.T) {
+	s := newScene(1, 1)
+	q := quality{source: s.source, upload: 100 * mesh.Mbps}
+	layers := func(children int, tide float64) int {
+		return q.layers(s.now, peer.Stats{Played: 1, Children: children, Tide: tide * mesh.Mbps}, 0)
+	}
+	if got := []int{layers(10, 0.3), layers(40, 0.3), layers(100, 0.3), layers(100, 0.5), layers(100, 2)}; !slices.Equal(got, []int{3, 2, 1, 2, 3}) {
+		t.Error(got)
+	}
+	s.source.shelve(s.now, must(stream.Sign(s.key, "", format, 2, s.now+3*time.Second, [][]byte{{1}, {2}, {3}})).Manifest)
+	during := layers(10, 5)
+	if s.now += retreat; during != 1 || layers(10, 5) != 3 {
+		t.Error("with a late base, it took", during)
+	}
 }

@@ -2,6 +2,7 @@
 // its upload to the mesh, to viewers who cannot use WebRTC, and to players of HLS.
 //
 //	source.go   what it has to give, learned from its own peer
+//	quality.go  how many layers that fetches
 //	budget.go   how its upload is divided; ration.go holds HLS to that
 //	places.go   which viewers it serves over WebSockets, and which wait
 //	parent.go   being their tracker; child.go, being their origin
@@ -88,6 +89,8 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	own := peer.Config{
 		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now},
 	}
+	q := quality{source: r.source, upload: cfg.Upload}
+	own.Rules.Layers = func(s peer.Stats) int { return q.layers(node.Now(), s, r.parent.places.held.Len()) }
 	r.viewer = viewer.JoinThrough(stack, link, own, player{r}, func(_ mesh.Time, site *transport.Site, e *transport.Endpoint) viewer.Shim {
 		r.server = site.SignalServer(len(link.Trackers))
 		r.server.Relay, r.server.Pool = true, mostPlaces+2*mostQueued

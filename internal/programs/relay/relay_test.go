@@ -76,6 +76,7 @@ type firewalled struct {
 
 	mu     sync.Mutex
 	layers []int
+	late   int // skips of a base that was in hand, because this process stood still
 }
 
 func join(t *testing.T, link streamlink.Link) *firewalled {
@@ -99,6 +100,9 @@ func (f *firewalled) Play(_ mesh.Time, p peer.Play) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.layers = append(f.layers, p.Layers)
+	if p.Layers == 0 && p.Segment.Manifest != nil && !slices.ContainsFunc(p.Segment.Layer(0), func(b []byte) bool { return b == nil }) {
+		f.late++
+	}
 }
 
 func (f *firewalled) played() []int {
@@ -118,7 +122,9 @@ func (f *firewalled) watch(t *testing.T, segments int) {
 	until := len(f.played()) + segments
 	await(t, "segments", func() bool { return len(f.played()) >= until })
 	if slices.Contains(f.played(), 0) {
-		t.Fatal("a segment was skipped:", f.played())
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		t.Fatalf("a segment was skipped: %v; %d had come in time", f.layers, f.late)
 	}
 }
 
