@@ -131,7 +131,7 @@ func TestOneSourceCannotHoldEveryPlace(t *testing.T) {
 func TestAChildGetsOnlyWhatIsOnOfferAndNoMoreThanTwice(t *testing.T) {
 	s := newScene(1, 2)
 	s.come(100)
-	if !s.fetch(100, 1, 1) || !s.fetch(100, 1, 1) || s.fetch(100, 1, 1) || s.fetch(100, 1, 3) || s.fetch(100, 1, 63) || s.fetch(100, 2, 1) {
+	if first, second := s.fetch(100, 1, 1), s.fetch(100, 1, 1); !first || !second || s.fetch(100, 1, 1) || s.fetch(100, 1, 3) || s.fetch(100, 1, 63) || s.fetch(100, 2, 1) {
 		t.Error("it got too much, or too little")
 	}
 	s.follow(plan{places: 1, most: 1, layers: 3})

@@ -44,10 +44,10 @@ func (a *audience) Play(_ mesh.Time, p peer.Play) {
 	}
 }
 
-// noWebRTC is a stack whose connections never begin, so that thousands of viewers fit in a process.
-type noWebRTC struct{ transport.Stack }
+// socketsOnly is a stack whose connections never begin, so that thousands of viewers fit in a process.
+type socketsOnly struct{ transport.Stack }
 
-func (noWebRTC) Connect(*transport.Description, transport.Events) transport.Conn { return noConn{} }
+func (socketsOnly) Connect(*transport.Description, transport.Events) transport.Conn { return noConn{} }
 
 type noConn struct{ transport.Conn }
 
@@ -58,7 +58,7 @@ func (o *origin) joinWithoutWebRTC(n int) *audience {
 	a, stack := &audience{}, must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
 	o.t.Cleanup(func() { stack.Close() })
 	for range n {
-		o.t.Cleanup(viewer.Join(noWebRTC{stack}, o.link, peer.Config{}, a).Leave)
+		o.t.Cleanup(viewer.Join(socketsOnly{stack}, o.link, peer.Config{}, a).Leave)
 		time.Sleep(10 * time.Millisecond)
 	}
 	return a
