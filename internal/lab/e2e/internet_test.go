@@ -3,19 +3,18 @@
 package e2e
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"os/exec"
 	"testing"
 	"time"
 
 	"github.com/pion/logging"
 	"github.com/pion/turn/v5"
-	"golang.org/x/sys/unix"
+
+	"layermesh/internal/lab/cable"
 )
 
 // The test's own network namespace plays the internet, with the origin and a
@@ -74,45 +73,6 @@ func namespace(t *testing.T) (pid string, enter []string) {
 	return pid, []string{"nsenter", "--net", "--target", pid}
 }
 
-// tunnel makes an interface whose packets are read and written as a file.
-func tunnel(t *testing.T, name string) *os.File {
-	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
-	if err == nil {
-		request, _ := unix.NewIfreq(name)
-		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-		err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request)
-	}
-	if err != nil {
-		t.Fatalf("making %s: %v", name, err)
-	}
-	f := os.NewFile(uintptr(fd), name)
-	t.Cleanup(func() { f.Close() })
-	return f
-}
-
-// carry adds distance, as netem would if every kernel had it.
-func carry(from, to *os.File, delay time.Duration) {
-	type packet struct {
-		due  time.Time
-		data []byte
-	}
-	wire := make(chan packet, 10_000)
-	defer close(wire)
-	go func() {
-		for p := range wire {
-			time.Sleep(time.Until(p.due))
-			to.Write(p.data)
-		}
-	}()
-	for buf := make([]byte, 1500); ; {
-		n, err := from.Read(buf)
-		if err != nil {
-			return
-		}
-		wire <- packet{time.Now().Add(delay), bytes.Clone(buf[:n])}
-	}
-}
-
 // home is a computer behind a router that translates addresses, lets in only
 // replies, and has a slow uplink: at first, with a whole second of buffer.
 type home struct {
@@ -131,9 +91,7 @@ func newHome(t *testing.T, n, kbps int, delay time.Duration, strict bool) *home 
 	if strict {
 		ports = "fully-random"
 	}
-	inner, outer := tunnel(t, "wan"), tunnel(t, fmt.Sprint("home", n))
-	go carry(inner, outer, delay)
-	go carry(outer, inner, delay)
+	cable.Lay(t, "wan", fmt.Sprint("home", n), delay)
 	shell(t, nil, `ip link set wan netns %[2]s
 		ip addr add 198.18.%[1]d.1/24 dev home%[1]d; ip link set home%[1]d up`, n, routerPID)
 	shell(t, router, `ip link add name lan type veth peer name eth0 netns %[2]s

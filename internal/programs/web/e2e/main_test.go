@@ -20,10 +20,11 @@ const (
 	layermesh = "../../../../bin/layermesh"
 
 	insideVariable = "LAYERMESH_E2E_INSIDE"
+	serverIP       = "192.0.2.1"
 	// Chromium offers no address unless it has a default route, even one to nowhere.
 	// It also abandons what it is loading when an address appears, as an IPv6 one
 	// would a second or two from now.
-	makeNetwork = `ip link set lo up && ip link add lan type veth peer name nowhere && ip addr add 192.0.2.1/24 dev lan &&
+	makeNetwork = `ip link set lo up && ip link add lan type veth peer name nowhere && ip addr add ` + serverIP + `/24 dev lan &&
 		ip link set lan addrgenmode none && ip link set nowhere addrgenmode none &&
 		ip link set nowhere up && ip link set lan up && ip route add default dev lan && exec "$@"`
 )
@@ -31,7 +32,7 @@ const (
 var (
 	chromium context.Context
 	// site is a plain web server with the exported page, as a CDN would be.
-	site string
+	site, siteFolder string
 )
 
 func TestMain(m *testing.M) {
@@ -62,19 +63,25 @@ func run(m *testing.M) error {
 	}
 	server := httptest.NewServer(http.FileServer(http.Dir(dir)))
 	defer server.Close()
-	site = server.URL
+	site, siteFolder = server.URL, dir
 
-	allocator, stop := chromedp.NewExecAllocator(context.Background(), chromedp.Headless, chromedp.NoSandbox, chromedp.DisableGPU,
-		chromedp.NoFirstRun, chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-dev-shm-usage", true),
-		// No name resolves, so that the browser cannot even try to call home.
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE *.local"))
+	var stop func()
+	chromium, stop = newChromium()
 	defer stop()
-	chromium, _ = chromedp.NewContext(allocator)
 	if err := chromedp.Do(chromium); err != nil {
 		return err
 	}
 	m.Run()
 	return nil
+}
+
+func newChromium(options ...chromedp.ExecAllocatorOption) (browser context.Context, stop func()) {
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(options, chromedp.Headless, chromedp.NoSandbox, chromedp.DisableGPU,
+		chromedp.NoFirstRun, chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-dev-shm-usage", true),
+		// No name resolves, so that the browser cannot even try to call home.
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE "+serverIP+", EXCLUDE *.local"))...)
+	browser, _ = chromedp.NewContext(allocator)
+	return browser, stop
 }
 
 func must[T any](v T, err error) T {

@@ -65,13 +65,13 @@ func startOrigin(t testing.TB, ladder []int, copies float64, settings ...string)
 	}
 	o := &origin{
 		t: t, ladder: ladder, admin: "http://" + admin, token: filepath.Join(data, "ingest.token"), env: os.Environ(),
-		args: []string{"origin", "--data", data, "--listen", newAddress(), "--admin", admin},
+		args: []string{"origin", "--data", data, "--admin", admin},
 	}
 	if ladder != nil {
 		o.args = append(o.args, "--upload-mbps", fmt.Sprint(copies*float64(kbps)/1000))
 	}
 	rates := strings.ReplaceAll(strings.Trim(fmt.Sprint(ladder), "[]"), " ", ",")
-	for _, s := range append([]string{"LAYERS_KBPS=" + rates, "DELAY_MS=5000", "PAGE=" + site}, settings...) {
+	for _, s := range append([]string{"LISTEN=" + newAddress(), "LAYERS_KBPS=" + rates, "DELAY_MS=5000", "PAGE=" + site}, settings...) {
 		o.env = append(o.env, "LAYERMESH_ORIGIN_"+s)
 	}
 	o.start()

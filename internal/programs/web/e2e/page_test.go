@@ -46,15 +46,11 @@ func TestThePageSaysWhatIsHappeningAndObeysTheKeyboard(t *testing.T) {
 	b.do(chromedp.KeyEvent(kb.End))
 	b.watch(1)
 	b.photograph("details")
-	for _, claim := range []string{
+	b.insist(
 		`!video.muted && !video.paused && !panel.hidden`,
 		`notice.textContent.startsWith("You are not sharing") && localStorage["layermesh.sharing"] == -1`,
 		`parents.textContent == 1`,
-	} {
-		if !eval[bool](b, claim) {
-			t.Errorf("not so: %s", claim)
-		}
-	}
+	)
 	b.do(chromedp.KeyEvent(kb.Home+kb.ArrowDown), chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile, chromedp.EmulateTouch))
 	if b.watch(1); !eval[bool](b, `document.body.scrollWidth == 360 && video.clientWidth == 360 && details.offsetHeight >= 44`) {
 		t.Error("the page does not suit a phone")

@@ -53,15 +53,18 @@ type tab struct {
 }
 
 // newTab opens a window whose viewer has agreed to share before.
-func newTab(t testing.TB) tab {
-	b := newVisitor(t)
+func newTab(t testing.TB) tab { return newVisitor(t).agreed() }
+
+func (b tab) agreed() tab {
 	b.before(`try { localStorage["layermesh.sharing"] ??= 25 } catch {}`)
 	return b
 }
 
 // newVisitor opens a window that shares no cache, storage, process or socket with any other.
-func newVisitor(t testing.TB) tab {
-	ctx, cancel := chromedp.NewContext(chromium, chromedp.WithNewBrowserContext())
+func newVisitor(t testing.TB) tab { return visit(t, chromium) }
+
+func visit(t testing.TB, browser context.Context) tab {
+	ctx, cancel := chromedp.NewContext(browser, chromedp.WithNewBrowserContext())
 	b := tab{t, ctx, cancel}
 	t.Cleanup(cancel)
 	b.before("{" + probe + "}")
@@ -137,4 +140,20 @@ func (b tab) hide() {
 	must(chromedp.CallBrowser(b.ctx, target.CreateTarget, target.CreateTargetParams{
 		URL: "about:blank", BrowserContextID: chromedp.FromContext(b.ctx).BrowserContextID,
 	}))
+}
+
+// until waits for a script to be true.
+func (b tab) until(claim string) {
+	b.Helper()
+	b.await(claim, func(view) bool { return eval[bool](b, "Boolean("+claim+")") })
+}
+
+// insist checks that scripts are true now.
+func (b tab) insist(claims ...string) {
+	b.Helper()
+	for _, claim := range claims {
+		if !eval[bool](b, "Boolean("+claim+")") {
+			b.Errorf("not so: %s", claim)
+		}
+	}
 }

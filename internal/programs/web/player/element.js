@@ -176,7 +176,7 @@ export class LayermeshPlayer extends (globalThis.HTMLElement ?? Object) {
     if (signal.aborted) return;
     setTimeout(() => this.#everySecond(signal), 1000);
     const s = this.#peer.stats();
-    this.#stats = { layers: 0, ladder: 0, delay: 0, ...this.#latest, ...s, received: s.fromOrigin + s.fromPeers + s.fromRelay };
+    this.#stats = { layers: 0, ladder: 0, delay: 0, ...this.#latest, ...s, received: s.fromOrigin + s.fromPeers };
     for (const part of [this.#status, this.#panel, this.#consent]) part.everySecond(this.#stats);
     this.#show();
     if (!signal.aborted) this.#emit("stats", this.#stats);

@@ -20,6 +20,9 @@ export interface Stats {
   received: number;
   fromOrigin: number;
   fromPeers: number;
+  /** The part of `fromPeers` that came over a relay's WebSocket, and the address of the relay in use, or "". */
+  fromRelay: number;
+  relay: string;
   /** Bytes of video sent to other viewers. */
   served: number;
   /** Bytes sent of every kind, with an estimate of headers and acknowledgements. */
