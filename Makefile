@@ -71,6 +71,13 @@ test-tickets: build video-tools browser-tools npm-tools ## Put the example paywa
 	GOOS=js GOARCH=wasm go test -count=1 -exec "$$(go env GOROOT)/lib/wasm/go_js_wasm_exec" ./internal/network/ticket
 	go test -tags browser,tickets -count=1 -v -run Ticket ./internal/programs/web/e2e
 
+test-embed: build npm-package browser-tools ## Play the npm package in a fresh Vite project, under a strict policy, with axe-core (Linux; 1 minute)
+	rm -rf bin/embed && cd bin && npm create --yes vite@9 embed -- --template vanilla-ts --no-interactive
+	cp -r internal/programs/web/e2e/testdata/site/. bin/embed
+	cd bin/embed && npm install --ignore-scripts --no-audit --no-fund $(abspath $(NPM_OUT))/layermesh-player-*.tgz axe-core@4 && npm run build
+	cd bin/embed && node -e 'import("layermesh-player")' # as a server that renders the site would
+	go test -tags browser,embed -count=1 -v -run ^TestEmbedded ./internal/programs/web/e2e
+
 bench-browser: build browser-tools ## Measure a browser's first picture, its CPU and its cost to the origin
 	go test -tags browser -run '^$$' -bench 'Join|Tab' -benchtime 11x -timeout 20m ./internal/programs/web/e2e
 
@@ -121,7 +128,7 @@ lint: ## Check formatting, go.mod, go vet and staticcheck
 	go mod tidy -diff
 	go vet ./...
 	GOOS=linux go vet -tags netns ./internal/lab/e2e
-	GOOS=linux go vet -tags browser,tickets,relay ./internal/programs/web/e2e
+	GOOS=linux go vet -tags browser,tickets,relay,embed ./internal/programs/web/e2e
 	GOOS=js GOARCH=wasm go vet ./internal/programs/web/wasm
 	go tool staticcheck ./...
 
