@@ -12,11 +12,12 @@ import (
 
 // Config is what a viewer is told. Rates are in bytes a second.
 type Config struct {
-	Stream   stream.Identity
-	Verifier stream.Verifier // nil for Stream itself
-	Trackers int             // how many the stream's link names
-	Self     mesh.Addr
-	Meter    mesh.Meter
+	Stream       stream.Identity
+	Verifier     stream.Verifier // nil for Stream itself
+	Trackers     int             // how many the stream's link names
+	FirstTracker mesh.Addr       // the tracker to ask first, or 0 for any
+	Self         mesh.Addr
+	Meter        mesh.Meter
 
 	// Upload and Download are the most to use, or 0 for whatever the peer finds
 	// that the link can carry. A negative Upload shares nothing.

@@ -110,6 +110,7 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player Player, rng *rand.R
 	p.congestion = congestion.New(p.uplink)
 	p.budget = sharing.New(now, p.uplink, cfg.Upload)
 	p.trackers = visit.NewClient(now, cfg.Trackers, p.clock, p.timetable, p.parents, rng)
+	p.trackers.Begin(cfg.FirstTracker)
 	p.tide = tide.NewEstimator(now, p.parents, p.server)
 	p.gate = admission.New(now, rng)
 	p.plan = quality.NewPlan(now, p.window, p.clock, p.parents, rng.Float64())

@@ -43,6 +43,9 @@ func NewClient(now mesh.Time, trackers int, c *clock.Clock, t *timetable.Timetab
 	return &Client{schedule: New(now, trackers, rng), clock: c, timetable: t, parents: p, joined: now}
 }
 
+// Begin is [Schedule.Begin].
+func (c *Client) Begin(first mesh.Addr) { c.schedule.Begin(first) }
+
 // Poll returns a Hello and its tracker, if the viewer needs contacts, the time or word of the feed,
 // or is expected. The caller adds what the viewer reports of itself, and sends it.
 func (c *Client) Poll(now mesh.Time, v Viewer) (to mesh.Addr, m wire.Hello, send bool) {

@@ -65,6 +65,13 @@ func New(now mesh.Time, trackers int, rng *rand.Rand) *Schedule {
 	}
 }
 
+// Begin has the first Hello go to a tracker that the driver has already called, if the address is one.
+func (s *Schedule) Begin(first mesh.Addr) {
+	if first.IsTracker() {
+		s.tracker = int(first-mesh.FirstTracker) - 1
+	}
+}
+
 // Poll says whether to send a Hello now, to whom, and with what nonce.
 func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, send bool) {
 	overdue := need.Wanted && now > need.Overdue

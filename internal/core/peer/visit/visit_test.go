@@ -36,6 +36,16 @@ func introduced(trackers int, comeBack time.Duration) *visit.Schedule {
 	return v
 }
 
+func TestAViewerBeginsWithTheTrackerThatItIsGiven(t *testing.T) {
+	for i := range 3 {
+		v := visit.New(0, 3, script.Rand(1, 2))
+		v.Begin(mesh.Tracker(i))
+		if sent := poll(v, 0, s, visit.Need{Wanted: true, Overdue: mesh.Never}); sent[0].to != mesh.Tracker(i) || sent[1].to != mesh.Tracker((i+1)%3) {
+			t.Errorf("given tracker %d, it sent %v", i, sent)
+		}
+	}
+}
+
 func TestAViewerInNoNeedKeepsOnlyItsAppointment(t *testing.T) {
 	if sent := poll(introduced(1, time.Minute), 0, time.Minute+s/10, visit.Need{Overdue: mesh.Never}); len(sent) != 1 || sent[0].at != time.Minute {
 		t.Errorf("it sent %v", sent)
