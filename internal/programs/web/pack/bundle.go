@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/evanw/esbuild/pkg/api"
@@ -12,7 +13,7 @@ import (
 const notice = "/*! layermesh, under Apache-2.0. Includes Go's wasm_exec.js (the Go Authors, BSD-3-Clause) and @svta/cml-608 (SVTA, Apache-2.0). */"
 
 // bundle joins the scripts and their styles, so that a page fetches one file where it would fetch a dozen.
-func bundle(glue string) error {
+func bundle(glue string, moduleBytes int) error {
 	stale, _ := filepath.Glob(built + "*.js") // fails only on a malformed pattern
 	for _, name := range stale {
 		if err := os.Remove(name); err != nil {
@@ -27,6 +28,7 @@ func bundle(glue string) error {
 		Outdir: built, Write: true, Bundle: true, Splitting: true, Format: api.FormatESModule, Target: api.ES2022,
 		MinifyWhitespace: true, MinifyIdentifiers: true, MinifySyntax: true,
 		Banner:  map[string]string{"js": notice},
+		Define:  map[string]string{"MODULE_BYTES": strconv.Itoa(moduleBytes)},
 		Loader:  map[string]api.Loader{".css": api.LoaderText},
 		Plugins: []api.Plugin{goGlue(glue)},
 	})

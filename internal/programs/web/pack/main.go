@@ -50,7 +50,7 @@ func main() {
 	// The glue must come from the same release as the compiler.
 	glue, err := os.ReadFile(filepath.Join(goTool("env", "GOROOT"), "lib", "wasm", "wasm_exec.js"))
 	check(err)
-	check(bundle(string(glue)))
+	check(bundle(string(glue), len(wasm)))
 }
 
 func missing(name string) bool {

@@ -1,6 +1,7 @@
 // Starts the peer, which is Go's, as WebAssembly. See ../wasm.
 
 import newGo from "go:wasm_exec";
+import { startEarly } from "./early.js";
 import { Connection, Socket } from "./pipes.js";
 import { clearTimeout, setTimeout, startWorker } from "./timers.js";
 
@@ -14,10 +15,18 @@ async function unpacked(body) {
   return value?.[0] === GZIP ? whole.pipeThrough(new DecompressionStream("gzip")) : whole;
 }
 
-async function compile() {
+// compile calls halfway when so much has come, since a tracker will not wait for all of a slow download. ../pack defines MODULE_BYTES.
+async function compile(halfway) {
   const response = await fetch(new URL("./mesh.bin", import.meta.url));
   if (!response.ok) throw new Error(`the player could not be fetched (status ${response.status})`);
-  return WebAssembly.compileStreaming(new Response(await unpacked(response.body), { headers: { "Content-Type": "application/wasm" } }));
+  let left = MODULE_BYTES / 2;
+  const counter = new TransformStream({
+    transform(chunk, out) {
+      if (left > 0 && (left -= chunk.length) <= 0) halfway();
+      out.enqueue(chunk);
+    },
+  });
+  return WebAssembly.compileStreaming(new Response((await unpacked(response.body)).pipeThrough(counter), { headers: { "Content-Type": "application/wasm" } }));
 }
 
 let compiled; // once for all the page's players
@@ -29,7 +38,8 @@ export const canJoin = () => Boolean(globalThis.RTCPeerConnection && globalThis.
 // Once the signal aborts, the peer leaves or never starts, and the player hears no more.
 export async function join(link, player, signal) {
   startWorker();
-  const module = await (compiled ??= compile()).catch((error) => {
+  let tracker;
+  const module = await (compiled ??= compile(() => signal.aborted || (tracker = startEarly(link)))).catch((error) => {
     compiled = null;
     throw error;
   });
@@ -40,7 +50,7 @@ export async function join(link, player, signal) {
   const later = (call) => (...args) => queueMicrotask(() => signal.aborted || call(...args));
   return new Promise((resolve, reject) => {
     globals.layermeshHost = {
-      link,
+      link, tracker,
       upload: Math.min(player.upload(), 0), // a peer given a limit at birth would take it for what the link can carry
       joined(peer) {
         signal.onabort = () => go.exited || peer.leave();

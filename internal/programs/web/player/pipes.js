@@ -1,6 +1,7 @@
 // The browser's WebRTC and WebSockets, in the shape of Go's transport.Stack.
 // No call throws, or reports an event before it has returned.
 
+import { newConnection, openSocket } from "./early.js";
 import { setTimeout } from "./timers.js";
 
 // Events, as wasm/stack.go numbers them. A message's is its lane.
@@ -8,9 +9,6 @@ const CONTROL = 0, BULK = 1, DESCRIBED = 2, OPENED = 3, CLOSED = 4;
 
 // How long a closing connection waits for its last words to leave, in ms.
 const DRAIN = 500;
-
-// One certificate serves every connection: making one takes longer than a round trip.
-let certificate;
 
 class Pipe {
   lanes = [];
@@ -57,12 +55,14 @@ export class Socket extends Pipe {
   constructor(url, listener) {
     super(listener);
     this.attempt(() => {
-      this.lanes[CONTROL] = Object.assign(new WebSocket(url), {
-        binaryType: "arraybuffer",
+      const { socket, heard } = openSocket(url);
+      this.lanes[CONTROL] = Object.assign(socket, {
         onopen: () => this.emit(OPENED),
         onmessage: (e) => this.receive(CONTROL, e.data),
         onclose: () => this.close(),
       });
+      if (socket.readyState === WebSocket.OPEN) this.emit(OPENED);
+      for (const data of heard) this.receive(CONTROL, data);
     });
   }
 }
@@ -71,9 +71,8 @@ export class Connection extends Pipe {
   // It answers the offer, or makes one if that is empty.
   constructor(iceServers, offer, listener) {
     super(listener);
-    certificate ??= RTCPeerConnection.generateCertificate({ name: "ECDSA", namedCurve: "P-256" });
     this.attempt(async () => {
-      const pc = (this.pc = new RTCPeerConnection({ iceServers, certificates: [await certificate] }));
+      const pc = (this.pc = await newConnection(iceServers));
       pc.onconnectionstatechange = () => pc.connectionState === "failed" && this.close();
       pc.onicecandidate = (e) => this.emit(DESCRIBED, pc.localDescription.sdp, !e.candidate);
       this.lanes = [CONTROL, BULK].map((id) =>

@@ -26,7 +26,11 @@ func main() {
 		return
 	}
 	stack := newStack(link.ICE)
-	v := viewer.Join(stack, link, peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read}, player{})
+	cfg := peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read}
+	if early := host.Get("tracker"); !early.IsUndefined() {
+		cfg.FirstTracker = mesh.Tracker(early.Int())
+	}
+	v := viewer.Join(stack, link, cfg, player{})
 	rule, hls := ticket.RuleOf(link), link.HLS()
 	v.KeepTicket(rule, fromPage(link.TicketURL))
 	var tickets any
