@@ -18,9 +18,6 @@ const (
 	parentsWhileQueued = 4
 	// degreeSlack is how far the ideal number may stray before the viewer follows it.
 	degreeSlack = 0.8
-	// A parent costs its child about 400 bytes a second of upload, in keepalives and requests. One who shares nothing
-	// keeps one for each videoPerParent that it takes, so that with acknowledgements it sends under a tenth of that.
-	videoPerParent = 8_000
 	// Whatever reason it has to keep fewer than usual, it keeps leanParents.
 	leanParents = 5
 	// Beyond those that it needs, it takes up to mostOnTrial that have yet to deliver,
@@ -69,9 +66,6 @@ func (u *upstream) reviewDegree(s *Situation) {
 	}
 	if u.Congestion.LatelyChoked(s.Now) {
 		ideal = min(ideal, max(1+u.dialer.perSecond(), leanParents)) // each costs too much to find and to ask
-	}
-	if u.Budget.Upload() == 0 && s.Room.Roomy() {
-		ideal = min(ideal, max(s.Format.Rate(s.Aim)/videoPerParent, parents.Least))
 	}
 	if s.queued() {
 		ideal = parentsWhileQueued
