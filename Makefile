@@ -79,7 +79,11 @@ test-embed: build npm-package browser-tools ## Play the npm package in a fresh V
 	go test -tags browser,embed -count=1 -v -run ^TestEmbedded ./internal/programs/web/e2e
 
 bench-browser: build browser-tools ## Measure a browser's first picture, its CPU and its cost to the origin
-	go test -tags browser -run '^$$' -bench 'Join|Tab' -benchtime 11x -timeout 20m ./internal/programs/web/e2e
+	go test -tags browser -run '^$$' -bench 'Join|Tab|FirstPicture' -benchtime 11x -timeout 30m ./internal/programs/web/e2e
+
+.PHONY: bench-consent
+bench-consent: build browser-tools ## Have the kernel count what a tab sends without consent (Linux, as root; 7 minutes)
+	go test -tags browser -run '^$$' -bench Upload -benchtime 1x ./internal/programs/web/e2e
 
 bench-video: build video-tools browser-tools ## Measure the encoder's speed, the delay, and switching in three browsers (Linux; 30 minutes)
 	@{ command -v Xvfb && command -v parec && command -v firefox-esr && command -v WebKitWebDriver; } >/dev/null || $(call install,xvfb pulseaudio pulseaudio-utils \

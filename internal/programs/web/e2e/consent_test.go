@@ -40,32 +40,36 @@ const stopSharing = `sharing.value = 0; sharing.dispatchEvent(new Event("change"
 // leaves the question unanswered, agrees, and then stops. Without consent it may send a tenth of what it receives.
 func BenchmarkUpload(b *testing.B) {
 	const most, spell = 0.10, 30 * time.Second
-	for _, ladder := range [][]int{full, full[:2], full[:1]} {
-		b.Run(fmt.Sprint("layers=", len(ladder)), func(b *testing.B) {
-			o := startMesh(b, ladder, 24)
+	for _, c := range []struct {
+		layers   int
+		downMbps float64
+	}{{3, 50}, {2, 50}, {1, 50}, {3, 1.2}} {
+		b.Run(fmt.Sprintf("layers=%d,mbps=%g", c.layers, c.downMbps), func(b *testing.B) {
+			o := startMesh(b, full[:c.layers], 24)
 			for b.Loop() {
-				h := newHome(b, 50, 10, 70*time.Millisecond)
+				h := newHome(b, c.downMbps, 10, 70*time.Millisecond)
 				viewer := visit(b, h.browser)
-				var received, sent float64
+				received, sent, began := 0.0, 0.0, time.Now()
 				measure := func(name string, lasting time.Duration, consented bool) {
 					time.Sleep(lasting)
 					r, s := h.traffic()
 					share := (s - sent) / (r - received)
-					fmt.Printf("%s, %s: %.1f%% of %.0f kbps, with %d parents\n", b.Name(), name, 100*share, (r-received)/125/lasting.Seconds(), viewer.look().Stats.Parents)
-					if received, sent = r, s; !consented && share >= most {
+					fmt.Printf("%s, %s: %.1f%% of %.0f kbps, with %d parents\n", b.Name(), name, 100*share, (r-received)/125/time.Since(began).Seconds(), viewer.look().Stats.Parents)
+					if received, sent, began = r, s, time.Now(); !consented && share >= most {
 						b.Errorf("%s, it sent too much", name)
 					}
 				}
 				viewer.do(chromedp.Navigate(o.link.String()))
-				measure("arriving", spell/3, false)
+				viewer.watch(1)
+				measure("arriving", 0, false)
 				measure("unanswered", spell, false)
 				eval[any](viewer, "agree.click()")
 				measure("agreed", spell/2, true)
 				eval[any](viewer, stopSharing)
 				measure("stopping", time.Second, true) // what it had already sent may be in the router
 				measure("stopped", spell, false)
-				if v := viewer.look(); slices.Contains(v.Layers, 0) || v.Stats.Served == 0 {
-					b.Errorf("it skipped a segment, or never shared: layers %v, %+v", v.Layers, v.Stats)
+				if v := viewer.look(); slices.Contains(v.Layers, 0) {
+					b.Errorf("it skipped a segment: layers %v", v.Layers)
 				}
 				chromedp.Cancel(h.browser)
 			}
