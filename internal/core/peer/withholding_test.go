@@ -119,6 +119,52 @@ func TestAParentThatRefusesManifestsIsNotAskedAgainWhileAnotherHasThem(t *testin
 	}
 }
 
+func TestAManifestThatIsWithheldIsNextAskedOfTheParentThatSentTheLast(t *testing.T) {
+	v := watching(t, crowd(7)...)
+	v.parents[0].report = func(r *wire.Report) { r.Upload /= 10 } // so the others seem the quicker
+	for _, q := range v.parents[1:] {
+		q.serve = blocksOnly
+	}
+	v.run(10 * time.Second)
+	v.wipe()
+	v.run(30 * time.Second)
+	inVain := map[uint32]int{}
+	for _, q := range v.parents[1:] {
+		for _, m := range script.Heard[*wire.Request](v.Scene, q.addr) {
+			for _, w := range m.Wants {
+				if w.Piece == stream.ManifestPiece {
+					if inVain[w.Seq]++; inVain[w.Seq] > 1 {
+						t.Fatalf("the manifest of segment %d was twice asked for in vain", w.Seq)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAParentDroppedForWithholdingManifestsIsNotSoonDialledAgain(t *testing.T) {
+	v := watching(t, crowd(8)...)
+	for _, q := range v.parents {
+		q.serve = blocksOnly
+	}
+	v.wipe()
+	v.run(15 * time.Second)
+	dropped := map[mesh.Addr]bool{}
+	for _, f := range v.Sent {
+		switch wire.KindOf(f.Frame) {
+		case wire.KindUnsubscribe:
+			dropped[f.To] = true
+		case wire.KindSubscribe:
+			if dropped[f.To] {
+				t.Fatalf("it went back to %d", f.To)
+			}
+		}
+	}
+	if len(dropped) == 0 {
+		t.Error("it dropped nobody")
+	}
+}
+
 // They all turn at once, so only a tracker can show that the viewer's uplink is not to blame.
 func TestAViewerWhoseParentsAllWithholdManifestsLosesLessThanADelay(t *testing.T) {
 	for phase := range time.Duration(10) {

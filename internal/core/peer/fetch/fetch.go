@@ -101,6 +101,7 @@ type Fetcher struct {
 	requests      requests
 	needs         []wire.Holding // what the origin was last told
 	needsTold     mesh.Time
+	lastManifest  parents.Set    // who sent the latest, and so is the second choice for the next
 	totals        Totals
 
 	// Scratch space, kept to spare the allocator.
@@ -137,6 +138,7 @@ func (f *Fetcher) renew(now mesh.Time, i, aim int, upload float64) {
 func (f *Fetcher) Forget(i int) {
 	f.Window.Withdraw(i)
 	f.requests.closeAll(i)
+	f.lastManifest &^= parents.Only(i)
 }
 
 // Barren reports whether a parent has offered nothing for a while in which others sent

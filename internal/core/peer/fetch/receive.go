@@ -112,6 +112,7 @@ func (f *Fetcher) Manifest(now mesh.Time, i int, m *wire.Piece, raw []byte) (*st
 	if err == nil && manifest.Seq != m.Seq {
 		return nil, stream.ErrMalformed
 	}
+	f.lastManifest = parents.Only(i)
 	return manifest, err
 }
 

@@ -190,6 +190,9 @@ func (f *Fetcher) listWants(now mesh.Time, p *Policy, free, spare parents.Set) {
 			if slot == nil && w.Free&^discredited != 0 {
 				w.Free &^= discredited
 			}
+			if slot == nil && pending.open.Has(piece) && w.Free&f.lastManifest != 0 {
+				w.Free = f.lastManifest // or each that withholds it would have its turn
+			}
 			if w.Free == 0 {
 				continue
 			}

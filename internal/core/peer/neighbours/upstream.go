@@ -214,7 +214,7 @@ func (u *upstream) drop(s *Situation, q *parents.Parent, why Cause) {
 		u.links.hangUp(s.Now, addr, why)
 	case why == NeverServed:
 		u.links.shun(s.Now, addr, why)
-	case why == Unresponsive, why == Barren, why == Refusing && s.Starved:
+	case why == Unresponsive, why == Barren, why == Refusing && s.Starved, q.Discredited(s.Now):
 		u.book.doubt(s.Now, addr)
 		fallthrough
 	default:
