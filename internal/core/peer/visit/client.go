@@ -67,7 +67,7 @@ func (c *Client) Poll(now mesh.Time, v Viewer) (to mesh.Addr, m wire.Hello, send
 	}
 	return to, wire.Hello{
 		Nonce: nonce, First: !c.clock.Known(), Seeded: c.parents.Has(mesh.Origin), Floor: c.schedule.Floor(),
-		Stranded: now-c.joined > strandedAfter && alive < strandedParents, Parent: c.vouchFor(now, nonce),
+		Stranded: now-c.joined >= strandedAfter && alive < strandedParents, Parent: c.vouchFor(now, nonce),
 	}, true
 }
 
