@@ -47,6 +47,7 @@ type Clock struct {
 	measuredAt  mesh.Time
 	answers     int       // since either clock last jumped
 	doubtFrom   mesh.Time // the first of those, or the latest to leave the bounds close
+	mustLast    mesh.Time // bounds that end a doubt must do until then, or the picture would only flicker
 }
 
 // SetSegment gives the length of a segment, once a manifest has shown it.
@@ -54,6 +55,9 @@ func (c *Clock) SetSegment(d time.Duration) { c.segment = d }
 
 // Observe takes in that the origin's clock showed t, in whole milliseconds, between sent and now.
 func (c *Clock) Observe(sent, now, t mesh.Time) {
+	if !c.Known() || c.Vague(now) {
+		c.mustLast = now + foresight
+	}
 	slack := (now - sent) / drift
 	least, most := t-now-slack, t+time.Millisecond-sent+slack
 	if oldLeast, oldMost := c.bounds(now); c.Known() && oldLeast <= most && oldMost >= least {
@@ -86,8 +90,9 @@ func (c *Clock) Latest(now mesh.Time) mesh.Time {
 }
 
 // Vague reports whether the bounds are too far apart for any moment to be surely right.
+// Once they have been, it takes bounds that leave the time to ask again.
 func (c *Clock) Vague(now mesh.Time) bool {
-	least, most := c.bounds(now)
+	least, most := c.bounds(max(now, c.mustLast))
 	return c.segment > 0 && c.Known() && most-least > c.segment+lateRisk
 }
 

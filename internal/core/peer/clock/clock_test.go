@@ -75,6 +75,20 @@ func TestBoundsNarrowUntilAClockJumps(t *testing.T) {
 	}
 }
 
+func TestAClockThatEndsItsDoubtHasAMinuteToAskAgain(t *testing.T) {
+	for trip := 250 * ms; trip < 310*ms; trip += ms / 4 {
+		var c clock.Clock
+		c.SetSegment(250 * ms)
+		var now mesh.Time
+		for range 2 { // at first, and again once drift has had its way
+			if now = (origin{}).answer(&c, now, trip, 0); !c.Vague(now) && c.Vague(now+time.Minute) {
+				t.Fatalf("at %v, a round trip of %v ended its doubt for under a minute", now, trip)
+			}
+			now += time.Hour
+		}
+	}
+}
+
 func TestAVagueClockAsksEverMoreSeldomButNeverStops(t *testing.T) {
 	var c clock.Clock
 	c.SetSegment(time.Second)
