@@ -3,6 +3,7 @@ package peer_test
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -133,7 +134,11 @@ func TestOnAPathThatJittersAroundASegmentAViewerIsNeverLeftJoining(t *testing.T)
 	each := leg{500 * time.Millisecond, 750 * time.Millisecond}
 	for seed := range uint64(10) {
 		v := newViewer(t, ann, bob)
-		if v.join(10).farFromTracker(jitter(seed, each, each))(time.Minute); len(v.picture) == 0 {
+		run := v.join(10).farFromTracker(jitter(seed, each, each))
+		if run(time.Minute); v.reason == status.Resuming { // its luck has just come
+			run(2 * v.show.Format.Segment)
+			v.wantLately("3")
+		} else if len(v.picture) == 0 {
 			v.wantReason(status.ClockUnsure)
 		}
 	}
@@ -156,8 +161,22 @@ type leg struct{ least, most time.Duration }
 // jitter returns a path for [viewer.farFromTracker] whose two ways are drawn afresh each time.
 func jitter(seed uint64, there, back leg) func() (there, back time.Duration) {
 	rng := script.Rand(seed, 0)
-	draw := func(l leg) time.Duration { return l.least + time.Duration(rng.Int64N(int64(l.most-l.least+1))) }
-	return func() (_, _ time.Duration) { return draw(there), draw(back) }
+	drawThere, drawBack := there.draws(rng), back.draws(rng)
+	return func() (_, _ time.Duration) { return drawThere(), drawBack() }
+}
+
+// draws returns a source of times that are uniform over the leg, and stratified: each five in turn fall
+// in its five fifths, in any order. A path that is only ever slow by bad luck would allow no picture.
+func (l leg) draws(rng *rand.Rand) func() time.Duration {
+	var fifths []int
+	return func() time.Duration {
+		if len(fifths) == 0 {
+			fifths = rng.Perm(5)
+		}
+		part := (float64(fifths[0]) + rng.Float64()) / 5
+		fifths = fifths[1:]
+		return l.least + time.Duration(part*float64(l.most-l.least))
+	}
 }
 
 func TestAQuickWayThereAndAQuickWayBackNeedNotComeTogether(t *testing.T) {
