@@ -102,7 +102,9 @@ func (e *Estimator) Measure(now mesh.Time, v Viewer, lateness float64, fellShort
 		s.Supply = max(e.parents.Supply(now), 1) * (1 + e.children.Promised(now-linkingUp, e.Supply()))
 	}
 	if v.Aim > 0 && settled {
-		s.Demand = cmp.Or(e.children.Demand(), v.Format.Rate(v.Aim))
+		// Without children it goes by what an audience would take at this tide. Its own aim is a whole
+		// number of layers, so a tide that had only that to follow would swing between two for ever.
+		s.Demand = cmp.Or(e.children.Demand(), min(e.Level(), v.Format.Rate(stream.MaxLayers)))
 	}
 	e.tide.Measure(s, v.Format)
 }
