@@ -1,12 +1,16 @@
 package peer_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
 )
 
 // arriving returns a viewer, with upload for so many base layers, some time after
@@ -149,6 +153,9 @@ func TestAViewerBackFromTheQueueWaitsOutABadPatch(t *testing.T) {
 func TestAViewerKeepsToTheBaseForAWhileAfterTheMeshWasFull(t *testing.T) {
 	v := arriving(t, 3, 1.2)
 	v.cover = 2.1
+	for _, q := range v.parents {
+		q.report = func(r *wire.Report) { r.Yield = 1.15 } // so that the tide offers everyone a second layer
+	}
 	if v.run(8 * time.Second); v.Stats().Aim != 1 {
 		t.Errorf("it aims for %d layers already", v.Stats().Aim)
 	}
@@ -157,25 +164,63 @@ func TestAViewerKeepsToTheBaseForAWhileAfterTheMeshWasFull(t *testing.T) {
 	}
 }
 
+// amongGloomyParents returns one of many viewers, who was watching when its parents began to report
+// one cover, and to give it links that are worth another.
+func amongGloomyParents(t *testing.T, who uint64, said, own float64) *viewer {
+	v := newViewer(t, ann, bob, cat, dan)
+	v.Rand, v.cover = script.Rand(who, 3), 2
+	v.join(0.5).run(20 * time.Second)
+	v.cover = said
+	for _, q := range v.parents {
+		q.report = func(r *wire.Report) { r.Share *= own / said }
+	}
+	return v
+}
+
 func TestAViewerWhoseOwnLinksAreAmpleKeepsItsPlaceWhateverItsParentsSay(t *testing.T) {
-	for _, c := range []struct {
-		said, own float64 // in base layers
-		believed  bool
-		want      mesh.State
-	}{
-		{0.9, 2, true, mesh.BaseOnly}, {0.9, 1, true, mesh.Queued},
-		{0.6, 2, false, mesh.BaseOnly}, {0.6, 1, true, mesh.Queued},
-	} {
-		v := arriving(t, 0.5, 2)
-		v.cover = c.said
-		for _, q := range v.parents {
-			q.report = func(r *wire.Report) { r.Share *= c.own / v.cover }
+	// Whether it wants 7 parents or 8, the first is near enough to its links to be believed, and the second is not.
+	for said, believed := range map[float64]bool{0.9: true, 0.6: false} {
+		for who := range uint64(4) {
+			v := amongGloomyParents(t, who, said, 1.75)
+			v.run(time.Minute)
+			if cover := v.Stats().Supply / v.show.Format.Rate(1); cover < 1 != believed {
+				t.Fatalf("told of a cover of %v, it reads %.2f", said, cover)
+			}
+			if slices.Contains(v.states, mesh.Queued) || believed && v.reason != status.BaseOnly {
+				t.Errorf("told of a cover of %v, the viewer was told %v", said, v.states)
+			}
+			v.wantUnbroken()
 		}
+	}
+}
+
+// Each leaves by chance, so one in a hundred takes over a minute.
+func TestViewersWhoseOwnLinksAreAsPoorAsTheirParentsSayGiveUpTheirPlaces(t *testing.T) {
+	const viewers, mostSlow = 20, 4
+	for _, said := range []float64{0.9, 0.6} {
+		slow := 0
+		for who := range uint64(viewers) {
+			v := amongGloomyParents(t, who, said, 1)
+			if v.run(time.Minute); v.reason != status.NoRoom {
+				slow++
+				v.run(5 * time.Minute)
+			}
+			v.wantReason(status.NoRoom)
+		}
+		if slow > mostSlow {
+			t.Errorf("at a cover of %v, %d of %d kept their places for over a minute", said, slow, viewers)
+		}
+	}
+}
+
+func TestAViewerThatGoesByItsOwnLinksAloneSettlesOnOneQuality(t *testing.T) {
+	for who := range uint64(10) {
+		v := amongGloomyParents(t, who, 0.3, 2)
 		v.run(time.Minute)
-		if supply := v.Stats().Supply / v.show.Format.Rate(1); c.believed && supply > goodput*1.1 {
-			t.Fatalf("it reads a cover of %.2f, which would queue nobody", supply)
+		v.states, v.picture = nil, nil
+		if v.run(time.Minute); len(v.states) > 0 || bytes.Count(v.picture, v.picture[:1]) < len(v.picture) {
+			t.Errorf("it played %q, and was told %v", v.picture, v.states)
 		}
-		v.wantState(c.want)
 	}
 }
 
