@@ -77,6 +77,14 @@ func (s *sea) run(d time.Duration) float64 {
 	return s.mean().Level() / s.supply
 }
 
+// average is like run, but returns the mean over that time, in which the errors of the samples cancel.
+func (s *sea) average(d time.Duration) (level float64) {
+	for range d / time.Second {
+		level += s.run(time.Second)
+	}
+	return level / d.Seconds()
+}
+
 func TestTheTideRisesUntilTheSupplyIsUsed(t *testing.T) {
 	for seed := range uint64(seeds) {
 		s := newSea(seed)
@@ -106,6 +114,7 @@ func TestItFollowsAnExodusAndAReturnWithinSeconds(t *testing.T) {
 func TestItFallsAsBlocksGrowLateButNeverBelowTheBase(t *testing.T) {
 	s, last := newSea(1), math.Inf(1)
 	for _, s.lateness = range []float64{0.2, 0.6, 0.75, 1} {
+		s.rng = script.Rand(1, 2) // the same errors each time, so that only the lateness differs
 		level := s.run(time.Minute)
 		if level > 0.95*last || level*usual < format.Rate(1) {
 			t.Errorf("with a lateness of %v, it went from %.3f to %.3f", s.lateness, last, level)
@@ -139,6 +148,16 @@ func TestAFifthOfTheVotesMoveItLittle(t *testing.T) {
 	times := func(supply, yield float64) func(Opinion) Opinion {
 		return func(o Opinion) Opinion { return Opinion{o.Supply * supply, o.Yield * yield} }
 	}
+	settled := func(seed uint64, lie func(Opinion) Opinion) float64 {
+		s := newSea(seed)
+		s.lie = lie
+		s.run(time.Minute)
+		return s.average(time.Minute)
+	}
+	var honest [seeds]float64
+	for seed := range honest {
+		honest[seed] = settled(uint64(seed), nil)
+	}
 	const credibly, agreeably = credible * 0.85, agreement * 0.95
 	for name, c := range map[string]struct {
 		lie  func(Opinion) Opinion
@@ -155,10 +174,7 @@ func TestAFifthOfTheVotesMoveItLittle(t *testing.T) {
 	} {
 		worst := 0.0
 		for seed := range uint64(seeds) {
-			s, honest := newSea(seed), newSea(seed).run(time.Minute)
-			s.lie = c.lie
-			moved := s.run(time.Minute)/honest - 1
-			if math.Abs(moved) > math.Abs(worst) {
+			if moved := settled(seed, c.lie)/honest[seed] - 1; math.Abs(moved) > math.Abs(worst) {
 				worst = moved
 			}
 		}
