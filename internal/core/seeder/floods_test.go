@@ -44,13 +44,33 @@ func TestAStrangerCannotKeepTheOriginCheckingSignatures(t *testing.T) {
 }
 
 func TestAskingAgainAndAgainDoesNotStopTheSeeding(t *testing.T) {
-	s := newFixture(t, 4)
-	crowd := s.crowd(16)
-	pests := []mesh.Addr{script.Cat, script.Dan, eve}
+	// Pests have their turns like anyone, so in one run of fifty a block goes to them alone.
+	const runs, segments, mostMissed = 40, 6, 10
+	missed := 0
+	for seed := range uint64(runs) {
+		s := newFixture(t, 4)
+		*s.Rand = *script.Rand(seed, 2)
+		crowd, pests := s.crowd(16), []mesh.Addr{script.Cat, script.Dan, eve}
+		s.askAgainAndAgain(pests)
+		s.wantSeeded(s.show.First, segments, slices.Concat(crowd, pests)...)
+		copies := s.copies(crowd...)
+		for ref := range s.copies(pests...) {
+			if ref.Seq < s.show.First+segments && copies[ref] == 0 {
+				missed++
+			}
+		}
+	}
+	if t.Logf("%d blocks went to pests alone", missed); missed > mostMissed {
+		t.Error("that is too many")
+	}
+}
+
+// askAgainAndAgain has pests join, and keep the origin's queue full between them for
+// ten seconds. None asks for enough to be a glutton.
+func (s *fixture) askAgainAndAgain(pests []mesh.Addr) {
 	for _, pest := range pests {
 		s.join(pest, 1e9)
 	}
-	// Between them they keep the origin's queue full, yet none asks for enough to be a glutton.
 	for range 50 {
 		s.run(200 * time.Millisecond)
 		for _, pest := range pests {
@@ -63,7 +83,6 @@ func TestAskingAgainAndAgainDoesNotStopTheSeeding(t *testing.T) {
 			}
 		}
 	}
-	s.wantSeeded(s.show.First, 6, crowd...)
 }
 
 func TestABlockLostOnItsWayMayBeAskedForAgain(t *testing.T) {
