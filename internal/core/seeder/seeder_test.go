@@ -106,24 +106,33 @@ func TestChildrenCannotTalkTheOriginOutOfItsUpload(t *testing.T) {
 	}
 }
 
+// Each offer is drawn by lot, so it takes many runs to show what a newcomer can expect.
 func TestLiarsThatTakeEveryPlaceDoNotKeepThem(t *testing.T) {
-	s := newFixture(t, 2)
-	for i := range mesh.Addr(500) {
-		s.join(script.Crowd+i, 4e9)
+	newcomers, blocks := 0, 0
+	for seed := range uint64(20) {
+		s := newFixture(t, 2)
+		*s.Rand = *script.Rand(seed, 2)
+		for i := range mesh.Addr(500) {
+			s.join(script.Crowd+i, 4e9)
+		}
+		s.join(ann, 50_000)
+		if !s.Told(ann, wire.KindDismiss) || !s.HungUp(ann) {
+			t.Fatalf("the origin took %d children", s.Stats().Children)
+		}
+		s.run(time.Minute)
+		s.Wipe()
+		var slow []mesh.Addr
+		for i := range mesh.Addr(s.Stats().Children / 3) {
+			slow = append(slow, script.Crowd+500+i)
+			s.join(slow[i], 50_000)
+		}
+		if s.run(5 * time.Second); slices.ContainsFunc(slow, s.HungUp) {
+			t.Fatalf("a minute later, it hung up on %v", s.Left)
+		}
+		newcomers, blocks = newcomers+len(slow), blocks+len(s.copies(slow...))
 	}
-	s.join(ann, 50_000)
-	if !s.Told(ann, wire.KindDismiss) || !s.HungUp(ann) {
-		t.Fatalf("the origin took %d children", s.Stats().Children)
-	}
-	s.run(time.Minute)
-	s.Wipe()
-	var slow []mesh.Addr
-	for i := range mesh.Addr(s.Stats().Children / 3) {
-		slow = append(slow, script.Crowd+500+i)
-		s.join(slow[i], 50_000)
-	}
-	if s.run(5 * time.Second); slices.ContainsFunc(slow, s.HungUp) || len(s.copies(slow...)) < len(slow) {
-		t.Errorf("a minute later, it hung up on %v, and sent the %d newcomers %d blocks", s.Left, len(slow), len(s.copies(slow...)))
+	if 2*blocks < 3*newcomers {
+		t.Errorf("it sent %d newcomers %d blocks", newcomers, blocks)
 	}
 }
 

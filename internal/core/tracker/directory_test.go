@@ -28,8 +28,9 @@ type haunting struct {
 }
 
 // newHaunting puts the phantoms at so many sources. With none, each has its own.
-func newHaunting(t *testing.T, sources mesh.Addr, collude bool) *haunting {
+func newHaunting(t *testing.T, seed uint64, sources mesh.Addr, collude bool) *haunting {
 	h := &haunting{desk: newDesk(t, 0), collude: collude}
+	*h.Rand = *script.Rand(seed, 2)
 	h.sourceOf = func(addr mesh.Addr) mesh.Source {
 		if addr < firstPhantom || addr >= firstNewcomer || sources == 0 {
 			return 0
@@ -75,7 +76,7 @@ func TestAStrandedViewerMeetsRealOnesAmongPhantoms(t *testing.T) {
 		collude bool
 		least   float64 // real viewers in an Introduction
 	}{{1, false, 8}, {100, false, 6}, {0, false, 6}, {1, true, 8}, {100, true, 2}} {
-		h, met := newHaunting(t, c.sources, c.collude), 0.0
+		h, met := newHaunting(t, 1, c.sources, c.collude), 0.0
 		for range 100 {
 			met += float64(count(h.hello(firstNewcomer, wire.Hello{Stranded: true}), isReal)) / 100
 		}
@@ -91,14 +92,18 @@ func TestPhantomsCannotTakeEveryReferral(t *testing.T) {
 		collude bool
 	}{{1, false}, {100, false}, {0, false}, {1, true}, {100, true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			h, watching, newcomers := newHaunting(t, c.sources, c.collude), 0, 0
-			for i := range mesh.Addr(30) {
-				watching += h.second()
-				newcomers += count(h.hello(firstNewcomer+i, wire.Hello{First: true, Upload: 1e5}), isOrigin)
+			const runs = 5
+			watching, newcomers := 0, 0
+			for seed := range uint64(runs) {
+				h := newHaunting(t, seed, c.sources, c.collude)
+				for i := range mesh.Addr(30) {
+					watching += h.second()
+					newcomers += count(h.hello(firstNewcomer+i, wire.Hello{First: true, Upload: 1e5}), isOrigin)
+				}
 			}
-			t.Logf("it referred %d of those watching, and %d of 30 newcomers", watching, newcomers)
+			t.Logf("in %d runs it referred %d of those watching, and %d of %d newcomers", runs, watching, newcomers, 30*runs)
 			// Nothing tells a newcomer from a phantom with a source of its own.
-			if watching < realViewers*2/3 || c.sources > 0 && newcomers < 27 {
+			if watching < runs*realViewers*7/10 || c.sources > 0 && newcomers < runs*28 {
 				t.Error("that is too few")
 			}
 		})
