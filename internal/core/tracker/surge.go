@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"math"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -8,45 +9,46 @@ import (
 )
 
 const (
-	// leisurelyVisit is what a newcomer costs the tracker's host if it is given every contact,
-	// most of it in relayed handshakes. Newcomers may take leisureShare of the upload that way.
-	leisurelyVisit = 9000
-	leisureShare   = 0.4
+	// A newcomer costs the tracker's host visitBytes, and contactBytes more for each contact
+	// whose handshake it relays. Newcomers may take contactShare of the upload for the sake of contacts.
+	visitBytes   = 3500
+	contactBytes = 375
+	contactShare = 0.4
 	// leastCrowd is how many can come at once without it being a surge, however small the host.
 	leastCrowd = 200
-	// surgeLasts is how long after the latest excess a surge is over.
-	surgeLasts = time.Second
-	// In a surge, a viewer who knows nobody is given surgeContacts, and finds the rest
-	// through them. Any other is given tokenContacts.
+	// In any surge, a viewer who knows nobody is given surgeContacts, and finds the rest through them.
 	surgeContacts = 3
-	tokenContacts = 0
 )
 
-// surge notices when newcomers arrive faster than the tracker could relay all their handshakes.
+// surge rations contacts while newcomers arrive faster than the tracker could relay all their handshakes.
 type surge struct {
-	newcomers tokenBucket
-	until     mesh.Time
+	budget    float64       // bytes, over memory; 0 if there is no limit
+	memory    time.Duration // over which newcomers are counted
+	newcomers float64       // a fading count
+	at        mesh.Time
 }
 
 func newSurge(now mesh.Time, upload float64) surge {
-	rate := leisureShare * upload / leisurelyVisit
-	return surge{newcomers: tokenBucket{rate, max(rate, leastCrowd), max(rate, leastCrowd), now}}
+	if upload == 0 {
+		return surge{}
+	}
+	seconds := max(1, leastCrowd*(visitBytes+wire.MaxContacts*contactBytes)/(contactShare*upload))
+	return surge{budget: contactShare * upload * seconds, memory: time.Duration(seconds * float64(time.Second)), at: now}
 }
 
 // contacts notes a Hello, and returns how many contacts it may be given.
-func (r *surge) contacts(now mesh.Time, m *wire.Hello) int {
-	if m.First && r.newcomers.rate > 0 {
-		if r.newcomers.refill(now); r.newcomers.tokens < 1 {
-			r.until = now + surgeLasts
-		} else {
-			r.newcomers.tokens--
-		}
+func (s *surge) contacts(now mesh.Time, m *wire.Hello) int {
+	if s.budget == 0 {
+		return wire.MaxContacts
 	}
-	switch {
-	case now >= r.until:
+	if s.newcomers, s.at = s.newcomers*math.Exp(-float64(now-s.at)/float64(s.memory)), now; m.First {
+		s.newcomers++
+	}
+	switch affordable := (s.budget/max(s.newcomers, 1) - visitBytes) / contactBytes; {
+	case affordable >= wire.MaxContacts:
 		return wire.MaxContacts
 	case m.First || m.Stranded:
-		return surgeContacts
+		return max(int(affordable), surgeContacts)
 	}
-	return tokenContacts
+	return 0
 }

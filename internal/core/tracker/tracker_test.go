@@ -205,6 +205,9 @@ func TestInASurgeOnlyThoseWhoKnowNobodyAreGivenAFewContacts(t *testing.T) {
 	if len(settled.Contacts) != 0 || len(stranded.Contacts) != surgeContacts {
 		t.Errorf("a settled viewer got %v, and a stranded one %v", settled.Contacts, stranded.Contacts)
 	}
+	if got := arrive(480); got <= surgeContacts || got >= wire.MaxContacts {
+		t.Errorf("in a mild surge a newcomer got %d contacts", got)
+	}
 	if got := arrive(300); got != wire.MaxContacts {
 		t.Errorf("after the surge a newcomer got %d contacts", got)
 	}
