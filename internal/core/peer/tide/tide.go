@@ -104,7 +104,10 @@ func (t *Tide) Listen(votes []Opinion, implied float64) bool {
 	case len(s) > 0:
 		t.belief = Opinion{consensus(s, t.belief.Supply, agreement), consensus(y, t.belief.Yield, yieldAgreement)}
 	case t.vote.Supply > 0:
-		t.belief = t.vote
+		// Its own vote is held to the same test, or one who takes no samples would keep it for ever.
+		if t.belief = t.vote; implied > 0 {
+			t.belief.Supply = min(max(t.vote.Supply, implied/credible), implied*credible)
+		}
 	case implied > 0:
 		t.Found(implied)
 	}
