@@ -113,11 +113,11 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player Player, rng *rand.R
 	p.trackers.Begin(cfg.FirstTracker)
 	p.tide = tide.NewEstimator(now, p.parents, p.server)
 	p.gate = admission.New(now, rng)
-	p.plan = quality.NewPlan(now, p.window, p.clock, p.parents, rng.Float64())
+	p.plan = quality.NewPlan(now, p.window, p.clock, rng.Float64())
 	p.playout = playout.New(now, p.clock, p.timetable, p.window)
 	p.fetcher = fetch.New(fetch.Config{
 		Stream: p.tag, Verifier: cfg.Verifier, Scheduler: cfg.Scheduler, Unpaced: cfg.Rules.InTurn > 0, Rand: rng,
-		Clock: p.clock, Timetable: p.timetable, Window: p.window, Parents: p.parents,
+		Clock: p.clock, Window: p.window, Parents: p.parents,
 		Congestion: p.congestion, Downlink: p.downlink, Uplink: p.uplink, Server: p.server,
 	})
 	var degree func() int
@@ -211,7 +211,7 @@ func (p *Peer) adapt(now mesh.Time) {
 		p.plan.Set(now, p.standing(now), p.means(now), rule(p.Stats()))
 		return
 	}
-	if p.gate.Review(now, p.reading(now, lateness)) {
+	if p.gate.Review(now, p.reading(now)) {
 		p.playout.Forgive()
 	}
 	p.plan.Follow(now, p.standing(now), p.means(now))
@@ -315,11 +315,7 @@ func (p *Peer) onPiece(now mesh.Time, parent int, f mesh.Frame) (err error) {
 }
 
 // Connected implements [mesh.Machine].
-func (p *Peer) Connected(now mesh.Time, to mesh.Addr) {
-	// In a pause no receipts show that the uplink is clear, but the answers to Hellos do.
-	idle := p.timetable.Feed(now) == timetable.Paused && p.trackers.Unanswered(now) < congestion.Delay
-	p.neighbours.Connected(p.situation(now), to, idle)
-}
+func (p *Peer) Connected(now mesh.Time, to mesh.Addr) { p.neighbours.Connected(p.situation(now), to) }
 
 // Closed implements [mesh.Machine].
 func (p *Peer) Closed(now mesh.Time, addr mesh.Addr) {

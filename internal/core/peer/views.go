@@ -30,11 +30,11 @@ func (p *Peer) starting(now mesh.Time) bool {
 	return !p.playout.Started() && now-p.joined < p.window.Format().Delay/2 && p.room().Roomy()
 }
 
-func (p *Peer) reading(now mesh.Time, lateness float64) admission.Reading {
+func (p *Peer) reading(now mesh.Time) admission.Reading {
 	base := p.window.Format().Rate(1)
 	return admission.Reading{
 		Cover: p.cover(), OwnCover: p.parents.Supply(now) / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured(),
-		Lateness: lateness, Waiting: p.playout.Waiting(now), Dark: p.playout.Dark(), LetDown: p.playout.LetDown(),
+		Waiting: p.playout.Waiting(now), Dark: p.playout.Dark(), LetDown: p.playout.LetDown(),
 	}
 }
 
@@ -47,10 +47,14 @@ func (p *Peer) standing(now mesh.Time) quality.Viewer {
 }
 
 func (p *Peer) means(now mesh.Time) quality.Means {
-	return quality.Means{
+	m := quality.Means{
 		Tide: p.tide.Level(), Tight: p.gate.Tight(p.cover()), Speed: p.budget.Goodput() / p.tide.Supply(),
-		Layers: p.downlink.Layers(p.window.Format()), Upload: p.uplink.Rate(), Stalled: p.fetcher.Stalled(now),
+		Layers: p.downlink.Layers(p.window.Format()),
 	}
+	if origin := p.parents.Find(mesh.Origin); origin != nil {
+		m.Root = now - origin.Since()
+	}
+	return m
 }
 
 func (p *Peer) place(now mesh.Time) playout.Place {
@@ -73,7 +77,7 @@ func (p *Peer) policy(now mesh.Time) fetch.Policy {
 func (p *Peer) situation(now mesh.Time) *neighbours.Situation {
 	p.view = neighbours.Situation{
 		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(),
-		Started: p.playout.Started(), Starved: p.timetable.Starved(now), Skipping: p.playout.Dark() > 1,
+		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Admitted: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard,
 	}
 	return &p.view

@@ -21,10 +21,9 @@ const (
 	firstReadings = 4
 	openCover     = 1.1
 	// One that was queued is let in with a chance that rises steeply from there, to
-	// entryRate a second at owedCover, unless base requests are older than entryLateness.
-	owedCover     = 1.12
-	entryRate     = 0.2
-	entryLateness = 0.65
+	// entryRate a second at owedCover.
+	owedCover = 1.12
+	entryRate = 0.2
 	// Beyond owedCover everyone is owed a place. They take turns over longestTurn, those
 	// who bring most first, because the cover takes seconds to show who has come in.
 	longestTurn = 8 * time.Second
@@ -107,7 +106,6 @@ type Reading struct {
 	OwnCover float64 // behind the viewer's own links
 	Brings   float64 // the video that it can send
 	Measured bool    // which is more than a guess
-	Lateness float64 // of its children's requests
 	Waiting  bool    // it has no picture to lose
 	Dark     int     // segments wanted and skipped, in a row
 	LetDown  float64 // the share of recent ones that were
@@ -185,7 +183,7 @@ func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 	case g.state.Queued():
 		rate := entryRate * math.Pow((min(g.cover, owedCover)-openCover)/(owedCover-openCover), 3) * min(g.brings, 1)
 		turn := float64(longestTurn) * (1 - g.brings/paysItsWay) * g.turn * owedCover / g.cover
-		if now-g.since > leastWait && (float64(now-g.fullAt) > turn || chance(rate) && r.Lateness < entryLateness) {
+		if now-g.since > leastWait && (float64(now-g.fullAt) > turn || chance(rate)) {
 			return Admitted
 		}
 		return g.state

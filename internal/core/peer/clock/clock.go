@@ -80,9 +80,6 @@ func (c *Clock) bounds(at mesh.Time) (least, most time.Duration) {
 // Known reports whether any tracker has answered.
 func (c *Clock) Known() bool { return c.answers > 0 }
 
-// Answers returns how many have come since either clock last jumped.
-func (c *Clock) Answers() int { return c.answers }
-
 // Latest returns the latest that the origin's clock can show at a local time.
 func (c *Clock) Latest(now mesh.Time) mesh.Time {
 	_, most := c.bounds(now)

@@ -70,7 +70,7 @@ func TestBoundsNarrowUntilAClockJumps(t *testing.T) {
 		t.Error("a quick way there and a quick way back were not enough")
 	}
 	o.ahead += time.Minute
-	if now = o.answer(&c, now, time.Second, time.Second); !c.Vague(now) || c.Answers() != 1 {
+	if now = o.answer(&c, now, time.Second, time.Second); !c.Vague(now) || c.Latest(now) < now+o.ahead {
 		t.Errorf("after a jump it is left with %+v", c)
 	}
 }

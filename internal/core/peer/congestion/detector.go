@@ -4,13 +4,12 @@
 // to fail, and looking for others only fills it with handshakes. Yet the base can be had for a
 // few hundred bytes a second, if the viewer spends them on nothing else.
 //
-// The evidence is small messages that should have been answered at once. Any one neighbour may
+// The evidence is requests for manifests, which a parent answers at once. Any one neighbour may
 // be slow, or slow on purpose, so it takes two in a row. This is the only part that gives such a
 // verdict: pacer and downlink estimate the rates of links that still carry blocks.
 package congestion
 
 import (
-	"cmp"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -23,16 +22,9 @@ const (
 	Delay = 500 * time.Millisecond
 	// No more than longestTrip of a round trip is put down to distance.
 	longestTrip = 500 * time.Millisecond
-	// A handshake is held up if it takes slowDial, and twice as long as the quickest: the
-	// viewer may only be far away.
-	slowDial = 2 * time.Second
-	// suspectSpell is how long one witness counts. A few handshakes begun while the viewer
-	// waited for another would keep the queue full for seconds.
-	suspectSpell = 2 * time.Second
 	// chokeSpell is about as long as a full queue takes to drain, so that one that is still
-	// full is noticed again in time. recoverySpell follows it.
-	chokeSpell    = 4 * time.Second
-	recoverySpell = 8 * time.Second
+	// full is noticed again in time.
+	chokeSpell = 4 * time.Second
 )
 
 // Uplink is told that even the smallest messages are queueing, and reports whether it believes that.
@@ -43,12 +35,10 @@ type Detector struct {
 	up    Uplink
 	signs Signs
 
-	witness        mesh.Addr // who was last asked for something small, if that was held up
-	suspectedUntil mesh.Time
-	chokedUntil    mesh.Time
-	through        mesh.Time     // when the latest message to be answered was sent
-	clear          mesh.Time     // and the latest to be answered promptly
-	quickest       time.Duration // of its handshakes
+	witness     mesh.Addr // who was last asked for something small, if that was held up
+	chokedUntil mesh.Time
+	through     mesh.Time // when the latest message to be answered was sent
+	clear       mesh.Time // and the latest to be answered promptly
 }
 
 // New returns a detector with no evidence.
@@ -60,12 +50,6 @@ func (d *Detector) Signs() *Signs { return &d.signs }
 // Choked reports whether the viewer should take no children, blame no parent, and
 // shake hands only if it is nearly alone.
 func (d *Detector) Choked(now mesh.Time) bool { return now < d.chokedUntil }
-
-// Suspected is also true while there is only one witness, which is enough to hold back handshakes.
-func (d *Detector) Suspected(now mesh.Time) bool { return d.Choked(now) || now < d.suspectedUntil }
-
-// LatelyChoked is true for a while afterwards too.
-func (d *Detector) LatelyChoked(now mesh.Time) bool { return now < d.chokedUntil+recoverySpell }
 
 // HasWitness reports whether the last small message to be judged was held up.
 func (d *Detector) HasWitness() bool { return d.witness != 0 }
@@ -79,7 +63,7 @@ func (d *Detector) Link(now mesh.Time, segment, lag time.Duration) timetable.Lin
 	switch {
 	case d.signs.Congested(segment):
 		return timetable.Congested
-	case d.Suspected(now) || lag > Delay:
+	case d.Choked(now) || lag > Delay:
 		return timetable.Suspect
 	}
 	return timetable.Blameless
@@ -97,19 +81,8 @@ func (d *Detector) Answered(now, sent mesh.Time) {
 
 // RequestAnswered is Answered for a piece or a refusal, which shows that both ways are clear.
 func (d *Detector) RequestAnswered(now, sent mesh.Time) {
-	if d.Answered(now, sent); now-sent < Delay && !d.Suspected(now) {
+	if d.Answered(now, sent); now-sent < Delay && !d.Choked(now) {
 		d.signs.Served()
-	}
-}
-
-// Handshake learns from a dial that has been answered. Idle says that the uplink is known to be clear.
-func (d *Detector) Handshake(now, began mesh.Time, to mesh.Addr, idle bool) {
-	took := now - began
-	d.GotOut(began)
-	if d.quickest = min(cmp.Or(d.quickest, took), took); took > max(slowDial, 2*d.quickest) && !idle {
-		d.HeldUp(now, to)
-	} else {
-		d.Prompt()
 	}
 }
 
@@ -119,31 +92,22 @@ func Overdue(q *parents.Parent, asked, frame mesh.Time) bool {
 	return frame-asked > min(q.RTT(), longestTrip)+Delay
 }
 
-// Blame weighs such a request. If something sent since was answered promptly, the uplink was clear
-// and the parent is discredited. A viewer that is starved of manifests cannot then afford to sit
-// out a verdict that may have rested on such witnesses.
-func (d *Detector) Blame(now mesh.Time, q *parents.Parent, asked mesh.Time, starved bool) {
+// Blame weighs such a request. If something sent since was answered promptly, the uplink was
+// clear, and the parent is discredited instead of being taken as a witness.
+func (d *Detector) Blame(now mesh.Time, q *parents.Parent, asked mesh.Time) {
 	if asked <= d.clear {
-		if q.Discredit(now); starved {
-			d.chokedUntil = min(d.chokedUntil, now)
-		}
+		q.Discredit(now)
 	}
-	if !q.Discredited(now) {
-		d.HeldUp(now, q.Addr())
-	} else if d.witness == q.Addr() {
-		d.Prompt()
+	if q.Discredited(now) {
+		return
 	}
-}
-
-// Prompt notes that something small was not held up.
-func (d *Detector) Prompt() { d.witness, d.suspectedUntil = 0, 0 }
-
-// HeldUp notes that something small was, on its way to a node.
-func (d *Detector) HeldUp(now mesh.Time, node mesh.Addr) {
 	d.signs.HeldUp()
-	if d.witness == 0 || d.witness == node {
-		d.witness, d.suspectedUntil = node, now+suspectSpell
+	if d.witness == 0 || d.witness == q.Addr() {
+		d.witness = q.Addr()
 	} else if d.witness = 0; d.up.Choked(now) {
 		d.chokedUntil = now + chokeSpell
 	}
 }
+
+// Prompt notes that such a request was not held up.
+func (d *Detector) Prompt() { d.witness = 0 }

@@ -17,7 +17,6 @@ import (
 	"layermesh/internal/core/peer/downlink"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/peer/schedule"
-	"layermesh/internal/core/peer/timetable"
 	"layermesh/internal/core/peer/window"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
@@ -49,7 +48,6 @@ type Config struct {
 	Rand      *rand.Rand
 
 	Clock      *clock.Clock
-	Timetable  *timetable.Timetable
 	Window     *window.Window
 	Parents    *parents.Table
 	Congestion *congestion.Detector
@@ -101,7 +99,7 @@ type Fetcher struct {
 	requests      requests
 	needs         []wire.Holding // what the origin was last told
 	needsTold     mesh.Time
-	lastManifest  parents.Set    // who sent the latest, and so is the second choice for the next
+	lastManifest  parents.Set // who sent the latest, and so is the second choice for the next
 	totals        Totals
 
 	// Scratch space, kept to spare the allocator.
@@ -147,11 +145,6 @@ func (f *Fetcher) Barren(now mesh.Time, i int) bool {
 	s := &f.subscriptions[i]
 	idle := now-s.offered > barrenAfter && float64(f.totals.kept()-s.fetched) > f.Window.Format().Rate(1)*barrenAfter.Seconds()
 	return idle && !f.Parents.At(i).Queued() || s.earned < 0
-}
-
-// Stalled returns the parents that have served the viewer, but now sit on a request.
-func (f *Fetcher) Stalled(now mesh.Time) parents.Set {
-	return f.requests.failed() & f.Parents.Serving(now)
 }
 
 // Totals returns what has come so far.

@@ -16,12 +16,10 @@ func (f *Fetcher) Advert(now mesh.Time, i int, frame mesh.Frame) error {
 	if err := m.Decode(frame); err != nil {
 		return err
 	}
-	excused := !q.Proven() && (!q.Chosen() || q.ClaimsSpeed()) // it may be a liar that never answers
 	late, measured := q.Advertised(now, m)
 	if measured {
-		if f.Downlink.AdvertDelayed(late); !excused {
-			f.missManifest(now, i, now-late)
-		}
+		f.Downlink.AdvertDelayed(late)
+		f.missManifest(now, i, now-late)
 	}
 	f.Congestion.Signs().Heard(now, late, q.Since())
 	s.queue(now, m.Wait)
@@ -48,7 +46,7 @@ func (f *Fetcher) missManifest(now mesh.Time, i int, advert mesh.Time) {
 	q := f.Parents.At(i)
 	for k := range f.requests.all {
 		if r := &f.requests.all[k]; r.parent == i && r.Piece == stream.ManifestPiece && congestion.Overdue(q, r.at, advert) {
-			f.Congestion.Blame(now, q, r.at, f.Timetable.Starved(now))
+			f.Congestion.Blame(now, q, r.at)
 			return
 		}
 	}
@@ -100,7 +98,7 @@ func (f *Fetcher) Manifest(now mesh.Time, i int, m *wire.Piece, raw []byte) (*st
 	late := f.arrived(now, q, m)
 	if r, asked := f.answered(now, i, m.Ref); asked {
 		if q.RoundTrip(now - r.at); congestion.Overdue(q, r.at, now-late) {
-			f.Congestion.Blame(now, q, r.at, f.Timetable.Starved(now))
+			f.Congestion.Blame(now, q, r.at)
 		} else {
 			f.Congestion.Prompt()
 		}
@@ -129,7 +127,7 @@ func (f *Fetcher) Slice(now mesh.Time, i int, m *wire.Piece, block []byte) (gain
 	switch k := f.requests.index(i, m.Ref); {
 	case k >= 0 && len(block) < f.requests.all[k].size:
 		r := &f.requests.all[k]
-		if whole, err := r.addSlice(now, m.Offset, block); !whole {
+		if whole, err := r.slices.add(m.Offset, block, r.size); !whole {
 			return false, err
 		}
 		if wanted {

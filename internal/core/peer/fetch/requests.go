@@ -28,15 +28,6 @@ type request struct {
 	slices      assembly
 }
 
-// addSlice reports whether a slice completes the block. If not, the parent gets the time to finish.
-func (r *request) addSlice(now mesh.Time, offset int, part []byte) (whole bool, err error) {
-	if whole, err = r.slices.add(offset, part, r.size); !whole {
-		left := r.sending * time.Duration(r.size-r.slices.bytes) / time.Duration(r.size)
-		r.overdue = min(max(r.overdue, now+left+grace), r.at+abandonAfter)
-	}
-	return whole, err
-}
-
 // fail marks the request as overdue, and reports whether that is new.
 func (r *request) fail() (first bool) {
 	first, r.failed = !r.failed, true
@@ -85,16 +76,6 @@ func (rs *requests) closeAll(parent int) {
 func (rs *requests) askedOf(ref wire.Ref) (set parents.Set) {
 	for i := range rs.all {
 		if rs.all[i].Ref == ref {
-			set |= parents.Only(rs.all[i].parent)
-		}
-	}
-	return set
-}
-
-// failed returns the parents with which one is overdue.
-func (rs *requests) failed() (set parents.Set) {
-	for i := range rs.all {
-		if rs.all[i].failed {
 			set |= parents.Only(rs.all[i].parent)
 		}
 	}

@@ -19,9 +19,6 @@ const (
 	// two round trips, of that parent's share. More would mostly be refused, at two messages
 	// each, and meanwhile keep it from asking a parent that has come free.
 	linkDepth = 150 * time.Millisecond
-	// Each round that is gathered into another adds gatheredDepth: the slots are refilled
-	// more seldom, and over a slower uplink.
-	gatheredDepth = 3 * usualPeriod
 	// Until its first picture it has up to startSlots open with a parent. It passes over a
 	// segment that has less than startLeft to go for a whole base.
 	startSlots = 4
@@ -61,15 +58,13 @@ func (f *Fetcher) Round(now mesh.Time, p *Policy) {
 func (f *Fetcher) reviewRequests(now mesh.Time, p *Policy) {
 	next, end := f.Window.Span()
 	f.outlook.reset(int(end - next))
-	// An answer may be waiting in the viewer's own downlink, and asking again would only lengthen that queue.
-	seen := now - f.Downlink.Lag()
-	var silent, stuck parents.Set
+	var silent parents.Set
 	for i := len(f.requests.all) - 1; i >= 0; i-- {
 		r := &f.requests.all[i]
-		q, abandoned := f.Parents.At(r.parent), seen > r.at+abandonAfter
-		overdue := seen > r.overdue || q.Quiet(now)
+		q, abandoned := f.Parents.At(r.parent), now > r.at+abandonAfter
+		overdue := now > r.overdue || q.Quiet(now)
 		if f.Window.Contains(r.Seq) {
-			patient := seen < r.at+q.RTT()+min(2*r.sending, f.Server.Patience())+rescueWait
+			patient := now < r.at+q.RTT()+min(2*r.sending, f.Server.Patience())+rescueWait
 			f.outlook.add(r.Ref, !abandoned && !overdue && (patient || !f.endangered(now, r.Ref, p)))
 		}
 		if abandoned {
@@ -77,13 +72,7 @@ func (f *Fetcher) reviewRequests(now mesh.Time, p *Policy) {
 			f.requests.close(r.parent, r.Ref)
 		} else if overdue && r.fail() {
 			silent |= parents.Only(r.parent)
-			if r.at > f.Congestion.Through() && !q.Discredited(now) && q.Heard() > r.at+q.RTT()+grace {
-				stuck |= parents.Only(r.parent) // it lived to get the request, and nothing sent since was answered either
-			}
 		}
-	}
-	for i := range (stuck & f.Parents.Serving(now)).All() {
-		f.Congestion.HeldUp(now, f.Parents.At(i).Addr())
 	}
 	for i := range silent.All() { // once, however many requests one stall held up
 		f.Parents.At(i).TimeOut()
@@ -120,7 +109,6 @@ func (f *Fetcher) schedule(now mesh.Time, p *Policy) {
 func (f *Fetcher) listSources(now mesh.Time, p *Policy) (free, spare parents.Set) {
 	r, layers := &f.round, max(p.Aim, 1)
 	r.Sources = append(r.Sources, make([]schedule.Source, f.Parents.Used().End())...)
-	depth := linkDepth + time.Duration(f.gathered()-1)*gatheredDepth
 	block := r.Format.Rate(layers) * r.Format.Segment.Seconds() / float64(f.Window.Newest().Upto(layers).Len())
 	for i, q := range f.Parents.All() {
 		if !q.Answered() || q.Quiet(now) {
@@ -134,7 +122,7 @@ func (f *Fetcher) listSources(now mesh.Time, p *Policy) (free, spare parents.Set
 		case p.Starting:
 			slots = min(allowed, startSlots)
 		case !f.Unpaced:
-			slots = min(slots, 1+int(report.Share*(depth+2*q.RTT()).Seconds()/block))
+			slots = min(slots, 1+int(report.Share*(linkDepth+2*q.RTT()).Seconds()/block))
 		}
 		strict := slots >= allowed || !q.Proven()
 		r.Sources[i] = schedule.Source{
@@ -217,7 +205,6 @@ func (f *Fetcher) sendRequest(now mesh.Time, i int, p *Policy) {
 		if a.Piece != stream.ManifestPiece {
 			sending = f.round.Sources[i].Time(a.Size)
 			wait += max(f.Server.Patience(), 2*sending) + sending
-			s.ask(now, sending)
 		}
 		f.wants = append(f.wants, wire.Want{Ref: a.Ref, Priority: a.Priority})
 		f.requests.add(request{Ref: a.Ref, parent: i, size: a.Size, sending: sending, at: now, overdue: now + min(wait, abandonAfter)})

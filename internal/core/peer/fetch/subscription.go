@@ -46,11 +46,6 @@ func (s *subscription) offer(now mesh.Time, fetched int64) { s.offered, s.fetche
 // queue notes how long the parent says that a request would wait.
 func (s *subscription) queue(now mesh.Time, wait time.Duration) { s.ready = now + wait }
 
-// ask lengthens that by a block.
-func (s *subscription) ask(now mesh.Time, sending time.Duration) {
-	s.ready = max(s.ready, now) + sending
-}
-
 // served notes that a request made at the given time has been.
 func (s *subscription) served(asked mesh.Time) {
 	if asked >= s.since {

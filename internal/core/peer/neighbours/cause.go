@@ -10,7 +10,6 @@ const (
 	Silent                         // nothing has come from it for too long
 	BrokeProtocol                  // or sent something false; it is shunned
 	NeverServed                    // it claims to be fast, and has answered no request; it is shunned
-	Unresponsive                   // it has answered none, but may only be slow
 	Barren                         // it offers nothing, though others do
 	Refusing                       // it turns down nearly everything
 	Unproven                       // it has delivered nothing, and is not needed
@@ -26,7 +25,7 @@ const (
 )
 
 var causeNames = [Causes]string{
-	"", "closed", "quit", "silent", "broke_protocol", "never_served", "unresponsive", "barren",
+	"", "closed", "quit", "silent", "broke_protocol", "never_served", "barren",
 	"refusing", "unproven", "surplus", "rotated", "both_queued", "choked", "not_sharing", "leaving",
 }
 

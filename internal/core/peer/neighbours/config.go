@@ -62,9 +62,8 @@ type Situation struct {
 	Supply float64       // of the mesh, for each viewer; 0 if unknown
 	Room   admission.Room
 
-	Started  bool // it has had a picture
-	Starved  bool // manifests have stopped reaching it
-	Skipping bool // it has missed the last two segments
+	Started bool // it has had a picture
+	Starved bool // manifests have stopped reaching it
 
 	Joined   mesh.Time
 	Admitted mesh.Time // or last queued
@@ -85,5 +84,5 @@ func (s *Situation) underfed(t *parents.Table) bool {
 	return !s.newcomer() && s.Supply > 0 && (settled || s.Room.Roomy()) && t.Supply(s.Now) < min(s.Supply/2, admission.RoomyCover*s.Format.Rate(1))
 }
 
-// failing reports whether the viewer is going without the stream or its base, or soon may.
-func (s *Situation) failing(t *parents.Table) bool { return s.Starved || s.Skipping || s.underfed(t) }
+// failing reports whether the viewer is going without the stream, or soon may.
+func (s *Situation) failing(t *parents.Table) bool { return s.Starved || s.underfed(t) }

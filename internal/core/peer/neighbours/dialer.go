@@ -21,12 +21,10 @@ const (
 	freeDials     = 24
 	dialShare     = 1.0 / 30
 	idleDialShare = 0.15
-	// The uplink may be far slower than the viewer believes. While that is only a guess,
-	// guessedDials may be in progress. And until something sent after them is answered, only
-	// blindDials may, or as many as would take a second if it were worstSlump times slower.
-	guessedDials = 8
-	blindDials   = 3
-	worstSlump   = 20
+	// The uplink may be far slower than the viewer believes. So until something sent after them is
+	// answered, only blindDials may be in progress, or as many as would take a second if it were worstSlump times slower.
+	blindDials = 3
+	worstSlump = 20
 	// joinDials is how many parents a viewer approaches at once: enough for a first few to answer.
 	joinDials = 6
 	// dialDebt is how many handshakes one that is nearly cut off may have in advance.
@@ -159,7 +157,7 @@ func (d *dialer) save(spare float64) {
 
 // ready reports whether the viewer can afford a handshake.
 func (d *dialer) ready(now mesh.Time) bool {
-	if d.Congestion.Suspected(now) {
+	if d.Congestion.Choked(now) {
 		return len(d.dials) == 0 && d.Parents.NearlyAlone(now)
 	}
 	if !d.budgeted(now, 1) && (len(d.dials) > 0 || d.Parents.Len() > 0) { // with nobody at all, it has to try
@@ -183,13 +181,7 @@ func (d *dialer) budgeted(now mesh.Time, handshakes int) bool {
 
 // room returns how many handshakes may be in progress. They must leave some of a
 // second's upload free, or each would hold up the rest until it was doubted.
-func (d *dialer) room() int {
-	room := min(max(int(d.perSecond())-1, 1), mostDials)
-	if !d.Uplink.Measured() {
-		return min(room, guessedDials)
-	}
-	return room
-}
+func (d *dialer) room() int { return min(max(int(d.perSecond())-1, 1), mostDials) }
 
 // blindRoom returns how many of them may have been begun after the last message that is
 // known to have got out.

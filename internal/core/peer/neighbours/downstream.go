@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// Even a slow viewer takes leastChildren, or its upload would go unused.
-	leastChildren = 2
 	// mostChildren bounds a fast viewer's connections.
 	mostChildren = 250
 	// One that is queued keeps childrenWhileQueued, to pass its few blocks on to.
@@ -87,7 +85,7 @@ func (d *downstream) hasRoom(s *Situation, welcome bool, aim int) bool {
 	case aim == 0: // queued, and so a small burden
 		return children-watching <= max(watching, parents.Few)
 	}
-	return welcome || !s.queued() && (children < leastChildren || d.idle() || d.share(s, 1) >= refuseBelow*usual)
+	return welcome || !s.queued() && d.share(s, 1) >= refuseBelow*usual
 }
 
 // accepted follows up an invitation. An idle viewer may be on an island of plenty, where its own
@@ -111,10 +109,10 @@ func (d *downstream) invite(s *Situation, to mesh.Addr) {
 }
 
 // recruit dials for children while this viewer's share is well above the usual, and returns
-// how many more it would like. One that is underfed or starved keeps its handshakes for parents.
+// how many more it would like.
 func (d *downstream) recruit(s *Situation) int {
 	usual, ok := d.Parents.UsualShare()
-	if !ok || d.EvenDegree || !s.queued() && (s.underfed(d.Parents) || s.Starved) {
+	if !ok || d.EvenDegree {
 		return 0
 	}
 	wanted := min(int(d.netUpload(s)/(recruitAbove*max(usual, 1))), mostChildren)

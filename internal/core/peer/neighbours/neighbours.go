@@ -40,14 +40,11 @@ func New(cfg Config) *Manager {
 	return m
 }
 
-// Relieve leaves a choked uplink nothing to send but requests, and blames no parent for it.
+// Relieve leaves a choked uplink nothing to send but requests.
 func (m *Manager) Relieve(now mesh.Time) {
 	m.links.dropChildren(now, Choked)
 	if !m.cfg.Parents.NearlyAlone(now) {
 		m.dialer.abandonUntil(now)
-	}
-	for _, q := range m.cfg.Parents.All() {
-		q.Forgive()
 	}
 }
 
@@ -144,15 +141,15 @@ func (m *Manager) Receive(s *Situation, from mesh.Addr, f mesh.Frame) (subscribe
 	return nil, nil
 }
 
-// Connected takes in that a dial succeeded. Idle says that the uplink is known to be clear.
-func (m *Manager) Connected(s *Situation, to mesh.Addr, idle bool) {
+// Connected takes in that a dial succeeded.
+func (m *Manager) Connected(s *Situation, to mesh.Addr) {
 	m.dialer.connected()
 	d, ok := m.dialer.find(to)
 	if !ok {
 		m.dialer.release(to)
 		return
 	}
-	if m.cfg.Congestion.Handshake(s.Now, d.at, to, idle); d.role == asParent {
+	if m.cfg.Congestion.GotOut(d.at); d.role == asParent {
 		m.downstream.invite(s, to)
 		return
 	}
@@ -170,7 +167,7 @@ func (m *Manager) Closed(now mesh.Time, addr mesh.Addr) {
 // Bars reports whether to leave a node's dial unanswered. Callers cannot spend what
 // the viewer needs for dials of its own.
 func (m *Manager) Bars(now mesh.Time, from mesh.Addr) bool {
-	return m.cfg.Congestion.Suspected(now) || !m.dialer.budgeted(now, joinDials) || m.book.shunned.has(now, from)
+	return m.cfg.Congestion.Choked(now) || !m.dialer.budgeted(now, joinDials) || m.book.shunned.has(now, from)
 }
 
 // Shun parts with a node that has broken the protocol, and avoids it for a while.

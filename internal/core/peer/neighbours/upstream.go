@@ -18,7 +18,7 @@ const (
 	parentsWhileQueued = 4
 	// degreeSlack is how far the ideal number may stray before the viewer follows it.
 	degreeSlack = 0.8
-	// Whatever reason it has to keep fewer than usual, it keeps leanParents.
+	// However much the origin gives it, it keeps leanParents.
 	leanParents = 5
 	// Beyond those that it needs, it takes up to mostOnTrial that have yet to deliver,
 	// and mostQueued that are queued themselves.
@@ -63,9 +63,6 @@ func (u *upstream) reviewDegree(s *Situation) {
 	// their links, and so brings its upload into everyone's reading of the supply.
 	if origin := u.Parents.Find(mesh.Origin); origin != nil {
 		ideal = min(ideal, max(ideal*(1-origin.Report().Share/s.Supply)+1, leanParents))
-	}
-	if u.Congestion.LatelyChoked(s.Now) {
-		ideal = min(ideal, max(1+u.dialer.perSecond(), leanParents)) // each costs too much to find and to ask
 	}
 	if s.queued() {
 		ideal = parentsWhileQueued
@@ -166,7 +163,6 @@ func (u *upstream) review(s *Situation) {
 
 // judge returns why to part with a parent, if at all, or else whether it counts towards those wanted.
 func (u *upstream) judge(s *Situation, i int, q *parents.Parent) (why Cause, counts bool) {
-	unresponsive, barren := !q.Proven() && q.Unreliable(), u.Fetcher.Barren(s.Now, i)
 	switch {
 	case u.gone(s, q):
 		return Silent, false
@@ -174,14 +170,12 @@ func (u *upstream) judge(s *Situation, i int, q *parents.Parent) (why Cause, cou
 		return 0, false
 	case q.Queued() && s.queued() && (u.Parents.Short() < 2 || u.Parents.Len() > parentsWhileQueued):
 		return BothQueued, false // its manifests matter only if there is nobody else
-	case unresponsive && q.ClaimsSpeed():
+	case !q.Proven() && q.Unreliable() && q.ClaimsSpeed():
 		return NeverServed, false
-	case q.Answered() && !barren && (u.Congestion.Choked(s.Now) || u.Parents.Len() <= parents.Few):
-		return 0, false // the fault may be the viewer's own, and a poor parent is better than none
-	case unresponsive:
-		return Unresponsive, false
-	case barren:
+	case u.Fetcher.Barren(s.Now, i):
 		return Barren, false
+	case q.Answered() && u.Congestion.Choked(s.Now):
+		return 0, false // the fault is the viewer's own
 	case q.Failing():
 		return Refusing, false
 	case !q.Proven() && s.Now-q.Since() > trial && (!q.Chosen() || u.Parents.Short() < 0):
@@ -199,8 +193,7 @@ func (u *upstream) gone(s *Situation, q *parents.Parent) bool {
 	}
 	silence := s.Now - s.Heard
 	deaf := silence >= deafAfter && s.Heard-q.Heard() <= parents.QuietAfter
-	soleOrigin := q.IsOrigin() && u.Parents.Len() == 1 // it will need its children back at once
-	return !deaf || soleOrigin || !s.Started || silence > s.Format.Delay+s.Format.Segment
+	return !deaf || !s.Started || silence > s.Format.Delay+s.Format.Segment
 }
 
 // drop parts with a parent, and remembers what the cause says of it.
@@ -214,7 +207,7 @@ func (u *upstream) drop(s *Situation, q *parents.Parent, why Cause) {
 		u.links.hangUp(s.Now, addr, why)
 	case why == NeverServed:
 		u.links.shun(s.Now, addr, why)
-	case why == Unresponsive, why == Barren, why == Refusing && s.Starved, q.Discredited(s.Now):
+	case why == Barren, why == Refusing && s.Starved, q.Discredited(s.Now):
 		u.book.doubt(s.Now, addr)
 		fallthrough
 	default:

@@ -117,9 +117,6 @@ func (q *Parent) Refuse() { q.failures++ }
 // TimeOut notes one or more that it left unanswered.
 func (q *Parent) TimeOut() { q.failures += timeoutCost }
 
-// Forgive forgets both kinds.
-func (q *Parent) Forgive() { q.failures = 0 }
-
 // Unreliable reports whether it has failed since its last block by as much as one timeout.
 func (q *Parent) Unreliable() bool { return q.failures >= timeoutCost }
 

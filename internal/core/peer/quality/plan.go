@@ -6,14 +6,11 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/clock"
-	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/peer/window"
 	"layermesh/internal/core/stream"
 )
 
 const (
-	// askingCost is the upload, in bytes, to allow for each piece fetched.
-	askingCost = 300
 	// A layer enters the mesh only through those of the origin's children who aim for it, and a weak origin
 	// may have none. So one that has been its child for rootAfter counts as rootSpeed times as fast.
 	rootAfter = 30 * time.Second
@@ -21,14 +18,8 @@ const (
 	// The base is in trouble if troubleLack of it is missing at troubleAge.
 	troubleAge  = 0.7
 	troubleLack = 0.4
-	// If more than one parent, and over desertion of them, have gone quiet or stalled,
-	// it is in trouble if any of it is missing at desertedAge.
-	desertion   = 0.3
-	desertedAge = 0.4
-	// replanAge is the age up to which a segment follows a change of aim, and
-	// staleAge that beyond which one just heard of is worth only its base.
+	// replanAge is the age up to which a segment follows a change of aim.
 	replanAge = 0.25
-	staleAge  = 0.5
 	// An older one gives up a layer with the aim, unless it holds halfDone of it.
 	halfDone = 0.4
 	// From a cover of catchUpCover, a newcomer goes back for all that is not yet due. That
@@ -57,29 +48,27 @@ type Viewer struct {
 	CutOff             mesh.Time // when it last was, or else when it joined
 }
 
-// Means is what the mesh and the viewer's links can carry. Rates are in bytes a second.
+// Means is what the mesh and the viewer's links can carry.
 type Means struct {
-	Tide    float64
-	Tight   bool        // nobody may take more than the base
-	Speed   float64     // the viewer's upload, as a multiple of the mean
-	Layers  int         // that its download has room for
-	Upload  float64     // with which to ask for them
-	Stalled parents.Set // those that have served it, but now sit on a request
+	Tide   float64       // bytes a second
+	Tight  bool          // nobody may take more than the base
+	Speed  float64       // the viewer's upload, as a multiple of the mean
+	Layers int           // that its download has room for
+	Root   time.Duration // for which it has been a child of the origin
 }
 
 // Plan applies a [Selector]'s choice to each segment in the window.
 type Plan struct {
 	window   *window.Window
 	clock    *clock.Clock
-	parents  *parents.Table
 	joined   mesh.Time
 	selector Selector
 	layers   int
 }
 
 // NewPlan returns the plan of a viewer that has just arrived. The lot is as for [New].
-func NewPlan(now mesh.Time, w *window.Window, c *clock.Clock, p *parents.Table, lot float64) *Plan {
-	return &Plan{window: w, clock: c, parents: p, joined: now, selector: New(lot), layers: 1}
+func NewPlan(now mesh.Time, w *window.Window, c *clock.Clock, lot float64) *Plan {
+	return &Plan{window: w, clock: c, joined: now, selector: New(lot), layers: 1}
 }
 
 // Layers returns how many the viewer aims for, unless it is queued.
@@ -90,35 +79,25 @@ func (p *Plan) Covered() int { return p.selector.Covered() }
 
 // Follow chooses the layers by the tide. It should be called about twice a second.
 func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {
-	f, most := p.window.Format(), p.most(m)
-	if p.baseInTrouble(now, v, m.Stalled) {
+	f := p.window.Format()
+	if p.baseInTrouble(now, v) {
 		p.selector.Retreat(now, f)
 	}
-	if origin := p.parents.Find(mesh.Origin); origin != nil && now-origin.Since() > rootAfter {
+	if m.Root > rootAfter {
 		m.Speed *= rootSpeed
 	}
 	if m.Tight {
 		p.selector.Set(1)
 	} else {
-		p.selector.Follow(f, m.Tide, m.Speed, most)
+		p.selector.Follow(f, m.Tide, m.Speed, m.Layers)
 	}
-	p.apply(now, v, most)
+	p.apply(now, v, m.Layers)
 }
 
 // Set takes the place of Follow, for a design that has no tide.
 func (p *Plan) Set(now mesh.Time, v Viewer, m Means, layers int) {
-	p.selector.Set(min(layers, p.most(m)))
-	p.apply(now, v, p.most(m))
-}
-
-// most returns how many layers the viewer's own link allows: it must have
-// the download to take them in, and the upload to ask for them.
-func (p *Plan) most(m Means) int {
-	layers := m.Layers
-	for layers > 1 && float64(p.window.Newest().Upto(layers).Len())*askingCost > m.Upload*p.window.Format().Segment.Seconds() {
-		layers--
-	}
-	return layers
+	p.selector.Set(min(layers, m.Layers))
+	p.apply(now, v, m.Layers)
 }
 
 // apply gives the choice to the segments that are still young enough to follow.
@@ -149,15 +128,11 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 
 // baseInTrouble reports whether the base of some segment is far behind, and not just
 // because the viewer is new.
-func (p *Plan) baseInTrouble(now mesh.Time, v Viewer, stalled parents.Set) bool {
-	deserted := float64((p.parents.Quiet(now) | stalled).Len()) > max(1, desertion*float64(p.parents.Len()))
+func (p *Plan) baseInTrouble(now mesh.Time, v Viewer) bool {
 	for slot := range p.window.All() {
 		aim, age := p.window.Aim(slot.Seq), p.clock.Age(now, slot.Manifest)
 		base := slot.Upto(1)
 		lack := (base &^ slot.Have).Len()
-		if deserted && aim > 1 && age > desertedAge && lack > 0 {
-			return true
-		}
 		catchingUp := !v.Started || p.clock.Age(p.joined, slot.Manifest) >= 0
 		if (aim > 1 || aim == 1 && !catchingUp) && age > troubleAge && float64(lack) > troubleLack*float64(base.Len()) {
 			return true
@@ -167,7 +142,7 @@ func (p *Plan) baseInTrouble(now mesh.Time, v Viewer, stalled parents.Set) bool 
 }
 
 // AimFor returns the layers to fetch of a segment. Of one that was under way before
-// the viewer arrived, or is old when it is heard of, the base is enough.
+// the viewer arrived, the base is enough.
 func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 	arrived, resumed := min(v.Introduced, p.joined+trackerWait), max(v.CutOff, v.Introduced)
 	lostInOutage := resumed > arrived && p.clock.Age(resumed, m) > lostCause && !v.Room.Roomy()
@@ -175,7 +150,7 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 	case v.Queued, ageOnArrival > v.catchUp(), lostInOutage:
 		return 0
 	case v.settling() && p.clock.Age(now, m) < settleAge:
-	case ageOnArrival > 0, p.clock.Age(now, m) > staleAge:
+	case ageOnArrival > 0:
 		return 1
 	}
 	return p.layers

@@ -96,7 +96,7 @@ func (e *Estimator) first(now mesh.Time, v Viewer) bool {
 func (e *Estimator) Measure(now mesh.Time, v Viewer, lateness float64, fellShort bool) {
 	s := Sample{Lateness: lateness, FellShort: fellShort, Tight: e.Supply()/v.Format.Rate(1) < admission.TightCover}
 	settled := now-e.cutOff > settling
-	if v.Aim > 0 && (settled || e.parents.Short() <= 0 || e.parents.Has(mesh.Origin) && e.cutOff == e.joined) {
+	if v.Aim > 0 && (settled || e.parents.Short() <= 0) {
 		// Newcomers take links seconds before they give any, so without what they
 		// promise, a growing mesh would look poorer than it is.
 		s.Supply = max(e.parents.Supply(now), 1) * (1 + e.children.Promised(now-linkingUp, e.Supply()))

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// An answer that takes slowAnswer may have waited at a frozen tracker.
-	slowAnswer = 500 * time.Millisecond
 	// A viewer with fewer than strandedParents alive, strandedAfter it came, is stranded. Nearly all
 	// have several by then, which matters: the stranded are all sent to the same few.
 	strandedParents = 2
@@ -90,9 +88,7 @@ func (c *Client) vouchFor(now mesh.Time, lot uint64) mesh.Addr {
 func (c *Client) Answer(now mesh.Time, from mesh.Addr, m *wire.Introduction) (sent mesh.Time, awaited bool) {
 	if sent, awaited = c.schedule.Answered(now, m.Nonce, m.ComeBack); awaited {
 		c.schedule.Seat(from, m.OnPanel, m.Floor)
-		if c.clock.Observe(sent, now, m.Time); c.clock.Answers() == 1 && now-sent > slowAnswer {
-			c.schedule.Hurry(now) // the tracker is back, and the time that it gave is vague
-		}
+		c.clock.Observe(sent, now, m.Time)
 	}
 	c.timetable.Hear(now, m.Newest, m.Time)
 	return sent, awaited
@@ -100,6 +96,3 @@ func (c *Client) Answer(now mesh.Time, from mesh.Addr, m *wire.Introduction) (se
 
 // Introduced returns when the first Hello to be answered was sent.
 func (c *Client) Introduced() mesh.Time { return c.schedule.First() }
-
-// Unanswered returns how long the viewer has been waiting for an answer.
-func (c *Client) Unanswered(now mesh.Time) time.Duration { return c.schedule.Unanswered(now) }

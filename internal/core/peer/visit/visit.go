@@ -156,14 +156,8 @@ func (s *Schedule) Seat(from mesh.Addr, onPanel bool, floor int) {
 // Floor returns the one that the first tracker last named.
 func (s *Schedule) Floor() int { return s.floor }
 
-// Hurry lets the next Hello go without waiting.
-func (s *Schedule) Hurry(now mesh.Time) { s.earliest = now }
-
 // First returns when the first Hello to be answered was sent.
 func (s *Schedule) First() mesh.Time { return s.first }
 
 // Sent returns when the latest Hello was.
 func (s *Schedule) Sent() mesh.Time { return s.sent }
-
-// Unanswered returns how long the viewer has been waiting for an answer.
-func (s *Schedule) Unanswered(now mesh.Time) time.Duration { return now - min(s.unanswered, now) }

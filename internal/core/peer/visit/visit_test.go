@@ -81,7 +81,7 @@ func TestEachAnswerCountsOnceInAnyOrder(t *testing.T) {
 	v := introduced(1, time.Minute)
 	sent := poll(v, s, 10*s, visit.Need{Wanted: true, Overdue: mesh.Never})
 	for _, h := range slices.Backward(sent) {
-		if at, ok := v.Answered(31*s, h.nonce, time.Minute); !ok || at != h.at || v.Unanswered(31*s) != 0 {
+		if at, ok := v.Answered(31*s, h.nonce, time.Minute); !ok || at != h.at {
 			t.Errorf("the answer to %v gave %v, %v", h, at, ok)
 		}
 		if _, ok := v.Answered(31*s, h.nonce, time.Minute); ok {
