@@ -52,12 +52,13 @@ func (s *Server) Advertise(now mesh.Time) {
 	}
 }
 
-// awaitsNews reports whether a child that was last told so long ago has no ride coming.
+// awaitsNews reports whether a child that was last told so long ago has no ride coming. One that shares
+// nothing can wait for a heartbeat: it passes nothing on, and pays to acknowledge each advert.
 func (s *Server) awaitsNews(c *Child, lull time.Duration) bool {
 	if s.AdvertPeriod > 0 {
 		return lull >= s.AdvertPeriod
 	}
-	return lull >= leastLull && c.open == 0 && c != s.sending.child
+	return c.Upload > 0 && lull >= leastLull && c.open == 0 && c != s.sending.child
 }
 
 // Tell tells a child at once of all that it has yet to hear of.

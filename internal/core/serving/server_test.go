@@ -148,7 +148,7 @@ func TestAChildThatAlwaysClaimsTopPrioritySoonGetsNothing(t *testing.T) {
 
 func TestAChildHearsOnceOfEachPieceInTheLayersThatItWants(t *testing.T) {
 	s := newFixture(t, 100_000, ann)
-	s.Say(ann, &wire.Request{Aim: 1})
+	s.Say(ann, &wire.Request{Aim: 1, Upload: 100_000})
 	advertised := func(seq uint32) stream.Set {
 		s.Run(serving.Heartbeat / 4) // no child is sent adverts closer together
 		s.Wipe()
@@ -169,9 +169,22 @@ func TestAChildHearsOnceOfEachPieceInTheLayersThatItWants(t *testing.T) {
 	if advertised(seg.Seq); len(s.Sent) != 1 || !s.Sent[0].Message().(*wire.Advert).HasReport {
 		t.Errorf("for a heartbeat, ann was sent %v", s.Sent)
 	}
-	s.Say(ann, &wire.Request{Aim: 2})
+	s.Say(ann, &wire.Request{Aim: 2, Upload: 100_000})
 	if got := advertised(seg.Seq); got != seg.Upto(2)&^seg.Upto(1) {
 		t.Errorf("wanting a layer more, ann was told of %b", got)
+	}
+}
+
+func TestAChildThatSharesNothingHearsOfPiecesWithTheHeartbeat(t *testing.T) {
+	s := newFixture(t, 100_000, ann)
+	s.Say(ann, &wire.Request{Aim: 1})
+	s.Tell(s.Now, s.Child(ann))
+	s.stock(s.seq + 1)
+	for _, want := range []stream.Set{0, s.show.Segment(s.seq + 1).Upto(1)} {
+		s.Run(serving.Heartbeat / 2)
+		if s.Advertise(s.Now); s.Advertised(ann, s.seq+1) != want {
+			t.Errorf("ann was told of %b, and not %b", s.Advertised(ann, s.seq+1), want)
+		}
 	}
 }
 
