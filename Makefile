@@ -157,7 +157,7 @@ dist: cross npm-package ## Pack archives, Debian packages, the npm tarball and t
 	rm -rf bin/dist && mkdir bin/dist && cp $(NPM_OUT)/layermesh-player-*.tgz bin/dist
 	packaging/dist $(PLATFORMS)
 
-test-deb: dist video-tools ## Follow the operating guide on clean Debian servers, under systemd (Linux, as root; 5 minutes)
+test-deb: dist video-tools ## Follow the operating guide on clean Debian servers, under systemd (Linux, as root; 10 minutes)
 	@{ command -v debootstrap && command -v systemd-nspawn && command -v pebble && command -v nft && command -v ip; } >/dev/null || \
 		$(call install,debootstrap systemd-container pebble nftables iproute2 openssl curl)
 	packaging/test-deb

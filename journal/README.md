@@ -70,6 +70,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [vp9-svc](vp9-svc.md) | Superseded: release 0.1's layered VP9. |
 | [segment-storage](segment-storage.md) | One synced file a segment, and even due times. |
 | [old-disk](old-disk.md) | An origin that may have been rolled back leaves a gap, and never reuses a number. |
+| [certificates](certificates.md) | One ECDSA certificate by ACME, ordered in the background and proved through the gate. |
+| [packaging](packaging.md) | nfpm makes the package, and the guide's first screen is its test. |
 | [browser-peer](browser-peer.md) | The page runs the core as WebAssembly, with its timers in a worker. |
 
 ## Measuring

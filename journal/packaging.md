@@ -6,7 +6,7 @@ make by hand, and its units had never been run under systemd.
 
 | question | chosen | rejected |
 | --- | --- | --- |
-| The tool | nfpm, and a script of 35 lines. Two builds of one commit on one machine had the same checksums. | GoReleaser, which was not tried: its recent releases need a newer Go than `go.mod` names, and it would repeat `make cross`. |
+| The tool | nfpm, and a script of 36 lines. Two builds of one commit on one machine had the same checksums. | GoReleaser, which was not tried: its recent releases need a newer Go than `go.mod` names, and it would repeat `make cross`. |
 | Whose user | Only the origin is `layermesh`. The others get a user from systemd, and the encoder a copy of the token. | One for all, as before: ffmpeg, which parses what strangers send, could read the signing key. |
 | An upgrade | It restarts nothing. | Debian's custom, which would change the protocol in the middle of a match. |
 | A container's network | The host's. | Published ports, which can hide the addresses that [the gate](public-port.md) shares by. |
@@ -14,8 +14,9 @@ make by hand, and its units had never been run under systemd.
 
 ## What failed
 
-The first four runs of `make test-deb` were on a busy machine, and two failed.
+Three of the first four runs of `make test-deb` failed, on a busy machine.
 
 - The machine's clock was stepped 14 s forward while the origin was being restarted. The new origin took the new time, and the viewer reported six skips.
   A running origin ignores such a step, but a restart does not, which is why `doctor` asks for a time server.
 - A disk was deleted 0.1 s after a segment was saved on it, and before any viewer had that. The test was wrong to expect it, and now waits.
+- The test restarted the encoder, and forgot to restart what was sending to it.
