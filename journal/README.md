@@ -35,6 +35,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [webrtc-transport](webrtc-transport.md) | Addresses are keys, signals are fields, and SCTP has a least window. |
 | [packet-overhead](packet-overhead.md) | Adverts ride with data, and blocks leave in paced slices. |
 | [bandwidth-estimation](bandwidth-estimation.md) | Rates are measured by one-way delay. |
+| [upload-limit](upload-limit.md) | A native viewer's limit is kept by a shaper under every packet. |
 | [congested-uplinks](congested-uplinks.md) | A viewer whose requests queue in its own uplink stops dialling and serving. |
 | [partition-recovery](partition-recovery.md) | Idle viewers invite strangers until shares are even. |
 | [pause-detection](pause-detection.md) | A viewer skips, or says `off_air`, only on evidence. |
@@ -47,6 +48,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [admission-control](admission-control.md) | Each viewer reads the cover, and queues itself. |
 | [flash-crowds](flash-crowds.md) | Poor newcomers request at a lower priority. |
 | [kick-off](kick-off.md) | In a rush a tracker names three contacts, and borrows the origin's upload. |
+| [small-origins](small-origins.md) | Contacts, handshakes and children are in proportion to the origin's upload. |
 | [audience-census](audience-census.md) | Viewers return by appointment, and a secret random panel is counted. |
 | [non-sharing-viewers](non-sharing-viewers.md) | Their handshakes have an allowance. |
 
@@ -59,6 +61,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [request-floods](request-floods.md) | High priority uses up a child's fair share. |
 | [manifest-withholding](manifest-withholding.md) | A slow parent is discredited by any prompt answer. |
 | [sybil-contacts](sybil-contacts.md) | A stranded newcomer is given contacts that others vouch for. |
+| [shares-by-source](shares-by-source.md) | The origin's children, downloads of the player and the admin port are shared by source too. |
 | [tickets](tickets.md) | A JWT over the viewer's key, checked in the handshake by the origin's time. |
 | [public-port](public-port.md) | One gate shares the port among sources, by the kernel's count. |
 

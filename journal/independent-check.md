@@ -5,9 +5,8 @@ faults, with a checker that shares no code with them. Reviewers read each change
 changed.
 
 **Where it stands.** No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had
-acknowledged it. The third promise was broken up to d8a65ed. The latest of [30 runs](../results/audit.md) pass, but [only just on
-upload](#over-the-limit). [Findings](#findings) S, X, Y and Z are open, wholly or in part, and false Needs from hundreds of children can [cost
-everyone a segment in nine](#heavy-floods).
+acknowledged it. The third promise was broken up to d8a65ed. The latest of [30 runs](../results/audit.md) pass. [Findings](#findings) S, X, Y and Z are open,
+wholly or in part. [The upload limit](upload-limit.md) and [false Needs from one address](shares-by-source.md) have since been mended.
 
 ## What is promised
 

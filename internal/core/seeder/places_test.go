@@ -27,15 +27,15 @@ const (
 type siege struct {
 	*fixture
 	*tracker.Tracker
-	desk  *script.Scene
-	diary map[mesh.Time][]mesh.Addr
-	fresh mesh.Addr // the latest address that the liars have made up
+	trackerScene *script.Scene
+	diary        map[mesh.Time][]mesh.Addr
+	fresh        mesh.Addr // the latest address that the liars have made up
 }
 
 func newSiege(t *testing.T) *siege {
-	s := &siege{fixture: newFixture(t, 15), desk: script.NewScene(t), diary: map[mesh.Time][]mesh.Addr{}, fresh: 2 * audience}
-	s.Tracker = tracker.New(s.Now, tracker.Config{Stream: s.show.Identity}, s.desk, s.desk.Rand)
-	s.desk.Machine = s.Tracker
+	s := &siege{fixture: newFixture(t, 15), trackerScene: script.NewScene(t), diary: map[mesh.Time][]mesh.Addr{}, fresh: 2 * audience}
+	s.Tracker = tracker.New(s.Now, tracker.Config{Stream: s.show.Identity}, s.trackerScene, s.trackerScene.Rand)
+	s.trackerScene.Machine = s.Tracker
 	for i := range mesh.Addr(audience) {
 		at := s.Now + (arriving * time.Duration(i) / audience).Truncate(beat)
 		s.diary[at] = append(s.diary[at], script.Crowd+i)
@@ -53,10 +53,10 @@ func (s *siege) stranger() mesh.Addr {
 // visit says Hello, and goes to the origin if it is sent there. It returns when to come back.
 func (s *siege) visit(viewer mesh.Addr, claim float64) mesh.Time {
 	_, seeded := s.children[viewer]
-	s.desk.Wipe()
-	s.desk.Now = s.Now
-	s.desk.Say(viewer, &wire.Hello{Stream: s.show.Tag(), Upload: claim, Seeded: seeded})
-	m := s.desk.Sent[0].Message().(*wire.Introduction)
+	s.trackerScene.Wipe()
+	s.trackerScene.Now = s.Now
+	s.trackerScene.Say(viewer, &wire.Hello{Stream: s.show.Tag(), Upload: claim, Seeded: seeded})
+	m := s.trackerScene.Sent[0].Message().(*wire.Introduction)
 	if slices.Contains(m.Contacts, mesh.Origin) {
 		s.join(viewer, claim)
 	}

@@ -30,6 +30,11 @@ const (
 	// stream that it can send, so that no child matters much.
 	childrenPerCopy             = 6
 	leastChildren, mostChildren = 12, 400
+	// But a child costs childUpkeep bytes a second and segmentUpkeep for each segment, in adverts, a
+	// manifest and acknowledgements. Over upkeepShare of the upload, that would starve the tracker.
+	childUpkeep   = 400
+	segmentUpkeep = 500
+	upkeepShare   = 0.15
 	// It keeps more if they would not want leastDemand times its upload.
 	leastDemand = 2.6
 	// It also takes more while under slackUse of its uplink is used: many may have vanished.
@@ -205,7 +210,7 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
 	}
 	copies := s.cfg.Upload / s.cfg.Format.Rate(stream.MaxLayers)
 	few := len(children) < max(int(childrenPerCopy*copies), leastChildren) || wanted < leastDemand*s.cfg.Upload || s.use < slackUse
-	if few && len(children) < mostChildren {
+	if few && len(children) < s.affordable() {
 		return true
 	}
 	// A queued viewer takes few blocks and spreads them slowly, so it only keeps a place warm.
@@ -235,6 +240,12 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
 	s.displaced = append(s.displaced, displaced{oldest.Addr, now})
 	s.dismiss(now, oldest.Addr)
 	return true
+}
+
+// affordable returns the most children that the origin may have.
+func (s *Seeder) affordable() int {
+	upkeep := childUpkeep + segmentUpkeep/s.cfg.Format.Segment.Seconds()
+	return min(max(int(upkeepShare*s.cfg.Upload/upkeep), leastChildren), mostChildren)
 }
 
 // standing is a child's title to a kept place: how long it has served, less what is

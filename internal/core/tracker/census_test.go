@@ -270,7 +270,7 @@ func TestWithoutFreshReportsTheBaseIsUnknown(t *testing.T) {
 }
 
 func TestAReportCountsEvenIfItCannotBeAnswered(t *testing.T) {
-	d := newDesk(t, 1)
+	d := newFixture(t, 1)
 	d.hello(ann, wire.Hello{State: mesh.Playing, Layers: 1})
 	if d.hello(bob, wire.Hello{State: mesh.Queued}) != nil || d.Census(d.Now).BaseOnTime != 0.5 {
 		t.Errorf("the census is %+v", d.Census(d.Now))
@@ -311,7 +311,7 @@ func TestOneLiarInAHundredMovesNeitherFigureByTwo(t *testing.T) {
 }
 
 func TestAViewerHasOneSeatAndOneReportInEachPeriod(t *testing.T) {
-	d := newDesk(t, 0)
+	d := newFixture(t, 0)
 	d.Run(d.hello(ann, wire.Hello{}).ComeBack)
 	d.hello(ann, wire.Hello{State: mesh.Playing, Layers: 1})
 	for range 100 {
@@ -324,7 +324,7 @@ func TestAViewerHasOneSeatAndOneReportInEachPeriod(t *testing.T) {
 }
 
 func TestOnlyTheOriginCanTellAReplicaOfThePanel(t *testing.T) {
-	d := newDesk(t, 0)
+	d := newFixture(t, 0)
 	d.Tracker = New(d.Now, Config{Stream: d.show.Identity, Replica: true}, d.Scene, d.Rand)
 	d.Machine = d.Tracker
 	for _, from := range []mesh.Addr{bob, mesh.Tracker(1), mesh.Origin} {

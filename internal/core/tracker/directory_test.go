@@ -22,14 +22,14 @@ const (
 
 // haunting is a tracker with a few real viewers, and many phantoms that claim top speed.
 type haunting struct {
-	*desk
+	*fixture
 	collude bool // the phantoms vouch for each other
 	said    mesh.Addr
 }
 
 // newHaunting puts the phantoms at so many sources. With none, each has its own.
 func newHaunting(t *testing.T, seed uint64, sources mesh.Addr, collude bool) *haunting {
-	h := &haunting{desk: newDesk(t, 0), collude: collude}
+	h := &haunting{fixture: newFixture(t, 0), collude: collude}
 	*h.Rand = *script.Rand(seed, 2)
 	h.sourceOf = func(addr mesh.Addr) mesh.Source {
 		if addr < firstPhantom || addr >= firstNewcomer || sources == 0 {
@@ -112,7 +112,7 @@ func TestPhantomsCannotTakeEveryReferral(t *testing.T) {
 
 func TestThousandsBehindOneAddressAreIntroducedAndReferredLikeAnyOthers(t *testing.T) {
 	const inside, outside, seconds = 5000, 10, 10
-	d := newDesk(t, 0)
+	d := newFixture(t, 0)
 	d.sourceOf = func(addr mesh.Addr) mesh.Source { return mesh.Source(min(addr/firstPhantom, 1)) }
 	for i := range mesh.Addr(outside) {
 		d.hello(script.Crowd+i, wire.Hello{Upload: 1e5})
@@ -137,7 +137,7 @@ func TestThousandsBehindOneAddressAreIntroducedAndReferredLikeAnyOthers(t *testi
 }
 
 func TestNobodyCanVouchForItselfOrForAStranger(t *testing.T) {
-	d := newDesk(t, 0)
+	d := newFixture(t, 0)
 	d.hello(ann, wire.Hello{})
 	d.hello(ann, wire.Hello{Parent: ann})
 	d.hello(cat, wire.Hello{Parent: bob})
@@ -151,7 +151,7 @@ func TestNobodyCanVouchForItselfOrForAStranger(t *testing.T) {
 }
 
 func TestTheDirectoryAgreesWithAPlainMap(t *testing.T) {
-	d, plain := newDesk(t, 0).directory, map[mesh.Addr]mesh.Source{}
+	d, plain := newFixture(t, 0).directory, map[mesh.Addr]mesh.Source{}
 	for range 10_000 {
 		switch addr := script.Crowd + mesh.Addr(d.rng.IntN(20)); d.rng.IntN(3) {
 		case 0:
@@ -172,7 +172,7 @@ func TestTheDirectoryAgreesWithAPlainMap(t *testing.T) {
 }
 
 func TestAFullDirectoryMakesRoom(t *testing.T) {
-	d := newDesk(t, 0).directory
+	d := newFixture(t, 0).directory
 	for i := range mesh.Addr(mostVisitors) {
 		d.enter(visitor{addr: script.Crowd + i})
 	}

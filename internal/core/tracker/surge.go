@@ -14,13 +14,14 @@ const (
 	visitBytes   = 3500
 	contactBytes = 375
 	contactShare = 0.4
-	// leastCrowd is how many can come at once without it being a surge, however small the host.
-	leastCrowd = 200
+	// leastCrowd is how many can come at once without it being a surge, however small the host. Many
+	// more would keep a small one relaying until their handshakes had all timed out.
+	leastCrowd = 10
 	// In any surge, a viewer who knows nobody is given surgeContacts, and finds the rest through them.
 	surgeContacts = 3
 )
 
-// surge rations contacts while newcomers arrive faster than the tracker could relay all their handshakes.
+// surge limits contacts while newcomers arrive faster than the tracker could relay all their handshakes.
 type surge struct {
 	budget    float64       // bytes, over memory; 0 if there is no limit
 	memory    time.Duration // over which newcomers are counted
@@ -41,13 +42,14 @@ func (s *surge) contacts(now mesh.Time, m *wire.Hello) int {
 	if s.budget == 0 {
 		return wire.MaxContacts
 	}
-	if s.newcomers, s.at = s.newcomers*math.Exp(-float64(now-s.at)/float64(s.memory)), now; m.First {
+	alone := m.First || m.Stranded // who will dial all that it is given, as a newcomer does
+	if s.newcomers, s.at = s.newcomers*math.Exp(-float64(now-s.at)/float64(s.memory)), now; alone {
 		s.newcomers++
 	}
 	switch affordable := (s.budget/max(s.newcomers, 1) - visitBytes) / contactBytes; {
 	case affordable >= wire.MaxContacts:
 		return wire.MaxContacts
-	case m.First || m.Stranded:
+	case alone:
 		return max(int(affordable), surgeContacts)
 	}
 	return 0

@@ -13,22 +13,22 @@ import (
 
 const ann, bob, cat = script.Ann, script.Bob, script.Cat
 
-// desk is a tracker whose visitors are played by the test.
-type desk struct {
+// fixture is a tracker whose visitors are played by the test.
+type fixture struct {
 	*script.Scene
 	*Tracker
 	show *script.Broadcast
 }
 
-func newDesk(t testing.TB, upload float64) *desk {
-	d := &desk{Scene: script.NewScene(t), show: script.Final()}
+func newFixture(t testing.TB, upload float64) *fixture {
+	d := &fixture{Scene: script.NewScene(t), show: script.Final()}
 	d.Tracker = New(d.Now, Config{Stream: d.show.Identity, Upload: upload}, d.Scene, d.Rand)
 	d.Machine = d.Tracker
 	return d
 }
 
 // hello returns the answer to a Hello, or nil.
-func (d *desk) hello(from mesh.Addr, m wire.Hello) *wire.Introduction {
+func (d *fixture) hello(from mesh.Addr, m wire.Hello) *wire.Introduction {
 	d.Wipe()
 	m.Stream = d.show.Tag()
 	d.Say(from, &m)
@@ -41,7 +41,7 @@ func (d *desk) hello(from mesh.Addr, m wire.Hello) *wire.Introduction {
 	return d.Sent[0].Message().(*wire.Introduction)
 }
 
-func (d *desk) wantContacts(of mesh.Addr, want ...mesh.Addr) {
+func (d *fixture) wantContacts(of mesh.Addr, want ...mesh.Addr) {
 	d.T.Helper()
 	if got := slices.Sorted(slices.Values(d.hello(of, wire.Hello{}).Contacts)); !slices.Equal(got, want) {
 		d.T.Errorf("%d was introduced to %v, want %v", of, got, want)
@@ -49,14 +49,14 @@ func (d *desk) wantContacts(of mesh.Addr, want ...mesh.Addr) {
 }
 
 func TestAnIntroductionGivesTheTimeAndAnAppointment(t *testing.T) {
-	d := newDesk(t, 0)
+	d := newFixture(t, 0)
 	if m := d.hello(ann, wire.Hello{Nonce: 42}); m.Nonce != 42 || m.Time != d.Now || m.ComeBack < time.Second {
 		t.Errorf("got %+v", m)
 	}
 }
 
 func TestAnIntroductionNamesTheOriginsNewestSegmentWhateverViewersSay(t *testing.T) {
-	d := newDesk(t, 0)
+	d := newFixture(t, 0)
 	if m := d.hello(ann, wire.Hello{State: mesh.Playing}); m.Newest != (stream.Mark{}) {
 		t.Errorf("before the broadcast it named %+v", m.Newest)
 	}
@@ -67,7 +67,7 @@ func TestAnIntroductionNamesTheOriginsNewestSegmentWhateverViewersSay(t *testing
 }
 
 func TestViewersMeetThoseWhoAreStillThere(t *testing.T) {
-	d := newDesk(t, 0)
+	d := newFixture(t, 0)
 	d.wantContacts(ann, mesh.Origin)
 	d.wantContacts(bob, mesh.Origin, ann)
 	d.wantContacts(ann, mesh.Origin, bob) // never herself
@@ -80,7 +80,7 @@ func TestViewersMeetThoseWhoAreStillThere(t *testing.T) {
 }
 
 func TestOnlyAWholeHelloForThisStreamIsAnswered(t *testing.T) {
-	d := newDesk(t, 0)
+	d := newFixture(t, 0)
 	hello := (&wire.Hello{Stream: d.show.Tag()}).Append(nil)
 	for n := range hello {
 		d.Deliver(ann, mesh.Frame{Head: hello[:n]}) // an answer to this would be longer than it
@@ -94,7 +94,7 @@ func TestOnlyAWholeHelloForThisStreamIsAnswered(t *testing.T) {
 }
 
 func TestAChildOfTheOriginUsesUpNoReferral(t *testing.T) {
-	d := newDesk(t, 0)
+	d := newFixture(t, 0)
 	for range 2 * referralBurst {
 		if slices.Contains(d.hello(ann, wire.Hello{Seeded: true, Upload: 1e6}).Contacts, mesh.Origin) {
 			t.Fatal("she was sent there again")
@@ -105,7 +105,7 @@ func TestAChildOfTheOriginUsesUpNoReferral(t *testing.T) {
 
 // pester has ann come back every second for a minute, with a round of appointments
 // taking 100 s, and so many others coming after her each time. It returns her referrals.
-func (d *desk) pester(others int, between func()) (referred int) {
+func (d *fixture) pester(others int, between func()) (referred int) {
 	next := script.Crowd
 	arrive := func(viewers int) {
 		for range viewers {
@@ -125,12 +125,12 @@ func (d *desk) pester(others int, between func()) (referred int) {
 }
 
 func TestComingBackOftenDoesNotWinTheOriginsPlaces(t *testing.T) {
-	for story, trick := range map[string]func(*desk){
-		"plainly":                   func(*desk) {},
-		"on a new socket":           func(d *desk) { d.Closed(d.Now, ann) },
-		"after claiming to be slow": func(d *desk) { d.hello(ann, wire.Hello{Upload: 3000, Seeded: true}) },
+	for story, trick := range map[string]func(*fixture){
+		"plainly":                   func(*fixture) {},
+		"on a new socket":           func(d *fixture) { d.Closed(d.Now, ann) },
+		"after claiming to be slow": func(d *fixture) { d.hello(ann, wire.Hello{Upload: 3000, Seeded: true}) },
 	} {
-		d := newDesk(t, 0)
+		d := newFixture(t, 0)
 		if n := d.pester(referralRate, func() { trick(d) }); n != 1 {
 			t.Errorf("coming back %s, ann was sent to the origin %d times", story, n)
 		}
@@ -138,14 +138,14 @@ func TestComingBackOftenDoesNotWinTheOriginsPlaces(t *testing.T) {
 }
 
 func TestTheLastViewersLeftNeedNotWaitTheirTurnForTheOrigin(t *testing.T) {
-	if n := newDesk(t, 0).pester(0, func() {}); n < 50 {
+	if n := newFixture(t, 0).pester(0, func() {}); n < 50 {
 		t.Errorf("ann was sent to the origin only %d times", n)
 	}
 }
 
 func TestAStampedeGetsOnlyAShareOfTheUploadAndIsKeptFromTheOrigin(t *testing.T) {
 	const upload, seconds, viewers = 200_000, 10, 20_000
-	d := newDesk(t, upload)
+	d := newFixture(t, upload)
 	var spent, answered, referred int
 	for i := range mesh.Addr(viewers) {
 		d.Run(seconds * time.Second / viewers)
@@ -167,7 +167,7 @@ func TestAStampedeGetsOnlyAShareOfTheUploadAndIsKeptFromTheOrigin(t *testing.T) 
 func FuzzTracker(f *testing.F) {
 	f.Add(script.Noise(0, 3000))
 	f.Fuzz(func(t *testing.T, story []byte) {
-		d := newDesk(t, 1e6)
+		d := newFixture(t, 1e6)
 		d.Hear = func(f script.Sent) {
 			if f.Len() > wire.HelloLen {
 				t.Errorf("an answer of %d bytes is longer than any question", f.Len())
@@ -181,7 +181,7 @@ func FuzzTracker(f *testing.F) {
 }
 
 func TestAViewerWithAFeebleUplinkIsAnsweredButNotIntroducedToOthers(t *testing.T) {
-	d := newDesk(t, 0)
+	d := newFixture(t, 0)
 	if d.hello(ann, wire.Hello{Upload: 4000}) == nil {
 		t.Error("ann got no answer")
 	}
@@ -189,7 +189,7 @@ func TestAViewerWithAFeebleUplinkIsAnsweredButNotIntroducedToOthers(t *testing.T
 }
 
 func TestInASurgeOnlyThoseWhoKnowNobodyAreGivenAFewContacts(t *testing.T) {
-	d, next := newDesk(t, 60*mesh.Mbps), mesh.Addr(1000)
+	d, next := newFixture(t, 60*mesh.Mbps), mesh.Addr(1000)
 	arrive := func(perSecond int) (contacts int) {
 		for range 3 * perSecond {
 			d.Run(time.Second / time.Duration(perSecond))
@@ -210,5 +210,21 @@ func TestInASurgeOnlyThoseWhoKnowNobodyAreGivenAFewContacts(t *testing.T) {
 	}
 	if got := arrive(300); got != wire.MaxContacts {
 		t.Errorf("after the surge a newcomer got %d contacts", got)
+	}
+}
+
+func TestASmallHostGivesTheStrandedOnlyTheContactsThatItCanRelay(t *testing.T) {
+	const upload, audience = mesh.Mbps / 2, 80
+	d, contacts := newFixture(t, upload), 0
+	for i := range mesh.Addr(audience) {
+		d.Run(time.Second)
+		d.hello(1000+i, wire.Hello{First: true})
+	}
+	for i := range mesh.Addr(audience) {
+		d.Run(50 * time.Millisecond)
+		contacts += len(d.hello(1000+i, wire.Hello{Stranded: true}).Contacts)
+	}
+	if contacts > audience*wire.MaxContacts/2 {
+		t.Errorf("%d viewers were given %d contacts in 4 s", audience, contacts)
 	}
 }

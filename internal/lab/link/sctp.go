@@ -31,6 +31,9 @@ const (
 	// A window grows by a packet in each round trip that fills it, and is halved by a
 	// loss, down to the native stack's leastWindow.
 	leastWindow = 18_000
+	// The origin takes a byte of video to cost videoCost, and its gate owes at most mostDebt.
+	videoCost = 1.15
+	mostDebt  = time.Second
 )
 
 // maxBacklog is the bytes that may wait in each lane, as in package transport. More are dropped.
@@ -174,9 +177,7 @@ func (s *sctp) transmit(now mesh.Time, a *association, o *outgoing) bool {
 	for o.left > 0 && a.flight < leastWindow+a.grown {
 		n := min(o.left, chunkPayload)
 		o.left, a.flight = o.left-n, a.flight+n
-		if o.From.IsTracker() {
-			s.gate.spend(now, int(n+headers))
-		}
+		s.chargeGate(now, use, n, headers)
 		switch {
 		case !s.room(now, n+headers):
 			s.Overflowed++
@@ -229,7 +230,21 @@ func (s *sctp) acknowledge(a *association, packets int) {
 func (s *sctp) overhead(now mesh.Time, use Use, packets int, bytes int32) {
 	for s.refill(now); packets > 0 && s.room(now, bytes); packets-- {
 		s.charge(use, 0, bytes)
+		s.chargeGate(now, use, 0, bytes)
 	}
+}
+
+// chargeGate takes all but video out of the visitors' part of the upload, as the origin does.
+func (s *sctp) chargeGate(now mesh.Time, use Use, payload, headers int32) {
+	if s.gate.perByte == 0 {
+		return
+	}
+	bytes := int(payload + headers)
+	if use == Blocks {
+		bytes -= int(videoCost * float64(payload))
+	}
+	s.gate.spend(now, bytes)
+	s.gate.free = min(s.gate.free, now+mostDebt)
 }
 
 // advance does what has fallen due, in order. Acknowledgements need no wake-up of

@@ -28,7 +28,11 @@ const (
 	lineTimeout    = 4 * time.Second
 	viewerPing     = 25 * time.Second
 	visitorSilence = 2*viewerPing + lineTimeout
-	lobbyPatience  = 3 * time.Second
+	backlogTimeout = 3 * time.Second
+	handshakeCost  = 3500
+	entryTime      = 100 * time.Millisecond
+	maxEntries     = 32
+	socketQueue    = 256
 	maxHeld        = 64
 	pool           = 4096
 	visitorRate    = 10

@@ -2,6 +2,7 @@ package link
 
 import (
 	"container/list"
+	"slices"
 
 	"layermesh/internal/core/mesh"
 )
@@ -13,15 +14,19 @@ type trackerServer struct {
 	origin  handshaker
 	sockets map[mesh.Addr]*socket
 	recent  list.List // of those that have been let in, the last to say Hello in front
-	lobby   ring[*socket]
 	ticket  mesh.Addr // a restart loses the key to earlier ones
 	inbox   quota     // the origin's own
+
+	arrivals                 ring[*socket] // the gate's backlog
+	writers                  ring[*socket] // those with messages that wait for a turn
+	writersLeft, entriesLeft int32         // of this round
 }
 
 type socket struct {
 	association
 	addr, ticket    mesh.Addr
-	place           *list.Element // nil while it is in the lobby
+	place           *list.Element // nil while it is among the arrivals
+	unsent          []outgoing
 	heard           mesh.Time
 	used            bool // so its visitor knew it to be open, and any knock is for a new one
 	messages, inbox quota
@@ -45,8 +50,8 @@ func (t *trackerServer) receive(p *Packet) {
 			t.sockets, t.ticket = map[mesh.Addr]*socket{}, mesh.Addr(l.now)+1
 		}
 		s = &socket{addr: p.From, ticket: p.named(), heard: l.now}
-		t.sockets[p.From], *t.lobby.push() = s, s
-		t.admit()
+		t.sockets[p.From], *t.arrivals.push() = s, s
+		t.dispatch()
 	case p.Signal == eviction:
 		t.drop(s)
 	case s == nil:
@@ -60,32 +65,70 @@ func (t *trackerServer) receive(p *Packet) {
 		t.sctp.overhead(l.now, Introductions, 1, socketHeaders) // its acknowledgement
 	case p.Signal == ping:
 		s.heard = l.now
-		t.sctp.signal(&s.association, p.To, p.From, pong, 0)
+		t.send(s, signalling(p.To, p.From, pong, 0))
 	default:
 		t.relay(p.From, p.named(), p.Signal)
 	}
 }
 
-// admit lets in as many from the lobby as the visitors' part of the upload can answer.
-func (t *trackerServer) admit() {
-	now := t.link.now
-	for t.lobby.n > 0 && t.sctp.gate.free <= now {
-		s := *t.lobby.front()
-		switch t.lobby.pop(); {
-		case t.sockets[s.addr] != s:
-		case now-s.heard > lobbyPatience:
-			t.drop(s)
-			t.sctp.signal(&s.association, mesh.Tracker(0), s.addr, turnedAway, 0)
-		default:
-			if t.recent.Len() == pool {
-				t.evict(t.recent.Back().Value.(*socket))
-			}
-			greeting := welcome
-			if s.place, s.heard = t.recent.PushFront(s), now; s.ticket == t.ticket {
-				greeting = welcomeBack
-			}
-			t.sctp.signal(&s.association, mesh.Tracker(0), s.addr, greeting, t.ticket)
+// dispatch spends the visitors' part of the upload as the gate does. In each round, every
+// socket that is waiting sends one message, and then some of the arrivals come in.
+func (t *trackerServer) dispatch() {
+	for t.nextWake() <= t.link.now {
+		if t.writersLeft == 0 && (t.entriesLeft == 0 || t.arrivals.n == 0) {
+			t.writersLeft, t.entriesLeft = t.writers.n, t.entriesPerRound()
 		}
+		if t.writersLeft > 0 {
+			t.writersLeft--
+			t.writeNext()
+		} else {
+			t.admitNext()
+		}
+	}
+}
+
+func (t *trackerServer) entriesPerRound() int32 {
+	return int32(min(max(entryTime/t.sctp.gate.span(handshakeCost), 1), maxEntries))
+}
+
+// send has a message wait for its socket's turn.
+func (t *trackerServer) send(s *socket, o outgoing) {
+	if len(s.unsent) == 0 {
+		*t.writers.push() = s
+	}
+	if len(s.unsent) < socketQueue {
+		s.unsent = append(s.unsent, o)
+	}
+	t.dispatch()
+}
+
+func (t *trackerServer) writeNext() {
+	s := *t.writers.front()
+	if t.writers.pop(); len(s.unsent) == 0 {
+		return
+	}
+	t.sctp.post(&s.association, &s.unsent[0])
+	if s.unsent = slices.Delete(s.unsent, 0, 1); len(s.unsent) > 0 {
+		*t.writers.push() = s
+	}
+}
+
+func (t *trackerServer) admitNext() {
+	now, s := t.link.now, *t.arrivals.front()
+	switch t.arrivals.pop(); {
+	case t.sockets[s.addr] != s:
+	case now-s.heard > backlogTimeout:
+		t.drop(s)
+		t.sctp.signal(&s.association, mesh.Tracker(0), s.addr, turnedAway, 0)
+	default:
+		if t.entriesLeft--; t.recent.Len() == pool {
+			t.evict(t.recent.Back().Value.(*socket))
+		}
+		greeting := welcome
+		if s.place, s.heard = t.recent.PushFront(s), now; s.ticket == t.ticket {
+			greeting = welcomeBack
+		}
+		t.sctp.signal(&s.association, mesh.Tracker(0), s.addr, greeting, t.ticket)
 	}
 }
 
@@ -109,7 +152,7 @@ func (t *trackerServer) drop(s *socket) {
 	if s == nil {
 		return
 	}
-	s.backlog = nil
+	s.backlog, s.unsent = nil, nil
 	if delete(t.sockets, s.addr); s.place != nil {
 		t.recent.Remove(s.place)
 		t.link.tracker.Closed(t.link.Clock(t.link.now), s.addr)
@@ -126,10 +169,10 @@ func (t *trackerServer) relay(from, to mesh.Addr, s Signal) {
 		}
 	case far != nil:
 		if far.inbox.take(now, inboxRate, inboxBurst) {
-			t.sctp.signal(&far.association, tracker, to, s|relayed, from)
+			t.send(far, signalling(tracker, to, s|relayed, from))
 		}
 	case s == offer && near != nil:
-		t.sctp.signal(&near.association, tracker, from, unreachable|relayed, to)
+		t.send(near, signalling(tracker, from, unreachable|relayed, to))
 	}
 }
 
@@ -137,12 +180,12 @@ func (t *trackerServer) reply(to mesh.Addr, f mesh.Frame) {
 	if s := t.socket(to); s != nil {
 		o := outgoingFrame(mesh.Tracker(0), to, f)
 		o.left = int32(f.Len())
-		t.sctp.post(&s.association, &o)
+		t.send(s, o)
 	}
 }
 
 func (t *trackerServer) nextWake() mesh.Time {
-	if t.lobby.n == 0 {
+	if t.arrivals.n+t.writers.n == 0 {
 		return mesh.Never
 	}
 	return t.sctp.gate.free

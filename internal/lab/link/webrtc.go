@@ -441,7 +441,7 @@ func (w *webrtc) fail(c *connection) {
 
 func (w *webrtc) wake(now mesh.Time) {
 	w.sctp.advance(now)
-	if w.server.admit(); now >= w.sweepAt {
+	if w.server.dispatch(); now >= w.sweepAt {
 		w.sweep(now)
 	}
 }

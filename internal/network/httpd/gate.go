@@ -99,7 +99,7 @@ func NewGate(l net.Listener, limits Limits, log *slog.Logger) *Gate {
 		limits.Conns = min(files-files/spareDivisor, mostConns+maxBacklog)
 	}
 	g := &Gate{
-		Listener: l, limits: limits, log: log, backlogSize: min(limits.Conns/4, maxBacklog),
+		Listener: l, limits: limits, log: log, lanes: newLanes(limits.Upload), backlogSize: min(limits.Conns/4, maxBacklog),
 		admitted: make(chan *conn, stepsAtOnce), work: make(chan struct{}, 1), room: make(chan struct{}, 1), closed: make(chan struct{}),
 		warning: rate.Sometimes{Interval: time.Hour}, unsettled: map[*conn]struct{}{}, filled: node.Now(),
 	}

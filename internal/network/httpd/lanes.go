@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	// In each round of a lane, every waiting source may move a quantum of bytes, and then
-	// entriesPerRound connections come in. So those who have begun always finish.
-	quantum         = 4096
-	entriesPerRound = 32
+	// In each round of a lane, every waiting source may move a quantum of bytes, and then some
+	// connections come in. So those who have begun always finish. They wait for no more
+	// handshakes than take entryTime, or on a slow uplink their pings would time out.
+	quantum    = 4096
+	entryTime  = 100 * time.Millisecond
+	maxEntries = 32
 
 	// A connection, a request, and each bytesPerAsk of a reply add askDebt to a source's
 	// debt. Loading the page and joining come to about forty of them, so a source that
@@ -37,6 +39,7 @@ type lane struct {
 	turns    fair.Queue[turn]
 	arrivals fair.Queue[*conn] // its part of the backlog, and some who have left that
 
+	entriesPerRound          int
 	sourcesLeft, entriesLeft int // of this round
 	bytes, lastBytes         int // in this round, and in the one before
 }
@@ -50,6 +53,11 @@ type lanes struct {
 	asked        fair.Tally
 	downloads    fair.Tally
 	lead         int // how many more bytes the light lane has had
+}
+
+func newLanes(upload float64) lanes {
+	entries := int(min(max(upload*entryTime.Seconds()/handshakeCost, 1), maxEntries))
+	return lanes{light: lane{entriesPerRound: entries}, heavy: lane{entriesPerRound: entries}}
 }
 
 func (l *lane) busy() bool { return l.turns.Sources()+l.arrivals.Sources() > 0 }
@@ -86,7 +94,7 @@ func (ls *lanes) step(grant func(turn) bool, admit func(*conn) bool) {
 
 func (l *lane) step(grant func(turn) bool, admit func(*conn) bool) (weight int) {
 	if l.sourcesLeft == 0 && (l.entriesLeft == 0 || l.arrivals.Sources() == 0) {
-		l.sourcesLeft, l.entriesLeft, l.lastBytes, l.bytes = l.turns.Sources(), entriesPerRound, l.bytes, 0
+		l.sourcesLeft, l.entriesLeft, l.lastBytes, l.bytes = l.turns.Sources(), l.entriesPerRound, l.bytes, 0
 	}
 	if l.sourcesLeft > 0 {
 		l.sourcesLeft--
