@@ -112,6 +112,7 @@ floods: player ## Flood a real origin in eight ways, from one address and from 1
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/lab/e2e -rsa -sources 1
+	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/lab/e2e -rsa -sources 1 -floods false-needs
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/lab/e2e -rsa -sources 100
 
 compare: build video-tools browser-tools ## Race p2p-media-loader in real browsers (Linux, as root, 32 cores; 75 minutes)
