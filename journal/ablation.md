@@ -39,3 +39,8 @@ the near misses from 2,301 to 172.
 
 At 1.13, headers take 7.5% of upload, control 2% and handshakes 2%. Going nearer to 1.0 needs fewer messages for each block, which [standing
 requests](pull-versus-push.md#standing-requests) turned out not to give.
+
+## The seeder, the server, the pacer and the tracker
+
+Each of 66 rules in those four packages was switched off in turn. Their own tests missed 34, and each of those now has a test that fails without it. None was
+deleted: the new tests show that a rule does what it says, and the 34 have not been tried one by one in the explorer, which could show that some are not needed.

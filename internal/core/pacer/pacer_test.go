@@ -221,3 +221,51 @@ func TestReceiptsThatGetThroughShowThatItIsNotChoked(t *testing.T) {
 		return "", nil
 	})
 }
+
+func TestALinkIsFasterThanWhatItCarriesUnpacedUnlessThatHasChokedIt(t *testing.T) {
+	for _, choked := range []bool{false, true} {
+		p := pacer.New(start, 0)
+		if choked {
+			p.Choked(start)
+		}
+		unpaced := 2 * p.Rate()
+		if p.Carries(start+time.Second, unpaced); p.Rate() > unpaced == choked {
+			t.Errorf("choked: %v; it carries %.0f, and the estimate is %.0f", choked, unpaced, p.Rate())
+		}
+	}
+}
+
+// sparse sends so many slices of a size, one in each period, on a link of the given rate.
+func sparse(p *pacer.Pacer, n int, size int64, period time.Duration, rate float64) {
+	for i := range n {
+		now := start + time.Duration(i)*period
+		p.Spend(now, size)
+		p.Expect(now, mesh.FirstViewer, size)
+		p.Receipt(now+period/2, mesh.FirstViewer, wire.Receipt{Sent: wire.StampAt(now), Delay: time.Duration(float64(size) / rate * float64(time.Second))})
+	}
+}
+
+func TestAnEmptyQueueProvesNothingOfALinkThatWasHardlyUsed(t *testing.T) {
+	p := pacer.New(start, 0)
+	guess := p.Rate()
+	if sparse(p, 50, 2*slice, 200*ms, 1e6); p.Rate() > guess {
+		t.Errorf("the estimate went from %.0f to %.0f", guess, p.Rate())
+	}
+}
+
+func TestADeepCutIsUndoneInLargeSteps(t *testing.T) {
+	p := pacer.New(start, 0)
+	p.Choked(start)
+	cut := p.Rate()
+	if sparse(p, 3, slice, 400*ms, 1.5*cut); p.Rate() < 1.2*cut {
+		t.Errorf("after one round the estimate has gone from %.0f to %.0f", cut, p.Rate())
+	}
+}
+
+func TestOneSliceShowsARateThatTheLinkCanReach(t *testing.T) {
+	p := pacer.New(start, 0)
+	p.Choked(start)
+	if sparse(p, 25, slice, 400*ms, 1e6); p.Time(slice) > 100*ms {
+		t.Errorf("slices take 3 ms, and are expected to take %v", p.Time(slice))
+	}
+}

@@ -207,6 +207,7 @@ func TestAChildThatMadeWayCannotDisplaceAnotherAtOnce(t *testing.T) {
 	s.join(ann, 100_000)
 	displaced := s.Left[0]
 	s.Wipe()
+	s.run(time.Second)
 	if s.join(displaced, 4e9); len(s.Left) != 1 || !s.HungUp(displaced) {
 		t.Errorf("when %d came back, the origin hung up on %v", displaced, s.Left)
 	}

@@ -180,3 +180,20 @@ func TestAFullDirectoryMakesRoom(t *testing.T) {
 		t.Errorf("it has %d entries, and ann's is %v", d.visitors.len(), d.visitors.find(ann))
 	}
 }
+
+func TestContactsLeanToFastViewersAndToThoseSeenLately(t *testing.T) {
+	d := directory{rng: script.Rand(1, 1)}
+	for i := range 1000 {
+		d.enter(visitor{addr: mesh.Addr(1000 + i), source: mesh.Source(1 + i), upload: float64(i % 2), seen: mesh.Time(i / 500), expiry: mesh.Never})
+	}
+	var all, fast, recent float64
+	for range 500 {
+		for _, addr := range d.contacts(1, nil, wire.MaxContacts, ann, false) {
+			v := d.visitors.find(addr)
+			all, fast, recent = all+1, fast+v.upload, recent+float64(v.seen)
+		}
+	}
+	if min(fast, recent) < 0.57*all || max(fast, recent) > 0.7*all {
+		t.Errorf("half are fast and half recent; of the contacts, %.2f and %.2f", fast/all, recent/all)
+	}
+}

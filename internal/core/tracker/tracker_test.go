@@ -228,3 +228,31 @@ func TestASmallHostGivesTheStrandedOnlyTheContactsThatItCanRelay(t *testing.T) {
 		t.Errorf("%d viewers were given %d contacts in 4 s", audience, contacts)
 	}
 }
+
+// referred has viewers come for a while, a hundred a second and half of them
+// fast, and returns how many of the slow and of the fast are sent to the origin.
+func (d *fixture) referred(first mesh.Addr, length time.Duration) (slow, fast int) {
+	for i := range mesh.Addr(length / (10 * time.Millisecond)) {
+		d.Run(10 * time.Millisecond)
+		quick := d.Rand.IntN(2)
+		if m := d.hello(first+i, wire.Hello{Upload: float64(1+quick) * mesh.Mbps}); m != nil && slices.Contains(m.Contacts, mesh.Origin) {
+			slow, fast = slow+1-quick, fast+quick
+		}
+	}
+	return slow, fast
+}
+
+func TestTheLastReferralsGoToFastViewers(t *testing.T) {
+	d := newFixture(t, 0)
+	d.referred(1000, 2*time.Second)
+	if slow, fast := d.referred(2000, time.Minute); fast < 2*slow {
+		t.Errorf("%d slow viewers were referred, and %d fast", slow, fast)
+	}
+}
+
+func TestASmallOriginIsSentFewViewers(t *testing.T) {
+	d := newFixture(t, mesh.Mbps/2)
+	if slow, fast := d.referred(1000, 10*time.Second); slow+fast > 20 {
+		t.Errorf("%d were referred in 10 s", slow+fast)
+	}
+}
