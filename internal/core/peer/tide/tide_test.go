@@ -36,7 +36,11 @@ func newSea(seed uint64) *sea {
 	s := &sea{rng: script.Rand(seed, 1), supply: usual}
 	for i := range s.tides {
 		s.tides[i].Found(usual)
-		s.parents[i] = s.rng.Perm(viewers)[:degree]
+	}
+	for range degree { // each is heard equally often, so a fifth of the viewers cast a fifth of the votes
+		for i, parent := range s.rng.Perm(viewers) {
+			s.parents[i] = append(s.parents[i], parent)
+		}
 	}
 	return s
 }
@@ -167,10 +171,10 @@ func TestAFifthOfTheVotesMoveItLittle(t *testing.T) {
 		"as high":                 {func(Opinion) Opinion { return Opinion{1 << 32, 1 << 16} }, 0.01},
 		"low, but just credible":  {times(1/credibly, 1/credibly), 0.05},
 		"high, but just credible": {times(credibly, credibly), 0.05},
-		"low, in both bands":      {times(1/agreeably, 1/(1+(yieldAgreement-1)*0.8)), 0.3},
-		"high, in both bands":     {times(agreeably, 1+(yieldAgreement-1)*0.8), 0.3},
-		"low, but just agreeing":  {times(1/agreeably, 1/agreeably), 0.3},
-		"high, but just agreeing": {times(agreeably, agreeably), 0.3},
+		"low, in both bands":      {times(1/agreeably, 1/(1+(yieldAgreement-1)*0.8)), 0.28},
+		"high, in both bands":     {times(agreeably, 1+(yieldAgreement-1)*0.8), 0.28},
+		"low, but just agreeing":  {times(1/agreeably, 1/agreeably), 0.28},
+		"high, but just agreeing": {times(agreeably, agreeably), 0.28},
 	} {
 		worst := 0.0
 		for seed := range uint64(seeds) {
