@@ -87,6 +87,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [records](records.md) | Every draw is made beforehand, and the score trusts no peer. |
 | [swarm](swarm.md) | Thousands of emulated viewers on real sockets, under a budget of writes. |
 | [fault-explorer](fault-explorer.md) | Thousands of small random scenarios, and what they broke. |
+| [any-seed](any-seed.md) | The core's tests hold on any seed, and what they found. |
 | [independent-check](independent-check.md) | An audit of real processes, and reviewers who did not write the code. |
 | [soak](soak.md) | What may grow in the length of a match. |
 | [p2p-media-loader](p2p-media-loader.md) | How the comparison was kept fair. |
