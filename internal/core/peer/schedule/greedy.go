@@ -82,23 +82,26 @@ func (g Greedy) Schedule(r *Round) {
 // makeWay asks for a block whose holders are all taken, if one of them was given a block
 // that another parent could send as well. With a slot or two to each parent, that is common.
 func makeWay(r *Round, w *Want, priority uint8) {
-	for i, a := range r.Asks {
-		if !w.Free.Has(a.Source) || a.Piece == stream.ManifestPiece || a.want.Endangered || r.Starting {
+	for i := range r.Asks {
+		a := &r.Asks[i]
+		if a.pinned || !w.Free.Has(a.Source) {
 			continue
 		}
 		elsewhere := *a.want
 		elsewhere.Free &^= 1 << a.Source
-		if other := soonest(r, &elsewhere); other >= 0 {
-			r.withdraw(i)
-			source := soonest(r, w)
-			if source < 0 {
-				r.Ask(a.want, a.Source, a.Priority)
-				return
-			}
-			r.Ask(w, source, priority)
-			r.Ask(a.want, other, a.Priority)
-			return
+		other := soonest(r, &elsewhere)
+		if other < 0 {
+			a.pin() // parents only fill up as the round goes on
+			continue
 		}
+		moved := r.withdraw(i)
+		if source := soonest(r, w); source >= 0 {
+			r.Ask(w, source, priority)
+		} else {
+			other = moved.Source
+		}
+		r.Ask(moved.want, other, moved.Priority)
+		return
 	}
 }
 

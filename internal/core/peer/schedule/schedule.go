@@ -107,7 +107,10 @@ type Ask struct {
 	Size, Source int
 	Priority     uint8
 	want         *Want
+	pinned       bool // to its source
 }
+
+func (a *Ask) pin() { a.pinned = true }
 
 // Ask requests a piece of a source, which must hold it, and which [Source.Takes] it.
 func (r *Round) Ask(w *Want, source int, priority uint8) {
@@ -119,17 +122,18 @@ func (r *Round) Ask(w *Want, source int, priority uint8) {
 	}
 	s.Wait += s.Time(w.Size)
 	r.Allowance -= float64(w.Size)
-	r.Asks = append(r.Asks, Ask{w.Ref, w.Size, source, priority, w})
+	r.Asks = append(r.Asks, Ask{w.Ref, w.Size, source, priority, w, w.Piece == stream.ManifestPiece || w.Endangered || r.Starting})
 }
 
 // withdraw takes back the ask for a block.
-func (r *Round) withdraw(i int) {
+func (r *Round) withdraw(i int) Ask {
 	a := r.Asks[i]
 	s := &r.Sources[a.Source]
 	s.Slots++
 	s.Wait -= s.Time(a.Size)
 	r.Allowance += float64(a.Size)
 	r.Asks = slices.Delete(r.Asks, i, i+1)
+	return a
 }
 
 // lateAge is the age from which a block of the base is worth the origin's upload, even if others hold it.
