@@ -8,6 +8,8 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/neighbours"
+	"layermesh/internal/core/peer/status"
 )
 
 // Line is one line of the JSON output. It has either Play or Status.
@@ -44,6 +46,9 @@ type StatusLine struct {
 	FromPeers    int64  `json:"from_peers_bytes"`
 	Served       int64  `json:"served_bytes"`
 
+	Changes  map[string]int `json:"changes,omitempty"`  // how often it has come to each reason
+	Partings map[string]int `json:"partings,omitempty"` // neighbours lost, by cause
+
 	Ticket        string `json:"ticket"`
 	TicketProblem string `json:"ticket_problem,omitempty"`
 }
@@ -74,6 +79,21 @@ func (j jsonLines) Status(at mesh.Time, s Status) error {
 		Ticket: s.Ticket.State.String(), TicketProblem: s.Ticket.Message,
 		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),
 		DownloadKbps: int(s.Download / mesh.Kbps), Relay: s.Relay,
+		Changes: named[status.Reason](s.Changes[:]), Partings: named[neighbours.Cause](s.Partings[:]),
 		Played: s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, Served: s.ServedBytes,
 	}})
+}
+
+// named returns the counts that are not 0, under the names of their indexes.
+func named[T interface {
+	~uint8
+	String() string
+}](counts []int) map[string]int {
+	m := map[string]int{}
+	for i, n := range counts {
+		if n > 0 {
+			m[T(i).String()] = n
+		}
+	}
+	return m
 }
