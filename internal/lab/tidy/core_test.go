@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"golang.org/x/tools/go/packages"
 )
 
 // outsideWorld is the packages, with all those under them, through which
@@ -24,12 +22,7 @@ var impureFunctions = map[string][]string{
 
 // impurities lists whatever could make two runs of a package differ.
 func impurities(t *testing.T, patterns ...string) (found []string) {
-	mode := packages.NeedSyntax | packages.NeedTypes | packages.NeedTypesInfo
-	loaded, err := packages.Load(&packages.Config{Mode: mode}, patterns...)
-	if err != nil || packages.PrintErrors(loaded) > 0 {
-		t.Fatalf("loading %v: %v", patterns, err)
-	}
-	for _, p := range loaded {
+	for _, p := range load(t, patterns...) {
 		for _, file := range p.Syntax {
 			for node := range ast.Preorder(file) {
 				if what := impurity(node, p.TypesInfo); what != "" {

@@ -96,6 +96,15 @@ func (s *Source) Takes(w *Want) bool {
 	return s.Slots > 0 || s.Slots == 0 && w.Endangered && !s.Strict
 }
 
+func (s *Source) take(w *Want) {
+	if w.Piece == stream.ManifestPiece {
+		s.manifests++
+	} else {
+		s.Slots--
+	}
+	s.Wait += s.Time(w.Size)
+}
+
 // Time returns how long the source takes to send so many bytes.
 func (s *Source) Time(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / s.Upload * float64(time.Second))
@@ -114,13 +123,7 @@ func (a *Ask) pin() { a.pinned = true }
 
 // Ask requests a piece of a source, which must hold it, and which [Source.Takes] it.
 func (r *Round) Ask(w *Want, source int, priority uint8) {
-	s := &r.Sources[source]
-	if w.Piece == stream.ManifestPiece {
-		s.manifests++
-	} else {
-		s.Slots--
-	}
-	s.Wait += s.Time(w.Size)
+	r.Sources[source].take(w)
 	r.Allowance -= float64(w.Size)
 	r.Asks = append(r.Asks, Ask{w.Ref, w.Size, source, priority, w, w.Piece == stream.ManifestPiece || w.Endangered || r.Starting})
 }
