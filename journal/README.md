@@ -20,6 +20,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | entry | decision |
 | --- | --- |
 | [deterministic-core](deterministic-core.md) | The simulator, the native viewer and the page run the same state machines. |
+| [viewer-parts](viewer-parts.md) | The viewer is a coordinator over parts that own their state. |
 | [pull-versus-push](pull-versus-push.md) | Viewers request each block. Standing requests were built, and lost. |
 | [block-size](block-size.md) | Blocks are short in the base and long at the top, under one signed manifest. |
 | [mesh-degree](mesh-degree.md) | Children are in proportion to upload, and parents about equal for all. |
@@ -27,6 +28,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [quality-selection](quality-selection.md) | Neighbours agree on a rate from the measured supply, in a way that lies cannot pile up in. |
 | [published-schedulers](published-schedulers.md) | What we took from PRIME, min-cost flow and CoolStreaming, and how they fare here. |
 | [ablation](ablation.md) | Mechanisms are judged by near misses, as well as by the score. |
+| [rule-ablation](rule-ablation.md) | Each of the viewer's 155 rules was switched off, and 29 were deleted. |
 
 ## The network
 
@@ -47,7 +49,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | --- | --- |
 | [admission-control](admission-control.md) | Each viewer reads the cover, and queues itself. |
 | [flash-crowds](flash-crowds.md) | Poor newcomers request at a lower priority. |
-| [kick-off](kick-off.md) | In a rush a tracker names three contacts, and borrows the origin's upload. |
+| [kick-off](kick-off.md) | In a surge a tracker names as few as three contacts, and borrows the origin's upload. |
 | [small-origins](small-origins.md) | Contacts, handshakes and children are in proportion to the origin's upload. |
 | [audience-census](audience-census.md) | Viewers return by appointment, and a secret random panel is counted. |
 | [non-sharing-viewers](non-sharing-viewers.md) | Their handshakes have an allowance. |

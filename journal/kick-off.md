@@ -29,6 +29,9 @@ Nobody fell under 99%.
 When 11,000 joined a `base-only` mesh of 2,000 in 10 s, with 15% of pairs unreachable, dials through the tracker fell from 7.8 a viewer to 4.0. That
 mesh failed either way, and a little worse with three: 3,517 viewers under 99%, against 3,027.
 
+**Between three and twelve.** The first rule had only those two numbers, and changed at 333 arrivals a second. The halftime of a cup final brings 500, so at 200,000 every newcomer had three, and the median
+first picture was 2.25 s. A tracker now gives as many as fit in two fifths of its upload: six at 500 a second, and three from 650.
+
 ## The crowd
 
 Real, with `make kick-off`: 66,000 browsers in 60 s and 30 `watch` processes, on 14 cores that other work shared. The origin took about four cores and

@@ -1,0 +1,31 @@
+# Every rule of the viewer, switched off in turn
+
+**Decided.** Of 155 rules, 29 are deleted (c63561b), because no test, simulation or explorer run noticed their loss, alone or together. Each of the rest has a test that fails without it.
+A choked uplink is now known by one kind of evidence, a late manifest, where there were three.
+
+**Problem.** Most rules were added for one failing seed, on a design that has since changed. Nobody knew which still did anything: 95 of the 155 could be switched off with every test passing.
+
+**Method.** Those 95 were each run through ten scenarios of 150 to 300 viewers, on both wires, and 400 explorer seeds. Runs that small cannot see one viewer in 10,000, so the candidates then
+went in groups through 16 scenarios of 600 to 2,000, and 800 seeds. A group that was noticed was split, or kept whole. [The runs](../results/rule-ablation.md) list every rule.
+
+| group switched off | explorer failures in 800 (11 with none off) | noticed by | verdict |
+| --- | --- | --- | --- |
+| Other evidence of a choke: slow handshakes, stuck requests, one witness alone; and seven refinements | 13 | one late skip, for want of waking playout on a piece | 9 of 10 deleted |
+| Limits on handshakes | 18 | the explorer | 1 of 4 deleted |
+| Estimates around a request | 13 | tight meshes lose 0.024 to 0.037, all for want of finishing a layer that is under way | 4 of 11 deleted |
+| Rescue, and the scheduler's exchanges | 18 | 5 viewers under 99% in `rtc-overload`; `rtc-low-delay` loses 0.012 | kept |
+| Giving up layers early | 14 | one late skip, which no single rule brought back | 3 of 4 deleted |
+| Whom to keep, and to take | 10 | `island` loses 0.015; 2 under 99% in `rtc-match-day` | 6 of 9 deleted |
+| Samples of the tide, and admission's refinements | 12 | first pictures 0.09 s later | 3 of 7 deleted |
+| Counting on newcomers | 9 | `rtc-overload` loses 0.012 | kept |
+
+Three more were only exceptions to those, or parts of them. Some rules stay on thin evidence, such as one viewer under 99% in one run, which may be chance: where we could not tell, we kept.
+
+**A rule that costs.** Without the head start of the origin's long-standing children, tight meshes of 1,500 gain 0.009 to 0.022 and switch less often. It stays, since
+[a weak origin loses more without it](quality-selection.md). It touches only those few children, so the cost should fade in a larger audience.
+
+**Wrong guesses.** We expected the retreat from desertion to guard `fast-exodus`, and counting a viewer's own download queue to guard `narrow`. Neither moved.
+We expected "finish the layer that is under way" to be idle, and it is worth 0.03 to 0.05 in a tight mesh.
+
+**Found on the way.** A queued viewer takes no samples, so if no parent's vote was credible it kept its own for ever, and stayed queued in a mesh with room (explorer seed 3000744). Its own vote
+now has to pass the same test.
