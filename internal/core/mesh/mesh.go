@@ -91,16 +91,16 @@ type Machine interface {
 	NextWake() Time
 }
 
-// Doorkeeper is a [Machine] that will not hear from everyone. A driver leaves the
+// Gatekeeper is a [Machine] that will not hear from everyone. A driver leaves the
 // Dial of a node that it bars unanswered: hanging up afterwards would be too late
 // to save the handshake, and a slow uplink can afford only a few a second.
-type Doorkeeper interface {
+type Gatekeeper interface {
 	Bars(now Time, from Addr) bool
 }
 
-// Bars reports whether m is a [Doorkeeper] that bars a node.
+// Bars reports whether m is a [Gatekeeper] that bars a node.
 func Bars(m Machine, now Time, from Addr) bool {
-	d, ok := m.(Doorkeeper)
+	d, ok := m.(Gatekeeper)
 	return ok && d.Bars(now, from)
 }
 

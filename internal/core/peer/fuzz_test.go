@@ -11,13 +11,13 @@ import (
 
 // Among honest parents and a true tracker, every check on what is played holds.
 // Alone, the story plays the tracker too, and so the viewer may be told any time.
-func havoc(t *testing.T, alone bool, upload int8, story []byte) *viewer {
+func fuzz(t *testing.T, alone bool, upload int8, story []byte) *viewer {
 	v := newViewer(t, ann, bob, mesh.Origin)
 	if alone {
 		v.Hear, v.deceived, v.parents = nil, true, nil
 	}
 	v.join(float64(upload))
-	script.Havoc{Scene: v.Scene, Show: v.show, Pass: v.run}.Play(story)
+	script.Fuzzer{Scene: v.Scene, Show: v.show, Pass: v.run}.Play(story)
 	return v
 }
 
@@ -26,12 +26,12 @@ func FuzzPeer(f *testing.F) {
 		f.Add(seed%2 == 0, int8(seed/2)-1, script.Noise(seed, 3000))
 	}
 	f.Fuzz(func(t *testing.T, alone bool, upload int8, story []byte) {
-		v := havoc(t, alone, upload, story)
+		v := fuzz(t, alone, upload, story)
 		v.Leave(v.Now)
 	})
 }
 
-func FuzzRidersAndSlices(f *testing.F) {
+func FuzzPiggybacksAndSlices(f *testing.F) {
 	for seed := range byte(12) {
 		f.Add(seed%2 == 0, script.Noise(seed, 3000))
 	}
@@ -46,15 +46,15 @@ func FuzzRidersAndSlices(f *testing.F) {
 			}
 		}
 		v.join(10).run(3 * time.Second)
-		script.Havoc{Scene: v.Scene, Show: v.show, Pass: v.run, Packed: true}.Play(story)
+		script.Fuzzer{Scene: v.Scene, Show: v.show, Pass: v.run, Packed: true}.Play(story)
 	})
 }
 
 func TestALongRiotLeavesNoMark(t *testing.T) {
-	havoc(t, true, 0, script.Noise(0, 100_000))
+	fuzz(t, true, 0, script.Noise(0, 100_000))
 
 	for seed := range byte(12) {
-		v := havoc(t, false, 10, script.Noise(1+seed, 40_000))
+		v := fuzz(t, false, 10, script.Noise(1+seed, 40_000))
 		v.parents = newViewer(t, script.Crowd+2000).parents
 		v.run(time.Minute)
 		v.wantLately("333")

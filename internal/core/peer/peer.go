@@ -69,6 +69,7 @@ type Peer struct {
 
 	uplink     *serving.Uplink
 	server     *serving.Server
+	demand     *serving.Demand
 	clock      *clock.Clock
 	timetable  *timetable.Timetable
 	window     *window.Window
@@ -104,14 +105,15 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player Player, rng *rand.R
 	p.uplink = serving.NewUplink(now, net, cfg.Meter, max(cfg.Upload, 0))
 	p.server = serving.NewServer(p.uplink)
 	p.server.InTurn, p.server.AdvertPeriod = cfg.Rules.InTurn, cfg.Rules.AdvertPeriod
-	p.clock, p.parents, p.window = new(clock.Clock), parents.New(), window.New(&p.server.Shelf)
+	p.demand = serving.NewDemand(p.server)
+	p.clock, p.parents, p.window = new(clock.Clock), parents.New(), window.New(&p.server.Cache)
 	p.timetable = timetable.New(now, p.clock)
 	p.downlink = downlink.New(now, cfg.Download)
 	p.congestion = congestion.New(p.uplink)
 	p.budget = sharing.New(now, p.uplink, cfg.Upload)
 	p.trackers = visit.NewClient(now, cfg.Trackers, p.clock, p.timetable, p.parents, rng)
 	p.trackers.Begin(cfg.FirstTracker)
-	p.tide = tide.NewEstimator(now, p.parents, p.server)
+	p.tide = tide.NewEstimator(now, p.parents, p.demand)
 	p.gate = admission.New(now, rng)
 	p.plan = quality.NewPlan(now, p.window, p.clock, rng.Float64())
 	p.playout = playout.New(now, p.clock, p.timetable, p.window)
@@ -205,7 +207,7 @@ func (p *Peer) adapt(now mesh.Time) {
 	if !p.tide.Listen(now, v) {
 		return
 	}
-	lateness := p.server.Lateness(func(m *stream.Manifest) float64 { return p.clock.Age(now, m) })
+	lateness := p.demand.Lateness(func(m *stream.Manifest) float64 { return p.clock.Age(now, m) })
 	p.tide.Measure(now, v, lateness, p.playout.FellShort())
 	if rule := p.cfg.Rules.Layers; rule != nil {
 		p.plan.Set(now, p.standing(now), p.means(now), rule(p.Stats()))
@@ -227,7 +229,7 @@ func (p *Peer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if from.IsTracker() {
 		p.heard = now
 		p.onIntroduction(now, from, f)
-	} else if rider, rest := wire.Dismount(f); rider.Len() > 0 && p.dispatch(now, from, rider) != nil || p.dispatch(now, from, rest) != nil {
+	} else if piggyback, rest := wire.SplitPiggyback(f); piggyback.Len() > 0 && p.dispatch(now, from, piggyback) != nil || p.dispatch(now, from, rest) != nil {
 		p.neighbours.Shun(now, from)
 	}
 }
@@ -324,7 +326,7 @@ func (p *Peer) Closed(now mesh.Time, addr mesh.Addr) {
 	}
 }
 
-// Bars implements [mesh.Doorkeeper].
+// Bars implements [mesh.Gatekeeper].
 func (p *Peer) Bars(now mesh.Time, from mesh.Addr) bool { return p.neighbours.Bars(now, from) }
 
 // SetUpload replaces [Config.Upload].

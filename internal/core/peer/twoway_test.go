@@ -73,18 +73,18 @@ func TestATwoWayLinkLastsUntilBothWaysHaveEnded(t *testing.T) {
 	}
 }
 
-func TestARiderIsHeardAndABadOneIsHeldAgainstItsSender(t *testing.T) {
+func TestAPiggybackIsHeardAndABadOneIsHeldAgainstItsSender(t *testing.T) {
 	v := watching(t, ann, bob)
 	seg := v.show.Segment(v.live().Seq - 3)
 	v.Say(ann, v.show.Subscribe(0))
 	v.wipe()
 	advert := wire.Advert{Sent: wire.StampAt(v.Now)}
-	v.Deliver(ann, mesh.Frame{Head: advert.Append(wire.Mount(nil, script.Ask(seg.Seq, 100, 1).Append(nil)))})
+	v.Deliver(ann, mesh.Frame{Head: advert.Append(wire.AppendPiggyback(nil, script.Ask(seg.Seq, 100, 1).Append(nil)))})
 	if v.run(time.Second); !slices.Contains(v.Blocks(ann), wire.Ref{Seq: seg.Seq, Piece: 1}) {
 		t.Errorf("ann was sent %v", v.Blocks(ann))
 	}
 	manifest := wire.Piece{Ref: wire.Ref{Seq: seg.Seq, Piece: stream.ManifestPiece}}
-	v.Deliver(bob, mesh.Frame{Head: advert.Append(wire.Mount(nil, manifest.Append(nil)))}) // a piece cannot ride
+	v.Deliver(bob, mesh.Frame{Head: advert.Append(wire.AppendPiggyback(nil, manifest.Append(nil)))}) // a piece cannot ride
 	if !v.shuns(bob) {
 		t.Error("bob is still welcome")
 	}

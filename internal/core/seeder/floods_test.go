@@ -66,7 +66,7 @@ func TestAskingAgainAndAgainDoesNotStopTheSeeding(t *testing.T) {
 }
 
 // askAgainAndAgain has pests join, and keep the origin's queue full between them for
-// ten seconds. None asks for enough to be a glutton.
+// ten seconds. None asks for enough to be throttled.
 func (s *fixture) askAgainAndAgain(pests []mesh.Addr) {
 	for _, pest := range pests {
 		s.join(pest, 1e9)
@@ -101,7 +101,7 @@ func TestARequestMayRideWithAnotherFrame(t *testing.T) {
 	s.join(ann, 100_000)
 	s.run(900 * time.Millisecond)
 	s.Wipe()
-	frame := new(wire.Needs).Append(wire.Mount(nil, script.Ask(s.show.First, 0, 1).Append(nil)))
+	frame := new(wire.Needs).Append(wire.AppendPiggyback(nil, script.Ask(s.show.First, 0, 1).Append(nil)))
 	s.Receive(s.Now, ann, wire.Split(frame))
 	if len(s.Blocks(ann)) != 1 {
 		t.Error("the origin did not hear it")

@@ -7,10 +7,10 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-func havoc(t *testing.T, story []byte) *fixture {
+func fuzz(t *testing.T, story []byte) *fixture {
 	s := newFixture(t, 4)
 	s.join(ann, 100_000)
-	script.Havoc{Scene: s.Scene, Show: s.show, Pass: s.run}.Play(story)
+	script.Fuzzer{Scene: s.Scene, Show: s.show, Pass: s.run}.Play(story)
 	return s
 }
 
@@ -18,11 +18,11 @@ func FuzzSeeder(f *testing.F) {
 	for seed := range byte(6) {
 		f.Add(script.Noise(seed, 3000))
 	}
-	f.Fuzz(func(t *testing.T, story []byte) { havoc(t, story) })
+	f.Fuzz(func(t *testing.T, story []byte) { fuzz(t, story) })
 }
 
 func TestALongRiotLeavesNoMark(t *testing.T) {
-	s := havoc(t, script.Noise(0, 60_000))
+	s := fuzz(t, script.Noise(0, 60_000))
 	s.run(10 * time.Second)
 	s.join(script.Me, 100_000)
 	first := s.next

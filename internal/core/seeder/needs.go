@@ -62,7 +62,7 @@ func (s *Seeder) poll() {
 		s.seeds[i].needy = [stream.MaxPieces]float64{}
 	}
 	for _, c := range s.server.Children() {
-		if c.Glutton {
+		if c.Throttled {
 			continue
 		}
 		for layer := range c.Aim {

@@ -145,9 +145,9 @@ func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if from < mesh.FirstViewer {
 		return
 	}
-	rider, rest := wire.Dismount(f)
-	if rider.Len() > 0 {
-		s.dispatch(now, from, rider)
+	piggyback, rest := wire.SplitPiggyback(f)
+	if piggyback.Len() > 0 {
+		s.dispatch(now, from, piggyback)
 	}
 	s.dispatch(now, from, rest)
 }
@@ -155,7 +155,7 @@ func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	c, kind := s.server.Child(from), wire.KindOf(f)
 	switch {
-	case (kind == wire.KindSubscribe || kind == wire.KindPiece) && s.server.Oblige(now, from) != nil:
+	case (kind == wire.KindSubscribe || kind == wire.KindPiece) && s.server.ChargeAnswer(now, from) != nil:
 		s.dismiss(now, from)
 	case kind == wire.KindSubscribe:
 		s.subscribe(now, from, f)
@@ -251,7 +251,7 @@ func (s *Seeder) affordable() int {
 // standing is a child's title to a kept place: how long it has served, less what is
 // doubted. To claim upload for the base qualifies it, and to claim more adds nothing.
 func (s *Seeder) standing(now mesh.Time, c *serving.Child) float64 {
-	if c.Glutton {
+	if c.Throttled {
 		return 0
 	}
 	return (now - c.Since).Seconds() * trust(c) * min(c.Upload/s.cfg.Format.Rate(1), 1)
@@ -260,7 +260,7 @@ func (s *Seeder) standing(now mesh.Time, c *serving.Child) float64 {
 // merit is how much a child counts. It grows slowly with the upload claimed, and
 // not at all beyond a copy or two of the stream, so that a lie gains little.
 func (s *Seeder) merit(c *serving.Child) float64 {
-	if c.Glutton {
+	if c.Throttled {
 		return 1
 	}
 	return 1 + math.Sqrt(min(c.Upload, believedCopies*s.cfg.Format.Rate(stream.MaxLayers)))*trust(c)

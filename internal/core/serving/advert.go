@@ -18,11 +18,11 @@ const (
 	Heartbeat = 800 * time.Millisecond
 	// advertCost is roughly what a lone advert costs its two ends.
 	advertCost = 200
-	// With less than hungry of requests queued, a server spends up to hungryShare of its
+	// With less than nearlyIdle of requests queued, a server spends up to idleShare of its
 	// upload on lone adverts. No child gets two within leastLull.
-	hungry      = 150 * time.Millisecond
-	hungryShare = 0.05
-	leastLull   = 200 * time.Millisecond
+	nearlyIdle = 150 * time.Millisecond
+	idleShare  = 0.05
+	leastLull  = 200 * time.Millisecond
 )
 
 // SetReport sets what adverts say of the node and the mesh.
@@ -30,8 +30,8 @@ func (s *Server) SetReport(r wire.Report) { s.report = r }
 
 // Advertise sends the adverts that cannot wait for a ride. It should be called several times a second.
 func (s *Server) Advertise(now mesh.Time) {
-	if s.credit = min(s.credit, 1); s.Wait(now) < hungry {
-		s.credit += hungryShare * s.up.Rate() * min(now-s.advertised, Heartbeat).Seconds() / advertCost
+	if s.credit = min(s.credit, 1); s.Wait(now) < nearlyIdle {
+		s.credit += idleShare * s.up.Rate() * min(now-s.advertised, Heartbeat).Seconds() / advertCost
 	}
 	s.advertised = now
 	if s.AdvertPeriod > 0 {
@@ -68,10 +68,10 @@ func (s *Server) tell(now mesh.Time, c *Child, news []wire.Holding) {
 	s.up.Send(now, c.Addr, s.advertFor(now, c, news))
 }
 
-// Ride has a child's news, if it has any, go with the next message, which must be for it.
-func (s *Server) Ride(now mesh.Time, c *Child) {
+// Piggyback has a child's news, if it has any, go with the next message, which must be for it.
+func (s *Server) Piggyback(now mesh.Time, c *Child) {
 	if news := s.news(c); len(news) > 0 || now-c.reported >= Heartbeat/2 {
-		s.up.Mount(now, c.Addr, s.advertFor(now, c, news))
+		s.up.Piggyback(now, c.Addr, s.advertFor(now, c, news))
 	}
 }
 
@@ -87,7 +87,7 @@ func (s *Server) advertFor(now mesh.Time, c *Child, news []wire.Holding) []byte 
 // takes them to be told.
 func (s *Server) news(c *Child) []wire.Holding {
 	news := s.advert.Holdings[:0]
-	if c.Offered == nil && (c.Glutton || c.toldGains == s.gains) {
+	if c.Offered == nil && (c.Throttled || c.toldGains == s.gains) {
 		return news
 	}
 	if c.toldGains = s.gains; c.told == nil && s.slots != nil {

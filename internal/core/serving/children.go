@@ -15,12 +15,12 @@ const (
 	childSilence = 5 * time.Second
 	// requestMemory is the time over which a child's requests are remembered.
 	requestMemory = 2 * time.Second
-	// throttleGreed is the fair shares of the uplink that only a glutton asks for.
+	// throttleGreed is the fair shares of the uplink that only a flood asks for.
 	throttleGreed = 2 * fairGreed
 	// Taking what was offered harms nobody while slackIdle of the uplink is unused. Children who ask
-	// for nothing could otherwise make a share so small that all the others are gluttons.
+	// for nothing could otherwise make a share so small that all the others are throttled.
 	slackIdle = 0.1
-	// A glutton is served nothing for as long as it has been a child, up to maxThrottle.
+	// One that does is served nothing for as long as it has been a child, up to maxThrottle.
 	maxThrottle = 30 * time.Second
 	// After manifestCopies, a manifest is withheld if the uplink is more than a block
 	// and manifestBacklog behind.
@@ -35,7 +35,7 @@ type Child struct {
 	Upload    float64 // what it claims it can send
 	Since     mesh.Time
 	Childless bool // it had none of its own when it subscribed
-	Glutton   bool // it asks for far more than a viewer needs of one parent
+	Throttled bool // it asks for far more than a viewer needs of one parent
 
 	// Source is where it is, if its parent cares. Weight is how much of a child it counts for:
 	// 1, unless its parent finds that too many come from there.
@@ -49,12 +49,12 @@ type Child struct {
 	Doubt float64
 
 	heard, reported mesh.Time
-	throttledUntil  mesh.Time      // until when it is a Glutton
+	throttledUntil  mesh.Time      // until when it is Throttled
 	open, served    int            // requests
 	requested       float64        // bytes asked for, fading
 	told            []wire.Holding // a ring of what it has been told of
 	toldAt          mesh.Time
-	toldGains       int  // how many pieces the shelf had ever gained by then
+	toldGains       int  // how many pieces the cache had ever gained by then
 	unreceipted     bool // it was sent a block since its last receipt
 }
 
@@ -94,11 +94,11 @@ func (c *Child) Offer(seq uint32) *Offer {
 // Children returns the children. The slice is valid until one is added or removed.
 func (s *Server) Children() []*Child { return s.children }
 
-// Watching returns how many of the children are neither queued nor gluttons.
+// Watching returns how many of the children are neither queued nor throttled.
 func (s *Server) Watching() int { return s.watching }
 
 func (c *Child) throttle(until mesh.Time) {
-	c.Glutton, c.throttledUntil = true, max(c.throttledUntil, until)
+	c.Throttled, c.throttledUntil = true, max(c.throttledUntil, until)
 }
 
 func (c *Child) setAim(aim int) {
@@ -116,7 +116,7 @@ func (s *Server) Greed(c *Child) float64 {
 func (s *Server) recount() {
 	s.watching, s.weight = 0, 0
 	for _, c := range s.children {
-		if c.Aim > 0 && !c.Glutton {
+		if c.Aim > 0 && !c.Throttled {
 			s.watching, s.weight = s.watching+1, s.weight+c.Weight
 		}
 	}
@@ -131,7 +131,7 @@ func (s *Server) Review(now mesh.Time, gone func(mesh.Addr)) {
 		if s.Greed(c) > throttleGreed && s.InTurn == 0 && (c.Offered == nil || s.up.Idle() < slackIdle) {
 			c.throttle(now + min(now-c.Since, maxThrottle) + requestMemory)
 		}
-		c.requested, c.Glutton = c.requested*keep, now < c.throttledUntil
+		c.requested, c.Throttled = c.requested*keep, now < c.throttledUntil
 		if now-c.heard > childSilence {
 			s.Forget(c.Addr)
 			gone(c.Addr)

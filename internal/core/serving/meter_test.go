@@ -88,24 +88,24 @@ func TestFramesThatTheMeterNeverShowsHideLittleLater(t *testing.T) {
 	}
 }
 
-func TestABlockLeavesInSlicesAndARiderCostsTheFirstNoExtraPacket(t *testing.T) {
+func TestABlockLeavesInSlicesAndAPiggybackCostsTheFirstNoExtraPacket(t *testing.T) {
 	advert := (&wire.Advert{Holdings: make([]wire.Holding, 10)}).Append(nil)
 	for _, limit := range []float64{10e3, 125e3, 1e7} {
 		for size := 1; size < 20_000; size += 97 {
 			k, block := &kernel{}, script.Noise(1, size)
 			up := serving.NewUplink(script.Start, k, nil, limit)
-			up.Mount(script.Start, ann, append(up.Buffer(), advert...))
+			up.Piggyback(script.Start, ann, append(up.Buffer(), advert...))
 			for m := firstBlock; m.Offset < size; {
 				m.Offset += up.SendPiece(script.Start, ann, m, block)
 			}
 			var got []byte
 			for i, f := range k.frames {
 				var m wire.Piece
-				rider, rest := wire.Dismount(f)
+				piggyback, rest := wire.SplitPiggyback(f)
 				last := i == len(k.frames)-1
-				if m.Decode(rest) != nil || m.Offset != len(got) || bytes.Equal(rider.Head, advert) != (i == 0) ||
-					!last && f.Len() != up.SliceLen() || f.Len() > up.SliceLen()+wire.MaxRider || up.SliceLen()%(2*stream.PacketLen) != 0 {
-					t.Fatalf("of %d bytes at %.0f a second, frame %d has %d, a rider of %d, and %+v", size, limit, i, f.Len(), rider.Len(), m)
+				if m.Decode(rest) != nil || m.Offset != len(got) || bytes.Equal(piggyback.Head, advert) != (i == 0) ||
+					!last && f.Len() != up.SliceLen() || f.Len() > up.SliceLen()+wire.MaxPiggyback || up.SliceLen()%(2*stream.PacketLen) != 0 {
+					t.Fatalf("of %d bytes at %.0f a second, frame %d has %d, a piggyback of %d, and %+v", size, limit, i, f.Len(), piggyback.Len(), m)
 				}
 				got = append(got, rest.Body...)
 			}
@@ -117,10 +117,10 @@ func TestABlockLeavesInSlicesAndARiderCostsTheFirstNoExtraPacket(t *testing.T) {
 }
 
 func TestAMessageTooLongToRideGoesAlone(t *testing.T) {
-	for length, frames := range map[int]int{wire.MaxRider: 1, wire.MaxRider + 1: 2} {
+	for length, frames := range map[int]int{wire.MaxPiggyback: 1, wire.MaxPiggyback + 1: 2} {
 		k := &kernel{}
 		up := serving.NewUplink(script.Start, k, nil, 0)
-		up.Mount(script.Start, ann, make([]byte, length))
+		up.Piggyback(script.Start, ann, make([]byte, length))
 		if up.Send(script.Start, ann, wire.KindDismiss.Append(up.Buffer())); len(k.frames) != frames {
 			t.Errorf("%d bytes and a carrier left in %d frames", length, len(k.frames))
 		}

@@ -38,7 +38,7 @@ func TestANewChildThatIsCatchingUpDoesNotMakeTheMeshSeemLate(t *testing.T) {
 	s := newFixture(t, 100_000, ann)
 	lateness := func() float64 {
 		s.askHonestly(ann, script.Ask(s.seq, 0, 1))
-		return s.Lateness(func(*stream.Manifest) float64 { return 1 })
+		return serving.NewDemand(s.Server).Lateness(func(*stream.Manifest) float64 { return 1 })
 	}
 	atFirst := lateness()
 	if s.Run(4500 * time.Millisecond); atFirst > 0 || lateness() == 0 {
@@ -83,7 +83,7 @@ func TestOneThatOpensTooManyRequestsCannotComeStraightBack(t *testing.T) {
 	s := newFixture(t, 100_000, eve)
 	s.Say(eve, script.Ask(s.seq, 0, slices.Repeat([]int{1}, serving.MaxOpen)...))
 	s.Forget(eve)
-	if s.Run(time.Minute); s.Oblige(s.Now, eve) == nil {
+	if s.Run(time.Minute); s.ChargeAnswer(s.Now, eve) == nil {
 		t.Error("it is answered a minute later")
 	}
 }

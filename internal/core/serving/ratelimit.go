@@ -19,7 +19,7 @@ const (
 	manifestsPerSegment = 4
 	// floodPrice is for leaving after opening more requests than were earned.
 	floodPrice = 2 * time.Minute
-	// leeway is how much it may owe, beyond the price of a full shelf of manifests.
+	// leeway is how much it may owe, beyond the price of a full cache of manifests.
 	leeway = 2 * time.Second
 	// maxDebtors bounds the table, at which the oldest is written off. Honest debts are
 	// soon paid, so it stays short.
@@ -34,8 +34,10 @@ type debt struct {
 	paid mesh.Time
 }
 
-// Oblige accounts for a small answer to any node, unless it has had too many.
-func (s *Server) Oblige(now mesh.Time, addr mesh.Addr) error { return s.charge(now, addr, answerPrice) }
+// ChargeAnswer accounts for a small answer to any node, unless it has had too many.
+func (s *Server) ChargeAnswer(now mesh.Time, addr mesh.Addr) error {
+	return s.charge(now, addr, answerPrice)
+}
 
 func (s *Server) manifestPrice() time.Duration {
 	if s.newest == nil {

@@ -44,9 +44,9 @@ const (
 	settling = 4 * time.Second
 )
 
-// Server answers children's requests from a Shelf, most valuable first.
+// Server answers children's requests from a Cache, most valuable first.
 type Server struct {
-	Shelf
+	Cache
 	// InTurn, if set, is a patience with which to serve first come, first served,
 	// and judge no child. It is for comparison with plainer designs.
 	InTurn time.Duration
@@ -65,7 +65,6 @@ type Server struct {
 	served   int64
 	debts    []debt
 
-	asks, ages [2]float64 // the fading sums behind Lateness
 	report     wire.Report
 	turn       int     // of the children, to be sent an advert
 	credit     float64 // adverts that may be sent
@@ -91,7 +90,7 @@ func NewServer(up *Uplink) *Server { return &Server{up: up} }
 // Served returns the bytes of pieces sent.
 func (s *Server) Served() int64 { return s.served }
 
-// Patience returns how long a request may queue. The shelf must not be empty.
+// Patience returns how long a request may queue. The cache must not be empty.
 func (s *Server) Patience() time.Duration {
 	return cmp.Or(s.InTurn, min(time.Duration(patience*float64(s.newest.Format.Delay)), mostPatience))
 }
@@ -133,14 +132,14 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 			s.cancel(c) // or every new victim would be worth two blocks
 		}
 		switch {
-		case slot == nil || !slot.Have.Has(w.Piece) || c.open >= MaxOpen || c.Glutton || !s.entitled(now, c, slot, w.Piece):
+		case slot == nil || !slot.Have.Has(w.Piece) || c.open >= MaxOpen || c.Throttled || !s.entitled(now, c, slot, w.Piece):
 			s.refusal.Refs = append(s.refusal.Refs, w.Ref)
 		case w.Piece == stream.ManifestPiece:
 			if err := s.charge(now, c.Addr, s.manifestPrice()); err != nil {
 				return err
 			}
 			s.count(c, slot, w.Piece)
-			s.Ride(now, c)
+			s.Piggyback(now, c)
 			s.up.SendPiece(now, c.Addr, wire.Piece{Ref: w.Ref, Wait: s.Wait(now)}, slot.Raw)
 		default:
 			size := slot.Len(w.Piece)
@@ -162,7 +161,7 @@ func (s *Server) Request(now mesh.Time, c *Child, f mesh.Frame) error {
 			}
 		}
 	}
-	if len(s.refusal.Refs) > 0 && s.Oblige(now, c.Addr) != nil {
+	if len(s.refusal.Refs) > 0 && s.ChargeAnswer(now, c.Addr) != nil {
 		return ErrFlood
 	}
 	s.refuse(now, c)
@@ -259,7 +258,7 @@ func (s *Server) sendSlice(now mesh.Time) {
 		return
 	}
 	if r.size-r.sent <= s.up.SliceLen() { // the last, which the child will answer
-		s.Ride(now, c)
+		s.Piggyback(now, c)
 	}
 	n := s.up.SendPiece(now, c.Addr, wire.Piece{Ref: r.Ref, Offset: r.sent, Wait: s.Wait(now)}, r.slot.Pieces[r.Piece])
 	s.served, s.queued, c.unreceipted = s.served+int64(n), s.queued-n, true
@@ -291,7 +290,7 @@ func (s *Server) count(c *Child, slot *Slot, piece int) {
 func (s *Server) refuse(now mesh.Time, c *Child) {
 	if len(s.refusal.Refs) > 0 {
 		s.refusal.Wait = s.Wait(now)
-		s.Ride(now, c)
+		s.Piggyback(now, c)
 		s.up.Send(now, c.Addr, s.refusal.Append(s.up.Buffer()))
 	}
 }

@@ -125,8 +125,8 @@ func TestOnlyTheOlderHalfOfTheBaseMayBeShoutedFor(t *testing.T) {
 		s.Say(cat, script.Ask(s.seq, 0))
 		s.Run(45 * time.Millisecond)
 	}
-	if s.Child(ann).Glutton || !s.Child(eve).Glutton {
-		t.Errorf("ann is a glutton: %v; eve is: %v", s.Child(ann).Glutton, s.Child(eve).Glutton)
+	if s.Child(ann).Throttled || !s.Child(eve).Throttled {
+		t.Errorf("ann is throttled: %v; eve is: %v", s.Child(ann).Throttled, s.Child(eve).Throttled)
 	}
 }
 
@@ -141,7 +141,7 @@ func TestAChildThatAlwaysClaimsTopPrioritySoonGetsNothing(t *testing.T) {
 		s.Say(cat, script.Ask(s.seq, 0))
 		s.Run(45 * time.Millisecond)
 	}
-	if a, e := len(s.Blocks(ann)), len(s.Blocks(eve)); a < rounds*9/10 || !s.Child(eve).Glutton {
+	if a, e := len(s.Blocks(ann)), len(s.Blocks(eve)); a < rounds*9/10 || !s.Child(eve).Throttled {
 		t.Errorf("ann got %d of %d blocks, and eve %d", a, rounds, e)
 	}
 }
@@ -188,7 +188,7 @@ func TestAChildThatSharesNothingHearsOfPiecesWithTheHeartbeat(t *testing.T) {
 	}
 }
 
-func TestTheShelfKeepsOnlyTheLatestSegments(t *testing.T) {
+func TestTheCacheKeepsOnlyTheLatestSegments(t *testing.T) {
 	s := newFixture(t, 0)
 	for seq := s.seq; seq <= s.seq+40; seq++ {
 		s.stock(seq)
@@ -198,6 +198,6 @@ func TestTheShelfKeepsOnlyTheLatestSegments(t *testing.T) {
 		held = append(held, slot.Seq)
 	}
 	if n := len(held); !slices.IsSorted(held) || n <= s.show.Format.Window() || n > 32 || held[n-1] != s.Newest().Seq || s.Slot(s.seq) != nil {
-		t.Errorf("the shelf holds %v", held)
+		t.Errorf("the cache holds %v", held)
 	}
 }

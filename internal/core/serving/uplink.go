@@ -30,9 +30,9 @@ const (
 	leastGoodput = 0.25
 )
 
-// Feeble reports whether an upload is at or near the least that is ever estimated. Such
+// TooSlow reports whether an upload is at or near the least that is ever estimated. Such
 // a node is not named to others: each handshake would cost it a second of requests.
-func Feeble(upload float64) bool { return upload > 0 && upload < 1.5*pacer.LeastRate }
+func TooSlow(upload float64) bool { return upload > 0 && upload < 1.5*pacer.LeastRate }
 
 // Uplink is the way out of a node. Everything sent passes through it, so that
 // it can tell when there is room for more of a block.
@@ -120,12 +120,12 @@ func (u *Uplink) Buffer() []byte { return u.head[:0] }
 // Send sends a message that has no body.
 func (u *Uplink) Send(now mesh.Time, to mesh.Addr, head []byte) { u.send(now, to, head, nil) }
 
-// Mount is Send, but has the message ride with the next, which must be for the same node.
-func (u *Uplink) Mount(now mesh.Time, to mesh.Addr, head []byte) {
-	if len(head) > wire.MaxRider {
+// Piggyback is Send, but has the message ride with the next, which must be for the same node.
+func (u *Uplink) Piggyback(now mesh.Time, to mesh.Addr, head []byte) {
+	if len(head) > wire.MaxPiggyback {
 		u.Send(now, to, head)
 	} else {
-		u.head, u.frame = head, wire.Mount(u.frame[:0], head)
+		u.head, u.frame = head, wire.AppendPiggyback(u.frame[:0], head)
 	}
 }
 
@@ -137,7 +137,7 @@ func (u *Uplink) SendPiece(now mesh.Time, to mesh.Addr, m wire.Piece, data []byt
 		u.send(now, to, m.Append(u.Buffer()), data)
 		return len(data)
 	}
-	if room := u.SliceLen() - len(u.frame) - wire.PieceHeader; len(data) > room+wire.MaxRider { // or it would leave a runt
+	if room := u.SliceLen() - len(u.frame) - wire.PieceHeader; len(data) > room+wire.MaxPiggyback { // or it would leave a runt
 		data = data[:room]
 	}
 	before := u.Sent()

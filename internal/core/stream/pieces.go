@@ -38,11 +38,11 @@ func (s Set) All() iter.Seq[int] {
 
 // PacketLen is the most of a message that WebRTC fits in a packet. Blocks are cut to fill
 // an even number, since every second one is acknowledged, but for room to travel in slices:
-// sliceRoom in each packet for their headers, and riderRoom for the adverts that ride with them.
+// sliceRoom in each packet for their headers, and piggybackRoom for the adverts that ride with them.
 const (
-	PacketLen = 1156
-	sliceRoom = 9
-	riderRoom = 40
+	PacketLen     = 1156
+	sliceRoom     = 9
+	piggybackRoom = 40
 )
 
 // A block is forwarded only once it is whole, so short ones spread faster; but
@@ -65,7 +65,7 @@ func cut(f Format, sizes []int) []int {
 			longest := min(max(uplink*blockTime.Seconds()/PacketLen, leastPackets), mostPackets)
 			// Even out the blocks, rather than leave a runt at the end.
 			blocks := max(1, ceilDiv(size, blockLen(min(int(longest*stretch), MaxBlockLen/PacketLen)&^1)))
-			packets[j] = 2 * ceilDiv(ceilDiv(size, blocks)+riderRoom, 2*(PacketLen-sliceRoom))
+			packets[j] = 2 * ceilDiv(ceilDiv(size, blocks)+piggybackRoom, 2*(PacketLen-sliceRoom))
 			pieces += ceilDiv(size, blockLen(packets[j]))
 		}
 		if pieces <= MaxPieces {
@@ -74,6 +74,6 @@ func cut(f Format, sizes []int) []int {
 	}
 }
 
-func blockLen(packets int) int { return packets*(PacketLen-sliceRoom) - riderRoom }
+func blockLen(packets int) int { return packets*(PacketLen-sliceRoom) - piggybackRoom }
 
 func ceilDiv(a, b int) int { return (a + b - 1) / b }

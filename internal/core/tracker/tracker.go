@@ -150,7 +150,7 @@ func (t *Tracker) onHello(now mesh.Time, from mesh.Addr, m *wire.Hello) {
 	t.head = t.reply.Append(t.head[:0])
 	t.net.Send(from, mesh.Frame{Head: t.head})
 
-	if serving.Feeble(m.Upload) {
+	if serving.TooSlow(m.Upload) {
 		t.directory.remove(from)
 	} else {
 		t.directory.enter(v)

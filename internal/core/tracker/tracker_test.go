@@ -173,7 +173,7 @@ func FuzzTracker(f *testing.F) {
 				t.Errorf("an answer of %d bytes is longer than any question", f.Len())
 			}
 		}
-		script.Havoc{Scene: d.Scene, Show: d.show, Pass: d.Run}.Play(story)
+		script.Fuzzer{Scene: d.Scene, Show: d.show, Pass: d.Run}.Play(story)
 		if c := d.Census(d.Now); c.Audience < 0 || !(c.BaseOnTime <= 1) || !(c.Spare <= 1) {
 			t.Errorf("the census is %+v", c)
 		}

@@ -13,7 +13,7 @@ import (
 const Version = 4
 
 // MaxFrame is the length of the longest valid frame.
-const MaxFrame = riderHeader + MaxRider + PieceHeader + stream.MaxBlockLen
+const MaxFrame = piggybackHeader + MaxPiggyback + PieceHeader + stream.MaxBlockLen
 
 // Kind is a frame's first byte.
 type Kind uint8
@@ -35,7 +35,7 @@ const (
 	KindNotice                       // down: the origin says that its feed has paused
 	KindNeeds                        // up, to the origin: I cannot get these elsewhere
 	KindPanel                        // from the origin to a tracker: who is to report to the census
-	KindRider                        // another message, which shares the frame with the one that follows
+	KindPiggyback                    // another message, which shares the frame with the one that follows
 )
 
 // KindOf returns a frame's kind, or 0 if it is empty.
@@ -47,31 +47,31 @@ func KindOf(f mesh.Frame) Kind {
 }
 
 // A small message costs far more in headers and acknowledgements than in bytes, so one
-// of up to MaxRider bytes may ride in front of another that is going the same way.
+// of up to MaxPiggyback bytes may ride in front of another that is going the same way.
 const (
-	MaxRider    = 255
-	riderHeader = 2
+	MaxPiggyback    = 255
+	piggybackHeader = 2
 )
 
-// Mount adds a rider to a buffer, to which the message that carries it is then appended.
-func Mount(b, rider []byte) []byte {
-	return append(append(b, byte(KindRider), byte(len(rider))), rider...)
+// AppendPiggyback adds a piggyback to a buffer, to which the message that carries it is then appended.
+func AppendPiggyback(b, piggyback []byte) []byte {
+	return append(append(b, byte(KindPiggyback), byte(len(piggyback))), piggyback...)
 }
 
-// Dismount returns a frame's rider, which is empty if it has none, and the rest of the
+// SplitPiggyback returns a frame's piggyback, which is empty if it has none, and the rest of the
 // frame. A frame that has no rest is returned whole, and its kind is then malformed.
-func Dismount(f mesh.Frame) (rider, rest mesh.Frame) {
-	if KindOf(f) != KindRider || len(f.Head) <= riderHeader || len(f.Head) <= riderHeader+int(f.Head[1]) {
+func SplitPiggyback(f mesh.Frame) (piggyback, rest mesh.Frame) {
+	if KindOf(f) != KindPiggyback || len(f.Head) <= piggybackHeader || len(f.Head) <= piggybackHeader+int(f.Head[1]) {
 		return mesh.Frame{}, f
 	}
-	end := riderHeader + int(f.Head[1])
-	return mesh.Frame{Head: f.Head[riderHeader:end]}, mesh.Frame{Head: f.Head[end:], Body: f.Body}
+	end := piggybackHeader + int(f.Head[1])
+	return mesh.Frame{Head: f.Head[piggybackHeader:end]}, mesh.Frame{Head: f.Head[end:], Body: f.Body}
 }
 
 // Split makes a frame of bytes read from a transport. The frame's Body aliases
 // b, so if it has one, b must not be reused.
 func Split(b []byte) mesh.Frame {
-	if _, rest := Dismount(mesh.Frame{Head: b}); KindOf(rest) == KindPiece && rest.Len() > PieceHeader {
+	if _, rest := SplitPiggyback(mesh.Frame{Head: b}); KindOf(rest) == KindPiece && rest.Len() > PieceHeader {
 		head := len(b) - rest.Len() + PieceHeader
 		return mesh.Frame{Head: b[:head], Body: b[head:]}
 	}

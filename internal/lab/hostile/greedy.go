@@ -112,8 +112,8 @@ func (g *greedy) Closed(now mesh.Time, to mesh.Addr) {
 }
 
 func (g *greedy) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
-	rider, rest := wire.Dismount(f)
-	g.overhear(now, from, rider)
+	piggyback, rest := wire.SplitPiggyback(f)
+	g.overhear(now, from, piggyback)
 	g.overhear(now, from, rest)
 	g.Peer.Receive(now, from, f)
 }

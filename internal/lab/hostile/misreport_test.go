@@ -10,7 +10,7 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-// framesOut counts the frames that leave, riders apart.
+// framesOut counts the frames that leave, piggybacks apart.
 type framesOut struct {
 	*script.Scene
 	n int
@@ -30,7 +30,7 @@ func TestLiarsFalsifyEveryReportOfTheMeshAloneOrRiding(t *testing.T) {
 		out := &bundler{Network: net}
 		liar := unbundler{&misreporter{&host{Network: out}, c.said, c.layers}, out}
 		liar.Send(script.Ann, mesh.Frame{Head: honest.Append(nil)})
-		liar.Send(script.Ann, mesh.Frame{Head: piece.Append(wire.Mount(nil, honest.Append(nil))), Body: []byte("video")})
+		liar.Send(script.Ann, mesh.Frame{Head: piece.Append(wire.AppendPiggyback(nil, honest.Append(nil))), Body: []byte("video")})
 		liar.Send(mesh.Tracker(0), mesh.Frame{Head: (&wire.Hello{Room: 0.5}).Append(nil)})
 
 		lie := honest

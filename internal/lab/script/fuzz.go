@@ -13,14 +13,14 @@ import (
 	"layermesh/internal/core/wire"
 )
 
-// Havoc reads a fuzzer's bytes as a story in which anyone may say anything at any
+// Fuzzer reads a fuzzer's bytes as a story in which anyone may say anything at any
 // time. Random frames alone would hardly ever get past a tag, a nonce or a
 // signature, so most steps are well-formed messages with wild values.
-type Havoc struct {
+type Fuzzer struct {
 	*Scene
 	Show *Broadcast
 	Pass func(time.Duration) // lets time pass, with whatever honest nodes do meanwhile
-	// Packed has the story also give messages riders, and cut pieces into slices.
+	// Packed has the story also give messages piggybacks, and cut pieces into slices.
 	Packed bool
 
 	rest  []byte
@@ -36,7 +36,7 @@ func Noise(seed byte, n int) []byte {
 
 // Play tells the story, and fails the test if the machine spins, sends a malformed
 // frame, or ends up unsound. See [Scene.WantSound].
-func (h Havoc) Play(story []byte) {
+func (h Fuzzer) Play(story []byte) {
 	for h.rest = story; len(h.rest) > 0; {
 		for _, f := range h.Sent {
 			if wire.KindOf(f.Frame) == wire.KindHello {
@@ -50,7 +50,7 @@ func (h Havoc) Play(story []byte) {
 	h.WantSound()
 }
 
-func (h *Havoc) step() {
+func (h *Fuzzer) step() {
 	from := h.someone()
 	switch h.upto(15) {
 	case 0, 1, 2:
@@ -85,16 +85,16 @@ func (h *Havoc) step() {
 	}
 }
 
-func (h *Havoc) say(from mesh.Addr, m Message, body []byte) {
+func (h *Fuzzer) say(from mesh.Addr, m Message, body []byte) {
 	var head []byte
 	if h.Packed && h.flip() {
-		rider := h.message().Append(nil)
-		head = wire.Mount(nil, rider[:min(len(rider), wire.MaxRider)])
+		piggyback := h.message().Append(nil)
+		head = wire.AppendPiggyback(nil, piggyback[:min(len(piggyback), wire.MaxPiggyback)])
 	}
 	h.Deliver(from, mesh.Frame{Head: m.Append(head), Body: body})
 }
 
-func (h *Havoc) slices() int {
+func (h *Fuzzer) slices() int {
 	if !h.Packed {
 		return 1
 	}
@@ -102,14 +102,14 @@ func (h *Havoc) slices() int {
 }
 
 // cut returns a whole number of packets, or most if that is less.
-func (h *Havoc) cut(most int) int {
+func (h *Fuzzer) cut(most int) int {
 	if !h.Packed {
 		return 0
 	}
 	return min(h.upto(3)*stream.PacketLen, most)
 }
 
-func (h *Havoc) message() Message {
+func (h *Fuzzer) message() Message {
 	tag, aim := h.Show.Tag(), h.upto(stream.MaxLayers)
 	switch h.upto(12) {
 	case 0, 1, 2:
@@ -143,7 +143,7 @@ func (h *Havoc) message() Message {
 }
 
 // take returns the story's next n bytes, with zeros once it has ended.
-func (h *Havoc) take(n int) []byte {
+func (h *Fuzzer) take(n int) []byte {
 	if len(h.rest) < n {
 		h.rest = slices.Concat(h.rest, make([]byte, n-len(h.rest)))
 	}
@@ -152,37 +152,37 @@ func (h *Havoc) take(n int) []byte {
 	return b
 }
 
-func (h *Havoc) upto(most int) int { return int(h.take(1)[0]) % (most + 1) }
+func (h *Fuzzer) upto(most int) int { return int(h.take(1)[0]) % (most + 1) }
 
-func (h *Havoc) flip() bool { return h.upto(1) == 1 }
+func (h *Fuzzer) flip() bool { return h.upto(1) == 1 }
 
 // number is as likely to have few bits as many.
-func (h *Havoc) number() uint64 {
+func (h *Fuzzer) number() uint64 {
 	var b [8]byte
 	copy(b[:], h.take(h.upto(8)))
 	return binary.LittleEndian.Uint64(b[:])
 }
 
-func (h *Havoc) rate() float64 { return math.Exp2(float64(h.upto(66)) / 2) }
+func (h *Fuzzer) rate() float64 { return math.Exp2(float64(h.upto(66)) / 2) }
 
-func (h *Havoc) span() time.Duration { return time.Millisecond << h.upto(24) }
+func (h *Fuzzer) span() time.Duration { return time.Millisecond << h.upto(24) }
 
-func (h *Havoc) stamp() wire.Stamp { return wire.StampAt(h.Now) - wire.Stamp(h.number()) }
+func (h *Fuzzer) stamp() wire.Stamp { return wire.StampAt(h.Now) - wire.Stamp(h.number()) }
 
 // seq is mostly that of a segment in flight.
-func (h *Havoc) seq() uint32 {
+func (h *Fuzzer) seq() uint32 {
 	if n := h.upto(15); n < 14 {
 		return h.Show.Live(h.Now) + 2 - uint32(n)
 	}
 	return uint32(h.number())
 }
 
-func (h *Havoc) ref() wire.Ref {
+func (h *Fuzzer) ref() wire.Ref {
 	return wire.Ref{Seq: h.seq(), Piece: h.upto(stream.MaxPieces-1) >> h.upto(5)}
 }
 
 // someone is mostly one of a few nodes, so that their stories can get somewhere.
-func (h *Havoc) someone() mesh.Addr {
+func (h *Fuzzer) someone() mesh.Addr {
 	few := []mesh.Addr{Ann, Bob, Cat, Dan, Eve, mesh.Origin, mesh.Tracker(0)}
 	if i := h.upto(len(few) + 1); i < len(few) {
 		return few[i]
@@ -190,7 +190,7 @@ func (h *Havoc) someone() mesh.Addr {
 	return Crowd + mesh.Addr(h.number()%1024)
 }
 
-func (h *Havoc) several() (addrs []mesh.Addr) {
+func (h *Fuzzer) several() (addrs []mesh.Addr) {
 	for range h.upto(3) {
 		addrs = append(addrs, []mesh.Addr{h.someone(), h.someone(), Me, 0}[h.upto(3)])
 	}

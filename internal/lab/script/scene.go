@@ -35,7 +35,7 @@ type Sent struct {
 	At mesh.Time
 	To mesh.Addr
 	mesh.Frame
-	Cost int // to the uplink; a rider's is counted with its carrier
+	Cost int // to the uplink; a piggyback's is counted with its carrier
 }
 
 // Scene is the [mesh.Network] and the driver of one machine.
@@ -68,9 +68,9 @@ func (s *Scene) Hangup(to mesh.Addr) { s.Left = append(s.Left, to) }
 
 // Send implements [mesh.Network]. A frame that does not decode fails the test.
 func (s *Scene) Send(to mesh.Addr, f mesh.Frame) {
-	rider, rest := wire.Dismount(f)
-	if rider.Len() > 0 {
-		s.record(to, rider, 0)
+	piggyback, rest := wire.SplitPiggyback(f)
+	if piggyback.Len() > 0 {
+		s.record(to, piggyback, 0)
 	}
 	s.record(to, rest, mesh.Cost(f.Len()))
 }

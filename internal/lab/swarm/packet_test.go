@@ -30,7 +30,7 @@ func TestSlicesShareTheMemoryOfABlockThatWasJoined(t *testing.T) {
 			t.Helper()
 			var sent, got link.Packet
 			piece := wire.Piece{Ref: wire.Ref{Seq: 7, Piece: 3}, Offset: offset}
-			sent.SetFrame(mesh.Frame{Head: piece.Append(wire.Mount(nil, wire.KindDismiss.Append(nil))), Body: body})
+			sent.SetFrame(mesh.Frame{Head: piece.Append(wire.AppendPiggyback(nil, wire.KindDismiss.Append(nil))), Body: body})
 			head, crossed := encodePacket(nil, &sent, short)
 			if !decodePacket(append(head, crossed...), &got, &l) || !bytes.Equal(got.Frame().Body, body) {
 				t.Fatalf("%q came out as %q", body, got.Frame().Body)

@@ -71,7 +71,7 @@ func (l *pieceCache) shorten(f mesh.Frame) []byte {
 
 // header returns the piece that a frame names. Any will do for a malformed one.
 func header(f mesh.Frame) (piece wire.Piece) {
-	if _, f = wire.Dismount(f); piece.Decode(f) != nil {
+	if _, f = wire.SplitPiggyback(f); piece.Decode(f) != nil {
 		return wire.Piece{}
 	}
 	return piece

@@ -246,7 +246,7 @@ func (f *Fallback) Closed(now mesh.Time, addr mesh.Addr) {
 	}
 }
 
-// Bars implements [mesh.Doorkeeper].
+// Bars implements [mesh.Gatekeeper].
 func (f *Fallback) Bars(now mesh.Time, from mesh.Addr) bool { return mesh.Bars(f.peer, now, from) }
 
 // Wake implements [mesh.Machine]. The peer wakes often enough for both.

@@ -30,7 +30,7 @@ func newParents(now mesh.Time) parents {
 }
 
 func (p *parents) hear(now mesh.Time, from mesh.Addr, f mesh.Frame) {
-	if rider, rest := wire.Dismount(f); wire.KindOf(rider) == wire.KindAdvert || wire.KindOf(rest) == wire.KindAdvert {
+	if piggyback, rest := wire.SplitPiggyback(f); wire.KindOf(piggyback) == wire.KindAdvert || wire.KindOf(rest) == wire.KindAdvert {
 		p.heard[from] = now
 	}
 }

@@ -221,14 +221,14 @@ func TestTLS(t *testing.T) {
 	}
 }
 
-// shelf is an outlet with no viewers.
-type shelf []stream.Segment
+// cache is an outlet with no viewers.
+type cache []stream.Segment
 
-func (s *shelf) announce(seg stream.Segment)   { *s = append(*s, seg) }
-func (s *shelf) newestShown() *stream.Manifest { return nil }
+func (s *cache) announce(seg stream.Segment)   { *s = append(*s, seg) }
+func (s *cache) newestShown() *stream.Manifest { return nil }
 
 func TestFullDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
-	format, disk, out := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}, &store.Mem{}, shelf{}
+	format, disk, out := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}, &store.Mem{}, cache{}
 	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
 	s := &Server{announcer: newAnnouncer(must(publish.Open(node.Now(), cfg, disk)), quiet)}
 	s.announcer.resume(&out)

@@ -37,7 +37,7 @@ type child struct {
 	heard, probed mesh.Time
 	beat          mesh.Time // when it was last sent a report
 	subscribes    int       // since then
-	segments      []ledger  // a ring, like the shelf
+	segments      []ledger  // a ring, like the cache
 }
 
 // ledger is what has passed between a child and the relay, of one segment. Each piece may be
@@ -49,7 +49,7 @@ type ledger struct {
 
 func (p *parent) ledger(c *child, seq uint32) *ledger {
 	if c.segments == nil {
-		c.segments = make([]ledger, serving.RingSize(p.source.shelf.Newest().Format))
+		c.segments = make([]ledger, serving.RingSize(p.source.cache.Newest().Format))
 	}
 	l := &c.segments[int(seq)%len(c.segments)]
 	if l.seq != seq {
@@ -72,9 +72,9 @@ func (p *parent) onSubscribe(now mesh.Time, c *child, f mesh.Frame) error {
 	for i := range c.segments {
 		c.segments[i].told = 0
 	}
-	if newest := p.source.shelf.Newest(); newest != nil && newest.Seq >= m.Beyond {
+	if newest := p.source.cache.Newest(); newest != nil && newest.Seq >= m.Beyond {
 		p.sendPiece(now, c, wire.Ref{Seq: newest.Seq}, newest.Raw)
-		if first := p.source.shelf.Slot(newest.Seq + 2 - uint32(newest.Format.Window())); first != nil && m.Beyond == 0 {
+		if first := p.source.cache.Slot(newest.Seq + 2 - uint32(newest.Format.Window())); first != nil && m.Beyond == 0 {
 			p.sendPiece(now, c, wire.Ref{Seq: first.Seq}, first.Raw)
 		}
 	}
@@ -88,7 +88,7 @@ func (p *parent) onRequest(now mesh.Time, c *child, f mesh.Frame) error {
 	c.heard = now
 	var refusal wire.Refusal
 	for _, w := range p.request.Wants {
-		slot, piece := p.source.shelf.Slot(w.Seq), stream.Only(w.Piece)
+		slot, piece := p.source.cache.Slot(w.Seq), stream.Only(w.Piece)
 		if slot == nil || !p.offered(w.Ref) || p.ledger(c, w.Seq).twice&piece != 0 || p.net.Backlog(c.addr) > mostBacklog {
 			refusal.Refs = append(refusal.Refs, w.Ref)
 			continue

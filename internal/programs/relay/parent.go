@@ -130,7 +130,7 @@ func (p *parent) tellPlace(c *child) {
 func (p *parent) report() wire.Report {
 	const cover, yield = 4, 0.26
 	rate := float64(mesh.Mbps) // until there is a ladder, any will do
-	if m := p.source.shelf.Newest(); m != nil {
+	if m := p.source.cache.Newest(); m != nil {
 		rate = m.Format.Rate(p.layers)
 	}
 	return wire.Report{Upload: cover * rate, Share: cover * rate, Supply: cover * rate, Yield: yield, Aim: p.layers}
@@ -166,7 +166,7 @@ func (p *parent) Wake(now mesh.Time) {
 func (p *parent) takeStock(now mesh.Time) {
 	caps := map[uint32]int{}
 	p.offer = p.offer[:0]
-	for slot := range p.source.shelf.All() {
+	for slot := range p.source.cache.All() {
 		if slot.Due > p.source.clock.Latest(now) {
 			layers, known := p.caps[slot.Seq]
 			if !known || layers > p.layers {

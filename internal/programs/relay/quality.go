@@ -25,12 +25,12 @@ type quality struct {
 }
 
 func (q *quality) layers(now mesh.Time, s peer.Stats, onSockets int) int {
-	newest := q.source.shelf.Newest()
+	newest := q.source.cache.Newest()
 	if newest == nil {
 		return 1
 	}
 	f, origin := newest.Format, q.source.clock.Latest(now)
-	for slot := range q.source.shelf.All() {
+	for slot := range q.source.cache.All() {
 		if left := slot.Due - origin; s.Played > 0 && left > 0 && float64(left) < (1-lateAge)*float64(f.Delay) && slot.Playable(slot.Have) == 0 {
 			q.until = now + retreat
 		}

@@ -154,7 +154,7 @@ func (r *Relay) replan(ctx context.Context) {
 		d.layers, counted = r.viewer.Stats().Aim, sent
 		var p plan
 		r.viewer.Do(func(mesh.Time) {
-			if m := r.source.shelf.Newest(); m != nil {
+			if m := r.source.cache.Newest(); m != nil {
 				d.format = m.Format
 			}
 			d.children = r.parent.places.held.Len()

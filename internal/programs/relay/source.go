@@ -18,7 +18,7 @@ const staleAfter = 3 * time.Second
 // learns them by listening in on the relay's own peer, so that the peer need not know of relays.
 type source struct {
 	stream.Identity
-	shelf serving.Shelf
+	cache serving.Cache
 	clock clock.Clock
 
 	hellos  map[uint64]mesh.Time // when each that is unanswered was sent, by its nonce
@@ -38,7 +38,7 @@ func (s *source) fresh(now mesh.Time) bool {
 
 // newest returns the origin's newest segment, as far as the relay knows.
 func (s *source) newest() stream.Mark {
-	if m := s.shelf.Newest(); m != nil && m.Due > s.notice.Newest.Due {
+	if m := s.cache.Newest(); m != nil && m.Due > s.notice.Newest.Due {
 		return m.Mark()
 	}
 	return s.notice.Newest
@@ -46,19 +46,19 @@ func (s *source) newest() stream.Mark {
 
 // shelve keeps a manifest that the peer has accepted.
 func (s *source) shelve(now mesh.Time, m *stream.Manifest) {
-	newest := s.shelf.Newest()
+	newest := s.cache.Newest()
 	if newest == nil || m.Seq > newest.Seq {
 		s.heard, s.segment = now, m.Format.Segment
-	} else if int(newest.Seq-m.Seq) > m.Format.Window() || s.shelf.Slot(m.Seq) != nil {
+	} else if int(newest.Seq-m.Seq) > m.Format.Window() || s.cache.Slot(m.Seq) != nil {
 		return
 	}
-	s.shelf.Open(m)
+	s.cache.Open(m)
 }
 
 // Check implements [stream.Verifier], and keeps the blocks that pass.
 func (s *source) Check(m *stream.Manifest, piece int, data []byte) bool {
 	ok := s.Identity.Check(m, piece, data)
-	if slot := s.shelf.Slot(m.Seq); ok && slot != nil {
+	if slot := s.cache.Slot(m.Seq); ok && slot != nil {
 		slot.Put(piece, data)
 	}
 	return ok
@@ -79,7 +79,7 @@ func (s *source) sent(now mesh.Time, to mesh.Addr, f mesh.Frame) {
 
 // received is shown what the peer is about to receive.
 func (s *source) received(now mesh.Time, from mesh.Addr, f mesh.Frame) {
-	switch _, f = wire.Dismount(f); wire.KindOf(f) {
+	switch _, f = wire.SplitPiggyback(f); wire.KindOf(f) {
 	case wire.KindIntroduction:
 		var m wire.Introduction
 		if from.IsTracker() && m.Decode(f) == nil && s.hellos[m.Nonce] > 0 {

@@ -213,7 +213,7 @@ func (f *Fetcher) sendRequest(now mesh.Time, i int, p *Policy) {
 	m := wire.Request{Aim: p.Aim, Upload: p.Upload, Wants: f.wants}
 	m.Receipt, m.HasReceipt = s.tell(now, p.Aim)
 	if c := f.Server.Child(q.Addr()); c != nil {
-		f.Server.Ride(now, c)
+		f.Server.Piggyback(now, c)
 	}
 	f.Uplink.Send(now, q.Addr(), m.Append(f.Uplink.Buffer()))
 }

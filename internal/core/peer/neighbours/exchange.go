@@ -55,7 +55,7 @@ func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 	var room [parents.Max + namedChildren]mesh.Addr
 	suppliers, audience := room[:0:parents.Max], room[parents.Max:parents.Max]
 	for i := range e.Parents.Serving(now).All() {
-		if q := e.Parents.At(i); !q.Queued() && !serving.Feeble(q.Report().Upload) && q.Addr() != to && !q.IsOrigin() {
+		if q := e.Parents.At(i); !q.Queued() && !serving.TooSlow(q.Report().Upload) && q.Addr() != to && !q.IsOrigin() {
 			suppliers = append(suppliers, q.Addr())
 		}
 	}
@@ -63,7 +63,7 @@ func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 
 	children := e.Server.Children()
 	for range min(len(children), namedChildren) {
-		if c := children[e.Rand.IntN(len(children))]; c.Addr != to && c.Aim > 0 && !c.Glutton && !serving.Feeble(c.Upload) && !slices.Contains(audience, c.Addr) {
+		if c := children[e.Rand.IntN(len(children))]; c.Addr != to && c.Aim > 0 && !c.Throttled && !serving.TooSlow(c.Upload) && !slices.Contains(audience, c.Addr) {
 			audience = append(audience, c.Addr)
 		}
 	}

@@ -98,7 +98,7 @@ func (m *Manager) Introduce(s *Situation, tracker mesh.Addr, addrs []mesh.Addr) 
 func (m *Manager) Receive(s *Situation, from mesh.Addr, f mesh.Frame) (subscriber *serving.Child, err error) {
 	kind := wire.KindOf(f)
 	if kind == wire.KindSubscribe || kind == wire.KindInvite || kind == wire.KindAskContacts {
-		if err := m.cfg.Server.Oblige(s.Now, from); err != nil {
+		if err := m.cfg.Server.ChargeAnswer(s.Now, from); err != nil {
 			return nil, err
 		}
 	}

@@ -15,7 +15,7 @@ import (
 
 // buffer is a [playout.Buffer] that aims for the base of everything.
 type buffer struct {
-	serving.Shelf
+	serving.Cache
 	next uint32
 }
 

@@ -26,8 +26,8 @@ const (
 type Children interface {
 	// Promised returns by what part those who came since a time will raise a supply.
 	Promised(since mesh.Time, supply float64) float64
-	// Demand returns the mean rate that they aim for, or 0.
-	Demand() float64
+	// Rate returns the mean that they aim for, or 0.
+	Rate() float64
 }
 
 // Viewer is what the estimate needs to know of the viewer itself.
@@ -104,7 +104,7 @@ func (e *Estimator) Measure(now mesh.Time, v Viewer, lateness float64, fellShort
 	if v.Aim > 0 && settled {
 		// Without children it goes by what an audience would take at this tide. Its own aim is a whole
 		// number of layers, so a tide that had only that to follow would swing between two for ever.
-		s.Demand = cmp.Or(e.children.Demand(), min(e.Level(), v.Format.Rate(stream.MaxLayers)))
+		s.Demand = cmp.Or(e.children.Rate(), min(e.Level(), v.Format.Rate(stream.MaxLayers)))
 	}
 	e.tide.Measure(s, v.Format)
 }

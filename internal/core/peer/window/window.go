@@ -14,7 +14,7 @@ import (
 
 // Window is one viewer's. It is the only writer of the cache from which children are served.
 type Window struct {
-	cache    *serving.Shelf
+	cache    *serving.Cache
 	format   stream.Format
 	next     uint32
 	segments []segment // a ring; nil until the first manifest
@@ -27,7 +27,7 @@ type segment struct {
 }
 
 // New returns a window that has yet to be opened.
-func New(cache *serving.Shelf) *Window { return &Window{cache: cache} }
+func New(cache *serving.Cache) *Window { return &Window{cache: cache} }
 
 // Open begins at the oldest segment that can be in flight with a first manifest.
 func (w *Window) Open(m *stream.Manifest) {

@@ -140,11 +140,11 @@ func (r *run) revolve() string {
 	})
 }
 
-// pester is children that ask for no block, and send what costs no debt: the longest Needs, empty Requests, Riders,
+// pester is children that ask for no block, and send what costs no debt: the longest Needs, empty Requests, Piggybacks,
 // and parts of long frames. They claim to need the first blocks of the segments from so far beyond the newest.
 func pester(beyond int) func(*run) string {
 	request := (&wire.Request{Aim: 1, Upload: mesh.Mbps}).Append(nil)
-	requests := append(slices.Repeat([][]byte{request}, 40), append(wire.Mount(nil, request), request...))
+	requests := append(slices.Repeat([][]byte{request}, 40), append(wire.AppendPiggyback(nil, request), request...))
 	return func(r *run) string {
 		var newest atomic.Int64
 		return r.inside(400, func(s *insider) {
@@ -189,8 +189,8 @@ func (r *run) swallow() string {
 
 func (s *insider) Receive(_ mesh.Time, _ mesh.Addr, f mesh.Frame) {
 	var m wire.Advert
-	rider, rest := wire.Dismount(f)
-	if heard := s.heard.Load(); heard != nil && (m.Decode(rider) == nil || m.Decode(rest) == nil) {
+	piggyback, rest := wire.SplitPiggyback(f)
+	if heard := s.heard.Load(); heard != nil && (m.Decode(piggyback) == nil || m.Decode(rest) == nil) {
 		(*heard)(m)
 	}
 }

@@ -10,9 +10,9 @@ import (
 	"layermesh/internal/core/stream"
 )
 
-// Shelf holds the verified pieces of the segments in flight. Its zero value is
+// Cache holds the verified pieces of the segments in flight. Its zero value is
 // empty, and takes its size from the first manifest.
-type Shelf struct {
+type Cache struct {
 	slots  []Slot // a ring, indexed by segment number
 	last   uint32 // the number of newest
 	newest *stream.Manifest
@@ -34,11 +34,11 @@ type Slot struct {
 // segment in flight and some to spare for clocks that disagree.
 func RingSize(f stream.Format) int { return 1 << bits.Len(uint(f.Window()+3)) }
 
-// Newest returns the newest manifest that the shelf has ever held, or nil.
-func (s *Shelf) Newest() *stream.Manifest { return s.newest }
+// Newest returns the newest manifest that the cache has ever held, or nil.
+func (s *Cache) Newest() *stream.Manifest { return s.newest }
 
 // Slot returns what is held of a segment, or nil if not even its manifest is.
-func (s *Shelf) Slot(seq uint32) *Slot {
+func (s *Cache) Slot(seq uint32) *Slot {
 	if s.slots == nil {
 		return nil
 	}
@@ -48,10 +48,10 @@ func (s *Shelf) Slot(seq uint32) *Slot {
 	return nil
 }
 
-func (s *Shelf) place(seq uint32) *Slot { return &s.slots[int(seq)&(len(s.slots)-1)] }
+func (s *Cache) place(seq uint32) *Slot { return &s.slots[int(seq)&(len(s.slots)-1)] }
 
 // Open makes a slot for a verified manifest, in place of an older segment's.
-func (s *Shelf) Open(m *stream.Manifest) *Slot {
+func (s *Cache) Open(m *stream.Manifest) *Slot {
 	if s.slots == nil {
 		s.slots = make([]Slot, RingSize(m.Format))
 	}
@@ -66,7 +66,7 @@ func (s *Shelf) Open(m *stream.Manifest) *Slot {
 }
 
 // Drop lets go of a segment.
-func (s *Shelf) Drop(seq uint32) {
+func (s *Cache) Drop(seq uint32) {
 	if slot := s.Slot(seq); slot != nil {
 		clear(slot.Pieces)
 		slot.held, slot.Manifest = false, nil
@@ -74,7 +74,7 @@ func (s *Shelf) Drop(seq uint32) {
 }
 
 // All yields the segments held, oldest first.
-func (s *Shelf) All() iter.Seq[*Slot] {
+func (s *Cache) All() iter.Seq[*Slot] {
 	return func(yield func(*Slot) bool) {
 		for back := len(s.slots) - 1; back >= 0; back-- {
 			if slot := s.Slot(s.last - uint32(back)); slot != nil && !yield(slot) {
