@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
@@ -82,4 +83,21 @@ func TestAFewParentsCannotFeignAQueue(t *testing.T) {
 	v.parent(dan).late, v.parent(eve).late = time.Second, time.Second
 	v.run(15 * time.Second)
 	v.wantLately("333")
+}
+
+func TestClocksThatDriftApartAreNotTakenForAQueue(t *testing.T) {
+	v := watching(t, ann)
+	q := v.parent(ann)
+	v.offAir = v.Now
+	for range 24 { // two minutes, at 200 parts in a million
+		q.late += time.Millisecond
+		v.run(5 * time.Second)
+	}
+	v.wipe()
+	m := wire.Piece{Ref: wire.Ref{Seq: v.live().Seq, Piece: 1}, Sent: wire.StampAt(v.Now - q.late)}
+	v.Deliver(ann, mesh.Frame{Head: m.Append(nil), Body: v.live().Pieces[1]})
+	v.run(3 * time.Second)
+	if told := script.Heard[*wire.Request](v.Scene, ann)[0]; !told.HasReceipt || told.Receipt.Delay > 5*time.Millisecond {
+		t.Errorf("of a block that met no queue, its parent was told %+v", told)
+	}
 }

@@ -119,3 +119,18 @@ func TestAPauseCostsACongestedViewerAMinuteAtMostAndNothingOnceItHasWord(t *test
 		}
 	}
 }
+
+// A skip on trust must be prompt, so the viewer cannot wait for its next review to make it.
+func TestABlockThatCrawlsInJustAfterASegmentWasDueHasItSkippedAtOnce(t *testing.T) {
+	v := watching(t, ann)
+	v.fallSilent()
+	for i := 0; v.reason != status.NoSignal && i < 200; i++ {
+		v.run(100 * time.Millisecond)
+	}
+	v.wantReason(status.NoSignal)
+	last, seg := v.last, v.show.Segment(v.last)
+	m := wire.Piece{Ref: wire.Ref{Seq: seg.Seq, Piece: 1}, Sent: wire.StampAt(v.Now - 6*time.Second)}
+	if v.Deliver(ann, mesh.Frame{Head: m.Append(nil), Body: seg.Pieces[1]}); v.last != last+1 {
+		t.Errorf("it skipped %d segments", v.last-last)
+	}
+}

@@ -143,3 +143,32 @@ func TestItTakesTwoLateAdvertsInARowToShowAQueue(t *testing.T) {
 		}
 	}
 }
+
+// Each try costs a queue, and a change of quality.
+func TestALimitThatIsMetAgainAndAgainIsSeldomTried(t *testing.T) {
+	for seed := range uint64(10) {
+		l, tries := newLink(seed, 160e3, 0), 0
+		l.run(2 * time.Minute)
+		for range 5 * time.Minute / (500 * ms) {
+			was := l.Layers(format)
+			if l.run(500 * ms); was == 2 && l.Layers(format) > 2 {
+				tries++
+			}
+		}
+		if tries > 20 {
+			t.Errorf("seed %d: it tried a third layer %d times in five minutes", seed, tries)
+		}
+	}
+}
+
+func TestTheQueueLeftByAFallInTheLinkIsDrained(t *testing.T) {
+	for seed := range uint64(50) {
+		l := newLink(seed, 1e7, 0)
+		l.run(10 * time.Second)
+		l.rate = 130e3
+		_, before := l.run(8 * time.Second)
+		if _, after := l.run(2 * time.Second); before < 2*time.Second || after > time.Second {
+			t.Errorf("seed %d: a queue of %v became one of %v", seed, before, after)
+		}
+	}
+}

@@ -36,8 +36,9 @@ func (ts traits) seconds(name string, otherwise float64) time.Duration {
 // solve puts a problem to the default scheduler, and returns its requests in
 // order. The wants are called a, b, c and so on. Each parent is its name, the
 // wants that it holds, and any traits; it has one slot unless they say otherwise.
-func solve(wants, parents string, room float64) string {
-	r := schedule.Round{Allowance: room * blockSize, Haste: 1, Format: script.Final().Format, Rand: script.Rand(1, 2)}
+func solve(wants, parents string, viewer ...string) string {
+	r := schedule.Round{Haste: 1, Format: script.Final().Format, Rand: script.Rand(1, 2)}
+	r.Allowance, r.Starting = traits(viewer).number("room", 100)*blockSize, traits(viewer).has("starting")
 	for i, want := range strings.Split(wants, "|") {
 		ts := traits(strings.Fields(want))
 		w := schedule.Want{Size: blockSize, Layer: int(ts.number("layer", 0)), Age: ts.number("age", 0.3), Endangered: ts.has("endangered")}
@@ -78,6 +79,9 @@ func TestWhatIsAskedOfWhom(t *testing.T) {
 		{"of common pieces, the older first", "age=0.2 | age=0.7", "ann ab | bob ab slots=0 | cat ab slots=0", "b from ann"},
 		{"near the deadline, the base first", "age=0.8 layer=2 | age=0.8", "ann ab | bob ab slots=0", "b from ann"},
 		{"from the origin, the base first", "age=0.1 layer=1 | age=0.1", "origin ab", "b from origin"},
+		{"a layer that is nearly whole is finished first", "age=0.3 layer=1 | age=0.5 layer=1 progress=0.8", "ann ab", "b from ann"},
+		{"but not before a base that is in danger", "age=0.8 endangered | age=0.95 layer=1 progress=0.9", "ann ab | bob a slots=0 wait=1 | cat a slots=0 wait=1", "a from ann"},
+		{"a block that another can send makes way for one that none can", "age=0.9 | age=0.3", "ann ab | bob a wait=0.1", "b from ann, a from bob"},
 		{"the shorter queue", "", "ann a wait=0.5 | bob a", "a from bob"},
 		{"the nearer parent", "", "ann a rtt=0.3 | bob a", "a from bob"},
 		{"the faster parent", "", "ann a upload=20000 | bob a", "a from bob"},
@@ -85,20 +89,30 @@ func TestWhatIsAskedOfWhom(t *testing.T) {
 		{"the origin is spared", "", "origin a | ann a wait=1", "a from ann"},
 		{"unless nobody else has it", "", "origin a", "a from origin"},
 		{"or it is much of the supply", "", "origin a mainstay | ann a wait=1", "a from origin"},
+		{"a block that has spread waits for those who have it", "age=0.4", "origin a | ann a slots=0 | bob a slots=0", ""},
+		{"until it is a late one of the base", "age=0.7", "origin a | ann a slots=0 | bob a slots=0", "a from origin"},
 		{"a doubtful parent is tried on a young block", "age=0.1", "ann a wait=0.5 | eve a doubtful", "a from eve"},
 		{"but not on an old one", "age=0.8", "ann a wait=0.5 | eve a doubtful", "a from ann"},
 		{"nothing that would come too late", "age=0.95", "ann a upload=5000", ""},
 		{"a busy parent is left alone", "", "ann a slots=0", ""},
 		{"except to save the base", "age=0.9 endangered", "ann a slots=0", "a from ann"},
 	} {
-		if got := solve(c.wants, c.parents, 100); got != c.asks {
+		if got := solve(c.wants, c.parents); got != c.asks {
 			t.Errorf("%s: asked %q, want %q", c.why, got, c.asks)
 		}
 	}
 }
 
 func TestAFullDownlinkGetsOnlyWhatMattersMost(t *testing.T) {
-	if got := solve("layer=2 | age=0.9 endangered | layer=1", "ann abc slots=9", 1); got != "b from ann" {
+	if got := solve("layer=2 | age=0.9 endangered | layer=1", "ann abc slots=9", "room=1"); got != "b from ann" {
 		t.Errorf("asked %q", got)
+	}
+}
+
+func TestANewcomerFinishesItsOldestBaseBeforeItHelpsToSpreadARareOne(t *testing.T) {
+	for viewer, want := range map[string]string{"starting": "a from ann", "watching": "b from ann"} {
+		if got := solve("age=0.4 | age=0.1", "ann ab | bob a slots=0 | cat a slots=0", viewer); got != want {
+			t.Errorf("while %s, asked %q", viewer, got)
+		}
 	}
 }

@@ -1,0 +1,79 @@
+package congestion_test
+
+import (
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/congestion"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/timetable"
+	"layermesh/internal/lab/script"
+)
+
+// uplink is one that does or does not believe that it is choked.
+type uplink bool
+
+func (u uplink) Choked(mesh.Time) bool { return bool(u) }
+
+// Each character of a story takes a second. In it Ann or Bob is late with a manifest asked for
+// a second ago (a, b), or is so although a tracker has answered meanwhile (A, B); or a
+// manifest is prompt (p); or nothing happens (space).
+func TestItTakesTwoParentsInARowToShowAChokedUplink(t *testing.T) {
+	for _, c := range []struct {
+		name, story string
+		up          uplink
+		choked      bool
+		discredited int
+	}{
+		{"two in a row", "ab", true, true, 0},
+		{"one, however often", "aaaa", true, false, 0},
+		{"two, with a prompt answer between", "apb", true, false, 0},
+		{"an uplink that knows better", "ab", false, false, 0},
+		{"it passes", "ab    ", true, false, 0},
+		{"unless it is seen again", "ab ba   ", true, true, 0},
+		{"parents that hold manifests back are to blame themselves", "AB", true, false, 2},
+		{"and are no witnesses afterwards", "Aab", true, false, 1},
+		{"until that is forgotten", "A      ab", true, true, 0},
+	} {
+		d, table, now := congestion.New(c.up), parents.New(), script.Start
+		ann, bob := table.At(table.Add(now, script.Ann, 0)), table.At(table.Add(now, script.Bob, 0))
+		for _, event := range c.story {
+			asked := now
+			now += time.Second
+			if event == 'A' || event == 'B' {
+				d.Answered(now, now-100*time.Millisecond)
+			}
+			switch event {
+			case 'a', 'A':
+				d.Blame(now, ann, asked)
+			case 'b', 'B':
+				d.Blame(now, bob, asked)
+			case 'p':
+				d.Prompt()
+			}
+		}
+		if choked, n := d.Choked(now), table.Discredited(now).Len(); choked != c.choked || n != c.discredited {
+			t.Errorf("%s: choked is %v, and %d are discredited", c.name, choked, n)
+		}
+	}
+}
+
+func TestTheLinkIsSuspectOnALongQueueAndCongestedUntilARequestIsServedPromptly(t *testing.T) {
+	d, table, now := congestion.New(uplink(true)), parents.New(), script.Start
+	want := func(when string, lag time.Duration, link timetable.Link) {
+		t.Helper()
+		if got := d.Link(now, time.Second, lag); got != link {
+			t.Errorf("%s, the link is %v, want %v", when, got, link)
+		}
+	}
+	want("at first", 0, timetable.Blameless)
+	want("behind a queue", time.Second, timetable.Suspect)
+	d.Blame(now, table.At(table.Add(now, script.Ann, 0)), now-time.Second)
+	now += time.Minute
+	want("long after a request was held up", 0, timetable.Congested)
+	d.RequestAnswered(now, now-time.Second)
+	want("after a slow answer", 0, timetable.Congested)
+	d.RequestAnswered(now, now-50*time.Millisecond)
+	want("after a prompt one", 0, timetable.Blameless)
+}
