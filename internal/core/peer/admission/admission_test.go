@@ -173,6 +173,14 @@ func TestAHeavyNewcomerAsksLastAndLeavesFirstUntilItHasSeniority(t *testing.T) {
 	})
 }
 
+func TestOfTwoHeavyNewcomersTheOneWithAPictureToLoseAsksFirst(t *testing.T) {
+	always(t, light, func(v *viewer) bool {
+		v.watch(0)
+		watching, waiting := v.Deference(v.now, 0, true), v.Deference(v.now, 0, false)
+		return watching > 0 && watching < waiting/2
+	})
+}
+
 func TestADipInItsOwnUploadDoesNotMakeAViewerHeavy(t *testing.T) {
 	always(t, fair, func(v *viewer) bool {
 		v.watch(0)

@@ -1,6 +1,7 @@
 package playout_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -22,51 +23,71 @@ type buffer struct {
 func (b *buffer) Span() (next, end uint32) { return b.next, b.next + 16 }
 func (b *buffer) Aim(uint32) int           { return 1 }
 
-// run plays out a story, with a character for each segment: the layers that are whole, or '-'
-// for no manifest. Each comes as it is made. It returns what was reported, and the last status.
-func run(story string, place playout.Place) (reported string, last status.Reason) {
-	show := script.Final()
-	f, first := show.Format, show.Segment(show.First+100)
-	start := first.Due - f.Delay
-	var c clock.Clock
-	c.Observe(start, start, start)
-	c.SetSegment(f.Segment)
-	b, tt := &buffer{next: first.Seq}, timetable.New(script.Start, &c)
-	o := playout.New(start, &c, tt, b)
-	o.Open(f)
-	place.Since = start
-	for i := range len(story) + f.Window() - 1 {
-		made := start + time.Duration(i)*f.Segment
-		if i < len(story) && story[i] != '-' {
-			seg := show.Segment(first.Seq + uint32(i))
-			b.Open(seg.Manifest).Have = seg.Upto(int(story[i] - '0'))
-			tt.Saw(made, seg.Manifest)
-		}
-		for now := made; now < made+f.Segment; now = min(o.NextWake(), made+f.Segment) {
-			reported += poll(o, b, now, place)
-		}
-	}
-	return reported, o.Reason()
+// viewer is a playout that has just arrived, with an exact clock.
+type viewer struct {
+	*playout.Playout
+	show      *script.Broadcast
+	buffer    buffer
+	timetable *timetable.Timetable
+	place     playout.Place
+	now       mesh.Time
+	reported  string // the layers of each segment, as digits; 0 is a skip
 }
 
-func poll(o *playout.Playout, b *buffer, now mesh.Time, place playout.Place) (reported string) {
+var roomy, tight = playout.Place{Aim: 3, Roomy: true}, playout.Place{Aim: 1, EverQueued: true}
+
+func arrive(place playout.Place) *viewer {
+	v := &viewer{show: script.Final(), place: place, now: script.Start + 100*time.Second}
+	var c clock.Clock
+	c.Observe(v.now, v.now, v.now)
+	c.SetSegment(v.show.Format.Segment)
+	v.buffer.next, v.timetable, v.place.Since = v.show.Live(v.now), timetable.New(script.Start, &c), v.now
+	v.Playout = playout.New(v.now, &c, v.timetable, &v.buffer)
+	v.Open(v.show.Format)
+	return v
+}
+
+// receive goes through a story, with a character for each segment: the layers that are whole, or '-'
+// for no manifest. Each comes as it is made.
+func (v *viewer) receive(story string) {
+	for _, layers := range story {
+		if layers != '-' {
+			seg := v.show.Segment(v.show.Live(v.now))
+			v.buffer.Open(seg.Manifest).Have = seg.Upto(int(layers - '0'))
+			v.timetable.Saw(v.now, seg.Manifest)
+		}
+		v.wait(v.show.Format.Segment)
+	}
+}
+
+// playOut is receive, and then waits until the last of them is due.
+func (v *viewer) playOut(story string) {
+	v.receive(story + strings.Repeat("-", v.show.Format.Window()-1))
+}
+
+func (v *viewer) wait(d time.Duration) {
+	for end := v.now + d; v.now < end; v.now = min(v.NextWake(), end) {
+		v.poll()
+	}
+}
+
+func (v *viewer) poll() {
 	for {
-		event, layers := o.Poll(now, place)
+		event, layers := v.Poll(v.now, v.place)
 		if event == status.Waited || event == status.Stalled {
-			o.Review(now, event, place)
-			return reported
+			v.Review(v.now, event, v.place)
+			return
 		}
-		o.Note(now, layers, place)
-		if o.Review(now, event, place); o.Started() {
-			reported += string(rune('0' + layers))
+		v.Note(v.now, layers, v.place)
+		if v.Review(v.now, event, v.place); v.Started() {
+			v.reported += string(rune('0' + layers))
 		}
-		b.Drop(b.next)
-		b.next++
+		v.buffer.Drop(v.buffer.next)
+		v.buffer.next++
 	}
 }
 
 func TestStories(t *testing.T) {
-	roomy, tight := playout.Place{Aim: 3, Roomy: true}, playout.Place{Aim: 1, EverQueued: true}
 	for _, c := range []struct {
 		name, story string
 		place       playout.Place
@@ -84,8 +105,49 @@ func TestStories(t *testing.T) {
 		{"a tight mesh waits for a safe start", "1101111", tight, "1111", status.BaseOnly},
 		{"one that is not admitted plays nothing", "111", playout.Place{}, "", status.NoRoom},
 	} {
-		if reported, last := run(c.story, c.place); reported != c.reported || last != c.last {
-			t.Errorf("%s: it reported %q and is %v, want %q and %v", c.name, reported, last, c.reported, c.last)
+		v := arrive(c.place)
+		if v.playOut(c.story); v.reported != c.reported || v.Reason() != c.last {
+			t.Errorf("%s: it reported %q and is %v, want %q and %v", c.name, v.reported, v.Reason(), c.reported, c.last)
+		}
+	}
+}
+
+func TestOnlyAFirstPictureIsWaitedForUntilTheLastMoment(t *testing.T) {
+	for _, c := range []struct {
+		name, story string        // which ends when the 0 has a second left
+		early       time.Duration // how long before it is due its base comes
+		reported    string
+	}{
+		{"a first picture is just in time", "0333333", 100 * time.Millisecond, "1"},
+		{"it is too late", "0333333", 10 * time.Millisecond, ""},
+		{"a player that is running cannot wait", "30333333", 100 * time.Millisecond, "30"},
+	} {
+		v := arrive(roomy)
+		v.place.Since -= time.Minute // so that it takes any start
+		v.receive(c.story)
+		slot := v.buffer.Slot(v.buffer.next)
+		base := slot.Upto(1)
+		v.wait(time.Second - c.early)
+		slot.Have = base
+		if v.poll(); v.reported != c.reported {
+			t.Errorf("%s: it reported %q, want %q", c.name, v.reported, c.reported)
+		}
+	}
+}
+
+func TestAViewerThatIsSlowToResumeAfterAnOutageIsNoNewcomerForAWhile(t *testing.T) {
+	const outage = "33----------"
+	for _, c := range []struct {
+		name, story string
+		waiting     bool
+	}{
+		{"the stream has just come back", outage + "0", false},
+		{"it has had its time", outage + "000000000000", true},
+		{"there was no outage", "330000000", true},
+	} {
+		v := arrive(roomy)
+		if v.playOut(c.story); v.Reason() != status.NotReceiving || v.Waiting(v.now) != c.waiting {
+			t.Errorf("%s: it is %v, and waiting=%t", c.name, v.Reason(), v.Waiting(v.now))
 		}
 	}
 }

@@ -1,0 +1,117 @@
+package neighbours_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/admission"
+	"layermesh/internal/core/peer/neighbours"
+)
+
+func TestARicherMeshAffordsMoreParentsAndAQueuedViewerFew(t *testing.T) {
+	for _, c := range []struct {
+		supply    float64
+		aim, want int
+	}{{70_000, 1, 9}, {175_000, 1, 12}, {175_000, 3, 12}, {1e7, 3, 16}, {175_000, 0, 4}} {
+		v := newViewer(t, fast, 20)
+		v.fares.Supply, v.fares.Aim = c.supply, c.aim
+		v.run(15 * time.Second)
+		surplus := slices.DeleteFunc(v.partings, func(p parting) bool { return p.why != neighbours.Surplus })
+		if kept := 20 - len(surplus); kept != c.want {
+			t.Errorf("%+v: it kept %d", c, kept)
+		}
+	}
+}
+
+func TestAViewerThatIsCutOffGoesBackToTheParentThatItLost(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		fares func(*viewer)
+		dials int
+	}{
+		{"it goes on trying while it is starved", func(v *viewer) { v.fares.Starved = true }, 3},
+		{"it tries once if others have just fed it again", func(v *viewer) { v.fares.CutOff = v.Now }, 1},
+		{"one that never went without lets it go", func(*viewer) {}, 0},
+	} {
+		v := newViewer(t, fast, 7)
+		annServes(v)
+		v.Parents.Want(8)
+		v.silent = []mesh.Addr{ann}
+		c.fares(v)
+		if v.run(15 * time.Second); v.dials(ann) != c.dials {
+			t.Errorf("%s: it dialled %d times", c.name, v.dials(ann))
+		}
+	}
+}
+
+func TestAStarvedViewerTriesAFewMoreParentsThanItWants(t *testing.T) {
+	for starved, want := range []int{7, 10} {
+		v := newViewer(t, fast, 7)
+		v.fares.Starved, v.answer = starved == 1, func(mesh.Addr) {}
+		if v.search(5 * time.Second); v.Parents.Len() != want {
+			t.Errorf("starved=%t: it has %d parents, want %d", v.fares.Starved, v.Parents.Len(), want)
+		}
+	}
+}
+
+func TestOnlyATightMeshTakesHelpFromTheQueueAndOnlySoMuch(t *testing.T) {
+	for _, c := range []struct {
+		room admission.Room
+		want int
+	}{{admission.TightCover, 6}, {admission.RoomyCover, 0}} {
+		v := newViewer(t, fast, 7)
+		v.fares.Room = c.room
+		for range 10 {
+			if addr := v.stranger(); v.invite(addr, 0) {
+				v.parent(addr, queued)
+			}
+		}
+		if _, _, helpers := v.Parents.Kinds(); helpers != c.want {
+			t.Errorf("%+v: it took %d", c, helpers)
+		}
+	}
+}
+
+func TestAParentThatFailedIsNotTakenBackForAWhileButMayBeAChild(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		fails   func(*viewer)
+		doubted bool
+	}{
+		{"it had nothing", annIsBarren, true},
+		{"it refused a starved viewer", func(v *viewer) { annRefuses(v); v.fares.Starved = true }, true},
+		{"it was only busy", annRefuses, false},
+	} {
+		v := newViewer(t, fast, 3)
+		v.Parents.Want(7)
+		annServes(v)
+		c.fails(v)
+		v.run(10 * time.Second)
+		soon, child := v.invite(ann, fast), v.subscribe(ann)
+		v.run(15 * time.Second)
+		if later := v.invite(ann, fast); soon == c.doubted || !child || !later {
+			t.Errorf("%s: taken back soon=%t, later=%t, as a child=%t", c.name, soon, later, child)
+		}
+	}
+}
+
+func TestASilentOriginIsGivenUpBeforeAnyOtherAndDialledUntilItIsBack(t *testing.T) {
+	v := newViewer(t, fast, 5)
+	v.Parents.Want(7)
+	annServes(v)
+	v.parent(mesh.Origin, usual).Deliver()
+	v.silent = []mesh.Addr{ann, mesh.Origin}
+	if v.run(2 * time.Second); !slices.Equal(v.partings, []parting{{mesh.Origin, neighbours.Silent}}) {
+		t.Fatalf("it reported %v", v.partings)
+	}
+
+	v.run(3 * time.Second) // a dial to a process that is down is lost for good
+	tries := v.dials(mesh.Origin)
+	v.silent = nil
+	v.Connected(v.situation(), mesh.Origin)
+	if v.run(5 * time.Second); tries < 3 || v.dials(mesh.Origin) != tries || !v.Parents.Has(mesh.Origin) {
+		t.Errorf("it dialled %d times while the origin was down, and %d in all", tries, v.dials(mesh.Origin))
+	}
+}
