@@ -61,9 +61,17 @@ const (
 	// they are stuck. That is longer than a child with nothing more to ask may sit on one.
 	stuckSlices = 3
 	stuckAfter  = 2300 * time.Millisecond
-	// After longSilence with nothing sent, the rate doubles, unless it was cut within cutMemory.
-	longSilence = 3 * time.Second
-	cutMemory   = 8 * time.Second
+	// After longSilence with nothing sent, the rate doubles up to idleRate, unless it was cut within
+	// cutMemory. Slices that were sent, and are not stuck, end a silence after lostReceipts.
+	longSilence  = 3 * time.Second
+	idleRate     = 30_000
+	cutMemory    = 8 * time.Second
+	lostReceipts = 6 * time.Second
+	// The link is not believed to be choked within freshReceipt of a receipt. If it is, the rate is
+	// cut, unless it was within sameQueue; and for chokeMemory, what it carries unpaced proves nothing.
+	freshReceipt = 1500 * time.Millisecond
+	sameQueue    = 1500 * time.Millisecond
+	chokeMemory  = 8 * time.Second
 )
 
 // Pacer is the model of one uplink. Rates are in bytes a second.
@@ -279,10 +287,10 @@ func (p *Pacer) replay(now mesh.Time, place uint8) {
 // slice gets through such a link, so no receipt would ever say so. It reports
 // whether that is believed.
 func (p *Pacer) Choked(now mesh.Time) bool {
-	if now-p.receipted < longSilence/2 {
+	if now-p.receipted < freshReceipt {
 		return false // slices are getting through, and their receipts will tell
 	}
-	if p.choked = now; now-p.cut > longSilence/2 { // any sooner, it is the same queue again
+	if p.choked = now; now-p.cut > sameQueue {
 		p.lower(now, p.rate*deepestCut*deepestCut)
 	}
 	return true
@@ -297,8 +305,8 @@ func (p *Pacer) Review(now mesh.Time) {
 		p.lower(now, p.rate*deepestCut)
 		p.through = now
 	case !sending && silence >= longSilence && now-p.cut >= cutMemory:
-		p.setRate(max(p.rate, min(2*p.rate, cmp.Or(p.limit, firstGuess/2))))
-	case !sending || silence < 2*longSilence:
+		p.setRate(max(p.rate, min(2*p.rate, cmp.Or(p.limit, idleRate))))
+	case !sending || silence < lostReceipts:
 		return
 	}
 	p.heard = now
@@ -308,7 +316,7 @@ func (p *Pacer) Review(now mesh.Time) {
 // choking it, the rate must be higher. If it were not, the model's queue would never leave room
 // for a slice, and no receipt would ever come to mend it.
 func (p *Pacer) Carries(now mesh.Time, unpaced float64) {
-	if rate := unpaced * headroom; rate > p.rate && now-p.choked > cutMemory {
+	if rate := unpaced * headroom; rate > p.rate && now-p.choked > chokeMemory {
 		p.setRate(rate)
 		p.free = min(p.free, now+longQueue)
 	}

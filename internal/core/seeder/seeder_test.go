@@ -54,7 +54,7 @@ func TestEveryChildHearsOfASegmentAtOnceButMayHaveOnlyWhatItIsOffered(t *testing
 	}
 }
 
-func TestManifestsAreRationedOnlyWhileTheUplinkIsBehind(t *testing.T) {
+func TestManifestsAreWithheldOnlyWhileTheUplinkIsBehind(t *testing.T) {
 	s := newFixture(t, 4)
 	crowd, seq := s.crowd(3), s.show.First
 	s.Announce(s.Now, s.show.Segment(seq))

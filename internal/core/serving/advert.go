@@ -13,9 +13,12 @@ import (
 )
 
 const (
-	// Heartbeat is the longest that a child goes without an advert, and how
-	// often an advert carries a report.
-	Heartbeat = 800 * time.Millisecond
+	// Heartbeat is the longest that a child goes without an advert. One is sent after heartbeatDue,
+	// since the next chance may be a while off.
+	Heartbeat    = 800 * time.Millisecond
+	heartbeatDue = Heartbeat * 7 / 8
+	// reportGap is the least time between two adverts to a child that carry a report.
+	reportGap = 400 * time.Millisecond
 	// advertCost is roughly what a lone advert costs its two ends.
 	advertCost = 200
 	// With less than nearlyIdle of requests queued, a server spends up to idleShare of its
@@ -41,7 +44,7 @@ func (s *Server) Advertise(now mesh.Time) {
 	for i := range s.children {
 		k := (first + i) % len(s.children)
 		c := s.children[k]
-		if lull := now - c.toldAt; lull >= Heartbeat*7/8 { // the next chance may be a while off
+		if lull := now - c.toldAt; lull >= heartbeatDue {
 			s.Tell(now, c)
 		} else if s.credit >= 1 && s.awaitsNews(c, lull) {
 			if news := s.news(c); len(news) > 0 {
@@ -70,13 +73,13 @@ func (s *Server) tell(now mesh.Time, c *Child, news []wire.Holding) {
 
 // Piggyback has a child's news, if it has any, go with the next message, which must be for it.
 func (s *Server) Piggyback(now mesh.Time, c *Child) {
-	if news := s.news(c); len(news) > 0 || now-c.reported >= Heartbeat/2 {
+	if news := s.news(c); len(news) > 0 || now-c.reported >= reportGap {
 		s.up.Piggyback(now, c.Addr, s.advertFor(now, c, news))
 	}
 }
 
 func (s *Server) advertFor(now mesh.Time, c *Child, news []wire.Holding) []byte {
-	s.advert = wire.Advert{Sent: wire.StampAt(now), Wait: s.Wait(now), HasReport: now-c.reported >= Heartbeat/2, Report: s.report, Holdings: news}
+	s.advert = wire.Advert{Sent: wire.StampAt(now), Wait: s.Wait(now), HasReport: now-c.reported >= reportGap, Report: s.report, Holdings: news}
 	if c.toldAt = now; s.advert.HasReport {
 		c.reported = now
 	}

@@ -158,7 +158,7 @@ func (s *Server) Adopt(now mesh.Time, addr mesh.Addr, m wire.Subscribe) *Child {
 	}
 	c.setAim(m.Aim)
 	s.recount()
-	c.Upload, c.heard, c.reported, c.told, c.toldGains = m.Upload, now, now-Heartbeat, nil, 0
+	c.Upload, c.heard, c.reported, c.told, c.toldGains = m.Upload, now, now-reportGap, nil, 0
 	newest := s.Newest()
 	if newest == nil || newest.Seq < m.Beyond {
 		return c
