@@ -29,3 +29,8 @@ counts too, and under the same flood from 100 new addresses the newcomer had the
 ## The admin port
 
 The public port's gate was not reused: its small buffers and turns would hold a distant encoder to a few megabits a second. `httpd.Guard` only counts strangers.
+
+## Three floods that had cost five skips each
+
+Vain offers, UDP junk and goodbyes, each from 100 addresses, cost none at a load of 38 to 59 on 32 cores, with all 10 Mbps sent. At a load of 146 to 217 they cost 6, 0 and 0, though
+only 3.7 Mbps of the offers got sent. So the skips follow the machine's load and not the flood's strength. We did not catch a starved viewer in the act.
