@@ -78,6 +78,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [certificates](certificates.md) | One ECDSA certificate by ACME, ordered in the background and proved through the gate. |
 | [packaging](packaging.md) | nfpm makes the package, and the guide's first screen is its test. |
 | [browser-peer](browser-peer.md) | The page runs the core as WebAssembly, with its timers in a worker. |
+| [player-element](player-element.md) | The page is one element, which calls a tracker while it loads. |
+| [consent](consent.md) | A tab shares nothing until it is told to, and meanwhile is sent fewer adverts. |
 
 ## Measuring
 
