@@ -18,6 +18,7 @@ Real, by `make audit`, one run each on a loaded machine. The figures are the mos
 | --- | --- | --- | --- | --- | --- | --- |
 | before | **105**, which failed | 604 | 1,005 | 4,002 | 8,023 | 5 of 7,897 |
 | after | 101 | 606 | 1,012 | 4,004 | 8,063 | 7 of 7,911 |
+| after, with later changes to the viewer | 101 | 603 | 1,005 | 4,011 | 8,025 | 12 of 7,876 |
 
 A page cannot reach under its browser's WebRTC, so there the limit is still hard only for frames. TCP is reckoned and not read from the kernel, and TURN
 over TCP is not counted. The origin has no shaper: a flood's answers would queue in it ahead of blocks.
