@@ -16,11 +16,12 @@ the first connection, and then for the first picture, in seconds. The pages took
 | download; load on 32 cores | the page before (eb80358) | the element | **and starting early (e7b5dec)** |
 | --- | --- | --- | --- |
 | 50 Mbps; 30 to 60 | 1.63, 2.67 | 1.53, 2.73 | **1.28, 2.30** |
+| 50 Mbps; 20 to 35; question unanswered | 1.65, 2.50 | | **1.30, 2.17** |
 | 50 Mbps; 60 to over 110 | 2.33, 5.35 | | **2.15, 4.33** |
 | 10 Mbps; 40 to over 80 | 2.56, 4.18 | 2.46, 4.22 | **2.23, 3.57** |
 | 10 Mbps; 40 to 60 | 2.32, 3.72 | | **1.97, 3.13** |
 
-The worst in the first row were 3.2, 3.3 and 2.9 s. In the middle two, single joins took up to 24 s with the old page and 22 s with the new. Two further runs of the new alone, at a
+The worst in the first row were 3.2, 3.3 and 2.9 s. In the third and fourth, single joins took up to 24 s with the old page and 22 s with the new. Two further runs of the new alone, at a
 load of up to 250, had joins of 4 to 37 s and one that failed; in those the tab's own timers were seconds late.
 
 A tracker waits only 4 s for a socket's first word, so opening it at the start would waste it on a slow link. Six connections with a pool of candidates
