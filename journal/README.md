@@ -41,6 +41,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [congested-uplinks](congested-uplinks.md) | A viewer whose requests queue in its own uplink stops dialling and serving. |
 | [partition-recovery](partition-recovery.md) | Idle viewers invite strangers until shares are even. |
 | [pause-detection](pause-detection.md) | A viewer skips, or says `off_air`, only on evidence. |
+| [relays](relays.md) | A relay stands in for the origin and the trackers, and its HLS follows from what was signed. |
 | [clock-sync](clock-sync.md) | A viewer plays only at a moment that is surely right. |
 
 ## Crowds, and too little upload
