@@ -1,6 +1,9 @@
 package relay
 
-import "layermesh/internal/core/stream"
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
 
 const (
 	// Neither the mesh nor the port is given more than mostShare of the upload. The relay's own
@@ -13,6 +16,10 @@ const (
 	mostHLS = 0.5
 	// mostPlaces leaves a quarter of the gate's connections for HLS and the queue.
 	mostPlaces = 6000
+	// A core is trusted with half to two thirds of what `make bench-relay` found that it can carry.
+	// Beyond all of that, children time out and come back, and their handshakes sink the rest.
+	placesPerCore = 600
+	uploadPerCore = 1000 * mesh.Mbps
 )
 
 // demand is what a relay's upload is wanted for.
@@ -33,13 +40,13 @@ type plan struct {
 
 // divide gives every child its base, then HLS what it takes, then the children as many more
 // layers as all of them can have. The mesh has the rest.
-func divide(upload float64, d demand) plan {
-	port := mostShare * upload
+func divide(upload float64, cores int, d demand) plan {
+	port, places := mostShare*upload, min(cores*placesPerCore, mostPlaces)
 	if len(d.format.Ladder) == 0 { // nothing has been broadcast, so nobody costs anything yet
-		return plan{places: mostPlaces, most: mostPlaces, layers: 1, hls: port, mesh: port}
+		return plan{places: places, most: places, layers: 1, hls: port, mesh: port}
 	}
 	cost := func(layers int) float64 { return headroom * d.format.Rate(layers) }
-	fit := func(upload float64) int { return min(int(upload/cost(1)), mostPlaces) }
+	fit := func(upload float64) int { return min(int(upload/cost(1)), places) }
 	taken := func(layers int) float64 { return float64(d.children)*cost(layers) + headroom*d.hls }
 	p := plan{places: fit(port - min(d.hls, mostHLS*port)), most: fit(port), layers: 1, hls: max(port-float64(d.children)*cost(1), 0)}
 	for p.layers < d.layers && taken(p.layers+1) <= port {

@@ -33,10 +33,13 @@ func TestUploadGoesToEveryBaseBeforeAnyOtherLayer(t *testing.T) {
 		"a flood of them":      {demand{children: 10, hls: 85 * mesh.Mbps}, 90, 1, 10},
 	} {
 		c.format, c.demand.layers = format, cmp.Or(c.demand.layers, 3)
-		p := divide(upload, c.demand)
+		p := divide(upload, 1, c.demand)
 		if p.places != c.places || p.most != 180 || p.layers != c.layers || p.mesh != c.meshMbps*mesh.Mbps || p.hls+float64(c.children)*base > upload {
 			t.Errorf("%s: %+v", name, p)
 		}
+	}
+	if p := divide(2*uploadPerCore, 2, demand{format: format}); p.most != 2*placesPerCore {
+		t.Errorf("two cores: %+v", p)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -78,6 +79,10 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	stack, err := rtc.Listen(cfg.Network)
 	if err != nil {
 		return nil, err
+	}
+	if most := float64(runtime.GOMAXPROCS(0)) * uploadPerCore; cfg.Upload > most {
+		log.Warn("too few cores for this upload; using less", "mbps", most/mesh.Mbps)
+		cfg.Upload = most
 	}
 	link, mux := cfg.Link, http.NewServeMux()
 	link.Relays = nil // it must not be the child of one, least of all itself
@@ -158,7 +163,7 @@ func (r *Relay) replan(ctx context.Context) {
 				d.format = m.Format
 			}
 			d.children = r.parent.places.held.Len()
-			p = divide(r.upload, d)
+			p = divide(r.upload, runtime.GOMAXPROCS(0), d)
 			r.parent.follow(p)
 		})
 		r.ration.refill(p.hls, planEvery)

@@ -64,7 +64,7 @@ func start(t *testing.T, link *streamlink.Link, mbps float64) running {
 	run := running{r, "http://" + gate.Addr().String(), sync.OnceFunc(func() { gate.Close(); r.Close() })}
 	t.Cleanup(run.kill)
 	link.Relays = append(link.Relays, run.address)
-	await(t, "a relay to have the stream", func() bool { h := r.Health(); return h.OK && h.Places < mostPlaces })
+	await(t, "a relay to have the stream", func() bool { h := r.Health(); return h.OK && h.Places < placesPerCore })
 	return run
 }
 

@@ -100,29 +100,29 @@ func (a *audience) television(ctx context.Context, folder string) {
 	}
 }
 
-// BenchmarkRelay holds one relay to one core, with TLS and packets of 1,500 bytes, and gives it an
+// BenchmarkRelay holds one relay to a few cores, with TLS and packets of 1,500 bytes, and gives it an
 // audience for 30 s. What a core can carry is reckoned from the part of it that was used.
 func BenchmarkRelay(b *testing.B) {
 	if err := exec.Command("ip", "link", "set", "lo", "mtu", "1500").Run(); err != nil {
 		b.Fatal(err)
 	}
 	for _, c := range []struct {
-		kind    string
-		ladder  []int
-		viewers int
+		kind           string
+		ladder         []int
+		cores, viewers int
 	}{
-		{"websocket", full, 200}, {"websocket", full, 400},
-		{"websocket-base", full[:1], 1000}, {"websocket-base", full[:1], 2000},
-		{"hls", full, 300}, {"hls", full, 600},
+		{"websocket", full, 1, 170}, {"websocket", full, 4, 600},
+		{"websocket-base", full[:1], 1, 1000}, {"websocket-base", full[:1], 4, 2000}, // the first has places for 600
+		{"hls", full, 1, 300},
 	} {
-		b.Run(fmt.Sprintf("%s/viewers=%d", c.kind, c.viewers), func(b *testing.B) {
+		b.Run(fmt.Sprintf("%s/cores=%d/viewers=%d", c.kind, c.cores, c.viewers), func(b *testing.B) {
 			o := startOrigin(b, c.ladder, 15, usualDelay)
 			if c.kind == "hls" { // which leaves out the clip's padding
 				o.encode("test")
 			} else {
 				o.playClip()
 			}
-			b.Setenv("GOMAXPROCS", "1")
+			b.Setenv("GOMAXPROCS", fmt.Sprint(c.cores))
 			r := o.startRelay(newAddress(), "--upload-mbps", "10000")
 			a := &audience{}
 			if c.kind == "hls" {
