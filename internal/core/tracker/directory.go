@@ -13,7 +13,9 @@ const (
 	mostVisitors = 1 << 20
 	// vouchedContacts is how many of a stranded viewer's contacts are vouched for, if so
 	// many are. The rest are for when none is yet, or liars have vouched for each other.
-	vouchedContacts = 8
+	vouchedContacts = 10
+	// Of those, reachableContacts are vouched for by others who were stranded. Few, since liars can say that too.
+	reachableContacts = 2
 )
 
 // visitor is a viewer that can be introduced to others.
@@ -28,8 +30,9 @@ type visitor struct {
 type directory struct {
 	rng      *rand.Rand
 	visitors indexMap[mesh.Addr, visitor]
-	// Of everyone, and of those that another viewer says have served it.
-	everyone, vouched bySource
+	// Of everyone; of those that another viewer says have served it; and of those that a stranded one says
+	// have. A viewer behind a strict NAT can reach few others, but the same few as the next such viewer.
+	everyone, vouched, reachable bySource
 }
 
 // enter lists a visitor, or renews its entry.
@@ -49,14 +52,18 @@ func (d *directory) remove(addr mesh.Addr) {
 	if v := d.visitors.find(addr); v != nil {
 		d.everyone.remove(*v)
 		d.vouched.remove(*v)
+		d.reachable.remove(*v)
 		d.visitors.remove(addr)
 	}
 }
 
 // vouch notes that a visitor has served someone. That holds for as long as it is listed.
-func (d *directory) vouch(addr mesh.Addr) {
+func (d *directory) vouch(addr mesh.Addr, byStranded bool) {
 	if v := d.visitors.find(addr); v != nil {
 		d.vouched.add(*v)
+		if byStranded {
+			d.reachable.add(*v)
+		}
 	}
 }
 
@@ -100,6 +107,8 @@ func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to mesh.
 	for try := 0; try < 2*wire.MaxContacts && len(list) < most; try++ {
 		var v visitor
 		switch {
+		case stranded && try < reachableContacts && d.reachable.sources.len() > 0:
+			v = d.drawBySource(now, &d.reachable)
 		case stranded && try < vouchedContacts:
 			v = d.drawBySource(now, &d.vouched)
 		case stranded:

@@ -161,7 +161,7 @@ func TestTheDirectoryAgreesWithAPlainMap(t *testing.T) {
 			delete(plain, addr)
 			d.remove(addr)
 		default:
-			d.vouch(addr)
+			d.vouch(addr, false)
 		}
 		for _, v := range []visitor{d.draw(0), d.drawBySource(0, &d.everyone), d.drawBySource(0, &d.vouched)} {
 			if source, ok := plain[v.addr]; v.addr != 0 && (!ok || source != v.source) || len(d.everyone.places) != len(plain) {
@@ -195,5 +195,17 @@ func TestContactsLeanToFastViewersAndToThoseSeenLately(t *testing.T) {
 	}
 	if min(fast, recent) < 0.57*all || max(fast, recent) > 0.7*all {
 		t.Errorf("half are fast and half recent; of the contacts, %.2f and %.2f", fast/all, recent/all)
+	}
+}
+
+func TestTheStrandedAreSentToThoseThatOthersWhoWereStrandedCouldReach(t *testing.T) {
+	f := newFixture(t, 0)
+	for i := range mesh.Addr(500) {
+		f.hello(script.Crowd+i, wire.Hello{Upload: 1e5, Parent: script.Crowd + max(i, 1) - 1})
+	}
+	const open = script.Crowd + 123
+	f.hello(script.Ann, wire.Hello{Stranded: true, Parent: open})
+	if got := f.hello(script.Bob, wire.Hello{Stranded: true}).Contacts; !slices.Contains(got, open) {
+		t.Errorf("it was given %v", got)
 	}
 }

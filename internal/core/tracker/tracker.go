@@ -134,7 +134,7 @@ func (t *Tracker) onHello(now mesh.Time, from mesh.Addr, m *wire.Hello) {
 		t.joins++
 	}
 	if m.Parent != from {
-		t.directory.vouch(m.Parent)
+		t.directory.vouch(m.Parent, m.Stranded)
 	}
 
 	away := t.appoint(now, lot)
