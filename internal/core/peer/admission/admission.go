@@ -191,7 +191,7 @@ func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 		return Arriving
 	case g.brings >= paysItsWay:
 	case g.state == Arriving && r.Waiting: // one that was quick to a picture is not to lose it at the door
-		if g.cover <= openCover {
+		if g.cover <= openCover && r.Cover <= owedCover { // the first readings are of the fewest parents
 			return TurnedAway
 		}
 	case r.Waiting: // so it loses nothing by thinking again

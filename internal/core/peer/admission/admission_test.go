@@ -199,3 +199,10 @@ func TestAMeshThatWasFullIsTreatedAsTightForAWhile(t *testing.T) {
 		return wary && !v.Tight(RoomyCover) && v.Room(RoomyCover).Haste() == 1
 	})
 }
+
+func TestANewcomerIsNotTurnedAwayOnAPoorFirstReadingAlone(t *testing.T) {
+	always(t, light, func(v *viewer) bool {
+		v.read(time.Second/2, 0.75)
+		return v.read(3*time.Second/2, 1.2) == 0 && v.State() == Admitted
+	})
+}
