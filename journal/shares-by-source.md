@@ -14,7 +14,7 @@ The figures are real, from `make floods`, with 30 viewers for 26 s, on a loaded 
 | One vote for each source | Not built. Thirty viewers behind one NAT would count for no more than any one stranger. |
 | Share out only the places | Not built. A small audience leaves most places free, and the liars would still be the majority. |
 | Doubt a child that declines what it needs | Not built. Liars would take the blocks, at little cost. |
-| Cap each source's weight, and have the largest make way | Taken. It changes nothing where each viewer has its own source: four simulations of 1,000 score the same to the last digit. |
+| Cap each source's weight, and have the largest make way | Taken. It should change nothing where each viewer has its own source, but that was not measured by itself. |
 
 A child's source is the address that answered its ICE checks, since it need not have come through the origin's own tracker.
 

@@ -8,8 +8,8 @@ import (
 	"layermesh/internal/core/peer/congestion"
 )
 
-// Each character of a story takes a second. In it comes a prompt frame that offers nothing
-// new (.), a late one (L), or none (space); or a new segment is offered by two parents (2),
+// Each character of a story takes a second. In it come prompt frames that offer nothing
+// new, from two parents (.) or from one (,); a late frame (L), or none (space); or a new segment is offered by two parents (2),
 // by one of them (1), or by the origin (o); or a request is held up (H) or served (S);
 // or a new parent is heard (n).
 func TestStories(t *testing.T) {
@@ -28,6 +28,7 @@ func TestStories(t *testing.T) {
 		{"requests are held up while the stream goes on", "22H2222222", true},
 		{"and then the parents give the viewer up", "22H222        ", true},
 		{"they are held up in a pause", "22H...        ", false},
+		{"but the last parent to stay may be starved itself", "22H,,,,,    ", true},
 		{"one parent's word does not hide a pause", "22H1111", false},
 		{"the origin's is enough", "22Hoooo", true},
 	} {
@@ -36,15 +37,18 @@ func TestStories(t *testing.T) {
 			now := time.Duration(i+1) * time.Second
 			switch event {
 			case 'L':
-				s.Heard(now, 2*time.Second, 0)
+				s.Heard(now, ann, 2*time.Second, 0)
 			case 'n':
-				s.Heard(now, 0, now)
+				s.Heard(now, bob+1, 0, now)
+			case ',':
+				s.Heard(now, ann, 0, 0)
 			case 'H':
 				s.HeldUp()
 			case 'S':
 				s.Served()
 			case '.', '1', '2', 'o':
-				s.Heard(now, 0, 0)
+				s.Heard(now, ann, 0, 0)
+				s.Heard(now, bob, 0, 0)
 				for _, by := range map[rune][]mesh.Addr{'1': {ann}, '2': {ann, bob}, 'o': {mesh.Origin}}[event] {
 					s.Offered(now, uint32(i+1), by, false)
 				}
@@ -58,8 +62,8 @@ func TestStories(t *testing.T) {
 
 func TestOneSlowParentAmongPromptOnesIsNoSign(t *testing.T) {
 	var s congestion.Signs
-	s.Heard(time.Second, 0, 0)
-	if s.Heard(1200*time.Millisecond, 3*time.Second, 0); s.Congested(time.Second) {
+	s.Heard(time.Second, 100, 0, 0)
+	if s.Heard(1200*time.Millisecond, 101, 3*time.Second, 0); s.Congested(time.Second) {
 		t.Error("it blames its own link")
 	}
 }

@@ -4,7 +4,7 @@
 // to fail, and looking for others only fills it with handshakes. Yet the base can be had for a
 // few hundred bytes a second, if the viewer spends them on nothing else.
 //
-// The evidence is requests for manifests, which a parent answers at once. Any one neighbour may
+// The evidence is requests that a parent should have answered by now. Any one neighbour may
 // be slow, or slow on purpose, so it takes two in a row. This is the only part that gives such a
 // verdict: pacer and downlink estimate the rates of links that still carry blocks.
 package congestion
@@ -22,6 +22,9 @@ const (
 	Delay = 500 * time.Millisecond
 	// No more than longestTrip of a round trip is put down to distance.
 	longestTrip = 500 * time.Millisecond
+	// suspectSpell is how long one witness counts. A few handshakes begun while the viewer
+	// waited for another would keep the queue full for seconds.
+	suspectSpell = 2 * time.Second
 	// chokeSpell is about as long as a full queue takes to drain, so that one that is still
 	// full is noticed again in time.
 	chokeSpell = 4 * time.Second
@@ -35,10 +38,11 @@ type Detector struct {
 	up    Uplink
 	signs Signs
 
-	witness     mesh.Addr // who was last asked for something small, if that was held up
-	chokedUntil mesh.Time
-	through     mesh.Time // when the latest message to be answered was sent
-	clear       mesh.Time // and the latest to be answered promptly
+	witness        mesh.Addr // who was last asked for something small, if that was held up
+	suspectedUntil mesh.Time
+	chokedUntil    mesh.Time
+	through        mesh.Time // when the latest message to be answered was sent
+	clear          mesh.Time // and the latest to be answered promptly
 }
 
 // New returns a detector with no evidence.
@@ -50,6 +54,9 @@ func (d *Detector) Signs() *Signs { return &d.signs }
 // Choked reports whether the viewer should take no children, blame no parent, and
 // shake hands only if it is nearly alone.
 func (d *Detector) Choked(now mesh.Time) bool { return now < d.chokedUntil }
+
+// Suspected is also true while there is only one witness, which is enough to hold back handshakes.
+func (d *Detector) Suspected(now mesh.Time) bool { return d.Choked(now) || now < d.suspectedUntil }
 
 // HasWitness reports whether the last small message to be judged was held up.
 func (d *Detector) HasWitness() bool { return d.witness != 0 }
@@ -63,7 +70,7 @@ func (d *Detector) Link(now mesh.Time, segment, lag time.Duration) timetable.Lin
 	switch {
 	case d.signs.Congested(segment):
 		return timetable.Congested
-	case d.Choked(now) || lag > Delay:
+	case d.Suspected(now) || lag > Delay:
 		return timetable.Suspect
 	}
 	return timetable.Blameless
@@ -81,7 +88,7 @@ func (d *Detector) Answered(now, sent mesh.Time) {
 
 // RequestAnswered is Answered for a piece or a refusal, which shows that both ways are clear.
 func (d *Detector) RequestAnswered(now, sent mesh.Time) {
-	if d.Answered(now, sent); now-sent < Delay && !d.Choked(now) {
+	if d.Answered(now, sent); now-sent < Delay && !d.Suspected(now) {
 		d.signs.Served()
 	}
 }
@@ -98,16 +105,27 @@ func (d *Detector) Blame(now mesh.Time, q *parents.Parent, asked mesh.Time) {
 	if asked <= d.clear {
 		q.Discredit(now)
 	}
-	if q.Discredited(now) {
-		return
+	if !q.Discredited(now) {
+		d.heldUp(now, q.Addr())
 	}
+}
+
+// TimedOut weighs a request for a block that is overdue. It is a witness too if its parent
+// has served the viewer and lived to get it, and nothing sent since has been answered either.
+func (d *Detector) TimedOut(now mesh.Time, q *parents.Parent, asked mesh.Time) {
+	if asked > d.through && q.Proven() && !q.Quiet(now) && !q.Discredited(now) && q.Heard() > asked+q.RTT()+Delay/2 {
+		d.heldUp(now, q.Addr())
+	}
+}
+
+func (d *Detector) heldUp(now mesh.Time, witness mesh.Addr) {
 	d.signs.HeldUp()
-	if d.witness == 0 || d.witness == q.Addr() {
-		d.witness = q.Addr()
+	if d.witness == 0 || d.witness == witness {
+		d.witness, d.suspectedUntil = witness, now+suspectSpell
 	} else if d.witness = 0; d.up.Choked(now) {
 		d.chokedUntil = now + chokeSpell
 	}
 }
 
 // Prompt notes that such a request was not held up.
-func (d *Detector) Prompt() { d.witness = 0 }
+func (d *Detector) Prompt() { d.witness, d.suspectedUntil = 0, 0 }

@@ -77,3 +77,11 @@ func TestTheLinkIsSuspectOnALongQueueAndCongestedUntilARequestIsServedPromptly(t
 	d.RequestAnswered(now, now-50*time.Millisecond)
 	want("after a prompt one", 0, timetable.Blameless)
 }
+
+func TestOneWitnessIsEnoughToBeCarefulForAMoment(t *testing.T) {
+	d, table, now := congestion.New(uplink(true)), parents.New(), script.Start
+	d.Blame(now, table.At(table.Add(now, script.Ann, 0)), now-time.Second)
+	if !d.Suspected(now+time.Second) || d.Choked(now) || d.Suspected(now+3*time.Second) {
+		t.Error("it is not suspected for just a moment")
+	}
+}

@@ -10,8 +10,8 @@ const (
 	// A frame is late if it has queued for lateBy. That is put down to the viewer's
 	// download, and not to its sender, if no other has been prompt for as long.
 	lateBy = 500 * time.Millisecond
-	// Prompt parents that offer nothing new for a segment and idleAfter have nothing to
-	// send, and then the link is not why nothing comes.
+	// Two prompt parents that offer nothing new for a segment and idleAfter have nothing to send, and
+	// then the link is not why nothing comes. One alone may be in as much trouble as the viewer.
 	idleAfter = 2 * time.Second
 )
 
@@ -22,6 +22,8 @@ const (
 // stands until there is one to the contrary. Silence is no sign of either.
 type Signs struct {
 	prompt   mesh.Time // when a parent's frame last was
+	promptBy mesh.Addr
+	seconded mesh.Time // when another parent's last was before that
 	jammed   bool      // the download, going by those since
 	strained bool      // either way, since a request was last answered promptly
 
@@ -32,14 +34,17 @@ type Signs struct {
 }
 
 // Heard notes a frame that is so much later than the quickest from a parent, which has been one since the given time.
-func (s *Signs) Heard(now mesh.Time, late time.Duration, since mesh.Time) {
+func (s *Signs) Heard(now mesh.Time, by mesh.Addr, late time.Duration, since mesh.Time) {
 	switch {
 	case late > lateBy && now-s.prompt > lateBy:
 		s.jammed, s.strained = true, true
 	case late > lateBy:
 	case s.jammed && since > s.prompt: // its quickest came through the same queue
 	default:
-		s.prompt, s.jammed = now, false
+		if by != s.promptBy {
+			s.seconded = s.prompt
+		}
+		s.prompt, s.promptBy, s.jammed = now, by, false
 	}
 }
 
@@ -64,5 +69,5 @@ func (s *Signs) Offered(now mesh.Time, seq uint32, by mesh.Addr, only bool) {
 // Congested reports whether, by the latest signs, the link is what keeps a stream
 // with segments of the given length from the viewer.
 func (s *Signs) Congested(segment time.Duration) bool {
-	return s.jammed || s.strained && s.prompt-s.offeredAt < segment+idleAfter
+	return s.jammed || s.strained && s.seconded-s.offeredAt < segment+idleAfter
 }

@@ -21,7 +21,7 @@ func (f *Fetcher) Advert(now mesh.Time, i int, frame mesh.Frame) error {
 		f.Downlink.AdvertDelayed(late)
 		f.missManifest(now, i, now-late)
 	}
-	f.Congestion.Signs().Heard(now, late, q.Since())
+	f.Congestion.Signs().Heard(now, q.Addr(), late, q.Since())
 	s.queue(now, m.Wait)
 	only := f.Parents.Used()&^f.Parents.Quiet(now) == parents.Only(i)
 	for _, h := range m.Holdings {
@@ -86,7 +86,7 @@ func (f *Fetcher) answered(now mesh.Time, i int, ref wire.Ref) (r request, asked
 func (f *Fetcher) arrived(now mesh.Time, q *parents.Parent, m *wire.Piece) time.Duration {
 	late := q.Late(now, m.Sent)
 	if q.Answered() {
-		f.Congestion.Signs().Heard(now, late, q.Since())
+		f.Congestion.Signs().Heard(now, q.Addr(), late, q.Since())
 	}
 	return late
 }

@@ -58,13 +58,15 @@ func (f *Fetcher) Round(now mesh.Time, p *Policy) {
 func (f *Fetcher) reviewRequests(now mesh.Time, p *Policy) {
 	next, end := f.Window.Span()
 	f.outlook.reset(int(end - next))
+	// An answer may be waiting in the viewer's own downlink, and asking again would only lengthen that queue.
+	seen := now - f.Downlink.Lag()
 	var silent parents.Set
 	for i := len(f.requests.all) - 1; i >= 0; i-- {
 		r := &f.requests.all[i]
-		q, abandoned := f.Parents.At(r.parent), now > r.at+abandonAfter
-		overdue := now > r.overdue || q.Quiet(now)
+		q, abandoned := f.Parents.At(r.parent), seen > r.at+abandonAfter
+		overdue := seen > r.overdue || q.Quiet(now)
 		if f.Window.Contains(r.Seq) {
-			patient := now < r.at+q.RTT()+min(2*r.sending, f.Server.Patience())+rescueWait
+			patient := seen < r.at+q.RTT()+min(2*r.sending, f.Server.Patience())+rescueWait
 			f.outlook.add(r.Ref, !abandoned && !overdue && (patient || !f.endangered(now, r.Ref, p)))
 		}
 		if abandoned {
@@ -72,6 +74,7 @@ func (f *Fetcher) reviewRequests(now mesh.Time, p *Policy) {
 			f.requests.close(r.parent, r.Ref)
 		} else if overdue && r.fail() {
 			silent |= parents.Only(r.parent)
+			f.Congestion.TimedOut(now, q, r.at)
 		}
 	}
 	for i := range silent.All() { // once, however many requests one stall held up

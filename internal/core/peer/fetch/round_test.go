@@ -264,3 +264,35 @@ func TestASlowUplinkGetsTheSameBlocksForHalfTheBytes(t *testing.T) {
 		t.Errorf("it sent %d bytes, and a brisk one %d", slow, brisk)
 	}
 }
+
+func TestBlocksThatTwoLiveParentsNeverSendShowAChokedUplink(t *testing.T) {
+	for served, want := range map[int]bool{0: false, 1: true} { // one that has never served may be a liar
+		v := newViewer(t)
+		v.add(ann, trickle, served)
+		v.add(bob, trickle, served)
+		v.wait(2 * time.Second)
+		v.offer(ann, first)
+		v.offer(bob, first<<1)
+		v.round()
+		v.wait(1200 * ms)
+		if v.round(); v.Congestion.Choked(v.Now) != want {
+			t.Errorf("with %d served by each, choked is %v", served, !want)
+		}
+	}
+}
+
+func TestAnAnswerThatMayBeInTheViewersOwnQueueIsNotAskedForAgain(t *testing.T) {
+	for lag, want := range map[time.Duration]stream.Set{0: first, 200 * ms: 0} {
+		v := newViewer(t)
+		v.add(ann, trickle, 0)
+		v.add(bob, trickle, 0)
+		v.offer(ann, first)
+		v.round()
+		v.wait(1150 * ms)
+		v.offer(bob, first)
+		v.Downlink.AdvertDelayed(lag)
+		if v.Downlink.AdvertDelayed(lag); v.round()[bob] != want {
+			t.Errorf("behind a queue of %v, Bob was not asked for %b", lag, want)
+		}
+	}
+}

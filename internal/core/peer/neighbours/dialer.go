@@ -157,7 +157,7 @@ func (d *dialer) save(spare float64) {
 
 // ready reports whether the viewer can afford a handshake.
 func (d *dialer) ready(now mesh.Time) bool {
-	if d.Congestion.Choked(now) {
+	if d.Congestion.Suspected(now) {
 		return len(d.dials) == 0 && d.Parents.NearlyAlone(now)
 	}
 	if !d.budgeted(now, 1) && (len(d.dials) > 0 || d.Parents.Len() > 0) { // with nobody at all, it has to try

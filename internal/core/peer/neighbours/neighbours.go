@@ -167,7 +167,7 @@ func (m *Manager) Closed(now mesh.Time, addr mesh.Addr) {
 // Bars reports whether to leave a node's dial unanswered. Callers cannot spend what
 // the viewer needs for dials of its own.
 func (m *Manager) Bars(now mesh.Time, from mesh.Addr) bool {
-	return m.cfg.Congestion.Choked(now) || !m.dialer.budgeted(now, joinDials) || m.book.shunned.has(now, from)
+	return m.cfg.Congestion.Suspected(now) || !m.dialer.budgeted(now, joinDials) || m.book.shunned.has(now, from)
 }
 
 // Shun parts with a node that has broken the protocol, and avoids it for a while.
