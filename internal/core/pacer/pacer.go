@@ -18,6 +18,8 @@ import (
 const (
 	// firstGuess is the rate assumed, in bytes a second, until it is measured.
 	firstGuess = 60_000
+	// A rate that has grown to provenRate counts as measured, though it has met no limit.
+	provenRate = 120_000
 	// standingQueue is how much is kept waiting in the link.
 	standingQueue = 25 * time.Millisecond
 	// burst is how much idle time a link is taken to make up for afterwards.
@@ -238,7 +240,7 @@ func (p *Pacer) correct(now mesh.Time) {
 		p.step, p.measured = leastStep, true
 	case p.Time(int64(d.run)) >= provingRun && surprise < -emptyBy || p.limit > 0:
 		p.setRate(p.rate * (1 + p.step) * factor(time.Duration(rateGain*float64(surprise))))
-		p.step, p.measured = min(2*p.step, largestStep), p.measured || p.rate > 2*firstGuess
+		p.step, p.measured = min(2*p.step, largestStep), p.measured || p.rate > provenRate
 	}
 	// The slice alone shows a rate that the link can reach.
 	p.setRate(max(p.rate, min(float64(d.size)/(d.left-d.at+burst+noise).Seconds(), p.rate*(1+largestStep))))

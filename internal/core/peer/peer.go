@@ -159,18 +159,18 @@ func (p *Peer) Wake(now mesh.Time) {
 		}
 		if p.every(neighbours.ReviewPeriod) {
 			p.uplink.Review(now)
-			p.neighbours.Review(p.situation(now))
+			p.neighbours.Review(p.forNeighbours(now))
 			p.sayHello(now)
 			p.adapt(now)
-			p.server.SetReport(p.report(now))
+			p.server.SetReport(p.forChildren(now))
 			p.play(now)
 		}
-		p.neighbours.FindParents(p.situation(now))
+		p.neighbours.FindParents(p.forNeighbours(now))
 		p.server.Advertise(now)
 		p.nextTick, p.ticks = now+tick, p.ticks+1
 	}
 	if now >= p.nextRound {
-		policy := p.policy(now)
+		policy := p.forFetch(now)
 		p.fetcher.Round(now, &policy)
 		p.nextRound = now + p.fetcher.Period(&policy)
 	}
@@ -182,7 +182,7 @@ func (p *Peer) every(period time.Duration) bool { return p.ticks%int(period/tick
 // sayHello asks a tracker, if the viewer needs to or is expected to.
 func (p *Peer) sayHello(now mesh.Time) {
 	to, m, send := p.trackers.Poll(now, visit.Viewer{
-		Joining: !p.window.IsOpen() && p.playout.Joining(now), Lonely: p.neighbours.Lonely(p.situation(now)), Delay: p.window.Format().Delay,
+		Joining: !p.window.IsOpen() && p.playout.Joining(now), Lonely: p.neighbours.Lonely(p.forNeighbours(now)), Delay: p.window.Format().Delay,
 	})
 	if !send {
 		return
@@ -210,13 +210,13 @@ func (p *Peer) adapt(now mesh.Time) {
 	lateness := p.demand.Lateness(func(m *stream.Manifest) float64 { return p.clock.Age(now, m) })
 	p.tide.Measure(now, v, lateness, p.playout.FellShort())
 	if rule := p.cfg.Rules.Layers; rule != nil {
-		p.plan.Set(now, p.standing(now), p.means(now), rule(p.Stats()))
+		p.plan.Set(now, p.forQuality(now), p.means(now), rule(p.Stats()))
 		return
 	}
-	if p.gate.Review(now, p.reading(now)) {
+	if p.gate.Review(now, p.forAdmission(now)) {
 		p.playout.Forgive()
 	}
-	p.plan.Follow(now, p.standing(now), p.means(now))
+	p.plan.Follow(now, p.forQuality(now), p.means(now))
 }
 
 // Receive implements [mesh.Machine]. A node that breaks the protocol is shunned.
@@ -229,7 +229,17 @@ func (p *Peer) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if from.IsTracker() {
 		p.heard = now
 		p.onIntroduction(now, from, f)
-	} else if piggyback, rest := wire.SplitPiggyback(f); piggyback.Len() > 0 && p.dispatch(now, from, piggyback) != nil || p.dispatch(now, from, rest) != nil {
+		return
+	}
+	var err error
+	piggyback, rest := wire.SplitPiggyback(f)
+	if piggyback.Len() > 0 {
+		err = p.dispatch(now, from, piggyback)
+	}
+	if err == nil {
+		err = p.dispatch(now, from, rest)
+	}
+	if err != nil {
 		p.neighbours.Shun(now, from)
 	}
 }
@@ -255,9 +265,9 @@ func (p *Peer) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		}
 		return p.onPiece(now, i, f)
 	}
-	child, err := p.neighbours.Receive(p.situation(now), from, f)
+	child, err := p.neighbours.Receive(p.forNeighbours(now), from, f)
 	if child != nil {
-		p.server.SetReport(p.report(now))
+		p.server.SetReport(p.forChildren(now))
 		p.server.Tell(now, child)
 	}
 	return err
@@ -273,10 +283,11 @@ func (p *Peer) onIntroduction(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if !awaited {
 		return
 	}
-	if p.congestion.Answered(now, sent); first {
+	p.congestion.Answered(now, sent)
+	if first {
 		p.gate.Introduced(sent)
 	}
-	p.neighbours.Introduce(p.situation(now), from, m.Contacts)
+	p.neighbours.Introduce(p.forNeighbours(now), from, m.Contacts)
 	p.play(now)
 }
 
@@ -317,7 +328,9 @@ func (p *Peer) onPiece(now mesh.Time, parent int, f mesh.Frame) (err error) {
 }
 
 // Connected implements [mesh.Machine].
-func (p *Peer) Connected(now mesh.Time, to mesh.Addr) { p.neighbours.Connected(p.situation(now), to) }
+func (p *Peer) Connected(now mesh.Time, to mesh.Addr) {
+	p.neighbours.Connected(p.forNeighbours(now), to)
+}
 
 // Closed implements [mesh.Machine].
 func (p *Peer) Closed(now mesh.Time, addr mesh.Addr) {

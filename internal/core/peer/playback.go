@@ -26,13 +26,13 @@ func (p *Peer) addManifest(now mesh.Time, m *stream.Manifest) {
 			p.pass(now, 0) // more than a window older than a signed segment, so past due
 		}
 	}
-	p.window.Add(m, p.plan.AimFor(now, p.standing(now), m))
+	p.window.Add(m, p.plan.AimFor(now, p.forQuality(now), m))
 }
 
 // play plays or skips every segment that has fallen due.
 func (p *Peer) play(now mesh.Time) {
 	for {
-		event, layers := p.playout.Poll(now, p.place(now))
+		event, layers := p.playout.Poll(now, p.forPlayout(now))
 		if event == status.Waited || event == status.Stalled {
 			p.tell(now, event)
 			return
@@ -52,7 +52,7 @@ func (p *Peer) pass(now mesh.Time, layers int) {
 		p.counts.PlayedBytes += played
 		p.counts.UnfinishedBytes += held - played
 	}
-	if p.playout.Note(now, layers, p.place(now)) && p.playout.Skipped() > 1 && !p.room().Roomy() && p.gate.Missed(now) {
+	if p.playout.Note(now, layers, p.forPlayout(now)) && p.gate.Missed(now, p.playout.Skipped(), p.room()) {
 		p.playout.Forgive()
 	}
 	if layers > 0 {
@@ -68,7 +68,7 @@ func (p *Peer) pass(now mesh.Time, layers int) {
 
 // tell lets the player know of any change that an event brings.
 func (p *Peer) tell(now mesh.Time, e status.Event) {
-	if p.playout.Review(now, e, p.place(now)) {
+	if p.playout.Review(now, e, p.forPlayout(now)) {
 		p.counts.Changes[p.playout.Reason()]++
 		p.player.Status(now, p.playout.Reason())
 	}

@@ -1,6 +1,6 @@
 package peer
 
-// What each part is told of the others. Nothing here changes anything.
+// What each part is told of the others. Nothing here changes a part.
 
 import (
 	"layermesh/internal/core/mesh"
@@ -30,7 +30,7 @@ func (p *Peer) starting(now mesh.Time) bool {
 	return !p.playout.Started() && now-p.joined < p.window.Format().Delay/2 && p.room().Roomy()
 }
 
-func (p *Peer) reading(now mesh.Time) admission.Reading {
+func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	base := p.window.Format().Rate(1)
 	return admission.Reading{
 		Cover: p.cover(), OwnCover: p.parents.Supply(now) / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured(),
@@ -38,7 +38,7 @@ func (p *Peer) reading(now mesh.Time) admission.Reading {
 	}
 }
 
-func (p *Peer) standing(now mesh.Time) quality.Viewer {
+func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 	return quality.Viewer{
 		Room: p.room(), Queued: p.aim() == 0, EverQueued: p.gate.EverQueued(),
 		Starting: p.starting(now), Started: p.playout.Started(), Watching: p.playout.Watching(),
@@ -46,6 +46,7 @@ func (p *Peer) standing(now mesh.Time) quality.Viewer {
 	}
 }
 
+// means is the rest of what quality needs, to choose the layers afresh.
 func (p *Peer) means(now mesh.Time) quality.Means {
 	m := quality.Means{
 		Tide: p.tide.Level(), Tight: p.gate.Tight(p.cover()), Speed: p.budget.Goodput() / p.tide.Supply(),
@@ -57,15 +58,15 @@ func (p *Peer) means(now mesh.Time) quality.Means {
 	return m
 }
 
-func (p *Peer) place(now mesh.Time) playout.Place {
+func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 	return playout.Place{
 		Aim: p.aim(), Since: p.gate.Since(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.room().Roomy(),
 		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
-		Starved: p.tide.CutOffAt(), Link: p.congestion.Link(now, p.window.Format().Segment, p.downlink.Lag()),
+		CutOff: p.tide.CutOffAt(), Link: p.congestion.Link(now, p.window.Format().Segment, p.downlink.Lag()),
 	}
 }
 
-func (p *Peer) policy(now mesh.Time) fetch.Policy {
+func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	room := p.room()
 	return fetch.Policy{
 		Aim: p.aim(), BaseOnly: p.budget.Strained(now), Starting: p.starting(now), Started: p.playout.Started(),
@@ -74,19 +75,19 @@ func (p *Peer) policy(now mesh.Time) fetch.Policy {
 	}
 }
 
-func (p *Peer) situation(now mesh.Time) *neighbours.Situation {
+// forNeighbours lends its result, until the next call.
+func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 	p.view = neighbours.Situation{
 		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(),
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
-		Joined: p.joined, Admitted: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard,
+		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard,
 	}
 	return &p.view
 }
 
-// report is what the viewer tells its children.
-func (p *Peer) report(now mesh.Time) wire.Report {
+func (p *Peer) forChildren(now mesh.Time) wire.Report {
 	vote := p.tide.Vote()
-	r := wire.Report{Upload: p.budget.Goodput(), Share: p.neighbours.Share(p.situation(now)), Supply: vote.Supply, Yield: vote.Yield}
+	r := wire.Report{Upload: p.budget.Goodput(), Share: p.neighbours.Share(p.forNeighbours(now)), Supply: vote.Supply, Yield: vote.Yield}
 	if p.aim() > 0 {
 		r.Aim = p.plan.Covered()
 	}

@@ -4,7 +4,7 @@
 // mesh's cover, which is the video that it can send for each viewer, in base layers,
 // and waits while that is too low. A reading is seconds old, and a crowd can arrive in
 // less. So a newcomer that brings little also asks behind everyone else, and is the
-// first to find the mesh full.
+// first to find the mesh full. journal/admission-control.md has the reasons for the numbers.
 package admission
 
 import (
@@ -17,32 +17,35 @@ import (
 
 // Headers, acknowledgements and control are already taken out of a cover, so these hold on any wire.
 const (
-	// A newcomer is let straight in if the mean of its firstReadings is over openCover.
+	// Under TightCover nobody takes more than the base, since others may be waiting.
+	TightCover = 1.22
+
+	// A newcomer is let straight in if the mean of its firstReadings is over openCover, or the last is over owedCover.
 	firstReadings = 4
 	openCover     = 1.1
-	// One that was queued is let in with a chance that rises steeply from there, to
-	// entryRate a second at owedCover.
+	// One that was queued gets in by chance or by turn. The chance each second rises steeply from none at openCover
+	// to entryRate at owedCover, for one that brings a base layer. It is less for one that brings less.
 	owedCover = 1.12
 	entryRate = 0.2
 	// Beyond owedCover everyone is owed a place. They take turns over longestTurn, those
 	// who bring most first, because the cover takes seconds to show who has come in.
 	longestTurn = 8 * time.Second
-	// Until its first picture, a viewer goes back to the queue with a chance each
-	// second of withdrawRate times the cover's shortfall from withdrawCover.
+
+	// Until its first picture, a viewer goes back to the queue with a chance each second of withdrawRate times
+	// the cover's shortfall from withdrawCover. The gap up to openCover is the hysteresis.
 	withdrawCover = 1.085
 	withdrawRate  = 10
 	// After that it gives up its place with a chance of shedRate times the shortfall
 	// from shedCover; plus, since the cover may be wrong, skipRate times the part of
 	// recent segments that let it down, beyond forgivenSkips. That chance fades over
 	// seniority, to seniorDuty of what it was.
-	shedCover = 1.0
-	// Under TightCover nobody takes more than the base, since others may be waiting.
-	TightCover    = 1.22
+	shedCover     = 1.0
 	shedRate      = 2
 	skipRate      = 2
 	forgivenSkips = 0.04
 	seniority     = 30 * time.Second
 	seniorDuty    = 0.15
+
 	// A viewer gives up deferWeight of priority for a whole burden, and roomyDefer of
 	// that in a roomy mesh, where it would otherwise rank behind every upper layer. Once it
 	// has a picture it gives up watchingDefer of that, so those with none to lose come last.
@@ -129,7 +132,7 @@ type Gate struct {
 	brought  float64 // the most that it has lately brought: a dip may be a bad measurement
 }
 
-// New returns the gate of a viewer that has just arrived, and brings so many base layers if that is known.
+// New returns the gate of a viewer that has just arrived.
 func New(now mesh.Time, rng *rand.Rand) *Gate {
 	return &Gate{rng: rng, turn: rng.Float64(), since: now, readAt: now, brings: 1}
 }
@@ -181,7 +184,7 @@ func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 	chance := func(perSecond float64) bool { return g.rng.Float64() < perSecond*span.Seconds() }
 	switch {
 	case g.state.Queued():
-		rate := entryRate * math.Pow((min(g.cover, owedCover)-openCover)/(owedCover-openCover), 3) * min(g.brings, 1)
+		rate := entryRate * math.Pow((min(max(g.cover, openCover), owedCover)-openCover)/(owedCover-openCover), 3) * min(g.brings, 1)
 		turn := float64(longestTurn) * (1 - g.brings/paysItsWay) * g.turn * owedCover / g.cover
 		if now-g.since > leastWait && (float64(now-g.fullAt) > turn || chance(rate)) {
 			return Admitted
@@ -214,11 +217,11 @@ func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 	return Admitted
 }
 
-// Missed says that the viewer has skipped a segment in a mesh without room, not for the first time. A heavy
-// newcomer is served last, so that is the earliest sign that the mesh is overfull. It reports whether
-// the viewer has changed places.
-func (g *Gate) Missed(now mesh.Time) bool {
-	return !g.state.Queued() && g.burden(now) > heavyBurden && g.become(now, Shed)
+// Missed says that the viewer has skipped a segment that it wanted, which makes so many skips in all. A heavy
+// newcomer is served last, so without room its second is the earliest sign that the mesh is overfull.
+// It reports whether the viewer has changed places.
+func (g *Gate) Missed(now mesh.Time, skips int, room Room) bool {
+	return skips > 1 && !room.Roomy() && !g.state.Queued() && g.burden(now) > heavyBurden && g.become(now, Shed)
 }
 
 func (g *Gate) become(now mesh.Time, s State) (moved bool) {

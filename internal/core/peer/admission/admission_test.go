@@ -84,7 +84,7 @@ func TestOneWhosePictureCameBeforeTheDecisionIsNotTurnedAway(t *testing.T) {
 func TestOneWhoPaysItsWayIsNeverQueuedButAGuessDoesNotCount(t *testing.T) {
 	always(t, fair, func(v *viewer) bool {
 		v.Dark, v.LetDown = giveUp, 1
-		return v.read(time.Minute, 0.5) == 0 && !v.Missed(v.now)
+		return v.read(time.Minute, 0.5) == 0 && !v.Missed(v.now, 2, 0)
 	})
 	always(t, fair, func(v *viewer) bool {
 		v.Measured = false
@@ -165,11 +165,11 @@ func TestAHeavyNewcomerAsksLastAndLeavesFirstUntilItHasSeniority(t *testing.T) {
 	always(t, 0, func(v *viewer) bool {
 		v.watch(0)
 		tight, roomy := v.Deference(v.now, 0, true), v.Deference(v.now, 1, true)
-		return tight > roomy && roomy > 0 && v.Missed(v.now) && v.State() == Shed && v.Deference(v.now, 0, false) == 0 && !v.Missed(v.now)
+		return tight > roomy && roomy > 0 && v.Missed(v.now, 2, 0) && v.State() == Shed && v.Deference(v.now, 0, false) == 0 && !v.Missed(v.now, 2, 0)
 	})
 	always(t, 0, func(v *viewer) bool {
 		v.watch(2 * time.Minute)
-		return v.Deference(v.now, 0, true) == 0 && !v.Missed(v.now)
+		return v.Deference(v.now, 0, true) == 0 && !v.Missed(v.now, 2, 0)
 	})
 }
 
@@ -186,7 +186,7 @@ func TestADipInItsOwnUploadDoesNotMakeAViewerHeavy(t *testing.T) {
 		v.watch(0)
 		v.Reading.Brings = 0
 		v.read(2*time.Second, TightCover)
-		return !v.Missed(v.now)
+		return !v.Missed(v.now, 2, 0)
 	})
 }
 

@@ -1,5 +1,6 @@
 // Package downlink paces a viewer's requests to what its link can take in, and says how
 // many layers that is. It knows the link is full when frames from all parents are late at once.
+// Package pacer does the same for the upload, and journal/bandwidth-estimation.md has the reasons for both.
 package downlink
 
 import (
@@ -34,8 +35,8 @@ const (
 	downStepLimit = 0.2
 	mostSure      = 4
 	sameLimit     = 0.3
-	// Jams that are under oneJam seconds apart are the same queue, and teach nothing new.
-	oneJam = 1
+	// Jams that are under oneJam apart are the same queue, and teach nothing new.
+	oneJam = time.Second
 	// An estimate over boundless bytes a second is no limit at all.
 	boundless = 1e8
 )
@@ -54,9 +55,9 @@ type Downlink struct {
 	least         time.Duration
 	busyAt        mesh.Time // when the process was last found to have been held up
 
-	ceiling float64 // the rate of the last jam, or the limit before any
-	clear   float64 // seconds since
-	sure    int     // how many jams in a row were at about that rate
+	ceiling float64       // the rate of the last jam, or the limit before any
+	clear   time.Duration // since
+	sure    int           // how many jams in a row were at about that rate
 }
 
 // New returns a downlink that keeps within limit, if that is not 0.
@@ -71,7 +72,7 @@ func (d *Downlink) Delayed(by time.Duration) {
 	}
 }
 
-// AdvertDelayed is delayed for an advert, which no uplink holds up for long.
+// AdvertDelayed is [Downlink.Delayed] for an advert, which no uplink holds up for long.
 func (d *Downlink) AdvertDelayed(by time.Duration) {
 	d.Delayed(by)
 	d.lag, d.previous = min(by, d.previous, longestLag), by
@@ -85,7 +86,7 @@ func (d *Downlink) CheckTimer(now, at mesh.Time) {
 	}
 }
 
-// Arrived notes a frame.
+// Arrived counts a frame, and ends the epoch if it has enough to go by.
 func (d *Downlink) Arrived(now mesh.Time, f mesh.Frame) {
 	cost := mesh.Cost(f.Len())
 	if d.bytes += cost; len(f.Body) == 0 {
@@ -95,6 +96,12 @@ func (d *Downlink) Arrived(now mesh.Time, f mesh.Frame) {
 	if span < downEpoch || d.samples < jamSamples && span < 2*downEpoch {
 		return
 	}
+	d.estimate(span)
+	d.began, d.bytes, d.samples = now, 0, 0
+}
+
+// estimate ends an epoch. A jam sets the rate to what got through, and otherwise the rate grows.
+func (d *Downlink) estimate(span time.Duration) {
 	// An epoch that was long, or had a pause in it, says nothing of the link.
 	if d.samples >= jamSamples && d.least > jamDelay && span < 3*downEpoch && d.busyAt < d.began-jamDelay {
 		// One epoch may mislead, so it takes off at most half of what the link was last known
@@ -108,15 +115,14 @@ func (d *Downlink) Arrived(now mesh.Time, f mesh.Frame) {
 		d.rate, d.ceiling, d.clear = measured, measured, 0
 		d.credit = min(d.credit, -measured*(d.least-jamDelay).Seconds()/2) // let the queue drain
 	} else if d.rate > 0 {
-		d.clear += span.Seconds()
-		d.rate *= 1 + min(span, 2*downEpoch).Seconds()*min(downStep*d.clear/float64(int(1)<<min(d.sure, mostSure)), downStepLimit)
+		d.clear += span
+		d.rate *= 1 + min(span, 2*downEpoch).Seconds()*min(downStep*d.clear.Seconds()/float64(int(1)<<min(d.sure, mostSure)), downStepLimit)
 	}
 	if d.limit > 0 {
 		d.rate = min(d.rate, d.limit)
 	} else if d.rate > boundless {
 		d.rate = 0
 	}
-	d.began, d.bytes, d.samples = now, 0, 0
 }
 
 // Allowance returns the bytes that may be requested now.

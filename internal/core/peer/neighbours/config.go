@@ -41,7 +41,8 @@ type Config struct {
 	Congestion *congestion.Detector
 	Fetcher    Fetcher
 
-	// Parted is told of each neighbour that is dropped, and of each node that is shunned.
+	// Parted is told of each parent and each child that is lost, so twice of a node that was both,
+	// and of any other node that is shunned.
 	Parted func(now mesh.Time, addr mesh.Addr, why Cause)
 
 	// For comparison with other designs: Degree, if set, says how many parents to keep,
@@ -65,10 +66,10 @@ type Situation struct {
 	Started bool // it has had a picture
 	Starved bool // manifests have stopped reaching it
 
-	Joined   mesh.Time
-	Admitted mesh.Time // or last queued
-	CutOff   mesh.Time // when it was last starved, or else joined
-	Heard    mesh.Time // when a parent or a tracker last was
+	Joined mesh.Time
+	Since  mesh.Time // when it was last let in or queued
+	CutOff mesh.Time // when it was last starved, or else joined
+	Heard  mesh.Time // when a parent or a tracker last was
 }
 
 func (s *Situation) queued() bool { return s.Aim == 0 }
@@ -80,7 +81,7 @@ func (s *Situation) newcomer() bool { return s.Now-s.Joined <= findingFeet }
 // underfed reports whether the viewer's parents are a poor corner of the mesh. A poor corner
 // underrates the cover too, so that need not look roomy once the viewer has a settled place.
 func (s *Situation) underfed(t *parents.Table) bool {
-	settled := !s.queued() && s.Now-s.Admitted > findingFeet
+	settled := !s.queued() && s.Now-s.Since > findingFeet
 	return !s.newcomer() && s.Supply > 0 && (settled || s.Room.Roomy()) && t.Supply(s.Now) < min(s.Supply/2, admission.RoomyCover*s.Format.Rate(1))
 }
 

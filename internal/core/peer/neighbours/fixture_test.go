@@ -75,7 +75,7 @@ func newViewer(t *testing.T, upload float64, good int) *viewer {
 		},
 	}
 	v.Manager = neighbours.New(v.Config)
-	v.fares = neighbours.Situation{Format: format, Aim: 3, Room: 4, Started: true, Joined: longAgo, Admitted: longAgo, CutOff: longAgo}
+	v.fares = neighbours.Situation{Format: format, Aim: 3, Room: 4, Started: true, Joined: longAgo, Since: longAgo, CutOff: longAgo}
 	for v.Parents.Want(good); v.Parents.Short() > 0; {
 		v.parent(v.stranger(), usual).Deliver()
 	}

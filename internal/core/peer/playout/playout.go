@@ -57,7 +57,7 @@ type Place struct {
 	Roomy      bool      // the mesh has upload well beyond what the base needs
 	Choked     bool      // its own uplink
 	HeldUp     bool      // a request has been lately, whoever is to blame
-	Starved    mesh.Time // when it last went without manifests
+	CutOff     mesh.Time // when it last went without manifests
 	Link       timetable.Link
 }
 
@@ -202,7 +202,7 @@ func (o *Playout) Note(now mesh.Time, layers int, place Place) (missed bool) {
 	if now-o.joined > o.format.Delay {
 		o.blank = min(o.blank+1, mostBlank)
 	}
-	if place.Aim > 0 && aim > 0 && now-max(place.Starved, o.stalledAt) > o.format.Delay {
+	if place.Aim > 0 && aim > 0 && now-max(place.CutOff, o.stalledAt) > o.format.Delay {
 		o.dark++
 		o.letDown += fade
 	}
