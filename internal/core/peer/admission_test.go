@@ -233,3 +233,12 @@ func TestTimeSpentWaitingOutASilentTrackerDoesNotPutOffTheFirstPicture(t *testin
 	v.run(v.show.Format.Delay)
 	v.wantUnbroken()
 }
+
+func TestASlowTrackerDoesNotPutOffTellingANewcomerThatNothingReachesIt(t *testing.T) {
+	v := newViewer(t)
+	v.noTracker = true
+	v.join(10).run(2400 * time.Millisecond)
+	v.noTracker = false
+	v.run(2400 * time.Millisecond)
+	v.wantState(mesh.Queued)
+}

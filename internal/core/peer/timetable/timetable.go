@@ -108,10 +108,14 @@ func (t *Timetable) Hear(now mesh.Time, named stream.Mark, at mesh.Time) {
 		return
 	}
 	t.lastDue, t.asOf = named.Due, max(t.asOf, now-max(t.clock.Latest(now)-at, 0))
-	if first := !t.heard; first || named == t.old {
-		t.heard, t.old, t.oldAsOf = true, named, t.asOf
-	} else if t.Feed(now) == Paused {
-		t.old, t.oldAsOf = named, t.asOf
+	// A first word shows that nothing is being made only if what it names is past due.
+	first := !t.heard
+	idle := first && named.Due < t.clock.Latest(now) || !first && (named == t.old || t.Feed(now) == Paused)
+	if t.heard = true; first || idle {
+		t.old = named
+	}
+	if idle {
+		t.oldAsOf = t.asOf
 	}
 }
 
