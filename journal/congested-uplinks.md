@@ -4,7 +4,7 @@
 children, blames no parent, answers no handshake, dials only if nearly alone, and asks twice a second for more at once. Others stop naming it. Since
 noticing takes seconds, any viewer begins only three dials after its latest answered message.
 
-Of the evidence below, only late manifests are [still used](rule-ablation.md).
+Of the evidence below, slow handshakes are [no longer used](rule-ablation.md).
 
 **Problem.** The base can be asked for with about 4 kbit/s, yet viewers [throttled](fault-explorer.md) to 10 or 20, or started at 80, lost it
 throughout. Their requests queued in their own uplinks, so every parent seemed to fail and was dropped. Each new one cost a handshake, a second of

@@ -26,15 +26,16 @@ no Hello while they come. A notice speaks only of its own time, so replay needs 
 
 **Congestion is not silence.** We expected a throttled viewer to hear its parents late. It heard nothing for up to 21 s, since one block takes
 seconds, and by then it had hung up. So one that has had a picture and hears nobody keeps its parents for a delay and a segment. A late frame or a
-held request is a sign of congestion until a request is answered promptly, or prompt parents have nothing new. An offer counts once two parents make
+held request is a sign of congestion until a request is answered promptly, or two prompt parents have nothing new. One was not enough: the last to stay with a choked viewer is often starved too, and with uplinks cut to 8 to 45 kbps
+and segments of 250 ms, 11 runs of 200 had late skips, and now none. An offer counts once two parents make
 it, so one liar cannot prolong the trust. A limit of 30 s was too short: after a cut of 30 s, one viewer had no word for 18 s more.
 
 **Left.** We tried [fourteen kinds of cut](../results/pauses-and-clock.md#skips-on-evidence). Skips are still reported late in two cases:
 
 - **A download too slow for one block in a delay**, which is about 5 kbps at a delay of 8 s and 20 kbps at 2 s, delivers just what a dead link does:
   nothing. Such a viewer says `queued` and reports its skips late, where release 0.1 was on time. We kept that rather than lose video whenever a dead
-  link meets a pause. The transport could tell the two apart, if it told the core of packets as they arrive. The same goes for a viewer whose only
-  parent is the origin, which it gives up after 1.3 s so as to be back as soon as the origin is.
+  link meets a pause. Under 1 kbps not even one packet arrives in a delay, so nothing could tell the two apart. A viewer that no parent and
+  no tracker will answer is in the same place (explorer seed 1000621).
 - **A congested viewer with no word for over a minute** stops skipping until it has some.
 
 ## Wrong guesses in the superseded design
@@ -55,6 +56,7 @@ figures.
 | A newcomer's window may reach back before a pause | One who came up to 3 s before the feed counted those as missed, and said `queued` | It keeps the newest segment that it was first told of (2127658) |
 | Joining fails after 4 s | Early in an outage it said `queued`. Taking 3 s without a segment for a pause would be wrong for long ones | The 4 s run from the latest Hello that found nothing made (2127658) |
 | Late frames mean a full downlink | A tab held up for 600 ms at a time cut its download to the base | Disregard any half second in which its own timer was late |
+| A tracker's first answer may restart those 4 s | A slow one left a viewer untold for 8 s (seed 4006783) | Only an answer that shows a pause does |
 | A newcomer in a pause can tell at once | `make audit` failed: a restarted origin's tracker names no segment, so one was `queued` for a second | It has 4 s to find out (be31f7d) |
 
 That design also left three cases that it could not tell from their opposites. With every tracker silent and parents who had nothing, it said

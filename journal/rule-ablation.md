@@ -1,7 +1,7 @@
 # Every rule of the viewer, switched off in turn
 
-**Decided.** Of 155 rules, 29 are deleted (c63561b), because no test, simulation or explorer run noticed their loss, alone or together. Each of the rest has a test that fails without it.
-A choked uplink is now known by one kind of evidence, a late manifest, where there were three.
+**Decided.** Of 155 rules, 26 are gone, because no test, simulation or explorer run noticed their loss, alone or together. Each of the rest has a test that fails without it.
+We deleted 29 (c63561b), and put three back. One part now gives the verdict on congestion, from requests alone: slow handshakes no longer count.
 
 **Problem.** Most rules were added for one failing seed, on a design that has since changed. Nobody knew which still did anything: 95 of the 155 could be switched off with every test passing.
 
@@ -23,6 +23,10 @@ Three more were only exceptions to those, or parts of them. Some rules stay on t
 
 **A rule that costs.** Without the head start of the origin's long-standing children, tight meshes of 1,500 gain 0.009 to 0.022 and switch less often. It stays, since
 [a weak origin loses more without it](quality-selection.md). It touches only those few children, so the cost should fade in a larger audience.
+
+**Three went back.** The next 2,000 explorer seeds had a late skip, behind an uplink cut to 35 kbps with segments of 250 ms, which none of our scenarios had. In runs made to be like it, 8 of 80 had one, against none before.
+Stuck requests, caution after one witness and allowing for the download's queue each seemed to help, but with all three back 11 of 200 still failed. [The real fault](pause-detection.md) was elsewhere, and older. We left the three in.
+An ablation shows only what its scenarios contain.
 
 **Wrong guesses.** We expected the retreat from desertion to guard `fast-exodus`, and counting a viewer's own download queue to guard `narrow`. Neither moved.
 We expected "finish the layer that is under way" to be idle, and it is worth 0.03 to 0.05 in a tight mesh.

@@ -24,8 +24,8 @@ Counting every Hello towards a surge gave 25, but would keep a large audience's 
 two with at least 8 children, not 12, gave 22: too little to tell from chance. One contact gave 31. Without the first rule, the last row was 37.
 
 On 400 such seeds from 4,000,001, which were not tuned on, 55 failed before the three changes, 5 of them with a violation, and 22 after, with one
-(4006783: a viewer without a picture for ten segments). The count was the same once a surge had been made gradual. The old lab failed 20, with none. Of 500 seeds of every kind from 5,000,001, 8 failed in the old lab and 5 now.
+(4006783, [since mended](pause-detection.md)). The count was the same once a surge had been made gradual. The old lab failed 20, with none. Of 500 seeds of every kind from 5,000,001, 8 failed in the old lab and 5 now.
 
 **Not mended: 1000621,** which still collapses, with violations. Its 288 viewers leave a tracker about 130 kbit/s, beside the upkeep of twelve children at four
 segments a second. Their TLS handshakes alone take a minute of that. No setting of these rules brought the base above 0.22; it needs a tracker elsewhere.
-Seed 3000744 had been blamed on the tracker too, which sends 1 kbit/s there: three of its eight viewers stayed queued. It has since passed, for a reason that we did not trace.
+Seed 3000744 had been blamed on the tracker too, which sends 1 kbit/s there: three of its eight viewers stayed queued. That was [a stale vote](rule-ablation.md).

@@ -47,3 +47,14 @@ medians, and 99th percentiles of 1.75 to 2.75 s, or 5.75 to 6.75 s with 4,000 so
 - *That the panel's more frequent Introductions cost that 0.001*, by prompting invitations. Spacing those out gave 0.9355 and 0.9362, and was dropped.
 - *That shorter rounds took the honest share of the origin's places to 0.54*, where the test asks for 0.55. Restoring them changed nothing. Putting
   off the turn of whoever asks out of turn gave 0.61.
+
+## Behind a strict NAT
+
+Such a viewer can reach one node in six, and in `rtc-match-day` at 10,000 a few newcomers had one parent or none for ten seconds. The core is not told of NATs, but a stranded viewer's
+vouching names a node that it *could* reach. So two of a stranded viewer's twelve contacts are now ones that other stranded viewers vouch for. Simulated, with 180 such newcomers in a run of 1,200:
+
+| such contacts | viewers under 99% | first picture, 99th percentile | real viewers met among phantoms from 100 sources, who say it of each other |
+| --- | --- | --- | --- |
+| none | 4 in six runs | 6.4 to 11.1 s | over 2 |
+| **two** | none in eight | 6.0 to 8.0 s | 2.2 to 2.5 |
+| five, tried in a working tree | none in six | 5.6 to 7.1 s | 1.5, which fails its test |

@@ -17,7 +17,7 @@ values. A reader can then change one part knowing only its inputs, and a test ca
 | of 50 other seeds, those on which a test of the core fails | 7 of 12 | 43 | [0](any-seed.md) |
 
 The 63 fill in values, such as a `Want` or the `Stats`, or are a type's own methods in a second file. **The viewer is longer, and has no fewer constants.**
-Interfaces and their comments cost a thousand lines, of which [deleting rules](rule-ablation.md) won back 150. A constant with several meanings, as `trial` had, became several.
+Interfaces and their comments cost a thousand lines, of which [deleting rules](rule-ablation.md) won back about 120. A constant with several meanings, as `trial` had, became several.
 
 ## Options
 
@@ -33,3 +33,17 @@ Interfaces and their comments cost a thousand lines, of which [deleting rules](r
 One small change of behaviour came first, in 289e04c: a choked uplink is relieved on the next tick, and not from inside the detector. That broke the only real cycle.
 After it, the move (bd53017) left the records of 14 simulations the same byte for byte, on both wires, with liars, choked links and two published schedulers among them.
 The simulator took 20.5 and 25.2 s against 20.8 and 24.6 before for `cup-final`, and 23.2 and 28.4 against 23.8 and 28.3 for `rtc-cup-final`: CPU time at 200 viewers, side by side on a busy machine.
+
+## A newcomer's trial
+
+Someone who had not seen the code changed the rule for admission, and how the download's estimate grows back. Each touched one file and its test, found from the architecture's table.
+
+| they stumbled on | mended |
+| --- | --- |
+| Admission's comments left out that the chance of entry goes by what a viewer brings, and which gap is the hysteresis. One condition for shedding was in the coordinator | The comments, and the condition is the gate's |
+| The download's estimator was inside `Arrived`, and counted seconds in floats | It is `estimate`, in durations |
+| The pacer's first guess was also its test of being measured | Two constants |
+| The views had seven interchangeable nouns, and one fact had two names | Each is named for its part: `forFetch`, `forPlayout` |
+| The glossary lacked room, haste and deference | Added |
+| `Receive` dispatched twice inside one condition | Two steps |
+| Upload and download are estimated in different folders | Left, since the origin shares the pacer. Each is in the table |
