@@ -224,7 +224,7 @@ func (o *Playout) Review(now mesh.Time, e status.Event, place Place) (changed bo
 	was, starved := o.reason, o.format.Segment == 0 || o.timetable.Starved(now)
 	o.reason = was.Next(status.Facts{
 		Event: e, Feed: o.timetable.Feed(now), Starved: starved, Vague: o.clock.Vague(now),
-		Admitted: place.Aim > 0, BaseOnly: place.Aim <= 1 && len(o.format.Ladder) > 1, Choked: place.Choked,
+		Admitted: place.Aim > 0, BaseOnly: max(place.Aim, o.layers) <= 1 && len(o.format.Ladder) > 1, Choked: place.Choked,
 		LeftOut: place.HeldUp || starved && now-o.interruptedAt > returnWait,
 		Failing: o.blank >= mostBlank || o.blank > 0 && !o.Started(), // a newcomer has had a whole delay
 	})

@@ -76,7 +76,7 @@ type Facts struct {
 	Starved  bool // no manifest has come lately
 	Vague    bool // the clock
 	Admitted bool
-	BaseOnly bool // it aims for the base alone, of several layers
+	BaseOnly bool // it plays the base alone, of several layers, and aims for no more
 	Choked   bool // its uplink
 	Failing  bool // it has sat through as many skips as it may without being told
 	LeftOut  bool // an interruption is over, and the stream should have reached it by now
