@@ -4,6 +4,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
 
@@ -85,7 +86,11 @@ func (d *downstream) hasRoom(s *Situation, welcome bool, aim int) bool {
 	case aim == 0: // queued, and so a small burden
 		return children-watching <= max(watching, parents.Few)
 	}
-	return welcome || !s.queued() && d.share(s, 1) >= refuseBelow*usual
+	enough := refuseBelow * usual
+	if s.hasFormat() { // however rich its parents are, no child can use more than the whole stream
+		enough = min(enough, s.Format.Rate(stream.MaxLayers))
+	}
+	return welcome || !s.queued() && d.share(s, 1) >= enough
 }
 
 // accepted follows up an invitation. An idle viewer may be on an island of plenty, where its own

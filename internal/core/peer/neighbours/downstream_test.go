@@ -83,3 +83,14 @@ func TestAQueuedViewerSavesEnoughHandshakesForWhenItIsLetIn(t *testing.T) {
 		t.Errorf("after %d offers of help, it goes from %d parents to %d at once", declined, had, v.Parents.Len())
 	}
 }
+
+func TestAViewerThatCouldGiveAChildTheWholeStreamTakesItHoweverRichItsParents(t *testing.T) {
+	whole := format.Rate(len(format.Ladder))
+	v := newViewer(t, 4*whole, 0)
+	v.parent(v.stranger(), wire.Report{Upload: 100 * whole, Share: 50 * whole, Supply: 50 * whole, Aim: 3}).Deliver()
+	for v.subscribe(v.stranger()) {
+	}
+	if n := len(v.Server.Children()); n != 3 {
+		t.Errorf("with nearly four copies to give, it took %d children", n)
+	}
+}
