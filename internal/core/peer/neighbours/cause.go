@@ -17,6 +17,7 @@ const (
 	Rotated                        // the viewer is queued, and tries others in turn
 	BothQueued                     // so it has little but manifests to offer
 	Choked                         // the viewer's uplink has no room for children
+	Displaced                      // the viewer can have no more children, and another had few parents
 	NotSharing                     // the viewer has chosen to give no upload
 	Leaving                        // the viewer is
 
@@ -26,7 +27,7 @@ const (
 
 var causeNames = [Causes]string{
 	"", "closed", "quit", "silent", "broke_protocol", "never_served", "barren",
-	"refusing", "unproven", "surplus", "rotated", "both_queued", "choked", "not_sharing", "leaving",
+	"refusing", "unproven", "surplus", "rotated", "both_queued", "choked", "displaced", "not_sharing", "leaving",
 }
 
 // String returns the name that logs and programs use.

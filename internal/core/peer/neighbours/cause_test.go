@@ -29,6 +29,21 @@ func annRefuses(v *viewer) {
 	}
 }
 
+func annHasStayed(v *viewer) {
+	for _, q := range v.Parents.All() {
+		v.parent(q.Addr(), wire.Report{Upload: slow, Share: 1, Supply: 1e6, Aim: 3})
+	}
+	v.subscribe(ann)
+	v.Now += time.Minute
+	v.fill()
+}
+
+func annGivesWay(v *viewer) {
+	for tries := 0; tries < 10_000 && v.Server.Child(ann) != nil; tries++ {
+		v.plead(v.stranger())
+	}
+}
+
 func TestEachPartingIsReportedOnceWithItsCause(t *testing.T) {
 	nothing := func(*viewer) {}
 	queue := func(v *viewer) { v.fares.Aim = 0 }
@@ -56,6 +71,7 @@ func TestEachPartingIsReportedOnceWithItsCause(t *testing.T) {
 		{"a queued viewer's parent is queued too", annIsQueued, queue, neighbours.BothQueued},
 		{"the uplink chokes", annIsAChild, func(v *viewer) { v.choke(); v.Relieve(v.Now) }, neighbours.Choked},
 		{"a child renews while it is choked", annIsAChild, func(v *viewer) { v.choke(); v.subscribe(ann) }, neighbours.Choked},
+		{"a child gives way to one in need", annHasStayed, annGivesWay, neighbours.Displaced},
 		{"the viewer stops sharing", annIsAChild, func(v *viewer) { v.StopSharing(v.Now) }, neighbours.NotSharing},
 		{"the viewer leaves a parent", annServes, func(v *viewer) { v.Leave(v.Now) }, neighbours.Leaving},
 		{"the viewer leaves a child", annIsAChild, func(v *viewer) { v.Leave(v.Now) }, neighbours.Leaving},
@@ -66,7 +82,7 @@ func TestEachPartingIsReportedOnceWithItsCause(t *testing.T) {
 		c.then(v)
 		v.run(time.Minute)
 		v.hangUp(ann) // the other end's own goodbye is no news
-		if c.why == neighbours.Leaving {
+		if c.why == neighbours.Leaving || c.why == neighbours.Displaced {
 			v.partings = slices.DeleteFunc(v.partings, func(p parting) bool { return p.addr != ann })
 		}
 		if !slices.Equal(v.partings, []parting{{ann, c.why}}) || v.fetcher.subscribed != v.Parents.Used() {

@@ -1,6 +1,8 @@
 package neighbours
 
 import (
+	"time"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
@@ -11,6 +13,8 @@ import (
 const (
 	// mostChildren bounds a fast viewer's connections.
 	mostChildren = 250
+	// A child keeps its place for tenure, whoever else needs it. That bounds what a false claim of need can do.
+	tenure = 10 * time.Second
 	// One that is queued keeps childrenWhileQueued, to pass its few blocks on to.
 	childrenWhileQueued = 8
 	// A viewer invites children while its share is over recruitAbove times the
@@ -65,6 +69,9 @@ func (d *downstream) subscribed(s *Situation, from mesh.Addr, m wire.Subscribe) 
 	} else if q := d.Parents.Find(from); q != nil {
 		welcome = q.Proven() // it has served this viewer, and may be able to reach nobody else
 	}
+	if m.Needy && m.Aim > 0 && d.Server.Child(from) == nil {
+		d.makeRoom(s)
+	}
 	if d.Congestion.Choked(s.Now) || d.Server.Child(from) == nil && !d.hasRoom(s, welcome, m.Aim) {
 		d.exchange.answer(s.Now, from)
 		d.links.forgetChild(s.Now, from, Choked)
@@ -74,10 +81,22 @@ func (d *downstream) subscribed(s *Situation, from mesh.Addr, m wire.Subscribe) 
 	return d.Server.Adopt(s.Now, from, m)
 }
 
+// makeRoom dismisses a child if the viewer has all that it may, but upload for more. Otherwise those who came
+// first would keep every place, many each. One chosen at random is likely to have many other parents.
+func (d *downstream) makeRoom(s *Situation) {
+	children := d.Server.Children()
+	if len(children) < mostChildren || !d.hasShare(s) {
+		return
+	}
+	if c := children[d.Rand.IntN(len(children))]; s.Now-c.Since >= tenure {
+		d.links.forgetChild(s.Now, c.Addr, Displaced)
+		d.links.turnAway(s.Now, c.Addr)
+	}
+}
+
 // hasRoom reports whether to take a child. One that is welcome needs no share to spare.
 func (d *downstream) hasRoom(s *Situation, welcome bool, aim int) bool {
 	children, watching := len(d.Server.Children()), d.Server.Watching()
-	usual, _ := d.Parents.UsualShare()
 	switch {
 	case d.Budget.Upload() == 0 || children >= mostChildren:
 		return false
@@ -86,11 +105,17 @@ func (d *downstream) hasRoom(s *Situation, welcome bool, aim int) bool {
 	case aim == 0: // queued, and so a small burden
 		return children-watching <= max(watching, parents.Few)
 	}
+	return welcome || d.hasShare(s)
+}
+
+// hasShare reports whether the viewer's upload is enough for one more child.
+func (d *downstream) hasShare(s *Situation) bool {
+	usual, _ := d.Parents.UsualShare()
 	enough := refuseBelow * usual
 	if s.hasFormat() { // however rich its parents are, no child can use more than the whole stream
 		enough = min(enough, s.Format.Rate(stream.MaxLayers))
 	}
-	return welcome || !s.queued() && d.share(s, 1) >= enough
+	return !s.queued() && d.share(s, 1) >= enough
 }
 
 // accepted follows up an invitation. An idle viewer may be on an island of plenty, where its own

@@ -88,9 +88,19 @@ func TestAViewerThatCouldGiveAChildTheWholeStreamTakesItHoweverRichItsParents(t 
 	whole := format.Rate(len(format.Ladder))
 	v := newViewer(t, 4*whole, 0)
 	v.parent(v.stranger(), wire.Report{Upload: 100 * whole, Share: 50 * whole, Supply: 50 * whole, Aim: 3}).Deliver()
-	for v.subscribe(v.stranger()) {
-	}
+	v.fill()
 	if n := len(v.Server.Children()); n != 3 {
 		t.Errorf("with nearly four copies to give, it took %d children", n)
+	}
+}
+
+func TestAViewerWithItsMostChildrenMakesRoomOnlyForTheNeedy(t *testing.T) {
+	v := newViewer(t, 1e9, 7)
+	v.fill()
+	most, atOnce := len(v.Server.Children()), v.plead(v.stranger())
+	v.Now += time.Minute
+	content, needy := v.subscribe(v.stranger()), v.plead(v.stranger())
+	if atOnce || content || !needy || len(v.Server.Children()) != most {
+		t.Errorf("it displaced a new child=%t, an old one for anyone=%t, for the needy=%t, and has %d of %d", atOnce, content, needy, len(v.Server.Children()), most)
 	}
 }

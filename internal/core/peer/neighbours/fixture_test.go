@@ -123,6 +123,18 @@ func (v *viewer) subscribe(from mesh.Addr) bool {
 	return v.Server.Child(from) != nil
 }
 
+// plead is subscribe, by one that has few parents.
+func (v *viewer) plead(from mesh.Addr) bool {
+	v.say(from, &wire.Subscribe{Aim: 1, Needy: true})
+	return v.Server.Child(from) != nil
+}
+
+// fill has strangers subscribe until one is turned away.
+func (v *viewer) fill() {
+	for v.subscribe(v.stranger()) {
+	}
+}
+
 // invite has a node offer to be a parent, and reports whether it is one.
 func (v *viewer) invite(from mesh.Addr, share float64) bool {
 	v.say(from, &wire.Invite{Share: share})
