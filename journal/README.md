@@ -42,6 +42,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [partition-recovery](partition-recovery.md) | Idle viewers invite strangers until shares are even. |
 | [pause-detection](pause-detection.md) | A viewer skips, or says `off_air`, only on evidence. |
 | [relays](relays.md) | A relay stands in for the origin and the trackers, and its HLS follows from what was signed. |
+| [full-parents](full-parents.md) | A viewer with upload to spare does not turn away one that needs it. |
 | [clock-sync](clock-sync.md) | A viewer plays only at a moment that is surely right. |
 
 ## Crowds, and too little upload
