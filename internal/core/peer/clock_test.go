@@ -134,7 +134,9 @@ func TestOnAPathThatJittersAroundASegmentAViewerIsNeverLeftJoining(t *testing.T)
 	each := leg{500 * time.Millisecond, 750 * time.Millisecond}
 	for seed := range uint64(10) {
 		v := newViewer(t, ann, bob)
-		run := v.join(10).farFromTracker(jitter(seed, each, each))
+		rng := script.Rand(seed, 0) // drawn freely, so that some paths are only ever slow
+		draw := func() time.Duration { return each.least + time.Duration(rng.Int64N(int64(each.most-each.least+1))) }
+		run := v.join(10).farFromTracker(func() (_, _ time.Duration) { return draw(), draw() })
 		if run(time.Minute); v.reason == status.Resuming { // its luck has just come
 			run(2 * v.show.Format.Segment)
 			v.wantLately("3")

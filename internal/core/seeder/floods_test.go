@@ -45,7 +45,7 @@ func TestAStrangerCannotKeepTheOriginCheckingSignatures(t *testing.T) {
 
 func TestAskingAgainAndAgainDoesNotStopTheSeeding(t *testing.T) {
 	// Pests have their turns like anyone, so in one run of fifty a block goes to them alone.
-	const runs, segments, mostMissed = 40, 6, 10
+	const runs, segments, mostMissed = 40, 6, 6
 	missed := 0
 	for seed := range uint64(runs) {
 		s := newFixture(t, 4)
@@ -56,7 +56,9 @@ func TestAskingAgainAndAgainDoesNotStopTheSeeding(t *testing.T) {
 		copies := s.copies(crowd...)
 		for ref := range s.copies(pests...) {
 			if ref.Seq < s.show.First+segments && copies[ref] == 0 {
-				missed++
+				if missed++; s.show.Segment(ref.Seq).Manifest.LayerOf(ref.Piece) == 0 {
+					t.Errorf("%v is of the base, and went to pests alone", ref)
+				}
 			}
 		}
 	}

@@ -49,6 +49,19 @@ var core = map[string]int{
 	"peer":            9,
 }
 
+// beneath holds, within a folder, packages that may not import others.
+var beneath = [][2]*regexp.Regexp{
+	{under("core/peer/(admission|clock|downlink|sharing|status|timetable)"), under("core/(pacer|serving)")},
+	{under("video/(publish|store)"), under("video/(clip|encode|feed|ffmpeg|hls|ingest|media|output)")},
+	{under("programs/(dashboard|web)"), under("programs/(doctor|origin|relay|replica|watch)")},
+	{under("programs/version"), under(".*")},
+	{under("lab/(sim|swarm|link|scenario|score|record)"), under("lab/(audit|e2e|tidy)")},
+}
+
+func under(folders string) *regexp.Regexp {
+	return regexp.MustCompile("^internal/" + folders + "(/|$)")
+}
+
 const corePath = "internal/core/"
 
 // productCommands share a package with the lab's commands, but not its code.
@@ -103,6 +116,11 @@ func family(dir string) string {
 // forbids says why a file may not import a package of the module, if it may not.
 func forbids(may map[string][]string, file, imported string) string {
 	dir := path.Dir(file)
+	for _, rule := range beneath {
+		if rule[0].MatchString(dir) && rule[1].MatchString(imported) {
+			return "that is above it in its folder"
+		}
+	}
 	switch from, to := family(dir), family(imported); {
 	case from == "core":
 		below, listed := core[strings.TrimPrefix(imported, corePath)]
@@ -139,6 +157,8 @@ func TestUpwardImportsWouldBeCaught(t *testing.T) {
 		"internal/core/peer/x.go":    "internal/network/node",
 		"internal/network/rtc/x.go":  "internal/video/encode",
 		"internal/network/node/x.go": "internal/lab/link",
+		"internal/video/store/x.go":  "internal/video/ingest",
+		"internal/programs/web/x.go": "internal/programs/origin",
 		"cmd/layermesh/watch.go":     "internal/lab/scenario",
 	} {
 		if forbids(layering(t), file, imported) == "" {

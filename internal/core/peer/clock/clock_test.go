@@ -73,6 +73,9 @@ func TestBoundsNarrowUntilAClockJumps(t *testing.T) {
 	if now = o.answer(&c, now, time.Second, time.Second); !c.Vague(now) || c.Latest(now) < now+o.ahead {
 		t.Errorf("after a jump it is left with %+v", c)
 	}
+	if now = o.answer(&c, now, 400*ms, 400*ms); c.Vague(now+time.Minute) || !c.WantsAnswer(now, now) {
+		t.Error("answers from before the jump count towards closing loose bounds")
+	}
 }
 
 func TestAClockThatEndsItsDoubtHasAMinuteToAskAgain(t *testing.T) {

@@ -88,4 +88,9 @@ func TestEachAnswerCountsOnceInAnyOrder(t *testing.T) {
 			t.Errorf("the answer to %v counted twice", h)
 		}
 	}
+	// None is awaited now, so the next to be lost is the first, and is soon sent again.
+	overdue := visit.Need{Wanted: true, Overdue: 0, Delay: 8 * s}
+	if sent := poll(v, 40*s, 40*s+visit.FirstRetry+s/10, overdue); len(sent) < 2 {
+		t.Errorf("with a segment overdue, it sent %v", sent)
+	}
 }

@@ -68,12 +68,14 @@ func TestAHiddenTabKeepsServingAnEmbeddedPage(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 1.4)
 	o.playClip()
-	hidden := open(t, o.link)
+	hidden := newTab(t)
+	hidden.before(`{ const usual = setTimeout; window.pageTimers = 0; window.setTimeout = (...args) => (pageTimers++, usual(...args)) }`)
+	hidden.do(chromedp.Navigate(o.link.String()))
 	hidden.watch(1)
 	hidden.hide()
 	before := hidden.await("the tab to be hidden", func(v view) bool { return v.Hidden })
 	// A pipe reports its closing on one of the player's timers, which are not the page's.
-	eval[any](hidden, "window.ticks = 0; (function tick() { if (++ticks < 500) layermeshHost.socket('', tick).close() })()")
+	eval[any](hidden, "window.ticks = pageTimers = 0; (function tick() { if (++ticks < 500) layermeshHost.socket('', tick).close() })()")
 
 	article := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, `<h1>Cup final</h1><iframe src="%s" width="640" height="440" allow="autoplay; fullscreen"></iframe>`, html.EscapeString(o.link.String()))
@@ -91,6 +93,7 @@ func TestAHiddenTabKeepsServingAnEmbeddedPage(t *testing.T) {
 	if ticks, seconds := eval[int](hidden, "ticks"), len(v.Layers)-len(before.Layers); ticks < 3*seconds {
 		t.Errorf("its timers were throttled: %d fired in %d s", ticks, seconds)
 	}
+	hidden.insist("pageTimers == 0") // so the mesh's are the player's too
 	must(chromedp.Call(hidden.ctx, page.BringToFront, cdp.Empty{}))
 	if v := hidden.watch(1); v.Ahead > mostInHand {
 		t.Errorf("it came back %.1f s behind", v.Ahead)
