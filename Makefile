@@ -133,7 +133,7 @@ lint: ## Check formatting, go.mod, go vet and staticcheck
 	go mod tidy -diff
 	go vet ./...
 	GOOS=linux go vet -tags netns ./internal/lab/e2e
-	GOOS=linux go vet -tags browser,tickets,relay,embed ./internal/programs/web/e2e
+	GOOS=linux go vet -tags browser,tickets,relay,embed ./internal/programs/web/e2e ./internal/programs/relay
 	GOOS=js GOARCH=wasm go vet ./internal/programs/web/wasm
 	go tool staticcheck ./...
 

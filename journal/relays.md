@@ -48,6 +48,18 @@ Places were at first counted from the upload alone. `make bench-relay` at ab4390
 Viewers give up upper layers by themselves, but there is nothing under the base. So places and upload are now limited by the cores too, and of the same 1,000, 600 missed nothing and the rest were queued.
 Closing the loop on the sockets' backlog would also catch a shared core or an overstated link. It was not built: children who stop reading on purpose could then shrink a relay.
 
+## Strangers
+
+An independent checker's attack found two faults. [security.md](../docs/security.md#relays-and-tickets) has the set-up, and what is left.
+
+| before | mend |
+| --- | --- |
+| Idle sockets from one address held every viewer to the base, and the television got 0 segments of 30. From 100, latecomers never got in. | Only a child whose blocks leave is counted in the plan, and an idle one makes way for the queue. |
+| Downloads of HLS from 100 addresses cost the earlier viewers 19 or more segments each, in both runs. The port gave each child an equal share with each stranger, which was less than the base. | The port serves a child first, up to what the plan counts for it. None was then skipped. |
+
+We first blamed the ration, which let any number of downloads begin together. Counting each in full as it began saved no segment, since playlists fill the port too. It also
+left a television 6 to 10 segments of 30 under one address's flood, and not 20, so it was taken out.
+
 ## HLS
 
 MPEG-TS, since it needs no header that a new encoder or a redirect would change. Times come from the segment's number: the encoder's own may jump, and relays that began at different

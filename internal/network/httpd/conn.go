@@ -62,6 +62,7 @@ type conn struct {
 	credit          int // the part of that which may be written without a turn
 	sent            int // as last reported
 	moved, reviewed mesh.Time
+	reserve         reserve
 }
 
 func newConn(g *Gate, socket *net.TCPConn) *conn {
@@ -111,7 +112,11 @@ func (c *conn) await(weight, cost int) bool {
 		return isOpen
 	}
 	t := turn{c, max(weight, leastTurn), cost, make(chan struct{})}
-	g.lanes.of(node.Now(), c.source).turns.Push(c.source, t)
+	if now := node.Now(); c.reserve.take(now, t.weight) {
+		g.lanes.reserved.turns.Push(c.source, t)
+	} else {
+		g.lanes.of(now, c.source).turns.Push(c.source, t)
+	}
 	g.mu.Unlock()
 	signal(g.work)
 	select {

@@ -47,8 +47,9 @@ type lane struct {
 // lanes decides who is next at a gate. Sources that have asked for no more than a visit
 // needs are in the light lane, and the rest in the heavy one. While both are busy they
 // get half each. So a hundred floods together cost a newcomer half of its speed, and a
-// carrier's NAT is not held to one viewer's share of a crowd.
+// carrier's NAT is not held to one viewer's share of a crowd. What has been reserved goes before both.
 type lanes struct {
+	reserved     lane
 	light, heavy lane
 	asked        fair.Tally
 	downloads    fair.Tally
@@ -62,7 +63,7 @@ func newLanes(upload float64) lanes {
 
 func (l *lane) busy() bool { return l.turns.Sources()+l.arrivals.Sources() > 0 }
 
-func (ls *lanes) busy() bool { return ls.light.busy() || ls.heavy.busy() }
+func (ls *lanes) busy() bool { return ls.reserved.busy() || ls.light.busy() || ls.heavy.busy() }
 
 // note adds to what a source has asked for.
 func (ls *lanes) note(now mesh.Time, source mesh.Source, asks float64) {
@@ -85,7 +86,9 @@ func (ls *lanes) of(now mesh.Time, source mesh.Source) *lane {
 // step either hands one source's quantum of turns to grant, or one arrival to admit.
 // Each reports false if that connection has gone, and then the next is tried.
 func (ls *lanes) step(grant func(turn) bool, admit func(*conn) bool) {
-	if ls.light.busy() && (ls.lead <= 0 || !ls.heavy.busy()) {
+	if ls.reserved.busy() {
+		ls.reserved.step(grant, admit)
+	} else if ls.light.busy() && (ls.lead <= 0 || !ls.heavy.busy()) {
 		ls.lead = min(ls.lead+ls.light.step(grant, admit), mostLead)
 	} else {
 		ls.lead = max(ls.lead-ls.heavy.step(grant, admit), -mostLead)

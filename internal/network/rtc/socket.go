@@ -25,10 +25,11 @@ type socket struct {
 	queue    chan []byte
 	buffered atomic.Int64
 	hangup   func() // comes before the usual closing
+	reserve  func(rate float64)
 }
 
 func newSocket() *socket {
-	s := &socket{queue: make(chan []byte, socketQueue), hangup: func() {}}
+	s := &socket{queue: make(chan []byte, socketQueue), hangup: func() {}, reserve: func(float64) {}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -74,6 +75,7 @@ func Handler(sb *transport.SignalServer) http.Handler {
 		ws.SetReadLimit(transport.MaxSocketMessage)
 		sock := newSocket()
 		sock.hangup = func() { httpd.Hangup(r) }
+		sock.reserve = func(rate float64) { httpd.Reserve(r, rate) }
 		ev := sb.Accept(sock, httpd.Client(r))
 		deliver := ev.Message
 		ev.Message = func(lane transport.Lane, msg []byte) {
@@ -123,5 +125,7 @@ func (s *socket) Send(_ transport.Lane, msg []byte) {
 }
 
 func (s *socket) Buffered(transport.Lane) int { return int(s.buffered.Load()) }
+
+func (s *socket) Reserve(rate float64) { s.reserve(rate) }
 
 func (s *socket) Close() { s.cancel() }

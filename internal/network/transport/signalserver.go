@@ -166,6 +166,15 @@ func (sb *SignalServer) Backlog(to mesh.Addr) int {
 	return 0
 }
 
+// Reserve keeps so many bytes a second of the port for a visitor, if its pipe can.
+func (sb *SignalServer) Reserve(to mesh.Addr, rate float64) {
+	if v := sb.visitors[to]; v != nil {
+		if p, ok := v.pipe.(interface{ Reserve(rate float64) }); ok {
+			p.Reserve(rate)
+		}
+	}
+}
+
 // Hangup implements [mesh.Network].
 func (sb *SignalServer) Hangup(to mesh.Addr) {
 	if v := sb.visitors[to]; v != nil {

@@ -25,8 +25,8 @@ const (
 // demand is what a relay's upload is wanted for.
 type demand struct {
 	format   stream.Format
-	layers   int // that the relay fetches: only the base, while the mesh is short of that
-	children int
+	layers   int     // that the relay fetches: only the base, while the mesh is short of that
+	children int     // who are using their places
 	hls      float64 // bytes a second
 }
 

@@ -38,6 +38,8 @@ type child struct {
 	beat          mesh.Time // when it was last sent a report
 	subscribes    int       // since then
 	segments      []ledger  // a ring, like the cache
+	use           use
+	reserved      float64 // bytes a second of the port
 }
 
 // ledger is what has passed between a child and the relay, of one segment. Each piece may be
@@ -138,6 +140,9 @@ func (p *parent) sendPiece(now mesh.Time, c *child, ref wire.Ref, data []byte) {
 		p.send(c, m.Append(p.head[:0]), data[at:min(at+sliceLen, len(data))])
 	}
 	p.served += int64(len(data))
+	if ref.Piece != stream.ManifestPiece {
+		c.use.sent += len(data)
+	}
 }
 
 // answer sends a message, unless the child has stopped reading them.

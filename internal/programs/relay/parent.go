@@ -27,6 +27,7 @@ type sockets interface {
 	Send(to mesh.Addr, f mesh.Frame)
 	Hangup(to mesh.Addr)
 	Backlog(to mesh.Addr) int
+	Reserve(to mesh.Addr, rate float64)
 	SourceOf(addr mesh.Addr) mesh.Source
 }
 
@@ -47,6 +48,11 @@ type parent struct {
 	caps   map[uint32]int // the fewest that it has allowed of each segment
 	offer  []wire.Holding // what any child may ask for
 	served int64
+
+	bases   int    // how many have been whole here
+	baseSeq uint32 // the latest
+	baseLen int
+	taking  int // children who are using their places
 
 	request wire.Request
 	head    []byte
@@ -98,6 +104,7 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	if c == nil {
 		c = &child{addr: from, source: p.net.SourceOf(from), probed: now}
 		p.children[from] = c
+		p.moveQueue(now) // or a place that is only for the moment empty would hide that the rest are unfairly held
 		if displaced := p.places.ask(now, c); displaced != nil {
 			p.tellPlace(displaced)
 		}
@@ -117,9 +124,16 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	return p.answer(c, answer.Append(p.head[:0]))
 }
 
+func (p *parent) moveQueue(now mesh.Time) {
+	for c := p.places.adjust(now); c != nil; c = p.places.adjust(now) {
+		p.tellPlace(c)
+	}
+}
+
 // tellPlace tells a child whether it has one.
 func (p *parent) tellPlace(c *child) {
 	if c.subscribed = false; c.placed {
+		c.use.begin(p.bases)
 		p.send(c, (&wire.Invite{Stream: p.tag, Share: p.report().Share}).Append(p.head[:0]), nil)
 	} else {
 		p.send(c, wire.KindDismiss.Append(p.head[:0]), nil)
@@ -142,12 +156,12 @@ func (p *parent) Wake(now mesh.Time) {
 		return
 	}
 	p.nextTick = now + tick
-	for c := p.places.adjust(now); c != nil; c = p.places.adjust(now) {
-		p.tellPlace(c)
-	}
 	p.takeStock(now)
+	p.reviewUse()
+	p.moveQueue(now)
 	fresh, notice := p.source.fresh(now), &p.source.notice
 	for _, c := range p.children {
+		p.reserve(c)
 		switch {
 		case !fresh || now-c.heard > childSilence: // another relay may be better off
 			p.drop(c.addr)
@@ -167,6 +181,9 @@ func (p *parent) takeStock(now mesh.Time) {
 	caps := map[uint32]int{}
 	p.offer = p.offer[:0]
 	for slot := range p.source.cache.All() {
+		if slot.Seq > p.baseSeq && slot.Playable(slot.Have) > 0 {
+			p.bases, p.baseSeq, p.baseLen = p.bases+1, slot.Seq, int(slot.Bytes(slot.Upto(1)))
+		}
 		if slot.Due > p.source.clock.Latest(now) {
 			layers, known := p.caps[slot.Seq]
 			if !known || layers > p.layers {
@@ -177,6 +194,32 @@ func (p *parent) takeStock(now mesh.Time) {
 		}
 	}
 	p.caps = caps
+}
+
+// reviewUse counts the children who take the stream, and drops the idle for those who wait.
+func (p *parent) reviewUse() {
+	p.taking = 0
+	for c := range p.places.held.All {
+		if c.use.review(p.bases, p.baseLen, p.net.Backlog(c.addr)) && len(p.places.queue) > 0 {
+			p.drop(c.addr)
+		} else if c.use.taking {
+			p.taking++
+		}
+	}
+}
+
+// reserve keeps for a child what the plan has counted for it, whatever else is asked of the port.
+func (p *parent) reserve(c *child) {
+	rate, m := 0.0, p.source.cache.Newest()
+	if m != nil && c.placed {
+		if rate = headroom * m.Format.Rate(1); c.use.taking {
+			rate = headroom * m.Format.Rate(p.layers)
+		}
+	}
+	if rate != c.reserved {
+		c.reserved = rate
+		p.net.Reserve(c.addr, rate)
+	}
 }
 
 func (p *parent) offered(ref wire.Ref) bool {

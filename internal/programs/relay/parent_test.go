@@ -82,6 +82,7 @@ func newScene(places, layers int) *scene {
 func (s *scene) Send(to mesh.Addr, f mesh.Frame)  { s.got[to] = append(s.got[to], wire.KindOf(f)) }
 func (s *scene) Hangup(to mesh.Addr)              { s.hungUp = append(s.hungUp, to) }
 func (s *scene) Backlog(mesh.Addr) int            { return s.backlog }
+func (s *scene) Reserve(mesh.Addr, float64)       {}
 func (s *scene) SourceOf(a mesh.Addr) mesh.Source { return mesh.Source(a / 100) }
 
 // announce gives the relay a segment with one block to a layer.
@@ -128,6 +129,65 @@ func TestOneSourceCannotHoldEveryPlace(t *testing.T) {
 	s.Closed(s.now, 201)
 	if s.pass(tick); !slices.Contains(s.got[105], wire.KindInvite) || len(s.places.queue) != 3 {
 		t.Error("the first in the queue was not let in")
+	}
+}
+
+func TestANewcomerGetsItsShareEvenAsAPlaceFallsEmpty(t *testing.T) {
+	s := newScene(4, 1)
+	for addr := range mesh.Addr(8) {
+		s.come(100 + addr)
+	}
+	if s.Closed(s.now, 100); !s.come(200) {
+		t.Error("it was queued behind the source that holds every place")
+	}
+}
+
+func TestThePortIsReservedOnlyForWhatThePlanCounts(t *testing.T) {
+	s := newScene(2, 3)
+	s.come(100)
+	s.come(200)
+	s.come(300)
+	s.fetch(100, 1, 1)
+	s.pass(tick)
+	for addr, want := range map[mesh.Addr]float64{100: format.Rate(3), 200: format.Rate(1), 300: 0} {
+		if got := s.children[addr].reserved; got != headroom*want {
+			t.Errorf("%d has %.0f bytes a second", addr, got)
+		}
+	}
+}
+
+func TestAPlaceThatIsNotUsedCostsNoUploadAndGoesToOneWhoWaits(t *testing.T) {
+	for _, reads := range []bool{true, false} {
+		s := newScene(2, 1)
+		s.come(100)
+		s.come(200) // and asks for nothing
+		for seq := uint32(1); seq <= 2*idleAfter; seq++ {
+			s.fetch(100, seq, 0)
+			if s.fetch(100, seq, 1); !reads {
+				s.backlog = s.children[100].use.sent
+			}
+			s.announce(seq + 1)
+		}
+		if s.taking == 1 != reads || s.taking > 1 || len(s.hungUp) > 0 {
+			t.Errorf("with nobody waiting, it counts %d and hung up on %v", s.taking, s.hungUp)
+		}
+		s.come(300)
+		if s.pass(tick); !s.children[300].placed || slices.Contains(s.hungUp, 100) == reads {
+			t.Errorf("for one who waited, it hung up on %v", s.hungUp)
+		}
+	}
+}
+
+func TestNobodyIsIdleWhileTheRelayHasNoBaseToGive(t *testing.T) {
+	s := newScene(1, 1)
+	s.come(100)
+	s.come(200)
+	for seq := range uint32(2 * idleAfter) {
+		s.source.shelve(s.now, must(stream.Sign(s.key, "", format, 2+seq, s.now+format.Delay, [][]byte{{1}, {2}, {3}})).Manifest)
+		s.pass(time.Second)
+	}
+	if len(s.hungUp) > 0 {
+		t.Error("it hung up on", s.hungUp)
 	}
 }
 

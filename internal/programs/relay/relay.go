@@ -4,7 +4,7 @@
 //	source.go   what it has to give, learned from its own peer
 //	quality.go  how many layers that fetches
 //	budget.go   how its upload is divided; ration.go holds HLS to that
-//	places.go   which viewers it serves over WebSockets, and which wait
+//	places.go   which viewers it serves over WebSockets, and which wait; use.go, which are idle
 //	parent.go   being their tracker; child.go, being their origin
 //
 // The viewers' side is in package fallback, and docs/relays.md explains the whole.
@@ -95,7 +95,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now},
 	}
 	q := quality{source: r.source, upload: cfg.Upload}
-	own.Rules.Layers = func(s peer.Stats) int { return q.layers(node.Now(), s, r.parent.places.held.Len()) }
+	own.Rules.Layers = func(s peer.Stats) int { return q.layers(node.Now(), s, r.parent.taking) }
 	r.viewer = viewer.JoinThrough(stack, link, own, player{r}, func(_ mesh.Time, site *transport.Site, e *transport.Endpoint) viewer.Shim {
 		r.server = site.SignalServer(len(link.Trackers))
 		r.server.Relay, r.server.Pool = true, mostPlaces+2*mostQueued
@@ -162,7 +162,7 @@ func (r *Relay) replan(ctx context.Context) {
 			if m := r.source.cache.Newest(); m != nil {
 				d.format = m.Format
 			}
-			d.children = r.parent.places.held.Len()
+			d.children = r.parent.taking
 			p = divide(r.upload, runtime.GOMAXPROCS(0), d)
 			r.parent.follow(p)
 		})

@@ -31,7 +31,7 @@ func must[T any](v T, err error) T {
 }
 
 // await allows far more than anything should take.
-func await(t *testing.T, what string, done func() bool) {
+func await(t testing.TB, what string, done func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -57,7 +57,7 @@ type running struct {
 }
 
 // start starts a relay, adds it to the link, and waits until it has the stream.
-func start(t *testing.T, link *streamlink.Link, mbps float64) running {
+func start(t testing.TB, link *streamlink.Link, mbps float64) running {
 	r := must(Start(Config{Link: *link, Upload: mbps * mesh.Mbps, Network: rtc.Config{Listen: "127.0.0.1:0"}}, quiet))
 	gate := httpd.NewGate(must(net.Listen("tcp", "127.0.0.1:0")), r.Limits(), quiet)
 	go httpd.Serve(context.Background(), gate, r, quiet)
@@ -79,7 +79,7 @@ type firewalled struct {
 	late   int // skips of a base that was in hand, because this process stood still
 }
 
-func join(t *testing.T, link streamlink.Link) *firewalled {
+func join(t testing.TB, link streamlink.Link) *firewalled {
 	f := &firewalled{Stack: must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))}
 	f.blocked.Store(true)
 	f.viewer = viewer.Join(f, link, peer.Config{}, f)

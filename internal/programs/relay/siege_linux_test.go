@@ -1,0 +1,165 @@
+//go:build relay
+
+package relay
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/origin"
+	"layermesh/internal/video/clip"
+	"layermesh/internal/video/ingest"
+)
+
+// siege is a relay of 10 Mbps, which has 36 places, on loopback.
+type siege struct {
+	running
+	link     streamlink.Link
+	ctx      context.Context
+	requests *rate.Limiter // of all the strangers together
+}
+
+// BenchmarkSiege reports what 200 strangers cost two viewers who were there before them,
+// two who come after, and a television. Each of those has an address of its own.
+func BenchmarkSiege(b *testing.B) {
+	for name, attack := range map[string]func(*siege, *http.Client){
+		"none":    func(s *siege, _ *http.Client) { <-s.ctx.Done() },
+		"idle":    func(s *siege, c *http.Client) { s.holdPlace(c, false) },
+		"slow":    func(s *siege, c *http.Client) { s.holdPlace(c, true) },
+		"hls":     func(s *siege, c *http.Client) { s.get(c, s.newestSegment(c, 3)) },
+		"healthz": func(s *siege, c *http.Client) { s.get(c, s.address+"/healthz") },
+	} {
+		for _, sources := range []int{1, 100} {
+			b.Run(fmt.Sprint(name, "-from-", sources), func(b *testing.B) {
+				s := newSiege(b)
+				viewers := []*firewalled{s.viewerAt(b, 1), s.viewerAt(b, 2)}
+				await(b, "a picture", func() bool { return len(viewers[0].played()) > 0 && len(viewers[1].played()) > 0 })
+				var strangers sync.WaitGroup
+				var stop func()
+				s.ctx, stop = context.WithTimeout(b.Context(), 40*time.Second)
+				for i := range 200 {
+					strangers.Go(func() {
+						for c := (&http.Client{Transport: from(1, i%sources)}); s.requests.Wait(s.ctx) == nil; {
+							attack(s, c)
+						}
+					})
+				}
+				time.Sleep(8 * time.Second)
+				viewers = append(viewers, s.viewerAt(b, 3), s.viewerAt(b, 4))
+				television, got := &http.Client{Transport: from(0, 5)}, 0
+				for second, i := time.Tick(time.Second), 0; i < 30; i++ {
+					if s.get(television, s.newestSegment(television, 1)) != "" {
+						got++
+					}
+					<-second
+				}
+				fmt.Printf("%s: the television got %d of 30; %+v\n", b.Name(), got, s.Health())
+				for _, v := range viewers {
+					fmt.Println("\t", strings.ReplaceAll(fmt.Sprint(v.played()), " ", ""), v.viewer.Stats().State)
+				}
+				stop()
+				strangers.Wait()
+			})
+		}
+	}
+}
+
+func newSiege(b *testing.B) *siege {
+	c := origin.DefaultConfig()
+	free := must(net.Listen("tcp", "127.0.0.1:0"))
+	free.Close()
+	c.Data, c.Listen, c.Admin, c.LayersKbps = b.TempDir(), "127.0.0.1:0", free.Addr().String(), []int{200, 300, 500}
+	o := must(origin.Start(b.Context(), c, origin.Options{Log: quiet}))
+	b.Cleanup(func() { o.Wait() })
+	feed := ingest.NewFeed(must(ingest.NewClient("http://"+c.Admin, must(ingest.ReadToken(filepath.Join(c.Data, "ingest.token"))))), quiet)
+	ctx := b.Context()
+	go feed.Run(ctx)
+	go func() {
+		for n, second := 0, time.Tick(time.Second); ctx.Err() == nil; n++ {
+			feed.Add(clip.Segment(n, c.LayersKbps))
+			<-second
+		}
+	}()
+	s := &siege{link: o.Link(), requests: rate.NewLimiter(1000, 1)}
+	s.running = start(b, &s.link, 10)
+	time.Sleep(12 * time.Second) // until there is a playlist
+	return s
+}
+
+func from(network, host int) *http.Transport {
+	return &http.Transport{DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, byte(network), byte(host+1))}}).DialContext}
+}
+
+func (s *siege) viewerAt(b *testing.B, host int) *firewalled {
+	defer func(usual http.RoundTripper) { http.DefaultTransport = usual }(http.DefaultTransport)
+	http.DefaultTransport = from(0, host)
+	return join(b, s.link)
+}
+
+// get returns a body, or nothing if it was refused.
+func (s *siege) get(c *http.Client, address string) string {
+	reply, err := c.Do(must(http.NewRequestWithContext(s.ctx, "GET", address, nil)))
+	if err != nil {
+		return ""
+	}
+	defer reply.Body.Close()
+	if body, err := io.ReadAll(reply.Body); err == nil && reply.StatusCode == http.StatusOK {
+		return string(body)
+	}
+	return ""
+}
+
+func (s *siege) newestSegment(c *http.Client, variant int) string {
+	folder := s.address + s.link.HLSPath()
+	lines := strings.Fields("none " + s.get(c, fmt.Sprint(folder, variant, ".m3u8")))
+	return folder + lines[len(lines)-1]
+}
+
+// holdPlace asks for one, and reads nothing. It may ask for each base as well.
+func (s *siege) holdPlace(c *http.Client, asks bool) {
+	ws, _, err := websocket.Dial(s.ctx, s.address+streamlink.RelayPath, &websocket.DialOptions{HTTPClient: c})
+	if err != nil {
+		return
+	}
+	defer ws.CloseNow()
+	_, challenge, err := ws.Read(s.ctx)
+	if err != nil {
+		return
+	}
+	say := func(msg []byte) bool { return ws.Write(s.ctx, websocket.MessageBinary, msg) == nil }
+	public, key, _ := ed25519.GenerateKey(nil)
+	digest, tag := sha256.Sum256(public), s.link.Stream.Tag()
+	digest[0] |= 0x80
+	claim := fmt.Appendf(binary.BigEndian.AppendUint64([]byte("layermesh proof\x00"), tag), "%s%s", digest[:8], challenge[1:])
+	say(fmt.Appendf([]byte{0x83, wire.Version}, "%s%s%s", digest[:8], []byte(public), ed25519.Sign(key, claim)))
+	for ; say((&wire.Hello{Stream: tag}).Append(nil)); time.Sleep(time.Second) {
+		if asks {
+			var request wire.Request
+			s.viewer.Do(func(mesh.Time) {
+				m := s.source.cache.Newest()
+				for piece := range m.Upto(1).All() {
+					request.Wants = append(request.Wants, wire.Want{Ref: wire.Ref{Seq: m.Seq - 1, Piece: piece}})
+				}
+			})
+			say((&wire.Subscribe{Stream: tag, Beyond: 1 << 31}).Append(nil))
+			say(request.Append(nil))
+		}
+	}
+}
