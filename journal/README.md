@@ -28,7 +28,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [quality-selection](quality-selection.md) | Neighbours agree on a rate from the measured supply, in a way that lies cannot pile up in. |
 | [published-schedulers](published-schedulers.md) | What we took from PRIME, min-cost flow and CoolStreaming, and how they fare here. |
 | [ablation](ablation.md) | Mechanisms are judged by near misses, as well as by the score. |
-| [rule-ablation](rule-ablation.md) | Each of the viewer's 155 rules was switched off, and 26 are gone. |
+| [rule-ablation](rule-ablation.md) | Each of the viewer's 155 rules was switched off, and 25 are gone. |
 
 ## The network
 

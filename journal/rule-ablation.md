@@ -1,7 +1,7 @@
 # Every rule of the viewer, switched off in turn
 
-**Decided.** Of 155 rules, 26 are gone, because no test, simulation or explorer run noticed their loss, alone or together. Each of the rest has a test that fails without it.
-We deleted 29 (c63561b), and put three back. One part now gives the verdict on congestion, from requests alone: slow handshakes no longer count.
+**Decided.** Of 155 rules, 25 are gone, because no test, simulation or explorer run noticed their loss, alone or together. Each of the rest has a test that fails without it.
+We deleted 29 (c63561b), and put four back. One part now gives the verdict on congestion, from requests alone: slow handshakes no longer count.
 
 **Problem.** Most rules were added for one failing seed, on a design that has since changed. Nobody knew which still did anything: 95 of the 155 could be switched off with every test passing.
 
@@ -28,7 +28,19 @@ Three more were only exceptions to those, or parts of them. Some rules stay on t
 Stuck requests, caution after one witness and allowing for the download's queue each seemed to help, but with all three back 11 of 200 still failed. [The real fault](pause-detection.md) was elsewhere, and older. We left the three in.
 An ablation shows only what its scenarios contain.
 
-**Wrong guesses.** We expected the retreat from desertion to guard `fast-exodus`, and counting a viewer's own download queue to guard `narrow`. Neither moved.
+**A fourth went back when the audit failed.** The retreat to the base when many parents go quiet guards a small mesh that loses its fast viewers just as a poor crowd comes. It returned simpler, and sooner:
+it used to wait for a base that was late. Simulated, 96 runs of `results/audit-crowd.toml`, on seeds from 1001 after tuning on seeds from 1:
+
+| retreat from desertion | base missed | viewers under 99%, a run |
+| --- | --- | --- |
+| none | 1.54% | 6.0 |
+| once some base is missing at 0.4 of the delay, as it was | 1.19% | 4.7 |
+| at 0.25 | 0.71% | 1.3 |
+| **at once** | **0.68%** | **0.9** |
+
+It costs 0.005 of efficiency there, and changes no figure of four large scenarios at 1,500 viewers. On the tuning seeds, letting the tide fall faster gave 0.74%, and more deference from newcomers 0.91%. Both touch every run, so they were left, in a working tree.
+
+**Wrong guesses.** We expected that retreat to guard `fast-exodus`, and counting a viewer's own download queue to guard `narrow`. Neither moved.
 We expected "finish the layer that is under way" to be idle, and it is worth 0.03 to 0.05 in a tight mesh.
 
 **Found on the way.** A queued viewer takes no samples, so if no parent's vote was credible it kept its own for ever, and stayed queued in a mesh with room (explorer seed 3000744). Its own vote

@@ -50,7 +50,7 @@ func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 func (p *Peer) means(now mesh.Time) quality.Means {
 	m := quality.Means{
 		Tide: p.tide.Level(), Tight: p.gate.Tight(p.cover()), Speed: p.budget.Goodput() / p.tide.Supply(),
-		Layers: p.downlink.Layers(p.window.Format()),
+		Layers: p.downlink.Layers(p.window.Format()), Parents: p.parents.Len(), Quiet: p.parents.Quiet(now).Len(),
 	}
 	if origin := p.parents.Find(mesh.Origin); origin != nil {
 		m.Root = now - origin.Since()

@@ -18,6 +18,8 @@ const (
 	// The base is in trouble if troubleLack of it is missing at troubleAge.
 	troubleAge  = 0.7
 	troubleLack = 0.4
+	// It soon will be if more than one parent, and over desertion of them, have gone quiet. The tide takes seconds to show that.
+	desertion = 0.3
 	// replanAge is the age up to which a segment follows a change of aim.
 	replanAge = 0.25
 	// An older one gives up a layer with the aim, unless it holds halfDone of it.
@@ -50,11 +52,12 @@ type Viewer struct {
 
 // Means is what the mesh and the viewer's links can carry.
 type Means struct {
-	Tide   float64       // bytes a second
-	Tight  bool          // nobody may take more than the base
-	Speed  float64       // the viewer's upload, as a multiple of the mean
-	Layers int           // that its download has room for
-	Root   time.Duration // for which it has been a child of the origin
+	Tide           float64       // bytes a second
+	Tight          bool          // nobody may take more than the base
+	Speed          float64       // the viewer's upload, as a multiple of the mean
+	Layers         int           // that its download has room for
+	Root           time.Duration // for which it has been a child of the origin
+	Parents, Quiet int           // how many it has, and how many of them have probably gone
 }
 
 // Plan applies a [Selector]'s choice to each segment in the window.
@@ -80,7 +83,7 @@ func (p *Plan) Covered() int { return p.selector.Covered() }
 // Follow chooses the layers by the tide. It should be called about twice a second.
 func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {
 	f := p.window.Format()
-	if p.baseInTrouble(now, v) {
+	if float64(m.Quiet) > max(1, desertion*float64(m.Parents)) || p.baseInTrouble(now, v) {
 		p.selector.Retreat(now, f)
 	}
 	if m.Root > rootAfter {

@@ -133,3 +133,16 @@ func TestALastingChildOfTheOriginBringsInALayerThatFewCanHave(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerThatLosesManyParentsAtOnceTakesOnlyTheBaseBeforeItIsLate(t *testing.T) {
+	for _, c := range []struct {
+		parents, quiet int
+		want           string
+	}{{12, 4, "11111111"}, {12, 3, "55555555"}, {2, 1, "55555555"}} {
+		m := plenty
+		m.Parents, m.Quiet = c.parents, c.quiet
+		if got := watching(5, 5, 5, 5, 3, 1, 0, 0).follow(m); got != c.want {
+			t.Errorf("with %d of %d quiet, it aims for %s, want %s", c.quiet, c.parents, got, c.want)
+		}
+	}
+}
