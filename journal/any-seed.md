@@ -33,3 +33,5 @@ The first had options. These are 600 scripted runs in which every parent turns a
 - *That one long run is as good as several.* Among phantoms, a tracker refers fewer real viewers after its first half minute.
 - *That the last mend would calm a very small audience.* With `rtc-cup-final`'s classes and an origin of 3 Mbit/s, a lone viewer switches 3 to 21 times
   a minute before it and 5 to 24 after (six seeds). Two to ten viewers switch 14 to 37 times either way. That is not mended.
+
+**Left.** `LAYERMESH_SEED=51` fails `TestAnUnknownLinkIsFoundAndNotFlooded`, with a queue of 1.005 s against 1. The system is at fault, in two runs of 5,000: the download's estimate grows untested, and a jam takes 1.5 s to see.

@@ -30,7 +30,7 @@ When 11,000 joined a `base-only` mesh of 2,000 in 10 s, with 15% of pairs unreac
 mesh failed either way, and a little worse with three: 3,517 viewers under 99%, against 3,027.
 
 **Between three and twelve.** The first rule had only those two numbers, and changed at 333 arrivals a second. The halftime of a cup final brings 500, so at 200,000 every newcomer had three, and the median
-first picture was 2.25 s. A tracker now gives as many as fit in two fifths of its upload: six at 500 a second, and three from 650.
+first picture was 2.25 s. A tracker now gives as many as fit in two fifths of its upload: six at 500 a second, and three from 650. That brought the median to 2.08 s, while efficiency went from 0.834 to 0.831, on another seed and after other changes.
 
 ## The crowd
 
