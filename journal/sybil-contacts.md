@@ -51,10 +51,11 @@ medians, and 99th percentiles of 1.75 to 2.75 s, or 5.75 to 6.75 s with 4,000 so
 ## Behind a strict NAT
 
 Such a viewer can reach one node in six, and in `rtc-match-day` at 10,000 a few newcomers had one parent or none for ten seconds. The core is not told of NATs, but a stranded viewer's
-vouching names a node that it *could* reach. So two of a stranded viewer's twelve contacts are now ones that other stranded viewers vouch for. Simulated, with 180 such newcomers in a run of 1,200:
+vouching names a node that it *could* reach. So one of a stranded viewer's twelve contacts is now one that other stranded viewers vouch for. Simulated, with 180 such newcomers in a run of 1,200:
 
 | such contacts | viewers under 99% | first picture, 99th percentile | real viewers met among phantoms from 100 sources, who say it of each other |
 | --- | --- | --- | --- |
 | none | 4 in six runs | 6.4 to 11.1 s | over 2 |
-| **two** | none in eight | 6.0 to 8.0 s | 2.2 to 2.5 |
+| **one** | 2 in eight | 6.3 to 8.5 s | 2.1 to 3.0 |
+| two, as at 83c2e49 | none in eight | 6.0 to 8.0 s | 1.9 to 2.5, which fails its test on 3 seeds of 50 |
 | five, tried in a working tree | none in six | 5.6 to 7.1 s | 1.5, which fails its test |

@@ -13,9 +13,9 @@ const (
 	mostVisitors = 1 << 20
 	// vouchedContacts is how many of a stranded viewer's contacts are vouched for, if so
 	// many are. The rest are for when none is yet, or liars have vouched for each other.
-	vouchedContacts = 10
-	// Of those, reachableContacts are vouched for by others who were stranded. Few, since liars can say that too.
-	reachableContacts = 2
+	vouchedContacts = 9
+	// Of those, reachableContacts is vouched for by others who were stranded. No more, since liars can say that too.
+	reachableContacts = 1
 )
 
 // visitor is a viewer that can be introduced to others.
