@@ -5,7 +5,7 @@ faults, with a checker that shares no code with them. Reviewers read each change
 changed.
 
 **Where it stands.** No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had
-acknowledged it. The third promise was broken up to d8a65ed. **It was broken again in [run 31](../results/audit.md#run-31)**, and held in [the one run since the mend](../results/audit.md#run-32). [Findings](#findings) C, S, X, Y and Z are open,
+acknowledged it. The third promise was broken up to d8a65ed. **It was broken again in [run 31](../results/audit.md#run-31)**, and held, narrowly, in [both runs since the mend](../results/audit.md#run-32). [Findings](#findings) C, S, X, Y and Z are open,
 wholly or in part. [The upload limit](upload-limit.md) and [false Needs from one address](shares-by-source.md) have since been mended.
 
 ## What is promised
@@ -67,7 +67,7 @@ been eased, and one whose easing hid a wrong answer.
 | --- | --- | --- |
 | A | An origin that had recovered onto an empty disk forgot its broadcast | Fixed in ecdfafa |
 | B | A frozen origin could leave the broadcast behind live for good | Fixed in 1f4c172 |
-| C | A poor crowd took the base from those already watching | [Fixed](flash-crowds.md) in ba1971f, but one segment was lost in run 12, and **two in run 31**. After 83c2e49, only newcomers lost one, in run 32 |
+| C | A poor crowd took the base from those already watching | [Fixed](flash-crowds.md) in ba1971f, but one segment was lost in run 12, and **two in run 31**. After 83c2e49, only newcomers lost one, in runs 32 and 33 |
 | D | Slow homes underestimated their upload | Passed from c42852f; the cause is not proved |
 | E | The mesh was slow to pick up after the origin was cut off | Not seen since run 7 |
 | F | An honest viewer could pass for a flooder | Fixed in 652d811 |
