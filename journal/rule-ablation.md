@@ -24,7 +24,7 @@ Three more were only exceptions to those, or parts of them. Some rules stay on t
 **A rule that costs.** Without the head start of the origin's long-standing children, tight meshes of 1,500 gain 0.009 to 0.022 and switch less often. It stays, since
 [a weak origin loses more without it](quality-selection.md). It touches only those few children, so the cost should fade in a larger audience.
 
-**Three went back.** The next 2,000 explorer seeds had a late skip, behind an uplink cut to 35 kbps with segments of 250 ms, which none of our scenarios had. In runs made to be like it, 8 of 80 had one, against none before.
+**Three went back.** The next 2,000 explorer seeds had a late skip, behind an uplink cut to 35 kbps with segments of 250 ms, which none of our scenarios had. In [runs made to be like it](../results/cut-uplinks.toml), 8 of 80 had one, against none before.
 Stuck requests, caution after one witness and allowing for the download's queue each seemed to help, but with all three back 11 of 200 still failed. [The real fault](pause-detection.md) was elsewhere, and older. We left the three in.
 An ablation shows only what its scenarios contain.
 
