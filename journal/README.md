@@ -97,3 +97,47 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [independent-check](independent-check.md) | An audit of real processes, and reviewers who did not write the code. |
 | [soak](soak.md) | What may grow in the length of a match. |
 | [p2p-media-loader](p2p-media-loader.md) | How the comparison was kept fair. |
+
+## Bugs
+
+Each of these says how one bug showed, what caused it, how it was mended and which test shows it. Those still open are also in the README's [known issues](../README.md#known-issues).
+
+### Numbering and the disk
+
+| bug | in short |
+| --- | --- |
+
+### Files and the feed
+
+| bug | in short |
+| --- | --- |
+
+### Time, skips and states
+
+| bug | in short |
+| --- | --- |
+
+### The screen
+
+| bug | in short |
+| --- | --- |
+
+### Relays, HLS and the operator's answers
+
+| bug | in short |
+| --- | --- |
+
+### Strangers on the network
+
+| bug | in short |
+| --- | --- |
+
+### Hostile neighbours
+
+| bug | in short |
+| --- | --- |
+
+### The base
+
+| bug | in short |
+| --- | --- |

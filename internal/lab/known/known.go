@@ -1,0 +1,75 @@
+// Package known marks a test as one that shows a bug which is still open.
+//
+// Such a test is written as any other: it asks for what is promised, and fails. Marked, it
+// still runs, passes while it fails in the way that is expected, and fails once the bug is gone.
+package known
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// unmasked names the variable that makes marked tests run as ordinary ones. Set it to see a bug.
+const unmasked = "LAYERMESH_SHOW_BUGS"
+
+// Bug runs the calling test again in a process of its own, and requires it to fail there with
+// output that matches symptom. The id is the bug's in the README's known issues. It reports
+// whether it has done so, in which case the caller has nothing left to do:
+//
+//	if known.Bug(t, "base-2", `under 99%`) {
+//		return
+//	}
+func Bug(t *testing.T, id, symptom string) bool {
+	t.Helper()
+	if os.Getenv(unmasked) != "" {
+		return false
+	}
+	out, err := rerun(t.Name())
+	if err := judge(t.Name(), regexp.MustCompile(symptom), out, err); err != nil {
+		t.Errorf("%s: %v\n%s", id, err, indent(out))
+	} else {
+		t.Logf("%s fails as expected; set %s=1 to see how", id, unmasked)
+	}
+	return true
+}
+
+func rerun(test string) (string, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	levels := strings.Split(test, "/")
+	for i, name := range levels {
+		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
+	}
+	cmd := exec.Command(program, "-test.run="+strings.Join(levels, "/"), "-test.timeout=15m")
+	cmd.Env = append(os.Environ(), unmasked+"=1")
+	out, err := cmd.CombinedOutput()
+	return string(out), err
+}
+
+// judge says what is amiss, unless the test failed for its known reason.
+func judge(test string, symptom *regexp.Regexp, out string, ended error) error {
+	var exit *exec.ExitError
+	switch {
+	case ended == nil:
+		return errors.New("the test no longer fails; if the bug is gone, remove this mark and its known issue")
+	case !errors.As(ended, &exit):
+		return fmt.Errorf("the test could not be run: %w", ended)
+	case strings.Contains(out, "WARNING: DATA RACE"):
+		return errors.New("the test has a data race")
+	case !strings.Contains(out, "--- FAIL: "+test+" ") || !symptom.MatchString(out):
+		return fmt.Errorf("the test fails, but not with %#q", symptom)
+	}
+	return nil
+}
+
+// indent keeps the other process's verdicts from being read as this one's.
+func indent(out string) string {
+	return "| " + strings.ReplaceAll(strings.TrimSpace(out), "\n", "\n| ")
+}

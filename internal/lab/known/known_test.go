@@ -1,0 +1,36 @@
+package known
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+)
+
+func TestAMarkedTestPassesWhileItFails(t *testing.T) {
+	t.Run("a case (of 1+1)", func(t *testing.T) {
+		if Bug(t, "example", `got 3, want 2`) {
+			return
+		}
+		t.Error("got 3, want 2")
+	})
+}
+
+func TestOnlyTheKnownFailureIsExcused(t *testing.T) {
+	const failure = "--- FAIL: TestSum (0.00s)\n    sum_test.go:9: got 3, want 2\n"
+	for name, c := range map[string]struct {
+		out     string
+		ended   error
+		excused bool
+	}{
+		"the known failure":  {failure, &exec.ExitError{}, true},
+		"a pass, or a skip":  {"PASS\n", nil, false},
+		"another failure":    {"--- FAIL: TestSum (0.00s)\n    sum_test.go:7: no such file\n", &exec.ExitError{}, false},
+		"a run out of time":  {"got 3, want 2\npanic: test timed out\n", &exec.ExitError{}, false},
+		"a race besides":     {"WARNING: DATA RACE\n" + failure, &exec.ExitError{}, false},
+		"a run never begun ": {"", exec.ErrNotFound, false},
+	} {
+		if err := judge("TestSum", regexp.MustCompile(`got 3`), c.out, c.ended); (err == nil) != c.excused {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
