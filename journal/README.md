@@ -131,6 +131,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 
 | bug | in short |
 | --- | --- |
+| [test-2](test-2.md) | An attacker in a test had too little time on a busy machine. |
 
 ### Hostile neighbours
 
