@@ -55,6 +55,13 @@ type Player interface {
 	Status(now mesh.Time, r status.Reason)
 }
 
+// DeadlineWatcher is a [Player] that also wants to hear of deadlines which pass with no word.
+type DeadlineWatcher interface {
+	// Missed is called, from the first picture on, for each deadline at which the viewer does not know whether
+	// a segment was made. If one was, Play reports its skip once that is known. due is on the origin's clock.
+	Missed(now, due mesh.Time)
+}
+
 // Play is a segment that has fallen due.
 type Play struct {
 	Seq    uint32

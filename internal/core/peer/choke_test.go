@@ -52,8 +52,8 @@ func TestAViewerThatCannotAskDoesNotSayThatTheBroadcastIsOffAir(t *testing.T) {
 	v := watching(t, ann, bob, cat)
 	v.choke(3 * time.Second)
 	v.offAir = v.Now // as it seems to parents in the same plight
-	v.choke(10 * time.Second)
-	if v.wantLately("000"); slices.Contains(v.states, mesh.OffAir) {
+	v.Hear = nil
+	if v.wantEveryDeadlineReported(10 * time.Second); len(v.missed) < 3 || slices.Contains(v.states, mesh.OffAir) {
 		t.Errorf("it was told %v", v.states)
 	}
 }

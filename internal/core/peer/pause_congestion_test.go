@@ -4,12 +4,14 @@ package peer_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
@@ -86,14 +88,30 @@ func (v *viewer) fallSilent() {
 	}
 }
 
-func TestACongestedViewerReportsItsSkipsOnTimeForAMinuteWithoutWord(t *testing.T) {
-	for name, congest := range congestions {
+// wantEveryDeadlineReported lets time pass, in which each must be reported by the time it comes, with or without a number.
+func (v *viewer) wantEveryDeadlineReported(d time.Duration) {
+	v.T.Helper()
+	for end := v.Now + d; v.Now < end; {
+		v.run(200 * time.Millisecond)
+		due := v.show.Segment(v.last + 1).Due
+		for slices.Contains(v.missed, due) {
+			due += v.show.Format.Segment
+		}
+		if late := v.originTime() - due; late > 0 {
+			v.T.Fatalf("nothing was said of a deadline, %v after it; the viewer was told %v", late, v.states)
+		}
+	}
+}
+
+func TestAViewerWithoutWordReportsEachDeadlineOnTime(t *testing.T) {
+	faults := maps.Clone(congestions)
+	faults["its link is down"] = (*viewer).fallSilent
+	for name, befall := range faults {
 		for _, parents := range [][]mesh.Addr{{ann}, {mesh.Origin, ann}, {ann, bob, cat, dan}} {
 			t.Run(fmt.Sprint(name, ", ", parents), func(t *testing.T) {
 				v := watching(t, parents...)
-				congest(v)
-				v.wantEverySkipOnTime(time.Minute)
-				v.run(15 * time.Second)
+				befall(v)
+				v.wantEveryDeadlineReported(2 * time.Minute)
 				if v.wantReason(status.NoSignal); slices.Contains(v.states, mesh.OffAir) {
 					t.Errorf("it was told %v", v.states)
 				}
@@ -102,35 +120,65 @@ func TestACongestedViewerReportsItsSkipsOnTimeForAMinuteWithoutWord(t *testing.T
 	}
 }
 
-func TestAPauseCostsACongestedViewerAMinuteAtMostAndNothingOnceItHasWord(t *testing.T) {
+func TestNoDeadlineInAPauseIsMissedUntilWordOfItGoesStale(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.offAir = v.Now
+	if v.run(time.Minute); len(v.missed) > 0 {
+		t.Fatalf("it reported %d deadlines", len(v.missed))
+	}
+	cut := v.Now
+	v.hearNothing(20 * time.Second)
+	if len(v.missed) == 0 || v.missed[0] < cut || v.missed[0] > cut+v.show.Format.Delay+v.show.Format.Segment {
+		t.Errorf("cut off at %v, it reported %v", cut, v.missed)
+	}
+}
+
+func TestASegmentThatComesJustAfterItsDeadlineWasReportedIsSkipped(t *testing.T) {
+	v := watching(t, ann)
+	v.Hear, v.offAir = nil, v.Now // its parent stays, with nothing new
+	for len(v.missed) == 0 {
+		v.run(10 * time.Millisecond)
+	}
+	seg := v.show.Segment(v.last + 1)
+	for piece := range seg.Pieces {
+		v.Give(ann, seg, piece)
+	}
+	if v.wantLately("30"); v.last != seg.Seq {
+		t.Errorf("it has reported up to %d, and not %d", v.last, seg.Seq)
+	}
+}
+
+func TestAPauseCostsACongestedViewerNothing(t *testing.T) {
 	for name, congest := range congestions {
 		for _, notified := range []bool{false, true} {
 			v := watching(t, ann)
 			congest(v)
 			v.offAir = v.Now
-			mostLost := uint32(60)
 			if notified && !v.parent(ann).gone {
 				v.giveNotice(6*time.Second, v.live().Mark())
-				mostLost = 0
 			}
-			if v.run(3 * time.Minute); v.last > v.live().Seq+mostLost {
+			if v.run(3 * time.Minute); v.last > v.live().Seq {
 				t.Errorf("%s: it skipped %d that are yet to be made", name, v.last-v.live().Seq)
 			}
 		}
 	}
 }
 
-// A skip on trust must be prompt, so the viewer cannot wait for its next review to make it.
-func TestABlockThatCrawlsInJustAfterASegmentWasDueHasItSkippedAtOnce(t *testing.T) {
-	v := watching(t, ann)
-	v.fallSilent()
-	for i := 0; v.reason != status.NoSignal && i < 200; i++ {
-		v.run(100 * time.Millisecond)
+// The honest parents send an Advert every 750 ms, as real ones do when there is no news.
+func TestOneParentOfFourCannotMakeAViewerSkipWhatIsYetToBeMade(t *testing.T) {
+	v := watching(t, ann, bob, cat, eve)
+	v.offAir, v.noTracker = v.Now, true // the origin is down, and its tracker with it
+	made := v.live()
+	for step := range 60 * 20 {
+		v.Run(50 * time.Millisecond)
+		if i := step % 15; i < 3 {
+			v.advertise(v.parents[i])
+		}
+		v.Say(eve, &wire.Advert{Sent: wire.StampAt(v.Now - time.Second)})
+		m := wire.Piece{Ref: wire.Ref{Seq: made.Seq, Piece: stream.ManifestPiece}, Sent: wire.StampAt(v.Now - time.Second)}
+		v.Deliver(eve, mesh.Frame{Head: m.Append(nil), Body: made.Raw})
 	}
-	v.wantReason(status.NoSignal)
-	last, seg := v.last, v.show.Segment(v.last)
-	m := wire.Piece{Ref: wire.Ref{Seq: seg.Seq, Piece: 1}, Sent: wire.StampAt(v.Now - 6*time.Second)}
-	if v.Deliver(ann, mesh.Frame{Head: m.Append(nil), Body: seg.Pieces[1]}); v.last != last+1 {
-		t.Errorf("it skipped %d segments", v.last-last)
+	if v.last > made.Seq {
+		t.Errorf("it has skipped %d segments that are yet to be made, and will never play them", v.last-made.Seq)
 	}
 }

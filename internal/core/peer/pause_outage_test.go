@@ -5,7 +5,6 @@ package peer_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -179,17 +178,13 @@ func TestAViewerWithoutWordSaysSoAndResumesPromptlyAfterAPause(t *testing.T) {
 					old := v.live().Seq
 					v.run(from)
 					lapse(v, d)
-					var mostLost uint32
-					if strings.Contains(name, "uplink") && from < v.show.Format.Delay { // it knows itself choked
-						mostLost = 3
-					}
-					if v.wantState(mesh.Queued); v.last > old+mostLost {
+					if v.wantState(mesh.Queued); v.last > old {
 						t.Fatalf("it has reported up to %d, and the last to be made was %d", v.last, old)
 					}
 					v.show.First -= v.show.Live(v.Now) - (old + 1) // so that the next number is made now
 					v.offAir = 0
 					v.runUntil(v.show.Segment(old + 15).Due)
-					if v.picture = v.picture[len(v.picture)-15+int(mostLost):]; v.last != old+15 {
+					if v.picture = v.picture[len(v.picture)-15:]; v.last != old+15 {
 						t.Errorf("it played %q, up to %d, after %d", v.picture, v.last, old)
 					}
 					v.wantUnbroken()

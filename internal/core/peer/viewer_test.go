@@ -41,8 +41,9 @@ type viewer struct {
 	parents   []*parent
 	dialled   int // how many of the peer's dials have been dealt with
 
-	picture []byte // the layers of each segment played, as digits; 0 is a skip
-	last    uint32 // the number of the last of them
+	picture []byte      // the layers of each segment played, as digits; 0 is a skip
+	last    uint32      // the number of the last of them
+	missed  []mesh.Time // the deadlines reported with no number
 	states  []mesh.State
 	reason  status.Reason
 }
@@ -185,11 +186,29 @@ func (v *viewer) Play(now mesh.Time, p peer.Play) {
 	if late := now - v.skew - genuine.Due; !v.deceived && (late > 100*time.Millisecond || late < -v.show.Format.Segment) {
 		v.T.Errorf("segment %d was played %v after it was due", p.Seq, late)
 	}
+	if !v.deceived && genuine.Due <= v.lastMissed() {
+		v.T.Errorf("segment %d was played after its deadline was reported as missed", p.Seq)
+	}
 	for j := range p.Layers {
 		if !slices.EqualFunc(p.Segment.Layer(j), genuine.Layer(j), bytes.Equal) {
 			v.T.Errorf("layer %d of segment %d is not the broadcaster's", j, p.Seq)
 		}
 	}
+}
+
+// Missed implements [peer.DeadlineWatcher].
+func (v *viewer) Missed(now, due mesh.Time) {
+	if early := due - (now - v.skew); !v.deceived && (early > v.show.Format.Segment || due <= v.lastMissed()) || v.reason == status.Paused {
+		v.T.Errorf("a deadline was reported %v early, %v after the last, by a viewer that says %v", early, due-v.lastMissed(), v.reason)
+	}
+	v.missed = append(v.missed, due)
+}
+
+func (v *viewer) lastMissed() mesh.Time {
+	if len(v.missed) == 0 {
+		return 0
+	}
+	return v.missed[len(v.missed)-1]
 }
 
 // Status implements [peer.Player].

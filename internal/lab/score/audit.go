@@ -2,6 +2,7 @@ package score
 
 import (
 	"math"
+	"slices"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record"
@@ -13,6 +14,8 @@ const (
 	playSlackMs     = 100
 	skipSlackMs     = 1000
 	announceSlackMs = 1000
+	// catchUpMs is how long a viewer with nothing wrong may go without word of a segment.
+	catchUpMs = 30_000
 	// burstMs is what a full token bucket holds, and the slack of a clock.
 	burstMs = 50 + playSlackMs
 	// messageBytes covers a message that is counted whole on one side of a line.
@@ -103,6 +106,7 @@ func (s *service) auditPlays(v *record.Viewer) (played int64) {
 	if v.Behaviour != scenario.Honest {
 		return 0
 	}
+	missed := s.auditMissed(v)
 	next := -1 // the index of the segment that should come next, once one has come
 	for p := range v.Plays.All() {
 		i, ok := s.index(p.Seq)
@@ -113,25 +117,26 @@ func (s *service) auditPlays(v *record.Viewer) (played int64) {
 		if next >= 0 && i != next {
 			s.found.add(OutOfOrder, "viewer %d went from segment %d to %d", v.ID, s.Segments[next-1].Seq, p.Seq)
 		}
-		s.auditPlay(v, p, &s.Segments[i])
+		s.auditPlay(v, p, &s.Segments[i], missed[i])
 		for _, n := range s.Segments[i].Bytes[:p.Layers] {
 			played += int64(n)
 		}
 		next = i + 1
 	}
-	if next >= 0 && next < len(s.Segments) {
-		if segment := &s.Segments[next]; s.answerable(v, segment, segment.DueMs+skipSlackMs+1) {
+	for i := next; i >= 0 && i < len(s.Segments); i++ {
+		if segment := &s.Segments[i]; s.answerable(v, segment) && !(missed[i] && s.mayNotKnow(v, segment)) {
 			s.found.add(Unreported, "viewer %d neither played nor skipped segment %d", v.ID, segment.Seq)
+			break
 		}
 	}
 	return played
 }
 
-func (s *service) auditPlay(v *record.Viewer, p record.Play, segment *record.Segment) {
+func (s *service) auditPlay(v *record.Viewer, p record.Play, segment *record.Segment, missed bool) {
 	at := float64(p.AtMs)
 	late := at - segment.DueMs
-	overdue := p.Layers > 0 && late > playSlackMs || late > skipSlackMs && s.answerable(v, segment, at)
-	if overdue || -late > s.Scenario.Stream.SegmentMs {
+	overdue := p.Layers > 0 && late > playSlackMs || late > skipSlackMs && !missed && s.answerable(v, segment)
+	if overdue || -late > s.earlyMs() {
 		s.found.add(Mistimed, "viewer %d reported segment %d, with %d layers, %+.0f ms from when it was due", v.ID, p.Seq, p.Layers, late)
 	}
 	if p.Layers == 0 {
@@ -145,10 +150,56 @@ func (s *service) auditPlay(v *record.Viewer, p record.Play, segment *record.Seg
 	}
 }
 
-// answerable reports whether a viewer had the chance to hear of a segment, and
-// to report it by a given time.
-func (s *scorer) answerable(v *record.Viewer, segment *record.Segment, by float64) bool {
-	return inTouch(v, window{segment.HandedMs, by}) && s.downtime(flight(segment)) == 0
+// auditMissed checks the deadlines that were reported with no number, and
+// returns the indexes of the segments for which that was in time.
+func (s *service) auditMissed(v *record.Viewer) map[int]bool {
+	if len(v.Missed) == 0 {
+		return nil
+	}
+	inTime, last := map[int]bool{}, -1
+	for _, m := range v.Missed {
+		i := int(math.Round((m.DueMs() - s.Segments[0].DueMs) / s.Scenario.Stream.SegmentMs))
+		if i <= last || i >= len(s.Segments) || s.layers[i] > 0 || m.AtMs() < s.Segments[i].DueMs-s.earlyMs() {
+			s.found.add(FalseMiss, "viewer %d said at %.0f ms that it had missed the deadline at %.0f", v.ID, m.AtMs(), m.DueMs())
+			continue
+		}
+		inTime[i], last = m.AtMs() <= s.Segments[i].DueMs+skipSlackMs, i
+	}
+	return inTime
+}
+
+// earlyMs returns how early a segment may be reported. A viewer knows the time only to within a round trip.
+func (s *scorer) earlyMs() float64 {
+	return max(s.Scenario.Stream.SegmentMs, s.Scenario.Network.RTTMs[1])
+}
+
+// answerable reports whether a viewer must report a segment's deadline on time. It must
+// if it was running, even behind a partition, and the origin was up.
+func (s *scorer) answerable(v *record.Viewer, segment *record.Segment) bool {
+	w := window{segment.HandedMs, segment.DueMs + skipSlackMs + 1}
+	for _, cut := range v.CutOff {
+		if s.mayBeFrozen(window{max(cut[0], w.from), min(cut[1], w.to)}) {
+			return false
+		}
+	}
+	return v.JoinedMs <= w.from && w.to <= v.LeftMs && s.downtime(flight(segment)) == 0
+}
+
+// mayBeFrozen reports whether a pause can be why a viewer was cut off for a while. Its record does not say.
+func (s *scorer) mayBeFrozen(w window) bool {
+	return w.length() > 0 && slices.ContainsFunc(s.Scenario.Events, func(e scenario.Event) bool {
+		return e.Do == scenario.Pause && w.to >= (e.AtS-1)*1000 && w.from <= (e.AtS+e.OverS+e.ForS+1)*1000
+	})
+}
+
+// mayNotKnow reports whether a viewer can have left without learning that a segment was made.
+func (s *scorer) mayNotKnow(v *record.Viewer, segment *record.Segment) bool {
+	last := window{v.LeftMs - catchUpMs, v.LeftMs}
+	if segment.DueMs > last.from || !inTouch(v, last) || s.downtime(last) > 0 {
+		return true
+	}
+	upload, download := link(v, last)
+	return download < v.Rates[0].DownloadKbps() || upload < v.Rates[0].UploadKbps()-1
 }
 
 // auditBalance checks that somebody paid for every byte that was played.

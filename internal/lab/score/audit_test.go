@@ -31,6 +31,39 @@ func misplay(edit func(*record.Play)) func(*run) {
 	return replay(func(ps plays) plays { edit(&ps[50]); return ps })
 }
 
+// miss has the first viewer skip one so long after it was due, having reported its deadline at each of the times given.
+func miss(skipMs int64, reportMs ...float64) func(*run) {
+	return func(r *run) {
+		misplay(func(p *record.Play) {
+			for _, ms := range reportMs {
+				r.Viewers[0].Missed = append(r.Viewers[0].Missed, record.Miss{float64(p.AtMs), float64(p.AtMs) + ms})
+			}
+			p.Layers, p.AtMs = 0, p.AtMs+skipMs
+		})(r)
+	}
+}
+
+// missLast has it report only the deadlines of so many last ones.
+func missLast(n int) func(*run) {
+	return func(r *run) {
+		replay(func(ps plays) plays {
+			for _, p := range ps[len(ps)-n:] {
+				r.Viewers[0].Missed = append(r.Viewers[0].Missed, record.Miss{float64(p.AtMs), float64(p.AtMs)})
+			}
+			return ps[:len(ps)-n]
+		})(r)
+	}
+}
+
+// cutOff has everyone cut off for a minute, and the first viewer skip one late.
+func cutOff(by scenario.Action) func(*run) {
+	return func(r *run) {
+		addEvent(scenario.Event{Do: by, AtS: 30, ForS: 60, Share: 1})(r)
+		everyone(func(v *record.Viewer) { v.CutOff = [][2]float64{{30e3, 90e3}} })(r)
+		miss(5000)(r)
+	}
+}
+
 func everyone(edit func(*record.Viewer)) func(*run) {
 	return func(r *run) {
 		for _, v := range r.Viewers {
@@ -67,6 +100,16 @@ func TestEveryBrokenPromiseIsCaught(t *testing.T) {
 		"falling silent":          {Unreported, replay(func(ps plays) plays { return ps[:len(ps)-3] })},
 		"never a picture":         {Starved, replay(func(plays) plays { return nil })},
 		"a picture while queued":  {WrongState, func(r *run) { r.Viewers[0].States[1].State = mesh.Queued }},
+
+		"a late skip, missed in time":    {allowed, miss(5000, 1000)},
+		"a late skip, missed late":       {Mistimed, miss(5000, 1001)},
+		"a late skip while frozen":       {allowed, cutOff(scenario.Pause)},
+		"a late skip behind a partition": {Mistimed, cutOff(scenario.Partition)},
+		"missed early":                   {FalseMiss, miss(0, -1001)},
+		"missed twice":                   {FalseMiss, miss(0, 0, 0)},
+		"missed, and played":             {FalseMiss, func(r *run) { r.Viewers[0].Missed = []record.Miss{{60e3, 60e3}} }},
+		"leaving without word":           {allowed, missLast(3)},
+		"never catching up":              {Unreported, missLast(35)},
 
 		"a gap in numbering":  {Numbering, func(r *run) { r.Segments = slices.Delete(r.Segments, 30, 31) }},
 		"a number used again": {Numbering, func(r *run) { r.Segments[30].Seq-- }},

@@ -14,6 +14,7 @@ const (
 	UnknownSegment   Kind = "unknown segment"
 	OutOfOrder       Kind = "out of order"
 	Unreported       Kind = "unreported segment"
+	FalseMiss        Kind = "false report of a missed deadline"
 	Mistimed         Kind = "played at the wrong time"
 	WrongState       Kind = "picture in the wrong state"
 	Starved          Kind = "silently starved"

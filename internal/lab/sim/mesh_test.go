@@ -5,7 +5,6 @@
 package sim
 
 import (
-	"cmp"
 	"testing"
 
 	"layermesh/internal/lab/scenario"
@@ -48,46 +47,6 @@ func TestSimulatedAudiencesAreServedWell(t *testing.T) {
 				if err != nil {
 					t.Error(err)
 				}
-			}
-		})
-	}
-}
-
-// However little gets through, a viewer that is still connected owes each skip as it falls due.
-func TestSkipsAreReportedOnTimeWhateverBefallsTheViewersLink(t *testing.T) {
-	throttle := func(up, down float64) scenario.Event {
-		return scenario.Event{Do: scenario.Throttle, UploadFactor: &up, DownloadFactor: &down}
-	}
-	for name, c := range map[string]struct {
-		wire  scenario.Wire
-		fault scenario.Event
-	}{
-		"download of 50 to 200 kbps":        {fault: throttle(1, 0.01)},
-		"download of 15 to 60 kbps":         {fault: throttle(1, 0.003)},
-		"download of 5 to 20 kbps":          {fault: throttle(1, 0.001)},
-		"upload of 3 to 9 kbps":             {fault: throttle(0.003, 1)},
-		"upload of 1 to 3 kbps":             {fault: throttle(0.001, 1)},
-		"both ways":                         {fault: throttle(0.001, 0.001)},
-		"partition":                         {fault: scenario.Event{Do: scenario.Partition}},
-		"freeze":                            {fault: scenario.Event{Do: scenario.Pause}},
-		"WebRTC, download of 15 to 60 kbps": {scenario.WebRTC, throttle(1, 0.003)},
-		"WebRTC, upload of 3 to 9 kbps":     {scenario.WebRTC, throttle(0.003, 1)},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s, err := scenario.Load("../../../scenarios/extra/trickle.toml", scenario.Overrides{})
-			if err != nil {
-				t.Fatal(err)
-			}
-			e := &s.Events[0]
-			e.Do, e.UploadFactor, e.DownloadFactor = c.fault.Do, c.fault.UploadFactor, c.fault.DownloadFactor
-			s.Network.Wire = cmp.Or(c.wire, s.Network.Wire)
-			r, err := Run(t.Context(), s, Options{Cores: 1})
-			if err != nil {
-				t.Fatal(err)
-			}
-			if found := score.Of(r.Record).Violations; found.Count() > 0 {
-				t.Error(found)
 			}
 		})
 	}

@@ -12,10 +12,11 @@ import (
 	"layermesh/internal/core/peer/status"
 )
 
-// Line is one line of the JSON output. It has either Play or Status.
+// Line is one line of the JSON output. It has one of Play, Missed and Status.
 type Line struct {
 	AtMs   int64       `json:"at_ms"` // on this computer's clock, from the Unix epoch
 	Play   *PlayLine   `json:"play,omitempty"`
+	Missed *MissedLine `json:"missed,omitempty"`
 	Status *StatusLine `json:"status,omitempty"`
 }
 
@@ -26,6 +27,11 @@ type PlayLine struct {
 	DueMs  int64  `json:"due_ms,omitempty"` // on the origin's clock
 	Bytes  int    `json:"bytes,omitempty"`
 	SHA256 string `json:"sha256,omitempty"` // of the layers joined, base first
+}
+
+// MissedLine is a deadline that came with no word of whether a segment was made for it.
+type MissedLine struct {
+	DueMs int64 `json:"due_ms"` // on the origin's clock
 }
 
 // StatusLine is a [Status]. Its counts are since the start.
@@ -71,6 +77,10 @@ func (j jsonLines) Play(at mesh.Time, p peer.Play) error {
 		line.DueMs, line.SHA256 = p.Segment.Due.Milliseconds(), hex.EncodeToString(digest.Sum(nil))
 	}
 	return j.Encode(Line{AtMs: at.Milliseconds(), Play: &line})
+}
+
+func (j jsonLines) Missed(at, due mesh.Time) error {
+	return j.Encode(Line{AtMs: at.Milliseconds(), Missed: &MissedLine{due.Milliseconds()}})
 }
 
 func (j jsonLines) Status(at mesh.Time, s Status) error {

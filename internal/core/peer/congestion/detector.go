@@ -14,7 +14,6 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/parents"
-	"layermesh/internal/core/peer/timetable"
 )
 
 const (
@@ -35,8 +34,7 @@ type Uplink interface{ Choked(now mesh.Time) bool }
 
 // Detector is the evidence on one viewer's link.
 type Detector struct {
-	up    Uplink
-	signs Signs
+	up Uplink
 
 	witness        mesh.Addr // who was last asked for something small, if that was held up
 	suspectedUntil mesh.Time
@@ -47,9 +45,6 @@ type Detector struct {
 
 // New returns a detector with no evidence.
 func New(up Uplink) *Detector { return &Detector{up: up} }
-
-// Signs returns the evidence that stands for longer, which is for [Detector.Link].
-func (d *Detector) Signs() *Signs { return &d.signs }
 
 // Choked reports whether the viewer should take no children, blame no parent, and
 // shake hands only if it is nearly alone.
@@ -64,18 +59,6 @@ func (d *Detector) HasWitness() bool { return d.witness != 0 }
 // Through returns when the latest message that is known to have got out was sent.
 func (d *Detector) Through() mesh.Time { return d.through }
 
-// Link returns how far the link, either way, may be what keeps word from the viewer.
-// Lag is the queue in its download.
-func (d *Detector) Link(now mesh.Time, segment, lag time.Duration) timetable.Link {
-	switch {
-	case d.signs.Congested(segment):
-		return timetable.Congested
-	case d.Suspected(now) || lag > Delay:
-		return timetable.Suspect
-	}
-	return timetable.Blameless
-}
-
 // GotOut notes that a message sent at the given time has left the uplink, and so have all before it.
 func (d *Detector) GotOut(sent mesh.Time) { d.through = max(d.through, sent) }
 
@@ -83,13 +66,6 @@ func (d *Detector) GotOut(sent mesh.Time) { d.through = max(d.through, sent) }
 func (d *Detector) Answered(now, sent mesh.Time) {
 	if d.GotOut(sent); now-sent < Delay {
 		d.clear = max(d.clear, sent)
-	}
-}
-
-// RequestAnswered is Answered for a piece or a refusal, which shows that both ways are clear.
-func (d *Detector) RequestAnswered(now, sent mesh.Time) {
-	if d.Answered(now, sent); now-sent < Delay && !d.Suspected(now) {
-		d.signs.Served()
 	}
 }
 
@@ -119,7 +95,6 @@ func (d *Detector) TimedOut(now mesh.Time, q *parents.Parent, asked mesh.Time) {
 }
 
 func (d *Detector) heldUp(now mesh.Time, witness mesh.Addr) {
-	d.signs.HeldUp()
 	if d.witness == 0 || d.witness == witness {
 		d.witness, d.suspectedUntil = witness, now+suspectSpell
 	} else if d.witness = 0; d.up.Choked(now) {

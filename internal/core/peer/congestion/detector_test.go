@@ -7,7 +7,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/congestion"
 	"layermesh/internal/core/peer/parents"
-	"layermesh/internal/core/peer/timetable"
 	"layermesh/internal/lab/script"
 )
 
@@ -57,25 +56,6 @@ func TestItTakesTwoParentsInARowToShowAChokedUplink(t *testing.T) {
 			t.Errorf("%s: choked is %v, and %d are discredited", c.name, choked, n)
 		}
 	}
-}
-
-func TestTheLinkIsSuspectOnALongQueueAndCongestedUntilARequestIsServedPromptly(t *testing.T) {
-	d, table, now := congestion.New(uplink(true)), parents.New(), script.Start
-	want := func(when string, lag time.Duration, link timetable.Link) {
-		t.Helper()
-		if got := d.Link(now, time.Second, lag); got != link {
-			t.Errorf("%s, the link is %v, want %v", when, got, link)
-		}
-	}
-	want("at first", 0, timetable.Blameless)
-	want("behind a queue", time.Second, timetable.Suspect)
-	d.Blame(now, table.At(table.Add(now, script.Ann, 0)), now-time.Second)
-	now += time.Minute
-	want("long after a request was held up", 0, timetable.Congested)
-	d.RequestAnswered(now, now-time.Second)
-	want("after a slow answer", 0, timetable.Congested)
-	d.RequestAnswered(now, now-50*time.Millisecond)
-	want("after a prompt one", 0, timetable.Blameless)
 }
 
 func TestOneWitnessIsEnoughToBeCarefulForAMoment(t *testing.T) {

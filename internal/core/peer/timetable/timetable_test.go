@@ -58,31 +58,22 @@ func TestTheFeedIsPausedOnlyOnFreshWord(t *testing.T) {
 	}
 }
 
-func TestOnlyWhatWasMadeIsSkippedButForACongestedViewersGrace(t *testing.T) {
+func TestOnlyWhatWasMadeIsSkipped(t *testing.T) {
 	for name, c := range map[string]struct {
 		named stream.Mark
-		link  timetable.Link
 		last  uint32
 	}{
-		"no word":                 {stream.Mark{}, timetable.Blameless, 100},
-		"word of later ones":      {made(105), timetable.Blameless, 105},
-		"word that cannot be so":  {stream.Mark{Seq: 900, Due: made(105).Due}, timetable.Blameless, 100},
-		"suspect":                 {stream.Mark{}, timetable.Suspect, 103},
-		"suspect, in a pause":     {made(100), timetable.Suspect, 100},
-		"suspect, and has word":   {made(105), timetable.Suspect, 108},
-		"congested":               {stream.Mark{}, timetable.Congested, 160},
-		"congested, in a pause":   {made(100), timetable.Congested, 100},
-		"congested, and has word": {made(105), timetable.Congested, 165},
+		"no word":                {stream.Mark{}, 100},
+		"word of a pause":        {made(100), 100},
+		"word of later ones":     {made(105), 105},
+		"word that cannot be so": {stream.Mark{Seq: 900, Due: made(105).Due}, 100},
 	} {
 		tt := upTo100()
 		tt.Hear(105*s, c.named, 105*s)
 		for seq := uint32(101); seq < 180; seq++ {
-			if due, skip := tt.Due(made(seq).Due, seq, c.link); due != made(seq).Due || skip != (seq <= c.last) {
+			if due, skip := tt.Due(made(seq).Due, seq); due != made(seq).Due || skip != (seq <= c.last) {
 				t.Errorf("%s: segment %d is due at %v, and to be skipped: %v", name, seq, due, skip)
 			}
 		}
-	}
-	if _, skip := upTo100().Due(115*s, 101, timetable.Congested); skip {
-		t.Error("it would skip on trust what it can no longer skip in time")
 	}
 }

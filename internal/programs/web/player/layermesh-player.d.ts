@@ -46,6 +46,8 @@ export interface LayermeshEventMap {
   "layermesh:stats": CustomEvent<Stats>;
   /** As each falls due. */
   "layermesh:segment": CustomEvent<Segment>;
+  /** A deadline has come with no word of whether a segment was made for it. `due_ms` is on the origin's clock. */
+  "layermesh:missed": CustomEvent<{ due_ms: number }>;
   /** When `uploadLimit` changes, whoever changed it. */
   "layermesh:sharing": CustomEvent<{ limit: number | null }>;
 }

@@ -34,7 +34,7 @@ let compiled; // once for all the page's players
 export const canJoin = () => Boolean(globalThis.RTCPeerConnection && globalThis.WebAssembly && globalThis.DecompressionStream);
 
 // join resolves to the running peer: {name, tickets, hls(), stats(), setUpload(limit), leave()}.
-// The player has upload(), state(name, reason, explanation), play(segment), ticket(request, address) and stopped(error).
+// The player has upload(), state(name, reason, explanation), play(segment), missed(due), ticket(request, address) and stopped(error).
 // Once the signal aborts, the peer leaves or never starts, and the player hears no more.
 export async function join(link, player, signal) {
   startWorker();
@@ -61,6 +61,7 @@ export async function join(link, player, signal) {
       socket: (...args) => new Socket(...args),
       state: later(player.state),
       play: later(player.play),
+      missed: later(player.missed),
       ticket: later((request, address, done) => player.ticket(request, address).then(later(done), later((error) => done("", `${error?.message ?? error}`)))),
     };
     go.exit = later((status) => status && player.stopped(new Error("the peer has crashed")));

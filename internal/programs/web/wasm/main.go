@@ -61,12 +61,14 @@ func stats(v *viewer.Viewer) map[string]any {
 	}
 }
 
-// player implements [peer.Player].
+// player implements [peer.Player] and [peer.DeadlineWatcher].
 type player struct{}
 
 func (player) Status(_ mesh.Time, r status.Reason) {
 	host.Call("state", r.State().String(), r.String(), r.Text())
 }
+
+func (player) Missed(_, due mesh.Time) { host.Call("missed", due.Milliseconds()) }
 
 func (player) Play(_ mesh.Time, play peer.Play) {
 	segment := map[string]any{"seq": play.Seq, "layers": play.Layers}
