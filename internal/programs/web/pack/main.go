@@ -18,8 +18,8 @@ import (
 const (
 	built = "static/built/"
 	raw   = built + "mesh.wasm"
-	// The best quality saves 3% more, in twice the time. The window, in bits, holds the whole module.
-	brotliQuality, brotliWindow = 10, 23
+	// The best quality takes twice as long as the next, to save 3%. The window, in bits, holds the whole module.
+	brotliQuality, brotliWindow = 11, 23
 )
 
 func main() {
