@@ -53,13 +53,17 @@ func (c *watchCmd) Run(ctx context.Context, stdout io.Writer) error {
 	}}
 	cfg.Peer.Upload, cfg.Peer.Download = upload, download
 	if c.JSON {
-		cfg.Outputs = append(cfg.Outputs, watch.JSON(stdout))
+		lines := watch.NewSpool(ctx, stdout)
+		defer lines.Close()
+		cfg.Outputs = append(cfg.Outputs, watch.JSON(lines))
 	}
 	if !c.Quiet {
 		info, err := os.Stderr.Stat()
 		terminal := err == nil && info.Mode()&os.ModeCharDevice != 0
-		if cfg.Outputs = append(cfg.Outputs, watch.Text(os.Stderr, terminal && !c.JSON)); terminal {
-			defer fmt.Fprintln(os.Stderr)
+		news := watch.NewSpool(ctx, os.Stderr)
+		defer news.Close()
+		if cfg.Outputs = append(cfg.Outputs, watch.Text(news, terminal && !c.JSON)); terminal {
+			defer fmt.Fprintln(news)
 		}
 	}
 	return c.Video.watch(ctx, cfg, stdout)

@@ -46,13 +46,16 @@ playing #10  layers 2/5  skips 2  parents 9 children 4  Mbps 2.0 in 0.0 out
 
 func TestAStuckOutputCostsSegmentsAndNotMemory(t *testing.T) {
 	ctx, stop := context.WithCancelCause(t.Context())
-	p := &player{events: make(chan event, mostEvents), stop: stop}
-	for seq := range uint32(mostEvents + 1) {
-		p.Play(0, peer.Play{Seq: seq, Layers: 5, Segment: fiveLayers})
+	p := newPlayer(stop)
+	for seq := range uint32(mostEvents + 100) {
+		p.Play(time.Duration(seq)*time.Second, peer.Play{Seq: seq, Layers: 5, Segment: fiveLayers})
+	}
+	if len(p.events) > mostEvents+int(mostStuck.Seconds())+1 {
+		t.Errorf("it holds %d events", len(p.events))
 	}
 	for seq := range uint32(mostEvents) {
-		if play := (<-p.events).play; play.Seq != seq || (play.Layers > 0) != (seq < mostWaiting) {
-			t.Fatalf("event %d is segment %d with %d layers", seq, play.Seq, play.Layers)
+		if e, _ := p.take(); e.play.Seq != seq || (e.play.Layers > 0) != (seq < mostWaiting) {
+			t.Fatalf("event %d is segment %d with %d layers", seq, e.play.Seq, e.play.Layers)
 		}
 	}
 	if context.Cause(ctx) != errNotRead {

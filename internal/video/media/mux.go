@@ -77,6 +77,12 @@ func (m *Muxer) Mux(layers [][]byte) (Fragment, error) {
 	return Fragment{header, data, time.Duration(m.decoded-from) * time.Second / VideoScale}, err
 }
 
+// IsVideo reports whether the lowest layers of a segment can be played.
+func IsVideo(layers [][]byte) bool {
+	_, _, err := choose(layers)
+	return err == nil
+}
+
 // choose returns the two tracks that are to be played.
 func choose(layers [][]byte) (video, sound Track, err error) {
 	if len(layers) == 0 {

@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,6 +28,7 @@ const (
 
 // HLS serves the latest fragments as a live playlist.
 type HLS struct {
+	pages   []string      // the origins of the web pages that may read it
 	started chan struct{} // closed by the first fragment
 
 	mu    sync.Mutex
@@ -32,8 +37,9 @@ type HLS struct {
 	kept  []media.Fragment
 }
 
-// NewHLS returns a server with nothing to serve yet.
-func NewHLS() *HLS { return &HLS{started: make(chan struct{})} }
+// NewHLS returns a server with nothing to serve yet. Web pages may read it only if they are
+// from one of these origins, such as https://example.org.
+func NewHLS(pages ...string) *HLS { return &HLS{pages: pages, started: make(chan struct{})} }
 
 // Add appends a fragment to the playlist.
 func (h *HLS) Add(f media.Fragment) {
@@ -51,6 +57,10 @@ func (h *HLS) Add(f media.Fragment) {
 // ServeHTTP holds requests until there is a picture, since players give up on
 // an empty playlist.
 func (h *HLS) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !h.admits(r) {
+		http.Error(w, "use this computer's IP address, and name a web page's origin with --hls-page", http.StatusForbidden)
+		return
+	}
 	select {
 	case <-h.started:
 	case <-r.Context().Done():
@@ -62,9 +72,23 @@ func (h *HLS) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", kind)
-	w.Header().Set("Access-Control-Allow-Origin", "*") // for a player in a page, such as hls.js
+	if page := r.Header.Get("Origin"); page != "" { // a player such as hls.js
+		w.Header().Set("Access-Control-Allow-Origin", page)
+	}
 	w.Header().Set("Cache-Control", "no-store")
 	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
+}
+
+// admits keeps the video, which may have been paid for, from whatever pages the viewer has open.
+// A page that has pointed its own name at this computer sends no Origin, but that name as the Host.
+// Nobody outside the local network can own a name that has no dot, or ends in .local.
+func (h *HLS) admits(r *http.Request) bool {
+	if page := r.Header.Get("Origin"); page != "" {
+		return slices.Contains(h.pages, page)
+	}
+	name := (&url.URL{Host: r.Host}).Hostname()
+	_, err := netip.ParseAddr(name)
+	return err == nil || strings.HasSuffix(name, ".local") || !strings.Contains(name, ".")
 }
 
 func (h *HLS) find(path string) (body []byte, kind string) {

@@ -2,10 +2,11 @@ package output
 
 import (
 	"bytes"
-	"context"
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -32,20 +33,11 @@ func play(t *testing.T, add func(media.Fragment), played ...int) {
 	}
 }
 
-func drain(t *testing.T, p *Pipe) []byte {
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	var file bytes.Buffer
-	if err := p.Run(ctx, &file); err != nil {
-		t.Fatal(err)
-	}
-	return file.Bytes()
-}
-
 func TestFFmpegLosesNothingThroughChangesOfQualityAndASkip(t *testing.T) {
-	played, p := []int{1, 3, 2, 3, 0, 1, 3}, NewPipe()
-	play(t, p.Add, played...)
-	file := drain(t, p)
+	var written bytes.Buffer
+	played, p := []int{1, 3, 2, 3, 0, 1, 3}, NewPipe(&written)
+	play(t, func(f media.Fragment) { p.Write(t.Context(), f) }, played...)
+	file := written.Bytes()
 	var alone [][]byte
 	for n, layers := range played {
 		if layers > 0 {
@@ -60,13 +52,45 @@ func TestFFmpegLosesNothingThroughChangesOfQualityAndASkip(t *testing.T) {
 	}
 }
 
-func TestAPausedPlayerLosesTheOldestFragments(t *testing.T) {
-	p := NewPipe()
-	for i := range backlog + 2 {
-		p.Add(media.Fragment{Init: []byte("init "), Data: []byte{'a' + byte(i)}})
+func TestOnlyNamedPagesMayReadTheHLSAddress(t *testing.T) {
+	h := NewHLS("https://mine.example")
+	play(t, h.Add, 1)
+	for _, c := range []struct {
+		host, page string
+		admitted   bool
+	}{
+		{"127.0.0.1:8090", "", true},
+		{"[::1]:8090", "", true},
+		{"localhost:8090", "", true},
+		{"study.local:8090", "", true},
+		{"127.0.0.1:8090", "https://mine.example", true},
+		{"127.0.0.1:8090", "https://theirs.example", false},
+		{"127.0.0.1:8090", "null", false},
+		{"theirs.example:8090", "", false},
+	} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "http://"+c.host+"/0.m4s", nil)
+		r.Header.Set("Origin", c.page)
+		h.ServeHTTP(w, r)
+		if readers := w.Header().Get("Access-Control-Allow-Origin"); (w.Code == http.StatusOK) != c.admitted || c.admitted && readers != c.page {
+			t.Errorf("%+v: status %d, for %q", c, w.Code, readers)
+		}
 	}
-	if got := string(drain(t, p)); got != "init cdefghij" {
-		t.Errorf("got %q", got)
+}
+
+func TestTwoRecordingsAreNotMixedInOneFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "match.mp4")
+	for _, words := range []string{"second", "first"} {
+		file, err := Create(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() {
+			file.Write([]byte(words))
+			file.Close()
+			if got, _ := os.ReadFile(path); string(got) != "first" {
+				t.Errorf("the file holds %q", got)
+			}
+		})
 	}
 }
 
@@ -87,7 +111,7 @@ func TestFFmpegPlaysTheHLSAddress(t *testing.T) {
 	}
 	for path, want := range map[string]int{"/1.m4s": http.StatusNotFound, "/2.m4s": http.StatusOK, "/14.m4s": http.StatusNotFound} {
 		w := httptest.NewRecorder()
-		if h.ServeHTTP(w, httptest.NewRequest("GET", path, nil)); w.Code != want {
+		if h.ServeHTTP(w, httptest.NewRequest("GET", server.URL+path, nil)); w.Code != want {
 			t.Errorf("%s: status %d, want %d", path, w.Code, want)
 		}
 	}

@@ -1,72 +1,72 @@
 // Package output hands a viewer's video to a native player, through a pipe or
-// at a local HLS address. Neither ever makes the viewer's peer wait.
+// at a local HLS address, or records it in a file.
 package output
 
 import (
 	"context"
 	"io"
+	"io/fs"
 	"time"
 
 	"layermesh/internal/video/media"
 )
 
 const (
-	// backlog is how many fragments may wait for a player. One that has been
-	// paused for longer loses the oldest, and so comes back near to live.
-	backlog = 8
-	// A player has run dry if it has had nothing for drySegments: more than
-	// jitter, and less than a skip.
-	drySegments = 1.5
-	// cushion is how long a fragment is held back from a player that has run dry.
-	// It would start at once, and then run dry just before every later fragment,
-	// since a decoder's threads swallow up to half a second of frames.
-	cushion = 800 * time.Millisecond
+	// lookEvery is how often a pipe is asked whether its player has emptied it.
+	lookEvery = 10 * time.Millisecond
+	// lastWrite is how long, at the end, a reader has to take what is being written.
+	lastWrite = 2 * time.Second
 )
 
 // Pipe writes one endless fragmented MP4 file.
 type Pipe struct {
-	queue chan media.Fragment
+	w         io.Writer
+	recording bool // it is a file on disk, for which no segment is too late
+	begun     bool
 }
 
-// NewPipe returns a pipe, which does nothing until it is run.
-func NewPipe() *Pipe { return &Pipe{make(chan media.Fragment, backlog)} }
+// NewPipe returns a pipe that writes to w.
+func NewPipe(w io.Writer) *Pipe {
+	p := &Pipe{w: w}
+	if file, ok := w.(interface{ Stat() (fs.FileInfo, error) }); ok {
+		info, err := file.Stat()
+		p.recording = err == nil && info.Mode().IsRegular()
+	}
+	widen(w)
+	return p
+}
 
-// Add queues a fragment. Only one goroutine may call it.
-func (p *Pipe) Add(f media.Fragment) {
-	if len(p.queue) == backlog {
-		select {
-		case <-p.queue:
-		default:
+// Ready waits for the player to have taken all that it was given, and reports whether it did so
+// within a time, which may have run out already. What is written behind unread video is shown late.
+func (p *Pipe) Ready(within time.Duration) bool {
+	for until := time.Now().Add(within); !p.recording; time.Sleep(lookEvery) {
+		if empty, late := !unread(p.w), time.Now().After(until); empty || late {
+			return !late
 		}
 	}
-	p.queue <- f
+	return true
 }
 
-// Run writes fragments until a write fails, or ctx is done and none is waiting.
-func (p *Pipe) Run(ctx context.Context, w io.Writer) error {
-	var last time.Time
-	for first := true; ; first = false {
-		var f media.Fragment
-		select {
-		case f = <-p.queue:
-		case <-ctx.Done():
-			select {
-			case f = <-p.queue:
-			default:
-				return nil
-			}
-		}
-		dry := time.Since(last).Seconds() > drySegments*f.Length.Seconds()
-		if last = time.Now(); dry && ctx.Err() == nil {
-			time.Sleep(cushion)
-		}
-		if first {
-			if _, err := w.Write(f.Init); err != nil {
-				return err
-			}
-		}
-		if _, err := w.Write(f.Data); err != nil {
-			return err
-		}
+// Write returns nil only once the whole fragment is written. It gives up soon after ctx is done.
+func (p *Pipe) Write(ctx context.Context, f media.Fragment) error {
+	data := f.Data
+	if !p.begun {
+		data, p.begun = append(f.Init[:len(f.Init):len(f.Init)], data...), true
+	}
+	written := make(chan error, 1)
+	go func() {
+		_, err := p.w.Write(data)
+		written <- err
+	}()
+	select {
+	case err := <-written:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-written:
+		return err
+	case <-time.After(lastWrite):
+		return ctx.Err()
 	}
 }

@@ -12,19 +12,19 @@ import (
 // Preview records what viewers would be shown: in 1.mp4 one who has only the
 // base, in 2.mp4 one who has two layers, and so on.
 type Preview struct {
-	files  []*os.File
+	files  []*File
 	muxers []media.Muxer
 	begun  bool
 }
 
-// NewPreview creates the files, and their folder if need be.
+// NewPreview creates the files, and their folder if need be. It replaces none.
 func NewPreview(dir string, layers int) (*Preview, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
 	p := &Preview{muxers: make([]media.Muxer, layers)}
 	for j := range layers {
-		file, err := os.Create(filepath.Join(dir, fmt.Sprint(j+1, ".mp4")))
+		file, err := Create(filepath.Join(dir, fmt.Sprint(j+1, ".mp4")))
 		if err != nil {
 			return nil, errors.Join(err, p.Close())
 		}
