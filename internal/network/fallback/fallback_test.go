@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
 	"layermesh/internal/core/wire"
 )
 
@@ -21,6 +22,8 @@ type scene struct {
 	opened  int
 	inbox   []func()
 	parents []mesh.Addr // who advertise over WebRTC
+	intake  peer.Intake
+	dead    mesh.Addr // a relay whose socket carries nothing
 	sentTo  mesh.Addr
 	last    wire.Kind // that the peer had from the origin
 }
@@ -64,8 +67,9 @@ func (s *scene) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
 	}
 }
 
-func (s *scene) Closed(mesh.Time, mesh.Addr) {}
-func (s *scene) Wake(mesh.Time)              {}
+func (s *scene) Intake(mesh.Time) peer.Intake { return s.intake }
+func (s *scene) Closed(mesh.Time, mesh.Addr)  {}
+func (s *scene) Wake(mesh.Time)               {}
 
 // hello returns where a Hello goes.
 func (s *scene) hello() mesh.Addr {
@@ -82,6 +86,9 @@ func (s *scene) pass(d time.Duration) {
 		}
 		for _, p := range s.parents {
 			s.f.Receive(s.now, p, frame(wire.KindAdvert))
+		}
+		if s.f.is(Served) && s.open != s.dead {
+			s.f.Receive(s.now, s.open, frame(wire.KindAdvert))
 		}
 		s.f.Wake(s.now)
 	}
@@ -147,7 +154,59 @@ func TestItLeavesItsRelayOnlyOnceTheMeshHasProvedItself(t *testing.T) {
 	s.pass(trial - time.Second)
 	s.want(t, Served, first, tracker)
 	s.pass(2 * time.Second)
-	if s.want(t, Unneeded, 0, tracker); s.last != wire.KindDismiss {
+	if s.want(t, Leaving, first, tracker); s.last != wire.KindDismiss {
 		t.Error("the peer still takes the relay for the origin")
 	}
+	s.pass(trial)
+	s.want(t, Unneeded, 0, tracker)
+}
+
+func TestParentsCountOnlyIfTheyFeedIt(t *testing.T) {
+	few, many := []mesh.Addr{100, 101}, []mesh.Addr{100, 101, 102, 103, 104, 105, 106}
+	for name, c := range map[string]struct {
+		intake  peer.Intake
+		parents []mesh.Addr
+		want    State
+	}{
+		"colleagues with nothing":    {peer.Unfed, many, Served},
+		"colleagues with too little": {peer.Refused, few, Served},
+		"a full mesh":                {peer.Refused, many, Unneeded},
+		"the origin is down":         {peer.Doubtful, many, Unneeded},
+	} {
+		s := newScene(place)
+		s.intake, s.parents = c.intake, c.parents
+		if s.pass(time.Minute); s.f.Status().State != c.want || s.opened > 1 {
+			t.Errorf("%s: %+v, after %d sockets", name, s.f.Status(), s.opened)
+		}
+	}
+}
+
+func TestItKeepsItsPlaceIfItsParentsHadTheirVideoFromIt(t *testing.T) {
+	s := newScene(place)
+	s.pass(2 * time.Second)
+	s.parents = []mesh.Addr{100, 101}
+	s.pass(trial + 4*time.Second)
+	s.intake = peer.Doubtful
+	s.pass(100 * time.Millisecond)
+	s.intake = peer.Fed
+	s.pass(3 * trial)
+	if s.want(t, Served, first, tracker); s.opened > 1 {
+		t.Error("it had to ask for another")
+	}
+}
+
+func TestARelayThatFallsSilentIsLeftWithVideoInHand(t *testing.T) {
+	s := newScene(place, place)
+	s.pass(2 * time.Second)
+	s.dead = first
+	s.pass(2500 * time.Millisecond)
+	s.want(t, Served, second, second)
+}
+
+func TestARelayThatSpeaksAndDoesNotFeedIsLeftForTheNext(t *testing.T) {
+	s := newScene(place, place)
+	s.pass(2 * time.Second)
+	s.intake = peer.Unfed
+	s.pass(relayPatience + time.Second)
+	s.want(t, Served, second, second)
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -36,6 +37,16 @@ type hlsGate struct {
 	rule       ticket.Rule
 	secret     []byte
 	originTime func() (now mesh.Time, known bool)
+}
+
+// segmentKey returns the [hls.Server.Key] of a broadcast. With no secret, nobody is to know the names.
+func segmentKey(rule ticket.Rule, secret []byte) []byte {
+	if len(secret) == 0 {
+		return []byte(rand.Text())
+	}
+	mac := hmac.New(sha256.New, secret)
+	fmt.Fprintf(mac, "layermesh hls names\x00%s", rule.Audience)
+	return mac.Sum(nil)
 }
 
 // admit implements [hls.Server.Admit].

@@ -106,6 +106,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	if rule := ticket.RuleOf(link); rule.Issuer != nil {
 		r.viewer.KeepTicket(rule, logged(cfg.Tickets, log))
 		r.hls.Admit = hlsGate{rule, cfg.HLSSecret, r.viewer.OriginTime}.admit
+		r.hls.Key = segmentKey(rule, cfg.HLSSecret)
 	}
 	mux.Handle(streamlink.RelayPath, rtc.Handler(r.server))
 	mux.Handle("GET "+link.HLSPath()+"{playlist}", r.hls.Playlists())
@@ -205,6 +206,7 @@ func (p player) Play(_ mesh.Time, play peer.Play) {
 }
 
 func (p player) Status(_ mesh.Time, r status.Reason) {
+	p.hls.Paused.Store(r == status.Paused)
 	go p.log.Info("relay is "+r.State().String(), "reason", r.String())
 }
 

@@ -1,0 +1,87 @@
+package hls
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"layermesh/internal/core/stream"
+)
+
+// Players behind a cache see the servers' playlists by turns, and RFC 8216, 6.2.1 lets no listed segment change.
+func TestAServerThatSkippedDoesNotContradictOneThatDidNot(t *testing.T) {
+	whole, skipped := newSite(t, 1, 1, 1, 1, 1), newSite(t, 1, 1)
+	skipped.Add(2, stream.Segment{}, 0)
+	skipped.Add(4, signed(4), 1)
+	_, a := whole.get("1.m3u8")
+	if _, b := skipped.get("1.m3u8"); !bytes.Equal(a, b) {
+		t.Errorf("one lists\n%s\nand the other\n%s", a, b)
+	}
+}
+
+func TestAServerWithNothingToPlayLeavesThePlaylistToAnother(t *testing.T) {
+	s := newSite(t, 1, 1)
+	for seq := uint32(2); seq < 14; seq++ {
+		s.Add(seq, stream.Segment{}, 0)
+	}
+	if resp, _ := s.get("1.m3u8"); resp.StatusCode != 503 {
+		t.Error(resp.Status)
+	}
+	s.Add(14, signed(14), 1)
+	if resp, _ := s.get("1.m3u8"); resp.StatusCode != 200 {
+		t.Error("once it has the stream again:", resp.Status)
+	}
+}
+
+func TestACacheIsNotGivenAPlaylistThatMayBeOutOfDate(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.addedAt = s.addedAt.Add(-2 * span)
+	ask := func(forwarded string) int {
+		w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/1.m3u8", nil)
+		r.Header.Set("X-Forwarded-For", forwarded)
+		s.Playlists().ServeHTTP(w, r)
+		return w.Code
+	}
+	player, cache := ask(""), ask("192.0.2.1")
+	if s.Paused.Store(true); player != 200 || cache != 503 || ask("192.0.2.1") != 200 {
+		t.Errorf("a player got %d, and a cache %d, or %d in a pause", player, cache, ask("192.0.2.1"))
+	}
+}
+
+func TestNamesCannotBeGuessedWithoutTheKey(t *testing.T) {
+	open, paid := newSite(t, 1, 1), newSite(t, 1)
+	paid.Key = []byte("secret")
+	paid.Add(1, signed(1), 1)
+	guessed, _ := paid.get(open.names("1.m3u8")[0])
+	if listed, _ := paid.get(paid.names("1.m3u8")[0]); guessed.StatusCode != 404 || listed.StatusCode != 200 {
+		t.Error(guessed.Status, listed.Status)
+	}
+}
+
+func TestASegmentHasOneCacheableAddress(t *testing.T) {
+	s := newSite(t, 1, 1)
+	name := s.names("1.m3u8")[0]
+	for _, other := range []string{name + "?1", name + "?", "0" + name, "+" + name, "%31" + name[1:], "1/0" + name[2:]} {
+		if resp, body := s.get(other); resp.StatusCode == 200 && resp.Request.URL.String() != s.url+name {
+			t.Errorf("%s: %d bytes, %s", other, len(body), resp.Header.Get("Cache-Control"))
+		}
+	}
+}
+
+// RFC 9111, 3: a cache may store an answer of any status that has a max-age, and give it to everyone.
+func TestAStrangerCannotDrawACacheableError(t *testing.T) {
+	s := newSite(t, 1, 1)
+	for _, name := range []string{"1.m3u8", s.names("1.m3u8")[0]} {
+		for header, value := range map[string]string{"If-Match": `"x"`, "Range": "bytes=99999999-", "If-Unmodified-Since": "Mon, 01 Jan 2001 00:00:00 GMT"} {
+			request := must(http.NewRequest("GET", s.url+name, nil))
+			request.Header.Set(header, value)
+			resp := must(http.DefaultClient.Do(request))
+			resp.Body.Close()
+			if caching := resp.Header.Get("Cache-Control"); resp.StatusCode >= 400 && strings.Contains(caching, "max-age") {
+				t.Errorf("%s, %s: %s, with %s", name, header, resp.Status, caching)
+			}
+		}
+	}
+}
