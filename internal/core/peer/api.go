@@ -23,6 +23,10 @@ type Config struct {
 	// that the link can carry. A negative Upload shares nothing.
 	Upload, Download float64
 
+	// Lead, if set, is for a player that keeps each segment until it is due, as [Play.Left] tells it.
+	// Segments are handed over this long before then, or a quarter of the delay if that is less.
+	Lead time.Duration
+
 	// Parted, if set, is told of each neighbour that is dropped or shunned, and why. Like
 	// a [Player], it must not block or call back.
 	Parted func(now mesh.Time, addr mesh.Addr, why neighbours.Cause)
@@ -66,6 +70,8 @@ type DeadlineWatcher interface {
 type Play struct {
 	Seq    uint32
 	Layers int // 0 for a skip
+	// Left is how long it surely is until the segment is due. In a skip it may be 0.
+	Left time.Duration
 	// Segment is whole up to Layers. Its blocks may be kept, but the slice that
 	// holds them is only lent. In a skip it may be empty.
 	Segment stream.Segment

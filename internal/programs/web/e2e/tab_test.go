@@ -20,7 +20,7 @@ import (
 const patience = 40 * time.Second
 
 // mostInHand is the most seconds that a page should have left to play: a
-// segment, its cushion, and the lag at which it leaps to catch up.
+// segment, the lead with which the next comes, and time for the test to look.
 const mostInHand = 2.5
 
 //go:embed probe.js

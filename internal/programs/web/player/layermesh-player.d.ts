@@ -10,7 +10,7 @@ export interface Stats {
   ladder: number;
   /** Seconds from when the origin has a segment until it is played. */
   delay: number;
-  /** Segments. */
+  /** Segments that were shown, and that were not. Those that were `unwatched` or had `no_video` are neither. */
   played: number;
   skipped: number;
   /** Neighbours that it receives from, and sends to. */
@@ -39,13 +39,20 @@ export interface Segment {
   layers: number;
 }
 
+export interface Shown extends Segment {
+  /** Why fewer layers were shown than came, or "". "unwatched" means that the player was paused or its tab hidden. */
+  reason: "" | "late" | "undecodable" | "no_video" | "unwatched";
+}
+
 /** These bubble, up to the window. */
 export interface LayermeshEventMap {
   "layermesh:state": CustomEvent<{ state: State; reason: string; message: string }>;
   /** Once a second. */
   "layermesh:stats": CustomEvent<Stats>;
-  /** As each falls due. */
+  /** As each falls due, with the layers that have come for the screen. */
   "layermesh:segment": CustomEvent<Segment>;
+  /** Once for each of those, in order, with the layers that were played: when its picture is on the screen, or it is too late for that. */
+  "layermesh:shown": CustomEvent<Shown>;
   /** A deadline has come with no word of whether a segment was made for it. `due_ms` is on the origin's clock. */
   "layermesh:missed": CustomEvent<{ due_ms: number }>;
   /** When `uploadLimit` changes, whoever changed it. */

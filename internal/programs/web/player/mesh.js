@@ -3,7 +3,7 @@
 import newGo from "go:wasm_exec";
 import { startEarly } from "./early.js";
 import { Connection, Socket } from "./pipes.js";
-import { clearTimeout, setTimeout, startWorker } from "./timers.js";
+import { clearTimeout, now, setTimeout, startWorker } from "./timers.js";
 
 // The file is gzipped, unless the host sent mesh.bin.br for it, which the browser has unpacked already.
 async function unpacked(body) {
@@ -60,7 +60,7 @@ export async function join(link, player, signal) {
       connect: (...args) => new Connection(...args),
       socket: (...args) => new Socket(...args),
       state: later(player.state),
-      play: later(player.play),
+      play: (segment) => later(player.play)({ ...segment, due: now() + segment.left }),
       missed: later(player.missed),
       ticket: later((request, address, done) => player.ticket(request, address).then(later(done), later((error) => done("", `${error?.message ?? error}`)))),
     };

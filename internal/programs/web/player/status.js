@@ -10,6 +10,8 @@ const WORDS = {
   base_only: ["Basic quality"],
   playing: ["Live"],
   waiting: ["Reconnecting", "The picture is not getting through", "Looking for other viewers to receive it from."],
+  undecodable: ["No picture", "This browser cannot decode the picture", "It will carry on by itself if the picture changes. Another browser may do better."],
+  late: ["No picture", "This device is not keeping up", "The picture arrives, but cannot be shown in time. Closing other tabs or programs may help."],
   off_air: ["Off air", "The broadcast is off air", "Leave this page open, and it will carry on by itself when the picture returns."],
   no_ticket: ["No ticket", "You need a ticket to watch"],
   bad_link: ["Stopped", "This link is not complete", "Ask the broadcaster for it again, and copy all of it."],
@@ -25,7 +27,7 @@ const DIAGNOSIS_EXPLAINED = 5;
 
 export class Status {
   #state; #reason = ""; #explanation = "";
-  #noVideo = false; #skips = 0; // of the latest segments
+  #skips = 0; #fault = ""; // of the latest segments, and why the screen showed less than came
   #diagnosis = ""; #unconnected = 0; // why there is no connection, and for how many seconds
   #ticket = {};
 
@@ -37,9 +39,9 @@ export class Status {
     [this.#state, this.#reason, this.#explanation] = [state, reason, explanation];
   }
 
-  segment(layers, isVideo) {
-    this.#skips = layers ? 0 : this.#skips + 1;
-    if (layers) this.#noVideo = !isVideo;
+  segment({ layers, reason }) {
+    this.#skips = layers || reason === "unwatched" || reason === "no_video" ? 0 : this.#skips + 1;
+    if (layers || reason || this.#skips >= SKIPS_EXPLAINED) this.#fault = reason;
   }
 
   everySecond({ diagnosis, ticket }) {
@@ -58,11 +60,13 @@ export class Status {
     let state = this.#state;
     if (state === "playing" || state === "base_only") {
       if (this.#skips >= SKIPS_EXPLAINED) state = "waiting";
-      else if (this.#noVideo) state = "no_video";
+      else if (this.#fault === "no_video") state = "no_video";
+      else if (this.#fault === "undecodable") state = "base_only";
     }
     const explained = state === this.#state && this.#explanation;
-    const [label, heading = "", usual = ""] = (explained && WORDS[this.#reason]) || WORDS[state];
+    const own = state !== this.#state && state !== "no_video" && this.#fault, reason = own || this.#reason;
+    const [label, heading = "", usual = ""] = ((explained || (own && state === "waiting")) && WORDS[reason]) || WORDS[state];
     const words = explained ? `${explained} Leave this page open, and it will play by itself.` : usual;
-    return { state, reason: this.#reason, label, heading, words: this.#unconnected >= DIAGNOSIS_EXPLAINED ? this.#diagnosis : words };
+    return { state, reason, label, heading, words: this.#unconnected >= DIAGNOSIS_EXPLAINED ? this.#diagnosis : words };
   }
 }

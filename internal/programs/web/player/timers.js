@@ -36,3 +36,15 @@ export function setTimeout(callback, ms = 0) {
 }
 
 export const clearTimeout = (id) => pending.delete(id);
+
+// A gap of over so many ms between the browser's two clocks is taken for sleep, as the peer takes it.
+const SHORTEST_SLEEP = 1000;
+let apart, slept = 0;
+
+// now returns the time in seconds, by a clock that never goes back and does not stop while the computer sleeps.
+export function now() {
+  const steady = performance.now(), gap = Date.now() - steady;
+  if (gap - apart > SHORTEST_SLEEP) slept += gap - apart;
+  apart = gap;
+  return (steady + slept) / 1000;
+}

@@ -8,6 +8,7 @@ package main
 import (
 	"bytes"
 	"syscall/js"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
@@ -16,6 +17,10 @@ import (
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/viewer"
 )
+
+// screenLead is how long before it is due the page needs a segment. The decoders work ahead of the
+// picture, and sound leaves for wireless headphones up to a quarter of a second before it is heard.
+const screenLead = 400 * time.Millisecond
 
 var host = js.Global().Get("layermeshHost")
 
@@ -26,7 +31,7 @@ func main() {
 		return
 	}
 	stack := newStack(link.ICE)
-	cfg := peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read}
+	cfg := peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read, Lead: screenLead}
 	if early := host.Get("tracker"); !early.IsUndefined() {
 		cfg.FirstTracker = mesh.Tracker(early.Int())
 	}
@@ -54,7 +59,6 @@ func stats(v *viewer.Viewer) map[string]any {
 	return map[string]any{
 		"diagnosis": v.Diagnosis().String(),
 		"parents":   s.Parents, "children": s.Children,
-		"played": s.Played, "skipped": s.Skipped,
 		"fromOrigin": s.FromOrigin, "fromPeers": s.FromPeers, "served": s.ServedBytes, "sent": s.SentBytes,
 		"relay": relay, "fromRelay": fromRelay,
 		"ticket": map[string]any{"state": t.State.String(), "message": t.Message},
@@ -75,8 +79,15 @@ func (player) Play(_ mesh.Time, play peer.Play) {
 	if play.Layers > 0 {
 		format := play.Segment.Format
 		segment["ladder"], segment["delay"] = len(format.Ladder), format.Delay.Seconds()
-		layer := func(j int) js.Value { return toJS(bytes.Join(play.Segment.Layer(j), nil)) }
-		segment["base"], segment["top"] = layer(0), layer(play.Layers-1)
+		segment["left"] = play.Left.Seconds()
+		// One buffer holds both, and the base only once if it is the top too.
+		data := bytes.Join(play.Segment.Layer(0), nil)
+		baseEnd, topStart := len(data), 0
+		if play.Layers > 1 {
+			data, topStart = append(data, bytes.Join(play.Segment.Layer(play.Layers-1), nil)...), baseEnd
+		}
+		both := toJS(data)
+		segment["base"], segment["top"] = both.Call("subarray", 0, baseEnd), both.Call("subarray", topStart)
 	}
 	host.Call("play", segment)
 }

@@ -1,0 +1,36 @@
+// Notes each picture that the browser presents: its segment, how far into that it is, and the time.
+// It goes by what is given to Media Source, and takes the player's word for nothing. Segments must last a second.
+
+const seqs = new WeakMap(), ends = [], pictures = new WeakSet();
+const { appendBuffer } = SourceBuffer.prototype, { addSourceBuffer } = MediaSource.prototype;
+Object.assign(window, { presented: [], handed: [], reported: [], warned: [] });
+console.warn = (...words) => warned.push(words.join(" "));
+
+addEventListener("layermesh:segment", ({ detail: { seq, layers, top } }) => {
+  handed.push({ Seq: seq, Layers: layers, bytes: top && new WeakRef(top.buffer) });
+  if (top) seqs.set(top.buffer, seq); // the base is in it too
+});
+addEventListener("layermesh:shown", ({ detail }) => reported.push(detail));
+
+MediaSource.prototype.addSourceBuffer = function (type) {
+  const buffer = addSourceBuffer.call(this, type);
+  if (type.startsWith("video")) pictures.add(buffer), (ends.length = 0);
+  return buffer;
+};
+SourceBuffer.prototype.appendBuffer = function (bytes) {
+  if (pictures.has(this) && String.fromCharCode(...bytes.subarray(4, 8)) == "moof") {
+    this.addEventListener("updateend", () => {
+      try {
+        ends.push({ seq: seqs.get(bytes.buffer), end: this.buffered.end(this.buffered.length - 1) });
+      } catch {} // it was refused
+    }, { once: true });
+  }
+  appendBuffer.call(this, bytes);
+};
+
+function frame(_, { mediaTime, expectedDisplayTime }) {
+  video.requestVideoFrameCallback(frame);
+  const own = ends.findLast(({ end }) => end - 1 < mediaTime + 0.002); // after a skip, two may overlap
+  if (own && !video.paused) presented.push({ Seq: own.seq, Into: 1 - (own.end - mediaTime), At: performance.timeOrigin + expectedDisplayTime });
+}
+const begin = setInterval(() => window.video && (clearInterval(begin), video.requestVideoFrameCallback(frame)), 20);

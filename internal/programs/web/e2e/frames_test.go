@@ -1,0 +1,114 @@
+//go:build browser
+
+package e2e
+
+import (
+	_ "embed"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/heapprofiler"
+	"github.com/chromedp/cdproto/systeminfo"
+	"github.com/chromedp/chromedp"
+)
+
+//go:embed frames.js
+var framesProbe string
+
+const (
+	// A picture is on time from a segment before it is due until mostLate seconds after.
+	mostLate, mostEarly = 0.1, 1.0
+	// A browser that is kept off the processor draws so many pictures before any script can stop it.
+	unstoppable = 3
+)
+
+// film opens a link, and has frames.js note what is shown.
+func (b tab) film(link fmt.Stringer) tab {
+	b.before("{" + framesProbe + "}")
+	b.do(chromedp.Navigate(link.String()))
+	return b
+}
+
+// dueTimes returns each segment's, in ms, from the names of the origin's files.
+func (o *origin) dueTimes() map[int]float64 {
+	dues := map[int]float64{}
+	for _, name := range must(filepath.Glob(filepath.Join(filepath.Dir(o.token), "broadcasts", o.link.Stream.Name, "0*"))) {
+		var seq, due int
+		fmt.Sscanf(filepath.Base(name), "%d-%d", &seq, &due)
+		dues[seq] = float64(due)
+	}
+	return dues
+}
+
+// wantOnTime holds every picture so far to the origin's timetable, and the player's reports to the pictures.
+func (b tab) wantOnTime(o *origin) {
+	b.Helper()
+	type frame struct {
+		Seq      int
+		Into, At float64
+	}
+	var all []float64
+	var wrong []string
+	dues := o.dueTimes()
+	for _, f := range eval[[]frame](b, "presented") {
+		late := (f.At-dues[f.Seq])/1000 - f.Into
+		if all = append(all, late); late > mostLate || late < -mostEarly {
+			wrong = append(wrong, fmt.Sprintf("%d+%.2f by %.2f s", f.Seq, f.Into, late))
+		}
+	}
+	if len(all) == 0 {
+		b.Fatal("no picture was shown")
+	}
+	b.Logf("%d pictures, late by %.3f s in the median and %.3f at most; %d not on time", len(all), median(all), slices.Max(all), len(wrong))
+	if len(wrong) > unstoppable {
+		b.Errorf("these were not on time: %q", wrong[:min(len(wrong), 20)])
+	}
+	b.insist(`reported.every((s, i) => s.seq == handed[i].Seq) && reported.length >= handed.length - 2`,
+		`reported.slice(0, -1).every((s) => !s.layers || presented.some((f) => f.Seq == s.seq))`)
+}
+
+// awaitSegments waits for so many more to fall due, and returns just after the last.
+func (b tab) awaitSegments(n int) {
+	b.Helper()
+	n += eval[int](b, "handed.length")
+	for deadline := time.Now().Add(patience + time.Duration(n)*time.Second); eval[int](b, "handed.length") < n; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.Fatalf("waiting for segments: %+v", b.look())
+		}
+	}
+}
+
+// collect frees all that the page no longer holds.
+func (b tab) collect() { must(chromedp.Call(b.ctx, heapprofiler.CollectGarbage, cdp.Empty{})) }
+
+// wantNoHoard checks that the page has let go of the segments whose time is over.
+func (b tab) wantNoHoard() {
+	b.Helper()
+	b.collect()
+	if held := eval[int](b, "handed.filter((s) => s.bytes?.deref()).length"); held > 5 {
+		b.Errorf("the page holds %d of the %d segments that have fallen due", held, eval[int](b, "handed.length"))
+	}
+}
+
+// newSleeper returns a tab in a browser of its own, and a way to stop all that browser's processes for a while.
+func newSleeper(t *testing.T) (b tab, sleep func(time.Duration)) {
+	browser, stop := newChromium()
+	t.Cleanup(stop)
+	must(0, chromedp.Do(browser))
+	return visit(t, browser), func(d time.Duration) {
+		processes := must(chromedp.CallBrowser(browser, systeminfo.GetProcessInfo, cdp.Empty{})).ProcessInfo
+		signal := func(s syscall.Signal) {
+			for _, p := range processes {
+				syscall.Kill(int(p.ID), s)
+			}
+		}
+		signal(syscall.SIGSTOP)
+		time.Sleep(d)
+		signal(syscall.SIGCONT)
+	}
+}

@@ -1,0 +1,209 @@
+//go:build browser
+
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	"layermesh/internal/video/media/mediatest"
+)
+
+// filmClip starts a broadcast of the clip, and returns once a tab is showing it.
+func filmClip(t *testing.T, b tab) (*origin, tab) {
+	o := startOrigin(t, small, 4)
+	o.playClip()
+	b.film(o.link).watch(3)
+	return o, b
+}
+
+// tamper passes each segment through a function, on its way from the peer to the screen.
+func (b tab) tamper(change string) {
+	eval[any](b, fmt.Sprintf(`{ const { play } = layermeshHost, change = %s; layermeshHost.play = (s) => play(change(s) ?? s) }`, change))
+}
+
+func TestAnUndisturbedScreenShowsPicturesWhenTheyAreDue(t *testing.T) {
+	t.Parallel()
+	o, b := filmClip(t, newTab(t))
+	b.watch(22) // by when old pictures have been forgotten
+	b.wantOnTime(o)
+	b.insist(`video.buffered.start(0) > 5`)
+}
+
+func TestPlayReturnsToLive(t *testing.T) {
+	t.Parallel()
+	o, b := filmClip(t, newTab(t))
+	for _, into := range []time.Duration{100, 450, 800} {
+		eval[any](b, "player.pause()")
+		b.awaitSegments(3)
+		time.Sleep(into * time.Millisecond)
+		eval[any](b, "player.play(), 0")
+		b.awaitSegments(1)
+		b.watch(2)
+	}
+	b.wantOnTime(o)
+	b.insist(`reported.filter((s) => !s.layers && s.reason == "unwatched").length >= 3`)
+}
+
+func TestNothingIsShownLateAfterTheComputerHasSlept(t *testing.T) {
+	t.Parallel()
+	for _, lasting := range []time.Duration{600 * time.Millisecond, 15 * time.Second} {
+		t.Run(lasting.String(), func(t *testing.T) {
+			t.Parallel()
+			sleeper, sleep := newSleeper(t)
+			o, b := filmClip(t, sleeper)
+			b.awaitSegments(1)
+			time.Sleep(50 * time.Millisecond)
+			sleep(lasting)
+			b.watch(5)
+			b.wantOnTime(o)
+		})
+	}
+}
+
+// Chromium wants twice as much sound in hand to carry on after each time that it has run dry.
+func TestASkipCostsOnlyItsOwnSegment(t *testing.T) {
+	t.Parallel()
+	o, b := filmClip(t, newTab(t))
+	b.tamper(`(s) => (s.seq % 4 ? s : { seq: s.seq, layers: 0 })`)
+	b.awaitSegments(32)
+	b.wantOnTime(o)
+	b.insist(`handed.slice(1, -2).every((s) => !s.Layers || presented.some((f) => f.Seq == s.Seq))`)
+}
+
+// As with a middle click on the link. Chromium loads no media in a tab that has never been in front.
+func TestATabOpenedInTheBackgroundHoardsNothing(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	o.playClip()
+	b := newTab(t)
+	b.do(chromedp.Navigate("about:blank"))
+	b.hide()
+	b.film(o.link).awaitSegments(15)
+	b.wantNoHoard()
+	b.insist(`document.hidden && video.readyState == 0 && player.stats.played == 0`)
+	must(chromedp.Call(b.ctx, page.BringToFront, cdp.Empty{}))
+	b.watch(4)
+	b.wantOnTime(o)
+}
+
+func TestAPlayerThatMayNotOpenItsVideoSaysSo(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	o.playClip()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", "media-src 'self'")
+		http.FileServer(http.Dir(siteFolder)).ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	link := o.link
+	link.Page = server.URL
+	b := newTab(t)
+	b.before(`window.postMessage = () => {}`) // the probe would take the refusal for a failure
+	b.film(link).until(`player?.state == "failed"`)
+	b.insist(`player.error.message.includes("media-src blob:") && reported.every((s) => !s.layers)`)
+}
+
+// spoil is a script for a function that makes a layer's key picture one that the decoder refuses.
+const spoil = `(layer) => {
+	const view = new DataView(layer.buffer, layer.byteOffset);
+	let at = new TextDecoder("latin1").decode(layer).indexOf("mdat") + 4;
+	while ((layer[at + 4] & 0x1f) != 5) at += 4 + view.getUint32(at);
+	for (let i = 0; i < 30; i++) layer[at + 5 + i] = [0, 1, 255][i % 3];
+}`
+
+// filmSpoilt is [filmClip] with the given layers of each segment spoilt, for as long as the page's spoiling is true.
+func filmSpoilt(t *testing.T, layers string) (*origin, tab) {
+	b := newTab(t)
+	b.before(`Object.defineProperty(HTMLVideoElement.prototype, "onerror", { set() {} })`) // these errors are expected
+	o, b := filmClip(t, b)
+	b.until(`handed.at(-1).Layers == 3`)
+	b.tamper(fmt.Sprintf(`(window.spoiling = true, (s) => void (spoiling && s.layers && %s.forEach(%s)))`, layers, spoil))
+	return o, b
+}
+
+func TestADecoderThatRefusesTheTopLayerIsGivenTheBase(t *testing.T) {
+	t.Parallel()
+	o, b := filmSpoilt(t, "(s.layers > 1 ? [s.top] : [])")
+	b.awaitSegments(12)
+	b.insist(`player.state == "base_only" && warned.length < 6`,
+		`reported.slice(-8).every((s) => s.layers <= 1) && reported.slice(-8).filter((s) => s.layers).length >= 6`)
+	eval[any](b, "spoiling = false")
+	b.until(`player.state == "playing" && reported.at(-1).layers == 3`)
+	b.wantOnTime(o)
+}
+
+func TestSegmentsLostToTheDecoderAreReported(t *testing.T) {
+	t.Parallel()
+	o, b := filmSpoilt(t, "[s.base, s.top]")
+	b.until(`player.state == "waiting" && player.stats.skipped >= 3`)
+	b.insist(`heading.textContent.includes("cannot decode") && reported.at(-1).reason == "undecodable"`)
+	eval[any](b, "spoiling = false")
+	b.until(`reported.slice(-3).every((s) => s.layers)`)
+	b.wantOnTime(o)
+}
+
+func TestADecoderErrorDoesNotEndAPause(t *testing.T) {
+	t.Parallel()
+	_, b := filmSpoilt(t, "[]")
+	eval[any](b, "video.pause()") // as its own controls would
+	// A picture of an impossible length is refused even by a video that is not playing.
+	b.tamper(`(s) => {
+		const at = new TextDecoder("latin1").decode(s.top).indexOf("mdat") + 4;
+		if (!warned.length) s.top?.fill(255, at, at + 4);
+	}`)
+	b.until("warned.length")
+	b.awaitSegments(3)
+	b.insist("player.paused")
+	eval[any](b, "presented.length = 0; player.play(), 0")
+	b.until("presented.length > 30")
+}
+
+// The origin takes any length of segment up to a minute.
+func TestLongSegmentsPlayWithoutFreezing(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, nil, 0, "SEGMENT_MS=6000", "DELAY_MS=12000")
+	o.encode("test", "--size", "320x180", "--layers-kbps", "250,400")
+	b := newTab(t).film(o.link)
+	b.until("presented.length > 30")
+	time.Sleep(45 * time.Second)
+	freezes := eval[[]float64](b, "presented.map((f, i) => (presented[i + 1]?.At ?? Date.now()) - f.At).filter((ms) => ms > 2000)")
+	if v := b.look(); len(freezes) > 0 || slices.Contains(v.Layers, 0) {
+		t.Errorf("the picture froze for %.0f ms, with layers %v", freezes, v.Layers)
+	}
+	b.insist(`video.buffered.start(0) > 5`)
+}
+
+func TestOneBroadcastsCaptionIsNotShownOverAnother(t *testing.T) {
+	t.Parallel()
+	captioned, plain := startOrigin(t, nil, 0), startOrigin(t, small, 4)
+	captioned.encode(mediatest.Captioned(t, "30", "KICK OFF", "A GOAL", "HALF TIME"), "--loop", "--size", "320x180", "--layers-kbps", "130,200")
+	plain.playClip()
+	b := open(t, captioned.link)
+	b.until("window.video?.textTracks.length")
+	b.do(chromedp.KeyEvent("c"))
+	b.until("video.textTracks[0].activeCues?.length")
+	eval[any](b, fmt.Sprintf("player.src = %q", plain.link))
+	b.until("player.stats?.played > 3")
+	b.insist(`[...video.textTracks].every((track) => !track.activeCues?.length)`)
+}
+
+func TestARemovedPlayerIsCollected(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	b.do(chromedp.Navigate(site + "/"))
+	b.until("player?.shadowRoot")
+	eval[any](b, `window.removed = Array.from({ length: 100 }, () => { const p = document.body.appendChild(new player.constructor()); p.remove(); return new WeakRef(p) }), 0`)
+	b.await("the players to be collected", func(view) bool {
+		b.collect()
+		return eval[int](b, "removed.filter((p) => p.deref()).length") <= 5
+	})
+}
