@@ -1,6 +1,6 @@
 # A broadcast in containers, on a Linux server. In this folder:
 #
-#     echo LAYERMESH_HOST=live.example.org >.env
+#     echo LAYERMESH_HOST=live.example.org >.env && chmod 600 .env
 #     docker compose up -d
 #     docker compose exec origin layermesh doctor
 #     docker compose exec origin cat layermesh-data/link
@@ -30,11 +30,27 @@ services:
 
   encode:
     <<: *server
-    # For OBS: [encode, --listen, "srt://0.0.0.0:9000?passphrase=A-LONG-SECRET"]
+    # For OBS: [encode, --listen, "srt://0.0.0.0:9000"], with LAYERMESH_FEED_PASSPHRASE=A-LONG-SECRET in .env
     command: [encode, test]
+    environment:
+      LAYERMESH_FEED_PASSPHRASE: ${LAYERMESH_FEED_PASSPHRASE:-}
+    depends_on:
+      token: { condition: service_completed_successfully }
+    volumes:
+      - encode:/var/lib/layermesh
+
+  # ffmpeg parses whatever is sent to it, so the encoder gets a copy of the token, and cannot read the signing key.
+  token:
+    <<: *server
+    restart: "no"
+    entrypoint: [sh, -c]
+    command:
+      - until [ -s /origin/layermesh-data/ingest.token ]; do sleep 1; done;
+        install -D -m 600 /origin/layermesh-data/ingest.token layermesh-data/ingest.token
     depends_on: [origin]
     volumes:
-      - origin:/var/lib/layermesh:ro # for the ingest's token
+      - origin:/origin:ro
+      - encode:/var/lib/layermesh
 
   stun:
     image: docker.io/coturn/coturn:4
@@ -51,4 +67,5 @@ services:
 
 volumes:
   origin:
+  encode:
   relay:

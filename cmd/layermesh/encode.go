@@ -3,9 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +29,9 @@ type encodeCmd struct {
 	FFArgs []string `arg:"" optional:"" name:"ffmpeg-options" help:"Input options for ffmpeg, after --, such as: -- -f v4l2"`
 	Listen bool     `help:"Wait at the SRT or RTMP address for a sender such as OBS."`
 	Loop   bool     `help:"Play a file again and again."`
+
+	PassphraseFile string `placeholder:"FILE" help:"The file that holds SRT's passphrase, in place of the variable LAYERMESH_FEED_PASSPHRASE. A listener beyond this machine needs one."`
+	AllowAnySender bool   `help:"Listen with no passphrase, as RTMP and UDP must. Whoever can reach the port can broadcast as you."`
 
 	Origin    string `default:"${origin}" placeholder:"URL" help:"The origin's admin address (default: ${origin})."`
 	TokenFile string `default:"layermesh-data/ingest.token" help:"The file that holds the origin's ingest token."`
@@ -59,6 +65,10 @@ func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
 	if err := cfg.FFmpeg.Check(); err != nil {
 		return err
 	}
+	source, err := c.source(cfg)
+	if err != nil {
+		return err
+	}
 	var client *ingest.Client
 	if c.Preview == "" {
 		if client, err = c.consult(ctx, &cfg, log); err != nil {
@@ -83,7 +93,7 @@ func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
 		if err != nil {
 			return fmt.Errorf("%w; choose another folder with --preview", err)
 		}
-		return cmp.Or(c.encode(ctx, cfg, log, preview.Add), preview.Close())
+		return cmp.Or(c.encode(ctx, source, cfg, log, preview.Add), preview.Close())
 	}
 	client.Ladder = cfg.Ladder
 	segments := ingest.NewFeed(client, log)
@@ -91,7 +101,7 @@ func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
 	group.Go(func() error { return segments.Run(ctx) })
 	group.Go(func() error {
 		defer segments.Close()
-		return c.encode(ctx, cfg, log, func(layers [][]byte) error {
+		return c.encode(ctx, source, cfg, log, func(layers [][]byte) error {
 			segments.Add(layers)
 			return nil
 		})
@@ -120,13 +130,32 @@ func (c *encodeCmd) consult(ctx context.Context, cfg *encode.Config, log *slog.L
 	return client, err
 }
 
-// encode emits the input's segments.
-func (c *encodeCmd) encode(ctx context.Context, cfg encode.Config, log *slog.Logger, emit func([][]byte) error) error {
+// source returns the feed's settings, but for the length of a segment, which the origin has yet to give.
+func (c *encodeCmd) source(cfg encode.Config) (feed.Config, error) {
 	source := feed.Config{
 		FFmpeg: cfg.FFmpeg, Input: c.Input, Listen: c.Listen, Loop: c.Loop, Hurry: c.Preview != "", Options: c.FFArgs,
-		Size: cfg.Size, FPS: c.FPS, Segment: cfg.Segment,
+		Size: cfg.Size, FPS: c.FPS, Passphrase: os.Getenv(feed.PassphraseVariable), AnySender: c.AllowAnySender,
 	}
+	if c.PassphraseFile != "" {
+		text, err := os.ReadFile(c.PassphraseFile)
+		if err != nil {
+			return source, fmt.Errorf("%w; give --passphrase-file a file that holds the passphrase", err)
+		}
+		source.Passphrase = strings.TrimSpace(string(text))
+	}
+	return source, source.Check()
+}
+
+// encode emits the input's segments.
+func (c *encodeCmd) encode(ctx context.Context, source feed.Config, cfg encode.Config, log *slog.Logger, emit func([][]byte) error) error {
+	source.Segment = cfg.Segment
 	return feed.Run(ctx, source, log, func(ctx context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
-		return encode.Run(ctx, cfg, cadence, frames, log, emit)
+		for {
+			// A preview must lose nothing, but a broadcast must go on.
+			if err := encode.Run(ctx, cfg, cadence, frames, log, emit); c.Preview != "" || !errors.Is(err, encode.ErrHung) {
+				return err
+			}
+			log.Error("an ffmpeg that encodes has hung, and is being replaced; if that happens again, choose another --codec")
+		}
 	})
 }

@@ -32,21 +32,29 @@ type encoder struct {
 	video      []*worker // for each rendition
 	sound      *worker
 	dealt      chan [][]byte // for each segment that has been dealt whole, each frame's captions
+	dog        watchdog
 }
 
 // Run encodes frames until they end, and emits each segment's layers. The last
-// segment is filled out with its last picture, in silence.
+// segment is filled out with its last picture, in silence. If a worker hangs, it returns [ErrHung].
 func Run(ctx context.Context, c Config, cadence media.Cadence, frames <-chan media.Frame, log *slog.Logger, emit func(layers [][]byte) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	watched, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	group, ctx := errgroup.WithContext(watched)
 	e := &encoder{cadence: cadence, renditions: c.renditions(cadence), dealt: make(chan [][]byte, inProgress)}
-	e.sound = startWorker(ctx, group, c.FFmpeg, c.soundArguments())
+	e.sound = startWorker(ctx, group, &e.dog, c.FFmpeg, c.soundArguments())
 	for j, r := range e.renditions {
 		log.Info("encoding", "layer", j+1, "size", fmt.Sprintf("%dx%d", r.size.Width, r.size.Height), "fps", fmt.Sprintf("%.4g", r.cadence.FPS()), "video_kbps", r.kbps, "codec", c.Codec)
-		e.video = append(e.video, startWorker(ctx, group, c.FFmpeg, c.videoArguments(r)))
+		e.video = append(e.video, startWorker(ctx, group, &e.dog, c.FFmpeg, c.videoArguments(r)))
 	}
 	group.Go(func() error { return e.deal(ctx, frames) })
 	group.Go(func() error { return e.gather(ctx, log, emit) })
-	return group.Wait()
+	go e.dog.watch(ctx, fail)
+	err := group.Wait()
+	if err != nil && context.Cause(watched) == ErrHung {
+		return ErrHung
+	}
+	return err
 }
 
 func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
@@ -55,6 +63,7 @@ func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
 			close(w.in)
 		}
 		close(e.dealt)
+		e.dog.draining.Store(true)
 	}()
 	var (
 		f        media.Frame
@@ -62,8 +71,10 @@ func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
 		samples  int64
 	)
 	for n := int64(0); ; n++ {
+		waited := e.dog.excuse()
 		select {
 		case next, ok := <-frames:
+			waited()
 			if ok {
 				f = next
 			} else if len(captions) > 0 {
@@ -103,7 +114,9 @@ func (e *encoder) gather(ctx context.Context, log *slog.Logger, emit func([][]by
 	for captions := range e.dealt {
 		layers, err := e.segment(ctx, n, captions)
 		if err == nil {
+			waited := e.dog.excuse()
 			err = emit(layers)
+			waited()
 		}
 		if err != nil {
 			return err

@@ -155,11 +155,11 @@ func TestAConsumerThatFailsEndsTheFeed(t *testing.T) {
 	}
 }
 
-func FuzzReadAVI(f *testing.F) {
-	header := "strh\x1c\x00\x00\x00" + strings.Repeat("\x00", 20) + "\x01\x00\x00\x00\x3c\x00\x00\x00"
-	f.Add([]byte("RIFF\xff\xff\xff\xffAVI " + header + "00dc\x02\x00\x00\x00ab02wb\x03\x00\x00\x00xyz\x0000dc\x00\x00\x00\x00"))
+func FuzzReadMatroska(f *testing.F) {
+	const segment, rate, picture, sound = "\x18\x53\x80\x67\xff", "\x23\xe3\x83\x84\x01\xfd\x22\x8a", "\xa3\x86\x81\x00\x00\x80ab", "\xa3\x88\x83\x00\x00\x80wxyz"
+	f.Add([]byte(segment + rate + picture + sound + "\xe7\x81\x21" + picture + sound))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		readAVI(bytes.NewReader(data), 2, &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(c media.Cadence, f media.Frame) {
+		readMatroska(bytes.NewReader(data), 2, &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(c media.Cadence, f media.Frame) {
 			if len(f.Picture) != 2 || len(f.Sound) == 0 || len(f.Sound)%media.SampleLen != 0 || c.Frames > MostFPS {
 				t.Fatalf("got %v at %v", f, c)
 			}

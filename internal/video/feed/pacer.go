@@ -15,6 +15,8 @@ const (
 	// leeway is how far, in frames, a picture may be from its place. Over a half,
 	// so that one whose timestamps jitter is not dropped and repeated by turns.
 	leeway = 0.9
+	// leastJump, in samples, is a time with neither pictures nor sound that is taken for a jump of the feed's clock.
+	leastJump = 10 * media.SampleRate
 )
 
 // pacer turns pictures, sound and captions, which come in order of time, into
@@ -32,8 +34,7 @@ type pacer struct {
 
 	waiting  []picture
 	shown    []byte
-	sound    []byte
-	owed     int // sound that is no longer wanted, and may yet come
+	sound    soundtrack
 	captions []byte
 }
 
@@ -47,16 +48,21 @@ func (p *pacer) addPicture(slot int64, data []byte) {
 		p.settle()
 	}
 	// A frame's sound has all come once a picture from after it has.
-	for p.cadence.Frames > 0 && p.frameTime(p.next+1) <= p.slotTime(slot) {
+	for p.closeJump(); p.cadence.Frames > 0 && p.frameTime(p.next+1) <= p.slotTime(slot); p.closeJump() {
 		p.frame()
 	}
 }
 
-// addSound returns how much sound is waiting.
-func (p *pacer) addSound(samples []byte) int {
-	late := min(p.owed, len(samples))
-	p.sound, p.owed = append(p.sound, samples[late:]...), p.owed-late
-	return len(p.sound)
+// closeJump has the next frame show the next picture, if the feed's clock has jumped to it.
+func (p *pacer) closeJump() {
+	if p.cadence.Frames == 0 || len(p.waiting) == 0 {
+		return
+	}
+	// Sound near either end may only have jumped a little before or after the pictures.
+	from, to := p.frameTime(p.next), p.slotTime(p.waiting[0].slot)
+	if to-from > leastJump && !p.sound.has(from+leastJump/4, to-leastJump/4) {
+		p.start += to - from
+	}
 }
 
 func (p *pacer) addCaptions(triplets []byte) { p.captions = append(p.captions, triplets...) }
@@ -66,7 +72,7 @@ func (p *pacer) finish() {
 	if p.cadence.Frames == 0 && len(p.waiting) > 0 {
 		p.settle()
 	}
-	for len(p.waiting) > 0 && p.lateness(p.waiting[len(p.waiting)-1]) <= leeway {
+	for p.closeJump(); len(p.waiting) > 0 && p.lateness(p.waiting[len(p.waiting)-1]) <= leeway; p.closeJump() {
 		p.frame()
 	}
 }
@@ -79,14 +85,13 @@ func (p *pacer) settle() {
 		for i := 1; i+reach < len(w); i++ {
 			least = min(least, w[i+reach].slot-w[i].slot)
 		}
-		step = math.Round(float64(least) / float64(reach))
-		// AVI puts the first picture in the first slot, however late it was.
+		step = min(max(1, math.Round(float64(least)/float64(reach))), leastJump/media.SampleRate*p.slotRate)
+		// A first picture that came long before the rest would begin the feed with a rush of repeats.
 		w[0].slot = max(0, w[1].slot-int64(step))
 	}
 	fps := p.slotRate / step
 	p.cadence = media.NewCadence(fps/math.Ceil(math.Round(max(fps, 1))/p.mostFPS), p.segment)
 	p.start, p.shown = p.slotTime(w[0].slot), w[0].data
-	p.takeSound(p.start)
 }
 
 func (p *pacer) slotTime(slot int64) int64 {
@@ -112,17 +117,7 @@ func (p *pacer) frame() {
 			break
 		}
 	}
-	samples := p.frameTime(p.next+1) - p.frameTime(p.next)
-	f := media.Frame{Picture: p.shown, Sound: make([]byte, samples*media.SampleLen), Captions: p.captions}
-	copy(f.Sound, p.takeSound(samples))
+	f := media.Frame{Picture: p.shown, Sound: p.sound.take(p.frameTime(p.next), p.frameTime(p.next+1)), Captions: p.captions}
 	p.next, p.captions = p.next+1, nil
 	p.emit(p.cadence, f)
-}
-
-// takeSound returns as many of the next samples as have come.
-func (p *pacer) takeSound(samples int64) (sound []byte) {
-	wanted := int(samples) * media.SampleLen
-	n := min(wanted, len(p.sound))
-	sound, p.sound, p.owed = p.sound[:n], p.sound[n:], p.owed+wanted-n
-	return sound
 }

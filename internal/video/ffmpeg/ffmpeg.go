@@ -8,8 +8,13 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
+	"time"
 )
+
+// lastWait is how long a killed ffmpeg has to end. One that is stuck in a driver never does.
+const lastWait = 2 * time.Second
 
 // Program is ffmpeg's name or path.
 type Program string
@@ -22,11 +27,24 @@ func (p Program) Check() error {
 	return nil
 }
 
+// Reads reports whether the program has one of its protocols, such as "srt", for input.
+func (p Program) Reads(ctx context.Context, protocol string) bool {
+	run, err := p.Start(ctx, "-protocols")
+	if err != nil {
+		return false
+	}
+	defer run.Wait()
+	list, _ := io.ReadAll(run.Out)
+	inputs, _, _ := strings.Cut(string(list), "Output:")
+	return slices.Contains(strings.Fields(inputs), protocol)
+}
+
 // Process is a running ffmpeg.
 type Process struct {
 	In  io.WriteCloser
-	Out io.Reader
+	Out io.ReadCloser
 
+	killed    <-chan struct{}
 	cmd       *exec.Cmd
 	complaint firstLine
 }
@@ -34,7 +52,14 @@ type Process struct {
 // Start runs the program until it ends, or the context does.
 func (p Program) Start(ctx context.Context, args ...string) (*Process, error) {
 	run := &Process{cmd: exec.CommandContext(ctx, string(p), append([]string{"-nostdin", "-v", "error"}, args...)...)}
-	run.cmd.Stderr = &run.complaint
+	run.killed, run.cmd.Stderr, run.cmd.SysProcAttr = ctx.Done(), &run.complaint, withParent()
+	// It parses what strangers send, so it is shown none of this program's secrets.
+	run.cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "LAYERMESH_") })
+	run.cmd.Cancel = func() error {
+		defer run.In.Close()
+		defer run.Out.Close()
+		return run.cmd.Process.Kill()
+	}
 	var err error
 	if run.In, err = run.cmd.StdinPipe(); err != nil {
 		return nil, err
@@ -52,6 +77,22 @@ func (p Program) Start(ctx context.Context, args ...string) (*Process, error) {
 
 // Wait returns, in ffmpeg's own words if it has any, why it failed. Nothing more can be read afterwards.
 func (p *Process) Wait() error {
+	ended := make(chan error, 1)
+	go func() { ended <- p.wait() }()
+	select {
+	case err := <-ended:
+		return err
+	case <-p.killed:
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(lastWait):
+		return errors.New("ffmpeg could not be killed")
+	}
+}
+
+func (p *Process) wait() error {
 	switch err := p.cmd.Wait(); {
 	case err == nil:
 		return nil

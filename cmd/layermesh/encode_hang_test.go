@@ -1,0 +1,72 @@
+//go:build unix
+
+package main
+
+import (
+	"context"
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/video/ingest"
+	"layermesh/internal/video/publish"
+)
+
+// runEncoder runs the test pattern into an origin, until the test ends or the encoder does.
+func runEncoder(t *testing.T, ffmpeg string, took func(publish.Handover)) (ended chan error) {
+	server := httptest.NewServer(&ingest.Handler{
+		Format: func() stream.Format {
+			return stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{200}}
+		},
+		Token:   "secret",
+		Publish: func(h publish.Handover) (publish.Receipt, error) { took(h); return publish.Receipt{Seq: 1}, nil },
+	})
+	c := encodeCmd{Input: "test", Origin: server.URL, Token: "secret", Size: "256x144", SoundKbps: 32, FFmpeg: ffmpeg}
+	ctx, cancel := context.WithCancel(t.Context())
+	ended, done := make(chan error, 1), make(chan struct{})
+	go func() { defer close(done); ended <- c.run(ctx, slog.New(slog.DiscardHandler)) }()
+	t.Cleanup(func() { cancel(); <-done; server.Close() })
+	return ended
+}
+
+// An ffmpeg that encodes may hang, as a graphics driver's does. The encoder must start another.
+func TestEncoderOutlivesAnFFmpegThatHangs(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	wrapper, pidFile := filepath.Join(dir, "ffmpeg"), filepath.Join(dir, "pid")
+	script := "#!/bin/sh\ncase \"$*\" in *force_key_frames*) echo $$ >'" + pidFile + "';; esac\nexec ffmpeg \"$@\"\n"
+	if err := os.WriteFile(wrapper, []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	segments := make(chan struct{}, 1000)
+	ended := runEncoder(t, wrapper, func(publish.Handover) { segments <- struct{}{} })
+	select {
+	case <-segments:
+	case err := <-ended:
+		t.Fatal(err)
+	}
+	text, _ := os.ReadFile(pidFile)
+	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	syscall.Kill(pid, syscall.SIGSTOP)
+	time.Sleep(3 * time.Second)
+	for len(segments) > 0 {
+		<-segments
+	}
+	select {
+	case <-segments:
+	case err := <-ended:
+		t.Fatal(err)
+	case <-time.After(40 * time.Second):
+		t.Fatal("the encoder has made nothing for 40 s, and is still running")
+	}
+}

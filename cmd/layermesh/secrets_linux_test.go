@@ -1,0 +1,82 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/video/media/mediatest"
+)
+
+// listeningEncoder starts the real program, and returns it with the folder in /proc of its ffmpeg.
+func listeningEncoder(t *testing.T, address string) (encoder *exec.Cmd, ffmpeg string) {
+	program := filepath.Join(t.TempDir(), "layermesh")
+	if out, err := exec.Command("go", "build", "-o", program, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	encoder = exec.CommandContext(t.Context(), program, "encode", "--listen", address, "--preview", t.TempDir(), "--size", "256x144", "--token", "A-SECRET-TOKEN")
+	encoder.Env = append(os.Environ(), "LAYERMESH_INGEST_TOKEN=ANOTHER-SECRET")
+	if err := encoder.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { encoder.Wait() })
+	for until := time.Now().Add(time.Minute); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", encoder.Process.Pid))
+		for _, thread := range threads {
+			for _, child := range strings.Fields(contents(thread)) {
+				if ffmpeg = "/proc/" + child; strings.Contains(contents(ffmpeg+"/cmdline"), "-analyzeduration") {
+					return encoder, ffmpeg
+				}
+			}
+		}
+	}
+	t.Fatal("the encoder never opened its feed")
+	return nil, ""
+}
+
+func contents(path string) string {
+	text, _ := os.ReadFile(path)
+	return string(text)
+}
+
+func TestOtherUsersCannotReadTheEncodersSecrets(t *testing.T) {
+	t.Parallel()
+	encoder, ffmpeg := listeningEncoder(t, mediatest.FreeAddress(t, "srt")+"?passphrase=A-LONG-SECRET")
+	for _, file := range []string{fmt.Sprintf("/proc/%d/cmdline", encoder.Process.Pid), ffmpeg + "/cmdline", ffmpeg + "/environ"} {
+		if secret := regexp.MustCompile(`(A|A-LONG|ANOTHER)-SECRET`).FindString(contents(file)); secret != "" {
+			t.Errorf("%s shows %s", file, secret)
+		}
+	}
+}
+
+func TestAKilledEncoderLeavesNoFFmpegOnItsPort(t *testing.T) {
+	t.Parallel()
+	encoder, ffmpeg := listeningEncoder(t, mediatest.FreeAddress(t, "srt"))
+	encoder.Process.Kill()
+	for until := time.Now().Add(20 * time.Second); contents(ffmpeg+"/cmdline") != ""; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(until) {
+			exec.Command("kill", "-9", filepath.Base(ffmpeg)).Run()
+			t.Fatal("its ffmpeg is still listening")
+		}
+	}
+}
+
+func TestTheEncoderWillNotListenToEveryone(t *testing.T) {
+	for address, remedy := range map[string]string{"srt://0.0.0.0:0": "LAYERMESH_FEED_PASSPHRASE", "rtmp://0.0.0.0:0/live": "--allow-any-sender"} {
+		if status, said := runFor(t, 10*time.Second, "encode", "--listen", address, "--token", "x", "--origin", "http://127.0.0.1:1"); status == 0 || !strings.Contains(said, remedy) {
+			t.Errorf("%s: exit %d and %q", address, status, said)
+		}
+	}
+}
+
+func TestTheComposeExampleKeepsTheKeyFromTheEncoder(t *testing.T) {
+	service := regexp.MustCompile(`(?m)^  encode:\n(    .*\n)+`).FindString(contents("../../packaging/compose.yaml"))
+	if service == "" || strings.Contains(service, "- origin:") {
+		t.Errorf("the encoder's service is:\n%s", service)
+	}
+}

@@ -1,0 +1,86 @@
+package feed
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/url"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/media/mediatest"
+)
+
+// A connection that never sends a picture, such as a scanner's, a player's, or that of a sender
+// whose line died as it connected, must not keep the real sender out for ever.
+func TestSilentCallerDoesNotHoldTheListenerForEver(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"rtmp", "srt", "srt with a passphrase"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var running sync.WaitGroup
+			defer running.Wait()
+			const patience = openLimit + 20*time.Second
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+
+			scheme, guarded := strings.CutSuffix(name, " with a passphrase")
+			c := Config{FFmpeg: "ffmpeg", Input: mediatest.FreeAddress(t, scheme), Listen: true, Size: media.Size{Width: 128, Height: 72}, Segment: time.Second}
+			if guarded {
+				c.Input += "?passphrase=" + passphrase
+			}
+			running.Go(func() {
+				time.Sleep(2 * time.Second)
+				if address, _ := url.Parse(c.Input); scheme == "srt" {
+					running.Go(func() { exec.CommandContext(ctx, "ffmpeg", "-nostdin", "-i", c.Input, "-f", "null", "-").Run() })
+				} else if silent, err := net.Dial("tcp", address.Host); err == nil {
+					defer silent.Close()
+				}
+				time.Sleep(2 * time.Second)
+				mediatest.Send(ctx, c.Input)
+			})
+			frames := 0
+			Run(ctx, c, slog.New(slog.DiscardHandler), each(func(media.Frame) { frames++; cancel() }))
+			if frames == 0 {
+				t.Fatalf("a sender went on calling, and in %v was never heard", patience)
+			}
+		})
+	}
+}
+
+func TestOnlyASenderWithThePassphraseIsHeard(t *testing.T) {
+	t.Parallel()
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	address := mediatest.FreeAddress(t, "srt")
+	c := config(address)
+	c.Listen, c.Passphrase = true, passphrase
+	invited := make(chan struct{})
+	running.Go(func() {
+		for _, guess := range []string{"", "?passphrase=A-WRONG-SECRET"} {
+			ctx, stop := context.WithTimeout(ctx, 4*time.Second)
+			mediatest.Send(ctx, address+guess)
+			stop()
+		}
+		close(invited)
+		mediatest.Send(ctx, address+"?passphrase="+passphrase)
+	})
+	var log strings.Builder
+	err := Run(ctx, c, slog.New(slog.NewTextHandler(&log, nil)), each(func(media.Frame) {
+		select {
+		case <-invited:
+		default:
+			t.Error("a stranger was heard")
+		}
+		cancel()
+	}))
+	if err != nil || ctx.Err() != context.Canceled || strings.Contains(log.String(), passphrase) {
+		t.Errorf("%v, %v; the log:\n%s", err, ctx.Err(), &log)
+	}
+}

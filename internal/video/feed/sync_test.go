@@ -1,0 +1,113 @@
+package feed
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/media/mediatest"
+)
+
+// clapperFilm returns a transport stream in which the picture turns white, and a tone
+// starts, at the same moment. It covers the seconds from..to of a longer feed.
+func clapperFilm(t *testing.T, rate, from, to, clap int, soundFilter string, options ...string) []byte {
+	graph := fmt.Sprintf("color=black:s=128x72:r=25:d=%[2]d,negate=enable='gte(t,%[3]d)'[out0];"+
+		"sine=r=%[1]d:d=%[2]d,volume=enable='lt(t,%[3]d)':volume=0%[4]s[out1]", rate, to-from, clap-from, soundFilter)
+	return mediatest.FFmpeg(t, nil, slices.Concat(
+		[]string{"-f", "lavfi", "-i", graph, "-c:v", "libx264", "-preset", "ultrafast", "-c:a", "aac", "-output_ts_offset", fmt.Sprint(10 + from)},
+		options, []string{"-f", "mpegts", "-"})...)
+}
+
+// clapperInStep fails unless the feed's frames have the tone with the light, and counts them.
+func clapperInStep(t *testing.T, film []byte) (frames int) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "film.ts")
+	if err := os.WriteFile(path, film, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c := Config{FFmpeg: "ffmpeg", Input: path, Hurry: true, Size: media.Size{Width: 128, Height: 72}, Segment: time.Second}
+	n, light, tone := 0, -1, -1
+	err := Run(t.Context(), c, slog.New(slog.DiscardHandler), each(func(f media.Frame) {
+		if light < 0 && f.Picture[0] > 128 {
+			light = n
+		}
+		if tone < 0 && len(bytes.Trim(f.Sound, "\x00\x01\xff")) > 0 {
+			tone = n
+		}
+		n++
+	}))
+	if err != nil {
+		t.Fatalf("the feed was cut off after %.1f s: %v", float64(n)/25, err)
+	}
+	if tone < 0 {
+		t.Fatalf("the light is at %.2f s, and there is no tone in all %.0f s", float64(light)/25, float64(n)/25)
+	}
+	if math.Abs(float64(tone-light)) > 1 {
+		t.Fatalf("the light is at %.2f s, and the tone at %.2f s", float64(light)/25, float64(tone)/25)
+	}
+	return n
+}
+
+// lostPacket has ffmpeg leave out the packet of sound at about a time.
+func lostPacket(rate, second int) []string {
+	return []string{"-bsf:a", fmt.Sprintf(`noise=amount=0:drop=eq(n\,%d)`, second*rate/media.PacketSamples)}
+}
+
+// Sound at 48 kHz needs no resampling, which once made the first correction, at time T, leave it T late.
+func TestSoundAt48kHzStaysInStep(t *testing.T) {
+	t.Run("control: one packet lost at 44.1 kHz", func(t *testing.T) {
+		clapperInStep(t, clapperFilm(t, 44100, 0, 15, 8, "", lostPacket(44100, 5)...))
+	})
+	t.Run("one packet lost", func(t *testing.T) {
+		clapperInStep(t, clapperFilm(t, 48000, 0, 15, 8, "", lostPacket(48000, 5)...))
+	})
+	t.Run("a sound clock that is 50 ppm slow", func(t *testing.T) {
+		clapperInStep(t, clapperFilm(t, 48000, 0, 55, 30, ",asetpts=PTS*1.00005"))
+	})
+	t.Run("one packet lost after 100 s", func(t *testing.T) {
+		clapperInStep(t, clapperFilm(t, 48000, 0, 110, 105, "", lostPacket(48000, 100)...))
+	})
+}
+
+// Sound may change its channels or its rate at a break, and ffmpeg then starts its filters afresh.
+func TestSoundThatChangesFormatStaysInStep(t *testing.T) {
+	first := clapperFilm(t, 44100, 0, 5, 8, "", "-ac", "2")
+	t.Run("control: stereo throughout", func(t *testing.T) {
+		clapperInStep(t, slices.Concat(first, clapperFilm(t, 44100, 5, 15, 8, "", "-ac", "2")))
+	})
+	t.Run("stereo, then mono", func(t *testing.T) {
+		clapperInStep(t, slices.Concat(first, clapperFilm(t, 44100, 5, 15, 8, "", "-ac", "1")))
+	})
+	t.Run("44.1 kHz, then 48", func(t *testing.T) {
+		clapperInStep(t, slices.Concat(first, clapperFilm(t, 48000, 5, 15, 8, "", "-ac", "2")))
+	})
+}
+
+// In a transport stream, as SRT carries, ffmpeg takes a gap of over 10 s for a jump of the clock.
+func TestSoundThatReturnsIsHeard(t *testing.T) {
+	for _, seconds := range []int{8, 20, 60} {
+		t.Run(fmt.Sprint("after ", seconds, " s"), func(t *testing.T) {
+			gap := fmt.Sprintf(`noise=amount=0:drop=between(n\,200\,%d)`, 200+seconds*44100/media.PacketSamples)
+			clapperInStep(t, clapperFilm(t, 44100, 0, seconds+20, seconds+15, "", "-bsf:a", gap))
+		})
+	}
+}
+
+// A source that restarts, or is switched for another, begins its timestamps anywhere.
+func TestAJumpOfTheFeedsClockCostsNothing(t *testing.T) {
+	for name, c := range map[string]struct{ first, second int }{"forward": {0, 3600}, "back a little": {35, 5}, "back a lot": {3600, 0}} {
+		t.Run(name, func(t *testing.T) {
+			film := slices.Concat(clapperFilm(t, 48000, c.first, c.first+5, c.first+9, ""), clapperFilm(t, 48000, c.second, c.second+5, c.second+3, ""))
+			if frames := clapperInStep(t, film); frames < 245 || frames > 255 {
+				t.Errorf("ten seconds came out as %d frames", frames)
+			}
+		})
+	}
+}

@@ -1,0 +1,7 @@
+package ffmpeg
+
+import "syscall"
+
+// withParent has ffmpeg killed when this program is. One that waits for a sender
+// touches none of its pipes, so would never notice, and would keep the port.
+func withParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
