@@ -69,7 +69,7 @@ func TestAViewerWhoseClockJumpsAsksAgainIfTheNewTimeIsVague(t *testing.T) {
 	v.wantLately("333")
 }
 
-// The viewer fails any test in which it plays late, or over a segment early.
+// The viewer fails any test in which it plays late, or earlier than a segment or its round trip allows.
 func TestOnAnyPathToTheTrackerAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) {
 	const ms = time.Millisecond
 	for _, segment := range []time.Duration{250 * ms, 1000 * ms, 2000 * ms} {
@@ -79,7 +79,7 @@ func TestOnAnyPathToTheTrackerAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) 
 					v := newViewer(t, ann, bob)
 					v.show.Format.Segment, v.show.Format.Delay = segment, 8*segment
 					run := v.join(10).farFromTracker(func() (_, _ time.Duration) { return there, trip - there })
-					if run(trip + 12*segment + 3*time.Second); trip <= segment {
+					if run(trip + 12*segment + 3*time.Second); trip+20*ms < v.show.Format.Delay/2 { // with a minute of drift
 						v.wantUnbroken()
 						return
 					}
@@ -97,17 +97,17 @@ func TestOnAJitteryPathAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) {
 	for name, c := range map[string]struct {
 		segment     time.Duration
 		there, back leg
-		plays       bool // if not, even its quickest round trip leaves no moment that is surely right
+		plays       bool // if not, even its quickest round trip is over half of the delay
 	}{
 		"within a segment":            {1000 * ms, leg{20 * ms, 500 * ms}, leg{20 * ms, 500 * ms}, true},
 		"mostly beyond one":           {1000 * ms, leg{300 * ms, 900 * ms}, leg{300 * ms, 900 * ms}, true},
 		"short segments":              {250 * ms, leg{50 * ms, 300 * ms}, leg{50 * ms, 300 * ms}, true},
 		"a queue that comes and goes": {1000 * ms, leg{20 * ms, 20 * ms}, leg{20 * ms, 1900 * ms}, true},
-		"a queue on the way there":    {1000 * ms, leg{1300 * ms, 1900 * ms}, leg{20 * ms, 20 * ms}, false},
-		"a queue on the way back":     {1000 * ms, leg{20 * ms, 20 * ms}, leg{1300 * ms, 1900 * ms}, false},
-		"very jittery":                {250 * ms, leg{150 * ms, 300 * ms}, leg{150 * ms, 300 * ms}, false},
-		"three segments":              {250 * ms, leg{350 * ms, 450 * ms}, leg{350 * ms, 450 * ms}, false},
-		"two to three":                {1000 * ms, leg{1000 * ms, 1500 * ms}, leg{1000 * ms, 1500 * ms}, false},
+		"a queue on the way there":    {1000 * ms, leg{1300 * ms, 1900 * ms}, leg{20 * ms, 20 * ms}, true},
+		"a queue on the way back":     {1000 * ms, leg{20 * ms, 20 * ms}, leg{1300 * ms, 1900 * ms}, true},
+		"very jittery":                {250 * ms, leg{150 * ms, 300 * ms}, leg{150 * ms, 300 * ms}, true},
+		"three segments":              {250 * ms, leg{350 * ms, 450 * ms}, leg{350 * ms, 450 * ms}, true},
+		"two to three":                {1000 * ms, leg{1000 * ms, 1500 * ms}, leg{1000 * ms, 1500 * ms}, true},
 		"four":                        {1000 * ms, leg{2100 * ms, 2150 * ms}, leg{2100 * ms, 2150 * ms}, false},
 		"six to seven":                {1000 * ms, leg{3000 * ms, 3500 * ms}, leg{3000 * ms, 3500 * ms}, false},
 	} {
@@ -129,20 +129,27 @@ func TestOnAJitteryPathAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) {
 	}
 }
 
-// Whether it plays depends on its luck, but it must not play wrongly, or wait without being told.
-func TestOnAPathThatJittersAroundASegmentAViewerIsNeverLeftJoining(t *testing.T) {
+func TestOnAPathThatJittersAroundASegmentAViewerGetsThePicture(t *testing.T) {
 	each := leg{500 * time.Millisecond, 750 * time.Millisecond}
 	for seed := range uint64(10) {
 		v := newViewer(t, ann, bob)
 		rng := script.Rand(seed, 0) // drawn freely, so that some paths are only ever slow
 		draw := func() time.Duration { return each.least + time.Duration(rng.Int64N(int64(each.most-each.least+1))) }
-		run := v.join(10).farFromTracker(func() (_, _ time.Duration) { return draw(), draw() })
-		if run(time.Minute); v.reason == status.Resuming { // its luck has just come
-			run(2 * v.show.Format.Segment)
-			v.wantLately("3")
-		} else if len(v.picture) == 0 {
-			v.wantReason(status.ClockUnsure)
+		v.join(10).farFromTracker(func() (_, _ time.Duration) { return draw(), draw() })(time.Minute)
+		v.wantUnbroken()
+	}
+}
+
+// Such a viewer is not far, so it may not play over a segment early.
+func TestAQueueThatFillsOrDrainsOnTheWayThereIsNotTakenForDistance(t *testing.T) {
+	for _, queue := range [][]time.Duration{{1200, 1600, 2000, 2400, 2800, 3200}, {3800, 2900, 2200, 1600, 1200}} {
+		v := newViewer(t, ann, bob).join(10)
+		for _, there := range queue {
+			v.answerSlowly(there*time.Millisecond, 0)
 		}
+		v.noTracker = false
+		v.run(20 * time.Second)
+		v.wantUnbroken()
 	}
 }
 
@@ -154,7 +161,7 @@ func TestAQueueThatHoldsUpManifestsTooDoesNotMakeAViewerPlayLate(t *testing.T) {
 		v.offAir = v.Now - 2*time.Second // so that parents have nothing newer
 		run(200 * time.Millisecond)
 	}
-	v.wantReason(status.ClockUnsure)
+	v.wantUnbroken()
 }
 
 // leg is how long one way of a path may take.
@@ -200,8 +207,8 @@ func TestAPassingSpellOfSlowAnswersKeepsAViewerWaitingNotMuchLongerThanItLasts(t
 		v.comeBack = 15 * time.Minute
 		ends := v.Now + spell
 		run := v.join(10).farFromTracker(func() (there, back time.Duration) {
-			if v.Now < ends {
-				return 2500 * time.Millisecond, 0
+			if v.Now <= ends {
+				return 4500 * time.Millisecond, 0
 			}
 			return 0, 0
 		})
@@ -234,6 +241,7 @@ func (v *viewer) farFromTracker(legs func() (there, back time.Duration)) (run fu
 	v.Hear = func(f script.Sent) {
 		if m, ok := f.Message().(*wire.Hello); ok {
 			there, back := legs()
+			v.far = max(v.far, there+back)
 			coming = append(coming, answer{v.Now + there + back, wire.Introduction{
 				Nonce: m.Nonce, Time: v.originTime() + there, ComeBack: v.comeBack, Newest: v.live().Mark(), Contacts: v.contacts(),
 			}})
@@ -252,6 +260,29 @@ func (v *viewer) farFromTracker(legs func() (there, back time.Duration)) (run fu
 				coming = coming[1:]
 				v.Say(mesh.Tracker(0), &m)
 			}
+		}
+	}
+}
+
+// Every round trip to the tracker takes 1.2 s, though its parents are near and have all of the stream.
+func TestAViewerThatIsFarFromTheTrackerGetsTheBase(t *testing.T) {
+	v := newViewer(t, ann, bob, cat, dan)
+	v.join(10).farFromTracker(func() (there, back time.Duration) { return 600 * time.Millisecond, 600 * time.Millisecond })(2 * time.Minute)
+	if len(v.picture) == 0 {
+		t.Errorf("after two minutes it has fetched %d kB, shown nothing, and says %v", v.Stats().FromPeers/1000, v.reason)
+	}
+}
+
+// Drift parts its bounds by a segment in 88 minutes.
+func TestAViewerThatLosesOnlyItsTrackerKeepsThePicture(t *testing.T) {
+	v := newViewer(t, ann, bob, cat, dan)
+	v.show.Format.Ladder = []int{8}
+	v.join(100).run(20 * time.Second)
+	v.noTracker = true
+	for minutes := 1; minutes <= 100; minutes++ {
+		v.wipe()
+		if v.run(time.Minute); v.reason == status.ClockUnsure {
+			t.Fatalf("after %d minutes it shows nothing, though every block comes on time", minutes)
 		}
 	}
 }

@@ -35,6 +35,7 @@ type viewer struct {
 	offAir    mesh.Time     // when the origin stopped, if it has
 	cover     float64       // the upload behind what parents report as the supply, in base layers
 	deceived  bool          // it may have been told the wrong time
+	far       time.Duration // its longest round trip to a tracker, by which it may play early
 	trackers  int
 	comeBack  time.Duration // the wait that they ask for
 	noTracker bool
@@ -173,8 +174,16 @@ func (v *viewer) answer(f script.Sent) {
 	}
 }
 
+// mostEarly allows a viewer that is far from the trackers a round trip, and an eighth of a segment for its timer and drift.
+func (v *viewer) mostEarly() time.Duration {
+	if segment := v.show.Format.Segment; v.far <= segment {
+		return segment
+	}
+	return v.far + v.show.Format.Segment/8
+}
+
 // Play implements [peer.Player].
-func (v *viewer) Play(now mesh.Time, p peer.Play) {
+func (v *viewer) Play(_ mesh.Time, p peer.Play) {
 	if len(v.picture) > 0 && p.Seq != v.last+1 {
 		v.T.Errorf("segment %d followed %d", p.Seq, v.last)
 	}
@@ -183,7 +192,7 @@ func (v *viewer) Play(now mesh.Time, p peer.Play) {
 		return
 	}
 	genuine := v.show.Segment(p.Seq)
-	if late := now - v.skew - genuine.Due; !v.deceived && (late > 100*time.Millisecond || late < -v.show.Format.Segment) {
+	if late := v.originTime() - genuine.Due; !v.deceived && (late > 100*time.Millisecond || late < -v.mostEarly()) {
 		v.T.Errorf("segment %d was played %v after it was due", p.Seq, late)
 	}
 	if !v.deceived && genuine.Due <= v.lastMissed() {
@@ -197,8 +206,8 @@ func (v *viewer) Play(now mesh.Time, p peer.Play) {
 }
 
 // Missed implements [peer.DeadlineWatcher].
-func (v *viewer) Missed(now, due mesh.Time) {
-	if early := due - (now - v.skew); !v.deceived && (early > v.show.Format.Segment || due <= v.lastMissed()) || v.reason == status.Paused {
+func (v *viewer) Missed(_, due mesh.Time) {
+	if early := due - v.originTime(); !v.deceived && (early > v.mostEarly() || due <= v.lastMissed()) || v.reason == status.Paused {
 		v.T.Errorf("a deadline was reported %v early, %v after the last, by a viewer that says %v", early, due-v.lastMissed(), v.reason)
 	}
 	v.missed = append(v.missed, due)

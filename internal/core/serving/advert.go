@@ -93,7 +93,7 @@ func (s *Server) news(c *Child) []wire.Holding {
 	if c.Offered == nil && (c.Throttled || c.toldGains == s.gains) {
 		return news
 	}
-	if c.toldGains = s.gains; c.told == nil && s.slots != nil {
+	if c.toldGains = s.gains; len(c.told) != len(s.slots) {
 		c.told = make([]wire.Holding, len(s.slots))
 	}
 	for slot := range s.All() {

@@ -11,7 +11,7 @@ import (
 )
 
 // Cache holds the verified pieces of the segments in flight. Its zero value is
-// empty, and takes its size from the first manifest.
+// empty, and takes its size from the manifests.
 type Cache struct {
 	slots  []Slot // a ring, indexed by segment number
 	last   uint32 // the number of newest
@@ -52,8 +52,14 @@ func (s *Cache) place(seq uint32) *Slot { return &s.slots[int(seq)&(len(s.slots)
 
 // Open makes a slot for a verified manifest, in place of an older segment's.
 func (s *Cache) Open(m *stream.Manifest) *Slot {
-	if s.slots == nil {
+	if old := s.slots; len(old) < RingSize(m.Format) {
 		s.slots = make([]Slot, RingSize(m.Format))
+		for i := range old {
+			if old[i].held {
+				*s.place(old[i].seq) = old[i]
+				old[i].held = false // queued requests still point at it
+			}
+		}
 	}
 	if s.newest == nil || m.Seq > s.newest.Seq {
 		s.newest, s.last = m, m.Seq

@@ -58,3 +58,10 @@ func TestSimulatedSkipsAreReportedOnTimeWhateverBefallsTheViewersLink(t *testing
 		}
 	}
 }
+
+func TestSimulatedViewersFarFromTheTrackerGetTheBase(t *testing.T) {
+	got := scoreExtra(t, "far", func(*scenario.Scenario) {})
+	if n := got.Figures["viewers_under_99"]; n > 0 || got.Violations.Count() > 0 {
+		t.Errorf("%.0f viewers are under 99%% of the base; violations: %v", n, got.Violations)
+	}
+}

@@ -50,8 +50,8 @@ type ledger struct {
 }
 
 func (p *parent) ledger(c *child, seq uint32) *ledger {
-	if c.segments == nil {
-		c.segments = make([]ledger, serving.RingSize(p.source.cache.Newest().Format))
+	if size := serving.RingSize(p.source.cache.Newest().Format); len(c.segments) < size {
+		c.segments = make([]ledger, size)
 	}
 	l := &c.segments[int(seq)%len(c.segments)]
 	if l.seq != seq {

@@ -113,8 +113,8 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		}
 	}
 	c.heard = now
-	// The latest that the time can be, since a picture may be early but not late.
-	answer := wire.Introduction{Nonce: m.Nonce, Time: p.source.clock.Latest(now), ComeBack: comeBack, Newest: p.source.newest()}
+	answer := wire.Introduction{Nonce: m.Nonce, ComeBack: comeBack, Newest: p.source.newest()}
+	answer.SetTime(p.source.clock.Earliest(now), p.source.clock.Latest(now))
 	if c.placed {
 		answer.Contacts = append(answer.Contacts, mesh.Origin)
 	}

@@ -1,43 +1,47 @@
 package replica
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
-	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/tracker"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/transport"
 )
 
-// witness notes the time that it is told.
-type witness struct {
-	mesh.Machine
-	told *mesh.Time
-}
-
-func (w witness) Receive(now mesh.Time, _ mesh.Addr, _ mesh.Frame) { *w.told = now }
-
-func TestAReplicaTellsTheOriginsTime(t *testing.T) {
-	var told mesh.Time
-	starts, now := 0, 1000*time.Hour
-	m := machine{start: func(mesh.Time) mesh.Machine { starts++; return witness{told: &told} }}
-	check := func(when string, ahead time.Duration, wantStarts int) {
-		t.Helper()
-		if m.Receive(now, 100, mesh.Frame{}); (told-now-ahead).Abs() > 10*time.Millisecond || starts != wantStarts {
-			t.Errorf("%s it was %v ahead after %d starts; want %v after %d", when, told-now, starts, ahead, wantStarts)
-		}
-	}
-	pings := func(n int, ahead time.Duration) {
+func TestAReplicasBoundsHoldTheOriginsTime(t *testing.T) {
+	const ms = time.Millisecond
+	now, ahead := 1000*time.Hour, time.Hour
+	m := machine{Tracker: tracker.New(now, tracker.Config{Replica: true}, nil, node.Rand()), log: slog.New(slog.DiscardHandler)}
+	// Each pong takes so long to reach the origin, and the next ping so long to come back.
+	pings := func(n int, there, back time.Duration) {
 		for range n {
-			now += time.Second
-			m.read(now, now+ahead)
+			now += time.Second + there + back
+			m.ping(now, transport.Ping{Time: now - back + ahead, Since: now - back - there})
 		}
 	}
-	check("before it knew", -now, 0)
-	pings(1, time.Hour)
-	check("at first", time.Hour, 1)
-	pings(1, time.Hour-2*time.Second)
-	check("after one delayed ping", time.Hour, 1)
-	pings(30, time.Hour-100*time.Millisecond)
-	check("after some drift", time.Hour-100*time.Millisecond, 1)
-	pings(leapReadings, -time.Minute)
-	check("after the origin came back on another clock", -time.Minute, 2)
+	want := func(when string, widest time.Duration) {
+		t.Helper()
+		if earliest, latest := m.time(now); earliest > now+ahead || latest < now+ahead || latest-earliest > widest {
+			t.Errorf("%s, its bounds are %v and %v from the truth", when, earliest-now-ahead, latest-now-ahead)
+		}
+	}
+	if m.ping(now, transport.Ping{Time: now + ahead}); m.clock.Known() {
+		t.Error("it goes by a ping that may have taken any time")
+	}
+	pings(1, 20*ms, 20*ms)
+	want("at first", 45*ms)
+	pings(30, 20*ms, 1500*ms)
+	want("behind a queue in the origin's uplink", 60*ms)
+	pings(2, 3000*ms, 20*ms)
+	want("after two stalls", 65*ms)
+	now += time.Hour
+	want("after an hour alone", 800*ms)
+
+	pings(1, 20*ms, 20*ms)
+	ahead -= time.Second
+	m.ping(now, transport.Ping{Time: now + ahead})
+	pings(1, 1500*ms, 20*ms)
+	want("after the origin came back on another clock", 1525*ms)
 }

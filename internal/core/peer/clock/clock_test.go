@@ -108,3 +108,16 @@ func TestAVagueClockAsksEverMoreSeldomButNeverStops(t *testing.T) {
 		t.Errorf("it asked %d times in an hour", asks)
 	}
 }
+
+// A viewer that knows the origin's time to a millisecond, and whose timer fires late.
+func TestNothingIsPlayedOnceItIsSurelyPastDue(t *testing.T) {
+	var c clock.Clock
+	c.SetSegment(time.Second)
+	c.Observe(time.Hour, time.Hour, time.Hour)
+	due := time.Hour + 8*time.Second
+	for _, late := range []time.Duration{10 * time.Millisecond, 70 * time.Millisecond} {
+		if c.InTime(due+late, due) {
+			t.Errorf("a segment may still be played %v after its deadline", late)
+		}
+	}
+}

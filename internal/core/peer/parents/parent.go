@@ -32,6 +32,7 @@ type Parent struct {
 	rtt     time.Duration
 	transit wire.Stamp    // the shortest delay seen on the link, plus the clocks' difference
 	late    time.Duration // its last advert, beyond that
+	untimed bool          // the next advert is to replace the shortest
 
 	delivered   int       // blocks, ever
 	failures    int       // since the last of them
@@ -73,6 +74,10 @@ func (q *Parent) Advertised(now mesh.Time, m *wire.Advert) (late time.Duration, 
 		q.answered, q.rtt, q.transit = true, now-q.since, transit
 		return 0, false
 	}
+	if q.untimed {
+		q.untimed, q.transit, q.late = false, transit, 0
+		return 0, false
+	}
 	if q.late = transit.Since(q.transit); q.late < 0 {
 		q.transit = transit
 	}
@@ -93,6 +98,9 @@ func (q *Parent) ClaimsSpeed() bool { return q.report.Upload > fastUpload }
 
 // Late returns how much longer than its quickest advert a frame has taken.
 func (q *Parent) Late(now mesh.Time, sent wire.Stamp) time.Duration {
+	if q.untimed {
+		return 0
+	}
 	return (wire.StampAt(now) - sent).Since(q.transit)
 }
 
@@ -131,3 +139,5 @@ func (q *Parent) Discredit(now mesh.Time) { q.discredited = now + discredit }
 func (q *Parent) Discredited(now mesh.Time) bool { return now < q.discredited }
 
 func (q *Parent) driftBy(ms wire.Stamp) { q.transit += ms }
+
+func (q *Parent) forgetDelay() { q.untimed = true }

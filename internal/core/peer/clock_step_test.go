@@ -1,0 +1,122 @@
+package peer_test
+
+// The origin's time is its wall clock as it stood when the program started, so a restart can move it. A
+// viewer's own clock can stop (a paused virtual machine) or leap (a browser, when the wall clock is corrected).
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
+)
+
+// stepOrigin has a viewer watch, and then puts the origin's clock forward. Its numbers go on
+// with no gap. The tracker asks for a Hello every 1,000 s, as it does of 200,000 viewers.
+func stepOrigin(t *testing.T, step time.Duration) *viewer {
+	v := newViewer(t, ann, bob, cat, dan, eve, script.Crowd, script.Crowd+1)
+	v.comeBack = 1000 * time.Second
+	v.join(10).run(30 * time.Second)
+	v.wantLately("333")
+	v.skew, v.deceived = v.skew-step, true
+	v.show.First -= uint32(step / v.show.Format.Segment)
+	return v
+}
+
+func TestAViewerNoticesAStepOfTheOriginsClock(t *testing.T) {
+	for _, step := range []time.Duration{time.Second, 3 * time.Second, 6 * time.Second, time.Minute} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			s := stepOrigin(t, step)
+			s.run(2 * time.Second) // for a manifest to come, and an answer
+			s.deceived = false
+			s.run(s.show.Format.Delay)
+			s.picture = s.picture[len(s.picture)-1:]
+			s.run(time.Minute)
+			s.wantUnbroken()
+		})
+	}
+}
+
+func TestAViewerThatKnowsItsTimeToBeWrongPlaysNothingUntilItIsPutRight(t *testing.T) {
+	for name, tracker := range map[string]func(*viewer){
+		"no tracker answers": func(v *viewer) { v.noTracker = true },
+		"the tracker is still on the old clock": func(v *viewer) {
+			v.Hear = func(f script.Sent) {
+				if m, ok := f.Message().(*wire.Hello); ok {
+					v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.Now, ComeBack: v.comeBack})
+				} else {
+					v.answer(f)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := stepOrigin(t, 3*time.Second)
+			tracker(v)
+			v.run(time.Second)
+			v.deceived = false
+			v.run(30 * time.Second)
+			v.wantReason(status.ClockUnsure)
+			v.noTracker, v.Hear = false, v.answer
+			v.run(40 * time.Second)
+			v.wantLately("333")
+		})
+	}
+}
+
+func TestAnEncoderThatIsAheadOfItsTimetableCostsAHelloOrTwo(t *testing.T) {
+	v := newViewer(t, ann, bob, cat, dan, eve, script.Crowd, script.Crowd+1)
+	v.comeBack = 1000 * time.Second
+	v.join(10).run(30 * time.Second)
+	v.wipe()
+	for range 600 {
+		v.offAir = v.Now + 900*time.Millisecond // so that parents have each segment that much sooner
+		v.run(200 * time.Millisecond)
+	}
+	if v.wantUnbroken(); len(script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0))) > 2 {
+		t.Errorf("it said Hello %d times", len(script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0))))
+	}
+}
+
+// steppedClock is a machine whose own clock has been put forward, while everyone else's runs on as before.
+// That is what node.Now gives in a browser, and on Windows, when the computer's time is corrected by over a second.
+type steppedClock struct {
+	mesh.Machine
+	by time.Duration
+}
+
+func (s steppedClock) NextWake() mesh.Time                   { return s.Machine.NextWake() - s.by }
+func (s steppedClock) Wake(now mesh.Time)                    { s.Machine.Wake(now + s.by) }
+func (s steppedClock) Connected(now mesh.Time, to mesh.Addr) { s.Machine.Connected(now+s.by, to) }
+func (s steppedClock) Closed(now mesh.Time, addr mesh.Addr)  { s.Machine.Closed(now+s.by, addr) }
+func (s steppedClock) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+	s.Machine.Receive(now+s.by, from, f)
+}
+
+func TestAViewerWhoseClockIsPutForwardKeepsItsPicture(t *testing.T) {
+	for _, step := range []time.Duration{1200 * time.Millisecond, 2 * time.Second, 5 * time.Second, 20 * time.Second, time.Hour} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			v := newViewer(t, ann, bob, cat, dan)
+			v.comeBack = 1000 * time.Second
+			v.join(10).run(20 * time.Second)
+			v.Machine = steppedClock{v.Peer, step}
+			if v.run(10 * time.Minute); len(v.missed) > 0 {
+				t.Errorf("it reported %d deadlines as missed", len(v.missed))
+			}
+			v.wantUnbroken()
+			v.wantLately("333")
+		})
+	}
+}
+
+func TestAViewerWhoseClockIsPutForwardGoesOnFetchingThoughNoTrackerAnswers(t *testing.T) {
+	v := watching(t, ann, bob, cat, dan)
+	v.Machine, v.deceived, v.noTracker = steppedClock{v.Peer, 1200 * time.Millisecond}, true, true
+	v.run(5 * time.Second)
+	v.picture = nil
+	v.run(10 * time.Minute)
+	v.wantUnbroken()
+}
