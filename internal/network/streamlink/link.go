@@ -46,6 +46,8 @@ type Link struct {
 	Issuer ed25519.PublicKey
 	// TicketURL is where a viewer asks for a ticket, unless it is told otherwise.
 	TicketURL string
+	// HLSSignature is as [Link.VouchForHLS] leaves it, or nil.
+	HLSSignature []byte
 }
 
 // Parse reads a link. An error says what is wrong with it and what to do.
@@ -67,7 +69,7 @@ func parse(s string) (l Link, err error) {
 		return l, errors.New("the part after # is garbled")
 	}
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		if !slices.Contains([]string{"key", "name", "tracker", "ice", "relay", "cdn", "issuer", "tickets"}, name) {
+		if !slices.Contains([]string{"key", "name", "tracker", "ice", "relay", "cdn", "issuer", "tickets", "hls"}, name) {
 			return l, fmt.Errorf("it has an unknown field %q", name)
 		}
 	}
@@ -105,6 +107,11 @@ func parse(s string) (l Link, err error) {
 	if fields.Has("cdn") {
 		if l.CDN, err = ParseAddress(fields.Get("cdn")); err != nil {
 			return l, err
+		}
+	}
+	if fields.Has("hls") {
+		if l.HLSSignature, err = base64.RawURLEncoding.DecodeString(fields.Get("hls")); err != nil || len(l.HLSSignature) != ed25519.SignatureSize {
+			return l, errors.New("its hls is cut short or garbled")
 		}
 	}
 	if l.Page == l.Trackers[0] {
@@ -187,6 +194,9 @@ func (l Link) String() string {
 	}
 	if l.CDN != "" {
 		s += "&cdn=" + escape(l.CDN)
+	}
+	if l.HLSSignature != nil {
+		s += "&hls=" + base64.RawURLEncoding.EncodeToString(l.HLSSignature)
 	}
 	return s
 }

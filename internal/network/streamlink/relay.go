@@ -1,6 +1,7 @@
 package streamlink
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 
@@ -31,12 +32,39 @@ func (l Link) HLSPath() string { return fmt.Sprintf("/hls/%016x/", l.Stream.Tag(
 // HLS returns an address for a television: the CDN's, or else that of a relay drawn at
 // random. It is empty if there is neither.
 func (l Link) HLS() string {
-	server := l.CDN
-	if server == "" {
-		if len(l.Relays) == 0 {
-			return ""
-		}
-		server = l.Relays[rand.IntN(len(l.Relays))]
+	servers := l.hlsServers()
+	if len(servers) == 0 {
+		return ""
 	}
-	return under(server, l.HLSPath()+MasterPlaylist)
+	return under(servers[rand.IntN(len(servers))], l.HLSPath()+MasterPlaylist)
+}
+
+func (l Link) hlsServers() []string {
+	if l.CDN != "" {
+		return []string{l.CDN}
+	}
+	return l.Relays
+}
+
+// VouchForHLS signs, with the stream's key, the servers that [Link.HLS] may name, if tickets are needed.
+// A television's token works for whoever is sent it, and anyone can write a link.
+func (l *Link) VouchForHLS(key ed25519.PrivateKey) {
+	if l.Issuer != nil && len(l.hlsServers()) > 0 {
+		l.HLSSignature = ed25519.Sign(key, l.hlsClaim())
+	}
+}
+
+// HLSIsVouchedFor reports whether a television's token may be sent to [Link.HLS].
+func (l Link) HLSIsVouchedFor() bool {
+	return ed25519.Verify(l.Stream.Key, l.hlsClaim(), l.HLSSignature)
+}
+
+// hlsClaim has the servers as a link that is read back would, and escapes all, so that no two lists look alike.
+func (l Link) hlsClaim() []byte {
+	claim := "layermesh hls\x00" + escape(l.Stream.Name)
+	for _, server := range l.hlsServers() {
+		address, _ := ParseAddress(server) // a link with a bad one is refused
+		claim += "&" + escape(address)
+	}
+	return []byte(claim)
 }

@@ -159,6 +159,7 @@ func (s *Server) makeLink(own string) error {
 	if err := s.cfg.requireTickets(&s.link); err != nil {
 		return err
 	}
+	s.link.VouchForHLS(s.broadcast.Key)
 	return s.folder.note(linkFile, s.link.String())
 }
 

@@ -39,21 +39,29 @@ const (
 	mostSkipped = 0.01
 )
 
-// soakProbe keeps the memory of the page's peer in sight, and notes when the
-// newest fragment will have been played to its end.
+// soakProbe keeps the memory of the page's peer in sight, and notes when the newest segment will have been played to
+// its end. It also notes when the picture breaks off, by running dry or by a seek, and when a segment fails to come.
 const soakProbe = `{
-	const instantiate = WebAssembly.instantiateStreaming;
-	WebAssembly.instantiateStreaming = async (...args) => {
+	const { instantiate } = WebAssembly;
+	WebAssembly.instantiate = async (...args) => {
 		const made = await instantiate(...args);
-		window.wasmMemory = made.instance.exports.mem;
+		window.wasmMemory = made.exports.mem;
 		return made;
 	};
-	addEventListener("layermesh:segment", ({ detail: { seq, fragment } }) => {
-		if (!fragment || !video.buffered.length) return;
-		const left = video.buffered.end(0) - video.currentTime + fragment.seconds; // it is about to be added
-		window.newest = { Seq: seq, EndsMs: Date.now() + Math.round(1000 * left) };
+	Object.assign(window, { dry: [], seeks: [], gaps: [], unshown: [] });
+	const note = (list) => window.newest && list.push(Math.round(performance.now()));
+	addEventListener("layermesh:shown", ({ detail: { seq, layers } }) => {
+		if (layers) window.newest = { Seq: seq, EndsMs: Date.now() + Math.round(1000 * (video.buffered.end(0) - video.currentTime)) };
+		else note(unshown);
 	});
+	addEventListener("layermesh:segment", ({ detail }) => detail.layers || note(gaps));
+	addEventListener("layermesh:missed", () => note(gaps));
+	addEventListener("waiting", () => video.seeking || note(dry), true);
+	addEventListener("seeking", () => note(seeks), true);
 }`
+
+// dryWithNoSkip is a script for the times at which a tab ran dry, though no segment had just failed to come.
+const dryWithNoSkip = `dry.filter((at) => !gaps.some((gap) => Math.abs(at - gap) < 1000))`
 
 // BenchmarkSoak keeps two broadcasts on air for the length of a match, with a
 // tab watching each, and fails if anything grows: see [gauge] for the rule.
@@ -88,10 +96,14 @@ func BenchmarkSoak(b *testing.B) {
 		for _, n := range v.Layers {
 			skipped, layers = skipped+1-min(n, 1), layers+n
 		}
-		fmt.Printf("%s: %d segments, %d skipped, %.2f layers, %d stalls, %d frames, %+v\n",
-			name, len(v.Layers), skipped, float64(layers)/float64(len(v.Layers)), v.Stalls, v.Frames, v.Stats)
-		if played := len(v.Layers) - skipped; float64(played) < (1-mostSkipped)*soakLength.Seconds() || len(v.Errors) > 0 {
+		unshown, dry := eval[int](t, "unshown.length"), eval[[]int](t, dryWithNoSkip)
+		fmt.Printf("%s: %d segments, %d skipped, %d not shown, %.2f layers, ran dry %d times, %d seeks, %d frames, %+v\n", name, len(v.Layers), skipped, unshown,
+			float64(layers)/float64(len(v.Layers)), eval[int](t, "dry.length"), eval[int](t, "seeks.length"), v.Frames, v.Stats)
+		if played := len(v.Layers) - unshown; float64(played) < (1-mostSkipped)*soakLength.Seconds() || len(v.Errors) > 0 {
 			b.Errorf("%s played %d segments, with errors %q", name, played, v.Errors)
+		}
+		if len(dry) > 0 {
+			b.Errorf("%s ran dry with no skip, at %v ms", name, dry)
 		}
 	}
 }

@@ -86,7 +86,7 @@ export class LayermeshPlayer extends HTMLElement {
   readonly name: string;
   /** The broadcast's HLS address, once it has joined, or "" if the link names no relay. */
   readonly hls: string;
-  /** The same, with a fresh token if the broadcast needs tickets. */
+  /** The same, with a fresh token if the broadcast needs tickets. It rejects if the origin has not vouched for the address. */
   hlsAddress(): Promise<string>;
   /**
    * Gets a ticket for a viewer's key or, with no key, a token for a television. The viewer is shown the message of what it throws.

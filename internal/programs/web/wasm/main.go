@@ -40,7 +40,7 @@ func main() {
 	v.KeepTicket(rule, fromPage(link.TicketURL))
 	var tickets any
 	if rule.Issuer != nil {
-		tickets = map[string]any{"broadcast": rule.Audience, "address": link.TicketURL}
+		tickets = map[string]any{"broadcast": rule.Audience, "address": link.TicketURL, "refuse": forTelevision(link)}
 	}
 	host.Call("joined", map[string]any{
 		"name":      link.Stream.Name,

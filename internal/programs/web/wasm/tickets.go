@@ -6,6 +6,7 @@ import (
 	"errors"
 	"syscall/js"
 
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 )
 
@@ -25,4 +26,18 @@ func fromPage(address string) ticket.Source {
 		<-answered
 		return token, err
 	}
+}
+
+// forTelevision returns a function that says why an answer of the site's must not be put in the link's HLS address,
+// or else "". The link's writer chose both where to ask and where the answer would go.
+func forTelevision(link streamlink.Link) js.Func {
+	return js.FuncOf(func(_ js.Value, args []js.Value) any {
+		if !link.HLSIsVouchedFor() {
+			return "This link's address for televisions is not the broadcaster's own. Ask the broadcaster for the link again."
+		}
+		if _, _, err := ticket.RuleOf(link).CheckBearer(args[0].String()); err != nil {
+			return "The broadcaster's site gave no token for a television: " + err.Error() + "."
+		}
+		return ""
+	})
 }
