@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 // Config is what a viewer is told. Rates are in bytes a second.
@@ -30,6 +31,8 @@ type Config struct {
 	// Parted, if set, is told of each neighbour that is dropped or shunned, and why. Like
 	// a [Player], it must not block or call back.
 	Parted func(now mesh.Time, addr mesh.Addr, why neighbours.Cause)
+	// Noticed, if set, is told likewise of each notice of a pause that is new and genuine.
+	Noticed func(now mesh.Time, n wire.Notice)
 
 	Scheduler schedule.Scheduler // nil for [schedule.Greedy]
 	Rules     Rules

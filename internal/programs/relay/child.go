@@ -23,16 +23,14 @@ const (
 	mostSubscribes = 8
 )
 
-var (
-	errFull  = errors.New("the queue is full")
-	errFlood = errors.New("it asks for more than it could need")
-)
+var errFlood = errors.New("it asks for more than it could need")
 
 // child is a viewer on a WebSocket.
 type child struct {
 	addr          mesh.Addr
 	source        mesh.Source
 	placed        bool
+	seated        mesh.Time // when it was
 	subscribed    bool
 	heard, probed mesh.Time
 	beat          mesh.Time // when it was last sent a report

@@ -40,6 +40,7 @@ type parent struct {
 	self     mesh.Addr // of the relay's own peer
 	children map[mesh.Addr]*child
 	places   places
+	strain   strain
 	probes   *rate.Limiter
 	nextTick mesh.Time
 	noticed  mesh.Time // the time in the last notice that was passed on
@@ -48,6 +49,7 @@ type parent struct {
 	caps   map[uint32]int // the fewest that it has allowed of each segment
 	offer  []wire.Holding // what any child may ask for
 	served int64
+	timely map[uint32]bool // segments whose base was whole before it was ripe, until they are due
 
 	bases   int    // how many have been whole here
 	baseSeq uint32 // the latest
@@ -61,11 +63,12 @@ type parent struct {
 func newParent(net sockets, s *source, self mesh.Addr) *parent {
 	return &parent{
 		net: net, source: s, tag: s.Tag(), self: self, layers: 1,
-		children: map[mesh.Addr]*child{}, caps: map[uint32]int{}, probes: rate.NewLimiter(probeRate, probeRate),
+		children: map[mesh.Addr]*child{}, caps: map[uint32]int{}, timely: map[uint32]bool{}, probes: rate.NewLimiter(probeRate, probeRate),
 	}
 }
 
 func (p *parent) follow(plan plan) {
+	plan = p.strain.limit(plan)
 	p.places.limit, p.places.most, p.layers = plan.places, plan.most, plan.layers
 }
 
@@ -97,7 +100,7 @@ func (p *parent) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 // onHello answers as a tracker would. The first also asks for a place.
 func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	var m wire.Hello
-	if m.Decode(f) != nil || m.Stream != p.tag || !p.source.fresh(now) {
+	if m.Decode(f) != nil || m.Stream != p.tag || !p.source.well(now) {
 		return wire.ErrMalformed
 	}
 	c := p.children[from]
@@ -108,8 +111,9 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		if displaced := p.places.ask(now, c); displaced != nil {
 			p.tellPlace(displaced)
 		}
-		if p.tellPlace(c); !c.placed && len(p.places.queue) > mostQueued {
-			return errFull
+		p.tellPlace(c)
+		if p.trimQueue(); p.children[from] == nil {
+			return nil
 		}
 	}
 	c.heard = now
@@ -125,8 +129,15 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 }
 
 func (p *parent) moveQueue(now mesh.Time) {
-	for c := p.places.adjust(now); c != nil; c = p.places.adjust(now) {
+	for _, c := range p.places.adjust(now) {
 		p.tellPlace(c)
+	}
+	p.trimQueue()
+}
+
+func (p *parent) trimQueue() {
+	for len(p.places.queue) > mostQueued {
+		p.drop(p.places.surplus().addr)
 	}
 }
 
@@ -159,14 +170,14 @@ func (p *parent) Wake(now mesh.Time) {
 	p.takeStock(now)
 	p.reviewUse()
 	p.moveQueue(now)
-	fresh, notice := p.source.fresh(now), &p.source.notice
+	well, notice := p.source.well(now), &p.source.notice
 	for _, c := range p.children {
 		p.reserve(c)
 		switch {
-		case !fresh || now-c.heard > childSilence: // another relay may be better off
+		case !well || now-c.heard > childSilence: // another relay may be better off
 			p.drop(c.addr)
 		case c.subscribed:
-			if notice.At > p.noticed {
+			if notice.At != p.noticed {
 				p.send(c, notice.Append(p.head[:0]), nil)
 			}
 			p.advertise(now, c)
@@ -178,13 +189,16 @@ func (p *parent) Wake(now mesh.Time) {
 // takeStock lists what is on offer. A segment never gains layers, or the children would all
 // go back for them at once.
 func (p *parent) takeStock(now mesh.Time) {
-	caps := map[uint32]int{}
+	caps, timely, origin := map[uint32]int{}, map[uint32]bool{}, p.source.clock.Latest(now)
 	p.offer = p.offer[:0]
 	for slot := range p.source.cache.All() {
 		if slot.Seq > p.baseSeq && slot.Playable(slot.Have) > 0 {
 			p.bases, p.baseSeq, p.baseLen = p.bases+1, slot.Seq, int(slot.Bytes(slot.Upto(1)))
 		}
-		if slot.Due > p.source.clock.Latest(now) {
+		if slot.Due <= origin && p.timely[slot.Seq] && slot.Seq > p.strain.past {
+			p.judge(now, slot)
+		} else if slot.Due > origin {
+			timely[slot.Seq] = p.timely[slot.Seq] || origin < ripeAt(slot.Manifest) && slot.Playable(slot.Have) > 0
 			layers, known := p.caps[slot.Seq]
 			if !known || layers > p.layers {
 				layers = p.layers
@@ -193,7 +207,7 @@ func (p *parent) takeStock(now mesh.Time) {
 			p.offer = append(p.offer, wire.Holding{Seq: slot.Seq, Pieces: slot.Have & slot.Upto(layers)})
 		}
 	}
-	p.caps = caps
+	p.caps, p.timely = caps, timely
 }
 
 // reviewUse counts the children who take the stream, and drops the idle for those who wait.

@@ -3,8 +3,6 @@ package relay
 import (
 	"cmp"
 	"crypto/ed25519"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -44,13 +42,10 @@ func TestUploadGoesToEveryBaseBeforeAnyOtherLayer(t *testing.T) {
 }
 
 func TestHLSIsRefusedUntilItsDebtIsPaid(t *testing.T) {
-	var sent int64
-	r := ration{sent: func() int64 { return sent }}
-	h, served := r.guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { sent += 5000 })), 0
-	for range 100 {
-		r.refill(1000, time.Second)
-		w := httptest.NewRecorder()
-		if h.ServeHTTP(w, httptest.NewRequest("GET", "/", nil)); w.Code == http.StatusOK {
+	var r ration
+	served := 0
+	for i := range 100 {
+		if r.refill(1000, 1000, time.Second); r.take(mesh.Time(i)*time.Second, 1, 5000) {
 			served++
 		}
 	}
@@ -127,7 +122,11 @@ func TestOneSourceCannotHoldEveryPlace(t *testing.T) {
 		t.Fatal(placed)
 	}
 	s.Closed(s.now, 201)
-	if s.pass(tick); !slices.Contains(s.got[105], wire.KindInvite) || len(s.places.queue) != 3 {
+	if s.pass(tick); !slices.Contains(s.got[203], wire.KindInvite) || len(s.places.queue) != 3 {
+		t.Error("the source with fewer places was not given it")
+	}
+	s.Closed(s.now, 103)
+	if s.pass(tick); !slices.Contains(s.got[105], wire.KindInvite) || len(s.places.queue) != 2 {
 		t.Error("the first in the queue was not let in")
 	}
 }
@@ -184,7 +183,7 @@ func TestNobodyIsIdleWhileTheRelayHasNoBaseToGive(t *testing.T) {
 	s.come(200)
 	for seq := range uint32(2 * idleAfter) {
 		s.source.shelve(s.now, must(stream.Sign(s.key, "", format, 2+seq, s.now+format.Delay, [][]byte{{1}, {2}, {3}})).Manifest)
-		s.pass(time.Second)
+		s.pass(3 * time.Second / 4) // not yet so late that the relay should send its children on
 	}
 	if len(s.hungUp) > 0 {
 		t.Error("it hung up on", s.hungUp)
@@ -212,14 +211,14 @@ func TestAChildGetsOnlyWhatIsOnOfferAndNoMoreThanTwice(t *testing.T) {
 func TestARelayWithoutTheStreamSendsItsChildrenAwayButNotInAPause(t *testing.T) {
 	s := newScene(1, 1)
 	s.come(100)
-	_, forger, _ := ed25519.GenerateKey(nil)
-	for _, key := range []ed25519.PrivateKey{s.key, forger} {
+	for _, paused := range []bool{true, false} {
 		for range 3 {
-			notice := wire.Notice(stream.SignNotice(key, "", s.now, s.source.newest()))
-			s.source.received(s.now, mesh.Origin, mesh.Frame{Head: notice.Append(nil)})
+			if paused {
+				s.source.noticed(s.now, wire.Notice(stream.SignNotice(s.key, "", s.now, s.source.newest())))
+			}
 			s.pass(2 * time.Second)
 		}
-		if kept := len(s.hungUp) == 0; kept != key.Equal(s.key) || !slices.Contains(s.got[100], wire.KindNotice) {
+		if kept := len(s.hungUp) == 0; kept != paused || !slices.Contains(s.got[100], wire.KindNotice) {
 			t.Fatalf("kept: %v, having been sent %v", kept, s.got[100])
 		}
 	}

@@ -2,33 +2,54 @@ package relay
 
 import (
 	"net/http"
-	"sync/atomic"
+	"sync"
 	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/node"
 )
 
-// rationBurst lets every television fetch its segment in the same moment, as they tend to.
-const rationBurst = 3 * time.Second
+const (
+	// rationBurst lets every television fetch its segment in the same moment, as they tend to.
+	rationBurst = 3 * time.Second
+	// A source owes what it takes in a shortage, as time at the rate of one television with the base.
+	mostOwed = time.Minute
+)
 
 // ration holds HLS to a rate by refusing segments, since slowing them would slow the whole port.
-// A player then tries a lower variant, and a CDN another relay.
+// A player then tries a lower variant, and a CDN another relay. The last half of a burst is
+// kept for sources that take no more than the base.
 type ration struct {
-	sent    func() int64
-	ceiling atomic.Int64 // for what has been sent
+	mu            sync.Mutex
+	left, reserve float64 // bytes
+	base          float64 // bytes a second
+	owed          fair.Tally
 }
 
-// refill allows a rate, in bytes a second, for the span that has just passed.
-func (r *ration) refill(rate float64, span time.Duration) {
-	r.ceiling.Store(min(r.ceiling.Load()+int64(rate*span.Seconds()), r.sent()+int64(rate*rationBurst.Seconds())))
+// refill allows a rate for the span that has just passed. Rates are in bytes a second.
+func (r *ration) refill(rate, base float64, span time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	burst := rate * rationBurst.Seconds()
+	r.left, r.reserve, r.base = min(r.left+rate*span.Seconds(), burst), burst/2, base
 }
 
-func (r *ration) guard(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if r.sent() < r.ceiling.Load() {
-			next.ServeHTTP(w, req)
-			return
+// allow implements [hls.Server.Allow].
+func (r *ration) allow(req *http.Request, bytes int) bool {
+	return r.take(node.Now(), fair.SourceOf(httpd.Client(req)), bytes)
+}
+
+func (r *ration) take(now mesh.Time, source mesh.Source, bytes int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.left <= r.reserve {
+		if r.left <= 0 || r.owed.Debt(now, source) > rationBurst {
+			return false
 		}
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Retry-After", "1")
-		http.Error(w, "this relay is full", http.StatusServiceUnavailable)
-	})
+		r.owed.Add(now, source, time.Duration(float64(bytes)/r.base*float64(time.Second)), mostOwed)
+	}
+	r.left -= float64(bytes)
+	return true
 }

@@ -5,6 +5,7 @@
 //	quality.go  how many layers that fetches
 //	budget.go   how its upload is divided; ration.go holds HLS to that
 //	places.go   which viewers it serves over WebSockets, and which wait; use.go, which are idle
+//	strain.go   how many it can really serve
 //	parent.go   being their tracker; child.go, being their origin
 //
 // The viewers' side is in package fallback, and docs/relays.md explains the whole.
@@ -13,6 +14,7 @@ package relay
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"math"
 	"net/http"
@@ -24,6 +26,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
@@ -90,9 +93,9 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		Handler: mux, upload: cfg.Upload, log: log, stack: stack,
 		hls: hls.NewServer(), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
 	}
-	r.ration.sent = r.hls.Sent
+	r.hls.Allow = r.ration.allow
 	own := peer.Config{
-		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now},
+		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now}, Noticed: r.source.noticed,
 	}
 	q := quality{source: r.source, upload: cfg.Upload}
 	own.Rules.Layers = func(s peer.Stats) int { return q.layers(node.Now(), s, r.parent.taking) }
@@ -110,7 +113,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	}
 	mux.Handle(streamlink.RelayPath, rtc.Handler(r.server))
 	mux.Handle("GET "+link.HLSPath()+"{playlist}", r.hls.Playlists())
-	mux.Handle("GET "+link.HLSPath()+"{variant}/{segment}", r.ration.guard(r.hls.Segments()))
+	mux.Handle("GET "+link.HLSPath()+"{variant}/{segment}", r.hls.Segments())
 	mux.HandleFunc("GET /healthz", r.health)
 
 	var ctx context.Context
@@ -167,7 +170,9 @@ func (r *Relay) replan(ctx context.Context) {
 			p = divide(r.upload, runtime.GOMAXPROCS(0), d)
 			r.parent.follow(p)
 		})
-		r.ration.refill(p.hls, planEvery)
+		if len(d.format.Ladder) > 0 {
+			r.ration.refill(p.hls, headroom*d.format.Rate(1), planEvery)
+		}
 		if math.Abs(p.mesh-given) > planSlack*p.mesh {
 			given = p.mesh
 			r.viewer.SetUpload(given)
@@ -212,8 +217,9 @@ func (p player) Status(_ mesh.Time, r status.Reason) {
 
 // Health is what /healthz says. Its counts of bytes are since the start.
 type Health struct {
-	OK            bool   `json:"ok"` // it has the stream, or word of a pause
+	OK            bool   `json:"ok"` // it has the base, or word of a pause
 	Stream        string `json:"stream"`
+	Tag           string `json:"tag"` // of the name and the key together
 	State         string `json:"state"`
 	Diagnosis     string `json:"diagnosis,omitempty"`
 	TicketProblem string `json:"ticket_problem,omitempty"`
@@ -229,17 +235,20 @@ type Health struct {
 	HLSBytes      int64  `json:"hls_bytes"`
 }
 
+// Tag returns a broadcast's [Health.Tag].
+func Tag(id stream.Identity) string { return fmt.Sprintf("%016x", id.Tag()) }
+
 // Health returns how the relay is faring.
 func (r *Relay) Health() Health {
 	s := r.viewer.Stats()
 	h := Health{
-		Stream: r.source.Name, State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
+		Stream: r.source.Name, Tag: Tag(r.source.Identity), State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
 		TicketProblem: r.viewer.Ticket().Message,
 		Parents:       s.Parents, MeshChildren: s.Children, MeshBytes: s.ServedBytes, HLSBytes: r.hls.Sent(),
 	}
 	r.viewer.Do(func(now mesh.Time) {
 		p := r.parent
-		h.OK, h.ChildLayers, h.SocketBytes = r.source.fresh(now), p.layers, p.served
+		h.OK, h.ChildLayers, h.SocketBytes = r.source.well(now), p.layers, p.served
 		h.Places, h.Children, h.Queued = p.places.limit, p.places.held.Len(), len(p.places.queue)
 	})
 	return h

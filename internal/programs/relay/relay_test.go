@@ -143,6 +143,18 @@ func TestAViewerWithoutWebRTCOutlivesItsRelay(t *testing.T) {
 	}
 }
 
+func TestARelayIsWellInAPause(t *testing.T) {
+	t.Parallel()
+	c := origin.DefaultConfig()
+	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", []int{100, 200}
+	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))
+	t.Cleanup(func() { o.Wait() })
+	link := o.Link()
+	r := must(Start(Config{Link: link, Upload: mesh.Mbps, Network: rtc.Config{Listen: "127.0.0.1:0"}}, quiet))
+	t.Cleanup(r.Close)
+	await(t, "the origin's notice", func() bool { return r.Health().OK })
+}
+
 func TestAViewerGoesBackToTheMeshWhenItCan(t *testing.T) {
 	link := broadcast(t)
 	a, b := start(t, &link, 20), start(t, &link, 20)

@@ -1,0 +1,188 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
+)
+
+// docs/relays.md: "An address that holds more places than others gives one up."
+func TestAQueuedViewerGetsAPlaceFromASourceThatHoldsThemAll(t *testing.T) {
+	s := newScene(4, 1)
+	early := []mesh.Addr{100, 200, 300, 400} // each from a source of its own
+	for _, addr := range early {
+		s.come(addr)
+	}
+	for addr := range mesh.Addr(10) { // one source
+		s.come(900 + addr)
+	}
+	const viewer = 500
+	if s.come(viewer) {
+		t.Fatal("the relay was meant to be full")
+	}
+	for _, addr := range early {
+		s.Closed(s.now, addr)
+	}
+	for seq := uint32(2); seq < 60; seq++ {
+		s.announce(seq)
+		s.pass(time.Second - tick)
+		for addr, c := range s.children { // all behave as viewers do
+			if s.say(addr, &wire.Hello{Stream: s.tag}); c.placed {
+				s.say(addr, &wire.Subscribe{Stream: s.tag})
+				s.fetch(addr, seq, 1)
+			}
+		}
+	}
+	if c := s.children[viewer]; c == nil || !c.placed {
+		t.Errorf("after a minute it is still queued, while one source holds %d of 4 places", s.places.of[9])
+	}
+}
+
+// oneSource is the network of a scene in which the addresses from 1000 up are one machine's.
+type oneSource struct{ *scene }
+
+func (oneSource) SourceOf(a mesh.Addr) mesh.Source { return mesh.Source(min(a, 1000)) }
+
+// docs/relays.md: "If all are [full], it waits at one and says queued."
+func TestOneSourceCannotFillTheQueue(t *testing.T) {
+	s := newScene(2, 1)
+	s.net = oneSource{s}
+	s.come(100)
+	s.come(200)
+	for addr := range mesh.Addr(mostQueued) {
+		s.come(1000 + addr)
+	}
+	if s.say(300, &wire.Hello{Stream: s.tag}); slices.Contains(s.hungUp, 300) {
+		t.Errorf("it was hung up on, for %d sockets from one address", len(s.places.queue))
+	}
+}
+
+// docs/relays.md: /healthz gives "503 while it lacks the stream", and a viewer whose relay "loses the stream goes to the next".
+func TestARelayThatGetsOnlyManifestsSendsItsChildrenOn(t *testing.T) {
+	s := newScene(1, 1)
+	s.come(100)
+	for seq := uint32(2); seq < 32; seq++ {
+		s.source.shelve(s.now, must(stream.Sign(s.key, "", format, seq, s.now+format.Delay, [][]byte{{1}, {2}, {3}})).Manifest)
+		s.say(100, &wire.Hello{Stream: s.tag})
+		s.pass(time.Second)
+	}
+	if s.source.well(s.now) || len(s.hungUp) == 0 || s.come(200) {
+		t.Errorf("with no base for 30 s: healthy is %v, and it has hung up on %v", s.source.well(s.now), s.hungUp)
+	}
+}
+
+// The origin's first notice of a pause comes a segment and a quarter of the delay after its last segment, and
+// until then a late segment keeps its place (docs/ingest.md). So the relay has lost nothing.
+func TestARelayKeepsItsChildrenUntilANoticeIsDue(t *testing.T) {
+	long, s := format, newScene(1, 1)
+	long.Delay, s.source.cache = 30*time.Second, serving.Cache{}
+	s.source.shelve(s.now, must(stream.Sign(s.key, "", long, 2, s.now+long.Delay, [][]byte{{1}, {2}, {3}})).Manifest)
+	s.come(100)
+	if s.pass(long.Segment + long.Delay/5); len(s.hungUp) > 0 {
+		t.Error("it hung up on", s.hungUp)
+	}
+}
+
+func TestOneBaseThatIsLostToEveryoneCostsNobodyAPlace(t *testing.T) {
+	s := newScene(1, 1)
+	s.come(100)
+	for seq := uint32(2); seq < 20; seq++ {
+		if s.pass(time.Second - tick); seq == 5 {
+			s.source.shelve(s.now, must(stream.Sign(s.key, "", format, seq, s.now+format.Delay, [][]byte{{1}, {2}, {3}})).Manifest)
+		} else {
+			s.announce(seq)
+		}
+	}
+	if len(s.hungUp) > 0 {
+		t.Error("it hung up on", s.hungUp)
+	}
+}
+
+// serveFor runs a relay of 40 places, whose children each take the base if gets says so. It is
+// also told how many have a place, and which of them this is. It returns how many bases were not taken.
+func (s *scene) serveFor(seconds int, gets func(addr mesh.Addr, i, of int) bool) (short int) {
+	for range seconds {
+		seq := s.source.newest().Seq + 1
+		s.follow(plan{places: 40, most: 40, layers: 1})
+		s.announce(seq)
+		held := slices.SortedFunc(s.places.held.All, func(a, b *child) int { return int(a.addr) - int(b.addr) })
+		for addr := range s.children {
+			s.say(addr, &wire.Hello{Stream: s.tag})
+		}
+		for i, c := range held {
+			if s.say(c.addr, &wire.Subscribe{Stream: s.tag}); !gets(c.addr, (i+int(seq)*len(held)/3)%len(held), len(held)) || !s.fetch(c.addr, seq, 1) {
+				short++
+			}
+		}
+		s.pass(time.Second - tick)
+	}
+	return short
+}
+
+func TestARelayThatCannotServeItsPlacesQueuesTheLatest(t *testing.T) {
+	s := newScene(40, 1)
+	s.come(100)
+	for addr := range mesh.Addr(29) {
+		s.pass(time.Millisecond)
+		s.come(20100 * addr)
+	}
+	carries := func(_ mesh.Addr, i, _ int) bool { return i < 12 }
+	s.serveFor(12, carries)
+	if short := s.serveFor(45, carries); short > 0 || s.places.held.Len() < 10 || !s.children[100].placed || s.come(9000) {
+		t.Errorf("%d bases were missed, with %d places taken", short, s.places.held.Len())
+	}
+	if s.serveFor(300, func(mesh.Addr, int, int) bool { return true }); len(s.places.queue) > 0 {
+		t.Error("with its upload back, it still queues", len(s.places.queue))
+	}
+}
+
+func TestOneSourceCannotFeignAStrain(t *testing.T) {
+	s := newScene(40, 1)
+	s.come(100)
+	for addr := range mesh.Addr(30) {
+		s.come(200 + addr)
+	}
+	if s.serveFor(30, func(addr mesh.Addr, i, _ int) bool { return addr == 100 || i < 11 }); s.places.limit != 40 {
+		t.Error("it has", s.places.limit, "places")
+	}
+}
+
+// televisionAmong returns how many segments of 30 a television gets from a relay of 10 Mbps, while strangers take all that they can.
+func televisionAmong(strangers mesh.Source) (got int) {
+	const base, best = 30_000, 140_000
+	var r ration
+	for step := range 80 {
+		now := mesh.Time(step) * planEvery
+		r.refill(9*mesh.Mbps, headroom*base, planEvery)
+		for i := range mesh.Source(200) {
+			r.take(now, 1+i%strangers, best)
+		}
+		if step >= 20 && step%2 == 0 && r.take(now, 0, base) {
+			got++
+		}
+	}
+	return got
+}
+
+func TestAFewAddressesCannotTakeAllTheHLS(t *testing.T) {
+	for _, strangers := range []mesh.Source{1, 10} {
+		if got := televisionAmong(strangers); got < 30 {
+			t.Errorf("beside %d, the television got %d of 30", strangers, got)
+		}
+	}
+}
+
+func TestAHundredAddressesCannotTakeAllTheHLS(t *testing.T) {
+	if known.Bug(t, "K42", `the television got`) {
+		return
+	}
+	if got := televisionAmong(100); got < 30 {
+		t.Errorf("the television got %d of 30", got)
+	}
+}
