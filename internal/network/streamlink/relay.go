@@ -27,7 +27,10 @@ func (l Link) RelaySocket(i int) string { return socket(l.Relays[i], RelayPath) 
 
 // HLSPath returns the folder in which a relay serves HLS. It names the broadcast, so
 // that no cache can answer with another's.
-func (l Link) HLSPath() string { return fmt.Sprintf("/hls/%016x/", l.Stream.Tag()) }
+func (l Link) HLSPath() string { return "/hls/" + l.TagText() + "/" }
+
+// TagText returns the broadcast's tag, which stands for its name and its key together.
+func (l Link) TagText() string { return fmt.Sprintf("%016x", l.Stream.Tag()) }
 
 // HLS returns an address for a television: the CDN's, or else that of a relay drawn at
 // random. It is empty if there is neither.

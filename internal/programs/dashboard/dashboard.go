@@ -83,12 +83,15 @@ type Dashboard struct {
 	mu      sync.Mutex
 	latest  Snapshot
 	history []point
-	saved   float64 // bytes played that the origin did not send
+	relays  map[string]relayed
+	// balance is the bytes played, less those sent. It dips whenever video is sent and has yet
+	// to be played. A counter may not fall, so saved is the highest that it has been.
+	balance, saved float64
 }
 
 // New returns a dashboard with a button for each action.
 func New(actions ...Action) *Dashboard {
-	d := &Dashboard{actions: actions}
+	d := &Dashboard{actions: actions, relays: map[string]relayed{}}
 	files, _ := fs.Sub(page, "page") // fails only for a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
@@ -104,22 +107,26 @@ func New(actions ...Action) *Dashboard {
 
 // Record adds a snapshot.
 func (d *Dashboard) Record(s Snapshot) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	c := s.Census
+	for _, r := range d.relays {
+		r.addTo(&c, s)
+	}
 	p := point{
 		AtMs: s.At.Milliseconds(), Audience: c.Audience, Margin: c.Margin, Reports: c.Reports, States: c.States[:],
 		Layers: c.Layers[:len(s.Format.Ladder)+1], BaseOnTime: c.BaseOnTime, Spare: c.Spare,
 	}
-	if c.Reports > 0 { // else viewers who have gone would pass for bandwidth saved
-		for layers, viewers := range p.Layers {
-			p.Played += float64(viewers) * s.Format.Rate(layers)
+	for layers, viewers := range p.Layers {
+		if c.Reports == 0 { // viewers who have gone would pass for bandwidth saved
+			viewers -= s.Census.Layers[layers]
 		}
+		p.Played += float64(viewers) * s.Format.Rate(layers)
 	}
-
-	d.mu.Lock()
-	defer d.mu.Unlock()
 	if elapsed := (s.At - d.latest.At).Seconds(); len(d.history) > 0 && elapsed > 0 {
 		p.Upload = float64(max(s.SentBytes-d.latest.SentBytes, 0)) / elapsed
-		d.saved += max(p.Played-p.Upload, 0) * elapsed
+		d.balance += (p.Played - p.Upload) * elapsed
+		d.saved = max(d.saved, d.balance)
 	}
 	d.latest, d.history = s, append(d.history[max(len(d.history)+1-points, 0):], p)
 }

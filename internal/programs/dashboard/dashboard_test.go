@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -68,5 +69,44 @@ func TestOnlyThePageCanPressItsButtons(t *testing.T) {
 	request(d, "GET", "/actions/0", "same-origin")
 	if w := request(d, "POST", "/actions/0", "same-origin"); w.Code != http.StatusOK || pressed != 1 {
 		t.Fatalf("status %d after %d presses", w.Code, pressed)
+	}
+}
+
+// docs/operating.md: bandwidth saved is "what is played, less what the origin sends". Here the
+// origin sends its one viewer every byte, a delay before that is played.
+func TestNothingIsSavedOnAViewerThatTheOriginFeeds(t *testing.T) {
+	const segments, delay = 20, 8
+	d, format := New(), stream.Format{Ladder: []int{4000}}
+	for i := range segments + 2*delay {
+		census := tracker.Census{Audience: 1, Reports: 1}
+		if i > delay && i <= segments+delay {
+			census.Layers[1] = 1
+		}
+		d.Record(Snapshot{At: time.Duration(i+1) * time.Second, Format: format, Census: census, SentBytes: int64(min(i, segments)) * int64(format.Rate(1))})
+	}
+	if d.saved > 0 {
+		t.Errorf("%.0f bytes were saved, of %.0f played and as many sent", d.saved, segments*format.Rate(1))
+	}
+}
+
+func TestViewersAtARelayAreCounted(t *testing.T) {
+	for tag, want := range map[string]int{"ours": 7, "a rehearsal's": 0} {
+		ctx, stop := context.WithCancel(t.Context())
+		relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			json.NewEncoder(w).Encode(relayed{Tag: tag, Children: 5, Layers: 2, Queued: 2})
+		}))
+		d := New()
+		go d.FollowRelay(ctx, relay.URL, "ours")
+		for asked := false; !asked; time.Sleep(time.Millisecond) {
+			d.mu.Lock()
+			asked = len(d.relays) > 0
+			d.mu.Unlock()
+		}
+		d.Record(Snapshot{Status: OnAir, Format: stream.Format{Ladder: []int{8, 16}}})
+		if p := d.history[0]; p.Audience != want || want > 0 && (p.Played != 5*3000 || p.Layers[0] != 2) {
+			t.Errorf("%s: %+v", tag, p)
+		}
+		stop()
+		relay.Close()
 	}
 }

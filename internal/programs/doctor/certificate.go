@@ -42,16 +42,16 @@ func checkServed(ctx context.Context, u *url.URL, roots *x509.CertPool) Finding 
 
 // checkSaved judges the certificate that an origin would serve, or else whether it could order one.
 func checkSaved(ctx context.Context, cfg origin.Config, roots *x509.CertPool, client *http.Client) Finding {
-	certFile, keyFile := cfg.TLSCert, cfg.TLSKey
+	load := func() (tls.Certificate, error) { return tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey) }
 	switch {
 	case cfg.Host != "":
-		certFile, keyFile = cfg.ACME().File(), cfg.ACME().File()
-	case certFile == "" && len(cfg.Proxies) > 0:
+		load = cfg.ACME().Saved
+	case cfg.TLSCert == "" && len(cfg.Proxies) > 0:
 		return ok("it is left to the proxy")
-	case certFile == "":
+	case cfg.TLSCert == "":
 		return warn("the origin has none, so a page that is served over https cannot use it").so("Set host, and it gets its own.")
 	}
-	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	pair, err := load()
 	switch {
 	case errors.Is(err, os.ErrPermission):
 		return fail("%v", err).so("Run this with sudo.")

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
@@ -19,6 +20,7 @@ import (
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/relay"
 	"layermesh/internal/programs/replica"
+	"layermesh/internal/programs/watch"
 )
 
 func settings(t *testing.T) origin.Config {
@@ -103,6 +105,14 @@ func TestTrackers(t *testing.T) {
 	want(t, joining{ticket: ticket.Status{State: ticket.Lacking, Message: "Pay first."}}.judge("it"), Fail, "Pay first.")
 }
 
+func TestAParentWithNothingIsNoSignOfTheOrigin(t *testing.T) {
+	var j joining
+	if j.Status(0, watch.Status{Stats: peer.Stats{Parents: 1}}) != nil {
+		t.Error("it has joined")
+	}
+	want(t, j.judge("it"), Fail, "UDP port")
+}
+
 func TestATrackerThatWantsATicket(t *testing.T) {
 	cfg := settings(t)
 	public, key, _ := ed25519.GenerateKey(nil)
@@ -138,10 +148,18 @@ func TestRelays(t *testing.T) {
 	want(t, found[1], Fail, "refused")
 	want(t, found[2], Fail, "does not have the stream")
 	want(t, found[3], Warn, "/healthz")
+	rehearsal := link
+	rehearsal.Stream.Key, _, _ = ed25519.GenerateKey(nil)
+	want(t, checkRelay(t.Context(), rehearsal, 0), Fail, "another key")
 	link.Stream.Name = "replay"
 	want(t, checkRelay(t.Context(), link, 0), Fail, `and not "replay"`)
-	want(t, judgeRelay("it", "", relay.Health{OK: true, TicketProblem: "Pay first."}), Fail, "--ticket-url")
-	want(t, judgeRelay("it", "", relay.Health{OK: true, Queued: 3}), Warn, "3 waiting")
+	judge := func(h relay.Health) Finding {
+		h.OK, h.Stream, h.Tag = true, link.Stream.Name, link.TagText()
+		return judgeRelay("it", link, h)
+	}
+	want(t, judge(relay.Health{TicketProblem: "Pay first."}), Fail, "--ticket-url")
+	want(t, judge(relay.Health{Places: 1, Queued: 3}), Warn, "3 waiting")
+	want(t, judge(relay.Health{}), Fail, "no place")
 }
 
 func TestAServersClock(t *testing.T) {

@@ -195,6 +195,9 @@ func (s *Server) watch() {
 		was = c.status
 	}
 	look()
+	for _, address := range s.link.Relays {
+		s.tasks.Go(func() { s.dashboard.FollowRelay(s.ctx, address, s.link.TagText()) })
+	}
 	s.tasks.Go(func() {
 		for ticks := time.Tick(dashboard.Interval); ; look() {
 			select {

@@ -14,7 +14,6 @@ package relay
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"math"
 	"net/http"
@@ -26,7 +25,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
@@ -61,6 +59,7 @@ type Config struct {
 // Relay is a relay's web service: its sockets, its HLS and /healthz.
 type Relay struct {
 	http.Handler
+	tag     string
 	upload  float64
 	log     *slog.Logger
 	stack   *rtc.Stack
@@ -90,7 +89,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	link, mux := cfg.Link, http.NewServeMux()
 	link.Relays = nil // it must not be the child of one, least of all itself
 	r := &Relay{
-		Handler: mux, upload: cfg.Upload, log: log, stack: stack,
+		Handler: mux, tag: link.TagText(), upload: cfg.Upload, log: log, stack: stack,
 		hls: hls.NewServer(), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
 	}
 	r.hls.Allow = r.ration.allow
@@ -157,12 +156,20 @@ func (r *Relay) Close() {
 func (r *Relay) replan(ctx context.Context) {
 	given, counted := r.upload, int64(0)
 	var d demand
+	var told transport.Diagnosis
 	for ticks := time.Tick(planEvery); ; {
+		if why := r.viewer.Diagnosis(); why != told {
+			if told = why; why != transport.NoProblem {
+				r.log.Warn("cannot reach the mesh", "why", why.String())
+			}
+		}
 		sent := r.hls.Sent()
 		d.hls += (float64(sent-counted)/planEvery.Seconds() - d.hls) / hlsMemory
-		d.layers, counted = r.viewer.Stats().Aim, sent
+		stats := r.viewer.Stats()
+		d.layers, counted = stats.Aim, sent
 		var p plan
-		r.viewer.Do(func(mesh.Time) {
+		r.viewer.Do(func(now mesh.Time) {
+			r.hls.InTouch.Store(r.source.well(now) || stats.Reason == status.Paused)
 			if m := r.source.cache.Newest(); m != nil {
 				d.format = m.Format
 			}
@@ -211,7 +218,6 @@ func (p player) Play(_ mesh.Time, play peer.Play) {
 }
 
 func (p player) Status(_ mesh.Time, r status.Reason) {
-	p.hls.Paused.Store(r == status.Paused)
 	go p.log.Info("relay is "+r.State().String(), "reason", r.String())
 }
 
@@ -235,14 +241,11 @@ type Health struct {
 	HLSBytes      int64  `json:"hls_bytes"`
 }
 
-// Tag returns a broadcast's [Health.Tag].
-func Tag(id stream.Identity) string { return fmt.Sprintf("%016x", id.Tag()) }
-
 // Health returns how the relay is faring.
 func (r *Relay) Health() Health {
 	s := r.viewer.Stats()
 	h := Health{
-		Stream: r.source.Name, Tag: Tag(r.source.Identity), State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
+		Stream: r.source.Name, Tag: r.tag, State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
 		TicketProblem: r.viewer.Ticket().Message,
 		Parents:       s.Parents, MeshChildren: s.Children, MeshBytes: s.ServedBytes, HLSBytes: r.hls.Sent(),
 	}

@@ -2,13 +2,19 @@ package relay
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/coder/websocket"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
@@ -153,6 +159,33 @@ func TestARelayIsWellInAPause(t *testing.T) {
 	r := must(Start(Config{Link: link, Upload: mesh.Mbps, Network: rtc.Config{Listen: "127.0.0.1:0"}}, quiet))
 	t.Cleanup(r.Close)
 	await(t, "the origin's notice", func() bool { return r.Health().OK })
+}
+
+// words is a log that can be read while it is written.
+type words struct{ latest atomic.Value }
+
+func (w *words) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "WARN") {
+		w.latest.Store(string(line))
+	}
+	return len(line), nil
+}
+
+func TestARelayLogsThatItsTrackerIsOfAnotherRelease(t *testing.T) {
+	link := broadcast(t)
+	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if ws, err := websocket.Accept(w, r, nil); err == nil {
+			defer ws.CloseNow()
+			ws.Write(r.Context(), websocket.MessageBinary, append([]byte{0x82}, make([]byte, 16)...)) // the challenge of 0.1
+			ws.Read(r.Context())
+		}
+	}))
+	t.Cleanup(old.Close)
+	link.Trackers = []string{old.URL}
+	var log words
+	r := must(Start(Config{Link: link, Upload: mesh.Mbps, Network: rtc.Config{Listen: "127.0.0.1:0"}}, slog.New(slog.NewTextHandler(&log, nil))))
+	t.Cleanup(r.Close)
+	await(t, "the reason", func() bool { return strings.Contains(fmt.Sprint(log.latest.Load()), "older version") })
 }
 
 func TestAViewerGoesBackToTheMeshWhenItCan(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"layermesh/internal/core/stream"
 )
@@ -37,7 +38,7 @@ func TestAServerWithNothingToPlayLeavesThePlaylistToAnother(t *testing.T) {
 
 func TestACacheIsNotGivenAPlaylistThatMayBeOutOfDate(t *testing.T) {
 	s := newSite(t, 1, 1)
-	s.addedAt = s.addedAt.Add(-2 * span)
+	s.addedAt = s.addedAt.Add(-2 * time.Second)
 	ask := func(forwarded string) int {
 		w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/1.m3u8", nil)
 		r.Header.Set("X-Forwarded-For", forwarded)
@@ -45,7 +46,7 @@ func TestACacheIsNotGivenAPlaylistThatMayBeOutOfDate(t *testing.T) {
 		return w.Code
 	}
 	player, cache := ask(""), ask("192.0.2.1")
-	if s.Paused.Store(true); player != 200 || cache != 503 || ask("192.0.2.1") != 200 {
+	if s.InTouch.Store(true); player != 200 || cache != 503 || ask("192.0.2.1") != 200 {
 		t.Errorf("a player got %d, and a cache %d, or %d in a pause", player, cache, ask("192.0.2.1"))
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/video/clip"
+	"layermesh/internal/video/media"
 )
 
 func must[T any](v T, err error) T {
@@ -136,5 +137,43 @@ func TestFFmpegDecodesEachVariantWithoutComplaint(t *testing.T) {
 		if err != nil || complaints.Len() > 0 || pictures != 12*30 || packets != 563 { // the clip ends in half a packet
 			t.Errorf("%s: %d pictures and %d packets of sound: %v\n%s", variant, pictures, packets, err, &complaints)
 		}
+	}
+}
+
+// at2997 returns a segment of the clip as an encoder would make it from a feed of 29.97 frames a second.
+func at2997(seq uint32) stream.Segment {
+	usual := signed(seq)
+	var layers [][]byte
+	for _, raw := range clip.Segment(int(seq), usual.Format.Ladder) {
+		var layer []byte
+		for r := media.NewReader(bytes.NewReader(raw)); ; {
+			track, err := r.Next()
+			if err != nil {
+				break
+			}
+			for _, s := range track.Samples {
+				if track.Scale == media.VideoScale {
+					s.Duration, s.PTSOffset = s.Duration+s.Duration/1000, s.PTSOffset+s.PTSOffset/1000
+				}
+			}
+			layer = must(track.Append(layer, 1))
+		}
+		layers = append(layers, layer)
+	}
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	return must(stream.Sign(key, "final", usual.Format, seq, time.Duration(seq)*time.Second, layers))
+}
+
+// RFC 8216, 4.3.2.3: EXT-X-DISCONTINUITY MUST be present if there is a change in the timestamp sequence.
+// The guide goes on air with the test pattern, here for ten hours, and then restarts the encoder for OBS.
+func TestAChangeOfFrameRateIsMarked(t *testing.T) {
+	const first = 36_000
+	s := newSite(t, first, slices.Repeat([]int{1}, 6)...)
+	for seq := uint32(first + 6); seq < first+12; seq++ {
+		s.Add(seq, at2997(seq), 1)
+	}
+	_, playlist := s.get("1.m3u8")
+	if parts := strings.Split(string(playlist), "#EXT-X-DISCONTINUITY\n"); len(parts) != 2 || strings.Count(parts[0], ".ts") != 6 {
+		t.Errorf("the times jump by 36 s after six segments, and the playlist is\n%s", playlist)
 	}
 }
