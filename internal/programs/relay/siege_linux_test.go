@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -38,6 +39,7 @@ type siege struct {
 
 // BenchmarkSiege reports what 200 strangers cost two viewers who were there before them,
 // two who come after, and a television. Each of those has an address of its own.
+// No viewer may skip. From one address, the latecomers and the television must be served too.
 func BenchmarkSiege(b *testing.B) {
 	for name, attack := range map[string]func(*siege, *http.Client){
 		"none":    func(s *siege, _ *http.Client) { <-s.ctx.Done() },
@@ -70,9 +72,21 @@ func BenchmarkSiege(b *testing.B) {
 					}
 					<-second
 				}
-				fmt.Printf("%s: the television got %d of 30; %+v\n", b.Name(), got, s.Health())
-				for _, v := range viewers {
-					fmt.Println("\t", strings.ReplaceAll(fmt.Sprint(v.played()), " ", ""), v.viewer.Stats().State)
+				h := s.Health()
+				fmt.Printf("%s: the television got %d of 30; %+v\n", b.Name(), got, h)
+				if (name == "idle" || name == "slow") && h.Children+h.Queued < 20 {
+					b.Error("the strangers did not get in, so this shows nothing")
+				}
+				if !h.OK || got < 29 && (sources == 1 || name != "hls" && name != "slow") {
+					b.Error("the relay failed the television")
+				}
+				for i, v := range viewers {
+					played, state := v.played(), v.viewer.Stats().State
+					fmt.Println("\t", strings.ReplaceAll(fmt.Sprint(played), " ", ""), state)
+					crowdedOut := i >= 2 && name == "slow" && sources > 1 && state == mesh.Queued // as by any audience
+					if slices.Contains(played, 0) || len(played) < 15 && !crowdedOut {
+						b.Errorf("the relay failed viewer %d", i)
+					}
 				}
 				stop()
 				strangers.Wait()
