@@ -24,7 +24,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [pull-versus-push](pull-versus-push.md) | Viewers request each block. Standing requests were built, and lost. |
 | [block-size](block-size.md) | Blocks are short in the base and long at the top, under one signed manifest. |
 | [mesh-degree](mesh-degree.md) | Children are in proportion to upload, and parents about equal for all. |
-| [request-priority](request-priority.md) | Rare blocks go first while young, and common ones when old. The base can wait. |
+| [request-priority](request-priority.md) | Rare blocks go first while young, and common ones when old. The base no longer waits: see [base-4](base-4.md). |
 | [quality-selection](quality-selection.md) | Neighbours agree on a rate from the measured supply, in a way that lies cannot pile up in. |
 | [published-schedulers](published-schedulers.md) | What we took from PRIME, min-cost flow and CoolStreaming, and how they fare here. |
 | [ablation](ablation.md) | Mechanisms are judged by near misses, as well as by the score. |
@@ -142,3 +142,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 
 | bug | in short |
 | --- | --- |
+| [base-1](base-1.md) | Mended. The base is never held back to drain a queue. |
+| [base-2](base-2.md) | **Open**, but much smaller. A narrow download keeps few parents. |
+| [base-3](base-3.md) | Mended. A needy child is taken at the cost of upper layers. |
+| [base-4](base-4.md) | Mended. The base ranks ahead of upper layers. |

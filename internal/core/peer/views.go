@@ -78,7 +78,7 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 // forNeighbours lends its result, until the next call.
 func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 	p.view = neighbours.Situation{
-		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(),
+		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Narrow: p.downlink.Narrow(),
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard,
 	}

@@ -1,0 +1,122 @@
+//go:build !race
+
+package sim
+
+// Ordinary audiences that have missed the base, though there was upload for it.
+
+import (
+	"fmt"
+	"testing"
+
+	"layermesh/internal/lab/known"
+	"layermesh/internal/lab/scenario"
+	"layermesh/internal/lab/score"
+)
+
+const (
+	nobodyShort = "viewers_under_99<=0"
+	someShort   = `falls short: viewers_under_99`
+)
+
+// holdTo runs a scenario of testdata/base on its first seeds, and holds each run to the targets.
+func holdTo(t *testing.T, name string, seeds int64, targets ...string) {
+	for seed := int64(1); seed <= seeds; seed++ {
+		t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load("testdata/base/"+name+".toml", scenario.Overrides{Seed: &seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			r, err := Run(t.Context(), s, Options{Cores: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			verdict := score.Of(r.Record)
+			for _, text := range targets {
+				target, err := score.ParseTarget(text)
+				if err == nil {
+					err = verdict.Check(target)
+				}
+				if err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+}
+
+// stillFails is holdTo for a bug that is open.
+func stillFails(t *testing.T, bug, symptom, name string, seeds int64, targets ...string) {
+	if t.Parallel(); !known.Bug(t, bug, symptom) {
+		holdTo(t, name, seeds, targets...)
+	}
+}
+
+func TestSimulatedViewersWhoCanReachOnlySlowOnesGetTheBase(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "turned-away", 3, "cover_min>=5", nobodyShort)
+	holdTo(t, "turned-away-refusers", 3, "cover_min>=5", nobodyShort)
+}
+
+func TestSimulatedCrowdGetsTheBaseBeforeOthersGetASecondLayer(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "crowd-at-1.6", 3, "cover_min>=1.5", nobodyShort)
+	holdTo(t, "crowd-at-1.45", 3, "cover_min>=1.4", nobodyShort)
+}
+
+func TestSimulatedCrowdThatOverfillsTheMeshCostsWatchersNoBase(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "crowd-costs-watchers", 3, nobodyShort)
+}
+
+func TestSimulatedNarrowDownloadsMissLittleOnceTheyAreKnown(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "narrow-download", 2, "base_on_time>=0.995")
+}
+
+func TestSimulatedNarrowDownloadsGetTheBase(t *testing.T) {
+	stillFails(t, "base-2", someShort, "narrow-download", 2, nobodyShort)
+}
+
+// The fastest 140 of these 300 viewers have a cover of 1.40 between them, and alone they miss nothing.
+func TestSimulatedFullMeshServesThoseItHasRoomFor(t *testing.T) {
+	stillFails(t, "base-6", `falls short: queued_share`, "cover-1.15", 2, "queued_share<=0.6")
+}
+
+func TestSimulatedShortStallOfTheUplinkCostsNoBase(t *testing.T) {
+	stillFails(t, "base-7", someShort, "uplink-stall", 8, nobodyShort)
+}
+
+func TestSimulatedFastUplinkThatTurnsSlowCostsNoBase(t *testing.T) {
+	stillFails(t, "base-7", someShort, "uplink-cut", 8, nobodyShort)
+}
+
+func TestSimulatedUplinksSlowerThanTheFirstGuessCostLittleBase(t *testing.T) {
+	stillFails(t, "base-8", `falls short: base_on_time`, "slow-uplinks", 3, "cover_min>=2", "base_on_time>=0.99")
+}
+
+func TestSimulatedSmallOriginLetsACrowdIn(t *testing.T) {
+	stillFails(t, "base-9", someShort, "small-origin", 3, nobodyShort)
+}
+
+func TestSimulatedShortOutageAtAShortDelayCostsNoBase(t *testing.T) {
+	stillFails(t, "base-10", someShort, "short-delay-outage", 3, nobodyShort)
+}
+
+func TestSimulatedFewViewersDoNotChangeQualityEveryFewSeconds(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "base-11", `changed quality`) {
+		return
+	}
+	s, err := scenario.Load("rtc-cup-final", scenario.Overrides{Viewers: new(5)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Origin.UploadMbps = 3
+	r, err := Run(t.Context(), s, Options{Cores: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n := score.Of(r.Record).Figures["switches_per_min"]; n > 4 {
+		t.Errorf("they changed quality %.0f times a minute", n)
+	}
+}
