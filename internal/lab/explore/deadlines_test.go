@@ -5,6 +5,8 @@ package explore
 import (
 	"testing"
 
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/score"
 	"layermesh/internal/lab/sim"
 )
@@ -19,4 +21,38 @@ func TestSimulatedSkipsAreOnTimeWhenAnUplinkIsCutAsTheOriginReturns(t *testing.T
 	if found := score.Of(r.Record).Violations; found.Count() > 0 {
 		t.Error(found)
 	}
+}
+
+func TestSimulatedViewersDoNotSayThatTheyArePlayingThroughARunOfSkips(t *testing.T) {
+	for drawn, seed := range map[int64]int64{5101629: 4, 5100196: 5100196} {
+		s := Draw(drawn)
+		s.Seed = seed
+		r, err := sim.Run(t.Context(), s, sim.Options{Cores: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, v := range r.Viewers {
+			if n := longestRunWhilePlaying(v, s.Stream.SegmentMs); n > 3 {
+				t.Errorf("seed %d: viewer %d said that it was playing through %d skips", drawn, v.ID, n)
+			}
+		}
+	}
+}
+
+// longestRunWhilePlaying counts a burst of skips, as after a freeze, as one.
+func longestRunWhilePlaying(v *record.Viewer, segmentMs float64) (longest int) {
+	run, last, states := 0, 0.0, v.States
+	for p := range v.Plays.All() {
+		at := float64(p.AtMs)
+		for len(states) > 1 && states[1].AtMs <= at {
+			states = states[1:]
+		}
+		if said := states[0].State; p.Layers > 0 || said != mesh.Playing && said != mesh.BaseOnly {
+			run = 0
+		} else if at-last > segmentMs/2 {
+			run, last = run+1, at
+		}
+		longest = max(longest, run)
+	}
+	return longest
 }

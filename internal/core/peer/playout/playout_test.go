@@ -99,8 +99,10 @@ func TestStories(t *testing.T) {
 		{"nothing else does", "33-----", roomy, "33", status.NoSignal},
 		{"a first picture waits until the next has begun to come", "3033", roomy, "33", status.Playing},
 		{"but not for ever", "3030303", roomy, "30303", status.Playing},
-		{"six skips are sat through", "33000000", roomy, "33000000", status.Playing},
-		{"but not seven", "330000000", roomy, "330000000", status.NotReceiving},
+		{"two skips are sat through", "3300", roomy, "3300", status.Playing},
+		{"but not three", "33000", roomy, "33000", status.NotReceiving},
+		{"nor a third of all, however scattered", "33033033033030", roomy, "33033033033030", status.NotReceiving},
+		{"though a few are", "330333303333033330", roomy, "330333303333033330", status.Playing},
 		{"a lucky picture does not start the count again", "33000000100", roomy, "33000000100", status.NotReceiving},
 		{"a tight mesh waits for a safe start", "1101111", tight, "1111", status.BaseOnly},
 		{"one that is not admitted plays nothing", "111", playout.Place{}, "", status.NoRoom},
@@ -108,6 +110,15 @@ func TestStories(t *testing.T) {
 		v := arrive(c.place)
 		if v.playOut(c.story); v.reported != c.reported || v.Reason() != c.last {
 			t.Errorf("%s: it reported %q and is %v, want %q and %v", c.name, v.reported, v.Reason(), c.reported, c.last)
+		}
+	}
+}
+
+func TestAViewerKeepsItsPlaceThroughSixSkipsButNotSeven(t *testing.T) {
+	for story, keeps := range map[string]bool{"33000000": true, "330000000": false, "33000000100": false} {
+		v := arrive(roomy)
+		if v.playOut(story); v.Watching() != keeps {
+			t.Errorf("after %q, watching is %v", story, v.Watching())
 		}
 	}
 }

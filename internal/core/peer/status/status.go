@@ -34,7 +34,7 @@ var reasons = [...]struct {
 	Resuming:     {mesh.Joining, "resuming", "The broadcast is coming through again, and the picture will follow in a few seconds."},
 	Playing:      {mesh.Playing, "playing", ""},
 	BaseOnly:     {mesh.BaseOnly, "base_only", ""},
-	NoRoom:       {mesh.Queued, "no_room", "The broadcast is full. Viewers who share their upload get in sooner."},
+	NoRoom:       {mesh.Queued, "no_room", "The viewers within your reach have no upload to spare. Those who share their upload get in sooner."},
 	NotReceiving: {mesh.Queued, "not_receiving", "The broadcast is on, but too little of it is reaching you."},
 	SlowUplink:   {mesh.Queued, "slow_uplink", "Your connection is too busy sending to ask for the video."},
 	ClockUnsure:  {mesh.Queued, "clock_unsure", "The broadcaster's answers take too long to tell exactly when to play."},
@@ -57,6 +57,14 @@ func (r Reason) Sidelined() bool { return r == NoRoom || r == NotReceiving || r 
 
 // Interrupted reports whether the viewer waits for something other than the mesh.
 func (r Reason) Interrupted() bool { return r == ClockUnsure || r == NoSignal || r == Paused }
+
+// Faltering returns what a viewer that stands at r is told while it skips too much to be said to play.
+func (r Reason) Faltering() Reason {
+	if r == Playing || r == BaseOnly {
+		return NotReceiving
+	}
+	return r
+}
 
 // Event is what has just happened in playout.
 type Event uint8
