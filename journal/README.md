@@ -43,7 +43,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [pause-detection](pause-detection.md) | A viewer skips, or says `off_air`, only on evidence. |
 | [relays](relays.md) | A relay stands in for the origin and the trackers, and its HLS follows from what was signed. |
 | [full-parents](full-parents.md) | A viewer with upload to spare does not turn away one that needs it. |
-| [clock-sync](clock-sync.md) | A viewer plays only at a moment that is surely right. |
+| [clock-sync](clock-sync.md) | A viewer keeps bounds on the time, and never guesses. |
 
 ## Crowds, and too little upload
 
@@ -116,6 +116,18 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 
 | bug | in short |
 | --- | --- |
+| [time-1](time-1.md) | A lone tracker gave the wrong time. |
+| [time-2](time-2.md) | A step of the origin's clock made every picture late. |
+| [time-3](time-3.md) | A viewer with no word reported its skips late. |
+| [time-4](time-4.md) | A congested viewer skipped video that had not been made. |
+| [time-5](time-5.md) | A step of a browser's own clock ended its picture. |
+| [time-6](time-6.md) | No picture far from a tracker, or long after losing it. |
+| [time-7](time-7.md) | The last of a queue stayed queued for ever. |
+| [time-8](time-8.md) | A segment could be played 80 ms after it was due. |
+| [time-9](time-9.md) | Viewers were told what was not so. |
+| [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
+| [ops-3](ops-3.md) | The score took two short dark runs for one. |
+| [test-1](test-1.md) | The test of skips on a slow link was never run. |
 
 ### The screen
 

@@ -1,5 +1,7 @@
 # Playing by the origin's clock
 
+*Superseded in part: a viewer whose bounds stay wide now [plays by the later one](time-6.md).*
+
 **Decided.** A tracker's answers put the origin's time between two bounds. A viewer plays only at a moment that is right wherever within them the time
 lies. Until there is one it says `queued`, with the reason, and keeps asking.
 

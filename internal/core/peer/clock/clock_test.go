@@ -121,3 +121,19 @@ func TestNothingIsPlayedOnceItIsSurelyPastDue(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerTooSlowToShowAJumpDoesNotRuleOneOut(t *testing.T) {
+	var c clock.Clock
+	c.SetSegment(time.Second)
+	o := origin{ahead: time.Hour}
+	now := o.answer(&c, 0, 20*ms, 20*ms) + time.Minute
+	o.ahead -= 1200 * ms
+	c.Leap(now)
+	asked := now
+	if now = o.answer(&c, asked, 1500*ms, 20*ms); !c.WantsAnswer(now, asked) {
+		t.Fatal("it asks no more")
+	}
+	if now = o.answer(&c, now, 20*ms, 20*ms); c.WantsAnswer(now+time.Minute, now) || c.Latest(now) > o.at(now)+25*ms {
+		t.Errorf("after a quick answer it is left with %+v", c)
+	}
+}

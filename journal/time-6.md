@@ -1,0 +1,16 @@
+# time-6: no picture far from a tracker, or long after losing it
+
+**How it showed.** A viewer whose round trip was over a segment never had a picture, and one that no tracker answered lost it after 88 minutes.
+
+**Cause.** It played only at a moment that was surely neither late nor over a segment early, and such bounds leave none.
+
+**Mend.** It now plays by its later bound, which is never late, and early by about as long as its Hello took. It does so if the bounds were once
+close, or if three answers bear them out. A queue that is filling or draining does not pass for distance. This supersedes the price in
+[clock-sync](clock-sync.md).
+
+**Tests.** `TestSimulatedViewersFarFromTheTrackerGetTheBase`, `TestAViewerThatLosesOnlyItsTrackerKeepsThePicture`,
+`TestOnAnyPathToTheTrackerAViewerPlaysOnTimeOrSaysWhyItCannot`, `TestAQueueThatFillsOrDrainsOnTheWayThereIsNotTakenForDistance`.
+
+**Cost, and what is left.** No exchange can tell a queue that stands still from distance, so a newcomer behind one plays as much early. With no
+tracker, a viewer gets earlier by 0.36 s an hour. Bounds over half of the delay apart still give no picture, since little would have arrived by then:
+at the default, that is a round trip of 4 s, or five hours with no tracker.

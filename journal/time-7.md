@@ -1,0 +1,10 @@
+# time-7: the last of a queue stayed queued for ever
+
+**How it showed.** When all but two to four queued viewers had left a full mesh, those stayed `queued` beside an idle origin.
+
+**Cause.** A queued child of the origin founded the tide afresh only if no parent reported a supply. Queued parents do report one, but take no
+samples, so each kept the others' old reading alive.
+
+**Mend.** A queued child of the origin with no votes to go by founds the tide, whatever the rest report.
+
+**Tests.** `TestAViewerLeftWithAnIdleOriginAndAnotherWhoIsQueuedIsLetIn`, `TestTheQueueIsLetInWhenEveryoneElseHasLeft`.
