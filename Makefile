@@ -121,11 +121,10 @@ compare: build video-tools browser-tools ## Race p2p-media-loader in real browse
 	go mod download # while there is still a network
 	go test -C internal/lab/e2e -tags netns -exec 'nice -n -10 unshare --net' -timeout 0 -run P2PMediaLoader $(COMPARE)
 
-audit: ## Hold real processes to every promise while they fail (Linux, as root; 6 minutes)
-	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
-	CGO_ENABLED=0 go build -trimpath -o bin/audit/ ./cmd/layermesh ./internal/lab/audit
+audit: player video-tools browser-tools ## Hold real processes to the promises while they fail, in all plans or PLANS (Linux, as root; 6 minutes on 16 cores)
+	CGO_ENABLED=0 $(BUILD) -o bin/audit/ ./cmd/layermesh ./internal/lab/audit/...
 	rm -rf bin/audit/run
-	unshare --net --mount bin/audit/audit bin/audit/layermesh bin/audit/run
+	bin/audit/audit bin/audit/layermesh bin/audit/run $(PLANS)
 
 lint: ## Check formatting, go.mod, go vet and staticcheck
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l $$(go list -f '{{.Dir}}' ./...) | sort -u); \

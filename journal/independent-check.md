@@ -1,21 +1,21 @@
 # The independent check
 
-**Decided.** The promises are checked from outside, by people who did not write the code. `make audit` puts real processes through six minutes of
+**Decided.** The promises are checked from outside, by people who did not write the code. `make audit` puts real processes through sixteen plans of
 faults, with a checker that shares no code with them. Reviewers read each change, attack it with scripts, and check every test that its own author
 changed.
 
-**Where it stands.** No run has shown a wrong byte, a wrong order, a late picture, a reused number, or a segment missing from a disk that had
-acknowledged it. The third promise was broken up to d8a65ed. **It was broken again in [run 31](../results/audit.md#run-31)**, and held, narrowly, in [both runs since the mend](../results/audit.md#run-32). [Findings](#findings) C, S, X, Y and Z are open,
-wholly or in part. [The upload limit](upload-limit.md) and [false Needs from one address](shares-by-source.md) have since been mended.
+**Where it stands.** [docs/promises.md](../docs/promises.md) has the latest verdict on each promise. Up to f5c650e the audit had one plan, which passed
+while a wider check found 29 promises broken: it tried too few kinds of fault, and excused a late skip behind a partition and a segment lost with its
+disk. It now has the faults that showed those bugs, and neither excuse. The [findings](#findings) below are from before then.
 
 ## What is promised
 
 | | promise | made in | how the record is held to it |
 | --- | --- | --- | --- |
 | 1 | A viewer plays only what the origin signed, and a layer only with all below it. | the design, [security](../docs/security.md) | Each picture's hash is that of the first *n* layers of the random bytes acknowledged under its number, with their due time. |
-| 2 | Segments come in order. A late one is skipped and reported, never played, and nothing stalls. | the design, [transport](../docs/transport.md) | No number is missing or repeated. A picture comes at most 100 ms late or a segment early. Within 1 s of a due time there is a report, or a viewer that cannot know of the segment says that it has no stream. One that can reach only a tracker has no such excuse. |
+| 2 | Segments come in order. A late one is skipped and reported, never played, and nothing stalls. | the design, [transport](../docs/transport.md) | No number is missing or repeated. A picture is chosen by its due time and read within 100 ms of it, and nothing is reported over a segment early. Within 1 s of each due time there is a picture, a skip or a `missed`, however the viewer is cut off. Only a frozen one is excused, and one that says it has no stream while the origin is away. |
 | 3 | While upload covers the base, each live viewer gets 99% of it on time. | the design, [lab](../docs/lab.md) | By the lab's definitions of live, owed and rightly queued, written again from their description. |
-| 4 | Numbers have no gap or reuse, and nothing acknowledged is lost. An old or empty disk catches up before it answers. | the design, [ingest](../docs/ingest.md), [operating](../docs/operating.md) | Each new number is the next; it may jump only if disk and receipt were both lost. After each kill, the acknowledged bytes are on the disk. A repeat gets the same number and due time. |
+| 4 | Numbers have no gap or reuse, and nothing acknowledged is lost. An old or empty disk catches up before it answers. | the design, [ingest](../docs/ingest.md), [operating](../docs/operating.md) | Each new number is the next; it may jump only if disk and receipt were both lost. After each kill or power cut, the acknowledged bytes are on the disk. One whose disk is lost is still played, if its encoder lives. A repeat gets the same number and due time. |
 | 5 | A newcomer to a full mesh gets the base or is queued. | the design | Nobody goes ten segments without a picture unless told `queued`. |
 | 6 | The ingest refuses other bytes under a used name, a second encoder, wrong lengths and a wrong token. `/healthz` shows a full disk. | ingest, operating | Ten rounds of probes, most of them soon after a restart. |
 | 7 | Due times are even to 0.2%, and stay in place through an outage. | ingest | Each is compared with the last, and with when the segment was ready. |
@@ -24,17 +24,45 @@ wholly or in part. [The upload limit](upload-limit.md) and [false Needs from one
 | 10 | A viewer is told the state that it is in. | lab, protocol, [pauses](pause-detection.md) | A picture comes only in `playing` or `base_only`. One that can reach only a tracker is never `off_air` while the broadcast goes on. One that arrives in a pause is not `queued` during it. |
 | 11 | Each state has a reason, and it is true. | transport, [pauses](pause-detection.md) | The reason is one of its state's. `no_room` needs a cover under 1.40, `slow_uplink` an upload under the base, and `clock_unsure` or `no_signal` a fault, within 20 s. Nobody stays `off_air` over a segment saved on time. |
 | 12 | Nobody sends more than its limit. | `--upload-mbps`, lab | By the router's count of IP bytes, within 5% over any 10 s. One that shares nothing sends under 15% of what it plays and 50 kbit/s. |
+| 13 | Newcomers cost those who were there first at most two segments. | README | Counted while those alone would have had a cover of 1.40. |
+| 14 | Of two origins with one key and name, one gives way. | operating | Half a minute after viewers know of both, they do not both say `on_air`. |
+| 15 | What `watch` reports as played is written, and a recording is never lost. | [video](../docs/video.md) | ffprobe counts the pictures that came out. |
+| 16 | A relay that lacks the stream says so. | [relays](../docs/relays.md) | Its `/healthz`, with a download too slow for the base. |
+| 17 | An offer from outside draws no probe of a private address. | security | Each node's kernel counts the probes. Those of a public address show that the offers were heard. |
+| 18 | The page fetches and shares only when asked, under its policy. | [embedding](../docs/embedding.md) | The site's log, the router's count of packets, and Chromium's reports. |
 
-Rows 1 to 5 are the README's five. Row 3 is owed from a cover of 1.25, where release 0.1 needed about 1.26. Row 2 lets a viewer that is cut off report
-late. Row 4 allows one kind of gap: in run 25 the numbering skipped 3, 7 and 5, at the three restarts that lost both disk and receipt. [Other
-promises](../results/audit.md#promised-but-not-checked-by-the-audit) rest on tests, reading or trials by hand.
+Rows 1 to 5 are the README's five. Row 3 is owed from a cover of 1.25, where release 0.1 needed about 1.26. Row 4 allows one kind of gap, which
+[cannot be avoided](old-disk.md): with disk and receipt both lost, nobody can say whether one more number was signed.
 
 ## Method
 
-`internal/lab/audit` imports only Go's standard library. Each process has a network namespace, behind a router that can cut it off. The
-audit's own encoder, written from ingest.md, sends three random layers of 400 kbit/s and throws away every seventh acknowledgement.
-The origin has 4 Mbps; there is a stand-alone tracker, and 21 viewers with 0.6 to 4 Mbps. Every request, answer, fault and viewer's line
-goes into one record, on the audit's clock. [The plan](../internal/lab/audit/plan.go) is fixed:
+`internal/lab/audit` imports only Go's standard library. Each process has a network namespace, behind a router that can cut it off or slow it. The
+audit's own encoder, written from ingest.md, sends three random layers of 400 kbit/s and throws away every seventh acknowledgement. Plans that need
+real video run `layermesh encode` through a tap. Every request, answer, fault and viewer's line goes into one record for each plan, on the audit's clock.
+
+The plans are fixed, and run side by side as far as there are cores. `make audit PLANS='links disks'` runs some, and `bin/audit/audit DIR` checks old records again.
+
+| plan | what happens | what it shows at f5c650e |
+| --- | --- | --- |
+| `match` | Most kinds of fault in turn, as below. | time-3, num-8 |
+| `links` | Viewers are cut off and throttled, across pauses too. | time-3, time-4 |
+| `disks` | Power cuts; a replica 3 s behind; `chown -R`; a backup restored in place. | num-1, num-4 |
+| `rollback` | An old image and a new encoder, while no viewer can reach the origin. | num-5 |
+| `standbys` | A standby comes first to an empty disk; an encoder returns with an old receipt. | num-1, num-3 |
+| `encoder` | The disk is lost the moment that it has acknowledged the real encoder's segment. | num-8 |
+| `twins` | Two origins have one key and name. | num-14 |
+| `tracker` | The only tracker stands alone behind a queue, stalls, and is 1.3 s from some. | time-1, time-6 |
+| `outages` | The origin and its feed die while a lone tracker lives. | time-9 |
+| `busy` | Viewers run for a part of each moment. | time-8 |
+| `relays` | Viewers have no UDP, some in one office. Each relay is frozen, killed or starved. | relay-1, relay-3, relay-4 |
+| `crowd` | Newcomers fill a mesh that carries only the base. | base-5 |
+| `nats` | Most of the upload is behind strict NATs. | base-3 |
+| `players` | A player pauses, nobody reads the JSON, and a recording is begun again. | watch-1, file-1 |
+| `hostile` | Neighbours change and replay blocks and manifests, and name private addresses. | nothing |
+| `page` | Chromium loads the player with no `autoplay`, plays it with no consent, and removes it. | nothing |
+
+It has no tickets, TLS or HLS, and does not judge the operator's figures. In [`match`](../internal/lab/audit/plan_match.go) the origin has 4 Mbps, and there is a
+stand-alone tracker, and 21 viewers with 0.6 to 4 Mbps:
 
 | seconds | what happens |
 | --- | --- |
@@ -48,12 +76,11 @@ goes into one record, on the audit's clock. [The plan](../internal/lab/audit/pla
 | 258 to 302 | For 30 s three viewers can reach only the trackers, and one of those is killed. |
 | 302 to 346 | Nobody can reach a tracker, and the feed pauses for 20 s, so only the origin's signed notices can say so. This buys promise 3 no allowance. |
 
-A promise that the record never tests counts as broken. Each run also doctors its own record in twenty ways, such as one wrong hash or
+A promise that a plan is meant to test, and never does, counts as broken. Each run also doctors the record of `match` in 24 ways, such as one wrong hash or
 one picture 101 ms late, and fails unless the checker catches each. Stalls of the audit's own timer are reported, and excuse nothing.
 
-A segment is not owed if the origin was away for over 3 s of its delay, or if its disk was destroyed within 3 s of saving it. The
-second is a real limit: **there is one disk, and an acknowledgement does not mean that any viewer has the segment.** In each run, the one
-acknowledged 0.3 s before the first disk was destroyed was skipped by everyone. Its number was not used again.
+A segment is not owed if the origin was away for over 3 s of its delay, or if its disk *and its encoder* were both destroyed within 3 s of its being saved,
+so that no machine need have had it.
 
 The audit had two faults of its own in run 1. Job control hung up on a frozen viewer, and the checker took a dead origin for one that never came back,
 and so *passed* promise 3. A run now fails if a third of its segments are not owed.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
+	"strings"
 )
 
 // The promises, as journal/independent-check.md numbers them.
@@ -24,12 +26,20 @@ const (
 	toldTruly   = "10 a viewer is told the state that it is in"
 	reasons     = "11 each state has a reason, which can be true"
 	uploads     = "12 nobody sends more than its limit"
+	firstCome   = "13 newcomers cost those who were there first at most two segments"
+	oneOrigin   = "14 of two origins with one key and name, one gives way"
+	outputs     = "15 what is reported as played is written, and nothing written is lost"
+	relayHealth = "16 a relay that lacks the stream says so"
+	noPrying    = "17 an offer from outside draws no probe of a private address"
+	pageKeeps   = "18 the page fetches and shares only when asked, under its policy"
 )
 
-var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses, toldTruly, reasons, uploads}
+var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses, toldTruly, reasons, uploads,
+	firstCome, oneOrigin, outputs, relayHealth, noPrying, pageKeeps}
 
 // verdict is what a record shows.
 type verdict struct {
+	plan   *plan
 	began  int64
 	tested map[string]int // so that a promise cannot hold for want of trying
 	broken map[string][]string
@@ -38,17 +48,23 @@ type verdict struct {
 
 // expect tests a promise once.
 func (v *verdict) expect(promise string, kept bool, at int64, format string, args ...any) {
+	if v.plan.only && !slices.Contains(v.plan.tests, promise) {
+		return
+	}
 	if v.tested[promise]++; !kept {
-		v.broken[promise] = append(v.broken[promise], fmt.Sprintf("%5.1f s: ", v.second(at))+fmt.Sprintf(format, args...))
+		v.broken[promise] = slices.Compact(append(v.broken[promise], fmt.Sprintf("%5.1f s: ", v.second(at))+fmt.Sprintf(format, args...)))
 	}
 }
 
 func (v *verdict) second(at int64) float64 { return float64(at-v.began) / 1000 }
 
 func (v *verdict) print(w io.Writer) {
-	const examples = 12
+	const examples = 8
 	for _, p := range promises {
 		broken := v.broken[p]
+		if v.tested[p] == 0 {
+			continue
+		}
 		if len(broken) == 0 {
 			fmt.Fprintf(w, "holds   %s (%d checks)\n", p, v.tested[p])
 			continue
@@ -94,7 +110,9 @@ type node struct {
 	joined, left int64
 	paused       spans
 	stranded     spans
-	absent       spans // dead, paused, cut off or stranded
+	hindered     spans
+	absent       spans // dead, paused, cut off, stranded or hindered
+	earlyMs      int64 // how long before its due time it may report a segment
 	said         []event
 	counts       []event // of its upload
 }
@@ -107,24 +125,26 @@ type checker struct {
 	hidden   int64       // when the trackers were put out of reach, or 0
 	busiest  map[int]int // the most sent, by limit
 	viewers  []*node
+	relays   []*node
 	unfed    spans
 	made     map[string]event // by ID
 	acked    []*ack           // in the order of their first acknowledgement
 	numbered map[int]event    // the ID and due time that each number stands for
+	twins    map[int]event    // the same, by a second origin
 }
 
-func check(events []event) *verdict {
-	c := &checker{made: map[string]event{}, numbered: map[int]event{}, busiest: map[int]int{}}
-	c.origin = node{name: origin, kbps: originKbps}
-	c.verdict = verdict{began: events[0].At, tested: map[string]int{}, broken: map[string][]string{}}
+func check(p *plan, events []event) *verdict {
+	c := &checker{made: map[string]event{}, numbered: map[int]event{}, twins: map[int]event{}, busiest: map[int]int{}}
+	c.origin = node{name: origin, kbps: p.originKbps}
+	c.verdict = verdict{plan: p, began: events[0].At, tested: map[string]int{}, broken: map[string][]string{}}
 	c.gather(events)
 	c.checkIngest(events)
 	c.checkViewers()
 	c.checkPauses()
 	c.checkUploads()
-	for _, p := range promises {
-		if c.tested[p] == 0 {
-			c.expect(p, false, c.began, "the record does not test this")
+	for _, promise := range p.tests {
+		if c.tested[promise] == 0 {
+			c.expect(promise, false, c.began, "the record does not test this")
 		}
 	}
 	return &c.verdict
@@ -137,11 +157,18 @@ func (c *checker) gather(events []event) {
 		n := nodes[e.Node]
 		switch e.Kind {
 		case made:
+			e.At -= e.Ms
 			c.made[e.ID] = e
+		case observed:
+			c.expect(e.Promise, e.Kept, e.At, "%s", e.Text)
 		case started:
 			if n == nil {
-				n = &node{name: e.Node, kbps: e.Kbps, joined: e.At, left: events[len(events)-1].At}
-				nodes[e.Node], c.viewers = n, append(c.viewers, n)
+				n = &node{name: e.Node, kbps: e.Kbps, joined: e.At, left: events[len(events)-1].At, earlyMs: segmentMs}
+				if nodes[e.Node] = n; strings.HasPrefix(e.Node, "v") {
+					c.viewers = append(c.viewers, n)
+				} else if strings.HasPrefix(e.Node, "relay") {
+					c.relays = append(c.relays, n)
+				}
 			}
 			n.absent.shut(e.At)
 		case killed, died:
@@ -156,15 +183,21 @@ func (c *checker) gather(events []event) {
 		case stranded:
 			n.stranded.open(e.At)
 			n.absent.open(e.At)
+		case hindered:
+			n.hindered.open(e.At)
+			n.absent.open(e.At)
+		case distant:
+			n.earlyMs = max(n.earlyMs, e.Ms)
 		case noFeed:
 			c.unfed.open(e.At)
 		case newFeed:
 			c.unfed.shut(e.At)
-		case resumed, healed, rescued:
+		case resumed, healed, rescued, relieved:
+			n.hindered.shut(e.At)
 			n.paused.shut(e.At)
 			n.stranded.shut(e.At)
 			n.absent.shut(e.At)
-		case played, told:
+		case played, missed, told:
 			n.said = append(n.said, e)
 		case counted:
 			n.counts = append(n.counts, e)

@@ -23,6 +23,9 @@ type ack struct {
 	event       // the first answer
 	ready int64 // when the encoder had it
 	lost  int64 // when the audit took away the disk that it was on, or 0
+	// orphaned says that its encoder was lost with that disk, so that no machine had it unless a viewer did.
+	orphaned bool
+	reuses   bool // its number was another's
 }
 
 // checkIngest holds the origin to docs/ingest.md and docs/operating.md.
@@ -32,18 +35,31 @@ func (c *checker) checkIngest(events []event) {
 		byID     = map[string]*ack{}
 		diskGone bool  // since the last acknowledgement
 		feedGone bool  // likewise
+		rivals   bool  // two encoders are running
 		able     int64 // since when the origin has had no reason to refuse
 	)
 	for _, e := range events {
+		if e.Node == twin {
+			if e.Kind == answered && e.Status == http.StatusOK {
+				c.twins[e.Seq] = e
+			}
+			continue
+		}
 		switch e.Kind {
+		case standby:
+			rivals = true
 		case probed:
 			c.expect(answers, e.Status == e.Want, e.At, "%s got %d, not %d", e.Text, e.Status, e.Want)
 		case newFeed:
-			if feedGone = true; c.unfed.within(e.At-1, e.At) > 0 {
+			if feedGone, rivals = true, false; c.unfed.within(e.At-1, e.At) > 0 {
 				able = e.At
 			}
 		case started, resumed, diskFree:
 			if e.Node == origin {
+				able = e.At
+			}
+		case healed: // with neither disk nor receipt, it can only ask the viewers
+			if diskGone && feedGone {
 				able = e.At
 			}
 		case diskLost:
@@ -64,7 +80,7 @@ func (c *checker) checkIngest(events []event) {
 		case answered:
 			if e.Status != http.StatusOK {
 				expected := e.Status == 0 || e.Status == http.StatusTooManyRequests || e.Status >= 500 ||
-					e.Status == http.StatusGone && feedGone
+					e.Status == http.StatusGone && (feedGone || rivals) || e.Status == http.StatusPreconditionFailed && diskGone
 				c.expect(answers, expected, e.At, "%s got %d: %s", e.ID, e.Status, e.Text)
 				continue
 			}
@@ -73,7 +89,10 @@ func (c *checker) checkIngest(events []event) {
 				continue
 			}
 			a := &ack{event: e, ready: c.made[e.ID].At}
-			c.checkPlace(a, last, diskGone && feedGone, feedGone)
+			for _, before := range c.acked {
+				before.orphaned = before.orphaned || diskGone && feedGone && before.lost >= last.At
+			}
+			c.checkPlace(a, last, diskGone && feedGone, feedGone || rivals)
 			c.expect(carriesOn, e.At-able < recoveryMs, e.At, "the origin accepted nothing for %d ms", e.At-able)
 			last, able, diskGone, feedGone = a, e.At, false, false
 			byID[e.ID], c.numbered[e.Seq], c.acked = a, e, append(c.acked, a)
@@ -90,7 +109,9 @@ func (c *checker) checkPlace(a, last *ack, mayJump, mayPause bool) {
 		c.expect(numbering, a.Seq == 1, a.At, "the first segment is %d", a.Seq)
 		return
 	}
-	c.expect(numbering, a.Seq == last.Seq+1 || mayJump && a.Seq > last.Seq, a.At, "segment %d follows %d", a.Seq, last.Seq)
+	_, a.reuses = c.numbered[a.Seq]
+	c.expect(numbering, !a.reuses, a.At, "the number %d was used again", a.Seq)
+	c.expect(numbering, a.reuses || a.Seq == last.Seq+1 || mayJump && a.Seq > last.Seq, a.At, "segment %d follows %d", a.Seq, last.Seq)
 	step := a.Due - last.Due
 	c.expect(timetable, step >= segmentMs-slewMs && (mayPause || step <= segmentMs+slewMs), a.At, "segment %d is due %d ms after the last", a.Seq, step)
 }

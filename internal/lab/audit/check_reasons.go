@@ -27,9 +27,9 @@ func (c *checker) checkReasons(v *node) {
 		case "no_room":
 			can = outOfTouch || c.coverWasUnder(wireCover, e.At)
 		case "slow_uplink":
-			can = outOfTouch || v.kbps < layerKbps
+			can = outOfTouch || v.kbps < baseKbps
 		case "clock_unsure":
-			can = outOfTouch || lately(c.tracker.absent)
+			can = outOfTouch || lately(c.tracker.absent) || v.earlyMs > segmentMs
 		case "no_signal": // a viewer that is only stranded still has a tracker
 			can = v.absent.within(e.At-latelyMs, e.At) > v.stranded.within(e.At-latelyMs, e.At) || lately(c.origin.absent)
 		}

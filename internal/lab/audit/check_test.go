@@ -30,7 +30,7 @@ func faultless() []event {
 }
 
 func TestAFaultlessRecordPassesAndNoDoctoredOneDoes(t *testing.T) {
-	if broken := check(faultless()).broken; len(broken) > 0 {
+	if broken := check(match, faultless()).broken; len(broken) > 0 {
 		t.Error(broken)
 	}
 	if err := catchForgeries(faultless()); err != nil {
@@ -39,7 +39,7 @@ func TestAFaultlessRecordPassesAndNoDoctoredOneDoes(t *testing.T) {
 }
 
 func TestAnEmptyRecordProvesNothing(t *testing.T) {
-	if broken := check([]event{{Kind: ended}}).broken; len(broken[rightBytes]) == 0 || len(broken[baseOnTime]) == 0 {
+	if broken := check(match, []event{{Kind: ended}}).broken; len(broken[rightBytes]) == 0 || len(broken[baseOnTime]) == 0 {
 		t.Error(broken)
 	}
 }
@@ -53,9 +53,38 @@ func TestAFalseStateIsCaughtInAPauseAndInOneWhoIsStranded(t *testing.T) {
 		for text, caught := range map[string]bool{state: true, "joining": false} {
 			events := slices.Concat(faultless(), story, []event{{At: 3, Kind: told, Node: other, Text: text}})
 			slices.SortStableFunc(events, byTime)
-			if broken := check(events).broken[toldTruly]; len(broken) > 0 != caught {
+			if broken := check(match, events).broken[toldTruly]; len(broken) > 0 != caught {
 				t.Errorf("told %s after %v, the complaints were %q", text, story, broken)
 			}
 		}
+	}
+}
+
+func TestAViewerThatIsCutOffStillOwesALineForEachDeadline(t *testing.T) {
+	const from, to = 20_500, 35_500
+	for _, saysSo := range []bool{true, false} {
+		events := append(faultless(), event{At: from, Kind: cut, Node: witness}, event{At: to, Kind: healed, Node: witness},
+			event{At: from, Kind: told, Node: witness, Text: "queued", Reason: "no_signal"}, event{At: to, Kind: told, Node: witness, Text: "playing", Reason: "playing"})
+		for i, e := range events {
+			if e.Kind == played && from < e.Due && e.Due < to {
+				if events[i].At, events[i].Layers = to, 0; saysSo {
+					events = append(events, event{At: e.At, Kind: missed, Node: witness, Due: e.Due})
+				}
+			}
+		}
+		slices.SortStableFunc(events, byTime)
+		if broken := check(match, events).broken; len(broken[onTime]) == 0 != saysSo || len(broken[inOrder]) > 0 {
+			t.Errorf("with reports of missed deadlines %v, the complaints were %q", saysSo, broken)
+		}
+	}
+}
+
+func TestOneSegmentLostWithItsDiskIsCaught(t *testing.T) {
+	const seq = 20
+	events := append(faultless(), event{At: seq*segmentMs + 300, Kind: diskLost, Node: origin})
+	slices.SortStableFunc(events, byTime)
+	events[slices.IndexFunc(events, func(e event) bool { return e.Kind == played && e.Seq == seq })].Layers = 0
+	if broken := check(match, events).broken; len(broken[nothingLost]) != 1 {
+		t.Error(broken)
 	}
 }

@@ -2,7 +2,10 @@
 
 package main
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 const (
 	// A limit on upload is held over uploadSpanMs, within uploadSlack for bursts and for when the counts were taken.
@@ -20,11 +23,11 @@ func (c *checker) checkUpload(n *node) {
 	}
 	kbps := func(from, to event) float64 { return float64(to.Bytes-from.Bytes) * 8 / float64(to.At-from.At) }
 	if first, last := n.counts[0], n.counts[len(n.counts)-1]; n.kbps == 0 {
-		var layers int
+		var kbits int
 		for _, e := range n.said {
-			layers += e.Layers
+			kbits += sum(c.plan.layers()[:min(e.Layers, len(c.plan.layers()))])
 		}
-		allowed := keptShare*float64(layers*layerKbps*segmentMs)/float64(last.At-first.At) + keptKbps
+		allowed := keptShare*float64(kbits*segmentMs)/float64(last.At-first.At) + keptKbps
 		c.expect(uploads, kbps(first, last) <= allowed, last.At, "%s shares nothing, and sent %.0f kbit/s, where %.0f would do", n.name, kbps(first, last), allowed)
 		return
 	}
@@ -42,7 +45,7 @@ func (c *checker) checkUpload(n *node) {
 
 func (c *checker) checkUploads() {
 	c.checkUpload(&c.origin)
-	for _, v := range c.viewers {
+	for _, v := range slices.Concat(c.viewers, c.relays) {
 		c.checkUpload(v)
 	}
 	c.notes = append(c.notes, fmt.Sprintf("the most kbit/s sent for 10 s, by limit: %v", c.busiest))

@@ -15,12 +15,54 @@ const (
 	dataDir = disk + "/data"
 	backup  = "/run/backup"
 	keyFile = "/run/origin.key"
+	device  = "/run/disk.img"
+	image   = "/run/old.img"
 )
+
+// makeDisk mounts the origin's disk: in memory, or on a block device if the plan needs images of it.
+func (w *world) makeDisk() {
+	if shell("mkdir %s", disk); w.plan.blockDevice {
+		shell("truncate -s 96M %[1]s; mkfs.ext4 -q %[1]s; mount -o loop %[1]s %[2]s", device, disk)
+	} else {
+		shell("mount -t tmpfs -o size=%dm none %s", 64*sum(w.plan.layers())/sum(evenLadder), disk)
+	}
+	w.prepareDisk()
+}
+
+// snapshot makes an image of the block device under a running origin, as a replica of it would be.
+func (w *world) snapshot() {
+	shell("fsfreeze -f %[1]s; cp %[2]s %[3]s; fsfreeze -u %[1]s", disk, device, image)
+}
+
+func (w *world) rollBack() {
+	load(image)
+	w.lose("a snapshot")
+}
+
+// cutPower leaves a dead origin only what had reached its block device.
+func (w *world) cutPower() {
+	shell("cp %[1]s %[1]s.synced", device)
+	load(device + ".synced")
+	w.survey()
+}
+
+func load(image string) {
+	shell("umount --lazy %[1]s; rm %[2]s; cp %[3]s %[2]s; mount -o loop %[2]s %[1]s", disk, device, image)
+}
+
+// restoreInPlace puts back only the segments, and leaves the rest of the folder as it is.
+func (w *world) restoreInPlace() {
+	shell("rm -rf %[1]s/broadcasts; cp -a %[2]s/broadcasts %[1]s", dataDir, backup)
+	w.lose("old segments")
+}
+
+// touchDisk changes what the files say of themselves, and nothing that is in them.
+func (w *world) touchDisk() { shell("chown -R 0 %[1]s; chmod -R go-w %[1]s", dataDir) }
 
 // prepareDisk leaves a data folder with only the encoder's token in it, as
 // docs/operating.md says to after a lost disk.
 func (w *world) prepareDisk() {
-	shell("rm -rf %[1]s; mkdir %[1]s; echo %[2]s >%[1]s/ingest.token", dataDir, token)
+	shell("rm -rf %[1]s; mkdir %[1]s; echo %[2]s >%[1]s/ingest.token; sync -f %[1]s", dataDir, token)
 }
 
 // backUp copies the folder of a running origin. A file may vanish meanwhile.

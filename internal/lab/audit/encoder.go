@@ -27,16 +27,17 @@ const (
 	repeats = 6
 )
 
-var (
-	admin  = "http://" + address(originHost) + ":8081"
-	client = http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{}}
-)
+var client = http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{}}
 
-// encoder feeds the origin random layers. It was written from docs/ingest.md.
+// encoder feeds an origin random layers. It was written from docs/ingest.md.
 type encoder struct {
 	*recorder
-	stop    context.CancelFunc
-	probing atomic.Bool
+	node, admin string // of its origin
+	ladder      []int
+	feed        *feed
+	stops       []context.CancelFunc
+	probing     atomic.Bool
+	onAck       atomic.Pointer[chan struct{}]
 
 	lock    sync.Mutex
 	all     []segment
@@ -47,6 +48,20 @@ type segment struct {
 	id, sizes string
 	body      []byte
 	ready     time.Time
+	keeps     bool   // whether to say that those before it can be handed over again
+	receipt   string // its own
+}
+
+// feed is what one life of an encoder remembers.
+type feed struct {
+	name      string
+	count     int
+	receipt   string
+	notBefore atomic.Int64 // it makes no request until then
+}
+
+func newEncoder(r *recorder, p *plan, host int) *encoder {
+	return &encoder{recorder: r, node: map[int]string{twinHost: twin}[host], admin: "http://" + address(host) + ":8081", ladder: p.layers()}
 }
 
 func (e *encoder) everything() []segment {
@@ -62,23 +77,44 @@ func (e *encoder) forgetHistory() {
 }
 
 // restart begins a new feed, which has neither the last one's receipt nor its backlog.
-func (e *encoder) restart() {
-	if e.stop != nil {
-		e.stop()
-	}
+func (e *encoder) restart() { e.resume(&feed{name: rand.Text()[:5]}) }
+
+// resume goes back to a feed that had stopped, with the receipt that it had then.
+func (e *encoder) resume(f *feed) {
+	e.stop()
+	e.note(event{Kind: newFeed, Node: e.node})
+	e.feed = f
+	e.run(f)
+}
+
+// addStandby begins a second feed beside the first.
+func (e *encoder) addStandby() {
+	e.note(event{Kind: standby})
+	e.run(&feed{name: rand.Text()[:5]})
+}
+
+// holdUp keeps the first feed from making requests for a while.
+func (e *encoder) holdUp(ms int64) { e.feed.notBefore.Store(time.Now().UnixMilli() + ms) }
+
+func (e *encoder) run(f *feed) {
 	ctx, stop := context.WithCancel(context.Background())
-	e.stop = stop
-	e.note(event{Kind: newFeed})
+	e.stops = append(e.stops, stop)
 	backlog := make(chan segment, historyMs/segmentMs)
-	go e.handOver(ctx, backlog)
+	go e.handOver(ctx, f, backlog)
 	go func() {
 		defer close(backlog)
-		feed, ticks := rand.Text()[:5], time.Tick(segmentMs*time.Millisecond)
-		for i := 0; ctx.Err() == nil; <-ticks {
-			backlog <- e.encode(fmt.Sprint(feed, "/", i))
-			i++
+		for ticks := time.Tick(segmentMs * time.Millisecond); ctx.Err() == nil; <-ticks {
+			backlog <- e.encode(fmt.Sprint(f.name, "/", f.count))
+			f.count++
 		}
 	}()
+}
+
+func (e *encoder) stop() {
+	for _, stop := range e.stops {
+		stop()
+	}
+	e.stops = nil
 }
 
 // pause ends the feed, and begins no other.
@@ -87,55 +123,97 @@ func (e *encoder) pause() {
 	e.note(event{Kind: noFeed})
 }
 
+// awaitAck returns as soon as the origin next acknowledges a segment, or after a few seconds.
+func (e *encoder) awaitAck() {
+	acked := make(chan struct{})
+	e.onAck.Store(&acked)
+	select {
+	case <-acked:
+	case <-time.After(3 * segmentMs * time.Millisecond):
+	}
+}
+
 // encode makes a segment whose layers are within a fifth of their nominal size.
 func (e *encoder) encode(id string) segment {
-	const nominal = layerKbps * segmentMs / 8
-	s := segment{id: id}
-	var sizes, hashes []string
-	for range layerCount {
+	var layers [][]byte
+	for _, kbps := range e.ladder {
+		nominal := kbps * segmentMs / 8
 		layer := make([]byte, nominal*4/5+mathrand.N(nominal*2/5))
 		rand.Read(layer)
+		layers = append(layers, layer)
+	}
+	return e.keep(id, layers, 0)
+}
+
+// keep records a segment that has been ready for so long.
+func (e *encoder) keep(id string, layers [][]byte, ageMs int64) segment {
+	s := segment{id: id}
+	var sizes, hashes []string
+	for _, layer := range layers {
 		s.body = append(s.body, layer...)
 		sizes, hashes = append(sizes, fmt.Sprint(len(layer))), append(hashes, fmt.Sprintf("%x", sha256.Sum256(s.body)))
 	}
 	s.sizes, s.ready = strings.Join(sizes, ","), time.Now()
-	e.note(event{Kind: made, ID: id, Hashes: hashes})
+	e.note(event{Kind: made, ID: id, Hashes: hashes, Ms: ageMs})
 	e.lock.Lock()
 	defer e.lock.Unlock()
 	e.all = append(e.all, s)
 	return s
 }
 
-func (e *encoder) handOver(ctx context.Context, backlog <-chan segment) {
-	receipt, acks := "", 0
+func (e *encoder) handOver(ctx context.Context, f *feed, backlog <-chan segment) {
+	var kept []segment
+	acks := 0
 	for s := range backlog {
-		for ctx.Err() == nil {
-			status, next := e.offer(ctx, s, receipt)
+		kept = slices.DeleteFunc(kept, func(k segment) bool { return time.Since(k.ready) > delayMs*time.Millisecond })
+		for s.keeps = true; ctx.Err() == nil; {
+			time.Sleep(time.Until(time.UnixMilli(f.notBefore.Load())))
+			status, receipt := e.offer(ctx, s, f.receipt)
 			if status == http.StatusOK {
 				if acks++; acks%loseEvery == 0 {
 					continue
 				}
+				f.receipt, s.receipt, s.keeps = receipt, receipt, false
+				kept = append(kept, s)
 				e.lock.Lock()
 				e.history = append(e.history, s)
 				e.lock.Unlock()
 				if e.probing.Swap(false) {
-					e.probe(ctx, s, next)
+					e.probe(ctx, s, receipt)
 				}
 			}
 			if status == http.StatusOK || status == http.StatusGone {
-				receipt = next
 				break
+			}
+			if status == http.StatusPreconditionFailed && s.keeps && e.giveBack(ctx, kept) {
+				s.keeps = false
+				continue
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
 }
 
+// giveBack hands over again the segments that an origin has lost, and reports whether each had its answer.
+func (e *encoder) giveBack(ctx context.Context, kept []segment) bool {
+	for _, s := range kept {
+		if status, _ := e.offer(ctx, s, s.receipt); status != http.StatusOK && status != http.StatusGone {
+			return false
+		}
+	}
+	return true
+}
+
 // offer hands over a segment of the feed once, and records the exchange.
 func (e *encoder) offer(ctx context.Context, s segment, receipt string) (status int, next string) {
 	e.note(event{Kind: sent, ID: s.id})
-	status, body := put(ctx, s, token, receipt)
-	answer := event{Kind: answered, ID: s.id, Status: status, Text: string(body)}
+	status, body := e.put(ctx, s, token, receipt)
+	return status, e.hear(s.id, status, body)
+}
+
+// hear records the origin's answer to a hand-over, and returns the receipt in it.
+func (e *encoder) hear(id string, status int, body []byte) (receipt string) {
+	answer := event{Kind: answered, Node: e.node, ID: id, Status: status, Text: string(body)}
 	var ack struct {
 		Seq     int
 		DueMs   int64 `json:"due_ms"`
@@ -145,15 +223,23 @@ func (e *encoder) offer(ctx context.Context, s segment, receipt string) (status 
 		answer.Seq, answer.Due, answer.Text = ack.Seq, ack.DueMs, ""
 	}
 	e.note(answer)
-	return status, ack.Receipt
+	if status == http.StatusOK {
+		if acked := e.onAck.Swap(nil); acked != nil {
+			close(*acked)
+		}
+	}
+	return ack.Receipt
 }
 
-func put(ctx context.Context, s segment, token, receipt string) (int, []byte) {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPut, admin+"/ingest/"+s.id, bytes.NewReader(s.body))
+func (e *encoder) put(ctx context.Context, s segment, token, receipt string) (int, []byte) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPut, e.admin+"/ingest/"+s.id, bytes.NewReader(s.body))
 	must(err)
 	r.Header.Set("Authorization", "Bearer "+token)
 	r.Header.Set("Layermesh-Layers", s.sizes)
 	r.Header.Set("Layermesh-Age-Ms", fmt.Sprint(time.Since(s.ready).Milliseconds()))
+	if s.keeps {
+		r.Header.Set("Layermesh-Keeps", "yes")
+	}
 	if receipt != "" {
 		r.Header.Set("Layermesh-Receipt", receipt)
 	}
@@ -186,13 +272,13 @@ func (e *encoder) probe(ctx context.Context, last segment, receipt string) {
 		e.note(event{Kind: probed, Text: "a repeat", Status: status, Want: http.StatusOK})
 	}
 	try := func(what string, want int, s segment, token string) {
-		status, _ := put(ctx, s, token, receipt)
+		status, _ := e.put(ctx, s, token, receipt)
 		e.note(event{Kind: probed, Text: what, Status: status, Want: want})
 	}
 	conflicting, standby, malformed := last, last, last
 	conflicting.body = slices.Clone(last.body)
 	conflicting.body[mathrand.N(len(last.body))]++
-	standby.id, malformed.sizes = "standby/"+rand.Text(), "1,2"
+	standby.id, malformed.sizes = rand.Text()[:5]+"/0", "1,2"
 	try("other bytes under a used name", http.StatusConflict, conflicting, token)
 	try("a second encoder", http.StatusGone, standby, token)
 	try("wrong lengths", http.StatusBadRequest, malformed, token)
@@ -201,6 +287,6 @@ func (e *encoder) probe(ctx context.Context, last segment, receipt string) {
 }
 
 func (e *encoder) health(want int) {
-	status, _ := outcome(client.Get(admin + "/healthz"))
+	status, _ := outcome(client.Get(e.admin + "/healthz"))
 	e.note(event{Kind: probed, Text: "/healthz", Status: status, Want: want})
 }

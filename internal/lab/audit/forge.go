@@ -31,6 +31,10 @@ var forgeries = []forgery{
 	{"a step back", inOrder, played, 1, pictureSeen, func(e *event) { e.Seq -= 2 }},
 	{"a late picture", onTime, played, 1, pictureSeen, func(e *event) { e.At = e.Due + lateMs + 1 }},
 	{"a late skip", onTime, played, 3, pictureSeen, func(e *event) { e.At, e.Layers = e.Due+reportMs+1, 0 }},
+	{"a picture chosen after its deadline", onTime, played, 1, pictureSeen, func(e *event) { e.Ms = e.Due + 1 }},
+	{"an early skip", onTime, played, 1, pictureSeen, func(e *event) { e.At, e.Layers = e.Due-2*segmentMs, 0 }},
+	{"a deadline missed before it came", onTime, played, 1, pictureSeen, func(e *event) { e.Kind, e.Due = missed, e.Due+2*segmentMs }},
+	{"a missed segment that never got its skip", inOrder, played, 1, func(e *event) bool { return pictureSeen(e) && e.Seq > 9 }, func(e *event) { e.Kind = missed }},
 	{"three skips", baseOnTime, played, 3, pictureSeen, func(e *event) { e.Layers = 0 }},
 	{"a long darkness", notStarved, played, 2 * mostDark, pictureSeen, func(e *event) { e.Layers = 0 }},
 	{"a gap", numbering, answered, 1, thirdAck, func(e *event) { e.Seq++ }},
@@ -49,7 +53,7 @@ var forgeries = []forgery{
 
 // catchForgeries checks the checker: each forgery must add a complaint about its promise.
 func catchForgeries(events []event) error {
-	honest := check(events)
+	honest := check(match, events)
 	for _, f := range forgeries {
 		doctored, left := slices.Clone(events), f.count
 		for i := range doctored {
@@ -59,7 +63,7 @@ func catchForgeries(events []event) error {
 			}
 		}
 		isNew := func(complaint string) bool { return !slices.Contains(honest.broken[f.promise], complaint) }
-		if !slices.ContainsFunc(check(doctored).broken[f.promise], isNew) {
+		if !slices.ContainsFunc(check(match, doctored).broken[f.promise], isNew) {
 			return fmt.Errorf("the checker missed a record doctored to show %s", f.name)
 		}
 	}

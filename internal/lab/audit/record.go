@@ -12,12 +12,10 @@ import (
 
 // The broadcast under audit. Times are in milliseconds throughout.
 const (
-	segmentMs  = 1000
-	delayMs    = 8000
-	layerCount = 3
-	layerKbps  = 400
-	originKbps = 4000
-	historyMs  = 120_000
+	segmentMs = 1000
+	delayMs   = 8000
+	baseKbps  = 400
+	historyMs = 120_000
 )
 
 // An event is one line of the record.
@@ -40,17 +38,22 @@ type event struct {
 	Reason string   `json:"reason,omitempty"`
 	Text   string   `json:"text,omitempty"`
 
+	Promise string `json:"promise,omitempty"`
+	Kept    bool   `json:"kept,omitempty"`
+
 	Said json.RawMessage `json:"said,omitempty"` // a viewer's line, untouched
 }
 
 // The kinds of event.
 const (
-	made     = "made"     // the encoder has a segment ready: ID, Hashes
+	made     = "made"     // the encoder has had a segment ready for Ms: ID, Hashes
 	sent     = "sent"     // it begins a hand-over: ID
 	answered = "answered" // ID, Status, and Seq and Due or Text
 	probed   = "probed"   // a request outside the feed: Text, Status, Want
 	newFeed  = "new feed" // the encoder restarted, and has no receipt
 	noFeed   = "no feed"  // it stopped, until the next new feed
+	standby  = "standby"  // a second encoder began, and runs until the next new feed
+	observed = "observed" // the plan itself looked whether a Promise was Kept: Text
 
 	started = "started" // Kbps of upload
 	killed  = "killed"
@@ -59,6 +62,10 @@ const (
 	resumed = "resumed"
 	cut     = "cut"
 	healed  = "healed"
+
+	hindered = "hindered" // its link, its CPU or its player is too slow for the base: Text
+	relieved = "relieved"
+	distant  = "distant" // a viewer's round trip to the trackers is Ms
 
 	stranded = "stranded" // a viewer can reach the trackers, and nobody else
 	rescued  = "rescued"
@@ -72,12 +79,14 @@ const (
 	diskFree = "disk free"
 
 	played  = "played"  // Seq, Layers, Due, the hash as Text, and the viewer's own clock as Ms
+	missed  = "missed"  // a deadline that passed with no word of a segment: Due
 	told    = "told"    // a viewer's state: Text, and its Reason
 	stalled = "stalled" // the audit's own timer fired Ms late
 	ended   = "ended"
 )
 
-const origin = "origin"
+// The origin, and a second one that has its key and name. Only viewers' names begin with v.
+const origin, twin = "origin", "twin"
 
 // recorder stamps events and writes them in order.
 type recorder struct {
@@ -108,7 +117,7 @@ func (r *recorder) watchClock() {
 	}
 }
 
-// readRecord returns the events up to the end of the plan.
+// readRecord returns the events up to the end of the plan, or those that there are and an error.
 func readRecord(path string) (events []event, err error) {
 	f, err := os.Open(path)
 	if err != nil {
@@ -118,9 +127,9 @@ func readRecord(path string) (events []event, err error) {
 	for in := json.NewDecoder(f); ; {
 		var e event
 		if err := in.Decode(&e); err == io.EOF {
-			return nil, io.ErrUnexpectedEOF
+			return events, io.ErrUnexpectedEOF
 		} else if err != nil {
-			return nil, err
+			return events, err
 		}
 		if events = append(events, e); e.Kind == ended {
 			return events, nil

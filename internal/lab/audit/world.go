@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,14 +25,27 @@ import (
 const (
 	trackerHost = 21 + crowdSize + iota
 	originHost
+	twinHost
+	relayHost
+	otherRelayHost
+	publicHost // the only one whose address is not private
+	routerHost
 	hostCount
 )
 
-func address(host int) string { return fmt.Sprintf("10.9.%d.2", host) }
+func network(host int) string {
+	if host == publicHost {
+		return "198.18.0"
+	}
+	return fmt.Sprint("10.9.", host)
+}
+
+func address(host int) string { return network(host) + ".2" }
 
 // world is the processes under audit, and their network and disk.
 type world struct {
 	*recorder
+	plan          *plan
 	program, logs string
 	encoder       *encoder
 	link          string
@@ -50,7 +62,7 @@ type process struct {
 }
 
 // perform runs the plan, and writes its record.
-func perform(program, path string) error {
+func perform(p *plan, program, path string) error {
 	if interfaces, _ := net.Interfaces(); len(interfaces) == 0 || interfaces[0].Flags&net.FlagUp != 0 {
 		return errors.New("this is not a new network namespace; run `make audit`")
 	}
@@ -62,13 +74,12 @@ func perform(program, path string) error {
 		return err
 	}
 	defer f.Close()
-	runtime.LockOSThread() // the processes die with the thread that started them
 	r := &recorder{out: json.NewEncoder(f)}
-	w := &world{recorder: r, program: program, logs: filepath.Dir(path), encoder: &encoder{recorder: r}}
+	w := &world{recorder: r, plan: p, program: program, logs: filepath.Dir(path), encoder: newEncoder(r, p, originHost)}
 	w.build()
 	go w.watchClock()
 	go w.countUploads()
-	w.play()
+	p.play(w)
 	w.note(event{Kind: ended})
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -90,34 +101,55 @@ func shell(format string, args ...any) {
 }
 
 func (w *world) build() {
-	shell(`mount -t tmpfs none /run; mkdir %[1]s; mount -t tmpfs -o size=64m none %[1]s
+	shell(`mount -t proc none /proc; mount -t tmpfs none /run
 		ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
-		nft 'add table ip audit; add set ip audit far { type ipv4_addr; }; add set ip audit alone { type ipv4_addr; }
-			add chain ip audit router { type filter hook forward priority 0; }
+		for set in far alone office strict; do nft "add table ip audit; add set ip audit $set { type ipv4_addr; }"; done
+		nft 'add chain ip audit router { type filter hook forward priority 0; }
 			add set ip audit sent { type ipv4_addr; flags dynamic; }
 			add rule ip audit router update @sent { ip saddr counter }
 			add rule ip audit router ip saddr @far ip daddr != @far drop
 			add rule ip audit router ip saddr != @far ip daddr @far drop
 			add rule ip audit router ip saddr @alone ip protocol udp drop
-			add rule ip audit router ip daddr @alone ip protocol udp drop'
-		for h in $(seq 0 %[2]d); do
-			ip netns add h$h; ip link add h$h type veth peer eth0 netns h$h
-			ip addr add 10.9.$h.1/24 dev h$h; ip link set h$h up
-			printf '%%s\n' 'link set lo up' 'link set eth0 up' "addr add 10.9.$h.2/24 dev eth0" \
-				"route add default via 10.9.$h.1" | ip -n h$h -batch -
-		done
-		%[3]s keygen %[4]s >/dev/null`, disk, hostCount-1, w.program, keyFile)
-	w.prepareDisk()
+			add rule ip audit router ip daddr @alone ip protocol udp drop
+			add rule ip audit router ip saddr @office ip daddr != @office ip protocol udp drop
+			add rule ip audit router ip saddr != @office ip daddr @office ip protocol udp drop
+			add rule ip audit router ip saddr @strict ip daddr @strict drop'
+		%s keygen %s >/dev/null`, w.program, keyFile)
+	for host := range routerHost {
+		shell(`ip netns add h%[1]d; ip link add h%[1]d type veth peer eth0 netns h%[1]d
+			ip addr add %[2]s.1/24 dev h%[1]d; ip link set h%[1]d up
+			printf '%%s\n' 'link set lo up' 'link set eth0 up' 'addr add %[2]s.2/24 dev eth0' \
+				'route add default via %[2]s.1' | ip -n h%[1]d -batch -`, host, network(host))
+	}
+	w.makeDisk()
+}
+
+// command prepares a program to run on a host.
+func (w *world) command(host int, args ...string) *exec.Cmd {
+	if host != routerHost {
+		args = append([]string{"ip", "netns", "exec", fmt.Sprint("h", host)}, args...)
+	}
+	cmd := exec.Command(args[0], args[1:]...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of the way of job control
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "LAYERMESH_ORIGIN_LAYERS_KBPS="+commas(w.plan.layers()))
+	cmd.Env = append(cmd.Env, w.plan.settings...)
+	return cmd
+}
+
+func commas(numbers []int) string {
+	return strings.Join(strings.Fields(strings.Trim(fmt.Sprint(numbers), "[]")), ",")
 }
 
 // start runs the program on a host, and gives each line that it prints to hear.
 func (w *world) start(host int, name string, kbps int, hear func(line []byte), args ...string) {
-	p := &process{name: name, gone: make(chan struct{})}
-	p.Cmd = exec.Command("ip", append([]string{"netns", "exec", fmt.Sprint("h", host), w.program}, args...)...)
-	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true} // out of the way of job control
-	p.Env = append(os.Environ(), "GOMAXPROCS=2",
-		"LAYERMESH_ORIGIN_LAYERS_KBPS="+strings.Repeat(fmt.Sprint(",", layerKbps), layerCount)[1:],
-		"LAYERMESH_ORIGIN_TRACKERS=http://"+address(trackerHost)+":8082")
+	w.startOther(host, name, kbps, hear, append([]string{w.program}, args...)...)
+}
+
+func ignore([]byte) {}
+
+// startOther is start for any program.
+func (w *world) startOther(host int, name string, kbps int, hear func(line []byte), args ...string) {
+	p := &process{Cmd: w.command(host, args...), name: name, gone: make(chan struct{})}
 	log, err := os.OpenFile(filepath.Join(w.logs, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	must(err)
 	defer log.Close()
@@ -140,13 +172,13 @@ func (w *world) start(host int, name string, kbps int, hear func(line []byte), a
 }
 
 func (w *world) startOrigin() {
-	args := []string{"origin", "--data", dataDir, "--key", keyFile, "--name", "audit", "--upload-mbps", mbps(originKbps),
+	args := []string{"origin", "--data", dataDir, "--key", keyFile, "--name", "audit", "--upload-mbps", mbps(w.plan.originKbps),
 		"--listen", address(originHost) + ":8080", "--admin", address(originHost) + ":8081"}
 	first, link := w.link == "", make(chan string, 1)
 	if first {
 		args = append(args, "--new")
 	}
-	w.start(originHost, origin, originKbps, func(line []byte) {
+	w.start(originHost, origin, w.plan.originKbps, func(line []byte) {
 		w.note(event{Kind: linked, Text: string(line)})
 		link <- string(line)
 	}, args...)
@@ -160,10 +192,17 @@ func (w *world) startOrigin() {
 }
 
 func (w *world) startTracker() {
-	w.start(trackerHost, "tracker", 0, func([]byte) {}, "tracker", w.link)
+	w.start(trackerHost, "tracker", 0, ignore, "tracker", w.link)
 }
 
-func (w *world) startViewer(host, kbps int) {
+func (w *world) startRelay(host int) {
+	const kbps = 20_000
+	w.lives[host]++
+	w.start(host, fmt.Sprintf("relay%d.%d", host-relayHost, w.lives[host]), kbps, ignore,
+		"relay", w.link, "--listen", address(host)+":8083", "--upload-mbps", mbps(kbps))
+}
+
+func (w *world) startViewer(host, kbps int, flags ...string) {
 	w.lives[host]++
 	name, upload := fmt.Sprintf("v%02d.%d", host, w.lives[host]), "--upload-mbps="+mbps(kbps)
 	if kbps == 0 {
@@ -173,7 +212,10 @@ func (w *world) startViewer(host, kbps int) {
 		var line struct {
 			AtMs   int64 `json:"at_ms"`
 			Status struct{ State, Reason string }
-			Play   *struct {
+			Missed *struct {
+				DueMs int64 `json:"due_ms"`
+			}
+			Play *struct {
 				Seq, Layers int
 				DueMs       int64 `json:"due_ms"`
 				SHA256      string
@@ -184,10 +226,12 @@ func (w *world) startViewer(host, kbps int) {
 		}
 		if p := line.Play; p != nil {
 			w.note(event{Kind: played, Node: name, Seq: p.Seq, Layers: p.Layers, Due: p.DueMs, Text: p.SHA256, Ms: line.AtMs})
+		} else if m := line.Missed; m != nil {
+			w.note(event{Kind: missed, Node: name, Due: m.DueMs, Ms: line.AtMs})
 		} else {
 			w.note(event{Kind: told, Node: name, Text: line.Status.State, Reason: line.Status.Reason, Said: text})
 		}
-	}, "watch", w.link, "--json", "--quiet", upload)
+	}, append([]string{"watch", w.link, "--json", "--quiet", upload}, flags...)...)
 }
 
 func mbps(kbps int) string { return fmt.Sprint(float64(kbps) / 1000) }
@@ -204,29 +248,6 @@ func (w *world) signal(kind string, hosts ...int) {
 			<-p.gone
 		}
 	}
-}
-
-// partition lets some hosts reach only each other, or ends that. The encoder is
-// on the router, and always reaches the origin.
-func (w *world) partition(kind string, hosts ...int) { w.filter("far", kind, kind == cut, hosts) }
-
-// strand takes UDP from some viewers, or gives it back. The trackers speak TCP.
-func (w *world) strand(kind string, hosts ...int) { w.filter("alone", kind, kind == stranded, hosts) }
-
-// filter adds hosts to one of the router's sets, or takes them out.
-func (w *world) filter(set, kind string, add bool, hosts []int) {
-	var addresses []string
-	for _, host := range hosts {
-		addresses = append(addresses, address(host))
-		w.note(event{Kind: kind, Node: w.running[host].name})
-	}
-	shell("nft %s element ip audit %s '{ %s }'", map[bool]string{true: "add", false: "delete"}[add], set, strings.Join(addresses, ","))
-}
-
-// hideTrackers takes TCP from everyone, so that word of a pause can come only through the mesh.
-func (w *world) hideTrackers() {
-	w.note(event{Kind: hidden})
-	shell("nft add rule ip audit router ip protocol tcp drop")
 }
 
 // countUploads notes every second what each host has sent. The encoder is on the router, so its answers are left out.
@@ -251,11 +272,21 @@ func (w *world) killOrigin() {
 }
 
 func (w *world) stopOrigin() {
-	p := w.running[originHost]
+	w.terminate(originHost)
+	w.survey()
+}
+
+// terminate asks a process to end, which it must do with no error.
+func (w *world) terminate(host int) {
+	p := w.running[host]
 	p.doomed.Store(true)
 	p.Process.Signal(syscall.SIGTERM)
 	if <-p.gone; !p.ProcessState.Success() {
-		w.note(event{Kind: died, Node: origin, Text: "after SIGTERM, " + p.ProcessState.String()})
+		w.note(event{Kind: died, Node: p.name, Text: "after SIGTERM, " + p.ProcessState.String()})
 	}
-	w.survey()
+}
+
+// observe records what a plan has seen for itself.
+func (w *world) observe(promise string, kept bool, format string, args ...any) {
+	w.note(event{Kind: observed, Promise: promise, Kept: kept, Text: fmt.Sprintf(format, args...)})
 }

@@ -1,0 +1,123 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"html"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// probe is the site's own script. It does what the audit tells it to, and tells the audit what it sees.
+const probe = `import "./built/layermesh-player.js";
+const player = document.querySelector("layermesh-player");
+const say = (what, detail) => fetch("/say", {method: "POST", body: JSON.stringify({what, ...detail})});
+addEventListener("securitypolicyviolation", (e) => say("violation", {text: e.violatedDirective + " " + e.blockedURI}));
+addEventListener("layermesh:segment", ({detail}) => detail.layers && say("picture"));
+addEventListener("layermesh:stats", ({detail}) => say("stats", {served: detail.served, time: player.currentTime}));
+say("loaded");
+for (;;) player[await (await fetch("/next")).text()]();
+`
+
+// site embeds the player as docs/embedding.md says, with no autoplay and under its policy.
+type site struct {
+	orders chan string
+
+	mu         sync.Mutex
+	said       map[string]int
+	violations []string
+	fetched    []string // of the player's files
+	served     int
+	time       float64
+}
+
+// page has Chromium load the player, be told to play, never answer the question about sharing, and remove the player.
+var page = &plan{name: "page", cores: 2, originKbps: 8000, tests: append(slices.Clip(usual), pageKeeps), write: func(s *script) {
+	const host = 3
+	web := &site{orders: make(chan string, 2), said: map[string]int{}}
+	look := func(second float64, f func()) {
+		s.at(second, web.mu.Lock, f, web.mu.Unlock)
+	}
+	s.begin(3, s.startEncoder)
+	s.at(5, func() {
+		shell("%s player /run/site >/dev/null", s.program)
+		at := network(host) + ".1:8000" // on the router, which counts only what it passes on
+		l, err := net.Listen("tcp", at)
+		must(err)
+		go http.Serve(l, web.handler(s.link))
+		s.startOther(host, "chromium", 0, ignore, "chromium", "--headless", "--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage",
+			"--disable-background-networking", "--no-first-run", "--disable-features=WebRtcHideLocalIpsWithMdns", "--user-data-dir=/run/profile",
+			"--autoplay-policy=no-user-gesture-required", "--remote-debugging-port=0", "http://"+at)
+		shell("nft add rule ip audit router ip saddr %s ip daddr 10.9.0.0/16 counter", address(host))
+	})
+	packets := func() string {
+		rules, err := s.command(routerHost, "nft", "list", "chain", "ip", "audit", "router").Output()
+		must(err)
+		_, count, _ := strings.Cut(string(rules), "10.9.0.0/16 counter packets ")
+		return strings.Fields(count)[0]
+	}
+	look(25, func() {
+		heavy := slices.ContainsFunc(web.fetched, func(name string) bool { return !strings.HasSuffix(name, "layermesh-player.js") })
+		s.observe(pageKeeps, web.said["loaded"] == 1 && !heavy && packets() == "0", "before play, it had fetched %v and sent the mesh %s packets", web.fetched, packets())
+		web.orders <- "play"
+	})
+	look(60, func() {
+		const owed = (35_000 - joinMs) / segmentMs
+		s.observe(pageKeeps, web.said["picture"] >= owed && web.time > 0, "in 35 s it had %d pictures, and its screen reached %.1f s", web.said["picture"], web.time)
+		s.observe(pageKeeps, web.said["stats"] > 0 && web.served == 0, "with no consent, it served %d bytes", web.served)
+		s.observe(pageKeeps, len(web.violations) == 0, "it broke its policy %d times %v", len(web.violations), web.violations)
+		web.orders <- "remove"
+	})
+	var before string
+	s.at(68, func() { before = packets() }) // a goodbye lingers for 5 s
+	s.at(80, func() {
+		s.observe(pageKeeps, packets() == before, "once removed, its count of packets went from %s to %s", before, packets())
+	}, s.stopOrigin)
+}}
+
+func (s *site) handler(link string) http.Handler {
+	policy := "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; media-src blob:; connect-src 'self' ws://" + address(originHost) + ":8080"
+	files := http.FileServerFS(os.DirFS("/run/site"))
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", policy)
+		switch r.URL.Path {
+		case "/":
+			fmt.Fprintf(w, `<!doctype html><script type="module" src="probe.js"></script><layermesh-player src="%s"></layermesh-player>`, html.EscapeString(link))
+		case "/probe.js":
+			w.Header().Set("Content-Type", "text/javascript")
+			fmt.Fprint(w, probe)
+		case "/next":
+			fmt.Fprint(w, <-s.orders)
+		case "/say":
+			s.hear(r)
+		case "/favicon.ico":
+		default:
+			s.mu.Lock()
+			s.fetched = append(s.fetched, r.URL.Path)
+			s.mu.Unlock()
+			files.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (s *site) hear(r *http.Request) {
+	var said struct {
+		What, Text string
+		Served     int
+		Time       float64
+	}
+	must(json.NewDecoder(r.Body).Decode(&said))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.said[said.What]++
+	s.served, s.time = max(s.served, said.Served), max(s.time, said.Time)
+	if said.What == "violation" {
+		s.violations = append(s.violations, said.Text)
+	}
+}
