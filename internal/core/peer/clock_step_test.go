@@ -119,4 +119,5 @@ func TestAViewerWhoseClockIsPutForwardGoesOnFetchingThoughNoTrackerAnswers(t *te
 	v.picture = nil
 	v.run(10 * time.Minute)
 	v.wantUnbroken()
+	v.wantLately("333")
 }

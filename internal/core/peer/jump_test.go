@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
 
@@ -50,5 +51,19 @@ func TestAViewerFollowsABroadcastWhoseFormatChanges(t *testing.T) {
 			v.wantLately(c.want)
 			v.wantUnbroken()
 		})
+	}
+}
+
+func TestAMeshPlaysOnThroughAJumpInTheNumbers(t *testing.T) {
+	w := newTown(t, []int{400, 500}, 4*mesh.Mbps)
+	for range 20 {
+		w.join(3 * mesh.Mbps)
+		w.run(200 * time.Millisecond)
+	}
+	w.run(30 * time.Second)
+	w.show.First += 100
+	// The first after it has no time to spread, since this origin was not away at all.
+	if pictures := 30 * w.watch(30*time.Second); pictures < 28.9 {
+		t.Errorf("they had %.1f pictures of 30", pictures)
 	}
 }

@@ -133,21 +133,6 @@ func TestNoDeadlineInAPauseIsMissedUntilWordOfItGoesStale(t *testing.T) {
 	}
 }
 
-func TestASegmentThatComesJustAfterItsDeadlineWasReportedIsSkipped(t *testing.T) {
-	v := watching(t, ann)
-	v.Hear, v.offAir = nil, v.Now // its parent stays, with nothing new
-	for len(v.missed) == 0 {
-		v.run(10 * time.Millisecond)
-	}
-	seg := v.show.Segment(v.last + 1)
-	for piece := range seg.Pieces {
-		v.Give(ann, seg, piece)
-	}
-	if v.wantLately("30"); v.last != seg.Seq {
-		t.Errorf("it has reported up to %d, and not %d", v.last, seg.Seq)
-	}
-}
-
 func TestAPauseCostsACongestedViewerNothing(t *testing.T) {
 	for name, congest := range congestions {
 		for _, notified := range []bool{false, true} {

@@ -162,3 +162,17 @@ func TestAViewerThatIsSlowToResumeAfterAnOutageIsNoNewcomerForAWhile(t *testing.
 		}
 	}
 }
+
+func TestASegmentWhoseDeadlineWasReportedAsMissedIsNotPlayed(t *testing.T) {
+	v := arrive(roomy)
+	v.playOut("33")
+	seg := v.show.Segment(v.buffer.next)
+	v.wait(seg.Due - 100*time.Millisecond - v.now)
+	if due, missed := v.Missed(v.now); !missed || due != seg.Due {
+		t.Fatalf("it reports %v, %v", due, missed)
+	}
+	v.buffer.Open(seg.Manifest).Have = seg.Upto(3)
+	if v.poll(); v.reported != "330" {
+		t.Errorf("it reported %q", v.reported)
+	}
+}
