@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -56,4 +57,61 @@ func TestPreviewKeepsItsOwnInput(t *testing.T) {
 	kept = keepFile(t, filepath.Join(dir, "2.mp4"), clip)
 	runFor(t, time.Minute, "encode", filepath.Join(dir, "misspelt.mp4"), "--preview", dir, "--size", "128x128")
 	kept("a preview of a file that is not there")
+}
+
+const notedScenario = `# A week's notes on why each figure is what it is.
+viewers = 5
+ramp_s = 2
+score_from_s = 5
+duration_s = 12
+stream = {segment_ms = 1000, delay_ms = 4000, layers_kbps = [400]}
+origin = {upload_mbps = 10}
+network = {rtt_ms = [20, 80]}
+class = [{name = "a", share = 1, upload_mbps = [1, 2], download_mbps = [10, 20]}]
+`
+
+func TestOutKeepsFilesThatNoRunWrote(t *testing.T) {
+	dir := t.TempDir()
+	scenario := filepath.Join(dir, "scenario.toml")
+	keptScenario := keepFile(t, scenario, []byte(notedScenario))
+	keptLog := keepFile(t, filepath.Join(dir, "viewers-of-last-season.jsonl.gz"), []byte("the only copy"))
+	runFor(t, time.Minute, "sim", scenario, "--quiet", "--viewers", "3", "--out", dir)
+	keptScenario("sim --out")
+	keptLog("sim --out")
+}
+
+func TestARunThatFailsKeepsTheLastRecord(t *testing.T) {
+	scenario, out := filepath.Join(t.TempDir(), "small.toml"), t.TempDir()
+	keepFile(t, scenario, []byte(notedScenario))
+	if status, said := runFor(t, time.Minute, "sim", scenario, "--quiet", "--out", out); status != 0 {
+		t.Fatal(said)
+	}
+	if status, _ := runFor(t, time.Minute, "sim", scenario, "--quiet", "--out", out, "--cpuprofile", filepath.Join(out, "no", "such")); status == 0 {
+		t.Fatal("a bad flag was taken")
+	}
+	if status, said := runFor(t, time.Minute, "report", out); status != 0 {
+		t.Errorf("a command that never ran has destroyed the record: %s", said)
+	}
+}
+
+func TestNoLabCommandWritesOverAFileThatItDidNotMake(t *testing.T) {
+	t.Chdir(t.TempDir())
+	kept := keepFile(t, "small.toml", []byte(notedScenario))
+	for range 2 { // each may replace its own
+		for _, line := range []string{"sim small.toml --quiet --out a", "report a --svg charts"} {
+			if status, said := runFor(t, time.Minute, strings.Fields(line)...); status != 0 {
+				t.Fatal(said)
+			}
+		}
+	}
+	keptChart := keepFile(t, filepath.Join("charts", "layers.svg"), []byte("<svg>drawn by hand</svg>"))
+	keptLog := keepFile(t, "origin.jsonl", []byte(`{"level":"INFO"}`))
+	for _, line := range []string{"report a --out small.toml", "report a --svg charts", "sim small.toml --quiet --cpuprofile small.toml", "explore --seed 1 --out ."} {
+		if status, said := runFor(t, time.Minute, strings.Fields(line)...); status == 0 {
+			t.Errorf("%s was not refused: %s", line, said)
+		}
+		kept(line)
+		keptChart(line)
+		keptLog(line)
+	}
 }

@@ -1,10 +1,11 @@
 package main
 
 import (
-	"os"
+	"fmt"
 	"runtime/pprof"
 
 	"layermesh/internal/lab/scenario"
+	"layermesh/internal/video/output"
 )
 
 // labFlags are what sim and swarm have in common.
@@ -20,9 +21,9 @@ func (f *labFlags) profile(suffix string) (stop func(), err error) {
 	if f.CPUProfile == "" {
 		return func() {}, nil
 	}
-	file, err := os.Create(f.CPUProfile + suffix)
+	file, err := output.Create(f.CPUProfile + suffix)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; choose another file with --cpuprofile", err)
 	}
 	return func() {
 		pprof.StopCPUProfile()

@@ -9,8 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 
+	"layermesh/internal/lab/chart"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/report"
+	"layermesh/internal/video/output"
 )
 
 type reportCmd struct {
@@ -47,8 +49,8 @@ func (c *reportCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if err := c.save(stdout, c.Out, page.Bytes()); err != nil || c.SVG == "" {
 		return err
 	}
-	for _, chart := range report.Charts(runs) {
-		if err := c.save(stdout, filepath.Join(c.SVG, chart.Name+".svg"), []byte(chart.SVG)); err != nil {
+	for _, one := range report.Charts(runs) {
+		if err := c.save(stdout, filepath.Join(c.SVG, one.Name+".svg"), []byte(one.SVG)); err != nil {
 			return err
 		}
 	}
@@ -73,12 +75,15 @@ func (c *reportCmd) labels() ([]string, error) {
 	return names, nil
 }
 
-// save writes a file, and says so.
+// save writes a file, and says so. It replaces only an earlier page or chart, and only once the new one is whole.
 func (*reportCmd) save(stdout io.Writer, path string, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-		return err
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+		was, _ := os.ReadFile(path)
+		if !bytes.Contains(was, []byte(chart.Signature)) && !bytes.Contains(was, []byte("layermesh report</title>")) {
+			return fmt.Errorf("%s is not from a report, and would be lost; move it, or choose another --out or --svg", path)
+		}
 	}
-	if err := os.WriteFile(path, data, 0o644); err != nil {
+	if err := output.Replace(path, data); err != nil {
 		return err
 	}
 	_, err := fmt.Fprintln(stdout, path)

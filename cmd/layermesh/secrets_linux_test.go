@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,16 +11,22 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"layermesh/internal/video/media/mediatest"
 )
 
-// listeningEncoder starts the real program, and returns it with the folder in /proc of its ffmpeg.
-func listeningEncoder(t *testing.T, address string) (encoder *exec.Cmd, ffmpeg string) {
+func buildProgram(t *testing.T) string {
 	program := filepath.Join(t.TempDir(), "layermesh")
 	if out, err := exec.Command("go", "build", "-o", program, ".").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	encoder = exec.CommandContext(t.Context(), program, "encode", "--listen", address, "--preview", t.TempDir(), "--size", "256x144", "--token", "A-SECRET-TOKEN")
+	return program
+}
+
+// listeningEncoder starts the real program, and returns it with the folder in /proc of its ffmpeg.
+func listeningEncoder(t *testing.T, address string) (encoder *exec.Cmd, ffmpeg string) {
+	encoder = exec.CommandContext(t.Context(), buildProgram(t), "encode", "--listen", address, "--preview", t.TempDir(), "--size", "256x144", "--token", "A-SECRET-TOKEN")
 	encoder.Env = append(os.Environ(), "LAYERMESH_INGEST_TOKEN=ANOTHER-SECRET")
 	if err := encoder.Start(); err != nil {
 		t.Fatal(err)
@@ -78,5 +85,32 @@ func TestTheComposeExampleKeepsTheKeyFromTheEncoder(t *testing.T) {
 	service := regexp.MustCompile(`(?m)^  encode:\n(    .*\n)+`).FindString(contents("../../packaging/compose.yaml"))
 	if service == "" || strings.Contains(service, "- origin:") {
 		t.Errorf("the encoder's service is:\n%s", service)
+	}
+}
+
+// A folder is opened only to be synced, and that can be seen without tracing the program.
+func TestKeygenSyncsTheKeysFolder(t *testing.T) {
+	dir := t.TempDir()
+	watcher, err := unix.InotifyInit1(unix.IN_NONBLOCK)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(watcher)
+	if _, err := unix.InotifyAddWatch(watcher, dir, unix.IN_OPEN); err != nil {
+		t.Fatal(err)
+	}
+	if status, said := runFor(t, time.Minute, "keygen", filepath.Join(dir, "origin.key")); status != 0 {
+		t.Fatal(said)
+	}
+	for buffer := make([]byte, 4096); ; {
+		n, err := unix.Read(watcher, buffer)
+		if err != nil {
+			t.Fatal("a power cut could still take the key's name away")
+		}
+		for events := buffer[:n]; len(events) > 0; events = events[unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:]):] {
+			if binary.NativeEndian.Uint32(events[4:])&unix.IN_ISDIR != 0 {
+				return
+			}
+		}
 	}
 }

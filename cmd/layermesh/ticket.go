@@ -21,7 +21,7 @@ type ticketCmd struct {
 	Key   string        `default:"tickets.key" placeholder:"FILE" help:"The issuer's key (default: ${default})."`
 	Valid time.Duration `default:"10m" placeholder:"TIME" help:"How long it can be used (default: ${default})."`
 	Plays time.Duration `placeholder:"TIME" help:"With --hls, how long from now the television may play (default: as long as the broadcast)."`
-	Check string        `placeholder:"TOKEN" help:"Sign nothing, but say whether this one, from your own site, would be accepted."`
+	Check *string       `placeholder:"TOKEN" help:"Sign nothing, but say whether this one, from your own site, would be accepted."`
 }
 
 func (c *ticketCmd) Run(stdout io.Writer) error {
@@ -36,7 +36,7 @@ func (c *ticketCmd) Run(stdout io.Writer) error {
 		return errors.New("--for is not a public key; give the 43 characters that the player sent as key")
 	case c.Valid <= 0 || c.Plays < 0 || c.Plays > 0 && !c.HLS:
 		return errors.New("--valid takes a time such as 10m, and so does --plays, with --hls")
-	case c.Check != "":
+	case c.Check != nil:
 		return c.check(ticket.RuleOf(link), holder, stdout)
 	}
 	issuer, err := readIssuer(c.Key, link)
@@ -56,9 +56,9 @@ func (c *ticketCmd) Run(stdout io.Writer) error {
 }
 
 func (c *ticketCmd) check(rule ticket.Rule, holder ed25519.PublicKey, stdout io.Writer) error {
-	term, err := rule.Check(c.Check, holder)
+	term, err := rule.Check(*c.Check, holder)
 	if c.HLS {
-		term, _, err = rule.CheckBearer(c.Check)
+		term, _, err = rule.CheckBearer(*c.Check)
 	}
 	if err = cmp.Or(err, term.At(time.Duration(time.Now().UnixNano()))); err != nil {
 		return fmt.Errorf("%w; see docs/tickets.md, and use the audience %q", err, rule.Audience)

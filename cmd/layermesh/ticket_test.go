@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestTicketSignsWhatItWouldAccept(t *testing.T) {
@@ -32,5 +33,15 @@ func TestTicketSignsWhatItWouldAccept(t *testing.T) {
 		if got := say(args); !strings.Contains(got, want) {
 			t.Errorf("%s: %q, want %q", args, got, want)
 		}
+	}
+}
+
+func TestCheckingAnEmptyTokenSignsNothing(t *testing.T) {
+	key := filepath.Join(t.TempDir(), "tickets.key")
+	_, said := runFor(t, time.Minute, "keygen", "--tickets", key)
+	_, issuer, _ := strings.Cut(strings.TrimSpace(said), "--ticket-issuer=")
+	// As with --check "$(curl ...)", when the site answers nothing.
+	if status, said := runFor(t, time.Minute, "ticket", deadLink+"&issuer="+issuer, "--key", key, "--hls", "--check", ""); status == 0 {
+		t.Errorf("an empty token passed the check, which printed %.40s...", said)
 	}
 }

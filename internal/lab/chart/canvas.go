@@ -9,6 +9,9 @@ import (
 	"unicode/utf8"
 )
 
+// Signature is in every chart, by which it is told from other files.
+const Signature = `data-by="layermesh"`
+
 // Widths of a chart, in pixels: a column of a page, or two.
 const (
 	narrow = 560
@@ -60,7 +63,7 @@ func begin(title string, isWide bool, legend []Key) (*canvas, float64) {
 }
 
 func (c *canvas) finish(height float64) string {
-	return fmt.Sprintf(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %g %g" width="%[1]g" height="%[2]g" role="img" aria-label="%s" `+
+	return fmt.Sprintf(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %g %g" width="%[1]g" height="%[2]g" role="img" `+Signature+` aria-label="%s" `+
 		`font-family="Inter, system-ui, -apple-system, 'Segoe UI', sans-serif" font-size="12">`+
 		`<rect width="100%%" height="100%%" rx="10" fill="#fff"/>%s</svg>`+"\n",
 		c.width, height, html.EscapeString(c.title), c.String())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -32,28 +33,46 @@ const (
 	batchLines = 256
 )
 
-// Prepare makes dir ready for a new record, by creating it or removing the one
-// that it holds. Calling it before a run finds a bad path while that is cheap.
-func Prepare(dir string) error {
+// unfinished begins the name of the folder in which a record is until it is whole.
+const unfinished = ".unfinished-"
+
+// Write saves the record in dir. Any that was there stays until this one is whole.
+func (r *Record) Write(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	old, err := find(dir, runFiles, originFiles, viewerFiles, spreadFiles)
-	for _, path := range old {
-		err = errors.Join(err, os.RemoveAll(path)) // no error if another host was quicker
+	fresh, err := os.MkdirTemp(dir, unfinished)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := errors.Join(r.WriteOrigin(fresh), r.WriteViewers(fresh, "")); err != nil {
+		return errors.Join(err, os.RemoveAll(fresh))
+	}
+	if err := replace(dir, fresh); err != nil {
+		return fmt.Errorf("%w; the new record is in %s", err, fresh)
+	}
+	return os.Remove(fresh)
 }
 
-// Write saves the record in dir, in place of any that was there.
-func (r *Record) Write(dir string) error {
-	if err := Prepare(dir); err != nil {
+// replace moves a record from the folder fresh to dir. The viewers go first and come
+// last, so that what a crash leaves is never read as one record when it is parts of two.
+func replace(dir, fresh string) error {
+	old, err := oldFiles(dir)
+	if err != nil {
 		return err
 	}
-	if err := r.WriteOrigin(dir); err != nil {
-		return err
+	for _, path := range slices.Backward(old) {
+		if err := os.Remove(path); err != nil {
+			return err
+		}
 	}
-	return r.WriteViewers(dir, "")
+	entries, err := os.ReadDir(fresh)
+	for _, entry := range entries {
+		if err == nil {
+			err = os.Rename(filepath.Join(fresh, entry.Name()), filepath.Join(dir, entry.Name()))
+		}
+	}
+	return err
 }
 
 // WriteOrigin saves what the origin's host knows: all but viewers and spread.

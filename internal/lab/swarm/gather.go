@@ -19,7 +19,7 @@ import (
 	"layermesh/internal/lab/scenario"
 )
 
-const healthFile = "hosts.jsonl"
+const healthFile = record.HostsFile
 
 // part is one host's share of the record.
 type part struct {
@@ -88,14 +88,19 @@ func (h *host) write(held map[int][]byte, stdout io.Writer) (*record.Record, err
 	r, hosts := h.assemble(parts)
 	if len(r.Segments) == 0 || len(r.Viewers) == 0 {
 		err := fmt.Errorf("only %d of %d hosts reached this one at the end, which is not enough for a record; look for it on the hosts of lowest rank", len(held), len(h.Hosts))
-		return nil, errors.Join(err, r.WriteViewers(h.Out, fmt.Sprint("-stranded-", h.Rank)))
+		// Beside an earlier record, these viewers would be read as its own.
+		apart := filepath.Join(h.Out, "stranded-"+h.run.ID)
+		return nil, errors.Join(err, os.MkdirAll(apart, 0o755), r.WriteViewers(apart, fmt.Sprint("-", h.Rank)))
 	}
 	var lines bytes.Buffer
 	for _, health := range hosts {
 		err = errors.Join(err, json.NewEncoder(&lines).Encode(health))
 	}
 	summarise(stdout, r.Run, hosts)
-	return r, errors.Join(err, r.Write(h.Out), os.WriteFile(filepath.Join(h.Out, healthFile), lines.Bytes(), 0o644))
+	if failure := r.Write(h.Out); failure != nil {
+		return r, failure
+	}
+	return r, errors.Join(err, os.WriteFile(filepath.Join(h.Out, healthFile), lines.Bytes(), 0o644))
 }
 
 func (h *host) assemble(parts []*part) (r *record.Record, hosts []Health) {

@@ -7,6 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+
+	"layermesh/internal/video/store"
 )
 
 // newKey returns a key file's contents: PKCS #8 in PEM, as OpenSSL writes it.
@@ -25,7 +28,7 @@ func CreateKey(path string) (ed25519.PrivateKey, error) {
 		return nil, fmt.Errorf("%w; name a file that you can write", err)
 	}
 	_, err = f.Write(newKey())
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err = errors.Join(err, f.Sync(), f.Close(), store.SyncDir(filepath.Dir(path))); err != nil {
 		return nil, errors.Join(err, os.Remove(path))
 	}
 	return ReadKey(path)

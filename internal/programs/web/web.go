@@ -4,16 +4,13 @@ package web
 
 import (
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"crypto/sha256"
 	"embed"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path"
-	"path/filepath"
 	"strings"
 )
 
@@ -79,23 +76,4 @@ func load() (map[string]file, error) {
 func Built() bool {
 	_, err := fs.Stat(embedded, "static/"+peer)
 	return err == nil
-}
-
-// Export writes the page's files into a folder.
-func Export(dir string) error {
-	files, err := load()
-	if err != nil {
-		return err
-	}
-	for name, f := range files {
-		name = filepath.Join(dir, filepath.FromSlash(name))
-		err := cmp.Or(os.MkdirAll(filepath.Dir(name), 0o755), os.WriteFile(name, f.plain, 0o644))
-		if err == nil && f.brotli != nil {
-			err = os.WriteFile(name+".br", f.brotli, 0o644)
-		}
-		if err != nil {
-			return fmt.Errorf("%w; name a folder that you can write to", err)
-		}
-	}
-	return nil
 }

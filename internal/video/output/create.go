@@ -1,11 +1,13 @@
 package output
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 )
 
-// File is where video is written: a new file, an empty one, a named pipe or a device.
+// File is where a result is written: a new file, an empty one, a named pipe or a device.
 type File struct {
 	*os.File
 	begun bool
@@ -43,4 +45,24 @@ func (f *File) checkEmpty() error {
 		return fmt.Errorf("%s already exists, and is left as it is", f.Name())
 	}
 	return err
+}
+
+// Replace writes a file for all to read, and its folder if need be. Any old one stays until the new one is whole.
+func Replace(path string, data []byte) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() { // such as /dev/stdout, which must stay what it is
+		return os.WriteFile(path, data, 0o644)
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(filepath.Dir(path), ".unfinished-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Chmod(0o644), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
 }

@@ -96,10 +96,11 @@ func makeDir(path string) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return syncDir(parent)
+	return SyncDir(parent)
 }
 
-func syncDir(path string) error {
+// SyncDir makes the names in a folder last through a power cut.
+func SyncDir(path string) error {
 	if runtime.GOOS == "windows" {
 		return nil // Windows has no call that syncs a folder
 	}
@@ -140,4 +141,4 @@ func (d *Dir) Rename(from, to string) error { return os.Rename(d.join(from), d.j
 func (d *Dir) Remove(name string) error { return os.Remove(d.join(name)) }
 
 // Sync implements [FS].
-func (d *Dir) Sync() error { return syncDir(d.path) }
+func (d *Dir) Sync() error { return SyncDir(d.path) }

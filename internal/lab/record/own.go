@@ -1,0 +1,82 @@
+package record
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+// HostsFile is what a swarm adds to its record: a line on the health of each host.
+const HostsFile = "hosts.jsonl"
+
+var (
+	// ownName is a name that a run gives a file of lines, and beginnings says how each kind then begins.
+	ownName    = regexp.MustCompile(`^(run|origin|hosts|viewers|spread)(-\d+)?\.jsonl(\.gz)?$`)
+	beginnings = map[string]string{"run": `{"driver":`, "origin": `{"seq":`, "hosts": `{"rank":`, "viewers": `{"id":`, "spread": `[`}
+	// comment is something that no run writes in a scenario.
+	comment = regexp.MustCompile(`(?m)^[^'"\n]*#`)
+)
+
+// Prepare makes sure that a record can be written in dir, and would replace nothing but another
+// record. Calling it before a run finds a bad path while that is cheap. It removes nothing.
+func Prepare(dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if _, err := oldFiles(dir); err != nil {
+		return err
+	}
+	probe, err := os.MkdirTemp(dir, unfinished)
+	if err != nil {
+		return err
+	}
+	return os.Remove(probe)
+}
+
+// oldFiles returns the files of the record in dir, or an error if any that go by such names are somebody's own.
+func oldFiles(dir string) ([]string, error) {
+	paths, err := find(dir, runFiles, originFiles, viewerFiles, spreadFiles, HostsFile)
+	if err != nil {
+		return nil, err
+	}
+	foreign := func(path string) error {
+		return fmt.Errorf("%s is not from a run, and a record cannot share its folder; move it, or choose another folder with --out", path)
+	}
+	for _, path := range paths {
+		if name := ownName.FindStringSubmatch(filepath.Base(path)); name == nil || !beginsWith(path, beginnings[name[1]]) {
+			return nil, foreign(path)
+		}
+	}
+	path := filepath.Join(dir, scenarioFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return paths, nil
+	} else if err == nil && (len(paths) == 0 || comment.Match(text)) {
+		err = foreign(path)
+	}
+	return paths, err
+}
+
+// beginsWith reports whether a file, which may be gzipped, does so or is empty.
+func beginsWith(path, beginning string) bool {
+	f, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	var r io.Reader = f
+	if strings.HasSuffix(path, ".gz") {
+		if r, err = gzip.NewReader(f); err != nil {
+			return false
+		}
+	}
+	first, err := bufio.NewReader(r).Peek(len(beginning))
+	return string(first) == beginning || len(first) == 0 && err == io.EOF
+}
