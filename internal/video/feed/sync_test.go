@@ -111,3 +111,19 @@ func TestAJumpOfTheFeedsClockCostsNothing(t *testing.T) {
 		})
 	}
 }
+
+// RTMP's timestamps are of 32 bits, in milliseconds, so a feed of 25 days passes their sign.
+func TestSoundStaysInStepPastTheSignOfRTMPsClock(t *testing.T) {
+	film := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 10, 7, ""), "-i", "-", "-c", "copy", "-f", "flv", "-")
+	for _, start := range []uint32{1<<31 - 3000, 1<<32 - 3000} {
+		film := bytes.Clone(film)
+		const head, tagHead, tail = 13, 11, 4
+		for tag := film[head:]; len(tag) > 0; tag = tag[tagHead+unsigned(tag[1:4])+tail:] {
+			ms := start + uint32(tag[7])<<24 + uint32(unsigned(tag[4:7]))
+			tag[4], tag[5], tag[6], tag[7] = byte(ms>>16), byte(ms>>8), byte(ms), byte(ms>>24)
+		}
+		if frames := clapperInStep(t, film); frames < 245 || frames > 255 {
+			t.Errorf("from %d ms, ten seconds came out as %d frames", start, frames)
+		}
+	}
+}
