@@ -99,6 +99,15 @@ func (c *connection) hopeless(now mesh.Time) bool {
 	return !c.dialled && (now-c.began > fairHandshake || c.awaits == answer && now-c.began > fairHandshake/2)
 }
 
+// outranks reports whether that handshake stands against a new offer. One through a tracker goes
+// before one through a neighbour. Between equals it stands if both dialled, and this end's address is the lower.
+func (c *connection) outranks(via mesh.Addr, lowerDialler bool) bool {
+	if c.via.IsTracker() != via.IsTracker() {
+		return c.via.IsTracker()
+	}
+	return lowerDialler
+}
+
 // doom has the next sweep end it, since the machine may be the caller.
 func (c *connection) doom(now mesh.Time) { c.began = now - handshakeTimeout }
 
@@ -124,10 +133,10 @@ type webrtc struct {
 	server    trackerServer
 	holder    ticketHolder
 
-	conns           map[mesh.Addr]*connection
-	order           []*connection // the same, since a map's order would differ between runs
-	sweepAt         mesh.Time
-	answers, relays quota
+	conns                             map[mesh.Addr]*connection
+	order                             []*connection // the same, since a map's order would differ between runs
+	sweepAt                           mesh.Time
+	answers, hearsay, relays, resumes quota
 }
 
 // reset also readies a new wire.
@@ -135,7 +144,8 @@ func (w *webrtc) reset() {
 	w.sctp.reset()
 	w.client = trackerClient{link: w.link, sctp: w.sctp, peers: w, holder: &w.holder}
 	w.server = trackerServer{link: w.link, sctp: w.sctp, origin: w}
-	w.conns, w.order, w.answers, w.relays = nil, nil, quota{}, quota{}
+	w.conns, w.order = nil, nil
+	w.answers, w.hearsay, w.relays, w.resumes = quota{}, quota{}, quota{}, quota{}
 }
 
 func (w *webrtc) advance(now mesh.Time)               { w.sctp.advance(now) }
@@ -167,7 +177,7 @@ func (w *webrtc) connection(addr mesh.Addr) *connection {
 // Dial implements [mesh.Network].
 func (w *webrtc) Dial(to, via mesh.Addr) {
 	c, now := w.connection(to), w.link.now
-	underWay := c.awaits != Data && !c.hopeless(now)
+	underWay := c.awaits != Data && !c.hopeless(now) && (w.signalled || !c.answering() || c.via.IsTracker() || !via.IsTracker())
 	switch c.dialled = true; {
 	case underWay:
 	case c.phase == parted:
@@ -339,15 +349,16 @@ func (w *webrtc) hear(c *connection, s Signal, named mesh.Addr) {
 	case s == bye && c.phase == established:
 		w.part(c)
 		l.machine.Closed(l.Clock(l.now), c.addr)
-	case s == resume && c.phase == parted:
+	case s == resume && c.phase == parted && w.resumes.take(l.now, answerRate, answerBurst):
 		w.sctp.signal(&c.association, l.self, c.addr, resumed, 0)
 		w.establish(c)
 	case s == resumed && c.awaits == resumed:
 		w.establish(c)
 	case s&^relayed > unreachable || !c.signals.take(l.now, signalRate, signalBurst):
+	case (s&relayed == 0 || s == offer|relayed) && !w.relays.take(l.now, relayRate, relayBurst):
 	case s&relayed != 0:
 		w.negotiate(c.addr, named, s&^relayed)
-	case w.relays.take(l.now, relayRate, relayBurst):
+	default:
 		if to := w.conns[named]; to != nil && to.phase != unconnected {
 			w.carrySignal(to, s|relayed, c.addr)
 		} else if s == offer {
@@ -367,8 +378,8 @@ func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
 	case offering && (s == busy || s == unreachable && via == c.via && !w.reroute(c)):
 		w.fail(c)
 	case s != offer, mesh.Bars(l.machine, l.Clock(l.now), from):
-	case offering && l.self < from && !c.hopeless(l.now): // both dialled at once, and the lower address's offer stands
-	case !w.roomToAnswer(via), !w.answers.take(l.now, answerRate, answerBurst):
+	case (offering || c != nil && c.answering()) && !c.hopeless(l.now) && c.outranks(via, offering && l.self < from):
+	case !w.roomToAnswer(via):
 		w.through(via, from, busy)
 	default:
 		c = w.connection(from)
@@ -377,19 +388,23 @@ func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
 	}
 }
 
-// roomToAnswer lets a neighbour bring only a few of the handshakes being answered. One
-// that has had a fair time would give way, so it does not count towards them all.
+// roomToAnswer lets a neighbour bring only a few of the handshakes being answered. One that has had a fair
+// time would give way, so it does not count towards them all. A tracker's offer always finds a place.
 func (w *webrtc) roomToAnswer(via mesh.Addr) bool {
+	now := w.link.now
+	if via.IsTracker() {
+		return w.answers.take(now, answerRate, answerBurst)
+	}
 	all, same := 0, 0
 	for _, c := range w.order {
-		if c.answering() && w.link.now-c.began < fairHandshake {
+		if c.answering() && !c.via.IsTracker() && now-c.began < fairHandshake {
 			all++
 		}
 		if c.answering() && c.via == via {
 			same++
 		}
 	}
-	return all < maxAnswering && (same < maxAnsweringEach || via.IsTracker())
+	return all < maxAnswering && same < maxAnsweringEach && w.hearsay.take(now, answerRate, answerBurst)
 }
 
 // turn takes the next step of a handshake.

@@ -27,10 +27,15 @@ type Bucket struct {
 // Take reports whether a source may have one more, from a bucket of this rate a
 // second and this depth.
 func (r *Bucket) Take(now mesh.Time, source mesh.Source, rate, depth float64) bool {
+	return r.Spend(now, source, 1, rate, depth)
+}
+
+// Spend is Take for so many at once.
+func (r *Bucket) Spend(now mesh.Time, source mesh.Source, n, rate, depth float64) bool {
 	if now > r.at {
 		r.used, r.at = max(0, r.used-rate*(now-r.at).Seconds()), now
 	}
-	if r.used+1 > depth || r.used+1 > depth/2 && now < r.next[source] {
+	if r.used+n > depth || r.used+n > depth/2 && now < r.next[source] {
 		return false
 	}
 	if r.next == nil {
@@ -40,8 +45,8 @@ func (r *Bucket) Take(now mesh.Time, source mesh.Source, rate, depth float64) bo
 		r.pruned = now
 		maps.DeleteFunc(r.next, func(_ mesh.Source, next mesh.Time) bool { return now > next+memory })
 	}
-	r.used++
+	r.used += n
 	r.next[source] = now // so that it counts itself
-	r.next[source] += time.Duration(float64(len(r.next)) / (sharedPart * rate) * float64(time.Second))
+	r.next[source] += time.Duration(n * float64(len(r.next)) / (sharedPart * rate) * float64(time.Second))
 	return true
 }

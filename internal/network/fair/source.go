@@ -9,6 +9,7 @@ package fair
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"layermesh/internal/core/mesh"
 )
@@ -22,4 +23,18 @@ func SourceOf(ip netip.Addr) mesh.Source {
 		return 4<<56 | mesh.Source(binary.BigEndian.Uint32(b[12:]))
 	}
 	return 6<<56 | mesh.Source(binary.BigEndian.Uint64(b[:])>>8)
+}
+
+// inside holds what netip calls global, and is not: this network, carriers' NATs,
+// translators and tunnels that embed any IPv4 address, and ranges retired or reserved.
+var inside = func() (all []netip.Prefix) {
+	for _, p := range []string{"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "240.0.0.0/4", "::/96", "64:ff9b::/32", "2002::/16", "fec0::/10"} {
+		all = append(all, netip.MustParsePrefix(p))
+	}
+	return all
+}()
+
+// IsPublic reports whether an address is one that the whole internet can reach.
+func IsPublic(ip netip.Addr) bool {
+	return ip.IsGlobalUnicast() && !ip.IsPrivate() && !slices.ContainsFunc(inside, func(p netip.Prefix) bool { return p.Contains(ip) })
 }

@@ -112,17 +112,20 @@ func (c *conn) await(weight, cost int) bool {
 		return isOpen
 	}
 	t := turn{c, max(weight, leastTurn), cost, make(chan struct{})}
-	if now := node.Now(); c.reserve.take(now, t.weight) {
-		g.lanes.reserved.turns.Push(c.source, t)
-	} else {
-		g.lanes.of(now, c.source).turns.Push(c.source, t)
+	l, source := &g.lanes.reserved, c.source
+	if now := node.Now(); !c.reserve.take(now, t.weight) {
+		l = g.lanes.of(now, source)
 	}
+	l.turns.Push(source, t)
 	g.mu.Unlock()
 	signal(g.work)
 	select {
 	case <-t.granted:
 		return true
 	case <-c.done:
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		l.turns.Remove(source, t)
 		return false
 	}
 }

@@ -37,7 +37,7 @@ type turn struct {
 // lane is the waiting of one class of source.
 type lane struct {
 	turns    fair.Queue[turn]
-	arrivals fair.Queue[*conn] // its part of the backlog, and some who have left that
+	arrivals fair.Queue[*conn] // its part of the backlog
 
 	entriesPerRound          int
 	sourcesLeft, entriesLeft int // of this round

@@ -13,8 +13,7 @@ import (
 const (
 	// A bare acknowledgement is one DTLS record of application data. With ChaCha20 it is ackLen
 	// long, and every packet that has a message in it, or tells of a gap, is longer.
-	applicationData = 23
-	ackLen          = 13 + 12 + 16 + 16 // the record's header, SCTP's, the chunk, and the tag
+	ackLen = recordHeader + sctpHeader + 16 + 16 // the record's header, SCTP's, the chunk, and the tag
 	// One waits for ackHold, which is far less than the 200 ms that a sender must allow for,
 	// and stands for at most ackStretch, so that the sender's window keeps moving.
 	ackHold    = 20 * time.Millisecond

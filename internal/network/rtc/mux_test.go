@@ -14,8 +14,6 @@ var (
 	loopback = net.UDPAddrFromAddrPort(parent)
 )
 
-func newMux() *mux { return &mux{ports: map[portName]*port{}, owners: map[netip.AddrPort]*port{}} }
-
 func TestProbingAnAddressDoesNotStealIt(t *testing.T) {
 	m := newMux()
 	honest, thief := m.open("honest", loopback), m.open("thief", loopback)
@@ -26,6 +24,21 @@ func TestProbingAnAddressDoesNotStealIt(t *testing.T) {
 	m.route(packet{[]byte("another"), parent})
 	if len(honest.packets) != 2 || len(thief.packets) != 0 {
 		t.Errorf("the honest agent got %d packets, and the thief %d", len(honest.packets), len(thief.packets))
+	}
+}
+
+func TestAnAgentHearsChecksFromOnlySoManyAddresses(t *testing.T) {
+	m, heard := newMux(), 0
+	p := m.open("agent", loopback)
+	for i := range uint16(200) {
+		from := netip.AddrPortFrom(parent.Addr(), 1+i)
+		if m.route(packet{stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername("agent:them")).Raw, from}); len(p.packets) > heard {
+			heard++
+			p.mayWrite(stun.BindingError, from) // as when both ends claim to be in control
+		}
+	}
+	if heard != maxRoutes {
+		t.Errorf("it heard from %d", heard)
 	}
 }
 

@@ -6,23 +6,25 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
 	"io"
 	"math/big"
+	"net"
 	"net/http"
 	"net/netip"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/ice/v4"
-	"github.com/pion/interceptor"
 	"github.com/pion/logging"
+	"github.com/pion/sctp"
+	"github.com/pion/stun/v4"
 	"github.com/pion/transport/v5/stdnet"
-	"github.com/pion/webrtc/v4"
 
 	"layermesh/internal/core/wire"
 	"layermesh/internal/network/streamlink"
@@ -48,6 +50,11 @@ const (
 	// own upload over all its links; one of them is too quiet for SCTP to judge.
 	leastWindow = 18_000
 
+	// sctpMTU keeps a packet within 1,280 bytes, through TURN too.
+	sctpMTU = 1191
+	// weighEvery is how soon a connection that has fallen quiet stops answering for what it had queued.
+	weighEvery = 5 * time.Second
+
 	// drainWait is how long a closing pipe waits for its last words to leave.
 	drainWait = 500 * time.Millisecond
 	drainPoll = drainWait / 20 // how often it looks
@@ -66,26 +73,29 @@ type Config struct {
 	Loopback bool
 	// Upload, if positive, is the most that may leave, in bytes of IP packets a second.
 	Upload float64
+	// Capacity is the upload of a node that keeps to it by other means. It sizes what neighbours may draw.
+	Capacity float64
 }
 
 // Stack implements [transport.Stack]. A pair of ports carries one connection,
 // so each endpoint needs a stack of its own.
 type Stack struct {
-	mux    *mux
-	finder *finder
-	api    *webrtc.API
-	config webrtc.Configuration
-	client *http.Client
-	pipes  sync.WaitGroup
+	mux         *mux
+	budget      *budget
+	finder      *finder
+	certificate tls.Certificate
+	fingerprint [sha256.Size]byte
+	turn        []*stun.URI
+	client      *http.Client
+	pipes       sync.WaitGroup
 }
+
+// quiet discards pion's logs, since failed handshakes are routine.
+var quiet = &logging.DefaultLoggerFactory{Writer: io.Discard}
 
 // Listen opens the UDP port.
 func Listen(cfg Config) (*Stack, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := longLivedCertificate(key)
+	certificate, err := longLivedCertificate()
 	if err != nil {
 		return nil, err
 	}
@@ -93,55 +103,81 @@ func Listen(cfg Config) (*Stack, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for WebRTC: %w; choose another UDP address, such as :0", err)
 	}
-	s := &Stack{mux: m, finder: &finder{cfg: cfg, mux: m}, api: newAPI(m), client: meteredClient(&m.uplink)}
-	s.config.Certificates = []webrtc.Certificate{*certificate}
+	s := &Stack{
+		mux: m, budget: newBudget(max(cfg.Upload, cfg.Capacity)), finder: &finder{cfg: cfg, mux: m}, client: meteredClient(&m.uplink),
+		certificate: certificate, fingerprint: sha256.Sum256(certificate.Certificate[0]),
+	}
 	for _, server := range cfg.ICE {
 		// pion would ask STUN from a port of its own. The finder asks from ours.
-		if !strings.HasPrefix(server.URL, "stun:") {
-			s.config.ICEServers = append(s.config.ICEServers,
-				webrtc.ICEServer{URLs: []string{server.URL}, Username: server.Username, Credential: server.Password})
+		if uri, err := stun.ParseURI(server.URL); err == nil && uri.Scheme != stun.SchemeTypeSTUN {
+			uri.Username, uri.Password = server.Username, server.Password
+			s.turn = append(s.turn, uri)
 		}
 	}
 	go s.finder.reflexive() // so that the first offer need not wait
 	return s, nil
 }
 
-// longLivedCertificate outlasts any broadcast; pion's own expire in a month.
-func longLivedCertificate(key *ecdsa.PrivateKey) (*webrtc.Certificate, error) {
+// longLivedCertificate outlasts any broadcast.
+func longLivedCertificate() (tls.Certificate, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
 	now := time.Now()
-	return webrtc.NewCertificate(key, x509.Certificate{
+	template := &x509.Certificate{
 		// Firefox refuses a second certificate with the same issuer and serial number.
 		SerialNumber: new(big.Int).SetBytes([]byte(rand.Text()[:16])),
 		Subject:      pkix.Name{CommonName: "WebRTC"},
 		NotBefore:    now.AddDate(-1, 0, 0),
 		NotAfter:     now.AddDate(10, 0, 0),
-	})
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
 
-func newAPI(m *mux) *webrtc.API {
-	var e webrtc.SettingEngine
-	e.LoggerFactory = &logging.DefaultLoggerFactory{Writer: io.Discard} // failed handshakes are routine
-	e.SetICEUDPMux(m)
-	e.SetNet(turnNet{&stdnet.Net{}, &m.uplink}) // which lists no interfaces: the finder does that
-	e.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6})
-	e.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
-	e.SetICETimeouts(silence/2, silence/2, keepalive)
-	e.SetSrflxAcceptanceMinWait(0)
-	e.SetPrflxAcceptanceMinWait(0)
-	e.SetRelayAcceptanceMinWait(relayWait)
-	e.SetDTLSInsecureSkipHelloVerify(true) // ICE has already checked the address
-	// ChaCha20 has no nonce in the packet, which saves 8 bytes in each: 1% of all upload.
-	e.SetDTLSCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256)
-	e.SetDTLSRetransmissionInterval(leastRetransmit)
-	e.SetSCTPRTOMin(leastRetransmit)
-	e.SetSCTPRTOMax(mostRetransmit)
-	e.SetSCTPMinCwnd(leastWindow)
-	e.SetSCTPMaxMessageSize(transport.MaxMessage)
-	e.SetSCTPMaxReceiveBufferSize(wire.MaxFrame)
-	e.EnableSCTPZeroChecksum(true) // DTLS has a better one
-	e.DetachDataChannels()
-	return webrtc.NewAPI(webrtc.WithSettingEngine(e),
-		webrtc.WithMediaEngine(&webrtc.MediaEngine{}), webrtc.WithInterceptorRegistry(&interceptor.Registry{}))
+func (s *Stack) iceOptions() []ice.AgentOption {
+	return []ice.AgentOption{
+		ice.WithLoggerFactory(quiet),
+		ice.WithUDPMux(s.mux),
+		ice.WithUrls(s.turn),
+		ice.WithNet(turnNet{&stdnet.Net{}, &s.mux.uplink}), // which lists no interfaces: the finder does that
+		ice.WithNetworkTypes([]ice.NetworkType{ice.NetworkTypeUDP4, ice.NetworkTypeUDP6}),
+		ice.WithMulticastDNSMode(ice.MulticastDNSModeDisabled),
+		ice.WithDisconnectedTimeout(silence / 2),
+		ice.WithFailedTimeout(silence / 2),
+		ice.WithKeepaliveInterval(keepalive),
+		ice.WithSrflxAcceptanceMinWait(0),
+		ice.WithPrflxAcceptanceMinWait(0),
+		ice.WithRelayAcceptanceMinWait(relayWait),
+	}
+}
+
+func (s *Stack) dtlsOptions() []dtls.Option {
+	return []dtls.Option{
+		dtls.WithLoggerFactory(quiet),
+		dtls.WithCertificates(s.certificate),
+		dtls.WithInsecureSkipVerify(true), // a certificate is known by its fingerprint
+		// ChaCha20 has no nonce in the packet, which saves 8 bytes in each: 1% of all upload.
+		dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256),
+		// No media is sent, but a browser expects to agree on how it would be.
+		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_256_GCM, dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
+		dtls.WithFlightInterval(leastRetransmit),
+	}
+}
+
+func sctpOptions(under net.Conn) []sctp.ClientOption {
+	return []sctp.ClientOption{
+		sctp.WithLoggerFactory(quiet),
+		sctp.WithNetConn(under),
+		sctp.WithMTU(sctpMTU),
+		sctp.WithRTOMin(float64(leastRetransmit.Milliseconds())),
+		sctp.WithRTOMax(float64(mostRetransmit.Milliseconds())),
+		sctp.WithMinCwnd(leastWindow),
+		sctp.WithMaxMessageSize(transport.MaxMessage),
+		sctp.WithMaxReceiveBufferSize(wire.MaxFrame),
+		sctp.WithEnableZeroChecksum(true), // DTLS has a better one
+	}
 }
 
 // Addr returns the UDP address that the stack is listening on.

@@ -21,21 +21,12 @@ const (
 	sameMachine
 )
 
-// inside holds what netip calls global, and is not: this network, carriers' NATs,
-// translators and tunnels that embed any IPv4 address, and ranges retired or reserved.
-var inside = func() (all []netip.Prefix) {
-	for _, p := range []string{"100.64.0.0/10", "192.0.0.0/24", "240.0.0.0/4", "64:ff9b::/32", "2002::/16", "fec0::/10"} {
-		all = append(all, netip.MustParsePrefix(p))
-	}
-	return all
-}()
-
 // reach returns how near one must be to have any business with an address.
 func reach(ip netip.Addr) nearness {
 	switch b := ip.As16(); {
 	case ip.IsLoopback(), ip.Is4() && b[12] == 0, ip.Is6() && [12]byte(b[:]) == [12]byte{}:
 		return sameMachine
-	case !ip.IsGlobalUnicast(), ip.IsPrivate(), slices.ContainsFunc(inside, func(p netip.Prefix) bool { return p.Contains(ip) }):
+	case !fair.IsPublic(ip):
 		return sameNetwork // and so is a name in .local, which has no address
 	}
 	return far

@@ -78,6 +78,7 @@ type Relay struct {
 
 // Start joins the mesh. Serve the relay behind a gate with its [Relay.Limits].
 func Start(cfg Config, log *slog.Logger) (*Relay, error) {
+	cfg.Network.Capacity = cfg.Upload
 	stack, err := rtc.Listen(cfg.Network)
 	if err != nil {
 		return nil, err

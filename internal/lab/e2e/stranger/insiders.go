@@ -141,7 +141,7 @@ func (r *run) revolve() string {
 }
 
 // pester is children that ask for no block, and send what costs no debt: the longest Needs, empty Requests, Piggybacks,
-// and parts of long frames. They claim to need the first blocks of the segments from so far beyond the newest.
+// and last parts of long frames. They claim to need the first blocks of the segments from so far beyond the newest.
 func pester(beyond int) func(*run) string {
 	request := (&wire.Request{Aim: 1, Upload: mesh.Mbps}).Append(nil)
 	requests := append(slices.Repeat([][]byte{request}, 40), append(wire.AppendPiggyback(nil, request), request...))
@@ -154,7 +154,7 @@ func pester(beyond int) func(*run) string {
 				}
 			})
 			s.send(transport.Control, (&wire.Subscribe{Stream: r.link.Stream.Tag(), Aim: 1, Upload: mesh.Mbps}).Append(nil))
-			for s.send(transport.Control, requests...) && s.send(transport.Bulk, []byte{msgFragment, 0}, []byte{msgFragment, 0}) {
+			for s.send(transport.Control, requests...) && s.send(transport.Bulk, []byte{msgLast, 0}, []byte{msgLast, 0}) {
 				var needs wire.Needs
 				for i := range uint32(240) {
 					needs.Holdings = append(needs.Holdings, wire.Holding{Seq: uint32(max(newest.Load()+int64(beyond), 0)) + i, Pieces: 0x7e})

@@ -1,0 +1,141 @@
+package rtc
+
+// pion answers and keeps whatever the far end calls for. Each connection has an account of that,
+// and all of a stack's draw on one budget, which in a shortage is shared by source.
+
+import (
+	"sync"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/node"
+)
+
+const (
+	// What a node chooses to send always leaves. The rest is acknowledgements, resends and answers, which
+	// the far end can call for, and which must be earned. A connection starts with enough for its handshake.
+	// It earns as much again as the node sends on it, and a part of what arrives: a lossy path needs a tenth.
+	firstCredit  = 4 << 10
+	arrivalsPart = 8
+	// mostCredit lets a full window be sent again for as long as a silent connection lasts.
+	mostCredit = 128 << 10
+	// What is not earned may have a part of the upload, and at least the acknowledgements of fifty
+	// neighbours who talk and are never answered. Twice that much may leave at once.
+	unearnedPart  = 16
+	leastUnearned = 16 << 10
+
+	// mostHeld is all that an honest connection could have waiting, in both directions at once.
+	mostHeld = 6 << 20
+	// mostHeldByAll is a second of a gigabit.
+	mostHeldByAll = 128 << 20
+)
+
+// budget is what all the connections of a stack may send unearned, and hold.
+type budget struct {
+	rate float64 // bytes a second
+
+	mu       sync.Mutex
+	unearned fair.Bucket
+	held     int
+	holders  map[*account]struct{}
+}
+
+// account is one connection's part of a budget.
+type account struct {
+	budget *budget
+	end    func() // ends the connection, and may not block
+
+	// Guarded by budget.mu.
+	source mesh.Source // 0 until ICE has found the far end
+	credit int
+	held   int
+}
+
+func newBudget(upload float64) *budget {
+	return &budget{rate: max(upload/unearnedPart, leastUnearned), holders: map[*account]struct{}{}}
+}
+
+func (b *budget) open(end func()) *account {
+	a := &account{budget: b, end: end, credit: firstCredit}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.holders[a] = struct{}{}
+	return a
+}
+
+func (a *account) close() {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	a.budget.remove(a)
+}
+
+func (b *budget) remove(a *account) {
+	delete(b.holders, a)
+	b.held, a.held = b.held-a.held, 0
+}
+
+func (a *account) locate(source mesh.Source) {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	a.source = source
+}
+
+// located returns the far end's source, or 0.
+func (a *account) located() mesh.Source {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	return a.source
+}
+
+func (a *account) earn(bytes int) {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	a.credit = min(a.credit+bytes, mostCredit)
+}
+
+// afford reports whether a packet that the node did not choose to send may leave.
+func (a *account) afford(bytes int) bool {
+	b := a.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if a.credit >= bytes {
+		a.credit -= bytes
+		return true
+	}
+	return b.unearned.Spend(node.Now(), a.source, float64(bytes), b.rate, 2*b.rate)
+}
+
+// hold changes the memory that is put down to the connection, and reports whether it may go on.
+func (a *account) hold(bytes int) bool {
+	b := a.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, open := b.holders[a]; !open {
+		return false
+	}
+	if a.held, b.held = a.held+bytes, b.held+bytes; a.held > mostHeld {
+		b.remove(a)
+		a.end()
+	}
+	for b.held > mostHeldByAll {
+		worst := b.worst()
+		b.remove(worst)
+		worst.end()
+	}
+	_, open := b.holders[a]
+	return open
+}
+
+// worst returns the connection that holds most, of the source that holds most.
+func (b *budget) worst() (worst *account) {
+	held := map[mesh.Source]int{}
+	for a := range b.holders {
+		held[a.source] += a.held
+	}
+	for a := range b.holders {
+		if worst == nil || held[a.source] > held[worst.source] || a.source == worst.source && a.held > worst.held {
+			worst = a
+		}
+	}
+	return worst
+}

@@ -1,0 +1,94 @@
+package rtc
+
+import (
+	"net"
+	"testing"
+
+	"layermesh/internal/core/mesh"
+)
+
+func TestWhenAllHoldTooMuchTheSourceThatHoldsMostLosesItsConnections(t *testing.T) {
+	b, ended := newBudget(0), map[mesh.Source]int{}
+	join := func(source mesh.Source, bytes int) {
+		a := b.open(func() { ended[source]++ })
+		a.locate(source)
+		a.hold(bytes)
+	}
+	join(1, 2<<20)
+	for range 1000 {
+		join(2, 1<<20)
+	}
+	if b.held > mostHeldByAll || ended[1] > 0 {
+		t.Errorf("%d MB are held, and these were ended: %v", b.held>>20, ended)
+	}
+}
+
+func TestOneSourcesConnectionsCannotDrawAllThatIsUnearned(t *testing.T) {
+	b := newBudget(0)
+	join := func(source mesh.Source) *account {
+		a := b.open(func() {})
+		a.locate(source)
+		a.credit = 0
+		return a
+	}
+	for range 1000 {
+		join(2).afford(100)
+	}
+	if !join(1).afford(100) {
+		t.Error("another source's acknowledgement was lost")
+	}
+}
+
+// scripted is a connection that reads the same packet so many times.
+type scripted struct {
+	net.Conn
+	packet []byte
+	left   int
+}
+
+func (s *scripted) Read(b []byte) (int, error) {
+	if s.left--; s.left < 0 {
+		return 0, net.ErrClosed
+	}
+	return copy(b, s.packet), nil
+}
+
+func TestAnEndlessDTLSHandshakeIsNotTaken(t *testing.T) {
+	packet := make([]byte, 1000)
+	packet[0], packet[recordHeader] = applicationData, handshakeRecord // behind an empty record of another kind
+	r, taken := &records{Conn: &scripted{packet: packet, left: 10_000}}, 0
+	for n, _, err := r.ReadFrom(packet); err == nil; n, _, err = r.ReadFrom(packet) {
+		taken += n
+	}
+	if taken == 0 || taken > mostHandshake {
+		t.Errorf("%d bytes were", taken)
+	}
+}
+
+func TestWhatIsNeverAcknowledgedIsCountedByTheMessage(t *testing.T) {
+	ended := false
+	s := &screen{account: newBudget(0).open(func() { ended = true })}
+	for n := range 256 << 10 { // of one byte each
+		s.queued(1, n)
+	}
+	if !ended {
+		t.Error("the connection goes on")
+	}
+}
+
+func FuzzScreen(f *testing.F) {
+	var i intruder
+	for _, c := range [][]byte{i.data(2, 1, 1, 53, []byte{0}), i.open(2), intruderChunk(chunkAck, 0, []byte{9: 1, 13: 2, 15: 2})} {
+		f.Add(append(make([]byte, sctpHeader), c...))
+	}
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		s := &screen{account: newBudget(0).open(func() {})}
+		if s.inspect(packet) != nil {
+			return
+		}
+		held := s.account.held
+		if s.inspect(packet); s.account.held != held {
+			t.Errorf("a packet that was sent again took it from %d to %d", held, s.account.held)
+		}
+	})
+}
