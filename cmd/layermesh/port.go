@@ -7,14 +7,17 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/streamlink"
 )
 
 // portFlags describe the public port of a server other than the origin.
 type portFlags struct {
 	Host    string        `xor:"certificate" placeholder:"NAME" help:"Serve https under this name, with a certificate from Let's Encrypt, whose terms you thereby accept. The name's port 443 must lead here."`
 	Listen  string        `placeholder:"ADDR" help:"The address to serve (default: :443 with --host, or else ${port})."`
+	Address string        `placeholder:"URL" help:"This server's own address in the link, if --host or --listen does not show which that is."`
 	Proxies []httpd.Proxy `placeholder:"ADDR" help:"Believe X-Forwarded-For from these addresses or ranges."`
 
 	Data          string `default:"layermesh-data" placeholder:"DIR" help:"Where the certificate for --host is kept (default: ${default})."`
@@ -30,6 +33,29 @@ func (f *portFlags) address(plain string) string {
 		return cmp.Or(f.Listen, ":443")
 	}
 	return cmp.Or(f.Listen, plain)
+}
+
+// own picks this server's address out of those that the link has for its kind. A visitor's proof names the server that
+// it is for, so if the flags leave a choice, any of the others can pass its own visitors off as this one's.
+func (f *portFlags) own(listed []string, log *slog.Logger) ([]string, error) {
+	if f.Address != "" {
+		address, err := streamlink.ParseAddress(f.Address)
+		if err != nil {
+			return nil, fmt.Errorf("--address: %w", err)
+		}
+		return []string{address}, nil
+	}
+	evident := "http://" + f.Listen
+	if f.Host != "" {
+		evident = "https://" + f.Host
+	}
+	if len(listed) == 0 || slices.ContainsFunc(listed, func(a string) bool { return streamlink.ServerName(a) == streamlink.ServerName(evident) }) {
+		return []string{evident}, nil
+	}
+	if len(listed) > 1 {
+		log.Warn("cannot tell which of the link's servers this is, so it trusts them all with its visitors; say which with --address")
+	}
+	return append(slices.Clip(listed), evident), nil
 }
 
 // open returns a listener behind a gate, with TLS if the flags ask for it. A certificate

@@ -39,6 +39,13 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	if link.Issuer != nil && secret == nil {
 		log.Warn("televisions will be refused; give every relay the same --hls-secret")
 	}
+	if link.Issuer != nil { // or no visitor's proof names it
+		own, err := c.Port.own(link.Relays, log)
+		if err != nil {
+			return err
+		}
+		link.Relays = own
+	}
 	r, err := relay.Start(relay.Config{Link: link, Upload: upload, Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
 		Listen: cmp.Or(c.UDP, c.Port.address(relayPort)), ICE: link.ICE, Public: c.PublicIP, Loopback: link.IsLocal(),
 	}}, log)

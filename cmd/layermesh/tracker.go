@@ -26,6 +26,11 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 		return err
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	own, err := c.Port.own(link.Trackers, log)
+	if err != nil {
+		return err
+	}
+	link.Trackers = own
 	listener, err := c.Port.open(ctx, trackerPort, httpd.Limits{Upload: upload}, log)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@
 package streamlink
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
@@ -214,6 +215,23 @@ func (l Link) IsLocal() bool {
 // Socket returns the WebSocket address of the i'th tracker. It leaves out any
 // query, since the sites on which a link is shared add their own to the page's.
 func (l Link) Socket(i int) string { return socket(l.Trackers[i], TrackerPath) }
+
+// ServerName returns the host and port that an address or a socket leads to, in one spelling.
+func ServerName(address string) string {
+	u, err := url.Parse(address)
+	if err != nil {
+		return address
+	}
+	port := "80"
+	if u.Scheme == "https" || u.Scheme == "wss" {
+		port = "443"
+	}
+	host := strings.ToLower(u.Hostname())
+	if ip, err := netip.ParseAddr(host); err == nil {
+		host = ip.String()
+	}
+	return host + ":" + cmp.Or(u.Port(), port)
+}
 
 func socket(address, path string) string {
 	return "ws" + strings.TrimPrefix(under(address, path), "http")

@@ -147,6 +147,9 @@ func isLocal(r *http.Request) bool {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr)
 	host := (&url.URL{Host: r.Host}).Hostname()
 	to, _ := netip.ParseAddr(host)
-	proxied := r.Header.Get("Forwarded") != "" || r.Header.Get("X-Forwarded-For") != ""
+	proxied := !r.ProtoAtLeast(1, 1) // which is how nginx asks, unless it is told otherwise
+	for name := range r.Header {
+		proxied = proxied || strings.HasPrefix(name, "X-Forwarded-") || name == "Forwarded" || name == "Via" || name == "X-Real-Ip"
+	}
 	return from.Addr().IsLoopback() && (host == "localhost" || to.IsLoopback()) && !proxied
 }

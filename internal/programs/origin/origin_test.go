@@ -191,6 +191,9 @@ func TestDashboardAndIngestAreClosedToThePublic(t *testing.T) {
 		{here, "http://localhost/ingest/", "", "", 401},
 		{here, "http://rebound.example/state", "", "", 401},
 		{here, "http://localhost/state", "X-Forwarded-For", "192.0.2.1", 401},
+		{here, "http://localhost/state", "X-Real-IP", "192.0.2.1", 401},
+		{here, "http://localhost/state", "X-Forwarded-Proto", "https", 401},
+		{here, "http://localhost/state", "Via", "1.1 proxy", 401},
 		{away, "http://localhost/state", "", "", 401},
 		{away, "http://origin/state", "Authorization", "Bearer guess", 401},
 		{away, "http://origin/metrics", "Authorization", "Bearer " + token, 200},
@@ -203,6 +206,11 @@ func TestDashboardAndIngestAreClosedToThePublic(t *testing.T) {
 		if admin.ServeHTTP(w, r); w.Code != c.want {
 			t.Errorf("%+v: got %d", c, w.Code)
 		}
+	}
+	w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "http://127.0.0.1:8081/state", nil)
+	r.RemoteAddr, r.ProtoMinor = here, 0
+	if admin.ServeHTTP(w, r); w.Code != 401 {
+		t.Errorf("a request as nginx passes it on by default got %d", w.Code)
 	}
 }
 

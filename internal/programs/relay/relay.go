@@ -76,7 +76,8 @@ type Relay struct {
 	parent *parent
 }
 
-// Start joins the mesh. Serve the relay behind a gate with its [Relay.Limits].
+// Start joins the mesh, and answers to the address of each of the link's relays.
+// Serve the relay behind a gate with its [Relay.Limits].
 func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	cfg.Network.Capacity = cfg.Upload
 	stack, err := rtc.Listen(cfg.Network)
@@ -101,6 +102,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	own.Rules.Layers = func(s peer.Stats) int { return q.layers(node.Now(), s, r.parent.taking) }
 	r.viewer = viewer.JoinThrough(stack, link, own, player{r}, func(_ mesh.Time, site *transport.Site, e *transport.Endpoint) viewer.Shim {
 		r.server = site.SignalServer(len(link.Trackers))
+		r.server.Addresses = cfg.Link.Relays
 		r.server.Relay, r.server.Pool = true, mostPlaces+2*mostQueued
 		r.parent = newParent(r.server, r.source, e.Addr())
 		r.server.Serve(r.parent)

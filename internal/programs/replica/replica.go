@@ -31,12 +31,13 @@ type Replica struct {
 }
 
 // New starts a tracker for the link's stream, on a host with the given upload
-// in bytes a second.
+// in bytes a second. It answers to the address of each of the link's trackers.
 func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 	mux := http.NewServeMux()
 	r := &Replica{Handler: mux, loop: node.NewLoop()}
 	r.loop.Do(func(now mesh.Time) {
 		r.board = transport.NewSite(r.loop, link).SignalServer(0) // its own place in the link is never used
+		r.board.Addresses = link.Trackers
 		r.board.HelloRate = tracker.HelloRate(upload)
 		cfg := tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Replica: true, Time: r.machine.time}
 		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log}

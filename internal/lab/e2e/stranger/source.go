@@ -69,6 +69,9 @@ func (s source) visit(ctx context.Context, link streamlink.Link, key ed25519.Pri
 	}
 	addr := be.AppendUint64(nil, uint64(addrOf(key)))
 	claim := slices.Concat(be.AppendUint64([]byte("layermesh proof\x00"), link.Stream.Tag()), addr, challenge[1:])
+	if s.ticket != "" {
+		claim = append(claim, streamlink.ServerName(link.Socket(0))...)
+	}
 	say(ws, slices.Concat([]byte{msgProof, wire.Version}, addr, key.Public().(ed25519.PublicKey), ed25519.Sign(key, claim), []byte(s.ticket)))
 	return ws, nil
 }

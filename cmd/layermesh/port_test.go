@@ -1,0 +1,20 @@
+package main
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+)
+
+func TestAServerAnswersOnlyToItsOwnAddressInTheLink(t *testing.T) {
+	listed := []string{"https://a.example", "https://b.example", "http://192.0.2.1:8082"}
+	for want, flags := range map[string]portFlags{
+		"https://a.example":     {Host: "a.example"},
+		"https://b.example":     {Address: "https://b.example/", Listen: "127.0.0.1:8082"},
+		"http://192.0.2.1:8082": {Listen: "192.0.2.1:8082"},
+	} {
+		if got, err := flags.own(listed, slog.New(slog.DiscardHandler)); err != nil || !slices.Equal(got, []string{want}) {
+			t.Errorf("%+v answers to %q: %v", flags, got, err)
+		}
+	}
+}
