@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/stream"
@@ -49,6 +50,17 @@ func TestACacheIsNotGivenAPlaylistThatMayBeOutOfDate(t *testing.T) {
 	if s.InTouch.Store(true); player != 200 || cache != 503 || ask("192.0.2.1") != 200 {
 		t.Errorf("a player got %d, and a cache %d, or %d in a pause", player, cache, ask("192.0.2.1"))
 	}
+}
+
+func TestAServerThatIsOutOfTouchKeepsNobodyWaiting(t *testing.T) {
+	s := newSite(t, 1, 1)
+	synctest.Test(t, func(t *testing.T) {
+		s.addedAt, s.added = time.Now().Add(-2*time.Second), make(chan struct{})
+		w, asked := httptest.NewRecorder(), time.Now()
+		if s.Segments().ServeHTTP(w, httptest.NewRequest("GET", "/1/"+s.name(2), nil)); w.Code != 404 || time.Since(asked) > 0 {
+			t.Errorf("%d after %v", w.Code, time.Since(asked))
+		}
+	})
 }
 
 func TestNamesCannotBeGuessedWithoutTheKey(t *testing.T) {

@@ -103,6 +103,7 @@ func TestWhatIsMissingIsNeverPassedOffAsAnother(t *testing.T) {
 
 func TestASegmentThatAnotherServerHasListedIsWaitedFor(t *testing.T) {
 	ahead, behind := newSite(t, 1, 3, 3), newSite(t, 1, 3)
+	behind.InTouch.Store(true)
 	time.AfterFunc(50*time.Millisecond, func() { behind.Add(2, signed(2), 3) })
 	if resp, _ := behind.get(ahead.names("2.m3u8")[1]); resp.StatusCode != 200 {
 		t.Error(resp.Status)
