@@ -138,6 +138,19 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 
 | bug | in short |
 | --- | --- |
+| [relay-1](relay-1.md) | Viewers behind one firewall took each other for the mesh. |
+| [relay-2](relay-2.md) | Relays contradicted each other's playlists. |
+| [relay-3](relay-3.md) | A relay with manifests and no video said that it was well. |
+| [relay-4](relay-4.md) | A silent relay, or a dead socket, cost segments. |
+| [relay-5](relay-5.md) | HLS times jumped, unmarked, at a change of frame rate. |
+| [relay-6](relay-6.md) | With a long delay, a relay hung up on its children at each pause. |
+| [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
+| [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
+| [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |
+| [ops-5](ops-5.md) | A certificate could expire with no order placed. |
+| [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
+| [sec-17](sec-17.md) | A relay checked forged notices without end. |
+| [K42](K42.md) | Open: many addresses can take a relay. |
 
 ### Strangers on the network
 

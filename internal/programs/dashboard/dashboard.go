@@ -73,6 +73,10 @@ type point struct {
 	Spare      float64 `json:"spare"`
 	Played     float64 `json:"played"`
 	Upload     float64 `json:"upload"`
+
+	// These are not added to the census, which for a while may count the same viewers.
+	AtRelays       int `json:"at_relays"`
+	QueuedAtRelays int `json:"queued_at_relays"`
 }
 
 // Dashboard is an [http.Handler] for the page, and for metrics at /metrics.
@@ -107,21 +111,21 @@ func New(actions ...Action) *Dashboard {
 
 // Record adds a snapshot.
 func (d *Dashboard) Record(s Snapshot) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
 	c := s.Census
-	for _, r := range d.relays {
-		r.addTo(&c, s)
-	}
 	p := point{
 		AtMs: s.At.Milliseconds(), Audience: c.Audience, Margin: c.Margin, Reports: c.Reports, States: c.States[:],
 		Layers: c.Layers[:len(s.Format.Ladder)+1], BaseOnTime: c.BaseOnTime, Spare: c.Spare,
 	}
-	for layers, viewers := range p.Layers {
-		if c.Reports == 0 { // viewers who have gone would pass for bandwidth saved
-			viewers -= s.Census.Layers[layers]
+	if c.Reports > 0 { // else viewers who have gone would pass for bandwidth saved
+		for layers, viewers := range p.Layers {
+			p.Played += float64(viewers) * s.Format.Rate(layers)
 		}
-		p.Played += float64(viewers) * s.Format.Rate(layers)
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, r := range d.relays {
+		p.AtRelays, p.QueuedAtRelays = p.AtRelays+r.Children, p.QueuedAtRelays+r.Queued
 	}
 	if elapsed := (s.At - d.latest.At).Seconds(); len(d.history) > 0 && elapsed > 0 {
 		p.Upload = float64(max(s.SentBytes-d.latest.SentBytes, 0)) / elapsed

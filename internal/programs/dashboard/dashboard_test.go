@@ -93,7 +93,7 @@ func TestViewersAtARelayAreCounted(t *testing.T) {
 	for tag, want := range map[string]int{"ours": 7, "a rehearsal's": 0} {
 		ctx, stop := context.WithCancel(t.Context())
 		relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			json.NewEncoder(w).Encode(relayed{Tag: tag, Children: 5, Layers: 2, Queued: 2})
+			json.NewEncoder(w).Encode(relayed{Tag: tag, Children: 5, Queued: 2})
 		}))
 		d := New()
 		go d.FollowRelay(ctx, relay.URL, "ours")
@@ -102,8 +102,8 @@ func TestViewersAtARelayAreCounted(t *testing.T) {
 			asked = len(d.relays) > 0
 			d.mu.Unlock()
 		}
-		d.Record(Snapshot{Status: OnAir, Format: stream.Format{Ladder: []int{8, 16}}})
-		if p := d.history[0]; p.Audience != want || want > 0 && (p.Played != 5*3000 || p.Layers[0] != 2) {
+		d.Record(Snapshot{})
+		if p := d.history[0]; p.AtRelays+p.QueuedAtRelays != want || want > 0 && !strings.Contains(request(d, "GET", "/metrics", "none").Body.String(), "relay_children 5\n") {
 			t.Errorf("%s: %+v", tag, p)
 		}
 		stop()

@@ -50,6 +50,8 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	for layers, n := range p.Layers {
 		by("layers", strconv.Itoa(layers), "viewers_by_layers", "Viewers playing each number of layers.", n)
 	}
+	one(gauge, "relay_children", "Viewers that the listed relays serve over WebSockets.", float64(p.AtRelays))
+	one(gauge, "relay_queued", "Viewers waiting for a place at those relays.", float64(p.QueuedAtRelays))
 	one(gauge, "viewers_margin", "The margin of error of the sum of viewers, at 95%.", float64(p.Margin))
 	one(gauge, "census_reports", "Fresh reports behind the two ratios. With none they are unknown, and absent.", float64(p.Reports))
 	if p.Reports > 0 {

@@ -7,9 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"time"
-
-	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/tracker"
 )
 
 const (
@@ -24,7 +21,6 @@ const (
 type relayed struct {
 	Tag      string `json:"tag"`
 	Children int    `json:"children"`
-	Layers   int    `json:"child_layers"`
 	Queued   int    `json:"queued"`
 }
 
@@ -32,7 +28,7 @@ type relayed struct {
 func (d *Dashboard) FollowRelay(ctx context.Context, address, tag string) {
 	for ticks := time.Tick(relayEvery); ; {
 		r := askRelay(ctx, address)
-		if r.Tag != tag || min(r.Children, r.Queued, r.Layers) < 0 || max(r.Children, r.Queued) > mostRelayed {
+		if r.Tag != tag || min(r.Children, r.Queued) < 0 || max(r.Children, r.Queued) > mostRelayed {
 			r = relayed{}
 		}
 		d.mu.Lock()
@@ -64,19 +60,4 @@ func askRelay(ctx context.Context, address string) (r relayed) {
 		return relayed{}
 	}
 	return r
-}
-
-// addTo adds a relay's viewers to a census, as playing all that they are offered.
-func (r relayed) addTo(c *tracker.Census, s Snapshot) {
-	state, layers := mesh.Playing, min(r.Layers, len(s.Format.Ladder))
-	if s.Status != OnAir {
-		state, layers = mesh.OffAir, 0
-	} else if layers == 1 && len(s.Format.Ladder) > 1 {
-		state = mesh.BaseOnly
-	}
-	c.Audience += r.Children + r.Queued
-	c.States[state] += r.Children
-	c.Layers[layers] += r.Children
-	c.States[mesh.Queued] += r.Queued
-	c.Layers[0] += r.Queued
 }

@@ -14,6 +14,8 @@ const (
 	// However much televisions take, places are counted as if it were no more than
 	// mostHLS of the port. Anyone can fetch segments, and nobody is promised them.
 	mostHLS = 0.5
+	// Televisions always have leastHLS of the port, out of the children's headroom.
+	leastHLS = 0.05
 	// mostPlaces leaves a quarter of the gate's connections for HLS and the queue.
 	mostPlaces = 6000
 	// A core is trusted with half to two thirds of what `make bench-relay` found that it can carry.
@@ -48,7 +50,7 @@ func divide(upload float64, cores int, d demand) plan {
 	cost := func(layers int) float64 { return headroom * d.format.Rate(layers) }
 	fit := func(upload float64) int { return min(int(upload/cost(1)), places) }
 	taken := func(layers int) float64 { return float64(d.children)*cost(layers) + headroom*d.hls }
-	p := plan{places: fit(port - min(d.hls, mostHLS*port)), most: fit(port), layers: 1, hls: max(port-float64(d.children)*cost(1), 0)}
+	p := plan{places: fit(port - min(d.hls, mostHLS*port)), most: fit(port), layers: 1, hls: max(port-float64(d.children)*cost(1), leastHLS*port)}
 	for p.layers < d.layers && taken(p.layers+1) <= port {
 		p.layers++
 	}

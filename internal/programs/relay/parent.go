@@ -168,7 +168,7 @@ func (p *parent) Wake(now mesh.Time) {
 	}
 	p.nextTick = now + tick
 	p.takeStock(now)
-	p.reviewUse()
+	p.reviewUse(now)
 	p.moveQueue(now)
 	well, notice := p.source.well(now), &p.source.notice
 	for _, c := range p.children {
@@ -211,10 +211,11 @@ func (p *parent) takeStock(now mesh.Time) {
 }
 
 // reviewUse counts the children who take the stream, and drops the idle for those who wait.
-func (p *parent) reviewUse() {
+func (p *parent) reviewUse(now mesh.Time) {
 	p.taking = 0
 	for c := range p.places.held.All {
 		if c.use.review(p.bases, p.baseLen, p.net.Backlog(c.addr)) && len(p.places.queue) > 0 {
+			p.places.idled.Add(now, c.source, idleMemory, idleMemory)
 			p.drop(c.addr)
 		} else if c.use.taking {
 			p.taking++

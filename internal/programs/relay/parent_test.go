@@ -32,7 +32,7 @@ func TestUploadGoesToEveryBaseBeforeAnyOtherLayer(t *testing.T) {
 	} {
 		c.format, c.demand.layers = format, cmp.Or(c.demand.layers, 3)
 		p := divide(upload, 1, c.demand)
-		if p.places != c.places || p.most != 180 || p.layers != c.layers || p.mesh != c.meshMbps*mesh.Mbps || p.hls+float64(c.children)*base > upload {
+		if p.places != c.places || p.most != 180 || p.layers != c.layers || p.mesh != c.meshMbps*mesh.Mbps || p.hls < 4*mesh.Mbps || p.hls+float64(c.children)*base > upload {
 			t.Errorf("%s: %+v", name, p)
 		}
 	}

@@ -44,6 +44,19 @@ func TestAQueuedViewerGetsAPlaceFromASourceThatHoldsThemAll(t *testing.T) {
 	}
 }
 
+func TestASourceThatWastedAPlaceWaitsBehindTheOthers(t *testing.T) {
+	s := newScene(1, 1)
+	s.come(100)
+	s.come(101)
+	s.come(200)
+	for seq := uint32(2); s.children[100] != nil; seq++ {
+		s.announce(seq)
+	}
+	if !s.children[200].placed {
+		t.Error("the place went to the same source again")
+	}
+}
+
 // oneSource is the network of a scene in which the addresses from 1000 up are one machine's.
 type oneSource struct{ *scene }
 

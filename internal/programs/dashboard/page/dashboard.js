@@ -84,9 +84,11 @@ function showTiles(now) {
   const known = now.reports > 0;
   const margin = now.margin ? `±${count(now.margin)} · ` : "";
   const queued = now.states[QUEUED];
+  const atRelays = now.at_relays ? ` · ${count(now.at_relays)} at relays` : "";
+  const waiting = now.queued_at_relays ? `${count(now.queued_at_relays)} waiting at relays` : queued ? "waiting for room" : "nobody is waiting";
   const saved = (p) => Math.max(p.played - p.upload, 0);
   tile("audience", {
-    figure: [count(now.audience)], note: `${margin}${count(state.children)} fed by the origin`, value: (p) => p.audience,
+    figure: [count(now.audience)], note: `${margin}${count(state.children)} fed by the origin${atRelays}`, value: (p) => p.audience,
   });
   tile("base", {
     figure: known ? percent(now.base_on_time, 2) : UNKNOWN, note: known ? "the promise is 99%" : "no fresh reports",
@@ -94,8 +96,8 @@ function showTiles(now) {
     tone: !known ? "warn" : now.base_on_time >= PROMISE ? "good" : "bad",
   });
   tile("queued", {
-    figure: [count(queued)], note: queued ? "waiting for room" : "nobody is waiting", value: (p) => p.states[QUEUED],
-    tone: queued ? "warn" : "",
+    figure: [count(queued)], note: waiting, value: (p) => p.states[QUEUED],
+    tone: queued || now.queued_at_relays ? "warn" : "",
   });
   tile("spare", {
     figure: known ? percent(now.spare, 0) : UNKNOWN, note: "of upload, after the base", value: (p) => (p.reports ? p.spare : null),

@@ -1,0 +1,12 @@
+# ops-2: the dashboard overstated what was saved, and left out viewers at relays
+
+**How it showed.** `saved_bytes_total` grew after each pause with one viewer, whom the origin fed. Viewers on a relay's WebSocket were not counted (K51).
+
+**Cause.** Each second's saving was floored at zero, though video is sent a delay before it is played. Those viewers report to no tracker.
+
+**Mend.** The balance is carried over, and the counter is the highest that it has been. The origin asks each listed relay's `/healthz` every 5 s, and shows those viewers apart. Adding them to the census counted
+a newcomer twice for 20 s.
+
+**Tests.** `TestNothingIsSavedOnAViewerThatTheOriginFeeds`, `TestViewersAtARelayAreCounted`.
+
+**Cost.** Of several servers behind one listed name, only the one that answers is counted. The census is still a sample, on the viewers' own word.

@@ -1,0 +1,11 @@
+# ops-5: a certificate could expire with no order placed
+
+**How it showed.** That happened if the authority's advice hung, or named a time after the expiry. A saved chain that was cut short was served.
+
+**Cause.** The advice used up the order's time, and was followed without limit. Package tls passes over a broken last block.
+
+**Mend.** The advice has 30 s of its own, and is followed only until a sixth of the certificate's life is left. A file with anything after its last whole block is ordered afresh.
+
+**Tests.** `TestACertificateIsRenewedInTimeWhateverTheAdvice`, `TestASavedChainThatIsCutShortIsReplaced`.
+
+**Cost.** A chain that is cut exactly between two certificates is not noticed.

@@ -1,0 +1,9 @@
+# sec-17: a relay checked forged notices without end
+
+**How it showed.** Any neighbour could have a relay check signatures, on the loop that serves its children.
+
+**Cause.** It checked each notice beside its peer, and shunned nobody.
+
+**Mend.** It now takes only those that its peer has accepted (`peer.Config.Noticed`).
+
+**Tests.** `TestARelayChecksNoNoticeItself`, `TestARelayIsWellInAPause`.
