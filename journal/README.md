@@ -133,6 +133,18 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 
 | bug | in short |
 | --- | --- |
+| [screen-1](screen-1.md) | The page holds its video to each segment's due time. |
+| [screen-2](screen-2.md) | After a skip it resumes with a seek. |
+| [screen-3](screen-3.md) | A segment whose time is over is dropped, even if the video never opened. |
+| [screen-4](screen-4.md) | Played means shown, and a refused layer falls back to the base. |
+| [screen-5](screen-5.md) | Mobile data and a stop outrank what was agreed before. |
+| [screen-6](screen-6.md) | A request for a ticket has a time limit. |
+| [screen-7](screen-7.md) | Long segments, old captions and removed players. |
+| [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
+| [test-4](test-4.md) | The soak runs again. |
+| [test-5](test-5.md) | Room under the page's limit of size. |
+| [K49](K49.md) | A tab keeps to a small upload limit by taking fewer layers. Open below the base's own cost. |
+| [K50](K50.md) | Open: on a thin stream, a tab that does not share sends over a tenth of what it receives. |
 
 ### Relays, HLS and the operator's answers
 

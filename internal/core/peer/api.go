@@ -24,6 +24,10 @@ type Config struct {
 	// that the link can carry. A negative Upload shares nothing.
 	Upload, Download float64
 
+	// Unshaped says that the driver cannot hold back what its transport adds to the frames, as in a
+	// browser. The peer then keeps to a small Upload by taking fewer layers.
+	Unshaped bool
+
 	// Lead, if set, is for a player that keeps each segment until it is due, as [Play.Left] tells it.
 	// Segments are handed over this long before then, or a quarter of the delay if that is less.
 	Lead time.Duration

@@ -52,6 +52,9 @@ func (p *Peer) means(now mesh.Time) quality.Means {
 		Tide: p.tide.Level(), Tight: p.gate.Tight(p.cover()), Speed: p.budget.Goodput() / p.tide.Supply(),
 		Layers: p.downlink.Layers(p.window.Format()), Parents: p.parents.Len(), Quiet: p.parents.Quiet(now).Len(),
 	}
+	if p.cfg.Unshaped {
+		m.Layers = min(m.Layers, p.budget.Layers(p.window.Format()))
+	}
 	if origin := p.parents.Find(mesh.Origin); origin != nil {
 		m.Root = now - origin.Since()
 	}

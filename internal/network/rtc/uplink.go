@@ -150,6 +150,22 @@ func (n turnNet) ListenPacket(network, address string) (net.PacketConn, error) {
 	return turnSocket{socket, n.uplink, network == "udp4"}, nil
 }
 
+func (n turnNet) DialTCP(network string, from, to *net.TCPAddr) (pion.TCPConn, error) {
+	c, err := n.Net.DialTCP(network, from, to)
+	if err != nil {
+		return nil, err
+	}
+	return turnStream{c, n.uplink.meterTCP(c)}, nil
+}
+
+type turnStream struct {
+	pion.TCPConn
+	metered net.Conn
+}
+
+func (s turnStream) Read(b []byte) (int, error)  { return s.metered.Read(b) }
+func (s turnStream) Write(b []byte) (int, error) { return s.metered.Write(b) }
+
 type turnSocket struct {
 	net.PacketConn
 	uplink *uplink

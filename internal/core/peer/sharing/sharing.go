@@ -5,7 +5,10 @@
 // sets no limit: looking for parents that are not to be had would take several times as much.
 package sharing
 
-import "layermesh/internal/core/mesh"
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
 
 const (
 	// The promise is playedShare of what is played, and flatRate bytes a second.
@@ -17,6 +20,8 @@ const (
 	advance = 20_000
 	// reserve pays for acknowledging what has been asked for already, and for the base.
 	reserve = 10_000
+	// Asking for video and acknowledging it takes under askingShare of its rate, plus flatRate.
+	askingShare = 0.06
 )
 
 // Uplink is the viewer's. Rates are in bytes a second.
@@ -31,6 +36,7 @@ type Uplink interface {
 type Budget struct {
 	up      Uplink
 	nothing bool
+	limit   float64
 
 	since      mesh.Time // when it chose so
 	sentBefore int64
@@ -39,7 +45,7 @@ type Budget struct {
 
 // New returns the budget of a viewer that has just arrived. A negative limit shares nothing.
 func New(now mesh.Time, up Uplink, limit float64) *Budget {
-	return &Budget{up: up, nothing: limit < 0, since: now}
+	return &Budget{up: up, nothing: limit < 0, limit: limit, since: now}
 }
 
 // SetLimit changes the choice.
@@ -47,7 +53,7 @@ func (b *Budget) SetLimit(now mesh.Time, limit float64) {
 	if !b.nothing {
 		b.since, b.sentBefore, b.played = now, b.up.Sent(), 0
 	}
-	b.nothing = limit < 0
+	b.nothing, b.limit = limit < 0, limit
 	b.up.SetLimit(max(limit, 0))
 }
 
@@ -65,6 +71,15 @@ func (b *Budget) Goodput() float64 {
 		return 0
 	}
 	return b.up.Goodput()
+}
+
+// Layers returns how many can be asked for and acknowledged within the limit. The base always may be.
+func (b *Budget) Layers(f stream.Format) int {
+	layers := len(f.Ladder)
+	for layers > 1 && b.limit > 0 && flatRate+askingShare*f.Rate(layers) > b.limit {
+		layers--
+	}
+	return layers
 }
 
 // Play notes bytes of video that have been played.

@@ -3,7 +3,7 @@
 
 const seqs = new WeakMap(), ends = [], pictures = new WeakSet();
 const { appendBuffer } = SourceBuffer.prototype, { addSourceBuffer } = MediaSource.prototype;
-Object.assign(window, { presented: [], handed: [], reported: [], warned: [] });
+Object.assign(window, { presented: [], handed: [], reported: [], warned: [], stalls: [] });
 console.warn = (...words) => warned.push(words.join(" "));
 
 addEventListener("layermesh:segment", ({ detail: { seq, layers, top } }) => {
@@ -34,3 +34,10 @@ function frame(_, { mediaTime, expectedDisplayTime }) {
   if (own && !video.paused) presented.push({ Seq: own.seq, Into: 1 - (own.end - mediaTime), At: performance.timeOrigin + expectedDisplayTime });
 }
 const begin = setInterval(() => window.video && (clearInterval(begin), video.requestVideoFrameCallback(frame)), 20);
+
+// These are the times for which the browser drew nothing at all, having been kept off the processor.
+(function drawn(before) {
+  const at = performance.timeOrigin + performance.now();
+  if (at - before > 60) stalls.push({ From: before, To: at });
+  requestAnimationFrame(() => drawn(at));
+})();

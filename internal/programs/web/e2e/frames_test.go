@@ -23,8 +23,9 @@ var framesProbe string
 const (
 	// A picture is on time from a segment before it is due until mostLate seconds after.
 	mostLate, mostEarly = 0.1, 1.0
-	// A browser that is kept off the processor draws so many pictures before any script can stop it.
-	unstoppable = 3
+	// A browser that has been kept off the processor draws the pictures that it had ready, before any script can stop it.
+	// So many may be late each time, within so many ms, and as many in all for stalls that the page did not share in.
+	unstoppable, recovery = 3, 100
 )
 
 // film opens a link, and has frames.js note what is shown.
@@ -54,18 +55,27 @@ func (b tab) wantOnTime(o *origin) {
 	}
 	var all []float64
 	var wrong []string
-	dues := o.dueTimes()
-	for _, f := range eval[[]frame](b, "presented") {
+	type stall struct {
+		From, To float64
+		excused  int
+	}
+	frames, stalls, dues := eval[[]frame](b, "presented"), eval[[]*stall](b, "stalls"), o.dueTimes()
+	for _, f := range frames {
 		late := (f.At-dues[f.Seq])/1000 - f.Into
-		if all = append(all, late); late > mostLate || late < -mostEarly {
+		if all = append(all, late); late <= mostLate && late >= -mostEarly {
+			continue
+		}
+		if i := slices.IndexFunc(stalls, func(s *stall) bool { return s.From < f.At && f.At < s.To+recovery && s.excused < unstoppable }); i >= 0 {
+			stalls[i].excused++
+		} else {
 			wrong = append(wrong, fmt.Sprintf("%d+%.2f by %.2f s", f.Seq, f.Into, late))
 		}
 	}
 	if len(all) == 0 {
 		b.Fatal("no picture was shown")
 	}
-	b.Logf("%d pictures, late by %.3f s in the median and %.3f at most; %d not on time", len(all), median(all), slices.Max(all), len(wrong))
-	if len(wrong) > unstoppable {
+	b.Logf("%d pictures, late by %.3f s in the median and %.3f at most; %d not on time, with %d stalls", len(all), median(all), slices.Max(all), len(wrong), len(stalls))
+	if len(wrong) > unstoppable || median(all) > mostLate {
 		b.Errorf("these were not on time: %q", wrong[:min(len(wrong), 20)])
 	}
 	b.insist(`reported.every((s, i) => s.seq == handed[i].Seq) && reported.length >= handed.length - 2`,

@@ -47,6 +47,7 @@ func TestMain(m *testing.M) {
 		}
 		os.Exit(cmd.ProcessState.ExitCode())
 	}
+	os.Unsetenv(insideVariable) // so that the test of a known bug, which runs itself again, has namespaces of its own
 	if err := run(m); err != nil {
 		log.Fatal(err, "; `make test-browser` installs and builds what these tests need")
 	}

@@ -11,8 +11,8 @@ const EARLY = 0.03, TOO_EARLY = 0.2;
 const TOLERANCE = 0.03, NUDGE = 0.03;
 // It is looked at this often, which is all that it can play unwatched when the computer wakes.
 const TICK = 0.04;
-// A seek takes KEY_SEEK to a segment's first picture, and at least SEEK to any other. It does not end without IN_HAND beyond.
-const KEY_SEEK = 0.05, SEEK = 0.15, IN_HAND = 0.25;
+// A seek takes KEY_SEEK to a segment's first picture, and from SEEK to LONGEST_SEEK to any other. It does not end without IN_HAND beyond.
+const KEY_SEEK = 0.05, SEEK = 0.15, LONGEST_SEEK = 5, IN_HAND = 0.25;
 // The sound takes about START to begin, and up to LONGEST_START in wireless headphones. It has once the video has MOVED.
 const START = 0.08, LONGEST_START = 0.35, MOVED = 0.02;
 
@@ -62,7 +62,7 @@ export class Pace {
   #release(now, late) {
     const video = this.#video, ready = !video.seeking && video.readyState >= video.HAVE_CURRENT_DATA;
     if (late > LATE) {
-      if (!ready) this.#seekTime *= 2;
+      if (!ready) this.#seekTime = Math.min(2 * this.#seekTime, LONGEST_SEEK);
       this.hold();
     } else if (late < -EARLY) {
       return Math.min(-EARLY - late, TICK);

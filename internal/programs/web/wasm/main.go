@@ -31,7 +31,7 @@ func main() {
 		return
 	}
 	stack := newStack(link.ICE)
-	cfg := peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read, Lead: screenLead}
+	cfg := peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read, Unshaped: true, Lead: screenLead}
 	if early := host.Get("tracker"); !early.IsUndefined() {
 		cfg.FirstTracker = mesh.Tracker(early.Int())
 	}

@@ -1,0 +1,16 @@
+# K49: a browser passed a small upload limit
+
+**How it showed.** Requests and acknowledgements take over 4% of what a tab receives, and it cannot hold back the second. So at 4 Mbps it sent about 0.17
+Mbps, whatever its limit. `watch` did not count TURN over TCP.
+
+**Mended.** A page takes only the layers that its limit can pay for, at 6% of their rate plus 50 kbit/s (`Config.Unshaped`). TURN over TCP is counted as a
+tracker's socket is.
+
+**Tests.** `TestATabKeepsToASmallLimit`, by the kernel's count; `TestASmallLimitAffordsFewerLayers`; `TestTURNOverTCPIsCounted`.
+
+**Cost.** With the default ladder, a site's limit of under 0.3 Mbps costs layers. The least that the player's own list offers is 0.5, which pays for 7.5
+Mbps.
+
+**Still open.** The base is never given up, and costs a tab 25 to 40 kbit/s, so a limit below that is passed:
+`TestATabKeepsToALimitThatTheBaseAloneWouldPass`. It could be kept only with no picture. TCP is still reckoned and not read from the kernel, and is paid
+for afterwards.

@@ -1,0 +1,11 @@
+# screen-2: a skip made good segments late
+
+**How it showed.** After every third or fourth skip, segments that came on time were shown late or never. In the soak of release 0.1, a tab ran dry 48
+times with 3 skips.
+
+**Cause.** Each time that it runs dry, Chromium doubles the sound that it wants in hand before it carries on. Once that is over a segment, it waits for the
+next. The page resumed without a seek, which is what resets it.
+
+**Mended.** After any break the video is [cued](screen-1.md) with a seek.
+
+**Tests.** `TestASkipCostsOnlyItsOwnSegment`. `make soak` now fails if a tab runs dry with no skip.

@@ -1,0 +1,11 @@
+# screen-7: long segments froze, captions outstayed their broadcast, and players were never freed
+
+**How it showed.** Segments of 6 s froze every 20 s or so. One broadcast's last caption stayed over the next. A removed player was never collected.
+
+**Cause.** Forgetting old pictures drops all up to the next key picture, which took the segment that was playing. The captions' parser outlived the
+broadcast. Chromium keeps a `<video>` for ever while its Remote Playback has a listener.
+
+**Mended.** The segment before the newest is always kept. The parser and its cues go with the broadcast. The listeners are there only while a television is
+offered.
+
+**Tests.** `TestLongSegmentsPlayWithoutFreezing`, `TestOneBroadcastsCaptionIsNotShownOverAnother` and `TestARemovedPlayerIsCollected`.
