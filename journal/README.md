@@ -111,6 +111,22 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 
 | bug | in short |
 | --- | --- |
+| [file-1](file-1.md) | `watch -o` emptied an earlier recording. |
+| [file-2](file-2.md) | `encode --preview` destroyed its own input. |
+| [file-3](file-3.md) | `--out` deleted files that no run wrote. |
+| [file-4](file-4.md) | `player DIR` overwrote a site's front page. |
+| [feed-1](feed-1.md) | One lost packet put the sound behind for good. |
+| [feed-2](feed-2.md) | Sound that changed its format, or paused, was lost. |
+| [feed-3](feed-3.md) | One silent connection held the listener. |
+| [feed-4](feed-4.md) | An ffmpeg that hung was never replaced. |
+| [feed-8](feed-8.md) | A killed encoder's ffmpeg kept the port. |
+| [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
+| [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
+| [sec-1](sec-1.md) | A stranger on the feed's port was broadcast. |
+| [sec-18](sec-18.md) | Secrets showed in `ps` and in the log. |
+| [watch-hls](watch-hls.md) | Any web page could read `watch --hls`. |
+| [num-13](num-13.md) | `keygen` did not sync the key's folder. |
+| [ops-6](ops-6.md) | `ticket --check ""` signed a token. |
 
 ### Time, skips and states
 

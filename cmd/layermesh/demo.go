@@ -45,7 +45,7 @@ const demoGreeting = `An origin is broadcasting to %d emulated viewers. Join the
 
 or from another terminal:
 
-    %s watch '%[2]s' -o - | ffplay -
+    %s watch '%[2]s' -o - | ffplay -threads 2 -
 
 The dashboard has a button for halftime, when the fastest viewers vanish:
 

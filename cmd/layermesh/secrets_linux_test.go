@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/binary"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media/mediatest"
 )
 
@@ -24,9 +26,9 @@ func buildProgram(t *testing.T) string {
 	return program
 }
 
-// listeningEncoder starts the real program, and returns it with the folder in /proc of its ffmpeg.
-func listeningEncoder(t *testing.T, address string) (encoder *exec.Cmd, ffmpeg string) {
-	encoder = exec.CommandContext(t.Context(), buildProgram(t), "encode", "--listen", address, "--preview", t.TempDir(), "--size", "256x144", "--token", "A-SECRET-TOKEN")
+// waitingEncoder starts the real program, and returns it with the folder in /proc of its ffmpeg.
+func waitingEncoder(t *testing.T, input ...string) (encoder *exec.Cmd, ffmpeg string) {
+	encoder = exec.CommandContext(t.Context(), buildProgram(t), append([]string{"encode", "--preview", t.TempDir(), "--size", "256x144", "--token", "A-SECRET-TOKEN"}, input...)...)
 	encoder.Env = append(os.Environ(), "LAYERMESH_INGEST_TOKEN=ANOTHER-SECRET")
 	if err := encoder.Start(); err != nil {
 		t.Fatal(err)
@@ -53,7 +55,7 @@ func contents(path string) string {
 
 func TestOtherUsersCannotReadTheEncodersSecrets(t *testing.T) {
 	t.Parallel()
-	encoder, ffmpeg := listeningEncoder(t, mediatest.FreeAddress(t, "srt")+"?passphrase=A-LONG-SECRET")
+	encoder, ffmpeg := waitingEncoder(t, "--listen", mediatest.FreeAddress(t, "srt")+"?passphrase=A-LONG-SECRET")
 	for _, file := range []string{fmt.Sprintf("/proc/%d/cmdline", encoder.Process.Pid), ffmpeg + "/cmdline", ffmpeg + "/environ"} {
 		if secret := regexp.MustCompile(`(A|A-LONG|ANOTHER)-SECRET`).FindString(contents(file)); secret != "" {
 			t.Errorf("%s shows %s", file, secret)
@@ -63,7 +65,7 @@ func TestOtherUsersCannotReadTheEncodersSecrets(t *testing.T) {
 
 func TestAKilledEncoderLeavesNoFFmpegOnItsPort(t *testing.T) {
 	t.Parallel()
-	encoder, ffmpeg := listeningEncoder(t, mediatest.FreeAddress(t, "srt"))
+	encoder, ffmpeg := waitingEncoder(t, "--listen", mediatest.FreeAddress(t, "srt"))
 	encoder.Process.Kill()
 	for until := time.Now().Add(20 * time.Second); contents(ffmpeg+"/cmdline") != ""; time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(until) {
@@ -112,5 +114,20 @@ func TestKeygenSyncsTheKeysFolder(t *testing.T) {
 				return
 			}
 		}
+	}
+}
+
+func TestOtherUsersCannotReadACamerasPassword(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "sec-18", `ffmpeg's command line shows the password`) {
+		return
+	}
+	camera, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer camera.Close()
+	if _, ffmpeg := waitingEncoder(t, "rtsp://admin:A-LONG-SECRET@"+camera.Addr().String()+"/main"); strings.Contains(contents(ffmpeg+"/cmdline"), "SECRET") {
+		t.Error("ffmpeg's command line shows the password")
 	}
 }

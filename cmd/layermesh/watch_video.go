@@ -22,7 +22,7 @@ const headerTimeout = 10 * time.Second
 
 // videoFlags say where watch puts the video.
 type videoFlags struct {
-	Output string `short:"o" placeholder:"FILE" help:"Write the video as MP4, to a new file. To play it: -o - | ffplay -"`
+	Output string `short:"o" placeholder:"FILE" help:"Write the video as MP4, to a new file. To play it: -o - | ffplay -threads 2 -"`
 	HLS    string `name:"hls" placeholder:"ADDR" help:"Serve the video to mpv or VLC at an address such as 127.0.0.1:8090."`
 
 	HLSPage []string `name:"hls-page" placeholder:"ORIGIN" help:"Let web pages from there, such as http://localhost:3000, read that address."`

@@ -28,7 +28,7 @@ type server struct {
 func Handler() http.Handler {
 	files, err := load()
 	if err != nil {
-		apology := fmt.Appendf(nil, "Sorry: %v.\nYou can still watch with: layermesh watch 'THE WHOLE LINK' -o - | ffplay -\n", err)
+		apology := fmt.Appendf(nil, "Sorry: %v.\nYou can still watch with: layermesh watch 'THE WHOLE LINK' -o - | ffplay -threads 2 -\n", err)
 		files = map[string]file{index: newFile("text/plain; charset=utf-8", apology)}
 	}
 	return &server{files, httpd.Forecast}

@@ -14,6 +14,10 @@ import (
 const (
 	// lookEvery is how often a pipe is asked whether its player has emptied it.
 	lookEvery = 10 * time.Millisecond
+	// A player has run dry if it has had nothing for drySegments: more than jitter, and less than a skip.
+	drySegments = 1.5
+	// timerSlack allows for a sleep that ends late.
+	timerSlack = 30 * time.Millisecond
 	// lastWrite is how long, at the end, a reader has to take what is being written.
 	lastWrite = 2 * time.Second
 )
@@ -23,6 +27,7 @@ type Pipe struct {
 	w         io.Writer
 	recording bool // it is a file on disk, for which no segment is too late
 	begun     bool
+	last      time.Time // when it last had a fragment to write
 }
 
 // NewPipe returns a pipe that writes to w.
@@ -45,6 +50,16 @@ func (p *Pipe) Ready(within time.Duration) bool {
 		}
 	}
 	return true
+}
+
+// Cushion holds a fragment back from a player that has run dry, for the time left until it is due.
+// The player would start at once, and then run dry just before every later fragment, since its
+// decoder swallows a few frames. Those fragments come early by about as much, and are not held.
+func (p *Pipe) Cushion(f media.Fragment, left time.Duration) {
+	dry := time.Since(p.last).Seconds() > drySegments*f.Length.Seconds()
+	if p.last = time.Now(); dry && !p.recording {
+		time.Sleep(left - timerSlack)
+	}
 }
 
 // Write returns nil only once the whole fragment is written. It gives up soon after ctx is done.

@@ -1,0 +1,11 @@
+# file-1: `watch -o` emptied an earlier recording
+
+**Showed.** The file was emptied as the program began, even if it then stopped at a bad flag. Running it again after a crash wiped the first half.
+
+**Cause.** It was opened with `os.Create`.
+
+**Mended.** `output.Create` refuses a file that has anything in it, never truncates, and looks again before its first write, in case another viewer has begun there.
+
+**Tests.** `TestWatchKeepsAnEarlierRecording`, `TestTwoRecordingsAreNotMixedInOneFile`.
+
+**Cost.** A script that reuses a name must remove the file first.

@@ -1,0 +1,9 @@
+# num-13: `keygen` did not sync the key's folder
+
+**Showed.** It said that it had written a key whose name a power cut could still take away. No loss was seen.
+
+**Cause.** Only the file was synced.
+
+**Mended.** The folder is too.
+
+**Tests.** `TestKeygenSyncsTheKeysFolder`.

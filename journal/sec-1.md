@@ -1,0 +1,12 @@
+# sec-1: A stranger on the feed's port was broadcast
+
+**Showed.** The README's command for OBS signed anyone's video (K37). In the Compose example ffmpeg could read the signing key (K38).
+
+**Cause.** A passphrase was optional, and the encoder shared the origin's volume for the sake of one token.
+
+**Mended.** An input that listens beyond loopback is refused unless it is SRT with an enforced passphrase, or has `--allow-any-sender` (`feed/address.go`). That covers the ways of asking ffmpeg itself to listen, and UDP and RTP.
+ffmpeg binds `udp://127.0.0.1` to every address, and is now told not to. In Compose, a service that runs once copies the token to the encoder's own volume; that file has not been run since, for want of Docker.
+
+**Tests.** `TestAListenerBeyondThisMachineNeedsASecretOrTheOperatorsWord`, `TestOnlyASenderWithThePassphraseIsHeard`, `TestTheEncoderWillNotListenToEveryone`, `TestTheComposeExampleKeepsTheKeyFromTheEncoder`.
+
+**Cost.** Commands that listened to everyone stop, and say what to add.
