@@ -6,6 +6,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/script"
 )
 
@@ -135,5 +136,25 @@ func TestAnAnswerTooSlowToShowAJumpDoesNotRuleOneOut(t *testing.T) {
 	}
 	if now = o.answer(&c, now, 20*ms, 20*ms); c.WantsAnswer(now+time.Minute, now) || c.Latest(now) > o.at(now)+25*ms {
 		t.Errorf("after a quick answer it is left with %+v", c)
+	}
+}
+
+// A parent may replay one from a time when the origin's clock was fast.
+func TestOneManifestFromTheFutureDoesNotOutweighTheTrackersForEver(t *testing.T) {
+	f := stream.Format{Segment: time.Second, Delay: 8 * time.Second}
+	var c clock.Clock
+	c.SetSegment(f.Segment)
+	c.SetDelay(f.Delay)
+	o := origin{ahead: time.Hour}
+	now := o.answer(&c, 0, 20*ms, 20*ms)
+	if c.Witness(now, &stream.Manifest{Due: o.at(now) + time.Minute, Format: f}); !c.Vague(now) {
+		t.Fatal("it is no evidence")
+	}
+	for range 10 {
+		now = o.answer(&c, now+time.Second, 20*ms, 20*ms)
+		c.Witness(now, &stream.Manifest{Due: o.at(now) + f.Delay, Format: f})
+	}
+	if c.Vague(now) {
+		t.Errorf("it is left with %+v", c)
 	}
 }
