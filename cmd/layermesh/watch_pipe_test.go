@@ -77,8 +77,8 @@ func TestWatchReportsWhatAPausedPlayerLoses(t *testing.T) {
 	if played != len(came) {
 		t.Errorf("it reported %d segments played and %d skipped, and exited 0, but wrote %d", played, skipped, len(came))
 	}
-	if skipped < 12 {
-		t.Errorf("in a pause of 15 s, only %d segments were skipped; the rest came late", skipped)
+	if lost := bytes.Count(report, []byte(`"unwritten":true`)); lost < 12 {
+		t.Errorf("in a pause of 15 s, only %d segments were skipped as unwritten; the rest came late", lost)
 	}
 	times := mediatest.Times(t, video, "v")
 	for i := 1; i < len(times); i++ {

@@ -27,6 +27,8 @@ type PlayLine struct {
 	DueMs  int64  `json:"due_ms,omitempty"` // on the origin's clock
 	Bytes  int    `json:"bytes,omitempty"`
 	SHA256 string `json:"sha256,omitempty"` // of the layers joined, base first
+
+	Unwritten bool `json:"unwritten,omitempty"` // it came in time, but could not be given to the player
 }
 
 // MissedLine is a deadline that came with no word of whether a segment was made for it.
@@ -65,7 +67,7 @@ func JSON(w io.Writer) Output { return jsonLines{json.NewEncoder(w)} }
 type jsonLines struct{ *json.Encoder }
 
 func (j jsonLines) Play(at mesh.Time, p peer.Play) error {
-	line := PlayLine{Seq: p.Seq, Layers: p.Layers}
+	line := PlayLine{Seq: p.Seq, Layers: p.Layers, Unwritten: isUnwritten(p)}
 	if p.Layers > 0 {
 		digest := sha256.New()
 		for layer := range p.Layers {

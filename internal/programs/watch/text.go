@@ -41,6 +41,8 @@ type text struct {
 func (t *text) Play(_ mesh.Time, p peer.Play) error {
 	if p.Layers > 0 {
 		t.ladder = len(p.Segment.Sizes)
+	} else if t.layers > 0 && isUnwritten(p) {
+		t.line(fmt.Sprintf("Skipping from segment %d, which came in time, but could not be given to the player.", p.Seq), "\n")
 	} else if t.layers > 0 {
 		t.line(fmt.Sprintf("Skipping from segment %d, which did not come in time.", p.Seq), "\n")
 	}
