@@ -61,7 +61,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	parser := kong.Must(&commands{},
 		kong.Name("layermesh"),
 		kong.Description("A peer-to-peer mesh for layered live video."),
-		kong.Vars{"version": "layermesh " + version.String(), "origin": ingest.DefaultURL, "acme": httpd.LetsEncrypt, "topics": strings.Join(doctor.Topics, ",")},
+		kong.Vars{"version": "layermesh " + version.String(), "origin": ingest.DefaultURL, "receipts": ingest.ReceiptsDir(), "acme": httpd.LetsEncrypt, "topics": strings.Join(doctor.Topics, ",")},
 		kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),

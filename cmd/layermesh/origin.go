@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -53,12 +54,18 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 	override(&cfg.TicketIssuer, c.TicketIssuer)
 	override(&cfg.TicketURL, c.TicketURL)
 
-	s, err := origin.Start(ctx, cfg, origin.Options{New: c.New, Log: cfg.Logger(os.Stderr)})
-	if err != nil {
-		return err
+	for first := true; ; first = false {
+		s, err := origin.Start(ctx, cfg, origin.Options{New: c.New && first, Log: cfg.Logger(os.Stderr)})
+		if err != nil {
+			return err
+		}
+		if first {
+			fmt.Fprintln(stdout, s.Link())
+		}
+		if err := s.Wait(); !errors.Is(err, origin.ErrStartAgain) {
+			return err
+		}
 	}
-	fmt.Fprintln(stdout, s.Link())
-	return s.Wait()
 }
 
 func override[T any](setting, flag *T) {

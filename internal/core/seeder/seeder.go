@@ -9,6 +9,7 @@
 package seeder
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"math"
@@ -50,6 +51,8 @@ const (
 	// For cooldown after that it displaces nobody, or those who come back soonest would
 	// hold most of the places; and liars, whom everyone else shuns, do.
 	cooldown = time.Minute
+	// mostShown bounds the manifests that wait to be looked at. The newest are kept.
+	mostShown = 64
 )
 
 // displaced is a former child, and when it made way for another.
@@ -89,7 +92,7 @@ type Seeder struct {
 	needs          wire.Needs
 	lagging        float64                   // children who need a late base block
 	wanting        [stream.MaxLayers]float64 // children, for each layer
-	newestShown    *stream.Manifest
+	shown          []*stream.Manifest
 	pause          pause
 	nextTick       mesh.Time
 	asks, lateAsks float64 // for the base, fading
@@ -133,9 +136,12 @@ func (s *Seeder) Spent(now mesh.Time, bytes int) {
 	s.up.Spend(now, int64(float64(bytes)*s.up.Rate()/s.cfg.Upload))
 }
 
-// NewestShown returns the newest manifest that a viewer has shown, or nil. If it
-// is newer than what the origin has on disk, the disk is an old one.
-func (s *Seeder) NewestShown() *stream.Manifest { return s.newestShown }
+// Shown returns the manifests that viewers and trackers have shown since the last call, newest first.
+// If the origin's disk lacks one, the disk is an old one, or another origin is signing.
+func (s *Seeder) Shown() (shown []*stream.Manifest) {
+	shown, s.shown = s.shown, nil
+	return shown
+}
 
 // Stats returns a summary.
 func (s *Seeder) Stats() Stats { return Stats{len(s.server.Children()), s.server.Served()} }
@@ -143,6 +149,9 @@ func (s *Seeder) Stats() Stats { return Stats{len(s.server.Children()), s.server
 // Receive implements [mesh.Machine].
 func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if from < mesh.FirstViewer {
+		if wire.KindOf(f) == wire.KindPiece {
+			s.noteManifest(f.Body)
+		}
 		return
 	}
 	piggyback, rest := wire.SplitPiggyback(f)
@@ -160,7 +169,9 @@ func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	case kind == wire.KindSubscribe:
 		s.subscribe(now, from, f)
 	case kind == wire.KindPiece:
-		s.noteManifest(now, from, f.Body)
+		if !s.noteManifest(f.Body) {
+			s.dismiss(now, from)
+		}
 	case c == nil || kind == wire.KindUnsubscribe:
 		s.dismiss(now, from)
 	case kind == wire.KindNeeds:
@@ -174,13 +185,19 @@ func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	}
 }
 
-func (s *Seeder) noteManifest(now mesh.Time, from mesh.Addr, raw []byte) {
+// noteManifest reports whether what was shown is genuine.
+func (s *Seeder) noteManifest(raw []byte) bool {
+	if slices.ContainsFunc(s.shown, func(m *stream.Manifest) bool { return bytes.Equal(m.Raw, raw) }) {
+		return true
+	}
 	m, err := s.cfg.Stream.Open(raw)
 	if err != nil {
-		s.dismiss(now, from)
-	} else if s.newestShown == nil || m.Seq > s.newestShown.Seq {
-		s.newestShown = m
+		return false
 	}
+	s.shown = append(s.shown, m)
+	slices.SortStableFunc(s.shown, func(a, b *stream.Manifest) int { return cmp.Compare(b.Seq, a.Seq) })
+	s.shown = s.shown[:min(len(s.shown), mostShown)]
+	return true
 }
 
 func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {

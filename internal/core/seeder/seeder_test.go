@@ -166,7 +166,7 @@ func TestOnlyTheBroadcastersOwnManifestsAreTakenAsProof(t *testing.T) {
 	s.Give(bob, s.show.Segment(400), stream.ManifestPiece)
 	s.Give(eve, script.NewBroadcast("eve", "final").Segment(600), stream.ManifestPiece)
 	s.Give(eve, script.NewBroadcast("the club", "semi").Segment(700), stream.ManifestPiece)
-	if m := s.NewestShown(); m == nil || m.Seq != 500 || !s.HungUp(eve) || s.HungUp(bob) {
+	if m := s.Shown(); len(m) == 0 || m[0].Seq != 500 || !s.HungUp(eve) || s.HungUp(bob) {
 		t.Errorf("the origin believes in %+v, and hung up on %v", m, s.Left)
 	}
 }

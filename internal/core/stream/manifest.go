@@ -77,6 +77,11 @@ func (m *Manifest) Len(piece int) int { return int(m.length[piece]) }
 // Digest returns the first [DigestLen] bytes of a block's SHA-256.
 func (m *Manifest) Digest(piece int) []byte { return m.digests[(piece-1)*DigestLen:][:DigestLen] }
 
+// SameVideo reports whether two manifests are of the same bytes.
+func (m *Manifest) SameVideo(other *Manifest) bool {
+	return slices.Equal(m.Sizes, other.Sizes) && bytes.Equal(m.digests, other.digests)
+}
+
 // Sign cuts a segment's layers into blocks, which alias them, and signs their
 // manifest. The same arguments always give the same bytes.
 func Sign(key ed25519.PrivateKey, name string, f Format, seq uint32, due mesh.Time, layers [][]byte) (Segment, error) {

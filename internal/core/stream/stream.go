@@ -112,3 +112,8 @@ type Verifier interface {
 
 // Join implements [Verifier].
 func (Identity) Join(_ *Manifest, _ int, parts [][]byte) []byte { return slices.Concat(parts...) }
+
+// Equal reports whether two formats are the same.
+func (f Format) Equal(g Format) bool {
+	return f.Segment == g.Segment && f.Delay == g.Delay && slices.Equal(f.Ladder, g.Ladder)
+}

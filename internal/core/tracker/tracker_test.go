@@ -169,7 +169,7 @@ func FuzzTracker(f *testing.F) {
 	f.Fuzz(func(t *testing.T, story []byte) {
 		d := newFixture(t, 1e6)
 		d.Hear = func(f script.Sent) {
-			if f.Len() > wire.HelloLen {
+			if f.To != mesh.Origin && f.Len() > wire.HelloLen { // which has proved that it holds the key
 				t.Errorf("an answer of %d bytes is longer than any question", f.Len())
 			}
 		}

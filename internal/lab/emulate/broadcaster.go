@@ -1,6 +1,7 @@
 package emulate
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -20,7 +21,7 @@ const (
 	// retryAfter is how long the encoder waits to repeat a refused segment.
 	retryAfter = 100 * time.Millisecond
 	// saveSteps is more than the disk operations in saving one segment.
-	saveSteps = 16
+	saveSteps = 22
 )
 
 // BroadcasterConfig describes the broadcaster's side of a run.
@@ -106,7 +107,7 @@ func (b *Broadcaster) follow(now mesh.Time) {
 		}
 		b.outages = b.outages[1:]
 	}
-	if b.Err = b.broadcast(now); b.Err == nil {
+	if b.Err = b.broadcast(now); b.Err == nil && b.encoder.ready() > now {
 		b.nextEvent = b.encoder.ready()
 	} else {
 		b.nextEvent = now + retryAfter
@@ -124,9 +125,16 @@ func (b *Broadcaster) broadcast(now mesh.Time) error {
 	}
 	for b.encoder.ready() <= now {
 		handover, line := b.encoder.encode(b.env.Epoch)
-		b.publisher.Witness(b.Seeder.NewestShown())
+		for _, m := range b.Seeder.Shown() {
+			b.publisher.Witness(b.link.Clock(now), m)
+		}
+		if b.Seeder.Stats().Children > 0 {
+			b.publisher.Watched()
+		}
 		r, err := b.publisher.Publish(b.link.Clock(now), handover)
-		if err != nil {
+		if errors.Is(err, publish.ErrListening) {
+			break
+		} else if err != nil {
 			return fmt.Errorf("the origin refused segment %s: %w", handover.ID, err)
 		}
 		b.encoder.next, b.encoder.acked = b.encoder.next+1, r.Receipt

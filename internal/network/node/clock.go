@@ -1,13 +1,25 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/mesh"
 )
 
-var booted = mesh.Time(time.Now().UnixNano()) - uptime()
+var (
+	booted = mesh.Time(time.Now().UnixNano()) - uptime()
+	moved  atomic.Int64
+)
 
 // Now returns the time: the wall clock as it stood when the program started,
-// plus all the time since, asleep or awake. It never runs backwards.
-func Now() mesh.Time { return booted + uptime() }
+// plus all the time since, asleep or awake. It never runs backwards by itself.
+func Now() mesh.Time { return Booted() + uptime() }
+
+// Booted returns the time, by Now, from which the system counts. It holds for every
+// program until the machine restarts, whatever is done to the wall clock.
+func Booted() mesh.Time { return booted + mesh.Time(moved.Load()) }
+
+// MoveClock moves Now for the whole program, so that an origin can keep to its
+// broadcast's time. It must not be moved back while any [Loop] is running.
+func MoveClock(by time.Duration) { moved.Add(int64(by)) }

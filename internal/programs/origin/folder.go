@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 	adminTokenFile  = "admin.token"
 	linkFile        = "link"
 	currentFile     = "current"    // the name of the last broadcast
+	usedFile        = "used"       // every broadcast that the folder has had
 	broadcastsDir   = "broadcasts" // a folder of segments for each name
 )
 
@@ -115,26 +117,61 @@ func (s *Server) openBroadcast(begin bool) error {
 	if dir, err = s.hold(path); err != nil {
 		return err
 	}
-	if s.broadcast.Copied = dir.Copied(); s.broadcast.Copied {
-		s.log.Warn("the data folder is a copy, and may be an old one; unless the encoder knows better, some numbers will be passed over")
-	} else if err := dir.Settle(); err != nil {
+	// Left in a service's command line, --new would one day bless a lost disk.
+	used, err := s.folder.used(s.broadcast)
+	if err != nil {
 		return err
 	}
+	s.broadcast.New = s.broadcast.New && !used
 	p, err := publish.Open(node.Now(), s.broadcast, dir)
+	var step time.Duration
+	if err == nil {
+		step = clockStep(dir, p.Last())
+		p, err = publish.Open(node.Now()+step, s.broadcast, dir)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w; put that right, or %s", path, err, beginAnew)
 	}
-	// Left in a service's command line, --new would one day bless a lost disk.
-	if begin && p.Last().Seq > 0 {
+	if begin && (p.Last().Seq > 0 || p.Lost()) {
 		return fmt.Errorf("the broadcast %q has already begun; resume it without --new, or choose another name", s.broadcast.Name)
 	}
 	s.announcer = newAnnouncer(p, s.log)
-	remember := func() error { return s.folder.note(currentFile, s.broadcast.Name) }
-	s.announcer.settle = func() error { return errors.Join(dir.Settle(), remember()) }
-	if p.Lost() {
-		return nil // until it recovers, the name may be a slip of the finger
+	s.keepClock(dir, step+p.Slow(node.Now()+step))
+	return nil
+}
+
+// adopt makes the broadcast the folder's own, once nothing else can stop the origin from starting.
+func (s *Server) adopt() error {
+	remember := func() error {
+		return cmp.Or(s.folder.use(s.broadcast), s.folder.note(currentFile, s.broadcast.Name))
 	}
-	return remember()
+	if s.announcer.lost {
+		s.announcer.recovered = remember // until then, the name may be a slip of the finger
+	} else if err := remember(); err != nil {
+		return err
+	}
+	return s.folder.note(linkFile, s.link.String())
+}
+
+// usedLine names a broadcast in the usedFile. The tag stands for the key too.
+func usedLine(b publish.Config) string { return fmt.Sprintf("%016x %s", b.Identity().Tag(), b.Name) }
+
+// used reports whether the folder has ever had a broadcast.
+func (f folder) used(b publish.Config) (bool, error) {
+	text, err := f.Read(usedFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return slices.Contains(strings.Split(string(text), "\n"), usedLine(b)), err
+}
+
+// use notes that it has.
+func (f folder) use(b publish.Config) error {
+	if used, err := f.used(b); used || err != nil {
+		return err
+	}
+	text, _ := f.Read(usedFile) // it has just been read, unless there is none
+	return f.note(usedFile, string(text)+usedLine(b))
 }
 
 // hold locks a folder until the server closes.

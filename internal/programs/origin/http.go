@@ -84,7 +84,10 @@ func (s *Server) adminHandler() (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	var feed http.Handler = &ingest.Handler{Stream: s.link.Stream, Format: s.announcer.format, Token: ingestToken, Publish: s.publish}
+	var feed http.Handler = &ingest.Handler{
+		Stream: s.link.Stream, Format: s.announcer.format, Token: ingestToken,
+		Publish: s.publish, Overhear: s.announcer.overhear, Saved: s.announcer.newest,
+	}
 	if s.cfg.Synthetic {
 		feed = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "this origin takes no encoder; restart it without --synthetic", http.StatusForbidden)

@@ -43,7 +43,7 @@ func TestTheFirstEncoderChoosesTheLadderForGood(t *testing.T) {
 		s.stop()
 		s = start(t, cfg, false)
 	}
-	if ack := must(s.encoder(chosen...).Put(t.Context(), segment(1, 3), "")); ack.Seq != 2 {
+	if ack := patiently(func() (ingest.Ack, error) { return s.encoder(chosen...).Put(t.Context(), segment(1, 3), "") }); ack.Seq != 2 {
 		t.Errorf("resumed with segment %d", ack.Seq)
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/web"
@@ -44,6 +45,7 @@ type Server struct {
 	seeding       *seeding
 	charged       atomic.Pointer[seeding] // the same, for the gate, which opens first
 	dashboard     *dashboard.Dashboard
+	skew          time.Duration // by which to move the clock, once all has stopped
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -115,6 +117,9 @@ func (s *Server) start(o Options) error {
 	if err != nil {
 		return err
 	}
+	if err := s.adopt(); err != nil {
+		return err
+	}
 
 	s.log.Info("origin started", "name", s.broadcast.Name, "new", s.broadcast.New, "last_seq", s.announcer.last.Seq, "data", cfg.Data, "dashboard", s.admin.url)
 	if cfg.URL == "" && strings.Contains(s.public.url, "//localhost:") {
@@ -127,8 +132,10 @@ func (s *Server) start(o Options) error {
 		s.log.Warn("tokens will cross the network in the clear; set host, or tls_cert and tls_key")
 	}
 	s.announcer.resume(s.seeding)
+	last := s.announcer.last
+	s.tasks.Go(func() { s.announcer.listen(s.ctx) })
 	s.watch()
-	if last := s.announcer.last; cfg.Synthetic {
+	if cfg.Synthetic {
 		s.tasks.Go(func() { ingest.Synthesize(s.ctx, publish.WithLadder(s.announcer.format()), last, s.announcer.publish) })
 	}
 	s.serve(s.public, s.publicHandler())
@@ -160,7 +167,7 @@ func (s *Server) makeLink(own string) error {
 		return err
 	}
 	s.link.VouchForHLS(s.broadcast.Key)
-	return s.folder.note(linkFile, s.link.String())
+	return nil
 }
 
 // watch keeps the dashboard and the log up with the broadcast, and gives up on
@@ -169,13 +176,13 @@ func (s *Server) watch() {
 	var was dashboard.Status
 	patience, began := time.Duration(s.cfg.RecoverS)*time.Second, time.Now()
 	look := func() {
-		s.announcer.listen()
 		c := s.announcer.condition()
 		snap := dashboard.Snapshot{
 			Name: s.broadcast.Name, Link: s.link.String(), Format: publish.WithLadder(s.announcer.format()),
 			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
 		}
 		s.seeding.measure(&snap)
+		s.seeding.askTrackers()
 		s.dashboard.Record(snap)
 
 		switch {
@@ -217,6 +224,7 @@ func (s *Server) Link() streamlink.Link { return s.link }
 func (s *Server) Wait() error {
 	<-s.ctx.Done()
 	s.close()
+	node.MoveClock(s.skew)
 	if err := context.Cause(s.ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}

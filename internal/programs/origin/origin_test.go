@@ -72,6 +72,19 @@ func (r running) put(t *testing.T, index int) (ingest.Ack, error) {
 	return c.Put(t.Context(), ingest.Segment{Feed: "test", Index: index, Ready: time.Now(), Layers: make([][]byte, 2)}, "")
 }
 
+// insist repeats that while the origin is listening.
+func (r running) insist(t *testing.T, index int) ingest.Ack {
+	return patiently(func() (ingest.Ack, error) { return r.put(t, index) })
+}
+
+func patiently(put func() (ingest.Ack, error)) ingest.Ack {
+	for limit := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if ack, err := put(); !ingest.Passing(err) || time.Now().After(limit) {
+			return must(ack, err)
+		}
+	}
+}
+
 func get(c *http.Client, url string) (int, string) {
 	resp := must(c.Get(url))
 	defer resp.Body.Close()
@@ -89,7 +102,7 @@ func TestResumesByDefaultAndBeginsOnlyWhenTold(t *testing.T) {
 	}
 
 	again := start(t, cfg, false)
-	if ack := must(again.put(t, 1)); ack.Seq != 2 || again.Link().String() != first.Link().String() {
+	if ack := again.insist(t, 1); ack.Seq != 2 || again.Link().String() != first.Link().String() {
 		t.Fatalf("resumed with segment %d at %v", ack.Seq, again.Link())
 	}
 	again.stop()
@@ -149,9 +162,11 @@ func TestRecoveredFolderResumesWithoutBeingNamed(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name = filepath.Join(t.TempDir(), "key"), "final"
 	must(CreateKey(cfg.Key))
-	recovered := start(t, cfg, false)
+	cfg.SegmentMs, cfg.DelayMs = 2500, 10_000
 	now := node.Now()
-	must(recovered.announcer.publish(publish.Handover{ID: "next", Handed: now, Layers: make([][]byte, 2), Acked: publish.Receipt{Seq: 7, Due: now}}))
+	recovered := start(t, cfg, false)
+	acked := publish.Receipt{Seq: 7, Due: now + cfg.Format().Delay} // just now
+	must(recovered.announcer.publish(publish.Handover{ID: "next", Handed: now + cfg.Format().Segment, Layers: make([][]byte, 2), Acked: acked}))
 	recovered.stop()
 
 	cfg.Name = ""
@@ -232,8 +247,8 @@ func TestTLS(t *testing.T) {
 // cache is an outlet with no viewers.
 type cache []stream.Segment
 
-func (s *cache) announce(seg stream.Segment)   { *s = append(*s, seg) }
-func (s *cache) newestShown() *stream.Manifest { return nil }
+func (s *cache) announce(seg stream.Segment)          { *s = append(*s, seg) }
+func (s *cache) audience() ([]*stream.Manifest, bool) { return nil, false }
 
 func TestFullDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
 	format, disk, out := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}, &store.Mem{}, cache{}

@@ -3,6 +3,7 @@ package origin
 import (
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,7 +13,9 @@ import (
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/replica"
+	"layermesh/internal/video/publish"
 )
 
 // caller is a machine that only notes each tracker's latest answer.
@@ -67,4 +70,52 @@ func TestEveryTrackerNamesTheNewestSegmentAndKnowsThePanel(t *testing.T) {
 			})
 		}
 	}
+}
+
+// sharedTracker returns settings whose link names a tracker that is apart, and a way to start that.
+func sharedTracker(t *testing.T) (cfg Config, begin func(running)) {
+	cfg = testConfig(t)
+	var apart atomic.Pointer[replica.Replica]
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if h := apart.Load(); h != nil {
+			h.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(front.Close)
+	cfg.Key, cfg.Name, cfg.Trackers = filepath.Join(t.TempDir(), "key"), "final", []string{front.URL}
+	must(CreateKey(cfg.Key))
+	return cfg, func(origin running) {
+		apart.Store(replica.New(origin.Link(), mesh.Mbps, quiet))
+		t.Cleanup(apart.Load().Close)
+	}
+}
+
+func TestATrackerIsAWitnessForABlankDisk(t *testing.T) {
+	cfg, begin := sharedTracker(t)
+	first := start(t, cfg, true)
+	begin(first)
+	used := handInRun(t, first, "a", 0, 25)[24].Seq
+	first.stop()
+	cfg.Data = t.TempDir()
+	if got := handInRun(t, start(t, cfg, false), "b", 0, 1)[0].Seq; got <= used {
+		t.Fatalf("%d numbers had been used, and the blank disk went on with %d", used, got)
+	}
+}
+
+func TestOneOfTwoOriginsStopsAndSaysWhy(t *testing.T) {
+	cfg, begin := sharedTracker(t)
+	cfg.Synthetic = true
+	first := start(t, cfg, true)
+	begin(first)
+	time.Sleep(time.Second)
+	cfg.Data = t.TempDir()
+	second := start(t, cfg, true)
+	for limit := time.Now().Add(time.Minute); time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
+		for _, s := range []running{first, second} {
+			if c := s.announcer.condition(); c.status == dashboard.Failing && c.problem == publish.ErrRival.Error() {
+				return
+			}
+		}
+	}
+	t.Fatal("both are still signing")
 }

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/video/publish"
 )
@@ -60,6 +61,8 @@ type Client struct {
 	// Ladder, if set, is the rates at which the segments were made. The origin
 	// takes it for a broadcast that has none yet, and refuses any other.
 	Ladder []int
+	// Length, if set, is how long they last. The origin refuses any but the broadcast's.
+	Length time.Duration
 
 	base, token string
 }
@@ -76,12 +79,17 @@ func NewClient(address, token string) (*Client, error) {
 // Format asks what the broadcast's segments must be like. The ladder is empty
 // while the encoder may still choose it.
 func (c *Client) Format(ctx context.Context) (stream.Format, error) {
-	var d description
-	if err := c.do(ctx, http.MethodGet, "", http.Header{}, nil, &d); err != nil {
+	d, err := c.describe(ctx)
+	if err != nil {
 		return stream.Format{}, err
 	}
 	f := stream.Format{Segment: time.Duration(d.SegmentMs) * time.Millisecond, Delay: time.Duration(d.DelayMs) * time.Millisecond, Ladder: d.LayersKbps}
 	return f, publish.WithLadder(f).Validate()
+}
+
+func (c *Client) describe(ctx context.Context) (d description, err error) {
+	err = c.do(ctx, http.MethodGet, "", http.Header{}, nil, &d)
+	return d, err
 }
 
 // AwaitFormat is Format, but waits for an origin that is not up yet, so that
@@ -104,12 +112,26 @@ func (c *Client) AwaitFormat(ctx context.Context, log *slog.Logger) (stream.Form
 }
 
 // Put hands over a segment once, with the last receipt, or "" if there is none.
-func (c *Client) Put(ctx context.Context, s Segment, receipt string) (ack Ack, err error) {
+func (c *Client) Put(ctx context.Context, s Segment, receipt string) (Ack, error) {
+	return c.put(ctx, s, receipt, false, 0)
+}
+
+// put may also say that the segments before it can be handed over again, and give the broadcast's time.
+func (c *Client) put(ctx context.Context, s Segment, receipt string, keeps bool, clock mesh.Time) (ack Ack, err error) {
 	header := http.Header{
 		layersHeader:  {join(s.Layers, func(l []byte) int { return len(l) })},
 		ladderHeader:  {join(c.Ladder, func(kbps int) int { return kbps })},
 		ageHeader:     {strconv.FormatInt(max(time.Since(s.Ready).Milliseconds(), 0), 10)},
 		receiptHeader: {receipt},
+	}
+	if c.Length > 0 {
+		header.Set(lengthHeader, strconv.FormatInt(c.Length.Milliseconds(), 10))
+	}
+	if clock != 0 {
+		header.Set(clockHeader, strconv.FormatInt(clock.Milliseconds(), 10))
+	}
+	if keeps {
+		header.Set(keepsHeader, "yes")
 	}
 	err = c.do(ctx, http.MethodPut, fmt.Sprint(url.PathEscape(s.Feed), "/", s.Index), header, bytes.Join(s.Layers, nil), &ack)
 	return ack, err

@@ -10,7 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/node"
 )
 
 const (
@@ -19,26 +21,49 @@ const (
 	retryEvery = 100 * time.Millisecond
 	// warnEvery keeps a long outage from flooding the log.
 	warnEvery = 5 * time.Second
+	// checkEvery is how often a feed with nothing to hand over asks whether the origin still has the rest.
+	checkEvery = 1500 * time.Millisecond
+	// mostWaiting is how many segments a live feed lets wait for their turn.
+	mostWaiting = 1
 	// mostKept bounds memory. A segment further behind than this is overdue in
 	// any broadcast.
 	mostKept = stream.MaxWindow + 1
 )
 
-// Feed keeps an encoder's segments until the origin has acknowledged them, and
-// hands them over in order, one at a time, through any outage.
+// ClockMemory is how long a broadcast's clock is kept with no segments: the longest that a viewer
+// goes without asking the time. After that nobody plays by it, and the machine's is the better.
+const ClockMemory = 20 * time.Minute
+
+// Feed hands over an encoder's segments in order, one at a time, through any
+// outage. It keeps each until it is due, in case the origin loses its disk.
 type Feed struct {
 	// Acked, if set before Run, is told of each acknowledgement.
 	Acked func(Segment, Ack)
+	// Live, if set before Run, says that it is better to drop segments than to stay behind.
+	Live bool
 
 	client *Client
 	log    *slog.Logger
 	name   string
 	added  chan struct{}
 
+	// These are Run's own.
+	kept         []kept // oldest first
+	receipt      string
+	told, toldAt mesh.Time // the broadcast's time in the last acknowledgement, and this machine's
+	remember     func(receipt string)
+
 	mu     sync.Mutex
 	queue  []Segment
 	next   int
 	closed bool
+}
+
+// kept is a segment that was acknowledged.
+type kept struct {
+	Segment
+	ack   Ack
+	until time.Time // by when it is surely due
 }
 
 // NewFeed returns an empty feed under a new name.
@@ -91,7 +116,16 @@ func (f *Feed) first(ctx context.Context) (Segment, bool) {
 		} else if closed {
 			break
 		}
+		var idle <-chan time.Time
+		if f.expire() {
+			idle = time.After(checkEvery)
+		}
 		select {
+		case <-idle:
+			// If this fails, so that the origin is still behind, it is tried again.
+			if d, err := f.client.describe(ctx); err == nil && d.Saved < f.kept[len(f.kept)-1].ack.Seq {
+				_ = f.restore(ctx)
+			}
 		case <-f.added:
 		case <-ctx.Done():
 		}
@@ -99,34 +133,83 @@ func (f *Feed) first(ctx context.Context) (Segment, bool) {
 	return Segment{}, false
 }
 
+// expire lets go of the segments that are due, and reports whether any are left.
+func (f *Feed) expire() bool {
+	f.kept = slices.DeleteFunc(f.kept, func(k kept) bool { return time.Now().After(k.until) })
+	return len(f.kept) > 0
+}
+
+// restore hands over again those that are not yet due, each with its own receipt.
+func (f *Feed) restore(ctx context.Context) error {
+	for _, k := range f.kept {
+		// One that is refused for good is lost, which is no reason to stop the rest.
+		if _, err := f.client.Put(ctx, k.Segment, k.ack.Receipt); Passing(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// put makes one attempt at a segment.
+func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
+	ack, err := f.client.put(ctx, s, f.receipt, f.expire(), f.clock())
+	if statusOf(err) == http.StatusPreconditionFailed {
+		if err = f.restore(ctx); err == nil {
+			ack, err = f.client.put(ctx, s, f.receipt, false, f.clock())
+		}
+	}
+	if err != nil {
+		return ack, err
+	}
+	f.told, f.toldAt = time.Duration(ack.NowMs)*time.Millisecond, node.Now()
+	if f.receipt = ack.Receipt; f.remember != nil {
+		f.remember(ack.Receipt)
+	}
+	if r, ok := parseReceipt(ack.Receipt); ok {
+		f.kept = append(f.kept, kept{s, ack, time.Now().Add(r.format.Delay + r.format.Segment)})
+		f.kept = slices.Delete(f.kept, 0, max(len(f.kept)-r.format.Window()-2, 0))
+	}
+	if f.Acked != nil {
+		f.Acked(s, ack)
+	}
+	return ack, nil
+}
+
+// clock returns the broadcast's time, or 0 if the feed has not been told it lately.
+func (f *Feed) clock() mesh.Time {
+	if since := node.Now() - f.toldAt; f.told != 0 && since < ClockMemory {
+		return f.told + since
+	}
+	return 0
+}
+
+// statusOf returns that of a refusal, or 0.
+func statusOf(err error) int {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return refusal.Status
+	}
+	return 0
+}
+
 // Run hands segments over until the feed is closed and empty, when it returns
 // nil; or until the context ends, or the origin refuses in a way that no retry
 // can mend.
 func (f *Feed) Run(ctx context.Context) error {
-	var receipt string
 	var warned time.Time
 	for {
 		s, ok := f.first(ctx)
 		if !ok {
 			return ctx.Err()
 		}
-		ack, err := f.client.Put(ctx, s, receipt)
-		var status int
-		if refusal, ok := errors.AsType[*Refusal](err); ok {
-			status = refusal.Status
-		}
-
-		retry := Passing(err)
-		switch {
-		case err == nil:
-			receipt = ack.Receipt
-			if f.Acked != nil {
-				f.Acked(s, ack)
-			}
-		case status == http.StatusGone:
-			receipt = "" // the broadcast has gone on without this feed
-		case !retry:
+		ack, err := f.put(ctx, s)
+		status, retry := statusOf(err), Passing(err)
+		if err != nil && !retry && status != http.StatusGone {
 			return err
+		}
+		// The timetable is full, and newer video is waiting: the feed stalled and has caught up. To keep
+		// all of it would leave the broadcast that much further behind live.
+		if f.Live && status == http.StatusTooManyRequests && f.Backlog() > mostWaiting {
+			retry = false
 		}
 
 		// Being held back for a moment after a burst is no cause for alarm.

@@ -23,6 +23,9 @@ const (
 	ladderHeader  = "Layermesh-Layers-Kbps"
 	ageHeader     = "Layermesh-Age-Ms"
 	receiptHeader = "Layermesh-Receipt"
+	lengthHeader  = "Layermesh-Segment-Ms"
+	clockHeader   = "Layermesh-Clock-Ms"
+	keepsHeader   = "Layermesh-Keeps"
 )
 
 // description answers a GET of Path.
@@ -31,19 +34,19 @@ type description struct {
 	SegmentMs  int64  `json:"segment_ms"`
 	DelayMs    int64  `json:"delay_ms"`
 	LayersKbps []int  `json:"layers_kbps,omitempty"` // once it is fixed
+	Saved      uint32 `json:"saved"`                 // the newest segment on the disk
 }
 
 // Ack is the origin's word that a segment is on its disk and announced.
 type Ack struct {
 	Seq   uint32 `json:"seq"`
 	DueMs int64  `json:"due_ms"`
+	// NowMs is the time on the broadcast's clock, which the encoder keeps for an origin that has lost it.
+	NowMs int64 `json:"now_ms"`
 	// Receipt goes back with the next segment, and tells an origin that has
 	// lost its disk how far it had got.
 	Receipt string `json:"receipt"`
 }
-
-// receiptFormat is the stream's tag, the number and the due time.
-const receiptFormat = "%x.%d.%d"
 
 // shortestToken keeps out passwords that could be guessed.
 const shortestToken = 16

@@ -25,13 +25,24 @@ var format = stream.Format{Segment: 100 * time.Millisecond, Delay: time.Second, 
 
 // origin is a Handler over a disk in memory.
 func origin(t testing.TB, name string, f stream.Format, isNew bool) *Handler {
+	return watched(t, name, f, isNew, new(*stream.Manifest))
+}
+
+// watched is an origin with a viewer, who holds the newest manifest and shows it.
+func watched(t testing.TB, name string, f stream.Format, isNew bool, held **stream.Manifest) *Handler {
 	cfg := publish.Config{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Name: name, Format: f, New: isNew}
 	p, err := publish.Open(node.Now(), cfg, &store.Mem{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Handler{Stream: cfg.Identity(), Format: p.Format, Token: token, Publish: func(h publish.Handover) (publish.Receipt, error) {
+	return &Handler{Stream: cfg.Identity(), Format: p.Format, Saved: p.Newest, Token: token, Publish: func(h publish.Handover) (publish.Receipt, error) {
+		if *held != nil {
+			p.Witness(node.Now(), *held)
+		}
 		r, err := p.Publish(node.Now(), h)
+		if err == nil && (*held == nil || r.Seq > (*held).Seq) {
+			*held = r.Segment.Manifest
+		}
 		return r.Receipt, err
 	}}
 }
@@ -54,7 +65,8 @@ func wantStatus(t *testing.T, err error, status int) {
 }
 
 func TestFeedOutlastsLostRequestsLostRepliesAndALostDisk(t *testing.T) {
-	h, blank, requests := origin(t, "final", format, true), origin(t, "final", format, false), 0
+	var viewer *stream.Manifest
+	h, requests := watched(t, "final", format, true, &viewer), 0
 	c := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch requests++; requests {
 		case 2:
@@ -63,7 +75,7 @@ func TestFeedOutlastsLostRequestsLostRepliesAndALostDisk(t *testing.T) {
 			h.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
 		case 8:
-			h = blank
+			h = watched(t, "final", format, false, &viewer)
 		}
 		h.ServeHTTP(w, r)
 	}))
@@ -142,7 +154,7 @@ func TestStandbyTakesOverFromASilentFeed(t *testing.T) {
 		if ack, err := c.Put(t.Context(), Segment{feed, 0, time.Now(), Synthetic(format, 0)}, ""); err != nil || int(ack.Seq) != i+1 {
 			t.Fatalf("%s got %v, %v", feed, ack, err)
 		}
-		time.Sleep(floorSegments * format.Segment)
+		time.Sleep(publish.Floor(format))
 	}
 }
 

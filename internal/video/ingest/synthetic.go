@@ -41,7 +41,7 @@ func Synthesize(ctx context.Context, f stream.Format, last publish.Receipt, put 
 		if now := node.Now(); handed+f.Delay/2 < now {
 			handed = now
 		}
-		got, err := put(publish.Handover{ID: id, Handed: handed, Layers: Synthetic(f, last.Seq+1)})
+		got, err := put(publish.Handover{ID: id, Handed: handed, Layers: Synthetic(f, last.Seq+1), Acked: last})
 		if wait = retryEvery; err == nil {
 			last, id, handed, wait = got, rand.Text(), handed+f.Segment, 0
 		} else if errors.Is(err, publish.ErrStale) {

@@ -10,6 +10,9 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -23,6 +26,8 @@ var (
 	ErrConflict = errors.New("this id was already used for different bytes")
 	ErrStale    = errors.New("the segment's place in the timetable may already be taken")
 
+	ErrMissing   = errors.New("the origin has lost segments that were acknowledged; hand them over again")
+	ErrFormat    = errors.New("this broadcast was begun with other settings")
 	ErrEarly     = errors.New("the feed is ahead of the clock")
 	ErrListening = errors.New("waiting for viewers or the encoder to show how far the broadcast had got")
 	ErrDisk      = errors.New("cannot save segments, so none are being announced")
@@ -40,8 +45,6 @@ type Config struct {
 	// New is the caller's word that a disk with no segments means a name that
 	// has never been used. Without it, a blank disk is taken for a lost one.
 	New bool
-	// Copied says that the disk is a copy, and so may be an old one.
-	Copied bool
 }
 
 // Identity returns what viewers know the broadcast by.
@@ -60,7 +63,13 @@ type Handover struct {
 	Handed mesh.Time // when the encoder first had it ready, on the origin's clock
 	Layers [][]byte  // base first; never written to again
 	Ladder []int     // the rates that they were made for, if the encoder says
-	Acked  Receipt   // the last receipt that this encoder got in this broadcast
+	Acked  Receipt   // that of the segment which this encoder handed over just before
+
+	Earlier Receipt       // in place of Acked, the last that it has of any other segment
+	Again   Receipt       // this very segment's, if it is one that was acknowledged
+	Format  stream.Format // that those receipts were given in, if they say
+	Skew    time.Duration // of the broadcast's clock ahead of the origin's, if the encoder has kept it
+	Keeps   bool          // the encoder can hand over again what is not yet due
 }
 
 // Result is a segment that is safe on disk.
@@ -77,12 +86,27 @@ type Publisher struct {
 	cfg      Config
 	fs       store.FS
 	store    *store.Store
-	unsaved  bool // the ladder is neither in the settings nor yet on the disk
-	opened   mesh.Time
+	unsaved  bool   // the ladder is neither in the settings nor yet on the disk
 	returned uint32 // the newest segment given out to be announced
 
-	trusted bool             // the disk has been believed once, and there is no going back
-	witness *stream.Manifest // the mesh's proof that the disk is behind
+	manifests map[uint32]*stream.Manifest // of segments on the disk
+
+	// What the disk and the witnesses have shown.
+	furthest Receipt
+	anchor   Receipt          // the place with the highest ceiling
+	shown    *stream.Manifest // the audience's newest
+	whole    bool             // nothing suggests that the disk has missed a segment
+	forked   bool             // the disk and a witness disagree about the past
+	watched  bool
+	reused   uint32
+	fault    error
+
+	opened      mesh.Time // since when no other origin is taken to have signed
+	restarted   bool      // opened has had to be moved
+	confirmedAt mesh.Time // when the audience first bore out the encoder
+	reserved    mesh.Time // until when the encoder with the furthest receipt is waited for
+	signing     bool      // the witnesses have been heard
+	guessed     uint32    // the first number that this origin gave, unless it has jumped
 }
 
 // Open begins or resumes the broadcast on a disk.
@@ -101,12 +125,32 @@ func Open(now mesh.Time, cfg Config, fs store.FS) (*Publisher, error) {
 			return nil, err
 		}
 	}
-	p := &Publisher{cfg: cfg, fs: fs, store: s, opened: now, unsaved: len(cfg.Format.Ladder) == 0}
-	if cfg.New && s.Last().Seq == 0 {
-		p.trusted = true
-		return p, s.Claim()
+	names, err := fs.List()
+	if err != nil {
+		return nil, err
+	}
+	record := s.Record()
+	p := &Publisher{
+		cfg: cfg, fs: fs, store: s, opened: now, unsaved: len(cfg.Format.Ladder) == 0, manifests: map[uint32]*stream.Manifest{},
+		furthest: Receipt(record.Mark), anchor: Receipt(record.Anchor), whole: record.Whole, forked: record.Anchor != record.Mark,
+		watched: slices.Contains(names, watchedFile),
+	}
+	if cfg.New && record.Seq == 0 {
+		p.signing, p.whole = true, true
+		if err := s.Claim(); err != nil {
+			return nil, err
+		}
+		return p, p.note()
 	}
 	return p, nil
+}
+
+// note brings the disk's record up to date. Nothing is announced before it is.
+func (p *Publisher) note() error {
+	if err := p.store.Note(store.Record{Mark: stream.Mark(p.furthest), Anchor: stream.Mark(p.anchor), Whole: p.whole}); err != nil {
+		return fmt.Errorf("%w: %w", ErrDisk, err)
+	}
+	return nil
 }
 
 // Saved returns the segments on disk that are not yet due, to be announced
@@ -118,6 +162,9 @@ func (p *Publisher) Saved(now mesh.Time) (segments []stream.Segment, damage erro
 			continue
 		}
 		layers, err := p.store.Read(e)
+		if err == nil && e == p.store.Last() {
+			err = p.note() // the origin may have died between the two
+		}
 		var r Result
 		if err == nil {
 			r, err = p.sign(Receipt{e.Seq, e.Due}, layers)
@@ -133,17 +180,18 @@ func (p *Publisher) Saved(now mesh.Time) (segments []stream.Segment, damage erro
 // Format returns the broadcast's, with no ladder while it has none.
 func (p *Publisher) Format() stream.Format { return p.cfg.Format }
 
-// Last returns the newest segment on disk.
-func (p *Publisher) Last() Receipt {
-	e := p.store.Last()
-	return Receipt{e.Seq, e.Due}
-}
+// Last returns the furthest place that the broadcast is known to have reached.
+func (p *Publisher) Last() Receipt { return p.furthest }
+
+// Newest returns the number of the newest segment that the disk has.
+func (p *Publisher) Newest() uint32 { return p.store.Last().Seq }
 
 // Publish numbers, saves and signs a segment. One that was handed over before
 // gets the same number, due time and manifest again.
 func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
+	p.Overhear(now, h)
 	f, err := Agree(p.cfg.Format, h)
-	if err = cmp.Or(err, p.check(h)); err != nil {
+	if err = cmp.Or(p.fault, err, p.check(h)); err != nil {
 		return Result{}, err
 	}
 	if e, ok := p.store.Find(h.ID); ok {
@@ -153,11 +201,19 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 		if err := p.store.Repair(e, h.Layers); err != nil {
 			return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
 		}
-		return p.sign(Receipt{e.Seq, e.Due}, h.Layers)
+		return p.release(Receipt{e.Seq, e.Due}, h.Layers)
 	}
-	r, err := p.place(now, h)
-	if err != nil {
-		return Result{}, err
+	if h.Keeps && h.Acked.Seq > p.Newest() && h.Acked.Due > now {
+		return Result{}, ErrMissing
+	}
+	// To sign the same bytes in the same place again is always safe, and settles nothing.
+	r, again := p.signedAs(h)
+	if again && r.Seq <= p.Newest() {
+		return Result{}, ErrStale
+	} else if !again {
+		if r, err = p.place(now, h); err != nil {
+			return Result{}, err
+		}
 	}
 	if p.cfg.Format = f; p.unsaved {
 		if err := saveLadder(p.fs, f.Ladder); err != nil {
@@ -165,11 +221,29 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 		}
 		p.unsaved = false
 	}
+	if err := p.note(); err != nil {
+		return Result{}, err
+	}
 	if err := p.store.Append(r.Seq, r.Due, h.ID, h.Layers); err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
 	}
-	p.trusted = true
-	return p.sign(r, h.Layers)
+	if !again {
+		if p.guessed = cmp.Or(p.guessed, r.Seq); r.Seq > p.furthest.Seq+1 {
+			p.guessed = 0
+		}
+		p.furthest, p.anchor, p.signing, p.whole, p.forked = r, r, true, true, false
+	}
+	return p.release(r, h.Layers)
+}
+
+// release signs a segment that is on the disk.
+func (p *Publisher) release(r Receipt, layers [][]byte) (Result, error) {
+	if err := p.note(); err != nil {
+		return Result{}, err
+	}
+	oldest := p.store.Entries()[0].Seq
+	maps.DeleteFunc(p.manifests, func(seq uint32, _ *stream.Manifest) bool { return seq < oldest })
+	return p.sign(r, layers)
 }
 
 // check refuses what could be saved but never signed, which would leave a gap.
@@ -177,7 +251,7 @@ func (p *Publisher) check(h Handover) error {
 	switch {
 	case h.ID == "":
 		return fmt.Errorf("%w: it has no id", ErrInvalid)
-	case h.Acked.Seq >= stream.MaxSeq:
+	case max(h.Acked.Seq, h.Again.Seq) >= stream.MaxSeq:
 		return fmt.Errorf("%w: its receipt leaves it no number", ErrInvalid)
 	case h.Handed+p.cfg.Format.Delay < 0:
 		return fmt.Errorf("%w: it would be due before 1970", ErrInvalid)
@@ -190,6 +264,7 @@ func (p *Publisher) sign(r Receipt, layers [][]byte) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	p.manifests[r.Seq] = seg.Manifest
 	fresh := r.Seq > p.returned
 	p.returned = max(p.returned, r.Seq)
 	return Result{r, seg, fresh}, nil

@@ -65,7 +65,7 @@ func (s *studio) handAt(i int, ready mesh.Time) (Result, error) {
 	s.Helper()
 	s.now = max(s.now, ready)
 	layers := [][]byte{fmt.Append(nil, "base ", i), fmt.Append(nil, "detail ", i)}
-	r, err := s.origin.Publish(s.now, Handover{fmt.Sprint(i), ready, layers, nil, s.acked})
+	r, err := s.origin.Publish(s.now, Handover{ID: fmt.Sprint(i), Handed: ready, Layers: layers, Acked: s.acked})
 	if err == nil {
 		s.saw(r.Segment.Manifest)
 		s.acked = r.Receipt
@@ -122,7 +122,7 @@ func TestAWildReceiptDoesNotEndTheBroadcast(t *testing.T) {
 // A write is stopped at each of its operations, as is the recovery from that,
 // and each stop is a passing failure, a kill or a power cut.
 func TestFaultsAtEveryPointOfAWrite(t *testing.T) {
-	const operations = 11 // more than the longest write takes
+	const operations = 17 // more than the longest write takes
 	full := newStudio(t)
 	full.disk, full.cfg.New, full.cfg.Format.Delay = &store.Mem{}, true, second // little to sign at each restart
 	full.restart()
@@ -204,6 +204,7 @@ func TestDamagedFileKeepsItsNumber(t *testing.T) {
 		}
 		s.disk, s.acked = untouched, Receipt{} // and without one, the number stays used
 		s.restart()
+		s.now += listenFor
 		s.feed(4, 4)
 	}
 }

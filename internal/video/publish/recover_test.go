@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/store"
 )
 
@@ -39,7 +41,7 @@ func TestLostDiskAndLostAcknowledgement(t *testing.T) {
 	// The mesh's copy pins the due time too, even if the retry offers another.
 	lostDisks(t, func(s *studio) {
 		s.acked = Receipt{29, s.signed[29].Due}
-		s.origin.Witness(s.signed[30])
+		s.origin.Witness(s.now, s.signed[30])
 		if r, err := s.handAt(30, 30*second+second/10); err != nil || r.Seq != 30 {
 			s.Fatalf("got %v, %v", r.Receipt, err)
 		}
@@ -53,9 +55,11 @@ func TestLostDiskCatchesUpFromTheMesh(t *testing.T) {
 		lostDisks(t, func(s *studio) {
 			s.acked = Receipt{}
 			s.refuses(31, ErrListening)
-			if !s.origin.Witness(s.signed[shown]) || s.origin.Witness(s.signed[shown]) {
+			if !s.origin.Witness(s.now, s.signed[shown]) || s.origin.Witness(s.now, s.signed[shown]) {
 				s.Fatal("the manifest should be news exactly once")
 			}
+			s.refuses(31, ErrListening) // others may know more
+			s.now += listenFor
 			s.refuses(31, ErrStale)
 			if r, err := s.hand(32); err != nil || r.Seq < 32 || r.Seq > 33 {
 				s.Fatalf("got %v, %v", r.Receipt, err)
@@ -80,7 +84,7 @@ func TestCeilingHoldsThroughRepeatedLosses(t *testing.T) {
 			}
 			s.disk, s.acked = &store.Mem{}, Receipt{}
 			s.restart()
-			s.origin.Witness(s.signed[1+rng.Uint32N(20)])
+			s.origin.Witness(s.now, s.signed[1+rng.Uint32N(20)])
 		}
 	}
 }
@@ -90,15 +94,16 @@ func TestKnownCopyNeedsNoWitness(t *testing.T) {
 	s.feed(1, 10)
 	backup := s.disk.Snapshot()
 	s.feed(11, 14)
-	s.disk, s.cfg.Copied = backup.Snapshot(), true
+	s.disk = backup.Copy()
 	s.restart()
 	s.feed(15, 15) // with the encoder's word, there is no gap
 
-	s.disk, s.acked = backup, Receipt{}
+	s.disk, s.acked = backup.Copy(), Receipt{}
 	s.restart()
+	s.now += listenFor
 	s.refuses(16, ErrStale)
 	for i := 17; i < 20; i++ {
-		if r, err := s.hand(i); err != nil || int(r.Seq) != i+1 {
+		if r, err := s.hand(i); err != nil || int(r.Seq) != i {
 			t.Fatalf("got %v, %v", r.Receipt, err)
 		}
 	}
@@ -116,30 +121,177 @@ func TestBlankDiskWithNoWitnessSignsNothing(t *testing.T) {
 	}
 }
 
-func TestRestartWaitsOnlyWhenOffAirWithANewEncoder(t *testing.T) {
-	s := newStudio(t)
+// Each case is a plain crash of a watched broadcast, so none may leave a gap.
+func TestARestartWaitsOnlyUntilItKnows(t *testing.T) {
+	for name, c := range map[string]struct {
+		down, wait         mesh.Time
+		newEncoder, viewer bool
+	}{
+		"too short for another encoder's turn": {down: second},
+		"a viewer agrees":                      {down: 30 * second, viewer: true},
+		"no viewer returns":                    {down: 2 * second, wait: lastCall},
+		"a new encoder":                        {newEncoder: true, wait: listenFor},
+		"a new encoder, and a viewer":          {newEncoder: true, viewer: true, wait: listenFor},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t)
+			s.origin.Watched()
+			s.feed(1, 10)
+			if s.now += c.down; c.newEncoder {
+				s.acked = Receipt{}
+			}
+			s.restart()
+			opened := s.now
+			if c.viewer {
+				s.origin.Witness(s.now, s.signed[10])
+			}
+			if c.wait > 0 {
+				s.now = opened + c.wait - 1
+				s.refuses(11, ErrListening)
+				s.now++
+			}
+			s.feed(11, 12)
+		})
+	}
+}
+
+func TestALostDiskWaitsForASecondOpinion(t *testing.T) {
+	lostDisks(t, func(s *studio) {
+		s.now += 3 * second
+		s.restart()
+		s.origin.Witness(s.now, s.signed[30])
+		s.refuses(31, ErrListening)
+		s.now += secondOpinion
+		s.feed(31, 35)
+	})
+}
+
+// rolledBack is an image of segment 10, of 30, that has signed 11 again since nobody spoke in time.
+func rolledBack(t *testing.T) (s *studio, lost map[uint32]*stream.Manifest) {
+	s = newStudio(t)
 	s.feed(1, 10)
-	s.acked, s.now = Receipt{}, 11*second // soon, with a new encoder
+	image := s.disk.Snapshot()
+	s.feed(11, 30)
+	s.disk, s.acked, s.signed, lost = image, Receipt{}, map[uint32]*stream.Manifest{}, s.signed
 	s.restart()
-	s.feed(11, 11)
-
-	s.now = 60 * second // much later, with the same encoder
-	s.restart()
-	s.feed(12, 70)
-
-	s.acked, s.now = Receipt{}, 100*second // much later, with a new one
-	s.restart()
-	s.refuses(100, ErrListening)
-	s.origin.Witness(s.signed[70]) // agreement is no reason to pass over numbers
-	if r, err := s.hand(105); err != nil || r.Seq != 71 {
+	if r, err := s.hand(40); err != nil || r.Seq != 11 {
 		t.Fatalf("got %v, %v", r.Receipt, err)
+	}
+	return s, lost
+}
+
+func TestALateWitnessStopsTheHarmAtOnce(t *testing.T) {
+	for name, show := range map[string]func(*studio, map[uint32]*stream.Manifest){
+		"a later manifest":   func(s *studio, lost map[uint32]*stream.Manifest) { s.origin.Witness(s.now, lost[12]) },
+		"one that conflicts": func(s *studio, lost map[uint32]*stream.Manifest) { s.origin.Witness(s.now, lost[11]) },
+		"a standby's receipt": func(s *studio, lost map[uint32]*stream.Manifest) {
+			s.origin.Overhear(s.now, Handover{Earlier: Receipt(lost[11].Mark())})
+		},
+	} {
+		for _, crash := range []bool{false, true} {
+			s, lost := rolledBack(t)
+			if show(s, lost); s.origin.Reused() != 11 {
+				t.Errorf("%s: the operator is told of %d", name, s.origin.Reused())
+			}
+			next := 41
+			if crash {
+				s.acked, next = Receipt{}, 50
+				s.restart()
+			}
+			if r, err := s.hand(next); err != nil || r.Seq <= 30 {
+				t.Errorf("%s: got %v, %v", name, r.Receipt, err)
+			}
+		}
+	}
+}
+
+func TestAReplayOfAConflictThatIsOverCostsNothing(t *testing.T) {
+	s, lost := rolledBack(t)
+	s.origin.Witness(s.now, lost[30])
+	was, _ := s.hand(41)
+	s.acked = Receipt{}
+	s.restart()
+	for _, m := range lost {
+		s.origin.Witness(s.now, m)
+	}
+	if r, err := s.hand(50); err != nil || r.Seq != was.Seq+1 {
+		t.Fatalf("after %d came %v, %v", was.Seq, r.Receipt, err)
+	}
+}
+
+func TestARivalThatKeepsInStepOrLagsStopsThisOne(t *testing.T) {
+	for _, lag := range []int{0, 3} {
+		s, rival := newStudio(t), newStudio(t)
+		s.feed(1, 9)
+		for i := 1; i <= 9-lag; i++ {
+			rival.handAt(100+i, mesh.Time(i+lag)*second)
+		}
+		s.origin.Witness(s.now, rival.signed[uint32(9-lag)])
+		s.refuses(10, ErrRival)
+	}
+}
+
+func TestAnOriginDoesNotBeginBesideALiveRival(t *testing.T) {
+	s, rival := newStudio(t), newStudio(t)
+	s.feed(1, 3)
+	rival.feed(1, 3)
+	s.acked = Receipt{}
+	s.restart()
+	for i := 4; i < 30; i++ {
+		rival.feed(i, i)
+		s.origin.Witness(rival.now, rival.signed[uint32(i)])
+		s.refuses(i, ErrListening)
+	}
+}
+
+func TestABlankDiskKeepsTheFormatThatItIsShown(t *testing.T) {
+	for _, byViewer := range []bool{true, false} {
+		s := newStudio(t)
+		s.feed(1, 30)
+		s.disk, s.cfg.Format.Delay = &store.Mem{}, 20*second
+		s.restart()
+		if byViewer {
+			s.origin.Witness(s.now, s.signed[30])
+		} else {
+			s.origin.Overhear(s.now, Handover{Acked: s.acked, Format: s.signed[30].Format})
+		}
+		s.refuses(40, ErrFormat)
+	}
+}
+
+// Nobody can know that no viewer who is cut off holds 31, so that number cannot be used.
+func TestALostDiskAndEncoderLeaveNoGap(t *testing.T) {
+	if known.Bug(t, "num-9", `after 30 came`) {
+		return
+	}
+	s := newStudio(t)
+	s.feed(1, 30)
+	s.disk, s.acked = &store.Mem{}, Receipt{}
+	s.restart()
+	s.origin.Witness(s.now, s.signed[30])
+	if r, err := s.hand(40); err != nil || r.Seq != 31 {
+		t.Fatalf("after 30 came %d, %v", r.Seq, err)
+	}
+}
+
+// Nobody can know that no standby had a turn while the encoder was cut off.
+func TestALostDiskWithNoAudienceLeavesNoGap(t *testing.T) {
+	if known.Bug(t, "num-9", `after 30 came`) {
+		return
+	}
+	s := newStudio(t)
+	s.feed(1, 30)
+	s.disk, s.now = &store.Mem{}, 35*second
+	s.restart()
+	if r, err := s.hand(41); err != nil || r.Seq != 31 {
+		t.Fatalf("after 30 came %d, %v", r.Seq, err)
 	}
 }
 
 func TestRivalOriginStopsThisOne(t *testing.T) {
 	s, rival := newStudio(t), newStudio(t)
 	rival.feed(1, 9)
-	s.origin.Witness(rival.signed[9])
+	s.origin.Witness(s.now, rival.signed[9])
 	if _, err := s.handAt(100, 9*second); !errors.Is(err, ErrRival) {
 		t.Fatalf("got %v", err)
 	}

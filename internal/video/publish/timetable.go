@@ -34,8 +34,14 @@ func follow(f stream.Format, prev Receipt, handed mesh.Time) Receipt {
 }
 
 // ceiling returns the furthest that the broadcast can have got by now, given
-// any one segment of it: no two are due closer together than follow allows.
+// any one segment of it: no two are due closer together than follow allows. To go on
+// from the ceiling keeps to that too, so a segment from before a jump bounds those after it.
 func ceiling(f stream.Format, known Receipt, now mesh.Time) Receipt {
 	due := max(horizon(f, now).Truncate(time.Millisecond), known.Due)
-	return Receipt{known.Seq + uint32((due-known.Due)/(f.Segment-slew(f))) + 1, due}
+	return Receipt{known.Seq + uint32((due-known.Due)/(f.Segment-slew(f))), due}
+}
+
+// lead orders segments by their ceilings, whatever the time.
+func lead(f stream.Format, r Receipt) float64 {
+	return float64(r.Seq) - float64(r.Due)/float64(f.Segment-slew(f))
 }

@@ -20,6 +20,8 @@ type FS interface {
 	Rename(from, to string) error     // atomic; replaces a file that exists
 	Remove(name string) error
 	Sync() error
+	// Birth returns something of a file that lasts as long as it does, and that a copy of it lacks.
+	Birth(name string) string
 }
 
 // File is a file that is being written.
@@ -28,17 +30,25 @@ type File interface {
 	Sync() error
 }
 
-// scratch is the name that a file has until it is whole.
-const scratch = "unfinished"
+const (
+	// scratch is the name that a file has until it is whole.
+	scratch  = "unfinished"
+	lockFile = "lock"
+)
 
 // WriteFile saves a file so that, whenever the power fails, it is either
 // absent or whole. It is certain to last once WriteFile has returned nil.
 func WriteFile(fs FS, name string, chunks ...[]byte) error {
+	return writeFile(fs, name, func() [][]byte { return chunks })
+}
+
+// writeFile asks for the contents once the file exists.
+func writeFile(fs FS, name string, contents func() [][]byte) error {
 	f, err := fs.Create(scratch)
 	if err != nil {
 		return err
 	}
-	for _, chunk := range chunks {
+	for _, chunk := range contents() {
 		if err == nil {
 			_, err = f.Write(chunk)
 		}
@@ -139,6 +149,9 @@ func (d *Dir) Rename(from, to string) error { return os.Rename(d.join(from), d.j
 
 // Remove implements [FS].
 func (d *Dir) Remove(name string) error { return os.Remove(d.join(name)) }
+
+// Birth implements [FS].
+func (d *Dir) Birth(name string) string { return birth(d.join(name)) }
 
 // Sync implements [FS].
 func (d *Dir) Sync() error { return SyncDir(d.path) }

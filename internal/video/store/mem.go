@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strconv"
 )
 
 // The failures of a [Mem].
@@ -24,6 +25,8 @@ type Mem struct {
 	files   map[string]*memFile // what a running program sees
 	durable map[string]*memFile // the folder as of its last Sync
 	changes []change            // to the folder since then
+
+	born int // files so far
 
 	failing bool
 	grace   int // operations that succeed before it fails
@@ -46,6 +49,7 @@ type memFile struct {
 	disk   *Mem
 	data   []byte
 	synced int
+	birth  int
 }
 
 // FailAfter lets n more operations succeed, and fails the rest until Heal or
@@ -71,13 +75,22 @@ func (m *Mem) PowerLoss(rng *rand.Rand) {
 	}
 }
 
-// Snapshot returns a backup of the disk.
+// Snapshot returns an image of the disk, which nothing tells from the original.
 func (m *Mem) Snapshot() *Mem {
-	c := &Mem{files: map[string]*memFile{}}
+	c := &Mem{files: map[string]*memFile{}, born: m.born}
 	for name, f := range m.files {
-		c.files[name] = &memFile{c, slices.Clone(f.data), len(f.data)}
+		c.files[name] = &memFile{c, slices.Clone(f.data), len(f.data), f.birth}
 	}
 	c.durable = maps.Clone(c.files)
+	return c
+}
+
+// Copy returns a backup of the disk's files, restored.
+func (m *Mem) Copy() *Mem {
+	c := m.Snapshot()
+	for _, f := range c.files {
+		f.birth = -1
+	}
 	return c
 }
 
@@ -117,7 +130,8 @@ func (m *Mem) Read(name string) ([]byte, error) {
 
 // Create implements [FS].
 func (m *Mem) Create(name string) (File, error) {
-	f := &memFile{disk: m}
+	m.born++
+	f := &memFile{disk: m, birth: m.born}
 	return f, m.change(change{"", name, f})
 }
 
@@ -126,6 +140,14 @@ func (m *Mem) Rename(from, to string) error { return m.change(change{from, to, m
 
 // Remove implements [FS].
 func (m *Mem) Remove(name string) error { return m.change(change{name, "", m.files[name]}) }
+
+// Birth implements [FS].
+func (m *Mem) Birth(name string) string {
+	if m.files[name] == nil {
+		return ""
+	}
+	return strconv.Itoa(m.files[name].birth)
+}
 
 // Sync implements [FS].
 func (m *Mem) Sync() error {

@@ -32,6 +32,9 @@ type subscription struct {
 
 	offered mesh.Time // when it last advertised a block
 	fetched int64     // the bytes that the viewer had fetched by then
+
+	named uint32    // the newest segment in its adverts
+	shown mesh.Time // when it was last shown a manifest, if it is the origin
 }
 
 // renew notes a Subscribe. The parent may have forgotten the viewer, and start its count afresh.

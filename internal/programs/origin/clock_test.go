@@ -1,0 +1,95 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"layermesh/internal/network/node"
+	"layermesh/internal/video/ingest"
+	"layermesh/internal/video/publish"
+)
+
+// clockConfig is for tests that move the whole program's clock, and so cannot run beside others.
+func clockConfig(t *testing.T) Config {
+	booted := node.Booted()
+	t.Cleanup(func() { node.MoveClock(booted - node.Booted()) })
+	c := DefaultConfig()
+	c.Data, c.Listen, c.Admin = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0"
+	c.Name, c.SegmentMs, c.DelayMs, c.LayersKbps = "final", 200, 4000, []int{40, 80}
+	return c
+}
+
+// reboot has the next origin take the folder for one from before the machine's last boot.
+func reboot(t *testing.T, cfg Config) {
+	if err := os.Remove(filepath.Join(cfg.Data, broadcastsDir, cfg.Name, clockFile)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARestartAfterAStepOfTheClockKeepsTheBroadcastsTime(t *testing.T) {
+	if bootID() == "" {
+		t.Skip("this system does not say when it has been booted again")
+	}
+	cfg := clockConfig(t)
+	s, booted := start(t, cfg, true), node.Booted()
+	must(s.put(t, 0))
+	for _, step := range []time.Duration{3 * time.Second, 14 * time.Second, time.Hour, -3 * time.Second, -time.Hour} {
+		s.stop()
+		node.MoveClock(step) // as a new process would find it
+		if s = start(t, cfg, false); node.Booted() != booted {
+			t.Fatalf("after a step of %v, the broadcast has moved by %v", step, node.Booted()-booted)
+		}
+	}
+}
+
+func TestNumberingResumesOnceAFastClockIsPutRight(t *testing.T) {
+	cfg := clockConfig(t)
+	first := start(t, cfg, true)
+	last := must(first.put(t, 0))
+	first.stop()
+	node.MoveClock(-time.Hour)
+	reboot(t, cfg)
+	if ack := start(t, cfg, false).insist(t, 1); ack.Seq != 2 || ack.DueMs <= last.DueMs {
+		t.Fatalf("after %+v came %+v", last, ack)
+	}
+}
+
+func TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(step.String(), func(t *testing.T) {
+			cfg := clockConfig(t)
+			first, booted := start(t, cfg, true), node.Booted()
+			last := must(first.put(t, 0))
+			first.stop()
+			time.Sleep(2 * time.Second) // so that the disk cannot say what time it is
+			node.MoveClock(step)
+			reboot(t, cfg)
+
+			second := start(t, cfg, false)
+			ctx, stop := context.WithTimeout(second.ctx, 10*time.Second)
+			defer stop()
+			for ctx.Err() == nil {
+				r := must(http.NewRequestWithContext(ctx, "PUT", second.admin.url+ingest.Path+"test/1", nil))
+				r.Header.Set("Authorization", "Bearer "+must(second.folder.token(ingestTokenFile)))
+				r.Header.Set("Layermesh-Layers", "0,0")
+				r.Header.Set("Layermesh-Receipt", last.Receipt)
+				r.Header.Set("Layermesh-Clock-Ms", fmt.Sprint((node.Now() - node.Booted() + booted).Milliseconds()))
+				if resp, err := http.DefaultClient.Do(r); err == nil {
+					resp.Body.Close()
+				}
+			}
+			if err := second.stop(); !errors.Is(err, ErrStartAgain) {
+				t.Fatalf("the origin ended with %v", err)
+			}
+			if start(t, cfg, false); (node.Booted() - booted).Abs() > publish.LeastSkew {
+				t.Fatalf("the broadcast has moved by %v", node.Booted()-booted)
+			}
+		})
+	}
+}

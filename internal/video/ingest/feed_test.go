@@ -1,0 +1,146 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/video/publish"
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// direct is a transport with no socket, so that time can be virtual.
+type direct func(http.ResponseWriter, *http.Request)
+
+func (d direct) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	d(w, r)
+	return w.Result(), nil
+}
+
+func clientOf(h direct) *Client {
+	return &Client{HTTP: &http.Client{Transport: h}, base: "http://origin" + Path, token: token}
+}
+
+func TestAcknowledgedSegmentsOutliveTheDisk(t *testing.T) {
+	f := stream.Format{Segment: 100 * time.Millisecond, Delay: 5 * time.Second, Ladder: format.Ladder}
+	for _, more := range []int{0, 1} {
+		t.Run(fmt.Sprint(more, " more to come"), func(t *testing.T) {
+			t.Parallel()
+			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+			defer stop()
+			var viewer *stream.Manifest
+			h, acked, again := watched(t, "final", f, true, &viewer), []uint32{}, []uint32{}
+			feed := NewFeed(clientOf(func(w http.ResponseWriter, r *http.Request) { h.ServeHTTP(w, r) }), quiet)
+			feed.Acked = func(_ Segment, ack Ack) {
+				if acked = append(acked, ack.Seq); ack.Seq != 3 {
+					return
+				}
+				h = watched(t, "final", f, false, &viewer)
+				inner := h.Publish
+				h.Publish = func(handover publish.Handover) (publish.Receipt, error) {
+					r, err := inner(handover)
+					if err == nil {
+						if again = append(again, r.Seq); int(r.Seq) == 3+more {
+							feed.Close()
+						}
+					}
+					return r, err
+				}
+			}
+			for i := range 3 + more {
+				feed.Add(Synthetic(f, uint32(i)))
+			}
+			if err := feed.Run(ctx); err != nil || fmt.Sprint(again) != fmt.Sprint(acked) {
+				t.Fatalf("%v were acknowledged, and the new disk has %v: %v", acked, again, err)
+			}
+		})
+	}
+}
+
+func TestAReceiptOutlivesTheEncoder(t *testing.T) {
+	h, dir := origin(t, "final", format, true), t.TempDir()
+	inner, shown := h.Publish, []publish.Handover{}
+	h.Publish = func(handover publish.Handover) (publish.Receipt, error) {
+		shown = append(shown, handover)
+		return inner(handover)
+	}
+	for range 2 {
+		feed := NewFeed(clientOf(h.ServeHTTP), quiet)
+		done := feed.Remember(dir)
+		feed.Add(Synthetic(format, 1))
+		feed.Close()
+		if err := feed.Run(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		done()
+		time.Sleep(publish.Floor(format))
+	}
+	// The first run may have had another segment signed, so this one cannot vouch for the next number.
+	if last := shown[len(shown)-1]; last.Earlier.Seq != 1 || last.Acked.Seq != 0 {
+		t.Fatalf("the second run showed %v as earlier, and %v as its own", last.Earlier, last.Acked)
+	}
+}
+
+func TestAStandbyKeepsItsReceiptAndIsOverheard(t *testing.T) {
+	slow := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}
+	h, overheard := origin(t, "final", slow, true), []uint32{}
+	h.Overhear = func(handover publish.Handover) {
+		overheard = append(overheard, max(handover.Acked.Seq, handover.Earlier.Seq))
+	}
+	feed := NewFeed(clientOf(h.ServeHTTP), quiet)
+	feed.Acked = func(Segment, Ack) { h.feed = "another" }
+	for range 3 {
+		feed.Add([][]byte{nil})
+	}
+	feed.Close()
+	if err := feed.Run(t.Context()); err != nil || fmt.Sprint(overheard) != "[1 1]" {
+		t.Fatalf("overheard %v, %v", overheard, err)
+	}
+}
+
+func TestSegmentsOfAnotherLengthAreRefused(t *testing.T) {
+	c := clientOf(origin(t, "final", format, true).ServeHTTP)
+	c.Length = 2 * format.Segment
+	_, err := c.Put(t.Context(), Segment{"main", 0, time.Now(), Synthetic(format, 0)}, "")
+	wantStatus(t, err, http.StatusBadRequest)
+}
+
+// The origin here is only the timetable's limit: a segment a second, and at most one ahead.
+func TestALiveFeedThatStallsAndCatchesUpIsSoonLiveAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var next time.Time
+		feed := NewFeed(clientOf(func(w http.ResponseWriter, _ *http.Request) {
+			if now := time.Now(); now.Before(next.Add(-time.Second)) {
+				w.WriteHeader(http.StatusTooManyRequests)
+				return
+			} else if next.Before(now) {
+				next = now
+			}
+			next = next.Add(time.Second)
+			reply(w, Ack{})
+		}), quiet)
+		var behind time.Duration
+		feed.Live, feed.Acked = true, func(s Segment, _ Ack) { behind = time.Since(s.Ready) }
+		go func() {
+			defer feed.Close()
+			for i := range 30 {
+				if feed.Add(nil); i == 10 {
+					time.Sleep(6 * time.Second)
+				} else if i < 10 || i > 15 {
+					time.Sleep(time.Second)
+				}
+			}
+		}()
+		if err := feed.Run(t.Context()); err != nil || behind > time.Second {
+			t.Fatalf("segments wait %v for their turn: %v", behind, err)
+		}
+	})
+}

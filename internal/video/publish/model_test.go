@@ -1,0 +1,321 @@
+package publish
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/video/store"
+)
+
+const tick = 250 * time.Millisecond
+
+// made is a segment, whose id is also its video.
+type made struct {
+	id    string
+	ready mesh.Time // in true time
+	place Receipt
+}
+
+// modelEncoder keeps the rules of docs/ingest.md.
+type modelEncoder struct {
+	filming, linked bool
+	queue, kept     []made
+	acked, earlier  Receipt
+	ahead           time.Duration // the broadcast's clock, of true time, as of acked
+}
+
+// world is all that can befall a publisher. The model is a map from each number to its video.
+type world struct {
+	*testing.T
+	rng    *rand.Rand
+	cfg    Config
+	format stream.Format
+	story  []string
+
+	now          mesh.Time     // true time
+	ahead, most  time.Duration // the origin's clock is, and has ever been
+	disk         *store.Mem
+	images       []*store.Mem
+	origin       *Publisher
+	encoders     [2]modelEncoder
+	floor        *modelEncoder
+	heard        mesh.Time
+	shows        map[mesh.Time][]*stream.Manifest
+	count        int
+	video        map[uint32]string
+	manifests    []*stream.Manifest
+	newest       *stream.Manifest
+	saved        uint32 // at the last start; it may have been due before it could be announced
+	swapped      bool   // the disk has been, since a new number was last given
+	image, wrong bool   // and for an image; the settings are wrong
+}
+
+func (w *world) say(format string, args ...any) {
+	w.story = append(w.story, fmt.Sprint(w.now-time.Hour, " ")+fmt.Sprintf(format, args...))
+}
+
+func (w *world) fail(format string, args ...any) {
+	w.Helper()
+	for _, line := range w.story {
+		w.Log(line)
+	}
+	w.Fatalf(format, args...)
+}
+
+func (w *world) clock() mesh.Time { return w.now + w.ahead }
+
+func (w *world) span(most time.Duration) time.Duration {
+	return time.Duration(w.rng.Int64N(int64(most/tick)+1)) * tick
+}
+
+// announce holds a manifest to the model.
+func (w *world) announce(seg stream.Segment) {
+	id := string(seg.Pieces[1])
+	if was, used := w.video[seg.Seq]; used && was != id {
+		w.fail("number %d was signed for %s, and again for %s", seg.Seq, was, id)
+	} else if !seg.Format.Equal(w.format) {
+		w.fail("segment %d was signed as %v", seg.Seq, seg.Format)
+	}
+	w.video[seg.Seq], w.manifests = id, append(w.manifests, seg.Manifest)
+	if w.newest != nil && seg.Seq > w.newest.Seq {
+		if seg.Seq > max(w.newest.Seq, w.saved)+1 && !w.swapped {
+			w.fail("%d followed %d, though the disk had lost nothing", seg.Seq, w.newest.Seq)
+		} else if seg.Due <= w.newest.Due {
+			w.fail("%d is due before %d", seg.Seq, w.newest.Seq)
+		}
+	}
+	if w.newest == nil || seg.Seq > w.newest.Seq {
+		w.newest, w.most = seg.Manifest, max(w.most, w.ahead)
+	}
+}
+
+func (w *world) open() {
+	var err error
+	if w.origin, err = Open(w.clock(), w.cfg, w.disk); err != nil {
+		w.fail("%v", err)
+	}
+	w.floor, w.ahead = nil, w.ahead+w.origin.Slow(w.clock())
+	w.saved = w.origin.Last().Seq
+	saved, _ := w.origin.Saved(w.clock())
+	for _, seg := range saved {
+		w.announce(seg)
+	}
+}
+
+// put is the ingest, and the origin around the publisher.
+func (w *world) put(e *modelEncoder, h Handover) (Receipt, error) {
+	h.Layers, h.Format = [][]byte{[]byte(h.ID)}, w.format
+	w.origin.Overhear(w.clock(), h)
+	if by := w.origin.Slow(w.clock()); by > 0 {
+		w.ahead += by
+		return Receipt{}, ErrListening
+	}
+	if h.Again.Seq == 0 && w.floor != nil && w.floor != e && w.now < w.heard+Floor(w.format) {
+		return Receipt{}, ErrStale
+	}
+	if by := w.origin.Skew(w.clock(), h); by != 0 {
+		w.ahead += by
+		w.disk.Heal()
+		w.open()
+		w.audience()
+		return Receipt{}, ErrListening
+	}
+	newest := w.newest
+	r, err := w.origin.Publish(w.clock(), h)
+	if err == nil {
+		w.say("%s got %v", h.ID, r.Receipt)
+		if w.announce(r.Segment); w.newest != newest && w.origin.signing {
+			w.swapped, w.image = false, false
+		}
+	}
+	if w.floor == e || err == nil && h.Again.Seq == 0 {
+		w.floor, w.heard = e, w.now
+	}
+	return r.Receipt, err
+}
+
+func (w *world) hand(e *modelEncoder) {
+	for e.linked && len(e.queue) > 0 {
+		s := e.queue[0]
+		h := Handover{ID: s.id, Handed: s.ready + w.ahead, Acked: e.acked, Earlier: e.earlier, Keeps: true}
+		if e.acked.Seq > 0 {
+			h.Skew = e.ahead - w.ahead
+		}
+		r, err := w.put(e, h)
+		if errors.Is(err, ErrMissing) {
+			for _, k := range e.kept {
+				w.put(e, Handover{ID: k.id, Handed: k.ready + w.ahead, Again: k.place})
+			}
+			h.Keeps = false
+			r, err = w.put(e, h)
+		}
+		switch {
+		case err == nil && w.rng.IntN(8) > 0: // or else the answer is lost
+			s.place, e.acked, e.earlier, e.ahead = r, r, Receipt{}, w.ahead
+			e.kept = append(e.kept[max(len(e.kept)-3, 0):], s)
+		case errors.Is(err, ErrStale):
+			e.demote()
+		default:
+			return
+		}
+		e.queue = e.queue[1:]
+	}
+}
+
+// demote is for a receipt that no longer leads up to the next segment.
+func (e *modelEncoder) demote() {
+	if e.acked.Seq > 0 {
+		e.acked, e.earlier = Receipt{}, e.acked
+	}
+}
+
+func (w *world) run(d time.Duration) {
+	for end := w.now + d; w.now < end; {
+		w.now += tick
+		for _, m := range w.shows[w.now] {
+			if w.origin != nil {
+				w.origin.Witness(w.clock(), m)
+				w.ahead += w.origin.Slow(w.clock())
+			}
+		}
+		for _, i := range w.rng.Perm(2) {
+			e := &w.encoders[i]
+			if w.count++; e.filming && w.now%w.format.Segment == 0 {
+				e.queue = append(e.queue, made{id: fmt.Sprint(i, "/", w.count), ready: w.now})
+			}
+			if w.origin != nil {
+				w.hand(e)
+			}
+		}
+	}
+}
+
+// audience has the witnesses come after a start. It leaves them away only where the rule
+// claims to do without: the disk is no image, and the clock is not behind the broadcast's.
+func (w *world) audience() {
+	clear(w.shows)
+	if !w.image && !w.wrong && w.ahead >= w.most && w.rng.IntN(3) == 0 {
+		return
+	}
+	honest := w.now + tick + w.span(listenFor-2*tick)
+	for _, e := range w.encoders {
+		// An image that ends where an encoder was cut off looks like a plain crash to both.
+		if w.image && e.acked.Seq > 0 && w.saved-e.acked.Seq <= 1 {
+			honest = w.now + tick + w.span(lastCall-tick)
+		}
+	}
+	w.shows[honest] = []*stream.Manifest{w.newest}
+	for range w.rng.IntN(3) {
+		at := honest + w.span(10*time.Second)
+		if !w.image {
+			at -= secondOpinion - tick
+		}
+		w.shows[at] = append(w.shows[at], w.manifests[w.rng.IntN(len(w.manifests))])
+	}
+}
+
+func (w *world) upsetEncoder() {
+	i := w.rng.IntN(2)
+	e, what := &w.encoders[i], w.rng.IntN(6)
+	switch what {
+	case 0, 1:
+		e.filming = !e.filming
+	case 2, 3:
+		e.linked = !e.linked
+	case 4:
+		e.demote()
+		e.queue, e.kept = nil, nil
+	case 5:
+		*e = modelEncoder{filming: true, linked: true}
+	}
+	w.say("encoder %d has upset %d", i, what)
+}
+
+func (w *world) crash() {
+	w.disk.FailAfter(w.rng.IntN(24))
+	w.run(w.span(2 * time.Second))
+	if w.disk.Heal(); w.rng.IntN(2) == 0 {
+		w.disk.PowerLoss(w.rng)
+	}
+	w.origin = nil
+	for range w.rng.IntN(3) {
+		w.upsetEncoder()
+	}
+	w.run(w.span([]time.Duration{0, 2 * time.Second, 12 * time.Second}[w.rng.IntN(3)]))
+
+	fate, backup := w.rng.IntN(8), w.images[w.rng.IntN(len(w.images))]
+	switch w.cfg.Format, w.wrong = w.format, false; fate {
+	case 0:
+		w.disk, w.swapped, w.image = backup.Snapshot(), true, true
+	case 1:
+		w.disk, w.swapped, w.image = backup.Copy(), true, false
+	case 2:
+		w.disk, w.swapped, w.image = &store.Mem{}, true, false
+		if w.wrong = w.rng.IntN(3) == 0; w.wrong {
+			w.cfg.Format.Delay *= 2
+		}
+	case 3:
+		names, _ := w.disk.List()
+		for _, name := range names {
+			if name[0] == '0' {
+				w.disk.Remove(name)
+			}
+		}
+	}
+	if w.rng.IntN(4) == 0 {
+		w.ahead += w.span(30*time.Second) - 15*time.Second
+	}
+	w.say("restart, with fate %d and a clock %v ahead", fate, w.ahead)
+	w.open()
+	w.audience()
+}
+
+func TestPublisherAgainstAModel(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	format := stream.Format{Segment: second, Delay: 4 * second, Ladder: []int{400}}
+	for seed := range 3000 {
+		w := &world{
+			T: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), cfg: Config{Key: key, Name: "final", Format: format, New: true}, format: format,
+			now: time.Hour, disk: &store.Mem{}, video: map[uint32]string{}, shows: map[mesh.Time][]*stream.Manifest{},
+		}
+		w.say("seed %d", seed)
+		w.live()
+	}
+}
+
+func (w *world) live() {
+	w.encoders = [2]modelEncoder{{filming: true, linked: true}, {linked: true}}
+	w.open()
+	w.cfg.New = false
+	w.origin.Watched()
+	w.run(2 * time.Second)
+	for range 4 {
+		for i := range 1 + w.rng.IntN(3) {
+			if w.origin.Watched(); !w.wrong && !w.image && i == 0 || len(w.images) == 0 {
+				w.images = append(w.images, w.disk.Snapshot())
+			}
+			w.upsetEncoder()
+			w.run(w.span(6 * time.Second))
+		}
+		w.crash()
+	}
+
+	// Whatever has happened, an encoder and a viewer are enough to go on.
+	if w.wrong {
+		w.cfg.Format = w.format
+		w.open()
+		w.audience()
+	}
+	before := w.newest
+	w.encoders[0].filming, w.encoders[0].linked = true, true
+	w.shows[w.now+tick] = append(w.shows[w.now+tick], w.newest)
+	if w.run(20 * time.Second); w.newest == before {
+		w.fail("the broadcast never went on: %v", w.origin.Fault())
+	}
+}

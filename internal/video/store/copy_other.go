@@ -1,7 +1,0 @@
-//go:build !unix
-
-package store
-
-// stamp has nothing to go on here, since Windows lets a copy keep every one of
-// a file's times. So a copy passes for the original, as a disk image does.
-func stamp(string) string { return "" }

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"layermesh/internal/core/stream"
+)
+
+// One small file records the furthest place that the broadcast is known to have
+// reached, so that deleting segments forgets no number. It is made anew for every
+// segment, and holds its own [FS.Birth]. So it cannot be put back from a backup,
+// whole or in place, without giving itself away. An image of the disk can.
+
+const (
+	recordFile   = "furthest"
+	recordFormat = "%d %d %d %d %q\n"
+	// doubted stands in for the birth in a folder that is known to have missed something.
+	doubted = "doubted"
+)
+
+// Record is what a folder knows of how far the broadcast has got.
+type Record struct {
+	stream.Mark
+	// Anchor is the segment from which to reckon how many numbers may have been used.
+	Anchor stream.Mark
+	// Whole says that the folder shows no sign of having missed a segment: it is
+	// not blank, or a copy, and nobody has shown it to be behind.
+	Whole bool
+}
+
+// readRecord takes a file that is missing or damaged to know nothing.
+func readRecord(fs FS, data []byte) (r Record) {
+	var born string
+	if _, err := fmt.Sscanf(string(data), recordFormat, &r.Seq, (*int64)(&r.Due), &r.Anchor.Seq, (*int64)(&r.Anchor.Due), &born); err != nil {
+		return Record{}
+	}
+	r.Due, r.Anchor.Due = r.Due*time.Millisecond, r.Anchor.Due*time.Millisecond
+	r.Whole = born == fs.Birth(recordFile)
+	return r
+}
+
+// Record returns the furthest place on the disk, of a segment or noted.
+func (s *Store) Record() Record {
+	r := s.record
+	if e := s.Last(); e.Seq > r.Seq {
+		if r.Mark = (stream.Mark{Seq: e.Seq, Due: e.Due}); r.Anchor == s.record.Mark {
+			r.Anchor = r.Mark
+		}
+	}
+	return r
+}
+
+// Note saves a record. It leaves the disk alone if that is the one there.
+func (s *Store) Note(r Record) error {
+	if r == s.record && !s.unnoted {
+		return nil
+	}
+	err := writeFile(s.fs, recordFile, func() [][]byte {
+		born := doubted
+		if r.Whole {
+			born = s.fs.Birth(scratch)
+		}
+		return [][]byte{fmt.Appendf(nil, recordFormat, r.Seq, r.Due.Milliseconds(), r.Anchor.Seq, r.Anchor.Due.Milliseconds(), born)}
+	})
+	if s.unnoted = err != nil; err == nil {
+		s.record = r
+	}
+	return err
+}
