@@ -76,7 +76,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [renditions](renditions.md) | Each layer is a whole H.264 rendition. |
 | [vp9-svc](vp9-svc.md) | Superseded: release 0.1's layered VP9. |
 | [segment-storage](segment-storage.md) | One synced file a segment, and even due times. |
-| [old-disk](old-disk.md) | An origin that may have been rolled back leaves a gap, and never reuses a number. |
+| [one-rule-for-signing](one-rule-for-signing.md) | The origin hears every witness, and leaves a gap if it is still in doubt. |
+| [old-disk](old-disk.md) | Superseded by that: a table of cases, some of which reused numbers. |
 | [certificates](certificates.md) | One ECDSA certificate by ACME, ordered in the background and proved through the gate. |
 | [packaging](packaging.md) | nfpm makes the package, and the guide's first screen is its test. |
 | [browser-peer](browser-peer.md) | The page runs the core as WebAssembly, with its timers in a worker. |
@@ -106,6 +107,22 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 
 | bug | in short |
 | --- | --- |
+| [num-1](num-1.md) | A number was signed twice with the audience online. |
+| [num-2](num-2.md) | An interrupted recovery began again at 1. |
+| [num-3](num-3.md) | A refused standby silenced the encoder that had the receipt. |
+| [num-4](num-4.md) | A restore in place was not noticed, and chmod was taken for one. |
+| [num-5](num-5.md) | An old disk with no witness reuses numbers (partly open). |
+| [num-6](num-6.md) | A lost disk let the format change. |
+| [num-7](num-7.md) | `--new` began a used name again. |
+| [num-8](num-8.md) | An acknowledged segment was lost with the disk (partly open). |
+| [num-9](num-9.md) | A gap when the disk and the encoder are both lost (open). |
+| [num-10](num-10.md) | A fast clock that was put right stopped the broadcast. |
+| [num-11](num-11.md) | A restart after a step of the clock lost segments (partly open). |
+| [num-14](num-14.md) | Two origins with one key and name both stayed on air (partly open). |
+| [num-15](num-15.md) | A `--new` that failed to start changed the link. |
+| [feed-5](feed-5.md) | Segments of another length were accepted. |
+| [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |
+| [feed-7](feed-7.md) | A held-up request or a stall left the broadcast behind live. |
 
 ### Files and the feed
 

@@ -1,5 +1,7 @@
 # An origin that comes back with an old or empty disk
 
+**Superseded** by [one-rule-for-signing](one-rule-for-signing.md).
+
 **Decided.** The origin resumes at the next number if the encoder's receipt, or an original disk, says how far it got. On any sign that the disk is
 behind, it jumps past every number that the clock allows: a gap, and never a reuse.
 

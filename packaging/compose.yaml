@@ -33,6 +33,7 @@ services:
     # For OBS: [encode, --listen, "srt://0.0.0.0:9000"], with LAYERMESH_FEED_PASSPHRASE=A-LONG-SECRET in .env
     command: [encode, test]
     environment:
+      STATE_DIRECTORY: /var/lib/layermesh # for its receipts
       LAYERMESH_FEED_PASSPHRASE: ${LAYERMESH_FEED_PASSPHRASE:-}
     depends_on:
       token: { condition: service_completed_successfully }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/network/node"
 	"layermesh/internal/video/ingest"
 	"layermesh/internal/video/publish"
@@ -91,5 +92,20 @@ func TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder(t *testing.T) {
 				t.Fatalf("the broadcast has moved by %v", node.Booted()-booted)
 			}
 		})
+	}
+}
+
+func TestARebootOntoAFastClockKeepsTheBroadcastsTime(t *testing.T) {
+	if known.Bug(t, "num-11", `the broadcast has moved by 3s`) {
+		return
+	}
+	cfg := clockConfig(t)
+	first, booted := start(t, cfg, true), node.Booted()
+	must(first.put(t, 0))
+	first.stop()
+	node.MoveClock(3 * time.Second)
+	reboot(t, cfg)
+	if start(t, cfg, false); node.Booted() != booted {
+		t.Fatalf("the broadcast has moved by %v", node.Booted()-booted)
 	}
 }

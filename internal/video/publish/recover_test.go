@@ -296,3 +296,28 @@ func TestRivalOriginStopsThisOne(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestTwoOriginsWithNothingInCommonSignNoNumberTwice(t *testing.T) {
+	if known.Bug(t, "num-14", `number 4 was signed twice`) {
+		return
+	}
+	s := newStudio(t)
+	s.feed(1, 3)
+	second := *s
+	second.disk = s.disk.Snapshot()
+	second.restart()
+	s.feed(4, 4)
+	second.handAt(104, s.now)
+}
+
+func TestASegmentOutlivesBothTheDiskAndTheEncoder(t *testing.T) {
+	if known.Bug(t, "num-8", `0 of 3 segments came back`) {
+		return
+	}
+	s := newStudio(t)
+	s.feed(1, 3)
+	s.disk, s.acked = &store.Mem{}, Receipt{}
+	if saved, _ := s.restart(); len(saved) != 3 {
+		t.Fatalf("%d of 3 segments came back", len(saved))
+	}
+}

@@ -42,6 +42,10 @@ func (s *subscription) renew(now mesh.Time, aim int) {
 	s.since, s.told, s.toldAim, s.missed, s.earned = now, now, aim, false, 0
 }
 
+func (s *subscription) name(seq uint32) { s.named = max(s.named, seq) }
+
+func (s *subscription) show(now mesh.Time) { s.shown = now }
+
 func (s *subscription) miss() { s.missed = true }
 
 func (s *subscription) offer(now mesh.Time, fetched int64) { s.offered, s.fetched = now, fetched }

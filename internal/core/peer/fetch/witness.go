@@ -13,7 +13,7 @@ const showEvery = 2 * time.Second
 
 // show sends a manifest to the origin, which is the i'th parent.
 func (f *Fetcher) show(now mesh.Time, i int, m *stream.Manifest) {
-	f.subscriptions[i].shown = now
+	f.subscriptions[i].show(now)
 	f.Uplink.SendPiece(now, mesh.Origin, wire.Piece{Ref: wire.Ref{Seq: m.Seq}}, m.Raw)
 }
 

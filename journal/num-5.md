@@ -1,0 +1,11 @@
+# num-5: an old disk with no witness reuses numbers (partly open)
+
+**How it showed.** Four cases that the journal did not guarantee each reused a number, and so did a replayed manifest after several recoveries.
+
+**Cause.** A stale receipt was believed, and each jump overshot the bound that later jumps rely on.
+
+**Mend.** By [the one rule](one-rule-for-signing.md). A jump lands on the bound. A late witness, or a manifest that conflicts with the disk's, makes the origin jump at once and tell the operator.
+
+**Tests.** `TestOldDiskReusesNoNumber`, `TestOldManifestBoundsNumbersAfterSeveralRecoveries`, `TestALateWitnessStopsTheHarmAtOnce`, `TestAReplayOfAConflictThatIsOverCostsNothing`.
+
+**Open.** An image, or an old disk on a clock that was set back, with no witness in time. [No rule can tell](one-rule-for-signing.md#what-no-rule-can-mend) those from a crash. Two cases of the first test are expected to fail. What was reused before the witness came is still played, and viewers who held the first video do not report the second.

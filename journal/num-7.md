@@ -1,0 +1,11 @@
+# num-7: --new began a used name again
+
+**How it showed.** Once `broadcasts/` had been deleted, `--new` took the same name from 1.
+
+**Cause.** Nothing else recorded the name.
+
+**Mend.** The data folder lists every broadcast that it has had, in `used`.
+
+**Tests.** `TestNewDoesNotBeginANameThatTheFolderRemembers`.
+
+**Left.** On another data folder, `--new` still takes the operator's word until a witness speaks.
