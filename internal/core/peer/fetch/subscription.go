@@ -34,7 +34,7 @@ type subscription struct {
 	fetched int64     // the bytes that the viewer had fetched by then
 
 	named uint32    // the newest segment in its adverts
-	shown mesh.Time // when it was last shown a manifest, if it is the origin
+	shown mesh.Time // when it was last shown a manifest, or else subscribed to: its adverts take a moment
 }
 
 // renew notes a Subscribe. The parent may have forgotten the viewer, and start its count afresh.
