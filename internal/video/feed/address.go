@@ -157,7 +157,8 @@ func (c Config) listens() bool {
 	case strings.HasPrefix(scheme, "rtmp") && given("-timeout"):
 		return true
 	default:
-		return c.Listen || tagged || slices.Contains(openSchemes, scheme) ||
+		// The query of a web address is its server's business.
+		return c.Listen || tagged && !strings.HasPrefix(scheme, "http") || slices.Contains(openSchemes, scheme) ||
 			slices.ContainsFunc(c.Options, func(o string) bool { return strings.Contains(o, "listen") })
 	}
 }

@@ -39,7 +39,8 @@ func TestAListenerBeyondThisMachineNeedsASecretOrTheOperatorsWord(t *testing.T) 
 		"udp://127.0.0.1:9000":                                true,
 		"srt://studio.example.org:9000":                       true,
 		"rtmp://studio.example.org/live":                      true,
-		"match.mp4":                                           true,
+		"https://studio.example.org/live?listen=1":            true,
+		"match.mp4": true,
 	} {
 		rest, listen := strings.CutPrefix(line, "listen ")
 		c := Config{Input: strings.Fields(rest)[0], Options: strings.Fields(rest)[1:], Listen: listen}
