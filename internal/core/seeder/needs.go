@@ -17,6 +17,8 @@ const (
 	// Needs cost nothing to claim, so those of a child that already takes over
 	// believedGreed fair shares of the uplink go unheard.
 	believedGreed = 1.5
+	// The eldest is the child that has served longest, of those that claim upload for eldestCopies of the base.
+	eldestCopies = 8
 )
 
 // noteNeeds takes in what a child needs, in place of what it needed before.
@@ -40,8 +42,9 @@ func trust(c *serving.Child) float64 { return (1 - c.Doubt) * (1 - c.Doubt) * (1
 
 // believed reports whether a child's need of a block counts. A base block that has never left the origin is
 // needed beyond doubt: idle children could otherwise so shrink a fair share that nobody who asks is heard.
+// The eldest may always have the base, though in a crowd that is over its share: it may be all that the others have.
 func (s *Seeder) believed(c *serving.Child, sd *seed, piece int) bool {
-	return sd.LayerOf(piece) == 0 && sd.Copies(piece) == 0 || s.server.Greed(c) <= believedGreed
+	return sd.LayerOf(piece) == 0 && (sd.Copies(piece) == 0 || c == s.eldest) || s.server.Greed(c) <= believedGreed
 }
 
 // lags reports whether a child needs a base block that is late.
@@ -60,6 +63,12 @@ func (s *Seeder) poll() {
 	s.wanting, s.lagging = [stream.MaxLayers]float64{}, 0
 	for i := range s.seeds {
 		s.seeds[i].needy = [stream.MaxPieces]float64{}
+	}
+	s.eldest = nil
+	for _, c := range s.server.Children() {
+		if c.Upload >= eldestCopies*s.cfg.Format.Rate(1) && c.Aim > 0 && (s.eldest == nil || c.Since < s.eldest.Since) {
+			s.eldest = c
+		}
 	}
 	for _, c := range s.server.Children() {
 		if c.Throttled {

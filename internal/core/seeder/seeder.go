@@ -90,7 +90,8 @@ type Seeder struct {
 	displaced      []displaced
 	sources        sources
 	needs          wire.Needs
-	lagging        float64                   // children who need a late base block
+	lagging        float64 // children who need a late base block
+	eldest         *serving.Child
 	wanting        [stream.MaxLayers]float64 // children, for each layer
 	shown          []*stream.Manifest
 	pause          pause
