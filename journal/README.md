@@ -195,6 +195,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-5](ops-5.md) | A certificate could expire with no order placed. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
+| [K29](K29.md) | A relay skipped when a crowd arrived. |
 | [K42](K42.md) | Open: many addresses can take a relay. |
 
 ### Strangers on the network

@@ -4,10 +4,10 @@
 
 **Cause.** A segment's name held its manifest's digest, so a relay that missed the manifest listed another name. One with no stream still answered 200.
 
-**Mend.** The name now follows from the number, through a MAC under the HLS secret if there are tickets. No gap is marked: a relay answers 404, and the cache asks the next. A relay with nothing to play answers 503.
+**Mend.** The name now follows from the number, through a MAC under the HLS secret if there are tickets. No gap is marked for a proxy: a relay answers 404, and the cache asks the next. A relay with nothing to play answers 503.
 So does one that is out of touch and whose playlist has stood for a segment and a half, but only to a proxy, and it no longer waits for the next segment. We first let it answer for 12 s, and hls.js stalled and went back 4 s.
 
 **Tests.** `TestAServerThatSkippedDoesNotContradictOneThatDidNot`, and the rest of `hls/cache_test.go`.
 
-**Cost.** A name is now only as unique as a number, so segments are cached for a minute and not a year. A player of a lone relay meets 404 where it met a marked gap, which hls.js passes over, and 503 after 12 s of them.
+**Cost.** A name is now only as unique as a number, so segments are cached for a minute and not a year. A player of a lone relay meets 503 after 12 s of gaps. Behind a proxy a gap is a 404, which hls.js passes over.
 With tickets, playlists are not cached, so behind a CDN an origin and trackers that are all down for over 10 s draw 503, and a player may give up.

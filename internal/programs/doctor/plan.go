@@ -2,10 +2,12 @@ package doctor
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 
@@ -19,8 +21,9 @@ import (
 // ForOrigin returns the checks of this machine, for an origin with these settings. If that
 // is running, they include those that forLink gives for its link.
 func ForOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, forLink func(streamlink.Link) []Check) []Check {
-	if err := cfg.Validate(); err != nil {
-		return []Check{known("origin", fail("%v", err).so("Correct the settings; `layermesh origin --sample-config` explains them."))}
+	refusal := origin.Check(cfg)
+	if refusal != nil && !errors.Is(refusal, os.ErrPermission) {
+		return []Check{known("origin", fail("%v", refusal).so("Correct the settings; `layermesh origin --sample-config` explains them."))}
 	}
 	cfg = cfg.Resolved()
 	checks := []Check{
@@ -33,6 +36,9 @@ func ForOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 	}
 	o, running := findOrigin(ctx, cfg)
 	checks = append(checks, known("origin", o.finding))
+	if refusal != nil {
+		checks = append(checks, known("origin", warn("its key and its folder were not checked: %v", refusal).so("Run this with sudo.")))
+	}
 	if !running {
 		return slices.Concat(checks, iceChecks(cfg.ICE), []Check{
 			known("ports", checkFree("tcp", cfg.Listen, "listen")),

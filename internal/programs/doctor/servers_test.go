@@ -71,6 +71,32 @@ func TestAnOriginBeforeAndAfterItStarts(t *testing.T) {
 	want(t, topic("origin")[0], Fail, "delay_ms")
 }
 
+func TestAnOriginThatCannotStartIsFailed(t *testing.T) {
+	good := settings(t)
+	ctx, stop := context.WithCancel(t.Context())
+	o := must(origin.Start(ctx, good, origin.Options{Log: quiet}))
+	stop()
+	o.Wait()
+	verdict := func(cfg origin.Config) Finding {
+		return answers(t, ForOrigin(t.Context(), cfg, "ffmpeg", nil), "origin")[0]
+	}
+	want(t, verdict(good), Warn, "not running")
+	for words, spoil := range map[string]func(*origin.Config){
+		"check url":     func(c *origin.Config) { c.URL = "live.example.org" },
+		"trackers":      func(c *origin.Config) { c.Trackers = []string{"tracker1.example.org"} },
+		"check relays":  func(c *origin.Config) { c.Relays = []string{"relay1.example.org"} },
+		"ticket_issuer": func(c *origin.Config) { c.TicketIssuer = "cut-short" },
+		"no-such.key":   func(c *origin.Config) { c.Key = "no-such.key" },
+		"8s delay":      func(c *origin.Config) { c.DelayMs = 6000 },
+	} {
+		cfg := good
+		spoil(&cfg)
+		want(t, verdict(cfg), Fail, words)
+	}
+	os.WriteFile(filepath.Join(good.Data, "origin.key"), []byte("corrupt"), 0o600)
+	want(t, verdict(good), Fail, "origin.key")
+}
+
 func TestWhatAnOriginSaysOfItself(t *testing.T) {
 	ask := func(status int, metrics string) localOrigin {
 		address := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, metrics, status) }))

@@ -76,6 +76,11 @@ func ReadAdminToken(data string) string {
 	return token
 }
 
+// needsKey reports whether the origin is to make one.
+func (f folder) needsKey(cfg Config) bool {
+	return cfg.Key == "" && !f.has(keyFile) && !f.has(currentFile)
+}
+
 // choose decides which broadcast this is, and whether it is certainly new.
 func (f folder) choose(cfg Config, begin bool) (publish.Config, error) {
 	b := publish.Config{Name: cfg.Name, Format: cfg.Format(), New: begin}
@@ -91,7 +96,7 @@ func (f folder) choose(cfg Config, begin bool) (publish.Config, error) {
 		// With a name that nobody has used, it does not matter what the disk forgot.
 		b.Name, b.New = time.Now().Format("2006-01-02-")+strings.ToLower(rand.Text()[:8]), true
 	}
-	if cfg.Key == "" && !f.has(keyFile) && !f.has(currentFile) {
+	if f.needsKey(cfg) {
 		if err := store.WriteFile(f, keyFile, newKey()); err != nil {
 			return b, err
 		}

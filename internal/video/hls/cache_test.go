@@ -1,9 +1,9 @@
 package hls
 
 import (
-	"bytes"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,14 +12,24 @@ import (
 	"layermesh/internal/core/stream"
 )
 
+// through asks for a playlist as a proxy does for a client, if one is named.
+func (s site) through(client string) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/1.m3u8", nil)
+	r.Header.Set("X-Forwarded-For", client)
+	s.Playlists().ServeHTTP(w, r)
+	return w
+}
+
 // Players behind a cache see the servers' playlists by turns, and RFC 8216, 6.2.1 lets no listed segment change.
 func TestAServerThatSkippedDoesNotContradictOneThatDidNot(t *testing.T) {
 	whole, skipped := newSite(t, 1, 1, 1, 1, 1), newSite(t, 1, 1)
 	skipped.Add(2, stream.Segment{}, 0)
 	skipped.Add(4, signed(4), 1)
-	_, a := whole.get("1.m3u8")
-	if _, b := skipped.get("1.m3u8"); !bytes.Equal(a, b) {
+	if a, b := whole.through("192.0.2.1").Body, skipped.through("192.0.2.1").Body; a.String() != b.String() {
 		t.Errorf("one lists\n%s\nand the other\n%s", a, b)
+	}
+	if resp, _ := skipped.get("1.m3u8"); resp.Header.Get("Cache-Control") != "no-store" || !slices.Equal(whole.names("1.m3u8"), skipped.names("1.m3u8")) {
+		t.Error("a player was told of gaps in a way that could reach another's:", resp.Header, skipped.names("1.m3u8"))
 	}
 }
 
@@ -40,12 +50,7 @@ func TestAServerWithNothingToPlayLeavesThePlaylistToAnother(t *testing.T) {
 func TestACacheIsNotGivenAPlaylistThatMayBeOutOfDate(t *testing.T) {
 	s := newSite(t, 1, 1)
 	s.addedAt = s.addedAt.Add(-2 * time.Second)
-	ask := func(forwarded string) int {
-		w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/1.m3u8", nil)
-		r.Header.Set("X-Forwarded-For", forwarded)
-		s.Playlists().ServeHTTP(w, r)
-		return w.Code
-	}
+	ask := func(client string) int { return s.through(client).Code }
 	player, cache := ask(""), ask("192.0.2.1")
 	if s.InTouch.Store(true); player != 200 || cache != 503 || ask("192.0.2.1") != 200 {
 		t.Errorf("a player got %d, and a cache %d, or %d in a pause", player, cache, ask("192.0.2.1"))

@@ -96,8 +96,8 @@ func TestWhatIsMissingIsNeverPassedOffAsAnother(t *testing.T) {
 			t.Errorf("%s: %v", name, resp)
 		}
 	}
-	if len(names) != 5 {
-		t.Error("it lists", names)
+	if _, body := s.get("3.m3u8"); len(names) != 5 || bytes.Count(body, []byte("#EXT-X-GAP")) != 2 {
+		t.Errorf("got\n%s", body)
 	}
 }
 

@@ -1,0 +1,36 @@
+package origin
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"path/filepath"
+
+	"layermesh/internal/network/node"
+	"layermesh/internal/video/publish"
+	"layermesh/internal/video/store"
+)
+
+// Check says why [Start] would refuse these settings, with the data folder as it is. It changes
+// nothing, and may be called beside a running origin. It leaves out the ports and the certificate.
+func Check(cfg Config) (err error) {
+	if err := cfg.Validate(); err != nil {
+		return err
+	}
+	s, f := &Server{cfg: cfg.Resolved()}, folder{store.Peek(cfg.Data), cfg.Data}
+	if f.needsKey(cfg) {
+		s.broadcast = publish.Config{Name: "new", Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))} // any will do
+	} else if s.broadcast, err = f.choose(cfg, false); err != nil {
+		return err
+	}
+	if err := s.makeLink(cmp.Or(s.cfg.URL, "http://localhost")); err != nil {
+		return err
+	}
+	if name := filepath.Join(broadcastsDir, s.broadcast.Name); !s.broadcast.New && !f.needsKey(cfg) && f.has(name) {
+		path := filepath.Join(cfg.Data, name)
+		if _, err := publish.Open(node.Now(), s.broadcast, store.Peek(path)); err != nil {
+			return fmt.Errorf("%s: %w; put that right, or %s", path, err, beginAnew)
+		}
+	}
+	return nil
+}
