@@ -1,12 +1,12 @@
 # file-3: `--out` deleted files that no run wrote
 
-**Showed.** It overwrote a scenario of the user's own, deleted whatever matched `viewers*.jsonl`, and deleted the last record before the run had begun. `report --out`, `--svg` and `--cpuprofile` overwrote any file.
+**Showed.** It overwrote a scenario of the user's own, deleted whatever matched `viewers*.jsonl`, and deleted the last record before the run had begun. `report --out`, `--svg` and `--cpuprofile` overwrote any file, and `origin --data` one named `link` or `current`.
 
 **Cause.** A file was taken for the program's by its name alone, and the folder was cleared first.
 
 **Mended.** A file is a record's only if both its name and its first bytes are (`record/own.go`), and a scenario only beside such files and without comments. Otherwise the run is refused before it begins.
-The new record is written in a folder of its own, and moved in once whole. A report replaces only a report, and a profile nothing.
+The new record is written in a folder of its own, and moved in once whole. A report replaces only a report, and a profile nothing. An origin refuses a new folder that has someone else's `link` or `current`.
 
-**Tests.** `TestOutKeepsFilesThatNoRunWrote`, `TestARunThatFailsKeepsTheLastRecord`, `TestNoLabCommandWritesOverAFileThatItDidNotMake`.
+**Tests.** `TestOutKeepsFilesThatNoRunWrote`, `TestARunThatFailsKeepsTheLastRecord`, `TestNoLabCommandWritesOverAFileThatItDidNotMake`, `TestAnOriginKeepsWhatItFindsInANewDataFolder`.
 
 **Cost.** The disk holds two records for a moment. Charts from 0.1 have no signature, and must be removed by hand.

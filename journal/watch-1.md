@@ -4,7 +4,7 @@
 
 **Cause.** The pipe had a queue of its own, behind the muxer and out of the report's sight, and held the first fragment for 0.8 s. Reports were written by the goroutine that played.
 
-**Mended.** That queue is gone. A segment is muxed and written only if the player has emptied the pipe by the time that it is due, and is reported afterwards; otherwise it is a skip.
+**Mended.** That queue is gone. A segment is muxed and written only if the player has emptied the pipe by the time that it is due, and is reported afterwards; otherwise it is a skip, marked `unwritten`.
 On Linux the pipe is widened to 1 MB, so the write does not wait. Where it does, reports wait for it, and are late but true. Reports go through a spool. The first fragment is held only until it is due.
 
 **Tests.** `TestWatchReportsWhatAPausedPlayerLoses`, `TestWatchHandsAReadyPlayerNothingLate`, `TestWatchPlaysOnWhileItsReportIsNotRead`.

@@ -115,3 +115,13 @@ func TestNoLabCommandWritesOverAFileThatItDidNotMake(t *testing.T) {
 		keptLog(line)
 	}
 }
+
+func TestAnOriginKeepsWhatItFindsInANewDataFolder(t *testing.T) {
+	for _, name := range []string{"link", "current"} {
+		dir := t.TempDir()
+		kept := keepFile(t, filepath.Join(dir, name), []byte("notes of my own"))
+		runFor(t, time.Second, "keygen", filepath.Join(dir, "origin.key"))
+		runFor(t, time.Second, "origin", "--data", dir, "--new", "--listen", "127.0.0.1:0", "--admin", "127.0.0.1:0")
+		kept("origin --data")
+	}
+}

@@ -61,6 +61,21 @@ func (f folder) token(name string) (string, error) {
 	return ingest.ReadToken(filepath.Join(f.path, name))
 }
 
+// checkOwn refuses a folder that no origin has used, if it has a file of someone else's that one would replace.
+func (f folder) checkOwn() error {
+	if f.has(broadcastsDir) {
+		return nil
+	}
+	_, linkErr := ReadLink(f.path)
+	current, _ := f.Read(currentFile)
+	for name, own := range map[string]bool{linkFile: linkErr == nil, currentFile: namePattern.MatchString(strings.TrimSpace(string(current)))} {
+		if f.has(name) && !own {
+			return fmt.Errorf("%s is not an origin's, and would be lost; move it, or choose another folder with --data", filepath.Join(f.path, name))
+		}
+	}
+	return nil
+}
+
 // ReadLink returns the link that an origin has left in its data folder.
 func ReadLink(data string) (streamlink.Link, error) {
 	text, err := os.ReadFile(filepath.Join(data, linkFile))
@@ -115,6 +130,9 @@ func (s *Server) openBroadcast(begin bool) error {
 		return err
 	}
 	s.folder = folder{dir, path}
+	if err := s.folder.checkOwn(); err != nil {
+		return err
+	}
 	if s.broadcast, err = s.folder.choose(s.cfg, begin); err != nil {
 		return err
 	}

@@ -196,6 +196,7 @@ func statusOf(err error) int {
 // can mend.
 func (f *Feed) Run(ctx context.Context) error {
 	var warned time.Time
+	var repeating bool
 	for {
 		s, ok := f.first(ctx)
 		if !ok {
@@ -212,8 +213,11 @@ func (f *Feed) Run(ctx context.Context) error {
 			retry = false
 		}
 
-		// Being held back for a moment after a burst is no cause for alarm.
-		routine := status == http.StatusTooManyRequests && time.Since(s.Ready) < warnEvery
+		// Being held back for a moment after a burst is no cause for alarm. Nor is being
+		// asked once to send a segment again, as the first after every silence is.
+		routine := status == http.StatusTooManyRequests && time.Since(s.Ready) < warnEvery ||
+			status == http.StatusServiceUnavailable && !repeating
+		repeating = retry
 		if err != nil && !routine && ctx.Err() == nil && time.Since(warned) > warnEvery {
 			f.log.Warn("segments are not reaching viewers", "waiting", f.Backlog(), "reason", err)
 			warned = time.Now()
