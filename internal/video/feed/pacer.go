@@ -58,9 +58,9 @@ func (p *pacer) closeJump() {
 	if p.cadence.Frames == 0 || len(p.waiting) == 0 {
 		return
 	}
-	// Sound near either end may only have jumped a little before or after the pictures.
+	// Sound that is nearer may only have jumped a little after the pictures, and any that is further, astray.
 	from, to := p.frameTime(p.next), p.slotTime(p.waiting[0].slot)
-	if to-from > leastJump && !p.sound.has(from+leastJump/4, to-leastJump/4) {
+	if to-from > leastJump && !p.sound.has(from+leastJump/4, from+3*leastJump/4) {
 		p.start += to - from
 	}
 }

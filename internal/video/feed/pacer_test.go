@@ -34,3 +34,18 @@ func TestPicturesAreDroppedOrRepeatedOnlyWhenTheyMustBe(t *testing.T) {
 		}
 	}
 }
+
+func TestALongWaitForAPictureIsKeptOnlyIfSoundFillsIt(t *testing.T) {
+	for name, c := range map[string]struct{ soundFrom, soundFor, want int64 }{"a still": {0, 60, 3001}, "a jump": {0, 1, 13}, "a jump, with stray sound": {30, 1, 13}} {
+		var frames int64
+		p := pacer{segment: time.Second, mostFPS: MostFPS, slotRate: 50, emit: func(media.Cadence, media.Frame) { frames++ }}
+		for slot := range int64(12) {
+			p.addPicture(slot, nil)
+		}
+		p.sound.add(c.soundFrom*media.SampleRate, make([]byte, c.soundFor*media.SampleRate*media.SampleLen))
+		p.addPicture(3000, nil)
+		if p.finish(); frames != c.want {
+			t.Errorf("%s: %d frames, want %d", name, frames, c.want)
+		}
+	}
+}
