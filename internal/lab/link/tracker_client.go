@@ -24,21 +24,22 @@ const (
 	socketRetry = time.Second
 
 	// The rest are the limits of packages transport and httpd.
-	turnTimeout    = 8 * time.Second
-	lineTimeout    = 4 * time.Second
-	viewerPing     = 25 * time.Second
-	visitorSilence = 2*viewerPing + lineTimeout
-	backlogTimeout = 3 * time.Second
-	handshakeCost  = 3500
-	entryTime      = 100 * time.Millisecond
-	maxEntries     = 32
-	socketQueue    = 256
-	maxHeld        = 64
-	pool           = 4096
-	visitorRate    = 10
-	visitorBurst   = 100
-	inboxRate      = 40
-	inboxBurst     = 256
+	turnTimeout     = 8 * time.Second
+	lineTimeout     = 4 * time.Second
+	viewerPing      = 25 * time.Second
+	visitorSilence  = 2*viewerPing + lineTimeout
+	backlogTimeout  = 3 * time.Second
+	handshakeCost   = 3500
+	entryTime       = 100 * time.Millisecond
+	maxEntries      = 32
+	socketQueue     = 256
+	maxHeld         = 64
+	pool            = 4096
+	visitorRate     = 10
+	visitorBurst    = 100
+	inboxRate       = 40
+	viewerInboxRate = 8
+	inboxBurst      = 256
 )
 
 type socketState uint8

@@ -168,7 +168,7 @@ func (t *trackerServer) relay(from, to mesh.Addr, s Signal) {
 			t.origin.negotiate(tracker, from, s)
 		}
 	case far != nil:
-		if far.inbox.take(now, inboxRate, inboxBurst) {
+		if far.inbox.take(now, viewerInboxRate, inboxBurst) {
 			t.send(far, signalling(tracker, to, s|relayed, from))
 		}
 	case s == offer && near != nil:

@@ -60,6 +60,7 @@ const (
 	signalRate       = 20
 	signalBurst      = 80
 	answerRate       = 50
+	viewerAnswerRate = 10
 	answerBurst      = 2 * maxAnswering
 	maxAnswering     = 128
 	maxAnsweringEach = 16
@@ -391,9 +392,12 @@ func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
 // roomToAnswer lets a neighbour bring only a few of the handshakes being answered. One that has had a fair
 // time would give way, so it does not count towards them all. A tracker's offer always finds a place.
 func (w *webrtc) roomToAnswer(via mesh.Addr) bool {
-	now := w.link.now
+	now, rate := w.link.now, viewerAnswerRate
+	if w.link.self == mesh.Origin {
+		rate = answerRate
+	}
 	if via.IsTracker() {
-		return w.answers.take(now, answerRate, answerBurst)
+		return w.answers.take(now, rate, answerBurst)
 	}
 	all, same := 0, 0
 	for _, c := range w.order {
@@ -404,7 +408,7 @@ func (w *webrtc) roomToAnswer(via mesh.Addr) bool {
 			same++
 		}
 	}
-	return all < maxAnswering && same < maxAnsweringEach && w.hearsay.take(now, answerRate, answerBurst)
+	return all < maxAnswering && same < maxAnsweringEach && w.hearsay.take(now, rate, answerBurst)
 }
 
 // turn takes the next step of a handshake.

@@ -13,7 +13,7 @@ import (
 // copiedLimits are the transport's limits that the lab's WebRTC wire has too, by the same names.
 const copiedLimits = `handshakeTimeout fairHandshake resumeTimeout linger strangerTimeout signalRate signalBurst
 	answerRate maxAnswering maxAnsweringEach relayRate relayBurst turnTimeout lineTimeout viewerPing
-	visitorSilence visitorRate visitorBurst inboxRate inboxBurst`
+	visitorSilence visitorRate visitorBurst inboxRate inboxBurst viewerAnswerRate viewerInboxRate`
 
 func TestTheSimulatedWireKeepsTheTransportsLimits(t *testing.T) {
 	loaded, err := packages.Load(&packages.Config{Mode: packages.NeedSyntax | packages.NeedTypes}, module+"internal/lab/link", module+"internal/network/transport")

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"layermesh/internal/core/mesh"
@@ -19,25 +20,34 @@ const (
 	// strangerRate is their connections and requests a second: many times what health checks
 	// need, and under 3 Mbit/s if every one is a TLS handshake.
 	strangerRate = 100
+	// maxFriends is far more than an operator and the encoders have addresses.
+	maxFriends = 64
 )
 
 // Guard is the listener of a port that is meant for a few who hold a token. Strangers share a
 // few connections and requests, by source. Unlike a [Gate], it never slows or ends a connection
-// that has shown a token, so an encoder is not held up.
+// that has shown a token, so an encoder is not held up. Sources that have lately shown one have shares apart, so it can also come back.
 type Guard struct {
 	net.Listener
 	places int
 
-	mu        sync.Mutex
-	strangers map[string]*guarded // by remote address, which is all that a request has
-	table     fair.Table[*guarded]
-	turns     fair.Bucket
+	mu               sync.Mutex
+	strangers        map[string]*guarded // by remote address, which is all that a request has
+	friends          []mesh.Source       // the latest last
+	public, friendly ward
+}
+
+// ward is the connections of one class of source that have yet to show a token.
+type ward struct {
+	table fair.Table[*guarded]
+	turns fair.Bucket
 }
 
 type guarded struct {
 	net.Conn
 	guard  *Guard
 	source mesh.Source
+	ward   *ward
 }
 
 // NewGuard takes over a TCP listener. TLS goes on top of it, and requests must pass [Guard.Handler].
@@ -53,7 +63,7 @@ func (g *Guard) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		from, _ := netip.ParseAddrPort(socket.RemoteAddr().String())
-		c := &guarded{socket, g, fair.SourceOf(from.Addr())}
+		c := &guarded{Conn: socket, guard: g, source: fair.SourceOf(from.Addr())}
 		loser := g.enter(c)
 		if loser != nil {
 			loser.Close()
@@ -69,14 +79,17 @@ func (g *Guard) enter(c *guarded) (loser *guarded) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := node.Now()
-	if !g.turns.Take(now, c.source, strangerRate, strangerRate) {
+	if c.ward = &g.public; slices.Contains(g.friends, c.source) {
+		c.ward = &g.friendly
+	}
+	if !c.ward.turns.Take(now, c.source, strangerRate, strangerRate) {
 		return c
 	}
-	if g.table.Len() >= g.places {
-		loser, _ = g.table.Victim(now)
+	if c.ward.table.Len() >= g.places {
+		loser, _ = c.ward.table.Victim(now)
 	}
 	g.strangers[c.RemoteAddr().String()] = c
-	g.table.Add(now, c.source, c)
+	c.ward.table.Add(now, c.source, c)
 	return loser
 }
 
@@ -96,15 +109,17 @@ func (g *Guard) allows(remote string, trusted bool) bool {
 	c := g.strangers[remote]
 	if c != nil && trusted {
 		g.forget(c)
+		others := slices.DeleteFunc(g.friends, func(s mesh.Source) bool { return s == c.source })
+		g.friends = append(others[max(0, len(others)+1-maxFriends):], c.source)
 	}
-	return c == nil || trusted || g.turns.Take(node.Now(), c.source, strangerRate, strangerRate)
+	return c == nil || trusted || c.ward.turns.Take(node.Now(), c.source, strangerRate, strangerRate)
 }
 
 func (g *Guard) forget(c *guarded) {
 	if remote := c.RemoteAddr().String(); g.strangers[remote] == c {
 		delete(g.strangers, remote)
 	}
-	g.table.Remove(c)
+	c.ward.table.Remove(c)
 }
 
 func (c *guarded) Close() error {

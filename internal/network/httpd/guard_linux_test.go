@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"layermesh/internal/core/mesh"
 )
 
 // newGuarded returns a port that trusts whoever asks for /1.
@@ -43,6 +45,25 @@ func TestAStrangersRequestsAreLimitedAndAnEncodersAreNot(t *testing.T) {
 	for i := range 3 * strangerRate {
 		if encoder.get(1) == nil {
 			t.Fatalf("the encoder's request %d was refused", i)
+		}
+	}
+}
+
+func TestAnEncoderCanComeBackThroughAFloodFromManySources(t *testing.T) {
+	g := NewGuard(nil)
+	knock := func(source mesh.Source) (c *guarded, admitted bool) {
+		socket, _ := net.Pipe()
+		c = &guarded{Conn: socket, guard: g, source: source}
+		return c, g.enter(c) != c
+	}
+	first, _ := knock(1)
+	g.allows(first.RemoteAddr().String(), true)
+	for try := range mesh.Source(10) {
+		for stranger := range mesh.Source(1000) {
+			knock(2 + 1000*try + stranger)
+		}
+		if _, admitted := knock(1); !admitted {
+			t.Fatal("it was turned away")
 		}
 	}
 }

@@ -12,17 +12,18 @@ import (
 )
 
 const (
-	// What a node chooses to send always leaves. The rest is acknowledgements, resends and answers, which
-	// the far end can call for, and which must be earned. A connection starts with enough for its handshake.
-	// It earns as much again as the node sends on it, and a part of what arrives: a lossy path needs a tenth.
-	firstCredit  = 4 << 10
+	// What a node chooses to send always leaves. The rest is handshakes, acknowledgements, resends and answers, which
+	// the far end can call for, and which must be earned. A connection earns as much again as
+	// the node sends on it, and a part of what arrives: a lossy path needs a tenth.
 	arrivalsPart = 8
 	// mostCredit lets a full window be sent again for as long as a silent connection lasts.
 	mostCredit = 128 << 10
-	// What is not earned may have a part of the upload, and at least the acknowledgements of fifty
-	// neighbours who talk and are never answered. Twice that much may leave at once.
+	// One that has run out is granted more, enough for a handshake, if its source is within its share. Grants may
+	// take a part of the upload, and at least ten a second. A hundred may be saved up, for a rush.
+	grant         = 2560
 	unearnedPart  = 16
-	leastUnearned = 16 << 10
+	leastUnearned = 10 * grant
+	leastSaved    = 100 * grant
 
 	// mostHeld is all that an honest connection could have waiting, in both directions at once.
 	mostHeld = 6 << 20
@@ -42,8 +43,9 @@ type budget struct {
 
 // account is one connection's part of a budget.
 type account struct {
-	budget *budget
-	end    func() // ends the connection, and may not block
+	budget  *budget
+	dialled bool   // by this node, so that its handshake is of its own choosing
+	end     func() // ends the connection, and may not block
 
 	// Guarded by budget.mu.
 	source mesh.Source // 0 until ICE has found the far end
@@ -55,8 +57,11 @@ func newBudget(upload float64) *budget {
 	return &budget{rate: max(upload/unearnedPart, leastUnearned), holders: map[*account]struct{}{}}
 }
 
-func (b *budget) open(end func()) *account {
-	a := &account{budget: b, end: end, credit: firstCredit}
+func (b *budget) open(dialled bool, end func()) *account {
+	a := &account{budget: b, dialled: dialled, end: end}
+	if dialled {
+		a.credit = 2 * grant
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.holders[a] = struct{}{}
@@ -98,11 +103,14 @@ func (a *account) afford(bytes int) bool {
 	b := a.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if a.credit >= bytes {
-		a.credit -= bytes
-		return true
+	if a.credit < bytes {
+		if !b.unearned.Spend(node.Now(), a.source, grant, b.rate, max(2*b.rate, leastSaved)) {
+			return false
+		}
+		a.credit += grant
 	}
-	return b.unearned.Spend(node.Now(), a.source, float64(bytes), b.rate, 2*b.rate)
+	a.credit -= bytes
+	return true
 }
 
 // hold changes the memory that is put down to the connection, and reports whether it may go on.

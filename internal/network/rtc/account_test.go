@@ -10,7 +10,7 @@ import (
 func TestWhenAllHoldTooMuchTheSourceThatHoldsMostLosesItsConnections(t *testing.T) {
 	b, ended := newBudget(0), map[mesh.Source]int{}
 	join := func(source mesh.Source, bytes int) {
-		a := b.open(func() { ended[source]++ })
+		a := b.open(false, func() { ended[source]++ })
 		a.locate(source)
 		a.hold(bytes)
 	}
@@ -26,16 +26,15 @@ func TestWhenAllHoldTooMuchTheSourceThatHoldsMostLosesItsConnections(t *testing.
 func TestOneSourcesConnectionsCannotDrawAllThatIsUnearned(t *testing.T) {
 	b := newBudget(0)
 	join := func(source mesh.Source) *account {
-		a := b.open(func() {})
+		a := b.open(false, func() {})
 		a.locate(source)
-		a.credit = 0
 		return a
 	}
 	for range 1000 {
 		join(2).afford(100)
 	}
 	if !join(1).afford(100) {
-		t.Error("another source's acknowledgement was lost")
+		t.Error("another source's packet was lost")
 	}
 }
 
@@ -67,7 +66,7 @@ func TestAnEndlessDTLSHandshakeIsNotTaken(t *testing.T) {
 
 func TestWhatIsNeverAcknowledgedIsCountedByTheMessage(t *testing.T) {
 	ended := false
-	s := &screen{account: newBudget(0).open(func() { ended = true })}
+	s := &screen{account: newBudget(0).open(false, func() { ended = true })}
 	for n := range 256 << 10 { // of one byte each
 		s.queued(1, n)
 	}
@@ -82,7 +81,7 @@ func FuzzScreen(f *testing.F) {
 		f.Add(append(make([]byte, sctpHeader), c...))
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		s := &screen{account: newBudget(0).open(func() {})}
+		s := &screen{account: newBudget(0).open(false, func() {})}
 		if s.inspect(packet) != nil {
 			return
 		}

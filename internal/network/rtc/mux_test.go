@@ -57,6 +57,23 @@ func TestAHostThatIsSilentGetsFewProbes(t *testing.T) {
 	}
 }
 
+func TestOffersDrawLessAtAHostThanTheyCost(t *testing.T) {
+	const offers, offerLen = 1000, 150 // of the shortest, with its headers
+	m, b, began, sent := newMux(), newBudget(0), time.Now(), 0
+	for range offers {
+		m.enrol("agent", b.open(false, func() {}))
+		p := m.open("agent", loopback)
+		for range maxProbes {
+			if p.mayWrite(stun.BindingRequest, parent) {
+				sent++
+			}
+		}
+	}
+	if spare := int(probeRate * (2 + time.Since(began).Seconds())); sent < offers || (sent-spare)*checkLen > offers*offerLen {
+		t.Errorf("%d offers drew %d probes", offers, sent)
+	}
+}
+
 func TestAFloodOfChecksIsCutShortAndSparesOtherAgents(t *testing.T) {
 	m, taken := newMux(), 0
 	honest, flooded := m.open("honest", loopback), m.open("flooded", loopback)

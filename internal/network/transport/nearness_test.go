@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 )
 
 // prying is an offer that names one address of each kind.
@@ -133,5 +134,16 @@ func TestOneSourcesIdentitiesDisplaceOnlyEachOther(t *testing.T) {
 	}
 	if honest.closed || len(r.closed) != 91 {
 		t.Errorf("%d were dropped; the honest one: %v", len(r.closed), honest.closed)
+	}
+}
+
+// Thousands of strangers may share a carrier's address, and a tracker takes them for one household.
+func TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHomeNetwork(t *testing.T) {
+	if known.Bug(t, "K44", `would be probed`) {
+		return
+	}
+	carrier, router := netip.MustParseAddr("203.0.113.1"), Candidate{IP: netip.MustParseAddr("192.168.1.1"), Port: 53}
+	if len(within(between(carrier, carrier), []Candidate{router})) > 0 {
+		t.Errorf("%v would be probed", router.IP)
 	}
 }

@@ -16,6 +16,8 @@ const (
 	// answerRate a second, which bounds the upload and CPU that they use: a handshake sends about 2 kB.
 	maxAnswering = 128
 	answerRate   = 50
+	// Only the origin needs so many. At a viewer they would fill the uplink that it asks for video on.
+	viewerAnswerRate = 10
 	// Any one neighbour may bring only a few.
 	maxAnsweringEach = 16
 	// fairHandshake is the time that an honest one needs.
@@ -50,8 +52,12 @@ func (e *Endpoint) roomToAnswer(now mesh.Time, via mesh.Addr, replaced *conn) bo
 	if same >= maxAnsweringEach && !via.IsTracker() {
 		return false
 	}
+	places := maxAnswering
+	if via.IsTracker() && e.id.addr == mesh.Origin {
+		places *= 2 // more than a tracker passes on for one source in the time of a fair handshake
+	}
 	var victim *conn
-	if len(rivals) >= maxAnswering {
+	if len(rivals) >= places {
 		// A tracker's offer never waits for a place, or one source's burst would shut out the rest until it was old.
 		var held map[mesh.Source]int
 		victim, held = mostCrowded(rivals, func(c *conn) mesh.Time { return c.deadline })
@@ -59,7 +65,11 @@ func (e *Endpoint) roomToAnswer(now mesh.Time, via mesh.Addr, replaced *conn) bo
 			return false
 		}
 	}
-	if !bucket.Take(now, payer, answerRate, 2*maxAnswering) {
+	rate := float64(viewerAnswerRate)
+	if e.id.addr == mesh.Origin {
+		rate = answerRate
+	}
+	if !bucket.Take(now, payer, rate, 2*maxAnswering) {
 		return false
 	}
 	if victim != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/network/ticket"
 )
 
@@ -42,5 +43,22 @@ func TestATelevisionOnceAdmittedPlaysToTheEndAtAnyRelay(t *testing.T) {
 		if _, err := at(c.hours, c.broadcast, c.secret, c.query); !errors.Is(err, c.want) {
 			t.Errorf("%s: %v, want %v", name, err, c.want)
 		}
+	}
+}
+
+func TestOneTokenDoesNotAdmitAnyNumberOfTelevisions(t *testing.T) {
+	if known.Bug(t, "K46", `one token admitted`) {
+		return
+	}
+	public, key, _ := ed25519.GenerateKey(nil)
+	g := hlsGate{ticket.Rule{Issuer: public, Audience: "final"}, []byte("s"), func() (mesh.Time, bool) { return time.Hour, true }}
+	token, admitted := ticket.Issuer{Key: key, Audience: "final"}.Bearer(time.Unix(7200, 0), time.Time{}), 0
+	for range 1000 {
+		if _, err := g.admit(url.Values{"token": {token}}); err == nil {
+			admitted++
+		}
+	}
+	if admitted > 100 {
+		t.Errorf("one token admitted %d at once", admitted)
 	}
 }
