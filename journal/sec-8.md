@@ -1,0 +1,9 @@
+# sec-8: any listed tracker set the origin's clock for tickets
+
+**How it showed.** After a Refused or an Introduction with last year's date, the origin admitted a ticket that had expired.
+
+**Cause.** The origin ran the viewer's code, which takes the time from trackers.
+
+**Mended.** At the origin, nothing sets that clock.
+
+**Test.** `TestATrackerCannotSetTheOriginsOwnClock`.
