@@ -7,5 +7,5 @@ An unlisted proxy at a carrier's or link-local address was taken for the client,
 
 **Mended.** Packets go to both the oldest and the newest agent of an address. A handshake through a tracker outranks one through a neighbour. There is one list, `fair.IsPublic`.
 
-**Tests.** `TestAStrangerCannotInterruptTwoOthersConnection`, `TestANeighbourCannotEndADialThatItDoesNotCarry`, `TestHearsayDoesNotHoldUpADialThroughATracker`, `TestAnUnlistedProxyThatAddsAHeaderIsNotTakenForANeighbour`.
+**Tests.** `TestAStrangerCannotInterruptTwoOthersConnection`, `TestASecondHandshakeWithAnAddressDoesNotStealIt`, `TestANeighbourCannotEndADialThatItDoesNotCarry`, `TestHearsayDoesNotHoldUpADialThroughATracker`, `TestAnUnlistedProxyThatAddsAHeaderIsNotTakenForANeighbour`.
 Between two neighbours' words there is still nothing to choose, so one who knows whom a viewer is dialling through another can end that dial.

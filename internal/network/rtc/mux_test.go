@@ -27,6 +27,20 @@ func TestProbingAnAddressDoesNotStealIt(t *testing.T) {
 	}
 }
 
+func TestASecondHandshakeWithAnAddressDoesNotStealIt(t *testing.T) {
+	m := newMux()
+	first, second := m.open("first", loopback), m.open("second", loopback)
+	first.mayWrite(stun.BindingSuccess, parent)
+	second.mayWrite(stun.BindingSuccess, parent)
+	m.route(packet{[]byte{applicationData, recordHeader: 0}, parent})
+	m.route(packet{[]byte{handshakeRecord, recordHeader: 0}, parent})
+	second.Close()
+	m.route(packet{[]byte{applicationData, recordHeader: 0}, parent})
+	if len(first.packets) != 2 || len(second.packets) != 2 {
+		t.Errorf("the first agent got %d packets, and the second %d", len(first.packets), len(second.packets))
+	}
+}
+
 func TestAnAgentHearsChecksFromOnlySoManyAddresses(t *testing.T) {
 	m, heard := newMux(), 0
 	p := m.open("agent", loopback)
