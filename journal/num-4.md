@@ -4,7 +4,7 @@
 
 **Cause.** A copy was known by the change time of the lock, which a restore in place leaves alone and `chmod` moves.
 
-**Mend.** The record of the furthest number is made anew for every segment, and holds its own time of birth, or else its inode. A restore must replace it, and permissions change neither.
+**Mend.** The record of the furthest number is made anew for every segment, and holds its own time of birth and its folder's, or else their inodes. A restore must replace it, and permissions change neither.
 
 **Tests.** `TestBackupRestoredInPlaceReusesNoNumber`, `TestRestartAfterChmodLeavesNoGap`.
 

@@ -186,7 +186,7 @@ func (s *Server) watch() {
 		s.dashboard.Record(snap)
 
 		switch {
-		case c.lost && time.Since(began) > patience:
+		case c.lost && c.status == dashboard.Recovering && time.Since(began) > patience:
 			s.fail(fmt.Errorf("%s has no trace of the broadcast %q, and no viewer or encoder has shown how far it had got; restore the folder, or %s",
 				s.cfg.Data, s.broadcast.Name, beginAnew))
 		case c.status == was:

@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/node"
+	"layermesh/internal/video/publish"
 )
 
 const (
@@ -152,6 +153,7 @@ func (f *Feed) restore(ctx context.Context) error {
 
 // put makes one attempt at a segment.
 func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
+	sent := node.Now()
 	ack, err := f.client.put(ctx, s, f.receipt, f.expire(), f.clock())
 	if statusOf(err) == http.StatusPreconditionFailed {
 		if err = f.restore(ctx); err == nil {
@@ -161,7 +163,7 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 	if err != nil {
 		return ack, err
 	}
-	f.told, f.toldAt = time.Duration(ack.NowMs)*time.Millisecond, node.Now()
+	f.setClock(time.Duration(ack.NowMs)*time.Millisecond, node.Now()-sent)
 	if f.receipt = ack.Receipt; f.remember != nil {
 		f.remember(ack.Receipt)
 	}
@@ -181,6 +183,17 @@ func (f *Feed) clock() mesh.Time {
 		return f.told + since
 	}
 	return 0
+}
+
+// setClock takes the time in an acknowledgement. One that was slow to come, or to be read,
+// says only that it is now somewhat later: to believe it would put the broadcast back.
+func (f *Feed) setClock(told mesh.Time, took time.Duration) {
+	if was := f.clock(); took > publish.LeastSkew/2 && was != 0 {
+		told = min(max(was, told), told+took)
+	} else if took > publish.LeastSkew/2 {
+		told = 0
+	}
+	f.told, f.toldAt = told, node.Now()
 }
 
 // statusOf returns that of a refusal, or 0.

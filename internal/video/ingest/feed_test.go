@@ -144,3 +144,14 @@ func TestALiveFeedThatStallsAndCatchesUpIsSoonLiveAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowAcknowledgementDoesNotPutTheClockBack(t *testing.T) {
+	feed := NewFeed(nil, quiet)
+	if feed.setClock(time.Hour, 3*time.Second); feed.clock() != 0 {
+		t.Errorf("a first answer that took 3 s gave the time as %v", feed.clock())
+	}
+	feed.setClock(time.Hour, time.Millisecond)
+	if feed.setClock(time.Hour-3*time.Second, 3*time.Second); feed.clock() < time.Hour {
+		t.Errorf("the clock has gone back to %v", feed.clock())
+	}
+}

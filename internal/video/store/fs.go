@@ -153,8 +153,8 @@ func (d *Dir) Rename(from, to string) error { return os.Rename(d.join(from), d.j
 // Remove implements [FS].
 func (d *Dir) Remove(name string) error { return os.Remove(d.join(name)) }
 
-// Birth implements [FS].
-func (d *Dir) Birth(name string) string { return birth(d.join(name)) }
+// Birth implements [FS]. The folder's counts too, since a backup may be made of hard links.
+func (d *Dir) Birth(name string) string { return birth(d.path) + " " + birth(d.join(name)) }
 
 // Sync implements [FS].
 func (d *Dir) Sync() error { return SyncDir(d.path) }
