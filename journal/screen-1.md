@@ -15,5 +15,5 @@ and sleep are all that one case.
 early.
 
 **Cost.** A browser has 0.15 s less in which to fetch a segment. One that falls behind now jumps, where it used to stay behind. A browser that was stopped
-draws the picture or two that it had ready before any script runs, and no page can prevent that. Only Chromium has been measured, and with no real sound
+draws the picture or two that it had ready before any script runs, and no page can prevent that. Only Chromium and, once, Firefox 153 have been measured, with no real sound
 card.

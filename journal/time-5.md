@@ -12,4 +12,4 @@ holds back skips, which the answer may show not to be due, but never past a segm
 `TestAnAnswerTooSlowToShowAJumpDoesNotRuleOneOut`.
 
 **Cost, and what is left.** A Hello after each freeze, whose skips are reported up to 2 s later. Until a tracker answers, the viewer must take the
-step for sleep, and so plays that much early, or skips if the step is most of the delay.
+step for sleep, and so plays that much early, or skips if the step is most of the delay. The page does so only after those 2 s: it holds back pictures too.

@@ -19,3 +19,19 @@ func TestAPlayerThatKeepsSegmentsHasItsLeadOnAnyPath(t *testing.T) {
 		}
 	}
 }
+
+func TestSuchAPlayerIsHandedNothingAfterALeapUntilATrackerHasAnswered(t *testing.T) {
+	const step, due = 2 * time.Second, time.Hour + 2400*ms
+	var c clock.Clock
+	c.SetSegment(time.Second)
+	c.SetDelay(8 * time.Second)
+	c.SetLead(400 * ms)
+	now := origin{ahead: time.Hour}.answer(&c, 0, 0, 0) + step
+	if c.Leap(now); c.PlayTime(due) < now+time.Second {
+		t.Errorf("a segment that is really due in 2.4 s is handed over in %v", c.PlayTime(due)-now)
+	}
+	origin{ahead: time.Hour - step}.answer(&c, now, 10*ms, 10*ms)
+	if wait := c.PlayTime(due) - now; wait < 1980*ms || wait > 2000*ms {
+		t.Errorf("after the answer it is handed over in %v", wait)
+	}
+}
