@@ -3,5 +3,7 @@
 **How it showed.** The page was under 10 kB short of the 1 MB that `TestThePageIsSmallOrSaysThatItIsMissing` allows, and every mend to the peer adds to it.
 
 **Mended.** The peer is packed at brotli's quality 11, in place of 10. That took the page from 990,622 bytes to 958,699, with the same module inside.
+The limit without brotli, of 1.3 MB, was then the nearer. So `pack/gzip.go` looks for the cheapest way through each block, as Zopfli does, which took the
+module from 1,263,760 bytes to 1,211,063. It runs beside brotli, and the build checks that it unzips.
 
 **Cost.** `make` takes about 10 s longer when the peer has changed.

@@ -5,7 +5,6 @@ package main
 import (
 	"bytes"
 	"cmp"
-	"compress/gzip"
 	"log"
 	"os"
 	"os/exec"
@@ -30,21 +29,22 @@ func main() {
 	wasm, err = joinData(wasm)
 	check(err)
 
-	// The page unzips it, so that it is small on any host, however that is set up.
-	var zipped bytes.Buffer
-	z, err := gzip.NewWriterLevel(&zipped, gzip.BestCompression)
-	check(err)
-	_, err = z.Write(wasm)
-	check(err)
-	check(z.Close())
-	if old, _ := os.ReadFile(built + "mesh.bin"); !bytes.Equal(old, zipped.Bytes()) || missing(built+"mesh.bin.br") {
-		// A host that can will send this in its place, for the browser to unpack. It takes seconds to make.
+	// Packing takes many seconds.
+	if old, _ := os.ReadFile(built + "mesh.bin"); !unzipsTo(old, wasm) || missing(built+"mesh.bin.br") {
+		// The page unzips it, so that it is small on any host, however that is set up.
+		zipped := make(chan []byte)
+		go func() { zipped <- zip(wasm) }()
+		// A host that can will send this in its place, for the browser to unpack.
 		var small bytes.Buffer
 		br := brotli.NewWriterOptions(&small, brotli.WriterOptions{Quality: brotliQuality, LGWin: brotliWindow})
 		_, err = br.Write(wasm)
 		check(cmp.Or(err, br.Close()))
 		check(os.WriteFile(built+"mesh.bin.br", small.Bytes(), 0o644))
-		check(os.WriteFile(built+"mesh.bin", zipped.Bytes(), 0o644))
+		packed := <-zipped
+		if !unzipsTo(packed, wasm) {
+			log.Fatal("cannot build the player: what was zipped does not unzip")
+		}
+		check(os.WriteFile(built+"mesh.bin", packed, 0o644))
 	}
 
 	// The glue must come from the same release as the compiler.
