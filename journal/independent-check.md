@@ -1,6 +1,6 @@
 # The independent check
 
-**Decided.** The promises are checked from outside, by people who did not write the code. `make audit` puts real processes through sixteen plans of
+**Decided.** The promises are checked from outside, by people who did not write the code. `make audit` puts real processes through nineteen plans of
 faults, with a checker that shares no code with them. Reviewers read each change, attack it with scripts, and check every test that its own author
 changed.
 
@@ -30,9 +30,13 @@ disk. It now has the faults that showed those bugs, and neither excuse. The [fin
 | 16 | A relay that lacks the stream says so. | [relays](../docs/relays.md) | Its `/healthz`, with a download too slow for the base. |
 | 17 | An offer from outside draws no probe of a private address. | security | Each node's kernel counts the probes. Those of a public address show that the offers were heard. |
 | 18 | The page fetches and shares only when asked, under its policy. | [embedding](../docs/embedding.md) | The site's log, the router's count of packets, and Chromium's reports. |
+| 19 | HLS has the encoder's pictures, the same from each relay, and outlives one. | relays | Pieces of the pictures are looked for in each segment, and no number may be missing. |
+| 20 | Only a valid ticket is served. | [tickets](../docs/tickets.md) | No picture for the unpaid or an edited link, nor a delay after a ticket ends; `403` for a playlist with no right. |
+| 21 | The operator's figures are true, and private. | operating | `/metrics` against the processes alive, once the census has had time. |
 
 Rows 1 to 5 are the README's five. Row 3 is owed from a cover of 1.25, where release 0.1 needed about 1.26. Row 4 allows one kind of gap, which
-[cannot be avoided](old-disk.md): with disk and receipt both lost, nobody can say whether one more number was signed.
+[cannot be avoided](one-rule-for-signing.md#what-no-rule-can-mend): with disk and encoder both lost, nobody can say whether one more number was signed. Each is noted.
+The reuse in `rollback` cannot be avoided either. It is printed as `KNOWN`, and the plan fails if it does not show.
 
 ## Method
 
@@ -59,9 +63,12 @@ The plans are fixed, and run side by side as far as there are cores. `make audit
 | `nats` | Most of the upload is behind strict NATs. | base-3 |
 | `players` | A player pauses, nobody reads the JSON, and a recording is begun again. | watch-1, file-1 |
 | `hostile` | Neighbours change and replay blocks and manifests, and name private addresses. | nothing |
+| `televisions` | Two relays serve HLS, while each in turn loses the mesh or restarts. | nothing |
+| `tickets` | The site, the origin and a relay fail. Some guests never pay, and one stops for a while. | nothing |
+| `figures` | Viewers leave, the feed pauses and the origin restarts, under the operator's eyes. | ops-2 |
 | `page` | Chromium loads the player with no `autoplay`, plays it with no consent, and removes it. | nothing |
 
-It has no tickets, TLS or HLS, and does not judge the operator's figures. In [`match`](../internal/lab/audit/plan_match.go) the origin has 4 Mbps, and there is a
+It has no TLS, no flood and no real player of HLS, and does not look at a browser's screen. In [`match`](../internal/lab/audit/plan_match.go) the origin has 4 Mbps, and there is a
 stand-alone tracker, and 21 viewers with 0.6 to 4 Mbps:
 
 | seconds | what happens |

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -32,10 +33,13 @@ const (
 	relayHealth = "16 a relay that lacks the stream says so"
 	noPrying    = "17 an offer from outside draws no probe of a private address"
 	pageKeeps   = "18 the page fetches and shares only when asked, under its policy"
+	hlsTrue     = "19 HLS has the encoder's pictures, the same from each relay, and outlives one"
+	ticketsHold = "20 only a valid ticket is served"
+	trueFigures = "21 the operator's figures are true, and private"
 )
 
 var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses, toldTruly, reasons, uploads,
-	firstCome, oneOrigin, outputs, relayHealth, noPrying, pageKeeps}
+	firstCome, oneOrigin, outputs, relayHealth, noPrying, pageKeeps, hlsTrue, ticketsHold, trueFigures}
 
 // verdict is what a record shows.
 type verdict struct {
@@ -43,6 +47,7 @@ type verdict struct {
 	began  int64
 	tested map[string]int // so that a promise cannot hold for want of trying
 	broken map[string][]string
+	known  map[string]bool // broken by the plan's known bug
 	notes  []string
 }
 
@@ -56,6 +61,25 @@ func (v *verdict) expect(promise string, kept bool, at int64, format string, arg
 	}
 }
 
+// setAside takes out the complaints that are the symptom of the plan's known bug, and returns them.
+func (v *verdict) setAside() (known []string) {
+	if v.plan.bug == "" {
+		return nil
+	}
+	symptom := regexp.MustCompile(v.plan.symptom)
+	for _, promise := range promises {
+		for _, complaint := range v.broken[promise] {
+			if symptom.MatchString(complaint) {
+				known, v.known[promise] = append(known, complaint), true
+			}
+		}
+		if v.broken[promise] = slices.DeleteFunc(v.broken[promise], symptom.MatchString); len(v.broken[promise]) == 0 {
+			delete(v.broken, promise)
+		}
+	}
+	return known
+}
+
 func (v *verdict) second(at int64) float64 { return float64(at-v.began) / 1000 }
 
 func (v *verdict) print(w io.Writer) {
@@ -66,7 +90,7 @@ func (v *verdict) print(w io.Writer) {
 			continue
 		}
 		if len(broken) == 0 {
-			fmt.Fprintf(w, "holds   %s (%d checks)\n", p, v.tested[p])
+			fmt.Fprintf(w, "%-7s %s (%d checks)\n", map[bool]string{true: "KNOWN", false: "holds"}[v.known[p]], p, v.tested[p])
 			continue
 		}
 		fmt.Fprintf(w, "BROKEN  %s (%d of %d checks)\n", p, len(broken), v.tested[p])
@@ -136,7 +160,7 @@ type checker struct {
 func check(p *plan, events []event) *verdict {
 	c := &checker{made: map[string]event{}, numbered: map[int]event{}, twins: map[int]event{}, busiest: map[int]int{}}
 	c.origin = node{name: origin, kbps: p.originKbps}
-	c.verdict = verdict{plan: p, began: events[0].At, tested: map[string]int{}, broken: map[string][]string{}}
+	c.verdict = verdict{plan: p, began: events[0].At, tested: map[string]int{}, broken: map[string][]string{}, known: map[string]bool{}}
 	c.gather(events)
 	c.checkIngest(events)
 	c.checkViewers()

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 )
@@ -92,12 +93,20 @@ func (c *checker) checkIngest(events []event) {
 			for _, before := range c.acked {
 				before.orphaned = before.orphaned || diskGone && feedGone && before.lost >= last.At
 			}
+			// An encoder that was stopped may not have heard the answer to its last segment.
+			if last != nil && feedGone && a.Seq == last.Seq+2 && slices.ContainsFunc(events, pictureOf(last.Seq+1)) {
+				last = &ack{event: event{Seq: last.Seq + 1, Due: last.Due + segmentMs}}
+			}
 			c.checkPlace(a, last, diskGone && feedGone, feedGone || rivals)
 			c.expect(carriesOn, e.At-able < recoveryMs, e.At, "the origin accepted nothing for %d ms", e.At-able)
 			last, able, diskGone, feedGone = a, e.At, false, false
 			byID[e.ID], c.numbered[e.Seq], c.acked = a, e, append(c.acked, a)
 		}
 	}
+}
+
+func pictureOf(seq int) func(event) bool {
+	return func(e event) bool { return e.Kind == played && e.Seq == seq && e.Layers > 0 }
 }
 
 // checkPlace checks a new segment's number and due time. Numbers may be passed
@@ -112,6 +121,9 @@ func (c *checker) checkPlace(a, last *ack, mayJump, mayPause bool) {
 	_, a.reuses = c.numbered[a.Seq]
 	c.expect(numbering, !a.reuses, a.At, "the number %d was used again", a.Seq)
 	c.expect(numbering, a.reuses || a.Seq == last.Seq+1 || mayJump && a.Seq > last.Seq, a.At, "segment %d follows %d", a.Seq, last.Seq)
+	if mayJump && a.Seq > last.Seq+1 {
+		c.notes = append(c.notes, fmt.Sprintf("a gap that cannot be avoided (num-9): at %.1f s, with disk and encoder both lost, %d follows %d", c.second(a.At), a.Seq, last.Seq))
+	}
 	step := a.Due - last.Due
 	c.expect(timetable, step >= segmentMs-slewMs && (mayPause || step <= segmentMs+slewMs), a.At, "segment %d is due %d ms after the last", a.Seq, step)
 }

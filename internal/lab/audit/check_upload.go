@@ -21,7 +21,7 @@ func (c *checker) checkUpload(n *node) {
 	if len(n.counts) < 2 {
 		return
 	}
-	kbps := func(from, to event) float64 { return float64(to.Bytes-from.Bytes) * 8 / float64(to.At-from.At) }
+	kbps := func(from, to event) float64 { return float64(to.Bytes-from.Bytes) * 8 / float64(to.At-from.At+from.Ms) }
 	if first, last := n.counts[0], n.counts[len(n.counts)-1]; n.kbps == 0 {
 		var kbits int
 		for _, e := range n.said {

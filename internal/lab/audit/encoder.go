@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	mathrand "math/rand/v2"
 	"net/http"
 	"slices"
@@ -41,12 +42,14 @@ type encoder struct {
 
 	lock    sync.Mutex
 	all     []segment
-	history []segment // acknowledged by the present disk
+	history []segment      // acknowledged by the present disk
+	ids     map[int]string // by number
 }
 
 type segment struct {
 	id, sizes string
 	body      []byte
+	layers    [][]byte
 	ready     time.Time
 	keeps     bool   // whether to say that those before it can be handed over again
 	receipt   string // its own
@@ -61,13 +64,32 @@ type feed struct {
 }
 
 func newEncoder(r *recorder, p *plan, host int) *encoder {
-	return &encoder{recorder: r, node: map[int]string{twinHost: twin}[host], admin: "http://" + address(host) + ":8081", ladder: p.layers()}
+	return &encoder{recorder: r, node: map[int]string{twinHost: twin}[host], admin: "http://" + address(host) + ":8081", ladder: p.layers(), ids: map[int]string{}}
 }
 
 func (e *encoder) everything() []segment {
 	e.lock.Lock()
 	defer e.lock.Unlock()
 	return slices.Clone(e.all)
+}
+
+// newest returns the highest number that has been acknowledged.
+func (e *encoder) newest() int {
+	e.lock.Lock()
+	defer e.lock.Unlock()
+	return slices.Max(append(slices.Collect(maps.Keys(e.ids)), 0))
+}
+
+// layer returns one layer of the segment that has a number, or nil.
+func (e *encoder) layer(seq, layer int) []byte {
+	e.lock.Lock()
+	defer e.lock.Unlock()
+	for _, s := range e.all {
+		if s.id == e.ids[seq] && layer >= 1 && layer <= len(s.layers) {
+			return s.layers[layer-1]
+		}
+	}
+	return nil
 }
 
 func (e *encoder) forgetHistory() {
@@ -147,7 +169,7 @@ func (e *encoder) encode(id string) segment {
 
 // keep records a segment that has been ready for so long.
 func (e *encoder) keep(id string, layers [][]byte, ageMs int64) segment {
-	s := segment{id: id}
+	s := segment{id: id, layers: layers}
 	var sizes, hashes []string
 	for _, layer := range layers {
 		s.body = append(s.body, layer...)
@@ -165,7 +187,7 @@ func (e *encoder) handOver(ctx context.Context, f *feed, backlog <-chan segment)
 	var kept []segment
 	acks := 0
 	for s := range backlog {
-		kept = slices.DeleteFunc(kept, func(k segment) bool { return time.Since(k.ready) > delayMs*time.Millisecond })
+		kept = slices.DeleteFunc(kept, func(k segment) bool { return time.Since(k.ready) > (delayMs+segmentMs)*time.Millisecond })
 		for s.keeps = true; ctx.Err() == nil; {
 			time.Sleep(time.Until(time.UnixMilli(f.notBefore.Load())))
 			status, receipt := e.offer(ctx, s, f.receipt)
@@ -221,6 +243,9 @@ func (e *encoder) hear(id string, status int, body []byte) (receipt string) {
 	}
 	if status == http.StatusOK && json.Unmarshal(body, &ack) == nil {
 		answer.Seq, answer.Due, answer.Text = ack.Seq, ack.DueMs, ""
+		e.lock.Lock()
+		e.ids[ack.Seq] = id
+		e.lock.Unlock()
 	}
 	e.note(answer)
 	if status == http.StatusOK {

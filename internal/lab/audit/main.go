@@ -113,7 +113,14 @@ func judgeRecord(p *plan, path string) error {
 		return err
 	}
 	v := check(p, events)
+	shown := v.setAside()
 	v.print(os.Stdout)
+	if p.bug != "" {
+		if len(shown) == 0 {
+			return fmt.Errorf("%s did not show; if it is mended, unmark the plan", p.bug)
+		}
+		fmt.Printf("KNOWN   %s stands (%d complaints), such as %s\n", p.bug, len(shown), shown[0])
+	}
 	if p == match {
 		if err := catchForgeries(events); err != nil {
 			return err

@@ -20,10 +20,14 @@ type plan struct {
 
 	tests []string // the promises that count as broken if the record never tests them
 	only  bool     // no other promise is owed
+
+	// A plan that shows a bug in the README's known issues names it. It then fails if no complaint
+	// matches the symptom, as well as for any that does not.
+	bug, symptom string
 }
 
 // plans has the longest first, so that the rest can run beside them.
-var plans = []*plan{match, links, disks, relays, crowd, strictNATs, standbys, rollback, slowTracker, outages, realEncoder, hostile, busy, players, page, twins}
+var plans = []*plan{match, links, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, realEncoder, hostile, busy, players, page, twins}
 
 func planNamed(name string) *plan {
 	if i := slices.IndexFunc(plans, func(p *plan) bool { return p.name == name }); i >= 0 {
@@ -36,6 +40,7 @@ var (
 	evenLadder  = []int{baseKbps, baseKbps, baseKbps}
 	fullLadder  = []int{baseKbps, 500, 700, 1000, 1400}
 	loneTracker = "LAYERMESH_ORIGIN_TRACKERS=http://" + address(trackerHost) + ":8082"
+	twoRelays   = "LAYERMESH_ORIGIN_RELAYS=http://" + address(relayHost) + ":8083,http://" + address(otherRelayHost) + ":8083"
 
 	// usual is what every plan with an audience tests.
 	usual = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, notStarved}

@@ -31,13 +31,16 @@ var disks = &plan{name: "disks", cores: 1, originKbps: 8000, blockDevice: true, 
 }}
 
 // rollback brings back an old image and a new encoder while no viewer can reach the origin.
-var rollback = &plan{name: "rollback", cores: 1, originKbps: 8000, blockDevice: true, tests: usual, write: func(s *script) {
-	s.begin(6, s.encoder.restart)
-	s.at(15.5, s.snapshot)
-	s.cutOff(45, 59, 0, 1, 2, 3, 4, 5)
-	s.crash(45.5, 46.5, s.rollBack, s.encoder.restart)
-	s.at(100, s.stopOrigin)
-}}
+// Nothing tells that from a plain crash, so numbers are used again until the viewers are back.
+var rollback = &plan{name: "rollback", cores: 1, originKbps: 8000, blockDevice: true, tests: usual,
+	bug: "num-5", symptom: `^ [56]\d\.\d s: (the number \d+ was used again|segment \d+ (follows|is due \d+ ms after the last))`,
+	write: func(s *script) {
+		s.begin(6, s.encoder.restart)
+		s.at(15.5, s.snapshot)
+		s.cutOff(45, 59, 0, 1, 2, 3, 4, 5)
+		s.crash(45.5, 46.5, s.rollBack, s.encoder.restart)
+		s.at(100, s.stopOrigin)
+	}}
 
 // standbys has a second encoder come first to an origin that has lost its disk, and then
 // has one come back with a receipt from before another's turn.

@@ -87,7 +87,7 @@ var slowTracker = &plan{name: "tracker", cores: 1, originKbps: 8000, tests: usua
 
 // relays has viewers with no UDP, some of them in one office, while each of two relays fails in turn.
 var relays = &plan{name: "relays", cores: 1, originKbps: 8000, tests: append(slices.Clip(usual), relayHealth),
-	settings: []string{"LAYERMESH_ORIGIN_RELAYS=http://" + address(relayHost) + ":8083,http://" + address(otherRelayHost) + ":8083"},
+	settings: []string{twoRelays},
 	write: func(s *script) {
 		enlist("alone", true, 4, 5, 6)
 		enlist("office", true, 7, 8, 9)
@@ -105,7 +105,7 @@ var relays = &plan{name: "relays", cores: 1, originKbps: 8000, tests: append(sli
 		s.slowDown(105, 145, baseKbps*3/4, false, otherRelayHost)
 		for _, second := range []float64{128, 134, 140} {
 			s.at(second, func() {
-				status, body := outcome(client.Get("http://" + address(otherRelayHost) + ":8083/healthz"))
+				status, body := askRelay(otherRelayHost, "/healthz")
 				s.observe(relayHealth, status != http.StatusOK, "with too little download for the base, it said %s", body)
 			})
 		}

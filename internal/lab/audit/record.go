@@ -70,7 +70,7 @@ const (
 	stranded = "stranded" // a viewer can reach the trackers, and nobody else
 	rescued  = "rescued"
 	hidden   = "hidden"  // from now on, nobody can reach a tracker
-	counted  = "counted" // the Bytes that a node's host has sent, by the kernel's count
+	counted  = "counted" // the Bytes that a node's host has sent, by the kernel's count at most Ms ago
 
 	linked   = "linked"    // the origin printed its link: Text
 	surveyed = "surveyed"  // the IDs whose bytes are on a dead origin's disk

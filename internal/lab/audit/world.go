@@ -46,6 +46,7 @@ func address(host int) string { return network(host) + ".2" }
 type world struct {
 	*recorder
 	plan          *plan
+	settings      []string
 	program, logs string
 	encoder       *encoder
 	link          string
@@ -75,7 +76,7 @@ func perform(p *plan, program, path string) error {
 	}
 	defer f.Close()
 	r := &recorder{out: json.NewEncoder(f)}
-	w := &world{recorder: r, plan: p, program: program, logs: filepath.Dir(path), encoder: newEncoder(r, p, originHost)}
+	w := &world{recorder: r, plan: p, settings: p.settings, program: program, logs: filepath.Dir(path), encoder: newEncoder(r, p, originHost)}
 	w.build()
 	go w.watchClock()
 	go w.countUploads()
@@ -132,7 +133,7 @@ func (w *world) command(host int, args ...string) *exec.Cmd {
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of the way of job control
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "LAYERMESH_ORIGIN_LAYERS_KBPS="+commas(w.plan.layers()))
-	cmd.Env = append(cmd.Env, w.plan.settings...)
+	cmd.Env = append(cmd.Env, w.settings...)
 	return cmd
 }
 
@@ -195,11 +196,11 @@ func (w *world) startTracker() {
 	w.start(trackerHost, "tracker", 0, ignore, "tracker", w.link)
 }
 
-func (w *world) startRelay(host int) {
+func (w *world) startRelay(host int, flags ...string) {
 	const kbps = 20_000
 	w.lives[host]++
 	w.start(host, fmt.Sprintf("relay%d.%d", host-relayHost, w.lives[host]), kbps, ignore,
-		"relay", w.link, "--listen", address(host)+":8083", "--upload-mbps", mbps(kbps))
+		append([]string{"relay", w.link, "--listen", address(host) + ":8083", "--upload-mbps", mbps(kbps)}, flags...)...)
 }
 
 func (w *world) startViewer(host, kbps int, flags ...string) {
@@ -254,13 +255,14 @@ func (w *world) signal(kind string, hosts ...int) {
 func (w *world) countUploads() {
 	counter := regexp.MustCompile(`([\d.]+) counter packets \d+ bytes (\d+)`)
 	for range time.Tick(time.Second) {
+		asked := time.Now().UnixMilli()
 		out, err := exec.Command("nft", "list", "set", "ip", "audit", "sent").Output()
 		must(err)
 		for _, m := range counter.FindAllStringSubmatch(string(out), -1) {
 			if name, ok := w.residents.Load(m[1]); ok {
 				bytes, err := strconv.ParseInt(m[2], 10, 64)
 				must(err)
-				w.note(event{Kind: counted, Node: name.(string), Bytes: bytes})
+				w.note(event{Kind: counted, Node: name.(string), Bytes: bytes, Ms: time.Now().UnixMilli() - asked})
 			}
 		}
 	}

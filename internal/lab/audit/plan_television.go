@@ -1,0 +1,145 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// televisions asks two relays for every segment that either lists, while each in turn loses the mesh or restarts.
+var televisions = &plan{name: "televisions", cores: 2, originKbps: 8000, settings: []string{twoRelays}, tests: append(slices.Clip(usual), hlsTrue), write: func(s *script) {
+	s.begin(4, s.startEncoder)
+	s.at(0, func() { s.startRelay(relayHost) }, func() { s.startRelay(otherRelayHost) })
+	sets := []*television{{world: s.world, variant: 0}, {world: s.world, variant: 2}}
+	for _, tv := range sets {
+		s.at(20, func() { go tv.watch(s.hlsPath()) })
+		s.at(125, tv.judge)
+	}
+	s.at(35, func() { s.strand(stranded, otherRelayHost) })
+	s.at(47, func() { s.strand(rescued, otherRelayHost) })
+	s.send(70, killed, relayHost)
+	s.at(75, func() { s.startRelay(relayHost) })
+	s.crash(105.5, 106.5)
+	s.at(126, s.stopOrigin)
+}}
+
+// hlsPath returns the folder of the playlists, which the first relay has logged.
+func (w *world) hlsPath() string {
+	log, err := os.ReadFile(filepath.Join(w.logs, "relay0.1.log"))
+	must(err)
+	path := regexp.MustCompile(`/hls/\w+/`).Find(log)
+	if path == nil {
+		must(errors.New("the relay did not log its HLS address"))
+	}
+	return string(path)
+}
+
+func askRelay(host int, path string) (int, []byte) {
+	return outcome(client.Get("http://" + address(host) + ":8083" + path))
+}
+
+// listed returns the addresses in a playlist, or none if it is refused.
+func listed(host int, path string) []string {
+	status, body := askRelay(host, path)
+	if status != http.StatusOK {
+		return nil
+	}
+	return slices.DeleteFunc(strings.Split(string(body), "\n"), func(line string) bool { return line == "" || line[0] == '#' })
+}
+
+// television reads one variant as a cache in front of both relays would.
+type television struct {
+	*world
+	variant int
+
+	mu      sync.Mutex
+	numbers []int // that it got from either
+}
+
+var segmentName = regexp.MustCompile(`(\d)/(\d+)[^/]*$`)
+
+func (tv *television) watch(folder string) {
+	type fetch struct {
+		host int
+		name string
+	}
+	done, sums := map[fetch]bool{}, map[string][sha256.Size]byte{}
+	for range time.Tick(segmentMs * time.Millisecond) {
+		for _, host := range []int{relayHost, otherRelayHost} {
+			variants := listed(host, folder+"live.m3u8")
+			if len(variants) <= tv.variant {
+				continue
+			}
+			names := listed(host, folder+variants[tv.variant])
+			for _, name := range names[max(0, len(names)-4):] {
+				if done[fetch{host, name}] {
+					continue
+				}
+				response, err := client.Get("http://" + address(host) + ":8083" + folder + name)
+				status, stream := outcome(response, err)
+				if status != http.StatusOK {
+					continue
+				}
+				done[fetch{host, name}] = true
+				got, sum := response.Request.URL.Path, sha256.Sum256(stream) // after any redirection
+				if before, ok := sums[got]; ok {
+					tv.observe(hlsTrue, before == sum, "%s was asked for twice, and its bytes compared", got)
+				}
+				sums[got] = sum
+				tv.check(got, stream)
+			}
+		}
+	}
+}
+
+// check looks in a transport stream for pieces of the pictures that the encoder made under its number.
+func (tv *television) check(name string, stream []byte) {
+	const packetLen, pieceLen = 188, 24
+	var payload []byte
+	for packet := range slices.Chunk(stream[:len(stream)/packetLen*packetLen], packetLen) {
+		header := 4
+		if packet[3]&0x20 != 0 {
+			header += 1 + int(packet[4])
+		}
+		payload = append(payload, packet[min(header, packetLen):]...)
+	}
+	m := segmentName.FindStringSubmatch(name)
+	if m == nil {
+		must(errors.New("cannot tell the layer and number of " + name))
+	}
+	layer, _ := strconv.Atoi(m[1])
+	seq, _ := strconv.Atoi(m[2])
+	if made := tv.encoder.layer(seq, layer); made != nil {
+		_, pictures, _ := bytes.Cut(made, []byte("mdat"))
+		pictures, _, _ = bytes.Cut(pictures, []byte("ftyp"))
+		found := 0
+		for i := range 8 { // some may lie across the end of a picture
+			if at := len(pictures) * (i + 1) / 10; bytes.Contains(payload, pictures[at:at+pieceLen]) {
+				found++
+			}
+		}
+		tv.observe(hlsTrue, found >= 5, "%s had %d of 8 pieces of the encoder's pictures", name, found)
+	}
+	tv.mu.Lock()
+	defer tv.mu.Unlock()
+	tv.numbers = append(tv.numbers, seq)
+}
+
+func (tv *television) judge() {
+	const owed = 95 // of the 105 s for which it is on
+	tv.mu.Lock()
+	defer tv.mu.Unlock()
+	got := slices.Compact(slices.Sorted(slices.Values(tv.numbers)))
+	tv.observe(hlsTrue, len(got) >= owed && got[len(got)-1]-got[0] == len(got)-1, "with one relay always well, a television got %v", got)
+}
