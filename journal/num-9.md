@@ -4,7 +4,7 @@
 
 **Cause.** It is deliberate.
 
-**Mend.** None is possible: [a segment may have been signed](one-rule-for-signing.md#what-no-rule-can-mend) that only a viewer who is cut off holds. Even a kept receipt does not say what was in flight. The gap is one smaller than it was, and `chmod` no longer causes one.
+**Mend.** None is possible once the receipt is lost: [a segment may have been signed](one-rule-for-signing.md#what-no-rule-can-mend) that only a viewer who is cut off holds. But `encode` now keeps its receipt, and notes whether a segment was in flight, so its restart seldom causes one (`TestAReceiptOutlivesTheEncoder`). The gap is one smaller than it was, and `chmod` no longer causes one.
 
 **Tests.** `TestALostDiskAndEncoderLeaveNoGap` and `TestALostDiskWithNoAudienceLeavesNoGap` are expected to fail.
 

@@ -9,15 +9,15 @@ whose table of cases signed at once on evidence that might be old. A reuse is wo
 | witness | what it proves |
 | --- | --- |
 | The disk's record | How far this folder knows the broadcast got, and whether it is **whole**: not blank, not a copy, and never shown to be behind. It is made anew for each segment and holds its own time of birth, which no copy keeps. |
-| An encoder's **own** receipt, for the segment just before this one | That the next number is unused, or was used for these very bytes, unless another encoder has had a turn. |
-| Any other receipt: a standby's, or one kept from an earlier run | That the broadcast got at least that far, and in what format. |
+| An encoder's **own** receipt, for the segment just before this one | That the next number is unused, or was used for these very bytes, unless another encoder has had a turn. It outlives `encode`, whose file is renamed before each segment is tried: so the next run knows if one was in flight. |
+| Any other receipt: a standby's, or one from a run that died with a segment in flight | That the broadcast got at least that far, and in what format. |
 | A manifest from a viewer, relay or lone tracker | The same, and which video had that number. It may be old, or replayed on purpose. |
 
 The furthest place is known to be the last if the disk is whole. If it is not, it takes an encoder's own receipt for that place, and a reason to
 think that no other encoder had a turn: the origin started too soon after the receipt for a standby to have been let in, or the audience shows a
 manifest from about then, and none later.
 
-The witnesses get 5 s. The wait is shorter only for an encoder whose own receipt is the furthest:
+The witnesses get 5 s. The wait is shorter only for an encoder that has not restarted, and whose own receipt is the furthest:
 
 | and also | the wait |
 | --- | --- |
@@ -51,7 +51,7 @@ Each is a pair of histories that show the origin exactly the same things, but ne
 | [A reuse](num-5.md) | A disk image, and no witness within the wait | A plain crash at the moment of the image, which must have no gap |
 | [A reuse](num-5.md) | An old disk on a clock that is set back, and no witness of the last segments | The same disk at that earlier time: in effect, an image of the whole machine |
 | [A reuse](num-14.md) | Two origins with no viewer, tracker or encoder in common | One origin |
-| [A gap](num-9.md) | The disk is not whole, and the encoder restarted too | The same, but with one more segment signed, and held by a viewer who is cut off |
+| [A gap](num-9.md) | The disk is not whole, and the encoder lost its receipt, or died with a segment in flight | The same, but with one more segment signed, and held by a viewer who is cut off |
 | [A gap](num-9.md) | The disk is not whole, and nobody is watching | The same, but the encoder was cut off while a standby had a turn |
 | [A loss](num-8.md) | The disk and the encoder's memory go together, before a viewer has the segment | No copy is left |
 | [A move of the clock](num-11.md) | A reboot onto a clock that is ahead, and no encoder that kept the time | A longer outage |
@@ -63,4 +63,4 @@ with a lost disk and only replayed manifests for a second, it believes them unti
 
 - **Always wait the 5 s.** Every crash would cost viewers the base, out of a delay of 8 s.
 - **Believe a tracker's word of the newest number.** It is unsigned, so a false tracker could use up the numbers. Trackers keep a manifest instead.
-- **Have the encoder save each segment before it hands it over.** That would close the first gap and the loss while its own disk lasts, and put a second sync in every segment's way.
+- **Have the encoder save each segment before it hands it over.** While its own disk lasts, that would close the loss, and the gap for a segment in flight. It would also write all the video twice, and put that in every segment's way.

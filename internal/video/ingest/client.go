@@ -113,11 +113,17 @@ func (c *Client) AwaitFormat(ctx context.Context, log *slog.Logger) (stream.Form
 
 // Put hands over a segment once, with the last receipt, or "" if there is none.
 func (c *Client) Put(ctx context.Context, s Segment, receipt string) (Ack, error) {
-	return c.put(ctx, s, receipt, false, 0)
+	return c.put(ctx, s, receipt, extras{})
 }
 
-// put may also say that the segments before it can be handed over again, and give the broadcast's time.
-func (c *Client) put(ctx context.Context, s Segment, receipt string, keeps bool, clock mesh.Time) (ack Ack, err error) {
+// extras is what else a [Feed] can tell the origin.
+type extras struct {
+	keeps   bool      // the segments before this one can be handed over again
+	resumes bool      // the receipt is an earlier run's, which tried no segment after it
+	clock   mesh.Time // the broadcast's, or 0
+}
+
+func (c *Client) put(ctx context.Context, s Segment, receipt string, more extras) (ack Ack, err error) {
 	header := http.Header{
 		layersHeader:  {join(s.Layers, func(l []byte) int { return len(l) })},
 		ladderHeader:  {join(c.Ladder, func(kbps int) int { return kbps })},
@@ -127,10 +133,13 @@ func (c *Client) put(ctx context.Context, s Segment, receipt string, keeps bool,
 	if c.Length > 0 {
 		header.Set(lengthHeader, strconv.FormatInt(c.Length.Milliseconds(), 10))
 	}
-	if clock != 0 {
-		header.Set(clockHeader, strconv.FormatInt(clock.Milliseconds(), 10))
+	if more.clock != 0 {
+		header.Set(clockHeader, strconv.FormatInt(more.clock.Milliseconds(), 10))
 	}
-	if keeps {
+	if more.resumes {
+		header.Set(resumesHeader, "yes")
+	}
+	if more.keeps {
 		header.Set(keepsHeader, "yes")
 	}
 	err = c.do(ctx, http.MethodPut, fmt.Sprint(url.PathEscape(s.Feed), "/", s.Index), header, bytes.Join(s.Layers, nil), &ack)

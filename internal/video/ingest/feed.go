@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -52,7 +53,10 @@ type Feed struct {
 	kept         []kept // oldest first
 	receipt      string
 	told, toldAt mesh.Time // the broadcast's time in the last acknowledgement, and this machine's
-	remember     func(receipt string)
+	memory       *memory
+	resumes      bool // the receipt is an earlier run's, and was settled
+	settled      bool // no segment can have been signed since the receipt
+	down         bool // and the origin could not be dialled
 
 	mu     sync.Mutex
 	queue  []Segment
@@ -153,20 +157,31 @@ func (f *Feed) restore(ctx context.Context) error {
 
 // put makes one attempt at a segment.
 func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
-	sent := node.Now()
-	ack, err := f.client.put(ctx, s, f.receipt, f.expire(), f.clock())
+	if f.down { // wait for it in a way that leaves the receipt settled
+		if _, err := f.client.describe(ctx); err != nil {
+			return Ack{}, err
+		}
+	}
+	f.memory.unsettle(f.receipt)
+	sent, more := node.Now(), extras{keeps: f.expire(), resumes: f.resumes && s.Index == 0, clock: f.clock()}
+	ack, err := f.client.put(ctx, s, f.receipt, more)
+	failed, ok := errors.AsType[*net.OpError](err)
+	f.settled = f.settled && ok && failed.Op == "dial"
+	if f.down = f.settled && f.memory != nil; f.down {
+		f.memory.settle(f.receipt)
+	}
 	if statusOf(err) == http.StatusPreconditionFailed {
 		if err = f.restore(ctx); err == nil {
-			ack, err = f.client.put(ctx, s, f.receipt, false, f.clock())
+			more.keeps, more.clock = false, f.clock()
+			ack, err = f.client.put(ctx, s, f.receipt, more)
 		}
 	}
 	if err != nil {
 		return ack, err
 	}
 	f.setClock(time.Duration(ack.NowMs)*time.Millisecond, node.Now()-sent)
-	if f.receipt = ack.Receipt; f.remember != nil {
-		f.remember(ack.Receipt)
-	}
+	f.receipt, f.settled = ack.Receipt, true
+	f.memory.settle(ack.Receipt)
 	if r, ok := parseReceipt(ack.Receipt); ok {
 		f.kept = append(f.kept, kept{s, ack, time.Now().Add(r.format.Delay + r.format.Segment)})
 		f.kept = slices.Delete(f.kept, 0, max(len(f.kept)-r.format.Window()-2, 0))

@@ -3,9 +3,12 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,27 +68,53 @@ func TestAcknowledgedSegmentsOutliveTheDisk(t *testing.T) {
 	}
 }
 
+// failing is a transport that may fail before or after the origin is reached.
+type failing func(*http.Request) (*http.Response, error)
+
+func (f failing) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
 func TestAReceiptOutlivesTheEncoder(t *testing.T) {
-	h, dir := origin(t, "final", format, true), t.TempDir()
-	inner, shown := h.Publish, []publish.Handover{}
-	h.Publish = func(handover publish.Handover) (publish.Receipt, error) {
-		shown = append(shown, handover)
-		return inner(handover)
-	}
-	for range 2 {
-		feed := NewFeed(clientOf(h.ServeHTTP), quiet)
-		done := feed.Remember(dir)
-		feed.Add(Synthetic(format, 1))
-		feed.Close()
-		if err := feed.Run(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-		done()
-		time.Sleep(publish.Floor(format))
-	}
-	// The first run may have had another segment signed, so this one cannot vouch for the next number.
-	if last := shown[len(shown)-1]; last.Earlier.Seq != 1 || last.Acked.Seq != 0 {
-		t.Fatalf("the second run showed %v as earlier, and %v as its own", last.Earlier, last.Acked)
+	for name, c := range map[string]struct {
+		second  error // what befalls the first run's second segment, if it has one
+		vouches bool
+	}{
+		"nothing was in flight":        {nil, true},
+		"the origin was down":          {&net.OpError{Op: "dial", Err: io.EOF}, true},
+		"a segment may have got there": {io.EOF, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, dir := origin(t, "final", format, true), t.TempDir()
+			inner, shown := h.Publish, publish.Handover{}
+			h.Publish = func(handover publish.Handover) (publish.Receipt, error) {
+				shown = handover
+				return inner(handover)
+			}
+			run := func(second error) {
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				client := clientOf(nil)
+				client.HTTP.Transport = failing(func(r *http.Request) (*http.Response, error) {
+					if strings.HasSuffix(r.URL.Path, "/1") {
+						stop()
+						return nil, second
+					}
+					return direct(h.ServeHTTP).RoundTrip(r)
+				})
+				feed := NewFeed(client, quiet)
+				defer feed.Remember(dir)()
+				if feed.Add(Synthetic(format, 1)); second != nil {
+					feed.Add(Synthetic(format, 2))
+				}
+				feed.Close()
+				feed.Run(ctx)
+			}
+			run(c.second)
+			time.Sleep(publish.Floor(format))
+			run(nil)
+			if max(shown.Acked.Seq, shown.Earlier.Seq) != 1 || (shown.Acked.Seq == 1) != c.vouches {
+				t.Fatalf("the second run showed %v as earlier, and %v as its own", shown.Earlier, shown.Acked)
+			}
+		})
 	}
 }
 

@@ -25,6 +25,7 @@ const (
 	receiptHeader = "Layermesh-Receipt"
 	lengthHeader  = "Layermesh-Segment-Ms"
 	clockHeader   = "Layermesh-Clock-Ms"
+	resumesHeader = "Layermesh-Resumes"
 	keepsHeader   = "Layermesh-Keeps"
 )
 

@@ -42,7 +42,7 @@ func parseReceipt(text string) (r receipt, ok bool) {
 // show adds the receipt to a handover, as what it is to that segment.
 func (r receipt) show(h *publish.Handover) {
 	switch h.Format = r.format; {
-	case r.next == digest(h.ID):
+	case r.next == digest(h.ID), h.Resumed:
 		h.Acked = r.place
 	case r.own == digest(h.ID, h.Layers...):
 		h.Again = r.place

@@ -7,6 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
+
+	"layermesh/internal/video/store"
 )
 
 // ReceiptsDir returns where an encoder keeps its receipts unless it is told otherwise, or "" if there
@@ -22,39 +25,101 @@ func ReceiptsDir() string {
 	return filepath.Join(dir, "layermesh")
 }
 
+const (
+	// settledSuffix is in the name of a receipt's file while no segment can have been signed after it.
+	settledSuffix = ".settled"
+	// diskPatience is how long the feed waits for that to be taken back. If it is too late, the next
+	// run is as an encoder that sat out a standby's turn, which the origin allows for.
+	diskPatience = 50 * time.Millisecond
+)
+
+// memory keeps a feed's last receipt in a file. A nil one keeps nothing.
+type memory struct {
+	path   string
+	kept   string    // the receipt that is on the disk
+	latest chan note // the disk is given only the last that it has not begun
+}
+
+// note is what the file should say.
+type note struct {
+	receipt string
+	settled bool
+	saved   chan struct{}
+}
+
 // Remember has the feed keep its last receipt in a folder, and begin with the one that is there, so
 // that the receipt outlives the encoder. It must be called before Run, and done once Run has returned.
 func (f *Feed) Remember(dir string) (done func()) {
-	path := filepath.Join(dir, fmt.Sprintf("receipt-%016x", digest(f.client.base)))
-	text, _ := os.ReadFile(path) // to have none is to be a new encoder
-	if _, ok := parseReceipt(string(text)); ok {
-		f.receipt = strings.TrimSpace(string(text))
-	}
-	// An old receipt is still true, so the feed need never wait for the disk.
-	latest, saved := make(chan string, 1), make(chan struct{})
-	f.remember = func(receipt string) {
-		select {
-		case <-latest:
-		default:
+	m := &memory{path: filepath.Join(dir, fmt.Sprintf("receipt-%016x", digest(f.client.base))), latest: make(chan note, 1)}
+	for _, suffix := range []string{"", settledSuffix} {
+		text, _ := os.ReadFile(m.path + suffix) // to have none is to be a new encoder
+		if _, ok := parseReceipt(string(text)); ok {
+			f.receipt, f.resumes = strings.TrimSpace(string(text)), suffix != ""
 		}
-		latest <- receipt
 	}
+	f.memory, f.settled, m.kept = m, f.resumes, f.receipt
+	ended := make(chan struct{})
 	go func() {
-		defer close(saved)
-		saveReceipts(path, latest, f.log)
+		defer close(ended)
+		m.run(f.log)
 	}()
-	return func() { close(latest); <-saved }
+	return func() { close(m.latest); <-ended }
 }
 
-func saveReceipts(path string, receipts <-chan string, log *slog.Logger) {
-	failing := false
-	for receipt := range receipts {
-		err := replace(path, receipt+"\n")
-		if err != nil && !failing {
-			log.Warn("cannot keep the receipt, which an origin with an old disk would need; choose another folder with --receipts", "error", err)
-		}
-		failing = err != nil
+func (m *memory) post(receipt string, settled bool) (saved <-chan struct{}) {
+	select {
+	case <-m.latest:
+	default:
 	}
+	n := note{receipt, settled, make(chan struct{})}
+	m.latest <- n
+	return n.saved
+}
+
+// settle notes a receipt after which nothing has reached the origin.
+func (m *memory) settle(receipt string) {
+	if m != nil {
+		m.post(receipt, true)
+	}
+}
+
+// unsettle notes that something is about to.
+func (m *memory) unsettle(receipt string) {
+	if m != nil {
+		select {
+		case <-m.post(receipt, false):
+		case <-time.After(diskPatience):
+		}
+	}
+}
+
+func (m *memory) run(log *slog.Logger) {
+	warned := false
+	for n := range m.latest {
+		if err := m.save(n); err != nil && !warned {
+			log.Warn("cannot keep the receipt, which an origin with an old disk would need; choose another folder with --receipts", "error", err)
+			warned = true
+		}
+		close(n.saved)
+	}
+}
+
+func (m *memory) save(n note) (err error) {
+	to := m.path + settledSuffix
+	if !n.settled {
+		if err = os.Rename(to, m.path); err == nil {
+			err = store.SyncDir(filepath.Dir(m.path))
+		} else if err = os.Remove(to); errors.Is(err, os.ErrNotExist) {
+			err = nil
+		}
+		if to = m.path; err != nil || n.receipt == m.kept {
+			return err
+		}
+	}
+	if err = replace(to, n.receipt+"\n"); err == nil {
+		m.kept = n.receipt
+	}
+	return err
 }
 
 // replace leaves the old text or the new, whenever the power fails. Two encoders may share the file.

@@ -25,6 +25,7 @@ type made struct {
 // modelEncoder keeps the rules of docs/ingest.md.
 type modelEncoder struct {
 	filming, linked bool
+	tried, resumed  bool // a segment since acked; acked is an earlier run's
 	queue, kept     []made
 	acked, earlier  Receipt
 	ahead           time.Duration // the broadcast's clock, of true time, as of acked
@@ -143,8 +144,8 @@ func (w *world) put(e *modelEncoder, h Handover) (Receipt, error) {
 func (w *world) hand(e *modelEncoder) {
 	for e.linked && len(e.queue) > 0 {
 		s := e.queue[0]
-		h := Handover{ID: s.id, Handed: s.ready + w.ahead, Acked: e.acked, Earlier: e.earlier, Keeps: true}
-		if e.acked.Seq > 0 {
+		h := Handover{ID: s.id, Handed: s.ready + w.ahead, Acked: e.acked, Earlier: e.earlier, Keeps: true, Resumed: e.resumed}
+		if e.tried = true; e.acked.Seq > 0 && !e.resumed {
 			h.Skew = e.ahead - w.ahead
 		}
 		r, err := w.put(e, h)
@@ -158,6 +159,7 @@ func (w *world) hand(e *modelEncoder) {
 		switch {
 		case err == nil && w.rng.IntN(8) > 0: // or else the answer is lost
 			s.place, e.acked, e.earlier, e.ahead = r, r, Receipt{}, w.ahead
+			e.tried, e.resumed = false, false
 			e.kept = append(e.kept[max(len(e.kept)-3, 0):], s)
 		case errors.Is(err, ErrStale):
 			e.demote()
@@ -229,7 +231,9 @@ func (w *world) upsetEncoder() {
 	case 2, 3:
 		e.linked = !e.linked
 	case 4:
-		e.demote()
+		if e.resumed = true; e.tried {
+			e.demote()
+		}
 		e.queue, e.kept = nil, nil
 	case 5:
 		*e = modelEncoder{filming: true, linked: true}

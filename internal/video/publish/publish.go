@@ -69,6 +69,7 @@ type Handover struct {
 	Again   Receipt       // this very segment's, if it is one that was acknowledged
 	Format  stream.Format // that those receipts were given in, if they say
 	Skew    time.Duration // of the broadcast's clock ahead of the origin's, if the encoder has kept it
+	Resumed bool          // Acked is from the encoder's disk, which may be as old as the origin's
 	Keeps   bool          // the encoder can hand over again what is not yet due
 }
 

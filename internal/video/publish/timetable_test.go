@@ -57,3 +57,15 @@ func TestBurstIsHeldBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAJumpKeepsWithinTheBoundOfEveryEarlierSegment(t *testing.T) {
+	f := stream.Format{Segment: second, Delay: 8 * second}
+	first := Receipt{1, f.Delay}
+	last := first
+	for now := 10 * second; now < time.Hour; now += 3100 * time.Millisecond {
+		last = follow(f, ceiling(f, last, now), 0)
+		if bound := ceiling(f, first, now+f.Segment); last.Seq > bound.Seq {
+			t.Fatalf("after %v the numbers are at %d, past the bound of %d", now, last.Seq, bound.Seq)
+		}
+	}
+}
