@@ -5,7 +5,7 @@
 **Cause.** The fall-back counted any advert as a parent, and colleagues can reach each other.
 
 **Mend.** It now asks the peer what has come and been checked (`Peer.Intake`). Parents do not count once segments that are known to have been made have not come for 1.6 s, or once the viewer is
-queued with fewer than five. With no word that anything was made it stays, so the origin's crash sends nobody to the relays. A viewer that is leaving keeps its place for 8 s more, and takes it up again as soon
+queued, or its base late, with fewer than five. With no word that anything was made it stays, so the origin's crash sends nobody to the relays. A viewer that is leaving keeps its place for 8 s more, and takes it up again as soon
 as a manifest is overdue, since its parents may have had their video from it. Each such trial is four times as long as the last.
 
 **Tests.** `TestColleaguesBehindOneFirewallGetThePicture`, `TestParentsCountOnlyIfTheyFeedIt`, `TestItKeepsItsPlaceIfItsParentsHadTheirVideoFromIt`.

@@ -14,7 +14,11 @@ const (
 	Doubtful               // nothing comes, and the origin may be down
 	Unfed                  // segments are being made, and do not come
 	Refused                // it is queued
+	Late                   // a base is not whole at lateIntake of the delay
 )
+
+// lateIntake leaves half of the delay in which to find the base elsewhere.
+const lateIntake = 0.5
 
 // Intake goes by what has come and been checked, and not by what parents advertise.
 func (p *Peer) Intake(now mesh.Time) Intake {
@@ -30,6 +34,11 @@ func (p *Peer) Intake(now mesh.Time) Intake {
 		return Refused
 	case p.playout.Reason().Sidelined(), p.playout.Started() && p.playout.Layers() == 0:
 		return Unfed
+	}
+	for slot := range p.window.All() {
+		if p.playout.Started() && p.window.Contains(slot.Seq) && p.clock.Age(now, slot.Manifest) > lateIntake && slot.Playable(slot.Have) == 0 {
+			return Late
+		}
 	}
 	return Fed
 }

@@ -168,10 +168,12 @@ func TestParentsCountOnlyIfTheyFeedIt(t *testing.T) {
 		parents []mesh.Addr
 		want    State
 	}{
-		"colleagues with nothing":    {peer.Unfed, many, Served},
-		"colleagues with too little": {peer.Refused, few, Served},
-		"a full mesh":                {peer.Refused, many, Unneeded},
-		"the origin is down":         {peer.Doubtful, many, Unneeded},
+		"colleagues with nothing":               {peer.Unfed, many, Served},
+		"colleagues with too little":            {peer.Refused, few, Served},
+		"colleagues with no base":               {peer.Late, few, Served},
+		"a mesh that is busy with other layers": {peer.Late, many, Unneeded},
+		"a full mesh":                           {peer.Refused, many, Unneeded},
+		"the origin is down":                    {peer.Doubtful, many, Unneeded},
 	} {
 		s := newScene(place)
 		s.intake, s.parents = c.intake, c.parents
@@ -209,4 +211,15 @@ func TestARelayThatSpeaksAndDoesNotFeedIsLeftForTheNext(t *testing.T) {
 	s.intake = peer.Unfed
 	s.pass(relayPatience + time.Second)
 	s.want(t, Served, second, second)
+}
+
+func TestColleaguesDoNotKeepItFromTheNextRelay(t *testing.T) {
+	s := newScene(place, place)
+	s.pass(2 * time.Second)
+	s.parents = []mesh.Addr{100, 101}
+	s.pass(time.Second)
+	s.f.Closed(s.now, first)
+	s.f.Wake(s.now)
+	s.pass(200 * time.Millisecond)
+	s.want(t, Served, second, tracker)
 }
