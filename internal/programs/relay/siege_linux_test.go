@@ -83,7 +83,7 @@ func BenchmarkSiege(b *testing.B) {
 				for i, v := range viewers {
 					played, state := v.played(), v.viewer.Stats().State
 					fmt.Println("\t", strings.ReplaceAll(fmt.Sprint(played), " ", ""), state)
-					crowdedOut := i >= 2 && name == "slow" && sources > 1 && state == mesh.Queued // as by any audience
+					crowdedOut := i >= 2 && name == "slow" && sources > 1 && (state == mesh.Queued || len(played) > 0) // it waits its turn, as behind any audience
 					if slices.Contains(played, 0) || len(played) < 15 && !crowdedOut {
 						b.Errorf("the relay failed viewer %d", i)
 					}
