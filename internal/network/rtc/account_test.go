@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"io"
 	"net"
 	"testing"
 
@@ -61,6 +62,17 @@ func TestAnEndlessDTLSHandshakeIsNotTaken(t *testing.T) {
 	}
 	if taken == 0 || taken > mostHandshake {
 		t.Errorf("%d bytes were", taken)
+	}
+}
+
+func TestARequestForMoreStreamsIsLostAndOneToCloseALaneEndsTheConnection(t *testing.T) {
+	const addStreams = 17
+	for request, want := range map[byte]error{addStreams: net.ErrClosed, closeStreams: io.EOF} {
+		packet := append(make([]byte, sctpHeader), intruderChunk(chunkReset, 0, []byte{0, request, 0, 4})...)
+		s := &screen{Conn: &scripted{packet: packet, left: 1}, account: newBudget(0).open(false, func() {})}
+		if _, err := s.Read(make([]byte, maxPacket)); err != want {
+			t.Errorf("request %d: %v, want %v", request, err, want)
+		}
 	}
 }
 

@@ -28,6 +28,9 @@ const (
 	chunkSkipMixed   = 194
 
 	lastPart, firstPart, unordered = 1, 2, 4
+
+	// closeStreams is one of the requests that a reset may hold.
+	closeStreams = 13
 )
 
 const (
@@ -53,7 +56,8 @@ const (
 var (
 	be = binary.BigEndian
 
-	errMisuse = errors.New("the far end misuses SCTP")
+	errMisuse   = errors.New("the far end misuses SCTP")
+	errNeedless = errors.New("the packet is not passed on")
 )
 
 // screen stands between DTLS and SCTP, as a net.Conn.
@@ -112,20 +116,24 @@ func chunksOf(packet []byte) iter.Seq[chunk] {
 
 // Read fails, which ends the association, at the first packet that no honest stack would send.
 func (s *screen) Read(b []byte) (int, error) {
-	n, err := s.Conn.Read(b)
-	if err == nil {
-		err = s.inspect(b[:n])
+	for {
+		n, err := s.Conn.Read(b)
+		if err == nil {
+			err = s.inspect(b[:n])
+		}
+		if err == nil {
+			s.account.earn((n + recordCost) / arrivalsPart)
+			return n, nil
+		} else if err != errNeedless {
+			return 0, err
+		}
 	}
-	if err != nil {
-		return 0, err
-	}
-	s.account.earn((n + recordCost) / arrivalsPart)
-	return n, nil
 }
 
 func (s *screen) inspect(packet []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	var verdict error
 	chores, cost := 0, 0
 	for c := range chunksOf(packet) {
 		switch {
@@ -135,8 +143,10 @@ func (s *screen) inspect(packet []byte) error {
 				return errMisuse
 			}
 			continue
-		case c.kind == chunkReset: // as a browser closes a lane
+		case c.kind == chunkReset && len(c.value) >= 2 && be.Uint16(c.value) == closeStreams: // as a browser closes a lane
 			return io.EOF
+		case c.kind == chunkReset: // some browsers may ask for more streams, and manage without
+			verdict = errNeedless
 		case c.kind == chunkSkip, c.kind == chunkSkipMixed, c.kind == chunkAck && !orderly(c.value):
 			return errMisuse
 		}
@@ -145,7 +155,7 @@ func (s *screen) inspect(packet []byte) error {
 	if chores > mostChores || !s.account.hold(cost) {
 		return errMisuse
 	}
-	return nil
+	return verdict
 }
 
 // arrive notes a chunk of data, and returns how much more is held for it.
