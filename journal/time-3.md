@@ -8,6 +8,9 @@
 numbered skips follow when it knows, and a segment whose deadline was reported is never played. The score now holds a viewer behind a partition to its
 deadlines.
 
+A tracker that is asked while a restarted origin takes in its backlog names an old segment, which looks like a pause. So a pause that rests on one such
+answer is asked about again at once (`TestWordFromTheMiddleOfABacklogIsNotLongTakenForAPause`).
+
 **Tests.** `TestAViewerWithoutWordReportsEachDeadlineOnTime`, `TestSimulatedSkipsAreReportedOnTimeWhateverBefallsTheViewersLink`,
 `TestSimulatedSkipsAreOnTimeWhenAnUplinkIsCutAsTheOriginReturns`.
 

@@ -40,6 +40,35 @@ func TestAViewerNoticesAStepOfTheOriginsClock(t *testing.T) {
 	}
 }
 
+func TestAViewerNoticesThatTheOriginsClockHasBeenPutBack(t *testing.T) {
+	for _, step := range []time.Duration{time.Second, 2 * time.Second, 6 * time.Second} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			v := stepOrigin(t, -step)
+			v.run(20 * time.Second)
+			v.deceived, v.picture, v.missed = false, v.picture[len(v.picture)-1:], nil
+			v.run(time.Minute)
+			v.wantUnbroken()
+		})
+	}
+}
+
+func TestAViewerNoticesAStepThatIsLessThanItsManifestsTakeToCome(t *testing.T) {
+	v := newViewer(t, ann, bob, cat, dan, eve, script.Crowd, script.Crowd+1)
+	v.comeBack = 1000 * time.Second
+	behind := func(d time.Duration) {
+		for end := v.Now + d; v.Now < end; v.run(200 * time.Millisecond) {
+			v.offAir = v.originTime() - time.Second // so that parents have nothing newer
+		}
+	}
+	v.join(10)
+	behind(time.Minute)
+	v.skew, v.deceived = -600*time.Millisecond, true
+	behind(20 * time.Second)
+	v.deceived = false
+	behind(time.Minute)
+	v.wantUnbroken()
+}
+
 func TestAViewerThatKnowsItsTimeToBeWrongPlaysNothingUntilItIsPutRight(t *testing.T) {
 	for name, tracker := range map[string]func(*viewer){
 		"no tracker answers": func(v *viewer) { v.noTracker = true },

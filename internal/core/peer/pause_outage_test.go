@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
 
@@ -212,4 +213,25 @@ func TestAViewerWithoutWordNeverSaysOffAirAndCatchesUpWithItsSkipsOnceItHasAny(t
 			})
 		}
 	}
+}
+
+// An origin that has restarted is handed its encoder's backlog, oldest first, and may be asked in the middle of that.
+func TestWordFromTheMiddleOfABacklogIsNotLongTakenForAPause(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.fallSilent()
+	v.run(20 * time.Second)
+	answered := false
+	v.Hear = func(f script.Sent) {
+		if m, ok := f.Message().(*wire.Hello); ok && !answered {
+			answered = true
+			v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.show.Segment(v.last + 1).Mark()})
+			return
+		}
+		v.answer(f)
+	}
+	for !answered {
+		v.run(10 * time.Millisecond)
+	}
+	v.run(time.Second)
+	v.wantEverySkipOnTime(10 * time.Second)
 }
