@@ -9,12 +9,8 @@ import (
 
 const (
 	// ampleCover is the upload, in base layers for each viewer, from which the base
-	// is owed to everyone through any fault. It is higher than a large audience
-	// needs, since in a small one each loss is a large part of the whole.
-	ampleCover = 2
-	// A segment is scored though the origin was down for three seconds of its
-	// delay. With less delay than outageDelayMs, that leaves too little to ask.
-	outageDelayMs = 8000
+	// is owed to everyone through any fault. It is the README's figure.
+	ampleCover = 1.40
 	// recoveredEfficiency is what shows that quality came back, and not just the base.
 	recoveredEfficiency = 0.5
 )
@@ -57,7 +53,7 @@ func check(r *record.Record) (failures []Failure) {
 	for _, v := range whole.Violations {
 		fail(v.Kind, "%d times; %s", v.Count, v.Examples[0])
 	}
-	if whole.Figures["cover_min"] >= ampleCover && (len(r.Scenario.Outages()) == 0 || r.Scenario.Stream.DelayMs >= outageDelayMs) {
+	if whole.Figures["cover_min"] >= ampleCover {
 		missed(BaseMissed, whole)
 	}
 

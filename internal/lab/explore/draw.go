@@ -35,6 +35,9 @@ const (
 // tests and the journal know them by.
 const FirstVaried = 1_000_001
 
+// FirstHarsh is the first that may also draw narrow downloads, and short outages at short delays.
+const FirstHarsh = 6_000_001
+
 // dice draws round numbers, so that a failing scenario is easy to read.
 type dice struct{ *rand.Rand }
 
@@ -91,6 +94,9 @@ func Draw(seed int64) *scenario.Scenario {
 	for range d.IntN(mostFaults + 1) {
 		s.Events = append(s.Events, d.fault(s))
 	}
+	if seed >= FirstHarsh {
+		d.harshen(s, base)
+	}
 	heal(s, base, full)
 	return s
 }
@@ -132,6 +138,18 @@ func (d dice) vary(s *scenario.Scenario) {
 			c.NAT = scenario.ConeNAT
 		}
 		c.KeepsUpload = c.Behaviour == scenario.Honest && d.chance(0.25)
+	}
+}
+
+// harshen may leave a class little more download than the base needs, and may
+// take the origin away for a moment of a short delay.
+func (d dice) harshen(s *scenario.Scenario, base float64) {
+	if c := &s.Classes[d.IntN(len(s.Classes))]; d.chance(0.25) {
+		c.DownloadMbps = scenario.Range{round(1.4 * base), round(d.between(1.5, 4) * base)}
+	}
+	if d.chance(0.25) {
+		s.Stream.DelayMs = max(500*math.Round(d.between(8, 12)), 4*s.Stream.SegmentMs)
+		s.Events = append(s.Events, scenario.Event{Do: scenario.OriginCrash, AtS: d.between(troubled, healed-10), ForS: d.between(0.5, 3)})
 	}
 }
 

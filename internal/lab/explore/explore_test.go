@@ -16,8 +16,8 @@ import (
 )
 
 func TestEveryDrawIsAValidScenarioThatHeals(t *testing.T) {
-	for i := range int64(4000) {
-		seed := i/2 + i%2*FirstVaried
+	for i := range int64(6000) {
+		seed := i/3 + []int64{0, FirstVaried, FirstHarsh}[i%3]
 		s := Draw(seed)
 		read, err := scenario.Parse(s.Marshal())
 		if err != nil || !reflect.DeepEqual(read.Plan().Audience, s.Plan().Audience) {
