@@ -229,3 +229,13 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-2](base-2.md) | **Open**, but much smaller. A narrow download keeps few parents. |
 | [base-3](base-3.md) | Mended. A needy child is taken at the cost of upper layers. |
 | [base-4](base-4.md) | Mended. The base ranks ahead of upper layers. |
+| [base-5](base-5.md) | **Open.** Newcomers put out those who were there first. |
+| [base-6](base-6.md) | **Open.** Admission collapses when upload is barely enough. |
+| [base-7](base-7.md) | **Open.** A stalled uplink costs the base. |
+| [base-8](base-8.md) | **Open.** Slow uplinks collapse in a rush. |
+| [base-9](base-9.md) | **Open.** A small origin collapses under its own tracker. |
+| [base-10](base-10.md) | **Open.** A short outage at a short delay, and a mass departure. |
+| [base-11](base-11.md) | **Open.** Quality stays low, or will not settle. |
+| [K15](K15.md) | **Open.** Random trials that still miss the base. |
+| [test-3](test-3.md) | **Open.** The core's tests fail on seed 51. |
+| [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |

@@ -11,7 +11,7 @@ import (
 )
 
 // A slice guards against regressions. It does not show that the search is clean:
-// see journal/fault-explorer.md.
+// open_test.go has seeds that fail.
 func TestSimulatedFaultsBreakNoPromise(t *testing.T) {
 	if s := Search(t.Context(), 1, 18, 2, t.Output()); s.Failed > 0 {
 		t.Error(s)
@@ -39,6 +39,7 @@ func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
 		1000132: "one who shares nothing, in and out of the queue for a minute",
 		1000831: "one who is queued behind parents too poor to be believed",
 		1001470: "one who is queued, and has been served only by a liar",
+		3001642: "a crowd at a small origin",
 	} {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"layermesh/internal/lab/known"
+	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 )
@@ -18,8 +19,8 @@ const (
 	someShort   = `falls short: viewers_under_99`
 )
 
-// holdTo runs a scenario of testdata/base on its first seeds, and holds each run to the targets.
-func holdTo(t *testing.T, name string, seeds int64, targets ...string) {
+// onSeeds runs a scenario of testdata/base on its first seeds.
+func onSeeds(t *testing.T, name string, seeds int64, judge func(*testing.T, *record.Record)) {
 	for seed := int64(1); seed <= seeds; seed++ {
 		t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {
 			t.Parallel()
@@ -31,18 +32,25 @@ func holdTo(t *testing.T, name string, seeds int64, targets ...string) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			verdict := score.Of(r.Record)
-			for _, text := range targets {
-				target, err := score.ParseTarget(text)
-				if err == nil {
-					err = verdict.Check(target)
-				}
-				if err != nil {
-					t.Error(err)
-				}
-			}
+			judge(t, r.Record)
 		})
 	}
+}
+
+// holdTo holds each of those runs to the targets.
+func holdTo(t *testing.T, name string, seeds int64, targets ...string) {
+	onSeeds(t, name, seeds, func(t *testing.T, r *record.Record) {
+		verdict := score.Of(r)
+		for _, text := range targets {
+			target, err := score.ParseTarget(text)
+			if err == nil {
+				err = verdict.Check(target)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	})
 }
 
 // stillFails is holdTo for a bug that is open.
@@ -69,6 +77,26 @@ func TestSimulatedCrowdThatOverfillsTheMeshCostsWatchersNoBase(t *testing.T) {
 	holdTo(t, "crowd-costs-watchers", 3, nobodyShort)
 }
 
+// The score excuses whoever is queued in a full mesh, so this counts the skips itself.
+func TestSimulatedPoorCrowdPutsNoWatcherOut(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "base-5", `was there first`) {
+		return
+	}
+	onSeeds(t, "poor-crowd", 24, func(t *testing.T, r *record.Record) {
+		for _, v := range r.Viewers {
+			skips := 0
+			for p := range v.Plays.All() {
+				if p.Layers == 0 {
+					skips++
+				}
+			}
+			if v.Class == "watching" && skips > 2 {
+				t.Errorf("viewer %d was there first, and skipped %d segments", v.ID, skips)
+			}
+		}
+	})
+}
+
 func TestSimulatedNarrowDownloadsMissLittleOnceTheyAreKnown(t *testing.T) {
 	t.Parallel()
 	holdTo(t, "narrow-download", 2, "base_on_time>=0.995")
@@ -81,6 +109,11 @@ func TestSimulatedNarrowDownloadsGetTheBase(t *testing.T) {
 // The fastest 140 of these 300 viewers have a cover of 1.40 between them, and alone they miss nothing.
 func TestSimulatedFullMeshServesThoseItHasRoomFor(t *testing.T) {
 	stillFails(t, "base-6", `falls short: queued_share`, "cover-1.15", 2, "queued_share<=0.6")
+}
+
+// The score lets a mesh queue its viewers under a cover of 1.40. The promise does not.
+func TestSimulatedNobodyIsQueuedWhileUploadCoversTheBase(t *testing.T) {
+	stillFails(t, "K14", `falls short: queued_share`, "cover-1.25", 2, "queued_share<=0.01")
 }
 
 func TestSimulatedShortStallOfTheUplinkCostsNoBase(t *testing.T) {
@@ -101,6 +134,10 @@ func TestSimulatedSmallOriginLetsACrowdIn(t *testing.T) {
 
 func TestSimulatedShortOutageAtAShortDelayCostsNoBase(t *testing.T) {
 	stillFails(t, "base-10", someShort, "short-delay-outage", 3, nobodyShort)
+}
+
+func TestSimulatedFewWhoOutstayTheRestKeepTheBase(t *testing.T) {
+	stillFails(t, "base-10", someShort, "exodus", 2, nobodyShort)
 }
 
 func TestSimulatedFewViewersDoNotChangeQualityEveryFewSeconds(t *testing.T) {

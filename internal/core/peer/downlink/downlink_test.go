@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/downlink"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -74,6 +75,19 @@ func TestAnUnknownLinkIsFoundAndNotFlooded(t *testing.T) {
 				t.Errorf("seed %d: %.0f of %.0f bytes a second came, behind up to %v", seed, got, rate, queue)
 			}
 		}
+	}
+}
+
+// The test above fails in about one run of 2,500, of which this is one.
+func TestAnUnluckyLinkIsNotFlooded(t *testing.T) {
+	if known.Bug(t, "test-3", `a queue of`) {
+		return
+	}
+	l := newLink(0, 80e3, 0)
+	l.rng = rand.New(rand.NewPCG(38, 1+51<<32))
+	l.run(30 * time.Second)
+	if _, queue := l.run(time.Minute); queue > time.Second {
+		t.Errorf("it met a queue of %v", queue)
 	}
 }
 

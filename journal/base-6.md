@@ -1,0 +1,10 @@
+# base-6: Admission collapses when upload is barely enough
+
+**Open.** With 300 viewers on WebRTC and no fault, 88% of viewing time is spent queued at a cover of 1.15, 71% at 1.25, 22% at 1.30 and 3% at 1.35 (K14).
+Over a hundred get a picture and lose it. A very large rush into a tight mesh fails likewise (K30).
+
+**Cause.** The queue enters together, overfills the mesh and is shed together. With few watching, the cover still reads low.
+
+**Tried.** Turns ordered by upload, over 16 s or 40 s, left 97 to 99% queued. Random back-off was worse too.
+
+**Tests.** `TestSimulatedFullMeshServesThoseItHasRoomFor` and `TestSimulatedNobodyIsQueuedWhileUploadCoversTheBase`, which are expected to fail.
