@@ -27,7 +27,7 @@ func TestAPageWhoseClockIsSteppedKeepsToTheTimetable(t *testing.T) {
 			o := startOrigin(t, small, 6, usualDelay, "RELAYS=http://"+relay)
 			o.playClip()
 			start(t, exec.Command(layermesh, "relay", o.link.String(), "--listen", relay))
-			b := newVisitor(t)
+			b := newLoneTab(t)
 			b.before(c.network + steppable)
 			b.film(o.link).watch(8)
 			eval[any](b, fmt.Sprint("step = ", c.step.Milliseconds()))
@@ -41,7 +41,7 @@ func TestAPageWhoseClockIsSteppedKeepsToTheTimetable(t *testing.T) {
 
 func TestAPageThatHearsNothingReportsEachDeadline(t *testing.T) {
 	t.Parallel()
-	b := newTab(t)
+	b := newLoneTab(t)
 	b.before(`window.missed = []; addEventListener("layermesh:missed", ({ detail }) => missed.push({ ...detail, at: Date.now() }))`)
 	o, b := filmClip(t, b)
 	o.cmd.Process.Signal(syscall.SIGSTOP)

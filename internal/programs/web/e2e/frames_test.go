@@ -105,7 +105,13 @@ func (b tab) wantNoHoard() {
 	}
 }
 
-// newSleeper returns a tab in a browser of its own, and a way to stop all that browser's processes for a while.
+// newLoneTab returns a tab in a browser of its own. One thread draws all of a browser's windows, so the other tests' would hold it up.
+func newLoneTab(t *testing.T) tab {
+	b, _ := newSleeper(t)
+	return b
+}
+
+// newSleeper returns such a tab, and a way to stop all that browser's processes for a while.
 func newSleeper(t *testing.T) (b tab, sleep func(time.Duration)) {
 	browser, stop := newChromium()
 	t.Cleanup(stop)

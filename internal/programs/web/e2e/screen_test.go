@@ -32,7 +32,7 @@ func (b tab) tamper(change string) {
 
 func TestAnUndisturbedScreenShowsPicturesWhenTheyAreDue(t *testing.T) {
 	t.Parallel()
-	o, b := filmClip(t, newTab(t))
+	o, b := filmClip(t, newLoneTab(t))
 	b.watch(22) // by when old pictures have been forgotten
 	b.wantOnTime(o)
 	b.insist(`video.buffered.start(0) > 5`)
@@ -40,7 +40,7 @@ func TestAnUndisturbedScreenShowsPicturesWhenTheyAreDue(t *testing.T) {
 
 func TestPlayReturnsToLive(t *testing.T) {
 	t.Parallel()
-	o, b := filmClip(t, newTab(t))
+	o, b := filmClip(t, newLoneTab(t))
 	for _, into := range []time.Duration{100, 450, 800} {
 		eval[any](b, "player.pause()")
 		b.awaitSegments(3)
@@ -72,7 +72,7 @@ func TestNothingIsShownLateAfterTheComputerHasSlept(t *testing.T) {
 // Chromium wants twice as much sound in hand to carry on after each time that it has run dry.
 func TestASkipCostsOnlyItsOwnSegment(t *testing.T) {
 	t.Parallel()
-	o, b := filmClip(t, newTab(t))
+	o, b := filmClip(t, newLoneTab(t))
 	b.tamper(`(s) => (s.seq % 4 ? s : { seq: s.seq, layers: 0 })`)
 	b.awaitSegments(32)
 	b.wantOnTime(o)
@@ -84,7 +84,7 @@ func TestATabOpenedInTheBackgroundHoardsNothing(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 4)
 	o.playClip()
-	b := newTab(t)
+	b := newLoneTab(t)
 	b.do(chromedp.Navigate("about:blank"))
 	b.hide()
 	b.film(o.link).awaitSegments(15)
@@ -106,7 +106,7 @@ func TestAPlayerThatMayNotOpenItsVideoSaysSo(t *testing.T) {
 	defer server.Close()
 	link := o.link
 	link.Page = server.URL
-	b := newTab(t)
+	b := newLoneTab(t)
 	b.before(`window.postMessage = () => {}`) // the probe would take the refusal for a failure
 	b.film(link).until(`player?.state == "failed"`)
 	b.insist(`player.error.message.includes("media-src blob:") && reported.every((s) => !s.layers)`)
@@ -122,7 +122,7 @@ const spoil = `(layer) => {
 
 // filmSpoilt is [filmClip] with the given layers of each segment spoilt, for as long as the page's spoiling is true.
 func filmSpoilt(t *testing.T, layers string) (*origin, tab) {
-	b := newTab(t)
+	b := newLoneTab(t)
 	b.before(`Object.defineProperty(HTMLVideoElement.prototype, "onerror", { set() {} })`) // these errors are expected
 	o, b := filmClip(t, b)
 	b.until(`handed.at(-1).Layers == 3`)
@@ -172,7 +172,7 @@ func TestLongSegmentsPlayWithoutFreezing(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, nil, 0, "SEGMENT_MS=6000", "DELAY_MS=12000")
 	o.encode("test", "--size", "320x180", "--layers-kbps", "250,400")
-	b := newTab(t).film(o.link)
+	b := newLoneTab(t).film(o.link)
 	b.until("presented.length > 30")
 	time.Sleep(45 * time.Second)
 	freezes := eval[[]float64](b, "presented.map((f, i) => (presented[i + 1]?.At ?? Date.now()) - f.At).filter((ms) => ms > 2000)")
