@@ -7,6 +7,8 @@
 **Mend.** Such a manifest waits, to be offered again, while an earlier segment can still be played. A viewer also follows a change of format, which an
 origin with a lost disk could make: it had kept the first manifest's window for good.
 
+The numbers that were passed over are not reported as deadlines missed while it was still playing.
+
 **Tests.** `TestAJumpInTheNumbersDoesNotCostSegmentsThatAreHeld`, `TestAViewerFollowsABroadcastWhoseFormatChanges`.
 
 **Cost, and what is left.** The first segments after such a jump have less time to spread: as long as the origin was away, and a segment.

@@ -8,7 +8,7 @@ import (
 	"layermesh/internal/core/stream"
 )
 
-// An origin that is back at once, on an old copy of its disk, passes over numbers (journal/old-disk.md).
+// An origin that is back at once, on an old copy of its disk, passes over numbers (journal/one-rule-for-signing.md).
 // The segments that the viewer holds whole, and that are not yet due, are none the worse for that.
 func TestAJumpInTheNumbersDoesNotCostSegmentsThatAreHeld(t *testing.T) {
 	v := watching(t, ann, bob)
@@ -25,6 +25,9 @@ func TestAJumpInTheNumbersDoesNotCostSegmentsThatAreHeld(t *testing.T) {
 	v.runUntil(held.Due)
 	if got := string(v.picture[from:][:held.Seq-last]); got != "33333333"[:len(got)] {
 		t.Errorf("of the segments that it held whole, up to 5 s before they were due, it played %q", got)
+	}
+	if v.run(time.Second); len(v.missed) > 0 && v.missed[0] <= held.Due {
+		t.Errorf("it played up to %v, and then reported %v as missed", held.Due, v.missed)
 	}
 }
 
