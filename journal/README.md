@@ -196,6 +196,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-5](ops-5.md) | A certificate could expire with no order placed. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
+| [K26](K26.md) | Some viewers missed the base where relays gave most of the upload. |
 | [K29](K29.md) | A relay skipped when a crowd arrived. |
 | [K42](K42.md) | Open: many addresses can take a relay. |
 

@@ -66,6 +66,11 @@ func TestSimulatedViewersWhoCanReachOnlySlowOnesGetTheBase(t *testing.T) {
 	holdTo(t, "turned-away-refusers", 3, "cover_min>=5", nobodyShort)
 }
 
+func TestSimulatedAudienceThatReliesOnRelaysGetsTheBase(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "refusing-75-relays-20", 1, "cover_min>=5", nobodyShort)
+}
+
 func TestSimulatedCrowdGetsTheBaseBeforeOthersGetASecondLayer(t *testing.T) {
 	t.Parallel()
 	holdTo(t, "crowd-at-1.6", 3, "cover_min>=1.5", nobodyShort)
