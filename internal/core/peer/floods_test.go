@@ -119,3 +119,18 @@ func TestAFlooderThatHasFilledItsTabStillPaysForLeaving(t *testing.T) {
 		}
 	}
 }
+
+// Eve is a parent and no child, so each Request of hers draws a Dismiss.
+func TestAParentCannotCallForDismissalsWithoutEnd(t *testing.T) {
+	v := watching(t, ann, eve)
+	request := []byte{byte(wire.KindRequest)}
+	two := mesh.Frame{Head: append(wire.AppendPiggyback(nil, request), request...)}
+	v.wipe()
+	sent := 0
+	for ; sent < 5000 && !v.HungUp(eve); sent++ {
+		v.Deliver(eve, two)
+	}
+	if !v.HungUp(eve) {
+		t.Errorf("%d frames of %d bytes drew %d answers at once, which cost %d bytes, and eve is still a parent", sent, two.Len(), len(v.Sent), v.Spent())
+	}
+}

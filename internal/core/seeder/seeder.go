@@ -36,6 +36,8 @@ const (
 	childUpkeep   = 400
 	segmentUpkeep = 500
 	upkeepShare   = 0.15
+	// extraShare more may go on greetings, refusals and further manifests, which go ahead of any block.
+	extraShare = 0.15
 	// It keeps more if they would not want leastDemand times its upload.
 	leastDemand = 2.6
 	// It also takes more while under slackUse of its uplink is used: many may have vanished.
@@ -109,8 +111,10 @@ func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *See
 	if cfg.SourceOf == nil {
 		cfg.SourceOf = func(mesh.Addr) mesh.Source { return 0 }
 	}
+	server := serving.NewServer(up)
+	server.ExtraShare = extraShare
 	return &Seeder{
-		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: serving.NewServer(up),
+		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: server,
 		sources: sources{held: map[mesh.Source]int{}}, pause: newPause(now, cfg.Format), nextTick: now, use: 1,
 	}
 }
@@ -214,7 +218,7 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		s.sources.weigh(s.server.Children())
 	}
 	s.server.SetReport(s.report())
-	s.server.Tell(now, c)
+	s.server.Greet(now, c)
 }
 
 // makeRoom reports whether a newcomer can be taken, if need be in another's place.

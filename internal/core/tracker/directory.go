@@ -16,6 +16,8 @@ const (
 	vouchedContacts = 9
 	// Of those, reachableContacts is vouched for by others who were stranded. No more, since liars can say that too.
 	reachableContacts = 1
+	// A source with over household visitors is a crowd, such as a carrier's NAT.
+	household = 16
 )
 
 // visitor is a viewer that can be introduced to others.
@@ -89,6 +91,15 @@ func (d *directory) drawBySource(now mesh.Time, from *bySource) visitor {
 	return visitor{}
 }
 
+// drawFor draws a visitor for a viewer from a source. One machine can have any number of addresses, so each
+// source has one chance. But a crowd's viewers are drawn for by address, or they would swamp the few outside it.
+func (d *directory) drawFor(now mesh.Time, source mesh.Source) visitor {
+	if group := d.everyone.sources.find(source); group != nil && len(*group) > household {
+		return d.draw(now)
+	}
+	return d.drawBySource(now, &d.everyone)
+}
+
 // present reports whether a visitor is not yet overdue, and forgets it if it is.
 func (d *directory) present(now mesh.Time, v visitor) bool {
 	if now > v.expiry {
@@ -103,7 +114,7 @@ func (d *directory) present(now mesh.Time, v visitor) bool {
 // lately, who are likely to be there still. Neither leans far: an even spread is what keeps
 // the mesh shallow. But if that has left it stranded, the directory may be full of phantoms,
 // and it is given those likeliest to be real. One will do, who can name the others.
-func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to mesh.Addr, stranded bool) []mesh.Addr {
+func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to visitor, stranded bool) []mesh.Addr {
 	for try := 0; try < 2*wire.MaxContacts && len(list) < most; try++ {
 		var v visitor
 		switch {
@@ -114,12 +125,12 @@ func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to mesh.
 		case stranded:
 			v = d.drawBySource(now, &d.everyone)
 		default:
-			v = d.draw(now)
-			if rival := d.draw(now); try%2 == 0 && rival.upload > v.upload || try%2 == 1 && rival.seen > v.seen {
+			v = d.drawFor(now, to.source)
+			if rival := d.drawFor(now, to.source); try%2 == 0 && rival.upload > v.upload || try%2 == 1 && rival.seen > v.seen {
 				v = rival
 			}
 		}
-		if v.addr != 0 && v.addr != to && !slices.Contains(list, v.addr) {
+		if v.addr != 0 && v.addr != to.addr && !slices.Contains(list, v.addr) {
 			list = append(list, v.addr)
 		}
 	}

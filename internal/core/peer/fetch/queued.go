@@ -4,6 +4,7 @@ package fetch
 // and passes each on several times, which raises the cover and so shortens its wait.
 
 import (
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
@@ -17,14 +18,18 @@ const (
 )
 
 // wanted returns the pieces of a segment that the viewer would like to hold.
-func (f *Fetcher) wanted(slot *serving.Slot, age float64, p *Policy) stream.Set {
+func (f *Fetcher) wanted(now mesh.Time, slot *serving.Slot, age float64, p *Policy) stream.Set {
 	if p.Aim > 0 {
 		return slot.Upto(f.Window.Aim(slot.Seq))
 	}
 	// The rarest base block on offer, one at a time.
 	base, coming := slot.Upto(1)&^stream.Only(stream.ManifestPiece), slot.Have|f.outlook.at(slot.Seq).expected
 	var rarest stream.Set
-	if quota := int(p.Brings*float64(base.Len())/queuedCopies + 0.5); age < queuedAge && (base&coming).Len() < quota {
+	quota := int(p.Brings*float64(base.Len())/queuedCopies + 0.5)
+	if oldest := age > queuedAge-1/float64(slot.Format.Window()); quota == 0 && oldest && f.Parents.Serving(now) == 0 {
+		quota = 1 // it has only its parents' word that the mesh is full, so one of them must show that it is in the mesh
+	}
+	if age < queuedAge && (base&coming).Len() < quota {
 		fewest := parents.Max << 8
 		for piece := range (base & f.Window.Offered(slot.Seq) &^ coming).All() {
 			if n := f.Window.Holders(slot.Seq, piece).Len()<<8 + f.Rand.IntN(1<<8); n < fewest {

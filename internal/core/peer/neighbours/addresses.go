@@ -64,11 +64,22 @@ func (b *blocklist) add(addr mesh.Addr, until mesh.Time) {
 type addressBook struct {
 	suppliers stack // others' parents: likely to be fast
 	audience  stack // viewers at random
+	hearsay   stack // named by a parent that has delivered nothing, and may name only its like; a last resort
 	lost      stack // parents that fell silent, which may only have been cut off
 	strangers stack // named by a tracker or a child, so perhaps far away; only ever invited
 	probes    int   // how many of those to invite on the off chance
 
 	shunned, doubted blocklist
+}
+
+// nextParent returns a node to ask to be a parent, if any is known.
+func (b *addressBook) nextParent(rng *rand.Rand) (contact, bool) {
+	for _, from := range [...]*stack{&b.suppliers, &b.audience, &b.hearsay} {
+		if len(*from) > 0 {
+			return from.take(rng), true
+		}
+	}
+	return contact{}, false
 }
 
 // shun avoids a node for a while. The origin is too valuable for that, and cannot be impersonated.

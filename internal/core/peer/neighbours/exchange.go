@@ -26,14 +26,18 @@ type exchange struct {
 // begin starts the count for a new parent.
 func (e *exchange) begin(parent int) { e.answers[parent] = 0 }
 
-// askAny asks a random parent for more addresses.
+// askAny asks a random parent for more addresses: one that serves, if any does.
 func (e *exchange) askAny(now mesh.Time) {
 	chosen, seen := -1, 0
+	var present parents.Set
 	for i, q := range e.Parents.All() {
 		if q.Answered() && !q.IsOrigin() && !q.Quiet(now) {
-			if seen++; e.Rand.IntN(seen) == 0 {
-				chosen = i
-			}
+			present |= parents.Only(i)
+		}
+	}
+	for i := range present.Prefer(e.Parents.Serving(now)).All() {
+		if seen++; e.Rand.IntN(seen) == 0 {
+			chosen = i
 		}
 	}
 	if chosen >= 0 {
@@ -72,14 +76,14 @@ func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 }
 
 // hear takes in an answer.
-func (e *exchange) hear(from mesh.Addr, f mesh.Frame) error {
+func (e *exchange) hear(s *Situation, from mesh.Addr, f mesh.Frame) error {
 	var m wire.Contacts
 	if err := m.Decode(f); err != nil {
 		return err
 	}
-	add := func(s *stack, named []mesh.Addr, most int) {
+	add := func(to *stack, named []mesh.Addr, most int) {
 		for _, addr := range named[:min(len(named), most)] {
-			s.add(contact{addr, from})
+			to.add(contact{addr, from})
 		}
 	}
 	switch i := e.Parents.Index(from); {
@@ -89,6 +93,11 @@ func (e *exchange) hear(from mesh.Addr, f mesh.Frame) error {
 		// One may come unasked, from a parent that is full. Any more would let a single
 		// parent fill the book with its own friends.
 		e.answers[i]++
+		if !e.Parents.At(i).Proven() && (s.Dry || !s.newcomer()) {
+			add(&e.book.hearsay, m.Children, namedChildren)
+			add(&e.book.hearsay, m.Parents, namedParents)
+			break
+		}
 		add(&e.book.suppliers, m.Parents, namedParents)
 		add(&e.book.audience, m.Children, namedChildren)
 	}

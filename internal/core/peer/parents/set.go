@@ -17,6 +17,14 @@ func Only(i int) Set { return 1 << i }
 // Has reports whether a parent is in the set.
 func (s Set) Has(i int) bool { return s&Only(i) != 0 }
 
+// Prefer returns those that are also in another set, or all if none is.
+func (s Set) Prefer(better Set) Set {
+	if s&better != 0 {
+		return s & better
+	}
+	return s
+}
+
 // Len returns how many are.
 func (s Set) Len() int { return bits.OnesCount32(uint32(s)) }
 

@@ -65,6 +65,8 @@ type Want struct {
 	Endangered  bool          // it is base, and nearly due
 	Holders     parents.Set   // the sources that hold it
 	Free        parents.Set   // those of them that may be asked
+	Tried       parents.Set   // those that have had their turn, since a request for it came to nothing
+	ByLot       bool          // so many have, that what sources say of their speed is not to be believed
 }
 
 // Source is a parent. Rates are in bytes a second.

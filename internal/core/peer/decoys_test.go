@@ -1,0 +1,106 @@
+package peer_test
+
+// Contacts that answer, and have no video.
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
+)
+
+// decoy has an address say Hello now and then, and be a parent to whoever dials it. It passes on
+// manifests a second late, says that the mesh is full, names others like itself, and never sends a block.
+func (a *alias) decoy() {
+	children, supply := map[mesh.Addr]bool{}, a.show.Format.Rate(1)/2
+	newest := func() uint32 { return a.show.Live(a.now - time.Second) }
+	var advertise func(to mesh.Addr)
+	advertise = func(to mesh.Addr) {
+		if children[to] {
+			a.say(to, &wire.Advert{
+				Sent: wire.StampAt(a.now), HasReport: true, Report: wire.Report{Upload: 1e5, Share: supply / 7, Supply: supply, Yield: 0.9, Aim: 1},
+				Holdings: []wire.Holding{{Seq: newest(), Pieces: stream.Only(stream.ManifestPiece)}},
+			})
+			a.after(time.Second, func() { advertise(to) })
+		}
+	}
+	a.closed = func(by mesh.Addr) { delete(children, by) }
+	a.hear = func(from mesh.Addr, m script.Message) {
+		switch m := m.(type) {
+		case *wire.Subscribe:
+			if !children[from] {
+				children[from] = true
+				a.give(from, wire.Ref{Seq: newest()})
+				advertise(from)
+			}
+		case *wire.Request:
+			for _, w := range m.Wants {
+				a.give(from, wire.Ref{Seq: w.Seq})
+			}
+		case wire.Kind:
+			if m == wire.KindUnsubscribe {
+				delete(children, from)
+			} else if m == wire.KindAskContacts {
+				var named []mesh.Addr
+				for i := range 7 {
+					named = append(named, a.gang.aliases[(int(a.now/time.Millisecond%1e6)+7*int(a.addr)+i)%len(a.gang.aliases)].addr)
+				}
+				a.say(from, &wire.Contacts{Parents: named[:3], Children: named[3:]})
+			}
+		}
+	}
+	a.every(5*time.Second, func() { a.say(mesh.Tracker(0), &wire.Hello{Stream: a.show.Tag(), Upload: 1e9, First: true}) })
+}
+
+func TestOneMachinesDecoysCannotKeepNewcomersFromThePicture(t *testing.T) {
+	for name, early := range map[string]int{"after 60 have come": 60, "before anyone": 0} {
+		t.Run(name, func(t *testing.T) {
+			w := newFrugalTown(t, []int{400, 500, 700}, 8*mesh.Mbps)
+			w.settle(early, townUploads...)
+			g := &gang{town: w}
+			for range 1000 {
+				g.alias().decoy()
+				w.run(5 * time.Millisecond)
+			}
+			for i := range 120 {
+				w.join(townUploads[i%len(townUploads)] * mesh.Mbps)
+				w.run(200 * time.Millisecond)
+			}
+			w.run(time.Minute)
+			w.viewers = w.viewers[early:]
+			if got, up, down := g.cost(30 * time.Second); got < 0.99 {
+				t.Errorf("a minute after they came, 120 newcomers had %.1f%% of their pictures, and say %v; the machine sent %.1f Mbps and took %.1f", 100*got, gangReasons(w.viewers), up, down)
+			}
+		})
+	}
+}
+
+// The tracker draws by address for a viewer in a crowd, so nearly all of this one's first contacts are decoys.
+func TestANewcomerAmongDecoysHasAPictureWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	w := newFrugalTown(t, []int{400, 500, 700}, 8*mesh.Mbps)
+	w.settle(30, townUploads...)
+	g := &gang{town: w}
+	for range 1000 {
+		g.alias().decoy()
+		w.run(5 * time.Millisecond)
+	}
+	w.viewers = nil
+	for i, upload := range slices.Repeat([]float64{2, 0.3, -1}, 4) {
+		n := w.joinAs(firstAlias+2000+mesh.Addr(i), upload*mesh.Mbps) // behind the same NAT as the machine
+		w.after(10*time.Second, func() {
+			if len(n.picture) == 0 {
+				t.Errorf("newcomer %d has no picture, and says %v", i, n.reason)
+			}
+		})
+		w.run(500 * time.Millisecond)
+	}
+	w.run(10 * time.Second)
+	if got := w.watch(20 * time.Second); got < 0.99 {
+		t.Errorf("then they had %.1f%% of their pictures, and say %v", 100*got, gangReasons(w.viewers))
+	}
+}
