@@ -57,6 +57,7 @@ func (a *alias) decoy() {
 }
 
 func TestOneMachinesDecoysCannotKeepNewcomersFromThePicture(t *testing.T) {
+	t.Parallel()
 	for name, early := range map[string]int{"after 60 have come": 60, "before anyone": 0} {
 		t.Run(name, func(t *testing.T) {
 			w := newFrugalTown(t, []int{400, 500, 700}, 8*mesh.Mbps)

@@ -31,6 +31,7 @@ func (a *alias) idle(victims []*townNode, opening *wire.Subscribe) {
 // Each comes as one that is queued, for whom there is room whatever the upload, or as one that is needy,
 // and then says that it watches. Were they all counted, honest children would be throttled as floods, or read the mesh as full.
 func TestChildrenThatAskForNothingCannotTakeThePicture(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		uploads []float64
 		opening wire.Subscribe
@@ -58,6 +59,7 @@ func TestChildrenThatAskForNothingCannotTakeThePicture(t *testing.T) {
 
 // Three fast nodes, such as relays, feed an audience that shares nothing.
 func TestFalseClaimsOfNeedCannotEmptyTheFastParents(t *testing.T) {
+	t.Parallel()
 	w := newTown(t, []int{400, 500, 700}, 8*mesh.Mbps)
 	for range 3 {
 		w.join(200 * mesh.Mbps)

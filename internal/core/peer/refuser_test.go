@@ -224,6 +224,7 @@ func (r *refuser) tick() {
 
 // Sixty viewers, each with eight times the base to give, and one refuser.
 func TestOneRefuserCannotTakeThePictureFromAWholeAudience(t *testing.T) {
+	t.Parallel()
 	w := newTown(t, []int{400, 500, 700}, 20*mesh.Mbps)
 	for range 60 {
 		w.join(3.2 * mesh.Mbps)

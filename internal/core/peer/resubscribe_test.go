@@ -8,10 +8,10 @@ import (
 	"layermesh/internal/core/wire"
 )
 
-// docs/security.md keeps "three copies of the stream, or half of the upload" for seeding. But an origin with room takes any number
-// of one source's children, each has a debt of its own, and every Subscribe of 14 bytes draws two manifests at once, ahead of
-// any block. They save up for seven seconds, and then spend all that they may owe.
+// An origin with room takes any number of one source's children, each has a debt of its own, and a Subscribe of 14 bytes
+// calls for two manifests at once, ahead of any block. They save up for seven seconds, and then spend all that they may owe.
 func TestOneSourcesSubscribesCannotStopTheSeeding(t *testing.T) {
+	t.Parallel()
 	w := newTown(t, []int{400, 500, 700, 1000, 1400}, 16*mesh.Mbps)
 	g, begun := &gang{town: w}, false
 	for range 400 {

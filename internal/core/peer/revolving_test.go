@@ -69,6 +69,7 @@ func (a *alias) revolve(victims []*townNode) {
 }
 
 func TestAParentCannotWipeItsRecordAndSitOnManifestsForEver(t *testing.T) {
+	t.Parallel()
 	for name, victims := range map[string]int{"one viewer": 1, "everyone": 60} {
 		t.Run(name, func(t *testing.T) {
 			w := newFrugalTown(t, []int{400, 500, 700, 1000, 1400}, 8*mesh.Mbps)

@@ -85,6 +85,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard,
 	}
+	p.view.Dark = p.playout.Dark() > 0 && !p.view.Narrow && !p.congestion.Suspected(now)
 	p.view.Dry = !p.view.Starved && p.fetcher.Dry(now, p.aim()) && !p.congestion.Suspected(now)
 	return &p.view
 }

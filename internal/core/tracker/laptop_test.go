@@ -38,7 +38,6 @@ func (s *oneLaptop) hello(from mesh.Addr, m wire.Hello) wire.Introduction {
 	return s.answer
 }
 
-// docs/security.md: "A viewer that hears nothing new goes back to a tracker", and a source is held to a share of whatever is short.
 func TestOneSourceCannotStopTheTrackerGivingContacts(t *testing.T) {
 	s := newOneLaptop(60 * mesh.Mbps)
 	for i := range mesh.Addr(50) {
@@ -53,7 +52,6 @@ func TestOneSourceCannotStopTheTrackerGivingContacts(t *testing.T) {
 	}
 }
 
-// docs/security.md: some referrals are kept "for networks that have had none lately", and the census "decides nothing about the stream".
 // The laptop has made one address for each remainder of 240,000, which takes three million key pairs. It says Hello with 200 of them a
 // second, keeps up those that are put on the panel, and has a few more ask often, to put off the appointments.
 func TestOneSourceCannotPutEveryNewcomerOutOfTurn(t *testing.T) {

@@ -104,3 +104,19 @@ func TestAViewerWithItsMostChildrenMakesRoomOnlyForTheNeedy(t *testing.T) {
 		t.Errorf("it displaced a new child=%t, an old one for anyone=%t, for the needy=%t, and has %d of %d", atOnce, content, needy, len(v.Server.Children()), most)
 	}
 }
+
+func TestChildrenWhoHaveAllJustBeenQueuedAreNotTakenForIdle(t *testing.T) {
+	v := newViewer(t, 1e9, 7)
+	v.fill()
+	for _, c := range v.Server.Children() {
+		v.Server.Squeeze(c)
+	}
+	for _, c := range v.Server.Children() {
+		if err := v.Server.Request(v.Now, c, mesh.Frame{Head: (&wire.Request{}).Append(nil)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if v.subscribe(v.stranger()) {
+		t.Errorf("it made room: %v", v.partings)
+	}
+}
