@@ -112,7 +112,7 @@ func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *See
 		cfg.SourceOf = func(mesh.Addr) mesh.Source { return 0 }
 	}
 	server := serving.NewServer(up)
-	server.ExtraShare = extraShare
+	server.Extras.Rate = extraShare * cfg.Upload
 	return &Seeder{
 		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: server,
 		sources: sources{held: map[mesh.Source]int{}}, pause: newPause(now, cfg.Format), nextTick: now, use: 1,
@@ -218,7 +218,9 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		s.sources.weigh(s.server.Children())
 	}
 	s.server.SetReport(s.report())
-	s.server.Greet(now, c)
+	if s.server.Extras.Allow(now, 0) { // or else its heartbeat will do
+		s.server.Tell(now, c)
+	}
 }
 
 // makeRoom reports whether a newcomer can be taken, if need be in another's place.

@@ -64,13 +64,6 @@ func (s *Server) awaitsNews(c *Child, lull time.Duration) bool {
 	return c.Upload > 0 && lull >= leastLull && c.open == 0 && c != s.sending.child
 }
 
-// Greet tells a child that has subscribed, at once if that can be afforded, and otherwise by its next heartbeat.
-func (s *Server) Greet(now mesh.Time, c *Child) {
-	if s.Extra(now, advertCost) {
-		s.Tell(now, c)
-	}
-}
-
 // Tell tells a child at once of all that it has yet to hear of.
 func (s *Server) Tell(now mesh.Time, c *Child) { s.tell(now, c, s.news(c)) }
 

@@ -21,8 +21,8 @@ const (
 	floodPrice = 2 * time.Minute
 	// leeway is how much it may owe, beyond the price of a full cache of manifests.
 	leeway = 2 * time.Second
-	// extraBurst is how much of their share of the upload extras may save up.
-	extraBurst = 2 * time.Second
+	// rationBurst is how much of a [Ration] may be saved up.
+	rationBurst = 2 * time.Second
 	// maxDebtors bounds the table, at which the oldest is written off. Honest debts are
 	// soon paid, so it stays short.
 	maxDebtors = 1024
@@ -39,19 +39,6 @@ type debt struct {
 // ChargeAnswer accounts for a small answer to any node, unless it has had too many.
 func (s *Server) ChargeAnswer(now mesh.Time, addr mesh.Addr) error {
 	return s.charge(now, addr, answerPrice)
-}
-
-// Extra reports whether there is upload for an answer that a child can do without, and accounts for it.
-// Debts bound what one address draws, and this bounds what all of them draw together.
-func (s *Server) Extra(now mesh.Time, bytes int) bool {
-	if s.ExtraShare == 0 {
-		return true
-	}
-	if s.extras > now+extraBurst {
-		return false
-	}
-	s.extras = max(s.extras, now) + time.Duration(float64(s.time(bytes))/s.ExtraShare)
-	return true
 }
 
 func (s *Server) manifestPrice() time.Duration {
@@ -73,4 +60,23 @@ func (s *Server) charge(now mesh.Time, addr mesh.Addr, price time.Duration) erro
 		s.debts[i].paid += price
 	}
 	return nil
+}
+
+// Ration is for the answers that a child can do without. Debts bound what one address
+// draws, and this bounds what all of them draw together. Its zero value allows everything.
+type Ration struct {
+	Rate float64   // bytes a second
+	paid mesh.Time // when those sent so far will have been paid for
+}
+
+// Allow reports whether a frame may be sent, and accounts for it. One that is short costs as much as an advert.
+func (r *Ration) Allow(now mesh.Time, bytes int) bool {
+	if r.Rate == 0 {
+		return true
+	}
+	if r.paid > now+rationBurst {
+		return false
+	}
+	r.paid = max(r.paid, now) + time.Duration(float64(max(bytes, advertCost))/r.Rate*float64(time.Second))
+	return true
 }

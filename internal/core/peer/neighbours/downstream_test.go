@@ -109,8 +109,9 @@ func TestChildrenWhoHaveAllJustBeenQueuedAreNotTakenForIdle(t *testing.T) {
 	v := newViewer(t, 1e9, 7)
 	v.fill()
 	for _, c := range v.Server.Children() {
-		v.Server.Squeeze(c)
+		c.Squeeze()
 	}
+	v.Server.Review(v.Now, nil)
 	for _, c := range v.Server.Children() {
 		if err := v.Server.Request(v.Now, c, mesh.Frame{Head: (&wire.Request{}).Append(nil)}); err != nil {
 			t.Fatal(err)
