@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
@@ -43,5 +44,55 @@ func TestAParentCannotSendTheViewerToTheOrigin(t *testing.T) {
 	v.run(10 * time.Second)
 	if !slices.Equal(slices.Compact(v.Dialled), []mesh.Addr{cat}) {
 		t.Errorf("the viewer dialled %v, want cat alone", v.Dialled)
+	}
+}
+
+// Each invites itself with a share that beats any honest parent's, and serves until the viewer has dropped one for it.
+// Then they all keep back one block of the base.
+func TestManyThatServeALittleCannotSurroundAViewer(t *testing.T) {
+	t.Parallel()
+	w := newTown(t, []int{400, 500, 700}, 8*mesh.Mbps)
+	w.settle(30, 3.2)
+	victim := w.join(-1)
+	victim.unreachable = mesh.Origin
+	w.run(10 * time.Second)
+	g, withhold := &gang{town: w}, false
+	for range 24 {
+		a, child := g.alias(), false
+		a.connected = func(to mesh.Addr) { a.say(to, &wire.Invite{Stream: a.show.Tag(), Share: 1e6}) }
+		a.hear = func(from mesh.Addr, m script.Message) {
+			switch m := m.(type) {
+			case *wire.Subscribe:
+				child = true
+			case *wire.Request:
+				for _, want := range m.Wants {
+					a.give(from, want.Ref)
+				}
+			case wire.Kind:
+				child = child && m != wire.KindUnsubscribe
+			}
+		}
+		a.every(3*time.Second, func() {
+			if !child {
+				a.Dial(victim.addr, mesh.Tracker(0))
+			}
+		})
+		a.every(250*time.Millisecond, func() {
+			seg := a.show.Segment(a.show.Live(a.now))
+			offer := seg.Upto(3)
+			if withhold {
+				offer &^= stream.Only(refuserTarget)
+			}
+			a.say(victim.addr, &wire.Advert{
+				Sent: wire.StampAt(a.now), HasReport: true, Report: wire.Report{Upload: 1e7, Share: 1e6, Supply: 4e5, Yield: 0.9, Aim: 3},
+				Holdings: []wire.Holding{{Seq: seg.Seq, Pieces: offer}},
+			})
+		})
+		w.run(125 * time.Millisecond)
+	}
+	w.run(40 * time.Second)
+	withhold, w.viewers = true, []*townNode{victim}
+	if got := w.watch(time.Minute); got < 0.99 {
+		t.Errorf("it played %s", victim.picture)
 	}
 }
