@@ -108,11 +108,10 @@ kick-off: ## Bring 1,100 browsers a second to a real origin for a minute (Linux,
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run KickOff ./internal/lab/e2e $(KICKOFF)
 
-floods: player ## Flood a real origin in eight ways, from one address and from 100 (Linux, as root; 8 cores; 10 minutes)
+floods: player ## Flood a real origin in ten ways, from one address and from 100 (Linux, as root; 8 cores; 10 minutes)
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/lab/e2e -rsa -sources 1
-	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/lab/e2e -rsa -sources 1 -floods false-needs
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/lab/e2e -rsa -sources 100
 
 compare: build video-tools browser-tools ## Race p2p-media-loader in real browsers (Linux, as root, 32 cores; 75 minutes)

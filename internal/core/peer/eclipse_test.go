@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -47,10 +48,20 @@ func TestAParentCannotSendTheViewerToTheOrigin(t *testing.T) {
 	}
 }
 
-// Each invites itself with a share that beats any honest parent's, and serves until the viewer has dropped one for it.
-// Then they all keep back one block of the base.
 func TestManyThatServeALittleCannotSurroundAViewer(t *testing.T) {
 	t.Parallel()
+	surround(t, false)
+}
+
+func TestManyThatServeCannotSurroundAViewerByOutstayingItsParents(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "sec-35", `it played \d*0`) {
+		surround(t, true)
+	}
+}
+
+// surround has many addresses invite themselves with a share that beats any honest parent's, and serve until the viewer
+// has dropped one for each, and perhaps until the rest have left. Then they all keep back one block of the base.
+func surround(t *testing.T, outstay bool) {
 	w := newTown(t, []int{400, 500, 700}, 8*mesh.Mbps)
 	w.settle(30, 3.2)
 	victim := w.join(-1)
@@ -91,6 +102,12 @@ func TestManyThatServeALittleCannotSurroundAViewer(t *testing.T) {
 		w.run(125 * time.Millisecond)
 	}
 	w.run(40 * time.Second)
+	for _, n := range w.viewers {
+		if outstay && w.linked[n.pair(victim.addr)] {
+			n.leave()
+		}
+	}
+	w.run(5 * time.Second)
 	withhold, w.viewers = true, []*townNode{victim}
 	if got := w.watch(time.Minute); got < 0.99 {
 		t.Errorf("it played %s", victim.picture)

@@ -52,9 +52,11 @@ type alias struct {
 	hear      func(from mesh.Addr, m script.Message)
 }
 
-func (g *gang) alias() *alias {
+func (g *gang) alias() *alias { return g.aliasAs(firstAlias + mesh.Addr(len(g.aliases))) }
+
+func (g *gang) aliasAs(addr mesh.Addr) *alias {
 	a := &alias{
-		townNode: g.add(firstAlias + mesh.Addr(len(g.aliases))), gang: g,
+		townNode: g.add(addr), gang: g,
 		connected: func(mesh.Addr) {}, closed: func(mesh.Addr) {}, hear: func(mesh.Addr, script.Message) {},
 	}
 	a.machine, a.away, g.aliases = a, 15*time.Millisecond, append(g.aliases, a)

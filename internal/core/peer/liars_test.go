@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -158,5 +159,18 @@ func TestTwoParentsCannotMakeAViewerSkipWhatIsYetToBeMade(t *testing.T) {
 	}
 	if v.last != made {
 		t.Errorf("it skipped %d segments", v.last-made)
+	}
+}
+
+func TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase(t *testing.T) {
+	if known.Bug(t, "sec-39", `it played`) {
+		return
+	}
+	v := newViewer(t, crowd(7)...)
+	for _, q := range v.parents[:5] {
+		q.report = func(r *wire.Report) { r.Supply, r.Share = r.Supply/16, r.Share/16 }
+	}
+	if v.join(0.5).run(time.Minute); len(v.picture) < 50 || v.picture[len(v.picture)-1] < '2' {
+		t.Errorf("it played %q, and says %v", v.picture, v.reason)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -167,7 +168,17 @@ func TestAParentDroppedForWithholdingManifestsIsNotSoonDialledAgain(t *testing.T
 
 // They all turn at once, so only a tracker can show that the viewer's uplink is not to blame.
 func TestAViewerWhoseParentsAllWithholdManifestsLosesLessThanADelay(t *testing.T) {
-	for phase := range time.Duration(10) {
+	allWithholdManifests(t, 10, 7)
+}
+
+func TestAViewerWhoseParentsAllWithholdManifestsLosesNothing(t *testing.T) {
+	if !known.Bug(t, "sec-40", `it played \d*0`) {
+		allWithholdManifests(t, 100, 0)
+	}
+}
+
+func allWithholdManifests(t *testing.T, phases time.Duration, mostSkips int) {
+	for phase := range phases {
 		v := watching(t, crowd(8)...)
 		v.run(phase * 300 * time.Millisecond)
 		for _, q := range v.parents {
@@ -175,7 +186,7 @@ func TestAViewerWhoseParentsAllWithholdManifestsLosesLessThanADelay(t *testing.T
 		}
 		v.parents = slices.Concat(newViewer(t, ann, bob).parents, v.parents)
 		v.run(30 * time.Second)
-		if v.wantLately("3"); bytes.Count(v.picture, []byte("0")) >= 8 {
+		if v.wantLately("3"); bytes.Count(v.picture, []byte("0")) > mostSkips {
 			t.Errorf("in phase %d it played %s", phase, v.picture)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -152,24 +153,42 @@ func TestFalseNeedsWinLittleMoreThanAFairShare(t *testing.T) {
 	}
 }
 
+// The small origin can send six copies of the base, which is too few to owe it to anyone.
+const smallOrigin, owingOrigin = 2, 7 // copies of the stream
+
 func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T) {
+	for liars, spare := range map[int]time.Duration{5: 4 * time.Second, 6: 4 * time.Second, 7: 2 * time.Second} {
+		falseNeeds(t, smallOrigin, liars, spare, 32)
+	}
+	for _, liars := range []int{7, 8, 11} {
+		falseNeeds(t, owingOrigin, liars, 3*time.Second, 4)
+	}
+}
+
+func TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromASmallOriginsOthers(t *testing.T) {
+	if !known.Bug(t, "sec-9", `only liars have blocks`) {
+		falseNeeds(t, smallOrigin, 7, 4*time.Second, 4)
+		falseNeeds(t, smallOrigin, 8, 4*time.Second, 4)
+	}
+}
+
+// falseNeeds has the first so many of twelve children lie, in each of two ways.
+func falseNeeds(t *testing.T, copies float64, liars int, spare time.Duration, seeds uint64) {
 	for story, claim := range map[string]func(base, about stream.Set) stream.Set{
 		"all of the base":             func(base, _ stream.Set) stream.Set { return base },
 		"all but what they swallowed": func(base, about stream.Set) stream.Set { return base & about },
 	} {
-		for liars, spare := range map[int]time.Duration{5: 4 * time.Second, 6: 4 * time.Second, 7: 2 * time.Second} {
-			t.Run(fmt.Sprint(liars, " of 12 claim ", story), func(t *testing.T) {
-				t.Parallel()
-				for seed := range uint64(32) {
-					s := newFixture(t, 2)
-					*s.Rand = *script.Rand(seed, 2)
-					crowd := s.crowd(12)
-					if err := s.contend(crowd[:liars], crowd[liars:], spare, claim); err != nil {
-						t.Errorf("seed %d: %v", seed, err)
-					}
+		t.Run(fmt.Sprint("with ", copies, " copies, ", liars, " of 12 claim ", story), func(t *testing.T) {
+			t.Parallel()
+			for seed := range seeds {
+				s := newFixture(t, copies)
+				*s.Rand = *script.Rand(seed, 2)
+				crowd := s.crowd(12)
+				if err := s.contend(crowd[:liars], crowd[liars:], spare, claim); err != nil {
+					t.Errorf("seed %d: %v", seed, err)
 				}
-			})
-		}
+			}
+		})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -83,6 +84,29 @@ func TestAStrandedViewerMeetsRealOnesAmongPhantoms(t *testing.T) {
 		if t.Logf("%+v: it met %.1f", c, met); met < c.least {
 			t.Error("that is too few")
 		}
+	}
+}
+
+func TestThousandsOfNetworksThatVouchForEachOtherCannotHideTheAudience(t *testing.T) {
+	if known.Bug(t, "sec-41", `it met 0\.`) {
+		return
+	}
+	h, met := newHaunting(t, 1, 0, true), 0.0
+	for range 100 {
+		met += float64(count(h.hello(firstNewcomer, wire.Hello{Stranded: true}), isReal)) / 100
+	}
+	if met < 1 {
+		t.Errorf("it met %.1f real viewers in an Introduction", met)
+	}
+}
+
+func TestOneMachinesAddressesAreNamedNoMoreThanAViewerIs(t *testing.T) {
+	h, met := newHaunting(t, 1, 1, true), 0.0
+	for range 100 {
+		met += float64(count(h.hello(firstNewcomer, wire.Hello{First: true}), isReal)) / 100
+	}
+	if met < 9 {
+		t.Errorf("a newcomer met %.1f real viewers in an Introduction", met)
 	}
 }
 

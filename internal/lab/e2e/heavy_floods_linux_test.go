@@ -17,9 +17,8 @@ import (
 )
 
 // These floods each use up to 10 Mbps, and were written by someone who had not written the defences.
-// The downloads come first, while their addresses are new to the origin. False Needs are
-// withstood only from a few sources: see docs/security.md.
-const withstood = "downloads,slow-requests,tls-hellos,socket-fragments,vain-offers,udp-junk,ice-checks,goodbyes,idle-children"
+// The downloads come first, while their addresses are new to the origin.
+const withstood = "downloads,slow-requests,tls-hellos,socket-fragments,vain-offers,udp-junk,ice-checks,goodbyes,idle-children,false-needs"
 
 var (
 	floods       = flag.String("floods", withstood, "the stranger's parts to play, in order")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -185,6 +186,28 @@ func TestAFifthOfTheVotesMoveItLittle(t *testing.T) {
 		if t.Logf("%s: %+.3f", name, worst); math.Abs(worst) > c.most {
 			t.Errorf("votes that are %s moved it by %+.3f", name, worst)
 		}
+	}
+}
+
+// Here the parents are drawn freely, so that the liars may be heard more often than others.
+func TestAFifthWhoLieWithinTheBandsMoveItByUnderATenth(t *testing.T) {
+	if known.Bug(t, "sec-39", `moved it by`) {
+		return
+	}
+	settled := func(lie func(Opinion) Opinion) float64 {
+		s := newSea(1)
+		for i := range s.parents {
+			s.parents[i] = s.rng.Perm(viewers)[:degree]
+		}
+		s.lie = lie
+		s.run(time.Minute)
+		return s.average(time.Minute)
+	}
+	lie := func(o Opinion) Opinion {
+		return Opinion{o.Supply * agreement * 0.95, o.Yield * (1 + (yieldAgreement-1)*0.8)}
+	}
+	if moved := settled(lie)/settled(nil) - 1; math.Abs(moved) > 0.1 {
+		t.Errorf("they moved it by %+.3f", moved)
 	}
 }
 
