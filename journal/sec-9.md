@@ -5,7 +5,7 @@
 **Cause.** Every offer went by a count of the children. And each copy that a liar took put the block further back in the origin's queue, until an honest child's request was refused.
 
 **Mended.** The children who came first are *owed* each late block of the base that they need, whatever the rest say (`seeder/owed.go`). There are as many as could have the whole base from 65% of the upload:
-97 at 60 Mbps. Copies no longer count against the base in the origin's queue. On real processes the same flood now costs no segment and no layer.
+97 at 60 Mbps. Only three copies count against the base in the origin's queue; with none, a mesh lost more segments after a jump in the numbers. On real processes the same flood now costs no segment and no layer.
 
 **Cost.** Liars among those children can each draw the whole base, which the upper layers pay for.
 
