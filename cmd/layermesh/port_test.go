@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+
+	"layermesh/internal/lab/known"
 )
 
 func TestAServerAnswersOnlyToItsOwnAddressInTheLink(t *testing.T) {
@@ -16,5 +18,15 @@ func TestAServerAnswersOnlyToItsOwnAddressInTheLink(t *testing.T) {
 		if got, err := flags.own(listed, slog.New(slog.DiscardHandler)); err != nil || !slices.Equal(got, []string{want}) {
 			t.Errorf("%+v answers to %q: %v", flags, got, err)
 		}
+	}
+}
+
+func TestAServerThatIsNotToldItsAddressDoesNotAnswerToAnothers(t *testing.T) {
+	if known.Bug(t, "sec-7", `takes proofs that were made for`) {
+		return
+	}
+	listed, behindProxy := []string{"https://origin.example", "https://own.example", "https://false.example"}, portFlags{Listen: "127.0.0.1:8082"}
+	if got, _ := behindProxy.own(listed, slog.New(slog.DiscardHandler)); slices.Contains(got, listed[2]) {
+		t.Errorf("it takes proofs that were made for %q", got)
 	}
 }

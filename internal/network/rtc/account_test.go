@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/transport"
 )
 
 func TestWhenAllHoldTooMuchTheSourceThatHoldsMostLosesItsConnections(t *testing.T) {
@@ -84,6 +86,33 @@ func TestWhatIsNeverAcknowledgedIsCountedByTheMessage(t *testing.T) {
 	}
 	if !ended {
 		t.Error("the connection goes on")
+	}
+}
+
+// Each lost packet holds up a full window of blocks, on a connection that outlasts numbers of 16 bits.
+func TestAnHonestParentIsNeverTakenToHoldTooMuch(t *testing.T) {
+	const blockLen, partLen = 16_800, 1120
+	var i intruder
+	s := &screen{account: newBudget(0).open(false, func() { t.Fatal("the connection was ended") })}
+	pass := func(blocks, parts int) {
+		for range blocks {
+			for range parts {
+				s.inspect(append(make([]byte, sctpHeader), i.data(0, 1, i.messages, 53, make([]byte, partLen))...))
+			}
+			i.messages++
+		}
+		for range blocks {
+			s.taken(transport.Bulk)
+		}
+	}
+	for range 10 {
+		pass(wire.MaxFrame/blockLen, blockLen/partLen)
+	}
+	for range 1 << 16 {
+		pass(1, 1)
+	}
+	if s.account.held > blockLen {
+		t.Errorf("when all has been read, %d bytes are still put down to it", s.account.held)
 	}
 }
 

@@ -76,10 +76,19 @@ type screen struct {
 	charged int
 }
 
-// arrivals is the messages of one lane that pion has some of, and that have not been read.
+// arrivals is the messages of one lane that pion keeps.
 type arrivals struct {
-	next     uint32
-	messages map[uint16]message
+	next     int64
+	messages map[uint16]message // not yet read
+	// pion lists interleaved messages in a slice, whose array holds on to those that have been
+	// read until it is outgrown. It may have room for twice as many as were waiting at once.
+	outgrown int64 // by the time that the message of this number is read
+	kept     []leftover
+}
+
+type leftover struct {
+	cost  int
+	until int64
 }
 
 type message struct {
@@ -167,7 +176,7 @@ func (s *screen) arrive(c chunk, cost int) (more int, ok bool) {
 	a, id := &s.arriving[lane], be.Uint32(c.value)
 	ahead := int(int16(be.Uint16(c.value[6:]) - uint16(a.next)))
 	if c.kind == chunkInterleaved {
-		ahead = int(int32(be.Uint32(c.value[8:]) - a.next))
+		ahead = int(int32(be.Uint32(c.value[8:]) - uint32(a.next)))
 	}
 	if ahead < 0 || ahead > mostAhead {
 		return 0, ahead < 0 && ahead >= -mostAhead // it was sent again, and pion will only acknowledge it
@@ -187,7 +196,9 @@ func (s *screen) arrive(c chunk, cost int) (more int, ok bool) {
 	if m.parts[i].cost += more; a.messages == nil {
 		a.messages = map[uint16]message{}
 	}
-	a.messages[number] = m
+	if a.messages[number] = m; c.kind == chunkInterleaved {
+		a.outgrown = max(a.outgrown, a.next+2*int64(len(a.messages)))
+	}
 	return more, whole == m.whole
 }
 
@@ -210,11 +221,14 @@ func orderly(ack []byte) bool {
 func (s *screen) taken(lane transport.Lane) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	a, freed := &s.arriving[lane], 0
+	a, cost, freed := &s.arriving[lane], 0, 0
 	for _, p := range a.messages[uint16(a.next)].parts {
-		freed += p.cost
+		cost += p.cost
 	}
 	delete(a.messages, uint16(a.next))
+	for a.kept = append(a.kept, leftover{cost, a.outgrown}); len(a.kept) > 0 && a.kept[0].until <= a.next; a.kept = a.kept[1:] {
+		freed += a.kept[0].cost
+	}
 	a.next++
 	s.account.hold(-freed)
 }
