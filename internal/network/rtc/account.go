@@ -16,8 +16,10 @@ const (
 	// the far end can call for, and which must be earned. A connection earns as much again as
 	// the node sends on it, and a part of what arrives: a lossy path needs a tenth.
 	arrivalsPart = 8
-	// mostCredit lets a full window be sent again for as long as a silent connection lasts.
-	mostCredit = 128 << 10
+	// What may be saved up by arrivals, and by sending. While a path is cut, all that is in flight is sent again at each
+	// timeout, and a resend that cannot be afforded once it is back waits seconds for the next.
+	mostByArrivals = 128 << 10
+	mostBySending  = 2 << 20
 	// One that has run out is granted more, enough for a handshake, if its source is within its share. Grants may
 	// take a part of the upload, and at least ten a second. A hundred may be saved up, for a rush.
 	grant         = 2560
@@ -92,10 +94,10 @@ func (a *account) located() mesh.Source {
 	return a.source
 }
 
-func (a *account) earn(bytes int) {
+func (a *account) earn(bytes, most int) {
 	a.budget.mu.Lock()
 	defer a.budget.mu.Unlock()
-	a.credit = min(a.credit+bytes, mostCredit)
+	a.credit = max(a.credit, min(a.credit+bytes, most))
 }
 
 // afford reports whether a packet that the node did not choose to send may leave.

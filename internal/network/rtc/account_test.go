@@ -116,6 +116,39 @@ func TestAnHonestParentIsNeverTakenToHoldTooMuch(t *testing.T) {
 	}
 }
 
+// tally is a connection that counts the packets written to it.
+type tally struct {
+	net.Conn
+	packets int
+}
+
+func (c *tally) Write(b []byte) (int, error) {
+	c.packets++
+	return len(b), nil
+}
+
+// A second of video is in flight when the path is cut, and is sent again at each timeout until ICE would give up.
+func TestAConnectionInUseCanAffordToRepairACut(t *testing.T) {
+	const aSecond, timeouts = 250, 7 // packets
+	var i intruder
+	path := &tally{}
+	s := &screen{Conn: path, account: newBudget(0).open(false, func() {})}
+	send := func(packets int) {
+		for range packets {
+			s.Write(append(make([]byte, sctpHeader), i.data(0, 1, 0, 53, make([]byte, 1100))...))
+		}
+	}
+	send(10 * aSecond)
+	path.packets = 0
+	for range timeouts {
+		i.tsn -= aSecond
+		send(aSecond)
+	}
+	if lost := timeouts*aSecond - path.packets; lost > 0 {
+		t.Errorf("%d resends did not leave", lost)
+	}
+}
+
 func FuzzScreen(f *testing.F) {
 	var i intruder
 	for _, c := range [][]byte{i.data(2, 1, 1, 53, []byte{0}), i.open(2), intruderChunk(chunkAck, 0, []byte{9: 1, 13: 2, 15: 2})} {

@@ -131,7 +131,7 @@ func (s *screen) Read(b []byte) (int, error) {
 			err = s.inspect(b[:n])
 		}
 		if err == nil {
-			s.account.earn((n + recordCost) / arrivalsPart)
+			s.account.earn((n+recordCost)/arrivalsPart, mostByArrivals)
 			return n, nil
 		} else if err != errNeedless {
 			return 0, err
@@ -249,7 +249,7 @@ func (s *screen) Write(packet []byte) (int, error) {
 		return 0, errMisuse
 	}
 	if cost := len(packet) + recordCost; s.depart(packet) {
-		s.account.earn(cost)
+		s.account.earn(cost, mostBySending)
 	} else if !s.account.afford(cost) {
 		return len(packet), nil
 	}
