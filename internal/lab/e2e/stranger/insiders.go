@@ -141,20 +141,25 @@ func (r *run) revolve() string {
 }
 
 // pester is children that ask for no block, and send what costs no debt: the longest Needs, empty Requests, Piggybacks,
-// and last parts of long frames. They claim to need the first blocks of the segments from so far beyond the newest.
+// and parts of long frames. They claim to need the first blocks of the segments from so far beyond the newest.
 func pester(beyond int) func(*run) string {
 	request := (&wire.Request{Aim: 1, Upload: mesh.Mbps}).Append(nil)
 	requests := append(slices.Repeat([][]byte{request}, 40), append(wire.AppendPiggyback(nil, request), request...))
 	return func(r *run) string {
-		var newest atomic.Int64
+		var newest, children atomic.Int64
 		return r.inside(400, func(s *insider) {
+			// Only a few may leave a frame unfinished and stay, so if all did, few would be left to pester.
+			part := []byte{msgLast, 0}
+			if children.Add(1)%10 == 0 {
+				part[0] = msgFragment
+			}
 			s.onAdvert(func(m wire.Advert) {
 				for _, h := range m.Holdings {
 					newest.Store(max(newest.Load(), int64(h.Seq)))
 				}
 			})
 			s.send(transport.Control, (&wire.Subscribe{Stream: r.link.Stream.Tag(), Aim: 1, Upload: mesh.Mbps}).Append(nil))
-			for s.send(transport.Control, requests...) && s.send(transport.Bulk, []byte{msgLast, 0}, []byte{msgLast, 0}) {
+			for s.send(transport.Control, requests...) && s.send(transport.Bulk, part, part) {
 				var needs wire.Needs
 				for i := range uint32(240) {
 					needs.Holdings = append(needs.Holdings, wire.Holding{Seq: uint32(max(newest.Load()+int64(beyond), 0)) + i, Pieces: 0x7e})
