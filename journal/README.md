@@ -208,10 +208,10 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-2](sec-2.md) | One computer ended the broadcast with 87 kbit/s of Offers. |
 | [sec-3](sec-3.md) | 3 Mbps of SCTP heartbeats stopped an origin's seeding. |
 | [sec-4](sec-4.md) | 49 MB of traffic made an origin hold 600 MB. |
-| [sec-7](sec-7.md) | A false tracker could borrow a viewer's ticket, or the origin's proof. |
+| [sec-7](sec-7.md) | A false tracker could borrow a viewer's ticket, or the origin's proof (partly open). |
 | [sec-8](sec-8.md) | Any listed tracker set the origin's clock for tickets. |
 | [sec-11](sec-11-network.md) | Unused connections, a gate's queue and a handshake were kept for ever. |
-| [sec-12](sec-12.md) | A stranger could stall two others' connection, or end a dial to the origin. |
+| [sec-12](sec-12.md) | A stranger could stall two others' connection, or end a dial to the origin (partly open). |
 | [K43](K43.md) | Cheap floods of the origin (partly open). |
 | [K44](K44.md) | Any node was a reflector (partly open). |
 | [K45](K45-proxy.md) | A proxy on the origin's machine opened the dashboard to everyone (partly open). |

@@ -7,6 +7,9 @@
 **Mended.** Only a packet with new data leaves freely. Every other must be paid for from its connection's account (`rtc/account.go`), which earns as much as the node chooses to send, and an eighth of what arrives.
 An account that has run out is granted more from a sixteenth of the upload, shared by source. A packet with over three chunks that are not data ends the connection.
 
+At first an account could save only 128 kB. A cut of 6 s used that up in resends, and an honest connection then took up to 7 s longer to recover than before. By sending it can now save 2 MB
+(`TestAConnectionInUseCanAffordToRepairACut`).
+
 **Tests.** `TestANeighbourDrawsOnlyAPartOfWhatItSends`, `TestOneSourcesConnectionsCannotDrawAllThatIsUnearned`. With real processes under the same attack, viewers now play every segment.
 
-**Cost.** A path that loses over half of its packets is repaired more slowly. A viewer that states no upload completes about ten handshakes a second that others began, after a burst of fifty or more.
+**Cost.** A path that loses over half of its packets is repaired more slowly, and so is a connection that is cut before it has sent much: by a timeout or two, of up to 3 s each. A viewer that states no upload completes about ten handshakes a second that others began, after a burst of fifty or more.

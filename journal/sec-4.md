@@ -8,6 +8,9 @@
 The one under SCTP (`chunks.go`) allows only two ordered streams, and counts what pion must keep, both ways. A connection may hold 6 MB and all 128 MB, beyond which the source that holds most loses its worst.
 A DTLS handshake may be 64 KiB, an ICE agent hears from 32 addresses, and 16 connections may be in the middle of a long frame.
 
+That missed messages that have been read, which pion's list keeps until it outgrows its array. After one burst had made the array roomy, a connection held all that it was sent next (18 MB in the test).
+They now count for as long as the array may last.
+
 **Tests.** `TestANeighbourCannotMakeItsConnectionHoldMuch`, `TestANeighbourCannotRestartItsAssociation`, those in `rtc/account_test.go`, `TestAnAgentHearsChecksFromOnlySoManyAddresses` and `TestFewLongFramesAreUnfinishedAtOnce`.
 
 **Cost.** The screen knows how pion keeps chunks, so read it again when pion/sctp changes. A browser's own SCTP is not screened.

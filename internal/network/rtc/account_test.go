@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
@@ -146,6 +147,19 @@ func TestAConnectionInUseCanAffordToRepairACut(t *testing.T) {
 	}
 	if lost := timeouts*aSecond - path.packets; lost > 0 {
 		t.Errorf("%d resends did not leave", lost)
+	}
+}
+
+// A short replay of a handshake's last message draws the whole flight that answered it.
+func TestFlightsOfADTLSHandshakeMustBeAfforded(t *testing.T) {
+	path, flight, began := &tally{}, make([]byte, 1000), time.Now()
+	flight[0] = handshakeRecord
+	r := &records{Conn: path, account: newBudget(0).open(false, func() {})}
+	for range 10_000 {
+		r.WriteTo(flight, nil)
+	}
+	if sent := path.packets * len(flight); sent == 0 || sent > leastSaved+int(leastUnearned*time.Since(began).Seconds()) {
+		t.Errorf("%d bytes left", sent)
 	}
 }
 
