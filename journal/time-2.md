@@ -17,3 +17,6 @@ they used to be, or three quarters of a segment later, which is how a small step
 A step, or an encoder that gets ahead of its timetable or falls behind it, makes the whole audience say Hello. What plays
 between the step and the first manifest after it is still by the old clock. A small step, or one back, takes up to 16 segments to notice, and may be
 hidden until the next Hello if the viewer has just come or its manifests change pace as much.
+
+**Open.** Pictures are late meanwhile: by 350 ms after a step of 600. `TestNoPictureIsLateAfterASmallStepOfTheOriginsClock` is expected to fail.
+[time-11](time-11.md) has the cost of the Hellos, and what would mend both.

@@ -16,3 +16,7 @@ answer is asked about again at once (`TestWordFromTheMiddleOfABacklogIsNotLongTa
 
 **Cost, and what is left.** A new kind of line in `watch --json`, a new key in the record and a new event from the player. A viewer that wakes from
 sleep reports only the last delay's deadlines that way.
+
+**Open.** Word of a pause is taken to hold for a delay, but an origin that returns gives its encoder's backlog the due times that it would have had.
+A viewer that no parent tells learns of those at its next Hello, up to 4 s later. A real one reported a skip 1.2 s late that way. Only a Hello
+every second would prevent it, and that was not tried. `TestSkipsAreOnTimeWhenABacklogEndsAPause` is expected to fail.

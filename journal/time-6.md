@@ -14,3 +14,7 @@ close, or if three answers bear them out. A queue that is filling or draining do
 **Cost, and what is left.** No exchange can tell a queue that stands still from distance, so a newcomer behind one plays as much early. With no
 tracker, a viewer gets earlier by 0.36 s an hour. Bounds over half of the delay apart still give no picture, since little would have arrived by then:
 at the default, that is a round trip of 4 s, or five hours with no tracker.
+
+**Open.** The queue and the five hours have expected failures: `TestANewcomerBehindAStandingQueuePlaysNoMoreThanASegmentEarly` and `TestAViewerCanPlayAllDayWithNoTracker`.
+So has `far` on the WebRTC wire, in `TestSimulatedBrowsersFarFromEveryoneGetTheBase`. There a first picture takes 12 s, where 10 are allowed, and one viewer
+in four skips a segment or two just after it. No later segment is missed. Nothing was tried.

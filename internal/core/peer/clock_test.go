@@ -222,6 +222,29 @@ func TestAPassingSpellOfSlowAnswersKeepsAViewerWaitingNotMuchLongerThanItLasts(t
 	}
 }
 
+// Such a spell looks like distance, so the picture is early while it lasts.
+func TestPicturesAreOnTimeAgainSoonAfterASpellOfAnswersThatPassedForDistance(t *testing.T) {
+	for spell, after := range map[time.Duration]time.Duration{12 * time.Second: 18 * time.Second, 2 * time.Minute: time.Minute} {
+		v := newViewer(t, ann, bob, cat, dan)
+		v.comeBack = 15 * time.Minute
+		ends := v.Now + spell
+		run := v.join(10).farFromTracker(func() (there, back time.Duration) {
+			if v.Now < ends {
+				return 2500 * time.Millisecond, 0
+			}
+			return 0, 0
+		})
+		run(spell + after - 3*time.Second)
+		v.far = 0
+		run(3 * time.Second)
+		v.wantLately("333")
+		v.wantUnbroken()
+		if n := len(script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0))); n > 40 {
+			t.Errorf("it said Hello %d times, for a spell of %v", n, spell)
+		}
+	}
+}
+
 func TestAViewerWithLittleToSpareAsksBeforeDriftCostsItThePicture(t *testing.T) {
 	v := newViewer(t, ann, bob, cat, dan)
 	v.comeBack = 20 * time.Minute

@@ -235,3 +235,25 @@ func TestWordFromTheMiddleOfABacklogIsNotLongTakenForAPause(t *testing.T) {
 	v.run(time.Second)
 	v.wantEverySkipOnTime(10 * time.Second)
 }
+
+// The first tracker dies with the origin, and a viewer on the census's panel still owes it reports.
+func TestDeadTrackersDoNotLetWordOfAPauseGoStaleWhileOneAnswers(t *testing.T) {
+	for trackers := 2; trackers <= 4; trackers++ {
+		for _, comeBack := range []time.Duration{3 * time.Second, 4 * time.Second, 5 * time.Second, 7 * time.Second, time.Minute} {
+			v := newViewer(t, ann, bob, cat, dan)
+			v.trackers = trackers
+			v.join(10).run(20 * time.Second)
+			v.offAir = v.Now
+			v.Hear = func(f script.Sent) {
+				if m, ok := f.Message().(*wire.Hello); !ok {
+					v.answer(f)
+				} else if f.To == mesh.Tracker(trackers-1) {
+					v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: comeBack, OnPanel: true, Newest: v.live().Mark()})
+				}
+			}
+			if v.run(10 * time.Minute); slices.Contains(v.states, mesh.Queued) {
+				t.Errorf("with %d trackers, and asked back every %v, it changed state %d times", trackers, comeBack, len(v.states))
+			}
+		}
+	}
+}

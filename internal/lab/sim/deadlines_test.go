@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 )
@@ -63,5 +64,15 @@ func TestSimulatedViewersFarFromTheTrackerGetTheBase(t *testing.T) {
 	got := scoreExtra(t, "far", func(*scenario.Scenario) {})
 	if n := got.Figures["viewers_under_99"]; n > 0 || got.Violations.Count() > 0 {
 		t.Errorf("%.0f viewers are under 99%% of the base; violations: %v", n, got.Violations)
+	}
+}
+
+func TestSimulatedBrowsersFarFromEveryoneGetTheBase(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "time-6", `viewers are under 99%`) {
+		return
+	}
+	got := scoreExtra(t, "far", func(s *scenario.Scenario) { s.Network.Wire = scenario.WebRTC })
+	if n := got.Figures["viewers_under_99"]; n > 0 {
+		t.Errorf("%.0f viewers are under 99%% of the base", n)
 	}
 }

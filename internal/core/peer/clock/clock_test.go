@@ -7,6 +7,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -156,5 +157,20 @@ func TestOneManifestFromTheFutureDoesNotOutweighTheTrackersForEver(t *testing.T)
 	}
 	if c.Vague(now) {
 		t.Errorf("it is left with %+v", c)
+	}
+}
+
+func TestAViewerCanPlayAllDayWithNoTracker(t *testing.T) {
+	if known.Bug(t, "time-6", `after 6h0m0s`) {
+		return
+	}
+	var c clock.Clock
+	c.SetSegment(time.Second)
+	c.SetDelay(8 * time.Second)
+	from := origin{}.answer(&c, time.Hour, 20*ms, 20*ms)
+	for alone := time.Hour; alone <= 24*time.Hour; alone += time.Hour {
+		if c.Vague(from + alone) {
+			t.Fatalf("after %v it plays nothing", alone)
+		}
 	}
 }

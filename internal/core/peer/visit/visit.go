@@ -80,12 +80,13 @@ func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 	}
 	longest := s.longestWait(need, overdue)
 	s.earliest = min(s.earliest, s.sent+longest) // its need may have grown since
-	if overdue && s.sent == s.unanswered {
-		s.earliest = min(s.earliest, s.sent+FirstRetry) // one lost Hello must not leave it without word
+	if overdue && s.unanswered != mesh.Never && s.inVain() <= s.trackers {
+		s.earliest = min(s.earliest, s.sent+FirstRetry/time.Duration(s.trackers)) // neither a lost Hello nor dead trackers may leave it without word
 	}
+	reports := now >= s.report
 	switch {
-	case now >= s.report:
-		s.report, s.tracker = mesh.Never, -1 // so that the first is next
+	case reports:
+		s.report = mesh.Never
 	case !need.Wanted && now < s.appointment:
 		s.tries = 0
 		return 0, 0, false
@@ -94,14 +95,28 @@ func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 	}
 
 	nonce = s.rng.Uint64()
-	s.sent, s.unanswered, s.tracker = now, min(s.unanswered, now), (s.tracker+1)%s.trackers
+	if to = mesh.Tracker(0); !reports || s.tracker == s.trackers-1 { // a report does not start the turns again
+		s.tracker = (s.tracker + 1) % s.trackers
+		to = mesh.Tracker(s.tracker)
+	}
+	s.sent, s.unanswered = now, min(s.unanswered, now)
 	s.awaited = append(slices.DeleteFunc(s.awaited, func(h hello) bool { return now-h.sent > lostAnswer }), hello{nonce, now})
 	wait := min(FirstRetry<<min(s.tries/s.trackers, 8), longest)
 	s.earliest = now + wait/2 + time.Duration(s.rng.Int64N(int64(wait/2)))
 	if s.tries++; overdue && s.tries < s.trackers {
 		s.earliest = now // this one may have lost touch with the origin, and the next not
 	}
-	return mesh.Tracker(s.tracker), nonce, true
+	return to, nonce, true
+}
+
+// inVain returns how many Hellos have been sent since the latest to be answered.
+func (s *Schedule) inVain() (n int) {
+	for _, h := range s.awaited {
+		if h.sent >= s.unanswered {
+			n++
+		}
+	}
+	return n
 }
 
 // longestWait returns the most that it may be from one Hello to the next.

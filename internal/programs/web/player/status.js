@@ -4,7 +4,7 @@
 const WORDS = {
   idle: ["Not started", "Live broadcast"],
   joining: ["Joining", "Joining the broadcast", "Finding other viewers to receive it from."],
-  queued: ["Queued", "You are in the queue", "The broadcast is full, or is not reaching you just now. It will start by itself; viewers who share get in sooner."],
+  queued: ["Queued", "You are in the queue", "The broadcast is not reaching you just now. It will start by itself; viewers who share get in sooner."],
   no_signal: ["No signal", "The broadcast is not coming through"],
   clock_unsure: ["Queued", "Finding out the broadcast's time"],
   base_only: ["Basic quality"],
