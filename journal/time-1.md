@@ -9,7 +9,8 @@ relay passed on its later bound as exact too.
 tracker keeps the bounds in a viewer's own `clock.Clock`, afresh for each socket. An Introduction now has both bounds, from a relay as well. The
 smoothing, and the restart at a leap, are gone.
 
-**Tests.** `TestAReplicaNeverGivesATimeThatHasPassed`, `TestAReplicasBoundsHoldTheOriginsTime`.
+**Tests.** `TestAReplicaNeverGivesATimeThatHasPassed`, `TestAReplicasBoundsHoldTheOriginsTime`,
+`TestARelayPassesOnAllOfItsDoubtAboutTheTime`, `TestAViewerPlaysOnTimeWhereverInItsTrackersBoundsTheTruthLies`.
 
 **Cost, and what is left.** Two more bytes in a Hello and an Introduction, and eight in the origin's pings and pongs. A lone tracker first answers a
 round trip later.

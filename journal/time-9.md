@@ -14,3 +14,6 @@ segment.
 **Tests.** `TestSimulatedViewersDoNotSayThatTheyArePlayingThroughARunOfSkips`, `TestStories` in `playout`, `TestTrackersAreToldOfEachSegmentAtOnce`.
 
 **Cost, and what is left.** The state changes more often in a mesh that is failing, and the score counts such a viewer as evicted.
+
+**Open.** Only the words of `no_room` changed, on the page too. At a cover of 8, with strict NATs and a few liars, up to four viewers of 61 are still
+queued for it. Nothing more was tried. `TestSimulatedViewersAreNotToldThatARichMeshHasNoRoom` is expected to fail.

@@ -309,3 +309,21 @@ func TestAViewerThatLosesOnlyItsTrackerKeepsThePicture(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerPlaysOnTimeWhereverInItsTrackersBoundsTheTruthLies(t *testing.T) {
+	const spread = 900 * time.Millisecond
+	for _, behind := range []time.Duration{0, spread} {
+		v := newViewer(t, ann, bob, cat, dan)
+		v.Hear = func(f script.Sent) {
+			if m, ok := f.Message().(*wire.Hello); ok {
+				v.Say(f.To, &wire.Introduction{
+					Nonce: m.Nonce, Time: v.originTime() - behind, Spread: spread, ComeBack: v.comeBack, Newest: v.live().Mark(), Contacts: v.contacts(),
+				})
+			} else {
+				v.answer(f)
+			}
+		}
+		v.join(10).run(30 * time.Second)
+		v.wantUnbroken()
+	}
+}

@@ -6,7 +6,10 @@ import (
 	"testing"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/record"
+	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 	"layermesh/internal/lab/sim"
 )
@@ -55,4 +58,25 @@ func longestRunWhilePlaying(v *record.Viewer, segmentMs float64) (longest int) {
 		longest = max(longest, run)
 	}
 	return longest
+}
+
+// This audience has strict NATs and a few liars, and upload for the base eight times over.
+func TestSimulatedViewersAreNotToldThatARichMeshHasNoRoom(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "time-9", `told that there is no room`) {
+		return
+	}
+	for seed := range int64(6) {
+		s := Draw(5100218)
+		s.Seed = seed
+		r, err := sim.Run(t.Context(), s, sim.Options{Cores: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		cover := score.Of(r.Record).Figures["cover_min"]
+		for id, o := range r.Outcomes {
+			if cover > 4 && o.Line.Behaviour == scenario.Honest && o.Stats.Changes[status.NoRoom] > 0 {
+				t.Errorf("seed %d: viewer %d was told that there is no room, at a cover of %.1f", seed, id, cover)
+			}
+		}
+	}
 }
