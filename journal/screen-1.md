@@ -16,4 +16,4 @@ early.
 
 **Cost.** A browser has 0.15 s less in which to fetch a segment. One that falls behind now jumps, where it used to stay behind. A browser that was stopped
 draws the picture or two that it had ready before any script runs, and no page can prevent that. Only Chromium and, once, Firefox 153 have been measured, with no real sound
-card.
+card. After a skip, a busy Chromium may also draw one leftover picture before the seek takes hold.
