@@ -6,7 +6,7 @@
 
 **Mended.** The tracker gives each source one chance. It still draws by address for a viewer whose own source has over 16 visitors, or a carrier's NAT would swamp the few outside it.
 A viewer that has been sent no block for 3 s, while a base is late, is *dry*: it tells a tracker that it is stranded, and on the answer, unless it is well short of parents, leaves every parent that has delivered nothing,
-and forgets whom they named. A queued viewer asks for one block while no parent has sent it any. After its first seconds, a viewer tries last those who are named by a parent that has delivered nothing.
+and forgets whom they named. A parent that has not even advertised a block has no vote beside one that has sent it. A queued viewer asks for one block while no parent has sent it any. After its first seconds, a viewer tries last those who are named by a parent that has delivered nothing.
 
 **Cost.** A queued viewer that shares nothing now takes a block every few seconds.
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
 
@@ -27,6 +28,7 @@ type Parent struct {
 	addr, via    mesh.Addr
 	since, heard mesh.Time
 	answered     bool
+	stocked      bool // it has advertised a block
 	report       wire.Report
 
 	rtt     time.Duration
@@ -68,6 +70,9 @@ func (q *Parent) Quiet(now mesh.Time) bool { return now-q.heard > QuietAfter }
 func (q *Parent) Advertised(now mesh.Time, m *wire.Advert) (late time.Duration, measured bool) {
 	if m.HasReport {
 		q.report = m.Report
+	}
+	for _, h := range m.Holdings {
+		q.stocked = q.stocked || h.Pieces&^stream.Only(stream.ManifestPiece) != 0
 	}
 	transit := wire.StampAt(now) - m.Sent
 	if !q.answered {

@@ -123,3 +123,11 @@ func TestLatenessIsMeasuredAgainstTheQuickestAdvertWhateverTheParentsClock(t *te
 		}
 	}
 }
+
+func TestParentsWithNoBlockToOfferCannotOutvoteOneThatHasSentOne(t *testing.T) {
+	tb := table("10 | 1 new | 1 new | 10 new")
+	tb.At(3).Advertised(now, &wire.Advert{Holdings: []wire.Holding{{Seq: 1, Pieces: 2}}})
+	if got := tb.Trusted(); got != parents.Only(0)|parents.Only(3) {
+		t.Errorf("it listens to %b", got)
+	}
+}
