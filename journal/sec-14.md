@@ -10,6 +10,7 @@ and forgets whom they named. A parent that has not even advertised a block has n
 
 **Cost.** A queued viewer that shares nothing now takes a block every few seconds.
 
-**Left.** Decoys that each send a block are believed, and can queue a viewer in a crowd: [sec-39](sec-39.md).
+**Left.** Decoys that each send a block are believed, and can queue a viewer in a crowd: [sec-39](sec-39.md). And a viewer in a crowd whose one honest parent has itself been misled
+waits longer than 10 s: the second test below fails so with `LAYERMESH_SEED=12`, of 16 seeds tried.
 
 **Test.** `TestOneMachinesDecoysCannotKeepNewcomersFromThePicture`, `TestANewcomerAmongDecoysHasAPictureWithinTenSeconds`, `TestOneMachinesAddressesAreNamedNoMoreThanAViewerIs`.
