@@ -184,3 +184,53 @@ func TestASlowAcknowledgementDoesNotPutTheClockBack(t *testing.T) {
 		t.Errorf("the clock has gone back to %v", feed.clock())
 	}
 }
+
+// The segment after the last receipt was dropped, as after a 429 or a 410, so that receipt is not the next one's own.
+func TestAcknowledgedSegmentsOutliveTheDiskThoughALaterOneWasDropped(t *testing.T) {
+	f := stream.Format{Segment: 100 * time.Millisecond, Delay: 12 * time.Second, Ladder: format.Ladder}
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	h, blank := origin(t, "final", f, true), origin(t, "final", f, false)
+	feed := NewFeed(clientOf(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/2") {
+			h = blank
+			w.WriteHeader(http.StatusGone)
+		} else if h.ServeHTTP(w, r); blank.Saved() == 2 {
+			stop()
+		}
+	}), quiet)
+	for i := range 4 {
+		feed.Add(Synthetic(f, uint32(i)))
+	}
+	feed.Close()
+	if feed.Run(ctx); blank.Saved() != 2 {
+		t.Fatalf("2 segments were acknowledged, and the new disk's last is %d", blank.Saved())
+	}
+}
+
+func TestAReceiptTellsOfAStandbyUntilThatHasCalled(t *testing.T) {
+	slow := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}
+	h, unheard := origin(t, "final", slow, true), false
+	put := func(feed string, index int, receipt string) Ack {
+		ack, _ := clientOf(h.ServeHTTP).Put(t.Context(), Segment{feed, index, time.Now(), [][]byte{nil}}, receipt)
+		return ack
+	}
+	alone := put("main", 0, "")
+	put("standby", 0, "")
+	beside := put("main", 1, alone.Receipt)
+
+	h = origin(t, "final", slow, false)
+	h.Publish = func(handover publish.Handover) (publish.Receipt, error) {
+		unheard = handover.Unheard
+		return publish.Receipt{}, publish.ErrListening
+	}
+	if put("main", 1, alone.Receipt); unheard {
+		t.Error("a standby is waited for, though there was none")
+	}
+	for _, caller := range []string{"main", "restarted standby", "standby"} {
+		put(caller, 2, "")
+		if put("main", 2, beside.Receipt); unheard != (caller != "standby") {
+			t.Errorf("after a call from the %s, unheard is %v", caller, unheard)
+		}
+	}
+}

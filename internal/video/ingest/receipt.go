@@ -15,25 +15,26 @@ import (
 
 // receipt is all that an origin with no disk needs to know of a segment that it signed.
 type receipt struct {
-	tag    uint64 // the stream's
-	place  publish.Receipt
-	format stream.Format
-	own    uint64 // a digest of the segment's id and bytes
-	next   uint64 // a digest of the id that follows it in its feed
+	tag     uint64 // the stream's
+	place   publish.Receipt
+	format  stream.Format
+	own     uint64 // a digest of the segment's id and bytes
+	next    uint64 // a digest of the id that follows it in its feed
+	standby uint64 // a digest of the name of a feed that was waiting for its turn, or 0
 }
 
-const receiptFormat = "%x.%d.%d.%d.%d.%x.%x.%s"
+const receiptFormat = "%x.%d.%d.%d.%d.%x.%x.%x.%s"
 
 func (r receipt) String() string {
 	return fmt.Sprintf(receiptFormat, r.tag, r.place.Seq, r.place.Due.Milliseconds(), r.format.Segment.Milliseconds(),
-		r.format.Delay.Milliseconds(), r.own, r.next, join(r.format.Ladder, func(kbps int) int { return kbps }))
+		r.format.Delay.Milliseconds(), r.own, r.next, r.standby, join(r.format.Ladder, func(kbps int) int { return kbps }))
 }
 
 func parseReceipt(text string) (r receipt, ok bool) {
 	var dueMs int64
 	var segmentMs, delayMs uint32
 	var ladder string
-	_, err := fmt.Sscanf(text, receiptFormat, &r.tag, &r.place.Seq, &dueMs, &segmentMs, &delayMs, &r.own, &r.next, &ladder)
+	_, err := fmt.Sscanf(text, receiptFormat, &r.tag, &r.place.Seq, &dueMs, &segmentMs, &delayMs, &r.own, &r.next, &r.standby, &ladder)
 	r.place.Due = time.Duration(dueMs) * time.Millisecond
 	r.format = stream.Format{Segment: time.Duration(segmentMs) * time.Millisecond, Delay: time.Duration(delayMs) * time.Millisecond, Ladder: split(ladder)}
 	return r, err == nil && dueMs >= 0 && dueMs <= mesh.Never.Milliseconds()/2 && r.format.Validate() == nil

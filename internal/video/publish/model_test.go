@@ -205,18 +205,19 @@ func (w *world) audience() {
 	if !w.image && !w.wrong && w.ahead >= w.most && w.rng.IntN(3) == 0 {
 		return
 	}
-	honest := w.now + tick + w.span(listenFor-2*tick)
+	honest, hurried := w.now+tick+w.span(listenFor-2*tick), false
 	for _, e := range w.encoders {
-		// An image that ends where an encoder was cut off looks like a plain crash to both.
+		// An image that ends where an encoder was cut off looks like a plain crash to both. Only here does the
+		// model spare the rule a witness that is slow, or behind a replay: see TestAReplayHidesNoStandbysTurn.
 		if w.image && e.acked.Seq > 0 && w.saved-e.acked.Seq <= 1 {
-			honest = w.now + tick + w.span(lastCall-tick)
+			honest, hurried = w.now+tick+w.span(lastCall-tick), true
 		}
 	}
 	w.shows[honest] = []*stream.Manifest{w.newest}
 	for range w.rng.IntN(3) {
-		at := honest + w.span(10*time.Second)
-		if !w.image {
-			at -= secondOpinion - tick
+		at := w.now + tick + w.span(10*time.Second)
+		if hurried {
+			at += honest - w.now
 		}
 		w.shows[at] = append(w.shows[at], w.manifests[w.rng.IntN(len(w.manifests))])
 	}

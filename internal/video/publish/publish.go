@@ -70,6 +70,7 @@ type Handover struct {
 	Format  stream.Format // that those receipts were given in, if they say
 	Skew    time.Duration // of the broadcast's clock ahead of the origin's, if the encoder has kept it
 	Resumed bool          // Acked is from the encoder's disk, which may be as old as the origin's
+	Unheard bool          // a standby was waiting when Acked was given, and has not called on this origin
 	Keeps   bool          // the encoder can hand over again what is not yet due
 }
 
@@ -102,12 +103,11 @@ type Publisher struct {
 	reused   uint32
 	fault    error
 
-	opened      mesh.Time // since when no other origin is taken to have signed
-	restarted   bool      // opened has had to be moved
-	confirmedAt mesh.Time // when the audience first bore out the encoder
-	reserved    mesh.Time // until when the encoder with the furthest receipt is waited for
-	signing     bool      // the witnesses have been heard
-	guessed     uint32    // the first number that this origin gave, unless it has jumped
+	opened    mesh.Time // since when no other origin is taken to have signed
+	restarted bool      // opened has had to be moved
+	reserved  mesh.Time // until when the encoder with the furthest receipt is waited for
+	signing   bool      // the witnesses have been heard
+	guessed   uint32    // the first number that this origin gave, unless it has jumped
 }
 
 // Open begins or resumes the broadcast on a disk.
@@ -204,7 +204,7 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 		}
 		return p.release(Receipt{e.Seq, e.Due}, h.Layers)
 	}
-	if h.Keeps && h.Acked.Seq > p.Newest() && h.Acked.Due > now {
+	if last := cmp.Or(h.Acked, h.Earlier); h.Keeps && last.Seq > p.Newest() && last.Due > now {
 		return Result{}, ErrMissing
 	}
 	// To sign the same bytes in the same place again is always safe, and settles nothing.

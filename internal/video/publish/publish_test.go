@@ -21,12 +21,13 @@ const second = time.Second
 // ever given out. It fails the test the moment that a number gets a second one.
 type studio struct {
 	*testing.T
-	cfg    Config
-	disk   *store.Mem
-	origin *Publisher
-	now    mesh.Time
-	acked  Receipt
-	signed map[uint32]*stream.Manifest
+	cfg     Config
+	disk    *store.Mem
+	origin  *Publisher
+	now     mesh.Time
+	acked   Receipt
+	unheard bool // a standby was waiting, and has not called since
+	signed  map[uint32]*stream.Manifest
 }
 
 func newStudio(t *testing.T) *studio {
@@ -60,12 +61,15 @@ func (s *studio) restart() (saved []stream.Segment, damage error) {
 	return saved, damage
 }
 
+func layersOf(i int) [][]byte {
+	return [][]byte{fmt.Append(nil, "base ", i), fmt.Append(nil, "detail ", i)}
+}
+
 // handAt hands over the encoder's i'th segment, which was ready at a time.
 func (s *studio) handAt(i int, ready mesh.Time) (Result, error) {
 	s.Helper()
 	s.now = max(s.now, ready)
-	layers := [][]byte{fmt.Append(nil, "base ", i), fmt.Append(nil, "detail ", i)}
-	r, err := s.origin.Publish(s.now, Handover{ID: fmt.Sprint(i), Handed: ready, Layers: layers, Acked: s.acked})
+	r, err := s.origin.Publish(s.now, Handover{ID: fmt.Sprint(i), Handed: ready, Layers: layersOf(i), Acked: s.acked, Unheard: s.unheard})
 	if err == nil {
 		s.saw(r.Segment.Manifest)
 		s.acked = r.Receipt

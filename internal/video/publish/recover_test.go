@@ -2,8 +2,10 @@ package publish
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -155,13 +157,16 @@ func TestARestartWaitsOnlyUntilItKnows(t *testing.T) {
 	}
 }
 
-func TestALostDiskWaitsForASecondOpinion(t *testing.T) {
+// Whoever agrees may be replaying, so the rest of the audience has all its time to say otherwise.
+func TestNobodyCanCutShortTheWaitOfALostDisk(t *testing.T) {
 	lostDisks(t, func(s *studio) {
 		s.now += 3 * second
 		s.restart()
 		s.origin.Witness(s.now, s.signed[30])
 		s.refuses(31, ErrListening)
-		s.now += secondOpinion
+		s.now += listenFor - 1
+		s.refuses(31, ErrListening)
+		s.now++
 		s.feed(31, 35)
 	})
 }
@@ -319,5 +324,113 @@ func TestASegmentOutlivesBothTheDiskAndTheEncoder(t *testing.T) {
 	s.disk, s.acked = &store.Mem{}, Receipt{}
 	if saved, _ := s.restart(); len(saved) != 3 {
 		t.Fatalf("%d of 3 segments came back", len(saved))
+	}
+}
+
+// cutOff is a broadcast whose encoder was cut off after segment 10, when an image was
+// taken. A standby then signed 11 to 20, and was lost with the origin.
+func cutOff(t *testing.T) (s *studio, image *store.Mem) {
+	s = newStudio(t)
+	s.origin.Watched()
+	s.feed(1, 10)
+	image, stale := s.disk.Snapshot(), s.acked
+	s.acked = Receipt{}
+	for i := 13; i <= 22; i++ {
+		s.hand(i)
+	}
+	s.acked = stale
+	return s, image
+}
+
+// resume has that encoder try its next segment for as long as an origin listens. A stranger
+// replays the manifest that agrees with it at once, and an honest viewer may come later.
+func (s *studio) resume(disk *store.Mem, viewerAt time.Duration) {
+	s.disk = disk
+	s.restart()
+	s.origin.Witness(s.now, s.signed[10])
+	for opened := s.now; s.now <= opened+listenFor; s.now += second / 10 {
+		if s.now >= opened+viewerAt {
+			s.origin.Witness(s.now, s.signed[20])
+		}
+		s.hand(11)
+	}
+	if r, err := s.hand(30); err != nil || r.Seq <= 20 {
+		s.Fatalf("got %v, %v", r.Receipt, err)
+	}
+}
+
+func TestAReplayHidesNoStandbysTurn(t *testing.T) {
+	t.Run("a blank disk", func(t *testing.T) {
+		s, _ := cutOff(t)
+		s.resume(&store.Mem{}, 4*second)
+	})
+	t.Run("a blank disk, a standby that was waiting, and no honest viewer", func(t *testing.T) {
+		s, _ := cutOff(t)
+		s.unheard = true
+		s.resume(&store.Mem{}, time.Hour)
+	})
+	t.Run("an image, and a standby that was waiting", func(t *testing.T) {
+		s, image := cutOff(t)
+		s.unheard = true
+		s.resume(image, 4*second)
+	})
+	t.Run("a blank disk, a standby that came later, and no honest viewer", func(t *testing.T) {
+		if !known.Bug(t, "num-5", `number 11 was signed twice`) {
+			s, _ := cutOff(t)
+			s.resume(&store.Mem{}, time.Hour)
+		}
+	})
+	t.Run("an image, and a standby that came later", func(t *testing.T) {
+		if !known.Bug(t, "num-5", `number 11 was signed twice`) {
+			s, image := cutOff(t)
+			s.resume(image, second)
+		}
+	})
+}
+
+// The name was used before, with other settings, on another folder. Anyone may have kept a manifest.
+func TestAManifestOfAnEarlierBroadcastCannotEndThisOne(t *testing.T) {
+	earlier := newStudio(t)
+	earlier.cfg.New, earlier.cfg.Format.Segment, earlier.disk = true, second/2, &store.Mem{}
+	earlier.restart()
+	for i := 1; i <= 100; i++ {
+		earlier.handAt(i, mesh.Time(i)*second/2)
+	}
+	for _, replayed := range []uint32{2, 50} {
+		s := newStudio(t)
+		for i := 100; i < 104; i++ {
+			s.hand(i)
+		}
+		s.restart()
+		s.origin.Witness(s.now, earlier.signed[replayed])
+		jump, err := s.hand(110)
+		if err != nil || jump.Seq <= 100 {
+			t.Fatalf("after a replay of %d came %v, %v", replayed, jump.Receipt, err)
+		}
+		s.now += 100 * second
+		s.restart()
+		for _, m := range earlier.signed {
+			s.origin.Witness(s.now, m)
+		}
+		if r, err := s.hand(220); err != nil || r.Seq != jump.Seq+1 {
+			t.Fatalf("after %d and a plain crash came %v, %v", jump.Seq, r.Receipt, err)
+		}
+	}
+}
+
+// The disk takes segments only in order, and the later encoder's came back first.
+func TestSegmentsOfTwoEncodersOutliveTheDisk(t *testing.T) {
+	if known.Bug(t, "num-8", `segment 1 did not come back`) {
+		return
+	}
+	s := newStudio(t)
+	s.feed(1, 2)
+	s.disk = &store.Mem{}
+	s.restart()
+	for _, seq := range []uint32{2, 1} {
+		h := Handover{ID: fmt.Sprint(seq), Layers: layersOf(int(seq)), Again: Receipt(s.signed[seq].Mark())}
+		if _, err := s.origin.Publish(s.now, h); err != nil {
+			t.Fatalf("segment %d did not come back: %v", seq, err)
+		}
 	}
 }

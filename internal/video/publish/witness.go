@@ -81,14 +81,17 @@ func (p *Publisher) weigh(now mesh.Time, r Receipt, f stream.Format, differs boo
 	beyond := r.Seq > p.furthest.Seq
 	astray := !beyond && r.Due > p.furthest.Due+2*slew(p.cfg.Format)
 	// Only another origin, or a clock that was ahead of this one, can have signed it.
-	since := r.Due > horizon(p.cfg.Format, p.opened)
+	since := r.Due > horizon(f, p.opened)
 	if !clash && !beyond && !astray || p.fault != nil {
 		return false
 	}
 	if own := &p.cfg.Format; len(own.Ladder) == 0 {
 		own.Ladder = f.Ladder
 	}
-	if !f.Equal(p.cfg.Format) {
+	// Once the disk has a segment, its format cannot be changed. To stop then would
+	// let anyone end the broadcast with a manifest from an earlier one of this name.
+	foreign := !f.Equal(p.cfg.Format)
+	if foreign && p.Newest() == 0 {
 		p.fault = fmt.Errorf("%w; restart the origin with segment_ms = %d, delay_ms = %d and layers_kbps of %v",
 			ErrFormat, f.Segment.Milliseconds(), f.Delay.Milliseconds(), f.Ladder)
 		return true
@@ -108,12 +111,16 @@ func (p *Publisher) weigh(now mesh.Time, r Receipt, f stream.Format, differs boo
 	case p.signing && ceiling(f, r, p.opened).Seq <= p.furthest.Seq:
 		return news // the harm is over
 	}
+	if foreign {
+		r = Receipt{ceiling(f, r, p.opened).Seq, horizon(p.cfg.Format, p.opened).Truncate(time.Millisecond)}
+		f = p.cfg.Format
+	}
 	if p.anchor.Seq == 0 || lead(f, r) > lead(f, p.anchor) {
 		p.anchor = r
 	}
 	p.whole, p.forked = false, p.forked || clash || astray || r.Due < p.furthest.Due
 	p.furthest = Receipt{max(p.furthest.Seq, r.Seq), max(p.furthest.Due, r.Due)}
-	p.confirmedAt, p.reserved = 0, 0
+	p.reserved = 0
 	// A restart must not forget this. If the disk fails now, nothing is signed until it has taken the record.
 	_ = p.note()
 	return news
