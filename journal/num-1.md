@@ -6,6 +6,9 @@
 
 **Mend.** By [the one rule](one-rule-for-signing.md): the witnesses are heard first. Lone trackers are now among them, and the encoder keeps its receipt in a file.
 
-**Tests.** `TestAReplicaThreeSecondsBehindReusesNoNumber`, `TestAnEncoderThatSatOutAStandbysTurnReusesNoNumber`, `TestPublisherAgainstAModel`, `TestATrackerIsAWitnessForABlankDisk`, `TestAReceiptOutlivesTheEncoder`.
+At first a lost disk listened for only a second after a viewer agreed with the encoder, so a stranger's replay could bring a reuse with the audience online. It now listens for all 5 s.
+And a restart waits for a standby that the receipt names, since an image may end just where that took over.
 
-**Cost.** A restart with a new encoder signs nothing for 5 s, and one with the same encoder for up to 0.8 s. A lone tracker is sent each manifest, and sends one back each second.
+**Tests.** `TestAReplayHidesNoStandbysTurn`, `TestAReceiptTellsOfAStandbyUntilThatHasCalled`, `TestAReplicaThreeSecondsBehindReusesNoNumber`, `TestAnEncoderThatSatOutAStandbysTurnReusesNoNumber`, `TestPublisherAgainstAModel`, `TestATrackerIsAWitnessForABlankDisk`, `TestAReceiptOutlivesTheEncoder`.
+
+**Cost.** A restart signs nothing for 5 s with a new encoder, a lost disk or a missing standby, which can cost viewers a few segments, and otherwise for up to 0.8 s. A lone tracker is sent each manifest, and sends one back each second.

@@ -6,6 +6,9 @@
 
 **Mend.** Receipts now carry it, as manifests do. An origin that is shown another signs nothing, says `failing`, and names the settings.
 
-**Tests.** `TestLostDiskWithOtherSettingsIsRefused`, `TestABlankDiskKeepsTheFormatThatItIsShown`.
+Once it has saved a segment, it passes over the other format's numbers instead. At first it stopped then too, so anyone who had kept a manifest of an earlier
+broadcast with that key and name could end this one, again after each restart.
+
+**Tests.** `TestAManifestOfAnEarlierBroadcastCannotEndThisOne`, `TestLostDiskWithOtherSettingsIsRefused`, `TestABlankDiskKeepsTheFormatThatItIsShown`.
 
 **Cost.** Receipts are longer, and those of 0.1 are refused.

@@ -15,15 +15,14 @@ whose table of cases signed at once on evidence that might be old. A reuse is wo
 
 The furthest place is known to be the last if the disk is whole. If it is not, it takes an encoder's own receipt for that place, and a reason to
 think that no other encoder had a turn: the origin started too soon after the receipt for a standby to have been let in, or the audience shows a
-manifest from about then, and none later.
+manifest from about then, and none later. A receipt names any standby that was waiting. Until that has called, with its own receipts, the audience's word is not enough.
 
 The witnesses get 5 s. The wait is shorter only for an encoder that has not restarted, and whose own receipt is the furthest:
 
 | and also | the wait |
 | --- | --- |
 | There was no time for another's turn | None |
-| Its feed is unbroken, and the disk is whole | Until the first viewer or tracker agrees, and 0.8 s at most. None if there has never been an audience. |
-| Its feed is unbroken, and the disk is not | Until a second after the first agrees |
+| Its feed is unbroken, the disk is whole, and no standby is still to call | Until the first viewer or tracker agrees, and 0.8 s at most. None if there has never been an audience. |
 
 ## Why it is safe
 
@@ -40,7 +39,8 @@ before anything more is signed, and the next segment jumps. If a number was reus
 this origin started is [a rival's](num-14.md), and signing stops.
 
 `TestPublisherAgainstAModel` holds the publisher to this over 3,000 seeds: crashes and power cuts at any disk operation; images, copies, blank disks and deleted segments;
-two encoders that pause, are cut off and restart; lost answers and receipts; replayed manifests; other settings; and steps of the clock.
+two encoders that pause, are cut off and restart; lost answers and receipts; replayed manifests; other settings; and steps of the clock. After an image, or on a clock that is behind, it
+brings an honest viewer within the 5 s. If the image ends where an encoder was cut off, it brings one within 0.8 s and before any replay, which a real audience may not do.
 
 ## What no rule can mend
 
@@ -52,12 +52,13 @@ Each is a pair of histories that show the origin exactly the same things, but ne
 | [A reuse](num-5.md) | An old disk on a clock that is set back, and no witness of the last segments | The same disk at that earlier time: in effect, an image of the whole machine |
 | [A reuse](num-14.md) | Two origins with no viewer, tracker or encoder in common | One origin |
 | [A gap](num-9.md) | The disk is not whole, and the encoder lost its receipt, or died with a segment in flight | The same, but with one more segment signed, and held by a viewer who is cut off |
-| [A gap](num-9.md) | The disk is not whole, and nobody is watching | The same, but the encoder was cut off while a standby had a turn |
+| [A gap](num-9.md) | The disk is not whole, and nobody is watching, or a standby is missing | The same, but the encoder was cut off while a standby had a turn |
 | [A loss](num-8.md) | The disk and the encoder's memory go together, before a viewer has the segment | No copy is left |
 | [A move of the clock](num-11.md) | A reboot onto a clock that is ahead, and no encoder that kept the time | A longer outage |
 
-Witnesses can also be wrong together. If an encoder was cut off while a standby had a turn, and the origin comes back with an image from that very moment, or
-with a lost disk and only replayed manifests for a second, it believes them until an honest viewer speaks. A new name is always safe.
+Witnesses can also be wrong together. Say that an encoder was cut off, and another was then started and had a turn. If the origin comes back with an image from that very moment, or
+with a lost disk and only replayed manifests for 5 s, it believes them until an honest viewer speaks. This is a choice: always to wait 5 s would help with the first, and always to
+jump after a lost disk would mend the second. A new name is always safe.
 
 ## Options turned down
 

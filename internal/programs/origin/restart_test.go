@@ -116,8 +116,15 @@ func TestStandbyDoesNotCauseAReuse(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.DelayMs = 400
 	first := start(t, cfg, false)
-	last := handInRun(t, first, "main", 0, 10)[9]
+	handInRun(t, first, "main", 0, 3)
+	// A hard link brings back the very file, as an image does.
+	record, image := must(filepath.Glob(filepath.Join(cfg.Data, broadcastsDir, "*", "furthest")))[0], filepath.Join(cfg.Data, "image")
+	linked := os.Link(record, image)
+	last := handInRun(t, first, "main", 3, 7)[6]
 	first.stop()
+	if err := errors.Join(linked, os.Rename(image, record)); err != nil {
+		t.Fatal(err)
+	}
 	files := must(filepath.Glob(filepath.Join(cfg.Data, broadcastsDir, "*", "*.seg")))
 	for _, file := range files[3:] {
 		os.Remove(file)

@@ -131,6 +131,11 @@ func TestFaultsAtEveryPointOfAWrite(t *testing.T) {
 	full.disk, full.cfg.New, full.cfg.Format.Delay = &store.Mem{}, true, second // little to sign at each restart
 	full.restart()
 	full.feed(1, 20) // so that each write also removes a file
+	longest := *full
+	longest.disk, longest.signed = full.disk.Snapshot(), map[uint32]*stream.Manifest{}
+	longest.restart()
+	longest.disk.FailAfter(operations - 1)
+	longest.feed(21, 21) // or else its last operations would never be stopped
 	for n := range operations * operations * 9 * 2 {
 		s := *full
 		s.disk, s.signed = full.disk.Snapshot(), map[uint32]*stream.Manifest{}
