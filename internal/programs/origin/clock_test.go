@@ -84,6 +84,7 @@ func TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder(t *testing.T) {
 				if resp, err := http.DefaultClient.Do(r); err == nil {
 					resp.Body.Close()
 				}
+				handIn(t, second, "standby", 0, "") // it tries as often, and so in between
 			}
 			if err := second.stop(); !errors.Is(err, ErrStartAgain) {
 				t.Fatalf("the origin ended with %v", err)

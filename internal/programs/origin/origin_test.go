@@ -162,11 +162,13 @@ func TestRecoveredFolderResumesWithoutBeingNamed(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name = filepath.Join(t.TempDir(), "key"), "final"
 	must(CreateKey(cfg.Key))
-	cfg.SegmentMs, cfg.DelayMs = 2500, 10_000
-	now := node.Now()
 	recovered := start(t, cfg, false)
-	acked := publish.Receipt{Seq: 7, Due: now + cfg.Format().Delay} // just now
-	must(recovered.announcer.publish(publish.Handover{ID: "next", Handed: now + cfg.Format().Segment, Layers: make([][]byte, 2), Acked: acked}))
+	acked := publish.Receipt{Seq: 7, Due: node.Now().Truncate(time.Millisecond)}
+	recovered.bearOut(acked)
+	patiently(func() (ingest.Ack, error) {
+		_, err := recovered.announcer.publish(publish.Handover{ID: "next", Handed: node.Now(), Layers: make([][]byte, 2), Acked: acked})
+		return ingest.Ack{}, err
+	})
 	recovered.stop()
 
 	cfg.Name = ""

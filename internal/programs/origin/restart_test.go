@@ -12,14 +12,25 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/node"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/video/ingest"
+	"layermesh/internal/video/publish"
 )
 
 // handIn makes one request, as the named encoder, for a segment that is ready now.
 func handIn(t *testing.T, r running, feed string, index int, receipt string) (ingest.Ack, error) {
 	c := must(ingest.NewClient(r.admin.url, must(r.folder.token(ingestTokenFile))))
 	return c.Put(t.Context(), ingest.Segment{Feed: feed, Index: index, Ready: time.Now(), Layers: [][]byte{fmt.Append(nil, feed, index), nil}}, receipt)
+}
+
+// bearOut has a viewer agree with a receipt, so that it does not matter how long an origin with no disk took to start.
+func (r running) bearOut(place publish.Receipt) {
+	held := must(stream.Sign(r.broadcast.Key, r.broadcast.Name, r.broadcast.Format, place.Seq, place.Due, make([][]byte, 2)))
+	r.announcer.writing.Lock()
+	defer r.announcer.writing.Unlock()
+	r.announcer.publisher.Witness(node.Now(), held.Manifest)
 }
 
 // handInRun has n segments of an encoder accepted, and returns their acknowledgements.
@@ -102,6 +113,7 @@ func TestStandbyDoesNotSilenceTheReceipt(t *testing.T) {
 
 	cfg.Data = t.TempDir()
 	second := start(t, cfg, false)
+	second.bearOut(publish.Receipt{Seq: last.Seq, Due: time.Duration(last.DueMs) * time.Millisecond})
 	if _, err := handIn(t, second, "standby", 0, ""); !ingest.Passing(err) {
 		t.Fatalf("the standby got %v", err)
 	}

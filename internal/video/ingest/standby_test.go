@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"log/slog"
 	"net/http"
 	"testing"
 	"time"
@@ -10,7 +9,7 @@ import (
 )
 
 // As TestARequestThatWasHeldUpDoesNotMoveTheTimetable, but the first request out of a frozen
-// origin's buffers is the standby's. Its age is as far out of date, and it is believed.
+// origin's buffers is the standby's. Its age is as far out of date, and must not be believed either.
 func TestStandbysHeldUpRequestDoesNotMoveTheTimetable(t *testing.T) {
 	f := stream.Format{Segment: 100 * time.Millisecond, Delay: 2 * time.Second, Ladder: format.Ladder}
 	h, requests := origin(t, "final", f, true), 0
@@ -21,11 +20,13 @@ func TestStandbysHeldUpRequestDoesNotMoveTheTimetable(t *testing.T) {
 		h.ServeHTTP(w, r)
 	}))
 	var due []int64
-	for range 2 {
-		feed := NewFeed(c, slog.New(slog.DiscardHandler))
+	feeds := []*Feed{NewFeed(c, quiet), NewFeed(c, quiet)}
+	for _, feed := range feeds {
 		feed.Acked = func(_ Segment, ack Ack) { due = append(due, ack.DueMs) }
 		feed.Add(Synthetic(f, 1))
 		feed.Close()
+	}
+	for _, feed := range feeds {
 		if err := feed.Run(t.Context()); err != nil {
 			t.Fatal(err)
 		}
