@@ -41,7 +41,7 @@ race-tools:
 demo: build ## Run an origin and a small audience, and print the link to watch
 	bin/layermesh demo
 
-test: lint player video-tools race-tools ## Lint, then run every test under the race detector
+test: lint player video-tools race-tools ## Lint, then run tests under the race detector, simulations and real browsers
 	go test -race -count=1 -timeout 20m $$(go list ./... | grep -v -e /lab/swarm$$ -e /programs/relay$$)
 	go test -race -count=1 ./internal/lab/swarm ./internal/programs/relay # apart: their viewers have deadlines, and the floods and encoders fill every core
 	go test -count=1 -run ^TestSimulated ./internal/lab/sim ./internal/lab/explore
