@@ -8,3 +8,9 @@
 Upper layers still wait, so such a viewer plays the base alone until its parents change.
 
 **Tests.** `TestALongerWayDownWithAmpleRoomDoesNotCostTheBase`, `TestALongerWayDownDoesNotCostTheBaseInAMesh`.
+
+**Open.** It holds to about 800 ms. At 1.2 s a viewer skips up to 36 segments of 120, and at 2 s from 22 to 113. An advert, a manifest and a block each
+have to come that way in turn. Opening more requests for the lag did not help. `TestAWayDownOfTwoSecondsDoesNotCostTheBase` is expected to fail.
+
+Twenty copies of the relay's tests on two cores still all skip, under the race detector. But they fill both cores, and skip as much with the estimate
+of the download taken out. Of twelve copies, ten passed.

@@ -18,3 +18,5 @@ at the default, that is a round trip of 4 s, or five hours with no tracker.
 **Open.** The queue and the five hours have expected failures: `TestANewcomerBehindAStandingQueuePlaysNoMoreThanASegmentEarly` and `TestAViewerCanPlayAllDayWithNoTracker`.
 So has `far` on the WebRTC wire, in `TestSimulatedBrowsersFarFromEveryoneGetTheBase`. There a first picture takes 12 s, where 10 are allowed, and one viewer
 in four skips a segment or two just after it. No later segment is missed. Nothing was tried.
+
+A viewer with such bounds also has less room for a late timer: a tenth of a segment, and not a quarter. On busy cores one skipped 2 segments of 33 that it held.

@@ -12,6 +12,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -53,6 +54,16 @@ func TestALongerWayDownWithAmpleRoomDoesNotCostTheBase(t *testing.T) {
 
 // The same in a mesh, where there are other parents to be had.
 func TestALongerWayDownDoesNotCostTheBaseInAMesh(t *testing.T) {
+	wantTheBaseInAMesh(t, 500*time.Millisecond)
+}
+
+func TestAWayDownOfTwoSecondsDoesNotCostTheBase(t *testing.T) {
+	if !known.Bug(t, "base-1", `one skipped \d+ of`) {
+		wantTheBaseInAMesh(t, 2*time.Second)
+	}
+}
+
+func wantTheBaseInAMesh(t *testing.T, longer time.Duration) {
 	w := newTown(t, []int{400, 500, 700}, 20*mesh.Mbps)
 	for range 40 {
 		w.join(3.2 * mesh.Mbps)
@@ -61,7 +72,7 @@ func TestALongerWayDownDoesNotCostTheBaseInAMesh(t *testing.T) {
 	w.run(30 * time.Second)
 	slowed := w.viewers[32:]
 	for _, n := range slowed {
-		n.longer = 500 * time.Millisecond
+		n.longer = longer
 	}
 	w.watch(2 * time.Minute)
 	for _, n := range slowed {
