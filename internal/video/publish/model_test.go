@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -214,6 +215,11 @@ func (w *world) audience() {
 		}
 	}
 	w.shows[honest] = []*stream.Manifest{w.newest}
+	// The worst replay is the one that agrees with an encoder, and comes first.
+	liar := w.encoders[w.rng.IntN(2)].acked
+	if i := slices.IndexFunc(w.manifests, func(m *stream.Manifest) bool { return m.Seq == liar.Seq }); i >= 0 && !hurried {
+		w.shows[w.now+tick] = append(w.shows[w.now+tick], w.manifests[i])
+	}
 	for range w.rng.IntN(3) {
 		at := w.now + tick + w.span(10*time.Second)
 		if hurried {
