@@ -227,9 +227,9 @@ func TestAReceiptTellsOfAStandbyUntilThatHasCalled(t *testing.T) {
 	if put("main", 1, alone.Receipt); unheard {
 		t.Error("a standby is waited for, though there was none")
 	}
-	for _, caller := range []string{"main", "restarted standby", "standby"} {
+	for i, caller := range []string{"main", "restarted standby", "standby", "second standby"} {
 		put(caller, 2, "")
-		if put("main", 2, beside.Receipt); unheard != (caller != "standby") {
+		if put("main", 2, beside.Receipt); unheard != (i < 2) {
 			t.Errorf("after a call from the %s, unheard is %v", caller, unheard)
 		}
 	}
