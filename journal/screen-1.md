@@ -14,6 +14,10 @@ and sleep are all that one case.
 `TestAPageWhoseClockIsSteppedKeepsToTheTimetable`. Each holds every picture that Chromium presents to the origin's due times. The median is about 30 ms
 early.
 
-**Cost.** A browser has 0.15 s less in which to fetch a segment. One that falls behind now jumps, where it used to stay behind. A browser that was stopped
-draws the picture or two that it had ready before any script runs, and no page can prevent that. Only Chromium and, once, Firefox 153 have been measured, with no real sound
-card. After a skip, a busy Chromium may also draw one leftover picture before the seek takes hold.
+**Cost.** A browser has 0.15 s less in which to fetch a segment. One that falls behind now jumps, where it used to stay behind. Only Chromium and, once,
+Firefox 153 have been measured, with no real sound card.
+
+**Still open.** A browser that was stopped draws the picture or two that it had ready before any script runs: one did after five freezes of six.
+After a skip, a busy Chromium may also draw one leftover picture before the seek takes hold. Only drawing every picture from a script could prevent that,
+at the cost of picture-in-picture and the browser's captions, and it was not tried. `TestNotEvenOnePictureIsLateAfterAFreeze` is expected to fail. The other tests
+excuse three pictures for each stall that the page measured, and three more.

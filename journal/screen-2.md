@@ -12,4 +12,4 @@ next. The page resumed without a seek, which is what resets it.
 
 **The soak**, real, for 30 minutes, on four cores shared with other browser tests: nothing grew, and neither tab ran dry. One showed all of its 1,804 segments
 with no seek after the first. The other, which served 19 Mbps to 65 children, fell behind and sought 28 times, and 3 of its 1,816 segments were reported as not shown.
-Those moments were not traced, so they may be what the 48 were.
+Those moments were not traced, so they may be what the 48 were. [screen-8](screen-8.md), found since, is one cause of such seeks.

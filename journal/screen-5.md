@@ -6,7 +6,8 @@ second player on the page or one that was off it, and was forgotten where storag
 **Cause.** Mobile data counted only when nobody had answered, and the answer was worked out only at the start and when another tab changed it.
 
 **Mended.** Mobile data outranks every earlier answer. The answer is worked out again on joining, on any choice or change of network, and once a second. A
-choice that cannot be stored is kept for the page. A viewer on mobile data can still pick a limit from the list, which holds for that player on that
-network.
+choice that cannot be stored is kept for the page. On mobile data the list of limits is disabled: at first a pick from it still shared.
+
+**Cost.** A viewer on mobile data, or whose browser asks to save data, cannot share even if it wants to.
 
 **Tests.** `TestAPhoneOnMobileDataDoesNotShare` and `TestAStopHolds`.

@@ -46,29 +46,41 @@ func (o *origin) dueTimes() map[int]float64 {
 	return dues
 }
 
+// frame is a picture as it was presented: so many seconds into its segment, at a time in ms, and so many seconds late.
+type frame struct {
+	Seq            int
+	Into, At, late float64
+}
+
+func (f frame) String() string { return fmt.Sprintf("%d+%.2f by %.2f s", f.Seq, f.Into, f.late) }
+
+// frames returns every picture so far.
+func (b tab) frames(o *origin) []frame {
+	frames, dues := eval[[]frame](b, "presented"), o.dueTimes()
+	for i, f := range frames {
+		frames[i].late = (f.At-dues[f.Seq])/1000 - f.Into
+	}
+	return frames
+}
+
 // wantOnTime holds every picture so far to the origin's timetable, and the player's reports to the pictures.
 func (b tab) wantOnTime(o *origin) {
 	b.Helper()
-	type frame struct {
-		Seq      int
-		Into, At float64
-	}
 	var all []float64
-	var wrong []string
+	var wrong []frame
 	type stall struct {
 		From, To float64
 		excused  int
 	}
-	frames, stalls, dues := eval[[]frame](b, "presented"), eval[[]*stall](b, "stalls"), o.dueTimes()
+	frames, stalls := b.frames(o), eval[[]*stall](b, "stalls")
 	for _, f := range frames {
-		late := (f.At-dues[f.Seq])/1000 - f.Into
-		if all = append(all, late); late <= mostLate && late >= -mostEarly {
+		if all = append(all, f.late); f.late <= mostLate && f.late >= -mostEarly {
 			continue
 		}
 		if i := slices.IndexFunc(stalls, func(s *stall) bool { return s.From < f.At && f.At < s.To+recovery && s.excused < unstoppable }); i >= 0 {
 			stalls[i].excused++
 		} else {
-			wrong = append(wrong, fmt.Sprintf("%d+%.2f by %.2f s", f.Seq, f.Into, late))
+			wrong = append(wrong, f)
 		}
 	}
 	if len(all) == 0 {

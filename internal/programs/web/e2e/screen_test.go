@@ -14,6 +14,7 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media/mediatest"
 )
 
@@ -67,6 +68,41 @@ func TestNothingIsShownLateAfterTheComputerHasSlept(t *testing.T) {
 			b.wantOnTime(o)
 		})
 	}
+}
+
+func TestNotEvenOnePictureIsLateAfterAFreeze(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "screen-1", `were shown late`) {
+		return
+	}
+	sleeper, sleep := newSleeper(t)
+	o, b := filmClip(t, sleeper)
+	for range 30 { // since the page sometimes wakes first
+		sleep(600 * time.Millisecond)
+		b.watch(2)
+		if late := slices.DeleteFunc(b.frames(o), func(f frame) bool { return f.late <= mostLate }); len(late) > 0 {
+			t.Fatalf("these were shown late: %q", late)
+		}
+	}
+}
+
+// The peer is held up between reading its clock and handing a segment over, as it is when it collects its garbage.
+func TestASlowHandOverMakesNoPictureLate(t *testing.T) {
+	t.Parallel()
+	o, b := filmClip(t, newLoneTab(t))
+	eval[any](b, `{
+		const { subarray } = Uint8Array.prototype;
+		window.heldUp = 0;
+		Uint8Array.prototype.subarray = function (...bounds) {
+			if (bounds.length == 1 && this.length > 10e3 && handed.length % 3 == 0) {
+				heldUp++;
+				for (const end = performance.now() + 250; performance.now() < end; );
+			}
+			return subarray.apply(this, bounds);
+		};
+	}`)
+	b.awaitSegments(12)
+	b.insist("heldUp >= 3")
+	b.wantOnTime(o)
 }
 
 // Chromium wants twice as much sound in hand to carry on after each time that it has run dry.

@@ -69,6 +69,10 @@ func TestAPhoneOnMobileDataDoesNotShare(t *testing.T) {
 		b.watch(1)
 		eval[any](b, `agree.click(); kind = "cellular"; navigator.connection.dispatchEvent(new Event("change"))`)
 		wantNothingServed(b, o, "player")
+		eval[any](b, `sharing.value = 10; sharing.dispatchEvent(new Event("change"))`)
+		b.insist(`sharing.disabled && player.uploadLimit === 0`)
+		eval[any](b, `kind = "wifi"`) // with no event
+		b.until(`!sharing.disabled && player.uploadLimit > 0`)
 	})
 }
 

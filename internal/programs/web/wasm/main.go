@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/viewer"
@@ -74,12 +75,11 @@ func (player) Status(_ mesh.Time, r status.Reason) {
 
 func (player) Missed(_, due mesh.Time) { host.Call("missed", due.Milliseconds()) }
 
-func (player) Play(_ mesh.Time, play peer.Play) {
+func (player) Play(now mesh.Time, play peer.Play) {
 	segment := map[string]any{"seq": play.Seq, "layers": play.Layers}
 	if play.Layers > 0 {
 		format := play.Segment.Format
 		segment["ladder"], segment["delay"] = len(format.Ladder), format.Delay.Seconds()
-		segment["left"] = play.Left.Seconds()
 		// One buffer holds both, and the base only once if it is the top too.
 		data := bytes.Join(play.Segment.Layer(0), nil)
 		baseEnd, topStart := len(data), 0
@@ -88,6 +88,8 @@ func (player) Play(_ mesh.Time, play peer.Play) {
 		}
 		both := toJS(data)
 		segment["base"], segment["top"] = both.Call("subarray", 0, baseEnd), both.Call("subarray", topStart)
+		// The page counts from when it is called, which in a busy tab can be long after now.
+		segment["left"] = (play.Left - (node.Now() - now)).Seconds()
 	}
 	host.Call("play", segment)
 }
