@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/mholt/acmez/v3"
@@ -44,7 +45,8 @@ func (m *Manager) order(ctx context.Context, replaces *x509.Certificate) error {
 	if err != nil {
 		return err
 	}
-	if err := save(m.cfg.File(), append(keyPEM, chain...)); err != nil {
+	// The key goes last, so that a file which is cut short anywhere is of no use, and is replaced.
+	if err := save(m.cfg.File(), slices.Concat(chain, []byte("\n"), keyPEM)); err != nil {
 		m.log.Error("cannot save the certificate, so a restart will order another; free some space", "error", err)
 	}
 	m.current.Store(&pair)

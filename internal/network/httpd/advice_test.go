@@ -82,3 +82,23 @@ func TestASavedChainThatIsCutShortIsReplaced(t *testing.T) {
 		t.Errorf("no visitor can verify the certificate, and nothing is ordered; the next look is in %v (%v)", wait, err)
 	}
 }
+
+func TestASavedFileThatIsCutBetweenItsBlocksIsOfNoUse(t *testing.T) {
+	s := newSite(t)
+	m, stop := s.open(t)
+	must(m.renew(t.Context(), true))
+	stop()
+	must(s.cfg.Saved())
+	saved := must(os.ReadFile(s.cfg.File()))
+	for cut := range saved {
+		if !strings.HasPrefix(string(saved[cut:]), "-----BEGIN") {
+			continue
+		}
+		if err := os.WriteFile(s.cfg.File(), saved[:cut], 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if pair, err := s.cfg.Saved(); err == nil {
+			t.Errorf("cut at %d of %d bytes, it passes as a chain of %d", cut, len(saved), len(pair.Certificate))
+		}
+	}
+}

@@ -68,7 +68,7 @@ func newParent(net sockets, s *source, self mesh.Addr) *parent {
 }
 
 func (p *parent) follow(plan plan) {
-	plan = p.strain.limit(plan)
+	plan, p.places.wanting = p.strain.limit(plan)
 	p.places.limit, p.places.most, p.layers = plan.places, plan.most, plan.layers
 }
 

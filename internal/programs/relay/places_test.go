@@ -166,6 +166,104 @@ func TestOneSourceCannotFeignAStrain(t *testing.T) {
 	}
 }
 
+// feignAmong has twelve addresses take one base in three, beside so many viewers who take all.
+// It returns how many of twenty who come next are given a place, of the relay's 40.
+func feignAmong(t *testing.T, viewers mesh.Addr) (placed int) {
+	s := newScene(40, 1)
+	for i := range 12 + viewers {
+		s.pass(time.Millisecond)
+		s.come(100 * (1 + i))
+	}
+	honest := func(addr mesh.Addr, _, _ int) bool { return addr > 1200 || s.source.newest().Seq%3 == 0 }
+	if s.serveFor(30, honest); s.strain.past == 0 {
+		t.Fatal("it took no notice of them, so this shows nothing")
+	}
+	for i := range viewers {
+		if !s.children[1300+100*i].placed {
+			t.Error("a viewer lost its place")
+		}
+	}
+	for i := range mesh.Addr(20) {
+		s.come(5000 + 100*i)
+	}
+	s.serveFor(30, honest)
+	for c := range s.places.held.All {
+		if c.addr >= 5000 {
+			placed++
+		}
+	}
+	return placed
+}
+
+func TestManyWhoFeignAStrainBesideOneViewerLoseOnlyTheirOwnPlaces(t *testing.T) {
+	if placed := feignAmong(t, 1); placed < 20 {
+		t.Errorf("only %d newcomers have a place", placed)
+	}
+}
+
+func TestManyCannotFeignAStrainAtARelayThatHasNoViewer(t *testing.T) {
+	if known.Bug(t, "K42", `newcomers have a place`) {
+		return
+	}
+	if placed := feignAmong(t, 0); placed < 20 {
+		t.Errorf("only %d newcomers have a place", placed)
+	}
+}
+
+// TCP may give a near child all that it wants of a link that is too small for the rest.
+func TestARelayThatCanServeOnlyTheNearestQueuesSomeOfTheRest(t *testing.T) {
+	s := newScene(40, 1)
+	for addr := range mesh.Addr(30) {
+		s.pass(time.Millisecond)
+		s.come(100 + 100*addr)
+	}
+	carries := func(addr mesh.Addr, i, _ int) bool { return addr == 100 || i < 11 }
+	s.serveFor(12, carries)
+	if short := s.serveFor(45, carries); short > 0 || s.places.held.Len() < 10 || !s.children[100].placed {
+		t.Errorf("%d bases were missed, with %d places taken", short, s.places.held.Len())
+	}
+	if s.serveFor(300, func(mesh.Addr, int, int) bool { return true }); len(s.places.queue) > 0 {
+		t.Error("with its upload back, it still queues", len(s.places.queue))
+	}
+}
+
+// The fifth promise: a newcomer is served or queued, and those who were there do not pay for it.
+func TestARelayThatOverstatesItsUploadCostsItsFirstViewersNothing(t *testing.T) {
+	if known.Bug(t, "K28", `who were there first missed`) {
+		return
+	}
+	s, missed := newScene(40, 1), 0
+	carries := func(addr mesh.Addr, i, _ int) bool {
+		if addr <= 1000 && i >= 12 {
+			missed++
+		}
+		return i < 12
+	}
+	for addr := range mesh.Addr(30) {
+		s.come(100 + 100*addr)
+		s.serveFor(1, carries)
+	}
+	if s.serveFor(20, carries); missed > 0 {
+		t.Errorf("the ten who were there first missed %d bases", missed)
+	}
+}
+
+// BenchmarkSiege has this on real sockets, where what a stranger never reads still leaves for the kernel's buffers.
+func TestAHundredAddressesThatTakeEachBaseCannotKeepALatecomerQueued(t *testing.T) {
+	if known.Bug(t, "K42", `still queued`) {
+		return
+	}
+	s := newScene(40, 1)
+	for addr := range mesh.Addr(200) {
+		s.come(100*(1+addr%100) + addr/100)
+	}
+	const viewer = 50_000
+	s.come(viewer)
+	if s.serveFor(10, func(mesh.Addr, int, int) bool { return true }); !s.children[viewer].placed {
+		t.Error("after 10 s it is still queued")
+	}
+}
+
 // televisionAmong returns how many segments of 30 a television gets from a relay of 10 Mbps, while strangers take all that they can.
 func televisionAmong(strangers mesh.Source) (got int) {
 	const base, best = 30_000, 140_000

@@ -53,3 +53,10 @@ func (r *ration) take(now mesh.Time, source mesh.Source, bytes int) bool {
 	r.left -= float64(bytes)
 	return true
 }
+
+// refund implements [hls.Server.Refund].
+func (r *ration) refund(bytes int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.left += float64(bytes)
+}

@@ -94,7 +94,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		Handler: mux, tag: link.TagText(), upload: cfg.Upload, log: log, stack: stack,
 		hls: hls.NewServer(), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
 	}
-	r.hls.Allow = r.ration.allow
+	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
 	own := peer.Config{
 		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now}, Noticed: r.source.noticed,
 	}

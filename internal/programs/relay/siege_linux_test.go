@@ -40,6 +40,7 @@ type siege struct {
 // BenchmarkSiege reports what 200 strangers cost two viewers who were there before them,
 // two who come after, and a television. Each of those has an address of its own.
 // No viewer may skip. From one address, the latecomers and the television must be served too.
+// "slow-from-100" fails when the latecomers are let in late, which is K42 of the README's known issues.
 func BenchmarkSiege(b *testing.B) {
 	for name, attack := range map[string]func(*siege, *http.Client){
 		"none":    func(s *siege, _ *http.Client) { <-s.ctx.Done() },
@@ -83,7 +84,7 @@ func BenchmarkSiege(b *testing.B) {
 				for i, v := range viewers {
 					played, state := v.played(), v.viewer.Stats().State
 					fmt.Println("\t", strings.ReplaceAll(fmt.Sprint(played), " ", ""), state)
-					crowdedOut := i >= 2 && name == "slow" && sources > 1 && (state == mesh.Queued || len(played) > 0) // it waits its turn, as behind any audience
+					crowdedOut := i >= 2 && name == "slow" && sources > 1 && state == mesh.Queued // as by any audience
 					if slices.Contains(played, 0) || len(played) < 15 && !crowdedOut {
 						b.Errorf("the relay failed viewer %d", i)
 					}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 )
 
 // through asks for a playlist as a proxy does for a client, if one is named.
@@ -101,5 +102,43 @@ func TestAStrangerCannotDrawACacheableError(t *testing.T) {
 				t.Errorf("%s, %s: %s, with %s", name, header, resp.Status, caching)
 			}
 		}
+	}
+}
+
+func TestOnlyWhatIsSentUsesUpTheUpload(t *testing.T) {
+	s, charged := newSite(t, 1, 1), 0
+	s.Allow = func(_ *http.Request, bytes int) bool { charged += bytes; return true }
+	s.Refund = func(bytes int) { charged -= bytes }
+	for _, c := range []struct{ method, header, value string }{
+		{"GET", "Accept", "*/*"}, {"HEAD", "Accept", "*/*"}, {"GET", "Range", "bytes=0-0"}, {"GET", "Range", "bytes=99999999-"}, {"GET", "If-None-Match", "*"},
+	} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(c.method, "/1/"+s.name(1), nil)
+		r.Header.Set(c.header, c.value)
+		charged = 0
+		if s.Segments().ServeHTTP(w, r); charged != w.Body.Len() {
+			t.Errorf("%v: %d bytes were sent, and %d counted", c, w.Body.Len(), charged)
+		}
+	}
+}
+
+func TestAServerWithNoUploadLeftSendsThePlayerElsewhere(t *testing.T) {
+	s := newSite(t, 1, 1)
+	s.Allow = func(*http.Request, int) bool { return false }
+	if resp, _ := s.get(s.names("1.m3u8")[0]); resp.StatusCode != 503 || resp.Header.Get("Cache-Control") != "no-store" {
+		t.Error(resp.Status, resp.Header)
+	}
+}
+
+func TestAServerThatMissedAChangeOfFrameRateDoesNotContradictAnother(t *testing.T) {
+	if known.Bug(t, "K48", `one lists`) {
+		return
+	}
+	whole, skipped := newSite(t, 1, 1, 1), newSite(t, 1, 1, 1)
+	whole.Add(3, at2997(3), 1)
+	skipped.Add(3, stream.Segment{}, 0)
+	whole.Add(4, at2997(4), 1)
+	skipped.Add(4, at2997(4), 1)
+	if a, b := whole.through("192.0.2.1"), skipped.through("192.0.2.1"); b.Code == 200 && a.Body.String() != b.Body.String() {
+		t.Errorf("one lists\n%s\nand the other\n%s", a.Body, b.Body)
 	}
 }
