@@ -6,4 +6,7 @@
 
 **Tried.** [sec-10](sec-10.md) shared the places, the queue and HLS by source, which holds against a few addresses. Nothing more was tried. A CDN in front, or tickets, avoids it.
 
-**Test.** `TestAHundredAddressesCannotTakeAllTheHLS`, which is expected to fail.
+Four addresses that find a relay with no viewer can also feign a strain ([relay-3](relay-3.md)), and leave it an eighth of its places for some minutes. With no other witness, that is just what a real one looks like.
+
+**Tests.** `TestAHundredAddressesCannotTakeAllTheHLS`, `TestAHundredAddressesThatTakeEachBaseCannotKeepALatecomerQueued` and `TestManyCannotFeignAStrainAtARelayThatHasNoViewer`, which are expected to fail.
+The case `slow-from-100` of `BenchmarkSiege` fails for the second reason, whenever the latecomers are let in late.

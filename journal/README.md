@@ -200,8 +200,11 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
 | [K26](K26.md) | Some viewers missed the base where relays gave most of the upload. |
+| [K28](K28.md) | Open: a relay that overstates its upload costs its viewers segments. |
 | [K29](K29.md) | A relay skipped when a crowd arrived. |
 | [K42](K42.md) | Open: many addresses can take a relay. |
+| [K48](K48.md) | Open: relays can disagree about where a change of frame rate falls. |
+| [K51](K51.md) | Open: made-up viewers can outvote real ones in the census. |
 
 ### Strangers on the network
 

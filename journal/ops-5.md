@@ -8,4 +8,4 @@
 
 **Tests.** `TestACertificateIsRenewedInTimeWhateverTheAdvice`, `TestASavedChainThatIsCutShortIsReplaced`.
 
-**Cost.** A chain that is cut exactly between two certificates is not noticed.
+A chain that was cut exactly between two certificates still passed. So the key is now saved last, and any cut loses it (`TestASavedFileThatIsCutBetweenItsBlocksIsOfNoUse`). An older file has its key first until it is renewed.

@@ -10,4 +10,7 @@ as a manifest is overdue, since its parents may have had their video from it. Ea
 
 **Tests.** `TestColleaguesBehindOneFirewallGetThePicture`, `TestParentsCountOnlyIfTheyFeedIt`, `TestItKeepsItsPlaceIfItsParentsHadTheirVideoFromIt`.
 
-**Cost.** A viewer that skips twice running in a working mesh now takes a relay's place too. One that is queued among five or more colleagues is taken to be in a full mesh, and waits.
+**Cost.** A viewer that skips twice running in a working mesh now takes a relay's place too.
+
+**A bigger office.** Nine colleagues, each with about a base of upload, took each other for a full mesh, and skipped up to 19 in a row beside an empty relay. Now only parents beyond the viewer's own network count towards
+the five, as the tracker sees it, and one with none such goes as soon as a base is late (`TestItTakesUpItsPlaceAsSoonAsColleaguesAreLate`). An office that leaves by five or more public addresses can still pass for a mesh.

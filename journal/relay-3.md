@@ -9,4 +9,8 @@ When most sources go without a base that the relay had in time, it keeps nine te
 
 **Tests.** `TestARelayThatGetsOnlyManifestsSendsItsChildrenOn`, `TestARelayThatCannotServeItsPlacesQueuesTheLatest`, `TestOneSourceCannotFeignAStrain`.
 
-**Cost.** Viewers skip for some seconds before a strain is found, and may again when more places are tried. Strangers with more addresses than the honest viewers can feign one, and so leave a relay an eighth of its places.
+**Cost.** Viewers skip for some seconds before a strain is found, and may again when more places are tried. See [K28](K28.md).
+
+**Two holes in that.** Strangers with more addresses than the viewers could feign a strain, and leave a relay an eighth of its places. A real one holds back every child, so while any keeps up, the limit is now only
+for the sources that went without (`TestManyWhoFeignAStrainBesideOneViewerLoseOnlyTheirOwnPlaces`). What is left is in [K42](K42.md).
+And a base counted as served once it was asked for. So a relay on a shaped link kept too many, and all of them skipped for the 60 s that we watched. It now counts only what has left (`TestABaseThatIsAskedForAndDoesNotLeaveShowsAStrain`).

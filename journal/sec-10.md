@@ -9,4 +9,6 @@ Half of the HLS burst is kept for sources that take only the base, and HLS alway
 
 **Tests.** `TestASegmentHasOneCacheableAddress`, `TestAStrangerCannotDrawACacheableError`, the tests in `relay/places_test.go`, and `BenchmarkSiege`.
 
+That ration charged a whole segment for a `HEAD`, a short range or a 304, so a stranger could use it up with no bandwidth. What is not sent is now given back (`TestOnlyWhatIsSentUsesUpTheUpload`).
+
 **Cost.** Many addresses can still take a relay: see [K42](K42.md).

@@ -8,6 +8,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -331,5 +332,25 @@ func TestOnlyTheOriginCanTellAReplicaOfThePanel(t *testing.T) {
 		if d.Say(from, &wire.Panel{}); d.hello(ann, wire.Hello{}).OnPanel != (from == mesh.Origin) {
 			t.Errorf("after word from %d, the panel is %+v", from, d.Panel())
 		}
+	}
+}
+
+func TestMadeUpAddressesCannotHideABlackout(t *testing.T) {
+	if known.Bug(t, "K51", `one machine's word`) {
+		return
+	}
+	const honest, madeUp = 100, 900
+	c := newCrowd(t, 1)
+	c.cfg.SourceOf = func(a mesh.Addr) mesh.Source { return mesh.Source(min(a, script.Crowd+honest)) }
+	c.restart(0)
+	c.say = func(viewer mesh.Addr, m *wire.Hello) bool {
+		if viewer < script.Crowd+honest {
+			m.Layers = 0
+		}
+		return true
+	}
+	c.arrive(honest+madeUp, time.Minute)
+	if c.run(20 * time.Second); c.census().BaseOnTime > 0.5 {
+		t.Errorf("no viewer has a picture, and on one machine's word the census is %+v", c.census())
 	}
 }

@@ -69,6 +69,7 @@ func (s *scene) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
 
 func (s *scene) Intake(mesh.Time) peer.Intake { return s.intake }
 func (s *scene) Closed(mesh.Time, mesh.Addr)  {}
+func (s *scene) Near(a mesh.Addr) bool        { return a >= 200 }
 func (s *scene) Wake(mesh.Time)               {}
 
 // hello returns where a Hello goes.
@@ -163,6 +164,7 @@ func TestItLeavesItsRelayOnlyOnceTheMeshHasProvedItself(t *testing.T) {
 
 func TestParentsCountOnlyIfTheyFeedIt(t *testing.T) {
 	few, many := []mesh.Addr{100, 101}, []mesh.Addr{100, 101, 102, 103, 104, 105, 106}
+	office := []mesh.Addr{200, 201, 202, 203, 204, 205, 206}
 	for name, c := range map[string]struct {
 		intake  peer.Intake
 		parents []mesh.Addr
@@ -172,6 +174,8 @@ func TestParentsCountOnlyIfTheyFeedIt(t *testing.T) {
 		"colleagues with too little":            {peer.Refused, few, Served},
 		"colleagues with no base":               {peer.Late, few, Served},
 		"a mesh that is busy with other layers": {peer.Late, many, Unneeded},
+		"a big office with too little":          {peer.Refused, office, Served},
+		"a big office with no base":             {peer.Late, office, Served},
 		"a full mesh":                           {peer.Refused, many, Unneeded},
 		"the origin is down":                    {peer.Doubtful, many, Unneeded},
 	} {
@@ -222,4 +226,15 @@ func TestColleaguesDoNotKeepItFromTheNextRelay(t *testing.T) {
 	s.f.Wake(s.now)
 	s.pass(200 * time.Millisecond)
 	s.want(t, Served, second, tracker)
+}
+
+func TestItTakesUpItsPlaceAsSoonAsColleaguesAreLate(t *testing.T) {
+	s := newScene(place)
+	s.pass(2 * time.Second)
+	s.parents = []mesh.Addr{200, 201, 202, 203, 204, 205}
+	s.pass(trial + time.Second)
+	s.want(t, Leaving, first, tracker)
+	s.intake = peer.Late
+	s.pass(100 * time.Millisecond)
+	s.want(t, Served, first, tracker)
 }

@@ -63,6 +63,19 @@ func TestATrackerSaysHowNearASenderIs(t *testing.T) {
 	}
 }
 
+func TestANeighbourIsNearIfItsOfferWas(t *testing.T) {
+	for near := range sameMachine + 1 {
+		r, ann := newRig(t), Anonymous()
+		r.site.loop.Do(func(now mesh.Time) { r.signalled(now, mesh.Tracker(0), ann.addr, signal{sigOffer, 1, sample, near}) })
+		r.last().Described(sample, true)
+		r.last().Opened()
+		r.last().Message(Control, ann.prove(r.site.link.Stream, binding(sample, sample)))
+		if r.conns[ann.addr] == nil || r.Near(ann.addr) != (near != far) {
+			t.Errorf("at nearness %d, it is near: %v", near, r.Near(ann.addr))
+		}
+	}
+}
+
 func TestANeighbourCannotVouchForMoreThanItself(t *testing.T) {
 	for relay := range sameMachine + 1 {
 		for claim := range sameMachine + 1 {

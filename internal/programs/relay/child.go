@@ -45,6 +45,7 @@ type child struct {
 type ledger struct {
 	seq               uint32
 	told, once, twice stream.Set
+	baseEnd           int // how much of all blocks had been sent to the child, with the last of this base
 }
 
 func (p *parent) ledger(c *child, seq uint32) *ledger {
@@ -94,8 +95,10 @@ func (p *parent) onRequest(now mesh.Time, c *child, f mesh.Frame) error {
 			continue
 		}
 		l := p.ledger(c, w.Seq)
+		if p.sendPiece(now, c, w.Ref, slot.Pieces[w.Piece]); piece&baseOf(slot)&^l.once != 0 {
+			l.baseEnd = c.use.sent
+		}
 		l.once, l.twice = l.once|piece, l.twice|l.once&piece
-		p.sendPiece(now, c, w.Ref, slot.Pieces[w.Piece])
 	}
 	if refusal.Refs == nil {
 		return nil

@@ -166,6 +166,22 @@ func TestOneSourceCannotFeignAStrain(t *testing.T) {
 	}
 }
 
+// thinLink is the network of a scene in which only half of a child's bases leave.
+type thinLink struct{ *scene }
+
+func (l thinLink) Backlog(a mesh.Addr) int { return l.children[a].use.sent / 2 }
+
+func TestABaseThatIsAskedForAndDoesNotLeaveShowsAStrain(t *testing.T) {
+	s := newScene(40, 1)
+	s.net = thinLink{s}
+	for addr := range mesh.Addr(30) {
+		s.come(100 + 100*addr)
+	}
+	if s.serveFor(30, func(mesh.Addr, int, int) bool { return true }); s.places.held.Len() > 15 {
+		t.Error("it keeps", s.places.held.Len(), "children, who get every base late")
+	}
+}
+
 // feignAmong has twelve addresses take one base in three, beside so many viewers who take all.
 // It returns how many of twenty who come next are given a place, of the relay's 40.
 func feignAmong(t *testing.T, viewers mesh.Addr) (placed int) {

@@ -42,10 +42,11 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot) {
 	var sent int64
 	base, short, votes, found := baseOf(slot), 0, map[mesh.Source]int{}, &p.strain.all
 	for c := range p.places.held.All {
-		took := p.ledger(c, slot.Seq).once
-		switch sent += slot.Bytes(took); {
+		l := p.ledger(c, slot.Seq)
+		stuck := max(l.baseEnd-(c.use.sent-p.net.Backlog(c.addr)), 0) // asked for in time, and has yet to leave
+		switch sent += max(slot.Bytes(l.once)-int64(stuck), 0); {
 		case !c.use.taking || now-c.seated < slot.Format.Delay+slot.Format.Segment:
-		case took&base == base:
+		case l.once&base == base && stuck == 0:
 			if votes[c.source]--; found == &p.strain.all && p.keepsUp(c) {
 				found = &p.strain.wanting
 			}
