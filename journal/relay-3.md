@@ -11,6 +11,7 @@ When most sources go without a base that the relay had in time, it keeps nine te
 
 **Cost.** Viewers skip for some seconds before a strain is found, and may again when more places are tried. See [K28](K28.md).
 
-**Two holes in that.** Strangers with more addresses than the viewers could feign a strain, and leave a relay an eighth of its places. A real one holds back every child, so while any keeps up, the limit is now only
-for the sources that went without (`TestManyWhoFeignAStrainBesideOneViewerLoseOnlyTheirOwnPlaces`). What is left is in [K42](K42.md).
+**Two holes in that.** Strangers with more addresses than the viewers could feign a strain, and leave a relay an eighth of its places. If any child keeps up, and under half of the upload was drawn, the limit is now only
+for the sources that fell behind (`TestManyWhoFeignAStrainBesideOneViewerLoseOnlyTheirOwnPlaces`). What is left is in [K42](K42.md).
+The cost: a real strain may spare some too, so at a relay with under half of what it says, newcomers can take the places of those who fell behind, and then strain it again.
 And a base counted as served once it was asked for. So a relay on a shaped link kept too many, and all of them skipped for the 60 s that we watched. It now counts only what has left (`TestABaseThatIsAskedForAndDoesNotLeaveShowsAStrain`).

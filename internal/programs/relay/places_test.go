@@ -243,6 +243,18 @@ func TestARelayThatCanServeOnlyTheNearestQueuesSomeOfTheRest(t *testing.T) {
 	}
 }
 
+func TestAStrainThatDrewHalfOfTheUploadHoldsForNewcomersToo(t *testing.T) {
+	s := newScene(40, 1)
+	for addr := range mesh.Addr(40) {
+		s.come(100 + 100*addr)
+	}
+	if s.serveFor(12, func(addr mesh.Addr, _, _ int) bool {
+		return addr <= 1800 || (addr/100+mesh.Addr(s.source.newest().Seq))%4 == 0
+	}); s.come(9000) {
+		t.Error("it was let in, with", s.places.held.Len())
+	}
+}
+
 // The fifth promise: a newcomer is served or queued, and those who were there do not pay for it.
 func TestARelayThatOverstatesItsUploadCostsItsFirstViewersNothing(t *testing.T) {
 	if known.Bug(t, "K28", `who were there first missed`) {

@@ -25,9 +25,10 @@ const (
 )
 
 // strain finds how many places a relay really has, when its link or its cores are less than it was told.
-// Those hold back every child. So while any keeps up, the others speak only for themselves: they may be feigning.
+// Children can feign that. So if any keeps up, and under half of the upload was drawn, the others speak only for themselves.
 type strain struct {
 	all, wanting ceiling // for every source, and for those that went without
+	said         int     // places, by the operator's word
 	past         uint32  // the last segment that was shared among too many, and so says nothing of those who are left
 }
 
@@ -40,16 +41,13 @@ type ceiling struct {
 // judge takes a segment that has just fallen due, and whose base was on offer in time.
 func (p *parent) judge(now mesh.Time, slot *serving.Slot) {
 	var sent int64
-	base, short, votes, found := baseOf(slot), 0, map[mesh.Source]int{}, &p.strain.all
+	s, short, votes := &p.strain, 0, map[mesh.Source]int{}
 	for c := range p.places.held.All {
-		l := p.ledger(c, slot.Seq)
-		stuck := max(l.baseEnd-(c.use.sent-p.net.Backlog(c.addr)), 0) // asked for in time, and has yet to leave
-		switch sent += max(slot.Bytes(l.once)-int64(stuck), 0); {
+		left, whole := p.took(c, slot)
+		switch sent += left; {
 		case !c.use.taking || now-c.seated < slot.Format.Delay+slot.Format.Segment:
-		case l.once&base == base && stuck == 0:
-			if votes[c.source]--; found == &p.strain.all && p.keepsUp(c) {
-				found = &p.strain.wanting
-			}
+		case whole:
+			votes[c.source]--
 		default:
 			votes[c.source]++
 			short++
@@ -57,26 +55,43 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot) {
 	}
 	voters := len(votes)
 	if maps.DeleteFunc(votes, func(_ mesh.Source, v int) bool { return v <= 0 }); short < leastShort || 2*len(votes) <= voters {
-		p.strain.all.ease(now, slot.Format.Delay, p.places.held.Len())
-		p.strain.wanting.ease(now, slot.Format.Delay, p.places.held.Len())
+		s.all.ease(now, slot.Format.Delay, p.places.held.Len())
+		s.wanting.ease(now, slot.Format.Delay, p.places.held.Len())
 		return
 	}
-	served := int(strainMargin * float64(sent) / float64(max(slot.Bytes(base), 1)))
-	if served < p.places.held.Len() { // or it was upper layers, which viewers give up by themselves
-		*found, p.strain.past = ceiling{max(served, leastShort), now + strainMemory}, p.source.cache.Newest().Seq
-		for source := range votes {
-			p.places.wanted.Add(now, source, wantMemory, wantMemory)
+	served := int(strainMargin * float64(sent) / float64(max(slot.Bytes(baseOf(slot)), 1)))
+	if served >= p.places.held.Len() { // it was upper layers, which viewers give up by themselves
+		return
+	}
+	found := &s.all
+	for c := range p.places.held.All {
+		if !p.keepsUp(c) {
+			p.places.wanted.Add(now, c.source, wantMemory, wantMemory)
+		} else if served < s.said/2 {
+			found = &s.wanting
 		}
 	}
+	*found, s.past = ceiling{max(served, leastShort), now + strainMemory}, p.source.cache.Newest().Seq
 }
 
 func baseOf(slot *serving.Slot) stream.Set { return slot.Upto(1) &^ slot.Upto(0) }
 
-// keepsUp reports whether a child has taken every base that was on offer in time, but for the latest.
+// took returns how many bytes of a segment have left for a child, and whether all of the base has.
+func (p *parent) took(c *child, slot *serving.Slot) (bytes int64, whole bool) {
+	l, stuck := p.ledger(c, slot.Seq), 0
+	if l.baseEnd > 0 {
+		stuck = max(l.baseEnd-(c.use.sent-p.net.Backlog(c.addr)), 0)
+	}
+	return max(slot.Bytes(l.once)-int64(stuck), 0), baseOf(slot)&^l.once == 0 && stuck == 0
+}
+
+// keepsUp reports whether a child has taken every base that was on offer in time, but for the latest two.
 func (p *parent) keepsUp(c *child) bool {
 	for seq, timely := range p.timely {
-		if slot := p.source.cache.Slot(seq); timely && slot != nil && seq+1 < p.baseSeq && baseOf(slot)&^p.ledger(c, seq).once != 0 {
-			return false
+		if slot := p.source.cache.Slot(seq); timely && slot != nil && seq+1 < p.baseSeq {
+			if _, whole := p.took(c, slot); !whole {
+				return false
+			}
 		}
 	}
 	return true
@@ -101,6 +116,7 @@ func (c ceiling) of(said int) int {
 
 // limit lowers a plan to the ceilings, and returns the one for sources that went without.
 func (s *strain) limit(p plan) (_ plan, wanting int) {
+	s.said = p.most
 	most, wanting := s.all.of(p.most), s.wanting.of(p.most)
 	if min(most, wanting) < p.most {
 		p.places, p.most, p.layers = min(p.places, most), most, 1
