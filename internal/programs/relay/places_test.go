@@ -233,7 +233,7 @@ func TestARelayThatCanServeOnlyTheNearestQueuesSomeOfTheRest(t *testing.T) {
 		s.pass(time.Millisecond)
 		s.come(100 + 100*addr)
 	}
-	carries := func(addr mesh.Addr, i, _ int) bool { return addr == 100 || i < 11 }
+	carries := func(addr mesh.Addr, i, _ int) bool { return addr == 100 || i < 12 }
 	s.serveFor(12, carries)
 	if short := s.serveFor(45, carries); short > 0 || s.places.held.Len() < 10 || !s.children[100].placed {
 		t.Errorf("%d bases were missed, with %d places taken", short, s.places.held.Len())
