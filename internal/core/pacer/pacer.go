@@ -57,8 +57,9 @@ const (
 	drainSpan   = 400 * time.Millisecond
 	drainMemory = 4 * time.Second
 	drainShare  = 0.95
-	// A link is taken to have headroom times what it carries unpaced.
-	headroom = 2
+	// A link is taken to have headroom times what it carries unpaced. One that handshakes have nearly
+	// filled would otherwise be overrated, and be given yet more of them.
+	headroom = 1.25
 	// If stuckSlices have gone stuckAfter with no receipt for them or for any later one,
 	// they are stuck. That is longer than a child with nothing more to ask may sit on one.
 	stuckSlices = 3

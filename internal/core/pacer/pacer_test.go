@@ -235,6 +235,14 @@ func TestALinkIsFasterThanWhatItCarriesUnpacedUnlessThatHasChokedIt(t *testing.T
 	}
 }
 
+func TestALinkThatIsBusyWithHandshakesIsNotTakenToBeMuchFaster(t *testing.T) {
+	p := pacer.New(start, 0)
+	unpaced := p.Rate()
+	if p.Carries(start+time.Second, unpaced); p.Rate() > 1.3*unpaced {
+		t.Errorf("it carries %.0f, and the estimate is %.0f", unpaced, p.Rate())
+	}
+}
+
 // sparse sends so many slices of a size, one in each period, on a link of the given rate.
 func sparse(p *pacer.Pacer, n int, size int64, period time.Duration, rate float64) {
 	for i := range n {

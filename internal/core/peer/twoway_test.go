@@ -73,6 +73,19 @@ func TestATwoWayLinkLastsUntilBothWaysHaveEnded(t *testing.T) {
 	}
 }
 
+func TestANeighbourWhoseUplinkStallsIsStillAChildAfterwards(t *testing.T) {
+	for stall, kept := range map[time.Duration]bool{8 * time.Second: true, 12 * time.Second: false} {
+		v := watching(t, ann, bob)
+		v.Say(ann, v.show.Subscribe(0))
+		v.wipe()
+		v.parent(ann).gone = true
+		v.run(stall)
+		if s := v.Stats(); v.HungUp(ann) == kept || (s.Children == 1) != kept {
+			t.Errorf("after %v it has %d children, and has hung up on %v", stall, s.Children, v.Left)
+		}
+	}
+}
+
 func TestAPiggybackIsHeardAndABadOneIsHeldAgainstItsSender(t *testing.T) {
 	v := watching(t, ann, bob)
 	seg := v.show.Segment(v.live().Seq - 3)

@@ -96,6 +96,17 @@ func TestAChildThatLeavesOrFallsSilentIsForgotten(t *testing.T) {
 	}
 }
 
+func TestASilentChildStopsCountingBeforeItIsForgotten(t *testing.T) {
+	s := newFixture(t, 100_000, ann)
+	if s.Run(7 * time.Second); s.Watching() != 0 || len(s.gone) > 0 {
+		t.Errorf("%d are watching, and %v went", s.Watching(), s.gone)
+	}
+	s.Say(ann, script.Ask(s.seq, 0))
+	if s.Run(time.Second); s.Watching() != 1 {
+		t.Error("it does not count again")
+	}
+}
+
 func TestAFloodAtTopPriorityLeavesTheOthersTheirBlocks(t *testing.T) {
 	honest := []mesh.Addr{ann, bob, cat}
 	s := newFixture(t, 100_000, append(honest, eve)...)

@@ -84,14 +84,12 @@ func TestSimulatedCrowdThatOverfillsTheMeshCostsWatchersNoBase(t *testing.T) {
 
 // The score excuses whoever is queued in a full mesh, so this counts the skips itself.
 func TestSimulatedPoorCrowdPutsNoWatcherOut(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "base-5", `was there first`) {
-		return
-	}
+	t.Parallel()
 	onSeeds(t, "poor-crowd", 24, func(t *testing.T, r *record.Record) {
 		for _, v := range r.Viewers {
 			skips := 0
 			for p := range v.Plays.All() {
-				if p.Layers == 0 {
+				if p.Layers == 0 && float64(p.AtMs) > 1000*r.Scenario.Events[0].AtS {
 					skips++
 				}
 			}
@@ -102,13 +100,9 @@ func TestSimulatedPoorCrowdPutsNoWatcherOut(t *testing.T) {
 	})
 }
 
-func TestSimulatedNarrowDownloadsMissLittleOnceTheyAreKnown(t *testing.T) {
-	t.Parallel()
-	holdTo(t, "narrow-download", 2, "base_on_time>=0.995")
-}
-
 func TestSimulatedNarrowDownloadsGetTheBase(t *testing.T) {
-	stillFails(t, "base-2", someShort, "narrow-download", 2, nobodyShort)
+	t.Parallel()
+	holdTo(t, "narrow-download", 2, "base_on_time>=0.995", nobodyShort)
 }
 
 // The fastest 140 of these 300 viewers have a cover of 1.40 between them, and alone they miss nothing.

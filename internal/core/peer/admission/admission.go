@@ -45,6 +45,9 @@ const (
 	forgivenSkips = 0.04
 	seniority     = 30 * time.Second
 	seniorDuty    = 0.15
+	// A crowd takes seconds to withdraw, and the cover seconds more to show it. So one that has
+	// long been watching heeds a shortfall only after seniorPatience, and a newer one sooner.
+	seniorPatience = 8 * time.Second
 
 	// A viewer gives up deferWeight of priority for a whole burden, and roomyDefer of
 	// that in a roomy mesh, where it would otherwise rank behind every upper layer. Once it
@@ -127,6 +130,7 @@ type Gate struct {
 	readings int
 	cover    float64   // smoothed
 	fullAt   mesh.Time // when that was last too low to owe everyone a place
+	enoughAt mesh.Time // when it was last enough for those who are watching
 	wary     bool
 	brings   float64
 	brought  float64 // the most that it has lately brought: a dip may be a bad measurement
@@ -175,6 +179,9 @@ func (g *Gate) Review(now mesh.Time, r Reading) bool {
 	if g.cover += max(smoothing, 1/float64(g.readings)) * (r.Cover - g.cover); g.cover <= owedCover {
 		g.fullAt = now
 	}
+	if g.cover >= shedCover {
+		g.enoughAt = now
+	}
 	g.wary = g.fullAt > 0 && now-g.fullAt < wariness && g.cover < waryCover
 	return g.become(now, g.next(now, span, r))
 }
@@ -203,7 +210,8 @@ func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 		}
 	default:
 		var rate float64
-		if g.cover < shedCover && r.OwnCover < RoomyCover { // or its parents' gloom is not its own
+		lasting := float64(now-g.enoughAt) > float64(seniorPatience)*(1-g.juniority(now))
+		if lasting && r.OwnCover < RoomyCover { // or its parents' gloom is not its own
 			rate = shedRate * (shedCover - g.cover)
 		}
 		if g.cover < TightCover {

@@ -136,13 +136,17 @@ func TestOneWhoIsWatchingKeepsItsPlaceWhileTheBaseIsCovered(t *testing.T) {
 }
 
 func TestTheNewestAndThoseWhoBringLeastAreShedFirst(t *testing.T) {
-	shedAfter := func(watched time.Duration) func(*viewer) bool {
+	shedAfter := func(watched, short time.Duration) func(*viewer) bool {
 		return func(v *viewer) bool {
 			v.watch(watched)
-			return v.read(5*time.Second, full) > 0 && v.State() == Shed
+			return v.read(short, full) > 0 && v.State() == Shed
 		}
 	}
-	junior, senior, giver := share(light, shedAfter(0)), share(light, shedAfter(3*time.Minute)), share(0.9, shedAfter(0))
+	if hasty := share(light, shedAfter(3*time.Minute, seniorPatience)); hasty > 0 {
+		t.Errorf("%.2f of old hands were shed before a crowd had had time to withdraw", hasty)
+	}
+	const short = 5 * time.Second
+	junior, senior, giver := share(light, shedAfter(0, short)), share(light, shedAfter(3*time.Minute, seniorPatience+short)), share(0.9, shedAfter(0, short))
 	if senior == 0 || junior < 2*senior || junior < 2*giver {
 		t.Errorf("%.2f of newcomers were shed, %.2f of old hands, and %.2f of newcomers who bring more", junior, senior, giver)
 	}
