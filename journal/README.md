@@ -245,13 +245,13 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | bug | in short |
 | --- | --- |
 | [base-1](base-1.md) | Mended. The base is never held back to drain a queue. |
-| [base-2](base-2.md) | **Open**, but much smaller. A narrow download keeps few parents. |
+| [base-2](base-2.md) | Mended. A narrow download keeps few parents, and asks for no second copies. |
 | [base-3](base-3.md) | Mended. A needy child is taken at the cost of upper layers. |
 | [base-4](base-4.md) | Mended. The base ranks ahead of upper layers. |
-| [base-5](base-5.md) | **Open.** Newcomers put out those who were there first. |
+| [base-5](base-5.md) | Mended. Those who are watching outwait a crowd. |
 | [base-6](base-6.md) | **Open.** Admission collapses when upload is barely enough. |
-| [base-7](base-7.md) | **Open.** A stalled uplink costs the base. |
-| [base-8](base-8.md) | **Open.** Slow uplinks collapse in a rush. |
+| [base-7](base-7.md) | **Open**, but smaller. A stalled uplink costs the base. |
+| [base-8](base-8.md) | **Open**, but smaller. Slow uplinks collapse in a rush. |
 | [base-9](base-9.md) | **Open.** A small origin collapses under its own tracker. |
 | [base-10](base-10.md) | **Open.** A short outage at a short delay, and a mass departure. |
 | [base-11](base-11.md) | **Open.** Quality stays low, or will not settle. |

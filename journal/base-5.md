@@ -1,8 +1,12 @@
 # base-5: Newcomers put out those who were there first
 
-**Open.** Sixteen who bring little join twenty who are watching, and take the cover to 0.98. In 18 simulated runs of 24, one to three of the twenty go to the queue, mostly for good.
-Real processes do the same. A crowd that leaves the cover at 1.1 no longer does, since [base-4](base-4.md).
+**Showed.** Sixteen who bring little join twenty who are watching, and take the cover to 0.98. In 18 simulated runs of 24, one to three of the twenty went to the queue, mostly for good.
+Real processes did the same (K18).
 
-**Cause.** While the cover reads low, every viewer that does not pay its way may give up its place, and seniority only lessens the chance.
+**Cause.** The crowd withdraws within seconds, but the cover reads low for seconds more. Meanwhile anyone who did not pay its way might give up its place, and seniority only lessened the chance.
 
-**Test.** `TestSimulatedPoorCrowdPutsNoWatcherOut`, which is expected to fail.
+**Mended.** A viewer heeds a low cover only once that has lasted: up to 8 s for an old hand, and less for a newer one (`peer/admission`). Skips still shed it at once.
+
+**Cost.** When fast viewers leave and there is no newcomer to go first, the mesh stays overfull for up to 8 s longer.
+
+**Tests.** `TestSimulatedPoorCrowdPutsNoWatcherOut`, `TestTheNewestAndThoseWhoBringLeastAreShedFirst`.
