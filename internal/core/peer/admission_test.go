@@ -51,6 +51,25 @@ func TestANewcomerWithNoPictureAfterAWholeDelayIsToldToWait(t *testing.T) {
 	v.wantState(mesh.Queued)
 }
 
+func TestANewcomerWhosePictureIsSlowToComeAsksOnlyForTheBase(t *testing.T) {
+	v := newViewer(t, ann, bob)
+	for _, q := range v.parents {
+		q.holds = func(stream.Segment) stream.Set { return everything &^ stream.Only(1) }
+	}
+	v.join(10).run(v.show.Format.Delay/2 + time.Second)
+	v.wipe()
+	v.run(2 * time.Second)
+	for _, q := range v.parents {
+		for _, m := range script.Heard[*wire.Request](v.Scene, q.addr) {
+			for _, w := range m.Wants {
+				if layer := v.show.Segment(w.Seq).LayerOf(w.Piece); layer > 0 {
+					t.Fatalf("it asked for layer %d of segment %d", layer, w.Seq)
+				}
+			}
+		}
+	}
+}
+
 func TestAViewerThatLosesItsPlaceIsTold(t *testing.T) {
 	v := arriving(t, 0.5, 10)
 	v.wantState(mesh.Playing)

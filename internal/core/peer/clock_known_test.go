@@ -66,10 +66,10 @@ func TestSkipsAreOnTimeWhenABacklogEndsAPause(t *testing.T) {
 	if known.Bug(t, "time-3", `nothing was said of a deadline`) {
 		return
 	}
-	for into := range 8 {
+	for into := range 64 {
 		v := watching(t, ann, bob)
 		v.offAir = v.Now
-		v.run(30*time.Second + time.Duration(into)*500*time.Millisecond)
+		v.run(30*time.Second + time.Duration(into)*250*time.Millisecond)
 		v.offAir = 0
 		for _, q := range v.parents {
 			q.gone = true

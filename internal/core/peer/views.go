@@ -71,8 +71,10 @@ func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 
 func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	room := p.room()
+	// One that is still without a picture when its hurry is over has no request to spare for upper layers.
+	late := !p.playout.Started() && !p.starting(now)
 	return fetch.Policy{
-		Aim: p.aim(), BaseOnly: p.budget.Strained(now), Starting: p.starting(now), Started: p.playout.Started(),
+		Aim: p.aim(), BaseOnly: p.budget.Strained(now) || late, Starting: p.starting(now), Started: p.playout.Started(),
 		Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
 		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(),
 	}

@@ -116,7 +116,7 @@ func TestSimulatedNobodyIsQueuedWhileUploadCoversTheBase(t *testing.T) {
 }
 
 func TestSimulatedShortStallOfTheUplinkCostsNoBase(t *testing.T) {
-	stillFails(t, "base-7", someShort, "uplink-stall", 8, nobodyShort)
+	stillFails(t, "base-7", someShort, "uplink-stall", 24, nobodyShort)
 }
 
 func TestSimulatedFastUplinkThatTurnsSlowCostsNoBase(t *testing.T) {
