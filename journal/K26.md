@@ -1,10 +1,10 @@
-# K26: some viewers missed the base where relays gave most of the upload
+# K26: Among relays, a few newcomers wait long for a picture
 
-**How it showed.** With 75% sharing nothing and 20 relays, 6 viewers of 1,150 were under 99% of the base, at a cover of 7.5.
+**Open.** Of 1,000 viewers, 75% share nothing and 20 are relays. On about half of the seeds, one to four of 150 newcomers wait over 10 s, and so are under 99%.
 
-**Cause and mend.** It went with the mends to [base-3](base-3.md) and [K29](K29.md), and was not traced further. The same run then had one such viewer, and with both it had none.
-Three seeds of a shorter run have none. The simulator has no fall-back, by which a real viewer would also go to a relay's WebSocket.
+**Cause.** Not fully traced. Nearly all of them share nothing, have four to eight parents, and ask behind everyone else.
 
-**Test.** `TestSimulatedAudienceThatReliesOnRelaysGetsTheBase`.
+**Mended in part.** A newcomer that has no picture when its hurry is over asks only for the base. That took six seeds from 14 such viewers to 7. In a roomy mesh it also gives up
+less priority than the base's lead over upper layers, which made no difference that could be told from chance (6).
 
-**Left.** The slowest 1% still wait 10 s for a first picture, where they waited 14.
+**Tests.** `TestANewcomerWhosePictureIsSlowToComeAsksOnlyForTheBase`. `TestSimulatedEveryNewcomerAmongRelaysSoonHasAPicture` is expected to fail.

@@ -71,6 +71,11 @@ func TestSimulatedAudienceThatReliesOnRelaysGetsTheBase(t *testing.T) {
 	holdTo(t, "refusing-75-relays-20", 1, "cover_min>=5", nobodyShort)
 }
 
+// The test above passes on about one seed in two.
+func TestSimulatedEveryNewcomerAmongRelaysSoonHasAPicture(t *testing.T) {
+	stillFails(t, "K26", someShort, "refusing-75-relays-20", 4, nobodyShort)
+}
+
 func TestSimulatedCrowdGetsTheBaseBeforeOthersGetASecondLayer(t *testing.T) {
 	t.Parallel()
 	holdTo(t, "crowd-at-1.6", 3, "cover_min>=1.5", nobodyShort)

@@ -53,7 +53,7 @@ const (
 	// that in a roomy mesh, where it would otherwise rank behind every upper layer. Once it
 	// has a picture it gives up watchingDefer of that, so those with none to lose come last.
 	deferWeight   = 100
-	roomyDefer    = 0.5
+	roomyDefer    = 0.25
 	watchingDefer = 0.3
 	// With more than heavyBurden, it leaves a tight mesh on its second skip.
 	heavyBurden = 0.2
