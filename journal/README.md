@@ -177,6 +177,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [screen-6](screen-6.md) | A request for a ticket has a time limit. |
 | [screen-7](screen-7.md) | Long segments, old captions and removed players. |
 | [screen-8](screen-8.md) | The time that a busy tab takes to hand a segment over is counted. |
+| [screen-9](screen-9.md) | What the page learnt in a bad spell cannot keep it from trying again. |
 | [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
 | [test-4](test-4.md) | The soak runs again. |
 | [test-5](test-5.md) | Room under the page's limit of size. |

@@ -20,6 +20,7 @@ export class Pace {
   #video;
   #phase = "held"; // then cued, starting and running
   #cue; #releasedAt;
+  #idleSince = 0; // from when it has had segments to show, and tried none
   #seekTime = SEEK; #startTime = START; // as found on this computer
 
   constructor(video) {
@@ -40,6 +41,7 @@ export class Pace {
   steer(now, segments) {
     const video = this.#video, at = video.currentTime, current = segments.findLast((s) => s.start <= at);
     const late = current && now - current.due - (at - current.start);
+    if (this.#phase !== "held" || video.paused || !segments.length) this.#idleSince = now;
     if (video.paused || !current) this.hold();
     else if (this.#phase === "cued") return this.#release(now, late + this.#startTime);
     else if (this.#phase === "starting") this.#awaitStart(now, at - this.#cue, late);
@@ -49,8 +51,11 @@ export class Pace {
   }
 
   #seek(now, segments) {
-    const coming = segments.find((s) => s.due - now >= KEY_SEEK + this.#startTime), last = segments.at(-1);
+    const last = segments.at(-1);
     if (!last) return;
+    // Only trying corrects these, so those from a bad spell must not rule out every try.
+    if (now - this.#idleSince > 2 * last.length) [this.#seekTime, this.#startTime] = [SEEK, START];
+    const coming = segments.find((s) => s.due - now >= KEY_SEEK + this.#startTime);
     const into = coming ? 0 : now + this.#seekTime + this.#startTime - last.due;
     if (!coming && into > last.length - IN_HAND) return;
     // The browser rounds times, and just before a segment is the end of another.
