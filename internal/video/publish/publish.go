@@ -95,7 +95,7 @@ type Publisher struct {
 
 	// What the disk and the witnesses have shown.
 	furthest Receipt
-	anchor   Receipt          // the place with the highest ceiling
+	anchor   Receipt          // the place whose ceiling bounds the numbers used
 	shown    *stream.Manifest // the audience's newest
 	whole    bool             // nothing suggests that the disk has missed a segment
 	forked   bool             // the disk and a witness disagree about the past

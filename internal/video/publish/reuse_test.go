@@ -192,7 +192,7 @@ func TestOldDiskReusesNoNumber(t *testing.T) {
 	})
 }
 
-// Any one segment must bound all later numbers, however many jumps there have been since.
+// The first segment must bound all later numbers, however many jumps there have been since.
 func TestOldManifestBoundsNumbersAfterSeveralRecoveries(t *testing.T) {
 	l := newLedger(t, time.Second)
 	l.run(5)
@@ -207,4 +207,32 @@ func TestOldManifestBoundsNumbersAfterSeveralRecoveries(t *testing.T) {
 	l.boot(&store.Mem{})
 	l.origin.Witness(l.now, l.first[1])
 	l.run(10)
+}
+
+// A pause leaves numbers unused, so a segment from after it has a lower ceiling than one from before.
+func TestAPauseBeforeTwoLostDisksReusesNoNumber(t *testing.T) {
+	twice := func(t *testing.T, heardAtFirst bool) {
+		l := newLedger(t, time.Second)
+		l.run(5)
+		backup := l.disk.Snapshot()
+		l.now += 20 * time.Second
+		l.run(5)
+
+		l.acked = Receipt{}
+		if l.boot(backup.Copy()); heardAtFirst {
+			l.origin.Witness(l.now, l.first[10])
+		}
+		l.run(40)
+
+		l.acked = Receipt{}
+		l.boot(&store.Mem{})
+		l.origin.Witness(l.now, l.first[10])
+		l.run(10)
+	}
+	t.Run("the first recovery knew of the pause", func(t *testing.T) { twice(t, true) })
+	t.Run("it did not", func(t *testing.T) {
+		if !known.Bug(t, "num-16", `was signed again`) {
+			twice(t, false)
+		}
+	})
 }

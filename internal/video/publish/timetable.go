@@ -35,7 +35,7 @@ func follow(f stream.Format, prev Receipt, handed mesh.Time) Receipt {
 
 // ceiling returns the furthest that the broadcast can have got by now, given
 // any one segment of it: no two are due closer together than follow allows. To go on
-// from the ceiling keeps to that too, so a segment from before a jump bounds those after it.
+// from the ceiling keeps to that too, so that segment, or any earlier, bounds those after the jump.
 func ceiling(f stream.Format, known Receipt, now mesh.Time) Receipt {
 	due := max(horizon(f, now).Truncate(time.Millisecond), known.Due)
 	return Receipt{known.Seq + uint32((due-known.Due)/(f.Segment-slew(f))), due}

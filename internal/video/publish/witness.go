@@ -115,10 +115,12 @@ func (p *Publisher) weigh(now mesh.Time, r Receipt, f stream.Format, differs boo
 		r = Receipt{ceiling(f, r, p.opened).Seq, horizon(p.cfg.Format, p.opened).Truncate(time.Millisecond)}
 		f = p.cfg.Format
 	}
-	if p.anchor.Seq == 0 || lead(f, r) > lead(f, p.anchor) {
+	p.whole, p.forked = false, p.forked || foreign || clash || astray || r.Due < p.furthest.Due
+	// Of one history, the latest place gives the lowest ceiling. To jump by an earlier one, from
+	// before a pause, would use numbers that the latest does not bound, should the disk be lost again.
+	if !p.forked || lead(f, r) > lead(f, p.anchor) {
 		p.anchor = r
 	}
-	p.whole, p.forked = false, p.forked || clash || astray || r.Due < p.furthest.Due
 	p.furthest = Receipt{max(p.furthest.Seq, r.Seq), max(p.furthest.Due, r.Due)}
 	p.reserved = 0
 	// A restart must not forget this. If the disk fails now, nothing is signed until it has taken the record.
