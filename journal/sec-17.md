@@ -6,4 +6,4 @@
 
 **Mend.** It now takes only those that its peer has accepted (`peer.Config.Noticed`).
 
-**Tests.** `TestARelayChecksNoNoticeItself`, `TestARelayIsWellInAPause`.
+**Tests.** `TestARelayChecksNoNoticeItself`, `TestARelayIsWellInAPause`, `TestOnlyAGenuineNoticeIsToldToTheDriver`. The first passed even with the bug put back, since its notice's time was rounded to 0. It now fails.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
@@ -71,6 +72,24 @@ func TestANoticeIsPassedOnOnceAndOnlyIfItIsFreshAndGenuine(t *testing.T) {
 	}
 	if !v.shuns(eve) || v.shuns(ann) {
 		t.Error("it should shun the forger, and only the forger")
+	}
+}
+
+// A relay takes this for word that the broadcast is paused, and keeps its children.
+func TestOnlyAGenuineNoticeIsToldToTheDriver(t *testing.T) {
+	v, told := newViewer(t, ann, bob, eve), 0
+	cfg := peer.Config{Stream: v.show.Identity, Trackers: 1, Self: script.Me, Noticed: func(mesh.Time, wire.Notice) { told++ }}
+	v.Peer = peer.New(v.Now, cfg, v.Scene, v, v.Rand)
+	v.Machine = v.Peer
+	v.run(20 * time.Second)
+	forged, genuine := v.notice(time.Second, v.live().Mark()), v.notice(0, v.live().Mark())
+	forged.At = genuine.At
+	if v.Say(eve, forged); told > 0 {
+		t.Fatal("it was told of a forged one")
+	}
+	v.Say(ann, genuine)
+	if v.Say(bob, genuine); told != 1 {
+		t.Error("it was told", told, "times of a genuine one")
 	}
 }
 

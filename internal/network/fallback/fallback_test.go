@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 )
 
 // scene plays the network and the peer, on either side of a fallback.
@@ -237,4 +238,31 @@ func TestItTakesUpItsPlaceAsSoonAsColleaguesAreLate(t *testing.T) {
 	s.intake = peer.Late
 	s.pass(100 * time.Millisecond)
 	s.want(t, Served, first, tracker)
+}
+
+// A relay hangs up while the origin is down. The segments that come with its return are nearly due.
+func TestItHasItsRelayBackAsSoonAsTheOriginIs(t *testing.T) {
+	if known.Bug(t, "relay-7", `it took`) {
+		return
+	}
+	for outage := 8 * time.Second; outage < 20*time.Second; outage += time.Second {
+		s := newScene(place)
+		s.pass(2 * time.Second)
+		s.intake, s.answers[first] = peer.Doubtful, silent
+		for end := s.now + outage; s.now < end; s.pass(100 * time.Millisecond) {
+			if s.open == first {
+				s.f.Closed(s.now, first)
+			}
+		}
+		if s.open == first {
+			s.f.Closed(s.now, first)
+		}
+		back := s.now
+		for s.answers[first] = place; !s.f.is(Served) && s.now < back+time.Minute; {
+			s.pass(100 * time.Millisecond)
+		}
+		if s.now-back > time.Second {
+			t.Errorf("after an outage of %v, it took %v", outage, s.now-back)
+		}
+	}
 }

@@ -46,6 +46,16 @@ func TestATelevisionOnceAdmittedPlaysToTheEndAtAnyRelay(t *testing.T) {
 	}
 }
 
+func TestOnlyRelaysWithTheSameSecretAndBroadcastNameSegmentsAlike(t *testing.T) {
+	key := func(broadcast, secret string) string {
+		return string(segmentKey(ticket.Rule{Audience: broadcast}, []byte(secret)))
+	}
+	ours, open := key("final", "s"), key("final", "")
+	if ours != key("final", "s") || ours == key("final", "t") || ours == key("semi", "s") || open == "" || open == key("final", "") {
+		t.Error("a stranger can work out the names, or another relay cannot")
+	}
+}
+
 func TestOneTokenDoesNotAdmitAnyNumberOfTelevisions(t *testing.T) {
 	if known.Bug(t, "K46", `one token admitted`) {
 		return

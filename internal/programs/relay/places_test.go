@@ -245,13 +245,14 @@ func TestARelayThatCanServeOnlyTheNearestQueuesSomeOfTheRest(t *testing.T) {
 
 func TestAStrainThatDrewHalfOfTheUploadHoldsForNewcomersToo(t *testing.T) {
 	s := newScene(40, 1)
-	for addr := range mesh.Addr(40) {
-		s.come(100 + 100*addr)
+	for i := range mesh.Addr(24) {
+		s.come(100 + i)
 	}
-	if s.serveFor(12, func(addr mesh.Addr, _, _ int) bool {
-		return addr <= 1800 || (addr/100+mesh.Addr(s.source.newest().Seq))%4 == 0
-	}); s.come(9000) {
-		t.Error("it was let in, with", s.places.held.Len())
+	for i := range mesh.Addr(10) {
+		s.come(200 + 100*i)
+	}
+	if s.serveFor(12, func(addr mesh.Addr, _, _ int) bool { return addr < 200 || s.source.newest().Seq%3 == 0 }); s.places.limit > 30 {
+		t.Error("it has", s.places.limit, "places")
 	}
 }
 

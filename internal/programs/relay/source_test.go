@@ -2,6 +2,7 @@ package relay
 
 import (
 	"testing"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -14,7 +15,7 @@ import (
 func TestARelayChecksNoNoticeItself(t *testing.T) {
 	show := script.Final()
 	s := newSource(show.Identity)
-	notice := wire.Notice(stream.SignNotice(show.PrivateKey(), show.Name, 1, stream.Mark{}))
+	notice := wire.Notice(stream.SignNotice(show.PrivateKey(), show.Name, time.Hour, stream.Mark{}))
 	if s.received(1, script.Eve, mesh.Frame{Head: notice.Append(nil)}); s.notice.At != 0 {
 		t.Error("it took a stranger's")
 	}
