@@ -78,3 +78,7 @@ func TestSimulatedSmallOriginRecoversFromACrowd(t *testing.T) {
 func TestSimulatedQualityReturnsAfterFaults(t *testing.T) {
 	stillFails(t, "base-11", QualityStuck, 1, 17230, 5100873, 5100218)
 }
+
+func TestSimulatedOriginThatCrashesTwiceHoldsNoSegmentBack(t *testing.T) {
+	stillFails(t, "K15", score.LateAnnouncement, 2, 6200032)
+}
