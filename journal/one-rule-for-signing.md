@@ -15,7 +15,7 @@ whose table of cases signed at once on evidence that might be old. A reuse is wo
 
 The furthest place is known to be the last if the disk is whole. If it is not, it takes an encoder's own receipt for that place, and a reason to
 think that no other encoder had a turn: the origin started too soon after the receipt for a standby to have been let in, or the audience shows a
-manifest from about then, and none later. A receipt names any standby that was waiting. Until that has called, with its own receipts, the audience's word is not enough.
+manifest from about then, and none later. A receipt names any standby that was waiting. Until that has called, with its own receipts, the audience cannot shorten the wait.
 
 The witnesses get 5 s. The wait is shorter only for an encoder that has not restarted, and whose own receipt is the furthest:
 
@@ -52,16 +52,17 @@ Each is a pair of histories that show the origin exactly the same things, but ne
 | [A reuse](num-5.md) | An old disk on a clock that is set back, and no witness of the last segments | The same disk at that earlier time: in effect, an image of the whole machine |
 | [A reuse](num-14.md) | Two origins with no viewer, tracker or encoder in common | One origin |
 | [A gap](num-9.md) | The disk is not whole, and the encoder lost its receipt, or died with a segment in flight | The same, but with one more segment signed, and held by a viewer who is cut off |
-| [A gap](num-9.md) | The disk is not whole, and nobody is watching, or a standby is missing | The same, but the encoder was cut off while a standby had a turn |
+| [A gap](num-9.md) | The disk is not whole, and nobody is watching | The same, but the encoder was cut off while a standby had a turn |
 | [A loss](num-8.md) | The disk and the encoder's memory go together, before a viewer has the segment | No copy is left |
 | [A move of the clock](num-11.md) | A reboot onto a clock that is ahead, and no encoder that kept the time | A longer outage |
 
-Witnesses can also be wrong together. Say that an encoder was cut off, and another was then started and had a turn. If the origin comes back with an image from that very moment, or
+Witnesses can also be wrong together. Say that an encoder was cut off, and another then had a turn. If the origin comes back with an image from that very moment, when no standby was waiting, or
 with a lost disk and only replayed manifests for 5 s, it believes them until an honest viewer speaks. This is a choice: always to wait 5 s would help with the first, and always to
 jump after a lost disk would mend the second. A new name is always safe.
 
 ## Options turned down
 
 - **Always wait the 5 s.** Every crash would cost viewers the base, out of a delay of 8 s.
+- **Jump after a lost disk if a standby has not called.** One that had merely been stopped cost a gap and 11 segments, with the whole audience agreeing.
 - **Believe a tracker's word of the newest number.** It is unsigned, so a false tracker could use up the numbers. Trackers keep a manifest instead.
 - **Have the encoder save each segment before it hands it over.** While its own disk lasts, that would close the loss, and the gap for a segment in flight. It would also write all the video twice, and put that in every segment's way.

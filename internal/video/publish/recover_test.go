@@ -364,17 +364,12 @@ func TestAReplayHidesNoStandbysTurn(t *testing.T) {
 		s, _ := cutOff(t)
 		s.resume(&store.Mem{}, 4*second)
 	})
-	t.Run("a blank disk, a standby that was waiting, and no honest viewer", func(t *testing.T) {
-		s, _ := cutOff(t)
-		s.unheard = true
-		s.resume(&store.Mem{}, time.Hour)
-	})
 	t.Run("an image, and a standby that was waiting", func(t *testing.T) {
 		s, image := cutOff(t)
 		s.unheard = true
 		s.resume(image, 4*second)
 	})
-	t.Run("a blank disk, a standby that came later, and no honest viewer", func(t *testing.T) {
+	t.Run("a blank disk, and no honest viewer", func(t *testing.T) {
 		if !known.Bug(t, "num-5", `number 11 was signed twice`) {
 			s, _ := cutOff(t)
 			s.resume(&store.Mem{}, time.Hour)
@@ -385,6 +380,17 @@ func TestAReplayHidesNoStandbysTurn(t *testing.T) {
 			s, image := cutOff(t)
 			s.resume(image, second)
 		}
+	})
+}
+
+func TestAStandbyThatHasGoneCostsAWaitAndNoGap(t *testing.T) {
+	lostDisks(t, func(s *studio) {
+		s.now, s.unheard = s.now+3*second, true
+		s.restart()
+		s.origin.Witness(s.now, s.signed[30])
+		s.refuses(31, ErrListening)
+		s.now += listenFor
+		s.feed(31, 35)
 	})
 }
 
