@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -51,8 +52,9 @@ type commands struct {
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// The first signal asks for a tidy end; a second one kills.
-	context.AfterFunc(ctx, stop)
+	// The first signal asks for a tidy end; a second one kills, unless it is
+	// the first again: timeout(1) signals its command, and then the whole group.
+	context.AfterFunc(ctx, func() { time.AfterFunc(100*time.Millisecond, stop) })
 	os.Exit(run(ctx, arguments(), os.Stdout, os.Stderr))
 }
 
