@@ -104,15 +104,21 @@ func TestNoLabCommandWritesOverAFileThatItDidNotMake(t *testing.T) {
 			}
 		}
 	}
+	drawn, err := os.ReadFile(filepath.Join("charts", "layers.svg"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	keptArticle := keepFile(t, "article.html", append([]byte("<!doctype html><title>Mine</title><p>As this shows:"), drawn...))
 	keptChart := keepFile(t, filepath.Join("charts", "layers.svg"), []byte("<svg>drawn by hand</svg>"))
 	keptLog := keepFile(t, "origin.jsonl", []byte(`{"level":"INFO"}`))
-	for _, line := range []string{"report a --out small.toml", "report a --svg charts", "sim small.toml --quiet --cpuprofile small.toml", "explore --seed 1 --out ."} {
+	for _, line := range []string{"report a --out small.toml", "report a --out article.html", "report a --svg charts", "sim small.toml --quiet --cpuprofile small.toml", "explore --seed 1 --out ."} {
 		if status, said := runFor(t, time.Minute, strings.Fields(line)...); status == 0 {
 			t.Errorf("%s was not refused: %s", line, said)
 		}
 		kept(line)
 		keptChart(line)
 		keptLog(line)
+		keptArticle(line)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"layermesh/internal/lab/chart"
@@ -75,11 +76,14 @@ func (c *reportCmd) labels() ([]string, error) {
 	return names, nil
 }
 
+// fromReport is how a chart or a page begins. An article that has one pasted into it is somebody's own.
+var fromReport = regexp.MustCompile(`^<svg [^>]*` + chart.Signature + `|^<!doctype html>(\s*<[^>]*>)*[^<]*layermesh report</title>`)
+
 // save writes a file, and says so. It replaces only an earlier page or chart, and only once the new one is whole.
 func (*reportCmd) save(stdout io.Writer, path string, data []byte) error {
 	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 		was, _ := os.ReadFile(path)
-		if !bytes.Contains(was, []byte(chart.Signature)) && !bytes.Contains(was, []byte("layermesh report</title>")) {
+		if !fromReport.Match(was) {
 			return fmt.Errorf("%s is not from a report, and would be lost; move it, or choose another --out or --svg", path)
 		}
 	}

@@ -33,9 +33,9 @@ func publicLen(args []string, i int) int {
 			return len(flag + "=")
 		}
 	}
-	// A feed's address may hold a password, a passphrase or a stream key.
-	if scheme, rest, isURL := strings.Cut(args[i], "://"); isURL && args[0] == "encode" && strings.ContainsAny(rest, "@?&/") {
-		return len(scheme + "://")
+	// A feed's address may hold a password, a passphrase or a stream key. ffmpeg lets its slashes be left out.
+	if scheme, rest, isURL := strings.Cut(args[i], ":"); isURL && args[0] == "encode" && strings.ContainsAny(strings.TrimPrefix(rest, "//"), "@?&/") {
+		return len(scheme + ":")
 	}
 	return len(args[i])
 }

@@ -63,6 +63,13 @@ func TestOtherUsersCannotReadTheEncodersSecrets(t *testing.T) {
 	}
 }
 
+func TestAnAddressWithoutSlashesIsHiddenToo(t *testing.T) {
+	args := []string{"encode", "srt:0.0.0.0:9000?passphrase=A-LONG-SECRET"}
+	if shown := args[1][:publicLen(args, 1)]; strings.Contains(shown, "SECRET") {
+		t.Errorf("ps shows %s", shown)
+	}
+}
+
 func TestAKilledEncoderLeavesNoFFmpegOnItsPort(t *testing.T) {
 	t.Parallel()
 	encoder, ffmpeg := waitingEncoder(t, "--listen", mediatest.FreeAddress(t, "srt"))

@@ -55,9 +55,9 @@ func broadcastClip(t *testing.T, alter func(n int, layers [][]byte)) string {
 	return o.Link().String()
 }
 
-// watchFor watches for a time, and returns the exit status and the standard error.
-func watchFor(t *testing.T, d time.Duration, stdout io.Writer, args ...string) (int, string) {
-	ctx, stop := context.WithTimeout(t.Context(), d)
+// watchUntil watches until ctx is done, however slow the machine is to begin, and returns the exit status and the standard error.
+func watchUntil(ctx context.Context, stdout io.Writer, args ...string) (int, string) {
+	ctx, stop := context.WithTimeout(ctx, 2*time.Minute)
 	defer stop()
 	var stderr strings.Builder
 	return run(ctx, append([]string{"watch", "--quiet", "--udp", "127.0.0.1:0"}, args...), stdout, &stderr), stderr.String()
@@ -79,12 +79,16 @@ func reportedPlays(lines []byte) (plays []watch.PlayLine) {
 
 // docs/ingest.md: "a layer may be empty".
 func TestWatchOutlivesAnEmptyUpperLayer(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
 	link := broadcastClip(t, func(n int, layers [][]byte) {
 		if n == 8 {
 			layers[2] = nil
+		} else if n == 15 {
+			stop()
 		}
 	})
-	if status, said := watchFor(t, 15*time.Second, io.Discard, link, "-o", "-"); status != 0 {
+	if status, said := watchUntil(ctx, io.Discard, link, "-o", "-"); status != 0 {
 		t.Errorf("exit %d: %s", status, said)
 	}
 }
@@ -99,12 +103,15 @@ func TestWatchPlaysOnWhileItsReportIsNotRead(t *testing.T) {
 	var report bytes.Buffer
 	var once sync.Once
 	during := -1
-	watchFor(t, 16*time.Second, writerFunc(func(b []byte) (int, error) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	watchUntil(ctx, writerFunc(func(b []byte) (int, error) {
 		if fragments() >= 3 {
 			once.Do(func() { // as a full pipe would, or a terminal after Ctrl-S
 				before := fragments()
 				time.Sleep(6 * time.Second)
 				during = fragments() - before
+				time.AfterFunc(3*time.Second, stop)
 			})
 		}
 		return report.Write(b)

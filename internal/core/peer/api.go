@@ -31,6 +31,8 @@ type Config struct {
 	// Lead, if set, is for a player that keeps each segment until it is due, as [Play.Left] tells it.
 	// Segments are handed over this long before then, or a quarter of the delay if that is less.
 	Lead time.Duration
+	// Ahead, if set, is for a player that needs so much in hand, but cannot be told when to show it.
+	Ahead time.Duration
 
 	// Parted, if set, is told of each neighbour that is dropped or shunned, and why. Like
 	// a [Player], it must not block or call back.

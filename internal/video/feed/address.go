@@ -14,10 +14,14 @@ import (
 const PassphraseVariable = "LAYERMESH_FEED_PASSPHRASE"
 
 var (
-	// ffmpeg lets the slashes be left out.
-	slashless = regexp.MustCompile(`^(srt|udp|udplite|rtp|srtp|rist|tcp|rtmp|rtsp|http):/{0,2}`)
-	hostPort  = regexp.MustCompile(`^(\[[\w:.%]*\]|[\w.-]*)(:\d+)?`)
-	anyURL    = regexp.MustCompile(`\w+://\S+`)
+	// ffmpeg lets the slashes be left out, also within a protocol that wraps another.
+	slashless = regexp.MustCompile(`^((?:(?:async|cache|concat|crypto|subfile,[^:]*)[:+])*(?:srt|udp|udplite|s?rtp|rist|sap|tcp|tls|sctp|rtmp[a-z]*|rtsps?|https?)):/{0,2}`)
+	// A list of inputs to be joined may have a listener anywhere in it.
+	joinedListener = regexp.MustCompile(`concat:.*\|(\w+:)*(udp|udplite|s?rtp|rist):|concat:.*[?&](listen|mode=listener)`)
+	// A description of RTP ports, whether in a file or on the web, has ffmpeg take what comes to them.
+	description = regexp.MustCompile(`(?i)^[^?]*\.sdp($|\?)`)
+	hostPort    = regexp.MustCompile(`^(\[[\w:.%]*\]|[\w.-]*)(:\d+)?`)
+	anyURL      = regexp.MustCompile(`\w+://\S+`)
 	// A passphrase is of SRT's own length, and has nothing that a sender would read otherwise in an address.
 	usablePassphrase = regexp.MustCompile(`^[^&+%#\s]{10,79}$`)
 
@@ -68,7 +72,9 @@ func (c Config) resolve() (Config, error) {
 	_, bound := c.tag("localaddr")
 	switch {
 	case !c.listens() || c.AnySender:
-	case c.isLocal() && slices.Contains(confinedSchemes, scheme) && !bound && !slices.Contains(c.Options, "-localaddr"):
+	case joinedListener.MatchString(c.Input):
+		return c, errors.New("one of the joined inputs listens, so anyone who can reach it could broadcast as you; give it alone, or add --allow-any-sender")
+	case c.isLocal() && !c.describesPorts() && slices.Contains(confinedSchemes, scheme) && !bound && !slices.Contains(c.Options, "-localaddr"):
 		if scheme == "udp" { // which otherwise listens everywhere, whatever the address
 			c.addTag("localaddr", c.host())
 		}
@@ -150,8 +156,12 @@ func (c Config) listens() bool {
 	mode, hasMode := c.tag("mode")
 	_, tagged := c.tag("listen")
 	switch scheme := c.scheme(); {
+	case joinedListener.MatchString(c.Input) || c.describesPorts():
+		return true
 	case scheme == "":
-		return strings.HasSuffix(c.Input, ".sdp") || given("sdp")
+		// ffmpeg knows a description by its contents too, but a file may name a port only if this option lets it.
+		i := slices.Index(c.Options, "-protocol_whitelist") + 1
+		return i > 0 && i < len(c.Options) && strings.Contains(c.Options[i], "udp")
 	case scheme == "srt":
 		return hasMode && mode != "caller"
 	case strings.HasPrefix(scheme, "rtmp") && given("-timeout"):
@@ -161,6 +171,11 @@ func (c Config) listens() bool {
 		return c.Listen || tagged && !strings.HasPrefix(scheme, "http") || slices.Contains(openSchemes, scheme) ||
 			slices.ContainsFunc(c.Options, func(o string) bool { return strings.Contains(o, "listen") })
 	}
+}
+
+func (c Config) describesPorts() bool {
+	// Cameras often end an RTSP address so, and are called all the same.
+	return slices.Contains(c.Options, "sdp") || description.MatchString(c.Input) && (c.scheme() == "" || strings.HasPrefix(c.scheme(), "http"))
 }
 
 func (c Config) isLocal() bool {

@@ -29,7 +29,17 @@ func TestAListenerBeyondThisMachineNeedsASecretOrTheOperatorsWord(t *testing.T) 
 		"udp:0.0.0.0:9000":                                                          false,
 		"udp://127.0.0.1:9000?localaddr=0.0.0.0":                                    false,
 		"rtp://127.0.0.1:9000":                                                      false,
-		"camera.sdp":                                                                false,
+		"camera.SDP":                                                                false,
+		"camera.txt -protocol_whitelist file,udp,rtp":                               false,
+		"http://127.0.0.1/camera.sdp?id=1":                                          false,
+		"tls:0.0.0.0:9000?listen=1":                                                 false,
+		"sctp:0.0.0.0:9000?listen=1":                                                false,
+		"sap:":                                                                      false,
+		"async:udp:0.0.0.0:9000":                                                    false,
+		"cache:async:srt:0.0.0.0:9000?mode=listener":                                false,
+		"concat:slate.ts|udp://0.0.0.0:9000":                                        false,
+		"concat:udp://127.0.0.1:9000|tcp://0.0.0.0:9001?listen":                     false,
+		"camera.sdp": false,
 
 		"listen srt://0.0.0.0:9000?passphrase=A-LONG-SECRET":  true,
 		"listen srt://0.0.0.0:9000 -passphrase A-LONG-SECRET": true,
@@ -40,7 +50,9 @@ func TestAListenerBeyondThisMachineNeedsASecretOrTheOperatorsWord(t *testing.T) 
 		"srt://studio.example.org:9000":                       true,
 		"rtmp://studio.example.org/live":                      true,
 		"https://studio.example.org/live?listen=1":            true,
-		"match.mp4": true,
+		"rtsp://camera.example.org/live.sdp":                  true,
+		"concat:first.ts|second.ts":                           true,
+		"match.mp4":                                           true,
 	} {
 		rest, listen := strings.CutPrefix(line, "listen ")
 		c := Config{Input: strings.Fields(rest)[0], Options: strings.Fields(rest)[1:], Listen: listen}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -49,6 +50,42 @@ func TestSilentCallerDoesNotHoldTheListenerForEver(t *testing.T) {
 				t.Fatalf("a sender went on calling, and in %v was never heard", patience)
 			}
 		})
+	}
+}
+
+func TestACallerThatTricklesDoesNotHoldTheListener(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "feed-3", `was never heard`) {
+		return
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c := config(mediatest.FreeAddress(t, "rtmp"))
+	c.Listen = true
+	address, _ := url.Parse(c.Input)
+	const patience = openLimit + 10*time.Second
+	running.Go(func() {
+		caller, err := net.Dial("tcp", address.Host)
+		for ; err != nil && ctx.Err() == nil; caller, err = net.Dial("tcp", address.Host) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if err != nil {
+			return
+		}
+		defer caller.Close()
+		defer time.AfterFunc(patience, cancel).Stop()
+		running.Go(func() { time.Sleep(5 * time.Second); mediatest.Send(ctx, c.Input) })
+		for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+			caller.Write([]byte{3}) // RTMP begins with that, and any 1,536 more
+		}
+	})
+	frames := 0
+	if err := Run(ctx, c, slog.New(slog.DiscardHandler), each(func(media.Frame) { frames++; cancel() })); err != nil {
+		t.Fatal(err)
+	} else if frames == 0 {
+		t.Errorf("a sender went on calling, and in %v was never heard", patience)
 	}
 }
 

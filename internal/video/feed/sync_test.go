@@ -116,14 +116,31 @@ func TestAJumpOfTheFeedsClockCostsNothing(t *testing.T) {
 func TestSoundStaysInStepPastTheSignOfRTMPsClock(t *testing.T) {
 	film := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 10, 7, ""), "-i", "-", "-c", "copy", "-f", "flv", "-")
 	for _, start := range []uint32{1<<31 - 3000, 1<<32 - 3000} {
-		film := bytes.Clone(film)
-		const head, tagHead, tail = 13, 11, 4
-		for tag := film[head:]; len(tag) > 0; tag = tag[tagHead+unsigned(tag[1:4])+tail:] {
-			ms := start + uint32(tag[7])<<24 + uint32(unsigned(tag[4:7]))
-			tag[4], tag[5], tag[6], tag[7] = byte(ms>>16), byte(ms>>8), byte(ms), byte(ms>>24)
-		}
+		film := restamp(film, func(_ bool, ms uint32) uint32 { return start + ms })
 		if frames := clapperInStep(t, film); frames < 245 || frames > 255 {
 			t.Errorf("from %d ms, ten seconds came out as %d frames", start, frames)
 		}
 	}
+}
+
+// ffmpeg puts right no timestamp of RTMP's, as it does those of a transport stream.
+func TestOnePacketOfSoundFromTheFutureCostsNoMore(t *testing.T) {
+	film, strayed := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 10, 7, ""), "-i", "-", "-c", "copy", "-f", "flv", "-"), false
+	clapperInStep(t, restamp(film, func(sound bool, ms uint32) uint32 {
+		if sound && ms > 3000 && !strayed {
+			strayed, ms = true, ms+3600_000
+		}
+		return ms
+	}))
+}
+
+// restamp returns an FLV file with other timestamps.
+func restamp(film []byte, change func(sound bool, ms uint32) uint32) []byte {
+	film = bytes.Clone(film)
+	const head, tagHead, tail, soundTag = 13, 11, 4, 8
+	for tag := film[head:]; len(tag) > 0; tag = tag[tagHead+unsigned(tag[1:4])+tail:] {
+		ms := change(tag[0] == soundTag, uint32(tag[7])<<24+uint32(unsigned(tag[4:7])))
+		tag[4], tag[5], tag[6], tag[7] = byte(ms>>16), byte(ms>>8), byte(ms), byte(ms>>24)
+	}
+	return film
 }

@@ -20,9 +20,9 @@ func Create(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{File: file}
+	f := &File{File: writeOnly(file)}
 	if err := f.checkEmpty(); err != nil {
-		file.Close()
+		f.Close()
 		return nil, err
 	}
 	return f, nil
@@ -31,6 +31,10 @@ func Create(path string) (*File, error) {
 // Write looks again before the first bytes, which may come long after another program's.
 func (f *File) Write(b []byte) (int, error) {
 	if !f.begun {
+		// Two viewers of one broadcast begin at the same moment, and would both find it empty.
+		if !claim(f.File) {
+			return 0, fmt.Errorf("%s is being written by another program, and is left to it", f.Name())
+		}
 		if err := f.checkEmpty(); err != nil {
 			return 0, err
 		}

@@ -26,13 +26,15 @@ const (
 type Pipe struct {
 	w         io.Writer
 	recording bool // it is a file on disk, for which no segment is too late
+	named     bool // so its player may come at any time
 	begun     bool
-	last      time.Time // when it last had a fragment to write
+	due, last time.Time // when the fragment in hand is due, and the last that was written
 }
 
 // NewPipe returns a pipe that writes to w.
 func NewPipe(w io.Writer) *Pipe {
 	p := &Pipe{w: w}
+	_, p.named = w.(*File)
 	if file, ok := w.(interface{ Stat() (fs.FileInfo, error) }); ok {
 		info, err := file.Stat()
 		p.recording = err == nil && info.Mode().IsRegular()
@@ -41,11 +43,19 @@ func NewPipe(w io.Writer) *Pipe {
 	return p
 }
 
+// IsLive reports whether there is a player at the other end, and not a file.
+func (p *Pipe) IsLive() bool { return !p.recording }
+
 // Ready waits for the player to have taken all that it was given, and reports whether it did so
 // within a time, which may have run out already. What is written behind unread video is shown late.
 func (p *Pipe) Ready(within time.Duration) bool {
 	for until := time.Now().Add(within); !p.recording; time.Sleep(lookEvery) {
-		if empty, late := !unread(p.w), time.Now().After(until); empty || late {
+		waiting, deserted := look(p.w)
+		ready := !waiting
+		if deserted { // a write tells of a player that has gone, but would only grow old for one yet to come
+			ready = p.begun || !p.named
+		}
+		if late := time.Now().After(until); ready || late {
 			return !late
 		}
 	}
@@ -56,8 +66,8 @@ func (p *Pipe) Ready(within time.Duration) bool {
 // The player would start at once, and then run dry just before every later fragment, since its
 // decoder swallows a few frames. Those fragments come early by about as much, and are not held.
 func (p *Pipe) Cushion(f media.Fragment, left time.Duration) {
-	dry := time.Since(p.last).Seconds() > drySegments*f.Length.Seconds()
-	if p.last = time.Now(); dry && !p.recording {
+	p.due = time.Now().Add(left)
+	if dry := p.due.Sub(p.last).Seconds() > drySegments*f.Length.Seconds(); dry && !p.recording {
 		time.Sleep(left - timerSlack)
 	}
 }
@@ -65,7 +75,7 @@ func (p *Pipe) Cushion(f media.Fragment, left time.Duration) {
 // Write returns nil only once the whole fragment is written. It gives up soon after ctx is done.
 func (p *Pipe) Write(ctx context.Context, f media.Fragment) error {
 	data := f.Data
-	if !p.begun {
+	if p.last = p.due; !p.begun {
 		data, p.begun = append(f.Init[:len(f.Init):len(f.Init)], data...), true
 	}
 	written := make(chan error, 1)

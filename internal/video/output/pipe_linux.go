@@ -2,6 +2,7 @@ package output
 
 import (
 	"io"
+	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -16,18 +17,47 @@ func widen(w io.Writer) {
 	control(w, func(fd int) { unix.FcntlInt(uintptr(fd), unix.F_SETPIPE_SZ, pipeLen) })
 }
 
-// unread reports whether w is a pipe with something in it for a reader who is still there.
-func unread(w io.Writer) (waiting bool) {
+// look reports, if w is a pipe or a socket, whether it has something that is unread, and whether it has no reader.
+func look(w io.Writer) (waiting, deserted bool) {
 	control(w, func(fd int) {
-		if _, err := unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0); err != nil {
+		var stat unix.Stat_t
+		unix.Fstat(fd, &stat)
+		var n int
+		switch stat.Mode & unix.S_IFMT {
+		case unix.S_IFIFO:
+			n, _ = unix.IoctlGetInt(fd, unix.TIOCINQ)
+		case unix.S_IFSOCK: // which is what Node and some shells give a child for a pipe
+			n, _ = unix.IoctlGetInt(fd, unix.TIOCOUTQ)
+		default:
 			return
 		}
-		n, err := unix.IoctlGetInt(fd, unix.TIOCINQ)
 		state := []unix.PollFd{{Fd: int32(fd)}}
 		unix.Poll(state, 0)
-		waiting = err == nil && n != 0 && state[0].Revents&unix.POLLERR == 0
+		waiting, deserted = n != 0, state[0].Revents&unix.POLLERR != 0
 	})
-	return waiting
+	return waiting, deserted
+}
+
+// writeOnly stops this program being a reader of a named pipe, which hides the coming and going of its player.
+func writeOnly(file *os.File) *os.File {
+	if info, err := file.Stat(); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
+		return file
+	}
+	again, err := os.OpenFile(file.Name(), os.O_WRONLY, 0)
+	if err != nil {
+		return file
+	}
+	file.Close()
+	return again
+}
+
+// claim locks a file on disk until it is closed, and reports false if another has.
+func claim(file *os.File) bool {
+	var failure error
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		control(file, func(fd int) { failure = unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) })
+	}
+	return failure != unix.EWOULDBLOCK
 }
 
 func control(w io.Writer, do func(fd int)) {

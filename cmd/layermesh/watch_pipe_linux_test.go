@@ -1,13 +1,13 @@
-//go:build unix
-
 package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -15,14 +15,18 @@ import (
 	"layermesh/internal/video/media/mediatest"
 )
 
-// throughAPipe watches with -o to a named pipe, whose reader calls took after each fragment. It returns
+// throughAPipe watches a number of fragments with -o to a named pipe, whose reader calls took after each. It returns
 // when each one's first byte could be read, all that was read, and the JSON lines.
-func throughAPipe(t *testing.T, d time.Duration, took func(n int)) (came []time.Time, video, report []byte) {
+func throughAPipe(t *testing.T, fragments int, took func(n int)) (came []time.Time, video, report []byte) {
 	link, name := broadcastClip(t, nil), filepath.Join(t.TempDir(), "pipe")
 	if err := syscall.Mkfifo(name, 0o600); err != nil {
 		t.Fatal(err)
 	}
+	made, _ := os.Stat(name)
+	last := made.ModTime()
 	var read bytes.Buffer
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -34,24 +38,41 @@ func throughAPipe(t *testing.T, d time.Duration, took func(n int)) (came []time.
 				return
 			}
 			if string(head[4:]) == "moof" {
-				came = append(came, time.Now())
+				last = writtenAfter(file, last)
+				came = append(came, last)
 			}
 			if io.CopyN(io.Discard, pipe, int64(binary.BigEndian.Uint32(head))-8); string(head[4:]) == "mdat" {
-				took(len(came))
+				if took(len(came)); len(came) == fragments {
+					stop()
+				}
 			}
 		}
 	}()
 	var lines bytes.Buffer
-	if status, said := watchFor(t, d, &lines, link, "--json", "-o", name); status != 0 {
+	if status, said := watchUntil(ctx, &lines, link, "--json", "-o", name); status != 0 {
 		t.Fatal(said)
 	}
-	<-done
+	if <-done; len(came) < fragments {
+		t.Fatalf("the player was given only %d segments", len(came))
+	}
 	return came, read.Bytes(), lines.Bytes()
+}
+
+// writtenAfter returns when a named pipe was written, which Linux notes just after it has woken the
+// reader. The reader's own clock would also count the time for which it was kept waiting for a core.
+func writtenAfter(pipe *os.File, last time.Time) time.Time {
+	for range 5000 {
+		if info, err := pipe.Stat(); err == nil && info.ModTime().After(last) {
+			return info.ModTime()
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return time.Now()
 }
 
 // Promise 2: never played late. docs/lab.md counts a picture as late from 100 ms after it is due.
 func TestWatchHandsAReadyPlayerNothingLate(t *testing.T) {
-	came, _, report := throughAPipe(t, 8*time.Second, func(int) {})
+	came, _, report := throughAPipe(t, 6, func(int) {})
 	for _, p := range reportedPlays(report) {
 		if p.Layers == 0 || len(came) == 0 {
 			continue
@@ -63,9 +84,24 @@ func TestWatchHandsAReadyPlayerNothingLate(t *testing.T) {
 	}
 }
 
+// ffplay decodes with up to sixteen threads, which hold back half a second of video. With less in hand it drops frames.
+func TestWatchGivesAPlayerEnoughInHand(t *testing.T) {
+	came, _, report := throughAPipe(t, 8, func(int) {})
+	var early []time.Duration
+	for _, p := range reportedPlays(report) {
+		if p.Layers > 0 && len(early) < len(came) {
+			early = append(early, time.UnixMilli(p.DueMs).Sub(came[len(early)]))
+		}
+	}
+	// A busy machine can only make them later. The first sets the player's clock.
+	if most := slices.Max(early); early[0] > 250*time.Millisecond || most < 600*time.Millisecond || most > time.Second {
+		t.Errorf("segments were written %v before they were due", early)
+	}
+}
+
 // Promise 2: a segment that misses its deadline is skipped and reported. It leaves no hole, at which a player would stall.
 func TestWatchReportsWhatAPausedPlayerLoses(t *testing.T) {
-	came, video, report := throughAPipe(t, 25*time.Second, func(n int) {
+	came, video, report := throughAPipe(t, 8, func(n int) {
 		if n == 3 {
 			time.Sleep(15 * time.Second)
 		}
