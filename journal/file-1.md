@@ -9,3 +9,5 @@
 **Tests.** `TestWatchKeepsAnEarlierRecording`, `TestTwoRecordingsAreNotMixedInOneFile`.
 
 **Cost.** A script that reuses a name must remove the file first.
+
+**Later.** Two viewers begin at the same moment, and could both find the file empty. On Linux the first now locks it (`TestRecordingsThatBeginTogetherAreNotMixed`).

@@ -10,3 +10,5 @@ The new record is written in a folder of its own, and moved in once whole. A rep
 **Tests.** `TestOutKeepsFilesThatNoRunWrote`, `TestARunThatFailsKeepsTheLastRecord`, `TestNoLabCommandWritesOverAFileThatItDidNotMake`, `TestAnOriginKeepsWhatItFindsInANewDataFolder`.
 
 **Cost.** The disk holds two records for a moment. Charts from 0.1 have no signature, and must be removed by hand.
+
+**Later.** An article with a chart pasted into it was taken for a report, and replaced. A file must now begin as one does.

@@ -13,3 +13,5 @@ The `concat` demuxer could hide it, but takes none of the options after `--`; it
 **Tests.** `TestOtherUsersCannotReadTheEncodersSecrets`, `TestAPasswordWithPunctuationIsNotLogged`; and, failing, `TestOtherUsersCannotReadACamerasPassword`.
 
 **Cost.** With a passphrase, SRT's rarer options must be in the address.
+
+**Later.** An address with its slashes left out was not blanked (`TestAnAddressWithoutSlashesIsHiddenToo`).

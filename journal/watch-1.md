@@ -9,5 +9,12 @@ On Linux the pipe is widened to 1 MB, so the write does not wait. Where it does,
 
 **Tests.** `TestWatchReportsWhatAPausedPlayerLoses`, `TestWatchHandsAReadyPlayerNothingLate`, `TestWatchPlaysOnWhileItsReportIsNotRead`.
 
-**Cost.** A player has 0.2 s in hand, not 0.8, and each of its decoder's threads swallows a frame. Of 1,030 frames ffplay dropped 2 with two threads, 47 with five and 402 with sixteen, where it had dropped 2 at most.
-So the documents' commands now say `-threads 2`.
+**Later.** That left four faults.
+
+- A `watch` that was stopped while it held a fragment wrote it 1.3 s late, and reported it as played. The clock is now read last (`TestAWatchThatIsStoppedWritesNothingLate`).
+- It was itself a reader of a named pipe, so it kept a stale segment for a player yet to start, and never saw one go (`TestANamedPipeWaitsForItsPlayerAndEndsWithIt`).
+- A paused player on a socket went unnoticed until the buffer filled (`TestAPausedPlayerIsNoticedThroughASocket`). This and the last are mended only on Linux.
+- A player had 0.2 s in hand, not 0.8, and each of its decoder's threads swallows a frame. Segments now go down a pipe 0.75 s early (`TestWatchGivesAPlayerEnoughInHand`).
+  Of 1,150 frames, in two runs on a busy machine, ffplay with sixteen threads dropped 65 and 36, down from 528 and 488; with two, 2 and 4, down from 46 and 31.
+
+**Cost.** A viewer with a player on a pipe has 0.5 s less to fetch each segment. Before these mends ffplay dropped 2 frames at most, so the documents' commands say `-threads 2`.

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -82,6 +84,62 @@ func TestWatchHandsAReadyPlayerNothingLate(t *testing.T) {
 		}
 		came = came[1:]
 	}
+}
+
+// A segment that ends a gap is held until it is due, and a program that is stopped meanwhile wakes too late for it.
+func TestAWatchThatIsStoppedWritesNothingLate(t *testing.T) {
+	link, name := broadcastClip(t, nil), filepath.Join(t.TempDir(), "pipe")
+	program := buildProgram(t)
+	if err := syscall.Mkfifo(name, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	player, err := os.OpenFile(name, os.O_RDWR, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer player.Close()
+	go io.Copy(io.Discard, player)
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+	viewer := exec.CommandContext(ctx, program, "watch", link, "--quiet", "--udp", "127.0.0.1:0", "--json", "-o", name)
+	report, _ := viewer.StdoutPipe()
+	if err := viewer.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer viewer.Wait()
+	defer stop()
+	var due time.Time
+	lines := bufio.NewScanner(report)
+	for due.IsZero() && lines.Scan() {
+		if plays := reportedPlays(lines.Bytes()); len(plays) > 0 && plays[0].Layers > 0 {
+			due = time.UnixMilli(plays[0].DueMs)
+		}
+	}
+	if due.IsZero() {
+		t.Fatal("nothing was played")
+	}
+	signalAt := func(ms time.Duration, signal syscall.Signal) {
+		time.Sleep(time.Until(due.Add(ms * time.Millisecond)))
+		viewer.Process.Signal(signal)
+	}
+	// The first stop makes the gap, and the second comes as the next segment is held.
+	signalAt(100, syscall.SIGSTOP)
+	signalAt(2100, syscall.SIGCONT)
+	signalAt(2850, syscall.SIGSTOP)
+	time.Sleep(time.Until(due.Add(3400 * time.Millisecond)))
+	info, _ := player.Stat()
+	held := info.ModTime().Before(due.Add(2200 * time.Millisecond)) // unless a busy machine let it slip through first
+	woken := due.Add(3500 * time.Millisecond)
+	signalAt(3500, syscall.SIGCONT)
+	for lines.Scan() {
+		for _, p := range reportedPlays(lines.Bytes()) {
+			if at := time.UnixMilli(p.DueMs); p.Layers > 0 && at.After(woken) {
+				return
+			} else if p.Layers > 0 && at.After(woken.Add(-time.Second)) && held {
+				t.Errorf("segment %d was written %v after it was due", p.Seq, woken.Sub(at))
+			}
+		}
+	}
+	t.Error("it never played again")
 }
 
 // ffplay decodes with up to sixteen threads, which hold back half a second of video. With less in hand it drops frames.
