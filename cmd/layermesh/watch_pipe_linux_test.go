@@ -127,7 +127,7 @@ func TestAWatchThatIsStoppedWritesNothingLate(t *testing.T) {
 	signalAt(2850, syscall.SIGSTOP)
 	time.Sleep(time.Until(due.Add(3400 * time.Millisecond)))
 	info, _ := player.Stat()
-	held := info.ModTime().Before(due.Add(2200 * time.Millisecond)) // unless a busy machine let it slip through first
+	held := info.ModTime().Before(due.Add(2 * time.Second)) // unless a busy machine let it slip through first
 	woken := due.Add(3500 * time.Millisecond)
 	signalAt(3500, syscall.SIGCONT)
 	for lines.Scan() {
