@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -125,9 +126,20 @@ func TestSoundStaysInStepPastTheSignOfRTMPsClock(t *testing.T) {
 
 // ffmpeg puts right no timestamp of RTMP's, as it does those of a transport stream.
 func TestOnePacketOfSoundFromTheFutureCostsNoMore(t *testing.T) {
+	oneStrays(t, true)
+}
+
+func TestOnePictureFromTheFutureCostsNoMore(t *testing.T) {
+	if !known.Bug(t, "feed-10", `the light is at -`) {
+		oneStrays(t, false)
+	}
+}
+
+// oneStrays stamps a packet of sound, or else a picture, an hour ahead.
+func oneStrays(t *testing.T, ofSound bool) {
 	film, strayed := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 10, 7, ""), "-i", "-", "-c", "copy", "-f", "flv", "-"), false
 	clapperInStep(t, restamp(film, func(sound bool, ms uint32) uint32 {
-		if sound && ms > 3000 && !strayed {
+		if sound == ofSound && ms > 3000 && !strayed {
 			strayed, ms = true, ms+3600_000
 		}
 		return ms
