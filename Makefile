@@ -45,6 +45,7 @@ test: lint player video-tools race-tools ## Lint, then run tests under the race 
 	go test -race -count=1 -timeout 20m $$(go list ./... | grep -v -e /lab/swarm$$ -e /programs/relay$$)
 	go test -race -count=1 ./internal/lab/swarm ./internal/programs/relay # apart: their viewers have deadlines, and the floods and encoders fill every core
 	go test -count=1 -run ^TestSimulated ./internal/lab/sim ./internal/lab/explore
+	go test -count=1 ./internal/core/peer # again, with the attacks on whole meshes, which are too slow under the race detector
 	$(MAKE) test-browser
 
 test-seeds: ## Run the core's tests on each of SEEDS, by default 1 to 50

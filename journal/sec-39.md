@@ -6,4 +6,5 @@
 
 **Tried.** Nothing, beyond [sec-14](sec-14.md), which makes it harder for one machine to be most of the parents.
 
-**Test.** `TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase` and `TestAFifthWhoLieWithinTheBandsMoveItByUnderATenth`, which fail.
+**Test.** `TestDecoysThatEachSendOneBlockCannotQueueNewcomers` (a third of the newcomers behind the same NAT stay queued),
+`TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase` and `TestAFifthWhoLieWithinTheBandsMoveItByUnderATenth`, which fail.

@@ -1,3 +1,5 @@
+//go:build !race
+
 package peer_test
 
 // Contacts that answer, and have no video.
@@ -10,20 +12,29 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
 // decoy has an address say Hello now and then, and be a parent to whoever dials it. It passes on
 // manifests a second late, says that the mesh is full, names others like itself, and never sends a block.
-func (a *alias) decoy() {
-	children, supply := map[mesh.Addr]bool{}, a.show.Format.Rate(1)/2
+func (a *alias) decoy() { a.bait(0.5, 1, false) }
+
+// bait is a decoy that tells of any cover and aim, and may buy each child's belief with one block.
+func (a *alias) bait(cover float64, aim int, oneBlock bool) {
+	children, supply := map[mesh.Addr]bool{}, cover*a.show.Format.Rate(1)
+	owed := map[mesh.Addr]bool{}
 	newest := func() uint32 { return a.show.Live(a.now - time.Second) }
 	var advertise func(to mesh.Addr)
 	advertise = func(to mesh.Addr) {
 		if children[to] {
+			holdings := []wire.Holding{{Seq: newest(), Pieces: stream.Only(stream.ManifestPiece)}}
+			for seq := newest() - 5; owed[to] && seq <= newest(); seq++ {
+				holdings = slices.Insert(holdings, len(holdings)-1, wire.Holding{Seq: seq - 1, Pieces: a.show.Segment(seq - 1).Upto(1)})
+			}
 			a.say(to, &wire.Advert{
-				Sent: wire.StampAt(a.now), HasReport: true, Report: wire.Report{Upload: 1e5, Share: supply / 7, Supply: supply, Yield: 0.9, Aim: 1},
-				Holdings: []wire.Holding{{Seq: newest(), Pieces: stream.Only(stream.ManifestPiece)}},
+				Sent: wire.StampAt(a.now), HasReport: true, Report: wire.Report{Upload: 1e5, Share: supply / 7, Supply: supply, Yield: 0.9, Aim: aim},
+				Holdings: holdings,
 			})
 			a.after(time.Second, func() { advertise(to) })
 		}
@@ -33,13 +44,16 @@ func (a *alias) decoy() {
 		switch m := m.(type) {
 		case *wire.Subscribe:
 			if !children[from] {
-				children[from] = true
+				children[from], owed[from] = true, oneBlock
 				a.give(from, wire.Ref{Seq: newest()})
 				advertise(from)
 			}
 		case *wire.Request:
 			for _, w := range m.Wants {
-				a.give(from, wire.Ref{Seq: w.Seq})
+				if w.Piece == stream.ManifestPiece || owed[from] {
+					owed[from] = owed[from] && w.Piece == stream.ManifestPiece
+					a.give(from, w.Ref)
+				}
 			}
 		case wire.Kind:
 			if m == wire.KindUnsubscribe {
@@ -103,5 +117,42 @@ func TestANewcomerAmongDecoysHasAPictureWithinTenSeconds(t *testing.T) {
 	w.run(10 * time.Second)
 	if got := w.watch(20 * time.Second); got < 0.99 {
 		t.Errorf("then they had %.1f%% of their pictures, and say %v", 100*got, gangReasons(w.viewers))
+	}
+}
+
+func TestDecoysThatEachSendOneBlockCannotKeepNewcomersDark(t *testing.T) {
+	t.Parallel()
+	amongBaits(t, 4, 1, true)
+}
+
+// Parents that are queued do not count towards those wanted, so the viewer goes on dialling until it has no place left.
+func TestDecoysThatSayTheyAreQueuedCannotHoldEveryPlace(t *testing.T) {
+	t.Parallel()
+	amongBaits(t, 4, 0, false)
+}
+
+func TestDecoysThatEachSendOneBlockCannotQueueNewcomers(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "sec-39", `no_room`) {
+		amongBaits(t, 0.5, 1, true)
+	}
+}
+
+// amongBaits has newcomers join from behind the same NAT as the machine.
+func amongBaits(t *testing.T, cover float64, aim int, oneBlock bool) {
+	w := newFrugalTown(t, []int{400, 500, 700}, 8*mesh.Mbps)
+	w.settle(40, townUploads...)
+	g := &gang{town: w}
+	for range 1000 {
+		g.alias().bait(cover, aim, oneBlock)
+		w.run(5 * time.Millisecond)
+	}
+	w.viewers = nil
+	for i := range 30 {
+		w.joinAs(firstAlias+2000+mesh.Addr(i), townUploads[i%len(townUploads)]*mesh.Mbps)
+		w.run(200 * time.Millisecond)
+	}
+	w.run(25 * time.Second)
+	if got := w.watch(20 * time.Second); got < 0.99 {
+		t.Errorf("25 s after they came, they had %.1f%% of their pictures, and say %v", 100*got, gangReasons(w.viewers))
 	}
 }

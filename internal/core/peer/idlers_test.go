@@ -1,3 +1,5 @@
+//go:build !race
+
 package peer_test
 
 // Children that ask for nothing, all from one machine.

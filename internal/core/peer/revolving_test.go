@@ -1,3 +1,5 @@
+//go:build !race
+
 package peer_test
 
 // One address, which is a new parent three times a second.

@@ -1,3 +1,5 @@
+//go:build !race
+
 package peer_test
 
 // Children of the origin, each from a network of its own, that claim to need the base and pass none of it on.

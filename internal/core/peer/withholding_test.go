@@ -187,7 +187,7 @@ func allWithholdManifests(t *testing.T, phases time.Duration, mostSkips int) {
 		v.parents = slices.Concat(newViewer(t, ann, bob).parents, v.parents)
 		v.run(30 * time.Second)
 		if v.wantLately("3"); bytes.Count(v.picture, []byte("0")) > mostSkips {
-			t.Errorf("in phase %d it played %s", phase, v.picture)
+			t.Fatalf("in phase %d it played %s", phase, v.picture)
 		}
 	}
 }

@@ -71,7 +71,7 @@ func TestSimulatedAudienceThatReliesOnRelaysGetsTheBase(t *testing.T) {
 	holdTo(t, "refusing-75-relays-20", 1, "cover_min>=5", nobodyShort)
 }
 
-// The test above passes on about one seed in two.
+// The test above fails on one seed in two to four.
 func TestSimulatedEveryNewcomerAmongRelaysSoonHasAPicture(t *testing.T) {
 	stillFails(t, "K26", someShort, "refusing-75-relays-20", 4, nobodyShort)
 }

@@ -93,7 +93,7 @@ func (e *exchange) hear(s *Situation, from mesh.Addr, f mesh.Frame) error {
 		// One may come unasked, from a parent that is full. Any more would let a single
 		// parent fill the book with its own friends.
 		e.answers[i]++
-		if !e.Parents.At(i).Proven() && (s.Dry || !s.newcomer()) {
+		if s.Teased || !e.Parents.At(i).Proven() && (s.Dry || !s.newcomer()) {
 			add(&e.book.hearsay, m.Children, namedChildren)
 			add(&e.book.hearsay, m.Parents, namedParents)
 			break

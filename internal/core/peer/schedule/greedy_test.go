@@ -116,3 +116,12 @@ func TestANewcomerFinishesItsOldestBaseBeforeItHelpsToSpreadARareOne(t *testing.
 		}
 	}
 }
+
+// A lone parent sends a little over a base a second. Were that divided between two, both would be skipped.
+func TestOfTwoBasesInDangerTheOneThatIsDueFirstIsFinishedFirst(t *testing.T) {
+	const first, second = "age=0.92 endangered |", "age=0.795 endangered |"
+	got := solve(strings.Repeat(first, 8)+strings.Repeat(second, 8), "ann abcdefghijklmnop slots=7")
+	if strings.Count(got, "from") != 8 || strings.ContainsAny(strings.ReplaceAll(got, "from ann", ""), "ijklmnop") {
+		t.Errorf("asked %q", got)
+	}
+}
