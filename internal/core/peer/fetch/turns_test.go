@@ -5,6 +5,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
 )
 
 func (v *viewer) refuseFirst(by mesh.Addr) {
@@ -74,4 +75,27 @@ func TestABlockThatWasNotAskedForProvesNothing(t *testing.T) {
 	if v.serve(eve, first); v.have() != first || v.Parents.Find(eve).Proven() {
 		t.Errorf("it holds %b, and eve is proven: %v", v.have(), v.Parents.Find(eve).Proven())
 	}
+}
+
+func TestAfterThreeFailuresASlowerHolderNeedNotWaitForEveryBoastersTurn(t *testing.T) {
+	const each = 12
+	v := newViewer(t)
+	for i := range mesh.Addr(2 * each) {
+		v.add(script.Crowd+i, trickle, 0)
+		if v.offer(script.Crowd+i, first); i >= each {
+			v.busy(script.Crowd + i)
+		}
+	}
+	for failures := range each {
+		for addr := range v.round() {
+			if addr >= script.Crowd+each {
+				if failures < 3 {
+					t.Errorf("a slower holder was asked after %d failures", failures)
+				}
+				return
+			}
+			v.refuseFirst(addr)
+		}
+	}
+	t.Error("every boaster had its turn first")
 }
