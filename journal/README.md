@@ -249,7 +249,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | bug | in short |
 | --- | --- |
 | [base-1](base-1.md) | Mended. The base is never held back to drain a queue. |
-| [base-2](base-2.md) | Mended. A narrow download keeps few parents, and asks for no second copies. |
+| [base-2](base-2.md) | Mended, but **open** at a short delay. A narrow download keeps few parents, and asks for no second copies. |
 | [base-3](base-3.md) | Mended. A needy child is taken at the cost of upper layers. |
 | [base-4](base-4.md) | Mended. The base ranks ahead of upper layers. |
 | [base-5](base-5.md) | Mended. Those who are watching outwait a crowd. |

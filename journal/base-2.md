@@ -9,3 +9,6 @@ was asked of a second parent. The copies took 15% of the link, and so kept it la
 Fewer children, a lower first guess of the uplink, and a lower allowance for the base made little difference.
 
 **Tests.** `TestSimulatedNarrowDownloadsGetTheBase`, `TestANarrowDownloadAsksForNoSecondCopyOfASlowBlock`.
+
+**Open.** With a delay of 4 s, and thirty downloads of 1.4 to 1.5 times the base, one or two are under 99% on five seeds of eight. With 8 s, one is, on one seed.
+Nothing was tried. `TestSimulatedNarrowDownloadsGetTheBaseAtAShortDelay` is expected to fail.

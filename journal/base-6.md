@@ -10,3 +10,6 @@ So was letting the queue in a few at a time, at a rate that grows while there is
 Having the newest withdraw first, and not those with good links, cleared five runs of seven at 1.25, but brought back [base-5](base-5.md).
 
 **Tests.** `TestSimulatedFullMeshServesThoseItHasRoomFor` and `TestSimulatedNobodyIsQueuedWhileUploadCoversTheBase`, which are expected to fail.
+
+**After fast viewers leave.** Ninety are left with a cover of 1.19. They hold out for half a minute, and then nearly all skip and are queued. At 1.31 nobody skipped in the first 40 s.
+Nothing was tried. `TestSimulatedThoseWhomTheFastLeaveBehindKeepTheBase` is expected to fail.

@@ -20,3 +20,7 @@ So has `far` on the WebRTC wire, in `TestSimulatedBrowsersFarFromEveryoneGetTheB
 in four skips a segment or two just after it. No later segment is missed. Nothing was tried.
 
 A viewer with such bounds also has less room for a late timer: a tenth of a segment, and not a quarter. On busy cores one skipped 2 segments of 33 that it held.
+
+The queue can be the viewer's own. On an uplink of 82 kbit/s, in the explorer's seed 6100271, a newcomer plays 309 ms early for 22 s, with segments of 250 ms; with ten times the uplink it does not.
+Its first handshakes seem to delay its Hellos alike. Before the mend such viewers were never early, and missed more of the base. Nothing was tried, and
+`TestSimulatedSlowUplinksPlayNoMoreThanAShortSegmentEarly` is expected to fail.

@@ -94,7 +94,7 @@ func TestSimulatedPoorCrowdPutsNoWatcherOut(t *testing.T) {
 		for _, v := range r.Viewers {
 			skips := 0
 			for p := range v.Plays.All() {
-				if p.Layers == 0 && float64(p.AtMs) > 1000*r.Scenario.Events[0].AtS {
+				if p.Layers == 0 {
 					skips++
 				}
 			}
@@ -108,6 +108,18 @@ func TestSimulatedPoorCrowdPutsNoWatcherOut(t *testing.T) {
 func TestSimulatedNarrowDownloadsGetTheBase(t *testing.T) {
 	t.Parallel()
 	holdTo(t, "narrow-download", 2, "base_on_time>=0.995", nobodyShort)
+}
+
+func TestSimulatedNarrowDownloadsGetTheBaseAtAShortDelay(t *testing.T) {
+	stillFails(t, "base-2", someShort, "narrow-short-delay", 8, nobodyShort)
+}
+
+func TestSimulatedSlowUplinksPlayNoMoreThanAShortSegmentEarly(t *testing.T) {
+	stillFails(t, "time-6", `played at the wrong time .* -\d+ ms`, "early-behind-handshakes", 3, "violations<=0")
+}
+
+func TestSimulatedThoseWhomTheFastLeaveBehindKeepTheBase(t *testing.T) {
+	stillFails(t, "base-6", someShort, "fast-tenth-leave", 2, "cover_min>=1.1", nobodyShort)
 }
 
 // The fastest 140 of these 300 viewers have a cover of 1.40 between them, and alone they miss nothing.
