@@ -140,6 +140,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-8](feed-8.md) | A killed encoder's ffmpeg kept the port. |
 | [feed-9](feed-9.md) | A false warning at each return of the feed. |
 | [feed-10](feed-10.md) | One picture from the future stops the rest. Open. |
+| [feed-11](feed-11.md) | A looped transport stream loses its start. Open. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [sec-1](sec-1.md) | A stranger on the feed's port was broadcast. |

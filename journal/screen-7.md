@@ -9,3 +9,4 @@ broadcast. Chromium keeps a `<video>` for ever while its Remote Playback has a l
 offered.
 
 **Tests.** `TestLongSegmentsPlayWithoutFreezing`, `TestOneBroadcastsCaptionIsNotShownOverAnother` and `TestARemovedPlayerIsCollected`.
+The second at first looped a film that ends its broadcast after 3 s ([feed-11](feed-11.md)), and so failed if the tab was slow to open.

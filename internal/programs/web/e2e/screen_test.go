@@ -221,7 +221,7 @@ func TestLongSegmentsPlayWithoutFreezing(t *testing.T) {
 func TestOneBroadcastsCaptionIsNotShownOverAnother(t *testing.T) {
 	t.Parallel()
 	captioned, plain := startOrigin(t, nil, 0), startOrigin(t, small, 4)
-	captioned.encode(mediatest.Captioned(t, "30", "KICK OFF", "A GOAL", "HALF TIME"), "--loop", "--size", "320x180", "--layers-kbps", "130,200")
+	captioned.encode(mediatest.Captioned(t, "60000/1001", "KICK OFF", "A GOAL", "HALF TIME"), "--loop", "--size", "320x180", "--layers-kbps", "130,200")
 	plain.playClip()
 	b := open(t, captioned.link)
 	b.until("window.video?.textTracks.length")
