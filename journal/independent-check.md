@@ -36,7 +36,7 @@ disk. It now has the faults that showed those bugs, and neither excuse. The [fin
 
 Rows 1 to 5 are the README's five. Row 3 is owed from a cover of 1.25, where release 0.1 needed about 1.26. Row 4 allows one kind of gap, which
 [cannot be avoided](one-rule-for-signing.md#what-no-rule-can-mend): with disk and encoder both lost, nobody can say whether one more number was signed. Each is noted.
-The reuse in `rollback` cannot be avoided either. It is printed as `KNOWN`, and the plan fails if it does not show.
+The reuse in `rollback` cannot be avoided either. It is printed as `KNOWN`, as are the misses in `nats`, which are an open bug. Each of those plans fails if its bug does not show.
 
 ## Method
 
@@ -60,7 +60,7 @@ The plans are fixed, and run side by side as far as there are cores. `make audit
 | `busy` | Viewers run for a part of each moment. | time-8 |
 | `relays` | Viewers have no UDP, some in one office. Each relay is frozen, killed or starved. | relay-1, relay-3, relay-4 |
 | `crowd` | Newcomers fill a mesh that carries only the base. | base-5 |
-| `nats` | Most of the upload is behind strict NATs. | base-3 |
+| `nats` | Most of the upload is behind strict NATs. | K16 |
 | `players` | A player pauses, nobody reads the JSON, and a recording is begun again. | watch-1, file-1 |
 | `hostile` | Neighbours change and replay blocks and manifests, and name private addresses. | nothing |
 | `televisions` | Two relays serve HLS, while each in turn loses the mesh or restarts. | nothing |

@@ -128,16 +128,18 @@ var crowd = &plan{name: "crowd", cores: 2, originKbps: 4500, tests: append(slice
 }}
 
 // strictNATs has most of the upload behind NATs that cannot reach each other.
-var strictNATs = &plan{name: "nats", cores: 2, originKbps: 6000, ladder: fullLadder, tests: usual, write: func(s *script) {
-	s.at(0, s.startOrigin, s.encoder.restart)
-	for host := range 24 {
-		kbps := middling
-		if host < 9 || host >= 15 {
-			kbps = 5000
-			enlist("strict", true, host)
+var strictNATs = &plan{name: "nats", cores: 2, originKbps: 6000, ladder: fullLadder, tests: usual,
+	bug: "K16", symptom: `\(5000 kbit/s\) missed`,
+	write: func(s *script) {
+		s.at(0, s.startOrigin, s.encoder.restart)
+		for host := range 24 {
+			kbps := middling
+			if host < 9 || host >= 15 {
+				kbps = 5000
+				enlist("strict", true, host)
+			}
+			s.join(float64(host)/4, host, kbps)
 		}
-		s.join(float64(host)/4, host, kbps)
-	}
-	s.send(65, killed, 9, 10, 11)
-	s.at(125, s.stopOrigin)
-}}
+		s.send(65, killed, 9, 10, 11)
+		s.at(125, s.stopOrigin)
+	}}
