@@ -4,8 +4,11 @@
 
 **Cause.** A priority is a byte, and every endangered block of the base overflowed it. The last two segments so tied, and chance divided the viewer's two or three slots between them. Each fell due a few blocks short.
 
-**Mended.** The highest priority that a block can have rises with its age, by more for a segment than chance adds. Parents go by the same figure.
+**Mended.** The highest priority that a block can have rises with its age, by more for a segment than chance adds, if the delay is up to ten segments. Parents go by the same figure.
 
 **Left.** Whether a newcomer that can reach few others finds enough of them in time is still a matter of luck. With one parent it also takes that parent's queue for its own download's, and stays at the base for some seconds too long.
 
 **Test.** `TestOfTwoBasesInDangerTheOneThatIsDueFirstIsFinishedFirst`.
+
+**Open.** With more segments in the delay, chance can still outweigh a segment's age. That has been seen only in the scheduler, and not in a whole run. Nothing was tried.
+`TestOfTwoShortBasesInDangerTheOneThatIsDueFirstIsFinishedFirst` is expected to fail.

@@ -10,6 +10,7 @@ import (
 
 	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -118,10 +119,21 @@ func TestANewcomerFinishesItsOldestBaseBeforeItHelpsToSpreadARareOne(t *testing.
 }
 
 // A lone parent sends a little over a base a second. Were that divided between two, both would be skipped.
-func TestOfTwoBasesInDangerTheOneThatIsDueFirstIsFinishedFirst(t *testing.T) {
-	const first, second = "age=0.92 endangered |", "age=0.795 endangered |"
-	got := solve(strings.Repeat(first, 8)+strings.Repeat(second, 8), "ann abcdefghijklmnop slots=7")
+func finishesTheOlderBaseFirst(t *testing.T, older, younger string) {
+	base := func(age string) string { return strings.Repeat("age="+age+" endangered |", 8) }
+	got := solve(base(older)+base(younger), "ann abcdefghijklmnop slots=7")
 	if strings.Count(got, "from") != 8 || strings.ContainsAny(strings.ReplaceAll(got, "from ann", ""), "ijklmnop") {
 		t.Errorf("asked %q", got)
+	}
+}
+
+func TestOfTwoBasesInDangerTheOneThatIsDueFirstIsFinishedFirst(t *testing.T) {
+	finishesTheOlderBaseFirst(t, "0.92", "0.795")
+}
+
+// These are a quarter of a second apart, in a delay of 8 s.
+func TestOfTwoShortBasesInDangerTheOneThatIsDueFirstIsFinishedFirst(t *testing.T) {
+	if !known.Bug(t, "base-13", `asked ".*[i-p] from ann`) {
+		finishesTheOlderBaseFirst(t, "0.92", "0.889")
 	}
 }
