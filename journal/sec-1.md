@@ -12,4 +12,5 @@ ffmpeg binds `udp://127.0.0.1` to every address, and is now told not to. In Comp
 **Cost.** Commands that listened to everyone stop, and say what to add.
 
 **Later.** `async:udp:0.0.0.0:9000` and `tls:0.0.0.0:9000?listen=1` still listened to everyone. They are refused, with `sctp:`, `sap:`, a listener within `concat:`, and an SDP file by another name or on the web.
-The check is a list of ffmpeg's ways, so an option after `--` that opens a second input passes it. So does an RTSP source, whose UDP ports may take a stranger's packets; that was not tried.
+`-- -i udp://0.0.0.0:9000`, and the same address as a filter's `movie=`, did too, as `ss` showed. Both are refused, and are cases of the first test.
+The check is still a list of ffmpeg's ways, and does not read the files that an input names. An RTSP source passes it, though its UDP ports may take a stranger's packets; that was not tried.

@@ -9,4 +9,4 @@ and the origin has enough that one source cannot bring that about within 3 s. Th
 
 **Tests.** `TestAFewNeighboursCannotKeepEveryOfferFromBeingAnswered`, and those after it in `transport/strangers_test.go`. With real processes under the same attack, viewers now play every segment.
 
-**Cost.** A viewer or a relay answers 10 Offers a second of each kind, where it answered 50 in all, after a burst of 128 to 256. A tracker passes it 8 signals a second, where it passed 40.
+**Cost.** A viewer or a relay answers 10 Offers a second of each kind, where it answered 50 in all, after a burst of 128 to 256. A tracker passes it 8 signals a second, where it passed 40: at more than the viewer answers, one source would use up the answers for all (`TestOneSourcesOffersThroughATrackerLeaveAViewerAnswersForAnothers`).

@@ -17,4 +17,7 @@ On Linux the pipe is widened to 1 MB, so the write does not wait. Where it does,
 - A player had 0.2 s in hand, not 0.8, and each of its decoder's threads swallows a frame. Segments now go down a pipe 0.75 s early (`TestWatchGivesAPlayerEnoughInHand`).
   Of 1,150 frames, in two runs on a busy machine, ffplay with sixteen threads dropped 65 and 36, down from 528 and 488; with two, 2 and 4, down from 46 and 31.
 
+The state also stayed `playing` for as long as the player was stuck. From the third segment that is not written it is now `queued`, and the status is marked `unwritten`.
+The reason is `not_receiving`, so that programs have no new one to learn. `TestWatchReportsWhatAPausedPlayerLoses` checks the state at every play. Where a write waits, no status comes until it ends.
+
 **Cost.** A viewer with a player on a pipe has 0.5 s less to fetch each segment. Before these mends ffplay dropped 2 frames at most, so the documents' commands say `-threads 2`.

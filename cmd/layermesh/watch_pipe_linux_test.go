@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"io"
 	"os"
 	"os/exec"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/programs/watch"
 	"layermesh/internal/video/media/mediatest"
 )
 
@@ -174,10 +176,36 @@ func TestWatchReportsWhatAPausedPlayerLoses(t *testing.T) {
 	if lost := bytes.Count(report, []byte(`"unwritten":true`)); lost < 12 {
 		t.Errorf("in a pause of 15 s, only %d segments were skipped as unwritten; the rest came late", lost)
 	}
+	checkStatesAgreeWithPlays(t, report)
 	times := mediatest.Times(t, video, "v")
 	for i := 1; i < len(times); i++ {
 		if gap := times[i] - times[i-1]; gap > 0.1 {
 			t.Errorf("there is a hole of %.2f s at %.2f s", gap, times[i-1])
+		}
+	}
+}
+
+// checkStatesAgreeWithPlays requires that a viewer is said to be playing for each picture, and not for long without one.
+func checkStatesAgreeWithPlays(t *testing.T, report []byte) {
+	var status watch.StatusLine
+	lost := 0
+	for text := range bytes.Lines(report) {
+		var line watch.Line
+		if err := json.Unmarshal(text, &line); err != nil {
+			t.Fatal(err)
+		}
+		switch playing := status.State == "playing" || status.State == "base_only"; {
+		case line.Status != nil:
+			status = *line.Status
+		case line.Play == nil:
+		case line.Play.Layers > 0:
+			if lost = 0; !playing || status.Unwritten {
+				t.Errorf("segment %d was played in the state %s", line.Play.Seq, status.State)
+			}
+		case line.Play.Unwritten:
+			if lost++; lost >= 3 && (status.State != "queued" || !status.Unwritten) {
+				t.Errorf("after %d segments that it could not write, it says %s, %s", lost, status.State, status.Reason)
+			}
 		}
 	}
 }

@@ -40,6 +40,7 @@ type MissedLine struct {
 type StatusLine struct {
 	State        string `json:"state"`
 	Reason       string `json:"reason"`
+	Unwritten    bool   `json:"unwritten,omitempty"` // the video comes, and it is the player that is not receiving it
 	Diagnosis    string `json:"diagnosis,omitempty"`
 	Relay        string `json:"relay,omitempty"`
 	Aim          int    `json:"aim"`
@@ -88,7 +89,7 @@ func (j jsonLines) Missed(at, due mesh.Time) error {
 func (j jsonLines) Status(at mesh.Time, s Status) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
 		State: s.State.String(), Reason: s.Reason.String(), Diagnosis: s.Diagnosis.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
-		Ticket: s.Ticket.State.String(), TicketProblem: s.Ticket.Message,
+		Unwritten: s.Unwritten, Ticket: s.Ticket.State.String(), TicketProblem: s.Ticket.Message,
 		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),
 		DownloadKbps: int(s.Download / mesh.Kbps), Relay: s.Relay,
 		Changes: named[status.Reason](s.Changes[:]), Partings: named[neighbours.Cause](s.Partings[:]),

@@ -52,6 +52,9 @@ func (t *text) Play(_ mesh.Time, p peer.Play) error {
 
 func (t *text) Status(at mesh.Time, s Status) error {
 	news := [3]string{strings.TrimSpace(stateNews[s.State] + " " + s.Reason.Text()), t.news[1], s.Ticket.Message}
+	if s.Unwritten {
+		news[0] = "The stream is coming in time, but the player is not taking it, or it has no video."
+	}
 	if s.Ticket.State == ticket.Lacking { // which explains everything else
 		news[0], news[1] = "", ""
 	} else if s.Diagnosis != transport.NoProblem || s.Parents > 0 {

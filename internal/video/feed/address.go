@@ -18,6 +18,8 @@ var (
 	slashless = regexp.MustCompile(`^((?:(?:async|cache|concat|crypto|subfile,[^:]*)[:+])*(?:srt|udp|udplite|s?rtp|rist|sap|tcp|tls|sctp|rtmp[a-z]*|rtsps?|https?)):/{0,2}`)
 	// A list of inputs to be joined may have a listener anywhere in it.
 	joinedListener = regexp.MustCompile(`concat:.*\|(\w+:)*(udp|udplite|s?rtp|rist):|concat:.*[?&](listen|mode=listener)`)
+	// So may a graph of filters, whose sources are addresses with their colons escaped.
+	filteredListener = regexp.MustCompile(`movie=.*(\b(udp|udplite|s?rtp|rist)\\*:|[?&](listen|mode\\*=listener))`)
 	// A description of RTP ports, whether in a file or on the web, has ffmpeg take what comes to them.
 	description = regexp.MustCompile(`(?i)^[^?]*\.sdp($|\?)`)
 	hostPort    = regexp.MustCompile(`^(\[[\w:.%]*\]|[\w.-]*)(:\d+)?`)
@@ -71,7 +73,12 @@ func (c Config) resolve() (Config, error) {
 
 	_, bound := c.tag("localaddr")
 	switch {
-	case !c.listens() || c.AnySender:
+	case c.AnySender:
+	case slices.Contains(c.Options, "-i"): // which comes first, and so is the one that is broadcast
+		return c, errors.New("-i would take the place of the input; give the input before --, and only its options after")
+	case filteredListener.MatchString(c.Input) || slices.ContainsFunc(c.Options, filteredListener.MatchString):
+		return c, errors.New("a filter's source listens, so anyone who can reach it could broadcast as you; give it as the input, or add --allow-any-sender")
+	case !c.listens():
 	case joinedListener.MatchString(c.Input):
 		return c, errors.New("one of the joined inputs listens, so anyone who can reach it could broadcast as you; give it alone, or add --allow-any-sender")
 	case c.isLocal() && !c.describesPorts() && slices.Contains(confinedSchemes, scheme) && !bound && !slices.Contains(c.Options, "-localaddr"):

@@ -41,6 +41,13 @@ func TestAListenerBeyondThisMachineNeedsASecretOrTheOperatorsWord(t *testing.T) 
 		"concat:udp://127.0.0.1:9000|tcp://0.0.0.0:9001?listen":                     false,
 		"camera.sdp": false,
 
+		"test -i udp://0.0.0.0:9000":                          false,
+		"srt://127.0.0.1:9000 -i tcp://0.0.0.0:9001?listen":   false,
+		`movie='udp\://0.0.0.0\:9000' -f lavfi`:               false,
+		`movie='tcp\://0.0.0.0\:9000?listen' -f lavfi`:        false,
+		`match.mp4 -filter_complex movie='udp\://[\:\:]\:90'`: false,
+		"movie=listen.mp4 -f lavfi":                           true,
+
 		"listen srt://0.0.0.0:9000?passphrase=A-LONG-SECRET":  true,
 		"listen srt://0.0.0.0:9000 -passphrase A-LONG-SECRET": true,
 		"listen srt://127.0.0.1:9000":                         true,
