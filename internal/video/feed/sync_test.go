@@ -126,21 +126,27 @@ func TestSoundStaysInStepPastTheSignOfRTMPsClock(t *testing.T) {
 
 // ffmpeg puts right no timestamp of RTMP's, as it does those of a transport stream.
 func TestOnePacketOfSoundFromTheFutureCostsNoMore(t *testing.T) {
-	oneStrays(t, true)
+	stray(t, 1, true)
+}
+
+func TestTwoPacketsOfSoundFromTheFutureCostNoMore(t *testing.T) {
+	if !known.Bug(t, "feed-10", `there is no tone`) {
+		stray(t, 2, true)
+	}
 }
 
 func TestOnePictureFromTheFutureCostsNoMore(t *testing.T) {
 	if !known.Bug(t, "feed-10", `the light is at -`) {
-		oneStrays(t, false)
+		stray(t, 1, false)
 	}
 }
 
-// oneStrays stamps a packet of sound, or else a picture, an hour ahead.
-func oneStrays(t *testing.T, ofSound bool) {
-	film, strayed := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 10, 7, ""), "-i", "-", "-c", "copy", "-f", "flv", "-"), false
+// stray stamps so many packets of sound in a row, or else pictures, an hour ahead.
+func stray(t *testing.T, packets int, ofSound bool) {
+	film := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 10, 7, ""), "-i", "-", "-c", "copy", "-f", "flv", "-")
 	clapperInStep(t, restamp(film, func(sound bool, ms uint32) uint32 {
-		if sound == ofSound && ms > 3000 && !strayed {
-			strayed, ms = true, ms+3600_000
+		if sound == ofSound && ms > 3000 && packets > 0 {
+			packets, ms = packets-1, ms+3600_000
 		}
 		return ms
 	}))
