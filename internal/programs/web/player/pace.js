@@ -11,17 +11,18 @@ const EARLY = 0.03, TOO_EARLY = 0.2;
 const TOLERANCE = 0.03, NUDGE = 0.03;
 // It is looked at this often, which is all that it can play unwatched when the computer wakes.
 const TICK = 0.04;
-// A seek takes KEY_SEEK to a segment's first picture, and from SEEK to LONGEST_SEEK to any other. It does not end without IN_HAND beyond.
+// A seek takes KEY_SEEK or more to a segment's first picture, and from SEEK to LONGEST_SEEK to any other. It does not end without IN_HAND beyond.
 const KEY_SEEK = 0.05, SEEK = 0.15, LONGEST_SEEK = 5, IN_HAND = 0.25;
-// The sound takes about START to begin, and up to LONGEST_START in wireless headphones. It has once the video has MOVED.
-const START = 0.08, LONGEST_START = 0.35, MOVED = 0.02;
+// The sound takes about START to begin, and longer in wireless headphones. It has once the video has MOVED.
+// A start is given up once it is OVERDUE, and so the time allowed for one grows by no more than that at each try.
+const START = 0.08, OVERDUE = 0.35, MOVED = 0.02;
 
 export class Pace {
   #video;
   #phase = "held"; // then cued, starting and running
-  #cue; #releasedAt;
+  #cue; #cuedToKey; #releasedAt;
   #idleSince = 0; // from when it has had segments to show, and tried none
-  #seekTime = SEEK; #startTime = START; // as found on this computer
+  #keyTime = KEY_SEEK; #seekTime = SEEK; #startTime = START; // as found on this computer
 
   constructor(video) {
     this.#video = video;
@@ -54,37 +55,36 @@ export class Pace {
     const last = segments.at(-1);
     if (!last) return;
     // Only trying corrects these, so those from a bad spell must not rule out every try.
-    if (now - this.#idleSince > 2 * last.length) [this.#seekTime, this.#startTime] = [SEEK, START];
-    const coming = segments.find((s) => s.due - now >= KEY_SEEK + this.#startTime);
-    const into = coming ? 0 : now + this.#seekTime + this.#startTime - last.due;
+    if (now - this.#idleSince > 2 * last.length) [this.#keyTime, this.#seekTime, this.#startTime] = [KEY_SEEK, SEEK, START];
+    const coming = segments.find((s) => s.due - now >= this.#keyTime + this.#startTime);
+    const into = coming ? 0 : now + Math.max(this.#keyTime, this.#seekTime) + this.#startTime - last.due;
     if (!coming && into > last.length - IN_HAND) return;
     // The browser rounds times, and just before a segment is the end of another.
     this.#video.currentTime = this.#cue = (coming ?? last).start + into + 0.001;
-    this.#phase = "cued";
+    [this.#phase, this.#cuedToKey] = ["cued", !!coming];
   }
 
   // late is how late it would be, if it were let go now.
   #release(now, late) {
     const video = this.#video, ready = !video.seeking && video.readyState >= video.HAVE_CURRENT_DATA;
     if (late > LATE) {
-      if (!ready) this.#seekTime = Math.min(2 * this.#seekTime, LONGEST_SEEK);
+      if (!ready && this.#cuedToKey) this.#keyTime *= 2;
+      else if (!ready) this.#seekTime = Math.min(2 * this.#seekTime, LONGEST_SEEK);
       this.hold();
     } else if (late < -EARLY) {
       return Math.min(-EARLY - late, TICK);
     } else if (ready) {
-      this.#seekTime = Math.max(this.#seekTime / 2, SEEK);
+      [this.#keyTime, this.#seekTime] = [Math.max(this.#keyTime / 2, KEY_SEEK), Math.max(this.#seekTime / 2, SEEK)];
       [this.#phase, this.#releasedAt, video.playbackRate] = ["starting", now, 1];
     }
     return TICK / 4;
   }
 
   #awaitStart(now, moved, late) {
-    if (moved > MOVED) {
-      this.#startTime = Math.min(Math.max(now - this.#releasedAt - moved, 0), LONGEST_START);
-      this.#phase = "running";
-    } else if (late > LONGEST_START) {
-      this.hold();
-    }
+    if (moved <= MOVED && late <= OVERDUE) return;
+    this.#startTime = Math.min(Math.max(now - this.#releasedAt - moved, 0), this.#startTime + OVERDUE);
+    if (moved > MOVED) this.#phase = "running";
+    else this.hold();
   }
 
   #nudge(late) {
