@@ -15,7 +15,7 @@ and sleep are all that one case.
 early.
 
 **Cost.** A browser has 0.15 s less in which to fetch a segment. One that falls behind now jumps, where it used to stay behind. Only Chromium and, once,
-Firefox 153 have been measured, with no real sound card. By `pace.js`'s limits, sound that always takes over about 0.4 s to start leaves no picture.
+Firefox 153 have been measured, with no real sound card. See [screen-10](screen-10.md) for slow sound, and [screen-11](screen-11.md) for a busy tab.
 
 **Still open.** A browser that was stopped draws the picture or two that it had ready before any script runs: one did after five freezes of six.
 After a skip, a busy Chromium may also draw one leftover picture before the seek takes hold. Only drawing every picture from a script could prevent that,

@@ -10,3 +10,5 @@ offered.
 
 **Tests.** `TestLongSegmentsPlayWithoutFreezing`, `TestOneBroadcastsCaptionIsNotShownOverAnother` and `TestARemovedPlayerIsCollected`.
 The second at first looped a film that ends its broadcast after 3 s ([feed-11](feed-11.md)), and so failed if the tab was slow to open.
+The first cannot show that the segment before the newest is kept, since the 10 s of history cover one of 6 s anyway.
+`TestMakingRoomSparesTheSegmentThatIsPlaying` does, in virtual time, with segments of up to a minute.
