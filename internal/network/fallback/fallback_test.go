@@ -9,7 +9,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 )
 
 // scene plays the network and the peer, on either side of a fallback.
@@ -103,7 +102,7 @@ func (s *scene) want(t *testing.T, state State, socket, hello mesh.Addr) {
 	}
 }
 
-const place, full, silent = wire.KindInvite, wire.KindDismiss, wire.Kind(0)
+const place, full, lacking, silent = wire.KindInvite, wire.KindDismiss, wire.KindRefusal, wire.Kind(0)
 
 var tracker, first, second, third = mesh.Tracker(0), mesh.Tracker(1), mesh.Tracker(2), mesh.Tracker(3)
 
@@ -240,29 +239,47 @@ func TestItTakesUpItsPlaceAsSoonAsColleaguesAreLate(t *testing.T) {
 	s.want(t, Served, first, tracker)
 }
 
-// A relay hangs up while the origin is down. The segments that come with its return are nearly due.
+// A relay hangs up when the origin goes down. Once that is back, it invites whoever it has put off.
+// The segments that come then are nearly due.
 func TestItHasItsRelayBackAsSoonAsTheOriginIs(t *testing.T) {
-	if known.Bug(t, "relay-7", `it took`) {
-		return
-	}
-	for outage := 8 * time.Second; outage < 20*time.Second; outage += time.Second {
-		s := newScene(place)
-		s.pass(2 * time.Second)
-		s.intake, s.answers[first] = peer.Doubtful, silent
-		for end := s.now + outage; s.now < end; s.pass(100 * time.Millisecond) {
-			if s.open == first {
-				s.f.Closed(s.now, first)
+	for _, during := range [][]wire.Kind{{lacking}, {lacking, lacking}, {lacking, lacking, lacking}} {
+		for outage := 8 * time.Second; outage < 60*time.Second; outage += time.Second {
+			s := newScene(slices.Repeat([]wire.Kind{place}, len(during))...)
+			s.pass(2 * time.Second)
+			for i, answer := range during {
+				s.answers[mesh.Tracker(1+i)] = answer
+			}
+			s.intake = peer.Doubtful
+			s.f.Closed(s.now, first)
+			if s.pass(outage); s.hello() != tracker || s.opened > len(during)*int(2+outage/(queueWait/2)) {
+				t.Errorf("%v into an outage, it has opened %d sockets, and its Hellos go to %d", outage, s.opened, s.hello())
+			}
+			for relay := range s.answers {
+				s.answers[relay] = place
+			}
+			if open := s.open; open != 0 {
+				s.inbox = append(s.inbox, func() { s.f.Receive(s.now, open, frame(place)) })
+			}
+			if s.pass(time.Second); !s.f.is(Served) {
+				t.Errorf("%d relays: a second after an outage of %v, it is not served", len(during), outage)
 			}
 		}
-		if s.open == first {
-			s.f.Closed(s.now, first)
-		}
-		back := s.now
-		for s.answers[first] = place; !s.f.is(Served) && s.now < back+time.Minute; {
-			s.pass(100 * time.Millisecond)
-		}
-		if s.now-back > time.Second {
-			t.Errorf("after an outage of %v, it took %v", outage, s.now-back)
-		}
+	}
+}
+
+func TestItWaitsAtARelayWithoutTheStreamOnlyIfNoOtherHasIt(t *testing.T) {
+	for _, c := range []struct {
+		answers       []wire.Kind
+		state         State
+		socket, hello mesh.Addr
+	}{
+		{[]wire.Kind{lacking, place}, Served, second, second},
+		{[]wire.Kind{lacking, full}, Queued, second, second},
+		{[]wire.Kind{full, lacking}, Queued, first, first},
+		{[]wire.Kind{lacking, silent}, Waiting, first, tracker},
+	} {
+		s := newScene(c.answers...)
+		s.pass(4500 * time.Millisecond)
+		s.want(t, c.state, c.socket, c.hello)
 	}
 }

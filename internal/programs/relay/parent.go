@@ -39,6 +39,7 @@ type parent struct {
 	tag      uint64
 	self     mesh.Addr // of the relay's own peer
 	children map[mesh.Addr]*child
+	early    map[mesh.Addr]mesh.Time // when each asked for a place, while there was no stream to give
 	places   places
 	strain   strain
 	probes   *rate.Limiter
@@ -63,7 +64,8 @@ type parent struct {
 func newParent(net sockets, s *source, self mesh.Addr) *parent {
 	return &parent{
 		net: net, source: s, tag: s.Tag(), self: self, layers: 1,
-		children: map[mesh.Addr]*child{}, caps: map[uint32]int{}, timely: map[uint32]bool{}, probes: rate.NewLimiter(probeRate, probeRate),
+		children: map[mesh.Addr]*child{}, early: map[mesh.Addr]mesh.Time{},
+		caps: map[uint32]int{}, timely: map[uint32]bool{}, probes: rate.NewLimiter(probeRate, probeRate),
 	}
 }
 
@@ -100,19 +102,16 @@ func (p *parent) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 // onHello answers as a tracker would. The first also asks for a place.
 func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	var m wire.Hello
-	if m.Decode(f) != nil || m.Stream != p.tag || !p.source.well(now) {
+	if m.Decode(f) != nil || m.Stream != p.tag {
 		return wire.ErrMalformed
+	}
+	if !p.source.well(now) {
+		p.putOff(now, from)
+		return nil
 	}
 	c := p.children[from]
 	if c == nil {
-		c = &child{addr: from, source: p.net.SourceOf(from), probed: now}
-		p.children[from] = c
-		p.moveQueue(now) // or a place that is only for the moment empty would hide that the rest are unfairly held
-		if displaced := p.places.ask(now, c); displaced != nil {
-			p.tellPlace(displaced)
-		}
-		p.tellPlace(c)
-		if p.trimQueue(); p.children[from] == nil {
+		if c = p.admit(now, from); c == nil {
 			return nil
 		}
 	}
@@ -126,6 +125,31 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		c.probed, answer.Contacts = now, append(answer.Contacts, p.self)
 	}
 	return p.answer(c, answer.Append(p.head[:0]))
+}
+
+// putOff tells a newcomer that there is no stream here, and keeps its socket. If no relay has
+// one, the origin is down, and the segments that come with its return will be nearly due.
+func (p *parent) putOff(now mesh.Time, from mesh.Addr) {
+	if _, told := p.early[from]; told || p.children[from] != nil || len(p.early) >= p.places.most+mostQueued {
+		p.drop(from)
+		return
+	}
+	p.early[from] = now
+	p.net.Send(from, mesh.Frame{Head: new(wire.Refusal).Append(nil)})
+}
+
+// admit gives a newcomer a place, or queues it. It returns nil if the queue has no room either.
+func (p *parent) admit(now mesh.Time, from mesh.Addr) *child {
+	delete(p.early, from)
+	c := &child{addr: from, source: p.net.SourceOf(from), heard: now, probed: now}
+	p.children[from] = c
+	p.moveQueue(now) // or a place that is only for the moment empty would hide that the rest are unfairly held
+	if displaced := p.places.ask(now, c); displaced != nil {
+		p.tellPlace(displaced)
+	}
+	p.tellPlace(c)
+	p.trimQueue()
+	return p.children[from]
 }
 
 func (p *parent) moveQueue(now mesh.Time) {
@@ -171,6 +195,13 @@ func (p *parent) Wake(now mesh.Time) {
 	p.reviewUse(now)
 	p.moveQueue(now)
 	well, notice := p.source.well(now), &p.source.notice
+	for addr, asked := range p.early {
+		if well {
+			p.admit(now, addr)
+		} else if now-asked > childSilence {
+			p.drop(addr)
+		}
+	}
 	for _, c := range p.children {
 		p.reserve(c)
 		switch {
@@ -253,6 +284,7 @@ func (p *parent) drop(addr mesh.Addr) {
 
 // Closed implements [mesh.Machine].
 func (p *parent) Closed(_ mesh.Time, addr mesh.Addr) {
+	delete(p.early, addr)
 	if c := p.children[addr]; c != nil {
 		p.places.remove(c)
 		delete(p.children, addr)

@@ -227,6 +227,29 @@ func TestARelayWithoutTheStreamSendsItsChildrenAwayButNotInAPause(t *testing.T) 
 	}
 }
 
+func TestARelayInvitesThoseItPutOffAsSoonAsItHasTheStream(t *testing.T) {
+	s := newScene(1, 1)
+	hello := &wire.Hello{Stream: s.tag}
+	s.pass(10 * time.Second)
+	s.say(100, hello)
+	s.pass(childSilence)
+	for _, addr := range []mesh.Addr{200, 300, 400} {
+		if got := s.say(addr, hello); !slices.Equal(got, []wire.Kind{wire.KindRefusal}) {
+			t.Fatal("with no stream, it answered", got)
+		}
+	}
+	s.Closed(s.now, 400)
+	s.pass(tick)
+	s.announce(2)
+	told := slices.Concat(s.got[200][1:], s.got[300][1:])
+	if len(told) != 2 || !slices.Contains(told, wire.KindInvite) || !slices.Contains(told, wire.KindDismiss) {
+		t.Error("with one place for two, it said", told)
+	}
+	if !slices.Equal(s.hungUp, []mesh.Addr{100}) || len(s.children) != 2 || len(s.early) > 0 {
+		t.Errorf("it hung up on %v, and keeps %d and %d", s.hungUp, len(s.children), len(s.early))
+	}
+}
+
 func FuzzParent(f *testing.F) {
 	f.Add((&wire.Request{Wants: []wire.Want{{Ref: wire.Ref{Seq: 1, Piece: 1}}}}).Append(nil))
 	f.Fuzz(func(_ *testing.T, frame []byte) {

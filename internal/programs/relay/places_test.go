@@ -277,6 +277,20 @@ func TestARelayThatOverstatesItsUploadCostsItsFirstViewersNothing(t *testing.T) 
 	}
 }
 
+// A viewer opens a new socket when its old one has been silent for 2 s, which a crowded link can do.
+func TestAChildThatChangesItsSocketKeepsItsPlace(t *testing.T) {
+	if known.Bug(t, "relay-9", `its place went`) {
+		return
+	}
+	s := newScene(1, 1)
+	s.come(100)
+	s.come(200)
+	s.Closed(s.now, 100)
+	if s.pass(time.Second); !s.come(100) {
+		t.Error("its place went to one who came later")
+	}
+}
+
 // BenchmarkSiege has this on real sockets, where what a stranger never reads still leaves for the kernel's buffers.
 func TestAHundredAddressesThatTakeEachBaseCannotKeepALatecomerQueued(t *testing.T) {
 	if known.Bug(t, "K42", `still queued`) {

@@ -142,3 +142,17 @@ func TestAServerThatMissedAChangeOfFrameRateDoesNotContradictAnother(t *testing.
 		t.Errorf("one lists\n%s\nand the other\n%s", a.Body, b.Body)
 	}
 }
+
+// RFC 8216, 6.2.2: what a playlist lists must be there to fetch, unless it is marked as a gap.
+func TestASegmentThatEveryServerMissedIsNotOfferedThroughAProxy(t *testing.T) {
+	if known.Bug(t, "relay-10", `listed with no mark`) {
+		return
+	}
+	s := newSite(t, 1, 1)
+	s.Add(2, stream.Segment{}, 0)
+	s.Add(3, signed(3), 1)
+	playlist := s.through("192.0.2.1").Body.String()
+	if resp, _ := s.get("1/" + s.name(2)); resp.StatusCode != 200 && strings.Contains(playlist, s.name(2)) && !strings.Contains(playlist, gapTag) {
+		t.Error("it is listed with no mark, and draws", resp.Status)
+	}
+}
