@@ -199,7 +199,10 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-4](relay-4.md) | A silent relay, or a dead socket, cost segments. |
 | [relay-5](relay-5.md) | HLS times jumped, unmarked, at a change of frame rate. |
 | [relay-6](relay-6.md) | With a long delay, a relay hung up on its children at each pause. |
-| [relay-7](relay-7.md) | Open: a viewer at a relay is slow to come back after a long outage. |
+| [relay-7](relay-7.md) | A viewer at a relay was slow to come back after a long outage. |
+| [relay-8](relay-8.md) | Open: a viewer in a relay's queue skips two before it says so. |
+| [relay-9](relay-9.md) | Open: a short silence costs a viewer its place at a full relay. |
+| [relay-10](relay-10.md) | Open: through a proxy, a segment that every relay missed is listed. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |
