@@ -94,7 +94,7 @@ func (c *checker) checkIngest(events []event) {
 				before.orphaned = before.orphaned || diskGone && feedGone && before.lost >= last.At
 			}
 			// An encoder that was stopped may not have heard the answer to its last segment.
-			if last != nil && feedGone && a.Seq == last.Seq+2 && slices.ContainsFunc(events, pictureOf(last.Seq+1)) {
+			if last != nil && feedGone && a.Seq == last.Seq+2 && c.playedUnheard(events, last.Seq+1, a.ID) {
 				last = &ack{event: event{Seq: last.Seq + 1, Due: last.Due + segmentMs}}
 			}
 			c.checkPlace(a, last, diskGone && feedGone, feedGone || rivals)
@@ -105,8 +105,19 @@ func (c *checker) checkIngest(events []event) {
 	}
 }
 
-func pictureOf(seq int) func(event) bool {
-	return func(e event) bool { return e.Kind == played && e.Seq == seq && e.Layers > 0 }
+// playedUnheard reports whether a number was played as a segment that had no other, and was not the next.
+func (c *checker) playedUnheard(events []event, seq int, next string) bool {
+	for _, e := range events {
+		if e.Kind != played || e.Seq != seq || e.Layers == 0 {
+			continue
+		}
+		for id := range c.made {
+			if id != next && c.is(e, id) && !slices.ContainsFunc(c.acked, func(a *ack) bool { return a.ID == id }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // checkPlace checks a new segment's number and due time. Numbers may be passed

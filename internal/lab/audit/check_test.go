@@ -38,6 +38,19 @@ func TestAFaultlessRecordPassesAndNoDoctoredOneDoes(t *testing.T) {
 	}
 }
 
+func TestAnUnheardAnswerExcusesNoSegmentThatHasTwoNumbers(t *testing.T) {
+	const unheard = 20
+	for shown, caught := range map[int]bool{unheard: false, unheard - 1: true, unheard + 1: true} {
+		events := slices.DeleteFunc(faultless(), func(e event) bool { return e.Kind == answered && e.Seq == unheard })
+		events[slices.IndexFunc(events, func(e event) bool { return e.Seq == unheard })].Text = fmt.Sprint("base of feed/", shown)
+		events = append(events, event{At: unheard*segmentMs + 1, Kind: newFeed})
+		slices.SortStableFunc(events, byTime)
+		if broken := check(match, events).broken[numbering]; len(broken) > 0 != caught {
+			t.Errorf("with the video of %d, the complaints were %q", shown, broken)
+		}
+	}
+}
+
 func TestAnEmptyRecordProvesNothing(t *testing.T) {
 	if broken := check(match, []event{{Kind: ended}}).broken; len(broken[rightBytes]) == 0 || len(broken[baseOnTime]) == 0 {
 		t.Error(broken)

@@ -250,6 +250,20 @@ func TestARelayInvitesThoseItPutOffAsSoonAsItHasTheStream(t *testing.T) {
 	}
 }
 
+func TestARelayWithoutTheStreamKeepsOnlySoManySocketsAndAnswersEachOnce(t *testing.T) {
+	s := newScene(1, 1)
+	s.pass(10 * time.Second)
+	hello, last := &wire.Hello{Stream: s.tag}, mesh.Addr(100+s.places.most+mostQueued)
+	s.say(50, hello)
+	s.say(50, hello)
+	for addr := mesh.Addr(100); addr <= last; addr++ {
+		s.say(addr, hello)
+	}
+	if !slices.Equal(s.hungUp, []mesh.Addr{50, last}) {
+		t.Errorf("it hung up on %v, and not on the one who asked twice and the one too many", s.hungUp)
+	}
+}
+
 func FuzzParent(f *testing.F) {
 	f.Add((&wire.Request{Wants: []wire.Want{{Ref: wire.Ref{Seq: 1, Piece: 1}}}}).Append(nil))
 	f.Fuzz(func(_ *testing.T, frame []byte) {

@@ -18,8 +18,9 @@ var (
 	slashless = regexp.MustCompile(`^((?:(?:async|cache|concat|crypto|subfile,[^:]*)[:+])*(?:srt|udp|udplite|s?rtp|rist|sap|tcp|tls|sctp|rtmp[a-z]*|rtsps?|https?)):/{0,2}`)
 	// A list of inputs to be joined may have a listener anywhere in it.
 	joinedListener = regexp.MustCompile(`concat:.*\|(\w+:)*(udp|udplite|s?rtp|rist):|concat:.*[?&](listen|mode=listener)`)
-	// So may a graph of filters, whose sources are addresses with their colons escaped.
-	filteredListener = regexp.MustCompile(`movie=.*(\b(udp|udplite|s?rtp|rist)\\*:|[?&](listen|mode\\*=listener))`)
+	// So may a graph of filters, once its quotes and escapes are taken out.
+	filteredListener = regexp.MustCompile(`movie(@[^=]*)?=.*(\b(udp|udplite|s?rtp|rist):|[?&]listen|listen=|(mode|flags)=\+?listen)`)
+	filterEscapes    = strings.NewReplacer(`\`, "", "'", "")
 	// A description of RTP ports, whether in a file or on the web, has ffmpeg take what comes to them.
 	description = regexp.MustCompile(`(?i)^[^?]*\.sdp($|\?)`)
 	hostPort    = regexp.MustCompile(`^(\[[\w:.%]*\]|[\w.-]*)(:\d+)?`)
@@ -76,7 +77,7 @@ func (c Config) resolve() (Config, error) {
 	case c.AnySender:
 	case slices.Contains(c.Options, "-i"): // which comes first, and so is the one that is broadcast
 		return c, errors.New("-i would take the place of the input; give the input before --, and only its options after")
-	case filteredListener.MatchString(c.Input) || slices.ContainsFunc(c.Options, filteredListener.MatchString):
+	case filterListens(c.Input) || slices.ContainsFunc(c.Options, filterListens):
 		return c, errors.New("a filter's source listens, so anyone who can reach it could broadcast as you; give it as the input, or add --allow-any-sender")
 	case !c.listens():
 	case joinedListener.MatchString(c.Input):
@@ -178,6 +179,10 @@ func (c Config) listens() bool {
 		return c.Listen || tagged && !strings.HasPrefix(scheme, "http") || slices.Contains(openSchemes, scheme) ||
 			slices.ContainsFunc(c.Options, func(o string) bool { return strings.Contains(o, "listen") })
 	}
+}
+
+func filterListens(graph string) bool {
+	return filteredListener.MatchString(filterEscapes.Replace(graph))
 }
 
 func (c Config) describesPorts() bool {

@@ -48,6 +48,11 @@ func TestAListenerBeyondThisMachineNeedsASecretOrTheOperatorsWord(t *testing.T) 
 		`match.mp4 -filter_complex movie='udp\://[\:\:]\:90'`: false,
 		"movie=listen.mp4 -f lavfi":                           true,
 
+		`movie@in='udp\://0.0.0.0\:9000' -f lavfi`:                          false,
+		`movie=udp'\:'//0.0.0.0'\:'9000 -f lavfi`:                           false,
+		`movie='tcp\://0.0.0.0\:9000':format_opts='listen=1' -f lavfi`:      false,
+		`movie='srt\://0.0.0.0\:9000':format_opts='mode=listener' -f lavfi`: false,
+
 		"listen srt://0.0.0.0:9000?passphrase=A-LONG-SECRET":  true,
 		"listen srt://0.0.0.0:9000 -passphrase A-LONG-SECRET": true,
 		"listen srt://127.0.0.1:9000":                         true,
