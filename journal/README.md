@@ -207,6 +207,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |
 | [ops-5](ops-5.md) | A certificate could expire with no order placed. |
+| [ops-7](ops-7.md) | Open: the audience is counted too low after the origin and a tracker restart. |
+| [ops-8](ops-8.md) | Open: the status says `no_feed` just after the feed has resumed. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
 | [K26](K26.md) | Some viewers missed the base where relays gave most of the upload. |

@@ -53,7 +53,6 @@ Each is a pair of histories that show the origin exactly the same things, but ne
 | [A reuse](num-14.md) | Two origins with no viewer, tracker or encoder in common | One origin |
 | [A gap](num-9.md) | The disk is not whole, and the encoder lost its receipt, or died with a segment in flight | The same, but with one more segment signed, and held by a viewer who is cut off |
 | [A gap](num-9.md) | The disk is not whole, and nobody is watching | The same, but the encoder was cut off while a standby had a turn |
-| [A loss](num-8.md) | The disk and the encoder's memory go together, before a viewer has the segment | No copy is left |
 | [A move of the clock](num-11.md) | A reboot onto a clock that is ahead, and no encoder that kept the time | A longer outage |
 
 Witnesses can also be wrong together. Say that an encoder was cut off, and another then had a turn. If the origin comes back with an image from that very moment, when no standby was waiting, or
@@ -65,4 +64,8 @@ jump after a lost disk would mend the second. A new name is always safe.
 - **Always wait the 5 s.** Every crash would cost viewers the base, out of a delay of 8 s.
 - **Jump after a lost disk if a standby has not called.** One that had merely been stopped cost a gap and 11 segments, with the whole audience agreeing.
 - **Believe a tracker's word of the newest number.** It is unsigned, so a false tracker could use up the numbers. Trackers keep a manifest instead.
-- **Have the encoder save each segment before it hands it over.** While its own disk lasts, that would close the loss, and the gap for a segment in flight. It would also write all the video twice, and put that in every segment's way.
+
+## Not yet tried
+
+If the disk and the encoder's memory go together before a viewer has a segment, [it is lost](num-8.md). That has a cure: the encoder could save each segment before it hands it over.
+While its own disk lasts, that would close the loss, and [the gap](num-9.md) for a segment in flight. It would also write all the video twice, and put that in every segment's way.

@@ -1,0 +1,57 @@
+package origin
+
+import (
+	"net/http/httptest"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"layermesh/internal/core/seeder"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/video/publish"
+	"layermesh/internal/video/store"
+)
+
+func TestTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
+	if known.Bug(t, "ops-8", `just after an acknowledgement, the status is no_feed`) {
+		return
+	}
+	// The announcer keeps real time, so segments are long enough for no delay in the test to matter.
+	format := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}
+	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
+	synctest.Test(t, func(t *testing.T) {
+		s := &Server{
+			ctx: t.Context(), log: quiet, dashboard: dashboard.New(), link: streamlink.Link{Trackers: []string{"http://localhost"}},
+			announcer: newAnnouncer(must(publish.Open(node.Now(), cfg, &store.Mem{})), quiet),
+			seeding: &seeding{
+				loop: node.NewLoop(), udp: func() int64 { return 0 },
+				seeder: seeder.NewSeeder(node.Now(), seeder.Config{Format: format, Upload: 1}, nil, node.Rand()),
+			},
+		}
+		defer s.seeding.loop.Stop()
+		scrape := func() string {
+			synctest.Wait()
+			w := httptest.NewRecorder()
+			s.dashboard.ServeHTTP(w, httptest.NewRequest("GET", "/metrics", nil))
+			return regexp.MustCompile(`layermesh_status{status="(\w+)"} 1`).FindStringSubmatch(w.Body.String())[1]
+		}
+		s.announcer.resume(&cache{})
+		s.watch()
+		must(s.announcer.publish(publish.Handover{ID: "first", Handed: node.Now(), Layers: [][]byte{{1}}}))
+		time.Sleep(300 * time.Millisecond)
+		soon := scrape()
+		time.Sleep(dashboard.Interval)
+		if later := scrape(); later != string(dashboard.OnAir) {
+			t.Fatalf("even at the next look, the status is %s", later)
+		}
+		if soon != string(dashboard.OnAir) {
+			t.Errorf("just after an acknowledgement, the status is %s", soon)
+		}
+	})
+}
