@@ -8,6 +8,6 @@
 before that one has another, or a later one has any (`fetch/turns.go`). From the third failure, a manifest or a block of the base goes to a holder drawn by lot, and a late one is
 no longer waited for from a parent that has had its turn. A turn is a preference and not a filter: a holder that could never be asked would otherwise keep the piece from the rest.
 
-**Cost.** None that shows: see the changelog.
+**Cost.** None that shows: see [the results](../docs/results.md#what-the-mends-of-020-cost).
 
 **Test.** `TestOneParentThatRefusesOneBlockCannotTakeThePicture`, `TestOneRefuserCannotTakeThePictureFromAWholeAudience`, `TestManyParentsCannotRefuseABlockInTurnUntilItIsDue`, and `fetch/turns_test.go`.
