@@ -26,9 +26,9 @@ The witnesses get 5 s. The wait is shorter only for an encoder that has not rest
 
 ## Why it is safe
 
-**Passing over numbers is safe.** Due times are at least 99.8% of a segment apart, and none is signed over a delay and a segment ahead. So any one
-segment, however old, bounds the numbers that were used before this origin started. A jump lands on that bound, and not past it, so the
-same holds after any number of jumps, but for [a segment that followed a pause](num-16.md) of which a jump knew nothing.
+**Passing over numbers is safe.** Due times are at least 99.8% of a segment apart, and none is signed over a delay and a segment ahead. So the broadcast's
+start, which [every witness gives](num-16.md), bounds the numbers that were used before this origin started. A jump lands on that bound, and not past it, so the
+same holds after any number of jumps.
 
 **The next number is safe if the place is really the last.** A whole disk that is no image has recorded every number before it was announced. An own
 receipt with no other encoder's turn leaves only one segment in doubt, and that is the one being handed over. To sign the same bytes in their old

@@ -2,6 +2,7 @@ package stream
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	manifestVersion = 1
+	manifestVersion = 2
 	signingContext  = "layermesh manifest\x00"
 
 	// DigestLen is how much of a block's SHA-256 the manifest keeps. Only the
@@ -23,8 +24,8 @@ const (
 	// byte here, even one that plays only the base.
 	DigestLen = 16
 
-	fixedLen = 1 + 8 + 4 + 8 + 4 + 4 + 1 // version, tag, number, due, length, delay, layers
-	layerLen = 4 + 4 + 2                 // rate, size, packets in a block
+	fixedLen = 1 + 8 + 4 + 6 + 5 + 2 + 3 + 1 // version, tag, number, due, age, length, delay, layers
+	layerLen = 4 + 4 + 2                     // rate, size, packets in a block
 
 	// MaxManifestLen and MaxBlockLen bound the length of a piece.
 	MaxManifestLen = fixedLen + MaxLayers*layerLen + (MaxPieces-1)*DigestLen + ed25519.SignatureSize
@@ -103,9 +104,10 @@ func Sign(key ed25519.PrivateKey, name string, f Format, seq uint32, due mesh.Ti
 	id := Identity{key.Public().(ed25519.PublicKey), name}
 	raw := be.AppendUint64([]byte{manifestVersion}, id.Tag())
 	raw = be.AppendUint32(raw, seq)
-	raw = be.AppendUint64(raw, uint64(due.Milliseconds()))
-	raw = be.AppendUint32(raw, uint32(f.Segment.Milliseconds()))
-	raw = be.AppendUint32(raw, uint32(f.Delay.Milliseconds()))
+	raw = appendMs(raw, due, 6)
+	raw = appendMs(raw, min(max(due-cmp.Or(f.Began, due), 0), MaxAge), 5)
+	raw = appendMs(raw, f.Segment, 2)
+	raw = appendMs(raw, f.Delay, 3)
 	raw = append(raw, byte(len(layers)))
 	pieces := [][]byte{nil}
 	for j, packets := range cut(f, sizes) {
@@ -156,13 +158,14 @@ func decode(raw []byte) (*Manifest, error) {
 		return nil, ErrMalformed
 	}
 	be := binary.BigEndian
-	dueMs, layers, rest := be.Uint64(raw[13:]), int(raw[29]), raw[fixedLen:]
+	dueMs, layers, rest := readUint(raw[13:19]), int(raw[29]), raw[fixedLen:]
 	if dueMs > math.MaxInt64/2/uint64(time.Millisecond) || layers > MaxLayers || len(rest) < layers*layerLen {
 		return nil, ErrMalformed
 	}
 	m := &Manifest{Seq: be.Uint32(raw[9:]), Due: mesh.Time(dueMs) * time.Millisecond, Raw: raw}
-	m.Format.Segment = time.Duration(be.Uint32(raw[21:])) * time.Millisecond
-	m.Format.Delay = time.Duration(be.Uint32(raw[25:])) * time.Millisecond
+	m.Format.Began = m.Due - time.Duration(readUint(raw[19:24]))*time.Millisecond
+	m.Format.Segment = time.Duration(readUint(raw[24:26])) * time.Millisecond
+	m.Format.Delay = time.Duration(readUint(raw[26:29])) * time.Millisecond
 	m.length[ManifestPiece] = int32(len(raw))
 
 	piece, total := 1, int64(0)
@@ -186,6 +189,18 @@ func decode(raw []byte) (*Manifest, error) {
 	}
 	m.digests = rest[:(piece-1)*DigestLen]
 	return m, nil
+}
+
+// appendMs writes whole milliseconds in so many bytes. Every viewer pays for each.
+func appendMs(raw []byte, d time.Duration, width int) []byte {
+	return append(raw, binary.BigEndian.AppendUint64(nil, uint64(d.Milliseconds()))[8-width:]...)
+}
+
+func readUint(field []byte) (n uint64) {
+	for _, b := range field {
+		n = n<<8 | uint64(b)
+	}
+	return n
 }
 
 // Mark is a segment's place in the broadcast. The zero Mark stands for none.

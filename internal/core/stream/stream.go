@@ -22,6 +22,8 @@ const (
 	MaxWindow = 120
 	// MaxSeq is the last segment's number: years away, and far from wrapping.
 	MaxSeq = 1<<31 - 1
+	// MaxAge is the longest ago that a broadcast can be said to have begun: 34 years.
+	MaxAge = (1<<40 - 1) * time.Millisecond
 )
 
 // Identity says which broadcast a viewer wants. One key may sign many
@@ -42,6 +44,9 @@ type Format struct {
 	Segment time.Duration // the length of a segment, in whole milliseconds
 	Delay   time.Duration // from the origin being handed a segment to its being due
 	Ladder  []int         // each layer's own nominal rate in kbit/s, base first
+	// Began is when the first segment was due, or 0 before there is one. It bounds the numbers
+	// that can have been used by any time, for an origin that has lost count.
+	Began mesh.Time
 }
 
 // Validate says what, if anything, makes the format unusable.
@@ -113,7 +118,7 @@ type Verifier interface {
 // Join implements [Verifier].
 func (Identity) Join(_ *Manifest, _ int, parts [][]byte) []byte { return slices.Concat(parts...) }
 
-// Equal reports whether two formats are the same.
+// Equal reports whether two formats have the same settings, whenever they began.
 func (f Format) Equal(g Format) bool {
 	return f.Segment == g.Segment && f.Delay == g.Delay && slices.Equal(f.Ladder, g.Ladder)
 }

@@ -82,6 +82,7 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 		want(name, encode(m))
 	}
 	format := stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 500}}
+	format.Began = script.Start + format.Delay - 299*time.Second
 	seg, err := stream.Sign(key, "final", format, 300, script.Start+format.Delay, [][]byte{[]byte("base"), []byte("more")})
 	if err != nil {
 		t.Fatal(err)

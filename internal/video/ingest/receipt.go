@@ -23,21 +23,22 @@ type receipt struct {
 	standby uint64 // a digest of the name of a feed that was waiting for its turn, or 0
 }
 
-const receiptFormat = "%x.%d.%d.%d.%d.%x.%x.%x.%s"
+const receiptFormat = "%x.%d.%d.%d.%d.%d.%x.%x.%x.%s"
 
 func (r receipt) String() string {
-	return fmt.Sprintf(receiptFormat, r.tag, r.place.Seq, r.place.Due.Milliseconds(), r.format.Segment.Milliseconds(),
+	return fmt.Sprintf(receiptFormat, r.tag, r.place.Seq, r.place.Due.Milliseconds(), r.format.Began.Milliseconds(), r.format.Segment.Milliseconds(),
 		r.format.Delay.Milliseconds(), r.own, r.next, r.standby, join(r.format.Ladder, func(kbps int) int { return kbps }))
 }
 
 func parseReceipt(text string) (r receipt, ok bool) {
-	var dueMs int64
+	var dueMs, beganMs int64
 	var segmentMs, delayMs uint32
 	var ladder string
-	_, err := fmt.Sscanf(text, receiptFormat, &r.tag, &r.place.Seq, &dueMs, &segmentMs, &delayMs, &r.own, &r.next, &r.standby, &ladder)
+	_, err := fmt.Sscanf(text, receiptFormat, &r.tag, &r.place.Seq, &dueMs, &beganMs, &segmentMs, &delayMs, &r.own, &r.next, &r.standby, &ladder)
 	r.place.Due = time.Duration(dueMs) * time.Millisecond
 	r.format = stream.Format{Segment: time.Duration(segmentMs) * time.Millisecond, Delay: time.Duration(delayMs) * time.Millisecond, Ladder: split(ladder)}
-	return r, err == nil && dueMs >= 0 && dueMs <= mesh.Never.Milliseconds()/2 && r.format.Validate() == nil
+	r.format.Began = time.Duration(beganMs) * time.Millisecond
+	return r, err == nil && dueMs >= 0 && dueMs <= mesh.Never.Milliseconds()/2 && beganMs >= -stream.MaxAge.Milliseconds() && beganMs <= dueMs && r.format.Validate() == nil
 }
 
 // show adds the receipt to a handover, as what it is to that segment.

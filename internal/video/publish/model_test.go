@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -83,6 +84,9 @@ func (w *world) announce(seg stream.Segment) {
 		w.fail("number %d was signed for %s, and again for %s", seg.Seq, was, id)
 	} else if !seg.Format.Equal(w.format) {
 		w.fail("segment %d was signed as %v", seg.Seq, seg.Format)
+	}
+	if w.format.Began = cmp.Or(w.format.Began, seg.Format.Began); seg.Format.Began != w.format.Began {
+		w.fail("segment %d says that the broadcast began at %v, not %v", seg.Seq, seg.Format.Began, w.format.Began)
 	}
 	w.video[seg.Seq], w.manifests = id, append(w.manifests, seg.Manifest)
 	if w.newest != nil && seg.Seq > w.newest.Seq {

@@ -95,7 +95,6 @@ type Publisher struct {
 
 	// What the disk and the witnesses have shown.
 	furthest Receipt
-	anchor   Receipt          // the place whose ceiling bounds the numbers used
 	shown    *stream.Manifest // the audience's newest
 	whole    bool             // nothing suggests that the disk has missed a segment
 	forked   bool             // the disk and a witness disagree about the past
@@ -131,9 +130,11 @@ func Open(now mesh.Time, cfg Config, fs store.FS) (*Publisher, error) {
 		return nil, err
 	}
 	record := s.Record()
+	cfg.Format.Began = record.Began
+	cfg.Format.Began = began(cfg.Format, Receipt(record.Mark))
 	p := &Publisher{
 		cfg: cfg, fs: fs, store: s, opened: now, unsaved: len(cfg.Format.Ladder) == 0, manifests: map[uint32]*stream.Manifest{},
-		furthest: Receipt(record.Mark), anchor: Receipt(record.Anchor), whole: record.Whole, forked: record.Anchor != record.Mark,
+		furthest: Receipt(record.Mark), whole: record.Whole, forked: record.Forked,
 		watched: slices.Contains(names, watchedFile),
 	}
 	if cfg.New && record.Seq == 0 {
@@ -148,7 +149,7 @@ func Open(now mesh.Time, cfg Config, fs store.FS) (*Publisher, error) {
 
 // note brings the disk's record up to date. Nothing is announced before it is.
 func (p *Publisher) note() error {
-	if err := p.store.Note(store.Record{Mark: stream.Mark(p.furthest), Anchor: stream.Mark(p.anchor), Whole: p.whole}); err != nil {
+	if err := p.store.Note(store.Record{Mark: stream.Mark(p.furthest), Began: p.cfg.Format.Began, Forked: p.forked, Whole: p.whole}); err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	return nil
@@ -222,6 +223,7 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 		}
 		p.unsaved = false
 	}
+	p.reckon(f, r)
 	if err := p.note(); err != nil {
 		return Result{}, err
 	}
@@ -232,7 +234,7 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 		if p.guessed = cmp.Or(p.guessed, r.Seq); r.Seq > p.furthest.Seq+1 {
 			p.guessed = 0
 		}
-		p.furthest, p.anchor, p.signing, p.whole, p.forked = r, r, true, true, false
+		p.furthest, p.signing, p.whole, p.forked = r, true, true, false
 	}
 	return p.release(r, h.Layers)
 }

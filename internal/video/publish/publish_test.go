@@ -69,7 +69,11 @@ func layersOf(i int) [][]byte {
 func (s *studio) handAt(i int, ready mesh.Time) (Result, error) {
 	s.Helper()
 	s.now = max(s.now, ready)
-	r, err := s.origin.Publish(s.now, Handover{ID: fmt.Sprint(i), Handed: ready, Layers: layersOf(i), Acked: s.acked, Unheard: s.unheard})
+	h := Handover{ID: fmt.Sprint(i), Handed: ready, Layers: layersOf(i), Acked: s.acked, Unheard: s.unheard}
+	if m := s.signed[s.acked.Seq]; m != nil {
+		h.Format = m.Format // as the receipt says
+	}
+	r, err := s.origin.Publish(s.now, h)
 	if err == nil {
 		s.saw(r.Segment.Manifest)
 		s.acked = r.Receipt

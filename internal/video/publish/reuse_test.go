@@ -230,9 +230,5 @@ func TestAPauseBeforeTwoLostDisksReusesNoNumber(t *testing.T) {
 		l.run(10)
 	}
 	t.Run("the first recovery knew of the pause", func(t *testing.T) { twice(t, true) })
-	t.Run("it did not", func(t *testing.T) {
-		if !known.Bug(t, "num-16", `was signed again`) {
-			twice(t, false)
-		}
-	})
+	t.Run("it did not", func(t *testing.T) { twice(t, false) })
 }

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -33,15 +34,21 @@ func follow(f stream.Format, prev Receipt, handed mesh.Time) Receipt {
 	return Receipt{prev.Seq + 1, due}
 }
 
-// ceiling returns the furthest that the broadcast can have got by now, given
-// any one segment of it: no two are due closer together than follow allows. To go on
-// from the ceiling keeps to that too, so that segment, or any earlier, bounds those after the jump.
-func ceiling(f stream.Format, known Receipt, now mesh.Time) Receipt {
-	due := max(horizon(f, now).Truncate(time.Millisecond), known.Due)
-	return Receipt{known.Seq + uint32((due-known.Due)/(f.Segment-slew(f))), due}
+// began returns the latest that a broadcast can have begun, given a place in it and what its format says.
+func began(f stream.Format, r Receipt) mesh.Time {
+	if r.Seq == 0 {
+		return f.Began
+	}
+	step := f.Segment - slew(f)
+	latest := r.Due - min(time.Duration(r.Seq-1), stream.MaxAge/step)*step
+	return min(cmp.Or(f.Began, latest), latest)
 }
 
-// lead orders segments by their ceilings, whatever the time.
-func lead(f stream.Format, r Receipt) float64 {
-	return float64(r.Seq) - float64(r.Due)/float64(f.Segment-slew(f))
+// ceiling returns the furthest that the broadcast can have got by now: no two segments are due closer
+// together than follow allows. It is reckoned from the start, and not from the known place, which may have
+// followed a pause. So it is the same whoever is the witness, and still holds once the numbers have jumped to it.
+func ceiling(f stream.Format, known Receipt, now mesh.Time) Receipt {
+	due := max(horizon(f, now).Truncate(time.Millisecond), known.Due)
+	used := 1 + (due-began(f, known))/(f.Segment-slew(f))
+	return Receipt{max(known.Seq, uint32(min(used, stream.MaxSeq))), due}
 }

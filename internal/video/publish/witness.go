@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -82,6 +83,9 @@ func (p *Publisher) weigh(now mesh.Time, r Receipt, f stream.Format, differs boo
 	astray := !beyond && r.Due > p.furthest.Due+2*slew(p.cfg.Format)
 	// Only another origin, or a clock that was ahead of this one, can have signed it.
 	since := r.Due > horizon(f, p.opened)
+	if !p.whole && f.Equal(p.cfg.Format) {
+		p.reckon(f, r) // a folder that has lost its record knows only of its last segments
+	}
 	if !clash && !beyond && !astray || p.fault != nil {
 		return false
 	}
@@ -116,16 +120,18 @@ func (p *Publisher) weigh(now mesh.Time, r Receipt, f stream.Format, differs boo
 		f = p.cfg.Format
 	}
 	p.whole, p.forked = false, p.forked || foreign || clash || astray || r.Due < p.furthest.Due
-	// Of one history, the latest place gives the lowest ceiling. To jump by an earlier one, from
-	// before a pause, would use numbers that the latest does not bound, should the disk be lost again.
-	if !p.forked || lead(f, r) > lead(f, p.anchor) {
-		p.anchor = r
-	}
+	p.reckon(f, r)
 	p.furthest = Receipt{max(p.furthest.Seq, r.Seq), max(p.furthest.Due, r.Due)}
 	p.reserved = 0
 	// A restart must not forget this. If the disk fails now, nothing is signed until it has taken the record.
 	_ = p.note()
 	return news
+}
+
+// reckon takes the broadcast's start from a place in it. Where witnesses differ, the earliest is the safe one.
+func (p *Publisher) reckon(f stream.Format, r Receipt) {
+	start := began(f, r)
+	p.cfg.Format.Began = min(cmp.Or(p.cfg.Format.Began, start), start)
 }
 
 // same allows for a segment that was repeated to an origin which had lost it: its age is worked out afresh.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
 
@@ -14,7 +15,7 @@ import (
 
 const (
 	recordFile   = "furthest"
-	recordFormat = "%d %d %d %d %q\n"
+	recordFormat = "%d %d %d %t %q\n"
 	// doubted stands in for the birth in a folder that is known to have missed something.
 	doubted = "doubted"
 )
@@ -22,8 +23,10 @@ const (
 // Record is what a folder knows of how far the broadcast has got.
 type Record struct {
 	stream.Mark
-	// Anchor is the segment from which to reckon how many numbers may have been used.
-	Anchor stream.Mark
+	// Began is as in [stream.Format].
+	Began mesh.Time
+	// Forked says that two witnesses have disagreed about the past.
+	Forked bool
 	// Whole says that the folder shows no sign of having missed a segment: it is
 	// not blank, or a copy, and nobody has shown it to be behind.
 	Whole bool
@@ -32,10 +35,10 @@ type Record struct {
 // readRecord takes a file that is missing or damaged to know nothing.
 func readRecord(fs FS, data []byte) (r Record) {
 	var born string
-	if _, err := fmt.Sscanf(string(data), recordFormat, &r.Seq, (*int64)(&r.Due), &r.Anchor.Seq, (*int64)(&r.Anchor.Due), &born); err != nil {
+	if _, err := fmt.Sscanf(string(data), recordFormat, &r.Seq, (*int64)(&r.Due), (*int64)(&r.Began), &r.Forked, &born); err != nil {
 		return Record{}
 	}
-	r.Due, r.Anchor.Due = r.Due*time.Millisecond, r.Anchor.Due*time.Millisecond
+	r.Due, r.Began = r.Due*time.Millisecond, r.Began*time.Millisecond
 	r.Whole = born == fs.Birth(recordFile)
 	return r
 }
@@ -44,9 +47,7 @@ func readRecord(fs FS, data []byte) (r Record) {
 func (s *Store) Record() Record {
 	r := s.record
 	if e := s.Last(); e.Seq > r.Seq {
-		if r.Mark = (stream.Mark{Seq: e.Seq, Due: e.Due}); r.Anchor == s.record.Mark {
-			r.Anchor = r.Mark
-		}
+		r.Mark = stream.Mark{Seq: e.Seq, Due: e.Due}
 	}
 	return r
 }
@@ -61,7 +62,7 @@ func (s *Store) Note(r Record) error {
 		if r.Whole {
 			born = s.fs.Birth(scratch)
 		}
-		return [][]byte{fmt.Appendf(nil, recordFormat, r.Seq, r.Due.Milliseconds(), r.Anchor.Seq, r.Anchor.Due.Milliseconds(), born)}
+		return [][]byte{fmt.Appendf(nil, recordFormat, r.Seq, r.Due.Milliseconds(), r.Began.Milliseconds(), r.Forked, born)}
 	})
 	if s.unnoted = err != nil; err == nil {
 		s.record = r
