@@ -13,5 +13,5 @@ Live, over SRT and RTMP, at 44.1 and 48 kHz, a tone began in the same frame as a
 
 **Cost.** Matroska holds a picture back until the next packet, which is at most a frame.
 
-**Later.** Over RTMP, one packet of sound stamped an hour ahead silenced that hour, since ffmpeg writes none with an earlier time than the last. The first packet after a leap of over 1 s
-is now kept back, so a real gap costs one more packet (`TestOnePacketOfSoundFromTheFutureCostsNoMore`). For a picture so stamped, or two packets in a row, see [feed-10](feed-10.md).
+**Later.** Over RTMP, one packet of sound stamped an hour ahead silenced that hour, since ffmpeg writes none with an earlier time than the last. [feed-10](feed-10.md) has the cure
+(`TestOnePacketOfSoundFromTheFutureCostsNoMore`).

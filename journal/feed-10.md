@@ -1,10 +1,14 @@
-# feed-10: One picture from the future stops the rest
+# feed-10: One picture from the future stopped the rest
 
-**Showed.** In an FLV file, which is what RTMP carries, one picture was stamped an hour ahead. No later picture came. A live feed should be opened again after 4 s without one; that was not tried.
+**Showed.** In an FLV file, which is what RTMP carries, one picture was stamped an hour ahead. No later picture came. Two such packets of sound in a row silenced the rest.
 
-**Cause.** ffmpeg drops every picture with an earlier time than the last, and puts timestamps right only in a transport stream.
+**Cause.** ffmpeg drops, or moves, every packet with an earlier time than the last, and puts timestamps right only in a transport stream. A filter sees one stream and nothing ahead, so cannot tell a stray from a real leap.
 
-**Open.** The cure for sound in [feed-1](feed-1.md) gives up the first packet after a leap. For pictures that would lose each slide of a slow show, so it was not tried.
-Nor does that cure hold for two packets of sound in a row, which it takes for a real leap: the picture goes on in silence. Keeping more back would only move the limit, and was not tried.
+**Mended.** ffmpeg no longer judges times. It is given a mere count as each packet's time of decoding, which Matroska does not keep, so every packet comes out as it came in, with its own time.
+`feed/queue.go` holds a picture until the sound, or the pictures after it, bear that time out. One that is followed by an earlier picture is dropped. Sound was already placed by its time alone, so the filter that kept a packet back is gone.
+A jump back is now closed in any feed, and not only in a transport stream.
 
-**Tests.** Failing: `TestOnePictureFromTheFutureCostsNoMore`, `TestTwoPacketsOfSoundFromTheFutureCostNoMore`.
+**Tests.** `TestOnePictureFromTheFutureCostsNoMore`, `TestTwoPacketsOfSoundFromTheFutureCostNoMore`, `TestAnyFewStraysCostOnlyThemselves`, `TestAJumpOfRTMPsClockCostsNothing`, `TestWithoutSoundThePicturesAfterALeapSayIfItIsReal`.
+
+**Cost.** After a real jump, the pictures wait a quarter of a second. A leap that is kept up for longer than that (2 s, if the sound goes on as before) is believed, and so is the way back. If it was of under 10 s, it is filled with a still.
+Only ffmpeg 5.1 was tried.

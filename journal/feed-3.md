@@ -4,7 +4,11 @@
 
 **Cause.** ffmpeg takes one caller, and nothing watched it until the first picture.
 
-**Mended.** A caller that sends nothing for 6 s is hung up on. One that trickles bytes can still hold the port, but since [sec-1](sec-1.md) it must be one that could as well broadcast.
+**Mended.** A caller that sends nothing for 6 s is hung up on. One that trickles bytes has the 30 s for a first picture that a source which is called has.
 
-**Tests.** `TestSilentCallerDoesNotHoldTheListenerForEver`; and, failing, `TestACallerThatTricklesDoesNotHoldTheListener`.
-No cure for that was tried: ffmpeg does not say when it has been called, and restarting it blindly would now and then hang up on the real sender.
+Those 30 s must not run while nobody calls, or the listener would now and then be restarted under the real sender. On SRT ffmpeg says that it has a caller, if it is told to be verbose. On TCP it says nothing, but lets go of its port, so
+the encoder tries once a second whether that is free.
+
+**Tests.** `TestSilentCallerDoesNotHoldTheListenerForEver`, `TestACallerThatTricklesDoesNotHoldTheListener`, `TestOnlyACallerStartsTheWaitForAPicture`.
+
+**Limit.** ffmpeg still takes one caller at a time, so one that calls again at once can win the port again. Since [sec-1](sec-1.md) it must be one that could as well broadcast.

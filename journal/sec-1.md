@@ -14,4 +14,7 @@ ffmpeg binds `udp://127.0.0.1` to every address, and is now told not to. In Comp
 **Later.** `async:udp:0.0.0.0:9000` and `tls:0.0.0.0:9000?listen=1` still listened to everyone. They are refused, with `sctp:`, `sap:`, a listener within `concat:`, and an SDP file by another name or on the web.
 `-- -i udp://0.0.0.0:9000`, and the same address as a filter's `movie=`, did too, as `ss` showed. Both are refused, and are cases of the first test.
 So are a filter with a name (`movie@in=`), one with quotes within its address, and one that listens by `format_opts`, each of which passed at first.
-The check is still a list of ffmpeg's ways, and does not read the files that an input names. An RTSP source passes it, though its UDP ports may take a stranger's packets; that was not tried.
+
+**An allow-list.** That list of ffmpeg's ways had been got round three times, and is gone. Without `--allow-any-sender` an input must be a file, a device, a plain pattern or an address of a known scheme, and each option must be a known one
+(`feed/allowed.go`). ffmpeg is also told which protocols it may use, so nothing that the input names or answers can open a UDP port. RTSP is asked for on its own connection: on its UDP ports, a stranger's video was taken for the camera's.
+The tests are `TestOnlyWhatIsKnownNotToListenIsAllowed`, `TestADescriptionOfPortsUnderAnotherNameOpensNone` and `TestACameraIsAskedToSendOnItsConnection`. A harmless option that is not on the list needs the flag too.

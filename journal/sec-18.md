@@ -7,11 +7,13 @@
 **Mended.** The packages use variables. On Linux the program blanks any secret in its own command line as it starts. ffmpeg 5.1 reads no input option from a file, so an SRT address with a passphrase
 goes to its standard input, as a playlist of one entry for its `hls` protocol, which passes bytes through untouched. An ffmpeg without that protocol gets the command line, with a warning. The log has only a host and port.
 
-**Still open.** The password or stream key of any other source, such as an RTSP camera, is on ffmpeg's command line. RTSP is not a stream of bytes, so cannot go the same way.
-The `concat` demuxer could hide it, but takes none of the options after `--`; it was not tried.
+Any other address that is called goes the same way as a list for the `concat` demuxer, which can open RTSP and playlists too. The options that ffmpeg lists for its protocols and formats go in that list, and the rest stay outside.
+That demuxer cannot be told a format, so with an unusual `-f` the address is read as bytes.
 
-**Tests.** `TestOtherUsersCannotReadTheEncodersSecrets`, `TestAPasswordWithPunctuationIsNotLogged`; and, failing, `TestOtherUsersCannotReadACamerasPassword`.
+**Still open.** A line of the list cannot hold a line break, so `-headers` with several puts everything back on the command line, with a warning. No escape for one was found.
 
-**Cost.** With a passphrase, SRT's rarer options must be in the address.
+**Tests.** `TestOtherUsersCannotReadTheEncodersSecrets`, `TestAPasswordWithPunctuationIsNotLogged`, `TestOtherUsersCannotReadACamerasPassword`, `TestAHiddenSourceGetsItsPasswordAndOptions`; and, failing, `TestHeadersOfSeveralLinesAreHiddenToo`.
+
+**Cost.** With a passphrase, SRT's rarer options must be in the address. With an unusual `-f`, a protocol takes no options. Of a master playlist, every variant is fetched, so name the one that is wanted.
 
 **Later.** An address with its slashes left out was not blanked (`TestAnAddressWithoutSlashesIsHiddenToo`).

@@ -21,8 +21,9 @@ func arguments() []string {
 	return args
 }
 
-// secretFlags take a value that other users of the machine must not see. The last is ffmpeg's.
-var secretFlags = []string{"--token", "--secret", "--hls-secret", "--ticket-url", "--ice", "--check", "-passphrase"}
+// secretFlags take a value that other users of the machine must not see. Those with one dash are ffmpeg's.
+var secretFlags = []string{"--token", "--secret", "--hls-secret", "--ticket-url", "--ice", "--check",
+	"-passphrase", "-streamid", "-headers", "-cookies", "-rtmp_app", "-rtmp_playpath"}
 
 // publicLen returns how much of the i'th argument anyone may read.
 func publicLen(args []string, i int) int {

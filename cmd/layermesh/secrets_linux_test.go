@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media/mediatest"
 )
 
@@ -126,9 +125,6 @@ func TestKeygenSyncsTheKeysFolder(t *testing.T) {
 
 func TestOtherUsersCannotReadACamerasPassword(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "sec-18", `ffmpeg's command line shows the password`) {
-		return
-	}
 	camera, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

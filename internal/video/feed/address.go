@@ -16,11 +16,6 @@ const PassphraseVariable = "LAYERMESH_FEED_PASSPHRASE"
 var (
 	// ffmpeg lets the slashes be left out, also within a protocol that wraps another.
 	slashless = regexp.MustCompile(`^((?:(?:async|cache|concat|crypto|subfile,[^:]*)[:+])*(?:srt|udp|udplite|s?rtp|rist|sap|tcp|tls|sctp|rtmp[a-z]*|rtsps?|https?)):/{0,2}`)
-	// A list of inputs to be joined may have a listener anywhere in it.
-	joinedListener = regexp.MustCompile(`concat:.*\|(\w+:)*(udp|udplite|s?rtp|rist):|concat:.*[?&](listen|mode=listener)`)
-	// So may a graph of filters, once its quotes and escapes are taken out.
-	filteredListener = regexp.MustCompile(`movie(@[^=]*)?=.*(\b(udp|udplite|s?rtp|rist):|[?&]listen|listen=|(mode|flags)=\+?listen)`)
-	filterEscapes    = strings.NewReplacer(`\`, "", "'", "")
 	// A description of RTP ports, whether in a file or on the web, has ffmpeg take what comes to them.
 	description = regexp.MustCompile(`(?i)^[^?]*\.sdp($|\?)`)
 	hostPort    = regexp.MustCompile(`^(\[[\w:.%]*\]|[\w.-]*)(:\d+)?`)
@@ -75,14 +70,9 @@ func (c Config) resolve() (Config, error) {
 	_, bound := c.tag("localaddr")
 	switch {
 	case c.AnySender:
-	case slices.Contains(c.Options, "-i"): // which comes first, and so is the one that is broadcast
-		return c, errors.New("-i would take the place of the input; give the input before --, and only its options after")
-	case filterListens(c.Input) || slices.ContainsFunc(c.Options, filterListens):
-		return c, errors.New("a filter's source listens, so anyone who can reach it could broadcast as you; give it as the input, or add --allow-any-sender")
+		return c, nil
 	case !c.listens():
-	case joinedListener.MatchString(c.Input):
-		return c, errors.New("one of the joined inputs listens, so anyone who can reach it could broadcast as you; give it alone, or add --allow-any-sender")
-	case c.isLocal() && !c.describesPorts() && slices.Contains(confinedSchemes, scheme) && !bound && !slices.Contains(c.Options, "-localaddr"):
+	case c.isLocal() && !c.describesPorts() && slices.Contains(confinedSchemes, scheme) && !bound:
 		if scheme == "udp" { // which otherwise listens everywhere, whatever the address
 			c.addTag("localaddr", c.host())
 		}
@@ -93,7 +83,7 @@ func (c Config) resolve() (Config, error) {
 		return c, fmt.Errorf("anyone who can reach %s could broadcast as you; set %s to 10 to 79 letters, digits and dashes, "+
 			"and add ?passphrase= and the same to the sender's address", c.name(), PassphraseVariable)
 	}
-	return c, nil
+	return c.confine()
 }
 
 // scheme returns "" unless the input is on the network. Of ffmpeg's nested protocols, it is the innermost.
@@ -133,7 +123,7 @@ func (c Config) discreet(words string) string {
 	if c.scheme() == "" {
 		return words
 	}
-	words = strings.NewReplacer(c.Input, c.name(), hiddenInput, c.name()).Replace(words)
+	words = strings.NewReplacer(c.Input, c.name(), asBytes, c.name(), asPackets, c.name()).Replace(words)
 	return anyURL.ReplaceAllLiteralString(words, c.name())
 }
 
@@ -156,7 +146,7 @@ func (c *Config) addTag(name, value string) {
 	c.Input += joint + name + "=" + value
 }
 
-// listens reports whether ffmpeg would take video from whoever sends it, in any of the ways that it can be told to.
+// listens reports whether ffmpeg would take video from whoever sends it, in any of the usual ways that it can be told to.
 func (c Config) listens() bool {
 	given := func(options ...string) bool {
 		return slices.ContainsFunc(c.Options, func(o string) bool { return slices.Contains(options, o) })
@@ -164,12 +154,10 @@ func (c Config) listens() bool {
 	mode, hasMode := c.tag("mode")
 	_, tagged := c.tag("listen")
 	switch scheme := c.scheme(); {
-	case joinedListener.MatchString(c.Input) || c.describesPorts():
+	case c.describesPorts():
 		return true
 	case scheme == "":
-		// ffmpeg knows a description by its contents too, but a file may name a port only if this option lets it.
-		i := slices.Index(c.Options, "-protocol_whitelist") + 1
-		return i > 0 && i < len(c.Options) && strings.Contains(c.Options[i], "udp")
+		return false
 	case scheme == "srt":
 		return hasMode && mode != "caller"
 	case strings.HasPrefix(scheme, "rtmp") && given("-timeout"):
@@ -181,8 +169,9 @@ func (c Config) listens() bool {
 	}
 }
 
-func filterListens(graph string) bool {
-	return filteredListener.MatchString(filterEscapes.Replace(graph))
+// takesOneCaller reports whether ffmpeg waits for a connection, and then turns others away.
+func (c Config) takesOneCaller() bool {
+	return c.listens() && !c.describesPorts() && c.scheme() != "" && !slices.Contains(openSchemes, c.scheme())
 }
 
 func (c Config) describesPorts() bool {

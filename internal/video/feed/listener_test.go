@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -55,9 +54,6 @@ func TestSilentCallerDoesNotHoldTheListenerForEver(t *testing.T) {
 
 func TestACallerThatTricklesDoesNotHoldTheListener(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "feed-3", `was never heard`) {
-		return
-	}
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -119,5 +115,47 @@ func TestOnlyASenderWithThePassphraseIsHeard(t *testing.T) {
 	}))
 	if err != nil || ctx.Err() != context.Canceled || strings.Contains(log.String(), passphrase) {
 		t.Errorf("%v, %v; the log:\n%s", err, ctx.Err(), &log)
+	}
+}
+
+func TestOnlyACallerStartsTheWaitForAPicture(t *testing.T) {
+	t.Parallel()
+	for _, scheme := range []string{"srt", "rtmp"} {
+		t.Run(scheme, func(t *testing.T) {
+			t.Parallel()
+			c := config(mediatest.FreeAddress(t, scheme))
+			c.Listen = true
+			c, _ = c.resolve()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			decoder, err := c.start(ctx)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer decoder.Wait()
+			defer cancel()
+			for c.isCalled(decoder) && ctx.Err() == nil { // until it has its port
+				time.Sleep(100 * time.Millisecond)
+			}
+			if time.Sleep(2 * time.Second); c.isCalled(decoder) {
+				t.Fatal("it is taken to have a caller, and would be restarted for nothing")
+			}
+			trickle := []string{"-nostdin", "-re", "-f", "lavfi", "-i", "anullsrc=r=100:n=10", "-f", "s16le", "-flush_packets", "1", "srt://" + c.authority()}
+			go func() {
+				for ctx.Err() == nil {
+					if scheme == "srt" {
+						exec.CommandContext(ctx, "ffmpeg", trickle...).Run()
+					} else if caller, err := net.Dial("tcp", c.authority()); err == nil {
+						<-ctx.Done()
+						caller.Close()
+					}
+				}
+			}()
+			for ; !c.isCalled(decoder); time.Sleep(100 * time.Millisecond) {
+				if ctx.Err() != nil {
+					t.Fatal("its caller was never noticed")
+				}
+			}
+		})
 	}
 }

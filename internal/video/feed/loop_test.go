@@ -1,20 +1,20 @@
 package feed
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
 
 func TestATransportStreamWithOneKeyPictureCanBeLooped(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "feed-11", `the loop ended`) {
-		return
-	}
+	t.Parallel()
 	const pictures = 90
 	path := filepath.Join(t.TempDir(), "film.ts")
 	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "testsrc2=s=320x180:r=30", "-f", "lavfi", "-i", "sine", "-t", "3",
@@ -32,5 +32,37 @@ func TestATransportStreamWithOneKeyPictureCanBeLooped(t *testing.T) {
 	})
 	if err != nil {
 		t.Errorf("the loop ended after %d frames: %v", count, err)
+	}
+}
+
+// The longer film is opened afresh each time round, and the shorter is played from memory.
+func TestEachTimeRoundALoopIsTheSame(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"70.ts", "70.mp4", "20.ts"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pictures, _ := strconv.Atoi(name[:2])
+			c := config(filepath.Join(t.TempDir(), name))
+			mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "testsrc2=s=320x180:r=50", "-f", "lavfi", "-i", "sine", "-t", fmt.Sprint(float64(pictures)/50),
+				"-c:v", "libx264", "-preset", "veryfast", "-g", "50", "-c:a", "aac", c.Input)
+			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+			defer stop()
+			var frames []media.Frame
+			c, _ = c.resolve()
+			c.Loop = true
+			c.decode(ctx, &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(_ media.Cadence, f media.Frame) {
+				if frames = append(frames, f); len(frames) == 4*pictures {
+					stop()
+				}
+			}}, nil)
+			if len(frames) < 4*pictures {
+				t.Fatalf("the loop ended after %d frames", len(frames))
+			}
+			for i, f := range frames[pictures : 4*pictures] {
+				if first := frames[i%pictures]; !bytes.Equal(f.Picture, first.Picture) || !bytes.Equal(f.Sound, first.Sound) {
+					t.Fatalf("frame %d differs from the first time round", pictures+i)
+				}
+			}
+		})
 	}
 }

@@ -26,6 +26,7 @@ const (
 	idSegment         = 0x18538067
 	idTracks          = 0x1654ae6b
 	idTrackEntry      = 0xae
+	idTrackNumber     = 0xd7
 	idDefaultDuration = 0x23e383
 	idCluster         = 0x1f43b675
 	idTimestamp       = 0xe7
@@ -39,6 +40,8 @@ const (
 	blockHead = 4
 	// lastMs is over thirty years, and keeps the sums that follow within their types.
 	lastMs = 1 << 40
+	// zeroMs is added to every time, since a feed's may go back to before its first, and Matroska's cannot be negative.
+	zeroMs = 10_000_000_000
 	// A frame rate that is not between these is absurd.
 	leastRate, mostRate = 0.1, 1000
 )
@@ -49,7 +52,8 @@ const (
 // times: after the lists are opened it is a flat run of tagged elements. ffmpeg
 // gives those times in milliseconds.
 func readMatroska(r io.Reader, pictureLen int, p *pacer) error {
-	defer p.finish()
+	q := &queue{pacer: p}
+	defer q.finish()
 	for cluster := int64(0); ; {
 		id, _, err := readNumber(r)
 		if err != nil {
@@ -73,31 +77,34 @@ func readMatroska(r io.Reader, pictureLen int, p *pacer) error {
 			if p.slotRate = 1e9 / float64(unsigned(body)); p.slotRate < leastRate || p.slotRate > mostRate {
 				return errors.New("ffmpeg wrote no frame rate")
 			}
+		case id == idTrackNumber && unsigned(body) == soundTrack:
+			q.hasSound = true
 		case id == idTimestamp:
 			cluster = int64(min(unsigned(body), lastMs))
 		case (id == idBlock || id == idSimpleBlock) && size >= blockHead:
-			ms := cluster + int64(int16(binary.BigEndian.Uint16(body[1:])))
-			if err := addBlock(p, body[0]&0x7f, ms, body[blockHead:], pictureLen); err != nil {
+			ms := cluster - zeroMs + int64(int16(binary.BigEndian.Uint16(body[1:])))
+			if err := addBlock(q, body[0]&0x7f, ms, body[blockHead:], pictureLen); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-func addBlock(p *pacer, track byte, ms int64, data []byte, pictureLen int) error {
-	switch {
+func addBlock(q *queue, track byte, ms int64, data []byte, pictureLen int) error {
+	switch p := q.pacer; {
 	case track == pictureTrack && p.slotRate == 0:
 		return errors.New("ffmpeg wrote no frame rate")
 	case track == pictureTrack && len(data) != pictureLen:
 		return fmt.Errorf("ffmpeg wrote a picture of %d bytes, not %d", len(data), pictureLen)
 	case track == pictureTrack:
-		p.addPicture(int64(math.Round(float64(ms)*p.slotRate/1000)), data)
+		q.addPicture(int64(math.Round(float64(ms)*p.slotRate/1000)), data)
 	case track == captionTrack:
-		p.addCaptions(media.FindCaptions(data))
+		q.addCaptions(media.FindCaptions(data))
 	case track == soundTrack:
 		if p.sound.add(ms*samplesPerMs, data); p.sound.held > maxSoundLen {
 			return errors.New("the feed has sound but no pictures")
 		}
+		q.release()
 	}
 	return nil
 }

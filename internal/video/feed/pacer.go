@@ -53,6 +53,16 @@ func (p *pacer) addPicture(slot int64, data []byte) {
 	}
 }
 
+// rewind has the next frame show a picture that does not follow on from those before.
+func (p *pacer) rewind(slot int64) {
+	if p.cadence.Frames == 0 {
+		p.waiting = nil
+		return
+	}
+	p.finish()
+	p.waiting, p.start = nil, p.start+p.slotTime(slot)-p.frameTime(p.next)
+}
+
 // closeJump has the next frame show the next picture, if the feed's clock has jumped to it.
 func (p *pacer) closeJump() {
 	if p.cadence.Frames == 0 || len(p.waiting) == 0 {
@@ -87,7 +97,7 @@ func (p *pacer) settle() {
 		}
 		step = min(max(1, math.Round(float64(least)/float64(reach))), leastJump/media.SampleRate*p.slotRate)
 		// A first picture that came long before the rest would begin the feed with a rush of repeats.
-		w[0].slot = max(0, w[1].slot-int64(step))
+		w[0].slot = max(min(0, w[0].slot), w[1].slot-int64(step))
 	}
 	fps := p.slotRate / step
 	p.cadence = media.NewCadence(fps/math.Ceil(math.Round(max(fps, 1))/p.mostFPS), p.segment)

@@ -84,14 +84,15 @@ func nudge(data []byte, longer bool) []byte {
 	return slices.Delete(data, best, best+media.SampleLen)
 }
 
-// take returns the sound between two times, with silence for any that has not come, and forgets all before the second.
+// take returns the sound between two times, with silence for any that has not come, and forgets
+// all before the second, and any that is far ahead of both that and the sound which came after it.
 func (s *soundtrack) take(from, to int64) []byte {
 	sound := make([]byte, (to-from)*media.SampleLen)
 	s.packets = slices.DeleteFunc(s.packets, func(p packet) bool {
 		if first := max(from, p.at); first < min(to, p.end()) {
 			copy(sound[(first-from)*media.SampleLen:], p.data[(first-p.at)*media.SampleLen:])
 		}
-		if p.end() > to {
+		if strayed := p.at > max(to, s.end)+leastJump; p.end() > to && !strayed {
 			return false
 		}
 		s.held -= len(p.data)

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -130,14 +129,47 @@ func TestOnePacketOfSoundFromTheFutureCostsNoMore(t *testing.T) {
 }
 
 func TestTwoPacketsOfSoundFromTheFutureCostNoMore(t *testing.T) {
-	if !known.Bug(t, "feed-10", `there is no tone`) {
-		stray(t, 2, true)
-	}
+	stray(t, 2, true)
 }
 
 func TestOnePictureFromTheFutureCostsNoMore(t *testing.T) {
-	if !known.Bug(t, "feed-10", `the light is at -`) {
-		stray(t, 1, false)
+	stray(t, 1, false)
+}
+
+func TestAnyFewStraysCostOnlyThemselves(t *testing.T) {
+	heard := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 10, 7, ""), "-i", "-", "-c", "copy", "-f", "flv", "-")
+	for _, by := range []int32{3600_000, 5000, 700, -2500} {
+		for _, packets := range []int{1, 5} {
+			for _, of := range []string{"pictures", "sound", "both"} {
+				t.Run(fmt.Sprint(packets, " of ", of, " by ", by, " ms"), func(t *testing.T) {
+					left := map[bool]int{false: packets, true: packets}
+					frames := clapperInStep(t, restamp(heard, func(sound bool, ms uint32) uint32 {
+						if (of == "both" || sound == (of == "sound")) && ms > 3000 && left[sound] > 0 {
+							left[sound], ms = left[sound]-1, ms+uint32(by)
+						}
+						return ms
+					}))
+					if frames < 245 || frames > 255 {
+						t.Errorf("ten seconds came out as %d frames", frames)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAJumpOfRTMPsClockCostsNothing(t *testing.T) {
+	film := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 10, 7, ""), "-i", "-", "-c", "copy", "-f", "flv", "-")
+	for _, by := range []int32{3600_000, -3000, -3600_000} {
+		frames := clapperInStep(t, restamp(film, func(_ bool, ms uint32) uint32 {
+			if ms > 4000 {
+				ms += uint32(by)
+			}
+			return 7200_000 + ms
+		}))
+		if frames < 245 || frames > 255 {
+			t.Errorf("with a jump of %d ms, ten seconds came out as %d frames", by, frames)
+		}
 	}
 }
 

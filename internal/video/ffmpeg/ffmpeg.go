@@ -8,13 +8,25 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
 // lastWait is how long a killed ffmpeg has to end. One that is stuck in a driver never does.
 const lastWait = 2 * time.Second
+
+// Verbose, among the arguments, lets [Process.Accepted] work.
+var Verbose = []string{"-v", "level+verbose"}
+
+var (
+	// An option for input that is not a decoder's or a filter's.
+	openingOption = regexp.MustCompile(`(?m)^  (-\w+) +<\w+> +[E.]D\.\.\.`)
+	// level is how a verbose ffmpeg marks a complaint.
+	level = regexp.MustCompile(`\[(panic|fatal|error)\] `)
+)
 
 // Program is ffmpeg's name or path.
 type Program string
@@ -27,16 +39,31 @@ func (p Program) Check() error {
 	return nil
 }
 
-// Reads reports whether the program has one of its protocols, such as "srt", for input.
-func (p Program) Reads(ctx context.Context, protocol string) bool {
+// Protocols returns those that the program has for input, such as "srt".
+func (p Program) Protocols(ctx context.Context) []string {
 	run, err := p.Start(ctx, "-protocols")
 	if err != nil {
-		return false
+		return nil
 	}
 	defer run.Wait()
 	list, _ := io.ReadAll(run.Out)
 	inputs, _, _ := strings.Cut(string(list), "Output:")
-	return slices.Contains(strings.Fields(inputs), protocol)
+	_, inputs, _ = strings.Cut(inputs, "Input:")
+	return strings.Fields(inputs)
+}
+
+// OpeningOptions returns the names of the options that the program's protocols and input formats take.
+func (p Program) OpeningOptions(ctx context.Context) (names []string) {
+	run, err := p.Start(ctx, "-h", "full")
+	if err != nil {
+		return nil
+	}
+	defer run.Wait()
+	help, _ := io.ReadAll(run.Out)
+	for _, match := range openingOption.FindAllSubmatch(help, -1) {
+		names = append(names, string(match[1]))
+	}
+	return names
 }
 
 // Process is a running ffmpeg.
@@ -44,15 +71,20 @@ type Process struct {
 	In  io.WriteCloser
 	Out io.ReadCloser
 
-	killed    <-chan struct{}
-	cmd       *exec.Cmd
-	complaint firstLine
+	killed <-chan struct{}
+	cmd    *exec.Cmd
+	said   stderr
 }
 
 // Start runs the program until it ends, or the context does.
 func (p Program) Start(ctx context.Context, args ...string) (*Process, error) {
-	run := &Process{cmd: exec.CommandContext(ctx, string(p), append([]string{"-nostdin", "-v", "error"}, args...)...)}
-	run.killed, run.cmd.Stderr, run.cmd.SysProcAttr = ctx.Done(), &run.complaint, withParent()
+	quiet := []string{"-v", "error"}
+	if slices.Contains(args, Verbose[1]) {
+		quiet = nil
+	}
+	run := &Process{cmd: exec.CommandContext(ctx, string(p), slices.Concat([]string{"-nostdin"}, quiet, args)...)}
+	run.said.verbose = quiet == nil
+	run.killed, run.cmd.Stderr, run.cmd.SysProcAttr = ctx.Done(), &run.said, withParent()
 	// It parses what strangers send, so it is shown none of this program's secrets.
 	run.cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "LAYERMESH_") })
 	run.cmd.Cancel = func() error {
@@ -93,23 +125,44 @@ func (p *Process) Wait() error {
 }
 
 func (p *Process) wait() error {
-	switch err := p.cmd.Wait(); {
+	err := p.cmd.Wait()
+	switch p.said.endLine(); {
 	case err == nil:
 		return nil
-	case p.complaint.text != "":
-		return errors.New("ffmpeg: " + p.complaint.text)
+	case p.said.complaint != "":
+		return errors.New("ffmpeg: " + p.said.complaint)
 	default:
 		return fmt.Errorf("ffmpeg: %w", err)
 	}
 }
 
-// firstLine keeps ffmpeg's first complaint, of which the rest are usually consequences.
-type firstLine struct{ text string }
+// Accepted reports whether a [Verbose] ffmpeg has taken a caller on SRT.
+func (p *Process) Accepted() bool { return p.said.accepted.Load() }
 
-func (l *firstLine) Write(p []byte) (int, error) {
-	if l.text == "" {
-		line, _, _ := strings.Cut(string(p), "\n")
-		l.text = strings.TrimSpace(line)
+// stderr keeps ffmpeg's first complaint, of which the rest are usually consequences.
+type stderr struct {
+	verbose   bool
+	line      string
+	complaint string
+	accepted  atomic.Bool
+}
+
+func (s *stderr) Write(p []byte) (int, error) {
+	const longest = 4096
+	for part := range strings.Lines(string(p)) { // a line may come in several writes
+		if s.line += part; strings.HasSuffix(part, "\n") || len(s.line) > longest {
+			s.endLine()
+		}
 	}
 	return len(p), nil
+}
+
+func (s *stderr) endLine() {
+	if strings.Contains(s.line, "accept streamid") {
+		s.accepted.Store(true)
+	}
+	if s.complaint == "" && (!s.verbose || level.MatchString(s.line)) {
+		s.complaint = strings.TrimSpace(level.ReplaceAllString(s.line, ""))
+	}
+	s.line = ""
 }

@@ -1,0 +1,64 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Any user of the machine can read ffmpeg's command line, and it takes no option from a file. So an
+// address that may hold a secret goes to its standard input, as a list of one entry, in one of two ways.
+const (
+	// asBytes has it read the address's bytes as if it had been given that. The protocol can take no option.
+	asBytes = "hls+pipe:0"
+	// asPackets has it open the address with options, but in no format other than the one that it finds.
+	asPackets = "pipe:0"
+)
+
+// mayHoldSecret reports whether the input has a passphrase, or anything that could be a password or a stream key.
+func (c Config) mayHoldSecret() bool {
+	if c.scheme() == "srt" {
+		_, passphrase := c.tag("passphrase")
+		_, key := c.tag("streamid")
+		return passphrase || key
+	}
+	return c.scheme() != "" && !c.listens() && (c.Input != c.name() || len(c.Options) > 0)
+}
+
+// hide returns the settings with the address, and the options for opening it, moved to the list.
+func (c Config) hide(ctx context.Context) (Config, error) {
+	protocols := c.FFmpeg.Protocols(ctx)
+	if c.protocols == "" { // a list may name only those that ffmpeg is told of
+		c.protocols = strings.Join(protocols, ",")
+	}
+	format, _ := c.option("-f")
+	if c.scheme() == "srt" || !slices.Contains([]string{"", "rtsp", "hls", "dash", "flv", "mpegts"}, format) {
+		if !slices.Contains(protocols, "hls") {
+			return c, errors.New("this ffmpeg has no hls protocol")
+		}
+		c.given, c.list = asBytes, fmt.Sprintf("#EXTM3U\n#EXTINF:1,\n%s\n#EXT-X-ENDLIST\n", c.Input)
+		return c, nil
+	}
+	quoted := func(s string) string { return "'" + strings.ReplaceAll(s, "'", `'\''`) + "'" }
+	opening, rest := c.FFmpeg.OpeningOptions(ctx), []string(nil)
+	lines := []string{"ffconcat version 1.0", "file " + quoted(c.Input)}
+	for options := slices.Concat(studyBriefly, c.Options); len(options) > 0; options = options[1:] {
+		switch name := options[0]; {
+		case len(options) > 1 && name == "-f":
+			options = options[1:]
+		case len(options) > 1 && name != "-protocol_whitelist" && slices.Contains(opening, name):
+			options = options[1:]
+			lines = append(lines, "option "+name[1:]+" "+quoted(strings.TrimRight(options[0], "\r\n")))
+		default:
+			rest = append(rest, name)
+		}
+	}
+	if slices.ContainsFunc(lines, func(line string) bool { return strings.ContainsAny(line, "\r\n") }) {
+		return c, errors.New("an option has more than one line")
+	}
+	c.given, c.list = asPackets, strings.Join(lines, "\n")+"\n"
+	c.Options = append(rest, "-f", "concat", "-safe", "0", "-auto_convert", "0")
+	return c, nil
+}

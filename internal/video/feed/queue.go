@@ -1,0 +1,104 @@
+package feed
+
+import "layermesh/internal/video/media"
+
+// Times here are in samples.
+const (
+	// leastLeap is a step in the pictures' times that may be a mistake.
+	leastLeap = media.SampleRate
+	// soundWait is how long pictures wait for sound that has stopped.
+	soundWait = 2 * media.SampleRate
+	// doubtWait is how long a feed must keep to a leap for that to be believed, unless its sound went on meanwhile.
+	doubtWait = media.SampleRate / 4
+)
+
+// queue holds pictures, which come with whatever times the feed gave them, until the sound or
+// the pictures after them bear those times out. So one that strays takes no other with it.
+type queue struct {
+	pacer    *pacer
+	hasSound bool
+
+	held       []heldPicture
+	begun      bool
+	last, step int64 // the time of the last to leave, and how long that was after the one before
+}
+
+type heldPicture struct {
+	picture
+	at       int64
+	captions []byte
+}
+
+func (q *queue) addPicture(slot int64, data []byte) {
+	at := q.pacer.slotTime(slot)
+	if q.begun && at <= q.last && !q.isBack(at) {
+		return
+	}
+	// It shows up any that ran ahead of it, and if it goes on from the last to leave, any that fell back.
+	var captions []byte
+	for len(q.held) > 0 {
+		h := q.held[len(q.held)-1]
+		if was, is := q.isBack(h.at), q.isBack(at); is && !was || is == was && h.at < at {
+			break
+		}
+		q.held, captions = q.held[:len(q.held)-1], append(h.captions, captions...)
+	}
+	q.held = append(q.held, heldPicture{picture{slot, data}, at, captions})
+	q.release()
+}
+
+func (q *queue) isBack(at int64) bool { return q.begun && at < q.last-leastLeap }
+
+// addCaptions takes those of the latest picture.
+func (q *queue) addCaptions(triplets []byte) {
+	if n := len(q.held); n > 0 {
+		q.held[n-1].captions = append(q.held[n-1].captions, triplets...)
+	} else {
+		q.pacer.addCaptions(triplets)
+	}
+}
+
+// release passes on the latest picture that is borne out, and all before it.
+func (q *queue) release() {
+	var followed int64 // for how long, by the pictures after it
+	for i := len(q.held) - 1; i >= 0; i-- {
+		at := q.held[i].at
+		if i+1 < len(q.held) {
+			followed += min(max(q.held[i+1].at-at, 0), leastLeap)
+		}
+		if q.isBorneOut(at, followed) {
+			q.pass(i + 1)
+			return
+		}
+	}
+}
+
+func (q *queue) isBorneOut(at, followed int64) bool {
+	expected := q.begun && at > q.last && at-q.last <= q.step+leastLeap
+	if !q.hasSound {
+		return expected || followed >= doubtWait
+	}
+	// Sound that has leapt with it may have strayed with it.
+	sound := &q.pacer.sound
+	return followed >= soundWait || sound.has(at, at+leastLeap) && (expected || followed >= doubtWait || sound.has(at-leastLeap, at-leastLeap/2))
+}
+
+func (q *queue) pass(n int) {
+	for i, h := range q.held[:n] {
+		if !q.begun || h.at < q.last {
+			q.pacer.rewind(h.slot)
+		}
+		q.begun, q.last, q.step = true, h.at, min(max(h.at-q.last, 0), leastJump)
+		q.pacer.addPicture(h.slot, h.data)
+		q.pacer.addCaptions(h.captions)
+		q.held[i] = heldPicture{}
+	}
+	q.held = q.held[n:]
+}
+
+// finish emits all that is held, and leaves the pacer ready for another run of ffmpeg.
+func (q *queue) finish() {
+	q.pass(len(q.held))
+	q.pacer.finish()
+	q.pacer.sound = soundtrack{}
+}

@@ -1,0 +1,31 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"layermesh/internal/video/media"
+)
+
+func TestWithoutSoundThePicturesAfterALeapSayIfItIsReal(t *testing.T) {
+	for name, c := range map[string]struct {
+		then []int64 // after the first twelve slots, of a tenth of a second
+		want string
+	}{
+		"one ahead":   {[]int64{62, 13, 14}, "lno"},
+		"two ahead":   {[]int64{36012, 36013, 14, 15}, "llop"},
+		"one behind":  {[]int64{-50, 13, 14}, "lno"},
+		"a jump on":   {[]int64{36012, 36013, 36014, 36015, 36016}, "mnopq"},
+		"a jump back": {[]int64{-50, -49, -48, -47, -46}, "mnopq"},
+		"a pause":     {[]int64{24, 25, 26, 27}, "llllllllllllmnop"},
+	} {
+		var shown []byte
+		q := queue{pacer: &pacer{segment: time.Second, mostFPS: MostFPS, slotRate: 10, emit: func(_ media.Cadence, f media.Frame) { shown = append(shown, f.Picture...) }}}
+		for i, slot := range append([]int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, c.then...) {
+			q.addPicture(slot, []byte{'a' + byte(i)})
+		}
+		if q.finish(); string(shown) != "abcdefghijkl"+c.want {
+			t.Errorf("%s: got %s", name, shown)
+		}
+	}
+}
