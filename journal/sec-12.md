@@ -1,4 +1,4 @@
-# sec-12: a stranger could stall two others' connection, or end a dial to the origin (partly open)
+# sec-12: a stranger could stall two others' connection, or end their dial
 
 **How it showed.** A stranger passed a viewer's Offer on to its parent, and the two then lost their packets for seconds. A neighbour's Offer in the origin's name ended a dial to it.
 An unlisted proxy at a carrier's or link-local address was taken for the client, and so made the internet its neighbour.
@@ -9,5 +9,8 @@ An unlisted proxy at a carrier's or link-local address was taken for the client,
 
 **Tests.** `TestAStrangerCannotInterruptTwoOthersConnection`, `TestASecondHandshakeWithAnAddressDoesNotStealIt`, `TestANeighbourCannotEndADialThatItDoesNotCarry`, `TestHearsayDoesNotHoldUpADialThroughATracker`, `TestAnUnlistedProxyThatAddsAHeaderIsNotTakenForANeighbour`.
 
-**Open.** Between two neighbours' words there is still nothing to choose, so one who knows whom a viewer is dialling through another can end that dial: `TestANeighbourCannotEndADialThroughAnother`.
-Nothing was built. Ignoring such an Offer would stall two who really dial each other at once. The cure is to sign Offers, or to run both handshakes until one is proved.
+**Later.** Between two neighbours' words there was still nothing to choose, so one who knew whom a viewer was dialling through another could end that dial, at either end, or hold it up by offering first. An Offer through a neighbour now
+has a seal: its maker's signature, for that destination. One without displaces no handshake, and no dial waits for it. Running both handshakes was not chosen, since each end might then keep the one that the other dropped.
+See `TestANeighbourCannotEndADialThroughAnother`, `TestAForgedOfferNeitherHoldsUpADialNorEndsAnAnswer` and `TestOfTwoWhoDialAtOnceThroughNeighboursOneAnswers`.
+
+**Cost.** 96 bytes in such an Offer, which the simulator does not count. A neighbour that once carried an Offer between the same two can still play it again.

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -12,8 +13,11 @@ import (
 
 const (
 	proofContext = "layermesh proof\x00"
+	offerContext = "layermesh offer\x00"
 	proofLen     = 1 + addrLen + ed25519.PublicKeySize + ed25519.SignatureSize
 	addrLen      = 8
+	// A seal is a key, and its signature.
+	sealLen = ed25519.PublicKeySize + ed25519.SignatureSize
 
 	// anonymousBit keeps the addresses that anyone can make apart from those that
 	// the broadcaster gives out.
@@ -61,15 +65,35 @@ func verify(s stream.Identity, binding, msg []byte) mesh.Addr {
 	if len(msg) != 1+proofLen || msg[0] != msgProof || msg[1] != wire.Version {
 		return 0
 	}
-	addr, rest := mesh.Addr(be.Uint64(msg[2:])), msg[2+addrLen:]
-	key, signature := ed25519.PublicKey(rest[:ed25519.PublicKeySize]), rest[ed25519.PublicKeySize:]
-	entitled := addr == addrOf(key) || key.Equal(s.Key) && !IsAnonymous(addr) && !addr.IsTracker()
-	if !entitled || !ed25519.Verify(key, claim(s, addr, binding), signature) {
-		return 0
+	if addr := mesh.Addr(be.Uint64(msg[2:])); isSigned(s, addr, claim(s, addr, binding), msg[2+addrLen:]) {
+		return addr
 	}
-	return addr
+	return 0
+}
+
+// isSigned reports whether a seal is on a text, and by a key that has the right to an address.
+func isSigned(s stream.Identity, addr mesh.Addr, text, seal []byte) bool {
+	key, signature := ed25519.PublicKey(seal[:ed25519.PublicKeySize]), seal[ed25519.PublicKeySize:]
+	entitled := addr == addrOf(key) || key.Equal(s.Key) && !IsAnonymous(addr) && !addr.IsTracker()
+	return entitled && ed25519.Verify(key, text, signature)
 }
 
 func claim(s stream.Identity, addr mesh.Addr, binding []byte) []byte {
 	return append(be.AppendUint64(be.AppendUint64([]byte(proofContext), s.Tag()), uint64(addr)), binding...)
+}
+
+// seal returns what shows an offer to be this identity's, and meant for an address.
+func (id Identity) seal(s stream.Identity, to mesh.Addr, offer signal) []byte {
+	return slices.Concat(id.key.Public().(ed25519.PublicKey), ed25519.Sign(id.key, offerClaim(s, id.addr, to, offer)))
+}
+
+// isSealed reports whether an offer was made by the address that it is said to be from.
+func isSealed(s stream.Identity, from, to mesh.Addr, offer signal) bool {
+	return len(offer.seal) == sealLen && isSigned(s, from, offerClaim(s, from, to, offer), offer.seal)
+}
+
+// offerClaim leaves out the candidates, which a relay may thin.
+func offerClaim(s stream.Identity, from, to mesh.Addr, offer signal) []byte {
+	b := be.AppendUint64(be.AppendUint64(be.AppendUint64([]byte(offerContext), s.Tag()), uint64(from)), uint64(to))
+	return appendText(appendText(append(be.AppendUint32(b, offer.session), offer.Fingerprint[:]...), offer.Ufrag), offer.Password)
 }

@@ -17,9 +17,13 @@ type nearness uint8
 
 const (
 	far         nearness = iota // anywhere on the internet
-	sameNetwork                 // on a private network, or behind the same public address
+	sameAddress                 // behind the same public one, as a household is, and so are strangers at a carrier
+	sameNetwork                 // on a private network
 	sameMachine
 )
+
+// firstPassingPort is where systems begin the ports that they hand out, as to a viewer. A network's own services are below it.
+const firstPassingPort = 1 << 15
 
 // reach returns how near one must be to have any business with an address.
 func reach(ip netip.Addr) nearness {
@@ -41,14 +45,20 @@ func between(a, b netip.Addr) nearness {
 	case !a.IsValid() || !b.IsValid():
 		return far
 	case reach(a) == far && fair.SourceOf(a) == fair.SourceOf(b):
-		return sameNetwork
+		return sameAddress
 	}
 	return min(reach(a), reach(b))
 }
 
 // within returns the candidates that a node so near may name.
 func within(near nearness, candidates []Candidate) []Candidate {
-	return slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return reach(c.IP) > near })
+	return slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool {
+		need := reach(c.IP)
+		if need == sameNetwork && c.Port >= firstPassingPort {
+			need = sameAddress
+		}
+		return need > near
+	})
 }
 
 // sharePublicAddress reports whether two nodes claim to be behind the same one.

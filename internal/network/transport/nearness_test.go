@@ -21,7 +21,7 @@ func prying(kind byte, near nearness) signal {
 }
 
 // probes is how many of those a sender of each nearness may have probed.
-var probes = [...]int{far: 1, sameNetwork: 3, sameMachine: 4}
+var probes = [...]int{far: 1, sameAddress: 2, sameNetwork: 3, sameMachine: 4}
 
 func TestOnlyPublicAddressesAreAnyonesToName(t *testing.T) {
 	for want, all := range map[nearness][]string{
@@ -46,8 +46,8 @@ func TestATrackerSaysHowNearASenderIs(t *testing.T) {
 		{"203.0.113.1", "192.168.1.2", far},
 		{"203.0.113.1", "127.0.0.1", far},
 		{"unknown", "unknown", far},
-		{"203.0.113.1", "203.0.113.1", sameNetwork},
-		{"2001:db8:0:100::1", "2001:db8:0:101::1", sameNetwork},
+		{"203.0.113.1", "203.0.113.1", sameAddress},
+		{"2001:db8:0:100::1", "2001:db8:0:101::1", sameAddress},
 		{"10.0.0.1", "192.168.1.2", sameNetwork},
 		{"10.0.0.1", "127.0.0.1", sameNetwork},
 		{"127.0.0.1", "::1", sameMachine},
@@ -152,11 +152,28 @@ func TestOneSourcesIdentitiesDisplaceOnlyEachOther(t *testing.T) {
 
 // Thousands of strangers may share a carrier's address, and a tracker takes them for one household.
 func TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHomeNetwork(t *testing.T) {
-	if known.Bug(t, "K44", `would be probed`) {
-		return
-	}
 	carrier, router := netip.MustParseAddr("203.0.113.1"), Candidate{IP: netip.MustParseAddr("192.168.1.1"), Port: 53}
 	if len(within(between(carrier, carrier), []Candidate{router})) > 0 {
 		t.Errorf("%v would be probed", router.IP)
+	}
+}
+
+var housemate = Candidate{IP: netip.MustParseAddr("192.168.1.7"), Port: 51000}
+
+func TestTwoInOneHouseMayProbeEachOther(t *testing.T) {
+	home := netip.MustParseAddr("203.0.113.1")
+	if len(within(between(home, home), []Candidate{housemate})) == 0 {
+		t.Error("they could meet only if their router turns packets back")
+	}
+}
+
+// The viewer is told the very same as in the test above, so both cannot pass.
+func TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHighPort(t *testing.T) {
+	if known.Bug(t, "K44", `would be probed`) {
+		return
+	}
+	carrier := netip.MustParseAddr("203.0.113.1")
+	if len(within(between(carrier, carrier), []Candidate{housemate})) > 0 {
+		t.Errorf("%v would be probed", housemate.IP)
 	}
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/sha256"
 	"net/netip"
+	"slices"
 	"strings"
 )
 
@@ -17,6 +18,9 @@ const (
 	sigUnreachable            // from the relay, on that node's behalf
 )
 
+// sealed is added to the kind of an offer that has a seal.
+const sealed = 8
+
 // signal is one step of a handshake.
 type signal struct {
 	kind    byte
@@ -30,6 +34,8 @@ type Description struct {
 	Fingerprint     [sha256.Size]byte // of the DTLS certificate
 	Ufrag, Password string            // for ICE
 	Candidates      []Candidate
+
+	seal []byte // by which an offer through a neighbour shows whose it is
 }
 
 // Candidate is a UDP address at which a node may be reached.
@@ -58,7 +64,11 @@ const (
 )
 
 func (s signal) append(b []byte) []byte {
-	b = be.AppendUint32(append(b, byte(s.near)<<4|s.kind), s.session)
+	first := byte(s.near)<<4 | s.kind
+	if s.seal != nil {
+		first |= sealed
+	}
+	b = append(be.AppendUint32(append(b, first), s.session), s.seal...)
 	if s.kind > sigAnswer {
 		return b
 	}
@@ -83,6 +93,9 @@ func decodeSignal(b []byte) (s signal, ok bool) {
 	r := reader{rest: b}
 	first := r.next(1)[0]
 	s.kind, s.near, s.session = first&0xf, nearness(first>>4), be.Uint32(r.next(4))
+	if s.kind == sealed|sigOffer {
+		s.kind, s.seal = sigOffer, slices.Clone(r.next(sealLen))
+	}
 	if s.kind == sigOffer || s.kind == sigAnswer {
 		copy(s.Fingerprint[:], r.next(sha256.Size))
 		s.Ufrag, s.Password = r.text(), r.text()
