@@ -27,7 +27,7 @@ const (
 	leastUnearned = 10 * grant
 	leastSaved    = 100 * grant
 
-	// mostHeld is all that an honest connection could have waiting, in both directions at once.
+	// mostHeld is all that an honest connection could have waiting, in either direction.
 	mostHeld = 6 << 20
 	// mostHeldByAll is a second of a gigabit.
 	mostHeldByAll = 128 << 20
@@ -53,6 +53,7 @@ type account struct {
 	source mesh.Source // 0 until ICE has found the far end
 	credit int
 	held   int
+	toSend int // of that
 }
 
 func newBudget(upload float64) *budget {
@@ -117,13 +118,26 @@ func (a *account) afford(bytes int) bool {
 
 // hold changes the memory that is put down to the connection, and reports whether it may go on.
 func (a *account) hold(bytes int) bool {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	return a.change(bytes)
+}
+
+// holdToSend sets how much of that is for what waits to leave.
+func (a *account) holdToSend(bytes int) {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	more := bytes - a.toSend
+	a.toSend = bytes
+	a.change(more)
+}
+
+func (a *account) change(bytes int) bool {
 	b := a.budget
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	if _, open := b.holders[a]; !open {
 		return false
 	}
-	if a.held, b.held = a.held+bytes, b.held+bytes; a.held > mostHeld {
+	if a.held, b.held = a.held+bytes, b.held+bytes; max(a.toSend, a.held-a.toSend) > mostHeld {
 		b.remove(a)
 		a.end()
 	}

@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -114,6 +115,62 @@ func TestAnHonestParentIsNeverTakenToHoldTooMuch(t *testing.T) {
 	}
 	if s.account.held > blockLen {
 		t.Errorf("when all has been read, %d bytes are still put down to it", s.account.held)
+	}
+}
+
+// Each end sends all that the transport lets it, while one is too busy to read.
+func TestAnHonestConnectionOutlastsABusyReader(t *testing.T) {
+	for _, short := range []int{600, 2200, 4400} {
+		t.Run(fmt.Sprint("slices of ", short, " bytes, and then of four packets"), func(t *testing.T) {
+			w := newWorld(t)
+			ann, bob := w.viewer(), w.viewer()
+			ann.meet(bob, w.tracker.addr)
+			for _, size := range []int{short, 4400, 4400} {
+				slice, slices, requests := block(size), 2*wire.MaxFrame/size*9/10, 500
+				bob.loop.Do(func(mesh.Time) {
+					for range requests {
+						ann.send(bob.addr, hello)
+					}
+					for range slices {
+						ann.send(bob.addr, slice)
+						bob.net.Send(ann.addr, slice)
+					}
+					time.Sleep(500 * time.Millisecond)
+				})
+				for range requests + slices {
+					bob.want("frame", ann.addr)
+				}
+				for range slices {
+					ann.want("frame", bob.addr)
+				}
+				ann.chat(bob)
+			}
+		})
+	}
+}
+
+func TestMessagesThatPionKeepsAfterTheyAreReadStillCount(t *testing.T) {
+	var i intruder
+	ended := false
+	s := &screen{account: newBudget(0).open(false, func() { ended = true })}
+	arrive := func(parts int) {
+		for range parts {
+			s.inspect(append(make([]byte, sctpHeader), i.data(0, 1, i.messages, 53, make([]byte, 1100))...))
+		}
+		i.messages++
+	}
+	for range mostWaiting {
+		arrive(1)
+	}
+	for range mostWaiting {
+		s.taken(transport.Bulk)
+	}
+	for range mostWaiting - 1 {
+		arrive(50)
+		s.taken(transport.Bulk)
+	}
+	if !ended {
+		t.Error("the connection goes on")
 	}
 }
 

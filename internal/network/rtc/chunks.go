@@ -49,6 +49,9 @@ const (
 	// mostAhead is how far a message's number may be from the next to be read. It is further
 	// than a connection could hold, and near enough for numbers of 16 bits to compare.
 	mostAhead = 1 << 14
+	// mostWaiting is how many of a lane's messages are taken beyond the next to be read: a full window of the longest slices.
+	// SCTP's window would let an honest sender of shorter ones make pion keep more than a connection may hold.
+	mostWaiting = 256
 	// mostChores bounds a packet's chunks that are not data, since each may draw a packet or a pass over all in flight.
 	mostChores = 3
 )
@@ -68,12 +71,11 @@ type screen struct {
 	mu       sync.Mutex
 	arriving [2]arrivals // by lane
 	// Of what is leaving:
-	tag     uint32 // in this end's INIT
-	unsent  int    // messages whose last part has never left
-	newest  uint32 // TSN
-	began   bool   // newest is set
-	lag     int    // how far behind newest was the last chunk to be sent again
-	charged int
+	tag    uint32 // in this end's INIT
+	unsent int    // messages whose last part has never left
+	newest uint32 // TSN
+	began  bool   // newest is set
+	lag    int    // how far behind newest was the last chunk to be sent again
 }
 
 // arrivals is the messages of one lane that pion keeps.
@@ -142,6 +144,9 @@ func (s *screen) Read(b []byte) (int, error) {
 func (s *screen) inspect(packet []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.isEarly(packet) {
+		return errNeedless // it will be sent again
+	}
 	var verdict error
 	chores, cost := 0, 0
 	for c := range chunksOf(packet) {
@@ -167,6 +172,30 @@ func (s *screen) inspect(packet []byte) error {
 	return verdict
 }
 
+// isEarly reports whether a packet has data, and all of that would have too many messages before it.
+// Were one chunk enough, the data that the others wait for could be lost with it each time.
+func (s *screen) isEarly(packet []byte) (early bool) {
+	for c := range chunksOf(packet) {
+		if !c.isData() {
+			continue
+		}
+		lane := int(be.Uint16(c.value[4:]))
+		if lane >= len(s.arriving) || s.arriving[lane].ahead(c) < mostWaiting {
+			return false
+		}
+		early = true
+	}
+	return early
+}
+
+// ahead returns how far a chunk's message is from the next to be read.
+func (a *arrivals) ahead(c chunk) int {
+	if c.kind == chunkInterleaved {
+		return int(int32(be.Uint32(c.value[8:]) - uint32(a.next)))
+	}
+	return int(int16(be.Uint16(c.value[6:]) - uint16(a.next)))
+}
+
 // arrive notes a chunk of data, and returns how much more is held for it.
 func (s *screen) arrive(c chunk, cost int) (more int, ok bool) {
 	lane := int(be.Uint16(c.value[4:]))
@@ -174,10 +203,7 @@ func (s *screen) arrive(c chunk, cost int) (more int, ok bool) {
 		return 0, false
 	}
 	a, id := &s.arriving[lane], be.Uint32(c.value)
-	ahead := int(int16(be.Uint16(c.value[6:]) - uint16(a.next)))
-	if c.kind == chunkInterleaved {
-		ahead = int(int32(be.Uint32(c.value[8:]) - uint32(a.next)))
-	}
+	ahead := a.ahead(c)
 	if ahead < 0 || ahead > mostAhead {
 		return 0, ahead < 0 && ahead >= -mostAhead // it was sent again, and pion will only acknowledge it
 	}
@@ -239,8 +265,7 @@ func (s *screen) queued(messages, bytes int) {
 	defer s.mu.Unlock()
 	s.unsent += messages
 	cost := bytes + (s.unsent+s.lag)*chunkCost
-	s.account.hold(cost - s.charged)
-	s.charged = cost
+	s.account.holdToSend(cost)
 }
 
 // Write loses a packet that has nothing new in it, unless the account can afford it.
