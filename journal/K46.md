@@ -1,7 +1,14 @@
-# K46: one television's token admits any number of players (open)
+# K46: one television's token admitted any number of players
 
-**How it shows.** Whoever has a token, or the session that it was exchanged for, can play to the end of the broadcast, and so can everyone that it is passed to: `TestOneTokenDoesNotAdmitAnyNumberOfTelevisions`.
+**How it showed.** Whoever had a token, or the session that it was exchanged for, could play to the end of the broadcast, and so could everyone that it was passed to.
 
-**Cause.** Sessions are signed and not stored, so that they hold at every relay. A relay cannot count the players behind a CDN, and has no way to hear of a revocation.
+**Cause.** Sessions are signed and not stored, so that they hold at every relay, and a relay cannot count the players behind a CDN.
 
-**Tried.** Nothing was built. A limit on each token's requests would turn away honest televisions, since a site's tokens of the same second are identical unless it adds a claim of its own. A token's `until` limits the harm.
+**Mended.** It can count playlists, which no cache keeps and every player must go on reading. Each relay serves a token and its sessions 32 a second, and 64 at once. That is a household with room to spare, and a crowd on one token all stall.
+Tokens of one second were identical, so the program's and the example's now have a random `jti`.
+
+**Tests.** `TestOneTokenDoesNotAdmitAnyNumberOfTelevisions`, `TestACrowdOnOneSessionIsHeldBackAndNoOtherHousehold`.
+
+**Cost.** A site must make each token differ, or the televisions of one second share a limit. Whoever has a token can stall its owner.
+
+**Limits.** Like any ticket, a token cannot be taken back, and its `until` is what ends it. One who has paid can still pass on the playlists, as they can the video.

@@ -4,6 +4,7 @@ package ticket
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -62,10 +63,14 @@ func (i Issuer) Ticket(holder ed25519.PublicKey, expires time.Time) string {
 	return i.sign(payload{Confirmation: &confirmation{jwk{"OKP", "Ed25519", KeyText(holder)}}}, expires)
 }
 
+// idLen is 60 bits.
+const idLen = 12
+
 // Bearer returns a token that admits HLS players until it expires. They may then
 // play until the second time, or if that is zero, for as long as the broadcast lasts.
 func (i Issuer) Bearer(expires, until time.Time) string {
 	p := payload{Scope: hlsScope}
+	p.ID = rand.Text()[:idLen] // or all of one second would be the same, and share one household's limit
 	if !until.IsZero() {
 		p.Until = jwt.NewNumericDate(until)
 	}

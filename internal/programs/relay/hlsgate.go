@@ -9,8 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"sync"
+	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
 	"layermesh/internal/network/ticket"
 )
 
@@ -21,7 +24,14 @@ const (
 	sessionLen  = sessionBody + 16
 )
 
+// A player reads a playlist or two for each segment, and several as it starts. A token allows for a household's, with short segments.
+const (
+	readEvery   = time.Second / 32
+	readsAtOnce = 64
+)
+
 var (
+	errShared     = errors.New("too many are playing from this address; take one of your own from the broadcaster's site")
 	errNoSecret   = errors.New("this relay serves no HLS, since it was started without --hls-secret")
 	errNoTime     = errors.New("this relay has yet to join the broadcast; try again in a moment")
 	errBadSession = errors.New("this address was not given out here; start again from the broadcaster's site")
@@ -37,6 +47,9 @@ type hlsGate struct {
 	rule       ticket.Rule
 	secret     []byte
 	originTime func() (now mesh.Time, known bool)
+
+	mu    sync.Mutex
+	reads fair.Tally // by token
 }
 
 // segmentKey returns the [hls.Server.Key] of a broadcast. With no secret, nobody is to know the names.
@@ -50,7 +63,7 @@ func segmentKey(rule ticket.Rule, secret []byte) []byte {
 }
 
 // admit implements [hls.Server.Admit].
-func (g hlsGate) admit(query url.Values) (onward string, err error) {
+func (g *hlsGate) admit(query url.Values) (onward string, err error) {
 	now, known := g.originTime()
 	switch {
 	case len(g.secret) == 0:
@@ -67,7 +80,7 @@ func (g hlsGate) admit(query url.Values) (onward string, err error) {
 	return "session=" + session, g.check(now, session)
 }
 
-func (g hlsGate) begin(now mesh.Time, token string) (session string, err error) {
+func (g *hlsGate) begin(now mesh.Time, token string) (session string, err error) {
 	admits, until, err := g.rule.CheckBearer(token)
 	if err != nil {
 		return "", err
@@ -77,7 +90,7 @@ func (g hlsGate) begin(now mesh.Time, token string) (session string, err error) 
 	return base64.RawURLEncoding.EncodeToString(append(body, g.mac(body)...)), admits.At(now)
 }
 
-func (g hlsGate) check(now mesh.Time, session string) error {
+func (g *hlsGate) check(now mesh.Time, session string) error {
 	b, err := base64.RawURLEncoding.DecodeString(session)
 	switch {
 	case err != nil || len(session) != base64.RawURLEncoding.EncodedLen(sessionLen) || len(b) != sessionLen,
@@ -86,10 +99,21 @@ func (g hlsGate) check(now mesh.Time, session string) error {
 	case now >= mesh.Time(binary.BigEndian.Uint64(b)):
 		return errEnded
 	}
+	return g.count(now, mesh.Source(binary.BigEndian.Uint64(b[8:])))
+}
+
+// count charges a token for a playlist. Behind a CDN players cannot be told apart, but each must keep reading those.
+func (g *hlsGate) count(now mesh.Time, token mesh.Source) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.reads.Debt(now, token) >= readsAtOnce*readEvery {
+		return errShared
+	}
+	g.reads.Add(now, token, readEvery, 2*readsAtOnce*readEvery)
 	return nil
 }
 
-func (g hlsGate) mac(body []byte) []byte {
+func (g *hlsGate) mac(body []byte) []byte {
 	mac := hmac.New(sha256.New, g.secret)
 	fmt.Fprintf(mac, "layermesh hls session\x00%s\x00%s", g.rule.Audience, body)
 	return mac.Sum(nil)[:sessionLen-sessionBody]

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/network/ticket"
 )
 
@@ -16,7 +15,7 @@ func TestATelevisionOnceAdmittedPlaysToTheEndAtAnyRelay(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	site, hour := ticket.Issuer{Key: key, Audience: "final"}, func(n int64) time.Time { return time.Unix(3600*n, 0) }
 	at := func(hours mesh.Time, broadcast, secret, query string) (string, error) {
-		g := hlsGate{ticket.Rule{Issuer: public, Audience: broadcast}, []byte(secret), func() (mesh.Time, bool) { return hours * time.Hour, hours > 0 }}
+		g := hlsGate{rule: ticket.Rule{Issuer: public, Audience: broadcast}, secret: []byte(secret), originTime: func() (mesh.Time, bool) { return hours * time.Hour, hours > 0 }}
 		return g.admit(must(url.ParseQuery(query)))
 	}
 	token := "token=" + site.Bearer(hour(2), time.Time{})
@@ -57,11 +56,8 @@ func TestOnlyRelaysWithTheSameSecretAndBroadcastNameSegmentsAlike(t *testing.T) 
 }
 
 func TestOneTokenDoesNotAdmitAnyNumberOfTelevisions(t *testing.T) {
-	if known.Bug(t, "K46", `one token admitted`) {
-		return
-	}
 	public, key, _ := ed25519.GenerateKey(nil)
-	g := hlsGate{ticket.Rule{Issuer: public, Audience: "final"}, []byte("s"), func() (mesh.Time, bool) { return time.Hour, true }}
+	g := hlsGate{rule: ticket.Rule{Issuer: public, Audience: "final"}, secret: []byte("s"), originTime: func() (mesh.Time, bool) { return time.Hour, true }}
 	token, admitted := ticket.Issuer{Key: key, Audience: "final"}.Bearer(time.Unix(7200, 0), time.Time{}), 0
 	for range 1000 {
 		if _, err := g.admit(url.Values{"token": {token}}); err == nil {
@@ -70,5 +66,32 @@ func TestOneTokenDoesNotAdmitAnyNumberOfTelevisions(t *testing.T) {
 	}
 	if admitted > 100 {
 		t.Errorf("one token admitted %d at once", admitted)
+	}
+}
+
+func TestACrowdOnOneSessionIsHeldBackAndNoOtherHousehold(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	now, site := time.Hour, ticket.Issuer{Key: key, Audience: "final"}
+	g := hlsGate{rule: ticket.Rule{Issuer: public, Audience: "final"}, secret: []byte("s"), originTime: func() (mesh.Time, bool) { return now, true }}
+	begin := func() url.Values { // in the same second
+		return must(url.ParseQuery(must(g.admit(url.Values{"token": {site.Bearer(time.Unix(7200, 0), time.Time{})}}))))
+	}
+	leaked, household, served := begin(), begin(), 0
+	const seconds = 60
+	for range 4 * seconds {
+		now += time.Second / 4
+		for range 250 {
+			if _, err := g.admit(leaked); err == nil {
+				served++
+			}
+		}
+		for range 6 {
+			if _, err := g.admit(household); err != nil {
+				t.Fatalf("six televisions that each read four playlists a second: %v", err)
+			}
+		}
+	}
+	if served > 40*seconds {
+		t.Errorf("of a thousand players on one session, %d were served each second", served/seconds)
 	}
 }
