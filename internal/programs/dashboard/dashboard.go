@@ -86,6 +86,7 @@ type Dashboard struct {
 
 	mu      sync.Mutex
 	latest  Snapshot
+	refresh func(*Snapshot)
 	history []point
 	relays  map[string]relayed
 	// balance is the bytes played, less those sent. It dips whenever video is sent and has yet
@@ -95,7 +96,7 @@ type Dashboard struct {
 
 // New returns a dashboard with a button for each action.
 func New(actions ...Action) *Dashboard {
-	d := &Dashboard{actions: actions, relays: map[string]relayed{}}
+	d := &Dashboard{actions: actions, refresh: func(*Snapshot) {}, relays: map[string]relayed{}}
 	files, _ := fs.Sub(page, "page") // fails only for a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
@@ -107,6 +108,13 @@ func New(actions ...Action) *Dashboard {
 	// Another site, open in the operator's browser, must not press the buttons.
 	d.Handler = http.NewCrossOriginProtection().Handler(mux)
 	return d
+}
+
+// Refresh has the latest snapshot brought up to date for each answer, as far as that can be done without waiting.
+func (d *Dashboard) Refresh(refresh func(*Snapshot)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.refresh = refresh
 }
 
 // Record adds a snapshot.
@@ -140,6 +148,7 @@ func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 	after, _ := strconv.ParseInt(r.FormValue("after"), 10, 64) // all of them, if it names none
 	d.mu.Lock()
 	s, saved := d.latest, d.saved
+	d.refresh(&s)
 	fresh := slices.DeleteFunc(append([]point{}, d.history...), func(p point) bool { return p.AtMs <= after })
 	d.mu.Unlock()
 

@@ -29,6 +29,7 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 		return
 	}
 	s, p := d.latest, d.history[len(d.history)-1]
+	d.refresh(&s)
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	one := func(kind prometheus.ValueType, name, help string, v float64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("layermesh_"+name, help, nil, nil), kind, v)

@@ -73,12 +73,10 @@ func readMetrics(ctx context.Context, cfg origin.Config) (text []byte, status in
 	if at.IP == nil || at.IP.IsUnspecified() {
 		at.IP = net.IPv4(127, 0, 0, 1)
 	}
-	if u.Host = at.String(); !at.IP.IsLoopback() {
-		if !slices.Contains(ownAddresses(), at.AddrPort().Addr().Unmap()) {
-			return nil, 0 // the token stays on this machine
-		}
-		u.User = url.UserPassword("doctor", origin.ReadAdminToken(cfg.Data))
+	if !at.IP.IsLoopback() && !slices.Contains(ownAddresses(), at.AddrPort().Addr().Unmap()) {
+		return nil, 0 // the token stays on this machine
 	}
+	u.Host, u.User = at.String(), url.UserPassword("doctor", origin.ReadAdminToken(cfg.Data))
 	// The certificate is for the public name, and has a check of its own.
 	client := &http.Client{Timeout: localPatience, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
 	reply, text, err := get(ctx, client, u.String())

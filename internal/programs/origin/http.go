@@ -4,11 +4,13 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"os"
 	"strings"
 
 	"layermesh/internal/core/mesh"
@@ -122,10 +124,11 @@ func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
 	json.NewEncoder(w).Encode(map[string]any{"status": c.status, "seq": c.seq})
 }
 
-// operatorsOnly admits requests made on this machine, and those with the token.
+// operatorsOnly admits requests with the token, and those made on this machine by a user who could as well read it.
+// A proxy may leave no sign in its requests, but has a user of its own.
 func operatorsOnly(token string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !isLocal(r) && !hasToken(r, token) {
+		if !hasToken(r, token) && (!isLocal(r) || isAnotherUsers(r)) {
 			w.Header().Set("WWW-Authenticate", `Basic realm="layermesh"`)
 			http.Error(w, "give any user name, with the origin's "+adminTokenFile+" as the password", http.StatusUnauthorized)
 			return
@@ -155,4 +158,15 @@ func isLocal(r *http.Request) bool {
 		proxied = proxied || strings.HasPrefix(name, "X-Forwarded-") || name == "Forwarded" || name == "Via" || name == "X-Real-Ip"
 	}
 	return from.Addr().IsLoopback() && (host == "localhost" || to.IsLoopback()) && !proxied
+}
+
+// isAnotherUsers reports whether a request from this machine is known not to be from the origin's own user.
+func isAnotherUsers(r *http.Request) bool {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	to, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	if !ok {
+		return false
+	}
+	user, err := socketUser(from, to.AddrPort())
+	return !errors.Is(err, errors.ErrUnsupported) && (err != nil || user != os.Geteuid())
 }

@@ -201,6 +201,10 @@ func (s *Server) watch() {
 		}
 		was = c.status
 	}
+	s.dashboard.Refresh(func(snap *dashboard.Snapshot) {
+		c := s.announcer.condition()
+		snap.Status, snap.Problem, snap.Seq = c.status, c.problem, c.seq
+	})
 	look()
 	for _, address := range s.link.Relays {
 		s.tasks.Go(func() { s.dashboard.FollowRelay(s.ctx, address, s.link.TagText()) })

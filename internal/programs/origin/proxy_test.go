@@ -10,7 +10,7 @@ import (
 	"layermesh/internal/lab/known"
 )
 
-// Such a proxy's requests are the same, to the byte, as those that come through the operator's own tunnel.
+// Such a proxy's requests are the same, to the byte, as those that come through the operator's own tunnel, and here it has the same user.
 func TestAProxyThatLeavesNoSignDoesNotOpenTheDashboard(t *testing.T) {
 	if known.Bug(t, "K45", `with no token got 200`) {
 		return

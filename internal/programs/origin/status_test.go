@@ -10,7 +10,6 @@ import (
 
 	"layermesh/internal/core/seeder"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
@@ -19,9 +18,6 @@ import (
 )
 
 func TestTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
-	if known.Bug(t, "ops-8", `just after an acknowledgement, the status is no_feed`) {
-		return
-	}
 	// The announcer keeps real time, so segments are long enough for no delay in the test to matter.
 	format := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}
 	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
