@@ -1,4 +1,4 @@
-# sec-7: a false tracker could borrow a viewer's ticket, or the origin's proof (partly open)
+# sec-7: a false tracker could borrow a viewer's ticket, or the origin's proof
 
 **How it showed.** A doctored link named a false tracker, which passed on a real one's challenge and was admitted on the viewer's ticket (K32). A listed tracker could so pass for the origin at another.
 The example site served the player's own page, which takes any link, from the origin that may ask for tickets.
@@ -11,6 +11,6 @@ and an open broadcast can still be reached by an alias. The example serves only 
 **Tests.** `TestAFalseTrackerCannotBorrowAViewersTicket`, `TestAFalseTrackerCannotAddATicketToAnEarlierProof`, `TestAFalseTrackerCannotBeTheOriginAtAnother`, `TestAServerAnswersOnlyToItsOwnAddressInTheLink`.
 
 **Cost.** The origin and paying viewers must reach a server by its address in the link. A lone tracker or relay that cannot tell its own from `--host` or `--listen` needs `--address`.
-Without it, it answers to all of the link's servers of its kind: that stops a doctored link, but not a false server that the broadcaster listed.
-
-**Open.** That last case: `TestAServerThatIsNotToldItsAddressDoesNotAnswerToAnothers`. Such a server warns when it starts. Refusing to start would close it, and would stop every such server that runs today. That was not tried.
+It used to warn and answer to all of the link's servers of its kind, which let in a false one that the broadcaster had listed. Now it refuses to start, unless only one is listed besides the origin, or one is listed by an IP address and
+port of its own. Names are not looked up, since a false server's owner could point its name here for a moment.
+See `TestAServerThatIsNotToldItsAddressDoesNotAnswerToAnothers` and `TestAServerFindsItsAddressByItsInterfacesOrRefusesToStart`.

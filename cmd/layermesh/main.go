@@ -26,6 +26,9 @@ const (
 	exitBadUsage = 2
 )
 
+// echoWait is longer than a program takes to send two signals, and shorter than a person does.
+const echoWait = 100 * time.Millisecond
+
 // commands is the command line. Each command has a file of its own, with its
 // flags and a method Run. That may take a context.Context, which is cancelled by
 // Ctrl-C or SIGTERM, and an io.Writer, which is the standard output.
@@ -51,11 +54,15 @@ type commands struct {
 }
 
 func main() {
+	os.Exit(run(untilSignalled(echoWait), arguments(), os.Stdout, os.Stderr))
+}
+
+// untilSignalled returns a context that the first signal ends, to ask for a tidy end. A second one kills, unless it
+// comes so soon that it is the first again: timeout(1) signals its command, and then the whole group.
+func untilSignalled(soon time.Duration) context.Context {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// The first signal asks for a tidy end; a second one kills, unless it is
-	// the first again: timeout(1) signals its command, and then the whole group.
-	context.AfterFunc(ctx, func() { time.AfterFunc(100*time.Millisecond, stop) })
-	os.Exit(run(ctx, arguments(), os.Stdout, os.Stderr))
+	context.AfterFunc(ctx, func() { time.AfterFunc(soon, stop) })
+	return ctx
 }
 
 // run carries out a command line and returns its exit status.

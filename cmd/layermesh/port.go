@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
@@ -35,9 +36,9 @@ func (f *portFlags) address(plain string) string {
 	return cmp.Or(f.Listen, plain)
 }
 
-// own picks this server's address out of those that the link has for its kind. A visitor's proof names the server that
-// it is for, so if the flags leave a choice, any of the others can pass its own visitors off as this one's.
-func (f *portFlags) own(listed []string, log *slog.Logger) ([]string, error) {
+// own picks this server's address out of those that the link has for its kind. A visitor's proof names the server
+// that it is for, so one that answered to another's address would let that one pass its own visitors off here.
+func (f *portFlags) own(listed []string, plain string) ([]string, error) {
 	if f.Address != "" {
 		address, err := streamlink.ParseAddress(f.Address)
 		if err != nil {
@@ -52,10 +53,36 @@ func (f *portFlags) own(listed []string, log *slog.Logger) ([]string, error) {
 	if len(listed) == 0 || slices.ContainsFunc(listed, func(a string) bool { return streamlink.ServerName(a) == streamlink.ServerName(evident) }) {
 		return []string{evident}, nil
 	}
-	if len(listed) > 1 {
-		log.Warn("cannot tell which of the link's servers this is, so it trusts them all with its visitors; say which with --address")
+	if len(listed) == 1 {
+		return listed, nil
 	}
-	return append(slices.Clip(listed), evident), nil
+	if mine := slices.DeleteFunc(slices.Clone(listed), func(a string) bool { return !leadsTo(a, f.address(plain)) }); len(mine) > 0 {
+		return mine, nil
+	}
+	return nil, fmt.Errorf("cannot tell which of the link's servers this is; give --address one of %s", strings.Join(listed, ", "))
+}
+
+// leadsTo reports whether an address in the link can only be that of a listener on this machine.
+// A name is not looked up, since its owner could point it here for just that moment.
+func leadsTo(address, listen string) bool {
+	name := streamlink.ServerName(address)
+	colon := strings.LastIndex(name, ":")
+	host, port := name[:max(colon, 0)], name[colon+1:]
+	ownHost, ownPort, _ := net.SplitHostPort(listen)
+	if host == "localhost" {
+		host = "127.0.0.1"
+	}
+	ip, own := net.ParseIP(host), net.ParseIP(ownHost)
+	if ip == nil || port != ownPort {
+		return false
+	} else if ownHost != "" && !own.IsUnspecified() {
+		return ip.Equal(own)
+	}
+	interfaces, _ := net.InterfaceAddrs()
+	return slices.ContainsFunc(interfaces, func(a net.Addr) bool {
+		network, ok := a.(*net.IPNet)
+		return ok && network.IP.Equal(ip)
+	})
 }
 
 // open returns a listener behind a gate, with TLS if the flags ask for it. A certificate

@@ -1,11 +1,9 @@
 package main
 
 import (
-	"log/slog"
 	"slices"
+	"strings"
 	"testing"
-
-	"layermesh/internal/lab/known"
 )
 
 func TestAServerAnswersOnlyToItsOwnAddressInTheLink(t *testing.T) {
@@ -15,18 +13,25 @@ func TestAServerAnswersOnlyToItsOwnAddressInTheLink(t *testing.T) {
 		"https://b.example":     {Address: "https://b.example/", Listen: "127.0.0.1:8082"},
 		"http://192.0.2.1:8082": {Listen: "192.0.2.1:8082"},
 	} {
-		if got, err := flags.own(listed, slog.New(slog.DiscardHandler)); err != nil || !slices.Equal(got, []string{want}) {
+		if got, err := flags.own(listed, trackerPort); err != nil || !slices.Equal(got, []string{want}) {
 			t.Errorf("%+v answers to %q: %v", flags, got, err)
 		}
 	}
 }
 
 func TestAServerThatIsNotToldItsAddressDoesNotAnswerToAnothers(t *testing.T) {
-	if known.Bug(t, "sec-7", `takes proofs that were made for`) {
-		return
-	}
 	listed, behindProxy := []string{"https://origin.example", "https://own.example", "https://false.example"}, portFlags{Listen: "127.0.0.1:8082"}
-	if got, _ := behindProxy.own(listed, slog.New(slog.DiscardHandler)); slices.Contains(got, listed[2]) {
+	if got, _ := behindProxy.own(listed, trackerPort); slices.Contains(got, listed[2]) {
 		t.Errorf("it takes proofs that were made for %q", got)
+	}
+}
+
+func TestAServerFindsItsAddressByItsInterfacesOrRefusesToStart(t *testing.T) {
+	listed := []string{"https://origin.example", "http://127.0.0.1:8082", "http://127.0.0.1:9000", "http://192.0.2.1:8082"}
+	if got, err := (&portFlags{}).own(listed, trackerPort); !slices.Equal(got, listed[1:2]) {
+		t.Errorf("it answers to %q: %v", got, err)
+	}
+	if got, err := (&portFlags{Listen: ":1"}).own(listed, trackerPort); err == nil || !strings.Contains(err.Error(), "--address") {
+		t.Errorf("it answers to %q: %v", got, err)
 	}
 }

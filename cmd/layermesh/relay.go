@@ -40,7 +40,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 		log.Warn("televisions will be refused; give every relay the same --hls-secret")
 	}
 	if link.Issuer != nil { // or no visitor's proof names it
-		own, err := c.Port.own(link.Relays, log)
+		own, err := c.Port.own(link.Relays, relayPort)
 		if err != nil {
 			return err
 		}

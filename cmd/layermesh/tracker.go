@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"slices"
 
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
@@ -26,7 +27,8 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 		return err
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	own, err := c.Port.own(link.Trackers, log)
+	// The one that serves the page is the origin's own.
+	own, err := c.Port.own(slices.DeleteFunc(link.Trackers, func(a string) bool { return a == link.Page && len(link.Trackers) > 1 }), trackerPort)
 	if err != nil {
 		return err
 	}
