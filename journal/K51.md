@@ -1,10 +1,15 @@
-# K51: made-up viewers can outvote real ones in the census
+# K51: made-up viewers could outvote real ones in the census (partly open)
 
-**Open, in part.** One machine with 900 made-up addresses, beside 100 viewers who had no picture, had the dashboard say that nine in ten had the base on time. It decides nothing about the stream.
+**How it showed.** One machine with 900 made-up addresses, beside 100 viewers who had no picture, had the dashboard say that nine in ten had the base on time. It decides nothing about the stream.
 The census is also a sample: [its entry](audience-census.md) says how far out it has been.
 
 **Cause.** Each address has a vote. One vote for each source would lose the thousands behind a carrier's NAT.
 
-**Tried.** Nothing. [ops-2](ops-2.md) mended another part, the viewers at relays.
+**Mended.** The base on time is counted both by viewer and, given five sources, by source, and the lower is shown. So one machine cannot hide a blackout, unless it makes up so many that under five others are on the panel, and a carrier's is
+still shown in full. [ops-2](ops-2.md) mended another part, the viewers at relays.
 
-**Test.** `TestMadeUpAddressesCannotHideABlackout`, which is expected to fail.
+**Cost.** If most viewers share a source and do well, trouble among the few others looks larger than it is.
+
+**Open.** Made-up viewers still swell the audience, and can feign a blackout. No rule can stop that and be right for a carrier's NAT, since a tracker is told the very same. Tickets make each address cost one.
+
+**Tests.** `TestMadeUpAddressesCannotHideABlackout`, `TestABlackoutBehindOneCarriersAddressIsShownInFull`; and, failing on the same Hellos, `TestMadeUpAddressesCannotFeignABlackout`.

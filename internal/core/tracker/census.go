@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ const (
 	// Nobody is sent away until the panel is nearly full, so it asks only once a quorum
 	// is back. In a small audience, which is counted exactly, a hundred liars would be believed.
 	quorum = panelSize / 4
+	// With fewer than leastSources, one viewer's trouble would pass for much of the audience's.
+	leastSources = 5
 )
 
 // Census estimates the audience from a random panel of viewers. It rests on their
@@ -38,7 +41,7 @@ type Census struct {
 	// Reports is how many fresh reports the figures below rest on. It is 0, and they are
 	// unknown, if most of the panel has fallen silent or nobody is past joining.
 	Reports    int
-	BaseOnTime float64 // the share of viewers, but for those joining, who played the last base segment
+	BaseOnTime float64 // the share of viewers, but for those joining, who played the last base segment; or of their sources, if that is less
 	Spare      float64 // the share of their upload that the base leaves free
 }
 
@@ -56,6 +59,7 @@ type census struct {
 
 type seat struct {
 	lot
+	source   mesh.Source
 	reported mesh.Time
 	recalled int // the floor that its first Hello quoted
 	state    mesh.State
@@ -69,7 +73,7 @@ func newCensus(now mesh.Time) *census {
 
 // count takes in a Hello. Only the first in each period is a report: viewers in
 // trouble say Hello more often, and their later ones would darken the picture.
-func (c *census) count(now mesh.Time, from mesh.Addr, t lot, m *wire.Hello) {
+func (c *census) count(now mesh.Time, from mesh.Addr, source mesh.Source, t lot, m *wire.Hello) {
 	if now >= c.reviewed+reviewEvery {
 		c.review(now)
 	}
@@ -82,7 +86,7 @@ func (c *census) count(now mesh.Time, from mesh.Addr, t lot, m *wire.Hello) {
 		c.heads[t.rank]++
 		c.resize(now)
 	}
-	s.reported, s.state, s.layers, s.room = now, m.State, 0, m.Room
+	s.source, s.reported, s.state, s.layers, s.room = source, now, m.State, 0, m.Room
 	if m.State == mesh.Playing || m.State == mesh.BaseOnly { // else the last segment was long ago
 		s.layers = m.Layers
 	}
@@ -154,6 +158,7 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 	floor := c.floor(now)
 	var fresh, pictures int
 	var room float64
+	var votes []vote
 	for _, s := range c.seats.values {
 		if s.rank < floor {
 			continue
@@ -166,12 +171,13 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 		}
 		if fresh++; s.state != mesh.Joining {
 			out.Reports, pictures, room = out.Reports+1, pictures+min(s.layers, 1), room+s.room
+			votes = append(votes, vote{s.source, min(s.layers, 1)})
 		}
 	}
 	if out.Reports == 0 || 2*fresh < out.Audience {
 		out.Reports = 0
 	} else {
-		out.BaseOnTime, out.Spare = float64(pictures)/float64(out.Reports), room/float64(out.Reports)
+		out.BaseOnTime, out.Spare = min(float64(pictures)/float64(out.Reports), shareOfSources(votes)), room/float64(out.Reports)
 	}
 
 	sampled := share(floor)
@@ -184,4 +190,28 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 	out.Margin = int(2 * math.Sqrt(float64(out.Audience+1)*(1-sampled)) / sampled)
 	out.Audience = viewers(out.Audience)
 	return out
+}
+
+// vote is a report of whether a viewer has a picture.
+type vote struct {
+	source  mesh.Source
+	picture int
+}
+
+// shareOfSources returns the share with a picture if each source counts once, or 1 if there are too few to say. A machine that
+// makes up viewers looks just like a carrier's NAT, so neither way of counting is always right, and the darker is shown.
+func shareOfSources(votes []vote) float64 {
+	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.source, b.source) })
+	var sources, shares float64
+	for len(votes) > 0 {
+		n, pictures := 0, 0
+		for ; n < len(votes) && votes[n].source == votes[0].source; n++ {
+			pictures += votes[n].picture
+		}
+		sources, shares, votes = sources+1, shares+float64(pictures)/float64(n), votes[n:]
+	}
+	if sources < leastSources {
+		return 1
+	}
+	return shares / sources
 }

@@ -336,9 +336,6 @@ func TestOnlyTheOriginCanTellAReplicaOfThePanel(t *testing.T) {
 }
 
 func TestMadeUpAddressesCannotHideABlackout(t *testing.T) {
-	if known.Bug(t, "K51", `one machine's word`) {
-		return
-	}
 	const honest, madeUp = 100, 900
 	c := newCrowd(t, 1)
 	c.cfg.SourceOf = func(a mesh.Addr) mesh.Source { return mesh.Source(min(a, script.Crowd+honest)) }
@@ -352,5 +349,38 @@ func TestMadeUpAddressesCannotHideABlackout(t *testing.T) {
 	c.arrive(honest+madeUp, time.Minute)
 	if c.run(20 * time.Second); c.census().BaseOnTime > 0.5 {
 		t.Errorf("no viewer has a picture, and on one machine's word the census is %+v", c.census())
+	}
+}
+
+// oneSourceAmong returns the census of a hundred viewers with sources of their own, and nine hundred that share one and play so many layers.
+func oneSourceAmong(t *testing.T, layers int) Census {
+	const apart, together = 100, 900
+	c := newCrowd(t, 1)
+	c.cfg.SourceOf = func(a mesh.Addr) mesh.Source { return mesh.Source(min(a, script.Crowd+apart)) }
+	c.restart(0)
+	c.say = func(viewer mesh.Addr, m *wire.Hello) bool {
+		if viewer >= script.Crowd+apart {
+			m.Layers = layers
+		}
+		return true
+	}
+	c.arrive(apart+together, time.Minute)
+	c.run(20 * time.Second)
+	return c.census()
+}
+
+func TestABlackoutBehindOneCarriersAddressIsShownInFull(t *testing.T) {
+	if c := oneSourceAmong(t, 0); c.Audience != 1000 || c.BaseOnTime > 0.11 {
+		t.Errorf("the census is %+v", c)
+	}
+}
+
+// The tracker is told the very same as in the test above, so both cannot pass.
+func TestMadeUpAddressesCannotFeignABlackout(t *testing.T) {
+	if known.Bug(t, "K51", `one machine's word`) {
+		return
+	}
+	if c := oneSourceAmong(t, 0); c.Audience > 200 || c.BaseOnTime < 0.5 {
+		t.Errorf("a hundred viewers all have a picture, and on one machine's word the census is %+v", c)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"layermesh/internal/core/peer/visit"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -54,9 +53,6 @@ func countedAfterRestart(toldAfter mesh.Time) tracker.Census {
 }
 
 func TestAViewerIsCountedTenSecondsAfterTheOriginAndATrackerRestart(t *testing.T) {
-	if known.Bug(t, "ops-7", `told the panel after 1s, the audience is 0, with a margin of 0`) {
-		return
-	}
 	if c := countedAfterRestart(0); c.Audience != 1 {
 		t.Fatalf("even with the panel known at once, the census is %+v", c)
 	}

@@ -19,6 +19,9 @@ const (
 	// One that is calm waits longer the larger the audience, up to calmRetry.
 	calmRetry   = 30 * time.Second
 	calmDivisor = 4 // of the wait that the tracker asked for
+	// A report is owed until the first tracker answers. It is made again after reportAgain, just over
+	// the census's period, unless another tracker names a time: one that has restarted may not know the panel.
+	reportAgain = 8 * time.Second
 	// An answer that takes lostAnswer is no longer waited for.
 	lostAnswer = time.Minute
 )
@@ -86,7 +89,7 @@ func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 	reports := now >= s.report
 	switch {
 	case reports:
-		s.report = mesh.Never
+		s.report = now + reportAgain
 	case !need.Wanted && now < s.appointment:
 		s.tries = 0
 		return 0, 0, false
