@@ -4,4 +4,7 @@
 Hundreds of sources on an open admin port kept an encoder from reconnecting: sources that have shown a token now have shares apart (`TestAnEncoderCanComeBackThroughAFloodFromManySources`), until the origin restarts.
 
 **Open.** A hundred new addresses that each download the player keep a newcomer waiting for about 20 s: `TestAHundredNewAddressesDoNotKeepANewcomerWaiting`. Downloads can also hold seeding to its three copies,
-and TLS hellos take what CPU is spare. Each is what an honest crowd does too, and nothing was tried. Hosting the page elsewhere, and an ECDSA key, avoid them.
+and TLS hellos take what CPU is spare. Each is what an honest crowd does too.
+
+No order of serving cures the first. A hundred and one players of 1 MB take 17.6 s at 48 Mbps, so at least 44 of the visitors wait over 10 s. They have all asked for the same, so any of them may be the honest one.
+Serving the newest first would pass the test, and lose to strangers who come just after. Hosting the page elsewhere, and an ECDSA key, avoid all three.

@@ -139,8 +139,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-4](feed-4.md) | An ffmpeg that hung was never replaced. |
 | [feed-8](feed-8.md) | A killed encoder's ffmpeg kept the port. |
 | [feed-9](feed-9.md) | A false warning at each return of the feed. |
-| [feed-10](feed-10.md) | One picture from the future stops the rest. Open. |
-| [feed-11](feed-11.md) | A looped transport stream loses its start. Open. |
+| [feed-10](feed-10.md) | One picture from the future stopped the rest. |
+| [feed-11](feed-11.md) | A looped transport stream lost its start. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [sec-1](sec-1.md) | A stranger on the feed's port was broadcast. |
@@ -207,8 +207,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |
 | [ops-5](ops-5.md) | A certificate could expire with no order placed. |
-| [ops-7](ops-7.md) | Open: the audience is counted too low after the origin and a tracker restart. |
-| [ops-8](ops-8.md) | Open: the status says `no_feed` just after the feed has resumed. |
+| [ops-7](ops-7.md) | The audience was counted too low after the origin and a tracker restarted. |
+| [ops-8](ops-8.md) | The status said `no_feed` just after the feed had resumed. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
 | [K26](K26.md) | Some viewers missed the base where relays gave most of the upload. |
@@ -216,7 +216,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [K29](K29.md) | A relay skipped when a crowd arrived. |
 | [K42](K42.md) | Open: many addresses can take a relay. |
 | [K48](K48.md) | Open: relays can disagree about where a change of frame rate falls. |
-| [K51](K51.md) | Open: made-up viewers can outvote real ones in the census. |
+| [K51](K51.md) | Made-up viewers could outvote real ones in the census (partly open). |
 
 ### Strangers on the network
 
@@ -226,14 +226,15 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-2](sec-2.md) | One computer ended the broadcast with 87 kbit/s of Offers. |
 | [sec-3](sec-3.md) | 3 Mbps of SCTP heartbeats stopped an origin's seeding. |
 | [sec-4](sec-4.md) | 49 MB of traffic made an origin hold 600 MB. |
-| [sec-7](sec-7.md) | A false tracker could borrow a viewer's ticket, or the origin's proof (partly open). |
+| [sec-4, later](sec-4-honest.md) | The limit on what a connection holds could end an honest one. |
+| [sec-7](sec-7.md) | A false tracker could borrow a viewer's ticket, or the origin's proof. |
 | [sec-8](sec-8.md) | Any listed tracker set the origin's clock for tickets. |
 | [sec-11](sec-11-network.md) | Unused connections, a gate's queue and a handshake were kept for ever. |
-| [sec-12](sec-12.md) | A stranger could stall two others' connection, or end a dial to the origin (partly open). |
+| [sec-12](sec-12.md) | A stranger could stall two others' connection, or end their dial. |
 | [K43](K43.md) | Cheap floods of the origin (partly open). |
 | [K44](K44.md) | Any node was a reflector (partly open). |
 | [K45](K45-proxy.md) | A proxy on the origin's machine opened the dashboard to everyone (partly open). |
-| [K46](K46.md) | One television's token admits any number of players (open). |
+| [K46](K46.md) | One television's token admitted any number of players. |
 
 ### Hostile neighbours
 
