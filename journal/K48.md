@@ -1,9 +1,13 @@
-# K48: relays can disagree about where a change of frame rate falls
+# K48: relays could disagree about where a change of frame rate falls
 
-**Open, in part.** [relay-5](relay-5.md) marks the jump in HLS's times. A relay that missed the first segment at the new rate puts the mark a segment later than the others, for as long as both are listed.
+**How it showed.** [relay-5](relay-5.md) marks the jump in HLS's times. A relay that missed the first segment at the new rate put the mark a segment later than the others.
 
 **Cause.** A segment's length is found from its pictures, so one who lacks them cannot know it.
 
-**Tried.** Nothing more. Times that run on, with no mark, would need the origin to sign them.
+**Mend.** A relay no longer guesses to a cache. It lists a gap only once the next segment has the same length as the one before. If it has not, or two in a row are missing, it answers 503, and the cache asks the next.
+If all do, one answers as [the last resort](relay-10.md). Times that run on, with no mark, would need the origin to sign them.
 
-**Test.** `TestAServerThatMissedAChangeOfFrameRateDoesNotContradictAnother`, which is expected to fail.
+**Tests.** `TestAServerThatMissedAChangeOfFrameRateDoesNotContradictAnother`, `TestNoGapMovesTheMarkOfAChangeOfFrameRate`.
+
+**Cost, and limits.** A relay that has just missed a segment lists one fewer for a second. nginx should have `max_fails=0`, or two relays that both answer 503 are left out for 10 s.
+If every relay missed the change, and not by the same segments, their last resorts can still differ.

@@ -8,4 +8,4 @@
 
 **Tests.** `TestARivalThatKeepsInStepOrLagsStopsThisOne`, `TestAnOriginDoesNotBeginBesideALiveRival`, `TestOneOfTwoOriginsStopsAndSaysWhy`, `TestTheOriginIsShownAManifestThatItHasNotNamed`.
 
-**Cost, and what is open.** Both may stop. Until they have a viewer, tracker or encoder in common, neither can know of the other: `TestTwoOriginsWithNothingInCommonSignNoNumberTwice` is expected to fail. An HLS segment is named by its number, so relays that follow different origins can meanwhile give one address two contents. That is by reading, and has no test of its own.
+**Cost, and what is open.** Both may stop. Until they have a viewer, tracker or encoder in common, neither can know of the other: `TestTwoOriginsWithNothingInCommonSignNoNumberTwice` is expected to fail. HLS gives the two contents [two addresses](relay-2.md).

@@ -8,4 +8,4 @@
 
 **Tests.** `TestOldDiskReusesNoNumber`, `TestOldManifestBoundsNumbersAfterSeveralRecoveries`, `TestALateWitnessStopsTheHarmAtOnce`, `TestAReplayOfAConflictThatIsOverCostsNothing`.
 
-**Open.** An image, or an old disk on a clock that was set back, with no witness in time. [No rule can tell](one-rule-for-signing.md#what-no-rule-can-mend) those from a crash. Two cases of the first test are expected to fail. So are two of `TestAReplayHidesNoStandbysTurn`, in which the only witnesses in time are a stale receipt and a replay. What was reused before the witness came is still played, and viewers who held the first video do not report the second. An HLS segment is named by its number, so two relays, or a relay and a cache in front of it, can then give one address two contents. That is by reading, and has no test of its own.
+**Open.** An image, or an old disk on a clock that was set back, with no witness in time. [No rule can tell](one-rule-for-signing.md#what-no-rule-can-mend) those from a crash. Two cases of the first test are expected to fail. So are two of `TestAReplayHidesNoStandbysTurn`, in which the only witnesses in time are a stale receipt and a replay. What was reused before the witness came is still played, and viewers who held the first video do not report the second. HLS gives the two contents [two addresses](relay-2.md).

@@ -1,10 +1,13 @@
-# relay-10: through a proxy, a segment that every relay missed is listed, and cannot be fetched
+# relay-10: through a proxy, a segment that every relay missed was listed, and could not be fetched
 
-**Open.** It was found by reading. It breaks R6, by which every listed segment can be fetched, and RFC 8216, 6.2.2. A player that asks a relay directly is told of the gap, and a cache with one relay that has the segment gets it there.
-What is left is a proxy before a lone relay, or a segment that all missed, as after an outage of the origin. The video is lost either way, but the player meets a 404 where it would have met a mark. hls.js passes over that; no television was tried.
+**How it showed.** By reading. Behind a proxy, a player met a 404 where RFC 8216, 6.2.2 promises a segment or a mark.
 
-**Cause.** [relay-2](relay-2.md) stopped marking gaps for a proxy, since one relay's mark contradicts another's playlist, which is fatal to a player. A relay does not know what the others hold.
+**Cause.** [relay-2](relay-2.md) stopped marking gaps for a proxy, since one relay's mark contradicts another's playlist. A relay does not know what the others hold.
 
-**Tried.** Nothing. The operator would have to say that a relay is alone, or relays would have to agree on their gaps.
+**Mend.** Only the cache knows that all have failed, so it says so, and the relay then redirects to black pictures and silence with that segment's times. The relay writes those itself (`media/blank.go`).
+Its 404 carries `X-Accel-Redirect`, which nginx obeys only when it has no other to try, so that needs no new setting. Any other cache sends `Layermesh-Last-Resort`. The redirection is never cached.
+Listing only what is held was rejected: one missed segment would stop a playlist for 12 s.
 
-**Test.** `TestASegmentThatEveryServerMissedIsNotOfferedThroughAProxy`, which is expected to fail.
+**Tests.** `TestASegmentThatEveryServerMissedCanBeFetchedThroughAProxy`, `TestABlankIsBlackAndIsNotCachedInPlaceOfTheVideo`. With real nginx before a lone relay that lost the mesh for 10 s, hls.js met no error and did not stall.
+
+**Cost, and limits.** A CDN that is not set up as [the guide](../docs/relays.md#televisions) says still passes the 404 on. No television has been tried.

@@ -9,5 +9,8 @@ So does one that is out of touch and whose playlist has stood for a segment and 
 
 **Tests.** `TestAServerThatSkippedDoesNotContradictOneThatDidNot`, and the rest of `hls/cache_test.go`.
 
-**Cost.** A name is now only as unique as a number, so segments are cached for a minute and not a year. A player of a lone relay meets 503 after 12 s of gaps. Behind a proxy a gap is a 404, which hls.js passes over.
+**One address, two contents.** A name by number had two if an origin used the number twice ([num-5](num-5.md), [num-14](num-14.md)). A relay cannot list by content what it has missed, so the listed name
+now redirects to one that follows from the bytes (`TestAnAddressHasOneContentEvenIfANumberIsUsedTwice`).
+
+**Cost.** Each segment takes a player one more round trip, and is cached for a minute and not a year. A player of a lone relay meets 503 after 12 s of gaps. Behind a proxy a gap is a blank: see [relay-10](relay-10.md).
 With tickets, playlists are not cached, so behind a CDN an origin and trackers that are all down for over 10 s draw 503, and a player may give up.

@@ -9,4 +9,4 @@ through a change and back with no stall.
 
 **Tests.** `TestAChangeOfFrameRateIsMarked`.
 
-**Cost.** RFC 8216 asks for that count, and no television has been tried. A relay that missed the segments beside the change marks it later, or not at all: see [K48](K48.md).
+**Cost.** RFC 8216 asks for that count, and no television has been tried. For a relay that missed the segments beside the change, see [K48](K48.md).

@@ -1,8 +1,11 @@
 package hls
 
 import (
+	"bytes"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +13,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 )
 
 // through asks for a playlist as a proxy does for a client, if one is named.
@@ -81,10 +83,12 @@ func TestNamesCannotBeGuessedWithoutTheKey(t *testing.T) {
 
 func TestASegmentHasOneCacheableAddress(t *testing.T) {
 	s := newSite(t, 1, 1)
-	name := s.names("1.m3u8")[0]
-	for _, other := range []string{name + "?1", name + "?", "0" + name, "+" + name, "%31" + name[1:], "1/0" + name[2:]} {
-		if resp, body := s.get(other); resp.StatusCode == 200 && resp.Request.URL.String() != s.url+name {
-			t.Errorf("%s: %d bytes, %s", other, len(body), resp.Header.Get("Cache-Control"))
+	own := "1/" + s.kept[0].renditions[0].name
+	for _, name := range []string{s.names("1.m3u8")[0], own} {
+		for _, other := range []string{name, name + "?1", name + "?", name + "0", "0" + name, "+" + name, "%31" + name[1:], "1/0" + name[2:], "2" + name[1:]} {
+			if resp, body := s.get(other); resp.StatusCode == 200 && resp.Request.URL.String() != s.url+own {
+				t.Errorf("%s: %d bytes, %s", other, len(body), resp.Header.Get("Cache-Control"))
+			}
 		}
 	}
 }
@@ -112,7 +116,7 @@ func TestOnlyWhatIsSentUsesUpTheUpload(t *testing.T) {
 	for _, c := range []struct{ method, header, value string }{
 		{"GET", "Accept", "*/*"}, {"HEAD", "Accept", "*/*"}, {"GET", "Range", "bytes=0-0"}, {"GET", "Range", "bytes=99999999-"}, {"GET", "If-None-Match", "*"},
 	} {
-		w, r := httptest.NewRecorder(), httptest.NewRequest(c.method, "/1/"+s.name(1), nil)
+		w, r := httptest.NewRecorder(), httptest.NewRequest(c.method, "/1/"+s.kept[0].renditions[0].name, nil)
 		r.Header.Set(c.header, c.value)
 		charged = 0
 		if s.Segments().ServeHTTP(w, r); charged != w.Body.Len() {
@@ -130,9 +134,6 @@ func TestAServerWithNoUploadLeftSendsThePlayerElsewhere(t *testing.T) {
 }
 
 func TestAServerThatMissedAChangeOfFrameRateDoesNotContradictAnother(t *testing.T) {
-	if known.Bug(t, "K48", `one lists`) {
-		return
-	}
 	whole, skipped := newSite(t, 1, 1, 1), newSite(t, 1, 1, 1)
 	whole.Add(3, at2997(3), 1)
 	skipped.Add(3, stream.Segment{}, 0)
@@ -143,16 +144,98 @@ func TestAServerThatMissedAChangeOfFrameRateDoesNotContradictAnother(t *testing.
 	}
 }
 
-// RFC 8216, 6.2.2: what a playlist lists must be there to fetch, unless it is marked as a gap.
-func TestASegmentThatEveryServerMissedIsNotOfferedThroughAProxy(t *testing.T) {
-	if known.Bug(t, "relay-10", `listed with no mark`) {
-		return
+// behindCache returns a site that asks some servers as the documented nginx does.
+func behindCache(t *testing.T, servers ...site) site {
+	var ask func(w http.ResponseWriter, target string)
+	ask = func(w http.ResponseWriter, target string) {
+		var answer *httptest.ResponseRecorder
+		for _, s := range servers {
+			r := httptest.NewRequest("GET", target, nil)
+			r.Header.Set("X-Forwarded-For", "192.0.2.1")
+			answer = httptest.NewRecorder()
+			if s.mux.ServeHTTP(answer, r); answer.Code != 404 && answer.Code != 503 {
+				break
+			}
+		}
+		if again := answer.Header().Get("X-Accel-Redirect"); again != "" {
+			ask(w, again)
+			return
+		}
+		maps.Copy(w.Header(), answer.Header())
+		w.WriteHeader(answer.Code)
+		answer.Body.WriteTo(w)
 	}
-	s := newSite(t, 1, 1)
-	s.Add(2, stream.Segment{}, 0)
-	s.Add(3, signed(3), 1)
-	playlist := s.through("192.0.2.1").Body.String()
-	if resp, _ := s.get("1/" + s.name(2)); resp.StatusCode != 200 && strings.Contains(playlist, s.name(2)) && !strings.Contains(playlist, gapTag) {
-		t.Error("it is listed with no mark, and draws", resp.Status)
+	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { ask(w, r.RequestURI) }))
+	t.Cleanup(web.Close)
+	return site{url: web.URL + "/hls/"}
+}
+
+// Whichever segments a server misses around the change, and at every moment.
+func TestNoGapMovesTheMarkOfAChangeOfFrameRate(t *testing.T) {
+	segments := []stream.Segment{signed(1), signed(2), signed(3), at2997(4), at2997(5), at2997(6)}
+	for missed := 0; missed < 1<<len(segments); missed += 2 {
+		whole, skipped := newSite(t, 1), newSite(t, 1)
+		cache := behindCache(t, skipped, whole)
+		for i, seg := range segments {
+			whole.Add(seg.Seq, seg, 1)
+			skipped.Add(seg.Seq, seg, 1-missed>>i&1)
+			_, want := whole.get("1.m3u8")
+			if resp, got := cache.get("1.m3u8"); resp.StatusCode != 200 || !bytes.HasPrefix(want, got) || bytes.Count(got, []byte(".ts")) < i {
+				t.Fatalf("with %06b missed, one lists\n%s\nand the cache\n%s", missed, want, got)
+			}
+		}
+	}
+}
+
+// RFC 8216, 6.2.2: what a playlist lists must be there to fetch, unless it is marked as a gap.
+func TestASegmentThatEveryServerMissedCanBeFetchedThroughAProxy(t *testing.T) {
+	a, b := newSite(t, 1, 1, 0, 0, 1, 0, 0), newSite(t, 1, 1, 0, 1, 1, 0, 0)
+	for _, cache := range []site{behindCache(t, a), behindCache(t, a, b), behindCache(t, b, a), behindCache(t, a, newSite(t, 1))} {
+		var joined bytes.Buffer
+		for _, name := range cache.names("2.m3u8") {
+			resp, body := cache.get(name)
+			if joined.Write(body); resp.StatusCode != 200 {
+				t.Fatal(name, "is listed with no mark, and draws", resp.Status)
+			}
+		}
+		var complaints strings.Builder
+		cmd := exec.Command("ffmpeg", "-v", "warning", "-i", "-", "-map", "0", "-fps_mode", "passthrough", "-f", "framecrc", "-")
+		cmd.Stdin, cmd.Stderr = &joined, &complaints
+		out, err := cmd.Output()
+		if pictures, packets := bytes.Count(out, []byte("\n0,")), bytes.Count(out, []byte("\n1,")); err != nil || complaints.Len() > 0 || pictures != 6*30 || packets < 6*46 {
+			t.Errorf("%d pictures and %d packets of sound: %v\n%s", pictures, packets, err, &complaints)
+		}
+	}
+	_, want := b.get("1/" + b.name(3))
+	if _, got := behindCache(t, a, b).get("1/" + b.name(3)); !bytes.Equal(got, want) {
+		t.Error("a blank stood for a segment that the next server had")
+	}
+}
+
+func TestABlankIsBlackAndIsNotCachedInPlaceOfTheVideo(t *testing.T) {
+	s := newSite(t, 1, 1, 0, 1)
+	request := must(http.NewRequest("GET", s.url+"1/"+s.name(2), nil))
+	request.Header.Set(lastHeader, "1")
+	resp := must(http.DefaultClient.Do(request))
+	defer resp.Body.Close()
+	if redirect := resp.Request.Response; redirect == nil || redirect.Header.Get("Cache-Control") != "no-store" {
+		t.Fatal(resp.Status, redirect)
+	}
+	cmd := exec.Command("ffmpeg", "-v", "error", "-i", "-", "-fps_mode", "passthrough", "-pix_fmt", "gray", "-f", "rawvideo", "-")
+	cmd.Stdin = resp.Body
+	size := s.latest[0].Size
+	if out, err := cmd.Output(); err != nil || !bytes.Equal(out, make([]byte, 30*size.Width*size.Height)) {
+		t.Errorf("%d bytes of pictures of %v are not all black: %v", len(out), size, err)
+	}
+}
+
+// An origin on an old disk, or a second with the same key, can sign other video under a number.
+func TestAnAddressHasOneContentEvenIfANumberIsUsedTwice(t *testing.T) {
+	a, b := newSite(t, 1, 1), newSite(t, 1)
+	b.Add(1, signed(2), 1)
+	resp, first := a.get(a.names("1.m3u8")[0])
+	address := strings.TrimPrefix(resp.Request.URL.String(), a.url)
+	if resp, second := b.get(address); resp.StatusCode == 200 && !bytes.Equal(first, second) {
+		t.Error(address, "has two contents")
 	}
 }

@@ -35,6 +35,7 @@ func signed(seq uint32) stream.Segment {
 type site struct {
 	*Server
 	url string
+	mux http.Handler
 }
 
 // newSite returns a server that got so many layers of each segment from the first on.
@@ -49,7 +50,7 @@ func newSite(t *testing.T, first uint32, layers ...int) site {
 			t.Fatal(err)
 		}
 	}
-	return site{s, web.URL + "/hls/"}
+	return site{s, web.URL + "/hls/", mux}
 }
 
 func (s site) get(name string) (*http.Response, []byte) {
@@ -87,7 +88,7 @@ func TestWhatIsMissingIsNeverPassedOffAsAnother(t *testing.T) {
 	s := newSite(t, 1, 3, 1, 0)
 	s.Add(5, signed(5), 3) // and 4 never came
 	names := s.names("3.m3u8")
-	if resp, _ := s.get(names[1]); resp.StatusCode != 200 || !strings.HasSuffix(resp.Request.URL.Path, "/hls/1"+names[1][1:]) {
+	if resp, _ := s.get(names[1]); resp.StatusCode != 200 || resp.Request.URL.Path != "/hls/1/"+s.kept[1].renditions[0].name {
 		t.Errorf("a rendition that is missing led to %v", resp.Request.URL)
 	}
 	guessed := fmt.Sprintf("3/1-%032d.ts", 0)

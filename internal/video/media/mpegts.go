@@ -57,7 +57,7 @@ func MuxTransport(layers [][]byte, seq uint32, nominal time.Duration) (t Transpo
 	t.Codecs = fmt.Sprintf("avc1.%x,mp4a.40.%d", sets.SPS[1:4], aac.Type)
 
 	w := newTransportWriter()
-	start := tsStart + int64(seq)*t.Length.Microseconds()*9/100
+	start := transportStart(seq, t.Length)
 	soundStart := start + rescale(int64(sound.Start), SampleRate) - rescale(int64(video.Start), video.Scale)
 	heard, at := 0, int64(0)
 	sendSound := func(until int64) {
@@ -89,6 +89,10 @@ func MuxTransport(layers [][]byte, seq uint32, nominal time.Duration) (t Transpo
 	}
 	t.Data = bytes.Clone(w.out.Bytes())
 	return t, nil
+}
+
+func transportStart(seq uint32, length time.Duration) int64 {
+	return tsStart + int64(seq)*length.Microseconds()*9/100
 }
 
 func rescale(ticks int64, scale uint32) int64 {

@@ -22,7 +22,7 @@ http {
 	access_log access.log cache;
 	client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;
 	proxy_cache_path cache keys_zone=hls:1m;
-	upstream relays { server %s; server %s; }
+	upstream relays { server %s max_fails=0; server %s max_fails=0; }
 	server {
 		listen %s;
 		location /hls/ {
@@ -31,6 +31,13 @@ http {
 			proxy_cache_lock on;
 			proxy_next_upstream error timeout http_404 http_503;
 			proxy_set_header X-Forwarded-For $remote_addr;
+			error_page 502 504 = @last;
+		}
+		location @last {
+			proxy_pass https://relays;
+			proxy_next_upstream error timeout http_404 http_503;
+			proxy_set_header X-Forwarded-For $remote_addr;
+			proxy_set_header Layermesh-Last-Resort 1;
 		}
 	}
 }`
