@@ -1,10 +1,15 @@
-# K28: a relay that overstates its upload costs its viewers segments
+# K28: a relay that overstated its upload cost its viewers segments
 
-**Open, in part.** A relay that said 15 Mbps, on a link of 3.5, took 24 viewers where it could carry 16. Those whom it kept skipped up to 25 s before it had queued the rest. Some of the first to come were among
-the queued, since they had opened new sockets in the crush. With 17, eight went on skipping: they were told that they were queued, but kept their places, and were too few to show a strain.
+**How it showed.** A relay that said 15 Mbps, on a link of 3.5, took 24 viewers where it could carry 15. Those whom it kept skipped up to 25 s before it had queued the rest.
 
-**Cause.** Places follow from the operator's word, and the relay learns better only when most sources go without a base.
+**Cause.** It learned better only as segments fell due, when its viewers had nothing left in hand. And it took whatever the kernel had accepted for delivered, which was about a base for each child.
 
-**Tried.** [relay-3](relay-3.md) finds the strain, and queues the latest. To find it before anyone skips, the relay would have to tell a child that is falling behind from a newcomer that is catching up. That was not tried.
+**Mend.** It counts what TCP has acknowledged. A child now goes without once a base has been on offer for a quarter of the delay, while it gets less than the base's rate: a newcomer that is catching up gets more.
+The relay then keeps nine tenths of what the link carried in the last two segments, stops upper layers, and raises that if the link proves better. A link that has only paused is no strain.
+It resets the sockets of those that it puts out, if their backlog would take the link, and they go to the head of the queue. The old judgement, when a segment is due, remains behind this.
 
-**Test.** `TestARelayThatOverstatesItsUploadCostsItsFirstViewersNothing`, which is expected to fail.
+**Tests.** `TestARelayThatOverstatesItsUploadCostsItsFirstViewersNothing`, which now has whole viewers on a shared link. In its first form the losers were drawn whatever the relay did.
+Also `TestALinkThatPausesCostsARelayNoPlaces` and `TestViewersWithNarrowDownloadsAreNoStrain`. On the real link above, the relay kept 14 and nobody skipped.
+
+**Cost, and limits.** In a rush, a newcomer may get one picture and then be queued. The kernel is asked only on Linux, and says nothing of what lies beyond a proxy: with that count alone, a first try at this mend kept too many.
+It still takes four children, and most sources, to show a strain, since fewer may only have bad links of their own. A relay that is short of CPU was not tried again.

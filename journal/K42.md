@@ -1,12 +1,15 @@
 # K42: many addresses can take a relay
 
-**Open.** From 100 addresses, downloads of HLS leave a television 3 segments of 30 at a relay of 10 Mbps. Children who take each base and never read it keep latecomers queued. No viewer skips.
+**Open, in part.** Strangers with 100 addresses who take each base keep latecomers queued. Four who find a relay with no viewer can feign a strain ([relay-3](relay-3.md)), and leave it an eighth of its places for some minutes. No viewer skips.
 
-**Cause.** Shares go by address, and a hundredth of that relay is less than one base. Without tickets, nothing tells such strangers from an audience.
+**Mended.** Downloads of HLS from 100 addresses left a television 3 segments of 30, since a share counted only what was taken, and a hundredth of that relay is less than one base.
+The last quarter of the ration is now for sources that *ask* for no more than the base (`TestAHundredAddressesCannotTakeAllTheHLS`). Strangers who each ask for just that are an audience.
 
-**Tried.** [sec-10](sec-10.md) shared the places, the queue and HLS by source, which holds against a few addresses. Nothing more was tried. A CDN in front, or tickets, avoids it.
+**Why the places cannot be mended.** Forty addresses that came first and take each base send the relay exactly what forty viewers would. Any rule that lets the latecomer in puts a real viewer out in that other case,
+where the fifth promise wants the latecomer queued. Only tickets tell the two apart.
 
-Four addresses that find a relay with no viewer can also feign a strain ([relay-3](relay-3.md)), and leave it an eighth of its places for some minutes. With no other witness, that is just what a real one looks like.
+**The feigned strain.** With no other witness, it is just what a real one looks like. Lifting the limit when those who are kept still go without would pass the test, but not stop strangers who then behave, so it was not done.
+Admitting newcomers as witnesses would make the first viewers pay in a real strain ([K28](K28.md)).
 
-**Tests.** `TestAHundredAddressesCannotTakeAllTheHLS`, `TestAHundredAddressesThatTakeEachBaseCannotKeepALatecomerQueued` and `TestManyCannotFeignAStrainAtARelayThatHasNoViewer`, which are expected to fail.
-The case `slow-from-100` of `BenchmarkSiege` fails for the second reason, whenever the latecomers are let in late.
+**Tests.** `TestAHundredAddressesThatTakeEachBaseCannotKeepALatecomerQueued` and `TestManyCannotFeignAStrainAtARelayThatHasNoViewer`, which are expected to fail.
+The case `slow-from-100` of `BenchmarkSiege` fails for the first reason, whenever the latecomers are let in late.

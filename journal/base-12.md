@@ -9,3 +9,6 @@ which had 93 children, skipped one between pictures of five layers. At 44% nobod
 [time-8](time-8.md) it is then skipped, where it used to be played late. But the skip came at the very deadline, as that of a missing block would.
 
 [The check of the promises](../results/promises.md), also on busy cores, saw a few viewers skip once or twice just after their first picture, at a relay or on leaving the queue. That may be another bug.
+
+**Mended: just let in at a relay.** A first picture waits for a start on the next base, but that wait ran out a delay after the viewer came, which it had spent in the relay's queue. It now counts from when it is given a place (`Peer.Seat`).
+`TestAViewerLetInFromARelaysQueueDoesNotSkipAfterItsFirstPicture` showed it in virtual time, with a narrow download.

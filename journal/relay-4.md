@@ -8,4 +8,4 @@
 
 **Tests.** `TestARelayThatFallsSilentIsLeftWithVideoInHand`, `TestASocketThatIsReplacedIsReportedClosed`.
 
-**Cost.** At a full relay, a viewer that has to open a new socket joins the queue.
+**Cost.** At a full relay, a viewer that had to open a new socket joined the queue, until [relay-9](relay-9.md).

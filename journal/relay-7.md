@@ -12,5 +12,5 @@ Shorter rests would have cost a relay thousands of handshakes a second.
 With real processes and outages of 9, 12 and 20 s, two such viewers had a relay again within 1.3 s. Each lost one segment that the mesh played, which was signed a second before it was due.
 The run that first showed the bug held when it was repeated once, on quieter cores: the relay was back 0.4 s after the origin.
 
-**Cost.** In an outage a relay keeps as many idle sockets as it has places, and 1,000 more. They are not shared out by source, so a stranger who takes them all leaves viewers to rest as before. A viewer that waits at one relay looks at the others only every 4 to 12 s,
+**Cost.** In an outage a relay keeps as many idle sockets as it has places, and 1,000 more. The source that has most gives way (`TestOneSourceCannotTakeEverySocketAtARelayWithoutTheStream`). A viewer that waits at one relay looks at the others only every 4 to 12 s,
 so if one is dead as well, the origin may return while it spends 2 s on that. Skips that a backlog makes late for everyone are [time-3](time-3.md).

@@ -1,10 +1,13 @@
-# relay-9: a short silence costs a viewer its place at a full relay
+# relay-9: a short silence cost a viewer its place at a full relay
 
-**Open.** A viewer at a full relay got no video for 2 s, on a busy machine where the relay's `/healthz` was timing out too. It left, and came back to the queue. Why the relay was silent was not traced.
-This is not [K28](K28.md), where the relay itself queues those that it cannot carry: it had five places before and after.
+**How it showed.** A viewer at a full relay got no video for 2 s, on a busy machine. It left, and came back to the queue.
 
-**Cause.** A place belongs to a socket. Since [relay-4](relay-4.md) a viewer closes one that is silent for 2 s, and the relay gives the place to the first in its queue.
+**Cause.** A place belonged to a socket, and since [relay-4](relay-4.md) a viewer closes one that is silent for 2 s.
 
-**Tried.** Nothing. A relay could hold the place for a few seconds, but every viewer that really left would then keep another waiting. Or the viewer could keep the old socket until a new one has a place.
+**Mend.** A place belongs to the viewer's address, which it proves. It is kept for 5 s without a socket, also when the relay hangs up because it has lost the stream. An Unsubscribe before the close frees it at once.
+A viewer that leaves its relay asks that one again last, before it joins any queue. A new socket does not make an idle child any less so.
 
-**Test.** `TestAChildThatChangesItsSocketKeepsItsPlace`, which is expected to fail.
+**Tests.** `TestAChildThatChangesItsSocketKeepsItsPlace`, `TestAViewerAtAFullRelayLosesNothingByAShortSilence`, `TestAChildKeepsItsPlaceWhileItsRelayIsBrieflyUnwell`,
+`TestAfterASilenceItGoesBackForItsPlaceIfTheOthersAreFull`, `TestAPlaceIsKeptOnlyBriefly`, `TestNewSocketsDoNotHideThatAPlaceIsUnused`.
+
+**Cost.** A viewer that crashes, or moves to another relay, keeps the next one waiting for 5 s, and `/healthz` counts it for as long.

@@ -65,7 +65,7 @@ func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 	return playout.Place{
 		Aim: p.aim(), Since: p.gate.Since(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.room().Roomy(),
 		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
-		CutOff: p.tide.CutOffAt(),
+		CutOff: p.tide.CutOffAt(), HeldOut: p.heldOut, Fresh: p.seated != 0 && now-p.seated <= p.window.Format().Delay,
 	}
 }
 

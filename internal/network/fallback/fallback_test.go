@@ -70,6 +70,8 @@ func (s *scene) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
 func (s *scene) Intake(mesh.Time) peer.Intake { return s.intake }
 func (s *scene) Closed(mesh.Time, mesh.Addr)  {}
 func (s *scene) Near(a mesh.Addr) bool        { return a >= 200 }
+func (s *scene) HoldOut(bool)                 {}
+func (s *scene) Seat(mesh.Time)               {}
 func (s *scene) Wake(mesh.Time)               {}
 
 // hello returns where a Hello goes.
@@ -282,4 +284,16 @@ func TestItWaitsAtARelayWithoutTheStreamOnlyIfNoOtherHasIt(t *testing.T) {
 		s.pass(4500 * time.Millisecond)
 		s.want(t, c.state, c.socket, c.hello)
 	}
+}
+
+func TestAfterASilenceItGoesBackForItsPlaceIfTheOthersAreFull(t *testing.T) {
+	s := newScene(place, full)
+	s.pass(2 * time.Second)
+	s.dead = first
+	for s.f.is(Served) {
+		s.pass(100 * time.Millisecond)
+	}
+	s.dead = 0
+	s.pass(500 * time.Millisecond)
+	s.want(t, Served, first, first)
 }

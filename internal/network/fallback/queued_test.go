@@ -8,7 +8,6 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -72,9 +71,6 @@ func (s *stage) pass(p *peer.Peer, d time.Duration) {
 
 // It is the same whether it was put out, or came from a relay that failed.
 func TestAViewerInARelaysQueueSaysSoFromItsFirstSkip(t *testing.T) {
-	if known.Bug(t, "relay-8", `before it said that it was queued`) {
-		return
-	}
 	s := &stage{Scene: script.NewScene(t), show: script.Final()}
 	f := New(s.Now, s, []mesh.Addr{first}, s.Rand)
 	p := peer.New(s.Now, peer.Config{Stream: s.show.Identity, Trackers: 1, Self: script.Me}, f, s, s.Rand)

@@ -40,6 +40,11 @@ func (c *conn) usage() usage {
 	return u
 }
 
+func undelivered(socket *net.TCPConn) (bytes int) {
+	control(socket, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) })
+	return bytes
+}
+
 // limitUnsent bounds what waits in the kernel, and leaves alone what is in flight.
 func limitUnsent(socket *net.TCPConn, bytes int) {
 	control(socket, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })

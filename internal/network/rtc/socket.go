@@ -25,11 +25,10 @@ type socket struct {
 	queue    chan []byte
 	buffered atomic.Int64
 	hangup   func() // comes before the usual closing
-	reserve  func(rate float64)
 }
 
 func newSocket() *socket {
-	s := &socket{queue: make(chan []byte, socketQueue), hangup: func() {}, reserve: func(float64) {}}
+	s := &socket{queue: make(chan []byte, socketQueue), hangup: func() {}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -75,8 +74,7 @@ func Handler(sb *transport.SignalServer) http.Handler {
 		ws.SetReadLimit(transport.MaxSocketMessage)
 		sock := newSocket()
 		sock.hangup = func() { httpd.Hangup(r) }
-		sock.reserve = func(rate float64) { httpd.Reserve(r, rate) }
-		ev := sb.Accept(sock, httpd.Client(r))
+		ev := sb.Accept(served{sock, r}, httpd.Client(r))
 		deliver := ev.Message
 		ev.Message = func(lane transport.Lane, msg []byte) {
 			oneAtATime.Lock()
@@ -109,10 +107,10 @@ func (s *socket) write(ws *websocket.Conn) {
 	for s.ctx.Err() == nil || len(s.queue) > 0 {
 		select {
 		case msg := <-s.queue:
-			s.buffered.Add(-int64(len(msg)))
 			if ws.Write(context.Background(), websocket.MessageBinary, msg) != nil {
 				return
 			}
+			s.buffered.Add(-int64(len(msg)))
 		case <-s.ctx.Done():
 		}
 	}
@@ -126,6 +124,14 @@ func (s *socket) Send(_ transport.Lane, msg []byte) {
 
 func (s *socket) Buffered(transport.Lane) int { return int(s.buffered.Load()) }
 
-func (s *socket) Reserve(rate float64) { s.reserve(rate) }
-
 func (s *socket) Close() { s.cancel() }
+
+// served implements [transport.Outlet].
+type served struct {
+	*socket
+	request *http.Request
+}
+
+func (s served) Reserve(rate float64) { httpd.Reserve(s.request, rate) }
+func (s served) Undelivered() int     { return httpd.Undelivered(s.request) }
+func (s served) Abort()               { httpd.Abort(s.request) }

@@ -32,12 +32,19 @@ type child struct {
 	placed        bool
 	seated        mesh.Time // when it was
 	subscribed    bool
+	resigned      bool      // it has said that it no longer needs its place
+	kept          mesh.Time // until when its place, or its turn, is kept while it has no socket
 	heard, probed mesh.Time
 	beat          mesh.Time // when it was last sent a report
 	subscribes    int       // since then
 	segments      []ledger  // a ring, like the cache
 	use           use
 	reserved      float64 // bytes a second of the port
+}
+
+// keep notes that the child has lost its socket, and whatever had yet to leave by it.
+func (c *child) keep(now mesh.Time) {
+	c.kept, c.subscribed, c.use.sent = now+placeKept, false, c.use.left
 }
 
 // ledger is what has passed between a child and the relay, of one segment. Each piece may be
@@ -69,7 +76,7 @@ func (p *parent) onSubscribe(now mesh.Time, c *child, f mesh.Frame) error {
 	if c.subscribes++; c.subscribes > mostSubscribes {
 		return errFlood
 	}
-	c.subscribed, c.heard = true, now
+	c.subscribed, c.resigned, c.heard = true, false, now
 	for i := range c.segments {
 		c.segments[i].told = 0
 	}

@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/network/fair"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	// A child is asked for a Hello every comeBack, and is taken for gone after childSilence.
 	comeBack     = 10 * time.Second
 	childSilence = 2*comeBack + 5*time.Second
+	// A child that loses its socket has its place kept for placeKept: time to try another relay that is silent, and come back.
+	placeKept = 5 * time.Second
 	// A child may try WebRTC, with the relay's own peer, every probeEvery. All of them
 	// together may begin probeRate handshakes a second, a tenth of what a node will answer.
 	probeEvery = 10 * time.Second
@@ -26,6 +29,7 @@ const (
 type sockets interface {
 	Send(to mesh.Addr, f mesh.Frame)
 	Hangup(to mesh.Addr)
+	Abort(to mesh.Addr)
 	Backlog(to mesh.Addr) int
 	Reserve(to mesh.Addr, rate float64)
 	SourceOf(addr mesh.Addr) mesh.Source
@@ -40,6 +44,7 @@ type parent struct {
 	self     mesh.Addr // of the relay's own peer
 	children map[mesh.Addr]*child
 	early    map[mesh.Addr]mesh.Time // when each asked for a place, while there was no stream to give
+	sharers  fair.Table[mesh.Addr]   // the same, by source
 	places   places
 	strain   strain
 	probes   *rate.Limiter
@@ -50,7 +55,7 @@ type parent struct {
 	caps   map[uint32]int // the fewest that it has allowed of each segment
 	offer  []wire.Holding // what any child may ask for
 	served int64
-	timely map[uint32]bool // segments whose base was whole before it was ripe, until they are due
+	timely map[uint32]mesh.Time // since when each base has been whole, if before it was ripe, until it is due
 
 	bases   int    // how many have been whole here
 	baseSeq uint32 // the latest
@@ -65,7 +70,7 @@ func newParent(net sockets, s *source, self mesh.Addr) *parent {
 	return &parent{
 		net: net, source: s, tag: s.Tag(), self: self, layers: 1,
 		children: map[mesh.Addr]*child{}, early: map[mesh.Addr]mesh.Time{},
-		caps: map[uint32]int{}, timely: map[uint32]bool{}, probes: rate.NewLimiter(probeRate, probeRate),
+		caps: map[uint32]int{}, probes: rate.NewLimiter(probeRate, probeRate),
 	}
 }
 
@@ -86,7 +91,7 @@ func (p *parent) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	switch {
 	case kind == wire.KindHello:
 		return p.onHello(now, from, f)
-	case c == nil:
+	case c == nil || c.kept > 0:
 		return wire.ErrMalformed
 	case !c.placed: // it has yet to hear so
 	case kind == wire.KindSubscribe:
@@ -94,7 +99,7 @@ func (p *parent) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	case kind == wire.KindRequest && c.subscribed:
 		return p.onRequest(now, c, f)
 	case kind == wire.KindUnsubscribe:
-		c.subscribed = false
+		c.subscribed, c.resigned = false, true
 	}
 	return nil // the rest are for a real origin
 }
@@ -110,7 +115,7 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		return nil
 	}
 	c := p.children[from]
-	if c == nil {
+	if c == nil || c.kept > 0 {
 		if c = p.admit(now, from); c == nil {
 			return nil
 		}
@@ -130,31 +135,56 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 // putOff tells a newcomer that there is no stream here, and keeps its socket. If no relay has
 // one, the origin is down, and the segments that come with its return will be nearly due.
 func (p *parent) putOff(now mesh.Time, from mesh.Addr) {
-	if _, told := p.early[from]; told || p.children[from] != nil || len(p.early) >= p.places.most+mostQueued {
-		p.drop(from)
+	if _, told := p.early[from]; told || p.children[from] != nil && p.children[from].kept == 0 {
+		p.hangUp(now, from)
 		return
 	}
 	p.early[from] = now
+	p.sharers.Add(now, p.net.SourceOf(from), from)
 	p.net.Send(from, mesh.Frame{Head: new(wire.Refusal).Append(nil)})
+	if len(p.early) > p.places.most+mostQueued {
+		victim, _ := p.sharers.Victim(now)
+		p.hangUp(now, victim)
+	}
 }
 
 // admit gives a newcomer a place, or queues it. It returns nil if the queue has no room either.
 func (p *parent) admit(now mesh.Time, from mesh.Addr) *child {
-	delete(p.early, from)
+	p.stopWaiting(from)
+	if c := p.children[from]; c != nil {
+		p.resume(now, c)
+		return c
+	}
 	c := &child{addr: from, source: p.net.SourceOf(from), heard: now, probed: now}
 	p.children[from] = c
 	p.moveQueue(now) // or a place that is only for the moment empty would hide that the rest are unfairly held
 	if displaced := p.places.ask(now, c); displaced != nil {
-		p.tellPlace(displaced)
+		p.tellPlace(now, displaced)
 	}
-	p.tellPlace(c)
+	p.tellPlace(now, c)
 	p.trimQueue()
 	return p.children[from]
 }
 
+// resume takes a child back on a new socket. It is no less idle for that.
+func (p *parent) resume(now mesh.Time, c *child) {
+	used := c.use
+	c.kept, c.heard, c.reserved = 0, now, 0
+	for i := range c.segments {
+		c.segments[i].twice = 0 // both may have been lost with the old one
+	}
+	p.tellPlace(now, c)
+	c.use = used
+}
+
+func (p *parent) stopWaiting(addr mesh.Addr) {
+	delete(p.early, addr)
+	p.sharers.Remove(addr)
+}
+
 func (p *parent) moveQueue(now mesh.Time) {
 	for _, c := range p.places.adjust(now) {
-		p.tellPlace(c)
+		p.tellPlace(now, c)
 	}
 	p.trimQueue()
 }
@@ -166,11 +196,17 @@ func (p *parent) trimQueue() {
 }
 
 // tellPlace tells a child whether it has one.
-func (p *parent) tellPlace(c *child) {
-	if c.subscribed = false; c.placed {
+func (p *parent) tellPlace(now mesh.Time, c *child) {
+	switch c.subscribed = false; {
+	case c.kept > 0: // it is told when it comes back
+		c.use.begin(p.bases)
+	case c.placed:
 		c.use.begin(p.bases)
 		p.send(c, (&wire.Invite{Stream: p.tag, Share: p.report().Share}).Append(p.head[:0]), nil)
-	} else {
+	case c.use.sent > 0 && p.net.Backlog(c.addr) > p.baseLen/2: // that would take the link from those who stay, and it hears sooner on a new socket
+		c.keep(now)
+		p.net.Abort(c.addr)
+	default:
 		p.send(c, wire.KindDismiss.Append(p.head[:0]), nil)
 	}
 }
@@ -193,6 +229,7 @@ func (p *parent) Wake(now mesh.Time) {
 	p.nextTick = now + tick
 	p.takeStock(now)
 	p.reviewUse(now)
+	p.measure(now)
 	p.moveQueue(now)
 	well, notice := p.source.well(now), &p.source.notice
 	for addr, asked := range p.early {
@@ -205,7 +242,13 @@ func (p *parent) Wake(now mesh.Time) {
 	for _, c := range p.children {
 		p.reserve(c)
 		switch {
-		case !well || now-c.heard > childSilence: // another relay may be better off
+		case c.kept > 0:
+			if now >= c.kept {
+				p.forget(c)
+			}
+		case !well: // another relay may be better off
+			p.hangUp(now, c.addr)
+		case now-c.heard > childSilence:
 			p.drop(c.addr)
 		case c.subscribed:
 			if notice.At != p.noticed {
@@ -220,16 +263,22 @@ func (p *parent) Wake(now mesh.Time) {
 // takeStock lists what is on offer. A segment never gains layers, or the children would all
 // go back for them at once.
 func (p *parent) takeStock(now mesh.Time) {
-	caps, timely, origin := map[uint32]int{}, map[uint32]bool{}, p.source.clock.Latest(now)
+	caps, timely, origin := map[uint32]int{}, map[uint32]mesh.Time{}, p.source.clock.Latest(now)
 	p.offer = p.offer[:0]
 	for slot := range p.source.cache.All() {
 		if slot.Seq > p.baseSeq && slot.Playable(slot.Have) > 0 {
 			p.bases, p.baseSeq, p.baseLen = p.bases+1, slot.Seq, int(slot.Bytes(slot.Upto(1)))
 		}
-		if slot.Due <= origin && p.timely[slot.Seq] && slot.Seq > p.strain.past {
-			p.judge(now, slot)
-		} else if slot.Due > origin {
-			timely[slot.Seq] = p.timely[slot.Seq] || origin < ripeAt(slot.Manifest) && slot.Playable(slot.Have) > 0
+		since, inTime := p.timely[slot.Seq]
+		if inTime {
+			p.judge(now, slot, now-since, slot.Due <= origin)
+		}
+		if slot.Due > origin {
+			if inTime {
+				timely[slot.Seq] = since
+			} else if origin < ripeAt(slot.Manifest) && slot.Playable(slot.Have) > 0 {
+				timely[slot.Seq] = now
+			}
 			layers, known := p.caps[slot.Seq]
 			if !known || layers > p.layers {
 				layers = p.layers
@@ -244,8 +293,13 @@ func (p *parent) takeStock(now mesh.Time) {
 // reviewUse counts the children who take the stream, and drops the idle for those who wait.
 func (p *parent) reviewUse(now mesh.Time) {
 	p.taking = 0
-	for c := range p.places.held.All {
-		if c.use.review(p.bases, p.baseLen, p.net.Backlog(c.addr)) && len(p.places.queue) > 0 {
+	for _, c := range p.children {
+		before := c.use.left
+		idle := c.use.review(p.bases, p.baseLen, p.net.Backlog(c.addr))
+		if p.strain.left += c.use.left - before; !c.placed {
+			continue
+		}
+		if idle && len(p.places.queue) > 0 {
 			p.places.idled.Add(now, c.source, idleMemory, idleMemory)
 			p.drop(c.addr)
 		} else if c.use.taking {
@@ -277,17 +331,33 @@ func (p *parent) offered(ref wire.Ref) bool {
 	return false
 }
 
+// drop ends a socket, and keeps no place for it.
 func (p *parent) drop(addr mesh.Addr) {
-	p.Closed(0, addr)
+	if c := p.children[addr]; c != nil {
+		p.forget(c)
+	}
+	p.hangUp(0, addr)
+}
+
+func (p *parent) hangUp(now mesh.Time, addr mesh.Addr) {
+	p.Closed(now, addr)
 	p.net.Hangup(addr)
 }
 
+func (p *parent) forget(c *child) {
+	p.places.remove(c)
+	delete(p.children, c.addr)
+}
+
 // Closed implements [mesh.Machine].
-func (p *parent) Closed(_ mesh.Time, addr mesh.Addr) {
-	delete(p.early, addr)
-	if c := p.children[addr]; c != nil {
-		p.places.remove(c)
-		delete(p.children, addr)
+func (p *parent) Closed(now mesh.Time, addr mesh.Addr) {
+	p.stopWaiting(addr)
+	switch c := p.children[addr]; {
+	case c == nil || c.kept > 0:
+	case c.resigned || !c.placed && c.use.sent == 0: // one that was put out tries the other relays, and keeps its turn
+		p.forget(c)
+	default:
+		c.keep(now)
 	}
 }
 

@@ -76,6 +76,7 @@ func newScene(places, layers int) *scene {
 
 func (s *scene) Send(to mesh.Addr, f mesh.Frame)  { s.got[to] = append(s.got[to], wire.KindOf(f)) }
 func (s *scene) Hangup(to mesh.Addr)              { s.hungUp = append(s.hungUp, to) }
+func (s *scene) Abort(to mesh.Addr)               { s.Hangup(to) }
 func (s *scene) Backlog(mesh.Addr) int            { return s.backlog }
 func (s *scene) Reserve(mesh.Addr, float64)       {}
 func (s *scene) SourceOf(a mesh.Addr) mesh.Source { return mesh.Source(a / 100) }
@@ -108,6 +109,12 @@ func (s *scene) come(from mesh.Addr) (placed bool) {
 	return placed
 }
 
+// leave says goodbye, as a viewer does that is not coming back.
+func (s *scene) leave(from mesh.Addr) {
+	s.say(from, wire.KindUnsubscribe)
+	s.Closed(s.now, from)
+}
+
 func (s *scene) fetch(from mesh.Addr, seq uint32, piece int) bool {
 	return slices.Contains(s.say(from, &wire.Request{Wants: []wire.Want{{Ref: wire.Ref{Seq: seq, Piece: piece}}}}), wire.KindPiece)
 }
@@ -121,11 +128,11 @@ func TestOneSourceCannotHoldEveryPlace(t *testing.T) {
 	if !slices.Equal(placed, []bool{true, true, true, true, false, true, true, false}) || s.fetch(101, 1, 1) || s.fetch(105, 1, 1) {
 		t.Fatal(placed)
 	}
-	s.Closed(s.now, 201)
+	s.leave(201)
 	if s.pass(tick); !slices.Contains(s.got[203], wire.KindInvite) || len(s.places.queue) != 3 {
 		t.Error("the source with fewer places was not given it")
 	}
-	s.Closed(s.now, 103)
+	s.leave(103)
 	if s.pass(tick); !slices.Contains(s.got[105], wire.KindInvite) || len(s.places.queue) != 2 {
 		t.Error("the first in the queue was not let in")
 	}
@@ -136,7 +143,7 @@ func TestANewcomerGetsItsShareEvenAsAPlaceFallsEmpty(t *testing.T) {
 	for addr := range mesh.Addr(8) {
 		s.come(100 + addr)
 	}
-	if s.Closed(s.now, 100); !s.come(200) {
+	if s.leave(100); !s.come(200) {
 		t.Error("it was queued behind the source that holds every place")
 	}
 }
@@ -259,8 +266,24 @@ func TestARelayWithoutTheStreamKeepsOnlySoManySocketsAndAnswersEachOnce(t *testi
 	for addr := mesh.Addr(100); addr <= last; addr++ {
 		s.say(addr, hello)
 	}
-	if !slices.Equal(s.hungUp, []mesh.Addr{50, last}) {
-		t.Errorf("it hung up on %v, and not on the one who asked twice and the one too many", s.hungUp)
+	if !slices.Equal(s.hungUp, []mesh.Addr{50, 100}) {
+		t.Errorf("it hung up on %v, and not on the one who asked twice and the oldest of a source that has most", s.hungUp)
+	}
+}
+
+func TestOneSourceCannotTakeEverySocketAtARelayWithoutTheStream(t *testing.T) {
+	s := newScene(4, 1)
+	s.net = oneSource{s}
+	s.pass(10 * time.Second)
+	hello := &wire.Hello{Stream: s.tag}
+	s.say(100, hello)
+	for addr := range mesh.Addr(3 * mostQueued) {
+		if s.say(1000+addr, hello); addr == 2*mostQueued {
+			s.say(200, hello)
+		}
+	}
+	if s.announce(2); !slices.Contains(s.got[100], wire.KindInvite) || !slices.Contains(s.got[200], wire.KindInvite) {
+		t.Errorf("one who came before the stranger was told %v, and one who came after %v", s.got[100], s.got[200])
 	}
 }
 

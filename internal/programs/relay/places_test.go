@@ -27,7 +27,7 @@ func TestAQueuedViewerGetsAPlaceFromASourceThatHoldsThemAll(t *testing.T) {
 		t.Fatal("the relay was meant to be full")
 	}
 	for _, addr := range early {
-		s.Closed(s.now, addr)
+		s.leave(addr)
 	}
 	for seq := uint32(2); seq < 60; seq++ {
 		s.announce(seq)
@@ -256,37 +256,51 @@ func TestAStrainThatDrewHalfOfTheUploadHoldsForNewcomersToo(t *testing.T) {
 	}
 }
 
-// The fifth promise: a newcomer is served or queued, and those who were there do not pay for it.
-func TestARelayThatOverstatesItsUploadCostsItsFirstViewersNothing(t *testing.T) {
-	if known.Bug(t, "K28", `who were there first missed`) {
-		return
-	}
-	s, missed := newScene(40, 1), 0
-	carries := func(addr mesh.Addr, i, _ int) bool {
-		if addr <= 1000 && i >= 12 {
-			missed++
-		}
-		return i < 12
-	}
-	for addr := range mesh.Addr(30) {
-		s.come(100 + 100*addr)
-		s.serveFor(1, carries)
-	}
-	if s.serveFor(20, carries); missed > 0 {
-		t.Errorf("the ten who were there first missed %d bases", missed)
-	}
-}
-
 // A viewer opens a new socket when its old one has been silent for 2 s, which a crowded link can do.
 func TestAChildThatChangesItsSocketKeepsItsPlace(t *testing.T) {
-	if known.Bug(t, "relay-9", `its place went`) {
-		return
-	}
 	s := newScene(1, 1)
 	s.come(100)
 	s.come(200)
 	s.Closed(s.now, 100)
 	if s.pass(time.Second); !s.come(100) {
+		t.Error("its place went to one who came later")
+	}
+}
+
+func TestAPlaceIsKeptOnlyBriefly(t *testing.T) {
+	s := newScene(1, 1)
+	s.come(100)
+	s.come(200)
+	s.Closed(s.now, 100)
+	for range placeKept / tick {
+		s.source.heard = s.now
+		s.pass(tick)
+	}
+	if s.pass(tick); !s.children[200].placed || s.come(100) {
+		t.Error("it is still kept")
+	}
+}
+
+func TestNewSocketsDoNotHideThatAPlaceIsUnused(t *testing.T) {
+	s := newScene(1, 1)
+	s.come(100)
+	s.come(200)
+	for seq := uint32(2); !s.children[200].placed; seq++ {
+		s.Closed(s.now, 100)
+		s.come(100)
+		if s.announce(seq); seq > 2*idleAfter {
+			t.Fatal("it still has the place")
+		}
+	}
+}
+
+// A relay that has stood still finds that it has lost the stream, and hangs up on everyone.
+func TestAChildKeepsItsPlaceWhileItsRelayIsBrieflyUnwell(t *testing.T) {
+	s := newScene(1, 1)
+	s.come(100)
+	s.pass(5 * time.Second)
+	s.announce(2)
+	if s.come(200) || !s.come(100) {
 		t.Error("its place went to one who came later")
 	}
 }
@@ -333,9 +347,6 @@ func TestAFewAddressesCannotTakeAllTheHLS(t *testing.T) {
 }
 
 func TestAHundredAddressesCannotTakeAllTheHLS(t *testing.T) {
-	if known.Bug(t, "K42", `the television got`) {
-		return
-	}
 	if got := televisionAmong(100); got < 30 {
 		t.Errorf("the television got %d of 30", got)
 	}

@@ -16,16 +16,19 @@ const (
 	rationBurst = 3 * time.Second
 	// A source owes what it takes in a shortage, as time at the rate of one television with the base.
 	mostOwed = time.Minute
+	// What it asks for is counted too, but only up to mostAsked, since a player that is refused asks again.
+	mostAsked = 2 * rationBurst
 )
 
 // ration holds HLS to a rate by refusing segments, since slowing them would slow the whole port.
 // A player then tries a lower variant, and a CDN another relay. The last half of a burst is
-// kept for sources that take no more than the base.
+// kept for sources that take no more than the base. Very many of those can still empty it, if each
+// asks all the time. So the last quarter is for sources that ask for no more, either.
 type ration struct {
 	mu            sync.Mutex
 	left, reserve float64 // bytes
 	base          float64 // bytes a second
-	owed          fair.Tally
+	owed, asked   fair.Tally
 }
 
 // refill allows a rate for the span that has just passed. Rates are in bytes a second.
@@ -45,10 +48,12 @@ func (r *ration) take(now mesh.Time, source mesh.Source, bytes int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.left <= r.reserve {
-		if r.left <= 0 || r.owed.Debt(now, source) > rationBurst {
+		cost, modest := time.Duration(float64(bytes)/r.base*float64(time.Second)), r.asked.Debt(now, source) <= rationBurst
+		r.asked.Add(now, source, cost, mostAsked)
+		if r.left <= 0 || r.owed.Debt(now, source) > rationBurst || r.left <= r.reserve/2 && !modest {
 			return false
 		}
-		r.owed.Add(now, source, time.Duration(float64(bytes)/r.base*float64(time.Second)), mostOwed)
+		r.owed.Add(now, source, cost, mostOwed)
 	}
 	r.left -= float64(bytes)
 	return true

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -12,6 +13,10 @@ import (
 const (
 	// A relay is strained when most sources, and at least leastShort children, go without a base that it had in time.
 	leastShort = 4
+	// So that it is found with video still in hand, a child that gets less than the base's rate counts as going without
+	// once a base has been on offer for slowAge of the delay, or for slowSegments if that is longer.
+	slowAge      = 0.25
+	slowSegments = 2
 	// It then keeps strainMargin of the places that it did serve. But children can go without on
 	// purpose, so never fewer than one in mostShrink of those that it was said to have.
 	strainMargin = 0.9
@@ -30,22 +35,32 @@ type strain struct {
 	all, wanting ceiling // for every source, and for those that went without
 	said         int     // places, by the operator's word
 	past         uint32  // the last segment that was shared among too many, and so says nothing of those who are left
+	slow         uint32  // the last that was judged before it was due
+
+	left     int // bytes of blocks, since it was measured
+	measured mesh.Time
+	carried  [slowSegments + 2]float64 // how many bases that came to, in each of the last segments' time
 }
 
 // ceiling is a limit on places, which wears off.
 type ceiling struct {
 	places int       // 0 for none
-	raise  mesh.Time // when that may be
+	among  int       // the most children with whom it was found, while it may be proved wrong
+	raise  mesh.Time // when it may be raised
 }
 
-// judge takes a segment that has just fallen due, and whose base was on offer in time.
-func (p *parent) judge(now mesh.Time, slot *serving.Slot) {
+// judge takes a segment whose base was whole in time, and has been on offer for so long.
+func (p *parent) judge(now mesh.Time, slot *serving.Slot, offered time.Duration, due bool) {
+	s, f := &p.strain, slot.Format
+	if slot.Seq <= s.past || !due && (slot.Seq <= s.slow || offered < slowAfter(f)) {
+		return
+	}
 	var sent int64
-	s, short, votes := &p.strain, 0, map[mesh.Source]int{}
+	short, votes := 0, map[mesh.Source]int{}
 	for c := range p.places.held.All {
 		left, whole := p.took(c, slot)
 		switch sent += left; {
-		case !c.use.taking || now-c.seated < slot.Format.Delay+slot.Format.Segment:
+		case !c.use.taking || due && now-c.seated < f.Delay+f.Segment || !due && !whole && !c.use.losing:
 		case whole:
 			votes[c.source]--
 		default:
@@ -54,24 +69,64 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot) {
 		}
 	}
 	voters := len(votes)
-	if maps.DeleteFunc(votes, func(_ mesh.Source, v int) bool { return v <= 0 }); short < leastShort || 2*len(votes) <= voters {
-		s.all.ease(now, slot.Format.Delay, p.places.held.Len())
-		s.wanting.ease(now, slot.Format.Delay, p.places.held.Len())
+	maps.DeleteFunc(votes, func(_ mesh.Source, v int) bool { return v <= 0 })
+	switch s.slow = max(s.slow, slot.Seq); {
+	case short < leastShort || 2*len(votes) <= voters:
+		if due {
+			s.all.ease(now, f.Delay, p.places.held.Len())
+			s.wanting.ease(now, f.Delay, p.places.held.Len())
+		}
+	case due:
+		p.shrink(now, float64(sent)/float64(max(slot.Bytes(baseOf(slot)), 1)))
+		s.all.among = 0 // viewers have skipped, whatever the link may seem to carry
+	case 2*min(s.carried[0], s.carried[1]) > slices.Max(s.carried[:]): // or the link has only paused
+		p.shrink(now, (s.carried[0]+s.carried[1])/2) // since they are still busy with earlier ones
+	}
+}
+
+func slowAfter(f stream.Format) time.Duration {
+	return max(time.Duration(slowAge*float64(f.Delay)), slowSegments*f.Segment)
+}
+
+// shrink takes how many bases a strained relay has carried.
+func (p *parent) shrink(now mesh.Time, carried float64) {
+	s, served, held, ahead := &p.strain, int(strainMargin*carried), p.places.held.Len(), 0
+	if served >= held && p.layers == 1 { // or it was upper layers, which any ceiling stops
 		return
 	}
-	served := int(strainMargin * float64(sent) / float64(max(slot.Bytes(baseOf(slot)), 1)))
-	if served >= p.places.held.Len() { // it was upper layers, which viewers give up by themselves
-		return
-	}
-	found := &s.all
 	for c := range p.places.held.All {
-		if !p.keepsUp(c) {
+		if !p.keepsUp(now, c, c.seated) {
 			p.places.wanted.Add(now, c.source, wantMemory, wantMemory)
-		} else if served < s.said/2 {
-			found = &s.wanting
+		} else if p.keepsUp(now, c, 0) {
+			ahead++
 		}
 	}
-	*found, s.past = ceiling{max(served, leastShort), now + strainMemory}, p.source.cache.Newest().Seq
+	spared := min(ahead, held-p.places.wantedHeld(now))
+	if s.past = p.source.cache.Newest().Seq; ahead > 0 && served < s.said/2 {
+		s.wanting = ceiling{max(served-spared, leastShort), held, now + strainMemory}
+	} else {
+		s.all, s.wanting = ceiling{max(served, leastShort), max(held, served+served/4, s.all.among), now + strainMemory}, ceiling{}
+	}
+}
+
+// measure notes what the link has carried, and who is losing ground.
+func (p *parent) measure(now mesh.Time) {
+	s, newest := &p.strain, p.source.cache.Newest()
+	if newest == nil || now-s.measured < newest.Format.Segment {
+		return
+	}
+	var bases, bytes float64
+	for slot := range p.source.cache.All() {
+		bases, bytes = bases+1, bytes+float64(slot.Bytes(baseOf(slot)))
+	}
+	base := max(bytes/bases, 1) * float64(now-s.measured) / float64(newest.Format.Segment) // for the time that has passed
+	copy(s.carried[1:], s.carried[:])
+	s.carried[0] = float64(s.left) / base
+	for c := range p.places.held.All {
+		c.use.measure(base, now-c.seated > slowSegments*newest.Format.Segment)
+	}
+	s.left, s.measured = 0, now
+	s.all.prove(int(strainMargin * (s.carried[0] + s.carried[1]) / 2))
 }
 
 func baseOf(slot *serving.Slot) stream.Set { return slot.Upto(1) &^ slot.Upto(0) }
@@ -85,10 +140,10 @@ func (p *parent) took(c *child, slot *serving.Slot) (bytes int64, whole bool) {
 	return max(slot.Bytes(l.once)-int64(stuck), 0), baseOf(slot)&^l.once == 0 && stuck == 0
 }
 
-// keepsUp reports whether a child has taken every base that was on offer in time, but for the latest two.
-func (p *parent) keepsUp(c *child) bool {
-	for seq, timely := range p.timely {
-		if slot := p.source.cache.Slot(seq); timely && slot != nil && seq+1 < p.baseSeq {
+// keepsUp reports whether a child has taken every timely base that came after a moment, in half of the time that would make it slow.
+func (p *parent) keepsUp(now mesh.Time, c *child, from mesh.Time) bool {
+	for seq, since := range p.timely {
+		if slot := p.source.cache.Slot(seq); slot != nil && since > from && now-since >= slowAfter(slot.Format)/2 {
 			if _, whole := p.took(c, slot); !whole {
 				return false
 			}
@@ -97,11 +152,22 @@ func (p *parent) keepsUp(c *child) bool {
 	return true
 }
 
+// prove takes how many places the link has just been seen to serve.
+func (c *ceiling) prove(served int) {
+	switch {
+	case c.among == 0:
+	case served >= c.among:
+		*c = ceiling{}
+	default:
+		c.places = max(c.places, served)
+	}
+}
+
 // ease takes a segment that showed no strain.
 func (c *ceiling) ease(now mesh.Time, delay time.Duration, held int) {
 	if c.places > 0 && now >= c.raise {
 		if c.places, c.raise = c.places+1+c.places/regainStep, now+delay; c.places > 2*held {
-			c.places = 0 // the crowd has gone
+			*c = ceiling{} // the crowd has gone
 		}
 	}
 }

@@ -8,20 +8,30 @@ const idleAfter = 4
 // bytes that have left count. Its time is the number of bases that the relay has had to give,
 // which stands still in a pause.
 type use struct {
-	sent, counted int
-	since         int  // when it was given its place, or last took a base's worth
-	taking        bool // it has done that, and is not idle
+	sent, left, counted int
+	since               int  // when it was given its place, or last took a base's worth
+	taking              bool // it has done that, and is not idle
+
+	measured int     // what had left, at the last measure
+	gain     float64 // what left before that one, less the base for that time
+	losing   bool    // over the last two, it got less than the base
 }
 
 // begin notes that the child has been given a place.
-func (u *use) begin(bases int) { u.since, u.taking = bases, false }
+func (u *use) begin(bases int) { u.since, u.taking, u.losing = bases, false, false }
 
 // review takes the length of the latest base, and what has yet to leave for the child.
 func (u *use) review(bases, baseLen, backlog int) (idle bool) {
-	if left := u.sent - backlog; left-u.counted >= max(baseLen, 1) {
-		u.counted, u.since, u.taking = left, bases, true
+	if u.left = max(u.left, u.sent-backlog); u.left-u.counted >= max(baseLen, 1) {
+		u.counted, u.since, u.taking = u.left, bases, true
 	}
 	idle = bases-u.since > idleAfter
 	u.taking = u.taking && !idle
 	return idle
+}
+
+// measure takes how many bytes the base has come to since it was last called, and whether the child has had time to begin.
+func (u *use) measure(base float64, begun bool) {
+	gain := float64(u.left-u.measured) - base
+	u.measured, u.gain, u.losing = u.left, gain, begun && gain+u.gain < 0
 }

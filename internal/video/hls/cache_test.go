@@ -146,6 +146,9 @@ func TestAServerThatMissedAChangeOfFrameRateDoesNotContradictAnother(t *testing.
 
 // behindCache returns a site that asks some servers as the documented nginx does.
 func behindCache(t *testing.T, servers ...site) site {
+	for _, s := range servers {
+		s.InTouch.Store(true) // however long the test takes
+	}
 	var ask func(w http.ResponseWriter, target string)
 	ask = func(w http.ResponseWriter, target string) {
 		var answer *httptest.ResponseRecorder

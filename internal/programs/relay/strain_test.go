@@ -1,0 +1,111 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+// seat lets so many come, a second apart.
+func (c *crowd) seat(n int) []*guest {
+	for range n {
+		c.join()
+		c.pass(time.Second)
+	}
+	return c.viewers[len(c.viewers)-n:]
+}
+
+func lostNothing(t *testing.T, when any, viewers []*guest) {
+	t.Helper()
+	for i, g := range viewers {
+		if len(g.layers) == 0 || slices.Contains(g.layers, 0) || g.state == mesh.Queued {
+			t.Errorf("%v: viewer %d played %v, and is %v", when, i, g.layers, g.state)
+			return
+		}
+	}
+}
+
+// The fifth promise: a newcomer is served or queued, and those who were there do not pay for it.
+// That includes the relay's later trials of more places.
+func TestARelayThatOverstatesItsUploadCostsItsFirstViewersNothing(t *testing.T) {
+	for seed, rush := range []struct {
+		more int
+		gap  time.Duration
+	}{{20, time.Second}, {3, time.Second}, {4, 5 * time.Second}, {10, 300 * time.Millisecond}, {30, 100 * time.Millisecond}, {30, 0}} {
+		c := newCrowd(uint64(seed), 40, 12)
+		first := c.seat(10)
+		c.pass(10 * time.Second)
+		for range rush.more {
+			c.join()
+			c.pass(rush.gap)
+		}
+		c.pass(2 * strainMemory)
+		lostNothing(t, rush, first)
+		for i, g := range c.viewers {
+			if g.unaware > 2 {
+				t.Errorf("%v: viewer %d skipped %d without being told to wait", rush, i, g.unaware)
+			}
+		}
+	}
+}
+
+func TestALinkThatPausesCostsARelayNoPlaces(t *testing.T) {
+	for pause := time.Second; pause < 4*time.Second; pause += 300 * time.Millisecond {
+		c := newCrowd(uint64(pause), 20, 100)
+		c.seat(20)
+		c.pass(10*time.Second + pause)
+		link := c.link
+		c.link = 0
+		c.pass(pause)
+		c.link = link
+		c.pass(10 * time.Second)
+		if lostNothing(t, pause, c.viewers); c.places.limit != 20 {
+			t.Errorf("after %v it has %d places", pause, c.places.limit)
+		}
+	}
+}
+
+func TestViewersWithNarrowDownloadsAreNoStrain(t *testing.T) {
+	c := newCrowd(1, 20, 100)
+	for range 20 {
+		c.join().download = 1.15 * format.Rate(1)
+		c.pass(500 * time.Millisecond)
+	}
+	if c.pass(time.Minute); c.places.limit != 20 {
+		t.Error("it has", c.places.limit, "places")
+	}
+	lostNothing(t, "at the end", c.viewers)
+}
+
+// It comes when the first segments that it can play are nearly due, however long it has waited.
+func TestAViewerLetInFromARelaysQueueDoesNotSkipAfterItsFirstPicture(t *testing.T) {
+	for phase := time.Duration(0); phase < format.Segment; phase += 50 * time.Millisecond {
+		for _, download := range []float64{1.15, 1.3} {
+			c := newCrowd(uint64(phase/(50*time.Millisecond)), 1, 100)
+			c.way = 60 * time.Millisecond
+			gone := c.join()
+			c.pass(3*time.Second + phase)
+			c.join().download = download * format.Rate(1)
+			c.pass(15 * time.Second)
+			gone.leave()
+			c.pass(15 * time.Second)
+			lostNothing(t, phase, c.viewers[1:])
+		}
+	}
+}
+
+func TestAViewerAtAFullRelayLosesNothingByAShortSilence(t *testing.T) {
+	c := newCrowd(1, 1, 100)
+	first := c.seat(2)[0]
+	c.pass(15 * time.Second)
+	download := first.download
+	first.download = 0
+	c.pass(2500 * time.Millisecond)
+	first.download = download
+	if c.pass(15 * time.Second); first.socket == 0 {
+		t.Fatal("it kept its socket, so this shows nothing")
+	}
+	lostNothing(t, "at the end", c.viewers[:1])
+}
