@@ -9,7 +9,8 @@ The relay then keeps nine tenths of what the link carried in the last two segmen
 It resets the sockets of those that it puts out, if their backlog would take the link, and they go to the head of the queue. The old judgement, when a segment is due, remains behind this.
 
 **Tests.** `TestARelayThatOverstatesItsUploadCostsItsFirstViewersNothing`, which now has whole viewers on a shared link. In its first form the losers were drawn whatever the relay did.
-Also `TestALinkThatPausesCostsARelayNoPlaces` and `TestViewersWithNarrowDownloadsAreNoStrain`. On the real link above, the relay kept 14 and nobody skipped.
+Also `TestALinkThatPausesCostsARelayNoPlaces` and `TestViewersWithNarrowDownloadsAreNoStrain`. On the real link above, the relay kept 14, and none of those skipped, through its later trial of more places too.
+With 17 viewers, the first lost its place in that trial: its socket stalled, and it was taken for idle. That is mended in [relay-9](relay-9.md).
 
 **Cost, and limits.** In a rush, a newcomer may get one picture and then be queued. The kernel is asked only on Linux, and says nothing of what lies beyond a proxy: with that count alone, a first try at this mend kept too many.
 It still takes four children, and most sources, to show a strain, since fewer may only have bad links of their own. A relay that is short of CPU was not tried again.

@@ -8,4 +8,6 @@
 
 **Tests.** `TestARelayThatFallsSilentIsLeftWithVideoInHand`, `TestASocketThatIsReplacedIsReportedClosed`.
 
+A count of the connections to a listed relay also finds the origin's, which asks `/healthz`. The viewer itself needs one new socket.
+
 **Cost.** At a full relay, a viewer that had to open a new socket joined the queue, until [relay-9](relay-9.md).

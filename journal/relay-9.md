@@ -5,9 +5,9 @@
 **Cause.** A place belonged to a socket, and since [relay-4](relay-4.md) a viewer closes one that is silent for 2 s.
 
 **Mend.** A place belongs to the viewer's address, which it proves. It is kept for 5 s without a socket, also when the relay hangs up because it has lost the stream. An Unsubscribe before the close frees it at once.
-A viewer that leaves its relay asks that one again last, before it joins any queue. A new socket does not make an idle child any less so.
+A viewer that leaves its relay asks that one again last, before it joins any queue. One that was using its place has time to begin again before it counts as idle, and one that was not gains nothing.
 
 **Tests.** `TestAChildThatChangesItsSocketKeepsItsPlace`, `TestAViewerAtAFullRelayLosesNothingByAShortSilence`, `TestAChildKeepsItsPlaceWhileItsRelayIsBrieflyUnwell`,
-`TestAfterASilenceItGoesBackForItsPlaceIfTheOthersAreFull`, `TestAPlaceIsKeptOnlyBriefly`, `TestNewSocketsDoNotHideThatAPlaceIsUnused`.
+`TestAfterASilenceItGoesBackForItsPlaceIfTheOthersAreFull`, `TestAChildThatLostItsSocketIsNotTakenForIdle`, `TestAPlaceIsKeptOnlyBriefly`, `TestNewSocketsDoNotHideThatAPlaceIsUnused`.
 
 **Cost.** A viewer that crashes, or moves to another relay, keeps the next one waiting for 5 s, and `/healthz` counts it for as long.

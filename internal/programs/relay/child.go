@@ -42,8 +42,12 @@ type child struct {
 	reserved      float64 // bytes a second of the port
 }
 
-// keep notes that the child has lost its socket, and whatever had yet to leave by it.
-func (c *child) keep(now mesh.Time) {
+// keep notes that the child has lost its socket, and whatever had yet to leave by it. One that was using
+// its place has time to begin again. One that was not gains nothing.
+func (p *parent) keep(now mesh.Time, c *child) {
+	if c.use.taking {
+		c.use.begin(p.bases)
+	}
 	c.kept, c.subscribed, c.use.sent = now+placeKept, false, c.use.left
 }
 

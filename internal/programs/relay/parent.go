@@ -204,7 +204,7 @@ func (p *parent) tellPlace(now mesh.Time, c *child) {
 		c.use.begin(p.bases)
 		p.send(c, (&wire.Invite{Stream: p.tag, Share: p.report().Share}).Append(p.head[:0]), nil)
 	case c.use.sent > 0 && p.net.Backlog(c.addr) > p.baseLen/2: // that would take the link from those who stay, and it hears sooner on a new socket
-		c.keep(now)
+		p.keep(now, c)
 		p.net.Abort(c.addr)
 	default:
 		p.send(c, wire.KindDismiss.Append(p.head[:0]), nil)
@@ -357,7 +357,7 @@ func (p *parent) Closed(now mesh.Time, addr mesh.Addr) {
 	case c.resigned || !c.placed && c.use.sent == 0: // one that was put out tries the other relays, and keeps its turn
 		p.forget(c)
 	default:
-		c.keep(now)
+		p.keep(now, c)
 	}
 }
 

@@ -351,3 +351,20 @@ func TestAHundredAddressesCannotTakeAllTheHLS(t *testing.T) {
 		t.Errorf("the television got %d of 30", got)
 	}
 }
+
+// The silence, the new socket and a first base on it can together take as long as makes a child idle.
+func TestAChildThatLostItsSocketIsNotTakenForIdle(t *testing.T) {
+	s := newScene(1, 1)
+	s.come(100)
+	s.come(200)
+	s.fetch(100, 1, 1)
+	for seq := uint32(2); seq < 2*idleAfter; seq++ {
+		if s.announce(seq); seq == idleAfter {
+			s.Closed(s.now, 100)
+			s.come(100)
+		}
+	}
+	if s.children[200].placed {
+		t.Error("its place went to one who came later")
+	}
+}
