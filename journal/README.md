@@ -115,7 +115,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-6](num-6.md) | A lost disk let the format change. |
 | [num-7](num-7.md) | `--new` began a used name again. |
 | [num-8](num-8.md) | An acknowledged segment was lost with the disk (partly open). |
-| [num-9](num-9.md) | A gap when the disk and the encoder are both lost (open). |
+| [num-9](num-9.md) | A gap when the disk and the encoder are both lost (partly open). |
 | [num-10](num-10.md) | A fast clock that was put right stopped the broadcast. |
 | [num-11](num-11.md) | A restart after a step of the clock lost segments (partly open). |
 | [num-14](num-14.md) | Two origins with one key and name both stayed on air (partly open). |

@@ -8,6 +8,12 @@
 
 That takes two requests that agree. At first a standby's request between them counted against it, so that nothing was signed while the two took turns.
 
-**Tests.** `TestARestartAfterAStepOfTheClockKeepsTheBroadcastsTime`, `TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder`.
+An encoder whose last answer was lost was not asked, and then took the wrong time from the answer to its repeat. The model found that at seed 40,970, as a reuse after an image.
+Now it is asked first (`TestARepeatIsNotAnsweredByTheWrongClock`).
 
-**Cost, and what is open.** A broadcast keeps a wrong clock, by which tickets expire too, until another begins or it has been off air for 20 minutes. A reboot onto a clock that is ahead, with a new encoder, looks like a longer outage, and viewers must [ask the time again](time-2.md): `TestARebootOntoAFastClockKeepsTheBroadcastsTime` is expected to fail. A lone tracker could be asked, and is not.
+After a reboot the origin also asks its lone trackers, before it starts. Their word is not signed, so it can only put the clock back, no further than the last
+segment, and only on a disk that is whole. A lie can then hide an outage, and no more. On any other disk the clock bounds the numbers, and a lie could cause a reuse.
+
+**Tests.** `TestALoneTrackerGivesTheTimeAfterAReboot`, `TestALoneTrackerKeepsTheTimeForAnOriginThatHasGone`, `TestARestartAfterAStepOfTheClockKeepsTheBroadcastsTime`, `TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder`.
+
+**Cost, and what is open.** A broadcast keeps a wrong clock, by which tickets expire too, until another begins or it has been off air for 20 minutes. A reboot onto a clock that is ahead, with a new encoder and either no lone tracker or no whole disk, looks like a longer outage, and viewers must [ask the time again](time-2.md): `TestARebootOntoAFastClockKeepsTheBroadcastsTime` is expected to fail. A tracker that is down delays the start by up to 1 s.

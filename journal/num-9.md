@@ -1,11 +1,14 @@
-# num-9: a gap when the disk and the encoder are both lost (open)
+# num-9: a gap when the disk and the encoder are both lost (partly open)
 
 **How it showed.** Three to seven numbers were passed over.
 
 **Cause.** It is deliberate.
 
-**Mend.** None is possible once the receipt is lost: [a segment may have been signed](one-rule-for-signing.md#what-no-rule-can-mend) that only a viewer who is cut off holds. But `encode` now keeps its receipt, and notes whether a segment was in flight, so its restart seldom causes one (`TestAReceiptOutlivesTheEncoder`). The gap is one smaller than it was, and `chmod` no longer causes one.
+**Mend.** None is possible once the receipt is lost: [a segment may have been signed](one-rule-for-signing.md#what-no-rule-can-mend) that only a viewer who is cut off holds. But `encode` keeps its receipt
+(`TestAReceiptOutlivesTheEncoder`), and [the segment that is in flight](num-8.md). Its next run hands that over first, so the one number that is in doubt gets the same bytes
+(`TestASegmentInFlightLeavesNoGap`). An origin whose disk is whole refuses it, since it would only be late. `chmod` no longer causes a gap.
 
 **Tests.** `TestALostDiskAndEncoderLeaveNoGap` and `TestALostDiskWithNoAudienceLeavesNoGap` are expected to fail.
 
-**Cost.** The second is new. A lost disk, with nobody watching to confirm the encoder's receipt, used to leave no gap, and could reuse numbers.
+**Cost.** The second is new. A lost disk used to leave no gap on the encoder's word alone, and [could reuse numbers](num-5.md). Now that takes a lone tracker's word too, or a very short outage.
+With a gap, what the encoder made during the outage is dropped.

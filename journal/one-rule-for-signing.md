@@ -9,20 +9,24 @@ whose table of cases signed at once on evidence that might be old. A reuse is wo
 | witness | what it proves |
 | --- | --- |
 | The disk's record | How far this folder knows the broadcast got, and whether it is **whole**: not blank, not a copy, and never shown to be behind. It is made anew for each segment and holds its own time of birth, which no copy keeps. |
-| An encoder's **own** receipt, for the segment just before this one | That the next number is unused, or was used for these very bytes, unless another encoder has had a turn. It outlives `encode`, whose file is renamed before each segment is tried: so the next run knows if one was in flight. |
-| Any other receipt: a standby's, or one from a run that died with a segment in flight | That the broadcast got at least that far, and in what format. |
-| A manifest from a viewer, relay or lone tracker | The same, and which video had that number. It may be old, or replayed on purpose. |
+| An encoder's **own** receipt, for the segment just before this one | That the next number is unused, or was used for these very bytes, unless another encoder has had a turn. It outlives `encode`, which saves each segment before it is tried: so the next run can repeat the one that was in flight. |
+| Any other receipt: a standby's, or one from a run that could not save what it had in flight | That the broadcast got at least that far, and in what format. |
+| A manifest from a viewer or relay | The same, and which video had that number. It may be old, or replayed on purpose. |
+| A manifest from a lone tracker | The same, and that it was sent no later one. An origin whose disk is not whole sends it none. |
 
 The furthest place is known to be the last if the disk is whole. If it is not, it takes an encoder's own receipt for that place, and a reason to
-think that no other encoder had a turn: the origin started too soon after the receipt for a standby to have been let in, or the audience shows a
-manifest from about then, and none later. A receipt names any standby that was waiting. Until that has called, with its own receipts, the audience cannot shorten the wait.
+think that no other encoder had a turn. There are three:
+
+- The origin started too soon after the receipt for any other to have been let in, which takes two segments.
+- It started too soon for one that the receipt does not name, which takes five. The standby that it names, if any, has called with its own receipts, and a viewer agrees.
+- A lone tracker shows that place, or the one before it, and nobody shows a later one.
 
 The witnesses get 5 s. The wait is shorter only for an encoder that has not restarted, and whose own receipt is the furthest:
 
 | and also | the wait |
 | --- | --- |
 | There was no time for another's turn | None |
-| Its feed is unbroken, the disk is whole, and no standby is still to call | Until the first viewer or tracker agrees, and 0.8 s at most. None if there has never been an audience. |
+| Its feed is unbroken, the disk is whole, and no standby is still to call | Until a lone tracker agrees, or a viewer if there is no such tracker, and 0.8 s at most. None if there has never been an audience. |
 
 ## Why it is safe
 
@@ -39,7 +43,7 @@ before anything more is signed, and the next segment jumps. If a number was reus
 this origin started is [a rival's](num-14.md), and signing stops.
 
 `TestPublisherAgainstAModel` holds the publisher to this over 3,000 seeds: crashes and power cuts at any disk operation; images, copies, blank disks and deleted segments;
-two encoders that pause, are cut off and restart; lost answers and receipts; replayed manifests; other settings; and steps of the clock. After an image, or on a clock that is behind, it
+two encoders that pause, are cut off and restart; lost answers and receipts; segments in flight; lone trackers that are slow or restart; replays with no honest viewer; other settings; and steps of the clock. After an image, or on a clock that is behind, it
 brings an honest viewer within the 5 s. If the image ends where an encoder was cut off, it brings one within 0.8 s and before any replay, which a real audience may not do.
 
 ## What no rule can mend
@@ -51,21 +55,24 @@ Each is a pair of histories that show the origin exactly the same things, but ne
 | [A reuse](num-5.md) | A disk image, and no witness within the wait | A plain crash at the moment of the image, which must have no gap |
 | [A reuse](num-5.md) | An old disk on a clock that is set back, and no witness of the last segments | The same disk at that earlier time: in effect, an image of the whole machine |
 | [A reuse](num-14.md) | Two origins with no viewer, tracker or encoder in common | One origin |
-| [A gap](num-9.md) | The disk is not whole, and the encoder lost its receipt, or died with a segment in flight | The same, but with one more segment signed, and held by a viewer who is cut off |
-| [A gap](num-9.md) | The disk is not whole, and nobody is watching | The same, but the encoder was cut off while a standby had a turn |
-| [A move of the clock](num-11.md) | A reboot onto a clock that is ahead, and no encoder that kept the time | A longer outage |
+| [A gap](num-9.md) | The disk is not whole, and the encoder lost its receipt, or the segment that it had in flight | The same, but with one more segment signed, and held by a viewer who is cut off |
+| [A gap](num-9.md) | The disk is not whole, the outage was long, and no lone tracker remembers | The same, but the encoder was cut off while another had a turn, and the viewers that speak are replaying |
+| [A skip](num-8.md) | Both disks are lost before a viewer has the segment | Any other video in that place |
+| [A move of the clock](num-11.md) | A reboot onto a clock that is ahead, and no encoder or lone tracker that kept the time | A longer outage |
 
-Witnesses can also be wrong together. Say that an encoder was cut off, and another then had a turn. If the origin comes back with an image from that very moment, when no standby was waiting, or
-with a lost disk and only replayed manifests for 5 s, it believes them until an honest viewer speaks. This is a choice: always to wait 5 s would help with the first, and always to
-jump after a lost disk would mend the second. A new name is always safe.
+Witnesses can also be wrong together. Say that an encoder was cut off, and another then had a turn, and is gone.
+
+- If the origin comes back with an image from that very moment, when no standby was waiting, it waits 0.8 s at most. With no lone tracker, a replay ends even that. The first row
+  covers this: after a plain crash a segment may not be held for over a second, and at a short delay every part of that second costs viewers the base.
+- If it comes back with no disk, and every lone tracker was cut off with the encoder, it believes them unless an honest viewer speaks within 5 s. So it does a viewer, in an outage of under 4 s,
+  if the standby's first segment was signed and its answer lost. These are still a choice: only a gap after nearly every lost disk would mend them.
+
+A new name is always safe.
 
 ## Options turned down
 
 - **Always wait the 5 s.** Every crash would cost viewers the base, out of a delay of 8 s.
-- **Jump after a lost disk if a standby has not called.** One that had merely been stopped cost a gap and 11 segments, with the whole audience agreeing.
+- **Jump after every lost disk.** With a lone tracker it would trade a certain gap for a reuse that takes four faults at once. With none, it is nearly what is done.
 - **Believe a tracker's word of the newest number.** It is unsigned, so a false tracker could use up the numbers. Trackers keep a manifest instead.
-
-## Not yet tried
-
-If the disk and the encoder's memory go together before a viewer has a segment, [it is lost](num-8.md). That has a cure: the encoder could save each segment before it hands it over.
-While its own disk lasts, that would close the loss, and [the gap](num-9.md) for a segment in flight. It would also write all the video twice, and put that in every segment's way.
+- **Write a signed high-water mark ahead to the trackers.** After an image it bounds the numbers, as the start already does, but it cannot say whether those under it were used: a plain crash
+  would have to jump too. Only a mark for each segment, acknowledged before that is announced, could. Then a tracker that is down or cut off would stop the broadcast, and so would one that lies.

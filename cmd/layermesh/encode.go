@@ -36,7 +36,7 @@ type encodeCmd struct {
 	Origin    string `default:"${origin}" placeholder:"URL" help:"The origin's admin address (default: ${origin})."`
 	TokenFile string `default:"layermesh-data/ingest.token" help:"The file that holds the origin's ingest token."`
 	Token     string `env:"LAYERMESH_INGEST_TOKEN" help:"The token itself, in place of the file."`
-	Receipts  string `default:"${receipts}" placeholder:"DIR" help:"Where to keep the origin's last receipt, which tells an origin with an old disk how far it had got (default: in the user's cache)."`
+	Receipts  string `default:"${receipts}" placeholder:"DIR" help:"Where to keep the last receipt, and the segments that are not yet due, for an origin that loses its disk. Best on another disk than the origin's (default: in the user's cache)."`
 	Preview   string `placeholder:"DIR" help:"Broadcast nothing, and write 1.mp4, 2.mp4 and so on: what a viewer with that many layers is shown."`
 
 	LayersKbps []int  `placeholder:"N" help:"Each layer's own rate, base first (default: the broadcast's if it has begun, or else 400,1200,2400)."`

@@ -89,6 +89,7 @@ type Seeder struct {
 	up             *serving.Uplink
 	server         *serving.Server
 	seeds          []seed // the segments not yet due
+	vouched        *stream.Manifest
 	displaced      []displaced
 	sources        sources
 	needs          wire.Needs
@@ -123,12 +124,18 @@ func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *See
 // Segments are announced in increasing order.
 func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 	s.cfg.Format.Ladder = seg.Format.Ladder
-	s.pause.announced(now, seg.Mark())
+	// After a lost disk, segments may come back in any order.
+	if newest := s.pause.newest.Seq; seg.Seq >= newest {
+		s.pause.announced(now, seg.Mark())
+	} else if int(newest-seg.Seq) >= serving.RingSize(seg.Format) {
+		return // it is from before a jump in the numbers, and could take a later one's slot
+	}
 	slot := s.server.Open(seg.Manifest)
 	for piece, data := range seg.Pieces {
 		slot.Put(piece, data)
 	}
 	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq})
+	slices.SortFunc(s.seeds, func(a, b seed) int { return cmp.Compare(a.seq, b.seq) })
 	s.seeds = slices.DeleteFunc(s.seeds, func(sd seed) bool { return s.server.Slot(sd.seq) == nil })
 	for _, c := range s.server.Children() {
 		s.offer(now, c, seg.Seq, stream.Only(stream.ManifestPiece))
@@ -148,6 +155,9 @@ func (s *Seeder) Shown() (shown []*stream.Manifest) {
 	return shown
 }
 
+// Vouched returns the furthest manifest that a tracker has shown, or nil.
+func (s *Seeder) Vouched() *stream.Manifest { return s.vouched }
+
 // Stats returns a summary.
 func (s *Seeder) Stats() Stats { return Stats{len(s.server.Children()), s.server.Served()} }
 
@@ -155,7 +165,9 @@ func (s *Seeder) Stats() Stats { return Stats{len(s.server.Children()), s.server
 func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if from < mesh.FirstViewer {
 		if wire.KindOf(f) == wire.KindPiece {
-			s.noteManifest(f.Body)
+			if m := s.noteManifest(f.Body); m != nil && (s.vouched == nil || m.Seq > s.vouched.Seq) {
+				s.vouched = m
+			}
 		}
 		return
 	}
@@ -174,7 +186,7 @@ func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	case kind == wire.KindSubscribe:
 		s.subscribe(now, from, f)
 	case kind == wire.KindPiece:
-		if !s.noteManifest(f.Body) {
+		if s.noteManifest(f.Body) == nil {
 			s.dismiss(now, from)
 		}
 	case c == nil || kind == wire.KindUnsubscribe:
@@ -190,19 +202,19 @@ func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	}
 }
 
-// noteManifest reports whether what was shown is genuine.
-func (s *Seeder) noteManifest(raw []byte) bool {
-	if slices.ContainsFunc(s.shown, func(m *stream.Manifest) bool { return bytes.Equal(m.Raw, raw) }) {
-		return true
+// noteManifest returns what was shown, if it is genuine.
+func (s *Seeder) noteManifest(raw []byte) *stream.Manifest {
+	if i := slices.IndexFunc(s.shown, func(m *stream.Manifest) bool { return bytes.Equal(m.Raw, raw) }); i >= 0 {
+		return s.shown[i]
 	}
 	m, err := s.cfg.Stream.Open(raw)
 	if err != nil {
-		return false
+		return nil
 	}
 	s.shown = append(s.shown, m)
 	slices.SortStableFunc(s.shown, func(a, b *stream.Manifest) int { return cmp.Compare(b.Seq, a.Seq) })
 	s.shown = s.shown[:min(len(s.shown), mostShown)]
-	return true
+	return m
 }
 
 func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {

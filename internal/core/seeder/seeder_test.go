@@ -7,6 +7,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/seeder"
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
@@ -51,6 +52,25 @@ func TestEveryChildHearsOfASegmentAtOnceButMayHaveOnlyWhatItIsOffered(t *testing
 	s.Say(ann, script.Ask(seq, 255, 0, 1, 2))
 	if pieces := script.Heard[*wire.Piece](s.Scene, ann); len(pieces) != 1 || len(s.Refused(ann)) != 2 {
 		t.Errorf("ann was sent %+v", pieces)
+	}
+}
+
+func TestASegmentThatComesBackOutOfOrderIsOfferedAndCostsNoLaterOne(t *testing.T) {
+	s := newFixture(t, 4)
+	s.Say(ann, s.show.Subscribe(0))
+	first := s.show.First
+	for _, seq := range []uint32{first + 1, first, first + 1 - uint32(serving.RingSize(s.show.Format))} {
+		s.Announce(s.Now, s.show.Segment(seq))
+	}
+	for _, seq := range []uint32{first, first + 1} {
+		if s.Say(ann, script.Ask(seq, 255, stream.ManifestPiece)); len(s.Refused(ann)) > 0 {
+			t.Errorf("ann was refused %v", s.Refused(ann))
+		}
+	}
+	s.Now += s.show.Format.Delay / 2
+	s.Wake(s.Now)
+	if told := script.Heard[*wire.Notice](s.Scene, ann); len(told) != 1 || told[0].Newest.Seq != first+1 {
+		t.Errorf("the pause was given out as %+v", told)
 	}
 }
 

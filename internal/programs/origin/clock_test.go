@@ -1,10 +1,12 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -96,6 +98,47 @@ func TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder(t *testing.T) {
 	}
 }
 
+// keptTime is a lone tracker on a machine of its own, which no step of this one's clock moves.
+func keptTime(t *testing.T, tag string, booted, lie time.Duration) string {
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintln(w, tag, (node.Now()-node.Booted()+booted+lie).Milliseconds()+1)
+	}))
+	t.Cleanup(front.Close)
+	return front.URL
+}
+
+func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
+	const step = 30 * time.Second
+	for name, c := range map[string]struct {
+		lies  []time.Duration
+		tag   string
+		moved time.Duration
+	}{
+		"an honest one":                        {lies: []time.Duration{0}},
+		"one that says it is before the crash": {lies: []time.Duration{-time.Minute}, moved: step},
+		"one that would put the clock forward": {lies: []time.Duration{time.Minute}, moved: step},
+		"two that differ":                      {lies: []time.Duration{0, 10 * time.Second}, moved: 10 * time.Second},
+		"one of another broadcast":             {lies: []time.Duration{0}, tag: "1234", moved: step},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg := clockConfig(t)
+			first, booted := start(t, cfg, true), node.Booted()
+			must(first.put(t, 0))
+			first.stop()
+			for _, lie := range c.lies {
+				cfg.Trackers = append(cfg.Trackers, keptTime(t, cmp.Or(c.tag, first.Link().TagText()), booted, lie))
+			}
+			node.MoveClock(step)
+			reboot(t, cfg)
+			start(t, cfg, false)
+			if moved := node.Booted() - booted; moved < c.moved || moved > c.moved+askTimeFor {
+				t.Fatalf("the broadcast has moved by %v, not %v", moved, c.moved)
+			}
+		})
+	}
+}
+
+// Here there is no lone tracker, and so nothing that has kept the time.
 func TestARebootOntoAFastClockKeepsTheBroadcastsTime(t *testing.T) {
 	if known.Bug(t, "num-11", `the broadcast has moved by 3s`) {
 		return

@@ -98,7 +98,7 @@ func (f folder) needsKey(cfg Config) bool {
 
 // choose decides which broadcast this is, and whether it is certainly new.
 func (f folder) choose(cfg Config, begin bool) (publish.Config, error) {
-	b := publish.Config{Name: cfg.Name, Format: cfg.Format(), New: begin}
+	b := publish.Config{Name: cfg.Name, Format: cfg.Format(), New: begin, Trackers: len(cfg.Trackers) > 0}
 	b.Keep = int(time.Duration(cfg.HistoryS) * time.Second / b.Format.Segment)
 
 	if b.Name == "" && !begin && f.has(currentFile) {
@@ -149,7 +149,9 @@ func (s *Server) openBroadcast(begin bool) error {
 	p, err := publish.Open(node.Now(), s.broadcast, dir)
 	var step time.Duration
 	if err == nil {
-		step = clockStep(dir, p.Last())
+		if step = clockStep(dir, p.Last()); rebooted(dir) {
+			step = s.trackersStep(p)
+		}
 		p, err = publish.Open(node.Now()+step, s.broadcast, dir)
 	}
 	if err != nil {

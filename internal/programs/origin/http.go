@@ -88,7 +88,7 @@ func (s *Server) adminHandler() (http.Handler, error) {
 	}
 	var feed http.Handler = &ingest.Handler{
 		Stream: s.link.Stream, Format: s.announcer.format, Token: ingestToken,
-		Publish: s.publish, Overhear: s.announcer.overhear, Saved: s.announcer.newest,
+		Publish: s.publish, Overhear: s.announcer.overhear, Saved: s.announcer.newest, Lacks: s.announcer.lacks,
 	}
 	if s.cfg.Synthetic {
 		feed = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

@@ -249,8 +249,8 @@ func TestTLS(t *testing.T) {
 // cache is an outlet with no viewers.
 type cache []stream.Segment
 
-func (s *cache) announce(seg stream.Segment)          { *s = append(*s, seg) }
-func (s *cache) audience() ([]*stream.Manifest, bool) { return nil, false }
+func (s *cache) announce(seg stream.Segment, _ bool)                    { *s = append(*s, seg) }
+func (s *cache) audience() ([]*stream.Manifest, *stream.Manifest, bool) { return nil, nil, false }
 
 func TestFullDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
 	format, disk, out := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}, &store.Mem{}, cache{}

@@ -25,12 +25,12 @@ func handIn(t *testing.T, r running, feed string, index int, receipt string) (in
 	return c.Put(t.Context(), ingest.Segment{Feed: feed, Index: index, Ready: time.Now(), Layers: [][]byte{fmt.Append(nil, feed, index), nil}}, receipt)
 }
 
-// bearOut has a viewer agree with a receipt, so that it does not matter how long an origin with no disk took to start.
+// bearOut has a tracker agree with a receipt, so that it does not matter how long an origin with no disk took to start.
 func (r running) bearOut(place publish.Receipt) {
 	held := must(stream.Sign(r.broadcast.Key, r.broadcast.Name, r.broadcast.Format, place.Seq, place.Due, make([][]byte, 2)))
 	r.announcer.writing.Lock()
 	defer r.announcer.writing.Unlock()
-	r.announcer.publisher.Witness(node.Now(), held.Manifest)
+	r.announcer.publisher.Vouch(node.Now(), held.Manifest)
 }
 
 // handInRun has n segments of an encoder accepted, and returns their acknowledgements.

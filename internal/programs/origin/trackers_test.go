@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"layermesh/internal/network/transport"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/replica"
+	"layermesh/internal/video/ingest"
 	"layermesh/internal/video/publish"
 )
 
@@ -118,4 +120,46 @@ func TestOneOfTwoOriginsStopsAndSaysWhy(t *testing.T) {
 		}
 	}
 	t.Fatal("both are still signing")
+}
+
+func TestALoneTrackerKeepsTheTimeForAnOriginThatHasGone(t *testing.T) {
+	cfg, begin := sharedTracker(t)
+	first := start(t, cfg, true)
+	begin(first)
+	for limit := time.Now().Add(time.Minute); first.askTime(t.Context(), cfg.Trackers[0]) == 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatal("the tracker never knew the time")
+		}
+	}
+	first.stop()
+	if asked, told := node.Now(), first.askTime(t.Context(), cfg.Trackers[0]); told < asked || told > node.Now()+5*time.Second {
+		t.Fatalf("the tracker is %v out", told-asked)
+	}
+}
+
+// The outage is too long for the receipt alone. Segments that come back must not pass for the tracker's own word.
+func TestOnlyATrackerThatRemembersSparesALostDiskItsGap(t *testing.T) {
+	for _, remembers := range []bool{true, false} {
+		t.Run(fmt.Sprint("remembers: ", remembers), func(t *testing.T) {
+			cfg, begin := sharedTracker(t)
+			cfg.DelayMs = 20_000
+			first := start(t, cfg, true)
+			begin(first)
+			acks := handInRun(t, first, "a", 0, 25)
+			last := acks[24]
+			time.Sleep(time.Second)
+			first.stop()
+			time.Sleep(time.Second)
+			if cfg.Data = t.TempDir(); !remembers {
+				begin(first)
+			}
+			second := start(t, cfg, false)
+			time.Sleep(time.Second) // for its socket to the tracker
+			must(handIn(t, second, "a", 24, last.Receipt))
+			ack := patiently(func() (ingest.Ack, error) { return handIn(t, second, "a", 25, last.Receipt) })
+			if ack.Seq <= last.Seq || (ack.Seq == last.Seq+1) != remembers {
+				t.Fatalf("after %d came %d", last.Seq, ack.Seq)
+			}
+		})
+	}
 }

@@ -5,6 +5,7 @@
 package replica
 
 import (
+	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
@@ -47,7 +48,23 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 	mux.Handle(streamlink.TrackerPath, rtc.Handler(r.board))
 	mux.Handle("/", web.Handler())
 	mux.HandleFunc("GET /healthz", r.health)
+	mux.HandleFunc("GET "+streamlink.ClockPath, func(w http.ResponseWriter, _ *http.Request) { r.tellTime(w, link.TagText()) })
 	return r
+}
+
+// tellTime answers with the stream's tag, and the latest that its clock can show, in milliseconds.
+func (r *Replica) tellTime(w http.ResponseWriter, tag string) {
+	var latest mesh.Time
+	r.loop.Do(func(now mesh.Time) {
+		if r.machine.clock.Known() {
+			latest = r.machine.clock.Latest(now)
+		}
+	})
+	if w.Header().Set("Cache-Control", "no-store"); latest == 0 {
+		http.Error(w, "no origin has given the time", http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, tag, latest.Milliseconds()+1)
 }
 
 func (r *Replica) health(w http.ResponseWriter, _ *http.Request) {

@@ -55,6 +55,8 @@ type Segment struct {
 	Layers [][]byte
 }
 
+func (s Segment) id() string { return fmt.Sprint(s.Feed, "/", s.Index) }
+
 // Client makes single requests of an origin. A [Feed] adds the retries.
 type Client struct {
 	HTTP *http.Client
@@ -79,7 +81,7 @@ func NewClient(address, token string) (*Client, error) {
 // Format asks what the broadcast's segments must be like. The ladder is empty
 // while the encoder may still choose it.
 func (c *Client) Format(ctx context.Context) (stream.Format, error) {
-	d, err := c.describe(ctx)
+	d, err := c.describe(ctx, "", extras{})
 	if err != nil {
 		return stream.Format{}, err
 	}
@@ -87,8 +89,8 @@ func (c *Client) Format(ctx context.Context) (stream.Format, error) {
 	return f, publish.WithLadder(f).Validate()
 }
 
-func (c *Client) describe(ctx context.Context) (d description, err error) {
-	err = c.do(ctx, http.MethodGet, "", http.Header{}, nil, &d)
+func (c *Client) describe(ctx context.Context, receipt string, more extras) (d description, err error) {
+	err = c.do(ctx, http.MethodGet, "", more.header(receipt), nil, &d)
 	return d, err
 }
 
@@ -118,29 +120,32 @@ func (c *Client) Put(ctx context.Context, s Segment, receipt string) (Ack, error
 
 // extras is what else a [Feed] can tell the origin.
 type extras struct {
-	keeps   bool      // the segments before this one can be handed over again
-	resumes bool      // the receipt is an earlier run's, which tried no segment after it
-	clock   mesh.Time // the broadcast's, or 0
+	keeps    bool      // the segments before this one can be handed over again
+	resumes  bool      // the receipt is an earlier run's, which tried no other segment after it
+	leftover bool      // the segment is not the feed's next, and is only for the broadcast that gave the receipt
+	clock    mesh.Time // the broadcast's, or 0
 }
 
-func (c *Client) put(ctx context.Context, s Segment, receipt string, more extras) (ack Ack, err error) {
-	header := http.Header{
-		layersHeader:  {join(s.Layers, func(l []byte) int { return len(l) })},
-		ladderHeader:  {join(c.Ladder, func(kbps int) int { return kbps })},
-		ageHeader:     {strconv.FormatInt(max(time.Since(s.Ready).Milliseconds(), 0), 10)},
-		receiptHeader: {receipt},
-	}
-	if c.Length > 0 {
-		header.Set(lengthHeader, strconv.FormatInt(c.Length.Milliseconds(), 10))
-	}
+func (more extras) header(receipt string) http.Header {
+	header := http.Header{receiptHeader: {receipt}}
 	if more.clock != 0 {
 		header.Set(clockHeader, strconv.FormatInt(more.clock.Milliseconds(), 10))
 	}
-	if more.resumes {
-		header.Set(resumesHeader, "yes")
+	for name, yes := range map[string]bool{keepsHeader: more.keeps, resumesHeader: more.resumes, leftoverHeader: more.leftover} {
+		if yes {
+			header.Set(name, "yes")
+		}
 	}
-	if more.keeps {
-		header.Set(keepsHeader, "yes")
+	return header
+}
+
+func (c *Client) put(ctx context.Context, s Segment, receipt string, more extras) (ack Ack, err error) {
+	header := more.header(receipt)
+	header.Set(layersHeader, join(s.Layers, func(l []byte) int { return len(l) }))
+	header.Set(ladderHeader, join(c.Ladder, func(kbps int) int { return kbps }))
+	header.Set(ageHeader, strconv.FormatInt(max(time.Since(s.Ready).Milliseconds(), 0), 10))
+	if c.Length > 0 {
+		header.Set(lengthHeader, strconv.FormatInt(c.Length.Milliseconds(), 10))
 	}
 	err = c.do(ctx, http.MethodPut, fmt.Sprint(url.PathEscape(s.Feed), "/", s.Index), header, bytes.Join(s.Layers, nil), &ack)
 	return ack, err

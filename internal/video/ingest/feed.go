@@ -23,7 +23,8 @@ const (
 	retryEvery = 100 * time.Millisecond
 	// warnEvery keeps a long outage from flooding the log.
 	warnEvery = 5 * time.Second
-	// checkEvery is how often a feed with nothing to hand over asks whether the origin still has the rest.
+	// checkEvery is how often a feed with nothing to hand over asks whether the origin still has the rest,
+	// and shows its receipt: several times while a new origin listens.
 	checkEvery = 1500 * time.Millisecond
 	// mostWaiting is how many segments a live feed lets wait for their turn.
 	mostWaiting = 1
@@ -50,13 +51,11 @@ type Feed struct {
 	added  chan struct{}
 
 	// These are Run's own.
-	kept         []kept // oldest first
-	receipt      string
+	holdings
 	told, toldAt mesh.Time // the broadcast's time in the last acknowledgement, and this machine's
 	memory       *memory
-	resumes      bool // the receipt is an earlier run's, and was settled
-	settled      bool // no segment can have been signed since the receipt
-	down         bool // and the origin could not be dialled
+	resumes      bool // the receipt is an earlier run's
+	down         bool // it is settled, and the origin could not be dialled
 
 	mu     sync.Mutex
 	queue  []Segment
@@ -64,11 +63,20 @@ type Feed struct {
 	closed bool
 }
 
-// kept is a segment that was acknowledged.
+// holdings is what an origin that has lost its disk needs of a feed.
+type holdings struct {
+	receipt string
+	settled bool   // no segment can have been signed since the receipt,
+	tried   *kept  // unless it is this one
+	kept    []kept // those that were acknowledged, oldest first
+}
+
+// kept is a segment that may have to be handed over again.
 type kept struct {
 	Segment
-	ack   Ack
-	until time.Time // by when it is surely due
+	sum     uint64 // a digest of its id and bytes
+	receipt string
+	until   time.Time // by when it is surely due
 }
 
 // NewFeed returns an empty feed under a new name.
@@ -122,15 +130,12 @@ func (f *Feed) first(ctx context.Context) (Segment, bool) {
 			break
 		}
 		var idle <-chan time.Time
-		if f.expire() {
+		if f.receipt != "" {
 			idle = time.After(checkEvery)
 		}
 		select {
 		case <-idle:
-			// If this fails, so that the origin is still behind, it is tried again.
-			if d, err := f.client.describe(ctx); err == nil && d.Saved < f.kept[len(f.kept)-1].ack.Seq {
-				_ = f.restore(ctx)
-			}
+			_ = f.check(ctx) // it is tried again
 		case <-f.added:
 		case <-ctx.Done():
 		}
@@ -138,37 +143,74 @@ func (f *Feed) first(ctx context.Context) (Segment, bool) {
 	return Segment{}, false
 }
 
+// check shows the origin the receipt, which one with an old disk needs to know of, and gives it what it has lost.
+func (f *Feed) check(ctx context.Context) error {
+	_, err := f.client.describe(ctx, f.receipt, extras{keeps: f.expire()})
+	if statusOf(err) == http.StatusPreconditionFailed {
+		return f.restore(ctx)
+	}
+	return err
+}
+
 // expire lets go of the segments that are due, and reports whether any are left.
 func (f *Feed) expire() bool {
-	f.kept = slices.DeleteFunc(f.kept, func(k kept) bool { return time.Now().After(k.until) })
+	had := len(f.kept)
+	if f.kept = slices.DeleteFunc(f.kept, func(k kept) bool { return time.Now().After(k.until) }); len(f.kept) < had {
+		f.memory.post(f.holdings)
+	}
 	return len(f.kept) > 0
+}
+
+// keep holds on to a segment that has a receipt until it is due.
+func (f *Feed) keep(k kept) {
+	if r, ok := parseReceipt(k.receipt); ok {
+		k.until = time.Now().Add(r.format.Delay + r.format.Segment)
+		f.kept = append(f.kept[max(len(f.kept)-r.format.Window()-1, 0):], k)
+	}
 }
 
 // restore hands over again those that are not yet due, each with its own receipt.
 func (f *Feed) restore(ctx context.Context) error {
 	for _, k := range f.kept {
 		// One that is refused for good is lost, which is no reason to stop the rest.
-		if _, err := f.client.Put(ctx, k.Segment, k.ack.Receipt); Passing(err) {
+		if _, err := f.client.put(ctx, k.Segment, k.receipt, extras{leftover: true}); Passing(err) {
 			return err
 		}
 	}
 	return nil
 }
 
+// try notes that a segment is about to reach the origin. It reports whether that changes what is known.
+func (f *Feed) try(s Segment) bool {
+	switch {
+	case !f.settled || f.tried != nil && f.tried.id() == s.id():
+		return false
+	case f.tried == nil:
+		f.tried = &kept{Segment: s, sum: digest(s.id(), s.Layers...)}
+	default:
+		f.settled, f.tried = false, nil
+	}
+	return true
+}
+
 // put makes one attempt at a segment.
 func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
-	if f.down { // wait for it in a way that leaves the receipt settled
-		if _, err := f.client.describe(ctx); err != nil {
+	if f.down { // wait for it in a way that leaves nothing in flight
+		if _, err := f.client.describe(ctx, "", extras{}); err != nil {
 			return Ack{}, err
 		}
 	}
-	f.memory.unsettle(f.receipt)
-	sent, more := node.Now(), extras{keeps: f.expire(), resumes: f.resumes && s.Index == 0, clock: f.clock()}
+	clear := f.settled && f.tried == nil
+	if f.try(s) {
+		f.memory.save(f.holdings)
+	}
+	more := extras{keeps: f.expire(), resumes: f.resumes && f.settled, leftover: s.Feed != f.name, clock: f.clock()}
+	sent := node.Now()
 	ack, err := f.client.put(ctx, s, f.receipt, more)
 	failed, ok := errors.AsType[*net.OpError](err)
-	f.settled = f.settled && ok && failed.Op == "dial"
-	if f.down = f.settled && f.memory != nil; f.down {
-		f.memory.settle(f.receipt)
+	if f.down = clear && ok && failed.Op == "dial" && f.memory != nil; f.down {
+		f.tried = nil
+		f.memory.post(f.holdings)
 	}
 	if statusOf(err) == http.StatusPreconditionFailed {
 		if err = f.restore(ctx); err == nil {
@@ -180,12 +222,9 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 		return ack, err
 	}
 	f.setClock(time.Duration(ack.NowMs)*time.Millisecond, node.Now()-sent)
-	f.receipt, f.settled = ack.Receipt, true
-	f.memory.settle(ack.Receipt)
-	if r, ok := parseReceipt(ack.Receipt); ok {
-		f.kept = append(f.kept, kept{s, ack, time.Now().Add(r.format.Delay + r.format.Segment)})
-		f.kept = slices.Delete(f.kept, 0, max(len(f.kept)-r.format.Window()-2, 0))
-	}
+	f.receipt, f.settled, f.tried, f.resumes = ack.Receipt, true, nil, more.leftover
+	f.keep(kept{Segment: s, sum: digest(s.id(), s.Layers...), receipt: ack.Receipt})
+	f.memory.post(f.holdings)
 	if f.Acked != nil {
 		f.Acked(s, ack)
 	}
@@ -225,6 +264,9 @@ func statusOf(err error) int {
 func (f *Feed) Run(ctx context.Context) error {
 	var warned time.Time
 	var repeating bool
+	if len(f.kept) > 0 {
+		_ = f.check(ctx) // an earlier run's cannot wait for the first new segment, which asks again
+	}
 	for {
 		s, ok := f.first(ctx)
 		if !ok {
@@ -232,7 +274,8 @@ func (f *Feed) Run(ctx context.Context) error {
 		}
 		ack, err := f.put(ctx, s)
 		status, retry := statusOf(err), Passing(err)
-		if err != nil && !retry && status != http.StatusGone {
+		leftover := s.Feed != f.name // no refusal of it says anything of this run's
+		if err != nil && !retry && status != http.StatusGone && !leftover {
 			return err
 		}
 		// The timetable is full, and newer video is waiting: the feed stalled and has caught up. To keep
@@ -244,7 +287,7 @@ func (f *Feed) Run(ctx context.Context) error {
 		// Being held back for a moment after a burst is no cause for alarm. Nor is being
 		// asked once to send a segment again, as the first after every silence is.
 		routine := status == http.StatusTooManyRequests && time.Since(s.Ready) < warnEvery ||
-			status == http.StatusServiceUnavailable && !repeating
+			status == http.StatusServiceUnavailable && !repeating || leftover && !retry
 		repeating = retry
 		if err != nil && !routine && ctx.Err() == nil && time.Since(warned) > warnEvery {
 			f.log.Warn("segments are not reaching viewers", "waiting", f.Backlog(), "reason", err)

@@ -94,7 +94,7 @@ func TestAReceiptOutlivesTheEncoder(t *testing.T) {
 				defer stop()
 				client := clientOf(nil)
 				client.HTTP.Transport = failing(func(r *http.Request) (*http.Response, error) {
-					if strings.HasSuffix(r.URL.Path, "/1") {
+					if second != nil && strings.HasSuffix(r.URL.Path, "/1") {
 						stop()
 						return nil, second
 					}

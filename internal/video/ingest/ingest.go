@@ -19,14 +19,15 @@ const (
 )
 
 const (
-	layersHeader  = "Layermesh-Layers"
-	ladderHeader  = "Layermesh-Layers-Kbps"
-	ageHeader     = "Layermesh-Age-Ms"
-	receiptHeader = "Layermesh-Receipt"
-	lengthHeader  = "Layermesh-Segment-Ms"
-	clockHeader   = "Layermesh-Clock-Ms"
-	resumesHeader = "Layermesh-Resumes"
-	keepsHeader   = "Layermesh-Keeps"
+	layersHeader   = "Layermesh-Layers"
+	ladderHeader   = "Layermesh-Layers-Kbps"
+	ageHeader      = "Layermesh-Age-Ms"
+	receiptHeader  = "Layermesh-Receipt"
+	lengthHeader   = "Layermesh-Segment-Ms"
+	clockHeader    = "Layermesh-Clock-Ms"
+	resumesHeader  = "Layermesh-Resumes"
+	keepsHeader    = "Layermesh-Keeps"
+	leftoverHeader = "Layermesh-Leftover"
 )
 
 // description answers a GET of Path.
@@ -35,7 +36,6 @@ type description struct {
 	SegmentMs  int64  `json:"segment_ms"`
 	DelayMs    int64  `json:"delay_ms"`
 	LayersKbps []int  `json:"layers_kbps,omitempty"` // once it is fixed
-	Saved      uint32 `json:"saved"`                 // the newest segment on the disk
 }
 
 // Ack is the origin's word that a segment is on its disk and announced.

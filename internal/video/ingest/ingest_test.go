@@ -28,16 +28,17 @@ func origin(t testing.TB, name string, f stream.Format, isNew bool) *Handler {
 	return watched(t, name, f, isNew, new(*stream.Manifest))
 }
 
-// watched is an origin with a viewer, who holds the newest manifest and shows it.
+// watched is an origin with a lone tracker, which holds the newest manifest and shows it.
 func watched(t testing.TB, name string, f stream.Format, isNew bool, held **stream.Manifest) *Handler {
 	cfg := publish.Config{Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Name: name, Format: f, New: isNew}
 	p, err := publish.Open(node.Now(), cfg, &store.Mem{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Handler{Stream: cfg.Identity(), Format: p.Format, Saved: p.Newest, Token: token, Publish: func(h publish.Handover) (publish.Receipt, error) {
+	lacks := func(h publish.Handover) bool { return p.Lacks(node.Now(), h) }
+	return &Handler{Stream: cfg.Identity(), Format: p.Format, Saved: p.Newest, Lacks: lacks, Token: token, Publish: func(h publish.Handover) (publish.Receipt, error) {
 		if *held != nil {
-			p.Witness(node.Now(), *held)
+			p.Vouch(node.Now(), *held)
 		}
 		r, err := p.Publish(node.Now(), h)
 		if err == nil && (*held == nil || r.Seq > (*held).Seq) {
@@ -149,12 +150,39 @@ func TestRefusals(t *testing.T) {
 }
 
 func TestStandbyTakesOverFromASilentFeed(t *testing.T) {
-	c := serve(t, origin(t, "final", format, true))
-	for i, feed := range []string{"main", "standby"} {
-		if ack, err := c.Put(t.Context(), Segment{feed, 0, time.Now(), Synthetic(format, 0)}, ""); err != nil || int(ack.Seq) != i+1 {
-			t.Fatalf("%s got %v, %v", feed, ack, err)
-		}
-		time.Sleep(publish.Floor(format))
+	f := stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{1}}
+	for name, c := range map[string]struct {
+		waiting int // for how many of the first feed's segments
+		heir    bool
+		wait    time.Duration
+	}{
+		"one that was waiting":                  {waiting: 2, wait: 2 * time.Second},
+		"one that has the last receipt":         {heir: true, wait: 2 * time.Second},
+		"one that only the last receipt names":  {waiting: 1, wait: 5 * time.Second},
+		"one that the first has never heard of": {wait: 5 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, last := origin(t, "final", f, true), Ack{}
+			put := func(feed string, index int, receipt string) (Ack, error) {
+				ready := time.Now().Add(time.Duration(index-4) * f.Segment)
+				h.fresh = h.heard + 1 // it has not been held up
+				return clientOf(h.ServeHTTP).Put(t.Context(), Segment{feed, index, ready, [][]byte{nil}}, receipt)
+			}
+			for i := range 3 {
+				if i >= 3-c.waiting {
+					put("standby", i, "")
+				}
+				last, _ = put("main", i, last.Receipt)
+			}
+			shown := map[bool]string{true: last.Receipt}[c.heir]
+			h.heard = node.Now() - c.wait + f.Segment
+			_, err := put("standby", 3, shown)
+			wantStatus(t, err, http.StatusGone)
+			h.heard = node.Now() - c.wait
+			if ack, err := put("standby", 4, shown); err != nil || ack.Seq != 4 {
+				t.Fatalf("got %v, %v", ack, err)
+			}
+		})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,8 @@ import (
 
 const tick = 250 * time.Millisecond
 
+var modelSeeds = flag.Int("model-seeds", 3000, "how many seeds TestPublisherAgainstAModel tries")
+
 // made is a segment, whose id is also its video.
 type made struct {
 	id    string
@@ -28,6 +31,10 @@ type made struct {
 type modelEncoder struct {
 	filming, linked bool
 	tried, resumed  bool // a segment since acked; acked is an earlier run's
+	leftover        bool // the first in the queue is an earlier run's too
+	run             int
+	standby         int       // the other encoder's run, if acked names it
+	called          mesh.Time // when it last called on this origin
 	queue, kept     []made
 	acked, earlier  Receipt
 	ahead           time.Duration // the broadcast's clock, of true time, as of acked
@@ -47,8 +54,12 @@ type world struct {
 	images       []*store.Mem
 	origin       *Publisher
 	encoders     [2]modelEncoder
-	floor        *modelEncoder
+	floor        int // the run that has it
 	heard        mesh.Time
+	given        [2]int           // the standby that this origin named in its last two receipts
+	last         Receipt          // and the last of those
+	tracker      *stream.Manifest // what a lone one holds
+	vouches      mesh.Time        // when it will show that
 	shows        map[mesh.Time][]*stream.Manifest
 	count        int
 	video        map[uint32]string
@@ -99,6 +110,9 @@ func (w *world) announce(seg stream.Segment) {
 	if w.newest == nil || seg.Seq > w.newest.Seq {
 		w.newest, w.most = seg.Manifest, max(w.most, w.ahead)
 	}
+	if w.cfg.Trackers && w.origin.Whole() && (w.tracker == nil || seg.Seq > w.tracker.Seq) {
+		w.tracker = seg.Manifest
+	}
 }
 
 func (w *world) open() {
@@ -106,8 +120,9 @@ func (w *world) open() {
 	if w.origin, err = Open(w.clock(), w.cfg, w.disk); err != nil {
 		w.fail("%v", err)
 	}
-	w.floor, w.ahead = nil, w.ahead+w.origin.Slow(w.clock())
-	w.saved = w.origin.Last().Seq
+	w.floor, w.ahead = 0, w.ahead+w.origin.Slow(w.clock())
+	w.saved, w.given, w.last = w.origin.Last().Seq, [2]int{}, Receipt{}
+	w.encoders[0].called, w.encoders[1].called = 0, 0
 	saved, _ := w.origin.Saved(w.clock())
 	for _, seg := range saved {
 		w.announce(seg)
@@ -122,7 +137,17 @@ func (w *world) put(e *modelEncoder, h Handover) (Receipt, error) {
 		w.ahead += by
 		return Receipt{}, ErrListening
 	}
-	if h.Again.Seq == 0 && w.floor != nil && w.floor != e && w.now < w.heard+Floor(w.format) {
+	other, wait := w.other(e), Notice(w.format)
+	if h.Unheard = e.standby != 0 && (e.standby != other.run || other.called == 0); !h.Leftover {
+		e.called = w.now
+	}
+	if w.given == [2]int{e.run, e.run} || cmp.Or(h.Acked, h.Earlier) == w.last {
+		wait = Floor(w.format)
+	}
+	if h.Again.Seq == 0 && w.floor != 0 && w.floor != e.run && w.now < w.heard+wait {
+		if w.origin.Lacks(w.clock(), h) {
+			return Receipt{}, ErrMissing
+		}
 		return Receipt{}, ErrStale
 	}
 	if by := w.origin.Skew(w.clock(), h); by != 0 {
@@ -140,38 +165,70 @@ func (w *world) put(e *modelEncoder, h Handover) (Receipt, error) {
 			w.swapped, w.image = false, false
 		}
 	}
-	if w.floor == e || err == nil && h.Again.Seq == 0 {
-		w.floor, w.heard = e, w.now
+	if !h.Leftover && (w.floor == e.run || err == nil) {
+		w.floor, w.heard = e.run, w.now
+	}
+	if err == nil && r.Seq > w.last.Seq {
+		w.given, w.last = [2]int{w.standby(e), w.given[0]}, r.Receipt
 	}
 	return r.Receipt, err
+}
+
+func (w *world) other(e *modelEncoder) *modelEncoder {
+	if e == &w.encoders[0] {
+		return &w.encoders[1]
+	}
+	return &w.encoders[0]
+}
+
+// standby returns the run that a receipt would name.
+func (w *world) standby(e *modelEncoder) int {
+	if other := w.other(e); other.run != w.floor && w.now < other.called+Floor(w.format) {
+		return other.run
+	}
+	return 0
+}
+
+// restore hands over what an encoder keeps. Unless the disk fails, or two histories have met, all that is not yet due is then on it.
+func (w *world) restore(e *modelEncoder) {
+	for _, k := range e.kept {
+		_, err := w.put(e, Handover{ID: k.id, Handed: k.ready + w.ahead, Again: k.place, Leftover: true})
+		if errors.Is(err, ErrStale) && k.place.Due > w.clock() && w.origin.Reused() == 0 {
+			w.fail("%s did not come back as %v", k.id, k.place)
+		}
+	}
 }
 
 func (w *world) hand(e *modelEncoder) {
 	for e.linked && len(e.queue) > 0 {
 		s := e.queue[0]
-		h := Handover{ID: s.id, Handed: s.ready + w.ahead, Acked: e.acked, Earlier: e.earlier, Keeps: true, Resumed: e.resumed}
+		h := Handover{ID: s.id, Handed: s.ready + w.ahead, Acked: e.acked, Earlier: e.earlier, Keeps: true, Resumed: e.resumed, Leftover: e.leftover}
 		if e.tried = true; e.acked.Seq > 0 && !e.resumed {
 			h.Skew = e.ahead - w.ahead
 		}
 		r, err := w.put(e, h)
 		if errors.Is(err, ErrMissing) {
-			for _, k := range e.kept {
-				w.put(e, Handover{ID: k.id, Handed: k.ready + w.ahead, Again: k.place})
-			}
+			w.restore(e)
 			h.Keeps = false
 			r, err = w.put(e, h)
 		}
 		switch {
 		case err == nil && w.rng.IntN(8) > 0: // or else the answer is lost
 			s.place, e.acked, e.earlier, e.ahead = r, r, Receipt{}, w.ahead
-			e.tried, e.resumed = false, false
+			e.tried, e.resumed, e.standby = false, e.leftover, w.standby(e)
 			e.kept = append(e.kept[max(len(e.kept)-3, 0):], s)
 		case errors.Is(err, ErrStale):
 			e.demote()
 		default:
 			return
 		}
-		e.queue = e.queue[1:]
+		e.queue, e.leftover = e.queue[1:], false
+	}
+	if idle := (Handover{Earlier: cmp.Or(e.acked, e.earlier), Format: w.format, Keeps: true}); e.linked && w.rng.IntN(6) == 0 {
+		w.origin.Overhear(w.clock(), idle)
+		if w.ahead += w.origin.Slow(w.clock()); w.origin.Lacks(w.clock(), idle) || w.rng.IntN(4) == 0 {
+			w.restore(e)
+		}
 	}
 }
 
@@ -191,6 +248,10 @@ func (w *world) run(d time.Duration) {
 				w.ahead += w.origin.Slow(w.clock())
 			}
 		}
+		if w.now == w.vouches && w.origin != nil && w.tracker != nil {
+			w.origin.Vouch(w.clock(), w.tracker)
+			w.ahead += w.origin.Slow(w.clock())
+		}
 		for _, i := range w.rng.Perm(2) {
 			e := &w.encoders[i]
 			if w.count++; e.filming && w.now%w.format.Segment == 0 {
@@ -203,12 +264,13 @@ func (w *world) run(d time.Duration) {
 	}
 }
 
-// audience has the witnesses come after a start. It leaves them away only where the rule
-// claims to do without: the disk is no image, and the clock is not behind the broadcast's.
+// audience has the witnesses come after a start. It leaves the honest ones away only where the rule
+// claims to do without: the disk is no image, and the clock is not behind the broadcast's. A lone tracker
+// may be slow, or have restarted, but is not cut off while segments are signed.
 func (w *world) audience() {
 	clear(w.shows)
-	if !w.image && !w.wrong && w.ahead >= w.most && w.rng.IntN(3) == 0 {
-		return
+	if w.vouches = w.now + tick + w.span(2*listenFor); w.rng.IntN(4) == 0 {
+		w.tracker = nil
 	}
 	honest, hurried := w.now+tick+w.span(listenFor-2*tick), false
 	for _, e := range w.encoders {
@@ -218,7 +280,11 @@ func (w *world) audience() {
 			honest, hurried = w.now+tick+w.span(lastCall-tick), true
 		}
 	}
-	w.shows[honest] = []*stream.Manifest{w.newest}
+	if w.image || w.wrong || w.ahead < w.most || w.rng.IntN(2) == 0 {
+		w.shows[honest] = []*stream.Manifest{w.newest}
+	} else if w.rng.IntN(3) == 0 {
+		return
+	}
 	// The worst replay is the one that agrees with an encoder, and comes first.
 	liar := w.encoders[w.rng.IntN(2)].acked
 	if i := slices.IndexFunc(w.manifests, func(m *stream.Manifest) bool { return m.Seq == liar.Seq }); i >= 0 && !hurried {
@@ -235,19 +301,29 @@ func (w *world) audience() {
 
 func (w *world) upsetEncoder() {
 	i := w.rng.IntN(2)
-	e, what := &w.encoders[i], w.rng.IntN(6)
+	e, what := &w.encoders[i], w.rng.IntN(7)
 	switch what {
 	case 0, 1:
 		e.filming = !e.filming
 	case 2, 3:
 		e.linked = !e.linked
 	case 4:
+		// It restarts with a disk that was too full for segments.
 		if e.resumed = true; e.tried {
 			e.demote()
 		}
-		e.queue, e.kept = nil, nil
+		e.queue, e.kept, e.leftover = nil, nil, false
 	case 5:
 		*e = modelEncoder{filming: true, linked: true}
+	case 6:
+		if e.resumed, e.leftover = true, e.tried && e.acked.Seq > 0; e.leftover {
+			e.queue = e.queue[:1]
+		} else {
+			e.queue = nil
+		}
+	}
+	if w.count++; what >= 4 {
+		e.run, e.called = w.count+len(w.encoders), 0
 	}
 	w.say("encoder %d has upset %d", i, what)
 }
@@ -294,9 +370,9 @@ func (w *world) crash() {
 func TestPublisherAgainstAModel(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	format := stream.Format{Segment: second, Delay: 4 * second, Ladder: []int{400}}
-	for seed := range 3000 {
+	for seed := range *modelSeeds {
 		w := &world{
-			T: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), cfg: Config{Key: key, Name: "final", Format: format, New: true}, format: format,
+			T: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), cfg: Config{Key: key, Name: "final", Format: format, New: true, Trackers: seed%2 == 0}, format: format,
 			now: time.Hour, disk: &store.Mem{}, video: map[uint32]string{}, shows: map[mesh.Time][]*stream.Manifest{},
 		}
 		w.say("seed %d", seed)
@@ -305,7 +381,7 @@ func TestPublisherAgainstAModel(t *testing.T) {
 }
 
 func (w *world) live() {
-	w.encoders = [2]modelEncoder{{filming: true, linked: true}, {linked: true}}
+	w.encoders = [2]modelEncoder{{run: 1, filming: true, linked: true}, {run: 2, linked: true}}
 	w.open()
 	w.cfg.New = false
 	w.origin.Watched()

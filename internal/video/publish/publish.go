@@ -45,6 +45,8 @@ type Config struct {
 	// New is the caller's word that a disk with no segments means a name that
 	// has never been used. Without it, a blank disk is taken for a lost one.
 	New bool
+	// Trackers says that there are lone ones, which are sent each new manifest.
+	Trackers bool
 }
 
 // Identity returns what viewers know the broadcast by.
@@ -65,21 +67,22 @@ type Handover struct {
 	Ladder []int     // the rates that they were made for, if the encoder says
 	Acked  Receipt   // that of the segment which this encoder handed over just before
 
-	Earlier Receipt       // in place of Acked, the last that it has of any other segment
-	Again   Receipt       // this very segment's, if it is one that was acknowledged
-	Format  stream.Format // that those receipts were given in, if they say
-	Skew    time.Duration // of the broadcast's clock ahead of the origin's, if the encoder has kept it
-	Resumed bool          // Acked is from the encoder's disk, which may be as old as the origin's
-	Unheard bool          // a standby was waiting when Acked was given, and has not called on this origin
-	Keeps   bool          // the encoder can hand over again what is not yet due
+	Earlier  Receipt       // in place of Acked, the last that it has of any other segment
+	Again    Receipt       // this very segment's, if it is one that was acknowledged
+	Format   stream.Format // that those receipts were given in, if they say
+	Skew     time.Duration // of the broadcast's clock ahead of the origin's, if the encoder has kept it
+	Resumed  bool          // Acked is from the encoder's disk, which may be as old as the origin's
+	Unheard  bool          // a standby was waiting when Acked was given, and has not called on this origin
+	Keeps    bool          // the encoder can hand over again what is not yet due
+	Leftover bool          // it is not the feed's next, but is kept from before, or was in flight when a run died
 }
 
 // Result is a segment that is safe on disk.
 type Result struct {
 	Receipt
 	Segment stream.Segment
-	// Fresh says to announce the segment. It is false if this or a later one
-	// has been returned before, by Publish or Saved.
+	// Fresh says to announce the segment. It is false if it has been returned before,
+	// by Publish or Saved, or if a later one has and this is overdue.
 	Fresh bool
 }
 
@@ -88,14 +91,15 @@ type Publisher struct {
 	cfg      Config
 	fs       store.FS
 	store    *store.Store
-	unsaved  bool   // the ladder is neither in the settings nor yet on the disk
-	returned uint32 // the newest segment given out to be announced
+	unsaved  bool     // the ladder is neither in the settings nor yet on the disk
+	returned []uint32 // the latest segments given out to be announced, in order
 
 	manifests map[uint32]*stream.Manifest // of segments on the disk
 
 	// What the disk and the witnesses have shown.
 	furthest Receipt
 	shown    *stream.Manifest // the audience's newest
+	vouched  uint32           // and a lone tracker's
 	whole    bool             // nothing suggests that the disk has missed a segment
 	forked   bool             // the disk and a witness disagree about the past
 	watched  bool
@@ -169,7 +173,7 @@ func (p *Publisher) Saved(now mesh.Time) (segments []stream.Segment, damage erro
 		}
 		var r Result
 		if err == nil {
-			r, err = p.sign(Receipt{e.Seq, e.Due}, layers)
+			r, err = p.sign(now, Receipt{e.Seq, e.Due}, layers)
 		}
 		if r.Fresh {
 			segments = append(segments, r.Segment)
@@ -185,6 +189,9 @@ func (p *Publisher) Format() stream.Format { return p.cfg.Format }
 // Last returns the furthest place that the broadcast is known to have reached.
 func (p *Publisher) Last() Receipt { return p.furthest }
 
+// Whole reports whether the disk is taken to have missed nothing.
+func (p *Publisher) Whole() bool { return p.whole }
+
 // Newest returns the number of the newest segment that the disk has.
 func (p *Publisher) Newest() uint32 { return p.store.Last().Seq }
 
@@ -196,6 +203,10 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 	if err = cmp.Or(p.fault, err, p.check(h)); err != nil {
 		return Result{}, err
 	}
+	// Not even a repeat is answered by the wrong clock, since the encoder takes the time from that.
+	if p.Skew(now, h) != 0 {
+		return Result{}, ErrListening
+	}
 	if e, ok := p.store.Find(h.ID); ok {
 		if !p.store.Holds(e, h.Layers) {
 			return Result{}, fmt.Errorf("segment %q: %w", h.ID, ErrConflict)
@@ -203,14 +214,14 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 		if err := p.store.Repair(e, h.Layers); err != nil {
 			return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
 		}
-		return p.release(Receipt{e.Seq, e.Due}, h.Layers)
+		return p.release(now, Receipt{e.Seq, e.Due}, h.Layers)
 	}
-	if last := cmp.Or(h.Acked, h.Earlier); h.Keeps && last.Seq > p.Newest() && last.Due > now {
+	if p.Lacks(now, h) {
 		return Result{}, ErrMissing
 	}
 	// To sign the same bytes in the same place again is always safe, and settles nothing.
 	r, again := p.signedAs(h)
-	if again && r.Seq <= p.Newest() {
+	if again && !p.wants(now, r) {
 		return Result{}, ErrStale
 	} else if !again {
 		if r, err = p.place(now, h); err != nil {
@@ -236,17 +247,30 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 		}
 		p.furthest, p.signing, p.whole, p.forked = r, true, true, false
 	}
-	return p.release(r, h.Layers)
+	return p.release(now, r, h.Layers)
+}
+
+// Lacks reports whether an encoder is to hand over again what it keeps: the last of that is not on the disk, nor yet due.
+func (p *Publisher) Lacks(now mesh.Time, h Handover) bool {
+	last := cmp.Or(h.Acked, h.Earlier)
+	return h.Keeps && last.Due > now && p.wants(now, last)
+}
+
+// wants reports whether a segment that was signed before can be put back. Each
+// encoder brings its own, so those of one may come after later ones of another.
+func (p *Publisher) wants(now mesh.Time, r Receipt) bool {
+	return r.Seq > p.Newest() || r.Due > now && p.store.Fits(r.Seq, r.Due)
 }
 
 // release signs a segment that is on the disk.
-func (p *Publisher) release(r Receipt, layers [][]byte) (Result, error) {
+func (p *Publisher) release(now mesh.Time, r Receipt, layers [][]byte) (Result, error) {
 	if err := p.note(); err != nil {
 		return Result{}, err
 	}
 	oldest := p.store.Entries()[0].Seq
 	maps.DeleteFunc(p.manifests, func(seq uint32, _ *stream.Manifest) bool { return seq < oldest })
-	return p.sign(r, layers)
+	p.returned = slices.DeleteFunc(p.returned, func(seq uint32) bool { return seq < oldest })
+	return p.sign(now, r, layers)
 }
 
 // check refuses what could be saved but never signed, which would leave a gap.
@@ -262,13 +286,16 @@ func (p *Publisher) check(h Handover) error {
 	return nil
 }
 
-func (p *Publisher) sign(r Receipt, layers [][]byte) (Result, error) {
+func (p *Publisher) sign(now mesh.Time, r Receipt, layers [][]byte) (Result, error) {
 	seg, err := stream.Sign(p.cfg.Key, p.cfg.Name, p.cfg.Format, r.Seq, r.Due, layers)
 	if err != nil {
 		return Result{}, err
 	}
 	p.manifests[r.Seq] = seg.Manifest
-	fresh := r.Seq > p.returned
-	p.returned = max(p.returned, r.Seq)
+	i, before := slices.BinarySearch(p.returned, r.Seq)
+	fresh := !before && (i == len(p.returned) || r.Due > now)
+	if fresh {
+		p.returned = slices.Insert(p.returned, i, r.Seq)
+	}
 	return Result{r, seg, fresh}, nil
 }

@@ -315,6 +315,7 @@ func TestTwoOriginsWithNothingInCommonSignNoNumberTwice(t *testing.T) {
 	second.handAt(104, s.now)
 }
 
+// Here the encoder's disk goes too, as it does if the two share one.
 func TestASegmentOutlivesBothTheDiskAndTheEncoder(t *testing.T) {
 	if known.Bug(t, "num-8", `0 of 3 segments came back`) {
 		return
@@ -370,9 +371,22 @@ func TestAReplayHidesNoStandbysTurn(t *testing.T) {
 		s.resume(image, 4*second)
 	})
 	t.Run("a blank disk, and no honest viewer", func(t *testing.T) {
+		s, _ := cutOff(t)
+		s.resume(&store.Mem{}, time.Hour)
+	})
+	t.Run("an image, and a lone tracker that is slower than the replay", func(t *testing.T) {
+		s, image := cutOff(t)
+		s.cfg.Trackers = true
+		s.resume(image, second/2)
+	})
+	t.Run("a blank disk, and a lone tracker that was cut off too", func(t *testing.T) {
 		if !known.Bug(t, "num-5", `number 11 was signed twice`) {
 			s, _ := cutOff(t)
-			s.resume(&store.Mem{}, time.Hour)
+			s.disk = &store.Mem{}
+			s.restart()
+			s.origin.Vouch(s.now, s.signed[10])
+			s.now += listenFor
+			s.hand(11)
 		}
 	})
 	t.Run("an image, and a standby that came later", func(t *testing.T) {
@@ -387,11 +401,26 @@ func TestAStandbyThatHasGoneCostsAWaitAndNoGap(t *testing.T) {
 	lostDisks(t, func(s *studio) {
 		s.now, s.unheard = s.now+3*second, true
 		s.restart()
-		s.origin.Witness(s.now, s.signed[30])
+		s.origin.Vouch(s.now, s.signed[30])
 		s.refuses(31, ErrListening)
 		s.now += listenFor
 		s.feed(31, 35)
 	})
+}
+
+// The standby may have had a turn, and the viewer may be replaying.
+func TestAViewerCannotVouchForAStandbyThatHasGone(t *testing.T) {
+	s := newStudio(t)
+	s.feed(1, 10)
+	stale := s.acked
+	s.hand(13)
+	s.acked, s.unheard = stale, true
+	s.disk = &store.Mem{}
+	s.restart()
+	s.origin.Witness(s.now, s.signed[10])
+	if r, err := s.hand(20); err != nil || r.Seq <= 11 {
+		t.Fatalf("got %v, %v", r.Receipt, err)
+	}
 }
 
 // The name was used before, with other settings, on another folder. Anyone may have kept a manifest.
@@ -424,19 +453,31 @@ func TestAManifestOfAnEarlierBroadcastCannotEndThisOne(t *testing.T) {
 	}
 }
 
-// The disk takes segments only in order, and the later encoder's came back first.
+// The later encoder's come back first.
 func TestSegmentsOfTwoEncodersOutliveTheDisk(t *testing.T) {
-	if known.Bug(t, "num-8", `segment 1 did not come back`) {
-		return
-	}
 	s := newStudio(t)
 	s.feed(1, 2)
 	s.disk = &store.Mem{}
 	s.restart()
 	for _, seq := range []uint32{2, 1} {
 		h := Handover{ID: fmt.Sprint(seq), Layers: layersOf(int(seq)), Again: Receipt(s.signed[seq].Mark())}
-		if _, err := s.origin.Publish(s.now, h); err != nil {
+		if r, err := s.origin.Publish(s.now, h); err != nil || !r.Fresh {
 			t.Fatalf("segment %d did not come back: %v", seq, err)
 		}
+	}
+	if saved, err := s.restart(); len(saved) != 2 {
+		t.Fatalf("%d segments outlived a restart: %v", len(saved), err)
+	}
+}
+
+// The encoder takes the time from every answer. If a repeat had one first, it would forget the broadcast's.
+func TestARepeatIsNotAnsweredByTheWrongClock(t *testing.T) {
+	s := newStudio(t)
+	s.feed(1, 3)
+	s.now += time.Hour
+	s.restart()
+	h := Handover{ID: "3", Layers: layersOf(3), Acked: Receipt(s.signed[2].Mark()), Skew: second - time.Hour}
+	if _, err := s.origin.Publish(s.now, h); !errors.Is(err, ErrListening) || s.origin.Skew(s.now, h) != h.Skew {
+		t.Fatalf("got %v, and a move of %v", err, s.origin.Skew(s.now, h))
 	}
 }

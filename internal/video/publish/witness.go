@@ -26,6 +26,13 @@ func (p *Publisher) Witness(now mesh.Time, m *stream.Manifest) bool {
 	return p.weigh(now, Receipt(m.Mark()), m.Format, p.differs(m))
 }
 
+// Vouch is Witness for the furthest manifest that a lone tracker was sent. Anyone can be a viewer, and replay an
+// old one, so only a tracker's is a reason to think that there was none later.
+func (p *Publisher) Vouch(now mesh.Time, m *stream.Manifest) bool {
+	p.vouched = max(p.vouched, m.Seq)
+	return p.Witness(now, m)
+}
+
 // Overhear takes the receipts of a handover, whether or not its segment is
 // wanted. Publish does so too. It reports whether they are news.
 func (p *Publisher) Overhear(now mesh.Time, h Handover) (news bool) {
@@ -68,10 +75,15 @@ func (p *Publisher) Slow(now mesh.Time) time.Duration {
 // Skew returns by how much the clock must be moved to be the one that gave an encoder
 // its receipt. Nothing is signed until it has been. It is 0 once signing has begun.
 func (p *Publisher) Skew(now mesh.Time, h Handover) time.Duration {
-	if p.signing || !p.same(h.Acked, p.furthest) || h.Skew.Abs() < LeastSkew || p.furthest.Due > horizon(p.cfg.Format, now+h.Skew) {
+	if p.signing || !p.Follows(h) || h.Skew.Abs() < LeastSkew || p.furthest.Due > horizon(p.cfg.Format, now+h.Skew) {
 		return 0
 	}
 	return h.Skew
+}
+
+// Follows reports whether an encoder has the furthest receipt, or would have but for one lost answer.
+func (p *Publisher) Follows(h Handover) bool {
+	return h.Acked.Seq > 0 && (p.same(h.Acked, p.furthest) || h.Acked.Seq+1 == p.furthest.Seq)
 }
 
 // weigh takes in proof that a place was signed in a format, perhaps for other video than the disk has there.
@@ -166,7 +178,7 @@ func (p *Publisher) signedAs(h Handover) (Receipt, bool) {
 		return h.Again, true
 	}
 	m := p.shown
-	if m == nil || h.Acked.Seq == 0 || m.Seq != h.Acked.Seq+1 || m.Seq <= p.store.Last().Seq {
+	if m == nil || h.Acked.Seq == 0 || m.Seq != h.Acked.Seq+1 || m.Seq <= p.Newest() {
 		return Receipt{}, false
 	}
 	seg, err := stream.Sign(p.cfg.Key, p.cfg.Name, p.cfg.Format, m.Seq, m.Due, h.Layers)

@@ -94,10 +94,10 @@ func OpenDir(path string) (*Dir, error) {
 	return d, nil
 }
 
-// makeDir is os.MkdirAll, except that the new folders outlast a power cut.
 // Peek returns a folder that may be another process's. It is only for reading, and is not to be closed.
 func Peek(path string) *Dir { return &Dir{path: path} }
 
+// makeDir is os.MkdirAll, except that the new folders outlast a power cut.
 func makeDir(path string) error {
 	parent := filepath.Dir(path)
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
