@@ -73,6 +73,7 @@ A new name is always safe.
 
 - **Always wait the 5 s.** Every crash would cost viewers the base, out of a delay of 8 s.
 - **Jump after every lost disk.** With a lone tracker it would trade a certain gap for a reuse that takes four faults at once. With none, it is nearly what is done.
+- **Jump further, in case the clock is slow.** A margin would cover a broadcast's first jump, up to its size. The next could not tell whether the first had used it, and every gap would be that much longer.
 - **Believe a tracker's word of the newest number.** It is unsigned, so a false tracker could use up the numbers. Trackers keep a manifest instead.
 - **Write a signed high-water mark ahead to the trackers.** After an image it bounds the numbers, as the start already does, but it cannot say whether those under it were used: a plain crash
   would have to jump too. Only a mark for each segment, acknowledged before that is announced, could. Then a tracker that is down or cut off would stop the broadcast, and so would one that lies.
