@@ -480,4 +480,7 @@ func TestARepeatIsNotAnsweredByTheWrongClock(t *testing.T) {
 	if _, err := s.origin.Publish(s.now, h); !errors.Is(err, ErrListening) || s.origin.Skew(s.now, h) != h.Skew {
 		t.Fatalf("got %v, and a move of %v", err, s.origin.Skew(s.now, h))
 	}
+	if h.ID = "another encoder's"; s.origin.Skew(s.now, h) != 0 {
+		t.Fatal("an encoder that was replaced can move the clock")
+	}
 }

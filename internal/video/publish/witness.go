@@ -75,15 +75,21 @@ func (p *Publisher) Slow(now mesh.Time) time.Duration {
 // Skew returns by how much the clock must be moved to be the one that gave an encoder
 // its receipt. Nothing is signed until it has been. It is 0 once signing has begun.
 func (p *Publisher) Skew(now mesh.Time, h Handover) time.Duration {
-	if p.signing || !p.Follows(h) || h.Skew.Abs() < LeastSkew || p.furthest.Due > horizon(p.cfg.Format, now+h.Skew) {
+	if p.signing || h.Skew.Abs() < LeastSkew || !p.Follows(h) || p.furthest.Due > horizon(p.cfg.Format, now+h.Skew) {
 		return 0
 	}
 	return h.Skew
 }
 
-// Follows reports whether an encoder has the furthest receipt, or would have but for one lost answer.
+// Follows reports whether an encoder has the furthest receipt, or would have but for a lost
+// answer. Only one can, so two whose clocks differ cannot move the origin's back and forth.
 func (p *Publisher) Follows(h Handover) bool {
-	return h.Acked.Seq > 0 && (p.same(h.Acked, p.furthest) || h.Acked.Seq+1 == p.furthest.Seq)
+	if h.Acked.Seq == 0 || h.Acked.Seq+1 != p.furthest.Seq {
+		return p.same(h.Acked, p.furthest)
+	}
+	e, held := p.store.Find(h.ID)
+	r, again := p.signedAs(h)
+	return held && e.Seq == p.furthest.Seq || again && r.Seq == p.furthest.Seq
 }
 
 // weigh takes in proof that a place was signed in a format, perhaps for other video than the disk has there.
