@@ -11,4 +11,4 @@ whoever is the witness. The rule that chose among witnesses is gone. To jump by 
 **Tests.** `TestAPauseBeforeTwoLostDisksReusesNoNumber`. The model checks that the start never changes.
 
 **Cost.** The formats of the manifest and the receipt change, though the manifest is no longer. A broadcast's first jump also passes over the numbers
-that its pauses left unused, and 0.2% of the rest. No video is lost by that.
+that its pauses left unused, and 0.2% of the rest. Viewers report each as a skip, in one burst: 3,600 of them after an hour of pauses.
