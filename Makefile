@@ -91,6 +91,7 @@ bench-video: build video-tools browser-tools ## Measure the encoder's speed, the
 		firefox-esr webkit2gtk-driver dbus-x11 gstreamer1.0-gl gstreamer1.0-libav gstreamer1.0-plugins-good gstreamer1.0-plugins-bad)
 	taskset -c 0-3 go test -run '^$$' -bench Live -benchtime 3x ./internal/video/encode
 	go test -tags browser -run '^$$' -bench CameraToScreen -benchtime 20x ./internal/programs/web/e2e
+	go test -tags browser -run '^$$' -bench Headphones -benchtime 1x ./internal/programs/web/e2e
 	go test -tags browser -run '^$$' -bench Switching -benchtime 1x -timeout 0 ./internal/programs/web/e2e
 
 soak: build video-tools browser-tools ## Check that nothing grows in 105 minutes, and draw it in runs/soak (Linux; 4 cores)

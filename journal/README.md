@@ -181,12 +181,14 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [screen-7](screen-7.md) | Long segments, old captions and removed players. |
 | [screen-8](screen-8.md) | The time that a busy tab takes to hand a segment over is counted. |
 | [screen-9](screen-9.md) | What the page learnt in a bad spell cannot keep it from trying again. |
-| [screen-10](screen-10.md) | The page learns that its sound is slow to start, up to nearly a segment. |
-| [screen-11](screen-11.md) | A busy tab drops what it cannot show in time, but slow seeks no longer cost it everything. |
+| [screen-10](screen-10.md) | A computer that is slow to seek or to start its sound is handed its segments sooner. |
+| [screen-11](screen-11.md) | A busy tab drops what it cannot show in time, and so keeps a little earlier. |
+| [screen-12](screen-12.md) | A seek that has taken too long is called off. |
+| [screen-13](screen-13.md) | The test of a cut download has a browser of its own. |
 | [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
 | [test-4](test-4.md) | The soak runs again. |
 | [test-5](test-5.md) | Room under the page's limit of size. |
-| [K49](K49.md) | A tab keeps to a small upload limit by taking fewer layers. Open below the base's own cost. |
+| [K49](K49.md) | A tab keeps to a small upload limit by taking fewer layers, and below the base's own cost by leaving. |
 | [K50](K50.md) | Open: on a thin stream, a tab that does not share sends over a tenth of what it receives. |
 
 ### Relays, HLS and the operator's answers

@@ -5,7 +5,7 @@
 **Cause.** The page was never told when a segment was due. It kept a cushion of 0.4 s behind the newest, though the peer hands one over only 0.25 s ahead.
 It caught up only when over a second behind, and only as a segment came.
 
-**Mended.** The peer hands the page each segment 0.4 s ahead (`Config.Lead`), with the time that is surely left (`Play.Left`). `pace.js` compares the video
+**Mended.** The peer hands the page each segment 0.4 s ahead or more (`Config.Lead`), with the time that is surely left (`Play.Left`). `pace.js` compares the video
 with that 25 times a second, and aims to be 30 ms early. A small error is mended by playing 3% faster or slower. At 60 ms late the video is held, cued to a
 picture that is not yet due, and let go in time for it, allowing for how long this computer takes to seek and to start its sound. A start, a skip, a pause
 and sleep are all that one case.

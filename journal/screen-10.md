@@ -1,18 +1,22 @@
 # screen-10: where sound was slow to start, there was no picture at all
 
-**How it showed.** In a model of a computer whose sound always takes 0.45 s or more to start, as wireless headphones may, the video never ran.
-The mend to [screen-1](screen-1.md) brought this in. It was found by reading, and has not been seen in a real browser.
+**How it showed.** In a model, a computer that took about a segment to start its sound or to seek never showed a picture. In Chromium with PulseAudio
+holding the sound for 0.3 s, as wireless headphones may, it showed 155 pictures of about 900, and 52 of them late. With 0.7 s it showed only those that it
+sought, and reported every segment as played. The mend to [screen-1](screen-1.md) brought this in.
 
-**Cause.** The page allowed at most 0.35 s for a start, and learnt nothing from one that it gave up.
+**Causes.** The page can cue only a picture that it holds, and segments always came 0.4 s before they were due. Sound that is held for longer ran dry.
+And it took a start to be over when `currentTime` moved. Chromium's sets off at once, for up to a buffer of sound, and only then waits for that to be heard.
+So the page learnt that starts were quick, found itself late, and sought again, twice a second.
 
-**Mended.** A start that is given up counts as having taken that long. The allowance grows by up to 0.35 s at each try, and has no ceiling.
+**Mended.** The page tells the peer how far ahead it needs segments (`Peer.SetLead`), from the times that it has learnt. A start is over when the video has moved
+0.2 s. One that is too slow is given up before it is late, and the next is allowed up to 0.2 s more. What a seek really took is not forgotten when it succeeds.
 
-**Test.** `TestThereIsAPictureThoughSoundIsSlowToStart`, in virtual time, with up to 0.8 s for segments of 1 s.
+**Tests.** In virtual time, which also holds every picture to 100 ms: `TestThereIsAPictureThoughStartingTakesAWholeSegment`,
+`TestThereIsAPictureOnEveryMixOfSlowSoundAndSlowSeeks` and `TestThereIsAPictureThoughHeadphonesHoldTheSoundAllTheWhile`. In Chromium,
+`TestASlowComputerIsHandedItsSegmentsSooner`. `BenchmarkHeadphones`, in `make bench-video`, plays through PulseAudio at 0.15, 0.3 and 0.7 s: two or three seeks in all, and nothing late.
 
-**Cost.** A try that is a little too slow shows a picture or two late before the page can stop it. That is once where the page can learn enough, and every few
-seconds where it just cannot. In a model of a very busy computer, this and [screen-11](screen-11.md) had the video run 44% of the time, against 47%.
+**Cost.** Such a computer has less time to fetch each segment, by as much as it is slow, and its `layermesh:segment` events come that much sooner. It shows the
+cued picture, still, for as long as its sound takes to start, which may be over a segment early. Learning takes a segment or so for each 0.2 s. A segment of which
+under 0.2 s was shown is reported `late`.
 
-**Still open.** The page cues only a picture that it holds, and it holds at most a segment and 0.4 s ahead. With segments of 1 s, a computer that always takes
-about 0.9 s to start its sound, or 0.7 s to seek, still shows next to nothing, and reports the segments `late`. With segments of 0.2 s, 0.3 to 0.4 s is enough.
-`TestThereIsAPictureThoughStartingTakesAWholeSegment` is expected to fail. Handing segments over earlier would mend it, and leave less time to fetch them. It
-was not tried. Nor has a real headset been: one that holds over 0.4 s of sound all the while, and not only at the start, may run dry at each segment.
+**Limits.** The peer gives no more than a quarter of the delay. With the usual 8 s, a seek and a start must together take under about 1.7 s. No real headset has been tried.

@@ -9,7 +9,15 @@ always preferred one. Where every seek took 0.4 s, it failed at each segment for
 
 **Mended.** The page learns how long such a seek takes, as it does for the others, and cues a later picture when it cannot reach the first.
 
-**Test.** `TestThereIsAPictureThoughEverySeekIsSlow`, in virtual time. The four Chromiums were not run again.
+Each time that it has to stop with video in hand, it also keeps 0.1 s earlier, up to 0.3 s or a third of a segment, so that the next lost moment needs no stop. That
+wears off in two minutes at most. And it asks for segments [soon enough](screen-10.md) to cue a first picture, which is the cheapest.
 
-**Cost.** A busy tab still drops segments, and says so. In a model whose seeks take a random 0.4 s, and 2 s more for each second into the segment, the video ran
-46% of the time, against 56%. With 0.5 s more it was 63%, against 59%. Seeks that are slower still are under [screen-10](screen-10.md).
+**Tests.** `TestThereIsAPictureThoughEverySeekIsSlow` and `TestAComputerThatFaltersOftenIsNotStoppedEachTime`, in virtual time. Real, twice for 50 s, with twelve Chromiums on four cores, four of each kind:
+
+| | pictures shown | of them late | segments dropped, of 432 |
+| --- | --- | --- | --- |
+| 283d2bc | 4,688 | 38 | 100 |
+| with screen-10 and [screen-12](screen-12.md) | 5,248 | 15 | 102 |
+| and keeping earlier | 6,670 | 5 | 74 |
+
+**Cost.** A busy tab still drops segments, and says so. It plays up to 0.3 s ahead of the others, and has that much less time to fetch.

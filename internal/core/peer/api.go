@@ -25,7 +25,7 @@ type Config struct {
 	Upload, Download float64
 
 	// Unshaped says that the driver cannot hold back what its transport adds to the frames, as in a
-	// browser. The peer then keeps to a small Upload by taking fewer layers.
+	// browser. The peer then keeps to a small Upload by taking fewer layers. Below [Stats.LeastUpload] the driver must leave.
 	Unshaped bool
 
 	// Lead, if set, is for a player that keeps each segment until it is due, as [Play.Left] tells it.
@@ -95,6 +95,7 @@ type Stats struct {
 	Upload, Download  float64 // as estimated; Download is 0 if no limit has been met
 	Tide, Supply      float64 // what the mesh can play, and send, for each viewer
 	Goodput           float64 // the part of Upload that can be video
+	LeastUpload       float64 // the lowest limit that pays for the base, if [Config.Unshaped]
 	Played, Skipped   int     // segments
 
 	// Bytes of blocks received: played, received twice or too late, or of layers

@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/playout"
 	"layermesh/internal/core/peer/quality"
+	"layermesh/internal/core/peer/sharing"
 	"layermesh/internal/core/wire"
 )
 
@@ -111,6 +112,7 @@ func (p *Peer) Stats() Stats {
 	s.Aim, s.Layers, s.Played, s.Skipped = p.aim(), p.playout.Layers(), p.playout.Played(), p.playout.Skipped()
 	s.Parents, s.Children = p.parents.Len(), len(p.server.Children())
 	s.Upload, s.Goodput, s.Download = p.budget.Upload(), p.budget.Goodput(), p.downlink.Rate()
+	s.LeastUpload = sharing.Asking(p.window.Format(), 1)
 	s.Tide, s.Supply = p.tide.Level(), p.tide.Supply()
 	s.FromOrigin, s.FromPeers, s.DuplicateBytes = fetched.FromOrigin, fetched.FromPeers, fetched.Duplicate
 	s.ServedBytes, s.SentBytes = p.server.Served(), p.uplink.Sent()

@@ -3,6 +3,8 @@
 package viewer
 
 import (
+	"time"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/network/fallback"
@@ -115,6 +117,11 @@ func (v *Viewer) SetUpload(limit float64) {
 		v.limiter.SetRate(now, limit)
 		v.peer.SetUpload(now, limit)
 	})
+}
+
+// SetLead replaces [peer.Config.Lead].
+func (v *Viewer) SetLead(lead time.Duration) {
+	v.loop.Do(func(mesh.Time) { v.peer.SetLead(lead) })
 }
 
 // Leave says goodbye. Once it returns, the player is not called again.

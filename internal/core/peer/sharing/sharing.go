@@ -73,10 +73,13 @@ func (b *Budget) Goodput() float64 {
 	return b.up.Goodput()
 }
 
+// Asking returns the most that it takes to ask for so many layers and acknowledge them.
+func Asking(f stream.Format, layers int) float64 { return flatRate + askingShare*f.Rate(layers) }
+
 // Layers returns how many can be asked for and acknowledged within the limit. The base always may be.
 func (b *Budget) Layers(f stream.Format) int {
 	layers := len(f.Ladder)
-	for layers > 1 && b.limit > 0 && flatRate+askingShare*f.Rate(layers) > b.limit {
+	for layers > 1 && b.limit > 0 && Asking(f, layers) > b.limit {
 		layers--
 	}
 	return layers

@@ -117,7 +117,8 @@ func (b tab) wantNoHoard() {
 	}
 }
 
-// newLoneTab returns a tab in a browser of its own. One thread draws all of a browser's windows, so the other tests' would hold it up.
+// newLoneTab returns a tab in a browser of its own. One thread draws all of a browser's windows, and one carries all their
+// packets, so the other tests' would hold it up.
 func newLoneTab(t *testing.T) tab {
 	b, _ := newSleeper(t)
 	return b

@@ -14,25 +14,35 @@ import (
 
 // trafficAt has the kernel count what a tab receives and sends, in Mbps, once it has settled to a limit.
 func trafficAt(t *testing.T, ladder []int, limit float64) (received, sent float64) {
-	const lasting = 15 * time.Second
+	h, b := openAtHome(t, ladder)
+	eval[any](b, fmt.Sprint("player.sharing = ", limit))
+	b.watch(10)
+	return h.rates()
+}
+
+func openAtHome(t *testing.T, ladder []int) (home, tab) {
 	o := startMesh(t, ladder, 4)
 	h := newHome(t, 50, 10, 70*time.Millisecond)
 	b := visit(t, h.browser)
 	b.do(chromedp.Navigate(o.link.String()))
 	b.until("player?.stats")
-	eval[any](b, fmt.Sprint("player.sharing = ", limit))
-	b.watch(10)
+	return h, b
+}
+
+// rates returns what the home receives and sends from now on, in Mbps.
+func (h home) rates() (received, sent float64) {
+	const lasting = 15 * time.Second
 	receivedBefore, sentBefore := h.traffic()
 	began := time.Now()
 	time.Sleep(lasting)
 	received, sent = h.traffic()
 	perMbps := 125_000 * time.Since(began).Seconds()
 	received, sent = (received-receivedBefore)/perMbps, (sent-sentBefore)/perMbps
-	t.Logf("%.3f Mbps in, and %.3f out", received, sent)
+	h.t.Logf("%.3f Mbps in, and %.3f out", received, sent)
 	return received, sent
 }
 
-// It runs alone, since Chromium abandons what it is loading when a home's address appears.
+// This and the next run alone, since Chromium abandons what it is loading when a home's address appears.
 func TestATabKeepsToASmallLimit(t *testing.T) {
 	const limit = 0.1
 	if _, sent := trafficAt(t, full, limit); sent > 1.05*limit {
@@ -41,13 +51,17 @@ func TestATabKeepsToASmallLimit(t *testing.T) {
 }
 
 func TestATabKeepsToALimitThatTheBaseAloneWouldPass(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "K49", `over its limit`) {
-		return
-	}
 	const limit = 0.01
-	if _, sent := trafficAt(t, full, limit); sent > 1.05*limit {
+	h, b := openAtHome(t, full)
+	b.watch(1)
+	eval[any](b, fmt.Sprint("player.sharing = ", limit))
+	time.Sleep(2 * time.Second)
+	if _, sent := h.rates(); sent > 1.05*limit {
 		t.Errorf("it sent %.3f Mbps, over its limit of %v", sent, limit)
 	}
+	b.insist(`player.state == "low_limit" && heading.textContent.includes("limit is too low") && sharing.checkVisibility()`)
+	eval[any](b, stopSharing)
+	b.until(`player.stats?.played > 2 && !player.error`)
 }
 
 func TestATabThatDoesNotShareSendsUnderATenthOfAThinStream(t *testing.T) {

@@ -57,7 +57,7 @@ func TestABrowserWhoseDownloadIsCutDropsLayersAndClimbsBack(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 4)
 	o.playClip()
-	b := newTab(t)
+	b := newLoneTab(t).agreed()
 	b.limitDownload(0) // a socket can be limited later only if it was made under a rule
 	b.do(chromedp.Navigate(o.link.String()))
 	b.await("full quality", func(v view) bool { return v.lately(1, 3, 3) })

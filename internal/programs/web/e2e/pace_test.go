@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"testing"
-
-	"layermesh/internal/lab/known"
 )
 
 // script returns one of the page's modules as a plain script, to which a test gives what it imports.
@@ -18,34 +16,44 @@ func script(name string) string {
 }
 
 // computer runs the pace in virtual time, on a computer that usually takes so long to start its sound and to seek. In a first spell
-// it is slow to start, and then to seek too. It returns the share of the time for which the video runs, long after that spell.
-const computer = `({ length, lead, spell = 0, start = 0.08, seek = 0.03 }) => {
-	const step = 0.01, end = spell + 30, counted = 20;
-	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0;
+// it is slow to start, and then to seek too. Its headphones may take the sound a standing time ahead, and stop when there is none.
+// As in Chromium, the time that the video tells runs ahead by up to a buffer of sound while it waits for that to be heard.
+// It may falter for so long every 8 s. Segments come by the lead that the pace asks for, up to 2 s, but are held up on the way. It returns the share of the
+// time for which the video runs, long after that spell, and the most by which it ever showed a picture late.
+const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, start = standing + 0.08, seek = 0.03 }) => {
+	const step = 0.01, counted = 20, end = spell + learning + counted;
+	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, come = 0, latest = 0, cue = 0, releasedAt = 0;
 	const video = {
 		paused: false, readyState: 4, HAVE_CURRENT_DATA: 2,
 		get seeking() { return now < soughtAt; },
-		get currentTime() { return at; },
-		set currentTime(to) { [at, soughtAt] = [to, now + (now > 2 && now < spell ? 3 : seek)]; },
+		get currentTime() { return Math.max(at, rate && cue + Math.min(now - releasedAt, buffer)); },
+		set currentTime(to) { [at, cue, soughtAt] = [to, to, now + (now > 2 && now < spell ? 3 : seek)]; },
 		get playbackRate() { return rate; },
-		set playbackRate(to) { [movesAt, rate] = [rate ? movesAt : now + (now < spell ? 0.35 : start), to]; },
+		set playbackRate(to) {
+			if (!rate) [releasedAt, movesAt] = [now, now + (now < spell ? 0.35 : start)];
+			rate = to;
+		},
 	};
-	const pace = new Pace(video), all = Array.from({ length: end / length + 5 }, (_, i) => ({ start: 2 + i * length, due: lead + i * length, length }));
+	const pace = new Pace(video, () => (soughtAt = Infinity)), all = Array.from({ length: end / length + 15 }, (_, i) => ({ start: 2 + i * length, due: LEAD - heldUp + i * length, length }));
 	for (; now < end; now += step) {
-		if (now >= movesAt && !video.seeking && !(now > 3 && now < spell)) at += rate * step;
-		if (now >= next) next = now + pace.steer(now, all.filter((s) => s.due - lead <= now && now < s.due + length + LATE));
+		while (all[come].due - Math.min(pace.lead(length), 2) + heldUp <= now) come++;
+		const moves = rate && now >= movesAt && !video.seeking && !(now > 3 && now < spell) && now % 8 >= falters && at + standing < all[come].start;
+		if (moves || (at && !video.seeking && now < soughtAt + step)) latest = Math.max(latest, now - all[0].due - (at - all[0].start));
+		if (moves) at += rate * step;
+		if (now >= next) next = now + pace.steer(now, all.slice(0, come).filter((s) => now < s.due + length + LATE));
 		if (now > end - counted && pace.running) running += step;
 	}
-	return running / counted;
+	return { Share: running / counted, Latest: latest };
 }`
 
-// wantRunning checks that the video runs on a computer with such traits, whether segments of that length come promptly or not.
+// wantRunning checks that the video runs, and never late, on a computer with such traits, whether segments of that length come promptly or not.
 func (b tab) wantRunning(length float64, traits string) {
 	b.Helper()
-	for _, lead := range []float64{0.24, 0.38} {
-		model := fmt.Sprintf("{ length: %v, lead: %v, %s }", length, lead, traits)
-		if share := eval[float64](b, fmt.Sprintf("{ %s; (%s)(%s) }", script("pace.js"), computer, model)); share < 0.99 {
-			b.Errorf("with %s, it runs %.0f%% of the time", model, 100*share)
+	for _, heldUp := range []float64{0.16, 0.02} {
+		model := fmt.Sprintf("{ length: %v, heldUp: %v, %s }", length, heldUp, traits)
+		got := eval[struct{ Share, Latest float64 }](b, fmt.Sprintf("{ %s; (%s)(%s) }", script("pace.js"), computer, model))
+		if got.Share < 0.99 || got.Latest > mostLate {
+			b.Errorf("with %s, it runs %.0f%% of the time, and up to %.2f s late", model, 100*got.Share, got.Latest)
 		}
 	}
 }
@@ -81,13 +89,37 @@ func TestThereIsAPictureThoughEverySeekIsSlow(t *testing.T) {
 
 func TestThereIsAPictureThoughStartingTakesAWholeSegment(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "screen-10", `it runs \d% of the time`) {
-		return
-	}
 	b := newVisitor(t)
 	b.wantRunning(1, "start: 1")
 	b.wantRunning(1, "seek: 1")
 	b.wantRunning(0.2, "start: 0.4")
+}
+
+func TestThereIsAPictureOnEveryMixOfSlowSoundAndSlowSeeks(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	for _, length := range []float64{0.2, 0.5, 1, 2, 6} {
+		for _, start := range []float64{0.05, 0.15, 0.35, 0.65, 1} {
+			for _, seek := range []float64{0.03, 0.25, 0.7} {
+				b.wantRunning(length, fmt.Sprintf("start: %v, seek: %v, learning: 20", start, seek))
+			}
+		}
+	}
+}
+
+func TestAComputerThatFaltersOftenIsNotStoppedEachTime(t *testing.T) {
+	t.Parallel()
+	newVisitor(t).wantRunning(1, "falters: 0.12, seek: 0.1")
+}
+
+func TestThereIsAPictureThoughHeadphonesHoldTheSoundAllTheWhile(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	for _, length := range []float64{0.2, 1, 2} {
+		for _, standing := range []float64{0.2, 0.3, 0.5, 0.8, 1.2} {
+			b.wantRunning(length, fmt.Sprint("buffer: 0.03, standing: ", standing))
+		}
+	}
 }
 
 // forgetting hands a screen segments in virtual time, each just before the last has been played.
@@ -98,13 +130,14 @@ const forgetting = `async (length) => {
 	class Captions { async add() {} forget() {} }
 	class Source {
 		lanes = {};
+		park() {}
 		async append(tracks, shift) { held.push(shift); }
 		// As in a browser, a segment goes whole with its key picture.
 		async forget(before) { held = held.filter((start) => start >= before); }
 	}
 	%s
 	const video = { addEventListener() {}, async play() {}, buffered: { get length() { return held.length; }, start: () => held[0] } };
-	const screen = new Screen(video, () => {}), track = { samples: [{ start: 0, end: length }] }, kept = [];
+	const screen = new Screen(video, () => {}, null, () => {}), track = { samples: [{ start: 0, end: length }] }, kept = [];
 	for (let i = 0; i < 40; i++, time += length) {
 		screen.add({ layers: 1, due: time + 0.4 }, { video: track, sound: track });
 		await new Promise((done) => globalThis.setTimeout(done));

@@ -85,6 +85,26 @@ func TestNotEvenOnePictureIsLateAfterAFreeze(t *testing.T) {
 	}
 }
 
+// slowSound is a script that has a video wait so many ms before it moves, each time that it is let go.
+const slowSound = `{
+	const { get, set } = Object.getOwnPropertyDescriptor(HTMLMediaElement.prototype, "playbackRate");
+	let starting;
+	Object.defineProperty(HTMLMediaElement.prototype, "playbackRate", { get, set(rate) {
+		clearTimeout(starting);
+		if (rate && !get.call(this)) starting = setTimeout(() => set.call(this, rate), %d);
+		else set.call(this, rate);
+	} });
+}`
+
+func TestASlowComputerIsHandedItsSegmentsSooner(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4, usualDelay)
+	o.playClip()
+	b := newLoneTab(t)
+	b.before(fmt.Sprintf(slowSound, 1000))
+	b.film(o.link).until(`reported.length > 5 && reported.slice(-5).every((s) => s.layers)`)
+}
+
 // The peer is held up between reading its clock and handing a segment over, as it is when it collects its garbage.
 func TestASlowHandOverMakesNoPictureLate(t *testing.T) {
 	t.Parallel()

@@ -1,7 +1,7 @@
-/** The last three are final, and come with an `error` event. */
+/** The last four come with an `error` event. `low_limit` lasts until the upload limit changes, and the others are final. */
 export type State =
   | "idle" | "joining" | "queued" | "base_only" | "playing" | "waiting" | "off_air" | "no_video" | "no_ticket"
-  | "bad_link" | "unsupported" | "failed";
+  | "low_limit" | "bad_link" | "unsupported" | "failed";
 
 /** Counts are from when the player joined. */
 export interface Stats {

@@ -33,8 +33,8 @@ let compiled; // once for all the page's players
 
 export const canJoin = () => Boolean(globalThis.RTCPeerConnection && globalThis.WebAssembly && globalThis.DecompressionStream);
 
-// join resolves to the running peer: {name, tickets, hls(), stats(), setUpload(limit), leave()}.
-// The player has upload(), state(name, reason, explanation), play(segment), missed(due), ticket(request, address) and stopped(error).
+// join resolves to the running peer: {name, tickets, hls(), stats(), affords(limit), setUpload(limit), setLead(seconds), leave()}.
+// The player has a lead, upload(), state(name, reason, explanation), play(segment), missed(due), ticket(request, address) and stopped(error).
 // Once the signal aborts, the peer leaves or never starts, and the player hears no more.
 export async function join(link, player, signal) {
   startWorker();
@@ -50,7 +50,7 @@ export async function join(link, player, signal) {
   const later = (call) => (...args) => queueMicrotask(() => signal.aborted || call(...args));
   return new Promise((resolve, reject) => {
     globals.layermeshHost = {
-      link, tracker,
+      link, tracker, lead: player.lead,
       upload: Math.min(player.upload(), 0), // a peer given a limit at birth would take it for what the link can carry
       joined(peer) {
         signal.onabort = () => go.exited || peer.leave();

@@ -7,29 +7,56 @@
 // the screen. So the video aims to be EARLY, and is stopped if it is LATE, or TOO_EARLY for its segments to come in time.
 export const LATE = 0.06;
 const EARLY = 0.03, TOO_EARLY = 0.2;
+// A busy computer loses moments, and each stop costs it far more. So it then keeps earlier by a margin that grows by MARGIN_STEP
+// at each, up to MOST_MARGIN or a third of a segment, and wears off at MARGIN_WEAR for each look.
+const MARGIN_STEP = 0.1, MOST_MARGIN = 0.3, MARGIN_WEAR = 1e-4;
 // What is out by more than TOLERANCE is mended by playing faster or slower by NUDGE, which cannot be heard.
 const TOLERANCE = 0.03, NUDGE = 0.03;
 // It is looked at this often, which is all that it can play unwatched when the computer wakes.
 const TICK = 0.04;
 // A seek takes KEY_SEEK or more to a segment's first picture, and from SEEK to LONGEST_SEEK to any other. It does not end without IN_HAND beyond.
-const KEY_SEEK = 0.05, SEEK = 0.15, LONGEST_SEEK = 5, IN_HAND = 0.25;
-// The sound takes about START to begin, and longer in wireless headphones. It has once the video has MOVED.
-// A start is given up once it is OVERDUE, and so the time allowed for one grows by no more than that at each try.
-const START = 0.08, OVERDUE = 0.35, MOVED = 0.02;
+// The time allowed for one is doubled when it was too little, though for a first picture by no more than KEY_STEP, since segments can come only so soon.
+const KEY_SEEK = 0.05, KEY_STEP = 0.2, SEEK = 0.15, LONGEST_SEEK = 5, IN_HAND = 0.25;
+// The sound takes about START to begin, and longer in wireless headphones. It surely has once the video has MOVED:
+// Chromium's currentTime sets off at once, for as long as a buffer of sound lasts, and only then waits for it to be heard.
+const START = 0.08, MOVED = 0.2;
+// Segments are wanted LEAD before they are due, since the decoders work ahead. A slow computer wants them sooner, which leaves less time to
+// fetch them. So it asks for over EASY_LEAD only if it could reach no picture otherwise, with SPARE for a segment that is handed over slowly.
+export const LEAD = 0.4;
+const EASY_LEAD = 0.8, SPARE = 0.25;
 
 export class Pace {
-  #video;
+  #video; #park;
   #phase = "held"; // then cued, starting and running
-  #cue; #cuedToKey; #releasedAt;
+  #cue = null; #cuedToKey; #cuedAt; #seekTook; #releasedAt;
+  #margin = 0;
   #idleSince = 0; // from when it has had segments to show, and tried none
   #keyTime = KEY_SEEK; #seekTime = SEEK; #startTime = START; // as found on this computer
 
-  constructor(video) {
-    this.#video = video;
+  // park sends the video to where there is no picture.
+  constructor(video, park) {
+    [this.#video, this.#park] = [video, park];
+  }
+
+  get starting() {
+    return this.#phase === "starting";
   }
 
   get running() {
     return this.#phase === "running";
+  }
+
+  // reached reports whether the video has run into a segment, or through it, since it was last let go.
+  reached({ start, length }) {
+    return this.running && this.#cue < start + length && start < this.#video.currentTime;
+  }
+
+  // lead returns how long before they are due this computer needs segments of that length.
+  // Sound that is slow to start may be as slow all the while, on its way to the ear.
+  lead(length) {
+    const running = this.#startTime + this.#margin + IN_HAND, toKey = running + this.#keyTime;
+    const toAny = running + Math.max(Math.max(this.#keyTime, this.#seekTime) + SPARE - length, 0);
+    return Math.max(Math.min(toKey, Math.max(toAny, EASY_LEAD)), LEAD);
   }
 
   hold() {
@@ -44,11 +71,13 @@ export class Pace {
     const late = current && now - current.due - (at - current.start);
     if (this.#phase !== "held" || video.paused || !segments.length) this.#idleSince = now;
     if (video.paused || !current) this.hold();
-    else if (this.#phase === "cued") return this.#release(now, late + this.#startTime);
-    else if (this.#phase === "starting") this.#awaitStart(now, at - this.#cue, late);
-    if (this.running) this.#nudge(late);
+    else if (this.#phase === "cued") this.#release(now, late + this.#startTime);
+    else if (this.starting) this.#awaitStart(now, at - this.#cue, late);
+    if (this.running) this.#nudge(now, late, segments.at(-1));
     if (this.#phase === "held" && !video.paused) this.#seek(now, segments);
-    return TICK;
+    // Even a video that is held shows what it was seeking, or decoding, however late that is ready.
+    if (this.#phase === "held" && !video.paused && this.#cue !== null) (this.#cue = null), this.#park();
+    return this.#phase === "cued" || this.starting ? TICK / 4 : TICK;
   }
 
   #seek(now, segments) {
@@ -57,39 +86,41 @@ export class Pace {
     // Only trying corrects these, so those from a bad spell must not rule out every try.
     if (now - this.#idleSince > 2 * last.length) [this.#keyTime, this.#seekTime, this.#startTime] = [KEY_SEEK, SEEK, START];
     const coming = segments.find((s) => s.due - now >= this.#keyTime + this.#startTime);
-    const into = coming ? 0 : now + Math.max(this.#keyTime, this.#seekTime) + this.#startTime - last.due;
+    const into = coming ? 0 : now + Math.max(this.#keyTime, this.#seekTime) + this.#startTime + this.#margin - last.due;
     if (!coming && into > last.length - IN_HAND) return;
     // The browser rounds times, and just before a segment is the end of another.
     this.#video.currentTime = this.#cue = (coming ?? last).start + into + 0.001;
-    [this.#phase, this.#cuedToKey] = ["cued", !!coming];
+    [this.#phase, this.#cuedToKey, this.#cuedAt, this.#seekTook] = ["cued", !!coming, now, null];
   }
 
   // late is how late it would be, if it were let go now.
   #release(now, late) {
     const video = this.#video, ready = !video.seeking && video.readyState >= video.HAVE_CURRENT_DATA;
+    if (ready) this.#seekTook ??= now - this.#cuedAt;
     if (late > LATE) {
-      if (!ready && this.#cuedToKey) this.#keyTime *= 2;
+      if (!ready && this.#cuedToKey) this.#keyTime += Math.min(this.#keyTime, KEY_STEP);
       else if (!ready) this.#seekTime = Math.min(2 * this.#seekTime, LONGEST_SEEK);
       this.hold();
-    } else if (late < -EARLY) {
-      return Math.min(-EARLY - late, TICK);
-    } else if (ready) {
-      [this.#keyTime, this.#seekTime] = [Math.max(this.#keyTime / 2, KEY_SEEK), Math.max(this.#seekTime / 2, SEEK)];
+    } else if (ready && late >= -EARLY - this.#margin) {
+      const eased = (time, least) => Math.max(time / 2, Math.min(time, this.#seekTook), least);
+      [this.#keyTime, this.#seekTime] = [eased(this.#keyTime, KEY_SEEK), eased(this.#seekTime, SEEK)];
       [this.#phase, this.#releasedAt, video.playbackRate] = ["starting", now, 1];
     }
-    return TICK / 4;
   }
 
   #awaitStart(now, moved, late) {
-    if (moved <= MOVED && late <= OVERDUE) return;
-    this.#startTime = Math.min(Math.max(now - this.#releasedAt - moved, 0), this.#startTime + OVERDUE);
-    if (moved > MOVED) this.#phase = "running";
-    else this.hold();
+    // A start is given up before it could show anything late. How much longer it needed is then unknown,
+    // so the next is allowed twice as long, unless that could make it too early.
+    const waited = now - this.#releasedAt, most = this.#startTime + Math.min(this.#startTime + LATE + EARLY, TOO_EARLY);
+    if (moved > MOVED) [this.#phase, this.#startTime] = ["running", Math.min(Math.max(waited - moved, 0), most)];
+    else if (late > LATE) (this.#startTime = most), this.hold();
   }
 
-  #nudge(late) {
-    if (late > LATE || late < -TOO_EARLY) return this.hold();
-    const out = late + EARLY, video = this.#video;
+  #nudge(now, late, last) {
+    const out = late + EARLY + this.#margin, video = this.#video, dry = now > last.due + last.length - IN_HAND;
+    if (late > LATE && !dry) this.#margin = Math.min(this.#margin + MARGIN_STEP, MOST_MARGIN, last.length / 3);
+    if (late > LATE || out < -TOO_EARLY) return this.hold();
+    this.#margin = Math.max(this.#margin - MARGIN_WEAR, 0);
     if (Math.abs(out) > TOLERANCE) video.playbackRate = 1 + Math.sign(out) * NUDGE;
     else if (out * (video.playbackRate - 1) < 0) video.playbackRate = 1;
   }

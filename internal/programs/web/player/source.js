@@ -37,12 +37,16 @@ class Lane {
   }
 }
 
+// A video is parked so many seconds beyond what it has.
+const PARKING = 0.1;
+
 export class Source {
+  #source;
   lanes; // once it is open
 
   // A tab that has never been in front opens no media until it is, so that may take any time.
   async open(video) {
-    const source = new MediaSource(), url = URL.createObjectURL(source);
+    const source = (this.#source = new MediaSource()), url = URL.createObjectURL(source);
     video.src = url;
     await next(source, "sourceopen");
     URL.revokeObjectURL(url);
@@ -52,6 +56,15 @@ export class Source {
 
   append(tracks, shift) {
     return Promise.all(Object.entries(this.lanes).map(([kind, lane]) => lane.append(tracks[kind], shift)));
+  }
+
+  // park has the video seek a picture that has not come, so that it shows no other. It can seek only where it is told that it may.
+  park(video) {
+    if (this.#source?.readyState !== "open" || !video.buffered.length) return;
+    const beyond = video.buffered.end(video.buffered.length - 1) + PARKING;
+    this.#source.setLiveSeekableRange(video.buffered.start(0), beyond);
+    video.currentTime = beyond;
+    this.#source.clearLiveSeekableRange();
   }
 
   // A decoder cannot do without a key picture, so this drops all up to the next one too.

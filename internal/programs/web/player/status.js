@@ -14,6 +14,7 @@ const WORDS = {
   late: ["No picture", "This device is not keeping up", "The picture arrives, but cannot be shown in time. Closing other tabs or programs may help."],
   off_air: ["Off air", "The broadcast is off air", "Leave this page open, and it will carry on by itself when the picture returns."],
   no_ticket: ["No ticket", "You need a ticket to watch"],
+  low_limit: ["Stopped", "The upload limit is too low", "Even asking for the picture would send more. Choose a higher limit, or not to share, and it will start again."],
   bad_link: ["Stopped", "This link is not complete", "Ask the broadcaster for it again, and copy all of it."],
   unsupported: ["Stopped", "This browser cannot play the broadcast", "It needs WebRTC and H.264 video. Try a recent Chrome, Edge, Firefox or Safari."],
   no_video: ["No video", "This broadcast has no picture", "It carries test data, which this page is receiving."],

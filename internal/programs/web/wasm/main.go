@@ -19,10 +19,6 @@ import (
 	"layermesh/internal/network/viewer"
 )
 
-// screenLead is how long before it is due the page needs a segment. The decoders work ahead of the
-// picture, and sound leaves for wireless headphones up to a quarter of a second before it is heard.
-const screenLead = 400 * time.Millisecond
-
 var host = js.Global().Get("layermeshHost")
 
 func main() {
@@ -32,7 +28,7 @@ func main() {
 		return
 	}
 	stack := newStack(link.ICE)
-	cfg := peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read, Unshaped: true, Lead: screenLead}
+	cfg := peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read, Unshaped: true, Lead: seconds(host.Get("lead"))}
 	if early := host.Get("tracker"); !early.IsUndefined() {
 		cfg.FirstTracker = mesh.Tracker(early.Int())
 	}
@@ -47,12 +43,16 @@ func main() {
 		"name":      link.Stream.Name,
 		"tickets":   tickets,
 		"hls":       js.FuncOf(func(js.Value, []js.Value) any { return hls }),
+		"affords":   js.FuncOf(func(_ js.Value, args []js.Value) any { return args[0].Float() >= v.Stats().LeastUpload }),
 		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
 		"setUpload": js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetUpload(args[0].Float()); return nil }),
+		"setLead":   js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetLead(seconds(args[0])); return nil }),
 		"leave":     js.FuncOf(func(js.Value, []js.Value) any { v.Leave(); return nil }),
 	})
 	select {}
 }
+
+func seconds(v js.Value) time.Duration { return time.Duration(v.Float() * float64(time.Second)) }
 
 func stats(v *viewer.Viewer) map[string]any {
 	s, t := v.Stats(), v.Ticket()
