@@ -5,8 +5,9 @@ The census is also a sample: [its entry](audience-census.md) says how far out it
 
 **Cause.** Each address has a vote. One vote for each source would lose the thousands behind a carrier's NAT.
 
-**Mended.** The base on time is counted both by viewer and, given five sources, by source, and the lower is shown. So one machine cannot hide a blackout, unless it makes up so many that under five others are on the panel, and a carrier's is
-still shown in full. [ops-2](ops-2.md) mended another part, the viewers at relays.
+**Mended.** Given five sources, each one's reports of a picture count for at most half as many as there are sources, and reports of none all count. So one machine cannot hide a blackout, unless it makes up so many that under
+five others are on the panel, and a carrier's is still shown in full. To show the lower of the counts by viewer and by source was tried first: a liar with a source of its own then weighed more than one viewer.
+[ops-2](ops-2.md) mended another part, the viewers at relays.
 
 **Cost.** If most viewers share a source and do well, trouble among the few others looks larger than it is.
 

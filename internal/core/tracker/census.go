@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -41,7 +40,7 @@ type Census struct {
 	// Reports is how many fresh reports the figures below rest on. It is 0, and they are
 	// unknown, if most of the panel has fallen silent or nobody is past joining.
 	Reports    int
-	BaseOnTime float64 // the share of viewers, but for those joining, who played the last base segment; or of their sources, if that is less
+	BaseOnTime float64 // the share of viewers, but for those joining, who played the last base segment
 	Spare      float64 // the share of their upload that the base leaves free
 }
 
@@ -156,9 +155,9 @@ func (c *census) headsFrom(rank int) (heads int) {
 func (c *census) estimate(now mesh.Time) (out Census) {
 	c.review(now)
 	floor := c.floor(now)
-	var fresh, pictures int
+	var fresh int
 	var room float64
-	var votes []vote
+	var with, without []mesh.Source // a picture
 	for _, s := range c.seats.values {
 		if s.rank < floor {
 			continue
@@ -169,15 +168,18 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 		if now-s.reported > freshFor {
 			continue
 		}
-		if fresh++; s.state != mesh.Joining {
-			out.Reports, pictures, room = out.Reports+1, pictures+min(s.layers, 1), room+s.room
-			votes = append(votes, vote{s.source, min(s.layers, 1)})
+		if fresh++; s.state == mesh.Joining {
+			continue
+		}
+		if room += s.room; s.layers > 0 {
+			with = append(with, s.source)
+		} else {
+			without = append(without, s.source)
 		}
 	}
-	if out.Reports == 0 || 2*fresh < out.Audience {
-		out.Reports = 0
-	} else {
-		out.BaseOnTime, out.Spare = min(float64(pictures)/float64(out.Reports), shareOfSources(votes)), room/float64(out.Reports)
+	if all := len(with) + len(without); all > 0 && 2*fresh >= out.Audience {
+		out.Reports = all - excess(with, without)
+		out.BaseOnTime, out.Spare = float64(out.Reports-len(without))/float64(out.Reports), room/float64(all)
 	}
 
 	sampled := share(floor)
@@ -192,26 +194,19 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 	return out
 }
 
-// vote is a report of whether a viewer has a picture.
-type vote struct {
-	source  mesh.Source
-	picture int
-}
-
-// shareOfSources returns the share with a picture if each source counts once, or 1 if there are too few to say. A machine that
-// makes up viewers looks just like a carrier's NAT, so neither way of counting is always right, and the darker is shown.
-func shareOfSources(votes []vote) float64 {
-	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.source, b.source) })
-	var sources, shares float64
-	for len(votes) > 0 {
-		n, pictures := 0, 0
-		for ; n < len(votes) && votes[n].source == votes[0].source; n++ {
-			pictures += votes[n].picture
-		}
-		sources, shares, votes = sources+1, shares+float64(pictures)/float64(n), votes[n:]
-	}
+// excess returns how many reports of a picture to leave out, given a source for each report with one, and for each without.
+// A machine that makes up viewers looks just like a carrier's NAT. So that it cannot hide a blackout, a source's good news
+// counts for at most half as many as there are sources. So that a carrier's is not hidden either, bad news all counts.
+func excess(with, without []mesh.Source) (n int) {
+	sources := len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(with, without)))))
 	if sources < leastSources {
-		return 1
+		return 0
 	}
-	return shares / sources
+	slices.Sort(with)
+	for i, source := range with[min(sources/2, len(with)):] {
+		if with[i] == source {
+			n++
+		}
+	}
+	return n
 }
