@@ -271,7 +271,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-7](base-7.md) | **Open**, but smaller. A stalled uplink costs the base. |
 | [base-8](base-8.md) | **Open**, but smaller. Slow uplinks collapse in a rush. |
 | [base-9](base-9.md) | **Open.** A small origin collapses under its own tracker. |
-| [base-10](base-10.md) | **Open.** A short outage at a short delay, and a mass departure. |
+| [base-10](base-10.md) | **Partly open.** The base after an outage, or a mass departure. |
 | [base-11](base-11.md) | **Open.** Quality stays low, or will not settle. |
 | [base-12](base-12.md) | **Open.** Stray skips of real viewers on a busy machine. |
 | [base-13](base-13.md) | Mended, but **open** for short segments. Two late bases tied for the top priority, and neither was finished. |

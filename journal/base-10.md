@@ -1,9 +1,18 @@
-# base-10: A short outage at a short delay, and a mass departure
+# base-10: The base after an outage, or a mass departure (partly open)
 
-**Open.** With a delay of 4 s, an origin that is away for 3 s costs nearly everyone two segments (K23). When 99% vanish at once, the rest skip several, though the origin alone could feed them (K24).
+**How it showed.** With a delay of 4 s, an origin that is away for 3 s costs nearly everyone two segments (K23). After a long outage, segments with over 5 s to go were lost too.
+When 99% vanished at once, the rest skipped several (K24). Of 52 random trials that missed the base, 28 needed an outage to do so.
 
-**Cause.** Not traced. The outage leaves a second for reconnecting and for every hop. After the departure, nearly every address that a viewer or the tracker knows is dead.
+**Causes, and mends.**
 
-**Tried.** Nothing.
+- From a cover of 1.53, everyone went back for the whole backlog. Each segment was then abandoned at four fifths, which made the next one late. Now the age past which a segment is left rises with the cover, up to 6.
+- After the departure, the tracker named only the dead. Now a quarter of a stranded viewer's contacts are those who have just said that they are stranded too.
+- The simulator tried to resume a connection to an origin that had crashed, and waited 1.5 s. The real transport does so only if the goodbye was returned, and now the simulator does likewise.
 
-**Tests.** `TestSimulatedShortOutageAtAShortDelayCostsNoBase` and `TestSimulatedFewWhoOutstayTheRestKeepTheBase`, which are expected to fail.
+**Tests.** `TestSimulatedBacklogAfterALongOutageCostsNoLaterBase`, `TestSimulatedFewWhoOutstayTheRestKeepTheBase`, `TestTheStrandedMeetEachOtherWhenNobodyElseIsLeft`, `TestAnUnansweredGoodbyeIsFollowedByANewHandshake`.
+
+**Cost.** At a cover under 6, a segment with under about 3 s to go when the stream returns is not tried for. Liars who say that they are stranded can take a quarter of a stranded viewer's contacts.
+
+**Open.** A segment with about a second left. A socket, a handshake, a subscription and two requests take twelve round trips, or 0.85 s at 70 ms, before the first block reaches the first child. With 2 to 3 s left it
+depends on luck and the cover. Staggering the children's redials helped large audiences and hurt small ones as much. Ranking a rare block of the base by its age gained nothing over 400 trials.
+`TestSimulatedShortOutageAtAShortDelayCostsNoBase` is expected to fail.

@@ -3,6 +3,7 @@ package tracker
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
@@ -16,6 +17,10 @@ const (
 	vouchedContacts = 9
 	// Of those, reachableContacts is vouched for by others who were stranded. No more, since liars can say that too.
 	reachableContacts = 1
+	// One contact in fellowDivisor may be a viewer that was itself stranded within fellowFresh. When nearly all of an
+	// audience has just vanished, nobody else is known to be there. Again no more, since anyone can say so.
+	fellowDivisor = 4
+	fellowFresh   = 3 * time.Second
 	// A source with over household visitors is a crowd, such as a carrier's NAT.
 	household = 16
 )
@@ -35,6 +40,7 @@ type directory struct {
 	// Of everyone; of those that another viewer says have served it; and of those that a stranded one says
 	// have. A viewer behind a strict NAT can reach few others, but the same few as the next such viewer.
 	everyone, vouched, reachable bySource
+	fellows                      []visitor // the last to be stranded, one from each source, newest last
 }
 
 // enter lists a visitor, or renews its entry.
@@ -70,6 +76,14 @@ func (d *directory) vouch(addr mesh.Addr, byStranded bool) {
 }
 
 func (d *directory) isVouched(addr mesh.Addr) bool { return d.vouched.has(addr) }
+
+// strand notes that a visitor has just said that it is stranded.
+func (d *directory) strand(v visitor) {
+	d.fellows = append(slices.DeleteFunc(d.fellows, func(o visitor) bool { return o.source == v.source }), v)
+	if len(d.fellows) > wire.MaxContacts/fellowDivisor+1 { // one may be the viewer that asks
+		d.fellows = slices.Delete(d.fellows, 0, 1)
+	}
+}
 
 // draw returns a random visitor, or the zero one if there are none.
 func (d *directory) draw(now mesh.Time) visitor {
@@ -115,6 +129,12 @@ func (d *directory) present(now mesh.Time, v visitor) bool {
 // the mesh shallow. But if that has left it stranded, the directory may be full of phantoms,
 // and it is given those likeliest to be real. One will do, who can name the others.
 func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to visitor, stranded bool) []mesh.Addr {
+	room := len(list) + most/fellowDivisor
+	for _, v := range slices.Backward(d.fellows) {
+		if stranded && len(list) < room && v.addr != to.addr && now-v.seen < fellowFresh {
+			list = append(list, v.addr)
+		}
+	}
 	for try := 0; try < 2*wire.MaxContacts && len(list) < most; try++ {
 		var v visitor
 		switch {

@@ -233,3 +233,18 @@ func TestTheStrandedAreSentToThoseThatOthersWhoWereStrandedCouldReach(t *testing
 		t.Errorf("it was given %v", got)
 	}
 }
+
+func TestTheStrandedMeetEachOtherWhenNobodyElseIsLeft(t *testing.T) {
+	f := newFixture(t, 0)
+	for i := range mesh.Addr(5000) {
+		f.hello(script.Crowd+i, wire.Hello{Upload: 1e5, Parent: script.Crowd + max(i, 1) - 1})
+	}
+	const survivors = 10
+	for i := range mesh.Addr(survivors) {
+		got := f.hello(script.Crowd+i, wire.Hello{Upload: 1e5, Stranded: true}).Contacts
+		met := count(got, func(a mesh.Addr) bool { return a >= script.Crowd && a < script.Crowd+i })
+		if want := min(int(i), wire.MaxContacts/4); met != want {
+			t.Errorf("survivor %d met %d of the others, want %d", i, met, want)
+		}
+	}
+}

@@ -73,7 +73,8 @@ type phase uint8
 const (
 	unconnected phase = iota
 	established
-	parted // by a goodbye: only signals pass
+	parting // this end has said goodbye: only signals pass
+	parted  // both have, so it can be resumed
 )
 
 // connection is one end's view of a peer connection, and of a handshake for a new one.
@@ -185,6 +186,7 @@ func (w *webrtc) Dial(to, via mesh.Addr) {
 		c.began, c.awaits, c.via = now, resumed, via
 		w.sctp.signal(&c.association, w.link.self, to, resume, 0)
 	default:
+		c.phase = unconnected // one that has not returned a goodbye may be dead
 		w.offer(c, via)
 	}
 }
@@ -239,7 +241,7 @@ func (w *webrtc) Hangup(to mesh.Addr) {
 }
 
 func (w *webrtc) part(c *connection) {
-	c.phase, c.expiry = parted, w.link.now+linger
+	c.phase, c.expiry = parting, w.link.now+linger
 	w.sctp.signal(&c.association, w.link.self, c.addr, bye, 0)
 }
 
@@ -293,7 +295,7 @@ func (w *webrtc) through(via, to mesh.Addr, s Signal) bool {
 
 // carrySignal also keeps a lingering connection for the reply.
 func (w *webrtc) carrySignal(c *connection, s Signal, named mesh.Addr) {
-	if c.phase == parted {
+	if c.phase >= parting {
 		c.expiry = w.link.now + linger
 	}
 	w.sctp.signal(&c.association, w.link.self, c.addr, s, named)
@@ -349,7 +351,10 @@ func (w *webrtc) hear(c *connection, s Signal, named mesh.Addr) {
 	switch l := w.link; {
 	case s == bye && c.phase == established:
 		w.part(c)
+		c.phase = parted
 		l.machine.Closed(l.Clock(l.now), c.addr)
+	case s == bye && c.phase == parting:
+		c.phase = parted
 	case s == resume && c.phase == parted && w.resumes.take(l.now, answerRate, answerBurst):
 		w.sctp.signal(&c.association, l.self, c.addr, resumed, 0)
 		w.establish(c)

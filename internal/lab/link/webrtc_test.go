@@ -313,6 +313,17 @@ func TestAConnectionLingersAfterAGoodbye(t *testing.T) {
 	w.want(t, "2020 bob closed; 3040 ann connected; 4020 bob closed; 10280 ann connected")
 }
 
+// Package transport resumes only a connection whose far end has returned the goodbye.
+func TestAnUnansweredGoodbyeIsFollowedByANewHandshake(t *testing.T) {
+	w := linked(Config{Upload: fast})
+	w.cut = true
+	w.do(ann, func(l *Link) { l.Hangup(bob) })
+	w.run(time.Second)
+	w.cut = false
+	w.dial(ann, bob, tracker)
+	w.want(t, "3260 bob closed; 3280 ann connected")
+}
+
 func TestBothMayDialAtOnce(t *testing.T) {
 	w := introduced(Config{Upload: fast})
 	w.dial(ann, bob, tracker)

@@ -153,7 +153,13 @@ func TestSimulatedShortOutageAtAShortDelayCostsNoBase(t *testing.T) {
 }
 
 func TestSimulatedFewWhoOutstayTheRestKeepTheBase(t *testing.T) {
-	stillFails(t, "base-10", someShort, "exodus", 2, nobodyShort)
+	t.Parallel()
+	holdTo(t, "exodus", 2, nobodyShort)
+}
+
+func TestSimulatedBacklogAfterALongOutageCostsNoLaterBase(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "long-outage", 4, "cover_min>=1.9", nobodyShort)
 }
 
 func TestSimulatedFewViewersDoNotChangeQualityEveryFewSeconds(t *testing.T) {

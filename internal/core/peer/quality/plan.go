@@ -32,9 +32,10 @@ const (
 	// With that cover it takes every layer of the segments under settleAge, which is as far back
 	// as it can finish them. So it is at its lasting quality three segments after its first picture.
 	settleAge = 0.6
-	// In a mesh without room, a segment that is past lostCause when the stream comes back is
-	// left. Everyone fetching it at once would finish neither it nor those behind it.
-	lostCause = 0.55
+	// A segment that is past lostCause when the stream comes back is left: everyone fetching it at once would
+	// finish neither it nor those behind it. That age rises with the cover, and at salvageCover nothing is left.
+	lostCause    = 0.55
+	salvageCover = 6
 	// A viewer's time runs from when it reached a tracker, but from no later than trackerWait after
 	// it came: a picture is owed as soon, however long the tracker was silent.
 	trackerWait = 700 * time.Millisecond
@@ -148,7 +149,7 @@ func (p *Plan) baseInTrouble(now mesh.Time, v Viewer) bool {
 // the viewer arrived, the base is enough.
 func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 	arrived, resumed := min(v.Introduced, p.joined+trackerWait), max(v.CutOff, v.Introduced)
-	lostInOutage := resumed > arrived && p.clock.Age(resumed, m) > lostCause && !v.Room.Roomy()
+	lostInOutage := resumed > arrived && p.clock.Age(resumed, m) > lostCause+(1-lostCause)*v.Room.Towards(salvageCover)
 	switch ageOnArrival := p.clock.Age(arrived-m.Format.Segment/4, m); {
 	case v.Queued, ageOnArrival > v.catchUp(), lostInOutage:
 		return 0
