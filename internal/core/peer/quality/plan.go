@@ -32,7 +32,7 @@ const (
 	// With that cover it takes every layer of the segments under settleAge, which is as far back
 	// as it can finish them. So it is at its lasting quality three segments after its first picture.
 	settleAge = 0.6
-	// A segment that is past lostCause when the stream comes back is left: everyone fetching it at once would
+	// A segment that is past lostCause when the stream comes back may be left: everyone fetching it at once would
 	// finish neither it nor those behind it. That age rises with the cover, and at salvageCover nothing is left.
 	lostCause    = 0.55
 	salvageCover = 6
@@ -149,7 +149,7 @@ func (p *Plan) baseInTrouble(now mesh.Time, v Viewer) bool {
 // the viewer arrived, the base is enough.
 func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 	arrived, resumed := min(v.Introduced, p.joined+trackerWait), max(v.CutOff, v.Introduced)
-	lostInOutage := resumed > arrived && p.clock.Age(resumed, m) > lostCause+(1-lostCause)*v.Room.Towards(salvageCover)
+	lostInOutage := resumed > arrived && p.lost(v, m, p.clock.Age(resumed, m))
 	switch ageOnArrival := p.clock.Age(arrived-m.Format.Segment/4, m); {
 	case v.Queued, ageOnArrival > v.catchUp(), lostInOutage:
 		return 0
@@ -158,6 +158,13 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 		return 1
 	}
 	return p.layers
+}
+
+// lost reports whether to leave a segment that was of some age when the stream came back. If the
+// viewer's parents have its base, the outage was the viewer's own, and any room is enough.
+func (p *Plan) lost(v Viewer, m *stream.Manifest, age float64) bool {
+	spread := m.Upto(1)&^p.window.Offered(m.Seq) == 0
+	return age > lostCause+(1-lostCause)*v.Room.Towards(salvageCover) && !(spread && v.Room.Roomy())
 }
 
 // settling reports whether the viewer is a newcomer that may go back for more than the base.
