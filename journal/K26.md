@@ -1,17 +1,14 @@
-# K26: Among relays, a few newcomers wait long for a picture
+# K26: Among relays, a few newcomers waited long for a picture
 
-**Open.** Of 1,000 viewers, 75% share nothing and 20 are relays. On a quarter to a half of the seeds, one to four of 150 newcomers wait over 10 s, and so are under 99%.
+**How it showed.** Of 1,000 viewers, 75% share nothing and 20 are relays. On four seeds of six, one to three of 150 newcomers waited over 10 s, and so were under 99%.
 
-**Cause.** Nearly all of them share nothing, and those that were traced met slow parents first. Those truly told of a cover of 8 or more, which was too far above the newcomer's own links to be believed.
-So it went by its links, asked behind everyone else, and queued itself. Once let in, it at once took itself for [dry](sec-14.md), and left every parent that it had not yet asked for anything, relays too.
-One behind a strict NAT may also take 5 s to reach anyone.
+**Cause.** They met slow parents first. Those truly told of a cover of 8 or more, which was too far above the newcomer's own links to be believed.
+So it took the mesh for full, asked behind everyone's upper layers, got nothing, and queued itself. Once let in, it at once took itself for [dry](sec-14.md).
 
-**Mended in part.** A newcomer that has no picture when its hurry is over asks only for the base. That took six seeds from 14 such viewers to 7. In a roomy mesh it also gives up
-less priority than the base's lead over upper layers, which made no difference that could be told from chance (6).
-It is now not dry until 3 s after it is let in. With that and [base-13](base-13.md), one seed of four still fails, by two viewers.
+**Mend.** Until its first picture, a viewer counts a vote that is too high as the most that it may believe. It is not dry until 3 s after it is let in,
+and if its picture is slow to come it asks only for the base. On those six seeds nobody is short, and 99% have a picture within 6.2 s. The mend uncovered [base-14](base-14.md).
 
-**Tried.** Believing as much as it may when three or more parents all tell of more. Nobody was then short on those four seeds. But on one, a newcomer that shares nothing sent
-more than it is promised, which was not traced, and the explorer's seeds 122 and 441 failed. So it was left out.
+**Tests.** `TestSimulatedAudienceThatReliesOnRelaysGetsTheBase`, now on four seeds, `TestANewcomerWithPoorLinksBelievesAsMuchAsItMayOfARichMesh`,
+`TestAViewerThatHasJustBeenLetInDoesNotBlameTheParentsThatItAskedForNothing`, `TestANewcomerWhosePictureIsSlowToComeAsksOnlyForTheBase`.
 
-**Tests.** `TestAViewerThatHasJustBeenLetInDoesNotBlameTheParentsThatItAskedForNothing`,
-`TestANewcomerWhosePictureIsSlowToComeAsksOnlyForTheBase`. `TestSimulatedEveryNewcomerAmongRelaysSoonHasAPicture` is expected to fail.
+**Cost.** Liars who are most of a newcomer's first parents can make a full mesh look four times as rich to it, until it has a picture or meets others.

@@ -276,6 +276,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-12](base-12.md) | **Open.** Stray skips of real viewers on a busy machine. |
 | [base-13](base-13.md) | Mended, but **open** for short segments. Two late bases tied for the top priority, and neither was finished. |
 | [K15](K15.md) | **Open.** Random trials that still miss the base. |
-| [K26](K26.md) | **Open.** Among relays, a few newcomers wait long for a picture. |
+| [K26](K26.md) | Among relays, a few newcomers waited long for a picture. |
+| [base-14](base-14.md) | A viewer that shares nothing spent its allowance on layers that it never finished. |
 | [test-3](test-3.md) | **Open.** The core's tests fail on seed 51. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |

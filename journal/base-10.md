@@ -5,7 +5,7 @@ When 99% vanished at once, the rest skipped several (K24). Of 52 random trials t
 
 **Causes, and mends.**
 
-- From a cover of 1.53, everyone went back for the whole backlog. Each segment was then abandoned at four fifths, which made the next one late. Now the age past which a segment is left rises with the cover, up to 6.
+- From a cover of 1.53, everyone went back for the whole backlog. Each segment was then abandoned at four fifths, which made the next one late. Now the age past which a segment is left rises with the cover, up to 6. A viewer whose parents hold the segment still goes back for it.
 - After the departure, the tracker named only the dead. Now a quarter of a stranded viewer's contacts are those who have just said that they are stranded too.
 - The simulator tried to resume a connection to an origin that had crashed, and waited 1.5 s. The real transport does so only if the goodbye was returned, and now the simulator does likewise.
 

@@ -68,12 +68,7 @@ func TestSimulatedViewersWhoCanReachOnlySlowOnesGetTheBase(t *testing.T) {
 
 func TestSimulatedAudienceThatReliesOnRelaysGetsTheBase(t *testing.T) {
 	t.Parallel()
-	holdTo(t, "refusing-75-relays-20", 1, "cover_min>=5", nobodyShort)
-}
-
-// The test above fails on one seed in two to four.
-func TestSimulatedEveryNewcomerAmongRelaysSoonHasAPicture(t *testing.T) {
-	stillFails(t, "K26", someShort, "refusing-75-relays-20", 4, nobodyShort)
+	holdTo(t, "refusing-75-relays-20", 4, "cover_min>=5", nobodyShort, "violations<=0")
 }
 
 func TestSimulatedCrowdGetsTheBaseBeforeOthersGetASecondLayer(t *testing.T) {

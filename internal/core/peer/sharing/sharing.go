@@ -41,6 +41,7 @@ type Budget struct {
 	since      mesh.Time // when it chose so
 	sentBefore int64
 	played     int64 // bytes, since
+	saved      int   // the layers that it has saved for since it last ran short, or 0 if it never has
 }
 
 // New returns the budget of a viewer that has just arrived. A negative limit shares nothing.
@@ -51,7 +52,7 @@ func New(now mesh.Time, up Uplink, limit float64) *Budget {
 // SetLimit changes the choice.
 func (b *Budget) SetLimit(now mesh.Time, limit float64) {
 	if !b.nothing {
-		b.since, b.sentBefore, b.played = now, b.up.Sent(), 0
+		b.since, b.sentBefore, b.played, b.saved = now, b.up.Sent(), 0, 0
 	}
 	b.nothing, b.limit = limit < 0, limit
 	b.up.SetLimit(max(limit, 0))
@@ -96,6 +97,20 @@ func (b *Budget) Affords(now mesh.Time, bytes int) bool {
 // Strained reports whether the viewer should fetch only the base. Video costs as it comes and earns
 // only when it is played, so a newcomer that filled its buffer with every layer might leave in debt.
 func (b *Budget) Strained(now mesh.Time) bool { return b.nothing && b.balance(now, 1) < reserve }
+
+// Review returns the most layers to aim for, given how many are being played. A layer earns only if it is
+// finished. So one that has run short takes them again one at a time, when it can pay for a delay of the next.
+func (b *Budget) Review(now mesh.Time, f stream.Format, playing int) int {
+	switch next := f.Rate(b.saved+1) - f.Rate(playing); {
+	case b.Strained(now) && playing > 0:
+		b.saved = playing
+	case b.saved == 0 || !b.nothing:
+		return len(f.Ladder)
+	case b.saved < len(f.Ladder) && b.balance(now, 1) > reserve+askingShare*next*f.Delay.Seconds():
+		b.saved++
+	}
+	return b.saved
+}
 
 // balance returns what is unspent of the advance and a share of the promise.
 func (b *Budget) balance(now mesh.Time, share float64) float64 {

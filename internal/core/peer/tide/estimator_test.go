@@ -129,3 +129,14 @@ func TestAViewerThatMissesItsAimVotesTheTideDownThoughNoChildIsLate(t *testing.T
 		t.Errorf("told %v, it votes %v if it met its aim and %v if not", FirstYield, met.Yield, missed.Yield)
 	}
 }
+
+func TestANewcomerWithPoorLinksBelievesAsMuchAsItMayOfARichMesh(t *testing.T) {
+	base := format.Rate(1)
+	for started, want := range map[bool]float64{false: credible * base, true: base} {
+		v := newViewer(2, base/parents.Least, 10*base)
+		v.Started = started
+		if v.vote(0, false); !within(v.Supply(), want, 1.01) {
+			t.Errorf("with a picture %v, it believes in a cover of %.2f", started, v.Supply()/base)
+		}
+	}
+}
