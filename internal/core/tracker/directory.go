@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/wire"
 )
 
@@ -17,8 +18,8 @@ const (
 	vouchedContacts = 9
 	// Of those, reachableContacts is vouched for by others who were stranded. No more, since liars can say that too.
 	reachableContacts = 1
-	// One contact in fellowDivisor may be a viewer that was itself stranded within fellowFresh. When nearly all of an
-	// audience has just vanished, nobody else is known to be there. Again no more, since anyone can say so.
+	// For one that has lost its parents, one contact in fellowDivisor may have said the same within fellowFresh. When nearly
+	// all of an audience has just vanished, nobody else is known to be there. Again no more, since anyone can say so.
 	fellowDivisor = 4
 	fellowFresh   = 3 * time.Second
 	// A source with over household visitors is a crowd, such as a carrier's NAT.
@@ -40,7 +41,7 @@ type directory struct {
 	// Of everyone; of those that another viewer says have served it; and of those that a stranded one says
 	// have. A viewer behind a strict NAT can reach few others, but the same few as the next such viewer.
 	everyone, vouched, reachable bySource
-	fellows                      []visitor // the last to be stranded, one from each source, newest last
+	fellows                      []visitor // the last to lose their parents, one from each source, newest last
 }
 
 // enter lists a visitor, or renews its entry.
@@ -77,12 +78,17 @@ func (d *directory) vouch(addr mesh.Addr, byStranded bool) {
 
 func (d *directory) isVouched(addr mesh.Addr) bool { return d.vouched.has(addr) }
 
-// strand notes that a visitor has just said that it is stranded.
-func (d *directory) strand(v visitor) {
-	d.fellows = append(slices.DeleteFunc(d.fellows, func(o visitor) bool { return o.source == v.source }), v)
-	if len(d.fellows) > wire.MaxContacts/fellowDivisor+1 { // one may be the viewer that asks
-		d.fellows = slices.Delete(d.fellows, 0, 1)
+// meetFellows adds others to a list for a viewer that has lost its parents, which is to have a length, and makes it one of them.
+func (d *directory) meetFellows(now mesh.Time, list []mesh.Addr, most int, to visitor) []mesh.Addr {
+	d.fellows = slices.DeleteFunc(d.fellows, func(v visitor) bool { return v.source == to.source || now-v.seen >= fellowFresh })
+	for _, v := range d.fellows[max(len(d.fellows)-most/fellowDivisor, 0):] {
+		list = append(list, v.addr)
 	}
+	if !serving.TooSlow(to.upload) {
+		d.fellows = append(d.fellows, to)
+		d.fellows = slices.Delete(d.fellows, 0, max(len(d.fellows)-wire.MaxContacts/fellowDivisor, 0))
+	}
+	return list
 }
 
 // draw returns a random visitor, or the zero one if there are none.
@@ -129,12 +135,6 @@ func (d *directory) present(now mesh.Time, v visitor) bool {
 // the mesh shallow. But if that has left it stranded, the directory may be full of phantoms,
 // and it is given those likeliest to be real. One will do, who can name the others.
 func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to visitor, stranded bool) []mesh.Addr {
-	room := len(list) + most/fellowDivisor
-	for _, v := range slices.Backward(d.fellows) {
-		if stranded && len(list) < room && v.addr != to.addr && now-v.seen < fellowFresh {
-			list = append(list, v.addr)
-		}
-	}
 	for try := 0; try < 2*wire.MaxContacts && len(list) < most; try++ {
 		var v visitor
 		switch {

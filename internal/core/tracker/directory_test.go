@@ -241,7 +241,7 @@ func TestTheStrandedMeetEachOtherWhenNobodyElseIsLeft(t *testing.T) {
 	}
 	const survivors = 10
 	for i := range mesh.Addr(survivors) {
-		got := f.hello(script.Crowd+i, wire.Hello{Upload: 1e5, Stranded: true})
+		got := f.hello(script.Crowd+i, wire.Hello{Upload: 1e5, Stranded: true, State: mesh.Playing})
 		met := count(got, func(a mesh.Addr) bool { return a >= script.Crowd && a < script.Crowd+i })
 		if want := min(int(i), wire.MaxContacts/4); met != want {
 			t.Errorf("survivor %d met %d of the others, want %d", i, met, want)

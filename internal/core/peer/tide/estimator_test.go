@@ -130,9 +130,9 @@ func TestAViewerThatMissesItsAimVotesTheTideDownThoughNoChildIsLate(t *testing.T
 	}
 }
 
-func TestANewcomerWithPoorLinksBelievesAsMuchAsItMayOfARichMesh(t *testing.T) {
+func TestANewcomerWithPoorLinksBelievesThatARichMeshHasRoom(t *testing.T) {
 	base := format.Rate(1)
-	for started, want := range map[bool]float64{false: credible * base, true: base} {
+	for started, want := range map[bool]float64{false: plainRoom * base, true: base} {
 		v := newViewer(2, base/parents.Least, 10*base)
 		v.Started = started
 		if v.vote(0, false); !within(v.Supply(), want, 1.01) {
