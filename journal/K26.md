@@ -6,7 +6,7 @@
 So it took the mesh for full, asked behind everyone's upper layers, got nothing, and queued itself. Once let in, it at once took itself for [dry](sec-14.md).
 
 **Mend.** Until its first picture, a viewer counts a vote that is too high as a vote for room, and no more: believing all that it might kept a small, growing audience's old figure alive, and cost newcomers their first segments. It is not dry until 3 s after it is let in,
-and if its picture is slow to come it asks only for the base. On those six seeds nobody is short, and 99% have a picture within 6.2 s. The mend uncovered [base-14](base-14.md).
+and if its picture is slow to come it asks only for the base. On those six seeds nobody is short, and 99% have a picture within 7 s. The mend uncovered [base-14](base-14.md).
 
 **Tests.** `TestSimulatedAudienceThatReliesOnRelaysGetsTheBase`, now on four seeds, `TestANewcomerWithPoorLinksBelievesThatARichMeshHasRoom`,
 `TestAViewerThatHasJustBeenLetInDoesNotBlameTheParentsThatItAskedForNothing`, `TestANewcomerWhosePictureIsSlowToComeAsksOnlyForTheBase`.

@@ -4,7 +4,7 @@
 
 **Cause.** It asked for upper layers whenever it had a little in hand, and stopped when that ran out. So it finished none, earned nothing by them, and was always at its limit, with requests still open.
 
-**Mend.** One that has run short takes layers again one at a time, each when it has saved for a delay of it. On four seeds nobody is within 30 kB of the promise, and efficiency rose from 0.55 to 0.66.
+**Mend.** One that has run short takes layers again one at a time, each when it has saved for a delay of it. On four seeds nobody is within 30 kB of the promise, and efficiency rose from 0.55 to over 0.6.
 
 **Tests.** `TestOneThatRanShortSavesForEachLayer`, `TestSimulatedAudienceThatReliesOnRelaysGetsTheBase`.
 
