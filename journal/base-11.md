@@ -3,8 +3,10 @@
 **Open.** Some small audiences stay at an efficiency of 0.3 long after their faults end (K21). Five viewers on an origin of 3 Mbps change quality many times a minute (K52).
 `doomsayers-tight` at 10,000 viewers has left one under 99% on some seeds. That is too rare and too large for a test, and was not run again.
 
-**Cause.** Not traced.
+**Causes.** In K52 the tide follows the audience's upload, and passes what the origin can send even once, so layers are aimed for and never finished.
+The three seeds of K21 differ: a greedy viewer takes a third of a small origin; a lone viewer's estimate of its download takes a minute to grow back; and most upload is behind strict NATs, as in [K16](K15.md).
 
-**Tried.** Nothing.
+**Tried.** A viewer that keeps falling short of its aim gives up a layer, for a time that doubles. Gently, that left 10 to 19 changes a minute. Firmly, it left 1 to 6, but took efficiency from 0.61 to 0.45
+there and from 0.69 to 0.64 in `rtc-tight`, and mended none of the three seeds. It was left out. None of this costs the base.
 
 **Tests.** `TestSimulatedQualityReturnsAfterFaults` and `TestSimulatedFewViewersDoNotChangeQualityEveryFewSeconds`, which are expected to fail.
