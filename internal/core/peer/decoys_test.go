@@ -12,7 +12,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -132,9 +131,8 @@ func TestDecoysThatSayTheyAreQueuedCannotHoldEveryPlace(t *testing.T) {
 }
 
 func TestDecoysThatEachSendOneBlockCannotQueueNewcomers(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "sec-39", `no_room`) {
-		amongBaits(t, 0.5, 1, true)
-	}
+	t.Parallel()
+	amongBaits(t, 0.5, 1, true)
 }
 
 // amongBaits has newcomers join from behind the same NAT as the machine.

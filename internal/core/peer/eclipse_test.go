@@ -8,7 +8,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -50,18 +49,25 @@ func TestAParentCannotSendTheViewerToTheOrigin(t *testing.T) {
 
 func TestManyThatServeALittleCannotSurroundAViewer(t *testing.T) {
 	t.Parallel()
-	surround(t, false)
+	surround(t, false, hidesOne)
 }
 
 func TestManyThatServeCannotSurroundAViewerByOutstayingItsParents(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "sec-35", `it played \d*0`) {
-		surround(t, true)
+	t.Parallel()
+	for _, trick := range []string{hidesOne, refusesOne, sitsOnOne, hidesMost} {
+		t.Run(trick, func(t *testing.T) {
+			t.Parallel()
+			surround(t, true, trick)
+		})
 	}
 }
 
+// What those who have surrounded a viewer do with the blocks of each base.
+const hidesOne, refusesOne, sitsOnOne, hidesMost = "they hide one", "they refuse one", "they sit on one", "they hide all but one"
+
 // surround has many addresses invite themselves with a share that beats any honest parent's, and serve until the viewer
-// has dropped one for each, and perhaps until the rest have left. Then they all keep back one block of the base.
-func surround(t *testing.T, outstay bool) {
+// has dropped one for each, and perhaps until the rest have left. Then they all keep back some of the base.
+func surround(t *testing.T, outstay bool, trick string) {
 	w := newTown(t, []int{400, 500, 700}, 8*mesh.Mbps)
 	w.settle(30, 3.2)
 	victim := w.join(-1)
@@ -77,7 +83,12 @@ func surround(t *testing.T, outstay bool) {
 				child = true
 			case *wire.Request:
 				for _, want := range m.Wants {
-					a.give(from, want.Ref)
+					switch kept := withhold && want.Piece == refuserTarget; {
+					case kept && trick == refusesOne:
+						a.say(from, &wire.Refusal{Refs: []wire.Ref{want.Ref}})
+					case !kept || trick != sitsOnOne:
+						a.give(from, want.Ref)
+					}
 				}
 			case wire.Kind:
 				child = child && m != wire.KindUnsubscribe
@@ -91,8 +102,10 @@ func surround(t *testing.T, outstay bool) {
 		a.every(250*time.Millisecond, func() {
 			seg := a.show.Segment(a.show.Live(a.now))
 			offer := seg.Upto(3)
-			if withhold {
+			if withhold && trick == hidesOne {
 				offer &^= stream.Only(refuserTarget)
+			} else if withhold && trick == hidesMost {
+				offer &^= seg.Upto(1) &^ stream.Only(stream.ManifestPiece) &^ stream.Only(refuserTarget)
 			}
 			a.say(victim.addr, &wire.Advert{
 				Sent: wire.StampAt(a.now), HasReport: true, Report: wire.Report{Upload: 1e7, Share: 1e6, Supply: 4e5, Yield: 0.9, Aim: 3},

@@ -13,7 +13,15 @@ import (
 // firstAlias and all addresses above it are the one machine's.
 const firstAlias mesh.Addr = 1_000_000
 
-func gangSource(a mesh.Addr) mesh.Source { return mesh.Source(min(a, firstAlias)) }
+// Those from half of that are spread over so many networks, in turn.
+const networks = 1000
+
+func gangSource(a mesh.Addr) mesh.Source {
+	if a >= firstAlias/2 && a < firstAlias {
+		return mesh.Source(firstAlias/2 + a%networks)
+	}
+	return mesh.Source(min(a, firstAlias))
+}
 
 // townUploads is an audience's, in Mbps: six times the base on average.
 var townUploads = []float64{10, 0.3, 0.3, 1, 1, 2}

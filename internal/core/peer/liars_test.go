@@ -9,7 +9,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -163,9 +162,6 @@ func TestTwoParentsCannotMakeAViewerSkipWhatIsYetToBeMade(t *testing.T) {
 }
 
 func TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase(t *testing.T) {
-	if known.Bug(t, "sec-39", `it played`) {
-		return
-	}
 	v := newViewer(t, crowd(7)...)
 	for _, q := range v.parents[:5] {
 		q.report = func(r *wire.Report) { r.Supply, r.Share = r.Supply/16, r.Share/16 }

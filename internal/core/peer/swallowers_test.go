@@ -5,6 +5,7 @@ package peer_test
 // Children of the origin, each from a network of its own, that claim to need the base and pass none of it on.
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -15,34 +16,57 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-func (g *gang) swallowers(n int) {
+// swallower is how one behaves.
+type swallower struct {
+	aim    int
+	silent bool // it claims nothing, so that the honest seem few and peculiar
+	fresh  bool // it comes back under a new address whenever it loses its place
+}
+
+func (g *gang) swallowers(n int) { g.swallowersLike(n, swallower{aim: 1}) }
+
+func (g *gang) swallowersLike(n int, how swallower) {
 	for i := range n {
-		a := g.aliasAs(firstAlias/2 + mesh.Addr(i))
-		a.connected = func(to mesh.Addr) { a.say(to, &wire.Subscribe{Stream: a.show.Tag(), Aim: 1, Upload: 1e7}) }
-		a.hear = func(from mesh.Addr, m script.Message) {
-			if advert, ok := m.(*wire.Advert); ok {
-				ask := wire.Request{Aim: 1, Upload: 1e7}
-				for _, h := range advert.Holdings {
-					for piece := range (h.Pieces &^ stream.Only(stream.ManifestPiece)).All() {
-						ask.Wants = append(ask.Wants, wire.Want{Ref: wire.Ref{Seq: h.Seq, Piece: piece}})
-					}
+		g.swallow(firstAlias/2+mesh.Addr(i), how)
+		g.run(10 * time.Millisecond)
+	}
+}
+
+func (g *gang) swallow(addr mesh.Addr, how swallower) {
+	a, used := g.aliasAs(addr), false
+	a.connected = func(to mesh.Addr) {
+		used = true
+		a.say(to, &wire.Subscribe{Stream: a.show.Tag(), Aim: how.aim, Upload: 1e7, Unfed: true})
+	}
+	a.hear = func(from mesh.Addr, m script.Message) {
+		if advert, ok := m.(*wire.Advert); ok {
+			ask := wire.Request{Aim: how.aim, Upload: 1e7}
+			for _, h := range advert.Holdings {
+				for piece := range (h.Pieces &^ stream.Only(stream.ManifestPiece)).All() {
+					ask.Wants = append(ask.Wants, wire.Want{Ref: wire.Ref{Seq: h.Seq, Piece: piece}})
 				}
-				a.say(from, &ask)
 			}
+			a.say(from, &ask)
 		}
-		a.every(time.Second/2, func() {
-			if !a.linked[a.pair(mesh.Origin)] {
-				a.Dial(mesh.Origin, mesh.Tracker(0))
-				return
-			}
+	}
+	var pester func()
+	pester = func() {
+		switch {
+		case a.linked[a.pair(mesh.Origin)]:
 			var needs wire.Needs
-			for seq := a.show.Live(a.now) - 7; seq <= a.show.Live(a.now); seq++ {
+			for seq := a.show.Live(a.now) - 7; seq <= a.show.Live(a.now) && !how.silent; seq++ {
 				needs.Holdings = append(needs.Holdings, wire.Holding{Seq: seq, Pieces: ^stream.Set(0)})
 			}
 			a.say(mesh.Origin, &needs)
-		})
-		g.run(10 * time.Millisecond)
+		case used && how.fresh:
+			g.swallow(addr+networks, how)
+			return
+		default:
+			a.Dial(mesh.Origin, mesh.Tracker(0))
+		}
+		a.after(time.Second/2, pester)
 	}
+	pester()
 }
 
 func TestFalseNeedsFromAHundredNetworksCannotTakeThePicture(t *testing.T) {
@@ -56,9 +80,7 @@ func TestFalseNeedsFromAHundredNetworksCannotTakeThePicture(t *testing.T) {
 }
 
 func TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "sec-34", `the audience had`) {
-		return
-	}
+	t.Parallel()
 	w := newTown(t, []int{400, 500, 700}, 12*mesh.Mbps)
 	(&gang{town: w}).swallowers(100)
 	for range 12 {
@@ -68,4 +90,39 @@ func TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces(t *testing.T) {
 	if got := w.watch(30 * time.Second); got < 0.99 {
 		t.Errorf("the audience had %.1f%% of its pictures", 100*got)
 	}
+}
+
+// The origin must find room for the audience, keep it, and hear it among so many.
+func TestLiarsWhoComeFirstGainNothingByAnyTrick(t *testing.T) {
+	for _, c := range []struct {
+		mbps  float64
+		liars int
+		swallower
+	}{{12, 100, swallower{3, false, true}}, {12, 100, swallower{3, true, true}}, {12, 100, swallower{1, true, true}}, {30, 300, swallower{1, true, false}}, {4, 30, swallower{3, false, true}}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			if got := afterSwallowers(t, c.mbps, c.liars, c.swallower); got < 0.99 {
+				t.Errorf("the audience had %.1f%% of its pictures", 100*got)
+			}
+		})
+	}
+}
+
+func TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "sec-34", `the audience had`) {
+		return
+	}
+	if got := afterSwallowers(t, 4, 150, swallower{1, false, true}); got < 0.99 {
+		t.Errorf("the audience had %.1f%% of its pictures", 100*got)
+	}
+}
+
+func afterSwallowers(t *testing.T, mbps float64, liars int, how swallower) float64 {
+	w := newTown(t, []int{400, 500, 700}, mbps*mesh.Mbps)
+	(&gang{town: w}).swallowersLike(liars, how)
+	for range 12 {
+		w.join(3.2 * mesh.Mbps)
+	}
+	w.run(30 * time.Second)
+	return w.watch(time.Minute)
 }

@@ -88,7 +88,8 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard,
 	}
-	p.view.Dark = p.playout.Dark() > 0 && !p.view.Narrow && !p.congestion.Suspected(now)
+	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)
+	p.view.Dark = (p.playout.Dark() > 0 || withheld) && !p.view.Narrow && !p.congestion.Suspected(now)
 	p.view.Dry = !p.view.Starved && p.fetcher.Dry(now, p.aim(), p.gate.Since()) && !p.congestion.Suspected(now)
 	// A block now and then is no video either, where the parents themselves say that there is plenty.
 	p.view.Teased = p.view.Dark && !p.view.Starved && p.view.Room.Roomy() && p.playout.Dark() >= p.view.Format.Window()/2

@@ -11,7 +11,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -167,18 +166,8 @@ func TestAParentDroppedForWithholdingManifestsIsNotSoonDialledAgain(t *testing.T
 }
 
 // They all turn at once, so only a tracker can show that the viewer's uplink is not to blame.
-func TestAViewerWhoseParentsAllWithholdManifestsLosesLessThanADelay(t *testing.T) {
-	allWithholdManifests(t, 10, 7)
-}
-
 func TestAViewerWhoseParentsAllWithholdManifestsLosesNothing(t *testing.T) {
-	if !known.Bug(t, "sec-40", `it played \d*0`) {
-		allWithholdManifests(t, 100, 0)
-	}
-}
-
-func allWithholdManifests(t *testing.T, phases time.Duration, mostSkips int) {
-	for phase := range phases {
+	for phase := range time.Duration(100) {
 		v := watching(t, crowd(8)...)
 		v.run(phase * 300 * time.Millisecond)
 		for _, q := range v.parents {
@@ -186,7 +175,7 @@ func allWithholdManifests(t *testing.T, phases time.Duration, mostSkips int) {
 		}
 		v.parents = slices.Concat(newViewer(t, ann, bob).parents, v.parents)
 		v.run(30 * time.Second)
-		if v.wantLately("3"); bytes.Count(v.picture, []byte("0")) > mostSkips {
+		if v.wantLately("3"); bytes.Contains(v.picture, []byte("0")) {
 			t.Fatalf("in phase %d it played %s", phase, v.picture)
 		}
 	}

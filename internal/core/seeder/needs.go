@@ -15,7 +15,7 @@ const (
 	doubtGain  = 0.1
 	firstDoubt = 0.4
 	// Needs cost nothing to claim, so those of a child that already takes over
-	// believedGreed fair shares of the uplink go unheard.
+	// believedGreed fair shares of the video that the uplink carries go unheard.
 	believedGreed = 1.5
 	// The eldest is the child that has served longest, of those that claim upload for eldestCopies of the base.
 	eldestCopies = 8
@@ -43,8 +43,10 @@ func trust(c *serving.Child) float64 { return (1 - c.Doubt) * (1 - c.Doubt) * (1
 // believed reports whether a child's need of a block counts. A base block that has never left the origin is
 // needed beyond doubt: idle children could otherwise so shrink a fair share that nobody who asks is heard.
 // The eldest may always have the base, though in a crowd that is over its share: it may be all that the others have.
+// So may one that has claimed little: what else it takes was the origin's own choice.
 func (s *Seeder) believed(c *serving.Child, sd *seed, piece int) bool {
-	return sd.LayerOf(piece) == 0 && (sd.Copies(piece) == 0 || c == s.eldest) || s.server.Greed(c) <= believedGreed
+	return sd.LayerOf(piece) == 0 && (sd.Copies(piece) == 0 || c == s.eldest || s.claimed(c) < modestShare) ||
+		s.server.Greed(c)*s.up.Rate() <= believedGreed*s.up.Goodput()
 }
 
 // lags reports whether a child needs a base block that is late.
@@ -69,13 +71,16 @@ func (s *Seeder) poll() {
 		if c.Upload >= eldestCopies*s.cfg.Format.Rate(1) && c.Aim > 0 && (s.eldest == nil || c.Since < s.eldest.Since) {
 			s.eldest = c
 		}
-	}
-	for _, c := range s.server.Children() {
 		if c.Throttled {
 			continue
 		}
 		for layer := range c.Aim {
 			s.wanting[layer] += c.Weight
+		}
+	}
+	for _, c := range s.server.Children() {
+		if c.Throttled {
+			continue
 		}
 		if c.Aim > 0 && s.lags(c) {
 			s.lagging += c.Weight

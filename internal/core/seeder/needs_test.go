@@ -9,7 +9,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -166,10 +165,10 @@ func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T)
 }
 
 func TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromASmallOriginsOthers(t *testing.T) {
-	if !known.Bug(t, "sec-9", `only liars have blocks`) {
-		falseNeeds(t, smallOrigin, 7, 4*time.Second, 4)
-		falseNeeds(t, smallOrigin, 8, 4*time.Second, 4)
-	}
+	falseNeeds(t, smallOrigin, 7, 4*time.Second, 4)
+	falseNeeds(t, smallOrigin, 8, 4*time.Second, 4)
+	falseNeeds(t, smallOrigin, 8, 3*time.Second, 32) // the first segments are slower, before anyone has claimed much
+	falseNeeds(t, smallOrigin, 9, 2*time.Second, 8)
 }
 
 // falseNeeds has the first so many of twelve children lie, in each of two ways.

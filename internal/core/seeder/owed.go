@@ -1,21 +1,26 @@
 package seeder
 
-// Every other offer goes by what the children say between them, and liars can be most of the children.
-// So some are owed the base, whatever anyone else says. One honest child among those is enough for the mesh.
+// Liars can be so many that an honest child's turns come to only a small part of the base.
+// So some are owed all of it, whatever anyone else says. One honest child among those is enough for the mesh.
 
 import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
 
-// owedShare is the part of the upload that it would take if all who are owed the base claimed the whole of it.
-const owedShare = 0.65
+const (
+	// owedShare is the part of the upload that it would take if all who are owed the base claimed the whole of it.
+	// They may all be liars, and the rest must leave each of the others a useful turn.
+	owedShare = 1.0 / 3
+	// An origin that could not owe leastOwed has too few copies to risk any so.
+	leastOwed = 4
+)
 
 // offerWhatIsOwed offers each late block of the base to all who need it, of as many children as can be owed it.
 // They are those who came first, which cannot be claimed, and no more of a source than it counts for.
 func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
 	places := int(owedShare * s.cfg.Upload / s.cfg.Format.Rate(1))
-	if s.lagging == 0 || places < leastChildren { // so few could all be liars, and would take the base from the rest
+	if s.lagging == 0 || places < leastOwed {
 		return
 	}
 	seated := map[mesh.Source]int{}
@@ -31,11 +36,11 @@ func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
 		}
 		for i := 0; i < len(s.seeds) && s.seeds[i].late; i++ {
 			sd := &s.seeds[i]
-			o := c.Offer(sd.seq)
 			var owed stream.Set
-			for piece := range (o.Needed & sd.blocks() & sd.Upto(1) &^ o.Pieces).All() {
+			for piece := range sd.wants(c).All() {
 				if s.credit > 0 {
 					owed |= stream.Only(piece)
+					sd.claim(c, piece)
 					s.credit -= sd.offered(now, c, piece)
 				}
 			}

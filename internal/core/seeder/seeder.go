@@ -219,7 +219,7 @@ func (s *Seeder) noteManifest(raw []byte) *stream.Manifest {
 
 func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	var m wire.Subscribe
-	if m.Decode(f) != nil || m.Stream != s.tag || s.server.Child(from) == nil && !s.makeRoom(now, from, m.Aim) {
+	if m.Decode(f) != nil || m.Stream != s.tag || s.server.Child(from) == nil && !s.makeRoom(now, from, m) {
 		s.dismiss(now, from)
 		return
 	}
@@ -239,21 +239,24 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 // Anyone can come, under any number of addresses, so every newcomer may be a liar. Half
 // of the places are out of their reach, since length of service cannot be claimed. Most
 // of the rest turn over, so that liars who came first cannot keep them all.
-func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
+func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) bool {
 	children, wanted := slices.Clone(s.server.Children()), 0.0
 	for _, c := range children {
 		wanted += s.cfg.Format.Rate(max(c.Aim, 1))
 	}
 	copies := s.cfg.Upload / s.cfg.Format.Rate(stream.MaxLayers)
 	few := len(children) < max(int(childrenPerCopy*copies), leastChildren) || wanted < leastDemand*s.cfg.Upload || s.use < slackUse
-	if few && len(children) < s.affordable() {
+	source, affordable := s.cfg.SourceOf(newcomer), len(children) < s.affordable()
+	// If the stream has been leaving and does not reach a viewer, the children may all be liars. In a race for
+	// their places it would lose, so its source is given one more.
+	unreached := m.Unfed && s.sources.held[source] == 0 && len(s.seeds) >= max(s.cfg.Format.Window()-1, 1) && s.seeds[0].late
+	if (few || unreached) && affordable {
 		return true
 	}
 	// A queued viewer takes few blocks and spreads them slowly, so it only keeps a place warm.
-	if aim == 0 {
+	if m.Aim == 0 {
 		return false
 	}
-	source := s.cfg.SourceOf(newcomer)
 	if c := s.sources.surplus(children, source); c != nil {
 		s.dismiss(now, c.Addr)
 		return true
@@ -268,7 +271,14 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, aim int) bool {
 	slices.SortStableFunc(children, func(a, b *serving.Child) int { return cmp.Compare(s.standing(now, b), s.standing(now, a)) })
 	juniors := children[len(children)/seniorDivisor:]
 	slices.SortStableFunc(juniors, func(a, b *serving.Child) int { return cmp.Compare(s.merit(b), s.merit(a)) })
-	oldest := slices.MinFunc(juniors[len(children)/fastDivisor:], func(a, b *serving.Child) int { return cmp.Compare(a.Since, b.Since) })
+	juniors = juniors[len(children)/fastDivisor:]
+	if affordable { // one that lives on what it claims may be the audience's only way in, and need not go for another to be saved
+		juniors = slices.DeleteFunc(juniors, func(c *serving.Child) bool { return c.Claimed > claimSlack })
+	}
+	if len(juniors) == 0 {
+		return false
+	}
+	oldest := slices.MinFunc(juniors, func(a, b *serving.Child) int { return cmp.Compare(a.Since, b.Since) })
 	s.displaced = slices.DeleteFunc(s.displaced, func(d displaced) bool { return now-d.at > cooldown })
 	if now-oldest.Since < minStay || slices.ContainsFunc(s.displaced, func(d displaced) bool { return d.addr == newcomer }) {
 		return false
@@ -331,6 +341,7 @@ func (s *Seeder) Wake(now mesh.Time) {
 	s.poll()
 	s.age(now)
 	s.measure()
+	s.fadeClaims()
 	s.makeOffers(now)
 	if s.pause.due(now) {
 		s.server.Notify(now, wire.Notice(stream.SignNotice(s.cfg.Key, s.cfg.Stream.Name, now, s.pause.newest)))

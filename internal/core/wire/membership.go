@@ -37,21 +37,22 @@ type Subscribe struct {
 	Upload    float64
 	Childless bool   // so its upload is not yet part of anyone's supply
 	Needy     bool   // it has few other parents
+	Unfed     bool   // none has sent it a block for some seconds
 	Beyond    uint32 // one more than the number of the newest manifest held, or 0
 }
 
 // Append implements the encoding.
 func (m *Subscribe) Append(b []byte) []byte {
 	b = appendRate(append(opening(b, KindSubscribe, m.Stream), byte(m.Aim)), m.Upload)
-	return binary.AppendUvarint(append(b, flagByte(m.Childless)|flagByte(m.Needy)<<1), uint64(m.Beyond))
+	return binary.AppendUvarint(append(b, flagByte(m.Childless)|flagByte(m.Needy)<<1|flagByte(m.Unfed)<<2), uint64(m.Beyond))
 }
 
 // Decode implements the decoding.
 func (m *Subscribe) Decode(f mesh.Frame) error {
 	r := read(f, KindSubscribe)
 	*m = Subscribe{Stream: r.opening(), Aim: r.upto(stream.MaxLayers), Upload: r.rate()}
-	flags := r.upto(3)
-	m.Childless, m.Needy, m.Beyond = flags&1 != 0, flags&2 != 0, r.seq()
+	flags := r.upto(7)
+	m.Childless, m.Needy, m.Unfed, m.Beyond = flags&1 != 0, flags&2 != 0, flags&4 != 0, r.seq()
 	return r.end()
 }
 

@@ -10,6 +10,7 @@
 package congestion
 
 import (
+	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -39,8 +40,9 @@ type Detector struct {
 	witness        mesh.Addr // who was last asked for something small, if that was held up
 	suspectedUntil mesh.Time
 	chokedUntil    mesh.Time
-	through        mesh.Time // when the latest message to be answered was sent
-	clear          mesh.Time // and the latest to be answered promptly
+	jury           []mesh.Addr // the witnesses behind that, who have not been discredited since
+	through        mesh.Time   // when the latest message to be answered was sent
+	clear          mesh.Time   // and the latest to be answered promptly
 }
 
 // New returns a detector with no evidence.
@@ -80,6 +82,7 @@ func Overdue(q *parents.Parent, asked, frame mesh.Time) bool {
 func (d *Detector) Blame(now mesh.Time, q *parents.Parent, asked mesh.Time) {
 	if asked <= d.clear {
 		q.Discredit(now)
+		d.strike(q.Addr())
 	}
 	if !q.Discredited(now) {
 		d.heldUp(now, q.Addr())
@@ -97,8 +100,24 @@ func (d *Detector) TimedOut(now mesh.Time, q *parents.Parent, asked mesh.Time) {
 func (d *Detector) heldUp(now mesh.Time, witness mesh.Addr) {
 	if d.witness == 0 || d.witness == witness {
 		d.witness, d.suspectedUntil = witness, now+suspectSpell
-	} else if d.witness = 0; d.up.Choked(now) {
-		d.chokedUntil = now + chokeSpell
+		return
+	}
+	if d.up.Choked(now) {
+		d.chokedUntil, d.jury = now+chokeSpell, append(d.jury[:0], d.witness, witness)
+	}
+	d.witness = 0
+}
+
+// strike withdraws all that rested on a discredited witness alone, so that the viewer can look for other parents in time.
+func (d *Detector) strike(witness mesh.Addr) {
+	if d.jury = slices.DeleteFunc(d.jury, func(a mesh.Addr) bool { return a == witness }); len(d.jury) == 0 {
+		d.chokedUntil = 0
+	}
+	if d.witness == witness {
+		d.witness = 0
+	}
+	if d.witness == 0 && len(d.jury) == 0 {
+		d.suspectedUntil = 0
 	}
 }
 

@@ -37,5 +37,18 @@ func (f *Fetcher) wanted(now mesh.Time, slot *serving.Slot, age float64, p *Poli
 			}
 		}
 	}
-	return rarest
+	return rarest | f.dare(slot, age, p)
+}
+
+// dare returns the blocks of a base that are held by a parent which says that the mesh has room. They are asked
+// of no other, so the mesh loses nothing if that is false. If it sends them, it is believed.
+func (f *Fetcher) dare(slot *serving.Slot, age float64, p *Policy) (blocks stream.Set) {
+	if sanguine := f.Parents.Sanguine(p.Supply); sanguine != 0 && age < queuedAge {
+		for piece := range (slot.Upto(1) &^ slot.Have).All() {
+			if f.Window.Holders(slot.Seq, piece)&sanguine != 0 {
+				blocks |= stream.Only(piece)
+			}
+		}
+	}
+	return blocks
 }

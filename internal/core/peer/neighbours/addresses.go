@@ -62,6 +62,7 @@ func (b *blocklist) add(addr mesh.Addr, until mesh.Time) {
 
 // addressBook is what a viewer knows of nodes that are not its neighbours.
 type addressBook struct {
+	witnesses stack // who may tell a queued viewer that the mesh is not as full as its parents say
 	suppliers stack // others' parents: likely to be fast
 	audience  stack // viewers at random
 	hearsay   stack // named by a parent that has delivered nothing, and may name only its like; a last resort
@@ -74,7 +75,7 @@ type addressBook struct {
 
 // nextParent returns a node to ask to be a parent, if any is known.
 func (b *addressBook) nextParent(rng *rand.Rand) (contact, bool) {
-	for _, from := range [...]*stack{&b.suppliers, &b.audience, &b.hearsay} {
+	for _, from := range [...]*stack{&b.witnesses, &b.suppliers, &b.audience, &b.hearsay} {
 		if len(*from) > 0 {
 			return from.take(rng), true
 		}

@@ -37,8 +37,10 @@ type Parent struct {
 	untimed bool          // the next advert is to replace the shortest
 
 	delivered   int       // blocks, ever
+	rate        float64   // bytes of them a second, fading
 	failures    int       // since the last of them
 	discredited mesh.Time // until when
+	rescued     mesh.Time // when it sent a late block of the base that no other parent would, or 0
 }
 
 // Addr returns its address.
@@ -123,6 +125,14 @@ func (q *Parent) Delivered() int { return q.delivered }
 
 // Proven reports whether there has been one. Until then what it says is only a claim.
 func (q *Parent) Proven() bool { return q.delivered > 0 }
+
+// Rescue notes a late block of the base that no other parent would send.
+func (q *Parent) Rescue(now mesh.Time) { q.rescued = now }
+
+// Outranks reports whether it has a better title to be kept than another: a later rescue, or else longer service.
+func (q *Parent) Outranks(other *Parent) bool {
+	return q.rescued > other.rescued || q.rescued == other.rescued && q.since < other.since
+}
 
 // Refuse notes a request that it turned down.
 func (q *Parent) Refuse() { q.failures++ }

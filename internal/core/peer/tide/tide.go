@@ -33,6 +33,8 @@ const (
 	agreement = 1.25
 	// A yield moves slowly, so honest ones lie closer, and a lie within their band weighs more.
 	yieldAgreement = 1.04
+	// None counts as further from the median than pull of its band, since that is where a liar would stand.
+	pull = 0.25
 	// supplyGain and yieldGain are the weights of a viewer's own samples.
 	supplyGain = 0.3
 	yieldGain  = 0.1
@@ -124,10 +126,10 @@ func consensus(xs []float64, before, band float64) float64 {
 	if math.Abs(other-before) < math.Abs(median-before) {
 		median = other
 	}
-	sum, n := 0.0, 0.0
+	sum, n, reach := 0.0, 0.0, 1+pull*(band-1)
 	for _, x := range xs {
 		if within(x, median, band) {
-			sum, n = sum+x, n+1
+			sum, n = sum+min(max(x, median/reach), median*reach), n+1
 		}
 	}
 	return sum / n

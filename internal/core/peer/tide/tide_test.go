@@ -172,10 +172,10 @@ func TestAFifthOfTheVotesMoveItLittle(t *testing.T) {
 		"as high":                 {func(Opinion) Opinion { return Opinion{1 << 32, 1 << 16} }, 0.01},
 		"low, but just credible":  {times(1/credibly, 1/credibly), 0.05},
 		"high, but just credible": {times(credibly, credibly), 0.05},
-		"low, in both bands":      {times(1/agreeably, 1/(1+(yieldAgreement-1)*0.8)), 0.28},
-		"high, in both bands":     {times(agreeably, 1+(yieldAgreement-1)*0.8), 0.28},
-		"low, but just agreeing":  {times(1/agreeably, 1/agreeably), 0.28},
-		"high, but just agreeing": {times(agreeably, agreeably), 0.28},
+		"low, in both bands":      {times(1/agreeably, 1/(1+(yieldAgreement-1)*0.8)), 0.16},
+		"high, in both bands":     {times(agreeably, 1+(yieldAgreement-1)*0.8), 0.16},
+		"low, but just agreeing":  {times(1/agreeably, 1/agreeably), 0.16},
+		"high, but just agreeing": {times(agreeably, agreeably), 0.16},
 	} {
 		worst := 0.0
 		for seed := range uint64(seeds) {
