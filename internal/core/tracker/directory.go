@@ -31,6 +31,7 @@ type visitor struct {
 	addr         mesh.Addr
 	source       mesh.Source
 	upload       float64
+	stranded     bool
 	seen, expiry mesh.Time
 }
 
@@ -42,6 +43,7 @@ type directory struct {
 	// have. A viewer behind a strict NAT can reach few others, but the same few as the next such viewer.
 	everyone, vouched, reachable bySource
 	fellows                      []visitor // the last to lose their parents, one from each source, newest last
+	elders                       elders
 }
 
 // enter lists a visitor, or renews its entry.
@@ -63,6 +65,9 @@ func (d *directory) remove(addr mesh.Addr) {
 		d.vouched.remove(*v)
 		d.reachable.remove(*v)
 		d.visitors.remove(addr)
+		if heir := d.visitors.find(d.elders.vacate(addr)); heir != nil {
+			d.elders.seat(*heir)
+		}
 	}
 }
 
@@ -70,6 +75,7 @@ func (d *directory) remove(addr mesh.Addr) {
 func (d *directory) vouch(addr mesh.Addr, byStranded bool) {
 	if v := d.visitors.find(addr); v != nil {
 		d.vouched.add(*v)
+		d.elders.seat(*v)
 		if byStranded {
 			d.reachable.add(*v)
 		}
@@ -135,6 +141,13 @@ func (d *directory) present(now mesh.Time, v visitor) bool {
 // the mesh shallow. But if that has left it stranded, the directory may be full of phantoms,
 // and it is given those likeliest to be real. One will do, who can name the others.
 func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to visitor, stranded bool) []mesh.Addr {
+	if before := d.visitors.find(to.addr); stranded && before != nil && before.stranded {
+		for range min(elderContacts, (most-len(list))/2) {
+			if v := d.drawElder(now); v.addr != 0 && v.addr != to.addr && !slices.Contains(list, v.addr) {
+				list = append(list, v.addr)
+			}
+		}
+	}
 	for try := 0; try < 2*wire.MaxContacts && len(list) < most; try++ {
 		var v visitor
 		switch {

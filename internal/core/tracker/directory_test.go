@@ -100,6 +100,39 @@ func TestThousandsOfNetworksThatVouchForEachOtherCannotHideTheAudience(t *testin
 	}
 }
 
+// The audience changes altogether while they are there, and each viewer names a parent that will outstay it.
+func TestThousandsOfNetworksThatComeLaterCannotHideTheAudience(t *testing.T) {
+	h := &haunting{fixture: newFixture(t, 0), collude: true}
+	*h.Rand = *script.Rand(1, 2)
+	first := script.Crowd
+	report := func() {
+		for v := first + realViewers - 1; v >= first; v-- {
+			h.hello(v, wire.Hello{Upload: 1e5, Parent: v + min(realViewers/2, first+realViewers-1-v)})
+		}
+	}
+	report()
+	const each = phantoms / int(phantomWait/time.Second)
+	for second := range 120 {
+		for range each {
+			h.Run(time.Second / time.Duration(each))
+			h.said++
+			h.hello(firstPhantom+h.said%phantoms, wire.Hello{Upload: 1e9, Parent: firstPhantom + (h.said-1)%phantoms})
+		}
+		if report(); second%3 == 0 {
+			h.Closed(h.Now, first)
+			first++
+		}
+	}
+	met := 0.0
+	for range 50 {
+		h.Run(100 * time.Millisecond)
+		met += float64(count(h.hello(firstNewcomer, wire.Hello{Stranded: true, Upload: 1e5}), isReal)) / 50
+	}
+	if t.Logf("it met %.1f real viewers in an Introduction", met); met < 0.5 {
+		t.Error("that is too few")
+	}
+}
+
 func TestOneMachinesAddressesAreNamedNoMoreThanAViewerIs(t *testing.T) {
 	h, met := newHaunting(t, 1, 1, true), 0.0
 	for range 100 {
