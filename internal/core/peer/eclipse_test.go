@@ -48,8 +48,12 @@ func TestAParentCannotSendTheViewerToTheOrigin(t *testing.T) {
 }
 
 func TestManyThatServeALittleCannotSurroundAViewer(t *testing.T) {
-	t.Parallel()
-	surround(t, false, hidesOne)
+	for _, trick := range []string{hidesOne, sitsOnOne} {
+		t.Run(trick, func(t *testing.T) {
+			t.Parallel()
+			surround(t, false, trick)
+		})
+	}
 }
 
 func TestManyThatServeCannotSurroundAViewerByOutstayingItsParents(t *testing.T) {

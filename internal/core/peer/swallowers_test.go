@@ -21,6 +21,7 @@ type swallower struct {
 	aim    int
 	silent bool // it claims nothing, so that the honest seem few and peculiar
 	fresh  bool // it comes back under a new address whenever it loses its place
+	flits  bool // and gives that up every two seconds, to come back with a clean record
 }
 
 func (g *gang) swallowers(n int) { g.swallowersLike(n, swallower{aim: 1}) }
@@ -33,9 +34,9 @@ func (g *gang) swallowersLike(n int, how swallower) {
 }
 
 func (g *gang) swallow(addr mesh.Addr, how swallower) {
-	a, used := g.aliasAs(addr), false
+	a, since := g.aliasAs(addr), mesh.Never
 	a.connected = func(to mesh.Addr) {
-		used = true
+		since = a.now
 		a.say(to, &wire.Subscribe{Stream: a.show.Tag(), Aim: how.aim, Upload: 1e7, Unfed: true})
 	}
 	a.hear = func(from mesh.Addr, m script.Message) {
@@ -52,13 +53,17 @@ func (g *gang) swallow(addr mesh.Addr, how swallower) {
 	var pester func()
 	pester = func() {
 		switch {
+		case a.linked[a.pair(mesh.Origin)] && how.flits && a.now-since > 2*time.Second:
+			a.Hangup(mesh.Origin)
+			g.swallow(addr+networks, how)
+			return
 		case a.linked[a.pair(mesh.Origin)]:
 			var needs wire.Needs
 			for seq := a.show.Live(a.now) - 7; seq <= a.show.Live(a.now) && !how.silent; seq++ {
 				needs.Holdings = append(needs.Holdings, wire.Holding{Seq: seq, Pieces: ^stream.Set(0)})
 			}
 			a.say(mesh.Origin, &needs)
-		case used && how.fresh:
+		case since != mesh.Never && how.fresh:
 			g.swallow(addr+networks, how)
 			return
 		default:
@@ -98,7 +103,15 @@ func TestLiarsWhoComeFirstGainNothingByAnyTrick(t *testing.T) {
 		mbps  float64
 		liars int
 		swallower
-	}{{12, 100, swallower{3, false, true}}, {12, 100, swallower{3, true, true}}, {12, 100, swallower{1, true, true}}, {30, 300, swallower{1, true, false}}, {4, 30, swallower{3, false, true}}} {
+	}{
+		{12, 100, swallower{aim: 3, fresh: true}},
+		{12, 100, swallower{aim: 3, silent: true, fresh: true}},
+		{12, 100, swallower{aim: 1, silent: true, fresh: true}},
+		{12, 100, swallower{aim: 1, fresh: true, flits: true}},
+		{30, 300, swallower{aim: 1, silent: true}},
+		{4, 30, swallower{aim: 3, fresh: true}},
+		{4, 30, swallower{aim: 1, fresh: true, flits: true}},
+	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
 			if got := afterSwallowers(t, c.mbps, c.liars, c.swallower); got < 0.99 {
@@ -112,7 +125,7 @@ func TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture(t *testin
 	if t.Parallel(); known.Bug(t, "sec-34", `the audience had`) {
 		return
 	}
-	if got := afterSwallowers(t, 4, 150, swallower{1, false, true}); got < 0.99 {
+	if got := afterSwallowers(t, 4, 150, swallower{aim: 1, fresh: true}); got < 0.99 {
 		t.Errorf("the audience had %.1f%% of its pictures", 100*got)
 	}
 }

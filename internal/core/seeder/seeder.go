@@ -226,7 +226,7 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	c := s.server.Adopt(now, from, m)
 	if c.Offered == nil {
 		c.Offered, c.Doubt = make([]serving.Offer, serving.RingSize(s.cfg.Format)), firstDoubt
-		c.Source = s.cfg.SourceOf(from)
+		c.Source, c.Presumed = s.cfg.SourceOf(from), s.usualClaim()
 		s.sources.weigh(s.server.Children())
 	}
 	s.server.SetReport(s.report())

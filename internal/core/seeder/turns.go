@@ -23,10 +23,23 @@ func (sd *seed) claim(c *serving.Child, piece int) {
 
 // fadeClaims forgets one round's worth. They are remembered for about a delay.
 func (s *Seeder) fadeClaims() {
+	keep := 1 - offerEvery.Seconds()/s.cfg.Format.Delay.Seconds()
 	for _, c := range s.server.Children() {
-		c.Claimed *= 1 - offerEvery.Seconds()/s.cfg.Format.Delay.Seconds()
+		c.Claimed, c.Presumed = keep*c.Claimed, keep*c.Presumed
 	}
 }
+
+// usualClaim returns what a new child is presumed to have had, so that a new address gains no turn.
+// It is the mean of the others, in which each counts by its claims, or idle children could bring it down.
+func (s *Seeder) usualClaim() float64 {
+	sum, squares := 0.0, 0.0
+	for _, c := range s.server.Children() {
+		sum, squares = sum+had(c), squares+had(c)*had(c)
+	}
+	return squares / max(sum, claimSlack)
+}
+
+func had(c *serving.Child) float64 { return c.Claimed + c.Presumed }
 
 // claimed returns what a child's claims come to, in fair shares of the upload.
 func (s *Seeder) claimed(c *serving.Child) float64 {
@@ -46,11 +59,11 @@ func (sd *seed) wants(c *serving.Child) stream.Set {
 // inTurn returns the offer to make in place of one that a child has drawn by its need of the base.
 // No turn is kept for one that has had its fair share.
 func (s *Seeder) inTurn(c *serving.Child, sd *seed, piece int) (*serving.Child, *seed, int) {
-	least := c.Claimed - claimSlack
+	least := had(c) - claimSlack
 	for _, other := range s.server.Children() {
-		if other.Claimed < least && s.claimed(other) < 1 {
+		if had(other) < least && s.claimed(other) < 1 {
 			if needed, p := s.neediest(other); needed != nil {
-				c, sd, piece, least = other, needed, p, other.Claimed
+				c, sd, piece, least = other, needed, p, had(other)
 			}
 		}
 	}

@@ -53,7 +53,7 @@ func (d *directory) enter(v visitor) {
 		return
 	}
 	if d.remove(v.addr); d.visitors.len() == mostVisitors {
-		d.remove(d.visitors.draw(d.rng).addr)
+		d.remove(d.everyone.drawFromMost(d.rng, d.visitors.draw(d.rng).source, v.source))
 	}
 	d.visitors.put(v.addr, v)
 	d.everyone.add(v)
@@ -206,6 +206,15 @@ func (s *bySource) remove(v visitor) {
 	if *group = (*group)[:last]; last == 0 {
 		s.sources.remove(v.source)
 	}
+}
+
+// drawFromMost draws an address of whichever source has more. The first must have one.
+func (s *bySource) drawFromMost(rng *rand.Rand, source, other mesh.Source) mesh.Addr {
+	group := *s.sources.find(source)
+	if rival := s.sources.find(other); rival != nil && len(*rival) > len(group) {
+		group = *rival
+	}
+	return group[rng.IntN(len(group))]
 }
 
 func (s *bySource) draw(rng *rand.Rand) mesh.Addr {

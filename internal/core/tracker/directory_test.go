@@ -238,6 +238,17 @@ func TestAFullDirectoryMakesRoom(t *testing.T) {
 	}
 }
 
+func TestOneSourceThatFillsTheDirectoryPushesOutNobodyElse(t *testing.T) {
+	const others = 1000
+	d := newFixture(t, 0).directory
+	for i := range mesh.Addr(mostVisitors + mostVisitors/50) {
+		d.enter(visitor{addr: script.Crowd + i, source: mesh.Source(min(i, others))})
+	}
+	if n := d.everyone.sources.len() - 1; n != others {
+		t.Errorf("%d of %d are left", n, others)
+	}
+}
+
 func TestContactsLeanToFastViewersAndToThoseSeenLately(t *testing.T) {
 	d := directory{rng: script.Rand(1, 1)}
 	for i := range 1000 {
