@@ -252,10 +252,10 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-14](sec-14.md) | One machine's decoys kept newcomers dark. |
 | [sec-15](sec-15.md) | Idle children, and false claims of need, took the picture. |
 | [sec-16](sec-16.md) | One source stopped the seeding, the contacts or the referrals. |
-| [sec-34](sec-34.md) | Liars who come first hold the origin's places. |
+| [sec-34](sec-34.md) | Liars who came first held the origin's places. |
 | [sec-35](sec-35.md) | Many that served a little surrounded a viewer. |
 | [sec-39](sec-39.md) | Liars can set a viewer's reading of the supply. |
-| [sec-40](sec-40.md) | Parents that all withhold manifests at once cost segments. |
+| [sec-40](sec-40.md) | Parents that all withheld manifests at once cost segments. |
 | [sec-41](sec-41.md) | Thousands of networks can fill a tracker. |
 
 ### The base

@@ -50,7 +50,7 @@ a spare parent was dropped by its share, and they were fast.
 
 **The cost to honest meshes** is nothing that we could measure. Of 470 [hard runs](README.md#about-the-figures), 45 failed before and 41 after.
 
-**What is left.** If *every* parent turns at the same moment, a viewer still loses up to five segments in a script, where it lost 19 or more. In eight
+**What was left,** until [sec-40](sec-40.md). If *every* parent turns at the same moment, a viewer still loses up to five segments in a script, where it lost 19 or more. In eight
 such runs of ten, its estimate of its own upload recovers in 25 s. In the other two it does not, while eight of the ten nodes that it can reach are
 such liars: as their disgrace runs out, two of them in a row can still make it cut that estimate. It keeps the base, and serves next to nothing. A
 viewer over half a second from every tracker and parent has no prompt answers, and so little of this defence. Other seeds showed worse, and led to [two more rules](any-seed.md).

@@ -16,7 +16,7 @@ The first mend also made a viewer dry at the moment that it was let in, so that 
 
 **Cost.** A queued viewer that shares nothing now takes a block every few seconds.
 
-**Left.** Decoys that each send a block and say that the mesh is full are believed, and can queue a viewer in a crowd: [sec-39](sec-39.md).
+Decoys that each send a block and say that the mesh is full are [sec-39](sec-39.md).
 
 **Test.** `TestOneMachinesDecoysCannotKeepNewcomersFromThePicture`, `TestANewcomerAmongDecoysHasAPictureWithinTenSeconds`, `TestOneMachinesAddressesAreNamedNoMoreThanAViewerIs`,
 `TestAQueuedViewerLooksFurtherIfOnlyOneOfItsParentsHasAnyVideo`, `TestDecoysThatSayTheyAreQueuedCannotHoldEveryPlace`, `TestDecoysThatEachSendOneBlockCannotKeepNewcomersDark`.

@@ -1,9 +1,16 @@
-# sec-34: Liars who come first hold the origin's places
+# sec-34: Liars who came first held the origin's places
 
-**Showed.** 100 children from 100 networks, there before the audience or at a restart, swallow the base: twelve viewers had 44% of their pictures.
+**Showed.** 100 children from 100 networks, there before the audience or at a restart, swallowed the base: twelve viewers had 38% of their pictures. With a new address at each try, they had none.
 
-**Cause.** Length of service is all that the origin knows of a child that cannot be claimed, and they have it. Liars who are most of the children can also have honest seniors doubted.
+**Cause.** The liars were owed most of the upload, for coming first. They won every race for a place that turned over. And an honest child that did get in was offered the upper layers, which only it wanted, and so was taken for greedy.
 
-**Tried.** [sec-9](sec-9.md) mends it where an honest child is among the first, or the origin can owe the base to all. Nothing was tried for the rest. Tickets make places cost something.
+**Mended.** The base goes by [turns](sec-9.md). A Subscribe says whether the viewer is *unfed*, and if the stream has been leaving for a delay, such a viewer's source is given one place more, up to what the origin can afford.
+Until then no child that lives on the origin's base makes way. One that has claimed little is believed, whatever else it was offered, and copies that went out before anyone could ask do not count against a late block.
+Twelve viewers now keep the picture among 30 liars at 4 Mbps, 100 at 12 and 300 at 30, whether those claim or stay silent, and keep their addresses or change them.
 
-**Test.** `TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces`, which fails.
+**Cost.** Liars can fill the origin to 15% of its upload in upkeep. One more flag in Subscribe.
+
+**Left.** Liars on more networks than the origin can afford places (21 for each Mbps, and 400 at most), or so many that the honest children's part of its upload is under one copy of the base.
+To the origin, twelve liars who say that they feed each other are the same as the audience, so it can only divide its upload among all who might be. Tickets make a place cost something.
+
+**Test.** `TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces`, `TestLiarsWhoComeFirstGainNothingByAnyTrick`. Still failing: `TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture`.

@@ -1,10 +1,20 @@
 # sec-39: Liars can set a viewer's reading of the supply
 
-**Showed.** Most of a viewer's parents can queue it, or hold it at the base. A fifth of the audience, lying within the bands of agreement, moves the tide by about a quarter.
+**Showed.** Most of a viewer's parents could queue it, or hold it at the base. A fifth of the audience, lying within the bands of agreement, moved the tide by about a quarter.
 
-**Cause.** The supply is a consensus of parents that have each sent a block.
+**Cause.** The supply was a consensus of parents that had each sent one block. A viewer that believed the mesh full asked too little to learn better, and met only its parents' friends.
 
-**Tried.** Nothing, beyond [sec-14](sec-14.md), which makes it harder for one machine to be most of the parents.
+**Mended.**
 
-**Test.** `TestDecoysThatEachSendOneBlockCannotQueueNewcomers` (a third of the newcomers behind the same NAT stay queued),
-`TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase` and `TestAFifthWhoLieWithinTheBandsMoveItByUnderATenth`, which fail.
+- Word of a cover under 2 is set aside if the parents who deliver most, and half a base at least, say twice as much (`parents/backing.go`). A viewer asks such a parent first, and if it is queued, for the whole base.
+- A viewer that has been queued for 3 s asks a tracker as if stranded, and takes its next three parents from the answer. It does so again after 9 s, 27 s and so on.
+- No vote counts as further from the median than a quarter of its band.
+
+**Cost.** A Hello from each queued viewer at those times. In a full mesh, a boaster can bring a viewer out of the queue, for as long as it sends more of that viewer's video than the others do.
+Liars who are most of the parents can still hold a viewer to twice the base's rate.
+
+**Left.** A fifth of the audience can move the tide by 0.12, where it was 0.23. The median itself gives 0.105, and no way of combining votes has a smaller worst case. It also lets gross lies count for 0.10, where they now count for 0.03.
+To do better, each viewer's own sample would have to be less noisy.
+
+**Test.** `TestDecoysThatEachSendOneBlockCannotQueueNewcomers`, `TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase`, `TestAFifthOfTheVotesMoveItLittle`.
+Still failing: `TestAFifthWhoLieWithinTheBandsMoveItByUnderATenth`.

@@ -1,9 +1,12 @@
-# sec-40: Parents that all withhold manifests at once cost segments
+# sec-40: Parents that all withheld manifests at once cost segments
 
-**Showed.** Now and then a segment or a few, and for a while the upper layers and some of the upload. [The older entry](manifest-withholding.md) has the figures.
+**Showed.** In a third of the runs of a script, a segment or two. [The older entry](manifest-withholding.md) has more.
 
-**Cause.** Until a tracker answers, that looks like a choked uplink, and a choked viewer does not dial.
+**Cause.** Until a tracker answers, that looks like a choked uplink. The answer discredited the parents, but the verdict that rested on them stood for 4 s more.
+And a viewer that was reaching out drew one contact each half second, which was mostly one of those same parents.
 
-**Tried.** Nothing.
+**Mended.** A verdict is withdrawn once both of its witnesses are discredited. A viewer draws until it has a contact that it can dial.
 
-**Test.** `TestAViewerWhoseParentsAllWithholdManifestsLosesNothing`, which fails.
+**Cost.** None in pictures. It still dismisses its children and falls to the base for some seconds, before the tracker answers.
+
+**Test.** `TestAViewerWhoseParentsAllWithholdManifestsLosesNothing`.

@@ -4,13 +4,18 @@
 
 **Cause.** Every offer went by a count of the children. And each copy that a liar took put the block further back in the origin's queue, until an honest child's request was refused.
 
-**Mended.** The children who came first are *owed* each late block of the base that they need, whatever the rest say (`seeder/owed.go`). There are as many as could have the whole base from 65% of the upload:
-97 at 60 Mbps. Only three copies count against the base in the origin's queue; with none, a mesh lost more segments after a jump in the numbers. On real processes the same flood now costs no segment and no layer.
+**Mended.**
 
-**Cost.** Liars among those children can each draw the whole base, which the upper layers pay for.
+- *Turns* (`seeder/turns.go`). Children who pass blocks on need one copy between them, so each needs less than one who keeps them. When the base is sent again, the child that has claimed least goes first.
+  So the honest have their part of the upload, in blocks that they lack. A new child is presumed to have claimed what is usual, so a new address gains nothing.
+- The children who came first are *owed* each late block of the base that they need (`seeder/owed.go`). There are as many as could have the whole base from a third of the upload: 50 at 60 Mbps, and none under 4.8.
+- Only three copies count against the base in the origin's queue; with none, a mesh lost more segments after a jump in the numbers.
 
-**Left.** An origin that could owe fewer than twelve, which is one under 7.4 Mbps with the default base, owes none. Owing the first three of twelve was tried: when they are liars
-they take half of the upload, and seven liars then did more harm than before. Liars who come first are [sec-34](sec-34.md).
+An origin that can send six copies of the base now gets it to three honest children among nine liars.
 
-**Test.** `TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromTheRest`, `TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack`, `TestFalseNeedsFromAHundredNetworksCannotTakeThePicture`, `make floods`.
-Still failing: `TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromASmallOriginsOthers`.
+**What lost.** Owing 65% of the upload, with no turns: it left too little when the first were liars. Owing anyone at an origin of six copies, for the same reason.
+
+**Cost.** Liars can draw the base again and again, which the upper layers pay for. The honest children's part of the upload must come to one copy of the base: see [sec-34](sec-34.md).
+
+**Test.** `TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromASmallOriginsOthers`, `TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromTheRest`, `TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack`,
+`TestFalseNeedsFromAHundredNetworksCannotTakeThePicture`, `make floods`.

@@ -14,6 +14,6 @@
 | `BenchmarkSiege` | It now asserts. What a hundred addresses can do is an expected failure: [K42](K42.md). |
 | `make bench-relay` | Its loads are unchanged. An overloaded relay has tests of its own: [relay-3](relay-3.md). |
 | The tide's liars | Lies on a freely drawn graph are an expected failure: [sec-39](sec-39.md). |
-| `TestFalseNeedsCannotKeepTheBase…` | Its limits are the same. More liars have tests of their own, and at a small origin an expected failure: [sec-9](sec-9.md). |
+| `TestFalseNeedsCannotKeepTheBase…` | Its limits are the same. More liars have tests of their own: [sec-9](sec-9.md). |
 | `TestNoStrangerStopsTheMatch` | `prying-offers` is mended ([test-2](test-2.md)). The attackers still run under `nice`. |
 | The tests of a slow path | Restored: they require a picture ([time-6](time-6.md)). |
