@@ -86,6 +86,8 @@ func (b *addressBook) nextParent(rng *rand.Rand) (contact, bool) {
 // forgetNamed forgets those whom it would have asked first.
 func (b *addressBook) forgetNamed() { b.suppliers, b.audience = nil, nil }
 
+func (b *addressBook) forgetWitnesses() { b.witnesses = nil }
+
 // shun avoids a node for a while. The origin is too valuable for that, and cannot be impersonated.
 func (b *addressBook) shun(now mesh.Time, addr mesh.Addr) {
 	if addr != mesh.Origin && !b.shunned.has(now, addr) {

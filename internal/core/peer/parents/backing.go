@@ -26,6 +26,8 @@ const (
 // Gave notes the size of a block that it has delivered.
 func (q *Parent) Gave(bytes int) { q.rate += float64(bytes) / backingMemory.Seconds() }
 
+func (q *Parent) fade(keep float64) { q.rate *= keep }
+
 // backing is the part of the share that it claims which it has lately delivered, in bytes a second.
 func (q *Parent) backing() float64 { return min(q.rate, q.report.Share) }
 
@@ -37,7 +39,7 @@ func (t *Table) Weigh(now mesh.Time, base float64) {
 	var room [Max]*Parent
 	voters, half := room[:0], 0.0
 	for _, q := range t.All() {
-		if q.rate *= keep; q.report.Supply > 0 && !q.Queued() {
+		if q.fade(keep); q.report.Supply > 0 && !q.Queued() {
 			voters, half = append(voters, q), half+q.backing()/2
 		}
 	}
