@@ -15,7 +15,7 @@ const (
 	doubtGain  = 0.1
 	firstDoubt = 0.4
 	// Needs cost nothing to claim, so those of a child that already takes over
-	// believedGreed fair shares of the video that the uplink carries go unheard.
+	// believedGreed fair shares of the uplink go unheard.
 	believedGreed = 1.5
 	// The eldest is the child that has served longest, of those that claim upload for eldestCopies of the base.
 	eldestCopies = 8
@@ -45,8 +45,7 @@ func trust(c *serving.Child) float64 { return (1 - c.Doubt) * (1 - c.Doubt) * (1
 // The eldest may always have the base, though in a crowd that is over its share: it may be all that the others have.
 // So may one that has claimed little: what else it takes was the origin's own choice.
 func (s *Seeder) believed(c *serving.Child, sd *seed, piece int) bool {
-	return sd.LayerOf(piece) == 0 && (sd.Copies(piece) == 0 || c == s.eldest || s.claimed(c) < modestShare) ||
-		s.server.Greed(c)*s.up.Rate() <= believedGreed*s.up.Goodput()
+	return sd.LayerOf(piece) == 0 && (sd.Copies(piece) == 0 || c == s.eldest || s.claimed(c) < modestShare) || s.server.Greed(c) <= believedGreed
 }
 
 // lags reports whether a child needs a base block that is late.

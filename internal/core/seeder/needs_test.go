@@ -167,7 +167,7 @@ func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T)
 func TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromASmallOriginsOthers(t *testing.T) {
 	falseNeeds(t, smallOrigin, 7, 4*time.Second, 4)
 	falseNeeds(t, smallOrigin, 8, 4*time.Second, 4)
-	falseNeeds(t, smallOrigin, 8, 3*time.Second, 32) // the first segments are slower, before anyone has claimed much
+	falseNeeds(t, smallOrigin, 8, 2*time.Second, 32) // the first segments are slower, before anyone has claimed much
 	falseNeeds(t, smallOrigin, 9, 2*time.Second, 8)
 }
 

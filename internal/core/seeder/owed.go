@@ -16,11 +16,19 @@ const (
 	leastOwed = 4
 )
 
+// owable returns how many children can be owed the base.
+func (s *Seeder) owable() int {
+	if places := int(owedShare * s.cfg.Upload / s.cfg.Format.Rate(1)); places >= leastOwed {
+		return places
+	}
+	return 0
+}
+
 // offerWhatIsOwed offers each late block of the base to all who need it, of as many children as can be owed it.
 // They are those who came first, which cannot be claimed, and no more of a source than it counts for.
 func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
-	places := int(owedShare * s.cfg.Upload / s.cfg.Format.Rate(1))
-	if s.lagging == 0 || places < leastOwed {
+	places := s.owable()
+	if s.lagging == 0 {
 		return
 	}
 	seated := map[mesh.Source]int{}

@@ -5,6 +5,9 @@ package seeder
 // goes first. The honest then have their part of the upload, all of it in blocks that they lack, whoever came first.
 
 import (
+	"slices"
+
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 )
@@ -12,6 +15,8 @@ import (
 const (
 	// A child keeps a turn that it has drawn unless it has had claimSlack bases more than another.
 	claimSlack = 0.25
+	// With urgentLeft of its delay to go, a block cannot be counted on to come from the mesh.
+	urgentLeft = 0.3
 	// Claims of up to modestShare are believed of anyone, on top of a fair share of the other offers.
 	modestShare = believedGreed - 1
 )
@@ -57,12 +62,13 @@ func (sd *seed) wants(c *serving.Child) stream.Set {
 }
 
 // inTurn returns the offer to make in place of one that a child has drawn by its need of the base.
-// No turn is kept for one that has had its fair share.
-func (s *Seeder) inTurn(c *serving.Child, sd *seed, piece int) (*serving.Child, *seed, int) {
-	least := had(c) - claimSlack
+// No turn is kept for one that has had its fair share. An urgent block makes way only for another:
+// some children can reach nobody else, and need more than their share.
+func (s *Seeder) inTurn(now mesh.Time, c *serving.Child, sd *seed, piece int) (*serving.Child, *seed, int) {
+	least, onlyUrgent := had(c)-claimSlack, s.urgent(now, sd)
 	for _, other := range s.server.Children() {
-		if had(other) < least && s.claimed(other) < 1 {
-			if needed, p := s.neediest(other); needed != nil {
+		if had(other) < least && s.claimed(other) < 1 && (s.owable() > 0 || s.crowdedOut(other)) {
+			if needed, p := s.neediest(now, other, onlyUrgent); needed != nil {
 				c, sd, piece, least = other, needed, p, had(other)
 			}
 		}
@@ -70,16 +76,44 @@ func (s *Seeder) inTurn(c *serving.Child, sd *seed, piece int) (*serving.Child, 
 	return c, sd, piece
 }
 
+func (s *Seeder) urgent(now mesh.Time, sd *seed) bool {
+	return float64(sd.due-now) < urgentLeft*float64(s.cfg.Format.Delay)
+}
+
 // neediest returns the block that a child should be sent, if any. It is the one that has waited longest since
 // it was offered to anyone, or friends would each be sent the same before they had heard that one of them has it.
-func (s *Seeder) neediest(c *serving.Child) (best *seed, bestPiece int) {
+func (s *Seeder) neediest(now mesh.Time, c *serving.Child, onlyUrgent bool) (best *seed, bestPiece int) {
 	for i := range s.seeds {
 		sd := &s.seeds[i]
+		if onlyUrgent && !s.urgent(now, sd) {
+			break
+		}
 		for piece := range sd.wants(c).All() {
-			if s.believed(c, sd, piece) && (best == nil || sd.pieces[piece].last < best.pieces[bestPiece].last) {
+			older := best == nil || sd.pieces[piece].last < best.pieces[bestPiece].last
+			if older && s.believed(c, sd, piece) && (s.owable() > 0 || s.urgent(now, sd) || !s.withItsLike(c, sd, piece)) {
 				best, bestPiece = sd, piece
 			}
 		}
 	}
 	return best, bestPiece
+}
+
+// crowdedOut reports whether those who claim more than a child are enough to take every copy of the base. Otherwise
+// it is heard soon enough, and at a small origin its turn might be taken from one that can reach nobody else.
+func (s *Seeder) crowdedOut(c *serving.Child) bool {
+	copies := s.cfg.Upload / s.cfg.Format.Rate(1)
+	for _, other := range s.server.Children() {
+		if had(other) > had(c)+claimSlack {
+			copies--
+		}
+	}
+	return copies <= 0
+}
+
+// withItsLike reports whether a block has gone to a child that claims no more than this one. It is then
+// probably on its way, as most that are needed are, and an origin that is too small to owe the base cannot afford to send those again.
+func (s *Seeder) withItsLike(c *serving.Child, sd *seed, piece int) bool {
+	return slices.ContainsFunc(s.server.Children(), func(other *serving.Child) bool {
+		return had(other) <= had(c)+claimSlack && other.Offer(sd.seq).Pieces.Has(piece)
+	})
 }
