@@ -26,6 +26,15 @@ func (p *Peer) cover() float64 { return p.tide.Supply() / p.window.Format().Rate
 
 func (p *Peer) room() admission.Room { return p.gate.Room(p.tide.Guess() / p.window.Format().Rate(1)) }
 
+// ownRoom is no more than a newcomer's own links imply. In a rush the votes are seconds
+// behind, and a crowd that went back for a whole delay on their word would lose what follows.
+func (p *Peer) ownRoom() admission.Room {
+	if implied := p.parents.ImpliedSupply(); implied > 0 && !p.playout.Started() {
+		return min(p.room(), admission.Room(implied/p.window.Format().Rate(1)))
+	}
+	return p.room()
+}
+
 // starting reports whether the viewer is hurrying to its first picture.
 func (p *Peer) starting(now mesh.Time) bool {
 	return !p.playout.Started() && now-p.joined < p.window.Format().Delay/2 && p.room().Roomy()
@@ -41,7 +50,7 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 
 func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 	return quality.Viewer{
-		Room: p.room(), Queued: p.aim() == 0, EverQueued: p.gate.EverQueued(),
+		Room: p.ownRoom(), Queued: p.aim() == 0, EverQueued: p.gate.EverQueued(),
 		Starting: p.starting(now), Started: p.playout.Started(), Watching: p.playout.Watching(),
 		Introduced: p.trackers.Introduced(), CutOff: p.tide.CutOffAt(),
 	}

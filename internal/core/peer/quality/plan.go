@@ -117,9 +117,12 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 	if v.settling() {
 		replan = settleAge
 	}
+	// A newcomer may have chosen its oldest segments before any parent had spoken. It thinks again, up to the first that is well under way.
+	rash := !v.Started && !v.EverQueued
 	for slot := range p.window.All() {
 		aim := p.window.Aim(slot.Seq)
-		if v.Queued || aim == 0 && goBack || p.clock.Age(now, slot.Manifest) < replan {
+		rash = rash && (aim == 0 || window.Progress(slot, 0) < halfDone)
+		if v.Queued || rash || aim == 0 && goBack || p.clock.Age(now, slot.Manifest) < replan {
 			aim = p.AimFor(now, v, slot.Manifest)
 		} else {
 			for aim = min(aim, most); aim > p.layers && window.Progress(slot, aim-1) < halfDone; {
