@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | K15 | 4006783 | A base of 173 kbit/s in segments of 250 ms, at a cover of 1.66: 130 of 142 are under 99%. Each block is a packet or two, so headers and adverts take up to half of what is sent, and the video that can be sent covers the base only 1.1 to 1.3 times. | `TestSimulatedThinStreamInShortSegmentsHoldsAtACoverOf166` |
 | K16 | 5101535, 4000955 | Half of the viewers, with most of the upload, are behind strict NATs. What can reach them covers their base at most 1.3 times, so they cannot be owed it. But the slow viewers whom anyone can reach lose it too. Tried: a viewer whose own links are short, and who skips, joins the queue for a time that doubles. The slow viewers then did worse, since those who were queued passed on less. | `TestSimulatedFastViewersBehindStrictNATsCostTheRestNoBase` |
-| K19 | 4000728, 16520 | Everyone arrives at once, among liars, and 1 to 18 miss a few segments. Before base-4 it was 44 to 51. | `TestSimulatedOpeningRushGetsTheBase` |
+| K19 | 4000728, 16520 | Everyone arrives at once, among liars, and a few miss some segments. It has [its own entry](K19.md). | `TestSimulatedOpeningRushGetsTheBase` |
 
 Of 750 fresh seeds (500 from 6,100,001 and 250 from 6,200,001), which also draw narrow downloads and short outages at short delays, 96 fail. In 90 the base is missed with upload to spare; those were not sorted by cause.
 Two have violations. In 6100271 a viewer plays 309 ms early with segments of 250 ms, probably as in [time-6](time-6.md). In 6200032 an origin that crashes twice in 4 s announces three segments

@@ -10,7 +10,7 @@ Twelve viewers now keep the picture among 30 liars at 4 Mbps, 100 at 12 and 300 
 
 **Cost.** Liars can fill the origin to 15% of its upload in upkeep. One more flag in Subscribe.
 
-**Left.** Liars on more networks than the origin can afford places (21 for each Mbps, and 400 at most), or so many that the honest children's part of its upload is under one copy of the base.
+**Left.** Liars on more networks than the origin can afford places (21 for each Mbps, and 400 at most), or so many that the honest children's part of its upload is under about one and a half copies of the base.
 To the origin, twelve liars who say that they feed each other are the same as the audience, so it can only divide its upload among all who might be. Tickets make a place cost something.
 
 **Test.** `TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces`, `TestLiarsWhoComeFirstGainNothingByAnyTrick`. Still failing: `TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture`.
