@@ -28,7 +28,7 @@ func (w *world) startEncoder() {
 	}
 	w.note(event{Kind: newFeed})
 	w.start(routerHost, "encoder", 0, ignore, "encode", "test", "--size", "320x180", "--fps", strconv.Itoa(framesEach),
-		"--preset", "ultrafast", "--token", token, "--origin", "http://"+tapAddress)
+		"--preset", "ultrafast", "--token", token, "--origin", "http://"+tapAddress, "--receipts", "/run/receipts")
 }
 
 func (w *world) killEncoder() { w.signal(killed, routerHost) }

@@ -30,7 +30,7 @@ func startLayermesh(t *testing.T, origin []string) func(int) string {
 		command: slices.Concat(origin, []string{bin, "origin", "--data", data, "--listen", originIP + ":8080"})}
 	b.start()
 	start(t, nil, slices.Concat(origin, []string{bin, "encode", "--token-file", filepath.Join(data, "ingest.token"),
-		"--size", "384x216", "--sound-kbps", fmt.Sprint(soundKbps), camera, "--", "-f", "lavfi"})...)
+		"--receipts", t.TempDir(), "--size", "384x216", "--sound-kbps", fmt.Sprint(soundKbps), camera, "--", "-f", "lavfi"})...)
 	return func(int) string { return b.link }
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 func (o *origin) encode(args ...string) {
-	start(o.t, exec.Command(layermesh, slices.Concat([]string{"encode", "--origin", o.admin, "--token-file", o.token}, args)...))
+	start(o.t, exec.Command(layermesh, slices.Concat([]string{"encode", "--origin", o.admin, "--token-file", o.token, "--receipts", o.t.TempDir()}, args)...))
 }
 
 // before runs a script in each of the tab's pages, before the page's own.

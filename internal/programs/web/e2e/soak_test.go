@@ -131,7 +131,7 @@ func (s *soak) startSwarm() (halftime func()) {
 
 func (s *soak) startBroadcast() (visit func()) {
 	o := startOrigin(s, small, 4, usualDelay)
-	encode := exec.Command(layermesh, "encode", "test", "--origin", o.admin, "--token-file", o.token, "--size", "320x176")
+	encode := exec.Command(layermesh, "encode", "test", "--origin", o.admin, "--token-file", o.token, "--receipts", o.t.TempDir(), "--size", "320x176")
 	start(s, encode)
 	join := func() *exec.Cmd {
 		cmd := exec.Command(layermesh, "watch", o.link.String(), "--quiet", "-o", "-")
