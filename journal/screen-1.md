@@ -17,7 +17,21 @@ early.
 **Cost.** A browser has 0.15 s less in which to fetch a segment. One that falls behind now jumps, where it used to stay behind. Only Chromium and, once,
 Firefox 153 have been measured, with no real sound card. See [screen-10](screen-10.md) for slow sound, and [screen-11](screen-11.md) for a busy tab.
 
-**Still open.** A browser that was stopped draws the picture or two that it had ready before any script runs: one did after five freezes of six.
-After a skip, a busy Chromium may also draw one leftover picture before the seek takes hold. Only drawing every picture from a script could prevent that,
-at the cost of picture-in-picture and the browser's captions, and it was not tried. `TestNotEvenOnePictureIsLateAfterAFreeze` is expected to fail. The other tests
-excuse three pictures for each stall that the page measured, and three more.
+**Still open, and no page can close it.** A browser that was stopped draws the picture or two that it had ready before any script runs: one did after five freezes
+of six. `TestNotEvenOnePictureIsLateAfterAFreeze` is expected to fail. Holding less in the video is no help, since any picture is late after a long enough freeze. And whatever
+decides that a picture may be shown, the freeze can come between that and the screen.
+
+Three gates were tried in their best case, with no video to decode: a page that draws nothing but the time at which it draws, 30 times a second. Chromium was stopped for 0.6 s, 200 times
+for each, and Xvfb's screen was read from outside it.
+
+| the picture is drawn | freezes after which one appeared 0.6 s late |
+| --- | --- |
+| on a canvas, by the page | 10 |
+| the same, and the compositor hides it unless the page renews an animation | 10 |
+| on a desynchronized canvas, by a worker | 5 |
+
+So a canvas would make it rare, and never more than one picture, but not end it. It was not adopted: every picture would pass through a script, beside a peer that keeps
+the page busy, and the browser's own full screen and picture-in-picture would go round it.
+
+The other tests excuse three pictures for each stall that the page measured, and three in all for stalls that it could not, if the video ran straight on to them. After a start, a skip, a
+pause or [a seek](screen-12.md) they excuse no other.

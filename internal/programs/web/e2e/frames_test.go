@@ -24,8 +24,9 @@ const (
 	// A picture is on time from a segment before it is due until mostLate seconds after.
 	mostLate, mostEarly = 0.1, 1.0
 	// A browser that has been kept off the processor draws the pictures that it had ready, before any script can stop it.
-	// So many may be late each time, within so many ms, and as many in all for stalls that the page did not share in.
-	unstoppable, recovery = 3, 100
+	// So many may be late each time, within so many ms. The page cannot see a stall of the sound or of the pictures alone, so as many
+	// in all may be late that come within unbroken ms of the picture before them. None may after a start, a skip, a pause or a seek.
+	unstoppable, recovery, unbroken = 3, 100, 300
 )
 
 // film opens a link, and has frames.js note what is shown.
@@ -54,6 +55,12 @@ type frame struct {
 
 func (f frame) String() string { return fmt.Sprintf("%d+%.2f by %.2f s", f.Seq, f.Into, f.late) }
 
+// follows reports whether the video ran on to this picture from another.
+func (f frame) follows(before frame) bool {
+	gone := 1000 * (float64(f.Seq-before.Seq) + f.Into - before.Into)
+	return f.At-before.At < unbroken && gone < f.At-before.At
+}
+
 // frames returns every picture so far.
 func (b tab) frames(o *origin) []frame {
 	frames, dues := eval[[]frame](b, "presented"), o.dueTimes()
@@ -73,12 +80,15 @@ func (b tab) wantOnTime(o *origin) {
 		excused  int
 	}
 	frames, stalls := b.frames(o), eval[[]*stall](b, "stalls")
-	for _, f := range frames {
+	unseen := 0
+	for n, f := range frames {
 		if all = append(all, f.late); f.late <= mostLate && f.late >= -mostEarly {
 			continue
 		}
 		if i := slices.IndexFunc(stalls, func(s *stall) bool { return s.From < f.At && f.At < s.To+recovery && s.excused < unstoppable }); i >= 0 {
 			stalls[i].excused++
+		} else if unseen < unstoppable && n > 0 && f.follows(frames[n-1]) {
+			unseen++
 		} else {
 			wrong = append(wrong, f)
 		}
@@ -86,8 +96,8 @@ func (b tab) wantOnTime(o *origin) {
 	if len(all) == 0 {
 		b.Fatal("no picture was shown")
 	}
-	b.Logf("%d pictures, late by %.3f s in the median and %.3f at most; %d not on time, with %d stalls", len(all), median(all), slices.Max(all), len(wrong), len(stalls))
-	if len(wrong) > unstoppable || median(all) > mostLate {
+	b.Logf("%d pictures, late by %.3f s in the median and %.3f at most; %d not on time, with %d stalls", len(all), median(all), slices.Max(all), len(wrong)+unseen, len(stalls))
+	if len(wrong) > 0 || median(all) > mostLate {
 		b.Errorf("these were not on time: %q", wrong[:min(len(wrong), 20)])
 	}
 	b.insist(`reported.every((s, i) => s.seq == handed[i].Seq) && reported.length >= handed.length - 2`,
