@@ -9,14 +9,15 @@ And it took a start to be over when `currentTime` moved. Chromium's sets off at 
 So the page learnt that starts were quick, found itself late, and sought again, twice a second.
 
 **Mended.** The page tells the peer how far ahead it needs segments (`Peer.SetLead`), from the times that it has learnt. A start is over when the video has moved
-0.2 s. One that is too slow is given up before it is late, and the next is allowed up to 0.2 s more. What a seek really took is not forgotten when it succeeds.
+0.5 s: 0.2 s was tried, and PulseAudio's buffers can be longer. One that is too slow is given up as soon as it is seen to be late, and the next is allowed up to 0.2 s more. What a seek really took is not forgotten when it succeeds.
 
 **Tests.** In virtual time, which also holds every picture to 100 ms: `TestThereIsAPictureThoughStartingTakesAWholeSegment`,
 `TestThereIsAPictureOnEveryMixOfSlowSoundAndSlowSeeks` and `TestThereIsAPictureThoughHeadphonesHoldTheSoundAllTheWhile`. In Chromium,
-`TestASlowComputerIsHandedItsSegmentsSooner`. `BenchmarkHeadphones`, in `make bench-video`, plays through PulseAudio at 0.15, 0.3 and 0.7 s: two or three seeks in all, and nothing late.
+`TestASlowComputerIsHandedItsSegmentsSooner`. `BenchmarkHeadphones`, in `make bench-video`, plays through PulseAudio at 0.15, 0.3 and 0.7 s. In three runs of each, nothing was late or lost after the first eight segments.
 
 **Cost.** Such a computer has less time to fetch each segment, by as much as it is slow, and its `layermesh:segment` events come that much sooner. It shows the
 cued picture, still, for as long as its sound takes to start, which may be over a segment early. Learning takes a segment or so for each 0.2 s. A segment of which
 under 0.2 s was shown is reported `late`.
 
-**Limits.** The peer gives no more than a quarter of the delay. With the usual 8 s, a seek and a start must together take under about 1.7 s. No real headset has been tried.
+**Limits.** The peer gives no more than a quarter of the delay. With the usual 8 s, a seek and a start must together take under about 1.7 s. Buffers of sound over 0.1 s long hide
+a late start from the page, so it may show late pictures while it learns: 17, in one of those nine runs. Buffers of over 0.5 s would keep it from learning. No real headset has been tried.

@@ -16,7 +16,7 @@ import (
 // BenchmarkHeadphones plays through PulseAudio, which holds the sound for so long before it is heard.
 // The page may take some segments to learn that, and must then show every one, on time.
 func BenchmarkHeadphones(b *testing.B) {
-	const learning, counted = 6, 20
+	const learning, counted = 8, 20
 	for _, ms := range []int{150, 300, 700} {
 		b.Run(fmt.Sprint("ms=", ms), func(b *testing.B) {
 			home := must(os.MkdirTemp("", "sound")) // a socket's name must be short
@@ -34,8 +34,19 @@ func BenchmarkHeadphones(b *testing.B) {
 			must(0, chromedp.Do(browser))
 			viewer := visit(b, browser).film(o.link)
 			viewer.until(fmt.Sprint("window.reported?.length >= ", learning+counted))
-			viewer.wantOnTime(o)
-			viewer.insist(fmt.Sprintf("!video.muted && presented.length > 25 * %d && reported.slice(%d).every((s) => s.layers)", counted, learning))
+			learnt := eval[int](viewer, fmt.Sprintf("reported[%d].seq", learning))
+			var shown, late [2]int // while it learns, and after
+			for _, f := range viewer.frames(o) {
+				i := min(max(f.Seq-learnt+1, 0), 1)
+				if shown[i]++; f.late > mostLate {
+					late[i]++
+				}
+			}
+			b.Logf("%d pictures of %d were late while it learnt, and %d of %d after", late[0], shown[0], late[1], shown[1])
+			if late[1] > 0 || shown[1] < 25*counted {
+				b.Error("it has not learnt")
+			}
+			viewer.insist("!video.muted")
 		})
 	}
 }

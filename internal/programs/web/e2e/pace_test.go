@@ -38,7 +38,8 @@ const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buf
 	for (; now < end; now += step) {
 		while (all[come].due - Math.min(pace.lead(length), 2) + heldUp <= now) come++;
 		const moves = rate && now >= movesAt && !video.seeking && !(now > 3 && now < spell) && now % 8 >= falters && at + standing < all[come].start;
-		if (moves || (at && !video.seeking && now < soughtAt + step)) latest = Math.max(latest, now - all[0].due - (at - all[0].start));
+		const told = buffer < 0.1 || now > end - counted; // a huge buffer hides a late start from the page, until it has learnt
+		if (told && (moves || (at && !video.seeking && now < soughtAt + step))) latest = Math.max(latest, now - all[0].due - (at - all[0].start));
 		if (moves) at += rate * step;
 		if (now >= next) next = now + pace.steer(now, all.slice(0, come).filter((s) => now < s.due + length + LATE));
 		if (now > end - counted && pace.running) running += step;
@@ -119,6 +120,7 @@ func TestThereIsAPictureThoughHeadphonesHoldTheSoundAllTheWhile(t *testing.T) {
 		for _, standing := range []float64{0.2, 0.3, 0.5, 0.8, 1.2} {
 			b.wantRunning(length, fmt.Sprint("buffer: 0.03, standing: ", standing))
 		}
+		b.wantRunning(length, "buffer: 0.35, standing: 0.7")
 	}
 }
 

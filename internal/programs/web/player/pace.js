@@ -17,9 +17,9 @@ const TICK = 0.04;
 // A seek takes KEY_SEEK or more to a segment's first picture, and from SEEK to LONGEST_SEEK to any other. It does not end without IN_HAND beyond.
 // The time allowed for one is doubled when it was too little, though for a first picture by no more than KEY_STEP, since segments can come only so soon.
 const KEY_SEEK = 0.05, KEY_STEP = 0.2, SEEK = 0.15, LONGEST_SEEK = 5, IN_HAND = 0.25;
-// The sound takes about START to begin, and longer in wireless headphones. It surely has once the video has MOVED:
-// Chromium's currentTime sets off at once, for as long as a buffer of sound lasts, and only then waits for it to be heard.
-const START = 0.08, MOVED = 0.2;
+// The sound takes about START to begin, and longer in wireless headphones. Chromium's currentTime sets off at once, for as long as a buffer of
+// sound lasts, and only then waits for it to be heard. So it has begun once the video has MOVED, unless the buffers are huge, and surely once it has SETTLED.
+const START = 0.08, MOVED = 0.2, SETTLED = 0.5;
 // Segments are wanted LEAD before they are due, since the decoders work ahead. A slow computer wants them sooner, which leaves less time to
 // fetch them. So it asks for over EASY_LEAD only if it could reach no picture otherwise, with SPARE for a segment that is handed over slowly.
 export const LEAD = 0.4;
@@ -48,7 +48,8 @@ export class Pace {
 
   // reached reports whether the video has run into a segment, or through it, since it was last let go.
   reached({ start, length }) {
-    return this.running && this.#cue < start + length && start < this.#video.currentTime;
+    const at = this.#video.currentTime;
+    return (this.running || (this.starting && at - this.#cue > MOVED)) && this.#cue < start + length && start < at;
   }
 
   // lead returns how long before they are due this computer needs segments of that length.
@@ -109,10 +110,10 @@ export class Pace {
   }
 
   #awaitStart(now, moved, late) {
-    // A start is given up before it could show anything late. How much longer it needed is then unknown,
+    // A start is given up as soon as it is seen to be late. How much longer it needed is then unknown,
     // so the next is allowed twice as long, unless that could make it too early.
     const waited = now - this.#releasedAt, most = this.#startTime + Math.min(this.#startTime + LATE + EARLY, TOO_EARLY);
-    if (moved > MOVED) [this.#phase, this.#startTime] = ["running", Math.min(Math.max(waited - moved, 0), most)];
+    if (moved > SETTLED) [this.#phase, this.#startTime] = ["running", Math.min(Math.max(waited - moved, 0), most)];
     else if (late > LATE) (this.#startTime = most), this.hold();
   }
 
