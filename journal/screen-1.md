@@ -33,5 +33,5 @@ for each, and Xvfb's screen was read from outside it.
 So a canvas would make it rare, and never more than one picture, but not end it. It was not adopted: every picture would pass through a script, beside a peer that keeps
 the page busy, and the browser's own full screen and picture-in-picture would go round it.
 
-The other tests excuse three pictures for each stall that the page measured, and three in all for stalls that it could not, if the video ran straight on to them. After a start, a skip, a
-pause or [a seek](screen-12.md) they excuse no other.
+The other tests excuse three pictures for each stall that the page measured, and three in all for stalls that it could not see, of under 0.3 s, if the video ran straight on to them.
+They excuse no other: none that [it sought](screen-12.md), or had left over from a skip or a pause.

@@ -25,8 +25,8 @@ const (
 	mostLate, mostEarly = 0.1, 1.0
 	// A browser that has been kept off the processor draws the pictures that it had ready, before any script can stop it.
 	// So many may be late each time, within so many ms. The page cannot see a stall of the sound or of the pictures alone, so as many
-	// in all may be late that come within unbroken ms of the picture before them. None may after a start, a skip, a pause or a seek.
-	unstoppable, recovery, unbroken = 3, 100, 300
+	// in all may be late by under unseenStall seconds, if the video ran on to them. None may that it sought, or had left over from a break.
+	unstoppable, recovery, unseenStall = 3, 100, 0.3
 )
 
 // film opens a link, and has frames.js note what is shown.
@@ -57,8 +57,8 @@ func (f frame) String() string { return fmt.Sprintf("%d+%.2f by %.2f s", f.Seq, 
 
 // follows reports whether the video ran on to this picture from another.
 func (f frame) follows(before frame) bool {
-	gone := 1000 * (float64(f.Seq-before.Seq) + f.Into - before.Into)
-	return f.At-before.At < unbroken && gone < f.At-before.At
+	gone := float64(f.Seq-before.Seq) + f.Into - before.Into
+	return gone > 0 && gone < unseenStall && f.late > 0 && f.late-max(before.late, 0) < unseenStall
 }
 
 // frames returns every picture so far.
