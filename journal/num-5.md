@@ -12,4 +12,4 @@ otherwise that takes a lone tracker's. Where there are lone trackers, a viewer c
 **Tests.** `TestAReplayHidesNoStandbysTurn`, `TestAViewerCannotVouchForAStandbyThatHasGone`, `TestStandbyTakesOverFromASilentFeed`, `TestOnlyATrackerThatRemembersSparesALostDiskItsGap`,
 `TestOldDiskReusesNoNumber`, `TestOldManifestBoundsNumbersAfterSeveralRecoveries`, `TestALateWitnessStopsTheHarmAtOnce`, `TestAReplayOfAConflictThatIsOverCostsNothing`.
 
-**Open.** An image, or an old disk on a clock that was set back, with no witness in time. [No rule can tell](one-rule-for-signing.md#what-no-rule-can-mend) those from a crash. Two cases of `TestOldDiskReusesNoNumber` are expected to fail. So are two of `TestAReplayHidesNoStandbysTurn`: an image with no honest witness in time, and a lost disk whose lone tracker was cut off with the encoder. What was reused before the witness came is still played, and viewers who held the first video do not report the second. HLS gives the two contents [two addresses](relay-2.md).
+**Open.** An image, or an old disk on a clock that was set back, with no witness in time. [No rule can tell](one-rule-for-signing.md#what-no-rule-can-mend) those from a crash. Two cases of `TestOldDiskReusesNoNumber` are expected to fail. So are three of `TestAReplayHidesNoStandbysTurn`: an image with no honest witness in time, a lost disk whose lone tracker was cut off with the encoder, and one that is lost as a standby waits for its first answer. What was reused before the witness came is still played, and viewers who held the first video do not report the second. HLS gives the two contents [two addresses](relay-2.md).

@@ -389,6 +389,19 @@ func TestAReplayHidesNoStandbysTurn(t *testing.T) {
 			s.hand(11)
 		}
 	})
+	t.Run("a blank disk at once, and a standby that never had its first answer", func(t *testing.T) {
+		if !known.Bug(t, "num-5", `number 11 was signed twice`) {
+			s := newStudio(t)
+			s.feed(1, 10)
+			stale := s.acked
+			s.handAt(112, 12*second)
+			s.acked, s.disk = stale, &store.Mem{}
+			s.restart()
+			s.origin.Witness(s.now, s.signed[10])
+			s.now += listenFor
+			s.hand(11)
+		}
+	})
 	t.Run("an image, and a standby that came later", func(t *testing.T) {
 		if !known.Bug(t, "num-5", `number 11 was signed twice`) {
 			s, image := cutOff(t)
