@@ -14,3 +14,6 @@ and an open broadcast can still be reached by an alias. The example serves only 
 It used to warn and answer to all of the link's servers of its kind, which let in a false one that the broadcaster had listed. Now it refuses to start, unless only one is listed besides the origin, or one is listed by an IP address and
 port of its own. Names are not looked up, since a false server's owner could point its name here for a moment.
 See `TestAServerThatIsNotToldItsAddressDoesNotAnswerToAnothers` and `TestAServerFindsItsAddressByItsInterfacesOrRefusesToStart`.
+
+**Later.** The origin's own tracker was to be left out of that choice, but was looked for by the page's address, which a link that has been read does not hold. So the package's only lone tracker refused to start,
+as `make test-deb` showed. The first in the link is left out now (`TestTheOnlyLoneTrackerNeedsNoAddress`).

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -33,5 +34,18 @@ func TestAServerFindsItsAddressByItsInterfacesOrRefusesToStart(t *testing.T) {
 	}
 	if got, err := (&portFlags{Listen: ":1"}).own(listed, trackerPort); err == nil || !strings.Contains(err.Error(), "--address") {
 		t.Errorf("it answers to %q: %v", got, err)
+	}
+}
+
+// As the package starts it: with the link alone, in which it has a name that is not looked up.
+func TestTheOnlyLoneTrackerNeedsNoAddress(t *testing.T) {
+	const trackers = "/#name=final&tracker=https://live.example.org&tracker=http://lone.example.org:8082&key="
+	for _, page := range []string{"https://live.example.org", "https://cdn.example.org"} {
+		ctx, stop := context.WithCancel(t.Context())
+		stop()
+		tracker := trackerCmd{Link: page + trackers + strings.Repeat("A", 43), UploadMbps: 60, Port: portFlags{Listen: "127.0.0.1:0"}}
+		if err := tracker.Run(ctx); err != nil {
+			t.Errorf("with the page at %s: %v", page, err)
+		}
 	}
 }

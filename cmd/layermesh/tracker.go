@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"os"
-	"slices"
 
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
@@ -27,8 +26,11 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 		return err
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	// The one that serves the page is the origin's own.
-	own, err := c.Port.own(slices.DeleteFunc(link.Trackers, func(a string) bool { return a == link.Page && len(link.Trackers) > 1 }), trackerPort)
+	lone := link.Trackers
+	if len(lone) > 1 { // the origin lists its own first
+		lone = lone[1:]
+	}
+	own, err := c.Port.own(lone, trackerPort)
 	if err != nil {
 		return err
 	}
