@@ -12,3 +12,6 @@ Tokens of one second were identical, so the program's and the example's now have
 **Cost.** A site must make each token differ, or the televisions of one second share a limit. Whoever has a token can stall its owner.
 
 **Limits.** Like any ticket, a token cannot be taken back, and its `until` is what ends it. One who has paid can still pass on the playlists, as they can the video.
+
+**Later.** The limit went by a digest of the whole token, whose last letter can be spelt in 16 ways, each with a limit of its own. The signature is now left out (`TestATokenThatIsSpeltOtherwiseHasTheSameLimit`).
+It also went by the origin's time, so when that stepped back by over 2 s every television was refused until it had caught up. It goes by the relay's own (`TestATelevisionIsNotRefusedWhenTheOriginsTimeStepsBack`).

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -47,6 +48,7 @@ type hlsGate struct {
 	rule       ticket.Rule
 	secret     []byte
 	originTime func() (now mesh.Time, known bool)
+	ownTime    func() mesh.Time // which, unlike the origin's, never steps back
 
 	mu    sync.Mutex
 	reads fair.Tally // by token
@@ -85,7 +87,7 @@ func (g *hlsGate) begin(now mesh.Time, token string) (session string, err error)
 	if err != nil {
 		return "", err
 	}
-	digest := sha256.Sum256([]byte(token))
+	digest := sha256.Sum256([]byte(token[:strings.LastIndex(token, ".")])) // a signature can be spelt in several ways
 	body := append(binary.BigEndian.AppendUint64(nil, uint64(until)), digest[:]...)[:sessionBody]
 	return base64.RawURLEncoding.EncodeToString(append(body, g.mac(body)...)), admits.At(now)
 }
@@ -99,7 +101,7 @@ func (g *hlsGate) check(now mesh.Time, session string) error {
 	case now >= mesh.Time(binary.BigEndian.Uint64(b)):
 		return errEnded
 	}
-	return g.count(now, mesh.Source(binary.BigEndian.Uint64(b[8:])))
+	return g.count(g.ownTime(), mesh.Source(binary.BigEndian.Uint64(b[8:])))
 }
 
 // count charges a token for a playlist. Behind a CDN players cannot be told apart, but each must keep reading those.

@@ -11,11 +11,13 @@ import (
 	"layermesh/internal/network/ticket"
 )
 
+func standing() mesh.Time { return 0 }
+
 func TestATelevisionOnceAdmittedPlaysToTheEndAtAnyRelay(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	site, hour := ticket.Issuer{Key: key, Audience: "final"}, func(n int64) time.Time { return time.Unix(3600*n, 0) }
 	at := func(hours mesh.Time, broadcast, secret, query string) (string, error) {
-		g := hlsGate{rule: ticket.Rule{Issuer: public, Audience: broadcast}, secret: []byte(secret), originTime: func() (mesh.Time, bool) { return hours * time.Hour, hours > 0 }}
+		g := hlsGate{rule: ticket.Rule{Issuer: public, Audience: broadcast}, secret: []byte(secret), originTime: func() (mesh.Time, bool) { return hours * time.Hour, hours > 0 }, ownTime: standing}
 		return g.admit(must(url.ParseQuery(query)))
 	}
 	token := "token=" + site.Bearer(hour(2), time.Time{})
@@ -57,7 +59,7 @@ func TestOnlyRelaysWithTheSameSecretAndBroadcastNameSegmentsAlike(t *testing.T) 
 
 func TestOneTokenDoesNotAdmitAnyNumberOfTelevisions(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
-	g := hlsGate{rule: ticket.Rule{Issuer: public, Audience: "final"}, secret: []byte("s"), originTime: func() (mesh.Time, bool) { return time.Hour, true }}
+	g := hlsGate{rule: ticket.Rule{Issuer: public, Audience: "final"}, secret: []byte("s"), originTime: func() (mesh.Time, bool) { return time.Hour, true }, ownTime: standing}
 	token, admitted := ticket.Issuer{Key: key, Audience: "final"}.Bearer(time.Unix(7200, 0), time.Time{}), 0
 	for range 1000 {
 		if _, err := g.admit(url.Values{"token": {token}}); err == nil {
@@ -72,7 +74,7 @@ func TestOneTokenDoesNotAdmitAnyNumberOfTelevisions(t *testing.T) {
 func TestACrowdOnOneSessionIsHeldBackAndNoOtherHousehold(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	now, site := time.Hour, ticket.Issuer{Key: key, Audience: "final"}
-	g := hlsGate{rule: ticket.Rule{Issuer: public, Audience: "final"}, secret: []byte("s"), originTime: func() (mesh.Time, bool) { return now, true }}
+	g := hlsGate{rule: ticket.Rule{Issuer: public, Audience: "final"}, secret: []byte("s"), originTime: func() (mesh.Time, bool) { return now, true }, ownTime: func() mesh.Time { return now }}
 	begin := func() url.Values { // in the same second
 		return must(url.ParseQuery(must(g.admit(url.Values{"token": {site.Bearer(time.Unix(7200, 0), time.Time{})}}))))
 	}
@@ -93,5 +95,36 @@ func TestACrowdOnOneSessionIsHeldBackAndNoOtherHousehold(t *testing.T) {
 	}
 	if served > 40*seconds {
 		t.Errorf("of a thousand players on one session, %d were served each second", served/seconds)
+	}
+}
+
+// The last letter of a signature has four bits to spare.
+func TestATokenThatIsSpeltOtherwiseHasTheSameLimit(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	g := hlsGate{rule: ticket.Rule{Issuer: public, Audience: "final"}, secret: []byte("s"), originTime: func() (mesh.Time, bool) { return time.Hour, true }, ownTime: standing}
+	token, admitted := ticket.Issuer{Key: key, Audience: "final"}.Bearer(time.Unix(7200, 0), time.Time{}), 0
+	for letter := range byte(16) {
+		spelt := token[:len(token)-1] + string(token[len(token)-1]+letter)
+		for range readsAtOnce {
+			if _, err := g.admit(url.Values{"token": {spelt}}); err == nil {
+				admitted++
+			}
+		}
+	}
+	if admitted != readsAtOnce {
+		t.Errorf("one token admitted %d at once", admitted)
+	}
+}
+
+func TestATelevisionIsNotRefusedWhenTheOriginsTimeStepsBack(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	now := time.Hour
+	g := hlsGate{rule: ticket.Rule{Issuer: public, Audience: "final"}, secret: []byte("s"), originTime: func() (mesh.Time, bool) { return now, true }, ownTime: standing}
+	token := url.Values{"token": {ticket.Issuer{Key: key, Audience: "final"}.Bearer(time.Unix(7200, 0), time.Time{})}}
+	for _, step := range []time.Duration{0, -3 * time.Second, -time.Minute} {
+		now += step
+		if _, err := g.admit(token); err != nil {
+			t.Errorf("after a step of %v: %v", step, err)
+		}
 	}
 }

@@ -110,7 +110,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	})
 	if rule := ticket.RuleOf(link); rule.Issuer != nil {
 		r.viewer.KeepTicket(rule, logged(cfg.Tickets, log))
-		r.hls.Admit = (&hlsGate{rule: rule, secret: cfg.HLSSecret, originTime: r.viewer.OriginTime}).admit
+		r.hls.Admit = (&hlsGate{rule: rule, secret: cfg.HLSSecret, originTime: r.viewer.OriginTime, ownTime: node.Now}).admit
 		r.hls.Key = segmentKey(rule, cfg.HLSSecret)
 	}
 	mux.Handle(streamlink.RelayPath, rtc.Handler(r.server))
