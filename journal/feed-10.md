@@ -10,5 +10,8 @@ A jump back is now closed in any feed, and not only in a transport stream.
 
 **Tests.** `TestOnePictureFromTheFutureCostsNoMore`, `TestTwoPacketsOfSoundFromTheFutureCostNoMore`, `TestAnyFewStraysCostOnlyThemselves`, `TestAJumpOfRTMPsClockCostsNothing`, `TestWithoutSoundThePicturesAfterALeapSayIfItIsReal`.
 
-**Cost.** After a real jump, the pictures wait a quarter of a second. A leap that is kept up for longer than that (2 s, if the sound goes on as before) is believed, and so is the way back. If it was of under 10 s, it is filled with a still.
+**Cost.** After a real jump, the pictures wait a quarter of a second. A leap that is kept up for longer than that (1.75 s, if the sound goes on as before) is believed, and so is the way back. If it was of under 10 s, it is filled with a still.
 Only ffmpeg 5.1 was tried.
+
+**Later.** Pictures waited 2 s for sound that had stopped, which is all that the encoder's backlog holds. When it returned they came in a rush, and a second of them could be dropped. They now wait 1.75 s
+(`TestSoundThatReturnsDoesNotOverflowTheBacklog`), so sound that is further behind its pictures than that is lost.

@@ -9,4 +9,7 @@ stops on such a file too.
 
 **Tests.** `TestATransportStreamWithOneKeyPictureCanBeLooped`, `TestEachTimeRoundALoopIsTheSame`.
 
-**Cost.** A second ffmpeg waits, with its memory. Sound that outlasts a file's pictures is cut.
+**Cost.** A second ffmpeg waits, with its memory. The file must stay where it is: if it is removed, the encoder stops when it next goes round.
+
+**Later.** Sound that outlasted the pictures was cut, so a still with music repeated its first 20 ms, and at 50 frames a second. The last picture now stays while there is sound, if that is for over a quarter of a second
+(`TestALoopedStillKeepsItsRateAndAllItsSound`).

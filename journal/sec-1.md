@@ -18,3 +18,4 @@ So are a filter with a name (`movie@in=`), one with quotes within its address, a
 **An allow-list.** That list of ffmpeg's ways had been got round three times, and is gone. Without `--allow-any-sender` an input must be a file, a device, a plain pattern or an address of a known scheme, and each option must be a known one
 (`feed/allowed.go`). ffmpeg is also told which protocols it may use, so nothing that the input names or answers can open a UDP port. RTSP is asked for on its own connection: on its UDP ports, a stranger's video was taken for the camera's.
 The tests are `TestOnlyWhatIsKnownNotToListenIsAllowed`, `TestADescriptionOfPortsUnderAnotherNameOpensNone` and `TestACameraIsAskedToSendOnItsConnection`. A harmless option that is not on the list needs the flag too.
+`-f:0 lavfi`, which ffmpeg takes for `-f`, let any graph of filters through, and is a case of the first of those.

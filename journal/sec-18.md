@@ -16,4 +16,5 @@ That demuxer cannot be told a format, so with an unusual `-f` the address is rea
 
 **Cost.** With a passphrase, SRT's rarer options must be in the address. With an unusual `-f`, a protocol takes no options. Of a master playlist, every variant is fetched, so name the one that is wanted.
 
-**Later.** An address with its slashes left out was not blanked (`TestAnAddressWithoutSlashesIsHiddenToo`).
+**Later.** An address with its slashes left out was not blanked (`TestAnAddressWithoutSlashesIsHiddenToo`). With `-f mp4` a file on the web was read as bytes, and so could not be opened if its index was at its end.
+Formats that need to seek now go in the list, which is a case of `TestAHiddenSourceGetsItsPasswordAndOptions`.

@@ -87,10 +87,11 @@ func (c Config) confine() (Config, error) {
 // option returns a value from among the options. Like ffmpeg, it takes the last of that name.
 func (c Config) option(name string) (value string, ok bool) {
 	for options := c.Options; len(options) > 1; options = options[1:] {
-		if options[0] == name {
+		given, _, _ := strings.Cut(options[0], ":")
+		if given == name {
 			value, ok = options[1], true
 		}
-		if slices.Contains(harmless, strings.Split(options[0], ":")[0]) { // whose value is no option, whatever it looks like
+		if slices.Contains(harmless, given) { // whose value is no option, whatever it looks like
 			if options = options[1:]; len(options) == 1 {
 				break
 			}

@@ -30,6 +30,7 @@ func TestOnlyWhatIsKnownNotToListenIsAllowed(t *testing.T) {
 		"hls+http://example.org/a":     false,
 		"list.txt -f concat -safe 0":   false,
 		"testsrc,zmq -f lavfi":         false,
+		"testsrc,zmq -f:0 lavfi":       false,
 		"x -f lavfi -graph_file graph": false,
 		"match.mp4 -vf zmq":            false,
 		"match.mp4 -lavfi zmq":         false,
@@ -118,6 +119,7 @@ func TestAHiddenSourceGetsItsPasswordAndOptions(t *testing.T) {
 	film := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 2, 1, ""), "-i", "-", "-c:v", "copy", "-c:a", "mp2", "-f", "matroska", "-")
 	os.WriteFile(filepath.Join(dir, "live.mkv"), film, 0o600)
 	mediatest.FFmpeg(t, film, "-i", "-", "-c", "copy", filepath.Join(dir, "live.m3u8"))
+	mediatest.FFmpeg(t, film, "-i", "-", "-c:v", "copy", "-c:a", "alac", "-af", "aeval=val(0)+random(0)/99", "-ac", "2", filepath.Join(dir, "live.mp4")) // too long to read without seeking
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if _, password, _ := r.BasicAuth(); password != "SECRET" && r.Header.Get("Key") != "it's SECRET" {
 			w.Header().Set("WWW-Authenticate", `Basic realm="camera"`)
@@ -131,6 +133,7 @@ func TestAHiddenSourceGetsItsPasswordAndOptions(t *testing.T) {
 	for _, line := range [][]string{
 		{named + "/live.mkv"},
 		{named + "/live.mkv", "-f", "matroska"},
+		{named + "/live.mp4", "-f", "mp4"},
 		{named + "/live.m3u8"},
 		{site.URL + "/live.m3u8", "-headers", "Key: it's SECRET\r\n", "-threads", "1", "-f", "hls", "-re"},
 	} {

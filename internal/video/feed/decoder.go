@@ -60,10 +60,11 @@ func (c Config) drain(decoder *ffmpeg.Process, out io.Reader, p *pacer, kill fun
 // loop opens the file afresh each time round, since in some kinds ffmpeg cannot find its way back to the start.
 // The next ffmpeg is started a round ahead, so that no time is lost. A file too short for that is played from memory.
 func (c Config) loop(ctx context.Context, kill func(), decoder *ffmpeg.Process, p *pacer) error {
-	for {
+	p.loops = true
+	for round := (recording{most: MostFPS * c.Size.PictureLen()}); ; {
 		next, err := c.start(ctx)
 		if err == nil {
-			round, before := recording{most: MostFPS * c.Size.PictureLen()}, p.next
+			before := p.next
 			if err = c.drain(decoder, io.TeeReader(decoder.Out, &round), p, kill); err == nil && p.next > before {
 				for round.most >= 0 && ctx.Err() == nil {
 					readMatroska(bytes.NewReader(round.data), c.Size.PictureLen(), p)

@@ -17,6 +17,9 @@ const (
 	asPackets = "pipe:0"
 )
 
+// evident formats are found without being named. Some need to seek, which cannot be done in bytes from a list.
+var evident = []string{"", "rtsp", "hls", "dash", "flv", "mpegts", "mp4", "mov", "avi", "mxf"}
+
 // mayHoldSecret reports whether the input has a passphrase, or anything that could be a password or a stream key.
 func (c Config) mayHoldSecret() bool {
 	if c.scheme() == "srt" {
@@ -34,7 +37,7 @@ func (c Config) hide(ctx context.Context) (Config, error) {
 		c.protocols = strings.Join(protocols, ",")
 	}
 	format, _ := c.option("-f")
-	if c.scheme() == "srt" || !slices.Contains([]string{"", "rtsp", "hls", "dash", "flv", "mpegts"}, format) {
+	if c.scheme() == "srt" || !slices.Contains(evident, format) {
 		if !slices.Contains(protocols, "hls") {
 			return c, errors.New("this ffmpeg has no hls protocol")
 		}

@@ -66,3 +66,23 @@ func TestEachTimeRoundALoopIsTheSame(t *testing.T) {
 		})
 	}
 }
+
+func TestALoopedStillKeepsItsRateAndAllItsSound(t *testing.T) {
+	t.Parallel()
+	c := config(filepath.Join(t.TempDir(), "slate.mkv"))
+	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=0.04[out0];sine=r=48000:d=1,adelay=1000[out1]", "-c:a", "pcm_s16le", c.Input)
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	c.Loop = true
+	fps, frames, heard := 0.0, 0, 0
+	c.decode(ctx, &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(cadence media.Cadence, f media.Frame) {
+		if fps, frames = cadence.FPS(), frames+1; frames > 150 {
+			stop()
+		} else if loud(f) {
+			heard++
+		}
+	}}, nil)
+	if fps != 25 || heard != 75 {
+		t.Errorf("at %v frames a second, %d of 150 have the tone", fps, heard)
+	}
+}

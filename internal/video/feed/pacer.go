@@ -17,6 +17,8 @@ const (
 	leeway = 0.9
 	// leastJump, in samples, is a time with neither pictures nor sound that is taken for a jump of the feed's clock.
 	leastJump = 10 * media.SampleRate
+	// mostPadding, in samples, is how long a file's sound may outlast its pictures without being meant to.
+	mostPadding = media.SampleRate / 4
 )
 
 // pacer turns pictures, sound and captions, which come in order of time, into
@@ -26,6 +28,7 @@ type pacer struct {
 	segment  time.Duration
 	mostFPS  float64
 	slotRate float64 // slots in a second; set before the first picture
+	loops    bool
 	emit     func(media.Cadence, media.Frame)
 
 	cadence media.Cadence // zero while the first pictures are studied
@@ -87,9 +90,22 @@ func (p *pacer) finish() {
 	}
 }
 
+// playOut keeps the last picture of a loop for as long as there is sound, unless that is only a codec's padding.
+func (p *pacer) playOut() {
+	has := func(from int64) bool { return p.sound.has(from, from+leastJump) }
+	if p.loops && p.cadence.Frames > 0 && has(p.frameTime(p.next)+mostPadding) {
+		for has(p.frameTime(p.next) + leastGap) {
+			p.frame()
+		}
+	}
+}
+
 // settle chooses the cadence, and begins the first frame at the first picture.
 func (p *pacer) settle() {
 	step, w := 1.0, p.waiting
+	if p.loops && len(w) <= 2 { // too few to judge by, but ffmpeg leaves a slot for each field
+		step = 2
+	}
 	if reach := min(span, len(w)-2); reach > 0 {
 		least := int64(math.MaxInt64) // since a feed that is starting up may lose pictures
 		for i := 1; i+reach < len(w); i++ {

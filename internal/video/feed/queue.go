@@ -6,8 +6,8 @@ import "layermesh/internal/video/media"
 const (
 	// leastLeap is a step in the pictures' times that may be a mistake.
 	leastLeap = media.SampleRate
-	// soundWait is how long pictures wait for sound that has stopped.
-	soundWait = 2 * media.SampleRate
+	// soundWait is how long pictures wait for sound that has stopped. When it returns they go in a rush, which must fit in the backlog.
+	soundWait = backlogSeconds*media.SampleRate - media.SampleRate/4
 	// doubtWait is how long a feed must keep to a leap for that to be believed, unless its sound went on meanwhile.
 	doubtWait = media.SampleRate / 4
 )
@@ -100,5 +100,6 @@ func (q *queue) pass(n int) {
 func (q *queue) finish() {
 	q.pass(len(q.held))
 	q.pacer.finish()
+	q.pacer.playOut()
 	q.pacer.sound = soundtrack{}
 }

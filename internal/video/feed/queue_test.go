@@ -29,3 +29,20 @@ func TestWithoutSoundThePicturesAfterALeapSayIfItIsReal(t *testing.T) {
 		}
 	}
 }
+
+// Pictures that have waited for it then come in a rush, on top of the few that the encoder has in hand.
+func TestSoundThatReturnsDoesNotOverflowTheBacklog(t *testing.T) {
+	const fps, inHand, speed = 25, 3, 2
+	rush := 0
+	q := queue{hasSound: true, pacer: &pacer{segment: time.Second, mostFPS: MostFPS, slotRate: fps, emit: func(media.Cadence, media.Frame) { rush++ }}}
+	for slot := range int64(10 * fps) {
+		rush = max(rush-speed, 0)
+		if q.addPicture(slot, nil); slot < fps || slot >= 5*fps {
+			q.pacer.sound.add(q.pacer.slotTime(slot), make([]byte, media.SampleRate/fps*media.SampleLen))
+			q.release()
+		}
+		if inHand+rush > backlogSeconds*fps {
+			t.Fatalf("%d frames wait for an encoder that is twice as fast as live", rush)
+		}
+	}
+}
