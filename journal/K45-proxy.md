@@ -5,7 +5,7 @@
 **Mended.** HTTP/1.0, in which nginx asks by default, is a sign too, as are `Via`, `X-Real-IP` and any `X-Forwarded-` header. The test of the admin port's tokens, in `origin_test.go`, shows it.
 
 A proxy that speaks HTTP/1.1, rewrites the host and adds nothing leaves no sign at all. But it has a user. On Linux the origin asks the kernel whose the connection is, and only its own user, who could read the token anyway, does
-without one (`TestAProxyOfAnotherUserDoesNotOpenTheDashboard`).
+without one (`TestAProxyOfAnotherUserDoesNotOpenTheDashboard`, which needs root, and `TestTheKernelSaysWhoseAConnectionIs`).
 
 **Cost.** Under the package, an operator's tunnel and a local monitor need `admin.token`. So does everyone, if the kernel will not say.
 

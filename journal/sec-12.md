@@ -1,4 +1,4 @@
-# sec-12: a stranger could stall two others' connection, or end their dial
+# sec-12: a stranger could stall two others' connection, or end their dial (partly open)
 
 **How it showed.** A stranger passed a viewer's Offer on to its parent, and the two then lost their packets for seconds. A neighbour's Offer in the origin's name ended a dial to it.
 An unlisted proxy at a carrier's or link-local address was taken for the client, and so made the internet its neighbour.
@@ -13,4 +13,7 @@ An unlisted proxy at a carrier's or link-local address was taken for the client,
 has a seal: its maker's signature, for that destination. One without displaces no handshake, and no dial waits for it. Running both handshakes was not chosen, since each end might then keep the one that the other dropped.
 See `TestANeighbourCannotEndADialThroughAnother`, `TestAForgedOfferNeitherHoldsUpADialNorEndsAnAnswer` and `TestOfTwoWhoDialAtOnceThroughNeighboursOneAnswers`.
 
-**Cost.** 96 bytes in such an Offer, which the simulator does not count. A neighbour that once carried an Offer between the same two can still play it again.
+**Cost.** 96 bytes in such an Offer, which the simulator does not count.
+
+**Open.** A seal does not say when it was made. So a neighbour that once carried an Offer between two can play it again while they dial each other through neighbours, and end or hold up that dial:
+`TestAPastCarrierCannotEndADialWithAnOldOffer`. Remembering Offers would not do, since a carrier can keep one back, and a time would need the two ends to agree on it. Neither was tried. A dial through a tracker is safe.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 )
 
 // offerOf returns the offer that a rig sends a neighbour, for an address.
@@ -49,5 +50,23 @@ func TestAForgedOfferNeitherHoldsUpADialNorEndsAnAnswer(t *testing.T) {
 	answer := r.last()
 	if forger.Message(Control, envelope(msgRelayed, dialler.Addr(), offer)); answer.closed {
 		t.Error("the answer to a real offer was given up for a forged one")
+	}
+}
+
+// A seal says whose an offer is, but not when it was made.
+func TestAPastCarrierCannotEndADialWithAnOldOffer(t *testing.T) {
+	if known.Bug(t, "sec-12", `an old offer ended the dial`) {
+		return
+	}
+	low, high := newRig(t), newRig(t)
+	if low.Addr() > high.Addr() {
+		low, high = high, low
+	}
+	kept := low.offerOf(high.Addr())
+	low.site.loop.Do(func(now mesh.Time) { low.handshakes[high.Addr()].fail(now) })
+	high.offerOf(low.Addr())
+	dial := high.last()
+	if high.neighbour(Anonymous()).Message(Control, envelope(msgRelayed, low.Addr(), kept)); dial.closed {
+		t.Error("an old offer ended the dial")
 	}
 }

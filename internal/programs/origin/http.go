@@ -128,7 +128,7 @@ func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
 // A proxy may leave no sign in its requests, but has a user of its own.
 func operatorsOnly(token string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !hasToken(r, token) && (!isLocal(r) || isAnotherUsers(r)) {
+		if !hasToken(r, token) && (!isLocal(r) || !mayBeFrom(os.Geteuid(), r)) {
 			w.Header().Set("WWW-Authenticate", `Basic realm="layermesh"`)
 			http.Error(w, "give any user name, with the origin's "+adminTokenFile+" as the password", http.StatusUnauthorized)
 			return
@@ -160,13 +160,13 @@ func isLocal(r *http.Request) bool {
 	return from.Addr().IsLoopback() && (host == "localhost" || to.IsLoopback()) && !proxied
 }
 
-// isAnotherUsers reports whether a request from this machine is known not to be from the origin's own user.
-func isAnotherUsers(r *http.Request) bool {
+// mayBeFrom reports whether a request from this machine is a user's, or the system has no way to tell.
+func mayBeFrom(user int, r *http.Request) bool {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr)
 	to, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
 	if !ok {
-		return false
+		return true
 	}
-	user, err := socketUser(from, to.AddrPort())
-	return !errors.Is(err, errors.ErrUnsupported) && (err != nil || user != os.Geteuid())
+	owner, err := socketUser(from, to.AddrPort())
+	return errors.Is(err, errors.ErrUnsupported) || err == nil && owner == user
 }

@@ -37,3 +37,20 @@ func TestAProxyOfAnotherUserDoesNotOpenTheDashboard(t *testing.T) {
 		}
 	}
 }
+
+// This needs no privilege, since it is the origin that is said to have another user.
+func TestTheKernelSaysWhoseAConnectionIs(t *testing.T) {
+	admin := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if own := os.Geteuid(); !mayBeFrom(own, r) || mayBeFrom(own+1, r) {
+			t.Error("the request is not known to be this user's alone")
+		}
+		r = r.Clone(r.Context())
+		r.RemoteAddr = "127.0.0.1:1"
+		w := httptest.NewRecorder()
+		if operatorsOnly("token", http.NotFoundHandler()).ServeHTTP(w, r); w.Code != http.StatusUnauthorized {
+			t.Errorf("a connection that the kernel does not know got %d", w.Code)
+		}
+	}))
+	defer admin.Close()
+	must(http.Get(admin.URL)).Body.Close()
+}
