@@ -189,7 +189,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [test-4](test-4.md) | The soak runs again. |
 | [test-5](test-5.md) | Room under the page's limit of size. |
 | [K49](K49.md) | A tab keeps to a small upload limit by taking fewer layers, and below the base's own cost by leaving. |
-| [K50](K50.md) | Open: on a thin stream, a tab that does not share sends over a tenth of what it receives. |
+| [K50](K50.md) | A tab that does not share is no longer asked to, over and over. Open: on a very thin stream it still sends over a tenth of what it receives. |
 
 ### Relays, HLS and the operator's answers
 

@@ -103,6 +103,9 @@ func (d *dialer) worthwhile(now mesh.Time, c contact, r role) bool {
 	case r == asParent:
 		return d.Server.Child(c.addr) == nil
 	}
+	if child := d.Server.Child(c.addr); child != nil && child.Upload == 0 { // it would have to pay for saying no
+		return false
+	}
 	return !d.Parents.Has(c.addr) && !d.book.doubted.has(now, c.addr)
 }
 

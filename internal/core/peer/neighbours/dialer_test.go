@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/serving"
+	"layermesh/internal/core/wire"
 )
 
 // spurned returns a slow viewer that has three parents, and has long been looking
@@ -99,5 +101,17 @@ func TestCallersCannotSpendTheHandshakesOfOneWhoSharesNothing(t *testing.T) {
 	v.Parents.Want(10)
 	if v.meet(); answered == 0 || len(v.Dialled) != 3 {
 		t.Errorf("it answered %d callers, and could then dial %d of the 3 that it needed", answered, len(v.Dialled))
+	}
+}
+
+// Asking it takes no handshake, so nothing else would stop one that is short of parents from asking several times a second.
+func TestAChildThatSharesNothingIsNotAskedToBeAParent(t *testing.T) {
+	for upload, asked := range map[float64]bool{0: false, slow: true} {
+		v := newViewer(t, 1e6, 3)
+		v.Parents.Want(7)
+		v.say(ann, &wire.Subscribe{Aim: 1, Upload: upload})
+		if v.Introduce(v.situation(), mesh.Tracker(0), []mesh.Addr{ann}); v.Server.Child(ann) == nil || v.dials(ann) > 0 != asked {
+			t.Errorf("a child that offers %v was dialled %d times", upload, v.dials(ann))
+		}
 	}
 }

@@ -66,12 +66,16 @@ func (h home) traffic() (received, sent float64) {
 
 // startMesh starts a broadcast that a home can reach, with an audience that has settled.
 func startMesh(t testing.TB, ladder []int, viewers int) *origin {
+	return startMeshFrom(t, ladder, 8, viewers, func(o *origin) { o.playClip() })
+}
+
+func startMeshFrom(t testing.TB, ladder []int, copies float64, viewers int, feed func(*origin)) *origin {
 	public := func() string { return strings.Replace(newAddress(), "127.0.0.1", serverIP, 1) }
 	address, stunAddress := public(), public()
 	stun := must(turn.NewServer(turn.ServerConfig{PacketConnConfigs: []turn.PacketConnConfig{{PacketConn: must(net.ListenPacket("udp", stunAddress))}}}))
 	t.Cleanup(func() { stun.Close() })
-	o := startOrigin(t, ladder, 8, usualDelay, "LISTEN="+address, "URL=http://"+address, "PAGE=", "ICE=stun:"+stunAddress)
-	o.playClip()
+	o := startOrigin(t, ladder, copies, usualDelay, "LISTEN="+address, "URL=http://"+address, "PAGE=", "ICE=stun:"+stunAddress)
+	feed(o)
 	o.addNativeViewers(viewers, "--upload-mbps", fmt.Sprint(3*float64(ladder[len(ladder)-1])/1000))
 	time.Sleep(12 * time.Second)
 	return o
