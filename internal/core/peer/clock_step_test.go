@@ -14,6 +14,29 @@ import (
 	"layermesh/internal/lab/script"
 )
 
+// restartAhead has the origin come back at once, on a clock that is so far ahead of its last.
+func (v *viewer) restartAhead(step time.Duration) {
+	v.skew -= step
+	v.show.Format.Clock++
+}
+
+// lagging lets time pass, in which each segment reaches the viewer's parents so long after it should have been made.
+func (v *viewer) lagging(lag, d time.Duration) {
+	for end := v.Now + d; v.Now < end; v.run(200 * time.Millisecond) {
+		v.offAir = v.originTime() - lag
+	}
+}
+
+// inLargeAudience returns a viewer that is asked for a Hello every 1,000 s, and is a second from the origin.
+func inLargeAudience(t *testing.T) *viewer {
+	v := newViewer(t, ann, bob, cat, dan, eve, script.Crowd, script.Crowd+1)
+	v.comeBack = 1000 * time.Second
+	v.join(10).lagging(time.Second, time.Minute)
+	return v
+}
+
+func (v *viewer) hellos() int { return len(script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0))) }
+
 // stepOrigin has a viewer watch, and then puts the origin's clock forward. Its numbers go on
 // with no gap. The tracker asks for a Hello every 1,000 s, as it does of 200,000 viewers.
 func stepOrigin(t *testing.T, step time.Duration) *viewer {
@@ -21,7 +44,8 @@ func stepOrigin(t *testing.T, step time.Duration) *viewer {
 	v.comeBack = 1000 * time.Second
 	v.join(10).run(30 * time.Second)
 	v.wantLately("333")
-	v.skew, v.deceived = v.skew-step, true
+	v.restartAhead(step)
+	v.deceived = true
 	v.show.First -= uint32(step / v.show.Format.Segment)
 	return v
 }
@@ -52,21 +76,73 @@ func TestAViewerNoticesThatTheOriginsClockHasBeenPutBack(t *testing.T) {
 	}
 }
 
-func TestAViewerNoticesAStepThatIsLessThanItsManifestsTakeToCome(t *testing.T) {
-	v := newViewer(t, ann, bob, cat, dan, eve, script.Crowd, script.Crowd+1)
-	v.comeBack = 1000 * time.Second
-	behind := func(d time.Duration) {
-		for end := v.Now + d; v.Now < end; v.run(200 * time.Millisecond) {
-			v.offAir = v.originTime() - time.Second // so that parents have nothing newer
+func TestNoPictureIsLateAfterASmallStepOfTheOriginsClock(t *testing.T) {
+	v := inLargeAudience(t)
+	v.restartAhead(600 * time.Millisecond)
+	v.lagging(time.Second, time.Minute)
+	v.wantUnbroken()
+}
+
+// A large audience takes a minute or more to answer.
+func TestAViewerPlaysOnAndIsNotLateWhileItWaitsToHearOfTheOriginsNewClock(t *testing.T) {
+	for _, step := range []time.Duration{-200 * time.Millisecond, 0, 400 * time.Millisecond, 900 * time.Millisecond, 1800 * time.Millisecond} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			v := inLargeAudience(t)
+			v.restartAhead(step)
+			v.noTracker, v.deceived = true, true
+			v.lagging(time.Second, 2*time.Second) // for a manifest to come
+			v.deceived, v.picture = false, v.picture[len(v.picture)-1:]
+			v.lagging(time.Second, time.Minute)
+			v.noTracker = false
+			v.lagging(time.Second, 35*time.Second)
+			v.wipe()
+			if v.lagging(time.Second, time.Minute); v.hellos() > 0 {
+				t.Errorf("once answered, it said Hello %d more times", v.hellos())
+			}
+			v.wantUnbroken()
+		})
+	}
+}
+
+// A lone tracker that the new origin cannot reach goes on giving the old time.
+func TestATrackerThatIsStillOnTheOldClockIsNotBelieved(t *testing.T) {
+	v := inLargeAudience(t)
+	v.comeBack = 10 * time.Second
+	v.restartAhead(600 * time.Millisecond)
+	v.lagging(time.Second, 5*time.Second)
+	v.Hear = func(f script.Sent) {
+		if m, ok := f.Message().(*wire.Hello); ok {
+			v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.Now - time.Second, ComeBack: v.comeBack})
+		} else {
+			v.answer(f)
 		}
 	}
-	v.join(10)
-	behind(time.Minute)
-	v.skew, v.deceived = -600*time.Millisecond, true
-	behind(20 * time.Second)
-	v.deceived = false
-	behind(time.Minute)
+	v.lagging(time.Second, time.Minute)
 	v.wantUnbroken()
+}
+
+func TestAViewerNoticesThatItsOwnClockHasStoodStill(t *testing.T) {
+	for _, stood := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond} {
+		v := inLargeAudience(t)
+		v.wipe()
+		v.skew, v.stood, v.deceived = -stood, stood, true
+		v.lagging(time.Second, time.Second)
+		v.deceived, v.picture = false, nil
+		if v.lagging(time.Second, time.Minute); v.hellos() > 2 {
+			t.Errorf("after %v it said Hello %d times", stood, v.hellos())
+		}
+		v.wantUnbroken()
+	}
+}
+
+func TestAnEncoderThatFallsBehindDoesNotSendTheAudienceToTheTracker(t *testing.T) {
+	v := inLargeAudience(t)
+	v.wipe()
+	v.lagging(2*time.Second, 30*time.Second)
+	v.lagging(time.Second, 30*time.Second)
+	if v.lagging(0, 30*time.Second); v.hellos() > 0 {
+		t.Errorf("it said Hello %d times", v.hellos())
+	}
 }
 
 func TestAViewerThatKnowsItsTimeToBeWrongPlaysNothingUntilItIsPutRight(t *testing.T) {
@@ -96,7 +172,7 @@ func TestAViewerThatKnowsItsTimeToBeWrongPlaysNothingUntilItIsPutRight(t *testin
 	}
 }
 
-func TestAnEncoderThatIsAheadOfItsTimetableCostsAHelloOrTwo(t *testing.T) {
+func TestAnEncoderThatIsAheadOfItsTimetableCostsNoHello(t *testing.T) {
 	v := newViewer(t, ann, bob, cat, dan, eve, script.Crowd, script.Crowd+1)
 	v.comeBack = 1000 * time.Second
 	v.join(10).run(30 * time.Second)
@@ -105,8 +181,8 @@ func TestAnEncoderThatIsAheadOfItsTimetableCostsAHelloOrTwo(t *testing.T) {
 		v.offAir = v.Now + 900*time.Millisecond // so that parents have each segment that much sooner
 		v.run(200 * time.Millisecond)
 	}
-	if v.wantUnbroken(); len(script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0))) > 2 {
-		t.Errorf("it said Hello %d times", len(script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0))))
+	if v.wantUnbroken(); v.hellos() > 0 {
+		t.Errorf("it said Hello %d times", v.hellos())
 	}
 }
 

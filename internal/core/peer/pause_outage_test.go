@@ -257,3 +257,20 @@ func TestDeadTrackersDoNotLetWordOfAPauseGoStaleWhileOneAnswers(t *testing.T) {
 		}
 	}
 }
+
+// An origin that returns signs its encoder's backlog with the due times that it would have had.
+func TestSkipsAreOnTimeWhenABacklogEndsAPause(t *testing.T) {
+	for into := range 64 {
+		v := watching(t, ann, bob)
+		v.offAir = v.Now
+		v.run(30*time.Second + time.Duration(into)*250*time.Millisecond)
+		v.offAir = 0
+		for _, q := range v.parents {
+			q.gone = true
+		}
+		due := v.show.Segment(v.show.Live(v.Now + 2*time.Second - v.show.Format.Delay)).Due // over a second away
+		if v.runUntil(due + time.Second); v.show.Segment(v.last).Due < due && v.lastMissed() < due {
+			t.Errorf("nothing was said of a deadline, a second after it; the viewer was told %v", v.states)
+		}
+	}
+}

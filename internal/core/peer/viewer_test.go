@@ -32,6 +32,7 @@ type viewer struct {
 	*peer.Peer
 	show      *script.Broadcast
 	skew      time.Duration // how far the viewer's clock is ahead of the origin's
+	stood     time.Duration // for which it has stood still
 	offAir    mesh.Time     // when the origin stopped, if it has
 	cover     float64       // the upload behind what parents report as the supply, in base layers
 	deceived  bool          // it may have been told the wrong time
@@ -134,7 +135,7 @@ func (v *viewer) wipe() { v.Wipe(); v.dialled = 0 }
 func (v *viewer) advertise(q *parent) {
 	f, live := v.show.Format, v.live().Seq
 	supply := v.cover * goodput * f.Rate(1)
-	m := wire.Advert{Sent: wire.StampAt(v.Now - q.late), HasReport: true}
+	m := wire.Advert{Sent: wire.StampAt(v.Now + v.stood - q.late), HasReport: true}
 	m.Report = wire.Report{Upload: 1e6, Share: supply / float64(len(v.parents)), Supply: supply, Yield: 0.8, Aim: len(f.Ladder)}
 	q.report(&m.Report)
 	for seq := max(live+1-uint32(f.Window()), v.show.First); seq-1 != live; seq++ {
@@ -147,7 +148,7 @@ func (v *viewer) advertise(q *parent) {
 
 func (v *viewer) answer(f script.Sent) {
 	if m, ok := f.Message().(*wire.Hello); ok && !v.noTracker {
-		v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Contacts: v.contacts()})
+		v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Clock: v.show.Format.Clock, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Contacts: v.contacts()})
 	}
 	q := v.parent(f.To)
 	if q == nil || q.gone {

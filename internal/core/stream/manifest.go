@@ -24,8 +24,8 @@ const (
 	// byte here, even one that plays only the base.
 	DigestLen = 16
 
-	fixedLen = 1 + 8 + 4 + 6 + 5 + 2 + 3 + 1 // version, tag, number, due, age, length, delay, layers
-	layerLen = 4 + 4 + 2                     // rate, size, packets in a block
+	fixedLen = 1 + 8 + 4 + 6 + 5 + 2 + 3 + 1 + 4 // version, tag, number, due, age, length, delay, layers, clock
+	layerLen = 4 + 4 + 2                         // rate, size, packets in a block
 
 	// MaxManifestLen and MaxBlockLen bound the length of a piece.
 	MaxManifestLen = fixedLen + MaxLayers*layerLen + (MaxPieces-1)*DigestLen + ed25519.SignatureSize
@@ -108,7 +108,7 @@ func Sign(key ed25519.PrivateKey, name string, f Format, seq uint32, due mesh.Ti
 	raw = appendMs(raw, min(max(due-cmp.Or(f.Began, due), 0), MaxAge), 5)
 	raw = appendMs(raw, f.Segment, 2)
 	raw = appendMs(raw, f.Delay, 3)
-	raw = append(raw, byte(len(layers)))
+	raw = be.AppendUint32(append(raw, byte(len(layers))), f.Clock)
 	pieces := [][]byte{nil}
 	for j, packets := range cut(f, sizes) {
 		raw = be.AppendUint32(raw, uint32(f.Ladder[j]))
@@ -166,6 +166,7 @@ func decode(raw []byte) (*Manifest, error) {
 	m.Format.Began = m.Due - time.Duration(readUint(raw[19:24]))*time.Millisecond
 	m.Format.Segment = time.Duration(readUint(raw[24:26])) * time.Millisecond
 	m.Format.Delay = time.Duration(readUint(raw[26:29])) * time.Millisecond
+	m.Format.Clock = be.Uint32(raw[30:])
 	m.length[ManifestPiece] = int32(len(raw))
 
 	piece, total := 1, int64(0)

@@ -39,7 +39,7 @@ func (id Identity) Tag() uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// Format is what stays the same for a whole broadcast.
+// Format is what stays the same for a whole broadcast, unless its clock is changed.
 type Format struct {
 	Segment time.Duration // the length of a segment, in whole milliseconds
 	Delay   time.Duration // from the origin being handed a segment to its being due
@@ -47,6 +47,9 @@ type Format struct {
 	// Began is when the first segment was due, or 0 before there is one. It bounds the numbers
 	// that can have been used by any time, for an origin that has lost count.
 	Began mesh.Time
+	// Clock names the clock that the origin signs by. An origin that comes back on another
+	// gives another name, and whatever anyone knew of the time is then in doubt.
+	Clock uint32
 }
 
 // Validate says what, if anything, makes the format unusable.

@@ -51,7 +51,7 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 	messages := map[string]script.Message{
 		"panel":        &wire.Panel{Key: [wire.PanelKeyLen]byte([]byte("a secret for two")), Cutoff: 27},
 		"hello":        &wire.Hello{Stream: tag, Nonce: nonce, Upload: upload, Parent: 0x8000000000000a11, Floor: 27, State: mesh.Playing, Layers: 2, Room: 0.4},
-		"introduction": &wire.Introduction{Nonce: nonce, Time: script.Start, Spread: 40 * time.Millisecond, ComeBack: 7 * time.Second, OnPanel: true, Floor: 27, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}, Contacts: []mesh.Addr{mesh.Origin, viewer | 0xa11}},
+		"introduction": &wire.Introduction{Nonce: nonce, Clock: 0xc10c4a3e, Time: script.Start, Spread: 40 * time.Millisecond, ComeBack: 7 * time.Second, OnPanel: true, Floor: 27, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}, Contacts: []mesh.Addr{mesh.Origin, viewer | 0xa11}},
 		"subscribe":    &wire.Subscribe{Stream: tag, Aim: 2, Upload: upload, Beyond: 300},
 		"notice":       new(wire.Notice(stream.SignNotice(key, "final", script.Start+3*time.Second, stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}))),
 		"invite":       &wire.Invite{Stream: tag, Share: share},
@@ -81,7 +81,7 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 		wantBack(t, wire.Split(documented[name]), m)
 		want(name, encode(m))
 	}
-	format := stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 500}}
+	format := stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 500}, Clock: 0xc10c4a3e}
 	format.Began = script.Start + format.Delay - 299*time.Second
 	seg, err := stream.Sign(key, "final", format, 300, script.Start+format.Delay, [][]byte{[]byte("base"), []byte("more")})
 	if err != nil {

@@ -96,7 +96,7 @@ func (m *Contacts) Decode(f mesh.Frame) error {
 
 // HelloLen is the length of a Hello. It is padded to that of the longest
 // Introduction, so that a tracker cannot amplify traffic at a spoofed address.
-const HelloLen = 1 + 8 + instantLen + 2 + 2 + 1 + 1 + 4 + instantLen + 1 + MaxContacts*8
+const HelloLen = 1 + 8 + 4 + instantLen + 2 + 2 + 1 + 1 + 4 + instantLen + 1 + MaxContacts*8
 
 // Hello asks a tracker for contacts and the time, and says how the viewer fares.
 type Hello struct {
@@ -138,7 +138,8 @@ func (m *Hello) Decode(f mesh.Frame) error {
 // Introduction answers a Hello.
 type Introduction struct {
 	Nonce    uint64
-	Time     mesh.Time     // the earliest that the origin's clock can show, in whole milliseconds
+	Clock    uint32        // the name of the origin's clock, as in [stream.Format]
+	Time     mesh.Time     // the earliest that it can show, in whole milliseconds
 	Spread   time.Duration // how much later it may be, if the tracker has only heard
 	ComeBack time.Duration // when to say Hello again, in whole seconds
 	OnPanel  bool          // and to say it to the first tracker, which keeps the census
@@ -158,7 +159,7 @@ func (m *Introduction) SetTime(earliest, latest mesh.Time) {
 
 // Append implements the encoding.
 func (m *Introduction) Append(b []byte) []byte {
-	b = appendInstant(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Time)
+	b = appendInstant(be.AppendUint32(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Clock), m.Time)
 	b = be.AppendUint16(b, uint16(m.Spread/time.Millisecond))
 	b = append(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), flagByte(m.OnPanel), byte(m.Floor))
 	return appendAddrs(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
@@ -167,7 +168,7 @@ func (m *Introduction) Append(b []byte) []byte {
 // Decode implements the decoding.
 func (m *Introduction) Decode(f mesh.Frame) error {
 	r := read(f, KindIntroduction)
-	m.Nonce, m.Time, m.Spread = r.u64(), r.instant(), time.Duration(r.u16())*time.Millisecond
+	m.Nonce, m.Clock, m.Time, m.Spread = r.u64(), r.u32(), r.instant(), time.Duration(r.u16())*time.Millisecond
 	m.ComeBack = time.Duration(r.u16()) * time.Second
 	m.OnPanel, m.Floor = r.flag(), r.upto(Ranks)
 	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}

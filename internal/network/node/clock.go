@@ -20,6 +20,9 @@ func Now() mesh.Time { return Booted() + uptime() }
 // program until the machine restarts, whatever is done to the wall clock.
 func Booted() mesh.Time { return booted + mesh.Time(moved.Load()) }
 
+// ClockName tells the clock that Now reads from any other. Two programs have the same only if their Now is the same.
+func ClockName() uint32 { return uint32(Booted()) ^ uint32(Booted()>>32) }
+
 // MoveClock moves Now for the whole program, so that an origin can keep to its
 // broadcast's time. It must not be moved back while any [Loop] is running.
 func MoveClock(by time.Duration) { moved.Add(int64(by)) }

@@ -46,7 +46,7 @@ func clockStep(dir *store.Dir, last publish.Receipt) time.Duration {
 		return 0
 	}
 	step := booted - node.Booted()
-	if step.Abs() < clockNoise || last.Seq == 0 || node.Now()+step > last.Due+ingest.ClockMemory {
+	if last.Seq == 0 || node.Now()+step > last.Due+ingest.ClockMemory {
 		return 0
 	}
 	return step
@@ -57,7 +57,7 @@ var ErrStartAgain = errors.New("the origin has set its clock by the encoder's, a
 
 // noteClock tells the next origin of a move that is about to be made, which may be none.
 func (s *Server) noteClock(dir *store.Dir, by time.Duration) {
-	if by != 0 {
+	if by.Abs() >= clockNoise {
 		s.log.Warn("the machine's clock is not the broadcast's, which is kept until another begins", "moved_by", by.Round(time.Millisecond))
 	}
 	// An origin must start on a full disk, to serve what it has.

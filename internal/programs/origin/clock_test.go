@@ -42,7 +42,7 @@ func TestARestartAfterAStepOfTheClockKeepsTheBroadcastsTime(t *testing.T) {
 	cfg := clockConfig(t)
 	s, booted := start(t, cfg, true), node.Booted()
 	must(s.put(t, 0))
-	for _, step := range []time.Duration{3 * time.Second, 14 * time.Second, time.Hour, -3 * time.Second, -time.Hour} {
+	for _, step := range []time.Duration{5 * time.Millisecond, 3 * time.Second, 14 * time.Second, time.Hour, -3 * time.Second, -time.Hour} {
 		s.stop()
 		node.MoveClock(step) // as a new process would find it
 		if s = start(t, cfg, false); node.Booted() != booted {

@@ -98,7 +98,7 @@ func (f folder) needsKey(cfg Config) bool {
 
 // choose decides which broadcast this is, and whether it is certainly new.
 func (f folder) choose(cfg Config, begin bool) (publish.Config, error) {
-	b := publish.Config{Name: cfg.Name, Format: cfg.Format(), New: begin, Trackers: len(cfg.Trackers) > 0}
+	b := publish.Config{Name: cfg.Name, Format: cfg.Format(), New: begin, Trackers: len(cfg.Trackers) > 0, Clock: node.ClockName}
 	b.Keep = int(time.Duration(cfg.HistoryS) * time.Second / b.Format.Segment)
 
 	if b.Name == "" && !begin && f.has(currentFile) {

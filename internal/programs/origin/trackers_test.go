@@ -35,7 +35,7 @@ func (caller) Closed(mesh.Time, mesh.Addr)    {}
 func (caller) Wake(mesh.Time)                 {}
 func (caller) NextWake() mesh.Time            { return mesh.Never }
 
-func TestEveryTrackerNamesTheNewestSegmentAndKnowsThePanel(t *testing.T) {
+func TestEveryTrackerNamesTheClockAndTheNewestSegmentAndKnowsThePanel(t *testing.T) {
 	cfg := testConfig(t)
 	var apart atomic.Pointer[replica.Replica] // which needs the link, which needs its address
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -62,9 +62,9 @@ func TestEveryTrackerNamesTheNewestSegmentAndKnowsThePanel(t *testing.T) {
 	defer loop.Do(func(mesh.Time) { endpoint.Close() })
 	hello := wire.Hello{Stream: origin.Link().Stream.Tag()}
 	for i := range origin.Link().Trackers {
-		for deadline, got := time.Now().Add(time.Minute), (wire.Introduction{}); got.Newest.Seq != newest || !got.OnPanel; time.Sleep(200 * time.Millisecond) {
+		for deadline, got := time.Now().Add(time.Minute), (wire.Introduction{}); got.Newest.Seq != newest || !got.OnPanel || got.Clock != node.ClockName(); time.Sleep(200 * time.Millisecond) {
 			if time.Now().After(deadline) {
-				t.Fatalf("tracker %d says %+v; want segment %d, and a seat", i, got, newest)
+				t.Fatalf("tracker %d says %+v; want segment %d, the clock, and a seat", i, got, newest)
 			}
 			loop.Do(func(mesh.Time) {
 				got = named[mesh.Tracker(i)]

@@ -40,7 +40,7 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 		r.board = transport.NewSite(r.loop, link).SignalServer(0) // its own place in the link is never used
 		r.board.Addresses = link.Trackers
 		r.board.HelloRate = tracker.HelloRate(upload)
-		cfg := tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Replica: true, Time: r.machine.time}
+		cfg := tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Replica: true, Time: r.machine.time, Clock: func() uint32 { return r.machine.name }}
 		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log}
 		r.board.OriginPing = r.machine.ping
 		r.board.Serve(&r.machine)
@@ -86,6 +86,7 @@ type machine struct {
 	*tracker.Tracker
 	log   *slog.Logger
 	clock clock.Clock
+	name  uint32    // of that clock
 	heard mesh.Time // when it last learned the time
 	timed bool      // on the origin's present socket
 }
@@ -95,12 +96,12 @@ func (m *machine) ping(now mesh.Time, p transport.Ping) {
 		m.timed = false
 		return
 	}
-	if !m.timed { // an origin that has restarted may be on a clock that is only a little off the old
+	if !m.timed || p.Clock != m.name { // an origin that has restarted may be on a clock that is only a little off the old
 		m.clock, m.timed = clock.Clock{}, true
 		m.log.Info("following the origin's clock", "ahead", (p.Time - now).Round(time.Millisecond))
 	}
 	m.clock.Observe(p.Since, now, p.Time)
-	m.heard = now
+	m.name, m.heard = p.Clock, now
 }
 
 func (m *machine) time(now mesh.Time) (earliest, latest mesh.Time) {

@@ -47,6 +47,8 @@ type Config struct {
 	New bool
 	// Trackers says that there are lone ones, which are sent each new manifest.
 	Trackers bool
+	// Clock, if set, returns the name of the clock that the caller is reading.
+	Clock func() uint32
 }
 
 // Identity returns what viewers know the broadcast by.
@@ -287,7 +289,11 @@ func (p *Publisher) check(h Handover) error {
 }
 
 func (p *Publisher) sign(now mesh.Time, r Receipt, layers [][]byte) (Result, error) {
-	seg, err := stream.Sign(p.cfg.Key, p.cfg.Name, p.cfg.Format, r.Seq, r.Due, layers)
+	f := p.cfg.Format
+	if p.cfg.Clock != nil {
+		f.Clock = p.cfg.Clock()
+	}
+	seg, err := stream.Sign(p.cfg.Key, p.cfg.Name, f, r.Seq, r.Due, layers)
 	if err != nil {
 		return Result{}, err
 	}

@@ -187,6 +187,8 @@ func (p *Publisher) signedAs(h Handover) (Receipt, bool) {
 	if m == nil || h.Acked.Seq == 0 || m.Seq != h.Acked.Seq+1 || m.Seq <= p.Newest() {
 		return Receipt{}, false
 	}
-	seg, err := stream.Sign(p.cfg.Key, p.cfg.Name, p.cfg.Format, m.Seq, m.Due, h.Layers)
+	f := p.cfg.Format
+	f.Clock = m.Format.Clock
+	seg, err := stream.Sign(p.cfg.Key, p.cfg.Name, f, m.Seq, m.Due, h.Layers)
 	return Receipt(m.Mark()), err == nil && bytes.Equal(seg.Raw, m.Raw)
 }

@@ -7,7 +7,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -161,16 +160,33 @@ func TestOneManifestFromTheFutureDoesNotOutweighTheTrackersForEver(t *testing.T)
 }
 
 func TestAViewerCanPlayAllDayWithNoTracker(t *testing.T) {
-	if known.Bug(t, "time-6", `after 6h0m0s`) {
-		return
-	}
-	var c clock.Clock
-	c.SetSegment(time.Second)
-	c.SetDelay(8 * time.Second)
-	from := origin{}.answer(&c, time.Hour, 20*ms, 20*ms)
-	for alone := time.Hour; alone <= 24*time.Hour; alone += time.Hour {
-		if c.Vague(from + alone) {
-			t.Fatalf("after %v it plays nothing", alone)
+	for name, age := range map[string]func(alone time.Duration) time.Duration{
+		"near the origin": func(time.Duration) time.Duration { return 0 },
+		"far from it":     func(time.Duration) time.Duration { return 1500 * ms },
+		"an encoder that is late for ten minutes in every three hours": func(alone time.Duration) time.Duration {
+			if alone%(3*time.Hour) > 170*time.Minute {
+				return 2500 * ms
+			}
+			return 500 * ms
+		},
+	} {
+		for _, ppm := range []int64{-99, -20, 0, 20, 99} {
+			f, o := stream.Format{Segment: time.Second, Delay: 8 * time.Second}, origin{time.Hour, ppm}
+			var c clock.Clock
+			c.SetSegment(f.Segment)
+			c.SetDelay(f.Delay)
+			from, rng := o.answer(&c, time.Hour, 20*ms, 20*ms), script.Rand(1, 2)
+			for alone := time.Duration(0); alone <= 24*time.Hour; alone += f.Segment {
+				m := &stream.Manifest{Seq: uint32(alone/f.Segment) + 1, Due: o.at(from+alone) + f.Delay, Format: f}
+				now := from + alone + age(alone) + time.Duration(rng.Int64N(int64(500*ms)))
+				c.Witness(now, m)
+				c.Pace(now, m)
+				// A clock that is fast has doubled the drift before it is noticed.
+				at, mostEarly := c.PlayTime(m.Due), f.Segment+time.Duration(max(-ppm, 0))*10*ms
+				if early := m.Due - o.at(at); !c.InTime(at, m.Due) || early < -50*ms || early > mostEarly {
+					t.Fatalf("%s, at %d ppm: after %v it plays %v early, if at all: %+v", name, ppm, alone, early, c)
+				}
+			}
 		}
 	}
 }

@@ -21,6 +21,8 @@ const (
 	// discredit is how long a parent's word counts for nothing after it has kept back a manifest.
 	// That outlasts the wait for a tracker's word.
 	discredit = 6 * time.Second
+	// For settling, a link's shortest delay may still be one that its first blocks have added to.
+	settling = 5 * time.Second
 )
 
 // Parent is what a viewer has seen of one node that it fetches from.
@@ -34,6 +36,7 @@ type Parent struct {
 	rtt     time.Duration
 	transit wire.Stamp    // the shortest delay seen on the link, plus the clocks' difference
 	late    time.Duration // its last advert, beyond that
+	gained  time.Duration // by which the shortest has lately fallen
 	untimed bool          // the next advert is to replace the shortest
 
 	delivered   int       // blocks, ever
@@ -86,7 +89,9 @@ func (q *Parent) Advertised(now mesh.Time, m *wire.Advert) (late time.Duration, 
 		return 0, false
 	}
 	if q.late = transit.Since(q.transit); q.late < 0 {
-		q.transit = transit
+		if q.transit = transit; now-q.since > settling {
+			q.gained -= q.late
+		}
 	}
 	return q.late, q.late >= 0
 }
@@ -153,6 +158,6 @@ func (q *Parent) Discredit(now mesh.Time) { q.discredited = now + discredit }
 // link, it is the last to be asked for a manifest, and it is the first to be dropped.
 func (q *Parent) Discredited(now mesh.Time) bool { return now < q.discredited }
 
-func (q *Parent) driftBy(ms wire.Stamp) { q.transit += ms }
+func (q *Parent) driftBy(ms wire.Stamp) { q.transit, q.gained = q.transit+ms, q.gained/2 }
 
 func (q *Parent) forgetDelay() { q.untimed = true }

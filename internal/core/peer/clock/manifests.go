@@ -1,0 +1,118 @@
+package clock
+
+// What manifests show of the time. They are signed, so no parent can make one
+// come sooner than it should. But any parent can hold one up, and so can the encoder.
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// An origin that comes back on another clock sets it by its encoder's, if the two are over likelyStep apart.
+	likelyStep = 500 * time.Millisecond
+	// A larger step shows in manifests that come sooner than about the last usualOf did.
+	usualOf = 8
+	// The promptest of runLength manifests owes nothing to a passing trouble of the mesh or the encoder.
+	runLength = 256
+	// With no tracker, drift may make a viewer earlier by one part in reckonDivisor of the delay. Then it goes by manifests.
+	reckonDivisor = 10
+)
+
+// signer is the clock that the newest manifest was signed by.
+type signer struct {
+	name   uint32
+	seq    uint32
+	fresh  mesh.Time     // until when a tracker that names another is taken to be out of date
+	margin time.Duration // by which it may be ahead of the later bound, while that is on another
+}
+
+// pace is how far the origin's clock has seemed to be ahead, taking each manifest to have come as it was made.
+type pace struct {
+	n     int           // manifests
+	usual time.Duration // of the last few
+	best  time.Duration // of this run
+	began mesh.Time     // this run
+	reckoning
+}
+
+// reckoning keeps drift from parting the bounds for ever. It starts afresh with each answer.
+type reckoning struct {
+	age             time.Duration // the most that a run's best was short of the later bound, while that was recent
+	raised, lowered time.Duration // the earlier bound, and the later
+}
+
+// made returns when a manifest's segment should have been made.
+func made(m *stream.Manifest) mesh.Time { return m.Due - m.Format.Delay }
+
+// Signed takes in which clock a genuine manifest names. If the bounds are on another, the viewer asks
+// again. A whole audience takes long to answer, so meanwhile it plays early enough for the likely step.
+func (c *Clock) Signed(now mesh.Time, m *stream.Manifest) {
+	s := &c.signer
+	if m.Seq <= s.seq {
+		return
+	}
+	s.name, s.seq, s.fresh = m.Format.Clock, m.Seq, now+m.Format.Delay
+	if !c.Known() || s.name == c.name {
+		s.margin = 0
+		return
+	}
+	usual := c.most
+	if c.pace.n > 0 {
+		usual = c.pace.usual
+	}
+	s.margin = max(s.margin, likelyStep, made(m)-now-usual)
+	if c.suspected == 0 {
+		c.Suspect(now)
+	}
+}
+
+// Witness is Signed for a viewer, which also checks the time. The origin signs nothing earlier than a delay and a segment before
+// it is due. If by the bounds this manifest has yet to be signed, they are wrong, and nothing can be played until the next answer.
+func (c *Clock) Witness(now mesh.Time, m *stream.Manifest) {
+	if c.Signed(now, m); !c.Known() {
+		return
+	}
+	_, most := c.measured(now)
+	switch keen := made(m) - now - most; {
+	case keen > m.Format.Segment:
+		c.Suspect(now)
+		c.least, c.measuredAt, c.refuted = made(m)-m.Format.Segment-now, now, now
+		c.most, c.pace = c.least, pace{}
+	case c.refuted != 0 && keen > 0: // it bears out the one that did
+		c.refuted = now
+	}
+}
+
+// Pace takes in a manifest too, while the viewer is fetching the stream. One that is queued gets them fitfully.
+func (c *Clock) Pace(now mesh.Time, m *stream.Manifest) {
+	if !c.Known() || m.Format.Clock != c.name {
+		return
+	}
+	p, ahead := &c.pace, made(m)-now
+	if p.n == 0 {
+		p.usual = ahead
+	}
+	if p.n%runLength == 0 {
+		p.best, p.began = ahead, now
+	}
+	p.usual, p.best = p.usual+(ahead-p.usual)/usualOf, max(p.best, ahead)
+	if p.n++; p.n%runLength == 0 {
+		c.reckon(now)
+	}
+}
+
+// reckon takes the promptest manifest of a run to be no older than such were while the bounds were recent. The
+// later bound falls no faster than a clock can drift, so it takes hours of slower manifests to make a picture late.
+func (c *Clock) reckon(now mesh.Time) {
+	p := &c.pace
+	least, most := c.measured(now)
+	if p.age == 0 || (now-c.measuredAt)/drift < c.delay/reckonDivisor {
+		p.age = max(p.age, most-p.best)
+		return
+	}
+	p.lowered = min(max(most-p.best-p.age, 0), p.lowered+2*(now-p.began)/drift)
+	p.raised = max(min(p.best, most-p.lowered)-least, 0)
+}
