@@ -30,6 +30,7 @@ const (
 type Need struct {
 	Wanted  bool          // contacts, the time, or word of the feed
 	Urgent  bool          // so that it must not back off
+	AtOnce  bool          // and of the tracker that was last asked
 	Calm    bool          // it has parents, and no word to keep fresh
 	Overdue mesh.Time     // when the next segment is overdue, or Never
 	Delay   time.Duration // of the stream, if Overdue is known
@@ -88,6 +89,8 @@ func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 	}
 	reports := now >= s.report
 	switch {
+	case need.AtOnce:
+		s.tracker += s.trackers - 1
 	case reports:
 		s.report = now + reportAgain
 	case !need.Wanted && now < s.appointment:
