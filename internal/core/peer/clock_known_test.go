@@ -20,3 +20,16 @@ func TestANewcomerBehindAStandingQueuePlaysNoMoreThanASegmentEarly(t *testing.T)
 		run(10 * time.Millisecond)
 	}
 }
+func TestSkipsAreOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff(t *testing.T) {
+	if known.Bug(t, "time-3", `nothing was said of a deadline`) {
+		return
+	}
+	v := watching(t, ann, bob)
+	v.offAir = v.Now
+	v.run(30 * time.Second)
+	v.offAir = 0
+	due := v.show.Segment(v.show.Live(v.Now + 2*time.Second - v.show.Format.Delay)).Due
+	if v.hearNothing(due + time.Second - v.Now); v.lastMissed() < due {
+		t.Errorf("nothing was said of a deadline, a second after it; the viewer was told %v", v.states)
+	}
+}

@@ -35,9 +35,12 @@ func (p *Peer) ownRoom() admission.Room {
 	return p.room()
 }
 
+// joinTrips is about how many round trips a newcomer needs before it can ask for anything: to a tracker, and then to a parent.
+const joinTrips = 11
+
 // starting reports whether the viewer is hurrying to its first picture.
 func (p *Peer) starting(now mesh.Time) bool {
-	return !p.playout.Started() && now-p.joined < p.window.Format().Delay/2 && p.room().Roomy()
+	return !p.playout.Started() && now-p.joined < p.window.Format().Delay/2+joinTrips*p.trackers.RoundTrip() && p.room().Roomy()
 }
 
 func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
@@ -95,7 +98,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 	p.view = neighbours.Situation{
 		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Narrow: p.downlink.Narrow(),
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
-		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard,
+		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}
 	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)
 	p.view.Dark = (p.playout.Dark() > 0 || withheld) && !p.view.Narrow && !p.congestion.Suspected(now)

@@ -110,7 +110,8 @@ func TestSimulatedNarrowDownloadsGetTheBaseAtAShortDelay(t *testing.T) {
 }
 
 func TestSimulatedSlowUplinksPlayNoMoreThanAShortSegmentEarly(t *testing.T) {
-	stillFails(t, "time-6", `played at the wrong time .* -\d+ ms`, "early-behind-handshakes", 3, "violations<=0")
+	t.Parallel()
+	holdTo(t, "early-behind-handshakes", 3, "violations<=0")
 }
 
 func TestSimulatedThoseWhomTheFastLeaveBehindKeepTheBase(t *testing.T) {

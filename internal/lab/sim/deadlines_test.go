@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"testing"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 )
@@ -68,9 +67,7 @@ func TestSimulatedViewersFarFromTheTrackerGetTheBase(t *testing.T) {
 }
 
 func TestSimulatedBrowsersFarFromEveryoneGetTheBase(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "time-6", `viewers are under 99%`) {
-		return
-	}
+	t.Parallel()
 	got := scoreExtra(t, "far", func(s *scenario.Scenario) { s.Network.Wire = scenario.WebRTC })
 	if n := got.Figures["viewers_under_99"]; n > 0 {
 		t.Errorf("%.0f viewers are under 99%% of the base", n)

@@ -15,6 +15,8 @@ const (
 	mostDials   = 16
 	dialDoubt   = 800 * time.Millisecond
 	dialTimeout = 5 * time.Second
+	// But it is always given dialTrips round trips, since it takes six or seven.
+	dialTrips = 8
 	// A viewer may spend a second's upload on handshakes in a burst, up to freeDials
 	// of them, and then dialShare of it, or it would spend the base on looking for the
 	// base. If it is more, it may spend idleDialShare of what would go unused.
@@ -52,9 +54,10 @@ type dial struct {
 type dialer struct {
 	*Config
 	book         *addressBook
-	dials        []dial      // oldest first
-	credit       float64     // handshakes
-	reciprocated []mesh.Addr // neighbours that have been asked to
+	dials        []dial        // oldest first
+	takes        time.Duration // dialTrips of this viewer's round trips
+	credit       float64       // handshakes
+	reciprocated []mesh.Addr   // neighbours that have been asked to
 }
 
 func (d *dialer) index(addr mesh.Addr) int {
@@ -84,6 +87,9 @@ func (d *dialer) dial(now mesh.Time, c contact, r role) bool {
 		return false
 	}
 	if len(d.dials) == mostDials {
+		if now-d.dials[0].at < d.takes && c.addr != mesh.Origin && !d.related(c.addr) {
+			return false // or one that is far from everyone would give each up for the next
+		}
 		d.abandon(d.dials[0].addr)
 	}
 	d.dials = append(d.dials, dial{c, r, now})
