@@ -163,7 +163,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-8](time-8.md) | A segment could be played 80 ms after it was due. |
 | [time-9](time-9.md) | Viewers were told what was not so. |
 | [time-10](time-10.md) | Dead trackers let word of a pause go stale, though one answered. |
-| [time-11](time-11.md) | An encoder that falls behind sends the audience to the trackers. Open. |
+| [time-11](time-11.md) | An encoder that fell behind sent the audience to the trackers. |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |

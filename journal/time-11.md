@@ -1,10 +1,9 @@
-# time-11: an encoder that falls behind sends the audience to the trackers
+# time-11: an encoder that fell behind sent the audience to the trackers
 
-**Open.** If segments come over three quarters of a segment later than they did, for eight in a row, every viewer says Hello within 8 s. It does so again when they catch up.
-No picture is lost by that, but a large audience takes its trackers a minute or more to answer, and newcomers wait among them. That has not been measured at scale.
+**How it showed.** If segments came over three quarters of a segment later than they had, for eight in a row, every viewer said Hello within 8 s, and again when they caught up.
 
-**Cause.** It is the price of [time-2](time-2.md). A manifest does not say when it was signed, so a late encoder looks just like an origin whose clock was put back.
+**Cause.** The first mend of [time-2](time-2.md) took a change of pace for a step of the clock. A late encoder looked just like an origin whose clock was put back.
 
-**Tried.** Nothing. Spreading the Hellos out would leave pictures at the wrong time for as long. A manifest that named the origin's run would tell the two apart, and mend what is left of time-2.
+**Mend.** Manifests name their clock, and the rules about pace are gone. Time-2 has the cost.
 
-**Test.** `TestAnEncoderThatFallsBehindDoesNotSendTheAudienceToTheTracker`, which is expected to fail.
+**Tests.** `TestAnEncoderThatFallsBehindDoesNotSendTheAudienceToTheTracker`, `TestAnEncoderThatIsAheadOfItsTimetableCostsNoHello`.

@@ -4,19 +4,19 @@
 
 **Cause.** Nothing but a tracker's answer could change the bounds, and nothing made the viewer ask.
 
-**Mend.** The origin signs no manifest over a delay and a segment before it is due. One that comes sooner by the bounds refutes them: the viewer plays
-nothing and asks at once, and ignores a tracker that is still on the old clock. One that merely comes before it should have been made may be an eager
-encoder's, so the viewer plays on, and asks until an answer is quick enough to tell. It does the same if the promptest of eight is 350 ms sooner than
-they used to be, or three quarters of a segment later, which is how a small step, or one back, looks.
+**Mend.** Every manifest and every answer names the origin's clock. A restart keeps the name if the machine has not been booted since. When the newest
+manifest names another clock than the bounds are on, the viewer asks, and ignores a tracker that still names the old one. A whole audience takes long to answer, so
+meanwhile it plays on, as if the step might be half a second, or as much as the new manifests are sooner than the old.
 
-**Tests.** `TestAViewerNoticesAStepOfTheOriginsClock`, `TestAViewerNoticesAStepThatIsLessThanItsManifestsTakeToCome`,
-`TestAViewerNoticesThatTheOriginsClockHasBeenPutBack`, `TestAViewerThatKnowsItsTimeToBeWrongPlaysNothingUntilItIsPutRight`,
-`TestAnEncoderThatIsAheadOfItsTimetableCostsAHelloOrTwo`.
+The origin also signs no manifest over a delay and a segment before it is due. One that comes sooner refutes the bounds, and nothing is played until the next answer.
 
-**Cost, and what is left.** In a simulated cup final, a change of pace draws one more Hello from about a tenth of the viewers.
-A step, or an encoder that gets ahead of its timetable or falls behind it, makes the whole audience say Hello. What plays
-between the step and the first manifest after it is still by the old clock. A small step, or one back, takes up to 16 segments to notice, and may be
-hidden until the next Hello if the viewer has just come or its manifests change pace as much.
+If it is the viewer's own clock that has stood still, most of its parents' adverts seem to have come quicker than ever. From 100 ms, that makes it ask too.
 
-**Open.** Pictures are late meanwhile: by 350 ms after a step of 600. `TestNoPictureIsLateAfterASmallStepOfTheOriginsClock` is expected to fail.
-[time-11](time-11.md) has the cost of the Hellos, and what would mend both.
+**Tried first.** Watching how soon manifests come. That took 16 segments, missed any step under 350 ms, and caused [time-11](time-11.md).
+
+**Tests.** `TestNoPictureIsLateAfterASmallStepOfTheOriginsClock`, `TestAViewerPlaysOnAndIsNotLateWhileItWaitsToHearOfTheOriginsNewClock`,
+`TestATrackerThatIsStillOnTheOldClockIsNotBelieved`, `TestAViewerNoticesThatItsOwnClockHasStoodStill`, and the rest of `clock_step_test.go`.
+
+**Cost, and limits.** Four bytes in a manifest, a Hello and an Introduction. A saved segment that is announced again on another clock has a second manifest, for the same video.
+What plays between the step and the first manifest after it is by the old clock, as it was signed. An origin whose clock stands still while it runs, in a frozen
+virtual machine, keeps the name. Viewers are then early by as much: until their next Hello, or from about 2 s until a manifest seems overdue.

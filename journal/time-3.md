@@ -8,15 +8,16 @@
 numbered skips follow when it knows, and a segment whose deadline was reported is never played. The score now holds a viewer behind a partition to its
 deadlines.
 
-A tracker that is asked while a restarted origin takes in its backlog names an old segment, which looks like a pause. So a pause that rests on one such
-answer is asked about again at once (`TestWordFromTheMiddleOfABacklogIsNotLongTakenForAPause`).
+Word of a pause is no promise: an origin that returns gives its encoder's backlog the due times that it would have had, and a tracker may even be asked
+in the middle of that. So a viewer in a pause that gets no notices, or has no parent left, asks every half second to a second. It was every 2 to 4 s.
 
-**Tests.** `TestAViewerWithoutWordReportsEachDeadlineOnTime`, `TestSimulatedSkipsAreReportedOnTimeWhateverBefallsTheViewersLink`,
+**Tests.** `TestAViewerWithoutWordReportsEachDeadlineOnTime`, `TestSkipsAreOnTimeWhenABacklogEndsAPause`, `TestWordFromTheMiddleOfABacklogIsNotLongTakenForAPause`,
+ `TestSimulatedSkipsAreReportedOnTimeWhateverBefallsTheViewersLink`,
 `TestSimulatedSkipsAreOnTimeWhenAnUplinkIsCutAsTheOriginReturns`.
 
 **Cost, and what is left.** A new kind of line in `watch --json`, a new key in the record and a new event from the player. A viewer that wakes from
-sleep reports only the last delay's deadlines that way.
+sleep reports only the last delay's deadlines that way. While the origin is down, a lone tracker gets about four times the Hellos.
 
-**Open.** Word of a pause is taken to hold for a delay, but an origin that returns gives its encoder's backlog the due times that it would have had.
-A viewer that no parent tells learns of those at its next Hello, up to 4 s later. A real one reported a skip 1.2 s late that way. Only a Hello
-every second would prevent it, and that was not tried. `TestSkipsAreOnTimeWhenABacklogEndsAPause` is expected to fail.
+**Open.** A viewer that is cut off goes by its last word of a pause for a delay. If a backlog ends the pause meanwhile, it reports those deadlines late:
+`TestSkipsAreOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff` is expected to fail. Two cures were weighed, and neither was built. An origin that kept to its notices
+would have to drop the backlog, which today saves an outage of a few seconds. A viewer that doubted the pause after a second's silence would leave `off_air` at any lost heartbeat.

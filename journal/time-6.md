@@ -8,19 +8,25 @@
 close, or if three answers bear them out. A queue that is filling or draining does not pass for distance. This supersedes the price in
 [clock-sync](clock-sync.md).
 
-**Tests.** `TestSimulatedViewersFarFromTheTrackerGetTheBase`, `TestAViewerThatLosesOnlyItsTrackerKeepsThePicture`,
-`TestOnAnyPathToTheTrackerAViewerPlaysOnTimeOrSaysWhyItCannot`, `TestAQueueThatFillsOrDrainsOnTheWayThereIsNotTakenForDistance`.
+Three more causes turned up.
 
-**Cost, and what is left.** No exchange can tell a queue that stands still from distance, so a newcomer behind one plays as much early. With no
-tracker, a viewer gets earlier by 0.36 s an hour. Bounds over half of the delay apart still give no picture, since little would have arrived by then:
-at the default, that is a round trip of 4 s, or five hours with no tracker.
+- **A newcomer's own handshakes** filled an uplink of under 100 kbit/s, and held up every Hello after the first, which had paid for a handshake itself. It played 0.4 s early.
+  Now, if the first answer took over 250 ms, the second Hello leaves ahead of the dials. In 16 seeds, 26 to 258 pictures were early in each, and now none is.
+- **A far browser gave up its handshakes.** It began more after 0.8 s, and once there were 16, each new one ended the oldest, which was nearly done. A handshake now has
+  eight round trips, and the hurry to a first picture is longer by those that joining takes. At 0.5 to 0.9 s, about 9 of 60 viewers were under 99%, and in 12 seeds none is.
+- **Drift** parted the bounds by half of the delay in five and a half hours with no tracker. Now, once it has added a tenth of the delay, the viewer takes the promptest of
+  each 256 manifests to be no older than such were before. The later bound falls no faster than a clock can drift.
 
-**Open.** The queue and the five hours have expected failures: `TestANewcomerBehindAStandingQueuePlaysNoMoreThanASegmentEarly` and `TestAViewerCanPlayAllDayWithNoTracker`.
-So has `far` on the WebRTC wire, in `TestSimulatedBrowsersFarFromEveryoneGetTheBase`. There a first picture takes 12 s, where 10 are allowed, and one viewer
-in four skips a segment or two just after it. No later segment is missed. Nothing was tried.
+**Tests.** `TestSimulatedViewersFarFromTheTrackerGetTheBase`, `TestSimulatedBrowsersFarFromEveryoneGetTheBase`, `TestSimulatedSlowUplinksPlayNoMoreThanAShortSegmentEarly`,
+`TestAViewerCanPlayAllDayWithNoTracker`, `TestOnAnyPathToTheTrackerAViewerPlaysOnTimeOrSaysWhyItCannot`, `TestAQueueThatFillsOrDrainsOnTheWayThereIsNotTakenForDistance`.
 
-A viewer with such bounds also has less room for a late timer: a tenth of a segment, and not a quarter. On busy cores one skipped 2 segments of 33 that it held.
+**Cost, and limits.** One more Hello from many newcomers on WebRTC. Bounds over half of the delay apart give no picture: at the default, that is a round trip of 4 s.
+A first picture takes a browser some 13 round trips, which is over 10 s from about 0.8 s. One far browser in ten still skips a segment or two just after it.
 
-The queue can be the viewer's own. On an uplink of 82 kbit/s, in the explorer's seed 6100271, a newcomer plays 309 ms early for 22 s, with segments of 250 ms; with ten times the uplink it does not.
-Its first handshakes seem to delay its Hellos alike. Before the mend such viewers were never early, and missed more of the base. Nothing was tried, and
-`TestSimulatedSlowUplinksPlayNoMoreThanAShortSegmentEarly` is expected to fail.
+After two hours with no tracker the later bound is a reckoning, and no longer a proof. Pictures would be late if every manifest stayed about a second slower than before for hours, or by less if the
+viewer's clock is also slow. They are 0.9 s early, or up to twice that if it is fast. A viewer with such bounds has only a tenth of a segment's room for a late timer.
+
+**Open, and no exchange of messages can mend it.** A newcomer behind a standing queue in its uplink plays as much early: `TestANewcomerBehindAStandingQueuePlaysNoMoreThanASegmentEarly`
+is expected to fail. Move that queue to its download, and put its clock back by as much. Every message, manifests too, then leaves and arrives at the same
+reading of its clock, so it must play at the same reading. With a queue of 2.5 s, a moment that is at most a segment early in the first case is at least 1.5 s late in the second.
+The choice is between early, late and no picture, and early is the one that breaks no promise. A manifest shows only that the time is no earlier, and the doubt here is whether it is later.

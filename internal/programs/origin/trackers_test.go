@@ -163,3 +163,13 @@ func TestOnlyATrackerThatRemembersSparesALostDiskItsGap(t *testing.T) {
 		})
 	}
 }
+
+func TestManifestsNameTheSameClockAsTheTrackers(t *testing.T) {
+	a := start(t, testConfig(t), true).announcer
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	r := must(a.publisher.Publish(node.Now(), publish.Handover{ID: "a", Handed: node.Now(), Layers: make([][]byte, 2)}))
+	if got := r.Segment.Format.Clock; got != node.ClockName() {
+		t.Errorf("a manifest names clock %x, and the trackers %x", got, node.ClockName())
+	}
+}

@@ -28,8 +28,11 @@ func TestARelayPassesOnAllOfItsDoubtAboutTheTime(t *testing.T) {
 	s.follow(plan{places: 1, most: 1, layers: 1})
 	s.source.clock = clock.Clock{}
 	s.source.sent(s.now-trip, mesh.Tracker(0), mesh.Frame{Head: (&wire.Hello{Nonce: 1}).Append(nil)})
-	s.source.received(s.now, mesh.Tracker(0), mesh.Frame{Head: (&wire.Introduction{Nonce: 1, Time: s.now, Spread: spread}).Append(nil)})
+	s.source.received(s.now, mesh.Tracker(0), mesh.Frame{Head: (&wire.Introduction{Nonce: 1, Clock: 7, Time: s.now, Spread: spread}).Append(nil)})
 	s.say(100, &wire.Hello{Stream: s.tag})
+	if s.last.Clock != 7 {
+		t.Errorf("it names clock %d, and its tracker 7", s.last.Clock)
+	}
 	if m := s.last; m.Time > s.now || m.Time+m.Spread < s.now+trip+spread || m.Spread > trip+spread+5*time.Millisecond {
 		t.Errorf("its bounds are %v and %v from its tracker's earlier one", m.Time-s.now, m.Time+m.Spread-s.now)
 	}

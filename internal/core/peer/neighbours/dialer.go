@@ -15,7 +15,7 @@ const (
 	mostDials   = 16
 	dialDoubt   = 800 * time.Millisecond
 	dialTimeout = 5 * time.Second
-	// But it is always given dialTrips round trips, since it takes six or seven.
+	// But it is given dialTrips round trips, up to twice that, since it takes six or seven.
 	dialTrips = 8
 	// A viewer may spend a second's upload on handshakes in a burst, up to freeDials
 	// of them, and then dialShare of it, or it would spend the base on looking for the

@@ -30,7 +30,7 @@ const (
 type Need struct {
 	Wanted  bool          // contacts, the time, or word of the feed
 	Urgent  bool          // so that it must not back off
-	AtOnce  bool          // and of the tracker that was last asked
+	AtOnce  bool          // without any wait
 	Calm    bool          // it has parents, and no word to keep fresh
 	Overdue mesh.Time     // when the next segment is overdue, or Never
 	Delay   time.Duration // of the stream, if Overdue is known
@@ -69,7 +69,7 @@ func New(now mesh.Time, trackers int, rng *rand.Rand) *Schedule {
 	}
 }
 
-// Begin has the first Hello go to a tracker that the driver has already called, if the address is one.
+// Begin has the next Hello go to a tracker that has already been called, if the address is one.
 func (s *Schedule) Begin(first mesh.Addr) {
 	if first.IsTracker() {
 		s.tracker = int(first-mesh.FirstTracker) - 1
@@ -90,7 +90,6 @@ func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 	reports := now >= s.report
 	switch {
 	case need.AtOnce:
-		s.tracker += s.trackers - 1
 	case reports:
 		s.report = now + reportAgain
 	case !need.Wanted && now < s.appointment:
