@@ -17,11 +17,18 @@ import (
 // buffer is a [playout.Buffer] that aims for the base of everything.
 type buffer struct {
 	serving.Cache
-	next uint32
+	next   uint32
+	passed uint32 // but for this one
 }
 
 func (b *buffer) Span() (next, end uint32) { return b.next, b.next + 16 }
-func (b *buffer) Aim(uint32) int           { return 1 }
+
+func (b *buffer) Aim(seq uint32) int {
+	if seq == b.passed {
+		return 0
+	}
+	return 1
+}
 
 // viewer is a playout that has just arrived, with an exact clock.
 type viewer struct {
@@ -173,6 +180,15 @@ func TestASegmentWhoseDeadlineWasReportedAsMissedIsNotPlayed(t *testing.T) {
 	}
 	v.buffer.Open(seg.Manifest).Have = seg.Upto(3)
 	if v.poll(); v.reported != "330" {
+		t.Errorf("it reported %q", v.reported)
+	}
+}
+
+// A newcomer goes back for less as its guess of the cover falls, and may by then hold older segments.
+func TestEvenWithRoomAFirstPictureDoesNotComeBeforeASegmentThatWasPassedOver(t *testing.T) {
+	v := arrive(roomy)
+	v.buffer.passed = v.buffer.next + 2
+	if v.playOut("110111"); v.reported != "111" {
 		t.Errorf("it reported %q", v.reported)
 	}
 }
