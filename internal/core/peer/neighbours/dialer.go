@@ -141,6 +141,12 @@ func (d *dialer) abandon(addr mesh.Addr) {
 	d.release(addr)
 }
 
+// expire abandons those that have had their time, given how far the viewer is from others.
+func (d *dialer) expire(now mesh.Time, roundTrip time.Duration) {
+	d.takes = min(dialTrips*roundTrip, 2*dialTimeout)
+	d.abandonUntil(now - max(dialTimeout, d.takes) - 1)
+}
+
 // abandonUntil abandons those begun no later than a time.
 func (d *dialer) abandonUntil(t mesh.Time) {
 	for len(d.dials) > 0 && d.dials[0].at <= t {

@@ -161,3 +161,5 @@ func (q *Parent) Discredited(now mesh.Time) bool { return now < q.discredited }
 func (q *Parent) driftBy(ms wire.Stamp) { q.transit, q.gained = q.transit+ms, q.gained/2 }
 
 func (q *Parent) forgetDelay() { q.untimed = true }
+
+func (q *Parent) forgetGain() { q.gained = 0 }
