@@ -9,5 +9,9 @@
 | K19 | 4000728, 16520 | Everyone arrives at once, among liars, and a few miss some segments. It has [its own entry](K19.md). | `TestSimulatedOpeningRushGetsTheBase` |
 
 Of 750 fresh seeds (500 from 6,100,001 and 250 from 6,200,001), which also draw narrow downloads and short outages at short delays, 96 fail. In 90 the base is missed with upload to spare; those were not sorted by cause.
-Two have violations. In 6100271 a viewer plays 309 ms early with segments of 250 ms, probably as in [time-6](time-6.md). In 6200032 an origin that crashes twice in 4 s announces three segments
-some 1.6 s late, which is not traced: `TestSimulatedOriginThatCrashesTwiceHoldsNoSegmentBack` is expected to fail.
+Two have violations. In 6100271 a viewer played 309 ms early, which was [time-6](time-6.md). In 6200032 an origin that crashes twice in 4 s announces three segments
+some 1.6 s late: `TestSimulatedOriginThatCrashesTwiceHoldsNoSegmentBack` is expected to fail.
+
+That origin listens for 0.8 s after each start, in case another has signed meanwhile. Its first life lasts 0.79 s, and the score adds the two. Any wait at all fails so, given enough
+short lives. Counting the first wait towards the second would pass, but the first says nothing of who signed in the second outage, so that would risk a number being used twice.
+It is left as it is. All three segments were past due before the second start.

@@ -4,6 +4,9 @@
 
 **Cause.** Introductions and handshakes share the uplink with the video: see [small origins](small-origins.md). A tracker on another machine avoids it.
 
+The unreported segment is no fault of its own. Nine Hellos in ten go unanswered, and a viewer gets no frame from anyone for over a minute. It reports each deadline
+on time as `missed`, but has no word from which to number the skips.
+
 **Tried.** Nothing beyond what that entry has.
 
 **Tests.** `TestSimulatedSmallOriginLetsACrowdIn` and `TestSimulatedSmallOriginRecoversFromACrowd`, which are expected to fail.
