@@ -274,7 +274,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-9](base-9.md) | **Open.** A small origin collapses under its own tracker. |
 | [base-10](base-10.md) | **Partly open.** The base after an outage, or a mass departure. |
 | [base-11](base-11.md) | **Open.** Quality stays low, or will not settle. |
-| [base-12](base-12.md) | **Open.** Stray skips of real viewers on a busy machine. |
+| [base-12](base-12.md) | A busy viewer skipped what it held, and a newcomer made a false start. |
 | [base-13](base-13.md) | Mended, but **open** for short segments. Two late bases tied for the top priority, and neither was finished. |
 | [K15](K15.md) | **Open.** Random trials that still miss the base. |
 | [K26](K26.md) | Among relays, a few newcomers waited long for a picture. |
