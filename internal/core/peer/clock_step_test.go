@@ -104,6 +104,16 @@ func TestAViewerPlaysOnAndIsNotLateWhileItWaitsToHearOfTheOriginsNewClock(t *tes
 	}
 }
 
+func TestAnotherClockThatTellsTheSameTimeCostsNoPicture(t *testing.T) {
+	for lag := time.Second; lag < 2*time.Second; lag += 200 * time.Millisecond {
+		v := inLargeAudience(t)
+		v.restartAhead(0)
+		v.noTracker = true
+		v.lagging(lag, 20*time.Second)
+		v.wantUnbroken()
+	}
+}
+
 // A lone tracker that the new origin cannot reach goes on giving the old time.
 func TestATrackerThatIsStillOnTheOldClockIsNotBelieved(t *testing.T) {
 	v := inLargeAudience(t)

@@ -27,6 +27,13 @@ type signer struct {
 	seq    uint32
 	fresh  mesh.Time     // until when a tracker that names another is taken to be out of date
 	margin time.Duration // by which it may be ahead of the later bound, while that is on another
+	// The margin grows no faster than time passes, from had at raised. A leap would put a segment past due that was about to be played.
+	had    time.Duration
+	raised mesh.Time
+}
+
+func (s *signer) marginAt(at mesh.Time) time.Duration {
+	return min(s.margin, s.had+max(at-s.raised, 0))
 }
 
 // pace is how far the origin's clock has seemed to be ahead, taking each manifest to have come as it was made.
@@ -63,6 +70,7 @@ func (c *Clock) Signed(now mesh.Time, m *stream.Manifest) {
 	if c.pace.n > 0 {
 		usual = c.pace.usual
 	}
+	s.had, s.raised = s.marginAt(now), now
 	s.margin = max(s.margin, likelyStep, made(m)-now-usual)
 	if c.suspected == 0 {
 		c.Suspect(now)
