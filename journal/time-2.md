@@ -7,6 +7,7 @@
 **Mend.** Every manifest and every answer names the origin's clock. A restart keeps the name if the machine has not been booted since. When the newest
 manifest names another clock than the bounds are on, the viewer asks, and ignores a tracker that still names the old one. A whole audience takes long to answer, so
 meanwhile it plays on, as if the step might be half a second, or as much as the new manifests are sooner than the old.
+That margin comes in gradually: all at once, it made a real viewer skip the segment that it was about to play.
 
 The origin also signs no manifest over a delay and a segment before it is due. One that comes sooner refutes the bounds, and nothing is played until the next answer.
 
@@ -15,7 +16,7 @@ If it is the viewer's own clock that has stood still, most of its parents' adver
 **Tried first.** Watching how soon manifests come. That took 16 segments, missed any step under 350 ms, and caused [time-11](time-11.md).
 
 **Tests.** `TestNoPictureIsLateAfterASmallStepOfTheOriginsClock`, `TestAViewerPlaysOnAndIsNotLateWhileItWaitsToHearOfTheOriginsNewClock`,
-`TestATrackerThatIsStillOnTheOldClockIsNotBelieved`, `TestAViewerNoticesThatItsOwnClockHasStoodStill`, and the rest of `clock_step_test.go`.
+`TestAnotherClockThatTellsTheSameTimeCostsNoPicture`, `TestATrackerThatIsStillOnTheOldClockIsNotBelieved`, `TestAViewerNoticesThatItsOwnClockHasStoodStill`, and the rest of `clock_step_test.go`.
 
 **Cost, and limits.** Four bytes in a manifest, a Hello and an Introduction. A saved segment that is announced again on another clock has a second manifest, for the same video.
 What plays between the step and the first manifest after it is by the old clock, as it was signed. An origin whose clock stands still while it runs, in a frozen

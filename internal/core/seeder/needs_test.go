@@ -297,24 +297,21 @@ func TestIdleChildrenCannotKeepTheBaseFromLeaving(t *testing.T) {
 
 func TestABaseThatOnlyTheVanishedWereOfferedComesFirstOnceAnyoneNeedsIt(t *testing.T) {
 	s := newFixture(t, 4)
-	s.crowd(20)
-	s.run(3 * time.Second)
-	s.Hear = func(f script.Sent) { // they keep their places, and take nothing
-		if _, ok := f.Message().(*wire.Advert); ok && f.To >= script.Crowd {
-			s.Say(f.To, &wire.Request{Aim: stream.MaxLayers, Upload: 100_000})
-		} else {
-			s.take(f)
-		}
-	}
+	gone := s.crowd(24)
+	s.run(2990 * time.Millisecond)
 	seq := s.next
-	s.run(3500 * time.Millisecond)
-	s.join(ann, 100_000)
-	s.join(bob, 100_000)
+	clear(s.children)
+	s.run(time.Second)
+	for _, child := range gone {
+		s.Closed(s.Now, child)
+	}
+	live := s.crowd(24)
+	s.run(1100 * time.Millisecond)
 	base := s.show.Segment(seq).Upto(1) &^ stream.Only(stream.ManifestPiece)
-	s.need(seq, base, ann, bob)
-	s.run(300 * time.Millisecond)
+	s.need(seq, base, live...)
+	s.run(500 * time.Millisecond)
 	for piece := range base.All() {
-		if s.copies(ann, bob)[wire.Ref{Seq: seq, Piece: piece}] == 0 {
+		if s.copies(live...)[wire.Ref{Seq: seq, Piece: piece}] == 0 {
 			t.Errorf("block %d has still not left the origin", piece)
 		}
 	}
