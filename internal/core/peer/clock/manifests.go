@@ -36,6 +36,21 @@ func (s *signer) marginAt(at mesh.Time) time.Duration {
 	return min(s.margin, s.had+max(at-s.raised, 0))
 }
 
+// saw takes in a manifest, and reports whether it is the newest.
+func (s *signer) saw(now mesh.Time, m *stream.Manifest) bool {
+	if m.Seq <= s.seq {
+		return false
+	}
+	s.name, s.seq, s.fresh = m.Format.Clock, m.Seq, now+m.Format.Delay
+	return true
+}
+
+func (s *signer) widen(now mesh.Time, margin time.Duration) {
+	s.had, s.raised, s.margin = s.marginAt(now), now, max(s.margin, margin)
+}
+
+func (s *signer) settle() { s.margin = 0 }
+
 // pace is how far the origin's clock has seemed to be ahead, taking each manifest to have come as it was made.
 type pace struct {
 	n     int           // manifests
@@ -58,20 +73,18 @@ func made(m *stream.Manifest) mesh.Time { return m.Due - m.Format.Delay }
 // again. A whole audience takes long to answer, so meanwhile it plays early enough for the likely step.
 func (c *Clock) Signed(now mesh.Time, m *stream.Manifest) {
 	s := &c.signer
-	if m.Seq <= s.seq {
+	if !s.saw(now, m) {
 		return
 	}
-	s.name, s.seq, s.fresh = m.Format.Clock, m.Seq, now+m.Format.Delay
 	if !c.Known() || s.name == c.name {
-		s.margin = 0
+		s.settle()
 		return
 	}
 	usual := c.most
 	if c.pace.n > 0 {
 		usual = c.pace.usual
 	}
-	s.had, s.raised = s.marginAt(now), now
-	s.margin = max(s.margin, likelyStep, made(m)-now-usual)
+	s.widen(now, max(likelyStep, made(m)-now-usual))
 	if c.suspected == 0 {
 		c.Suspect(now)
 	}
