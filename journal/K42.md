@@ -2,8 +2,10 @@
 
 **Open, in part.** Strangers with 100 addresses who take each base keep latecomers queued. Four who find a relay with no viewer can feign a strain ([relay-3](relay-3.md)), and leave it an eighth of its places for some minutes. No viewer skips.
 
-**Mended.** Downloads of HLS from 100 addresses left a television 3 segments of 30, since a share counted only what was taken, and a hundredth of that relay is less than one base.
+**HLS, half mended.** Downloads from 100 addresses left a television 3 segments of 30, since a share counted only what was taken, and a hundredth of that relay is less than one base.
 The last quarter of the ration is now for sources that *ask* for no more than the base (`TestAHundredAddressesCannotTakeAllTheHLS`). Strangers who each ask for just that are an audience.
+But on real sockets (`hls-from-100` of `BenchmarkSiege`) the television still got only 6 of 30, each slowly. The likely cause is that the strangers' playlists and refusals fill the port, of which its share is a hundredth.
+Reserving the port for it was not tried: strangers could earn that too, at the children's cost. That part has no test in `make test`.
 
 **Why the places cannot be mended.** Forty addresses that came first and take each base send the relay exactly what forty viewers would. Any rule that lets the latecomer in puts a real viewer out in that other case,
 where the fifth promise wants the latecomer queued. Only tickets tell the two apart.
