@@ -9,3 +9,7 @@
 **Tests.** `TestAnHonestConnectionOutlastsABusyReader`, `TestMessagesThatPionKeepsAfterTheyAreReadStillCount`.
 
 **Cost.** A connection may hold 12 MB, of the same 128 MB for all. A longer burst of short messages behind a loss takes a resend more.
+On a busy machine's loopback, bursts of 600 kB in messages of one packet went at about half the speed. Slices of four packets were no slower, and nor was a path that loses 2%.
+
+**Later.** Losing early packets had blunted the attack by "messages that were read", which passed with no limit at all. It now gets them through, with a copy of an old message in each.
+And nothing failed if they were not lost: `TestABurstOfShortMessagesDoesNotMakeLaterOnesCountForTooMuch` does.

@@ -236,3 +236,27 @@ func FuzzScreen(f *testing.F) {
 		}
 	})
 }
+
+func TestABurstOfShortMessagesDoesNotMakeLaterOnesCountForTooMuch(t *testing.T) {
+	var i intruder
+	s := &screen{account: newBudget(0).open(false, func() { t.Error("the connection was ended") })}
+	arrives := func(size int) bool {
+		taken := s.inspect(append(make([]byte, sctpHeader), i.data(firstPart|lastPart, 1, i.messages, 53, make([]byte, size))...)) == nil
+		if taken {
+			i.messages++
+		}
+		return taken
+	}
+	for range 2000 { // while the reader is busy
+		arrives(600)
+	}
+	for range i.messages {
+		s.taken(transport.Bulk)
+	}
+	for range 2000 {
+		if !arrives(4400) {
+			t.Fatal("the next message to be read was lost")
+		}
+		s.taken(transport.Bulk)
+	}
+}
