@@ -268,10 +268,10 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-3](base-3.md) | Mended. A needy child is taken at the cost of upper layers. |
 | [base-4](base-4.md) | Mended. The base ranks ahead of upper layers. |
 | [base-5](base-5.md) | Mended. Those who are watching outwait a crowd. |
-| [base-6](base-6.md) | **Open.** Admission collapses when upload is barely enough. |
+| [base-6](base-6.md) | Mended. Admission collapsed when upload was barely enough. Some are still queued under a cover of 1.40 (K14). |
 | [base-7](base-7.md) | **Open**, but smaller. A stalled uplink costs the base. |
 | [base-8](base-8.md) | **Open**, but smaller. Slow uplinks collapse in a rush. |
-| [base-9](base-9.md) | **Open.** A small origin collapses under its own tracker. |
+| [base-9](base-9.md) | **Open**, but smaller. A small origin's tracker is slow to let a crowd in. |
 | [base-10](base-10.md) | **Partly open.** The base after an outage, or a mass departure. |
 | [base-11](base-11.md) | **Open.** Quality stays low, or will not settle. |
 | [base-12](base-12.md) | A busy viewer skipped what it held, and a newcomer made a false start. |

@@ -2,7 +2,7 @@
 
 **Decided.** No server keeps the queue. Each viewer reads the cover from the supply behind its own links, and queues itself if the mesh is full.
 Queued viewers pass on base blocks, and so make room. Whoever has a picture is not turned away, and a viewer believes parents who all say that there
-is room. All figures are simulated.
+is room. All figures are simulated. The rules for entering and leaving the queue are superseded in part by [base-6](base-6.md).
 
 **Problem.** Without admission, an audience that cannot carry the base loses it all together. In `overload` the audience doubles in 30 s and the cover
 falls by a hundredth each second, so the decision must be right to a few hundredths within seconds, and those already watching must not notice.

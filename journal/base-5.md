@@ -8,6 +8,6 @@ Real processes did the same (K18).
 **Mended.** A viewer heeds a low cover only once that has lasted: up to 8 s for an old hand, and less for a newer one (`peer/admission`). Skips still shed it at once.
 
 **Cost.** When fast viewers leave and there is no newcomer to go first, the mesh stays overfull for up to 8 s longer. Where they leave a cover of 0.87, about 90 of 90 are under 99%,
-where 63 were, and each skips 3.1 segments before it is queued, where it skipped 2.7. Where they leave 1.19, the collapse of [base-6](base-6.md) comes a few seconds sooner, and is no larger.
+where 63 were, and each skips 3.1 segments before it is queued, where it skipped 2.7. Where they leave 1.19, the collapse of [base-6](base-6.md), since mended, came a few seconds sooner.
 
 **Tests.** `TestSimulatedPoorCrowdPutsNoWatcherOut`, `TestTheNewestAndThoseWhoBringLeastAreShedFirst`.

@@ -1,15 +1,38 @@
-# base-6: Admission collapses when upload is barely enough
+# base-6: Admission collapsed when upload was barely enough
 
-**Open.** With 300 viewers on WebRTC and no fault, 88% of viewing time is spent queued at a cover of 1.15, 71% at 1.25, 22% at 1.30 and 3% at 1.35 (K14).
-Over a hundred get a picture and lose it. A very large rush into a tight mesh fails likewise (K30).
+**How it showed.** With 300 viewers on WebRTC and no fault, 84% of viewing time was spent queued at a cover of 1.15, and 69% at 1.25. Over a hundred got a picture and lost it.
+When fast viewers left a cover of 1.19 behind, nearly all the rest skipped, half a minute later. All figures are simulated.
 
-**Cause.** The queue enters together, overfills the mesh and is shed together. With few watching, the cover still reads low.
+**Where the upload went.** A settled mesh spends a fifth on headers, acknowledgements and control, so a cover of 1.25 is 1.00 in video, and 1.19 is 0.93: some have to wait.
+In a collapse, watchers spent 40 to 55%, half of it on the queue's handshakes and manifests, while the queue's own uplinks were mostly idle. With few watching the cover read high, not low: 1.5, against a true 1.0.
 
-**Tried.** Turns ordered by upload, over 16 s or 40 s, left 97 to 99% queued. Random back-off was worse too.
-So was letting the queue in a few at a time, at a rate that grows while there is room and falls with each failure: the few who are let in among so many queued get no picture even at a cover of 1.5, probably for want of parents who are watching.
-Having the newest withdraw first, and not those with good links, cleared five runs of seven at 1.25, but brought back [base-5](base-5.md).
+| cause | mend |
+| --- | --- |
+| The whole queue came in within 3 s of any reading over 1.12. | Reports say how long the queue is. A viewer's chance is the room, divided by that and by what it would cost. |
+| All who had no picture then withdrew at once, the fastest too. | Those who nearly pay their way are far slower to. |
+| The rest gave up after six segments, just before a safe start. | They wait for twelve. |
+| Queued viewers with hardly any children took more blocks than they passed on. | With fewer than four who are watching, they fetch none. |
+| In a mesh that was behind, the other queued viewers never got a block to pass on. | They ask ahead of the watchers. |
+| Shedding stopped at a cover of 1.0, so a mesh that was behind never caught up. | It still begins there, but is faster, and in proportion to the shortfall from 1.06. |
 
-**Tests.** `TestSimulatedFullMeshServesThoseItHasRoomFor` and `TestSimulatedNobodyIsQueuedWhileUploadCoversTheBase`, which are expected to fail.
+| cover | time queued, before | after | under 99% of the base, before | after |
+| --- | --- | --- | --- | --- |
+| 1.15 | 0.83 to 0.86 | 0.28 to 0.37 | 73 to 83 | 0 |
+| 1.25 | 0.65 to 0.75 | 0.12 to 0.16 | 35 to 63 | 0 |
+| 1.19, after the fast leave | 0.09 to 0.23 | 0.04 to 0.10 | 83 to 86 | 0 on 19 seeds of 20, and 2 on the other |
 
-**After fast viewers leave.** Ninety are left with a cover of 1.19. They hold out for half a minute, and then nearly all skip and are queued. At 1.31 nobody skipped in the first 40 s.
-Nothing was tried. `TestSimulatedThoseWhomTheFastLeaveBehindKeepTheBase` is expected to fail.
+**What failed.** Turns ordered by upload, and random back-off. A gentler entry alone, which left 95% queued. Dismissing queued children, or dropping queued parents, which took away the help.
+Spacing the queue's handshakes, which left its far end waiting for 40 s after relief. Entering from a reading of 1.09, at which the mesh crept over full, and the watchers skipped.
+
+**Cost.** A long queue drains some seconds later. At 1.15, 30 to 70 of the 300 still get a picture and are then queued, where 120 to 138 were.
+A tiny audience that misreads its cover as just under 1.0 now sheds a viewer sooner (the explorer's seed 6400040). Of 150 fresh seeds, 18 fail where 17 did, and 5 after healing where 2 did.
+
+**Tests.** `TestSimulatedFullMeshServesThoseItHasRoomFor`, `TestSimulatedThoseWhomTheFastLeaveBehindKeepTheBase`, `TestALongQueueComesInOnlyAsFastAsThereIsRoom`, `TestThoseWhoLackMostWithdrawFirst`,
+`TestAQueuedViewerFetchesOnlyAsMuchYoungBaseAsItCanPassOn`, `TestAQueuedViewerAsksForAYoungBlockAheadOfAWatchersOldOne`.
+
+## K14: some are queued under a cover of 1.40
+
+**Open.** About 1% of viewing time is queued at 1.35, 5% at 1.30 and 14% at 1.25. No rule of admission can seat everyone at 1.25: a mesh that reads 1.05 in video leaves a twentieth of its upload idle, and slowly falls behind.
+Letting viewers in from 1.04 gave 1% at 1.30 and 9% at 1.25, but two to three times as many lost their places there. The wire would have to be cheaper.
+Beyond the 12.6% on each block, a viewer sends 13 requests, 10 lone adverts and a manifest each second, which cost about as much again.
+A very large rush into a tight mesh (K30) has not been run since. `TestSimulatedNobodyIsQueuedWhileUploadCoversTheBase` is expected to fail.

@@ -7,4 +7,5 @@ samples, so each kept the others' old reading alive.
 
 **Mend.** A queued child of the origin with no votes to go by founds the tide, whatever the rest report.
 
-**Tests.** `TestAViewerLeftWithAnIdleOriginAndAnotherWhoIsQueuedIsLetIn`, `TestTheQueueIsLetInWhenEveryoneElseHasLeft`.
+**Tests.** `TestAViewerLeftWithAnIdleOriginAndAnotherWhoIsQueuedIsLetIn`, `TestTheQueueIsLetInWhenEveryoneElseHasLeft`. The second
+has the few find each other before the origin, while they read the mesh as overfull. Otherwise it passed without the mend.

@@ -15,5 +15,9 @@ segment.
 
 **Cost, and what is left.** The state changes more often in a mesh that is failing, and the score counts such a viewer as evicted.
 
-**Open.** Only the words of `no_room` changed, on the page too. At a cover of 8, with strict NATs and a few liars, up to four viewers of 61 are still
-queued for it. Nothing more was tried. `TestSimulatedViewersAreNotToldThatARichMeshHasNoRoom` is expected to fail.
+**Queued in a rich mesh.** At a cover of 8, with strict NATs and a few liars, up to five viewers of 61 were queued with `no_room`. They shared nothing, and could reach only slow parents. Those truly told of a
+cover of 6 to 15, too far above the viewer's own links to be believed. Now a viewer is not queued while most of its trusted parents tell of 2 or more, or did when it last had three (`peer/admission`).
+Over 30 seeds, 115 such viewers became 1, which was not traced. As many as before miss some of the base there (275, against 266), and are told `not_receiving`: that is [K16](K15.md).
+Having them take the mesh for roomy as well doubled the misses, since that corner of it really is short.
+
+Liars who are most of a viewer's parents can keep it out of the queue of a full mesh. The tests are `TestSimulatedViewersAreNotToldThatARichMeshHasNoRoom` and `TestAViewerInAPoorCornerOfARichMeshIsNotQueued`.

@@ -33,32 +33,45 @@ func TestAViewerLeftWithAnIdleOriginAndAnotherWhoIsQueuedIsLetIn(t *testing.T) {
 	}
 }
 
-// Sixty viewers of 0.3 Mbps fill a mesh, and then all vanish but a few who are queued.
-// The origin alone could send each of those the base twice over. Nobody lies.
+// Sixty viewers of 0.3 Mbps fill a mesh. Its one fast viewer vanishes, and while the queue reads it as overfull, so do all
+// but a few of the queue. Those find each other before the origin, which could send each the base twice over. Nobody lies.
 func TestTheQueueIsLetInWhenEveryoneElseHasLeft(t *testing.T) {
-	for _, c := range []struct {
-		few   int
-		after time.Duration
-	}{{2, 41840 * time.Millisecond}, {4, 33700 * time.Millisecond}} {
+	for _, few := range []int{2, 4} {
 		w := newTown(t, []int{400, 500, 700}, 4*mesh.Mbps)
-		for range 60 {
-			w.join(0.3 * mesh.Mbps)
+		vanish := func(n *townNode) {
+			delete(w.nodes, n.addr)
+			w.nodes[mesh.Tracker(0)].machine.Closed(w.now, n.addr)
+		}
+		fast := w.join(4 * mesh.Mbps)
+		for i := range 60 {
+			if n := w.join(0.3 * mesh.Mbps); i >= 30 {
+				n.unreachable = mesh.Origin
+			}
 			w.run(200 * time.Millisecond)
 		}
-		w.run(c.after)
+		w.run(30 * time.Second)
+		vanish(fast)
 		var left []*townNode
-		for _, n := range slices.Backward(w.viewers) {
-			if n.reason == status.NoRoom && n.peer.Stats().Aim == 0 && len(left) < c.few {
-				left = append(left, n)
-			} else if delete(w.nodes, n.addr); c.few == 4 {
-				w.nodes[mesh.Tracker(0)].machine.Closed(w.now, n.addr)
+		for end := w.now + time.Minute; len(left) < few; w.run(100 * time.Millisecond) {
+			if w.now > end {
+				t.Fatal("too few were queued in an overfull mesh")
+			}
+			left = slices.DeleteFunc(slices.Clone(w.viewers[31:]), func(n *townNode) bool {
+				return n.peer.Stats().Aim > 0 || n.peer.Stats().Supply > 1.05*w.show.Format.Rate(1)
+			})
+		}
+		left = left[:few]
+		for _, n := range w.viewers {
+			if !slices.Contains(left, n) {
+				vanish(n)
 			}
 		}
-		if len(left) == 0 {
-			continue
+		w.run(30 * time.Second)
+		for _, n := range left {
+			n.unreachable = 0
 		}
-		if w.run(10 * time.Minute); w.watch(10*time.Second) < 0.99 {
-			t.Errorf("ten minutes later, of the %d who are left, one says %v and played %q", len(left), left[0].reason, left[0].picture)
+		if w.run(time.Minute); w.watch(10*time.Second) < 0.99 {
+			t.Errorf("a minute later, of the %d who are left, one says %v and played %q", few, left[0].reason, left[0].picture)
 		}
 	}
 }

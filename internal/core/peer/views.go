@@ -47,7 +47,7 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	base := p.window.Format().Rate(1)
 	return admission.Reading{
 		Cover: p.cover(), OwnCover: p.parents.Supply(now) / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured(),
-		Waiting: p.playout.Waiting(now), Dark: p.playout.Dark(), LetDown: p.playout.LetDown(),
+		Told: p.parents.TrustedSupply() / base, Queue: p.tide.Queue(), Waiting: p.playout.Waiting(now), Dark: p.playout.Dark(), LetDown: p.playout.LetDown(),
 	}
 }
 
@@ -111,7 +111,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 
 func (p *Peer) forChildren(now mesh.Time) wire.Report {
 	vote := p.tide.Vote()
-	r := wire.Report{Upload: p.budget.Goodput(), Share: p.neighbours.Share(p.forNeighbours(now)), Supply: vote.Supply, Yield: vote.Yield}
+	r := wire.Report{Upload: p.budget.Goodput(), Share: p.neighbours.Share(p.forNeighbours(now)), Supply: vote.Supply, Yield: vote.Yield, Queue: p.demand.Queue()}
 	if p.aim() > 0 {
 		r.Aim = p.plan.Covered()
 	}

@@ -42,7 +42,7 @@ var (
 		&wire.Invite{}, &wire.Contacts{}, &wire.Hello{}, &wire.Introduction{},
 		&wire.Piece{Ref: lastRef, Sent: math.MaxUint16, Wait: 2032 * time.Millisecond},
 		&wire.Advert{
-			HasReport: true, Report: wire.Report{Upload: 1 << 31, Yield: 1, Aim: stream.MaxLayers},
+			HasReport: true, Report: wire.Report{Upload: 1 << 31, Yield: 1, Aim: stream.MaxLayers, Queue: 1},
 			Holdings: slices.Repeat([]wire.Holding{{Seq: math.MaxUint32, Pieces: math.MaxUint64}}, wire.MaxHoldings),
 		},
 		&wire.Request{

@@ -7,7 +7,6 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/status"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
@@ -62,9 +61,7 @@ func longestRunWhilePlaying(v *record.Viewer, segmentMs float64) (longest int) {
 
 // This audience has strict NATs and a few liars, and upload for the base eight times over.
 func TestSimulatedViewersAreNotToldThatARichMeshHasNoRoom(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "time-9", `told that there is no room`) {
-		return
-	}
+	t.Parallel()
 	for seed := range int64(6) {
 		s := Draw(5100218)
 		s.Seed = seed

@@ -115,12 +115,14 @@ func TestSimulatedSlowUplinksPlayNoMoreThanAShortSegmentEarly(t *testing.T) {
 }
 
 func TestSimulatedThoseWhomTheFastLeaveBehindKeepTheBase(t *testing.T) {
-	stillFails(t, "base-6", someShort, "fast-tenth-leave", 2, "cover_min>=1.1", nobodyShort)
+	t.Parallel()
+	holdTo(t, "fast-tenth-leave", 2, "cover_min>=1.1", nobodyShort)
 }
 
 // The fastest 140 of these 300 viewers have a cover of 1.40 between them, and alone they miss nothing.
 func TestSimulatedFullMeshServesThoseItHasRoomFor(t *testing.T) {
-	stillFails(t, "base-6", `falls short: queued_share`, "cover-1.15", 2, "queued_share<=0.6")
+	t.Parallel()
+	holdTo(t, "cover-1.15", 2, "queued_share<=0.6", nobodyShort)
 }
 
 // The score lets a mesh queue its viewers under a cover of 1.40. The promise does not.

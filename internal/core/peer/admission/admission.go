@@ -23,24 +23,31 @@ const (
 	// A newcomer is let straight in if the mean of its firstReadings is over openCover, or the last is over owedCover.
 	firstReadings = 4
 	openCover     = 1.1
-	// One that was queued gets in by chance or by turn. The chance each second rises steeply from none at openCover
-	// to entryRate at owedCover, for one that brings a base layer. It is less for one that brings less.
-	owedCover = 1.12
-	entryRate = 0.2
-	// Beyond owedCover everyone is owed a place. They take turns over longestTurn, those
-	// who bring most first, because the cover takes seconds to show who has come in.
+	// The cover takes seconds to show who has come in, so the queue may use up only a part of the room in a second.
+	// A queued viewer's chance is entryRate times the cover beyond entryCover, divided by what it lacks
+	// of paying its way, which is at least leastLack, and by the number who are trying too. The queued take no samples
+	// and keep their best parents, so they read the cover a few hundredths high, and entryCover allows for that.
+	entryCover = 1.11
+	entryRate  = 0.06
+	leastLack  = 0.1
+	// Beyond owedCover everyone in a shortQueue is owed a place. They take turns over longestTurn,
+	// those who bring most first.
+	owedCover   = 1.12
+	shortQueue  = 0.05
 	longestTurn = 8 * time.Second
 
 	// Until its first picture, a viewer goes back to the queue with a chance each second of withdrawRate times
-	// the cover's shortfall from withdrawCover. The gap up to openCover is the hysteresis.
+	// the cover's shortfall from withdrawCover. The gap up to openCover is the hysteresis. One that is known
+	// to lack little is far slower to go: if all went at once, too few would be left to carry the queue.
 	withdrawCover = 1.085
 	withdrawRate  = 10
-	// After that it gives up its place with a chance of shedRate times the shortfall
-	// from shedCover; plus, since the cover may be wrong, skipRate times the part of
-	// recent segments that let it down, beyond forgivenSkips. That chance fades over
-	// seniority, to seniorDuty of what it was.
+	// After that it gives up its place only under shedCover, with a chance of shedRate times the shortfall from
+	// recoveryCover, since a mesh that has fallen behind must catch up. The cover may be wrong, so to that is added
+	// skipRate times the part of recent segments that let it down, beyond forgivenSkips. That
+	// chance fades over seniority, to seniorDuty of what it was.
 	shedCover     = 1.0
-	shedRate      = 2
+	recoveryCover = 1.06
+	shedRate      = 4
 	skipRate      = 2
 	forgivenSkips = 0.04
 	seniority     = 30 * time.Second
@@ -70,8 +77,9 @@ const (
 	// endlessCover is more than anyone needs.
 	endlessCover = 100
 	// A viewer that has waited in vain for giveUp segments queues itself, unless there
-	// is room, when it needs more parents and not fewer. Any wait lasts leastWait.
-	giveUp    = 6
+	// is room, when it needs more parents and not fewer. A tight mesh takes most of that to
+	// catch a newcomer up, and one that left sooner would only have wasted it. Any wait lasts leastWait.
+	giveUp    = 12
 	leastWait = 3 * time.Second
 	// smoothing is the weight of the latest reading of the cover.
 	smoothing = 0.3
@@ -110,6 +118,8 @@ func (r Room) Roomy() bool { return r.Haste() >= 1 }
 type Reading struct {
 	Cover    float64
 	OwnCover float64 // behind the viewer's own links
+	Told     float64 // by most of its parents, even if that is more than it believes; 0 if they are few
+	Queue    float64 // how long the queue is, from 0 to 1
 	Brings   float64 // the video that it can send
 	Measured bool    // which is more than a guess
 	Waiting  bool    // it has no picture to lose
@@ -132,6 +142,7 @@ type Gate struct {
 	fullAt   mesh.Time // when that was last too low to owe everyone a place
 	enoughAt mesh.Time // when it was last enough for those who are watching
 	wary     bool
+	spared   bool // its parents say that the mesh is far from full, so it would make room for nobody by queueing
 	brings   float64
 	brought  float64 // the most that it has lately brought: a dip may be a bad measurement
 }
@@ -183,36 +194,46 @@ func (g *Gate) Review(now mesh.Time, r Reading) bool {
 		g.enoughAt = now
 	}
 	g.wary = g.fullAt > 0 && now-g.fullAt < wariness && g.cover < waryCover
+	if r.Told > 0 { // losing its parents says nothing of the mesh
+		g.spared = r.Told >= waryCover
+	}
 	return g.become(now, g.next(now, span, r))
 }
 
 // next holds every change of state, but for [Gate.Missed].
 func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 	chance := func(perSecond float64) bool { return g.rng.Float64() < perSecond*span.Seconds() }
+	lack := 1 - g.brings/paysItsWay
 	switch {
 	case g.state.Queued():
-		rate := entryRate * math.Pow((min(max(g.cover, openCover), owedCover)-openCover)/(owedCover-openCover), 3) * min(g.brings, 1)
-		turn := float64(longestTurn) * (1 - g.brings/paysItsWay) * g.turn * owedCover / g.cover
-		if now-g.since > leastWait && (float64(now-g.fullAt) > turn || chance(rate)) {
+		// Watchers take only so many of the queue as children, so it is longer than it seems as it nears 1.
+		rivals := (r.Queue + shortQueue) / (1 - r.Queue/2)
+		rate := entryRate * (g.cover - entryCover) / max(paysItsWay-g.brings, leastLack) / rivals
+		turn := float64(longestTurn) * lack * g.turn * owedCover / g.cover
+		if now-g.since > leastWait && (r.Queue <= shortQueue && float64(now-g.fullAt) > turn || chance(rate)) {
 			return Admitted
 		}
 		return g.state
 	case g.readings < firstReadings:
 		return Arriving
-	case g.brings >= paysItsWay:
+	case g.brings >= paysItsWay, g.spared:
 	case g.state == Arriving && r.Waiting: // one that was quick to a picture is not to lose it at the door
 		if g.cover <= openCover && r.Cover <= owedCover { // the first readings are of the fewest parents
 			return TurnedAway
 		}
 	case r.Waiting: // so it loses nothing by thinking again
-		if chance(withdrawRate*(withdrawCover-g.cover)) || r.Dark >= giveUp && !g.Room(r.Cover).Roomy() {
+		rate := withdrawRate * (withdrawCover - g.cover)
+		if r.Measured {
+			rate *= lack * lack
+		}
+		if chance(rate) || r.Dark >= giveUp && !g.Room(r.Cover).Roomy() {
 			return Withdrawn
 		}
 	default:
 		var rate float64
 		lasting := float64(now-g.enoughAt) > float64(seniorPatience)*(1-g.juniority(now))
 		if lasting && r.OwnCover < RoomyCover { // or its parents' gloom is not its own
-			rate = shedRate * (shedCover - g.cover)
+			rate = shedRate * (recoveryCover - g.cover)
 		}
 		if g.cover < TightCover {
 			rate += skipRate * max(r.LetDown-forgivenSkips, 0)
@@ -229,7 +250,7 @@ func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 // newcomer is served last, so without room its second is the earliest sign that the mesh is overfull.
 // It reports whether the viewer has changed places.
 func (g *Gate) Missed(now mesh.Time, skips int, room Room) bool {
-	return skips > 1 && !room.Roomy() && !g.state.Queued() && g.burden(now) > heavyBurden && g.become(now, Shed)
+	return skips > 1 && !room.Roomy() && !g.spared && !g.state.Queued() && g.burden(now) > heavyBurden && g.become(now, Shed)
 }
 
 func (g *Gate) become(now mesh.Time, s State) (moved bool) {

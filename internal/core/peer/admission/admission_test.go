@@ -210,3 +210,38 @@ func TestANewcomerIsNotTurnedAwayOnAPoorFirstReadingAlone(t *testing.T) {
 		return v.read(3*time.Second/2, 1.2) == 0 && v.State() == Admitted
 	})
 }
+
+func TestALongQueueComesInOnlyAsFastAsThereIsRoom(t *testing.T) {
+	inBy := func(d time.Duration, queue, cover float64) float64 {
+		return share(0.8, func(v *viewer) bool {
+			v.Queue = queue
+			v.read(10*time.Second, full)
+			return v.read(d, cover) > 0
+		})
+	}
+	if long, short := inBy(longestTurn, 1, TightCover), inBy(longestTurn, 0, TightCover); long == 0 || long > 0.1 || short < 1 {
+		t.Errorf("%.2f of a long queue came in at once, and %.2f of a short one", long, short)
+	}
+	if in := inBy(20*time.Second, 1, 2*ample); in < 0.99 {
+		t.Errorf("with room for all, %.2f of a long queue came in", in)
+	}
+}
+
+func TestThoseWhoLackMostWithdrawFirst(t *testing.T) {
+	withdraws := func(v *viewer) bool {
+		v.read(2*time.Second, TightCover)
+		return v.read(5*time.Second, full) > 0
+	}
+	if poor, near := share(light, withdraws), share(0.95, withdraws); poor < 0.9 || near > 0.2 {
+		t.Errorf("%.2f of those who bring little withdrew, and %.2f of those who nearly pay their way", poor, near)
+	}
+}
+
+func TestAViewerInAPoorCornerOfARichMeshIsNotQueued(t *testing.T) {
+	always(t, 0, func(v *viewer) bool {
+		v.Told, v.Dark, v.LetDown = ample, giveUp, 1
+		waits := v.read(20*time.Second, full) == 0 && !v.Missed(v.now, 2, 0)
+		v.Waiting, v.Told = false, 0
+		return waits && v.read(time.Minute, full) == 0
+	})
+}

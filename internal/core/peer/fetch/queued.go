@@ -15,6 +15,11 @@ const (
 	// from segments younger than queuedAge.
 	queuedCopies = 3.5 / 1.11
 	queuedAge    = 0.8
+	// With fewer than queuedChildren who are watching, it would take more than it passed on.
+	queuedChildren = 4
+	// It asks at queuedLead more priority. Each block that it gets comes back several times over,
+	// and in a mesh that is behind, which needs that most, a young block would never have its turn.
+	queuedLead = 80
 )
 
 // wanted returns the pieces of a segment that the viewer would like to hold.
@@ -26,6 +31,9 @@ func (f *Fetcher) wanted(now mesh.Time, slot *serving.Slot, age float64, p *Poli
 	base, coming := slot.Upto(1)&^stream.Only(stream.ManifestPiece), slot.Have|f.outlook.at(slot.Seq).expected
 	var rarest stream.Set
 	quota := int(p.Brings*float64(base.Len())/queuedCopies + 0.5)
+	if f.Server.Watching() < queuedChildren {
+		quota = 0
+	}
 	if oldest := age > queuedAge-1/float64(slot.Format.Window()); quota == 0 && oldest && f.Parents.Serving(now) == 0 {
 		quota = 1 // it has only its parents' word that the mesh is full, so one of them must show that it is in the mesh
 	}

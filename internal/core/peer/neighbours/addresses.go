@@ -88,6 +88,13 @@ func (b *addressBook) forgetNamed() { b.suppliers, b.audience = nil, nil }
 
 func (b *addressBook) forgetWitnesses() { b.witnesses = nil }
 
+// forgetVia forgets those who could be reached only through a node.
+func (b *addressBook) forgetVia(via mesh.Addr) {
+	for _, s := range [...]*stack{&b.audience, &b.strangers} {
+		*s = slices.DeleteFunc(*s, func(c contact) bool { return c.via == via })
+	}
+}
+
 // shun avoids a node for a while. The origin is too valuable for that, and cannot be impersonated.
 func (b *addressBook) shun(now mesh.Time, addr mesh.Addr) {
 	if addr != mesh.Origin && !b.shunned.has(now, addr) {

@@ -115,3 +115,13 @@ func TestAChildThatSharesNothingIsNotAskedToBeAParent(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyTrackerIsAskedToRelayNoInvitations(t *testing.T) {
+	v := newViewer(t, fast, 7)
+	v.run(10 * time.Second)
+	v.meet()
+	v.Introduce(v.situation(), mesh.Tracker(0), nil)
+	if v.run(10 * time.Second); len(v.Dialled) > 0 {
+		t.Errorf("it dialled %v", v.Dialled)
+	}
+}
