@@ -13,7 +13,7 @@ Three more causes turned up.
 - **A newcomer's own handshakes** filled an uplink of under 100 kbit/s, and held up every Hello after the first, which had paid for a handshake itself. It played 0.4 s early.
   Now, if the first answer took over 250 ms, the second Hello leaves ahead of the dials. In 16 seeds, 26 to 258 pictures were early in each, and now none is.
 - **A far browser gave up its handshakes.** It began more after 0.8 s, and once there were 16, each new one ended the oldest, which was nearly done. A handshake now has
-  eight round trips, and the hurry to a first picture is longer by those that joining takes. At 0.5 to 0.9 s, about 9 of 60 viewers were under 99%, and in 12 seeds none is.
+  eight round trips, and the hurry to a first picture is longer by those that joining takes. At 0.5 to 0.9 s, about 9 of 60 viewers were under 99%, and now under one is, on average.
 - **Drift** parted the bounds by half of the delay in five and a half hours with no tracker. Now, once it has added a tenth of the delay, the viewer takes the promptest of
   each 256 manifests to be no older than such were before. The later bound falls no faster than a clock can drift.
 
@@ -25,6 +25,9 @@ A first picture takes a browser some 13 round trips, which is over 10 s from abo
 
 After two hours with no tracker the later bound is a reckoning, and no longer a proof. Pictures would be late if every manifest stayed about a second slower than before for hours, or by less if the
 viewer's clock is also slow. They are 0.9 s early, or up to twice that if it is fast. A viewer with such bounds has only a tenth of a segment's room for a late timer.
+
+**Open: the farthest browsers.** The 12 seeds that the mend was made on had nobody under 99%. Of 12 fresh ones, after other changes to the core, five had one to three.
+Those were not traced, but 13 round trips leave next to nothing in hand. `TestSimulatedEveryFarBrowserSoonHasAPicture` is expected to fail.
 
 **Open, and no exchange of messages can mend it.** A newcomer behind a standing queue in its uplink plays as much early: `TestANewcomerBehindAStandingQueuePlaysNoMoreThanASegmentEarly`
 is expected to fail. Move that queue to its download, and put its clock back by as much. Every message, manifests too, then leaves and arrives at the same

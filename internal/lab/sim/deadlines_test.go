@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 )
@@ -71,5 +72,18 @@ func TestSimulatedBrowsersFarFromEveryoneGetTheBase(t *testing.T) {
 	got := scoreExtra(t, "far", func(s *scenario.Scenario) { s.Network.Wire = scenario.WebRTC })
 	if n := got.Figures["viewers_under_99"]; n > 0 {
 		t.Errorf("%.0f viewers are under 99%% of the base", n)
+	}
+}
+
+// The test above fails on about two seeds in five.
+func TestSimulatedEveryFarBrowserSoonHasAPicture(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "time-6", `viewers are under 99%`) {
+		return
+	}
+	for seed := int64(21); seed <= 36 && !t.Failed(); seed++ {
+		got := scoreExtra(t, "far", func(s *scenario.Scenario) { s.Network.Wire, s.Seed = scenario.WebRTC, seed })
+		if n := got.Figures["viewers_under_99"]; n > 0 {
+			t.Errorf("on seed %d, %.0f viewers are under 99%% of the base", seed, n)
+		}
 	}
 }
