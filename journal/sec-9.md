@@ -11,8 +11,8 @@
 - The children who came first are *owed* each late block of the base that they need (`seeder/owed.go`). There are as many as could have the whole base from a third of the upload: 50 at 60 Mbps, and none under 4.8.
 - Only three copies count against the base in the origin's queue; with none, a mesh lost more segments after a jump in the numbers.
 
-An origin that can send six copies of the base now gets it to three honest children among nine liars, though in its first ten seconds a block may take until the last two of the delay.
-One that is too small to owe the base keeps turns only for a child that enough others claim more than, and for a block that is nearly due or has gone only to such others.
+An origin that can send six copies of the base now gets it to three honest children among nine liars.
+One that is too small to owe the base keeps turns only for a child that enough others claim more than, and for a block that is late or has gone only to such others.
 
 **What lost.** Owing 65% of the upload, with no turns: it left too little when the first were liars. Owing anyone at an origin of six copies, for the same reason.
 Turns for every need at a small origin: an honest mesh of 150 at 2 Mbps collapsed in one run of twelve, and a child that could reach nobody else lost a seventh of its segments.

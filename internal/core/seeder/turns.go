@@ -90,7 +90,7 @@ func (s *Seeder) neediest(now mesh.Time, c *serving.Child, onlyUrgent bool) (bes
 		}
 		for piece := range sd.wants(c).All() {
 			older := best == nil || sd.pieces[piece].last < best.pieces[bestPiece].last
-			if older && s.believed(c, sd, piece) && (s.owable() > 0 || s.urgent(now, sd) || !s.withItsLike(c, sd, piece)) {
+			if older && s.believed(c, sd, piece) && (s.owable() > 0 || sd.late || !s.withItsLike(c, sd, piece)) {
 				best, bestPiece = sd, piece
 			}
 		}
@@ -103,7 +103,7 @@ func (s *Seeder) neediest(now mesh.Time, c *serving.Child, onlyUrgent bool) (bes
 func (s *Seeder) crowdedOut(c *serving.Child) bool {
 	copies := s.cfg.Upload / s.cfg.Format.Rate(1)
 	for _, other := range s.server.Children() {
-		if had(other) > had(c)+claimSlack {
+		if had(other) > had(c) {
 			copies--
 		}
 	}
