@@ -6,6 +6,7 @@
 And a viewer that was reaching out drew one contact each half second, which was mostly one of those same parents.
 
 **Mended.** A verdict is withdrawn once both of its witnesses are discredited. A viewer draws until it has a contact that it can dial.
+It invites no children while nearly all of its parents are discredited, and goes on looking while an older manifest is missing, though a new parent has sent the newest.
 
 **Cost.** None in pictures. It still dismisses its children and falls to the base for some seconds, before the tracker answers.
 

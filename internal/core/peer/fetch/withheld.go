@@ -9,15 +9,21 @@ import (
 	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/peer/window"
 	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
 )
 
-// Withheld reports whether a late block of the base is offered by no parent. One that has been asked
-// for in vain counts too, if half of a later base has come: the viewer's own link is then not to blame.
+// Withheld reports whether a late block of the base is offered by no parent, or a manifest was kept back by many. A block that has
+// been asked for in vain counts too, if half of a later base has come: the viewer's own link is then not to blame.
 func (f *Fetcher) Withheld(now mesh.Time) bool {
 	if !f.Clock.Known() {
 		return false
 	}
 	inVain := false
+	for seq, end := f.Window.Span(); seq != end; seq++ { // a newer manifest, from a new parent, does not make up for one
+		if failures, _ := f.Window.Failures(seq, stream.ManifestPiece); failures >= 2*drawAfter && f.Window.Slot(seq) == nil && seq < f.Window.Newest().Seq {
+			return true
+		}
+	}
 	for slot := range f.Window.All() {
 		if inVain && 2*window.Progress(slot, 0) >= 1 {
 			return true
