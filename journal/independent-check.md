@@ -1,6 +1,6 @@
 # The independent check
 
-**Decided.** The promises are checked from outside, by people who did not write the code. `make audit` puts real processes through nineteen plans of
+**Decided.** The promises are checked from outside, by people who did not write the code. `make audit` puts real processes through twenty-two plans of
 faults, with a checker that shares no code with them. Reviewers read each change, attack it with scripts, and check every test that its own author
 changed.
 
@@ -36,7 +36,8 @@ disk. It now has the faults that showed those bugs, and neither excuse. The [fin
 
 Rows 1 to 5 are the README's five. Row 3 is owed from a cover of 1.25, where release 0.1 needed about 1.26. Row 4 allows one kind of gap, which
 [cannot be avoided](one-rule-for-signing.md#what-no-rule-can-mend): with disk and encoder both lost, nobody can say whether one more number was signed. Each is noted.
-The reuse in `rollback` cannot be avoided either. It is printed as `KNOWN`, as are the misses in `nats`, which are an open bug. Each of those plans fails if its bug does not show.
+The reuse in `rollback` cannot be avoided either. It is printed as `KNOWN`, as are the misses in `nats`, which are an open bug. Each of those plans fails if its bug does not show,
+or shows more: a reuse once the viewers have been back for a second, or over a tenth of the base missed.
 
 ## Method
 
@@ -54,15 +55,18 @@ The plans are fixed, and run side by side as far as there are cores. `make audit
 | `rollback` | An old image and a new encoder, while no viewer can reach the origin. | num-5 |
 | `standbys` | A standby comes first to an empty disk; an encoder returns with an old receipt. | num-1, num-3 |
 | `encoder` | The disk is lost the moment that it has acknowledged the real encoder's segment. | num-8 |
+| `both` | The real encoder is killed with the origin, which loses its disk. | not run |
 | `twins` | Two origins have one key and name. | num-14 |
 | `tracker` | The only tracker stands alone behind a queue, stalls, and is 1.3 s from some. | time-1, time-6 |
 | `outages` | The origin and its feed die while a lone tracker lives. | time-9 |
 | `busy` | Viewers run for a part of each moment. | time-8 |
 | `relays` | Viewers have no UDP, some in one office. Each relay is frozen, killed or starved. | relay-1, relay-3, relay-4 |
 | `crowd` | Newcomers fill a mesh that carries only the base. | base-5 |
+| `exodus` | Nine viewers in ten are killed at once. | not run |
 | `nats` | Most of the upload is behind strict NATs. | K16 |
 | `players` | A player pauses, nobody reads the JSON, and a recording is begun again. | watch-1, file-1 |
 | `hostile` | Neighbours change and replay blocks and manifests, and name private addresses. | nothing |
+| `withholders` | Neighbours offer blocks and manifests, and send none. | not run |
 | `televisions` | Two relays serve HLS, while each in turn loses the mesh or restarts. | nothing |
 | `tickets` | The site, the origin and a relay fail. Some guests never pay, and one stops for a while. | nothing |
 | `figures` | Viewers leave, the feed pauses and the origin restarts, under the operator's eyes. | ops-2 |

@@ -10,7 +10,7 @@
 | The explorer's slice | Restored. Seeds that fail are expected failures, in `explore/open_test.go`. |
 | The explorer's limits | Restored. The base is owed from a cover of 1.40, after any outage. Seeds past six million draw narrow downloads, and short outages at short delays. |
 | The score | Unchanged. It allows queueing under a cover of 1.40, and the tests of [base-5](base-5.md) and [base-6](base-6.md) look behind that. It still allows one miss, leaves out segments after an outage of over 3 s, and excuses a late skip in an outage, which `make audit` does not. |
-| `make audit` | It has [nineteen plans](independent-check.md), and is still no part of `make test`. |
+| `make audit` | It has [twenty-two plans](independent-check.md), and is still no part of `make test`. |
 | `BenchmarkSiege` | It now asserts. What a hundred addresses can do is an expected failure: [K42](K42.md). |
 | `make bench-relay` | Its loads are unchanged. An overloaded relay has tests of its own: [relay-3](relay-3.md). |
 | The tide's liars | Lies on a freely drawn graph are an expected failure: [sec-39](sec-39.md). |

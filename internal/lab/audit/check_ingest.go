@@ -90,14 +90,15 @@ func (c *checker) checkIngest(events []event) {
 				continue
 			}
 			a := &ack{event: e, ready: c.made[e.ID].At}
+			bothGone := diskGone && feedGone && !c.plan.encoderKeeps
 			for _, before := range c.acked {
-				before.orphaned = before.orphaned || diskGone && feedGone && before.lost >= last.At
+				before.orphaned = before.orphaned || bothGone && before.lost >= last.At
 			}
 			// An encoder that was stopped may not have heard the answer to its last segment.
 			if last != nil && feedGone && a.Seq == last.Seq+2 && c.playedUnheard(events, last.Seq+1, a.ID) {
 				last = &ack{event: event{Seq: last.Seq + 1, Due: last.Due + segmentMs}}
 			}
-			c.checkPlace(a, last, diskGone && feedGone, feedGone || rivals)
+			c.checkPlace(a, last, bothGone, feedGone || rivals)
 			c.expect(carriesOn, e.At-able < recoveryMs, e.At, "the origin accepted nothing for %d ms", e.At-able)
 			last, able, diskGone, feedGone = a, e.At, false, false
 			byID[e.ID], c.numbered[e.Seq], c.acked = a, e, append(c.acked, a)

@@ -101,3 +101,18 @@ func TestOneSegmentLostWithItsDiskIsCaught(t *testing.T) {
 		t.Error(broken)
 	}
 }
+
+func TestAKnownBugExcusesOnlySoMuch(t *testing.T) {
+	for skips, caught := range map[int]bool{3: false, 10: true} {
+		events := faultless()
+		events[1].Kbps = 5000
+		for i, e := range events {
+			if e.Kind == played && e.Seq > 10 && e.Seq <= 10+skips {
+				events[i].Layers = 0
+			}
+		}
+		if v := check(strictNATs, events); len(v.setAside()) == 0 || len(v.broken[baseOnTime]) > 0 != caught {
+			t.Errorf("with %d skips, the complaints were %q", skips, v.broken)
+		}
+	}
+}

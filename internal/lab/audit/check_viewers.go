@@ -20,6 +20,9 @@ const (
 	mostOusted   = 2      // segments that newcomers may cost a viewer who was there first
 )
 
+// knownShare is the part of all that is owed, one in so many, whose loss a known bug may excuse.
+const knownShare = 10
+
 func (c *checker) checkViewers() {
 	var all tally
 	shown := map[string]bool{}
@@ -29,6 +32,9 @@ func (c *checker) checkViewers() {
 		c.checkDeadlines(v, reports)
 		t := c.checkService(v, reports)
 		all = tally{all.owed + t.owed, append(all.missed, t.missed...), all.queued + t.queued}
+	}
+	if c.plan.bug != "" {
+		c.expect(baseOnTime, len(all.missed) <= all.owed/knownShare, c.began, "%d of %d were missed, which is more than %s excuses", len(all.missed), all.owed, c.plan.bug)
 	}
 	var offAir, early, earlyOffAir int
 	for _, a := range c.acked {

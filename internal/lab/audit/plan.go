@@ -18,6 +18,8 @@ type plan struct {
 	blockDevice bool
 	write       func(*script)
 
+	encoderKeeps bool // a new encoder has the last one's segments and receipt, so its loss excuses nothing
+
 	tests []string // the promises that count as broken if the record never tests them
 	only  bool     // no other promise is owed
 
@@ -27,7 +29,7 @@ type plan struct {
 }
 
 // plans has the longest first, so that the rest can run beside them.
-var plans = []*plan{match, links, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, realEncoder, hostile, busy, players, page, twins}
+var plans = []*plan{match, links, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, exodus, realEncoder, hostile, withholders, bothKilled, busy, players, page, twins}
 
 func planNamed(name string) *plan {
 	if i := slices.IndexFunc(plans, func(p *plan) bool { return p.name == name }); i >= 0 {

@@ -46,9 +46,8 @@ var figures = &plan{name: "figures", cores: 1, originKbps: 8000, tests: append(s
 	s.at(150, func() { before = s.metrics()["saved_bytes_total"] })
 	s.pauseFeed(150.5, 165)
 	s.at(185, func() {
-		const staleMs = 7000 + segmentMs // for so long the census may take a viewer to be playing still
 		got := s.metrics()["saved_bytes_total"] - before
-		s.observe(trueFigures, got <= float64(sum(evenLadder))*staleMs/8, "with one viewer, saved_bytes_total grew by %.0f", got)
+		s.observe(trueFigures, got <= float64(sum(evenLadder))*segmentMs/8, "with one viewer, saved_bytes_total grew by %.0f", got)
 	}, s.stopOrigin)
 }}
 

@@ -56,3 +56,19 @@ var hostile = &plan{name: "hostile", cores: 2, originKbps: 6000, tests: append(s
 		s.observe(rightBytes, forged.Load() >= viewers, "the forgers sent %d doctored frames", forged.Load())
 	}, s.stopOrigin)
 }}
+
+// withholders puts four neighbours among twelve viewers who offer what they have, and then send no blocks, or no manifests.
+var withholders = &plan{name: "withholders", cores: 2, originKbps: 3000, tests: usual, write: func(s *script) {
+	const viewers = 12
+	var withheld atomic.Int64
+	s.begin(viewers, s.encoder.restart)
+	for i := range 4 {
+		s.at(float64(3*i), func() {
+			s.startOther(viewers+i, fmt.Sprint("forger", i), 0, func([]byte) { withheld.Add(1) }, filepath.Join(filepath.Dir(s.program), "forger"), "-withhold", s.link)
+		})
+	}
+	s.crash(60.5, 61.5)
+	s.at(110, func() {
+		s.observe(baseOnTime, withheld.Load() >= viewers, "%d frames were withheld", withheld.Load())
+	}, s.stopOrigin)
+}}

@@ -32,8 +32,9 @@ var disks = &plan{name: "disks", cores: 1, originKbps: 8000, blockDevice: true, 
 
 // rollback brings back an old image and a new encoder while no viewer can reach the origin.
 // Nothing tells that from a plain crash, so numbers are used again until the viewers are back.
+// Only that is excused: the first due time, reuse for a second after they can be reached, and the jump that ends it.
 var rollback = &plan{name: "rollback", cores: 1, originKbps: 8000, blockDevice: true, tests: usual,
-	bug: "num-5", symptom: `^ [56]\d\.\d s: (the number \d+ was used again|segment \d+ (follows|is due \d+ ms after the last))`,
+	bug: "num-5", symptom: `^ (5[12]\.\d s: segment \d+ is due \d+ ms after the last|5[1-9]\.\d s: the number \d+ was used again|(59|60)\.\d s: segment \d+ follows)`,
 	write: func(s *script) {
 		s.begin(6, s.encoder.restart)
 		s.at(15.5, s.snapshot)
@@ -81,6 +82,17 @@ var realEncoder = &plan{name: "encoder", cores: 2, originKbps: 8000, tests: appe
 	s.at(98, s.startEncoder)
 	s.at(120, s.stopOrigin)
 }}
+
+// bothKilled kills `layermesh encode` with the origin, which loses its disk. The encoder's lasts, and a lone tracker bears it out.
+var bothKilled = &plan{name: "both", cores: 2, originKbps: 8000, settings: []string{loneTracker}, encoderKeeps: true,
+	tests: append(slices.Clip(usual), nothingLost), write: func(s *script) {
+		s.begin(6, s.startEncoder)
+		s.at(0, s.startTracker)
+		for i, after := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 800 * time.Millisecond} {
+			s.at(float64(25+25*i), s.encoder.awaitAck, func() { time.Sleep(after) }, s.killEncoder, s.killOrigin, s.emptyDisk, s.startOrigin, s.startEncoder)
+		}
+		s.at(100, s.stopOrigin)
+	}}
 
 // twins copies the origin's folder to another machine, and leaves the old one on. Some viewers' links name both.
 // Two that cannot hear of each other must both sign, so the other promises are not owed.

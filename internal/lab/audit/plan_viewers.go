@@ -127,6 +127,21 @@ var crowd = &plan{name: "crowd", cores: 2, originKbps: 4500, tests: append(slice
 	s.at(125, s.stopOrigin)
 }}
 
+// exodus kills nine viewers in ten at once, and with them all the good uplinks.
+var exodus = &plan{name: "exodus", cores: 3, originKbps: 8000, tests: usual, write: func(s *script) {
+	s.at(0, s.startOrigin, s.encoder.restart)
+	var leavers []int
+	for host := range 50 {
+		kbps := slow
+		if host%10 != 9 {
+			kbps, leavers = []int{fast, middling, 2 * middling}[host%3], append(leavers, host)
+		}
+		s.join(float64(host)/4, host, kbps)
+	}
+	s.send(50.3, killed, leavers...)
+	s.at(120, s.stopOrigin)
+}}
+
 // strictNATs has most of the upload behind NATs that cannot reach each other.
 var strictNATs = &plan{name: "nats", cores: 2, originKbps: 6000, ladder: fullLadder, tests: usual,
 	bug: "K16", symptom: `\(5000 kbit/s\) missed`,

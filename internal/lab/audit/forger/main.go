@@ -38,6 +38,7 @@ func main() {
 		decoys = append(decoys, at)
 		return err
 	})
+	withholds := flag.Bool("withhold", false, "drop frames instead of changing them")
 	flag.Parse()
 	link, err := streamlink.Parse(flag.Arg(0))
 	if err != nil {
@@ -48,7 +49,7 @@ func main() {
 		if err != nil {
 			log.Fatal(err)
 		}
-		f := &forger{manifests: turn%2 == 0, replays: turn%4 < 2, from: time.Now().Add(honestFor), earlier: map[int][]byte{}}
+		f := &forger{manifests: turn%2 == 0, replays: turn%4 < 2, withholds: *withholds, from: time.Now().Add(honestFor), earlier: map[int][]byte{}}
 		v := viewer.JoinThrough(prier{stack, decoys}, link, peer.Config{Upload: upload}, blind{},
 			func(_ mesh.Time, _ *transport.Site, e *transport.Endpoint) viewer.Shim {
 				f.Network = e
@@ -60,10 +61,11 @@ func main() {
 	}
 }
 
-// forger changes manifests or blocks as they leave: by one bit, or for authentic ones that belong elsewhere.
+// forger changes manifests or blocks as they leave: by one bit, or for authentic ones that belong elsewhere. Or it drops them.
 type forger struct {
 	mesh.Network
 	manifests, replays bool
+	withholds          bool
 	from               time.Time
 	earlier            map[int][]byte // the first that it sent of each length
 }
@@ -78,6 +80,9 @@ func (f *forger) Send(to mesh.Addr, frame mesh.Frame) {
 			if earlier == nil {
 				f.earlier[n] = frame.Body
 			}
+		case f.withholds:
+			fmt.Println("withheld")
+			return
 		case f.replays && earlier != nil && !slices.Equal(earlier, frame.Body):
 			frame.Body = earlier
 			fmt.Println("replayed")
