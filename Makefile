@@ -2,7 +2,7 @@
 # The tests also need system packages, and install any that are missing.
 
 FUZZTIME ?= 20s
-SEEDS ?= $(shell seq 50)
+SEEDS ?= $(shell seq 100)
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64
 COMMIT := $(shell git describe --always --dirty --exclude '*' 2>/dev/null || echo unknown)
 BUILD := go build -trimpath -ldflags '-X layermesh/internal/programs/version.commit=$(COMMIT)'
@@ -48,7 +48,7 @@ test: lint player video-tools race-tools ## Lint, then run tests under the race 
 	go test -count=1 ./internal/core/peer # again, with the attacks on whole meshes, which are too slow under the race detector
 	$(MAKE) test-browser
 
-test-seeds: ## Run the core's tests on each of SEEDS, by default 1 to 50
+test-seeds: ## Run the core's tests on each of SEEDS, by default 1 to 100
 	@failed=; for seed in $(SEEDS); do \
 		out=$$(LAYERMESH_SEED=$$seed go test -count=1 ./internal/core/... 2>&1) && echo "seed $$seed: ok" || \
 		{ echo "seed $$seed:"; echo "$$out" | grep -v '^ok\|^?'; failed="$$failed $$seed"; }; \

@@ -10,5 +10,5 @@
 
 **Test.** `TestOfTwoBasesInDangerTheOneThatIsDueFirstIsFinishedFirst`.
 
-**Open.** With more segments in the delay, chance can still outweigh a segment's age. That has been seen only in the scheduler, and not in a whole run. Nothing was tried.
-`TestOfTwoShortBasesInDangerTheOneThatIsDueFirstIsFinishedFirst` is expected to fail.
+With more than ten segments in the delay, chance could still outweigh a segment's age. So among endangered blocks of one priority, age now decides
+before chance does, to a 128th of the delay: `TestOfTwoShortBasesInDangerTheOneThatIsDueFirstIsFinishedFirst`.

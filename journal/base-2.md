@@ -10,5 +10,16 @@ Fewer children, a lower first guess of the uplink, and a lower allowance for the
 
 **Tests.** `TestSimulatedNarrowDownloadsGetTheBase`, `TestANarrowDownloadAsksForNoSecondCopyOfASlowBlock`.
 
-**Open.** With a delay of 4 s, and thirty downloads of 1.4 to 1.5 times the base, one or two are under 99% on five seeds of eight. With 8 s, one is, on one seed.
-Nothing was tried. `TestSimulatedNarrowDownloadsGetTheBaseAtAShortDelay` is expected to fail.
+## At a short delay, or with a thin base
+
+**Showed.** With a delay of 4 s, and thirty downloads of 1.4 to 1.5 times the base, one or two were under 99% on half of the seeds. With a base of 160 kbit/s, a tenth of such viewers were, at any delay.
+
+**Cause.** Such a viewer went on inviting children and changing parents, at up to two handshakes a second, which came down the same link as its base. It dropped parents
+whose blocks were on their way, and so fetched those twice. And it sent a receipt for every block that its own queue had delayed.
+
+**Mended.** Until a narrow download has been clear for 3 s, its viewer invites nobody, swaps no parent, and answers no handshake unless it has no child.
+It keeps a parent until the base that it owes has come, and is in no hurry to report a delay of its own. Nobody is under 99% on 40 fresh seeds.
+
+**Tests.** `TestSimulatedNarrowDownloadsGetTheBaseAtAShortDelay`, `TestAViewerWhoseOwnLinkIsFullInvitesNobody`, `TestAViewerWhoseDownloadIsFullTakesNoHandshakesOnceItHasAChild`.
+
+**Cost.** The mesh has less of such a viewer's upload. One whose way down has grown longer looks the same, and changes parents more slowly, so it is longer at the base.

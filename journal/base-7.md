@@ -7,8 +7,27 @@
 **Mended in part.** A silent child stops counting after 5 s, but is kept for 10 s, except by the origin. A silent parent that is a child too is given up only as a parent. A choked viewer asks only for the base.
 Over 40 seeds of 20 stalls each, 8 viewers are under 99%, where 41 were.
 
-**Open.** After a fall, blocks that were handed over at the old rate fill the uplink for some 5 s, and nothing can withdraw them from a connection that is still wanted.
-Hanging up on all but one to eight of those neighbours was no better. A greater lead for the base (40, and 220 for its age) did not help there, and weakens the deference of newcomers.
+## Stalls, and what is sent into them
 
-**Tests.** `TestANeighbourWhoseUplinkStallsIsStillAChildAfterwards`, `TestASilentChildStopsCountingBeforeItIsForgotten`, `TestAChokedViewerAsksOnlyForTheBase`.
-`TestSimulatedShortStallOfTheUplinkCostsNoBase`, `TestSimulatedFastUplinkThatTurnsSlowCostsNoBase` and `TestSimulatedUplinkCutToATrickleCostsNoBase` are expected to fail.
+| cause | mend |
+| --- | --- |
+| A viewer went on sending to every parent. Each lost message doubled that connection's wait, and the next could not pass it. | While three parents, or any if it suspects its uplink, have requests that nothing later has overtaken, it sends those nothing. |
+| It invited children and asked for addresses while choked. | It does neither, unless it is nearly alone. |
+| A connection that had ended went on resending blocks for 5 s. | One that still has blocks queued 0.5 s after the goodbye is closed, in the transport and in the simulator. |
+| **The simulator was wrong.** It timed a repair from when the buffer would empty, and kept that time when the uplink recovered. So a stall of 3 s could silence a connection for 9. | A repair is due no later than 3 s after the buffer does empty, as `docs/lab.md` says. |
+
+| viewers under 99% | before | the first mend alone | the simulator's alone | all |
+| --- | --- | --- | --- | --- |
+| `uplink-stall`: 20 stalls of 3 s on each seed | 9 in 30 seeds | 3 in 30 | 2 in 30 | 0 in 88 |
+| `uplink-cut`: 5 falls to a fiftieth on each | 9 in 16 | 4 in 16 | | 2 in 48 |
+
+**Open.** What is in the modem when the rate falls must leave before any request can. The pacer keeps 25 to 50 ms there, and up to 140 ms while it tries a higher rate,
+which is then 1 to 7 s. Of 104 falls, the three that cost over one segment had more than 3.4 s. A fall to a hundredth doubles these, and costs half of such viewers the base.
+A shorter queue would cost every fast uplink some of its rate, and was not tried. An uplink of under 20 kbit/s is mostly filled by its acknowledgements: the trickle that was traced had about 9 kbit/s, and acknowledging its base takes 8.
+
+**Tried.** Hanging up on the parents that were children too, and a lead of 70 or 80 for the base, each changed less than chance does.
+
+**Tests.** `TestSimulatedShortStallOfTheUplinkCostsNoBase`, `TestNothingIsSentBehindRequestsThatAreStuckInTheUplink`, `TestAViewerWhoseOwnLinkIsFullInvitesNobody`,
+`TestAConnectionDoesNotLingerToSendBlocksThatNobodyWants`, `TestARepairDoesNotWaitForABufferThatHasEmptied`; and for the earlier mends, `TestANeighbourWhoseUplinkStallsIsStillAChildAfterwards`,
+`TestASilentChildStopsCountingBeforeItIsForgotten` and `TestAChokedViewerAsksOnlyForTheBase`.
+`TestSimulatedFastUplinkThatTurnsSlowCostsNoBase` and `TestSimulatedUplinkCutToATrickleCostsNoBase` are expected to fail.

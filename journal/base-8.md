@@ -1,11 +1,28 @@
 # base-8: Uplinks slower than the first guess collapse in a rush
 
-**Open.** Ninety viewers with uplinks of 180 to 280 kbit/s arrive in 8 s, at a cover of 2.2. Three in ten miss the base for a while. If they are told their rates, next to none do.
+**Showed.** Ninety viewers with uplinks of 180 to 280 kbit/s arrive in 8 s, at a cover of 2.2. Three in ten missed the base for a while. If they are told their rates, next to none do.
 
-**Cause.** A viewer assumes 480 kbit/s until it has measured, and so floods its own uplink. It then took the link to be twice as fast as its handshakes and adverts, which bought more handshakes.
+**Cause.** A viewer assumes 480 kbit/s until it has measured, and took its link to be twice as fast as its handshakes and adverts, which bought more handshakes.
+But the greater cause was the upper layers: with a ladder of one, next to nothing is missed. The tide was that of the first few viewers, who had the origin to themselves,
+and of guessed uploads. So each newcomer asked for six layers for some 5 s, while it lacked a whole delay of the base.
 
-**Mended in part.** It takes it to be 1.25 times as fast. On seven seeds, the base missed fell from 5.4% to 3.0%.
+**Mostly mended.** A link is taken to be 1.25 times as fast. And a newcomer asks for no other layer while a base that is past a third of the delay is not whole (`quality.Plan.Behind`).
+That holds for the segments made up to a delay after it came. On 20 fresh seeds, the base missed fell from 1.8% to 0.14%, and the viewers under 99% from 379 of 1,800 to 31.
 
-**Tried.** A first guess of 240 or 160 kbit/s did not help alone. With this, and a third of the handshakes, 160 left 2% missed, but every newcomer would start from that guess.
+**Open.** Those 31. And where every uplink is about 120 kbit/s, a quarter of the base is missed for good. Such a link's buffer holds little more than one slice,
+so too high an estimate shows as loss and not as delay, and the pacer goes by the quickest receipts. It swings between half and twice the truth, and a fifth of the upload goes on resends.
 
-**Tests.** `TestALinkThatIsBusyWithHandshakesIsNotTakenToBeMuchFaster`, and `TestSimulatedUplinksSlowerThanTheFirstGuessCostLittleBase`, which is expected to fail.
+| tried | base missed, at 120 kbit/s |
+| --- | --- |
+| nothing | 24% |
+| a first guess of 112 kbit/s | 21% |
+| slices of one packet | 21% |
+| a cut of 15% whenever a third of the receipts are 300 ms late | 20% |
+| a sixth of the handshakes | 17% |
+| an estimate that can never pass 128 kbit/s, or 112, which no viewer could know | 9%, or 4% |
+| the viewers told their rates | 1% |
+
+Pacing more slowly while a guess has had no receipt did not help the rush.
+
+**Tests.** `TestSimulatedUplinksSlowerThanTheFirstGuessCostLittleBase`, `TestANewcomerIsBehindUntilItsOlderBasesAreWhole`, `TestALinkThatIsBusyWithHandshakesIsNotTakenToBeMuchFaster`.
+`TestSimulatedUplinksWithRoomForOneSliceCostNoBase` is expected to fail.

@@ -12,7 +12,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -58,9 +57,14 @@ func TestALongerWayDownDoesNotCostTheBaseInAMesh(t *testing.T) {
 }
 
 func TestAWayDownOfTwoSecondsDoesNotCostTheBase(t *testing.T) {
-	if !known.Bug(t, "base-1", `one skipped \d+ of`) {
-		wantTheBaseInAMesh(t, 2*time.Second)
-	}
+	t.Parallel()
+	wantTheBaseInAMesh(t, 2*time.Second)
+}
+
+// Handshakes now take nearly as long as they are usually allowed, so some new parents come, and others do not.
+func TestAWayDownOfOverASecondDoesNotCostTheBase(t *testing.T) {
+	t.Parallel()
+	wantTheBaseInAMesh(t, 1500*time.Millisecond)
 }
 
 func wantTheBaseInAMesh(t *testing.T, longer time.Duration) {

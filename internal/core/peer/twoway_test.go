@@ -79,6 +79,7 @@ func TestANeighbourWhoseUplinkStallsIsStillAChildAfterwards(t *testing.T) {
 		v.Say(ann, v.show.Subscribe(0))
 		v.wipe()
 		v.parent(ann).gone = true
+		v.parents = v.parents[1:] // or the tracker would name her, and a dial would keep the connection
 		v.run(stall)
 		if s := v.Stats(); v.HungUp(ann) == kept || (s.Children == 1) != kept {
 			t.Errorf("after %v it has %d children, and has hung up on %v", stall, s.Children, v.Left)

@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -126,29 +127,47 @@ func TestFalseNeedsWinLittleMoreThanAFairShare(t *testing.T) {
 		"of those nearly due":   {[]uint32{7, 6, 5, 4}, 0.47},
 	} {
 		t.Run(story, func(t *testing.T) {
-			s := newFixture(t, 2)
-			crowd := s.crowd(12)
-			liars := crowd[:3]
-			for range 2000 {
-				s.run(20 * time.Millisecond)
-				var m wire.Needs
-				for _, n := range c.back {
-					m.Holdings = append(m.Holdings, wire.Holding{Seq: s.show.Live(s.Now) - n, Pieces: ^stream.Set(0)})
-				}
-				for _, liar := range liars {
-					s.Say(liar, &m)
-				}
-			}
-			sent := func(children []mesh.Addr) (blocks float64) {
-				for _, child := range children {
-					blocks += float64(len(s.Blocks(child)))
-				}
-				return blocks
-			}
-			if part := sent(liars) / sent(crowd); part > c.most {
-				t.Errorf("the liars were sent %.2f of the blocks", part)
-			}
+			newFixture(t, 2).wantLiarsHeldTo(c.most, c.back...)
 		})
+	}
+}
+
+// The test above fails on about one seed in ten.
+func TestFalseNeedsWinNoMoreThanThatWithLuck(t *testing.T) {
+	if known.Bug(t, "test-7", `the liars were sent 0\.4`) {
+		return
+	}
+	for luck := 0; luck < 200 && !t.Failed(); luck++ {
+		s := newFixture(t, 2)
+		for range luck {
+			s.Rand.Uint64()
+		}
+		s.wantLiarsHeldTo(0.47, 7, 6, 5, 4)
+	}
+}
+
+// wantLiarsHeldTo has three children of twelve say that they need all of some segments, counted back from the newest.
+func (s *fixture) wantLiarsHeldTo(most float64, back ...uint32) {
+	crowd := s.crowd(12)
+	liars := crowd[:3]
+	for range 2000 {
+		s.run(20 * time.Millisecond)
+		var m wire.Needs
+		for _, n := range back {
+			m.Holdings = append(m.Holdings, wire.Holding{Seq: s.show.Live(s.Now) - n, Pieces: ^stream.Set(0)})
+		}
+		for _, liar := range liars {
+			s.Say(liar, &m)
+		}
+	}
+	sent := func(children []mesh.Addr) (blocks float64) {
+		for _, child := range children {
+			blocks += float64(len(s.Blocks(child)))
+		}
+		return blocks
+	}
+	if part := sent(liars) / sent(crowd); part > most {
+		s.T.Errorf("the liars were sent %.2f of the blocks", part)
 	}
 }
 

@@ -283,10 +283,10 @@ func TestTheStrandedMeetEachOtherWhenNobodyElseIsLeft(t *testing.T) {
 	for i := range mesh.Addr(5000) {
 		f.hello(script.Crowd+i, wire.Hello{Upload: 1e5, Parent: script.Crowd + max(i, 1) - 1})
 	}
-	const survivors = 10
+	const survivors, first = 10, script.Crowd + 5000 // apart from those that may be named by lot
 	for i := range mesh.Addr(survivors) {
-		got := f.hello(script.Crowd+i, wire.Hello{Upload: 1e5, Stranded: true, State: mesh.Playing})
-		met := count(got, func(a mesh.Addr) bool { return a >= script.Crowd && a < script.Crowd+i })
+		got := f.hello(first+i, wire.Hello{Upload: 1e5, Stranded: true, State: mesh.Playing})
+		met := count(got, func(a mesh.Addr) bool { return a >= first && a < first+i })
 		if want := min(int(i), wire.MaxContacts/4); met != want {
 			t.Errorf("survivor %d met %d of the others, want %d", i, met, want)
 		}

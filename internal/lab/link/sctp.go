@@ -64,6 +64,11 @@ func (a *association) full(lane int) bool {
 	return bytes >= maxBacklog[lane]
 }
 
+// sendingBlocks reports whether some of a block has yet to get through.
+func (a *association) sendingBlocks() bool {
+	return slices.ContainsFunc(a.backlog, func(o outgoing) bool { return o.use == Blocks })
+}
+
 // lane is 0 for blocks and 1 for the rest, which are ordered apart.
 func (o *outgoing) lane() int { return int(min(o.use^Blocks, 1)) }
 
@@ -274,6 +279,20 @@ func (s *sctp) setRate(now mesh.Time, rate float64) {
 	if s.perByte = float64(time.Second) / rate; s.free > now && was != s.perByte {
 		s.free = now + time.Duration(float64(s.free-now)*s.perByte/was)
 		s.meter.rewind(s.free)
+		s.hasten()
+	}
+}
+
+// hasten brings forward the repairs that were waiting for a buffer which will now be empty sooner.
+func (s *sctp) hasten() {
+	latest := s.free + longestRepair
+	for _, a := range s.waiting {
+		a.wake = min(a.wake, latest)
+		for i := range a.backlog {
+			if o := &a.backlog[i]; o.lost > 0 {
+				o.At = min(o.At, latest)
+			}
+		}
 	}
 }
 

@@ -56,6 +56,7 @@ const (
 	fairHandshake    = 3 * time.Second
 	resumeTimeout    = 1500 * time.Millisecond
 	linger           = 5 * time.Second
+	flushWait        = 500 * time.Millisecond
 	strangerTimeout  = 20 * time.Second
 	signalRate       = 20
 	signalBurst      = 80
@@ -83,6 +84,7 @@ type connection struct {
 	association
 	addr      mesh.Addr
 	expiry    mesh.Time // of its phase
+	partedAt  mesh.Time
 	keepalive mesh.Time
 	signals   quota
 	shown     uint8 // the serial of the ticket that the far end has seen
@@ -241,7 +243,7 @@ func (w *webrtc) Hangup(to mesh.Addr) {
 }
 
 func (w *webrtc) part(c *connection) {
-	c.phase, c.expiry = parting, w.link.now+linger
+	c.phase, c.partedAt, c.expiry = parting, w.link.now, w.link.now+linger
 	w.sctp.signal(&c.association, w.link.self, c.addr, bye, 0)
 }
 
@@ -481,6 +483,9 @@ func (w *webrtc) sweep(now mesh.Time) {
 		c := w.order[i]
 		if age := now - c.began; c.awaits != Data && (age >= handshakeTimeout || c.awaits == resumed && age >= resumeTimeout) {
 			w.fail(c)
+		}
+		if c.phase > established && now >= c.partedAt+flushWait && c.sendingBlocks() {
+			c.expiry = now
 		}
 		switch was := c.phase; {
 		case was != unconnected && now >= c.expiry:

@@ -324,6 +324,39 @@ func TestAnUnansweredGoodbyeIsFollowedByANewHandshake(t *testing.T) {
 	w.want(t, "3260 bob closed; 3280 ann connected")
 }
 
+func TestAConnectionDoesNotLingerToSendBlocks(t *testing.T) {
+	w := linked(Config{Upload: rtcSlow / 10})
+	w.do(ann, func(l *Link) {
+		for range 10 {
+			l.Send(bob, block(4000))
+		}
+		l.Hangup(bob)
+	})
+	w.run(flushWait + sweepEvery)
+	spent := w.tab(ann)
+	if w.run(linger); spent(Blocks, Resends) > 0 {
+		t.Errorf("it went on to send %d bytes of them", spent(Blocks, Resends))
+	}
+}
+
+// The buffer would have taken 10 s to empty, had the uplink not recovered.
+func TestARepairDoesNotWaitForABufferThatHasEmptied(t *testing.T) {
+	w := linked(Config{Upload: rtcSlow})
+	w.do(bob, func(l *Link) {
+		for range 4 {
+			l.Send(cat, block(4000))
+		}
+		l.SetRates(w.now, rtcSlow/80, fast)
+		l.Send(ann, control(1))
+	})
+	w.run(time.Second)
+	w.do(bob, func(l *Link) { l.SetRates(w.now, rtcSlow, fast) })
+	w.diary = nil
+	if w.run(longestRepair + 2*buffer); !strings.Contains(fmt.Sprint(w.diary), "ann") {
+		t.Errorf("ann has yet to hear: %v", w.diary)
+	}
+}
+
 func TestBothMayDialAtOnce(t *testing.T) {
 	w := introduced(Config{Upload: fast})
 	w.dial(ann, bob, tracker)

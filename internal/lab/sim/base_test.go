@@ -106,7 +106,8 @@ func TestSimulatedNarrowDownloadsGetTheBase(t *testing.T) {
 }
 
 func TestSimulatedNarrowDownloadsGetTheBaseAtAShortDelay(t *testing.T) {
-	stillFails(t, "base-2", someShort, "narrow-short-delay", 8, nobodyShort)
+	t.Parallel()
+	holdTo(t, "narrow-short-delay", 8, nobodyShort)
 }
 
 func TestSimulatedSlowUplinksPlayNoMoreThanAShortSegmentEarly(t *testing.T) {
@@ -131,15 +132,25 @@ func TestSimulatedNobodyIsQueuedWhileUploadCoversTheBase(t *testing.T) {
 }
 
 func TestSimulatedShortStallOfTheUplinkCostsNoBase(t *testing.T) {
-	stillFails(t, "base-7", someShort, "uplink-stall", 24, nobodyShort)
+	t.Parallel()
+	holdTo(t, "uplink-stall", 24, nobodyShort)
 }
 
+// The lesser fall fails on about one seed in twenty, and the deeper on most.
 func TestSimulatedFastUplinkThatTurnsSlowCostsNoBase(t *testing.T) {
-	stillFails(t, "base-7", someShort, "uplink-cut", 8, nobodyShort)
+	if t.Parallel(); !known.Bug(t, "base-7", someShort) {
+		holdTo(t, "uplink-cut", 8, nobodyShort)
+		holdTo(t, "uplink-cut-deep", 3, nobodyShort)
+	}
 }
 
 func TestSimulatedUplinksSlowerThanTheFirstGuessCostLittleBase(t *testing.T) {
-	stillFails(t, "base-8", `falls short: base_on_time`, "slow-uplinks", 3, "cover_min>=2", "base_on_time>=0.99")
+	t.Parallel()
+	holdTo(t, "slow-uplinks", 3, "cover_min>=2", "base_on_time>=0.99")
+}
+
+func TestSimulatedUplinksWithRoomForOneSliceCostNoBase(t *testing.T) {
+	stillFails(t, "base-8", someShort, "slower-uplinks", 2, "cover_min>=1.4", nobodyShort)
 }
 
 func TestSimulatedSmallOriginLetsACrowdIn(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/downlink"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -78,11 +77,8 @@ func TestAnUnknownLinkIsFoundAndNotFlooded(t *testing.T) {
 	}
 }
 
-// The test above fails in about one run of 2,500, of which this is one.
+// Here a jam begins just after an epoch has.
 func TestAnUnluckyLinkIsNotFlooded(t *testing.T) {
-	if known.Bug(t, "test-3", `a queue of`) {
-		return
-	}
 	l := newLink(0, 80e3, 0)
 	l.rng = rand.New(rand.NewPCG(38, 1+51<<32))
 	l.run(30 * time.Second)
@@ -177,12 +173,14 @@ func TestALimitThatIsMetAgainAndAgainIsSeldomTried(t *testing.T) {
 
 func TestTheQueueLeftByAFallInTheLinkIsDrained(t *testing.T) {
 	for seed := range uint64(50) {
-		l := newLink(seed, 1e7, 0)
-		l.run(10 * time.Second)
-		l.rate = 130e3
-		_, before := l.run(8 * time.Second)
-		if _, after := l.run(2 * time.Second); before < 2*time.Second || after > time.Second {
-			t.Errorf("seed %d: a queue of %v became one of %v", seed, before, after)
+		for rate, least := range map[float64]time.Duration{130e3: time.Second, 100e3: 2 * time.Second} {
+			l := newLink(seed, 1e7, 0)
+			l.run(10 * time.Second)
+			l.rate = rate
+			_, before := l.run(8 * time.Second)
+			if _, after := l.run(2 * time.Second); before < least || after > time.Second {
+				t.Errorf("seed %d: at %.0f, a queue of %v became one of %v", seed, rate, before, after)
+			}
 		}
 	}
 }

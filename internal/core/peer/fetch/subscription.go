@@ -26,9 +26,10 @@ type subscription struct {
 	hasReceipt bool
 	receipt    wire.Receipt
 
-	ready  mesh.Time // when it expects to have emptied its queue
-	earned int       // requests that may be open, beyond the first
-	owing  mesh.Time // until when a request of it may repeat one that was abandoned
+	ready   mesh.Time // when it expects to have emptied its queue
+	earned  int       // requests that may be open, beyond the first
+	owing   mesh.Time // until when a request of it may repeat one that was abandoned
+	retired mesh.Time // until when it is asked for nothing
 
 	offered mesh.Time // when it last advertised a block
 	fetched int64     // the bytes that the viewer had fetched by then
@@ -45,6 +46,8 @@ func (s *subscription) renew(now mesh.Time, aim int) {
 func (s *subscription) name(seq uint32) { s.named = max(s.named, seq) }
 
 func (s *subscription) show(now mesh.Time) { s.shown = now }
+
+func (s *subscription) retire(until mesh.Time) { s.retired = until }
 
 func (s *subscription) miss() { s.missed = true }
 
@@ -71,8 +74,9 @@ func (s *subscription) time(r wire.Receipt) {
 }
 
 // hasNews reports whether the parent should be sent a Request even if it asks for nothing.
-func (s *subscription) hasNews(now mesh.Time, aim int) bool {
-	return s.toldAim != aim || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt
+// A delay that the viewer's own lag explains is no news.
+func (s *subscription) hasNews(now mesh.Time, aim int, lag time.Duration) bool {
+	return s.toldAim != aim || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt+lag
 }
 
 // tell returns the receipt, if any, for a Request that is being sent.

@@ -37,6 +37,8 @@ type Parent struct {
 	transit wire.Stamp    // the shortest delay seen on the link, plus the clocks' difference
 	late    time.Duration // its last advert, beyond that
 	gained  time.Duration // by which the shortest has lately fallen
+	hidden  time.Duration // the part of the shortest, and of rtt, that was a queue on the way down
+	usual   time.Duration // the others' round trip, without that, when it came
 	untimed bool          // the next advert is to replace the shortest
 
 	delivered   int       // blocks, ever
@@ -82,6 +84,7 @@ func (q *Parent) Advertised(now mesh.Time, m *wire.Advert) (late time.Duration, 
 	transit := wire.StampAt(now) - m.Sent
 	if !q.answered {
 		q.answered, q.rtt, q.transit = true, now-q.since, transit
+		q.RoundTrip(q.rtt)
 		return 0, false
 	}
 	if q.untimed {
@@ -89,6 +92,7 @@ func (q *Parent) Advertised(now mesh.Time, m *wire.Advert) (late time.Duration, 
 		return 0, false
 	}
 	if q.late = transit.Since(q.transit); q.late < 0 {
+		q.hidden = max(q.hidden+q.late, 0)
 		if q.transit = transit; now-q.since > settling {
 			q.gained -= q.late
 		}
@@ -117,7 +121,20 @@ func (q *Parent) Late(now mesh.Time, sent wire.Stamp) time.Duration {
 }
 
 // RoundTrip notes how long it took over something that it answers at once.
-func (q *Parent) RoundTrip(d time.Duration) { q.rtt = min(q.rtt, d) }
+func (q *Parent) RoundTrip(d time.Duration) {
+	q.rtt = min(q.rtt, d)
+	q.hidden = min(q.hidden, max(q.rtt-q.usual, 0)) // the queue may have gone before it answered
+}
+
+// Hidden returns how much of the shortest round trip is owed to the viewer's own way down. A parent that
+// came while all frames were late has never been seen to be any quicker, so its own never seem late.
+func (q *Parent) Hidden() time.Duration { return q.hidden }
+
+// Lag returns how much longer than its shortest a round trip now takes, for the way down. It can say what
+// it likes of when it sent a frame, so it is excused no more than the viewer's [Table.WayDown].
+func (q *Parent) Lag(wayDown time.Duration) time.Duration {
+	return max(min(q.late, wayDown-q.hidden), 0)
+}
 
 // RTT returns the shortest round trip.
 func (q *Parent) RTT() time.Duration { return q.rtt }

@@ -18,6 +18,8 @@ const (
 	// The base is in trouble if troubleLack of it is missing at troubleAge.
 	troubleAge  = 0.7
 	troubleLack = 0.4
+	// A newcomer is behind if a base of behindAge is not whole, of those made up to a delay after it came.
+	behindAge = 0.35
 	// It soon will be if more than one parent, and over desertion of them, have gone quiet. The tide takes seconds to show that.
 	desertion = 0.3
 	// replanAge is the age up to which a segment follows a change of aim.
@@ -131,6 +133,18 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 		}
 		p.window.SetAim(slot.Seq, aim)
 	}
+}
+
+// Behind reports whether the viewer is new, and has yet to get the base in hand. In a rush its tide is of a mesh that was
+// far smaller, and of uploads that are only guesses. So it is to ask for no other layer until the mesh has shown that it can send the base.
+func (p *Plan) Behind(now mesh.Time) bool {
+	for slot := range p.window.All() {
+		early := p.clock.Age(p.joined+slot.Format.Delay, slot.Manifest) >= 0
+		if early && p.clock.Age(now, slot.Manifest) > behindAge && p.window.Aim(slot.Seq) > 0 && slot.Playable(slot.Have) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // baseInTrouble reports whether the base of some segment is far behind, and not just

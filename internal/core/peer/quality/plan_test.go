@@ -146,3 +146,16 @@ func TestAViewerThatLosesManyParentsAtOnceTakesOnlyTheBaseBeforeItIsLate(t *test
 		}
 	}
 }
+
+func TestANewcomerIsBehindUntilItsOlderBasesAreWhole(t *testing.T) {
+	v := arrive(now, quality.Viewer{Room: 10})
+	behind := v.Behind(now)
+	for slot := range v.window.All() {
+		if slot.Seq+2 < show.Live(now) { // the youngest are still spreading
+			slot.Have |= slot.Upto(1)
+		}
+	}
+	if senior := watching(make([]float64, inFlight)...); !behind || v.Behind(now) || senior.Behind(now) {
+		t.Errorf("it was behind=%t, and then=%t; one that has long been watching is behind=%t", behind, v.Behind(now), senior.Behind(now))
+	}
+}

@@ -1,0 +1,109 @@
+package fetch_test
+
+// What is asked of whom when the viewer's own link is slow.
+
+import (
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
+)
+
+// lateBy has some parents' adverts come late.
+func (v *viewer) lateBy(d time.Duration, parents ...mesh.Addr) {
+	for _, addr := range parents {
+		v.Say(addr, &wire.Advert{Sent: wire.StampAt(v.Now - d)})
+	}
+}
+
+func TestASlowWayDownOpensMoreRequestsButNotOnOneParentsWord(t *testing.T) {
+	asked := func(late ...mesh.Addr) int {
+		v := newViewer(t)
+		v.add(ann, 2*trickle, 6)
+		v.add(bob, trickle, 1)
+		v.add(script.Cat, trickle, 1)
+		v.offer(ann, base)
+		v.lateBy(time.Second, late...)
+		return v.askAll(ann)
+	}
+	if usual, alone, all := asked(), asked(ann), asked(ann, bob, script.Cat); alone != usual || all < 3*usual {
+		t.Errorf("it asks for %d blocks, %d if that parent is late, and %d if all are", usual, alone, all)
+	}
+}
+
+func TestAParentIsKeptWhileItOwesSomeOfTheBaseFromFarAway(t *testing.T) {
+	for late, spared := range map[time.Duration]bool{0: true, 1500 * ms: false} {
+		v := newViewer(t)
+		v.add(ann, plenty, 3)
+		v.add(bob, plenty, 1)
+		v.offer(ann, first)
+		v.lateBy(late, ann, bob)
+		v.round()
+		v.offer(ann, base)
+		v.lateBy(late, ann, bob)
+		retire := func() bool { return v.Retire(v.Now+time.Second, v.Parents.Index(ann)) }
+		if retire() != spared || v.round()[ann] != 0 {
+			t.Errorf("behind %v, it could be spared=%t, and was sent %v", late, retire(), v.Sent)
+		}
+		if v.giveLate(ann, v.seg, 1, late); !retire() {
+			t.Errorf("behind %v, it is kept though it owes nothing", late)
+		}
+	}
+}
+
+func TestNothingIsSentBehindRequestsThatAreStuckInTheUplink(t *testing.T) {
+	v, all := newViewer(t), []mesh.Addr{ann, bob, script.Cat}
+	for _, addr := range all {
+		v.add(addr, plenty, 3)
+	}
+	v.wait(100 * ms)
+	for i, addr := range all {
+		v.offer(addr, stream.Only(1+i))
+	}
+	v.round()
+	v.wait(500 * ms)
+	for _, addr := range all {
+		v.offer(addr, base)
+	}
+	for range 4 { // past the time for a keepalive
+		if v.round(); len(v.Sent) > 0 {
+			t.Fatalf("it sent %v", v.round())
+		}
+		v.wait(500 * ms)
+	}
+	v.serve(ann, first)
+	if v.round()[ann] == 0 {
+		t.Error("it asked for nothing once the uplink was clear")
+	}
+}
+
+func TestADelayOnTheViewersOwnWayDownIsNotReportedAtOnce(t *testing.T) {
+	for lag, told := range map[time.Duration]bool{0: true, 600 * ms: false} {
+		v := newViewer(t)
+		v.add(ann, plenty, 0)
+		v.add(bob, plenty, 0)
+		v.lateBy(lag, ann, bob)
+		v.giveLate(ann, v.seg, 1, 600*ms)
+		if v.round(); v.Told(ann, wire.KindRequest) != told {
+			t.Errorf("behind %v, it sent %d messages", lag, len(v.Sent))
+		}
+	}
+}
+
+func TestAReceiptLeavesOutAWayDownOfSeconds(t *testing.T) {
+	v := newViewer(t)
+	v.add(ann, plenty, 0)
+	v.add(bob, plenty, 0)
+	v.lateBy(2*time.Second, ann, bob)
+	v.round()
+	v.offer(ann, base)
+	v.lateBy(2*time.Second, ann, bob)
+	v.giveLate(ann, v.seg, 1, 2*time.Second+40*ms)
+	v.round()
+	if told := script.Heard[*wire.Request](v.Scene, ann)[0]; !told.HasReceipt || told.Receipt.Delay != 40*ms {
+		t.Errorf("its parent was told %+v", told)
+	}
+}
