@@ -291,4 +291,4 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [K26](K26.md) | **Open.** Among relays, a few newcomers wait long for a picture. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
-| [test-7](test-7.md) | **Open.** Liars at the origin get slightly more than a test allows, on one seed in ten. |
+| [test-7](test-7.md) | **Open.** Several tests of hostile neighbours just miss their limits on other seeds. |
