@@ -277,7 +277,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-12](base-12.md) | A busy viewer skipped what it held, and a newcomer made a false start. |
 | [base-13](base-13.md) | Mended, but **open** for short segments. Two late bases tied for the top priority, and neither was finished. |
 | [base-6](base-6.md) | **Open.** Admission collapses when upload is barely enough. |
-| [base-7](base-7.md) | Mended for a stall, but **open** for a deep fall. Nothing is sent behind a request that is stuck in the uplink. |
+| [base-7](base-7.md) | **Open**, but far rarer. Nothing is sent behind a request that is stuck in the uplink. |
 | [base-8](base-8.md) | Mostly mended: a newcomer gets the base in hand first. **Open** for uplinks of about 120 kbit/s. |
 | [base-9](base-9.md) | **Open.** A small origin collapses under its own tracker. |
 | [base-10](base-10.md) | **Partly open.** The base after an outage, or a mass departure. |
