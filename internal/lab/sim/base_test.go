@@ -132,7 +132,8 @@ func TestSimulatedNobodyIsQueuedWhileUploadCoversTheBase(t *testing.T) {
 }
 
 func TestSimulatedShortStallOfTheUplinkCostsNoBase(t *testing.T) {
-	stillFails(t, "base-7", someShort, "uplink-stall", 24, nobodyShort)
+	t.Parallel()
+	holdTo(t, "uplink-stall", 24, nobodyShort)
 }
 
 // The lesser fall fails on about one seed in twenty, and the deeper on most.
