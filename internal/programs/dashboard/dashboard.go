@@ -92,6 +92,9 @@ type Dashboard struct {
 	// balance is the bytes played, less those sent. It dips whenever video is sent and has yet
 	// to be played. A counter may not fall, so saved is the highest that it has been.
 	balance, saved float64
+	// unplayed is the video that has been made and not yet counted as played. Reports are seconds old,
+	// so without it viewers would seem to play on into a pause.
+	unplayed time.Duration
 }
 
 // New returns a dashboard with a button for each action.
@@ -137,7 +140,13 @@ func (d *Dashboard) Record(s Snapshot) {
 	}
 	if elapsed := (s.At - d.latest.At).Seconds(); len(d.history) > 0 && elapsed > 0 {
 		p.Upload = float64(max(s.SentBytes-d.latest.SentBytes, 0)) / elapsed
-		d.balance += (p.Played - p.Upload) * elapsed
+		made := time.Duration(max(s.Seq, d.latest.Seq)-d.latest.Seq) * s.Format.Segment
+		d.unplayed = min(d.unplayed+made, s.Format.Delay+s.Format.Segment)
+		playing := min(s.At-d.latest.At, d.unplayed)
+		if p.Played > 0 {
+			d.unplayed -= playing
+		}
+		d.balance += p.Played*playing.Seconds() - p.Upload*elapsed
 		d.saved = max(d.saved, d.balance)
 	}
 	d.latest, d.history = s, append(d.history[max(len(d.history)+1-points, 0):], p)

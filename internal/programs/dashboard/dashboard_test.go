@@ -24,8 +24,8 @@ func TestFigures(t *testing.T) {
 	d := New()
 	for i := range 2 * points {
 		d.Record(Snapshot{
-			At: time.Duration(i+1) * time.Second, Status: OnAir, SentBytes: int64(i) * 1000,
-			Format: stream.Format{Ladder: []int{8, 16}},
+			At: time.Duration(i+1) * time.Second, Status: OnAir, Seq: uint32(i), SentBytes: int64(i) * 1000,
+			Format: stream.Format{Segment: time.Second, Ladder: []int{8, 16}},
 			Census: tracker.Census{Audience: 7, Reports: 7, States: [5]int{1: 1, 3: 6}, Layers: [9]int{1, 2, 4}},
 		})
 	}
@@ -76,16 +76,19 @@ func TestOnlyThePageCanPressItsButtons(t *testing.T) {
 // origin sends its one viewer every byte, a delay before that is played.
 func TestNothingIsSavedOnAViewerThatTheOriginFeeds(t *testing.T) {
 	const segments, delay = 20, 8
-	d, format := New(), stream.Format{Ladder: []int{4000}}
-	for i := range segments + 2*delay {
-		census := tracker.Census{Audience: 1, Reports: 1}
-		if i > delay && i <= segments+delay {
-			census.Layers[1] = 1
+	format := stream.Format{Segment: time.Second, Delay: delay * time.Second, Ladder: []int{4000}}
+	for _, c := range []struct{ viewers, stale int }{{1, 0}, {1, 7}, {3, 7}} { // a last report may be so many seconds old
+		d := New()
+		for i := range segments + 3*delay {
+			census, made := tracker.Census{Audience: c.viewers, Reports: c.viewers}, min(i, segments)
+			if i > delay && i <= segments+delay+c.stale {
+				census.Layers[1] = c.viewers
+			}
+			d.Record(Snapshot{At: time.Duration(i+1) * time.Second, Format: format, Seq: uint32(made), Census: census, SentBytes: int64(made) * int64(format.Rate(1))})
 		}
-		d.Record(Snapshot{At: time.Duration(i+1) * time.Second, Format: format, Census: census, SentBytes: int64(min(i, segments)) * int64(format.Rate(1))})
-	}
-	if d.saved > 0 {
-		t.Errorf("%.0f bytes were saved, of %.0f played and as many sent", d.saved, segments*format.Rate(1))
+		if got, want := d.saved/format.Rate(1), float64((c.viewers-1)*segments); got != want {
+			t.Errorf("%+v: %.0f segments were saved, want %.0f", c, got, want)
+		}
 	}
 }
 
