@@ -12,8 +12,11 @@ An encoder whose last answer was lost was not asked, and then took the wrong tim
 Now it is asked first (`TestARepeatIsNotAnsweredByTheWrongClock`).
 
 After a reboot the origin also asks its lone trackers, before it starts. Their word is not signed, so it can only put the clock back, no further than the last
-segment, and only on a disk that is whole. A lie can then hide an outage, and no more. On any other disk the clock bounds the numbers, and a lie could cause a reuse.
+segment, and only on a disk that is whole. A lie can then hide an outage, and no more. On any other disk the clock bounds the numbers, and a lie could cause a reuse, as it still can on
+an image, which [passes for whole](num-5.md).
+
+With tickets they are not asked. At first they were, so a false one could hide an outage of any length, and with it make every ticket since then good again.
 
 **Tests.** `TestALoneTrackerGivesTheTimeAfterAReboot`, `TestALoneTrackerKeepsTheTimeForAnOriginThatHasGone`, `TestARestartAfterAStepOfTheClockKeepsTheBroadcastsTime`, `TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder`.
 
-**Cost, and what is open.** A broadcast keeps a wrong clock, by which tickets expire too, until another begins or it has been off air for 20 minutes. A reboot onto a clock that is ahead, with a new encoder and either no lone tracker or no whole disk, looks like a longer outage, and viewers must [ask the time again](time-2.md): `TestARebootOntoAFastClockKeepsTheBroadcastsTime` is expected to fail. A tracker that is down delays the start by up to 1 s.
+**Cost, and what is open.** A broadcast keeps a wrong clock, by which tickets expire too, until another begins or it has been off air for 20 minutes. A reboot onto a clock that is ahead, with a new encoder and tickets, no lone tracker or no whole disk, looks like a longer outage, and viewers must [ask the time again](time-2.md): `TestARebootOntoAFastClockKeepsTheBroadcastsTime` is expected to fail. A tracker that is down delays the start by up to 1 s.

@@ -11,4 +11,8 @@ whoever is the witness. The rule that chose among witnesses is gone. To jump by 
 **Tests.** `TestAPauseBeforeTwoLostDisksReusesNoNumber`. The model checks that the start never changes.
 
 **Cost.** The formats of the manifest and the receipt change, though the manifest is no longer. A broadcast's first jump also passes over the numbers
-that its pauses left unused, and 0.2% of the rest. Viewers report each as a skip, in one burst: 3,600 of them after an hour of pauses.
+that its pauses left unused, and 0.2% of the rest. A viewer that still holds segments from before a long jump fetches none from after it until it has played those.
+
+**What that broke.** Viewers at first reported every number as a skip, in one burst. On real processes, an hour's worth left a relay with no playlist for 2 s, and ffmpeg gave up at the 503.
+A week's worth hung the page, and made `watch` late. Now a viewer reports only those that there was time to make, and 120 more at each end (`TestNumbersThatCannotHaveBeenMadeAreNotReported`), and a relay
+leaves a player its last playlist (`TestAPlayerKeepsItsPlaylistThroughAJumpInTheNumbers`). Then all of those played on from the first segment after either jump. One that has itself waited through the pauses cannot tell them from an outage, and reports them all.

@@ -8,7 +8,8 @@
 (`TestAReceiptOutlivesTheEncoder`), and [the segment that is in flight](num-8.md). Its next run hands that over first, so the one number that is in doubt gets the same bytes
 (`TestASegmentInFlightLeavesNoGap`). An origin whose disk is whole refuses it, since it would only be late. `chmod` no longer causes a gap.
 
-**Tests.** `TestALostDiskAndEncoderLeaveNoGap` and `TestALostDiskWithNoAudienceLeavesNoGap` are expected to fail.
+**Tests.** `TestALostDiskAndEncoderLeaveNoGap`, `TestALostDiskWithNoAudienceLeavesNoGap` and `TestAStandbyThatHasGoneCostsNoGapWithOnlyViewers` are expected to fail.
 
-**Cost.** The second is new. A lost disk used to leave no gap on the encoder's word alone, and [could reuse numbers](num-5.md). Now that takes a lone tracker's word too, or a very short outage.
+**Cost.** The last two are new. A lost disk used to leave no gap on the encoder's word alone, and [could reuse numbers](num-5.md). Now that takes a lone tracker's word too, or a very short outage.
+That reuse takes a second encoder. A broadcast that only ever has one pays the gap for nothing, but an origin with no disk cannot know that.
 With a gap, what the encoder made during the outage is dropped.

@@ -65,7 +65,8 @@ Witnesses can also be wrong together. Say that an encoder was cut off, and anoth
 - If the origin comes back with an image from that very moment, when no standby was waiting, it waits 0.8 s at most. With no lone tracker, a replay ends even that. The first row
   covers this: after a plain crash a segment may not be held for over a second, and at a short delay every part of that second costs viewers the base.
 - If it comes back with no disk, and every lone tracker was cut off with the encoder, it believes them unless an honest viewer speaks within 5 s. So it does a viewer, in an outage of under 4 s,
-  if the standby's first segment was signed and its answer lost. These are still a choice: only a gap after nearly every lost disk would mend them.
+  if the standby's first segment was signed and its answer lost. The same follows with one encoder, if it dies with the origin's disk, its own took over 50 ms to note the segment in flight, and no tracker
+  got that manifest. These are still a choice: only a gap after nearly every lost disk would mend them.
 
 A new name is always safe.
 

@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -68,5 +69,28 @@ func TestAMeshPlaysOnThroughAJumpInTheNumbers(t *testing.T) {
 	// The first after it has no time to spread, since this origin was not away at all.
 	if pictures := 30 * w.watch(30*time.Second); pictures < 28.9 {
 		t.Errorf("they had %.1f pictures of 30", pictures)
+	}
+}
+
+// A jump covers every pause that the broadcast has had. To report a week's would hang a page.
+func TestNumbersThatCannotHaveBeenMadeAreNotReported(t *testing.T) {
+	const week = 7 * 24 * 3600
+	for _, away := range []time.Duration{3 * time.Second, 10 * time.Minute} {
+		t.Run(away.String(), func(t *testing.T) {
+			v := watching(t, ann, bob)
+			v.offAir = v.Now
+			old := v.live().Seq
+			v.run(away)
+			// It cannot tell whether those that it missed came before the jump or after.
+			missed := uint32(away / time.Second)
+			v.unused = [2]uint32{old + missed + 1, old + week}
+			v.show.First += week
+			v.offAir = 0
+			v.run(time.Minute)
+			v.wantLately("3333333333")
+			if skips := bytes.Count(v.picture, []byte("0")); skips > 3*int(missed)+300 {
+				t.Errorf("it reported %d skips", skips)
+			}
+		})
 	}
 }

@@ -45,6 +45,7 @@ type viewer struct {
 
 	picture []byte      // the layers of each segment played, as digits; 0 is a skip
 	last    uint32      // the number of the last of them
+	unused  [2]uint32   // numbers from the first to before the second need no report
 	missed  []mesh.Time // the deadlines reported with no number
 	states  []mesh.State
 	reason  status.Reason
@@ -185,7 +186,7 @@ func (v *viewer) mostEarly() time.Duration {
 
 // Play implements [peer.Player].
 func (v *viewer) Play(_ mesh.Time, p peer.Play) {
-	if len(v.picture) > 0 && p.Seq != v.last+1 {
+	if len(v.picture) > 0 && p.Seq != v.last+1 && (v.last+1 < v.unused[0] || p.Seq > v.unused[1] || p.Seq <= v.last) {
 		v.T.Errorf("segment %d followed %d", p.Seq, v.last)
 	}
 	v.picture, v.last = append(v.picture, '0'+byte(p.Layers)), p.Seq

@@ -37,10 +37,11 @@ func rebooted(dir *store.Dir) bool {
 // trackersStep returns how far the clock must go back, after a reboot, to be the one that the lone trackers have kept.
 //
 // Their word is not signed, so it is taken only where a lie can do no more than hide an outage: never
-// forward, never to before the last segment, and never on a disk that may have to reckon its numbers by the clock.
+// forward, never to before the last segment, never on a disk that may have to reckon its numbers by the clock,
+// and never where there are tickets, which expire by it.
 func (s *Server) trackersStep(p *publish.Publisher) time.Duration {
 	last := p.Last()
-	if !p.Whole() || last.Seq == 0 {
+	if !p.Whole() || last.Seq == 0 || s.cfg.TicketIssuer != "" {
 		return 0
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, askTimeFor)

@@ -3,6 +3,8 @@ package origin
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
@@ -112,13 +114,15 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 	for name, c := range map[string]struct {
 		lies  []time.Duration
 		tag   string
+		paid  bool
 		moved time.Duration
 	}{
-		"an honest one":                        {lies: []time.Duration{0}},
-		"one that says it is before the crash": {lies: []time.Duration{-time.Minute}, moved: step},
-		"one that would put the clock forward": {lies: []time.Duration{time.Minute}, moved: step},
-		"two that differ":                      {lies: []time.Duration{0, 10 * time.Second}, moved: 10 * time.Second},
-		"one of another broadcast":             {lies: []time.Duration{0}, tag: "1234", moved: step},
+		"an honest one":                         {lies: []time.Duration{0}},
+		"one that says it is before the crash":  {lies: []time.Duration{-time.Minute}, moved: step},
+		"one that would put the clock forward":  {lies: []time.Duration{time.Minute}, moved: step},
+		"two that differ":                       {lies: []time.Duration{0, 10 * time.Second}, moved: 10 * time.Second},
+		"one of another broadcast":              {lies: []time.Duration{0}, tag: "1234", moved: step},
+		"one that could bring back old tickets": {lies: []time.Duration{0}, paid: true, moved: step},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg := clockConfig(t)
@@ -127,6 +131,9 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 			first.stop()
 			for _, lie := range c.lies {
 				cfg.Trackers = append(cfg.Trackers, keptTime(t, cmp.Or(c.tag, first.Link().TagText()), booted, lie))
+			}
+			if c.paid {
+				cfg.TicketIssuer = base64.RawURLEncoding.EncodeToString(must(CreateKey(filepath.Join(t.TempDir(), "issuer"))).Public().(ed25519.PublicKey))
 			}
 			node.MoveClock(step)
 			reboot(t, cfg)

@@ -41,12 +41,12 @@ func TestAServerWithNothingToPlayLeavesThePlaylistToAnother(t *testing.T) {
 	for seq := uint32(2); seq < 14; seq++ {
 		s.Add(seq, stream.Segment{}, 0)
 	}
-	if resp, _ := s.get("1.m3u8"); resp.StatusCode != 503 {
-		t.Error(resp.Status)
+	if code := s.through("192.0.2.1").Code; code != 503 {
+		t.Error(code)
 	}
 	s.Add(14, signed(14), 1)
-	if resp, _ := s.get("1.m3u8"); resp.StatusCode != 200 {
-		t.Error("once it has the stream again:", resp.Status)
+	if code := s.through("192.0.2.1").Code; code != 200 {
+		t.Error("once it has the stream again:", code)
 	}
 }
 

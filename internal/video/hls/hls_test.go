@@ -111,6 +111,18 @@ func TestASegmentThatAnotherServerHasListedIsWaitedFor(t *testing.T) {
 	}
 }
 
+// A jump in the numbers is a burst of skips, some seconds before the next picture. ffmpeg never asks again after a 503.
+func TestAPlayerKeepsItsPlaylistThroughAJumpInTheNumbers(t *testing.T) {
+	s := newSite(t, 1, slices.Concat([]int{3, 3}, make([]int, 40))...)
+	if resp, _ := s.get("1.m3u8"); resp.StatusCode != 200 {
+		t.Error(resp.Status)
+	}
+	s.Add(43, signed(43), 3)
+	if names := s.names("1.m3u8"); names[len(names)-1] != "1/"+s.name(43) {
+		t.Error("then came", names)
+	}
+}
+
 func TestOnlyTheLatestAreKept(t *testing.T) {
 	s := newSite(t, 1, 1)
 	old := s.names("1.m3u8")[0]

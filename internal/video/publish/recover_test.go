@@ -421,6 +421,20 @@ func TestAStandbyThatHasGoneCostsAWaitAndNoGap(t *testing.T) {
 	})
 }
 
+func TestAStandbyThatHasGoneCostsNoGapWithOnlyViewers(t *testing.T) {
+	if known.Bug(t, "num-9", `after 30 came`) {
+		return
+	}
+	s := newStudio(t)
+	s.feed(1, 30)
+	s.disk, s.now, s.unheard = &store.Mem{}, s.now+3*second, true
+	s.restart()
+	s.origin.Witness(s.now, s.signed[30])
+	if r, err := s.hand(39); err != nil || r.Seq != 31 {
+		t.Fatalf("after 30 came %d, %v", r.Seq, err)
+	}
+}
+
 // The standby may have had a turn, and the viewer may be replaying.
 func TestAViewerCannotVouchForAStandbyThatHasGone(t *testing.T) {
 	s := newStudio(t)
