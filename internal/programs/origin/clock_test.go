@@ -115,14 +115,18 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 		lies  []time.Duration
 		tag   string
 		paid  bool
+		more  time.Duration // than the step
+		lost  string        // a file of the broadcast's
 		moved time.Duration
 	}{
-		"an honest one":                         {lies: []time.Duration{0}},
-		"one that says it is before the crash":  {lies: []time.Duration{-time.Minute}, moved: step},
-		"one that would put the clock forward":  {lies: []time.Duration{time.Minute}, moved: step},
-		"two that differ":                       {lies: []time.Duration{0, 10 * time.Second}, moved: 10 * time.Second},
-		"one of another broadcast":              {lies: []time.Duration{0}, tag: "1234", moved: step},
-		"one that could bring back old tickets": {lies: []time.Duration{0}, paid: true, moved: step},
+		"an honest one":                            {lies: []time.Duration{0}},
+		"one that says it is before the crash":     {lies: []time.Duration{-time.Minute}, moved: step},
+		"one that would put the clock forward":     {lies: []time.Duration{time.Minute}, moved: step},
+		"one that says it is long after the crash": {lies: []time.Duration{time.Hour}, more: 2 * time.Hour, moved: step + 2*time.Hour},
+		"a disk that is not whole":                 {lies: []time.Duration{0}, lost: "furthest", moved: step},
+		"two that differ":                          {lies: []time.Duration{0, 10 * time.Second}, moved: 10 * time.Second},
+		"one of another broadcast":                 {lies: []time.Duration{0}, tag: "1234", moved: step},
+		"one that could bring back old tickets":    {lies: []time.Duration{0}, paid: true, moved: step},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg := clockConfig(t)
@@ -132,10 +136,13 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 			for _, lie := range c.lies {
 				cfg.Trackers = append(cfg.Trackers, keptTime(t, cmp.Or(c.tag, first.Link().TagText()), booted, lie))
 			}
+			if c.lost != "" {
+				must(0, os.Remove(filepath.Join(cfg.Data, broadcastsDir, cfg.Name, c.lost)))
+			}
 			if c.paid {
 				cfg.TicketIssuer = base64.RawURLEncoding.EncodeToString(must(CreateKey(filepath.Join(t.TempDir(), "issuer"))).Public().(ed25519.PublicKey))
 			}
-			node.MoveClock(step)
+			node.MoveClock(step + c.more)
 			reboot(t, cfg)
 			start(t, cfg, false)
 			if moved := node.Booted() - booted; moved < c.moved || moved > c.moved+askTimeFor {

@@ -435,6 +435,35 @@ func TestAStandbyThatHasGoneCostsNoGapWithOnlyViewers(t *testing.T) {
 	}
 }
 
+// One that is further behind than the last manifest has been cut off, and would have missed a standby's turn too.
+func TestATrackerVouchesOnlyIfItWasInTouch(t *testing.T) {
+	for held, gap := range map[uint32]bool{30: false, 29: false, 28: true} {
+		lostDisks(t, func(s *studio) {
+			s.now += 10 * second
+			s.restart()
+			s.origin.Vouch(s.now, s.signed[held])
+			if r, err := s.hand(50); err != nil || r.Seq > 31 != gap {
+				s.Errorf("with a tracker at %d, after 30 came %d, %v", held, r.Seq, err)
+			}
+		})
+	}
+}
+
+func TestALostAnswerKeepsItsNumberOnAClockOfAnotherName(t *testing.T) {
+	s := newStudio(t)
+	s.cfg.Clock = func() uint32 { return 1 }
+	s.restart()
+	s.now += listenFor
+	s.feed(1, 3)
+	s.disk, s.cfg.Clock = &store.Mem{}, func() uint32 { return 2 }
+	s.restart()
+	s.origin.Witness(s.now, s.signed[3])
+	r, err := s.origin.Publish(s.now, Handover{ID: "3", Handed: s.now, Layers: layersOf(3), Acked: Receipt(s.signed[2].Mark()), Format: s.signed[2].Format})
+	if err != nil || r.Segment.Mark() != s.signed[3].Mark() {
+		t.Fatalf("got %v, %v", r.Receipt, err)
+	}
+}
+
 // The standby may have had a turn, and the viewer may be replaying.
 func TestAViewerCannotVouchForAStandbyThatHasGone(t *testing.T) {
 	s := newStudio(t)
