@@ -7,6 +7,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -189,4 +190,48 @@ func TestAViewerCanPlayAllDayWithNoTracker(t *testing.T) {
 			}
 		}
 	}
+}
+
+// neverLateAlone has a viewer go half a day with no tracker, while manifests take so long to come.
+func neverLateAlone(t *testing.T, age func(alone time.Duration) time.Duration) {
+	for _, ppm := range []int64{-99, 0, 99} {
+		f, o := stream.Format{Segment: time.Second, Delay: 8 * time.Second}, origin{time.Hour, ppm}
+		var c clock.Clock
+		c.SetSegment(f.Segment)
+		c.SetDelay(f.Delay)
+		from, rng := o.answer(&c, time.Hour, 20*ms, 20*ms), script.Rand(1, 2)
+		for alone := time.Duration(0); alone <= 12*time.Hour; alone += f.Segment {
+			m := &stream.Manifest{Seq: uint32(alone/f.Segment) + 1, Due: o.at(from+alone) + f.Delay, Format: f}
+			now := from + alone + age(alone) + time.Duration(rng.Int64N(int64(500*ms)))
+			c.Witness(now, m)
+			c.Pace(now, m)
+			at := c.PlayTime(m.Due)
+			if !c.InTime(at, m.Due) {
+				t.Fatalf("at %d ppm, after %v it plays nothing", ppm, alone)
+			}
+			if late := o.at(at) - m.Due; late > 70*ms { // 100 ms is late, and a timer may add 30
+				t.Fatalf("at %d ppm, after %v it plays %v late", ppm, alone, late)
+			}
+		}
+	}
+}
+
+func TestWithNoTrackerManifestsThatBecomeSlowerMakeNoPictureLate(t *testing.T) {
+	for _, by := range []time.Duration{300 * ms, time.Second, 2 * time.Second} {
+		for _, since := range []time.Duration{time.Hour, 3 * time.Hour, 3*time.Hour + 2*time.Minute} {
+			neverLateAlone(t, func(alone time.Duration) time.Duration {
+				if alone > since {
+					return by
+				}
+				return 0
+			})
+		}
+	}
+}
+
+func TestWithNoTrackerManifestsThatCreepSlowerMakeNoPictureLate(t *testing.T) {
+	if known.Bug(t, "time-6", `it plays \d+[.\d]*ms late`) {
+		return
+	}
+	neverLateAlone(t, func(alone time.Duration) time.Duration { return min(alone/10_000, 2*time.Second) })
 }

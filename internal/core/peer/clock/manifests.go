@@ -19,6 +19,8 @@ const (
 	runLength = 256
 	// With no tracker, drift may make a viewer earlier by one part in reckonDivisor of the delay. Then it goes by manifests.
 	reckonDivisor = 10
+	// A change of over suddenly in the promptest, from one run to the next, is the mesh's or the encoder's, and not drift.
+	suddenly = 150 * time.Millisecond
 )
 
 // signer is the clock that the newest manifest was signed by.
@@ -63,6 +65,8 @@ type pace struct {
 // reckoning keeps drift from parting the bounds for ever. It starts afresh with each answer.
 type reckoning struct {
 	age             time.Duration // the most that a run's best was short of the later bound, while that was recent
+	slower          time.Duration // than that, by sudden changes since
+	last            time.Duration // the best of the last run
 	raised, lowered time.Duration // the earlier bound, and the later
 }
 
@@ -125,15 +129,22 @@ func (c *Clock) Pace(now mesh.Time, m *stream.Manifest) {
 	}
 }
 
-// reckon takes the promptest manifest of a run to be no older than such were while the bounds were recent. The
-// later bound falls no faster than a clock can drift, so it takes hours of slower manifests to make a picture late.
+// reckon takes the promptest manifest of a run to be no older than such were while the bounds were recent, unless
+// they have suddenly become so. The later bound falls no faster than a clock can drift, so only hours of creeping can make a picture late.
 func (c *Clock) reckon(now mesh.Time) {
 	p := &c.pace
 	least, most := c.measured(now)
-	if p.age == 0 || (now-c.measuredAt)/drift < c.delay/reckonDivisor {
+	change := p.last - p.best
+	if p.last = p.best; p.age == 0 || (now-c.measuredAt)/drift < c.delay/reckonDivisor {
 		p.age = max(p.age, most-p.best)
 		return
 	}
-	p.lowered = min(max(most-p.best-p.age, 0), p.lowered+2*(now-p.began)/drift)
+	if change.Abs() > suddenly {
+		p.slower += change
+	}
+	if p.slower <= suddenly {
+		p.slower = 0 // or the drift in each rise and fall would add up
+	}
+	p.lowered = min(max(most-p.best-p.age-p.slower, 0), p.lowered+2*(now-p.began)/drift)
 	p.raised = max(min(p.best, most-p.lowered)-least, 0)
 }
