@@ -20,16 +20,30 @@ func TestANewcomerBehindAStandingQueuePlaysNoMoreThanASegmentEarly(t *testing.T)
 		run(10 * time.Millisecond)
 	}
 }
-func TestSkipsAreOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff(t *testing.T) {
+
+func TestEvenTheFirstSkipIsOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff(t *testing.T) {
 	if known.Bug(t, "time-3", `nothing was said of a deadline`) {
 		return
 	}
 	v := watching(t, ann, bob)
 	v.offAir = v.Now
 	v.run(30 * time.Second)
-	v.offAir = 0
 	due := v.show.Segment(v.show.Live(v.Now + 2*time.Second - v.show.Format.Delay)).Due
+	v.run(due - 200*time.Millisecond - v.Now)
+	v.offAir = 0
 	if v.hearNothing(due + time.Second - v.Now); v.lastMissed() < due {
 		t.Errorf("nothing was said of a deadline, a second after it; the viewer was told %v", v.states)
 	}
+}
+
+// Here neither the origin's wall clock nor its encoder's has run on, so it keeps its clock's name.
+func TestNoPictureIsEarlyAfterAFreezeThatTheOriginCannotSee(t *testing.T) {
+	if known.Bug(t, "time-2", `was played -1\.\d+s after it was due`) {
+		return
+	}
+	v := inLargeAudience(t)
+	v.skew, v.deceived = time.Second, true
+	v.lagging(time.Second, 20*time.Second)
+	v.deceived = false
+	v.lagging(time.Second, time.Minute)
 }

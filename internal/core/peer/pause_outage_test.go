@@ -274,3 +274,26 @@ func TestSkipsAreOnTimeWhenABacklogEndsAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestSkipsAreOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.offAir = v.Now
+	v.run(30 * time.Second)
+	v.offAir = 0
+	due := v.show.Segment(v.show.Live(v.Now + 2*time.Second - v.show.Format.Delay)).Due
+	if v.hearNothing(due + time.Second - v.Now); v.lastMissed() < due {
+		t.Errorf("nothing was said of a deadline, a second after it; the viewer was told %v", v.states)
+	}
+}
+
+func TestAViewerThatIsCutOffInAPauseReportsEveryDeadlineSince(t *testing.T) {
+	for into := range 8 {
+		v := watching(t, ann, bob)
+		v.offAir = v.Now
+		v.run(30*time.Second + time.Duration(into)*125*time.Millisecond)
+		cut := v.Now
+		if v.hearNothing(2500 * time.Millisecond); len(v.missed) == 0 || v.missed[0] > cut+v.show.Format.Segment {
+			t.Errorf("cut off at %v, it reported %v", cut, v.missed)
+		}
+	}
+}

@@ -98,7 +98,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 	p.view = neighbours.Situation{
 		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Narrow: p.downlink.Narrow(),
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
-		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
+		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.timetable.Touched(), RoundTrip: p.trackers.RoundTrip(),
 	}
 	p.view.Jammed = p.downlink.Jammed()
 	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)
