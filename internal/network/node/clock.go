@@ -23,6 +23,13 @@ func Booted() mesh.Time { return booted + mesh.Time(moved.Load()) }
 // ClockName tells the clock that Now reads from any other. Two programs have the same only if their Now is the same.
 func ClockName() uint32 { return uint32(Booted()) ^ uint32(Booted()>>32) }
 
+// WallLead returns bounds on how far the wall clock is ahead of a count that nothing
+// corrects. That changes when a time service steps the clock, or runs it fast or slow.
+func WallLead() (least, most time.Duration) {
+	before, wall := uncorrected(), time.Duration(time.Now().UnixNano())
+	return wall - uncorrected(), wall - before
+}
+
 // MoveClock moves Now for the whole program, so that an origin can keep to its
 // broadcast's time. It must not be moved back while any [Loop] is running.
 func MoveClock(by time.Duration) { moved.Add(int64(by)) }
