@@ -19,5 +19,13 @@ If it is the viewer's own clock that has stood still, most of its parents' adver
 `TestAnotherClockThatTellsTheSameTimeCostsNoPicture`, `TestATrackerThatIsStillOnTheOldClockIsNotBelieved`, `TestAViewerNoticesThatItsOwnClockHasStoodStill`, and the rest of `clock_step_test.go`.
 
 **Cost, and limits.** Four bytes in a manifest, a Hello and an Introduction. A saved segment that is announced again on another clock has a second manifest, for the same video.
-What plays between the step and the first manifest after it is by the old clock, as it was signed. An origin whose clock stands still while it runs, in a frozen
-virtual machine, keeps the name. Viewers are then early by as much: until their next Hello, or from about 2 s until a manifest seems overdue.
+What plays between the step and the first manifest after it is by the old clock, as it was signed.
+
+**Mended: a frozen virtual machine.** The rules about pace had also noticed an origin whose clock stood still, and without them viewers stayed as much early.
+The origin now takes another name if its encoder's reckoning of the clock leaps 100 ms ahead, or its time service steps or slews the wall clock by as much.
+It does so at most once a minute, since each name draws a Hello from everyone. So a slew of over 0.5% can make pictures late between two names. The tests are
+`TestAnOriginThatWasFrozenGivesItsClockAnotherName` and `TestWhatGivesTheClockAnotherName`. A real origin was made to lose 1.3 s, with a lone tracker and a relay.
+Both viewers were right again within 8 s and skipped nothing, though the relay then fell to the base, which was not traced.
+
+**Open.** If the encoder is frozen too, nothing on the machine shows it until the time service acts. Viewers are early by as much: until then or their next Hello, or from about 2 s until
+a manifest seems overdue. `TestNoPictureIsEarlyAfterAFreezeThatTheOriginCannotSee` is expected to fail. To a viewer it looks like a late encoder, as in time-11. The lone trackers' pongs could show it, which was not tried.

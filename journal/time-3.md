@@ -18,6 +18,11 @@ in the middle of that. So a viewer in a pause that gets no notices, or has no pa
 **Cost, and what is left.** A new kind of line in `watch --json`, a new key in the record and a new event from the player. A viewer that wakes from
 sleep reports only the last delay's deadlines that way. While the origin is down, a lone tracker gets about four times the Hellos.
 
-**Open.** A viewer that is cut off goes by its last word of a pause for a delay. If a backlog ends the pause meanwhile, it reports those deadlines late:
-`TestSkipsAreOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff` is expected to fail. Two cures were weighed, and neither was built. An origin that kept to its notices
-would have to drop the backlog, which today saves an outage of a few seconds. A viewer that doubted the pause after a second's silence would leave `off_air` at any lost heartbeat.
+At 60 Mbps it answers some 10,000 a second, which an audience of about 8,000 then asks for. In a larger one, each viewer is answered as often as before, and a newcomer waits longer.
+
+**Mended: cut off in a pause.** Such a viewer went by its last word for a delay, and if a backlog ended the pause, reported those deadlines as late. It now doubts the pause once
+no parent or tracker has said anything for 1.8 s, which is two heartbeats, and reports every deadline since the last did. So a stall of its link that long shows as `no_signal`. The tests are
+`TestSkipsAreOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff` and `TestAViewerThatIsCutOffInAPauseReportsEveryDeadlineSince`.
+
+**Open.** A deadline at the very start of that silence is reported about 2 s late: `TestEvenTheFirstSkipIsOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff` is expected to fail.
+A shorter wait would leave `off_air` at any lost heartbeat. An origin that kept to its notices would have to drop the backlog, which today saves an outage of a few seconds.

@@ -23,8 +23,14 @@ Three more causes turned up.
 **Cost, and limits.** One more Hello from many newcomers on WebRTC. Bounds over half of the delay apart give no picture: at the default, that is a round trip of 4 s.
 A first picture takes a browser some 13 round trips, which is over 10 s from about 0.8 s. One far browser in ten still skips a segment or two just after it.
 
-After two hours with no tracker the later bound is a reckoning, and no longer a proof. Pictures would be late if every manifest stayed about a second slower than before for hours, or by less if the
-viewer's clock is also slow. They are 0.9 s early, or up to twice that if it is fast. A viewer with such bounds has only a tenth of a segment's room for a late timer.
+After two hours with no tracker the later bound is a reckoning, and no longer a proof. Pictures are 0.9 s early, or up to twice that if the
+viewer's clock is fast. A viewer with such bounds has only a tenth of a segment's room for a late timer.
+
+**Mended: slower manifests passed for drift.** If they stayed a second slower for hours, or only 300 ms where the viewer's clock is slow, pictures became late. A change of over 150 ms
+from one run to the next is no drift, and now counts towards their age. The test is `TestWithNoTrackerManifestsThatBecomeSlowerMakeNoPictureLate`.
+
+**Open: manifests that creep.** Those that become slower by a part in 10,000 arrive at the same readings as they would on a clock that is as fast. So the viewer must in the end be late in the one
+case, or lose its picture in the other. The second is far more common, so it keeps playing. `TestWithNoTrackerManifestsThatCreepSlowerMakeNoPictureLate` is expected to fail.
 
 **Open: the farthest browsers.** The 12 seeds that the mend was made on had nobody under 99%. Of 12 fresh ones, after other changes to the core, five had one to three.
 Those were not traced, but 13 round trips leave next to nothing in hand. `TestSimulatedEveryFarBrowserSoonHasAPicture` is expected to fail.

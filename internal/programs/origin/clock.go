@@ -15,7 +15,7 @@ import (
 )
 
 // Viewers play by the broadcast's clock, which is the machine's as it stood when the
-// broadcast began. A running origin ignores steps of the machine's, and so must a restart.
+// broadcast began. No step of the machine's moves a running origin's, and none must move it at a restart.
 
 const (
 	// clockFile says when the machine was booted, by the broadcast's clock.
