@@ -8,7 +8,7 @@ When 99% vanished at once, the rest skipped several (K24). Of 52 random trials t
 - From a cover of 1.53, everyone went back for the whole backlog. Each segment was then abandoned at four fifths, which made the next one late. Now the age past which a segment is left rises with the cover, up to 6. A viewer whose parents hold the segment still goes back for it.
 - After the departure, the tracker named only the dead. Now a quarter of the contacts of a viewer that has lost its parents are others who have just said the same. A newcomer's are as they were.
 - A block that had been offered only to the vanished ranked behind younger ones, and never left the origin. It now comes first once anyone needs it
-  (`TestABaseThatOnlyTheVanishedWereOfferedComesFirstOnceAnyoneNeedsIt`). And a viewer that has lost its parents no longer fills their places with children who are silent too.
+  (`TestABaseThatOnlyTheVanishedWereOfferedComesFirstOnceAnyoneNeedsIt`). And a viewer that has lost its parents no longer fills their places with children who are silent too (`TestAViewerThatHasLostItsParentsAsksNoSilentChildToBeOne`).
 - The simulator tried to resume a connection to an origin that had crashed, and waited 1.5 s. The real transport does so only if the goodbye was returned, and now the simulator does likewise.
 
 **Tests.** `TestSimulatedBacklogAfterALongOutageCostsNoLaterBase`, `TestSimulatedFewWhoOutstayTheRestKeepTheBase`, `TestTheStrandedMeetEachOtherWhenNobodyElseIsLeft`, `TestAnUnansweredGoodbyeIsFollowedByANewHandshake`.

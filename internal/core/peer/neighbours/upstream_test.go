@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/neighbours"
+	"layermesh/internal/core/wire"
 )
 
 func TestARicherMeshAffordsMoreParentsAndAQueuedViewerFew(t *testing.T) {
@@ -113,5 +114,17 @@ func TestASilentOriginIsGivenUpBeforeAnyOtherAndDialledUntilItIsBack(t *testing.
 	v.Connected(v.situation(), mesh.Origin)
 	if v.run(5 * time.Second); tries < 3 || v.dials(mesh.Origin) != tries || !v.Parents.Has(mesh.Origin) {
 		t.Errorf("it dialled %d times while the origin was down, and %d in all", tries, v.dials(mesh.Origin))
+	}
+}
+
+func TestAViewerThatHasLostItsParentsAsksNoSilentChildToBeOne(t *testing.T) {
+	for silence, asked := range map[time.Duration]bool{0: true, 2 * time.Second: false} {
+		v := newViewer(t, 1e6, 0)
+		v.say(ann, &wire.Subscribe{Aim: 1, Upload: fast})
+		v.Now += silence
+		v.Parents.Want(7)
+		if v.FindParents(v.situation()); v.Server.Child(ann) == nil || v.dials(ann) > 0 != asked {
+			t.Errorf("a child that had been silent for %v was dialled %d times", silence, v.dials(ann))
+		}
 	}
 }
