@@ -24,5 +24,9 @@ At 60 Mbps it answers some 10,000 a second, which an audience of about 8,000 the
 no parent or tracker has said anything for 1.8 s, which is two heartbeats, and reports every deadline since the last did. So a stall of its link that long shows as `no_signal`. The tests are
 `TestSkipsAreOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff` and `TestAViewerThatIsCutOffInAPauseReportsEveryDeadlineSince`.
 
+**Mended: around a short pause.** A segment with no manifest is reckoned back from a later one. If a pause lay between, that was too late by its length, and nothing was said meanwhile: viewers
+in a relay's queue reported four skips up to 2.8 s late. Nothing shows which segments came before the pause, so their numbers still wait. But each deadline that they would
+have had is now reported as `missed`. The test is `TestAViewerWithNoManifestsReportsEachDeadlineAroundAShortPause`.
+
 **Open.** A deadline at the very start of that silence is reported about 2 s late: `TestEvenTheFirstSkipIsOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff` is expected to fail.
 A shorter wait would leave `off_air` at any lost heartbeat. An origin that kept to its notices would have to drop the backlog, which today saves an outage of a few seconds.

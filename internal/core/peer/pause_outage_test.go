@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
@@ -294,6 +295,44 @@ func TestAViewerThatIsCutOffInAPauseReportsEveryDeadlineSince(t *testing.T) {
 		cut := v.Now
 		if v.hearNothing(2500 * time.Millisecond); len(v.missed) == 0 || v.missed[0] > cut+v.show.Format.Segment {
 			t.Errorf("cut off at %v, it reported %v", cut, v.missed)
+		}
+	}
+}
+
+// Nothing shows which of the segments between two that it has heard of came before the pause.
+func TestAViewerWithNoManifestsReportsEachDeadlineAroundAShortPause(t *testing.T) {
+	for _, fedAgain := range []bool{false, true} {
+		for _, pause := range []uint32{2, 3, 5} {
+			for into := range 24 {
+				v := watching(t, ann, bob, cat, dan)
+				v.strand()
+				v.run(time.Duration(into) * 600 * time.Millisecond)
+				v.offAir = v.Now
+				old := v.live().Seq
+				run := func(d time.Duration) {
+					for end := v.Now + d; v.Now < end; {
+						v.run(200 * time.Millisecond)
+						for seq := v.last + 1; seq <= v.live().Seq; seq++ {
+							if due := v.show.Segment(seq).Due; due < v.Now && !slices.Contains(v.missed, due) {
+								t.Fatalf("nothing was said of %d, %v after it was due; a pause of %d s followed %d", seq, v.Now-due, pause, old)
+							}
+						}
+					}
+				}
+				run(time.Duration(pause) * time.Second)
+				v.offAir, v.show.First = 0, v.show.First-pause
+				for _, q := range v.parents {
+					q.holds = func(seg stream.Segment) stream.Set {
+						if fedAgain && seg.Seq > old {
+							return everything
+						}
+						return 0
+					}
+				}
+				if run(25 * time.Second); fedAgain && v.picture[len(v.picture)-1] == '0' {
+					t.Errorf("it played %q", v.picture)
+				}
+			}
 		}
 	}
 }
