@@ -10,7 +10,11 @@ It resets the sockets of those that it puts out, if their backlog would take the
 
 **Tests.** `TestARelayThatOverstatesItsUploadCostsItsFirstViewersNothing`, which now has whole viewers on a shared link. In its first form the losers were drawn whatever the relay did.
 Also `TestALinkThatPausesCostsARelayNoPlaces` and `TestViewersWithNarrowDownloadsAreNoStrain`. On the real link above, the relay kept 14, and none of those skipped, through its later trial of more places too.
-With 17 viewers, the first lost its place in that trial: its socket stalled, and it was taken for idle. That is mended in [relay-9](relay-9.md).
+With 17 viewers, the first lost its place in that trial: its socket stalled, and it was taken for idle. That is mended in [relay-9](relay-9.md), and in a new run none of the first 14 skipped.
+The kernel's count has `TestWhatAClientHasNotTakenIsUndeliveredAndIsLostByAnAbort`. An outage could pass for a strain: [relay-11](relay-11.md).
 
 **Cost, and limits.** In a rush, a newcomer may get one picture and then be queued. The kernel is asked only on Linux, and says nothing of what lies beyond a proxy: with that count alone, a first try at this mend kept too many.
-It still takes four children, and most sources, to show a strain, since fewer may only have bad links of their own. A relay that is short of CPU was not tried again.
+Behind nginx on the same link, with 24 viewers, the first seven skipped nothing, and the eighth was out for 9 s. A relay that was stopped for 100 ms in every 104 or so cost 20 viewers only upper layers.
+
+**Open.** It still takes four children, and most sources, to show a strain, since fewer may only have bad links of their own. And a relay keeps an eighth of its places whatever it sees, since a strain can be [feigned](K42.md).
+Beyond either limit, all skip and say `queued`. `TestAStrainOfThreeViewersOrUnderAnEighthOfThePlacesCostsTheFirstNothing` is expected to fail. No mend was tried.

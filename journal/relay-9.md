@@ -4,7 +4,7 @@
 
 **Cause.** A place belonged to a socket, and since [relay-4](relay-4.md) a viewer closes one that is silent for 2 s.
 
-**Mend.** A place belongs to the viewer's address, which it proves. It is kept for 5 s without a socket, also when the relay hangs up because it has lost the stream. An Unsubscribe before the close frees it at once.
+**Mend.** A place belongs to the viewer's address, which it proves. It is kept for 5 s without a socket, also when the relay hangs up because it has lost the stream. [A viewer that waits out an outage](relay-11.md) keeps it for longer. An Unsubscribe before the close frees it at once.
 A viewer that leaves its relay asks that one again last, before it joins any queue. One that was using its place has time to begin again before it counts as idle, and one that was not gains nothing.
 
 **Tests.** `TestAChildThatChangesItsSocketKeepsItsPlace`, `TestAViewerAtAFullRelayLosesNothingByAShortSilence`, `TestAChildKeepsItsPlaceWhileItsRelayIsBrieflyUnwell`,

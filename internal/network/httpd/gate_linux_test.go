@@ -3,6 +3,7 @@ package httpd
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -218,5 +220,22 @@ func TestAHandshakeIsSparedPostQuantumKeys(t *testing.T) {
 	defer c.Close()
 	if curve := c.ConnectionState().CurveID; curve != tls.X25519 {
 		t.Errorf("the keys were agreed by %v", curve)
+	}
+}
+
+// A relay finds by this that its link is too small, and then frees it of those that it puts out.
+func TestWhatAClientHasNotTakenIsUndeliveredAndIsLostByAnAbort(t *testing.T) {
+	p, asked := &port{t: t, Gate: NewGate(must(net.Listen("tcp", "127.0.0.1:0")), Limits{Upload: 1e9}, quiet)}, make(chan *http.Request, 1)
+	go Serve(t.Context(), p.Gate, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked <- r
+		w.Write(make([]byte, 32<<20))
+	}), quiet)
+	c := p.dial(1, "")
+	c.ask(1)
+	r := <-asked
+	p.await("the client's buffer to fill", func() bool { return Undelivered(r) > 0 })
+	Abort(r)
+	if _, err := io.Copy(io.Discard, c); !errors.Is(err, syscall.ECONNRESET) {
+		t.Error("it ended with", err)
 	}
 }

@@ -31,6 +31,8 @@ type crowd struct {
 	said    float64 // the upload, by the operator's word
 	link    float64 // and in truth
 	way     time.Duration
+	outage  bool        // of the origin
+	made    []mesh.Time // when each segment was, that waits for it
 	viewers []*guest
 	flying  []flight
 }
@@ -105,7 +107,10 @@ func (c *crowd) join() *guest {
 func (c *crowd) pass(d time.Duration) {
 	for end := c.now + d; c.now < end; {
 		if c.now += crowdStep; c.now%format.Segment == 0 {
-			c.announce()
+			c.made = append(c.made, c.now)
+		}
+		for ; len(c.made) > 0 && !c.outage; c.made = c.made[1:] {
+			c.announce(c.made[0])
 		}
 		if c.now%planEvery == 0 {
 			c.follow(divide(c.said, 1, demand{format: format, layers: 1, children: c.taking}))
@@ -123,9 +128,9 @@ func (c *crowd) pass(d time.Duration) {
 	}
 }
 
-func (c *crowd) announce() {
+func (c *crowd) announce(made mesh.Time) {
 	base := make([]byte, int(format.Rate(1)*(0.9+0.2*c.rng.Float64())))
-	seg := must(stream.Sign(c.key, "", format, c.source.newest().Seq+1, c.now+format.Delay-crowdLag, [][]byte{base, {2}, {3}}))
+	seg := must(stream.Sign(c.key, "", format, c.source.newest().Seq+1, made+format.Delay-crowdLag, [][]byte{base, {2}, {3}}))
 	c.source.clock.Observe(c.now, c.now, c.now)
 	c.source.shelve(c.now, seg.Manifest)
 	for piece := 1; piece < len(seg.Pieces); piece++ {

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/network/fair"
@@ -57,8 +58,9 @@ type parent struct {
 	served int64
 	timely map[uint32]mesh.Time // since when each base has been whole, if before it was ripe, until it is due
 
-	bases   int    // how many have been whole here
-	baseSeq uint32 // the latest
+	bases   int         // how many have been whole here, with a backlog as one
+	counted mesh.Time   // when that last rose
+	base    stream.Mark // the latest
 	baseLen int
 	taking  int // children who are using their places
 
@@ -237,6 +239,8 @@ func (p *parent) Wake(now mesh.Time) {
 			p.admit(now, addr)
 		} else if now-asked > childSilence {
 			p.drop(addr)
+		} else if c := p.children[addr]; c != nil { // it has a socket again
+			c.kept = now + placeKept
 		}
 	}
 	for _, c := range p.children {
@@ -266,8 +270,8 @@ func (p *parent) takeStock(now mesh.Time) {
 	caps, timely, origin := map[uint32]int{}, map[uint32]mesh.Time{}, p.source.clock.Latest(now)
 	p.offer = p.offer[:0]
 	for slot := range p.source.cache.All() {
-		if slot.Seq > p.baseSeq && slot.Playable(slot.Have) > 0 {
-			p.bases, p.baseSeq, p.baseLen = p.bases+1, slot.Seq, int(slot.Bytes(slot.Upto(1)))
+		if slot.Seq > p.base.Seq && slot.Playable(slot.Have) > 0 {
+			p.countBase(now, slot)
 		}
 		since, inTime := p.timely[slot.Seq]
 		if inTime {
@@ -288,6 +292,17 @@ func (p *parent) takeStock(now mesh.Time) {
 		}
 	}
 	p.caps, p.timely = caps, timely
+}
+
+// countBase takes the latest that is whole. After an outage many come at once, and nobody has had time to take those.
+func (p *parent) countBase(now mesh.Time, slot *serving.Slot) {
+	if now-p.counted > slowSegments*slot.Format.Segment {
+		p.strain.resumed = now
+	}
+	if now-p.counted >= (slot.Due-p.base.Due)/2 {
+		p.bases, p.counted = p.bases+1, now
+	}
+	p.base, p.baseLen = slot.Mark(), int(slot.Bytes(slot.Upto(1)))
 }
 
 // reviewUse counts the children who take the stream, and drops the idle for those who wait.

@@ -368,3 +368,22 @@ func TestAChildThatLostItsSocketIsNotTakenForIdle(t *testing.T) {
 		t.Error("its place went to one who came later")
 	}
 }
+
+// Those who were queued wait there too, and are invited in no order.
+func TestAChildThatWaitsOutAnOutageKeepsItsPlace(t *testing.T) {
+	s := newScene(10, 1)
+	for round := range 2 {
+		for addr := range mesh.Addr(40) {
+			s.say(100+100*addr, &wire.Hello{Stream: s.tag})
+		}
+		for range (5 + 10*round) * int(time.Second/tick) {
+			s.pass(tick)
+		}
+	}
+	s.announce(2)
+	for addr := range mesh.Addr(10) {
+		if !s.children[100+100*addr].placed {
+			t.Fatal("its place went to one who was queued")
+		}
+	}
+}

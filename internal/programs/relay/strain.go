@@ -39,6 +39,7 @@ type strain struct {
 
 	left     int // bytes of blocks, since it was measured
 	measured mesh.Time
+	resumed  mesh.Time                 // when bases last came after a lull, in which nobody could get the base's rate
 	carried  [slowSegments + 2]float64 // how many bases that came to, in each of the last segments' time
 }
 
@@ -60,7 +61,7 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot, offered time.Duration,
 	for c := range p.places.held.All {
 		left, whole := p.took(c, slot)
 		switch sent += left; {
-		case !c.use.taking || due && now-c.seated < f.Delay+f.Segment || !due && !whole && !c.use.losing:
+		case !c.use.taking || due && now-max(c.seated, s.resumed) < f.Delay+f.Segment || !due && !whole && !c.use.losing:
 		case whole:
 			votes[c.source]--
 		default:
@@ -123,7 +124,7 @@ func (p *parent) measure(now mesh.Time) {
 	copy(s.carried[1:], s.carried[:])
 	s.carried[0] = float64(s.left) / base
 	for c := range p.places.held.All {
-		c.use.measure(base, now-c.seated > slowSegments*newest.Format.Segment)
+		c.use.measure(base, now-max(c.seated, s.resumed) > slowSegments*newest.Format.Segment)
 	}
 	s.left, s.measured = 0, now
 	s.all.prove(int(strainMargin * (s.carried[0] + s.carried[1]) / 2))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 )
 
 // seat lets so many come, a second apart.
@@ -48,6 +49,26 @@ func TestARelayThatOverstatesItsUploadCostsItsFirstViewersNothing(t *testing.T) 
 				t.Errorf("%v: viewer %d skipped %d without being told to wait", rush, i, g.unaware)
 			}
 		}
+	}
+}
+
+// Either could be feigned, or be the viewers' own bad links.
+func TestAStrainOfThreeViewersOrUnderAnEighthOfThePlacesCostsTheFirstNothing(t *testing.T) {
+	for name, k := range map[string]struct {
+		said, link  float64
+		first, more int
+	}{"three": {10, 2.5, 2, 1}, "an eighth": {200, 12, 10, 20}} {
+		t.Run(name, func(t *testing.T) {
+			if known.Bug(t, "K28", `viewer 0 played`) {
+				return
+			}
+			c := newCrowd(1, k.said, k.link)
+			first := c.seat(k.first)
+			c.pass(10 * time.Second)
+			c.seat(k.more)
+			c.pass(time.Minute)
+			lostNothing(t, "at the end", first)
+		})
 	}
 }
 
@@ -108,4 +129,33 @@ func TestAViewerAtAFullRelayLosesNothingByAShortSilence(t *testing.T) {
 		t.Fatal("it kept its socket, so this shows nothing")
 	}
 	lostNothing(t, "at the end", c.viewers[:1])
+}
+
+// outlast has the origin go away from a full relay with a queue, and come back with the encoder's backlog.
+func outlast(t *testing.T, c *crowd, outage time.Duration) {
+	first := c.seat(c.places.limit + 3)[:c.places.limit]
+	c.pass(10 * time.Second)
+	c.outage = true
+	c.pass(outage)
+	c.outage = false
+	for range 15 * time.Second / tick {
+		c.pass(tick)
+		if i := slices.IndexFunc(first, func(g *guest) bool { return c.children[g.addr] == nil || !c.children[g.addr].placed }); i >= 0 {
+			t.Errorf("after %v, viewer %d lost its place", outage, i)
+			return
+		}
+	}
+}
+
+func TestAnOutageOfTheOriginCostsAFullRelaysViewersNoPlaces(t *testing.T) {
+	for outage := 3 * time.Second; outage < 13*time.Second; outage += 700 * time.Millisecond {
+		c := newCrowd(uint64(outage), 10, 12.5)
+		c.way = 120 * time.Millisecond
+		outlast(t, c, outage)
+	}
+	for _, outage := range []time.Duration{3030 * time.Millisecond, 3200 * time.Millisecond} {
+		c := newCrowd(uint64(outage), 30, 40)
+		c.way = 30 * time.Millisecond
+		outlast(t, c, outage)
+	}
 }
