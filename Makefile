@@ -61,7 +61,7 @@ test-browser: build video-tools browser-tools ## Put real video through Chromium
 test-relay: build video-tools browser-tools npm-tools ## Block UDP, kill relays, and play HLS through nginx (Linux; 12 minutes)
 	@{ command -v nginx && command -v Xvfb && command -v xdotool; } >/dev/null || $(call install,nginx-light xvfb xdotool)
 	npm ci --prefix internal/programs/web/e2e/testdata/hlsjs --ignore-scripts --no-audit --no-fund
-	go test -tags browser,relay -count=1 -timeout 30m -v -run ^TestRelay ./internal/programs/web/e2e
+	go test -tags browser,relay -count=1 -timeout 30m -v -run ^TestRelay ./internal/video/hls ./internal/programs/web/e2e
 
 bench-relay: build video-tools browser-tools ## Measure a relay's Mbps and viewers for each core (Linux; 8 cores; 8 minutes)
 	go test -tags browser,relay -run '^$$' -bench Relay -benchtime 1x -timeout 30m ./internal/programs/web/e2e
@@ -133,7 +133,7 @@ lint: ## Check formatting, go.mod, go vet and staticcheck
 	go mod tidy -diff
 	go vet ./...
 	GOOS=linux go vet -tags netns ./internal/lab/e2e
-	GOOS=linux go vet -tags browser,tickets,relay,embed ./internal/programs/web/e2e ./internal/programs/relay
+	GOOS=linux go vet -tags browser,tickets,relay,embed ./internal/programs/web/e2e ./internal/programs/relay ./internal/video/hls
 	GOOS=js GOARCH=wasm go vet ./internal/programs/web/wasm
 	go tool staticcheck ./...
 

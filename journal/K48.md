@@ -9,5 +9,7 @@ If all do, one answers as [the last resort](relay-10.md). Times that run on, wit
 
 **Tests.** `TestAServerThatMissedAChangeOfFrameRateDoesNotContradictAnother`, `TestNoGapMovesTheMarkOfAChangeOfFrameRate`.
 
-**Cost, and limits.** A relay that has just missed a segment lists one fewer for a second. nginx should have `max_fails=0`, or two relays that both answer 503 are left out for 10 s.
-If every relay missed the change, and not by the same segments, their last resorts can still differ.
+**Cost, and limits.** A relay that has just missed a segment lists one fewer for a second. It did so all through a pause, which took the cache's playlist back and forth, so it now answers 503 then
+(`TestAServerThatMissedTheLastSegmentBeforeAPauseDoesNotTakeThePlaylistBack`).
+
+**Open.** If every relay missed the change, and not by the same segments, their last resorts can still differ, since none knows what the others hold. `TestServersThatAllMissedAChangeOfFrameRateAgreeAboutIt` is expected to fail.

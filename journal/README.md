@@ -205,6 +205,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-8](relay-8.md) | A viewer in a relay's queue skipped two before it said so. |
 | [relay-9](relay-9.md) | A short silence cost a viewer its place at a full relay. |
 | [relay-10](relay-10.md) | Through a proxy, a segment that every relay missed could not be fetched. |
+| [relay-11](relay-11.md) | An outage of the origin cost a full relay's viewers their places. |
+| [relay-12](relay-12.md) | Behind nginx, the last resort stalled a crowd or went in circles. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |
@@ -214,13 +216,11 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
 | [K26](K26.md) | Some viewers missed the base where relays gave most of the upload. |
-| [K28](K28.md) | A relay that overstated its upload cost its viewers segments. |
+| [K28](K28.md) | Open in part: a relay that overstated its upload cost its viewers segments. |
 | [K29](K29.md) | A relay skipped when a crowd arrived. |
-| [K42](K42.md) | Open: many addresses can take a relay. |
-| [K48](K48.md) | Open: relays can disagree about where a change of frame rate falls. |
 | [K51](K51.md) | Made-up viewers could outvote real ones in the census (partly open). |
 | [K42](K42.md) | Open in part: many addresses can take a relay's places. |
-| [K48](K48.md) | Relays could disagree about where a change of frame rate falls. |
+| [K48](K48.md) | Open in part: relays could disagree about where a change of frame rate falls. |
 | [K51](K51.md) | Open: made-up viewers can outvote real ones in the census. |
 
 ### Strangers on the network

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 )
 
 // through asks for a playlist as a proxy does for a client, if one is named.
@@ -144,7 +145,7 @@ func TestAServerThatMissedAChangeOfFrameRateDoesNotContradictAnother(t *testing.
 	}
 }
 
-// behindCache returns a site that asks some servers as the documented nginx does.
+// behindCache returns a site that asks some servers as an nginx does that knows of no last resort.
 func behindCache(t *testing.T, servers ...site) site {
 	for _, s := range servers {
 		s.InTouch.Store(true) // however long the test takes
@@ -240,5 +241,41 @@ func TestAnAddressHasOneContentEvenIfANumberIsUsedTwice(t *testing.T) {
 	address := strings.TrimPrefix(resp.Request.URL.String(), a.url)
 	if resp, second := b.get(address); resp.StatusCode == 200 && !bytes.Equal(first, second) {
 		t.Error(address, "has two contents")
+	}
+}
+
+// The second sends nginx back with a query, which the first would redirect away, and so on without end.
+func TestACacheIsNotSentInCirclesBetweenAFullServerAndOneWithoutTheRendition(t *testing.T) {
+	full, poor := newSite(t, 1, 3), newSite(t, 1, 1)
+	full.Allow = func(*http.Request, int) bool { return false }
+	resp, err := http.Get(behindCache(t, full, poor).url + "3/" + full.name(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	resp.Body.Close()
+}
+
+func TestAServerThatMissedTheLastSegmentBeforeAPauseDoesNotTakeThePlaylistBack(t *testing.T) {
+	whole, skipped := newSite(t, 1, 1, 1, 1), newSite(t, 1, 1, 1, 0)
+	skipped.addedAt = skipped.addedAt.Add(-2 * time.Second)
+	if got := behindCache(t, skipped, whole).names("1.m3u8"); len(got) != 3 {
+		t.Error("beside one that has it, the cache lists", got)
+	}
+	if got := behindCache(t, skipped).names("1.m3u8"); len(got) != 2 {
+		t.Error("with no other, the cache lists", got)
+	}
+}
+
+func TestServersThatAllMissedAChangeOfFrameRateAgreeAboutIt(t *testing.T) {
+	if known.Bug(t, "K48", `one lists`) {
+		return
+	}
+	a, b := newSite(t, 1, 1, 1, 0), newSite(t, 1, 1, 1, 0, 0)
+	a.Add(4, at2997(4), 1)
+	a.Add(5, at2997(5), 1)
+	b.Add(5, at2997(5), 1)
+	_, first := behindCache(t, a, b).get("1.m3u8")
+	if _, second := behindCache(t, b, a).get("1.m3u8"); !bytes.Equal(first, second) {
+		t.Errorf("one lists\n%s\nand the other\n%s", first, second)
 	}
 }

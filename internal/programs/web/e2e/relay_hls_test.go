@@ -21,26 +21,16 @@ http {
 	log_format cache '$request_uri $status $upstream_cache_status';
 	access_log access.log cache;
 	client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;
-	proxy_cache_path cache keys_zone=hls:1m;
-	upstream relays { server %s max_fails=0; server %s max_fails=0; }
-	server {
-		listen %s;
-		location /hls/ {
-			proxy_pass https://relays;
-			proxy_cache hls;
-			proxy_cache_lock on;
-			proxy_next_upstream error timeout http_404 http_503;
-			proxy_set_header X-Forwarded-For $remote_addr;
-			error_page 502 504 = @last;
-		}
-		location @last {
-			proxy_pass https://relays;
-			proxy_next_upstream error timeout http_404 http_503;
-			proxy_set_header X-Forwarded-For $remote_addr;
-			proxy_set_header Layermesh-Last-Resort 1;
-		}
-	}
+	%s
 }`
+
+// guideConfig returns what the guide gives for nginx, before two relays.
+func guideConfig(a, b, own string) string {
+	_, config, _ := strings.Cut(string(must(os.ReadFile("../../../../docs/relays.md"))), "```nginx")
+	config, _, _ = strings.Cut(config, "```")
+	return strings.NewReplacer("/var/cache/nginx/hls", "cache", "relay1.example.org:443", a, "relay2.example.org:443", b,
+		"server {", "server { listen "+own+";").Replace(config)
+}
 
 // cdn is nginx, taking turns at two relays and obeying their Cache-Control.
 type cdn struct {
@@ -54,7 +44,7 @@ func startCDN(t *testing.T) cdn {
 	o.encode("test", "--layers-kbps", "400,1200,2400")
 	a, b, own := newAddress(), newAddress(), newAddress()
 	c := cdn{dir: t.TempDir(), relays: []relayProcess{o.startRelay(a, "--proxies", "127.0.0.1"), o.startRelay(b, "--proxies", "127.0.0.1")}}
-	if err := os.WriteFile(filepath.Join(c.dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, a, b, own), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(c.dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, guideConfig(a, b, own)), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	start(t, exec.Command("nginx", "-e", "stderr", "-p", c.dir, "-c", "nginx.conf"))
