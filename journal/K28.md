@@ -14,6 +14,7 @@ With 17 viewers, the first lost its place in that trial: its socket stalled, and
 The kernel's count has `TestWhatAClientHasNotTakenIsUndeliveredAndIsLostByAnAbort`. An outage could pass for a strain: [relay-11](relay-11.md).
 
 **Cost, and limits.** In a rush, a newcomer may get one picture and then be queued. The kernel is asked only on Linux, and says nothing of what lies beyond a proxy: with that count alone, a first try at this mend kept too many.
+In 5 of 16 runs there, on a very busy machine, one to three of the later among those 14 skipped for up to 10 s as the link filled.
 Behind nginx on the same link, with 24 viewers, the first seven skipped nothing, and the eighth was out for 9 s. A relay that was stopped for 100 ms in every 104 or so cost 20 viewers only upper layers.
 
 **Open.** It still takes four children, and most sources, to show a strain, since fewer may only have bad links of their own. And a relay keeps an eighth of its places whatever it sees, since a strain can be [feigned](K42.md).
