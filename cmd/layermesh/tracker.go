@@ -26,11 +26,10 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 		return err
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	lone := link.Trackers
-	if len(lone) > 1 { // the origin lists its own first
-		lone = lone[1:]
+	own, err := c.Port.own(link.Trackers, trackerPort)
+	if err != nil && len(link.Trackers) > 1 { // the origin lists its own first, if it has one
+		own, err = c.Port.own(link.Trackers[1:], trackerPort)
 	}
-	own, err := c.Port.own(lone, trackerPort)
 	if err != nil {
 		return err
 	}
