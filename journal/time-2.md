@@ -25,7 +25,8 @@ What plays between the step and the first manifest after it is by the old clock,
 The origin now takes another name if its encoder's reckoning of the clock leaps 100 ms ahead, or its time service steps or slews the wall clock by as much.
 It does so at most once a minute, since each name draws a Hello from everyone. So a slew of over 0.5% can make pictures late between two names. The tests are
 `TestAnOriginThatWasFrozenGivesItsClockAnotherName` and `TestWhatGivesTheClockAnotherName`. A real origin was made to lose 1.3 s, with a lone tracker and a relay.
-Both viewers were right again within 8 s and skipped nothing, though the relay then fell to the base, which was not traced.
+In two runs, both viewers were right again within 8 s and skipped nothing. One said `clock_unsure` for a second. In each run one child of the origin then fell to the base, once for
+over 50 s, taking its download for 450 kbit/s. Probably the origin's stamps pass for a queue from then on. That was not mended.
 
 **Open.** If the encoder is frozen too, nothing on the machine shows it until the time service acts. Viewers are early by as much: until then or their next Hello, or from about 2 s until
 a manifest seems overdue. `TestNoPictureIsEarlyAfterAFreezeThatTheOriginCannotSee` is expected to fail. To a viewer it looks like a late encoder, as in time-11. The lone trackers' pongs could show it, which was not tried.
