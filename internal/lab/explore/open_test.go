@@ -67,6 +67,10 @@ func TestSimulatedOpeningRushGetsTheBase(t *testing.T) {
 	stillFails(t, "K19", BaseMissed, 2, 4000728, 16520)
 }
 
+func TestSimulatedNarrowDownloadsGetAThinBaseInShortSegments(t *testing.T) {
+	stillFails(t, "base-2", "base missed", 20, 6400008)
+}
+
 func TestSimulatedUplinkCutToATrickleCostsNoBase(t *testing.T) {
 	stillFails(t, "base-7", BaseMissed, 2, 1000582, 1000366)
 }

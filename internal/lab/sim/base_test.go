@@ -126,6 +126,19 @@ func TestSimulatedFullMeshServesThoseItHasRoomFor(t *testing.T) {
 	holdTo(t, "cover-1.15", 2, "queued_share<=0.6", nobodyShort)
 }
 
+// At the cover of 1.19 that is tried above, this fails on only one seed in twenty.
+func TestSimulatedThoseWhomTheFastLeaveWithLessKeepTheBase(t *testing.T) {
+	stillFails(t, "base-6", someShort, "fast-tenth-leave-less", 2, "cover_min>=1.05", nobodyShort)
+}
+
+func TestSimulatedNobodyGetsAPictureOnlyToBeQueued(t *testing.T) {
+	stillFails(t, "base-6", `falls short: evicted`, "cover-1.15", 1, "evicted<=0")
+}
+
+func TestSimulatedOverfullMeshServesThoseItHasRoomFor(t *testing.T) {
+	stillFails(t, "base-6", `falls short: queued_share`, "cover-1.0", 1, "queued_share<=0.85")
+}
+
 // The score lets a mesh queue its viewers under a cover of 1.40. The promise does not.
 func TestSimulatedNobodyIsQueuedWhileUploadCoversTheBase(t *testing.T) {
 	stillFails(t, "K14", `falls short: queued_share`, "cover-1.25", 2, "queued_share<=0.01")

@@ -35,6 +35,8 @@ const (
 	owedCover   = 1.12
 	shortQueue  = 0.05
 	longestTurn = 8 * time.Second
+	// A long queue soon uses up a cover beyond TightCover. So if that lasts for unusedRoom, the queue is short, whatever is said.
+	unusedRoom = 15 * time.Second
 
 	// Until its first picture, a viewer goes back to the queue with a chance each second of withdrawRate times
 	// the cover's shortfall from withdrawCover. The gap up to openCover is the hysteresis. One that is known
@@ -140,6 +142,7 @@ type Gate struct {
 	readings int
 	cover    float64   // smoothed
 	fullAt   mesh.Time // when that was last too low to owe everyone a place
+	tightAt  mesh.Time // when it was last under TightCover
 	enoughAt mesh.Time // when it was last enough for those who are watching
 	wary     bool
 	spared   bool // its parents say that the mesh is far from full, so it would make room for nobody by queueing
@@ -149,7 +152,7 @@ type Gate struct {
 
 // New returns the gate of a viewer that has just arrived.
 func New(now mesh.Time, rng *rand.Rand) *Gate {
-	return &Gate{rng: rng, turn: rng.Float64(), since: now, readAt: now, brings: 1}
+	return &Gate{rng: rng, turn: rng.Float64(), since: now, readAt: now, tightAt: now, brings: 1}
 }
 
 // State returns where the viewer stands.
@@ -190,6 +193,9 @@ func (g *Gate) Review(now mesh.Time, r Reading) bool {
 	if g.cover += max(smoothing, 1/float64(g.readings)) * (r.Cover - g.cover); g.cover <= owedCover {
 		g.fullAt = now
 	}
+	if g.cover < TightCover {
+		g.tightAt = now
+	}
 	if g.cover >= shedCover {
 		g.enoughAt = now
 	}
@@ -210,7 +216,8 @@ func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 		rivals := (r.Queue + shortQueue) / (1 - r.Queue/2)
 		rate := entryRate * (g.cover - entryCover) / max(paysItsWay-g.brings, leastLack) / rivals
 		turn := float64(longestTurn) * lack * g.turn * owedCover / g.cover
-		if now-g.since > leastWait && (r.Queue <= shortQueue && float64(now-g.fullAt) > turn || chance(rate)) {
+		short, unused := r.Queue <= shortQueue && float64(now-g.fullAt) > turn, float64(now-g.tightAt-unusedRoom) > turn
+		if now-g.since > leastWait && (lack <= 0 || short || unused || chance(rate)) {
 			return Admitted
 		}
 		return g.state

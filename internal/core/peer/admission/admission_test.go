@@ -245,3 +245,20 @@ func TestAViewerInAPoorCornerOfARichMeshIsNotQueued(t *testing.T) {
 		return waits && v.read(time.Minute, full) == 0
 	})
 }
+
+// It was turned away while its upload was only a guess.
+func TestOneThatIsFoundToPayItsWayLeavesEvenALongQueue(t *testing.T) {
+	always(t, fair, func(v *viewer) bool {
+		v.Queue, v.Measured = 1, false
+		waits := v.read(10*time.Second, full) == 1
+		v.Measured = true
+		return waits && v.read(time.Second, full) == 1
+	})
+}
+
+func TestFalseWordOfALongQueueKeepsNobodyOutOfRoomThatGoesUnused(t *testing.T) {
+	always(t, 0, func(v *viewer) bool {
+		v.Queue = 1
+		return v.read(10*time.Second, full) == 1 && v.read(30*time.Second, 1.3) == 1
+	})
+}
