@@ -264,31 +264,21 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | bug | in short |
 | --- | --- |
 | [base-1](base-1.md) | Mended. The base is never held back to drain a queue, and time-outs and windows follow the way down. |
-| [base-2](base-2.md) | Mended. A narrow download keeps few parents, asks for no second copies, and takes no handshakes while it is full. |
+| [base-2](base-2.md) | Mostly mended. A narrow download keeps few parents, asks for no second copies, and takes no handshakes while it is full. **Open** for a thin base in short segments. |
 | [base-3](base-3.md) | Mended. A needy child is taken at the cost of upper layers. |
 | [base-4](base-4.md) | Mended. The base ranks ahead of upper layers. |
 | [base-5](base-5.md) | Mended. Those who are watching outwait a crowd. |
-| [base-6](base-6.md) | Mended. Admission collapsed when upload was barely enough. Some are still queued under a cover of 1.40 (K14). |
-| [base-7](base-7.md) | **Open**, but smaller. A stalled uplink costs the base. |
-| [base-8](base-8.md) | **Open**, but smaller. Slow uplinks collapse in a rush. |
+| [base-6](base-6.md) | Mended from a cover of 1.15, and **open** below it. Admission collapses when upload is barely enough. Some are still queued under 1.40 (K14). |
+| [base-7](base-7.md) | **Open**, but far rarer. Nothing is sent behind a request that is stuck in the uplink. |
+| [base-8](base-8.md) | Mostly mended: a newcomer gets the base in hand first. **Open** for uplinks of about 120 kbit/s. |
 | [base-9](base-9.md) | **Open**, but smaller. A small origin's tracker is slow to let a crowd in. |
 | [base-10](base-10.md) | **Partly open.** The base after an outage, or a mass departure. |
 | [base-11](base-11.md) | **Open.** Quality stays low, or will not settle. |
 | [base-12](base-12.md) | A busy viewer skipped what it held, and a newcomer made a false start. |
-| [base-13](base-13.md) | Mended, but **open** for short segments. Two late bases tied for the top priority, and neither was finished. |
-| [base-6](base-6.md) | **Open.** Admission collapses when upload is barely enough. |
-| [base-7](base-7.md) | **Open**, but far rarer. Nothing is sent behind a request that is stuck in the uplink. |
-| [base-8](base-8.md) | Mostly mended: a newcomer gets the base in hand first. **Open** for uplinks of about 120 kbit/s. |
-| [base-9](base-9.md) | **Open.** A small origin collapses under its own tracker. |
-| [base-10](base-10.md) | **Partly open.** The base after an outage, or a mass departure. |
-| [base-11](base-11.md) | **Open.** Quality stays low, or will not settle. |
-| [base-12](base-12.md) | **Open.** Stray skips of real viewers on a busy machine. |
 | [base-13](base-13.md) | Mended. Two late bases tied for the top priority, and neither was finished. |
 | [K15](K15.md) | **Open.** Random trials that still miss the base. |
 | [K26](K26.md) | Among relays, a few newcomers waited long for a picture. |
 | [base-14](base-14.md) | A viewer that shares nothing spent its allowance on layers that it never finished. |
-| [test-3](test-3.md) | **Open.** The core's tests fail on seed 51. |
-| [K26](K26.md) | **Open.** Among relays, a few newcomers wait long for a picture. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
 | [test-7](test-7.md) | **Open.** Several tests of hostile neighbours just miss their limits on other seeds. |

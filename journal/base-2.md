@@ -23,3 +23,9 @@ It keeps a parent until the base that it owes has come, and is in no hurry to re
 **Tests.** `TestSimulatedNarrowDownloadsGetTheBaseAtAShortDelay`, `TestAViewerWhoseOwnLinkIsFullInvitesNobody`, `TestAViewerWhoseDownloadIsFullTakesNoHandshakesOnceItHasAChild`.
 
 **Cost.** The mesh has less of such a viewer's upload. One whose way down has grown longer looks the same, and changes parents more slowly, so it is longer at the base.
+
+## A thin base in short segments
+
+**Open.** The explorer's seed 6400008 has a base of 152 kbit/s in segments of 250 ms. A newcomer with a download of 217 kbit/s never gets ahead of its deadlines: it has only the oldest segment in
+hand, and nearly half of the blocks that reach it are wasted. It skipped 199 of 332. That scenario misses the base on 7 seeds of 24, as often as before the mends above. Nothing was tried.
+`TestSimulatedNarrowDownloadsGetAThinBaseInShortSegments` is expected to fail.

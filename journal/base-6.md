@@ -24,11 +24,35 @@ In a collapse, watchers spent 40 to 55%, half of it on the queue's handshakes an
 **What failed.** Turns ordered by upload, and random back-off. A gentler entry alone, which left 95% queued. Dismissing queued children, or dropping queued parents, which took away the help.
 Spacing the queue's handshakes, which left its far end waiting for 40 s after relief. Entering from a reading of 1.09, at which the mesh crept over full, and the watchers skipped.
 
-**Cost.** A long queue drains some seconds later. At 1.15, 30 to 70 of the 300 still get a picture and are then queued, where 120 to 138 were.
+**Cost.** A long queue drains later: 290 viewers take 20 to 30 s from when upload arrives, where they took 10 to 20. At 1.15, 30 to 70 of the 300 still get a picture and are then queued, where 120 to 138 were.
 A tiny audience that misreads its cover as just under 1.0 now sheds a viewer sooner (the explorer's seed 6400040). Of 150 fresh seeds, 18 fail where 17 did, and 5 after healing where 2 did.
+That seems to be luck: on 24 other seeds each, three of those five scenarios failed after healing 14 times, where they had 12, and 6400040 on the same three as before.
 
 **Tests.** `TestSimulatedFullMeshServesThoseItHasRoomFor`, `TestSimulatedThoseWhomTheFastLeaveBehindKeepTheBase`, `TestALongQueueComesInOnlyAsFastAsThereIsRoom`, `TestThoseWhoLackMostWithdrawFirst`,
 `TestAQueuedViewerFetchesOnlyAsMuchYoungBaseAsItCanPassOn`, `TestAQueuedViewerAsksForAYoungBlockAheadOfAWatchersOldOne`.
+
+## What those rules missed
+
+**Viewers who pay their way were kept in a long queue.** A newcomer's upload is only a guess, so it is turned away like any other. Once measured it still had to win the draw, and under
+a cover of 1.11 it could not. It now comes in at once: `TestOneThatIsFoundToPayItsWayLeavesEvenALongQueue`.
+
+| 2,000 viewers, one seed | time queued, before | after | under 99%, before | after | lost a picture, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| cover 1.15 | 0.77 | 0.43 | 26 | 0 | 509 | 298 |
+| cover 1.22 | 0.27 | 0.21 | 0 | 0 | 142 | 72 |
+
+**False word of a long queue** kept seven in eight of those who share nothing waiting for over 30 s at a cover of 1.3. A real queue would use that room up, so after 15 s over 1.22 all
+take their turns: `TestFalseWordOfALongQueueKeepsNobodyOutOfRoomThatGoesUnused`. Under 1.22, liars who are most of a viewer's parents can still slow its entry.
+
+## What is open
+
+| case | what happens | test, expected to fail |
+| --- | --- | --- |
+| a cover of 1.15 | About 40 of 300 get a picture, and are then queued. | `TestSimulatedNobodyGetsAPictureOnlyToBeQueued` |
+| a cover of 1.0 | The mesh still collapses. About 10 of 300 have a picture, though the fastest 60 have a cover of 1.42. Those who are let in have 15 to 40 neighbours each, and half of their upload is not video. | `TestSimulatedOverfullMeshServesThoseItHasRoomFor` |
+| the fast leave 1.09 | From 43 to 61 of 90 skip before they are queued. At 1.19, two or three do, on 2 seeds of 30. | `TestSimulatedThoseWhomTheFastLeaveWithLessKeepTheBase` |
+
+**Tried.** Having a long queue change its parents five times more slowly, or seek children sixteen times more slowly, or both. None seated more viewers at 1.0 or 1.15.
 
 ## K14: some are queued under a cover of 1.40
 

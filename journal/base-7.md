@@ -27,6 +27,9 @@ A shorter queue would cost every fast uplink some of its rate, and was not tried
 
 A stall can still cost two segments, on about one seed in a hundred, though on none of the 24 that the test has: every connection waits 3 s to resend, and meanwhile the verdict of a choke lapses, so parents are blamed.
 
+The simulator closes an ended connection while any of a block is unacknowledged, as a native viewer does. A browser goes by `bufferedAmount`, which need not count what has been sent once,
+so it may go on resending for the 5 s. That has not been measured.
+
 **Tried.** Hanging up on the parents that were children too, and a lead of 70 or 80 for the base, each changed less than chance does.
 
 **Tests.** `TestSimulatedShortStallOfTheUplinkCostsNoBase`, `TestNothingIsSentBehindRequestsThatAreStuckInTheUplink`, `TestAViewerWhoseOwnLinkIsFullInvitesNobody`,

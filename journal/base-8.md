@@ -7,11 +7,11 @@ But the greater cause was the upper layers: with a ladder of one, next to nothin
 and of guessed uploads. So each newcomer asked for six layers for some 5 s, while it lacked a whole delay of the base.
 
 **Mostly mended.** A link is taken to be 1.25 times as fast. And a newcomer asks for no other layer while a base that is past a third of the delay is not whole (`quality.Plan.Behind`).
-That holds for the segments made up to a delay after it came. On 20 fresh seeds, the base missed fell from 1.8% to 0.14%, and the viewers under 99% from 379 of 1,800 to 31.
+That holds for the segments made up to a delay after it came. On 20 fresh seeds, the base missed fell from 1.8% to 0.14%, and the viewers under 99% from 379 of 1,800 to 31. On ten more, 41 of 900 were.
 
 **Cost.** None was measured in efficiency. With the other mends of slow links, `rtc-cup-final` and `rtc-tight` at 1,000 viewers went from 0.834 and 0.659 to 0.833 and 0.660 (simulated, seed 7).
 
-**Open.** Those 31. And where every uplink is about 120 kbit/s, a quarter of the base is missed for good. Such a link's buffer holds little more than one slice,
+**Open.** Those few. And where every uplink is about 120 kbit/s, a quarter of the base is missed for good. Such a link's buffer holds little more than one slice,
 so too high an estimate shows as loss and not as delay, and the pacer goes by the quickest receipts. It swings between half and twice the truth, and a fifth of the upload goes on resends.
 
 | tried | base missed, at 120 kbit/s |

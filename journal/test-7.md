@@ -9,7 +9,7 @@ Other tests of the core are as near their limits. These failed on seeds 51 to 10
 | --- | --- | --- |
 | `TestAStrandedViewerMeetsRealOnesAmongPhantoms` | 27 | 1.8 real viewers, against 2 |
 | `TestAFifthOfTheVotesMoveItLittle` | 9 | 16.3%, against 16% |
-| `TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase` | 9 and 20 | not looked into |
+| `TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase` | 9 and 20 | 49 pictures, against 50, at full quality |
 | `TestAChangeOfRateIsFollowedBothWays`, `TestOneChildIsSentALateBaseButCannotCallForOtherLayers` | 77 | not looked into |
 
 **Tried.** Nothing. The limits were left as they are.
