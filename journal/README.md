@@ -207,6 +207,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-10](relay-10.md) | Through a proxy, a segment that every relay missed could not be fetched. |
 | [relay-11](relay-11.md) | An outage of the origin cost a full relay's viewers their places. |
 | [relay-12](relay-12.md) | Behind nginx, the last resort stalled a crowd or went in circles. |
+| [relay-strain](relay-strain.md) | A relay gave up places for children who were fed by the mesh, or cut off. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |

@@ -31,6 +31,7 @@ type crowd struct {
 	said    float64 // the upload, by the operator's word
 	link    float64 // and in truth
 	way     time.Duration
+	paused  bool        // the feed
 	outage  bool        // of the origin
 	made    []mesh.Time // when each segment was, that waits for it
 	viewers []*guest
@@ -49,6 +50,8 @@ type guest struct {
 	peer     *peer.Peer
 	machine  mesh.Machine
 	download float64
+	meshed   bool         // another parent brings it two segments in three
+	severed  bool         // nothing passes either way, and the relay is not told
 	socket   int          // counts those that have been closed
 	cut      bool         // by the relay, which it has yet to notice
 	waiting  []mesh.Frame // to leave the relay
@@ -106,7 +109,9 @@ func (c *crowd) join() *guest {
 
 func (c *crowd) pass(d time.Duration) {
 	for end := c.now + d; c.now < end; {
-		if c.now += crowdStep; c.now%format.Segment == 0 {
+		if c.now += crowdStep; c.now%format.Segment == 0 && c.paused {
+			c.source.noticed(c.now, wire.Notice{At: c.now, Newest: c.source.newest()})
+		} else if c.now%format.Segment == 0 {
 			c.made = append(c.made, c.now)
 		}
 		for ; len(c.made) > 0 && !c.outage; c.made = c.made[1:] {
@@ -139,7 +144,7 @@ func (c *crowd) announce(made mesh.Time) {
 }
 
 func (c *crowd) carry() {
-	busy := slices.DeleteFunc(slices.Clone(c.viewers), func(g *guest) bool { return len(g.waiting) == 0 })
+	busy := slices.DeleteFunc(slices.Clone(c.viewers), func(g *guest) bool { return len(g.waiting) == 0 || g.severed })
 	slices.SortStableFunc(busy, func(a, b *guest) int { return c.Backlog(a.addr) - int(a.credit) - c.Backlog(b.addr) + int(b.credit) })
 	left := c.link * crowdStep.Seconds()
 	for i, g := range busy {
@@ -163,7 +168,10 @@ func (g *guest) Dial(_, _ mesh.Addr) {}
 func (g *guest) Send(to mesh.Addr, f mesh.Frame) {
 	c, f := g.crowd, wire.Split(slices.Concat(f.Head, f.Body))
 	var hello wire.Hello
-	if lost := g.cut; to == onlyRelay {
+	if to == onlyRelay && g.meshed {
+		f = g.divert(f)
+	}
+	if lost := g.cut || g.severed; to == onlyRelay {
 		c.fly(func() {
 			if !lost && !g.cut {
 				c.Receive(c.now, g.addr, f)
@@ -176,9 +184,34 @@ func (g *guest) Send(to mesh.Addr, f mesh.Frame) {
 	}
 }
 
+// divert has the mesh answer its part of a request, and returns the rest. The peer takes only
+// what it has asked for, so it is given each block again in the relay's name.
+func (g *guest) divert(f mesh.Frame) mesh.Frame {
+	var m wire.Request
+	if wire.KindOf(f) != wire.KindRequest || m.Decode(f) != nil {
+		return f
+	}
+	c := g.crowd
+	m.Wants = slices.DeleteFunc(m.Wants, func(w wire.Want) bool {
+		if w.Seq%3 == 0 || w.Piece == stream.ManifestPiece {
+			return false
+		}
+		piece := wire.Piece{Ref: w.Ref, Sent: wire.StampAt(c.now)}
+		block := mesh.Frame{Head: piece.Append(nil), Body: c.source.cache.Slot(w.Seq).Pieces[w.Piece]}
+		c.fly(func() {
+			g.machine.Receive(c.now, g.addr+1000, block)
+			g.peer.Receive(c.now, mesh.Origin, block)
+		})
+		return true
+	})
+	return mesh.Frame{Head: m.Append(nil)}
+}
+
 func (g *guest) Hangup(to mesh.Addr) {
 	if c := g.crowd; to == onlyRelay {
-		g.socket++
+		if g.socket++; g.severed {
+			return
+		}
 		c.fly(func() { g.waiting, g.credit = nil, 0; c.Closed(c.now, g.addr) })
 	}
 }

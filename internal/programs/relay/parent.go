@@ -102,6 +102,8 @@ func (p *parent) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		return p.onRequest(now, c, f)
 	case kind == wire.KindUnsubscribe:
 		c.subscribed, c.resigned = false, true
+	case kind == wire.KindAdvert:
+		c.use.helped = now
 	}
 	return nil // the rest are for a real origin
 }
@@ -310,7 +312,7 @@ func (p *parent) reviewUse(now mesh.Time) {
 	p.taking = 0
 	for _, c := range p.children {
 		before := c.use.left
-		idle := c.use.review(p.bases, p.baseLen, p.net.Backlog(c.addr))
+		idle := c.use.review(now, p.bases, p.baseLen, p.net.Backlog(c.addr))
 		if p.strain.left += c.use.left - before; !c.placed {
 			continue
 		}

@@ -61,7 +61,9 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot, offered time.Duration,
 	for c := range p.places.held.All {
 		left, whole := p.took(c, slot)
 		switch sent += left; {
-		case !c.use.taking || due && now-max(c.seated, s.resumed) < f.Delay+f.Segment || !due && !whole && !c.use.losing:
+		case !c.use.taking || due && now-s.began(c) < f.Delay+f.Segment || !due && !whole && !c.use.losing:
+		case !whole && now-c.use.flowed >= offered/2: // it may be cut off: a strained link still carries something
+		case !whole && p.stuck(c, slot) == 0 && now-c.use.helped < f.Delay: // it had no need to ask
 		case whole:
 			votes[c.source]--
 		default:
@@ -84,6 +86,9 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot, offered time.Duration,
 		p.shrink(now, (s.carried[0]+s.carried[1])/2) // since they are still busy with earlier ones
 	}
 }
+
+// began returns since when a child could have had the base's rate.
+func (s *strain) began(c *child) mesh.Time { return max(c.seated, s.resumed, c.use.deaf) }
 
 func slowAfter(f stream.Format) time.Duration {
 	return max(time.Duration(slowAge*float64(f.Delay)), slowSegments*f.Segment)
@@ -124,7 +129,7 @@ func (p *parent) measure(now mesh.Time) {
 	copy(s.carried[1:], s.carried[:])
 	s.carried[0] = float64(s.left) / base
 	for c := range p.places.held.All {
-		c.use.measure(base, now-max(c.seated, s.resumed) > slowSegments*newest.Format.Segment)
+		c.use.measure(base, now-s.began(c) > slowSegments*newest.Format.Segment)
 	}
 	s.left, s.measured = 0, now
 	s.all.prove(int(strainMargin * (s.carried[0] + s.carried[1]) / 2))
@@ -134,11 +139,16 @@ func baseOf(slot *serving.Slot) stream.Set { return slot.Upto(1) &^ slot.Upto(0)
 
 // took returns how many bytes of a segment have left for a child, and whether all of the base has.
 func (p *parent) took(c *child, slot *serving.Slot) (bytes int64, whole bool) {
-	l, stuck := p.ledger(c, slot.Seq), 0
-	if l.baseEnd > 0 {
-		stuck = max(l.baseEnd-(c.use.sent-p.net.Backlog(c.addr)), 0)
-	}
+	l, stuck := p.ledger(c, slot.Seq), p.stuck(c, slot)
 	return max(slot.Bytes(l.once)-int64(stuck), 0), baseOf(slot)&^l.once == 0 && stuck == 0
+}
+
+// stuck returns how many bytes must yet leave for a child, before it has what it asked for of a base.
+func (p *parent) stuck(c *child, slot *serving.Slot) int {
+	if end := p.ledger(c, slot.Seq).baseEnd; end > 0 {
+		return max(end-(c.use.sent-p.net.Backlog(c.addr)), 0)
+	}
+	return 0
 }
 
 // keepsUp reports whether a child has taken every timely base that came after a moment, in half of the time that would make it slow.

@@ -88,6 +88,63 @@ func TestALinkThatPausesCostsARelayNoPlaces(t *testing.T) {
 	}
 }
 
+// keepsPlaces lets time pass, in which the relay must never have fewer for anyone.
+func keepsPlaces(t *testing.T, c *crowd, when any, d time.Duration) {
+	t.Helper()
+	for places := c.places.limit; d > 0; d -= tick {
+		if c.pass(tick); c.places.wanting < places {
+			t.Errorf("%v: it has %d places of %d", when, c.places.wanting, places)
+			return
+		}
+	}
+}
+
+// Viewers whose WebRTC works come to a relay in an outage, and stay for a while after it.
+func TestViewersWhoAlsoDrawOnTheMeshAreNoStrain(t *testing.T) {
+	c := newCrowd(1, 54, 100)
+	viewers := c.seat(6)
+	c.pass(10 * time.Second)
+	for _, g := range viewers {
+		g.meshed = true
+	}
+	keepsPlaces(t, c, "with the mesh", 30*time.Second)
+	lostNothing(t, "at the end", viewers)
+}
+
+func TestViewersWhoAlsoDrawOnTheMeshCanShowARealStrain(t *testing.T) {
+	c := newCrowd(1, 40, 5)
+	for range 30 {
+		c.join().meshed = true
+		c.pass(time.Second)
+	}
+	if c.pass(20 * time.Second); c.places.wanting >= 30 {
+		t.Error("it has", c.places.wanting, "places")
+	}
+}
+
+func TestViewersWhoAreCutOffAreNoStrain(t *testing.T) {
+	for cut := 3 * time.Second; cut < 14*time.Second; cut += 1300 * time.Millisecond {
+		for _, pause := range []bool{false, true} {
+			c := newCrowd(uint64(cut), 54, 100)
+			viewers := c.seat(7)[:5]
+			c.pass(10*time.Second + cut)
+			for _, g := range viewers {
+				g.severed = true
+			}
+			if pause {
+				c.pass(time.Second)
+				c.paused = true
+			}
+			keepsPlaces(t, c, cut, cut)
+			for _, g := range viewers {
+				g.severed = false
+			}
+			c.paused = false
+			keepsPlaces(t, c, cut, 15*time.Second)
+		}
+	}
+}
+
 func TestViewersWithNarrowDownloadsAreNoStrain(t *testing.T) {
 	c := newCrowd(1, 20, 100)
 	for range 20 {

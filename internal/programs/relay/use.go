@@ -1,8 +1,17 @@
 package relay
 
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
 // idleAfter is how many bases may come while a child takes less than one. It is half of the
 // usual delay, so a viewer that is so far behind is about to lose its picture anyway.
 const idleAfter = 4
+
+// A child that has acknowledged nothing for deafAfter has given up its socket, if it is there at all.
+const deafAfter = 2 * time.Second
 
 // use says whether a child is using its place. Asking for one costs a stranger nothing, so only
 // bytes that have left count. Its time is the number of bases that the relay has had to give,
@@ -15,13 +24,22 @@ type use struct {
 	measured int     // what had left, at the last measure
 	gain     float64 // what left before that one, less the base for that time
 	losing   bool    // over the last two, it got less than the base
+
+	flowed mesh.Time // when something last left for it, or nothing was waiting to
+	deaf   mesh.Time // when that was last over deafAfter ago
+	helped mesh.Time // when it last said that other parents feed it too
 }
 
 // begin notes that the child has been given a place.
 func (u *use) begin(bases int) { u.since, u.taking, u.losing = bases, false, false }
 
 // review takes the length of the latest base, and what has yet to leave for the child.
-func (u *use) review(bases, baseLen, backlog int) (idle bool) {
+func (u *use) review(now mesh.Time, bases, baseLen, backlog int) (idle bool) {
+	if backlog == 0 || u.sent-backlog > u.left {
+		u.flowed = now
+	} else if now-u.flowed > deafAfter {
+		u.deaf = now
+	}
 	if u.left = max(u.left, u.sent-backlog); u.left-u.counted >= max(baseLen, 1) {
 		u.counted, u.since, u.taking = u.left, bases, true
 	}
