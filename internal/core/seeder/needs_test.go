@@ -335,3 +335,29 @@ func TestABaseThatOnlyTheVanishedWereOfferedComesFirstOnceAnyoneNeedsIt(t *testi
 		}
 	}
 }
+
+// Those behind strict NATs may reach little but the origin, and need far more than a fair share of it.
+func TestChildrenWhoClaimNothingLeaveTheBaseOwedToLaterOnes(t *testing.T) {
+	s := newFixture(t, owingOrigin)
+	cutOff := s.crowd(40)[36:]
+	for range 160 {
+		s.run(250 * time.Millisecond)
+		var m wire.Needs
+		for seq := s.show.Live(s.Now) - 7; seq <= s.show.Live(s.Now); seq++ {
+			m.Holdings = append(m.Holdings, wire.Holding{Seq: seq, Pieces: ^stream.Set(0)})
+		}
+		for _, child := range cutOff {
+			s.Say(child, &m)
+		}
+	}
+	for _, child := range cutOff {
+		copies := s.copies(child)
+		for seq := s.show.First; seq < s.show.First+30; seq++ {
+			for piece := range (s.show.Segment(seq).Upto(1) &^ stream.Only(stream.ManifestPiece)).All() {
+				if copies[wire.Ref{Seq: seq, Piece: piece}] == 0 {
+					t.Fatalf("child %d was not sent block %d of segment %d", child, piece, seq)
+				}
+			}
+		}
+	}
+}

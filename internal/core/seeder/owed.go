@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// owedShare is the part of the upload that it would take if all who are owed the base claimed the whole of it.
+	// owedShare is the part of the upload that it takes if those who are owed the base go on claiming as they have.
 	// They may all be liars, and the rest must leave each of the others a useful turn.
 	owedShare = 1.0 / 3
 	// An origin that could not owe leastOwed has too few copies to risk any so.
 	leastOwed = 4
 )
 
-// owable returns how many children can be owed the base.
+// owable returns how many children can be owed the base, if each claims the whole of it.
 func (s *Seeder) owable() int {
 	if places := int(owedShare * s.cfg.Upload / s.cfg.Format.Rate(1)); places >= leastOwed {
 		return places
@@ -26,8 +26,9 @@ func (s *Seeder) owable() int {
 
 // offerWhatIsOwed offers each late block of the base to all who need it, of as many children as can be owed it.
 // They are those who came first, which cannot be claimed, and no more of a source than it counts for.
+// Each fills only as much of a place as it claims, since those whom the mesh feeds may be ahead of some that it cannot.
 func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
-	places := s.owable()
+	places, f := float64(s.owable()), s.cfg.Format
 	if s.lagging == 0 {
 		return
 	}
@@ -39,9 +40,10 @@ func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
 		if seated[c.Source]++; c.Source != 0 && seated[c.Source] > s.sources.quota {
 			continue
 		}
-		if places--; places < 0 {
+		if places < 1 {
 			return
 		}
+		places -= min(c.Claimed*c.Weight*f.Segment.Seconds()/f.Delay.Seconds(), 1)
 		for i := 0; i < len(s.seeds) && s.seeds[i].late; i++ {
 			sd := &s.seeds[i]
 			var owed stream.Set

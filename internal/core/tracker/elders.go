@@ -16,6 +16,9 @@ const (
 	elderContacts = 3
 	// But the holders are named only elderRate times a second each, or a large audience would swamp them.
 	elderRate = 4
+	// They take the places of others, and may be false too. So none is named until the sources
+	// are elderOdds times the seats, and a draw by lot has become unlikely to find the audience.
+	elderOdds = 4
 )
 
 // elders is the seats.
@@ -56,8 +59,11 @@ func (e *elders) vacate(addr mesh.Addr) (heir mesh.Addr) {
 	return heir
 }
 
-// drawElder is like draw, of those who have seats, unless they have been named too often.
+// drawElder is like draw, of those who have seats, unless they are not needed or have been named too often.
 func (d *directory) drawElder(now mesh.Time) visitor {
+	if d.vouched.sources.len() < elderOdds*elderSeats {
+		return visitor{}
+	}
 	e := &d.elders
 	e.named.rate = float64(elderRate * len(e.seats))
 	e.named.most = e.named.rate
