@@ -6,11 +6,15 @@
 
 **Mended.** The base goes by [turns](sec-9.md). A Subscribe says whether the viewer is *unfed*, and if the stream has been leaving for a delay, such a viewer's source is given one place more, up to what the origin can afford.
 Until then no child that lives on the origin's base makes way. One that has claimed little is believed, whatever else it was offered, and copies that went out before anyone could ask do not count against a late block.
-Twelve viewers now keep the picture among 30 liars at 4 Mbps, 100 at 12 and 300 at 30, whether those claim or stay silent, and keep their addresses or change them.
+Twelve viewers now keep the picture among 30 liars at 4 Mbps, 100 at 12 and 300 at 30, whether those claim or stay silent or some do each, and keep their addresses or change them.
 
 **Cost.** Liars can fill the origin to 15% of its upload in upkeep. One more flag in Subscribe.
 
 **Left.** Liars on more networks than the origin can afford places (21 for each Mbps, and 400 at most), or so many that the honest children's part of its upload is under about one and a half copies of the base.
 To the origin, twelve liars who say that they feed each other are the same as the audience, so it can only divide its upload among all who might be. Tickets make a place cost something.
 
-**Test.** `TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces`, `TestLiarsWhoComeFirstGainNothingByAnyTrick`. Still failing: `TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture`.
+Liars who are silent, and then all claim for 6 s in each 20, take 5% to 17% of the pictures in each of the three cases above. While they are silent the honest are sent all that they ask for,
+and are charged for it. When the liars speak, the honest are last in turn and too greedy to be believed. Presuming that the silent have claimed what is usual did not help, and lost to steady liars.
+Charging by how many are claiming, believing by that charge, and holding what is owed to half of each round left 5% to 13%, and let liars win too much of a small origin.
+
+**Test.** `TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces`, `TestLiarsWhoComeFirstGainNothingByAnyTrick`. Still failing: `TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture`, `TestLiarsWhoClaimInBurstsCannotTakeThePicture`.

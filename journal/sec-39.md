@@ -12,8 +12,9 @@
 
 **Cost.** A Hello from each queued viewer at those times. In a full mesh, a boaster can bring a viewer out of the queue, for as long as it sends more of that viewer's video than the others do.
 Liars who are most of the parents can still hold a viewer to twice the base's rate.
+A tight mesh of 150, a tenth of whom overstate their upload, is a little less efficient: 0.801 against 0.809 on six seeds, and 0.805 against 0.82 in another trial.
 
-**Left.** A fifth of the audience can move the tide by 0.12, where it was 0.23. The median itself gives 0.105, and no way of combining votes has a smaller worst case. It also lets gross lies count for 0.10, where they now count for 0.03.
+**Left.** A fifth of the audience can move the tide by 0.12, or 0.17 in an unlucky mesh, where it was 0.23. The median itself gives 0.105, and no way of combining votes has a smaller worst case. It also lets gross lies count for 0.10, where they now count for 0.03.
 To do better, each viewer's own sample would have to be less noisy.
 
 **Test.** `TestDecoysThatEachSendOneBlockCannotQueueNewcomers`, `TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase`, `TestAFifthOfTheVotesMoveItLittle`.

@@ -10,4 +10,4 @@ It invites no children while nearly all of its parents are discredited, and goes
 
 **Cost.** None in pictures. It still dismisses its children and falls to the base for some seconds, before the tracker answers.
 
-**Test.** `TestAViewerWhoseParentsAllWithholdManifestsLosesNothing`.
+**Test.** `TestAViewerWhoseParentsAllWithholdManifestsLosesNothing`, and for the verdict `TestItTakesTwoParentsInARowToShowAChokedUplink`.

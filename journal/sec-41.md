@@ -4,7 +4,8 @@
 
 **Cause.** A source is all that a tracker can count. [The older entry](sybil-contacts.md) has more.
 
-**Mended,** where the audience came first. The first 64 sources to be vouched for have seats, and each holder leaves its seat to a viewer that has served it (`tracker/elders.go`). A viewer that is stranded twice running is given up to three of them.
+**Mended,** where the audience came first. The first 64 sources to be vouched for have seats, and each holder leaves its seat to a viewer that has served it (`tracker/elders.go`). A viewer that is stranded twice running is given up to three of them,
+if 256 sources have been vouched for. With fewer, false holders of seats only cost it a quarter of the real viewers that it would have drawn by lot.
 It then meets 0.8 real viewers each time, though the whole audience has changed meanwhile. And a source that fills the directory now pushes out only its own addresses.
 
 **Left.** False addresses that are there from the start. They can send the very Hellos that an audience would, so no rule at a tracker can tell the two apart. The test's phantoms do differ, in that they say they are stranded

@@ -9,6 +9,8 @@
 - *Turns* (`seeder/turns.go`). Children who pass blocks on need one copy between them, so each needs less than one who keeps them. When the base is sent again, the child that has claimed least goes first.
   So the honest have their part of the upload, in blocks that they lack. A new child is presumed to have claimed what is usual, so a new address gains nothing.
 - The children who came first are *owed* each late block of the base that they need (`seeder/owed.go`). There are as many as could have the whole base from a third of the upload: 50 at 60 Mbps, and none under 4.8.
+  Each fills only as much of a place as it claims. Counting each as a whole one cut off viewers behind strict NATs, who live on the origin: in the explorer's scenario 5100218,
+  7.4 of 61 missed over 1% of the base, on average over 36 seeds. It was 3.6 when 65% was owed, and is now 2.6.
 - Only three copies count against the base in the origin's queue; with none, a mesh lost more segments after a jump in the numbers.
 
 An origin that can send six copies of the base now gets it to three honest children among nine liars.
@@ -20,4 +22,4 @@ Turns for every need at a small origin: an honest mesh of 150 at 2 Mbps collapse
 **Cost.** Liars can draw the base again and again, which the upper layers pay for. The honest children's part of the upload must come to about one and a half copies of the base: see [sec-34](sec-34.md).
 
 **Test.** `TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromASmallOriginsOthers`, `TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromTheRest`, `TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack`,
-`TestFalseNeedsFromAHundredNetworksCannotTakeThePicture`, `make floods`.
+`TestFalseNeedsFromAHundredNetworksCannotTakeThePicture`, `TestChildrenWhoClaimNothingLeaveTheBaseOwedToLaterOnes`, `make floods`.

@@ -7,11 +7,13 @@ Other tests of the core are as near their limits. These failed on seeds 51 to 10
 
 | test | seeds that failed, of 76 | by how much |
 | --- | --- | --- |
-| `TestAStrandedViewerMeetsRealOnesAmongPhantoms` | 27 | 1.8 real viewers, against 2 |
+| `TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromASmallOriginsOthers` | 5 of seeds 0 to 11 | one of the first two segments has 3.75 s to spare at most, against 4 |
 | `TestAFifthOfTheVotesMoveItLittle` | 9 | 16.3%, against 16% |
 | `TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase` | 9 and 20 | 49 pictures, against 50, at full quality |
 | `TestAChangeOfRateIsFollowedBothWays`, `TestOneChildIsSentALateBaseButCannotCallForOtherLayers` | 77 | not looked into |
 
-**Tried.** Nothing. The limits were left as they are.
+**Mended.** `TestAStrandedViewerMeetsRealOnesAmongPhantoms` failed on 27, since false [elders](sec-41.md) took a quarter of its contacts. It now fails on one of seeds 51 to 80.
+
+**Left.** The limits are as they were. That of 47% is older than the origin's [turns](sec-9.md), which brought the liars' mean from 47.0% to 45.3%, and the failures from 29 of 60 seeds to 4. That of 16% was 28% before [sec-39](sec-39.md).
 
 **Test.** `TestFalseNeedsWinNoMoreThanThatWithLuck`, which is expected to fail.

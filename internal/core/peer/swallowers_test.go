@@ -22,6 +22,7 @@ type swallower struct {
 	silent bool // it claims nothing, so that the honest seem few and peculiar
 	fresh  bool // it comes back under a new address whenever it loses its place
 	flits  bool // and gives that up every two seconds, to come back with a clean record
+	pulses bool // it claims for only 6 s in each 20, and at the same time as its like
 }
 
 func (g *gang) swallowers(n int) { g.swallowersLike(n, swallower{aim: 1}) }
@@ -59,7 +60,8 @@ func (g *gang) swallow(addr mesh.Addr, how swallower) {
 			return
 		case a.linked[a.pair(mesh.Origin)]:
 			var needs wire.Needs
-			for seq := a.show.Live(a.now) - 7; seq <= a.show.Live(a.now) && !how.silent; seq++ {
+			silent := how.silent || how.pulses && a.now%(20*time.Second) < 14*time.Second
+			for seq := a.show.Live(a.now) - 7; seq <= a.show.Live(a.now) && !silent; seq++ {
 				needs.Holdings = append(needs.Holdings, wire.Holding{Seq: seq, Pieces: ^stream.Set(0)})
 			}
 			a.say(mesh.Origin, &needs)
@@ -126,6 +128,16 @@ func TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture(t *testin
 		return
 	}
 	if got := afterSwallowers(t, 4, 150, swallower{aim: 1, fresh: true}); got < 0.99 {
+		t.Errorf("the audience had %.1f%% of its pictures", 100*got)
+	}
+}
+
+// While they are silent the audience claims freely, and so is the last in turn when they all speak.
+func TestLiarsWhoClaimInBurstsCannotTakeThePicture(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "sec-34", `the audience had`) {
+		return
+	}
+	if got := afterSwallowers(t, 12, 100, swallower{aim: 1, pulses: true}); got < 0.99 {
 		t.Errorf("the audience had %.1f%% of its pictures", 100*got)
 	}
 }

@@ -186,8 +186,8 @@ func TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack(t *testing.T)
 func TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromASmallOriginsOthers(t *testing.T) {
 	falseNeeds(t, smallOrigin, 7, 4*time.Second, 4)
 	falseNeeds(t, smallOrigin, 8, 4*time.Second, 4)
-	falseNeeds(t, smallOrigin, 8, 2*time.Second, 32) // the first segments are slower, before anyone has claimed much
-	falseNeeds(t, smallOrigin, 9, 500*time.Millisecond, 16)
+	falseNeeds(t, smallOrigin, 8, 3*time.Second, 32)
+	falseNeeds(t, smallOrigin, 9, 2*time.Second, 16)
 }
 
 // falseNeeds has the first so many of twelve children lie, in each of two ways.

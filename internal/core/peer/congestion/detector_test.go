@@ -34,6 +34,8 @@ func TestItTakesTwoParentsInARowToShowAChokedUplink(t *testing.T) {
 		{"parents that hold manifests back are to blame themselves", "AB", true, false, 2},
 		{"and are no witnesses afterwards", "Aab", true, false, 1},
 		{"until that is forgotten", "A      ab", true, true, 0},
+		{"a verdict outlives one of its witnesses", "abA", true, true, 1},
+		{"but not both", "abAB", true, false, 2},
 	} {
 		d, table, now := congestion.New(c.up), parents.New(), script.Start
 		ann, bob := table.At(table.Add(now, script.Ann, 0)), table.At(table.Add(now, script.Bob, 0))
