@@ -137,6 +137,7 @@ type Gate struct {
 	state      State
 	since      mesh.Time
 	everQueued bool
+	passedOver float64 // its chances in the queue, added up. One or two are enough, or a large audience would have some who never won
 
 	readAt   mesh.Time
 	readings int
@@ -217,7 +218,8 @@ func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 		rate := entryRate * (g.cover - entryCover) / max(paysItsWay-g.brings, leastLack) / rivals
 		turn := float64(longestTurn) * lack * g.turn * owedCover / g.cover
 		short, unused := r.Queue <= shortQueue && float64(now-g.fullAt) > turn, float64(now-g.tightAt-unusedRoom) > turn
-		if now-g.since > leastWait && (lack <= 0 || short || unused || chance(rate)) {
+		g.passedOver = max(g.passedOver+rate*span.Seconds(), 0)
+		if now-g.since > leastWait && (lack <= 0 || short || unused || chance(rate) || g.passedOver > 1+g.turn) {
 			return Admitted
 		}
 		return g.state
@@ -262,7 +264,7 @@ func (g *Gate) Missed(now mesh.Time, skips int, room Room) bool {
 
 func (g *Gate) become(now mesh.Time, s State) (moved bool) {
 	if moved = s.Queued() != g.state.Queued(); moved {
-		g.since, g.everQueued = now, true
+		g.since, g.everQueued, g.passedOver = now, true, 0
 	}
 	g.state = s
 	return moved

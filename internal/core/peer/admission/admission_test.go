@@ -262,3 +262,13 @@ func TestFalseWordOfALongQueueKeepsNobodyOutOfRoomThatGoesUnused(t *testing.T) {
 		return v.read(10*time.Second, full) == 1 && v.read(30*time.Second, 1.3) == 1
 	})
 }
+
+func TestNobodyLosesTheDrawForLongWhileOthersAreLetIn(t *testing.T) {
+	always(t, 0.75, func(v *viewer) bool {
+		v.Queue = 0.1
+		v.read(5*time.Second, full)
+		queued := v.State().Queued()
+		v.read(30*time.Second, 1.19)
+		return queued && !v.State().Queued()
+	})
+}
