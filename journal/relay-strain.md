@@ -10,6 +10,7 @@ The times point to those: one relay shrank 0.4 s after the cut, too soon to have
 A child that has acknowledged nothing for half of the time that a base was on offer has no vote on it. After 2 s of that, it has the same time to catch up as a newcomer.
 
 **Tests.** `TestViewersWhoAlsoDrawOnTheMeshAreNoStrain` and `TestViewersWhoAreCutOffAreNoStrain`. Without the mend, each leaves 6 places of 54. `TestViewersWhoAlsoDrawOnTheMeshCanShowARealStrain` holds the other side.
+In two new runs of the same faults on real processes, both relays kept all 54 places throughout, and no viewer lost a segment in changing relays.
 
 **Cost, and limits.** A few bytes a second from such a viewer. A link so crowded that most sockets stall for seconds is found later.
 Places come back no sooner than before: only a trial can show that a strain has gone, and quicker trials are paid for by the first viewers. Nor does a relay trust what it lately carried, since a link can really shrink.
