@@ -10,3 +10,5 @@
 side by side on overloaded cores, showed 12 and 23 late pictures.
 
 **Cost.** `currentTime` is 0.1 s beyond `buffered` during a break, and there is one more `seeking` event.
+
+**It brought in** [screen-14](screen-14.md), which is mended.

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+
+	"layermesh/internal/lab/known"
 )
 
 // script returns one of the page's modules as a plain script, to which a test gives what it imports.
@@ -19,10 +21,10 @@ func script(name string) string {
 // it is slow to start, and then to seek too. Its headphones may take the sound a standing time ahead, and stop when there is none.
 // As in Chromium, the time that the video tells runs ahead by up to a buffer of sound while it waits for that to be heard.
 // It may falter for so long every 8 s. Segments come by the lead that the pace asks for, up to 2 s, but are held up on the way. It returns the share of the
-// time for which the video runs, long after that spell, and the most by which it ever showed a picture late.
+// time for which the video runs, long after that spell, and the most by which it ever showed a picture late, and early.
 const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, start = standing + 0.08, seek = 0.03 }) => {
 	const step = 0.01, counted = 20, end = spell + learning + counted;
-	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, come = 0, latest = 0, cue = 0, releasedAt = 0;
+	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, come = 0, latest = 0, earliest = 0, cue = 0, releasedAt = 0;
 	const video = {
 		paused: false, readyState: 4, HAVE_CURRENT_DATA: 2,
 		get seeking() { return now < soughtAt; },
@@ -39,20 +41,31 @@ const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buf
 		while (all[come].due - Math.min(pace.lead(length), 2) + heldUp <= now) come++;
 		const moves = rate && now >= movesAt && !video.seeking && !(now > 3 && now < spell) && now % 8 >= falters && at + standing < all[come].start;
 		const told = buffer < 0.1 || now > end - counted; // a huge buffer hides a late start from the page, until it has learnt
-		if (told && (moves || (at && !video.seeking && now < soughtAt + step))) latest = Math.max(latest, now - all[0].due - (at - all[0].start));
+		const shows = moves || (at && !video.seeking && now < soughtAt + step), late = now - all[0].due - (at - all[0].start);
+		if (shows) [latest, earliest] = [Math.max(latest, told ? late : 0), Math.max(earliest, -late)];
 		if (moves) at += rate * step;
 		if (now >= next) next = now + pace.steer(now, all.slice(0, come).filter((s) => now < s.due + length + LATE));
 		if (now > end - counted && pace.running) running += step;
 	}
-	return { Share: running / counted, Latest: latest };
+	return { Share: running / counted, Latest: latest, Earliest: earliest };
 }`
 
-// wantRunning checks that the video runs, and never late, on a computer with such traits, whether segments of that length come promptly or not.
-func (b tab) wantRunning(length float64, traits string) {
-	b.Helper()
+type outcome struct{ Share, Latest, Earliest float64 }
+
+// runComputer returns what comes of a computer with such traits, whether segments of that length come promptly or not.
+func (b tab) runComputer(length float64, traits string) map[string]outcome {
+	outcomes := map[string]outcome{}
 	for _, heldUp := range []float64{0.16, 0.02} {
 		model := fmt.Sprintf("{ length: %v, heldUp: %v, %s }", length, heldUp, traits)
-		got := eval[struct{ Share, Latest float64 }](b, fmt.Sprintf("{ %s; (%s)(%s) }", script("pace.js"), computer, model))
+		outcomes[model] = eval[outcome](b, fmt.Sprintf("{ %s; (%s)(%s) }", script("pace.js"), computer, model))
+	}
+	return outcomes
+}
+
+// wantRunning checks that the video runs there, and never late.
+func (b tab) wantRunning(length float64, traits string) {
+	b.Helper()
+	for model, got := range b.runComputer(length, traits) {
 		if got.Share < 0.99 || got.Latest > mostLate {
 			b.Errorf("with %s, it runs %.0f%% of the time, and up to %.2f s late", model, 100*got.Share, got.Latest)
 		}
@@ -121,6 +134,33 @@ func TestThereIsAPictureThoughHeadphonesHoldTheSoundAllTheWhile(t *testing.T) {
 			b.wantRunning(length, fmt.Sprint("buffer: 0.03, standing: ", standing))
 		}
 		b.wantRunning(length, "buffer: 0.35, standing: 0.7")
+	}
+}
+
+func TestNoPictureIsOverASegmentEarly(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	for _, traits := range []string{"", "start: 0.3", "start: 0.6", "seek: 0.5", "seek: 1", "spell: 8"} {
+		b.wantNoneEarly(1, traits)
+		b.wantNoneEarly(2, traits)
+	}
+}
+
+func TestNoStillIsOverASegmentEarlyThoughSegmentsAreShortOrSoundIsSlow(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "screen-15", `a picture was [\d.]+ s early`) {
+		return
+	}
+	b := newVisitor(t)
+	b.wantNoneEarly(0.2, "")
+	b.wantNoneEarly(1, "start: 1")
+}
+
+func (b tab) wantNoneEarly(length float64, traits string) {
+	b.Helper()
+	for model, got := range b.runComputer(length, traits) {
+		if got.Earliest > length {
+			b.Errorf("with %s, a picture was %.2f s early", model, got.Earliest)
+		}
 	}
 }
 

@@ -135,6 +135,25 @@ func TestASkipCostsOnlyItsOwnSegment(t *testing.T) {
 	b.insist(`handed.slice(1, -2).every((s) => !s.Layers || presented.some((f) => f.Seq == s.Seq))`)
 }
 
+// After a break the video waits just beyond what it holds, which is where the next segment is put.
+func TestASegmentThatReachesTheVideoTooLateIsNotShown(t *testing.T) {
+	t.Parallel()
+	o, b := filmClip(t, newLoneTab(t))
+	eval[any](b, `{
+		const { play } = layermeshHost;
+		let n = 0, queue = Promise.resolve();
+		layermeshHost.play = (s) => {
+			const turn = n++ % 6, came = performance.now(), heldUp = () => (performance.now() - came) / 1000;
+			queue = queue.then(async () => {
+				if (turn == 1) await new Promise((done) => setTimeout(done, 1000 * (s.left + 0.6)));
+				play(turn == 0 || turn == 2 ? { seq: s.seq, layers: 0 } : { ...s, left: s.left - heldUp() });
+			});
+		};
+	}`)
+	b.awaitSegments(18)
+	b.wantOnTime(o)
+}
+
 // As with a middle click on the link. Chromium loads no media in a tab that has never been in front.
 func TestATabOpenedInTheBackgroundHoardsNothing(t *testing.T) {
 	t.Parallel()

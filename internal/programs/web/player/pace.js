@@ -60,6 +60,11 @@ export class Pace {
     return Math.max(Math.min(toKey, Math.max(toAny, EASY_LEAD)), LEAD);
   }
 
+  // makeWay parks the video further on, since the next segment is about to be put where it was.
+  makeWay() {
+    if (this.#cue === null && !this.#video.paused) this.#park();
+  }
+
   hold() {
     this.#phase = "held";
     this.#video.playbackRate = 0;

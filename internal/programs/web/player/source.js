@@ -37,7 +37,7 @@ class Lane {
   }
 }
 
-// A video is parked so many seconds beyond what it has.
+// A video is parked so many seconds beyond what it has, or is being given.
 const PARKING = 0.1;
 
 export class Source {
@@ -59,9 +59,9 @@ export class Source {
   }
 
   // park has the video seek a picture that has not come, so that it shows no other. It can seek only where it is told that it may.
-  park(video) {
+  park(video, end) {
     if (this.#source?.readyState !== "open" || !video.buffered.length) return;
-    const beyond = video.buffered.end(video.buffered.length - 1) + PARKING;
+    const beyond = end + PARKING;
     this.#source.setLiveSeekableRange(video.buffered.start(0), beyond);
     video.currentTime = beyond;
     this.#source.clearLiveSeekableRange();
