@@ -28,5 +28,15 @@ It does so at most once a minute, since each name draws a Hello from everyone. S
 In two runs, both viewers were right again within 8 s and skipped nothing. One said `clock_unsure` for a second. In each run one child of the origin then fell to the base, once for
 over 50 s, taking its download for 450 kbit/s. Probably the origin's stamps pass for a queue from then on. That was not mended.
 
+**Mended: early after a backlog.** The first mend caused this, and `make audit` found it in `match`. An origin restarted, and soon came back again on an empty disk, with a new name
+for a clock that had not moved. Five viewers of 21 played a segment 1.2 s early, and skipped the next up to 1.9 s before it was due. New manifests were compared with an average of the
+last eight, which the first restart's backlog had dragged down by seconds. Now a late manifest lowers that mark by a hundredth of a segment at most, and a prompt one raises it half way.
+Going by the very promptest was tried, but one that came 0.8 s sooner than the rest then hid half of a real step.
+Also, the margin no longer brings a skip, or a report of a missed deadline, over a segment forward. The tests are `TestABacklogDoesNotMakeTheNextClockSeemAhead` and `TestNoSkipIsEarlyOnAGuessAtTheOriginsNewClock`.
+
+That has a cost until a tracker answers. After a real step of over a second, a skip is reported late by the excess. If manifests had slowed in the last minute or so, a real step is
+underestimated by what is left of the difference. And an encoder that has lagged for minutes, and catches up just as the name changes, still looks like a step: pictures are as much early.
+If that is over 1.9 s, a skip can be early too, since it must come before the next picture.
+
 **Open.** If the encoder is frozen too, nothing on the machine shows it until the time service acts. Viewers are early by as much: until then or their next Hello, or from about 2 s until
 a manifest seems overdue. `TestNoPictureIsEarlyAfterAFreezeThatTheOriginCannotSee` is expected to fail. To a viewer it looks like a late encoder, as in time-11. The lone trackers' pongs could show it, which was not tried.

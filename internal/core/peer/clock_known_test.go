@@ -3,9 +3,12 @@ package peer_test
 // What a viewer still gets wrong about the time. README.md lists these among the known issues.
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/known"
 )
 
@@ -33,6 +36,25 @@ func TestEvenTheFirstSkipIsOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff(t
 	v.offAir = 0
 	if v.hearNothing(due + time.Second - v.Now); v.lastMissed() < due {
 		t.Errorf("nothing was said of a deadline, a second after it; the viewer was told %v", v.states)
+	}
+}
+
+func TestAViewersStatusDoesNotFlickerWhileTheOriginSignsItsBacklog(t *testing.T) {
+	if known.Bug(t, "time-9", `was told \[queued off_air\] at once`) {
+		return
+	}
+	v := watching(t, ann, bob, cat, dan)
+	v.offAir, v.noTracker = v.Now, true
+	newest := v.live()
+	v.giveNotice(30*time.Second, newest.Mark())
+	v.wantState(mesh.OffAir)
+	v.states = nil
+	next := v.show.Segment(newest.Seq + 1)
+	v.Give(ann, next, stream.ManifestPiece)
+	v.run(20 * time.Millisecond)
+	v.Say(ann, v.notice(0, next.Mark()))
+	if v.run(20 * time.Millisecond); slices.Contains(v.states, mesh.OffAir) {
+		t.Errorf("the viewer was told %v at once", v.states)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
@@ -111,6 +112,59 @@ func TestAnotherClockThatTellsTheSameTimeCostsNoPicture(t *testing.T) {
 		v.noTracker = true
 		v.lagging(lag, 20*time.Second)
 		v.wantUnbroken()
+	}
+}
+
+// The origin restarts, and then comes back on an empty disk, each time with a backlog. That gives its clock another name, though it has not moved.
+func TestABacklogDoesNotMakeTheNextClockSeemAhead(t *testing.T) {
+	for _, outage := range []time.Duration{4 * time.Second, 5 * time.Second, 6 * time.Second} {
+		t.Run(fmt.Sprint(outage), func(t *testing.T) {
+			v := newViewer(t, ann, bob, cat, dan, eve, script.Crowd, script.Crowd+1)
+			v.comeBack = 1000 * time.Second
+			v.join(10).run(time.Minute)
+			for _, emptied := range []bool{false, false, true} {
+				v.offAir = v.Now
+				v.run(outage)
+				if v.offAir = 0; emptied {
+					v.restartAhead(0)
+					v.noTracker = true
+				}
+				v.run(time.Second)
+			}
+			v.run(20 * time.Second)
+			v.wantUnbroken()
+		})
+	}
+}
+
+// Manifests that come sooner just as the clock is renamed may mean that it has moved, or only that the encoder has caught up.
+func TestNoSkipIsEarlyOnAGuessAtTheOriginsNewClock(t *testing.T) {
+	for _, step := range []time.Duration{0, 1500 * time.Millisecond} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			v := inLargeAudience(t)
+			v.lagging(2500*time.Millisecond-step, 5*time.Minute)
+			v.restartAhead(step)
+			v.noTracker, v.deceived = true, true
+			lost := v.show.Segment(v.live().Seq + 8)
+			for _, q := range v.parents {
+				q.serve = func(seg stream.Segment, piece int) []byte {
+					if seg.Seq == lost.Seq && piece != stream.ManifestPiece {
+						return nil
+					}
+					return seg.Pieces[piece]
+				}
+			}
+			for v.last < lost.Seq {
+				v.lagging(time.Second, 200*time.Millisecond)
+			}
+			if early := lost.Due - v.originTime(); early > v.show.Format.Segment {
+				t.Errorf("a segment was skipped %v before it was due", early)
+			}
+			v.wantLately("0")
+			v.picture = nil
+			v.lagging(time.Second, 10*time.Second)
+			v.wantUnbroken()
+		})
 	}
 }
 

@@ -13,8 +13,10 @@ import (
 const (
 	// An origin that comes back on another clock sets it by its encoder's, if the two are over likelyStep apart.
 	likelyStep = 500 * time.Millisecond
-	// A larger step shows in manifests that come sooner than about the last usualOf did.
-	usualOf = 8
+	// A larger step shows in manifests that come sooner than prompt ones lately did. A prompt one moves that mark half way. Late ones show
+	// nothing of the clock, and come in bursts, so each moves it by one part in fadeDivisor of a segment at most. The first fewest may all be late.
+	fadeDivisor = 100
+	fewest      = 8
 	// The promptest of runLength manifests owes nothing to a passing trouble of the mesh or the encoder.
 	runLength = 256
 	// With no tracker, drift may make a viewer earlier by one part in reckonDivisor of the delay. Then it goes by manifests.
@@ -56,7 +58,7 @@ func (s *signer) settle() { s.margin = 0 }
 // pace is how far the origin's clock has seemed to be ahead, taking each manifest to have come as it was made.
 type pace struct {
 	n     int           // manifests
-	usual time.Duration // of the last few
+	usual time.Duration // of the prompt ones, lately
 	best  time.Duration // of this run
 	began mesh.Time     // this run
 	reckoning
@@ -85,13 +87,23 @@ func (c *Clock) Signed(now mesh.Time, m *stream.Manifest) {
 		return
 	}
 	usual := c.most
-	if c.pace.n > 0 {
+	if c.pace.n >= fewest {
 		usual = c.pace.usual
 	}
 	s.widen(now, max(likelyStep, made(m)-now-usual))
 	if c.suspected == 0 {
 		c.Suspect(now)
 	}
+}
+
+// SkipFloor returns the local time before which nothing is to be given up for a due time, or 0 if [Clock.PlayTime] is enough.
+// The margin is only a guess. It may bring a picture forward, lest that be late, but is no reason to lose one.
+func (c *Clock) SkipFloor(due mesh.Time) mesh.Time {
+	if c.signer.margin == 0 {
+		return 0
+	}
+	least, _ := c.bounds(due - c.least)
+	return due - least - max(c.segment-c.segment/earlyDivisor, c.lead)
 }
 
 // Witness is Signed for a viewer, which also checks the time. The origin signs nothing earlier than a delay and a segment before
@@ -123,7 +135,7 @@ func (c *Clock) Pace(now mesh.Time, m *stream.Manifest) {
 	if p.n%runLength == 0 {
 		p.best, p.began = ahead, now
 	}
-	p.usual, p.best = p.usual+(ahead-p.usual)/usualOf, max(p.best, ahead)
+	p.usual, p.best = p.usual+max((ahead-p.usual)/2, -m.Format.Segment/fadeDivisor), max(p.best, ahead)
 	if p.n++; p.n%runLength == 0 {
 		c.reckon(now)
 	}
