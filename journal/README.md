@@ -218,13 +218,11 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-8](ops-8.md) | The status said `no_feed` just after the feed had resumed. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
-| [K26](K26.md) | Some viewers missed the base where relays gave most of the upload. |
 | [K28](K28.md) | Open in part: a relay that overstated its upload cost its viewers segments. |
 | [K29](K29.md) | A relay skipped when a crowd arrived. |
 | [K51](K51.md) | Made-up viewers could outvote real ones in the census (partly open). |
 | [K42](K42.md) | Open in part: many addresses can take a relay's places. |
 | [K48](K48.md) | Open in part: relays could disagree about where a change of frame rate falls. |
-| [K51](K51.md) | Open: made-up viewers can outvote real ones in the census. |
 
 ### Strangers on the network
 

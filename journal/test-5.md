@@ -6,4 +6,7 @@
 The limit without brotli, of 1.3 MB, was then the nearer. So `pack/gzip.go` looks for the cheapest way through each block, as Zopfli does, which took the
 module from 1,263,760 bytes to 1,211,063. It runs beside brotli, and the build checks that it unzips.
 
-**Cost.** `make` takes about 10 s longer when the peer has changed.
+Later mends took the page to 1,008,892 bytes. The packages that a tab spends little time in are now compiled without inlining, which brought it to 989,425.
+Doing so for the runtime would save some 30 kB more, and slow every allocation.
+
+**Cost.** `make` takes about 10 s longer when the peer has changed. What the lack of inlining costs a tab has not been measured.

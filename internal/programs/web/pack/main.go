@@ -21,8 +21,15 @@ const (
 	brotliQuality, brotliWindow = 11, 23
 )
 
+// These take little of a tab's time, and pack smaller without inlining. The runtime, the hashes and the core keep it.
+var notInlined = []string{"fmt", "math/big", "net/...", "os", "reflect", "strconv", "syscall", "time", "layermesh/internal/network/..."}
+
 func main() {
-	goTool("build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", raw, "./wasm")
+	build := []string{"build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", raw}
+	for _, pattern := range notInlined {
+		build = append(build, "-gcflags="+pattern+"=-l")
+	}
+	goTool(append(build, "./wasm")...)
 	wasm, err := os.ReadFile(raw)
 	check(err)
 	check(os.Remove(raw))
