@@ -11,7 +11,7 @@ It resets the sockets of those that it puts out, if their backlog would take the
 **Tests.** `TestARelayThatOverstatesItsUploadCostsItsFirstViewersNothing`, which now has whole viewers on a shared link. In its first form the losers were drawn whatever the relay did.
 Also `TestALinkThatPausesCostsARelayNoPlaces` and `TestViewersWithNarrowDownloadsAreNoStrain`. On the real link above, the relay kept 14, and none of those skipped, through its later trial of more places too.
 With 17 viewers, the first lost its place in that trial: its socket stalled, and it was taken for idle. That is mended in [relay-9](relay-9.md), and in a new run none of the first 14 skipped.
-The kernel's count has `TestWhatAClientHasNotTakenIsUndeliveredAndIsLostByAnAbort`. An outage could pass for a strain: [relay-11](relay-11.md). So could children who were fed by the mesh, or cut off: [relay-strain](relay-strain.md).
+The kernel's count has `TestWhatAClientHasNotTakenIsUndeliveredAndIsLostByAnAbort`. An outage could pass for a strain: [relay-11](relay-11.md). So could children who were fed by the mesh, or cut off: [relay-13](relay-13.md).
 
 **Cost, and limits.** In a rush, a newcomer may get one picture and then be queued. The kernel is asked only on Linux, and says nothing of what lies beyond a proxy: with that count alone, a first try at this mend kept too many.
 In 5 of 16 runs there, on a very busy machine, one to three of the later among those 14 skipped for up to 10 s as the link filled.

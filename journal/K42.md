@@ -13,5 +13,5 @@ where the fifth promise wants the latecomer queued. Only tickets tell the two ap
 **The feigned strain.** With no other witness, it is just what a real one looks like. Lifting the limit when those who are kept still go without would pass the test, but not stop strangers who then behave, so it was not done.
 Admitting newcomers as witnesses would make the first viewers pay in a real strain ([K28](K28.md)).
 
-**Tests.** `TestAHundredAddressesThatTakeEachBaseCannotKeepALatecomerQueued` and `TestManyCannotFeignAStrainAtARelayThatHasNoViewer`, which are expected to fail.
+**Tests.** `TestAHundredAddressesThatTakeEachBaseCannotKeepALatecomerQueued` and `TestManyCannotFeignAStrainAtARelayThatHasNoViewer`, which are expected to fail. So is `TestFourSlowDownloadsAreNoStrain`, where honest viewers do the same harm ([relay-13](relay-13.md)).
 The case `slow-from-100` of `BenchmarkSiege` fails for the first reason, whenever the latecomers are let in late.

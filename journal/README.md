@@ -164,6 +164,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-9](time-9.md) | Viewers were told what was not so. |
 | [time-10](time-10.md) | Dead trackers let word of a pause go stale, though one answered. |
 | [time-11](time-11.md) | An encoder that fell behind sent the audience to the trackers. |
+| [time-12](time-12.md) | A relay that was behind told of a pause. **Open:** a viewer in its queue flickers to `no_signal`. |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |
@@ -209,7 +210,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-10](relay-10.md) | Through a proxy, a segment that every relay missed could not be fetched. |
 | [relay-11](relay-11.md) | An outage of the origin cost a full relay's viewers their places. |
 | [relay-12](relay-12.md) | Behind nginx, the last resort stalled a crowd or went in circles. |
-| [relay-strain](relay-strain.md) | A relay gave up places for children who were fed by the mesh, or cut off. |
+| [relay-13](relay-13.md) | A relay gave up places for children who were fed by the mesh, or cut off. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |

@@ -36,7 +36,7 @@ Also, the margin no longer brings a skip, or a report of a missed deadline, over
 
 That has a cost until a tracker answers. After a real step of over a second, a skip is reported late by the excess. If manifests had slowed in the last minute or so, a real step is
 underestimated by what is left of the difference. And an encoder that has lagged for minutes, and catches up just as the name changes, still looks like a step: pictures are as much early.
-If that is over 1.9 s, a skip can be early too, since it must come before the next picture.
+If that is over 1.9 s, a skip can be early too, since it must come before the next picture. `TestNoPictureIsEarlyWhenAnEncoderCatchesUpJustAsTheClockIsRenamed` is expected to fail.
 
 **Open.** If the encoder is frozen too, nothing on the machine shows it until the time service acts. Viewers are early by as much: until then or their next Hello, or from about 2 s until
 a manifest seems overdue. `TestNoPictureIsEarlyAfterAFreezeThatTheOriginCannotSee` is expected to fail. To a viewer it looks like a late encoder, as in time-11. The lone trackers' pongs could show it, which was not tried.

@@ -69,3 +69,15 @@ func TestNoPictureIsEarlyAfterAFreezeThatTheOriginCannotSee(t *testing.T) {
 	v.deceived = false
 	v.lagging(time.Second, time.Minute)
 }
+
+// The clock has not moved, but manifests come sooner, just as if it had.
+func TestNoPictureIsEarlyWhenAnEncoderCatchesUpJustAsTheClockIsRenamed(t *testing.T) {
+	if known.Bug(t, "time-2", `was played -1\.\d+s after it was due`) {
+		return
+	}
+	v := inLargeAudience(t)
+	v.lagging(2500*time.Millisecond, 5*time.Minute)
+	v.restartAhead(0)
+	v.noTracker = true
+	v.lagging(time.Second, 20*time.Second)
+}

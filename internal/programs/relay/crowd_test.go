@@ -33,6 +33,7 @@ type crowd struct {
 	way     time.Duration
 	paused  bool        // the feed
 	outage  bool        // of the origin
+	alone   bool        // no tracker answers
 	made    []mesh.Time // when each segment was, that waits for it
 	viewers []*guest
 	flying  []flight
@@ -60,6 +61,7 @@ type guest struct {
 	state   mesh.State
 	layers  []int // from its first picture on
 	unaware int   // skips at which it did not say that it was queued
+	said    []status.Reason
 }
 
 // newCrowd takes the relay's upload in places.
@@ -177,7 +179,7 @@ func (g *guest) Send(to mesh.Addr, f mesh.Frame) {
 				c.Receive(c.now, g.addr, f)
 			}
 		})
-	} else if to.IsTracker() && hello.Decode(f) == nil {
+	} else if to.IsTracker() && !c.alone && hello.Decode(f) == nil {
 		answer := wire.Introduction{Nonce: hello.Nonce, ComeBack: time.Minute, Newest: c.source.newest()}
 		answer.SetTime(c.now, c.now)
 		c.fly(func() { g.machine.Receive(c.now, to, mesh.Frame{Head: answer.Append(nil)}) })
@@ -216,7 +218,9 @@ func (g *guest) Hangup(to mesh.Addr) {
 	}
 }
 
-func (g *guest) Status(_ mesh.Time, r status.Reason) { g.state = r.State() }
+func (g *guest) Status(_ mesh.Time, r status.Reason) {
+	g.state, g.said = r.State(), append(g.said, r)
+}
 
 func (g *guest) Play(_ mesh.Time, p peer.Play) {
 	if g.layers = append(g.layers, p.Layers); p.Layers == 0 && g.state != mesh.Queued {

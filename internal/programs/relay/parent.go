@@ -126,7 +126,7 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	}
 	c.heard = now
 	answer := wire.Introduction{Nonce: m.Nonce, Clock: p.source.clock.Name(), ComeBack: comeBack, Newest: p.source.newest()}
-	answer.SetTime(p.source.clock.Earliest(now), p.source.clock.Latest(now))
+	answer.SetTime(p.source.asOf(now), p.source.clock.Latest(now))
 	if c.placed {
 		answer.Contacts = append(answer.Contacts, mesh.Origin)
 	}

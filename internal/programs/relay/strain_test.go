@@ -157,6 +157,18 @@ func TestViewersWithNarrowDownloadsAreNoStrain(t *testing.T) {
 	lostNothing(t, "at the end", c.viewers)
 }
 
+// These are too narrow for the base, and nobody else is there to show that the link is sound.
+func TestFourSlowDownloadsAreNoStrain(t *testing.T) {
+	if known.Bug(t, "K42", `it has \d+ places of 54`) {
+		return
+	}
+	c := newCrowd(1, 54, 100)
+	for range 4 {
+		c.join().download = 0.7 * format.Rate(1)
+	}
+	keepsPlaces(t, c, "with four slow downloads", 30*time.Second)
+}
+
 // It comes when the first segments that it can play are nearly due, however long it has waited.
 func TestAViewerLetInFromARelaysQueueDoesNotSkipAfterItsFirstPicture(t *testing.T) {
 	for phase := time.Duration(0); phase < format.Segment; phase += 50 * time.Millisecond {

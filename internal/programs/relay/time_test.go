@@ -1,12 +1,15 @@
 package relay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -53,5 +56,58 @@ func TestARelayPassesOnNoOldTimeOnceManifestsNameAnotherClock(t *testing.T) {
 	answer(2, now+time.Second)
 	if answer(1, now); s.clock.Name() != 2 || s.clock.Latest(now) < now+time.Second {
 		t.Errorf("it went back to clock %d", s.clock.Name())
+	}
+}
+
+// putOut returns a queued viewer that had its place long enough for a manifest, but not for a picture.
+func putOut(t *testing.T) (*crowd, *guest) {
+	c := newCrowd(1, 2, 100)
+	c.seat(1)
+	g := c.join()
+	g.download = format.Rate(1) / 5
+	c.pass(3 * time.Second)
+	c.said *= 0.6
+	if c.pass(20 * time.Second); g.state != mesh.Queued || len(g.layers) > 0 {
+		t.Fatal("it played", g.layers, "and is", g.state)
+	}
+	return c, g
+}
+
+// Having been frozen, it may read a Hello before the manifests that have come meanwhile.
+func TestARelayThatIsBehindTellsNobodyOfAPause(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		c, g := putOut(t)
+		g.said = nil
+		c.outage, c.paused, c.alone = true, paused, true
+		c.pass(2500 * time.Millisecond)
+		c.Receive(c.now, g.addr, mesh.Frame{Head: (&wire.Hello{Stream: c.tag}).Append(nil)})
+		c.pass(time.Second)
+		c.outage = false
+		if c.pass(5 * time.Second); slices.Contains(g.said, status.Paused) != paused {
+			t.Errorf("paused %v: the viewer said %v", paused, g.said)
+		}
+	}
+}
+
+// This relay is far behind the origin, so its bounds are wide just before each manifest.
+func TestARelaysTimeAloneIsEnoughToPlayBy(t *testing.T) {
+	c := newCrowd(1, 20, 100)
+	c.alone = true
+	for range 10 {
+		c.join()
+		c.pass(1100 * time.Millisecond)
+	}
+	c.pass(30 * time.Second)
+	lostNothing(t, "at the end", c.viewers)
+}
+
+func TestAViewerInARelaysQueueKeepsToOneReason(t *testing.T) {
+	if known.Bug(t, "time-12", `said \[no_signal no_room`) {
+		return
+	}
+	c, g := putOut(t)
+	g.said = nil
+	if c.pass(20 * time.Second); len(g.said) > 0 {
+		t.Error("with nothing changed, the viewer said", g.said)
 	}
 }

@@ -1,4 +1,4 @@
-# relay-strain: a relay gave up places for children who were fed by the mesh, or cut off
+# relay-13: a relay gave up places for children who were fed by the mesh, or cut off
 
 **How it showed.** On real processes, two relays of 30 Mbps went from 54 places to 30 and to 6, with a few children each, around a pause in which three viewers were cut off. The second stayed at 6 for two minutes.
 When the first froze, two viewers with no UDP were refused and lost two segments, while viewers whose UDP worked held the six places.
@@ -14,4 +14,4 @@ In two new runs of the same faults on real processes, both relays kept all 54 pl
 
 **Cost, and limits.** A few bytes a second from such a viewer. A link so crowded that most sockets stall for seconds is found later.
 Places come back no sooner than before: only a trial can show that a strain has gone, and quicker trials are paid for by the first viewers. Nor does a relay trust what it lately carried, since a link can really shrink.
-So four or more slow downloads, if they are most of its sources, still pass for a strain, as in [K42](K42.md).
+So four or more slow downloads, if they are most of its sources, still pass for a strain, as in [K42](K42.md). `TestFourSlowDownloadsAreNoStrain` is expected to fail.
