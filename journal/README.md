@@ -141,6 +141,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-9](feed-9.md) | A false warning at each return of the feed. |
 | [feed-10](feed-10.md) | One picture from the future stopped the rest. |
 | [feed-11](feed-11.md) | A looped transport stream lost its start. |
+| [feed-12](feed-12.md) | Captions came before their pictures. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [sec-1](sec-1.md) | A stranger on the feed's port was broadcast. |

@@ -99,7 +99,7 @@ func addBlock(q *queue, track byte, ms int64, data []byte, pictureLen int) error
 	case track == pictureTrack:
 		q.addPicture(int64(math.Round(float64(ms)*p.slotRate/1000)), data)
 	case track == captionTrack:
-		q.addCaptions(media.FindCaptions(data))
+		q.addCaptions(ms*samplesPerMs, media.FindCaptions(data))
 	case track == soundTrack:
 		if p.sound.add(ms*samplesPerMs, data); p.sound.held > maxSoundLen {
 			return errors.New("the feed has sound but no pictures")

@@ -38,16 +38,17 @@ type pacer struct {
 	waiting  []picture
 	shown    []byte
 	sound    soundtrack
-	captions []byte
+	captions []byte // for the next frame, from pictures that wait no longer
 }
 
 type picture struct {
-	slot int64
-	data []byte
+	slot     int64
+	data     []byte
+	captions []byte
 }
 
 func (p *pacer) addPicture(slot int64, data []byte) {
-	if p.waiting = append(p.waiting, picture{slot, data}); p.cadence.Frames == 0 && len(p.waiting) == studied {
+	if p.waiting = append(p.waiting, picture{slot: slot, data: data}); p.cadence.Frames == 0 && len(p.waiting) == studied {
 		p.settle()
 	}
 	// A frame's sound has all come once a picture from after it has.
@@ -59,11 +60,12 @@ func (p *pacer) addPicture(slot int64, data []byte) {
 // rewind has the next frame show a picture that does not follow on from those before.
 func (p *pacer) rewind(slot int64) {
 	if p.cadence.Frames == 0 {
-		p.waiting = nil
+		p.take(len(p.waiting))
 		return
 	}
 	p.finish()
-	p.waiting, p.start = nil, p.start+p.slotTime(slot)-p.frameTime(p.next)
+	p.take(len(p.waiting))
+	p.start += p.slotTime(slot) - p.frameTime(p.next)
 }
 
 // closeJump has the next frame show the next picture, if the feed's clock has jumped to it.
@@ -78,7 +80,22 @@ func (p *pacer) closeJump() {
 	}
 }
 
-func (p *pacer) addCaptions(triplets []byte) { p.captions = append(p.captions, triplets...) }
+// addCaptions takes those of the latest picture.
+func (p *pacer) addCaptions(triplets []byte) {
+	to := &p.captions
+	if n := len(p.waiting); n > 0 {
+		to = &p.waiting[n-1].captions
+	}
+	*to = append(*to, triplets...)
+}
+
+// take ends the wait of the first n pictures. Their captions are kept even if they are not shown, since each holds only a part of a line.
+func (p *pacer) take(n int) {
+	for _, pic := range p.waiting[:n] {
+		p.captions = append(p.captions, pic.captions...)
+	}
+	p.waiting = p.waiting[n:]
+}
 
 // finish emits what is waiting.
 func (p *pacer) finish() {
@@ -138,8 +155,8 @@ func (p *pacer) frame() {
 		if late < -leeway {
 			break
 		}
-		p.shown, p.waiting = p.waiting[0].data, p.waiting[1:]
-		if late <= leeway {
+		p.shown = p.waiting[0].data
+		if p.take(1); late <= leeway {
 			break
 		}
 	}

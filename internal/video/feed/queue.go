@@ -1,6 +1,11 @@
 package feed
 
-import "layermesh/internal/video/media"
+import (
+	"math"
+	"slices"
+
+	"layermesh/internal/video/media"
+)
 
 // Times here are in samples.
 const (
@@ -10,6 +15,8 @@ const (
 	soundWait = backlogSeconds*media.SampleRate - media.SampleRate/4
 	// doubtWait is how long a feed must keep to a leap for that to be believed, unless its sound went on meanwhile.
 	doubtWait = media.SampleRate / 4
+	// mostLead is how far captions may come ahead of their picture.
+	mostLead = media.SampleRate / 4
 )
 
 // queue holds pictures, which come with whatever times the feed gave them, until the sound or
@@ -19,14 +26,19 @@ type queue struct {
 	hasSound bool
 
 	held       []heldPicture
+	captions   []caption // that have no picture yet
 	begun      bool
 	last, step int64 // the time of the last to leave, and how long that was after the one before
 }
 
 type heldPicture struct {
 	picture
+	at int64
+}
+
+type caption struct {
 	at       int64
-	captions []byte
+	triplets []byte
 }
 
 func (q *queue) addPicture(slot int64, data []byte) {
@@ -43,18 +55,34 @@ func (q *queue) addPicture(slot int64, data []byte) {
 		}
 		q.held, captions = q.held[:len(q.held)-1], append(h.captions, captions...)
 	}
-	q.held = append(q.held, heldPicture{picture{slot, data}, at, captions})
+	q.held = append(q.held, heldPicture{picture{slot, data, captions}, at})
+	// The captions' times cannot go back with the feed's, so any that are far ahead are this picture's.
+	q.placeCaptions(at + mostLead)
 	q.release()
 }
 
 func (q *queue) isBack(at int64) bool { return q.begun && at < q.last-leastLeap }
 
-// addCaptions takes those of the latest picture.
-func (q *queue) addCaptions(triplets []byte) {
-	if n := len(q.held); n > 0 {
-		q.held[n-1].captions = append(q.held[n-1].captions, triplets...)
-	} else {
-		q.pacer.addCaptions(triplets)
+func (q *queue) addCaptions(at int64, triplets []byte) {
+	if len(triplets) > 0 {
+		q.captions = append(q.captions, caption{at, triplets})
+		q.placeCaptions(math.MaxInt64)
+	}
+}
+
+// placeCaptions gives captions to the pictures of their times, since ffmpeg writes the two in no fixed order.
+// Those whose picture has not come wait for it, unless they are beyond the limit: then the latest has them.
+func (q *queue) placeCaptions(limit int64) {
+	for ; len(q.captions) > 0; q.captions = q.captions[1:] {
+		c := q.captions[0]
+		// The two tracks' times are rounded differently.
+		i := slices.IndexFunc(q.held, func(h heldPicture) bool { return h.at > c.at-q.pacer.slotTime(1) })
+		if i < 0 && c.at <= limit {
+			return
+		} else if i < 0 {
+			i = len(q.held) - 1
+		}
+		q.held[i].captions = append(q.held[i].captions, c.triplets...)
 	}
 }
 
@@ -99,6 +127,9 @@ func (q *queue) pass(n int) {
 // finish emits all that is held, and leaves the pacer ready for another run of ffmpeg.
 func (q *queue) finish() {
 	q.pass(len(q.held))
+	for _, c := range q.captions {
+		q.pacer.addCaptions(c.triplets)
+	}
 	q.pacer.finish()
 	q.pacer.playOut()
 	q.pacer.sound = soundtrack{}
