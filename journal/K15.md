@@ -8,8 +8,10 @@
 | K16 | 5101535, 4000955 | Half of the viewers, with most of the upload, are behind strict NATs. What can reach them covers their base at most 1.3 times, so they cannot be owed it. But the slow viewers whom anyone can reach lose it too. Tried: a viewer whose own links are short, and who skips, joins the queue for a time that doubles. The slow viewers then did worse, since those who were queued passed on less. | `TestSimulatedFastViewersBehindStrictNATsCostTheRestNoBase` |
 | K19 | 4000728, 16520 | Everyone arrives at once, among liars, and a few miss some segments. It has [its own entry](K19.md). | `TestSimulatedOpeningRushGetsTheBase` |
 
-Of 750 fresh seeds (500 from 6,100,001 and 250 from 6,200,001), which also draw narrow downloads and short outages at short delays, 96 fail. In 90 the base is missed with upload to spare; those were not sorted by cause.
-Two have violations. In 6100271 a viewer played 309 ms early, which was [time-6](time-6.md). In 6200032 an origin that crashes twice in 4 s announces three segments
+At ec75f00, 205 of 2,000 fresh seeds fail (from 6,500,001), and 180 of those miss the base with upload to spare. At 283d2bc it was 56 of 400, and 52. Only those 52 have been sorted, by taking away one thing at a time:
+about three in five needed an outage of the origin ([base-10](base-10.md)), and most of the rest a thin base with a narrow download ([base-2](base-2.md)) or slow uplinks ([base-8](base-8.md)).
+
+Four of the 2,000 have a violation, each a segment that is announced 1.0 to 1.3 s late by an origin that crashes again within a second of a start, or before it. Likewise in 6200032 an origin that crashes twice in 4 s announces three segments
 some 1.6 s late: `TestSimulatedOriginThatCrashesTwiceHoldsNoSegmentBack` is expected to fail.
 
 That origin listens for 0.8 s after each start, in case another has signed meanwhile. Its first life lasts 0.79 s, and the score adds the two. Any wait at all fails so, given enough

@@ -23,3 +23,5 @@ The test is `TestEvenWithRoomAFirstPictureDoesNotComeBeforeASegmentThatWasPassed
 
 **Mended: just let in at a relay.** A first picture waits for a start on the next base, but that wait ran out a delay after the viewer came, which it had spent in the relay's queue. It now counts from when it is given a place (`Peer.Seat`).
 `TestAViewerLetInFromARelaysQueueDoesNotSkipAfterItsFirstPicture` showed it in virtual time, with a narrow download.
+
+The run that showed it was repeated at ec75f00, on a machine that was 85% busy. Nobody was under 99%.
