@@ -200,6 +200,43 @@ func TestAViewerAtAFullRelayLosesNothingByAShortSilence(t *testing.T) {
 	lostNothing(t, "at the end", c.viewers[:1])
 }
 
+// silence fills a relay at a stroke, and after a while lets nothing leave it for 2.5 s. It returns how many segments that cost.
+// The relay has no children in the mesh, which would leave its sockets still less.
+func silence(after time.Duration) (lost int) {
+	c := newCrowd(1, 5, 0)
+	c.link = c.said
+	for range c.places.limit {
+		c.join()
+	}
+	c.pass(after)
+	c.link = 0
+	c.pass(2500 * time.Millisecond)
+	c.link = c.said
+	c.pass(10 * time.Second)
+	for _, g := range c.viewers {
+		for _, layers := range g.layers {
+			if layers == 0 {
+				lost++
+			}
+		}
+	}
+	return lost
+}
+
+func TestNewcomersToAFullRelayLoseNothingByAShortSilence(t *testing.T) {
+	if known.Bug(t, "relay-14", `after they came cost them \d+ segments`) {
+		return
+	}
+	if lost := silence(15 * time.Second); lost > 0 {
+		t.Fatal("even viewers who had settled lost", lost)
+	}
+	for after := 4 * time.Second; after <= 6*time.Second; after += 500 * time.Millisecond {
+		if lost := silence(after); lost > 0 {
+			t.Errorf("a silence %v after they came cost them %d segments", after, lost)
+		}
+	}
+}
+
 // outlast has the origin go away from a full relay with a queue, and come back with the encoder's backlog.
 func outlast(t *testing.T, c *crowd, outage time.Duration) {
 	first := c.seat(c.places.limit + 3)[:c.places.limit]

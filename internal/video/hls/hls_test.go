@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/clip"
 	"layermesh/internal/video/media"
 )
@@ -120,6 +121,26 @@ func TestAPlayerKeepsItsPlaylistThroughAJumpInTheNumbers(t *testing.T) {
 	s.Add(43, signed(43), 3)
 	if names := s.names("1.m3u8"); names[len(names)-1] != "1/"+s.name(43) {
 		t.Error("then came", names)
+	}
+}
+
+// A player keeps a few segments behind the end, and the skips of a jump come in a moment.
+func TestTheLastSegmentsBeforeAJumpInTheNumbersCanStillBeFetched(t *testing.T) {
+	if known.Bug(t, "relay-15", `was listed just before the jump: 404`) {
+		return
+	}
+	s := newSite(t, 1, 1, 1, 1, 1)
+	names := s.names("1.m3u8")
+	if resp, _ := s.get(names[1]); resp.StatusCode != 200 {
+		t.Fatal("before the jump:", resp.Status)
+	}
+	for seq := uint32(5); seq < 45; seq++ {
+		s.Add(seq, stream.Segment{}, 0)
+	}
+	for _, name := range names[2:] {
+		if resp, _ := s.get(name); resp.StatusCode != 200 {
+			t.Errorf("%s was listed just before the jump: %s", name, resp.Status)
+		}
 	}
 }
 
