@@ -5,7 +5,7 @@ which had 93 children, skipped one between pictures of five layers. At 44% nobod
 
 **Cause.** That process was the busiest, and handed other segments over up to 174 ms after it meant to. At 250 ms a segment is past due, and since
 [time-8](time-8.md) it is then skipped. Only the timer played segments, and it waits its turn behind every frame. Late timers give the same skips in virtual time.
-The real run does not prove that they were its cause, and it has not been repeated.
+The real run does not prove that they were its cause.
 
 **Mend.** Any frame that finds a segment due now plays it. And a viewer whose timer has been late hands over what it holds three times as much sooner, but never
 over 0.9 of a segment early. That wears off by a millisecond a second.
