@@ -13,10 +13,16 @@ import (
 // originCmd has flags for the settings that are often changed by hand. Those
 // left out are nil, so that the file and the environment show through.
 type originCmd struct {
-	Config       string `short:"c" placeholder:"FILE" help:"Read settings from this file."`
-	SampleConfig bool   `help:"Print a file that explains every setting, and exit."`
-	New          bool   `help:"Begin a new broadcast rather than resume one. Its name must never have been used with this key."`
+	Config string `short:"c" placeholder:"FILE" help:"Read settings from this file."`
+	// SampleConfig gives a file to start from. It is off because no origin then runs. Turn it on once, when you set one up. Nothing was
+	// measured, and it has no journal entry.
+	SampleConfig bool `help:"Print a file that explains every setting, and exit."`
+	// New begins at number 1, with no wait for witnesses. It is off because a restart must resume, and a name that is begun twice has its
+	// numbers signed twice. Turn it on by hand, once for each new name, and never in a service's command. No gain was measured. See
+	// journal/one-rule-for-signing.md and journal/num-7.md.
+	New bool `help:"Begin a new broadcast rather than resume one. Its name must never have been used with this key."`
 
+	// These override the settings of the same names. [origin.Config] says why Synthetic, Host and tickets are off by default.
 	Data       *string  `placeholder:"DIR" help:"The folder for segments, secrets and the link (default: layermesh-data)."`
 	Key        *string  `placeholder:"FILE" help:"The signing key (default: one kept in the folder)."`
 	Name       *string  `placeholder:"NAME" help:"The broadcast's name (default: the folder's last, or a new one)."`

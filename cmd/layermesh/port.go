@@ -16,6 +16,7 @@ import (
 
 // portFlags describe the public port of a server other than the origin.
 type portFlags struct {
+	// Host and Proxies are off by default for the reasons given in origin.Config. See journal/certificates.md and journal/public-port.md.
 	Host    string        `xor:"certificate" placeholder:"NAME" help:"Serve https under this name, with a certificate from Let's Encrypt, whose terms you thereby accept. The name's port 443 must lead here."`
 	Listen  string        `placeholder:"ADDR" help:"The address to serve (default: :443 with --host, or else ${port})."`
 	Address string        `placeholder:"URL" help:"This server's own address in the link, if --host or --listen does not show which that is."`

@@ -19,8 +19,12 @@ type simCmd struct {
 	labFlags
 	Out   string `placeholder:"DIR" help:"Write the record here."`
 	Cores int    `placeholder:"N" help:"Use this many cores. The record is the same for any number."`
-	Quiet bool   `help:"Show no progress."`
+	// Quiet keeps progress out of a log. It is off because a large run would seem to have hung. Turn it on in scripts. Nothing was measured,
+	// and it has no journal entry.
+	Quiet bool `help:"Show no progress."`
 
+	// Tickets shows what they would cost a mesh: at most 0.001 of efficiency in two seeds of 2,000 viewers. It is off because a broadcast has
+	// none by default. Turn it on when you change their size or how often they are renewed. See journal/tickets.md.
 	Tickets time.Duration `placeholder:"TIME" help:"Charge the WebRTC wire for tickets that last this long, such as 10m."`
 }
 

@@ -26,8 +26,10 @@ type swarmCmd struct {
 	Out       string `required:"" placeholder:"DIR" help:"Write the record here."`
 	Data      string `placeholder:"DIR" help:"Keep the origin's disk here. The default is --out."`
 	Processes uint   `placeholder:"N" help:"On one machine, deal the viewers among this many processes."`
-	Short     bool   `name:"short-payloads" help:"Send only the start of each block through the sockets, for an audience whose video the network cannot carry. The record says so."`
-	Gateway   string `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where the origin lets real viewers join; it prints their link. Empty for nowhere."`
+	// Short cuts the bytes on the sockets to a thirtieth. It is off because such a run does not show that the hosts can move the video. Turn
+	// it on only when the network between them cannot carry it. See "Shortened payloads" in journal/swarm.md.
+	Short   bool   `name:"short-payloads" help:"Send only the start of each block through the sockets, for an audience whose video the network cannot carry. The record says so."`
+	Gateway string `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where the origin lets real viewers join; it prints their link. Empty for nowhere."`
 
 	Hosts     string        `group:"Many machines" env:"LAYERMESH_HOSTS" placeholder:"LIST" help:"Every host, the origin last: a,b:7401,worker[0-9] or @FILE. Slurm supplies it."`
 	Rank      *int          `group:"Many machines" placeholder:"N" help:"This host's place in the list, from 0. Kubernetes indexed jobs and Slurm supply it."`

@@ -22,7 +22,9 @@ type watchCmd struct {
 	Video   videoFlags  `embed:""`
 	Tickets ticketFlags `embed:""`
 
-	UploadMbps   *float64 `placeholder:"N" xor:"share" help:"The most to upload (default: what the link is found to carry)."`
+	UploadMbps *float64 `placeholder:"N" xor:"share" help:"The most to upload (default: what the link is found to carry)."`
+	// NoUpload holds what a viewer sends to 15% of what it plays, plus 50 kbit/s. It is off because the mesh lives on its viewers' upload,
+	// and one who brings none waits longest when it is full. Turn it on where upload is metered. See journal/non-sharing-viewers.md.
 	NoUpload     bool     `xor:"share" help:"Share nothing. When the mesh is full, such viewers wait longest."`
 	DownloadMbps *float64 `placeholder:"N" help:"The most to download."`
 
@@ -30,7 +32,11 @@ type watchCmd struct {
 	UDP      string                 `default:":0" placeholder:"ADDR" help:"The address for WebRTC (default: any port)."`
 	PublicIP []netip.Addr           `name:"public-ip" placeholder:"IP" help:"The address of a router that forwards that port here."`
 
-	JSON  bool `help:"Write what happens to the standard output, as JSON lines."`
+	// JSON gives a program each play, skip and state. It is off because it takes the standard output, which -o - needs for video. Turn it on
+	// in scripts and checks. No gain was measured. journal/time-3.md and journal/watch-1.md say what its lines mean.
+	JSON bool `help:"Write what happens to the standard output, as JSON lines."`
+	// Quiet keeps progress out of a log. It is off because a person wants to know why there is no picture. Turn it on when nobody is looking.
+	// Nothing was measured, and it has no journal entry.
 	Quiet bool `help:"Show no progress."`
 }
 

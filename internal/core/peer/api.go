@@ -26,6 +26,8 @@ type Config struct {
 
 	// Unshaped says that the driver cannot hold back what its transport adds to the frames, as in a
 	// browser. The peer then keeps to a small Upload by taking fewer layers. Below [Stats.LeastUpload] the driver must leave.
+	// It is off because a native viewer shapes every packet instead, and loses no layers. Turn it on in a driver that cannot: without it, a
+	// tab at 4 Mbps sent about 0.17 Mbps whatever its limit. See journal/K49.md and journal/upload-limit.md.
 	Unshaped bool
 
 	// Lead, if set, is for a player that keeps each segment until it is due, as [Play.Left] tells it.
@@ -46,16 +48,21 @@ type Config struct {
 
 // Rules replace parts of a viewer's policy, so that other designs can be measured
 // on the same mesh. Each field's zero value leaves that part as it is.
+//
+// All are off, and only the lab should turn them on, to repeat the comparison in journal/published-schedulers.md. Together with
+// their schedulers they gained 0.01 of efficiency on base-only, and lost at least 0.025 on cup-final and 0.10 on herd.
 type Rules struct {
 	// Layers takes the place of the tide and of admission, and Parents sets how
 	// many parents to keep. Each is called twice a second.
+	// Neither gains: leaving Layers off closed 35 to 70% of the gap on herd. Parents was not measured alone.
 	Layers, Parents func(Stats) int
 	// EvenDegree takes on about as many children as parents, whatever the upload.
+	// It gains nothing: PRIME fell from 0.910 to 0.432 with it. See journal/mesh-degree.md.
 	EvenDegree bool
-	// AdvertPeriod sends adverts by the clock, whatever they cost.
+	// AdvertPeriod sends adverts by the clock, whatever they cost. It was not measured alone.
 	AdvertPeriod time.Duration
 	// InTurn serves requests first come, first served, and lets them queue for
-	// this long. It leaves to the scheduler how many to have open.
+	// this long. It leaves to the scheduler how many to have open. It was not measured alone.
 	InTurn time.Duration
 }
 

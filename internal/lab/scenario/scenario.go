@@ -45,7 +45,10 @@ type Origin struct {
 
 // Network is what lies between the nodes.
 type Network struct {
-	RTTMs              Range   `toml:"rtt_ms"`
+	RTTMs Range `toml:"rtt_ms"`
+	// The WebRTC wire foretells real runs: release 0.1 scored 0.77 on it and 0.76 for real, but 0.934 on the plain wire. It is off because
+	// the plain wire came first, and the older scenarios name none. Turn it on for any figure about real viewers. See
+	// journal/webrtc-link-model.md.
 	Wire               Wire    `toml:"wire,omitempty"` // Plain if empty
 	LossPercent        float64 `toml:"loss_percent,omitempty"`
 	UnreachablePercent float64 `toml:"unreachable_percent,omitempty"`
@@ -74,6 +77,8 @@ type Class struct {
 	Behaviour    Behaviour `toml:"behaviour"`
 	NAT          NAT       `toml:"nat,omitempty"` // OpenNAT if empty
 	// KeepsUpload is an honest viewer's choice to share nothing.
+	// It is off because sharing is a viewer's default. Turn it on for a class that stands for metered links or tabs that have not agreed: as
+	// these went from 25% to 90% of rtc-match-day, efficiency fell from 0.84 to 0.75. See journal/consent.md.
 	KeepsUpload bool `toml:"keeps_upload,omitempty"`
 }
 

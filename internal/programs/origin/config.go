@@ -46,22 +46,40 @@ type Config struct {
 	LayersKbps []int  `toml:"layers_kbps"`
 	HistoryS   int32  `toml:"history_s"`
 	RecoverS   int32  `toml:"recover_s"`
-	Synthetic  bool   `toml:"synthetic"`
+	// Synthetic tries the mesh with no encoder or ffmpeg. It is off because viewers get noise, which no player can show. Turn it on to test a
+	// set-up or its load. Nothing was measured, and it has no journal entry.
+	Synthetic bool `toml:"synthetic"`
 
-	UploadMbps float64                `toml:"upload_mbps"`
-	Host       string                 `toml:"host"`
-	Listen     string                 `toml:"listen"`
-	URL        string                 `toml:"url"`
-	Proxies    []httpd.Proxy          `toml:"proxies"`
-	UDP        string                 `toml:"udp"`
-	PublicIPs  []netip.Addr           `toml:"public_ips"`
+	UploadMbps float64 `toml:"upload_mbps"`
+	// Host gets and renews a certificate by itself. It is off because it needs a public name whose port 443 leads here, and accepts an
+	// authority's terms. Turn it on for a public broadcast, unless a proxy ends TLS. No gain was measured. See journal/certificates.md.
+	Host   string `toml:"host"`
+	Listen string `toml:"listen"`
+	URL    string `toml:"url"`
+	// Proxies gives each viewer behind a proxy its own share of the port. It is off because anyone can write X-Forwarded-For. Turn it on for
+	// proxies of your own that set it. No gain was measured. journal/public-port.md explains the shares.
+	Proxies   []httpd.Proxy `toml:"proxies"`
+	UDP       string        `toml:"udp"`
+	PublicIPs []netip.Addr  `toml:"public_ips"`
+	// ICE lets viewers behind NATs reach each other: in the test behind real uplinks, two of twelve can do so only by TURN. It is off because
+	// we run no such server, and its password goes in the link. Turn it on for any audience on the internet. The gain at large was not
+	// measured. See journal/bandwidth-estimation.md and journal/webrtc-transport.md.
 	ICE        []streamlink.ICEServer `toml:"ice"`
 	OwnTracker bool                   `toml:"own_tracker"`
-	Trackers   []string               `toml:"trackers"`
-	Page       string                 `toml:"page"`
-	Relays     []string               `toml:"relays"`
-	CDN        string                 `toml:"cdn"`
+	// Trackers keep introducing viewers while the origin is away, and are witnesses that can spare it a gap in the numbers after a lost disk.
+	// They are off because each needs a server. Turn them on for a broadcast that matters. journal/one-rule-for-signing.md has the cases; no
+	// gain was measured beyond those.
+	Trackers []string `toml:"trackers"`
+	Page     string   `toml:"page"`
+	// Relays serve viewers whose networks block UDP, and televisions; CDN puts a cache before them. They are off because they need servers,
+	// and upload that you pay for. Turn them on if you have such viewers. One core of a relay carried 200 at 4 Mbps with no skip. A CDN's
+	// gain was not measured. See journal/relays.md.
+	Relays []string `toml:"relays"`
+	CDN    string   `toml:"cdn"`
 
+	// TicketIssuer admits only those to whom your site gives a ticket, at a cost of at most 0.001 of efficiency in simulation. It is off
+	// because it needs such a site, whose answer delays each first picture. Turn it on for a paid or private broadcast. See
+	// journal/tickets.md.
 	TicketIssuer string `toml:"ticket_issuer"`
 	TicketURL    string `toml:"ticket_url"`
 
