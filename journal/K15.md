@@ -1,5 +1,7 @@
 # K15, K16, K19: Random trials that still miss the base
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **Open.** Each is replayed by `layermesh explore --seed N`.
 
 | | seeds | what happens | test, expected to fail |

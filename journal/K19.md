@@ -1,5 +1,7 @@
 # K19: An opening rush among liars
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **Showed.** In the explorer's seed 4000728, 102 viewers come in 8 s, at a cover of 2.2. Over 24 runs, 24 of them on average missed over 1% of the base, all in the first 20 s.
 
 **Cause.** The first few find a supply of seven bases, and want so many parents that for 6 s they take no sample. So the votes stay at 5 to 7 while the links carry 1.5. On that word each newcomer

@@ -1,5 +1,7 @@
 # K26: Among relays, a few newcomers waited long for a picture
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **How it showed.** Of 1,000 viewers, 75% share nothing and 20 are relays. On four seeds of six, one to three of 150 newcomers waited over 10 s, and so were under 99%.
 
 **Cause.** They met slow parents first. Those truly told of a cover of 8 or more, which was too far above the newcomer's own links to be believed.

@@ -1,5 +1,7 @@
 # K28: a relay that overstated its upload cost its viewers segments
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **How it showed.** A relay that said 15 Mbps, on a link of 3.5, took 24 viewers where it could carry 15. Those whom it kept skipped up to 25 s before it had queued the rest.
 
 **Cause.** It learned better only as segments fell due, when its viewers had nothing left in hand. And it took whatever the kernel had accepted for delivered, which was about a base for each child.

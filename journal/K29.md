@@ -1,5 +1,7 @@
 # K29: a relay skipped when a crowd arrived
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **How it showed.** With an origin of 2 Mbps, thirty viewers who share nothing cost the relay up to five segments, and all of them with it.
 
 **Cause.** The origin ignores the needs of a child that takes over one and a half fair shares. In the crowd one copy of the base was more than that, so blocks that had gone to those who share nothing never reached the relay.

@@ -1,5 +1,7 @@
 # K42: many addresses can take a relay
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **Open, in part.** Strangers with 100 addresses who take each base keep latecomers queued. Four who find a relay with no viewer can feign a strain ([relay-3](relay-3.md)), and leave it an eighth of its places for some minutes. No viewer skips.
 
 **HLS, half mended.** Downloads from 100 addresses left a television 3 segments of 30, since a share counted only what was taken, and a hundredth of that relay is less than one base.

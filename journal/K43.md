@@ -1,5 +1,7 @@
 # K43: cheap floods of the origin (partly open)
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **Mended.** Goodbyes drew 1.3 bytes for each, without limit: Resumes are now shared by source, at 50 a second (`TestOneSourceDrawsFewRepliesHoweverManyItsConnections`).
 Hundreds of sources on an open admin port kept an encoder from reconnecting: sources that have shown a token now have shares apart (`TestAnEncoderCanComeBackThroughAFloodFromManySources`), until the origin restarts.
 

@@ -1,5 +1,7 @@
 # K44: any node was a reflector (partly open)
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **Mended.** An Offer bought 1 kB of probes at each of 8 hosts. At a native node it now buys one probe, which is shorter than the Offer, at each of 4, and all Offers share 100 more a second (`TestOffersDrawLessAtAHostThanTheyCost`).
 Viewers also answer fewer Offers. The cost is that, under a flood of Offers, a lost probe may not be repeated.
 

@@ -1,5 +1,7 @@
 # K45: a proxy on the origin's machine opened the dashboard to everyone (partly open)
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **Cause.** A request from loopback needs no token, unless it shows signs of a proxy. Only `Forwarded` and `X-Forwarded-For` were taken for such, and nginx by default adds neither.
 
 **Mended.** HTTP/1.0, in which nginx asks by default, is a sign too, as are `Via`, `X-Real-IP` and any `X-Forwarded-` header. The test of the admin port's tokens, in `origin_test.go`, shows it.

@@ -1,5 +1,7 @@
 # K46: one television's token admitted any number of players
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **How it showed.** Whoever had a token, or the session that it was exchanged for, could play to the end of the broadcast, and so could everyone that it was passed to.
 
 **Cause.** Sessions are signed and not stored, so that they hold at every relay, and a relay cannot count the players behind a CDN.

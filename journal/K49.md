@@ -1,5 +1,7 @@
 # K49: a browser passed a small upload limit
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **How it showed.** Requests and acknowledgements take over 4% of what a tab receives, and it cannot hold back the second. So at 4 Mbps it sent about 0.17
 Mbps, whatever its limit. `watch` did not count TURN over TCP.
 

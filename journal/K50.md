@@ -1,5 +1,7 @@
 # K50: a tab that does not share can send over a tenth of what it receives
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **How it showed.** One run of `make bench-consent` gave 10.2% on a slow link. With a stream of 200 kbit/s and four other viewers it was 15%: 38 kbit/s.
 
 **Causes.** Two fifths of that was a bug. Viewers short of parents asked the tab, their child, to be one. That takes no handshake, so nothing paced it: it

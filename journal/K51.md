@@ -1,5 +1,7 @@
 # K51: made-up viewers could outvote real ones in the census (partly open)
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **How it showed.** One machine with 900 made-up addresses, beside 100 viewers who had no picture, had the dashboard say that nine in ten had the base on time. It decides nothing about the stream.
 The census is also a sample: [its entry](audience-census.md) says how far out it has been.
 

@@ -1,5 +1,7 @@
 # base-1: A longer way down cost the base
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** With 400 ms more delay on an unlimited download, a viewer skipped 103 segments of 120. One short of CPU did the same (K22).
 
 **Cause.** Late frames were taken for the viewer's own queue, and it stopped asking so as to drain it. The queue was somebody else's, so it never drained.

@@ -1,5 +1,7 @@
 # base-10: The base after an outage, or a mass departure (partly open)
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** With a delay of 4 s, an origin that is away for 3 s costs nearly everyone two segments (K23). After a long outage, segments with over 5 s to go were lost too.
 When 99% vanished at once, the rest skipped several (K24). Of 52 random trials that missed the base, 28 needed an outage to do so.
 

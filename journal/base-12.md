@@ -1,5 +1,7 @@
 # base-12: Stray skips of real viewers on a busy machine
 
+**Found by** the runs that were made to measure the mends.
+
 **Showed.** Of 100 real viewers at a cover of 8.5, on a machine that was 73% busy, one of 22.8 Mbps missed two segments, and so was under 99%. At 77% busy the same viewer,
 which had 93 children, skipped one between pictures of five layers. At 44% nobody skipped. [The results](../docs/results.md#what-the-mends-of-020-cost) have the three runs.
 

@@ -1,5 +1,7 @@
 # base-13: Two late bases tied, and neither was finished
 
+**Found by** the runs that were made to measure the mends.
+
 **Showed.** In a rich mesh, a newcomer behind a strict NAT had one parent for its first 6 s. It skipped three segments after its first picture, though it was sent about a base a second throughout.
 
 **Cause.** A priority is a byte, and every endangered block of the base overflowed it. The last two segments so tied, and chance divided the viewer's two or three slots between them. Each fell due a few blocks short.

@@ -1,5 +1,7 @@
 # base-14: A viewer that shares nothing spent its allowance on layers that it never finished
 
+**Found by** the runs that were made to measure the mends.
+
 **How it showed.** In [K26](K26.md)'s audience, one sent 23 kB more than it is promised, and one in twelve was over by less. It had fetched 9 MB that it never played, and saw only the base for 40 s.
 
 **Cause.** It asked for upper layers whenever it had a little in hand, and stopped when that ran out. So it finished none, earned nothing by them, and was always at its limit, with requests still open.

@@ -1,5 +1,7 @@
 # base-3: Slow parents turned away those who could reach nobody else
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** At a cover of 5 to 8, viewers behind strict NATs, and those who share nothing, missed up to 37 segments of 40.
 
 **Cause.** A parent took a child only if its share would stay near that of its own parents. A slow viewer with fast parents therefore took nobody.

@@ -1,5 +1,7 @@
 # base-4: A crowd was queued while others kept a second layer
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** At a cover of 1.45, over 130 of 148 newcomers were under 99%, and over 100 lost a picture that they had.
 
 **Cause.** The base ranked behind upper layers until it was old. So it was fetched late, and a newcomer's lost to the others' second layer.

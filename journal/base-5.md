@@ -1,5 +1,7 @@
 # base-5: Newcomers put out those who were there first
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** Sixteen who bring little join twenty who are watching, and take the cover to 0.98. In 18 simulated runs of 24, one to three of the twenty went to the queue, mostly for good.
 Real processes did the same (K18).
 

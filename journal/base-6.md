@@ -1,5 +1,7 @@
 # base-6: Admission collapsed when upload was barely enough
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** With 300 viewers on WebRTC and no fault, 84% of viewing time was spent queued at a cover of 1.15, and 69% at 1.25. Over a hundred got a picture and lost it.
 When fast viewers left a cover of 1.19 behind, nearly all the rest skipped, half a minute later. All figures are simulated.
 

@@ -1,5 +1,7 @@
 # base-7: A stalled uplink costs the base
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** An uplink that stalled for 3 s cost its viewer up to 8 s of picture, and a fall from 20 to 0.4 Mbps up to 11 s. One cut to under 50 kbit/s loses more (K20).
 
 **Cause.** Lost requests are sent again up to 3 s later, and by then parents had hung up: after 5 s, or 2.5 s if they were its children too. It then had to shake hands through that same uplink.

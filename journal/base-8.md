@@ -1,5 +1,7 @@
 # base-8: Uplinks slower than the first guess collapse in a rush
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** Ninety viewers with uplinks of 180 to 280 kbit/s arrive in 8 s, at a cover of 2.2. Three in ten missed the base for a while. If they are told their rates, next to none do.
 
 **Cause.** A viewer assumes 480 kbit/s until it has measured, and took its link to be twice as fast as its handshakes and adverts, which bought more handshakes.

@@ -1,5 +1,7 @@
 # base-9: A small origin's tracker is slow to let a crowd in
 
+**Found by** the independent review of f5c650e.
+
 **Open**, but smaller. An origin of 1.2 Mbps keeps 65 of 150 newcomers waiting for over 10 s, and the last for 20 s. It was 85, and 32 s. With 0.93 Mbps and 288 slow viewers, most have no picture for over a minute, and a segment can go unreported (K17).
 
 An origin of 0.95 Mbps with 143 viewers also misses the base after relief has come (the explorer's seed 6400108).

@@ -1,5 +1,7 @@
 # feed-1: One lost packet put the sound behind for good
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** With 48 kHz sound, a lost packet at time T made the sound T late. So did a drift of 50 ppm. At 100 s it ended the feed.
 
 **Cause.** The AVI pipe had no timestamps, so ffmpeg's `aresample` had to pad the sound from time zero. At 48 kHz its first correction restarted it, and it padded from zero again.

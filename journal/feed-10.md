@@ -1,5 +1,7 @@
 # feed-10: One picture from the future stopped the rest
 
+**Found by** those who wrote and reviewed the mends near it. Which of them saw it first was not recorded.
+
 **Showed.** In an FLV file, which is what RTMP carries, one picture was stamped an hour ahead. No later picture came. Two such packets of sound in a row silenced the rest.
 
 **Cause.** ffmpeg drops, or moves, every packet with an earlier time than the last, and puts timestamps right only in a transport stream. A filter sees one stream and nothing ahead, so cannot tell a stray from a real leap.

@@ -1,5 +1,7 @@
 # feed-11: `encode --loop` lost the start of some transport streams
 
+**Found by** the project's own tests, on a busy machine.
+
 **How it showed.** A browser test failed on a busy machine, because its broadcast of a looped `.ts` of 3 s had ended with "the feed has sound but no pictures". Release 0.1
 stops on such a file too.
 

@@ -1,5 +1,7 @@
 # feed-12: Captions came before their pictures
 
+**Found by** the project's own tests, on a busy machine.
+
 **How it showed.** `TestCaptionsAreInEveryLayer` failed on a busy machine, in 4 runs of 8: a caption had begun in the segment before its own, so whoever lacked that one lost the line.
 The mend of [feed-10](feed-10.md) caused it. Before that, the test passed 24 times of 24.
 

@@ -1,5 +1,7 @@
 # feed-2: Sound that changed its format, or paused, was lost
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** A change from stereo to mono did as [feed-1](feed-1.md) did. Sound that was missing for 20 s never returned.
 
 **Cause.** A change of format restarts ffmpeg's filters. And in a transport stream, ffmpeg takes a gap of 10 s in one stream for a jump of its clock, and closes it.

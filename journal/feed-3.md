@@ -1,5 +1,7 @@
 # feed-3: One silent connection held the listener
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** A scanner, or a sender whose line died as it connected, kept OBS out for ever.
 
 **Cause.** ffmpeg takes one caller, and nothing watched it until the first picture.

@@ -1,5 +1,7 @@
 # feed-4: An ffmpeg that hung was never replaced
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** The broadcast stayed off air, and the encoder never exited.
 
 **Cause.** Nothing watched the workers.

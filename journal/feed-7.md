@@ -1,5 +1,7 @@
 # feed-7: a held-up request or a stall left the broadcast behind live
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A standby's request that had waited in a frozen origin's buffers moved the timetable. A stall of 5 s took 42 minutes to regain.
 
 **Cause.** Only the feed that had the floor was asked for a fresh age. After a stall, all of the late video was queued for its turn.

@@ -1,5 +1,7 @@
 # feed-8: A killed encoder's ffmpeg kept the port
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** The next encoder could not listen.
 
 **Cause.** An ffmpeg that waits for a sender touches none of its pipes, so never sees them close.

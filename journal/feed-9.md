@@ -1,5 +1,7 @@
 # feed-9: A false warning at each return of the feed
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** Whenever the feed came back, the encoder warned that segments were not reaching viewers. And once, over RTMP, picture and sound parted after 2³¹ ms.
 
 **Cause.** The origin asks for the first request after a silence to be sent again, in case it was held up, and the encoder took that for a failure.

@@ -1,5 +1,7 @@
 # file-1: `watch -o` emptied an earlier recording
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** The file was emptied as the program began, even if it then stopped at a bad flag. Running it again after a crash wiped the first half.
 
 **Cause.** It was opened with `os.Create`.

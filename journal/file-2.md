@@ -1,5 +1,7 @@
 # file-2: `encode --preview` destroyed its own input
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** `encode 1.mp4 --preview .` emptied `1.mp4`, and a misspelt input emptied earlier previews.
 
 **Cause.** As for [file-1](file-1.md).

@@ -1,5 +1,7 @@
 # file-3: `--out` deleted files that no run wrote
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** It overwrote a scenario of the user's own, deleted whatever matched `viewers*.jsonl`, and deleted the last record before the run had begun. `report --out`, `--svg` and `--cpuprofile` overwrote any file, and `origin --data` one named `link` or `current`.
 
 **Cause.** A file was taken for the program's by its name alone, and the folder was cleared first.

@@ -1,5 +1,7 @@
 # file-4: `player DIR` overwrote a site's front page
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** A site's own `index.html` was replaced.
 
 **Cause.** Nothing recorded which files an export had written.

@@ -1,5 +1,7 @@
 # num-1: a number was signed twice with the audience online
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A failover to a disk that was 3 s behind, with a restarted encoder, or a lost disk after a standby's turn, and viewers played different video under one number.
 
 **Cause.** A disk that looked fresh, or a receipt of any age, was believed at once.

@@ -1,5 +1,7 @@
 # num-11: a restart after a step of the clock lost segments (partly open)
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** After a step of 3 s forward and a restart, 266 of 300 viewers had under 99% of the base.
 
 **Cause.** A running origin ignores steps, but a new one took the wall clock.

@@ -1,5 +1,7 @@
 # num-12: a jump in the numbers threw away segments that were not yet due
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** When an origin came back and passed over numbers, viewers skipped up to a delay of video that they held whole.
 
 **Cause.** A manifest beyond the window moved the window on, since anything a window older was taken to be past due.

@@ -1,5 +1,7 @@
 # num-14: two origins with one key and name both stayed on air (partly open)
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** 39 numbers were played with two contents.
 
 **Cause.** Only a higher number was noticed, viewers showed a manifest only as they subscribed, and the alarm was not kept.

@@ -1,5 +1,7 @@
 # num-16: a pause and two lost disks reused a number
 
+**Found by** the publisher's randomised test against a model.
+
 **How it showed.** In the model, at seed 31,957: an old disk was restored, a later one was lost, and the only witness then was a standby's old receipt.
 
 **Cause.** A pause leaves numbers unused, so a segment from after it had a lower ceiling than one from before. The first recovery jumped by the

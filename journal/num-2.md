@@ -1,5 +1,7 @@
 # num-2: an interrupted recovery began again at 1
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A crash or a full disk during the first save on a blank disk, or deleting the segments, led to number 1.
 
 **Cause.** The folder was claimed before the first save, and a claimed folder with no segments passed for a new broadcast.

@@ -1,5 +1,7 @@
 # num-4: a restore in place was not noticed, and chmod was taken for one
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** After `rsync` from a backup, 4 followed 13. After `chmod -R`, 10 followed 3.
 
 **Cause.** A copy was known by the change time of the lock, which a restore in place leaves alone and `chmod` moves.

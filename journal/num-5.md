@@ -1,5 +1,7 @@
 # num-5: an old disk with no witness reuses numbers (partly open)
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** Four cases that the journal did not guarantee each reused a number, and so did a replayed manifest after several recoveries.
 
 **Cause.** A stale receipt was believed, and each jump overshot the bound that later jumps rely on.

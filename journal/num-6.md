@@ -1,5 +1,7 @@
 # num-6: a lost disk let the format change
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** With other settings on a blank disk, 353 was signed again after 600, and viewers skipped for good.
 
 **Cause.** Only the disk's label held the format.

@@ -1,5 +1,7 @@
 # num-7: --new began a used name again
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** Once `broadcasts/` had been deleted, `--new` took the same name from 1.
 
 **Cause.** Nothing else recorded the name.

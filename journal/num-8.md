@@ -1,5 +1,7 @@
 # num-8: an acknowledged segment was lost with the disk (partly open)
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** The whole audience skipped a segment that had not left the origin when its disk was lost.
 
 **Cause.** The encoder dropped each segment at its acknowledgement.

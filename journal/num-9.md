@@ -1,5 +1,7 @@
 # num-9: a gap when the disk and the encoder are both lost (partly open)
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** Three to seven numbers were passed over.
 
 **Cause.** It is deliberate.

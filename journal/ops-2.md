@@ -1,5 +1,7 @@
 # ops-2: the dashboard overstated what was saved, and left out viewers at relays
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** `saved_bytes_total` grew after each pause with one viewer, whom the origin fed. Viewers on a relay's WebSocket were not counted (K51).
 
 **Cause.** Each second's saving was floored at zero, though video is sent a delay before it is played. Those viewers report to no tracker.

@@ -1,5 +1,7 @@
 # ops-4: the program called itself 0.1.0, which it cannot talk to
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** `layermesh version` and the packages said 0.1.0. A relay beside an origin of another release logged only `no_signal`.
 
 **Cause.** The number was not raised with the protocol, and the relay did not log its diagnosis.

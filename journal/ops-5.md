@@ -1,5 +1,7 @@
 # ops-5: a certificate could expire with no order placed
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** That happened if the authority's advice hung, or named a time after the expiry. A saved chain that was cut short was served.
 
 **Cause.** The advice used up the order's time, and was followed without limit. Package tls passes over a broken last block.

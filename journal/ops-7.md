@@ -1,5 +1,7 @@
 # ops-7: the audience was counted too low after the origin and a tracker restarted
 
+**Found by** the independent check of the promises.
+
 **How it showed.** The origin and a lone tracker were killed together. The count was 12 of 16 at 10 s after the origin's restart, and whole only at 27 s, with a margin of 0 throughout. The guide promises ten seconds. Nobody missed a segment.
 
 **Cause.** A report to the census was sent once. If it is lost, the viewer asks the trackers in turn, and any answer ends that. A lone tracker that has restarted takes nobody to be on the panel until the origin tells it, so it sends

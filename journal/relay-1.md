@@ -1,5 +1,7 @@
 # relay-1: viewers behind one firewall took each other for the mesh
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** Two viewers behind a firewall that blocks UDP had no picture, beside an empty relay.
 
 **Cause.** The fall-back counted any advert as a parent, and colleagues can reach each other.

@@ -1,5 +1,7 @@
 # relay-10: through a proxy, a segment that every relay missed was listed, and could not be fetched
 
+**Found by** those who wrote and reviewed the mends near it. Which of them saw it first was not recorded.
+
 **How it showed.** By reading. Behind a proxy, a player met a 404 where RFC 8216, 6.2.2 promises a segment or a mark.
 
 **Cause.** [relay-2](relay-2.md) stopped marking gaps for a proxy, since one relay's mark contradicts another's playlist. A relay does not know what the others hold.

@@ -1,5 +1,7 @@
 # relay-12: behind nginx, the last resort stalled a crowd or went in circles
 
+**Found by** those who wrote and reviewed the mends near it. Which of them saw it first was not recorded.
+
 **How it showed.** With real nginx, set up as the guide said after [relay-10](relay-10.md). Of 200 players who asked for a blank, or for the playlist in a gap, half waited over 8 s.
 A frozen relay went on getting every other request. When no relay had the stream, players got 503 and not the last playlist. And a full relay, beside one that lacked a rendition, drew redirections without end.
 

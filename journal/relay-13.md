@@ -1,5 +1,7 @@
 # relay-13: a relay gave up places for children who were fed by the mesh, or cut off
 
+**Found by** the independent check of the promises.
+
 **How it showed.** On real processes, two relays of 30 Mbps went from 54 places to 30 and to 6, with a few children each, around a pause in which three viewers were cut off. The second stayed at 6 for two minutes.
 When the first froze, two viewers with no UDP were refused and lost two segments, while viewers whose UDP worked held the six places.
 

@@ -1,5 +1,7 @@
 # relay-14: a newcomer to a full relay has too little in hand for a short freeze
 
+**Found by** the independent check of the promises.
+
 **How it showed.** On real processes, a relay of 3 Mbps had its five places filled at once. Some of those viewers waited 7 s for a picture, and had under 2 s in hand.
 When the relay froze for 2.5 s, they lost two or three segments. That breaks R2 and B3 of [the promises](../docs/promises.md).
 

@@ -1,5 +1,7 @@
 # relay-15: a television loses the last segments before a jump in the numbers
 
+**Found by** the independent check of the promises.
+
 **How it showed.** On real processes, the numbers jumped after a lost disk ([num-9](num-9.md)). Televisions lost the last one or two segments before the jump, though their relay was well. That breaks R6 of [the promises](../docs/promises.md).
 
 **Cause.** A relay lists and keeps segments by count, and each number that is passed over counts as one. The skips of a jump come in a burst, while a television is still a few segments behind the end.

@@ -1,5 +1,7 @@
 # relay-2: relays contradicted each other's playlists
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** One relay's outage of 10 s was fatal to hls.js behind nginx, though the other relay missed nothing.
 
 **Cause.** A segment's name held its manifest's digest, so a relay that missed the manifest listed another name. One with no stream still answered 200.

@@ -1,5 +1,7 @@
 # relay-3: a relay with manifests and no video said that it was well
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A relay with a congested download answered 200 at `/healthz`, and kept viewers who skipped 22 to 60 in a row. One with less upload or CPU than it was told went on admitting (K28).
 
 **Cause.** Only manifests counted as being in touch, and places followed only from the settings.

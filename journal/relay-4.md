@@ -1,5 +1,7 @@
 # relay-4: a silent relay, or a dead socket, cost segments
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A frozen relay cost its viewers 1 to 8 segments. A viewer whose socket died unnoticed was not invited on its new one.
 
 **Cause.** The fall-back had no timer of its own. A replaced socket was closed without a word to the relay's machine, which took the new one for it.

@@ -1,5 +1,7 @@
 # relay-5: HLS times jumped, unmarked, at a change of frame rate
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** Ten hours in, a change from 30 frames a second to 29.97 moved the times by 36 s (K48).
 
 **Cause.** Times are the number times the segment's length, which is a thousandth more at 29.97.

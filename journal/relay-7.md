@@ -1,5 +1,7 @@
 # relay-7: a viewer at a relay was slow to come back after a long outage
 
+**Found by** the independent check of the promises.
+
 **How it showed.** After the origin had been down for longer than the delay, a viewer with no UDP took 3 s to get its relay back. It lost two to four segments that the mesh played, and reported some of those skips up to 1.8 s late.
 
 **Cause.** A relay that lacked the stream hung up, so that its children would try another. When all did, a viewer rested for up to 6 s between rounds, and nothing told it that they were well again.

@@ -1,5 +1,7 @@
 # relay-9: a short silence cost a viewer its place at a full relay
 
+**Found by** the independent check of the promises.
+
 **How it showed.** A viewer at a full relay got no video for 2 s, on a busy machine. It left, and came back to the queue.
 
 **Cause.** A place belonged to a socket, and since [relay-4](relay-4.md) a viewer closes one that is silent for 2 s.

@@ -1,5 +1,7 @@
 # screen-1: pictures reached the screen late
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** Every picture was presented 0.23 s after it was due, 1 s after it following a pause, and up to 15 s after it when the computer woke.
 
 **Cause.** The page was never told when a segment was due. It kept a cushion of 0.4 s behind the newest, though the peer hands one over only 0.25 s ahead.

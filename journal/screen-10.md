@@ -1,5 +1,7 @@
 # screen-10: where sound was slow to start, there was no picture at all
 
+**Found by** those who wrote and reviewed the mends near it. Which of them saw it first was not recorded.
+
 **How it showed.** In a model, a computer that took about a segment to start its sound or to seek never showed a picture. In Chromium with PulseAudio
 holding the sound for 0.3 s, as wireless headphones may, it showed 155 pictures of about 900, and 52 of them late. With 0.7 s it showed only those that it
 sought, and reported every segment as played. The mend to [screen-1](screen-1.md) brought this in.

@@ -1,5 +1,7 @@
 # screen-12: a slow seek showed its picture late
 
+**Found by** those who wrote and reviewed the mends near it. Which of them saw it first was not recorded.
+
 **How it showed.** With twelve Chromiums on four cores, about half of the late pictures were ones that the page had cued and then given up, 0.1 to 0.5 s late.
 
 **Cause.** A `<video>` that is held still shows the picture that it was seeking, whenever that is ready. The page gave such a seek up, but called it off only if it had another to make.

@@ -1,5 +1,7 @@
 # screen-13: the test of a cut download failed on a busy machine
 
+**Found by** the project's own tests, on a busy machine.
+
 **How it showed.** `TestABrowserWhoseDownloadIsCutDropsLayersAndClimbsBack` failed once, with `-parallel 32` on four loaded cores. Its eight skips all came before the cut.
 
 **Cause.** It shared a Chromium with some twenty other tests, and one process carries the packets of all a browser's windows. Run so again, a request to a server on the

@@ -1,5 +1,7 @@
 # screen-14: a video that was waiting out a break showed a late picture
 
+**Found by** those who wrote and reviewed the mends near it. Which of them saw it first was not recorded.
+
 **How it showed.** A segment that reached the video 0.6 s after it was due, just after a skip, had one picture shown, 0.5 s late, every time. The mend to
 [screen-12](screen-12.md) brought this in.
 

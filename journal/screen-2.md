@@ -1,5 +1,7 @@
 # screen-2: a skip made good segments late
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** After every third or fourth skip, segments that came on time were shown late or never. In the soak of release 0.1, a tab ran dry 48
 times with 3 skips.
 

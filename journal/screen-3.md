@@ -1,5 +1,7 @@
 # screen-3: a tab that could not open its video kept every segment
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A tab opened in the background held the whole broadcast, and showed it late once in front. Without `media-src blob:` a page did the
 same, and said "playing".
 

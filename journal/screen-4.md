@@ -1,5 +1,7 @@
 # screen-4: what the decoder refused was reported as played
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** With a top layer that the decoder refused, the page said "Live" over no picture and counted no skip, though every base was good. An
 error also ended a pause.
 

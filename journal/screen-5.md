@@ -1,5 +1,7 @@
 # screen-5: the page shared on mobile data, and after a "no"
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A phone on mobile data shared if the site said "on", if it had agreed on another day, or if it left the house. A stop did not reach a
 second player on the page or one that was off it, and was forgotten where storage is refused.
 

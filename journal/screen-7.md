@@ -1,5 +1,7 @@
 # screen-7: long segments froze, captions outstayed their broadcast, and players were never freed
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** Segments of 6 s froze every 20 s or so. One broadcast's last caption stayed over the next. A removed player was never collected.
 
 **Cause.** Forgetting old pictures drops all up to the next key picture, which took the segment that was playing. The captions' parser outlived the

@@ -1,5 +1,7 @@
 # screen-8: a busy tab showed whole segments late
 
+**Found by** those who wrote and reviewed the mends near it. Which of them saw it first was not recorded.
+
 **How it showed.** With the peer held up for 0.25 s as it handed over every third segment, 97 pictures of 314 were 0.22 s late or so. The page sought twice for
 each, and reported them as shown.
 

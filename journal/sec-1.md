@@ -1,5 +1,7 @@
 # sec-1: A stranger on the feed's port was broadcast
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** The README's command for OBS signed anyone's video (K37). In the Compose example ffmpeg could read the signing key (K38).
 
 **Cause.** A passphrase was optional, and the encoder shared the origin's volume for the sake of one token.

@@ -1,5 +1,7 @@
 # sec-10: strangers got past a CDN, and one address held a relay's places or queue
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** `?1` after a segment's name drew it from the relay again, and `If-Match` drew an error that could be cached. One address kept the places that fell free, filled the queue, or took most of the HLS.
 
 **Cause.** A segment had many addresses, and the queue and the ration were first come, first served.

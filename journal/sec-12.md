@@ -1,5 +1,7 @@
 # sec-12: a stranger could stall two others' connection, or end their dial (partly open)
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A stranger passed a viewer's Offer on to its parent, and the two then lost their packets for seconds. A neighbour's Offer in the origin's name ended a dial to it.
 An unlisted proxy at a carrier's or link-local address was taken for the client, and so made the internet its neighbour.
 

@@ -1,5 +1,7 @@
 # sec-13: A parent wiped its record by leaving, and sat on manifests
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** One address that left and invited itself again, three times a second, left a viewer a third of its pictures.
 
 **Cause.** Its record went with it, and a block that nobody had asked for made it proven again.

@@ -1,5 +1,7 @@
 # sec-14: One machine's decoys kept newcomers dark
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** 1,000 addresses that passed on manifests, said that the mesh was full and named each other left newcomers under a third of their pictures.
 
 **Cause.** The tracker drew contacts by address, and a parent that only advertised kept a viewer from being stranded.

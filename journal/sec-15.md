@@ -1,5 +1,7 @@
 # sec-15: Idle children, and false claims of need, took the picture
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** One machine's children, asking for nothing, left an audience 33 to 95% of its pictures.
 
 **Cause.** Each counted as a watcher, so shares seemed tiny: honest children were throttled as floods, or read the mesh as full. Each that came as queued, and then said that it watched, made room for another.

@@ -1,5 +1,7 @@
 # sec-16: One source stopped the seeding, the contacts or the referrals
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** Subscribes from 400 addresses stopped a 16 Mbps origin's seeding. False newcomers left other viewers no contacts. 240,000 addresses put every newcomer out of turn for the origin.
 
 **Cause.** Each address had its own debt, but the answers shared one uplink. A surge was counted over all sources. Addresses shared slots in the table of turns.

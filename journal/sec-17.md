@@ -1,5 +1,7 @@
 # sec-17: a relay checked forged notices without end
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** Any neighbour could have a relay check signatures, on the loop that serves its children.
 
 **Cause.** It checked each notice beside its peer, and shunned nobody.

@@ -1,5 +1,7 @@
 # sec-18: Secrets showed in `ps` and in the log
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** Any local user could read the feed's passphrase and the HLS secret. A password with punctuation was logged.
 
 **Cause.** The packages put them in `$ARGS`, and the encoder passed the address on to ffmpeg's command line. An address that did not parse as a URL was logged whole.

@@ -1,5 +1,7 @@
 # sec-2: one computer ended the broadcast with 87 kbit/s of Offers
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** Eight connections to the origin each kept 16 Offers, in made-up names, under 3 s old. Every viewer was told Busy, and once the origin's children had left nobody had a picture.
 
 **Cause.** All handshakes shared 128 places, counted for each neighbour and not each source, and an Offer in a new session renewed its place. One source's burst through a tracker could fill them too.

@@ -1,5 +1,7 @@
 # sec-3: 3 Mbps of SCTP heartbeats stopped an origin's seeding
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A packet of 144 heartbeats drew 144 packets, nine times its size. All that leaves is charged to the upload, so an origin of 20 Mbps had none left.
 
 **Cause.** pion answers whatever it is asked, and nothing bounded it. Heartbeats were only one way: a byte of data after many gaps draws a full packet of acknowledgement, and a replayed handshake draws a flight.

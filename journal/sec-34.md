@@ -1,5 +1,7 @@
 # sec-34: Liars who came first held the origin's places
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **Showed.** 100 children from 100 networks, there before the audience or at a restart, swallowed the base: twelve viewers had 38% of their pictures. With a new address at each try, they had none.
 
 **Cause.** The liars were owed most of the upload, for coming first. They won every race for a place that turned over. And an honest child that did get in was offered the upper layers, which only it wanted, and so was taken for greedy.

@@ -1,5 +1,7 @@
 # sec-35: Many that served a little surrounded a viewer
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **Showed.** 24 addresses each invited themselves with a large share and served until an honest parent was dropped. Then all kept back one block.
 
 **Cause.** The parent to go was always the one that claimed the least share, and a viewer that had manifests looked for others only after a skip. It then dropped them again.

@@ -1,5 +1,7 @@
 # sec-39: Liars can set a viewer's reading of the supply
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **Showed.** Most of a viewer's parents could queue it, or hold it at the base. A fifth of the audience, lying within the bands of agreement, moved the tide by about a quarter.
 
 **Cause.** The supply was a consensus of parents that had each sent one block. A viewer that believed the mesh full asked too little to learn better, and met only its parents' friends.

@@ -1,5 +1,7 @@
 # sec-4, later: the limit on what a connection holds could end an honest one
 
+**Found by** those who wrote and reviewed the mends near it. Which of them saw it first was not recorded.
+
 **How it showed.** Two nodes on loopback sent what the transport allows, 2 MB of slices, while one was too busy to read for 0.7 s. The connection was ended in five mixes of seven. A real one needs about a megabyte asked of one parent at once, so a fast stream and a long way.
 
 **Cause.** SCTP's window counts bytes, but after a burst pion keeps twice as many messages as were waiting, however long the later ones are. And both directions shared the 6 MB.

@@ -1,5 +1,7 @@
 # sec-4: 49 MB of traffic made an origin hold 600 MB
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** Sixteen connections sent one-byte fragments of messages that never ended. Data left on a channel that was then reset had no bound at all. By reading, each of 1,024 connections could hold 2 MB in other ways (K36).
 
 **Cause.** SCTP's window counts only payload, while pion keeps each chunk with its whole packet. Its limit on entries counts messages and not their parts, and pion/webrtc does not expose it.

@@ -1,5 +1,7 @@
 # sec-40: Parents that all withheld manifests at once cost segments
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **Showed.** In a third of the runs of a script, a segment or two. [The older entry](manifest-withholding.md) has more.
 
 **Cause.** Until a tracker answers, that looks like a choked uplink. The answer discredited the parents, but the verdict that rested on them stood for 4 s more.

@@ -1,5 +1,7 @@
 # sec-5: One parent that refused one block took the picture
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** A parent that claimed to be fast, and refused one block of each base, cost a viewer 60 pictures of 60, and an audience 36%.
 
 **Cause.** A refusal was forgotten, so the same parent seemed the quickest again.

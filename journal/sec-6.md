@@ -1,5 +1,7 @@
 # sec-6: a doctored link sent a stranger the site's answers
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** With a stranger's `cdn=` in the link, one click on TV sent it a television's token. With `tickets=` changed too, it got what another
 page of the site tells a viewer who is logged in.
 

@@ -1,5 +1,7 @@
 # sec-7: a false tracker could borrow a viewer's ticket, or the origin's proof
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A doctored link named a false tracker, which passed on a real one's challenge and was admitted on the viewer's ticket (K32). A listed tracker could so pass for the origin at another.
 The example site served the player's own page, which takes any link, from the origin that may ask for tickets.
 

@@ -1,5 +1,7 @@
 # sec-9: False Needs kept the base from the origin's honest children
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** Liars who were two thirds of the origin's children swallowed a block of most bases. On real processes, 400 from 100 addresses cost each viewer 9 segments in 26.
 
 **Cause.** Every offer went by a count of the children. And each copy that a liar took put the block further back in the origin's queue, until an honest child's request was refused.

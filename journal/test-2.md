@@ -1,5 +1,7 @@
 # test-2: `prying-offers` failed now and then on a busy machine
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** `TestNoStrangerStopsTheMatch/*/prying-offers` said "too little was tried", with the product at no fault.
 
 **Cause.** Each scanner left after a fixed 2 s. It runs under `nice`, and needs two handshakes in a row, which then took longer.

@@ -1,5 +1,7 @@
 # test-3: The core's tests fail on seed 51
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** `make test-seeds SEEDS=51` met a queue of 1.005 s in a narrow download, against a limit of 1 s (K31).
 
 **Cause.** A jam was seen only when every frame of a fixed half second was late. One that began just after such an epoch had to last the next as well.

@@ -1,5 +1,7 @@
 # test-5: the page had no room under its limit
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** The page was under 10 kB short of the 1 MB that `TestThePageIsSmallOrSaysThatItIsMissing` allows, and every mend to the peer adds to it.
 
 **Mended.** The peer is packed at brotli's quality 11, in place of 10. That took the page from 990,622 bytes to 958,699, with the same module inside.

@@ -1,5 +1,7 @@
 # test-6: Checks that were eased, or stopped short of a known failure
 
+**Found by** the independent review of f5c650e.
+
 | check | where it stands |
 | --- | --- |
 | Skips on a slow link | Restored: see [test-1](test-1.md). |

@@ -1,5 +1,7 @@
 # test-7: Liars at the origin are at their test's limit
 
+**Found by** `make test-seeds`.
+
 **Open.** `TestFalseNeedsWinLittleMoreThanAFairShare` allows a quarter of the origin's children 47% of its blocks, if they claim to need all that is nearly due.
 On 8 of seeds 1 to 100 they get 47% or 48%, so `make test-seeds` fails. On one of those they also just pass the 30% that is allowed for the newest segment.
 

@@ -1,5 +1,7 @@
 # time-1: a lone tracker gave the wrong time
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** With a queue of 1.5 s in the origin's uplink, every picture was 500 ms late. After two stalls of the tracker it was 2.2 s.
 
 **Cause.** The origin added half of its last round trip to the time in a ping, and the tracker smoothed those guesses and passed them on as exact. A

@@ -1,5 +1,7 @@
 # time-10: dead trackers let word of a pause go stale
 
+**Found by** the independent check of the promises.
+
 **How it showed.** With the origin down and a lone tracker up, viewers went from `off_air` to `no_signal` and back, and reported deadlines as `missed`.
 With three trackers of which one lived, that happened five times a minute.
 

@@ -1,5 +1,7 @@
 # time-12: a relay that was behind told of a pause
 
+**Found by** the independent check of the promises.
+
 **How it showed.** On real processes, a viewer in a relay's queue said `off_air` for a second or two while the broadcast went on, just after the relay had been frozen for 2.5 s.
 
 **Cause.** An answer names the newest segment and gives the time, and a viewer takes it that nothing more had been made by then. The relay read a Hello before the manifests that

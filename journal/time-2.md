@@ -1,5 +1,7 @@
 # time-2: a step of the origin's clock made every picture late
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** After a step of 3 s, a viewer played 2.7 s late until its next Hello, which in a large audience is 17 minutes.
 
 **Cause.** Nothing but a tracker's answer could change the bounds, and nothing made the viewer ask.

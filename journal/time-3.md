@@ -1,5 +1,7 @@
 # time-3: a viewer with no word reported its skips late
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A viewer that was cut off, or behind a download of a few kbps, reported skips up to 33 s late.
 
 **Cause.** A skip uses up a number. With no word of whether a segment was made, the viewer could only wait or guess.

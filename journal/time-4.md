@@ -1,5 +1,7 @@
 # time-4: a congested viewer skipped video that had not been made
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** In a pause that it did not hear of, it skipped up to a minute of what followed, and never played it. One parent of four could bring
 that about.
 

@@ -1,5 +1,7 @@
 # time-5: a step of a browser's own clock ended its picture
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** With its clock put forward by 1.2 s, a viewer skipped 600 segments of 600 beside healthy parents.
 
 **Cause.** A browser cannot tell that step from sleep. Each link's shortest delay had been measured on the old clock, so every frame seemed to have

@@ -1,5 +1,7 @@
 # time-7: the last of a queue stayed queued for ever
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** When all but two to four queued viewers had left a full mesh, those stayed `queued` beside an idle origin.
 
 **Cause.** A queued child of the origin founded the tide afresh only if no parent reported a supply. Queued parents do report one, but take no

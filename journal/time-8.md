@@ -1,5 +1,7 @@
 # time-8: a segment could be played 80 ms after it was due
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A viewer short of CPU handed over segments that it knew to be past due.
 
 **Cause.** The allowance that bounds a whole segment apart need, and that for a late timer, were given to every viewer.

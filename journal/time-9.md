@@ -1,5 +1,7 @@
 # time-9: viewers were told what was not so
 
+**Found by** the independent review of f5c650e.
+
 **How it showed.** A viewer said `playing` through eight skips, or through any number that were scattered. One said that the broadcast was full at a
 cover of 9. When the origin died, viewers said `no_signal` although lone trackers answered.
 

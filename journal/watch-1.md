@@ -1,5 +1,7 @@
 # watch-1: `watch` reported as played what it never wrote
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** A paused player lost fragments, and got a hole in its timeline, while all were reported as played. A reader of `--json` that blocked stopped the video. The first segment was 0.55 s late.
 
 **Cause.** The pipe had a queue of its own, behind the muxer and out of the report's sight, and held the first fragment for 0.8 s. Reports were written by the goroutine that played.

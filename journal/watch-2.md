@@ -1,5 +1,7 @@
 # watch-2: `watch` exited at an empty layer, and after a long sleep
 
+**Found by** the independent review of f5c650e.
+
 **Showed.** One empty upper layer ended it, and so did 4.5 hours of sleep.
 
 **Cause.** Only the top layer was tried. And the skips of a sleep all come at once, which overran a queue of fixed length.

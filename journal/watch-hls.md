@@ -1,5 +1,7 @@
 # watch-hls: Any web page could read `watch --hls`
 
+**Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
+
 **Showed.** A page open on the same machine could take the video, paid for or not (K45).
 
 **Cause.** Every answer allowed all origins, and any name was answered to.
