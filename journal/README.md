@@ -240,7 +240,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-7](sec-7.md) | A false tracker could borrow a viewer's ticket, or the origin's proof. |
 | [sec-8](sec-8.md) | Any listed tracker set the origin's clock for tickets. |
 | [sec-11](sec-11-network.md) | Unused connections, a gate's queue and a handshake were kept for ever. |
-| [sec-12](sec-12.md) | A stranger could stall two others' connection, or end their dial (partly open). |
+| [sec-12](sec-12.md) | A stranger could stall two others' connection, or end their dial. |
 | [K43](K43.md) | Cheap floods of the origin (partly open). |
 | [K44](K44.md) | Any node was a reflector (partly open). |
 | [K45](K45-proxy.md) | A proxy on the origin's machine opened the dashboard to everyone (partly open). |

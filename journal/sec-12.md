@@ -1,6 +1,6 @@
-# sec-12: a stranger could stall two others' connection, or end their dial (partly open)
+# sec-12: a stranger could stall two others' connection, or end their dial
 
-**Found by** the independent review of f5c650e.
+**Found by** the independent review of f5c650e, and the last part by the author of the seal.
 
 **How it showed.** A stranger passed a viewer's Offer on to its parent, and the two then lost their packets for seconds. A neighbour's Offer in the origin's name ended a dial to it.
 An unlisted proxy at a carrier's or link-local address was taken for the client, and so made the internet its neighbour.
@@ -15,7 +15,10 @@ An unlisted proxy at a carrier's or link-local address was taken for the client,
 has a seal: its maker's signature, for that destination. One without displaces no handshake, and no dial waits for it. Running both handshakes was not chosen, since each end might then keep the one that the other dropped.
 See `TestANeighbourCannotEndADialThroughAnother`, `TestAForgedOfferNeitherHoldsUpADialNorEndsAnAnswer` and `TestOfTwoWhoDialAtOnceThroughNeighboursOneAnswers`.
 
-**Cost.** 96 bytes in such an Offer, which the simulator does not count.
+**Last.** A seal did not say when it was made. So a neighbour that once carried an Offer between two could play it again, and end their dial, take the place of their answer, or have a dial wait on it.
+Remembering Offers would not do, since a carrier can keep one back, and a time would leave a window as wide as the two clocks' doubt. Now a seal has a serial number, so an older Offer never replaces a later one.
+And no dial is given up for an Offer until the far end has shown, in a session that only the dial's own carrier knows, that it is really making one. [The transport](../docs/transport.md#signals) has the rules.
+The lower address does not send its Offer again to whoever brings it the other's: that would tell a past carrier the new session.
+See `TestAPastCarrierCannotEndADialWithAnOldOffer`, and `TestNoOrderOfOldOffersKeepsTwoViewersApart`, which draws 600 orders of dials, signals and old Offers.
 
-**Open.** A seal does not say when it was made. So a neighbour that once carried an Offer between two can play it again while they dial each other through neighbours, and end or hold up that dial:
-`TestAPastCarrierCannotEndADialWithAnOldOffer`. Remembering Offers would not do, since a carrier can keep one back, and a time would need the two ends to agree on it. Neither was tried. A dial through a tracker is safe.
+**Cost.** 100 bytes in such an Offer, which the simulator does not count. When two dial each other at once, or an old Offer is played, the handshake takes up to a round trip more.

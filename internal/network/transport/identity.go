@@ -16,8 +16,9 @@ const (
 	offerContext = "layermesh offer\x00"
 	proofLen     = 1 + addrLen + ed25519.PublicKeySize + ed25519.SignatureSize
 	addrLen      = 8
-	// A seal is a key, and its signature.
-	sealLen = ed25519.PublicKeySize + ed25519.SignatureSize
+	// A seal is an offer's serial number, a key, and its signature.
+	sealLen   = serialLen + ed25519.PublicKeySize + ed25519.SignatureSize
+	serialLen = 4
 
 	// anonymousBit keeps the addresses that anyone can make apart from those that
 	// the broadcaster gives out.
@@ -82,18 +83,24 @@ func claim(s stream.Identity, addr mesh.Addr, binding []byte) []byte {
 	return append(be.AppendUint64(be.AppendUint64([]byte(proofContext), s.Tag()), uint64(addr)), binding...)
 }
 
-// seal returns what shows an offer to be this identity's, and meant for an address.
-func (id Identity) seal(s stream.Identity, to mesh.Addr, offer signal) []byte {
-	return slices.Concat(id.key.Public().(ed25519.PublicKey), ed25519.Sign(id.key, offerClaim(s, id.addr, to, offer)))
+// seal returns what shows an offer to be this identity's, and meant for an address. Serial numbers count its dials from 1.
+func (id Identity) seal(s stream.Identity, to mesh.Addr, serial uint32, offer signal) []byte {
+	return slices.Concat(be.AppendUint32(nil, serial), id.key.Public().(ed25519.PublicKey), ed25519.Sign(id.key, offerClaim(s, id.addr, to, serial, offer)))
 }
 
-// isSealed reports whether an offer was made by the address that it is said to be from.
-func isSealed(s stream.Identity, from, to mesh.Addr, offer signal) bool {
-	return len(offer.seal) == sealLen && isSigned(s, from, offerClaim(s, from, to, offer), offer.seal)
+// serialOf returns an offer's serial number, or 0 if it was not sealed by the address that it is said to be from.
+func serialOf(s stream.Identity, from, to mesh.Addr, offer signal) uint32 {
+	if len(offer.seal) == sealLen {
+		if serial := be.Uint32(offer.seal); isSigned(s, from, offerClaim(s, from, to, serial, offer), offer.seal[serialLen:]) {
+			return serial
+		}
+	}
+	return 0
 }
 
 // offerClaim leaves out the candidates, which a relay may thin.
-func offerClaim(s stream.Identity, from, to mesh.Addr, offer signal) []byte {
+func offerClaim(s stream.Identity, from, to mesh.Addr, serial uint32, offer signal) []byte {
 	b := be.AppendUint64(be.AppendUint64(be.AppendUint64([]byte(offerContext), s.Tag()), uint64(from)), uint64(to))
-	return appendText(appendText(append(be.AppendUint32(b, offer.session), offer.Fingerprint[:]...), offer.Ufrag), offer.Password)
+	b = be.AppendUint32(be.AppendUint32(b, serial), offer.session)
+	return appendText(appendText(append(b, offer.Fingerprint[:]...), offer.Ufrag), offer.Password)
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/lab/known"
 )
 
 // offerOf returns the offer that a rig sends a neighbour, for an address.
@@ -23,15 +22,23 @@ func TestOfTwoWhoDialAtOnceThroughNeighboursOneAnswers(t *testing.T) {
 		low, high = high, low
 	}
 	up, down, astray := low.offerOf(high.Addr()), high.offerOf(low.Addr()), low.offerOf(anonymousBit)
+	var reply signal
 	offers := func(r *rig, from mesh.Addr, s signal) (still bool) {
-		r.neighbour(Anonymous()).Message(Control, envelope(msgRelayed, from, s))
+		carrier := r.neighbour(Anonymous())
+		if carrier.Message(Control, envelope(msgRelayed, from, s)); len(carrier.sent) > 0 {
+			_, reply, _ = openEnvelope(carrier.sent[0])
+		}
 		r.site.loop.Do(func(mesh.Time) { still = r.handshakes[from].offerer })
 		return still
 	}
-	if !offers(high, low.Addr(), astray) {
+	if !offers(low, high.Addr(), down) {
+		t.Fatal("the lower address's offer did not stand")
+	}
+	crossed := reply
+	if !offers(high, low.Addr(), astray) || !offers(high, low.Addr(), crossed) {
 		t.Error("an offer that was sealed for someone else ended the dial")
 	}
-	if !offers(low, high.Addr(), down) || offers(high, low.Addr(), up) {
+	if offers(high, low.Addr(), up); offers(high, low.Addr(), crossed) {
 		t.Error("the lower address's offer did not stand")
 	}
 }
@@ -53,11 +60,7 @@ func TestAForgedOfferNeitherHoldsUpADialNorEndsAnAnswer(t *testing.T) {
 	}
 }
 
-// A seal says whose an offer is, but not when it was made.
 func TestAPastCarrierCannotEndADialWithAnOldOffer(t *testing.T) {
-	if known.Bug(t, "sec-12", `an old offer ended the dial`) {
-		return
-	}
 	low, high := newRig(t), newRig(t)
 	if low.Addr() > high.Addr() {
 		low, high = high, low

@@ -16,6 +16,7 @@ const (
 	sigAnswer                 // likewise
 	sigBusy                   // from the node that was dialled
 	sigUnreachable            // from the relay, on that node's behalf
+	sigCrossed                // from the node that was dialled: it is dialling too, and its offer stands
 )
 
 // sealed is added to the kind of an offer that has a seal.
@@ -35,7 +36,7 @@ type Description struct {
 	Ufrag, Password string            // for ICE
 	Candidates      []Candidate
 
-	seal []byte // by which an offer through a neighbour shows whose it is
+	seal []byte // by which an offer through a neighbour shows whose it is, and which of two is the later
 }
 
 // Candidate is a UDP address at which a node may be reached.
@@ -106,7 +107,7 @@ func decodeSignal(b []byte) (s signal, ok bool) {
 			return s, false
 		}
 	}
-	return s, !r.short && len(r.rest) == 0 && s.kind >= sigOffer && s.kind <= sigUnreachable && s.near <= sameMachine
+	return s, !r.short && len(r.rest) == 0 && s.kind >= sigOffer && s.kind <= sigCrossed && s.near <= sameMachine
 }
 
 // reader yields zeroes once its bytes run out, and remembers that they did.
