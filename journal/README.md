@@ -213,7 +213,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-12](relay-12.md) | Behind nginx, the last resort stalled a crowd or went in circles. |
 | [relay-13](relay-13.md) | A relay gave up places for children who were fed by the mesh, or cut off. |
 | [relay-14](relay-14.md) | Open: a newcomer to a full relay has too little in hand for a short freeze. |
-| [relay-15](relay-15.md) | Open: a television loses the last segments before a jump in the numbers. |
+| [relay-15](relay-15.md) | A television lost the last segments before a jump in the numbers. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |

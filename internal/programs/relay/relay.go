@@ -213,6 +213,9 @@ func (r *Relay) packageHLS(ctx context.Context) {
 type player struct{ *Relay }
 
 func (p player) Play(_ mesh.Time, play peer.Play) {
+	if play.Layers == 0 && len(p.plays) >= mostWaiting/2 {
+		return // the next will show the gap, and a burst of skips must leave room for it
+	}
 	play.Segment.Pieces = slices.Clone(play.Segment.Pieces)
 	select {
 	case p.plays <- play:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
@@ -18,5 +19,16 @@ func TestARelayChecksNoNoticeItself(t *testing.T) {
 	notice := wire.Notice(stream.SignNotice(show.PrivateKey(), show.Name, time.Hour, stream.Mark{}))
 	if s.received(1, script.Eve, mesh.Frame{Head: notice.Append(nil)}); s.notice.At != 0 {
 		t.Error("it took a stranger's")
+	}
+}
+
+func TestABurstOfSkipsDoesNotCostTelevisionsTheNextSegment(t *testing.T) {
+	p := player{&Relay{plays: make(chan peer.Play, mostWaiting)}}
+	for seq := range uint32(100) {
+		p.Play(0, peer.Play{Seq: seq})
+	}
+	waiting := len(p.plays)
+	if p.Play(0, peer.Play{Seq: 100, Layers: 1}); len(p.plays) == waiting {
+		t.Error("it was dropped")
 	}
 }

@@ -11,10 +11,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/clip"
 	"layermesh/internal/video/media"
 )
@@ -126,9 +126,6 @@ func TestAPlayerKeepsItsPlaylistThroughAJumpInTheNumbers(t *testing.T) {
 
 // A player keeps a few segments behind the end, and the skips of a jump come in a moment.
 func TestTheLastSegmentsBeforeAJumpInTheNumbersCanStillBeFetched(t *testing.T) {
-	if known.Bug(t, "relay-15", `was listed just before the jump: 404`) {
-		return
-	}
 	s := newSite(t, 1, 1, 1, 1, 1)
 	names := s.names("1.m3u8")
 	if resp, _ := s.get(names[1]); resp.StatusCode != 200 {
@@ -140,6 +137,61 @@ func TestTheLastSegmentsBeforeAJumpInTheNumbersCanStillBeFetched(t *testing.T) {
 	for _, name := range names[2:] {
 		if resp, _ := s.get(name); resp.StatusCode != 200 {
 			t.Errorf("%s was listed just before the jump: %s", name, resp.Status)
+		}
+	}
+}
+
+// The due times run on through a jump. One television asks each second for the last four that are listed. Another
+// keeps three target durations behind, and passes over whatever has left the playlist.
+func TestATelevisionLosesNothingOnEitherSideOfAJumpInTheNumbers(t *testing.T) {
+	const before, after, behind = 15, 40, 6
+	for _, jump := range []uint32{1, 3, 5, 11, 17, 40, 130, 1e6} {
+		for _, client := range []string{"", "192.0.2.1"} {
+			synctest.Test(t, func(t *testing.T) {
+				s := NewServer()
+				s.InTouch.Store(true)
+				var made, ends []string
+				got, first := map[string]bool{}, 0
+				for second := uint32(1); second <= before+after; second++ {
+					seq := second
+					if second > before {
+						seq += jump
+					}
+					s.Add(seq, signed(second), 1)
+					made = append(made, "1/"+s.name(seq))
+					for skip := uint32(1); second == before && skip <= min(jump, 130); skip++ {
+						s.Add(seq+skip, stream.Segment{}, 0)
+					}
+					time.Sleep(900 * time.Millisecond)
+					ask := func(h http.Handler, name string) *httptest.ResponseRecorder {
+						w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/"+name+"?"+lastQuery, nil)
+						r.Header.Set("X-Forwarded-For", client)
+						h.ServeHTTP(w, r)
+						return w
+					}
+					w := ask(s.Playlists(), "1.m3u8")
+					names, was := slices.DeleteFunc(strings.Fields(w.Body.String()), func(line string) bool { return line[0] == '#' }), first
+					if fmt.Sscanf(names[0], "1/%d-", &first); w.Code == 200 && first < was {
+						t.Errorf("a jump of %d: the playlist went back from %d to %d", jump, was, first)
+					}
+					for _, name := range names[max(len(names)-4, 0):] {
+						got[name] = got[name] || ask(s.Segments(), name).Code == 307
+					}
+					if late := len(made) - behind; late >= 0 && late < before && !slices.Contains(names, made[late]) {
+						t.Errorf("a jump of %d: segment %d left the playlist too soon", jump, late+1)
+					}
+					ends = append(ends, names[len(names)-1])
+					time.Sleep(100 * time.Millisecond)
+				}
+				for _, name := range made {
+					if !got[name] {
+						t.Errorf("a jump of %d: %s was never among the last four", jump, name)
+					}
+				}
+				if !slices.Equal(ends[before+12:], made[before+12:]) || len(s.kept) > 100 {
+					t.Errorf("a jump of %d: the playlist has not caught up, or %d are kept", jump, len(s.kept))
+				}
+			})
 		}
 	}
 }
