@@ -243,7 +243,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-12](sec-12.md) | A stranger could stall two others' connection, or end their dial. |
 | [K43](K43.md) | Cheap floods of the origin (partly open). |
 | [K44](K44.md) | Any node was a reflector (partly open). |
-| [K45](K45-proxy.md) | A proxy on the origin's machine opened the dashboard to everyone (partly open). |
+| [K45](K45-proxy.md) | A proxy on the origin's machine opened the dashboard to everyone. |
 | [K46](K46.md) | One television's token admitted any number of players. |
 
 ### Hostile neighbours

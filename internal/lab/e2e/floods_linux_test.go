@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/origin"
 )
 
 const (
@@ -184,7 +185,11 @@ func (s *siege) watchTheOrigin(t *testing.T, ctx context.Context) {
 // get asks the admin port, on a new connection, as an encoder that had just restarted would.
 func (s *siege) get(path string) string {
 	client := http.Client{Timeout: mostLate, Transport: &http.Transport{DisableKeepAlives: true}}
-	reply, err := client.Get("http://" + s.admin + path)
+	user := ""
+	if path == "/metrics" {
+		user = "test:" + origin.ReadAdminToken(s.command[slices.Index(s.command, "--data")+1]) + "@"
+	}
+	reply, err := client.Get("http://" + user + s.admin + path)
 	if err != nil {
 		return ""
 	}

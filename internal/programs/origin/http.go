@@ -4,13 +4,11 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
-	"os"
 	"strings"
 
 	"layermesh/internal/core/mesh"
@@ -124,11 +122,10 @@ func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
 	json.NewEncoder(w).Encode(map[string]any{"status": c.status, "seq": c.seq})
 }
 
-// operatorsOnly admits requests with the token, and those made on this machine by a user who could as well read it.
-// A proxy may leave no sign in its requests, but has a user of its own.
+// operatorsOnly admits requests with the token. Being made on this machine is no proof: a proxy here may leave no sign of itself.
 func operatorsOnly(token string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !hasToken(r, token) && (!isLocal(r) || !mayBeFrom(os.Geteuid(), r)) {
+		if !hasToken(r, token) {
 			w.Header().Set("WWW-Authenticate", `Basic realm="layermesh"`)
 			http.Error(w, "give any user name, with the origin's "+adminTokenFile+" as the password", http.StatusUnauthorized)
 			return
@@ -146,9 +143,9 @@ func hasToken(r *http.Request, token string) bool {
 	return subtle.ConstantTimeCompare([]byte(given), []byte(token)) == 1
 }
 
-// isLocal reports whether a request was made on this machine and meant for it.
+// isLocal reports whether a request seems made on this machine and meant for it, and so need not wait among strangers'.
 // A proxy, or a hostile site whose name resolves to 127.0.0.1, also connects
-// from here, but gives itself away in the headers.
+// from here, but mostly gives itself away in the headers.
 func isLocal(r *http.Request) bool {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr)
 	host := (&url.URL{Host: r.Host}).Hostname()
@@ -158,15 +155,4 @@ func isLocal(r *http.Request) bool {
 		proxied = proxied || strings.HasPrefix(name, "X-Forwarded-") || name == "Forwarded" || name == "Via" || name == "X-Real-Ip"
 	}
 	return from.Addr().IsLoopback() && (host == "localhost" || to.IsLoopback()) && !proxied
-}
-
-// mayBeFrom reports whether a request from this machine is a user's, or the system has no way to tell.
-func mayBeFrom(user int, r *http.Request) bool {
-	from, _ := netip.ParseAddrPort(r.RemoteAddr)
-	to, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	if !ok {
-		return true
-	}
-	owner, err := socketUser(from, to.AddrPort())
-	return errors.Is(err, errors.ErrUnsupported) || err == nil && owner == user
 }

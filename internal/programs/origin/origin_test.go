@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"crypto/x509"
+	"encoding/base64"
 	"encoding/pem"
 	"errors"
 	"io"
@@ -203,8 +204,10 @@ func TestDashboardAndIngestAreClosedToThePublic(t *testing.T) {
 		from, url, header, value string
 		want                     int
 	}{
-		{here, "http://localhost:8081/", "", "", 200},
-		{here, "http://[::1]:8081/metrics", "", "", 200},
+		{here, "http://localhost:8081/", "", "", 401},
+		{here, "http://[::1]:8081/metrics", "", "", 401},
+		{here, "http://localhost:8081/", "Authorization", "Basic " + base64.StdEncoding.EncodeToString([]byte("anyone:"+token)), 200},
+		{here, "http://[::1]:8081/metrics", "Authorization", "Bearer " + token, 200},
 		{here, "http://localhost/ingest/", "", "", 401},
 		{here, "http://rebound.example/state", "", "", 401},
 		{here, "http://localhost/state", "X-Forwarded-For", "192.0.2.1", 401},
