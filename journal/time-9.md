@@ -24,7 +24,8 @@ Having them take the mesh for roomy as well doubled the misses, since that corne
 
 Liars who are most of a viewer's parents can keep it out of the queue of a full mesh. The tests are `TestSimulatedViewersAreNotToldThatARichMeshHasNoRoom` and `TestAViewerInAPoorCornerOfARichMeshIsNotQueued`.
 
-**Open: a flicker as the origin returns.** While the origin signs an encoder's backlog, a viewer can go from `off_air` to `no_signal` and back within 40 ms, with a `missed` line between. Real processes showed it twice.
+**A flicker as the origin returns.** While the origin signs an encoder's backlog, a viewer could go from `off_air` to `no_signal` and back within 40 ms, with a `missed` line between. Real processes showed it twice.
 A manifest that is long overdue ends the word of a pause, and leaves the viewer not knowing how far the origin has got. The next word names a segment that is still overdue, which is what a pause looks like.
-The `missed` line was true both times: the segment for that deadline came too late, and its skip followed. The second `off_air` is what misleads. No mend was tried. One would be to take no word for a pause
-until a moment after the last new manifest, which would change what viewers say after every outage. `TestAViewersStatusDoesNotFlickerWhileTheOriginSignsItsBacklog` is expected to fail.
+The `missed` line was true both times: the segment for that deadline came too late, and its skip followed. The second `off_air` is what misleads.
+A backlog comes faster than segments are made. So after a new manifest that is itself late, word shows a pause only if it is from a segment's time later. If the origin does stop again just then, the viewer says `no_signal` until the next word, up to 3 s more.
+The test is `TestAViewersStatusDoesNotFlickerWhileTheOriginSignsItsBacklog`.

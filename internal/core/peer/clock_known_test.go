@@ -40,9 +40,6 @@ func TestEvenTheFirstSkipIsOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff(t
 }
 
 func TestAViewersStatusDoesNotFlickerWhileTheOriginSignsItsBacklog(t *testing.T) {
-	if known.Bug(t, "time-9", `was told \[queued off_air\] at once`) {
-		return
-	}
 	v := watching(t, ann, bob, cat, dan)
 	v.offAir, v.noTracker = v.Now, true
 	newest := v.live()

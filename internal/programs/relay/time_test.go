@@ -9,7 +9,6 @@ import (
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -102,12 +101,17 @@ func TestARelaysTimeAloneIsEnoughToPlayBy(t *testing.T) {
 }
 
 func TestAViewerInARelaysQueueKeepsToOneReason(t *testing.T) {
-	if known.Bug(t, "time-12", `said \[no_signal no_room`) {
-		return
-	}
 	c, g := putOut(t)
 	g.said = nil
 	if c.pass(20 * time.Second); len(g.said) > 0 {
 		t.Error("with nothing changed, the viewer said", g.said)
+	}
+}
+
+func TestAViewerInTheQueueOfARelayThatIsGoneSaysSo(t *testing.T) {
+	c, g := putOut(t)
+	g.said, g.severed, c.alone = nil, true, true
+	if c.pass(format.Delay + format.Segment); !slices.Equal(g.said, []status.Reason{status.NoSignal}) {
+		t.Error("it said", g.said)
 	}
 }

@@ -81,6 +81,7 @@ const (
 type Facts struct {
 	Event    Event
 	Feed     timetable.Feed
+	Awaited  bool // word of the feed, since no deadline has passed without it
 	Starved  bool // no manifest has come lately
 	Vague    bool // the clock
 	Admitted bool
@@ -102,7 +103,7 @@ func (r Reason) Next(f Facts) Reason {
 		return Paused
 	case f.Vague:
 		return ClockUnsure
-	case f.Feed == timetable.Unknown && (stalled || r == Paused):
+	case f.Feed == timetable.Unknown && (stalled && !(f.Awaited && r.Sidelined()) || r == Paused):
 		return NoSignal
 	case !f.Admitted && (dark || r.Interrupted()):
 		return NoRoom

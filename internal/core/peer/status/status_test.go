@@ -12,9 +12,9 @@ func everyCase(f func(Reason, Facts)) {
 	for r := range Reason(len(reasons)) {
 		for e := Waited; e <= Stalled; e++ {
 			for feed := timetable.Unknown; feed <= timetable.Paused; feed++ {
-				for bits := range 1 << 7 {
+				for bits := range 1 << 8 {
 					bit := func(i int) bool { return bits>>i&1 == 1 }
-					f(r, Facts{e, feed, bit(0), bit(1), bit(2), bit(3), bit(4), bit(5), bit(6)})
+					f(r, Facts{e, feed, bit(0), bit(1), bit(2), bit(3), bit(4), bit(5), bit(6), bit(7)})
 				}
 			}
 		}
