@@ -212,8 +212,10 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-11](relay-11.md) | An outage of the origin cost a full relay's viewers their places. |
 | [relay-12](relay-12.md) | Behind nginx, the last resort stalled a crowd or went in circles. |
 | [relay-13](relay-13.md) | A relay gave up places for children who were fed by the mesh, or cut off. |
-| [relay-14](relay-14.md) | Open: a newcomer to a full relay has too little in hand for a short freeze. |
+| [relay-14](relay-14.md) | A newcomer to a full relay had too little in hand for a short freeze. |
 | [relay-15](relay-15.md) | A television lost the last segments before a jump in the numbers. |
+| [relay-16](relay-16.md) | A segment that was handed over again did not reach a relay's viewers. |
+| [relay-17](relay-17.md) | Viewers who were cut off could still pass for a strain. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |

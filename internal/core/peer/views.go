@@ -3,6 +3,8 @@ package peer
 // What each part is told of the others. Nothing here changes a part.
 
 import (
+	"time"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/fetch"
@@ -10,6 +12,7 @@ import (
 	"layermesh/internal/core/peer/playout"
 	"layermesh/internal/core/peer/quality"
 	"layermesh/internal/core/peer/sharing"
+	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/wire"
 )
 
@@ -43,6 +46,31 @@ func (p *Peer) starting(now mesh.Time) bool {
 	return !p.playout.Started() && now-p.joined < p.window.Format().Delay/2+joinTrips*p.trackers.RoundTrip() && p.room().Roomy()
 }
 
+// fresh reports whether the driver found the viewer a source less than a delay ago.
+func (p *Peer) fresh(now mesh.Time) bool {
+	return p.seated != 0 && now-p.seated <= p.window.Format().Delay
+}
+
+// mostStock outlasts the silence after which a viewer looks for another relay, and the first base from that.
+const mostStock = 4 * time.Second
+
+// stock returns how much video the viewer is to have in hand before a picture. A relay may have
+// little more than the base's rate to give, so what one starts with there is about all that it will have.
+func (p *Peer) stock(now mesh.Time) time.Duration {
+	if p.fresh(now) && (!p.playout.Started() || p.playout.Reason() == status.NoRoom) {
+		return min(p.window.Format().Delay/2, mostStock)
+	}
+	return 0
+}
+
+// stockFrom returns by when even such a source can have sent that much, or 0.
+func (p *Peer) stockFrom(now mesh.Time) mesh.Time {
+	if stock := p.stock(now); stock > 0 {
+		return p.seated + stock
+	}
+	return 0
+}
+
 func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	base := p.window.Format().Rate(1)
 	return admission.Reading{
@@ -54,7 +82,7 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 	return quality.Viewer{
 		Room: p.ownRoom(), Queued: p.aim() == 0, EverQueued: p.gate.EverQueued(),
-		Starting: p.starting(now), Started: p.playout.Started(), Watching: p.playout.Watching(),
+		Starting: p.starting(now), Started: p.playout.Started(), Watching: p.playout.Watching(), Fresh: p.fresh(now),
 		Introduced: p.trackers.Introduced(), CutOff: p.tide.CutOffAt(),
 	}
 }
@@ -78,7 +106,7 @@ func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 	return playout.Place{
 		Aim: p.aim(), Since: p.gate.Since(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.room().Roomy(),
 		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
-		CutOff: p.tide.CutOffAt(), HeldOut: p.heldOut, Fresh: p.seated != 0 && now-p.seated <= p.window.Format().Delay,
+		CutOff: p.tide.CutOffAt(), HeldOut: p.heldOut, Fresh: p.fresh(now), Stock: p.stock(now),
 	}
 }
 
@@ -88,7 +116,7 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	late := !p.playout.Started() && !p.starting(now)
 	return fetch.Policy{
 		Aim: p.aim(), BaseOnly: p.budget.Strained(now) || late || p.plan.Behind(now), Starting: p.starting(now), Started: p.playout.Started(),
-		Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
+		StockFrom: p.stockFrom(now), Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
 		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(),
 	}
 }

@@ -58,10 +58,11 @@ type guest struct {
 	waiting  []mesh.Frame // to leave the relay
 	credit   float64      // bytes of the first that have
 
-	state   mesh.State
-	layers  []int // from its first picture on
-	unaware int   // skips at which it did not say that it was queued
-	said    []status.Reason
+	state    mesh.State
+	layers   []int  // from its first picture on
+	unaware  int    // skips at which it did not say that it was queued
+	pictured uint32 // the number of its last picture
+	said     []status.Reason
 }
 
 // newCrowd takes the relay's upload in places.
@@ -223,6 +224,9 @@ func (g *guest) Status(_ mesh.Time, r status.Reason) {
 }
 
 func (g *guest) Play(_ mesh.Time, p peer.Play) {
+	if p.Layers > 0 {
+		g.pictured = p.Seq
+	}
 	if g.layers = append(g.layers, p.Layers); p.Layers == 0 && g.state != mesh.Queued {
 		g.unaware++
 	}

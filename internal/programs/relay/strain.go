@@ -146,7 +146,7 @@ func (p *parent) took(c *child, slot *serving.Slot) (bytes int64, whole bool) {
 // stuck returns how many bytes must yet leave for a child, before it has what it asked for of a base.
 func (p *parent) stuck(c *child, slot *serving.Slot) int {
 	if end := p.ledger(c, slot.Seq).baseEnd; end > 0 {
-		return max(end-(c.use.sent-p.net.Backlog(c.addr)), 0)
+		return max(end-max(c.use.left, c.use.sent-p.net.Backlog(c.addr)), 0) // the backlog has later adverts in it too
 	}
 	return 0
 }

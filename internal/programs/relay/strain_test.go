@@ -224,15 +224,34 @@ func silence(after time.Duration) (lost int) {
 }
 
 func TestNewcomersToAFullRelayLoseNothingByAShortSilence(t *testing.T) {
-	if known.Bug(t, "relay-14", `after they came cost them \d+ segments`) {
-		return
-	}
 	if lost := silence(15 * time.Second); lost > 0 {
 		t.Fatal("even viewers who had settled lost", lost)
 	}
 	for after := 4 * time.Second; after <= 6*time.Second; after += 500 * time.Millisecond {
 		if lost := silence(after); lost > 0 {
 			t.Errorf("a silence %v after they came cost them %d segments", after, lost)
+		}
+	}
+}
+
+// However slowly it is fed, it does not wait long for that.
+func TestAViewersFirstPictureFromARelayComesWithEnoughInHandForAShortSilence(t *testing.T) {
+	for phase := time.Duration(0); phase < format.Segment; phase += 200 * time.Millisecond {
+		for _, download := range []float64{1.05, 1.3, 2.5, 5} {
+			c := newCrowd(uint64(phase), 5, 100)
+			c.pass(phase)
+			g, came := c.join(), c.now
+			for g.download = download * format.Rate(1); len(g.layers) == 0 && c.now-came < 7*time.Second; {
+				c.pass(crowdStep)
+			}
+			if len(g.layers) == 0 {
+				t.Fatal("it has no picture, with a download of", download)
+			}
+			g.download = 0
+			c.pass(2500 * time.Millisecond)
+			g.download = download * format.Rate(1)
+			c.pass(15 * time.Second)
+			lostNothing(t, download, c.viewers)
 		}
 	}
 }
