@@ -287,6 +287,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [K26](K26.md) | Among relays, a few newcomers waited long for a picture. |
 | [base-14](base-14.md) | A viewer that shares nothing spent its allowance on layers that it never finished. |
 | [base-15](base-15.md) | A few stayed queued for a minute while thousands came in. |
+| [base-16](base-16.md) | A parent whose clock stood still kept its child at the base. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
 | [test-7](test-7.md) | **Open.** Several tests of hostile neighbours just miss their limits on other seeds. |

@@ -28,7 +28,7 @@ The origin now takes another name if its encoder's reckoning of the clock leaps 
 It does so at most once a minute, since each name draws a Hello from everyone. So a slew of over 0.5% can make pictures late between two names. The tests are
 `TestAnOriginThatWasFrozenGivesItsClockAnotherName` and `TestWhatGivesTheClockAnotherName`. A real origin was made to lose 1.3 s, with a lone tracker and a relay.
 In two runs, both viewers were right again within 8 s and skipped nothing. One said `clock_unsure` for a second. In each run one child of the origin then fell to the base, once for
-over 50 s, taking its download for 450 kbit/s. Probably the origin's stamps pass for a queue from then on. That was not mended.
+over 50 s, taking its download for 450 kbit/s. That was [base-16](base-16.md).
 
 **Mended: early after a backlog.** The first mend caused this, and `make audit` found it in `match`. An origin restarted, and soon came back again on an empty disk, with a new name
 for a clock that had not moved. Five viewers of 21 played a segment 1.2 s early, and skipped the next up to 1.9 s before it was due. New manifests were compared with an average of the

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
@@ -83,6 +84,21 @@ func TestAFewParentsCannotFeignAQueue(t *testing.T) {
 	v.parent(dan).late, v.parent(eve).late = time.Second, time.Second
 	v.run(15 * time.Second)
 	v.wantLately("333")
+}
+
+// The machine of its only parent is frozen for a moment, clock and all, so every later stamp is that much older.
+func TestAParentWhoseClockStoodStillIsNotTakenForAQueue(t *testing.T) {
+	v := watching(t, ann)
+	q := v.parent(ann)
+	q.late = 1300 * time.Millisecond
+	q.serve = func(seg stream.Segment, piece int) []byte {
+		m := wire.Piece{Ref: wire.Ref{Seq: seg.Seq, Piece: piece}, Sent: wire.StampAt(v.Now - q.late)}
+		v.Deliver(ann, mesh.Frame{Head: m.Append(nil), Body: seg.Pieces[piece]})
+		return nil
+	}
+	v.run(30 * time.Second)
+	v.wantLately("33333333333333333333")
+	v.wantUnbroken()
 }
 
 func TestClocksThatDriftApartAreNotTakenForAQueue(t *testing.T) {

@@ -23,6 +23,8 @@ const (
 	discredit = 6 * time.Second
 	// For settling, a link's shortest delay may still be one that its first blocks have added to.
 	settling = 5 * time.Second
+	// stampError is more than rounding can add to a delay.
+	stampError = 5 * time.Millisecond
 )
 
 // Parent is what a viewer has seen of one node that it fetches from.
@@ -118,6 +120,14 @@ func (q *Parent) Late(now mesh.Time, sent wire.Stamp) time.Duration {
 		return 0
 	}
 	return (wire.StampAt(now) - sent).Since(q.transit)
+}
+
+// Answer notes when a frame was sent that answers a request. If that seems to be before the request was made, the
+// parent's clock has lost time. Its delays are then measured afresh, or all would pass for a queue from then on.
+func (q *Parent) Answer(now, asked mesh.Time, sent wire.Stamp) {
+	if q.Late(now, sent) > now-asked+stampError {
+		q.forgetDelay()
+	}
 }
 
 // RoundTrip notes how long it took over something that it answers at once.
