@@ -19,5 +19,12 @@ The kernel's count has `TestWhatAClientHasNotTakenIsUndeliveredAndIsLostByAnAbor
 In 5 of 16 runs there, on a very busy machine, one to three of the later among those 14 skipped for up to 10 s as the link filled.
 Behind nginx on the same link, with 24 viewers, the first seven skipped nothing, and the eighth was out for 9 s. A relay that was stopped for 100 ms in every 104 or so cost 20 viewers only upper layers.
 
-**Open.** It still takes four children, and most sources, to show a strain, since fewer may only have bad links of their own. And a relay keeps an eighth of its places whatever it sees, since a strain can be [feigned](K42.md).
-Beyond either limit, all skip and say `queued`. `TestAStrainOfThreeViewersOrUnderAnEighthOfThePlacesCostsTheFirstNothing` is expected to fail. No mend was tried.
+**Few viewers, or under an eighth.** It took four children to show a strain, and a relay kept four places, or an eighth, whatever it saw, since a strain can be [feigned](K42.md). Beyond those limits all skipped.
+Now, if no source keeps up while the link carries three quarters of the most that it has served, those who went without are held to what it carries, down to one place. Feigning that binds only the feigners.
+Two or three count only if those who would be kept had their last base on time, since one whose own download is too slow must not put out another.
+The tests are `TestAStrainOfThreeViewersOrUnderAnEighthOfThePlacesCostsTheFirstNothing`, `TestALinkThatDipsToATricklePutsNobodyOutOfAnEighthOfThePlaces` and `TestAViewerIsNotPutOutForAnotherWhoseOwnDownloadIsTooSlow`.
+The cost: if the only two or three viewers' own links all sag a little at once, the latest is queued for a minute. With a link of 2.2 bases for two viewers and a third, the two still lost 60 segments on one seed of six.
+
+**Open.** Strangers to the strain are still let in up to an eighth of the places, and each takes its part of the link for some seconds. So a steady stream of them costs the first viewers.
+Shutting them out would let four feigners close a relay. `TestASteadyStreamOfNewcomersToALinkOfUnderAnEighthCostsTheFirstNothing` is expected to fail.
+A link that falls far under what it has served is taken for a dip, and keeps its eighth: going by it would queue nearly everyone for minutes after a dip of seconds. `TestALinkThatFallsUnderAnEighthForGoodStillServesItsFirstViewer` is expected to fail.

@@ -15,3 +15,8 @@ If all do, one answers as [the last resort](relay-10.md). Times that run on, wit
 (`TestAServerThatMissedTheLastSegmentBeforeAPauseDoesNotTakeThePlaylistBack`).
 
 **Open.** If every relay missed the change, and not by the same segments, their last resorts can still differ, since none knows what the others hold. `TestServersThatAllMissedAChangeOfFrameRateAgreeAboutIt` is expected to fail.
+
+**Why no rule for the mark can mend it.** Let one relay miss segments 3 and 4, and hold 2 at the old rate and 5 at the new. It sees just the same whether the change came at 4 or at 5, so it lists the same in both cases.
+A relay that missed only 3 must put the mark before 5 in the second case, and in the first has no reason to: for all that it knows, the other missed 4 to 9, or nothing. So they agree in every case only if each marks
+every place that another might, which is every segment. Listing nothing past the doubt would stop the playlist for 12 s, and beginning it after the doubt would hide the jump from a television that is playing.
+What is left is for the times not to jump. The origin would have to sign them, and a relay that was cut off would lack those too, but would have no mark to place.

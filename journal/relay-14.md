@@ -6,10 +6,14 @@
 When the relay froze for 2.5 s, they lost two or three segments. That broke R2 and B3 of [the promises](../docs/promises.md).
 
 **Cause.** A newcomer starts with little in hand, and gains only by what it is sent above the base's rate. A full relay has little to spare.
-Its children in the mesh share the upload too: in one run they got 163 kB/s for 25 s, while the sockets got 169 of the 250 that five bases need. Why their share fell so slowly has not been traced.
+Its children in the mesh share the upload too: in one run they got 163 kB/s for 25 s, while the sockets got 169 of the 250 that five bases need.
+The plan counted a child only once it had taken a base, and the port has only what the mesh leaves. So a child that was starved, or had lost its socket, gave its part to the mesh, and the relay could take that for a strain.
 
 **Mend.** A viewer that has just been given a place shows no picture until it holds 4 s of the base, or half of a shorter delay. It begins with the segment that is due that much later, which even a slow
 relay can send in time. Only with all later ones whole does it go back for earlier ones, newest first, so a quick relay still gives a quick picture. After a delay it takes any start, as before.
+
+The mesh also makes way for a child from when it is given a place, until it is found idle. On real sockets, with ten children in the mesh and five viewers at once, the mesh kept about 163 kB/s in two runs of four,
+and the relay gave up a place. With the mend it had about 50 from the second second on, and nobody skipped, in five runs of five.
 
 Simulated, from arrival, at ten phases of a segment. The losses are of 30 silences of 2.5 s, in the first 3 s after the picture.
 
@@ -24,6 +28,7 @@ Simulated, from arrival, at ten phases of a segment. The losses are of 30 silenc
 
 Fetching simply the newest first left holes as new segments came, and at 1.15 the picture took over 9 s once it waited for those.
 
-**Tests.** `TestNewcomersToAFullRelayLoseNothingByAShortSilence`, `TestAViewersFirstPictureFromARelayComesWithEnoughInHandForAShortSilence`. Their relay has no children in the mesh.
+**Tests.** `TestNewcomersToAFullRelayLoseNothingByAShortSilence`, `TestAViewersFirstPictureFromARelayComesWithEnoughInHandForAShortSilence`. `TestTheMeshMakesWayForChildrenWhoHaveYetToTakeABase` has the plan.
 
-**Cost.** A first picture from a relay comes up to 1.5 s later.
+**Cost.** A first picture from a relay comes up to 1.5 s later. Of those 25 viewers two waited about 10 s for it, having begun again on a new socket.
+Strangers who keep asking for places, and take nothing, can hold a relay's gift to the mesh to its tenth.

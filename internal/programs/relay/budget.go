@@ -29,6 +29,7 @@ type demand struct {
 	format   stream.Format
 	layers   int     // that the relay fetches: only the base, while the mesh is short of that
 	children int     // who are using their places
+	starting int     // who have had no time to, and would get nothing if the mesh kept their part
 	hls      float64 // bytes a second
 }
 
@@ -54,6 +55,6 @@ func divide(upload float64, cores int, d demand) plan {
 	for p.layers < d.layers && taken(p.layers+1) <= port {
 		p.layers++
 	}
-	p.mesh = min(upload-min(taken(p.layers), port), port)
+	p.mesh = min(upload-min(taken(p.layers)+float64(d.starting)*cost(1), port), port)
 	return p
 }

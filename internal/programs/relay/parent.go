@@ -58,11 +58,12 @@ type parent struct {
 	served int64
 	timely map[uint32]mesh.Time // since when each base has been whole, if before it was ripe, until it is due
 
-	bases   int         // how many have been whole here, with a backlog as one
-	counted mesh.Time   // when that last rose
-	base    stream.Mark // the latest
-	baseLen int
-	taking  int // children who are using their places
+	bases    int         // how many have been whole here, with a backlog as one
+	counted  mesh.Time   // when that last rose
+	base     stream.Mark // the latest
+	baseLen  int
+	taking   int // children who are using their places
+	starting int // and who are not, but are not yet idle either
 
 	request wire.Request
 	head    []byte
@@ -74,6 +75,12 @@ func newParent(net sockets, s *source, self mesh.Addr) *parent {
 		children: map[mesh.Addr]*child{}, early: map[mesh.Addr]mesh.Time{},
 		caps: map[uint32]int{}, probes: rate.NewLimiter(probeRate, probeRate),
 	}
+}
+
+// demand adds the children's part to the rest.
+func (p *parent) demand(d demand) demand {
+	d.children, d.starting = p.taking, p.starting
+	return d
 }
 
 func (p *parent) follow(plan plan) {
@@ -309,7 +316,7 @@ func (p *parent) countBase(now mesh.Time, slot *serving.Slot) {
 
 // reviewUse counts the children who take the stream, and drops the idle for those who wait.
 func (p *parent) reviewUse(now mesh.Time) {
-	p.taking = 0
+	p.taking, p.starting = 0, 0
 	for _, c := range p.children {
 		before := c.use.left
 		idle := c.use.review(now, p.bases, p.baseLen, p.net.Backlog(c.addr))
@@ -321,6 +328,8 @@ func (p *parent) reviewUse(now mesh.Time) {
 			p.drop(c.addr)
 		} else if c.use.taking {
 			p.taking++
+		} else if !idle {
+			p.starting++
 		}
 	}
 }

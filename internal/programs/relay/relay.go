@@ -176,8 +176,7 @@ func (r *Relay) replan(ctx context.Context) {
 			if m := r.source.cache.Newest(); m != nil {
 				d.format = m.Format
 			}
-			d.children = r.parent.taking
-			p = divide(r.upload, runtime.GOMAXPROCS(0), d)
+			p = divide(r.upload, runtime.GOMAXPROCS(0), r.parent.demand(d))
 			r.parent.follow(p)
 		})
 		if len(d.format.Ladder) > 0 {

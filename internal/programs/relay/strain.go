@@ -21,6 +21,8 @@ const (
 	// purpose, so never fewer than one in mostShrink of those that it was said to have.
 	strainMargin = 0.9
 	mostShrink   = 8
+	// Under both of those limits, it goes by a link that carries steadyShare of the most that it has served. Less may be a passing dip.
+	steadyShare = 0.75
 	// After strainMemory it tries one place more in regainStep, for each delay. Trying too many costs
 	// everyone, so that is slow.
 	strainMemory = time.Minute
@@ -33,6 +35,8 @@ const (
 // Children can feign that. So if any keeps up, and under half of the upload was drawn, the others speak only for themselves.
 type strain struct {
 	all, wanting ceiling // for every source, and for those that went without
+	few          ceiling // for those too, where it is under the least that the others can be
+	proven       int     // the most children who have had a base at once, if there are still as many
 	said         int     // places, by the operator's word
 	past         uint32  // the last segment that was shared among too many, and so says nothing of those who are left
 	slow         uint32  // the last that was judged before it was due
@@ -57,9 +61,14 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot, offered time.Duration,
 		return
 	}
 	var sent int64
-	short, votes := 0, map[mesh.Source]int{}
+	short, sound, votes := 0, 0, map[mesh.Source]int{}
 	for c := range p.places.held.All {
 		left, whole := p.took(c, slot)
+		if due {
+			if c.use.sound = whole; whole {
+				sound++
+			}
+		}
 		switch sent += left; {
 		case !c.use.taking || due && now-s.began(c) < f.Delay+f.Segment || !due && !whole && !c.use.losing:
 		case !whole && now-c.use.flowed >= offered/2: // it may be cut off: a strained link still carries something
@@ -73,18 +82,43 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot, offered time.Duration,
 	}
 	voters := len(votes)
 	maps.DeleteFunc(votes, func(_ mesh.Source, v int) bool { return v <= 0 })
+	steady := 2*min(s.carried[0], s.carried[1]) > slices.Max(s.carried[:]) // or the link has only paused
+	if s.proven = min(max(s.proven, sound), p.places.held.Len()); !due && steady && len(votes) == voters && voters > 1 {
+		p.crowded(now, short)
+	}
 	switch s.slow = max(s.slow, slot.Seq); {
 	case short < leastShort || 2*len(votes) <= voters:
 		if due {
 			s.all.ease(now, f.Delay, p.places.held.Len())
 			s.wanting.ease(now, f.Delay, p.places.held.Len())
+			s.few.ease(now, f.Delay, p.places.held.Len())
 		}
 	case due:
 		p.shrink(now, float64(sent)/float64(max(slot.Bytes(baseOf(slot)), 1)))
 		s.all.among = 0 // viewers have skipped, whatever the link may seem to carry
-	case 2*min(s.carried[0], s.carried[1]) > slices.Max(s.carried[:]): // or the link has only paused
+	case steady:
 		p.shrink(now, (s.carried[0]+s.carried[1])/2) // since they are still busy with earlier ones
 	}
+}
+
+// crowded takes how many children go without, when no source keeps up. If the link carries what it did, there are
+// too many of them, however few that is. They may be feigning, so this binds only themselves.
+func (p *parent) crowded(now mesh.Time, short int) {
+	s, held := &p.strain, p.places.bySeniority()
+	carried := (s.carried[0] + s.carried[1]) / 2
+	served := max(int(strainMargin*carried), min(int(carried), s.proven, leastShort)) // among so few, a margin would be a whole place
+	switch {
+	case served < 1 || served >= min(len(held), ceiling{places: leastShort}.of(s.said)) || carried < steadyShare*float64(s.proven):
+		return
+	case short < leastShort && (short < len(held) || slices.ContainsFunc(held[:served], func(c *child) bool { return !c.use.sound })):
+		return // each may have a bad link of its own
+	}
+	for _, c := range held {
+		if !p.keepsUp(now, c, c.seated) {
+			p.places.wanted.Add(now, c.source, wantMemory, wantMemory)
+		}
+	}
+	s.few, s.past = ceiling{places: served, raise: now + strainMemory}, p.source.cache.Newest().Seq
 }
 
 // began returns since when a child could have had the base's rate.
@@ -195,6 +229,9 @@ func (c ceiling) of(said int) int {
 func (s *strain) limit(p plan) (_ plan, wanting int) {
 	s.said = p.most
 	most, wanting := s.all.of(p.most), s.wanting.of(p.most)
+	if s.few.places > 0 {
+		wanting = min(wanting, s.few.places)
+	}
 	if min(most, wanting) < p.most {
 		p.places, p.most, p.layers = min(p.places, most), most, 1
 	}

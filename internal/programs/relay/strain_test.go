@@ -57,11 +57,8 @@ func TestAStrainOfThreeViewersOrUnderAnEighthOfThePlacesCostsTheFirstNothing(t *
 	for name, k := range map[string]struct {
 		said, link  float64
 		first, more int
-	}{"three": {10, 2.5, 2, 1}, "an eighth": {200, 12, 10, 20}} {
+	}{"three": {10, 2.5, 2, 1}, "an eighth": {200, 12, 10, 20}, "two": {10, 1.5, 1, 1}, "four": {10, 3.5, 3, 1}} {
 		t.Run(name, func(t *testing.T) {
-			if known.Bug(t, "K28", `viewer 0 played`) {
-				return
-			}
 			c := newCrowd(1, k.said, k.link)
 			first := c.seat(k.first)
 			c.pass(10 * time.Second)
@@ -69,6 +66,73 @@ func TestAStrainOfThreeViewersOrUnderAnEighthOfThePlacesCostsTheFirstNothing(t *
 			c.pass(time.Minute)
 			lostNothing(t, "at the end", first)
 		})
+	}
+}
+
+// Only those who went without are held to so few places, and each newcomer takes its part of the link until it has.
+func TestASteadyStreamOfNewcomersToALinkOfUnderAnEighthCostsTheFirstNothing(t *testing.T) {
+	if known.Bug(t, "K28", `viewer \d+ played`) {
+		return
+	}
+	c := newCrowd(1, 200, 12)
+	first := c.seat(10)
+	c.pass(10 * time.Second)
+	for range 90 {
+		c.join()
+		c.pass(300 * time.Millisecond)
+	}
+	lostNothing(t, "at the end", first)
+}
+
+func TestALinkThatFallsUnderAnEighthForGoodStillServesItsFirstViewer(t *testing.T) {
+	if known.Bug(t, "K28", `viewer 0 played`) {
+		return
+	}
+	c := newCrowd(1, 200, 100)
+	first := c.seat(10)[:1]
+	c.pass(10 * time.Second)
+	c.link = 3 * format.Rate(1)
+	c.pass(time.Minute)
+	lostNothing(t, "at the end", first)
+}
+
+func TestALinkThatDipsToATricklePutsNobodyOutOfAnEighthOfThePlaces(t *testing.T) {
+	for dip := 3 * time.Second; dip < 12*time.Second; dip += 2 * time.Second {
+		c := newCrowd(uint64(dip), 200, 100)
+		c.seat(10)
+		c.pass(10 * time.Second)
+		link := c.link
+		c.link = 3 * format.Rate(1)
+		c.pass(dip)
+		if c.link = link; len(c.places.queue) > 0 {
+			t.Errorf("after %v, %d are queued", dip, len(c.places.queue))
+		}
+	}
+}
+
+func TestAViewerIsNotPutOutForAnotherWhoseOwnDownloadIsTooSlow(t *testing.T) {
+	c := newCrowd(1, 10, 100)
+	c.join().download = 0.8 * format.Rate(1)
+	c.pass(time.Second)
+	g := c.join()
+	c.pass(15 * time.Second)
+	download := g.download
+	g.download = 0.5 * format.Rate(1)
+	keepsPlaces(t, c, "in its dip", 5*time.Second)
+	g.download = download
+	c.pass(10 * time.Second)
+	lostNothing(t, "at the end", c.viewers[1:])
+}
+
+// The port has only what the mesh leaves. If that waited for a child to take a base, the child might never have one.
+func TestTheMeshMakesWayForChildrenWhoHaveYetToTakeABase(t *testing.T) {
+	c := newCrowd(1, 5, 0)
+	for range c.places.limit {
+		c.join()
+	}
+	c.pass(3 * time.Second)
+	if left := c.said - divide(c.said, 1, c.demand(demand{format: format, layers: 1})).mesh; left < 5*format.Rate(1) {
+		t.Errorf("the mesh leaves five children %.1f bases", left/format.Rate(1))
 	}
 }
 

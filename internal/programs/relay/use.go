@@ -25,13 +25,15 @@ type use struct {
 	gain     float64 // what left before that one, less the base for that time
 	losing   bool    // over the last two, it got less than the base
 
+	sound bool // it had the last base to fall due
+
 	flowed mesh.Time // when something last left for it, or nothing was waiting to
 	deaf   mesh.Time // when that was last over deafAfter ago
 	helped mesh.Time // when it last said that other parents feed it too
 }
 
 // begin notes that the child has been given a place.
-func (u *use) begin(bases int) { u.since, u.taking, u.losing = bases, false, false }
+func (u *use) begin(bases int) { u.since, u.taking, u.losing, u.sound = bases, false, false, false }
 
 // review takes the length of the latest base, and what has yet to leave for the child.
 func (u *use) review(now mesh.Time, bases, baseLen, backlog int) (idle bool) {
