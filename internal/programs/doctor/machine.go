@@ -3,20 +3,25 @@ package doctor
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/node"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/video/encode"
 	"layermesh/internal/video/ffmpeg"
+	"layermesh/internal/video/ingest"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/publish"
+	"layermesh/internal/video/store"
 )
 
 const (
@@ -65,7 +70,7 @@ func checkDisk(cfg origin.Config, free func(dir string) (float64, error)) Findin
 	if need := rate*float64(cfg.HistoryS) + spareDisk; err == nil && space < need {
 		return fail("%s has %.0f MB free", dir, space/1e6).so("Make that %.0f MB, or lower history_s.", need/1e6)
 	}
-	took, syncErr := timeSaving(dir, int(rate*format.Segment.Seconds()))
+	took, syncErr := trySaving(dir, format)
 	if err = cmp.Or(syncErr, err); err != nil {
 		return fail("%v", err).so("Run this with sudo, or set data to a folder that the origin can write.")
 	}
@@ -79,21 +84,38 @@ func judgeSaving(dir string, space float64, took, segment time.Duration) Finding
 	return ok("%s has %.1f GB free, and saves a segment in %v", dir, space/1e9, took)
 }
 
-// timeSaving returns the median time to write and sync a file.
-func timeSaving(dir string, bytes int) (time.Duration, error) {
+// trySaving times a broadcast in a folder of its own, which it then removes.
+func trySaving(dir string, format stream.Format) (time.Duration, error) {
+	dir, err := os.MkdirTemp(dir, "doctor-")
+	if err != nil {
+		return 0, err
+	}
+	var took time.Duration
+	disk, err := store.OpenDir(dir)
+	if err == nil {
+		took, err = timeSaving(disk, format)
+		err = cmp.Or(err, disk.Close())
+	}
+	return took, cmp.Or(err, os.RemoveAll(dir))
+}
+
+// timeSaving returns the median time that the origin's own code takes over a segment, with all its syncs.
+func timeSaving(disk store.FS, format stream.Format) (time.Duration, error) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) // any will do
+	format.Delay = format.Segment                                 // and so will any delay
+	now := node.Now()
+	p, err := publish.Open(now, publish.Config{Key: key, Name: "doctor", Format: format, New: true}, disk)
+	if err != nil {
+		return 0, err
+	}
 	var times []time.Duration
-	for range syncTrials {
+	layers := ingest.Synthetic(format, 0)
+	for i := range syncTrials {
 		began := time.Now()
-		f, err := os.CreateTemp(dir, "doctor-")
-		if err != nil {
+		if _, err := p.Publish(now, publish.Handover{ID: strconv.Itoa(i), Handed: now, Layers: layers}); err != nil {
 			return 0, err
 		}
-		_, err = f.Write(make([]byte, bytes))
-		err = cmp.Or(err, f.Sync())
-		times = append(times, time.Since(began))
-		if err := cmp.Or(err, f.Close(), os.Remove(f.Name())); err != nil {
-			return 0, err
-		}
+		times, now = append(times, time.Since(began)), now+format.Segment
 	}
 	slices.Sort(times)
 	return times[len(times)/2], nil

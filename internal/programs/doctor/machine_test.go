@@ -8,11 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/video/ffmpeg"
+	"layermesh/internal/video/publish"
+	"layermesh/internal/video/store"
 )
 
 func TestPorts(t *testing.T) {
@@ -75,6 +78,28 @@ func TestDisk(t *testing.T) {
 	cfg.Data = os.DevNull
 	want(t, checkDisk(cfg, holding(1e9)), Fail, "a folder that the origin can write")
 	want(t, judgeSaving(dir, 1e9, 300*time.Millisecond, time.Second), Fail, "local disk")
+}
+
+// slowDisk takes a while over each sync, of a file or of the folder.
+type slowDisk struct{ store.Mem }
+
+type slowFile struct{ store.File }
+
+const slowSync = 200 * time.Millisecond
+
+func (d *slowDisk) Sync() error { time.Sleep(slowSync); return d.Mem.Sync() }
+func (f slowFile) Sync() error  { time.Sleep(slowSync); return f.File.Sync() }
+
+func (d *slowDisk) Create(name string) (store.File, error) {
+	f, err := d.Mem.Create(name)
+	return slowFile{f}, err
+}
+
+func TestADiskIsTimedOverEverySyncOfASave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		format := publish.WithLadder(origin.DefaultConfig().Format())
+		want(t, judgeSaving("it", 1e9, must(timeSaving(&slowDisk{}, format)), format.Segment), Fail, "takes 800ms")
+	})
 }
 
 func TestFFmpeg(t *testing.T) {

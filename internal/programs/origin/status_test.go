@@ -51,3 +51,19 @@ func TestTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
 		}
 	})
 }
+
+func TestOverdueSegmentsAreNotOnAir(t *testing.T) {
+	format := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}
+	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
+	a := newAnnouncer(must(publish.Open(node.Now(), cfg, &store.Mem{})), quiet)
+	a.resume(&cache{})
+	for _, c := range []struct {
+		age  time.Duration
+		want dashboard.Status
+	}{{10 * time.Minute, dashboard.Recovering}, {0, dashboard.OnAir}} {
+		must(a.publish(publish.Handover{ID: c.age.String(), Handed: node.Now() - c.age, Layers: [][]byte{{1}}}))
+		if got := a.condition().status; got != c.want {
+			t.Errorf("after a segment that was %v old, the status is %s", c.age, got)
+		}
+	}
+}

@@ -264,6 +264,7 @@ func statusOf(err error) int {
 func (f *Feed) Run(ctx context.Context) error {
 	var warned time.Time
 	var repeating bool
+	var pace pace
 	if len(f.kept) > 0 {
 		_ = f.check(ctx) // an earlier run's cannot wait for the first new segment, which asks again
 	}
@@ -272,8 +273,10 @@ func (f *Feed) Run(ctx context.Context) error {
 		if !ok {
 			return ctx.Err()
 		}
+		began := time.Now()
 		ack, err := f.put(ctx, s)
 		status, retry := statusOf(err), Passing(err)
+		pace.note(began, err)
 		leftover := s.Feed != f.name // no refusal of it says anything of this run's
 		if err != nil && !retry && status != http.StatusGone && !leftover {
 			return err
@@ -304,6 +307,7 @@ func (f *Feed) Run(ctx context.Context) error {
 			}
 		} else {
 			f.update(func() { f.queue = slices.Delete(f.queue, 0, 1) })
+			f.catchUp(&pace)
 		}
 	}
 }

@@ -1,0 +1,49 @@
+package ingest
+
+import (
+	"net/http"
+	"slices"
+	"time"
+)
+
+// Segments are numbered in order, so each waits for all before it. On a slow line, or an origin's slow disk,
+// a queue drains slowly or never, and meanwhile every segment comes too late for anyone to see.
+
+// pace is how handing over has been going.
+type pace struct {
+	took   [3]time.Duration // the last segments: enough that a stall or two does not decide
+	away   bool             // the origin did not take the last attempt, and it was not for being early
+	back   time.Time        // when it last returned
+	warned time.Time
+}
+
+// note takes the outcome of an attempt that has just ended.
+func (p *pace) note(began time.Time, err error) {
+	if p.away {
+		p.back = began
+	}
+	if p.away = Passing(err) && statusOf(err) != http.StatusTooManyRequests; !Passing(err) {
+		copy(p.took[1:], p.took[:])
+		p.took[0] = time.Since(began)
+	}
+}
+
+// catchUp drops all that wait but the newest, if that would otherwise lose over half its time to spread. None of them may have been tried.
+// Those that were made while the origin was away are owed to it, so they go first.
+func (f *Feed) catchUp(p *pace) {
+	r, known := parseReceipt(f.receipt)
+	each, dropped := slices.Min(p.took[:]), 0
+	f.update(func() {
+		n := len(f.queue)
+		if !f.Live || !known || n < 2 || time.Duration(n)*each <= r.format.Delay/2 || !f.queue[0].Ready.After(p.back) {
+			return
+		}
+		// It takes the first one's index, so that the last receipt still vouches for the next number.
+		f.queue[n-1].Index, f.next = f.queue[0].Index, f.queue[0].Index+1
+		f.queue, dropped = slices.Delete(f.queue, 0, n-1), n-1
+	})
+	if dropped > 0 && time.Since(p.warned) > warnEvery {
+		f.log.Warn("dropped video to get back to live; the origin's disk, or the line to it, is too slow", "segments", dropped, "each_takes", each.Round(time.Millisecond))
+		p.warned = time.Now()
+	}
+}

@@ -1,0 +1,33 @@
+# num-22: overdue segments queued ahead of live ones, and the origin said on_air
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** With real processes, and the origin's syncs delayed or the encoder's line limited, nobody had a picture while `/healthz` said `on_air`. `doctor` passed the 200 ms disk.
+
+| case, one run each | before | now |
+| --- | --- | --- |
+| Each sync takes 300 ms | 25 pictures, and then none | The picture goes on, with 3 s dropped in every 18, and both logs warn |
+| Each takes 200 ms, and the origin is down for 30 s | Dark for 99 s after its return | 32 s |
+| 2.7 Mbps on a line of 4, and the same outage | 51 s | 29 s |
+| A fast disk and line, and the same outage | 1 s | 1 s, and nothing is dropped |
+
+**Cause.** Segments are numbered in order, so each waits for all before it. While the encoder handed over a backlog, new segments joined it and grew overdue in their turn.
+If one takes a share *c* of its length, that lasts for the outage times *c* / (1 − *c*), and for ever from *c* = 1. The [record](num-4.md) had made a save four syncs, from two.
+Any announcement counted as on air, and `doctor` timed one sync.
+
+**Mend.**
+
+- If the newest segment would wait for over half the delay, by the quickest of the last three, `encode` drops the others that wait. It never drops one that it has tried, or that was made before the origin's return.
+  The newest takes the first one's index. So to the origin this is a pause of the feed: no number is passed over, and the last receipt is still the next segment's own.
+- Only a segment that is announced before it is due counts as `on_air`. While only overdue ones come, the status is `recovering`. A save that takes longer than a segment is logged.
+- `doctor` times the publisher itself.
+
+**Tests.** `TestAnOriginThatCannotKeepUpStillGetsMostSegmentsInTime`, `TestAfterAnOutageOnlyItsOwnSegmentsComeBeforeLiveOnes`, `TestAFeedThatIsSoonLiveAgainDropsNothing`,
+`TestOverdueSegmentsAreNotOnAir`, `TestADiskIsTimedOverEverySyncOfASave`.
+
+**Cost.** Video that was made while the origin was up, but far behind, may get no number. Nearly all of it would have been overdue. `doctor` now fails a disk whose syncs take over a sixteenth of a segment.
+A disk with syncs of a quarter to a half of a segment loses some video, where it lost none at f5c650e. Neither of the two new syncs can go: with the record not synced, a power cut and deleted segments would forget a number.
+
+**Open.** The outage's own segments still go first, so the dark lasts for the outage times *c*, and then a delay. `TestASlowOriginIsLiveAgainWithinADelayOfItsReturn` is expected to fail.
+[O12](../docs/promises.md) gives each of them a number, B4 puts that before any later one, and O1 has each carried and synced. So this cannot be mended while all three stand.
+To give up O12 for segments that are overdue would mend it, and is the removal of one condition in `catchUp`.
