@@ -13,5 +13,6 @@
 **Tests.** `TestALostDiskAndEncoderLeaveNoGap`, `TestALostDiskWithNoAudienceLeavesNoGap` and `TestAStandbyThatHasGoneCostsNoGapWithOnlyViewers` are expected to fail.
 
 **Cost.** The last two are new. A lost disk used to leave no gap on the encoder's word alone, and [could reuse numbers](num-5.md). Now that takes a lone tracker's word too, or a very short outage.
-That reuse takes a second encoder. A broadcast that only ever has one pays the gap for nothing, but an origin with no disk cannot know that.
+That reuse takes a second encoder. A broadcast that only ever has one pays the gap for nothing, but an origin with no disk cannot know that, and [no receipt can tell it](one-rule-for-signing.md#why-a-lone-encoders-receipt-cannot-spare-a-long-outage-its-gap).
+An outage of under 4 s no longer needs a viewer (`TestAShortOutageCostsNoGapWithNoAudience`).
 With a gap, what the encoder made during the outage is dropped.

@@ -155,7 +155,7 @@ func (s *Seeder) Shown() (shown []*stream.Manifest) {
 	return shown
 }
 
-// Vouched returns the furthest manifest that a tracker has shown, or nil.
+// Vouched returns the furthest manifest that a tracker has shown as the last that it was sent, or nil.
 func (s *Seeder) Vouched() *stream.Manifest { return s.vouched }
 
 // Stats returns a summary.
@@ -164,8 +164,8 @@ func (s *Seeder) Stats() Stats { return Stats{len(s.server.Children()), s.server
 // Receive implements [mesh.Machine].
 func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if from < mesh.FirstViewer {
-		if wire.KindOf(f) == wire.KindPiece {
-			if m := s.noteManifest(f.Body); m != nil && (s.vouched == nil || m.Seq > s.vouched.Seq) {
+		if piece := (wire.Piece{}); piece.Decode(f) == nil {
+			if m := s.noteManifest(f.Body); m != nil && m.Seq == piece.Seq && (s.vouched == nil || m.Seq > s.vouched.Seq) {
 				s.vouched = m
 			}
 		}

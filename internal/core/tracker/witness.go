@@ -11,6 +11,7 @@ import (
 type witness struct {
 	stream stream.Identity
 	held   *stream.Manifest
+	behind func() bool
 }
 
 // receive takes a frame from the origin: a manifest to keep, or a Subscribe that asks for it.
@@ -22,6 +23,9 @@ func (w *witness) receive(net mesh.Network, f mesh.Frame) {
 		}
 	case kind == wire.KindSubscribe && w.held != nil:
 		piece := wire.Piece{Ref: wire.Ref{Seq: w.held.Seq}}
+		if w.behind != nil && w.behind() {
+			piece.Seq = 0 // the broadcast got this far, and perhaps further
+		}
 		net.Send(mesh.Origin, mesh.Frame{Head: piece.Append(nil), Body: w.held.Raw})
 	}
 }

@@ -182,7 +182,7 @@ func (s *Server) watch() {
 			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
 		}
 		s.seeding.measure(&snap)
-		s.seeding.askTrackers()
+		s.seeding.askTrackers(c.whole)
 		s.dashboard.Record(snap)
 
 		switch {

@@ -173,3 +173,25 @@ func TestManifestsNameTheSameClockAsTheTrackers(t *testing.T) {
 		t.Errorf("a manifest names clock %x, and the trackers %x", got, node.ClockName())
 	}
 }
+
+// One that was away for the last segments would otherwise vouch for an earlier one, for as long as the pause lasted.
+func TestATrackerThatReturnsInAPauseIsSentTheNewestManifest(t *testing.T) {
+	cfg, begin := sharedTracker(t)
+	origin := start(t, cfg, true)
+	last := must(origin.put(t, 0))
+	time.Sleep(cfg.Format().Delay) // for whatever was waiting for its socket to be dropped
+	begin(origin)
+	for limit := time.Now().Add(30 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		var held uint32
+		origin.seeding.loop.Do(func(mesh.Time) {
+			if m := origin.seeding.seeder.Vouched(); m != nil {
+				held = m.Seq
+			}
+		})
+		if held == last.Seq {
+			return
+		} else if time.Now().After(limit) {
+			t.Fatalf("the tracker vouches for %d, not %d", held, last.Seq)
+		}
+	}
+}

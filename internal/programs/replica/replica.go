@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/tracker"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
@@ -20,8 +21,13 @@ import (
 	"layermesh/internal/programs/web"
 )
 
-// originSilence is how long without a ping counts as the origin's absence. It sends one every second.
-const originSilence = 5 * time.Second
+const (
+	// originSilence is how long without a ping counts as the origin's absence. It sends one every second.
+	originSilence = 5 * time.Second
+	// A replica looks at its clock every pulse. If longestStall passes between two looks, it has been frozen.
+	pulse        = 200 * time.Millisecond
+	longestStall = time.Second
+)
 
 // Replica is a tracker's web service: its sockets, the player page and /healthz.
 type Replica struct {
@@ -41,7 +47,9 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 		r.board.Addresses = link.Trackers
 		r.board.HelloRate = tracker.HelloRate(upload)
 		cfg := tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Replica: true, Time: r.machine.time, Clock: func() uint32 { return r.machine.name }}
+		cfg.Behind = func() bool { return r.machine.behind }
 		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log}
+		r.beat(now)
 		r.board.OriginPing = r.machine.ping
 		r.board.Serve(&r.machine)
 	})
@@ -50,6 +58,12 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 	mux.HandleFunc("GET /healthz", r.health)
 	mux.HandleFunc("GET "+streamlink.ClockPath, func(w http.ResponseWriter, _ *http.Request) { r.tellTime(w, link.TagText()) })
 	return r
+}
+
+// beat goes on until the loop stops.
+func (r *Replica) beat(now mesh.Time) {
+	r.machine.look(now)
+	r.loop.After(pulse, r.beat)
 }
 
 // tellTime answers with the stream's tag, and the latest that its clock can show, in milliseconds.
@@ -89,9 +103,23 @@ type machine struct {
 	name  uint32    // of that clock
 	heard mesh.Time // when it last learned the time
 	timed bool      // on the origin's present socket
+
+	// While it is frozen the origin may give up on it, or die with manifests unread. What was left in the
+	// socket proves nothing, so it is behind until a manifest follows a ping that was sent after it woke.
+	looked, woke    mesh.Time
+	behind, drained bool
+}
+
+func (m *machine) look(now mesh.Time) {
+	if m.looked != 0 && now-m.looked > longestStall {
+		m.woke, m.behind, m.drained = now, true, false
+	}
+	m.looked = now
 }
 
 func (m *machine) ping(now mesh.Time, p transport.Ping) {
+	m.look(now)
+	m.drained = m.drained || p.Since >= m.woke
 	if m.Announce(p.Newest); p.Since == 0 {
 		m.timed = false
 		return
@@ -109,7 +137,8 @@ func (m *machine) time(now mesh.Time) (earliest, latest mesh.Time) {
 }
 
 func (m *machine) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
-	if m.clock.Known() {
+	if m.look(now); m.clock.Known() {
 		m.Tracker.Receive(now, from, f)
+		m.behind = m.behind && !(m.drained && from == mesh.Origin && wire.KindOf(f) == wire.KindPiece)
 	}
 }

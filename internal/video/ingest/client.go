@@ -123,6 +123,7 @@ type extras struct {
 	keeps    bool      // the segments before this one can be handed over again
 	resumes  bool      // the receipt is an earlier run's, which tried no other segment after it
 	leftover bool      // the segment is not the feed's next, and is only for the broadcast that gave the receipt
+	standby  bool      // the segment is not to be taken, so nothing of this feed's can have been since it was last turned away
 	clock    mesh.Time // the broadcast's, or 0
 }
 
@@ -131,7 +132,7 @@ func (more extras) header(receipt string) http.Header {
 	if more.clock != 0 {
 		header.Set(clockHeader, strconv.FormatInt(more.clock.Milliseconds(), 10))
 	}
-	for name, yes := range map[string]bool{keepsHeader: more.keeps, resumesHeader: more.resumes, leftoverHeader: more.leftover} {
+	for name, yes := range map[string]bool{keepsHeader: more.keeps, resumesHeader: more.resumes, leftoverHeader: more.leftover, standbyHeader: more.standby} {
 		if yes {
 			header.Set(name, "yes")
 		}

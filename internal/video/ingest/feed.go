@@ -56,6 +56,7 @@ type Feed struct {
 	memory       *memory
 	resumes      bool // the receipt is an earlier run's
 	down         bool // it is settled, and the origin could not be dialled
+	standby      bool // it has been turned away, and not invited since
 
 	mu     sync.Mutex
 	queue  []Segment
@@ -68,6 +69,7 @@ type holdings struct {
 	receipt string
 	settled bool   // no segment can have been signed since the receipt,
 	tried   *kept  // unless it is this one
+	tries   tries  // up to that one
 	kept    []kept // those that were acknowledged, oldest first
 }
 
@@ -190,6 +192,7 @@ func (f *Feed) try(s Segment) bool {
 	default:
 		f.settled, f.tried = false, nil
 	}
+	f.tries.Count++
 	return true
 }
 
@@ -204,7 +207,7 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 	if f.try(s) {
 		f.memory.save(f.holdings)
 	}
-	more := extras{keeps: f.expire(), resumes: f.resumes && f.settled, leftover: s.Feed != f.name, clock: f.clock()}
+	more := extras{keeps: f.expire(), resumes: f.resumes && f.settled, leftover: s.Feed != f.name, standby: f.standby, clock: f.clock()}
 	sent := node.Now()
 	ack, err := f.client.put(ctx, s, f.receipt, more)
 	failed, ok := errors.AsType[*net.OpError](err)
@@ -212,17 +215,25 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 		f.tried = nil
 		f.memory.post(f.holdings)
 	}
-	if statusOf(err) == http.StatusPreconditionFailed {
-		if err = f.restore(ctx); err == nil {
-			more.keeps, more.clock = false, f.clock()
-			ack, err = f.client.put(ctx, s, f.receipt, more)
+	for {
+		if status := statusOf(err); status == http.StatusPreconditionRequired && more.standby {
+			f.standby, more.standby = false, false
+		} else if status != http.StatusPreconditionFailed || !more.keeps {
+			break
+		} else if err = f.restore(ctx); err != nil {
+			break
+		} else {
+			more.keeps = false
 		}
+		more.clock, sent = f.clock(), node.Now()
+		ack, err = f.client.put(ctx, s, f.receipt, more)
 	}
 	if err != nil {
+		f.standby = f.standby || statusOf(err) == http.StatusGone && !more.leftover
 		return ack, err
 	}
 	f.setClock(time.Duration(ack.NowMs)*time.Millisecond, node.Now()-sent)
-	f.receipt, f.settled, f.tried, f.resumes = ack.Receipt, true, nil, more.leftover
+	f.receipt, f.settled, f.tried, f.resumes, f.standby = ack.Receipt, true, nil, more.leftover, false
 	f.keep(kept{Segment: s, sum: digest(s.id(), s.Layers...), receipt: ack.Receipt})
 	f.memory.post(f.holdings)
 	if f.Acked != nil {

@@ -28,6 +28,7 @@ const (
 	resumesHeader  = "Layermesh-Resumes"
 	keepsHeader    = "Layermesh-Keeps"
 	leftoverHeader = "Layermesh-Leftover"
+	standbyHeader  = "Layermesh-Standby"
 )
 
 // description answers a GET of Path.

@@ -35,8 +35,8 @@ const (
 	// staleFile is its name once it could not be brought up to date. A full disk allows that much.
 	staleFile   = "stale.json"
 	segmentFile = "%016x.segment"
-	// diskPatience is how long a segment waits to be saved. If the list is too late for a crash, the next
-	// run is as an encoder that sat out a standby's turn, which the origin allows for.
+	// diskPatience is how long a segment waits to be saved. If the list is too late for a crash, the
+	// [tally] says so, and the next run's receipt shows only that the broadcast got that far.
 	diskPatience = 50 * time.Millisecond
 	// lastPatience is how long a disk that hangs may keep the encoder from ending.
 	lastPatience = 2 * time.Second
@@ -46,6 +46,7 @@ const (
 type list struct {
 	Receipt string
 	Settled bool
+	Tries   tries
 	Tried   *listed `json:",omitempty"`
 	Kept    []listed
 }
@@ -93,7 +94,7 @@ func recall(disk store.FS) (h holdings) {
 	} else if _, ok := parseReceipt(l.Receipt); !ok {
 		return h
 	}
-	h.receipt, h.settled = l.Receipt, l.Settled && missing == nil
+	h.receipt, h.settled, h.tries = l.Receipt, l.Settled && missing == nil, l.Tries
 	if h.settled && l.Tried != nil {
 		h.tried = l.Tried.read(disk)
 		h.settled = h.tried != nil
@@ -117,7 +118,7 @@ func (f *Feed) Remember(dir string) (done func()) {
 			break
 		}
 		if disk, err := store.OpenDir(path); err == nil {
-			free = append(free, disk)
+			free = append(free, folder{disk, path})
 		} else if !errors.Is(err, store.ErrLocked) {
 			f.log.Warn(cannotKeep, "error", err)
 			break
@@ -127,6 +128,12 @@ func (f *Feed) Remember(dir string) (done func()) {
 		return func() {}
 	}
 	return f.inherit(free)
+}
+
+// folder is a disk that has a path, by which its tally is found.
+type folder struct {
+	store.FS
+	path string
 }
 
 const cannotKeep = "cannot keep segments and receipts, which an origin that loses its disk would need; choose another folder with --receipts"
@@ -151,11 +158,21 @@ func (f *Feed) inherit(disks []store.FS) (done func()) {
 	for _, k := range slices.CompactFunc(all, func(a, b kept) bool { return a.sum == b.sum }) {
 		f.keep(k) // whether it is due is for the origin to say, since this machine's clock may have been set
 	}
+	count := tally{tries: tries{Series: f.name}}
+	if dir, ok := own.(folder); ok {
+		count = openTally(dir.path)
+	}
+	if !f.tries.covers(count.tries) {
+		f.settled, f.tried, f.tries = false, nil, count.tries
+	}
 	if f.tried != nil {
 		f.queue = append(f.queue, f.tried.Segment)
 	}
 
 	release := func(disk store.FS) {
+		if dir, ok := disk.(folder); ok {
+			disk = dir.FS
+		}
 		if c, ok := disk.(io.Closer); ok {
 			c.Close()
 		}
@@ -165,7 +182,7 @@ func (f *Feed) inherit(disks []store.FS) (done func()) {
 			release(disk)
 		}
 	}
-	f.memory = &memory{disk: own, latest: make(chan note, 1)}
+	f.memory = &memory{disk: own, tally: count, latest: make(chan note, 1)}
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
@@ -174,6 +191,7 @@ func (f *Feed) inherit(disks []store.FS) (done func()) {
 	}()
 	return func() {
 		close(f.memory.latest)
+		f.memory.tally.file.Close()
 		select {
 		case <-ended:
 		case <-time.After(lastPatience):
@@ -184,6 +202,7 @@ func (f *Feed) inherit(disks []store.FS) (done func()) {
 // memory keeps a feed's holdings on a disk. A nil one keeps nothing.
 type memory struct {
 	disk   store.FS
+	tally  tally
 	latest chan note // the disk is given only the last that it has not begun
 }
 
@@ -208,13 +227,14 @@ func (m *memory) post(h holdings) (saved <-chan struct{}) {
 	return n.saved
 }
 
-// save waits for that too, but not for long: the broadcast comes first.
+// save comes before a try. It waits for the disk too, but not for long: the broadcast comes first.
 func (m *memory) save(h holdings) {
 	if m != nil {
 		select {
 		case <-m.post(h):
 		case <-time.After(diskPatience):
 		}
+		m.tally.set(h.tries)
 	}
 }
 
@@ -231,7 +251,7 @@ func (m *memory) run(log *slog.Logger) {
 
 // write begins with the list, which must not say for a moment longer than need be that nothing is in flight.
 func (m *memory) write(h holdings) error {
-	l := list{Receipt: h.receipt, Settled: h.settled}
+	l := list{Receipt: h.receipt, Settled: h.settled, Tries: h.tries}
 	for _, k := range h.kept {
 		l.Kept = append(l.Kept, k.listed())
 	}

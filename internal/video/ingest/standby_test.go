@@ -1,11 +1,13 @@
 package ingest
 
 import (
+	"io"
 	"net/http"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/video/publish"
 )
 
 // As TestARequestThatWasHeldUpDoesNotMoveTheTimetable, but the first request out of a frozen
@@ -33,5 +35,77 @@ func TestStandbysHeldUpRequestDoesNotMoveTheTimetable(t *testing.T) {
 	}
 	if step := due[1] - due[0]; step > f.Segment.Milliseconds()+1 {
 		t.Fatalf("two segments that were ready together are due %d ms apart", step)
+	}
+}
+
+// The disk is lost as a standby is trying a segment. Only one that has not been invited clears the main encoder's receipt of doubt.
+func TestAStandbyShowsWhetherItCanHaveHadATurn(t *testing.T) {
+	slow := stream.Format{Segment: time.Minute, Delay: time.Hour, Ladder: []int{1}}
+	for name, c := range map[string]struct {
+		answers  int // that the standby gets once the floor is free
+		signed   uint32
+		disputed bool
+	}{
+		"its invitation is lost":   {0, 3, false},
+		"its first answer is lost": {1, 4, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, answers := origin(t, "final", slow, true), -1
+			client := clientOf(nil)
+			client.HTTP.Transport = failing(func(r *http.Request) (*http.Response, error) {
+				resp, err := direct(h.ServeHTTP).RoundTrip(r)
+				if answers--; answers == -1 {
+					return nil, io.EOF
+				}
+				return resp, err
+			})
+			main, standby := NewFeed(client, quiet), NewFeed(client, quiet)
+			put := func(f *Feed, index int) (Ack, error) {
+				f.kept = nil
+				return f.put(t.Context(), Segment{f.name, index, time.Now().Add(-10 * time.Minute), [][]byte{nil}})
+			}
+			for i := range 3 {
+				put(main, i)
+				put(standby, i)
+			}
+			h.heard, answers = h.heard-publish.Floor(slow), c.answers
+			if _, err := put(standby, 3); err == nil || h.Saved() != c.signed {
+				t.Fatalf("%d segments were signed, and the standby was told %v", h.Saved(), err)
+			}
+
+			// The new origin can only repeat: it turns away the standby's segment, and finds that it has signed the other's.
+			var shown publish.Handover
+			h = origin(t, "final", slow, false)
+			h.Publish = func(handover publish.Handover) (publish.Receipt, error) {
+				if shown = handover; handover.Acked.Seq == 0 {
+					return publish.Receipt{}, publish.ErrStale
+				}
+				return publish.Receipt{Seq: handover.Acked.Seq + 1, Due: handover.Acked.Due + slow.Segment}, nil
+			}
+			for i := 3; i < 5; i++ {
+				put(standby, i)
+				if _, err := put(main, i); err != nil || shown.Contested != c.disputed {
+					t.Fatalf("segment %d got %v, and contested is %v", i, err, shown.Contested)
+				}
+			}
+		})
+	}
+}
+
+// The main encoder's last answer was lost, and then its standby had a turn, and has gone.
+func TestARepeatDoesNotHideAStandby(t *testing.T) {
+	slow := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}
+	h, shown := origin(t, "final", slow, false), publish.Handover{}
+	h.Publish = func(handover publish.Handover) (publish.Receipt, error) {
+		shown = handover
+		return publish.Receipt{Seq: handover.Acked.Seq + 1, Due: handover.Acked.Due + slow.Segment}, nil
+	}
+	last := receipt{tag: h.Stream.Tag(), place: publish.Receipt{Seq: 1, Due: time.Hour}, format: slow, next: digest("main/1"), standby: digest("standby")}
+	ack := Ack{Receipt: last.String()}
+	for i, doubted := range []bool{true, true, false} {
+		ack, _ = clientOf(h.ServeHTTP).Put(t.Context(), Segment{"main", i + 1, time.Now(), [][]byte{nil}}, ack.Receipt)
+		if shown.Contested != doubted {
+			t.Fatalf("with receipt %d, contested is %v", i+1, shown.Contested)
+		}
 	}
 }

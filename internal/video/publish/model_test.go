@@ -29,15 +29,16 @@ type made struct {
 
 // modelEncoder keeps the rules of docs/ingest.md.
 type modelEncoder struct {
-	filming, linked bool
-	tried, resumed  bool // a segment since acked; acked is an earlier run's
-	leftover        bool // the first in the queue is an earlier run's too
-	run             int
-	standby         int       // the other encoder's run, if acked names it
-	called          mesh.Time // when it last called on this origin
-	queue, kept     []made
-	acked, earlier  Receipt
-	ahead           time.Duration // the broadcast's clock, of true time, as of acked
+	filming, linked  bool
+	tried, resumed   bool // a segment since acked; acked is an earlier run's
+	leftover         bool // the first in the queue is an earlier run's too
+	waiting, stoodBy bool // it has been turned away, and not invited since; its first call on this origin said so
+	run              int
+	standby          int       // the other encoder's run, if acked names it
+	called           mesh.Time // when it last called on this origin
+	queue, kept      []made
+	acked, earlier   Receipt
+	ahead            time.Duration // the broadcast's clock, of true time, as of acked
 }
 
 // world is all that can befall a publisher. The model is a map from each number to its video.
@@ -47,27 +48,30 @@ type world struct {
 	cfg    Config
 	format stream.Format
 	story  []string
+	hasty  bool // each crash comes as one encoder takes over from the other, and answers are often lost
 
-	now          mesh.Time     // true time
-	ahead, most  time.Duration // the origin's clock is, and has ever been
-	disk         *store.Mem
-	images       []*store.Mem
-	origin       *Publisher
-	encoders     [2]modelEncoder
-	floor        int // the run that has it
-	heard        mesh.Time
-	given        [2]int           // the standby that this origin named in its last two receipts
-	last         Receipt          // and the last of those
-	tracker      *stream.Manifest // what a lone one holds
-	vouches      mesh.Time        // when it will show that
-	shows        map[mesh.Time][]*stream.Manifest
-	count        int
-	video        map[uint32]string
-	manifests    []*stream.Manifest
-	newest       *stream.Manifest
-	saved        uint32 // at the last start; it may have been due before it could be announced
-	swapped      bool   // the disk has been, since a new number was last given
-	image, wrong bool   // and for an image; the settings are wrong
+	now            mesh.Time     // true time
+	ahead, most    time.Duration // the origin's clock is, and has ever been
+	disk           *store.Mem
+	images         []*store.Mem
+	origin         *Publisher
+	encoders       [2]modelEncoder
+	floor          int // the run that has it
+	heard          mesh.Time
+	given          [2]int           // the standby that this origin named in its last two receipts
+	last           Receipt          // and the last of those
+	first          uint32           // the number in the first that gave an encoder the floor
+	tracker        *stream.Manifest // what a lone one holds
+	vouches        mesh.Time        // when it will show that
+	frozen, behind bool             // it is missing manifests; it knows that it may have
+	shows          map[mesh.Time][]*stream.Manifest
+	count          int
+	video          map[uint32]string
+	manifests      []*stream.Manifest
+	newest         *stream.Manifest
+	saved          uint32 // at the last start; it may have been due before it could be announced
+	swapped        bool   // the disk has been, since a new number was last given
+	image, wrong   bool   // and for an image; the settings are wrong
 }
 
 func (w *world) say(format string, args ...any) {
@@ -110,8 +114,8 @@ func (w *world) announce(seg stream.Segment) {
 	if w.newest == nil || seg.Seq > w.newest.Seq {
 		w.newest, w.most = seg.Manifest, max(w.most, w.ahead)
 	}
-	if w.cfg.Trackers && w.origin.Whole() && (w.tracker == nil || seg.Seq > w.tracker.Seq) {
-		w.tracker = seg.Manifest
+	if w.cfg.Trackers && !w.frozen && w.origin.Whole() && (w.tracker == nil || seg.Seq > w.tracker.Seq) {
+		w.tracker, w.behind = seg.Manifest, false
 	}
 }
 
@@ -121,7 +125,7 @@ func (w *world) open() {
 		w.fail("%v", err)
 	}
 	w.floor, w.ahead = 0, w.ahead+w.origin.Slow(w.clock())
-	w.saved, w.given, w.last = w.origin.Last().Seq, [2]int{}, Receipt{}
+	w.saved, w.given, w.last, w.first = w.origin.Last().Seq, [2]int{}, Receipt{}, 0
 	w.encoders[0].called, w.encoders[1].called = 0, 0
 	saved, _ := w.origin.Saved(w.clock())
 	for _, seg := range saved {
@@ -137,8 +141,11 @@ func (w *world) put(e *modelEncoder, h Handover) (Receipt, error) {
 		w.ahead += by
 		return Receipt{}, ErrListening
 	}
-	other, wait := w.other(e), Notice(w.format)
-	if h.Unheard = e.standby != 0 && (e.standby != other.run || other.called == 0); !h.Leftover {
+	wait := Notice(w.format)
+	if h.Unheard, h.Contested = w.doubts(e); !h.Leftover {
+		if e.called == 0 {
+			e.stoodBy = e.waiting
+		}
 		e.called = w.now
 	}
 	if w.given == [2]int{e.run, e.run} || cmp.Or(h.Acked, h.Earlier) == w.last {
@@ -150,6 +157,7 @@ func (w *world) put(e *modelEncoder, h Handover) (Receipt, error) {
 		}
 		return Receipt{}, ErrStale
 	}
+	e.waiting = e.waiting && h.Leftover // it is invited, and sends the segment again
 	if by := w.origin.Skew(w.clock(), h); by != 0 {
 		w.ahead += by
 		w.disk.Heal()
@@ -166,10 +174,10 @@ func (w *world) put(e *modelEncoder, h Handover) (Receipt, error) {
 		}
 	}
 	if !h.Leftover && (w.floor == e.run || err == nil) {
-		w.floor, w.heard = e.run, w.now
+		w.floor, w.heard, w.first = e.run, w.now, cmp.Or(w.first, r.Seq)
 	}
 	if err == nil && r.Seq > w.last.Seq {
-		w.given, w.last = [2]int{w.standby(e), w.given[0]}, r.Receipt
+		w.given, w.last = [2]int{w.standby(e, r.Receipt), w.given[0]}, r.Receipt
 	}
 	return r.Receipt, err
 }
@@ -181,8 +189,18 @@ func (w *world) other(e *modelEncoder) *modelEncoder {
 	return &w.encoders[0]
 }
 
+// doubts returns what the ingest makes of the standby that an encoder's receipt names.
+func (w *world) doubts(e *modelEncoder) (unheard, contested bool) {
+	other := w.other(e)
+	unheard = e.standby != 0 && (e.standby != other.run || other.called == 0)
+	return unheard, unheard || e.standby != 0 && !other.stoodBy
+}
+
 // standby returns the run that a receipt would name.
-func (w *world) standby(e *modelEncoder) int {
+func (w *world) standby(e *modelEncoder, r Receipt) int {
+	if _, contested := w.doubts(e); contested && r.Seq <= cmp.Or(w.first, r.Seq) {
+		return -1
+	}
 	if other := w.other(e); other.run != w.floor && w.now < other.called+Floor(w.format) {
 		return other.run
 	}
@@ -213,12 +231,13 @@ func (w *world) hand(e *modelEncoder) {
 			r, err = w.put(e, h)
 		}
 		switch {
-		case err == nil && w.rng.IntN(8) > 0: // or else the answer is lost
+		case err == nil && w.rng.IntN(8) > 0 && (!w.hasty || w.rng.IntN(3) > 0): // or else the answer is lost
 			s.place, e.acked, e.earlier, e.ahead = r, r, Receipt{}, w.ahead
-			e.tried, e.resumed, e.standby = false, e.leftover, w.standby(e)
+			e.tried, e.resumed, e.standby = false, e.leftover, w.standby(e, r)
 			e.kept = append(e.kept[max(len(e.kept)-3, 0):], s)
 		case errors.Is(err, ErrStale):
 			e.demote()
+			e.waiting = e.waiting || !e.leftover
 		default:
 			return
 		}
@@ -249,7 +268,11 @@ func (w *world) run(d time.Duration) {
 			}
 		}
 		if w.now == w.vouches && w.origin != nil && w.tracker != nil {
-			w.origin.Vouch(w.clock(), w.tracker)
+			if w.behind {
+				w.origin.Witness(w.clock(), w.tracker)
+			} else {
+				w.origin.Vouch(w.clock(), w.tracker)
+			}
 			w.ahead += w.origin.Slow(w.clock())
 		}
 		for _, i := range w.rng.Perm(2) {
@@ -266,7 +289,7 @@ func (w *world) run(d time.Duration) {
 
 // audience has the witnesses come after a start. It leaves the honest ones away only where the rule
 // claims to do without: the disk is no image, and the clock is not behind the broadcast's. A lone tracker
-// may be slow, or have restarted, but is not cut off while segments are signed.
+// may be slow, or have restarted or been frozen, but is not cut off while segments are signed.
 func (w *world) audience() {
 	clear(w.shows)
 	if w.vouches = w.now + tick + w.span(2*listenFor); w.rng.IntN(4) == 0 {
@@ -323,14 +346,34 @@ func (w *world) upsetEncoder() {
 		}
 	}
 	if w.count++; what >= 4 {
-		e.run, e.called = w.count+len(w.encoders), 0
+		e.run, e.called, e.waiting = w.count+len(w.encoders), 0, false
 	}
 	w.say("encoder %d has upset %d", i, what)
 }
 
+// failOver cuts off the encoder that has the floor, for about as long as its standby takes to get that. A lone tracker may be frozen meanwhile.
+func (w *world) failOver() {
+	for i := range w.encoders {
+		w.encoders[i].filming, w.encoders[i].linked = true, true
+	}
+	w.run(2*listenFor + w.span(time.Second))
+	e := &w.encoders[0]
+	if e.run != w.floor {
+		e = w.other(e)
+	}
+	w.say("run %d is cut off", e.run)
+	e.linked, w.frozen = false, w.rng.IntN(3) == 0
+	w.run(time.Second + w.span(2*time.Second))
+	e.linked, w.frozen, w.behind = true, false, w.behind || w.frozen
+}
+
 func (w *world) crash() {
-	w.disk.FailAfter(w.rng.IntN(24))
-	w.run(w.span(2 * time.Second))
+	if w.hasty {
+		w.failOver()
+	} else {
+		w.disk.FailAfter(w.rng.IntN(24))
+		w.run(w.span(2 * time.Second))
+	}
 	if w.disk.Heal(); w.rng.IntN(2) == 0 {
 		w.disk.PowerLoss(w.rng)
 	}
@@ -367,12 +410,16 @@ func (w *world) crash() {
 	w.audience()
 }
 
-func TestPublisherAgainstAModel(t *testing.T) {
+func TestPublisherAgainstAModel(t *testing.T) { model(t, *modelSeeds, false) }
+
+func TestFailoversAgainstAModel(t *testing.T) { model(t, *modelSeeds/2, true) }
+
+func model(t *testing.T, seeds int, hasty bool) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	format := stream.Format{Segment: second, Delay: 4 * second, Ladder: []int{400}}
-	for seed := range *modelSeeds {
+	for seed := range seeds {
 		w := &world{
-			T: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), cfg: Config{Key: key, Name: "final", Format: format, New: true, Trackers: seed%2 == 0}, format: format,
+			T: t, hasty: hasty, rng: rand.New(rand.NewPCG(uint64(seed), 0)), cfg: Config{Key: key, Name: "final", Format: format, New: true, Trackers: seed%2 == 0}, format: format,
 			now: time.Hour, disk: &store.Mem{}, video: map[uint32]string{}, shows: map[mesh.Time][]*stream.Manifest{},
 		}
 		w.say("seed %d", seed)

@@ -69,14 +69,15 @@ type Handover struct {
 	Ladder []int     // the rates that they were made for, if the encoder says
 	Acked  Receipt   // that of the segment which this encoder handed over just before
 
-	Earlier  Receipt       // in place of Acked, the last that it has of any other segment
-	Again    Receipt       // this very segment's, if it is one that was acknowledged
-	Format   stream.Format // that those receipts were given in, if they say
-	Skew     time.Duration // of the broadcast's clock ahead of the origin's, if the encoder has kept it
-	Resumed  bool          // Acked is from the encoder's disk, which may be as old as the origin's
-	Unheard  bool          // a standby was waiting when Acked was given, and has not called on this origin
-	Keeps    bool          // the encoder can hand over again what is not yet due
-	Leftover bool          // it is not the feed's next, but is kept from before, or was in flight when a run died
+	Earlier   Receipt       // in place of Acked, the last that it has of any other segment
+	Again     Receipt       // this very segment's, if it is one that was acknowledged
+	Format    stream.Format // that those receipts were given in, if they say
+	Skew      time.Duration // of the broadcast's clock ahead of the origin's, if the encoder has kept it
+	Resumed   bool          // Acked is from the encoder's disk, which may be as old as the origin's
+	Unheard   bool          // a standby was waiting when Acked was given, and has not called on this origin
+	Contested bool          // or it has, but not shown that it was still waiting: its first answer may have been lost
+	Keeps     bool          // the encoder can hand over again what is not yet due
+	Leftover  bool          // it is not the feed's next, but is kept from before, or was in flight when a run died
 }
 
 // Result is a segment that is safe on disk.

@@ -21,13 +21,14 @@ const second = time.Second
 // ever given out. It fails the test the moment that a number gets a second one.
 type studio struct {
 	*testing.T
-	cfg     Config
-	disk    *store.Mem
-	origin  *Publisher
-	now     mesh.Time
-	acked   Receipt
-	unheard bool // a standby was waiting, and has not called since
-	signed  map[uint32]*stream.Manifest
+	cfg       Config
+	disk      *store.Mem
+	origin    *Publisher
+	now       mesh.Time
+	acked     Receipt
+	unheard   bool // a standby was waiting, and has not called since
+	contested bool // or it has, but may have been let in
+	signed    map[uint32]*stream.Manifest
 }
 
 func newStudio(t *testing.T) *studio {
@@ -69,7 +70,7 @@ func layersOf(i int) [][]byte {
 func (s *studio) handAt(i int, ready mesh.Time) (Result, error) {
 	s.Helper()
 	s.now = max(s.now, ready)
-	h := Handover{ID: fmt.Sprint(i), Handed: ready, Layers: layersOf(i), Acked: s.acked, Unheard: s.unheard}
+	h := Handover{ID: fmt.Sprint(i), Handed: ready, Layers: layersOf(i), Acked: s.acked, Unheard: s.unheard, Contested: s.contested}
 	if m := s.signed[s.acked.Seq]; m != nil {
 		h.Format = m.Format // as the receipt says
 	}

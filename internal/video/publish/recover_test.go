@@ -279,6 +279,16 @@ func TestALostDiskAndEncoderLeaveNoGap(t *testing.T) {
 	}
 }
 
+// No stranger can have been let in, so there is nothing for a viewer to add.
+func TestAShortOutageCostsNoGapWithNoAudience(t *testing.T) {
+	lostDisks(t, func(s *studio) {
+		s.now += 4 * second
+		s.restart()
+		s.now += listenFor
+		s.feed(31, 35)
+	})
+}
+
 // Nobody can know that no standby had a turn while the encoder was cut off.
 func TestALostDiskWithNoAudienceLeavesNoGap(t *testing.T) {
 	if known.Bug(t, "num-9", `after 30 came`) {
@@ -390,17 +400,15 @@ func TestAReplayHidesNoStandbysTurn(t *testing.T) {
 		}
 	})
 	t.Run("a blank disk at once, and a standby that never had its first answer", func(t *testing.T) {
-		if !known.Bug(t, "num-5", `number 11 was signed twice`) {
-			s := newStudio(t)
-			s.feed(1, 10)
-			stale := s.acked
-			s.handAt(112, 12*second)
-			s.acked, s.disk = stale, &store.Mem{}
-			s.restart()
-			s.origin.Witness(s.now, s.signed[10])
-			s.now += listenFor
-			s.hand(11)
-		}
+		s := newStudio(t)
+		s.feed(1, 10)
+		stale := s.acked
+		s.handAt(112, 12*second)
+		s.acked, s.disk, s.contested = stale, &store.Mem{}, true // as the ingest says of one that it had invited
+		s.restart()
+		s.origin.Witness(s.now, s.signed[10])
+		s.now += listenFor
+		s.hand(11)
 	})
 	t.Run("an image, and a standby that came later", func(t *testing.T) {
 		if !known.Bug(t, "num-5", `number 11 was signed twice`) {
