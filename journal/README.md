@@ -121,6 +121,11 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-14](num-14.md) | Two origins with one key and name both stayed on air (partly open). |
 | [num-15](num-15.md) | A `--new` that failed to start changed the link. |
 | [num-16](num-16.md) | A pause and two lost disks reused a number. |
+| [num-17](num-17.md) | Two kinds of restored files passed for the original. |
+| [num-18](num-18.md) | A changed bit in the record was believed. |
+| [num-19](num-19.md) | A restart during a recovery forgot the format. |
+| [num-20](num-20.md) | A number was saved and never announced. |
+| [num-21](num-21.md) | A broadcast begun by accident cost the encoder its receipt. |
 | [num-22](num-22.md) | Overdue segments queued ahead of live ones, and the origin said `on_air` (partly open). |
 | [feed-5](feed-5.md) | Segments of another length were accepted. |
 | [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |

@@ -81,7 +81,8 @@ func (c *checker) checkIngest(events []event) {
 		case answered:
 			if e.Status != http.StatusOK {
 				expected := e.Status == 0 || e.Status == http.StatusTooManyRequests || e.Status >= 500 ||
-					e.Status == http.StatusGone && (feedGone || rivals) || e.Status == http.StatusPreconditionFailed && diskGone
+					(e.Status == http.StatusGone || e.Status == http.StatusPreconditionRequired) && (feedGone || rivals) ||
+					e.Status == http.StatusPreconditionFailed && diskGone
 				c.expect(answers, expected, e.At, "%s got %d: %s", e.ID, e.Status, e.Text)
 				continue
 			}

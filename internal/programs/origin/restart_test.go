@@ -129,12 +129,12 @@ func TestStandbyDoesNotCauseAReuse(t *testing.T) {
 	cfg.DelayMs = 400
 	first := start(t, cfg, false)
 	handInRun(t, first, "main", 0, 3)
-	// A hard link brings back the very file, as an image does.
+	// A hard link brings back the very file, as an image does, once its bytes are put back too.
 	record, image := must(filepath.Glob(filepath.Join(cfg.Data, broadcastsDir, "*", "furthest")))[0], filepath.Join(cfg.Data, "image")
-	linked := os.Link(record, image)
+	linked, was := os.Link(record, image), must(os.ReadFile(record))
 	last := handInRun(t, first, "main", 3, 7)[6]
 	first.stop()
-	if err := errors.Join(linked, os.Rename(image, record)); err != nil {
+	if err := errors.Join(linked, os.WriteFile(image, was, 0o600), os.Rename(image, record)); err != nil {
 		t.Fatal(err)
 	}
 	files := must(filepath.Glob(filepath.Join(cfg.Data, broadcastsDir, "*", "*.seg")))

@@ -67,3 +67,20 @@ func TestOverdueSegmentsAreNotOnAir(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskThatNobodyIsTryingIsNotFailing(t *testing.T) {
+	format, disk := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}, &store.Mem{}
+	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
+	a := newAnnouncer(must(publish.Open(node.Now(), cfg, disk)), quiet)
+	a.resume(&cache{})
+	want := func(when string, status dashboard.Status) {
+		if got := a.condition().status; got != status {
+			t.Errorf("%s, the status is %s", when, got)
+		}
+	}
+	disk.FailAfter(0)
+	a.publish(publish.Handover{ID: "refused", Handed: node.Now(), Layers: [][]byte{{1}}})
+	want("while the disk fails", dashboard.Failing)
+	a.fed, a.tried = a.fed-time.Hour, a.tried-time.Hour
+	want("long after the encoder has stopped trying it", dashboard.NoFeed)
+}

@@ -124,11 +124,15 @@ type extras struct {
 	resumes  bool      // the receipt is an earlier run's, which tried no other segment after it
 	leftover bool      // the segment is not the feed's next, and is only for the broadcast that gave the receipt
 	standby  bool      // the segment is not to be taken, so nothing of this feed's can have been since it was last turned away
+	former   []string  // the last receipts of other broadcasts
 	clock    mesh.Time // the broadcast's, or 0
 }
 
 func (more extras) header(receipt string) http.Header {
 	header := http.Header{receiptHeader: {receipt}}
+	if len(more.former) > 0 {
+		header.Set(formerHeader, strings.Join(more.former, " "))
+	}
 	if more.clock != 0 {
 		header.Set(clockHeader, strconv.FormatInt(more.clock.Milliseconds(), 10))
 	}

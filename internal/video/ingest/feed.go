@@ -28,6 +28,8 @@ const (
 	checkEvery = 1500 * time.Millisecond
 	// mostWaiting is how many segments a live feed lets wait for their turn.
 	mostWaiting = 1
+	// mostFormer allows for a few false starts in bringing a broadcast back.
+	mostFormer = 8
 	// mostKept bounds memory. A segment further behind than this is overdue in
 	// any broadcast.
 	mostKept = stream.MaxWindow + 1
@@ -67,10 +69,11 @@ type Feed struct {
 // holdings is what an origin that has lost its disk needs of a feed.
 type holdings struct {
 	receipt string
-	settled bool   // no segment can have been signed since the receipt,
-	tried   *kept  // unless it is this one
-	tries   tries  // up to that one
-	kept    []kept // those that were acknowledged, oldest first
+	former  []string // the last of each other broadcast, oldest first
+	settled bool     // no segment can have been signed since the receipt,
+	tried   *kept    // unless it is this one
+	tries   tries    // up to that one
+	kept    []kept   // those that were acknowledged, oldest first
 }
 
 // kept is a segment that may have to be handed over again.
@@ -147,7 +150,7 @@ func (f *Feed) first(ctx context.Context) (Segment, bool) {
 
 // check shows the origin the receipt, which one with an old disk needs to know of, and gives it what it has lost.
 func (f *Feed) check(ctx context.Context) error {
-	_, err := f.client.describe(ctx, f.receipt, extras{keeps: f.expire()})
+	_, err := f.client.describe(ctx, f.receipt, extras{keeps: f.expire(), former: f.former})
 	if statusOf(err) == http.StatusPreconditionFailed {
 		return f.restore(ctx)
 	}
@@ -207,7 +210,7 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 	if f.try(s) {
 		f.memory.save(f.holdings)
 	}
-	more := extras{keeps: f.expire(), resumes: f.resumes && f.settled, leftover: s.Feed != f.name, standby: f.standby, clock: f.clock()}
+	more := extras{keeps: f.expire(), resumes: f.resumes && f.settled, leftover: s.Feed != f.name, standby: f.standby, former: f.former, clock: f.clock()}
 	sent := node.Now()
 	ack, err := f.client.put(ctx, s, f.receipt, more)
 	failed, ok := errors.AsType[*net.OpError](err)
@@ -233,6 +236,7 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 		return ack, err
 	}
 	f.setClock(time.Duration(ack.NowMs)*time.Millisecond, node.Now()-sent)
+	f.supersede(ack.Receipt)
 	f.receipt, f.settled, f.tried, f.resumes, f.standby = ack.Receipt, true, nil, more.leftover, false
 	f.keep(kept{Segment: s, sum: digest(s.id(), s.Layers...), receipt: ack.Receipt})
 	f.memory.post(f.holdings)
@@ -240,6 +244,19 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 		f.Acked(s, ack)
 	}
 	return ack, nil
+}
+
+// supersede keeps the last receipt if the next is of another broadcast. An origin that finds its
+// folder empty begins one by itself, before its operator can bring back the one that was lost.
+func (f *Feed) supersede(next string) {
+	was, ok := parseReceipt(f.receipt)
+	if is, _ := parseReceipt(next); ok && was.tag != is.tag {
+		former := slices.DeleteFunc(slices.Clone(f.former), func(text string) bool {
+			r, _ := parseReceipt(text)
+			return r.tag == is.tag
+		})
+		f.former = append(former[max(len(former)+1-mostFormer, 0):], f.receipt)
+	}
 }
 
 // clock returns the broadcast's time, or 0 if the feed has not been told it lately.

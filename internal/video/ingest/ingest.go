@@ -23,6 +23,7 @@ const (
 	ladderHeader   = "Layermesh-Layers-Kbps"
 	ageHeader      = "Layermesh-Age-Ms"
 	receiptHeader  = "Layermesh-Receipt"
+	formerHeader   = "Layermesh-Former-Receipts"
 	lengthHeader   = "Layermesh-Segment-Ms"
 	clockHeader    = "Layermesh-Clock-Ms"
 	resumesHeader  = "Layermesh-Resumes"

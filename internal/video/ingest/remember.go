@@ -45,6 +45,7 @@ const (
 // list is what listFile holds.
 type list struct {
 	Receipt string
+	Former  []string `json:",omitempty"`
 	Settled bool
 	Tries   tries
 	Tried   *listed `json:",omitempty"`
@@ -94,7 +95,7 @@ func recall(disk store.FS) (h holdings) {
 	} else if _, ok := parseReceipt(l.Receipt); !ok {
 		return h
 	}
-	h.receipt, h.settled, h.tries = l.Receipt, l.Settled && missing == nil, l.Tries
+	h.receipt, h.settled, h.tries, h.former = l.Receipt, l.Settled && missing == nil, l.Tries, l.Former
 	if h.settled && l.Tried != nil {
 		h.tried = l.Tried.read(disk)
 		h.settled = h.tried != nil
@@ -251,7 +252,7 @@ func (m *memory) run(log *slog.Logger) {
 
 // write begins with the list, which must not say for a moment longer than need be that nothing is in flight.
 func (m *memory) write(h holdings) error {
-	l := list{Receipt: h.receipt, Settled: h.settled, Tries: h.tries}
+	l := list{Receipt: h.receipt, Settled: h.settled, Tries: h.tries, Former: h.former}
 	for _, k := range h.kept {
 		l.Kept = append(l.Kept, k.listed())
 	}

@@ -251,3 +251,19 @@ func TestTheEncodersDiskNeverVouchesWrongly(t *testing.T) {
 		}
 	}
 }
+
+// An origin that is started again on an empty folder begins another broadcast, before anyone can stop it.
+func TestAReceiptOutlivesAnotherBroadcast(t *testing.T) {
+	s, dir := newStation(t), t.TempDir()
+	s.encode(dir, 3, nil)
+	video := s.video
+	s.video, s.tracker = map[uint32][]byte{}, nil
+	s.boot("accident", true)
+	s.encode(dir, 1, nil)
+
+	s.video, s.tracker = video, nil
+	s.boot("final", false)
+	for len(s.saved) == 0 {
+		s.encode(dir, 1, nil)
+	}
+}

@@ -156,7 +156,19 @@ func Open(now mesh.Time, cfg Config, fs store.FS) (*Publisher, error) {
 
 // note brings the disk's record up to date. Nothing is announced before it is.
 func (p *Publisher) note() error {
-	if err := p.store.Note(store.Record{Mark: stream.Mark(p.furthest), Began: p.cfg.Format.Began, Forked: p.forked, Whole: p.whole}); err != nil {
+	// The format comes first: a restart that knew the place would not learn that from the same witness.
+	var err error
+	if p.unsaved && len(p.cfg.Format.Ladder) > 0 {
+		err = saveLadder(p.fs, p.cfg.Format.Ladder)
+		p.unsaved = err != nil
+	}
+	if err == nil && p.furthest.Seq > 0 {
+		err = p.store.Claim()
+	}
+	if err == nil {
+		err = p.store.Note(store.Record{Mark: stream.Mark(p.furthest), Began: p.cfg.Format.Began, Forked: p.forked, Whole: p.whole})
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	return nil
@@ -231,12 +243,7 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 			return Result{}, err
 		}
 	}
-	if p.cfg.Format = f; p.unsaved {
-		if err := saveLadder(p.fs, f.Ladder); err != nil {
-			return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
-		}
-		p.unsaved = false
-	}
+	p.cfg.Format = f
 	p.reckon(f, r)
 	if err := p.note(); err != nil {
 		return Result{}, err
@@ -245,10 +252,17 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 		return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	if !again {
+		was := *p
 		if p.guessed = cmp.Or(p.guessed, r.Seq); r.Seq > p.furthest.Seq+1 {
 			p.guessed = 0
 		}
 		p.furthest, p.signing, p.whole, p.forked = r, true, true, false
+		if err := p.note(); err != nil {
+			// The encoder may never ask again, and then nobody would announce this number.
+			*p = was
+			p.store.Retract()
+			return Result{}, err
+		}
 	}
 	return p.release(now, r, h.Layers)
 }

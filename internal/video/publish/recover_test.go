@@ -548,3 +548,35 @@ func TestARepeatIsNotAnsweredByTheWrongClock(t *testing.T) {
 		t.Fatal("an encoder that was replaced can move the clock")
 	}
 }
+
+// The viewer that told the first origin has nothing new to tell the second.
+func TestARestartDuringARecoveryKeepsTheFormat(t *testing.T) {
+	s := newStudio(t)
+	s.feed(1, 30)
+	s.disk, s.cfg.Format.Ladder = &store.Mem{}, nil
+	s.restart()
+	s.origin.Witness(s.now, s.signed[30])
+	if s.restart(); !s.origin.Format().Equal(s.signed[30].Format) {
+		t.Errorf("the format is now %v", s.origin.Format())
+	}
+	s.cfg.Format.Delay /= 2
+	if _, err := Open(s.now, s.cfg, s.disk); err == nil {
+		t.Error("another delay is accepted")
+	}
+}
+
+// The disk fails at each step of a save, and the encoder then gives up for good.
+func TestASaveThatFailsUsesNoNumber(t *testing.T) {
+	for operations := range 20 {
+		s := newStudio(t)
+		s.feed(1, 3)
+		s.disk.FailAfter(operations)
+		s.hand(4)
+		s.disk.Heal()
+		want := s.acked.Seq + 1
+		if r, err := s.hand(20); err != nil || r.Seq != want {
+			t.Fatalf("after a failure at operation %d, %d came next and not %d: %v", operations, r.Seq, want, err)
+		}
+		s.restart()
+	}
+}

@@ -148,7 +148,32 @@ func (d *Dir) Create(name string) (File, error) {
 }
 
 // Rename implements [FS].
-func (d *Dir) Rename(from, to string) error { return os.Rename(d.join(from), d.join(to)) }
+func (d *Dir) Rename(from, to string) error {
+	// A backup that is made of hard links has the very file, birth and all, so that must be told that it is out of date.
+	// The second time is for a link that is made meanwhile. No backup is worth stopping the broadcast for.
+	if to == recordFile {
+		if old, err := os.OpenFile(d.join(to), os.O_WRONLY|os.O_APPEND, 0); err == nil && links(old) == 0 {
+			old.Close() // this system does not count them, and may not replace a file that is open
+		} else if err == nil {
+			defer old.Close()
+			outdate(old, 1)
+			defer func() {
+				if _, err := os.Stat(d.join(from)); err != nil { // so the old one has been replaced
+					outdate(old, 0)
+				}
+			}()
+		}
+	}
+	return os.Rename(d.join(from), d.join(to))
+}
+
+// outdate marks a record, if it has more names than its own.
+func outdate(record *os.File, own int) {
+	if links(record) > own {
+		record.WriteString("out of date\n")
+		record.Sync()
+	}
+}
 
 // Remove implements [FS].
 func (d *Dir) Remove(name string) error { return os.Remove(d.join(name)) }

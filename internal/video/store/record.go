@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -12,10 +13,12 @@ import (
 // reached, so that deleting segments forgets no number. It is made anew for every
 // segment, and holds its own [FS.Birth]. So it cannot be put back from a backup,
 // whole or in place, without giving itself away. An image of the disk can.
+//
+// Its second line is a digest of the first. It has a third only once it is out of date, and lives on as a hard link.
 
 const (
 	recordFile   = "furthest"
-	recordFormat = "%d %d %d %t %q\n"
+	recordFormat = "%d %d %d %t %q"
 	// doubted stands in for the birth in a folder that is known to have missed something.
 	doubted = "doubted"
 )
@@ -35,11 +38,13 @@ type Record struct {
 // readRecord takes a file that is missing or damaged to know nothing.
 func readRecord(fs FS, data []byte) (r Record) {
 	var born string
-	if _, err := fmt.Sscanf(string(data), recordFormat, &r.Seq, (*int64)(&r.Due), (*int64)(&r.Began), &r.Forked, &born); err != nil {
+	line, rest, _ := bytes.Cut(data, []byte("\n"))
+	more, intact := bytes.CutPrefix(rest, []byte(digest(line)+"\n"))
+	if _, err := fmt.Sscanf(string(line), recordFormat, &r.Seq, (*int64)(&r.Due), (*int64)(&r.Began), &r.Forked, &born); err != nil || !intact {
 		return Record{}
 	}
 	r.Due, r.Began = r.Due*time.Millisecond, r.Began*time.Millisecond
-	r.Whole = born == fs.Birth(recordFile)
+	r.Whole = born == fs.Birth(recordFile) && len(more) == 0
 	return r
 }
 
@@ -62,7 +67,8 @@ func (s *Store) Note(r Record) error {
 		if r.Whole {
 			born = s.fs.Birth(scratch)
 		}
-		return [][]byte{fmt.Appendf(nil, recordFormat, r.Seq, r.Due.Milliseconds(), r.Began.Milliseconds(), r.Forked, born)}
+		line := fmt.Appendf(nil, recordFormat, r.Seq, r.Due.Milliseconds(), r.Began.Milliseconds(), r.Forked, born)
+		return [][]byte{fmt.Appendf(nil, "%s\n%s\n", line, digest(line))}
 	})
 	if s.unnoted = err != nil; err == nil {
 		s.record = r

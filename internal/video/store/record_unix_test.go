@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"layermesh/internal/core/stream"
 )
 
 func TestOnlyTheOriginalFolderIsWhole(t *testing.T) {
@@ -44,5 +46,33 @@ func TestOnlyTheOriginalFolderIsWhole(t *testing.T) {
 		if got := open(to).Record().Whole; got != c.whole {
 			t.Errorf("a folder that was %s: whole is %v", name, got)
 		}
+	}
+}
+
+func TestABackupOfHardLinksIsWholeOnlyUntilItIsOutOfDate(t *testing.T) {
+	dir, err := OpenDir(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	reopen := func() *Store {
+		s, err := Open(dir, "final", 2)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+	backup, old := filepath.Join(t.TempDir(), "backup"), Record{Mark: stream.Mark{Seq: 4}, Whole: true}
+	reopen().Note(old)
+	os.Link(dir.join(recordFile), backup)
+	if !reopen().Record().Whole {
+		t.Error("to make a backup spoils the folder")
+	}
+	if reopen().Note(Record{Mark: stream.Mark{Seq: 8}, Whole: true}); !reopen().Record().Whole {
+		t.Error("to have made one spoils the folder")
+	}
+	os.Rename(backup, dir.join(recordFile))
+	if got := reopen().Record(); got.Whole || got.Mark != old.Mark {
+		t.Errorf("the backup says %+v", got)
 	}
 }

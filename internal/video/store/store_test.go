@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"layermesh/internal/core/stream"
 )
 
 // Package publish tests the store's promises under faults, where they matter.
@@ -63,4 +65,22 @@ func FuzzFile(f *testing.F) {
 			t.Fatal("decoding lost something")
 		}
 	})
+}
+
+func TestARecordWithAnyBitChangedKnowsNothing(t *testing.T) {
+	disk := &Mem{}
+	s, _ := Open(disk, "final", 2)
+	want := Record{Mark: stream.Mark{Seq: 8, Due: time.Hour}, Began: time.Minute, Whole: true}
+	s.Note(want)
+	data, _ := disk.Read(recordFile)
+	if got := readRecord(disk, data); got != want {
+		t.Fatalf("read %+v", got)
+	}
+	for bit := range 8 * len(data) {
+		damaged := bytes.Clone(data)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if got := readRecord(disk, damaged); got != (Record{}) {
+			t.Fatalf("%q was read as %+v", damaged, got)
+		}
+	}
 }
