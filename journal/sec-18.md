@@ -12,11 +12,12 @@ goes to its standard input, as a playlist of one entry for its `hls` protocol, w
 Any other address that is called goes the same way as a list for the `concat` demuxer, which can open RTSP and playlists too. The options that ffmpeg lists for its protocols and formats go in that list, and the rest stay outside.
 That demuxer cannot be told a format, so with an unusual `-f` the address is read as bytes.
 
-**Still open.** A line of the list cannot hold a line break, so `-headers` with several puts everything back on the command line, with a warning. No escape for one was found.
+A line of the list cannot hold a line break, and there is no escape for one. At first `-headers` with several put everything back on the command line, with a warning. Now `User-Agent` and `Referer` go as options of their own,
+and what still has several lines is refused. So are headers, cookies and RTMP's names with an unusual `-f`, which left them outside.
 
-**Tests.** `TestOtherUsersCannotReadTheEncodersSecrets`, `TestAPasswordWithPunctuationIsNotLogged`, `TestOtherUsersCannotReadACamerasPassword`, `TestAHiddenSourceGetsItsPasswordAndOptions`; and, failing, `TestHeadersOfSeveralLinesAreHiddenToo`.
+**Tests.** `TestOtherUsersCannotReadTheEncodersSecrets`, `TestAPasswordWithPunctuationIsNotLogged`, `TestOtherUsersCannotReadACamerasPassword`, `TestAHiddenSourceGetsItsPasswordAndOptions`, `TestHeadersOfSeveralLinesAreHiddenOrRefused`.
 
-**Cost.** With a passphrase, SRT's rarer options must be in the address. With an unusual `-f`, a protocol takes no options. Of a master playlist, every variant is fetched, so name the one that is wanted.
+**Cost.** A source that needs two other headers must be fetched through a proxy that adds them. With a passphrase, SRT's rarer options must be in the address. With an unusual `-f`, a protocol takes no options. Of a master playlist, every variant is fetched, so name the one that is wanted.
 
 **Later.** An address with its slashes left out was not blanked (`TestAnAddressWithoutSlashesIsHiddenToo`). With `-f mp4` a file on the web was read as bytes, and so could not be opened if its index was at its end.
 Formats that need to seek now go in the list, which is a case of `TestAHiddenSourceGetsItsPasswordAndOptions`.

@@ -67,6 +67,13 @@ func (c Config) resolve() (Config, error) {
 		}
 	}
 
+	if c.mayHoldSecret() {
+		var err error
+		if c, err = c.fitForList(); err != nil {
+			return c, err
+		}
+	}
+
 	_, bound := c.tag("localaddr")
 	switch {
 	case c.AnySender:

@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -179,12 +178,36 @@ func TestAHiddenSourcesClockMayJump(t *testing.T) {
 	}
 }
 
-func TestHeadersOfSeveralLinesAreHiddenToo(t *testing.T) {
-	if known.Bug(t, "sec-18", `ps shows`) {
-		return
+func TestHeadersOfSeveralLinesAreHiddenOrRefused(t *testing.T) {
+	for _, options := range [][]string{
+		{"-headers", "User: ann\r\nKey: SECRET\r\n"},
+		{"-cookies", "user=ann\nkey=SECRET"},
+		{"-headers", "Key: SECRET", "-f", "matroska"},
+	} {
+		c := config("https://camera.example.org/live")
+		c.Options, c.AnySender = options, true
+		if err := c.Check(); err == nil || strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("%q: got %v", options, err)
+		}
 	}
-	c := config("https://camera.example.org/live")
-	c.Options = []string{"-headers", "User: ann\r\nKey: SECRET\r\n"}
+
+	got := make(chan http.Header, 100)
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	site := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		got <- r.Header
+		stop()
+	}))
+	defer site.Close()
+	c := config(site.URL + "/live")
+	c.Options = []string{"-headers", "User-Agent: ann\r\nKey: SECRET\r\nreferer: http://example.org/\r\n"}
+	if err := Run(ctx, c, quiet, nil); err != nil || len(got) == 0 {
+		t.Fatalf("it was not called: %v", err)
+	}
+	if h := <-got; h.Get("User-Agent") != "ann" || h.Get("Key") != "SECRET" || h.Get("Referer") != "http://example.org/" {
+		t.Errorf("it was sent %v", h)
+	}
+	c, _ = c.resolve()
 	if c, _ = c.hide(t.Context()); strings.Contains(strings.Join(c.arguments(), " "), "SECRET") {
 		t.Error("ps shows the headers")
 	}

@@ -30,6 +30,41 @@ func (c Config) mayHoldSecret() bool {
 	return c.scheme() != "" && !c.listens() && (c.Input != c.name() || len(c.Options) > 0)
 }
 
+// ownOptions are for the headers that need not be in -headers.
+var ownOptions = map[string]string{"user-agent": "-user_agent", "referer": "-referer"}
+
+// fitForList returns the settings with no option that would have to stay on the command line, or says what to do about one.
+func (c Config) fitForList() (Config, error) {
+	for i := 1; i < len(c.Options); i++ {
+		if c.Options[i-1] != "-headers" {
+			continue
+		}
+		var rest []string
+		for _, line := range strings.FieldsFunc(c.Options[i], func(r rune) bool { return r == '\r' || r == '\n' }) {
+			if name, value, _ := strings.Cut(line, ":"); ownOptions[strings.ToLower(name)] != "" {
+				c.Options = append(c.Options, ownOptions[strings.ToLower(name)], strings.TrimSpace(value))
+			} else {
+				rest = append(rest, line)
+			}
+		}
+		if c.Options[i] = strings.Join(rest, "\r\n"); len(rest) == 0 {
+			c.Options = slices.Delete(c.Options, i-1, i+1)
+		}
+	}
+	if strings.ContainsAny(c.Input, "\r\n") || slices.ContainsFunc(c.Options, func(o string) bool { return strings.ContainsAny(strings.TrimRight(o, "\r\n"), "\r\n") }) {
+		return c, errors.New("other users of this machine could read an option of several lines; " +
+			"give -headers only one besides User-Agent and Referer, or fetch the source through a proxy that adds the rest")
+	}
+	if format, _ := c.option("-f"); !slices.Contains(evident, format) {
+		for _, name := range []string{"-headers", "-cookies", "-rtmp_app", "-rtmp_playpath"} {
+			if _, given := c.option(name); given {
+				return c, fmt.Errorf("other users of this machine could read %s; leave out -f %s, since ffmpeg finds most formats by itself", name, format)
+			}
+		}
+	}
+	return c, nil
+}
+
 // hide returns the settings with the address, and the options for opening it, moved to the list.
 func (c Config) hide(ctx context.Context) (Config, error) {
 	protocols := c.FFmpeg.Protocols(ctx)
@@ -57,9 +92,6 @@ func (c Config) hide(ctx context.Context) (Config, error) {
 		default:
 			rest = append(rest, name)
 		}
-	}
-	if slices.ContainsFunc(lines, func(line string) bool { return strings.ContainsAny(line, "\r\n") }) {
-		return c, errors.New("an option has more than one line")
 	}
 	c.given, c.list = asPackets, strings.Join(lines, "\n")+"\n"
 	c.Options = append(rest, "-f", "concat", "-safe", "0", "-auto_convert", "0")
