@@ -18,6 +18,9 @@ segment, and only on a disk that is whole. A lie can then hide an outage, and no
 an image, which [passes for whole](num-5.md).
 
 With tickets they are not asked. At first they were, so a false one could hide an outage of any length, and with it make every ticket since then good again.
+While tickets expire by the broadcast's clock, nothing can mend that. An outage of 10 s, a clock 30 s ahead and an honest tracker show the origin just what an outage of 40 s, a right clock and a false tracker do.
+No signature helps, since one can show that a time has come, but not that no later one has. What would is a second clock, for tickets alone, in every ping and Introduction. That has not been built, and
+`TestALoneTrackerGivesTheTimeDespiteTickets` is expected to fail.
 
 **Tests.** `TestALoneTrackerGivesTheTimeAfterAReboot`, `TestALoneTrackerKeepsTheTimeForAnOriginThatHasGone`, `TestARestartAfterAStepOfTheClockKeepsTheBroadcastsTime`, `TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder`.
 

@@ -167,3 +167,21 @@ func TestARebootOntoAFastClockKeepsTheBroadcastsTime(t *testing.T) {
 		t.Fatalf("the broadcast has moved by %v", node.Booted()-booted)
 	}
 }
+
+// The origin sees the same after a longer outage with a false tracker, where to believe it would bring back old tickets.
+func TestALoneTrackerGivesTheTimeDespiteTickets(t *testing.T) {
+	if known.Bug(t, "num-11", `the broadcast has moved by 3s`) {
+		return
+	}
+	cfg := clockConfig(t)
+	cfg.TicketIssuer = base64.RawURLEncoding.EncodeToString(must(CreateKey(filepath.Join(t.TempDir(), "issuer"))).Public().(ed25519.PublicKey))
+	first, booted := start(t, cfg, true), node.Booted()
+	must(first.put(t, 0))
+	first.stop()
+	cfg.Trackers = []string{keptTime(t, first.Link().TagText(), booted, 0)}
+	node.MoveClock(3 * time.Second)
+	reboot(t, cfg)
+	if start(t, cfg, false); node.Booted()-booted > askTimeFor {
+		t.Fatalf("the broadcast has moved by %v", node.Booted()-booted)
+	}
+}
