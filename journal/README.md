@@ -138,6 +138,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [file-1](file-1.md) | `watch -o` emptied an earlier recording. |
 | [file-2](file-2.md) | `encode --preview` destroyed its own input. |
 | [file-3](file-3.md) | `--out` deleted files that no run wrote. |
+| [ops-13](ops-13.md) | `--out` replaced a record's scenario that had been edited. |
 | [file-4](file-4.md) | `player DIR` overwrote a site's front page. |
 | [feed-1](feed-1.md) | One lost packet put the sound behind for good. |
 | [feed-2](feed-2.md) | Sound that changed its format, or paused, was lost. |
@@ -228,6 +229,9 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-5](ops-5.md) | A certificate could expire with no order placed. |
 | [ops-7](ops-7.md) | The audience was counted too low after the origin and a tracker restarted. |
 | [ops-8](ops-8.md) | The status said `no_feed` just after the feed had resumed. |
+| [ops-9](ops-9.md) | A link that had never been fed was stuck once its folder was moved. |
+| [ops-10](ops-10.md) | The doctor passed an origin that could not start or broadcast. |
+| [ops-12](ops-12.md) | The guide let the last broadcast's encoder fix the next one's ladder. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
 | [K28](K28.md) | Open in part: a relay that overstated its upload cost its viewers segments. |

@@ -6,7 +6,7 @@
 
 **Cause.** A file was taken for the program's by its name alone, and the folder was cleared first.
 
-**Mended.** A file is a record's only if both its name and its first bytes are (`record/own.go`), and a scenario only beside such files and without comments. Otherwise the run is refused before it begins.
+**Mended.** A file is a record's only if both its name and its first bytes are (`record/own.go`), and a scenario only beside such files and [unedited](ops-13.md). Otherwise the run is refused before it begins.
 The new record is written in a folder of its own, and moved in once whole. A report replaces only a report, and a profile nothing. An origin refuses a new folder that has someone else's `link` or `current`.
 
 **Tests.** `TestOutKeepsFilesThatNoRunWrote`, `TestARunThatFailsKeepsTheLastRecord`, `TestNoLabCommandWritesOverAFileThatItDidNotMake`, `TestAnOriginKeepsWhatItFindsInANewDataFolder`.

@@ -131,3 +131,18 @@ func TestAnOriginKeepsWhatItFindsInANewDataFolder(t *testing.T) {
 		kept("origin --data")
 	}
 }
+
+func TestOutKeepsARecordsScenarioThatWasEdited(t *testing.T) {
+	t.Chdir(t.TempDir())
+	keepFile(t, "small.toml", []byte(notedScenario))
+	scenario := filepath.Join("a", "scenario.toml")
+	for _, from := range []string{"small.toml", scenario} {
+		if status, said := runFor(t, time.Minute, "sim", from, "--quiet", "--out", "a"); status != 0 {
+			t.Fatal(said)
+		}
+	}
+	text, _ := os.ReadFile(scenario)
+	kept := keepFile(t, scenario, bytes.Replace(text, []byte("viewers = 5"), []byte("viewers = 6"), 1))
+	runFor(t, time.Minute, "sim", "small.toml", "--quiet", "--out", "a")
+	kept("sim --out")
+}

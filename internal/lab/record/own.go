@@ -2,6 +2,8 @@ package record
 
 import (
 	"bufio"
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -20,9 +22,12 @@ var (
 	// ownName is a name that a run gives a file of lines, and beginnings says how each kind then begins.
 	ownName    = regexp.MustCompile(`^(run|origin|hosts|viewers|spread)(-\d+)?\.jsonl(\.gz)?$`)
 	beginnings = map[string]string{"run": `{"driver":`, "origin": `{"seq":`, "hosts": `{"rank":`, "viewers": `{"id":`, "spread": `[`}
-	// comment is something that no run writes in a scenario.
-	comment = regexp.MustCompile(`(?m)^[^'"\n]*#`)
 )
+
+// sealed heads a scenario with a comment that holds its digest, so that any edit shows.
+func sealed(scenario []byte) []byte {
+	return fmt.Appendf(nil, "# A run wrote this, and the next may replace it unless it is edited. %.8x\n%s", sha256.Sum256(scenario), scenario)
+}
 
 // Prepare makes sure that a record can be written in dir, and would replace nothing but another
 // record. Calling it before a run finds a bad path while that is cheap. It removes nothing.
@@ -58,8 +63,8 @@ func oldFiles(dir string) ([]string, error) {
 	text, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return paths, nil
-	} else if err == nil && (len(paths) == 0 || comment.Match(text)) {
-		err = foreign(path)
+	} else if _, scenario, _ := bytes.Cut(text, []byte("\n")); err == nil && (len(paths) == 0 || !bytes.Equal(text, sealed(scenario))) {
+		err = fmt.Errorf("%s is not as a run left it, and would be lost; move it, or choose another folder with --out", path)
 	}
 	return paths, err
 }

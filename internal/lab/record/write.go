@@ -77,7 +77,7 @@ func replace(dir, fresh string) error {
 
 // WriteOrigin saves what the origin's host knows: all but viewers and spread.
 func (r *Record) WriteOrigin(dir string) error {
-	if err := os.WriteFile(filepath.Join(dir, scenarioFile), r.Scenario.Marshal(), 0o644); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, scenarioFile), sealed(r.Scenario.Marshal()), 0o644); err != nil {
 		return err
 	}
 	if err := writeLines(filepath.Join(dir, runFiles), []Run{r.Run}); err != nil {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"layermesh/internal/network/node"
+	"layermesh/internal/video/ingest"
 	"layermesh/internal/video/publish"
 	"layermesh/internal/video/store"
 )
@@ -28,8 +29,16 @@ func Check(cfg Config) (err error) {
 	}
 	if name := filepath.Join(broadcastsDir, s.broadcast.Name); !s.broadcast.New && !f.needsKey(cfg) && f.has(name) {
 		path := filepath.Join(cfg.Data, name)
-		if _, err := publish.Open(node.Now(), s.broadcast, store.Peek(path)); err != nil {
+		p, err := publish.Open(node.Now(), s.broadcast, store.Peek(path))
+		if err != nil {
 			return fmt.Errorf("%s: %w; put that right, or %s", path, err, beginAnew)
+		} else if err := cfg.carries(p.Format()); err != nil {
+			return err
+		}
+	}
+	for _, name := range []string{ingestTokenFile, adminTokenFile} {
+		if _, err := ingest.ReadToken(filepath.Join(cfg.Data, name)); err != nil && f.has(name) {
+			return err
 		}
 	}
 	return nil

@@ -176,13 +176,13 @@ func (c Config) Validate() error {
 	if err := f.Validate(); err != nil {
 		return fmt.Errorf("check segment_ms, delay_ms and layers_kbps: %w", err)
 	}
-	switch need := f.Rate(stream.MaxLayers); {
+	switch small := c.carries(f); {
 	case c.Data == "":
 		return errors.New("data is empty; name a folder")
 	case c.Name != "" && !namePattern.MatchString(c.Name):
 		return fmt.Errorf("name is %q; use up to 64 letters, digits, dots and dashes", c.Name)
-	case !(c.upload() >= need && c.UploadMbps <= 1e6):
-		return fmt.Errorf("upload_mbps is %v; use from %v, which is one copy of the stream, to a million", c.UploadMbps, need/mesh.Mbps)
+	case small != nil:
+		return small
 	case c.HistoryS < 0 || c.RecoverS < 0:
 		return errors.New("history_s or recover_s is negative; use a number of seconds")
 	case !c.OwnTracker && len(c.Trackers) == 0:
@@ -199,6 +199,14 @@ func (c Config) Validate() error {
 		return fmt.Errorf(`log_format is %q; use "text" or "json"`, c.LogFormat)
 	case c.Host != "":
 		return c.ACME().Validate()
+	}
+	return nil
+}
+
+// carries refuses an upload that cannot send one copy of a stream, whose ladder may be from the settings or the disk.
+func (c Config) carries(f stream.Format) error {
+	if need := f.Rate(stream.MaxLayers); !(c.upload() >= need && c.UploadMbps <= 1e6) {
+		return fmt.Errorf("upload_mbps is %v; use from %v, which is one copy of the stream, to a million", c.UploadMbps, need/mesh.Mbps)
 	}
 	return nil
 }

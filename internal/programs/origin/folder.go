@@ -158,11 +158,24 @@ func (s *Server) openBroadcast(begin bool) error {
 		return fmt.Errorf("%s: %w; put that right, or %s", path, err, beginAnew)
 	}
 	if begin && (p.Last().Seq > 0 || p.Lost()) {
-		return fmt.Errorf("the broadcast %q has already begun; resume it without --new, or choose another name", s.broadcast.Name)
+		return fmt.Errorf("the broadcast %q has already begun; resume it without --new, or choose another name%s", s.broadcast.Name, s.ifNeverFed(p.Lost()))
+	}
+	if err := s.cfg.carries(p.Format()); err != nil {
+		return err
 	}
 	s.announcer = newAnnouncer(p, s.log)
 	s.keepClock(dir, step+p.Slow(node.Now()+step))
 	return nil
+}
+
+// ifNeverFed ends an error with how to keep a link whose folder was moved before its first segment. That looks just like a backup from
+// before the match, so it takes the operator's word, and in a form that cannot be left in a command line.
+func (s *Server) ifNeverFed(lost bool) string {
+	if used, _ := s.folder.used(s.broadcast); !used || !lost {
+		return ""
+	}
+	return fmt.Sprintf("; only if it has never been fed, here or anywhere, delete its line from %s, and start once with --new --name %s",
+		filepath.Join(s.cfg.Data, usedFile), s.broadcast.Name)
 }
 
 // adopt makes the broadcast the folder's own, once nothing else can stop the origin from starting.

@@ -187,8 +187,8 @@ func (s *Server) watch() {
 
 		switch {
 		case c.lost && c.status == dashboard.Recovering && time.Since(began) > patience:
-			s.fail(fmt.Errorf("%s has no trace of the broadcast %q, and no viewer or encoder has shown how far it had got; restore the folder, or %s",
-				s.cfg.Data, s.broadcast.Name, beginAnew))
+			s.fail(fmt.Errorf("%s has no trace of the broadcast %q, and no viewer or encoder has shown how far it had got; restore the folder, or %s%s",
+				s.cfg.Data, s.broadcast.Name, beginAnew, s.ifNeverFed(c.lost)))
 		case c.status == was:
 		case c.status == dashboard.OnAir:
 			s.log.Info("on air", "seq", c.seq)

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/programs/origin"
+)
+
+// The first segment fixes the ladder for good, so an encoder that is left from the last broadcast must not be heard.
+func TestTheGuidesWayToNameABroadcastLetsNoOldEncoderFeedIt(t *testing.T) {
+	guide, _ := os.ReadFile("../../docs/operating.md")
+	steps := regexp.MustCompile("```sh\n([^`]*)sudo -u layermesh layermesh origin --config \\S+ (--new .*)").FindStringSubmatch(string(guide))
+	if steps == nil {
+		t.Fatal("the guide has no such command")
+	}
+	if !regexp.MustCompile(`systemctl stop .*layermesh-encode`).MatchString(steps[1]) {
+		t.Error("the guide leaves the encoder running")
+	}
+	// An origin that opens the address which encoders know cannot start.
+	ingest, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ingest.Close()
+	config, data := filepath.Join(t.TempDir(), "origin.toml"), t.TempDir()
+	keepFile(t, config, fmt.Appendf(nil, "data = %q\nadmin = %q\n", data, ingest.Addr()))
+	_, said := runFor(t, time.Second, append([]string{"origin", "--config", config}, strings.Fields(steps[2])...)...)
+	if _, err := origin.ReadLink(data); err != nil {
+		t.Errorf("it made no link: %s", said)
+	}
+}

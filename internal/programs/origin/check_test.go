@@ -1,0 +1,40 @@
+package origin
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestCheckRefusesAnEmptyToken(t *testing.T) {
+	cfg := testConfig(t)
+	start(t, cfg, false).stop()
+	for _, name := range []string{ingestTokenFile, adminTokenFile} {
+		path := filepath.Join(cfg.Data, name)
+		os.WriteFile(path, nil, 0o600)
+		refused(t, cfg, false, name)
+		if err := Check(cfg); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("with an empty %s, the check says %v", name, err)
+		}
+		os.Remove(path) // the origin would make another
+		if err := Check(cfg); err != nil {
+			t.Errorf("with no %s, the check says %v", name, err)
+		}
+	}
+}
+
+func TestAnUploadUnderTheSavedLadderIsRefused(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.LayersKbps = nil
+	s := start(t, cfg, false)
+	must(s.encoder(1000, 3000, 4000).Put(t.Context(), segment(0, 3), ""))
+	s.stop()
+	cfg.UploadMbps = 6
+	if err := Check(cfg); err == nil || !strings.Contains(err.Error(), "upload_mbps") {
+		t.Errorf("the check says %v", err)
+	}
+	refused(t, cfg, false, "upload_mbps")
+	cfg.UploadMbps = 8
+	start(t, cfg, false)
+}

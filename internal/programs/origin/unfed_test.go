@@ -1,0 +1,36 @@
+package origin
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestALinkThatWasNeverFedOutlivesAMoveOfItsFolder(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.Name, cfg.URL, cfg.RecoverS = "cup-final", "https://live.example.org", 1
+	first := start(t, cfg, true)
+	first.stop()
+	moved := filepath.Join(t.TempDir(), "moved")
+	if err := os.CopyFS(moved, os.DirFS(cfg.Data)); err != nil {
+		t.Fatal(err)
+	}
+	cfg.Data = moved
+	// It might be a backup from before the match, so neither start may sign. Each must say what does work.
+	advice := regexp.MustCompile(`never been fed.*delete its line from (\S+), and start once with --new --name cup-final`)
+	_, refusal := Start(t.Context(), cfg, Options{New: true, Log: quiet})
+	var path string
+	for _, err := range []error{refusal, must(Start(t.Context(), cfg, Options{Log: quiet})).Wait()} {
+		if err == nil || !advice.MatchString(err.Error()) {
+			t.Fatalf("got %v", err)
+		}
+		path = advice.FindStringSubmatch(err.Error())[1]
+	}
+	os.WriteFile(path, []byte(strings.Replace(string(must(os.ReadFile(path))), usedLine(first.broadcast)+"\n", "", 1)), 0o600)
+	s := start(t, cfg, true)
+	if ack := must(s.put(t, 0)); ack.Seq != 1 || s.Link().String() != first.Link().String() {
+		t.Errorf("it began with segment %d at %v", ack.Seq, s.Link())
+	}
+}
