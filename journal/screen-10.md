@@ -18,7 +18,7 @@ So the page learnt that starts were quick, found itself late, and sought again, 
 `TestASlowComputerIsHandedItsSegmentsSooner`. `BenchmarkHeadphones`, in `make bench-video`, plays through PulseAudio at 0.15, 0.3 and 0.7 s. In three runs of each, nothing was late or lost after the first eight segments.
 
 **Cost.** Such a computer has less time to fetch each segment, by as much as it is slow, and its `layermesh:segment` events come that much sooner. It shows the
-cued picture, still, for as long as its sound takes to start, which may be [over a segment early](screen-15.md). Learning takes a segment or so for each 0.2 s. A segment of which
+cued picture, still, for as long as its sound takes to start, or black while that is [over a segment early](screen-15.md). Learning takes a segment or so for each 0.2 s. A segment of which
 under 0.2 s was shown is reported `late`.
 
 **Limits.** The peer gives no more than a quarter of the delay. With the usual 8 s, a seek and a start must together take under about 1.7 s. Buffers of sound over 0.1 s long hide

@@ -20,11 +20,13 @@ func script(name string) string {
 // computer runs the pace in virtual time, on a computer that usually takes so long to start its sound and to seek. In a first spell
 // it is slow to start, and then to seek too. Its headphones may take the sound a standing time ahead, and stop when there is none.
 // As in Chromium, the time that the video tells runs ahead by up to a buffer of sound while it waits for that to be heard.
-// It may falter for so long every 8 s. Segments come by the lead that the pace asks for, up to 2 s, but are held up on the way. It returns the share of the
-// time for which the video runs, long after that spell, and the most by which it ever showed a picture late, and early.
-const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, start = standing + 0.08, seek = 0.03 }) => {
+// It may falter for so long every 8 s. Segments come by the lead that the pace asks for, up to 2 s, but are held up on the way. Of every 20, so many may be
+// skipped. The page can hide the picture, which takes it a frame, unless that has popped out into a window of its own. It returns the share of the
+// time for which the video runs in view, long after that spell, and the most by which it ever showed a picture late, and early.
+const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, skips = 0, popped = false, start = standing + 0.08, seek = 0.03 }) => {
 	const step = 0.01, counted = 20, end = spell + learning + counted;
 	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, come = 0, latest = 0, earliest = 0, cue = 0, releasedAt = 0;
+	let hiddenFrom = Infinity, onScreen = -Infinity, wasHidden = false; // onScreen is when the video's picture is due
 	const video = {
 		paused: false, readyState: 4, HAVE_CURRENT_DATA: 2,
 		get seeking() { return now < soughtAt; },
@@ -36,16 +38,20 @@ const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buf
 			rate = to;
 		},
 	};
-	const pace = new Pace(video, () => (soughtAt = Infinity)), all = Array.from({ length: end / length + 15 }, (_, i) => ({ start: 2 + i * length, due: LEAD - heldUp + i * length, length }));
+	const pace = new Pace(video, () => (soughtAt = Infinity), (hide) => (hiddenFrom = hide && !popped ? now + 0.035 : Infinity));
+	const all = Array.from({ length: end / length + 15 }, (_, i) => ({ start: 2 + i * length, due: LEAD - heldUp + (i + skips * Math.floor(i / (20 - skips))) * length, length }));
 	for (; now < end; now += step) {
-		while (all[come].due - Math.min(pace.lead(length), 2) + heldUp <= now) come++;
+		while (all[come].due - Math.min(pace.lead(length), 2) + heldUp <= now) come++, (next = now); // as the screen looks at each that comes
 		const moves = rate && now >= movesAt && !video.seeking && !(now > 3 && now < spell) && now % 8 >= falters && at + standing < all[come].start;
 		const told = buffer < 0.1 || now > end - counted; // a huge buffer hides a late start from the page, until it has learnt
-		const shows = moves || (at && !video.seeking && now < soughtAt + step), late = now - all[0].due - (at - all[0].start);
-		if (shows) [latest, earliest] = [Math.max(latest, told ? late : 0), Math.max(earliest, -late)];
+		const shows = moves || (at && !video.seeking && now < soughtAt + step), hidden = now >= hiddenFrom;
+		const own = all.findLast((s, i) => i < come && s.start <= at);
+		if (shows) onScreen = own.due + at - own.start;
+		if (shows || (wasHidden && !hidden)) latest = Math.max(latest, told ? now - onScreen : 0);
+		if (!(wasHidden = hidden)) earliest = Math.max(earliest, onScreen - now);
 		if (moves) at += rate * step;
 		if (now >= next) next = now + pace.steer(now, all.slice(0, come).filter((s) => now < s.due + length + LATE));
-		if (now > end - counted && pace.running) running += step;
+		if (now > end - counted && pace.running && !hidden) running += step;
 	}
 	return { Share: running / counted, Latest: latest, Earliest: earliest };
 }`
@@ -147,12 +153,33 @@ func TestNoPictureIsOverASegmentEarly(t *testing.T) {
 }
 
 func TestNoStillIsOverASegmentEarlyThoughSegmentsAreShortOrSoundIsSlow(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	for _, length := range []float64{0.2, 0.5, 1} {
+		for _, traits := range []string{"", "start: 0.4", "start: 1", "seek: 0.7", "start: 1, seek: 0.25", "buffer: 0.03, standing: 1.2", "spell: 8", "spell: 15"} {
+			b.wantNoneEarly(length, traits)
+		}
+	}
+}
+
+func TestTheVideoDoesNotRunOnEarlyAcrossASkip(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	b.wantNoneEarly(0.2, "skips: 1, popped: true")
+	b.wantNoneEarly(0.2, "skips: 2, start: 0.4")
+	b.wantNoneEarly(1, "skips: 1, start: 1")
+}
+
+func TestAQuickComputerNeedHideNoStillThoughSegmentsAreShort(t *testing.T) {
+	t.Parallel()
+	newVisitor(t).wantNoneEarly(0.2, "popped: true")
+}
+
+func TestNoStillIsOverASegmentEarlyInPictureInPicture(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "screen-15", `a picture was [\d.]+ s early`) {
 		return
 	}
-	b := newVisitor(t)
-	b.wantNoneEarly(0.2, "")
-	b.wantNoneEarly(1, "start: 1")
+	newVisitor(t).wantNoneEarly(1, "start: 1, popped: true")
 }
 
 func (b tab) wantNoneEarly(length float64, traits string) {

@@ -3,7 +3,9 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"image/png"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -103,6 +105,47 @@ func TestASlowComputerIsHandedItsSegmentsSooner(t *testing.T) {
 	b := newLoneTab(t)
 	b.before(fmt.Sprintf(slowSound, 1000))
 	b.film(o.link).until(`reported.length > 5 && reported.slice(-5).every((s) => s.layers)`)
+}
+
+// The video's own picture is read off the screen, which is all that knows whether it is hidden.
+func TestAStillThatIsOverASegmentEarlyIsNotOnTheScreen(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4, usualDelay)
+	o.playClip()
+	b := newLoneTab(t)
+	b.before(fmt.Sprintf(slowSound, 1400))
+	b.film(o.link).until(`reported.length > 5 && reported.slice(-3).every((s) => s.layers)`)
+	b.tamper(`(s) => (s.seq % 4 ? s : { seq: s.seq, layers: 0 })`)
+	early, lit := 0, 0
+	for deadline := time.Now().Add(2 * patience); early < 3 || lit < 3; {
+		if time.Now().After(deadline) {
+			t.Fatalf("only %d looks at the screen fell while the video had an early picture, and %d saw any", early, lit)
+		}
+		before := b.frames(o)
+		black, by := b.videoIsBlack(), time.Now()
+		still, after := before[len(before)-1], b.frames(o)
+		ahead := -still.late - (float64(by.UnixMilli())-still.At)/1000
+		if !black {
+			lit++
+		}
+		if len(after) == len(before) && ahead > mostEarly {
+			if early++; !black {
+				t.Fatalf("a picture was on the screen %.2f s early", ahead)
+			}
+		}
+	}
+}
+
+// videoIsBlack looks at a strip across the video, clear of the buttons.
+func (b tab) videoIsBlack() bool {
+	strip := eval[struct{ X, Y, Width float64 }](b, `(({ x, y, width, height }) => ({ x, y: y + height / 4, width }))(video.getBoundingClientRect())`)
+	shot := must(png.Decode(bytes.NewReader(must(chromedp.Call(b.ctx, page.CaptureScreenshot, page.CaptureScreenshotParams{})).Data)))
+	for x := strip.X; x < strip.X+strip.Width-1; x++ {
+		if red, green, blue, _ := shot.At(int(x), int(strip.Y)).RGBA(); red+green+blue > 0x3000 {
+			return false
+		}
+	}
+	return true
 }
 
 // The peer is held up between reading its clock and handing a segment over, as it is when it collects its garbage.

@@ -2,6 +2,7 @@
 //
 // Left alone, a <video> carries on from wherever it stopped. So whenever it is out of step it is
 // held still, cued to a picture that is not yet due, and let go in time for that.
+// It shows that picture meanwhile, so one that has to be cued over a segment early is hidden until it no longer is.
 
 // Times are in seconds. A picture counts as late from 0.1 after it is due, and takes a frame or two to reach
 // the screen. So the video aims to be EARLY, and is stopped if it is LATE, or TOO_EARLY for its segments to come in time.
@@ -14,6 +15,8 @@ const MARGIN_STEP = 0.1, MOST_MARGIN = 0.3, MARGIN_WEAR = 1e-4;
 const TOLERANCE = 0.03, NUDGE = 0.03;
 // It is looked at this often, which is all that it can play unwatched when the computer wakes.
 const TICK = 0.04;
+// The browser rounds times, and just before a segment is the end of another.
+const ROUNDING = 0.001;
 // A seek takes KEY_SEEK or more to a segment's first picture, and from SEEK to LONGEST_SEEK to any other. It does not end without IN_HAND beyond.
 // The time allowed for one is doubled when it was too little, though for a first picture by no more than KEY_STEP, since segments can come only so soon.
 const KEY_SEEK = 0.05, KEY_STEP = 0.2, SEEK = 0.15, LONGEST_SEEK = 5, IN_HAND = 0.25;
@@ -26,16 +29,17 @@ export const LEAD = 0.4;
 const EASY_LEAD = 0.8, SPARE = 0.25;
 
 export class Pace {
-  #video; #park;
+  #video; #park; #hide;
+  #hidden = false; #seenFrom; // where in the video the picture last came into view
   #phase = "held"; // then cued, starting and running
   #cue = null; #cuedToKey; #cuedAt; #seekTook; #releasedAt;
   #margin = 0;
   #idleSince = 0; // from when it has had segments to show, and tried none
   #keyTime = KEY_SEEK; #seekTime = SEEK; #startTime = START; // as found on this computer
 
-  // park sends the video to where there is no picture.
-  constructor(video, park) {
-    [this.#video, this.#park] = [video, park];
+  // park sends the video to where there is no picture. hide is told whether to keep the picture from view.
+  constructor(video, park, hide) {
+    [this.#video, this.#park, this.#hide] = [video, park, hide];
   }
 
   get starting() {
@@ -46,10 +50,10 @@ export class Pace {
     return this.#phase === "running";
   }
 
-  // reached reports whether the video has run into a segment, or through it, since it was last let go.
+  // reached reports whether the video has run into a segment, or through it, in view, since it was last let go.
   reached({ start, length }) {
     const at = this.#video.currentTime;
-    return (this.running || (this.starting && at - this.#cue > MOVED)) && this.#cue < start + length && start < at;
+    return (this.running || (this.starting && at - this.#cue > MOVED)) && !this.#hidden && this.#seenFrom < start + length && start < at;
   }
 
   // lead returns how long before they are due this computer needs segments of that length.
@@ -75,18 +79,37 @@ export class Pace {
   steer(now, segments) {
     const video = this.#video, at = video.currentTime, current = segments.findLast((s) => s.start <= at);
     const late = current && now - current.due - (at - current.start);
+    const mostEarly = Math.max(...segments.map((s) => s.length));
+    // After a skip, the next picture in the video is not the next that is due.
+    const atSkip = segments.some((s) => s.start > at && s.start < at + 2 * TICK && s.due - now - (s.start - at) > mostEarly);
     if (this.#phase !== "held" || video.paused || !segments.length) this.#idleSince = now;
-    if (video.paused || !current) this.hold();
+    if (video.paused || !current || (atSkip && video.playbackRate && !this.#hidden)) this.hold();
     else if (this.#phase === "cued") this.#release(now, late + this.#startTime);
     else if (this.starting) this.#awaitStart(now, at - this.#cue, late);
+    if (this.running && late < -mostEarly) this.hold();
     if (this.running) this.#nudge(now, late, segments.at(-1));
-    if (this.#phase === "held" && !video.paused) this.#seek(now, segments);
+    if (this.#phase === "held" && !video.paused) this.#seek(now, segments, mostEarly);
     // Even a video that is held shows what it was seeking, or decoding, however late that is ready.
     if (this.#phase === "held" && !video.paused && this.#cue !== null) (this.#cue = null), this.#park();
+    this.#veil(now, segments, mostEarly);
     return this.#phase === "cued" || this.starting ? TICK / 4 : TICK;
   }
 
-  #seek(now, segments) {
+  // Until a seek ends the video has an older picture, which must not come back into view.
+  #veil(now, segments, mostEarly) {
+    const at = this.#video.currentTime, s = segments.findLast((s) => s.start - ROUNDING <= at && at < s.start + s.length);
+    if (this.#hidden) this.#seenFrom = at;
+    if (!s) return;
+    const late = now - s.due - (at - s.start);
+    if (late < -mostEarly) this.#setHidden(true);
+    else if (late <= LATE && !this.#video.seeking) this.#setHidden(false);
+  }
+
+  #setHidden(hidden) {
+    if (hidden !== this.#hidden) this.#hide((this.#hidden = hidden));
+  }
+
+  #seek(now, segments, mostEarly) {
     const last = segments.at(-1);
     if (!last) return;
     // Only trying corrects these, so those from a bad spell must not rule out every try.
@@ -94,8 +117,13 @@ export class Pace {
     const coming = segments.find((s) => s.due - now >= this.#keyTime + this.#startTime);
     const into = coming ? 0 : now + Math.max(this.#keyTime, this.#seekTime) + this.#startTime + this.#margin - last.due;
     if (!coming && into > last.length - IN_HAND) return;
-    // The browser rounds times, and just before a segment is the end of another.
-    this.#video.currentTime = this.#cue = (coming ?? last).start + into + 0.001;
+    if ((coming ?? last).due + into + ROUNDING - now > mostEarly) {
+      // Where a segment's time is enough to seek and to start in, it need only wait.
+      if (coming && this.#keyTime + this.#startTime + TICK < mostEarly) return;
+      // A seek could end before the page is next drawn, so the picture is hidden a look ahead.
+      if (!this.#hidden) return this.#setHidden(true);
+    }
+    this.#video.currentTime = this.#seenFrom = this.#cue = (coming ?? last).start + into + ROUNDING;
     [this.#phase, this.#cuedToKey, this.#cuedAt, this.#seekTook] = ["cued", !!coming, now, null];
   }
 
@@ -108,6 +136,8 @@ export class Pace {
       else if (!ready) this.#seekTime = Math.min(2 * this.#seekTime, LONGEST_SEEK);
       this.hold();
     } else if (ready && late >= -EARLY - this.#margin) {
+      // A slow computer's seek can outlast its allowance and be in time by luck. The next would fail, and ask for more lead than it needs.
+      if (this.#cuedToKey && this.#keyTime > KEY_STEP) this.#keyTime = Math.max(this.#keyTime, Math.min(this.#seekTook, this.#keyTime + KEY_STEP));
       const eased = (time, least) => Math.max(time / 2, Math.min(time, this.#seekTook), least);
       [this.#keyTime, this.#seekTime] = [eased(this.#keyTime, KEY_SEEK), eased(this.#seekTime, SEEK)];
       [this.#phase, this.#releasedAt, video.playbackRate] = ["starting", now, 1];
