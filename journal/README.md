@@ -127,6 +127,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-20](num-20.md) | A number was saved and never announced. |
 | [num-21](num-21.md) | A broadcast begun by accident cost the encoder its receipt. |
 | [num-22](num-22.md) | Overdue segments queued ahead of live ones, and the origin said `on_air` (partly open). |
+| [ops-11](ops-11.md) | An upgrade between two builds of 0.2 left a gap. |
 | [feed-5](feed-5.md) | Segments of another length were accepted. |
 | [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |
 | [feed-7](feed-7.md) | A held-up request or a stall left the broadcast behind live. |

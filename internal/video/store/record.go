@@ -48,6 +48,20 @@ func readRecord(fs FS, data []byte) (r Record) {
 	return r
 }
 
+// readOlder takes the record of a build that wrote no digest, in either of its two forms, so that an upgrade leaves no gap.
+// It must be just what that build would have written for the newest segment, on a disk that was whole.
+func readOlder(fs FS, data []byte, last Entry) Record {
+	mark, born := fmt.Sprint(last.Seq, " ", last.Due.Milliseconds()), fs.Birth(recordFile)
+	var began int64
+	if string(data) != fmt.Sprintf("%s %s %q\n", mark, mark, born) {
+		fmt.Sscanf(string(data), mark+" %d", &began) // if there is none, the rest cannot match
+		if string(data) != fmt.Sprintf("%s %d false %q\n", mark, began, born) {
+			return Record{}
+		}
+	}
+	return Record{Mark: stream.Mark{Seq: last.Seq, Due: last.Due}, Began: time.Duration(began) * time.Millisecond, Whole: true}
+}
+
 // Record returns the furthest place on the disk, of a segment or noted.
 func (s *Store) Record() Record {
 	r := s.record
