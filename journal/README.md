@@ -152,6 +152,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-12](feed-12.md) | Captions came before their pictures. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
+| [watch-3](watch-3.md) | A paused player was given a large segment late, and held up every report (partly open). |
+| [watch-4](watch-4.md) | The census counted a viewer as playing while its player took nothing. |
 | [sec-1](sec-1.md) | A stranger on the feed's port was broadcast. |
 | [sec-18](sec-18.md) | Secrets showed in `ps` and in the log. |
 | [watch-hls](watch-hls.md) | Any web page could read `watch --hls`. |

@@ -7,7 +7,7 @@
 **Cause.** The pipe had a queue of its own, behind the muxer and out of the report's sight, and held the first fragment for 0.8 s. Reports were written by the goroutine that played.
 
 **Mended.** That queue is gone. A segment is muxed and written only if the player has emptied the pipe by the time that it is due, and is reported afterwards; otherwise it is a skip, marked `unwritten`.
-On Linux the pipe is widened to 1 MB, so the write does not wait. Where it does, reports wait for it, and are late but true. Reports go through a spool. The first fragment is held only until it is due.
+On Linux the pipe is widened to 1 MB, so the write does not wait. [watch-3](watch-3.md) is about where it does. Reports go through a spool. The first fragment is held only until it is due.
 
 **Tests.** `TestWatchReportsWhatAPausedPlayerLoses`, `TestWatchHandsAReadyPlayerNothingLate`, `TestWatchPlaysOnWhileItsReportIsNotRead`.
 
@@ -20,6 +20,6 @@ On Linux the pipe is widened to 1 MB, so the write does not wait. Where it does,
   Of 1,150 frames, in two runs on a busy machine, ffplay with sixteen threads dropped 65 and 36, down from 528 and 488; with two, 2 and 4, down from 46 and 31.
 
 The state also stayed `playing` for as long as the player was stuck. From the third segment that is not written it is now `queued`, and the status is marked `unwritten`.
-The reason is `not_receiving`, so that programs have no new one to learn. `TestWatchReportsWhatAPausedPlayerLoses` checks the state at every play. Where a write waits, no status comes until it ends.
+The reason is `not_receiving`, so that programs have no new one to learn. `TestWatchReportsWhatAPausedPlayerLoses` checks the state at every play.
 
 **Cost.** A viewer with a player on a pipe has 0.5 s less to fetch each segment. Before these mends ffplay dropped 2 frames at most, so the documents' commands say `-threads 2`.

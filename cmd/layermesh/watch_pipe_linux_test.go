@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -183,6 +184,44 @@ func TestWatchReportsWhatAPausedPlayerLoses(t *testing.T) {
 			t.Errorf("there is a hole of %.2f s at %.2f s", gap, times[i-1])
 		}
 	}
+}
+
+// The counts on the dashboard are the viewers' own.
+func TestTheCensusCountsAViewerWhosePlayerTakesNothingAsQueued(t *testing.T) {
+	link, c := broadcastClipWithConfig(t, nil)
+	name := filepath.Join(t.TempDir(), "pipe")
+	token, err := os.ReadFile(filepath.Join(c.Data, "admin.token"))
+	if err != nil || syscall.Mkfifo(name, 0o600) != nil {
+		t.Fatal("no token, or no pipe:", err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		watchUntil(ctx, io.Discard, link, "--quiet", "-o", name)
+	}()
+	defer func() { stop(); <-done }()
+	await := func(line string) {
+		for until := time.Now().Add(time.Minute); time.Now().Before(until); time.Sleep(250 * time.Millisecond) {
+			if answer, err := http.Get("http://:" + string(bytes.TrimSpace(token)) + "@" + c.Admin + "/metrics"); err == nil {
+				text, _ := io.ReadAll(answer.Body)
+				if answer.Body.Close(); bytes.Contains(text, []byte(line+"\n")) {
+					return
+				}
+			}
+		}
+		t.Fatalf("the origin never said %s", line)
+	}
+	await(`viewers{state="queued"} 1`)
+	player, err := os.Open(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		defer player.Close()
+		io.Copy(io.Discard, player)
+	}()
+	await(`base_on_time_ratio 1`)
 }
 
 // checkStatesAgreeWithPlays requires that a viewer is said to be playing for each picture, and not for long without one.

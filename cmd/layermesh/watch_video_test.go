@@ -22,6 +22,11 @@ import (
 
 // broadcastClip broadcasts the clip with a delay of 3 s, and returns its link. Each segment goes through alter.
 func broadcastClip(t *testing.T, alter func(n int, layers [][]byte)) string {
+	link, _ := broadcastClipWithConfig(t, alter)
+	return link
+}
+
+func broadcastClipWithConfig(t *testing.T, alter func(n int, layers [][]byte)) (string, origin.Config) {
 	t.Parallel()
 	check := func(err error) {
 		if err != nil {
@@ -52,7 +57,7 @@ func broadcastClip(t *testing.T, alter func(n int, layers [][]byte)) string {
 			<-second
 		}
 	}()
-	return o.Link().String()
+	return o.Link().String(), c
 }
 
 // watchUntil watches until ctx is done, however slow the machine is to begin, and returns the exit status and the standard error.

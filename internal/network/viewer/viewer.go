@@ -124,6 +124,11 @@ func (v *Viewer) SetLead(lead time.Duration) {
 	v.loop.Do(func(mesh.Time) { v.peer.SetLead(lead) })
 }
 
+// Falter calls [peer.Peer.Falter].
+func (v *Viewer) Falter(faltering bool) {
+	v.loop.Do(func(mesh.Time) { v.peer.Falter(faltering) })
+}
+
 // Leave says goodbye. Once it returns, the player is not called again.
 func (v *Viewer) Leave() {
 	v.loop.Do(func(now mesh.Time) {

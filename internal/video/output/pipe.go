@@ -4,6 +4,7 @@ package output
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"time"
@@ -20,6 +21,16 @@ const (
 	timerSlack = 30 * time.Millisecond
 	// lastWrite is how long, at the end, a reader has to take what is being written.
 	lastWrite = 2 * time.Second
+	// Patience is how long after a segment is due its player may still be given it: half of what counts as late.
+	Patience = 50 * time.Millisecond
+	// toFinish is how long a player that began a fragment in time has to take the rest: half of what makes a report late.
+	toFinish = 500 * time.Millisecond
+)
+
+// A fragment that does not fit in the pipe depends on its player to read it.
+var (
+	ErrWithdrawn  = errors.New("the player took none of the fragment in time, and will get none")
+	ErrUnfinished = errors.New("the player stopped within the fragment, and will get the rest if it goes on")
 )
 
 // Pipe writes one endless fragmented MP4 file.
@@ -28,7 +39,8 @@ type Pipe struct {
 	recording bool // it is a file on disk, for which no segment is too late
 	named     bool // so its player may come at any time
 	begun     bool
-	due, last time.Time // when the fragment in hand is due, and the last that was written
+	due, last time.Time  // when the fragment in hand is due, and the last that was written
+	written   chan error // of a write that is still going on
 }
 
 // NewPipe returns a pipe that writes to w.
@@ -50,11 +62,12 @@ func (p *Pipe) IsLive() bool { return !p.recording }
 // within a time, which may have run out already. What is written behind unread video is shown late.
 func (p *Pipe) Ready(within time.Duration) bool {
 	for until := time.Now().Add(within); !p.recording; time.Sleep(lookEvery) {
-		waiting, deserted := look(p.w)
-		ready := !waiting
+		unread, deserted := look(p.w)
+		ready := unread == 0
 		if deserted { // a write tells of a player that has gone, but would only grow old for one yet to come
 			ready = p.begun || !p.named
 		}
+		ready = ready && (p.written == nil || len(p.written) > 0) // if that failed, so will the next
 		if late := time.Now().After(until); ready || late {
 			return !late
 		}
@@ -72,13 +85,22 @@ func (p *Pipe) Cushion(f media.Fragment, left time.Duration) {
 	}
 }
 
-// Write returns nil only once the whole fragment is written. It gives up soon after ctx is done.
-func (p *Pipe) Write(ctx context.Context, f media.Fragment) error {
+// Write returns nil only once the whole fragment is written. It gives up soon after ctx is done, and a
+// player that is not reading holds it up only until soon after the time that Cushion was given.
+func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 	data := f.Data
-	if p.last = p.due; !p.begun {
-		data, p.begun = append(f.Init[:len(f.Init):len(f.Init)], data...), true
+	if !p.begun {
+		data = append(f.Init[:len(f.Init):len(f.Init)], data...)
+	}
+	var overdue <-chan time.Time
+	if !p.recording && !p.due.IsZero() {
+		if data, err = p.offer(data); err != nil {
+			return err
+		}
+		overdue = time.After(max(time.Until(p.due), 0) + toFinish)
 	}
 	written := make(chan error, 1)
+	p.last, p.begun, p.written = p.due, true, nil
 	go func() {
 		_, err := p.w.Write(data)
 		written <- err
@@ -86,6 +108,12 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) error {
 	select {
 	case err := <-written:
 		return err
+	case <-overdue:
+		if len(written) > 0 { // it was this program that stood still
+			return <-written
+		}
+		p.written = written
+		return ErrUnfinished
 	case <-ctx.Done():
 	}
 	select {
@@ -94,4 +122,26 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) error {
 	case <-time.After(lastWrite):
 		return ctx.Err()
 	}
+}
+
+// offer fills an empty pipe with the start of what it cannot hold, and returns the rest once the player has begun to read.
+// Half a fragment cannot be left out of a stream, so if the player has not begun in time, all of it is taken back.
+func (p *Pipe) offer(data []byte) (rest []byte, err error) {
+	room := capacity(p.w)
+	if room == 0 || len(data) <= room {
+		return data, nil
+	}
+	if _, err := p.w.Write(data[:room]); err != nil {
+		return nil, err
+	}
+	for ; time.Since(p.due) < Patience; time.Sleep(lookEvery) {
+		if unread, deserted := look(p.w); unread < room || deserted {
+			return data[room:], nil
+		}
+	}
+	back := takeBack(p.w, room)
+	if back == room {
+		return nil, ErrWithdrawn
+	}
+	return data[room-back:], nil // the player got in first
 }

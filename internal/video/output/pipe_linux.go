@@ -3,6 +3,7 @@ package output
 import (
 	"io"
 	"os"
+	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -17,8 +18,25 @@ func widen(w io.Writer) {
 	control(w, func(fd int) { unix.FcntlInt(uintptr(fd), unix.F_SETPIPE_SZ, pipeLen) })
 }
 
-// look reports, if w is a pipe or a socket, whether it has something that is unread, and whether it has no reader.
-func look(w io.Writer) (waiting, deserted bool) {
+// capacity returns how much w holds, or 0 if it is not a pipe.
+func capacity(w io.Writer) (n int) {
+	control(w, func(fd int) { n, _ = unix.FcntlInt(uintptr(fd), unix.F_GETPIPE_SZ, 0) })
+	return max(n, 0)
+}
+
+// takeBack empties a pipe of a given capacity, if it may, and returns how much that held. No other reader can come between the bytes of one read.
+func takeBack(w io.Writer, capacity int) (n int) {
+	control(w, func(fd int) {
+		if end, err := unix.Open("/proc/self/fd/"+strconv.Itoa(fd), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err == nil {
+			n, _ = unix.Read(end, make([]byte, capacity))
+			unix.Close(end)
+		}
+	})
+	return max(n, 0)
+}
+
+// look reports, if w is a pipe or a socket, how much it has that is unread, and whether it has no reader.
+func look(w io.Writer) (unread int, deserted bool) {
 	control(w, func(fd int) {
 		var stat unix.Stat_t
 		unix.Fstat(fd, &stat)
@@ -33,9 +51,9 @@ func look(w io.Writer) (waiting, deserted bool) {
 		}
 		state := []unix.PollFd{{Fd: int32(fd)}}
 		unix.Poll(state, 0)
-		waiting, deserted = n != 0, state[0].Revents&unix.POLLERR != 0
+		unread, deserted = n, state[0].Revents&unix.POLLERR != 0
 	})
-	return waiting, deserted
+	return unread, deserted
 }
 
 // writeOnly stops this program being a reader of a named pipe, which hides the coming and going of its player.

@@ -11,7 +11,11 @@ import (
 
 func widen(io.Writer) {}
 
-func look(io.Writer) (waiting, deserted bool) { return false, false }
+func capacity(io.Writer) int { return 0 }
+
+func takeBack(io.Writer, int) int { return 0 }
+
+func look(io.Writer) (unread int, deserted bool) { return 0, false }
 
 func writeOnly(file *os.File) *os.File { return file }
 

@@ -1,0 +1,99 @@
+package output
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"layermesh/internal/lab/known"
+	"layermesh/internal/video/media"
+)
+
+// big returns a fragment that no pipe holds.
+func big(fill byte) media.Fragment {
+	return media.Fragment{Init: []byte("init "), Data: bytes.Repeat([]byte{fill}, pipeLen+pipeLen/4), Length: time.Second}
+}
+
+func withPlayer(t *testing.T) (p *Pipe, player *os.File) {
+	player, ours, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		player.Close()
+		ours.Close()
+	})
+	return NewPipe(ours), player
+}
+
+// give writes a fragment that is due after a time, and fails if that holds its caller up for long beyond then.
+func give(t *testing.T, p *Pipe, f media.Fragment, left time.Duration) error {
+	p.due = time.Now().Add(left)
+	done := make(chan error, 1)
+	go func() { done <- p.Write(t.Context(), f) }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(left + 10*time.Second):
+		t.Fatal("the write waits for the player, and every report with it")
+		return nil
+	}
+}
+
+// Promise 2: a late segment is skipped and reported, never played.
+func TestAPausedPlayerGetsNoneOfAFragmentThatThePipeCannotHold(t *testing.T) {
+	p, player := withPlayer(t)
+	if err := give(t, p, big('a'), 100*time.Millisecond); err != ErrWithdrawn {
+		t.Fatalf("the write gave %v", err)
+	}
+	next := big('b')
+	want := append(next.Init, next.Data...)
+	got := make(chan []byte)
+	go func() {
+		data, _ := io.ReadAll(io.LimitReader(player, int64(len(want))))
+		got <- data
+	}()
+	if !p.Ready(time.Minute) || give(t, p, next, time.Minute) != nil {
+		t.Fatal("the player is back, and is given nothing")
+	}
+	if !bytes.Equal(<-got, want) {
+		t.Error("the player did not get just the header and the later fragment")
+	}
+}
+
+// pauseWithin has a player stop just after the start of a fragment.
+func pauseWithin(t *testing.T) (p *Pipe, player *os.File) {
+	p, player = withPlayer(t)
+	go player.Read(make([]byte, 1))
+	if err := give(t, p, big('a'), 2*time.Second); err != ErrUnfinished {
+		t.Fatalf("the write gave %v", err)
+	}
+	return p, player
+}
+
+func TestAPlayerThatPausesWithinAFragmentHoldsUpNoReport(t *testing.T) {
+	t.Parallel()
+	p, player := pauseWithin(t)
+	if p.Ready(100 * time.Millisecond) {
+		t.Error("another fragment would be mixed with it")
+	}
+	io.CopyN(io.Discard, player, int64(len(big(0).Init)+len(big(0).Data)-1))
+	if !p.Ready(time.Minute) {
+		t.Error("the player has read it all, and is given no more")
+	}
+}
+
+func TestAPlayerThatPausesWithinAFragmentGetsNoMoreOfIt(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "watch-3", `after it was reported as skipped`) {
+		return
+	}
+	_, player := pauseWithin(t)
+	player.SetReadDeadline(time.Now().Add(10 * time.Second))
+	if _, err := io.CopyN(io.Discard, player, pipeLen+1); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("more of it was written after it was reported as skipped")
+	}
+}
