@@ -96,14 +96,19 @@ func (o *origin) kill() {
 }
 
 // playClip feeds the origin until the test ends, except while it is held.
-func (o *origin) playClip() (held *atomic.Bool) {
+func (o *origin) playClip() (held *atomic.Bool) { return o.playClipWith(func([][]byte) {}) }
+
+// playClipWith has a function change each segment's layers first.
+func (o *origin) playClipWith(change func(layers [][]byte)) (held *atomic.Bool) {
 	ctx, held := o.t.Context(), new(atomic.Bool)
 	feed := ingest.NewFeed(must(ingest.NewClient(o.admin, must(ingest.ReadToken(o.token)))), slog.New(slog.DiscardHandler))
 	go feed.Run(ctx)
 	go func() {
 		for n, second := 0, time.Tick(time.Second); ctx.Err() == nil; n++ {
 			if !held.Load() {
-				feed.Add(clip.Segment(n, o.ladder))
+				layers := clip.Segment(n, o.ladder)
+				change(layers)
+				feed.Add(layers)
 			}
 			<-second
 		}

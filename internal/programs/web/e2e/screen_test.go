@@ -259,6 +259,28 @@ func TestADecoderThatRefusesTheTopLayerIsGivenTheBase(t *testing.T) {
 	b.wantOnTime(o)
 }
 
+func TestATopLayerWithNoVideoLeavesThoseBelowIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		top  []byte
+		want string
+	}{
+		"empty":      {nil, `s.layers == 2 && !s.reason`},
+		"other data": {[]byte("not video"), `s.layers == 1 && s.reason == "undecodable"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := startOrigin(t, small, 4)
+			o.playClipWith(func(layers [][]byte) { layers[2] = c.top })
+			b := newLoneTab(t).film(o.link)
+			b.until(`reported.some((s) => s.layers > 1 || s.reason == "undecodable" || s.reason == "no_video")`) // it has climbed
+			b.awaitSegments(5)
+			b.insist(`reported.every((s) => s.reason != "no_video")`,
+				`reported.some((s) => `+c.want+` && presented.some((f) => f.Seq == s.seq))`)
+		})
+	}
+}
+
 func TestSegmentsLostToTheDecoderAreReported(t *testing.T) {
 	t.Parallel()
 	o, b := filmSpoilt(t, "[s.base, s.top]")

@@ -76,6 +76,10 @@ func (player) Status(_ mesh.Time, r status.Reason) {
 func (player) Missed(_, due mesh.Time) { host.Call("missed", due.Milliseconds()) }
 
 func (player) Play(now mesh.Time, play peer.Play) {
+	// An encoder may leave a layer empty, and those below it are none the worse.
+	for play.Layers > 1 && play.Segment.Sizes[play.Layers-1] == 0 {
+		play.Layers--
+	}
 	segment := map[string]any{"seq": play.Seq, "layers": play.Layers}
 	if play.Layers > 0 {
 		format := play.Segment.Format
