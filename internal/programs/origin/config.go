@@ -228,8 +228,10 @@ func (c Config) ACME() httpd.ACME {
 
 func (c Config) upload() float64 { return c.UploadMbps * mesh.Mbps }
 
-// spare returns the upload that strangers may use.
-func (c Config) spare() float64 { return seeder.Spare(c.upload(), c.Format()) }
+// spare returns the upload that strangers may use. The format is the broadcast's, since the settings may have no ladder.
+func (c Config) spare(f stream.Format) float64 {
+	return seeder.Spare(c.upload(), publish.WithLadder(f))
+}
 
 // Format returns that of the stream. Its ladder is empty if the encoder is to choose.
 func (c Config) Format() stream.Format {

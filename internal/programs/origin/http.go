@@ -26,6 +26,7 @@ type port struct {
 	net.Listener
 	url      string // as reached from this machine
 	loopback bool
+	gate     *httpd.Gate
 	guard    *httpd.Guard // if others can reach it, and it has no gate
 }
 
@@ -39,7 +40,8 @@ func (s *Server) listen(setting, address string, limits *httpd.Limits, secure *t
 	at := l.Addr().(*net.TCPAddr)
 	p, u := port{loopback: at.IP.IsLoopback()}, url.URL{Scheme: "http", Host: at.String()}
 	if limits != nil {
-		l = httpd.NewGate(l, *limits, s.log)
+		p.gate = httpd.NewGate(l, *limits, s.log)
+		l = p.gate
 	} else if !p.loopback {
 		p.guard = httpd.NewGuard(l)
 		l = p.guard
@@ -50,8 +52,8 @@ func (s *Server) listen(setting, address string, limits *httpd.Limits, secure *t
 		u.Host = fmt.Sprint("localhost:", at.Port)
 	}
 	// No certificate names 127.0.0.1, and nothing sent there leaves the machine.
-	if gate, ok := l.(*httpd.Gate); ok && secure != nil {
-		p.Listener, u.Scheme = gate.Secure(secure), "https"
+	if p.gate != nil && secure != nil {
+		p.Listener, u.Scheme = p.gate.Secure(secure), "https"
 	} else if secure != nil && !p.loopback {
 		p.Listener, u.Scheme = tls.NewListener(l, secure), "https"
 	}

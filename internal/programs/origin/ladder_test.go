@@ -2,12 +2,14 @@ package origin
 
 import (
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/video/ingest"
 )
 
@@ -59,4 +61,24 @@ func TestAFeedThatNamesNoLadderHasFiveLayers(t *testing.T) {
 	if f := must(c.Format(t.Context())); !slices.Equal(f.Ladder, []int{400, 500, 700, 1000, 1400}) {
 		t.Errorf("the ladder is %v", f.Ladder)
 	}
+}
+
+func TestSeedingKeepsThreeCopiesOfTheLadderThatTheEncoderChose(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.LayersKbps, cfg.UploadMbps = nil, 60
+	s := start(t, cfg, false)
+	want := func(when string, mbps float64) {
+		var charged float64
+		s.seeding.loop.Do(func(mesh.Time) { charged = s.seeding.reserve.rate })
+		if sent := s.public.gate.Upload(); math.Abs(sent/mesh.Mbps-mbps) > 0.01 || charged != sent {
+			t.Errorf("%s, strangers may have %v Mbps, and seeding pays for %v; want %v", when, sent/mesh.Mbps, charged/mesh.Mbps, mbps)
+		}
+	}
+	want("before any segment", 48)
+	must(s.encoder(1000, 7000).Put(t.Context(), segment(0, 2), ""))
+	want("after the first", 36)
+	s.stop()
+	time.Sleep(cfg.Format().Delay)
+	s = start(t, cfg, false)
+	want("after a restart", 36)
 }

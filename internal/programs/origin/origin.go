@@ -91,7 +91,7 @@ func (s *Server) start(o Options) error {
 		}
 		secure = manager.TLS()
 	}
-	limits := &httpd.Limits{Upload: cfg.spare(), Proxies: cfg.Proxies, Spent: func(bytes int) {
+	limits := &httpd.Limits{Upload: cfg.spare(s.announcer.format()), Proxies: cfg.Proxies, Spent: func(bytes int) {
 		if g := s.charged.Load(); g != nil {
 			g.loop.Do(func(now mesh.Time) { g.spent(now, bytes) })
 		}
