@@ -150,6 +150,9 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-10](feed-10.md) | One picture from the future stopped the rest. |
 | [feed-11](feed-11.md) | A looped transport stream lost its start. |
 | [feed-12](feed-12.md) | Captions came before their pictures. |
+| [feed-13](feed-13.md) | A healthy playlist was broadcast in scraps (partly open). |
+| [feed-14](feed-14.md) | A pause ended the encoding of a file. |
+| [feed-15](feed-15.md) | Short segments were dropped at the end of a file. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [watch-3](watch-3.md) | A paused player was given a large segment late, and held up every report (partly open). |

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -28,6 +29,8 @@ const (
 	checkEvery = 1500 * time.Millisecond
 	// mostWaiting is how many segments a live feed lets wait for their turn.
 	mostWaiting = 1
+	// longestBurst is more than an encoder looks ahead, all of which comes at once when its input ends.
+	longestBurst = time.Second
 	// mostFormer allows for a few false starts in bringing a broadcast back.
 	mostFormer = 8
 	// mostKept bounds memory. A segment further behind than this is overdue in
@@ -278,6 +281,13 @@ func (f *Feed) setClock(told mesh.Time, took time.Duration) {
 	f.told, f.toldAt = told, node.Now()
 }
 
+// isBehind reports whether more is waiting than an encoder gives in one go, with more to come.
+func (f *Feed) isBehind() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.closed && len(f.queue) > max(mostWaiting, int(longestBurst/cmp.Or(f.client.Length, longestBurst)))
+}
+
 // statusOf returns that of a refusal, or 0.
 func statusOf(err error) int {
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
@@ -311,7 +321,7 @@ func (f *Feed) Run(ctx context.Context) error {
 		}
 		// The timetable is full, and newer video is waiting: the feed stalled and has caught up. To keep
 		// all of it would leave the broadcast that much further behind live.
-		if f.Live && status == http.StatusTooManyRequests && f.Backlog() > mostWaiting {
+		if f.Live && status == http.StatusTooManyRequests && f.isBehind() {
 			retry = false
 		}
 

@@ -234,3 +234,27 @@ func TestAReceiptTellsOfAStandbyUntilThatHasCalled(t *testing.T) {
 		}
 	}
 }
+
+// What an encoder has looked ahead at comes all at once, and the origin holds it back.
+func TestTheEndOfAFileIsNotDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const length = 250 * time.Millisecond
+		next, taken := time.Now(), 0
+		feed := NewFeed(clientOf(func(w http.ResponseWriter, _ *http.Request) {
+			if time.Now().Before(next) {
+				w.WriteHeader(http.StatusTooManyRequests)
+				return
+			}
+			next, taken = next.Add(length), taken+1
+			reply(w, Ack{})
+		}), quiet)
+		feed.Live, feed.client.Length = true, length
+		for range 4 {
+			feed.Add(nil)
+		}
+		time.AfterFunc(length, feed.Close)
+		if err := feed.Run(t.Context()); err != nil || taken != 4 {
+			t.Fatalf("%d of 4 were taken: %v", taken, err)
+		}
+	})
+}
