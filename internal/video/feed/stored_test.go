@@ -88,3 +88,28 @@ func TestAPlaylistThatIsOpenedAgainRepeatsNothing(t *testing.T) {
 		t.Errorf("it went back from picture %d to %d", seen[100], seen[159])
 	}
 }
+
+// lateSound has 20 s of pictures, and a sound track that begins after 15.
+func lateSound(t *testing.T) (c Config, film []byte) {
+	c.FFmpeg, c.Size, c.Segment = "ffmpeg", media.Size{Width: 1280, Height: 720}, time.Second
+	return c, mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=20", "-itsoffset", "15", "-f", "lavfi", "-i", "sine=d=5", "-c:a", "mp2", "-f", "matroska", "-")
+}
+
+func TestAFeedWhoseSoundDoesNotComeStillHasAPicture(t *testing.T) {
+	t.Parallel()
+	c, film := lateSound(t)
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(film) }))
+	defer site.Close()
+	c.Input = site.URL + "/live"
+	watchFor(t, c, 10)
+}
+
+func TestAFileWhoseSoundBeginsLateIsPlayed(t *testing.T) {
+	if known.Bug(t, "feed-16", `begins late`) {
+		return
+	}
+	c, film := lateSound(t)
+	c.Input = filepath.Join(t.TempDir(), "film.mkv")
+	os.WriteFile(c.Input, film, 0o600)
+	watchFor(t, c, 10)
+}

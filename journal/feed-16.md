@@ -1,0 +1,14 @@
+# feed-16: a sound track that was empty, or began late, stopped the picture (partly open)
+
+**Found by** an independent tester of the encoder and the players.
+
+**How it showed.** A sender that named a sound track and sent none of it was hung up on at every call. A file whose sound began 6 s in was refused, in ffmpeg's words about a buffer.
+
+**Cause.** ffmpeg 5.1 writes nothing until each track has had a packet, and holds only 128 pictures or 50 MB meanwhile, whichever is more.
+
+**Mend.** The encoder says what is wrong, and takes a feed's next call without its sound.
+
+**Test.** `TestAFeedWhoseSoundDoesNotComeStillHasAPicture`.
+
+**Open.** Sound that begins late is then lost until the sender calls again, and such a file is still refused, unless it is given `-an`: `TestAFileWhoseSoundBeginsLateIsPlayed` is expected to fail. A longer queue only
+moves the limit, at 35 MB a second. The mend is a pipe of its own for the sound, which has not been built: Windows cannot pass one, and the two would have to be put back in order.
