@@ -231,6 +231,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-15](relay-15.md) | A television lost the last segments before a jump in the numbers. |
 | [relay-16](relay-16.md) | A segment that was handed over again did not reach a relay's viewers. |
 | [relay-17](relay-17.md) | Viewers who were cut off could still pass for a strain. |
+| [relay-20](relay-20.md) | With tickets, an outage of the origin stopped televisions behind a cache. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |

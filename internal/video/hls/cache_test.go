@@ -2,9 +2,11 @@ package hls
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os/exec"
 	"slices"
 	"strings"
@@ -278,4 +280,34 @@ func TestServersThatAllMissedAChangeOfFrameRateAgreeAboutIt(t *testing.T) {
 	if _, second := behindCache(t, b, a).get("1.m3u8"); !bytes.Equal(first, second) {
 		t.Errorf("one lists\n%s\nand the other\n%s", first, second)
 	}
+}
+
+// A playlist that needs a token is private, so the cache has no old copy to fall back on.
+func TestAPrivatePlaylistOutlastsAnOutageOfEveryServer(t *testing.T) {
+	cutOff, skipping, unsure := newSite(t, 1, 1, 1), newSite(t, 1, 1, 1), newSite(t, 1, 1, 1, 1, 0, 0)
+	for seq := uint32(3); seq < 20; seq++ {
+		skipping.Add(seq, stream.Segment{}, 0)
+	}
+	skipping.lastAt, cutOff.addedAt = skipping.lastAt.Add(-time.Minute), cutOff.addedAt.Add(-time.Minute)
+	alone, beside := behindCache(t, cutOff), behindCache(t, cutOff, unsure)
+	for _, s := range []site{cutOff, skipping, unsure} {
+		s.Admit = admitGood
+	}
+	cutOff.InTouch.Store(false)
+	for _, cache := range []site{alone, behindCache(t, skipping)} {
+		good, body := cache.get("1.m3u8?token=good")
+		if bad, _ := cache.get("1.m3u8?token=bad"); !bytes.Contains(body, []byte(cutOff.name(2))) || bad.StatusCode != 403 {
+			t.Errorf("a good token drew %s, and a bad one %s", good.Status, bad.Status)
+		}
+	}
+	if got := beside.names("1.m3u8?token=good"); len(got) < 4 {
+		t.Error("beside a server that has gone on, the cache lists", got)
+	}
+}
+
+func admitGood(query url.Values) (string, error) {
+	if query.Get("token") != "good" {
+		return "", errors.New("no ticket")
+	}
+	return "token=good", nil
 }

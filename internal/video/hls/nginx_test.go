@@ -115,3 +115,20 @@ func TestRelayThatIsFrozenIsLeftOutUnlessItAloneHasASegment(t *testing.T) {
 		t.Error("it was sent to", resp.Request.URL)
 	}
 }
+
+func TestRelayPrivatePlaylistOutlastsAnOutage(t *testing.T) {
+	a, b := newSite(t, 1, 1, 1), newSite(t, 1, 1, 1)
+	cache := behindNginx(t, a, b)
+	for _, s := range []site{a, b} {
+		s.Admit, s.addedAt = admitGood, s.addedAt.Add(-time.Minute)
+		s.InTouch.Store(false)
+	}
+	for range 4 { // after the first, nginx has left both out
+		if resp, body := cache.get("1.m3u8?token=good"); !strings.Contains(string(body), a.name(2)) {
+			t.Error(resp.Status)
+		}
+	}
+	if resp, _ := cache.get("1.m3u8"); resp.StatusCode != 403 {
+		t.Error("with no token:", resp.Status)
+	}
+}
