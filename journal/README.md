@@ -204,6 +204,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [screen-14](screen-14.md) | A video that waits out a break moves on when a segment comes too late to show. |
 | [screen-15](screen-15.md) | A still that would be over a segment early is cued later, or hidden. Open: picture-in-picture shows it. |
 | [screen-16](screen-16.md) | A top layer with no video no longer blanks the page. |
+| [screen-20](screen-20.md) | A caption outstayed its feed. |
+| [screen-21](screen-21.md) | A site could seek back to a late picture. |
 | [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
 | [test-4](test-4.md) | The soak runs again. |
 | [test-5](test-5.md) | Room under the page's limit of size. |

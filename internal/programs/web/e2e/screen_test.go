@@ -4,11 +4,14 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"image/png"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -334,6 +337,45 @@ func TestOneBroadcastsCaptionIsNotShownOverAnother(t *testing.T) {
 	eval[any](b, fmt.Sprintf("player.src = %q", plain.link))
 	b.until("player.stats?.played > 3")
 	b.insist(`[...video.textTracks].every((track) => !track.activeCues?.length)`)
+}
+
+// captioning gives the captions some segments of a second, which begin at these times by their encoder. Only the first has a caption.
+// It returns until when that is shown. As on the screen, each segment is put where the last ended.
+const captioning = `async (times) => {
+	%s
+	const cues = [], captions = new Captions({ textTracks: new EventTarget(), addTextTrack: () => ({ addCue: (cue) => cues.push(cue) }) });
+	for (const [i, start] of times.entries()) {
+		const pairs = i ? [] : [0x94, 0x20, 0x94, 0x70, 0x4f, 0xce, 0x94, 0x2f];
+		const triplets = pairs.flatMap((byte, k) => (k %% 2 ? [byte] : [0xfc, byte]));
+		const unit = i ? [1] : [6, 4, 11 + triplets.length, 0xb5, 0, 0x31, 0x47, 0x41, 0x39, 0x34, 3, 0x44, 0xff, ...triplets, 0xff, 0x80];
+		const view = new DataView(Uint8Array.of(0, 0, 0, unit.length, ...unit).buffer);
+		await captions.add({ view, samples: [{ offset: 0, size: view.byteLength, start, end: start + 1 }] }, 2 + i - start);
+	}
+	return Math.max(0, ...cues.map((cue) => cue.endTime - 2));
+}`
+
+func TestACaptionEndsWhereThePicturesBreakOff(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	b.do(chromedp.Navigate(site + "/"))
+	library := string(must(os.ReadFile("../player/lib/cml-608.js")))
+	eval[any](b, fmt.Sprintf("window.library = URL.createObjectURL(new Blob([%s], { type: 'text/javascript' })), 0", must(json.Marshal(library))))
+	model := fmt.Sprintf(captioning, strings.Replace(script("captions.js"), `"./lib/cml-608.js"`, "window.library", 1))
+	for times, want := range map[string]float64{"[7, 8, 9, 10]": 4, "[7, 8, 10, 11]": 2, "[7, 8, 0, 1]": 2} {
+		eval[any](b, fmt.Sprintf("window.ended = null, (%s)(%s).then((at) => (ended = [at]), (e) => (ended = [''+e])), 0", model, times))
+		if b.until("ended"); eval[any](b, "ended[0]") != want {
+			t.Errorf("with segments at %s, it lasted %v s, not %v", times, eval[any](b, "ended[0]"), want)
+		}
+	}
+}
+
+func TestASiteCannotSeekToAPictureThatIsLate(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	o.playClip()
+	b := open(t, o.link)
+	b.until("player.stats?.played > 3")
+	b.insist(`(() => { "use strict"; const at = player.currentTime; player.currentTime -= 3; return at > 3 && video.currentTime >= at; })()`)
 }
 
 func TestARemovedPlayerIsCollected(t *testing.T) {
