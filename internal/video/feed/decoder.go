@@ -6,14 +6,19 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"time"
 
 	"layermesh/internal/video/ffmpeg"
+	"layermesh/internal/video/media"
 )
 
 // lookEvery is how often a listener is looked at, to see whether it has been called.
 const lookEvery = time.Second
+
+// mostSpoilt is how many seconds may have errors in place of sound, with none between them, before a feed is opened again.
+const mostSpoilt = 3
 
 // decode gives a pacer all that ffmpeg makes of the input. It calls uncalled now and then, for as long as a listener has no caller.
 func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
@@ -23,7 +28,7 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 	if err != nil {
 		return err
 	}
-	if c.Loop && isFile(c.Input) {
+	if p.stored = isFile(c.Input); c.Loop && p.stored {
 		return c.loop(ctx, stop, decoder, p)
 	}
 	go func() {
@@ -33,7 +38,33 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 			}
 		}
 	}()
-	return c.drain(decoder, decoder.Out, p, stop)
+	var lost bool
+	if c.scheme() != "" && !c.paced { // any other would begin again
+		p.emit = watchSound(decoder, p, func() { lost = true; stop() })
+	}
+	if err = c.drain(decoder, decoder.Out, p, stop); lost {
+		return errors.New("its sound can no longer be decoded, and may have changed codec")
+	}
+	return err
+}
+
+// watchSound adds to a pacer's emit. It calls lost if sound keeps coming, and none of it can be
+// decoded. ffmpeg chooses its decoders only as it starts, though a transport stream may change its codecs.
+func watchSound(decoder *ffmpeg.Process, p *pacer, lost func()) func(media.Cadence, media.Frame) {
+	emit, said, spoilt := p.emit, int64(0), 0
+	return func(cadence media.Cadence, f media.Frame) {
+		if emit(cadence, f); p.next%int64(math.Ceil(cadence.FPS())) != 0 {
+			return
+		}
+		before := said
+		if said = decoder.SoundErrors(); p.sound.end > p.frameTime(p.next)-media.SampleRate {
+			spoilt = 0
+		} else if said > before {
+			if spoilt++; spoilt == mostSpoilt {
+				lost()
+			}
+		}
+	}
 }
 
 func (c Config) start(ctx context.Context) (*ffmpeg.Process, error) {
@@ -60,7 +91,6 @@ func (c Config) drain(decoder *ffmpeg.Process, out io.Reader, p *pacer, kill fun
 // loop opens the file afresh each time round, since in some kinds ffmpeg cannot find its way back to the start.
 // The next ffmpeg is started a round ahead, so that no time is lost. A file too short for that is played from memory.
 func (c Config) loop(ctx context.Context, kill func(), decoder *ffmpeg.Process, p *pacer) error {
-	p.loops = true
 	for round := (recording{most: MostFPS * c.Size.PictureLen()}); ; {
 		next, err := c.start(ctx)
 		if err == nil {

@@ -11,8 +11,11 @@ import (
 	"layermesh/internal/video/media"
 )
 
-// maxSoundLen bounds the sound that may run ahead of the pictures.
+// maxSoundLen bounds the sound that may run ahead of the pictures. Beyond that, the last of them is taken for a still.
 const maxSoundLen = 16 << 20
+
+// maxFirstSoundLen is the same before the first picture, when there is none to repeat. It is more than ffmpeg will hold back.
+const maxFirstSoundLen = 64 << 20
 
 // The numbers of ffmpeg's three tracks.
 const (
@@ -101,10 +104,18 @@ func addBlock(q *queue, track byte, ms int64, data []byte, pictureLen int) error
 	case track == captionTrack:
 		q.addCaptions(ms*samplesPerMs, media.FindCaptions(data))
 	case track == soundTrack:
-		if p.sound.add(ms*samplesPerMs, data); p.sound.held > maxSoundLen {
-			return errors.New("the feed has sound but no pictures")
+		p.sound.add(ms*samplesPerMs, data)
+		for q.release(); p.sound.held > maxSoundLen; {
+			if !q.begun { // no later picture has come to bear out the first
+				q.pass(len(q.held))
+			}
+			if p.repeat() {
+				continue
+			} else if q.begun || p.sound.held > maxFirstSoundLen {
+				return errors.New("the feed has sound but no pictures")
+			}
+			break
 		}
-		q.release()
 	}
 	return nil
 }

@@ -12,6 +12,10 @@ const (
 	studied = 10
 	// span is how many steps between them are averaged, to see through uneven timestamps.
 	span = 4
+	// Fewer than leastMoving pictures a second may be slides, or a screen at rest, and say nothing of what is to come.
+	leastMoving = 14
+	// statedStep gives the rate that the feed claims, since ffmpeg leaves a slot for each field.
+	statedStep = 2
 	// leeway is how far, in frames, a picture may be from its place. Over a half,
 	// so that one whose timestamps jitter is not dropped and repeated by turns.
 	leeway = 0.9
@@ -28,7 +32,7 @@ type pacer struct {
 	segment  time.Duration
 	mostFPS  float64
 	slotRate float64 // slots in a second; set before the first picture
-	loops    bool
+	stored   bool    // it is a file, in which no picture was lost or came late
 	emit     func(media.Cadence, media.Frame)
 
 	cadence media.Cadence // zero while the first pictures are studied
@@ -107,10 +111,22 @@ func (p *pacer) finish() {
 	}
 }
 
-// playOut keeps the last picture of a loop for as long as there is sound, unless that is only a codec's padding.
+// repeat emits a frame without waiting for a later picture, if there is an earlier one, and sound to go with it.
+func (p *pacer) repeat() bool {
+	if p.cadence.Frames == 0 && len(p.waiting) > 0 {
+		p.settle()
+	}
+	if from := p.frameTime(p.next); p.cadence.Frames == 0 || !p.sound.has(from, from+maxSoundLen/media.SampleLen) {
+		return false
+	}
+	p.frame()
+	return true
+}
+
+// playOut keeps the last picture of a file for as long as there is sound, unless that is only a codec's padding.
 func (p *pacer) playOut() {
 	has := func(from int64) bool { return p.sound.has(from, from+leastJump) }
-	if p.loops && p.cadence.Frames > 0 && has(p.frameTime(p.next)+mostPadding) {
+	if p.stored && p.cadence.Frames > 0 && has(p.frameTime(p.next)+mostPadding) {
 		for has(p.frameTime(p.next) + leastGap) {
 			p.frame()
 		}
@@ -120,8 +136,8 @@ func (p *pacer) playOut() {
 // settle chooses the cadence, and begins the first frame at the first picture.
 func (p *pacer) settle() {
 	step, w := 1.0, p.waiting
-	if p.loops && len(w) <= 2 { // too few to judge by, but ffmpeg leaves a slot for each field
-		step = 2
+	if p.stored && len(w) <= 2 { // too few to judge by
+		step = statedStep
 	}
 	if reach := min(span, len(w)-2); reach > 0 {
 		least := int64(math.MaxInt64) // since a feed that is starting up may lose pictures
@@ -129,8 +145,13 @@ func (p *pacer) settle() {
 			least = min(least, w[i+reach].slot-w[i].slot)
 		}
 		step = min(max(1, math.Round(float64(least)/float64(reach))), leastJump/media.SampleRate*p.slotRate)
-		// A first picture that came long before the rest would begin the feed with a rush of repeats.
-		w[0].slot = max(min(0, w[0].slot), w[1].slot-int64(step))
+		// A first picture that came long before the rest would begin a live feed with a rush of repeats.
+		if !p.stored {
+			w[0].slot = max(min(0, w[0].slot), w[1].slot-int64(step))
+		}
+	}
+	if p.slotRate/step < leastMoving {
+		step = min(step, statedStep)
 	}
 	fps := p.slotRate / step
 	p.cadence = media.NewCadence(fps/math.Ceil(math.Round(max(fps, 1))/p.mostFPS), p.segment)

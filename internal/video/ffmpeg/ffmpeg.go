@@ -24,6 +24,8 @@ var Verbose = []string{"-v", "level+verbose"}
 var (
 	// An option for input that is not a decoder's or a filter's.
 	openingOption = regexp.MustCompile(`(?m)^  (-\w+) +<\w+> +[E.]D\.\.\.`)
+	// A line from the decoder of a kind of sound that transport streams carry.
+	soundDecoder = regexp.MustCompile(`^\[(aac|mp[123]|e?ac3|opus|dca|s302m)\w* @`)
 	// level is how a verbose ffmpeg marks a complaint.
 	level = regexp.MustCompile(`\[(panic|fatal|error)\] `)
 )
@@ -139,12 +141,17 @@ func (p *Process) wait() error {
 // Accepted reports whether a [Verbose] ffmpeg has taken a caller on SRT.
 func (p *Process) Accepted() bool { return p.said.accepted.Load() }
 
+// SoundErrors returns how often ffmpeg has failed to decode sound.
+func (p *Process) SoundErrors() int64 { return p.said.soundErrors.Load() }
+
 // stderr keeps ffmpeg's first complaint, of which the rest are usually consequences.
 type stderr struct {
 	verbose   bool
 	line      string
 	complaint string
 	accepted  atomic.Bool
+
+	soundErrors atomic.Int64
 }
 
 func (s *stderr) Write(p []byte) (int, error) {
@@ -161,7 +168,11 @@ func (s *stderr) endLine() {
 	if strings.Contains(s.line, "accept streamid") {
 		s.accepted.Store(true)
 	}
-	if s.complaint == "" && (!s.verbose || level.MatchString(s.line)) {
+	isError := !s.verbose || level.MatchString(s.line)
+	if isError && soundDecoder.MatchString(s.line) {
+		s.soundErrors.Add(1)
+	}
+	if s.complaint == "" && isError {
 		s.complaint = strings.TrimSpace(level.ReplaceAllString(s.line, ""))
 	}
 	s.line = ""
