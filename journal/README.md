@@ -183,6 +183,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-10](time-10.md) | Dead trackers let word of a pause go stale, though one answered. |
 | [time-11](time-11.md) | An encoder that fell behind sent the audience to the trackers. |
 | [time-12](time-12.md) | A relay that was behind told of a pause. A viewer in its queue flickered to `no_signal`. |
+| [time-13](time-13.md) | A tracker that had lost the origin kept deadlines from being reported. **Open:** it still does if the origin restarts behind the cut. |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |

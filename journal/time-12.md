@@ -13,7 +13,7 @@ That is still a true bound, and shows no pause.
 **Tests.** `TestARelayThatIsBehindTellsNobodyOfAPause`. `TestARelaysTimeAloneIsEnoughToPlayBy` holds the other side.
 
 **Cost, and limits.** While its next manifest is over 0.4 s late, a relay's bounds are wider by the excess. That matters only to a viewer with no better answer, which asks again.
-When the origin dies, it takes a lone tracker to say `off_air`. One of those that is frozen or cut off still names old news, since to it that is just like an origin that is away.
+When the origin dies, it takes a lone tracker to say `off_air`. One of those that is frozen or cut off used to name old news too: see [time-13](time-13.md).
 
 **A flicker in the queue.** A viewer that has had a manifest but no picture asks for news only once the next segment is overdue. So in a relay's queue it said `no_signal` for a round trip, about every 4 s.
 One that has been told why it waits now keeps that reason until the segment would be due, which is as long as one with a picture has for an answer. If it really is cut off, it says `no_signal` 4.8 s later than it did,

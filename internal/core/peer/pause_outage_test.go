@@ -336,3 +336,24 @@ func TestAViewerWithNoManifestsReportsEachDeadlineAroundAShortPause(t *testing.T
 		}
 	}
 }
+
+// The origin goes on signing, but nothing leaves it.
+func TestDeadlinesAreReportedWhileTheOriginIsCutOffFromItsTracker(t *testing.T) {
+	for into := range 8 {
+		v := watching(t, ann, bob, cat, dan)
+		v.run(time.Duration(into) * 130 * time.Millisecond)
+		v.offAir, v.lostOrigin, v.states = v.Now, v.Now, nil
+		for seq := v.live().Seq + 1; v.Now < v.offAir+time.Minute; seq++ {
+			due := v.show.Segment(seq).Due
+			if v.runUntil(due + 500*time.Millisecond); !slices.Contains(v.missed, due) {
+				t.Fatalf("nothing was said of a deadline %v after the cut; the viewer was told %v", due-v.offAir, v.states)
+			}
+		}
+		if slices.Contains(v.states, mesh.OffAir) {
+			t.Errorf("the viewer was told %v", v.states)
+		}
+		v.offAir, v.lostOrigin = 0, 0
+		v.run(20 * time.Second)
+		v.wantLately("333")
+	}
+}

@@ -30,18 +30,19 @@ const (
 type viewer struct {
 	*script.Scene
 	*peer.Peer
-	show      *script.Broadcast
-	skew      time.Duration // how far the viewer's clock is ahead of the origin's
-	stood     time.Duration // for which it has stood still
-	offAir    mesh.Time     // when the origin stopped, if it has
-	cover     float64       // the upload behind what parents report as the supply, in base layers
-	deceived  bool          // it may have been told the wrong time
-	far       time.Duration // its longest round trip to a tracker, by which it may play early
-	trackers  int
-	comeBack  time.Duration // the wait that they ask for
-	noTracker bool
-	parents   []*parent
-	dialled   int // how many of the peer's dials have been dealt with
+	show       *script.Broadcast
+	skew       time.Duration // how far the viewer's clock is ahead of the origin's
+	stood      time.Duration // for which it has stood still
+	offAir     mesh.Time     // when the origin stopped, if it has
+	cover      float64       // the upload behind what parents report as the supply, in base layers
+	deceived   bool          // it may have been told the wrong time
+	far        time.Duration // its longest round trip to a tracker, by which it may play early
+	trackers   int
+	comeBack   time.Duration // the wait that they ask for
+	noTracker  bool
+	lostOrigin mesh.Time // when its trackers did, if they have
+	parents    []*parent
+	dialled    int // how many of the peer's dials have been dealt with
 
 	picture []byte      // the layers of each segment played, as digits; 0 is a skip
 	last    uint32      // the number of the last of them
@@ -149,7 +150,8 @@ func (v *viewer) advertise(q *parent) {
 
 func (v *viewer) answer(f script.Sent) {
 	if m, ok := f.Message().(*wire.Hello); ok && !v.noTracker {
-		v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Clock: v.show.Format.Clock, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Contacts: v.contacts()})
+		unheard := v.Now - cmp.Or(v.lostOrigin, v.Now)
+		v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Clock: v.show.Format.Clock, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Unheard: unheard, Contacts: v.contacts()})
 	}
 	q := v.parent(f.To)
 	if q == nil || q.gone {

@@ -145,8 +145,15 @@ type Introduction struct {
 	OnPanel  bool          // and to say it to the first tracker, which keeps the census
 	Floor    int           // the lowest rank that it counts, for viewers to remind it of after a restart
 	Newest   stream.Mark   // the origin's, as far as the tracker knows
+	Unheard  time.Duration // for how long the tracker has not heard from the origin, up to LongestUnheard
 	Contacts []mesh.Addr
 }
+
+// Unheard travels in steps of unheardStep, rounded up, in the seven bits that OnPanel leaves of its byte.
+const (
+	unheardStep    = 250 * time.Millisecond
+	LongestUnheard = 127 * unheardStep // or any longer
+)
 
 // longestSpread is the most that an Introduction can carry, and far more than any viewer would play by.
 const longestSpread = time.Minute
@@ -161,7 +168,8 @@ func (m *Introduction) SetTime(earliest, latest mesh.Time) {
 func (m *Introduction) Append(b []byte) []byte {
 	b = appendInstant(be.AppendUint32(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Clock), m.Time)
 	b = be.AppendUint16(b, uint16(m.Spread/time.Millisecond))
-	b = append(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), flagByte(m.OnPanel), byte(m.Floor))
+	unheard := byte((min(max(m.Unheard, 0), LongestUnheard) + unheardStep - 1) / unheardStep)
+	b = append(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), unheard<<1|flagByte(m.OnPanel), byte(m.Floor))
 	return appendAddrs(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
 }
 
@@ -170,7 +178,8 @@ func (m *Introduction) Decode(f mesh.Frame) error {
 	r := read(f, KindIntroduction)
 	m.Nonce, m.Clock, m.Time, m.Spread = r.u64(), r.u32(), r.instant(), time.Duration(r.u16())*time.Millisecond
 	m.ComeBack = time.Duration(r.u16()) * time.Second
-	m.OnPanel, m.Floor = r.flag(), r.upto(Ranks)
+	both := r.u8()
+	m.OnPanel, m.Unheard, m.Floor = both&1 == 1, time.Duration(both>>1)*unheardStep, r.upto(Ranks)
 	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
 	m.Contacts = r.addrs(m.Contacts, r.upto(MaxContacts))
 	return r.end()

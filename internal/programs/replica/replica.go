@@ -29,6 +29,9 @@ const (
 	longestStall = time.Second
 )
 
+// A socket that closes over hangUpWithin after the last ping has only timed out.
+const hangUpWithin = 2500 * time.Millisecond
+
 // Replica is a tracker's web service: its sockets, the player page and /healthz.
 type Replica struct {
 	http.Handler
@@ -130,6 +133,15 @@ func (m *machine) ping(now mesh.Time, p transport.Ping) {
 	}
 	m.clock.Observe(p.Since, now, p.Time)
 	m.name, m.heard = p.Clock, now
+	m.Pinged(now)
+}
+
+// Closed tells an origin that has ended, and so hangs up between pings, from one that is cut off and may be going on.
+func (m *machine) Closed(now mesh.Time, addr mesh.Addr) {
+	if addr == mesh.Origin && now-m.heard < hangUpWithin {
+		m.OriginEnded()
+	}
+	m.Tracker.Closed(now, addr)
 }
 
 func (m *machine) time(now mesh.Time) (earliest, latest mesh.Time) {
