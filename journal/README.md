@@ -316,4 +316,4 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-16](base-16.md) | A parent whose clock stood still kept its child at the base. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
-| [test-7](test-7.md) | **Open.** Several tests of hostile neighbours just miss their limits on other seeds. |
+| [test-7](test-7.md) | Seven tests failed on other seeds: two faults are mended, four tests judged a lottery by too few runs, and one fault is left to sec-34. |

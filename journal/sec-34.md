@@ -19,4 +19,7 @@ Liars who are silent, and then all claim for 6 s in each 20, take 5% to 17% of t
 and are charged for it. When the liars speak, the honest are last in turn and too greedy to be believed. Presuming that the silent have claimed what is usual did not help, and lost to steady liars.
 Charging by how many are claiming, believing by that charge, and holding what is owed to half of each round left 5% to 13%, and let liars win too much of a small origin.
 
+Steady liars can still take a segment now and then: one in 119 runs of a minute, with `LAYERMESH_SEED=15` at a7c2229. An honest child's turn goes to the block that has waited longest since it was offered to anyone.
+Offers to liars keep a nearly due block fresh, so the turns went to younger segments. Putting such a block first mended that run, but among 130 liars did no better on eight seeds, and was not kept.
+
 **Test.** `TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces`, `TestLiarsWhoComeFirstGainNothingByAnyTrick`. Still failing: `TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture`, `TestLiarsWhoClaimInBurstsCannotTakeThePicture`.

@@ -7,7 +7,7 @@
 | Skips on a slow link | Restored: see [test-1](test-1.md). |
 | The relay's and the swarm's tests | Their cause is mended ([base-1](base-1.md)), but `make test` still runs them apart from the other packages. The relay's passed seven times of seven on three cores beside the encoders, floods and attacks. But they need 0.4 of a core under the race detector, and three copies that were given half of that all skipped, partly with the base in hand. Only virtual time would cure that, and it would lose the real sockets, so they stay apart. Its newer tests have whole viewers in virtual time (`relay/crowd_test.go`). |
 | `make floods` | Restored: it sends false Needs from 100 addresses again, and passes. |
-| `make test-seeds` | Restored: it goes to 100, and [test-3](test-3.md) is mended. Some seeds fail for [test-7](test-7.md). |
+| `make test-seeds` | Restored: it goes to 100, and [test-3](test-3.md) is mended. Some seeds failed for [test-7](test-7.md). |
 | `make test-deb` | Restored: it allows no skip ([num-8](num-8.md)). |
 | The explorer's slice | Restored. Seeds that fail are expected failures, in `explore/open_test.go`. |
 | The explorer's limits | Restored. The base is owed from a cover of 1.40, after any outage. Seeds past six million draw narrow downloads, and short outages at short delays. |

@@ -1,21 +1,35 @@
-# test-7: Liars at the origin are at their test's limit
+# test-7: `make test-seeds` failed on most seeds
 
 **Found by** `make test-seeds`.
 
-**Open.** `TestFalseNeedsWinLittleMoreThanAFairShare` allows a quarter of the origin's children 47% of its blocks, if they claim to need all that is nearly due.
-On 8 of seeds 1 to 100 they get 47% or 48%, so `make test-seeds` fails. On one of those they also just pass the 30% that is allowed for the newest segment.
+**How it showed.** All of seeds 1 to 17 failed at a7c2229. Two slow tests of decoys and of withheld manifests were not run on them.
 
-Other tests of the core are as near their limits. These failed on seeds 51 to 100 and about 1 to 26, on which only the quicker tests were run:
-
-| test | seeds that failed, of 76 | by how much |
+| test | seeds | cause, and what was done |
 | --- | --- | --- |
-| `TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromASmallOriginsOthers` | 5 of seeds 0 to 11 | one of the first two segments has 3.75 s to spare at most, against 4 |
-| `TestAFifthOfTheVotesMoveItLittle` | 9 | 16.3%, against 16% |
-| `TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase` | 9 and 20 | 49 pictures, against 50, at full quality |
-| `TestAChangeOfRateIsFollowedBothWays`, `TestOneChildIsSentALateBaseButCannotCallForOtherLayers` | 77 | not looked into |
+| `TestWithNoTrackerManifestsThatBecomeSlowerMakeNoPictureLate` | 13 of 17, and 64 of 101 | **The viewer was at fault.** See below. `TestAViewerCanPlayAllDayWithNoTracker` failed on 8 of 101 too. Neither fails on seeds 0 to 200 now, and neither was changed. |
+| `TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromASmallOriginsOthers` | 8 | **The origin was at fault**, in 15 runs of 200 with eight sly liars, and is now in 1. See below. What is left is a lottery, which also goes against 4 runs of 200 with eight blunt liars, and about one of 400 with nine. Those that were seen cost a quarter of a second of the time to spare. |
+| `TestFalseNeedsWinLittleMoreThanAFairShare` | 2 | The test was wrong. It judged one run against 47%, and runs give 45.4% with a deviation of 1.1. Lying about the newest segment wins nothing, 24.8%, but varies by 2.1 against a limit of 30. |
+| `TestFalseNeedsWinNoMoreThanThatWithLuck` | 3 | It was expected to fail, and with luck did not. It asked that none of 200 such runs pass 47%, which nothing promises, and is gone. |
+| `TestAFifthOfTheVotesMoveItLittle` | 2 | The test was wrong. It judged the worst of five meshes against 0.16. The mean is 0.12 to 0.13, and an unlucky mesh gives the sixth that [sec-39](sec-39.md) admits. |
+| `TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase` | 1 | The test was wrong. In 12 runs of 300 the first four parents are all liars, and the viewer is queued for 11 to 20 s, until others are named. It got out in all 300. |
+| `TestLiarsWhoComeFirstGainNothingByAnyTrick` | 1, which is 15 | **The origin is at fault, and that is open**, as part of [sec-34](sec-34.md). The test is as it was. |
 
-**Mended.** `TestAStrandedViewerMeetsRealOnesAmongPhantoms` failed on 27, since false [elders](sec-41.md) took a quarter of its contacts. It now fails on one of seeds 51 to 80.
+**Mended: a step in the manifests' age was misjudged.** With no tracker, a viewer tells such a step from drift by the change from one run of manifests to the next. That change has a run's drift in it.
+And the run that straddles the step has few prompt manifests, so part of the step showed a run sooner or later, and passed for drift. It now takes off the usual drift, and counts the runs on either side.
+Adding a fixed allowance instead made pictures too early, or left them late on 8 seeds of 101.
 
-**Left.** The limits are as they were. That of 47% is older than the origin's [turns](sec-9.md), which brought the liars' mean from 47.0% to 45.3%, and the failures from 29 of 60 seeds to 4. That of 16% was 28% before [sec-39](sec-39.md).
+**Mended: a swallowed block of the base waited for a newer segment's other layers.** In a broadcast's first seconds nobody has claimed anything, so [turns](sec-9.md) cannot help. A late block of the base that has not been offered
+since it was ripe now goes once ahead of those layers, if a tenth of the children need it and have claimed little. Without that last condition, liars won more of the blocks.
+The test is `TestASwallowedBlockOfTheFirstBaseDoesNotWaitForLaterSegmentsOtherLayers`: 25 runs of 400 failed before, where it allows 10.
 
-**Test.** `TestFalseNeedsWinNoMoreThanThatWithLuck`, which is expected to fail.
+**The tests that were replaced** keep their limits, and judge many runs. A fault that would have failed the old one half of the time fails the new one about as often, or more.
+
+| | was | is |
+| --- | --- | --- |
+| the liars' part of the blocks | one run, at most 47% or 30% | 48 runs: three in four within those, and a mean of at most 46% or 26.5% |
+| eight liars, with 4 s to spare; nine, with 2 s | none short of 4 runs; none of 16 | at most 4 of 32; at most 2 of 64. None may be short by over a second |
+| votes within both bands | none of 5 meshes over 0.16 | at most 2 of 15, and a mean of at most 0.14 |
+| liars among its parents | one run, with 50 pictures | 24 runs: three in four have 50, all have 25, and all end above the base |
+
+**Tried, and not kept.** Believing needs only up to 1.2 shares brought the liars' part to 42%, but a child that can reach nobody else needs more than that. Giving fewer of the other layers
+to a child that has claimed half a share brought it to 44%.

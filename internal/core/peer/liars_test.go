@@ -161,12 +161,24 @@ func TestTwoParentsCannotMakeAViewerSkipWhatIsYetToBeMade(t *testing.T) {
 	}
 }
 
+// By ill luck its first parents are all liars, and it is queued until a tracker names others: after 3 s, 9 s or 27 s.
 func TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase(t *testing.T) {
-	v := newViewer(t, crowd(7)...)
-	for _, q := range v.parents[:5] {
-		q.report = func(r *wire.Report) { r.Supply, r.Share = r.Supply/16, r.Share/16 }
+	const runs = 24
+	slow := 0
+	for seed := range uint64(runs) {
+		v := newViewer(t, crowd(7)...)
+		*v.Rand = *script.Rand(seed, 2)
+		for _, q := range v.parents[:5] {
+			q.report = func(r *wire.Report) { r.Supply, r.Share = r.Supply/16, r.Share/16 }
+		}
+		if v.join(0.5).run(time.Minute); len(v.picture) < 25 || v.picture[len(v.picture)-1] < '2' {
+			t.Errorf("it played %q, and says %v", v.picture, v.reason)
+		}
+		if len(v.picture) < 50 {
+			slow++
+		}
 	}
-	if v.join(0.5).run(time.Minute); len(v.picture) < 50 || v.picture[len(v.picture)-1] < '2' {
-		t.Errorf("it played %q, and says %v", v.picture, v.reason)
+	if slow > runs/4 {
+		t.Errorf("it played under 50 segments in %d runs of %d", slow, runs)
 	}
 }

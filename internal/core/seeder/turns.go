@@ -117,3 +117,14 @@ func (s *Seeder) withItsLike(c *serving.Child, sd *seed, piece int) bool {
 		return had(other) <= had(c)+claimSlack && other.Offer(sd.seq).Pieces.Has(piece)
 	})
 }
+
+// modestLack returns the part of the children who need a block of the base, and have claimed little.
+func (s *Seeder) modestLack(sd *seed, piece int) float64 {
+	weight := 0.0
+	for _, c := range s.server.Children() {
+		if sd.wants(c).Has(piece) && s.claimed(c) < modestShare {
+			weight += c.Weight
+		}
+	}
+	return weight / max(s.wanting[0], 1)
+}

@@ -23,6 +23,8 @@ const (
 	reckonDivisor = 10
 	// A change of over suddenly in the promptest, from one run to the next, is the mesh's or the encoder's, and not drift.
 	suddenly = 150 * time.Millisecond
+	// Drift is averaged over about trendRuns, a quarter of those that pass before the viewer goes by manifests.
+	trendRuns = 8
 )
 
 // signer is the clock that the newest manifest was signed by.
@@ -70,6 +72,26 @@ type reckoning struct {
 	slower          time.Duration // than that, by sudden changes since
 	last            time.Duration // the best of the last run
 	raised, lowered time.Duration // the earlier bound, and the later
+	steps           steps
+}
+
+// steps tells a sudden change in the manifests' age from drift.
+type steps struct {
+	trend    time.Duration // the usual change from one run to the next, which is drift
+	doubtful time.Duration // the last change, beyond that, if it was not sudden
+	settling bool          // it was
+}
+
+// sudden takes in a run's change, and returns how much is now known not to be drift. A run that
+// straddles a step has few prompt manifests, so part of the step may show a run sooner, or later.
+func (s *steps) sudden(change time.Duration) time.Duration {
+	beyond, before, settling := change-s.trend, s.doubtful, s.settling
+	s.doubtful, s.settling = 0, max(beyond.Abs(), (before+beyond).Abs()) > suddenly
+	if s.settling || settling {
+		return before + beyond
+	}
+	s.trend, s.doubtful = s.trend+before/trendRuns, beyond
+	return 0
 }
 
 // made returns when a manifest's segment should have been made.
@@ -146,17 +168,17 @@ func (c *Clock) Pace(now mesh.Time, m *stream.Manifest) {
 func (c *Clock) reckon(now mesh.Time) {
 	p := &c.pace
 	least, most := c.measured(now)
-	change := p.last - p.best
+	var sudden time.Duration
+	if p.age != 0 {
+		sudden = p.steps.sudden(p.last - p.best)
+	}
 	if p.last = p.best; p.age == 0 || (now-c.measuredAt)/drift < c.delay/reckonDivisor {
 		p.age = max(p.age, most-p.best)
 		return
 	}
-	if change.Abs() > suddenly {
-		p.slower += change
-	}
-	if p.slower <= suddenly {
+	if p.slower += sudden; p.slower <= suddenly && !p.steps.settling {
 		p.slower = 0 // or the drift in each rise and fall would add up
 	}
-	p.lowered = min(max(most-p.best-p.age-p.slower, 0), p.lowered+2*(now-p.began)/drift)
+	p.lowered = min(max(most-p.best-p.age-max(p.slower, 0), 0), p.lowered+2*(now-p.began)/drift)
 	p.raised = max(min(p.best, most-p.lowered)-least, 0)
 }
