@@ -290,6 +290,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-40](sec-40.md) | Parents that all withheld manifests at once cost segments. |
 | [sec-41](sec-41.md) | Thousands of networks can fill a tracker. |
 | [sec-42](sec-42.md) | With the default settings, page loads took all of the origin's upload. |
+| [sec-43](sec-43.md) | Scraps of the base kept an audience from a place at an origin that liars had filled. |
 | [K19](K19.md) | An opening rush went back for more than the mesh could carry. |
 
 ### The base

@@ -151,3 +151,25 @@ func afterSwallowers(t *testing.T, mbps float64, liars int, how swallower) float
 	w.run(30 * time.Second)
 	return w.watch(time.Minute)
 }
+
+// The first of the audience to get a place is sent a part of each base, and passes that on to the rest.
+func TestScrapsOfTheBaseDoNotKeepAnAudienceFromTheOrigin(t *testing.T) {
+	t.Parallel()
+	w := newTown(t, []int{400, 500, 700}, 12*mesh.Mbps)
+	(&gang{town: w}).swallowersLike(130, swallower{aim: 3, fresh: true})
+	w.join(3.2 * mesh.Mbps)
+	w.run(10 * time.Second)
+	for range 11 {
+		w.join(3.2 * mesh.Mbps)
+	}
+	w.run(40 * time.Second)
+	placed := 0
+	for _, n := range w.viewers {
+		if w.linked[n.pair(mesh.Origin)] {
+			placed++
+		}
+	}
+	if got := w.watch(30 * time.Second); placed < len(w.viewers)/2 || got < 0.5 {
+		t.Errorf("%d had a place at the origin, and the audience had %.1f%% of its pictures", placed, 100*got)
+	}
+}
