@@ -10,4 +10,4 @@
 
 **Tests.** `TestInterruptedRecoveryDoesNotBeginAgainAtOne`, `TestFolderWithoutItsSegmentsDoesNotBeginAgainAtOne`.
 
-**Cost.** Each segment takes four syncs, where it took two.
+**Cost.** Each segment takes four syncs, where it took two. Three of them are [now made at once](num-24.md).

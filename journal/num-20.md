@@ -6,6 +6,6 @@
 
 **Cause.** The segment was saved, and the record after it was not. The number counted as used, but only a repeat or a restart would have announced it.
 
-**Mend.** Such a save is taken back, so the number goes to the next segment. A disk that nobody has tried for three segments is no longer said to be failing.
+**Mend.** Such a save [gives no file its name](num-24.md), so the number goes to the next segment. A disk that nobody has tried for three segments is no longer said to be failing.
 
 **Tests.** `TestASaveThatFailsUsesNoNumber`, `TestADiskThatNobodyIsTryingIsNotFailing`.

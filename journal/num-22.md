@@ -25,8 +25,10 @@ Any announcement counted as on air, and `doctor` timed one sync.
 **Tests.** `TestAnOriginThatCannotKeepUpStillGetsMostSegmentsInTime`, `TestAfterAnOutageOnlyItsOwnSegmentsComeBeforeLiveOnes`, `TestAFeedThatIsSoonLiveAgainDropsNothing`,
 `TestOverdueSegmentsAreNotOnAir`, `TestADiskIsTimedOverEverySyncOfASave`.
 
-**Cost.** Video that was made while the origin was up, but far behind, may get no number. Nearly all of it would have been overdue. `doctor` now fails a disk whose syncs take over a sixteenth of a segment.
-A disk with syncs of a quarter to a half of a segment loses some video, where it lost none at f5c650e. Neither of the two new syncs can go: with the record not synced, a power cut and deleted segments would forget a number.
+**Cost.** Video that was made while the origin was up, but far behind, may get no number. Nearly all of it would have been overdue. `doctor` now fails a disk whose syncs take over an eighth of a segment.
+
+**Later.** The table is from when a save waited for four syncs in a row. [It now waits for two](num-24.md), as at f5c650e, and with syncs of 300 or 450 ms every segment is played.
+[A disk that stalls often](num-23.md) needed a second reason to drop.
 
 **Open.** The outage's own segments still go first, so the dark lasts for the outage times *c*, and then a delay. `TestASlowOriginIsLiveAgainWithinADelayOfItsReturn` is expected to fail.
 [O12](../docs/promises.md) gives each of them a number, B4 puts that before any later one, and O1 has each carried and synced. So this cannot be mended while all three stand.

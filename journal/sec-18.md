@@ -21,3 +21,5 @@ and what still has several lines is refused. So are headers, cookies and RTMP's 
 
 **Later.** An address with its slashes left out was not blanked (`TestAnAddressWithoutSlashesIsHiddenToo`). With `-f mp4` a file on the web was read as bytes, and so could not be opened if its index was at its end.
 Formats that need to seek now go in the list, which is a case of `TestAHiddenSourceGetsItsPasswordAndOptions`.
+
+An independent tester found that with an unusual `-f`, a `Referer` or `User-Agent` became an option that stayed on the command line, and that ffmpeg rejected. Those are now refused too.

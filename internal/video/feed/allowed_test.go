@@ -183,12 +183,20 @@ func TestHeadersOfSeveralLinesAreHiddenOrRefused(t *testing.T) {
 		{"-headers", "User: ann\r\nKey: SECRET\r\n"},
 		{"-cookies", "user=ann\nkey=SECRET"},
 		{"-headers", "Key: SECRET", "-f", "matroska"},
+		{"-headers", "Referer: http://example.org/SECRET", "-f", "matroska"},
+		{"-user_agent", "SECRET", "-f", "matroska"},
 	} {
 		c := config("https://camera.example.org/live")
 		c.Options, c.AnySender = options, true
 		if err := c.Check(); err == nil || strings.Contains(err.Error(), "SECRET") {
 			t.Errorf("%q: got %v", options, err)
 		}
+	}
+
+	two := config("https://camera.example.org/live")
+	two.Options = []string{"-headers", "User-Agent: ann", "-headers", "Referer: http://example.org/\r\nKey: SECRET"}
+	if err := two.Check(); err != nil {
+		t.Error(err)
 	}
 
 	got := make(chan http.Header, 100)

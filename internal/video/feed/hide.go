@@ -48,7 +48,7 @@ func (c Config) fitForList() (Config, error) {
 			}
 		}
 		if c.Options[i] = strings.Join(rest, "\r\n"); len(rest) == 0 {
-			c.Options = slices.Delete(c.Options, i-1, i+1)
+			c.Options, i = slices.Delete(c.Options, i-1, i+1), i-1
 		}
 	}
 	if strings.ContainsAny(c.Input, "\r\n") || slices.ContainsFunc(c.Options, func(o string) bool { return strings.ContainsAny(strings.TrimRight(o, "\r\n"), "\r\n") }) {
@@ -56,7 +56,7 @@ func (c Config) fitForList() (Config, error) {
 			"give -headers only one besides User-Agent and Referer, or fetch the source through a proxy that adds the rest")
 	}
 	if format, _ := c.option("-f"); !slices.Contains(evident, format) {
-		for _, name := range []string{"-headers", "-cookies", "-rtmp_app", "-rtmp_playpath"} {
+		for _, name := range []string{"-headers", "-referer", "-user_agent", "-cookies", "-rtmp_app", "-rtmp_playpath"} {
 			if _, given := c.option(name); given {
 				return c, fmt.Errorf("other users of this machine could read %s; leave out -f %s, since ffmpeg finds most formats by itself", name, format)
 			}

@@ -9,18 +9,22 @@ import (
 // Segments are numbered in order, so each waits for all before it. On a slow line, or an origin's slow disk,
 // a queue drains slowly or never, and meanwhile every segment comes too late for anyone to see.
 
+// longestQueue is for how many delays a queue may stand before the quick segments in it are no reason to think that it will drain.
+const longestQueue = 2
+
 // pace is how handing over has been going.
 type pace struct {
 	took   [3]time.Duration // the last segments: enough that a stall or two does not decide
 	away   bool             // the origin did not take the last attempt, and it was not for being early
 	back   time.Time        // when it last returned
+	clear  time.Time        // when that was, or when there was last no queue
 	warned time.Time
 }
 
 // note takes the outcome of an attempt that has just ended.
 func (p *pace) note(began time.Time, err error) {
 	if p.away {
-		p.back = began
+		p.back, p.clear = began, began
 	}
 	if p.away = Passing(err) && statusOf(err) != http.StatusTooManyRequests; !Passing(err) {
 		copy(p.took[1:], p.took[:])
@@ -35,15 +39,23 @@ func (f *Feed) catchUp(p *pace) {
 	each, dropped := slices.Min(p.took[:]), 0
 	f.update(func() {
 		n := len(f.queue)
-		if !f.Live || !known || n < 2 || time.Duration(n)*each <= r.format.Delay/2 || !f.queue[0].Ready.After(p.back) {
+		if n < 2 || !known {
+			p.clear = time.Now()
+			return
+		}
+		wait := time.Duration(n) * each
+		if time.Since(p.clear) > longestQueue*r.format.Delay {
+			wait = max(wait, time.Since(f.queue[0].Ready))
+		}
+		if !f.Live || wait <= r.format.Delay/2 || !f.queue[0].Ready.After(p.back) {
 			return
 		}
 		// It takes the first one's index, so that the last receipt still vouches for the next number.
 		f.queue[n-1].Index, f.next = f.queue[0].Index, f.queue[0].Index+1
-		f.queue, dropped = slices.Delete(f.queue, 0, n-1), n-1
+		f.queue, dropped, p.clear = slices.Delete(f.queue, 0, n-1), n-1, time.Now()
 	})
 	if dropped > 0 && time.Since(p.warned) > warnEvery {
-		f.log.Warn("dropped video to get back to live; the origin's disk, or the line to it, is too slow", "segments", dropped, "each_takes", each.Round(time.Millisecond))
+		f.log.Warn("dropped video to get back to live; the origin's disk, or the line to it, is too slow", "segments", dropped, "slowest", slices.Max(p.took[:]).Round(time.Millisecond))
 		p.warned = time.Now()
 	}
 }

@@ -20,6 +20,7 @@ import (
 type slowRun struct {
 	each, outage time.Duration
 	stall        time.Duration // of two saves in a row, at a minute
+	third        time.Duration // what every third save takes besides
 }
 
 const slowSegments, slowDownAt = 180, 10 * time.Second
@@ -57,6 +58,8 @@ func (c slowRun) play(t *testing.T) (left map[int]time.Duration, dark time.Durat
 				}
 				if time.Sleep(c.each); got.Seq == 60 || got.Seq == 61 {
 					time.Sleep(c.stall)
+				} else if got.Seq%3 == 0 {
+					time.Sleep(c.third)
 				}
 				if left[int(body[0])] = got.Due - now(); got.Due-now() < f.Delay/4 {
 					dark = time.Since(start) - slowDownAt - c.outage
@@ -85,6 +88,21 @@ func TestAnOriginThatCannotKeepUpStillGetsMostSegmentsInTime(t *testing.T) {
 		left, dark := slowRun{each: each}.play(t)
 		if could := slowSegments * time.Second / each; dark > 0 || len(left) < int(could)*9/10 {
 			t.Errorf("at %v each, %d were saved of the %d that could be, and some were late after %v", each, len(left), could, dark)
+		}
+	}
+}
+
+func TestAnOriginThatStallsOftenStillGetsMostSegmentsInTime(t *testing.T) {
+	for _, third := range []time.Duration{3200 * time.Millisecond, 3800 * time.Millisecond} {
+		left, _ := slowRun{each: 10 * time.Millisecond, third: third}.play(t)
+		timely := 0
+		for _, d := range left {
+			if d > time.Second {
+				timely++
+			}
+		}
+		if could := 3 * slowSegments * time.Second / third; timely < int(could)*3/4 {
+			t.Errorf("with stalls of %v, %d were in time of the %d that could be saved", third, timely, could)
 		}
 	}
 }

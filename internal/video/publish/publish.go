@@ -248,21 +248,19 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 	if err := p.note(); err != nil {
 		return Result{}, err
 	}
-	if err := p.store.Append(r.Seq, r.Due, h.ID, h.Layers); err != nil {
+	if again {
+		err = p.store.Append(r.Seq, r.Due, h.ID, h.Layers)
+	} else {
+		err = p.store.Advance(store.Record{Mark: stream.Mark(r), Began: p.cfg.Format.Began, Whole: true}, h.ID, h.Layers)
+	}
+	if err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
 	}
 	if !again {
-		was := *p
 		if p.guessed = cmp.Or(p.guessed, r.Seq); r.Seq > p.furthest.Seq+1 {
 			p.guessed = 0
 		}
 		p.furthest, p.signing, p.whole, p.forked = r, true, true, false
-		if err := p.note(); err != nil {
-			// The encoder may never ask again, and then nobody would announce this number.
-			*p = was
-			p.store.Retract()
-			return Result{}, err
-		}
 	}
 	return p.release(now, r, h.Layers)
 }

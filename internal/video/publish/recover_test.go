@@ -580,3 +580,21 @@ func TestASaveThatFailsUsesNoNumber(t *testing.T) {
 		s.restart()
 	}
 }
+
+// The operator stops the encoder, makes room, and restarts the origin once the segment would have been due.
+func TestASaveOnAFullDiskUsesNoNumberAfterARestartEither(t *testing.T) {
+	for room := 1; ; room++ {
+		s := newStudio(t)
+		s.feed(1, 1)
+		s.disk.Capacity = room
+		if _, err := s.hand(2); err == nil {
+			return
+		}
+		s.disk.Capacity, s.now = 0, 20*second
+		s.restart()
+		s.now += listenFor
+		if r, err := s.hand(30); err != nil || r.Seq != 2 {
+			t.Fatalf("with room for %d bytes, %d came next: %v", room, r.Seq, err)
+		}
+	}
+}

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 
 	"github.com/gofrs/flock"
 )
@@ -20,6 +22,8 @@ type FS interface {
 	Rename(from, to string) error     // atomic; replaces a file that exists
 	Remove(name string) error
 	Sync() error
+	// Together runs syncs, in any order or all at once, and waits for every one.
+	Together(syncs ...func() error) error
 	// Birth returns something of a file that lasts as long as it does, and that a copy of it lacks.
 	Birth(name string) string
 }
@@ -44,22 +48,11 @@ func WriteFile(fs FS, name string, chunks ...[]byte) error {
 
 // writeFile asks for the contents once the file exists.
 func writeFile(fs FS, name string, contents func() [][]byte) error {
-	f, err := fs.Create(scratch)
+	f, err := draft(fs, scratch, contents)
 	if err != nil {
 		return err
 	}
-	for _, chunk := range contents() {
-		if err == nil {
-			_, err = f.Write(chunk)
-		}
-	}
-	if err == nil {
-		err = f.Sync()
-	}
-	if closing := f.Close(); err == nil {
-		err = closing
-	}
-	if err != nil {
+	if err := f.finish(); err != nil {
 		return err
 	}
 	if err := fs.Rename(scratch, name); err != nil {
@@ -67,6 +60,25 @@ func writeFile(fs FS, name string, contents func() [][]byte) error {
 	}
 	return fs.Sync()
 }
+
+// drafted is a file that has all its bytes, and is still to be finished.
+type drafted struct{ File }
+
+func draft(fs FS, name string, contents func() [][]byte) (drafted, error) {
+	f, err := fs.Create(name)
+	if err != nil {
+		return drafted{}, err
+	}
+	for _, chunk := range contents() {
+		if _, err := f.Write(chunk); err != nil {
+			f.Close()
+			return drafted{}, err
+		}
+	}
+	return drafted{f}, nil
+}
+
+func (f drafted) finish() error { return cmp.Or(f.Sync(), f.Close()) }
 
 // ErrLocked says that another origin has the folder open.
 var ErrLocked = errors.New("another origin is using this folder; stop it, or give this one a folder of its own")
@@ -149,10 +161,13 @@ func (d *Dir) Create(name string) (File, error) {
 
 // Rename implements [FS].
 func (d *Dir) Rename(from, to string) error {
+	if d.lock == nil {
+		return nil // what [Open] would put right is left to the folder's owner
+	}
 	// A backup that is made of hard links has the very file, birth and all, so that must be told that it is out of date.
 	// The second time is for a link that is made meanwhile. No backup is worth stopping the broadcast for.
 	if to == recordFile {
-		if old, err := os.OpenFile(d.join(to), os.O_WRONLY|os.O_APPEND, 0); err == nil && links(old) == 0 {
+		if old, err := openToAppend(d.join(to)); err == nil && links(old) == 0 {
 			old.Close() // this system does not count them, and may not replace a file that is open
 		} else if err == nil {
 			defer old.Close()
@@ -165,6 +180,14 @@ func (d *Dir) Rename(from, to string) error {
 		}
 	}
 	return os.Rename(d.join(from), d.join(to))
+}
+
+// openToAppend opens even a file that has been made read-only, as a backup may be, and leaves it so.
+func openToAppend(path string) (*os.File, error) {
+	if info, err := os.Stat(path); err == nil && info.Mode()&0o200 == 0 && os.Chmod(path, info.Mode()|0o200) == nil {
+		defer os.Chmod(path, info.Mode())
+	}
+	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 }
 
 // outdate marks a record, if it has more names than its own.
@@ -183,3 +206,14 @@ func (d *Dir) Birth(name string) string { return birth(d.path) + " " + birth(d.j
 
 // Sync implements [FS].
 func (d *Dir) Sync() error { return SyncDir(d.path) }
+
+// Together implements [FS]. A disk that is slow to answer seldom takes longer over several than over one.
+func (d *Dir) Together(syncs ...func() error) error {
+	var all sync.WaitGroup
+	errs := make([]error, len(syncs))
+	for i, one := range syncs {
+		all.Go(func() { errs[i] = one() })
+	}
+	all.Wait()
+	return cmp.Or(errs...)
+}

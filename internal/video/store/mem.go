@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -156,6 +157,14 @@ func (m *Mem) Sync() error {
 	}
 	m.durable, m.changes = maps.Clone(m.files), nil
 	return nil
+}
+
+// Together implements [FS].
+func (m *Mem) Together(syncs ...func() error) (err error) {
+	for _, one := range syncs {
+		err = cmp.Or(err, one())
+	}
+	return err
 }
 
 func (f *memFile) Write(p []byte) (int, error) {

@@ -76,16 +76,21 @@ func (s *Store) Note(r Record) error {
 	if r == s.record && !s.unnoted {
 		return nil
 	}
-	err := writeFile(s.fs, recordFile, func() [][]byte {
+	err := writeFile(s.fs, recordFile, s.text(r))
+	if s.unnoted = err != nil; err == nil {
+		s.record = r
+	}
+	return err
+}
+
+// text gives a record's contents, once the scratch file that is to hold them exists.
+func (s *Store) text(r Record) func() [][]byte {
+	return func() [][]byte {
 		born := doubted
 		if r.Whole {
 			born = s.fs.Birth(scratch)
 		}
 		line := fmt.Appendf(nil, recordFormat, r.Seq, r.Due.Milliseconds(), r.Began.Milliseconds(), r.Forked, born)
 		return [][]byte{fmt.Appendf(nil, "%s\n%s\n", line, digest(line))}
-	})
-	if s.unnoted = err != nil; err == nil {
-		s.record = r
 	}
-	return err
 }
