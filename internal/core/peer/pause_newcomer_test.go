@@ -112,3 +112,15 @@ func TestANewcomerThatIsLeftOutIsToldToWaitWhateverCameBefore(t *testing.T) {
 		}
 	}
 }
+
+// A crowded tracker's first two answers come late, and so close together that they name the same segment.
+func TestTheWaitForACrowdedTrackerIsNotTakenForAPause(t *testing.T) {
+	v := newViewer(t)
+	var waiting []script.Sent
+	v.Hear = func(f script.Sent) { waiting = append(waiting, f) }
+	v.join(10).run(3500 * time.Millisecond)
+	v.Hear = v.answer
+	v.answer(waiting[len(waiting)-1])
+	v.run(1500 * time.Millisecond)
+	v.wantState(mesh.Queued)
+}

@@ -357,3 +357,24 @@ func TestDeadlinesAreReportedWhileTheOriginIsCutOffFromItsTracker(t *testing.T) 
 		v.wantLately("333")
 	}
 }
+
+// Every hop of a late block waits for a round, so rounds come quickly until the backlog is in.
+func TestAfterAnOutageTheBaseIsAskedForAsSoonAsItIsOffered(t *testing.T) {
+	v := watching(t, ann, bob)
+	v.offAir = v.Now
+	v.run(4 * time.Second)
+	for _, q := range v.parents {
+		q.holds = func(stream.Segment) stream.Set { return stream.Only(stream.ManifestPiece) }
+	}
+	held := v.live().Seq + 1
+	v.offAir = 0
+	v.run(600 * time.Millisecond)
+	for piece := 1; piece <= 4; piece++ {
+		v.wipe()
+		v.Say(ann, &wire.Advert{Sent: wire.StampAt(v.Now), Holdings: []wire.Holding{{Seq: held, Pieces: stream.Only(piece)}}})
+		v.Run(20 * time.Millisecond)
+		if !slices.ContainsFunc(script.Heard[*wire.Request](v.Scene, ann), func(m *wire.Request) bool { return len(m.Wants) > 0 }) {
+			t.Fatalf("block %d had not been asked for after 20 ms", piece)
+		}
+	}
+}

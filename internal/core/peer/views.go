@@ -117,7 +117,7 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	return fetch.Policy{
 		Aim: p.aim(), BaseOnly: p.budget.Strained(now) || late || p.plan.Behind(now), Starting: p.starting(now), Started: p.playout.Started(),
 		StockFrom: p.stockFrom(now), Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
-		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(),
+		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now),
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/seeder"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
@@ -90,5 +92,45 @@ func TestTheFewWhoWantUpperLayersAreSparedTheBase(t *testing.T) {
 	}
 	if part := s.firstOffers(few); part > 0.3 {
 		t.Errorf("half of the children were offered %.2f of it first", part)
+	}
+}
+
+// Twelve children's adverts and manifests would take a quarter of this upload, all of it from the tracker's part.
+func TestASmallOriginWithShortSegmentsKeepsOnlyTheChildrenThatItCanAfford(t *testing.T) {
+	s := newFixture(t, 1)
+	s.show.Format.Segment, s.show.Format.Ladder = 250*time.Millisecond, []int{150}
+	s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{Stream: s.show.Identity, Format: s.show.Format, Upload: 930 * mesh.Kbps}, s.Scene, s.Rand)
+	s.Machine = s.Seeder
+	if s.subscribe(script.Crowd, 40, 1); s.Stats().Children != 7 {
+		t.Errorf("it kept %d children", s.Stats().Children)
+	}
+}
+
+// Children who have just come back after an outage have to fetch manifests before they can take an offer.
+func TestOffersThatHaveHadNoTimeToBeTakenAreNotThoughtDeclined(t *testing.T) {
+	s := newFixture(t, 4)
+	s.Now += 10 * time.Second
+	s.subscribe(script.Crowd, 24, 1)
+	s.run(20 * time.Millisecond)
+	var needs wire.Needs
+	for seq := s.next - uint32(s.show.Format.Window()); seq < s.next; seq++ {
+		needs.Holdings = append(needs.Holdings, wire.Holding{Seq: seq, Pieces: s.show.Segment(seq).Upto(1) &^ stream.Only(stream.ManifestPiece)})
+	}
+	for i := range mesh.Addr(24) {
+		s.Say(script.Crowd+i, &needs)
+	}
+	s.run(380 * time.Millisecond)
+	offered := 0
+	for i := range mesh.Addr(24) {
+		for _, m := range script.Heard[*wire.Advert](s.Scene, script.Crowd+i) {
+			for _, h := range m.Holdings {
+				for piece := range (h.Pieces &^ stream.Only(stream.ManifestPiece)).All() {
+					offered += s.show.Segment(h.Seq).Len(piece)
+				}
+			}
+		}
+	}
+	if seconds := float64(offered) / s.upload; seconds > 1.15 {
+		t.Errorf("in 0.4 s it offered what would take %.1f s to send", seconds)
 	}
 }

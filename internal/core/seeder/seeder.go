@@ -36,6 +36,8 @@ const (
 	childUpkeep   = 400
 	segmentUpkeep = 500
 	upkeepShare   = 0.15
+	// It keeps fewestAffordable even so, or too much would depend on each.
+	fewestAffordable = 6
 	// extraShare more may go on greetings, refusals and further manifests, which go ahead of any block.
 	extraShare = 0.15
 	// It keeps more if they would not want leastDemand times its upload.
@@ -131,6 +133,7 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 		return // it is from before a jump in the numbers, and could take a later one's slot
 	}
 	slot := s.server.Open(seg.Manifest)
+	slot.Backlog = float64(seg.Due-now) < (1-backlogAge)*float64(seg.Format.Delay)
 	for piece, data := range seg.Pieces {
 		slot.Put(piece, data)
 	}
@@ -291,7 +294,7 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 // affordable returns the most children that the origin may have.
 func (s *Seeder) affordable() int {
 	upkeep := childUpkeep + segmentUpkeep/s.cfg.Format.Segment.Seconds()
-	return min(max(int(upkeepShare*s.cfg.Upload/upkeep), leastChildren), mostChildren)
+	return min(max(int(upkeepShare*s.cfg.Upload/upkeep), fewestAffordable), mostChildren)
 }
 
 // standing is a child's title to a kept place: how long it has served, less what is

@@ -84,5 +84,5 @@ func TestSimulatedQualityReturnsAfterFaults(t *testing.T) {
 }
 
 func TestSimulatedOriginThatCrashesTwiceHoldsNoSegmentBack(t *testing.T) {
-	stillFails(t, "K15", score.LateAnnouncement, 2, 6200032)
+	stillFails(t, "K15", score.LateAnnouncement, 2, 6200032, 6501954)
 }

@@ -212,11 +212,11 @@ func (w *webrtc) reroute(c *connection) bool {
 	return w.through(c.via, c.addr, offer)
 }
 
-// trackerLost gives up on the offers that went down its socket unanswered.
+// trackerLost gives up on the offers that went down its socket unanswered. The transport says so at once.
 func (w *webrtc) trackerLost() {
 	for _, c := range w.order {
 		if c.awaits == answer && c.via.IsTracker() {
-			c.doom(w.link.now)
+			w.fail(c)
 		}
 	}
 }

@@ -477,3 +477,12 @@ func TestTheSocketThatSaidHelloLongestAgoGivesWay(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOfferFailsAsSoonAsItsSocketIsFoundDead(t *testing.T) {
+	w := introduced(Config{Upload: fast})
+	w.restart()
+	w.dial(ann, mesh.Origin, tracker)
+	if w.run(100 * time.Millisecond); w.count("ann closed") != 1 {
+		t.Errorf("it was told %q", w.diary)
+	}
+}

@@ -9,7 +9,7 @@ import (
 const (
 	// originRetry is how often a former child of the origin tries to get back to it. An
 	// unanswered try is given dialDoubt, and the time to send originPatience handshakes.
-	originRetry    = 400 * time.Millisecond
+	originRetry    = 250 * time.Millisecond
 	originPatience = 4
 	// restartWait is how long the origin is expected back at any moment.
 	restartWait = 6 * time.Second

@@ -128,3 +128,16 @@ func TestAViewerThatHasLostItsParentsAsksNoSilentChildToBeOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOriginThatRefusesIsDialledFourTimesASecond(t *testing.T) {
+	v := newViewer(t, fast, 5)
+	annServes(v)
+	v.parent(mesh.Origin, usual).Deliver()
+	for range 16 {
+		v.Closed(v.Now, mesh.Origin)
+		v.run(125 * time.Millisecond)
+	}
+	if tries := v.dials(mesh.Origin); tries < 7 || tries > 8 {
+		t.Errorf("it dialled %d times in 2 s", tries)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/window"
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 )
 
@@ -71,6 +72,7 @@ type Plan struct {
 	joined   mesh.Time
 	selector Selector
 	layers   int
+	stopped  mesh.Time // when the stream was last found to have, or 0
 }
 
 // NewPlan returns the plan of a viewer that has just arrived. The lot is as for [New].
@@ -141,11 +143,33 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 func (p *Plan) Behind(now mesh.Time) bool {
 	for slot := range p.window.All() {
 		early := p.clock.Age(p.joined+slot.Format.Delay, slot.Manifest) >= 0
-		if early && p.clock.Age(now, slot.Manifest) > behindAge && p.window.Aim(slot.Seq) > 0 && slot.Playable(slot.Have) == 0 {
+		if early && p.lacks(now, slot) {
 			return true
 		}
 	}
 	return false
+}
+
+// Starved notes that the next manifest is overdue. If a parent offers it, the fault is in the viewer's own links, and haste would only fill them.
+func (p *Plan) Starved(now mesh.Time) {
+	if next := p.window.Newest().Seq + 1; !p.window.Contains(next) || p.window.Offered(next) == 0 {
+		p.stopped = now
+	}
+}
+
+// CatchingUp reports whether the stream has lately come back, and a base that it owed is not yet whole.
+func (p *Plan) CatchingUp(now mesh.Time) bool {
+	for slot := range p.window.All() {
+		if p.stopped != 0 && now-p.stopped < slot.Format.Delay && p.lacks(now, slot) {
+			return true
+		}
+	}
+	return false
+}
+
+// lacks reports whether a base that is wanted is past behindAge, and not whole.
+func (p *Plan) lacks(now mesh.Time, slot *serving.Slot) bool {
+	return p.clock.Age(now, slot.Manifest) > behindAge && p.window.Aim(slot.Seq) > 0 && slot.Playable(slot.Have) == 0
 }
 
 // baseInTrouble reports whether the base of some segment is far behind, and not just
