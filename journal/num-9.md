@@ -16,3 +16,6 @@
 That reuse takes a second encoder. A broadcast that only ever has one pays the gap for nothing, but an origin with no disk cannot know that, and [no receipt can tell it](one-rule-for-signing.md#why-a-lone-encoders-receipt-cannot-spare-a-long-outage-its-gap).
 An outage of under 4 s no longer needs a viewer (`TestAShortOutageCostsNoGapWithNoAudience`).
 With a gap, what the encoder made during the outage is dropped.
+
+**Later.** Since 5007999 a standby must [say that it is one](num-5.md), as `encode` does. One that does not looks just like one whose first segment was signed and the answer lost, so it costs a gap even after an outage of a second or two.
+An independent tester found that the audit's plan `standbys` had begun to fail for that reason, with 26 after 23. The audit's encoder now sends the header, and `TestAStandbyThatDoesNotSaySoCostsNoGap` is expected to fail.

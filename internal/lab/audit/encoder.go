@@ -52,6 +52,7 @@ type segment struct {
 	layers    [][]byte
 	ready     time.Time
 	keeps     bool   // whether to say that those before it can be handed over again
+	standby   bool   // whether to say that its feed has been turned away, and not invited since
 	receipt   string // its own
 }
 
@@ -185,12 +186,17 @@ func (e *encoder) keep(id string, layers [][]byte, ageMs int64) segment {
 
 func (e *encoder) handOver(ctx context.Context, f *feed, backlog <-chan segment) {
 	var kept []segment
-	acks := 0
+	acks, waiting := 0, false
 	for s := range backlog {
 		kept = slices.DeleteFunc(kept, func(k segment) bool { return time.Since(k.ready) > (delayMs+segmentMs)*time.Millisecond })
 		for s.keeps = true; ctx.Err() == nil; {
 			time.Sleep(time.Until(time.UnixMilli(f.notBefore.Load())))
+			s.standby = waiting
 			status, receipt := e.offer(ctx, s, f.receipt)
+			if waiting = waiting || status == http.StatusGone; status == http.StatusPreconditionRequired && waiting {
+				waiting = false
+				continue
+			}
 			if status == http.StatusOK {
 				if acks++; acks%loseEvery == 0 {
 					continue
@@ -264,6 +270,9 @@ func (e *encoder) put(ctx context.Context, s segment, token, receipt string) (in
 	r.Header.Set("Layermesh-Age-Ms", fmt.Sprint(time.Since(s.ready).Milliseconds()))
 	if s.keeps {
 		r.Header.Set("Layermesh-Keeps", "yes")
+	}
+	if s.standby {
+		r.Header.Set("Layermesh-Standby", "yes")
 	}
 	if receipt != "" {
 		r.Header.Set("Layermesh-Receipt", receipt)

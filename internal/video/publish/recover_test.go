@@ -443,6 +443,21 @@ func TestAStandbyThatHasGoneCostsNoGapWithOnlyViewers(t *testing.T) {
 	}
 }
 
+// One that does not send Layermesh-Standby looks just like one whose first answer was lost.
+func TestAStandbyThatDoesNotSaySoCostsNoGap(t *testing.T) {
+	if known.Bug(t, "num-9", `after 30 came`) {
+		return
+	}
+	s := newStudio(t)
+	s.feed(1, 30)
+	s.disk, s.now, s.contested = &store.Mem{}, s.now+2*second, true
+	s.restart()
+	s.origin.Witness(s.now, s.signed[30])
+	if r, err := s.hand(39); err != nil || r.Seq != 31 {
+		t.Fatalf("after 30 came %d, %v", r.Seq, err)
+	}
+}
+
 // One that is further behind than the last manifest has been cut off, and would have missed a standby's turn too.
 func TestATrackerVouchesOnlyIfItWasInTouch(t *testing.T) {
 	for held, gap := range map[uint32]bool{30: false, 29: false, 28: true} {
