@@ -7,7 +7,7 @@
 **Cause.** A fragment of over 1 MB does not fit in the pipe, and the write had no deadline.
 
 **Mended.** `watch` fills the pipe, and writes the rest once the player has begun to read. If it has not by the deadline, `watch` reads its own bytes back, and reports a skip.
-A write that has not ended 0.5 s after the deadline is reported as a skip too, and holds nothing up.
+A write that has not ended 0.5 s after the deadline is reported as a skip too, unless [the player is still reading](watch-5.md), and holds nothing up.
 
 **Tests.** `TestAPausedPlayerGetsNoneOfAFragmentThatThePipeCannotHold`, `TestAPlayerThatPausesWithinAFragmentHoldsUpNoReport`.
 

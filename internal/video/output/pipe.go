@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/video/media"
@@ -23,8 +24,11 @@ const (
 	lastWrite = 2 * time.Second
 	// Patience is how long after a segment is due its player may still be given it: half of what counts as late.
 	Patience = 50 * time.Millisecond
-	// toFinish is how long a player that began a fragment in time has to take the rest: half of what makes a report late.
-	toFinish = 500 * time.Millisecond
+	// A player that began a fragment in time may take the rest only as it plays it. It has stopped if, from toSettle after that is due,
+	// it takes none for stillFor. Together they are half of what makes a report late.
+	toSettle, stillFor = 100 * time.Millisecond, 400 * time.Millisecond
+	// partLen is how much is written at a time, so that a player can be seen to read.
+	partLen = 16 << 10
 )
 
 // A fragment that does not fit in the pipe depends on its player to read it.
@@ -85,36 +89,53 @@ func (p *Pipe) Cushion(f media.Fragment, left time.Duration) {
 	}
 }
 
-// Write returns nil only once the whole fragment is written. It gives up soon after ctx is done, and a
-// player that is not reading holds it up only until soon after the time that Cushion was given.
+// Write returns nil once the whole fragment is written, or if the player is still reading it soon after the
+// time that Cushion was given. No player holds it up for longer. It gives up soon after ctx is done.
 func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 	data := f.Data
 	if !p.begun {
 		data = append(f.Init[:len(f.Init):len(f.Init)], data...)
 	}
 	var overdue <-chan time.Time
+	step := len(data)
 	if !p.recording && !p.due.IsZero() {
 		if data, err = p.offer(data); err != nil {
 			return err
 		}
-		overdue = time.After(max(time.Until(p.due), 0) + toFinish)
+		overdue, step = time.After(max(time.Until(p.due), 0)+toSettle), partLen
 	}
 	written := make(chan error, 1)
 	p.last, p.begun, p.written = p.due, true, nil
+	var sent atomic.Int64
 	go func() {
-		_, err := p.w.Write(data)
+		var err error
+		for rest, n := data, 0; len(rest) > 0 && err == nil; rest = rest[n:] {
+			n, err = p.w.Write(rest[:min(step, len(rest))])
+			sent.Add(int64(n))
+		}
 		written <- err
 	}()
-	select {
-	case err := <-written:
-		return err
-	case <-overdue:
-		if len(written) > 0 { // it was this program that stood still
-			return <-written
+	taken := func() int64 {
+		unread, _ := look(p.w)
+		return sent.Load() - int64(unread)
+	}
+	var before int64
+	for judged := (<-chan time.Time)(nil); ctx.Err() == nil; {
+		select {
+		case err := <-written:
+			return err
+		case <-overdue:
+			before, judged = taken(), time.After(stillFor)
+		case <-judged:
+			if len(written) > 0 { // it was this program that stood still
+				return <-written
+			}
+			if p.written = written; taken() == before {
+				return ErrUnfinished
+			}
+			return nil
+		case <-ctx.Done():
 		}
-		p.written = written
-		return ErrUnfinished
-	case <-ctx.Done():
 	}
 	select {
 	case err := <-written:

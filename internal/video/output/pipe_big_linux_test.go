@@ -64,6 +64,36 @@ func TestAPausedPlayerGetsNoneOfAFragmentThatThePipeCannotHold(t *testing.T) {
 	}
 }
 
+// Promise 2 again: what is reported as skipped is not played.
+func TestAPlayerThatReadsOnlyAsFastAsItPlaysLosesNothing(t *testing.T) {
+	t.Parallel()
+	p, player := withPlayer(t)
+	f := big('a')
+	f.Data = bytes.Repeat(f.Data, 4)
+	want := append(f.Init, f.Data...)
+	reported, got := make(chan struct{}), make(chan []byte, 1)
+	go func() {
+		var all bytes.Buffer
+		for left := len(want); left > 0; left = len(want) - all.Len() {
+			if _, err := io.CopyN(&all, player, int64(min(left, 4096))); err != nil {
+				break
+			}
+			select {
+			case <-reported:
+			case <-time.After(10 * time.Millisecond):
+			}
+		}
+		got <- all.Bytes()
+	}()
+	err := give(t, p, f, time.Second)
+	if close(reported); err != nil {
+		t.Errorf("the write gave %v", err)
+	}
+	if !bytes.Equal(<-got, want) || !p.Ready(time.Minute) {
+		t.Error("the player did not get it all, or is given no more")
+	}
+}
+
 // pauseWithin has a player stop just after the start of a fragment.
 func pauseWithin(t *testing.T) (p *Pipe, player *os.File) {
 	p, player = withPlayer(t)
