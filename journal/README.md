@@ -143,6 +143,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [file-2](file-2.md) | `encode --preview` destroyed its own input. |
 | [file-3](file-3.md) | `--out` deleted files that no run wrote. |
 | [ops-13](ops-13.md) | `--out` replaced a record's scenario that had been edited. |
+| [ops-14](ops-14.md) | A dashboard with the token in its address said that the origin was not answering. |
 | [file-4](file-4.md) | `player DIR` overwrote a site's front page. |
 | [feed-1](feed-1.md) | One lost packet put the sound behind for good. |
 | [feed-2](feed-2.md) | Sound that changed its format, or paused, was lost. |
@@ -164,6 +165,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [watch-3](watch-3.md) | A paused player was given a large segment late, and held up every report (partly open). |
 | [watch-4](watch-4.md) | The census counted a viewer as playing while its player took nothing. |
+| [watch-5](watch-5.md) | A player that read only as fast as it played was said to skip every large segment. |
 | [sec-1](sec-1.md) | A stranger on the feed's port was broadcast. |
 | [sec-18](sec-18.md) | Secrets showed in `ps` and in the log. |
 | [watch-hls](watch-hls.md) | Any web page could read `watch --hls`. |
@@ -213,6 +215,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [screen-16](screen-16.md) | A top layer with no video no longer blanks the page. |
 | [screen-20](screen-20.md) | A caption outstayed its feed. |
 | [screen-21](screen-21.md) | A site could seek back to a late picture. |
+| [screen-22](screen-22.md) | The page could still run on into the segment after a skip. |
 | [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
 | [test-4](test-4.md) | The soak runs again. |
 | [test-5](test-5.md) | Room under the page's limit of size. |

@@ -68,7 +68,7 @@ function showHeader() {
   if ($("actions").children.length) return;
   state.actions?.forEach(({ label }, i) => {
     const button = $("actions").appendChild(element("button", label));
-    button.onclick = () => confirmed(button, "Started", fetch(`actions/${i}`, { method: "POST" }).then(checked));
+    button.onclick = () => confirmed(button, "Started", ask(`actions/${i}`, { method: "POST" }).then(checked));
   });
 }
 
@@ -167,9 +167,14 @@ async function poll() {
   setTimeout(poll, POLL_MS);
 }
 
+// The page's own address may hold the token, and fetch refuses one that does. The browser still sends it.
+function ask(path, options) {
+  return fetch(new URL(path, location.origin + location.pathname), options);
+}
+
 async function refresh() {
   const signal = AbortSignal.timeout(3 * POLL_MS);
-  const next = await checked(await fetch(`state?after=${points.at(-1)?.at_ms ?? 0}`, { signal })).json();
+  const next = await checked(await ask(`state?after=${points.at(-1)?.at_ms ?? 0}`, { signal })).json();
   if (!next.status) return; // nothing has been recorded yet
   if (next.name !== state?.name) points = [];
   state = next;

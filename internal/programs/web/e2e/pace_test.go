@@ -26,12 +26,12 @@ func script(name string) string {
 const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, skips = 0, popped = false, start = standing + 0.08, seek = 0.03 }) => {
 	const step = 0.01, counted = 20, end = spell + learning + counted;
 	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, come = 0, latest = 0, earliest = 0, cue = 0, releasedAt = 0;
-	let hiddenFrom = Infinity, onScreen = -Infinity, wasHidden = false; // onScreen is when the video's picture is due
+	let sought = false, hiddenFrom = Infinity, onScreen = -Infinity, wasHidden = false; // onScreen is when the video's picture is due
 	const video = {
 		paused: false, readyState: 4, HAVE_CURRENT_DATA: 2,
 		get seeking() { return now < soughtAt; },
 		get currentTime() { return Math.max(at, rate && cue + Math.min(now - releasedAt, buffer)); },
-		set currentTime(to) { [at, cue, soughtAt] = [to, to, now + (now > 2 && now < spell ? 3 : seek)]; },
+		set currentTime(to) { [at, cue, sought, soughtAt] = [to, to, true, now + (now > 2 && now < spell ? 3 : seek)]; },
 		get playbackRate() { return rate; },
 		set playbackRate(to) {
 			if (!rate) [releasedAt, movesAt] = [now, now + (now < spell ? 0.35 : start)];
@@ -41,10 +41,11 @@ const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buf
 	const pace = new Pace(video, () => (soughtAt = Infinity), (hide) => (hiddenFrom = hide && !popped ? now + 0.035 : Infinity));
 	const all = Array.from({ length: end / length + 15 }, (_, i) => ({ start: 2 + i * length, due: LEAD - heldUp + (i + skips * Math.floor(i / (20 - skips))) * length, length }));
 	for (; now < end; now += step) {
-		while (all[come].due - Math.min(pace.lead(length), 2) + heldUp <= now) come++, (next = now); // as the screen looks at each that comes
+		while (all[come].due - Math.min(pace.lead(length), 2) + heldUp <= now) pace.makeWay(now, all[come++]), (next = now); // as the screen does
 		const moves = rate && now >= movesAt && !video.seeking && !(now > 3 && now < spell) && now % 8 >= falters && at + standing < all[come].start;
 		const told = buffer < 0.1 || now > end - counted; // a huge buffer hides a late start from the page, until it has learnt
-		const shows = moves || (at && !video.seeking && now < soughtAt + step), hidden = now >= hiddenFrom;
+		const shows = moves || (sought && !video.seeking), hidden = now >= hiddenFrom;
+		sought &&= video.seeking;
 		const own = all.findLast((s, i) => i < come && s.start <= at);
 		if (shows) onScreen = own.due + at - own.start;
 		if (shows || (wasHidden && !hidden)) latest = Math.max(latest, told ? now - onScreen : 0);
@@ -168,6 +169,23 @@ func TestTheVideoDoesNotRunOnEarlyAcrossASkip(t *testing.T) {
 	b.wantNoneEarly(0.2, "skips: 1, popped: true")
 	b.wantNoneEarly(0.2, "skips: 2, start: 0.4")
 	b.wantNoneEarly(1, "skips: 1, start: 1")
+}
+
+// Such a segment may come just as the video has run dry.
+func TestNoPictureIsEarlyOrLateWheneverTheSegmentAfterASkipComes(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	for _, length := range []float64{0.2, 0.5, 1} {
+		for _, skips := range []int{1, 2, 4} {
+			for _, traits := range []string{"", "spell: 8", "start: 0.2, seek: 0.25", "start: 0.4, spell: 8", "start: 0.7, spell: 8"} {
+				for model, got := range b.runComputer(length, fmt.Sprintf("skips: %d, %s", skips, traits)) {
+					if got.Earliest > length || got.Latest > mostLate || got.Share < 0.5 {
+						b.Errorf("with %s, it gave %+.2f", model, got)
+					}
+				}
+			}
+		}
+	}
 }
 
 func TestAQuickComputerNeedHideNoStillThoughSegmentsAreShort(t *testing.T) {

@@ -65,8 +65,16 @@ export class Pace {
   }
 
   // makeWay parks the video further on, since the next segment is about to be put where it was.
-  makeWay() {
+  // So is one that has run up to a skip, and would show that segment as soon as it had it.
+  makeWay(now, next) {
+    if (this.#mustStopFor(now, next, next.length)) this.hold(), (this.#cue = null);
     if (this.#cue === null && !this.#video.paused) this.#park();
+  }
+
+  // After a skip, the next picture in the video is not the next that is due.
+  #mustStopFor(now, { start, due }, mostEarly) {
+    const ahead = start - this.#video.currentTime;
+    return this.#video.playbackRate && !this.#hidden && ahead < 2 * TICK && due - now - ahead > mostEarly;
   }
 
   hold() {
@@ -80,10 +88,9 @@ export class Pace {
     const video = this.#video, at = video.currentTime, current = segments.findLast((s) => s.start <= at);
     const late = current && now - current.due - (at - current.start);
     const mostEarly = Math.max(...segments.map((s) => s.length));
-    // After a skip, the next picture in the video is not the next that is due.
-    const atSkip = segments.some((s) => s.start > at && s.start < at + 2 * TICK && s.due - now - (s.start - at) > mostEarly);
+    const atSkip = segments.some((s) => s.start > at && this.#mustStopFor(now, s, mostEarly));
     if (this.#phase !== "held" || video.paused || !segments.length) this.#idleSince = now;
-    if (video.paused || !current || (atSkip && video.playbackRate && !this.#hidden)) this.hold();
+    if (video.paused || !current || atSkip) this.hold();
     else if (this.#phase === "cued") this.#release(now, late + this.#startTime);
     else if (this.starting) this.#awaitStart(now, at - this.#cue, late);
     if (this.running && late < -mostEarly) this.hold();
