@@ -157,10 +157,13 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-13](feed-13.md) | A healthy playlist was broadcast in scraps (partly open). |
 | [feed-14](feed-14.md) | A pause ended the encoding of a file. |
 | [feed-15](feed-15.md) | Short segments were dropped at the end of a file. |
-| [feed-16](feed-16.md) | A sound track that was empty, or began late, stopped the picture (partly open). |
-| [feed-17](feed-17.md) | A long still in a file ended the broadcast. |
+| [feed-16](feed-16.md) | A sound track that was empty, or began late, stopped the picture. |
+| [feed-17](feed-17.md) | A long still in a file ended the broadcast. Open: very slow slides. |
 | [feed-18](feed-18.md) | A change of codec lost the sound. Open: in a file or a playlist. |
 | [feed-19](feed-19.md) | A feed that began at one picture a second stayed so. |
+| [feed-20](feed-20.md) | A playlist that had once fallen behind lost half its video from then on. |
+| [feed-21](feed-21.md) | Late sound was lost for good, and bad sound took the picture with it. |
+| [feed-22](feed-22.md) | A film on the web with a live feed's ending went by in scraps. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [watch-3](watch-3.md) | A paused player was given a large segment late, and held up every report (partly open). |

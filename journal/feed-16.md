@@ -1,4 +1,4 @@
-# feed-16: a sound track that was empty, or began late, stopped the picture (partly open)
+# feed-16: a sound track that was empty, or began late, stopped the picture
 
 **Found by** an independent tester of the encoder and the players.
 
@@ -10,5 +10,4 @@
 
 **Test.** `TestAFeedWhoseSoundDoesNotComeStillHasAPicture`.
 
-**Open.** Sound that begins late is then lost until the sender calls again, and such a file is still refused, unless it is given `-an`: `TestAFileWhoseSoundBeginsLateIsPlayed` is expected to fail. A longer queue only
-moves the limit, at 35 MB a second. The mend is a pipe of its own for the sound, which has not been built: Windows cannot pass one, and the two would have to be put back in order.
+**Since.** That lost sound which began late, and missed most real feeds. [feed-21](feed-21.md) replaces it.

@@ -1,4 +1,4 @@
-# feed-17: a long still in a file ended the broadcast
+# feed-17: a long still in a file ended the broadcast (partly open)
 
 **Found by** an independent tester of the clients.
 
@@ -11,5 +11,8 @@ The test for it showed two more: a file's first picture was cut short with its s
 
 **Test.** `TestAFileIsPlayedWholeHoweverLongItsStills`.
 
-**Limit.** ffmpeg gives up a picture only when it has read a few more. So all but the last 87 s of such a still may show a picture from just before it, and in a show of slow slides that is an earlier slide.
-A file's first picture may stand for about four minutes, which is all the sound that ffmpeg will hold for it ([feed-16](feed-16.md)).
+**Slides.** An independent tester of this mend found that a show of 20 s slides lost one and showed another 13 s late, since ffmpeg gives up a picture only when it has read about five more.
+And one that claimed a picture every 30 s was refused. Now 23 minutes of sound may wait, which costs up to 256 MB, and so slow a rate is taken for one a second: `TestSlidesAreShownInTheirTurn`.
+
+**Open.** That only moves the limit, to slides of about four minutes: `TestSlidesAreShownInTheirTurnHoweverSlow` is expected to fail. A second ffmpeg for the sound would remove it, but the two
+could not be kept together through a jump in the file's times.

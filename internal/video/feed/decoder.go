@@ -28,6 +28,9 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 	if err != nil {
 		return err
 	}
+	if c.playlist {
+		p.jump = leastLoss
+	}
 	if p.stored = isFile(c.Input); c.Loop && p.stored {
 		return c.loop(ctx, stop, decoder, p)
 	}
@@ -57,7 +60,7 @@ func watchSound(decoder *ffmpeg.Process, p *pacer, lost func()) func(media.Caden
 			return
 		}
 		before := said
-		if said = decoder.SoundErrors(); p.sound.end > p.frameTime(p.next)-media.SampleRate {
+		if said = decoder.SoundErrors(); !p.sound.begun || p.sound.end > p.frameTime(p.next)-media.SampleRate {
 			spoilt = 0
 		} else if said > before {
 			if spoilt++; spoilt == mostSpoilt {
@@ -79,9 +82,18 @@ func (c Config) start(ctx context.Context) (*ffmpeg.Process, error) {
 
 // drain reads what a decoder writes, to the end.
 func (c Config) drain(decoder *ffmpeg.Process, out io.Reader, p *pacer, kill func()) error {
-	err := readMatroska(bufio.NewReader(out), c.Size.PictureLen(), p)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return decoder.Wait()
+	var err error
+	if decoder.Aside == nil {
+		err = readMatroska(bufio.NewReader(out), c.Size.PictureLen(), p)
+	} else {
+		defer decoder.Aside.Close()
+		err = readApart(bufio.NewReader(out), bufio.NewReader(decoder.Aside), c.Size.PictureLen(), p, kill)
+	}
+	if isEnd(err) {
+		if err = decoder.Wait(); err != nil && c.apart && p.next > 0 && ffmpeg.EmptyTrack.MatchString(err.Error()) {
+			return nil
+		}
+		return err
 	}
 	kill()
 	decoder.Wait()

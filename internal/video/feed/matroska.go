@@ -1,21 +1,24 @@
 package feed
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"math/bits"
+	"sync"
 
 	"layermesh/internal/video/media"
 )
 
 // maxSoundLen bounds the sound that may run ahead of the pictures. Beyond that, the last of them is taken for a still.
-const maxSoundLen = 16 << 20
+// It is 23 minutes, since ffmpeg gives up a slide only when it has read about five more.
+const maxSoundLen = 256 << 20
 
-// maxFirstSoundLen is the same before the first picture, when there is none to repeat. It is more than ffmpeg will hold back.
-const maxFirstSoundLen = 64 << 20
+// maxElementLen bounds any that is not a picture.
+const maxElementLen = 16 << 20
 
 // The numbers of ffmpeg's three tracks.
 const (
@@ -45,7 +48,7 @@ const (
 	lastMs = 1 << 40
 	// zeroMs is added to every time, since a feed's may go back to before its first, and Matroska's cannot be negative.
 	zeroMs = 10_000_000_000
-	// A frame rate that is not between these is absurd.
+	// A frame rate over the most is absurd. One under the least is a slide show's, and is taken for one a second.
 	leastRate, mostRate = 0.1, 1000
 )
 
@@ -57,6 +60,48 @@ const (
 func readMatroska(r io.Reader, pictureLen int, p *pacer) error {
 	q := &queue{pacer: p}
 	defer q.finish()
+	return readTracks(r, pictureLen, q, func(track byte, ms int64, data []byte) error { return addBlock(q, track, ms, data, pictureLen) })
+}
+
+// readApart is the same for sound that has a pipe of its own. Neither can run far ahead, since ffmpeg waits for whichever is full.
+func readApart(pictures, sound io.Reader, pictureLen int, p *pacer, kill func()) error {
+	// A live feed's pictures do not wait for sound that may never come.
+	q := &queue{pacer: p, hasSound: p.stored}
+	defer q.finish()
+	var mu sync.Mutex
+	add := func(track byte, ms int64, data []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		q.hasSound = q.hasSound || track == soundTrack
+		return addBlock(q, track, ms, data, pictureLen)
+	}
+	// The pictures' header may come after the first sound.
+	var header pacer
+	ends := make(chan error, 2)
+	go func() {
+		ends <- readTracks(sound, 0, &queue{pacer: new(pacer)}, func(_ byte, ms int64, data []byte) error { return add(soundTrack, ms, data) })
+	}()
+	go func() {
+		learn := sync.OnceFunc(func() { mu.Lock(); p.slotRate = cmp.Or(p.slotRate, header.slotRate); mu.Unlock() })
+		ends <- readTracks(pictures, pictureLen, &queue{pacer: &header}, func(track byte, ms int64, data []byte) error {
+			learn()
+			return add(track, ms, data)
+		})
+	}()
+	err := <-ends
+	if isEnd(err) {
+		return <-ends
+	}
+	kill()
+	<-ends
+	return err
+}
+
+func isEnd(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) }
+
+// readTracks tells a queue what the header says, and has each block added.
+func readTracks(r io.Reader, pictureLen int, q *queue, add func(track byte, ms int64, data []byte) error) error {
+	p := q.pacer
 	for cluster := int64(0); ; {
 		id, _, err := readNumber(r)
 		if err != nil {
@@ -68,7 +113,7 @@ func readMatroska(r io.Reader, pictureLen int, p *pacer) error {
 			return err
 		case id == idSegment || id == idTracks || id == idTrackEntry || id == idCluster || id == idBlockGroup:
 			continue // its members follow
-		case size > uint64(max(pictureLen+blockHead, maxSoundLen)):
+		case size > uint64(max(pictureLen+blockHead, maxElementLen)):
 			return fmt.Errorf("ffmpeg wrote an element of %d bytes", size)
 		}
 		body := make([]byte, size)
@@ -77,8 +122,10 @@ func readMatroska(r io.Reader, pictureLen int, p *pacer) error {
 		}
 		switch {
 		case id == idDefaultDuration && p.slotRate == 0:
-			if p.slotRate = 1e9 / float64(unsigned(body)); p.slotRate < leastRate || p.slotRate > mostRate {
+			if p.slotRate = 1e9 / float64(unsigned(body)); p.slotRate > mostRate {
 				return errors.New("ffmpeg wrote no frame rate")
+			} else if p.slotRate < leastRate {
+				p.slotRate = statedStep
 			}
 		case id == idTrackNumber && unsigned(body) == soundTrack:
 			q.hasSound = true
@@ -86,7 +133,7 @@ func readMatroska(r io.Reader, pictureLen int, p *pacer) error {
 			cluster = int64(min(unsigned(body), lastMs))
 		case (id == idBlock || id == idSimpleBlock) && size >= blockHead:
 			ms := cluster - zeroMs + int64(int16(binary.BigEndian.Uint16(body[1:])))
-			if err := addBlock(q, body[0]&0x7f, ms, body[blockHead:], pictureLen); err != nil {
+			if err := add(body[0]&0x7f, ms, body[blockHead:]); err != nil {
 				return err
 			}
 		}
@@ -105,13 +152,13 @@ func addBlock(q *queue, track byte, ms int64, data []byte, pictureLen int) error
 		q.addCaptions(ms*samplesPerMs, media.FindCaptions(data))
 	case track == soundTrack:
 		p.sound.add(ms*samplesPerMs, data)
-		for q.release(); p.sound.held > maxSoundLen; {
+		for q.release(); p.sound.held > cmp.Or(p.mostSound, maxSoundLen); {
 			if !q.begun { // no later picture has come to bear out the first
 				q.pass(len(q.held))
 			}
 			if p.repeat() {
 				continue
-			} else if q.begun || p.sound.held > maxFirstSoundLen {
+			} else if q.begun || p.sound.held > maxSoundLen {
 				return errors.New("the feed has sound but no pictures")
 			}
 			break

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	leeway = 0.9
 	// leastJump, in samples, is a time with neither pictures nor sound that is taken for a jump of the feed's clock.
 	leastJump = 10 * media.SampleRate
+	// leastLoss is the same for a playlist, whose segments expire. To wait out one that was missed would be to miss the next too.
+	leastLoss = media.SampleRate * 4 / 5
 	// mostPadding, in samples, is how long a file's sound may outlast its pictures without being meant to.
 	mostPadding = media.SampleRate / 4
 )
@@ -29,11 +32,13 @@ const (
 // even frames. It learns their rate from the first pictures, since ffmpeg cannot
 // say in advance whether it will make a picture of each field or of each frame.
 type pacer struct {
-	segment  time.Duration
-	mostFPS  float64
-	slotRate float64 // slots in a second; set before the first picture
-	stored   bool    // it is a file, in which no picture was lost or came late
-	emit     func(media.Cadence, media.Frame)
+	segment   time.Duration
+	mostFPS   float64
+	slotRate  float64 // slots in a second; set before the first picture
+	stored    bool    // it is a file, in which no picture was lost or came late
+	jump      int64   // if set, in place of leastJump
+	mostSound int     // if set, in place of maxSoundLen
+	emit      func(media.Cadence, media.Frame)
 
 	cadence media.Cadence // zero while the first pictures are studied
 	start   int64         // when the first frame begins, in samples
@@ -79,7 +84,7 @@ func (p *pacer) closeJump() {
 	}
 	// Sound that is nearer may only have jumped a little after the pictures, and any that is further, astray.
 	from, to := p.frameTime(p.next), p.slotTime(p.waiting[0].slot)
-	if to-from > leastJump && !p.sound.has(from+leastJump/4, from+3*leastJump/4) {
+	if jump := cmp.Or(p.jump, leastJump); to-from > jump && !p.sound.has(from+jump/4, from+3*jump/4) {
 		p.start += to - from
 	}
 }

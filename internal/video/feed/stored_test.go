@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,7 +55,8 @@ func TestWhatComesInARushIsPlayedInRealTime(t *testing.T) {
 	dir, site := shelf(t)
 	ts := filepath.Join(dir, "a.ts")
 	for name, input := range map[string]string{
-		"a playlist": site + "/a.m3u8?key=1", "a film on the web": site + "/a.mp4", "file:": "file:" + ts, "concat:": "concat:" + ts + "|" + ts,
+		"a playlist": site + "/a.m3u8?key=1", "a film on the web": site + "/a.mp4", "a stream on the web": site + "/a.ts",
+		"file:": "file:" + ts, "concat:": "concat:" + ts + "|" + ts,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -105,11 +107,64 @@ func TestAFeedWhoseSoundDoesNotComeStillHasAPicture(t *testing.T) {
 }
 
 func TestAFileWhoseSoundBeginsLateIsPlayed(t *testing.T) {
-	if known.Bug(t, "feed-16", `begins late`) {
-		return
-	}
+	t.Parallel()
 	c, film := lateSound(t)
-	c.Input = filepath.Join(t.TempDir(), "film.mkv")
+	c.Input, c.Hurry = filepath.Join(t.TempDir(), "film.mkv"), true
 	os.WriteFile(c.Input, film, 0o600)
-	watchFor(t, c, 10)
+	var heard []bool
+	err := Run(t.Context(), c, quiet, each(func(f media.Frame) { heard = append(heard, loud(f)) }))
+	if first := slices.Index(heard, true); err != nil || len(heard) != 500 || first < 374 || first > 375 || slices.Contains(heard[first:], false) {
+		t.Errorf("of %d frames, the first with sound is number %d: %v", len(heard), first, err)
+	}
+}
+
+func TestALiveFeedWhoseSoundBeginsLateIsHeard(t *testing.T) {
+	t.Parallel()
+	c, film := lateSound(t)
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(film) }))
+	defer site.Close()
+	c.Input = site.URL + "/live"
+	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+	defer stop()
+	Run(ctx, c, quiet, each(func(f media.Frame) {
+		if loud(f) {
+			stop()
+		}
+	}))
+	if ctx.Err() != context.Canceled {
+		t.Error("its sound never came")
+	}
+}
+
+// ffmpeg's first complaint is then of something else.
+func TestAFileWhoseSoundIsUselessIsPlayedToItsEnd(t *testing.T) {
+	t.Parallel()
+	for _, noise := range []string{`amount=lt(n\,600)`, "amount=0:drop=1"} {
+		c, _ := lateSound(t)
+		film := mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=20", "-f", "lavfi", "-i", "sine=d=20",
+			"-c:v", "libx264", "-g", "25", "-c:a", "mp2", "-bsf:a", "noise="+noise, "-f", "mpegts", "-")
+		c.Input = filepath.Join(t.TempDir(), "film.ts")
+		os.WriteFile(c.Input, film[10*188:], 0o600) // as a live feed is joined, between key frames
+		t.Run(noise, func(t *testing.T) {
+			if seen, _ := hurriedWith(t, c); len(seen) < 450 {
+				t.Errorf("%d frames", len(seen))
+			}
+		})
+	}
+}
+
+// To wait out what was lost would leave the encoder just as far behind, and losing more.
+func TestAPlaylistsLostSegmentIsNotWaitedOut(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=8,geq=30+N:128:128", "-f", "lavfi", "-i", "sine=d=8",
+		"-qp", "0", "-g", "25", "-bf", "0", "-hls_time", "1", "-hls_list_size", "0", filepath.Join(dir, "a.m3u8"))
+	for _, lost := range []string{"a2.ts", "a4.ts", "a5.ts"} {
+		os.Remove(filepath.Join(dir, lost))
+	}
+	site := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	defer site.Close()
+	if seen, _ := watchFor(t, config(site.URL+"/a.m3u8"), 100); len(slices.Compact(slices.Clone(seen))) < 100 {
+		t.Errorf("its pictures were %v", seen)
+	}
 }

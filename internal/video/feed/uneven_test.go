@@ -18,7 +18,10 @@ import (
 
 // hurried returns the brightness of each frame of a file, and how many have sound.
 func hurried(t *testing.T, path string) (seen []byte, heard int) {
-	c := config(path)
+	return hurriedWith(t, config(path))
+}
+
+func hurriedWith(t *testing.T, c Config) (seen []byte, heard int) {
 	c.Hurry = true
 	err := Run(t.Context(), c, quiet, each(func(f media.Frame) {
 		if seen = append(seen, f.Picture[0]); loud(f) {
@@ -45,11 +48,41 @@ func TestAFileIsPlayedWholeHoweverLongItsStills(t *testing.T) {
 		"in the middle": "not(between(t,2,105))", "at the start": "not(between(t,0.01,105))", "at the end": "lt(t,2)", "throughout": "not(mod(n,750))",
 	} {
 		t.Run(name, func(t *testing.T) {
-			if seen, heard := hurried(t, slides(t, "110", chosen)); len(seen) != 110*25 || heard != len(seen) || seen[0] != 30 {
+			c := config(slides(t, "110", chosen))
+			c.mostSound = 16 << 20 // or the film would have to be far longer
+			if seen, heard := hurriedWith(t, c); len(seen) != 110*25 || heard != len(seen) || seen[0] != 30 {
 				t.Errorf("%d frames, %d of them with sound", len(seen), heard)
 			}
 		})
 	}
+}
+
+// showsInTurn checks a show of eight slides of 30 s, coded as usual, so that ffmpeg holds several back.
+func showsInTurn(t *testing.T, claimed string, mostSound int) {
+	c := config(filepath.Join(t.TempDir(), "slides.mkv"))
+	c.mostSound, c.FPS = mostSound, 1
+	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=1/30:d=240,geq=30+20*N:128:128", "-f", "lavfi", "-i", "sine=r=8000:d=240",
+		"-r", claimed, "-fps_mode", "vfr", "-c:v", "libx264", "-c:a", "pcm_s16le", c.Input)
+	seen, _ := hurriedWith(t, c)
+	for i := range 8 {
+		if at := 30*i + 15; at >= len(seen) || (int(seen[at])-20)/20 != i {
+			t.Fatalf("slide %d was not shown in its turn: %v", i, seen)
+		}
+	}
+}
+
+func TestSlidesAreShownInTheirTurn(t *testing.T) {
+	t.Parallel()
+	for _, claimed := range []string{"1/30", "1"} {
+		t.Run(claimed, func(t *testing.T) { showsInTurn(t, claimed, 0) })
+	}
+}
+
+func TestSlidesAreShownInTheirTurnHoweverSlow(t *testing.T) {
+	if known.Bug(t, "feed-17", `not shown in its turn`) {
+		return
+	}
+	showsInTurn(t, "1", 16<<20)
 }
 
 func TestAFileThatBeginsSlowlyLosesNoPictureLater(t *testing.T) {

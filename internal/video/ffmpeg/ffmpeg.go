@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -68,10 +69,22 @@ func (p Program) OpeningOptions(ctx context.Context) (names []string) {
 	return names
 }
 
+// SecondPipe names an output that comes to [Process.Aside]. Windows cannot pass one on.
+const SecondPipe, HasSecondPipe = "pipe:3", runtime.GOOS != "windows"
+
+// With these words ffmpeg gives up on a track that has had no packet: as it holds too many of the
+// others, or at the end of its input. They are its reason, whatever it has complained of before.
+var (
+	Overfull   = regexp.MustCompile(`Too many packets buffered`)
+	EmptyTrack = regexp.MustCompile(`Cannot determine format of input stream|\[abuffer @ .* time_base to value 1/0`)
+)
+
 // Process is a running ffmpeg.
 type Process struct {
 	In  io.WriteCloser
 	Out io.ReadCloser
+	// Aside is nil unless [SecondPipe] is an output. Its reader closes it.
+	Aside io.ReadCloser
 
 	killed <-chan struct{}
 	cmd    *exec.Cmd
@@ -106,6 +119,16 @@ func (p Program) Start(ctx context.Context, args ...string) (*Process, error) {
 			widen(file)
 		}
 	}
+	if !slices.Contains(args, SecondPipe) {
+		return run, run.cmd.Start()
+	}
+	ours, its, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer its.Close()
+	run.Aside, run.cmd.ExtraFiles = ours, []*os.File{its}
+	context.AfterFunc(ctx, func() { ours.Close() })
 	return run, run.cmd.Start()
 }
 
@@ -172,7 +195,7 @@ func (s *stderr) endLine() {
 	if isError && soundDecoder.MatchString(s.line) {
 		s.soundErrors.Add(1)
 	}
-	if s.complaint == "" && isError {
+	if isError && (s.complaint == "" || Overfull.MatchString(s.line) || EmptyTrack.MatchString(s.line)) {
 		s.complaint = strings.TrimSpace(level.ReplaceAllString(s.line, ""))
 	}
 	s.line = ""
