@@ -191,7 +191,9 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-10](time-10.md) | Dead trackers let word of a pause go stale, though one answered. |
 | [time-11](time-11.md) | An encoder that fell behind sent the audience to the trackers. |
 | [time-12](time-12.md) | A relay that was behind told of a pause. A viewer in its queue flickered to `no_signal`. |
-| [time-13](time-13.md) | A tracker that had lost the origin kept deadlines from being reported. **Open:** it still does if the origin restarts behind the cut. |
+| [time-13](time-13.md) | A tracker that had lost the origin kept deadlines from being reported. |
+| [time-14](time-14.md) | A viewer with no parent flickered to `no_signal` while the origin was dead. |
+| [time-15](time-15.md) | A frozen origin was not off air, and a firewall's reset hid deadlines. **Open:** a cut cannot be told from a loss of power. |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |
@@ -247,6 +249,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-16](relay-16.md) | A segment that was handed over again did not reach a relay's viewers. |
 | [relay-17](relay-17.md) | Viewers who were cut off could still pass for a strain. |
 | [relay-20](relay-20.md) | With tickets, an outage of the origin stopped televisions behind a cache. |
+| [relay-21](relay-21.md) | After a lost disk, a relay's viewers skipped segments that they held. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |

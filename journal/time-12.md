@@ -8,11 +8,11 @@
 had come meanwhile, so it put a fresh time to old news. The records do not hold its answer, but the times fit that, and a test does the same.
 
 **Mend.** A viewer dates the word by the earlier bound on the time. Unless a relay has the origin's notice of a pause, it holds that bound at just after its next segment should have been made.
-That is still a true bound, and shows no pause.
+That is still a true bound, and shows no pause. It has since moved to a field of its own: see [relay-21](relay-21.md).
 
 **Tests.** `TestARelayThatIsBehindTellsNobodyOfAPause`. `TestARelaysTimeAloneIsEnoughToPlayBy` holds the other side.
 
-**Cost, and limits.** While its next manifest is over 0.4 s late, a relay's bounds are wider by the excess. That matters only to a viewer with no better answer, which asks again.
+**Cost, and limits.** While its next manifest was late, a relay's bounds were wider, which caused relay-21.
 When the origin dies, it takes a lone tracker to say `off_air`. One of those that is frozen or cut off used to name old news too: see [time-13](time-13.md).
 
 **A flicker in the queue.** A viewer that has had a manifest but no picture asks for news only once the next segment is overdue. So in a relay's queue it said `no_signal` for a round trip, about every 4 s.

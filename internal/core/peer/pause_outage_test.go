@@ -11,6 +11,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -337,24 +338,89 @@ func TestAViewerWithNoManifestsReportsEachDeadlineAroundAShortPause(t *testing.T
 	}
 }
 
-// The origin goes on signing, but nothing leaves it.
-func TestDeadlinesAreReportedWhileTheOriginIsCutOffFromItsTracker(t *testing.T) {
+// loseOrigin has the trackers and the mesh hear nothing from the origin for a minute, in which it may go on signing.
+// It wants each deadline reported and the picture back, and returns what the viewer was told meanwhile.
+func loseOrigin(t *testing.T, hungUp, alone bool) (told []mesh.State) {
 	for into := range 8 {
 		v := watching(t, ann, bob, cat, dan)
 		v.run(time.Duration(into) * 130 * time.Millisecond)
-		v.offAir, v.lostOrigin, v.states = v.Now, v.Now, nil
+		v.offAir, v.lostOrigin, v.hungUp, v.states = v.Now, v.Now, hungUp, nil
 		for seq := v.live().Seq + 1; v.Now < v.offAir+time.Minute; seq++ {
+			for _, q := range v.parents {
+				q.gone = alone
+			}
 			due := v.show.Segment(seq).Due
 			if v.runUntil(due + 500*time.Millisecond); !slices.Contains(v.missed, due) {
-				t.Fatalf("nothing was said of a deadline %v after the cut; the viewer was told %v", due-v.offAir, v.states)
+				t.Fatalf("nothing was said of a deadline %v after the loss; the viewer was told %v", due-v.offAir, v.states)
 			}
 		}
-		if slices.Contains(v.states, mesh.OffAir) {
-			t.Errorf("the viewer was told %v", v.states)
+		told = append(told, v.states...)
+		for _, q := range v.parents {
+			q.gone = false
 		}
-		v.offAir, v.lostOrigin = 0, 0
+		v.offAir, v.lostOrigin, v.hungUp = 0, 0, false
 		v.run(20 * time.Second)
 		v.wantLately("333")
+	}
+	return slices.Compact(told)
+}
+
+func wantOnly(t *testing.T, want mesh.State, told []mesh.State) {
+	t.Helper()
+	if !slices.Equal(told, []mesh.State{want}) {
+		t.Errorf("the viewer was told %v", told)
+	}
+}
+
+func TestDeadlinesAreReportedWhileTheOriginIsCutOffFromItsTracker(t *testing.T) {
+	loseOrigin(t, false, false)
+}
+
+// A firewall's reset looks like that too, and so does an origin that starts again behind a cut.
+func TestDeadlinesAreReportedThoughTheOriginHungUp(t *testing.T) {
+	wantOnly(t, mesh.OffAir, loseOrigin(t, true, false))
+	wantOnly(t, mesh.OffAir, loseOrigin(t, true, true))
+}
+
+func TestAnOriginThatIsFrozenOrHasLostItsPowerIsOffAir(t *testing.T) {
+	wantOnly(t, mesh.OffAir, loseOrigin(t, false, false))
+}
+
+// Everyone else may be watching.
+func TestAViewerThatHasLostTheMeshIsNotToldOffAirByATrackerThatHearsNothing(t *testing.T) {
+	wantOnly(t, mesh.Queued, loseOrigin(t, false, true))
+}
+
+// These two ask the opposite of the last two, of a viewer that receives just the same.
+func TestAnOriginThatSignsBehindACutIsNotSaidToBeOffAir(t *testing.T) {
+	if !known.Bug(t, "time-15", `was told \[off_air\]`) {
+		wantOnly(t, mesh.Queued, loseOrigin(t, false, false))
+	}
+}
+
+func TestAViewerWithNoParentIsToldThatAFrozenOriginIsOffAir(t *testing.T) {
+	if !known.Bug(t, "time-15", `was told \[queued\]`) {
+		wantOnly(t, mesh.OffAir, loseOrigin(t, false, true))
+	}
+}
+
+// With no parent, only a tracker's answers show it that it is not cut off.
+func TestAViewerWithNoParentStaysOffAirWhileOneTrackerAnswers(t *testing.T) {
+	for trackers := 2; trackers <= 4; trackers++ {
+		for _, comeBack := range []time.Duration{3 * time.Second, 4 * time.Second, 5 * time.Second, 7 * time.Second, time.Minute} {
+			v := newViewer(t, mesh.Origin)
+			v.trackers = trackers
+			v.join(10).run(20 * time.Second)
+			v.offAir, v.parents[0].gone, v.states = v.Now, true, nil
+			v.Hear = func(f script.Sent) {
+				if m, ok := f.Message().(*wire.Hello); ok && f.To == mesh.Tracker(trackers-1) {
+					v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: comeBack, OnPanel: true, Newest: v.live().Mark()})
+				}
+			}
+			if v.run(10 * time.Minute); !slices.Equal(v.states, []mesh.State{mesh.OffAir}) || len(v.missed) > 0 {
+				t.Errorf("with %d trackers, and asked back every %v, it changed state %d times and missed %d deadlines", trackers, comeBack, len(v.states), len(v.missed))
+			}
+		}
 	}
 }
 

@@ -133,7 +133,8 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	}
 	c.heard = now
 	answer := wire.Introduction{Nonce: m.Nonce, Clock: p.source.clock.Name(), ComeBack: comeBack, Newest: p.source.newest()}
-	answer.SetTime(p.source.asOf(now), p.source.clock.Latest(now))
+	answer.SetTime(p.source.clock.Earliest(now), p.source.clock.Latest(now))
+	answer.Unheard = answer.Time - p.source.asOf(now)
 	if c.placed {
 		answer.Contacts = append(answer.Contacts, mesh.Origin)
 	}

@@ -68,3 +68,19 @@ func TestAJumpInTheNumbersDoesNotCostARelaysViewersTheSegmentBeforeIt(t *testing
 		wantPlayed(t, jump, c, g, next)
 	}
 }
+
+// The origin has a new clock, and signs nothing new for some seconds. The viewer has only its relay to ask the time.
+func TestANewClockCostsARelaysViewersNothingThatTheyHold(t *testing.T) {
+	for away := time.Second; away < 4*time.Second; away += 250 * time.Millisecond {
+		c, g, last := crash(uint64(away))
+		c.alone = true
+		c.pass(away)
+		renamed := format
+		renamed.Clock++
+		last = must(stream.Sign(c.key, "", renamed, last.Seq, last.Due, [][]byte{make([]byte, int(format.Rate(1))), {2}, {3}}))
+		c.fetch(last, true)
+		c.source.clock.ObserveRange(c.now, c.now, renamed.Clock, c.now, c.now)
+		wantPlayed(t, away, c, g, last)
+		lostNothing(t, away, c.viewers)
+	}
+}

@@ -29,9 +29,6 @@ const (
 	longestStall = time.Second
 )
 
-// A socket that closes over hangUpWithin after the last ping has only timed out.
-const hangUpWithin = 2500 * time.Millisecond
-
 // Replica is a tracker's web service: its sockets, the player page and /healthz.
 type Replica struct {
 	http.Handler
@@ -136,10 +133,9 @@ func (m *machine) ping(now mesh.Time, p transport.Ping) {
 	m.Pinged(now)
 }
 
-// Closed tells an origin that has ended, and so hangs up between pings, from one that is cut off and may be going on.
 func (m *machine) Closed(now mesh.Time, addr mesh.Addr) {
-	if addr == mesh.Origin && now-m.heard < hangUpWithin {
-		m.OriginEnded()
+	if addr == mesh.Origin {
+		m.OriginClosed(now)
 	}
 	m.Tracker.Closed(now, addr)
 }

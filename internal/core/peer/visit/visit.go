@@ -32,11 +32,13 @@ type Need struct {
 	Urgent  bool          // so that it must not back off
 	AtOnce  bool          // without any wait
 	Calm    bool          // it has parents, and no word to keep fresh
+	Alone   bool          // in a pause, so that only answers show that it is not cut off
 	Overdue mesh.Time     // when the next segment is overdue, or Never
 	Delay   time.Duration // of the stream, if Overdue is known
 }
 
 type hello struct {
+	to    mesh.Addr
 	nonce uint64
 	sent  mesh.Time
 }
@@ -53,6 +55,7 @@ type Schedule struct {
 	unanswered  mesh.Time     // the first since the latest to be answered, or Never
 	first       mesh.Time     // the first to be answered
 	answeredAt  mesh.Time     // when the latest answer came, or Never
+	answerer    mesh.Addr     // who gave it
 	earliest    mesh.Time     // of the next Hello
 	appointment mesh.Time     // when the tracker asked to hear from it again
 	away        time.Duration // the wait that it asked for
@@ -87,7 +90,9 @@ func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 	if overdue && s.unanswered != mesh.Never && s.inVain() <= s.trackers {
 		s.earliest = min(s.earliest, s.sent+FirstRetry/time.Duration(s.trackers)) // neither a lost Hello nor dead trackers may leave it without word
 	}
-	reports := now >= s.report
+	// There is no time for two Hellos in vain, so the second goes where the last answer came from.
+	back := need.Alone && s.inVain() == 1 && s.awaited[len(s.awaited)-1].to != s.answerer && s.answeredAt != mesh.Never
+	reports := now >= s.report && !back
 	switch {
 	case need.AtOnce:
 	case reports:
@@ -100,12 +105,14 @@ func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 	}
 
 	nonce = s.rng.Uint64()
-	if to = mesh.Tracker(0); !reports || s.tracker == s.trackers-1 { // a report does not start the turns again
+	if to = mesh.Tracker(0); back {
+		to = s.answerer
+	} else if !reports || s.tracker == s.trackers-1 { // a report does not start the turns again
 		s.tracker = (s.tracker + 1) % s.trackers
 		to = mesh.Tracker(s.tracker)
 	}
 	s.sent, s.unanswered = now, min(s.unanswered, now)
-	s.awaited = append(slices.DeleteFunc(s.awaited, func(h hello) bool { return now-h.sent > lostAnswer }), hello{nonce, now})
+	s.awaited = append(slices.DeleteFunc(s.awaited, func(h hello) bool { return now-h.sent > lostAnswer }), hello{to, nonce, now})
 	wait := min(FirstRetry<<min(s.tries/s.trackers, 8), longest)
 	s.earliest = now + wait/2 + time.Duration(s.rng.Int64N(int64(wait/2)))
 	if s.tries++; overdue && s.tries < s.trackers {
@@ -148,7 +155,7 @@ func (s *Schedule) Answered(now mesh.Time, nonce uint64, comeBack time.Duration)
 	if i < 0 {
 		return 0, false
 	}
-	sent = s.awaited[i].sent
+	sent, s.answerer = s.awaited[i].sent, s.awaited[i].to
 	s.awaited = slices.Delete(s.awaited, i, i+1)
 	if sent >= s.unanswered {
 		if s.unanswered = mesh.Never; i < len(s.awaited) {
