@@ -130,6 +130,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-23](num-23.md) | A disk that stalled often, but not at every save, left viewers dark for good. |
 | [num-24](num-24.md) | A save that failed half way used a number after a restart. A save now waits for two syncs in a row, not four. |
 | [num-25](num-25.md) | A backup of hard links that was made read-only passed for the original. |
+| [num-26](num-26.md) | A save that failed in its second step used a number after a restart (partly open). |
+| [num-27](num-27.md) | A read-only backup of hard links, made after a crash, stopped every save. |
 | [ops-11](ops-11.md) | An upgrade between two builds of 0.2 left a gap. |
 | [feed-5](feed-5.md) | Segments of another length were accepted. |
 | [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |

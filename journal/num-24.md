@@ -16,4 +16,4 @@ but the first step has made the draft last, under a name that says what it is. S
 
 **Tests.** `TestASaveOnAFullDiskUsesNoNumberAfterARestartEither`, `TestASaveWaitsForTwoSyncsInARow`. `TestFaultsAtEveryPointOfAWrite` fails without the first sync of the folder, or without that renaming at the start.
 
-**Cost, and what is left.** There are still four syncs, so a disk that takes them strictly one at a time gains nothing. One that fails in the second step may leave a segment that nobody announces, as a crash there does, if the encoder never repeats it and the origin is restarted after it is due.
+**Cost, and what is left.** There are still four syncs, so a disk that takes them strictly one at a time gains nothing. A failure in the second step is [num-26](num-26.md).

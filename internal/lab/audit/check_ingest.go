@@ -81,10 +81,13 @@ func (c *checker) checkIngest(events []event) {
 		case answered:
 			if e.Status != http.StatusOK {
 				expected := e.Status == 0 || e.Status == http.StatusTooManyRequests || e.Status >= 500 ||
-					(e.Status == http.StatusGone || e.Status == http.StatusPreconditionRequired) && (feedGone || rivals) ||
+					(e.Status == http.StatusGone || e.Status == http.StatusPreconditionRequired && e.Standby) && (feedGone || rivals) ||
 					e.Status == http.StatusPreconditionFailed && diskGone
 				c.expect(answers, expected, e.At, "%s got %d: %s", e.ID, e.Status, e.Text)
 				continue
+			}
+			if e.Standby {
+				c.expect(answers, false, e.At, "%s was taken, though it came from a standby", e.ID)
 			}
 			if a := byID[e.ID]; a != nil {
 				c.expect(nothingLost, e.Seq == a.Seq && e.Due == a.Due, e.At, "a repeat of segment %d came back as %d, due %d ms later", a.Seq, e.Seq, e.Due-a.Due)

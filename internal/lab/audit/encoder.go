@@ -236,12 +236,12 @@ func (e *encoder) giveBack(ctx context.Context, kept []segment) bool {
 func (e *encoder) offer(ctx context.Context, s segment, receipt string) (status int, next string) {
 	e.note(event{Kind: sent, ID: s.id})
 	status, body := e.put(ctx, s, token, receipt)
-	return status, e.hear(s.id, status, body)
+	return status, e.hear(s.id, s.standby, status, body)
 }
 
 // hear records the origin's answer to a hand-over, and returns the receipt in it.
-func (e *encoder) hear(id string, status int, body []byte) (receipt string) {
-	answer := event{Kind: answered, Node: e.node, ID: id, Status: status, Text: string(body)}
+func (e *encoder) hear(id string, standby bool, status int, body []byte) (receipt string) {
+	answer := event{Kind: answered, Node: e.node, ID: id, Standby: standby, Status: status, Text: string(body)}
 	var ack struct {
 		Seq     int
 		DueMs   int64 `json:"due_ms"`

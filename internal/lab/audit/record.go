@@ -38,6 +38,8 @@ type event struct {
 	Reason string   `json:"reason,omitempty"`
 	Text   string   `json:"text,omitempty"`
 
+	Standby bool `json:"standby,omitempty"` // the request that was answered had Layermesh-Standby
+
 	Promise string `json:"promise,omitempty"`
 	Kept    bool   `json:"kept,omitempty"`
 

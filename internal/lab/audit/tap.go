@@ -59,7 +59,7 @@ func (e *encoder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	status, answer := outcome(response, err)
 	if r.Method == http.MethodPut {
-		e.hear(id, status, answer)
+		e.hear(id, r.Header.Get("Layermesh-Standby") != "", status, answer)
 	}
 	w.WriteHeader(cmp.Or(status, http.StatusBadGateway))
 	w.Write(answer)

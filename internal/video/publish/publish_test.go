@@ -12,6 +12,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/store"
 )
 
@@ -228,5 +229,124 @@ func TestFolderOfAnotherFormatIsRefused(t *testing.T) {
 	s.cfg.Format.Delay = 5 * second
 	if _, err := Open(0, s.cfg, s.disk); err == nil || !strings.Contains(err.Error(), "8s delay") {
 		t.Fatalf("got %v", err)
+	}
+}
+
+// longestSave is more operations than a save takes, even one that clears up after another.
+const longestSave = 26
+
+// One operation fails, and those after it work. The next segment is another, and a power cut stops that at any point.
+func TestOneFaultInASaveAndAPowerCutInTheNext(t *testing.T) {
+	const cuts = 24 // each keeps another choice of what was not synced
+	first := newStudio(t)
+	first.feed(1, 1)
+	for n := range longestSave * longestSave * cuts {
+		s, fault, stop := *first, n%longestSave, n/longestSave%longestSave
+		s.disk, s.signed, s.now = first.disk.Snapshot(), map[uint32]*stream.Manifest{}, 20*second
+		s.restart()
+		s.now += listenFor
+		s.disk.FailOnce(fault)
+		s.hand(30)
+		s.disk.FailAfter(stop)
+		if _, err := s.hand(31); err != nil && stop == longestSave-1 {
+			t.Fatalf("case %d: the last operations are never stopped: %v", n, err)
+		}
+		s.disk.PowerLoss(rand.New(rand.NewPCG(uint64(n), 0)))
+		saved, damage := s.restart()
+		last := s.origin.Last().Seq
+		if damage != nil || !s.origin.Whole() || last < s.acked.Seq || last > s.acked.Seq+1 || len(saved) != int(last)-1 {
+			t.Fatalf("case %d: %d was acknowledged, and %d came back, up to %d; whole is %v: %v", n, s.acked.Seq, len(saved), last, s.origin.Whole(), damage)
+		}
+	}
+}
+
+// stuckRecord is a disk on which the record cannot be replaced.
+type stuckRecord struct{ store.FS }
+
+func (d stuckRecord) Rename(from, to string) error {
+	if to == "furthest" {
+		return store.ErrIO
+	}
+	return d.FS.Rename(from, to)
+}
+
+// The encoder is stopped, and the origin is restarted once the segment would have been due.
+func TestASaveThatFailsAtAnyOnePointUsesNoNumberAfterARestart(t *testing.T) {
+	for fault := -1; fault < longestSave; fault++ {
+		s := newStudio(t)
+		if s.feed(1, 1); fault < 0 {
+			s.origin, _ = Open(s.now, s.cfg, stuckRecord{s.disk})
+		} else {
+			s.disk.FailOnce(fault)
+		}
+		s.hand(2)
+		s.disk.Heal()
+		s.now = 20 * second
+		s.restart()
+		s.now += listenFor
+		want := s.acked.Seq + 1
+		if r, err := s.hand(30); err != nil || r.Seq != want {
+			t.Errorf("with a fault at %d, %d came next, not %d: %v", fault, r.Seq, want, err)
+		}
+		if names, _ := s.disk.List(); strings.Contains(fmt.Sprint(names), "draft") {
+			t.Errorf("with a fault at %d, the folder has %v", fault, names)
+		}
+	}
+}
+
+// dying is a disk that can make and sync nothing once the record has been replaced.
+type dying struct {
+	store.FS
+	dead bool
+}
+
+func (d *dying) Rename(from, to string) error {
+	d.dead = d.dead || to == "furthest"
+	return d.FS.Rename(from, to)
+}
+
+func (d *dying) Create(name string) (store.File, error) {
+	if d.dead {
+		return nil, store.ErrIO
+	}
+	return d.FS.Create(name)
+}
+
+func (d *dying) Sync() error {
+	if d.dead {
+		return store.ErrIO
+	}
+	return d.FS.Sync()
+}
+
+// diedInASave returns a studio whose disk died in the last sync for segment 2.
+func diedInASave(t *testing.T) *studio {
+	s := newStudio(t)
+	s.feed(1, 1)
+	s.origin, _ = Open(s.now, s.cfg, &dying{FS: s.disk})
+	s.refuses(2, ErrDisk)
+	return s
+}
+
+func TestARecordThatCannotBeTakenBackKeepsItsSegment(t *testing.T) {
+	for seed := range uint64(50) {
+		s := diedInASave(t)
+		s.disk.PowerLoss(rand.New(rand.NewPCG(seed, 0)))
+		if saved, damage := s.restart(); damage != nil || len(saved) != int(s.origin.Last().Seq) {
+			t.Fatalf("seed %d: %d came back, up to %d: %v", seed, len(saved), s.origin.Last().Seq, damage)
+		}
+	}
+}
+
+func TestADiskThatDiesInASavesLastSyncUsesNoNumber(t *testing.T) {
+	if known.Bug(t, "num-26", `after 1 came 3`) {
+		return
+	}
+	s := diedInASave(t)
+	s.now = 20 * second
+	s.restart()
+	s.now += listenFor
+	if r, err := s.hand(30); err != nil || r.Seq != 2 {
+		t.Fatalf("after 1 came %d, %v", r.Seq, err)
 	}
 }

@@ -18,7 +18,7 @@ import (
 type FS interface {
 	List() ([]string, error) // in sorted order
 	Read(name string) ([]byte, error)
-	Create(name string) (File, error) // empties a file that exists
+	Create(name string) (File, error) // replaces a file that exists
 	Rename(from, to string) error     // atomic; replaces a file that exists
 	Remove(name string) error
 	Sync() error
@@ -156,6 +156,8 @@ func (d *Dir) Read(name string) ([]byte, error) { return os.ReadFile(d.join(name
 
 // Create implements [FS]. Only the owner can read the file.
 func (d *Dir) Create(name string) (File, error) {
+	// A backup of hard links may share one that a crash has left, and have made it read-only.
+	_ = d.Remove(name)
 	return os.OpenFile(d.join(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 }
 

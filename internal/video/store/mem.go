@@ -30,7 +30,8 @@ type Mem struct {
 	born int // files so far
 
 	failing bool
-	grace   int // operations that succeed before it fails
+	once    bool // it then works again
+	grace   int  // operations that succeed before it fails
 }
 
 // change moves a file. Creating one has no from, and removing one has no to.
@@ -55,7 +56,10 @@ type memFile struct {
 
 // FailAfter lets n more operations succeed, and fails the rest until Heal or
 // PowerLoss. To a reader of the disk, that is a process killed at that point.
-func (m *Mem) FailAfter(n int) { m.failing, m.grace = true, n }
+func (m *Mem) FailAfter(n int) { m.failing, m.once, m.grace = true, false, n }
+
+// FailOnce lets n more operations succeed, and fails only the next.
+func (m *Mem) FailOnce(n int) { m.failing, m.once, m.grace = true, true, n }
 
 // Heal ends the failures.
 func (m *Mem) Heal() { m.failing = false }
@@ -98,6 +102,7 @@ func (m *Mem) Copy() *Mem {
 // operate counts one operation, and says whether it fails.
 func (m *Mem) operate() error {
 	if m.grace--; m.failing && m.grace < 0 {
+		m.failing = !m.once
 		return ErrIO
 	}
 	return nil

@@ -3,6 +3,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -74,5 +75,21 @@ func TestABackupOfHardLinksIsWholeOnlyUntilItIsOutOfDate(t *testing.T) {
 	os.Rename(backup, dir.join(recordFile))
 	if got := reopen().Record(); got.Whole || got.Mark != old.Mark {
 		t.Errorf("the backup says %+v", got)
+	}
+}
+
+// A crash leaves the scratch file, and a backup of hard links then shares it, and may make it read-only.
+func TestAFileThatABackupSharesIsNotWrittenAgain(t *testing.T) {
+	dir, err := OpenDir(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	backup := filepath.Join(t.TempDir(), "backup")
+	if err := errors.Join(os.WriteFile(backup, []byte("left"), 0o400), os.Link(backup, dir.join(scratch)), WriteFile(dir, "next", []byte("new"))); err != nil {
+		t.Fatal(err)
+	}
+	if data, _ := os.ReadFile(backup); string(data) != "left" {
+		t.Errorf("the backup now has %q", data)
 	}
 }

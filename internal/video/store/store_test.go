@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -81,6 +82,45 @@ func TestARecordWithAnyBitChangedKnowsNothing(t *testing.T) {
 		damaged[bit/8] ^= 1 << (bit % 8)
 		if got := readRecord(disk, damaged); got != (Record{}) {
 			t.Fatalf("%q was read as %+v", damaged, got)
+		}
+	}
+}
+
+func TestEverySyncThatIsMadeTogetherIsHeard(t *testing.T) {
+	for _, fs := range []FS{&Dir{}, &Mem{}} {
+		for bad := range 3 {
+			syncs := slices.Repeat([]func() error{func() error { return nil }}, 3)
+			syncs[bad] = func() error { time.Sleep(time.Millisecond); return ErrIO }
+			if err := fs.Together(syncs...); !errors.Is(err, ErrIO) {
+				t.Errorf("%T: sync %d failed, and it said %v", fs, bad, err)
+			}
+		}
+	}
+}
+
+func TestADraftIsNamedOnlyByItsOwnerAndIfAWholeRecordTellsOfIt(t *testing.T) {
+	for _, c := range []struct {
+		noted              uint32
+		whole, held, named bool
+	}{{2, true, false, true}, {2, false, false, false}, {1, true, false, false}, {3, true, false, false}, {2, true, true, false}} {
+		dir, err := OpenDir(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer dir.Close()
+		s, _ := Open(dir, "final", 2)
+		if c.held {
+			s.Append(2, time.Second, "other", nil)
+		}
+		name := Entry{2, time.Second, digest(), digest()}.name()
+		if err := errors.Join(WriteFile(dir, name+draftSuffix), s.Note(Record{Mark: stream.Mark{Seq: c.noted}, Whole: c.whole})); err != nil {
+			t.Fatal(err)
+		}
+		for _, fs := range []*Dir{Peek(dir.path), dir} {
+			_, err := Open(fs, "final", 2)
+			if names, _ := dir.List(); err != nil || slices.Contains(names, name) != (c.named && fs == dir) {
+				t.Errorf("%+v: the folder has %v: %v", c, names, err)
+			}
 		}
 	}
 }
