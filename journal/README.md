@@ -127,7 +127,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-20](num-20.md) | A number was saved and never announced. |
 | [num-21](num-21.md) | A broadcast begun by accident cost the encoder its receipt. |
 | [num-22](num-22.md) | Overdue segments queued ahead of live ones, and the origin said `on_air` (partly open). |
-| [num-23](num-23.md) | A disk that stalled often, but not at every save, left viewers dark for good. |
+| [num-23](num-23.md) | A disk that stalled often, but not at every save, left viewers dark for good (partly open). |
 | [num-24](num-24.md) | A save that failed half way used a number after a restart. A save now waits for two syncs in a row, not four. |
 | [num-25](num-25.md) | A backup of hard links that was made read-only passed for the original. |
 | [num-26](num-26.md) | A save that failed in its second step used a number after a restart (partly open). |

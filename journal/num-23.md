@@ -10,4 +10,6 @@
 
 **Test.** `TestAnOriginThatStallsOftenStillGetsMostSegmentsInTime`.
 
-**Left.** A stall that outlasts a request, which is 5 s, counts as an outage. What was made meanwhile is kept, which is the open part of num-22.
+**Open.** A stall that outlasts a request, which is 5 s, counts as an outage. What was made before it ended is kept, as in num-22, so if the next comes before that is saved, nothing is ever dropped.
+An independent tester of this mend had one sync in twelve take 5.5 s, and every segment from 17 on was skipped. `TestStallsThatOutlastARequestDoNotLeaveViewersDark` is expected to fail.
+To `encode` such a stall looks like a frozen origin, which [O12](../docs/promises.md) owes every segment. A second request could tell the two apart. That has not been tried.

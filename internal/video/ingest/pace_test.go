@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
 	"testing"
@@ -21,6 +22,7 @@ type slowRun struct {
 	each, outage time.Duration
 	stall        time.Duration // of two saves in a row, at a minute
 	third        time.Duration // what every third save takes besides
+	hung         bool          // every fourth save outlasts its request
 }
 
 const slowSegments, slowDownAt = 180, 10 * time.Second
@@ -42,7 +44,8 @@ func (c slowRun) play(t *testing.T) (left map[int]time.Duration, dark time.Durat
 			if since := time.Since(start) - slowDownAt; since >= 0 && since < c.outage {
 				return nil, io.EOF
 			}
-			return direct(func(w http.ResponseWriter, r *http.Request) {
+			gaveUp := false
+			response, err := direct(func(w http.ResponseWriter, r *http.Request) {
 				if r.Method == http.MethodGet {
 					reply(w, description{})
 					return
@@ -61,11 +64,18 @@ func (c slowRun) play(t *testing.T) (left map[int]time.Duration, dark time.Durat
 				} else if got.Seq%3 == 0 {
 					time.Sleep(c.third)
 				}
+				if gaveUp = c.hung && got.Fresh && got.Seq%4 == 0; gaveUp {
+					time.Sleep(5500 * time.Millisecond)
+				}
 				if left[int(body[0])] = got.Due - now(); got.Due-now() < f.Delay/4 {
 					dark = time.Since(start) - slowDownAt - c.outage
 				}
 				reply(w, Ack{Seq: got.Seq, Receipt: receipt{place: got.Receipt, format: p.Format()}.String()})
 			}).RoundTrip(r)
+			if gaveUp {
+				return nil, os.ErrDeadlineExceeded
+			}
+			return response, err
 		})
 		feed := NewFeed(client, quiet)
 		feed.Live = true
@@ -105,6 +115,19 @@ func TestAnOriginThatStallsOftenStillGetsMostSegmentsInTime(t *testing.T) {
 			t.Errorf("with stalls of %v, %d were in time of the %d that could be saved", third, timely, could)
 		}
 	}
+}
+
+func TestStallsThatOutlastARequestDoNotLeaveViewersDark(t *testing.T) {
+	if known.Bug(t, "num-23", `none of the last minute`) {
+		return
+	}
+	left, _ := slowRun{each: 10 * time.Millisecond, hung: true}.play(t)
+	for i := slowSegments - 60; i < slowSegments; i++ {
+		if left[i] > time.Second {
+			return
+		}
+	}
+	t.Error("none of the last minute was in time")
 }
 
 func TestAfterAnOutageOnlyItsOwnSegmentsComeBeforeLiveOnes(t *testing.T) {
