@@ -297,3 +297,13 @@ func TestAfterASilenceItGoesBackForItsPlaceIfTheOthersAreFull(t *testing.T) {
 	s.pass(500 * time.Millisecond)
 	s.want(t, Served, first, first)
 }
+
+// The one that it waits at stays full, and says no more. Only a new socket can reach another.
+func TestItFindsAServerThatIsAddedBehindTheOnlyName(t *testing.T) {
+	s := newScene(full)
+	s.pass(3 * time.Second)
+	s.want(t, Queued, first, first)
+	s.answers[first] = place
+	s.pass(2 * queueWait)
+	s.want(t, Served, first, first)
+}
