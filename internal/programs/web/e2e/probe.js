@@ -41,7 +41,7 @@ addEventListener("layermesh:segment", ({ detail }) => {
   if (detail.layers) seen.Sums.push(sum(detail.base, detail.top));
   report();
 });
-addEventListener("error", (e) => e.target === player || seen.Errors.push(e.message ?? e.target.error?.message ?? e.target.outerHTML), true);
+addEventListener("error", (e) => e.target === player || window.expected?.(e) || seen.Errors.push(e.message ?? e.target.error?.message ?? e.target.outerHTML), true);
 addEventListener("securitypolicyviolation", (e) => (seen.Errors.push(`${e.violatedDirective} refused ${e.blockedURI}`), report()));
 addEventListener("unhandledrejection", (e) => seen.Errors.push(String(e.reason)));
 addEventListener("waiting", (e) => e.target.played.length && seen.Stalls++, true);

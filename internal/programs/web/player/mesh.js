@@ -16,9 +16,11 @@ async function unpacked(body) {
 }
 
 // compile calls halfway when so much has come, since a tracker will not wait for all of a slow download. ../pack defines MODULE_BYTES.
+// A failure that may pass is a TypeError, as the network's own are.
 async function compile(halfway) {
   const response = await fetch(new URL("./mesh.bin", import.meta.url));
-  if (!response.ok) throw new Error(`the player could not be fetched (status ${response.status})`);
+  const { ok, status } = response;
+  if (!ok) throw new (status >= 500 || status === 429 ? TypeError : Error)(`the player could not be fetched (status ${status})`);
   let left = MODULE_BYTES / 2;
   const counter = new TransformStream({
     transform(chunk, out) {
@@ -31,6 +33,24 @@ async function compile(halfway) {
 
 let compiled; // once for all the page's players
 
+// The wait after a failed download doubles from about the first of these to the second, in ms.
+const FIRST_WAIT = 1000, LONGEST_WAIT = 15000;
+
+async function download(halfway, player, signal) {
+  for (let wait = FIRST_WAIT; ; wait = Math.min(2 * wait, LONGEST_WAIT)) {
+    try {
+      return await (compiled ??= compile(halfway));
+    } catch (error) {
+      compiled = null;
+      if (signal.aborted || !(error instanceof TypeError)) throw error;
+      console.error(error);
+    }
+    player.state("queued", "no_signal", "The player could not be downloaded.");
+    await new Promise((resolve) => setTimeout(resolve, wait * (0.5 + Math.random())));
+    signal.throwIfAborted();
+  }
+}
+
 export const canJoin = () => Boolean(globalThis.RTCPeerConnection && globalThis.WebAssembly && globalThis.DecompressionStream);
 
 // join resolves to the running peer: {name, tickets, hls(), stats(), affords(limit), setUpload(limit), setLead(seconds), leave()}.
@@ -39,10 +59,7 @@ export const canJoin = () => Boolean(globalThis.RTCPeerConnection && globalThis.
 export async function join(link, player, signal) {
   startWorker();
   let tracker;
-  const module = await (compiled ??= compile(() => signal.aborted || (tracker = startEarly(link)))).catch((error) => {
-    compiled = null;
-    throw error;
-  });
+  const module = await download(() => signal.aborted || (tracker = startEarly(link)), player, signal);
   const globals = { Object, Array, Uint8Array, JSON, Date, TextEncoder, TextDecoder, crypto, performance };
   const go = newGo(globals, setTimeout, clearTimeout), instance = await WebAssembly.instantiate(module, go.importObject);
   signal.throwIfAborted();
