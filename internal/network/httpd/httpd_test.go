@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -53,6 +54,16 @@ func TestARenewedCertificateIsServedOnceItIsWhole(t *testing.T) {
 		}
 		if os.WriteFile(keyFile, key, 0o600); served() != 2 {
 			t.Error("the renewal went unnoticed")
+		}
+
+		cert, key = issue(3)
+		issuer, _ := issue(4)
+		os.WriteFile(keyFile, key, 0o600)
+		if os.WriteFile(certFile, slices.Concat(cert, issuer[:len(issuer)/2]), 0o600); served() != 2 {
+			t.Error("a chain that was cut short replaced the old certificate")
+		}
+		if os.WriteFile(certFile, slices.Concat(cert, issuer, key, []byte("a remark\n")), 0o600); served() != 3 {
+			t.Error("a whole chain was refused, for what came after it")
 		}
 	})
 }

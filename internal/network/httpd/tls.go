@@ -1,9 +1,14 @@
 package httpd
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
+	"encoding/pem"
+	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -28,7 +33,14 @@ func (g *Gate) Secure(config *tls.Config) net.Listener {
 func TLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
 	var current atomic.Pointer[tls.Certificate]
 	load := func() error {
-		pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+		chain, chainErr := os.ReadFile(certFile)
+		key, keyErr := os.ReadFile(keyFile)
+		if err := cmp.Or(chainErr, keyErr); err != nil {
+			return err
+		} else if cutShort(chain) && current.Load() != nil { // with no other, even that is better than none
+			return fmt.Errorf("the chain in %s is cut short", certFile)
+		}
+		pair, err := tls.X509KeyPair(chain, key)
 		if err == nil {
 			current.Store(&pair)
 		}
@@ -46,4 +58,12 @@ func TLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
 		})
 		return current.Load(), nil
 	}}, nil
+}
+
+// cutShort reports whether a text ends within a block of PEM, which package tls would pass over.
+func cutShort(text []byte) bool {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(text) {
+		text = rest
+	}
+	return bytes.Contains(text, []byte("-----BEGIN"))
 }
