@@ -223,6 +223,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [screen-20](screen-20.md) | A caption outstayed its feed. |
 | [screen-21](screen-21.md) | A site could seek back to a late picture. |
 | [screen-22](screen-22.md) | The page could still run on into the segment after a skip. |
+| [screen-30](screen-30.md) | A key that scrolls the page could turn a refusal into sharing. |
+| [screen-31](screen-31.md) | A break in the player's download stopped the page for good. |
 | [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
 | [test-4](test-4.md) | The soak runs again. |
 | [test-5](test-5.md) | Room under the page's limit of size. |
@@ -252,6 +254,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-17](relay-17.md) | Viewers who were cut off could still pass for a strain. |
 | [relay-20](relay-20.md) | With tickets, an outage of the origin stopped televisions behind a cache. |
 | [relay-21](relay-21.md) | After a lost disk, a relay's viewers skipped segments that they held. |
+| [relay-30](relay-30.md) | A viewer in the only relay's queue never found a server that was added behind its name. |
+| [relay-31](relay-31.md) | The dashboard counts only one of the servers behind a relay's name. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |
@@ -261,6 +265,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-9](ops-9.md) | A link that had never been fed was stuck once its folder was moved. |
 | [ops-10](ops-10.md) | The doctor passed an origin that could not start or broadcast. |
 | [ops-12](ops-12.md) | The guide let the last broadcast's encoder fix the next one's ladder. |
+| [ops-30](ops-30.md) | A renewal whose chain was cut short replaced a good certificate. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
 | [K28](K28.md) | Open in part: a relay that overstated its upload cost its viewers segments. |

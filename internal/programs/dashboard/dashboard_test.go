@@ -6,11 +6,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
+	"layermesh/internal/lab/known"
 )
 
 func request(d *Dashboard, method, path, site string) *httptest.ResponseRecorder {
@@ -111,5 +113,25 @@ func TestViewersAtARelayAreCounted(t *testing.T) {
 		}
 		stop()
 		relay.Close()
+	}
+}
+
+// A balancer gives each request to the next server.
+func TestViewersAtEveryServerBehindANameAreCounted(t *testing.T) {
+	if known.Bug(t, "relay-31", `of 12 viewers`) {
+		return
+	}
+	var asked atomic.Int32
+	name := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(relayed{Tag: "ours", Children: []int{5, 7}[asked.Add(1)%2]})
+	}))
+	defer name.Close()
+	d := New()
+	go d.FollowRelay(t.Context(), name.URL, "ours")
+	for asked.Load() < 3 { // so it has taken in an answer from each
+		time.Sleep(10 * time.Millisecond)
+	}
+	if d.Record(Snapshot{}); d.history[0].AtRelays != 12 {
+		t.Errorf("it counts %d of 12 viewers", d.history[0].AtRelays)
 	}
 }
