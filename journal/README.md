@@ -195,7 +195,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-12](time-12.md) | A relay that was behind told of a pause. A viewer in its queue flickered to `no_signal`. |
 | [time-13](time-13.md) | A tracker that had lost the origin kept deadlines from being reported. |
 | [time-14](time-14.md) | A viewer with no parent flickered to `no_signal` while the origin was dead. |
-| [time-15](time-15.md) | A frozen origin was not off air, and a firewall's reset hid deadlines. **Open:** a cut cannot be told from a loss of power. |
+| [time-15](time-15.md) | A firewall's reset hid deadlines. **Open:** a frozen origin is not off air, since it cannot be told from one that is cut off. |
+| [time-16](time-16.md) | Viewers reported missed deadlines while they said `off_air`. |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |

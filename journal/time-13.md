@@ -6,7 +6,7 @@
 
 **Cause.** A lone tracker put a fresh time to the last segment that it had heard of. A viewer took that for proof that nothing had been made, and no deadline in a pause is reported.
 
-**First mend.** An Introduction says for how long the tracker has not heard from the origin, and the viewer dates the word by that. So it says `no_signal`, and reports each deadline as `missed`.
+**Mend.** An Introduction says for how long the tracker has not heard from the origin, and the viewer dates the word by that. So it says `no_signal`, and reports each deadline as `missed`.
 An origin whose process ends hangs up between two pings. The tracker's word then stays fresh, and viewers say `off_air` as before.
 Keeping `off_air` in both cases and adding `missed` lines was tried first. It left a viewer with no picture that did not say `queued`, and had it say two things that disagree.
 

@@ -7,18 +7,18 @@
 - While the origin was frozen, or had lost its power, every viewer said `no_signal`. That broke V5 of [the promises](../docs/promises.md), and was the price of that mend.
 - While it was behind a firewall that answers with resets, they said `off_air` and reported nothing. Three cuts gave 156 late skips, which broke B2.
 
-**Cause.** One piece of word settled two things: what to say, and whether deadlines need a report. The tracker guessed both from how its socket ended.
+**Cause.** The tracker took any end of the socket between pings for the end of the origin's process. Silence it takes for nothing.
 
-**Mend.** A tracker that has lost the origin says so, and never vouches that nothing is being made. So viewers report each deadline as `missed`, which is true either way. They also say `off_air`, if the origin hung up,
-or if they have a live parent and still nothing newer. One that has lost the mesh, and hears only of silence, says `no_signal`.
+**Mend.** Only a socket that the origin closed counts. After a reset the tracker's word ages, so viewers say `no_signal` and report each deadline.
+Saying `off_air` and reporting deadlines too was tried, and undone: see [time-16](time-16.md).
 
-**Tests.** `TestAnOriginThatIsFrozenOrHasLostItsPowerIsOffAir`, `TestDeadlinesAreReportedThoughTheOriginHungUp`, `TestDeadlinesAreReportedWhileTheOriginIsCutOffFromItsTracker`,
-`TestAViewerThatHasLostTheMeshIsNotToldOffAirByATrackerThatHearsNothing`, `TestAnAnswerSaysForHowLongTheOriginHasNotBeenHeardOrHowItWasLost`.
+**Tests.** `TestAFirewallsResetDoesNotPassForTheEndOfTheOrigin`, `TestATrackerVouchesForAPauseOnceTheOriginHasHungUp`, `TestDeadlinesAreReportedWhileTheOriginIsCutOffFromItsTracker`,
+`TestAViewerThatHasLostTheMeshIsNotToldOffAirByATrackerThatHearsNothing`, `TestAnAnswerSaysForHowLongTheOriginHasNotBeenHeardUnlessItHungUp`.
 
-**Cost.** `missed` lines come with `off_air` for as long as the origin is away. In a pause of the feed there are none, as before.
+**Cost.** A process that dies with something unread in its socket resets it too, which is likelier the more signals the tracker is passing on. Its viewers then say `no_signal`.
 
-**Open, and why no rule can mend it.** Every viewer and tracker receives just the same whether the origin has lost its power, or is signing behind a cut. V5 wants `off_air` in the first case, and V3 and B5 want `queued` in the second.
-Viewers say `off_air`, since in both nobody can watch. `TestAnOriginThatSignsBehindACutIsNotSaidToBeOffAir` is expected to fail. So is a group misled that has lost the rest of the mesh, just as its only tracker loses the origin.
+**Open, and why no rule can mend it.** Every viewer and tracker receives just the same whether the origin has lost its power, or is signing behind a cut. V5 wants `off_air` in the first case. In the second B2 wants each deadline reported, which
+a viewer that is `off_air` may not do, and V3 and B5 want `queued`. Viewers say `no_signal`, which is true in both. `TestAnOriginThatIsFrozenOrHasLostItsPowerIsOffAir` is expected to fail.
 
-A viewer with no parent, such as a relay's, receives the same again if it has lost the mesh, and only its tracker has lost the origin. Then everyone else is watching, so it says `no_signal` in all three cases.
-`TestAViewerWithNoParentIsToldThatAFrozenOriginIsOffAir` is expected to fail.
+An origin that dies, and starts again where the tracker cannot hear it, still seems dead. Nothing reaches the tracker that differs from an origin that stays dead, where V5 wants `off_air`.
+`TestATrackerDoesNotVouchForAPauseOfAnOriginThatRestartedBehindACut` is expected to fail. A proxy in front of the tracker may make a reset look the same, by closing its own socket in the usual way. That was not tried.

@@ -340,11 +340,11 @@ func TestAViewerWithNoManifestsReportsEachDeadlineAroundAShortPause(t *testing.T
 
 // loseOrigin has the trackers and the mesh hear nothing from the origin for a minute, in which it may go on signing.
 // It wants each deadline reported and the picture back, and returns what the viewer was told meanwhile.
-func loseOrigin(t *testing.T, hungUp, alone bool) (told []mesh.State) {
+func loseOrigin(t *testing.T, alone bool) (told []mesh.State) {
 	for into := range 8 {
 		v := watching(t, ann, bob, cat, dan)
 		v.run(time.Duration(into) * 130 * time.Millisecond)
-		v.offAir, v.lostOrigin, v.hungUp, v.states = v.Now, v.Now, hungUp, nil
+		v.offAir, v.lostOrigin, v.states = v.Now, v.Now, nil
 		for seq := v.live().Seq + 1; v.Now < v.offAir+time.Minute; seq++ {
 			for _, q := range v.parents {
 				q.gone = alone
@@ -358,7 +358,7 @@ func loseOrigin(t *testing.T, hungUp, alone bool) (told []mesh.State) {
 		for _, q := range v.parents {
 			q.gone = false
 		}
-		v.offAir, v.lostOrigin, v.hungUp = 0, 0, false
+		v.offAir, v.lostOrigin = 0, 0
 		v.run(20 * time.Second)
 		v.wantLately("333")
 	}
@@ -372,36 +372,25 @@ func wantOnly(t *testing.T, want mesh.State, told []mesh.State) {
 	}
 }
 
+// The origin goes on signing, but nothing leaves it.
 func TestDeadlinesAreReportedWhileTheOriginIsCutOffFromItsTracker(t *testing.T) {
-	loseOrigin(t, false, false)
-}
-
-// A firewall's reset looks like that too, and so does an origin that starts again behind a cut.
-func TestDeadlinesAreReportedThoughTheOriginHungUp(t *testing.T) {
-	wantOnly(t, mesh.OffAir, loseOrigin(t, true, false))
-	wantOnly(t, mesh.OffAir, loseOrigin(t, true, true))
-}
-
-func TestAnOriginThatIsFrozenOrHasLostItsPowerIsOffAir(t *testing.T) {
-	wantOnly(t, mesh.OffAir, loseOrigin(t, false, false))
+	wantOnly(t, mesh.Queued, loseOrigin(t, false))
 }
 
 // Everyone else may be watching.
 func TestAViewerThatHasLostTheMeshIsNotToldOffAirByATrackerThatHearsNothing(t *testing.T) {
-	wantOnly(t, mesh.Queued, loseOrigin(t, false, true))
+	wantOnly(t, mesh.Queued, loseOrigin(t, true))
 }
 
-// These two ask the opposite of the last two, of a viewer that receives just the same.
-func TestAnOriginThatSignsBehindACutIsNotSaidToBeOffAir(t *testing.T) {
-	if !known.Bug(t, "time-15", `was told \[off_air\]`) {
-		wantOnly(t, mesh.Queued, loseOrigin(t, false, false))
+// This asks the opposite of the last two, of a viewer that receives just the same.
+func TestAnOriginThatIsFrozenOrHasLostItsPowerIsOffAir(t *testing.T) {
+	if known.Bug(t, "time-15", `was told \[queued\]`) {
+		return
 	}
-}
-
-func TestAViewerWithNoParentIsToldThatAFrozenOriginIsOffAir(t *testing.T) {
-	if !known.Bug(t, "time-15", `was told \[queued\]`) {
-		wantOnly(t, mesh.OffAir, loseOrigin(t, false, true))
-	}
+	v := watching(t, ann, bob, cat, dan)
+	v.offAir, v.lostOrigin, v.states = v.Now, v.Now, nil
+	v.run(time.Minute)
+	wantOnly(t, mesh.OffAir, v.states)
 }
 
 // With no parent, only a tracker's answers show it that it is not cut off.

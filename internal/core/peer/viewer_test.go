@@ -41,8 +41,6 @@ type viewer struct {
 	comeBack   time.Duration // the wait that they ask for
 	noTracker  bool
 	lostOrigin mesh.Time // when its trackers did, if they have
-	hungUp     bool      // it did then
-	toldLost   bool      // by the last answer
 	parents    []*parent
 	dialled    int // how many of the peer's dials have been dealt with
 
@@ -152,14 +150,8 @@ func (v *viewer) advertise(q *parent) {
 
 func (v *viewer) answer(f script.Sent) {
 	if m, ok := f.Message().(*wire.Hello); ok && !v.noTracker {
-		answer := wire.Introduction{Nonce: m.Nonce, Clock: v.show.Format.Clock, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Contacts: v.contacts()}
-		if answer.Unheard = v.Now - cmp.Or(v.lostOrigin, v.Now); v.hungUp {
-			answer.Absence = wire.HungUp
-		} else if answer.Unheard >= 2500*time.Millisecond {
-			answer.Absence = wire.Silent
-		}
-		v.toldLost = answer.Absence != 0
-		v.Say(f.To, &answer)
+		unheard := v.Now - cmp.Or(v.lostOrigin, v.Now)
+		v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Clock: v.show.Format.Clock, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Unheard: unheard, Contacts: v.contacts()})
 	}
 	q := v.parent(f.To)
 	if q == nil || q.gone {
@@ -219,7 +211,7 @@ func (v *viewer) Play(_ mesh.Time, p peer.Play) {
 
 // Missed implements [peer.DeadlineWatcher].
 func (v *viewer) Missed(_, due mesh.Time) {
-	if early := due - v.originTime(); !v.deceived && (early > v.mostEarly() || due <= v.lastMissed()) || v.reason == status.Paused && !v.toldLost {
+	if early := due - v.originTime(); !v.deceived && (early > v.mostEarly() || due <= v.lastMissed()) || v.reason == status.Paused {
 		v.T.Errorf("a deadline was reported %v early, %v after the last, by a viewer that says %v", early, due-v.lastMissed(), v.reason)
 	}
 	v.missed = append(v.missed, due)

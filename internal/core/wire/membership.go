@@ -146,24 +146,13 @@ type Introduction struct {
 	Floor    int           // the lowest rank that it counts, for viewers to remind it of after a restart
 	Newest   stream.Mark   // the origin's, as far as the tracker knows
 	Unheard  time.Duration // by how much that is older than the time, up to LongestUnheard
-	Absence  Absence       // if the tracker has lost the origin, in place of Unheard
 	Contacts []mesh.Addr
 }
 
-// Absence is how a lone tracker has lost the origin, which may be going on without it either way.
-type Absence uint8
-
-// The absences. The zero value is none.
-const (
-	Silent Absence = iota + 1 // it is frozen, has lost its power, or is cut off
-	HungUp                    // as it does when its process ends
-)
-
-// Unheard travels in steps of unheardStep, rounded up, in the seven bits that OnPanel leaves of its byte. Their last two values are the absences.
+// Unheard travels in steps of unheardStep, rounded up, in the seven bits that OnPanel leaves of its byte.
 const (
 	unheardStep    = 250 * time.Millisecond
-	unheardSteps   = 125
-	LongestUnheard = unheardSteps * unheardStep // or any longer
+	LongestUnheard = 127 * unheardStep // or any longer
 )
 
 // longestSpread is the most that an Introduction can carry, and far more than any viewer would play by.
@@ -180,9 +169,6 @@ func (m *Introduction) Append(b []byte) []byte {
 	b = appendInstant(be.AppendUint32(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Clock), m.Time)
 	b = be.AppendUint16(b, uint16(m.Spread/time.Millisecond))
 	unheard := byte((min(max(m.Unheard, 0), LongestUnheard) + unheardStep - 1) / unheardStep)
-	if m.Absence != 0 {
-		unheard = unheardSteps + byte(m.Absence)
-	}
 	b = append(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), unheard<<1|flagByte(m.OnPanel), byte(m.Floor))
 	return appendAddrs(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
 }
@@ -193,10 +179,7 @@ func (m *Introduction) Decode(f mesh.Frame) error {
 	m.Nonce, m.Clock, m.Time, m.Spread = r.u64(), r.u32(), r.instant(), time.Duration(r.u16())*time.Millisecond
 	m.ComeBack = time.Duration(r.u16()) * time.Second
 	both := r.u8()
-	m.OnPanel, m.Unheard, m.Absence, m.Floor = both&1 == 1, time.Duration(both>>1)*unheardStep, 0, r.upto(Ranks)
-	if both>>1 > unheardSteps {
-		m.Unheard, m.Absence = 0, Absence(both>>1-unheardSteps)
-	}
+	m.OnPanel, m.Unheard, m.Floor = both&1 == 1, time.Duration(both>>1)*unheardStep, r.upto(Ranks)
 	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
 	m.Contacts = r.addrs(m.Contacts, r.upto(MaxContacts))
 	return r.end()

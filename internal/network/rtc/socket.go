@@ -2,6 +2,8 @@ package rtc
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -93,6 +95,9 @@ func (s *socket) run(ws *websocket.Conn, ev transport.Events) {
 	ev.Opened()
 	for {
 		_, msg, err := ws.Read(context.Background()) // write ends it
+		if errors.Is(err, io.EOF) && ev.Ended != nil {
+			ev.Ended()
+		}
 		if err != nil {
 			return
 		}

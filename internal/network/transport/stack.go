@@ -62,5 +62,7 @@ type Events struct {
 	Opened func()
 	// Message hands over a message for good.
 	Message func(lane Lane, msg []byte)
-	Closed  func()
+	// Ended, if set, comes before Closed when the far end closed a socket. A reset may be anybody's, and does not count.
+	Ended  func()
+	Closed func()
 }

@@ -29,6 +29,9 @@ const (
 	longestStall = time.Second
 )
 
+// A socket that closes over hangUpWithin after the last ping has only timed out.
+const hangUpWithin = 2500 * time.Millisecond
+
 // Replica is a tracker's web service: its sockets, the player page and /healthz.
 type Replica struct {
 	http.Handler
@@ -50,7 +53,7 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 		cfg.Behind = func() bool { return r.machine.behind }
 		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log}
 		r.beat(now)
-		r.board.OriginPing = r.machine.ping
+		r.board.OriginPing, r.board.OriginEnded = r.machine.ping, r.machine.ended
 		r.board.Serve(&r.machine)
 	})
 	mux.Handle(streamlink.TrackerPath, rtc.Handler(r.board))
@@ -133,11 +136,11 @@ func (m *machine) ping(now mesh.Time, p transport.Ping) {
 	m.Pinged(now)
 }
 
-func (m *machine) Closed(now mesh.Time, addr mesh.Addr) {
-	if addr == mesh.Origin {
-		m.OriginClosed(now)
+// ended tells an origin whose process has ended, and so hangs up between pings, from one that has given up on this tracker and is going on.
+func (m *machine) ended(now mesh.Time) {
+	if now-m.heard < hangUpWithin {
+		m.OriginEnded()
 	}
-	m.Tracker.Closed(now, addr)
 }
 
 func (m *machine) time(now mesh.Time) (earliest, latest mesh.Time) {
