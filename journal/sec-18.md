@@ -23,3 +23,6 @@ and what still has several lines is refused. So are headers, cookies and RTMP's 
 Formats that need to seek now go in the list, which is a case of `TestAHiddenSourceGetsItsPasswordAndOptions`.
 
 An independent tester found that with an unusual `-f`, a `Referer` or `User-Agent` became an option that stayed on the command line, and that ffmpeg rejected. Those are now refused too.
+
+Another found that `-headers:v` was taken for harmless, but not for a secret, so `ps` showed its value while ffmpeg rejected it again and again. A secret option for some streams only is now refused, and blanked.
+So are the values of `-user_agent` and `-referer` blanked, in the encoder's own command line (`TestAnOptionsValueIsHiddenHoweverItIsNamed`).

@@ -23,12 +23,12 @@ func arguments() []string {
 
 // secretFlags take a value that other users of the machine must not see. Those with one dash are ffmpeg's.
 var secretFlags = []string{"--token", "--secret", "--hls-secret", "--ticket-url", "--ice", "--check",
-	"-passphrase", "-streamid", "-headers", "-cookies", "-rtmp_app", "-rtmp_playpath"}
+	"-passphrase", "-streamid", "-headers", "-referer", "-user_agent", "-cookies", "-rtmp_app", "-rtmp_playpath"}
 
 // publicLen returns how much of the i'th argument anyone may read.
 func publicLen(args []string, i int) int {
 	for _, flag := range secretFlags {
-		if i > 0 && args[i-1] == flag {
+		if i > 0 && strings.HasPrefix(args[i-1]+":", flag+":") { // after a colon, ffmpeg's say for which streams
 			return 0
 		} else if strings.HasPrefix(args[i], flag+"=") {
 			return len(flag + "=")

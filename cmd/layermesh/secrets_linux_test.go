@@ -69,6 +69,14 @@ func TestAnAddressWithoutSlashesIsHiddenToo(t *testing.T) {
 	}
 }
 
+func TestAnOptionsValueIsHiddenHoweverItIsNamed(t *testing.T) {
+	for _, name := range []string{"-headers:v", "-cookies:a:0", "-passphrase:", "-user_agent", "-referer"} {
+		if publicLen([]string{"encode", "--", name, "SECRET"}, 3) > 0 {
+			t.Errorf("ps shows the value of %s", name)
+		}
+	}
+}
+
 func TestAKilledEncoderLeavesNoFFmpegOnItsPort(t *testing.T) {
 	t.Parallel()
 	encoder, ffmpeg := waitingEncoder(t, "--listen", mediatest.FreeAddress(t, "srt"))

@@ -45,6 +45,9 @@ func (c Config) resolve() (Config, error) {
 	if c.Listen && scheme != "srt" && scheme != "rtmp" {
 		return c, fmt.Errorf("cannot listen at %s; give an address such as srt://0.0.0.0:9000 or rtmp://127.0.0.1:1935/live", c.name())
 	}
+	if err := c.checkNames(); err != nil {
+		return c, err
+	}
 	if scheme == "srt" {
 		for _, name := range srtOptions {
 			for i := slices.Index(c.Options, "-"+name); i >= 0 && i+1 < len(c.Options); i = slices.Index(c.Options, "-"+name) {

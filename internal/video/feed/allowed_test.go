@@ -185,6 +185,9 @@ func TestHeadersOfSeveralLinesAreHiddenOrRefused(t *testing.T) {
 		{"-headers", "Key: SECRET", "-f", "matroska"},
 		{"-headers", "Referer: http://example.org/SECRET", "-f", "matroska"},
 		{"-user_agent", "SECRET", "-f", "matroska"},
+		{"-headers:v", "Key: SECRET"},
+		{"-cookies:a:0", "key=SECRET"},
+		{"-passphrase:v", "A-LONG-SECRET"},
 	} {
 		c := config("https://camera.example.org/live")
 		c.Options, c.AnySender = options, true

@@ -30,6 +30,19 @@ func (c Config) mayHoldSecret() bool {
 	return c.scheme() != "" && !c.listens() && (c.Input != c.name() || len(c.Options) > 0)
 }
 
+// secretOptions are those, besides SRT's, whose values other users must not see.
+var secretOptions = []string{"-headers", "-referer", "-user_agent", "-cookies", "-rtmp_app", "-rtmp_playpath"}
+
+// checkNames refuses a secret that is given for some streams only. It would stay on the command line, of an ffmpeg that rejects it.
+func (c Config) checkNames() error {
+	for _, option := range c.Options {
+		if name, _, some := strings.Cut(option, ":"); some && (slices.Contains(secretOptions, name) || name == "-passphrase" || name == "-streamid") {
+			return fmt.Errorf("%s is for the whole input; leave out the colon, and what follows it in the option's name", name)
+		}
+	}
+	return nil
+}
+
 // ownOptions are for the headers that need not be in -headers.
 var ownOptions = map[string]string{"user-agent": "-user_agent", "referer": "-referer"}
 
@@ -56,7 +69,7 @@ func (c Config) fitForList() (Config, error) {
 			"give -headers only one besides User-Agent and Referer, or fetch the source through a proxy that adds the rest")
 	}
 	if format, _ := c.option("-f"); !slices.Contains(evident, format) {
-		for _, name := range []string{"-headers", "-referer", "-user_agent", "-cookies", "-rtmp_app", "-rtmp_playpath"} {
+		for _, name := range secretOptions {
 			if _, given := c.option(name); given {
 				return c, fmt.Errorf("other users of this machine could read %s; leave out -f %s, since ffmpeg finds most formats by itself", name, format)
 			}
