@@ -8,5 +8,5 @@
 
 **Mend.** That rule is deleted. It dials again every 4 to 12 s, as it does among several. **Test.** `TestItFindsAServerThatIsAddedBehindTheOnlyName`.
 
-**Cost, and limits.** A viewer that has never had a place goes to the back of the queue each time, as among several relays, so a free place no longer goes to whoever has waited longest. A full queue of 1,000 costs a lone relay about 125 handshakes a second.
+**Cost, and limits.** At first this cost a viewer [its turn](relay-32.md), and had it [counted twice](relay-33.md). A full queue of 1,000 costs a lone relay about 125 handshakes a second.
 The name must lead a new socket to the new server at least now and then. A balancer that keeps each address to one server does not.

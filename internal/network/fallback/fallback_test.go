@@ -307,3 +307,17 @@ func TestItFindsAServerThatIsAddedBehindTheOnlyName(t *testing.T) {
 	s.pass(2 * queueWait)
 	s.want(t, Served, first, first)
 }
+
+// The relay counts its queue, so the origin must not count the same viewers.
+func TestTheTrackersHearNothingWhileAQueuedViewerDialsAgain(t *testing.T) {
+	s := newScene(full)
+	for s.pass(3 * time.Second); s.opened < 4; s.pass(100 * time.Millisecond) {
+		if s.hello() != first || s.now > time.Minute {
+			t.Fatalf("at %v, and %+v, a Hello went to %d", s.now, s.f.Status(), s.sentTo)
+		}
+	}
+	s.answers[first] = silent
+	if s.pass(3 * queueWait); s.hello() != tracker {
+		t.Error("it keeps to a relay that has gone")
+	}
+}

@@ -31,6 +31,7 @@ type child struct {
 	source        mesh.Source
 	placed        bool
 	seated        mesh.Time // when it was
+	turn          uint64    // its number in the queue; 0 if it has none, or was put at the front
 	subscribed    bool
 	resigned      bool      // it has said that it no longer needs its place
 	kept          mesh.Time // until when its place, or its turn, is kept while it has no socket

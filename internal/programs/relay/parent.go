@@ -381,7 +381,10 @@ func (p *parent) Closed(now mesh.Time, addr mesh.Addr) {
 	p.stopWaiting(addr)
 	switch c := p.children[addr]; {
 	case c == nil || c.kept > 0:
-	case c.resigned || !c.placed && c.use.sent == 0: // one that was put out tries the other relays, and keeps its turn
+	case c.resigned:
+		p.forget(c)
+	case !c.placed && c.use.sent == 0: // one that was put out tries the other relays, and stays in the queue meanwhile
+		p.places.excuse(now, c)
 		p.forget(c)
 	default:
 		p.keep(now, c)

@@ -387,3 +387,32 @@ func TestAChildThatWaitsOutAnOutageKeepsItsPlace(t *testing.T) {
 		}
 	}
 }
+
+// A viewer in a queue dials again every few seconds, to look for a place elsewhere.
+func TestAQueuedViewerThatDialsAgainKeepsItsTurn(t *testing.T) {
+	for away, want := range map[time.Duration][]mesh.Addr{time.Second: {200, 300, 400}, placeKept + time.Second: {400, 300, 200}} {
+		s := newScene(1, 1)
+		for _, addr := range []mesh.Addr{100, 200, 300} {
+			s.come(addr)
+		}
+		s.Closed(s.now, 200)
+		s.Closed(s.now, 300)
+		if len(s.places.queue) > 0 {
+			t.Fatal("a place could go to one who has left")
+		}
+		for range away / tick {
+			s.source.heard = s.now
+			s.pass(tick)
+		}
+		var order []mesh.Addr
+		for _, addr := range []mesh.Addr{400, 300, 200} {
+			s.come(addr)
+		}
+		for _, c := range s.places.queue {
+			order = append(order, c.addr)
+		}
+		if !slices.Equal(order, want) {
+			t.Errorf("after %v away, the queue is %v, not %v", away, order, want)
+		}
+	}
+}
