@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -99,6 +100,27 @@ func TestAParentWhoseClockStoodStillIsNotTakenForAQueue(t *testing.T) {
 	v.run(30 * time.Second)
 	v.wantLately("33333333333333333333")
 	v.wantUnbroken()
+}
+
+// Each loss is shorter than the round trip, so no block seems to have been sent before it was asked for.
+func TestADistantParentWhoseClockLostALittleIsNotTakenForAQueue(t *testing.T) {
+	const ms = time.Millisecond
+	for _, losses := range [][]time.Duration{{0}, {160 * ms}, {280 * ms}, {90 * ms, 90 * ms}} {
+		w := newTown(t, []int{400, 500, 700}, 12*mesh.Mbps)
+		n := w.join(3.2 * mesh.Mbps)
+		n.longer = 300 * ms
+		w.run(40 * time.Second)
+		for _, loss := range losses {
+			for range loss / ms {
+				w.run(ms)
+				w.nodes[mesh.Origin].lost += ms
+			}
+			w.run(5 * time.Second)
+		}
+		if w.run(30 * time.Second); !bytes.HasSuffix(n.picture, []byte("3333333333")) {
+			t.Errorf("after losses of %v it played %s", losses, n.picture)
+		}
+	}
 }
 
 func TestClocksThatDriftApartAreNotTakenForAQueue(t *testing.T) {

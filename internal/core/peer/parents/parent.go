@@ -1,6 +1,7 @@
 package parents
 
 import (
+	"cmp"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -25,6 +26,11 @@ const (
 	settling = 5 * time.Second
 	// stampError is more than rounding can add to a delay.
 	stampError = 5 * time.Millisecond
+	// The quickest of enoughTrips answers, each late by no more than unqueued, is a round trip to go by.
+	// Against that, a loss of over leastLoss shows. The two come to what would pass for a full download, and less is left alone.
+	enoughTrips = 32
+	unqueued    = 20 * time.Millisecond
+	leastLoss   = 100 * time.Millisecond
 )
 
 // Parent is what a viewer has seen of one node that it fetches from.
@@ -42,6 +48,9 @@ type Parent struct {
 	hidden  time.Duration // the part of the shortest, and of rtt, that was a queue on the way down
 	usual   time.Duration // the others' round trip, without that, when it came
 	untimed bool          // the next advert is to replace the shortest
+
+	quickest time.Duration // from a request to its answer, of those that met no queue
+	trips    int           // how many did
 
 	delivered   int       // blocks, ever
 	rate        float64   // bytes of them a second, fading
@@ -124,8 +133,14 @@ func (q *Parent) Late(now mesh.Time, sent wire.Stamp) time.Duration {
 
 // Answer notes when a frame was sent that answers a request. If that seems to be before the request was made, the
 // parent's clock has lost time. Its delays are then measured afresh, or all would pass for a queue from then on.
+// So too if the frame seems much later than its round trip was: a queue would have added as much to both.
 func (q *Parent) Answer(now, asked mesh.Time, sent wire.Stamp) {
-	if q.Late(now, sent) > now-asked+stampError {
+	switch late, trip := q.Late(now, sent), now-asked; {
+	case late > trip+stampError:
+		q.forgetDelay()
+	case late <= unqueued:
+		q.quickest, q.trips = min(cmp.Or(q.quickest, trip), trip), q.trips+1
+	case q.trips >= enoughTrips && late > unqueued+leastLoss && late > trip-min(q.quickest, q.rtt)+leastLoss:
 		q.forgetDelay()
 	}
 }

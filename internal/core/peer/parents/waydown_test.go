@@ -37,3 +37,27 @@ func TestTheWayDownIsRememberedThroughNewParentsOnlyIfTheyAreSlowToo(t *testing.
 		}
 	}
 }
+
+// A queue on the way down adds as much to the round trip as to the frame's delay.
+func TestOnlyADelayThatTheRoundTripDoesNotShowIsTakenForLostTime(t *testing.T) {
+	for story, c := range map[string]struct {
+		prompt     int // answers before, which took 300 ms
+		late, trip time.Duration
+		lost       bool
+	}{
+		"lost time":                         {40, 200 * ms, 300 * ms, true},
+		"a queue":                           {40, 200 * ms, 500 * ms, false},
+		"a queue, and a little less wait":   {40, 200 * ms, 420 * ms, false},
+		"a short queue, and much less wait": {40, 50 * ms, 150 * ms, false},
+		"too few round trips to know them":  {5, 200 * ms, 300 * ms, false},
+	} {
+		q := table("1").At(0)
+		sent := func(late time.Duration) wire.Stamp { return -wire.StampAt(late) } // its advert was stamped 0
+		for range c.prompt {
+			q.Answer(now, now-300*ms, sent(0))
+		}
+		if q.Answer(now, now-c.trip, sent(c.late)); (q.Late(now, sent(c.late)) == 0) != c.lost {
+			t.Errorf("after %s, a frame seems %v late", story, q.Late(now, sent(c.late)))
+		}
+	}
+}
