@@ -340,4 +340,4 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-17](base-17.md) | A newcomer was left `joining` for 7.5 s behind a crowded tracker. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
-| [test-7](test-7.md) | Seven tests failed on other seeds: two faults are mended, four tests judged a lottery by too few runs, and one fault is left to sec-34. |
+| [test-7](test-7.md) | **Open.** Seven tests failed on other seeds. Two faults are mended; with luck, liars still pass four tests' limits, and one fault is left to sec-34. |

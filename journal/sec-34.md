@@ -22,4 +22,6 @@ Charging by how many are claiming, believing by that charge, and holding what is
 Steady liars can still take a segment now and then: one in 119 runs of a minute, with `LAYERMESH_SEED=15` at a7c2229. An honest child's turn goes to the block that has waited longest since it was offered to anyone.
 Offers to liars keep a nearly due block fresh, so the turns went to younger segments. Putting such a block first mended that run, but among 130 liars did no better on eight seeds, and was not kept.
 
-**Test.** `TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces`, `TestLiarsWhoComeFirstGainNothingByAnyTrick`. Still failing: `TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture`, `TestLiarsWhoClaimInBurstsCannotTakeThePicture`.
+**Test.** `TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces`, `TestLiarsWhoComeFirstGainNothingByAnyTrick`. Still failing: `TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture`, `TestLiarsWhoClaimInBurstsCannotTakeThePicture`,
+`TestSteadyLiarsInHalfOfTheOriginsPlacesCannotTakeThePicture` (130 liars leave 82%) and `TestSteadyLiarsWhoComeFirstTakeNoSegmentWithLuck`.
+The last is seed 15's run, and another change may deal its luck afresh without mending anything.

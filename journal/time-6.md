@@ -28,8 +28,8 @@ A first picture takes a browser some 13 round trips, which is over 10 s from abo
 After two hours with no tracker the later bound is a reckoning, and no longer a proof. Pictures are 0.9 s early, or up to twice that if the
 viewer's clock is fast. A viewer with such bounds has only a tenth of a segment's room for a late timer.
 
-**Mended: slower manifests passed for drift.** If they stayed a second slower for hours, or only 300 ms where the viewer's clock is slow, pictures became late. A change of over 150 ms See also [test-7](test-7.md).
-from one run to the next is no drift, and now counts towards their age. The test is `TestWithNoTrackerManifestsThatBecomeSlowerMakeNoPictureLate`.
+**Mended: slower manifests passed for drift.** If they stayed a second slower for hours, or only 300 ms where the viewer's clock is slow, pictures became late. A change of over 150 ms
+from one run to the next is no drift, and now counts towards their age. The test is `TestWithNoTrackerManifestsThatBecomeSlowerMakeNoPictureLate`. See also [test-7](test-7.md).
 
 **Open: manifests that creep.** Those that become slower by a part in 10,000 arrive at the same readings as they would on a clock that is as fast. So the viewer must in the end be late in the one
 case, or lose its picture in the other. The second is far more common, so it keeps playing. `TestWithNoTrackerManifestsThatCreepSlowerMakeNoPictureLate` is expected to fail.

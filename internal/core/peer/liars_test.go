@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -166,19 +167,39 @@ func TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase(t *testi
 	const runs = 24
 	slow := 0
 	for seed := range uint64(runs) {
-		v := newViewer(t, crowd(7)...)
-		*v.Rand = *script.Rand(seed, 2)
-		for _, q := range v.parents[:5] {
-			q.report = func(r *wire.Report) { r.Supply, r.Share = r.Supply/16, r.Share/16 }
-		}
-		if v.join(0.5).run(time.Minute); len(v.picture) < 25 || v.picture[len(v.picture)-1] < '2' {
-			t.Errorf("it played %q, and says %v", v.picture, v.reason)
-		}
-		if len(v.picture) < 50 {
+		if amongPessimists(t, seed, 25) < 50 {
 			slow++
 		}
 	}
 	if slow > runs/4 {
 		t.Errorf("it played under 50 segments in %d runs of %d", slow, runs)
 	}
+}
+
+func TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerInAPinnedRun(t *testing.T) {
+	script.Pin(t, 0)
+	amongPessimists(t, 1, 50)
+}
+
+func TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerWithLuck(t *testing.T) {
+	if script.Pin(t, 0); known.Bug(t, "test-7", `it played "`) {
+		return
+	}
+	for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {
+		amongPessimists(t, seed, 50)
+	}
+}
+
+// amongPessimists returns how many segments a viewer plays in a minute, when five of its seven
+// contacts say that there is no room. It must play at least so many, and end above the base.
+func amongPessimists(t *testing.T, seed uint64, least int) int {
+	v := newViewer(t, crowd(7)...)
+	*v.Rand = *script.Rand(seed, 2)
+	for _, q := range v.parents[:5] {
+		q.report = func(r *wire.Report) { r.Supply, r.Share = r.Supply/16, r.Share/16 }
+	}
+	if v.join(0.5).run(time.Minute); len(v.picture) < least || v.picture[len(v.picture)-1] < '2' {
+		t.Errorf("it played %q, and says %v", v.picture, v.reason)
+	}
+	return len(v.picture)
 }

@@ -142,6 +142,26 @@ func TestLiarsWhoClaimInBurstsCannotTakeThePicture(t *testing.T) {
 	}
 }
 
+// This is the run in which TestLiarsWhoComeFirstGainNothingByAnyTrick fails, with LAYERMESH_SEED=15.
+func TestSteadyLiarsWhoComeFirstTakeNoSegmentWithLuck(t *testing.T) {
+	if script.Pin(t, 15); known.Bug(t, "sec-34", `the audience had 9`) {
+		return
+	}
+	if got := afterSwallowers(t, 12, 100, swallower{aim: 3, fresh: true}); got < 0.99 {
+		t.Errorf("the audience had %.1f%% of its pictures", 100*got)
+	}
+}
+
+// A few more need no luck, though the origin has places for twice as many.
+func TestSteadyLiarsInHalfOfTheOriginsPlacesCannotTakeThePicture(t *testing.T) {
+	if script.Pin(t, 0); known.Bug(t, "sec-34", `the audience had`) {
+		return
+	}
+	if got := afterSwallowers(t, 12, 130, swallower{aim: 3, fresh: true}); got < 0.99 {
+		t.Errorf("the audience had %.1f%% of its pictures", 100*got)
+	}
+}
+
 func afterSwallowers(t *testing.T, mbps float64, liars int, how swallower) float64 {
 	w := newTown(t, []int{400, 500, 700}, mbps*mesh.Mbps)
 	(&gang{town: w}).swallowersLike(liars, how)

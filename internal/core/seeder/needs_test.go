@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -145,6 +146,34 @@ func TestFalseNeedsWinLittleMoreThanAFairShare(t *testing.T) {
 	}
 }
 
+// The tests of many runs let a few be unlucky. These are allowed no such thing.
+func TestFalseNeedsAreHeldToTheLimitsInEachPinnedRun(t *testing.T) {
+	script.Pin(t, 0)
+	newFixture(t, 2).wantLiarsHeldTo(0.3, 0)
+	newFixture(t, 2).wantLiarsHeldTo(0.47, 7, 6, 5, 4)
+	falseNeeds(t, smallOrigin, 8, 4*time.Second, 4, 0)
+	falseNeeds(t, smallOrigin, 9, 2*time.Second, 16, 0)
+}
+
+func TestFalseNeedsWinNoMoreThanThatWithLuck(t *testing.T) {
+	if script.Pin(t, 0); known.Bug(t, "test-7", `the liars were sent 0\.4`) {
+		return
+	}
+	for luck := 0; luck < 200 && !t.Failed(); luck++ {
+		s := newFixture(t, 2)
+		for range luck {
+			s.Rand.Uint64()
+		}
+		s.wantLiarsHeldTo(0.47, 7, 6, 5, 4)
+	}
+}
+
+func (s *fixture) wantLiarsHeldTo(most float64, back ...uint32) {
+	if part := s.liarsPart(back...); part > most {
+		s.T.Errorf("the liars were sent %.3f of the blocks", part)
+	}
+}
+
 // liarsPart has three children of twelve say that they need all of some segments, counted back from the newest.
 // It returns their part of the blocks.
 func (s *fixture) liarsPart(back ...uint32) float64 {
@@ -186,6 +215,20 @@ func TestFalseNeedsOfMostChildrenCannotKeepTheBaseFromASmallOriginsOthers(t *tes
 	falseNeeds(t, smallOrigin, 8, 4*time.Second, 32, 4)
 	falseNeeds(t, smallOrigin, 8, 3*time.Second, 32, 0)
 	falseNeeds(t, smallOrigin, 9, 2*time.Second, 64, 2)
+}
+
+func TestFalseNeedsCannotKeepABlockForHalfOfItsDelayWithLuck(t *testing.T) {
+	if script.Pin(t, 0); known.Bug(t, "test-7", `only liars had a block with 3\.`) {
+		return
+	}
+	for seed := uint64(0); seed < 400 && !t.Failed(); seed++ {
+		s := newFixture(t, smallOrigin)
+		*s.Rand = *script.Rand(seed, 2)
+		crowd := s.crowd(12)
+		if left := s.contend(100*time.Second, crowd[:8], crowd[8:], func(base, _ stream.Set) stream.Set { return base }); left < 4*time.Second {
+			t.Errorf("in run %d, only liars had a block with %v left", seed, left)
+		}
+	}
 }
 
 // Nobody has claimed anything yet, so there are no turns to go by.

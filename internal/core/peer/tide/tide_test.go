@@ -149,21 +149,42 @@ func TestItDoesNotWindUpWhereDemandCannotFollow(t *testing.T) {
 	}
 }
 
+func times(supply, yield float64) func(Opinion) Opinion {
+	return func(o Opinion) Opinion { return Opinion{o.Supply * supply, o.Yield * yield} }
+}
+
+// settled returns the level in a mesh's second minute.
+func settled(seed uint64, lie func(Opinion) Opinion) float64 {
+	s := newSea(seed)
+	s.lie = lie
+	s.run(time.Minute)
+	return s.average(time.Minute)
+}
+
+const credibly, agreeably = credible * 0.85, agreement * 0.95
+
+var liesInBothBands = map[string]func(Opinion) Opinion{
+	"low, in both bands":  times(1/agreeably, 1/(1+(yieldAgreement-1)*0.8)),
+	"high, in both bands": times(agreeably, 1+(yieldAgreement-1)*0.8),
+}
+
+func TestAFifthOfTheVotesMoveItLittleInEachPinnedMesh(t *testing.T) {
+	script.Pin(t, 0)
+	for seed := range uint64(seeds) {
+		honest := settled(seed, nil)
+		for name, lie := range liesInBothBands {
+			if moved := settled(seed, lie)/honest - 1; math.Abs(moved) > 0.16 {
+				t.Errorf("in mesh %d, votes that are %s moved it by %+.3f", seed, name, moved)
+			}
+		}
+	}
+}
+
 func TestAFifthOfTheVotesMoveItLittle(t *testing.T) {
-	times := func(supply, yield float64) func(Opinion) Opinion {
-		return func(o Opinion) Opinion { return Opinion{o.Supply * supply, o.Yield * yield} }
-	}
-	settled := func(seed uint64, lie func(Opinion) Opinion) float64 {
-		s := newSea(seed)
-		s.lie = lie
-		s.run(time.Minute)
-		return s.average(time.Minute)
-	}
 	var honest [3 * seeds]float64
 	for seed := range honest {
 		honest[seed] = settled(uint64(seed), nil)
 	}
-	const credibly, agreeably = credible * 0.85, agreement * 0.95
 	for name, c := range map[string]struct {
 		lie  func(Opinion) Opinion
 		most float64
@@ -186,10 +207,7 @@ func TestAFifthOfTheVotesMoveItLittle(t *testing.T) {
 		}
 	}
 	// What these win depends on whose parents the liars happen to be, so they are judged over more meshes.
-	for name, lie := range map[string]func(Opinion) Opinion{
-		"low, in both bands":  times(1/agreeably, 1/(1+(yieldAgreement-1)*0.8)),
-		"high, in both bands": times(agreeably, 1+(yieldAgreement-1)*0.8),
-	} {
+	for name, lie := range liesInBothBands {
 		mean, unlucky := 0.0, 0
 		for seed, level := range honest {
 			moved := math.Abs(settled(uint64(seed), lie)/level - 1)
