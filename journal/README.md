@@ -166,6 +166,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-20](feed-20.md) | A playlist that had once fallen behind lost half its video from then on. |
 | [feed-21](feed-21.md) | Late sound was lost for good, and bad sound took the picture with it. |
 | [feed-22](feed-22.md) | A film on the web with a live feed's ending went by in scraps. |
+| [feed-23](feed-23.md) | A playlist of MP4 segments lost much of its sound (partly open). |
+| [feed-24](feed-24.md) | The reason why an input could not be read was hidden. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [watch-3](watch-3.md) | A paused player was given a large segment late, and held up every report (partly open). |

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"sync"
 	"time"
 
 	"layermesh/internal/video/ffmpeg"
@@ -28,8 +29,8 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 	if err != nil {
 		return err
 	}
-	if c.playlist {
-		p.jump = leastLoss
+	if p.playlist = c.playlist; p.playlist {
+		defer readAhead(p)()
 	}
 	if p.stored = isFile(c.Input); c.Loop && p.stored {
 		return c.loop(ctx, stop, decoder, p)
@@ -49,6 +50,26 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 		return errors.New("its sound can no longer be decoded, and may have changed codec")
 	}
 	return err
+}
+
+// readAhead changes a pacer's emit. Once sound is known to lag, a segment's pictures must all be decoded before any can go,
+// so that is done while the last frames of the one before are played. It returns a function that waits for those.
+func readAhead(p *pacer) (wait func()) {
+	emit, ahead := p.emit, make(chan func(), 2*MostFPS)
+	var player sync.WaitGroup
+	player.Go(func() {
+		for play := range ahead {
+			play()
+		}
+	})
+	p.emit = func(cadence media.Cadence, f media.Frame) {
+		if p.soundLag == 0 {
+			emit(cadence, f)
+		} else {
+			ahead <- func() { emit(cadence, f) }
+		}
+	}
+	return func() { close(ahead); player.Wait() }
 }
 
 // watchSound adds to a pacer's emit. It calls lost if sound keeps coming, and none of it can be

@@ -151,6 +151,7 @@ func addBlock(q *queue, track byte, ms int64, data []byte, pictureLen int) error
 	case track == captionTrack:
 		q.addCaptions(ms*samplesPerMs, media.FindCaptions(data))
 	case track == soundTrack:
+		q.noteSound(ms * samplesPerMs)
 		p.sound.add(ms*samplesPerMs, data)
 		for q.release(); p.sound.held > cmp.Or(p.mostSound, maxSoundLen); {
 			if !q.begun { // no later picture has come to bear out the first

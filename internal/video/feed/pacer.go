@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -36,7 +35,8 @@ type pacer struct {
 	mostFPS   float64
 	slotRate  float64 // slots in a second; set before the first picture
 	stored    bool    // it is a file, in which no picture was lost or came late
-	jump      int64   // if set, in place of leastJump
+	playlist  bool    // its segments expire, and each may have all its sound after its pictures
+	soundLag  int64   // by how much that has been found to be so
 	mostSound int     // if set, in place of maxSoundLen
 	emit      func(media.Cadence, media.Frame)
 
@@ -84,7 +84,11 @@ func (p *pacer) closeJump() {
 	}
 	// Sound that is nearer may only have jumped a little after the pictures, and any that is further, astray.
 	from, to := p.frameTime(p.next), p.slotTime(p.waiting[0].slot)
-	if jump := cmp.Or(p.jump, leastJump); to-from > jump && !p.sound.has(from+jump/4, from+3*jump/4) {
+	jump := int64(leastJump)
+	if p.playlist {
+		jump = leastLoss
+	}
+	if to-from > jump && !p.sound.has(from+jump/4, from+3*jump/4) {
 		p.start += to - from
 	}
 }

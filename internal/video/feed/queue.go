@@ -13,6 +13,8 @@ const (
 	leastLeap = media.SampleRate
 	// soundWait is how long pictures wait for sound that has stopped. When it returns they go in a rush, which must fit in the backlog.
 	soundWait = backlogSeconds*media.SampleRate - media.SampleRate/4
+	// mostSoundLag is how far behind its pictures a playlist's sound may come: a whole segment, if that is an MP4 fragment.
+	mostSoundLag = 12 * media.SampleRate
 	// doubtWait is how long a feed must keep to a leap for that to be believed, unless its sound went on meanwhile.
 	doubtWait = media.SampleRate / 4
 	// mostLead is how far captions may come ahead of their picture.
@@ -59,6 +61,21 @@ func (q *queue) addPicture(slot int64, data []byte) {
 	// The captions' times cannot go back with the feed's, so any that are far ahead are this picture's.
 	q.placeCaptions(at + mostLead)
 	q.release()
+}
+
+// noteSound has a playlist's pictures wait longer from now on, if sound has come too late for its own.
+func (q *queue) noteSound(at int64) {
+	p := q.pacer
+	if !p.playlist || p.sound.begun && at < p.sound.end-mostGap { // the feed's clock may have gone back
+		return
+	}
+	latest := q.last
+	if n := len(q.held); n > 0 {
+		latest = q.held[n-1].at
+	}
+	if lag := latest - at; lag >= soundWait+p.soundLag && lag <= mostSoundLag {
+		p.soundLag = lag
+	}
 }
 
 func (q *queue) isBack(at int64) bool { return q.begun && at < q.last-leastLeap }
@@ -108,7 +125,7 @@ func (q *queue) isBorneOut(at, followed int64) bool {
 	}
 	// Sound that has leapt with it may have strayed with it.
 	sound := &q.pacer.sound
-	return followed >= soundWait || sound.has(at, at+leastLeap) && (expected || followed >= doubtWait || sound.has(at-leastLeap, at-leastLeap/2))
+	return followed >= soundWait+q.pacer.soundLag || sound.has(at, at+leastLeap) && (expected || followed >= doubtWait || sound.has(at-leastLeap, at-leastLeap/2))
 }
 
 func (q *queue) pass(n int) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -166,5 +167,48 @@ func TestAPlaylistsLostSegmentIsNotWaitedOut(t *testing.T) {
 	defer site.Close()
 	if seen, _ := watchFor(t, config(site.URL+"/a.m3u8"), 100); len(slices.Compact(slices.Clone(seen))) < 100 {
 		t.Errorf("its pictures were %v", seen)
+	}
+}
+
+func TestAPlaylistOfMP4FragmentsKeepsItsSound(t *testing.T) {
+	t.Parallel()
+	hearFragments(t, 100, 300)
+}
+
+func TestAPlaylistOfMP4FragmentsHasSoundFromItsStart(t *testing.T) {
+	if known.Bug(t, "feed-23", `had sound thus`) {
+		return
+	}
+	hearFragments(t, 5, 100)
+}
+
+// hearFragments wants sound between two frames. ffmpeg reads all the 100 pictures of each segment before any of its sound.
+func hearFragments(t *testing.T, from, to int) {
+	dir := t.TempDir()
+	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=16,geq=30+N/2:128:128", "-f", "lavfi", "-i", "sine=d=16",
+		"-g", "25", "-hls_time", "4", "-hls_list_size", "0", "-hls_segment_type", "fmp4", filepath.Join(dir, "a.m3u8"))
+	site := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	defer site.Close()
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	var heard []bool
+	Run(ctx, config(site.URL+"/a.m3u8"), quiet, each(func(f media.Frame) {
+		if heard = append(heard, loud(f)); len(heard) == to {
+			stop()
+		}
+	}))
+	if len(heard) < to || slices.Contains(heard[from:to], false) {
+		t.Errorf("its frames had sound thus: %v", heard)
+	}
+}
+
+func TestAFilmThatCannotBeReadIsGivenItsRealReason(t *testing.T) {
+	t.Parallel()
+	c := config(filepath.Join(t.TempDir(), "film.mp4"))
+	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "testsrc=d=1", "-movflags", "faststart", c.Input)
+	film, _ := os.ReadFile(c.Input)
+	os.WriteFile(c.Input, film[:bytes.Index(film, []byte("mdat"))+4], 0o600)
+	if err := Run(t.Context(), c, quiet, each(func(media.Frame) {})); err == nil || !strings.Contains(err.Error(), "partial file") {
+		t.Error(err)
 	}
 }

@@ -98,7 +98,7 @@ func (p Program) Start(ctx context.Context, args ...string) (*Process, error) {
 		quiet = nil
 	}
 	run := &Process{cmd: exec.CommandContext(ctx, string(p), slices.Concat([]string{"-nostdin"}, quiet, args)...)}
-	run.said.verbose = quiet == nil
+	run.said.verbose, run.said.apart = quiet == nil, slices.Contains(args, SecondPipe)
 	run.killed, run.cmd.Stderr, run.cmd.SysProcAttr = ctx.Done(), &run.said, withParent()
 	// It parses what strangers send, so it is shown none of this program's secrets.
 	run.cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "LAYERMESH_") })
@@ -169,6 +169,8 @@ func (p *Process) SoundErrors() int64 { return p.said.soundErrors.Load() }
 
 // stderr keeps ffmpeg's first complaint, of which the rest are usually consequences.
 type stderr struct {
+	apart bool // there is a second pipe, so the first does without an empty track
+
 	verbose   bool
 	line      string
 	complaint string
@@ -195,7 +197,7 @@ func (s *stderr) endLine() {
 	if isError && soundDecoder.MatchString(s.line) {
 		s.soundErrors.Add(1)
 	}
-	if isError && (s.complaint == "" || Overfull.MatchString(s.line) || EmptyTrack.MatchString(s.line)) {
+	if isError && (s.complaint == "" || Overfull.MatchString(s.line) || s.apart && EmptyTrack.MatchString(s.line)) {
 		s.complaint = strings.TrimSpace(level.ReplaceAllString(s.line, ""))
 	}
 	s.line = ""
