@@ -343,3 +343,4 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
 | [test-7](test-7.md) | **Open.** Seven tests failed on other seeds. Two faults are mended; with luck, liars still pass four tests' limits, and one fault is left to sec-34. |
+| [test-8](test-8.md) | Plans of the audit overwrote each other's tallies. |

@@ -133,6 +133,7 @@ func (w *world) command(host int, args ...string) *exec.Cmd {
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of the way of job control
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "LAYERMESH_ORIGIN_LAYERS_KBPS="+commas(w.plan.layers()))
+	cmd.Env = append(cmd.Env, "RUNTIME_DIRECTORY=/run") // the plan's own, as /dev/shm is not, so that no other encoder overwrites its tally
 	cmd.Env = append(cmd.Env, w.settings...)
 	return cmd
 }
