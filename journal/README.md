@@ -168,6 +168,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-22](feed-22.md) | A film on the web with a live feed's ending went by in scraps. |
 | [feed-23](feed-23.md) | A playlist of MP4 segments lost much of its sound (partly open). |
 | [feed-24](feed-24.md) | The reason why an input could not be read was hidden. |
+| [feed-25](feed-25.md) | A second gap in a playlist's sound stops its pictures (open). |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [watch-3](watch-3.md) | A paused player was given a large segment late, and held up every report (partly open). |
@@ -199,6 +200,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-14](time-14.md) | A viewer with no parent flickered to `no_signal` while the origin was dead. |
 | [time-15](time-15.md) | A firewall's reset hid deadlines. **Open:** a frozen origin is not off air, since it cannot be told from one that is cut off. |
 | [time-16](time-16.md) | Viewers reported missed deadlines while they said `off_air`. |
+| [time-17](time-17.md) | Behind a proxy, a tracker still takes a reset for the origin's end (open). |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |
@@ -315,6 +317,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-41](sec-41.md) | Thousands of networks can fill a tracker. |
 | [sec-42](sec-42.md) | With the default settings, page loads took all of the origin's upload. |
 | [sec-43](sec-43.md) | Scraps of the base kept an audience from a place at an origin that liars had filled. |
+| [sec-44](sec-44.md) | ffmpeg's rarer options show in `ps` (open). |
 | [K19](K19.md) | An opening rush went back for more than the mesh could carry. |
 
 ### The base

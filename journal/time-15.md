@@ -21,4 +21,4 @@ Saying `off_air` and reporting deadlines too was tried, and undone: see [time-16
 a viewer that is `off_air` may not do, and V3 and B5 want `queued`. Viewers say `no_signal`, which is true in both. `TestAnOriginThatIsFrozenOrHasLostItsPowerIsOffAir` is expected to fail.
 
 An origin that dies, and starts again where the tracker cannot hear it, still seems dead. Nothing reaches the tracker that differs from an origin that stays dead, where V5 wants `off_air`.
-`TestATrackerDoesNotVouchForAPauseOfAnOriginThatRestartedBehindACut` is expected to fail. A proxy in front of the tracker may make a reset look the same, by closing its own socket in the usual way. That was not tried.
+`TestATrackerDoesNotVouchForAPauseOfAnOriginThatRestartedBehindACut` is expected to fail. A proxy in front of the tracker makes a reset look the same: see [time-17](time-17.md).

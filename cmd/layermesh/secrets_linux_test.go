@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media/mediatest"
 )
 
@@ -140,5 +141,14 @@ func TestOtherUsersCannotReadACamerasPassword(t *testing.T) {
 	defer camera.Close()
 	if _, ffmpeg := waitingEncoder(t, "rtsp://admin:A-LONG-SECRET@"+camera.Addr().String()+"/main"); strings.Contains(contents(ffmpeg+"/cmdline"), "SECRET") {
 		t.Error("ffmpeg's command line shows the password")
+	}
+}
+
+func TestTheValueOfARarerOptionIsHiddenToo(t *testing.T) {
+	if known.Bug(t, "sec-44", `ps shows`) {
+		return
+	}
+	if publicLen([]string{"encode", "--allow-any-sender", "rtmp://example.org/live", "--", "-rtmp_conn", "S:SECRET"}, 5) > 0 {
+		t.Error("ps shows the value of -rtmp_conn")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 )
 
@@ -44,5 +45,28 @@ func TestSoundThatReturnsDoesNotOverflowTheBacklog(t *testing.T) {
 		if inHand+rush > backlogSeconds*fps {
 			t.Fatalf("%d frames wait for an encoder that is twice as fast as live", rush)
 		}
+	}
+}
+
+// ffmpeg gives up the last sound before a gap only when the sound returns.
+func TestAGapInAPlaylistsSoundDoesNotHoldUpItsPicturesAtTheNext(t *testing.T) {
+	if known.Bug(t, "feed-25", `in the second gap`) {
+		return
+	}
+	const fps = 25
+	q := &queue{hasSound: true, pacer: &pacer{playlist: true, segment: time.Second, mostFPS: MostFPS, slotRate: fps, emit: func(media.Cadence, media.Frame) {}}}
+	sound := func(slot int64) {
+		addBlock(q, soundTrack, slot*1000/fps, make([]byte, media.SampleRate/fps*media.SampleLen), 0)
+	}
+	for slot := range int64(40 * fps) {
+		if q.addPicture(slot, nil); slot == 20*fps {
+			sound(12 * fps)
+		}
+		if slot < 12*fps || slot >= 20*fps && slot < 28*fps {
+			sound(slot)
+		}
+	}
+	if len(q.held) > backlogSeconds*fps {
+		t.Errorf("%d pictures wait in the second gap", len(q.held))
 	}
 }
