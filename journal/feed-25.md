@@ -1,10 +1,12 @@
-# feed-25: a second gap in a playlist's sound stops its pictures (open)
+# feed-25: a second gap in a playlist's sound stopped its pictures
 
 **Found by** an independent tester of the mend to [feed-23](feed-23.md), which caused it.
 
 **How it showed.** A live HLS source with segments of 2 s had every picture, but no sound from 12 to 20 s, or from 28 to 42 s. With MP4 segments, its viewer had no picture for 8 s in the second gap,
 and was 10 s further behind from then on. With transport streams it fell 3 or 4 s behind. Nothing was logged. Each was so in both of two runs. With one gap, or before that mend, neither was.
 
-**Cause.** ffmpeg gives up the last sound before a gap only when the sound returns. `noteSound` takes that for sound that lags by the whole gap, and the lag never falls. So pictures wait that long at the next gap.
+**Cause.** ffmpeg gives up the last sound before a gap only when the sound returns. `noteSound` took that for sound that lags by the whole gap, and the lag never falls. So pictures waited that long at the next gap.
 
-**Test.** `TestAGapInAPlaylistsSoundDoesNotHoldUpItsPicturesAtTheNext` is expected to fail.
+**Mend.** A lag is believed only once the late sound has gone on for a second with no break.
+
+**Test.** `TestAGapInAPlaylistsSoundDoesNotHoldUpItsPicturesAtTheNext`.

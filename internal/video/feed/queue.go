@@ -31,6 +31,9 @@ type queue struct {
 	captions   []caption // that have no picture yet
 	begun      bool
 	last, step int64 // the time of the last to leave, and how long that was after the one before
+
+	lastSound        int64
+	lateBy, lateFrom int64 // a lag of the sound that is not yet believed, if any, and where it began
 }
 
 type heldPicture struct {
@@ -63,7 +66,7 @@ func (q *queue) addPicture(slot int64, data []byte) {
 	q.release()
 }
 
-// noteSound has a playlist's pictures wait longer from now on, if sound has come too late for its own.
+// noteSound has a playlist's pictures wait longer from now on, if sound has come too late for its own, and has gone on from there.
 func (q *queue) noteSound(at int64) {
 	p := q.pacer
 	if !p.playlist || p.sound.begun && at < p.sound.end-mostGap { // the feed's clock may have gone back
@@ -73,8 +76,15 @@ func (q *queue) noteSound(at int64) {
 	if n := len(q.held); n > 0 {
 		latest = q.held[n-1].at
 	}
-	if lag := latest - at; lag >= soundWait+p.soundLag && lag <= mostSoundLag {
-		p.soundLag = lag
+	// The last sound before a gap comes only when the sound returns, and nothing goes on from it.
+	if at-q.lastSound > doubtWait {
+		q.lateBy = 0
+	}
+	q.lastSound = at
+	if lag := latest - at; q.lateBy == 0 && lag >= soundWait+p.soundLag && lag <= mostSoundLag {
+		q.lateBy, q.lateFrom = lag, at
+	} else if q.lateBy > 0 && at-q.lateFrom >= leastLeap {
+		p.soundLag, q.lateBy = q.lateBy, 0
 	}
 }
 

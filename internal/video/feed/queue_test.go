@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 )
 
@@ -50,9 +49,6 @@ func TestSoundThatReturnsDoesNotOverflowTheBacklog(t *testing.T) {
 
 // ffmpeg gives up the last sound before a gap only when the sound returns.
 func TestAGapInAPlaylistsSoundDoesNotHoldUpItsPicturesAtTheNext(t *testing.T) {
-	if known.Bug(t, "feed-25", `in the second gap`) {
-		return
-	}
 	const fps = 25
 	q := &queue{hasSound: true, pacer: &pacer{playlist: true, segment: time.Second, mostFPS: MostFPS, slotRate: fps, emit: func(media.Cadence, media.Frame) {}}}
 	sound := func(slot int64) {
