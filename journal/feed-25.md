@@ -7,6 +7,7 @@ and was 10 s further behind from then on. With transport streams it fell 3 or 4 
 
 **Cause.** ffmpeg gives up the last sound before a gap only when the sound returns. `noteSound` took that for sound that lags by the whole gap, and the lag never falls. So pictures waited that long at the next gap.
 
-**Mend.** A lag is believed only once the late sound has gone on for a second with no break.
+**Mend.** A lag is believed only once the late sound has gone on for a second, with no break as long. At first any break of a quarter of a second counted, and another
+tester found that sound with a hole in every second then brought feed-23 back.
 
-**Test.** `TestAGapInAPlaylistsSoundDoesNotHoldUpItsPicturesAtTheNext`.
+**Test.** `TestAGapInAPlaylistsSoundDoesNotHoldUpItsPicturesAtTheNext`, `TestShortHolesInAPlaylistsSoundDoNotHideItsLag`.

@@ -77,7 +77,7 @@ func (q *queue) noteSound(at int64) {
 		latest = q.held[n-1].at
 	}
 	// The last sound before a gap comes only when the sound returns, and nothing goes on from it.
-	if at-q.lastSound > doubtWait {
+	if at-q.lastSound > leastLeap {
 		q.lateBy = 0
 	}
 	q.lastSound = at

@@ -66,3 +66,19 @@ func TestAGapInAPlaylistsSoundDoesNotHoldUpItsPicturesAtTheNext(t *testing.T) {
 		t.Errorf("%d pictures wait in the second gap", len(q.held))
 	}
 }
+
+func TestShortHolesInAPlaylistsSoundDoNotHideItsLag(t *testing.T) {
+	const fps, segment = 25, 6 * 25
+	q := &queue{hasSound: true, pacer: &pacer{playlist: true, segment: time.Second, mostFPS: MostFPS, slotRate: fps, emit: func(media.Cadence, media.Frame) {}}}
+	for slot := range int64(segment) {
+		q.addPicture(slot, nil)
+	}
+	for slot := range int64(segment) {
+		if slot%fps < 15 {
+			addBlock(q, soundTrack, slot*1000/fps, make([]byte, media.SampleRate/fps*media.SampleLen), 0)
+		}
+	}
+	if lag := q.pacer.soundLag; lag < 5*media.SampleRate {
+		t.Errorf("sound that came 6 s after its pictures was found to lag by %d samples", lag)
+	}
+}
