@@ -156,12 +156,12 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-10](feed-10.md) | One picture from the future stopped the rest. |
 | [feed-11](feed-11.md) | A looped transport stream lost its start. |
 | [feed-12](feed-12.md) | Captions came before their pictures. |
-| [feed-13](feed-13.md) | A healthy playlist was broadcast in scraps (partly open). |
+| [feed-13](feed-13.md) | A healthy playlist was broadcast in scraps, and later twice. |
 | [feed-14](feed-14.md) | A pause ended the encoding of a file. |
 | [feed-15](feed-15.md) | Short segments were dropped at the end of a file. |
 | [feed-16](feed-16.md) | A sound track that was empty, or began late, stopped the picture. |
 | [feed-17](feed-17.md) | A long still in a file ended the broadcast. Open: very slow slides. |
-| [feed-18](feed-18.md) | A change of codec lost the sound. Open: in a file or a playlist. |
+| [feed-18](feed-18.md) | A change of codec lost the sound. Open: in a film on the web. |
 | [feed-19](feed-19.md) | A feed that began at one picture a second stayed so. |
 | [feed-20](feed-20.md) | A playlist that had once fallen behind lost half its video from then on. |
 | [feed-21](feed-21.md) | Late sound was lost for good, and bad sound took the picture with it. |
@@ -318,7 +318,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-41](sec-41.md) | Thousands of networks can fill a tracker. |
 | [sec-42](sec-42.md) | With the default settings, page loads took all of the origin's upload. |
 | [sec-43](sec-43.md) | Scraps of the base kept an audience from a place at an origin that liars had filled. |
-| [sec-44](sec-44.md) | ffmpeg's rarer options show in `ps` (open). |
+| [sec-44](sec-44.md) | ffmpeg's rarer options showed in `ps`. |
 | [K19](K19.md) | An opening rush went back for more than the mesh could carry. |
 
 ### The base

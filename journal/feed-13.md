@@ -1,4 +1,4 @@
-# feed-13: a healthy playlist was broadcast in scraps (partly open)
+# feed-13: a healthy playlist was broadcast in scraps
 
 **Found by** an independent tester of the encoder and the players.
 
@@ -10,5 +10,22 @@
 
 **Test.** `TestWhatComesInARushIsPlayedInRealTime`.
 
-**Cost, and what is open.** Such a source stays behind by as long as it has stalled. Once it has ended, or been silent for 30 s, it is opened again, and repeats its last three segments, or the whole film.
-ffmpeg counts each run's times from 0, so the encoder cannot tell what it has had. To keep the source's own times would tell it, unless the source had restarted; that has not been tried. `TestAPlaylistThatIsOpenedAgainRepeatsNothing` is expected to fail.
+**Cost.** Such a source stays behind by as long as it has stalled.
+
+## It was broadcast twice
+
+Once it had ended or fallen silent it was opened again, and repeated its last three segments, or the whole film.
+Its own times cannot tell what has been had: the list that keeps its address out of `ps` counts them from 0 in each run.
+
+**Mend.** `feed/past.go` keeps a checksum of each picture that is broadcast, and the level of its sound. A new run is passed over for as long as it follows that record.
+If it does so for 5 s at the pace of real time, it is live and only looks the same, as a test card does, and it is played.
+
+That cannot help a live playlist that has ended, which ffmpeg takes from its first segment, perhaps from before the encoder joined. So `feed/edition.go` asks the server itself.
+A playlist that has ended, or a film that has been played whole, is left alone until it changes. With `--loop` a film is played again.
+
+**Tests.** `TestAPlaylistThatIsOpenedAgainRepeatsNothing`, `TestALivePlaylistThatEndsIsNotPlayedAgainUntilItGoesOn`, `TestAFilmOnTheWebIsPlayedOnce`, `TestOnlyWhatHasBeenBroadcastIsPassedOver`.
+
+**Cost.** A film that breaks off is fetched and decoded again up to that place, off air, which can take minutes. A live source that returns with the same pictures and sound is off air for
+5 to 10 s more, or two of its segments. Any other is half a second later. The server gets a request or two more at each opening, and each second once the source is over. The record takes up to 16 MB.
+
+**Limits.** The record covers two million frames, and is lost with the process. Pictures must decode to the same bytes, so if frames are being halved, and a run begins on the other half, nothing is recognised.

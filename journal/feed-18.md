@@ -12,5 +12,12 @@
 
 **Cost.** The picture is off for a few seconds, and a sender must call again, as after any drop.
 
-**Open.** A file or a playlist is not opened again, since it would go back to its start: `TestAFileKeepsItsSoundThroughAChangeOfCodec` is expected to fail. To seek would need times that do not jump, which
-such a file seldom has. Sound that moves to another track of the stream draws no error, and is not followed either.
+**Later.** A live playlist is opened again too, now that this [repeats nothing](feed-13.md). So is any live feed that has gained a sound track, and then has no sound for three seconds
+(`TestALivePlaylistsSoundReturnsAfterAChange`, `TestALiveFeedIsCalledAgainIfItsSoundMovesToAnotherTrack`).
+
+A transport stream on disk is cut where its list of tracks changes the sound, and each part has an ffmpeg of its own (`feed/parts.go`, `TestAFileKeepsItsSoundThroughAChangeOfCodec`).
+If no key picture comes with the change, what lies before the next is lost.
+
+**Open.** The encoder does not see the bytes of a film on the web or a finished playlist, and to open it again would only bring it to the same place. Its pictures go on, in silence:
+`TestAFilmOnTheWebKeepsItsSoundThroughAChangeOfCodec` is expected to fail. Nor is a file cut if it has options for ffmpeg, several programmes, or packets of 192 bytes, or on Windows.
+And ffmpeg takes the first sound track that is listed, even if that is now empty.

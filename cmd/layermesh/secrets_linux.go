@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"unsafe"
 )
@@ -21,14 +22,17 @@ func arguments() []string {
 	return args
 }
 
-// secretFlags take a value that other users of the machine must not see. Those with one dash are ffmpeg's.
-var secretFlags = []string{"--token", "--secret", "--hls-secret", "--ticket-url", "--ice", "--check",
-	"-passphrase", "-streamid", "-headers", "-referer", "-user_agent", "-cookies", "-rtmp_app", "-rtmp_playpath"}
+// secretFlags take a value that other users of the machine must not see.
+var secretFlags = []string{"--token", "--secret", "--hls-secret", "--ticket-url", "--ice", "--check"}
 
 // publicLen returns how much of the i'th argument anyone may read.
 func publicLen(args []string, i int) int {
+	// What follows goes to ffmpeg, which has too many options that take a secret to list them.
+	if slices.Contains(args[:i], "--") {
+		return 0
+	}
 	for _, flag := range secretFlags {
-		if i > 0 && strings.HasPrefix(args[i-1]+":", flag+":") { // after a colon, ffmpeg's say for which streams
+		if i > 0 && args[i-1] == flag {
 			return 0
 		} else if strings.HasPrefix(args[i], flag+"=") {
 			return len(flag + "=")

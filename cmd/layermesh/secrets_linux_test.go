@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media/mediatest"
 )
 
@@ -145,9 +144,6 @@ func TestOtherUsersCannotReadACamerasPassword(t *testing.T) {
 }
 
 func TestTheValueOfARarerOptionIsHiddenToo(t *testing.T) {
-	if known.Bug(t, "sec-44", `ps shows`) {
-		return
-	}
 	if publicLen([]string{"encode", "--allow-any-sender", "rtmp://example.org/live", "--", "-rtmp_conn", "S:SECRET"}, 5) > 0 {
 		t.Error("ps shows the value of -rtmp_conn")
 	}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -223,3 +224,30 @@ func TestHeadersOfSeveralLinesAreHiddenOrRefused(t *testing.T) {
 		t.Error("ps shows the headers")
 	}
 }
+
+func TestAnOptionThatCannotBeHiddenIsRefusedIfItMayHoldASecret(t *testing.T) {
+	t.Parallel()
+	for line, refused := range map[string]bool{
+		"srt://127.0.0.1:1 -headers SECRET":                             true,
+		"srt://127.0.0.1:1?passphrase=A-LONG-SECRET -rtmp_conn SECRET":  true,
+		"rtmp://127.0.0.1:0/live -listen 1 -rtmp_playpath SECRET":       true,
+		"rtmp://127.0.0.1:1/live -f live_flv -rtmp_conn SECRET":         true,
+		"rtmp://127.0.0.1:1/live -rtmp_conn:v SECRET":                   true,
+		"srtp://127.0.0.1:0 -srtp_in_params SECRET":                     true,
+		"rtmp://127.0.0.1:1/live -rtmp_conn SECRET":                     false,
+		"udp://127.0.0.1:0 -localaddr 127.0.0.1 -reuse 1 -f h264 -r 25": false,
+	} {
+		c := config(strings.Fields(line)[0])
+		c.Options, c.AnySender = strings.Fields(line)[1:], true
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		// It logs first as it opens the input.
+		err := Run(ctx, c, slog.New(slog.NewTextHandler(writerFunc(stop), nil)), nil)
+		if stop(); (err != nil) != refused || err != nil && strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("%s: got %v", line, err)
+		}
+	}
+}
+
+type writerFunc func()
+
+func (f writerFunc) Write(p []byte) (int, error) { f(); return len(p), nil }

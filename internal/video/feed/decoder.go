@@ -25,7 +25,7 @@ const mostSpoilt = 3
 func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	decoder, err := c.start(ctx)
+	decoder, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
@@ -37,17 +37,21 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 	}
 	go func() {
 		for ticks := time.Tick(lookEvery); c.takesOneCaller() && ctx.Err() == nil; <-ticks {
-			if !c.isCalled(decoder) {
+			if !c.isCalled(decoder.Process) {
 				uncalled()
 			}
 		}
 	}()
 	var lost bool
-	if c.scheme() != "" && !c.paced { // any other would begin again
-		p.emit = watchSound(decoder, p, func() { lost = true; stop() })
+	if c.scheme() != "" {
+		p.emit = watchSound(decoder.Process, p, func() {
+			if lost = lost || c.movesOn(ctx); lost {
+				stop()
+			}
+		})
 	}
-	if err = c.drain(decoder, decoder.Out, p, stop); lost {
-		return errors.New("its sound can no longer be decoded, and may have changed codec")
+	if err = c.play(ctx, decoder, decoder.Out, p, stop); lost {
+		return errors.New("its sound can no longer be decoded, and may have changed codec or track")
 	}
 	return err
 }
@@ -73,7 +77,7 @@ func readAhead(p *pacer) (wait func()) {
 }
 
 // watchSound adds to a pacer's emit. It calls lost if sound keeps coming, and none of it can be
-// decoded. ffmpeg chooses its decoders only as it starts, though a transport stream may change its codecs.
+// decoded, or it is on a new track. ffmpeg chooses its tracks and decoders only as it starts, though a transport stream may change both.
 func watchSound(decoder *ffmpeg.Process, p *pacer, lost func()) func(media.Cadence, media.Frame) {
 	emit, said, spoilt := p.emit, int64(0), 0
 	return func(cadence media.Cadence, f media.Frame) {
@@ -83,12 +87,50 @@ func watchSound(decoder *ffmpeg.Process, p *pacer, lost func()) func(media.Caden
 		before := said
 		if said = decoder.SoundErrors(); !p.sound.begun || p.sound.end > p.frameTime(p.next)-media.SampleRate {
 			spoilt = 0
-		} else if said > before {
+		} else if said > before || decoder.NewSound() {
 			if spoilt++; spoilt == mostSpoilt {
 				lost()
 			}
 		}
 	}
+}
+
+// opening is the ffmpeg that begins the input, and the parts that follow, if it is played in parts.
+type opening struct {
+	*ffmpeg.Process
+	parts *parts
+}
+
+func (c Config) open(ctx context.Context) (o opening, err error) {
+	if o.parts = c.openParts(); o.parts == nil {
+		o.Process, err = c.start(ctx)
+	} else {
+		o.parts.forget = context.AfterFunc(ctx, o.parts.close)
+		o.Process, err = o.parts.start(ctx, c)
+	}
+	return o, err
+}
+
+// play drains an opening's ffmpeg, and then one for each further part. It fails only as the last does.
+func (c Config) play(ctx context.Context, o opening, out io.Reader, p *pacer, kill func()) error {
+	err := c.drain(o.Process, out, p, kill)
+	if o.parts == nil {
+		return err
+	}
+	defer o.parts.close()
+	defer o.parts.forget()
+	if err != nil && !c.apart && ffmpeg.Overfull.MatchString(err.Error()) { // it will have another try
+		return err
+	}
+	// A later part has no second try, so its pictures do not wait for its sound.
+	for c.apart = true; ctx.Err() == nil && o.parts.goesOn(); {
+		var decoder *ffmpeg.Process
+		if decoder, err = o.parts.start(ctx, c); err != nil {
+			break
+		}
+		err = c.drain(decoder, decoder.Out, p, kill)
+	}
+	return err
 }
 
 func (c Config) start(ctx context.Context) (*ffmpeg.Process, error) {
@@ -111,7 +153,8 @@ func (c Config) drain(decoder *ffmpeg.Process, out io.Reader, p *pacer, kill fun
 		err = readApart(bufio.NewReader(out), bufio.NewReader(decoder.Aside), c.Size.PictureLen(), p, kill)
 	}
 	if isEnd(err) {
-		if err = decoder.Wait(); err != nil && c.apart && p.next > 0 && ffmpeg.EmptyTrack.MatchString(err.Error()) {
+		err = decoder.Wait()
+		if p.flawed = decoder.Complained(); err != nil && c.apart && p.next > 0 && ffmpeg.EmptyTrack.MatchString(err.Error()) {
 			return nil
 		}
 		return err
@@ -123,13 +166,13 @@ func (c Config) drain(decoder *ffmpeg.Process, out io.Reader, p *pacer, kill fun
 
 // loop opens the file afresh each time round, since in some kinds ffmpeg cannot find its way back to the start.
 // The next ffmpeg is started a round ahead, so that no time is lost. A file too short for that is played from memory.
-func (c Config) loop(ctx context.Context, kill func(), decoder *ffmpeg.Process, p *pacer) error {
+func (c Config) loop(ctx context.Context, kill func(), decoder opening, p *pacer) error {
 	for round := (recording{most: MostFPS * c.Size.PictureLen()}); ; {
-		next, err := c.start(ctx)
+		next, err := c.open(ctx)
 		if err == nil {
 			before := p.next
-			if err = c.drain(decoder, io.TeeReader(decoder.Out, &round), p, kill); err == nil && p.next > before {
-				for round.most >= 0 && ctx.Err() == nil {
+			if err = c.play(ctx, decoder, io.TeeReader(decoder.Out, &round), p, kill); err == nil && p.next > before {
+				for ctx.Err() == nil && round.most >= 0 && (decoder.parts == nil || decoder.parts.cuts == 0) {
 					readMatroska(bytes.NewReader(round.data), c.Size.PictureLen(), p)
 				}
 				decoder = next

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // Any user of the machine can read ffmpeg's command line, and it takes no option from a file. So an
@@ -38,6 +39,22 @@ func (c Config) checkNames() error {
 	for _, option := range c.Options {
 		if name, _, some := strings.Cut(option, ":"); some && (slices.Contains(secretOptions, name) || name == "-passphrase" || name == "-streamid") {
 			return fmt.Errorf("%s is for the whole input; leave out the colon, and what follows it in the option's name", name)
+		}
+	}
+	return nil
+}
+
+// publicTexts are the options, besides the harmless ones, whose text is known to be no secret.
+var publicTexts = strings.Fields("-protocol_whitelist -protocol_blacklist -format_whitelist -codec_whitelist -localaddr -sources -block -smoother")
+
+// checkShown refuses an option that has stayed on the command line, if it could hold a secret for an input on the network.
+func (c Config) checkShown(ctx context.Context) error {
+	texts := sync.OnceValue(func() []string { _, texts := c.FFmpeg.OpeningOptions(ctx); return texts })
+	for _, option := range c.Options {
+		name, _, _ := strings.Cut(option, ":")
+		public := c.scheme() == "" || slices.Contains(harmless, name) || slices.Contains(publicTexts, name) || !strings.HasPrefix(name, "-")
+		if slices.Contains(secretOptions, name) || !public && slices.Contains(texts(), name) {
+			return fmt.Errorf("other users of this machine could read %s, which cannot be hidden for this input; leave it out, or give it in the address", name)
 		}
 	}
 	return nil
@@ -93,7 +110,8 @@ func (c Config) hide(ctx context.Context) (Config, error) {
 		return c, nil
 	}
 	quoted := func(s string) string { return "'" + strings.ReplaceAll(s, "'", `'\''`) + "'" }
-	opening, rest := c.FFmpeg.OpeningOptions(ctx), []string(nil)
+	opening, _ := c.FFmpeg.OpeningOptions(ctx)
+	var rest []string
 	lines := []string{"ffconcat version 1.0", "file " + quoted(c.Input)}
 	for options := slices.Concat(studyBriefly, c.Options); len(options) > 0; options = options[1:] {
 		switch name := options[0]; {

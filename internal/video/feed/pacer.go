@@ -38,6 +38,7 @@ type pacer struct {
 	playlist  bool    // its segments expire, and each may have all its sound after its pictures
 	soundLag  int64   // by how much that has been found to be so
 	mostSound int     // if set, in place of maxSoundLen
+	flawed    bool    // ffmpeg has complained, so its end may not be the input's
 	emit      func(media.Cadence, media.Frame)
 
 	cadence media.Cadence // zero while the first pictures are studied

@@ -80,18 +80,6 @@ func TestAFileGoesOnAfterAPause(t *testing.T) {
 	}
 }
 
-func TestAPlaylistThatIsOpenedAgainRepeatsNothing(t *testing.T) {
-	if known.Bug(t, "feed-13", `it went back`) {
-		return
-	}
-	_, site := shelf(t)
-	c := config(site + "/a.m3u8")
-	c.openLimit = 8 * time.Second
-	if seen, _ := watchFor(t, c, 160); seen[159] < seen[100] {
-		t.Errorf("it went back from picture %d to %d", seen[100], seen[159])
-	}
-}
-
 // lateSound has 20 s of pictures, and a sound track that begins after 15.
 func lateSound(t *testing.T) (c Config, film []byte) {
 	c.FFmpeg, c.Size, c.Segment = "ffmpeg", media.Size{Width: 1280, Height: 720}, time.Second

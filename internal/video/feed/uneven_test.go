@@ -1,12 +1,17 @@
 package feed
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -157,14 +162,150 @@ func TestALiveFeedsSoundReturnsAfterAChangeOfCodec(t *testing.T) {
 	}
 }
 
+// changes returns the same for each way in which sound may change.
+func changes(t *testing.T) map[string][2][]byte {
+	first := clapperFilm(t, 48000, 0, 3, 9, "")
+	then := func(options ...string) [2][]byte {
+		return [2][]byte{first, clapperFilm(t, 48000, 3, 60, 3, "", append(options, "-g", "25")...)}
+	}
+	return map[string][2][]byte{"none at first": {clapperFilm(t, 48000, 0, 3, 9, "", "-an"), then()[1]}, "codec": then("-c:a", "mp2"), "track": then("-streamid", "1:400"), "both": then("-c:a", "ac3", "-streamid", "1:400", "-mpegts_flags", "system_b")}
+}
+
 func TestAFileKeepsItsSoundThroughAChangeOfCodec(t *testing.T) {
-	if known.Bug(t, "feed-18", `have sound`) {
+	t.Parallel()
+	for name, films := range changes(t) {
+		one, two, whole := filepath.Join(t.TempDir(), "1.ts"), filepath.Join(t.TempDir(), "2.ts"), filepath.Join(t.TempDir(), "film.ts")
+		os.WriteFile(one, films[0], 0o600)
+		os.WriteFile(two, films[1], 0o600)
+		os.WriteFile(whole, slices.Concat(films[0], films[1], films[0], films[1]), 0o600)
+		for _, input := range []string{whole, "concat:" + strings.Join([]string{one, two, one, two}, "|")} {
+			if seen, heard := hurried(t, input); len(seen) != 2*60*25 || heard < 2*57*25 || heard > 2*57*25+4 {
+				t.Errorf("%s: of %d frames, %d have sound", name, len(seen), heard)
+			}
+		}
+	}
+}
+
+func TestALoopedFileKeepsEveryPart(t *testing.T) {
+	t.Parallel()
+	c := config(filepath.Join(t.TempDir(), "film.ts"))
+	os.WriteFile(c.Input, slices.Concat(clapperFilm(t, 48000, 0, 1, 9, ""), clapperFilm(t, 48000, 1, 2, 1, "", "-c:a", "mp2")), 0o600)
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	c.Loop = true
+	frames, heard := 0, 0
+	c.decode(ctx, &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(_ media.Cadence, f media.Frame) {
+		if frames++; frames > 150 {
+			stop()
+		} else if loud(f) {
+			heard++
+		}
+	}}, nil)
+	if heard != 75 {
+		t.Errorf("%d of 150 frames have the tone", heard)
+	}
+}
+
+func FuzzParts(f *testing.F) {
+	f.Add([]byte("\x47\x40\x00\x10\x00\x00\xb0\x0d\x00\x01\xc1\x00\x00\x00\x01\xf0\x00\x2a\xb1\x04\xb2"))
+	f.Add([]byte("\xe1\x00\xf0\x00\x06\xe1\x01\xf0\x06\x05\x04AC-3"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		data = append(data, make([]byte, packetLen)...)
+		soundIn(data)
+		var got bytes.Buffer
+		s := parts{r: bufio.NewReader(bytes.NewReader(data))}
+		if s.copy(&got); !s.more && !bytes.Equal(got.Bytes(), data) {
+			t.Error("it was changed")
+		}
+	})
+}
+
+// hears reports whether a source's tone is heard for a second.
+func hears(t *testing.T, c Config, within time.Duration) bool {
+	ctx, stop := context.WithTimeout(t.Context(), within)
+	defer stop()
+	heard := 0
+	Run(ctx, c, quiet, each(func(f media.Frame) {
+		if heard++; !loud(f) {
+			heard = 0
+		} else if heard == 25 {
+			stop()
+		}
+	}))
+	return ctx.Err() == context.Canceled
+}
+
+func TestALiveFeedIsCalledAgainIfItsSoundMovesToAnotherTrack(t *testing.T) {
+	t.Parallel()
+	films := changes(t)["track"]
+	added := mediatest.FFmpeg(t, films[1], "-copyts", "-i", "-", "-map", "0", "-map", "0:a", "-c", "copy", "-f", "mpegts", "-")
+	for moved, second := range map[bool][]byte{true: films[1], false: added} {
+		site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(slices.Concat(films[0], second)) }))
+		err := config(site.URL).decode(t.Context(), &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(media.Cadence, media.Frame) { time.Sleep(time.Millisecond) }}, nil)
+		if site.Close(); (err != nil) != moved {
+			t.Errorf("moved: %v; it ended with %v", moved, err)
+		}
+	}
+}
+
+func TestALivePlaylistsSoundReturnsAfterAChange(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string][]string{"codec": {"-c:a", "mp2"}, "track": {"-streamid", "1:400"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var segments [][]byte
+			for n := range 12 {
+				options := slices.Concat([]string{"-vf", fmt.Sprintf("geq=30+15*%d+N/5:128:128", n)}, options)
+				if n < 2 {
+					segments = append(segments, clapperFilm(t, 48000, 2*n, 2*n+2, 99, "", options[:2]...))
+				} else {
+					segments = append(segments, clapperFilm(t, 48000, 2*n, 2*n+2, 2*n, "", options...))
+				}
+			}
+			began := sync.OnceValue(time.Now)
+			site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				var n int
+				if _, err := fmt.Sscanf(r.URL.Path, "/a%d.ts", &n); err == nil {
+					w.Write(segments[n])
+				} else {
+					fmt.Fprint(w, listOf(0, min(3+int(time.Since(began())/(2*time.Second)), len(segments)), ""))
+				}
+			}))
+			defer site.Close()
+			c := config(site.URL + "/a.m3u8")
+			c.openLimit = time.Hour // or it would be opened again for its silence
+			if !hears(t, c, time.Minute) {
+				t.Error("the sound never came back")
+			}
+		})
+	}
+}
+
+// changingFilm is on the web, and has a tone from its fourth second, in another codec.
+func changingFilm(t *testing.T) Config {
+	dir := t.TempDir()
+	first, second := changeOfCodec(t, "aac", "mp2")
+	os.WriteFile(filepath.Join(dir, "a.ts"), slices.Concat(first, second), 0o600)
+	site := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	t.Cleanup(site.Close)
+	return config(site.URL + "/a.ts")
+}
+
+// To open it again would only bring it to the same place.
+func TestAFilmOnTheWebKeepsItsPicturesThroughAChangeOfCodec(t *testing.T) {
+	t.Parallel()
+	c := changingFilm(t).choosePace()
+	if err := c.decode(t.Context(), &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(media.Cadence, media.Frame) { time.Sleep(time.Millisecond) }}, nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFilmOnTheWebKeepsItsSoundThroughAChangeOfCodec(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "feed-18", `never came back`) {
 		return
 	}
-	first, second := changeOfCodec(t, "aac", "mp2")
-	path := filepath.Join(t.TempDir(), "film.ts")
-	os.WriteFile(path, slices.Concat(first, second), 0o600)
-	if seen, heard := hurried(t, path); heard < 50*25 {
-		t.Errorf("of %d frames, %d have sound", len(seen), heard)
+	if !hears(t, changingFilm(t), 15*time.Second) {
+		t.Error("the sound never came back")
 	}
 }

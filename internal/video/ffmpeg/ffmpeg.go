@@ -22,9 +22,12 @@ const lastWait = 2 * time.Second
 // Verbose, among the arguments, lets [Process.Accepted] work.
 var Verbose = []string{"-v", "level+verbose"}
 
+// Warning, or [Verbose], lets [Process.NewSound] work.
+var Warning = []string{"-v", "level+warning"}
+
 var (
 	// An option for input that is not a decoder's or a filter's.
-	openingOption = regexp.MustCompile(`(?m)^  (-\w+) +<\w+> +[E.]D\.\.\.`)
+	openingOption = regexp.MustCompile(`(?m)^  (-\w+) +<(\w+)> +[E.]D\.\.\.`)
 	// A line from the decoder of a kind of sound that transport streams carry.
 	soundDecoder = regexp.MustCompile(`^\[(aac|mp[123]|e?ac3|opus|dca|s302m)\w* @`)
 	// level is how a verbose ffmpeg marks a complaint.
@@ -55,18 +58,21 @@ func (p Program) Protocols(ctx context.Context) []string {
 	return strings.Fields(inputs)
 }
 
-// OpeningOptions returns the names of the options that the program's protocols and input formats take.
-func (p Program) OpeningOptions(ctx context.Context) (names []string) {
+// OpeningOptions returns the names of the options that the program's protocols and input formats take, and of those whose value is any text.
+func (p Program) OpeningOptions(ctx context.Context) (names, texts []string) {
 	run, err := p.Start(ctx, "-h", "full")
 	if err != nil {
-		return nil
+		return nil, nil
 	}
 	defer run.Wait()
 	help, _ := io.ReadAll(run.Out)
 	for _, match := range openingOption.FindAllSubmatch(help, -1) {
 		names = append(names, string(match[1]))
+		if kind := string(match[2]); kind == "string" || kind == "binary" || kind == "dictionary" {
+			texts = append(texts, string(match[1]))
+		}
 	}
-	return names
+	return names, texts
 }
 
 // SecondPipe names an output that comes to [Process.Aside]. Windows cannot pass one on.
@@ -94,7 +100,7 @@ type Process struct {
 // Start runs the program until it ends, or the context does.
 func (p Program) Start(ctx context.Context, args ...string) (*Process, error) {
 	quiet := []string{"-v", "error"}
-	if slices.Contains(args, Verbose[1]) {
+	if slices.Contains(args, Verbose[1]) || slices.Contains(args, Warning[1]) {
 		quiet = nil
 	}
 	run := &Process{cmd: exec.CommandContext(ctx, string(p), slices.Concat([]string{"-nostdin"}, quiet, args)...)}
@@ -164,6 +170,12 @@ func (p *Process) wait() error {
 // Accepted reports whether a [Verbose] ffmpeg has taken a caller on SRT.
 func (p *Process) Accepted() bool { return p.said.accepted.Load() }
 
+// Complained reports whether ffmpeg has met any error. Even one that cuts its input short need not make it fail.
+func (p *Process) Complained() bool { return p.said.complained.Load() }
+
+// NewSound reports whether the input has gained a sound track since ffmpeg chose one.
+func (p *Process) NewSound() bool { return p.said.newSound.Load() }
+
 // SoundErrors returns how often ffmpeg has failed to decode sound.
 func (p *Process) SoundErrors() int64 { return p.said.soundErrors.Load() }
 
@@ -176,6 +188,8 @@ type stderr struct {
 	complaint string
 	accepted  atomic.Bool
 
+	complained  atomic.Bool
+	newSound    atomic.Bool
 	soundErrors atomic.Int64
 }
 
@@ -193,7 +207,13 @@ func (s *stderr) endLine() {
 	if strings.Contains(s.line, "accept streamid") {
 		s.accepted.Store(true)
 	}
+	if strings.Contains(s.line, "New audio stream") {
+		s.newSound.Store(true)
+	}
 	isError := !s.verbose || level.MatchString(s.line)
+	if isError && s.line != "" {
+		s.complained.Store(true)
+	}
 	if isError && soundDecoder.MatchString(s.line) {
 		s.soundErrors.Add(1)
 	}

@@ -1,0 +1,216 @@
+package feed
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/media/mediatest"
+)
+
+// brightening writes a film of 8 s, whose pictures go from 30 to 229, with sound.
+func brightening(t *testing.T, path string, options ...string) {
+	mediatest.FFmpeg(t, nil, slices.Concat([]string{"-f", "lavfi", "-i", "color=s=128x72:r=25:d=8,geq=30+N:128:128", "-f", "lavfi", "-i", "anoisesrc=d=8",
+		"-c:v", "libx264", "-qp", "0", "-g", "25", "-bf", "0", "-c:a", "aac"}, options, []string{path})...)
+}
+
+// watchUntil returns the brightness of each picture until the test is done with them, or a minute has gone.
+func watchUntil(t *testing.T, c Config, done <-chan struct{}, last byte) (seen []byte) {
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	go func() {
+		select {
+		case <-done:
+			stop()
+		case <-ctx.Done():
+		}
+	}()
+	Run(ctx, c, quiet, each(func(f media.Frame) {
+		if seen = append(seen, f.Picture[0]); f.Picture[0] == last {
+			stop()
+		}
+	}))
+	return seen
+}
+
+// onceEach wants every picture between two, in order.
+func onceEach(t *testing.T, seen []byte, from, to int) {
+	t.Helper()
+	var want []byte
+	for n := from; n <= to; n++ {
+		want = append(want, byte(n))
+	}
+	if !bytes.HasPrefix(seen, want) || !slices.IsSorted(seen) {
+		t.Errorf("its pictures were %v", seen)
+	}
+}
+
+func listOf(from, to int, end string) string {
+	list := fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:%d\n", from)
+	for n := from; n < to; n++ {
+		list += fmt.Sprintf("#EXTINF:1,\na%d.ts\n", n)
+	}
+	return list + end
+}
+
+// livePlaylist serves the segments of a brightening film, and whatever list is returned.
+func livePlaylist(t *testing.T, list func(r *http.Request, fetched func(segment int) int) string) Config {
+	dir := t.TempDir()
+	brightening(t, filepath.Join(dir, "a.m3u8"), "-hls_time", "1")
+	var fetches [8]atomic.Int32
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var n int
+		if _, err := fmt.Sscanf(r.URL.Path, "/a%d.ts", &n); err == nil {
+			fetches[n].Add(1)
+			http.ServeFile(w, r, filepath.Join(dir, r.URL.Path))
+		} else {
+			fmt.Fprint(w, list(r, func(n int) int { return int(fetches[n].Load()) }))
+		}
+	}))
+	t.Cleanup(site.Close)
+	return config(site.URL + "/a.m3u8")
+}
+
+func TestAPlaylistThatIsOpenedAgainRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	c := livePlaylist(t, func(_ *http.Request, fetched func(int) int) string {
+		if fetched(2) < 2 {
+			return listOf(0, 4, "")
+		}
+		return listOf(0, 8, "")
+	})
+	c.openLimit = 8 * time.Second
+	onceEach(t, watchUntil(t, c, nil, 200), 55, 200)
+}
+
+// Once it has ended, ffmpeg would take it from its first segment.
+func TestALivePlaylistThatEndsIsNotPlayedAgainUntilItGoesOn(t *testing.T) {
+	t.Parallel()
+	var ended atomic.Int32
+	var began atomic.Pointer[time.Time]
+	c := livePlaylist(t, func(r *http.Request, _ func(int) int) string {
+		now := time.Now()
+		switch began.CompareAndSwap(nil, &now); {
+		case r.Header.Get("Key") != "SECRET":
+			return ""
+		case r.URL.Path == "/a.m3u8":
+			return "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nvariant.m3u8\n"
+		case now.Sub(*began.Load()) < 5*time.Second:
+			return listOf(0, 5, "")
+		case ended.Add(1) < 5:
+			return listOf(0, 5, "#EXT-X-ENDLIST\n")
+		case ended.Load() < 9:
+			return listOf(0, 6, "")
+		}
+		return listOf(0, 8, "")
+	})
+	c.Options = []string{"-headers", "Key: SECRET"}
+	onceEach(t, watchUntil(t, c, nil, 200), 80, 200)
+}
+
+func TestAFilmOnTheWebIsPlayedOnce(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"ts ends", "mp4 ends", "ts breaks", "mkv breaks", "ts stalls"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			ending, fault, _ := strings.Cut(kind, " ")
+			path := filepath.Join(t.TempDir(), "a."+ending)
+			brightening(t, path, "-movflags", "faststart")
+			film, _ := os.ReadFile(path)
+			var calls, others, late atomic.Int32
+			done := make(chan struct{})
+			site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if !strings.HasPrefix(r.UserAgent(), "Lavf") {
+					if others.Add(1) == 4 {
+						close(done)
+					}
+				} else if others.Load() > 0 {
+					late.Add(1)
+				} else if calls.Add(1) == 1 && fault != "ends" {
+					w.Header().Set("Content-Length", fmt.Sprint(len(film)))
+					w.Write(film[:len(film)/2])
+					if w.(http.Flusher).Flush(); fault == "stalls" {
+						<-r.Context().Done()
+					}
+					return
+				}
+				http.ServeFile(w, r, path)
+			}))
+			defer site.Close()
+			seen := watchUntil(t, config(site.URL+"/a."+ending), done, 0)
+			if onceEach(t, seen, 30, 229); len(seen) > 201 || others.Load() < 4 || late.Load() > 0 {
+				t.Errorf("%d pictures; it was asked about %d times, and fetched %d times after that", len(seen), others.Load(), late.Load())
+			}
+		})
+	}
+}
+
+func TestAFilmOnTheWebMayBeLooped(t *testing.T) {
+	t.Parallel()
+	_, site := shelf(t)
+	c := config(site + "/a.mp4")
+	c.Loop = true
+	if seen, _ := watchFor(t, c, 160); !bytes.Equal(seen[150:], seen[:10]) {
+		t.Errorf("its pictures were %v", seen)
+	}
+}
+
+func TestOnlyWhatHasBeenBroadcastIsPassedOver(t *testing.T) {
+	const fps, had = 25, 1000
+	frame := func(picture, level int) media.Frame {
+		return media.Frame{Picture: fmt.Append(nil, picture), Sound: []byte{byte(level), byte(level >> 8)}}
+	}
+	moving := func(n int) media.Frame { return frame(n, 0) }
+	for name, c := range map[string]struct {
+		source   func(n int) media.Frame
+		from     int
+		apart    time.Duration
+		min, max int // the first that is broadcast
+	}{
+		"from its start":   {moving, 0, 0, had, had},
+		"from further on":  {moving, 851, 0, had, had},
+		"from its last":    {moving, had - 1, 0, had, had},
+		"after a gap":      {moving, had + 50, 0, had + 50, had + 50},
+		"sent again, live": {moving, 0, time.Second / fps, 0, 6 * fps},
+		"black at each end": {func(n int) media.Frame {
+			if n < 100 || n > had-30 {
+				n = 0
+			}
+			return moving(n)
+		}, 0, 0, had, had},
+		"talk over a still": {func(n int) media.Frame {
+			return frame(0, 500+rand.New(rand.NewPCG(uint64(n), 0)).IntN(9000)+rand.IntN(10))
+		}, 851, 0, had, had},
+		"a live test card": {func(int) media.Frame { return frame(0, 500) }, had, time.Second / fps, had, had + 6*fps},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				cadence, before, emitted := media.NewCadence(fps, time.Second), new(past), 0
+				run := func(from, to int, apart time.Duration) {
+					s := sieve{past: before, emit: func(media.Cadence, media.Frame) { emitted++ }}
+					for emitted = 0; from < to; from++ {
+						time.Sleep(apart)
+						s.add(cadence, c.source(from))
+					}
+					s.flush()
+				}
+				run(0, had, 0)
+				if run(c.from, 3*had, c.apart); 3*had-emitted < c.min || 3*had-emitted > c.max {
+					t.Errorf("it went on from frame %d", 3*had-emitted)
+				}
+			})
+		})
+	}
+}

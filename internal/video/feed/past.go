@@ -1,0 +1,150 @@
+package feed
+
+import (
+	"hash/crc32"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"layermesh/internal/video/media"
+)
+
+const (
+	// mostMarks is nearly ten hours at the highest frame rate, in 16 MB.
+	mostMarks = 1 << 21
+	// One frame in oddFrames may differ from what it was: the first and last of a run are often damaged.
+	oddFrames = 4
+	// levelSlack is the part by which the same sound's level may differ. Most decoders add noise of their own.
+	levelSlack = 16
+	// Frames that come for paceSpan, and within paceSlack of real time, are being made now. Old ones come in a rush.
+	paceSpan, paceSlack = 5 * time.Second, 0.2
+)
+
+// past is what has been broadcast of a source that goes back when it is opened again. It is known by
+// how it looks and sounds, since ffmpeg counts each run's times from 0.
+type past struct {
+	marks []mark
+	// Of the latest run:
+	whole bool        // ffmpeg had no complaint, or got just as far as the time before
+	live  atomic.Bool // it was a playlist that had not ended
+}
+
+type mark struct {
+	picture uint32
+	level   int32
+}
+
+func markOf(f media.Frame) mark {
+	var sum int
+	for i := 0; i+1 < len(f.Sound); i += 2 {
+		sample := int(int8(f.Sound[i+1]))<<8 | int(f.Sound[i])
+		sum += max(sample, -sample)
+	}
+	return mark{crc32.ChecksumIEEE(f.Picture), int32(sum / max(len(f.Sound)/2, 1))}
+}
+
+// resembles takes silence for any sound, since that may only have come too late.
+func (m mark) resembles(o mark) bool {
+	least, most := min(m.level, o.level), max(m.level, o.level)
+	return m.picture == o.picture && (least == 0 || most-least <= 1+most/levelSlack)
+}
+
+// sieve passes over the frames at the start of a run that have been broadcast already, half a second at a time.
+type sieve struct {
+	past   *past
+	film   bool // it is never made as it is sent, however slowly it comes
+	emit   func(media.Cadence, media.Frame)
+	open   bool  // the run has come to something new
+	places []int // where in the past the next batch may belong: several, during a still
+	passed int
+
+	cadence media.Cadence
+	batch   []media.Frame
+	marks   []mark
+
+	since  time.Time // when its pace was last judged
+	frames int       // that have come since
+}
+
+func (s *sieve) add(cadence media.Cadence, f media.Frame) {
+	s.cadence, s.batch, s.marks = cadence, append(s.batch, f), append(s.marks, markOf(f))
+	if s.open = s.open || len(s.past.marks) == 0 || s.keepsTime(); s.open || len(s.batch) >= s.batchLen() {
+		s.flush()
+	}
+}
+
+func (s *sieve) batchLen() int { return int(math.Ceil(s.cadence.FPS() / 2)) }
+
+// keepsTime reports whether the source is live, and only looks as it did before: a test card, or a clip that is sent again.
+func (s *sieve) keepsTime() bool {
+	if s.frames++; s.since.IsZero() {
+		s.since = time.Now()
+	}
+	took := time.Since(s.since)
+	if took < paceSpan {
+		return false
+	}
+	pace := float64(s.frames) / s.cadence.FPS() / took.Seconds()
+	s.since, s.frames = time.Now(), 0
+	return !s.film && math.Abs(pace-1) < paceSlack
+}
+
+// flush emits what is new in the batch.
+func (s *sieve) flush() {
+	old := 0
+	if !s.open && len(s.batch) > 0 {
+		old = s.locate()
+		s.passed, s.open = s.passed+old, old < len(s.batch)
+	}
+	for i, f := range s.batch[old:] {
+		if len(s.past.marks) == mostMarks {
+			s.past.marks = slices.Delete(s.past.marks, 0, mostMarks/16)
+		}
+		s.past.marks = append(s.past.marks, s.marks[old+i])
+		s.emit(s.cadence, f)
+	}
+	clear(s.batch)
+	s.batch, s.marks = s.batch[:0], s.marks[:0]
+}
+
+// locate returns how many of the batch are in the past.
+func (s *sieve) locate() int {
+	marks := s.past.marks
+	fits := func(place, odd int) bool {
+		for i, m := range s.marks[:min(len(s.marks), len(marks)-place)] {
+			if !m.resembles(marks[place+i]) {
+				if odd--; odd < 0 {
+					return false
+				}
+			}
+		}
+		return true
+	}
+	from := 0
+	if len(s.places) > 0 {
+		from = max(s.places[0]-s.batchLen(), 0)
+	}
+	// It is looked for afresh if it does not follow on, since one run may have a frame or a segment that another missed.
+	if s.places = slices.DeleteFunc(s.places, func(place int) bool { return !fits(place, s.batchLen()/oddFrames) }); len(s.places) == 0 {
+		for place := from; place < len(marks); place++ {
+			if fits(place, min(len(s.marks), len(marks)-place)/oddFrames) {
+				s.places = append(s.places, place)
+			}
+		}
+	}
+	if len(s.places) == 0 {
+		return 0
+	}
+	old := min(len(s.marks), len(marks)-s.places[0])
+	for i := range s.places {
+		s.places[i] = min(s.places[i]+len(s.marks), len(marks))
+	}
+	s.places = slices.Compact(s.places)
+	return old
+}
+
+// caughtUp reports whether the run had all of the past, to its end, and nothing more.
+func (s *sieve) caughtUp() bool {
+	return !s.open && len(s.places) > 0 && len(s.past.marks)-s.places[0] < s.batchLen()
+}
