@@ -10,6 +10,10 @@
 
 **Test.** `TestAnOriginThatStallsOftenStillGetsMostSegmentsInTime`.
 
-**Open.** A stall that outlasts a request, which is 5 s, counts as an outage. What was made before it ended is kept, as in num-22, so if the next comes before that is saved, nothing is ever dropped.
-An independent tester of this mend had one sync in twelve take 5.5 s, and every segment from 17 on was skipped. `TestStallsThatOutlastARequestDoNotLeaveViewersDark` is expected to fail.
-To `encode` such a stall looks like a frozen origin, which [O12](../docs/promises.md) owes every segment. A second request could tell the two apart. That has not been tried.
+**Mended: stalls that outlast a request.** Such a stall, of over 5 s, counted as an outage. What was made before it ended was kept, as in num-22, so if the next came before that was saved, nothing was ever dropped.
+An independent tester of the first mend had one sync in twelve take 5.5 s, and every segment from 17 on was skipped.
+
+To `encode` such a stall looks like a frozen origin, which [O12](../docs/promises.md) owes every segment. So when a request fails while a queue is standing, it asks the origin for its format, which needs no disk. If that is answered, there is no outage.
+The same disk now shows 56 of the 86 segments that it saves in 150 s, to the end of the run (real). The tests are `TestStallsThatOutlastARequestDoNotLeaveViewersDark` and `TestAnOriginThatFreezesInItsBacklogIsOwedEverySegment`.
+
+**Cost.** If the origin loses its power in the midst of a backlog, one retry is up to 1 s later. A freeze there of 5 to 6 s passes for a stall. Such a disk still costs viewers many segments, since a queue must stand for two delays before it is dropped.

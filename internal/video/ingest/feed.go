@@ -314,7 +314,7 @@ func (f *Feed) Run(ctx context.Context) error {
 		began := time.Now()
 		ack, err := f.put(ctx, s)
 		status, retry := statusOf(err), Passing(err)
-		pace.note(began, err)
+		pace.note(began, err, func() bool { return f.answers(ctx) })
 		leftover := s.Feed != f.name // no refusal of it says anything of this run's
 		if err != nil && !retry && status != http.StatusGone && !leftover {
 			return err

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"time"
@@ -12,24 +13,38 @@ import (
 // longestQueue is for how many delays a queue may stand before the quick segments in it are no reason to think that it will drain.
 const longestQueue = 2
 
+// probeTimeout is ample for an origin to say what its format is, for which it needs no disk.
+const probeTimeout = time.Second
+
 // pace is how handing over has been going.
 type pace struct {
 	took   [3]time.Duration // the last segments: enough that a stall or two does not decide
 	away   bool             // the origin did not take the last attempt, and it was not for being early
+	behind bool             // a queue was standing after the last that it took
 	back   time.Time        // when it last returned
 	clear  time.Time        // when that was, or when there was last no queue
 	warned time.Time
 }
 
-// note takes the outcome of an attempt that has just ended.
-func (p *pace) note(began time.Time, err error) {
+// note takes the outcome of an attempt that has just ended. A failure begins an outage, unless there was
+// a queue already and the origin still answers: a disk that stalls again and again would never be rid of what it is owed.
+func (p *pace) note(began time.Time, err error, answers func() bool) {
 	if p.away {
 		p.back, p.clear = began, began
 	}
-	if p.away = Passing(err) && statusOf(err) != http.StatusTooManyRequests; !Passing(err) {
+	failed := Passing(err) && statusOf(err) != http.StatusTooManyRequests
+	if p.away = failed && (p.away || !p.behind || !answers()); !Passing(err) {
 		copy(p.took[1:], p.took[:])
 		p.took[0] = time.Since(began)
 	}
+}
+
+// answers reports whether the origin is up, whatever the state of its disk.
+func (f *Feed) answers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := f.client.describe(ctx, "", extras{})
+	return err == nil
 }
 
 // catchUp drops all that wait but the newest, if that would otherwise lose over half its time to spread. None of them may have been tried.
@@ -39,7 +54,7 @@ func (f *Feed) catchUp(p *pace) {
 	each, dropped := slices.Min(p.took[:]), 0
 	f.update(func() {
 		n := len(f.queue)
-		if n < 2 || !known {
+		if p.behind = n > 1; !p.behind || !known {
 			p.clear = time.Now()
 			return
 		}

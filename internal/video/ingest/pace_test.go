@@ -23,6 +23,7 @@ type slowRun struct {
 	stall        time.Duration // of two saves in a row, at a minute
 	third        time.Duration // what every third save takes besides
 	hung         bool          // every fourth save outlasts its request
+	frozen       time.Duration // for which it answers nothing, from a second after its return
 }
 
 const slowSegments, slowDownAt = 180, 10 * time.Second
@@ -43,6 +44,13 @@ func (c slowRun) play(t *testing.T) (left map[int]time.Duration, dark time.Durat
 		client.HTTP.Transport = failing(func(r *http.Request) (*http.Response, error) {
 			if since := time.Since(start) - slowDownAt; since >= 0 && since < c.outage {
 				return nil, io.EOF
+			}
+			if since := time.Since(start) - slowDownAt - c.outage - time.Second; since >= 0 && since < c.frozen {
+				select {
+				case <-r.Context().Done():
+				case <-time.After(requestTimeout):
+				}
+				return nil, os.ErrDeadlineExceeded
 			}
 			gaveUp := false
 			response, err := direct(func(w http.ResponseWriter, r *http.Request) {
@@ -118,9 +126,6 @@ func TestAnOriginThatStallsOftenStillGetsMostSegmentsInTime(t *testing.T) {
 }
 
 func TestStallsThatOutlastARequestDoNotLeaveViewersDark(t *testing.T) {
-	if known.Bug(t, "num-23", `none of the last minute`) {
-		return
-	}
 	left, _ := slowRun{each: 10 * time.Millisecond, hung: true}.play(t)
 	for i := slowSegments - 60; i < slowSegments; i++ {
 		if left[i] > time.Second {
@@ -140,6 +145,15 @@ func TestAfterAnOutageOnlyItsOwnSegmentsComeBeforeLiveOnes(t *testing.T) {
 			if _, ok := left[i]; !ok {
 				t.Errorf("at %v each, segment %d was made before the origin's return, and got no number", each, i)
 			}
+		}
+	}
+}
+
+func TestAnOriginThatFreezesInItsBacklogIsOwedEverySegment(t *testing.T) {
+	left, _ := slowRun{each: 400 * time.Millisecond, outage: 30 * time.Second, frozen: 20 * time.Second}.play(t)
+	for i := range 61 {
+		if _, ok := left[i]; !ok {
+			t.Errorf("segment %d was made before the origin's return, and got no number", i)
 		}
 	}
 }
