@@ -13,9 +13,14 @@
 At ec75f00, 205 of 2,000 fresh seeds fail (from 6,500,001), and 180 of those miss the base with upload to spare. At 283d2bc it was 56 of 400, and 52. Only those 52 have been sorted, by taking away one thing at a time:
 about three in five needed an outage of the origin ([base-10](base-10.md)), and most of the rest a thin base with a narrow download ([base-2](base-2.md)) or slow uplinks ([base-8](base-8.md)).
 
-Four of the 2,000 have a violation, each a segment that is announced 1.0 to 1.3 s late by an origin that crashes again within a second of a start, or before it. Likewise in 6200032 an origin that crashes twice in 4 s announces three segments
-some 1.6 s late: `TestSimulatedOriginThatCrashesTwiceHoldsNoSegmentBack` is expected to fail.
+## An origin that crashes twice
 
-That origin listens for 0.8 s after each start, in case another has signed meanwhile. Its first life lasts 0.79 s, and the score adds the two. Any wait at all fails so, given enough
-short lives. Counting the first wait towards the second would pass, but the first says nothing of who signed in the second outage, so that would risk a number being used twice.
-It is left as it is. All three segments were past due before the second start.
+Four of the 2,000 had a violation, each a segment that was announced 1.0 to 1.3 s late by an origin that crashed again within a second of a start, or before it. Likewise 6200032, by 1.6 s.
+That origin listened for 0.8 s after each start, in case its disk was an image and another encoder had had a turn since. The score adds the waits.
+
+**Mended.** After an outage of under about 4 s [there has been no time for such a turn](one-rule-for-signing.md), unless a standby was waiting. A lost disk already relied on that, and a whole one waited all the same. Now it signs at once.
+The tests are `TestSimulatedOriginThatCrashesTwiceHoldsNoSegmentBack` and `TestARestartWaitsOnlyUntilItKnows`, whose case of a wait now has an outage that is just too long for this.
+
+**Open, and no rule can mend it without risking a reuse.** After a longer outage, only a witness can tell an image from a crash. Give such an origin many lives, each shorter than the round trips that a viewer needs to reach it.
+To hold a segment for under a second in all, it must sign in one of them, having heard nobody. If the disk was an image, that uses a number twice, where one whole wait would have heard of it. A reuse is worse than a wait, so each start waits anew.
+`TestWaitsThatCrashesCutShortHoldASegmentForUnderASecond` is expected to fail.

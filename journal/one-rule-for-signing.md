@@ -26,7 +26,7 @@ The witnesses get 5 s. The wait is shorter only for an encoder that has not rest
 | and also | the wait |
 | --- | --- |
 | There was no time for another's turn | None |
-| Its feed is unbroken, the disk is whole, and no standby is still to call | Until a lone tracker agrees, or a viewer if there is no such tracker, and 0.8 s at most. None if there has never been an audience. |
+| Its feed is unbroken, the disk is whole, and no standby is still to call | Until a lone tracker agrees, or a viewer if there is no such tracker, and 0.8 s at most. None if there has never been an audience, or for the second reason above. |
 
 ## Why it is safe
 

@@ -84,5 +84,6 @@ func TestSimulatedQualityReturnsAfterFaults(t *testing.T) {
 }
 
 func TestSimulatedOriginThatCrashesTwiceHoldsNoSegmentBack(t *testing.T) {
-	stillFails(t, "K15", score.LateAnnouncement, 2, 6200032, 6501954)
+	t.Parallel()
+	replay(t, 2, breaksNoPromise, 6200032, 6501954)
 }

@@ -128,10 +128,13 @@ func TestARestartWaitsOnlyUntilItKnows(t *testing.T) {
 	for name, c := range map[string]struct {
 		down, wait         mesh.Time
 		newEncoder, viewer bool
+		standby            bool
 	}{
 		"too short for another encoder's turn": {down: second},
 		"a viewer agrees":                      {down: 30 * second, viewer: true},
-		"no viewer returns":                    {down: 2 * second, wait: lastCall},
+		"too short for any but a standby's":    {down: 4 * second},
+		"no viewer returns":                    {down: 4*second + 1, wait: lastCall},
+		"a standby may have had a turn":        {down: 2 * second, standby: true, wait: lastCall},
 		"a new encoder":                        {newEncoder: true, wait: listenFor},
 		"a new encoder, and a viewer":          {newEncoder: true, viewer: true, wait: listenFor},
 	} {
@@ -143,6 +146,7 @@ func TestARestartWaitsOnlyUntilItKnows(t *testing.T) {
 				s.acked = Receipt{}
 			}
 			s.restart()
+			s.contested = c.standby
 			opened := s.now
 			if c.viewer {
 				s.origin.Witness(s.now, s.signed[10])
@@ -155,6 +159,23 @@ func TestARestartWaitsOnlyUntilItKnows(t *testing.T) {
 			s.feed(11, 12)
 		})
 	}
+}
+
+// No viewer can come back in so short a life, so its wait says nothing of whether the disk is an image.
+func TestWaitsThatCrashesCutShortHoldASegmentForUnderASecond(t *testing.T) {
+	if known.Bug(t, "K15", `waiting for viewers`) {
+		return
+	}
+	s := newStudio(t)
+	s.origin.Watched()
+	s.feed(1, 10)
+	for range 2 {
+		s.now += 10 * second
+		s.restart()
+		s.refuses(11, ErrListening)
+		s.now += second / 2
+	}
+	s.feed(11, 12)
 }
 
 // Whoever agrees may be replaying, so the rest of the audience has all its time to say otherwise.
