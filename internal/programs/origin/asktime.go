@@ -38,10 +38,10 @@ func rebooted(dir *store.Dir) bool {
 //
 // Their word is not signed, so it is taken only where a lie can do no more than hide an outage: never
 // forward, never to before the last segment, never on a disk that may have to reckon its numbers by the clock,
-// and never where there are tickets, which expire by it.
+// and where there are tickets, which expire by it, never to before the time at the site that gives them out.
 func (s *Server) trackersStep(p *publish.Publisher) time.Duration {
 	last := p.Last()
-	if !p.Whole() || last.Seq == 0 || s.cfg.TicketIssuer != "" {
+	if !p.Whole() || last.Seq == 0 {
 		return 0
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, askTimeFor)
@@ -68,7 +68,31 @@ func (s *Server) trackersStep(p *publish.Publisher) time.Duration {
 	if step == unknown || step > -clockNoise {
 		return 0
 	}
+	if s.cfg.TicketIssuer != "" {
+		step = max(step, s.sitesStep())
+	}
 	return step
+}
+
+// sitesStep returns how far the clock can go back and bring back no ticket, to within the second in which their times are given.
+func (s *Server) sitesStep() time.Duration {
+	ctx, cancel := context.WithTimeout(s.ctx, askTimeFor)
+	defer cancel()
+	// No cache answers this, and it asks for nothing.
+	r, err := http.NewRequestWithContext(ctx, http.MethodOptions, s.cfg.TicketURL, nil)
+	if err != nil {
+		return 0
+	}
+	resp, err := http.DefaultClient.Do(r)
+	if err != nil {
+		return 0
+	}
+	resp.Body.Close()
+	date, err := http.ParseTime(resp.Header.Get("Date"))
+	if err != nil {
+		return 0
+	}
+	return min(mesh.Time(date.UnixNano())-node.Now(), 0)
 }
 
 // askTime returns the latest that the broadcast's clock could show as a tracker answered, or 0.

@@ -115,6 +115,7 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 		lies  []time.Duration
 		tag   string
 		paid  bool
+		site  time.Duration // if there is one for tickets, how long the outage has been by its clock
 		more  time.Duration // than the step
 		lost  string        // a file of the broadcast's
 		moved time.Duration
@@ -127,6 +128,8 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 		"two that differ":                          {lies: []time.Duration{0, 10 * time.Second}, moved: 10 * time.Second},
 		"one of another broadcast":                 {lies: []time.Duration{0}, tag: "1234", moved: step},
 		"one that could bring back old tickets":    {lies: []time.Duration{0}, paid: true, moved: step},
+		"one that the ticket site bears out":       {lies: []time.Duration{0}, paid: true, site: 1},
+		"one that the ticket site does not":        {lies: []time.Duration{0}, paid: true, site: 20 * time.Second, moved: 20 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg := clockConfig(t)
@@ -142,10 +145,18 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 			if c.paid {
 				cfg.TicketIssuer = base64.RawURLEncoding.EncodeToString(must(CreateKey(filepath.Join(t.TempDir(), "issuer"))).Public().(ed25519.PublicKey))
 			}
+			if c.site > 0 {
+				site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+					w.Header().Set("Date", time.Unix(0, int64(node.Now()-node.Booted()+booted+c.site)).UTC().Format(http.TimeFormat))
+				}))
+				t.Cleanup(site.Close)
+				cfg.TicketURL = site.URL + "/ticket"
+			}
 			node.MoveClock(step + c.more)
 			reboot(t, cfg)
 			start(t, cfg, false)
-			if moved := node.Booted() - booted; moved < c.moved || moved > c.moved+askTimeFor {
+			rounded := min(c.site, time.Second+askTimeFor) // a site gives whole seconds
+			if moved := node.Booted() - booted; moved < c.moved-rounded || moved > c.moved+askTimeFor {
 				t.Fatalf("the broadcast has moved by %v, not %v", moved, c.moved)
 			}
 		})
@@ -168,7 +179,7 @@ func TestARebootOntoAFastClockKeepsTheBroadcastsTime(t *testing.T) {
 	}
 }
 
-// The origin sees the same after a longer outage with a false tracker, where to believe it would bring back old tickets.
+// The link names no ticket site. The origin sees the same after a longer outage with a false tracker, where to believe it would bring back old tickets.
 func TestALoneTrackerGivesTheTimeDespiteTickets(t *testing.T) {
 	if known.Bug(t, "num-11", `the broadcast has moved by 3s`) {
 		return
