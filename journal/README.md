@@ -127,7 +127,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-20](num-20.md) | A number was saved and never announced. |
 | [num-21](num-21.md) | A broadcast begun by accident cost the encoder its receipt. |
 | [num-22](num-22.md) | Overdue segments queued ahead of live ones, and the origin said `on_air` (partly open). |
-| [num-23](num-23.md) | A disk that stalled often, but not at every save, left viewers dark for good (partly open). |
+| [num-23](num-23.md) | A disk that stalled often, but not at every save, left viewers dark for good. |
 | [num-24](num-24.md) | A save that failed half way used a number after a restart. A save now waits for two syncs in a row, not four. |
 | [num-25](num-25.md) | A backup of hard links that was made read-only passed for the original. |
 | [num-26](num-26.md) | A save that failed in its second step used a number after a restart (partly open). |
@@ -201,7 +201,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-14](time-14.md) | A viewer with no parent flickered to `no_signal` while the origin was dead. |
 | [time-15](time-15.md) | A firewall's reset hid deadlines. **Open:** a frozen origin is not off air, since it cannot be told from one that is cut off. |
 | [time-16](time-16.md) | Viewers reported missed deadlines while they said `off_air`. |
-| [time-17](time-17.md) | Behind a proxy, a tracker still takes a reset for the origin's end (open). |
+| [time-17](time-17.md) | Behind a proxy, a tracker still took a reset for the origin's end. |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |

@@ -21,4 +21,7 @@ Saying `off_air` and reporting deadlines too was tried, and undone: see [time-16
 a viewer that is `off_air` may not do, and V3 and B5 want `queued`. Viewers say `no_signal`, which is true in both. `TestAnOriginThatIsFrozenOrHasLostItsPowerIsOffAir` is expected to fail.
 
 An origin that dies, and starts again where the tracker cannot hear it, still seems dead. Nothing reaches the tracker that differs from an origin that stays dead, where V5 wants `off_air`.
-`TestATrackerDoesNotVouchForAPauseOfAnOriginThatRestartedBehindACut` is expected to fail. A proxy in front of the tracker makes a reset look the same: see [time-17](time-17.md).
+`TestATrackerDoesNotVouchForAPauseOfAnOriginThatRestartedBehindACut` is expected to fail.
+
+A proxy in front of the tracker closes its side just the same whether the origin was killed or a firewall sent a reset, and a call to the origin is refused in both. Taking that for the end was [time-17](time-17.md), so now it is taken for nothing.
+`TestATrackerBehindAProxyVouchesForAPauseOnceTheOriginIsKilled` is expected to fail. Only something that outlives the origin on its machine could tell the tracker, and it is one process.

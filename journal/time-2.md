@@ -40,5 +40,9 @@ That has a cost until a tracker answers. After a real step of over a second, a s
 underestimated by what is left of the difference. And an encoder that has lagged for minutes, and catches up just as the name changes, still looks like a step: pictures are as much early.
 If that is over 1.9 s, a skip can be early too, since it must come before the next picture. `TestNoPictureIsEarlyWhenAnEncoderCatchesUpJustAsTheClockIsRenamed` is expected to fail.
 
-**Open.** If the encoder is frozen too, nothing on the machine shows it until the time service acts. Viewers are early by as much: until then or their next Hello, or from about 2 s until
-a manifest seems overdue. `TestNoPictureIsEarlyAfterAFreezeThatTheOriginCannotSee` is expected to fail. To a viewer it looks like a late encoder, as in time-11. The lone trackers' pongs could show it, which was not tried.
+**Mended: frozen, encoder and all.** Nothing on the machine shows that until its time service acts, but a lone tracker's pongs do. Each bounds how far that clock is ahead of the origin's, and the origin takes another name
+when it is 100 ms further ahead than it can have been. No delay can feign that. The tests are `TestALoneTrackersClockShowsTheOriginThatItWasFrozen` and `TestOnlyTimeThatTheOriginLosesMakesATrackersClockLeap`.
+The cost is that a false tracker can draw a Hello from everyone once a minute, and a freeze of under 100 ms and a round trip goes unseen.
+
+**Open.** With no lone tracker elsewhere, the origin has no other clock that it can trust. Viewers are early by as much: until the time service acts or their next Hello, or from about 2 s until
+a manifest seems overdue. `TestNoPictureIsEarlyAfterAFreezeThatTheOriginCannotSee` is expected to fail. To a viewer it looks like a late encoder, and going by that was tried: see [time-11](time-11.md).

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +29,7 @@ type socket struct {
 	queue    chan []byte
 	buffered atomic.Int64
 	hangup   func() // comes before the usual closing
+	from     string // the dialler's address, as this end sees it
 }
 
 func newSocket() *socket {
@@ -39,7 +42,8 @@ func newSocket() *socket {
 func (s *Stack) Socket(url string, ev transport.Events) transport.Pipe {
 	sock := newSocket()
 	s.pipes.Go(func() {
-		if ws, _, err := websocket.Dial(sock.ctx, url, &websocket.DialOptions{HTTPClient: s.client}); err == nil {
+		ctx := httptrace.WithClientTrace(sock.ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { sock.from = c.Conn.LocalAddr().String() }})
+		if ws, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: s.client}); err == nil {
 			ws.SetReadLimit(transport.MaxMessage) // a relay sends blocks
 			sock.run(ws, ev)
 		}
@@ -75,7 +79,7 @@ func Handler(sb *transport.SignalServer) http.Handler {
 		}
 		ws.SetReadLimit(transport.MaxSocketMessage)
 		sock := newSocket()
-		sock.hangup = func() { httpd.Hangup(r) }
+		sock.hangup, sock.from = func() { httpd.Hangup(r) }, r.RemoteAddr
 		ev := sb.Accept(served{sock, r}, httpd.Client(r))
 		deliver := ev.Message
 		ev.Message = func(lane transport.Lane, msg []byte) {
@@ -130,6 +134,12 @@ func (s *socket) Send(_ transport.Lane, msg []byte) {
 func (s *socket) Buffered(transport.Lane) int { return int(s.buffered.Load()) }
 
 func (s *socket) Close() { s.cancel() }
+
+// Port implements [transport.Ported].
+func (s *socket) Port() uint16 {
+	from, _ := netip.ParseAddrPort(s.from)
+	return from.Port()
+}
 
 // served implements [transport.Outlet].
 type served struct {

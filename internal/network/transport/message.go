@@ -30,6 +30,7 @@ const (
 	msgPong
 	msgTicket  // this replaces the one in my proof
 	msgRefused // from a tracker: your ticket will not do
+	msgPort    // from the origin to a tracker: my end of this socket
 )
 
 // What a pipe may have queued on each lane before more is dropped. Bulk is the

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -20,4 +21,42 @@ func TestTrackersAreToldOfEachSegmentAtOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyTimeThatTheOriginLosesMakesATrackersClockLeap(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		there, back, lost, drift time.Duration // the first three at the hundredth ping
+		want                     int
+	}{
+		"the origin is frozen":   {lost: 200 * ms, want: 1},
+		"the tracker is frozen":  {lost: -2000 * ms},
+		"a ping is held up":      {there: 3500 * ms},
+		"a pong is held up":      {back: 3500 * ms},
+		"the tracker's is quick": {drift: ms / 2},
+	} {
+		var p pace
+		var read, heard, ahead time.Duration
+		var pongs [][2]time.Duration // when each comes, and what it says
+		leaps := 0
+		for i := range 1000 {
+			now := time.Hour + time.Duration(i)*time.Second
+			for ; len(pongs) > 0 && pongs[0][0] <= now; pongs = pongs[1:] {
+				if p.leapt(pongs[0][0], pongs[0][1]) {
+					leaps++
+				}
+			}
+			there, back := 20*ms, 20*ms
+			if ahead += c.drift; i == 100 {
+				there, back, ahead = there+c.there, back+c.back, ahead+c.lost
+			}
+			p.pinged(now)
+			read = max(read, now+there)
+			heard = max(heard, read+back)
+			pongs = append(pongs, [2]time.Duration{heard, read + ahead})
+		}
+		if leaps != c.want {
+			t.Errorf("%s: %d leaps, want %d", name, leaps, c.want)
+		}
+	}
 }

@@ -52,6 +52,12 @@ type Located interface {
 	RemoteIP() netip.Addr
 }
 
+// Ported is a socket that can tell which port it was dialled from. Its two ends differ if there is a proxy between them.
+type Ported interface {
+	// Port is good once the socket is open.
+	Port() uint16
+}
+
 // Events is what a pipe reports. They take the loop themselves, so they must be
 // called off it, and are harmless after Close.
 type Events struct {
@@ -62,7 +68,7 @@ type Events struct {
 	Opened func()
 	// Message hands over a message for good.
 	Message func(lane Lane, msg []byte)
-	// Ended, if set, comes before Closed when the far end closed a socket. A reset may be anybody's, and does not count.
+	// Ended, if set, comes before Closed when the far end closed a socket, though that may be a proxy. A reset may be anybody's, and does not count.
 	Ended  func()
 	Closed func()
 }

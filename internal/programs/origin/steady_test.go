@@ -1,11 +1,16 @@
 package origin
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+
+	"layermesh/internal/core/wire"
 	"layermesh/internal/network/node"
 	"layermesh/internal/video/ingest"
 )
@@ -77,5 +82,37 @@ func TestAnOriginThatWasFrozenGivesItsClockAnotherName(t *testing.T) {
 				t.Error("a restart has lost the new name")
 			}
 		})
+	}
+}
+
+// Its encoder was frozen with it, and no time service has acted.
+func TestALoneTrackersClockShowsTheOriginThatItWasFrozen(t *testing.T) {
+	const challenge, ping, pong = 0x82, 0x89, 0x8a
+	tracker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ws, err := websocket.Accept(w, r, nil)
+		if err != nil {
+			return
+		}
+		defer ws.CloseNow()
+		ws.Write(t.Context(), websocket.MessageBinary, append([]byte{challenge, wire.Version}, make([]byte, 16)...))
+		for ahead := time.Duration(0); err == nil; {
+			var msg []byte
+			if _, msg, err = ws.Read(t.Context()); err == nil && msg[0] == ping {
+				ws.Write(t.Context(), websocket.MessageBinary, binary.BigEndian.AppendUint64([]byte{pong}, uint64(node.Now()+ahead)))
+				ahead += time.Minute // more than any machine holds a ping up
+			}
+		}
+	}))
+	t.Cleanup(tracker.Close)
+	cfg := clockConfig(t)
+	cfg.Trackers = []string{tracker.URL}
+	s := start(t, cfg, true)
+	for deadline, renamed := time.Now().Add(30*time.Second), false; !renamed; time.Sleep(listenEvery) {
+		if time.Now().After(deadline) {
+			t.Fatal("it has kept the name")
+		}
+		s.announcer.writing.Lock()
+		renamed = s.announcer.steady.renamed != 0
+		s.announcer.writing.Unlock()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
@@ -32,9 +33,15 @@ func (a *asker) Receive(_ mesh.Time, _ mesh.Addr, f mesh.Frame) {
 	}
 }
 
+// cable is the path from an origin to a replica.
+type cable struct {
+	toOrigin, toReplica *net.TCPConn
+	stop                func() // the origin, in good order
+}
+
 // vouchesAfter reports whether a replica says that its word is fresh, once a fault on the path has ended the origin's socket.
-func vouchesAfter(t *testing.T, fault func(toOrigin, toReplica *net.TCPConn)) bool {
-	t.Parallel()
+// Unless the path is a proxy, the replica sees the origin's own address.
+func vouchesAfter(t *testing.T, proxy bool, fault func(cable)) bool {
 	check := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -45,7 +52,11 @@ func vouchesAfter(t *testing.T, fault func(toOrigin, toReplica *net.TCPConn)) bo
 	public, key, _ := ed25519.GenerateKey(nil)
 	link := streamlink.Link{Stream: stream.Identity{Key: public, Name: "final"}, Trackers: []string{"http://" + path.Addr().String()}}
 	r, closed := New(link, 60*mesh.Mbps, slog.New(slog.DiscardHandler)), make(chan struct{})
+	dialler := make(chan string, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		if !proxy {
+			req.RemoteAddr = <-dialler
+		}
 		r.ServeHTTP(w, req)
 		close(closed)
 	}))
@@ -62,11 +73,13 @@ func vouchesAfter(t *testing.T, fault func(toOrigin, toReplica *net.TCPConn)) bo
 		origin = transport.NewSite(loop, link).Endpoint(stack, transport.Vouched(key, mesh.Origin))
 		origin.Serve(&slowPath{})
 	})
-	defer loop.Do(func(mesh.Time) { origin.Close() })
+	stop := func() { loop.Do(func(mesh.Time) { origin.Close() }) }
+	defer stop()
 	toOrigin, err := path.Accept()
 	check(err)
 	defer toOrigin.Close()
 	path.Close()
+	dialler <- toOrigin.RemoteAddr().String()
 	toReplica, err := net.Dial("tcp", server.Listener.Addr().String())
 	check(err)
 	defer toReplica.Close()
@@ -81,7 +94,7 @@ func vouchesAfter(t *testing.T, fault func(toOrigin, toReplica *net.TCPConn)) bo
 	}
 
 	time.Sleep(200 * time.Millisecond) // for the pong
-	fault(toOrigin.(*net.TCPConn), toReplica.(*net.TCPConn))
+	fault(cable{toOrigin.(*net.TCPConn), toReplica.(*net.TCPConn), stop})
 	<-closed
 	loop.Do(func(mesh.Time) {
 		viewer := transport.NewSite(loop, link).Endpoint(a, transport.Anonymous())
@@ -92,16 +105,39 @@ func vouchesAfter(t *testing.T, fault func(toOrigin, toReplica *net.TCPConn)) bo
 }
 
 func TestATrackerVouchesForAPauseOnceTheOriginHasHungUp(t *testing.T) {
-	if !vouchesAfter(t, func(_, toReplica *net.TCPConn) { toReplica.CloseWrite() }) {
+	if t.Parallel(); !vouchesAfter(t, false, func(c cable) { c.toReplica.CloseWrite() }) {
 		t.Error("its viewers would not be told that it is off air")
 	}
 }
 
 func TestAFirewallsResetDoesNotPassForTheEndOfTheOrigin(t *testing.T) {
-	if vouchesAfter(t, func(_, toReplica *net.TCPConn) {
-		toReplica.SetLinger(0)
-		toReplica.Close()
+	if t.Parallel(); vouchesAfter(t, false, func(c cable) {
+		c.toReplica.SetLinger(0)
+		c.toReplica.Close()
 	}) {
 		t.Error("it says that its news is fresh")
+	}
+}
+
+// The proxy's own socket is reset, and it closes that to the tracker in the usual way.
+func TestATrackerBehindAProxyDoesNotTakeAResetForTheEndOfTheOrigin(t *testing.T) {
+	if t.Parallel(); vouchesAfter(t, true, func(c cable) { c.toReplica.CloseWrite() }) {
+		t.Error("it says that its news is fresh")
+	}
+}
+
+func TestATrackerBehindAProxyVouchesForAPauseOnceTheOriginHasSaidGoodbye(t *testing.T) {
+	if t.Parallel(); !vouchesAfter(t, true, func(c cable) { c.stop() }) {
+		t.Error("its viewers would not be told that it is off air")
+	}
+}
+
+// The proxy does just what it does after a reset.
+func TestATrackerBehindAProxyVouchesForAPauseOnceTheOriginIsKilled(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "time-15", `would not be told`) {
+		return
+	}
+	if !vouchesAfter(t, true, func(c cable) { c.toReplica.CloseWrite() }) {
+		t.Error("its viewers would not be told that it is off air")
 	}
 }

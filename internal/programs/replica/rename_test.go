@@ -54,13 +54,3 @@ func TestATrackerDoesNotVouchForAPauseOfAnOriginThatRestartedBehindACut(t *testi
 		t.Error("it says that its news is fresh")
 	}
 }
-
-// The proxy's own socket is reset, and it closes that to the tracker in the usual way.
-func TestATrackerBehindAProxyDoesNotTakeAResetForTheEndOfTheOrigin(t *testing.T) {
-	if known.Bug(t, "time-17", `its news is fresh`) {
-		return
-	}
-	if unheard(t, 900*time.Millisecond, 20*time.Second) == 0 {
-		t.Error("it says that its news is fresh")
-	}
-}
