@@ -132,6 +132,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-25](num-25.md) | A backup of hard links that was made read-only passed for the original. |
 | [num-26](num-26.md) | A save that failed in its second step used a number after a restart (partly open). |
 | [num-27](num-27.md) | A read-only backup of hard links, made after a crash, stopped every save. |
+| [num-40](num-40.md) | A standby took the broadcast from an encoder that had never fallen silent. |
+| [num-41](num-41.md) | An encoder that came back replayed what its standby had shown. |
 | [ops-11](ops-11.md) | An upgrade between two builds of 0.2 left a gap. |
 | [feed-5](feed-5.md) | Segments of another length were accepted. |
 | [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |
@@ -146,6 +148,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [file-3](file-3.md) | `--out` deleted files that no run wrote. |
 | [ops-13](ops-13.md) | `--out` replaced a record's scenario that had been edited. |
 | [ops-14](ops-14.md) | A dashboard with the token in its address said that the origin was not answering. |
+| [ops-40](ops-40.md) | The first of two lone trackers started as the second. |
 | [file-4](file-4.md) | `player DIR` overwrote a site's front page. |
 | [feed-1](feed-1.md) | One lost packet put the sound behind for good. |
 | [feed-2](feed-2.md) | Sound that changed its format, or paused, was lost. |

@@ -20,4 +20,4 @@ See `TestAServerThatIsNotToldItsAddressDoesNotAnswerToAnothers` and `TestAServer
 **Later.** The origin's own tracker was to be left out of that choice, but was looked for by the page's address, which a link that has been read does not hold. So the package's only lone tracker refused to start,
 as `make test-deb` showed. The first in the link is left out now (`TestTheOnlyLoneTrackerNeedsNoAddress`).
 That is so only if the flags show no address: an origin may have no tracker, and the first lone one then took the second's (`TestAMeshCarriesOnWithoutItsTrackers`).
-Of two lone trackers with none in the origin, the first must still be told its address, or it takes the second's and the origin cannot reach it.
+Of two lone trackers with none in the origin, the first still took the second's: see [ops-40](ops-40.md).

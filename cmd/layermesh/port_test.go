@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
+
+	"layermesh/internal/programs/origin"
 )
 
 func TestAServerAnswersOnlyToItsOwnAddressInTheLink(t *testing.T) {
@@ -47,5 +50,22 @@ func TestTheOnlyLoneTrackerNeedsNoAddress(t *testing.T) {
 		if err := tracker.Run(ctx); err != nil {
 			t.Errorf("with the page at %s: %v", page, err)
 		}
+	}
+}
+
+func TestOneOfTwoLoneTrackersDoesNotTakeTheOtherForItself(t *testing.T) {
+	cfg := origin.DefaultConfig()
+	cfg.Data, cfg.Listen, cfg.Admin = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0"
+	cfg.OwnTracker, cfg.Trackers = false, []string{"http://localhost:1", "http://localhost:2"}
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	s, err := origin.Start(ctx, cfg, origin.Options{New: true, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Wait()
+	tracker := trackerCmd{Link: s.Link().String(), UploadMbps: 60, Port: portFlags{Listen: "127.0.0.1:0"}}
+	if err := tracker.Run(ctx); err == nil || !strings.Contains(err.Error(), "--address") {
+		t.Errorf("it was not told its address, and got %v", err)
 	}
 }

@@ -27,7 +27,7 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	own, err := c.Port.own(link.Trackers, trackerPort)
-	if err != nil && len(link.Trackers) > 1 { // the origin lists its own first, if it has one
+	if err != nil && len(link.Trackers) > 1 && !link.Lone { // the first is the origin's own
 		own, err = c.Port.own(link.Trackers[1:], trackerPort)
 	}
 	if err != nil {

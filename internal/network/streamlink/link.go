@@ -38,6 +38,8 @@ type Link struct {
 	// Trackers holds each tracker's http or https address. The i'th is
 	// mesh.Tracker(i).
 	Trackers []string
+	// Lone says that the origin has no tracker of its own. If it has, that is the first.
+	Lone bool
 	// Page is the address of the player page. If empty, it is the first tracker.
 	Page string
 	// ICE lists the STUN and TURN servers that viewers may use.
@@ -73,7 +75,7 @@ func parse(s string) (l Link, err error) {
 		return l, errors.New("the part after # is garbled")
 	}
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		if !slices.Contains([]string{"key", "name", "tracker", "ice", "relay", "cdn", "issuer", "tickets", "hls"}, name) {
+		if !slices.Contains([]string{"key", "name", "tracker", "lone", "ice", "relay", "cdn", "issuer", "tickets", "hls"}, name) {
 			return l, fmt.Errorf("it has an unknown field %q", name)
 		}
 	}
@@ -99,7 +101,7 @@ func parse(s string) (l Link, err error) {
 	if l.Trackers, err = parseAll(fields["tracker"], ParseAddress); err != nil {
 		return l, err
 	}
-	if len(l.Trackers) == 0 {
+	if l.Lone = fields.Has("lone"); len(l.Trackers) == 0 {
 		l.Trackers = []string{l.Page}
 	}
 	if l.Relays, err = parseAll(fields["relay"], ParseAddress); err != nil {
@@ -189,6 +191,9 @@ func (l Link) String() string {
 		for _, t := range l.Trackers {
 			s += "&tracker=" + escape(t)
 		}
+	}
+	if l.Lone {
+		s += "&lone=all"
 	}
 	for _, server := range l.ICE {
 		s += "&ice=" + escape(server.String())

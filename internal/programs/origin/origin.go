@@ -157,7 +157,7 @@ func (s *Server) makeLink(own string) error {
 	}
 	s.link = streamlink.Link{Stream: s.broadcast.Identity(), Page: addresses[0], Trackers: addresses[1:], ICE: s.cfg.ICE}
 	if !s.cfg.OwnTracker {
-		s.link.Trackers = addresses[2:]
+		s.link.Trackers, s.link.Lone = addresses[2:], len(s.cfg.Trackers) > 1 // an only one has no choice to make
 	}
 	s.link.Relays, s.link.CDN = s.cfg.Relays, s.cfg.CDN
 	if _, err := streamlink.Parse(s.link.String()); err != nil {

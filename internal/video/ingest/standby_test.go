@@ -1,12 +1,14 @@
 package ingest
 
 import (
+	"cmp"
 	"io"
 	"net/http"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/node"
 	"layermesh/internal/video/publish"
 )
 
@@ -29,12 +31,15 @@ func TestStandbysHeldUpRequestDoesNotMoveTheTimetable(t *testing.T) {
 		feed.Close()
 	}
 	for _, feed := range feeds {
+		if len(due) > 0 { // it is the next moment, and not one that has been shown
+			feed.queue[0].Ready = time.Now().Add(time.Duration(due[0])*time.Millisecond - f.Delay + f.Segment - node.Now())
+		}
 		if err := feed.Run(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if step := due[1] - due[0]; step > f.Segment.Milliseconds()+1 {
-		t.Fatalf("two segments that were ready together are due %d ms apart", step)
+		t.Fatalf("two segments that were ready one after the other are due %d ms apart", step)
 	}
 }
 
@@ -62,7 +67,7 @@ func TestAStandbyShowsWhetherItCanHaveHadATurn(t *testing.T) {
 			main, standby := NewFeed(client, quiet), NewFeed(client, quiet)
 			put := func(f *Feed, index int) (Ack, error) {
 				f.kept = nil
-				return f.put(t.Context(), Segment{f.name, index, time.Now().Add(-10 * time.Minute), [][]byte{nil}})
+				return f.put(t.Context(), Segment{f.name, index, time.Now().Add(time.Duration(index-10) * time.Minute), [][]byte{nil}})
 			}
 			for i := range 3 {
 				put(main, i)
@@ -106,6 +111,88 @@ func TestARepeatDoesNotHideAStandby(t *testing.T) {
 		ack, _ = clientOf(h.ServeHTTP).Put(t.Context(), Segment{"main", i + 1, time.Now(), [][]byte{nil}}, ack.Receipt)
 		if shown.Contested != doubted {
 			t.Fatalf("with receipt %d, contested is %v", i+1, shown.Contested)
+		}
+	}
+}
+
+// pair is a main encoder and a standby, of whose segments the origin has signed the main one's first three.
+type pair struct {
+	h             *Handler
+	main, standby *Feed
+}
+
+// long makes the test's own running time count for nothing.
+var long = stream.Format{Segment: time.Minute, Delay: 8 * time.Minute, Ladder: []int{1}}
+
+// put hands over a feed's next segment, which was ready so many segments ago.
+func (pair) put(t *testing.T, f *Feed, age int) int {
+	f.kept, f.next = nil, f.next+1
+	_, err := f.put(t.Context(), Segment{f.name, f.next, time.Now().Add(-time.Duration(age) * long.Segment), [][]byte{nil}})
+	return cmp.Or(statusOf(err), http.StatusOK)
+}
+
+// newPair returns one whose segments were ready from so many ago.
+func newPair(t *testing.T, age int) pair {
+	h := origin(t, "final", long, true)
+	p := pair{h, NewFeed(clientOf(h.ServeHTTP), quiet), NewFeed(clientOf(h.ServeHTTP), quiet)}
+	for i := range 3 {
+		p.put(t, p.main, age-i)
+		p.put(t, p.standby, age-i)
+	}
+	return p
+}
+
+// silence has the origin hear nothing for a while, from the main encoder and these others.
+func (p pair) silence(d time.Duration, others ...*Feed) {
+	p.h.heard -= d
+	for _, f := range append(others, p.main) {
+		c := p.h.calls[digest(f.name)]
+		c.last -= d
+		p.h.calls[digest(f.name)] = c
+	}
+}
+
+func TestAFreezeOfTheOriginIsNotTheMainEncodersSilence(t *testing.T) {
+	for name, thaw := range map[string]func(pair){
+		"the standby is heard first": func(p pair) { p.silence(10*long.Segment, p.standby) },
+		"the main one's request was held up": func(p pair) {
+			p.silence(10 * long.Segment)
+			p.put(t, p.main, 0)
+		},
+	} {
+		p := newPair(t, 12)
+		thaw(p)
+		for range 2 {
+			if got := p.put(t, p.standby, 0); got != http.StatusServiceUnavailable {
+				t.Errorf("if %s, it gets %d", name, got)
+			}
+			time.Sleep(2 * staleFor)
+		}
+		p.h.woke -= publish.Floor(long) // the main one is silent after all
+		p.put(t, p.standby, 0)
+		time.Sleep(2 * staleFor)
+		if got := p.put(t, p.standby, 0); got != http.StatusOK {
+			t.Errorf("if %s, and no more of it, the standby gets %d", name, got)
+		}
+	}
+}
+
+func TestAnEncoderThatWasGoneLongBeforeTheOtherTakesOverAtOnce(t *testing.T) {
+	p := newPair(t, 12)
+	p.silence(10*long.Segment, p.standby)
+	p.h.heard += 8 * long.Segment
+	if got := p.put(t, p.standby, 0); got != http.StatusOK {
+		t.Errorf("it gets %d", got)
+	}
+}
+
+// The standby was cut off too, and kept all that it made.
+func TestAnEncoderThatTakesOverRepeatsNoMomentThatWasShown(t *testing.T) {
+	p := newPair(t, 5)
+	p.silence(publish.Floor(long))
+	for i, want := range []int{http.StatusGone, http.StatusGone, http.StatusGone, http.StatusOK} {
+		if got := p.put(t, p.standby, 5-i); got != want {
+			t.Errorf("its segment %d gets %d, want %d", i, got, want)
 		}
 	}
 }

@@ -76,6 +76,7 @@ type Handover struct {
 	Resumed   bool          // Acked is from the encoder's disk, which may be as old as the origin's
 	Unheard   bool          // a standby was waiting when Acked was given, and has not called on this origin
 	Contested bool          // or it has, but not shown that it was still waiting: its first answer may have been lost
+	TakesOver bool          // the last segment is known to have been another feed's
 	Keeps     bool          // the encoder can hand over again what is not yet due
 	Leftover  bool          // it is not the feed's next, but is kept from before, or was in flight when a run died
 }

@@ -634,3 +634,35 @@ func TestASaveOnAFullDiskUsesNoNumberAfterARestartEither(t *testing.T) {
 		}
 	}
 }
+
+// The origin has restarted since, so only the receipt shows that another encoder has had a turn.
+func TestAnEncoderThatWasReplacedRepeatsNoMomentThatWasShown(t *testing.T) {
+	s := newStudio(t)
+	s.feed(1, 10)
+	old := s.acked
+	s.feed(11, 30)
+	s.restart()
+	s.now, s.acked = s.now+listenFor, old
+	for i := 11; i <= 31; i++ {
+		if r, err := s.handAt(100+i, mesh.Time(i)*second); (err == nil) != (i == 31) {
+			t.Fatalf("its second %d got %v, %v", i, r.Receipt, err)
+		}
+	}
+}
+
+// Once one of its segments has been passed over, its receipt is no longer for the one just before.
+func TestTheMainEncoderKeepsItsTurnThroughALostDisk(t *testing.T) {
+	s := newStudio(t)
+	s.feed(1, 10)
+	s.now, s.disk = s.now+20*second, &store.Mem{}
+	s.restart()
+	s.refuses(11, ErrListening)
+	s.now += listenFor
+	hand := func(id string, age mesh.Time, earlier Receipt) error {
+		_, err := s.origin.Publish(s.now, Handover{ID: id, Handed: s.now - age, Layers: layersOf(0), Earlier: earlier})
+		return err
+	}
+	if old, standby, live := hand("main/12", 20*second, s.acked), hand("standby/35", 0, Receipt{}), hand("main/35", 0, s.acked); !errors.Is(old, ErrStale) || standby == nil || live != nil {
+		t.Errorf("its old segment got %v, the standby's %v, and its new one %v", old, standby, live)
+	}
+}

@@ -1,0 +1,13 @@
+# num-41: an encoder that came back replayed what its standby had shown
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** The first encoder's line was cut, and the standby fed for 30 s and died. When the line was mended, viewers saw 9 s of the match again, half a minute old, three times in three.
+
+**Cause.** The encoder kept all that it had made, as for an outage. The origin gave each of those the next place in the timetable, however old it was.
+
+**Mend.** A segment from another feed than the last is refused with `410`, unless it was ready at least half a segment after that one. The origin knows of the change from the feed's name, or after a restart from its receipt or its having stood by.
+
+**Tests.** `TestAnEncoderThatTakesOverRepeatsNoMomentThatWasShown`, `TestAnEncoderThatWasReplacedRepeatsNoMomentThatWasShown`. Two older tests had a standby take over with the very moment that had been shown, and now give it the next.
+
+**Cost.** If the last feed was ahead of the clock, a takeover may pass over one more segment. Up to half a segment may still be shown twice.
