@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"layermesh/internal/video/publish"
 )
 
 func TestALinkThatWasNeverFedOutlivesAMoveOfItsFolder(t *testing.T) {
@@ -32,5 +34,23 @@ func TestALinkThatWasNeverFedOutlivesAMoveOfItsFolder(t *testing.T) {
 	s := start(t, cfg, true)
 	if ack := must(s.put(t, 0)); ack.Seq != 1 || s.Link().String() != first.Link().String() {
 		t.Errorf("it began with segment %d at %v", ack.Seq, s.Link())
+	}
+}
+
+// The feed is off, as at half time, so there is a witness and no segment.
+func TestABroadcastThatIsRecoveredInAPauseIsTheFoldersOwn(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.Key, cfg.Name, cfg.URL = filepath.Join(t.TempDir(), "key"), "cup-final", "https://live.example.org"
+	must(CreateKey(cfg.Key))
+	first := start(t, cfg, true)
+	must(first.put(t, 0))
+	first.stop()
+	cfg.Data = t.TempDir()
+	second := start(t, cfg, false)
+	second.announcer.overhear(publish.Handover{Earlier: first.announcer.last})
+	second.stop()
+	cfg.Name = ""
+	if got := start(t, cfg, false).Link(); got.String() != first.Link().String() {
+		t.Errorf("the link is now %v", got)
 	}
 }
