@@ -229,6 +229,40 @@ func TestASmallHostGivesTheStrandedOnlyTheContactsThatItCanRelay(t *testing.T) {
 	}
 }
 
+// So few arrivals are no surge by themselves. But its gate lets in no more while the rest of its upload is taken.
+func TestTheHellosOfItsAudienceLeaveASmallHostLessForNewcomers(t *testing.T) {
+	d, contacts := newFixture(t, 1.2*mesh.Mbps), 0
+	for i := range mesh.Addr(250) {
+		d.Run(20 * time.Millisecond)
+		if d.hello(1000+i, wire.Hello{Seeded: true}); i%8 == 0 {
+			contacts = len(d.hello(2000+i, wire.Hello{First: true, Seeded: true}).Contacts)
+		}
+	}
+	if contacts != surgeContacts {
+		t.Errorf("a newcomer got %d contacts", contacts)
+	}
+}
+
+func TestACrowdThatAsksAgainIsGivenOneContactEach(t *testing.T) {
+	const crowd = 200
+	d, contacts := newFixture(t, 1.2*mesh.Mbps), 0
+	for i := range mesh.Addr(crowd) {
+		d.Run(20 * time.Millisecond)
+		got := len(d.hello(1000+i, wire.Hello{Stranded: true, Seeded: true}).Contacts)
+		if i >= crowd/2 {
+			if contacts += got; got == 0 {
+				t.Fatal("a stranded viewer was given nobody")
+			}
+		}
+	}
+	if contacts > crowd*3/4 {
+		t.Errorf("the last %d were given %d contacts", crowd/2, contacts)
+	}
+	if got := len(d.hello(ann, wire.Hello{First: true, Seeded: true}).Contacts); got != surgeContacts {
+		t.Errorf("a newcomer among them got %d", got)
+	}
+}
+
 // referred has viewers come for a while, a hundred a second and half of them
 // fast, and returns how many of the slow and of the fast are sent to the origin.
 func (d *fixture) referred(first mesh.Addr, length time.Duration) (slow, fast int) {

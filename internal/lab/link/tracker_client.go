@@ -32,6 +32,7 @@ const (
 	handshakeCost   = 3500
 	entryTime       = 100 * time.Millisecond
 	maxEntries      = 32
+	turnsPerEntry   = 32
 	socketQueue     = 256
 	maxHeld         = 64
 	pool            = 4096

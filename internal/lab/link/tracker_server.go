@@ -88,7 +88,7 @@ func (t *trackerServer) dispatch() {
 }
 
 func (t *trackerServer) entriesPerRound() int32 {
-	return int32(min(max(entryTime/t.sctp.gate.span(handshakeCost), 1), maxEntries))
+	return min(int32(max(entryTime/t.sctp.gate.span(handshakeCost), 1))+t.writers.n/turnsPerEntry, maxEntries)
 }
 
 // send has a message wait for its socket's turn.

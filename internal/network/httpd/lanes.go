@@ -14,6 +14,9 @@ const (
 	quantum    = 4096
 	entryTime  = 100 * time.Millisecond
 	maxEntries = 32
+	// One more comes in for each turnsPerEntry sources in the round. Or the more were in, the fewer could follow, and a
+	// viewer that had lost its socket would wait minutes for word of the segments that it has to report.
+	turnsPerEntry = 32
 
 	// A connection, a request, and each bytesPerAsk of a reply add askDebt to a source's
 	// debt. Loading the page and joining come to about forty of them, so a source that
@@ -98,6 +101,7 @@ func (ls *lanes) step(grant func(turn) bool, admit func(*conn) bool) {
 func (l *lane) step(grant func(turn) bool, admit func(*conn) bool) (weight int) {
 	if l.sourcesLeft == 0 && (l.entriesLeft == 0 || l.arrivals.Sources() == 0) {
 		l.sourcesLeft, l.entriesLeft, l.lastBytes, l.bytes = l.turns.Sources(), l.entriesPerRound, l.bytes, 0
+		l.entriesLeft = min(l.entriesLeft+l.sourcesLeft/turnsPerEntry, maxEntries)
 	}
 	if l.sourcesLeft > 0 {
 		l.sourcesLeft--

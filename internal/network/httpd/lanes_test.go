@@ -28,3 +28,22 @@ func TestAHundredNewAddressesDoNotKeepANewcomerWaiting(t *testing.T) {
 		t.Errorf("the player would take %v to load", wait.Round(time.Second))
 	}
 }
+
+func TestThoseWhoAreInLeaveArrivalsAShareOfASlowUpload(t *testing.T) {
+	const message = 200
+	ls := newLanes(mesh.Mbps / 2)
+	for source := range mesh.Source(200) {
+		ls.light.turns.Push(source, turn{weight: message})
+		ls.light.arrivals.Push(1000+source, new(conn))
+	}
+	written, admitted := 0, 0
+	for source := mesh.Source(0); written < 1000; {
+		ls.step(func(turn) bool { written++; return true }, func(*conn) bool { admitted++; return true })
+		for ; int(source) < written; source++ { // for each that is served, another waits
+			ls.light.turns.Push(2000+source, turn{weight: message})
+		}
+	}
+	if admitted*handshakeCost < written*message/3 {
+		t.Errorf("%d came in while %d messages left", admitted, written)
+	}
+}

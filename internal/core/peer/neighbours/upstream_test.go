@@ -141,3 +141,20 @@ func TestAnOriginThatRefusesIsDialledFourTimesASecond(t *testing.T) {
 		t.Errorf("it dialled %d times in 2 s", tries)
 	}
 }
+
+// Without manifests it could not number its skips, and a tracker may be too crowded to let it in.
+func TestAViewerKeepsTheLastParentThatItHearsUntilItHasAnother(t *testing.T) {
+	for name, fails := range map[string]func(*viewer){"barren": annIsBarren, "refusing": annRefuses} {
+		v := newViewer(t, fast, 0)
+		v.Parents.Want(7)
+		annServes(v)
+		fails(v)
+		if v.run(10 * time.Second); !v.Parents.Has(ann) {
+			t.Errorf("%s: it was left with nobody", name)
+		}
+		v.parent(v.stranger(), usual).Deliver()
+		if v.run(time.Second); v.Parents.Has(ann) {
+			t.Errorf("%s: it was kept beside another", name)
+		}
+	}
+}
