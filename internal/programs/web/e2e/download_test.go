@@ -3,13 +3,17 @@
 package e2e
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 )
@@ -46,4 +50,94 @@ func TestAPageWhoseDownloadFailsSaysSoAndTriesAgain(t *testing.T) {
 			b.watch(1)
 		})
 	}
+}
+
+// openFrom opens the origin's link from a host of the page, which leaves the player's own file to a handler.
+func openFrom(t *testing.T, o *origin, module http.HandlerFunc) tab {
+	files := http.NewServeMux()
+	files.Handle("/", http.FileServer(http.Dir(siteFolder)))
+	files.Handle("/built/mesh.bin", module)
+	server := httptest.NewServer(files)
+	t.Cleanup(server.Close) // once the tab has gone
+	page, fields, _ := strings.Cut(o.link.String(), "#")
+	b := newTab(t)
+	b.before(`window.expected = (e) => e.target.rel == "preload"`)
+	// Navigate would wait for the page to load, which the file holds up.
+	eval[any](b, fmt.Sprintf("location = %q", server.URL+"/#"+fields+"&tracker="+strings.TrimSuffix(page, "/")))
+	time.Sleep(time.Second)
+	return b
+}
+
+// Only the first request freezes, as when the computer has changed its network, or the host has lost its power.
+func TestAPageWhoseDownloadFreezesSaysSoAndTriesAgain(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	o.playClip()
+	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	for name, sent := range map[string]int{"at once": 0, "half way": len(module) / 2} {
+		t.Run(name, func(t *testing.T) {
+			var asked atomic.Int32
+			b := openFrom(t, o, func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("ETag", `"1"`)
+				if asked.Add(1) > 1 {
+					w.Write(module)
+					return
+				}
+				if sent > 0 {
+					w.Write(module[:sent])
+				}
+				<-r.Context().Done()
+			})
+			b.until(`window.player?.state == "queued" && player.shadowRoot.textContent.includes("download")`)
+			b.watch(1)
+		})
+	}
+}
+
+func TestASlowDownloadIsExplainedAndLeftToFinish(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	o.playClip()
+	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	var asked atomic.Int32
+	b := openFrom(t, o, func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		for part := range slices.Chunk(module, len(module)/25+1) {
+			time.Sleep(time.Second)
+			w.Write(part)
+		}
+	})
+	b.until(`window.player?.state == "queued" && player.shadowRoot.textContent.includes("download")`)
+	if b.watch(1); asked.Load() > 1 {
+		t.Errorf("it asked %d times", asked.Load())
+	}
+}
+
+// The file is damaged once, on its way. The host then says, rightly, that it has not changed.
+func TestADamagedDownloadIsNotTakenFromTheCacheAgain(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	o.playClip()
+	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	for name, at := range map[string]int{"its first byte": 0, "its middle": len(module) / 2, "its checksum": len(module) - 6} {
+		t.Run(name, func(t *testing.T) {
+			var asked atomic.Int32
+			openFrom(t, o, func(w http.ResponseWriter, r *http.Request) {
+				body := bytes.Clone(module)
+				if asked.Add(1) == 1 {
+					body[at] ^= 0xff
+				}
+				w.Header().Set("ETag", `"1"`)
+				w.Header().Set("Cache-Control", "no-cache")
+				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
+			}).watch(1)
+		})
+	}
+}
+
+func TestAPageWhoseHostHasADamagedPlayerStopsAndSaysSo(t *testing.T) {
+	t.Parallel()
+	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	b := openFrom(t, startOrigin(t, small, 4), func(w http.ResponseWriter, _ *http.Request) { w.Write(module[:len(module)/4]) })
+	b.until(`window.player?.state == "failed" && player.error.message.includes("damaged")`)
 }

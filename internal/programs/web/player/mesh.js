@@ -15,20 +15,51 @@ async function unpacked(body) {
   return value?.[0] === GZIP ? whole.pipeThrough(new DecompressionStream("gzip")) : whole;
 }
 
-// compile calls halfway when so much has come, since a tracker will not wait for all of a slow download. ../pack defines MODULE_BYTES.
+// A download is explained once it has taken SLOW ms, and is given up if nothing comes for FROZEN. A crowded origin is never silent for so long.
+const SLOW = 8000, FROZEN = 20000;
+
+let cache; // how the browser is to use its own, in which a damaged copy would stay, and a frozen one hold up the next
+let damaged = false; // one download has been
+
 // A failure that may pass is a TypeError, as the network's own are.
-async function compile(halfway) {
-  const response = await fetch(new URL("./mesh.bin", import.meta.url));
-  const { ok, status } = response;
+async function fetchModule() {
+  const frozen = new AbortController();
+  function patiently(step) {
+    const timer = setTimeout(() => ((cache = "reload"), frozen.abort(new TypeError("the player's download has frozen"))), FROZEN);
+    return step.finally(() => clearTimeout(timer));
+  }
+  const { ok, status, body } = await patiently(fetch(new URL("./mesh.bin", import.meta.url), { cache, signal: frozen.signal }));
   if (!ok) throw new (status >= 500 || status === 429 ? TypeError : Error)(`the player could not be fetched (status ${status})`);
-  let left = MODULE_BYTES / 2;
+  const reader = body.getReader();
+  return { read: () => patiently(reader.read()), stop: () => frozen.abort() };
+}
+
+// compile calls halfway when so much has come, since a tracker will not wait for all of a slow download. ../pack defines MODULE_BYTES.
+async function compile(halfway) {
+  const file = await fetchModule();
+  let left = MODULE_BYTES / 2, broken;
+  const body = new ReadableStream({
+    async pull(out) {
+      const { done, value } = await file.read().catch((error) => Promise.reject((broken = error)));
+      done ? out.close() : out.enqueue(value);
+    },
+  });
   const counter = new TransformStream({
     transform(chunk, out) {
       if (left > 0 && (left -= chunk.length) <= 0) halfway();
       out.enqueue(chunk);
     },
   });
-  return WebAssembly.compileStreaming(new Response((await unpacked(response.body)).pipeThrough(counter), { headers: { "Content-Type": "application/wasm" } }));
+  try {
+    return await WebAssembly.compileStreaming(new Response((await unpacked(body)).pipeThrough(counter), { headers: { "Content-Type": "application/wasm" } }));
+  } catch (error) {
+    if (broken) throw new TypeError(broken.message);
+    file.stop();
+    // Once may be a mishap on the way. Twice is the host's own file.
+    const Kind = damaged ? Error : TypeError;
+    [cache, damaged] = ["reload", true];
+    throw new Kind(`the player is damaged, or may not be run here (${error.message})`);
+  }
 }
 
 let compiled; // once for all the page's players
@@ -37,15 +68,21 @@ let compiled; // once for all the page's players
 const FIRST_WAIT = 1000, LONGEST_WAIT = 15000;
 
 async function download(halfway, player, signal) {
+  const say = (...said) => signal.aborted || player.state(...said);
   for (let wait = FIRST_WAIT; ; wait = Math.min(2 * wait, LONGEST_WAIT)) {
+    const slow = setTimeout(() => say("queued", "no_signal", "The player is slow to download."), SLOW);
     try {
-      return await (compiled ??= compile(halfway));
+      const module = await (compiled ??= compile(halfway));
+      say("joining");
+      return module;
     } catch (error) {
       compiled = null;
       if (signal.aborted || !(error instanceof TypeError)) throw error;
       console.error(error);
+    } finally {
+      clearTimeout(slow);
     }
-    player.state("queued", "no_signal", "The player could not be downloaded.");
+    say("queued", "no_signal", "The player could not be downloaded.");
     await new Promise((resolve) => setTimeout(resolve, wait * (0.5 + Math.random())));
     signal.throwIfAborted();
   }
