@@ -236,6 +236,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [screen-30](screen-30.md) | A key that scrolls the page could turn a refusal into sharing. |
 | [screen-31](screen-31.md) | A break in the player's download stopped the page for good. |
 | [screen-32](screen-32.md) | A frozen or damaged download of the player left the page without a picture for good. |
+| [screen-33](screen-33.md) | A tab at a relay counted an eighth of what it sent. |
 | [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
 | [test-4](test-4.md) | The soak runs again. |
 | [test-5](test-5.md) | Room under the page's limit of size. |

@@ -4,6 +4,8 @@ package e2e
 
 import (
 	"fmt"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,6 +63,29 @@ func TestATabKeepsToALimitThatTheBaseAloneWouldPass(t *testing.T) {
 	b.insist(`player.state == "low_limit" && heading.textContent.includes("limit is too low") && sharing.checkVisibility()`)
 	eval[any](b, stopSharing)
 	b.until(`player.stats?.played > 2 && !player.error`)
+}
+
+func TestATabAtARelayCountsWhatItSends(t *testing.T) {
+	o := startMesh(t, full, 0)
+	address := strings.Replace(newAddress(), "127.0.0.1", serverIP, 1)
+	start(t, exec.Command(layermesh, "relay", o.link.String(), "--listen", address, "--udp", newAddress()))
+	o.link.Relays = []string{"http://" + address}
+	h := newHome(t, 50, 10, 70*time.Millisecond)
+	const noUDP = "add table inet office; add chain inet office out { type filter hook output priority 0; }; add rule inet office out meta l4proto udp drop"
+	must(exec.Command("nsenter", "--net", "--target", h.pid, "nft", noUDP).Output())
+	b := visit(t, h.browser)
+	b.do(chromedp.Navigate(o.link.String()))
+	b.until("player?.stats?.relay")
+	b.watch(10)
+
+	counted := func() float64 { return eval[float64](b, "player.stats.sent") }
+	before, began := counted(), time.Now()
+	received, sent := h.rates()
+	said := (counted() - before) / 125_000 / time.Since(began).Seconds()
+	// The system may acknowledge less often than every second packet, which with the requests comes to under 3%.
+	if t.Logf("it says %.3f", said); said < 0.9*sent || said > 0.03*received {
+		t.Errorf("it sent %.3f Mbps, and says %.3f", sent, said)
+	}
 }
 
 func TestATabThatDoesNotShareSendsUnderATenthOfAThinStream(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 // the page reckons it up, at the prices in docs/transport.md.
 const (
 	packetHeaders  = 93
+	tcpHeaders     = 52
+	tcpPayload     = 1400
 	handshakeBytes = 2100
 	keepaliveRate  = 100 // bytes a second, for each connection
 )
@@ -29,6 +31,11 @@ func (m *meter) sent(msg int) { m.bytes += float64(msg + packets(msg)*packetHead
 
 // received charges an acknowledgement for every second packet.
 func (m *meter) received(msg int) { m.bytes += float64(packets(msg)*packetHeaders) / 2 }
+
+// receivedOnSocket does so at the price of TCP, by which a relay sends the video.
+func (m *meter) receivedOnSocket(msg int) {
+	m.bytes += float64((msg + 2*tcpPayload - 1) / (2 * tcpPayload) * tcpHeaders)
+}
 
 func (m *meter) opened() {
 	m.read()

@@ -48,7 +48,12 @@ func (s stack) Connect(offer *transport.Description, ev transport.Events) transp
 }
 
 func (s stack) Socket(url string, ev transport.Events) transport.Pipe {
-	return &pipe{host.Call("socket", url, listener(ev)), s.meter}
+	metered := ev
+	metered.Message = func(lane transport.Lane, msg []byte) {
+		s.meter.receivedOnSocket(len(msg))
+		ev.Message(lane, msg)
+	}
+	return &pipe{host.Call("socket", url, listener(metered)), s.meter}
 }
 
 // The events of a pipe, as pipes.js numbers them. A message's is its lane.
