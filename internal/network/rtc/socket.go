@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -46,6 +47,8 @@ func (s *Stack) Socket(url string, ev transport.Events) transport.Pipe {
 		if ws, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: s.client}); err == nil {
 			ws.SetReadLimit(transport.MaxMessage) // a relay sends blocks
 			sock.run(ws, ev)
+		} else if _, bad := errors.AsType[*tls.CertificateVerificationError](err); bad && ev.Untrusted != nil {
+			ev.Untrusted()
 		}
 		ev.Closed()
 	})

@@ -5,31 +5,35 @@ type Diagnosis uint8
 
 // The diagnoses.
 const (
-	NoProblem    Diagnosis = iota
-	NoTracker              // none answers, or none serves this stream
-	NoOrigin               // a tracker answers, but knows of nobody to connect to
-	NoPath                 // handshakes begin but do not finish
-	Crowded                // a tracker is keeping it waiting
-	NewerTracker           // it speaks a later version of the protocol
-	OlderTracker           // or an earlier one
-	RelaysFull             // it needs a relay, and none has a place
-	NoTicket               // a tracker wants one, and the link does not say so
-	BadTicket              // it has refused the one shown
+	NoProblem        Diagnosis = iota
+	NoTracker                  // none answers, or none serves this stream
+	NoOrigin                   // a tracker answers, but knows of nobody to connect to
+	NoPath                     // handshakes begin but do not finish
+	Crowded                    // a tracker is keeping it waiting
+	NewerTracker               // it speaks a later version of the protocol
+	OlderTracker               // or an earlier one
+	RelaysFull                 // it needs a relay, and none has a place
+	NoTicket                   // a tracker wants one, and the link does not say so
+	BadTicket                  // it has refused the one shown
+	UntrustedTracker           // none answers, and one has a certificate that is not good here
+	UntrustedRelay             // there is no path, and so has a relay
 )
 
 // String explains the diagnosis, and what may help.
 func (h Diagnosis) String() string {
 	return [...]string{
-		NoProblem:    "",
-		NoTracker:    "No tracker answers for this stream; the broadcast may be over, or the link wrong.",
-		NoOrigin:     "The tracker knows of nobody who has the stream; the broadcast may not have begun.",
-		NoPath:       "Cannot connect to anyone; a firewall or a privacy setting may be blocking UDP, and a relay would help.",
-		Crowded:      "Waiting for a turn to join. The tracker is slow to answer, as it is when many arrive at once.",
-		NewerTracker: "This broadcast needs a newer version of layermesh. Reload the page, or update the program.",
-		OlderTracker: "This broadcast runs an older version of layermesh. Use the player from its own link, or ask the broadcaster to update.",
-		RelaysFull:   "Your network keeps you from connecting to other viewers, and every relay is full. You will be let in when there is room.",
-		NoTicket:     "This broadcast needs a ticket, and this link cannot get one. Take the whole link from the broadcaster's own site.",
-		BadTicket:    "The broadcaster's servers do not accept your ticket. Take the link again from the broadcaster's own site.",
+		NoProblem:        "",
+		NoTracker:        "No tracker answers for this stream; the broadcast may be over, or the link wrong.",
+		NoOrigin:         "The tracker knows of nobody who has the stream; the broadcast may not have begun.",
+		NoPath:           "Cannot connect to anyone; a firewall or a privacy setting may be blocking UDP, and a relay would help.",
+		Crowded:          "Waiting for a turn to join. The tracker is slow to answer, as it is when many arrive at once.",
+		NewerTracker:     "This broadcast needs a newer version of layermesh. Reload the page, or update the program.",
+		OlderTracker:     "This broadcast runs an older version of layermesh. Use the player from its own link, or ask the broadcaster to update.",
+		RelaysFull:       "Your network keeps you from connecting to other viewers, and every relay is full. You will be let in when there is room.",
+		NoTicket:         "This broadcast needs a ticket, and this link cannot get one. Take the whole link from the broadcaster's own site.",
+		BadTicket:        "The broadcaster's servers do not accept your ticket. Take the link again from the broadcaster's own site.",
+		UntrustedTracker: "The tracker's certificate has expired, is for another name, or is not trusted here. Check this computer's date, and tell the broadcaster.",
+		UntrustedRelay:   "Cannot connect to anyone, and the relay's certificate has expired, is for another name, or is not trusted here. Tell the broadcaster.",
 	}[h]
 }
 
@@ -42,6 +46,15 @@ func (h Diagnosis) final() bool {
 func (e *Endpoint) Diagnosis() Diagnosis {
 	if len(e.conns) > 0 {
 		return NoProblem
+	}
+	for _, l := range e.lines {
+		switch {
+		case !l.untrusted:
+		case !l.toRelay && e.diagnosis == NoTracker:
+			return UntrustedTracker
+		case l.toRelay && e.diagnosis == NoPath:
+			return UntrustedRelay
+		}
 	}
 	return e.diagnosis
 }

@@ -69,6 +69,8 @@ type Events struct {
 	// Message hands over a message for good.
 	Message func(lane Lane, msg []byte)
 	// Ended, if set, comes before Closed when the far end closed a socket, though that may be a proxy. A reset may be anybody's, and does not count.
-	Ended  func()
-	Closed func()
+	Ended func()
+	// Untrusted, if set, comes before Closed when a socket's server has a bad certificate. A browser does not say.
+	Untrusted func()
+	Closed    func()
 }

@@ -81,6 +81,12 @@ func TestAViewerSaysWhenNoTrackerAnswers(t *testing.T) {
 	wantDiagnosis(t, "http://127.0.0.1:1", transport.NoTracker)
 }
 
+func TestAViewerSaysWhenItsTrackersCertificateIsBad(t *testing.T) {
+	tracker := httptest.NewTLSServer(nil) // whose authority nobody knows
+	defer tracker.Close()
+	wantDiagnosis(t, tracker.URL, transport.UntrustedTracker)
+}
+
 func TestAViewerSaysWhenItsTrackerIsOfAnotherVersion(t *testing.T) {
 	const challenge = 0x82
 	tracker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
