@@ -207,6 +207,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-15](time-15.md) | A firewall's reset hid deadlines. **Open:** a frozen origin is not off air, since it cannot be told from one that is cut off. |
 | [time-16](time-16.md) | Viewers reported missed deadlines while they said `off_air`. |
 | [time-17](time-17.md) | Behind a proxy, a tracker still took a reset for the origin's end. |
+| [time-30](time-30.md) | A viewer that had waited for the processor held its reports back further. **Open:** it can report nothing while it waits. |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |

@@ -13,5 +13,5 @@ holds back skips, which the answer may show not to be due, but never past a segm
 **Tests.** `TestAViewerWhoseClockIsPutForwardKeepsItsPicture`, `TestAViewerWhoseClockIsPutForwardGoesOnFetchingThoughNoTrackerAnswers`,
 `TestAnAnswerTooSlowToShowAJumpDoesNotRuleOneOut`.
 
-**Cost, and what is left.** A Hello after each freeze, whose skips are reported up to 2 s later. Until a tracker answers, the viewer must take the
+**Cost, and what is left.** A Hello after each freeze. The skips of a sleep are reported up to 2 s later, but [no longer those of a wait for the processor](time-30.md). Until a tracker answers, the viewer must take the
 step for sleep, and so plays that much early, or skips if the step is most of the delay. The page does so only after those 2 s: it holds back pictures too.

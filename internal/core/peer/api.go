@@ -20,6 +20,10 @@ type Config struct {
 	Self         mesh.Addr
 	Meter        mesh.Meter
 
+	// Slept, if set, returns a count that rises by any time which the driver did not see pass: a sleep, or a step of the
+	// clock that looks like one. Without it, every long wait for the processor is taken for such.
+	Slept func() time.Duration
+
 	// Upload and Download are the most to use, or 0 for whatever the peer finds
 	// that the link can carry. A negative Upload shares nothing.
 	Upload, Download float64

@@ -40,7 +40,8 @@ type viewer struct {
 	trackers   int
 	comeBack   time.Duration // the wait that they ask for
 	noTracker  bool
-	lostOrigin mesh.Time // when its trackers did, if they have
+	slept      func() time.Duration // its driver's count
+	lostOrigin mesh.Time            // when its trackers did, if they have
 	parents    []*parent
 	dialled    int // how many of the peer's dials have been dealt with
 
@@ -82,6 +83,7 @@ func newViewer(t testing.TB, parents ...mesh.Addr) *viewer {
 func (v *viewer) join(upload float64) *viewer {
 	v.Now += v.skew
 	cfg := peer.Config{Stream: v.show.Identity, Trackers: v.trackers, Self: script.Me, Upload: upload * v.show.Format.Rate(1)}
+	cfg.Slept = v.slept
 	v.Peer = peer.New(v.Now, cfg, v.Scene, v, v.Rand)
 	v.Machine = v.Peer
 	return v

@@ -10,6 +10,7 @@ import (
 var (
 	booted = mesh.Time(time.Now().UnixNano()) - uptime()
 	moved  atomic.Int64
+	began  = time.Now()
 )
 
 // Now returns the time: the wall clock as it stood when the program started,
@@ -19,6 +20,10 @@ func Now() mesh.Time { return Booted() + uptime() }
 // Booted returns the time, by Now, from which the system counts. It holds for every
 // program until the machine restarts, whatever is done to the wall clock.
 func Booted() mesh.Time { return booted + mesh.Time(moved.Load()) }
+
+// Slept returns a count that rises by the time for which the computer sleeps, or seems to.
+// Go's own monotonic clock leaves that out, and no step of the wall clock moves it.
+func Slept() time.Duration { return uptime() - time.Since(began) }
 
 // ClockName tells the clock that Now reads from any other. Two programs have the same only if their Now is the same.
 func ClockName() uint32 { return uint32(Booted()) ^ uint32(Booted()>>32) }

@@ -59,6 +59,7 @@ func JoinThrough(stack transport.Stack, link streamlink.Link, cfg peer.Config, p
 		v.fallback, _ = shim.(*fallback.Fallback)
 		v.limiter = v.loop.Limit(shim, cfg.Upload)
 		cfg.Stream, cfg.Trackers, cfg.Self = link.Stream, len(link.Trackers), v.endpoint.Addr()
+		cfg.Slept = node.Slept
 		v.peer = peer.New(now, cfg, v.limiter, player, node.Rand())
 		v.endpoint.Serve(shim.Wrap(v.peer))
 	})
