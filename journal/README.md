@@ -269,9 +269,10 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-20](relay-20.md) | With tickets, an outage of the origin stopped televisions behind a cache. |
 | [relay-21](relay-21.md) | After a lost disk, a relay's viewers skipped segments that they held. |
 | [relay-30](relay-30.md) | A viewer in the only relay's queue never found a server that was added behind its name. |
-| [relay-31](relay-31.md) | The dashboard counts only one of the servers behind a relay's name. |
+| [relay-31](relay-31.md) | The dashboard counted only one of the servers behind a relay's name. **Open:** those to which the origin is never led. |
 | [relay-32](relay-32.md) | A queued viewer lost its turn whenever it dialled again. |
 | [relay-33](relay-33.md) | The origin now and then counted viewers who were in a relay's queue. |
+| [relay-34](relay-34.md) | The base on time left out viewers at relays. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |

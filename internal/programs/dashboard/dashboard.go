@@ -4,9 +4,11 @@
 package dashboard
 
 import (
+	"context"
 	"embed"
 	"encoding/json"
 	"io/fs"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -83,12 +85,13 @@ type point struct {
 type Dashboard struct {
 	http.Handler
 	actions []Action
+	lookUp  func(ctx context.Context, host string) ([]string, error)
 
 	mu      sync.Mutex
 	latest  Snapshot
 	refresh func(*Snapshot)
 	history []point
-	relays  map[string]relayed
+	relays  map[string]servers // by listed address
 	// balance is the bytes played, less those sent. It dips whenever video is sent and has yet
 	// to be played. A counter may not fall, so saved is the highest that it has been.
 	balance, saved float64
@@ -99,7 +102,7 @@ type Dashboard struct {
 
 // New returns a dashboard with a button for each action.
 func New(actions ...Action) *Dashboard {
-	d := &Dashboard{actions: actions, refresh: func(*Snapshot) {}, relays: map[string]relayed{}}
+	d := &Dashboard{actions: actions, refresh: func(*Snapshot) {}, relays: map[string]servers{}, lookUp: net.DefaultResolver.LookupHost}
 	files, _ := fs.Sub(page, "page") // fails only for a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
@@ -135,8 +138,12 @@ func (d *Dashboard) Record(s Snapshot) {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, r := range d.relays {
-		p.AtRelays, p.QueuedAtRelays = p.AtRelays+r.Children, p.QueuedAtRelays+r.Queued
+	r := d.atRelays()
+	p.AtRelays, p.QueuedAtRelays = r.Children, r.Queued
+	if c.Reports > 0 && r.Reports > 0 {
+		// A relay counts everyone, and the census may be only a sample.
+		inMesh := float64(max(c.Audience-c.States[mesh.Joining], c.Reports))
+		p.BaseOnTime = (c.BaseOnTime*inMesh + float64(r.OnTime)) / (inMesh + float64(r.Reports))
 	}
 	if elapsed := (s.At - d.latest.At).Seconds(); len(d.history) > 0 && elapsed > 0 {
 		p.Upload = float64(max(s.SentBytes-d.latest.SentBytes, 0)) / elapsed

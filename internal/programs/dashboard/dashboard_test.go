@@ -3,6 +3,8 @@ package dashboard
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -116,22 +118,77 @@ func TestViewersAtARelayAreCounted(t *testing.T) {
 	}
 }
 
-// A balancer gives each request to the next server.
+// counted follows a relay until it has been asked twice over, or all of 12 viewers are counted, and returns the figures.
+func counted(t *testing.T, d *Dashboard, address string) point {
+	go d.FollowRelay(t.Context(), address, "ours")
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		d.Record(Snapshot{})
+		if p := d.history[len(d.history)-1]; p.AtRelays == 12 || time.Since(began) > 2*relayEvery {
+			return p
+		}
+	}
+}
+
+// twoServers answers as the one that is chosen, of two with 12 viewers in all.
+func twoServers(choose func(*http.Request) int) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		i := choose(r)
+		json.NewEncoder(w).Encode(relayed{Tag: "ours", Server: fmt.Sprint(i), Children: []int{5, 7}[i]})
+	})
+}
+
+// A balancer gives each connection to the next server.
 func TestViewersAtEveryServerBehindANameAreCounted(t *testing.T) {
-	if known.Bug(t, "relay-31", `of 12 viewers`) {
+	t.Parallel()
+	type key struct{}
+	var connections atomic.Int32
+	name := httptest.NewUnstartedServer(twoServers(func(r *http.Request) int { return r.Context().Value(key{}).(int) }))
+	name.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, key{}, int(connections.Add(1)%2))
+	}
+	name.Start()
+	defer name.Close()
+	if p := counted(t, New(), name.URL); p.AtRelays != 12 {
+		t.Errorf("it counts %d of 12 viewers", p.AtRelays)
+	}
+}
+
+// The second server has two of the addresses.
+func TestViewersAtEveryAddressOfANameAreCountedOnce(t *testing.T) {
+	t.Parallel()
+	ips, port := []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}, "0"
+	for i, ip := range ips {
+		listener, err := net.Listen("tcp", ip+":"+port)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer listener.Close()
+		_, port, _ = net.SplitHostPort(listener.Addr().String())
+		go http.Serve(listener, twoServers(func(*http.Request) int { return min(i, 1) }))
+	}
+	d := New()
+	d.lookUp = func(context.Context, string) ([]string, error) { return ips, nil }
+	if p := counted(t, d, "http://localhost:"+port); p.AtRelays != 12 {
+		t.Errorf("it counts %d of 12 viewers", p.AtRelays)
+	}
+}
+
+func TestViewersAtAServerToWhichTheOriginIsNeverLedAreCounted(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "relay-31", `of 12 viewers`) {
 		return
 	}
-	var asked atomic.Int32
-	name := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		json.NewEncoder(w).Encode(relayed{Tag: "ours", Children: []int{5, 7}[asked.Add(1)%2]})
-	}))
+	name := httptest.NewServer(twoServers(func(*http.Request) int { return 0 })) // it goes by the caller's address
 	defer name.Close()
-	d := New()
-	go d.FollowRelay(t.Context(), name.URL, "ours")
-	for asked.Load() < 3 { // so it has taken in an answer from each
-		time.Sleep(10 * time.Millisecond)
+	if p := counted(t, New(), name.URL); p.AtRelays != 12 {
+		t.Errorf("it counts %d of 12 viewers", p.AtRelays)
 	}
-	if d.Record(Snapshot{}); d.history[0].AtRelays != 12 {
-		t.Errorf("it counts %d of 12 viewers", d.history[0].AtRelays)
+}
+
+func TestViewersAtRelaysWeighAsMuchAsThoseInTheMesh(t *testing.T) {
+	d := New()
+	d.relays["a"] = servers{"a": {Reports: 2000, OnTime: 1000, heard: time.Now()}}
+	d.Record(Snapshot{Census: tracker.Census{Audience: 9000, States: [5]int{0: 1000, 3: 8000}, Reports: 1800, BaseOnTime: 1}})
+	if got := d.history[0].BaseOnTime; got != 0.9 {
+		t.Errorf("1,000 of 10,000 have no picture, and the ratio is %v", got)
 	}
 }

@@ -4,8 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
+	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 )
 
@@ -15,24 +18,72 @@ const (
 	// longestHealth is far more than a relay's answer, and mostRelayed than its viewers.
 	longestHealth = 1 << 14
 	mostRelayed   = 1 << 16
+	// An address that has led to several servers is asked asksEach times for each. If a balancer chooses at random,
+	// one of them is then missed for as long as it is remembered about once in 100,000 times.
+	asksEach     = 3
+	serverMemory = 4 * relayEvery
+	// mostServers bounds the addresses of a name, and the servers at an address.
+	mostServers = 32
 )
 
 // relayed is what a relay's /healthz says of the viewers on its WebSockets, who tell no tracker of themselves.
 type relayed struct {
 	Tag      string `json:"tag"`
+	Server   string `json:"server"`
 	Children int    `json:"children"`
 	Queued   int    `json:"queued"`
+	Reports  int    `json:"reports"`
+	OnTime   int    `json:"on_time"`
+
+	heard time.Time
 }
 
-// FollowRelay counts the viewers at a relay of the broadcast with that tag, until the context ends.
+func (r relayed) isSound(tag string) bool {
+	return r.Tag == tag && min(r.Children, r.Queued, r.OnTime) >= 0 && r.OnTime <= r.Reports && max(r.Children, r.Queued, r.Reports) <= mostRelayed
+}
+
+// servers holds the latest answer of each.
+type servers map[string]relayed
+
+func (s servers) add(others servers) {
+	for id, r := range others {
+		if r.heard.After(s[id].heard) {
+			s[id] = r
+		}
+	}
+}
+
+// atRelays adds up the servers, each once, however many names and addresses it has.
+func (d *Dashboard) atRelays() (sum relayed) {
+	all := servers{}
+	for _, s := range d.relays {
+		all.add(s)
+	}
+	for _, r := range all {
+		sum.Children, sum.Queued = sum.Children+r.Children, sum.Queued+r.Queued
+		if time.Since(r.heard) < 2*relayEvery { // or one that has died would go on giving good news
+			sum.Reports, sum.OnTime = sum.Reports+r.Reports, sum.OnTime+r.OnTime
+		}
+	}
+	return sum
+}
+
+// FollowRelay counts the viewers at every server behind a relay's name, if it has the broadcast with that tag, until the context ends.
 func (d *Dashboard) FollowRelay(ctx context.Context, address, tag string) {
+	health, err := url.Parse(address)
+	if err != nil {
+		return // a link's addresses have been parsed before
+	}
+	health = health.JoinPath("healthz")
+	known := map[string]servers{} // by IP address
 	for ticks := time.Tick(relayEvery); ; {
-		r := askRelay(ctx, address)
-		if r.Tag != tag || min(r.Children, r.Queued) < 0 || max(r.Children, r.Queued) > mostRelayed {
-			r = relayed{}
+		known = d.askName(ctx, health, tag, known)
+		all := servers{}
+		for _, s := range known {
+			all.add(s)
 		}
 		d.mu.Lock()
-		d.relays[address] = r
+		d.relays[address] = all
 		d.mu.Unlock()
 		select {
 		case <-ticks:
@@ -42,16 +93,66 @@ func (d *Dashboard) FollowRelay(ctx context.Context, address, tag string) {
 	}
 }
 
-// askRelay takes a relay that does not answer to have no viewers.
-func askRelay(ctx context.Context, address string) (r relayed) {
+// askName asks at all of a name's addresses together.
+func (d *Dashboard) askName(ctx context.Context, health *url.URL, tag string, before map[string]servers) map[string]servers {
 	ctx, cancel := context.WithTimeout(ctx, relayEvery)
 	defer cancel()
-	address, _ = url.JoinPath(address, "healthz") // a link's addresses have been parsed before
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	ips, err := d.lookUp(ctx, health.Hostname())
+	if err != nil {
+		ips = []string{health.Hostname()} // a proxy may know it
+	}
+	known := map[string]servers{}
+	var asking sync.WaitGroup
+	for _, ip := range ips[:min(len(ips), mostServers)] {
+		s := servers{}
+		s.add(before[ip])
+		known[ip] = s
+		asking.Go(func() { s.ask(ctx, clientAt(health.Hostname(), ip), health.String(), tag) })
+	}
+	asking.Wait()
+	return known
+}
+
+// ask brings up to date the servers at one address. If none answers, they are taken to have no viewers.
+func (s servers) ask(ctx context.Context, client *http.Client, health, tag string) {
+	maps.DeleteFunc(s, func(_ string, r relayed) bool { return time.Since(r.heard) > serverMemory })
+	answered := false
+	for asked := 0; asked == 0 || len(s) > 1 && asked < asksEach*len(s); asked++ {
+		r := askRelay(ctx, client, health)
+		if r.Server == "" { // it is of an earlier build
+			r.Server = health
+		}
+		if _, known := s[r.Server]; r.isSound(tag) && (known || len(s) < mostServers) {
+			r.heard, answered = time.Now(), true
+			s[r.Server] = r
+		}
+	}
+	if !answered {
+		clear(s)
+	}
+}
+
+// clientAt reaches a host at one of its addresses. It keeps no connection, since that would always lead to the same server.
+func clientAt(host, ip string) *http.Client {
+	t := http.DefaultTransport.(*http.Transport).Clone()
+	dial := t.DialContext
+	t.DisableKeepAlives = true
+	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if to, port, _ := net.SplitHostPort(address); to == host {
+			address = net.JoinHostPort(ip, port)
+		}
+		return dial(ctx, network, address)
+	}
+	return &http.Client{Transport: t}
+}
+
+// askRelay returns nothing if there is no answer.
+func askRelay(ctx context.Context, client *http.Client, health string) (r relayed) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, health, nil)
 	if err != nil {
 		return r
 	}
-	reply, err := http.DefaultClient.Do(request)
+	reply, err := client.Do(request)
 	if err != nil {
 		return r
 	}

@@ -13,6 +13,7 @@ package relay
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"log/slog"
 	"math"
@@ -59,7 +60,7 @@ type Config struct {
 // Relay is a relay's web service: its sockets, its HLS and /healthz.
 type Relay struct {
 	http.Handler
-	tag     string
+	tag, id string
 	upload  float64
 	log     *slog.Logger
 	stack   *rtc.Stack
@@ -91,7 +92,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	link, mux := cfg.Link, http.NewServeMux()
 	link.Relays = nil // it must not be the child of one, least of all itself
 	r := &Relay{
-		Handler: mux, tag: link.TagText(), upload: cfg.Upload, log: log, stack: stack,
+		Handler: mux, tag: link.TagText(), id: rand.Text(), upload: cfg.Upload, log: log, stack: stack,
 		hls: hls.NewServer(), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
 	}
 	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
@@ -230,7 +231,8 @@ func (p player) Status(_ mesh.Time, r status.Reason) {
 type Health struct {
 	OK            bool   `json:"ok"` // it has the base, or word of a pause
 	Stream        string `json:"stream"`
-	Tag           string `json:"tag"` // of the name and the key together
+	Tag           string `json:"tag"`    // of the name and the key together
+	Server        string `json:"server"` // tells this process from others behind the same name
 	State         string `json:"state"`
 	Diagnosis     string `json:"diagnosis,omitempty"`
 	TicketProblem string `json:"ticket_problem,omitempty"`
@@ -241,6 +243,8 @@ type Health struct {
 	Children      int    `json:"children"`
 	ChildLayers   int    `json:"child_layers"`
 	Queued        int    `json:"queued"`
+	Reports       int    `json:"reports"` // of children and the queued, but for those joining
+	OnTime        int    `json:"on_time"` // those of them who played the last segment
 	MeshBytes     int64  `json:"mesh_bytes"`
 	SocketBytes   int64  `json:"socket_bytes"`
 	HLSBytes      int64  `json:"hls_bytes"`
@@ -250,7 +254,7 @@ type Health struct {
 func (r *Relay) Health() Health {
 	s := r.viewer.Stats()
 	h := Health{
-		Stream: r.source.Name, Tag: r.tag, State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
+		Stream: r.source.Name, Tag: r.tag, Server: r.id, State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
 		TicketProblem: r.viewer.Ticket().Message,
 		Parents:       s.Parents, MeshChildren: s.Children, MeshBytes: s.ServedBytes, HLSBytes: r.hls.Sent(),
 	}
@@ -258,6 +262,7 @@ func (r *Relay) Health() Health {
 		p := r.parent
 		h.OK, h.ChildLayers, h.SocketBytes = r.source.well(now), p.layers, p.served
 		h.Places, h.Children, h.Queued = p.places.limit, p.places.held.Len(), len(p.places.queue)
+		h.Reports, h.OnTime = p.census(now)
 	})
 	return h
 }
