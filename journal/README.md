@@ -284,6 +284,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-12](ops-12.md) | The guide let the last broadcast's encoder fix the next one's ladder. |
 | [ops-30](ops-30.md) | A renewal whose chain was cut short replaced a good certificate. |
 | [ops-50](ops-50.md) | The guide's alerts were silent when the origin was dead. |
+| [ops-51](ops-51.md) | `doctor` passed an origin that could not start again, and hung with the disk. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
 | [K28](K28.md) | Open in part: a relay that overstated its upload cost its viewers segments. |

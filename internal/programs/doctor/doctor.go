@@ -14,6 +14,9 @@ import (
 // patience is how long a check may take. A viewer that is getting nowhere has worked out why by then.
 const patience = 20 * time.Second
 
+// lastWords is how long a check that has run out of time has to say so itself.
+const lastWords = 3 * time.Second
+
 // Verdict is how a check came out.
 type Verdict string
 
@@ -62,6 +65,25 @@ func known(topic string, f Finding) Check {
 	return Check{topic, func(context.Context) Finding { return f }}
 }
 
+var unfinished = fail("the check did not finish").so("If the disk hangs, set data to a folder on another. Otherwise run this again.")
+
+// inTime returns what do does, or late if that goes on for long after ctx is done. Nothing can interrupt a call to a disk.
+func inTime[T any](ctx context.Context, do func() T, late T) T {
+	done := make(chan T, 1)
+	go func() { done <- do() }()
+	select {
+	case v := <-done:
+		return v
+	case <-ctx.Done():
+	}
+	select {
+	case v := <-done:
+		return v
+	case <-time.After(lastWords):
+		return late
+	}
+}
+
 // Run makes all the checks at once, reports them by topic, and returns how many failed.
 func Run(ctx context.Context, checks []Check, w io.Writer) (failed int) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -70,7 +92,9 @@ func Run(ctx context.Context, checks []Check, w io.Writer) (failed int) {
 	for _, c := range checks {
 		found := make(chan Finding, 1)
 		findings[c.Topic] = append(findings[c.Topic], found)
-		go func() { found <- c.Run(ctx) }()
+		go func() {
+			found <- inTime(ctx, func() Finding { return c.Run(ctx) }, unfinished)
+		}()
 	}
 	for _, topic := range Topics {
 		for _, found := range findings[topic] {

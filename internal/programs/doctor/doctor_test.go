@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -63,4 +65,16 @@ warn  relay        full
 	if "\n"+report.String() != text || failed != 1 {
 		t.Errorf("%d failed in\n%s", failed, &report)
 	}
+}
+
+func TestACheckThatHangsIsFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, began := make(chan Finding), time.Now()
+		defer close(disk)
+		var report strings.Builder
+		failed := Run(t.Context(), []Check{{"disk", func(context.Context) Finding { return <-disk }}}, &report)
+		if took := time.Since(began); failed != 1 || took > patience+lastWords {
+			t.Errorf("%d failed, after %v, in\n%s", failed, took, &report)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -75,6 +76,37 @@ func checkDisk(cfg origin.Config, free func(dir string) (float64, error)) Findin
 		return fail("%v", err).so("Run this with sudo, or set data to a folder that the origin can write.")
 	}
 	return judgeSaving(dir, space, took, format.Segment)
+}
+
+// checkOwners looks for what root, who runs this, can use and the origin cannot. That is taken to run as its folder's owner.
+// Whatever a group may use passes, since an access list looks the same.
+func checkOwners(cfg origin.Config, ownerOf func(path string) (user uint32, known bool)) (f Finding, found bool) {
+	dir, err := filepath.EvalSymlinks(cfg.Data)
+	user, known := ownerOf(dir)
+	if err != nil || !known {
+		return f, false
+	}
+	if user == 0 {
+		above, _ := ownerOf(filepath.Dir(dir))
+		return warn("%s belongs to root, so no other user can run the origin", dir).so("If another does, give it to that user with chown -R."), above != 0
+	}
+	paths := []string{cfg.Key, cfg.TLSCert, cfg.TLSKey}
+	for _, pattern := range []string{"*.key", "*.token", "current", "used", "broadcasts"} {
+		names, _ := fs.Glob(os.DirFS(dir), pattern) // which are all well formed
+		for _, name := range names {
+			paths = append(paths, filepath.Join(dir, name))
+		}
+	}
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if owner, _ := ownerOf(path); err != nil || owner == user {
+			continue
+		}
+		if mode := info.Mode(); mode.IsDir() && mode&0o022 == 0 || mode&0o044 == 0 {
+			return fail("user %d, who owns %s, may not use %s", user, dir, path).so("Run: chown -R %d %s", user, path), true
+		}
+	}
+	return f, false
 }
 
 func judgeSaving(dir string, space float64, took, segment time.Duration) Finding {

@@ -10,3 +10,9 @@ func freeSpace(dir string) (float64, error) {
 	err := unix.Statfs(dir, &s)
 	return float64(s.Bavail) * float64(s.Bsize), err
 }
+
+func ownerOf(path string) (user uint32, known bool) {
+	var s unix.Stat_t
+	err := unix.Stat(path, &s)
+	return s.Uid, err == nil
+}

@@ -11,3 +11,5 @@ func freeSpace(dir string) (float64, error) {
 	}
 	return float64(free), err
 }
+
+func ownerOf(string) (user uint32, known bool) { return 0, false }

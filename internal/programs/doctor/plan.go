@@ -21,6 +21,12 @@ import (
 // ForOrigin returns the checks of this machine, for an origin with these settings. If that
 // is running, they include those that forLink gives for its link.
 func ForOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, forLink func(streamlink.Link) []Check) []Check {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return inTime(ctx, func() []Check { return forOrigin(ctx, cfg, encoder, forLink) }, []Check{known("disk", unfinished)})
+}
+
+func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, forLink func(streamlink.Link) []Check) []Check {
 	refusal := origin.Check(cfg)
 	if refusal != nil && !errors.Is(refusal, os.ErrPermission) {
 		return []Check{known("origin", fail("%v", refusal).so("Correct the settings; `layermesh origin --sample-config` explains them."))}
@@ -39,14 +45,21 @@ func ForOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 	if refusal != nil {
 		checks = append(checks, known("origin", warn("its key and its folder were not checked: %v", refusal).so("Run this with sudo.")))
 	}
+	if f, found := checkOwners(cfg, ownerOf); found {
+		checks = append(checks, known("disk", f))
+	}
+	saved := Check{"certificate", func(ctx context.Context) Finding { return checkSaved(ctx, cfg, nil, http.DefaultClient) }}
 	if !running {
 		return slices.Concat(checks, iceChecks(cfg.ICE), []Check{
 			known("ports", checkFree("tcp", cfg.Listen, "listen")),
 			known("ports", checkFree("udp", cfg.UDP, "udp")),
 			known("ports", checkFree("tcp", cfg.Admin, "admin")),
 			known("files", checkFiles("this shell", httpd.FileLimit())),
-			{"certificate", func(ctx context.Context) Finding { return checkSaved(ctx, cfg, nil, http.DefaultClient) }},
+			saved,
 		})
+	}
+	if cfg.TLSCert != "" { // it serves the last good one, but could not start again with that
+		checks = append(checks, saved)
 	}
 	checks = append(checks,
 		known("ports", ok("the origin has TCP %s and UDP %s", cfg.Listen, cfg.UDP)),

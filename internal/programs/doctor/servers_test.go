@@ -97,6 +97,39 @@ func TestAnOriginThatCannotStartIsFailed(t *testing.T) {
 	want(t, verdict(good), Fail, "origin.key")
 }
 
+func TestARunningOriginWhoseCertificatesFilesAreBrokenIsFailed(t *testing.T) {
+	cfg := settings(t)
+	broadcast(t, cfg)
+	cfg.TLSCert = filepath.Join(t.TempDir(), "renewed.pem")
+	cfg.TLSKey = cfg.TLSCert
+	os.WriteFile(cfg.TLSCert, []byte("cut short"), 0o600)
+	found := answers(t, ForOrigin(t.Context(), cfg, "ffmpeg", func(streamlink.Link) []Check { return nil }), "certificate")
+	if len(found) == 0 {
+		t.Fatal("they were not looked at")
+	}
+	want(t, found[0], Fail, "matching pair")
+}
+
+func TestWhatOnlyRootMayUseIsFound(t *testing.T) {
+	cfg := settings(t)
+	broadcast(t, cfg)
+	rootOwns := func(name string) (Finding, bool) {
+		return checkOwners(cfg, func(path string) (uint32, bool) {
+			if filepath.Base(path) == name {
+				return 0, true
+			}
+			return 999, true
+		})
+	}
+	if f, found := rootOwns("nothing"); found {
+		t.Errorf("got %+v", f)
+	}
+	for name, verdict := range map[string]Verdict{"origin.key": Fail, "ingest.token": Fail, "broadcasts": Fail, filepath.Base(cfg.Data): Warn} {
+		f, _ := rootOwns(name)
+		want(t, f, verdict, name)
+	}
+}
+
 func TestWhatAnOriginSaysOfItself(t *testing.T) {
 	ask := func(status int, metrics string) localOrigin {
 		address := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, metrics, status) }))
