@@ -273,6 +273,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-32](relay-32.md) | A queued viewer lost its turn whenever it dialled again. |
 | [relay-33](relay-33.md) | The origin now and then counted viewers who were in a relay's queue. |
 | [relay-34](relay-34.md) | The base on time left out viewers at relays. |
+| [relay-35](relay-35.md) | When one server behind a relay's name lost its power, its viewers went dark. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |

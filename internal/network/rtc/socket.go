@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/netip"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,11 +41,20 @@ func newSocket() *socket {
 }
 
 // Socket implements [transport.Stack].
-func (s *Stack) Socket(url string, ev transport.Events) transport.Pipe {
-	sock := newSocket()
+func (s *Stack) Socket(address string, ev transport.Events) transport.Pipe {
+	sock := &called{socket: newSocket()}
+	if u, err := url.Parse(address); err == nil {
+		sock.passOver = func() { s.dialer.passOver(u.Hostname()) }
+	}
+	deliver := ev.Message
+	ev.Message = func(lane transport.Lane, msg []byte) {
+		sock.hear()
+		deliver(lane, msg)
+	}
+	sock.hear()
 	s.pipes.Go(func() {
 		ctx := httptrace.WithClientTrace(sock.ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { sock.from = c.Conn.LocalAddr().String() }})
-		if ws, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: s.client}); err == nil {
+		if ws, _, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: s.client}); err == nil {
 			ws.SetReadLimit(transport.MaxMessage) // a relay sends blocks
 			sock.run(ws, ev)
 		} else if _, bad := errors.AsType[*tls.CertificateVerificationError](err); bad && ev.Untrusted != nil {
@@ -55,12 +65,27 @@ func (s *Stack) Socket(url string, ev transport.Events) transport.Pipe {
 	return sock
 }
 
+// called is a socket that this node has opened.
+type called struct {
+	*socket
+	heard    atomic.Pointer[time.Time] // when its server last spoke, or else was called
+	passOver func()
+}
+
+func (c *called) hear() { c.heard.Store(new(time.Now())) }
+
+func (c *called) Close() {
+	if c.ctx.Err() == nil && time.Since(*c.heard.Load()) > mute && c.passOver != nil {
+		c.passOver()
+	}
+	c.socket.Close()
+}
+
 // meteredClient is the usual HTTP client, but charges an uplink.
-func meteredClient(u *uplink) *http.Client {
+func meteredClient(u *uplink, d *dialer) *http.Client {
 	t := http.DefaultTransport.(*http.Transport).Clone()
-	dial := t.DialContext
 	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		c, err := dial(ctx, network, address)
+		c, err := d.dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}

@@ -88,6 +88,7 @@ type Stack struct {
 	certificate tls.Certificate
 	fingerprint [sha256.Size]byte
 	turn        []*stun.URI
+	dialer      *dialer
 	client      *http.Client
 	pipes       sync.WaitGroup
 }
@@ -106,9 +107,10 @@ func Listen(cfg Config) (*Stack, error) {
 		return nil, fmt.Errorf("cannot listen for WebRTC: %w; choose another UDP address, such as :0", err)
 	}
 	s := &Stack{
-		mux: m, budget: newBudget(max(cfg.Upload, cfg.Capacity)), finder: &finder{cfg: cfg, mux: m}, client: meteredClient(&m.uplink),
+		mux: m, budget: newBudget(max(cfg.Upload, cfg.Capacity)), finder: &finder{cfg: cfg, mux: m}, dialer: newDialer(),
 		certificate: certificate, fingerprint: sha256.Sum256(certificate.Certificate[0]),
 	}
+	s.client = meteredClient(&m.uplink, s.dialer)
 	for _, server := range cfg.ICE {
 		// pion would ask STUN from a port of its own. The finder asks from ours.
 		if uri, err := stun.ParseURI(server.URL); err == nil && uri.Scheme != stun.SchemeTypeSTUN {

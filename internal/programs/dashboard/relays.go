@@ -22,6 +22,8 @@ const (
 	// one of them is then missed for as long as it is remembered about once in 100,000 times.
 	asksEach     = 3
 	serverMemory = 4 * relayEvery
+	// An answer may wait a round for an address that is dead, and must then last another.
+	reportMemory = 2*relayEvery + Interval
 	// mostServers bounds the addresses of a name, and the servers at an address.
 	mostServers = 32
 )
@@ -61,7 +63,7 @@ func (d *Dashboard) atRelays() (sum relayed) {
 	}
 	for _, r := range all {
 		sum.Children, sum.Queued = sum.Children+r.Children, sum.Queued+r.Queued
-		if time.Since(r.heard) < 2*relayEvery { // or one that has died would go on giving good news
+		if time.Since(r.heard) < reportMemory { // or one that has died would go on giving good news
 			sum.Reports, sum.OnTime = sum.Reports+r.Reports, sum.OnTime+r.OnTime
 		}
 	}

@@ -1,0 +1,75 @@
+package rtc
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"layermesh/internal/network/transport"
+)
+
+// twoServers returns a stack for which a name has two addresses, always in the same order. Only the second is well.
+func twoServers(t *testing.T, first func(context.Context) (net.Conn, error)) *Stack {
+	t.Parallel()
+	well := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if ws, err := websocket.Accept(w, r, nil); err == nil {
+			ws.CloseNow()
+		}
+	}))
+	t.Cleanup(well.Close)
+	s, err := Listen(Config{Listen: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	s.dialer.lookUp = func(context.Context, string, string) ([]netip.Addr, error) {
+		return []netip.Addr{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")}, nil
+	}
+	s.dialer.call = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.HasPrefix(address, "192.0.2.1:") {
+			return first(ctx)
+		}
+		return net.Dial(network, well.Listener.Addr().String())
+	}
+	return s
+}
+
+// opens gives a socket the 2 s that a viewer gives a relay.
+func opens(s *Stack) bool {
+	opened := make(chan struct{})
+	defer s.Socket("ws://localhost/relay", transport.Events{Opened: func() { close(opened) }, Closed: func() {}}).Close()
+	select {
+	case <-opened:
+		return true
+	case <-time.After(2 * time.Second):
+		return false
+	}
+}
+
+func TestAServerWithNoPowerKeepsNobodyFromAnotherOfItsName(t *testing.T) {
+	s := twoServers(t, func(ctx context.Context) (net.Conn, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	})
+	if !opens(s) {
+		t.Error("it waited for the first")
+	}
+}
+
+func TestAFrozenServerIsNotCalledAgainBeforeAnotherOfItsName(t *testing.T) {
+	s := twoServers(t, func(context.Context) (net.Conn, error) {
+		c, unread := net.Pipe()
+		context.AfterFunc(t.Context(), func() { unread.Close() })
+		return c, nil
+	})
+	if opens(s) || !opens(s) || !opens(s) {
+		t.Error("it should have called the first once, and then kept to the second")
+	}
+}
