@@ -11,4 +11,5 @@ a router's or printer's services are not (`TestAStrangerBehindTheSameCarrierCann
 **Open.** The high ports remain: `TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHighPort`. A tracker cannot tell a carrier from a home, whose viewers need them to meet (`TestTwoInOneHouseMayProbeEachOther`).
 If their router does not turn packets back, one of the two must send a first packet into its own network, on nothing but the other's word, and a stranger can say the same.
 The only way round is for every viewer to call out on its network unasked, as by mDNS, and to probe only those whom it hears. That opens a second port on each, reaches no further than one subnet, and was not built.
+To allow such a sender only a browser's kind of name would be a mend of one line. But native viewers in an office whose router does not turn packets back could then not feed each other at all, which is worse than a few probes whose answers the stranger never sees.
 A false tracker, or anyone behind a proxy that adds no header, can still name any port. A browser probes as its maker sees fit.

@@ -13,3 +13,4 @@ A write that has not ended 0.5 s after the deadline is reported as a skip too, u
 
 **Open.** In that last case the player still gets the rest when it goes on: `TestAPlayerThatPausesWithinAFragmentGetsNoMoreOfIt`. It has read the fragment's length by then, so to leave any out would ruin the stream.
 Cutting a segment into fragments that fit was weighed and not built. With sound in each, a player stops reading once it has a second of both, so a healthy one would lose the last. With sound only in the last, a pause would part it from the pictures.
+Nor would it do to pad the rest to its length. The player would still show late what it had read, and would then be given bytes that nobody had signed.
