@@ -11,3 +11,6 @@
 **Test.** `TestWhatComesInARushIsPlayedInRealTime`.
 
 **Cost.** A live one stays behind by whatever its server sends in a rush at the start.
+
+**Later.** A film caught up after a pause too, and so lost about as much as the pause was long. Once such a source is too far behind for the backlog, its server is now asked whether it has a length.
+If so it is a film, and goes on from where it was (`TestAFilmWithALiveFeedsEndingIsNotRushedAfterAPause`). That was found by the author of the last mend to feed-13.

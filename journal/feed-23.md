@@ -12,5 +12,9 @@
 
 **Cost.** Such a source keeps a segment of raw pictures in memory, and up to 120 more: by reckoning, about 1 GB for 6 s of 1080p at 30 a second. If its sound stops, the pictures wait that much longer, once.
 
-**Open.** The lag is learnt by losing sound, so the first segment begins in silence: `TestAPlaylistOfMP4FragmentsHasSoundFromItsStart` is expected to fail. To wait 12 s from the start would cost
-every playlist with an empty sound track gigabytes. By the code, a playlist on disk and segments of over 12 s are not mended, nor is a fragmented film from a server that cannot seek. Those were not run.
+**Later.** The lag was learnt only by losing sound, so the first segment began in silence, and a playlist on disk or with segments of over 12 s was not mended. Now the encoder reads the playlist
+at its first picture. If the segments are of MP4, with no others for the sound, pictures wait for as long as it says that one may be: `TestAPlaylistOfMP4FragmentsHasSoundFromItsStart`.
+That costs a round trip or two at each opening, and such a playlist with an empty sound track holds a segment of pictures too. The lag is still learnt if the playlist cannot be read, or does not explain it.
+
+**Open.** A film does not say how long its fragments are, and ffmpeg puts them in order only if it can seek: `TestAFilmOfMP4FragmentsHasSoundThoughItsServerCannotSeek` is expected to fail.
+Nor do pictures wait for a segment of over 12 s that would take over 2 GB. An ffmpeg in front that only puts packets in order would hold little, but it would judge their times, as in [feed-10](feed-10.md).

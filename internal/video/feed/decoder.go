@@ -8,6 +8,9 @@ import (
 	"io"
 	"math"
 	"net"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,10 +32,18 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 	if err != nil {
 		return err
 	}
-	if p.playlist = c.playlist; p.playlist {
+	p.playlist, p.stored = c.playlist, isFile(c.Input)
+	if p.playlist || p.stored && slices.Contains(playlists, strings.ToLower(filepath.Ext(c.Input))) {
+		p.fragment = sync.OnceValue(func() int64 {
+			l, err := c.readList(ctx)
+			if err == nil && c.past != nil {
+				c.past.live = l.edition == ""
+			}
+			return l.fragment
+		})
 		defer readAhead(p)()
 	}
-	if p.stored = isFile(c.Input); c.Loop && p.stored {
+	if c.Loop && p.stored {
 		return c.loop(ctx, stop, decoder, p)
 	}
 	go func() {

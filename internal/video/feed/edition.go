@@ -7,8 +7,12 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -21,7 +25,9 @@ const (
 )
 
 var (
-	firstVariant = regexp.MustCompile(`(?m)^#EXT-X-STREAM-INF.*\n(?:\s*#.*\n)*\s*(\S+)`)
+	firstVariant   = regexp.MustCompile(`(?m)^#EXT-X-STREAM-INF.*\n(?:\s*#.*\n)*\s*(\S+)`)
+	soundList      = regexp.MustCompile(`#EXT-X-MEDIA:.*(TYPE=AUDIO.*URI=|URI=.*TYPE=AUDIO)`)
+	targetDuration = regexp.MustCompile(`#EXT-X-TARGETDURATION:(\d+)`)
 	// A playlist of HLS or DASH that may grow.
 	mayGrow = regexp.MustCompile(`#EXT-X-TARGETDURATION|\stype=["']dynamic`)
 	// A query may have a token that is new each time.
@@ -31,10 +37,10 @@ var (
 // awaitNews returns at once, unless the source is over: then it waits until there is something else at its address. To open
 // it would be to fetch it all again, and a live playlist that has ended would begin before the part that was broadcast.
 func (c Config) awaitNews(ctx context.Context, log *slog.Logger) {
-	if c.past == nil || !c.past.whole && !c.past.live.Load() {
+	if c.past == nil || !c.past.whole && !c.past.live {
 		return
 	}
-	if c.Loop && !c.past.live.Load() {
+	if c.Loop && !c.past.live {
 		c.past.marks = nil
 		return
 	}
@@ -61,40 +67,77 @@ func (c Config) movesOn(ctx context.Context) bool {
 
 // edition tells one finished film or playlist from the next at the same address. It is empty for what is live. ffmpeg does not say which it has.
 func (c Config) edition(ctx context.Context) (string, error) {
+	if c.playlist {
+		l, err := c.readList(ctx)
+		return l.edition, err
+	}
 	ctx, stop := context.WithTimeout(ctx, askLimit)
 	defer stop()
-	for address, variant := c.Input, false; ; variant = true {
-		answer, err := c.ask(ctx, address)
-		if err != nil {
-			return "", err
-		}
-		defer answer.Body.Close()
-		changed := answer.Header.Get("Last-Modified")
-		if !c.playlist {
-			if answer.ContentLength < 0 {
-				return "", nil
+	answer, err := c.ask(ctx, c.Input)
+	if err != nil {
+		return "", err
+	}
+	if answer.Body.Close(); answer.ContentLength < 0 {
+		return "", nil
+	}
+	h := answer.Header
+	return fmt.Sprint(h.Get("Last-Modified"), h.Get("ETag"), h.Get("Content-Range"), answer.ContentLength), nil
+}
+
+// list is what a playlist says of itself.
+type list struct {
+	edition  string
+	fragment int64 // the most seconds in a segment, if those are of MP4 and there are no others for the sound
+}
+
+// readList reads the playlist, or its first variant.
+func (c Config) readList(ctx context.Context) (l list, err error) {
+	ctx, stop := context.WithTimeout(ctx, askLimit)
+	defer stop()
+	text, changed, beside, err := c.fetch(ctx, c.Input)
+	apart := soundList.MatchString(text)
+	if named := firstVariant.FindStringSubmatch(text); err == nil && named != nil {
+		text, changed, _, err = c.fetch(ctx, beside(named[1]))
+	}
+	switch ended := strings.Contains(text, "#EXT-X-ENDLIST"); {
+	case err != nil:
+		return l, err
+	case mayGrow.MatchString(text) && !ended:
+	case ended || strings.Contains(text, "<MPD"):
+		l.edition = fmt.Sprint(changed, sha256.Sum256([]byte(anyQuery.ReplaceAllString(text, ""))))
+	default:
+		return l, errors.New("not a playlist")
+	}
+	if most := targetDuration.FindStringSubmatch(text); most != nil && !apart && strings.Contains(text, "#EXT-X-MAP") {
+		l.fragment, _ = strconv.ParseInt(most[1], 10, 32)
+	}
+	return l, nil
+}
+
+// fetch returns a playlist, when it last changed, and a function that gives the address of anything that it names.
+func (c Config) fetch(ctx context.Context, address string) (text, changed string, beside func(string) string, err error) {
+	var body io.ReadCloser
+	if c.scheme() == "" {
+		path := fileNames(address)[0]
+		beside = func(name string) string { return filepath.Join(filepath.Dir(path), name) }
+		body, err = os.Open(path)
+	} else if answer, failure := c.ask(ctx, address); failure != nil {
+		err = failure
+	} else {
+		body, changed = answer.Body, answer.Header.Get("Last-Modified")
+		beside = func(name string) string {
+			if next, err := answer.Request.URL.Parse(name); err == nil {
+				return next.String()
 			}
-			return fmt.Sprint(changed, answer.Header.Get("ETag"), answer.Header.Get("Content-Range"), answer.ContentLength), nil
-		}
-		body, err := io.ReadAll(io.LimitReader(answer.Body, mostListLen))
-		list := string(body)
-		switch named := firstVariant.FindStringSubmatch(list); {
-		case err != nil:
-			return "", err
-		case named != nil && !variant:
-			next, err := answer.Request.URL.Parse(named[1])
-			if err != nil {
-				return "", err
-			}
-			address = next.String()
-		case mayGrow.MatchString(list) && !strings.Contains(list, "#EXT-X-ENDLIST"):
-			return "", nil
-		case strings.Contains(list, "#EXT-X-ENDLIST") || strings.Contains(list, "<MPD"):
-			return fmt.Sprint(changed, sha256.Sum256(anyQuery.ReplaceAll(body, nil))), nil
-		default:
-			return "", errors.New("not a playlist")
+			return name
 		}
 	}
+	if err != nil {
+		return "", "", nil, err
+	}
+	defer body.Close()
+	all, err := io.ReadAll(io.LimitReader(body, mostListLen))
+	return string(all), changed, beside, err
 }
 
 // ask calls the source as ffmpeg does.
@@ -103,7 +146,7 @@ func (c Config) ask(ctx context.Context, address string) (*http.Response, error)
 	if err != nil {
 		return nil, err
 	}
-	if request.Header = c.headers.Clone(); !c.playlist {
+	if maps.Copy(request.Header, c.headers); !c.playlist {
 		request.Header.Set("Range", "bytes=0-0")
 	}
 	answer, err := http.DefaultClient.Do(request)

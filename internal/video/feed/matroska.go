@@ -66,7 +66,7 @@ func readMatroska(r io.Reader, pictureLen int, p *pacer) error {
 // readApart is the same for sound that has a pipe of its own. Neither can run far ahead, since ffmpeg waits for whichever is full.
 func readApart(pictures, sound io.Reader, pictureLen int, p *pacer, kill func()) error {
 	// A live feed's pictures do not wait for sound that may never come.
-	q := &queue{pacer: p, hasSound: p.stored}
+	q := &queue{pacer: p, hasSound: p.stored, apart: true}
 	defer q.finish()
 	var mu sync.Mutex
 	add := func(track byte, ms int64, data []byte) error {

@@ -33,12 +33,13 @@ const (
 type pacer struct {
 	segment   time.Duration
 	mostFPS   float64
-	slotRate  float64 // slots in a second; set before the first picture
-	stored    bool    // it is a file, in which no picture was lost or came late
-	playlist  bool    // its segments expire, and each may have all its sound after its pictures
-	soundLag  int64   // by how much that has been found to be so
-	mostSound int     // if set, in place of maxSoundLen
-	flawed    bool    // ffmpeg has complained, so its end may not be the input's
+	slotRate  float64      // slots in a second; set before the first picture
+	stored    bool         // it is a file, in which no picture was lost or came late
+	playlist  bool         // its segments expire, and each may have all its sound after its pictures
+	soundLag  int64        // by how much that has been found to be so
+	fragment  func() int64 // if set, says how many seconds of pictures may come before their sound
+	mostSound int          // if set, in place of maxSoundLen
+	flawed    bool         // ffmpeg has complained, so its end may not be the input's
 	emit      func(media.Cadence, media.Frame)
 
 	cadence media.Cadence // zero while the first pictures are studied

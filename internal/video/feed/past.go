@@ -4,7 +4,6 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"layermesh/internal/video/media"
@@ -26,8 +25,8 @@ const (
 type past struct {
 	marks []mark
 	// Of the latest run:
-	whole bool        // ffmpeg had no complaint, or got just as far as the time before
-	live  atomic.Bool // it was a playlist that had not ended
+	whole bool // ffmpeg had no complaint, or got just as far as the time before
+	live  bool // it was a playlist that had not ended
 }
 
 type mark struct {

@@ -15,6 +15,8 @@ const (
 	soundWait = backlogSeconds*media.SampleRate - media.SampleRate/4
 	// mostSoundLag is how far behind its pictures a playlist's sound may come: a whole segment, if that is an MP4 fragment.
 	mostSoundLag = 12 * media.SampleRate
+	// mostHeld, in bytes, is the pictures that may wait for a longer segment than that, if the playlist has said so.
+	mostHeld = 2 << 30
 	// doubtWait is how long a feed must keep to a leap for that to be believed, unless its sound went on meanwhile.
 	doubtWait = media.SampleRate / 4
 	// mostLead is how far captions may come ahead of their picture.
@@ -26,6 +28,7 @@ const (
 type queue struct {
 	pacer    *pacer
 	hasSound bool
+	apart    bool // it has a sound track, which may be empty
 
 	held       []heldPicture
 	captions   []caption // that have no picture yet
@@ -48,6 +51,9 @@ type caption struct {
 
 func (q *queue) addPicture(slot int64, data []byte) {
 	at := q.pacer.slotTime(slot)
+	if !q.begun && len(q.held) == 0 && q.pacer.fragment != nil {
+		q.expectLag(q.pacer.fragment(), len(data))
+	}
 	if q.begun && at <= q.last && !q.isBack(at) {
 		return
 	}
@@ -64,6 +70,16 @@ func (q *queue) addPicture(slot int64, data []byte) {
 	// The captions' times cannot go back with the feed's, so any that are far ahead are this picture's.
 	q.placeCaptions(at + mostLead)
 	q.release()
+}
+
+// expectLag has pictures wait for a segment of so many seconds to end, since ffmpeg reads all its pictures before any of its sound.
+func (q *queue) expectLag(seconds int64, pictureLen int) {
+	p := q.pacer
+	lag := seconds * media.SampleRate
+	if fits := float64(seconds)*p.slotRate/statedStep*float64(pictureLen) <= mostHeld; seconds > 1 && (q.hasSound || q.apart) && (lag <= mostSoundLag || fits) {
+		// A playlist rounds its lengths.
+		q.hasSound, p.soundLag = true, max(p.soundLag, lag+media.SampleRate-soundWait)
+	}
 }
 
 // noteSound has a playlist's pictures wait longer from now on, if sound has come too late for its own, and has gone on from there.

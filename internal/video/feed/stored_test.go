@@ -158,35 +158,109 @@ func TestAPlaylistsLostSegmentIsNotWaitedOut(t *testing.T) {
 	}
 }
 
+// It is not asked, so the lag must be learnt.
 func TestAPlaylistOfMP4FragmentsKeepsItsSound(t *testing.T) {
 	t.Parallel()
-	hearFragments(t, 100, 300)
+	files := http.FileServer(http.Dir(fragments(t, "4")))
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.UserAgent(), "Lavf") {
+			files.ServeHTTP(w, r)
+		}
+	}))
+	defer site.Close()
+	hearBetween(t, config(site.URL+"/a.m3u8"), 100, 300)
 }
 
 func TestAPlaylistOfMP4FragmentsHasSoundFromItsStart(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"4 web", "4 disk", "14 web", "4 large"} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			seconds, where, _ := strings.Cut(kind, " ")
+			dir := fragments(t, seconds)
+			site := httptest.NewServer(http.FileServer(http.Dir(dir)))
+			defer site.Close()
+			c := config(site.URL + "/a.m3u8")
+			if where == "disk" {
+				c.Input = filepath.Join(dir, "a.m3u8")
+			} else if where == "large" { // too much for ffmpeg to hold until the first sound
+				c.Size = media.Size{Width: 1280, Height: 720}
+			}
+			hearBetween(t, c, 5, 150)
+		})
+	}
+}
+
+func TestAFilmOfMP4FragmentsHasSoundThoughItsServerCannotSeek(t *testing.T) {
+	t.Parallel()
 	if known.Bug(t, "feed-23", `had sound thus`) {
 		return
 	}
-	hearFragments(t, 5, 100)
+	dir := fragments(t, "4")
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for _, name := range []string{"init.mp4", "a0.m4s", "a1.m4s", "a2.m4s"} {
+			part, _ := os.ReadFile(filepath.Join(dir, name))
+			w.Write(part)
+		}
+	}))
+	defer site.Close()
+	hearBetween(t, config(site.URL+"/a.mp4"), 5, 150)
 }
 
-// hearFragments wants sound between two frames. ffmpeg reads all the 100 pictures of each segment before any of its sound.
-func hearFragments(t *testing.T, from, to int) {
+// fragments returns the folder of a playlist. ffmpeg reads all the pictures of each segment before any of its sound.
+func fragments(t *testing.T, seconds string) string {
 	dir := t.TempDir()
 	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=16,geq=30+N/2:128:128", "-f", "lavfi", "-i", "sine=d=16",
-		"-g", "25", "-hls_time", "4", "-hls_list_size", "0", "-hls_segment_type", "fmp4", filepath.Join(dir, "a.m3u8"))
-	site := httptest.NewServer(http.FileServer(http.Dir(dir)))
-	defer site.Close()
+		"-g", "25", "-hls_time", seconds, "-hls_list_size", "0", "-hls_segment_type", "fmp4", filepath.Join(dir, "a.m3u8"))
+	return dir
+}
+
+// hearBetween wants sound between two frames.
+func hearBetween(t *testing.T, c Config, from, to int) {
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
 	var heard []bool
-	Run(ctx, config(site.URL+"/a.m3u8"), quiet, each(func(f media.Frame) {
+	Run(ctx, c, quiet, each(func(f media.Frame) {
 		if heard = append(heard, loud(f)); len(heard) == to {
 			stop()
 		}
 	}))
 	if len(heard) < to || slices.Contains(heard[from:to], false) {
 		t.Errorf("its frames had sound thus: %v", heard)
+	}
+}
+
+// Its sound's list stops growing at 3 s, as one does that ffmpeg writes during a gap.
+func TestAPlaylistsPicturesDoNotWaitForASeparateListOfSound(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "feed-26", `its pictures stopped`) {
+		return
+	}
+	dir := t.TempDir()
+	brightening(t, filepath.Join(dir, "%v.m3u8"), "-map", "0", "-map", "1", "-hls_time", "1", "-hls_flags", "omit_endlist", "-hls_list_size", "0",
+		"-var_stream_map", "v:0,agroup:x,name:a a:0,agroup:x,name:s", "-master_pl_name", "all.m3u8")
+	os.WriteFile(filepath.Join(dir, "s.m3u8"), []byte(strings.ReplaceAll(listOf(0, 3, ""), "\na", "\ns")), 0o600)
+	site := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	defer site.Close()
+	c, done := config(site.URL+"/all.m3u8"), make(chan struct{})
+	c.Options = []string{"-live_start_index", "0"}
+	defer time.AfterFunc(20*time.Second, func() { close(done) }).Stop()
+	if seen := watchUntil(t, c, done, 150); len(seen) == 0 {
+		t.Error("it had no picture")
+	} else if !slices.Contains(seen, 150) {
+		t.Errorf("its pictures stopped after %d", len(seen))
+	}
+}
+
+// The test holds up the pictures for less than a stall. Only a live feed should then catch up.
+func TestAFilmWithALiveFeedsEndingIsNotRushedAfterAPause(t *testing.T) {
+	t.Parallel()
+	dir, site := shelf(t)
+	c, slow := config(site+"/a.ts"), filepath.Join(dir, "ffmpeg")
+	c.FFmpeg = ffmpeg.Program(slow)
+	os.WriteFile(slow, []byte("#!/bin/sh\ncase \"$*\" in *rawvideo*) ;; *) exec ffmpeg \"$@\";; esac\nffmpeg \"$@\" | { head -c 400000; sleep 4.2; cat; }\n"), 0o700)
+	if _, took := watchFor(t, c, 140); took < 7*time.Second {
+		t.Errorf("with a pause of 3 s, 5.6 s of it came in %v", took)
 	}
 }
 
