@@ -164,7 +164,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-14](feed-14.md) | A pause ended the encoding of a file. |
 | [feed-15](feed-15.md) | Short segments were dropped at the end of a file. |
 | [feed-16](feed-16.md) | A sound track that was empty, or began late, stopped the picture. |
-| [feed-17](feed-17.md) | A long still in a file ended the broadcast. Open: very slow slides. |
+| [feed-17](feed-17.md) | A long still in a file ended the broadcast. |
 | [feed-18](feed-18.md) | A change of codec lost the sound. Open: in a film on the web. |
 | [feed-19](feed-19.md) | A feed that began at one picture a second stayed so. |
 | [feed-20](feed-20.md) | A playlist that had once fallen behind lost half its video from then on. |

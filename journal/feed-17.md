@@ -1,4 +1,4 @@
-# feed-17: a long still in a file ended the broadcast (partly open)
+# feed-17: a long still in a file ended the broadcast
 
 **Found by** an independent tester of the clients.
 
@@ -14,5 +14,9 @@ The test for it showed two more: a file's first picture was cut short with its s
 **Slides.** An independent tester of this mend found that a show of 20 s slides lost one and showed another 13 s late, since ffmpeg gives up a picture only when it has read about five more.
 And one that claimed a picture every 30 s was refused. Now 23 minutes of sound may wait, which costs up to 256 MB, and so slow a rate is taken for one a second: `TestSlidesAreShownInTheirTurn`.
 
-**Open.** That only moves the limit, to slides of about four minutes: `TestSlidesAreShownInTheirTurnHoweverSlow` is expected to fail. A second ffmpeg for the sound would remove it, but the two
-could not be kept together through a jump in the file's times.
+**Slower slides.** That only moved the limit, to slides of about four minutes. And one coded picture with over 23 minutes of sound was refused, since ffmpeg gave it up only at the end.
+Now, once so much sound waits, a second ffmpeg is run just as the first, and only its pictures are kept (`feed/scout.go`). They are matched by their count, so no jump in the file's times can part the two.
+
+**Tests.** `TestSlidesAreShownInTheirTurnHoweverSlow`, `TestOneCodedPictureMayHaveAnyAmountOfSound`.
+
+**Cost.** Such a file is decoded twice. If its slow slides come after a long film, the last picture stands until the second ffmpeg has got through that. Only the first [part](feed-18.md) of a file has one.

@@ -124,8 +124,13 @@ func (c Config) open(ctx context.Context) (o opening, err error) {
 
 // play drains an opening's ffmpeg, and then one for each further part. It fails only as the last does.
 func (c Config) play(ctx context.Context, o opening, out io.Reader, p *pacer, kill func()) error {
+	recall := func() {}
+	if p.stored {
+		p.scout, recall = c.newScout(ctx)
+	}
 	err := c.drain(o.Process, out, p, kill)
-	if o.parts == nil {
+	recall()
+	if p.scout = nil; o.parts == nil {
 		return err
 	}
 	defer o.parts.close()

@@ -6,15 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"math/bits"
 	"sync"
 
 	"layermesh/internal/video/media"
 )
 
-// maxSoundLen bounds the sound that may run ahead of the pictures. Beyond that, the last of them is taken for a still.
-// It is 23 minutes, since ffmpeg gives up a slide only when it has read about five more.
+// maxSoundLen bounds the sound that may run ahead of the pictures. It is 23 minutes.
+// Beyond that, the last of them is taken for a still, unless a scout finds another.
 const maxSoundLen = 256 << 20
 
 // maxElementLen bounds any that is not a picture.
@@ -147,13 +146,19 @@ func addBlock(q *queue, track byte, ms int64, data []byte, pictureLen int) error
 	case track == pictureTrack && len(data) != pictureLen:
 		return fmt.Errorf("ffmpeg wrote a picture of %d bytes, not %d", len(data), pictureLen)
 	case track == pictureTrack:
-		q.addPicture(int64(math.Round(float64(ms)*p.slotRate/1000)), data)
+		if q.read++; q.read > q.added {
+			q.added++
+			q.addPicture(p.slotOf(ms), data)
+		}
 	case track == captionTrack:
 		q.addCaptions(ms*samplesPerMs, media.FindCaptions(data))
 	case track == soundTrack:
 		q.noteSound(ms * samplesPerMs)
 		p.sound.add(ms*samplesPerMs, data)
 		for q.release(); p.sound.held > cmp.Or(p.mostSound, maxSoundLen); {
+			if q.lookAhead() {
+				continue
+			}
 			if !q.begun { // no later picture has come to bear out the first
 				q.pass(len(q.held))
 			}

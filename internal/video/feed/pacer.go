@@ -40,6 +40,7 @@ type pacer struct {
 	fragment  func() int64 // if set, says how many seconds of pictures may come before their sound
 	mostSound int          // if set, in place of maxSoundLen
 	flawed    bool         // ffmpeg has complained, so its end may not be the input's
+	scout     *scout       // of a file
 	emit      func(media.Cadence, media.Frame)
 
 	cadence media.Cadence // zero while the first pictures are studied
@@ -168,6 +169,8 @@ func (p *pacer) settle() {
 	p.cadence = media.NewCadence(fps/math.Ceil(math.Round(max(fps, 1))/p.mostFPS), p.segment)
 	p.start, p.shown = p.slotTime(w[0].slot), w[0].data
 }
+
+func (p *pacer) slotOf(ms int64) int64 { return int64(math.Round(float64(ms) * p.slotRate / 1000)) }
 
 func (p *pacer) slotTime(slot int64) int64 {
 	return int64(math.Round(float64(slot) * media.SampleRate / p.slotRate))

@@ -30,6 +30,8 @@ type queue struct {
 	hasSound bool
 	apart    bool // it has a sound track, which may be empty
 
+	read, added int // pictures from ffmpeg, and from either that or the scout
+
 	held       []heldPicture
 	captions   []caption // that have no picture yet
 	begun      bool

@@ -84,10 +84,9 @@ func TestSlidesAreShownInTheirTurn(t *testing.T) {
 }
 
 func TestSlidesAreShownInTheirTurnHoweverSlow(t *testing.T) {
-	if known.Bug(t, "feed-17", `not shown in its turn`) {
-		return
-	}
+	t.Parallel()
 	showsInTurn(t, "1", 16<<20)
+	showsInTurn(t, "1", 2<<20) // less than the sound of one
 }
 
 func TestAFileThatBeginsSlowlyLosesNoPictureLater(t *testing.T) {
@@ -307,5 +306,16 @@ func TestAFilmOnTheWebKeepsItsSoundThroughAChangeOfCodec(t *testing.T) {
 	}
 	if !hears(t, changingFilm(t), 15*time.Second) {
 		t.Error("the sound never came back")
+	}
+}
+
+// ffmpeg gives up its only picture at the very end.
+func TestOneCodedPictureMayHaveAnyAmountOfSound(t *testing.T) {
+	t.Parallel()
+	c := config(filepath.Join(t.TempDir(), "slate.mkv"))
+	c.FPS = 1
+	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=0.04", "-f", "lavfi", "-i", "sine=r=8000:d=1500", "-c:v", "libx264", "-c:a", "pcm_s16le", c.Input)
+	if seen, heard := hurriedWith(t, c); len(seen) != 1500 || heard != len(seen) {
+		t.Errorf("%d frames, %d of them with sound", len(seen), heard)
 	}
 }
