@@ -3,9 +3,11 @@ package rtc
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -20,13 +22,23 @@ const (
 type dialer struct {
 	lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	call   func(ctx context.Context, network, address string) (net.Conn, error)
+	lost   func(own netip.Addr) bool
 
 	mu    sync.Mutex
 	turns map[string]int // by host: how many of its servers have been passed over
 }
 
 func newDialer() *dialer {
-	return &dialer{lookUp: net.DefaultResolver.LookupNetIP, call: (&net.Dialer{Timeout: 30 * time.Second}).DialContext, turns: map[string]int{}}
+	return &dialer{lookUp: net.DefaultResolver.LookupNetIP, call: (&net.Dialer{Timeout: 30 * time.Second}).DialContext, lost: isLost, turns: map[string]int{}}
+}
+
+// isLost reports whether an address is no longer this computer's.
+func isLost(own netip.Addr) bool {
+	c, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(own, 0)))
+	if err == nil {
+		c.Close()
+	}
+	return errors.Is(err, syscall.EADDRNOTAVAIL)
 }
 
 // passOver has the next call to a host begin with another of its addresses.

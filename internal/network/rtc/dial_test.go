@@ -73,3 +73,36 @@ func TestAFrozenServerIsNotCalledAgainBeforeAnotherOfItsName(t *testing.T) {
 		t.Error("it should have called the first once, and then kept to the second")
 	}
 }
+
+func TestASocketEndsWithTheAddressThatItIsFrom(t *testing.T) {
+	t.Parallel()
+	if isLost(netip.MustParseAddr("127.0.0.1")) {
+		t.Error("it has lost its loopback")
+	}
+	tracker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if ws, err := websocket.Accept(w, r, nil); err == nil {
+			defer ws.CloseNow()
+			for err == nil {
+				_, _, err = ws.Read(t.Context())
+			}
+		}
+	}))
+	defer tracker.Close()
+	s, err := Listen(Config{Listen: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	s.dialer.lost = func(netip.Addr) bool { return true }
+	opened, closed := make(chan struct{}), make(chan struct{})
+	socket := s.Socket(tracker.URL, transport.Events{Opened: func() { close(opened) }, Closed: func() { close(closed) }})
+	defer socket.Close()
+	<-opened
+	time.Sleep(mute + time.Millisecond)
+	socket.Send(transport.Control, []byte("hello"))
+	select {
+	case <-closed:
+	case <-time.After(3 * time.Second):
+		t.Error("it is still open")
+	}
+}

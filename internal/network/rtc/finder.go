@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/stun/v4"
@@ -19,6 +20,8 @@ const (
 	stunTries = 4
 	stunWait  = 300 * time.Millisecond
 	stunFresh = 20 * time.Second
+	// A router may have a new address at any time, so each handshake checks an answer that is older than stunSure.
+	stunSure = time.Second
 )
 
 // finder works out the addresses at which the port can be reached. It looks
@@ -27,8 +30,13 @@ type finder struct {
 	cfg Config
 	mux *mux
 
-	mu    sync.Mutex
-	asked time.Time
+	asking sync.Mutex
+	last   atomic.Pointer[mapping]
+}
+
+// mapping is what the STUN servers said, which may be nothing.
+type mapping struct {
+	at    time.Time
 	found []transport.Candidate
 }
 
@@ -67,12 +75,15 @@ func interfaceAddrs() (ips []netip.Addr) {
 }
 
 // reflexive returns the port's address outside the NAT, as the first STUN or
-// TURN server to reply sees it. It may block.
-func (f *finder) reflexive() []transport.Candidate {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if time.Since(f.asked) < stunFresh {
-		return f.found
+// TURN server to reply sees it. It blocks, unless it has an answer of under that age.
+func (f *finder) reflexive(age time.Duration) []transport.Candidate {
+	if m := f.last.Load(); m != nil && time.Since(m.at) < age {
+		return m.found
+	}
+	f.asking.Lock()
+	defer f.asking.Unlock()
+	if m := f.last.Load(); m != nil && time.Since(m.at) < age { // another has asked meanwhile
+		return m.found
 	}
 	var servers []netip.AddrPort
 	for _, server := range f.cfg.ICE {
@@ -82,12 +93,12 @@ func (f *finder) reflexive() []transport.Candidate {
 			}
 		}
 	}
-	f.found = nil
+	var found []transport.Candidate
 	if mapped, ok := f.ask(servers); ok {
-		f.found = []transport.Candidate{{Type: transport.Reflexive, IP: mapped.Addr(), Port: mapped.Port()}}
+		found = []transport.Candidate{{Type: transport.Reflexive, IP: mapped.Addr(), Port: mapped.Port()}}
 	}
-	f.asked = time.Now()
-	return f.found
+	f.last.Store(&mapping{time.Now(), found})
+	return found
 }
 
 func (f *finder) ask(servers []netip.AddrPort) (netip.AddrPort, bool) {

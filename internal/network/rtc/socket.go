@@ -56,6 +56,9 @@ func (s *Stack) Socket(address string, ev transport.Events) transport.Pipe {
 		ctx := httptrace.WithClientTrace(sock.ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { sock.from = c.Conn.LocalAddr().String() }})
 		if ws, _, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: s.client}); err == nil {
 			ws.SetReadLimit(transport.MaxMessage) // a relay sends blocks
+			if from, err := netip.ParseAddrPort(sock.from); err == nil {
+				sock.stranded.Store(new(func() bool { return s.dialer.lost(from.Addr()) }))
+			}
 			sock.run(ws, ev)
 		} else if _, bad := errors.AsType[*tls.CertificateVerificationError](err); bad && ev.Untrusted != nil {
 			ev.Untrusted()
@@ -70,9 +73,19 @@ type called struct {
 	*socket
 	heard    atomic.Pointer[time.Time] // when its server last spoke, or else was called
 	passOver func()
+	stranded atomic.Pointer[func() bool] // once it is open: whether the computer has lost the address that it is from
 }
 
 func (c *called) hear() { c.heard.Store(new(time.Now())) }
+
+// Send ends a socket that can never be answered. The system says nothing of that, and a ping would take seconds to show it.
+func (c *called) Send(lane transport.Lane, msg []byte) {
+	if stranded := c.stranded.Load(); stranded != nil && time.Since(*c.heard.Load()) > mute && (*stranded)() {
+		c.socket.Close()
+		return
+	}
+	c.socket.Send(lane, msg)
+}
 
 func (c *called) Close() {
 	if c.ctx.Err() == nil && time.Since(*c.heard.Load()) > mute && c.passOver != nil {

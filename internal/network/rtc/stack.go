@@ -118,7 +118,7 @@ func Listen(cfg Config) (*Stack, error) {
 			s.turn = append(s.turn, uri)
 		}
 	}
-	go s.finder.reflexive() // so that the first offer need not wait
+	go s.finder.reflexive(stunFresh) // so that the first offer need not wait
 	return s, nil
 }
 
