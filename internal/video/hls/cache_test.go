@@ -311,3 +311,18 @@ func admitGood(query url.Values) (string, error) {
 	}
 	return "token=good", nil
 }
+
+// Chromium's own player fetches only the last two of what is new once it has run dry, and gives up at the hole.
+func TestAPlaylistThatHasStoodStillGoesOnByNoMoreThanThreeSegments(t *testing.T) {
+	if known.Bug(t, "relay-36", `went on by`) {
+		return
+	}
+	s := newSite(t, 1, 1, 1, 1)
+	before := behindCache(t, s).names("1.m3u8")
+	for i, layers := range []int{0, 0, 0, 0, 0, 1} {
+		s.Add(uint32(4+i), signed(uint32(4+i)), layers)
+	}
+	if n := len(behindCache(t, s).names("1.m3u8")) - len(before); n > 3 {
+		t.Errorf("it went on by %d at once", n)
+	}
+}
