@@ -26,6 +26,8 @@ A playlist that has ended, or a film that has been played whole, is left alone u
 **Tests.** `TestAPlaylistThatIsOpenedAgainRepeatsNothing`, `TestALivePlaylistThatEndsIsNotPlayedAgainUntilItGoesOn`, `TestAFilmOnTheWebIsPlayedOnce`, `TestOnlyWhatHasBeenBroadcastIsPassedOver`.
 
 **Cost.** A film that breaks off is fetched and decoded again up to that place, off air, which can take minutes. After a stall, the second or so that the encoder had in hand is lost. A live source that returns with the same pictures and sound is off air for
-5 to 10 s more, or two of its segments. Any other is half a second later. The server gets a request or two more at each opening, and each second once the source is over. The record takes up to 16 MB.
+5 to 10 s more, or two of its segments. Any other is half a second later. The server gets a request or two more at each opening, and each second once the source is over. The record takes up to 24 MB.
 
-**Limits.** The record covers two million frames, and is lost with the process. Pictures must decode to the same bytes, so if frames are being halved, and a run begins on the other half, nothing is recognised.
+**Limits.** The record covers two million frames, and is lost with the process. A playlist that is replaced by one with the very same text is not seen to have changed.
+
+**Later.** With frames halved, a run that began on the other half was not recognised. The pictures that are left out are now recorded too: `TestAPlaylistWhoseFramesAreHalvedRepeatsNothing`.

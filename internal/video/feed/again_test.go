@@ -22,7 +22,7 @@ import (
 
 // brightening writes a film of 8 s, whose pictures go from 30 to 229, with sound.
 func brightening(t *testing.T, path string, options ...string) {
-	mediatest.FFmpeg(t, nil, slices.Concat([]string{"-f", "lavfi", "-i", "color=s=128x72:r=25:d=8,geq=30+N:128:128", "-f", "lavfi", "-i", "anoisesrc=d=8",
+	mediatest.FFmpeg(t, nil, slices.Concat([]string{"-f", "lavfi", "-i", "color=s=128x72:r=25:d=8,geq=30+N:128:128", "-f", "lavfi", "-i", "anoisesrc=d=8,tremolo=f=3:d=1",
 		"-c:v", "libx264", "-qp", "0", "-g", "25", "-bf", "0", "-c:a", "aac"}, options, []string{path})...)
 }
 
@@ -193,6 +193,9 @@ func TestOnlyWhatHasBeenBroadcastIsPassedOver(t *testing.T) {
 		"talk over a still": {func(n int) media.Frame {
 			return frame(0, 500+rand.New(rand.NewPCG(uint64(n), 0)).IntN(9000)+rand.IntN(10))
 		}, 851, 0, had, had},
+		"later talk over a still": {func(n int) media.Frame {
+			return frame(n%fps, 500+rand.New(rand.NewPCG(uint64(n), 0)).IntN(9000))
+		}, had + 50, 0, had + 50, had + 50},
 		"a live test card": {func(int) media.Frame { return frame(0, 500) }, had, time.Second / fps, had, had + 6*fps},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -212,5 +215,31 @@ func TestOnlyWhatHasBeenBroadcastIsPassedOver(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// Its segments have 25 pictures, so the second run shows those that the first left out, each with other sound.
+func TestAPlaylistWhoseFramesAreHalvedRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	c := livePlaylist(t, func(_ *http.Request, fetched func(int) int) string {
+		switch {
+		case fetched(0) == 0:
+			return listOf(0, 3, "")
+		case fetched(2) < 2:
+			return listOf(0, 4, "")
+		}
+		return listOf(0, 8, "")
+	})
+	c.openLimit, c.FPS, c.Segment = 8*time.Second, 13, 2*time.Second
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	var seen []byte
+	Run(ctx, c, quiet, each(func(f media.Frame) {
+		if seen = append(seen, f.Picture[0]); f.Picture[0] > 160 {
+			stop()
+		}
+	}))
+	if ctx.Err() != context.Canceled || !slices.IsSorted(seen) {
+		t.Errorf("its pictures were %v", seen)
 	}
 }

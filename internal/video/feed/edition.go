@@ -94,17 +94,17 @@ type list struct {
 func (c Config) readList(ctx context.Context) (l list, err error) {
 	ctx, stop := context.WithTimeout(ctx, askLimit)
 	defer stop()
-	text, changed, beside, err := c.fetch(ctx, c.Input)
+	text, beside, err := c.fetch(ctx, c.Input)
 	apart := soundList.MatchString(text)
 	if named := firstVariant.FindStringSubmatch(text); err == nil && named != nil {
-		text, changed, _, err = c.fetch(ctx, beside(named[1]))
+		text, _, err = c.fetch(ctx, beside(named[1]))
 	}
 	switch ended := strings.Contains(text, "#EXT-X-ENDLIST"); {
 	case err != nil:
 		return l, err
 	case mayGrow.MatchString(text) && !ended:
 	case ended || strings.Contains(text, "<MPD"):
-		l.edition = fmt.Sprint(changed, sha256.Sum256([]byte(anyQuery.ReplaceAllString(text, ""))))
+		l.edition = fmt.Sprint(sha256.Sum256([]byte(anyQuery.ReplaceAllString(text, ""))))
 	default:
 		return l, errors.New("not a playlist")
 	}
@@ -114,8 +114,8 @@ func (c Config) readList(ctx context.Context) (l list, err error) {
 	return l, nil
 }
 
-// fetch returns a playlist, when it last changed, and a function that gives the address of anything that it names.
-func (c Config) fetch(ctx context.Context, address string) (text, changed string, beside func(string) string, err error) {
+// fetch returns a playlist, and a function that gives the address of anything that it names.
+func (c Config) fetch(ctx context.Context, address string) (text string, beside func(string) string, err error) {
 	var body io.ReadCloser
 	if c.scheme() == "" {
 		path := fileNames(address)[0]
@@ -124,7 +124,7 @@ func (c Config) fetch(ctx context.Context, address string) (text, changed string
 	} else if answer, failure := c.ask(ctx, address); failure != nil {
 		err = failure
 	} else {
-		body, changed = answer.Body, answer.Header.Get("Last-Modified")
+		body = answer.Body
 		beside = func(name string) string {
 			if next, err := answer.Request.URL.Parse(name); err == nil {
 				return next.String()
@@ -133,11 +133,11 @@ func (c Config) fetch(ctx context.Context, address string) (text, changed string
 		}
 	}
 	if err != nil {
-		return "", "", nil, err
+		return "", nil, err
 	}
 	defer body.Close()
 	all, err := io.ReadAll(io.LimitReader(body, mostListLen))
-	return string(all), changed, beside, err
+	return string(all), beside, err
 }
 
 // ask calls the source as ffmpeg does.

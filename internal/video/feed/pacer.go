@@ -31,17 +31,18 @@ const (
 // even frames. It learns their rate from the first pictures, since ffmpeg cannot
 // say in advance whether it will make a picture of each field or of each frame.
 type pacer struct {
-	segment   time.Duration
-	mostFPS   float64
-	slotRate  float64      // slots in a second; set before the first picture
-	stored    bool         // it is a file, in which no picture was lost or came late
-	playlist  bool         // its segments expire, and each may have all its sound after its pictures
-	soundLag  int64        // by how much that has been found to be so
-	fragment  func() int64 // if set, says how many seconds of pictures may come before their sound
-	mostSound int          // if set, in place of maxSoundLen
-	flawed    bool         // ffmpeg has complained, so its end may not be the input's
-	scout     *scout       // of a file
-	emit      func(media.Cadence, media.Frame)
+	segment      time.Duration
+	mostFPS      float64
+	slotRate     float64      // slots in a second; set before the first picture
+	stored       bool         // it is a file, in which no picture was lost or came late
+	playlist     bool         // its segments expire, and each may have all its sound after its pictures
+	soundLag     int64        // by how much that has been found to be so
+	fragment     func() int64 // if set, says how many seconds of pictures may come before their sound
+	mostSound    int          // if set, in place of maxSoundLen
+	flawed       bool         // ffmpeg has complained, so its end may not be the input's
+	scout        *scout       // of a file
+	tellsLeftOut bool
+	emit         func(media.Cadence, media.Frame)
 
 	cadence media.Cadence // zero while the first pictures are studied
 	start   int64         // when the first frame begins, in samples
@@ -185,6 +186,7 @@ func (p *pacer) lateness(pic picture) float64 {
 
 // frame emits the next frame. If it has no picture of its own, it repeats the last.
 func (p *pacer) frame() {
+	var leftOut []byte
 	for len(p.waiting) > 0 {
 		late := p.lateness(p.waiting[0])
 		if late < -leeway {
@@ -193,9 +195,11 @@ func (p *pacer) frame() {
 		p.shown = p.waiting[0].data
 		if p.take(1); late <= leeway {
 			break
+		} else if p.tellsLeftOut {
+			leftOut = p.shown
 		}
 	}
-	f := media.Frame{Picture: p.shown, Sound: p.sound.take(p.frameTime(p.next), p.frameTime(p.next+1)), Captions: p.captions}
+	f := media.Frame{LeftOut: leftOut, Picture: p.shown, Sound: p.sound.take(p.frameTime(p.next), p.frameTime(p.next+1)), Captions: p.captions}
 	p.next, p.captions = p.next+1, nil
 	p.emit(p.cadence, f)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// mostMarks is nearly ten hours at the highest frame rate, in 16 MB.
+	// mostMarks is nearly ten hours at the highest frame rate, in 24 MB.
 	mostMarks = 1 << 21
 	// One frame in oddFrames may differ from what it was: the first and last of a run are often damaged.
 	oddFrames = 4
@@ -30,8 +30,8 @@ type past struct {
 }
 
 type mark struct {
-	picture uint32
-	level   int32
+	picture, leftOut uint32 // checksums
+	level            int32
 }
 
 func markOf(f media.Frame) mark {
@@ -40,7 +40,7 @@ func markOf(f media.Frame) mark {
 		sample := int(int8(f.Sound[i+1]))<<8 | int(f.Sound[i])
 		sum += max(sample, -sample)
 	}
-	return mark{crc32.ChecksumIEEE(f.Picture), int32(sum / max(len(f.Sound)/2, 1))}
+	return mark{crc32.ChecksumIEEE(f.Picture), crc32.ChecksumIEEE(f.LeftOut), int32(sum / max(len(f.Sound)/2, 1))}
 }
 
 // resembles takes silence for any sound, since that may only have come too late.
@@ -49,13 +49,19 @@ func (m mark) resembles(o mark) bool {
 	return m.picture == o.picture && (least == 0 || most-least <= 1+most/levelSlack)
 }
 
+// neighbours reports whether two frames have a picture in common. If frames are halved, two runs may show different halves.
+func (m mark) neighbours(o mark) bool {
+	return m.picture == o.picture || m.picture == o.leftOut || m.leftOut == o.picture
+}
+
 // sieve passes over the frames at the start of a run that have been broadcast already, half a second at a time.
 type sieve struct {
 	past   *past
 	film   bool // it is never made as it is sent, however slowly it comes
 	emit   func(media.Cadence, media.Frame)
-	open   bool  // the run has come to something new
-	places []int // where in the past the next batch may belong: several, during a still
+	open   bool                  // the run has come to something new
+	places []int                 // where in the past the next batch may belong: several, during a still
+	alike  func(mark, mark) bool // by which those were found
 	passed int
 
 	cadence media.Cadence
@@ -68,6 +74,7 @@ type sieve struct {
 
 func (s *sieve) add(cadence media.Cadence, f media.Frame) {
 	s.cadence, s.batch, s.marks = cadence, append(s.batch, f), append(s.marks, markOf(f))
+	s.batch[len(s.batch)-1].LeftOut = nil
 	if s.open = s.open || len(s.past.marks) == 0 || s.keepsTime(); s.open || len(s.batch) >= s.batchLen() {
 		s.flush()
 	}
@@ -112,7 +119,7 @@ func (s *sieve) locate() int {
 	marks := s.past.marks
 	fits := func(place, odd int) bool {
 		for i, m := range s.marks[:min(len(s.marks), len(marks)-place)] {
-			if !m.resembles(marks[place+i]) {
+			if !s.alike(m, marks[place+i]) {
 				if odd--; odd < 0 {
 					return false
 				}
@@ -124,11 +131,21 @@ func (s *sieve) locate() int {
 	if len(s.places) > 0 {
 		from = max(s.places[0]-s.batchLen(), 0)
 	}
-	// It is looked for afresh if it does not follow on, since one run may have a frame or a segment that another missed.
-	if s.places = slices.DeleteFunc(s.places, func(place int) bool { return !fits(place, s.batchLen()/oddFrames) }); len(s.places) == 0 {
+	search := func(alike func(mark, mark) bool) (places []int) {
+		s.alike = alike
 		for place := from; place < len(marks); place++ {
 			if fits(place, min(len(s.marks), len(marks)-place)/oddFrames) {
-				s.places = append(s.places, place)
+				places = append(places, place)
+			}
+		}
+		return places
+	}
+	// It is looked for afresh if it does not follow on, since one run may have a frame or a segment that another missed.
+	if s.places = slices.DeleteFunc(s.places, func(place int) bool { return !fits(place, s.batchLen()/oddFrames) }); len(s.places) == 0 {
+		// Frames that begin at other times have other sound. The pictures will do alone, if they fit in only one place.
+		if s.places = search(mark.resembles); len(s.places) == 0 {
+			if s.places = search(mark.neighbours); len(s.places) > 0 && s.places[len(s.places)-1] > s.places[0]+1 {
+				s.places = nil
 			}
 		}
 	}
