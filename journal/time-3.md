@@ -30,5 +30,9 @@ no parent or tracker has said anything for 1.8 s, which is two heartbeats, and r
 in a relay's queue reported four skips up to 2.8 s late. Nothing shows which segments came before the pause, so their numbers still wait. But each deadline that they would
 have had is now reported as `missed`. The test is `TestAViewerWithNoManifestsReportsEachDeadlineAroundAShortPause`.
 
-**Open.** A deadline at the very start of that silence is reported about 2 s late: `TestEvenTheFirstSkipIsOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff` is expected to fail.
-A shorter wait would leave `off_air` at any lost heartbeat. An origin that kept to its notices would have to drop the backlog, which today saves an outage of a few seconds.
+**Mended: the start of that silence.** A deadline there was still reported about 2 s late. If two parents were being heard, one missed heartbeat from each shows as much as two from one, so the wait is then 0.95 s.
+The tests are `TestEvenTheFirstSkipIsOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff` and `TestAViewerStaysOffAirWhileOneOfItsParentsIsHeard`. The cost is that a shorter stall of the link shows as `no_signal`.
+
+**Open.** With one parent or none it is as it was: `TestEvenTheFirstSkipIsOnTimeWhenAViewerWithOneParentIsCutOffInAPause` is expected to fail.
+The shorter wait was tried for all. A viewer with no parent then changed state 430 to 860 times in a pause of ten minutes, since a tracker's answers are further apart than that, and one with a single parent would at any lost heartbeat.
+An origin that kept to its notices would have to drop the backlog, which today saves an outage of a few seconds.

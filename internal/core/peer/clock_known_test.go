@@ -25,10 +25,30 @@ func TestANewcomerBehindAStandingQueuePlaysNoMoreThanASegmentEarly(t *testing.T)
 }
 
 func TestEvenTheFirstSkipIsOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff(t *testing.T) {
-	if known.Bug(t, "time-3", `nothing was said of a deadline`) {
-		return
+	cutOffJustBeforeABacklog(t, ann, bob)
+}
+
+// One lost heartbeat is then just like the start of a cut.
+func TestEvenTheFirstSkipIsOnTimeWhenAViewerWithOneParentIsCutOffInAPause(t *testing.T) {
+	if !known.Bug(t, "time-3", `nothing was said of a deadline`) {
+		cutOffJustBeforeABacklog(t, ann)
 	}
+}
+
+func TestAViewerStaysOffAirWhileOneOfItsParentsIsHeard(t *testing.T) {
 	v := watching(t, ann, bob)
+	v.offAir, v.noTracker = v.Now, true
+	newest := v.live().Mark()
+	v.giveNotice(30*time.Second, newest)
+	v.wantState(mesh.OffAir)
+	v.states, v.missed, v.parent(bob).gone = nil, nil, true
+	if v.giveNotice(30*time.Second, newest); len(v.states) > 0 || len(v.missed) > 0 {
+		t.Errorf("it was told %v, and missed %v", v.states, v.missed)
+	}
+}
+
+func cutOffJustBeforeABacklog(t *testing.T, parents ...mesh.Addr) {
+	v := watching(t, parents...)
 	v.offAir = v.Now
 	v.run(30 * time.Second)
 	due := v.show.Segment(v.show.Live(v.Now + 2*time.Second - v.show.Format.Delay)).Due
