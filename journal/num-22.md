@@ -31,5 +31,7 @@ Any announcement counted as on air, and `doctor` timed one sync.
 [A disk that stalls often](num-23.md) needed a second reason to drop.
 
 **Open.** The outage's own segments still go first, so the dark lasts for the outage times *c*, and then a delay. `TestASlowOriginIsLiveAgainWithinADelayOfItsReturn` is expected to fail.
-[O12](../docs/promises.md) gives each of them a number, B4 puts that before any later one, and O1 has each carried and synced. So this cannot be mended while all three stand.
-To give up O12 for segments that are overdue would mend it, and is the removal of one condition in `catchUp`.
+[O12](../docs/promises.md) gives each of them a number, B4 puts that before any later one, and O1 has each carried and synced. On a narrow line nothing can mend it while all three stand: 30 s of 2.7 Mbps take 20 s on a line of 4, whatever is done.
+A slow disk alone could be helped by saving many segments with one sync. That has not been built, since [the rule for signing](one-rule-for-signing.md) rests on there being only one in doubt.
+
+**Tried.** With the condition in `catchUp` removed, that test passes. But then an outage of 30 s, with saves of only 250 ms, leaves 29 segments with no number, which breaks O12. So it was put back.

@@ -12,3 +12,6 @@
 
 **Open.** If the origin or its disk dies once the files have their names, nothing can be undone. The folder is then just as if the segment had been announced, so a restart must count the number as used.
 If the segment is due by then, viewers skip one that was never acknowledged. `TestADiskThatDiesInASavesLastSyncUsesNoNumber` is expected to fail.
+
+**Tried.** Taking back a last segment that is overdue at the start passes that test. But it takes back an acknowledged one after every plain crash of over a delay: the encoder's receipt then causes a gap, and with no witness the number would be used twice.
+A mark that is made after the last sync would not do either. Unsynced, it can be lost for a segment that was announced. Synced, it is the new last sync, with the same moment after it.

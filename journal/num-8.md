@@ -23,4 +23,4 @@ all of `ingest/remember_test.go`, which begins with `TestSegmentsOutliveTheOrigi
 
 **Open.** If both disks go, and the encoder with them, no copy is left: `TestASegmentOutlivesBothTheDiskAndTheEncoder` is expected to fail. An encoder that dies in the
 moment between an answer and saving it has that segment back only once the origin has listened for 5 s, unless a viewer or tracker shows its manifest. That may be too late to play.
-One whose disk is slower than the 50 ms may leave a list that does not name the segment in flight, and [a number can then be reused](one-rule-for-signing.md#what-no-rule-can-mend) if no witness has that either.
+One whose disk is slower than the 50 ms may leave a list that does not name the segment in flight. That could reuse a number, and [now costs a gap](num-5.md).

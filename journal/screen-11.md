@@ -22,4 +22,7 @@ wears off in two minutes at most. And it asks for segments [soon enough](screen-
 | with screen-10 and [screen-12](screen-12.md) | 5,248 | 15 | 102 |
 | and keeping earlier | 6,670 | 5 | 74 |
 
+`TestASkipCostsOnlyItsOwnSegment` wants every segment shown, so it fails on full cores for this reason. On two cores it passed twice alone, and five times beside the simulator, with up to 17 stalls.
+With four Chromiums and the simulator there it had 81 to 129, and one run of four had a segment that was not shown, and none that was late.
+
 **Cost.** A busy tab still drops segments, and says so. It plays up to 0.3 s ahead of the others, and has that much less time to fetch.
