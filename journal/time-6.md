@@ -35,7 +35,8 @@ from one run to the next is no drift, and now counts towards their age. The test
 case, or lose its picture in the other. The second is far more common, so it keeps playing. `TestWithNoTrackerManifestsThatCreepSlowerMakeNoPictureLate` is expected to fail.
 
 **Open: the farthest browsers.** The 12 seeds that the mend was made on had nobody under 99%. Of 12 fresh ones, after other changes to the core, five had one to three.
-Those were not traced, but 13 round trips leave next to nothing in hand. `TestSimulatedEveryFarBrowserSoonHasAPicture` is expected to fail.
+The first picture comes 9 to 12 s after joining, about when it is first owed, and some then skip one or two of the next seven segments.
+Holding it until a second's worth of bases had begun to come was tried: on seeds 21 to 36, 22 viewers were under 99% where 5 had been. Only a join of under 13 round trips would leave anything in hand. `TestSimulatedEveryFarBrowserSoonHasAPicture` is expected to fail.
 
 **Open, and no exchange of messages can mend it.** A newcomer behind a standing queue in its uplink plays as much early: `TestANewcomerBehindAStandingQueuePlaysNoMoreThanASegmentEarly`
 is expected to fail. Move that queue to its download, and put its clock back by as much. Every message, manifests too, then leaves and arrives at the same
