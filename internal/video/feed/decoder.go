@@ -53,15 +53,19 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 			}
 		}
 	}()
-	var lost bool
+	var lost, late bool
 	if c.scheme() != "" {
 		p.emit = watchSound(decoder.Process, p, func() {
-			if lost = lost || c.movesOn(ctx); lost {
+			// If it was waited for in vain, a sender that begins again would only be as late again.
+			if lost = lost || (p.sound.begun || !c.patient) && c.movesOn(ctx); lost {
+				late = !p.sound.begun
 				stop()
 			}
 		})
 	}
-	if err = c.play(ctx, decoder, decoder.Out, p, stop); lost {
+	if err = c.play(ctx, decoder, decoder.Out, p, stop); late {
+		return errLateSound
+	} else if lost {
 		return errors.New("its sound can no longer be decoded, and may have changed codec or track")
 	}
 	return err
@@ -96,7 +100,7 @@ func watchSound(decoder *ffmpeg.Process, p *pacer, lost func()) func(media.Caden
 			return
 		}
 		before := said
-		if said = decoder.SoundErrors(); !p.sound.begun || p.sound.end > p.frameTime(p.next)-media.SampleRate {
+		if said = decoder.SoundErrors(); !p.sound.begun && !decoder.NewSound() || p.sound.begun && p.sound.end > p.frameTime(p.next)-media.SampleRate {
 			spoilt = 0
 		} else if said > before || decoder.NewSound() {
 			if spoilt++; spoilt == mostSpoilt {

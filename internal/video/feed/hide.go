@@ -113,7 +113,7 @@ func (c Config) hide(ctx context.Context) (Config, error) {
 	opening, _ := c.FFmpeg.OpeningOptions(ctx)
 	var rest []string
 	lines := []string{"ffconcat version 1.0", "file " + quoted(c.Input)}
-	for options := slices.Concat(studyBriefly, c.Options); len(options) > 0; options = options[1:] {
+	for options := slices.Concat(c.study(), c.Options); len(options) > 0; options = options[1:] {
 		switch name := options[0]; {
 		case len(options) > 1 && name == "-f":
 			options = options[1:]

@@ -319,3 +319,29 @@ func TestOneCodedPictureMayHaveAnyAmountOfSound(t *testing.T) {
 		t.Errorf("%d frames, %d of them with sound", len(seen), heard)
 	}
 }
+
+// FLV, which RTMP carries, has no list of its tracks. A server sends sound at once, and pictures from the next key picture.
+func TestATrackThatIsNotListedMayBeginLate(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"pictures 2 /key", "pictures 2 ", "sound 1 /key", "sound 6 "} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			words := strings.Split(kind, " ")
+			inputs := map[string][]string{"pictures": {"-f", "lavfi", "-i", "color=s=128x72:r=25:d=20"}, "sound": {"-f", "lavfi", "-i", "sine=d=20"}}
+			inputs[words[0]] = append([]string{"-itsoffset", words[1]}, inputs[words[0]]...)
+			film := mediatest.FFmpeg(t, nil, slices.Concat(inputs["pictures"], inputs["sound"], []string{"-fps_mode", "passthrough", "-f", "flv", "-"})...)
+			site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				for piece := range slices.Chunk(film, len(film)/200) { // at about five times its pace
+					w.Write(piece)
+					w.(http.Flusher).Flush()
+					time.Sleep(20 * time.Millisecond)
+				}
+			}))
+			defer site.Close()
+			c := config(site.URL + words[2])
+			if c.Size = (media.Size{Width: 1280, Height: 720}); !hears(t, c, 40*time.Second) {
+				t.Error("it never had both")
+			}
+		})
+	}
+}

@@ -85,6 +85,9 @@ var (
 	EmptyTrack = regexp.MustCompile(`Cannot determine format of input stream|\[abuffer @ .* time_base to value 1/0`)
 )
 
+// NoPictures is how ffmpeg says that it met none while it studied the input.
+var NoPictures = regexp.MustCompile(`Stream map .0:v:0. matches no streams`)
+
 // Process is a running ffmpeg.
 type Process struct {
 	In  io.WriteCloser
@@ -217,7 +220,7 @@ func (s *stderr) endLine() {
 	if isError && soundDecoder.MatchString(s.line) {
 		s.soundErrors.Add(1)
 	}
-	if isError && (s.complaint == "" || Overfull.MatchString(s.line) || s.apart && EmptyTrack.MatchString(s.line)) {
+	if isError && (s.complaint == "" || Overfull.MatchString(s.line) || NoPictures.MatchString(s.line) || s.apart && EmptyTrack.MatchString(s.line)) {
 		s.complaint = strings.TrimSpace(level.ReplaceAllString(s.line, ""))
 	}
 	s.line = ""
