@@ -13,6 +13,35 @@
 At ec75f00, 205 of 2,000 fresh seeds fail (from 6,500,001), and 180 of those miss the base with upload to spare. At 283d2bc it was 56 of 400, and 52. Only those 52 have been sorted, by taking away one thing at a time:
 about three in five needed an outage of the origin ([base-10](base-10.md)), and most of the rest a thin base with a narrow download ([base-2](base-2.md)) or slow uplinks ([base-8](base-8.md)).
 
+## What was spent beside the base
+
+Of 1,200 trials from 6,700,001, 102 failed at 3f2d27f, and 94 missed the base with upload to spare. About two in three of those followed an outage of the origin. The rest were slow or narrow audiences at a cover under 2.5,
+mostly in their first half minute; uplinks cut to under 20 kbit/s; and strict NATs. They are not luck: 80 of the 94 fail under another seed.
+
+Traced, those meshes were not short of haste but of room. Up to a quarter of what was sent to narrow downloads was sent again, and up to a sixth of a slow audience's upload went on handshakes.
+
+| cause | mend | test |
+| --- | --- | --- |
+| Viewers with nothing new, or a late base, went on inviting children. | They do not, unless the mesh is tight. | `TestAViewerThatIsShortOfTheBaseInvitesNobody` |
+| A parent was swapped for one with 15% more share, some ten times a minute. | It takes 44%, unless the mesh is tight. | `TestAParentIsNotSwappedForOneThatIsMuchAlike` |
+| A narrow download was asked for 300 ms at once, and a router holds 200. | It is asked for 130. | `TestANarrowLinkIsAskedForNoMoreAtOnceThanARoutersBufferHolds` |
+| Its estimate grew through an outage, to thirty times the truth, and the backlog flooded it. | It grows only while pieces come. | `TestALinkIsNotThoughtToHaveGrownWhileTheStreamWasAway` |
+| Every block of a backlog was endangered, and so was asked for twice. | Only the last few of a base are. | `TestABacklogIsNotAskedForTwiceOver` |
+| Upper layers were fetched while a late base was not yet on offer. | None is, from 0.55 of the delay. | `TestNoOtherLayerIsAskedForWhileABaseIsLate` |
+| A dead origin was noticed after up to 1.8 s. | It is after about 1 s. | `TestAnOriginThatMissesAHeartbeatIsDialledWithoutWaitingForAReview` |
+
+No one of these stands out from chance in a few hundred trials. They were chosen from 49 candidates, each turned on at random in one of two sets of runs of the 94, some 3,300 in all.
+In a tight mesh the first two let in more than there was room for, and at a cover of 1.15 over half then skipped. So they do not apply there.
+
+**Cost.** At 500 viewers, `base-only` went from 0.731 to 0.723, `rtc-tight` from 0.650 to 0.646, `rtc-cup-final` from 0.833 to 0.832, and `hostile` from 0.885 to 0.888 (simulated, seed 11).
+
+| also tried | result |
+| --- | --- |
+| for a backlog: more open requests, quicker rounds, telling the origin every need, passing over a base that the download cannot finish | worse |
+| more adverts; more priority for the base, for its age or for its rarity; longer patience | no gain |
+| leaving more of a backlog; no going back by newcomers under a cover of 1.8 | a few fewer fail, but as much is missed |
+| a bound on the bytes that a narrow download has open; one advert for a round of the origin's offers; no other layer from the origin in a backlog | together about 4% fewer fail. Not kept, since liars could hold such a window, and that was not measured |
+
 ## An origin that crashes twice
 
 Four of the 2,000 had a violation, each a segment that was announced 1.0 to 1.3 s late by an origin that crashed again within a second of a start, or before it. Likewise 6200032, by 1.6 s.

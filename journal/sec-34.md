@@ -24,4 +24,4 @@ Offers to liars keep a nearly due block fresh, so the turns went to younger segm
 
 **Test.** `TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces`, `TestLiarsWhoComeFirstGainNothingByAnyTrick`. Still failing: `TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture`, `TestLiarsWhoClaimInBurstsCannotTakeThePicture`,
 `TestSteadyLiarsInHalfOfTheOriginsPlacesCannotTakeThePicture` (130 liars leave 82%) and `TestSteadyLiarsWhoComeFirstTakeNoSegmentWithLuck`.
-The last is seed 15's run, and another change may deal its luck afresh without mending anything.
+The last was seed 15's run. [K15](K15.md)'s mends dealt its luck afresh without mending this, and it is now seed 30's, the only one of the first 48 that fails.

@@ -139,3 +139,29 @@ func TestClocksThatDriftApartAreNotTakenForAQueue(t *testing.T) {
 		t.Errorf("of a block that met no queue, its parent was told %+v", told)
 	}
 }
+
+// Nobody offers that block, so the rule for one that could be asked for does not apply.
+func TestNoOtherLayerIsAskedForWhileABaseIsLate(t *testing.T) {
+	v := watching(t, ann, bob)
+	late := v.show.Segment(v.live().Seq + 1)
+	for _, q := range v.parents {
+		q.holds = func(seg stream.Segment) stream.Set {
+			if seg.Seq == late.Seq {
+				return everything &^ stream.Only(1)
+			}
+			return everything
+		}
+	}
+	v.runUntil(late.Due - late.Format.Delay*4/10)
+	v.wipe()
+	v.runUntil(late.Due - time.Second)
+	for _, q := range v.parents {
+		for _, m := range script.Heard[*wire.Request](v.Scene, q.addr) {
+			for _, w := range m.Wants {
+				if layer := v.show.Segment(w.Seq).LayerOf(w.Piece); layer > 0 {
+					t.Fatalf("it asked for layer %d of segment %d", layer, w.Seq)
+				}
+			}
+		}
+	}
+}

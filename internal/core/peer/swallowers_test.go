@@ -142,9 +142,9 @@ func TestLiarsWhoClaimInBurstsCannotTakeThePicture(t *testing.T) {
 	}
 }
 
-// This is the run in which TestLiarsWhoComeFirstGainNothingByAnyTrick fails, with LAYERMESH_SEED=15.
+// This is the run in which TestLiarsWhoComeFirstGainNothingByAnyTrick fails, with LAYERMESH_SEED=30.
 func TestSteadyLiarsWhoComeFirstTakeNoSegmentWithLuck(t *testing.T) {
-	if script.Pin(t, 15); known.Bug(t, "sec-34", `the audience had 9`) {
+	if script.Pin(t, 30); known.Bug(t, "sec-34", `the audience had 9`) {
 		return
 	}
 	if got := afterSwallowers(t, 12, 100, swallower{aim: 3, fresh: true}); got < 0.99 {

@@ -115,7 +115,7 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	// One that is still without a picture when its hurry is over has no request to spare for upper layers.
 	late := !p.playout.Started() && !p.starting(now)
 	return fetch.Policy{
-		Aim: p.aim(), BaseOnly: p.budget.Strained(now) || late || p.plan.Behind(now), Starting: p.starting(now), Started: p.playout.Started(),
+		Aim: p.aim(), BaseOnly: p.budget.Strained(now) || late || p.plan.Behind(now) || p.plan.Late(now), Starting: p.starting(now), Started: p.playout.Started(),
 		StockFrom: p.stockFrom(now), Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
 		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now),
 	}
@@ -128,6 +128,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.timetable.Touched(), RoundTrip: p.trackers.RoundTrip(),
 	}
+	p.view.Late = p.plan.Late(now) || p.plan.CatchingUp(now)
 	p.view.Jammed = p.downlink.Jammed()
 	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)
 	p.view.Dark = (p.playout.Dark() > 0 || withheld) && !p.view.Narrow && !p.congestion.Suspected(now)

@@ -184,3 +184,31 @@ func TestTheQueueLeftByAFallInTheLinkIsDrained(t *testing.T) {
 		}
 	}
 }
+
+func TestANarrowLinkIsAskedForNoMoreAtOnceThanARoutersBufferHolds(t *testing.T) {
+	const buffer = 200 * ms
+	rate := 1.4 * format.Rate(1)
+	l := newLink(0, rate, rate)
+	l.now += time.Second
+	if got := max(l.Allowance(l.now), l.BaseAllowance(l.now)); got+block > rate*buffer.Seconds() {
+		t.Errorf("it may ask for %.0f bytes at once, at %.0f a second", got, rate)
+	}
+	l.SetRound(500 * ms)
+	if got := l.BaseAllowance(l.now + time.Second); got < format.Rate(1)/2 {
+		t.Errorf("with two rounds a second it may ask for only %.0f bytes in each", got)
+	}
+}
+
+func TestALinkIsNotThoughtToHaveGrownWhileTheStreamWasAway(t *testing.T) {
+	l := newLink(0, 80e3, 0)
+	l.run(30 * time.Second)
+	before := l.Rate()
+	for range 100 {
+		l.now += 300 * ms
+		l.Arrived(l.now, mesh.Frame{Head: make([]byte, 20)})
+		l.AdvertDelayed(0)
+	}
+	if l.Rate() > 1.5*before {
+		t.Errorf("on adverts alone the estimate grew from %.0f to %.0f", before, l.Rate())
+	}
+}

@@ -121,3 +121,13 @@ func TestChildrenWhoHaveAllJustBeenQueuedAreNotTakenForIdle(t *testing.T) {
 		t.Errorf("it made room: %v", v.partings)
 	}
 }
+
+func TestAViewerThatIsShortOfTheBaseInvitesNobody(t *testing.T) {
+	for _, c := range []struct{ starved, late bool }{{false, false}, {true, false}, {false, true}} {
+		v := newViewer(t, 100*fast, 7)
+		v.fares.Starved, v.fares.Late = c.starved, c.late
+		if v.run(time.Second); len(v.Dialled) > 0 == (c.starved || c.late) {
+			t.Errorf("%+v: it dialled %v", c, v.Dialled)
+		}
+	}
+}

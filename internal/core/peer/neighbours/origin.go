@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/serving"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	// unanswered try is given dialDoubt, and the time to send originPatience handshakes.
 	originRetry    = 250 * time.Millisecond
 	originPatience = 4
+	// originSilence is a heartbeat, and the time for one that is held up.
+	originSilence = serving.Heartbeat + 200*time.Millisecond
 	// restartWait is how long the origin is expected back at any moment.
 	restartWait = 6 * time.Second
 )
@@ -31,6 +35,12 @@ func (o *originLink) dial(now mesh.Time, via mesh.Addr) {
 	if !o.Congestion.Choked(now) || o.dialer.ready(now) {
 		o.dialer.dial(now, contact{mesh.Origin, via}, asChild)
 	}
+}
+
+// silent reports whether the origin has missed a heartbeat while others were heard. To get back
+// takes a dozen round trips, in which nobody has anything new, so this does not wait for a review.
+func (o *originLink) silent(s *Situation, origin *parents.Parent) bool {
+	return origin.Answered() && s.Now-origin.Heard() > originSilence && s.Heard-origin.Heard() > deafAfter
 }
 
 // lose notes that a node is about to be forgotten without having said goodbye.

@@ -158,3 +158,22 @@ func TestAViewerKeepsTheLastParentThatItHearsUntilItHasAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOriginThatMissesAHeartbeatIsDialledWithoutWaitingForAReview(t *testing.T) {
+	v := newViewer(t, fast, 5)
+	v.parent(mesh.Origin, usual).Deliver()
+	v.silent = []mesh.Addr{mesh.Origin}
+	if v.run(time.Second); v.dials(mesh.Origin) > 0 {
+		t.Fatal("it did not wait for a heartbeat that was held up")
+	}
+	if v.run(tick); v.dials(mesh.Origin) == 0 {
+		t.Error("it has not dialled")
+	}
+}
+
+func TestAParentIsNotSwappedForOneThatIsMuchAlike(t *testing.T) {
+	v := newViewer(t, fast, 7)
+	if alike, better := v.invite(v.stranger(), 1.3*usual.Share), v.invite(v.stranger(), 2*usual.Share); alike || !better {
+		t.Errorf("it took one with a third more=%t, and one with twice as much=%t", alike, better)
+	}
+}

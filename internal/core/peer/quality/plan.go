@@ -21,6 +21,8 @@ const (
 	troubleLack = 0.4
 	// A newcomer is behind if a base of behindAge is not whole, of those made up to a delay after it came.
 	behindAge = 0.35
+	// Any viewer's base is late if one of lateAge is not whole. Less than half of the delay is then in hand.
+	lateAge = 0.55
 	// It soon will be if more than one parent, and over desertion of them, have gone quiet. The tide takes seconds to show that.
 	desertion = 0.3
 	// replanAge is the age up to which a segment follows a change of aim.
@@ -161,6 +163,16 @@ func (p *Plan) Starved(now mesh.Time) {
 func (p *Plan) CatchingUp(now mesh.Time) bool {
 	for slot := range p.window.All() {
 		if p.stopped != 0 && now-p.stopped < slot.Format.Delay && p.lacks(now, slot) {
+			return true
+		}
+	}
+	return false
+}
+
+// Late reports whether a base that is wanted is past lateAge, and not whole.
+func (p *Plan) Late(now mesh.Time) bool {
+	for slot := range p.window.All() {
+		if p.clock.Age(now, slot.Manifest) > lateAge && p.lacks(now, slot) {
 			return true
 		}
 	}
