@@ -340,13 +340,13 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | bug | in short |
 | --- | --- |
 | [base-1](base-1.md) | Mended. The base is never held back to drain a queue, and time-outs and windows follow the way down. |
-| [base-2](base-2.md) | Mostly mended. A narrow download keeps few parents, asks for no second copies, and takes no handshakes while it is full. **Open** for a thin base in short segments. |
+| [base-2](base-2.md) | Mended. A narrow download keeps few parents, asks for no second copies, takes no handshakes while it is full, and counts manifests at their real length. |
 | [base-3](base-3.md) | Mended. A needy child is taken at the cost of upper layers. |
 | [base-4](base-4.md) | Mended. The base ranks ahead of upper layers. |
 | [base-5](base-5.md) | Mended. Those who are watching outwait a crowd. |
 | [base-6](base-6.md) | Mended from a cover of 1.15, and **open** below it. Admission collapses when upload is barely enough. Some are still queued under 1.40 (K14). |
 | [base-7](base-7.md) | **Open**, but far rarer. Nothing is sent behind a request that is stuck in the uplink. |
-| [base-8](base-8.md) | Mostly mended: a newcomer gets the base in hand first. **Open** for uplinks of about 120 kbit/s. |
+| [base-8](base-8.md) | Mostly mended: a newcomer gets the base in hand first. **Open**, but halved, for uplinks of about 120 kbit/s. |
 | [base-9](base-9.md) | **Open**, but smaller. A small origin's tracker is slow to let a crowd in. |
 | [base-10](base-10.md) | **Partly open.** The base after an outage, or a mass departure. |
 | [base-11](base-11.md) | **Open.** Quality stays low, or will not settle. |

@@ -28,6 +28,16 @@ It keeps a parent until the base that it owes has come, and is in no hurry to re
 
 ## A thin base in short segments
 
-**Open.** The explorer's seed 6400008 has a base of 152 kbit/s in segments of 250 ms. A newcomer with a download of 217 kbit/s never gets ahead of its deadlines: it has only the oldest segment in
-hand, and nearly half of the blocks that reach it are wasted. It skipped 199 of 332. That scenario misses the base on 7 seeds of 24, as often as before the mends above. Nothing was tried.
-`TestSimulatedNarrowDownloadsGetAThinBaseInShortSegments` is expected to fail.
+**Showed.** The explorer's seed 6400008 has a base of 152 kbit/s in segments of 250 ms. A newcomer with a download of 217 kbit/s never got ahead of its deadlines, and skipped 199 of 332.
+
+**Cause.** Each request for a manifest was charged to the download's allowance as the longest that a manifest can be, and nothing was given back. Four a second left less than the base's rate
+for the base, on a link that had a tenth to spare. The viewer slid back to its deadlines, where its blocks came too late.
+
+**Mended.** A narrow download is charged for a manifest at the length of the last. That scenario missed the base on 12 seeds of 36. With the mend it did on none of 60 fresh ones. No cost was found.
+
+Wider links have room for the error, and are charged as before. Charging them exactly too dealt every run afresh, and one of `uplink-stall`'s 24 seeds then met [base-7](base-7.md)'s open case. Traced, that viewer lacked one block
+of each of two young bases when its uplink stalled, and had requests open with all 16 parents. Every connection then waited 3 s to resend. It had nothing to do with its download.
+
+**Tried, and not kept.** Passing over a base that the download could not finish in time. Alone it saved four fifths of the skips but no run, and with the mend there was too little left to save.
+
+**Test.** `TestSimulatedNarrowDownloadsGetAThinBaseInShortSegments`.

@@ -56,6 +56,10 @@ take their turns: `TestFalseWordOfALongQueueKeepsNobodyOutOfRoomThatGoesUnused`.
 
 **Tried.** Having a long queue change its parents five times more slowly, or seek children sixteen times more slowly, or both. None seated more viewers at 1.0 or 1.15.
 
+Those who lose a picture at 1.15 do so while the crowd is still arriving. The cover falls from 1.28 to 0.85 in 8 s, so newcomers whom one reading let in have their first picture just as the mesh overfills.
+They bring too nearly a base to defer to anyone. Over three seeds, 36 were evicted in a run. With every newcomer deferring in a full mesh it was 32, and with no first picture under a cover of 1.05 it was 28.
+Having newcomers withdraw sooner under 1.0 made it 56, and left half of the audience queued. None of these was kept.
+
 ## K14: some are queued under a cover of 1.40
 
 **Open.** About 1% of viewing time is queued at 1.35, 5% at 1.30 and 14% at 1.25. No rule of admission can seat everyone at 1.25: a mesh that reads 1.05 in video leaves a twentieth of its upload idle, and slowly falls behind.

@@ -75,6 +75,13 @@ const (
 	freshReceipt = 1500 * time.Millisecond
 	sameQueue    = 1500 * time.Millisecond
 	chokeMemory  = 8 * time.Second
+	// The buffer of a link under thinRate holds fewer than three packets. Too high an estimate then shows as loss and not as
+	// delay, and the repairs fill the link for many seconds. So there the estimate grows by thinStep at most, unless it
+	// has just been choked. And once thinWindow bytes have had no receipt, slices leave thinGap apart.
+	thinRate   = 18_750
+	thinStep   = 0.1
+	thinWindow = 10_000
+	thinGap    = 250 * time.Millisecond
 )
 
 // Pacer is the model of one uplink. Rates are in bytes a second.
@@ -155,7 +162,28 @@ func (p *Pacer) Time(bytes int64) time.Duration {
 }
 
 // Next returns when there will be room for another slice.
-func (p *Pacer) Next() mesh.Time { return max(p.free-standingQueue, p.allowed-limitLead) }
+func (p *Pacer) Next() mesh.Time {
+	return max(p.free-standingQueue, p.allowed-limitLead, p.heldUntil())
+}
+
+// Thin reports whether the link's buffer is likely to hold only a few packets.
+func (p *Pacer) Thin() bool { return p.rate < thinRate }
+
+// heldUntil returns until when a thin link waits for receipts, or 0.
+func (p *Pacer) heldUntil() mesh.Time {
+	if !p.Thin() || p.limit > 0 {
+		return 0
+	}
+	awaited := int32(0)
+	for k := uint8(1); int(k) <= len(p.timed) && p.at(p.next-k).at > p.through; k++ {
+		if d := p.at(p.next - k); d.to != 0 {
+			if awaited += d.size; awaited >= thinWindow {
+				return p.at(p.next-1).at + thinGap
+			}
+		}
+	}
+	return 0
+}
 
 // Spend accounts for bytes that leave by the uplink.
 func (p *Pacer) Spend(now mesh.Time, bytes int64) {
@@ -240,7 +268,11 @@ func (p *Pacer) correct(now mesh.Time) {
 		p.setRate(p.rate * factor(time.Duration(rateGain*float64(surprise))))
 		p.step, p.measured = leastStep, true
 	case p.Time(int64(d.run)) >= provingRun && surprise < -emptyBy || p.limit > 0:
-		p.setRate(p.rate * (1 + p.step) * factor(time.Duration(rateGain*float64(surprise))))
+		rate := p.rate * (1 + p.step) * factor(time.Duration(rateGain*float64(surprise)))
+		if p.Thin() && p.limit == 0 && now-p.choked > chokeMemory {
+			rate = min(rate, p.rate*(1+thinStep))
+		}
+		p.setRate(rate)
 		p.step, p.measured = min(2*p.step, largestStep), p.measured || p.rate > provenRate
 	}
 	// The slice alone shows a rate that the link can reach.

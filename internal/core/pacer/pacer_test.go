@@ -277,3 +277,46 @@ func TestOneSliceShowsARateThatTheLinkCanReach(t *testing.T) {
 		t.Errorf("slices take 3 ms, and are expected to take %v", p.Time(slice))
 	}
 }
+
+// thin returns a pacer that has found its link to be thin, though not choked.
+func thin(t *testing.T) (*pacer.Pacer, mesh.Time) {
+	l := &link{Pacer: pacer.New(start, 0), rng: script.Rand(1, 1), now: start, rate: 12e3}
+	if l.run(time.Minute); !l.Thin() {
+		t.Fatalf("it takes 12,000 bytes a second for %.0f", l.Rate())
+	}
+	return l.Pacer, l.now
+}
+
+// Its buffer drops what it cannot hold, and each loss will be repaired.
+func TestAThinLinkIsSentLittleWhileNoReceiptsCome(t *testing.T) {
+	const packet = 1250
+	p, began := thin(t)
+	before := p.Sent()
+	for now := began; now < began+3*time.Second; now += ms {
+		if p.Next() <= now {
+			p.Spend(now, packet)
+			p.Expect(now, mesh.FirstViewer, packet)
+		}
+	}
+	if sent := float64(p.Sent() - before); sent > 2*p.Rate() {
+		t.Errorf("in 3 s it sent %.0f bytes, at an estimate of %.0f a second", sent, p.Rate())
+	}
+}
+
+// A child that came while the queue was full finds every slice quick.
+func TestAThinLinkIsProbedInSmallSteps(t *testing.T) {
+	const packet = 1000
+	p, began := thin(t)
+	for now := began; p.Thin(); now += ms {
+		if now > began+10*time.Second {
+			t.Fatalf("the estimate stays at %.0f", p.Rate())
+		}
+		if was := p.Rate(); p.Next() <= now {
+			p.Spend(now, packet)
+			p.Expect(now, mesh.FirstViewer, packet)
+			if p.Receipt(now, mesh.FirstViewer, wire.Receipt{Sent: wire.StampAt(now)}); p.Rate() > 1.11*was {
+				t.Errorf("the estimate went from %.0f to %.0f", was, p.Rate())
+			}
+		}
+	}
+}

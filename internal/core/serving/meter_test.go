@@ -90,7 +90,7 @@ func TestFramesThatTheMeterNeverShowsHideLittleLater(t *testing.T) {
 
 func TestABlockLeavesInSlicesAndAPiggybackCostsTheFirstNoExtraPacket(t *testing.T) {
 	advert := (&wire.Advert{Holdings: make([]wire.Holding, 10)}).Append(nil)
-	for _, limit := range []float64{10e3, 125e3, 1e7} {
+	for limit, packets := range map[float64]int{10e3: 1, 20e3: 2, 125e3: 4, 1e7: 4} {
 		for size := 1; size < 20_000; size += 97 {
 			k, block := &kernel{}, script.Noise(1, size)
 			up := serving.NewUplink(script.Start, k, nil, limit)
@@ -104,7 +104,7 @@ func TestABlockLeavesInSlicesAndAPiggybackCostsTheFirstNoExtraPacket(t *testing.
 				piggyback, rest := wire.SplitPiggyback(f)
 				last := i == len(k.frames)-1
 				if m.Decode(rest) != nil || m.Offset != len(got) || bytes.Equal(piggyback.Head, advert) != (i == 0) ||
-					!last && f.Len() != up.SliceLen() || f.Len() > up.SliceLen()+wire.MaxPiggyback || up.SliceLen()%(2*stream.PacketLen) != 0 {
+					!last && f.Len() != up.SliceLen() || f.Len() > up.SliceLen()+wire.MaxPiggyback || up.SliceLen() != packets*stream.PacketLen {
 					t.Fatalf("of %d bytes at %.0f a second, frame %d has %d, a piggyback of %d, and %+v", size, limit, i, f.Len(), piggyback.Len(), m)
 				}
 				got = append(got, rest.Body...)

@@ -15,6 +15,7 @@ const (
 	// A block leaves in slices that take sliceTime, since a home router's buffer holds little more
 	// than a fifth of a second. A slice is an even number of packets, as every second one is
 	// acknowledged, and no more than the mostPackets that Chromium sends without waiting for that.
+	// On a thin uplink it is one: two would leave no room in the buffer for requests and acknowledgements.
 	sliceTime   = 40 * time.Millisecond
 	mostPackets = 4
 	// meterLag is the longest that a meter takes to show what has been sent.
@@ -110,6 +111,9 @@ func (u *Uplink) Ready(now mesh.Time) bool {
 
 // SliceLen returns the longest frame to send at once.
 func (u *Uplink) SliceLen() int {
+	if u.Thin() {
+		return stream.PacketLen
+	}
 	packets := int(u.Rate()*sliceTime.Seconds()/stream.PacketLen) &^ 1
 	return stream.PacketLen * min(max(packets, 2), mostPackets)
 }

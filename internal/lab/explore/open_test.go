@@ -68,7 +68,8 @@ func TestSimulatedOpeningRushGetsTheBase(t *testing.T) {
 }
 
 func TestSimulatedNarrowDownloadsGetAThinBaseInShortSegments(t *testing.T) {
-	stillFails(t, "base-2", "base missed", 20, 6400008)
+	t.Parallel()
+	replay(t, 20, breaksNoPromise, 6400008)
 }
 
 func TestSimulatedUplinkCutToATrickleCostsNoBase(t *testing.T) {

@@ -21,7 +21,7 @@ const unmasked = "LAYERMESH_SHOW_BUGS"
 // output that matches symptom. The id is the bug's in the README's known issues. It reports
 // whether it has done so, in which case the caller has nothing left to do:
 //
-//	if known.Bug(t, "base-2", `under 99%`) {
+//	if known.Bug(t, "base-8", `under 99%`) {
 //		return
 //	}
 func Bug(t *testing.T, id, symptom string) bool {

@@ -162,6 +162,23 @@ func TestSimulatedUplinksSlowerThanTheFirstGuessCostLittleBase(t *testing.T) {
 	holdTo(t, "slow-uplinks", 3, "cover_min>=2", "base_on_time>=0.99")
 }
 
+// Single runs have from 0.79 to 0.97 of the base on time. Treated like any other uplinks, they had 0.73 on average, and 0.80 at best.
+func TestSimulatedUplinksWithRoomForOneSliceDoNotCollapse(t *testing.T) {
+	t.Parallel()
+	const seeds = 4
+	shares := make(chan float64, seeds)
+	t.Run("runs", func(t *testing.T) {
+		onSeeds(t, "slower-uplinks", seeds, func(_ *testing.T, r *record.Record) { shares <- score.Of(r).Figures["base_on_time"] })
+	})
+	mean := 0.0
+	for range len(shares) {
+		mean += <-shares / seeds
+	}
+	if mean < 0.82 {
+		t.Errorf("%.2f of the base was on time", mean)
+	}
+}
+
 func TestSimulatedUplinksWithRoomForOneSliceCostNoBase(t *testing.T) {
 	stillFails(t, "base-8", someShort, "slower-uplinks", 2, "cover_min>=1.4", nobodyShort)
 }

@@ -3,9 +3,10 @@ package fetch
 import (
 	"errors"
 	"slices"
-
-	"layermesh/internal/core/stream"
 )
+
+// leastSlice is what one packet holds of a block beside the longest piggyback, rounded down. It bounds the parts that a block can come in.
+const leastSlice = 800
 
 var errBadBlock = errors.New("block does not match its manifest")
 
@@ -20,7 +21,7 @@ type assembly struct {
 // Slices may come in any order, and again if the block was asked for again.
 func (a *assembly) add(offset int, part []byte, size int) (whole bool, err error) {
 	end := offset + len(part)
-	if end > size || end < size && len(part) < stream.PacketLen {
+	if end > size || end < size && len(part) < leastSlice {
 		return false, errBadBlock
 	}
 	i, _ := slices.BinarySearch(a.offsets, offset)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
 
@@ -18,7 +19,7 @@ func cutUp(seed uint64) (*rand.Rand, []byte, func() []cut) {
 	rand.NewChaCha8([32]byte{}).Read(block)
 	return rng, block, func() (cuts []cut) {
 		for from := 0; from < len(block); from = cuts[len(cuts)-1].to {
-			cuts = append(cuts, cut{from, min(from+stream.PacketLen+rng.IntN(3*stream.PacketLen), len(block))})
+			cuts = append(cuts, cut{from, min(from+leastSlice+rng.IntN(3*stream.PacketLen), len(block))})
 		}
 		return cuts
 	}
@@ -77,7 +78,7 @@ func FuzzAssembly(f *testing.F) {
 		for ; len(story) >= 2; story = story[2:] {
 			offset, part := int(story[0])*unit, make([]byte, max(int(story[1])*unit, 1))
 			whole, err := a.add(offset, part, size)
-			if runt := len(part) < stream.PacketLen && offset+len(part) != size; (err != nil) != (runt || offset+len(part) > size) {
+			if runt := len(part) < leastSlice && offset+len(part) != size; (err != nil) != (runt || offset+len(part) > size) {
 				t.Fatalf("%d bytes at %d gave %v", len(part), offset, err)
 			}
 			end, held := 0, 0
@@ -87,9 +88,16 @@ func FuzzAssembly(f *testing.F) {
 				}
 				end, held = a.offsets[i]+len(part), held+len(part)
 			}
-			if end > size || err == nil && whole != (held == size) || len(a.parts) > size/stream.PacketLen+1 {
+			if end > size || err == nil && whole != (held == size) || len(a.parts) > size/leastSlice+1 {
 				t.Fatalf("it holds %d bytes in %d slices, and says whole is %v", held, len(a.parts), whole)
 			}
 		}
 	})
+}
+
+func TestASliceOfOnePacketIsNoRuntWhateverRidesWithIt(t *testing.T) {
+	frame := wire.AppendPiggyback(nil, make([]byte, wire.MaxPiggyback))
+	if _, err := new(assembly).add(0, make([]byte, stream.PacketLen-len(frame)-wire.PieceHeader), 2*stream.PacketLen); err != nil {
+		t.Error(err)
+	}
 }
