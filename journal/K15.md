@@ -33,7 +33,23 @@ Traced, those meshes were not short of haste but of room. Up to a quarter of wha
 No one of these stands out from chance in a few hundred trials. They were chosen from 49 candidates, each turned on at random in one of two sets of runs of the 94, some 3,300 in all.
 In a tight mesh the first two let in more than there was room for, and at a cover of 1.15 over half then skipped. So they do not apply there.
 
-**Cost.** At 500 viewers, `base-only` went from 0.731 to 0.723, `rtc-tight` from 0.650 to 0.646, `rtc-cup-final` from 0.833 to 0.832, and `hostile` from 0.885 to 0.888 (simulated, seed 11).
+On 750 fresh trials from 7,300,001, at 9e8ac9d without and with these, 14 were mended and 5 newly fail. They are sorted by when the misses fell, and by the worst viewer's links:
+
+| trials that fail | before | after |
+| --- | --- | --- |
+| just after an outage of the origin ([base-10](base-10.md)) | 41 | 37 |
+| otherwise, at a cover under 2 | 14 | 9 |
+| a narrow download ([base-2](base-2.md)) | 5 | 4 |
+| an uplink cut to under 32 kbit/s ([base-7](base-7.md)) | 3 | 2 |
+| other misses of the base | 4 | 4 |
+| only low quality after healing ([base-11](base-11.md)) | 2 | 4 |
+| **all** | **69** | **60** |
+
+So most are left. After an outage the first child is back in a second or so, since WebRTC takes nine round trips, and a backlog then spreads no faster than a live segment does. Some of those trials may be
+impossible, but no bound has been proved, and the explorer excuses none. K16 was traced once: the origin went on feeding the half who kept up, since it favours those who lag only when they are most. Nothing was tried for it.
+Seed 6400108 fails under 17 of 60 other seeds before, and 22 after, which is within chance.
+
+**Cost.** Quality after healing is under the explorer's 0.5 in 9 of those trials, where it was in 5. The new ones are at 0.46 to 0.49. At 500 viewers, `base-only` went from 0.731 to 0.723, `rtc-tight` from 0.650 to 0.646, `rtc-cup-final` from 0.833 to 0.832, and `hostile` from 0.885 to 0.888 (simulated, seed 11).
 
 | also tried | result |
 | --- | --- |

@@ -352,7 +352,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-11](base-11.md) | **Open.** Quality stays low, or will not settle. |
 | [base-12](base-12.md) | A busy viewer skipped what it held, and a newcomer made a false start. |
 | [base-13](base-13.md) | Mended. Two late bases tied for the top priority, and neither was finished. |
-| [K15](K15.md) | **Open.** Random trials that still miss the base. |
+| [K15](K15.md) | **Partly open.** Random trials that still miss the base. |
 | [K26](K26.md) | Among relays, a few newcomers waited long for a picture. |
 | [base-14](base-14.md) | A viewer that shares nothing spent its allowance on layers that it never finished. |
 | [base-15](base-15.md) | A few stayed queued for a minute while thousands came in. |
