@@ -358,6 +358,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-15](base-15.md) | A few stayed queued for a minute while thousands came in. |
 | [base-16](base-16.md) | A parent whose clock stood still kept its child at the base. |
 | [base-17](base-17.md) | A newcomer was left `joining` for 7.5 s behind a crowded tracker. |
+| [base-20](base-20.md) | An origin whose line fell well under `upload_mbps` flooded it. |
 | [base-30](base-30.md) | A viewer whose address changed lost the picture for up to 20 s. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |

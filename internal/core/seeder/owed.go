@@ -18,7 +18,7 @@ const (
 
 // owable returns how many children can be owed the base, if each claims the whole of it.
 func (s *Seeder) owable() int {
-	if places := int(owedShare * s.cfg.Upload / s.cfg.Format.Rate(1)); places >= leastOwed {
+	if places := int(owedShare * s.line.upload / s.cfg.Format.Rate(1)); places >= leastOwed {
 		return places
 	}
 	return 0

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// trustedUpload is the part of its stated upload that the origin goes on using
-	// whatever its children report, or a few could talk it into starving the mesh.
+	// trustedUpload is the part of its upload that the origin goes on using whatever
+	// most of its children report, or liars could talk it into starving the mesh.
 	trustedUpload = 0.85
 	// childrenPerCopy is how many children the origin keeps for each copy of the
 	// stream that it can send, so that no child matters much.
@@ -79,7 +79,8 @@ type Config struct {
 // Stats is a summary for the operator.
 type Stats struct {
 	Children int
-	Served   int64 // bytes of blocks
+	Served   int64   // bytes of blocks
+	Upload   float64 // that it is keeping to: the stated one, or less if its line has fallen short
 }
 
 // Seeder is the [mesh.Machine] at [mesh.Origin]. It never dials: trackers send
@@ -100,6 +101,7 @@ type Seeder struct {
 	wanting        [stream.MaxLayers]float64 // children, for each layer
 	shown          []*stream.Manifest
 	pause          pause
+	line           line
 	nextTick       mesh.Time
 	asks, lateAsks float64 // for the base, fading
 	credit         float64 // bytes that may be offered
@@ -116,10 +118,12 @@ func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *See
 	}
 	server := serving.NewServer(up)
 	server.Extras.Rate = extraShare * cfg.Upload
-	return &Seeder{
+	s := &Seeder{
 		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: server,
 		sources: sources{held: map[mesh.Source]int{}}, pause: newPause(now, cfg.Format), nextTick: now, use: 1,
 	}
+	s.line = line{cfg: &s.cfg, up: up, server: server, upload: cfg.Upload}
+	return s
 }
 
 // Announce starts to seed a segment, which must already be safe on disk.
@@ -146,9 +150,9 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 }
 
 // Spent accounts for upload that went on something else, such as a tracker. It takes
-// its share of the stated upload, so that a lower estimate cannot leave seeding with nothing.
+// its share of the upload, so that a lower estimate cannot leave seeding with nothing.
 func (s *Seeder) Spent(now mesh.Time, bytes int) {
-	s.up.Spend(now, int64(float64(bytes)*s.up.Rate()/s.cfg.Upload))
+	s.up.Spend(now, int64(float64(bytes)*s.up.Rate()/s.line.upload))
 }
 
 // Shown returns the manifests that viewers and trackers have shown since the last call, newest first.
@@ -162,7 +166,9 @@ func (s *Seeder) Shown() (shown []*stream.Manifest) {
 func (s *Seeder) Vouched() *stream.Manifest { return s.vouched }
 
 // Stats returns a summary.
-func (s *Seeder) Stats() Stats { return Stats{len(s.server.Children()), s.server.Served()} }
+func (s *Seeder) Stats() Stats {
+	return Stats{len(s.server.Children()), s.server.Served(), s.line.upload}
+}
 
 // Receive implements [mesh.Machine].
 func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
@@ -247,8 +253,8 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 	for _, c := range children {
 		wanted += s.cfg.Format.Rate(max(c.Aim, 1))
 	}
-	copies := s.cfg.Upload / s.cfg.Format.Rate(stream.MaxLayers)
-	few := len(children) < max(int(childrenPerCopy*copies), leastChildren) || wanted < leastDemand*s.cfg.Upload || s.use < slackUse
+	copies := s.line.upload / s.cfg.Format.Rate(stream.MaxLayers)
+	few := len(children) < max(int(childrenPerCopy*copies), leastChildren) || wanted < leastDemand*s.line.upload || s.use < slackUse
 	source, affordable := s.cfg.SourceOf(newcomer), len(children) < s.affordable()
 	// If the stream has been leaving and does not reach a viewer, the children may all be liars. In a race for
 	// their places it would lose, so its source is given one more.
@@ -294,7 +300,7 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 // affordable returns the most children that the origin may have.
 func (s *Seeder) affordable() int {
 	upkeep := childUpkeep + segmentUpkeep/s.cfg.Format.Segment.Seconds()
-	return min(max(int(upkeepShare*s.cfg.Upload/upkeep), fewestAffordable), mostChildren)
+	return min(max(int(upkeepShare*s.line.upload/upkeep), fewestAffordable), mostChildren)
 }
 
 // standing is a child's title to a kept place: how long it has served, less what is
@@ -336,6 +342,7 @@ func (s *Seeder) Wake(now mesh.Time) {
 	if now < s.nextTick {
 		return
 	}
+	s.followLine(now)
 	s.nextTick = now + offerEvery
 	s.sources.weigh(s.server.Children())
 	s.server.Review(now, s.up.Hangup)

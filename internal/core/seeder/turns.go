@@ -49,7 +49,7 @@ func had(c *serving.Child) float64 { return c.Claimed + c.Presumed }
 // claimed returns what a child's claims come to, in fair shares of the upload.
 func (s *Seeder) claimed(c *serving.Child) float64 {
 	f := s.cfg.Format
-	return c.Claimed * f.Rate(1) * f.Segment.Seconds() / f.Delay.Seconds() * s.wanting[0] / s.cfg.Upload
+	return c.Claimed * f.Rate(1) * f.Segment.Seconds() / f.Delay.Seconds() * s.wanting[0] / s.line.upload
 }
 
 // wants returns the blocks of a ripe base that a child needs, and has yet to be offered.
@@ -101,7 +101,7 @@ func (s *Seeder) neediest(now mesh.Time, c *serving.Child, onlyUrgent bool) (bes
 // crowdedOut reports whether those who claim more than a child are enough to take every copy of the base. Otherwise
 // it is heard soon enough, and at a small origin its turn might be taken from one that can reach nobody else.
 func (s *Seeder) crowdedOut(c *serving.Child) bool {
-	copies := s.cfg.Upload / s.cfg.Format.Rate(1)
+	copies := s.line.upload / s.cfg.Format.Rate(1)
 	for _, other := range s.server.Children() {
 		if had(other) > had(c) {
 			copies--

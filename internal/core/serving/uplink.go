@@ -41,6 +41,10 @@ type Uplink struct {
 	*pacer.Pacer
 	net mesh.Network
 
+	// MostUnpaced, if not 0, is the most bytes a second that count of what only the meter shows.
+	MostUnpaced float64
+	unpacedPaid mesh.Time
+
 	meter     mesh.Meter
 	metered   int64 // its last reading
 	unmetered int64 // bytes that have been spent, and that it has yet to show
@@ -168,10 +172,20 @@ func (u *Uplink) send(now mesh.Time, to mesh.Addr, head, body []byte) {
 func (u *Uplink) readMeter(now mesh.Time) {
 	reading := u.meter()
 	if u.unmetered -= reading - u.metered; u.unmetered < 0 {
-		u.Spend(now, -u.unmetered)
+		u.Spend(now, u.counted(now, -u.unmetered))
 		u.unmetered = 0
 	}
 	u.metered = reading
+}
+
+// counted returns the part of some unpaced bytes that is within MostUnpaced.
+func (u *Uplink) counted(now mesh.Time, bytes int64) int64 {
+	if u.MostUnpaced > 0 {
+		u.unpacedPaid = max(u.unpacedPaid, now-meterLag)
+		bytes = min(bytes, int64(u.MostUnpaced*(now-u.unpacedPaid).Seconds()))
+		u.unpacedPaid += time.Duration(float64(bytes) / u.MostUnpaced * float64(time.Second))
+	}
+	return bytes
 }
 
 // Dial opens a connection.

@@ -193,3 +193,6 @@ func (b *Broadcaster) crash(now mesh.Time) {
 	b.link.Detach(now)
 	b.publisher, b.Seeder, b.Tracker = nil, nil, nil
 }
+
+// SetLine changes what the broadcaster's line carries, in bytes a second. The origin is not told.
+func (b *Broadcaster) SetLine(upload float64) { b.link.SetRates(b.link.Now(), upload, 0) }

@@ -82,3 +82,17 @@ func TestSeedingKeepsThreeCopiesOfTheLadderThatTheEncoderChose(t *testing.T) {
 	s = start(t, cfg, false)
 	want("after a restart", 36)
 }
+
+func TestThePageAndTheTrackerShareWhatIsLeftOfALineThatHasFallen(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.LayersKbps, cfg.UploadMbps = nil, 60
+	s := start(t, cfg, false)
+	c := s.encoder()
+	for i, line := range []struct{ mbps, spare float64 }{{5, 2.5}, {60, 48}} {
+		s.seeding.loop.Do(func(mesh.Time) { s.seeding.upload = func() float64 { return paced * line.mbps * mesh.Mbps } })
+		must(c.Put(t.Context(), segment(i, 5), ""))
+		if got := s.public.gate.Upload() / mesh.Mbps; math.Abs(got-line.spare) > 0.01 {
+			t.Errorf("of %v Mbps strangers may have %v; want %v", line.mbps, got, line.spare)
+		}
+	}
+}

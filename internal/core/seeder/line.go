@@ -1,0 +1,172 @@
+package seeder
+
+// The origin is told what it may send, but its line can fall short of that. Children can say so falsely,
+// in any number. But a line that is overfull holds up every child, so it is believed to be only while
+// none finds it clear. The origin then does everything as if it had been told the lower figure.
+
+import (
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// The line is overfull if leastHeld children are held up, heldMajority times those who are not,
+	// and none has found it clear for jamSpan. That is as long as a child may sit on a receipt.
+	leastHeld    = 3
+	heldMajority = 2
+	jamSpan      = 2 * time.Second
+	// One that did find it clear is waited for, up to witnessLife. While over doubtShare of the children
+	// are held up, those are offered less, so that any honest one among liars has slices to tell of.
+	witnessLife = 3 * time.Second
+	doubtShare  = 0.75
+	// A slice is stuck if it took lossDelay, which is more than a queue explains, or has no receipt after
+	// receiptWait, or if its child has spoken without one after roundTrip.
+	lossDelay   = 400 * time.Millisecond
+	receiptWait = 1300 * time.Millisecond
+	roundTrip   = 700 * time.Millisecond
+	// A line that only queues is cut to mildCut. One in which most slices are stuck could be of any size, and
+	// is full of resends. It is cut to leastBases copies of the base, which no word can take from it.
+	mildCut    = 0.7
+	leastBases = 4
+	// It gains lineRise each riseEvery while any child finds it clear, or there is none.
+	lineRise  = 1.1
+	riseEvery = time.Second
+	// If no child is heard for outage, the origin was cut off or stood still. That says nothing of
+	// the line's size, and nor does what is held up for repairTime afterwards.
+	outage     = time.Second
+	repairTime = 3 * time.Second
+	// Under half of the stated upload, resends and handshakes may take more than all of it. They are then
+	// charged for up to unpacedShare, or no block would leave, and no receipt would ever raise it.
+	unpacedShare = 0.25
+)
+
+// line is what the origin believes of its line.
+type line struct {
+	cfg    *Config
+	up     *serving.Uplink
+	server *serving.Server
+
+	upload  float64   // the stated one, or less
+	changed mesh.Time // when that last did
+	settled mesh.Time // a slice that was sent before this is no sign of a jam
+	jammed  mesh.Time // when the first slice was sent that has been held up since, or 0
+	heard   mesh.Time // when any child last was
+	doubted bool      // over doubtShare of them are held up, and not only by their silence
+}
+
+func (l *line) setUpload(now mesh.Time, upload float64) {
+	upload = min(max(upload, leastBases*l.cfg.Format.Rate(1)), l.cfg.Upload)
+	l.upload, l.changed = upload, now
+	l.up.SetFloor(trustedUpload * upload)
+	l.up.SetLimit(upload)
+	l.server.Extras.Rate = extraShare * upload
+	if l.up.MostUnpaced = 0; 2*upload < l.cfg.Upload {
+		l.up.MostUnpaced = unpacedShare * upload
+	}
+}
+
+// layers returns how many to offer. A line that has fallen short keeps room for the copies of the base.
+func (l *line) layers() int {
+	n, f := stream.MaxLayers, l.cfg.Format
+	for l.upload < l.cfg.Upload && n > 1 && f.Rate(n)+(leastBases-1)*f.Rate(1) > l.upload {
+		n--
+	}
+	return n
+}
+
+// heldUp returns when a child was sent a slice that has been held up, or 0, and whether it is stuck.
+func heldUp(now mesh.Time, c *serving.Child) (sent mesh.Time, stuck bool) {
+	switch t := c.Testimony; {
+	case t.Awaited != 0 && (now-t.Awaited > receiptWait || c.Heard()-t.Awaited > roundTrip):
+		return t.Awaited, true
+	case t.Late():
+		return t.Sent, t.Delay > lossDelay
+	}
+	return 0, false
+}
+
+// review lowers or raises the upload by the children's testimony. It was due to be called at the given time.
+func (l *line) review(now, due mesh.Time) (cut, flooded bool) {
+	var clear mesh.Time
+	for _, c := range l.server.Children() {
+		if l.heard = max(l.heard, c.Heard()); c.Testimony.Steady() {
+			clear = max(clear, c.Testimony.Sent)
+		}
+	}
+	if l.settled = max(l.settled, clear); now-l.heard > outage || now-due > outage {
+		l.settled = now + repairTime
+	}
+	if l.upload < l.cfg.Upload && (clear > l.changed || len(l.server.Children()) == 0) && now-l.changed >= riseEvery {
+		l.setUpload(now, lineRise*l.upload)
+	}
+
+	v := l.hear(now)
+	l.doubted = v.complaining > doubtShare*float64(len(l.server.Children())) &&
+		slices.ContainsFunc(l.server.Children(), func(c *serving.Child) bool { return c.Testimony.Late() })
+	if v.late == 0 { // silence alone will not do: the children may have vanished
+		l.jammed = 0
+	} else if l.jammed <= l.settled {
+		l.jammed = v.first
+	}
+	if l.jammed == 0 || now-l.jammed < jamSpan || v.held < max(leastHeld, heldMajority*v.prompt) || v.unheard {
+		return false, false
+	}
+	if l.settled, flooded = now, 2*v.stuck > v.held; flooded {
+		l.setUpload(now, 0)
+	} else {
+		l.setUpload(now, mildCut*l.upload)
+	}
+	return true, flooded
+}
+
+// verdict counts the children by what has become of the slices that they were sent since the line was last settled.
+type verdict struct {
+	prompt, held int
+	late, stuck  int       // of the held: those who say so, and those whose slices are stuck
+	first        mesh.Time // when the first of theirs was sent
+	unheard      bool      // a child that lately found the line clear has yet to be held up
+	complaining  float64   // the children who are held up, since whenever
+}
+
+func (l *line) hear(now mesh.Time) verdict {
+	v, settled := verdict{first: mesh.Never}, l.settled
+	for _, c := range l.server.Children() {
+		t := c.Testimony
+		sent, stuck := heldUp(now, c)
+		if sent == 0 {
+			if v.unheard = v.unheard || t.Steady() && now-t.Sent < witnessLife; t.Sent > settled {
+				v.prompt++
+			}
+			continue
+		}
+		if v.complaining++; sent <= settled {
+			continue
+		}
+		if v.held, v.first = v.held+1, min(v.first, sent); stuck {
+			v.stuck++
+		}
+		if t.Late() && t.Sent > settled {
+			v.late++
+		}
+	}
+	return v
+}
+
+// followLine parts with the children that a line which has been cut cannot keep. After a flood that is nearly all,
+// since only hanging up ends the resends. So those who have lied to get this far lose their places by it.
+func (s *Seeder) followLine(now mesh.Time) {
+	cut, flooded := s.line.review(now, s.nextTick)
+	if !cut {
+		return
+	}
+	for _, c := range slices.Backward(s.server.Children()) {
+		n := len(s.server.Children())
+		if sent, _ := heldUp(now, c); sent != 0 && (n > s.affordable() || flooded && n > leastHeld) {
+			s.dismiss(now, c.Addr)
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package seeder_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+// testify lets time pass, while each child tells of its latest slice every half second, one round late if that was
+// held up. It returns the lowest upload that the origin kept to, as a part of the stated one. Whoever is dismissed comes back.
+func (s *fixture) testify(d time.Duration, delay func(child mesh.Addr) time.Duration) (lowest float64) {
+	const every = 500 * time.Millisecond
+	lowest = 1
+	var earlier []*wire.Request
+	var from []mesh.Addr
+	for end := s.Now + d; s.Now < end; {
+		s.run(every)
+		for i, m := range earlier {
+			s.Say(from[i], m)
+		}
+		earlier, from = nil, nil
+		for _, f := range slices.Backward(s.Sent) {
+			if m, ok := f.Message().(*wire.Piece); ok && m.Piece > 0 && !slices.Contains(from, f.To) {
+				r := &wire.Request{Aim: 3, Upload: s.children[f.To], HasReceipt: true, Receipt: wire.Receipt{Sent: m.Sent, Delay: delay(f.To)}}
+				if r.Receipt.Delay == 0 {
+					s.Say(f.To, r)
+				} else {
+					earlier, from = append(earlier, r), append(from, f.To)
+				}
+			}
+		}
+		left := s.Left
+		s.Wipe()
+		for _, child := range left {
+			s.join(child, s.children[child])
+		}
+		lowest = min(lowest, s.Stats().Upload/s.upload)
+	}
+	return lowest
+}
+
+const stuck = 500 * time.Millisecond
+
+func all(delay time.Duration) func(mesh.Addr) time.Duration {
+	return func(mesh.Addr) time.Duration { return delay }
+}
+
+func TestLiarsCannotFeignAJamPastAFewHonestChildren(t *testing.T) {
+	for _, c := range []struct {
+		copies        float64
+		liars, honest int
+	}{{4, 23, 1}, {15, 89, 1}, {15, 87, 3}} {
+		s := newFixture(t, c.copies)
+		honest := s.crowd(c.liars + c.honest)[:c.honest]
+		s.testify(5*time.Second, all(0))
+		lowest := s.testify(2*time.Minute, func(child mesh.Addr) time.Duration {
+			if slices.Contains(honest, child) {
+				return 0
+			}
+			return stuck
+		})
+		if lowest < 1 {
+			t.Errorf("%d liars among %d honest children talked the origin down to %.2f of its upload", c.liars, c.honest, lowest)
+		}
+	}
+}
+
+func TestAnOriginYieldsToAJamKeepsTheBaseGoingAndRecovers(t *testing.T) {
+	s := newFixture(t, 15)
+	crowd := s.crowd(20)
+	s.testify(5*time.Second, all(0))
+	s.testify(10*time.Second, all(stuck))
+	if bases := s.Stats().Upload / s.show.Format.Rate(1); bases != 4 {
+		t.Fatalf("in a flood it keeps to %.1f copies of the base", bases)
+	}
+	s.run(time.Second)
+	for ref := range s.copies(crowd...) {
+		if s.show.Segment(ref.Seq).LayerOf(ref.Piece) > 0 {
+			t.Fatalf("it had no room for it, and sent %+v", ref)
+		}
+	}
+	if len(s.copies(crowd...)) == 0 {
+		t.Error("it sent no base")
+	}
+	if s.testify(40*time.Second, all(0)); s.Stats().Upload != s.upload {
+		t.Errorf("40 s later it keeps to %.2f of its upload", s.Stats().Upload/s.upload)
+	}
+}
+
+// It needs all of its upload just then, to catch up.
+func TestAnOutageIsNotTakenForAJam(t *testing.T) {
+	s := newFixture(t, 15)
+	s.crowd(20)
+	s.testify(5*time.Second, all(0))
+	s.Hear = nil
+	s.run(2 * time.Second)
+	s.Hear = s.take
+	if lowest := min(s.testify(4*time.Second, all(stuck)), s.testify(5*time.Second, all(0))); lowest < 1 {
+		t.Errorf("it fell to %.2f of its upload", lowest)
+	}
+}

@@ -1,0 +1,79 @@
+//go:build !race
+
+package sim
+
+// An origin that may send 60 Mbps, on a line that carries less.
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
+	"layermesh/internal/lab/scenario"
+)
+
+// onLine runs an audience on three seeds. The line changes to so many Mbps at the given seconds, and is whole from 60 on.
+// Nobody may skip more than so many segments, and the origin must be back to its stated upload by the end.
+func onLine(t *testing.T, viewers int, line map[time.Duration]float64, mostSkips int) {
+	line[60] = 60
+	for seed := int64(1); seed <= 3; seed++ {
+		t.Run(fmt.Sprint(viewers, "-", seed), func(t *testing.T) {
+			t.Parallel()
+			s, err := scenario.Load("testdata/base/origin-line.toml", scenario.Overrides{Seed: &seed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.Viewers = viewers
+			var upload float64
+			r, err := Run(t.Context(), s, Options{Cores: 1, Observe: func(now time.Duration, c *Nodes) {
+				if mbps, ok := line[now/time.Second]; ok {
+					c.Broadcaster.SetLine(mbps * mesh.Mbps)
+				}
+				upload = c.Broadcaster.Seeder.Stats().Upload
+			}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if upload != s.OriginUpload() {
+				t.Errorf("the origin still keeps to %.1f Mbps", upload/mesh.Mbps)
+			}
+			for _, v := range r.Viewers {
+				skips, pictures := 0, 0
+				for p := range v.Plays.All() {
+					if p.Layers == 0 {
+						skips++
+					} else {
+						pictures++
+					}
+				}
+				if skips > mostSkips || pictures < 80 {
+					t.Fatalf("viewer %d skipped %d segments, and played %d", v.ID, skips, pictures)
+				}
+			}
+		})
+	}
+}
+
+func TestSimulatedOriginWhoseLineFallsKeepsTheBase(t *testing.T) {
+	t.Parallel()
+	onLine(t, 24, map[time.Duration]float64{20: 20, 30: 10, 40: 5}, 0)
+	onLine(t, 100, map[time.Duration]float64{20: 20, 30: 10, 40: 5}, 0)
+}
+
+func TestSimulatedOriginOnANarrowLineFromTheStartKeepsTheBase(t *testing.T) {
+	t.Parallel()
+	onLine(t, 100, map[time.Duration]float64{1: 5}, 0)
+}
+
+func TestSimulatedFallOfTheOriginsLineToATwelfthCostsLessThanADelay(t *testing.T) {
+	t.Parallel()
+	onLine(t, 100, map[time.Duration]float64{30: 5}, 7)
+}
+
+func TestSimulatedFallOfTheOriginsLineToATwelfthCostsNoBase(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "base-20", `skipped [1-7] segments`) {
+		onLine(t, 100, map[time.Duration]float64{30: 5}, 0)
+	}
+}
