@@ -133,8 +133,9 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-26](num-26.md) | A save that failed in its second step used a number after a restart (partly open). |
 | [num-27](num-27.md) | A read-only backup of hard links, made after a crash, stopped every save. |
 | [num-40](num-40.md) | A standby took the broadcast from an encoder that had never fallen silent. |
-| [num-41](num-41.md) | An encoder that came back replayed what its standby had shown. |
+| [num-41](num-41.md) | An encoder that came back replayed what its standby had shown (partly open). |
 | [num-42](num-42.md) | A broadcast that was recovered in a pause was forgotten at the next restart. |
+| [num-43](num-43.md) | After a lost disk, a backlog that nobody wanted kept a standby out, and viewers dark. |
 | [ops-11](ops-11.md) | An upgrade between two builds of 0.2 left a gap. |
 | [feed-5](feed-5.md) | Segments of another length were accepted. |
 | [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |

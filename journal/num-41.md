@@ -11,3 +11,9 @@
 **Tests.** `TestAnEncoderThatTakesOverRepeatsNoMomentThatWasShown`, `TestAnEncoderThatWasReplacedRepeatsNoMomentThatWasShown`. Two older tests had a standby take over with the very moment that had been shown, and now give it the next.
 
 **Cost.** If the last feed was ahead of the clock, a takeover may pass over one more segment. Up to half a segment may still be shown twice.
+
+**Later.** An independent tester of this mend still saw a second twice, three times in three. The rule went by the last due time, but a standby that takes over within the timetable's patience is up to 2 s later than its places say, for minutes.
+The origin now remembers when its last segment was ready (`TestAnEncoderRepeatsNoMomentOfOneThatWasLate`).
+
+**Open.** The disk does not hold that time, so after a restart up to 2.5 s may still come twice. To allow for the whole patience instead would as often drop 2 s that nobody has seen. Saving the time would mend it but for a lost disk, and has not been tried.
+`TestAnEncoderRepeatsNoMomentOfOneThatWasLateAcrossARestart` is expected to fail.

@@ -21,6 +21,7 @@ type pace struct {
 	took   [3]time.Duration // the last segments: enough that a stall or two does not decide
 	away   bool             // the origin did not take the last attempt, and it was not for being early
 	behind bool             // a queue was standing after the last that it took
+	passed int              // how many in a row it has passed over since its return
 	back   time.Time        // when it last returned
 	clear  time.Time        // when that was, or when there was last no queue
 	warned time.Time
@@ -30,12 +31,15 @@ type pace struct {
 // a queue already and the origin still answers: a disk that stalls again and again would never be rid of what it is owed.
 func (p *pace) note(began time.Time, err error, answers func() bool) {
 	if p.away {
-		p.back, p.clear = began, began
+		p.back, p.clear, p.passed = began, began, 0
 	}
 	failed := Passing(err) && statusOf(err) != http.StatusTooManyRequests
 	if p.away = failed && (p.away || !p.behind || !answers()); !Passing(err) {
 		copy(p.took[1:], p.took[:])
 		p.took[0] = time.Since(began)
+		if p.passed++; statusOf(err) != http.StatusGone {
+			p.passed = 0
+		}
 	}
 }
 
@@ -48,7 +52,7 @@ func (f *Feed) answers(ctx context.Context) bool {
 }
 
 // catchUp drops all that wait but the newest, if that would otherwise lose over half its time to spread. None of them may have been tried.
-// Those that were made while the origin was away are owed to it, so they go first.
+// Those that were made while the origin was away are owed to it, so they go first, unless it is passing them over.
 func (f *Feed) catchUp(p *pace) {
 	r, known := parseReceipt(f.receipt)
 	each, dropped := slices.Min(p.took[:]), 0
@@ -62,7 +66,8 @@ func (f *Feed) catchUp(p *pace) {
 		if time.Since(p.clear) > longestQueue*r.format.Delay {
 			wait = max(wait, time.Since(f.queue[0].Ready))
 		}
-		if !f.Live || wait <= r.format.Delay/2 || !f.queue[0].Ready.After(p.back) {
+		owed := !f.queue[0].Ready.After(p.back) && p.passed < len(p.took)
+		if !f.Live || wait <= r.format.Delay/2 || owed {
 			return
 		}
 		// It takes the first one's index, so that the last receipt still vouches for the next number.

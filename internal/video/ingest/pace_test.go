@@ -24,6 +24,7 @@ type slowRun struct {
 	third        time.Duration // what every third save takes besides
 	hung         bool          // every fourth save outlasts its request
 	frozen       time.Duration // for which it answers nothing, from a second after its return
+	unwanted     int           // how many it passes over at its return, each of which takes as long as a save
 }
 
 const slowSegments, slowDownAt = 180, 10 * time.Second
@@ -60,11 +61,16 @@ func (c slowRun) play(t *testing.T) (left map[int]time.Duration, dark time.Durat
 				}
 				age, _ := strconv.Atoi(r.Header.Get(ageHeader))
 				body, _ := io.ReadAll(r.Body)
+				if i := int(body[0]) - int(slowDownAt/f.Segment); i >= 0 && i < c.unwanted {
+					time.Sleep(c.each)
+					w.WriteHeader(http.StatusGone)
+					return
+				}
 				got, err := p.Publish(now(), publish.Handover{ID: r.URL.Path, Handed: now() - time.Duration(age)*time.Millisecond, Layers: [][]byte{body}})
 				if err != nil {
 					w.WriteHeader(status(err))
 					return
-				} else if !strings.HasSuffix(r.URL.Path, "/"+strconv.Itoa(int(got.Seq)-1)) {
+				} else if c.unwanted == 0 && !strings.HasSuffix(r.URL.Path, "/"+strconv.Itoa(int(got.Seq)-1)) {
 					t.Errorf("number %d is %s, for which the last receipt does not vouch", got.Seq, r.URL.Path)
 				}
 				if time.Sleep(c.each); got.Seq == 60 || got.Seq == 61 {
@@ -154,6 +160,26 @@ func TestAnOriginThatFreezesInItsBacklogIsOwedEverySegment(t *testing.T) {
 	for i := range 61 {
 		if _, ok := left[i]; !ok {
 			t.Errorf("segment %d was made before the origin's return, and got no number", i)
+		}
+	}
+}
+
+// As after a lost disk. A standby must wait for as long as this takes.
+func TestABacklogThatIsBeingPassedOverDoesNotHoldUpLiveSegments(t *testing.T) {
+	left, _ := slowRun{each: 600 * time.Millisecond, outage: 45 * time.Second, unwanted: 47}.play(t)
+	for i := 58; i < slowSegments; i++ {
+		if left[i] < 4*time.Second {
+			t.Fatalf("segment %d, made 3 s or more after the origin's return, had %v to spread", i, left[i])
+		}
+	}
+}
+
+// As at a takeover, where the other encoder has shown those moments.
+func TestABacklogIsStillOwedIfOnlyItsStartIsPassedOver(t *testing.T) {
+	left, _ := slowRun{each: 600 * time.Millisecond, outage: 45 * time.Second, unwanted: 2}.play(t)
+	for i := 12; i < 55; i++ {
+		if _, ok := left[i]; !ok {
+			t.Fatalf("segment %d was made before the origin's return, and got no number", i)
 		}
 	}
 }

@@ -113,6 +113,7 @@ type Publisher struct {
 	opened    mesh.Time // since when no other origin is taken to have signed
 	restarted bool      // opened has had to be moved
 	reserved  mesh.Time // until when the encoder with the furthest receipt is waited for
+	handed    mesh.Time // when the last segment that this origin placed was ready, which may be later than its place says
 	signing   bool      // the witnesses have been heard
 	guessed   uint32    // the first number that this origin gave, unless it has jumped
 }
@@ -262,6 +263,7 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 			p.guessed = 0
 		}
 		p.furthest, p.signing, p.whole, p.forked = r, true, true, false
+		p.handed = min(h.Handed, now)
 	}
 	return p.release(now, r, h.Layers)
 }

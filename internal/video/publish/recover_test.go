@@ -666,3 +666,35 @@ func TestTheMainEncoderKeepsItsTurnThroughALostDisk(t *testing.T) {
 		t.Errorf("its old segment got %v, the standby's %v, and its new one %v", old, standby, live)
 	}
 }
+
+// A standby that took over within the timetable's patience is that much behind its places for minutes.
+func repeatsNoMomentOfALateFeed(t *testing.T, restart bool) {
+	s := newStudio(t)
+	s.feed(1, 10)
+	old := s.acked
+	for i := 11; i <= 20; i++ {
+		s.now = mesh.Time(i+2) * second
+		if _, err := s.handAt(i, s.now-second/4); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if restart {
+		s.restart()
+	}
+	s.now, s.acked = s.now+listenFor, old
+	for i := 11; i <= 23; i++ {
+		if r, err := s.handAt(100+i, mesh.Time(i)*second); (err == nil) != (i == 23) {
+			t.Fatalf("its second %d got %v, %v", i, r.Receipt, err)
+		}
+	}
+}
+
+func TestAnEncoderRepeatsNoMomentOfOneThatWasLate(t *testing.T) {
+	repeatsNoMomentOfALateFeed(t, false)
+}
+
+func TestAnEncoderRepeatsNoMomentOfOneThatWasLateAcrossARestart(t *testing.T) {
+	if !known.Bug(t, "num-41", `its second 21 got`) {
+		repeatsNoMomentOfALateFeed(t, true)
+	}
+}
