@@ -276,7 +276,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-33](relay-33.md) | The origin now and then counted viewers who were in a relay's queue. |
 | [relay-34](relay-34.md) | The base on time left out viewers at relays. |
 | [relay-35](relay-35.md) | When one server behind a relay's name lost its power, its viewers went dark. |
-| [relay-36](relay-36.md) | Chromium's own HLS player gives up when a playlist stands still and then leaps (open). |
+| [relay-36](relay-36.md) | Chromium's own HLS player gave up after skips, and still does if a reload is held up (open in part). |
+| [relay-37](relay-37.md) | Behind nginx, a playlist stood still until the skips had left it. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |

@@ -1,13 +1,30 @@
-# relay-36: Chromium's own HLS player gives up when a playlist stands still and then leaps (open)
+# relay-36: Chromium's own HLS player gives up at a hole in the times (open in part)
 
 **Found by** an independent tester of the clients.
 
 **How it showed.** A `<video>` with a relay's playlist ended for good with "gap too large". It did so in all eight outages of the origin that cost segments, and in three runs of ten in which one relay of two froze behind the guide's nginx.
-hls.js and ffmpeg went on each time. With segments of 250 ms it never started, which was not traced.
+hls.js and ffmpeg went on each time. With segments of 250 ms it never started.
 
-**Cause**, by nginx's log. The playlist stands still, for nginx's 4 s or through the skips, and then goes on by four or more at once. Chromium has run dry by then, fetches only the last two, and cannot cross the hole.
+**Cause**, by Chromium's source and by trials with 156. It reloads every 2 s, and fetches only the last three of what is new. It also passes over what is marked as a gap. A hole of over 2 s is then fatal, unless
+the count of discontinuities has changed across it. The skips of an outage come all at once, and [relay-37](relay-37.md) made the leap longer.
 
-**Open.** No mend has been tried. A relay would have to let a backlog out by two or three segments for each reload, in step with relays that it cannot hear, and that would leave every television further behind.
-A shorter time-out in nginx would help only the frozen relay, and must still outlast the 3 s for which an early segment is waited for. Meanwhile, use hls.js in Chromium.
+**Tried**, with a bare server whose playlist of ffmpeg's segments stood for 8 s and then leapt:
 
-**Test.** `TestAPlaylistThatHasStoodStillGoesOnByNoMoreThanThreeSegments`, marked as known. It shows the leap after skips, and does not run Chromium.
+| | Chromium |
+| --- | --- |
+| as it is, or with `EXT-X-START`, `HOLD-BACK`, dates, or twice the target duration | stops |
+| a discontinuity within the hole, or a change of `EXT-X-DISCONTINUITY-SEQUENCE` | plays on |
+
+Marking each skip for every player was built, and put aside: relays miss different segments, so their playlists would contradict each other. Letting a backlog out slowly was not built. It would leave every television behind, and
+by its source Chromium then rests for 5 s whenever it has 10 s in hand, which makes the same hole.
+
+**Mended for skips.** While a playlist lists 2 s of them in a row, Chromium's own player is given the last one's number as the count. It is known by two headers that browsers send only over HTTPS or to loopback.
+Every other player's playlist, and every segment, is as it was. With the origin killed for 9, 10 and 25 s behind nginx, and for 12 s with none, Chromium, hls.js and ffmpeg all played on.
+
+**Cost.** For those 12 s playlists have a `Vary` header, and that player's is not cached, so a crowd of them takes turns at nginx. A CDN that drops the headers or ignores `Vary` leaves it as it was.
+
+**Open.** A reload that is held up, as by a frozen relay, makes a hole of which the relay that answers knows nothing. A shorter time-out in nginx must still outlast the 3 s for which an early segment is waited for.
+With 250 ms segments, by the source, it has fetched all three before it starts, takes that for a pause, and gives up if a reload at once has nothing new. Both want longer segments in the playlist than in the mesh, which has not been tried.
+Meanwhile, use hls.js in Chromium.
+
+**Tests.** `TestChromiumsOwnPlayerAloneIsToldOfADiscontinuityAfterSkips`, and `TestChromiumsOwnPlayerIsLeftNoHoleByAReloadThatWasHeldUp`, which is marked as known. Neither runs Chromium.

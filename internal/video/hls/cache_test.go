@@ -3,6 +3,7 @@ package hls
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -312,17 +313,68 @@ func admitGood(query url.Values) (string, error) {
 	return "token=good", nil
 }
 
-// Chromium's own player fetches only the last two of what is new once it has run dry, and gives up at the hole.
-func TestAPlaylistThatHasStoodStillGoesOnByNoMoreThanThreeSegments(t *testing.T) {
+// asChromium asks for a playlist as Chromium's own player does, through a proxy if a client is named.
+func (s site) asChromium(client string) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/1.m3u8?"+lastQuery+"=2", nil)
+	r.Header.Set("X-Forwarded-For", client)
+	r.Header.Set("Sec-Fetch-Dest", "video")
+	r.Header.Set("Sec-CH-UA-Mobile", "?0")
+	s.Playlists().ServeHTTP(w, r)
+	return w
+}
+
+// discontinuities returns the count of them at the end of a playlist.
+func discontinuities(playlist *httptest.ResponseRecorder) (n int) {
+	_, count, _ := strings.Cut(playlist.Body.String(), "#EXT-X-DISCONTINUITY-SEQUENCE:")
+	fmt.Sscan(count, &n)
+	return n + strings.Count(playlist.Body.String(), "#EXT-X-DISCONTINUITY\n")
+}
+
+// It passes over gaps, and over all but the last three of what is new, and gives up at the hole unless that count has changed.
+func TestChromiumsOwnPlayerAloneIsToldOfADiscontinuityAfterSkips(t *testing.T) {
+	for _, client := range []string{"", "192.0.2.1"} {
+		s, seq := newSite(t, 1, 1, 1, 1), uint32(3)
+		for _, skips := range []uint32{2, 5, 5, 30} {
+			before := discontinuities(s.asChromium(client))
+			seq += skips + 1
+			s.Add(seq, signed(seq), 1)
+			own, other := s.asChromium(client), s.through(client)
+			if discontinuities(own) == before || own.Header().Get("Cache-Control") != "no-store" {
+				t.Errorf("after %d skips it is given %v\n%s", skips, own.Header(), own.Body)
+			}
+			if discontinuities(other) != 0 || !strings.Contains(other.Header().Get("Vary"), "Sec-Fetch-Dest") {
+				t.Errorf("after %d skips another is given %v\n%s", skips, other.Header(), other.Body)
+			}
+		}
+		for range 12 {
+			seq++
+			s.Add(seq, signed(seq), 1)
+		}
+		if own := s.asChromium(client); own.Body.String() != s.through(client).Body.String() || own.Header().Get("Vary") != "" {
+			t.Errorf("once they have left the playlist, it is given %v\n%s", own.Header(), own.Body)
+		}
+	}
+}
+
+// RFC 5861, 4: a cache would then answer with its old playlist, and never ask for a last resort.
+func TestAPlaylistMayNotStandInForARefusal(t *testing.T) {
+	if caching := newSite(t, 1, 1, 1).through("192.0.2.1").Header().Get("Cache-Control"); strings.Contains(caching, "stale") {
+		t.Error(caching)
+	}
+}
+
+// It reloads once in a target duration, or later if a frozen server has kept the cache waiting. Of what is new it fetches three.
+func TestChromiumsOwnPlayerIsLeftNoHoleByAReloadThatWasHeldUp(t *testing.T) {
 	if known.Bug(t, "relay-36", `went on by`) {
 		return
 	}
 	s := newSite(t, 1, 1, 1, 1)
-	before := behindCache(t, s).names("1.m3u8")
-	for i, layers := range []int{0, 0, 0, 0, 0, 1} {
-		s.Add(uint32(4+i), signed(uint32(4+i)), layers)
+	before := s.asChromium("192.0.2.1")
+	for seq := uint32(4); seq < 10; seq++ {
+		s.Add(seq, signed(seq), 1)
 	}
-	if n := len(behindCache(t, s).names("1.m3u8")) - len(before); n > 3 {
+	after := s.asChromium("192.0.2.1")
+	if n := strings.Count(after.Body.String(), ".ts") - strings.Count(before.Body.String(), ".ts"); n > 3 && discontinuities(after) == discontinuities(before) {
 		t.Errorf("it went on by %d at once", n)
 	}
 }

@@ -132,3 +132,18 @@ func TestRelayPrivatePlaylistOutlastsAnOutage(t *testing.T) {
 		t.Error("with no token:", resp.Status)
 	}
 }
+
+// Once both have refused, nginx leaves them out, and fails in another way than by their 503.
+func TestRelayPlaylistGoesOnThroughGapsThoughNginxHasLeftBothRelaysOut(t *testing.T) {
+	a, b := newSite(t, 1, 1, 1), newSite(t, 1, 1, 1)
+	cache := behindNginx(t, a, b)
+	cache.get("1.m3u8")
+	for _, s := range []site{a, b} {
+		s.Add(4, stream.Segment{}, 0)
+	}
+	cache.get("1.m3u8?uncached")
+	time.Sleep(2500 * time.Millisecond)
+	if resp, body := cache.get("1.m3u8"); !strings.Contains(string(body), a.name(4)) {
+		t.Errorf("%s\n%s", resp.Status, body)
+	}
+}
