@@ -6,7 +6,9 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -16,6 +18,8 @@ const (
 	headStart = 250 * time.Millisecond
 	// A server that had said nothing for mute when its socket was given up may be frozen, with a system that still takes calls.
 	mute = 1500 * time.Millisecond
+	// mostPassed bounds the servers that are remembered for that.
+	mostPassed = 64
 )
 
 // dialer calls a name that may have several servers behind it, so that one which is dead keeps nobody from the rest.
@@ -24,12 +28,12 @@ type dialer struct {
 	call   func(ctx context.Context, network, address string) (net.Conn, error)
 	lost   func(own netip.Addr) bool
 
-	mu    sync.Mutex
-	turns map[string]int // by host: how many of its servers have been passed over
+	mu     sync.Mutex
+	passed []netip.Addr // those that were mute, the latest last
 }
 
 func newDialer() *dialer {
-	return &dialer{lookUp: net.DefaultResolver.LookupNetIP, call: (&net.Dialer{Timeout: 30 * time.Second}).DialContext, lost: isLost, turns: map[string]int{}}
+	return &dialer{lookUp: net.DefaultResolver.LookupNetIP, call: (&net.Dialer{Timeout: 30 * time.Second}).DialContext, lost: isLost}
 }
 
 // isLost reports whether an address is no longer this computer's.
@@ -41,18 +45,21 @@ func isLost(own netip.Addr) bool {
 	return errors.Is(err, syscall.EADDRNOTAVAIL)
 }
 
-// passOver has the next call to a host begin with another of its addresses.
-func (d *dialer) passOver(host string) {
+// reached is the key, in a call's context, of where to note the address that took it.
+type reached struct{}
+
+// passOver puts an address behind any others of its name.
+func (d *dialer) passOver(ip netip.Addr) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.turns[host]++
+	d.passed = append(slices.DeleteFunc(d.passed, func(old netip.Addr) bool { return old == ip }), ip)
+	d.passed = d.passed[max(len(d.passed)-mostPassed, 0):]
 }
 
-// order has the families take turns, the resolver's favourite first, and begins each at the host's turn.
-func (d *dialer) order(host string, ips []netip.Addr) (ordered []netip.Addr) {
+// order has the families take turns, the resolver's favourite first. In each, those that were passed over come last.
+func (d *dialer) order(ips []netip.Addr) (ordered []netip.Addr) {
 	d.mu.Lock()
-	turn := d.turns[host]
-	d.mu.Unlock()
+	defer d.mu.Unlock()
 	var families [2][]netip.Addr
 	for _, ip := range ips {
 		i := 0
@@ -61,10 +68,13 @@ func (d *dialer) order(host string, ips []netip.Addr) (ordered []netip.Addr) {
 		}
 		families[i] = append(families[i], ip.Unmap())
 	}
+	for _, family := range families {
+		slices.SortStableFunc(family, func(a, b netip.Addr) int { return slices.Index(d.passed, a) - slices.Index(d.passed, b) })
+	}
 	for i := range ips {
 		for _, family := range families {
 			if i < len(family) {
-				ordered = append(ordered, family[(turn+i)%len(family)])
+				ordered = append(ordered, family[i])
 			}
 		}
 	}
@@ -85,18 +95,19 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 	defer cancel()
 	type outcome struct {
 		net.Conn
+		ip  netip.Addr
 		err error
 	}
 	outcomes := make(chan outcome)
-	for left, calling := d.order(host, ips), 0; len(left)+calling > 0; {
+	for left, calling := d.order(ips), 0; len(left)+calling > 0; {
 		var next <-chan time.Time
 		if len(left) > 0 {
-			to := net.JoinHostPort(left[0].String(), port)
+			ip := left[0]
 			left, calling, next = left[1:], calling+1, time.After(headStart)
 			go func() {
-				c, err := d.call(ctx, network, to)
+				c, err := d.call(ctx, network, net.JoinHostPort(ip.String(), port))
 				select {
-				case outcomes <- outcome{c, err}:
+				case outcomes <- outcome{c, ip, err}:
 				case <-ctx.Done():
 					if err == nil {
 						c.Close()
@@ -107,6 +118,9 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 		select {
 		case o := <-outcomes:
 			if o.err == nil {
+				if note, ok := ctx.Value(reached{}).(*atomic.Pointer[netip.Addr]); ok {
+					note.Store(&o.ip)
+				}
 				return o.Conn, nil
 			}
 			calling, err = calling-1, cmp.Or(err, o.err)

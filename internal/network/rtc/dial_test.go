@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -104,5 +106,26 @@ func TestASocketEndsWithTheAddressThatItIsFrom(t *testing.T) {
 	case <-closed:
 	case <-time.After(3 * time.Second):
 		t.Error("it is still open")
+	}
+}
+
+// Here the resolver has turned its list round by the time of the second call.
+func TestAFrozenServerIsPassedOverInWhateverOrderItsNameListsIt(t *testing.T) {
+	s := twoServers(t, func(context.Context) (net.Conn, error) {
+		c, unread := net.Pipe()
+		context.AfterFunc(t.Context(), func() { unread.Close() })
+		return c, nil
+	})
+	var asked atomic.Int32
+	lookUp := s.dialer.lookUp
+	s.dialer.lookUp = func(ctx context.Context, network, host string) ([]netip.Addr, error) {
+		ips, err := lookUp(ctx, network, host)
+		if asked.Add(1)%2 == 0 {
+			slices.Reverse(ips)
+		}
+		return ips, err
+	}
+	if opens(s) || !opens(s) || !opens(s) {
+		t.Error("it should have called the first once, and then kept to the second")
 	}
 }

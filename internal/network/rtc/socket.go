@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/netip"
-	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,10 +41,7 @@ func newSocket() *socket {
 
 // Socket implements [transport.Stack].
 func (s *Stack) Socket(address string, ev transport.Events) transport.Pipe {
-	sock := &called{socket: newSocket()}
-	if u, err := url.Parse(address); err == nil {
-		sock.passOver = func() { s.dialer.passOver(u.Hostname()) }
-	}
+	sock := &called{socket: newSocket(), dialer: s.dialer}
 	deliver := ev.Message
 	ev.Message = func(lane transport.Lane, msg []byte) {
 		sock.hear()
@@ -53,7 +49,8 @@ func (s *Stack) Socket(address string, ev transport.Events) transport.Pipe {
 	}
 	sock.hear()
 	s.pipes.Go(func() {
-		ctx := httptrace.WithClientTrace(sock.ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { sock.from = c.Conn.LocalAddr().String() }})
+		ctx := context.WithValue(sock.ctx, reached{}, &sock.server)
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { sock.from = c.Conn.LocalAddr().String() }})
 		if ws, _, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: s.client}); err == nil {
 			ws.SetReadLimit(transport.MaxMessage) // a relay sends blocks
 			if from, err := netip.ParseAddrPort(sock.from); err == nil {
@@ -72,7 +69,8 @@ func (s *Stack) Socket(address string, ev transport.Events) transport.Pipe {
 type called struct {
 	*socket
 	heard    atomic.Pointer[time.Time] // when its server last spoke, or else was called
-	passOver func()
+	dialer   *dialer
+	server   atomic.Pointer[netip.Addr]  // once one has taken the call
 	stranded atomic.Pointer[func() bool] // once it is open: whether the computer has lost the address that it is from
 }
 
@@ -88,8 +86,8 @@ func (c *called) Send(lane transport.Lane, msg []byte) {
 }
 
 func (c *called) Close() {
-	if c.ctx.Err() == nil && time.Since(*c.heard.Load()) > mute && c.passOver != nil {
-		c.passOver()
+	if server := c.server.Load(); server != nil && c.ctx.Err() == nil && time.Since(*c.heard.Load()) > mute {
+		c.dialer.passOver(*server)
 	}
 	c.socket.Close()
 }
