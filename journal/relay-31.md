@@ -11,7 +11,7 @@ An address that has led to several is asked three times for each. With two real 
 
 **Tests.** `TestViewersAtEveryServerBehindANameAreCounted`, `TestViewersAtEveryAddressOfANameAreCountedOnce`.
 
-**Cost.** A handshake for each question. A balancer that chooses at random may take a few rounds of 5 s to show its second server. One that has stopped or restarted is counted for 20 s more, if another answers at its address.
+**Cost.** A handshake for each question. A balancer that chooses at random may take a few rounds of 5 s to show its second server. One that had restarted was [counted twice](relay-51.md).
 
 **Open.** A server to which the origin is never led is not counted: behind a balancer that goes by the caller's address, or a name that resolves differently elsewhere. `TestViewersAtAServerToWhichTheOriginIsNeverLedAreCounted`.
 It would have to report to the origin, and it holds no secret by which to tell it from a stranger, who could then make up any figures. Ask such a server's own `/healthz`. Viewers are not affected.

@@ -192,3 +192,17 @@ func TestViewersAtRelaysWeighAsMuchAsThoseInTheMesh(t *testing.T) {
 		t.Errorf("1,000 of 10,000 have no picture, and the ratio is %v", got)
 	}
 }
+
+func TestARelayThatHasRestartedIsCountedOnce(t *testing.T) {
+	var process atomic.Int32
+	name := httptest.NewServer(twoServers(func(*http.Request) int { return int(process.Load()) }))
+	defer name.Close()
+	s := servers{}
+	for range 2 {
+		s.ask(t.Context(), name.Client(), name.URL, "ours")
+		process.Store(1)
+	}
+	if len(s) != 1 || s["1"].Children != 7 {
+		t.Errorf("it counts %+v", s)
+	}
+}

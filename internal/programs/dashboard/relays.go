@@ -18,9 +18,11 @@ const (
 	// longestHealth is far more than a relay's answer, and mostRelayed than its viewers.
 	longestHealth = 1 << 14
 	mostRelayed   = 1 << 16
-	// An address that has led to several servers is asked asksEach times for each. If a balancer chooses at random,
-	// one of them is then missed for as long as it is remembered about once in 100,000 times.
-	asksEach     = 3
+	// An address that has led to several servers is asked asksEach times for each, and up to searchEach while one has yet to answer.
+	// That one has then gone: if a balancer chooses at random, it would be missed about once in 100,000 times.
+	asksEach   = 3
+	searchEach = 12
+	// If the rounds are too short for so many questions, it is forgotten after serverMemory.
 	serverMemory = 4 * relayEvery
 	// An answer may wait a round for an address that is dead, and must then last another.
 	reportMemory = 2*relayEvery + Interval
@@ -118,19 +120,22 @@ func (d *Dashboard) askName(ctx context.Context, health *url.URL, tag string, be
 // ask brings up to date the servers at one address. If none answers, they are taken to have no viewers.
 func (s servers) ask(ctx context.Context, client *http.Client, health, tag string) {
 	maps.DeleteFunc(s, func(_ string, r relayed) bool { return time.Since(r.heard) > serverMemory })
-	answered := false
-	for asked := 0; asked == 0 || len(s) > 1 && asked < asksEach*len(s); asked++ {
+	answered := map[string]bool{}
+	more := func(asked int) bool {
+		return len(s) > 1 && (asked < asksEach*len(s) || len(answered) < len(s) && asked < searchEach*len(s))
+	}
+	for asked := 0; asked == 0 || more(asked); asked++ {
 		r := askRelay(ctx, client, health)
 		if r.Server == "" { // it is of an earlier build
 			r.Server = health
 		}
 		if _, known := s[r.Server]; r.isSound(tag) && (known || len(s) < mostServers) {
-			r.heard, answered = time.Now(), true
+			r.heard, answered[r.Server] = time.Now(), true
 			s[r.Server] = r
 		}
 	}
-	if !answered {
-		clear(s)
+	if len(answered) == 0 || ctx.Err() == nil {
+		maps.DeleteFunc(s, func(id string, _ relayed) bool { return !answered[id] })
 	}
 }
 
