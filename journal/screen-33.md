@@ -8,4 +8,4 @@
 
 **Mend.** It reckons one for every second packet there too, as `watch` does. **Test.** `TestATabAtARelayCountsWhatItSends`.
 
-**Cost, and limits.** A page cannot see how often TCP acknowledges, so it errs on the side of the viewer's data plan: in the same case it now says 94 kbit/s for 44. Opening a socket, and handshakes that fail, are still not counted.
+**Cost, and limits.** A page cannot see how often TCP acknowledges, so it errs on the side of the viewer's data plan: in the same case it now says 94 kbit/s for 44. So the panel and the notice say "up to" once a relay has sent anything. Opening a socket, and handshakes that fail, are still not counted.

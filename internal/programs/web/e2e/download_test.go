@@ -5,6 +5,7 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -140,4 +141,30 @@ func TestAPageWhoseHostHasADamagedPlayerStopsAndSaysSo(t *testing.T) {
 	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
 	b := openFrom(t, startOrigin(t, small, 4), func(w http.ResponseWriter, _ *http.Request) { w.Write(module[:len(module)/4]) })
 	b.until(`window.player?.state == "failed" && player.error.message.includes("damaged")`)
+}
+
+// The first request freezes. From then on the line breaks each time that it has carried a third of the file.
+func TestADownloadThatOnceFrozeStillGoesOnWhereItStopped(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	o.playClip()
+	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	var asked atomic.Int32
+	b := openFrom(t, o, func(w http.ResponseWriter, r *http.Request) {
+		if asked.Add(1) == 1 {
+			<-r.Context().Done()
+			return
+		}
+		whole := httptest.NewRecorder()
+		whole.Header().Set("ETag", `"1"`)
+		whole.Header().Set("Cache-Control", "no-cache")
+		http.ServeContent(whole, r, "", time.Time{}, bytes.NewReader(module))
+		maps.Copy(w.Header(), whole.Header())
+		w.WriteHeader(whole.Code)
+		w.Write(whole.Body.Next(len(module)/3 + 1))
+	})
+	for asked.Load() < 3 {
+		time.Sleep(100 * time.Millisecond)
+	}
+	b.watch(1)
 }

@@ -86,6 +86,9 @@ func TestATabAtARelayCountsWhatItSends(t *testing.T) {
 	if t.Logf("it says %.3f", said); said < 0.9*sent || said > 0.03*received {
 		t.Errorf("it sent %.3f Mbps, and says %.3f", sent, said)
 	}
+	if shown := eval[string](b, `player.shadowRoot.getElementById("up").textContent`); !strings.HasPrefix(shown, "up to ") {
+		t.Errorf("it shows %q as if that were exact", shown)
+	}
 }
 
 func TestATabThatDoesNotShareSendsUnderATenthOfAThinStream(t *testing.T) {

@@ -30,6 +30,7 @@ async function fetchModule() {
   }
   const { ok, status, body } = await patiently(fetch(new URL("./mesh.bin", import.meta.url), { cache, signal: frozen.signal }));
   if (!ok) throw new (status >= 500 || status === 429 ? TypeError : Error)(`the player could not be fetched (status ${status})`);
+  cache = undefined; // this copy has replaced the bad one, and a download that breaks can go on from it
   const reader = body.getReader();
   return { read: () => patiently(reader.read()), stop: () => frozen.abort() };
 }

@@ -1,6 +1,6 @@
 // The details: layers, neighbours and traffic.
 
-import { h, size, write } from "./view.js";
+import { h, size, upTo, write } from "./view.js";
 
 // How many segments the chart shows, and how many seconds a rate is averaged over.
 const SHOWN = 40, AVERAGED = 5;
@@ -37,7 +37,7 @@ export class Panel {
       delay: s.delay ? `${s.delay.toFixed(1)} s` : "–",
       skipped: `${s.skipped} of ${s.played + s.skipped}`,
       parents: s.parents, children: s.children,
-      down: traffic("received"), up: traffic("sent"),
+      down: traffic("received"), up: upTo(s) + traffic("sent"),
       fromPeers: s.received ? `${Math.round((100 * s.fromPeers) / s.received)}%` : "–",
     };
     for (const [id, text] of Object.entries(figures)) write(this.#ui[id], text);

@@ -17,6 +17,9 @@ export function write(node, text) {
 
 export const size = (bytes) => (bytes < 1e9 ? `${(bytes / 1e6).toFixed(bytes < 1e7 ? 1 : 0)} MB` : `${(bytes / 1e9).toFixed(1)} GB`);
 
+// A page cannot see how often TCP acknowledges a relay's video, so it reckons on the most that is usual, which may be twice the truth.
+export const upTo = ({ fromRelay }) => (fromRelay ? "up to " : "");
+
 const hidden = "";
 const figures = (title, rows) => [h("h2", {}, title), h("dl", {}, ...Object.entries(rows).flatMap(([id, name]) => [h("dt", {}, name), h("dd", { id }, "–")]))];
 const opener = (id, sheet, text) => h("button", { id, "aria-expanded": false, "aria-controls": sheet }, text);
