@@ -99,7 +99,16 @@ func checkOwners(cfg origin.Config, ownerOf func(path string) (user uint32, know
 	}
 	for _, path := range paths {
 		info, err := os.Stat(path)
-		if owner, _ := ownerOf(path); err != nil || owner == user {
+		if err != nil {
+			continue
+		}
+		for _, above := range foldersAbove(path) {
+			info, err := os.Stat(above)
+			if owner, _ := ownerOf(above); err == nil && owner != user && info.Mode()&0o011 == 0 {
+				return fail("user %d, who owns %s, may not enter %s to reach %s", user, dir, above, path).so("Let that user in, or keep a copy where it can be read."), true
+			}
+		}
+		if owner, _ := ownerOf(path); owner == user {
 			continue
 		}
 		if mode := info.Mode(); mode.IsDir() && mode&0o022 == 0 || mode&0o044 == 0 {
@@ -107,6 +116,33 @@ func checkOwners(cfg origin.Config, ownerOf func(path string) (user uint32, know
 		}
 	}
 	return f, false
+}
+
+// foldersAbove returns those on the way to a file, and to where it leads if it is a link.
+func foldersAbove(path string) (folders []string) {
+	real, _ := filepath.EvalSymlinks(path)
+	for _, p := range []string{path, real} {
+		for ; filepath.Dir(p) != p && p != ""; p = filepath.Dir(p) {
+			folders = append(folders, filepath.Dir(p))
+		}
+	}
+	return folders
+}
+
+// excuseRoot takes what checkOwners found beside a running origin. The newest segment shows who runs that.
+func excuseRoot(f Finding, cfg origin.Config, ownerOf func(path string) (user uint32, known bool)) Finding {
+	var newest string
+	var saved time.Time
+	names, _ := fs.Glob(os.DirFS(cfg.Data), "broadcasts/*/*.seg") // which is well formed
+	for _, name := range names {
+		if info, err := os.Stat(filepath.Join(cfg.Data, name)); err == nil && info.ModTime().After(saved) {
+			newest, saved = filepath.Join(cfg.Data, name), info.ModTime()
+		}
+	}
+	if user, known := ownerOf(newest); f.Verdict == Fail && newest != "" && known && user == 0 {
+		f.Verdict, f.Text = Warn, "the origin is running as root, but "+f.Text
+	}
+	return f
 }
 
 func judgeSaving(dir string, space float64, took, segment time.Duration) Finding {

@@ -46,6 +46,9 @@ func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 		checks = append(checks, known("origin", warn("its key and its folder were not checked: %v", refusal).so("Run this with sudo.")))
 	}
 	if f, found := checkOwners(cfg, ownerOf); found {
+		if running {
+			f = excuseRoot(f, cfg, ownerOf)
+		}
 		checks = append(checks, known("disk", f))
 	}
 	saved := Check{"certificate", func(ctx context.Context) Finding { return checkSaved(ctx, cfg, nil, http.DefaultClient) }}

@@ -237,3 +237,39 @@ func TestPage(t *testing.T) {
 	want(t, checkPage(t.Context(), serve(t, http.FileServer(http.Dir(t.TempDir())))), OK, "is there")
 	want(t, checkPage(t.Context(), serve(t, http.NotFoundHandler())), Fail, "404")
 }
+
+func TestACertificateInAFolderThatOnlyRootMayEnterIsFound(t *testing.T) {
+	cfg := settings(t)
+	broadcast(t, cfg)
+	archive, live := filepath.Join(t.TempDir(), "archive"), t.TempDir()
+	cfg.TLSCert = filepath.Join(live, "cert.pem")
+	if err := errors.Join(os.Mkdir(archive, 0o700), os.WriteFile(filepath.Join(archive, "1.pem"), nil, 0o644), os.Symlink(filepath.Join(archive, "1.pem"), cfg.TLSCert), os.Chmod(live, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	for _, shut := range []string{live, archive} {
+		f, _ := checkOwners(cfg, func(path string) (uint32, bool) {
+			if filepath.Base(path) == filepath.Base(shut) {
+				return 0, true
+			}
+			return 999, true
+		})
+		want(t, f, Fail, "may not enter")
+	}
+}
+
+func TestAnOriginThatRootRunsInAnothersFolderIsNotFailed(t *testing.T) {
+	cfg := settings(t)
+	broadcast(t, cfg)
+	f, _ := checkOwners(cfg, func(path string) (uint32, bool) {
+		if filepath.Base(path) == "origin.key" {
+			return 0, true
+		}
+		return 999, true
+	})
+	if err := os.WriteFile(filepath.Join(must(filepath.Glob(filepath.Join(cfg.Data, "broadcasts", "*")))[0], "1-1.seg"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	want(t, f, Fail, "origin.key")
+	want(t, excuseRoot(f, cfg, func(string) (uint32, bool) { return 0, true }), Warn, "running as root")
+	want(t, excuseRoot(f, cfg, func(string) (uint32, bool) { return 999, true }), Fail, "origin.key")
+}
