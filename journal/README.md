@@ -241,6 +241,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [screen-31](screen-31.md) | A break in the player's download stopped the page for good. |
 | [screen-32](screen-32.md) | A frozen or damaged download of the player left the page without a picture for good. |
 | [screen-33](screen-33.md) | A tab at a relay counted an eighth of what it sent. |
+| [screen-50](screen-50.md) | After one frozen download of the player, a broken one never went on where it stopped. |
 | [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
 | [test-4](test-4.md) | The soak runs again. |
 | [test-5](test-5.md) | Room under the page's limit of size. |
@@ -278,6 +279,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-35](relay-35.md) | When one server behind a relay's name lost its power, its viewers went dark. |
 | [relay-36](relay-36.md) | Chromium's own HLS player gave up after skips, and still does if a reload is held up (open in part). |
 | [relay-37](relay-37.md) | Behind nginx, a playlist stood still until the skips had left it. |
+| [relay-50](relay-50.md) | Viewers went back again and again to a frozen server behind a relay's name. |
+| [relay-51](relay-51.md) | The dashboard counted a restarted relay's viewers twice. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |
@@ -290,6 +293,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-30](ops-30.md) | A renewal whose chain was cut short replaced a good certificate. |
 | [ops-50](ops-50.md) | The guide's alerts were silent when the origin was dead. |
 | [ops-51](ops-51.md) | `doctor` passed an origin that could not start again, and hung with the disk. |
+| [ops-52](ops-52.md) | `doctor` passed a certificate that the origin could not reach, and failed an origin that root ran. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
 | [K28](K28.md) | Open in part: a relay that overstated its upload cost its viewers segments. |

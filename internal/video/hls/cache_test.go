@@ -45,8 +45,14 @@ func TestAServerWithNothingToPlayLeavesThePlaylistToAnother(t *testing.T) {
 	for seq := uint32(2); seq < 14; seq++ {
 		s.Add(seq, stream.Segment{}, 0)
 	}
+	s.lastAt = s.lastAt.Add(-12 * time.Second) // so that each skip has had its turn
 	if code := s.through("192.0.2.1").Code; code != 503 {
 		t.Error(code)
+	}
+	w, again := httptest.NewRecorder(), httptest.NewRequest("GET", "/1.m3u8?"+lastQuery+"=1", nil)
+	again.Header.Set("X-Forwarded-For", "192.0.2.1")
+	if s.Playlists().ServeHTTP(w, again); w.Code != 503 {
+		t.Error("to a cache that would make do with a server that is only behind:", w.Code)
 	}
 	s.Add(14, signed(14), 1)
 	if code := s.through("192.0.2.1").Code; code != 200 {
