@@ -21,7 +21,7 @@ Behind nginx on the same link, with 24 viewers, the first seven skipped nothing,
 
 **Few viewers, or under an eighth.** It took four children to show a strain, and a relay kept four places, or an eighth, whatever it saw, since a strain can be [feigned](K42.md). Beyond those limits all skipped.
 Now, if no source keeps up while the link carries three quarters of the most that it has served, those who went without are held to what it carries, down to one place. Feigning that binds only the feigners.
-Two or three count only if those who would be kept had their last base on time, since one whose own download is too slow must not put out another.
+Two or three count only if those who would be kept had their last base on time, since one whose own download is too slow must not put out another ([relay-52](relay-52.md) adds to that).
 The tests are `TestAStrainOfThreeViewersOrUnderAnEighthOfThePlacesCostsTheFirstNothing`, `TestALinkThatDipsToATricklePutsNobodyOutOfAnEighthOfThePlaces` and `TestAViewerIsNotPutOutForAnotherWhoseOwnDownloadIsTooSlow`.
 The cost: if the only two or three viewers' own links all sag a little at once, the latest is queued for a minute. With a link of 2.2 bases for two viewers and a third, the two still lost 60 segments on one seed of six.
 

@@ -61,11 +61,12 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot, offered time.Duration,
 		return
 	}
 	var sent int64
-	short, sound, votes := 0, 0, map[mesh.Source]int{}
+	var short []*child
+	sound, kept, votes := 0, false, map[mesh.Source]int{}
 	for c := range p.places.held.All {
 		left, whole := p.took(c, slot)
 		if due {
-			if c.use.sound = whole; whole {
+			if c.use.sound = whole && !p.ledger(c, slot.Seq).outrun; whole {
 				sound++
 			}
 		}
@@ -75,19 +76,23 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot, offered time.Duration,
 		case !whole && p.stuck(c, slot) == 0 && now-c.use.helped < f.Delay: // it had no need to ask
 		case whole:
 			votes[c.source]--
+			kept = true
 		default:
 			votes[c.source]++
-			short++
+			short = append(short, c)
 		}
+	}
+	for _, c := range short {
+		p.ledger(c, slot.Seq).outrun = kept
 	}
 	voters := len(votes)
 	maps.DeleteFunc(votes, func(_ mesh.Source, v int) bool { return v <= 0 })
 	steady := 2*min(s.carried[0], s.carried[1]) > slices.Max(s.carried[:]) // or the link has only paused
 	if s.proven = min(max(s.proven, sound), p.places.held.Len()); !due && steady && len(votes) == voters && voters > 1 {
-		p.crowded(now, short)
+		p.crowded(now, len(short))
 	}
 	switch s.slow = max(s.slow, slot.Seq); {
-	case short < leastShort || 2*len(votes) <= voters:
+	case len(short) < leastShort || 2*len(votes) <= voters:
 		if due {
 			s.all.ease(now, f.Delay, p.places.held.Len())
 			s.wanting.ease(now, f.Delay, p.places.held.Len())

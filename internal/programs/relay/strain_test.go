@@ -124,6 +124,21 @@ func TestAViewerIsNotPutOutForAnotherWhoseOwnDownloadIsTooSlow(t *testing.T) {
 	lostNothing(t, "at the end", c.viewers[1:])
 }
 
+// The first is still living on what it had in hand, and has yet to skip.
+func TestAViewerIsNotPutOutForAnotherWhoseOwnDownloadIsOnlyALittleTooSlow(t *testing.T) {
+	for seed, share := range []float64{0.85, 0.9, 0.95} {
+		for wait := 10 * time.Second; wait < 40*time.Second; wait += 7 * time.Second {
+			c := newCrowd(uint64(seed), 10, 100)
+			c.join().download = share * format.Rate(1)
+			c.pass(time.Second)
+			g := c.join()
+			c.pass(wait)
+			g.download = 0.5 * format.Rate(1)
+			keepsPlaces(t, c, []any{share, wait}, 5*time.Second)
+		}
+	}
+}
+
 // The port has only what the mesh leaves. If that waited for a child to take a base, the child might never have one.
 func TestTheMeshMakesWayForChildrenWhoHaveYetToTakeABase(t *testing.T) {
 	c := newCrowd(1, 5, 0)

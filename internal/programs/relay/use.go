@@ -25,7 +25,7 @@ type use struct {
 	gain     float64 // what left before that one, less the base for that time
 	losing   bool    // over the last two, it got less than the base
 
-	sound bool // it had the last base to fall due
+	sound bool // it had the last base to fall due, and was not outrun on it
 
 	flowed mesh.Time // when something last left for it, or nothing was waiting to
 	deaf   mesh.Time // when that was last over deafAfter ago
