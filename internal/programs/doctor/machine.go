@@ -79,8 +79,8 @@ func checkDisk(cfg origin.Config, free func(dir string) (float64, error)) Findin
 }
 
 // checkOwners looks for what root, who runs this, can use and the origin cannot. That is taken to run as its folder's owner.
-// Whatever a group may use passes, since an access list looks the same.
-func checkOwners(cfg origin.Config, ownerOf func(path string) (user uint32, known bool)) (f Finding, found bool) {
+// What a group may use passes if the user may be in it.
+func checkOwners(cfg origin.Config, ownerOf func(path string) (user uint32, known bool), inGroup func(user uint32, path string) bool) (f Finding, found bool) {
 	dir, err := filepath.EvalSymlinks(cfg.Data)
 	user, known := ownerOf(dir)
 	if err != nil || !known {
@@ -89,6 +89,9 @@ func checkOwners(cfg origin.Config, ownerOf func(path string) (user uint32, know
 	if user == 0 {
 		above, _ := ownerOf(filepath.Dir(dir))
 		return warn("%s belongs to root, so no other user can run the origin", dir).so("If another does, give it to that user with chown -R."), above != 0
+	}
+	grants := func(path string, mode, right fs.FileMode) bool {
+		return mode&right != 0 || mode&(right<<3) != 0 && inGroup(user, path)
 	}
 	paths := []string{cfg.Key, cfg.TLSCert, cfg.TLSKey}
 	for _, pattern := range []string{"*.key", "*.token", "current", "used", "broadcasts"} {
@@ -104,19 +107,34 @@ func checkOwners(cfg origin.Config, ownerOf func(path string) (user uint32, know
 		}
 		for _, above := range foldersAbove(path) {
 			info, err := os.Stat(above)
-			if owner, _ := ownerOf(above); err == nil && owner != user && info.Mode()&0o011 == 0 {
+			if owner, _ := ownerOf(above); err == nil && owner != user && !grants(above, info.Mode(), 0o1) {
 				return fail("user %d, who owns %s, may not enter %s to reach %s", user, dir, above, path).so("Let that user in, or keep a copy where it can be read."), true
 			}
 		}
 		if owner, _ := ownerOf(path); owner == user {
 			continue
 		}
-		if mode := info.Mode(); mode.IsDir() && mode&0o022 == 0 || mode&0o044 == 0 {
+		if mode := info.Mode(); mode.IsDir() && !grants(path, mode, 0o2) || !grants(path, mode, 0o4) {
 			return fail("user %d, who owns %s, may not use %s", user, dir, path).so("Run: chown -R %d %s", user, path), true
 		}
 	}
 	return f, false
 }
+
+// judgeOwners only warns of a group beside a running origin, whose service may have given it one that its user is not listed in.
+func judgeOwners(cfg origin.Config, running bool, ownerOf func(path string) (user uint32, known bool), inGroup func(user uint32, path string) bool) (f Finding, found bool) {
+	if running {
+		if f, found = checkOwners(cfg, ownerOf, anyGroup); found {
+			return excuseRoot(f, cfg, ownerOf), true
+		}
+	}
+	if f, found = checkOwners(cfg, ownerOf, inGroup); running && found {
+		f.Verdict = Warn
+	}
+	return f, found
+}
+
+func anyGroup(uint32, string) bool { return true }
 
 // foldersAbove returns those on the way to a file, and to where it leads if it is a link.
 func foldersAbove(path string) (folders []string) {

@@ -2,7 +2,13 @@
 
 package doctor
 
-import "golang.org/x/sys/unix"
+import (
+	"os/user"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
 
 // freeSpace returns the bytes that an ordinary user may still write.
 func freeSpace(dir string) (float64, error) {
@@ -15,4 +21,15 @@ func ownerOf(path string) (user uint32, known bool) {
 	var s unix.Stat_t
 	err := unix.Stat(path, &s)
 	return s.Uid, err == nil
+}
+
+// inGroup reports whether a user may have the rights of a file's group. With an access list, or an unlisted user, there is no telling.
+func inGroup(id uint32, path string) bool {
+	var s unix.Stat_t
+	u, err := user.LookupId(strconv.Itoa(int(id)))
+	if err != nil || unix.Stat(path, &s) != nil || hasAccessList(path) {
+		return true
+	}
+	groups, err := u.GroupIds()
+	return err != nil || slices.Contains(groups, strconv.Itoa(int(s.Gid)))
 }

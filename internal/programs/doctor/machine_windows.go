@@ -13,3 +13,5 @@ func freeSpace(dir string) (float64, error) {
 }
 
 func ownerOf(string) (user uint32, known bool) { return 0, false }
+
+func inGroup(uint32, string) bool { return true }

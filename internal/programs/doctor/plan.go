@@ -45,10 +45,7 @@ func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 	if refusal != nil {
 		checks = append(checks, known("origin", warn("its key and its folder were not checked: %v", refusal).so("Run this with sudo.")))
 	}
-	if f, found := checkOwners(cfg, ownerOf); found {
-		if running {
-			f = excuseRoot(f, cfg, ownerOf)
-		}
+	if f, found := judgeOwners(cfg, running, ownerOf, inGroup); found {
 		checks = append(checks, known("disk", f))
 	}
 	saved := Check{"certificate", func(ctx context.Context) Finding { return checkSaved(ctx, cfg, nil, http.DefaultClient) }}

@@ -119,7 +119,7 @@ func TestWhatOnlyRootMayUseIsFound(t *testing.T) {
 				return 0, true
 			}
 			return 999, true
-		})
+		}, anyGroup)
 	}
 	if f, found := rootOwns("nothing"); found {
 		t.Errorf("got %+v", f)
@@ -252,7 +252,7 @@ func TestACertificateInAFolderThatOnlyRootMayEnterIsFound(t *testing.T) {
 				return 0, true
 			}
 			return 999, true
-		})
+		}, anyGroup)
 		want(t, f, Fail, "may not enter")
 	}
 }
@@ -265,7 +265,7 @@ func TestAnOriginThatRootRunsInAnothersFolderIsNotFailed(t *testing.T) {
 			return 0, true
 		}
 		return 999, true
-	})
+	}, anyGroup)
 	if err := os.WriteFile(filepath.Join(must(filepath.Glob(filepath.Join(cfg.Data, "broadcasts", "*")))[0], "1-1.seg"), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
