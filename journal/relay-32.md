@@ -9,4 +9,4 @@
 **Mend.** Each has a number in the queue, which the relay remembers for 5 s. The viewer is not in the queue meanwhile, so no place waits for one who has gone elsewhere. The same run now seats the first four, in order.
 **Test.** `TestAQueuedViewerThatDialsAgainKeepsItsTurn`.
 
-**Limits.** A place that falls free while it is dialling goes to the next. It loses its turn if it is away for longer, or if the relay already remembers 1,000 others who are away. Each server behind a name has its own queue.
+**Limits.** A place that falls free while it is dialling goes to the next. It loses its turn if it is away for longer, or if the relay already remembers 1,000 others who are away. Each server behind a name has its own queue. ([relay-50](relay-50.md) has since made the 5 s a minute.)

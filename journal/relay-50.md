@@ -8,4 +8,8 @@
 
 **Mend.** It remembers the address that was silent, and calls that after the others. The same case had no skip in three runs. **Test.** `TestAFrozenServerIsPassedOverInWhateverOrderItsNameListsIt`.
 
-**Limits.** A queued viewer is silent too, so it takes a name's servers by turns, and keeps its turn at none. It is let in when it calls one that has room.
+**Later.** A queued viewer hears nothing either, so it waits at each of a name's servers in turn, for 4 to 12 s. Each kept its turn for only 5 s, so it mostly lost that.
+A turn is now kept for 65 s, which is enough for six servers. If 1,000 are kept already, the source that has most gives one up.
+The tests are `TestAQueuedViewerThatDialsAgainKeepsItsTurn` and `TestOneSourceCannotUseUpTheTurnsThatAreKept`.
+
+**Limits.** No place waits for one who is away, so a place that falls free goes to the first of those who are at that server then.

@@ -8,4 +8,7 @@
 
 **Mend.** While a known server has not answered, the origin asks up to twelve times for each, and then forgets it. **Test.** `TestARelayThatHasRestartedIsCountedOnce`.
 
-**Cost, and limits.** Two dozen requests after a restart. A relay so far off that they take over 5 s, with a round trip of over about 70 ms, is still counted twice for up to 20 s.
+**Cost, and limits.** Two dozen requests after a restart.
+
+**Later.** From over about 70 ms away those take longer than a round, and the relay was still counted twice. Its `/healthz` now has `uptime_ms`. A new server takes the place of one
+that has not been heard since it began (`TestAFarRelayThatHasRestartedIsCountedOnce`). If a far balancer has only gained a server, another may so be left out until it next answers.

@@ -206,3 +206,23 @@ func TestARelayThatHasRestartedIsCountedOnce(t *testing.T) {
 		t.Errorf("it counts %+v", s)
 	}
 }
+
+// The round ends after three answers, which is too few to show that a server has gone.
+func TestAFarRelayThatHasRestartedIsCountedOnce(t *testing.T) {
+	for uptime, want := range map[time.Duration]int{time.Second: 1, time.Hour: 2} {
+		round, end := context.WithCancel(t.Context())
+		var asked atomic.Int32
+		name := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			if asked.Add(1) > 3 {
+				end()
+			}
+			fmt.Fprintf(w, `{"tag": "ours", "server": "new", "uptime_ms": %d}`, uptime.Milliseconds())
+		}))
+		s := servers{"old": {heard: time.Now().Add(-relayEvery)}}
+		s.ask(round, name.Client(), name.URL, "ours")
+		end()
+		if name.Close(); len(s) != want {
+			t.Errorf("with a server that has been up for %v, it counts %+v", uptime, s)
+		}
+	}
+}

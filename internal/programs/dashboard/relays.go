@@ -34,6 +34,7 @@ const (
 type relayed struct {
 	Tag      string `json:"tag"`
 	Server   string `json:"server"`
+	UptimeMS int64  `json:"uptime_ms"`
 	Children int    `json:"children"`
 	Queued   int    `json:"queued"`
 	Reports  int    `json:"reports"`
@@ -121,6 +122,7 @@ func (d *Dashboard) askName(ctx context.Context, health *url.URL, tag string, be
 func (s servers) ask(ctx context.Context, client *http.Client, health, tag string) {
 	maps.DeleteFunc(s, func(_ string, r relayed) bool { return time.Since(r.heard) > serverMemory })
 	answered := map[string]bool{}
+	var began []time.Time // of the servers that are new here
 	more := func(asked int) bool {
 		return len(s) > 1 && (asked < asksEach*len(s) || len(answered) < len(s) && asked < searchEach*len(s))
 	}
@@ -131,7 +133,18 @@ func (s servers) ask(ctx context.Context, client *http.Client, health, tag strin
 		}
 		if _, known := s[r.Server]; r.isSound(tag) && (known || len(s) < mostServers) {
 			r.heard, answered[r.Server] = time.Now(), true
-			s[r.Server] = r
+			if s[r.Server] = r; !known && r.UptimeMS > 0 {
+				began = append(began, r.heard.Add(-time.Duration(r.UptimeMS)*time.Millisecond))
+			}
+		}
+	}
+	// If the round was too short to search, one that has not been heard since a new one began is taken to have become that.
+	for _, at := range began {
+		for id, r := range s {
+			if !answered[id] && r.heard.Before(at) {
+				delete(s, id)
+				break
+			}
 		}
 	}
 	if len(answered) == 0 || ctx.Err() == nil {

@@ -388,9 +388,10 @@ func TestAChildThatWaitsOutAnOutageKeepsItsPlace(t *testing.T) {
 	}
 }
 
-// A viewer in a queue dials again every few seconds, to look for a place elsewhere.
+// A viewer in a queue dials again every few seconds, to look for a place elsewhere. It may then wait 12 s at each other server of the name.
 func TestAQueuedViewerThatDialsAgainKeepsItsTurn(t *testing.T) {
-	for away, want := range map[time.Duration][]mesh.Addr{time.Second: {200, 300, 400}, placeKept + time.Second: {400, 300, 200}} {
+	kept := []mesh.Addr{200, 300, 400}
+	for away, want := range map[time.Duration][]mesh.Addr{time.Second: kept, 12 * time.Second: kept, 5 * 12 * time.Second: kept, 66 * time.Second: {400, 300, 200}} {
 		s := newScene(1, 1)
 		for _, addr := range []mesh.Addr{100, 200, 300} {
 			s.come(addr)
@@ -402,6 +403,7 @@ func TestAQueuedViewerThatDialsAgainKeepsItsTurn(t *testing.T) {
 		}
 		for range away / tick {
 			s.source.heard = s.now
+			s.say(100, &wire.Hello{Stream: s.tag})
 			s.pass(tick)
 		}
 		var order []mesh.Addr
@@ -414,5 +416,22 @@ func TestAQueuedViewerThatDialsAgainKeepsItsTurn(t *testing.T) {
 		if !slices.Equal(order, want) {
 			t.Errorf("after %v away, the queue is %v, not %v", away, order, want)
 		}
+	}
+}
+
+func TestOneSourceCannotUseUpTheTurnsThatAreKept(t *testing.T) {
+	s := newScene(1, 1)
+	s.net = oneSource{s}
+	s.come(100)
+	for addr := range mesh.Addr(2 * mostQueued) {
+		s.come(1000 + addr)
+		if s.Closed(s.now, 1000+addr); addr == 1.5*mostQueued {
+			s.come(200)
+			s.Closed(s.now, 200)
+		}
+	}
+	s.come(300)
+	if s.come(200); s.places.queue[0].addr != 200 || len(s.places.away) > mostQueued {
+		t.Errorf("%v is first, and %d turns are kept", s.places.queue[0].addr, len(s.places.away))
 	}
 }

@@ -65,6 +65,7 @@ type Relay struct {
 	log     *slog.Logger
 	stack   *rtc.Stack
 	viewer  *viewer.Viewer
+	began   time.Time
 	hls     *hls.Server
 	ration  ration
 	plays   chan peer.Play
@@ -93,7 +94,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	link.Relays = nil // it must not be the child of one, least of all itself
 	r := &Relay{
 		Handler: mux, tag: link.TagText(), id: rand.Text(), upload: cfg.Upload, log: log, stack: stack,
-		hls: hls.NewServer(), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
+		began: time.Now(), hls: hls.NewServer(), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
 	}
 	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
 	own := peer.Config{
@@ -233,6 +234,7 @@ type Health struct {
 	Stream        string `json:"stream"`
 	Tag           string `json:"tag"`    // of the name and the key together
 	Server        string `json:"server"` // tells this process from others behind the same name
+	UptimeMS      int64  `json:"uptime_ms"`
 	State         string `json:"state"`
 	Diagnosis     string `json:"diagnosis,omitempty"`
 	TicketProblem string `json:"ticket_problem,omitempty"`
@@ -254,7 +256,7 @@ type Health struct {
 func (r *Relay) Health() Health {
 	s := r.viewer.Stats()
 	h := Health{
-		Stream: r.source.Name, Tag: r.tag, Server: r.id, State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
+		Stream: r.source.Name, Tag: r.tag, Server: r.id, UptimeMS: time.Since(r.began).Milliseconds(), State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
 		TicketProblem: r.viewer.Ticket().Message,
 		Parents:       s.Parents, MeshChildren: s.Children, MeshBytes: s.ServedBytes, HLSBytes: r.hls.Sent(),
 	}
