@@ -136,6 +136,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-41](num-41.md) | An encoder that came back replayed what its standby had shown (partly open). |
 | [num-42](num-42.md) | A broadcast that was recovered in a pause was forgotten at the next restart. |
 | [num-43](num-43.md) | After a lost disk, a backlog that nobody wanted kept a standby out, and viewers dark. |
+| [num-44](num-44.md) | After another encoder's turn, an outage's segments were dropped. |
 | [ops-11](ops-11.md) | An upgrade between two builds of 0.2 left a gap. |
 | [feed-5](feed-5.md) | Segments of another length were accepted. |
 | [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |

@@ -10,4 +10,4 @@
 
 **Tests.** `TestABacklogThatIsBeingPassedOverDoesNotHoldUpLiveSegments`, `TestABacklogIsStillOwedIfOnlyItsStartIsPassedOver`.
 
-**Cost.** The same case now takes 15 s (real, twice). On a slow line, an encoder that returns after another's turn may drop the end of its backlog too, which that one had not shown.
+**Cost.** The same case now takes 15 s (real, twice). It also dropped video that nobody had shown: [num-44](num-44.md).

@@ -2,9 +2,12 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
+
+	"layermesh/internal/video/publish"
 )
 
 // Segments are numbered in order, so each waits for all before it. On a slow line, or an origin's slow disk,
@@ -37,10 +40,17 @@ func (p *pace) note(began time.Time, err error, answers func() bool) {
 	if p.away = failed && (p.away || !p.behind || !answers()); !Passing(err) {
 		copy(p.took[1:], p.took[:])
 		p.took[0] = time.Since(began)
-		if p.passed++; statusOf(err) != http.StatusGone {
+		if p.passed++; !isUnwanted(err) {
 			p.passed = 0
 		}
 	}
+}
+
+// isUnwanted reports whether a segment was passed over for a reason that holds for the rest of a backlog.
+// That another encoder has shown it does not: that one may have stopped a moment later.
+func isUnwanted(err error) bool {
+	r, refused := errors.AsType[*Refusal](err)
+	return refused && r.Status == http.StatusGone && r.Reason != publish.ErrShown.Error()
 }
 
 // answers reports whether the origin is up, whatever the state of its disk.

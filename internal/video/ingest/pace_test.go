@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"crypto/ed25519"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -25,6 +26,7 @@ type slowRun struct {
 	hung         bool          // every fourth save outlasts its request
 	frozen       time.Duration // for which it answers nothing, from a second after its return
 	unwanted     int           // how many it passes over at its return, each of which takes as long as a save
+	why          error         // and what it says of them
 }
 
 const slowSegments, slowDownAt = 180, 10 * time.Second
@@ -63,7 +65,7 @@ func (c slowRun) play(t *testing.T) (left map[int]time.Duration, dark time.Durat
 				body, _ := io.ReadAll(r.Body)
 				if i := int(body[0]) - int(slowDownAt/f.Segment); i >= 0 && i < c.unwanted {
 					time.Sleep(c.each)
-					w.WriteHeader(http.StatusGone)
+					http.Error(w, fmt.Sprint(c.why), http.StatusGone)
 					return
 				}
 				got, err := p.Publish(now(), publish.Handover{ID: r.URL.Path, Handed: now() - time.Duration(age)*time.Millisecond, Layers: [][]byte{body}})
@@ -178,6 +180,16 @@ func TestABacklogThatIsBeingPassedOverDoesNotHoldUpLiveSegments(t *testing.T) {
 func TestABacklogIsStillOwedIfOnlyItsStartIsPassedOver(t *testing.T) {
 	left, _ := slowRun{each: 600 * time.Millisecond, outage: 45 * time.Second, unwanted: 2}.play(t)
 	for i := 12; i < 55; i++ {
+		if _, ok := left[i]; !ok {
+			t.Fatalf("segment %d was made before the origin's return, and got no number", i)
+		}
+	}
+}
+
+// The other encoder had the broadcast for ten seconds, and nobody had it for the rest of the outage.
+func TestABacklogIsStillOwedAfterWhatAnotherEncoderHasShown(t *testing.T) {
+	left, _ := slowRun{each: 150 * time.Millisecond, outage: 45 * time.Second, unwanted: 10, why: publish.ErrShown}.play(t)
+	for i := 20; i < 55; i++ {
 		if _, ok := left[i]; !ok {
 			t.Fatalf("segment %d was made before the origin's return, and got no number", i)
 		}

@@ -25,6 +25,7 @@ var (
 	ErrInvalid  = errors.New("unusable segment")
 	ErrConflict = errors.New("this id was already used for different bytes")
 	ErrStale    = errors.New("the segment's place in the timetable may already be taken")
+	ErrShown    = fmt.Errorf("%w: another encoder has shown this moment", ErrStale)
 
 	ErrMissing   = errors.New("the origin has lost segments that were acknowledged; hand them over again")
 	ErrFormat    = errors.New("this broadcast was begun with other settings")

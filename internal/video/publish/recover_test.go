@@ -667,6 +667,18 @@ func TestTheMainEncoderKeepsItsTurnThroughALostDisk(t *testing.T) {
 	}
 }
 
+// An encoder that is merely told "stale" may drop the rest of its backlog.
+func TestAMomentThatWasShownIsRefusedAsThat(t *testing.T) {
+	s := newStudio(t)
+	s.feed(1, 10)
+	old := s.acked
+	s.feed(11, 15)
+	s.acked = old
+	if _, err := s.handAt(111, 11*second); err != ErrShown {
+		t.Error(err)
+	}
+}
+
 // A standby that took over within the timetable's patience is that much behind its places for minutes.
 func repeatsNoMomentOfALateFeed(t *testing.T, restart bool) {
 	s := newStudio(t)
