@@ -5,6 +5,7 @@ package seeder
 
 import (
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 )
 
@@ -27,13 +28,20 @@ func (s *Seeder) owable() int {
 // offerWhatIsOwed offers each late block of the base to all who need it, of as many children as can be owed it.
 // They are those who came first, which cannot be claimed, and no more of a source than it counts for.
 // Each fills only as much of a place as it claims, since those whom the mesh feeds may be ahead of some that it cannot.
+//
+// An origin too small for that owes only its eldest child, and only a block that is still needed in spite of its safeCopies.
+// Those have gone to children who cannot pass them on, and each further copy would be sent to another like them, in turn.
 func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
 	places, f := float64(s.owable()), s.cfg.Format
 	if s.lagging == 0 {
 		return
 	}
+	children, copies := s.server.Children(), 0 // in order of coming
+	if places == 0 && s.eldest != nil {
+		children, places, copies = []*serving.Child{s.eldest}, 1, safeCopies
+	}
 	seated := map[mesh.Source]int{}
-	for _, c := range s.server.Children() { // in order of coming
+	for _, c := range children {
 		if c.Aim == 0 || c.Throttled {
 			continue
 		}
@@ -48,7 +56,7 @@ func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
 			sd := &s.seeds[i]
 			var owed stream.Set
 			for piece := range sd.wants(c).All() {
-				if s.credit > 0 {
+				if s.credit > 0 && sd.Copies(piece) >= copies {
 					owed |= stream.Only(piece)
 					sd.claim(c, piece)
 					s.credit -= sd.offered(now, c, piece)
