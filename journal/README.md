@@ -368,6 +368,9 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-17](base-17.md) | A newcomer was left `joining` for 7.5 s behind a crowded tracker. |
 | [base-20](base-20.md) | An origin whose line fell well under `upload_mbps` flooded it. |
 | [base-30](base-30.md) | A viewer whose address changed lost the picture for up to 20 s. |
+| [base-40](base-40.md) | After an outage, an audience that did not share was queued. |
+| [base-41](base-41.md) | A small origin sent a late block to everyone but the viewer who could spread it. |
+| [base-42](base-42.md) | Two fast viewers among many slow ones were not counted in the supply. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
 | [test-7](test-7.md) | **Open.** Seven tests failed on other seeds. Two faults are mended; with luck, liars still pass four tests' limits, and one fault is left to sec-34. |

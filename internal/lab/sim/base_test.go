@@ -218,3 +218,18 @@ func TestSimulatedFewViewersDoNotChangeQualityEveryFewSeconds(t *testing.T) {
 		t.Errorf("they changed quality %.0f times a minute", n)
 	}
 }
+
+func TestSimulatedAudienceThatDoesNotShareKeepsItsPlacesThroughAnOutage(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "takers-outage", 3, nobodyShort)
+}
+
+func TestSimulatedTwoFastViewersCarryTheBaseFromASmallOrigin(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "two-fast", 4, "cover_min>=2.5", nobodyShort)
+}
+
+func TestSimulatedTwoFastViewersEmptyTheQueue(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "two-fast-late", 8, "cover_min>=2.5", nobodyShort)
+}
