@@ -371,6 +371,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-40](base-40.md) | After an outage, an audience that did not share was queued. |
 | [base-41](base-41.md) | A small origin sent a late block to everyone but the viewer who could spread it. |
 | [base-42](base-42.md) | Two fast viewers among many slow ones were not counted in the supply. |
+| [base-43](base-43.md) | Open: a viewer waits for a block on parents that are too slow to send it. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
 | [test-7](test-7.md) | **Open.** Seven tests failed on other seeds. Two faults are mended; with luck, liars still pass four tests' limits, and one fault is left to sec-34. |

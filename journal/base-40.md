@@ -13,4 +13,4 @@ On real processes, the same case then missed nothing in two outages. In simulati
 **Test.** `TestSimulatedAudienceThatDoesNotShareKeepsItsPlacesThroughAnOutage`.
 
 **Cost, and limits.** A viewer that alone is cut off from the origin votes with its parents for up to 6 s. At a cover of 1.47 the backlog itself can still be too much: in simulation,
-an outage of 3 s left 1 or 2 of 34 viewers under 99% (it was 5 to 8), and one of 6 s left 14 to 16 (it was 19 to 25). That is [K15](K15.md).
+an outage of 3 s left 1 or 2 of 34 viewers under 99% (it was 5 to 8), and one of 6 s left 14 to 16 (it was 19 to 25). Those were not traced, and are counted under [K15](K15.md).

@@ -16,7 +16,7 @@ Each copy also puts a block further back, so after a dozen it waited behind the 
 | a child says that it needs a block which only slow parents hold | 17 | 166 |
 | the eldest is owed the block | 2 | 2 |
 
-On real processes, the same case then played 2,900 of 2,900.
+On real processes, the same case then played 2,900 of 2,900. What is left is [base-43](base-43.md).
 
 **Test.** `TestSimulatedTwoFastViewersCarryTheBaseFromASmallOrigin`.
 

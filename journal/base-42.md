@@ -8,7 +8,7 @@
 and told that to its children. In simulation this could last for over a minute.
 
 **Mend.** A parent's share also counts as far as it has lately been delivered, which cannot be boasted. Of 60 simulated runs, 16 had a spell of such readings before, and none after.
-Those with a viewer under 99% went from 12 to 1, which is left to [K15](K15.md).
+Those with a viewer under 99% went from 12 to 1, which is left to [base-43](base-43.md).
 
 **Test.** `TestSimulatedTwoFastViewersEmptyTheQueue`.
 
