@@ -2,12 +2,12 @@
 
 **Found by** the author of the mends to [base-41](base-41.md) and [base-42](base-42.md), in what they left.
 
-**How it shows.** In base-41's audience, 8 of 120 simulated runs still have one viewer under 99% of the base. Where the fast two come late it is 2 of 120. Those that were looked at were newcomers, in their first 20 s.
+**How it shows.** In base-41's audience, 4 of 60 simulated runs still have one viewer under 99% of the base. Where the fast two come late it is about one in 60, or fewer. Those that were looked at were newcomers, in their first 20 s.
 
 **Cause, in the one run that was traced.** The origin gave a block's first copy to a viewer of 0.1 Mbps. The newcomer had one fast parent, which got the block only 5 s later.
 Meanwhile and afterwards it asked slow parents six times. Each held the request for about 2 s, and the one that at last sent the block was too late.
 
-**Tried.** After three failures the next parent is drawn by lot. Taking no parent to be sooner than it says itself changed nothing: 10 of 240 runs fell short either way.
+**Tried**, with an earlier form of base-41's mend. After three failures the next parent is drawn by lot. Taking no parent to be sooner than it says itself changed nothing: 10 of 240 runs fell short either way.
 Telling the origin at once of a block that only slow parents hold left 2 of 18 short, as before. Not tried: to wait a round for a fast parent that is busy, in place of asking a slow one that is free.
 
 **Test.** `TestSimulatedTwoFastViewersLeaveNobodyShort`, marked as expected to fail.

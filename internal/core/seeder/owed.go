@@ -4,6 +4,8 @@ package seeder
 // So some are owed all of it, whatever anyone else says. One honest child among those is enough for the mesh.
 
 import (
+	"slices"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
@@ -29,16 +31,16 @@ func (s *Seeder) owable() int {
 // They are those who came first, which cannot be claimed, and no more of a source than it counts for.
 // Each fills only as much of a place as it claims, since those whom the mesh feeds may be ahead of some that it cannot.
 //
-// An origin too small for that owes only its eldest child, and only a block that is still needed in spite of its safeCopies.
-// Those have gone to children who cannot pass them on, and each further copy would be sent to another like them, in turn.
+// An origin too small for that owes only its eldest child, and only a block that is stranded. Further copies would go
+// in turn to those who have claimed least, and who could not pass them on either.
 func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
 	places, f := float64(s.owable()), s.cfg.Format
 	if s.lagging == 0 {
 		return
 	}
-	children, copies := s.server.Children(), 0 // in order of coming
-	if places == 0 && s.eldest != nil {
-		children, places, copies = []*serving.Child{s.eldest}, 1, safeCopies
+	children, small := s.server.Children(), places == 0 // in order of coming
+	if small && s.eldest != nil {
+		children, places = []*serving.Child{s.eldest}, 1
 	}
 	seated := map[mesh.Source]int{}
 	for _, c := range children {
@@ -56,7 +58,7 @@ func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
 			sd := &s.seeds[i]
 			var owed stream.Set
 			for piece := range sd.wants(c).All() {
-				if s.credit > 0 && sd.Copies(piece) >= copies {
+				if s.credit > 0 && (!small || sd.stranded(s.server.Children(), piece)) {
 					owed |= stream.Only(piece)
 					sd.claim(c, piece)
 					s.credit -= sd.offered(now, c, piece)
@@ -67,4 +69,11 @@ func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
 			}
 		}
 	}
+}
+
+// stranded reports whether a block has gone only to children who say themselves that they cannot send a whole base.
+func (sd *seed) stranded(children []*serving.Child, piece int) bool {
+	return sd.Copies(piece) >= safeCopies && !slices.ContainsFunc(children, func(c *serving.Child) bool {
+		return c.Upload >= sd.Format.Rate(1) && c.Offer(sd.seq).Pieces.Has(piece)
+	})
 }
