@@ -14,3 +14,4 @@
 
 **Later.** A film caught up after a pause too, and so lost about as much as the pause was long. Once such a source is too far behind for the backlog, its server is now asked whether it has a length.
 If so it is a film, and goes on from where it was (`TestAFilmWithALiveFeedsEndingIsNotRushedAfterAPause`). That was found by the author of the last mend to feed-13.
+That call could end a live feed, so neither kind is asked now, and neither catches up on more than 1.75 s: [feed-29](feed-29.md).

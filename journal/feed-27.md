@@ -12,3 +12,6 @@
 
 **Cost.** Such a feed comes up at its second call, so a sender is hung up on once, and must call again, as in [feed-16](feed-16.md). What was studied comes in a rush, of which all but 2 s may be dropped.
 Sound that is over 20 s late at the second call too is not waited for again.
+
+**Checked** by an independent tester. A sender that never calls again, with sound 1.5 s late, is on air for 4 s, with an error in the log; it used to go on in silence, with none. One with both tracks from the start, or
+with no sound, is not affected. `-- -analyzeduration 5000000` spares such a sender the hang-up. To spare them all, one ffmpeg would have to keep the call while another was started again, which was not tried.

@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -196,6 +197,11 @@ func TestOnlyWhatHasBeenBroadcastIsPassedOver(t *testing.T) {
 		"later talk over a still": {func(n int) media.Frame {
 			return frame(n%fps, 500+rand.New(rand.NewPCG(uint64(n), 0)).IntN(9000))
 		}, had + 50, 0, had + 50, had + 50},
+		"talk over a still that was silent": {func(n int) media.Frame { return frame(0, 500*min(n/had, 1)) }, had, 0, had, had},
+		"moving, with sound that was missed": {func() func(int) media.Frame {
+			made := 0
+			return func(n int) media.Frame { made++; return frame(n, 500*min(made/had, 1)) }
+		}(), 0, 0, had, had},
 		"a live test card": {func(int) media.Frame { return frame(0, 500) }, had, time.Second / fps, had, had + 6*fps},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -241,5 +247,64 @@ func TestAPlaylistWhoseFramesAreHalvedRepeatsNothing(t *testing.T) {
 	}))
 	if ctx.Err() != context.Canceled || !slices.IsSorted(seen) {
 		t.Errorf("its pictures were %v", seen)
+	}
+}
+
+// It was on air for 40 s, and is sent again in real time. Only its length tells a film from a live feed.
+func TestAStillWithAFilmsEndingIsPassedOverOnlyIfItHasALength(t *testing.T) {
+	t.Parallel()
+	const seconds, fps = 40, 25
+	film := mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", fmt.Sprintf("color=s=128x72:r=%d:d=%d", fps, seconds), "-c:v", "mjpeg", "-f", "matroska", "-")
+	for _, live := range []bool{true, false} {
+		t.Run(fmt.Sprint("live ", live), func(t *testing.T) {
+			t.Parallel()
+			site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if !live {
+					w.Header().Set("Content-Length", fmt.Sprint(len(film)))
+				}
+				due := time.Now()
+				for piece := range slices.Chunk(film, len(film)/seconds/10) {
+					w.Write(piece)
+					if w.(http.Flusher).Flush(); r.Context().Err() != nil {
+						return
+					}
+					due = due.Add(time.Second / 10)
+					time.Sleep(time.Until(due))
+				}
+			}))
+			defer site.Close()
+			ctx, stop := context.WithTimeout(t.Context(), map[bool]time.Duration{true: 35 * time.Second, false: 12 * time.Second}[live])
+			defer stop()
+			c := config(site.URL + "/a.mkv").choosePace()
+			first := sieve{past: c.past, emit: func(media.Cadence, media.Frame) {}}
+			still := config(filepath.Join(t.TempDir(), "a.mkv"))
+			os.WriteFile(still.Input, film, 0o600)
+			still.decode(ctx, &pacer{segment: time.Second, mostFPS: MostFPS, emit: first.add}, nil)
+			if wasUp, why := c.read(ctx, quiet, each(func(media.Frame) { stop() })); wasUp != live {
+				t.Errorf("on air: %v; it ended with %v", wasUp, why)
+			}
+		})
+	}
+}
+
+// Its server may hang up on one caller to take another.
+func TestALiveFeedIsNotCalledASecondTimeAfterAHiccup(t *testing.T) {
+	t.Parallel()
+	dir, _ := shelf(t)
+	film, _ := os.ReadFile(filepath.Join(dir, "a.ts"))
+	var calls atomic.Int32
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasPrefix(r.UserAgent(), "Lavf") {
+			calls.Add(1)
+		}
+		w.(http.Flusher).Flush() // so it has no length
+		w.Write(film)
+	}))
+	defer site.Close()
+	c, slow := config(site.URL+"/a.ts"), filepath.Join(dir, "ffmpeg")
+	c.FFmpeg = ffmpeg.Program(slow)
+	os.WriteFile(slow, []byte("#!/bin/sh\ncase \"$*\" in *rawvideo*) ;; *) exec ffmpeg \"$@\";; esac\nffmpeg \"$@\" | { head -c 400000; sleep 4; cat; }\n"), 0o700)
+	if watchFor(t, c, 100); calls.Load() > 0 {
+		t.Error("it was called while ffmpeg had it open")
 	}
 }

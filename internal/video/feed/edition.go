@@ -65,6 +65,17 @@ func (c Config) movesOn(ctx context.Context) bool {
 	return edition == "" && (err == nil || c.either) // a live feed may take only one caller
 }
 
+// isFilm reports whether a source with a film's ending has a length. A live one may have that ending
+// too, and may hang up on one caller to take another, so once it is known it is asked no more.
+func (c Config) isFilm(ctx context.Context) bool {
+	if c.playlist || c.either || c.past.endless {
+		return false
+	}
+	edition, _ := c.edition(ctx)
+	c.past.endless = edition == ""
+	return !c.past.endless
+}
+
 // edition tells one finished film or playlist from the next at the same address. It is empty for what is live. ffmpeg does not say which it has.
 func (c Config) edition(ctx context.Context) (string, error) {
 	if c.playlist {

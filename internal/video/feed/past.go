@@ -23,7 +23,8 @@ const (
 // past is what has been broadcast of a source that goes back when it is opened again. It is known by
 // how it looks and sounds, since ffmpeg counts each run's times from 0.
 type past struct {
-	marks []mark
+	marks   []mark
+	endless bool // it has been found to have no length
 	// Of the latest run:
 	whole bool // ffmpeg had no complaint, or got just as far as the time before
 	live  bool // it was a playlist that had not ended
@@ -43,10 +44,10 @@ func markOf(f media.Frame) mark {
 	return mark{crc32.ChecksumIEEE(f.Picture), crc32.ChecksumIEEE(f.LeftOut), int32(sum / max(len(f.Sound)/2, 1))}
 }
 
-// resembles takes silence for any sound, since that may only have come too late.
+// resembles takes silence for any sound that was broadcast, since that may only have come too late. Sound where there was none is new.
 func (m mark) resembles(o mark) bool {
 	least, most := min(m.level, o.level), max(m.level, o.level)
-	return m.picture == o.picture && (least == 0 || most-least <= 1+most/levelSlack)
+	return m.picture == o.picture && (m.level == 0 || most-least <= 1+most/levelSlack)
 }
 
 // neighbours reports whether two frames have a picture in common. If frames are halved, two runs may show different halves.
@@ -57,7 +58,7 @@ func (m mark) neighbours(o mark) bool {
 // sieve passes over the frames at the start of a run that have been broadcast already, half a second at a time.
 type sieve struct {
 	past   *past
-	film   bool // it is never made as it is sent, however slowly it comes
+	isFilm func() bool // if set, says that it is not made as it is sent, however slowly it comes
 	emit   func(media.Cadence, media.Frame)
 	open   bool                  // the run has come to something new
 	places []int                 // where in the past the next batch may belong: several, during a still
@@ -93,7 +94,7 @@ func (s *sieve) keepsTime() bool {
 	}
 	pace := float64(s.frames) / s.cadence.FPS() / took.Seconds()
 	s.since, s.frames = time.Now(), 0
-	return !s.film && math.Abs(pace-1) < paceSlack
+	return math.Abs(pace-1) < paceSlack && (s.isFilm == nil || !s.isFilm())
 }
 
 // flush emits what is new in the batch.

@@ -1,0 +1,15 @@
+# feed-28: a live slate was passed over as a repeat
+
+**Found by** an independent tester of the mend to [feed-13](feed-13.md), which caused it.
+
+**How it showed.** A live feed at an address ending in `.mp4` or `.mkv` showed a slate, dropped, and returned. It stayed off air for as long as the slate had been on.
+Talk that began over a slate that had been silent was passed over too: for that long, or for 5 s with any other ending.
+
+**Cause.** The ending alone made it a film, which is never taken for live by its pace. And silence in the record stood for any sound.
+
+**Mend.** If such a source keeps to real time for 5 s, its server is asked for its length. With none, it is live. Sound where there was none is new, unless the pictures alone fix the place.
+
+**Tests.** `TestAStillWithAFilmsEndingIsPassedOverOnlyIfItHasALength`, and two cases of `TestOnlyWhatHasBeenBroadcastIsPassedOver`.
+
+**Cost.** That is a second call, once in the encoder's life. A server that takes one caller at a time keeps the slate off air for some 6 s more.
+A film whose server does not answer it, and sends no faster than real time, may be repeated after a break.
