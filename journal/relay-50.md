@@ -8,7 +8,10 @@
 
 **Mend.** It remembers the address that was silent, and calls that after the others. The same case had no skip in three runs. **Test.** `TestAFrozenServerIsPassedOverInWhateverOrderItsNameListsIt`.
 
-**Later.** A queued viewer hears nothing either, so it waits at each of a name's servers in turn, for 4 to 12 s. Each kept its turn for only 5 s, so it mostly lost that.
+**Later.** A reviewer found that it was put last only in its own family. So a frozen server that had the name's only IPv6 address was still called first every time.
+It now comes after all others (`TestAFrozenServerIsPassedOverForOneOfTheOtherFamily`).
+
+A queued viewer hears nothing either, so it waits at each of a name's servers in turn, for 4 to 12 s. Each kept its turn for only 5 s, so it mostly lost that.
 A turn is now kept for 65 s, which is enough for six servers. If 1,000 are kept already, the source that has most gives one up.
 The tests are `TestAQueuedViewerThatDialsAgainKeepsItsTurn` and `TestOneSourceCannotUseUpTheTurnsThatAreKept`.
 

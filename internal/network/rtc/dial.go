@@ -56,7 +56,7 @@ func (d *dialer) passOver(ip netip.Addr) {
 	d.passed = d.passed[max(len(d.passed)-mostPassed, 0):]
 }
 
-// order has the families take turns, the resolver's favourite first. In each, those that were passed over come last.
+// order has the families take turns, the resolver's favourite first. Those that were passed over come last, in each and in all.
 func (d *dialer) order(ips []netip.Addr) (ordered []netip.Addr) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -68,8 +68,9 @@ func (d *dialer) order(ips []netip.Addr) (ordered []netip.Addr) {
 		}
 		families[i] = append(families[i], ip.Unmap())
 	}
+	byPassing := func(a, b netip.Addr) int { return slices.Index(d.passed, a) - slices.Index(d.passed, b) }
 	for _, family := range families {
-		slices.SortStableFunc(family, func(a, b netip.Addr) int { return slices.Index(d.passed, a) - slices.Index(d.passed, b) })
+		slices.SortStableFunc(family, byPassing)
 	}
 	for i := range ips {
 		for _, family := range families {
@@ -78,6 +79,7 @@ func (d *dialer) order(ips []netip.Addr) (ordered []netip.Addr) {
 			}
 		}
 	}
+	slices.SortStableFunc(ordered, byPassing)
 	return ordered
 }
 

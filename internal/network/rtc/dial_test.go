@@ -129,3 +129,13 @@ func TestAFrozenServerIsPassedOverInWhateverOrderItsNameListsIt(t *testing.T) {
 		t.Error("it should have called the first once, and then kept to the second")
 	}
 }
+
+// The frozen server is the only one with an address of the family that the resolver prefers.
+func TestAFrozenServerIsPassedOverForOneOfTheOtherFamily(t *testing.T) {
+	frozen, well := netip.MustParseAddr("2001:db8::1"), netip.MustParseAddr("192.0.2.2")
+	d := newDialer()
+	d.passOver(frozen)
+	if got := d.order([]netip.Addr{frozen, well}); got[0] != well {
+		t.Error("it calls", got)
+	}
+}
