@@ -343,6 +343,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-42](sec-42.md) | With the default settings, page loads took all of the origin's upload. |
 | [sec-43](sec-43.md) | Scraps of the base kept an audience from a place at an origin that liars had filled. |
 | [sec-44](sec-44.md) | ffmpeg's rarer options showed in `ps`. |
+| [sec-60](sec-60.md) | A burst of idle connections had the page refused. |
 | [K19](K19.md) | An opening rush went back for more than the mesh could carry. |
 
 ### The base

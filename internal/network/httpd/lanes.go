@@ -44,7 +44,7 @@ type lane struct {
 
 	entriesPerRound          int
 	sourcesLeft, entriesLeft int // of this round
-	bytes, lastBytes         int // in this round, and in the one before
+	bytes, lastBytes         int // of the turns in this round, and in the one before
 }
 
 // lanes decides who is next at a gate. Sources that have asked for no more than a visit
@@ -111,6 +111,7 @@ func (l *lane) step(grant func(turn) bool, admit func(*conn) bool) (weight int) 
 			}
 			return weight < quantum
 		})
+		l.bytes += weight
 	} else {
 		l.arrivals.Serve(func(c *conn) bool {
 			if admit(c) {
@@ -119,12 +120,12 @@ func (l *lane) step(grant func(turn) bool, admit func(*conn) bool) (weight int) 
 			return weight == 0
 		})
 	}
-	l.bytes += weight
 	return weight
 }
 
 // stretch returns how many bytes the port is sending for each that one more of a source's
-// connections would get.
+// connections would get. Arrivals do not count: they come in bursts, and what is set aside for them
+// may never be used. Those that go on to download are counted by their turns.
 func (ls *lanes) stretch(now mesh.Time, source mesh.Source) float64 {
 	l := ls.of(now, source)
 	stretch := float64(l.turns.Waiting(source) + 1)

@@ -47,3 +47,18 @@ func TestThoseWhoAreInLeaveArrivalsAShareOfASlowUpload(t *testing.T) {
 		t.Errorf("%d came in while %d messages left", admitted, written)
 	}
 }
+
+// A round of them is over in a tenth of a second, and says nothing of a download that takes many.
+func TestABurstOfIdleConnectionsIsNotTakenForACrowdOfDownloads(t *testing.T) {
+	const newcomer = mesh.Source(1000)
+	ls := newLanes(10 * mesh.Mbps)
+	for source := range mesh.Source(100) {
+		ls.light.arrivals.Push(source, new(conn))
+	}
+	for ls.busy() {
+		ls.step(nil, func(*conn) bool { return true })
+		if stretch := ls.stretch(0, newcomer); stretch > 1 {
+			t.Fatalf("a newcomer is told that it would get one byte in %.0f", stretch)
+		}
+	}
+}
