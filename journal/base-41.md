@@ -17,7 +17,7 @@ Each copy also puts a block further back, so after a dozen it waited behind the 
 | the eldest is owed the block, whoever has it; but liars then kept blocks from the honest for longer | 2 | 2 |
 | it is owed a block that only the slow have (60 seeds) | 4 | 4 |
 
-On real processes, the same case then played 2,900 of 2,900. What is left is [base-43](base-43.md).
+On real processes, the same case played 2,900 of 2,900 with the earlier of those two, and 2,845 of 2,870 with the last, where one newcomer was under 99%. What is left is [base-43](base-43.md).
 
 **Test.** `TestSimulatedTwoFastViewersCarryTheBaseFromASmallOrigin`.
 

@@ -7,6 +7,9 @@
 **Cause, in the one run that was traced.** The origin gave a block's first copy to a viewer of 0.1 Mbps. The newcomer had one fast parent, which got the block only 5 s later.
 Meanwhile and afterwards it asked slow parents six times. Each held the request for about 2 s, and the one that at last sent the block was too late.
 
+On real processes, one of two runs with the fast viewers first still left a newcomer that shared a thin uplink dark for 18 segments, and told `not_receiving`. For 25 s it had 2 or 3 parents, of which only the origin
+sent much, while it had taken on 6 or 7 children. That may be a second cause, and was not traced. Two later segments were each skipped by 3 or 4 viewers.
+
 **Tried**, with an earlier form of base-41's mend. After three failures the next parent is drawn by lot. Taking no parent to be sooner than it says itself changed nothing: 10 of 240 runs fell short either way.
 Telling the origin at once of a block that only slow parents hold left 2 of 18 short, as before. Not tried: to wait a round for a fast parent that is busy, in place of asking a slow one that is free.
 
