@@ -25,4 +25,28 @@ wears off in two minutes at most. And it asks for segments [soon enough](screen-
 `TestASkipCostsOnlyItsOwnSegment` wants every segment shown, so it fails on full cores for this reason. On two cores it passed twice alone, and five times beside the simulator, with up to 17 stalls.
 With four Chromiums and the simulator there it had 81 to 129, and one run of four had a segment that was not shown, and none that was late.
 
-**Cost.** A busy tab still drops segments, and says so. It plays up to 0.3 s ahead of the others, and has that much less time to fetch.
+**A second attempt** traced every seek, start and stop on full cores. Opening the video took 0.6 s, and began only when the first segment came, 0.4 s before it was due. The margin grew only by the stops that it was to prevent.
+The video lost up to 0.3 s at a time, and at 3% took ten seconds to regain that. So:
+
+- The video is opened on joining, and the first segment is asked for 0.8 s ahead.
+- The margin also grows whenever the page is itself 60 ms late for a look. It may be 0.5 s or half a segment, but no more than segments leave room for.
+- Lost margin is regained at 15%. A video that is nearly late is looked at four times as often, so that it is stopped sooner.
+
+Real, with eight Chromiums and fourteen busy loops on four cores, half of the tabs with every fourth segment skipped. Each group ran side by side:
+
+| | pictures shown | of them over 0.1 s late | segments dropped as `late` |
+| --- | --- | --- | --- |
+| 692a4ea, twelve tabs | 4,983 | 5 | 52 |
+| opened beforehand, and keeping earlier when kept waiting | 5,885 | 3 | 16 |
+| and the larger margin, regained sooner | 6,059 | 1 | 8 |
+| 692a4ea, eight tabs | 3,033 | 1 | 39 |
+| as it is now | 3,625 | 0 | 15 |
+
+The late pictures were not traced; see [screen-1](screen-1.md). Adding the whole margin to the lead brought segments over a second early, so beyond 0.8 s only 0.3 s of it counts.
+
+Its tests are `TestTheFirstSegmentComesSoonerAndFindsTheVideoOpen` and, in virtual time, `TestAPageThatIsKeptWaitingKeepsEarlierBeforeItsVideoFirstFalters`,
+`TestABusyComputerIsNotStoppedByLongOrFrequentLostMoments` and `TestABusyComputerKeepsNoEarlierThanItsSegmentsAllow`.
+
+**Still open.** On full cores the first segment is often lost yet: the video takes 0.6 s to accept it, and 0.4 s to seek. And a stall during a start is taken for slow sound, so the next cue is given up sooner than it need be.
+
+**Cost.** A busy tab still drops segments, and says so. It plays up to 0.5 s ahead of the others, for up to 200 s after, and has about 0.4 s less to fetch. Its sound may run 15% fast for a few seconds. Every newcomer has 0.4 s less to fetch its first segment.

@@ -20,12 +20,14 @@ func script(name string) string {
 // computer runs the pace in virtual time, on a computer that usually takes so long to start its sound and to seek. In a first spell
 // it is slow to start, and then to seek too. Its headphones may take the sound a standing time ahead, and stop when there is none.
 // As in Chromium, the time that the video tells runs ahead by up to a buffer of sound while it waits for that to be heard.
-// It may falter for so long every 8 s. Segments come by the lead that the pace asks for, up to 2 s, but are held up on the way. Of every 20, so many may be
+// It may falter for so long every so often, from some time on, and its page may doze for so long each second.
+// Segments come by the lead that the pace asks for, up to the most that is given, but are held up on the way. Of every 20, so many may be
 // skipped. The page can hide the picture, which takes it a frame, unless that has popped out into a window of its own. It returns the share of the
 // time for which the video runs in view, long after that spell, and the most by which it ever showed a picture late, and early.
-const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, skips = 0, popped = false, start = standing + 0.08, seek = 0.03 }) => {
+// It also returns for how long the video had next to nothing in hand.
+const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, every = 8, from = 0, dozes = 0, mostLead = 2, skips = 0, popped = false, start = standing + 0.08, seek = 0.03 }) => {
 	const step = 0.01, counted = 20, end = spell + learning + counted;
-	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, come = 0, latest = 0, earliest = 0, cue = 0, releasedAt = 0;
+	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, dry = 0, come = 0, latest = 0, earliest = 0, cue = 0, releasedAt = 0;
 	let sought = false, hiddenFrom = Infinity, onScreen = -Infinity, wasHidden = false; // onScreen is when the video's picture is due
 	const video = {
 		paused: false, readyState: 4, HAVE_CURRENT_DATA: 2,
@@ -41,8 +43,8 @@ const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buf
 	const pace = new Pace(video, () => (soughtAt = Infinity), (hide) => (hiddenFrom = hide && !popped ? now + 0.035 : Infinity));
 	const all = Array.from({ length: end / length + 15 }, (_, i) => ({ start: 2 + i * length, due: LEAD - heldUp + (i + skips * Math.floor(i / (20 - skips))) * length, length }));
 	for (; now < end; now += step) {
-		while (all[come].due - Math.min(pace.lead(length), 2) + heldUp <= now) pace.makeWay(now, all[come++]), (next = now); // as the screen does
-		const moves = rate && now >= movesAt && !video.seeking && !(now > 3 && now < spell) && now % 8 >= falters && at + standing < all[come].start;
+		while (all[come].due - Math.min(pace.lead(length), mostLead) + heldUp <= now) pace.makeWay(now, all[come++]), (next = now); // as the screen does
+		const moves = rate && now >= movesAt && !video.seeking && !(now > 3 && now < spell) && (now < from || now % every >= falters) && at + standing < all[come].start;
 		const told = buffer < 0.1 || now > end - counted; // a huge buffer hides a late start from the page, until it has learnt
 		const shows = moves || (sought && !video.seeking), hidden = now >= hiddenFrom;
 		sought &&= video.seeking;
@@ -51,13 +53,14 @@ const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buf
 		if (shows || (wasHidden && !hidden)) latest = Math.max(latest, told ? now - onScreen : 0);
 		if (!(wasHidden = hidden)) earliest = Math.max(earliest, onScreen - now);
 		if (moves) at += rate * step;
-		if (now >= next) next = now + pace.steer(now, all.slice(0, come).filter((s) => now < s.due + length + LATE));
+		if (now > end - counted && at >= all[come].start - 0.1) dry += step;
+		if (now >= next && now % 1 <= 1 - dozes) next = now + pace.steer(now, all.slice(0, come).filter((s) => now < s.due + length + LATE));
 		if (now > end - counted && pace.running && !hidden) running += step;
 	}
-	return { Share: running / counted, Latest: latest, Earliest: earliest };
+	return { Share: running / counted, Latest: latest, Earliest: earliest, Dry: dry };
 }`
 
-type outcome struct{ Share, Latest, Earliest float64 }
+type outcome struct{ Share, Latest, Earliest, Dry float64 }
 
 // runComputer returns what comes of a computer with such traits, whether segments of that length come promptly or not.
 func (b tab) runComputer(length float64, traits string) map[string]outcome {
@@ -131,6 +134,27 @@ func TestThereIsAPictureOnEveryMixOfSlowSoundAndSlowSeeks(t *testing.T) {
 func TestAComputerThatFaltersOftenIsNotStoppedEachTime(t *testing.T) {
 	t.Parallel()
 	newVisitor(t).wantRunning(1, "falters: 0.12, seek: 0.1")
+}
+
+func TestABusyComputerIsNotStoppedByLongOrFrequentLostMoments(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	b.wantRunning(1, "dozes: 0.12, falters: 0.45, from: 5, seek: 0.3")
+	b.wantRunning(1, "falters: 0.2, every: 2, seek: 0.3, learning: 20")
+}
+
+func TestAPageThatIsKeptWaitingKeepsEarlierBeforeItsVideoFirstFalters(t *testing.T) {
+	t.Parallel()
+	newVisitor(t).wantRunning(1, "dozes: 0.12, falters: 0.3, from: 16")
+}
+
+func TestABusyComputerKeepsNoEarlierThanItsSegmentsAllow(t *testing.T) {
+	t.Parallel()
+	for model, got := range newVisitor(t).runComputer(1, "dozes: 0.12, mostLead: 0.5") {
+		if got.Dry > 0 || got.Share < 0.99 {
+			t.Errorf("with %s, it gave %+.2f", model, got)
+		}
+	}
 }
 
 func TestThereIsAPictureThoughHeadphonesHoldTheSoundAllTheWhile(t *testing.T) {

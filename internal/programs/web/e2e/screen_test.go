@@ -44,6 +44,19 @@ func TestAnUndisturbedScreenShowsPicturesWhenTheyAreDue(t *testing.T) {
 	b.insist(`video.buffered.start(0) > 5`)
 }
 
+// A busy computer takes half a second to open a video, and as long again to set up its decoders.
+func TestTheFirstSegmentComesSoonerAndFindsTheVideoOpen(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	b := newLoneTab(t).film(o.link)
+	b.until(`window.video?.src`)
+	b.tamper(`(s) => { if (s.layers) window.firstLeft ??= s.left }`)
+	o.playClip()
+	b.watch(3)
+	b.insist(`firstLeft > 0.4`) // which is the most for any other, on a quick computer
+	b.wantOnTime(o)
+}
+
 func TestPlayReturnsToLive(t *testing.T) {
 	t.Parallel()
 	o, b := filmClip(t, newLoneTab(t))

@@ -8,11 +8,12 @@
 // the screen. So the video aims to be EARLY, and is stopped if it is LATE, or TOO_EARLY for its segments to come in time.
 export const LATE = 0.06;
 const EARLY = 0.03, TOO_EARLY = 0.2;
-// A busy computer loses moments, and each stop costs it far more. So it then keeps earlier by a margin that grows by MARGIN_STEP
-// at each, up to MOST_MARGIN or a third of a segment, and wears off at MARGIN_WEAR for each look.
-const MARGIN_STEP = 0.1, MOST_MARGIN = 0.3, MARGIN_WEAR = 1e-4;
+// A busy computer loses moments, and each stop costs it far more. So it then keeps earlier by a margin that grows by MARGIN_STEP at each,
+// and at each look that was itself LATE, up to MOST_MARGIN or half a segment. That wears off at MARGIN_WEAR for each look.
+const MARGIN_STEP = 0.1, MOST_MARGIN = 0.5, MARGIN_WEAR = 1e-4;
 // What is out by more than TOLERANCE is mended by playing faster or slower by NUDGE, which cannot be heard.
-const TOLERANCE = 0.03, NUDGE = 0.03;
+// A margin that has been lost is regained by playing faster by HURRY, before the next lost moment.
+const TOLERANCE = 0.03, NUDGE = 0.03, HURRY = 0.15;
 // It is looked at this often, which is all that it can play unwatched when the computer wakes.
 const TICK = 0.04;
 // The browser rounds times, and just before a segment is the end of another.
@@ -25,15 +26,18 @@ const KEY_SEEK = 0.05, KEY_STEP = 0.2, SEEK = 0.15, LONGEST_SEEK = 5, IN_HAND = 
 const START = 0.08, MOVED = 0.2, SETTLED = 0.5;
 // Segments are wanted LEAD before they are due, since the decoders work ahead. A slow computer wants them sooner, which leaves less time to
 // fetch them. So it asks for over EASY_LEAD only if it could reach no picture otherwise, with SPARE for a segment that is handed over slowly.
-export const LEAD = 0.4;
-const EASY_LEAD = 0.8, SPARE = 0.25;
+// The first segment has decoders to wait for, and nothing is known of the computer yet, so that one is wanted by EASY_LEAD.
+export const EASY_LEAD = 0.8;
+// Beyond that, only LEAD_MARGIN of the margin counts, so that being busy does not bring segments over a second early.
+const LEAD = 0.4, SPARE = 0.25, LEAD_MARGIN = 0.3;
 
 export class Pace {
   #video; #park; #hide;
   #hidden = false; #seenFrom; // where in the video the picture last came into view
   #phase = "held"; // then cued, starting and running
   #cue = null; #cuedToKey; #cuedAt; #seekTook; #releasedAt;
-  #margin = 0;
+  #margin = 0; #lookBy = Infinity;
+  #room = 0; // for that margin, by how soon the last segment came
   #idleSince = 0; // from when it has had segments to show, and tried none
   #keyTime = KEY_SEEK; #seekTime = SEEK; #startTime = START; // as found on this computer
 
@@ -59,14 +63,15 @@ export class Pace {
   // lead returns how long before they are due this computer needs segments of that length.
   // Sound that is slow to start may be as slow all the while, on its way to the ear.
   lead(length) {
-    const running = this.#startTime + this.#margin + IN_HAND, toKey = running + this.#keyTime;
-    const toAny = running + Math.max(Math.max(this.#keyTime, this.#seekTime) + SPARE - length, 0);
+    const running = this.#startTime + IN_HAND, toKey = running + this.#margin + this.#keyTime;
+    const toAny = running + Math.min(this.#margin, LEAD_MARGIN) + Math.max(Math.max(this.#keyTime, this.#seekTime) + SPARE - length, 0);
     return Math.max(Math.min(toKey, Math.max(toAny, EASY_LEAD)), LEAD);
   }
 
   // makeWay parks the video further on, since the next segment is about to be put where it was.
   // So is one that has run up to a skip, and would show that segment as soon as it had it.
   makeWay(now, next) {
+    this.#room = Math.max(next.due - now - IN_HAND, 0);
     if (this.#mustStopFor(now, next, next.length)) this.hold(), (this.#cue = null);
     if (this.#cue === null && !this.#video.paused) this.#park();
   }
@@ -89,6 +94,8 @@ export class Pace {
     const late = current && now - current.due - (at - current.start);
     const mostEarly = Math.max(...segments.map((s) => s.length));
     const atSkip = segments.some((s) => s.start > at && this.#mustStopFor(now, s, mostEarly));
+    if (now > this.#lookBy && segments.length) this.#keepEarlier(segments.at(-1));
+    this.#lookBy = segments.length ? now + TICK + LATE : Infinity;
     if (this.#phase !== "held" || video.paused || !segments.length) this.#idleSince = now;
     if (video.paused || !current || atSkip) this.hold();
     else if (this.#phase === "cued") this.#release(now, late + this.#startTime);
@@ -99,7 +106,8 @@ export class Pace {
     // Even a video that is held shows what it was seeking, or decoding, however late that is ready.
     if (this.#phase === "held" && !video.paused && this.#cue !== null) (this.#cue = null), this.#park();
     this.#veil(now, segments, mostEarly);
-    return this.#phase === "cued" || this.starting ? TICK / 4 : TICK;
+    const nearlyLate = this.running && late + TICK > LATE;
+    return this.#phase === "cued" || this.starting || nearlyLate ? TICK / 4 : TICK;
   }
 
   // Until a seek ends the video has an older picture, which must not come back into view.
@@ -142,7 +150,7 @@ export class Pace {
       if (!ready && this.#cuedToKey) this.#keyTime += Math.min(this.#keyTime, KEY_STEP);
       else if (!ready) this.#seekTime = Math.min(2 * this.#seekTime, LONGEST_SEEK);
       this.hold();
-    } else if (ready && late >= -EARLY - this.#margin) {
+    } else if (ready && late >= -this.#aim) {
       // A slow computer's seek can outlast its allowance and be in time by luck. The next would fail, and ask for more lead than it needs.
       if (this.#cuedToKey && this.#keyTime > KEY_STEP) this.#keyTime = Math.max(this.#keyTime, Math.min(this.#seekTook, this.#keyTime + KEY_STEP));
       const eased = (time, least) => Math.max(time / 2, Math.min(time, this.#seekTook), least);
@@ -159,12 +167,22 @@ export class Pace {
     else if (late > LATE) (this.#startTime = most), this.hold();
   }
 
+  // The peer may give less lead than it is asked for, and a video that kept its whole margin would then run dry.
+  get #aim() {
+    return EARLY + Math.min(this.#margin, this.#room);
+  }
+
+  #keepEarlier({ length }) {
+    this.#margin = Math.min(this.#margin + MARGIN_STEP, MOST_MARGIN, length / 2);
+  }
+
   #nudge(now, late, last) {
-    const out = late + EARLY + this.#margin, video = this.#video, dry = now > last.due + last.length - IN_HAND;
-    if (late > LATE && !dry) this.#margin = Math.min(this.#margin + MARGIN_STEP, MOST_MARGIN, last.length / 3);
-    if (late > LATE || out < -TOO_EARLY) return this.hold();
+    const out = late + this.#aim, video = this.#video, dry = now > last.due + last.length - IN_HAND;
+    if (late > LATE && !dry) this.#keepEarlier(last);
+    if (late > LATE || late + EARLY + this.#margin < -TOO_EARLY) return this.hold();
     this.#margin = Math.max(this.#margin - MARGIN_WEAR, 0);
-    if (Math.abs(out) > TOLERANCE) video.playbackRate = 1 + Math.sign(out) * NUDGE;
+    if (out > MARGIN_STEP) video.playbackRate = 1 + HURRY;
+    else if (Math.abs(out) > TOLERANCE) video.playbackRate = 1 + Math.sign(out) * NUDGE;
     else if (out * (video.playbackRate - 1) < 0) video.playbackRate = 1;
   }
 }
