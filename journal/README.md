@@ -133,7 +133,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-26](num-26.md) | A save that failed in its second step used a number after a restart (partly open). |
 | [num-27](num-27.md) | A read-only backup of hard links, made after a crash, stopped every save. |
 | [num-40](num-40.md) | A standby took the broadcast from an encoder that had never fallen silent. |
-| [num-41](num-41.md) | An encoder that came back replayed what its standby had shown (partly open). |
+| [num-41](num-41.md) | An encoder that came back replayed what its standby had shown. |
 | [num-42](num-42.md) | A broadcast that was recovered in a pause was forgotten at the next restart. |
 | [num-43](num-43.md) | After a lost disk, a backlog that nobody wanted kept a standby out, and viewers dark. |
 | [num-44](num-44.md) | After another encoder's turn, an outage's segments were dropped. |

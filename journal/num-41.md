@@ -15,5 +15,7 @@
 **Later.** An independent tester of this mend still saw a second twice, three times in three. The rule went by the last due time, but a standby that takes over within the timetable's patience is up to 2 s later than its places say, for minutes.
 The origin now remembers when its last segment was ready (`TestAnEncoderRepeatsNoMomentOfOneThatWasLate`).
 
-**Open.** The disk does not hold that time, so after a restart up to 2.5 s may still come twice. To allow for the whole patience instead would as often drop 2 s that nobody has seen. Saving the time would mend it but for a lost disk, and has not been tried.
-`TestAnEncoderRepeatsNoMomentOfOneThatWasLateAcrossARestart` is expected to fail.
+**Across a restart.** The disk did not hold that time, so up to 2.5 s could still come twice. It now ends the first line of the record, which is written for each segment anyway, and which older builds still read.
+If the origin died between a save's two new names, or an older build wrote the record, it allows for the whole patience, and so may pass over 2 s that nobody has seen.
+After a lost disk, the jump in the numbers already refuses all that was made before the origin's return.
+The tests are `TestAnEncoderRepeatsNoMomentOfOneThatWasLateAcrossARestart` and `TestAnEncoderRepeatsNoMomentOfOneWhoseSaveWasCutShort`.

@@ -114,7 +114,7 @@ type Publisher struct {
 	opened    mesh.Time // since when no other origin is taken to have signed
 	restarted bool      // opened has had to be moved
 	reserved  mesh.Time // until when the encoder with the furthest receipt is waited for
-	handed    mesh.Time // when the last segment that this origin placed was ready, which may be later than its place says
+	handed    mesh.Time // when the last segment that was placed on this disk was ready, which may be later than its place says
 	signing   bool      // the witnesses have been heard
 	guessed   uint32    // the first number that this origin gave, unless it has jumped
 }
@@ -144,8 +144,11 @@ func Open(now mesh.Time, cfg Config, fs store.FS) (*Publisher, error) {
 	cfg.Format.Began = began(cfg.Format, Receipt(record.Mark))
 	p := &Publisher{
 		cfg: cfg, fs: fs, store: s, opened: now, unsaved: len(cfg.Format.Ladder) == 0, manifests: map[uint32]*stream.Manifest{},
-		furthest: Receipt(record.Mark), whole: record.Whole, forked: record.Forked,
+		furthest: Receipt(record.Mark), whole: record.Whole, forked: record.Forked, handed: record.Handed,
 		watched: slices.Contains(names, watchedFile),
+	}
+	if record.Seq > 0 && record.Handed == 0 { // as after a crash between a save's two new names
+		p.handed = min(record.Due-f.Delay+Patience(f), now).Truncate(time.Millisecond)
 	}
 	if cfg.New && record.Seq == 0 {
 		p.signing, p.whole = true, true
@@ -169,7 +172,7 @@ func (p *Publisher) note() error {
 		err = p.store.Claim()
 	}
 	if err == nil {
-		err = p.store.Note(store.Record{Mark: stream.Mark(p.furthest), Began: p.cfg.Format.Began, Forked: p.forked, Whole: p.whole})
+		err = p.store.Note(store.Record{Mark: stream.Mark(p.furthest), Began: p.cfg.Format.Began, Handed: p.handed, Forked: p.forked, Whole: p.whole})
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)
@@ -251,10 +254,11 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 	if err := p.note(); err != nil {
 		return Result{}, err
 	}
+	handed := min(h.Handed, now).Truncate(time.Millisecond)
 	if again {
 		err = p.store.Append(r.Seq, r.Due, h.ID, h.Layers)
 	} else {
-		err = p.store.Advance(store.Record{Mark: stream.Mark(r), Began: p.cfg.Format.Began, Whole: true}, h.ID, h.Layers)
+		err = p.store.Advance(store.Record{Mark: stream.Mark(r), Began: p.cfg.Format.Began, Handed: handed, Whole: true}, h.ID, h.Layers)
 	}
 	if err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrDisk, err)
@@ -264,7 +268,7 @@ func (p *Publisher) Publish(now mesh.Time, h Handover) (Result, error) {
 			p.guessed = 0
 		}
 		p.furthest, p.signing, p.whole, p.forked = r, true, true, false
-		p.handed = min(h.Handed, now)
+		p.handed = handed
 	}
 	return p.release(now, r, h.Layers)
 }

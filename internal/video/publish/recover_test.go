@@ -706,7 +706,36 @@ func TestAnEncoderRepeatsNoMomentOfOneThatWasLate(t *testing.T) {
 }
 
 func TestAnEncoderRepeatsNoMomentOfOneThatWasLateAcrossARestart(t *testing.T) {
-	if !known.Bug(t, "num-41", `its second 21 got`) {
-		repeatsNoMomentOfALateFeed(t, true)
+	repeatsNoMomentOfALateFeed(t, true)
+}
+
+// The record is of the segment before, so the time of the late one is not on the disk.
+func TestAnEncoderRepeatsNoMomentOfOneWhoseSaveWasCutShort(t *testing.T) {
+	s := newStudio(t)
+	s.feed(1, 10)
+	old := s.acked
+	s.origin, _ = Open(s.now, s.cfg, &killedAtRecord{FS: s.disk})
+	s.handAt(11, 13*second-second/4)
+	if s.restart(); s.origin.Last().Seq != 11 {
+		t.Fatalf("the disk has up to %d", s.origin.Last().Seq)
 	}
+	s.now, s.acked = s.now+listenFor, old
+	for i := 11; i <= 14; i++ {
+		if r, err := s.handAt(100+i, mesh.Time(i)*second); (err == nil) != (i == 14) {
+			t.Fatalf("its second %d got %v, %v", i, r.Receipt, err)
+		}
+	}
+}
+
+// killedAtRecord is a disk on which nothing more is renamed, from just before the record is.
+type killedAtRecord struct {
+	store.FS
+	dead bool
+}
+
+func (d *killedAtRecord) Rename(from, to string) error {
+	if d.dead = d.dead || to == "furthest"; d.dead {
+		return store.ErrIO
+	}
+	return d.FS.Rename(from, to)
 }

@@ -19,6 +19,7 @@ import (
 const (
 	recordFile   = "furthest"
 	recordFormat = "%d %d %d %t %q"
+	handedFormat = " %d"
 	// doubted stands in for the birth in a folder that is known to have missed something.
 	doubted = "doubted"
 )
@@ -28,6 +29,8 @@ type Record struct {
 	stream.Mark
 	// Began is as in [stream.Format].
 	Began mesh.Time
+	// Handed is when the last segment that was placed here was ready, in whole milliseconds, or 0 if that is not known.
+	Handed mesh.Time
 	// Forked says that two witnesses have disagreed about the past.
 	Forked bool
 	// Whole says that the folder shows no sign of having missed a segment: it is
@@ -43,7 +46,8 @@ func readRecord(fs FS, data []byte) (r Record) {
 	if _, err := fmt.Sscanf(string(line), recordFormat, &r.Seq, (*int64)(&r.Due), (*int64)(&r.Began), &r.Forked, &born); err != nil || !intact {
 		return Record{}
 	}
-	r.Due, r.Began = r.Due*time.Millisecond, r.Began*time.Millisecond
+	fmt.Sscanf(string(line[bytes.LastIndexByte(line, '"')+1:]), handedFormat, (*int64)(&r.Handed)) // an older build left it out
+	r.Due, r.Began, r.Handed = r.Due*time.Millisecond, r.Began*time.Millisecond, r.Handed*time.Millisecond
 	r.Whole = born == fs.Birth(recordFile) && len(more) == 0
 	return r
 }
@@ -66,7 +70,7 @@ func readOlder(fs FS, data []byte, last Entry) Record {
 func (s *Store) Record() Record {
 	r := s.record
 	if e := s.Last(); e.Seq > r.Seq {
-		r.Mark = stream.Mark{Seq: e.Seq, Due: e.Due}
+		r.Mark, r.Handed = stream.Mark{Seq: e.Seq, Due: e.Due}, 0
 	}
 	return r
 }
@@ -90,7 +94,7 @@ func (s *Store) text(r Record) func() [][]byte {
 		if r.Whole {
 			born = s.fs.Birth(scratch)
 		}
-		line := fmt.Appendf(nil, recordFormat, r.Seq, r.Due.Milliseconds(), r.Began.Milliseconds(), r.Forked, born)
+		line := fmt.Appendf(nil, recordFormat+handedFormat, r.Seq, r.Due.Milliseconds(), r.Began.Milliseconds(), r.Forked, born, r.Handed.Milliseconds())
 		return [][]byte{fmt.Appendf(nil, "%s\n%s\n", line, digest(line))}
 	}
 }
