@@ -45,5 +45,11 @@ No rule for the viewer can mend that, since both cases bring the same manifests 
 when it is 100 ms further ahead than it can have been. No delay can feign that. The tests are `TestALoneTrackersClockShowsTheOriginThatItWasFrozen` and `TestOnlyTimeThatTheOriginLosesMakesATrackersClockLeap`.
 The cost is that a false tracker can draw a Hello from everyone once a minute, and a freeze of under 100 ms and a round trip goes unseen.
 
-**Open.** With no lone tracker elsewhere, the origin has no other clock that it can trust. Viewers are early by as much: until the time service acts or their next Hello, or from about 2 s until
+**Mended: frozen, with no lone tracker.** The origin's children have clocks too. To each, its next block seems to have been sent before it was asked for, and it says so with a spare bit of its next Request.
+The origin takes another name when over two thirds of them have within 15 s, with no source counting for more than its part. The first try kept that reckoning with the link, and failed on real processes:
+children give the origin up after a short silence, and dial it again. With that mended, a real origin that lost 1.3 s took a new name 0.2 s later.
+The tests are `TestAnOriginsChildrenShowItThatItWasFrozen` and `TestOnlyMostChildrenTogetherCanTellTheOriginThatItStoodStill`.
+The cost is that liars who hold two thirds of the origin's places, from many sources, can draw a Hello from everyone once a minute. An origin that restarts on a clock that is behind, or whose children come back one by one, may take one name more than it needs.
+
+**Open.** If a third of the children are silent about a freeze, and there is no lone tracker elsewhere, the origin keeps its name. Viewers are early by as much: until the time service acts or their next Hello, or from about 2 s until
 a manifest seems overdue. `TestNoPictureIsEarlyAfterAFreezeThatTheOriginCannotSee` is expected to fail. To a viewer it looks like a late encoder, and going by that was tried: see [time-11](time-11.md).

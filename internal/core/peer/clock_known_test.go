@@ -75,7 +75,7 @@ func TestAViewersStatusDoesNotFlickerWhileTheOriginSignsItsBacklog(t *testing.T)
 	}
 }
 
-// Here neither the origin's wall clock nor its encoder's has run on, so it keeps its clock's name.
+// Here neither the origin's wall clock nor its encoder's has run on, and too few of its children say so. It keeps its clock's name.
 func TestNoPictureIsEarlyAfterAFreezeThatTheOriginCannotSee(t *testing.T) {
 	if known.Bug(t, "time-2", `was played -1\.\d+s after it was due`) {
 		return

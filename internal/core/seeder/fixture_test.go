@@ -23,6 +23,7 @@ type fixture struct {
 	next     uint32                // to be announced
 	children map[mesh.Addr]float64 // and the upload that each claims
 	sources  map[mesh.Addr]mesh.Source
+	freezes  int // how often it has found that it stood still
 }
 
 // newFixture returns an origin with the upload for so many copies of the stream.
@@ -31,7 +32,7 @@ func newFixture(t testing.TB, copies float64) *fixture {
 	s.upload, s.next = copies*s.show.Format.Rate(stream.MaxLayers), s.show.First
 	s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{
 		Stream: s.show.Identity, Key: s.show.PrivateKey(), Format: s.show.Format, Upload: s.upload,
-		SourceOf: func(a mesh.Addr) mesh.Source { return s.sources[a] },
+		SourceOf: func(a mesh.Addr) mesh.Source { return s.sources[a] }, StoodStill: func() { s.freezes++ },
 	}, s.Scene, s.Rand)
 	s.Machine, s.Hear = s.Seeder, s.take
 	return s

@@ -74,6 +74,8 @@ type Config struct {
 	Meter  mesh.Meter
 	// SourceOf, if set, is asked for the source of a viewer whose frame is being received.
 	SourceOf func(mesh.Addr) mesh.Source
+	// StoodStill, if set, is told when the origin's clock has lost time against most of its children's.
+	StoodStill func()
 }
 
 // Stats is a summary for the operator.
@@ -345,6 +347,9 @@ func (s *Seeder) Wake(now mesh.Time) {
 	s.followLine(now)
 	s.nextTick = now + offerEvery
 	s.sources.weigh(s.server.Children())
+	if s.cfg.StoodStill != nil && stoodStill(now, s.server.Children()) {
+		s.cfg.StoodStill()
+	}
 	s.server.Review(now, s.up.Hangup)
 	s.server.SetReport(s.report())
 	s.server.Advertise(now)

@@ -23,6 +23,8 @@ type Testimony struct {
 	Delay   time.Duration // how late that was
 	Awaited mesh.Time     // when it was first sent a slice after that receipt, or 0
 	credit  int
+
+	LostTime mesh.Time // when it last said that this node's clock had lost time against its own, or 0
 }
 
 // Late reports whether its last receipt told of a queue.

@@ -170,18 +170,22 @@ type Receipt struct {
 type Request struct {
 	Aim        int     // the layers that the child wants to hear of
 	Upload     float64 // what the child can send
+	LostTime   bool    // the parent's clock has, against the child's, since the last request; only the origin is told
 	HasReceipt bool
 	Receipt    Receipt
 	Wants      []Want
 }
 
-const receiptFlag = 0x80
+const receiptFlag, lostTimeFlag = 0x80, 0x40
 
 // Append implements the encoding.
 func (m *Request) Append(b []byte) []byte {
 	aim := byte(m.Aim)
 	if m.HasReceipt {
 		aim |= receiptFlag
+	}
+	if m.LostTime {
+		aim |= lostTimeFlag
 	}
 	b = appendRate(append(b, byte(KindRequest), aim), m.Upload)
 	if m.HasReceipt {
@@ -198,7 +202,8 @@ func (m *Request) Append(b []byte) []byte {
 func (m *Request) Decode(f mesh.Frame) error {
 	r := read(f, KindRequest)
 	aim := r.u8()
-	m.Aim, m.HasReceipt, m.Receipt = int(aim&^receiptFlag), aim&receiptFlag != 0, Receipt{}
+	m.Aim, m.HasReceipt, m.Receipt = int(aim&^(receiptFlag|lostTimeFlag)), aim&receiptFlag != 0, Receipt{}
+	m.LostTime = aim&lostTimeFlag != 0
 	r.require(m.Aim <= stream.MaxLayers)
 	m.Upload = r.rate()
 	if m.HasReceipt {
