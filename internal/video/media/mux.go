@@ -2,6 +2,7 @@ package media
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
@@ -17,6 +18,12 @@ const (
 	// decodeLead is how long before they are shown that pictures are decoded.
 	// Given less than their reordering needs, ffmpeg's players show them late.
 	decodeLead = VideoScale / 5
+
+	// leastChunk is how long a chunk lasts at least. Each costs about 150 bytes, and a turn of its reader.
+	leastChunk = VideoScale / 10
+
+	ticksPerSample = VideoScale / SampleRate
+	ticksPerPacket = PacketSamples * ticksPerSample
 )
 
 // Layers returns the lowest layers of a segment, each in one piece.
@@ -33,6 +40,14 @@ type Fragment struct {
 	Init   []byte // the header of its rendition; that of any other will also do
 	Data   []byte
 	Length time.Duration
+	Cuts   []Cut // between its chunks, if it has several
+}
+
+// A Cut is a place at which the rest of a fragment can be left out. What comes before it plays, and leaves no hole.
+type Cut struct {
+	At    int           // in the fragment's data
+	After time.Duration // so much of it has been played
+	Then  Muxer         // to make the next fragment with
 }
 
 // Muxer turns segments into one stream of fragments. Its zero value is ready for use.
@@ -48,7 +63,12 @@ type Muxer struct {
 
 // Mux makes the next fragment from the lowest layers of a segment: the pictures
 // of the highest, and the sound of the base.
-func (m *Muxer) Mux(layers [][]byte) (Fragment, error) {
+func (m *Muxer) Mux(layers [][]byte) (Fragment, error) { return m.mux(layers, false) }
+
+// MuxChunks is Mux for a fragment that its player may not get to the end of. Each chunk has a few pictures, and their sound.
+func (m *Muxer) MuxChunks(layers [][]byte) (Fragment, error) { return m.mux(layers, true) }
+
+func (m *Muxer) mux(layers [][]byte, chunked bool) (Fragment, error) {
 	video, sound, err := choose(layers)
 	if err != nil {
 		return Fragment{}, err
@@ -61,20 +81,58 @@ func (m *Muxer) Mux(layers [][]byte) (Fragment, error) {
 		return Fragment{}, err
 	}
 
-	const ticksPerSample = VideoScale / SampleRate
-	m.count++
-	part := fmp4.Part{SequenceNumber: m.count, Tracks: []*fmp4.PartTrack{
-		{ID: videoTrack, BaseTime: uint64(m.decoded), Samples: video.Samples},
-		{ID: soundTrack, BaseTime: uint64(m.sounded+decodeLead) / ticksPerSample, Samples: sound.Samples},
-	}}
-	from := m.decoded
-	m.decoded = retime(video, m.sounded-int64(sound.Start)*ticksPerSample, from)
-	m.sounded += int64(len(sound.Samples)) * PacketSamples * ticksPerSample
-
+	from, start := m.decoded, m.sounded
+	until := retime(video, m.sounded-int64(sound.Start)*ticksPerSample, from)
 	sets, key := video.Codec.(*codecs.H264), video.Samples[0]
 	key.Payload = insert(key.Payload, isDelimiter, sets.SPS, sets.PPS)
-	data, err := marshal(part)
-	return Fragment{header, data, time.Duration(m.decoded-from) * time.Second / VideoScale}, err
+
+	f := Fragment{Init: header, Length: time.Duration(until-from) * time.Second / VideoScale}
+	for pictures, packets := video.Samples, sound.Samples; len(pictures) > 0; {
+		if len(f.Data) > 0 {
+			f.Cuts = append(f.Cuts, Cut{len(f.Data), time.Duration(m.sounded-start) * time.Second / VideoScale, *m})
+		}
+		v, a := len(pictures), len(packets)
+		if chunked {
+			v, a = m.chunk(pictures, a)
+		}
+		data, err := m.join(pictures[:v], packets[:a])
+		if err != nil {
+			return Fragment{}, err
+		}
+		f.Data, pictures, packets = append(f.Data, data...), pictures[v:], packets[a:]
+	}
+	return f, nil
+}
+
+// chunk returns how many of the pictures, and of so many packets of sound, make the next chunk.
+// It ends only where every picture so far is shown before all that follow, and its sound lasts until those are.
+func (m *Muxer) chunk(pictures []*fmp4.Sample, packets int) (v, a int) {
+	shown, at := make([]int64, len(pictures)), m.decoded
+	for i, s := range pictures {
+		shown[i], at = at+int64(s.PTSOffset)-decodeLead, at+int64(s.Duration)
+	}
+	for v = 1; v < len(pictures); v++ {
+		next := slices.Min(shown[v:])
+		a = int((next - m.sounded + ticksPerPacket - 1) / ticksPerPacket)
+		if next-m.sounded >= leastChunk && next > slices.Max(shown[:v]) && a < packets {
+			return v, a
+		}
+	}
+	return len(pictures), packets
+}
+
+// join puts pictures and sound next on the timeline.
+func (m *Muxer) join(pictures, packets []*fmp4.Sample) ([]byte, error) {
+	m.count++
+	part := fmp4.Part{SequenceNumber: m.count, Tracks: []*fmp4.PartTrack{
+		{ID: videoTrack, BaseTime: uint64(m.decoded), Samples: pictures},
+		{ID: soundTrack, BaseTime: uint64(m.sounded+decodeLead) / ticksPerSample, Samples: packets},
+	}}
+	for _, s := range pictures {
+		m.decoded += int64(s.Duration)
+	}
+	m.sounded += int64(len(packets)) * ticksPerPacket
+	return marshal(part)
 }
 
 // IsVideo reports whether the lowest layers of a segment can be played.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	// lookEvery is how often a pipe is asked whether its player has emptied it.
 	lookEvery = 10 * time.Millisecond
+	// chunkEvery is the same between chunks. A player that reads at once should not notice them.
+	chunkEvery = 2 * time.Millisecond
 	// A player has run dry if it has had nothing for drySegments: more than jitter, and less than a skip.
 	drySegments = 1.5
 	// timerSlack allows for a sleep that ends late.
@@ -34,7 +37,7 @@ const (
 // A fragment that does not fit in the pipe depends on its player to read it.
 var (
 	ErrWithdrawn  = errors.New("the player took none of the fragment in time, and will get none")
-	ErrUnfinished = errors.New("the player stopped within the fragment, and will get the rest if it goes on")
+	ErrUnfinished = errors.New("the player stopped within the fragment, and will get no further chunk of it")
 )
 
 // Pipe writes one endless fragmented MP4 file.
@@ -45,6 +48,8 @@ type Pipe struct {
 	begun     bool
 	due, last time.Time  // when the fragment in hand is due, and the last that was written
 	written   chan error // of a write that is still going on
+
+	cut atomic.Pointer[media.Cut] // where the last fragment was left, if not at its end
 }
 
 // NewPipe returns a pipe that writes to w.
@@ -61,6 +66,21 @@ func NewPipe(w io.Writer) *Pipe {
 
 // IsLive reports whether there is a player at the other end, and not a file.
 func (p *Pipe) IsLive() bool { return !p.recording }
+
+// Holds reports whether a fragment can be handed over at once. Any other should come in chunks.
+func (p *Pipe) Holds(f media.Fragment) bool {
+	room := holds(p.w)
+	return room == 0 || len(f.Init)+len(f.Data) <= room
+}
+
+// Cut returns, once, where the last fragment was left, or nil if it was not. That is settled once the pipe is ready.
+func (p *Pipe) Cut() *media.Cut {
+	cut := p.cut.Swap(nil)
+	if cut != nil {
+		p.last = time.Time{} // the player will run dry
+	}
+	return cut
+}
 
 // Ready waits for the player to have taken all that it was given, and reports whether it did so
 // within a time, which may have run out already. What is written behind unread video is shown late.
@@ -91,15 +111,16 @@ func (p *Pipe) Cushion(f media.Fragment, left time.Duration) {
 
 // Write returns nil once the whole fragment is written, or if the player is still reading it soon after the
 // time that Cushion was given. No player holds it up for longer. It gives up soon after ctx is done.
+// A chunk is written only once the last has been read, so a player that stops is left with no more than one.
 func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
-	data := f.Data
+	chunks := split(f)
 	if !p.begun {
-		data = append(f.Init[:len(f.Init):len(f.Init)], data...)
+		chunks[0] = append(f.Init[:len(f.Init):len(f.Init)], chunks[0]...)
 	}
 	var overdue <-chan time.Time
-	step := len(data)
+	step := math.MaxInt
 	if !p.recording && !p.due.IsZero() {
-		if data, err = p.offer(data); err != nil {
+		if chunks[0], err = p.offer(chunks[0], len(chunks) > 1); err != nil {
 			return err
 		}
 		overdue, step = time.After(max(time.Until(p.due), 0)+toSettle), partLen
@@ -107,11 +128,25 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 	written := make(chan error, 1)
 	p.last, p.begun, p.written = p.due, true, nil
 	var sent atomic.Int64
+	var reached atomic.Int64 // how far into the fragment the chunk in hand is played
+	var skipped atomic.Bool
+	due := p.due
 	go func() {
 		var err error
-		for rest, n := data, 0; len(rest) > 0 && err == nil; rest = rest[n:] {
-			n, err = p.w.Write(rest[:min(step, len(rest))])
-			sent.Add(int64(n))
+		for i := 0; i < len(chunks) && err == nil; i++ {
+			if i > 0 {
+				cut := &f.Cuts[i-1]
+				if !p.drains(due.Add(cut.After)) || skipped.Load() {
+					p.cut.Store(cut)
+					err = ErrUnfinished
+					break
+				}
+				reached.Store(int64(cut.After))
+			}
+			for rest, n := chunks[i], 0; len(rest) > 0 && err == nil; rest = rest[n:] {
+				n, err = p.w.Write(rest[:min(step, len(rest))])
+				sent.Add(int64(n))
+			}
 		}
 		written <- err
 	}()
@@ -130,7 +165,9 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 			if len(written) > 0 { // it was this program that stood still
 				return <-written
 			}
-			if p.written = written; taken() == before {
+			// One that is ahead may rest: ffplay does, when it has run dry and then takes a second at once.
+			if p.written = written; taken() == before && time.Duration(reached.Load()) < toSettle+stillFor {
+				skipped.Store(true)
 				return ErrUnfinished
 			}
 			return nil
@@ -145,13 +182,36 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 	}
 }
 
-// offer fills an empty pipe with the start of what it cannot hold, and returns the rest once the player has begun to read.
-// Half a fragment cannot be left out of a stream, so if the player has not begun in time, all of it is taken back.
-func (p *Pipe) offer(data []byte) (rest []byte, err error) {
+// drains waits for the player to take what it was given. It reports false if that has stopped, and the next chunk is well past due.
+func (p *Pipe) drains(due time.Time) bool {
+	for before, moved := 0, time.Now(); ; time.Sleep(chunkEvery) {
+		switch unread, deserted := look(p.w); {
+		case unread == 0 || deserted:
+			return true
+		case unread != before:
+			before, moved = unread, time.Now()
+		case time.Since(moved) > stillFor && time.Since(due) > toSettle+stillFor:
+			return false
+		}
+	}
+}
+
+func split(f media.Fragment) (chunks [][]byte) {
+	from := 0
+	for _, cut := range f.Cuts {
+		chunks, from = append(chunks, f.Data[from:cut.At]), cut.At
+	}
+	return append(chunks, f.Data[from:])
+}
+
+// offer gives an empty pipe the start of a fragment that it cannot hold, and returns the rest of the chunk once the player has begun to read.
+// Half a chunk cannot be left out of a stream, so if the player has not begun in time, all of it is taken back.
+func (p *Pipe) offer(data []byte, more bool) (rest []byte, err error) {
 	room := capacity(p.w)
-	if room == 0 || len(data) <= room {
+	if room == 0 || len(data) <= room && !more {
 		return data, nil
 	}
+	room = min(room, len(data))
 	if _, err := p.w.Write(data[:room]); err != nil {
 		return nil, err
 	}

@@ -116,7 +116,8 @@ func TestAPlayerThatPausesWithinAFragmentHoldsUpNoReport(t *testing.T) {
 	}
 }
 
-func TestAPlayerThatPausesWithinAFragmentGetsNoMoreOfIt(t *testing.T) {
+// A chunk whose length the player has read cannot be left unfinished.
+func TestAPlayerThatPausesWithinAChunkGetsNoMoreOfIt(t *testing.T) {
 	t.Parallel()
 	if known.Bug(t, "watch-3", `after it was reported as skipped`) {
 		return
@@ -125,5 +126,44 @@ func TestAPlayerThatPausesWithinAFragmentGetsNoMoreOfIt(t *testing.T) {
 	player.SetReadDeadline(time.Now().Add(10 * time.Second))
 	if _, err := io.CopyN(io.Discard, player, pipeLen+1); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Error("more of it was written after it was reported as skipped")
+	}
+}
+
+// inChunks returns four seconds, in forty chunks of a thousand bytes.
+func inChunks() media.Fragment {
+	f := media.Fragment{Data: make([]byte, 40_000), Length: 4 * time.Second}
+	for i := 1; i < 40; i++ {
+		f.Cuts = append(f.Cuts, media.Cut{At: i * 1000, After: time.Duration(i) * 100 * time.Millisecond})
+	}
+	return f
+}
+
+// ffplay does so when it has run dry. To cut it short would make it run dry again.
+func TestAPlayerThatIsAheadMayRest(t *testing.T) {
+	t.Parallel()
+	p, player := withPlayer(t)
+	go io.CopyN(io.Discard, player, 35_000)
+	if err := give(t, p, inChunks(), time.Second); err != nil {
+		t.Fatalf("the write gave %v", err)
+	}
+	player.SetReadDeadline(time.Now().Add(10 * time.Second))
+	if n, _ := io.CopyN(io.Discard, player, 5000); n != 5000 || !p.Ready(time.Minute) || p.Cut() != nil {
+		t.Errorf("it got %d of the last 5000 bytes", n)
+	}
+}
+
+func TestAPlayerThatPausesAfterTheReportGetsNoChunkLate(t *testing.T) {
+	t.Parallel()
+	p, player := withPlayer(t)
+	go io.CopyN(io.Discard, player, 10_000)
+	if err := give(t, p, inChunks(), time.Second); err != nil {
+		t.Fatalf("the write gave %v", err)
+	}
+	for until := time.Now().Add(10 * time.Second); p.cut.Load() == nil && time.Now().Before(until); {
+		time.Sleep(lookEvery)
+	}
+	go io.Copy(io.Discard, player)
+	if ready, cut := p.Ready(time.Minute), p.Cut(); !ready || cut == nil || cut.At != 11_000 {
+		t.Errorf("it was left at %+v", cut)
 	}
 }

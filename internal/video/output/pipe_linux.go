@@ -24,6 +24,12 @@ func capacity(w io.Writer) (n int) {
 	return max(n, 0)
 }
 
+// holds is capacity for a socket too. The system counts its own upkeep in that buffer, at up to half.
+func holds(w io.Writer) (n int) {
+	control(w, func(fd int) { n, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF) })
+	return max(n/2, capacity(w))
+}
+
 // takeBack empties a pipe of a given capacity, if it may, and returns how much that held. No other reader can come between the bytes of one read.
 func takeBack(w io.Writer, capacity int) (n int) {
 	control(w, func(fd int) {

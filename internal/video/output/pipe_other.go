@@ -13,6 +13,8 @@ func widen(io.Writer) {}
 
 func capacity(io.Writer) int { return 0 }
 
+func holds(io.Writer) int { return 0 }
+
 func takeBack(io.Writer, int) int { return 0 }
 
 func look(io.Writer) (unread int, deserted bool) { return 0, false }

@@ -1,0 +1,77 @@
+package watch
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"layermesh/internal/core/peer"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/node"
+	"layermesh/internal/video/clip"
+	"layermesh/internal/video/media/mediatest"
+	"layermesh/internal/video/output"
+)
+
+// narrow returns the two ends of a pipe, or of a socket, that holds under a second of the clip.
+func narrow(t *testing.T, socket bool) (p *output.Pipe, player, ours *os.File) {
+	var ends [2]int
+	var err error
+	if socket {
+		ends, err = unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	} else {
+		err = unix.Pipe2(ends[:], unix.O_CLOEXEC)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	player, ours = os.NewFile(uintptr(ends[0]), "player"), os.NewFile(uintptr(ends[1]), "ours")
+	t.Cleanup(func() { player.Close() })
+	p = output.NewPipe(ours)
+	unix.FcntlInt(uintptr(ends[1]), unix.F_SETPIPE_SZ, 16<<10)
+	unix.SetsockoptInt(ends[1], unix.SOL_SOCKET, unix.SO_SNDBUF, 8<<10)
+	return p, player, ours
+}
+
+// Promise 2: what is reported as skipped is not played.
+func TestAPlayerThatPausesWithinAFragmentGetsNoFurtherChunk(t *testing.T) {
+	for _, socket := range []bool{false, true} {
+		pipe, player, ours := narrow(t, socket)
+		v, format := Video{Pipe: pipe}, stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: clip.Ladder()}
+		give := func(n int) (played bool) {
+			seg, _ := stream.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), "final", format, uint32(n+1), time.Hour, clip.Segment(n, format.Ladder))
+			p, err := v.play(t.Context(), node.Now(), peer.Play{Seq: seg.Seq, Layers: 3, Segment: seg, Left: 2 * time.Second})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return p.Layers > 0
+		}
+		var file bytes.Buffer
+		resume, ended := make(chan struct{}), make(chan struct{})
+		go func() {
+			io.CopyN(&file, player, 1)
+			<-resume
+			io.Copy(&file, player)
+			close(ended)
+		}()
+		first := give(0)
+		close(resume)
+		if second := give(1); first || !second || !pipe.Ready(time.Minute) {
+			t.Errorf("the first was reported as played: %v; and the second: %v", first, second)
+		}
+		ours.Close()
+		<-ended
+		times := mediatest.Times(t, file.Bytes(), "v")
+		if late := len(times) - 30; late < 0 || late > 8 {
+			t.Errorf("on a socket: %v. The player got %d pictures of the segment that was skipped", socket, late)
+		}
+		if span := times[len(times)-1] - times[0]; span > float64(len(times)+1)/30 {
+			t.Errorf("%d pictures take %.2f s, so there is a hole", len(times), span)
+		}
+	}
+}
