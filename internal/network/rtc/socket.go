@@ -85,6 +85,14 @@ func (c *called) Send(lane transport.Lane, msg []byte) {
 	c.socket.Send(lane, msg)
 }
 
+// RemoteIP implements [transport.Located].
+func (c *called) RemoteIP() (ip netip.Addr) {
+	if server := c.server.Load(); server != nil {
+		ip = *server
+	}
+	return ip
+}
+
 func (c *called) Close() {
 	if server := c.server.Load(); server != nil && c.ctx.Err() == nil && time.Since(*c.heard.Load()) > mute {
 		c.dialer.passOver(*server)

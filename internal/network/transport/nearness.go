@@ -50,6 +50,15 @@ func between(a, b netip.Addr) nearness {
 	return min(reach(a), reach(b))
 }
 
+// credence returns the nearest that the tracker on a socket can truly have seen anyone to be. One on
+// the internet sees only this node's public address. A browser does not say where a tracker is.
+func credence(socket Pipe) nearness {
+	if s, ok := socket.(Located); ok && s.RemoteIP().IsValid() {
+		return max(reach(s.RemoteIP()), sameAddress)
+	}
+	return sameMachine
+}
+
 // within returns the candidates that a node so near may name.
 func within(near nearness, candidates []Candidate) []Candidate {
 	return slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool {

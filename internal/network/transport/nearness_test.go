@@ -177,3 +177,18 @@ func TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHighPort(t *testing.T) {
 		t.Errorf("%v would be probed", housemate.IP)
 	}
 }
+
+// A false one may say anything, and one behind a proxy that adds no header sees everybody at the proxy's address.
+func TestATrackerCannotVouchForMoreThanItsOwnAddressAllows(t *testing.T) {
+	for ip, want := range map[string]nearness{"203.0.113.1": sameAddress, "10.0.0.1": sameNetwork, "127.0.0.1": sameMachine} {
+		r := newRig(t)
+		r.site.loop.Do(func(now mesh.Time) {
+			l := r.lines[0]
+			l.pipe, l.ready = &pipe{ip: netip.MustParseAddr(ip)}, true
+			l.message(now, envelope(msgRelayed, Anonymous().addr, prying(sigOffer, sameMachine)))
+		})
+		if got := r.last().probed; len(got) != probes[want] {
+			t.Errorf("a tracker at %s had it probe %v", ip, got)
+		}
+	}
+}

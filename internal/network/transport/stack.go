@@ -46,9 +46,9 @@ type Conn interface {
 	AddCandidate(c Candidate)
 }
 
-// Located is a [Conn] that can tell where its far end is. A browser's cannot.
+// Located is a [Pipe] that can tell where its far end is. A browser's cannot.
 type Located interface {
-	// RemoteIP returns the address that answered its ICE checks, once it is open.
+	// RemoteIP returns the address that answered its ICE checks, or took its call, once it is open.
 	RemoteIP() netip.Addr
 }
 
