@@ -31,7 +31,10 @@ Any announcement counted as on air, and `doctor` timed one sync.
 [A disk that stalls often](num-23.md) needed a second reason to drop.
 
 **Open.** The outage's own segments still go first, so the dark lasts for the outage times *c*, and then a delay. `TestASlowOriginIsLiveAgainWithinADelayOfItsReturn` is expected to fail.
-[O12](../docs/promises.md) gives each of them a number, B4 puts that before any later one, and O1 has each carried and synced. On a narrow line nothing can mend it while all three stand: 30 s of 2.7 Mbps take 20 s on a line of 4, whatever is done.
-A slow disk alone could be helped by saving many segments with one sync. That has not been built, since [the rule for signing](one-rule-for-signing.md) rests on there being only one in doubt.
+
+No mend can keep the promises. Say that the origin is away for 30 s, and the feed is 2.7 Mbps on a line of 4. By [O12](../docs/promises.md) those 30 segments are handed over, and by B2 a viewer plays in order, so their numbers are below any live one's.
+A live one could be sent first, with 30 numbers kept free below it. But if the encoder then died with its disk, those would be a gap, which B4 forbids with the origin's disk whole. So all 81 Mbit must be on that disk before a live one is announced, and that takes 20 s, against a delay of 8.
+This uses nothing about the disk, so saving many segments with one sync cannot close the bug. It would shorten the dark only on a disk that `doctor` already fails. It has not been built, since it needs many in flight, and [the rule for signing](one-rule-for-signing.md) rests on there being only one in doubt.
+To hand overdue segments over empty would get round the line, but only by dropping the video that O12 is there to keep.
 
 **Tried.** With the condition in `catchUp` removed, that test passes. But then an outage of 30 s, with saves of only 250 ms, leaves 29 segments with no number, which breaks O12. So it was put back.

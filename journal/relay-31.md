@@ -14,4 +14,8 @@ An address that has led to several is asked three times for each. With two real 
 **Cost.** A handshake for each question. A balancer that chooses at random may take a few rounds of 5 s to show its second server. One that had restarted was [counted twice](relay-51.md).
 
 **Open.** A server to which the origin is never led is not counted: behind a balancer that goes by the caller's address, or a name that resolves differently elsewhere. `TestViewersAtAServerToWhichTheOriginIsNeverLedAreCounted`.
-It would have to report to the origin, and it holds no secret by which to tell it from a stranger, who could then make up any figures. Ask such a server's own `/healthz`. Viewers are not affected.
+
+No mend can be right with what a relay is given, which for a broadcast without tickets is only the public link. Take such a server, whose viewers can reach nothing else. All that the origin can learn of them comes from that server, or by way of the mesh.
+Now take a stranger with the same link, who runs the same program with made-up viewers, and is behind no name. Neither is ever reached by the name, and the stranger can send every byte that the server can. So the origin sees the same, and
+either leaves out the first or counts the second, which could then feign any audience or blackout from one connection. Telling them apart takes something more from the operator: a secret for each relay, or the server's own address.
+The second is there already: list that address in `relays` too, and the server is counted once. Or ask its own `/healthz`. Viewers are not affected.

@@ -39,7 +39,9 @@ Also, the margin no longer brings a skip, or a report of a missed deadline, over
 That has a cost until a tracker answers. After a real step of over a second, a skip is reported late by the excess. If manifests had slowed in the last minute or so, a real step is
 underestimated by what is left of the difference. And an encoder that has lagged for minutes, and catches up just as the name changes, still looks like a step: pictures are as much early.
 If that is over 1.9 s, a skip can be early too, since it must come before the next picture. `TestNoPictureIsEarlyWhenAnEncoderCatchesUpJustAsTheClockIsRenamed` is expected to fail.
-No rule for the viewer can mend that, since both cases bring the same manifests at the same readings, and to guess the other way makes pictures late. A time of signing in each manifest would tell them apart, and has not been tried.
+No rule for the viewer can mend that, since both cases bring the same manifests at the same readings, and to guess the other way makes pictures late.
+A time of signing in each manifest would tell them apart, and was tried, in four spare bits. But a segment that is handed over again, or read back after a restart, then gets another manifest each time, and
+over a dozen of the publisher's tests failed with "signed twice". That one number has one manifest on one clock is what they check reuse by, and is worth more. Nor would it help where the mesh has lagged, and not the encoder. So it was taken out.
 
 **Mended: frozen, encoder and all.** Nothing on the machine shows that until its time service acts, but a lone tracker's pongs do. Each bounds how far that clock is ahead of the origin's, and the origin takes another name
 when it is 100 ms further ahead than it can have been. No delay can feign that. The tests are `TestALoneTrackersClockShowsTheOriginThatItWasFrozen` and `TestOnlyTimeThatTheOriginLosesMakesATrackersClockLeap`.
