@@ -53,6 +53,9 @@ func between(a, b netip.Addr) nearness {
 // credence returns the nearest that the tracker on a socket can truly have seen anyone to be. One on
 // the internet sees only this node's public address. A browser does not say where a tracker is.
 func credence(socket Pipe) nearness {
+	if inBrowser {
+		return sameMachine
+	}
 	if s, ok := socket.(Located); ok && s.RemoteIP().IsValid() {
 		return max(reach(s.RemoteIP()), sameAddress)
 	}

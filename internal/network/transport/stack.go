@@ -7,7 +7,13 @@
 // otherwise, everything here must be called on the [node.Loop].
 package transport
 
-import "net/netip"
+import (
+	"net/netip"
+	"runtime"
+)
+
+// inBrowser keeps out of the page, which must stay small, what only a native node can reach.
+const inBrowser = runtime.GOOS == "js"
 
 // Lane is one of a pipe's two reliable, ordered streams of messages.
 type Lane uint8
