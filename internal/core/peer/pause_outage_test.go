@@ -424,7 +424,7 @@ func TestAfterAnOutageTheBaseIsAskedForAsSoonAsItIsOffered(t *testing.T) {
 	held := v.live().Seq + 1
 	v.offAir = 0
 	v.run(600 * time.Millisecond)
-	for piece := 1; piece <= 4; piece++ {
+	for piece := range (v.live().Upto(1) &^ stream.Only(stream.ManifestPiece)).All() {
 		v.wipe()
 		v.Say(ann, &wire.Advert{Sent: wire.StampAt(v.Now), Holdings: []wire.Holding{{Seq: held, Pieces: stream.Only(piece)}}})
 		v.Run(20 * time.Millisecond)

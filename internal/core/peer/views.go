@@ -114,10 +114,12 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	room := p.room()
 	// One that is still without a picture when its hurry is over has no request to spare for upper layers.
 	late := !p.playout.Started() && !p.starting(now)
+	catchingUp := p.plan.CatchingUp(now)
 	return fetch.Policy{
-		Aim: p.aim(), BaseOnly: p.budget.Strained(now) || late || p.plan.Behind(now) || p.plan.Late(now), Starting: p.starting(now), Started: p.playout.Started(),
+		Aim: p.aim(), BaseOnly: p.budget.Strained(now) || late || catchingUp || p.plan.Behind(now) || p.plan.Late(now),
+		Starting: p.starting(now), Started: p.playout.Started(),
 		StockFrom: p.stockFrom(now), Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
-		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now),
+		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: catchingUp,
 	}
 }
 

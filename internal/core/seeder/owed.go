@@ -56,6 +56,9 @@ func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
 		places -= min(c.Claimed*c.Weight*f.Segment.Seconds()/f.Delay.Seconds(), 1)
 		for i := 0; i < len(s.seeds) && s.seeds[i].late; i++ {
 			sd := &s.seeds[i]
+			if sd.Backlog { // all need it, and all of it to the first few would keep the next from everyone
+				continue
+			}
 			var owed stream.Set
 			for piece := range sd.wants(c).All() {
 				if s.credit > 0 && (!small || sd.stranded(s.server.Children(), piece)) {

@@ -104,6 +104,7 @@ type Seeder struct {
 	shown          []*stream.Manifest
 	pause          pause
 	line           line
+	catchUp        catchUp
 	nextTick       mesh.Time
 	asks, lateAsks float64 // for the base, fading
 	credit         float64 // bytes that may be offered
@@ -358,6 +359,7 @@ func (s *Seeder) Wake(now mesh.Time) {
 	s.measure()
 	s.fadeClaims()
 	s.makeOffers(now)
+	s.catchUp.tell(now, s.server)
 	if s.pause.due(now) {
 		s.server.Notify(now, wire.Notice(stream.SignNotice(s.cfg.Key, s.cfg.Stream.Name, now, s.pause.newest)))
 	}
@@ -365,7 +367,9 @@ func (s *Seeder) Wake(now mesh.Time) {
 
 func (s *Seeder) offer(now mesh.Time, c *serving.Child, seq uint32, pieces stream.Set) {
 	c.Offer(seq).Pieces |= pieces
-	s.server.Tell(now, c)
+	if !s.catchUp.withholds(c, pieces) {
+		s.server.Tell(now, c)
+	}
 }
 
 // report has no opinion on the tide.

@@ -39,7 +39,7 @@ const (
 	settleAge = 0.6
 	// A segment that is past lostCause when the stream comes back may be left: everyone fetching it at once would
 	// finish neither it nor those behind it. That age rises with the cover, and at salvageCover nothing is left.
-	lostCause    = 0.55
+	lostCause    = 0.65
 	salvageCover = 6
 	// A viewer's time runs from when it reached a tracker, but from no later than trackerWait after
 	// it came: a picture is owed as soon, however long the tracker was silent.

@@ -40,6 +40,7 @@ func (ts traits) seconds(name string, otherwise float64) time.Duration {
 func solve(wants, parents string, viewer ...string) string {
 	r := schedule.Round{Haste: 1, Format: script.Final().Format, Rand: script.Rand(1, 2)}
 	r.Allowance, r.Starting = traits(viewer).number("room", 100)*blockSize, traits(viewer).has("starting")
+	r.CatchingUp = traits(viewer).has("catching-up")
 	for i, want := range strings.Split(wants, "|") {
 		ts := traits(strings.Fields(want))
 		w := schedule.Want{Size: blockSize, Layer: int(ts.number("layer", 0)), Age: ts.number("age", 0.3), Endangered: ts.has("endangered")}
@@ -115,6 +116,12 @@ func TestANewcomerFinishesItsOldestBaseBeforeItHelpsToSpreadARareOne(t *testing.
 		if got := solve("age=0.4 | age=0.1", "ann ab | bob a slots=0 | cat a slots=0", viewer); got != want {
 			t.Errorf("while %s, asked %q", viewer, got)
 		}
+	}
+}
+
+func TestInABacklogTheBaseThatIsDueFirstComesFirstThoughAllAreRare(t *testing.T) {
+	if got := solve("age=0.6 | age=0.2", "ann ab", "catching-up"); got != "a from ann" {
+		t.Errorf("asked %q", got)
 	}
 }
 

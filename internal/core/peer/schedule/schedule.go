@@ -24,18 +24,19 @@ type Scheduler interface {
 
 // Round is one scheduling problem, as a viewer sees it.
 type Round struct {
-	Wants     []Want
-	Sources   []Source // indexed as in a Want's sets
-	Asks      []Ask    // the answer
-	Allowance float64  // the bytes that the viewer's download has room for
-	Speed     float64  // doublings by which its upload exceeds what it plays
-	Haste     float64  // from 0 in a mesh that barely covers the base, to 1 in one with room
-	Deference float64  // the priority that it gives up to those who were there first
-	Cramped   bool     // its download has little to spare
-	Starting  bool     // it is hurrying to a first picture
-	Now       mesh.Time
-	Format    stream.Format
-	Rand      *rand.Rand
+	Wants      []Want
+	Sources    []Source // indexed as in a Want's sets
+	Asks       []Ask    // the answer
+	Allowance  float64  // the bytes that the viewer's download has room for
+	Speed      float64  // doublings by which its upload exceeds what it plays
+	Haste      float64  // from 0 in a mesh that barely covers the base, to 1 in one with room
+	Deference  float64  // the priority that it gives up to those who were there first
+	Cramped    bool     // its download has little to spare
+	Starting   bool     // it is hurrying to a first picture
+	CatchingUp bool     // it is fetching the base that an outage held back
+	Now        mesh.Time
+	Format     stream.Format
+	Rand       *rand.Rand
 
 	order []uint32
 }
