@@ -41,6 +41,41 @@ On 600 fresh trials from 6,900,001, 52 fail where 57 did, which is within chance
 | no upper layer for a delay | no gain beyond chance, and 0.008 of efficiency lost |
 | waiting for a missing base until 30 ms before it is due | a twelfth fewer viewers under 99%, but a real player could not show it in time |
 
+## The backlog, hop by hop
+
+Nine of the explorer's failures were followed from the origin's return to the deadline. The first child was back after 0.2 to 0.7 s on the plain wire, and 0.5 to 2.4 s on WebRTC.
+Its first block came 0.1 to 0.7 s later, the longest where handshakes filled the origin's uplink. Given upload to spare, a base then reached everyone in under a second. These delays were the product's:
+
+| cause | mend | test |
+| --- | --- | --- |
+| A child that came back was sent only the newest manifest, and so began with the segment that could best wait. The rest took a round trip. | It is sent them all. | `TestAChildThatComesBackIsSentEveryManifestOfTheBacklog` |
+| Every base got its first copy before the oldest got a second, and that waited for word of a need. | Copies go by the square of the time left. | `TestABaseOfTheBacklogGetsMoreCopiesTheSoonerItIsDue` |
+| The origin spent 0.3 s on a base that no child had time to pass on, and owed all of it to the first who came. | With under 0.7 s to go it makes way, and no backlog is owed. | `TestABaseThatHasNoTimeToSpreadMakesWayForTheNext` |
+| Each offer had an advert to itself, which took up to a quarter of the upload. | A round's offers share one. | `TestOffersOfABacklogShareTheirAdverts` |
+| A rare block ranks higher while young, and in a backlog all are rare. So viewers put the oldest base last. | Age comes first, and no other layer is asked for. | `TestInABacklogTheBaseThatIsDueFirstComesFirstThoughAllAreRare` |
+
+A viewer also goes back for a segment that is up to 0.65 of the delay old, where it was 0.55. `TestAfterAnOutageTheBaseIsAskedForAsSoonAsItIsOffered` offered four blocks of a base that has three, and now offers the three.
+
+| simulated, on seeds that were not tuned on | before | after |
+| --- | --- | --- |
+| `short-delay-outage`, seeds 21 to 24: viewers under 99% | 1, 93, 2, 38 | 0, 2, 0, 0 |
+| the 295 trials with an outage among 600 from 7,500,001: those that fail | 25 | 23 |
+| their mean efficiency, from a cover of 1.40 | 0.883 | 0.883 |
+
+The first still loses everyone the segment with a second to go. The second is within chance. The 37 scenarios that were tuned on, under three new seeds each, fail 91 times where they failed 101, with about as many segments missed.
+The gain is where the cover is over about 4, and downloads are wide. Otherwise the links are full from the first block on, and the order only decides which segment is lost.
+
+**Cost.** Liars who hold most of the origin's places can keep more of a backlog from the honest, since none of it is owed. That was not measured.
+
+| also tried, each at random in over 1,000 runs | result |
+| --- | --- |
+| adverts at once, with a fifth of the upload; one request fewer to a parent; first copies to the fastest; no change of parents meanwhile | no gain |
+| passing over a base that the download cannot finish; fewer referrals to a restarted origin; no other layer from the origin | too little to tell from chance |
+| one more open request; leaving more of the backlog | worse |
+| dialling the origin eight times a second | perhaps a tenth fewer segments missed. Not kept: what it would cost browsers and lone trackers through a long outage was not measured |
+
+**No proof.** The round trips of a connection rule out only a segment with under about a second left. Most of the failures lose some with 2 to 6 s, so that bound excuses none of those.
+
 **Open.** A segment with about a second left. A socket, a handshake, a subscription and two requests take twelve round trips, or 0.85 s at 70 ms, before the first block reaches the first child. With 2 to 3 s left it
 depends on luck and the cover. Staggering the children's redials helped large audiences and hurt small ones as much. Ranking a rare block of the base by its age gained nothing over 400 trials.
 `TestSimulatedShortOutageAtAShortDelayCostsNoBase` is expected to fail.
