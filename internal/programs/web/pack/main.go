@@ -21,8 +21,13 @@ const (
 	brotliQuality, brotliWindow = 11, 23
 )
 
-// These take little of a tab's time, and pack smaller without inlining. The runtime, the hashes and the core keep it.
-var notInlined = []string{"fmt", "math/big", "net/...", "os", "reflect", "strconv", "syscall", "time", "layermesh/internal/network/..."}
+// These take little of a tab's time, and pack smaller without inlining. The runtime, the hashes and the parts of the core that move blocks keep it.
+var notInlined = []string{
+	"fmt", "math/big", "net/...", "os", "reflect", "strconv", "syscall", "time", "layermesh/internal/network/...",
+	peer + "admission", peer + "neighbours", peer + "sharing", peer + "status", peer + "timetable", peer + "visit",
+}
+
+const peer = "layermesh/internal/core/peer/"
 
 func main() {
 	build := []string{"build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", raw}
