@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,21 +108,36 @@ func TestAFileWhoseSoundBeginsLateIsPlayed(t *testing.T) {
 	}
 }
 
+// It counts calls, not seconds: half a gigabyte of pictures comes before the sound, as slowly as a busy machine likes.
 func TestALiveFeedWhoseSoundBeginsLateIsHeard(t *testing.T) {
 	t.Parallel()
 	c, film := lateSound(t)
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(film) }))
-	defer site.Close()
-	c.Input = site.URL + "/live"
-	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	Run(ctx, c, quiet, each(func(f media.Frame) {
-		if loud(f) {
+	var calls atomic.Int32
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if calls.Add(1) > 6 { // two are needed, and two more after each stall
 			stop()
 		}
+		w.Write(film)
 	}))
-	if ctx.Err() != context.Canceled {
-		t.Error("its sound never came")
+	defer site.Close()
+	c.Input = site.URL + "/live"
+	heard := false
+	Run(ctx, c, quiet, func(run context.Context, _ media.Cadence, frames <-chan media.Frame) error {
+		for f := range frames {
+			if loud(f) {
+				heard = true
+				stop()
+			}
+		}
+		if run.Err() == nil { // it has been played to its end
+			stop()
+		}
+		return nil
+	})
+	if !heard {
+		t.Errorf("its sound never came, in %d calls", calls.Load())
 	}
 }
 
