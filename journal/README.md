@@ -377,6 +377,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-42](base-42.md) | Two fast viewers among many slow ones were not counted in the supply. |
 | [base-43](base-43.md) | Open: a viewer waits for a block on parents that are too slow to send it. |
 | [base-60](base-60.md) | **Open.** On real links, a narrow download gets little of the base. |
+| [base-50](base-50.md) | The origin slowed down too far, and for too long. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
 | [test-7](test-7.md) | **Open.** Seven tests failed on other seeds. Two faults are mended; with luck, liars still pass four tests' limits, and one fault is left to sec-34. |

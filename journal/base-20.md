@@ -30,8 +30,11 @@ twelve viewers had 269 bases of 732 before, and all 576 after. Those are one run
 **Cost.** On a narrow line the origin keeps probing, so quality rises and falls. After a flood it takes 40 s to return to 60 Mbps, and until it has, the page and the tracker have less too: 0.8 Mbps at the least.
 Liars who hold every place can now bring it down to four copies of the base, where before they could only keep the stream to themselves. An honest child brings it back.
 
+[base-50](base-50.md) has since made the cut shallower and the return quicker.
+
 **Open.** A fall from 60 to 5 Mbps at one stroke, with 90 children, still costs up to 6 segments, once; a fall to 3 Mbps cost 10. By the time that the last child has been heard, the line is owed seconds of resends.
 `TestSimulatedFallOfTheOriginsLineToATwelfthCostsNoBase` is expected to fail. A quicker verdict needs each connection's own acknowledgements, which the core is not given.
 
 And a child that lies the other way, and says that all is prompt, keeps the flood going as before. Receipts cannot mend that: one liar among honest children on a narrow line
 says just what one honest child says among liars on a wide one. The origin guards against the second, which needs no fault to help it.
+`TestOneChildThatFalselyFindsTheLineClearCannotKeepAFloodGoing` is expected to fail.

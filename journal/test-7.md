@@ -51,3 +51,4 @@ to a child that has claimed half a share brought it to 44%.
 | 048f05c, with the pinned tests and [base-16](base-16.md)'s second mend | 15, and 17 to 26 | 15 |
 
 Both times it was `TestLiarsWhoComeFirstGainNothingByAnyTrick`, with 98.3% of the pictures. Seeds 27 to 100 were not run, and more of them may fail.
+Since [K15](K15.md)'s mends that test passes on seed 15, which is pinned, and fails on seed 30.

@@ -152,6 +152,14 @@ func TestSteadyLiarsWhoComeFirstTakeNoSegmentWithLuck(t *testing.T) {
 	}
 }
 
+// This run once failed in the same way.
+func TestSteadyLiarsWhoComeFirstTakeNoSegmentInAPinnedRun(t *testing.T) {
+	script.Pin(t, 15)
+	if got := afterSwallowers(t, 12, 100, swallower{aim: 3, fresh: true}); got < 0.99 {
+		t.Errorf("the audience had %.1f%% of its pictures", 100*got)
+	}
+}
+
 // A few more need no luck, though the origin has places for twice as many.
 func TestSteadyLiarsInHalfOfTheOriginsPlacesCannotTakeThePicture(t *testing.T) {
 	if script.Pin(t, 0); known.Bug(t, "sec-34", `the audience had`) {

@@ -5,6 +5,7 @@ package seeder
 // none finds it clear. The origin then does everything as if it had been told the lower figure.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,9 +33,20 @@ const (
 	// is full of resends. It is cut to leastBases copies of the base, which no word can take from it.
 	mildCut    = 0.7
 	leastBases = 4
-	// It gains lineRise each riseEvery while any child finds it clear, or there is none.
+	// Children who cannot feed each other are sure to lose the base under lackCover times what they lack. The
+	// line may only have dipped, so it is not cut below that until it has been jammed for a whole delay.
+	lackCover = 1.5
+	// It gains lineRise each riseEvery while any child finds it clear, or there is no child or nothing to send.
 	lineRise  = 1.1
 	riseEvery = time.Second
+	// A flood's cut is a guess. So it gains leap each leapEvery while most children find the line clear. If they then find
+	// it full, the last leap is taken back, and there are no more until it has passed that figure by a leap.
+	leap      = 1.5
+	leapEvery = 400 * time.Millisecond
+	// If no child finds it clear for futile after a cut, the jam is probably their own, and the page is being kept from
+	// others for nothing. The stated upload then stands for respite, or until one does find it clear.
+	futile  = 20 * time.Second
+	respite = 2 * time.Minute
 	// If no child is heard for outage, the origin was cut off or stood still. That says nothing of
 	// the line's size, and nor does what is held up for repairTime afterwards.
 	outage     = time.Second
@@ -55,12 +67,15 @@ type line struct {
 	settled mesh.Time // a slice that was sent before this is no sign of a jam
 	jammed  mesh.Time // when the first slice was sent that has been held up since, or 0
 	heard   mesh.Time // when any child last was
+	failing mesh.Time // when it was first cut since a child last found it clear, or 0
+	leapt   bool      // the last change was a leap
+	full    float64   // the upload at which it was last found full, or 0 after a flood
 	doubted bool      // over doubtShare of them are held up, and not only by their silence
 }
 
 func (l *line) setUpload(now mesh.Time, upload float64) {
 	upload = min(max(upload, leastBases*l.cfg.Format.Rate(1)), l.cfg.Upload)
-	l.upload, l.changed = upload, now
+	l.upload, l.changed, l.leapt = upload, now, false
 	l.up.SetFloor(trustedUpload * upload)
 	l.up.SetLimit(upload)
 	l.server.Extras.Rate = extraShare * upload
@@ -72,10 +87,40 @@ func (l *line) setUpload(now mesh.Time, upload float64) {
 // layers returns how many to offer. A line that has fallen short keeps room for the copies of the base.
 func (l *line) layers() int {
 	n, f := stream.MaxLayers, l.cfg.Format
-	for l.upload < l.cfg.Upload && n > 1 && f.Rate(n)+(leastBases-1)*f.Rate(1) > l.upload {
+	for l.upload < l.cfg.Upload && n > 1 && f.Rate(n)-f.Rate(1)+max(leastBases*f.Rate(1), l.lack()) > l.upload {
 		n--
 	}
 	return n
+}
+
+// lack returns the upload that the children need for the base, beyond their own.
+func (l *line) lack() (lack float64) {
+	for _, c := range l.server.Children() {
+		lack += l.cfg.Format.Rate(1) - c.Upload
+	}
+	return lackCover * lack
+}
+
+// rise raises the upload, given when the latest slice was sent that found the line clear.
+func (l *line) rise(now, clear mesh.Time, idle bool) {
+	prompt, late := 0, 0
+	for _, c := range l.server.Children() {
+		if t := c.Testimony; t.Sent > l.changed && t.Late() {
+			late++
+		} else if t.Sent > l.changed {
+			prompt++
+		}
+	}
+	switch since := now - l.changed; {
+	case l.leapt && late >= max(leastHeld, prompt):
+		l.full = l.upload
+		l.setUpload(now, l.upload/leap)
+	case clear > l.changed && prompt > heldMajority*late && l.upload > leap*l.full && since >= leapEvery:
+		l.setUpload(now, leap*l.upload)
+		l.leapt = true
+	case (clear > l.changed || idle) && since >= riseEvery:
+		l.setUpload(now, lineRise*l.upload)
+	}
 }
 
 // heldUp returns when a child was sent a slice that has been held up, or 0, and whether it is stuck.
@@ -90,7 +135,8 @@ func heldUp(now mesh.Time, c *serving.Child) (sent mesh.Time, stuck bool) {
 }
 
 // review lowers or raises the upload by the children's testimony. It was due to be called at the given time.
-func (l *line) review(now, due mesh.Time) (cut, flooded bool) {
+// The origin is idle if it has no child, or nothing to send.
+func (l *line) review(now, due mesh.Time, idle bool) (cut, flooded bool) {
 	var clear mesh.Time
 	for _, c := range l.server.Children() {
 		if l.heard = max(l.heard, c.Heard()); c.Testimony.Steady() {
@@ -100,8 +146,15 @@ func (l *line) review(now, due mesh.Time) (cut, flooded bool) {
 	if l.settled = max(l.settled, clear); now-l.heard > outage || now-due > outage {
 		l.settled = now + repairTime
 	}
-	if l.upload < l.cfg.Upload && (clear > l.changed || len(l.server.Children()) == 0) && now-l.changed >= riseEvery {
-		l.setUpload(now, lineRise*l.upload)
+	if clear > l.changed || idle || now-l.failing > futile+respite {
+		l.failing = 0
+	}
+	if l.failing != 0 && now-l.failing > futile {
+		if l.settled = now; l.upload < l.cfg.Upload {
+			l.setUpload(now, l.cfg.Upload)
+		}
+	} else if l.upload < l.cfg.Upload {
+		l.rise(now, clear, idle)
 	}
 
 	v := l.hear(now)
@@ -115,11 +168,15 @@ func (l *line) review(now, due mesh.Time) (cut, flooded bool) {
 	if l.jammed == 0 || now-l.jammed < jamSpan || v.held < max(leastHeld, heldMajority*v.prompt) || v.unheard {
 		return false, false
 	}
-	if l.settled, flooded = now, 2*v.stuck > v.held; flooded {
-		l.setUpload(now, 0)
-	} else {
-		l.setUpload(now, mildCut*l.upload)
+	l.settled, l.failing, flooded = now, cmp.Or(l.failing, now), 2*v.stuck > v.held
+	upload := mildCut * l.upload
+	if l.full = l.upload; flooded {
+		upload, l.full = 0, 0
 	}
+	if lack := l.lack(); lack > max(upload, leastBases*l.cfg.Format.Rate(1)) && now-l.failing < l.cfg.Format.Delay {
+		upload, flooded = min(lack, l.upload), false
+	}
+	l.setUpload(now, upload)
 	return true, flooded
 }
 
@@ -159,7 +216,7 @@ func (l *line) hear(now mesh.Time) verdict {
 // followLine parts with the children that a line which has been cut cannot keep. After a flood that is nearly all,
 // since only hanging up ends the resends. So those who have lied to get this far lose their places by it.
 func (s *Seeder) followLine(now mesh.Time) {
-	cut, flooded := s.line.review(now, s.nextTick)
+	cut, flooded := s.line.review(now, s.nextTick, len(s.seeds) == 0 || len(s.server.Children()) == 0)
 	if !cut {
 		return
 	}

@@ -1,12 +1,14 @@
 package seeder_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 )
 
 // testify lets time pass, while each child tells of its latest slice every half second, one round late if that was
@@ -100,5 +102,71 @@ func TestAnOutageIsNotTakenForAJam(t *testing.T) {
 	s.Hear = s.take
 	if lowest := min(s.testify(4*time.Second, all(stuck)), s.testify(5*time.Second, all(0))); lowest < 1 {
 		t.Errorf("it fell to %.2f of its upload", lowest)
+	}
+}
+
+// flooded returns an origin that some children have just brought to its least upload.
+func flooded(t *testing.T, children int) *fixture {
+	s := newFixture(t, 15)
+	s.crowd(children)
+	s.testify(5*time.Second, all(0))
+	if s.testify(10*time.Second, all(stuck)) > 0.1 {
+		t.Fatal("it did not slow down")
+	}
+	return s
+}
+
+func TestALineThatIsClearAgainIsSoonUsedInFull(t *testing.T) {
+	s := flooded(t, 20)
+	if s.testify(10*time.Second, all(0)); s.Stats().Upload != s.upload {
+		t.Errorf("10 s later it keeps to %.2f of its upload", s.Stats().Upload/s.upload)
+	}
+}
+
+// The page's allowance goes by the same figure.
+func TestAFewChildrenWithFullDownloadsDoNotHoldTheOriginDown(t *testing.T) {
+	s := flooded(t, 3)
+	s.testify(20*time.Second, all(stuck))
+	if lowest := s.testify(time.Minute, all(stuck)); lowest < 1 {
+		t.Errorf("it still keeps to %.2f of its upload", lowest)
+	}
+}
+
+func TestAnOriginRecoversInAPause(t *testing.T) {
+	s := flooded(t, 20)
+	s.next = math.MaxUint32 // so no more is announced
+	if s.testify(time.Minute, all(stuck)); s.Stats().Upload != s.upload {
+		t.Errorf("it keeps to %.2f of its upload", s.Stats().Upload/s.upload)
+	}
+}
+
+func TestAFewChildrenWithFullDownloadsCannotLowerTheUploadAtAll(t *testing.T) {
+	if known.Bug(t, "base-50", `it fell to`) {
+		return
+	}
+	s := newFixture(t, 15)
+	s.crowd(3)
+	s.testify(5*time.Second, all(0))
+	if lowest := s.testify(10*time.Second, all(stuck)); lowest < 1 {
+		t.Errorf("it fell to %.2f of its upload", lowest)
+	}
+}
+
+// These receipts are the very ones in TestLiarsCannotFeignAJamPastAFewHonestChildren, so a mend needs other evidence.
+func TestOneChildThatFalselyFindsTheLineClearCannotKeepAFloodGoing(t *testing.T) {
+	if known.Bug(t, "base-20", `it kept to all of its upload`) {
+		return
+	}
+	s := newFixture(t, 15)
+	liar := s.crowd(20)[0]
+	s.testify(5*time.Second, all(0))
+	lowest := s.testify(30*time.Second, func(child mesh.Addr) time.Duration {
+		if child == liar {
+			return 0
+		}
+		return stuck
+	})
+	if lowest == 1 {
+		t.Error("it kept to all of its upload, though 19 children of 20 were held up")
 	}
 }

@@ -17,6 +17,11 @@ import (
 // onLine runs an audience on three seeds. The line changes to so many Mbps at the given seconds, and is whole from 60 on.
 // Nobody may skip more than so many segments, and the origin must be back to its stated upload by the end.
 func onLine(t *testing.T, viewers int, line map[time.Duration]float64, mostSkips int) {
+	onLineWith(t, viewers, false, line, mostSkips)
+}
+
+// onLineWith is onLine for an audience that may share nothing.
+func onLineWith(t *testing.T, viewers int, keepsUpload bool, line map[time.Duration]float64, mostSkips int) {
 	line[60] = 60
 	for seed := int64(1); seed <= 3; seed++ {
 		t.Run(fmt.Sprint(viewers, "-", seed), func(t *testing.T) {
@@ -26,6 +31,9 @@ func onLine(t *testing.T, viewers int, line map[time.Duration]float64, mostSkips
 				t.Fatal(err)
 			}
 			s.Viewers = viewers
+			for i := range s.Classes {
+				s.Classes[i].KeepsUpload = keepsUpload
+			}
 			var upload float64
 			r, err := Run(t.Context(), s, Options{Cores: 1, Observe: func(now time.Duration, c *Nodes) {
 				if mbps, ok := line[now/time.Second]; ok {
@@ -76,4 +84,10 @@ func TestSimulatedFallOfTheOriginsLineToATwelfthCostsNoBase(t *testing.T) {
 	if t.Parallel(); !known.Bug(t, "base-20", `skipped [1-7] segments`) {
 		onLine(t, 100, map[time.Duration]float64{30: 5}, 0)
 	}
+}
+
+func TestSimulatedOriginThatFeedsEveryoneIsNotCutBelowTheirBase(t *testing.T) {
+	t.Parallel()
+	onLineWith(t, 24, true, map[time.Duration]float64{30: 15}, 0)
+	onLineWith(t, 24, true, map[time.Duration]float64{30: 5, 34: 60}, 2)
 }

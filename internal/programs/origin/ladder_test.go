@@ -96,3 +96,15 @@ func TestThePageAndTheTrackerShareWhatIsLeftOfALineThatHasFallen(t *testing.T) {
 		}
 	}
 }
+
+func TestThePagesShareFollowsTheLineWhileThereIsNoFeed(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.LayersKbps, cfg.UploadMbps = nil, 60
+	s := start(t, cfg, false)
+	s.public.gate.SetUpload(0.8 * mesh.Mbps) // as the last segment before a pause may have left it
+	for end := time.Now().Add(20 * time.Second); s.public.gate.Upload() < 30*mesh.Mbps; time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("strangers may have only %v Mbps", s.public.gate.Upload()/mesh.Mbps)
+		}
+	}
+}

@@ -181,6 +181,9 @@ func (s *Server) watch() {
 			Name: s.broadcast.Name, Link: s.link.String(), Format: publish.WithLadder(s.announcer.format()),
 			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
 		}
+		if c.status != dashboard.OnAir { // no segment will do it
+			s.seeding.reckonReserve(snap.Format)
+		}
 		s.seeding.measure(&snap)
 		s.seeding.askTrackers(c.whole)
 		s.dashboard.Record(snap)

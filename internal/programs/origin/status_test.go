@@ -26,7 +26,8 @@ func TestTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
 			ctx: t.Context(), log: quiet, dashboard: dashboard.New(), link: streamlink.Link{Trackers: []string{"http://localhost"}},
 			announcer: newAnnouncer(must(publish.Open(node.Now(), cfg, &store.Mem{})), quiet),
 			seeding: &seeding{
-				loop: node.NewLoop(), udp: func() int64 { return 0 },
+				reckonReserve: func(stream.Format) {},
+				loop:          node.NewLoop(), udp: func() int64 { return 0 },
 				seeder: seeder.NewSeeder(node.Now(), seeder.Config{Format: format, Upload: 1}, nil, node.Rand()),
 			},
 		}
