@@ -308,3 +308,14 @@ func TestALiveFeedIsNotCalledASecondTimeAfterAHiccup(t *testing.T) {
 		t.Error("it was called while ffmpeg had it open")
 	}
 }
+
+func TestAFilmIsNotTakenForLiveBecauseItsRunEnded(t *testing.T) {
+	t.Parallel()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	site := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { stop(); <-r.Context().Done() }))
+	defer site.Close()
+	if c := config(site.URL + "/a.mkv").choosePace(); !c.isFilm(ctx) || c.past.endless {
+		t.Error("it was taken for live before its server had had time to answer")
+	}
+}

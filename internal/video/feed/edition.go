@@ -72,7 +72,7 @@ func (c Config) isFilm(ctx context.Context) bool {
 		return false
 	}
 	edition, _ := c.edition(ctx)
-	c.past.endless = edition == ""
+	c.past.endless = edition == "" && ctx.Err() == nil // or it has had no time to answer
 	return !c.past.endless
 }
 

@@ -108,6 +108,9 @@ func TestAFileWhoseSoundBeginsLateIsPlayed(t *testing.T) {
 	}
 }
 
+// mostCalls is for a feed with a late track. It needs two, and two more after each stall.
+const mostCalls = 6
+
 // It counts calls, not seconds: half a gigabyte of pictures comes before the sound, as slowly as a busy machine likes.
 func TestALiveFeedWhoseSoundBeginsLateIsHeard(t *testing.T) {
 	t.Parallel()
@@ -116,7 +119,7 @@ func TestALiveFeedWhoseSoundBeginsLateIsHeard(t *testing.T) {
 	defer stop()
 	var calls atomic.Int32
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if calls.Add(1) > 6 { // two are needed, and two more after each stall
+		if calls.Add(1) > mostCalls {
 			stop()
 		}
 		w.Write(film)

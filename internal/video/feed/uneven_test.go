@@ -223,15 +223,22 @@ func FuzzParts(f *testing.F) {
 func hears(t *testing.T, c Config, within time.Duration) bool {
 	ctx, stop := context.WithTimeout(t.Context(), within)
 	defer stop()
+	return hearsDuring(ctx, c)
+}
+
+func hearsDuring(ctx context.Context, c Config) (enough bool) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	heard := 0
 	Run(ctx, c, quiet, each(func(f media.Frame) {
 		if heard++; !loud(f) {
 			heard = 0
 		} else if heard == 25 {
+			enough = true
 			stop()
 		}
 	}))
-	return ctx.Err() == context.Canceled
+	return enough
 }
 
 func TestALiveFeedIsCalledAgainIfItsSoundMovesToAnotherTrack(t *testing.T) {
@@ -330,7 +337,13 @@ func TestATrackThatIsNotListedMayBeginLate(t *testing.T) {
 			inputs := map[string][]string{"pictures": {"-f", "lavfi", "-i", "color=s=128x72:r=25:d=20"}, "sound": {"-f", "lavfi", "-i", "sine=d=20"}}
 			inputs[words[0]] = append([]string{"-itsoffset", words[1]}, inputs[words[0]]...)
 			film := mediatest.FFmpeg(t, nil, slices.Concat(inputs["pictures"], inputs["sound"], []string{"-fps_mode", "passthrough", "-f", "flv", "-"})...)
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			var calls atomic.Int32
 			site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				if calls.Add(1) > mostCalls {
+					stop()
+				}
 				for piece := range slices.Chunk(film, len(film)/200) { // at about five times its pace
 					w.Write(piece)
 					w.(http.Flusher).Flush()
@@ -339,7 +352,7 @@ func TestATrackThatIsNotListedMayBeginLate(t *testing.T) {
 			}))
 			defer site.Close()
 			c := config(site.URL + words[2])
-			if c.Size = (media.Size{Width: 1280, Height: 720}); !hears(t, c, 40*time.Second) {
+			if c.Size = (media.Size{Width: 1280, Height: 720}); !hearsDuring(ctx, c) {
 				t.Error("it never had both")
 			}
 		})
