@@ -12,4 +12,7 @@ The mend to base-2 only moved the test's viewer by a second or two. The bug was 
 **Cost, and limits.** None was found: in 270 runs on links that really were too small, for two to four viewers, the first viewers skipped exactly as much as before.
 Two viewers whose own links sag at the same time still look like a full link.
 
+**Later.** On real links, an independent tester still saw it in 2 runs of 10 (4 of 5 before the mend), when the first's line had narrowed only 12 s earlier. Being outrun counted only once that base was due.
+It now counts at once, and none of 8 runs lost a place. On a link that really was too small, the first two viewers still skipped nothing (3 runs). The test is `TestAViewerIsNotPutOutForAnotherWhoseOwnDownloadHasJustBecomeTooSlow`.
+
 **Tests.** The one above, unchanged, and `TestAViewerIsNotPutOutForAnotherWhoseOwnDownloadIsOnlyALittleTooSlow`.

@@ -59,8 +59,7 @@ func (p *parent) keep(now mesh.Time, c *child) {
 type ledger struct {
 	seq               uint32
 	told, once, twice stream.Set
-	baseEnd           int  // how much of all blocks had been sent to the child, with the last of this base
-	outrun            bool // the child went without this base while another kept up, so its own link may be to blame
+	baseEnd           int // how much of all blocks had been sent to the child, with the last of this base
 }
 
 func (p *parent) ledger(c *child, seq uint32) *ledger {

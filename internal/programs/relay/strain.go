@@ -66,7 +66,7 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot, offered time.Duration,
 	for c := range p.places.held.All {
 		left, whole := p.took(c, slot)
 		if due {
-			if c.use.sound = whole && !p.ledger(c, slot.Seq).outrun; whole {
+			if c.use.sound = whole && c.use.outrun < slot.Seq; whole {
 				sound++
 			}
 		}
@@ -83,7 +83,9 @@ func (p *parent) judge(now mesh.Time, slot *serving.Slot, offered time.Duration,
 		}
 	}
 	for _, c := range short {
-		p.ledger(c, slot.Seq).outrun = kept
+		if kept {
+			c.use.sound, c.use.outrun = false, max(c.use.outrun, slot.Seq)
+		}
 	}
 	voters := len(votes)
 	maps.DeleteFunc(votes, func(_ mesh.Source, v int) bool { return v <= 0 })

@@ -363,3 +363,20 @@ func TestAnOutageOfTheOriginCostsAFullRelaysViewersNoPlaces(t *testing.T) {
 		outlast(t, c, outage)
 	}
 }
+
+// The first's line has only just narrowed, so the last base to fall due is from before that. Any sooner, and both sag at once.
+func TestAViewerIsNotPutOutForAnotherWhoseOwnDownloadHasJustBecomeTooSlow(t *testing.T) {
+	for seed, share := range []float64{0.6, 0.7, 0.8, 0.85, 0.9} {
+		for wait := 4 * time.Second; wait < 10*time.Second; wait += time.Second {
+			c := newCrowd(uint64(seed), 10, 100)
+			first := c.join()
+			c.pass(time.Second)
+			g := c.join()
+			c.pass(20 * time.Second)
+			first.download = share * format.Rate(1)
+			c.pass(wait)
+			g.download = 0.5 * format.Rate(1)
+			keepsPlaces(t, c, []any{share, wait}, 5*time.Second)
+		}
+	}
+}

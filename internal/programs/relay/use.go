@@ -25,7 +25,8 @@ type use struct {
 	gain     float64 // what left before that one, less the base for that time
 	losing   bool    // over the last two, it got less than the base
 
-	sound bool // it had the last base to fall due, and was not outrun on it
+	sound  bool   // it had the last base to fall due, and was not outrun on that or a later one
+	outrun uint32 // the last base that it went without while another kept up, so that its own link may be to blame
 
 	flowed mesh.Time // when something last left for it, or nothing was waiting to
 	deaf   mesh.Time // when that was last over deafAfter ago
