@@ -11,3 +11,4 @@
 **Tests.** `TestABacklogIsStillOwedAfterWhatAnotherEncoderHasShown`, `TestAMomentThatWasShownIsRefusedAsThat`.
 
 **Cost.** Such a backlog is carried whole again, so on a slow line the picture returns as late as in [num-22](num-22.md).
+On the real programs, with 40 shown segments on a line of 1.7 times the feed, that was about 60 s, where it had been 12 (one run each). A standby that came back meanwhile took over at once.

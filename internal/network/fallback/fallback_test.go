@@ -321,3 +321,72 @@ func TestTheTrackersHearNothingWhileAQueuedViewerDialsAgain(t *testing.T) {
 		t.Error("it keeps to a relay that has gone")
 	}
 }
+
+// The name leads to another server once the first has been silent, and back once that one has been.
+func TestAfterASilenceItGoesBackForItsPlaceIfTheOthersOfTheNameAreFull(t *testing.T) {
+	for others := 1; others <= 2; others++ {
+		s := newScene(place)
+		s.pass(2 * time.Second)
+		s.dead, s.answers[first] = first, full
+		for s.f.is(Served) {
+			s.pass(100 * time.Millisecond)
+		}
+		for left := s.now; !s.f.is(Served); s.pass(100 * time.Millisecond) {
+			if s.sentTo = 0; s.f.is(Queued) && s.hello() != 0 {
+				t.Fatal("it sent a Hello, whose answer would keep it at this server")
+			}
+			if s.opened > others {
+				s.dead, s.answers[first] = 0, place
+			}
+			if s.now-left >= 5*time.Second {
+				t.Fatalf("with %d others, its place has gone: %+v", others, s.f.Status())
+			}
+		}
+	}
+}
+
+func TestOnceItsPlaceHasGoneItWaitsAsOthersDo(t *testing.T) {
+	s := newScene(place)
+	s.pass(2 * time.Second)
+	s.dead, s.answers[first] = first, full
+	s.pass(10 * time.Second)
+	opened := s.opened
+	if s.pass(time.Minute); s.opened-opened > 15 {
+		t.Error("it called", s.opened-opened, "times in a minute")
+	}
+}
+
+// Viewers change relays in an outage, so more may be waiting at one than it has places for.
+func TestIfItsRelayIsFullAfterAnOutageItLooksAtTheOthersAtOnce(t *testing.T) {
+	for _, answers := range [][]wire.Kind{{lacking, lacking}, {lacking}} {
+		s := newScene(answers...)
+		s.pass(3 * time.Second)
+		at, opened := s.open, s.opened
+		s.want(t, Waiting, at, tracker)
+		s.answers[first], s.answers[mesh.Tracker(len(answers))] = place, place
+		s.answers[at] = full
+		s.f.Receive(s.now, at, frame(full))
+		for end := s.now + 3*time.Second; s.now < end; s.pass(100 * time.Millisecond) {
+			if len(answers) == 1 && s.opened > opened && s.f.is(Queued) { // the name will lead elsewhere after this silence
+				s.answers[at] = place
+			}
+		}
+		if !s.f.is(Served) {
+			t.Errorf("with %d listed: %+v", len(answers), s.f.Status())
+		}
+	}
+}
+
+// Or the name would lead to the same server again.
+func TestAWaitInAQueueEndsInSilence(t *testing.T) {
+	s := newScene(full)
+	s.pass(3 * time.Second)
+	for spoke, opened := s.now, s.opened; s.opened < 10; opened = s.opened {
+		if s.sentTo = 0; s.f.is(Queued) && s.hello() == first {
+			spoke = s.now
+		}
+		if s.pass(100 * time.Millisecond); s.opened > opened && s.now-spoke < relaySilence {
+			t.Fatalf("it left %v after a Hello", s.now-spoke)
+		}
+	}
+}
