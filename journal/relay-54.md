@@ -8,4 +8,7 @@
 
 **Mend.** It looks at the others at once, and waits only 2 s at a server of a name ([relay-53](relay-53.md)). **Test.** `TestIfItsRelayIsFullAfterAnOutageItLooksAtTheOthersAtOnce`.
 
-**Limits.** Listed apart, they now come back within two segments of each other, in five outages of six; in the sixth all were late, with the cores busy. Behind one name the change of server still takes seconds, and as many lose a little: up to 8 segments, where it was 19.
+**Limits.** Listed apart, they now come back within two segments of each other, in five outages of six; in the sixth all were late, with the cores busy.
+
+**Open.** Behind one name the change of server still takes seconds, and as many lose a little: up to 8 segments, where it was 19. Only silence moves the dialler on; a way to tell it "full" would mend that, and has not been tried.
+`TestAfterAnOutageItLosesNoTimeAtAFullServerOfAName` is expected to fail.

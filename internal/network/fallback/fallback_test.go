@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 )
 
 // scene plays the network and the peer, on either side of a fallback.
@@ -388,5 +389,19 @@ func TestAWaitInAQueueEndsInSilence(t *testing.T) {
 		if s.pass(100 * time.Millisecond); s.opened > opened && s.now-spoke < relaySilence {
 			t.Fatalf("it left %v after a Hello", s.now-spoke)
 		}
+	}
+}
+
+// An outage's segments are nearly due when they come. The name leads elsewhere only after a silence.
+func TestAfterAnOutageItLosesNoTimeAtAFullServerOfAName(t *testing.T) {
+	if known.Bug(t, "relay-54", `it is still at the full server`) {
+		return
+	}
+	s := newScene(lacking)
+	s.pass(3 * time.Second)
+	s.answers[first] = full
+	s.f.Receive(s.now, first, frame(full))
+	if s.pass(time.Second); s.f.is(Queued) {
+		t.Error("it is still at the full server")
 	}
 }
