@@ -186,6 +186,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [watch-4](watch-4.md) | The census counted a viewer as playing while its player took nothing. |
 | [watch-5](watch-5.md) | A player that read only as fast as it played was said to skip every large segment. |
 | [watch-6](watch-6.md) | `watch` blamed the link for a bad certificate. |
+| [watch-7](watch-7.md) | A segment was reported as played, and its end was never written. |
 | [sec-1](sec-1.md) | A stranger on the feed's port was broadcast. |
 | [sec-18](sec-18.md) | Secrets showed in `ps` and in the log. |
 | [watch-hls](watch-hls.md) | Any web page could read `watch --hls`. |

@@ -12,14 +12,14 @@ A write that has not ended 0.5 s after the deadline is reported as a skip too, u
 **Tests.** `TestAPausedPlayerGetsNoneOfAFragmentThatThePipeCannotHold`, `TestAPlayerThatPausesWithinAFragmentHoldsUpNoReport`.
 
 **Mended: the rest came late.** In that last case the player still got the rest when it went on. Such a fragment now goes in chunks of a tenth of a second or a little more, each with its sound, and ending where no picture needs a later one.
-A chunk is written once the last has been read. None follows a skip, or goes to a player that has stood still until it is half a second past due, and the next segment carries on from the cut with no hole. So too on a socket.
+Until the report, a chunk is written once the last has been read. None follows a skip, and the next segment carries on from the cut with no hole. So too on a socket.
 
 At first any player that rested for 0.4 s was cut short. But ffplay, once it has run dry, takes a second at once and then rests, so each cut caused the next: a pause of 10 s cost seven segments of 4 s, where it had cost three.
 One that has read ahead of the clock is now left alone.
 
-The tests are `TestAPlayerThatPausesWithinAFragmentGetsNoFurtherChunk`, `TestAPlayerThatPausesAfterTheReportGetsNoChunkLate`, `TestAPlayerThatIsAheadMayRest`, `TestChunksPlayJustAsTheWholeDoes` and `TestAFragmentCanBeLeftAtAnyCut`.
+The tests are `TestAPlayerThatPausesWithinAFragmentGetsNoFurtherChunk`, `TestAPlayerThatIsAheadMayRest`, `TestChunksPlayJustAsTheWholeDoes` and `TestAFragmentCanBeLeftAtAnyCut`.
 
-**Cost.** A segment whose start was taken in time is reported as played, though a pause may then lose the player its end. With such segments ffplay reads only a second ahead, so if it falls further behind than that it loses one.
+**Cost.** A player that pauses after a segment is reported as played [gets the rest when it goes on](watch-7.md). With such segments ffplay reads only a second ahead, so if it falls further behind than that it loses one.
 
 **Open.** The player gets the one chunk that it had been handed: `TestAPlayerThatPausesWithinAChunkGetsNoMoreOfIt`. Once it has read a length, that many bytes must follow, or the stream is ruined. They can only be the video, which is late, or bytes that nobody signed.
 On other systems `watch` cannot see what a player has read, so it makes no chunks, and the player gets the whole segment.

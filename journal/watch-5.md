@@ -10,5 +10,5 @@
 
 **Test.** `TestAPlayerThatReadsOnlyAsFastAsItPlaysLosesNothing`.
 
-**Cost.** Such a report comes before the last byte is written, since it may be only a second late. If the player then pauses, or `watch` ends, it
-[does not get the rest](watch-3.md). A player that takes under 16 kB in 0.4 s can still pass for paused.
+**Cost.** Such a report comes before the last byte is written, since it may be only a second late. If the player then pauses it gets the rest when it goes on, as it does of a
+fragment that fits in the pipe, and if `watch` ends it does not get the rest. A player that takes under 16 kB in 0.4 s can still pass for paused.

@@ -111,7 +111,7 @@ func (p *Pipe) Cushion(f media.Fragment, left time.Duration) {
 
 // Write returns nil once the whole fragment is written, or if the player is still reading it soon after the
 // time that Cushion was given. No player holds it up for longer. It gives up soon after ctx is done.
-// A chunk is written only once the last has been read, so a player that stops is left with no more than one.
+// Until then a chunk is written only once the last has been read, so a skip leaves the player no more than one. After a nil, all follow.
 func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 	chunks := split(f)
 	if !p.begun {
@@ -129,14 +129,16 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 	p.last, p.begun, p.written = p.due, true, nil
 	var sent atomic.Int64
 	var reached atomic.Int64 // how far into the fragment the chunk in hand is played
-	var skipped atomic.Bool
-	due := p.due
+	var played, skipped atomic.Bool
 	go func() {
 		var err error
 		for i := 0; i < len(chunks) && err == nil; i++ {
 			if i > 0 {
 				cut := &f.Cuts[i-1]
-				if !p.drains(due.Add(cut.After)) || skipped.Load() {
+				for !played.Load() && !skipped.Load() && !p.drained() {
+					time.Sleep(chunkEvery)
+				}
+				if skipped.Load() {
 					p.cut.Store(cut)
 					err = ErrUnfinished
 					break
@@ -170,6 +172,7 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 				skipped.Store(true)
 				return ErrUnfinished
 			}
+			played.Store(true)
 			return nil
 		case <-ctx.Done():
 		}
@@ -182,18 +185,10 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 	}
 }
 
-// drains waits for the player to take what it was given. It reports false if that has stopped, and the next chunk is well past due.
-func (p *Pipe) drains(due time.Time) bool {
-	for before, moved := 0, time.Now(); ; time.Sleep(chunkEvery) {
-		switch unread, deserted := look(p.w); {
-		case unread == 0 || deserted:
-			return true
-		case unread != before:
-			before, moved = unread, time.Now()
-		case time.Since(moved) > stillFor && time.Since(due) > toSettle+stillFor:
-			return false
-		}
-	}
+// drained reports whether the player has taken all that it was given, or has gone.
+func (p *Pipe) drained() bool {
+	unread, deserted := look(p.w)
+	return unread == 0 || deserted
 }
 
 func split(f media.Fragment) (chunks [][]byte) {

@@ -152,18 +152,17 @@ func TestAPlayerThatIsAheadMayRest(t *testing.T) {
 	}
 }
 
-func TestAPlayerThatPausesAfterTheReportGetsNoChunkLate(t *testing.T) {
+// What is reported as played is written, however long the player then takes.
+func TestAPlayerThatPausesAfterTheReportGetsEveryChunk(t *testing.T) {
 	t.Parallel()
 	p, player := withPlayer(t)
 	go io.CopyN(io.Discard, player, 10_000)
 	if err := give(t, p, inChunks(), time.Second); err != nil {
 		t.Fatalf("the write gave %v", err)
 	}
-	for until := time.Now().Add(10 * time.Second); p.cut.Load() == nil && time.Now().Before(until); {
-		time.Sleep(lookEvery)
-	}
-	go io.Copy(io.Discard, player)
-	if ready, cut := p.Ready(time.Minute), p.Cut(); !ready || cut == nil || cut.At != 11_000 {
-		t.Errorf("it was left at %+v", cut)
+	time.Sleep(2 * time.Second) // until its next chunk is well past due
+	player.SetReadDeadline(time.Now().Add(10 * time.Second))
+	if n, _ := io.CopyN(io.Discard, player, 30_000); n != 30_000 || !p.Ready(time.Minute) || p.Cut() != nil {
+		t.Errorf("it got %d of the last 30000 bytes", n)
 	}
 }
