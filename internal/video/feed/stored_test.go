@@ -293,3 +293,20 @@ func TestAFilmThatCannotBeReadIsGivenItsRealReason(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A feed that was called again for its empty sound track may by then have none.
+func TestPicturesAreNotPlayedAsSound(t *testing.T) {
+	t.Parallel()
+	c := config(filepath.Join(t.TempDir(), "film.ts"))
+	os.WriteFile(c.Input, clapperFilm(t, 48000, 0, 3, 9, "", "-an"), 0o600)
+	c.apart = true
+	heard := 0
+	c.decode(t.Context(), &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(_ media.Cadence, f media.Frame) {
+		if loud(f) {
+			heard++
+		}
+	}}, nil)
+	if heard > 0 {
+		t.Errorf("%d frames had sound", heard)
+	}
+}
