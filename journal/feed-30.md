@@ -16,4 +16,4 @@ The feed was up at its second call, as it should be, and was still decoding when
 - A film's server that was being asked for its length just as the run ended was taken to have none, so a few old frames were let through. That was the encoder's fault, and came with the mend to [feed-28](feed-28.md).
   An ended run now learns nothing: `TestAFilmIsNotTakenForLiveBecauseItsRunEnded`.
 
-**Limit.** Other tests here give up after a minute. Under that load one did, once, with all its pictures right so far. With 48 at once none did.
+**Limit.** Other tests here give up after a minute. In six runs under that load two did, with all their frames right so far. With 48 at once none did. See also [feed-32](feed-32.md).

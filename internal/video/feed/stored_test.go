@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -308,5 +309,38 @@ func TestPicturesAreNotPlayedAsSound(t *testing.T) {
 	}}, nil)
 	if heard > 0 {
 		t.Errorf("%d frames had sound", heard)
+	}
+}
+
+// readerFunc is an [io.Reader].
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// All of the sound fits in its pipe, whose reader is held up, as on a busy machine.
+func TestAFilesSoundIsNotLostInItsOwnPipe(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "feed-32", `its sound was lost`) {
+		return
+	}
+	c := config(filepath.Join(t.TempDir(), "film.mkv"))
+	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=4", "-f", "lavfi", "-i", "sine=d=0.12", "-c:a", "pcm_s16le", c.Input)
+	c.apart = true
+	decoder, err := c.start(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer decoder.Wait()
+	begun, heard := make(chan struct{}), []bool{}
+	begin := sync.OnceFunc(func() { close(begun) })
+	defer time.AfterFunc(30*time.Second, begin).Stop()
+	sound := readerFunc(func(p []byte) (int, error) { <-begun; return decoder.Aside.Read(p) })
+	readApart(decoder.Out, sound, c.Size.PictureLen(), &pacer{segment: time.Second, mostFPS: MostFPS, stored: true, emit: func(_ media.Cadence, f media.Frame) {
+		if heard = append(heard, loud(f)); len(heard) == 2 {
+			begin()
+		}
+	}}, func() {})
+	if len(heard) < 2 || !heard[1] {
+		t.Error("its sound was lost")
 	}
 }
