@@ -14,3 +14,4 @@ Talk that began over a slate that had been silent was passed over too: for that 
 **Cost.** That is a second call, once in the encoder's life. A server that takes one caller at a time keeps the slate off air for some 6 s more.
 A film whose server does not answer it, and sends no faster than real time, may be repeated after a break.
 A live slate whose server makes up a length is still taken for a film, and stays off air for as long as it had been on. Nothing that it sends tells it from a film that comes slowly.
+That is open, and `TestALiveStillWhoseServerMakesUpALengthIsNotPassedOver` shows it.

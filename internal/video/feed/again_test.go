@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -253,37 +254,52 @@ func TestAPlaylistWhoseFramesAreHalvedRepeatsNothing(t *testing.T) {
 // It was on air for 40 s, and is sent again in real time. Only its length tells a film from a live feed.
 func TestAStillWithAFilmsEndingIsPassedOverOnlyIfItHasALength(t *testing.T) {
 	t.Parallel()
+	t.Run("live", func(t *testing.T) {
+		t.Parallel()
+		stillReturns(t, true, func([]byte) int { return 0 })
+	})
+	t.Run("film", func(t *testing.T) {
+		t.Parallel()
+		stillReturns(t, false, func(film []byte) int { return len(film) })
+	})
+}
+
+func TestALiveStillWhoseServerMakesUpALengthIsNotPassedOver(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "feed-28", `on air: false`) {
+		return
+	}
+	stillReturns(t, true, func([]byte) int { return 1<<31 - 1 })
+}
+
+// stillReturns sends a still that has been broadcast, with the length given unless that is 0, and wants it on air only if it is live.
+func stillReturns(t *testing.T, live bool, length func(film []byte) int) {
 	const seconds, fps = 40, 25
 	film := mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", fmt.Sprintf("color=s=128x72:r=%d:d=%d", fps, seconds), "-c:v", "mjpeg", "-f", "matroska", "-")
-	for _, live := range []bool{true, false} {
-		t.Run(fmt.Sprint("live ", live), func(t *testing.T) {
-			t.Parallel()
-			site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if !live {
-					w.Header().Set("Content-Length", fmt.Sprint(len(film)))
-				}
-				due := time.Now()
-				for piece := range slices.Chunk(film, len(film)/seconds/10) {
-					w.Write(piece)
-					if w.(http.Flusher).Flush(); r.Context().Err() != nil {
-						return
-					}
-					due = due.Add(time.Second / 10)
-					time.Sleep(time.Until(due))
-				}
-			}))
-			defer site.Close()
-			ctx, stop := context.WithTimeout(t.Context(), map[bool]time.Duration{true: 35 * time.Second, false: 12 * time.Second}[live])
-			defer stop()
-			c := config(site.URL + "/a.mkv").choosePace()
-			first := sieve{past: c.past, emit: func(media.Cadence, media.Frame) {}}
-			still := config(filepath.Join(t.TempDir(), "a.mkv"))
-			os.WriteFile(still.Input, film, 0o600)
-			still.decode(ctx, &pacer{segment: time.Second, mostFPS: MostFPS, emit: first.add}, nil)
-			if wasUp, why := c.read(ctx, quiet, each(func(media.Frame) { stop() })); wasUp != live {
-				t.Errorf("on air: %v; it ended with %v", wasUp, why)
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if n := length(film); n > 0 {
+			w.Header().Set("Content-Length", fmt.Sprint(n))
+		}
+		due := time.Now()
+		for piece := range slices.Chunk(film, len(film)/seconds/10) {
+			w.Write(piece)
+			if w.(http.Flusher).Flush(); r.Context().Err() != nil {
+				return
 			}
-		})
+			due = due.Add(time.Second / 10)
+			time.Sleep(time.Until(due))
+		}
+	}))
+	defer site.Close()
+	ctx, stop := context.WithTimeout(t.Context(), map[bool]time.Duration{true: 35 * time.Second, false: 12 * time.Second}[live])
+	defer stop()
+	c := config(site.URL + "/a.mkv").choosePace()
+	first := sieve{past: c.past, emit: func(media.Cadence, media.Frame) {}}
+	still := config(filepath.Join(t.TempDir(), "a.mkv"))
+	os.WriteFile(still.Input, film, 0o600)
+	still.decode(ctx, &pacer{segment: time.Second, mostFPS: MostFPS, emit: first.add}, nil)
+	if wasUp, why := c.read(ctx, quiet, each(func(media.Frame) { stop() })); wasUp != live {
+		t.Errorf("on air: %v; it ended with %v", wasUp, why)
 	}
 }
 
