@@ -249,6 +249,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [screen-32](screen-32.md) | A frozen or damaged download of the player left the page without a picture for good. |
 | [screen-33](screen-33.md) | A tab at a relay counted an eighth of what it sent. |
 | [screen-50](screen-50.md) | After one frozen download of the player, a broken one never went on where it stopped. |
+| [screen-51](screen-51.md) | A busy page can run on across a skip, over a short segment early (open). |
 | [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
 | [test-4](test-4.md) | The soak runs again. |
 | [test-5](test-5.md) | Room under the page's limit of size. |

@@ -143,6 +143,13 @@ func TestABusyComputerIsNotStoppedByLongOrFrequentLostMoments(t *testing.T) {
 	b.wantRunning(1, "falters: 0.2, every: 2, seek: 0.3, learning: 20")
 }
 
+func TestAComputerThatLosesNearlyHalfASecondWithoutWarningLearnsNotToStop(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "screen-11", `it runs \d+% of the time, and up to 0\.0\d s late`) {
+		return
+	}
+	newVisitor(t).wantRunning(1, "falters: 0.45, seek: 0.3, learning: 80")
+}
+
 func TestAPageThatIsKeptWaitingKeepsEarlierBeforeItsVideoFirstFalters(t *testing.T) {
 	t.Parallel()
 	newVisitor(t).wantRunning(1, "dozes: 0.12, falters: 0.3, from: 16")
@@ -193,6 +200,13 @@ func TestTheVideoDoesNotRunOnEarlyAcrossASkip(t *testing.T) {
 	b.wantNoneEarly(0.2, "skips: 1, popped: true")
 	b.wantNoneEarly(0.2, "skips: 2, start: 0.4")
 	b.wantNoneEarly(1, "skips: 1, start: 1")
+}
+
+func TestAPageThatIsKeptWaitingDoesNotRunOnEarlyAcrossASkip(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "screen-51", `a picture was [\d.]+ s early`) {
+		return
+	}
+	newVisitor(t).wantNoneEarly(0.25, "dozes: 0.12, skips: 1")
 }
 
 // Such a segment may come just as the video has run dry.
