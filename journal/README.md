@@ -358,7 +358,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | bug | in short |
 | --- | --- |
 | [base-1](base-1.md) | Mended. The base is never held back to drain a queue, and time-outs and windows follow the way down. |
-| [base-2](base-2.md) | Mended in the simulator only: see [base-60](base-60.md). A narrow download keeps few parents, asks for no second copies, takes no handshakes while it is full, and counts manifests at their real length. |
+| [base-2](base-2.md) | For real links, see [base-60](base-60.md). A narrow download keeps few parents, asks for no second copies, takes no handshakes while it is full, and counts manifests at their real length. |
 | [base-3](base-3.md) | Mended. A needy child is taken at the cost of upper layers. |
 | [base-4](base-4.md) | Mended. The base ranks ahead of upper layers. |
 | [base-5](base-5.md) | Mended. Those who are watching outwait a crowd. |
@@ -382,7 +382,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-41](base-41.md) | A small origin sent a late block to everyone but the viewer who could spread it. |
 | [base-42](base-42.md) | Two fast viewers among many slow ones were not counted in the supply. |
 | [base-43](base-43.md) | Open: a viewer waits for a block on parents that are too slow to send it. |
-| [base-60](base-60.md) | **Open.** On real links, a narrow download gets little of the base. |
+| [base-60](base-60.md) | **Partly open.** On real links, a narrow download got little of the base. One that drops packets is now asked for its blocks one by one. The thinnest can go unnoticed. |
 | [base-50](base-50.md) | The origin slowed down too far, and for too long. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
