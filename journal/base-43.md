@@ -2,7 +2,7 @@
 
 **Found by** the author of the mends to [base-41](base-41.md) and [base-42](base-42.md), in what they left.
 
-**How it shows.** In base-41's audience, 4 of 60 simulated runs still have one viewer under 99% of the base. Where the fast two come late it is about one in 60, or fewer. Those that were looked at were newcomers, in their first 20 s.
+**How it shows.** In base-41's audience, 4 of 60 simulated runs still have one viewer under 99% of the base. Where the fast two come late it is about one in 60, or fewer. At 9ea6e60, and at 3afa30b, 4 of seeds 1 to 40 fell short. Those that were looked at were newcomers, in their first 20 s.
 
 **Cause, in the one run that was traced.** The origin gave a block's first copy to a viewer of 0.1 Mbps. The newcomer had one fast parent, which got the block only 5 s later.
 Meanwhile and afterwards it asked slow parents six times. Each held the request for about 2 s, and the one that at last sent the block was too late.

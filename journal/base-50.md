@@ -31,3 +31,6 @@ A few liars can claim to lack the base, but that gains them less than saying tha
 **Open.** If all of the origin's children have full downloads, or say so, and there are three or more, it still slows down, and most first visits to the page get 503. That lasts 20 s in each 140, or until a healthy viewer is in.
 By the code, liars can prolong it with a few prompt receipts. Their receipts are those of a narrow line, so a mend needs other evidence, such as how fast the page's own connections drain.
 `TestAFewChildrenWithFullDownloadsCannotLowerTheUploadAtAll` is expected to fail. In the simulator the 4 s dip can still cost a segment.
+
+**Checked** on the real programs at 9ea6e60, by an independent tester. One dip of 4 s cost nothing, nor did three that were 6 s apart. With one viewer who overstated its upload, which lowers what the children seem to lack,
+two of 21 skipped a segment in one run of two. A line that fell to 1 Mbps cost each viewer 23 or 24 segments in 40 s, much as before this mend (base-20). Once it was back at 5, none was missed, and after a fall to 0.3 only one.

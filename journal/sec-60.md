@@ -10,5 +10,7 @@ Of 220 newcomers in 11 s, 5 to 9 were refused in each of eight runs, all in the 
 **Mend.** The forecast counts only turns to read and write. Nobody was refused in six runs.
 
 **Cost.** While a crowd is only shaking hands, the page is served, and may load slowly. It is refused as before once enough are downloading.
+An independent tester measured that, twice. Of 200 who came to 12 Mbps within 0.2 s, about 39 were let in, and the last had the player after 40 s. Before, it was 22, and 23 s. A crowd that took 5 s to come fared as before.
+A flood of slow requests had 2 newcomers of 220 refused in one run, and none in two more. Before, it was over 20.
 
 **Test.** `TestABurstOfIdleConnectionsIsNotTakenForACrowdOfDownloads`.
