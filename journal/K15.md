@@ -27,7 +27,7 @@ Traced, those meshes were not short of haste but of room. Up to a quarter of wha
 | A narrow download was asked for 300 ms at once, and a router holds 200. | It is asked for 130. | `TestANarrowLinkIsAskedForNoMoreAtOnceThanARoutersBufferHolds` |
 | Its estimate grew through an outage, to thirty times the truth, and the backlog flooded it. | It grows only while pieces come. | `TestALinkIsNotThoughtToHaveGrownWhileTheStreamWasAway` |
 | Every block of a backlog was endangered, and so was asked for twice. | Only the last few of a base are. | `TestABacklogIsNotAskedForTwiceOver` |
-| Upper layers were fetched while a late base was not yet on offer. | None is, from 0.55 of the delay. | `TestNoOtherLayerIsAskedForWhileABaseIsLate` |
+| Upper layers were fetched while a late base was not yet on offer. | None is, from 0.55 of the delay, except by the origin's children ([test-7](test-7.md#seeds-27-to-65)). | `TestNoOtherLayerIsAskedForWhileABaseIsLate` |
 | A dead origin was noticed after up to 1.8 s. | It is after about 1 s. | `TestAnOriginThatMissesAHeartbeatIsDialledWithoutWaitingForAReview` |
 
 No one of these stands out from chance in a few hundred trials. They were chosen from 49 candidates, each turned on at random in one of two sets of runs of the 94, some 3,300 in all.
@@ -51,6 +51,7 @@ Seed 6400108 fails under 17 of 60 other seeds before, and 22 after, which is wit
 
 [The backlog has since been put in order](base-10.md#the-backlog-hop-by-hop), which helps only where there is upload to spare. That search also found seed 7500003, which fails with or without it, and never recovers.
 Its eleven viewers have thin links and an origin that could send the base 48 times, yet they read a cover of 1.3, and most are queued. It has not been traced.
+`TestSimulatedFewViewersOnThinLinksRecoverBesideAnAmpleOrigin` is expected to fail.
 
 **Cost.** Quality after healing is under the explorer's 0.5 in 9 of those trials, where it was in 5. The new ones are at 0.46 to 0.49. At 500 viewers, `base-only` went from 0.731 to 0.723, `rtc-tight` from 0.650 to 0.646, `rtc-cup-final` from 0.833 to 0.832, and `hostile` from 0.885 to 0.888 (simulated, seed 11).
 

@@ -351,6 +351,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-43](sec-43.md) | Scraps of the base kept an audience from a place at an origin that liars had filled. |
 | [sec-44](sec-44.md) | ffmpeg's rarer options showed in `ps`. |
 | [sec-60](sec-60.md) | A burst of idle connections had the page refused. |
+| [sec-61](sec-61.md) | Liars could keep an outage's whole backlog from the audience. |
 | [K19](K19.md) | An opening rush went back for more than the mesh could carry. |
 
 ### The base
@@ -386,5 +387,5 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-50](base-50.md) | The origin slowed down too far, and for too long. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
-| [test-7](test-7.md) | **Open.** Seven tests failed on other seeds. Two faults are mended; with luck, liars still pass four tests' limits, and one fault is left to sec-34. |
+| [test-7](test-7.md) | **Open.** Tests of the core fail on other seeds. Four faults are mended; with luck, liars and jitter still pass some tests' limits, and one fault is left to sec-34. |
 | [test-8](test-8.md) | Plans of the audit overwrote each other's tallies. |

@@ -50,7 +50,7 @@ Its first block came 0.1 to 0.7 s later, the longest where handshakes filled the
 | --- | --- | --- |
 | A child that came back was sent only the newest manifest, and so began with the segment that could best wait. The rest took a round trip. | It is sent them all. | `TestAChildThatComesBackIsSentEveryManifestOfTheBacklog` |
 | Every base got its first copy before the oldest got a second, and that waited for word of a need. | Copies go by the square of the time left. | `TestABaseOfTheBacklogGetsMoreCopiesTheSoonerItIsDue` |
-| The origin spent 0.3 s on a base that no child had time to pass on, and owed all of it to the first who came. | With under 0.7 s to go it makes way, and no backlog is owed. | `TestABaseThatHasNoTimeToSpreadMakesWayForTheNext` |
+| The origin spent 0.3 s on a base that no child had time to pass on, and owed all of it to the first who came. | With under 0.7 s to go it makes way, and no backlog is owed to a child that has only just come. | `TestABaseThatHasNoTimeToSpreadMakesWayForTheNext` |
 | Each offer had an advert to itself, which took up to a quarter of the upload. | A round's offers share one. | `TestOffersOfABacklogShareTheirAdverts` |
 | A rare block ranks higher while young, and in a backlog all are rare. So viewers put the oldest base last. | Age comes first, and no other layer is asked for. | `TestInABacklogTheBaseThatIsDueFirstComesFirstThoughAllAreRare` |
 
@@ -65,7 +65,8 @@ A viewer also goes back for a segment that is up to 0.65 of the delay old, where
 The first still loses everyone the segment with a second to go. The second is within chance. The 37 scenarios that were tuned on, under three new seeds each, fail 91 times where they failed 101, with about as many segments missed.
 The gain is where the cover is over about 4, and downloads are wide. Otherwise the links are full from the first block on, and the order only decides which segment is lost.
 
-**Cost.** Liars who hold most of the origin's places can keep more of a backlog from the honest, since none of it is owed. That was not measured.
+At first none of a backlog was owed, and these figures are from then. That let liars take it, which is [sec-61](sec-61.md).
+The first three seeds of `short-delay-outage` now pass, so its test runs eight, of which two fail.
 
 | also tried, each at random in over 1,000 runs | result |
 | --- | --- |

@@ -11,6 +11,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -93,6 +94,16 @@ func TestOnAnyPathToTheTrackerAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) 
 }
 
 func TestOnAJitteryPathAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) {
+	onJitteryPaths(t)
+}
+
+func TestOnAJitteryPathAViewerSkipsNoShortSegmentWithLuck(t *testing.T) {
+	if script.Pin(t, 47); !known.Bug(t, "test-7", `played "3+03`) {
+		onJitteryPaths(t)
+	}
+}
+
+func onJitteryPaths(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		segment     time.Duration

@@ -12,6 +12,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -96,6 +97,16 @@ func TestOneMachinesDecoysCannotKeepNewcomersFromThePicture(t *testing.T) {
 // The tracker draws by address for a viewer in a crowd, so nearly all of this one's first contacts are decoys.
 func TestANewcomerAmongDecoysHasAPictureWithinTenSeconds(t *testing.T) {
 	t.Parallel()
+	newcomersAmongDecoys(t)
+}
+
+func TestANewcomerAmongDecoysHasAPictureWithinTenSecondsWithLuck(t *testing.T) {
+	if script.Pin(t, 51); !known.Bug(t, "test-7", `newcomer \d+ has no picture`) {
+		newcomersAmongDecoys(t)
+	}
+}
+
+func newcomersAmongDecoys(t *testing.T) {
 	w := newFrugalTown(t, []int{400, 500, 700}, 8*mesh.Mbps)
 	w.settle(30, townUploads...)
 	g := &gang{town: w}
@@ -122,6 +133,12 @@ func TestANewcomerAmongDecoysHasAPictureWithinTenSeconds(t *testing.T) {
 func TestDecoysThatEachSendOneBlockCannotKeepNewcomersDark(t *testing.T) {
 	t.Parallel()
 	amongBaits(t, 4, 1, true)
+}
+
+func TestDecoysThatEachSendOneBlockCostNewcomersNoPictureWithLuck(t *testing.T) {
+	if script.Pin(t, 34); !known.Bug(t, "test-7", `they had 9\d\.\d% of their pictures`) {
+		amongBaits(t, 4, 1, true)
+	}
 }
 
 // Parents that are queued do not count towards those wanted, so the viewer goes on dialling until it has no place left.

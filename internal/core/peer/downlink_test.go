@@ -59,6 +59,18 @@ func TestAnEstimateThatGrewUntestedFallsAtOnce(t *testing.T) {
 }
 
 func TestOnlyTheBaseIsAskedForThroughALongQueue(t *testing.T) {
+	throughALongQueue(t)
+}
+
+// In these runs one queue was taken for many, and the viewer grew so sure of its limit that quality was slow to return.
+func TestOneLongQueueIsNotTakenForManyInPinnedRuns(t *testing.T) {
+	for _, seed := range []uint64{28, 29, 34} {
+		script.Pin(t, seed)
+		throughALongQueue(t)
+	}
+}
+
+func throughALongQueue(t *testing.T) {
 	v := watching(t, ann, bob)
 	v.parent(ann).late, v.parent(bob).late = 400*time.Millisecond, 400*time.Millisecond
 	v.run(time.Second)

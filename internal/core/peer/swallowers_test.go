@@ -86,8 +86,40 @@ func TestFalseNeedsFromAHundredNetworksCannotTakeThePicture(t *testing.T) {
 	}
 }
 
+func TestLiarsCannotKeepAnOutagesBacklogFromTheAudience(t *testing.T) {
+	t.Parallel()
+	w := newTown(t, []int{400, 500, 700}, 12*mesh.Mbps)
+	w.settle(12, 3.2)
+	(&gang{town: w}).swallowers(100)
+	w.run(10 * time.Second)
+	for _, outage := range []time.Duration{1500 * time.Millisecond, 3 * time.Second, 5 * time.Second} {
+		w.onAir = w.now + outage
+		if got := w.watch(15 * time.Second); got < 0.99 {
+			t.Errorf("after an outage of %v the audience had %.1f%% of its pictures", outage, 100*got)
+		}
+	}
+}
+
 func TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces(t *testing.T) {
 	t.Parallel()
+	liarsComeFirst(t)
+}
+
+// These runs failed while the origin's children took no other layer when a base was late.
+func TestLiarsWhoComeFirstCannotTakeTheOriginsPlacesInPinnedRuns(t *testing.T) {
+	for _, seed := range []uint64{19, 41, 76} {
+		script.Pin(t, seed)
+		liarsComeFirst(t)
+	}
+}
+
+func TestLiarsWhoComeFirstCannotTakeTheOriginsPlacesWithLuck(t *testing.T) {
+	if script.Pin(t, 90); !known.Bug(t, "sec-34", `the audience had 9`) {
+		liarsComeFirst(t)
+	}
+}
+
+func liarsComeFirst(t *testing.T) {
 	w := newTown(t, []int{400, 500, 700}, 12*mesh.Mbps)
 	(&gang{town: w}).swallowers(100)
 	for range 12 {
@@ -142,9 +174,9 @@ func TestLiarsWhoClaimInBurstsCannotTakeThePicture(t *testing.T) {
 	}
 }
 
-// This is the run in which TestLiarsWhoComeFirstGainNothingByAnyTrick fails, with LAYERMESH_SEED=30.
+// This is the run in which TestLiarsWhoComeFirstGainNothingByAnyTrick fails, with LAYERMESH_SEED=7.
 func TestSteadyLiarsWhoComeFirstTakeNoSegmentWithLuck(t *testing.T) {
-	if script.Pin(t, 30); known.Bug(t, "sec-34", `the audience had 9`) {
+	if script.Pin(t, 7); known.Bug(t, "sec-34", `the audience had 9`) {
 		return
 	}
 	if got := afterSwallowers(t, 12, 100, swallower{aim: 3, fresh: true}); got < 0.99 {
@@ -152,11 +184,13 @@ func TestSteadyLiarsWhoComeFirstTakeNoSegmentWithLuck(t *testing.T) {
 	}
 }
 
-// This run once failed in the same way.
+// These runs once failed in the same way.
 func TestSteadyLiarsWhoComeFirstTakeNoSegmentInAPinnedRun(t *testing.T) {
-	script.Pin(t, 15)
-	if got := afterSwallowers(t, 12, 100, swallower{aim: 3, fresh: true}); got < 0.99 {
-		t.Errorf("the audience had %.1f%% of its pictures", 100*got)
+	for _, seed := range []uint64{15, 30} {
+		script.Pin(t, seed)
+		if got := afterSwallowers(t, 12, 100, swallower{aim: 3, fresh: true}); got < 0.99 {
+			t.Errorf("with seed %d the audience had %.1f%% of its pictures", seed, 100*got)
+		}
 	}
 }
 

@@ -115,8 +115,10 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	// One that is still without a picture when its hurry is over has no request to spare for upper layers.
 	late := !p.playout.Started() && !p.starting(now)
 	catchingUp := p.plan.CatchingUp(now)
+	// What the origin's children leave is lost to everyone, and among liars they lose more of the base by leaving it.
+	short := p.plan.Late(now) && p.parents.Find(mesh.Origin) == nil
 	return fetch.Policy{
-		Aim: p.aim(), BaseOnly: p.budget.Strained(now) || late || catchingUp || p.plan.Behind(now) || p.plan.Late(now),
+		Aim: p.aim(), BaseOnly: p.budget.Strained(now) || late || catchingUp || p.plan.Behind(now) || short,
 		Starting: p.starting(now), Started: p.playout.Started(),
 		StockFrom: p.stockFrom(now), Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
 		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: catchingUp,

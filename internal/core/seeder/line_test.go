@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/known"
+	"layermesh/internal/lab/script"
 )
 
 // testify lets time pass, while each child tells of its latest slice every half second, one round late if that was
@@ -51,6 +52,16 @@ func all(delay time.Duration) func(mesh.Addr) time.Duration {
 }
 
 func TestLiarsCannotFeignAJamPastAFewHonestChildren(t *testing.T) {
+	feignAJam(t)
+}
+
+func TestLiarsCannotFeignAJamPastOneHonestChildWithLuck(t *testing.T) {
+	if script.Pin(t, 40); !known.Bug(t, "test-7", `among 1 honest children talked the origin down`) {
+		feignAJam(t)
+	}
+}
+
+func feignAJam(t *testing.T) {
 	for _, c := range []struct {
 		copies        float64
 		liars, honest int

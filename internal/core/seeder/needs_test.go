@@ -231,6 +231,12 @@ func TestFalseNeedsCannotKeepABlockForHalfOfItsDelayWithLuck(t *testing.T) {
 	}
 }
 
+func TestFalseNeedsOfNineInTwelveKeepABlockNoMoreOftenWithLuck(t *testing.T) {
+	if script.Pin(t, 27); !known.Bug(t, "test-7", `in 64 runs, only liars had a block`) {
+		falseNeeds(t, smallOrigin, 9, 2*time.Second, 64, 2)
+	}
+}
+
 // Nobody has claimed anything yet, so there are no turns to go by.
 func TestASwallowedBlockOfTheFirstBaseDoesNotWaitForLaterSegmentsOtherLayers(t *testing.T) {
 	const runs = 400

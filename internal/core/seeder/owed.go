@@ -56,7 +56,9 @@ func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
 		places -= min(c.Claimed*c.Weight*f.Segment.Seconds()/f.Delay.Seconds(), 1)
 		for i := 0; i < len(s.seeds) && s.seeds[i].late; i++ {
 			sd := &s.seeds[i]
-			if sd.Backlog { // all need it, and all of it to the first few would keep the next from everyone
+			// All need a backlog, and all of it to the first few who are back would keep the next from everyone.
+			// So it is owed only to those who stayed through the outage, and while it has time to spread.
+			if sd.Backlog && (c.Since > sd.due-f.Delay || sd.due-now < spreadTime) {
 				continue
 			}
 			var owed stream.Set

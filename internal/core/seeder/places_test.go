@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -130,5 +131,18 @@ func TestLiarsWhoNeverTireCannotSurroundTheOrigin(t *testing.T) {
 				t.Errorf("want %.2f", c.least)
 			}
 		})
+	}
+}
+
+func TestLiarsWhoReconnectWinNoMorePlacesThanThatWithLuck(t *testing.T) {
+	if script.Pin(t, 33); known.Bug(t, "test-7", `the honest held only 0\.5`) {
+		return
+	}
+	least := newSiege(t).hold(func(s *siege, liar mesh.Addr) {
+		s.Tracker.Closed(s.Now, liar)
+		s.visit(liar, boast)
+	})
+	if least < 0.55 {
+		t.Errorf("the honest held only %.2f of the places", least)
 	}
 }

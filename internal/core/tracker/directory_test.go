@@ -72,6 +72,16 @@ func count(m *wire.Introduction, is func(mesh.Addr) bool) int {
 }
 
 func TestAStrandedViewerMeetsRealOnesAmongPhantoms(t *testing.T) {
+	strandedAmongPhantoms(t)
+}
+
+func TestAStrandedViewerMeetsRealOnesAmongPhantomsWithLuck(t *testing.T) {
+	if script.Pin(t, 53); !known.Bug(t, "test-7", `that is too few`) {
+		strandedAmongPhantoms(t)
+	}
+}
+
+func strandedAmongPhantoms(t *testing.T) {
 	for _, c := range []struct {
 		sources mesh.Addr
 		collude bool

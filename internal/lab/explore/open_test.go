@@ -63,6 +63,10 @@ func TestSimulatedThinStreamInShortSegmentsHoldsAtACoverOf166(t *testing.T) {
 	stillFails(t, "K15", BaseMissed, 1, 4006783)
 }
 
+func TestSimulatedFewViewersOnThinLinksRecoverBesideAnAmpleOrigin(t *testing.T) {
+	stillFails(t, "K15", NoRecovery, 2, 7500003)
+}
+
 func TestSimulatedOpeningRushGetsTheBase(t *testing.T) {
 	stillFails(t, "K19", BaseMissed, 2, 4000728, 16520)
 }

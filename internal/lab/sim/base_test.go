@@ -188,7 +188,7 @@ func TestSimulatedSmallOriginLetsACrowdIn(t *testing.T) {
 }
 
 func TestSimulatedShortOutageAtAShortDelayCostsNoBase(t *testing.T) {
-	stillFails(t, "base-10", someShort, "short-delay-outage", 3, nobodyShort)
+	stillFails(t, "base-10", someShort, "short-delay-outage", 8, nobodyShort)
 }
 
 func TestSimulatedFewWhoOutstayTheRestKeepTheBase(t *testing.T) {
