@@ -80,5 +80,8 @@ The rule now spares the origin's children. What it gained in the explorer's smal
 | Liars who reconnect leave the honest 0.54 of the origin's places, and not 0.55. | 33, of 21 to 60 | the same at 3f2d27f | `TestLiarsWhoReconnectWinNoMorePlacesThanThatWithLuck` |
 | Among phantoms that collude, a stranded viewer meets just under two real ones. | 53 | the same | `TestAStrandedViewerMeetsRealOnesAmongPhantomsWithLuck` |
 | With segments of 250 ms and a jittery path to the tracker, a viewer skips one as it begins. | 47, of 100 | the same | `TestOnAJitteryPathAViewerSkipsNoShortSegmentWithLuck` |
+| A viewer whose way down grows longer by 500 ms skips two segments of 120. | 66 | That seed passes at 3f2d27f. Rates were not compared. | `TestALongerWayDownDoesNotCostTheBaseInAMeshWithLuck` |
+| An uplink's pace is off its mark 15 s after its rate halves. | 77 | not compared | `TestAChangeOfRateIsFollowedBothWaysWithLuck` |
+| A child that says it needs a late base is sent none of it in the test's time. | 77 | the same at 3f2d27f | `TestOneChildIsSentALateBaseButCannotCallForOtherLayersWithLuck` |
 
-Since the two mends, only single tests have been run on other seeds than 0. By those, about one seed in four still fails. The whole core has not been run on seeds 66 to 100.
+Since the two mends, only single tests have been run on other seeds than 0. By those, about one seed in four still fails. Seeds 66 to 77 were also run at b02499e, and five failed, which gave the last three rows. The whole core has not been run on 78 to 100.

@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/pacer"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -119,6 +120,16 @@ func TestRoomIsLeftForWhatLeavesUnpaced(t *testing.T) {
 }
 
 func TestAChangeOfRateIsFollowedBothWays(t *testing.T) {
+	aChangeOfRateIsFollowedBothWays(t)
+}
+
+func TestAChangeOfRateIsFollowedBothWaysWithLuck(t *testing.T) {
+	if script.Pin(t, 77); !known.Bug(t, "test-7", `after a change`) {
+		aChangeOfRateIsFollowedBothWays(t)
+	}
+}
+
+func aChangeOfRateIsFollowedBothWays(t *testing.T) {
 	onEverySeed(t, func(l *link, rate float64) (string, any) {
 		l.run(15 * time.Second)
 		for _, l.rate = range []float64{rate / 2, rate * 2} {

@@ -12,6 +12,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -53,6 +54,16 @@ func TestALongerWayDownWithAmpleRoomDoesNotCostTheBase(t *testing.T) {
 
 // The same in a mesh, where there are other parents to be had.
 func TestALongerWayDownDoesNotCostTheBaseInAMesh(t *testing.T) {
+	aLongerWayDownDoesNotCostTheBaseInAMesh(t)
+}
+
+func TestALongerWayDownDoesNotCostTheBaseInAMeshWithLuck(t *testing.T) {
+	if script.Pin(t, 66); !known.Bug(t, "test-7", `one skipped [1-9] of`) {
+		aLongerWayDownDoesNotCostTheBaseInAMesh(t)
+	}
+}
+
+func aLongerWayDownDoesNotCostTheBaseInAMesh(t *testing.T) {
 	wantTheBaseInAMesh(t, 500*time.Millisecond)
 }
 

@@ -40,6 +40,16 @@ func TestARipeBlockIsSentAgainOnlyIfChildrenNeedIt(t *testing.T) {
 }
 
 func TestOneChildIsSentALateBaseButCannotCallForOtherLayers(t *testing.T) {
+	oneChildIsSentALateBaseButCannotCallForOtherLayers(t)
+}
+
+func TestOneChildIsSentALateBaseButCannotCallForOtherLayersWithLuck(t *testing.T) {
+	if script.Pin(t, 77); !known.Bug(t, "test-7", `it was sent 0,`) {
+		oneChildIsSentALateBaseButCannotCallForOtherLayers(t)
+	}
+}
+
+func oneChildIsSentALateBaseButCannotCallForOtherLayers(t *testing.T) {
 	s := newFixture(t, 2)
 	crowd, seq := s.crowd(12), s.show.First+5
 	s.run(8 * time.Second)
