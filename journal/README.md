@@ -383,8 +383,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-41](base-41.md) | A small origin sent a late block to everyone but the viewer who could spread it. |
 | [base-42](base-42.md) | Two fast viewers among many slow ones were not counted in the supply. |
 | [base-43](base-43.md) | Open: a viewer waits for a block on parents that are too slow to send it. |
-| [base-60](base-60.md) | **Partly open.** On real links, a narrow download got little of the base. One that drops packets is now asked for its blocks one by one. The thinnest can go unnoticed. |
-| [base-61](base-61.md) | **Open.** Since that mend, a wide link that is far away and loses packets is taken for a narrow one. |
+| [base-60](base-60.md) | **Open.** On real links, a narrow download gets little of the base. |
+| [base-61](base-61.md) | A mend to that took wide, far and lossy links for narrow ones, and was taken out. |
 | [base-50](base-50.md) | The origin slowed down too far, and for too long. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |

@@ -2,7 +2,7 @@
 
 **Found by** the independent review of f5c650e.
 
-All that follows is simulated. On real links such a viewer still missed most of the base: [base-60](base-60.md).
+All that follows is simulated. On real links such a viewer still misses most of the base: [base-60](base-60.md).
 
 **Showed.** Of about 30 viewers with a download of 0.55 to 0.7 Mbps, 21 to 23 were under 99%, and 3.9% of all base segments were missed.
 

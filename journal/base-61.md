@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the mend to [base-60](base-60.md), which caused it.
 
-**Open.** Real `watch` processes, with no limit on their downloads, had packets delayed and dropped at random on the way down. The base was 400 kbit/s, and the upload covered it over five times.
+**Showed.** Real `watch` processes, with no limit on their downloads, had packets delayed and dropped at random on the way down. The base was 400 kbit/s, and the upload covered it over five times.
 Each build was run four times for 105 s, side by side on busy cores.
 
 | loss, and round trip | skipped without that mend | with it |
@@ -21,6 +21,6 @@ A narrow link that became wide had all its layers again within 45 s.
 The guard is that the link has lately carried twice the base. But a newcomer takes only the base, and so does a link once it is thought shallow. Each such second sets the estimate back, so it stays so.
 It is then allowed only enough requests for its shortest round trip, and too few for what must be sent again.
 
-**To mend it,** take that mend out, or believe late frames only where the round trip is short, or where asking for less makes fewer late. The last two have not been tried.
+**Mend.** That mend (c946344) was taken out, so base-60 is open again. Another might believe late frames only where the round trip is short, or where asking for less makes fewer late. Neither has been tried.
 
-**Test.** `TestAWideLinkThatLosesPacketsFarAwayIsNotHeldToTheBase` is expected to fail. It shows the mistake, and not the skips.
+**Test.** `TestAWideLinkThatLosesPacketsFarAwayIsNotHeldToTheBase`. It shows the mistake, and not the skips.

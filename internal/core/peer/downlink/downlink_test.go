@@ -8,7 +8,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/downlink"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -211,54 +210,5 @@ func TestALinkIsNotThoughtToHaveGrownWhileTheStreamWasAway(t *testing.T) {
 	}
 	if l.Rate() > 1.5*before {
 		t.Errorf("on adverts alone the estimate grew from %.0f to %.0f", before, l.Rate())
-	}
-}
-
-// A short buffer drops packets and then empties, so there are prompt frames among those that were sent again.
-func TestALinkThatDropsPacketsIsFoundToBeNarrowUnlessItHasCarriedMore(t *testing.T) {
-	for before, want := range map[time.Duration]bool{100 * ms: true, 10 * ms: false} {
-		l := newLink(0, 0, 0)
-		for end := l.now + 2*time.Second; l.now < end; l.now += before {
-			l.Arrived(l.now, piece)
-			l.Delayed(0)
-		}
-		for i := range 30 {
-			l.now += 100 * ms
-			l.Arrived(l.now, piece)
-			l.Delayed(time.Duration(i%3) * 300 * ms)
-		}
-		if l.Narrow() != want {
-			t.Errorf("after a block every %v, it is narrow: %v", before, !want)
-		}
-		if got := l.BaseAllowance(l.now + time.Second); want && got > block {
-			t.Errorf("it may ask for %.0f bytes at once", got)
-		}
-	}
-}
-
-func TestALinkTooSwampedToCarryHalfTheBaseIsFoundToBeShallow(t *testing.T) {
-	if known.Bug(t, "base-60", `went unnoticed`) {
-		return
-	}
-	l := newLink(0, 0, 0)
-	for i := range 100 {
-		l.now += 100 * ms
-		l.Arrived(l.now, mesh.Frame{Body: make([]byte, block/2)})
-		l.AdvertDelayed(time.Duration(i%3) * 300 * ms)
-	}
-	if !l.Shallow() {
-		t.Error("for 10 s two adverts in three were late, and it went unnoticed")
-	}
-}
-
-func TestAJamInWhichLittleCameIsNoReasonToAskForLess(t *testing.T) {
-	l := newLink(0, 0, 0)
-	for range 30 { // a slow parent's
-		l.now += 100 * ms
-		l.Arrived(l.now, mesh.Frame{Body: make([]byte, block/4)})
-		l.Delayed(300 * ms)
-	}
-	if l.Shallow() {
-		t.Error("it was")
 	}
 }

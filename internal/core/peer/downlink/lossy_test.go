@@ -3,15 +3,10 @@ package downlink_test
 import (
 	"testing"
 	"time"
-
-	"layermesh/internal/lab/known"
 )
 
 // What a far link loses is late by a round trip, however wide it is. And a newcomer takes only the base, so it has never carried more.
 func TestAWideLinkThatLosesPacketsFarAwayIsNotHeldToTheBase(t *testing.T) {
-	if known.Bug(t, "base-61", `held to the base`) {
-		return
-	}
 	l := newLink(0, 0, 0)
 	for i := range 1500 {
 		l.now += 80 * ms
