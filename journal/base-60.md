@@ -26,4 +26,7 @@ The simulator's download drops nothing: a message keeps its place in the queue, 
 The last is the mend to build on. It comes too late for the narrowest, whose jam shows as loss and may go unnoticed for 10 s. It was not kept: it left a viewer under 99% in `TestSimulatedNarrowDownloadsGetTheBase`,
 what it costs in a tight or distant mesh is not known, and the simulator must drop packets on the way down before it can judge the gain.
 
-**Test.** `TestANarrowDownloadIsAskedForNoMoreWhileNothingComes` is expected to fail. It passes with that mend.
+**Tried, and taken out.** c946344 asked a link that seemed to drop packets for its blocks one by one, at 1.2 times the base's rate, with 0.4 s of it on the way. Skips fell to 1 of 77 at 560 kbit/s, and to 69 of 304 at 217; at 300 it
+still failed. But its sign of loss, that two frames in five are late, is also given by a wide link that is far away: [base-61](base-61.md). The pace works, and wants a better sign. That commit's version of this entry has the variants that lost.
+
+**Test.** `TestANarrowDownloadIsAskedForNoMoreWhileNothingComes` is expected to fail.
