@@ -352,6 +352,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-44](sec-44.md) | ffmpeg's rarer options showed in `ps`. |
 | [sec-60](sec-60.md) | A burst of idle connections had the page refused. |
 | [sec-61](sec-61.md) | Liars could keep an outage's whole backlog from the audience. |
+| [sec-62](sec-62.md) | Open: liars who sit out a freeze of the origin take the picture. |
 | [K19](K19.md) | An opening rush went back for more than the mesh could carry. |
 
 ### The base

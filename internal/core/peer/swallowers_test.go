@@ -100,6 +100,21 @@ func TestLiarsCannotKeepAnOutagesBacklogFromTheAudience(t *testing.T) {
 	}
 }
 
+// Honest children hang up on a silent origin, and liars do not.
+func TestLiarsWhoSitOutAFreezeOfTheOriginCannotTakeThePicture(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "sec-62", `after the freeze the audience had`) {
+		return
+	}
+	w := newTown(t, []int{400, 500, 700}, 12*mesh.Mbps)
+	w.settle(12, 3.2)
+	(&gang{town: w}).swallowers(100)
+	w.run(10 * time.Second)
+	w.nodes[mesh.Origin].thaws = w.now + 1500*time.Millisecond
+	if got := w.watch(30 * time.Second); got < 0.99 {
+		t.Errorf("after the freeze the audience had %.1f%% of its pictures", 100*got)
+	}
+}
+
 func TestLiarsWhoComeFirstCannotTakeTheOriginsPlaces(t *testing.T) {
 	t.Parallel()
 	liarsComeFirst(t)
