@@ -217,6 +217,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-16](time-16.md) | Viewers reported missed deadlines while they said `off_air`. |
 | [time-17](time-17.md) | Behind a proxy, a tracker still took a reset for the origin's end. |
 | [time-30](time-30.md) | A viewer that had waited for the processor held its reports back further. **Open:** it can report nothing while it waits. |
+| [time-70](time-70.md) | **Open.** After a cut that hid a pause, a skip was reported late. |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |
@@ -387,6 +388,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-60](base-60.md) | **Open.** On real links, a narrow download gets little of the base. |
 | [base-61](base-61.md) | A mend to that took wide, far and lossy links for narrow ones, and was taken out. |
 | [base-50](base-50.md) | The origin slowed down too far, and for too long. |
+| [base-70](base-70.md) | **Open.** After an outage, a full mesh costs those who were there first their picture. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
 | [test-7](test-7.md) | **Open.** Tests of the core fail on other seeds. Four faults are mended; with luck, liars and jitter still pass some tests' limits, and one fault is left to sec-34. |
