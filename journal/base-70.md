@@ -9,4 +9,4 @@ From 5 s after its return, each of the twelve skips 2 to 10 more segments, the l
 
 **Cause.** Not traced, nor narrowed to a commit. The mends to [base-10](base-10.md), [base-40](base-40.md) and [sec-61](sec-61.md) all changed what follows an outage. It was not run again once [base-60](base-60.md)'s had been taken out.
 
-**Test.** None yet.
+**Test.** `TestSimulatedOutageInAFullMeshPutsNoWatcherOut`. The simulator shows it more mildly, on one seed in eight, and did so on one at 3f2d27f too, by a single segment.

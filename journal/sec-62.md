@@ -16,6 +16,9 @@ and the honest must win places back as in [sec-34](sec-34.md). sec-61's test hol
 
 So 014afc3 made a shorter freeze enough, and the fault is older.
 
+**Tried.** With 014afc3's quicker hang-up taken out, a freeze of 1.5 s costs nothing again. But with no liars at all, two of three seeds of `short-delay-outage` then lose the base, and so does a run in which the origin's line falls.
+That takes only an ordinary fault, where this takes a hundred networks too, so the hang-up stays.
+
 **Not tried.** The origin could keep a child's standing for a few seconds, for when it comes back. A cut of the origin's line probably does the same as a freeze.
 
 **Test.** `TestLiarsWhoSitOutAFreezeOfTheOriginCannotTakeThePicture`, which still fails.

@@ -85,7 +85,18 @@ func TestSimulatedCrowdThatOverfillsTheMeshCostsWatchersNoBase(t *testing.T) {
 // The score excuses whoever is queued in a full mesh, so this counts the skips itself.
 func TestSimulatedPoorCrowdPutsNoWatcherOut(t *testing.T) {
 	t.Parallel()
-	onSeeds(t, "poor-crowd", 24, func(t *testing.T, r *record.Record) {
+	onSeeds(t, "poor-crowd", 24, watchersSkipAtMost(2))
+}
+
+// An outage of 20 s at a delay of 8 s costs twelve segments. Five more may go while the mesh forms again, and two to newcomers.
+func TestSimulatedOutageInAFullMeshPutsNoWatcherOut(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "base-70", `was there first`) {
+		onSeeds(t, "queue-outage", 8, watchersSkipAtMost(12+5+2))
+	}
+}
+
+func watchersSkipAtMost(most int) func(*testing.T, *record.Record) {
+	return func(t *testing.T, r *record.Record) {
 		for _, v := range r.Viewers {
 			skips := 0
 			for p := range v.Plays.All() {
@@ -93,11 +104,11 @@ func TestSimulatedPoorCrowdPutsNoWatcherOut(t *testing.T) {
 					skips++
 				}
 			}
-			if v.Class == "watching" && skips > 2 {
+			if v.Class == "watching" && skips > most {
 				t.Errorf("viewer %d was there first, and skipped %d segments", v.ID, skips)
 			}
 		}
-	})
+	}
 }
 
 func TestSimulatedNarrowDownloadsGetTheBase(t *testing.T) {
@@ -189,6 +200,12 @@ func TestSimulatedSmallOriginLetsACrowdIn(t *testing.T) {
 
 func TestSimulatedShortOutageAtAShortDelayCostsNoBase(t *testing.T) {
 	stillFails(t, "base-10", someShort, "short-delay-outage", 8, nobodyShort)
+}
+
+// The seeds of that on which it holds.
+func TestSimulatedShortOutageAtAShortDelayOftenCostsNoBase(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "short-delay-outage", 3, nobodyShort)
 }
 
 func TestSimulatedFewWhoOutstayTheRestKeepTheBase(t *testing.T) {
