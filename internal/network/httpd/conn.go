@@ -39,6 +39,7 @@ const (
 type usage struct {
 	sent    int           // in all its packets, with their headers
 	headers int           // of one packet
+	acked   int           // of what was written
 	unsent  int           // written, and yet to leave
 	pending bool          // some of what was written has not been acknowledged
 	ended   bool          // the far end has closed it
@@ -61,6 +62,7 @@ type conn struct {
 	paid            int // taken from the upload's bucket
 	credit          int // the part of that which may be written without a turn
 	sent            int // as last reported
+	acked           int // as last told to the trial
 	moved, reviewed mesh.Time
 	reserve         reserve
 }
@@ -187,6 +189,7 @@ func (c *conn) review(now mesh.Time) {
 		return
 	}
 	u := c.usage()
+	c.noteDelivered(u)
 	if c.reviewed = now; u.sent-c.sent > usualPayload { // more than probes of a closed window
 		c.moved = now
 	}
@@ -210,6 +213,7 @@ func (c *conn) abort() {
 
 func (c *conn) release() {
 	g, u := c.gate, c.usage()
+	c.noteDelivered(u)
 	c.settle(max(u.sent, c.sent)+u.headers, 0) // and a last packet
 	if c.state != draining {
 		close(c.done)

@@ -239,3 +239,31 @@ func TestWhatAClientHasNotTakenIsUndeliveredAndIsLostByAnAbort(t *testing.T) {
 		t.Error("it ended with", err)
 	}
 }
+
+// At the least upload this would take 100 s.
+func TestWhatIsDeliveredRaisesADoubtedUpload(t *testing.T) {
+	p := newPort(t, Limits{Upload: 2e4})
+	p.TryUpTo(1e8)
+	if p.dial(1, "").get(2e6) == nil {
+		t.Error("the reply did not come within a minute")
+	}
+}
+
+func TestAStalledVisitorEndsTheBenefitOfTheDoubt(t *testing.T) {
+	p := newPort(t, Limits{Upload: 1e8})
+	p.TryUpTo(1e8)
+	p.SetUpload(1e5)
+	p.dial(1, "").ask(1e8)
+	p.await("the rate to fall", func() bool { return p.rate() < 5e7 })
+}
+
+func TestWhatAProxyTakesSaysNothingOfTheLine(t *testing.T) {
+	p := newPort(t, Limits{Upload: 1e6})
+	p.TryUpTo(1e8)
+	p.dial(proxy, "203.0.113.1").get(2e6)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.rate() != 1e6 {
+		t.Errorf("it sends %.0f bytes a second", p.rate())
+	}
+}

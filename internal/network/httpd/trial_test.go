@@ -1,0 +1,67 @@
+package httpd
+
+import (
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+// tried is a trial from 0.8 to 48 Mbps, whose owner has just come to doubt the line.
+type tried struct {
+	trial
+	now mesh.Time
+}
+
+const leastTried, mostTried = 0.8 * mesh.Mbps, 48 * mesh.Mbps
+
+func newTried() *tried {
+	g := &tried{trial: trial{most: mostTried}, now: trialStep}
+	g.step(g.now, mostTried, false)
+	return g
+}
+
+// crowd has visitors take all that a line carries. It returns the Mbps that they got,
+// the longest that the line was overfull, and the most Mbps by which any were let in.
+func (g *tried) crowd(d time.Duration, lineMbps float64) (got float64, overfull time.Duration, sure float64) {
+	var run time.Duration
+	for end := g.now + d; g.now < end; {
+		rate, line := g.bound(g.rate, leastTried), lineMbps*mesh.Mbps
+		if run += trialStep; rate <= line {
+			run = 0
+		}
+		g.now, g.delivered = g.now+trialStep, int(min(rate, line)*trialStep.Seconds())
+		got, overfull = got+float64(g.delivered)/d.Seconds()/mesh.Mbps, max(overfull, run)
+		g.step(g.now, leastTried, false)
+		sure = max(sure, g.bound(g.sure, leastTried)/mesh.Mbps)
+	}
+	return got, overfull, sure
+}
+
+func TestACrowdShowsThatADoubtedLineIsWide(t *testing.T) {
+	g := newTried()
+	g.crowd(10*time.Second, 0.3) // one slow visitor
+	if got, _, _ := g.crowd(time.Minute, 60); got < 20 || got > 48 {
+		t.Errorf("a line of 60 Mbps carried %.1f of the page", got)
+	}
+}
+
+func TestATrialLeavesANarrowLineRoomForTheVideo(t *testing.T) {
+	for _, line := range []float64{2, 3, 5, 10, 20, 40} {
+		g := newTried()
+		if got, overfull, sure := g.crowd(time.Minute, line); got > 0.6*line || overfull > time.Second || sure > 1.5*line {
+			t.Errorf("of %v Mbps the page took %.1f, overfilled it for %v, and let visitors in by %.1f", line, got, overfull, sure)
+		}
+	}
+}
+
+func TestAGateThatFillsNoLineKeepsItsRate(t *testing.T) {
+	g := newTried()
+	for i := range 100 {
+		g.now += trialStep
+		g.step(g.now, leastTried, i%2 == 0)
+	}
+	if g.sure != mostTried {
+		t.Errorf("it lets visitors in by %.1f Mbps", g.sure/mesh.Mbps)
+	}
+}
