@@ -388,6 +388,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-60](base-60.md) | **Open.** On real links, a narrow download gets little of the base. |
 | [base-61](base-61.md) | A mend to that took wide, far and lossy links for narrow ones, and was taken out. |
 | [base-50](base-50.md) | The origin slowed down too far, and for too long. |
+| [base-90](base-90.md) | A visitor who was asked to wait for the page was never let in. |
 | [base-70](base-70.md) | **Open.** After an outage, a full mesh costs those who were there first their picture. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |

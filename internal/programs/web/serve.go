@@ -15,9 +15,12 @@ import (
 // new visitors are asked to wait, so that those who have begun can finish.
 const longestLoad = 15 * time.Second
 
+// busyPage reloads itself, since a browser fetches nothing for a Refresh of an address with a fragment, as every link has.
+// It waits a second longer than the header, which could otherwise cancel the reload.
 const busyPage = `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width"><title>Live</title>
 <body style="background:#0b0f17;color:#e9eef7;font:18px system-ui;text-align:center;padding:30vh 1em">
-Many people are arriving at once. This page will try again by itself.`
+Many people are arriving at once. This page will try again by itself.
+<script>setTimeout(() => location.reload(), (%d + 1) * 1000)</script>`
 
 type server struct {
 	files    map[string]file
@@ -50,10 +53,11 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "use GET", http.StatusMethodNotAllowed)
 		return
 	case name == index && load > longestLoad, name == peer && load > 2*longestLoad: // the second, for those who skip the page
-		header.Set("Refresh", fmt.Sprint(int((longestLoad/3 + rand.N(longestLoad)).Seconds())))
+		wait := int((longestLoad/3 + rand.N(longestLoad)).Seconds())
+		header.Set("Refresh", fmt.Sprint(wait))
 		header.Set("Content-Type", kinds[".html"])
 		w.WriteHeader(http.StatusServiceUnavailable)
-		fmt.Fprint(w, busyPage)
+		fmt.Fprintf(w, busyPage, wait)
 		return
 	}
 
