@@ -181,7 +181,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-29](feed-29.md) | A hiccup took a live feed on the web off air. |
 | [feed-30](feed-30.md) | A test of late sound measured the machine. |
 | [feed-31](feed-31.md) | Coded pictures were played as sound. |
-| [feed-32](feed-32.md) | A file's last sound before a gap may be lost (open). |
+| [feed-32](feed-32.md) | A file's last sound before a gap could be lost. |
+| [feed-80](feed-80.md) | Tests of playlists ran out of time on starved cores. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [watch-3](watch-3.md) | A paused player was given a large segment late, and held up every report (partly open). |

@@ -16,5 +16,9 @@
 at its first picture. If the segments are of MP4, with no others for the sound, pictures wait for as long as it says that one may be: `TestAPlaylistOfMP4FragmentsHasSoundFromItsStart`.
 That costs a round trip or two at each opening, and such a playlist with an empty sound track holds a segment of pictures too. The lag is still learnt if the playlist cannot be read, or does not explain it.
 
-**Open.** A film does not say how long its fragments are, and ffmpeg puts them in order only if it can seek: `TestAFilmOfMP4FragmentsHasSoundThoughItsServerCannotSeek` is expected to fail.
-Nor do pictures wait for a segment of over 12 s that would take over 2 GB. An ffmpeg in front that only puts packets in order would hold little, but it would judge their times, as in [feed-10](feed-10.md).
+A film on the web now has its lag learnt too, since ffmpeg puts its fragments in order only if it can seek. With fragments of 4 s, 2 s of each was silent, and now only of the first:
+`TestAFilmOfMP4FragmentsHasSoundAfterItsFirst`. The cost in memory is as for a playlist.
+
+**Open.** A film does not say how long its fragments are, so the first still begins in silence: `TestAFilmOfMP4FragmentsHasSoundThoughItsServerCannotSeek` is expected to fail. So does any that is much longer than those before,
+and each if the address has no film's ending. Until the first sound comes, a long fragment looks just like a live feed with an empty track, and to wait for the one would put the other that far behind.
+Nor do pictures wait for a film's fragment of over 12 s, or a playlist's that would also take over 2 GB. An ffmpeg in front that only puts packets in order would hold little, but it would judge their times, as in [feed-10](feed-10.md).

@@ -32,7 +32,7 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 	if err != nil {
 		return err
 	}
-	p.playlist, p.stored = c.playlist, isFile(c.Input)
+	p.playlist, p.stored, p.film = c.playlist, isFile(c.Input), c.paced && !c.playlist && c.past != nil
 	if p.playlist || p.stored && slices.Contains(playlists, strings.ToLower(filepath.Ext(c.Input))) {
 		p.fragment = sync.OnceValue(func() int64 {
 			l, err := c.readList(ctx)
@@ -41,6 +41,8 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 			}
 			return l.fragment
 		})
+	}
+	if p.fragment != nil || p.film {
 		defer readAhead(p)()
 	}
 	if c.Loop && p.stored {
@@ -170,7 +172,7 @@ func (c Config) drain(decoder *ffmpeg.Process, out io.Reader, p *pacer, kill fun
 		err = readMatroska(bufio.NewReader(out), c.Size.PictureLen(), p)
 	} else {
 		defer decoder.Aside.Close()
-		err = readApart(bufio.NewReader(out), bufio.NewReader(decoder.Aside), c.Size.PictureLen(), p, kill)
+		err = readApart(bufio.NewReader(out), decoder.Aside, c.Size.PictureLen(), p, kill)
 	}
 	if isEnd(err) {
 		err = decoder.Wait()

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -18,6 +19,9 @@ const maxSoundLen = 256 << 20
 
 // maxElementLen bounds any that is not a picture.
 const maxElementLen = 16 << 20
+
+// mostInPipe is no less than a pipe holds, so one read empties it.
+const mostInPipe = 1 << 20
 
 // The numbers of ffmpeg's three tracks.
 const (
@@ -62,29 +66,57 @@ func readMatroska(r io.Reader, pictureLen int, p *pacer) error {
 	return readTracks(r, pictureLen, q, func(track byte, ms int64, data []byte) error { return addBlock(q, track, ms, data, pictureLen) })
 }
 
+// pipe is an [ffmpeg.Aside].
+type pipe interface {
+	io.Reader
+	Ready() bool
+	Await()
+}
+
+// readerFunc is an [io.Reader].
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
 // readApart is the same for sound that has a pipe of its own. Neither can run far ahead, since ffmpeg waits for whichever is full.
-func readApart(pictures, sound io.Reader, pictureLen int, p *pacer, kill func()) error {
+// A picture is added only after all the sound that was written before it, however the two readers are held up.
+func readApart(pictures io.Reader, sound pipe, pictureLen int, p *pacer, kill func()) error {
 	// A live feed's pictures do not wait for sound that may never come.
 	q := &queue{pacer: p, hasSound: p.stored, apart: true}
 	defer q.finish()
 	var mu sync.Mutex
-	add := func(track byte, ms int64, data []byte) error {
-		mu.Lock()
-		defer mu.Unlock()
-		q.hasSound = q.hasSound || track == soundTrack
-		return addBlock(q, track, ms, data, pictureLen)
-	}
-	// The pictures' header may come after the first sound.
-	var header pacer
+	turn, reads, over := sync.NewCond(&mu), 0, false
 	ends := make(chan error, 2)
 	go func() {
-		ends <- readTracks(sound, 0, &queue{pacer: new(pacer)}, func(_ byte, ms int64, data []byte) error { return add(soundTrack, ms, data) })
+		// It lets go of the lock only once it has added all that it has read.
+		mu.Lock()
+		defer mu.Unlock()
+		r := bufio.NewReaderSize(readerFunc(func(b []byte) (int, error) {
+			reads++
+			turn.Signal()
+			mu.Unlock()
+			sound.Await()
+			mu.Lock()
+			return sound.Read(b)
+		}), mostInPipe)
+		ends <- readTracks(r, 0, &queue{pacer: new(pacer)}, func(_ byte, ms int64, data []byte) error {
+			q.hasSound = true
+			return addBlock(q, soundTrack, ms, data, pictureLen)
+		})
+		over = true
+		turn.Signal()
 	}()
 	go func() {
-		learn := sync.OnceFunc(func() { mu.Lock(); p.slotRate = cmp.Or(p.slotRate, header.slotRate); mu.Unlock() })
+		// The pictures' header may come after the first sound.
+		var header pacer
 		ends <- readTracks(pictures, pictureLen, &queue{pacer: &header}, func(track byte, ms int64, data []byte) error {
-			learn()
-			return add(track, ms, data)
+			mu.Lock()
+			defer mu.Unlock()
+			for before := max(reads, 1); reads <= before && !over && sound.Ready(); {
+				turn.Wait()
+			}
+			p.slotRate = cmp.Or(p.slotRate, header.slotRate)
+			return addBlock(q, track, ms, data, pictureLen)
 		})
 	}()
 	err := <-ends

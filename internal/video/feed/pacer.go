@@ -36,6 +36,7 @@ type pacer struct {
 	slotRate     float64      // slots in a second; set before the first picture
 	stored       bool         // it is a file, in which no picture was lost or came late
 	playlist     bool         // its segments expire, and each may have all its sound after its pictures
+	film         bool         // on the web, whose fragments may be like that too
 	soundLag     int64        // by how much that has been found to be so
 	fragment     func() int64 // if set, says how many seconds of pictures may come before their sound
 	mostSound    int          // if set, in place of maxSoundLen

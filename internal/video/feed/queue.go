@@ -84,10 +84,10 @@ func (q *queue) expectLag(seconds int64, pictureLen int) {
 	}
 }
 
-// noteSound has a playlist's pictures wait longer from now on, if sound has come too late for its own, and has gone on from there.
+// noteSound has a playlist's or film's pictures wait longer from now on, if sound has come too late for its own, and has gone on from there.
 func (q *queue) noteSound(at int64) {
 	p := q.pacer
-	if !p.playlist || p.sound.begun && at < p.sound.end-mostGap { // the feed's clock may have gone back
+	if !p.playlist && !p.film || p.sound.begun && at < p.sound.end-mostGap { // the feed's clock may have gone back
 		return
 	}
 	latest := q.last

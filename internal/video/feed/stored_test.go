@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -216,6 +217,23 @@ func TestAFilmOfMP4FragmentsHasSoundThoughItsServerCannotSeek(t *testing.T) {
 	if known.Bug(t, "feed-23", `had sound thus`) {
 		return
 	}
+	hearBetween(t, unseekable(t), 5, 150)
+}
+
+func TestAFilmOfMP4FragmentsHasSoundAfterItsFirst(t *testing.T) {
+	t.Parallel()
+	for _, size := range []media.Size{{Width: 128, Height: 72}, {Width: 1280, Height: 720}} {
+		t.Run(fmt.Sprint(size.Height), func(t *testing.T) {
+			t.Parallel()
+			c := unseekable(t)
+			c.Size = size
+			hearBetween(t, c, 100, 290)
+		})
+	}
+}
+
+// unseekable is a film of three fragments of 4 s, whose server sends it only whole.
+func unseekable(t *testing.T) Config {
 	dir := fragments(t, "4")
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		for _, name := range []string{"init.mp4", "a0.m4s", "a1.m4s", "a2.m4s"} {
@@ -223,8 +241,8 @@ func TestAFilmOfMP4FragmentsHasSoundThoughItsServerCannotSeek(t *testing.T) {
 			w.Write(part)
 		}
 	}))
-	defer site.Close()
-	hearBetween(t, config(site.URL+"/a.mp4"), 5, 150)
+	t.Cleanup(site.Close)
+	return config(site.URL + "/a.mp4")
 }
 
 // fragments returns the folder of a playlist. ffmpeg reads all the pictures of each segment before any of its sound.
@@ -312,17 +330,18 @@ func TestPicturesAreNotPlayedAsSound(t *testing.T) {
 	}
 }
 
-// readerFunc is an [io.Reader].
-type readerFunc func([]byte) (int, error)
+// heldPipe holds up its reader.
+type heldPipe struct {
+	*ffmpeg.Aside
+	until <-chan struct{}
+}
 
-func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+func (p heldPipe) Await()                     { <-p.until; p.Aside.Await() }
+func (p heldPipe) Read(b []byte) (int, error) { <-p.until; return p.Aside.Read(b) }
 
 // All of the sound fits in its pipe, whose reader is held up, as on a busy machine.
 func TestAFilesSoundIsNotLostInItsOwnPipe(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "feed-32", `its sound was lost`) {
-		return
-	}
 	c := config(filepath.Join(t.TempDir(), "film.mkv"))
 	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=4", "-f", "lavfi", "-i", "sine=d=0.12", "-c:a", "pcm_s16le", c.Input)
 	c.apart = true
@@ -334,8 +353,7 @@ func TestAFilesSoundIsNotLostInItsOwnPipe(t *testing.T) {
 	begun, heard := make(chan struct{}), []bool{}
 	begin := sync.OnceFunc(func() { close(begun) })
 	defer time.AfterFunc(30*time.Second, begin).Stop()
-	sound := readerFunc(func(p []byte) (int, error) { <-begun; return decoder.Aside.Read(p) })
-	readApart(decoder.Out, sound, c.Size.PictureLen(), &pacer{segment: time.Second, mostFPS: MostFPS, stored: true, emit: func(_ media.Cadence, f media.Frame) {
+	readApart(decoder.Out, heldPipe{decoder.Aside, begun}, c.Size.PictureLen(), &pacer{segment: time.Second, mostFPS: MostFPS, stored: true, emit: func(_ media.Cadence, f media.Frame) {
 		if heard = append(heard, loud(f)); len(heard) == 2 {
 			begin()
 		}

@@ -27,7 +27,7 @@ var Warning = []string{"-v", "level+warning"}
 
 var (
 	// An option for input that is not a decoder's or a filter's.
-	openingOption = regexp.MustCompile(`(?m)^  (-\w+) +<(\w+)> +[E.]D\.\.\.`)
+	openingOption = regexp.MustCompile(`^  (-\w+) +<(\w+)> +[E.]D\.\.\.`)
 	// A line from the decoder of a kind of sound that transport streams carry.
 	soundDecoder = regexp.MustCompile(`^\[(aac|mp[123]|e?ac3|opus|dca|s302m)\w* @`)
 	// level is how a verbose ffmpeg marks a complaint.
@@ -66,10 +66,17 @@ func (p Program) OpeningOptions(ctx context.Context) (names, texts []string) {
 	}
 	defer run.Wait()
 	help, _ := io.ReadAll(run.Out)
-	for _, match := range openingOption.FindAllSubmatch(help, -1) {
-		names = append(names, string(match[1]))
-		if kind := string(match[2]); kind == "string" || kind == "binary" || kind == "dictionary" {
-			texts = append(texts, string(match[1]))
+	for line := range strings.Lines(string(help)) {
+		if !strings.Contains(line, "D...") { // there is a megabyte of them, which is slow to match
+			continue
+		}
+		match := openingOption.FindStringSubmatch(line)
+		if match == nil {
+			continue
+		}
+		names = append(names, match[1])
+		if kind := match[2]; kind == "string" || kind == "binary" || kind == "dictionary" {
+			texts = append(texts, match[1])
 		}
 	}
 	return names, texts
@@ -93,7 +100,7 @@ type Process struct {
 	In  io.WriteCloser
 	Out io.ReadCloser
 	// Aside is nil unless [SecondPipe] is an output. Its reader closes it.
-	Aside io.ReadCloser
+	Aside *Aside
 
 	killed <-chan struct{}
 	cmd    *exec.Cmd
@@ -136,7 +143,7 @@ func (p Program) Start(ctx context.Context, args ...string) (*Process, error) {
 		return nil, err
 	}
 	defer its.Close()
-	run.Aside, run.cmd.ExtraFiles = ours, []*os.File{its}
+	run.Aside, run.cmd.ExtraFiles = &Aside{ours}, []*os.File{its}
 	context.AfterFunc(ctx, func() { ours.Close() })
 	return run, run.cmd.Start()
 }
