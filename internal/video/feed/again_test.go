@@ -159,6 +159,137 @@ func TestAFilmOnTheWebIsPlayedOnce(t *testing.T) {
 	}
 }
 
+// playOnce returns a source's pictures, up to when the encoder has been waiting a while for it to change.
+func playOnce(t *testing.T, name string, options []string, serve http.HandlerFunc) []byte {
+	var asked atomic.Int32
+	done := make(chan struct{})
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.UserAgent(), "Lavf") {
+			asked.Store(0)
+		} else if asked.Add(1) == 4 {
+			close(done)
+		}
+		serve(w, r)
+	}))
+	defer site.Close()
+	c := config(site.URL + name)
+	c.Options = options
+	seen := watchUntil(t, c, done, 0)
+	if asked.Load() < 4 {
+		t.Error("it was never taken to be over")
+	}
+	return seen
+}
+
+func TestAFilmWithNoEndingIsPlayedOnceIfItIsSaidToBeOne(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "a.mkv")
+	brightening(t, path)
+	film, _ := os.ReadFile(path)
+	var calls atomic.Int32
+	seen := playOnce(t, "/download?id=1", []string{"-re"}, func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Content-Length", fmt.Sprint(len(film))); calls.Add(1) == 1 {
+			w.Write(film[:len(film)*7/8]) // more than is passed over before it would be taken for live
+		} else {
+			w.Write(film)
+		}
+	})
+	onceEach(t, seen, 30, 229)
+}
+
+// ffmpeg passes over a segment that it cannot fetch, and so comes to the list's end in a moment.
+func TestAFinishedPlaylistOutlivesAFaultOfItsServer(t *testing.T) {
+	t.Parallel()
+	const always, hangUp = 1000, 0
+	for name, c := range map[string]struct{ from, to, openings, status, whole, last int }{
+		"the rest is unavailable":   {3, 7, 3, http.StatusServiceUnavailable, 229, 229},
+		"the rest is refused, once": {3, 7, 1, http.StatusForbidden, 229, 229},
+		"its last has gone":         {7, 7, always, http.StatusNotFound, 204, 204},
+		"one is unavailable, once":  {3, 3, 1, http.StatusServiceUnavailable, 104, 229},
+		"one is hung up on, once":   {3, 3, 1, hangUp, 104, 229},
+		"the rest is hung up on":    {3, 7, 3, hangUp, 229, 229},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			brightening(t, filepath.Join(dir, "a.m3u8"), "-hls_time", "1", "-hls_list_size", "0", "-start_number", "10")
+			var openings atomic.Int32
+			seen := playOnce(t, "/a.m3u8", nil, func(w http.ResponseWriter, r *http.Request) {
+				n := -1
+				if fmt.Sscanf(r.URL.Path, "/a1%d.ts", &n); n < 0 && strings.HasPrefix(r.UserAgent(), "Lavf") {
+					openings.Add(1)
+				}
+				if n < c.from || n > c.to || int(openings.Load()) > c.openings {
+					http.ServeFile(w, r, filepath.Join(dir, r.URL.Path))
+				} else if c.status == hangUp {
+					panic(http.ErrAbortHandler)
+				} else {
+					w.WriteHeader(c.status)
+				}
+			})
+			if onceEach(t, seen, 30, c.whole); !slices.Contains(seen, byte(c.last)) {
+				t.Errorf("it never came to picture %d", c.last)
+			}
+		})
+	}
+}
+
+// The second opening has the pictures that the first missed.
+func TestAFinishedPlaylistIsNotRepeatedFromASegmentThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	for name, missed := range map[string]string{"and no more": "", "and its last was missed": "/a7.ts"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			brightening(t, filepath.Join(dir, "a.m3u8"), "-hls_time", "1", "-hls_list_size", "0")
+			var openings atomic.Int32
+			seen := playOnce(t, "/a.m3u8", nil, func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/a0.ts" {
+					openings.Add(1)
+				}
+				switch data, _ := os.ReadFile(filepath.Join(dir, r.URL.Path)); {
+				case openings.Load() == 1 && r.URL.Path == missed:
+					w.WriteHeader(http.StatusServiceUnavailable)
+				case openings.Load() == 1 && r.URL.Path == "/a3.ts":
+					w.Header().Set("Content-Length", fmt.Sprint(len(data)))
+					w.Write(data[:len(data)/8])
+				default:
+					w.Write(data)
+				}
+			})
+			if from := slices.Index(seen, 131); from < 0 || !slices.IsSorted(seen) {
+				t.Errorf("its pictures were %v", seen)
+			} else {
+				onceEach(t, seen[from:], 131, 229)
+			}
+		})
+	}
+}
+
+// It has the same times as the one that broke off.
+func TestAFinishedPlaylistThatIsReplacedIsPlayedFromItsStart(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	brightening(t, filepath.Join(dir, "a.m3u8"), "-hls_time", "1")
+	var openings atomic.Int32
+	seen := playOnce(t, "/a.m3u8", nil, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/a.m3u8" && strings.HasPrefix(r.UserAgent(), "Lavf") {
+			openings.Add(1)
+		}
+		switch first := openings.Load() == 1; {
+		case r.URL.Path == "/a.m3u8" && first:
+			fmt.Fprint(w, listOf(0, 4, "#EXT-X-ENDLIST\n"))
+		case r.URL.Path == "/a.m3u8":
+			fmt.Fprint(w, listOf(3, 8, "#EXT-X-ENDLIST\n"))
+		case r.URL.Path == "/a3.ts" && first:
+			w.WriteHeader(http.StatusServiceUnavailable)
+		default:
+			http.ServeFile(w, r, filepath.Join(dir, r.URL.Path))
+		}
+	})
+	onceEach(t, seen, 30, 229)
+}
+
 func TestAFilmOnTheWebMayBeLooped(t *testing.T) {
 	t.Parallel()
 	_, site := shelf(t)

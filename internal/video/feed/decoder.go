@@ -33,9 +33,13 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 		return err
 	}
 	p.playlist, p.stored, p.film = c.playlist, isFile(c.Input), c.paced && !c.playlist && c.past != nil
+	var segments int64
 	if p.playlist || p.stored && slices.Contains(playlists, strings.ToLower(filepath.Ext(c.Input))) {
 		p.fragment = sync.OnceValue(func() int64 {
 			l, err := c.readList(ctx)
+			if c.past != nil {
+				c.past.edition, segments = l.edition, l.segments
+			}
 			if err == nil && c.past != nil {
 				c.past.live = l.edition == ""
 			}
@@ -69,6 +73,12 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 		return errLateSound
 	} else if lost {
 		return errors.New("its sound can no longer be decoded, and may have changed codec or track")
+	}
+	// What is refused has one more try. A server that is failing has as many as it needs.
+	if missed := segments > 0 && decoder.Missed() >= segments; missed && decoder.Refused() {
+		p.flawed = true
+	} else if missed && err == nil {
+		return errors.New("its last segments could not be fetched")
 	}
 	return err
 }

@@ -28,6 +28,7 @@ var (
 	firstVariant   = regexp.MustCompile(`(?m)^#EXT-X-STREAM-INF.*\n(?:\s*#.*\n)*\s*(\S+)`)
 	soundList      = regexp.MustCompile(`#EXT-X-MEDIA:.*(TYPE=AUDIO.*URI=|URI=.*TYPE=AUDIO)`)
 	targetDuration = regexp.MustCompile(`#EXT-X-TARGETDURATION:(\d+)`)
+	firstNumber    = regexp.MustCompile(`#EXT-X-MEDIA-SEQUENCE:(\d+)`)
 	// A playlist of HLS or DASH that may grow.
 	mayGrow = regexp.MustCompile(`#EXT-X-TARGETDURATION|\stype=["']dynamic`)
 	// A query may have a token that is new each time.
@@ -98,6 +99,7 @@ func (c Config) edition(ctx context.Context) (string, error) {
 // list is what a playlist says of itself.
 type list struct {
 	edition  string
+	segments int64 // one more than the number of its last, if it is a finished one of HLS
 	fragment int64 // the most seconds in a segment, if those are of MP4 and there are no others for the sound
 }
 
@@ -118,6 +120,12 @@ func (c Config) readList(ctx context.Context) (l list, err error) {
 		l.edition = fmt.Sprint(sha256.Sum256([]byte(anyQuery.ReplaceAllString(text, ""))))
 	default:
 		return l, errors.New("not a playlist")
+	}
+	if n := int64(strings.Count(text, "#EXTINF:")); n > 0 && l.edition != "" {
+		if first := firstNumber.FindStringSubmatch(text); first != nil {
+			l.segments, _ = strconv.ParseInt(first[1], 10, 64)
+		}
+		l.segments += n
 	}
 	if most := targetDuration.FindStringSubmatch(text); most != nil && !apart && strings.Contains(text, "#EXT-X-MAP") {
 		l.fragment, _ = strconv.ParseInt(most[1], 10, 32)

@@ -200,7 +200,7 @@ func (p *pacer) frame() {
 			leftOut = p.shown
 		}
 	}
-	f := media.Frame{LeftOut: leftOut, Picture: p.shown, Sound: p.sound.take(p.frameTime(p.next), p.frameTime(p.next+1)), Captions: p.captions}
+	f := media.Frame{At: p.frameTime(p.next + 1), LeftOut: leftOut, Picture: p.shown, Sound: p.sound.take(p.frameTime(p.next), p.frameTime(p.next+1)), Captions: p.captions}
 	p.next, p.captions = p.next+1, nil
 	p.emit(p.cadence, f)
 }

@@ -24,10 +24,13 @@ const (
 // how it looks and sounds, since ffmpeg counts each run's times from 0.
 type past struct {
 	marks   []mark
-	endless bool // it has been found to have no length
+	endless bool   // it has been found to have no length
+	at      int64  // the time of the last frame,
+	of      string // and the edition that it was in
 	// Of the latest run:
-	whole bool // ffmpeg had no complaint, or got just as far as the time before
-	live  bool // it was a playlist that had not ended
+	edition string // if it was a finished playlist, whose times are the same in each run
+	whole   bool   // ffmpeg had no complaint, or got just as far as the time before
+	live    bool   // it was a playlist that had not ended
 }
 
 type mark struct {
@@ -102,6 +105,11 @@ func (s *sieve) flush() {
 	old := 0
 	if !s.open && len(s.batch) > 0 {
 		old = s.locate()
+		// What is found nowhere may have been missed the first time. If so its turn has gone.
+		again := s.past.of != "" && s.past.of == s.past.edition
+		for again && len(s.places) == 0 && old < len(s.batch) && s.batch[old].At <= s.past.at {
+			old++
+		}
 		s.passed, s.open = s.passed+old, old < len(s.batch)
 	}
 	for i, f := range s.batch[old:] {
@@ -109,6 +117,7 @@ func (s *sieve) flush() {
 			s.past.marks = slices.Delete(s.past.marks, 0, mostMarks/16)
 		}
 		s.past.marks = append(s.past.marks, s.marks[old+i])
+		s.past.at, s.past.of = f.At, s.past.edition
 		s.emit(s.cadence, f)
 	}
 	clear(s.batch)

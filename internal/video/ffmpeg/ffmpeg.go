@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -22,7 +23,7 @@ const lastWait = 2 * time.Second
 // Verbose, among the arguments, lets [Process.Accepted] work.
 var Verbose = []string{"-v", "level+verbose"}
 
-// Warning, or [Verbose], lets [Process.NewSound] work.
+// Warning, or [Verbose], lets [Process.NewSound], [Process.Missed] and [Process.Refused] work.
 var Warning = []string{"-v", "level+warning"}
 
 var (
@@ -30,6 +31,8 @@ var (
 	openingOption = regexp.MustCompile(`^  (-\w+) +<(\w+)> +[E.]D\.\.\.`)
 	// A line from the decoder of a kind of sound that transport streams carry.
 	soundDecoder = regexp.MustCompile(`^\[(aac|mp[123]|e?ac3|opus|dca|s302m)\w* @`)
+	// It only warns of a playlist's segment that it cannot fetch, and goes on to the next.
+	missedSegment = regexp.MustCompile(`Failed to open segment (\d+) `)
 	// level is how a verbose ffmpeg marks a complaint.
 	level = regexp.MustCompile(`\[(panic|fatal|error)\] `)
 )
@@ -183,6 +186,12 @@ func (p *Process) Accepted() bool { return p.said.accepted.Load() }
 // Complained reports whether ffmpeg has met any error. Even one that cuts its input short need not make it fail.
 func (p *Process) Complained() bool { return p.said.complained.Load() }
 
+// Missed returns one more than the highest number of a playlist's segment that could not be fetched, or 0.
+func (p *Process) Missed() int64 { return p.said.missed.Load() }
+
+// Refused reports whether a web server has said that a request was at fault.
+func (p *Process) Refused() bool { return p.said.refused.Load() }
+
 // NewSound reports whether the input has gained a sound track since ffmpeg chose one.
 func (p *Process) NewSound() bool { return p.said.newSound.Load() }
 
@@ -201,6 +210,8 @@ type stderr struct {
 	complained  atomic.Bool
 	newSound    atomic.Bool
 	soundErrors atomic.Int64
+	missed      atomic.Int64
+	refused     atomic.Bool
 }
 
 func (s *stderr) Write(p []byte) (int, error) {
@@ -219,6 +230,13 @@ func (s *stderr) endLine() {
 	}
 	if strings.Contains(s.line, "New audio stream") {
 		s.newSound.Store(true)
+	}
+	if match := missedSegment.FindStringSubmatch(s.line); match != nil {
+		n, _ := strconv.ParseInt(match[1], 10, 64)
+		s.missed.Store(max(s.missed.Load(), n+1))
+	}
+	if strings.Contains(s.line, "HTTP error 4") {
+		s.refused.Store(true)
 	}
 	isError := !s.verbose || level.MatchString(s.line)
 	if isError && s.line != "" {
