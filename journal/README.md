@@ -221,7 +221,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-16](time-16.md) | Viewers reported missed deadlines while they said `off_air`. |
 | [time-17](time-17.md) | Behind a proxy, a tracker still took a reset for the origin's end. |
 | [time-30](time-30.md) | A viewer that had waited for the processor held its reports back further. **Open:** it can report nothing while it waits. |
-| [time-70](time-70.md) | **Open.** After a cut that hid a pause, a skip was reported late. |
+| [time-70](time-70.md) | After a cut that hid two pauses, a skip was reported late. |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |
@@ -254,7 +254,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [screen-32](screen-32.md) | A frozen or damaged download of the player left the page without a picture for good. |
 | [screen-33](screen-33.md) | A tab at a relay counted an eighth of what it sent. |
 | [screen-50](screen-50.md) | After one frozen download of the player, a broken one never went on where it stopped. |
-| [screen-51](screen-51.md) | A busy page can run on across a skip, over a short segment early (open). |
+| [screen-51](screen-51.md) | A busy page ran on across a skip, over a short segment early. |
 | [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
 | [test-4](test-4.md) | The soak runs again. |
 | [test-5](test-5.md) | Room under the page's limit of size. |

@@ -49,6 +49,6 @@ Its tests are `TestTheFirstSegmentComesSoonerAndFindsTheVideoOpen` and, in virtu
 
 **Still open.** On full cores the first segment is often lost yet: the video takes 0.6 s to accept it, and 0.4 s to seek. And a stall during a start is taken for slow sound, so the next cue is given up sooner than it need be.
 In the model, a video that loses 0.45 s every 8 s, while its page is never late, runs 91 to 95% of the time, against 82 to 87% before.
-`TestAComputerThatLosesNearlyHalfASecondWithoutWarningLearnsNotToStop` is expected to fail. The larger margin also made [screen-51](screen-51.md) worse.
+`TestAComputerThatLosesNearlyHalfASecondWithoutWarningLearnsNotToStop` is expected to fail. The larger margin also made [screen-51](screen-51.md) worse, until that was mended.
 
 **Cost.** A busy tab still drops segments, and says so. It plays up to 0.5 s ahead of the others, for up to 200 s after, and has about 0.4 s less to fetch. Its sound may run 15% fast for a few seconds. Every newcomer has 0.4 s less to fetch its first segment.

@@ -27,7 +27,7 @@ func script(name string) string {
 // It also returns for how long the video had next to nothing in hand.
 const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, every = 8, from = 0, dozes = 0, mostLead = 2, skips = 0, popped = false, start = standing + 0.08, seek = 0.03 }) => {
 	const step = 0.01, counted = 20, end = spell + learning + counted;
-	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, dry = 0, come = 0, latest = 0, earliest = 0, cue = 0, releasedAt = 0;
+	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, dry = 0, handed = 0, come = 0, latest = 0, earliest = 0, cue = 0, releasedAt = 0;
 	let sought = false, hiddenFrom = Infinity, onScreen = -Infinity, wasHidden = false; // onScreen is when the video's picture is due
 	const video = {
 		paused: false, readyState: 4, HAVE_CURRENT_DATA: 2,
@@ -42,8 +42,11 @@ const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buf
 	};
 	const pace = new Pace(video, () => (soughtAt = Infinity), (hide) => (hiddenFrom = hide && !popped ? now + 0.035 : Infinity));
 	const all = Array.from({ length: end / length + 15 }, (_, i) => ({ start: 2 + i * length, due: LEAD - heldUp + (i + skips * Math.floor(i / (20 - skips))) * length, length }));
+	const feed = () => { // as the screen does
+		while (come < handed && pace.takes(now, all[come])) pace.makeWay(now, all[come++]), (next = now);
+	};
 	for (; now < end; now += step) {
-		while (all[come].due - Math.min(pace.lead(length), mostLead) + heldUp <= now) pace.makeWay(now, all[come++]), (next = now); // as the screen does
+		while (all[handed].due - Math.min(pace.lead(length), mostLead) + heldUp <= now) handed++, (next = now), feed();
 		const moves = rate && now >= movesAt && !video.seeking && !(now > 3 && now < spell) && (now < from || now % every >= falters) && at + standing < all[come].start;
 		const told = buffer < 0.1 || now > end - counted; // a huge buffer hides a late start from the page, until it has learnt
 		const shows = moves || (sought && !video.seeking), hidden = now >= hiddenFrom;
@@ -54,7 +57,7 @@ const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buf
 		if (!(wasHidden = hidden)) earliest = Math.max(earliest, onScreen - now);
 		if (moves) at += rate * step;
 		if (now > end - counted && at >= all[come].start - 0.1) dry += step;
-		if (now >= next && now % 1 <= 1 - dozes) next = now + pace.steer(now, all.slice(0, come).filter((s) => now < s.due + length + LATE));
+		if (now >= next && now % 1 <= 1 - dozes) (next = now + pace.steer(now, all.slice(0, come).filter((s) => now < s.due + length + LATE))), feed();
 		if (now > end - counted && pace.running && !hidden) running += step;
 	}
 	return { Share: running / counted, Latest: latest, Earliest: earliest, Dry: dry };
@@ -203,10 +206,13 @@ func TestTheVideoDoesNotRunOnEarlyAcrossASkip(t *testing.T) {
 }
 
 func TestAPageThatIsKeptWaitingDoesNotRunOnEarlyAcrossASkip(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "screen-51", `a picture was [\d.]+ s early`) {
-		return
+	t.Parallel()
+	b := newVisitor(t)
+	for _, length := range []float64{0.2, 0.25, 0.4} {
+		for _, traits := range []string{"dozes: 0.12, skips: 1", "dozes: 0.2, skips: 1", "dozes: 0.2, skips: 3"} {
+			b.wantNoneEarly(length, traits)
+		}
 	}
-	newVisitor(t).wantNoneEarly(0.25, "dozes: 0.12, skips: 1")
 }
 
 // Such a segment may come just as the video has run dry.
@@ -282,5 +288,34 @@ func TestMakingRoomSparesTheSegmentThatIsPlaying(t *testing.T) {
 		if slices.Contains(kept[1:], 0) || float64(slices.Max(kept)-2)*length > 20 {
 			t.Errorf("of segments of %v s, it kept so many before the newest: %v", length, kept)
 		}
+	}
+}
+
+// withholding hands a screen two short segments at once, with a skip between them.
+// It returns how many are in the video then, and at a look once the first is over.
+const withholding = `async () => {
+	let time = 0, appended = 0, look;
+	const now = () => time, setTimeout = (f) => (look = f), clearTimeout = () => {};
+	class Captions { async add() {} }
+	class Source {
+		lanes = {};
+		async append() { appended++; }
+	}
+	%s
+	const video = { paused: true, addEventListener() {}, buffered: { length: 1, start: () => 2 } };
+	const screen = new Screen(video, () => {}, null, () => {}), track = { samples: [{ start: 0, end: 0.25 }] };
+	const count = () => new Promise((done) => globalThis.setTimeout(() => done(appended)));
+	for (const due of [0.4, 0.9]) screen.add({ layers: 1, due }, { video: track, sound: track });
+	const atOnce = await count();
+	(time = 0.65), look();
+	return [atOnce, await count()];
+}`
+
+func TestTheSegmentAfterASkipIsKeptOutOfTheVideoUntilTheLastIsOver(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	eval[any](b, fmt.Sprintf("(%s)().then((all) => (window.counts = all)), 0", fmt.Sprintf(withholding, script("pace.js")+script("screen.js"))))
+	if b.until("window.counts"); !slices.Equal(eval[[]int](b, "counts"), []int{1, 2}) {
+		t.Error("the video held", eval[[]int](b, "counts"))
 	}
 }

@@ -37,6 +37,7 @@ export class Pace {
   #phase = "held"; // then cued, starting and running
   #cue = null; #cuedToKey; #cuedAt; #seekTook; #releasedAt;
   #margin = 0; #lookBy = Infinity;
+  #last; // the segment that was last put in the video
   #room = 0; // for that margin, by how soon the last segment came
   #idleSince = 0; // from when it has had segments to show, and tried none
   #keyTime = KEY_SEEK; #seekTime = SEEK; #startTime = START; // as found on this computer
@@ -68,11 +69,24 @@ export class Pace {
     return Math.max(Math.min(toKey, Math.max(toAny, EASY_LEAD)), LEAD);
   }
 
+  // takes reports whether a segment may be put in the video yet. One that follows a skip must wait until the video is done with the last.
+  // Only a look could stop that running on into it, and a busy page is late for those.
+  takes(now, next) {
+    if (!this.#followsSkip(next)) return true;
+    const { start, due, length } = this.#last;
+    return this.#phase === "held" ? now > due + length - IN_HAND : start + length - this.#video.currentTime < 2 * TICK;
+  }
+
+  #followsSkip({ due, length }) {
+    return this.#last && due - this.#last.due - this.#last.length > length / 2;
+  }
+
   // makeWay parks the video further on, since the next segment is about to be put where it was.
   // So is one that has run up to a skip, and would show that segment as soon as it had it.
   makeWay(now, next) {
     this.#room = Math.max(next.due - now - IN_HAND, 0);
-    if (this.#mustStopFor(now, next, next.length)) this.hold(), (this.#cue = null);
+    if (this.#followsSkip(next)) this.hold(), (this.#cue = null);
+    this.#last = next;
     if (this.#cue === null && !this.#video.paused) this.#park();
   }
 
