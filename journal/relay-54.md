@@ -10,5 +10,10 @@
 
 **Limits.** Listed apart, they now come back within two segments of each other, in five outages of six; in the sixth all were late, with the cores busy.
 
-**Open.** Behind one name the change of server still takes seconds, and as many lose a little: up to 8 segments, where it was 19. Only silence moves the dialler on; a way to tell it "full" would mend that, and has not been tried.
-`TestAfterAnOutageItLosesNoTimeAtAFullServerOfAName` is expected to fail.
+**Mended later: one full server of a name.** Only silence moved the dialler on, so the viewer called the full server again, and waited there for 2 s. Now a server that is left while it is full is called after the others.
+The tests are `TestOnlyAServerThatIsLeftWhileItIsFullIsPassedOver` and `TestAServerThatWasFullIsCalledAfterAnotherOfItsNameThoughItHasJustSpoken`.
+On real processes, two servers behind one name had just enough places for eight viewers, and the origin was away for 15 s. In three such outages, 13 viewers of 24 skipped four or more segments beyond the outage's own.
+With the mend 8 of 48 did, in six outages, and by up to six or seven either way.
+
+**Open.** The three of those that were traced were told "full" at the second call too, and waited 2 to 4 s. A viewer cannot tell how many servers a name has, so calling on at once would have everyone in a queue hammer a single one.
+And a page cannot choose among a name's addresses. `TestAfterAnOutageItLosesNoTimeAtAFullServerOfAName` is expected to fail.

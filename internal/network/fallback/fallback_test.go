@@ -392,7 +392,7 @@ func TestAWaitInAQueueEndsInSilence(t *testing.T) {
 	}
 }
 
-// An outage's segments are nearly due when they come. The name leads elsewhere only after a silence.
+// An outage's segments are nearly due when they come. Here the second call finds a full server too.
 func TestAfterAnOutageItLosesNoTimeAtAFullServerOfAName(t *testing.T) {
 	if known.Bug(t, "relay-54", `it is still at the full server`) {
 		return

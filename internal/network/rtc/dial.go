@@ -29,7 +29,7 @@ type dialer struct {
 	lost   func(own netip.Addr) bool
 
 	mu     sync.Mutex
-	passed []netip.Addr // those that were mute, the latest last
+	passed []netip.Addr // those that were mute or full, the latest last
 }
 
 func newDialer() *dialer {

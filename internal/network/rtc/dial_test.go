@@ -139,3 +139,23 @@ func TestAFrozenServerIsPassedOverForOneOfTheOtherFamily(t *testing.T) {
 		t.Error("it calls", got)
 	}
 }
+
+func TestAServerThatWasFullIsCalledAfterAnotherOfItsNameThoughItHasJustSpoken(t *testing.T) {
+	s := twoServers(t, nil)
+	call := s.dialer.call
+	s.dialer.call = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if strings.HasPrefix(address, "192.0.2.1:") {
+			address = "192.0.2.2:80" // so it answers too
+		}
+		return call(ctx, network, address)
+	}
+	opened := make(chan struct{})
+	socket := s.Socket("ws://localhost/relay", transport.Events{Opened: func() { close(opened) }, Closed: func() {}})
+	<-opened
+	full := socket.(transport.Located).RemoteIP()
+	socket.(transport.Steerable).PassOver()
+	socket.Close()
+	if got := s.dialer.order([]netip.Addr{full, netip.MustParseAddr("192.0.2.3")}); got[0] == full {
+		t.Error("it calls", got)
+	}
+}

@@ -93,9 +93,16 @@ func (c *called) RemoteIP() (ip netip.Addr) {
 	return ip
 }
 
-func (c *called) Close() {
-	if server := c.server.Load(); server != nil && c.ctx.Err() == nil && time.Since(*c.heard.Load()) > mute {
+// PassOver implements [transport.Steerable].
+func (c *called) PassOver() {
+	if server := c.server.Load(); server != nil {
 		c.dialer.passOver(*server)
+	}
+}
+
+func (c *called) Close() {
+	if c.ctx.Err() == nil && time.Since(*c.heard.Load()) > mute {
+		c.PassOver()
 	}
 	c.socket.Close()
 }
