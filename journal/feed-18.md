@@ -21,3 +21,7 @@ If no key picture comes with the change, what lies before the next is lost.
 **Open.** The encoder does not see the bytes of a film on the web or a finished playlist, and to open it again would only bring it to the same place. Its pictures go on, in silence:
 `TestAFilmOnTheWebKeepsItsSoundThroughAChangeOfCodec` is expected to fail. Nor is a file cut if it has options for ffmpeg, several programmes, or packets of 192 bytes, or on Windows.
 And ffmpeg takes the first sound track that is listed, even if that is now empty.
+
+**Tried.** The encoder fetched any address that ends in `.ts` itself, and cut it into parts as it does a file. That test then passed, and so did the six others of films and feeds on the web that were run.
+But a live feed has the same ending, and [cannot be asked first](feed-29.md) which it is. So every such feed would change its client, and with it the meaning of ffmpeg's options for the web.
+A source with a certificate of its own making, which plays now, gave no picture in a minute. Nor would it help a playlist. It was not kept.

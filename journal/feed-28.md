@@ -15,3 +15,8 @@ Talk that began over a slate that had been silent was passed over too: for that 
 A film whose server does not answer it, and sends no faster than real time, may be repeated after a break.
 A live slate whose server makes up a length is still taken for a film, and stays off air for as long as it had been on. Nothing that it sends tells it from a film that comes slowly.
 That is open, and `TestALiveStillWhoseServerMakesUpALengthIsNotPassedOver` shows it.
+
+**Tried.** To believe a length only from a server that answers a request for a range. That test then passes. But a film from a plain server that sends it in real time is repeated, and `TestAStillWithAFilmsEndingIsPassedOverOnlyIfItHasALength` fails. It was not kept.
+
+**No mend can serve both.** Take a live slate that has been on for a time T, and whose server states a length L. Take too a film of L bytes, which is a recording of that feed, sent at the same pace by a server that answers in the same way.
+After a break the encoder gets the same bytes from each, at the same times, for T. It must pass over the one and play the other. It could only guess, from lengths that look made up.

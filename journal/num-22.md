@@ -34,7 +34,19 @@ Any announcement counted as on air, and `doctor` timed one sync.
 
 No mend can keep the promises. Say that the origin is away for 30 s, and the feed is 2.7 Mbps on a line of 4. By [O12](../docs/promises.md) those 30 segments are handed over, and by B2 a viewer plays in order, so their numbers are below any live one's.
 A live one could be sent first, with 30 numbers kept free below it. But if the encoder then died with its disk, those would be a gap, which B4 forbids with the origin's disk whole. So all 81 Mbit must be on that disk before a live one is announced, and that takes 20 s, against a delay of 8.
-This uses nothing about the disk, so saving many segments with one sync cannot close the bug. It would shorten the dark only on a disk that `doctor` already fails. It has not been built, since it needs many in flight, and [the rule for signing](one-rule-for-signing.md) rests on there being only one in doubt.
+This uses nothing about the disk, so saving many segments with one sync cannot close the bug. It would shorten the dark only on a disk that `doctor` already fails. To do it safely needs many in flight, and [the rule for signing](one-rule-for-signing.md) rests on there being only one in doubt.
 To hand overdue segments over empty would get round the line, but only by dropping the video that O12 is there to keep.
 
 **Tried.** With the condition in `catchUp` removed, that test passes. But then an outage of 30 s, with saves of only 250 ms, leaves 29 segments with no number, which breaks O12. So it was put back.
+
+**Tried: batches.** With one in flight, a batch means that an overdue segment gets its receipt before it is synced. In a trial the origin did that, announced none of them, and synced them all with the next segment that was in time.
+In virtual time, after an outage of 30 s, and with a save that waits for no sync taken to cost nothing:
+
+| a save takes | segments are late for | with batches |
+| --- | --- | --- |
+| 250 ms | 8.3 s | 0.5 s |
+| 400 ms | 12.4 s | 1.2 s |
+| 800 ms | 24.8 s | 6.4 s |
+
+But a power cut ten segments into a batch lost some that had receipts in all of 200 trials, and left a gap in the numbers in 194. Without batches it did neither in any. `TestPublisherAgainstAModel` found such a gap at seed 29.
+That breaks promise 4, and does nothing for a narrow line, so it was not kept.
