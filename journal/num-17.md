@@ -10,4 +10,4 @@
 
 **Tests.** `TestABackupOfHardLinksIsWholeOnlyUntilItIsOutOfDate`, `TestAnInodeThatIsUsedAgainHasAnotherName`.
 
-**Cost, and what is left.** One more sync after each such backup, and a gap if the origin dies in the middle of that. On a file system with neither births nor handles, a restore in place may still pass for [an image](num-5.md).
+**Cost, and what is left.** One more sync after each such backup, and, until [num-85](num-85.md), a gap if the origin died in the middle of that. On a file system with neither births nor handles, a restore in place may still pass for [an image](num-5.md).

@@ -156,7 +156,15 @@ func (d *Dir) Read(name string) ([]byte, error) { return os.ReadFile(d.join(name
 
 // Create implements [FS]. Only the owner can read the file.
 func (d *Dir) Create(name string) (File, error) {
-	// A backup of hard links may share one that a crash has left, and have made it read-only.
+	// A backup of hard links may share one that a crash has left, and have made it read-only. If that is a record, it is now out of date.
+	if name == scratch {
+		if left, err := openToAppend(d.join(name)); err == nil {
+			if data, _ := d.Read(name); readRecord(d, name, data).Whole {
+				outdate(left, 1)
+			}
+			left.Close()
+		}
+	}
 	_ = d.Remove(name)
 	return os.OpenFile(d.join(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 }
@@ -195,7 +203,7 @@ func openToAppend(path string) (*os.File, error) {
 // outdate marks a record, if it has more names than its own.
 func outdate(record *os.File, own int) {
 	if links(record) > own {
-		record.WriteString("out of date\n")
+		record.WriteString(outOfDate)
 		record.Sync()
 	}
 }

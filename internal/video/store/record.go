@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	handedFormat = " %d"
 	// doubted stands in for the birth in a folder that is known to have missed something.
 	doubted = "doubted"
+	// outOfDate is the third line.
+	outOfDate = "out of date\n"
 )
 
 // Record is what a folder knows of how far the broadcast has got.
@@ -39,7 +42,7 @@ type Record struct {
 }
 
 // readRecord takes a file that is missing or damaged to know nothing.
-func readRecord(fs FS, data []byte) (r Record) {
+func readRecord(fs FS, name string, data []byte) (r Record) {
 	var born string
 	line, rest, _ := bytes.Cut(data, []byte("\n"))
 	more, intact := bytes.CutPrefix(rest, []byte(digest(line)+"\n"))
@@ -48,8 +51,20 @@ func readRecord(fs FS, data []byte) (r Record) {
 	}
 	fmt.Sscanf(string(line[bytes.LastIndexByte(line, '"')+1:]), handedFormat, (*int64)(&r.Handed)) // an older build left it out
 	r.Due, r.Began, r.Handed = r.Due*time.Millisecond, r.Began*time.Millisecond, r.Handed*time.Millisecond
-	r.Whole = born == fs.Birth(recordFile) && len(more) == 0
+	r.Whole = born == fs.Birth(name) && len(more) == 0
 	return r
+}
+
+// replaceOutdated ends a save that had marked the old record as out of date, and died before it had replaced it. The new one was on the disk by then.
+func replaceOutdated(fs FS, record []byte) (r Record, err error) {
+	if !bytes.HasSuffix(record, []byte(outOfDate)) {
+		return r, nil
+	}
+	next, _ := fs.Read(scratch) // without it, the old one stands, and is not whole
+	if r = readRecord(fs, scratch, next); !r.Whole {
+		return Record{}, nil
+	}
+	return r, cmp.Or(fs.Rename(scratch, recordFile), fs.Sync())
 }
 
 // readOlder takes the record of a build that wrote no digest, in either of its two forms, so that an upgrade leaves no gap.

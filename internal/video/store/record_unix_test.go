@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -91,5 +93,71 @@ func TestAFileThatABackupSharesIsNotWrittenAgain(t *testing.T) {
 	}
 	if data, _ := os.ReadFile(backup); string(data) != "left" {
 		t.Errorf("the backup now has %q", data)
+	}
+}
+
+// diesAtRename stops where a process would that had marked the old record, and not yet replaced it.
+type diesAtRename struct{ *Dir }
+
+func (d diesAtRename) Rename(from, to string) error {
+	if to == recordFile {
+		old, _ := openToAppend(d.join(to))
+		defer old.Close()
+		outdate(old, 1)
+		runtime.Goexit()
+	}
+	return d.Dir.Rename(from, to)
+}
+
+// backedUpAndCrashed has saved segment 1, been linked into a backup, and died in the save of segment 2.
+func backedUpAndCrashed(t *testing.T) (dir *Dir, reopen func() *Store) {
+	dir, err := OpenDir(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { dir.Close() })
+	reopen = func() *Store {
+		s, err := Open(dir, "final", 4)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+	s := reopen()
+	s.Advance(Record{Mark: stream.Mark{Seq: 1}, Whole: true}, "a", [][]byte{{1}})
+	os.Link(dir.join(recordFile), filepath.Join(t.TempDir(), "backup"))
+	s.fs = diesAtRename{dir}
+	var life sync.WaitGroup
+	life.Go(func() { s.Advance(Record{Mark: stream.Mark{Seq: 2}, Whole: true}, "b", [][]byte{{2}}) })
+	life.Wait()
+	return dir, reopen
+}
+
+func TestACrashJustAfterABackupOfHardLinksLeavesTheFolderWhole(t *testing.T) {
+	_, reopen := backedUpAndCrashed(t)
+	for range 2 {
+		if s := reopen(); !s.Record().Whole || s.Record().Seq != 2 || s.Last().Seq != 2 {
+			t.Errorf("the folder says %+v, and has segment %d", s.Record(), s.Last().Seq)
+		}
+	}
+}
+
+func TestABackupThatCaughtARecordHalfWayIsNotWholeLater(t *testing.T) {
+	for _, abandoned := range []bool{false, true} {
+		dir, reopen := backedUpAndCrashed(t)
+		backup, names := t.TempDir(), []string{recordFile, scratch}
+		for _, name := range names {
+			os.Link(dir.join(name), filepath.Join(backup, name))
+		}
+		if abandoned {
+			WriteFile(dir, "other")
+		}
+		reopen().Note(Record{Mark: stream.Mark{Seq: 8}, Whole: true})
+		for _, name := range names {
+			os.Rename(filepath.Join(backup, name), dir.join(name))
+		}
+		if got := reopen().Record(); got.Whole {
+			t.Errorf("abandoned: %v. The backup says %+v", abandoned, got)
+		}
 	}
 }

@@ -74,13 +74,13 @@ func TestARecordWithAnyBitChangedKnowsNothing(t *testing.T) {
 	want := Record{Mark: stream.Mark{Seq: 8, Due: time.Hour}, Began: time.Minute, Whole: true}
 	s.Note(want)
 	data, _ := disk.Read(recordFile)
-	if got := readRecord(disk, data); got != want {
+	if got := readRecord(disk, recordFile, data); got != want {
 		t.Fatalf("read %+v", got)
 	}
 	for bit := range 8 * len(data) {
 		damaged := bytes.Clone(data)
 		damaged[bit/8] ^= 1 << (bit % 8)
-		if got := readRecord(disk, damaged); got != (Record{}) {
+		if got := readRecord(disk, recordFile, damaged); got != (Record{}) {
 			t.Fatalf("%q was read as %+v", damaged, got)
 		}
 	}
