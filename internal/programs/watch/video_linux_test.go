@@ -2,9 +2,13 @@ package watch
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
+	"fmt"
 	"io"
+	"net/http/httptest"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +76,23 @@ func TestAPlayerThatPausesWithinAFragmentGetsNoFurtherChunk(t *testing.T) {
 		}
 		if span := times[len(times)-1] - times[0]; span > float64(len(times)+1)/30 {
 			t.Errorf("%d pictures take %.2f s, so there is a hole", len(times), span)
+		}
+	}
+}
+
+// Nothing takes the player's events, as while a recording's disk is frozen.
+func TestHLSDoesNotWaitForARecording(t *testing.T) {
+	p, format := newPlayer(func(error) {}), stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: clip.Ladder()}
+	p.video.HLS = output.NewHLS()
+	for n := range mostWaiting + 2 {
+		seg, _ := stream.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), "final", format, uint32(n+1), time.Hour, clip.Segment(n, format.Ladder))
+		p.Play(node.Now(), peer.Play{Seq: seg.Seq, Layers: 1, Segment: seg})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		playlist := httptest.NewRecorder()
+		p.video.HLS.ServeHTTP(playlist, httptest.NewRequestWithContext(ctx, "GET", "http://127.0.0.1"+output.PlaylistPath, nil))
+		cancel()
+		if !strings.HasSuffix(playlist.Body.String(), fmt.Sprintf("/%d.m4s\n", n)) {
+			t.Fatalf("after %d segments the playlist is %q", n+1, playlist.Body)
 		}
 	}
 }
