@@ -8,6 +8,7 @@ import (
 	"io"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/origin"
@@ -60,7 +61,9 @@ func (c *ticketCmd) Run(stdout io.Writer) error {
 func (c *ticketCmd) check(rule ticket.Rule, holder ed25519.PublicKey, stdout io.Writer) error {
 	term, err := rule.Check(*c.Check, holder)
 	if c.HLS {
-		term, _, err = rule.CheckBearer(*c.Check)
+		var until mesh.Time
+		term, until, err = rule.CheckBearer(*c.Check)
+		term.Expires = min(term.Expires, until)
 	}
 	if err = cmp.Or(err, term.At(time.Duration(time.Now().UnixNano()))); err != nil {
 		return fmt.Errorf("%w; see docs/tickets.md, and use the audience %q", err, rule.Audience)

@@ -20,14 +20,15 @@ func TestTicketSignsWhatItWouldAccept(t *testing.T) {
 	closed := open + "&issuer=" + issuer
 	viewers, televisions := say(closed+" --for "+someKey), say(closed+" --hls --plays 3h")
 	for args, want := range map[string]string{
-		closed + " --for " + someKey + " --check " + viewers: "Valid until",
-		closed + " --for=" + issuer + " --check " + viewers:  "another viewer",
-		closed + " --hls --check " + televisions:             "Valid until",
-		closed + " --hls --check " + viewers:                 "not one for HLS",
-		closed + " --for nobody":                             "not a public key",
-		closed:                                               "--for",
-		open + " --hls":                                      "open to all",
-		open + "&issuer=" + someKey + " --hls":               "not the key of the link's issuer",
+		closed + " --for " + someKey + " --check " + viewers:          "Valid until",
+		closed + " --for=" + issuer + " --check " + viewers:           "another viewer",
+		closed + " --hls --check " + televisions:                      "Valid until",
+		closed + " --hls --check " + viewers:                          "not one for HLS",
+		closed + " --hls --check " + say(closed+" --hls --plays 1ns"): "expired",
+		closed + " --for nobody":                                      "not a public key",
+		closed:                                                        "--for",
+		open + " --hls":                                               "open to all",
+		open + "&issuer=" + someKey + " --hls":                        "not the key of the link's issuer",
 		"origin --listen 127.0.0.1:0 --admin 127.0.0.1:0 --data " + t.TempDir() + " --key " + file + " --ticket-issuer=" + issuer: "the key that signs video",
 	} {
 		if got := say(args); !strings.Contains(got, want) {

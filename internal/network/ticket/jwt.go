@@ -14,8 +14,14 @@ import (
 type payload struct {
 	jwt.RegisteredClaims
 	Confirmation *confirmation    `json:"cnf,omitempty"` // RFC 7800
-	Scope        string           `json:"scope,omitempty"`
+	Scope        any              `json:"scope,omitempty"`
 	Until        *jwt.NumericDate `json:"until,omitempty"`
+
+	// These hide the library's, which would refuse a token for the type of a claim that nobody reads.
+	ID       any `json:"jti,omitempty"`
+	Subject  any `json:"sub,omitempty"`
+	Issuer   any `json:"iss,omitempty"`
+	IssuedAt any `json:"iat,omitempty"`
 }
 
 type confirmation struct {
@@ -38,7 +44,8 @@ func open(token string, issuer ed25519.PublicKey) (c claims, ok bool) {
 	if _, err := parser.ParseWithClaims(token, &p, func(*jwt.Token) (any, error) { return issuer, nil }); err != nil {
 		return c, false
 	}
-	c = claims{audience: p.Audience, notBefore: seconds(p.NotBefore), expires: seconds(p.ExpiresAt), until: seconds(p.Until), scope: p.Scope}
+	c = claims{audience: p.Audience, notBefore: seconds(p.NotBefore), expires: seconds(p.ExpiresAt), until: seconds(p.Until)}
+	c.scope, _ = p.Scope.(string)
 	if p.Confirmation != nil {
 		c.bound, c.holder = true, p.Confirmation.Key.X
 	}

@@ -55,6 +55,7 @@ func TestATicketIsGoodForOneViewerAtOneBroadcastForAWhile(t *testing.T) {
 	}{
 		"good":                        {signed(nil), nil},
 		"with the site's own claims":  {signed(with{"iat": 400, "jti": "x", "plan": with{"a": 1}}), nil},
+		"with those of any type":      {signed(with{"sub": 42, "jti": 7, "iss": 1, "iat": "today", "scope": []string{"watch"}}), nil},
 		"for a season":                {signed(with{"aud": []string{"KEY/semi", "KEY/final"}}), nil},
 		"from a clock a little ahead": {signed(with{"nbf": 530.5}), nil},
 		"none":                        {"", ErrMissing},
