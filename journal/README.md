@@ -137,6 +137,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-42](num-42.md) | A broadcast that was recovered in a pause was forgotten at the next restart. |
 | [num-43](num-43.md) | After a lost disk, a backlog that nobody wanted kept a standby out, and viewers dark. |
 | [num-44](num-44.md) | After another encoder's turn, an outage's segments were dropped. |
+| [num-85](num-85.md) | A crash just after a backup of hard links left a gap. |
 | [ops-11](ops-11.md) | An upgrade between two builds of 0.2 left a gap. |
 | [feed-5](feed-5.md) | Segments of another length were accepted. |
 | [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |
@@ -194,6 +195,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [watch-5](watch-5.md) | A player that read only as fast as it played was said to skip every large segment. |
 | [watch-6](watch-6.md) | `watch` blamed the link for a bad certificate. |
 | [watch-7](watch-7.md) | A segment was reported as played, and its end was never written. |
+| [watch-80](watch-80.md) | A recording's slow disk made `watch --hls` play late. |
 | [sec-1](sec-1.md) | A stranger on the feed's port was broadcast. |
 | [sec-18](sec-18.md) | Secrets showed in `ps` and in the log. |
 | [watch-hls](watch-hls.md) | Any web page could read `watch --hls`. |
@@ -311,6 +313,9 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-50](ops-50.md) | The guide's alerts were silent when the origin was dead. |
 | [ops-51](ops-51.md) | `doctor` passed an origin that could not start again, and hung with the disk. |
 | [ops-52](ops-52.md) | `doctor` passed a certificate that the origin could not reach, and failed an origin that root ran. |
+| [ops-80](ops-80.md) | `doctor` passed a disk that was too small for the broadcast. |
+| [ops-81](ops-81.md) | `doctor`'s remedies ended in a pass for an origin that could not start. |
+| [ops-82](ops-82.md) | With the package, the guide's advice turned receipts off. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
 | [K28](K28.md) | Open in part: a relay that overstated its upload cost its viewers segments. |
@@ -336,6 +341,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [K44](K44.md) | Any node was a reflector (partly open). |
 | [K45](K45-proxy.md) | A proxy on the origin's machine opened the dashboard to everyone. |
 | [K46](K46.md) | One television's token admitted any number of players. |
+| [sec-85](sec-85.md) | A good ticket was refused for the type of a claim that nobody reads. |
 
 ### Hostile neighbours
 

@@ -46,3 +46,19 @@ func TestTheGuidesAlertsOutliveTheOrigin(t *testing.T) {
 		}
 	}
 }
+
+// Each unit keeps its service to one folder, so the advice to use another disk must say where to put it.
+func TestTheGuideNamesTheFoldersThatTheServicesCanWrite(t *testing.T) {
+	guide, _ := os.ReadFile("../../docs/operating.md")
+	for _, service := range []string{"origin", "encode"} {
+		unit, _ := os.ReadFile("../../packaging/systemd/layermesh-" + service + ".service")
+		folder := "/var/lib/"
+		if strings.Contains(string(unit), "DynamicUser=yes") {
+			folder += "private/"
+		}
+		folder += string(regexp.MustCompile(`StateDirectory=(.*)`).FindSubmatch(unit)[1])
+		if !regexp.MustCompile("can write only .*`" + folder + "`").Match(guide) {
+			t.Errorf("the guide does not say that the service can write only %s", folder)
+		}
+	}
+}

@@ -60,15 +60,18 @@ func checkFiles(whose string, limit int) Finding {
 }
 
 // checkDisk saves what the origin would, in its data folder or where that will be.
-func checkDisk(cfg origin.Config, free func(dir string) (float64, error)) Finding {
+func checkDisk(cfg origin.Config, saved origin.Saved, free func(dir string) (float64, error)) Finding {
 	dir := filepath.Clean(cfg.Data)
 	for _, err := os.Stat(dir); errors.Is(err, os.ErrNotExist) && dir != filepath.Dir(dir); _, err = os.Stat(dir) {
 		dir = filepath.Dir(dir)
 	}
+	if len(saved.Ladder) > 0 {
+		cfg.LayersKbps = saved.Ladder
+	}
 	format := publish.WithLadder(cfg.Format())
-	rate := format.Rate(stream.MaxLayers)
+	history := max(time.Duration(cfg.HistoryS)*time.Second, time.Duration(publish.LeastKept(format))*format.Segment)
 	space, err := free(dir)
-	if need := rate*float64(cfg.HistoryS) + spareDisk; err == nil && space < need {
+	if need := max(0, format.Rate(stream.MaxLayers)*history.Seconds()-sizeOf(saved.Folder)) + spareDisk; err == nil && space < need {
 		return fail("%s has %.0f MB free", dir, space/1e6).so("Make that %.0f MB, or lower history_s.", need/1e6)
 	}
 	took, syncErr := trySaving(dir, format)
@@ -76,6 +79,17 @@ func checkDisk(cfg origin.Config, free func(dir string) (float64, error)) Findin
 		return fail("%v", err).so("Run this with sudo, or set data to a folder that the origin can write.")
 	}
 	return judgeSaving(dir, space, took, format.Segment)
+}
+
+// sizeOf returns the bytes of a folder's files, as far as they can be seen.
+func sizeOf(dir string) (size float64) {
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			size += float64(info.Size())
+		}
+	}
+	return size
 }
 
 // checkOwners looks for what root, who runs this, can use and the origin cannot. That is taken to run as its folder's owner.
@@ -94,8 +108,10 @@ func checkOwners(cfg origin.Config, ownerOf func(path string) (user uint32, know
 		return mode&right != 0 || mode&(right<<3) != 0 && inGroup(user, path)
 	}
 	paths := []string{cfg.Key, cfg.TLSCert, cfg.TLSKey}
-	for _, pattern := range []string{"*.key", "*.token", "current", "used", "broadcasts"} {
-		names, _ := fs.Glob(os.DirFS(dir), pattern) // which are all well formed
+	current, _ := os.ReadFile(filepath.Join(dir, "current")) // with none, the origin begins a broadcast in a new folder
+	own := "broadcasts/" + strings.TrimSpace(string(current))
+	for _, pattern := range []string{"*.key", "*.token", "current", "used", "lock", "acme", "acme/*", "acme/*/*", "broadcasts", own, own + "/*"} {
+		names, _ := fs.Glob(os.DirFS(dir), pattern) // one that is malformed matches nothing
 		for _, name := range names {
 			paths = append(paths, filepath.Join(dir, name))
 		}
@@ -115,7 +131,11 @@ func checkOwners(cfg origin.Config, ownerOf func(path string) (user uint32, know
 			continue
 		}
 		if mode := info.Mode(); mode.IsDir() && !grants(path, mode, 0o2) || !grants(path, mode, 0o4) {
-			return fail("user %d, who owns %s, may not use %s", user, dir, path).so("Run: chown -R %d %s", user, path), true
+			whole := path
+			if real, _ := filepath.EvalSymlinks(path); strings.HasPrefix(real, dir+string(filepath.Separator)) {
+				whole = dir // whoever left one such file may have left more
+			}
+			return fail("user %d, who owns %s, may not use %s", user, dir, path).so("Run: chown -R %d %s", user, whole), true
 		}
 	}
 	return f, false
@@ -165,7 +185,7 @@ func excuseRoot(f Finding, cfg origin.Config, ownerOf func(path string) (user ui
 
 func judgeSaving(dir string, space float64, took, segment time.Duration) Finding {
 	if took = took.Round(time.Millisecond); took.Seconds() > syncShare*segment.Seconds() {
-		return fail("%s takes %v to save a segment of %v", dir, took, segment).so("Set data to a folder on a local disk that nothing else keeps busy.")
+		return fail("%s takes %v to save a segment of %v", dir, took, segment).so("Mount a local disk there, that nothing else keeps busy.")
 	}
 	return ok("%s has %.1f GB free, and saves a segment in %v", dir, space/1e9, took)
 }

@@ -70,14 +70,29 @@ func TestDisk(t *testing.T) {
 		return func(string) (float64, error) { return bytes, nil }
 	}
 	cfg.Data, cfg.SegmentMs = filepath.Join(dir, "not", "yet"), 10_000 // so long that no busy disk is too slow
-	want(t, checkDisk(cfg, holding(1e9)), OK, dir+" has 1.0 GB")
+	want(t, checkDisk(cfg, origin.Saved{}, holding(1e9)), OK, dir+" has 1.0 GB")
 	if left := must(os.ReadDir(dir)); len(left) > 0 {
 		t.Errorf("it left %v behind", left)
 	}
-	want(t, checkDisk(cfg, holding(1e8)), Fail, "Make that 560 MB")
+	want(t, checkDisk(cfg, origin.Saved{}, holding(1e8)), Fail, "Make that 560 MB")
 	cfg.Data = os.DevNull
-	want(t, checkDisk(cfg, holding(1e9)), Fail, "a folder that the origin can write")
+	want(t, checkDisk(cfg, origin.Saved{}, holding(1e9)), Fail, "a folder that the origin can write")
 	want(t, judgeSaving(dir, 1e9, 300*time.Millisecond, time.Second), Fail, "local disk")
+}
+
+func TestTheDiskIsSizedForTheLadderThatTheEncoderChose(t *testing.T) {
+	cfg := origin.DefaultConfig()
+	cfg.Data = t.TempDir()
+	saved, free := origin.Saved{Folder: cfg.Data, Ladder: []int{2000, 48_000}}, func(string) (float64, error) { return 6e8, nil }
+	want(t, checkDisk(cfg, saved, free), Fail, "Make that 1250 MB")
+
+	held := must(os.Create(filepath.Join(cfg.Data, "1.seg")))
+	defer held.Close()
+	held.Truncate(1e7)
+	want(t, checkDisk(cfg, saved, free), Fail, "Make that 1240 MB")
+
+	cfg.HistoryS = 0
+	want(t, checkDisk(cfg, saved, free), Fail, "Make that 602 MB")
 }
 
 // slowDisk takes a while over each sync, of a file or of the folder.

@@ -27,13 +27,13 @@ func ForOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 }
 
 func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, forLink func(streamlink.Link) []Check) []Check {
-	refusal := origin.Check(cfg)
+	resumed, refusal := origin.Check(cfg)
 	if refusal != nil && !errors.Is(refusal, os.ErrPermission) {
 		return []Check{known("origin", fail("%v", refusal).so("Correct the settings; `layermesh origin --sample-config` explains them."))}
 	}
 	cfg = cfg.Resolved()
 	checks := []Check{
-		{"disk", func(context.Context) Finding { return checkDisk(cfg, freeSpace) }},
+		{"disk", func(context.Context) Finding { return checkDisk(cfg, resumed, freeSpace) }},
 		{"ffmpeg", func(ctx context.Context) Finding { return checkFFmpeg(ctx, encoder) }},
 		{"address", func(ctx context.Context) Finding {
 			return checkAddress(ctx, cfg, ownAddresses(), net.DefaultResolver.LookupNetIP)

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -124,9 +125,14 @@ func TestWhatOnlyRootMayUseIsFound(t *testing.T) {
 	if f, found := rootOwns("nothing"); found {
 		t.Errorf("got %+v", f)
 	}
-	for name, verdict := range map[string]Verdict{"origin.key": Fail, "ingest.token": Fail, "broadcasts": Fail, filepath.Base(cfg.Data): Warn} {
+	for name, verdict := range map[string]Verdict{"origin.key": Fail, "ingest.token": Fail, "broadcasts": Fail, "lock": Fail, filepath.Base(cfg.Data): Warn} {
 		f, _ := rootOwns(name)
 		want(t, f, verdict, name)
+	}
+	current := must(os.ReadFile(filepath.Join(cfg.Data, "current")))
+	f, _ := rootOwns(strings.TrimSpace(string(current)))
+	if want(t, f, Fail, "chown -R 999 "); !strings.HasSuffix(f.Remedy, filepath.Base(cfg.Data)) {
+		t.Errorf("one command does not mend it all: %s", f.Remedy)
 	}
 }
 

@@ -3,6 +3,7 @@ package origin
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -14,11 +15,11 @@ func TestCheckRefusesAnEmptyToken(t *testing.T) {
 		path := filepath.Join(cfg.Data, name)
 		os.WriteFile(path, nil, 0o600)
 		refused(t, cfg, false, name)
-		if err := Check(cfg); err == nil || !strings.Contains(err.Error(), name) {
+		if _, err := Check(cfg); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("with an empty %s, the check says %v", name, err)
 		}
 		os.Remove(path) // the origin would make another
-		if err := Check(cfg); err != nil {
+		if _, err := Check(cfg); err != nil {
 			t.Errorf("with no %s, the check says %v", name, err)
 		}
 	}
@@ -31,10 +32,13 @@ func TestAnUploadUnderTheSavedLadderIsRefused(t *testing.T) {
 	must(s.encoder(1000, 3000, 4000).Put(t.Context(), segment(0, 3), ""))
 	s.stop()
 	cfg.UploadMbps = 6
-	if err := Check(cfg); err == nil || !strings.Contains(err.Error(), "upload_mbps") {
+	if _, err := Check(cfg); err == nil || !strings.Contains(err.Error(), "upload_mbps") {
 		t.Errorf("the check says %v", err)
 	}
 	refused(t, cfg, false, "upload_mbps")
 	cfg.UploadMbps = 8
+	if saved, err := Check(cfg); err != nil || !slices.Equal(saved.Ladder, []int{1000, 3000, 4000}) {
+		t.Errorf("the check finds %+v, %v", saved, err)
+	}
 	start(t, cfg, false)
 }

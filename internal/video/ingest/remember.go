@@ -137,7 +137,7 @@ type folder struct {
 	path string
 }
 
-const cannotKeep = "cannot keep segments and receipts, which an origin that loses its disk would need; choose another folder with --receipts"
+const cannotKeep = "cannot keep segments and receipts, which an origin that loses its disk would need; choose another folder with --receipts, or add it to the ReadWritePaths of a service"
 
 // inherit takes over the disk that has the latest receipt, and the segments of all. It closes each when it has done with it.
 func (f *Feed) inherit(disks []store.FS) (done func()) {

@@ -119,6 +119,9 @@ type Publisher struct {
 	guessed   uint32    // the first number that this origin gave, unless it has jumped
 }
 
+// LeastKept is how many segments stay on disk, however few are asked for.
+func LeastKept(f stream.Format) int { return 2*f.Window() + 2 }
+
 // Open begins or resumes the broadcast on a disk.
 func Open(now mesh.Time, cfg Config, fs store.FS) (*Publisher, error) {
 	f := cfg.Format
@@ -126,7 +129,7 @@ func Open(now mesh.Time, cfg Config, fs store.FS) (*Publisher, error) {
 		return nil, err
 	}
 	label := fmt.Sprintf("%s by key %x, %v segments of %v kbit/s, %v delay", cfg.Name, cfg.Identity().Key[:8], f.Segment, f.Ladder, f.Delay)
-	s, err := store.Open(fs, label, max(cfg.Keep, 2*f.Window()+2))
+	s, err := store.Open(fs, label, max(cfg.Keep, LeastKept(f)))
 	if err != nil {
 		return nil, err
 	}
