@@ -46,7 +46,7 @@ On 750 fresh trials from 7,300,001, at 9e8ac9d without and with these, 14 were m
 | **all** | **69** | **60** |
 
 So most are left. After an outage the first child is back in a second or so, since WebRTC takes nine round trips, and a backlog then spreads no faster than a live segment does. Some of those trials may be
-impossible, but no bound has been proved, and the explorer excuses none. K16 was traced once: the origin went on feeding the half who kept up, since it favours those who lag only when they are most. Nothing was tried for it.
+impossible, but no bound has been proved, and the explorer excuses none. K16 was traced once: the origin went on feeding the half who kept up, since it favours those who lag only when they are most. [That has since been tried](#k16-and-the-origins-offers).
 Seed 6400108 fails under 17 of 60 other seeds before, and 22 after, which is within chance.
 
 [The backlog has since been put in order](base-10.md#the-backlog-hop-by-hop), which helps only where there is upload to spare. That search also found seed 7500003, which fails with or without it, and never recovers.
@@ -61,6 +61,24 @@ Its eleven viewers have thin links and an origin that could send the base 48 tim
 | more adverts; more priority for the base, for its age or for its rarity; longer patience | no gain |
 | leaving more of a backlog; no going back by newcomers under a cover of 1.8 | a few fewer fail, but as much is missed |
 | a bound on the bytes that a narrow download has open; one advert for a round of the origin's offers; no other layer from the origin in a backlog | together about 4% fewer fail. Not kept, since liars could hold such a window, and that was not measured |
+
+## K16, and the origin's offers
+
+No change to whom the origin offers the base has mended it. These are the bases missed by those whom anyone can reach, over six seeds of each trial (simulated, at 8aeb2c4).
+
+| tried | 5101535 | 4000955 |
+| --- | --- | --- |
+| nothing | 33% | 84% |
+| Favouring those who lag once they are a quarter, or as soon as there is one | 33%, 33% | 86%, 85% |
+| Never favouring them | 30% | 85% |
+| An eighth of the offers for children who cannot send a whole base: always, or while a quarter lag | 33%, 33% | 80%, 79% |
+| An eighth for the others, while a quarter lag | 32% | 90% |
+| Owing the base to the first children with two thirds of the upload, however small the origin: to any, or only to fast ones | 21%, 22% | 75%, 73% |
+| *For comparison:* an origin twice as large | 3% | 44% |
+| *For comparison:* no strict NATs | 0 | 6% |
+
+So the cause that was traced is not the one that matters: in the first trial, favouring those who lag sooner changed no count at all. The best of these still left 216 of 222 under 99%,
+and would give most of a small origin to any liars who came first. None was kept. The fast viewers, who alone could feed the rest, miss 83% or more of their own base under each.
 
 ## An origin that crashes twice
 

@@ -11,6 +11,7 @@ On real processes, one of two runs with the fast viewers first still left a newc
 sent much, while it had taken on 6 or 7 children. That may be a second cause, and was not traced. Two later segments were each skipped by 3 or 4 viewers.
 
 **Tried**, with an earlier form of base-41's mend. After three failures the next parent is drawn by lot. Taking no parent to be sooner than it says itself changed nothing: 10 of 240 runs fell short either way.
-Telling the origin at once of a block that only slow parents hold left 2 of 18 short, as before. Not tried: to wait a round for a fast parent that is busy, in place of asking a slow one that is free.
+Telling the origin at once of a block that only slow parents hold left 2 of 18 short, as before.
+Waiting for a proven parent that is busy, where it should be twice as soon as a free one that needs over 0.4 s, left 5 of 120 runs short, against 4. They missed 31 segments, against 39. That is within chance, and it was not kept.
 
 **Test.** `TestSimulatedTwoFastViewersLeaveNobodyShort`, marked as expected to fail.

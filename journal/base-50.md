@@ -45,6 +45,8 @@ Visitors are let in by the last rate that was borne out, and not by the one on t
 | base-20's case: 12 viewers, a fall to 5 Mbps, and three visits a second; eight runs | a segment skipped in one run | one in one run, and two in another |
 | Pages loaded in 70 s of that; seven runs | 21 to 26 | 25 to 28 |
 
+With visitors who could each take only 5 Mbps, 14 of 70 got 503 before, and none after. A crowd that came 15 s after a fall to 3 Mbps, or to 5 with a buffer of a second, cost no skip in two runs of each, before or after. None of these lines had a long round trip.
+
 **Tests.** `TestChildrenWhoFindTheLineFullCannotKeepNewcomersFromThePage` and `TestWhatIsDeliveredRaisesADoubtedUpload` fail without it. Those in `httpd/trial_test.go` hold what it may take of a narrow line.
 
 **Cost.** On a line that really is narrow, a crowd at the page overfills it for under a second in five. A visitor on the origin's own network, or one who acknowledges what it has not had, makes the line seem wider

@@ -25,14 +25,30 @@ Over 40 seeds of 20 stalls each, 8 viewers are under 99%, where 41 were.
 
 **Open.** What is in the modem when the rate falls must leave before any request can. The pacer keeps 25 to 50 ms there, and up to 140 ms while it tries a higher rate,
 which is then 1 to 7 s. Of 104 falls, the three that cost over one segment had more than 3.4 s. A fall to a hundredth doubles these, and costs half of such viewers the base.
-A shorter queue would cost every fast uplink some of its rate, and was not tried. An uplink of under 20 kbit/s is mostly filled by its acknowledgements: the trickle that was traced had about 9 kbit/s, and acknowledging its base takes 8.
+An uplink of under 20 kbit/s is mostly filled by its acknowledgements: the trickle that was traced had about 9 kbit/s, and acknowledging its base takes 8.
 
 A stall can still cost two segments, on about one seed in a hundred, though on none of the 24 that the test has: every connection waits 3 s to resend, and meanwhile the verdict of a choke lapses, so parents are blamed.
 
 The simulator closes an ended connection while any of a block is unacknowledged, as a native viewer does. A browser goes by `bufferedAmount`, which need not count what has been sent once,
 so it may go on resending for the 5 s. That has not been measured.
 
-**Tried.** Hanging up on the parents that were children too, and a lead of 70 or 80 for the base, each changed less than chance does.
+## A shorter queue
+
+Keeping 12 ms in the link, in place of 25 (`standingQueue`), mends most falls to a hundredth. These are simulated, at 8aeb2c4.
+
+| | 25 ms | 12 ms | 25 ms, and steps of at most a quarter |
+| --- | --- | --- | --- |
+| `uplink-cut-deep`, 20 seeds: viewers under 99% | 33 | 1 | 28 |
+| the same with the fall at 28 s or 42 s, 12 seeds of each | 50 | 5 | |
+| `uplink-cut`, 20 seeds | 0 | 0 | 1 |
+| kbit/s played by 300 viewers of `rtc-tight`, and of `rtc-cup-final`; seed 11 | 552, 3,147 | 564, 3,156 | |
+
+The tests of the core pass with it, except that eight expected failures which are pinned to a seed no longer fail there.
+
+**It has not been adopted.** It changes every node's pacing, and halves the margin by which an empty queue is told from noise. Its cost on real links is not known: no run filled a fast one, and none had jitter or a browser.
+In two real runs each, a partly used uplink of 2 Mbps served as much either way. One of 10 Mbps served 1.8 and 2.1 Mbps with it, and 2.1 and 2.3 without. The slow simulations and the explorer have not been run with it.
+
+**Also tried.** Hanging up on the parents that were children too, and a lead of 70 or 80 for the base, each changed less than chance does.
 
 **Tests.** `TestSimulatedShortStallOfTheUplinkCostsNoBase`, `TestNothingIsSentBehindRequestsThatAreStuckInTheUplink`, `TestAViewerWhoseOwnLinkIsFullInvitesNobody`,
 `TestAConnectionDoesNotLingerToSendBlocksThatNobodyWants`, `TestARepairDoesNotWaitForABufferThatHasEmptied`; and for the earlier mends, `TestANeighbourWhoseUplinkStallsIsStillAChildAfterwards`,
