@@ -12,6 +12,6 @@ the audience had 73% to 93% of its pictures, on three seeds. Before 4e17593 it h
 **Tried, and not kept.** Owing it to those who have only just come back, too, left viewers under 99% on 4 of 32 seeds of `long-outage`, where none had. One does now, with the mends of [test-7](test-7.md#seeds-27-to-65).
 Owing a block only once it had four offers still lost a segment now and then.
 
-**Left.** After a restart nobody has stayed, so liars who then win most of the places can probably still take the backlog. That was not run, and is a case of [sec-34](sec-34.md). Nor do honest children stay through a freeze of the origin: [sec-62](sec-62.md).
+**Left.** After a restart nobody has stayed, so liars who then win most of the places can probably still take the backlog. That was not run, and is a case of [sec-34](sec-34.md). Honest children do not stay through a freeze of the origin, which was [sec-62](sec-62.md).
 
 **Test.** `TestLiarsCannotKeepAnOutagesBacklogFromTheAudience`.

@@ -1,6 +1,6 @@
-# sec-62: Liars who sit out a freeze of the origin take the picture
+# sec-62: Liars who sat out a freeze of the origin took the picture (partly open)
 
-**Open.** Found by an independent tester of the mend to [sec-61](sec-61.md), which did not cause it.
+**Found by** an independent tester of the mend to [sec-61](sec-61.md), which did not cause it.
 
 **How it showed.** On the real programs at 4e548c3: twelve viewers, a 12 Mbps origin, and 100 liars from as many networks, who came after them, claim all of the base and pass none of it on.
 The origin was stopped for 1.5 s, and later for 3 s. Each time everyone skipped 10 to 12 segments in a row, in two runs of two. With the liars and no freeze, or the freezes and no liars, nobody skipped any.
@@ -19,6 +19,16 @@ So 014afc3 made a shorter freeze enough, and the fault is older.
 **Tried.** With 014afc3's quicker hang-up taken out, a freeze of 1.5 s costs nothing again. But with no liars at all, two of three seeds of `short-delay-outage` then lose the base, and so does a run in which the origin's line falls.
 That takes only an ordinary fault, where this takes a hundred networks too, so the hang-up stays.
 
-**Not tried.** The origin could keep a child's standing for a few seconds, for when it comes back. A cut of the origin's line probably does the same as a freeze.
+**Mended.** An origin that has heard no viewer for half a second keeps its children's places for 5 s (`core/seeder/absence.go`). One that comes back in that time is taken without question,
+with its length of service and its record of claims and doubt. If the origin can afford no more children, the last to come makes way. A child that was dismissed or throttled has no such right.
+Nor has one that leaves an origin that is well, or a liar could hold a place and leave it to a friend too.
 
-**Test.** `TestLiarsWhoSitOutAFreezeOfTheOriginCannotTakeThePicture`, which still fails.
+On the real programs, the same case skipped 11 and then 9 or 10 segments before the mend, and none after it, in one run each. In virtual time, on three seeds, freezes of 0.4 to 3 s cost nothing.
+
+**Cost, and limits.** Liars' places are kept too. For a while after a freeze the origin may have more children than it needs, though no more than it can afford.
+A cut in its line should be met in the same way, but was not run. After about 10 s of one, or a restart, nobody has a place, which is a case of [sec-34](sec-34.md).
+
+**Open.** Among the same liars, a freeze of 5 s still costs one or two segments, and one of 7 s three or four. With no liars neither costs any. They are those with under about 3 s to go at the thaw, and all that follow are played.
+Probably the liars take their first copies while the honest are still dialling, but that was not traced. `TestLiarsTakeNoneOfALongFreezesBacklog` is expected to fail.
+
+**Tests.** `TestLiarsWhoSitOutAFreezeOfTheOriginCannotTakeThePicture`, `TestAChildsPlaceIsKeptOnlyIfTheOriginWasAwayAndOnlyForAWhile`.

@@ -102,14 +102,24 @@ func TestLiarsCannotKeepAnOutagesBacklogFromTheAudience(t *testing.T) {
 
 // Honest children hang up on a silent origin, and liars do not.
 func TestLiarsWhoSitOutAFreezeOfTheOriginCannotTakeThePicture(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "sec-62", `after the freeze the audience had`) {
-		return
+	t.Parallel()
+	freezeAmongLiars(t, 1500*time.Millisecond)
+	freezeAmongLiars(t, 3*time.Second)
+}
+
+// With no liars, this costs nothing.
+func TestLiarsTakeNoneOfALongFreezesBacklog(t *testing.T) {
+	if t.Parallel(); !known.Bug(t, "sec-62", `after the freeze the audience had (8[5-9]|9)`) {
+		freezeAmongLiars(t, 7*time.Second)
 	}
+}
+
+func freezeAmongLiars(t *testing.T, length time.Duration) {
 	w := newTown(t, []int{400, 500, 700}, 12*mesh.Mbps)
 	w.settle(12, 3.2)
 	(&gang{town: w}).swallowers(100)
 	w.run(10 * time.Second)
-	w.nodes[mesh.Origin].thaws = w.now + 1500*time.Millisecond
+	w.nodes[mesh.Origin].thaws = w.now + length
 	if got := w.watch(30 * time.Second); got < 0.99 {
 		t.Errorf("after the freeze the audience had %.1f%% of its pictures", 100*got)
 	}

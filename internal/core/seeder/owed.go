@@ -38,7 +38,7 @@ func (s *Seeder) offerWhatIsOwed(now mesh.Time) {
 	if s.lagging == 0 {
 		return
 	}
-	children, small := s.server.Children(), places == 0 // in order of coming
+	children, small := slices.SortedStableFunc(slices.Values(s.server.Children()), bySince), places == 0
 	if small && s.eldest != nil {
 		children, places = []*serving.Child{s.eldest}, 1
 	}

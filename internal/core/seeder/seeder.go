@@ -96,6 +96,7 @@ type Seeder struct {
 	seeds          []seed // the segments not yet due
 	vouched        *stream.Manifest
 	displaced      []displaced
+	absence        absence
 	sources        sources
 	needs          wire.Needs
 	lagging        float64 // children who need a late base block
@@ -125,6 +126,7 @@ func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *See
 		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: server,
 		sources: sources{held: map[mesh.Source]int{}}, pause: newPause(now, cfg.Format), nextTick: now, use: 1,
 	}
+	s.absence = absence{heard: now, places: map[mesh.Addr]keptPlace{}}
 	s.line = line{cfg: &s.cfg, up: up, server: server, upload: cfg.Upload}
 	return s
 }
@@ -183,6 +185,8 @@ func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 		}
 		return
 	}
+	s.absence.check(now, s.server.Children())
+	s.absence.heard = now
 	piggyback, rest := wire.SplitPiggyback(f)
 	if piggyback.Len() > 0 {
 		s.dispatch(now, from, piggyback)
@@ -239,6 +243,9 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if c.Offered == nil {
 		c.Offered, c.Doubt = make([]serving.Offer, serving.RingSize(s.cfg.Format)), firstDoubt
 		c.Source, c.Presumed = s.cfg.SourceOf(from), s.usualClaim()
+		if former := s.absence.former(now, from); former != nil {
+			c.Since, c.Doubt, c.Claimed, c.Presumed = former.Since, former.Doubt, former.Claimed, former.Presumed
+		}
 		s.sources.weigh(s.server.Children())
 	}
 	s.server.SetReport(s.report())
@@ -262,7 +269,12 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 	// If the stream has been leaving and does not reach a viewer, the children may all be liars. In a race for
 	// their places it would lose, so its source is given one more.
 	unreached := m.Unfed && s.sources.held[source] == 0 && len(s.seeds) >= max(s.cfg.Format.Window()-1, 1) && s.seeds[0].late
-	if (few || unreached) && affordable {
+	former := s.absence.former(now, newcomer)
+	if (few || unreached || former != nil) && affordable {
+		return true
+	}
+	if last := slices.MaxFunc(children, bySince); former != nil && last.Since > former.Since { // it may have been given that one's place
+		s.dismiss(now, last.Addr)
 		return true
 	}
 	// A queued viewer takes few blocks and spreads them slowly, so it only keeps a place warm.
@@ -290,7 +302,7 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 	if len(juniors) == 0 {
 		return false
 	}
-	oldest := slices.MinFunc(juniors, func(a, b *serving.Child) int { return cmp.Compare(a.Since, b.Since) })
+	oldest := slices.MinFunc(juniors, bySince)
 	s.displaced = slices.DeleteFunc(s.displaced, func(d displaced) bool { return now-d.at > cooldown })
 	if now-oldest.Since < minStay || slices.ContainsFunc(s.displaced, func(d displaced) bool { return d.addr == newcomer }) {
 		return false
@@ -299,6 +311,8 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 	s.dismiss(now, oldest.Addr)
 	return true
 }
+
+func bySince(a, b *serving.Child) int { return cmp.Compare(a.Since, b.Since) }
 
 // affordable returns the most children that the origin may have.
 func (s *Seeder) affordable() int {
@@ -325,7 +339,9 @@ func (s *Seeder) merit(c *serving.Child) float64 {
 }
 
 func (s *Seeder) dismiss(now mesh.Time, addr mesh.Addr) {
-	s.server.Forget(addr)
+	if s.server.Forget(addr) {
+		delete(s.absence.places, addr)
+	}
 	s.up.Send(now, addr, wire.KindDismiss.Append(s.up.Buffer()))
 	s.up.Hangup(addr)
 }
@@ -334,7 +350,10 @@ func (s *Seeder) dismiss(now mesh.Time, addr mesh.Addr) {
 func (s *Seeder) Connected(mesh.Time, mesh.Addr) {}
 
 // Closed implements [mesh.Machine].
-func (s *Seeder) Closed(_ mesh.Time, addr mesh.Addr) { s.server.Forget(addr) }
+func (s *Seeder) Closed(now mesh.Time, addr mesh.Addr) {
+	s.absence.check(now, s.server.Children())
+	s.server.Forget(addr)
+}
 
 // NextWake implements [mesh.Machine].
 func (s *Seeder) NextWake() mesh.Time { return min(s.nextTick, s.server.NextWake()) }
@@ -351,6 +370,7 @@ func (s *Seeder) Wake(now mesh.Time) {
 	if s.cfg.StoodStill != nil && stoodStill(now, s.server.Children()) {
 		s.cfg.StoodStill()
 	}
+	s.absence.check(now, s.server.Children())
 	s.server.Review(now, s.up.Hangup)
 	s.server.SetReport(s.report())
 	s.server.Advertise(now)
