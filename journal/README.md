@@ -364,7 +364,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [sec-44](sec-44.md) | ffmpeg's rarer options showed in `ps`. |
 | [sec-60](sec-60.md) | A burst of idle connections had the page refused. |
 | [sec-61](sec-61.md) | Liars could keep an outage's whole backlog from the audience. |
-| [sec-62](sec-62.md) | Open: liars who sit out a freeze of the origin take the picture. |
+| [sec-62](sec-62.md) | Liars who sat out a freeze of the origin took the picture. Partly open: a long freeze still costs a few segments. |
 | [K19](K19.md) | An opening rush went back for more than the mesh could carry. |
 
 ### The base
@@ -400,7 +400,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-61](base-61.md) | A mend to that took wide, far and lossy links for narrow ones, and was taken out. |
 | [base-50](base-50.md) | The origin slowed down too far, and for too long. |
 | [base-90](base-90.md) | A visitor who was asked to wait for the page was never let in. |
-| [base-70](base-70.md) | **Open.** After an outage, a full mesh costs those who were there first their picture. |
+| [base-70](base-70.md) | After an outage, a full mesh cost those who were there first their picture. Now those who bring least ask behind them. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
 | [test-7](test-7.md) | **Open.** Tests of the core fail on other seeds. Four faults are mended; with luck, liars and jitter still pass some tests' limits, and one fault is left to sec-34. |

@@ -90,9 +90,8 @@ func TestSimulatedPoorCrowdPutsNoWatcherOut(t *testing.T) {
 
 // An outage of 20 s at a delay of 8 s costs twelve segments. Five more may go while the mesh forms again, and two to newcomers.
 func TestSimulatedOutageInAFullMeshPutsNoWatcherOut(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "base-70", `was there first`) {
-		onSeeds(t, "queue-outage", 8, watchersSkipAtMost(12+5+2))
-	}
+	t.Parallel()
+	onSeeds(t, "queue-outage", 24, watchersSkipAtMost(12+5+2))
 }
 
 func watchersSkipAtMost(most int) func(*testing.T, *record.Record) {

@@ -136,6 +136,7 @@ type Gate struct {
 
 	state      State
 	since      mesh.Time
+	backlogAt  mesh.Time // when a segment last came that an outage had held back
 	everQueued bool
 	passedOver float64 // its chances in the queue, added up. One or two are enough, or a large audience would have some who never won
 
@@ -259,7 +260,7 @@ func (g *Gate) next(now mesh.Time, span time.Duration, r Reading) State {
 // newcomer is served last, so without room its second is the earliest sign that the mesh is overfull.
 // It reports whether the viewer has changed places.
 func (g *Gate) Missed(now mesh.Time, skips int, room Room) bool {
-	return skips > 1 && !room.Roomy() && !g.spared && !g.state.Queued() && g.burden(now) > heavyBurden && g.become(now, Shed)
+	return skips > 1 && !room.Roomy() && !g.spared && !g.state.Queued() && g.burden(now-g.since) > heavyBurden && g.become(now, Shed)
 }
 
 func (g *Gate) become(now mesh.Time, s State) (moved bool) {
@@ -270,24 +271,34 @@ func (g *Gate) become(now mesh.Time, s State) (moved bool) {
 	return moved
 }
 
+// Backlog says that a segment has come which an outage held back.
+func (g *Gate) Backlog(now mesh.Time) { g.backlogAt = now }
+
 // juniority is 1 for a viewer that has just been let in, and fades to 0.
-func (g *Gate) juniority(now mesh.Time) float64 {
-	return math.Exp(-float64(now-g.since) / float64(seniority))
-}
+func (g *Gate) juniority(now mesh.Time) float64 { return faded(now - g.since) }
+
+func faded(d time.Duration) float64 { return math.Exp(-float64(d) / float64(seniority)) }
 
 // burden is 1 for a newcomer that brings nothing, and 0 for one that brings a base
-// layer or has long been watching. It is squared, so that a little short is nearly 0.
-func (g *Gate) burden(now mesh.Time) float64 {
+// layer, or long after it came. It is squared, so that a little short is nearly 0.
+func (g *Gate) burden(after time.Duration) float64 {
 	lack := max(1-max(g.brings, g.brought)*1.25/paysItsWay, 0)
-	return lack * lack * g.juniority(now)
+	return lack * lack * faded(after)
 }
 
 // Deference returns the priority that the viewer gives up on every block, given how far the mesh
 // has room. One that is queued gives up none: it asks for little, and only to pass it on. Nor does
 // one that is watching and is too light to be shed, or it would lose every tie, and miss
 // the base in a mesh that has room for it.
+//
+// A tight mesh has no upload to catch up with after an outage, and all would miss segments by turns for
+// half a minute. So there a backlog makes a newcomer of everyone again, and those who pass blocks on get them first.
 func (g *Gate) Deference(now mesh.Time, room float64, watching bool) float64 {
-	burden := g.burden(now)
+	since := g.since
+	if g.cover < TightCover {
+		since = max(since, g.backlogAt)
+	}
+	burden := g.burden(now - since)
 	if g.state.Queued() || watching && burden <= heavyBurden {
 		return 0
 	}

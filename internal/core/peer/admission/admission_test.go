@@ -272,3 +272,19 @@ func TestNobodyLosesTheDrawForLongWhileOthersAreLetIn(t *testing.T) {
 		return queued && !v.State().Queued()
 	})
 }
+
+func TestAfterABacklogThoseWhoBringLittleAskBehindForAWhileInATightMesh(t *testing.T) {
+	defers := func(v *viewer, cover float64) bool {
+		v.watch(2 * time.Minute)
+		v.read(5*time.Second, cover)
+		before := v.Deference(v.now, 0, true)
+		v.Backlog(v.now)
+		return v.Deference(v.now, 0, true) > before
+	}
+	always(t, 0, func(v *viewer) bool {
+		keepsItsPlace := defers(v, openCover) && !v.Missed(v.now, 12, 0)
+		return keepsItsPlace && v.read(time.Minute, openCover) == 0 && v.Deference(v.now, 0, true) == 0
+	})
+	always(t, 0, func(v *viewer) bool { return !defers(v, RoomyCover) })
+	always(t, 1, func(v *viewer) bool { return !defers(v, openCover) })
+}

@@ -41,6 +41,8 @@ const (
 	// finish neither it nor those behind it. That age rises with the cover, and at salvageCover nothing is left.
 	lostCause    = 0.65
 	salvageCover = 6
+	// One that is past heldAge by then was held back, and is not just slow to come.
+	heldAge = 0.25
 	// A viewer's time runs from when it reached a tracker, but from no later than trackerWait after
 	// it came: a picture is owed as soon, however long the tracker was silent.
 	trackerWait = 700 * time.Millisecond
@@ -157,6 +159,11 @@ func (p *Plan) Starved(now mesh.Time) {
 	if next := p.window.Newest().Seq + 1; !p.window.Contains(next) || p.window.Offered(next) == 0 {
 		p.stopped = now
 	}
+}
+
+// HeldBack reports whether a segment was already old when the stream came back. After a pause none is.
+func (p *Plan) HeldBack(m *stream.Manifest) bool {
+	return p.stopped != 0 && p.clock.Age(p.stopped, m) > heldAge
 }
 
 // CatchingUp reports whether the stream has lately come back, and a base that it owed is not yet whole.

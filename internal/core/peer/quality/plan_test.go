@@ -159,3 +159,14 @@ func TestANewcomerIsBehindUntilItsOlderBasesAreWhole(t *testing.T) {
 		t.Errorf("it was behind=%t, and then=%t; one that has long been watching is behind=%t", behind, v.Behind(now), senior.Behind(now))
 	}
 }
+
+func TestOnlyWhatWasOldWhenTheStreamCameBackWasHeldBack(t *testing.T) {
+	v := watching(0, 0, 0, 0, 0, 0, 0, 0)
+	old, young := show.Segment(show.First).Manifest, show.Segment(show.Live(now)).Manifest
+	if v.HeldBack(old) {
+		t.Error("a segment was held back though the stream never stopped")
+	}
+	if v.Starved(now); !v.HeldBack(old) || v.HeldBack(young) {
+		t.Errorf("held back: the old one %v, and the young one %v", v.HeldBack(old), v.HeldBack(young))
+	}
+}
