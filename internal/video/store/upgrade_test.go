@@ -2,6 +2,8 @@ package store
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,6 +28,29 @@ func TestAnEarlierBuildsRecordIsBelievedIfTheSegmentsBearItOut(t *testing.T) {
 		writeFile(disk, recordFile, func() [][]byte { return [][]byte{fmt.Appendf(nil, format, disk.Birth(scratch))} })
 		if s, _ = Open(disk, "final", 2); s.Record() != want {
 			t.Errorf("%q was read as %+v", format, s.Record())
+		}
+	}
+}
+
+// Release 0.1 would save segments and leave the record as it was. It refuses a folder with any label but its own.
+func TestRelease01IsKeptOutOfAFolderThatHasBeenUsedSince(t *testing.T) {
+	its := labelPrefix + digest([]byte("final"))
+	for _, upgraded := range []bool{false, true} {
+		disk := &Mem{}
+		if upgraded {
+			WriteFile(disk, its, []byte("final"))
+		}
+		s, err := Open(disk, "final", 2)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Append(1, time.Second, "id", [][]byte{{1}})
+		names, _ := disk.List()
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, labelPrefix) && name != its }) {
+			t.Errorf("it would take a folder of %q", names)
+		}
+		if _, err := Open(disk, "final", 2); err != nil {
+			t.Error(err)
 		}
 	}
 }
