@@ -138,6 +138,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-43](num-43.md) | After a lost disk, a backlog that nobody wanted kept a standby out, and viewers dark. |
 | [num-44](num-44.md) | After another encoder's turn, an outage's segments were dropped. |
 | [num-85](num-85.md) | A crash just after a backup of hard links left a gap. |
+| [num-86](num-86.md) | After a turn of release 0.1, a restore in place passed for the original. |
 | [ops-11](ops-11.md) | An upgrade between two builds of 0.2 left a gap. |
 | [feed-5](feed-5.md) | Segments of another length were accepted. |
 | [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |
@@ -300,6 +301,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-52](relay-52.md) | A relay put a viewer out for another whose own download was a little too slow. |
 | [relay-53](relay-53.md) | Behind one name, a relay's hiccup cost its viewers their places. |
 | [relay-54](relay-54.md) | After an outage, viewers queued at a full relay while another had room. **Open** in part, behind one name. |
+| [relay-85](relay-85.md) | The end of a pause sent well-fed viewers to the relays. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/peer/timetable"
 )
 
@@ -32,13 +33,20 @@ func (p *Peer) Intake(now mesh.Time) Intake {
 		return Unfed
 	case p.aim() == 0:
 		return Refused
-	case p.playout.Reason().Sidelined(), p.playout.Started() && p.playout.Layers() == 0:
+	case p.playout.Reason().Sidelined():
 		return Unfed
+	case !p.playout.Started():
+		return Fed
 	}
+	late := false
 	for slot := range p.window.All() {
-		if p.playout.Started() && p.window.Contains(slot.Seq) && p.clock.Age(now, slot.Manifest) > lateIntake && slot.Playable(slot.Have) == 0 {
-			return Late
-		}
+		late = late || p.window.Contains(slot.Seq) && p.clock.Age(now, slot.Manifest) > lateIntake && slot.Playable(slot.Have) == 0
+	}
+	switch {
+	case p.playout.Layers() == 0 && (late || p.playout.Reason() != status.Resuming): // after a pause, no picture is due for a whole delay
+		return Unfed
+	case late:
+		return Late
 	}
 	return Fed
 }

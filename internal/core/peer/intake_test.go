@@ -6,6 +6,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
 
@@ -41,6 +42,30 @@ func TestIntakeGoesByWhatComes(t *testing.T) {
 		c.fault(w, n)
 		if w.run(6 * time.Second); n.peer.Intake(w.now) != c.want {
 			t.Errorf("%s: %d", name, n.peer.Intake(w.now))
+		}
+	}
+}
+
+// Or the whole audience would call at the relays after every pause.
+func TestAViewerThatWaitsForItsFirstPictureAfterAPauseIsUnfedOnlyIfTheBaseIsLate(t *testing.T) {
+	for _, withheld := range []bool{false, true} {
+		v := watching(t, ann, bob, cat, dan)
+		v.offAir = v.Now
+		old := v.live().Seq
+		v.run(20 * time.Second)
+		v.show.First -= v.show.Live(v.Now) - (old + 1) // so that the next number is made now
+		v.offAir = 0
+		for _, q := range v.parents {
+			if withheld {
+				q.serve = func(stream.Segment, int) []byte { return nil }
+			}
+		}
+		unfed := false
+		for due := v.show.Segment(old + 1).Due; v.Now < due-2*time.Second; v.run(100 * time.Millisecond) {
+			unfed = unfed || v.Intake(v.Now) == peer.Unfed
+		}
+		if unfed != withheld {
+			t.Errorf("the base was withheld: %v. It was unfed: %v", withheld, unfed)
 		}
 	}
 }
