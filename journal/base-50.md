@@ -45,7 +45,8 @@ Visitors are let in by the last rate that was borne out, and not by the one on t
 | base-20's case: 12 viewers, a fall to 5 Mbps, and three visits a second; eight runs | a segment skipped in one run | one in one run, and two in another |
 | Pages loaded in 70 s of that; seven runs | 21 to 26 | 25 to 28 |
 
-With visitors who could each take only 5 Mbps, 14 of 70 got 503 before, and none after. A crowd that came 15 s after a fall to 3 Mbps, or to 5 with a buffer of a second, cost no skip in two runs of each, before or after. None of these lines had a long round trip.
+With visitors who could each take only 5 Mbps, 14 of 70 got 503 before, and none after. A crowd that came 15 s after a fall to 3 Mbps, or to 5 with a buffer of a second, cost no skip in two runs of each, before or after.
+With a round trip of 150 ms, 15 of 70 got 503 before, and **4 still did**, probably because a lone connection's slow start looks like a narrow line. A crowd on a line of 5 Mbps then cost no skip in two runs, where one of two had skips before.
 
 **Tests.** `TestChildrenWhoFindTheLineFullCannotKeepNewcomersFromThePage` and `TestWhatIsDeliveredRaisesADoubtedUpload` fail without it. Those in `httpd/trial_test.go` hold what it may take of a narrow line.
 
