@@ -189,6 +189,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-82](feed-82.md) | A film with no usual ending was broadcast again and again. |
 | [feed-83](feed-83.md) | One damaged segment had the rest of a finished playlist broadcast twice. |
 | [feed-84](feed-84.md) | When a device's feed dropped, the encoder exited without a word. |
+| [feed-85](feed-85.md) | A change in the pictures' track lost them. Open: a new header in a playlist of MP4 segments. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [watch-3](watch-3.md) | A paused player was given a large segment late, and held up every report (partly open). |

@@ -154,8 +154,9 @@ func (c Config) play(ctx context.Context, o opening, out io.Reader, p *pacer, ki
 	if err != nil && !c.apart && ffmpeg.Overfull.MatchString(err.Error()) { // it will have another try
 		return err
 	}
-	// A later part has no second try, so its pictures do not wait for its sound.
-	for c.apart = true; ctx.Err() == nil && o.parts.goesOn(); {
+	for ctx.Err() == nil && o.parts.goesOn() {
+		// A later part has no second try, so its pictures do not wait for its sound. But ffmpeg refuses a pipe with no track for it.
+		c.apart = !o.parts.silent
 		var decoder *ffmpeg.Process
 		if decoder, err = o.parts.start(ctx, c); err != nil {
 			break

@@ -20,12 +20,13 @@ const (
 )
 
 var (
+	pictureTypes     = []byte{0x01, 0x02, 0x10, 0x1b, 0x24}       // MPEG-1, 2 and 4, H.264 and H.265
 	soundTypes       = []byte{0x03, 0x04, 0x0f, 0x11, 0x81, 0x87} // MPEG's, AAC, AC-3 and E-AC-3
 	soundDescriptors = []byte{0x6a, 0x7a, 0x7b}                   // DVB's, for the last two and DTS
 	soundNames       = []string{"AC-3", "EAC3", "Opus", "BSSD"}   // as registered
 )
 
-// parts cuts a stored transport stream wherever its sound begins, changes codec, or moves to another
+// parts cuts a stored transport stream wherever its picture or sound begins, changes codec, or moves to another
 // track. ffmpeg chooses its tracks and decoders only as it starts, so each part has one of its own.
 type parts struct {
 	files  []*os.File
@@ -39,6 +40,8 @@ type parts struct {
 	mapID      int     // of the packets that list its tracks
 	mapped     bool    // this part has had one of those
 	sound      []track // as the first listed them
+	pictures   []track
+	silent     bool // the latest lists no sound
 }
 
 type track struct {
@@ -123,7 +126,7 @@ func (s *parts) copy(to io.Writer) {
 	}
 }
 
-// changes notes what a packet lists, and reports whether the sound that ffmpeg chose has given way to another.
+// changes notes what a packet lists, and reports whether a track that ffmpeg chose has given way to another.
 func (s *parts) changes(packet []byte) bool {
 	id := trackID(packet[1:])
 	if id != 0 && (id != s.mapID || s.programmes == nil) {
@@ -141,13 +144,17 @@ func (s *parts) changes(packet []byte) bool {
 			s.programmes, s.mapID = bytes.Clone(packet), ids[0]
 		}
 	} else if number == programMap && len(table) >= 4 {
-		sound := soundIn(table)
-		if !s.mapped {
-			s.mapped, s.sound = true, sound
+		pictures, sound := tracksIn(table)
+		if s.silent = len(sound) == 0; !s.mapped {
+			s.mapped, s.pictures, s.sound = true, pictures, sound
 		}
-		return len(sound) > 0 && (len(s.sound) == 0 || !slices.Contains(sound, s.sound[0]))
+		return givesWay(s.pictures, pictures) || givesWay(s.sound, sound)
 	}
 	return false
+}
+
+func givesWay(was, is []track) bool {
+	return len(is) > 0 && (len(was) == 0 || !slices.Contains(is, was[0]))
 }
 
 func trackID(b []byte) int { return int(unsigned(b[:2]) & 0x1fff) }
@@ -182,8 +189,8 @@ func tableIn(packet []byte) (number byte, table []byte) {
 	return rest[0], rest[headLen : end-checkLen]
 }
 
-// soundIn returns the sound tracks of a programme's map.
-func soundIn(table []byte) (sound []track) {
+// tracksIn returns those of a programme's map.
+func tracksIn(table []byte) (pictures, sound []track) {
 	for table = table[min(4+lengthAt(table[2:]), len(table)):]; len(table) >= 5; {
 		t, end := track{trackID(table[1:]), [2]byte{table[0]}}, min(5+lengthAt(table[3:]), len(table))
 		for d := table[5:end]; table[0] == private && len(d) >= 2; d = d[min(2+int(d[1]), len(d)):] {
@@ -195,7 +202,9 @@ func soundIn(table []byte) (sound []track) {
 		}
 		if table = table[end:]; slices.Contains(soundTypes, t.kind[0]) || t.kind[1] != 0 {
 			sound = append(sound, t)
+		} else if slices.Contains(pictureTypes, t.kind[0]) {
+			pictures = append(pictures, t)
 		}
 	}
-	return sound
+	return pictures, sound
 }

@@ -185,6 +185,64 @@ func TestAFileKeepsItsSoundThroughAChangeOfCodec(t *testing.T) {
 	}
 }
 
+func TestAFileKeepsItsPicturesThroughAChangeOfTheirTrack(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string][]string{"track": {"-streamid", "0:400"}, "codec": {"-c:v", "mpeg2video"}} {
+		for sound, want := range map[string]int{"-an": 0, "-sn": 75} {
+			// The second part is white, and the third has the tone.
+			dark := func(from, clap int) []byte {
+				return clapperFilm(t, 48000, from, from+3, clap, "", sound, "-vf", "geq=16:128:128")
+			}
+			light := clapperFilm(t, 48000, 3, 6, 9, "", slices.Concat(change, []string{sound, "-vf", "geq=200:128:128"})...)
+			path := filepath.Join(t.TempDir(), "film.ts")
+			os.WriteFile(path, slices.Concat(dark(0, 9), light, dark(6, 6)), 0o600)
+			seen, heard := hurried(t, path)
+			if lit := len(slices.DeleteFunc(slices.Clone(seen), func(y byte) bool { return y < 128 })); len(seen) != 225 || lit != 75 || heard != want {
+				t.Errorf("%s %s: of %d frames, %d are of the second part, and %d have sound", name, sound, len(seen), lit, heard)
+			}
+		}
+	}
+}
+
+// advert is a playlist of MP4 segments. Its second is white, and of another size, with a header of its own.
+func advert(t *testing.T, options ...string) Config {
+	dir, list := t.TempDir(), "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-TARGETDURATION:2\n"
+	for n, source := range []string{"black:s=128x72", "white:s=320x180"} {
+		name := fmt.Sprint("part", n)
+		mediatest.FFmpeg(t, nil, slices.Concat([]string{"-f", "lavfi", "-i", "color=" + source + ":r=25:d=4", "-c:v", "libx264", "-g", "50", "-bf", "0"}, options,
+			[]string{"-hls_segment_type", "fmp4", "-hls_fmp4_init_filename", name + ".mp4", filepath.Join(dir, name+".m3u8")})...)
+		list += fmt.Sprintf("#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"%s.mp4\"\n#EXTINF:2,\n%[1]s%d.m4s\n", name, n)
+	}
+	os.WriteFile(filepath.Join(dir, "a.m3u8"), []byte(list+"#EXT-X-ENDLIST\n"), 0o600)
+	return config(filepath.Join(dir, "a.m3u8"))
+}
+
+func showsAdvert(t *testing.T, c Config) {
+	var white int
+	c.Hurry = true
+	err := Run(t.Context(), c, quiet, each(func(f media.Frame) {
+		if slices.Min(f.Picture[:128*72]) > 200 {
+			white++
+		}
+	}))
+	if white != 50 {
+		t.Errorf("%d of the advert's 50 pictures were right: %v", white, err)
+	}
+}
+
+func TestAPlaylistOfMP4SegmentsMayChangeItsHeader(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "feed-85", `of the advert's 50 pictures`) {
+		return
+	}
+	showsAdvert(t, advert(t))
+}
+
+func TestAPlaylistOfMP4SegmentsMayChangeSizeIfItsKeyPicturesSaySo(t *testing.T) {
+	t.Parallel()
+	showsAdvert(t, advert(t, "-x264-params", "repeat-headers=1"))
+}
+
 func TestALoopedFileKeepsEveryPart(t *testing.T) {
 	t.Parallel()
 	c := config(filepath.Join(t.TempDir(), "film.ts"))
@@ -210,7 +268,7 @@ func FuzzParts(f *testing.F) {
 	f.Add([]byte("\xe1\x00\xf0\x00\x06\xe1\x01\xf0\x06\x05\x04AC-3"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = append(data, make([]byte, packetLen)...)
-		soundIn(data)
+		tracksIn(data)
 		var got bytes.Buffer
 		s := parts{r: bufio.NewReader(bytes.NewReader(data))}
 		if s.copy(&got); !s.more && !bytes.Equal(got.Bytes(), data) {
