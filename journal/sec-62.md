@@ -26,7 +26,7 @@ Nor has one that leaves an origin that is well, or a liar could hold a place and
 On the real programs, the same case skipped 11 and then 9 or 10 segments before the mend, and none after it, in one run each. In virtual time, on three seeds, freezes of 0.4 to 3 s cost nothing.
 
 **Cost, and limits.** Liars' places are kept too. For a while after a freeze the origin may have more children than it needs, though no more than it can afford.
-A cut in its line should be met in the same way, but was not run. After about 10 s of one, or a restart, nobody has a place, which is a case of [sec-34](sec-34.md).
+Cuts in its line of 1.5 s and 3 s, on the real programs, cost 8 and 7 segments before the mend. After it they cost none, and one or two, which were not traced. After about 10 s of a cut, or a restart, nobody has a place, which is a case of [sec-34](sec-34.md).
 
 **Open.** Among the same liars, a freeze of 5 s still costs one or two segments, and one of 7 s three or four. With no liars neither costs any. They are those with under about 3 s to go at the thaw, and all that follow are played.
 Probably the liars take their first copies while the honest are still dialling, but that was not traced. `TestLiarsTakeNoneOfALongFreezesBacklog` is expected to fail.
