@@ -23,6 +23,9 @@ var framesProbe string
 const (
 	// A picture is on time from a segment before it is due until mostLate seconds after.
 	mostLate, mostEarly = 0.1, 1.0
+	// A segment is reported before the next but one is handed over, which on a quick computer is reportedBy seconds after it was due.
+	// A slow one is handed that sooner, while it may yet show the end of the first.
+	reportedBy = 1.6
 	// A browser that has been kept off the processor draws the pictures that it had ready, before any script can stop it.
 	// So many may be late each time, within so many ms. The page cannot see a stall of the sound or of the pictures alone, so as many
 	// in all may be late by under unseenStall seconds, if the video ran on to them. None may that it sought, or had left over from a break.
@@ -100,8 +103,12 @@ func (b tab) wantOnTime(o *origin) {
 	if len(wrong) > 0 || median(all) > mostLate {
 		b.Errorf("these were not on time: %q", wrong[:min(len(wrong), 20)])
 	}
-	b.insist(`reported.every((s, i) => s.seq == handed[i].Seq) && reported.length >= handed.length - 2`,
+	b.insist(`reported.every((s, i) => s.seq == handed[i].Seq)`,
 		`reported.slice(0, -1).every((s) => !s.layers || presented.some((f) => f.Seq == s.seq))`)
+	oldest := eval[struct{ Seq, Behind, At float64 }](b, `({ Seq: handed[reported.length]?.Seq, Behind: handed.length - reported.length, At: Date.now() })`)
+	if since := (oldest.At - o.dueTimes()[int(oldest.Seq)]) / 1000; oldest.Behind > 2 && since > reportedBy {
+		b.Errorf("segment %v had not been reported %.2f s after it was due", oldest.Seq, since)
+	}
 }
 
 // awaitSegments waits for so many more to fall due, and returns just after the last.
