@@ -24,7 +24,19 @@ Every other player's playlist, and every segment, is as it was. With the origin 
 **Cost.** For those 12 s playlists have a `Vary` header, and that player's is not cached, so a crowd of them takes turns at nginx. A CDN that drops the headers or ignores `Vary` leaves it as it was.
 
 **Open.** A reload that is held up, as by a frozen relay, makes a hole of which the relay that answers knows nothing. A shorter time-out in nginx must still outlast the 3 s for which an early segment is waited for.
-With 250 ms segments, by the source, it has fetched all three before it starts, takes that for a pause, and gives up if a reload at once has nothing new. Both want longer segments in the playlist than in the mesh, which has not been tried.
+With 250 ms segments, by the source, it has fetched all three before it starts, takes that for a pause, and gives up if a reload at once has nothing new. No mend was tried for that.
 Meanwhile, use hls.js in Chromium.
+
+**Tried for a reload that is held up**, with a bare server and real Chromium, once each for 55 s:
+
+| the playlist | no hold-up | one of 4 s | one of 8 s |
+| --- | --- | --- | --- |
+| as it is | plays | stops | stops |
+| segments of 4 s | plays | plays on | stops |
+| a count of discontinuities that is always its first number | plays | plays on | plays on |
+
+Neither was kept. Longer segments only move the limit, and would put every television about 6 s further behind, since players keep three target durations from the end. The changing count works, but has Chromium splice its timeline at every reload.
+By its count of pictures, that added about 0.17 s of gaps in 48 s, which would be 25 s in a match, for everyone who uses that player. What it does to the sound was not measured.
+Every playlist would also need `Vary` for good, or that player would need playlists of its own.
 
 **Tests.** `TestChromiumsOwnPlayerAloneIsToldOfADiscontinuityAfterSkips`, and `TestChromiumsOwnPlayerIsLeftNoHoleByAReloadThatWasHeldUp`, which is marked as known. Neither runs Chromium.
