@@ -227,6 +227,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-17](time-17.md) | Behind a proxy, a tracker still took a reset for the origin's end. |
 | [time-30](time-30.md) | A viewer that had waited for the processor held its reports back further. **Open:** it can report nothing while it waits. |
 | [time-70](time-70.md) | After a cut that hid two pauses, a skip was reported late. |
+| [time-80](time-80.md) | Viewers who are cut off together in a pause reported late. **Open:** by up to a delay. |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |
@@ -260,6 +261,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [screen-33](screen-33.md) | A tab at a relay counted an eighth of what it sent. |
 | [screen-50](screen-50.md) | After one frozen download of the player, a broken one never went on where it stopped. |
 | [screen-51](screen-51.md) | A busy page ran on across a skip, over a short segment early. |
+| [screen-80](screen-80.md) | A test of the screen took a slow computer's lead for a missing report. |
 | [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
 | [test-4](test-4.md) | The soak runs again. |
 | [test-5](test-5.md) | Room under the page's limit of size. |

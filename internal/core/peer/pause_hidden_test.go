@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
+	"layermesh/internal/lab/script"
 )
 
 // Only a segment that lies between two pauses is due neither as counted on from the last that was known, nor as counted back from the next.
@@ -74,4 +76,34 @@ func TestAPauseThatWasSeenHasNoDeadlinesThoughTheFirstSegmentAfterItNeverComes(t
 		t.Errorf("it reported %d deadlines, and played %q", len(v.missed), v.picture)
 	}
 	v.wantLately("333")
+}
+
+// cutOffTogether has a backlog end a pause just as the viewer and its parents, who still hear each other, lose everyone else.
+// It wants each deadline of that backlog reported within some time.
+func cutOffTogether(t *testing.T, within time.Duration) {
+	for into := range 8 {
+		v := watching(t, ann, bob)
+		v.offAir = v.Now
+		v.run(3 * time.Second)
+		v.giveNotice(20*time.Second, v.live().Mark())
+		v.run(time.Duration(into) * 250 * time.Millisecond)
+		v.noTracker = true
+		for seq, cut := v.show.Live(v.Now+2*time.Second-v.show.Format.Delay), v.Now; v.Now < cut+20*time.Second; seq++ {
+			due := v.show.Segment(seq).Due
+			if v.runUntil(due + within); !slices.Contains(v.missed, due) {
+				t.Fatalf("nothing was said of a deadline %v into the cut, %v after it", due-cut, within)
+			}
+		}
+	}
+}
+
+func TestViewersWhoAreCutOffTogetherInAPauseReportEachDeadlineWithinADelay(t *testing.T) {
+	cutOffTogether(t, script.Final().Format.Delay)
+}
+
+func TestViewersWhoAreCutOffTogetherInAPauseReportEachDeadlineOnTime(t *testing.T) {
+	if known.Bug(t, "time-80", `nothing was said of a deadline`) {
+		return
+	}
+	cutOffTogether(t, time.Second)
 }
