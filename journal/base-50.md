@@ -50,8 +50,8 @@ With a round trip of 150 ms, 15 of 70 got 503 before, and **4 still did**, proba
 
 **Tests.** `TestChildrenWhoFindTheLineFullCannotKeepNewcomersFromThePage` and `TestWhatIsDeliveredRaisesADoubtedUpload` fail without it. Those in `httpd/trial_test.go` hold what it may take of a narrow line.
 
-**Cost.** On a line that really is narrow, a crowd at the page overfills it for under a second in five. A visitor on the origin's own network, or one who acknowledges what it has not had, makes the line seem wider
-for as long as it keeps downloading. So does a proxy that is not listed and sends no header. A slow visitor who is alone can bring the port down to the least, and others then wait up to 6 s for it to rise.
+**Cost.** On a line that really is narrow, a crowd at the page overfills it for under a second in five. Only visitors with public addresses can raise the rate, and [some of those can do so falsely](base-92.md).
+A slow visitor who is alone can bring the port down to the least, and others then wait up to 6 s for it to rise.
 
 **Open.** The seeder still slows down for such children, until a healthy one is in: `TestAFewChildrenWithFullDownloadsCannotLowerTheUploadAtAll` is expected to fail. With no other viewer or visitor, their receipts are all that it has, and those are the very ones of a narrow line.
 A proxy takes a reply at once, and only Linux says what was delivered. So once a request has come by a proxy, or on another system, the page still goes by the children alone.

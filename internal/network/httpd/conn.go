@@ -59,10 +59,11 @@ type conn struct {
 	state           connState
 	client          netip.Addr // invalid while a proxy has named nobody
 	source          mesh.Source
-	paid            int // taken from the upload's bucket
-	credit          int // the part of that which may be written without a turn
-	sent            int // as last reported
-	acked           int // as last told to the trial
+	paid            int  // taken from the upload's bucket
+	credit          int  // the part of that which may be written without a turn
+	sent            int  // as last reported
+	acked           int  // as last told to the trial
+	beyond          bool // the line, so that those bytes say something of it
 	moved, reviewed mesh.Time
 	reserve         reserve
 }
@@ -72,6 +73,7 @@ func newConn(g *Gate, socket *net.TCPConn) *conn {
 	ip := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	if c.proxied = g.isProxy(ip); !c.proxied {
 		c.client, c.source = ip, fair.SourceOf(ip)
+		c.beyond = isBeyond(ip, socket.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
 	}
 	// These only tighten limits. The protocols above have timeouts of their own.
 	_, _ = socket.SetKeepAlive(false), socket.SetReadBuffer(socketBuffer)

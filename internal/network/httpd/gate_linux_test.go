@@ -244,8 +244,26 @@ func TestWhatAClientHasNotTakenIsUndeliveredAndIsLostByAnAbort(t *testing.T) {
 func TestWhatIsDeliveredRaisesADoubtedUpload(t *testing.T) {
 	p := newPort(t, Limits{Upload: 2e4})
 	p.TryUpTo(1e8)
-	if p.dial(1, "").get(2e6) == nil {
+	visitor := p.dial(1, "")
+	visitor.get(1)
+	p.mu.Lock()
+	for c := range p.conns.All {
+		c.beyond = true // as no address of loopback is
+	}
+	p.mu.Unlock()
+	if visitor.get(2e6) == nil {
 		t.Error("the reply did not come within a minute")
+	}
+}
+
+func TestWhatANeighbourTakesSaysNothingOfTheLine(t *testing.T) {
+	p := newPort(t, Limits{Upload: 1e6})
+	p.TryUpTo(1e8)
+	p.dial(1, "").get(2e6)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.rate() != 1e6 {
+		t.Errorf("it sends %.0f bytes a second", p.rate())
 	}
 }
 

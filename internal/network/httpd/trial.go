@@ -4,9 +4,11 @@ package httpd
 // of its own: a line carries at least what visitors have acknowledged. So it tries for more than it is told.
 
 import (
+	"net/netip"
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
 )
 
 const (
@@ -68,6 +70,11 @@ func (g *Gate) TryUpTo(most float64) {
 	g.trial.most = most
 }
 
+// isBeyond reports whether what is sent to a client can be taken to cross the line.
+func isBeyond(client, own netip.Addr) bool {
+	return fair.IsPublic(client) && fair.SourceOf(client) != fair.SourceOf(own)
+}
+
 // The rest need gate.mu.
 
 // rate returns the upload that is being kept to.
@@ -91,6 +98,8 @@ func (g *Gate) try(now mesh.Time, elsewhere int) {
 
 // noteDelivered tells the trial what more has been delivered.
 func (c *conn) noteDelivered(u usage) {
-	c.gate.trial.delivered += max(u.acked-c.acked, 0)
+	if c.beyond {
+		c.gate.trial.delivered += max(u.acked-c.acked, 0)
+	}
 	c.acked = max(u.acked, c.acked)
 }

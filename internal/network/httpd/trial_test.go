@@ -1,6 +1,7 @@
 package httpd
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -51,6 +52,20 @@ func TestATrialLeavesANarrowLineRoomForTheVideo(t *testing.T) {
 		g := newTried()
 		if got, overfull, sure := g.crowd(time.Minute, line); got > 0.6*line || overfull > time.Second || sure > 1.5*line {
 			t.Errorf("of %v Mbps the page took %.1f, overfilled it for %v, and let visitors in by %.1f", line, got, overfull, sure)
+		}
+	}
+}
+
+func TestOnlyAPublicAddressOnAnotherNetworkIsBeyondTheLine(t *testing.T) {
+	for _, c := range []struct {
+		client, own string
+		want        bool
+	}{
+		{"8.8.8.8", "10.0.0.1", true}, {"2a00:1::1", "2a00:2::1", true},
+		{"10.0.0.2", "10.0.0.1", false}, {"8.8.8.8", "8.8.8.8", false}, {"2a00:1::2", "2a00:1::1", false},
+	} {
+		if isBeyond(netip.MustParseAddr(c.client), netip.MustParseAddr(c.own)) != c.want {
+			t.Errorf("%+v", c)
 		}
 	}
 }
