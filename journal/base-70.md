@@ -21,7 +21,7 @@ But the fault is older: in simulation it shows on 18 seeds of 48 without that me
 | simulated, `queue-outage`, seeds 201 to 224: runs in which any lost over two, from 5 s after the return | 11 | 0 |
 | the same: segments that each skipped in all | 17.8 | 16.1 |
 
-Four more real runs before the mend, with one outage each, passed.
+Four more real runs before the mend, with one outage each, passed. After it, a tester's own plan for this bug passed twice, and its plan for base-40 once.
 
 **Cost.** Those who bring least bear the shortage. In the same simulated runs the twenty newcomers had 6% fewer pictures between them. On the real programs, up to three of them had none after an outage, and were told within 7 s that they were queued.
 That goes by what a viewer brings, and not by when it came.
@@ -33,6 +33,6 @@ That goes by what a viewer brings, and not by when it came.
 | asking behind for a third as long | 7 runs of 32 still fail |
 | letting nobody out of the queue during an outage, when the cover cannot answer | no gain. In one real run fifteen did come in so, but they withdrew within 6 s of the return |
 
-**Not explained.** Five of the six runs at those commits also left viewers under 99%. None of eleven later real runs did, though in most the cover was under 1 for nearly all of the time, so that little was owed.
+**Not explained.** Five of the six runs at those commits also left viewers under 99%. None of thirteen later real runs did, though in most the cover was under 1 for nearly all of the time, so that little was owed.
 
 **Tests.** `TestSimulatedOutageInAFullMeshPutsNoWatcherOut`, now on 24 seeds, `TestAfterABacklogThoseWhoBringLittleAskBehindForAWhileInATightMesh`, `TestOnlyWhatWasOldWhenTheStreamCameBackWasHeldBack`.
