@@ -47,6 +47,7 @@ Visitors are let in by the last rate that was borne out, and not by the one on t
 
 With visitors who could each take only 5 Mbps, 14 of 70 got 503 before, and none after. A crowd that came 15 s after a fall to 3 Mbps, or to 5 with a buffer of a second, cost no skip in two runs of each, before or after.
 With a round trip of 150 ms, 15 of 70 got 503 before, and **4 still did**, probably because a lone connection's slow start looks like a narrow line. A crowd on a line of 5 Mbps then cost no skip in two runs, where one of two had skips before.
+An independent tester found no gain for visitors who are 300 ms or more away: 13 of 45 got 503, with the mend or without.
 
 **Tests.** `TestChildrenWhoFindTheLineFullCannotKeepNewcomersFromThePage` and `TestWhatIsDeliveredRaisesADoubtedUpload` fail without it. Those in `httpd/trial_test.go` hold what it may take of a narrow line.
 

@@ -87,3 +87,27 @@ func TestAViewerInARelaysQueueSaysSoFromItsFirstSkip(t *testing.T) {
 		t.Errorf("it skipped %d before it said that it was queued", s.unaware)
 	}
 }
+
+// dialled notes whether the real origin is called.
+type dialled struct {
+	*scene
+	origin bool
+}
+
+func (d *dialled) Dial(to, _ mesh.Addr) { d.origin = d.origin || to == mesh.Origin }
+
+func TestAViewerThatHasBeenInTheMeshGoesOnLookingForItFromARelaysQueue(t *testing.T) {
+	const distant, colleague = 100, 200
+	for parent, hellos := range map[mesh.Addr]mesh.Addr{distant: tracker, colleague: first} {
+		s := newScene(full)
+		d := &dialled{scene: s}
+		s.f.net, s.parents = d, []mesh.Addr{parent}
+		s.pass(10 * time.Second)
+		s.parents = nil
+		s.pass(3 * time.Second)
+		s.want(t, Queued, first, hellos)
+		if s.f.Dial(mesh.Origin, tracker); d.origin != (parent == distant) {
+			t.Errorf("after parent %d, it called the origin: %v", parent, d.origin)
+		}
+	}
+}
