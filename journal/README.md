@@ -190,6 +190,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-83](feed-83.md) | One damaged segment had the rest of a finished playlist broadcast twice. |
 | [feed-84](feed-84.md) | When a device's feed dropped, the encoder exited without a word. |
 | [feed-85](feed-85.md) | A change in the pictures' track lost them. Open: a new header in a playlist of MP4 segments. |
+| [feed-86](feed-86.md) | The mends to feed-81 to feed-83 stopped feeds that had worked. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [watch-3](watch-3.md) | A paused player was given a large segment late, and held up every report (partly open). |

@@ -10,6 +10,6 @@
 
 **Test.** `TestAFinishedPlaylistOutlivesAFaultOfItsServer`.
 
-**Cost.** Each try reads the playlist from its start, off air. While a server keeps failing on the last segment, that goes on, even with `--loop`. A last segment that has gone for good costs one such reading in each round.
+**Cost.** Each try reads the playlist from its start, off air. While a server keeps failing on the last segment, that goes on, [except with `--loop`](feed-86.md). A last segment that has gone for good costs one such reading in each round.
 
 **Limits.** A segment that is missed in the middle is left out, as before. The mend is for HLS, whose list the encoder must have been able to read at the first picture. DASH was not tried, nor any ffmpeg but 5.1.

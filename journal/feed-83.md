@@ -10,4 +10,4 @@
 
 **Tests.** `TestAFinishedPlaylistIsNotRepeatedFromASegmentThatWasCutShort`, and `TestAFinishedPlaylistThatIsReplacedIsPlayedFromItsStart`.
 
-**Limits.** The encoder must have been able to read the list in both runs. Times count from the first segment that is fetched, so a run that misses that one is out by its length.
+**Limits.** The encoder must have been able to read the list in both runs. Times count from the first segment that is fetched, so [those of a run that misses that one are not used](feed-86.md).

@@ -204,6 +204,7 @@ func TestAFinishedPlaylistOutlivesAFaultOfItsServer(t *testing.T) {
 	for name, c := range map[string]struct{ from, to, openings, status, whole, last int }{
 		"the rest is unavailable":   {3, 7, 3, http.StatusServiceUnavailable, 229, 229},
 		"the rest is refused, once": {3, 7, 1, http.StatusForbidden, 229, 229},
+		"it asks for patience":      {3, 7, 3, http.StatusTooManyRequests, 229, 229},
 		"its last has gone":         {7, 7, always, http.StatusNotFound, 204, 204},
 		"one is unavailable, once":  {3, 3, 1, http.StatusServiceUnavailable, 104, 229},
 		"one is hung up on, once":   {3, 3, 1, hangUp, 104, 229},

@@ -24,6 +24,9 @@ const lookEvery = time.Second
 // mostSpoilt is how many seconds may have errors in place of sound, with none between them, before a feed is opened again.
 const mostSpoilt = 3
 
+// endSlack is by how many seconds a playlist's pictures may be shorter than it says.
+const endSlack = 0.5
+
 // decode gives a pacer all that ffmpeg makes of the input. It calls uncalled now and then, for as long as a listener has no caller.
 func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 	ctx, stop := context.WithCancel(ctx)
@@ -33,12 +36,15 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 		return err
 	}
 	p.playlist, p.stored, p.film = c.playlist, isFile(c.Input), c.paced && !c.playlist && c.past != nil
-	var segments int64
+	var finished list
 	if p.playlist || p.stored && slices.Contains(playlists, strings.ToLower(filepath.Ext(c.Input))) {
 		p.fragment = sync.OnceValue(func() int64 {
 			l, err := c.readList(ctx)
 			if c.past != nil {
-				c.past.edition, segments = l.edition, l.segments
+				c.past.edition, finished = l.edition, l
+				if missed, _ := decoder.Missed(); missed == l.first+1 {
+					c.past.edition = "" // this run's times count from another place
+				}
 			}
 			if err == nil && c.past != nil {
 				c.past.live = l.edition == ""
@@ -74,8 +80,11 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 	} else if lost {
 		return errors.New("its sound can no longer be decoded, and may have changed codec or track")
 	}
-	// What is refused has one more try. A server that is failing has as many as it needs.
-	if missed := segments > 0 && decoder.Missed() >= segments; missed && decoder.Refused() {
+	// ffmpeg warns too of a segment that it could only not fetch early, so the pictures must also have stopped short.
+	_, highest := decoder.Missed()
+	missed := finished.segments > 0 && highest >= finished.segments && float64(p.next) < (finished.seconds-endSlack)*p.cadence.FPS()
+	// What is refused has one more try, and so has what will come round again. Otherwise a server that is failing has as many as it needs.
+	if missed && (decoder.Refused() || c.Loop) {
 		p.flawed = true
 	} else if missed && err == nil {
 		return errors.New("its last segments could not be fetched")

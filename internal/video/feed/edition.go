@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,6 +30,8 @@ var (
 	soundList      = regexp.MustCompile(`#EXT-X-MEDIA:.*(TYPE=AUDIO.*URI=|URI=.*TYPE=AUDIO)`)
 	targetDuration = regexp.MustCompile(`#EXT-X-TARGETDURATION:(\d+)`)
 	firstNumber    = regexp.MustCompile(`#EXT-X-MEDIA-SEQUENCE:(\d+)`)
+	segmentLength  = regexp.MustCompile(`#EXTINF: *([\d.]*)`)
+	playlistType   = regexp.MustCompile(`(?i)mpegurl|dash\+xml`)
 	// A playlist of HLS or DASH that may grow.
 	mayGrow = regexp.MustCompile(`#EXT-X-TARGETDURATION|\stype=["']dynamic`)
 	// A query may have a token that is new each time.
@@ -89,17 +92,22 @@ func (c Config) edition(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if answer.Body.Close(); answer.ContentLength < 0 {
+	answer.Body.Close()
+	h := answer.Header
+	// A playlist that was not known for one says nothing, by its length, of those that it names.
+	if answer.ContentLength < 0 || playlistType.MatchString(h.Get("Content-Type")) || slices.Contains(playlists, strings.ToLower(filepath.Ext(answer.Request.URL.Path))) {
 		return "", nil
 	}
-	h := answer.Header
 	return fmt.Sprint(h.Get("Last-Modified"), h.Get("ETag"), h.Get("Content-Range"), answer.ContentLength), nil
 }
 
 // list is what a playlist says of itself.
 type list struct {
-	edition  string
-	segments int64 // one more than the number of its last, if it is a finished one of HLS
+	edition string
+	// If it is a finished one of HLS:
+	first, segments int64 // the number of its first, and one more than that of its last
+	seconds         float64
+
 	fragment int64 // the most seconds in a segment, if those are of MP4 and there are no others for the sound
 }
 
@@ -121,11 +129,15 @@ func (c Config) readList(ctx context.Context) (l list, err error) {
 	default:
 		return l, errors.New("not a playlist")
 	}
-	if n := int64(strings.Count(text, "#EXTINF:")); n > 0 && l.edition != "" {
+	if lengths := segmentLength.FindAllStringSubmatch(text, -1); len(lengths) > 0 && l.edition != "" {
 		if first := firstNumber.FindStringSubmatch(text); first != nil {
-			l.segments, _ = strconv.ParseInt(first[1], 10, 64)
+			l.first, _ = strconv.ParseInt(first[1], 10, 64)
 		}
-		l.segments += n
+		l.segments = l.first + int64(len(lengths))
+		for _, length := range lengths {
+			seconds, _ := strconv.ParseFloat(length[1], 64)
+			l.seconds += seconds
+		}
 	}
 	if most := targetDuration.FindStringSubmatch(text); most != nil && !apart && strings.Contains(text, "#EXT-X-MAP") {
 		l.fragment, _ = strconv.ParseInt(most[1], 10, 32)

@@ -33,6 +33,8 @@ var (
 	soundDecoder = regexp.MustCompile(`^\[(aac|mp[123]|e?ac3|opus|dca|s302m)\w* @`)
 	// It only warns of a playlist's segment that it cannot fetch, and goes on to the next.
 	missedSegment = regexp.MustCompile(`Failed to open segment (\d+) `)
+	// These find no fault with the request, but with its moment.
+	comeAgain = regexp.MustCompile(`HTTP error (408|429)`)
 	// level is how a verbose ffmpeg marks a complaint.
 	level = regexp.MustCompile(`\[(panic|fatal|error)\] `)
 )
@@ -186,8 +188,10 @@ func (p *Process) Accepted() bool { return p.said.accepted.Load() }
 // Complained reports whether ffmpeg has met any error. Even one that cuts its input short need not make it fail.
 func (p *Process) Complained() bool { return p.said.complained.Load() }
 
-// Missed returns one more than the highest number of a playlist's segment that could not be fetched, or 0.
-func (p *Process) Missed() int64 { return p.said.missed.Load() }
+// Missed returns one more than the number of the first segment of a playlist that could not be fetched, and than the highest. With none, both are 0.
+func (p *Process) Missed() (first, highest int64) {
+	return p.said.missedFirst.Load(), p.said.missed.Load()
+}
 
 // Refused reports whether a web server has said that a request was at fault.
 func (p *Process) Refused() bool { return p.said.refused.Load() }
@@ -211,6 +215,7 @@ type stderr struct {
 	newSound    atomic.Bool
 	soundErrors atomic.Int64
 	missed      atomic.Int64
+	missedFirst atomic.Int64
 	refused     atomic.Bool
 }
 
@@ -233,9 +238,10 @@ func (s *stderr) endLine() {
 	}
 	if match := missedSegment.FindStringSubmatch(s.line); match != nil {
 		n, _ := strconv.ParseInt(match[1], 10, 64)
+		s.missedFirst.CompareAndSwap(0, n+1)
 		s.missed.Store(max(s.missed.Load(), n+1))
 	}
-	if strings.Contains(s.line, "HTTP error 4") {
+	if strings.Contains(s.line, "HTTP error 4") && !comeAgain.MatchString(s.line) {
 		s.refused.Store(true)
 	}
 	isError := !s.verbose || level.MatchString(s.line)
