@@ -7,6 +7,9 @@ Two lesser steps stopped the encoder: opening `admin` to another one, and `--rec
 
 **Cause.** The units let a service write only its own folder, and nothing said so.
 
-**Mend.** The advice was the fault, and the units stay as strict. The guide, the warning and `doctor` now say to mount the disk on that folder, or to add `ReadWritePaths`. The two steps are put right.
+**Mend.** The advice was the fault, and the units stay as strict. The guide, the warning and `doctor` now say how to use another disk. The two steps are put right.
+
+A second tester ran the first wording, which was only to mount the disk on the folder. A blank one made a new key. A copy left the original under the mount, and after a reboot without
+either service's disk, 8 numbers were signed twice. So the guide now has the files moved, and the unit wait for the mount.
 
 **Test.** `TestTheGuideNamesTheFoldersThatTheServicesCanWrite`.

@@ -61,4 +61,8 @@ func TestTheGuideNamesTheFoldersThatTheServicesCanWrite(t *testing.T) {
 			t.Errorf("the guide does not say that the service can write only %s", folder)
 		}
 	}
+	// A copy that is left under a mount would sign again if the mount were missing.
+	if !regexp.MustCompile(`\*\*move\*\* everything[^#]*RequiresMountsFor=/var/lib/layermesh`).Match(guide) {
+		t.Error("the guide lets a folder be left behind")
+	}
 }
