@@ -139,6 +139,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-44](num-44.md) | After another encoder's turn, an outage's segments were dropped. |
 | [num-85](num-85.md) | A crash just after a backup of hard links left a gap. |
 | [num-86](num-86.md) | After a turn of release 0.1, a restore in place passed for the original. |
+| [num-87](num-87.md) | **Open.** A second restore, by hard links, can pass for the original. |
 | [ops-11](ops-11.md) | An upgrade between two builds of 0.2 left a gap. |
 | [feed-5](feed-5.md) | Segments of another length were accepted. |
 | [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |

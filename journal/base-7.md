@@ -47,7 +47,8 @@ The tests of the core pass with it, except that eight expected failures which ar
 
 **It has not been adopted.** It changes every node's pacing, and halves the margin by which an empty queue is told from noise. Its cost on real links is barely known: no run had jitter, a browser, or a full link of over 6 Mbps.
 In two real runs each, a partly used uplink of 2 Mbps served as much either way. One of 10 Mbps served 1.8 and 2.1 Mbps with it, and 2.1 and 2.3 without. One of 6 Mbps, with more demand, served 4.4 and 5.3, against 4.2 and 5.0.
-The slow simulations and the explorer have not been run with it.
+At about 61b45f9 the explorer failed 77 of 1,000 seeds with it, as many as dac1337 did without.
+And `TestSimulatedViewersAreNotToldThatARichMeshHasNoRoom` then fails: on seed 3 a viewer is told that there is no room, at a cover of 8.1.
 
 **Also tried.** Hanging up on the parents that were children too, and a lead of 70 or 80 for the base, each changed less than chance does.
 

@@ -7,5 +7,6 @@
 **Cause.** The old record is marked as out of date before the new one replaces it. In between, the folder itself looks like the backup.
 
 **Mend.** The new record is on the disk by then, so the next start puts it in place, if it is the very file. One that is given up is marked like any other, in case a backup has caught it.
+A second tester made a link just after that mark, with the calls slowed, so it is marked again once it is removed. That race has no test but the tester's run. [num-87](num-87.md) is what is left.
 
 **Tests.** `TestACrashJustAfterABackupOfHardLinksLeavesTheFolderWhole`, and `TestABackupThatCaughtARecordHalfWayIsNotWholeLater`, which guards the mend.

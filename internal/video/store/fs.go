@@ -158,15 +158,24 @@ func (d *Dir) Read(name string) ([]byte, error) { return os.ReadFile(d.join(name
 func (d *Dir) Create(name string) (File, error) {
 	// A backup of hard links may share one that a crash has left, and have made it read-only. If that is a record, it is now out of date.
 	if name == scratch {
-		if left, err := openToAppend(d.join(name)); err == nil {
-			if data, _ := d.Read(name); readRecord(d, name, data).Whole {
-				outdate(left, 1)
-			}
-			left.Close()
-		}
+		d.outdateDraft()
 	}
 	_ = d.Remove(name)
 	return os.OpenFile(d.join(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+}
+
+// outdateDraft marks a record that was never put in place. The second time is for a link that is made meanwhile.
+func (d *Dir) outdateDraft() {
+	left, err := openToAppend(d.join(scratch))
+	if err != nil {
+		return
+	}
+	defer left.Close()
+	if data, _ := d.Read(scratch); readRecord(d, scratch, data).Whole && links(left) > 0 {
+		if outdate(left, 1); d.Remove(scratch) == nil {
+			outdate(left, 0)
+		}
+	}
 }
 
 // Rename implements [FS].

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 )
 
 func TestOnlyTheOriginalFolderIsWhole(t *testing.T) {
@@ -159,5 +160,23 @@ func TestABackupThatCaughtARecordHalfWayIsNotWholeLater(t *testing.T) {
 		if got := reopen().Record(); got.Whole {
 			t.Errorf("abandoned: %v. The backup says %+v", abandoned, got)
 		}
+	}
+}
+
+// Only the origin marks a record that it replaces.
+func TestARecordThatTheOperatorReplacedIsNotWholeWhenItIsLinkedBack(t *testing.T) {
+	if known.Bug(t, "num-87", `the backup says`) {
+		return
+	}
+	dir, reopen := backedUpAndCrashed(t)
+	reopen()
+	backup := filepath.Join(t.TempDir(), "backup")
+	os.Link(dir.join(recordFile), backup)
+	dir.Remove(recordFile) // as another backup is restored
+	reopen().Note(Record{Mark: stream.Mark{Seq: 8}, Whole: true})
+	dir.Remove(recordFile)
+	os.Link(backup, dir.join(recordFile))
+	if got := reopen().Record(); got.Whole {
+		t.Errorf("the backup says %+v", got)
 	}
 }
