@@ -8,4 +8,4 @@
 
 **Mend.** 0.1 refuses a folder that has any label but its own, so 0.2 now writes another. **Test.** `TestRelease01IsKeptOutOfAFolderThatHasBeenUsedSince`.
 
-**Cost.** To go back to 0.1, or to an earlier build of 0.2, begin a new broadcast, or delete `broadcasts/` and go on as after a lost disk.
+**Cost.** To go back to 0.1, or to an earlier build of 0.2, begin a new broadcast, under a new name. A second tester found that 0.1 cannot go on as after a lost disk, since no witness of 0.2 can talk to it.
