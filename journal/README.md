@@ -406,6 +406,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-60](base-60.md) | **Open.** On real links, a narrow download gets little of the base. |
 | [base-61](base-61.md) | A mend to that took wide, far and lossy links for narrow ones, and was taken out. |
 | [base-50](base-50.md) | The origin slowed down too far, and for too long. |
+| [base-85](base-85.md) | The origin took a few narrow downloads for its own line, and starved them. |
 | [base-90](base-90.md) | A visitor who was asked to wait for the page was never let in. |
 | [base-91](base-91.md) | A viewer that lost its parents for seconds stayed in a full relay's queue, beside an idle origin. |
 | [base-92](base-92.md) | A client on the origin's own side of a narrow line let the page flood it. |
