@@ -403,7 +403,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-41](base-41.md) | A small origin sent a late block to everyone but the viewer who could spread it. |
 | [base-42](base-42.md) | Two fast viewers among many slow ones were not counted in the supply. |
 | [base-43](base-43.md) | Open: a viewer waits for a block on parents that are too slow to send it. |
-| [base-60](base-60.md) | **Open.** On real links, a narrow download gets little of the base. |
+| [base-60](base-60.md) | **Partly open.** On real links, a narrow download got little of the base. A near one that drops packets is now asked for its blocks one by one. |
 | [base-61](base-61.md) | A mend to that took wide, far and lossy links for narrow ones, and was taken out. |
 | [base-50](base-50.md) | The origin slowed down too far, and for too long. |
 | [base-85](base-85.md) | The origin took a few narrow downloads for its own line, and starved them. |

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the mends to [base-2](base-2.md), which had only been simulated. It is older than the last of them.
 
-**Open.** Real `watch` processes were put behind `tc tbf` on their downloads, with the buffer of 200 ms that the simulator assumes. Six other viewers gave 2 Mbps each, and missed nothing. Each figure is of one viewer, for 80 s.
+**Showed.** Real `watch` processes were put behind `tc tbf` on their downloads, with the buffer of 200 ms that the simulator assumes. Six other viewers gave 2 Mbps each, and missed nothing. Each figure is of one viewer, for 80 s.
 
 | base, and segment | download in kbit/s: skipped, of those reported |
 | --- | --- |
@@ -23,10 +23,50 @@ The simulator's download drops nothing: a message keeps its place in the queue, 
 | no more than 0.3 s of the base on its way, always | 3%, none, none; but no wide link could live with that |
 | no more than 0.25 s of the link, after a jam that showed it to be narrow | 45 to 99%, 1 to 15%, none, in four runs |
 
-The last is the mend to build on. It comes too late for the narrowest, whose jam shows as loss and may go unnoticed for 10 s. It was not kept: it left a viewer under 99% in `TestSimulatedNarrowDownloadsGetTheBase`,
+The last comes too late for the narrowest, whose jam shows as loss and may go unnoticed for 10 s. It was not kept: it left a viewer under 99% in `TestSimulatedNarrowDownloadsGetTheBase`,
 what it costs in a tight or distant mesh is not known, and the simulator must drop packets on the way down before it can judge the gain.
 
 **Tried, and taken out.** c946344 asked a link that seemed to drop packets for its blocks one by one, at 1.2 times the base's rate, with 0.4 s of it on the way. Skips fell to 1 of 77 at 560 kbit/s, and to 69 of 304 at 217; at 300 it
-still failed. But its sign of loss, that two frames in five are late, is also given by a wide link that is far away: [base-61](base-61.md). The pace works, and wants a better sign. That commit's version of this entry has the variants that lost.
+still failed. But its sign of loss, that two frames in five are late, is also given by a wide link that is far away: [base-61](base-61.md). That commit's version of this entry has the variants that lost.
 
-**Test.** `TestANarrowDownloadIsAskedForNoMoreWhileNothingComes` is expected to fail.
+**Mended, in part,** with that pace and a better sign (`core/peer/downlink/spill.go`). On a narrow link even the adverts that are not lost meet a queue; on a wide, lossy one they do not.
+So a link is **shallow** if, in two seconds out of ten, two adverts in five were 120 ms late and hardly any came within 60 ms. It must not have lately carried over 2.2 times the base,
+and it must have three parents, most of them under 250 ms away. It stays so while its estimate is narrow. Such a viewer:
+
+- makes a round every 30 ms, so that it asks for blocks one by one, and for the base at 1.2 times its rate, or within the estimate;
+- asks for no more while 0.4 s of the base is on its way, beyond each parent's round trip and sending time;
+- has two requests open with a parent, and more only for distance;
+- passes over a base that it could not finish at the base's own rate.
+
+Real processes again, for 80 s, with a round trip of 10 ms, on busy cores. There was one run before, and three after.
+
+| base, segment and buffer | download in kbit/s | skipped before | after |
+| --- | --- | --- | --- |
+| 400 kbit/s, 1 s, 200 ms | 560 | 51 of 52 | 4 of 226 |
+| | 620 | 40 of 59 | none |
+| | 700, 800 and 1,000 | 4 of 232 | 1 of 700 |
+| | 620, and 300 ms away | 50 of 57 | **146 of 173** |
+| 400 kbit/s, 1 s, 1.5 s | 560 | 79 of 80 | 12 of 232 |
+| | 620 | none | none |
+| 200 kbit/s, 1 s, 200 ms | 300 | 71 of 72 | **30 of 204** |
+| | 350 | 33 of 63 | 8 of 208 |
+| | 400 | 30 of 73 | none |
+| 150 kbit/s, 250 ms, 200 ms | 217 | 267 of 287 | **605 of 872** |
+| | 260 | 257 of 301 | 34 of 890 |
+| | 300 | 139 of 306 | 58 of 916 |
+
+[base-61](base-61.md)'s four links skipped 1 of 1,185 with this mend, and 5 of 2,376 without. None was ever taken for shallow. Nor were links with up to 150 ms of jitter besides, or ones shared with a TCP download.
+
+| tried on the way | what happened |
+| --- | --- |
+| prompt is 25 ms, at any distance | The best for narrow links, far ones too. But a wide link with 15% loss, 300 ms and 100 ms of jitter skipped 87 of 93. |
+| the same, only under 250 ms | That link was safe, but the same at 100 ms skipped 32 of 100. |
+| going by the mean rate, from a single second | Newcomers with 1.5 Mbps or more were taken for shallow in the simulator. |
+
+**Cost.** A shallow link catches up more slowly, and its viewer makes four times the rounds. A near link with much loss and jitter may be taken for one, and is then held to the base until its estimate has grown.
+An earlier form of the sign did that once in 16 runs, for 10 s. At 500 viewers, `rtc-cup-final` and `rtc-tight` score as before (simulated, seed 23). No browser was put behind a narrow link.
+
+**Open.** The rows in bold, and some skips in the others. Until the sign has shown, a link is asked for too much, even if it was said to be narrow; and a far one may never show it.
+At 217 kbit/s, small packets leave nothing to catch up with. The simulator's download still drops nothing.
+
+**Tests.** `downlink/spill_test.go` and `fetch/shallow_test.go`. `TestANarrowDownloadIsAskedForNoMoreWhileNothingComes`, whose link has shown no sign, is still expected to fail.

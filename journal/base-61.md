@@ -21,6 +21,6 @@ A narrow link that became wide had all its layers again within 45 s.
 The guard is that the link has lately carried twice the base. But a newcomer takes only the base, and so does a link once it is thought shallow. Each such second sets the estimate back, so it stays so.
 It is then allowed only enough requests for its shortest round trip, and too few for what must be sent again.
 
-**Mend.** That mend (c946344) was taken out, so base-60 is open again. Another might believe late frames only where the round trip is short, or where asking for less makes fewer late. Neither has been tried.
+**Mend.** That mend (c946344) was taken out, and base-60 has since had another. It believes late adverts only if hardly any is prompt, and the round trip is short. The four links above lose nothing by it.
 
 **Test.** `TestAWideLinkThatLosesPacketsFarAwayIsNotHeldToTheBase`. It shows the mistake, and not the skips.
