@@ -31,7 +31,7 @@ still failed. But its sign of loss, that two frames in five are late, is also gi
 
 **Mended, in part,** with that pace and a better sign (`core/peer/downlink/spill.go`). On a narrow link even the adverts that are not lost meet a queue; on a wide, lossy one they do not.
 So a link is **shallow** if, in two seconds out of ten, two adverts in five were 120 ms late and hardly any came within 60 ms. It must not have lately carried over 2.2 times the base,
-and it must have three parents, most of them under 250 ms away. It stays so while its estimate is narrow. Such a viewer:
+and it must have three parents, most of them under 250 ms away. It stays so while its estimate is narrow, unless its queue stays over 300 ms. Such a viewer:
 
 - makes a round every 30 ms, so that it asks for blocks one by one, and for the base at 1.2 times its rate, or within the estimate;
 - asks for no more while 0.4 s of the base is on its way, beyond each parent's round trip and sending time;
@@ -42,29 +42,30 @@ Real processes again, for 80 s, with a round trip of 10 ms, on busy cores. There
 
 | base, segment and buffer | download in kbit/s | skipped before | after |
 | --- | --- | --- | --- |
-| 400 kbit/s, 1 s, 200 ms | 560 | 51 of 52 | 4 of 226 |
+| 400 kbit/s, 1 s, 200 ms | 560 | 51 of 52 | none |
 | | 620 | 40 of 59 | none |
-| | 700, 800 and 1,000 | 4 of 232 | 1 of 700 |
-| | 620, and 300 ms away | 50 of 57 | **146 of 173** |
-| 400 kbit/s, 1 s, 1.5 s | 560 | 79 of 80 | 12 of 232 |
-| | 620 | none | none |
-| 200 kbit/s, 1 s, 200 ms | 300 | 71 of 72 | **30 of 204** |
-| | 350 | 33 of 63 | 8 of 208 |
-| | 400 | 30 of 73 | none |
-| 150 kbit/s, 250 ms, 200 ms | 217 | 267 of 287 | **605 of 872** |
-| | 260 | 257 of 301 | 34 of 890 |
-| | 300 | 139 of 306 | 58 of 916 |
+| | 700, 800 and 1,000 | 4 of 232 | 2 of 689 |
+| | 620, and 300 ms away | 50 of 57 | **130 of 205** |
+| 400 kbit/s, 1 s, 1.5 s | 560 | 79 of 80 | **27 of 207** |
+| | 620 | none | 4 of 222 |
+| 200 kbit/s, 1 s, 200 ms | 300 | 71 of 72 | 9 of 214 |
+| | 350 | 33 of 63 | **45 of 185** |
+| | 400 | 30 of 73 | 1 of 221 |
+| 150 kbit/s, 250 ms, 200 ms | 217 | 267 of 287 | **567 of 828** |
+| | 260 | 257 of 301 | **117 of 893** |
+| | 300 | 139 of 306 | 5 of 895 |
 
-[base-61](base-61.md)'s four links skipped 1 of 1,185 with this mend, and 5 of 2,376 without. None was ever taken for shallow. Nor were links with up to 150 ms of jitter besides, or ones shared with a TCP download.
+[base-61](base-61.md)'s four links skipped none of 396 with this mend, 1 of 1,185 just before the rule for long queues, and 5 of 2,376 without it. None was ever taken for shallow. Nor were links with 15% loss and up to 150 ms of jitter, or ones shared with a TCP download.
 
 | tried on the way | what happened |
 | --- | --- |
 | prompt is 25 ms, at any distance | The best for narrow links, far ones too. But a wide link with 15% loss, 300 ms and 100 ms of jitter skipped 87 of 93. |
 | the same, only under 250 ms | That link was safe, but the same at 100 ms skipped 32 of 100. |
 | going by the mean rate, from a single second | Newcomers with 1.5 Mbps or more were taken for shallow in the simulator. |
+| with no rule for long queues | Wide links whose way down grew by 500 ms skipped up to half, in `TestALongerWayDownDoesNotCostTheBaseInAMesh`. |
 
 **Cost.** A shallow link catches up more slowly, and its viewer makes four times the rounds. A near link with much loss and jitter may be taken for one, and is then held to the base until its estimate has grown.
-An earlier form of the sign did that once in 16 runs, for 10 s. At 500 viewers, `rtc-cup-final` and `rtc-tight` score as before (simulated, seed 23). No browser was put behind a narrow link.
+A link with 25% loss and 100 ms of jitter was, twice, for 10 and 18 s. At 500 viewers, `rtc-cup-final`, `rtc-tight` and `hostile` scored as before (simulated, seed 23, before the rule for long queues). No browser was put behind a narrow link.
 
 **Open.** The rows in bold, and some skips in the others. Until the sign has shown, a link is asked for too much, even if it was said to be narrow; and a far one may never show it.
 At 217 kbit/s, small packets leave nothing to catch up with. The simulator's download still drops nothing.

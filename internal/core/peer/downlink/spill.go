@@ -16,6 +16,8 @@ const (
 	spillSamples = 12
 	// Nor may over mostPrompt be, or one parent could outnumber the rest with adverts that it says are late.
 	mostPrompt = 2
+	// A queue that stays over deepQueue for a whole epoch is not in a short buffer. It may be somebody else's, and asking for less would only lose the base.
+	deepQueue = 300 * time.Millisecond
 	// One such epoch may be a burst of handshakes, so it takes another within spillMemory.
 	spillMemory = 10 * time.Second
 	// With fewer than spillParents, the queue may be theirs: the origin's line can spill too.
@@ -36,10 +38,15 @@ type spill struct {
 	began                 mesh.Time
 	bytes                 int
 	samples, late, prompt int
+	short                 int     // of the samples, those within deepQueue
+	deep                  bool    // the last epoch had enough samples, and none of those
 	through, peak         float64 // bytes a second
 }
 
 func (s *spill) delayed(by time.Duration) {
+	if by <= deepQueue {
+		s.short++
+	}
 	if s.samples++; by > jamDelay {
 		s.late++
 	} else if by <= promptDelay {
@@ -56,9 +63,9 @@ func (s *spill) arrived(now mesh.Time, cost int, busyAt mesh.Time) (carried floa
 	}
 	// An epoch that was long, or had a pause in it, says nothing of the link.
 	spilt = all >= spillSamples && float64(s.late) > spillLate*all && float64(s.prompt) < spillPrompt*all &&
-		s.prompt <= mostPrompt && span < 2*spillEpoch && busyAt < s.began-jamDelay
+		s.prompt <= mostPrompt && s.short > 0 && span < 2*spillEpoch && busyAt < s.began-jamDelay
 	rate := float64(s.bytes) / span.Seconds()
 	through := s.through + throughGain*(rate-s.through)
-	*s = spill{began: now, through: through, peak: max(through, peakFade*s.peak)}
+	*s = spill{began: now, deep: all >= spillSamples && s.short == 0, through: through, peak: max(through, peakFade*s.peak)}
 	return max(rate, through), spilt
 }

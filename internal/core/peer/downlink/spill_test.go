@@ -27,6 +27,7 @@ func TestOnlyALinkWithAQueueAndALowCeilingIsFoundToBeShallow(t *testing.T) {
 		"a short buffer that overflows":     {1, 1.2, []time.Duration{80 * ms, 200 * ms, 900 * ms}, true},
 		"so swamped that little is of use":  {0, 0.3, []time.Duration{80 * ms, 200 * ms, 900 * ms}, true},
 		"a newcomer's, full but not narrow": {0, 3, []time.Duration{80 * ms, 200 * ms, 900 * ms}, false},
+		"somebody else's long queue":        {1, 1, []time.Duration{500 * ms, 700 * ms}, false},
 		"a queue that drops nothing":        {1, 1.2, []time.Duration{80 * ms, 100 * ms}, false},
 		"a newcomer's, wide but lossy":      {0, 1, []time.Duration{0, 200 * ms, 400 * ms, 900 * ms}, false},
 		"and uneven too":                    {0, 1, []time.Duration{50 * ms, 100 * ms, 400 * ms, 900 * ms}, false},
@@ -57,6 +58,15 @@ func TestOneParentsFloodOfLateAdvertsDoesNotMakeALinkShallow(t *testing.T) {
 	}
 	if l.Shallow() {
 		t.Error("it did")
+	}
+}
+
+func TestALinkWhoseQueueGrowsLongIsNoLongerShallow(t *testing.T) {
+	l := newLink(0, 0, 0)
+	l.hear(5*time.Second, 1, 200*ms)
+	was := l.Shallow()
+	if l.hear(3*time.Second, 1, 700*ms); !was || l.Shallow() {
+		t.Errorf("it was shallow: %v, and is: %v", was, l.Shallow())
 	}
 }
 
