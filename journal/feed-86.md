@@ -8,6 +8,7 @@
 | `--loop` played once, from a server that allows one connection. | ffmpeg warns of a segment that it only could not fetch early. | The pictures must also have stopped short. | `TestASegmentThatCameAtTheSecondAskingWasNotMissed` |
 | So it did if the last segment's host was dead. | The tries had no end. | In a loop they end once one gets no further. | `TestALoopGoesOnThoughItsLastSegmentAlwaysFails` |
 | If the fault ended during a second try, as much again was lost as had been played. | That try counted its times from a later segment. | Its times are not used. | `TestAnOpeningThatMissesTheFirstSegmentsLosesNoMoreThanThose` |
+| A first form of that mend repeated a playlist whose first try had missed its first segment. | The next try then had no times to go by. | It has those, which are only too small. | `TestAPlaylistWhoseFirstOpeningMissedItsFirstSegmentIsNotRepeated` |
 | 8 s of 429 ended a film. | It counted as a refusal. | 408 and 429 do not. | `TestAFinishedPlaylistOutlivesAFaultOfItsServer` |
 
 **Limits.** The segments that such a second try missed are still left out. Without `--loop`, a playlist whose last segment always fails is read again and again, after all the rest has been played.

@@ -42,9 +42,8 @@ func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
 			l, err := c.readList(ctx)
 			if c.past != nil {
 				c.past.edition, finished = l.edition, l
-				if missed, _ := decoder.Missed(); missed == l.first+1 {
-					c.past.edition = "" // this run's times count from another place
-				}
+				missed, _ := decoder.Missed()
+				c.past.shifted = missed == l.first+1
 			}
 			if err == nil && c.past != nil {
 				c.past.live = l.edition == ""

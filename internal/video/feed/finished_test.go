@@ -79,6 +79,12 @@ func TestAnOpeningThatMissesTheFirstSegmentsLosesNoMoreThanThose(t *testing.T) {
 	}
 }
 
+func TestAPlaylistWhoseFirstOpeningMissedItsFirstSegmentIsNotRepeated(t *testing.T) {
+	t.Parallel()
+	seen := playOnce(t, "/a.m3u8", nil, flaky(t, func(opening, segment int) bool { return opening == 1 && (segment == 0 || segment >= 5) }))
+	onceEach(t, seen, 55, 229)
+}
+
 // Its own text may be the same for ever, while the lists that it names go on.
 func TestAPlaylistWithNoEndingIsNoFilm(t *testing.T) {
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

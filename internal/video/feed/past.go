@@ -29,6 +29,7 @@ type past struct {
 	of      string // and the edition that it was in
 	// Of the latest run:
 	edition string // if it was a finished playlist, whose times are the same in each run
+	shifted bool   // it missed its first segment, so its times are too small
 	whole   bool   // ffmpeg had no complaint, or got just as far as the time before
 	live    bool   // it was a playlist that had not ended
 }
@@ -106,7 +107,7 @@ func (s *sieve) flush() {
 	if !s.open && len(s.batch) > 0 {
 		old = s.locate()
 		// What is found nowhere may have been missed the first time. If so its turn has gone.
-		again := s.past.of != "" && s.past.of == s.past.edition
+		again := s.past.of != "" && s.past.of == s.past.edition && !s.past.shifted
 		for again && len(s.places) == 0 && old < len(s.batch) && s.batch[old].At <= s.past.at {
 			old++
 		}
