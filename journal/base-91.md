@@ -13,5 +13,13 @@ Its seed was run again on cores with room: 162 bases were missed without the men
 
 **Test.** `TestAViewerThatHasBeenInTheMeshGoesOnLookingForItFromARelaysQueue`.
 
-**Cost.** If such a viewer's UDP never returns, it goes on calling for as long as it is queued, and the dashboard may count it both in the mesh and in the relay's queue.
-One that came while its UDP was down, and so has never had a parent, still waits for a place or another viewer's call.
+**Cost.** If such a viewer's UDP never returns, it goes on calling for as long as it is queued.
+
+**Open.** Independent testers showed three things on the real programs. Each has a test that is expected to fail.
+
+- The census and the relay both count such a viewer. With 7 of 11 playing and three of these waiting, the base on time read 0.50, where before the mend it read 0.64. `TestAQueuedViewerThatWasInTheMeshIsCountedOnce`.
+- If it can reach no tracker, it hears from the relay only once a round, and says `no_room` and `no_signal` in turn. Before the mend it kept to `no_room`. `TestAQueuedViewerThatWasInTheMeshNeedsNoTracker`.
+- One that has never had a parent still waits for a place or another viewer's call. Those who came in an outage of the origin missed 2 to 6 bases that they were owed, and in one run two were still queued after a minute. `TestANewcomerGoesOnLookingForTheMeshFromARelaysQueue`.
+
+**Tried.** The viewer told the relay each second that the census had it, and sent the next Hello to the relay if a tracker had not answered. In one real run of each, the ratio was mostly 0.64 again, and nobody said `no_signal`.
+The second test still saw it once. It adds two rules, and gives an advert a second meaning, so it was left out.

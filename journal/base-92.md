@@ -14,5 +14,8 @@ base-50's case still had no 503 in 45 visits, against 13 before that mend, thoug
 
 **Cost.** Where visitors have private addresses, the port never rises past what the children say, once it has fallen.
 
-**Left,** with no test, as part of [base-20](base-20.md)'s false word that the line is clear. A neighbour with another public IPv4 address can still do this by downloading all the time. So, by the code, can a stranger who acknowledges what it has not had.
-And a proxy that is not listed, and sends no header, takes each reply at once, so the port is never slowed.
+**Open.** An independent tester showed two more ways on the real programs, with the same line and crowd. Neither cost a segment before the mend to base-50. Each has a test that is expected to fail.
+
+- A neighbour with another public IPv4 address downloads all the time. The viewers skipped 208 of 456. Leaving out the origin's own /24 brought that to none, but no rule about addresses can tell every neighbour, so it was not kept.
+  By the code, a stranger who acknowledges what it has not had can do the same, though a try at that cost nothing. `TestANeighbourWithAPublicIPv4AddressCannotRaiseTheUpload`.
+- Everyone comes by a proxy that is not listed, and sends no header. It takes each reply at once, so the port is never slowed. The viewers skipped 192 of 455, and 203 of 472. `TestAProxyThatIsNotListedDoesNotKeepTheUploadUp`.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 )
 
 // tried is a trial from 0.8 to 48 Mbps, whose owner has just come to doubt the line.
@@ -67,6 +68,45 @@ func TestOnlyAPublicAddressOnAnotherNetworkIsBeyondTheLine(t *testing.T) {
 		if isBeyond(netip.MustParseAddr(c.client), netip.MustParseAddr(c.own)) != c.want {
 			t.Errorf("%+v", c)
 		}
+	}
+}
+
+// takeAll has a client on the origin's side of the line take all that it is sent, for ten seconds.
+func takeAll(g *Gate, neighbour, own string) {
+	c := &conn{gate: g, beyond: isBeyond(netip.MustParseAddr(neighbour), netip.MustParseAddr(own))}
+	for now := trialStep; now <= 10*time.Second; now += trialStep {
+		c.noteDelivered(usage{acked: c.acked + int(g.rate()*trialStep.Seconds())})
+		g.try(now, 0)
+	}
+}
+
+func wantNoRiseFor(t *testing.T, neighbour, own string) {
+	g := &Gate{limits: Limits{Upload: leastTried}, trial: trial{most: mostTried}}
+	if takeAll(g, neighbour, own); g.rate() > leastTried {
+		t.Errorf("it sends %.0f times what it was told, on a neighbour's word", g.rate()/leastTried)
+	}
+}
+
+func TestANeighbourWithAPublicIPv6AddressCannotRaiseTheUpload(t *testing.T) {
+	wantNoRiseFor(t, "2a00:1::2", "2a00:1::1")
+}
+
+// To the gate, a stranger who acknowledges what it has not had is just the same.
+func TestANeighbourWithAPublicIPv4AddressCannotRaiseTheUpload(t *testing.T) {
+	if known.Bug(t, "base-92", `on a neighbour's word`) {
+		return
+	}
+	wantNoRiseFor(t, "198.18.1.2", "198.18.0.1")
+}
+
+// It is on the origin's machine, sends no header, and takes each reply at once. The line has fallen since the gate began.
+func TestAProxyThatIsNotListedDoesNotKeepTheUploadUp(t *testing.T) {
+	if known.Bug(t, "base-92", `behind a proxy`) {
+		return
+	}
+	g := &Gate{limits: Limits{Upload: leastTried}, trial: trial{most: mostTried, sure: mostTried, rate: mostTried}}
+	if takeAll(g, "127.0.0.1", "127.0.0.1"); g.rate() > leastTried {
+		t.Errorf("it sends %.0f times what it was told, behind a proxy", g.rate()/leastTried)
 	}
 }
 

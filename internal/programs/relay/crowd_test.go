@@ -63,6 +63,7 @@ type guest struct {
 	unaware  int    // skips at which it did not say that it was queued
 	pictured uint32 // the number of its last picture
 	said     []status.Reason
+	reported mesh.Time // when it last said Hello to the tracker
 }
 
 // newCrowd takes the relay's upload in places.
@@ -181,6 +182,7 @@ func (g *guest) Send(to mesh.Addr, f mesh.Frame) {
 			}
 		})
 	} else if to.IsTracker() && !c.alone && hello.Decode(f) == nil {
+		g.reported = c.now
 		answer := wire.Introduction{Nonce: hello.Nonce, ComeBack: time.Minute, Newest: c.source.newest()}
 		answer.SetTime(c.now, c.now)
 		c.fly(func() { g.machine.Receive(c.now, to, mesh.Frame{Head: answer.Append(nil)}) })
