@@ -409,7 +409,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-85](base-85.md) | The origin took a few narrow downloads for its own line, and starved them. |
 | [base-90](base-90.md) | A visitor who was asked to wait for the page was never let in. |
 | [base-91](base-91.md) | A viewer that lost its parents for seconds stayed in a full relay's queue, beside an idle origin. |
-| [base-92](base-92.md) | A client on the origin's own side of a narrow line let the page flood it. |
+| [base-92](base-92.md) | A mend to that let the page flood a narrow line, and was taken out. |
 | [base-70](base-70.md) | After an outage, a full mesh cost those who were there first their picture. Now those who bring least ask behind them. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |

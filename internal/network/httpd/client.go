@@ -70,7 +70,7 @@ func Forecast(r *http.Request, bytes int) time.Duration {
 	g := c.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return time.Duration(g.lanes.stretch(node.Now(), c.source) * float64(bytes) / g.trial.bound(g.trial.sure, g.limits.Upload) * float64(time.Second))
+	return time.Duration(g.lanes.stretch(node.Now(), c.source) * float64(bytes) / g.limits.Upload * float64(time.Second))
 }
 
 // NoteDownload says that a request is for something large, which a visit needs only once. A
@@ -137,9 +137,6 @@ func (c *conn) begin(client netip.Addr) {
 	defer g.mu.Unlock()
 	if c.proxied {
 		c.attribute(client)
-	}
-	if c.proxied || !client.IsValid() { // a proxy takes a reply at once, whatever the line beyond it carries
-		g.trial.blind = true
 	}
 	g.lanes.note(node.Now(), c.source, 1)
 }

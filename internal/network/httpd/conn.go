@@ -39,7 +39,6 @@ const (
 type usage struct {
 	sent    int           // in all its packets, with their headers
 	headers int           // of one packet
-	acked   int           // of what was written
 	unsent  int           // written, and yet to leave
 	pending bool          // some of what was written has not been acknowledged
 	ended   bool          // the far end has closed it
@@ -59,11 +58,9 @@ type conn struct {
 	state           connState
 	client          netip.Addr // invalid while a proxy has named nobody
 	source          mesh.Source
-	paid            int  // taken from the upload's bucket
-	credit          int  // the part of that which may be written without a turn
-	sent            int  // as last reported
-	acked           int  // as last told to the trial
-	beyond          bool // the line, so that those bytes say something of it
+	paid            int // taken from the upload's bucket
+	credit          int // the part of that which may be written without a turn
+	sent            int // as last reported
 	moved, reviewed mesh.Time
 	reserve         reserve
 }
@@ -73,7 +70,6 @@ func newConn(g *Gate, socket *net.TCPConn) *conn {
 	ip := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	if c.proxied = g.isProxy(ip); !c.proxied {
 		c.client, c.source = ip, fair.SourceOf(ip)
-		c.beyond = isBeyond(ip, socket.LocalAddr().(*net.TCPAddr).AddrPort().Addr().Unmap())
 	}
 	// These only tighten limits. The protocols above have timeouts of their own.
 	_, _ = socket.SetKeepAlive(false), socket.SetReadBuffer(socketBuffer)
@@ -191,7 +187,6 @@ func (c *conn) review(now mesh.Time) {
 		return
 	}
 	u := c.usage()
-	c.noteDelivered(u)
 	if c.reviewed = now; u.sent-c.sent > usualPayload { // more than probes of a closed window
 		c.moved = now
 	}
@@ -215,7 +210,6 @@ func (c *conn) abort() {
 
 func (c *conn) release() {
 	g, u := c.gate, c.usage()
-	c.noteDelivered(u)
 	c.settle(max(u.sent, c.sent)+u.headers, 0) // and a last packet
 	if c.state != draining {
 		close(c.done)

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	kernelCounts = true
-
 	headersIPv4, headersIPv6 = 20 + 20, 40 + 20
 	// The kernel's flag for timestamps, and what they add to each packet.
 	optionTimestamps, timestampsLen = 1, 12
@@ -33,7 +31,6 @@ func (c *conn) usage() usage {
 	u := usage{
 		sent:    int(info.Bytes_sent) + (int(info.Segs_out)+1)*headers + synOptionsLen, // the SYN-ACK was the listener's
 		headers: headers,
-		acked:   int(info.Bytes_acked),
 		ended:   info.State != unix.BPF_TCP_ESTABLISHED,
 		silent:  time.Duration(info.Last_data_recv) * time.Millisecond,
 	}

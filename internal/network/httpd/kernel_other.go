@@ -4,8 +4,6 @@ package httpd
 
 import "net"
 
-const kernelCounts = false
-
 func (c *conn) usage() usage { return c.guess() }
 
 // limitUnsent can only bound the whole buffer, so it leaves room for what is in flight.
