@@ -36,3 +36,6 @@ That goes by what a viewer brings, and not by when it came.
 **Not explained.** Five of the six runs at those commits also left viewers under 99%. None of thirteen later real runs did, though in most the cover was under 1 for nearly all of the time, so that little was owed.
 
 **Tests.** `TestSimulatedOutageInAFullMeshPutsNoWatcherOut`, now on 24 seeds, `TestAfterABacklogThoseWhoBringLittleAskBehindForAWhileInATightMesh`, `TestOnlyWhatWasOldWhenTheStreamCameBackWasHeldBack`.
+
+**Checked** by an independent tester, on the real programs. Crashes of 1 to 3 s at a cover of 1.4 cost no more than before. In the simulator, with a delay of 3 s too, skips rose by about 45%, which two real pairs of runs did not show.
+After outages of 12 s, those who share nothing stayed queued longer in two pairs on overloaded cores, and not in three quieter ones.
