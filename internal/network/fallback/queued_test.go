@@ -8,7 +8,6 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -111,22 +110,4 @@ func TestAViewerThatHasBeenInTheMeshGoesOnLookingForItFromARelaysQueue(t *testin
 			t.Errorf("after parent %d, it called the origin: %v", parent, d.origin)
 		}
 	}
-}
-
-// It came while the origin was down, and so found no parent, though its WebRTC works.
-func TestANewcomerGoesOnLookingForTheMeshFromARelaysQueue(t *testing.T) {
-	if known.Bug(t, "base-91", `never looked for the mesh`) {
-		return
-	}
-	s := newScene(full)
-	d := &dialled{scene: s}
-	s.f.net = d
-	s.pass(3 * time.Second)
-	for range 60 {
-		if s.f.Dial(mesh.Origin, tracker); s.hello() == tracker || d.origin {
-			return
-		}
-		s.pass(time.Second)
-	}
-	t.Error("in a minute in the queue, it never looked for the mesh")
 }

@@ -36,6 +36,7 @@ type child struct {
 	resigned          bool      // it has said that it no longer needs its place
 	kept              mesh.Time // until when its place, or its turn, is kept while it has no socket
 	heard, probed     mesh.Time
+	nextReferral      mesh.Time
 	greeted           mesh.Time // when it last said Hello
 	joining, pictured bool      // by that
 	beat              mesh.Time // when it was last sent a report

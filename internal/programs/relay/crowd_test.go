@@ -64,6 +64,7 @@ type guest struct {
 	pictured uint32 // the number of its last picture
 	said     []status.Reason
 	reported mesh.Time // when it last said Hello to the tracker
+	called   int       // the real origin
 }
 
 // newCrowd takes the relay's upload in places.
@@ -167,7 +168,12 @@ func (c *crowd) carry() {
 }
 
 func (g *guest) Near(mesh.Addr) bool { return false }
-func (g *guest) Dial(_, _ mesh.Addr) {}
+
+func (g *guest) Dial(to, via mesh.Addr) {
+	if to == mesh.Origin && via == mesh.Tracker(0) {
+		g.called++
+	}
+}
 
 func (g *guest) Send(to mesh.Addr, f mesh.Frame) {
 	c, f := g.crowd, wire.Split(slices.Concat(f.Head, f.Body))

@@ -26,6 +26,10 @@ const (
 	// together may begin probeRate handshakes a second, a tenth of what a node will answer.
 	probeEvery = 10 * time.Second
 	probeRate  = 5
+	// One in the queue may try it with the origin too, which may have room. All of them together
+	// are sent there referRate times a second, or referBurst at once, since most have no WebRTC.
+	referRate  = 1
+	referBurst = 10
 )
 
 // sockets is the network of a [parent].
@@ -51,6 +55,7 @@ type parent struct {
 	places   places
 	strain   strain
 	probes   *rate.Limiter
+	refers   *rate.Limiter
 	nextTick mesh.Time
 	noticed  mesh.Time // the time in the last notice that was passed on
 
@@ -75,7 +80,7 @@ func newParent(net sockets, s *source, self mesh.Addr) *parent {
 	return &parent{
 		net: net, source: s, tag: s.Tag(), self: self, layers: 1,
 		children: map[mesh.Addr]*child{}, early: map[mesh.Addr]mesh.Time{},
-		caps: map[uint32]int{}, probes: rate.NewLimiter(probeRate, probeRate),
+		caps: map[uint32]int{}, probes: rate.NewLimiter(probeRate, probeRate), refers: rate.NewLimiter(referRate, referBurst),
 	}
 }
 
@@ -128,7 +133,8 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		return nil
 	}
 	c := p.children[from]
-	if c == nil || c.kept > 0 {
+	first := c == nil || c.kept > 0
+	if first {
 		if c = p.admit(now, from); c == nil {
 			return nil
 		}
@@ -140,6 +146,10 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	answer.Unheard = answer.Time - p.source.asOf(now)
 	if c.placed {
 		answer.Contacts = append(answer.Contacts, mesh.Origin)
+	} else if now >= c.nextReferral && p.refers.AllowN(time.Unix(0, int64(now)), 1) {
+		if answer.Contacts = append(answer.Contacts, mesh.Origin); !first { // which may be a copy of one that a tracker has answered
+			c.nextReferral = now + probeEvery
+		}
 	}
 	if now-c.probed >= probeEvery && p.probes.AllowN(time.Unix(0, int64(now)), 1) {
 		c.probed, answer.Contacts = now, append(answer.Contacts, p.self)
