@@ -192,6 +192,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-84](feed-84.md) | When a device's feed dropped, the encoder exited without a word. |
 | [feed-85](feed-85.md) | A change in the pictures' track lost them. Open: a new header in a playlist of MP4 segments. |
 | [feed-86](feed-86.md) | The mends to feed-81 to feed-83 stopped feeds that had worked. |
+| [feed-100](feed-100.md) | `encode` waited for ever on its standard input. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
 | [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
 | [watch-3](watch-3.md) | A paused player was given a large segment late, and held up every report (partly open). |
@@ -323,6 +324,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-80](ops-80.md) | `doctor` passed a disk that was too small for the broadcast. |
 | [ops-81](ops-81.md) | `doctor`'s remedies ended in a pass for an origin that could not start. |
 | [ops-82](ops-82.md) | With the package, the guide's advice turned receipts off. |
+| [ops-100](ops-100.md) | After a restore the origin said `on_air` while it refused every new segment. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
 | [K28](K28.md) | Open in part: a relay that overstated its upload cost its viewers segments. |
@@ -410,6 +412,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-90](base-90.md) | A visitor who was asked to wait for the page was never let in. |
 | [base-91](base-91.md) | A viewer that lost its parents for seconds stayed in a full relay's queue, beside an idle origin. |
 | [base-92](base-92.md) | A mend to that let the page flood a narrow line, and was taken out. |
+| [base-100](base-100.md) | **Open.** Newcomers miss what the origin's disk has damaged, though others hold it. |
 | [base-70](base-70.md) | After an outage, a full mesh cost those who were there first their picture. Now those who bring least ask behind them. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"net/http/httptest"
 	"path/filepath"
 	"regexp"
@@ -84,4 +85,26 @@ func TestADiskThatNobodyIsTryingIsNotFailing(t *testing.T) {
 	want("while the disk fails", dashboard.Failing)
 	a.fed, a.tried = a.fed-time.Hour, a.tried-time.Hour
 	want("long after the encoder has stopped trying it", dashboard.NoFeed)
+}
+
+func TestAnOriginThatRefusesNewSegmentsIsNotOnAirForThoseThatItGotBack(t *testing.T) {
+	format, disk := stream.Format{Segment: time.Minute, Delay: 8 * time.Minute, Ladder: []int{1}}, &store.Mem{}
+	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
+	first, now := must(publish.Open(node.Now(), cfg, disk)), node.Now()
+	old := publish.Handover{ID: "old", Handed: now - 4*time.Minute, Layers: [][]byte{{1}}}
+	must(first.Publish(old.Handed, old))
+	backup := disk.Snapshot()
+	lost := publish.Handover{ID: "lost", Handed: now - 3*time.Minute, Layers: [][]byte{{2}}}
+	lost.Again = must(first.Publish(lost.Handed, lost)).Receipt
+
+	cfg.New = false
+	a := newAnnouncer(must(publish.Open(node.Now(), cfg, backup)), quiet)
+	a.resume(&cache{})
+	must(a.publish(lost))
+	if _, err := a.publish(publish.Handover{ID: "new", Handed: now, Layers: [][]byte{{3}}}); !errors.Is(err, publish.ErrListening) {
+		t.Fatalf("the new segment got %v", err)
+	}
+	if got := a.condition().status; got != dashboard.Recovering {
+		t.Errorf("the status is %s", got)
+	}
 }

@@ -38,12 +38,18 @@ func (c Config) Check() error {
 	return err
 }
 
+// standardInput is by these names ffmpeg's own, which is a pipe from this program. It would wait on that for ever.
+var standardInput = strings.Fields("- pipe: pipe:0 /dev/stdin /dev/fd/0 /proc/self/fd/0")
+
 // resolve returns the settings with all that concerns SRT in the address, once they are found to be safe.
 func (c Config) resolve() (Config, error) {
 	c.Input, c.Options = slashless.ReplaceAllString(c.Input, "$1://"), slices.Clone(c.Options)
 	scheme := c.scheme()
 	if c.Listen && scheme != "srt" && scheme != "rtmp" {
 		return c, fmt.Errorf("cannot listen at %s; give an address such as srt://0.0.0.0:9000 or rtmp://127.0.0.1:1935/live", c.name())
+	}
+	if slices.Contains(standardInput, fileNames(c.Input)[0]) {
+		return c, errors.New("the standard input cannot be the feed; name a file or a named pipe, or in bash write <(COMMAND)")
 	}
 	if err := c.checkNames(); err != nil {
 		return c, err

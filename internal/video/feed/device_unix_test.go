@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -62,5 +63,16 @@ func TestOnlyAnInputThatMayReturnIsWaitedFor(t *testing.T) {
 		if c.mayReturn() != c.want {
 			t.Errorf("%s %v: want %v", c.Input, c.Options, c.want)
 		}
+	}
+}
+
+func TestTheStandardInputIsRefusedAndNotWaitedFor(t *testing.T) {
+	for _, input := range []string{"/dev/stdin", "file:/dev/stdin", "/dev/fd/0", "/proc/self/fd/0", "-", "pipe:", "pipe:0"} {
+		if err := (Config{Input: input, AnySender: true}).Check(); err == nil || !strings.Contains(err.Error(), "named pipe") {
+			t.Errorf("%s: %v", input, err)
+		}
+	}
+	if err := (Config{Input: "/dev/fd/63"}).Check(); err != nil {
+		t.Errorf("another pipe from the shell: %v", err)
 	}
 }

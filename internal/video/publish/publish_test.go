@@ -224,6 +224,34 @@ func TestDamagedFileKeepsItsNumber(t *testing.T) {
 	}
 }
 
+func TestAnEncoderIsAskedOnceForWhatTheDiskHasDamaged(t *testing.T) {
+	if known.Bug(t, "base-100", `the encoder was told <nil>`) {
+		return
+	}
+	for _, hasIt := range []bool{true, false} {
+		s := newStudio(t)
+		s.feed(1, 3)
+		names, _ := s.disk.List()
+		store.WriteFile(s.disk, names[1], nil)
+		if saved, _ := s.restart(); len(saved) != 2 || saved[1].Seq != 3 || saved[0].Seq != 1 {
+			t.Fatal("segment 2 was not the one damaged")
+		}
+		s.now = 4 * second
+		next := Handover{ID: "4", Handed: s.now, Layers: layersOf(4), Acked: s.acked, Keeps: true}
+		if _, err := s.origin.Publish(s.now, next); !errors.Is(err, ErrMissing) {
+			t.Fatalf("the encoder was told %v", err)
+		}
+		if place := (Receipt{2, 10 * second}); hasIt {
+			if r, err := s.origin.Publish(s.now, Handover{ID: "2", Layers: layersOf(2), Again: place}); err != nil || !r.Fresh || r.Receipt != place {
+				t.Fatalf("it came back as %v, to be announced: %v, %v", r.Receipt, r.Fresh, err)
+			}
+		}
+		if r, err := s.origin.Publish(s.now, next); err != nil || r.Seq != 4 {
+			t.Errorf("the next got %v, %v", r.Receipt, err)
+		}
+	}
+}
+
 func TestFolderOfAnotherFormatIsRefused(t *testing.T) {
 	s := newStudio(t)
 	s.cfg.Format.Delay = 5 * second
