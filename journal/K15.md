@@ -49,8 +49,9 @@ So most are left. After an outage the first child is back in a second or so, sin
 impossible, but no bound has been proved, and the explorer excuses none. K16 was traced once: the origin went on feeding the half who kept up, since it favours those who lag only when they are most. [That has since been tried](#k16-and-the-origins-offers).
 Seed 6400108 fails under 17 of 60 other seeds before, and 22 after, which is within chance.
 
-[The backlog has since been put in order](base-10.md#the-backlog-hop-by-hop), which helps only where there is upload to spare. That search also found seed 7500003, which never recovered, with or without it.
-That was [base-85](base-85.md). Its eleven viewers now recover, but still miss about 3% of the base.
+[The backlog has since been put in order](base-10.md#the-backlog-hop-by-hop), which helps only where there is upload to spare. That search also found seed 7500003, which fails with or without it, and never recovers.
+Its eleven viewers have thin links and an origin that could send the base 48 times, yet they read a cover of 1.3, and most are queued. That is [base-85](base-85.md).
+`TestSimulatedFewViewersOnThinLinksRecoverBesideAnAmpleOrigin` is expected to fail.
 
 **Cost.** Quality after healing is under the explorer's 0.5 in 9 of those trials, where it was in 5. The new ones are at 0.46 to 0.49. At 500 viewers, `base-only` went from 0.731 to 0.723, `rtc-tight` from 0.650 to 0.646, `rtc-cup-final` from 0.833 to 0.832, and `hostile` from 0.885 to 0.888 (simulated, seed 11).
 

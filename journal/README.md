@@ -408,7 +408,8 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-60](base-60.md) | **Partly open.** On real links, a narrow download got little of the base. A near one that drops packets is now asked for its blocks one by one. |
 | [base-61](base-61.md) | A mend to that took wide, far and lossy links for narrow ones, and was taken out. |
 | [base-50](base-50.md) | The origin slowed down too far, and for too long. |
-| [base-85](base-85.md) | The origin took a few narrow downloads for its own line, and starved them. |
+| [base-85](base-85.md) | **Open.** The origin takes a few narrow downloads for its own line, and starves them. |
+| [base-86](base-86.md) | **Open.** The mend to base-60 can take a wide, very lossy link for a narrow one. |
 | [base-90](base-90.md) | A visitor who was asked to wait for the page was never let in. |
 | [base-91](base-91.md) | A viewer that lost its parents for seconds stayed in a full relay's queue, beside an idle origin. |
 | [base-92](base-92.md) | A mend to that let the page flood a narrow line, and was taken out. |

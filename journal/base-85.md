@@ -1,6 +1,6 @@
-# base-85: The origin starves a few viewers whose own downloads are narrow
+# base-85: The origin starves a few viewers whose own downloads are narrow (open)
 
-**Found by** the explorer, as seed 7500003 ([K15](K15.md)). The mend was made in the simulator.
+**Found by** the explorer, as seed 7500003 ([K15](K15.md)). It has been seen only in the simulator.
 
 **Showed.** Eleven viewers had uplinks of about 110 kbit/s and downloads of about 290, for a base of 168. The origin could send that 48 times. They missed over half of it, were queued, and never recovered.
 
@@ -8,7 +8,7 @@
 It kept to what its children lack only for the first delay. And it reckoned that from all the upload that they claim, though two thirds of theirs went on headers and requests.
 At so low a rate a few receipts were prompt, so the cut seemed to have helped, and was never undone.
 
-**Mend** (`core/seeder/line.go`). Only a flood, in which most slices are stuck, cuts the line below what the children lack. The first 80 kbit/s of each child's claim is not counted.
+**Tried, and taken out** (2d869dd). Only a flood, in which most slices are stuck, cuts the line below what the children lack. The first 80 kbit/s of each child's claim is not counted.
 
 | that scenario, under 20 seeds | never recover | base missed |
 | --- | --- | --- |
@@ -16,9 +16,7 @@ At so low a rate a few receipts were prompt, so the cut seemed to have helped, a
 | with the first rule alone | 12 | 39% |
 | with both | none | 2.8% |
 
-**Tests.** `TestALineThatOnlyQueuesIsNotCutBelowWhatThinChildrenLack` and `TestSimulatedFewViewersOnThinLinksRecoverBesideAnAmpleOrigin`. Both fail without the mend.
+Two independent testers then narrowed a real origin's line, which that mend kept overfull. Twelve viewers at a cover of 1.25 skipped 154 to 318 of 956 with it, and 0 to 49 without, and went on skipping.
+Viewers who shared nothing had 7 to 29% fewer pictures at a cover of 0.7. That takes only one ordinary fault, where this bug takes a whole audience on thin links. The origin's receipts look the same in both.
 
-**Cost.** A line that really is smaller than what the children lack stays overfull until its slices are stuck. Upper layers wait a little longer for a line that has been cut.
-An independent tester narrowed a real origin's line under viewers who shared nothing. At covers of 1.25 and 1.43 nothing was lost. At 1.13 their pictures fell from 95% to 90%, in one pair of runs, and at 0.7 by 7 to 29%, in four. Those left out were told `queued`.
-
-**Open.** Some of the eleven are still under 99%, as two were with no cut at all. That is left under K15: `TestSimulatedFewViewersOnThinLinksMissNoBaseBesideAnAmpleOrigin` is expected to fail.
+**Test.** `TestSimulatedFewViewersOnThinLinksRecoverBesideAnAmpleOrigin` is expected to fail, under K15.

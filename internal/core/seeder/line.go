@@ -33,11 +33,9 @@ const (
 	// is full of resends. It is cut to leastBases copies of the base, which no word can take from it.
 	mildCut    = 0.7
 	leastBases = 4
-	// Children who cannot feed each other are sure to lose the base under lackCover times what they lack. The line may only have dipped,
-	// and a queue may be in their own downloads. So only a flood cuts it below that, once it has been jammed for a whole delay.
+	// Children who cannot feed each other are sure to lose the base under lackCover times what they lack. The
+	// line may only have dipped, so it is not cut below that until it has been jammed for a whole delay.
 	lackCover = 1.5
-	// Up to ownUse bytes a second of a child's upload go on requests, acknowledgements and adverts, and feed nobody.
-	ownUse = 10_000
 	// It gains lineRise each riseEvery while any child finds it clear, or there is no child or nothing to send.
 	lineRise  = 1.1
 	riseEvery = time.Second
@@ -98,7 +96,7 @@ func (l *line) layers() int {
 // lack returns the upload that the children need for the base, beyond their own.
 func (l *line) lack() (lack float64) {
 	for _, c := range l.server.Children() {
-		lack += l.cfg.Format.Rate(1) - max(c.Upload-ownUse, 0)
+		lack += l.cfg.Format.Rate(1) - c.Upload
 	}
 	return lackCover * lack
 }
@@ -175,7 +173,7 @@ func (l *line) review(now, due mesh.Time, idle bool) (cut, flooded bool) {
 	if l.full = l.upload; flooded {
 		upload, l.full = 0, 0
 	}
-	if lack := l.lack(); lack > max(upload, leastBases*l.cfg.Format.Rate(1)) && (!flooded || now-l.failing < l.cfg.Format.Delay) {
+	if lack := l.lack(); lack > max(upload, leastBases*l.cfg.Format.Rate(1)) && now-l.failing < l.cfg.Format.Delay {
 		upload, flooded = min(lack, l.upload), false
 	}
 	l.setUpload(now, upload)

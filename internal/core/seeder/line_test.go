@@ -181,17 +181,3 @@ func TestOneChildThatFalselyFindsTheLineClearCannotKeepAFloodGoing(t *testing.T)
 		t.Error("it kept to all of its upload, though 19 children of 20 were held up")
 	}
 }
-
-// One block takes a narrow download long enough to pass for a queue, however clear the origin's line is.
-func TestALineThatOnlyQueuesIsNotCutBelowWhatThinChildrenLack(t *testing.T) {
-	s := newFixture(t, 15)
-	const children = 11
-	for i := range mesh.Addr(children) {
-		s.join(script.Crowd+i, 12_000)
-	}
-	s.testify(5*time.Second, all(0))
-	lowest := s.testify(time.Minute, all(200*time.Millisecond))
-	if bases := lowest * s.upload / s.show.Format.Rate(1); bases < children {
-		t.Errorf("it fell to %.1f copies of the base, for %d children who can pass on next to nothing", bases, children)
-	}
-}

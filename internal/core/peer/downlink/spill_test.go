@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 )
 
 // hear has 25 adverts come each second, late by each of the delays in turn, with so many bases' worth of video.
@@ -78,5 +79,16 @@ func TestAShallowLinkThatClearsIsUsedInFullAgain(t *testing.T) {
 	}
 	if l.hear(45*time.Second, 1, 0); l.Shallow() || l.Layers(format) == 1 {
 		t.Error("it is still held to the base")
+	}
+}
+
+func TestALossyLinkWhosePathGrowsLongerIsNotShallow(t *testing.T) {
+	if known.Bug(t, "base-86", `it is shallow`) {
+		return
+	}
+	l := newLink(0, 0, 0)
+	l.hear(10*time.Second, 1, 0, 0, 300*ms)
+	if l.hear(5*time.Second, 1, 150*ms, 150*ms, 450*ms); l.Shallow() {
+		t.Error("it is shallow")
 	}
 }
