@@ -26,7 +26,8 @@ A first version passed over a socket's first Hello. Newcomers then waited 8 s fo
 
 - The census and the relay both count such a viewer. With 7 of 11 playing and three of these waiting, the base on time read 0.50, where before the mend it read 0.64. `TestAQueuedViewerThatWasInTheMeshIsCountedOnce`.
 - If it can reach no tracker, it hears from the relay only once a round, and says `no_room` and `no_signal` in turn. Before the mend it kept to `no_room`. `TestAQueuedViewerThatWasInTheMeshNeedsNoTracker`.
-- In a long queue a newcomer's call comes by lot. Of 100, in virtual time, 45 had called after a minute. It calls only the origin, so it stays if that has no place for it. `TestEveryNewcomerInALongQueueLooksForTheMesh`.
+- In a long queue a newcomer's call comes by lot. Of 100, in virtual time, 45 had called after a minute, and 69 after two. It calls only the origin, so it stays if that has no place for it. `TestEveryNewcomerInALongQueueLooksForTheMesh`.
+  That test first allowed one minute, in which the relay may send only 77, so it could never have passed. It now allows two, and passed with a trial relay that sent each viewer only once.
 
 **Tried.** The viewer told the relay each second that the census had it, and sent the next Hello to the relay if a tracker had not answered. In one real run of each, the ratio was mostly 0.64 again, and nobody said `no_signal`.
 The second test still saw it once. It adds two rules, and gives an advert a second meaning, so it was left out.

@@ -11,3 +11,5 @@
 **Test.** `TestTheStandardInputIsRefusedAndNotWaitedFor`.
 
 **Cost.** `encode /dev/stdin <match.ts` worked for a transport stream, which the encoder reads by itself. That file must now be named.
+
+**Limit.** Only the names are known. A symbolic link to `/dev/stdin` is not recognised, and so is not refused.

@@ -6,6 +6,8 @@
 
 **Cause.** The encoder had handed over again what the copy lacked. That was announced before it was due, and so counted as a feed.
 
-**Mend.** The origin is not `on_air` while its last answer was that it is waiting for witnesses. The same restore now says `recovering` for all 5 s, and a plain restart still says `on_air` at once.
+**Mend.** The origin is not `on_air` while its last answer was that it is waiting for witnesses. The same restore now says `recovering` for all 5 s, and a plain restart with no standby still says `on_air` at once.
 
 **Test.** `TestAnOriginThatRefusesNewSegmentsIsNotOnAirForThoseThatItGotBack`.
+
+**Cost.** With a standby, a plain restart can say 503 for about 0.1 s. It could before, but does so more often now.

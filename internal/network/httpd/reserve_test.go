@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 )
 
 func TestWhatIsReservedGoesBeforeAnyCrowd(t *testing.T) {
@@ -31,5 +32,37 @@ func TestAReserveIsNoMoreThanItsRate(t *testing.T) {
 		if taken != want {
 			t.Errorf("at %v bytes a second, it took %d thousand", rate, taken)
 		}
+	}
+}
+
+// After an outage a relay's children all catch up at once, each on what its reserve has saved. Their
+// places are counted to fill nine tenths of the port, and the rest is meant for newcomers and /healthz.
+func TestChildrenWhoCatchUpLeaveANewConnectionItsTurn(t *testing.T) {
+	if known.Bug(t, "relay-100", `a new connection waited`) {
+		return
+	}
+	const upload, children, began = 4 * mesh.Mbps, 7, time.Hour
+	ls, now := newLanes(upload), began
+	ask := func(c *conn) {
+		l := &ls.reserved
+		if !c.reserve.take(now, quantum) {
+			l = ls.of(now, c.source)
+		}
+		l.turns.Push(c.source, turn{conn: c, weight: quantum})
+	}
+	for source := range mesh.Source(children) {
+		ask(&conn{source: source, reserve: reserve{rate: 0.9 * upload / children}})
+	}
+	ls.light.arrivals.Push(children, new(conn))
+	for admitted := false; !admitted && now < began+time.Minute; {
+		var served *conn
+		ls.step(func(t turn) bool { served = t.conn; return true }, func(*conn) bool { admitted = true; return true })
+		if served != nil {
+			now += time.Duration(float64(time.Second) * quantum / upload)
+			ask(served)
+		}
+	}
+	if now-began > time.Second {
+		t.Errorf("a new connection waited %v", (now - began).Round(100*time.Millisecond))
 	}
 }

@@ -34,11 +34,12 @@ func TestNewcomersInTheQueueCallTheOriginButFewAtATime(t *testing.T) {
 	}
 }
 
+// Two minutes allow 137 calls, which is enough for all if they take turns.
 func TestEveryNewcomerInALongQueueLooksForTheMesh(t *testing.T) {
 	if known.Bug(t, "base-91", `never looked for the mesh`) {
 		return
 	}
-	if callers(t, 100, time.Minute) < 100 {
-		t.Error("in a minute in the queue, some never looked for the mesh")
+	if callers(t, 100, 2*time.Minute) < 100 {
+		t.Error("in two minutes in the queue, some never looked for the mesh")
 	}
 }
