@@ -28,6 +28,9 @@ const (
 	downloadMemory = time.Minute
 	// mostLead is how many bytes one lane may make up for, after the other has had the port to itself.
 	mostLead = 4 * quantum
+	// What is reserved goes first, but only for reservedRun bytes. Then the rest have one for each reservedTimes of its.
+	reservedTimes = 9
+	reservedRun   = reservedTimes * quantum
 )
 
 // turn is a wait to read or write.
@@ -50,13 +53,14 @@ type lane struct {
 // lanes decides who is next at a gate. Sources that have asked for no more than a visit
 // needs are in the light lane, and the rest in the heavy one. While both are busy they
 // get half each. So a hundred floods together cost a newcomer half of its speed, and a
-// carrier's NAT is not held to one viewer's share of a crowd. What has been reserved goes before both.
+// carrier's NAT is not held to one viewer's share of a crowd. What has been reserved goes before both, but leaves them a tenth.
 type lanes struct {
 	reserved     lane
 	light, heavy lane
 	asked        fair.Tally
 	downloads    fair.Tally
 	lead         int // how many more bytes the light lane has had
+	ahead        int // and the reserved one, of those that it may
 }
 
 func newLanes(upload float64) lanes {
@@ -89,13 +93,19 @@ func (ls *lanes) of(now mesh.Time, source mesh.Source) *lane {
 // step either hands one source's quantum of turns to grant, or one arrival to admit.
 // Each reports false if that connection has gone, and then the next is tried.
 func (ls *lanes) step(grant func(turn) bool, admit func(*conn) bool) {
-	if ls.reserved.busy() {
-		ls.reserved.step(grant, admit)
-	} else if ls.light.busy() && (ls.lead <= 0 || !ls.heavy.busy()) {
-		ls.lead = min(ls.lead+ls.light.step(grant, admit), mostLead)
-	} else {
-		ls.lead = max(ls.lead-ls.heavy.step(grant, admit), -mostLead)
+	if ls.reserved.busy() && (ls.ahead < reservedRun || !ls.light.busy() && !ls.heavy.busy()) {
+		ls.ahead = min(ls.ahead+ls.reserved.step(grant, admit), reservedRun)
+		return
 	}
+	var weight int
+	if ls.light.busy() && (ls.lead <= 0 || !ls.heavy.busy()) {
+		weight = ls.light.step(grant, admit)
+		ls.lead = min(ls.lead+weight, mostLead)
+	} else {
+		weight = ls.heavy.step(grant, admit)
+		ls.lead = max(ls.lead-weight, -mostLead)
+	}
+	ls.ahead = max(ls.ahead-reservedTimes*weight, -reservedRun)
 }
 
 func (l *lane) step(grant func(turn) bool, admit func(*conn) bool) (weight int) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/lab/known"
 )
 
 func TestWhatIsReservedGoesBeforeAnyCrowd(t *testing.T) {
@@ -38,9 +37,6 @@ func TestAReserveIsNoMoreThanItsRate(t *testing.T) {
 // After an outage a relay's children all catch up at once, each on what its reserve has saved. Their
 // places are counted to fill nine tenths of the port, and the rest is meant for newcomers and /healthz.
 func TestChildrenWhoCatchUpLeaveANewConnectionItsTurn(t *testing.T) {
-	if known.Bug(t, "relay-100", `a new connection waited`) {
-		return
-	}
 	const upload, children, began = 4 * mesh.Mbps, 7, time.Hour
 	ls, now := newLanes(upload), began
 	ask := func(c *conn) {
