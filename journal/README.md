@@ -309,6 +309,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-54](relay-54.md) | After an outage, viewers queued at a full relay while another had room. **Open** in part, behind one name. |
 | [relay-85](relay-85.md) | The end of a pause sent well-fed viewers to the relays. |
 | [relay-100](relay-100.md) | After an outage, a full relay answered new connections late. |
+| [relay-101](relay-101.md) | **Open.** Under a flood, a full relay's viewers can miss the base after an outage. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |

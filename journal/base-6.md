@@ -60,6 +60,22 @@ Those who lose a picture at 1.15 do so while the crowd is still arriving. The co
 They bring too nearly a base to defer to anyone. Over three seeds, 36 were evicted in a run. With every newcomer deferring in a full mesh it was 32, and with no first picture under a cover of 1.05 it was 28.
 Having newcomers withdraw sooner under 1.0 made it 56, and left half of the audience queued. None of these was kept.
 
+## A poor crowd, on real processes
+
+**Open.** Found by [the last check of the promises](../results/promises.md). The three fastest of 21 viewers vanish as 30 poor ones come, which leaves a cover of 1.22. About 45 s later, up to 28 of 48 miss a few segments, and six who were there first missed three to five.
+The mends to [base-70](base-70.md) and [base-60](base-60.md) were suspected, but it fails without either. It has not been traced. `TestSimulatedThoseWhomTheFastLeaveWithLessKeepTheBase` is the nearest test.
+
+| build | runs | failed | of those, with a loss of over two by one who was there first |
+| --- | --- | --- | --- |
+| 7a8dd96 | 10 | 4 | 2 |
+| without the mend to base-70 | 8 | 3 | 1 |
+| without the mend to base-60 | 2 | 2 | 2 |
+| dac1337 | 3 | 0 | 0 |
+
+The same plan had failed at 3f2d27f and f6d255f, on full cores.
+
+**At scale,** in the simulator, `overload` now sends 4 of 20,000 viewers back to the queue after a picture, and `rtc-overload` one. At f5c650e it was none, which is their target.
+
 ## K14: some are queued under a cover of 1.40
 
 **Open.** About 1% of viewing time is queued at 1.35, 5% at 1.30 and 14% at 1.25. No rule of admission can seat everyone at 1.25: a mesh that reads 1.05 in video leaves a twentieth of its upload idle, and slowly falls behind.

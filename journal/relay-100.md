@@ -17,6 +17,6 @@ The mesh is not to blame: it took under 2% of the upload.
 
 In one run with it, a picture was read 0.9 s before it was due, where 0.25 s is usual. That was not traced.
 
-**Cost.** Strangers can take a tenth of a relay from placed viewers who are behind. An origin reserves nothing there, and is as it was.
+**Cost.** Strangers can take a tenth of a relay from placed viewers who are behind: see [relay-101](relay-101.md). An origin reserves nothing there, and is as it was.
 
 **Test.** `TestChildrenWhoCatchUpLeaveANewConnectionItsTurn`, in virtual time, in which the connection waited 35 s without the mend.
