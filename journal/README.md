@@ -421,3 +421,4 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
 | [test-7](test-7.md) | **Open.** Tests of the core fail on other seeds. Four faults are mended; with luck, liars and jitter still pass some tests' limits, and one fault is left to sec-34. |
 | [test-8](test-8.md) | Plans of the audit overwrote each other's tallies. |
+| [test-9](test-9.md) | A test of the ingest raced with itself. |

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -68,7 +69,10 @@ func wantStatus(t *testing.T, err error, status int) {
 func TestFeedOutlastsLostRequestsLostRepliesAndALostDisk(t *testing.T) {
 	var viewer *stream.Manifest
 	h, requests := watched(t, "final", format, true, &viewer), 0
+	var turn sync.Mutex // the request after an abort has a goroutine of its own
 	c := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		turn.Lock()
+		defer turn.Unlock()
 		switch requests++; requests {
 		case 2:
 			panic(http.ErrAbortHandler)
