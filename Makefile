@@ -13,6 +13,9 @@ install = { command -v apt-get >/dev/null || { echo "install these, or their equ
 
 .PHONY: build player video-tools race-tools demo test test-seeds test-browser bench-browser bench-video soak browser-tools test-netns kick-off floods compare audit lint fuzz bench cross dist test-deb clean help
 
+.DEFAULT_GOAL := build
+include $(wildcard make/*.mk)
+
 build: player ## Build bin/layermesh, with the player page in it
 	CGO_ENABLED=0 $(BUILD) -o bin/ ./cmd/layermesh
 
@@ -167,4 +170,4 @@ clean: ## Remove what was built
 	rm -rf bin
 
 help: ## List these targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-14s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-14s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)

@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/video/encode"
 	"layermesh/internal/video/feed"
 	"layermesh/internal/video/ffmpeg"
-	"layermesh/internal/video/ingest"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/output"
 )

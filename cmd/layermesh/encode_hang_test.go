@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/ingest"
-	"layermesh/internal/video/publish"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
 )
 
 // runEncoder runs the test pattern into an origin, until the test ends or the encoder does.

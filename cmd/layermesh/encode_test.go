@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/ingest"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
-	"layermesh/internal/video/publish"
 )
 
 // encoding returns a good command line, and what its origin, which has this ladder or none, is handed.

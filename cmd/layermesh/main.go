@@ -14,10 +14,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/programs/doctor"
 	"layermesh/internal/programs/version"
-	"layermesh/internal/video/ingest"
 )
 
 // Exit statuses.

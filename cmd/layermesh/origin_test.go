@@ -20,10 +20,10 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/programs/origin"
-	"layermesh/internal/video/ingest"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
 )
 
 // originLives runs one origin after another on a folder, and reads their logs.

@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/watch"
 	"layermesh/internal/video/clip"
-	"layermesh/internal/video/ingest"
 )
 
 // broadcastClip broadcasts the clip with a delay of 3 s, and returns its link. Each segment goes through alter.

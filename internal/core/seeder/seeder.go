@@ -380,10 +380,13 @@ func (s *Seeder) Wake(now mesh.Time) {
 	s.fadeClaims()
 	s.makeOffers(now)
 	s.catchUp.tell(now, s.server)
-	if s.pause.due(now) {
-		s.server.Notify(now, wire.Notice(stream.SignNotice(s.cfg.Key, s.cfg.Stream.Name, now, s.pause.newest)))
+	if s.cfg.Key != nil && s.pause.due(now) {
+		s.Notify(now, stream.SignNotice(s.cfg.Key, s.cfg.Stream.Name, now, s.pause.newest))
 	}
 }
+
+// Notify passes a notice of a pause on to the children.
+func (s *Seeder) Notify(now mesh.Time, n stream.Notice) { s.server.Notify(now, wire.Notice(n)) }
 
 func (s *Seeder) offer(now mesh.Time, c *serving.Child, seq uint32, pieces stream.Set) {
 	c.Offer(seq).Pieces |= pieces

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	manifestVersion = 2
+	manifestVersion = 3
 	signingContext  = "layermesh manifest\x00"
 
 	// DigestLen is how much of a block's SHA-256 the manifest keeps. Only the
@@ -24,11 +25,14 @@ const (
 	// byte here, even one that plays only the base.
 	DigestLen = 16
 
-	fixedLen = 1 + 8 + 4 + 6 + 5 + 2 + 3 + 1 + 4 // version, tag, number, due, age, length, delay, layers, clock
-	layerLen = 4 + 4 + 2                         // rate, size, packets in a block
+	fixedLen = 1 + 8 + 4 + 6 + 5 + 2 + 3 + 1 + 4 + 4 + 2 // version, tag, number, due, age, length, delay, layers, clock, breaks, extras
+	layerLen = 4 + 4 + 2                                 // rate, size, packets in a block
+
+	// MaxExtrasLen bounds a manifest's extras. Every viewer fetches them.
+	MaxExtrasLen = 1024
 
 	// MaxManifestLen and MaxBlockLen bound the length of a piece.
-	MaxManifestLen = fixedLen + MaxLayers*layerLen + (MaxPieces-1)*DigestLen + ed25519.SignatureSize
+	MaxManifestLen = fixedLen + MaxExtrasLen + MaxLayers*layerLen + (MaxPieces-1)*DigestLen + ed25519.SignatureSize
 	MaxBlockLen    = 1 << 20
 )
 
@@ -39,13 +43,24 @@ var (
 	ErrForged      = errors.New("manifest not signed by the broadcaster")
 )
 
-// Manifest is the broadcaster's word on one segment. It never changes once made.
-type Manifest struct {
+// Heading is all that a manifest says of a segment, apart from its blocks.
+type Heading struct {
 	Seq    uint32
 	Due    mesh.Time // on the origin's clock, in whole milliseconds
 	Format Format
-	Sizes  []int  // of each layer, in bytes
-	Raw    []byte // the signed encoding
+	// Breaks counts the segments so far, this one included, that did not follow on from the one
+	// before: after a pause, a jump in the numbers or a change of encoder.
+	Breaks uint32
+	// Extras is signed with the segment, for whatever must reach the player with its picture.
+	// The mesh does not read it.
+	Extras []byte
+}
+
+// Manifest is the broadcaster's word on one segment. It never changes once made.
+type Manifest struct {
+	Heading
+	Sizes []int  // of each layer, in bytes
+	Raw   []byte // the signed encoding
 
 	first   [MaxLayers + 1]uint8 // each layer's first piece, then the number of pieces
 	layer   [MaxPieces]uint8
@@ -83,9 +98,18 @@ func (m *Manifest) SameVideo(other *Manifest) bool {
 	return slices.Equal(m.Sizes, other.Sizes) && bytes.Equal(m.digests, other.digests)
 }
 
+// Sign is [Heading.Sign] for a segment with no breaks before it, and no extras.
+func Sign(key ed25519.PrivateKey, name string, f Format, seq uint32, due mesh.Time, layers [][]byte) (Segment, error) {
+	return Heading{Seq: seq, Due: due, Format: f}.Sign(key, name, layers)
+}
+
 // Sign cuts a segment's layers into blocks, which alias them, and signs their
 // manifest. The same arguments always give the same bytes.
-func Sign(key ed25519.PrivateKey, name string, f Format, seq uint32, due mesh.Time, layers [][]byte) (Segment, error) {
+func (h Heading) Sign(key ed25519.PrivateKey, name string, layers [][]byte) (Segment, error) {
+	f, seq, due := h.Format, h.Seq, h.Due
+	if len(h.Extras) > MaxExtrasLen {
+		return Segment{}, fmt.Errorf("the segment has %d bytes of extras; the most is %d", len(h.Extras), MaxExtrasLen)
+	}
 	if err := f.Validate(); err != nil {
 		return Segment{}, err
 	}
@@ -109,6 +133,7 @@ func Sign(key ed25519.PrivateKey, name string, f Format, seq uint32, due mesh.Ti
 	raw = appendMs(raw, f.Segment, 2)
 	raw = appendMs(raw, f.Delay, 3)
 	raw = be.AppendUint32(append(raw, byte(len(layers))), f.Clock)
+	raw = append(be.AppendUint16(be.AppendUint32(raw, h.Breaks), uint16(len(h.Extras))), h.Extras...)
 	pieces := [][]byte{nil}
 	for j, packets := range cut(f, sizes) {
 		raw = be.AppendUint32(raw, uint32(f.Ladder[j]))
@@ -158,11 +183,13 @@ func decode(raw []byte) (*Manifest, error) {
 		return nil, ErrMalformed
 	}
 	be := binary.BigEndian
-	dueMs, layers, rest := readUint(raw[13:19]), int(raw[29]), raw[fixedLen:]
-	if dueMs > math.MaxInt64/2/uint64(time.Millisecond) || layers > MaxLayers || len(rest) < layers*layerLen {
+	dueMs, layers, extras, rest := readUint(raw[13:19]), int(raw[29]), int(be.Uint16(raw[38:])), raw[fixedLen:]
+	if dueMs > math.MaxInt64/2/uint64(time.Millisecond) || layers > MaxLayers || extras > MaxExtrasLen || len(rest) < extras+layers*layerLen {
 		return nil, ErrMalformed
 	}
-	m := &Manifest{Seq: be.Uint32(raw[9:]), Due: mesh.Time(dueMs) * time.Millisecond, Raw: raw}
+	m := &Manifest{Raw: raw}
+	m.Seq, m.Due, m.Breaks = be.Uint32(raw[9:]), mesh.Time(dueMs)*time.Millisecond, be.Uint32(raw[34:])
+	m.Extras, rest = rest[:extras:extras], rest[extras:]
 	m.Format.Began = m.Due - time.Duration(readUint(raw[19:24]))*time.Millisecond
 	m.Format.Segment = time.Duration(readUint(raw[24:26])) * time.Millisecond
 	m.Format.Delay = time.Duration(readUint(raw[26:29])) * time.Millisecond
@@ -210,5 +237,5 @@ type Mark struct {
 	Due mesh.Time
 }
 
-// Mark returns the place of the manifest's segment.
-func (m *Manifest) Mark() Mark { return Mark{m.Seq, m.Due} }
+// Mark returns the segment's place.
+func (h Heading) Mark() Mark { return Mark{h.Seq, h.Due} }

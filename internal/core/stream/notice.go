@@ -10,19 +10,39 @@ import (
 
 const noticeContext = "layermesh notice\x00"
 
-// Notice is the broadcaster's word that, at a time, its feed had paused. It says nothing
-// of any later time, so a replay misleads nobody.
+// longestNoticeGap is the longest that a newcomer, who does not know the delay, waits to hear of a pause.
+const longestNoticeGap = 2 * time.Second
+
+// Notice is the broadcaster's promise of a pause: no segment after Newest is due before Until.
+// It is never taken back, so a replay misleads nobody. Times are on the origin's clock, in whole milliseconds.
 type Notice struct {
-	At        mesh.Time // on the origin's clock, in whole milliseconds
-	Newest    Mark      // that the origin has announced since it started
+	At        mesh.Time // when Newest was still the newest segment
+	Until     mesh.Time
+	Clock     uint32 // as in [Format]
+	Newest    Mark
 	Signature [ed25519.SignatureSize]byte
 }
 
-// SignNotice returns a notice for the broadcast with the given key and name.
-func SignNotice(key ed25519.PrivateKey, name string, at mesh.Time, newest Mark) Notice {
-	n := Notice{At: at.Truncate(time.Millisecond), Newest: newest}
+// NoticeAfter is how long the feed is silent before the first notice. That is before viewers would ask a tracker.
+func (f Format) NoticeAfter() time.Duration { return f.Segment + f.Delay/4 }
+
+// NoticeEvery is the time from one notice to the next.
+func (f Format) NoticeEvery() time.Duration { return min(f.Delay/8, longestNoticeGap) }
+
+// NoticeHolds is how far ahead a notice promises. That leaves the next one a quarter of the delay
+// in which to spread, and an encoder that was only cut off over half of the delay in which to come back.
+func (f Format) NoticeHolds() time.Duration { return f.NoticeEvery() + f.Delay/4 }
+
+// Sign returns the notice, signed for the broadcast with the given key and name.
+func (n Notice) Sign(key ed25519.PrivateKey, name string) Notice {
+	n.At, n.Until = n.At.Truncate(time.Millisecond), n.Until.Truncate(time.Millisecond)
 	copy(n.Signature[:], ed25519.Sign(key, n.signed(Identity{key.Public().(ed25519.PublicKey), name})))
 	return n
+}
+
+// SignNotice returns a notice that promises nothing beyond its own time.
+func SignNotice(key ed25519.PrivateKey, name string, at mesh.Time, newest Mark) Notice {
+	return Notice{At: at, Until: at, Newest: newest}.Sign(key, name)
 }
 
 // Issued reports whether a notice is the broadcaster's own, and of this broadcast.
@@ -32,6 +52,9 @@ func (id Identity) Issued(n Notice) bool {
 
 func (n Notice) signed(id Identity) []byte {
 	be := binary.BigEndian
-	b := be.AppendUint64(be.AppendUint64([]byte(noticeContext), id.Tag()), uint64(n.At.Milliseconds()))
-	return be.AppendUint64(be.AppendUint32(b, n.Newest.Seq), uint64(n.Newest.Due.Milliseconds()))
+	b := be.AppendUint64([]byte(noticeContext), id.Tag())
+	for _, t := range []mesh.Time{n.At, n.Until, n.Newest.Due} {
+		b = be.AppendUint64(b, uint64(t.Milliseconds()))
+	}
+	return be.AppendUint32(be.AppendUint32(b, n.Clock), n.Newest.Seq)
 }

@@ -10,14 +10,15 @@ type Notice stream.Notice
 
 // Append implements the encoding.
 func (m *Notice) Append(b []byte) []byte {
-	b = be.AppendUint32(appendInstant(append(b, byte(KindNotice)), m.At), m.Newest.Seq)
+	b = appendInstant(appendInstant(append(b, byte(KindNotice)), m.At), m.Until)
+	b = be.AppendUint32(be.AppendUint32(b, m.Clock), m.Newest.Seq)
 	return append(appendInstant(b, m.Newest.Due), m.Signature[:]...)
 }
 
 // Decode implements the decoding.
 func (m *Notice) Decode(f mesh.Frame) error {
 	r := read(f, KindNotice)
-	m.At, m.Newest = r.instant(), stream.Mark{Seq: r.u32(), Due: r.instant()}
+	m.At, m.Until, m.Clock, m.Newest = r.instant(), r.instant(), r.u32(), stream.Mark{Seq: r.u32(), Due: r.instant()}
 	for i := range m.Signature {
 		m.Signature[i] = r.u8()
 	}

@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/programs/watch"
-	"layermesh/internal/video/ingest"
 )
 
 // patience is how long any one stage may take. It only ends a failing test.

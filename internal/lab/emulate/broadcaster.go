@@ -13,8 +13,8 @@ import (
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 func newTestEnv(seed int64, events ...scenario.Event) *Env {

@@ -11,7 +11,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/record"
-	"layermesh/internal/video/publish"
+	"layermesh/internal/ledger/publish"
 )
 
 // encoder makes random segments on a timetable, and outlives the origin. Each is

@@ -14,7 +14,7 @@ import (
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // viewersPerCore is the fewest that repay waking another core at every step.

@@ -13,7 +13,7 @@ import (
 	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/record"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // heartbeat is how often the origin notes that it is alive, and so how closely

@@ -24,6 +24,7 @@ const (
 var core = map[string]int{
 	"mesh":    0,
 	"stream":  1,
+	"bounds":  1,
 	"wire":    2,
 	"pacer":   3,
 	"serving": 4,
@@ -52,7 +53,7 @@ var core = map[string]int{
 // beneath holds, within a folder, packages that may not import others.
 var beneath = [][2]*regexp.Regexp{
 	{under("core/peer/(admission|clock|downlink|sharing|status|timetable)"), under("core/(pacer|serving)")},
-	{under("video/(publish|store)"), under("video/(clip|encode|feed|ffmpeg|hls|ingest|media|output)")},
+	{under("ledger/store"), under("ledger/(group|ingest)")},
 	{under("programs/(dashboard|web)"), under("programs/(doctor|origin|relay|replica|watch)")},
 	{under("programs/version"), under(".*")},
 	{under("lab/(sim|swarm|link|scenario|score|record)"), under("lab/(audit|e2e|tidy)")},
@@ -157,7 +158,7 @@ func TestUpwardImportsWouldBeCaught(t *testing.T) {
 		"internal/core/peer/x.go":    "internal/network/node",
 		"internal/network/rtc/x.go":  "internal/video/encode",
 		"internal/network/node/x.go": "internal/lab/link",
-		"internal/video/store/x.go":  "internal/video/ingest",
+		"internal/ledger/store/x.go": "internal/ledger/ingest",
 		"internal/programs/web/x.go": "internal/programs/origin",
 		"cmd/layermesh/watch.go":     "internal/lab/scenario",
 	} {

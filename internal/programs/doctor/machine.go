@@ -15,14 +15,14 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/node"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/video/encode"
 	"layermesh/internal/video/ffmpeg"
-	"layermesh/internal/video/ingest"
 	"layermesh/internal/video/media"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
 )
 
 const (

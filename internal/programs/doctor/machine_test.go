@@ -11,11 +11,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/video/ffmpeg"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
 )
 
 func TestPorts(t *testing.T) {

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
-	"layermesh/internal/video/ingest"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/node"
-	"layermesh/internal/video/ingest"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
 )
 
 // Check says why [Start] would refuse these settings, with the data folder as it is. It changes

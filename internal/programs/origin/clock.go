@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/node"
-	"layermesh/internal/video/ingest"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
 )
 
 // Viewers play by the broadcast's clock, which is the machine's as it stood when the

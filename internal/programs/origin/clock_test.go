@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"layermesh/internal/lab/known"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/node"
-	"layermesh/internal/video/ingest"
-	"layermesh/internal/video/publish"
 )
 
 // clockConfig is for tests that move the whole program's clock, and so cannot run beside others.

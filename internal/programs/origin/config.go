@@ -21,9 +21,9 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/seeder"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
-	"layermesh/internal/video/publish"
 )
 
 // SampleConfig is a configuration file that explains every setting.

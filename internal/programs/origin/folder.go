@@ -11,11 +11,11 @@ import (
 	"strings"
 	"time"
 
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
-	"layermesh/internal/video/ingest"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
 )
 
 // What the data folder holds.

@@ -13,12 +13,12 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/web"
-	"layermesh/internal/video/ingest"
-	"layermesh/internal/video/publish"
 )
 
 // port is a TCP address that the server listens on.

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // newKey returns a key file's contents: PKCS #8 in PEM, as OpenSSL writes it.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/video/ingest"
+	"layermesh/internal/ledger/ingest"
 )
 
 func (r running) encoder(ladder ...int) *ingest.Client {

@@ -17,13 +17,13 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/web"
-	"layermesh/internal/video/ingest"
-	"layermesh/internal/video/publish"
 )
 
 // Options is what a program gives a server besides its settings.

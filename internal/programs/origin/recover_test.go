@@ -11,10 +11,10 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/programs/watch"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
 )
 
 // pictures is a viewer's output that passes on the number of each segment played.

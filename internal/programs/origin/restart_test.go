@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/node"
 	"layermesh/internal/programs/dashboard"
-	"layermesh/internal/video/ingest"
-	"layermesh/internal/video/publish"
 )
 
 // handIn makes one request, as the named encoder, for a segment that is ready now.

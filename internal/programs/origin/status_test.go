@@ -11,11 +11,11 @@ import (
 
 	"layermesh/internal/core/seeder"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
 )
 
 func TestTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {

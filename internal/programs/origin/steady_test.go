@@ -11,8 +11,8 @@ import (
 	"github.com/coder/websocket"
 
 	"layermesh/internal/core/wire"
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/node"
-	"layermesh/internal/video/ingest"
 )
 
 func TestWhatGivesTheClockAnotherName(t *testing.T) {

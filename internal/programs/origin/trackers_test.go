@@ -11,13 +11,13 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/transport"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/replica"
-	"layermesh/internal/video/ingest"
-	"layermesh/internal/video/publish"
 )
 
 // caller is a machine that only notes each tracker's latest answer.

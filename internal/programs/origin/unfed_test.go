@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"layermesh/internal/video/publish"
+	"layermesh/internal/ledger/publish"
 )
 
 func TestALinkThatWasNeverFedOutlivesAMoveOfItsFolder(t *testing.T) {

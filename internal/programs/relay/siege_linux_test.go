@@ -23,10 +23,10 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/video/clip"
-	"layermesh/internal/video/ingest"
 )
 
 // siege is a relay of 10 Mbps, which has 36 places, on loopback.

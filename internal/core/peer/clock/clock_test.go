@@ -148,12 +148,12 @@ func TestOneManifestFromTheFutureDoesNotOutweighTheTrackersForEver(t *testing.T)
 	c.SetDelay(f.Delay)
 	o := origin{ahead: time.Hour}
 	now := o.answer(&c, 0, 20*ms, 20*ms)
-	if c.Witness(now, &stream.Manifest{Due: o.at(now) + time.Minute, Format: f}); !c.Vague(now) {
+	if c.Witness(now, &stream.Manifest{Heading: stream.Heading{Due: o.at(now) + time.Minute, Format: f}}); !c.Vague(now) {
 		t.Fatal("it is no evidence")
 	}
 	for range 10 {
 		now = o.answer(&c, now+time.Second, 20*ms, 20*ms)
-		c.Witness(now, &stream.Manifest{Due: o.at(now) + f.Delay, Format: f})
+		c.Witness(now, &stream.Manifest{Heading: stream.Heading{Due: o.at(now) + f.Delay, Format: f}})
 	}
 	if c.Vague(now) {
 		t.Errorf("it is left with %+v", c)
@@ -178,7 +178,7 @@ func TestAViewerCanPlayAllDayWithNoTracker(t *testing.T) {
 			c.SetDelay(f.Delay)
 			from, rng := o.answer(&c, time.Hour, 20*ms, 20*ms), script.Rand(1, 2)
 			for alone := time.Duration(0); alone <= 24*time.Hour; alone += f.Segment {
-				m := &stream.Manifest{Seq: uint32(alone/f.Segment) + 1, Due: o.at(from+alone) + f.Delay, Format: f}
+				m := &stream.Manifest{Heading: stream.Heading{Seq: uint32(alone/f.Segment) + 1, Due: o.at(from+alone) + f.Delay, Format: f}}
 				now := from + alone + age(alone) + time.Duration(rng.Int64N(int64(500*ms)))
 				c.Witness(now, m)
 				c.Pace(now, m)
@@ -201,7 +201,7 @@ func neverLateAlone(t *testing.T, age func(alone time.Duration) time.Duration) {
 		c.SetDelay(f.Delay)
 		from, rng := o.answer(&c, time.Hour, 20*ms, 20*ms), script.Rand(1, 2)
 		for alone := time.Duration(0); alone <= 12*time.Hour; alone += f.Segment {
-			m := &stream.Manifest{Seq: uint32(alone/f.Segment) + 1, Due: o.at(from+alone) + f.Delay, Format: f}
+			m := &stream.Manifest{Heading: stream.Heading{Seq: uint32(alone/f.Segment) + 1, Due: o.at(from+alone) + f.Delay, Format: f}}
 			now := from + alone + age(alone) + time.Duration(rng.Int64N(int64(500*ms)))
 			c.Witness(now, m)
 			c.Pace(now, m)

@@ -24,7 +24,7 @@ func upTo100() *timetable.Timetable {
 	c.Observe(0, 0, 0)
 	c.SetSegment(s)
 	t := timetable.New(script.Start, &c)
-	t.Saw(100*s, &stream.Manifest{Seq: 100, Due: made(100).Due, Format: format})
+	t.Saw(100*s, &stream.Manifest{Heading: stream.Heading{Seq: 100, Due: made(100).Due, Format: format}})
 	return t
 }
 

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"layermesh/internal/video/ingest"
+	"layermesh/internal/ledger/ingest"
 )
 
 func TestTheDashboardWorksWithTheTokenInItsAddress(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/video/clip"
-	"layermesh/internal/video/ingest"
 )
 
 // small is three layers of the clip, which two cores can decode many times over.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // The origin has restarted since, so only the receipt shows that another encoder has had a turn.

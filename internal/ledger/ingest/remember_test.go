@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 )
 
 // roomy has a delay that outlasts an origin's listening, on any machine.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/node"
-	"layermesh/internal/video/publish"
 )
 
 // Synthetic returns noise at the ladder's rates. It depends only on the

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/node"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
 )
 
 const token = "a token of some length"

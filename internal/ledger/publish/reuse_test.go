@@ -11,7 +11,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/known"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // ledger runs origins one after another, and keeps the first manifest that each number had.

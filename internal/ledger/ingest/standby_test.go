@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/node"
-	"layermesh/internal/video/publish"
 )
 
 // As TestARequestThatWasHeldUpDoesNotMoveTheTimetable, but the first request out of a frozen

@@ -14,8 +14,8 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/known"
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 )
 
 // slowRun is a live feed of three minutes, to an origin that is down for a while from the tenth second.

@@ -13,7 +13,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 const tick = 250 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // reuseOnline is a broadcast whose whole audience stays online, and shows a restarted

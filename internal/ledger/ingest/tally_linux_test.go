@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // The encoder dies with a segment signed that its disk knows nothing of. The origin's is lost, and the tracker never had that manifest.

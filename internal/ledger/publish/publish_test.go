@@ -13,7 +13,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/known"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 const second = time.Second

@@ -17,8 +17,8 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/node"
-	"layermesh/internal/video/publish"
 )
 
 // staleFor is how long requests that were held up take to come out of the

@@ -14,8 +14,8 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/node"
-	"layermesh/internal/video/publish"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/lab/known"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // cutOff is a broadcast whose encoder was cut off after segment 10, when an image was

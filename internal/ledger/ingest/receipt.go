@@ -10,7 +10,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/publish"
+	"layermesh/internal/ledger/publish"
 )
 
 // receipt is all that an origin with no disk needs to know of a segment that it signed.

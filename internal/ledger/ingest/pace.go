@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/video/publish"
+	"layermesh/internal/ledger/publish"
 )
 
 // Segments are numbered in order, so each waits for all before it. On a slow line, or an origin's slow disk,

@@ -8,7 +8,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // LeastSkew is more than a request and its answer take between an encoder and its origin.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/publish"
+	"layermesh/internal/ledger/publish"
 )
 
 var quiet = slog.New(slog.DiscardHandler)

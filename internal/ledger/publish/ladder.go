@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // A broadcast whose settings have no ladder takes that of its first segment, and

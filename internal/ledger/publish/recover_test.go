@@ -9,7 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/known"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // lostDisks runs a test on a broadcast that has signed 30 segments and has just

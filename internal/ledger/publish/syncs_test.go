@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/store"
 )
 
 // slowDisk takes a while over each sync, of a file or of the folder.

@@ -16,7 +16,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/publish"
+	"layermesh/internal/ledger/publish"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/video/publish"
-	"layermesh/internal/video/store"
+	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/store"
 )
 
 // ReceiptsDir returns where an encoder keeps its receipts and segments unless it is told otherwise, or "" if there
