@@ -8,12 +8,12 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/textfile"
 	"layermesh/internal/video/encode"
 	"layermesh/internal/video/feed"
 	"layermesh/internal/video/ffmpeg"
@@ -150,11 +150,11 @@ func (c *encodeCmd) source(cfg encode.Config) (feed.Config, error) {
 		Size: cfg.Size, FPS: c.FPS, Passphrase: os.Getenv(feed.PassphraseVariable), AnySender: c.AllowAnySender,
 	}
 	if c.PassphraseFile != "" {
-		text, err := os.ReadFile(c.PassphraseFile)
+		text, err := textfile.Value(c.PassphraseFile)
 		if err != nil {
 			return source, fmt.Errorf("%w; give --passphrase-file a file that holds the passphrase", err)
 		}
-		source.Passphrase = strings.TrimSpace(string(text))
+		source.Passphrase = text
 	}
 	return source, source.Check()
 }

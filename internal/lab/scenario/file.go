@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"layermesh/internal/network/textfile"
 	"layermesh/scenarios"
 )
 
@@ -24,7 +24,7 @@ type Overrides struct {
 // Load reads a scenario file or, if there is no such file, the built-in
 // scenario of that name.
 func Load(name string, o Overrides) (*Scenario, error) {
-	text, err := os.ReadFile(name)
+	text, err := textfile.Read(name)
 	if err != nil {
 		if builtin, missing := scenarios.Files.ReadFile(name + ".toml"); missing == nil {
 			text, err = builtin, nil

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"os"
 	"strconv"
 	"strings"
 	"unicode"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/textfile"
 )
 
 // maxHosts catches a mistyped range before it fills the memory.
@@ -73,7 +73,7 @@ func FindHostList(hosts string, rank *int, port int, getenv func(string) string)
 // or "@" and the name of a file that holds one.
 func parseHosts(text string, port int) (hosts []string, err error) {
 	if path, ok := strings.CutPrefix(text, "@"); ok {
-		content, err := os.ReadFile(path)
+		content, err := textfile.Read(path)
 		if err != nil {
 			return nil, err
 		}

@@ -5,11 +5,11 @@ package ingest
 
 import (
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/textfile"
 )
 
 // Where an encoder finds an origin that has the default settings.
@@ -56,11 +56,10 @@ const shortestToken = 16
 
 // ReadToken reads the secret that an origin and its encoders share.
 func ReadToken(path string) (string, error) {
-	data, err := os.ReadFile(path)
+	token, err := textfile.Value(path)
 	if err != nil {
 		return "", fmt.Errorf("cannot read the ingest token: %w; the origin writes it when it first starts", err)
 	}
-	token := strings.TrimSpace(string(data))
 	if len(token) < shortestToken || strings.ContainsAny(token, " \t\r\n") {
 		return "", fmt.Errorf("%s is not a token; put one word of at least %d random characters in it", path, shortestToken)
 	}

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"layermesh/internal/network/textfile"
 )
 
 // renewEvery is how stale a certificate may be. Renewals come weeks before they
@@ -35,6 +37,7 @@ func TLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
 	load := func() error {
 		chain, chainErr := os.ReadFile(certFile)
 		key, keyErr := os.ReadFile(keyFile)
+		chain, key = textfile.Decode(chain), textfile.Decode(key) // not Read: what surrounds a PEM block may be in any encoding
 		if err := cmp.Or(chainErr, keyErr); err != nil {
 			return err
 		} else if cutShort(chain) && current.Load() != nil { // with no other, even that is better than none

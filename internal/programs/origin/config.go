@@ -9,7 +9,6 @@ import (
 	"io"
 	"log/slog"
 	"net/netip"
-	"os"
 	"reflect"
 	"regexp"
 	"strconv"
@@ -24,6 +23,7 @@ import (
 	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/textfile"
 )
 
 // SampleConfig is a configuration file that explains every setting.
@@ -106,7 +106,7 @@ func DefaultConfig() Config {
 func LoadConfig(path string, environ []string) (Config, error) {
 	c := DefaultConfig()
 	if path != "" {
-		text, err := os.ReadFile(path)
+		text, err := textfile.Read(path)
 		if err == nil {
 			err = c.decode(text)
 		}

@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/textfile"
 )
 
 // What the data folder holds.
@@ -78,7 +79,7 @@ func (f folder) checkOwn() error {
 
 // ReadLink returns the link that an origin has left in its data folder.
 func ReadLink(data string) (streamlink.Link, error) {
-	text, err := os.ReadFile(filepath.Join(data, linkFile))
+	text, err := textfile.Read(filepath.Join(data, linkFile))
 	if err != nil {
 		return streamlink.Link{}, err
 	}

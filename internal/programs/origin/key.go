@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/textfile"
 )
 
 // newKey returns a key file's contents: PKCS #8 in PEM, as OpenSSL writes it.
@@ -36,7 +37,7 @@ func CreateKey(path string) (ed25519.PrivateKey, error) {
 
 // ReadKey reads a signing key.
 func ReadKey(path string) (ed25519.PrivateKey, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the signing key: %w; restore it, or make one with `layermesh keygen %s`", err, path)
 	}
