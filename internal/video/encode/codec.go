@@ -94,7 +94,8 @@ func (c Config) soundArguments() []string {
 }
 
 func (c Config) videoArguments(r rendition) []string {
-	filter := fmt.Sprintf("scale=%d:%d:flags=lanczos,setsar=1", r.size.Width, r.size.Height)
+	// Raw pictures name no colours. From 7.1, ffmpeg would take them for BT.601, and convert them to what the output names.
+	filter := fmt.Sprintf("setparams=range=tv:colorspace=bt709:color_primaries=bt709:color_trc=bt709,scale=%d:%d:flags=lanczos,setsar=1", r.size.Width, r.size.Height)
 	preset, device, own := c.Preset, "", ""
 	switch fps := r.cadence.FPS(); c.Codec {
 	case "libx264":
