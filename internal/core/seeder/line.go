@@ -222,8 +222,14 @@ func (s *Seeder) followLine(now mesh.Time) {
 	}
 	for _, c := range slices.Backward(s.server.Children()) {
 		n := len(s.server.Children())
-		if sent, _ := heldUp(now, c); sent != 0 && (n > s.affordable() || flooded && n > leastHeld) {
+		if sent, _ := heldUp(now, c); sent != 0 && (n > s.line.affordable() || flooded && n > leastHeld) {
 			s.dismiss(now, c.Addr)
 		}
 	}
+}
+
+// affordable returns the most children that the origin may have.
+func (l *line) affordable() int {
+	upkeep := childUpkeep + segmentUpkeep/l.cfg.Format.Segment.Seconds()
+	return min(max(int(upkeepShare*l.upload/upkeep), fewestAffordable), mostChildren)
 }

@@ -265,7 +265,7 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 	}
 	copies := s.line.upload / s.cfg.Format.Rate(stream.MaxLayers)
 	few := len(children) < max(int(childrenPerCopy*copies), leastChildren) || wanted < leastDemand*s.line.upload || s.use < slackUse
-	source, affordable := s.cfg.SourceOf(newcomer), len(children) < s.affordable()
+	source, affordable := s.cfg.SourceOf(newcomer), len(children) < s.line.affordable()
 	// If the stream has been leaving and does not reach a viewer, the children may all be liars. In a race for
 	// their places it would lose, so its source is given one more.
 	unreached := m.Unfed && s.sources.held[source] == 0 && len(s.seeds) >= max(s.cfg.Format.Window()-1, 1) && s.seeds[0].late
@@ -313,12 +313,6 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 }
 
 func bySince(a, b *serving.Child) int { return cmp.Compare(a.Since, b.Since) }
-
-// affordable returns the most children that the origin may have.
-func (s *Seeder) affordable() int {
-	upkeep := childUpkeep + segmentUpkeep/s.cfg.Format.Segment.Seconds()
-	return min(max(int(upkeepShare*s.line.upload/upkeep), fewestAffordable), mostChildren)
-}
 
 // standing is a child's title to a kept place: how long it has served, less what is
 // doubted. To claim upload for the base qualifies it, and to claim more adds nothing.

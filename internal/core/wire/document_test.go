@@ -53,7 +53,7 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 		"hello":        &wire.Hello{Stream: tag, Nonce: nonce, Upload: upload, Parent: 0x8000000000000a11, Floor: 27, State: mesh.Playing, Layers: 2, Room: 0.4},
 		"introduction": &wire.Introduction{Nonce: nonce, Clock: 0xc10c4a3e, Time: script.Start, Spread: 40 * time.Millisecond, ComeBack: 7 * time.Second, OnPanel: true, Floor: 27, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}, Contacts: []mesh.Addr{mesh.Origin, viewer | 0xa11}},
 		"subscribe":    &wire.Subscribe{Stream: tag, Aim: 2, Upload: upload, Beyond: 300},
-		"notice":       new(wire.Notice(stream.SignNotice(key, "final", script.Start+3*time.Second, stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}))),
+		"notice":       new(wire.Notice(stream.Notice{At: script.Start + 7*time.Second, Until: script.Start + 10*time.Second, Clock: 0xc10c4a3e, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}}.Sign(key, "final"))),
 		"invite":       &wire.Invite{Stream: tag, Share: share},
 		"contacts":     &wire.Contacts{Parents: []mesh.Addr{viewer | 0xb0b}, Children: []mesh.Addr{viewer | 0xca7}},
 		"advert": &wire.Advert{
