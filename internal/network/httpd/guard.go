@@ -128,3 +128,6 @@ func (c *guarded) Close() error {
 	c.guard.mu.Unlock()
 	return c.Conn.Close()
 }
+
+// Trust is for a connection that has proved itself by other means than a token in a request.
+func (g *Guard) Trust(c net.Conn) { g.allows(c.RemoteAddr().String(), true) }

@@ -1,0 +1,182 @@
+// Package group is the link between the members of a group of origins.
+//
+// Members prove to each other that they hold the broadcaster's key, and encrypt all that they exchange, by mutual TLS 1.3.
+// Each dials every other once for each lane, and sends only on the connections that it dialled. A lane delivers
+// messages in order, and loses them only when its connection fails or its queue is full. See journal/members-link.md.
+package group
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"layermesh/internal/network/httpd"
+)
+
+const (
+	// Lanes is how many there are. Each has a connection of its own, so that video does not hold up heartbeats.
+	Lanes = 2
+	// MaxMessage is the longest message, with room for the largest segment twice over.
+	MaxMessage = 80 << 20
+
+	// handshakeWithin is how long a connection has to be made and proved: several round trips across the world.
+	handshakeWithin = 2 * time.Second
+	// Both ends of a lane send something every beatEvery, and give it up after a silence of deadAfter. TCP alone
+	// would take minutes to notice a dead machine, would never notice a frozen process, and backs off for as long as a cut lasted.
+	beatEvery = 200 * time.Millisecond
+	deadAfter = 1500 * time.Millisecond
+)
+
+// protocols names what a connection carries: a lane, by its number, or else HTTP.
+var protocols = []string{"layermesh-group-1/0", "layermesh-group-1/1", Lanes: "layermesh-group-1/http"}
+
+// Config describes one member's end of the link.
+type Config struct {
+	Key  ed25519.PrivateKey // the broadcaster's
+	Name string             // the broadcast's
+	Self string             // the host and port by which the others know this member
+	// Receive is given each message, which it may keep. Calls for one lane from one member never overlap.
+	Receive func(from string, message []byte)
+	// Handler, if set, answers what other members ask through [Link.Client].
+	Handler http.Handler
+	Log     *slog.Logger
+}
+
+// Link is one member's connections to the others. It is safe for concurrent use.
+type Link struct {
+	cfg    Config
+	id     identity
+	client *http.Client
+	ctx    context.Context
+	stop   context.CancelFunc
+	tasks  sync.WaitGroup
+
+	mu      sync.Mutex
+	senders map[route]*sender
+	readers map[route]*reader
+}
+
+// route is one lane to or from one member.
+type route struct {
+	member string
+	lane   int
+}
+
+// New takes over a TCP listener, and answers other members on it until [Link.Close].
+func New(cfg Config, listener net.Listener) (*Link, error) {
+	id, err := newIdentity(cfg.Key, cfg.Name, cfg.Self)
+	if err != nil {
+		return nil, fmt.Errorf("cannot make this member's certificate: %w", err)
+	}
+	l := &Link{cfg: cfg, id: id, senders: map[route]*sender{}, readers: map[route]*reader{}}
+	l.ctx, l.stop = context.WithCancel(context.Background())
+	l.client = &http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, member string) (net.Conn, error) {
+			return l.dial(ctx, member, protocols[Lanes])
+		},
+		IdleConnTimeout: 10 * time.Second,
+	}}
+	calls := &calls{Listener: listener, proved: make(chan net.Conn), done: l.ctx.Done()}
+	server := &http.Server{Handler: cfg.Handler, ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug), IdleTimeout: time.Minute}
+	if cfg.Handler == nil {
+		server.Handler = http.NotFoundHandler()
+	}
+	l.tasks.Go(func() { server.Serve(calls) })
+	l.tasks.Go(func() { l.accept(httpd.NewGuard(listener), calls) })
+	l.tasks.Go(func() {
+		<-l.ctx.Done()
+		listener.Close()
+		server.Close()
+	})
+	return l, nil
+}
+
+// Client reaches the Handler of another member, at "http://" and its address. The request is encrypted and both ends
+// are proved, whatever the scheme says. Give each request a deadline, since a member may freeze.
+func (l *Link) Client() *http.Client { return l.client }
+
+// Close ends every connection, and waits for the calls to Receive that are under way.
+func (l *Link) Close() {
+	l.mu.Lock() // so that Send starts nothing after the wait has begun
+	l.stop()
+	l.mu.Unlock()
+	l.tasks.Wait()
+	l.client.CloseIdleConnections()
+}
+
+// dial returns a connection to a member, which has proved itself.
+func (l *Link) dial(ctx context.Context, member, protocol string) (net.Conn, error) {
+	d := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeWithin}, Config: l.id.config(member, protocol)}
+	return d.DialContext(ctx, "tcp", member)
+}
+
+// accept lets strangers hold only a few connections, shared by source, so that they cannot keep a member out.
+func (l *Link) accept(guard *httpd.Guard, calls *calls) {
+	config := l.id.config("", protocols...)
+	for {
+		socket, err := guard.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // as when the process is out of descriptors
+			l.pause(beatEvery)
+			continue
+		}
+		l.tasks.Go(func() {
+			ctx, cancel := context.WithTimeout(l.ctx, handshakeWithin)
+			defer cancel()
+			c := tls.Server(socket, config)
+			if err := c.HandshakeContext(ctx); err != nil {
+				l.cfg.Log.Debug("refused a connection to the group's port", "from", socket.RemoteAddr(), "error", err)
+				socket.Close()
+				return
+			}
+			guard.Trust(socket)
+			from, _ := l.id.member(c.ConnectionState()) // which the handshake has checked
+			if lane := slices.Index(protocols[:Lanes], c.ConnectionState().NegotiatedProtocol); lane >= 0 {
+				l.read(route{from, lane}, wire{c})
+			} else {
+				calls.add(c)
+			}
+		})
+	}
+}
+
+// pause waits, unless the link is closed.
+func (l *Link) pause(d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-l.ctx.Done():
+	}
+}
+
+// calls is the listener of the HTTP server, which is given only connections that have been proved.
+type calls struct {
+	net.Listener
+	proved chan net.Conn
+	done   <-chan struct{}
+}
+
+func (c *calls) add(conn *tls.Conn) {
+	select {
+	case c.proved <- struct{ net.Conn }{conn}: // or the server would look for a protocol that it knows
+	case <-c.done:
+		conn.Close()
+	}
+}
+
+func (c *calls) Accept() (net.Conn, error) {
+	select {
+	case conn := <-c.proved:
+		return conn, nil
+	case <-c.done:
+		return nil, net.ErrClosed
+	}
+}
