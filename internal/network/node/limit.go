@@ -23,6 +23,7 @@ const (
 // Control frames leave at once, and blocks wait until they are paid for.
 type Limiter struct {
 	mesh.Network
+	loop         *Loop
 	rate, tokens float64
 	filled       mesh.Time
 	queue        []addressed
@@ -38,7 +39,7 @@ type addressed struct {
 // Limit holds what is sent through net to rate bytes a second; if rate is not
 // positive there is no limit. It must be called, and used, on the loop.
 func (l *Loop) Limit(net mesh.Network, rate float64) *Limiter {
-	lim := &Limiter{Network: net, rate: rate, tokens: rate * burst, filled: Now()}
+	lim := &Limiter{Network: net, loop: l, rate: rate, tokens: rate * burst, filled: l.Now()}
 	l.Add(lim)
 	return lim
 }
@@ -61,7 +62,7 @@ func (l *Limiter) Spent(now mesh.Time, bytes int) {
 
 // Send implements [mesh.Network].
 func (l *Limiter) Send(to mesh.Addr, f mesh.Frame) {
-	l.Wake(Now())
+	l.Wake(l.loop.Now())
 	bulk, allowed := wire.Bulk(f), backlog*l.rate
 	switch {
 	case l.rate <= 0, l.tokens >= 0, !bulk && l.tokens > -allowed:

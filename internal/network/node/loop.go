@@ -36,11 +36,19 @@ type Loop struct {
 	timer   *time.Timer
 	alarm   mesh.Time // when timer fires
 	stopped bool
+
+	clock struct {
+		sync.Mutex
+		ahead time.Duration // of [Now]
+		shown mesh.Time
+		name  uint32
+	}
 }
 
 // NewLoop returns a running loop.
 func NewLoop() *Loop {
 	l := &Loop{alarm: mesh.Never}
+	l.clock.name = ClockName()
 	l.timer = time.AfterFunc(mesh.Never, func() { l.Do(l.wake) })
 	return l
 }
@@ -53,16 +61,39 @@ func (l *Loop) Do(f func(now mesh.Time)) {
 	if l.stopped {
 		return
 	}
-	f(Now())
+	f(l.Now())
 	next := mesh.Never
 	for _, w := range l.wakers {
 		next = min(next, w.NextWake())
 	}
 	if next < l.alarm {
-		now := Now()
+		now := l.Now()
 		l.alarm = min(max(next, now), now+longestNap)
 		l.timer.Reset(l.alarm - now)
 	}
+}
+
+// Now returns the time by the loop's clock, which is [Now] unless it has been set. It may be called from anywhere.
+func (l *Loop) Now() mesh.Time {
+	l.clock.Lock()
+	defer l.clock.Unlock()
+	l.clock.shown = max(l.clock.shown, Now()+l.clock.ahead)
+	return l.clock.shown
+}
+
+// ClockName returns the name of the loop's clock. It must be called on the loop.
+func (l *Loop) ClockName() uint32 { return l.clock.name }
+
+// SetClock has the loop keep another time, which is ahead of [Now] by so much: an origin's keeps its broadcast's.
+// No machine can bear time that runs backwards, so a clock that is put back stands still until it has caught up,
+// unless the loop has no machine yet. It must be called on the loop.
+func (l *Loop) SetClock(ahead time.Duration, name uint32) {
+	l.clock.Lock()
+	defer l.clock.Unlock()
+	if len(l.wakers) == 0 {
+		l.clock.shown = 0
+	}
+	l.clock.ahead, l.clock.name, l.alarm = ahead, name, mesh.Never
 }
 
 // After runs f on the loop once d has passed. It may be called from anywhere.

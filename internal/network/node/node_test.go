@@ -34,6 +34,27 @@ func TestTheLoopWakesAMachineWhenItAsks(t *testing.T) {
 	l.Do(func(mesh.Time) { t.Error("a stopped loop ran something") })
 }
 
+func TestALoopKeepsTheTimeThatItIsSetToAndNeverRunsBackwards(t *testing.T) {
+	l, a := NewLoop(), &alarm{mesh.Never, make(chan mesh.Time, 1)}
+	defer l.Stop()
+	l.Do(func(mesh.Time) {
+		l.SetClock(-time.Hour, 7)
+		a.at = l.Now() + time.Minute
+		l.Add(a)
+	})
+	l.Do(func(now mesh.Time) {
+		if off := Now() - time.Hour - now; off < 0 || off > time.Minute || l.ClockName() != 7 {
+			t.Errorf("clock %d is %v out", l.ClockName(), off)
+		}
+		l.SetClock(0, 8)
+	})
+	woken := <-a.woken
+	l.Do(func(mesh.Time) { l.SetClock(-time.Minute, 9) })
+	if now := l.Now(); now < woken {
+		t.Errorf("it ran back by %v", woken-now)
+	}
+}
+
 // tally is a network that counts what it is given.
 type tally struct {
 	mesh.Network
@@ -60,7 +81,7 @@ const rate = 100_000
 // limited returns a limiter whose time passes only when it is woken.
 func limited() (*Limiter, *tally, mesh.Time) {
 	net, start := &tally{}, Now()+time.Hour
-	return &Limiter{Network: net, rate: rate, filled: start}, net, start
+	return &Limiter{loop: NewLoop(), Network: net, rate: rate, filled: start}, net, start
 }
 
 func TestBlocksWaitForTheLimitAndControlDoesNot(t *testing.T) {
