@@ -13,10 +13,8 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"maps"
 	"net/netip"
 	"net/url"
-	"slices"
 	"strings"
 
 	"layermesh/internal/core/mesh"
@@ -56,9 +54,10 @@ type Link struct {
 	HLSSignature []byte
 }
 
-// Parse reads a link. An error says what is wrong with it and what to do.
+// Parse reads a link, as it was written or as chat programs and mail leave it. It ignores fields that it
+// does not know, which a later release or a newsletter may have added. An error says what is wrong and what to do.
 func Parse(s string) (Link, error) {
-	l, err := parse(strings.TrimSpace(s))
+	l, err := parse(unwrap(s))
 	if err != nil {
 		return Link{}, fmt.Errorf("bad stream link: %w; copy the whole link from the broadcaster, and put it in quotes", err)
 	}
@@ -70,17 +69,9 @@ func parse(s string) (l Link, err error) {
 	if l.Page, err = ParseAddress(page); err != nil {
 		return l, err
 	}
-	fields, err := url.ParseQuery(fragment)
-	if err != nil {
-		return l, errors.New("the part after # is garbled")
-	}
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		if !slices.Contains([]string{"key", "name", "tracker", "lone", "ice", "relay", "cdn", "issuer", "tickets", "hls"}, name) {
-			return l, fmt.Errorf("it has an unknown field %q", name)
-		}
-	}
+	fields := readFields(fragment)
 	for _, name := range []string{"key", "name"} {
-		if len(fields[name]) != 1 {
+		if !fields.Has(name) {
 			return l, fmt.Errorf("it needs one %s= after the #", name)
 		}
 	}
@@ -206,6 +197,9 @@ func (l Link) String() string {
 	}
 	if l.HLSSignature != nil {
 		s += "&hls=" + base64.RawURLEncoding.EncodeToString(l.HLSSignature)
+	}
+	if unwrap(s) != s { // such as a name that ends in a full stop
+		s += "&end=1"
 	}
 	return s
 }
