@@ -1,0 +1,175 @@
+package playlist
+
+import (
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"time"
+)
+
+const (
+	// fromEnd is how many segments from its end a live list is joined, as RFC 8216 has it.
+	fromEnd = 3
+	// retryPause is the wait after a failure, and the longest between two readings of a list that has nothing new.
+	retryPause = 500 * time.Millisecond
+	// A segment is left out after so many tries. One of a finished list does not expire, so a server that is failing has more.
+	tries, finishedTries = 4, 60
+)
+
+// Segment is one file of a list.
+type Segment struct {
+	Number int64 // its media sequence number
+	Period int64 // its discontinuity sequence number; timestamps are comparable only within one
+	Length time.Duration
+	Header []byte // what EXT-X-MAP names, if anything
+	Data   []byte
+	Break  bool // it does not follow on from the last: there is a discontinuity, some were lost, or the list was replaced
+	Live   bool // the list had not ended
+}
+
+// Follower reads a list of segments. It keeps its place through any failure, so it never returns one twice.
+type Follower struct {
+	Client  Client
+	Address *url.URL    // may be changed between calls
+	Warn    func(error) // if set, is told of what is left out, and of the first of a run of failures to read the list
+
+	list    list
+	next    int64
+	last    entry // the one before the next, unless none has been had
+	broken  bool
+	failing bool
+	small   map[sealed][]byte // the latest headers and keys
+}
+
+// Next waits for the next segment. It fails only with the context, or with [io.EOF] if the list has ended and all of it has been had.
+// It may be called after either, and goes on if the list has grown or been replaced.
+func (f *Follower) Next(ctx context.Context) (Segment, error) {
+	for tried := 0; ; {
+		var err error
+		if f.next >= f.list.end() || tried > 0 {
+			if err = f.reload(ctx); err != nil && !f.failing && ctx.Err() == nil {
+				f.warn(fmt.Errorf("the playlist cannot be read: %w", err))
+			}
+			f.failing = err != nil
+		}
+		if f.next < f.list.end() {
+			e := f.list.entries[f.next-f.list.first]
+			s := Segment{Number: f.next, Period: e.period, Length: e.length, Live: !f.list.ended, Break: f.broken || f.last != entry{} && e.period != f.last.period}
+			if err = f.fill(ctx, &s, e); err == nil {
+				f.next, f.last, f.broken = f.next+1, e, false
+				return s, nil
+			}
+			status, answered := errors.AsType[StatusError](err)
+			gone := answered && (status == http.StatusNotFound || status == http.StatusGone) || f.Address.Scheme == "file"
+			if tried++; ctx.Err() == nil && (e.gap || tried >= tries && (s.Live || gone) || tried >= finishedTries) {
+				f.warn(fmt.Errorf("segment %d is left out: %w", f.next, err))
+				f.next, f.last, f.broken, tried = f.next+1, e, true, 0
+				continue
+			}
+		} else if err == nil && f.list.ended {
+			return Segment{}, io.EOF
+		}
+		select {
+		case <-time.After(min(retryPause, max(f.list.target/4, retryPause/5))):
+		case <-ctx.Done():
+			return Segment{}, ctx.Err()
+		}
+	}
+}
+
+func (f *Follower) warn(err error) {
+	if f.Warn != nil {
+		f.Warn(err)
+	}
+}
+
+// reload reads the list again, and finds the follower's place in it.
+func (f *Follower) reload(ctx context.Context) error {
+	l, err := f.Client.load(ctx, f.Address)
+	if err != nil {
+		return err
+	}
+	begun, join := f.last != entry{}, l.first
+	if !l.ended {
+		join = max(l.first, l.end()-fromEnd)
+	}
+	// A cache may have a list that is a little old. One that is far behind, or has another segment in the last one's place, is a new list.
+	replaced := f.next-l.end() > fromEnd || f.next > l.first && f.next <= l.end() && !l.entries[f.next-1-l.first].is(f.last)
+	if expired := f.next < l.first; expired || replaced || len(f.list.entries) == 0 {
+		if expired && begun {
+			f.warn(fmt.Errorf("%d segments expired before they could be fetched", join-f.next))
+		}
+		f.next, f.last, f.broken, f.small = join, entry{}, begun, nil
+		if join > l.first {
+			f.last = l.entries[join-1-l.first]
+		}
+	}
+	f.list = l
+	return nil
+}
+
+// is leaves out all of an address but its name, since the rest may have a token that is new each time.
+func (e entry) is(o entry) bool {
+	name := func(e entry) string { address, _, _ := strings.Cut(e.data.address, "?"); return path.Base(address) }
+	return name(e) == name(o) && e.length == o.length
+}
+
+func (f *Follower) fill(ctx context.Context, s *Segment, e entry) (err error) {
+	if e.gap {
+		return errors.New("the playlist marks it as a gap")
+	}
+	if s.Break { // a packager that has started again may use the same names
+		f.small = nil
+	}
+	if e.header.address != "" {
+		if s.Header, err = f.remembered(ctx, e.header); err != nil {
+			return err
+		}
+	}
+	s.Data, err = f.unseal(ctx, e.data)
+	return err
+}
+
+func (f *Follower) remembered(ctx context.Context, s sealed) (data []byte, err error) {
+	const most = 4
+	if data = f.small[s]; data == nil {
+		if data, err = f.unseal(ctx, s); err != nil {
+			return nil, err
+		}
+		if f.small == nil || len(f.small) >= most {
+			f.small = map[sealed][]byte{}
+		}
+		f.small[s] = data
+	}
+	return data, nil
+}
+
+func (f *Follower) unseal(ctx context.Context, s sealed) ([]byte, error) {
+	data, _, err := f.Client.fetch(ctx, s.piece)
+	if err != nil || s.key == "" {
+		return data, err
+	}
+	key, err := f.remembered(ctx, sealed{piece: piece{address: s.key}})
+	if err != nil {
+		return nil, fmt.Errorf("its key: %w", err)
+	}
+	iv, given := new(big.Int).SetString(s.iv, 0)
+	if !given {
+		iv = big.NewInt(f.next)
+	}
+	if block, err := aes.NewCipher(key); err == nil && len(data) > 0 && len(data)%aes.BlockSize == 0 && iv.BitLen() <= 8*aes.BlockSize {
+		cipher.NewCBCDecrypter(block, iv.FillBytes(make([]byte, aes.BlockSize))).CryptBlocks(data, data)
+		if padding := int(data[len(data)-1]); padding <= aes.BlockSize {
+			return data[:len(data)-padding], nil
+		}
+	}
+	return nil, errors.New("its key does not decrypt it")
+}

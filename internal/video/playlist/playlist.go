@@ -1,0 +1,125 @@
+// Package playlist fetches HLS, from the web or a disk: a list of variants, and then each segment of one, once and in order.
+// It looks inside no segment. No error that it returns holds an address, which may have a secret in it.
+package playlist
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+const (
+	// mostLen bounds a list or a segment. It is ten seconds at 200 Mbps.
+	mostLen = 256 << 20
+	// fetchLimit is how long one of them may take to come.
+	fetchLimit = 20 * time.Second
+)
+
+// Client makes the requests. The zero value works.
+type Client struct {
+	HTTP   *http.Client
+	Header http.Header // for every request
+}
+
+// StatusError is a server's refusal.
+type StatusError int
+
+func (e StatusError) Error() string {
+	return fmt.Sprintf("its server answered %d %s", int(e), http.StatusText(int(e)))
+}
+
+// Address returns the address of a playlist that is on the web or, failing that, on disk.
+func Address(input string) (*url.URL, error) {
+	if !strings.HasPrefix(input, "http://") && !strings.HasPrefix(input, "https://") {
+		path, err := filepath.Abs(input)
+		return &url.URL{Scheme: "file", Path: filepath.ToSlash(path)}, err
+	}
+	address, err := url.Parse(input)
+	return address, errors.Unwrap(err)
+}
+
+// Get asks the web for something, or for a range of it such as "bytes=0-99".
+func (c Client) Get(ctx context.Context, address *url.URL, byteRange string) (*http.Response, error) {
+	request := (&http.Request{URL: address, Header: http.Header{}}).WithContext(ctx)
+	if maps.Copy(request.Header, c.Header); byteRange != "" {
+		request.Header.Set("Range", byteRange)
+	}
+	answer, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	} else if answer.StatusCode >= http.StatusMultipleChoices {
+		answer.Body.Close()
+		return nil, StatusError(answer.StatusCode)
+	}
+	return answer, nil
+}
+
+// Open returns the variants that a playlist offers, in its order. A list of segments is its own only variant.
+func (c Client) Open(ctx context.Context, address *url.URL) ([]Variant, error) {
+	l, err := c.load(ctx, address)
+	if err == nil && len(l.variants) == 0 {
+		return []Variant{{Address: address}}, nil
+	}
+	return l.variants, err
+}
+
+func (c Client) load(ctx context.Context, address *url.URL) (list, error) {
+	text, base, err := c.fetch(ctx, piece{address: address.String()})
+	if err != nil {
+		return list{}, err
+	}
+	return parse(string(text), base)
+}
+
+// piece is a file or, if it has a length, a part of one.
+type piece struct {
+	address       string
+	start, length int64
+}
+
+// fetch returns a piece, and the address that it came from in the end.
+func (c Client) fetch(ctx context.Context, p piece) (data []byte, from *url.URL, err error) {
+	ctx, stop := context.WithTimeout(ctx, fetchLimit)
+	defer stop()
+	if from, err = url.Parse(p.address); err != nil {
+		return nil, nil, errors.Unwrap(err)
+	}
+	var body io.Reader
+	if from.Scheme == "file" {
+		file, err := os.Open(filepath.FromSlash(from.Host + from.Path))
+		if err != nil {
+			return nil, nil, err
+		}
+		defer file.Close()
+		body = io.NewSectionReader(file, p.start, mostLen+1)
+	} else {
+		byteRange := ""
+		if p.length > 0 {
+			byteRange = fmt.Sprintf("bytes=%d-%d", p.start, p.start+p.length-1)
+		}
+		answer, err := c.Get(ctx, from, byteRange)
+		if err != nil {
+			return nil, nil, err
+		}
+		defer answer.Body.Close()
+		if body, from = answer.Body, answer.Request.URL; answer.StatusCode != http.StatusPartialContent {
+			io.CopyN(io.Discard, body, p.start) // if this fails, so does what follows
+		}
+	}
+	data, err = io.ReadAll(io.LimitReader(body, cmp.Or(p.length, mostLen+1)))
+	if len(data) > mostLen {
+		err = fmt.Errorf("it has a file of over %d MB", mostLen>>20)
+	} else if err == nil && int64(len(data)) < p.length {
+		err = io.ErrUnexpectedEOF
+	}
+	return data, from, err
+}

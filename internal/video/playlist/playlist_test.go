@@ -1,0 +1,181 @@
+package playlist
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func listOf(from, to int, end string) string {
+	list := fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:0\n#EXT-X-MEDIA-SEQUENCE:%d\n", from)
+	for n := from; n < to; n++ {
+		list += fmt.Sprintf("#EXTINF:1,\n%d?token=%d\n", n, time.Now().UnixNano())
+	}
+	return list + end
+}
+
+const ended = "#EXT-X-ENDLIST\n"
+
+// follow serves these lists in turn, and then the last for ever. Each segment holds its own name, unless fail gives a status for it.
+func follow(t *testing.T, fail func(name string) int, lists ...string) *Follower {
+	var readings atomic.Int32
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name, status := r.URL.Path[1:], 0
+		if fail != nil {
+			status = fail(name)
+		}
+		if status != 0 {
+			w.WriteHeader(status)
+		} else if name == "list" {
+			io.WriteString(w, lists[min(int(readings.Add(1)), len(lists))-1])
+		} else {
+			io.WriteString(w, name)
+		}
+	}))
+	t.Cleanup(site.Close)
+	address, _ := Address(site.URL + "/list")
+	return &Follower{Address: address}
+}
+
+// rest returns the segments up to the list's end, with a bar at each break.
+func rest(t *testing.T, f *Follower) string {
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	for got := ""; ; {
+		s, err := f.Next(ctx)
+		if err == io.EOF {
+			return strings.TrimSpace(got)
+		} else if err != nil {
+			t.Fatalf("after %s: %v", got, err)
+		}
+		if s.Break {
+			got += "| "
+		}
+		got += fmt.Sprintf("%s%s ", s.Header, s.Data)
+	}
+}
+
+func TestEachSegmentComesOnceAndInOrder(t *testing.T) {
+	for name, c := range map[string]struct {
+		lists []string
+		want  string
+	}{
+		"finished":            {[]string{listOf(0, 5, ended)}, "0 1 2 3 4"},
+		"live":                {[]string{listOf(0, 5, ""), listOf(0, 5, ""), listOf(2, 7, ""), listOf(0, 8, ended)}, "2 3 4 5 6 7"},
+		"empty at first":      {[]string{listOf(0, 0, ""), listOf(0, 2, ended)}, "0 1"},
+		"an old copy":         {[]string{listOf(3, 6, ""), listOf(1, 4, ""), listOf(4, 7, ended)}, "3 4 5 6"},
+		"a page of error":     {[]string{listOf(0, 2, ""), "<html>", listOf(0, 3, ended)}, "0 1 2"},
+		"some expire":         {[]string{listOf(0, 2, ""), listOf(5, 10, ""), listOf(5, 10, ended)}, "0 1 | 7 8 9"},
+		"the packager begins": {[]string{listOf(50, 52, ""), listOf(0, 2, ended)}, "50 51 | 0 1"},
+		"with other names":    {[]string{listOf(0, 2, ""), "#EXTM3U\nx\ny\nz\n" + ended}, "0 1 | x y z"},
+		"a gap":               {[]string{"#EXTM3U\na\n#EXT-X-GAP\nb\nc\n" + ended}, "a | c"},
+		"as Windows saves it": {[]string{"\ufeff#EXTM3U\r\n#EXTINF:1\r\na\r\n\r\n#EXT-X-ENDLIST"}, "a"},
+		"a change of header":  {[]string{"#EXTM3U\n#EXT-X-MAP:URI=\"A\"\na\nb\n#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"B\"\nc\n" + ended}, "Aa Ab | Bc"},
+		"ranges, unheeded":    {[]string{"#EXTM3U\n#EXT-X-MAP:URI=\"abcdef\",BYTERANGE=\"1@0\"\n#EXT-X-BYTERANGE:2@1\nabcdef\n#EXT-X-BYTERANGE:3\nabcdef\n" + ended}, "abc adef"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if got := rest(t, follow(t, nil, c.lists...)); got != c.want {
+				t.Errorf("got %q, want %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestAFinishedListOutlivesAFaultOfItsServer(t *testing.T) {
+	for status, want := range map[int]string{503: "0 1 2", 429: "0 1 2", 403: "0 1 2", 404: "0 | 2"} {
+		t.Run(fmt.Sprint(status), func(t *testing.T) {
+			t.Parallel()
+			var asked atomic.Int32
+			f := follow(t, func(name string) int {
+				if name == "1" && asked.Add(1) < 3*tries {
+					return status
+				}
+				return 0
+			}, listOf(0, 3, ended))
+			if got := rest(t, f); got != want {
+				t.Errorf("got %q", got)
+			}
+		})
+	}
+}
+
+func TestAListThatHasEndedIsNotRepeatedButMayGoOn(t *testing.T) {
+	f := follow(t, nil, listOf(0, 2, ended), listOf(0, 2, ended), listOf(0, 2, ended), listOf(0, 4, ended))
+	if got := []string{rest(t, f), rest(t, f), rest(t, f)}; fmt.Sprint(got) != "[0 1  2 3]" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestRangesAndKeysWorkOnDiskAndOnTheWeb(t *testing.T) {
+	dir, key := t.TempDir(), []byte("sixteen bytes...")
+	seal := func(text string, iv byte) []byte {
+		data := append([]byte(text), bytes.Repeat([]byte{byte(16 - len(text))}, 16-len(text))...)
+		block, _ := aes.NewCipher(key)
+		cipher.NewCBCEncrypter(block, append(make([]byte, 15), iv)).CryptBlocks(data, data)
+		return data
+	}
+	for name, data := range map[string][]byte{"k": key, "all of it": append(seal("one", 7), seal("two", 0x21)...), "list": []byte(
+		"#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:7\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n#EXT-X-BYTERANGE:16@0\nall of it\n" +
+			"#EXT-X-KEY:METHOD=AES-128,URI=\"k\",IV=0X00000000000000000000000000000021\n#EXT-X-BYTERANGE:16\nall of it\n#EXT-X-KEY:METHOD=NONE\nk\n" + ended)} {
+		os.WriteFile(filepath.Join(dir, name), data, 0o600)
+	}
+	site := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	defer site.Close()
+	for _, input := range []string{site.URL + "/list", filepath.Join(dir, "list")} {
+		address, _ := Address(input)
+		if got := rest(t, &Follower{Address: address}); got != "one two "+string(key) {
+			t.Errorf("%s: got %q", input, got)
+		}
+	}
+}
+
+func TestVariantsComeWithTheirSound(t *testing.T) {
+	f := follow(t, nil, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=900,CODECS=\"avc1,mp4a\",RESOLUTION=64x36,AUDIO=\"x\"\nv/low\n#EXT-X-STREAM-INF:BANDWIDTH=5\nhigh\n"+
+		"#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"x\",NAME=\"Home\",LANGUAGE=\"cy\",DEFAULT=YES,URI=\"cy\"\n#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"x\",URI=\"words\"\n")
+	got, err := f.Client.Open(t.Context(), f.Address)
+	if err != nil || len(got) != 2 || len(got[0].Sound) != 1 || len(got[1].Sound) != 0 {
+		t.Fatal(got, err)
+	}
+	v, s := got[0], got[0].Sound[0]
+	if said := fmt.Sprintln(v.Address.Path, v.Bandwidth, v.Codecs, v.Resolution, s.Address.Path, s.Name, s.Language, s.Default); said != "/v/low 900 avc1,mp4a 64x36 /cy Home cy true\n" {
+		t.Error(said)
+	}
+}
+
+func TestWhatCannotBeUsedIsRefusedWithoutItsAddress(t *testing.T) {
+	for want, list := range map[string]string{
+		"not an HLS": "<html>", "DRM": "#EXTM3U\n#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://x\"\na\n", "cannot be used": "#EXTM3U\nfile:///match.ts\n", "403": "",
+	} {
+		f := follow(t, func(string) int { return map[string]int{"403": 403}[want] }, list)
+		f.Address.RawQuery = "SECRET"
+		if _, err := f.Client.Open(t.Context(), f.Address); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(listOf(3, 5, ended))
+	f.Add("#EXTM3U\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\",IV=0x1\n#EXT-X-MAP:URI=\"a\",BYTERANGE=\"1@0\"\n#EXT-X-BYTERANGE:2\nb\n#EXT-X-STREAM-INF:AUDIO=\"x\"\nc\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		l, err := parse(text, &url.URL{Scheme: "http", Host: "example.org"})
+		for _, e := range l.entries {
+			if err == nil && (strings.HasPrefix(e.data.address, "file:") || e.data.start < 0 || e.data.length < 0 || l.end() < l.first) {
+				t.Errorf("got %+v", e)
+			}
+		}
+	})
+}
