@@ -19,6 +19,7 @@ type FS interface {
 	List() ([]string, error) // in sorted order
 	Read(name string) ([]byte, error)
 	Create(name string) (File, error) // replaces a file that exists
+	Mkdir(name string) error          // an empty folder, which is renamed and removed as a file is
 	Rename(from, to string) error     // atomic; replaces a file that exists
 	Remove(name string) error
 	Sync() error
@@ -59,6 +60,12 @@ func writeFile(fs FS, name string, contents func() [][]byte) error {
 		return err
 	}
 	return fs.Sync()
+}
+
+// Draft writes a file, and returns the step that syncs and closes it, so that several can be synced together.
+func Draft(fs FS, name string, chunks ...[]byte) (finish func() error, err error) {
+	f, err := draft(fs, name, func() [][]byte { return chunks })
+	return f.finish, err
 }
 
 // drafted is a file that has all its bytes, and is still to be finished.
@@ -216,6 +223,9 @@ func outdate(record *os.File, own int) {
 		record.Sync()
 	}
 }
+
+// Mkdir implements [FS].
+func (d *Dir) Mkdir(name string) error { return os.Mkdir(d.join(name), 0o700) }
 
 // Remove implements [FS].
 func (d *Dir) Remove(name string) error { return os.Remove(d.join(name)) }

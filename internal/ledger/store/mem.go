@@ -141,6 +141,12 @@ func (m *Mem) Create(name string) (File, error) {
 	return f, m.change(change{"", name, f})
 }
 
+// Mkdir implements [FS].
+func (m *Mem) Mkdir(name string) error {
+	_, err := m.Create(name)
+	return err
+}
+
 // Rename implements [FS].
 func (m *Mem) Rename(from, to string) error { return m.change(change{from, to, m.files[from]}) }
 

@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+// Raft trusts its disks, but a member cannot tell that its own is an old image. So after every start,
+// a member does not run raft until it has caught up:
+//
+//	Hear from every member, or from a majority that are running, with the leader among them.
+//	Take the fullest of their logs and your own, and the highest of their terms, in which you cast no vote.
+//
+// Whatever this member once acknowledged is on a majority of disks, or on the leader's, and only a minority are
+// old. So it is in that log. A vote that it cast and forgot may still be on its way to a candidate, so each
+// member that answers changes its token, and gives no vote to a candidate who stood before that.
+
+// fetchAgain is how long a copy of the log is waited for, while the member that was asked still has the fullest.
+const fetchAgain = 3 * time.Second
+
+// catchUp is a member's progress toward that.
+type catchUp struct {
+	asked   string // for its log
+	askedAt mesh.Time
+	least   position // that the log must have reached
+	term    uint64   // the highest that anyone had
+	saving  bool     // the log is in hand, and not yet on the disk
+	outside bool     // the fullest log does not name this member
+}
+
+// enough reports whether the answers, which include this member's own, show all that it can have forgotten.
+func enough(answers map[string]*beacon, members []string, term uint64) bool {
+	answered, running, leader := 0, 0, false
+	for _, m := range members {
+		if a := answers[m]; a != nil {
+			answered++
+			if a.Running {
+				running, leader = running+1, leader || a.Leads && a.Term == term
+			}
+		}
+	}
+	return answered == len(members) || running >= majority(members) && leader
+}
+
+// fullest returns who has the fullest log, and the highest term of its epoch. Of equal logs, the one that is furthest applied wins.
+func fullest(answers map[string]*beacon, self string) (who string, term uint64) {
+	who = self
+	for _, address := range slices.Sorted(maps.Keys(answers)) {
+		log, best := answers[address].Log, answers[who].Log
+		if order := log.compare(best); order > 0 || order == 0 && log.Applied > best.Applied {
+			who = address
+		}
+	}
+	for _, a := range answers {
+		if a.Log.Epoch == answers[who].Log.Epoch {
+			term = max(term, a.Term)
+		}
+	}
+	return who, term
+}
+
+// catchUp takes the next step that the answers so far allow.
+func (m *member) catchUp(now mesh.Time) {
+	c := &m.catching
+	if c.saving {
+		return
+	}
+	answers := m.peers.answers(now, m.boot)
+	answers[m.self] = new(m.beacon())
+	who, term := fullest(answers, m.self)
+	best := answers[who]
+	if best.Log.Last == 0 {
+		m.found(now, answers)
+		return
+	}
+	if c.outside = !slices.Contains(best.Members, m.self); c.outside || !enough(answers, best.Members, term) || !enough(answers, best.Next, term) {
+		return
+	}
+	if who == m.self {
+		m.adopt(now, term)
+	} else if !m.peers.inTouch(now, c.asked) || now >= c.askedAt+fetchAgain {
+		*c = catchUp{asked: who, askedAt: now, least: best.Log, term: term}
+		m.host.Send(who, Quick, pack([]byte{kindFetch}, m.boot))
+	}
+}
+
+// found begins the log of a group whose disks are all blank. One member does, so that there is only one beginning.
+func (m *member) found(now mesh.Time, answers map[string]*beacon) {
+	if m.catching.outside = !slices.Contains(m.seeds, m.self); m.seeds[0] != m.self || !enough(answers, m.seeds, 0) {
+		return
+	}
+	isNew := slices.ContainsFunc(m.seeds, func(address string) bool { return answers[address].New })
+	m.book.restart(state{Members: m.seeds, Doubt: !isNew}, 1, 1)
+	m.dirty = true
+	m.adopt(now, 1)
+}
+
+// adopt ends the catching up, once the book is on the disk.
+func (m *member) adopt(now mesh.Time, term uint64) {
+	m.dirty = m.dirty || term > m.book.Term
+	m.book.Term, m.book.Vote = max(term, m.book.Term), raftID(m.self)
+	m.catching = catchUp{saving: true}
+	m.afterSaving(func(now mesh.Time) { m.run(now) })
+}
+
+func (m *member) sendCopy(to string, boot uint64) {
+	c := copied{For: boot, Book: *m.book, Files: slices.Sorted(maps.Keys(m.book.videos))}
+	c.Book.Commit = m.book.at
+	var videos [][]byte
+	for _, name := range c.Files {
+		videos, c.Sizes = append(videos, m.book.videos[name]), append(c.Sizes, len(m.book.videos[name]))
+	}
+	m.host.Send(to, Bulk, pack([]byte{kindCopy}, c, videos...))
+}
+
+func (m *member) receiveCopy(now mesh.Time, data []byte) {
+	var c copied
+	tail, err := unpack(data, &c)
+	parts, ok := cut(tail, c.Sizes)
+	if err != nil || !ok || len(parts) != len(c.Files) || c.For != m.boot || m.catching.asked == "" || !c.Book.valid() {
+		return
+	}
+	videos := maps.Clone(m.book.videos)
+	for i, name := range c.Files {
+		videos[name] = parts[i]
+	}
+	c.Book.open(m.book.keep, videos)
+	if c.Book.position().compare(m.catching.least) < 0 || !slices.Contains(c.Book.now.Members, m.self) {
+		m.catching = catchUp{} // the other has lost its own disk meanwhile, or the group has changed
+		return
+	}
+	*m.book, m.dirty = c.Book, true
+	m.adopt(now, m.catching.term)
+}

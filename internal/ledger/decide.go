@@ -1,0 +1,239 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+// The leader decides from a state that its whole log has left, and then waits until the entry is committed.
+// So a request is decided twice: once for its entry, and again for its answer, as any repeat would be.
+
+const (
+	// leastGrace is the least by which a feed's next segment must be late before another may take over. It allows for an election.
+	leastGrace = 300 * time.Millisecond
+	// longestBacklogWait is how long a new leader gives encoders to hand over what they have kept, before it calls the silence a pause.
+	longestBacklogWait = 2 * time.Second
+
+	mostFeeds       = 4
+	feedMemory      = time.Minute
+	longestFeedName = 64
+)
+
+// decide returns the answer to a request, or else errWait, and perhaps an entry that must be committed first.
+func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
+	if r.Amendment != nil {
+		e, err := l.amend(now, r.Amendment)
+		return Receipt{}, e, err
+	}
+	h, b := r.Handover, l.member.book
+	s := &b.now
+	if e := l.weigh(now, evidence{Receipt: h.Receipt}); e != nil {
+		return Receipt{}, e, errWait
+	}
+	if h.Keeps && l.lacks(now, h.Receipt.Mark) {
+		return Receipt{}, nil, ErrMissing
+	} else if h.Feed == "" {
+		return Receipt{}, nil, nil
+	}
+	f, err := agree(s.format(l.cfg.Format), h)
+	if err != nil {
+		return Receipt{}, nil, err
+	}
+	if i := slices.IndexFunc(s.Recent, func(old record) bool { return old.ID == r.record.ID }); i >= 0 {
+		old := s.Recent[i]
+		if old.Sum != r.record.Sum {
+			return Receipt{}, nil, fmt.Errorf("segment %.80q: %w", h.Feed+"/"+h.Index, ErrConflict)
+		}
+		if _, held := b.videos[old.file()]; !held && i >= len(s.Recent)-len(s.live()) {
+			return Receipt{}, &entry{Segment: &old}, errWait // the disk has damaged it
+		}
+		return old.receipt(f), nil, nil
+	}
+	var e *entry
+	switch {
+	case h.Again:
+		e, err = l.takeBack(now, r)
+	case h.Leftover:
+		err = fmt.Errorf("%w: it is left over from an earlier run", ErrOverdue)
+	case s.lost():
+		err = ErrLost
+	default:
+		e, err = l.place(now, f, r)
+	}
+	return Receipt{}, e, err
+}
+
+// lacks reports whether the log is without a segment that an encoder with this receipt keeps, and that is not yet due.
+func (l *Ledger) lacks(now mesh.Time, last stream.Mark) bool {
+	b, t := l.member.book, l.member.clock.time(now)
+	_, held := b.now.find(last.Seq)
+	return last.Due > t && (!held || slices.ContainsFunc(b.now.live(), func(r record) bool {
+		_, whole := b.videos[r.file()]
+		return !whole && r.Due > t && r.Seq <= last.Seq
+	}))
+}
+
+// takeBack puts a segment in the place that its receipt shows. To sign the same bytes there again is always safe.
+func (l *Ledger) takeBack(now mesh.Time, r *request) (*entry, error) {
+	s, was := &l.member.book.now, r.Handover.Receipt
+	if _, taken := s.find(was.Seq); taken || was.Seq == 0 || was.Due <= l.member.clock.time(now) {
+		return nil, ErrOverdue
+	}
+	again := r.record
+	again.Mark, again.Began, again.Clock, again.Breaks = was.Mark, was.Format.Began, was.Format.Clock, was.Breaks
+	return &entry{Segment: &again}, errWait
+}
+
+// place makes the entry of a new segment.
+func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, error) {
+	m, h := &l.member, r.Handover
+	s := &m.book.now
+	m.clock.guess(now, s.At)
+	t := m.clock.time(now)
+	next := turn{Feed: feedName(h.Feed), Index: -1, Handed: m.clock.time(r.ready).Truncate(time.Millisecond), Taken: t}
+	if n, err := strconv.ParseUint(h.Index, 10, 63); err == nil {
+		next.Index = int64(n)
+	}
+	l.noteFeed(t, next.Feed)
+
+	made, natural, own := r.record, next.Handed+f.Delay, next.Feed == s.Turn.Feed
+	var err error
+	switch {
+	case s.Doubt:
+		err = s.jump(m.clock.time(l.opened), natural, &made)
+	case own && next.Index >= 0 && next.Index <= s.Turn.Index:
+		err = fmt.Errorf("%w: a later one of its feed has gone out", ErrOverdue)
+	case own:
+		err = s.follow(f, t, natural, int(min(int64(h.Skipped), next.Index-s.Turn.Index-1)), &made)
+	case s.Turn.Feed != "" && natural <= s.Last.Due+f.Segment/10:
+		// Two encoders are seldom in step. The standby takes over with the last segment that it had ready by the time
+		// that the other's was expected, and not the first after. Under a segment is shown twice, and none of the delay is lost.
+		err = ErrCovered
+	case now < l.turnEnds(f):
+		l.nextLook = min(l.nextLook, l.turnEnds(f))
+		return nil, errWait
+	default:
+		err = s.follow(f, t, natural, 0, &made)
+		made.Broke = made.Broke || s.Turn.Feed != ""
+	}
+	if err == nil || own && errors.Is(err, ErrEarly) {
+		l.turnSeen = now
+	}
+	if err != nil {
+		return nil, err
+	} else if made.Seq > stream.MaxSeq {
+		return nil, fmt.Errorf("%w: the broadcast has used every segment number; begin another", ErrInvalid)
+	}
+	f.Began, f.Clock = began(f, made.Mark), m.clock.name(f.Clock)
+	if made.Began, made.Clock, made.Breaks = f.Began, f.Clock, s.Breaks; made.Broke {
+		made.Breaks++
+	}
+	return &entry{Format: f, Segment: &made, Turn: &next}, errWait
+}
+
+// turnEnds returns when another feed may take over: once the one whose turn it is has
+// fallen silent, or at once if it has fallen behind, since that costs viewers some of the delay.
+func (l *Ledger) turnEnds(f stream.Format) mesh.Time {
+	s := &l.member.book.now
+	if s.Turn.Feed == "" || s.Turn.Handed+f.Delay > s.Last.Due+max(Patience(f)/2, leastGrace) {
+		return 0
+	}
+	return max(l.turnSeen+f.Segment, l.member.raft.ledSince) + max(f.Segment/2, leastGrace)
+}
+
+// feedName returns one that is short enough for the log.
+func feedName(name string) string {
+	if len(name) > longestFeedName || !utf8.ValidString(name) {
+		return digest([]byte(name))
+	}
+	return name
+}
+
+func (l *Ledger) noteFeed(t mesh.Time, name string) {
+	others := slices.DeleteFunc(slices.Clone(l.feeds), func(f Feed) bool { return f.Name == name || f.Heard < t-feedMemory })
+	l.feeds = append(others[max(len(others)+1-mostFeeds, 0):], Feed{Name: name, Heard: t})
+}
+
+// pause returns the entry of a notice, if one is due.
+func (l *Ledger) pause(now mesh.Time) *entry {
+	m := &l.member
+	s := &m.book.now
+	if s.Doubt {
+		return nil
+	}
+	f := s.format(l.cfg.Format)
+	at := s.Paused + f.NoticeEvery() - m.clock.offset
+	if s.Paused == 0 {
+		at = s.Turn.Taken + f.NoticeAfter() - m.clock.offset
+	}
+	// The silence may have been the group's own, unless a promise is still running.
+	if s.Paused == 0 || !m.clock.set || s.Floor < m.clock.time(m.raft.ledSince) {
+		at = max(at, m.raft.ledSince+min(Patience(f), longestBacklogWait))
+	}
+	if now < at {
+		l.nextLook = min(l.nextLook, at)
+		return nil
+	}
+	m.clock.guess(now, s.At)
+	return &entry{Format: stream.Format{Clock: m.clock.name(f.Clock)}, Pause: (m.clock.time(now) + f.NoticeHolds()).Truncate(time.Millisecond)}
+}
+
+// amend returns the entry for what is still to be done of an amendment, with errWait, or else the answer to it.
+func (l *Ledger) amend(now mesh.Time, a *Amendment) (*entry, error) {
+	m := &l.member
+	s, e := &m.book.now, &entry{}
+	if a.Add != "" && a.Remove != "" || a.Topic >= stream.Topics || len(a.Body) > stream.MaxBulletinLen {
+		return nil, fmt.Errorf("%w: change one member at a time, and keep a bulletin to %d bytes", ErrInvalid, stream.MaxBulletinLen)
+	}
+	if was := s.bulletin(a.Topic); a.Body != nil && !bytes.Equal(a.Body, was.Body) {
+		if s.Doubt {
+			return nil, ErrDoubt
+		} else if was.Version != a.Replaces {
+			return nil, ErrReplaced
+		}
+		e.Bulletin = &bulletin{a.Topic, max(was.Version+1, uint64(max(m.clock.time(now).Milliseconds(), 0))), a.Body}
+	}
+	if a.Add != "" && !slices.Contains(s.Members, a.Add) {
+		e.Add = a.Add
+	} else if a.Remove != "" && slices.Contains(s.Members, a.Remove) {
+		e.Remove = a.Remove
+	} else if e.Bulletin == nil {
+		return nil, nil
+	}
+	if err := l.canBecome(now, e); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return e, errWait
+}
+
+// canBecome refuses a change of members after which the group could not go on.
+func (l *Ledger) canBecome(now mesh.Time, e *entry) error {
+	m := &l.member
+	before, after := m.book.now.Members, m.book.now.apply(e, m.book.keep).Members
+	running := m.peers.running(now, after)
+	if slices.Contains(after, m.self) {
+		running++
+	}
+	switch {
+	case e.Add == "" && e.Remove == "":
+	case e.Add != "" && m.self == "":
+		return errors.New("this origin has no address by which other members could reach it")
+	case len(after) > MaxMembers:
+		return fmt.Errorf("a group has at most %d members", MaxMembers)
+	case e.Add != "" && !m.peers.inTouch(now, e.Add):
+		return fmt.Errorf("nothing has been heard from %s; start it first, with this group's members in its settings", e.Add)
+	case e.Add != "" && m.peers[e.Add].Running:
+		return fmt.Errorf("%s is keeping a log of its own; start it with an empty folder for this broadcast", e.Add)
+	case running < majority(after) && (e.Add == "" || running < len(before)):
+		return fmt.Errorf("only %d of the %d members would be running; first remove one that is not", running, len(after))
+	}
+	return nil
+}

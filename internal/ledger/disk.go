@@ -1,0 +1,211 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"layermesh/internal/ledger/store"
+)
+
+// A broadcast's folder has a file for each segment's video, and one head, which holds the rest of the log and is
+// replaced whole. A video counts only once a head names it, so a save that is cut short leaves nothing to mend.
+//
+// An empty folder, the marker, gives a restored backup away. The head holds the marker's birth, which no copy
+// can have, and unlike a file it cannot be linked. Its name counts the saves, so it also outs an old head put beside it.
+// Only an image of the whole disk passes for the original.
+
+const (
+	// HeadFile is the name of the file that a folder has once it is a ledger's.
+	HeadFile = "ledger"
+	// headVersion is the folder's format. Formats 1 and 2 had no head.
+	headVersion = 3
+
+	draftFile    = HeadFile + ".draft"
+	videoSuffix  = ".video"
+	markerPrefix = "saves-"
+)
+
+// head is written as a line of JSON, and then a line with the digest of that.
+type head struct {
+	Version int
+	Stream  string // the broadcast's tag
+	Saves   uint64
+	Birth   string // the marker's
+
+	// The broadcast's clock was this far ahead of the steady count with this name.
+	Boot   string
+	Offset time.Duration
+
+	Book book
+}
+
+// disk is what is known of the folder. Once the ledger is open, only the job that is running may touch it.
+type disk struct {
+	saves  uint64
+	marker string
+	files  map[string]bool // videos and spare markers, and whether each is whole
+}
+
+// contents is what a folder held.
+type contents struct {
+	head
+	disk
+	original bool  // it is not blank, nor seen to be a copy
+	damage   error // of what had to be left out
+}
+
+// load reads a folder. One whose head is missing or damaged is blank.
+func load(fs store.FS, cfg Config) (*contents, error) {
+	// A process killed just after a rename leaves a name that a power cut could
+	// still take away. Nothing may be announced on the strength of that.
+	if err := fs.Sync(); err != nil {
+		return nil, err
+	}
+	names, err := fs.List()
+	if err != nil {
+		return nil, err
+	}
+	c := &contents{disk: disk{files: map[string]bool{}}}
+	if slices.Contains(names, HeadFile) {
+		if err := c.readHead(fs, cfg); err != nil {
+			return nil, err
+		}
+	}
+	c.saves = c.Saves
+	for _, name := range names {
+		if count, ok := strings.CutPrefix(name, markerPrefix); ok {
+			n, _ := strconv.ParseUint(count, 10, 63)
+			c.saves, c.files[name] = max(c.saves, n), false
+			if c.Birth != "" && c.Birth == fs.Birth(name) {
+				c.marker = name
+			}
+		} else if strings.HasSuffix(name, videoSuffix) {
+			c.files[name] = false
+		}
+	}
+	delete(c.files, c.marker)
+	c.original = c.marker != "" && c.saves == c.Saves
+	c.readVideos(fs, cfg)
+	return c, nil
+}
+
+func (c *contents) readHead(fs store.FS, cfg Config) error {
+	data, err := fs.Read(HeadFile)
+	if err != nil {
+		return err
+	}
+	var h head
+	sum, err := unpack(data, &h)
+	switch intact := string(sum) == digest(data[:len(data)-len(sum)])+"\n"; {
+	case intact && h.Version > headVersion:
+		return errors.New("the folder was written by a later release; upgrade this one")
+	case !intact || err != nil || !h.Book.valid():
+		c.damage = fmt.Errorf("the file %q is damaged", HeadFile)
+	case h.Stream != streamName(cfg):
+		return errors.New("the folder holds a broadcast of another key or name")
+	default:
+		c.head = h
+	}
+	return nil
+}
+
+// readVideos opens the book. Of the segments that are long overdue, it takes the files on trust.
+func (c *contents) readVideos(fs store.FS, cfg Config) {
+	b, videos := &c.Book, map[string][]byte{}
+	b.open(cfg.Keep, nil)
+	for _, r := range b.now.Recent {
+		if _, there := c.files[r.file()]; there {
+			c.files[r.file()] = true
+		}
+	}
+	for _, r := range b.wanted() {
+		if _, there := c.files[r.file()]; !there || videos[r.file()] != nil {
+			continue
+		}
+		video, err := fs.Read(r.file())
+		if c.files[r.file()] = err == nil && r.sum(video) == r.Sum; c.files[r.file()] {
+			videos[r.file()] = video
+		} else {
+			c.damage = errors.Join(c.damage, fmt.Errorf("segment %d is damaged", r.Seq))
+		}
+	}
+	b.open(cfg.Keep, videos)
+}
+
+func streamName(cfg Config) string { return fmt.Sprintf("%016x", cfg.Identity().Tag()) }
+
+// job returns one that brings the folder up to a head. The book may be changed while it runs.
+func (d *disk) job(h head) func(store.FS) error {
+	videos := maps.Clone(h.Book.videos)
+	return func(fs store.FS) error {
+		named := map[string]bool{}
+		for _, r := range slices.Concat(h.Book.now.Recent, h.Book.wanted()) {
+			named[r.file()] = true
+		}
+		maps.DeleteFunc(videos, func(name string, _ []byte) bool { return d.files[name] || !named[name] })
+		if err := d.commit(fs, h, videos); err != nil {
+			return err
+		}
+		for _, name := range slices.Sorted(maps.Keys(d.files)) {
+			if named[name] {
+				continue
+			}
+			if err := fs.Remove(name); err == nil || errors.Is(err, os.ErrNotExist) { // otherwise the next job tries again
+				delete(d.files, name)
+			}
+		}
+		return nil
+	}
+}
+
+// commit waits for the disk twice: for all the new bytes, and then for the head's name.
+func (d *disk) commit(fs store.FS, h head, videos map[string][]byte) (err error) {
+	d.saves++
+	marker := fmt.Sprint(markerPrefix, d.saves)
+	if d.marker == "" {
+		if err := fs.Mkdir(marker); err != nil {
+			return err
+		}
+		d.marker = marker
+	}
+	h.Version, h.Saves, h.Birth = headVersion, d.saves, fs.Birth(d.marker)
+	line := pack(nil, h)
+
+	syncs := []func() error{fs.Sync}
+	draft := func(name string, chunks ...[]byte) {
+		if err == nil {
+			var finish func() error
+			if finish, err = store.Draft(fs, name, chunks...); err == nil {
+				syncs = append(syncs, finish)
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(videos)) {
+		d.files[name] = false
+		draft(name, videos[name])
+	}
+	draft(draftFile, line, []byte(digest(line)+"\n"))
+	if err = cmp.Or(err, fs.Together(syncs...)); err != nil { // even after an error, since that closes the files
+		return err
+	}
+	for name := range videos {
+		d.files[name] = true
+	}
+	if err := fs.Rename(draftFile, HeadFile); err != nil {
+		return err
+	}
+	if err := fs.Sync(); err != nil {
+		return err
+	}
+	if d.marker != marker && fs.Rename(d.marker, marker) == nil { // a marker that lags is harmless
+		d.marker = marker
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// beaconEvery is how often a member tells each other how it is.
+	beaconEvery = 100 * time.Millisecond
+	// outOfTouch is the silence after which a member is taken to be unreachable.
+	outOfTouch = 400 * time.Millisecond
+	// answerLife is how long after a beacon was sent an answer to it counts. Disks that go bad within so short a time do so at once.
+	answerLife = time.Second
+	// strangerLife is how long one who is not a member is answered after it has fallen silent.
+	strangerLife = 5 * time.Second
+)
+
+// peer is what is known of another member, or of one that would be.
+type peer struct {
+	beacon                  // its last
+	came      mesh.Time     // when that did
+	heard     mesh.Time     // when anything last did
+	token     uint64        // its latest
+	roundTrip time.Duration // or 0
+	id        uint64        // raft's name for it
+}
+
+// peers are the others, by address.
+type peers map[string]*peer
+
+func (ps peers) addresses() []string { return slices.Sorted(maps.Keys(ps)) }
+
+func (ps peers) inTouch(now mesh.Time, address string) bool {
+	p := ps[address]
+	return p != nil && now < p.heard+outOfTouch
+}
+
+// running returns how many of the given members, other than this one, are in touch and have caught up.
+func (ps peers) running(now mesh.Time, members []string) (n int) {
+	for _, m := range members {
+		if ps.inTouch(now, m) && ps[m].Running {
+			n++
+		}
+	}
+	return n
+}
+
+// answers returns the beacons that were sent after their senders had heard from a boot, and not long ago.
+func (ps peers) answers(now mesh.Time, boot uint64) map[string]*beacon {
+	found := map[string]*beacon{}
+	for address, p := range ps {
+		if p.Echo.Boot == boot && now < p.Echo.Sent+answerLife {
+			found[address] = &p.beacon
+		}
+	}
+	return found
+}
+
+func majority(members []string) int { return len(members)/2 + 1 }

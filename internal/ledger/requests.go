@@ -1,0 +1,178 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/bounds"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// LongestHold is how long a request may go unanswered. An encoder waits longer.
+	LongestHold = 3 * time.Second
+	// mostRequests bounds memory. An encoder has one open, and the most that it can have is one with each member.
+	mostRequests = 32
+)
+
+// request is a handover or an amendment that has not been answered.
+type request struct {
+	forwarded
+	record record    // of a handover, with no place yet
+	ready  mesh.Time // when its segment was, by the steady count
+	until  mesh.Time
+	local  bool   // it was made here, and not forwarded
+	sentIn uint64 // the term in whose leader's hands it is
+	answer func(Receipt, error)
+}
+
+// Submit hands over a segment, at any member. The answer comes once, within about [LongestHold].
+// A receipt means that a majority has saved the segment. A repeat gets the same one.
+func (l *Ledger) Submit(now mesh.Time, h Handover, answer func(Receipt, error)) {
+	s := &l.member.book.now
+	// An encoder's time is the broadcast's only if it was taken from the clock that has the name now.
+	if name := h.Receipt.Format.Clock; h.Clock != 0 && h.Receipt.Seq > 0 && (name == s.Format.Clock || name == 0 || h.Receipt.Seq > s.Last.Seq) {
+		l.Hear(now, "encoder", bounds.Interval{Least: h.Clock - now, Most: h.Clock - now + encoderLag})
+	}
+	l.open(now, &request{forwarded: forwarded{ID: l.member.rng.Uint64(), Handover: &h}, ready: now - h.Age, local: true, answer: answer})
+	l.settle(now)
+}
+
+// Amend changes the group or a bulletin, at any member. The answer comes as it does to Submit, and a repeat is harmless.
+func (l *Ledger) Amend(now mesh.Time, a Amendment, answer func(error)) {
+	l.open(now, &request{forwarded: forwarded{ID: l.member.rng.Uint64(), Amendment: &a}, local: true, answer: func(_ Receipt, err error) { answer(err) }})
+	l.settle(now)
+}
+
+func (l *Ledger) open(now mesh.Time, r *request) {
+	if len(l.requests) >= mostRequests {
+		r.answer(Receipt{}, ErrBusy)
+		return
+	}
+	if h := r.Handover; h != nil {
+		if shown := h.Receipt; shown.Seq >= stream.MaxSeq || shown.Seq > 0 && shown.Format.Validate() != nil {
+			r.answer(Receipt{}, fmt.Errorf("%w: its receipt is not one that an origin gave", ErrInvalid))
+			return
+		}
+		r.record = describe(SegmentID(h.Feed, h.Index), h.Layers, h.Extras)
+		r.Sizes = r.record.Sizes
+	}
+	r.until = now + LongestHold
+	l.requests = append(l.requests, r)
+}
+
+func (l *Ledger) receiveRequest(now mesh.Time, from string, kind byte, data []byte) {
+	m := &l.member
+	if kind == kindAnswer {
+		var a answered
+		_, err := unpack(data, &a)
+		if i := slices.IndexFunc(l.requests, func(r *request) bool { return r.local && r.ID == a.ID }); err == nil && i >= 0 {
+			l.requests[i].answer(a.Receipt, a.err())
+			l.requests = slices.Delete(l.requests, i, i+1)
+		}
+		return
+	}
+	r := &request{}
+	tail, err := unpack(data, &r.forwarded)
+	layers, whole := cut(tail, r.Sizes)
+	if kind != kindRequest || err != nil || !whole || (r.Handover == nil) == (r.Amendment == nil) {
+		return
+	}
+	if h := r.Handover; h != nil {
+		if h.Layers, r.ready = layers, now-h.Age; r.Handed != 0 && m.clock.sure() {
+			r.ready = min(r.Handed-m.clock.offset, now) // which is right however long the message was held up
+		}
+	}
+	r.answer = func(got Receipt, err error) {
+		m.host.Send(from, Quick, pack([]byte{kindAnswer}, newAnswered(r.ID, got, err)))
+	}
+	l.open(now, r)
+}
+
+// errWait says that a request is not to be answered yet.
+var errWait = errors.New("wait")
+
+// serve answers the requests that can be answered, and has a leader add to the log. It reports whether one has.
+func (l *Ledger) serve(now mesh.Time) (proposed bool) {
+	m := &l.member
+	l.nextLook = mesh.Never
+	propose := func(e *entry, layers ...[]byte) {
+		e.At = m.clock.time(now).Truncate(time.Millisecond)
+		proposed = m.propose(e, layers...)
+	}
+	canDecide := func() bool { return m.idle() && !proposed && !l.rival }
+	if canDecide() {
+		if e := l.weigh(now, l.shown); e != nil {
+			propose(e)
+		}
+	}
+	l.requests = slices.DeleteFunc(l.requests, func(r *request) bool {
+		got, err := Receipt{}, cmp.Or(l.obstacle(now), errWait)
+		switch {
+		case !r.local && !m.leads():
+			return true // whoever forwarded it will give it to the next leader
+		case err != errWait:
+		case canDecide():
+			var e *entry
+			if got, e, err = l.decide(now, r); e != nil && e.Segment != nil {
+				propose(e, r.Handover.Layers...)
+			} else if e != nil {
+				propose(e)
+			}
+		case !m.leads():
+			l.forward(now, r)
+		}
+		if err == errWait && now >= r.until {
+			err = cmp.Or(l.problem(now), ErrBusy)
+		}
+		if err != errWait {
+			r.answer(got, err)
+		}
+		return err != errWait
+	})
+	if canDecide() {
+		if e := l.pause(now); e != nil {
+			propose(e)
+		}
+	}
+	return proposed
+}
+
+// obstacle returns why a request is better refused at once than held, or nil.
+func (l *Ledger) obstacle(now mesh.Time) error {
+	m := &l.member
+	switch {
+	case l.rival:
+		return ErrRival
+	case m.saveError != nil && m.alone():
+		return fmt.Errorf("%w: %w", ErrDisk, m.saveError)
+	case m.raft == nil && m.catching.outside:
+		return ErrOutside
+	case m.raft == nil && !m.alone():
+		return ErrCatchingUp
+	case !m.hasMajority(now):
+		return ErrNoMajority
+	}
+	return nil
+}
+
+// forward sends a request to the leader, once in each term.
+func (l *Ledger) forward(now mesh.Time, r *request) {
+	m := &l.member
+	leader, known := m.leader()
+	if !known || r.sentIn == m.book.Term {
+		return
+	}
+	r.sentIn = m.book.Term
+	var layers [][]byte
+	if h := r.Handover; h != nil {
+		if h.Age, layers = now-r.ready, h.Layers; m.clock.sure() {
+			r.Handed = m.clock.time(r.ready)
+		}
+	}
+	m.host.Send(leader, Bulk, pack([]byte{kindRequest}, r.forwarded, layers...))
+}

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+// signer holds the only use of the key. It signs from the committed state alone, so a
+// leader that has been deposed has nothing new to sign, and every member makes the same bytes.
+type signer struct {
+	cfg  Config
+	host Host
+
+	at        uint64 // the entry that the last look was after
+	manifests map[uint32]*stream.Manifest
+	paused    mesh.Time
+	posted    [stream.Topics]uint64
+}
+
+// publish gives the host whatever is committed, is still of use, and has not been given.
+func (g *signer) publish(now mesh.Time, b *book) {
+	if g.at == b.at {
+		return
+	}
+	s := &b.now
+	if g.at = b.at; g.manifests == nil {
+		g.manifests = map[uint32]*stream.Manifest{}
+	}
+	maps.DeleteFunc(g.manifests, func(seq uint32, _ *stream.Manifest) bool {
+		_, held := s.find(seq)
+		return !held
+	})
+	for _, r := range s.live() {
+		// The newest may never have been announced, and its number must be seen to be used.
+		if video, held := b.videos[r.file()]; held && g.manifests[r.Seq] == nil && (r.Due > now || r.Mark == s.Last && !s.Doubt) {
+			g.announce(s.Format, r, video)
+		}
+	}
+	if s.Paused > g.paused && s.Floor > now && !s.Doubt {
+		g.paused = s.Paused
+		g.host.Notify(stream.Notice{At: s.Paused, Until: s.Floor, Clock: s.Format.Clock, Newest: s.Last}.Sign(g.cfg.Key, g.cfg.Name))
+	}
+	for _, post := range s.Bulletins {
+		if post.Topic < stream.Topics && post.Version != g.posted[post.Topic] {
+			g.posted[post.Topic] = post.Version
+			g.host.Post(stream.Bulletin{Topic: post.Topic, Version: post.Version, Body: post.Body}.Sign(g.cfg.Key, g.cfg.Name))
+		}
+	}
+}
+
+// announce signs a segment, after any places before it that have no video.
+func (g *signer) announce(f stream.Format, r record, video []byte) {
+	h := stream.Heading{Seq: r.After.Seq, Due: r.After.Due, Format: r.receipt(f).Format, Breaks: r.Breaks}
+	if r.Broke {
+		h.Breaks--
+	}
+	for r.After.Seq > 0 && h.Seq+1 < r.Seq {
+		h.Seq, h.Due = h.Seq+1, h.Due+f.Segment
+		g.sign(h, slices.Repeat([][]byte{nil}, len(f.Ladder)))
+	}
+	layers, _ := cut(video, r.Sizes)
+	h.Seq, h.Due, h.Breaks, h.Extras = r.Seq, r.Due, r.Breaks, r.Extras
+	g.manifests[r.Seq] = g.sign(h, layers)
+}
+
+func (g *signer) sign(h stream.Heading, layers [][]byte) *stream.Manifest {
+	seg, err := h.Sign(g.cfg.Key, g.cfg.Name, layers)
+	if err != nil {
+		return nil // the leader logs nothing that cannot be signed
+	}
+	g.host.Announce(seg)
+	return seg.Manifest
+}

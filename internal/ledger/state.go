@@ -1,0 +1,224 @@
+package ledger
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+// state is what the log has decided up to some entry. It has no video. Its
+// slices are shared with earlier states, so they are replaced, and never changed.
+type state struct {
+	Epoch   uint32 // how often an operator has gone on without a majority
+	Members []string
+	Format  stream.Format // once there has been a segment
+	At      mesh.Time     // of the last entry
+
+	Last   stream.Mark // the furthest place that the broadcast is known to have reached
+	Breaks uint32
+	Turn   turn
+	Recent []record // in order
+
+	Floor  mesh.Time // nothing new may be due before this
+	Paused mesh.Time // when the last notice was given, if no segment has come since
+
+	Doubt  bool   // numbers after Last may have been used
+	Jumped uint32 // the first number after the last jump
+	Reused uint32 // one that is known to have been signed twice
+
+	Bulletins []bulletin
+}
+
+// turn describes the feed of the last new segment.
+type turn struct {
+	Feed   string
+	Index  int64     // or -1 if it does not count its segments
+	Handed mesh.Time // when that segment was ready
+	Taken  mesh.Time // and when it was taken
+}
+
+// record is all that a segment's manifest depends on, apart from the video and the settings.
+type record struct {
+	stream.Mark
+	ID, Sum string // digests of the encoder's name for the segment, and of its bytes
+	Sizes   []int
+	Began   mesh.Time
+	Clock   uint32
+	Breaks  uint32      `json:",omitzero"`
+	Broke   bool        `json:",omitzero"` // this segment is the last of those
+	After   stream.Mark `json:",omitzero"` // if set, the places between that and this have no video
+	Extras  []byte      `json:",omitzero"`
+}
+
+type bulletin struct {
+	Topic   stream.Topic
+	Version uint64
+	Body    []byte
+}
+
+// entry is one step of the log. The leader makes each from the state that all before it have left, so none can fail.
+type entry struct {
+	At     mesh.Time
+	Format stream.Format `json:",omitzero"` // from now on, with a new segment or a pause
+
+	Segment *record `json:",omitzero"`
+	Turn    *turn   `json:",omitzero"` // absent if the segment was signed before, and is being taken back
+
+	Pause mesh.Time `json:",omitzero"` // until when
+	Doubt *doubt    `json:",omitzero"`
+
+	Add      string    `json:",omitzero"`
+	Remove   string    `json:",omitzero"`
+	Bulletin *bulletin `json:",omitzero"`
+}
+
+// doubt is proof that something was signed which the log does not have.
+type doubt struct {
+	Shown  Receipt
+	Reused uint32
+	Rival  bool // whoever signed it is still at work
+}
+
+// apply returns the state after an entry, with at most so many recent segments.
+func (s state) apply(e *entry, keep int) state {
+	s.At = max(s.At, e.At)
+	if e.Segment != nil {
+		s.take(*e.Segment, keep)
+	}
+	if e.Turn != nil {
+		if s.Doubt {
+			s.Doubt, s.Jumped = false, e.Segment.Seq
+		}
+		s.Format, s.Last, s.Breaks, s.Turn, s.Paused = e.Format, e.Segment.Mark, e.Segment.Breaks, *e.Turn, 0
+	}
+	if e.Pause != 0 {
+		s.Format.Clock, s.Floor, s.Paused = e.Format.Clock, max(s.Floor, e.Pause), e.At
+	}
+	if e.Doubt != nil {
+		s.distrust(e.At, e.Doubt)
+	}
+	if e.Add != "" {
+		s.Members = slices.Sorted(slices.Values(append(slices.Clone(s.Members), e.Add)))
+	}
+	if e.Remove != "" {
+		s.Members = slices.DeleteFunc(slices.Clone(s.Members), func(m string) bool { return m == e.Remove })
+	}
+	if b := e.Bulletin; b != nil {
+		s.Bulletins = append(slices.DeleteFunc(slices.Clone(s.Bulletins), func(old bulletin) bool { return old.Topic == b.Topic }), *b)
+	}
+	return s
+}
+
+func (s *state) take(r record, keep int) {
+	if i, held := s.find(r.Seq); !held {
+		s.Recent = slices.Concat(s.Recent[:i], []record{r}, s.Recent[i:])
+		s.Recent = s.Recent[max(len(s.Recent)-keep, 0):]
+	}
+}
+
+// distrust takes in a place that was signed without this log's knowledge.
+func (s *state) distrust(now mesh.Time, d *doubt) {
+	shown := d.Shown
+	if s.Last.Seq == 0 {
+		s.Format = shown.Format
+	} else if shown.Seq > s.Last.Seq {
+		s.Format.Clock = cmp.Or(shown.Format.Clock, s.Format.Clock)
+	}
+	s.Format.Began = min(began(s.Format, shown.Mark), began(shown.Format, shown.Mark))
+	s.Last = stream.Mark{Seq: max(s.Last.Seq, shown.Seq), Due: max(s.Last.Due, shown.Due)}
+	s.Doubt, s.Breaks, s.Reused = true, max(s.Breaks, shown.Breaks), cmp.Or(d.Reused, s.Reused)
+	s.Floor = max(s.Floor, horizon(s.Format, now))
+}
+
+// lost reports whether nobody has shown how far the broadcast had got.
+func (s *state) lost() bool { return s.Doubt && s.Last.Seq == 0 }
+
+// find returns where a number is, or would be, among the recent segments.
+func (s *state) find(seq uint32) (i int, held bool) {
+	return slices.BinarySearchFunc(s.Recent, seq, func(r record, seq uint32) int { return cmp.Compare(r.Seq, seq) })
+}
+
+// live returns the recent segments that can be other than overdue.
+func (s *state) live() []record {
+	if len(s.Recent) == 0 {
+		return nil
+	}
+	return s.Recent[max(len(s.Recent)-s.Format.Window()-2, 0):]
+}
+
+func (s *state) bulletin(topic stream.Topic) bulletin {
+	if i := slices.IndexFunc(s.Bulletins, func(b bulletin) bool { return b.Topic == topic }); i >= 0 {
+		return s.Bulletins[i]
+	}
+	return bulletin{Topic: topic}
+}
+
+// format returns the broadcast's, or else that of the settings.
+func (s *state) format(settings stream.Format) stream.Format {
+	if s.Last.Seq > 0 {
+		return s.Format
+	}
+	settings.Clock = s.Format.Clock
+	return settings
+}
+
+// describe starts the record of a segment.
+func describe(id string, layers [][]byte, extras []byte) record {
+	r := record{ID: id, Extras: extras}
+	for _, layer := range layers {
+		r.Sizes = append(r.Sizes, len(layer))
+	}
+	r.Sum = r.sum(layers...)
+	return r
+}
+
+// sum returns what Sum is if the chunks, joined, are the record's video.
+func (r record) sum(chunks ...[]byte) string {
+	return digest(append([][]byte{fmt.Appendf(nil, "%v %x\n", r.Sizes, r.Extras)}, chunks...)...)
+}
+
+// file names the file that holds the video.
+func (r record) file() string { return fmt.Sprintf("%010d-%s%s", r.Seq, r.Sum, videoSuffix) }
+
+// receipt returns the record's, in a broadcast of the given settings.
+func (r record) receipt(f stream.Format) Receipt {
+	f.Began, f.Clock = r.Began, r.Clock
+	return Receipt{r.Mark, f, r.Breaks}
+}
+
+// SegmentID returns the digest by which a ledger knows an encoder's name for a segment.
+func SegmentID(feed, index string) string { return digest([]byte(feed + "/" + index)) }
+
+// digest returns 128 bits of the chunks' SHA-256, in hexadecimal.
+func digest(chunks ...[]byte) string {
+	h := sha256.New()
+	for _, chunk := range chunks {
+		h.Write(chunk)
+	}
+	return fmt.Sprintf("%x", h.Sum(nil)[:16])
+}
+
+// cut splits bytes into layers, which alias them. It reports whether the sizes add up.
+func cut(video []byte, sizes []int) (layers [][]byte, ok bool) {
+	for _, n := range sizes {
+		if n < 0 || n > len(video) {
+			return nil, false
+		}
+		layers, video = append(layers, video[:n:n]), video[n:]
+	}
+	return layers, len(video) == 0
+}
+
+// valid reports whether a state that was read can be worked with.
+func (s *state) valid() bool {
+	return len(s.Members) > 0 && (s.Last.Seq == 0 && len(s.Recent) == 0 || s.Format.Validate() == nil)
+}
+
+// valid reports whether an entry that was read can be applied. A new leader's first, which is nil, can.
+func (e *entry) valid() bool {
+	return e == nil || (e.Turn == nil || e.Segment != nil && e.Format.Validate() == nil) && (e.Doubt == nil || e.Doubt.Shown.Format.Validate() == nil)
+}

@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"fmt"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+// stuckAfter is how long a save may take before the disk counts as failing.
+const stuckAfter = 2 * time.Second
+
+// Status is how a member is faring. Its times are on the broadcast's clock, and its slices must not be changed.
+type Status struct {
+	// Problem is why this member is not signing, or nil. It is or wraps one of [ErrRival],
+	// [ErrDisk], [ErrOutside], [ErrCatchingUp], [ErrNoMajority], [ErrLost] and [ErrDoubt].
+	Problem error
+	// Serving says that the member has caught up, and has no reason to think that the broadcast is elsewhere.
+	// One that is not serving must take no viewers from one that is.
+	Serving bool
+	// Damage lists what the disk was found to have damaged, at the start.
+	Damage error
+
+	// Time is the broadcast's, and Clock is the name to give with it. Until Timed, it may yet be moved far, either way.
+	Time  mesh.Time
+	Clock uint32
+	Timed bool
+
+	Format stream.Format // with no ladder while the broadcast has none
+	Last   stream.Mark   // the furthest place that the broadcast is known to have reached
+	Fed    mesh.Time     // when the last new segment was taken, or 0
+	Paused bool          // a notice has been signed since
+	Jumped uint32        // the first number after the last jump, or 0
+	Reused uint32        // one that is known to have been signed twice, or 0
+
+	Turn  string // the feed that the last new segment came from
+	Feeds []Feed // those that have lately called on the leader, most recent last
+
+	Leads   bool     // this member does
+	Members []Member // in order of address, this one included
+}
+
+// Feed is one run of one encoder.
+type Feed struct {
+	Name  string
+	Heard mesh.Time
+}
+
+// Member is what one member knows of another, or of itself.
+type Member struct {
+	Address   string
+	InTouch   bool
+	Running   bool // it has caught up, and votes
+	Leads     bool
+	Behind    uint64        // entries that this member has, and that one has not applied
+	RoundTrip time.Duration // or 0
+}
+
+// Status returns how the member is faring. It is cheap, and changes nothing.
+func (l *Ledger) Status(now mesh.Time) Status {
+	m := &l.member
+	s := &m.book.now
+	st := Status{
+		Problem: l.problem(now), Serving: m.raft != nil && !s.Doubt && !l.rival, Damage: l.damage,
+		Time: m.clock.time(now), Clock: m.clock.name(s.Format.Clock), Timed: m.clock.set,
+		Format: s.format(l.cfg.Format), Last: s.Last, Fed: s.Turn.Taken, Paused: s.Paused != 0, Jumped: s.Jumped, Reused: s.Reused,
+		Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(),
+	}
+	leader, led := m.leader()
+	if p := m.peers[leader]; led && p != nil {
+		st.Feeds = p.Feeds
+	}
+	members := s.Members
+	if len(members) == 0 {
+		members = m.seeds
+	}
+	for _, address := range members {
+		one := Member{Address: address, InTouch: true, Running: m.raft != nil, Leads: led && address == leader}
+		if address != m.self {
+			one.InTouch, one.Running = m.peers.inTouch(now, address), m.peers.running(now, []string{address}) > 0
+		}
+		if p := m.peers[address]; p != nil {
+			one.Behind, one.RoundTrip = m.book.at-min(p.Log.Applied, m.book.at), p.roundTrip
+		}
+		st.Members = append(st.Members, one)
+	}
+	return st
+}
+
+func (l *Ledger) problem(now mesh.Time) error {
+	m := &l.member
+	s := &m.book.now
+	switch {
+	case l.rival:
+		return ErrRival
+	case m.saveError != nil:
+		return fmt.Errorf("%w: %w", ErrDisk, m.saveError)
+	case m.stalled(now) > stuckAfter:
+		return fmt.Errorf("%w: a write has taken over %v", ErrDisk, stuckAfter)
+	case m.raft == nil && m.catching.outside:
+		return ErrOutside
+	case m.raft == nil:
+		return ErrCatchingUp
+	case 1+m.peers.running(now, s.Members) < majority(s.Members):
+		return ErrNoMajority
+	case s.lost():
+		return ErrLost
+	case s.Doubt:
+		return ErrDoubt
+	}
+	return nil
+}
+
+// Now returns the broadcast's time and its clock's name, as in [Status].
+func (l *Ledger) Now(now mesh.Time) (mesh.Time, uint32) {
+	m := &l.member
+	return m.clock.time(now), m.clock.name(m.book.now.Format.Clock)
+}
