@@ -25,8 +25,9 @@ const (
 	// byte here, even one that plays only the base.
 	DigestLen = 16
 
-	fixedLen = 1 + 8 + 4 + 6 + 5 + 2 + 3 + 1 + 4 + 4 + 2 // version, tag, number, due, age, length, delay, layers, clock, breaks, extras
-	layerLen = 4 + 4 + 2                                 // rate, size, packets in a block
+	fixedLen = 1 + 8 + 4 + 6 + 5 + 2 + 3 + 1 + 4 + 4 + runLen + 2 // version, tag, number, due, age, length, delay, layers, clock, breaks, run, extras
+	runLen   = 4 + 4 + 5 + 1                                      // count, vacant, age, long
+	layerLen = 4 + 4 + 2                                          // rate, size, packets in a block
 
 	// MaxExtrasLen bounds a manifest's extras. Every viewer fetches them.
 	MaxExtrasLen = 1024
@@ -49,8 +50,9 @@ type Heading struct {
 	Due    mesh.Time // on the origin's clock, in whole milliseconds
 	Format Format
 	// Breaks counts the segments so far, this one included, that did not follow on from the one
-	// before: after a pause, a jump in the numbers or a change of encoder.
+	// before. [Heading.After] fills it in, with Run.
 	Breaks uint32
+	Run    Run
 	// Extras is signed with the segment, for whatever must reach the player with its picture.
 	// The mesh does not read it.
 	Extras []byte
@@ -100,7 +102,7 @@ func (m *Manifest) SameVideo(other *Manifest) bool {
 
 // Sign is [Heading.Sign] for a segment with no breaks before it, and no extras.
 func Sign(key ed25519.PrivateKey, name string, f Format, seq uint32, due mesh.Time, layers [][]byte) (Segment, error) {
-	return Heading{Seq: seq, Due: due, Format: f}.Sign(key, name, layers)
+	return Heading{Seq: seq, Due: due, Format: f, Run: Run{Count: seq, Due: cmp.Or(f.Began, due)}}.Sign(key, name, layers)
 }
 
 // Sign cuts a segment's layers into blocks, which alias them, and signs their
@@ -133,7 +135,12 @@ func (h Heading) Sign(key ed25519.PrivateKey, name string, layers [][]byte) (Seg
 	raw = appendMs(raw, f.Segment, 2)
 	raw = appendMs(raw, f.Delay, 3)
 	raw = be.AppendUint32(append(raw, byte(len(layers))), f.Clock)
-	raw = append(be.AppendUint16(be.AppendUint32(raw, h.Breaks), uint16(len(h.Extras))), h.Extras...)
+	raw = be.AppendUint32(be.AppendUint32(be.AppendUint32(raw, h.Breaks), h.Run.Count), h.Run.Vacant)
+	raw = append(appendMs(raw, min(max(due-cmp.Or(h.Run.Due, due), 0), MaxAge), 5), 0)
+	if h.Run.Long {
+		raw[len(raw)-1] = 1
+	}
+	raw = append(be.AppendUint16(raw, uint16(len(h.Extras))), h.Extras...)
 	pieces := [][]byte{nil}
 	for j, packets := range cut(f, sizes) {
 		raw = be.AppendUint32(raw, uint32(f.Ladder[j]))
@@ -183,12 +190,13 @@ func decode(raw []byte) (*Manifest, error) {
 		return nil, ErrMalformed
 	}
 	be := binary.BigEndian
-	dueMs, layers, extras, rest := readUint(raw[13:19]), int(raw[29]), int(be.Uint16(raw[38:])), raw[fixedLen:]
+	dueMs, layers, extras, rest := readUint(raw[13:19]), int(raw[29]), int(be.Uint16(raw[52:])), raw[fixedLen:]
 	if dueMs > math.MaxInt64/2/uint64(time.Millisecond) || layers > MaxLayers || extras > MaxExtrasLen || len(rest) < extras+layers*layerLen {
 		return nil, ErrMalformed
 	}
 	m := &Manifest{Raw: raw}
 	m.Seq, m.Due, m.Breaks = be.Uint32(raw[9:]), mesh.Time(dueMs)*time.Millisecond, be.Uint32(raw[34:])
+	m.Run = Run{be.Uint32(raw[38:]), be.Uint32(raw[42:]), m.Due - time.Duration(readUint(raw[46:51]))*time.Millisecond, raw[51] == 1}
 	m.Extras, rest = rest[:extras:extras], rest[extras:]
 	m.Format.Began = m.Due - time.Duration(readUint(raw[19:24]))*time.Millisecond
 	m.Format.Segment = time.Duration(readUint(raw[24:26])) * time.Millisecond
@@ -212,7 +220,7 @@ func decode(raw []byte) (*Manifest, error) {
 		rest = rest[layerLen:]
 	}
 	m.first[layers] = uint8(piece)
-	if m.Seq > MaxSeq || m.Format.Validate() != nil || len(rest) != (piece-1)*DigestLen+ed25519.SignatureSize {
+	if m.Seq > MaxSeq || uint64(m.Run.Count)+uint64(m.Run.Vacant) > uint64(m.Seq) || raw[51] > 1 || m.Format.Validate() != nil || len(rest) != (piece-1)*DigestLen+ed25519.SignatureSize {
 		return nil, ErrMalformed
 	}
 	m.digests = rest[:(piece-1)*DigestLen]
