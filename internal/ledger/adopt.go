@@ -48,11 +48,16 @@ func Adopt(fs store.FS, cfg Config, past Past) error {
 		s.Format.Began = began(s.Format, s.Last)
 	}
 	b := &book{Term: 1, videos: map[string][]byte{}}
+	var last stream.Heading
 	for _, old := range past.Segments {
 		r := describe(old.ID, old.Layers, nil)
-		r.Mark, r.Began, r.Clock = old.Mark, s.Format.Began, s.Format.Clock
+		last = stream.Heading{Seq: old.Seq, Due: old.Due, Format: s.Format}.After(last, stream.Contents{Breaks: (old.Due - last.Due - s.Format.Segment).Abs() > slew(s.Format)})
+		r.place(last)
 		s.take(r, len(past.Segments))
 		b.videos[r.file()] = bytes.Join(old.Layers, nil)
+	}
+	if s.Breaks = last.Breaks; last.Seq == s.Last.Seq {
+		s.Run = last.Run
 	}
 	b.restart(s, 1, 1)
 	return c.job(head{Stream: streamName(cfg), Boot: past.Boot, Offset: past.Offset, Book: *b})(fs)

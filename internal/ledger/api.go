@@ -109,6 +109,7 @@ type Receipt struct {
 	stream.Mark
 	Format stream.Format
 	Breaks uint32
+	Run    stream.Run
 }
 
 // Handover is a segment as an encoder gives it. An encoder hands over one at a time, and repeats it until
@@ -119,6 +120,7 @@ type Handover struct {
 	Extras      []byte        // as in [stream.Heading]
 	Ladder      []int         // the rates that the layers were made for, if the encoder says
 	Length      time.Duration // of the segment, if it says
+	Long        bool          // as in [stream.Run]
 	Age         time.Duration // how long ago the segment was ready
 	Skipped     int           // segments just before this one that the encoder has dropped
 

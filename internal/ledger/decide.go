@@ -88,7 +88,7 @@ func (l *Ledger) takeBack(now mesh.Time, r *request) (*entry, error) {
 		return nil, ErrOverdue
 	}
 	again := r.record
-	again.Mark, again.Began, again.Clock, again.Breaks = was.Mark, was.Format.Began, was.Format.Clock, was.Breaks
+	again.place(was.heading())
 	return &entry{Segment: &again}, errWait
 }
 
@@ -104,15 +104,16 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 	}
 	l.noteFeed(t, next.Feed)
 
-	made, natural, own := r.record, next.Handed+f.Delay, next.Feed == s.Turn.Feed
+	natural, own := next.Handed+f.Delay, next.Feed == s.Turn.Feed
+	var at slot
 	var err error
 	switch {
 	case s.Doubt:
-		err = s.jump(m.clock.time(l.opened), natural, &made)
+		at, err = s.jump(m.clock.time(l.opened), natural)
 	case own && next.Index >= 0 && next.Index <= s.Turn.Index:
 		err = fmt.Errorf("%w: a later one of its feed has gone out", ErrOverdue)
 	case own:
-		err = s.follow(f, t, natural, int(min(int64(h.Skipped), next.Index-s.Turn.Index-1)), &made)
+		at, err = s.follow(f, t, natural, int(min(int64(h.Skipped), next.Index-s.Turn.Index-1)))
 	case s.Turn.Feed != "" && natural <= s.Last.Due+f.Segment/10:
 		// Two encoders are seldom in step. The standby takes over with the last segment that it had ready by the time
 		// that the other's was expected, and not the first after. Under a segment is shown twice, and none of the delay is lost.
@@ -121,21 +122,20 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 		l.nextLook = min(l.nextLook, l.turnEnds(f))
 		return nil, errWait
 	default:
-		err = s.follow(f, t, natural, 0, &made)
-		made.Broke = made.Broke || s.Turn.Feed != ""
+		at, err = s.follow(f, t, natural, 0)
+		at.broke = true
 	}
 	if err == nil || own && errors.Is(err, ErrEarly) {
 		l.turnSeen = now
 	}
 	if err != nil {
 		return nil, err
-	} else if made.Seq > stream.MaxSeq {
+	} else if at.Seq > stream.MaxSeq {
 		return nil, fmt.Errorf("%w: the broadcast has used every segment number; begin another", ErrInvalid)
 	}
-	f.Began, f.Clock = began(f, made.Mark), m.clock.name(f.Clock)
-	if made.Began, made.Clock, made.Breaks = f.Began, f.Clock, s.Breaks; made.Broke {
-		made.Breaks++
-	}
+	f.Began, f.Clock = began(f, at.Mark), m.clock.name(f.Clock)
+	made := r.record
+	s.fill(&made, at, f, h.Long)
 	return &entry{Format: f, Segment: &made, Turn: &next}, errWait
 }
 

@@ -141,7 +141,12 @@ func (l *Ledger) NextWake() mesh.Time {
 // ahead of the steady count. A member of a larger group heeds it only until it has the time.
 func (l *Ledger) Hear(now mesh.Time, source string, ahead bounds.Interval) {
 	m := &l.member
-	if (m.alone() || !m.clock.set) && m.clock.hear(source, reading{ahead, now, true}).Abs() >= noticeable {
+	if !m.alone() && m.clock.set {
+		return
+	}
+	if moved := m.clock.hear(source, reading{ahead, now, true}); moved >= noticeable {
+		m.clock.rename, m.clock.fresh = true, m.rng.Uint32()
+	} else if moved <= -noticeable {
 		l.DoubtClock()
 	}
 }
@@ -149,8 +154,8 @@ func (l *Ledger) Hear(now mesh.Time, source string, ahead bounds.Interval) {
 // DoubtClock says that the machine has stood still, and its steady count too. An origin that is alone then
 // gives its clock another name, so that viewers ask for the time again. In a group, the others put it right.
 func (l *Ledger) DoubtClock() {
-	if m := &l.member; m.alone() && m.clock.set {
-		m.clock.rename = true
+	if m := &l.member; m.alone() && m.clock.sure() {
+		m.clock.rename, m.clock.fresh = true, m.book.now.Format.Clock+1 // to viewers, that is the same clock, which has lost time
 	}
 }
 

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"maps"
-	"slices"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -53,16 +52,14 @@ func (g *signer) publish(now mesh.Time, b *book) {
 
 // announce signs a segment, after any places before it that have no video.
 func (g *signer) announce(f stream.Format, r record, video []byte) {
-	h := stream.Heading{Seq: r.After.Seq, Due: r.After.Due, Format: r.receipt(f).Format, Breaks: r.Breaks}
-	if r.Broke {
-		h.Breaks--
-	}
-	for r.After.Seq > 0 && h.Seq+1 < r.Seq {
-		h.Seq, h.Due = h.Seq+1, h.Due+f.Segment
-		g.sign(h, slices.Repeat([][]byte{nil}, len(f.Ladder)))
+	h := r.receipt(f).heading()
+	if r.After != nil {
+		for _, void := range r.After.voids(h.Format, r.Seq) {
+			g.sign(void, make([][]byte, len(f.Ladder)))
+		}
 	}
 	layers, _ := cut(video, r.Sizes)
-	h.Seq, h.Due, h.Breaks, h.Extras = r.Seq, r.Due, r.Breaks, r.Extras
+	h.Extras = r.Extras
 	g.manifests[r.Seq] = g.sign(h, layers)
 }
 

@@ -20,6 +20,7 @@ type state struct {
 
 	Last   stream.Mark // the furthest place that the broadcast is known to have reached
 	Breaks uint32
+	Run    stream.Run
 	Turn   turn
 	Recent []record // in order
 
@@ -48,10 +49,10 @@ type record struct {
 	Sizes   []int
 	Began   mesh.Time
 	Clock   uint32
-	Breaks  uint32      `json:",omitzero"`
-	Broke   bool        `json:",omitzero"` // this segment is the last of those
-	After   stream.Mark `json:",omitzero"` // if set, the places between that and this have no video
-	Extras  []byte      `json:",omitzero"`
+	Breaks  uint32 `json:",omitzero"`
+	Run     stream.Run
+	After   *Receipt `json:",omitzero"` // if set, the places between that and this have no video
+	Extras  []byte   `json:",omitzero"`
 }
 
 type bulletin struct {
@@ -93,7 +94,8 @@ func (s state) apply(e *entry, keep int) state {
 		if s.Doubt {
 			s.Doubt, s.Jumped = false, e.Segment.Seq
 		}
-		s.Format, s.Last, s.Breaks, s.Turn, s.Paused = e.Format, e.Segment.Mark, e.Segment.Breaks, *e.Turn, 0
+		s.Format, s.Turn, s.Paused = e.Format, *e.Turn, 0
+		s.Last, s.Breaks, s.Run = e.Segment.Mark, e.Segment.Breaks, e.Segment.Run
 	}
 	if e.Pause != 0 {
 		s.Format.Clock, s.Floor, s.Paused = e.Format.Clock, max(s.Floor, e.Pause), e.At
@@ -130,7 +132,7 @@ func (s *state) distrust(now mesh.Time, d *doubt) {
 	}
 	s.Format.Began = min(began(s.Format, shown.Mark), began(shown.Format, shown.Mark))
 	s.Last = stream.Mark{Seq: max(s.Last.Seq, shown.Seq), Due: max(s.Last.Due, shown.Due)}
-	s.Doubt, s.Breaks, s.Reused = true, max(s.Breaks, shown.Breaks), cmp.Or(d.Reused, s.Reused)
+	s.Doubt, s.Reused = true, cmp.Or(d.Reused, s.Reused)
 	s.Floor = max(s.Floor, horizon(s.Format, now))
 }
 
@@ -187,7 +189,24 @@ func (r record) file() string { return fmt.Sprintf("%010d-%s%s", r.Seq, r.Sum, v
 // receipt returns the record's, in a broadcast of the given settings.
 func (r record) receipt(f stream.Format) Receipt {
 	f.Began, f.Clock = r.Began, r.Clock
-	return Receipt{r.Mark, f, r.Breaks}
+	return Receipt{r.Mark, f, r.Breaks, r.Run}
+}
+
+// place gives the record a heading's place.
+func (r *record) place(h stream.Heading) {
+	r.Mark, r.Began, r.Clock, r.Breaks, r.Run = h.Mark(), h.Format.Began, h.Format.Clock, h.Breaks, h.Run
+}
+
+func (r Receipt) heading() stream.Heading {
+	return stream.Heading{Seq: r.Seq, Due: r.Due, Format: r.Format, Breaks: r.Breaks, Run: r.Run}
+}
+
+// voids returns the headings of the places between a receipt and a number.
+func (r Receipt) voids(f stream.Format, until uint32) (all []stream.Heading) {
+	for h := r.heading(); h.Seq+1 < until && len(all) < mostVoids; all = append(all, h) {
+		h = stream.Heading{Seq: h.Seq + 1, Due: h.Due + f.Segment, Format: f}.After(h, stream.Contents{Empty: true})
+	}
+	return all
 }
 
 // SegmentID returns the digest by which a ledger knows an encoder's name for a segment.

@@ -80,40 +80,57 @@ func agree(f stream.Format, h *Handover) (stream.Format, error) {
 	return f, nil
 }
 
-// follow gives a new segment its place. Natural is when it would be due if nothing had gone before it.
+// slot is the place that a new segment is to have.
+type slot struct {
+	stream.Mark
+	broke bool // it does not follow on from the place before
+}
+
+// follow finds a new segment its slot. Natural is when it would be due if nothing had gone before it.
 // Up to skipped places before it, whose video the encoder has dropped, are numbered too if they are overdue.
-func (s *state) follow(f stream.Format, now, natural mesh.Time, skipped int, r *record) error {
+func (s *state) follow(f stream.Format, now, natural mesh.Time, skipped int) (slot, error) {
 	prev, patience := s.Last, Patience(f)
 	if skipped > 0 {
 		patience = f.Segment / 2 // the encoder dropped those so that this one would have the whole delay
 		voids := min(time.Duration(skipped), (now-prev.Due)/f.Segment, (natural-prev.Due-f.Segment/2)/f.Segment)
 		if voids > 0 && voids <= mostVoids && s.Floor <= prev.Due+f.Segment {
-			r.After, prev = prev, stream.Mark{Seq: prev.Seq + uint32(voids), Due: prev.Due + voids*f.Segment}
+			prev = stream.Mark{Seq: prev.Seq + uint32(voids), Due: prev.Due + voids*f.Segment}
 		}
 	}
 	live := max(now.Truncate(time.Millisecond)+time.Millisecond, s.Floor)
-	r.Seq, r.Due = prev.Seq+1, natural
+	next := slot{Mark: stream.Mark{Seq: prev.Seq + 1, Due: natural}}
 	switch even := prev.Due + f.Segment; {
 	case prev.Seq > 0 && natural <= even+patience && live <= even+slew(f):
-		r.Due = min(max(natural, even-slew(f), live), even+slew(f))
+		next.Due = min(max(natural, even-slew(f), live), even+slew(f))
 	case natural < live:
-		return ErrOverdue
+		return next, ErrOverdue
 	default:
-		r.Broke = prev.Seq > 0
+		next.broke = true
 	}
-	if ahead := r.Due - horizon(f, now); ahead > 0 {
-		return fmt.Errorf("%w by %v", ErrEarly, ahead)
+	if ahead := next.Due - horizon(f, now); ahead > 0 {
+		return next, fmt.Errorf("%w by %v", ErrEarly, ahead)
 	}
-	return nil
+	return next, nil
 }
 
-// jump gives a place to the first segment of a disk that is in doubt, and was opened at a time. By how much that
-// is behind, nobody can say, so the place is past all that can have been signed or promised by then.
-func (s *state) jump(opened, natural mesh.Time, r *record) error {
+// jump finds a slot for the first segment of a disk that is in doubt, and was opened at a time. By how much
+// that is behind, nobody can say, so the slot is past all that can have been signed or promised by then.
+func (s *state) jump(opened, natural mesh.Time) (slot, error) {
 	f := s.Format
 	if natural < max(s.Floor, s.Last.Due, horizon(f, opened))+step(f) {
-		return fmt.Errorf("%w: its place may have been taken before the disk was lost", ErrOverdue)
+		return slot{}, fmt.Errorf("%w: its place may have been taken before the disk was lost", ErrOverdue)
 	}
-	r.Seq, r.Due, r.Broke = max(s.Last.Seq+1, ceiling(f, natural)), natural, true
-	return nil
+	return slot{stream.Mark{Seq: max(s.Last.Seq+1, ceiling(f, natural)), Due: natural}, true}, nil
+}
+
+// fill completes the record of a new segment, in a slot and a format.
+func (s *state) fill(r *record, at slot, f stream.Format, long bool) {
+	before := Receipt{s.Last, stream.Format{Clock: s.Format.Clock}, s.Breaks, s.Run}
+	last := before.heading()
+	if s.Doubt {
+		last = stream.Heading{Seq: at.Seq - 1, Breaks: at.Seq - 1} // there cannot have been more, so these counts rise too
+	} else if voids := before.voids(f, at.Seq); len(voids) > 0 {
+		r.After, last = &before, voids[len(voids)-1]
+	}
+	r.place(stream.Heading{Seq: at.Seq, Due: at.Due, Format: f}.After(last, stream.Contents{Long: long, Breaks: at.broke}))
 }

@@ -16,7 +16,7 @@ type evidence struct {
 
 // Witness takes a manifest that a viewer, tracker or relay has shown, already verified.
 func (l *Ledger) Witness(now mesh.Time, m *stream.Manifest) {
-	shown := evidence{Receipt{m.Mark(), m.Format, m.Breaks}, m}
+	shown := evidence{Receipt{m.Mark(), m.Format, m.Breaks, m.Run}, m}
 	if l.strange(shown) && m.Seq < stream.MaxSeq && (m.Seq > l.shown.Seq || !l.strange(l.shown)) {
 		l.shown = shown
 		l.settle(now)
