@@ -15,6 +15,8 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/fair"
+	"layermesh/internal/network/objects"
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 )
 
@@ -54,17 +56,18 @@ type hlsGate struct {
 	reads fair.Tally // by token
 }
 
-// segmentKey returns the [hls.Server.Key] of a broadcast. With no secret, nobody is to know the names.
-func segmentKey(rule ticket.Rule, secret []byte) []byte {
-	if len(secret) == 0 {
-		return []byte(rand.Text())
+// namesOf returns the addresses of a broadcast's objects. With tickets and no secret, nobody is to know them.
+func namesOf(link streamlink.Link, secret []byte) objects.Names {
+	names := objects.Names{Tag: link.Stream.Tag()}
+	if link.Issuer != nil {
+		if names.Secret = secret; len(secret) == 0 {
+			names.Secret = []byte(rand.Text())
+		}
 	}
-	mac := hmac.New(sha256.New, secret)
-	fmt.Fprintf(mac, "layermesh hls names\x00%s", rule.Audience)
-	return mac.Sum(nil)
+	return names
 }
 
-// admit implements [hls.Server.Admit].
+// admit implements [hls.Guards.Admit].
 func (g *hlsGate) admit(query url.Values) (onward string, err error) {
 	now, known := g.originTime()
 	switch {

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/objects"
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 )
 
@@ -49,7 +52,8 @@ func TestATelevisionOnceAdmittedPlaysToTheEndAtAnyRelay(t *testing.T) {
 
 func TestOnlyRelaysWithTheSameSecretAndBroadcastNameSegmentsAlike(t *testing.T) {
 	key := func(broadcast, secret string) string {
-		return string(segmentKey(ticket.Rule{Audience: broadcast}, []byte(secret)))
+		link := streamlink.Link{Stream: stream.Identity{Name: broadcast}, Issuer: make([]byte, ed25519.PublicKeySize)}
+		return namesOf(link, []byte(secret)).Name(objects.Object{Kind: objects.HLS, Seq: 1, Layer: 1})
 	}
 	ours, open := key("final", "s"), key("final", "")
 	if ours != key("final", "s") || ours == key("final", "t") || ours == key("semi", "s") || open == "" || open == key("final", "") {

@@ -94,8 +94,9 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	link.Relays = nil // it must not be the child of one, least of all itself
 	r := &Relay{
 		Handler: mux, tag: link.TagText(), id: rand.Text(), upload: cfg.Upload, log: log, stack: stack,
-		began: time.Now(), hls: hls.NewServer(), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
+		began: time.Now(), hls: hls.NewServer(namesOf(link, cfg.HLSSecret)), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
 	}
+	r.source.shelved = r.hls.Learn
 	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
 	own := peer.Config{
 		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now}, Noticed: r.source.noticed,
@@ -113,11 +114,9 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	if rule := ticket.RuleOf(link); rule.Issuer != nil {
 		r.viewer.KeepTicket(rule, logged(cfg.Tickets, log))
 		r.hls.Admit = (&hlsGate{rule: rule, secret: cfg.HLSSecret, originTime: r.viewer.OriginTime, ownTime: node.Now}).admit
-		r.hls.Key = segmentKey(rule, cfg.HLSSecret)
 	}
 	mux.Handle(streamlink.RelayPath, rtc.Handler(r.server))
-	mux.Handle("GET "+link.HLSPath()+"{playlist}", r.hls.Playlists())
-	mux.Handle("GET "+link.HLSPath()+"{variant}/{segment}", r.hls.Segments())
+	mux.Handle("GET "+link.HLSPath(), r.hls)
 	mux.HandleFunc("GET /healthz", r.health)
 
 	var ctx context.Context
@@ -174,7 +173,9 @@ func (r *Relay) replan(ctx context.Context) {
 		d.layers, counted = stats.Aim, sent
 		var p plan
 		r.viewer.Do(func(now mesh.Time) {
-			r.hls.InTouch.Store(r.source.well(now) || stats.Reason == status.Paused)
+			if r.source.clock.Known() {
+				r.hls.SetTime(r.source.clock.Earliest(now), r.source.well(now) || stats.Reason == status.Paused)
+			}
 			if m := r.source.cache.Newest(); m != nil {
 				d.format = m.Format
 			}
@@ -201,7 +202,7 @@ func (r *Relay) packageHLS(ctx context.Context) {
 	for {
 		select {
 		case play := <-r.plays:
-			if err := r.hls.Add(play.Seq, play.Segment, play.Layers); err != nil {
+			if err := r.hls.Add(play.Segment, play.Layers); err != nil {
 				once.Do(func() { r.log.Warn("cannot serve this stream as HLS", "segment", play.Seq, "error", err) })
 			}
 		case <-ctx.Done():
@@ -214,13 +215,13 @@ func (r *Relay) packageHLS(ctx context.Context) {
 type player struct{ *Relay }
 
 func (p player) Play(_ mesh.Time, play peer.Play) {
-	if play.Layers == 0 && len(p.plays) >= mostWaiting/2 {
-		return // the next will show the gap, and a burst of skips must leave room for it
+	if play.Layers == 0 {
+		return
 	}
 	play.Segment.Pieces = slices.Clone(play.Segment.Pieces)
 	select {
 	case p.plays <- play:
-	default: // it becomes a gap
+	default: // another relay, or a blank, stands in for it
 	}
 }
 

@@ -2,11 +2,11 @@ package hls
 
 import (
 	"bytes"
-	"crypto/ed25519"
+	"compress/gzip"
+	"crypto/sha256"
 	"fmt"
 	"io"
-	"net/http"
-	"net/http/httptest"
+	"math/rand/v2"
 	"os/exec"
 	"slices"
 	"strings"
@@ -15,252 +15,263 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/video/clip"
+	"layermesh/internal/network/objects"
 	"layermesh/internal/video/media"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
-// signed returns a segment of the clip, whose own times start again every twelve.
-func signed(seq uint32) stream.Segment {
-	f := stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: clip.Ladder()}
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	return must(stream.Sign(key, "final", f, seq, time.Duration(seq)*time.Second, clip.Segment(int(seq), f.Ladder)))
-}
-
-type site struct {
-	*Server
-	url string
-	mux http.Handler
-}
-
-// newSite returns a server that got so many layers of each segment from the first on.
-func newSite(t *testing.T, first uint32, layers ...int) site {
-	s, mux := NewServer(), http.NewServeMux()
-	mux.Handle("/hls/{playlist}", s.Playlists())
-	mux.Handle("/hls/{variant}/{segment}", s.Segments())
-	web := httptest.NewServer(mux)
-	t.Cleanup(web.Close)
-	for i, n := range layers {
-		if err := s.Add(first+uint32(i), signed(first+uint32(i)), n); err != nil {
-			t.Fatal(err)
+// The numbers are those of Apple's HLS authoring specification.
+func TestApplesRulesAreKept(t *testing.T) {
+	s, all := newSite(nil, nil), broadcast(0, "vvvvvvvveevvpvvjvv")
+	for i := range all {
+		if w := s.play(all[i:i+1], nil).asCache("1.m3u8"); (w.Code == 200) != (i >= 5) || w.Code == 200 && len(s.list("1.m3u8")) < 6 {
+			t.Fatalf("8.11: after %d segments the playlist is\n%s", i+1, w.Body)
 		}
 	}
-	return site{s, web.URL + "/hls/", mux}
-}
-
-func (s site) get(name string) (*http.Response, []byte) {
-	resp := must(http.Get(s.url + name))
-	defer resp.Body.Close()
-	return resp, must(io.ReadAll(resp.Body))
-}
-
-// names returns the addresses in a playlist.
-func (s site) names(playlist string) []string {
-	_, body := s.get(playlist)
-	return slices.DeleteFunc(strings.Fields(string(body)), func(line string) bool { return line[0] == '#' })
-}
-
-func TestServersThatBeganApartGiveTheSameBytesByTheSameName(t *testing.T) {
-	early, late := newSite(t, 5, slices.Repeat([]int{3}, 15)...), newSite(t, 8, slices.Repeat([]int{3}, 11)...)
-	if resp, _ := late.get("1.m3u8"); resp.StatusCode != 503 {
-		t.Error("a short playlist was given:", resp.Status)
+	w := s.ask("2.m3u8", "Accept-Encoding", "br, gzip")
+	if w.Header().Get("Content-Encoding") != "gzip" || w.Header().Get("Vary") != "Accept-Encoding" {
+		t.Fatal("10.1:", w.Header())
 	}
-	late.Add(19, signed(19), 3)
-	for _, variant := range late.names("live.m3u8") {
-		if !slices.Equal(early.names(variant), late.names(variant)) {
-			t.Fatal(early.names(variant), late.names(variant))
+	text := string(must(io.ReadAll(must(gzip.NewReader(w.Body)))))
+	for _, refusal := range []string{"", "identity", "gzip;q=0", "gzip; q=0.0, br"} {
+		if plain := s.ask("2.m3u8", "Accept-Encoding", refusal).Body.String(); plain != text {
+			t.Errorf("%q drew %q", refusal, plain)
 		}
-		for _, name := range late.names(variant) {
-			resp, a := early.get(name)
-			if _, b := late.get(name); resp.StatusCode != 200 || !bytes.Equal(a, b) || resp.Header.Get("Cache-Control") != immutable {
-				t.Errorf("%s: %v, with %d and %d bytes", name, resp, len(a), len(b))
+	}
+	if !strings.Contains(text, "#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:04.000Z\n") ||
+		!strings.Contains(text, "#EXT-X-DISCONTINUITY\n#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:32.000Z\n") || strings.Count(text, "#EXT-X-DISCONTINUITY\n") != 3 {
+		t.Errorf("8.4 and 8.17: the playlist is\n%s", text)
+	}
+	if master := s.ask("live.m3u8").Body.String(); !strings.Contains(master, `INSTREAM-ID="CC1"`) || strings.Count(master, `,CLOSED-CAPTIONS="cc"`) != 3 {
+		t.Errorf("4.3: captions are not declared in\n%s", master)
+	}
+
+	// The player changes variant at every segment.
+	last := map[int]byte{}
+	for i := range 12 {
+		name := s.list(fmt.Sprint(i%3+1, ".m3u8"))[i]
+		if w = s.ask(name); w.Code != 200 {
+			t.Fatal("8.18:", name, "draws", w.Code)
+		}
+		for p := range slices.Chunk(w.Body.Bytes(), 188) {
+			pid, counter := int(p[1]&31)<<8|int(p[2]), p[3]&15
+			if before, ok := last[pid]; ok && counter != (before+1)&15 || p[3]&16 == 0 {
+				t.Fatalf("7.2: in %s, the counter of PID %d goes from %d to %d", name, pid, before, counter)
+			}
+			last[pid] = counter
+		}
+	}
+}
+
+// Caches keep these bytes under their addresses, and relays of different releases stand side by side.
+func TestTheBytesChangeOnlyWithThePackagingsVersion(t *testing.T) {
+	s := newSite(steady(6), map[uint32]int{3: 0})
+	if got := fmt.Sprintf("v%d %.8x", objects.Packaging, sha256.Sum256(s.joined(t, "2.m3u8"))); got != "v1 1b336f4aae49a1b1" {
+		t.Errorf("got %s; unless the clip has changed, raise objects.Packaging", got)
+	}
+}
+
+// facts returns what a playlist says of each segment, by its media sequence number.
+func facts(playlist string) map[int]string {
+	said, index, breaks, lines := map[int]string{}, 0, 0, ""
+	for line := range strings.Lines(playlist) {
+		switch tag, value, _ := strings.Cut(strings.TrimSpace(line), ":"); tag {
+		case "#EXTM3U", "#EXT-X-VERSION", "#EXT-X-TARGETDURATION":
+		case "#EXT-X-MEDIA-SEQUENCE":
+			fmt.Sscan(value, &index)
+		case "#EXT-X-DISCONTINUITY-SEQUENCE":
+			fmt.Sscan(value, &breaks)
+		case "#EXT-X-DISCONTINUITY":
+			breaks++
+		default:
+			if lines += line; line[0] != '#' {
+				said[index], index, lines = fmt.Sprint(breaks, lines), index+1, ""
 			}
 		}
 	}
+	return said
 }
 
-func TestWhatIsMissingIsNeverPassedOffAsAnother(t *testing.T) {
-	s := newSite(t, 1, 3, 1, 0)
-	s.Add(5, signed(5), 3) // and 4 never came
-	names := s.names("3.m3u8")
-	if resp, _ := s.get(names[1]); resp.StatusCode != 200 || resp.Request.URL.Path != "/hls/1/"+s.kept[1].renditions[0].name {
-		t.Errorf("a rendition that is missing led to %v", resp.Request.URL)
+// Players behind a cache see the servers' playlists by turns, and RFC 8216, 6.2.1 lets nothing about a listed segment change.
+func TestNoServerContradictsAnotherWhateverItMissed(t *testing.T) {
+	t.Parallel()
+	all, said, sums := broadcast(36_000, "vvvlllvveeevpvjvvlpveevvvv"), map[int]string{}, map[string][32]byte{}
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			random, s, end := rand.New(rand.NewPCG(seed, 0)), newSite(nil, nil), 0
+			for i := random.IntN(len(all)) * int(seed%2); i < len(all); i++ {
+				got := map[uint32]int{all[i].Seq: random.IntN(5) - 1}
+				if seed == 0 {
+					got = nil
+				}
+				w := s.play(all[i:i+1], got).ask("2.m3u8")
+				if w.Code != 200 {
+					continue
+				}
+				newest := 0
+				for index, fact := range facts(w.Body.String()) {
+					if newest = max(newest, index); said[index] != "" && said[index] != fact {
+						t.Fatalf("seed %d: one lists\n%s\nand another\n%s", seed, said[index], fact)
+					}
+					said[index] = fact
+				}
+				if newest < end {
+					t.Fatalf("seed %d: the playlist went back from %d to %d", seed, end, newest)
+				}
+				end = newest
+				for _, name := range s.list("2.m3u8") {
+					resp, body := s.get(name)
+					at, sum := resp.Request.URL.Path, sha256.Sum256(body)
+					if before, ok := sums[at]; ok && before != sum || resp.StatusCode != 200 {
+						t.Fatalf("seed %d: %s has two contents, or draws %s", seed, at, resp.Status)
+					}
+					sums[at] = sum
+				}
+			}
+		})
 	}
-	guessed := fmt.Sprintf("3/1-%032d.ts", 0)
-	for _, name := range []string{names[2], names[3], guessed, "0" + names[0][1:], "3/99-0.ts", "4.m3u8"} {
-		if resp, _ := s.get(name); resp.StatusCode != 404 || resp.Header.Get("Cache-Control") != "no-store" {
-			t.Errorf("%s: %v", name, resp)
+}
+
+func TestServersThatAllMissedAChangeOfFrameRateAgreeAboutIt(t *testing.T) {
+	all := broadcast(0, "vvvllllll")
+	whole := newSite(all, nil).ask("1.m3u8").Body.String()
+	for _, missed := range []map[uint32]int{{3: noneOfIt}, {3: noneOfIt, 4: noneOfIt}, {4: noneOfIt, 5: noneOfIt, 6: 0}} {
+		if got := newSite(all, missed).asCache("1.m3u8").Body.String(); got != whole {
+			t.Errorf("one lists\n%s\nand the other\n%s", whole, got)
 		}
 	}
-	if _, body := s.get("3.m3u8"); len(names) != 5 || bytes.Count(body, []byte("#EXT-X-GAP")) != 2 {
-		t.Errorf("got\n%s", body)
+	if before, after, _ := strings.Cut(whole, "#EXT-X-DISCONTINUITY\n"); strings.Count(before, "#EXTINF:1.0000,") != 3 || strings.Count(after, "#EXTINF:1.0010,") != 6 {
+		t.Errorf("the playlist is\n%s", whole)
 	}
 }
 
-func TestASegmentThatAnotherServerHasListedIsWaitedFor(t *testing.T) {
-	ahead, behind := newSite(t, 1, 3, 3), newSite(t, 1, 3)
-	behind.InTouch.Store(true)
-	time.AfterFunc(50*time.Millisecond, func() { behind.Add(2, signed(2), 3) })
-	if resp, _ := behind.get(ahead.names("2.m3u8")[1]); resp.StatusCode != 200 {
-		t.Error(resp.Status)
-	}
+// The first manifest that it gets is not due for seconds.
+func TestARestartedServerHoldsAPlayersRequestAndListsWhatTheOthersDo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := steady(28)
+		old, restarted := newSite(all[:20], nil), newSite(nil, nil)
+		if w := restarted.asCache("1.m3u8"); w.Code != 503 {
+			t.Error("a cache was not sent to another at once:", w.Code)
+		}
+		time.AfterFunc(2*time.Second, func() {
+			restarted.Learn(all[27].Heading)
+			restarted.SetTime(all[19].Due+lag, true)
+		})
+		if got, want := restarted.ask("1.m3u8"), old.ask("1.m3u8"); got.Code != 200 || got.Body.String() != want.Body.String() {
+			t.Errorf("one lists\n%s\nand the other\n%s", want.Body, got.Body)
+		}
+		if pictures, _ := decode(t, restarted.joined(t, "1.m3u8")); pictures == 0 {
+			t.Error("there is nothing in place of what it missed")
+		}
+		if w := restarted.play(all[23:], nil).asCache("live.m3u8"); w.Code != 503 {
+			t.Error("a newcomer would begin with a blank:", w.Code)
+		}
+	})
 }
 
-// A jump in the numbers is a burst of skips, some seconds before the next picture. ffmpeg never asks again after a 503.
-func TestAPlayerKeepsItsPlaylistThroughAJumpInTheNumbers(t *testing.T) {
-	s := newSite(t, 1, slices.Concat([]int{3, 3}, make([]int, 40))...)
-	if resp, _ := s.get("1.m3u8"); resp.StatusCode != 200 {
-		t.Error(resp.Status)
-	}
-	s.Add(43, signed(43), 3)
-	if names := s.names("1.m3u8"); names[len(names)-1] != "1/"+s.name(43) {
-		t.Error("then came", names)
-	}
-}
-
-// A player keeps a few segments behind the end, and the skips of a jump come in a moment.
-func TestTheLastSegmentsBeforeAJumpInTheNumbersCanStillBeFetched(t *testing.T) {
-	s := newSite(t, 1, 1, 1, 1, 1)
-	names := s.names("1.m3u8")
-	if resp, _ := s.get(names[1]); resp.StatusCode != 200 {
-		t.Fatal("before the jump:", resp.Status)
-	}
-	for seq := uint32(5); seq < 45; seq++ {
-		s.Add(seq, stream.Segment{}, 0)
-	}
-	for _, name := range names[2:] {
-		if resp, _ := s.get(name); resp.StatusCode != 200 {
-			t.Errorf("%s was listed just before the jump: %s", name, resp.Status)
+// Nothing comes in a burst, and a player that passes over some segments finds the count of discontinuities changed.
+func TestAnOutageOrAJumpIsOnlyADiscontinuity(t *testing.T) {
+	for _, story := range []string{strings.Repeat("e", 40) + "v", "j", "p"} {
+		all := broadcast(0, "vvvvvvvv"+story)
+		missed := map[uint32]int{}
+		for _, seg := range all[8 : len(all)-1] {
+			missed[seg.Seq] = noneOfIt
+		}
+		s := newSite(all, missed)
+		playlist := s.asCache("1.m3u8").Body.String()
+		if said := facts(playlist); len(said) != 9 || said[8][0] != '0' || said[9][0] != '1' {
+			t.Errorf("%s: the playlist is\n%s", story, playlist)
+		}
+		if pictures, _ := decode(t, s.joined(t, "1.m3u8")); pictures != 9*30 {
+			t.Errorf("%s: %d pictures", story, pictures)
 		}
 	}
 }
 
-// The due times run on through a jump. One television asks each second for the last four that are listed. Another
-// keeps three target durations behind, and passes over whatever has left the playlist.
-func TestATelevisionLosesNothingOnEitherSideOfAJumpInTheNumbers(t *testing.T) {
-	const before, after, behind = 15, 40, 6
-	for _, jump := range []uint32{1, 3, 5, 11, 17, 40, 130, 1e6} {
-		for _, client := range []string{"", "192.0.2.1"} {
-			synctest.Test(t, func(t *testing.T) {
-				s := NewServer()
-				s.InTouch.Store(true)
-				var made, ends []string
-				got, first := map[string]bool{}, 0
-				for second := uint32(1); second <= before+after; second++ {
-					seq := second
-					if second > before {
-						seq += jump
-					}
-					s.Add(seq, signed(second), 1)
-					made = append(made, "1/"+s.name(seq))
-					for skip := uint32(1); second == before && skip <= min(jump, 130); skip++ {
-						s.Add(seq+skip, stream.Segment{}, 0)
-					}
-					time.Sleep(900 * time.Millisecond)
-					ask := func(h http.Handler, name string) *httptest.ResponseRecorder {
-						w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/"+name+"?"+lastQuery, nil)
-						r.Header.Set("X-Forwarded-For", client)
-						h.ServeHTTP(w, r)
-						return w
-					}
-					w := ask(s.Playlists(), "1.m3u8")
-					names, was := slices.DeleteFunc(strings.Fields(w.Body.String()), func(line string) bool { return line[0] == '#' }), first
-					if fmt.Sscanf(names[0], "1/%d-", &first); w.Code == 200 && first < was {
-						t.Errorf("a jump of %d: the playlist went back from %d to %d", jump, was, first)
-					}
-					for _, name := range names[max(len(names)-4, 0):] {
-						got[name] = got[name] || ask(s.Segments(), name).Code == 307
-					}
-					if late := len(made) - behind; late >= 0 && late < before && !slices.Contains(names, made[late]) {
-						t.Errorf("a jump of %d: segment %d left the playlist too soon", jump, late+1)
-					}
-					ends = append(ends, names[len(names)-1])
-					time.Sleep(100 * time.Millisecond)
-				}
-				for _, name := range made {
-					if !got[name] {
-						t.Errorf("a jump of %d: %s was never among the last four", jump, name)
-					}
-				}
-				if !slices.Equal(ends[before+12:], made[before+12:]) || len(s.kept) > 100 {
-					t.Errorf("a jump of %d: the playlist has not caught up, or %d are kept", jump, len(s.kept))
-				}
-			})
+func TestASegmentIsListedWhenItIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := broadcast(0, "vvvvvvvvvpv")
+		s := newSite(all[:6], nil)
+		for _, seg := range all[6:] {
+			s.Learn(seg.Heading)
 		}
-	}
+		for second, want := range slices.Concat([]int{6, 7, 8}, slices.Repeat([]int{9}, 21), []int{10, 11, 11}) {
+			if got := len(s.list("1.m3u8")); got != want {
+				t.Fatalf("after %d s it lists %d", second, got)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }
 
 func TestOnlyTheLatestAreKept(t *testing.T) {
-	s := newSite(t, 1, 1)
-	old := s.names("1.m3u8")[0]
-	s.Add(1e6, signed(1e6), 1)
-	names := s.names("1.m3u8")
-	gone, _ := s.get(old)
-	if resp, _ := s.get(names[len(names)-1]); gone.StatusCode != 404 || resp.StatusCode != 200 || len(s.kept) != 3*len(names) {
-		t.Errorf("%s and %s, with %d listed of %d", gone.Status, resp.Status, len(names), len(s.kept))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		all := steady(50)
+		s := newSite(all[:6], nil)
+		first := s.list("1.m3u8")[0]
+		for i := 6; i < len(all); i++ {
+			time.Sleep(time.Second)
+			if code := s.play(all[i:i+1], nil).ask(first).Code; i < 36 && code != 200 || i > 42 && code != 404 {
+				t.Errorf("after %d segments the first draws %d", i+1, code)
+			}
+		}
+		if len(s.files) > 3*37 {
+			t.Error(len(s.files), "are kept")
+		}
+	})
 }
 
 // The run crosses a jump in the encoder's times, and the wrap of a transport stream's.
 func TestFFmpegDecodesEachVariantWithoutComplaint(t *testing.T) {
-	s := newSite(t, 95_430, slices.Repeat([]int{3}, 12)...)
-	for _, variant := range s.names("live.m3u8") {
-		var joined bytes.Buffer
-		for _, name := range s.names(variant) {
-			_, body := s.get(name)
-			joined.Write(body)
-		}
-		var complaints strings.Builder
-		cmd := exec.Command("ffmpeg", "-v", "warning", "-i", "-", "-map", "0", "-fps_mode", "passthrough", "-f", "framecrc", "-")
-		cmd.Stdin, cmd.Stderr = &joined, &complaints
-		out, err := cmd.Output()
-		pictures, packets := bytes.Count(out, []byte("\n0,")), bytes.Count(out, []byte("\n1,"))
-		if err != nil || complaints.Len() > 0 || pictures != 12*30 || packets != 563 { // the clip ends in half a packet
-			t.Errorf("%s: %d pictures and %d packets of sound: %v\n%s", variant, pictures, packets, err, &complaints)
+	s := newSite(broadcast(95_429, "vvvvvvvvvvvv"), nil)
+	for _, variant := range s.list("live.m3u8") {
+		if pictures, packets := decode(t, s.joined(t, variant)); pictures != 12*30 || packets != 563 { // the clip ends in half a packet
+			t.Errorf("%s: %d pictures and %d packets of sound", variant, pictures, packets)
 		}
 	}
 }
 
-// at2997 returns a segment of the clip as an encoder would make it from a feed of 29.97 frames a second.
-func at2997(seq uint32) stream.Segment {
-	usual := signed(seq)
-	var layers [][]byte
-	for _, raw := range clip.Segment(int(seq), usual.Format.Ladder) {
-		var layer []byte
-		for r := media.NewReader(bytes.NewReader(raw)); ; {
-			track, err := r.Next()
-			if err != nil {
-				break
-			}
-			for _, s := range track.Samples {
-				if track.Scale == media.VideoScale {
-					s.Duration, s.PTSOffset = s.Duration+s.Duration/1000, s.PTSOffset+s.PTSOffset/1000
-				}
-			}
-			layer = must(track.Append(layer, 1))
-		}
-		layers = append(layers, layer)
+func TestALayerThatWasSignedEmptyIsTheOneBelowAtEveryServer(t *testing.T) {
+	all := steady(6)
+	layers := media.Layers(all[5], 3)
+	all[5] = must(all[5].Heading.Sign(signer, "final", [][]byte{layers[0], nil, layers[2]}))
+	s := newSite(all, nil)
+	if w := s.ask(s.list("2.m3u8")[5]); w.Code != 200 || !bytes.Equal(w.Body.Bytes(), s.ask(s.list("1.m3u8")[5]).Body.Bytes()) || s.ask(s.list("3.m3u8")[5]).Code != 200 {
+		t.Error(w.Code)
 	}
-	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	return must(stream.Sign(key, "final", usual.Format, seq, time.Duration(seq)*time.Second, layers))
 }
 
-// RFC 8216, 4.3.2.3: EXT-X-DISCONTINUITY MUST be present if there is a change in the timestamp sequence.
-// The guide goes on air with the test pattern, here for ten hours, and then restarts the encoder for OBS.
-func TestAChangeOfFrameRateIsMarked(t *testing.T) {
-	const first = 36_000
-	s := newSite(t, first, slices.Repeat([]int{1}, 6)...)
-	for seq := uint32(first + 6); seq < first+12; seq++ {
-		s.Add(seq, at2997(seq), 1)
+// An origin on an old disk, or a second with the same key, can sign other video under a number.
+func TestAnAddressHasOneContentEvenIfANumberIsUsedTwice(t *testing.T) {
+	a, b := newSite(broadcast(0, "vvvvvv"), nil), newSite(broadcast(0, "vvvvvp"), nil)
+	if name := a.list("1.m3u8")[5]; name == b.list("1.m3u8")[5] || b.ask(name).Code != 404 {
+		t.Error(name, "has two contents")
 	}
-	_, playlist := s.get("1.m3u8")
-	if parts := strings.Split(string(playlist), "#EXT-X-DISCONTINUITY\n"); len(parts) != 2 || strings.Count(parts[0], ".ts") != 6 {
-		t.Errorf("the times jump by 36 s after six segments, and the playlist is\n%s", playlist)
+}
+
+func TestABlankIsBlack(t *testing.T) {
+	cmd := exec.Command("ffmpeg", "-v", "error", "-i", "-", "-fps_mode", "passthrough", "-pix_fmt", "gray", "-f", "rawvideo", "-")
+	cmd.Stdin = bytes.NewReader(must(media.Blank(7, time.Second)))
+	if out, err := cmd.Output(); err != nil || !bytes.Equal(out, make([]byte, 25*320*180)) {
+		t.Errorf("%d bytes of pictures are not all black: %v", len(out), err)
 	}
+}
+
+// Only the origin can sign a heading, but it may be a faulty one.
+func FuzzTimeline(f *testing.F) {
+	f.Add([]byte{3, 3, 0, 0, 9, 2, 1, 1})
+	f.Fuzz(func(t *testing.T, fields []byte) {
+		var line timeline
+		for b := range slices.Chunk(fields[:len(fields)/4*4], 4) {
+			h := stream.Heading{Seq: uint32(b[0]), Due: time.Duration(b[0]) * time.Second, Breaks: uint32(b[3]), Run: stream.Run{Count: uint32(b[1]), Vacant: uint32(b[2])}}
+			if h.Format.Segment = time.Second; h.Run.Count+h.Run.Vacant <= h.Seq {
+				line.learn(h)
+			}
+		}
+		entries := line.upTo(line.due(time.Minute), 36)
+		for i := 1; i < len(entries); i++ {
+			if a, b := entries[i-1], entries[i]; b.index != a.index+1 || b.seq <= a.seq || b.breaks-a.breaks > 1 {
+				t.Fatalf("%+v is followed by %+v", a, b)
+			}
+		}
+	})
 }

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,18 +16,15 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"layermesh/internal/core/stream"
 )
 
 // behindNginx returns a site that is the guide's nginx, some way from two servers.
 func behindNginx(t *testing.T, a, b site) site {
 	var addresses []string
 	for _, s := range []site{a, b} {
-		s.InTouch.Store(true)
 		web := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			time.Sleep(60 * time.Millisecond)
-			s.mux.ServeHTTP(w, r)
+			s.handler.ServeHTTP(w, r)
 		}))
 		t.Cleanup(web.Close)
 		addresses = append(addresses, web.Listener.Addr().String())
@@ -54,14 +53,15 @@ func behindNginx(t *testing.T, a, b site) site {
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
-	return site{url: "http://" + own + "/hls/"}
+	return site{handler: httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: own})}
 }
 
 // nginx lets those who ask for what it cannot cache through one at a time, for up to 5 s.
 func TestRelayLastResortKeepsNoCrowdWaiting(t *testing.T) {
-	a, b := newSite(t, 1, 1, 0, 1, 0, 0), newSite(t, 1, 1, 0, 1, 0, 0)
+	all, missed := broadcast(0, "vvvvvvpvv")[6:], map[uint32]int{8: 0}
+	a, b := newSite(all, missed), newSite(all, missed)
 	cache := behindNginx(t, a, b)
-	for _, name := range []string{"1/" + a.name(2), "1.m3u8"} {
+	for _, name := range []string{a.list("1.m3u8")[1], "1.m3u8"} {
 		var crowd sync.WaitGroup
 		began := time.Now()
 		for range 100 {
@@ -77,30 +77,33 @@ func TestRelayLastResortKeepsNoCrowdWaiting(t *testing.T) {
 	}
 }
 
-func TestRelayPlaylistGoesOnThroughGapsAndOutlastsAnOutage(t *testing.T) {
-	a, b := newSite(t, 1, 1, 1), newSite(t, 1, 1, 1)
+// The second time, nginx has left both out for refusing, and fails in another way than by their 503.
+func TestRelayPlaylistOutlastsAnOutageAndThenGoesOn(t *testing.T) {
+	all := broadcast(0, "vvvvvveeeev")
+	a, b := newSite(all[:6], nil), newSite(all[:6], nil)
 	cache := behindNginx(t, a, b)
 	cache.get("1.m3u8")
-	for _, s := range []site{a, b} {
-		s.Add(4, stream.Segment{}, 0)
-	}
-	for _, inTouch := range []bool{true, false} {
-		a.InTouch.Store(inTouch)
-		b.InTouch.Store(inTouch)
+	for _, want := range []int{6, 7} {
+		for _, s := range []site{a, b} {
+			if s.SetTime(all[9].Due, false); want == 7 {
+				s.play(all[10:], nil)
+			}
+		}
 		time.Sleep(2500 * time.Millisecond)
-		if resp, body := cache.get("1.m3u8"); !strings.Contains(string(body), a.name(4)) {
-			t.Errorf("in touch is %v: %s\n%s", inTouch, resp.Status, body)
+		if got := cache.list("1.m3u8"); len(got) != want {
+			t.Error("the cache lists", got)
 		}
 	}
 }
 
-func TestRelayThatIsFrozenIsLeftOutUnlessItAloneHasASegment(t *testing.T) {
-	frozen, well := newSite(t, 1, 1, 1, 1), newSite(t, 1, 1, 0, 1)
-	thaw, awake := make(chan struct{}), frozen.mux
-	frozen.mux = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+// Chromium's own player stops for good if a reload is held up for 3 s.
+func TestRelayThatIsFrozenHoldsNobodyUpAndIsAskedIfItAloneHasASegment(t *testing.T) {
+	frozen, well := newSite(steady(6), nil), newSite(steady(6), map[uint32]int{2: 0})
+	thaw := make(chan struct{})
+	frozen.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		select {
 		case <-thaw:
-			awake.ServeHTTP(w, r)
+			frozen.ServeHTTP(w, r)
 		case <-time.After(10 * time.Second):
 		}
 	})
@@ -108,42 +111,28 @@ func TestRelayThatIsFrozenIsLeftOutUnlessItAloneHasASegment(t *testing.T) {
 	for i := range 6 {
 		cache.get(fmt.Sprint("1.m3u8?", i))
 	}
-	if close(thaw); time.Since(began) > 8*time.Second {
+	if close(thaw); time.Since(began) > 2*time.Second {
 		t.Error("six playlists took", time.Since(began))
 	}
-	if resp, _ := cache.get("1/" + well.name(2)); !strings.HasSuffix(resp.Request.URL.Path, frozen.kept[1].renditions[0].name) {
+	name := well.list("1.m3u8")[1]
+	if resp, _ := cache.get(name); resp.StatusCode != 200 || resp.Request.URL.Path != folder+name {
 		t.Error("it was sent to", resp.Request.URL)
 	}
 }
 
 func TestRelayPrivatePlaylistOutlastsAnOutage(t *testing.T) {
-	a, b := newSite(t, 1, 1, 1), newSite(t, 1, 1, 1)
-	cache := behindNginx(t, a, b)
+	a, b := newSite(steady(6), nil), newSite(steady(6), nil)
+	want := a.list("1.m3u8")[5]
 	for _, s := range []site{a, b} {
-		s.Admit, s.addedAt = admitGood, s.addedAt.Add(-time.Minute)
-		s.InTouch.Store(false)
+		s.Admit, s.keptAt, s.inTouch = admitGood, s.keptAt.Add(-time.Minute), false
 	}
+	cache := behindNginx(t, a, b)
 	for range 4 { // after the first, nginx has left both out
-		if resp, body := cache.get("1.m3u8?token=good"); !strings.Contains(string(body), a.name(2)) {
+		if resp, body := cache.get("1.m3u8?token=good"); !strings.Contains(string(body), want) {
 			t.Error(resp.Status)
 		}
 	}
 	if resp, _ := cache.get("1.m3u8"); resp.StatusCode != 403 {
 		t.Error("with no token:", resp.Status)
-	}
-}
-
-// Once both have refused, nginx leaves them out, and fails in another way than by their 503.
-func TestRelayPlaylistGoesOnThroughGapsThoughNginxHasLeftBothRelaysOut(t *testing.T) {
-	a, b := newSite(t, 1, 1, 1), newSite(t, 1, 1, 1)
-	cache := behindNginx(t, a, b)
-	cache.get("1.m3u8")
-	for _, s := range []site{a, b} {
-		s.Add(4, stream.Segment{}, 0)
-	}
-	cache.get("1.m3u8?uncached")
-	time.Sleep(2500 * time.Millisecond)
-	if resp, body := cache.get("1.m3u8"); !strings.Contains(string(body), a.name(4)) {
-		t.Errorf("%s\n%s", resp.Status, body)
 	}
 }

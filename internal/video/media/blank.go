@@ -13,30 +13,34 @@ import (
 // silence is a packet of AAC in stereo, with nothing in any band.
 var silence = []byte{0x21, 0x10, 0x04, 0x60, 0x8c, 0x1c}
 
-// Blank returns black pictures and silence, of t's size and cadence, with the times of a segment's number.
+// A blank is the same whatever the broadcast, so that every server makes the same bytes.
+const blankFPS = 25
+
+var blankSize = Size{320, 180}
+
+// Blank returns black pictures and silence, with the times that [MuxTransport] gives the same place.
 // It is for a player that must be given something in place of a segment that is lost.
-func (t Transport) Blank(seq uint32) (Transport, error) {
-	w, start := newTransportWriter(), transportStart(seq, t.Length)
-	frames := int64(math.Round(t.FPS * t.Length.Seconds()))
-	ticks := transportStart(1, t.Length) - tsStart
+func Blank(index uint32, length time.Duration) ([]byte, error) {
+	w, start := newTransportWriter(), transportStart(index, length)
+	frames := int64(math.Round(blankFPS * length.Seconds()))
+	ticks := transportStart(1, length) - tsStart
 	// The sound on either side may begin anywhere within a packet, so this keeps clear of both.
-	packets, heard := int64(t.Length*SampleRate/time.Second)/PacketSamples, int64(0)
+	packets, heard := int64(length*SampleRate/time.Second)/PacketSamples, int64(0)
 	for i := range frames {
-		sample, err := blackPicture(t.Size, int(i)).Marshal()
+		sample, err := blackPicture(blankSize, int(i)).Marshal()
 		shown := start + i*ticks/frames
 		if err == nil {
 			err = w.picture(sample, shown-rescale(decodeLead, VideoScale), shown, i == 0)
 		}
 		for ; err == nil && heard*frames < (i+1)*packets; heard++ {
 			packet := mpeg4audio.ADTSPackets{{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: SampleRate, ChannelConfig: Channels, AU: silence}}
-			err = w.sound(packet, start+rescale(heard*PacketSamples+PacketSamples/2, SampleRate), heard == 0)
+			err = w.sound(packet, start+rescale(heard*PacketSamples+PacketSamples/2, SampleRate))
 		}
 		if err != nil {
-			return Transport{}, err
+			return nil, err
 		}
 	}
-	t.Data = bytes.Clone(w.out.Bytes())
-	return t, nil
+	return count(w.out.Bytes(), index), nil
 }
 
 // blackPicture returns the n'th of a run, in H.264's Constrained Baseline, so that a relay needs no encoder.

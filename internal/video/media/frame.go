@@ -1,6 +1,7 @@
 package media
 
 import (
+	"bytes"
 	"math"
 	"time"
 )
@@ -44,6 +45,20 @@ func NewCadence(fps float64, segment time.Duration) Cadence {
 		segment += segment / 1000
 	}
 	return Cadence{max(1, int(math.Round(fps*segment.Seconds()))), segment}
+}
+
+// IsLong reports whether a base layer's pictures last a thousandth over the nominal length. See [Cadence].
+func IsLong(base []byte, nominal time.Duration) bool {
+	video, err := NewReader(bytes.NewReader(base)).Next()
+	if err != nil {
+		return false
+	}
+	var ticks int64
+	for _, s := range video.Samples {
+		ticks += int64(s.Duration)
+	}
+	over := float64(ticks)/float64(video.Scale)/nominal.Seconds() - 1
+	return over > 0.0005 && over < 0.0015
 }
 
 // FPS returns the frames in a second.

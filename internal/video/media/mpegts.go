@@ -27,7 +27,6 @@ const (
 // Transport is one rendition of a segment as an MPEG transport stream, with pictures and sound together.
 type Transport struct {
 	Data   []byte
-	Length time.Duration
 	Size   Size
 	FPS    float64
 	Codecs string // as RFC 6381 writes them
@@ -35,8 +34,8 @@ type Transport struct {
 
 // MuxTransport packages the pictures of the highest of some layers, and the sound of the base. The result
 // depends on nothing but its arguments, so every server makes the same bytes. For that, its times
-// follow from the segment's number and nominal length, and run on through a pause or a new encoder.
-func MuxTransport(layers [][]byte, seq uint32, nominal time.Duration) (t Transport, err error) {
+// and its counters follow from its place among the segments that have video, and run on through a pause or a new encoder.
+func MuxTransport(layers [][]byte, index uint32, length time.Duration) (t Transport, err error) {
 	video, sound, err := choose(layers)
 	if err != nil {
 		return t, err
@@ -46,18 +45,11 @@ func MuxTransport(layers [][]byte, seq uint32, nominal time.Duration) (t Transpo
 	if sps.Unmarshal(sets.SPS) != nil {
 		return t, ErrNotVideo
 	}
-	var ticks int64
-	for _, s := range video.Samples {
-		ticks += int64(s.Duration)
-	}
-	if t.Length = nominal; float64(ticks)/float64(video.Scale) > 1.0005*nominal.Seconds() { // see [Cadence]
-		t.Length += nominal / 1000
-	}
-	t.Size, t.FPS = Size{sps.Width(), sps.Height()}, float64(len(video.Samples))/t.Length.Seconds()
+	t.Size, t.FPS = Size{sps.Width(), sps.Height()}, float64(len(video.Samples))/length.Seconds()
 	t.Codecs = fmt.Sprintf("avc1.%x,mp4a.40.%d", sets.SPS[1:4], aac.Type)
 
 	w := newTransportWriter()
-	start := transportStart(seq, t.Length)
+	start := transportStart(index, length)
 	soundStart := start + rescale(int64(sound.Start), SampleRate) - rescale(int64(video.Start), video.Scale)
 	heard, at := 0, int64(0)
 	sendSound := func(until int64) {
@@ -70,7 +62,7 @@ func MuxTransport(layers [][]byte, seq uint32, nominal time.Duration) (t Transpo
 			for _, s := range sound.Samples[heard:min(heard+packetsAtOnce, len(sound.Samples))] {
 				packets = append(packets, &mpeg4audio.ADTSPacket{Type: aac.Type, SampleRate: aac.SampleRate, ChannelConfig: aac.ChannelConfig, AU: s.Payload})
 			}
-			err = w.sound(packets, when, heard == 0)
+			err = w.sound(packets, when)
 		}
 	}
 	for i := 0; i < len(video.Samples) && err == nil; i++ {
@@ -87,19 +79,19 @@ func MuxTransport(layers [][]byte, seq uint32, nominal time.Duration) (t Transpo
 	if sendSound(1 << 62); err != nil {
 		return t, ErrNotVideo
 	}
-	t.Data = bytes.Clone(w.out.Bytes())
+	t.Data = count(w.out.Bytes(), index)
 	return t, nil
 }
 
-func transportStart(seq uint32, length time.Duration) int64 {
-	return tsStart + int64(seq)*length.Microseconds()*9/100
+func transportStart(index uint32, length time.Duration) int64 {
+	return tsStart + int64(index)*length.Microseconds()*9/100
 }
 
 func rescale(ticks int64, scale uint32) int64 {
 	return ticks/int64(scale)*tsScale + ticks%int64(scale)*tsScale/int64(scale)
 }
 
-// transportWriter writes one segment. Its counts of packets begin afresh, which the first of each track says.
+// transportWriter writes one segment.
 type transportWriter struct {
 	out   bytes.Buffer
 	muxer *astits.Muxer
@@ -131,17 +123,17 @@ func (w *transportWriter) picture(sample []byte, decoded, shown int64, first boo
 	if err != nil {
 		return err
 	}
-	field := astits.PacketAdaptationField{HasPCR: true, PCR: stamp(decoded - clockLead), RandomAccessIndicator: first, DiscontinuityIndicator: first}
+	field := astits.PacketAdaptationField{HasPCR: true, PCR: stamp(decoded - clockLead), RandomAccessIndicator: first}
 	return w.write(videoPID, videoStream, &field, data,
 		astits.PESOptionalHeader{PTSDTSIndicator: astits.PTSDTSIndicatorBothPresent, DTS: stamp(decoded), PTS: stamp(shown)})
 }
 
-func (w *transportWriter) sound(packets mpeg4audio.ADTSPackets, at int64, first bool) error {
+func (w *transportWriter) sound(packets mpeg4audio.ADTSPackets, at int64) error {
 	data, err := packets.Marshal()
 	if err != nil {
 		return err
 	}
-	return w.write(soundPID, soundStream, &astits.PacketAdaptationField{RandomAccessIndicator: true, DiscontinuityIndicator: first}, data,
+	return w.write(soundPID, soundStream, &astits.PacketAdaptationField{RandomAccessIndicator: true}, data,
 		astits.PESOptionalHeader{PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS, PTS: stamp(at)})
 }
 

@@ -36,14 +36,19 @@ func guideConfig(a, b, own string) string {
 type cdn struct {
 	dir, address string // of the master playlist
 	relays       []relayProcess
+	origin       *origin
 }
 
-func startCDN(t *testing.T) cdn {
-	o := startOrigin(t, nil, 0, usualDelay)
+func fullLadder(o *origin) {
 	o.ladder = full
 	o.encode("test", "--layers-kbps", "400,1200,2400")
+}
+
+func startCDN(t *testing.T, feed func(*origin)) cdn {
+	o := startOrigin(t, nil, 0, usualDelay)
+	feed(o)
 	a, b, own := newAddress(), newAddress(), newAddress()
-	c := cdn{dir: t.TempDir(), relays: []relayProcess{o.startRelay(a, "--proxies", "127.0.0.1"), o.startRelay(b, "--proxies", "127.0.0.1")}}
+	c := cdn{origin: o, dir: t.TempDir(), relays: []relayProcess{o.startRelay(a, "--proxies", "127.0.0.1"), o.startRelay(b, "--proxies", "127.0.0.1")}}
 	if err := os.WriteFile(filepath.Join(c.dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, guideConfig(a, b, own)), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -75,7 +80,7 @@ const hlsPage = `{
 }`
 
 func TestRelayHLSPlaysInHLSJSThroughACache(t *testing.T) {
-	c := startCDN(t)
+	c := startCDN(t, fullLadder)
 	open := func() tab {
 		b := newTab(t)
 		b.limitDownload(0)
@@ -109,7 +114,7 @@ func TestRelayHLSPlaysInHLSJSThroughACache(t *testing.T) {
 }
 
 func TestRelayHLSPlaysInFFmpegThroughACache(t *testing.T) {
-	c := startCDN(t)
+	c := startCDN(t, fullLadder)
 	for program := range 3 {
 		var complaints strings.Builder
 		cmd := exec.Command("ffmpeg", "-v", "warning", "-i", c.address, "-map", fmt.Sprint("0:p:", program), "-t", "10", "-f", "framecrc", "-")

@@ -1,0 +1,137 @@
+// Package objects gives each part of a broadcast an HTTP address whose contents never change, so that any cache can keep it.
+//
+//	/objects/TAG/1234.manifest      the signed manifest of segment 1234
+//	/objects/TAG/2/1234.layer       its second layer, whole
+//	/hls/TAG/v1/2/1234-RUN.ts       its second rendition as a segment of HLS
+//
+// A manifest's or a layer's address follows from its number, so a viewer can ask for the next before it exists, and
+// checks what it gets. A television checks nothing, so its addresses also name the run: see [stream.Run].
+//
+// At a broadcast with tickets, each address has a code before its ending, as in 1234.CODE.manifest, which only
+// those who have the secret, or a [Pass], can make. A cache then needs to know nothing of tickets.
+package objects
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// Packaging is the version of the bytes of an HLS segment. Raise it whenever the same layers would give other bytes.
+	Packaging = 1
+	// PassSegments is how many numbers one [Pass] covers.
+	PassSegments = 32
+
+	codeLen = 16
+)
+
+// Kind says what an object is. It is also the ending of its address.
+type Kind string
+
+// The kinds of object.
+const (
+	Manifest Kind = ".manifest"
+	Layer    Kind = ".layer"
+	HLS      Kind = ".ts"
+)
+
+// Object is one part of a broadcast.
+type Object struct {
+	Kind Kind
+	Seq  uint32
+	// Layer counts from 1, the base. It is 0 for a manifest, and for the blank that stands in for a segment of HLS.
+	Layer int
+	// Run is when the segment's run began. Only a segment of HLS has it.
+	Run mesh.Time
+}
+
+// Names makes and reads the addresses of one broadcast.
+type Names struct {
+	Tag    uint64 // see [stream.Identity.Tag]
+	Secret []byte // none at an open broadcast
+}
+
+// Folder returns the path, ending in a slash, under which all objects of a kind are.
+func (n Names) Folder(k Kind) string {
+	if k == HLS {
+		return fmt.Sprintf("/hls/%016x/", n.Tag)
+	}
+	return fmt.Sprintf("/objects/%016x/", n.Tag)
+}
+
+// Name returns an object's address within its [Names.Folder].
+func (n Names) Name(o Object) string { return n.Pass(o.Seq).Name(o) }
+
+// Parse returns the object whose address is a path. Each object has exactly one, so that
+// a stranger cannot draw the same bytes past a cache again and again.
+func (n Names) Parse(address string) (o Object, ok bool) {
+	if o.Kind = Kind(path.Ext(address)); o.Kind != Manifest && o.Kind != Layer && o.Kind != HLS {
+		return Object{}, false
+	}
+	// A field that is not a number is read as 0 or the largest, and then fails the comparison below.
+	folder, file := path.Split(address)
+	file, _, _ = strings.Cut(file, ".")
+	number, run, _ := strings.Cut(file, "-")
+	seq, _ := strconv.ParseUint(number, 10, 31)
+	o.Seq = uint32(seq)
+	if o.Kind != Manifest {
+		o.Layer, _ = strconv.Atoi(path.Base(folder))
+	}
+	if o.Kind == HLS {
+		ms, _ := strconv.ParseUint(run, 36, 43)
+		o.Run = mesh.Time(ms) * time.Millisecond
+	}
+	if o.Layer < 0 || o.Layer > stream.MaxLayers || o.Kind == Layer && o.Layer == 0 || !hmac.Equal([]byte(address), []byte(n.Folder(o.Kind)+n.Name(o))) {
+		return Object{}, false
+	}
+	return o, true
+}
+
+// CacheControl returns the header for an object. With tickets it is kept only
+// while a player may ask for it, since its address admits anyone.
+func (n Names) CacheControl() string {
+	if len(n.Secret) > 0 {
+		return "public, max-age=60, immutable"
+	}
+	return "public, max-age=31536000, immutable"
+}
+
+// A Pass makes the addresses of [PassSegments] numbers, and of no others. It can be given to a viewer whose ticket
+// is good, who could not be trusted with the secret once that has run out. At an open broadcast it is empty.
+type Pass []byte
+
+// Pass returns the one that covers a number.
+func (n Names) Pass(seq uint32) Pass {
+	if len(n.Secret) == 0 {
+		return nil
+	}
+	mac := hmac.New(sha256.New, n.Secret)
+	fmt.Fprintf(mac, "layermesh objects\x00%016x\x00%d", n.Tag, seq/PassSegments)
+	return mac.Sum(nil)
+}
+
+// Name is [Names.Name], for an object that the pass covers.
+func (p Pass) Name(o Object) string {
+	name := fmt.Sprint(o.Seq)
+	switch o.Kind {
+	case Layer:
+		name = fmt.Sprintf("%d/%d", o.Layer, o.Seq)
+	case HLS:
+		name = fmt.Sprintf("v%d/%d/%d-%s", Packaging, o.Layer, o.Seq, strconv.FormatInt(o.Run.Milliseconds(), 36))
+	}
+	if len(p) > 0 {
+		mac := hmac.New(sha256.New, p)
+		mac.Write([]byte(name + string(o.Kind)))
+		name += "." + hex.EncodeToString(mac.Sum(nil)[:codeLen])
+	}
+	return name + string(o.Kind)
+}

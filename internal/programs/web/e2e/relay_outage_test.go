@@ -1,0 +1,95 @@
+//go:build browser && relay
+
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/security"
+	"github.com/chromedp/chromedp"
+)
+
+// A television is a tab that plays HLS, by hls.js or by Chromium's own player.
+type television struct {
+	tab
+	name string
+}
+
+func newTelevision(t *testing.T, address string, own bool) television {
+	tv := television{newTab(t), "hls.js"}
+	must(chromedp.Call(tv.ctx, security.SetIgnoreCertificateErrors, security.SetIgnoreCertificateErrorsParams{Ignore: true}))
+	tv.do(chromedp.Navigate(site+"/built/"))
+	script := string(must(os.ReadFile("testdata/hlsjs/node_modules/hls.js/dist/hls.min.js"))) + "\n" + fmt.Sprintf(hlsPage, address)
+	if own {
+		tv.name, script = "Chromium's own player", fmt.Sprintf(`window.faults = [];
+			document.body.appendChild(Object.assign(document.createElement("video"), { muted: true, autoplay: true, src: %q }));`, address)
+	}
+	eval[bool](tv.tab, script+"true")
+	return tv
+}
+
+// playsOn waits for so many more seconds of pictures, at 25 a second or more, and for sound.
+func (tv television) playsOn(t *testing.T, seconds int, when string) {
+	t.Helper()
+	const video = `(v => %s)(document.querySelector("body > video"))`
+	played := func() []int {
+		return eval[[]int](tv.tab, fmt.Sprintf(video, "[v.getVideoPlaybackQuality().totalVideoFrames, v.webkitAudioDecodedByteCount]"))
+	}
+	from, faults := played(), ""
+	eventually(t, tv.name+" to play "+when, func() bool {
+		if faults = eval[string](tv.tab, fmt.Sprintf(video, `faults.join() + (v.error ? " fatal: " + v.error.message : "")`)); strings.Contains(faults, "fatal") {
+			t.Fatalf("%s stopped %s: %s", tv.name, when, faults)
+		}
+		now := played()
+		return now[0] > from[0]+25*seconds && now[1] > from[1]
+	})
+	t.Logf("%s plays %s; faults so far: %q", tv.name, when, faults)
+}
+
+func TestRelayThatIsAloneRestartsUnderHLSJS(t *testing.T) {
+	o := startOrigin(t, small, 10, usualDelay)
+	o.playClip()
+	r := o.startRelay(newAddress())
+	tv := newTelevision(t, o.link.HLS(), false)
+	tv.playsOn(t, 4, "at first")
+	for range 3 {
+		r.Process.Kill()
+		r.Wait()
+		time.Sleep(700 * time.Millisecond)
+		r.Cmd = exec.Command(r.Path, r.Args[1:]...)
+		start(t, r.Cmd)
+		tv.playsOn(t, 18, "after a restart")
+	}
+}
+
+func TestRelayFreezesAndTheOriginDiesUnderTelevisionsBehindACache(t *testing.T) {
+	c := startCDN(t, func(o *origin) {
+		o.ladder = small
+		o.encode("test", "--layers-kbps", "200,300,500", "--size", "640x360", "--preset", "ultrafast")
+	})
+	sets := []television{newTelevision(t, c.address, true), newTelevision(t, c.address, false)}
+	playOn := func(when string) {
+		t.Helper()
+		for _, tv := range sets {
+			tv.playsOn(t, 7, when)
+		}
+	}
+	playOn("at first")
+	for _, r := range c.relays {
+		r.Process.Signal(syscall.SIGSTOP)
+		playOn("while a relay is frozen")
+		r.Process.Signal(syscall.SIGCONT)
+		playOn("after it has thawed")
+	}
+	c.origin.kill()
+	time.Sleep(15 * time.Second)
+	c.origin.start()
+	time.Sleep(10 * time.Second)
+	playOn("after an outage of the origin")
+}

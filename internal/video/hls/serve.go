@@ -1,0 +1,201 @@
+package hls
+
+import (
+	"bytes"
+	"net/http"
+	"net/url"
+	"path"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"layermesh/internal/network/streamlink"
+)
+
+const (
+	// A request for a playlist that is not ready is held for up to longestHold, since players give up after a few
+	// errors, but wait 10 s for an answer. That carries them over a restart. It is looked for every holdStep.
+	longestHold = 8 * time.Second
+	holdStep    = 50 * time.Millisecond
+
+	playlistType = "application/vnd.apple.mpegurl"
+
+	// A cache says by lastHeader or lastQuery that it has no other server to ask.
+	lastHeader = "Layermesh-Last-Resort"
+	lastQuery  = "last-resort"
+
+	// There is no stale-if-error, or a cache would give its old playlist where it should ask for a last resort.
+	briefly = "public, max-age=1"
+	never   = "no-store"
+)
+
+// A resort is how far a cache has had to lower its sights.
+type resort int
+
+const (
+	firstTry  resort = iota
+	makeDo           // every server has refused
+	evenStale        // every one has refused that too, or there is no cache
+)
+
+var (
+	variantName = regexp.MustCompile(`^[1-8]\.m3u8$`)
+	// takesGzip finds that coding in an Accept-Encoding, unless its weight is 0.
+	takesGzip = regexp.MustCompile(`(?i)\bgzip\s*($|,|;\s*q=(1|0\.0*[1-9]))`)
+)
+
+// Guards decide who is served. Each is optional.
+type Guards struct {
+	// Admit is asked about the query of each request for a playlist, and returns the one for the variants'
+	// addresses. Segments need no such care: only a playlist can tell a stranger their names.
+	Admit func(query url.Values) (onward string, err error)
+	// Allow is asked whether there is upload for a segment of so many bytes.
+	Allow func(r *http.Request, bytes int) bool
+	// Refund, which goes with Allow, is told how many of those were not sent after all.
+	Refund func(bytes int)
+}
+
+// ServeHTTP serves the playlists and the segments, in the broadcast's folder.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*") // for hls.js, and for casting
+	if folder, name := path.Split(r.URL.Path); folder == s.folder && (name == streamlink.MasterPlaylist || variantName.MatchString(name)) {
+		s.servePlaylist(w, r, name)
+	} else {
+		s.serveSegment(w, r)
+	}
+}
+
+func (s *Server) servePlaylist(w http.ResponseWriter, r *http.Request, name string) {
+	list, doubt, exists := s.playlist(name)
+	for until := time.Now().Add(longestHold); list == nil && exists && resortOf(r) == evenStale && time.Now().Before(until) && r.Context().Err() == nil; {
+		time.Sleep(holdStep)
+		list, doubt, exists = s.playlist(name)
+	}
+	caching := briefly
+	switch {
+	case !exists:
+		fail(w, "there is no such playlist", http.StatusNotFound)
+		return
+	case list == nil || resortOf(r) < doubt:
+		w.Header().Set("Retry-After", "2")
+		passOn(w, r, evenStale, "this relay has too little of the broadcast; try again in a moment", http.StatusServiceUnavailable)
+		return
+	case s.Admit != nil:
+		onward, err := s.Admit(r.URL.Query())
+		if err != nil {
+			fail(w, err.Error(), http.StatusForbidden)
+			return
+		}
+		if caching = "private, " + never; name == streamlink.MasterPlaylist {
+			list = newPlaylist(bytes.ReplaceAll(list.plain, []byte(".m3u8\n"), []byte(".m3u8?"+onward+"\n")))
+		}
+	case doubt > firstTry:
+		caching = never
+	}
+	body := list.plain
+	if w.Header().Set("Vary", "Accept-Encoding"); takesGzip.MatchString(r.Header.Get("Accept-Encoding")) {
+		w.Header().Set("Content-Encoding", "gzip")
+		body = list.zipped()
+	}
+	r.Header.Del("Range") // the parts of a playlist could be of different moments
+	serve(w, r, playlistType, caching, body)
+}
+
+// playlist returns one, if it is ready, and the resort at which it may be given.
+func (s *Server) playlist(name string) (list *playlist, doubt resort, exists bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.advance()
+	list = s.playlists[name]
+	return list, s.doubt(), list != nil || len(s.playlists) == 0 || name == streamlink.MasterPlaylist
+}
+
+// serveSegment gives an address its own bytes, or none. A stand-in has another address, to which the player is sent.
+func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
+	asked, ok := s.names.Parse(r.URL.Path)
+	if !ok || r.URL.RawPath != "" {
+		fail(w, "there is no such segment", http.StatusNotFound)
+		return
+	}
+	best, read := s.find(asked)
+	blank := best.Layer == 0 && asked.Layer > 0
+	if read == nil || blank && resortOf(r) < makeDo {
+		passOn(w, r, makeDo, "this relay does not have that segment", http.StatusNotFound)
+		return
+	}
+	// With any query that it liked, a stranger could draw the same bytes past a cache again and again.
+	if query := r.URL.RawQuery; best != asked || r.URL.ForceQuery || query != "" && query != lastQuery+"=1" {
+		if w.Header().Set("Cache-Control", briefly); blank { // or a stranger could have that cached for everyone
+			w.Header().Set("Cache-Control", never)
+		}
+		name := s.names.Name(best)
+		w.Header().Set("Location", strings.Repeat("../", strings.Count(name, "/"))+name) // relative, since a cache may have moved the folder
+		w.WriteHeader(http.StatusTemporaryRedirect)
+		return
+	}
+	switch data, err := read(); {
+	case err != nil:
+		fail(w, err.Error(), http.StatusInternalServerError)
+	case s.Allow != nil && !s.Allow(r, len(data)):
+		w.Header().Set("Retry-After", "1")
+		fail(w, "this relay is full", http.StatusServiceUnavailable)
+	default:
+		counted := counter{ResponseWriter: w, sent: &s.sent}
+		if serve(&counted, r, "video/mp2t", s.names.CacheControl(), data); s.Allow != nil {
+			s.Refund(len(data) - counted.written) // or a HEAD would use up the upload at no cost
+		}
+	}
+}
+
+func resortOf(r *http.Request) resort {
+	proxied := r.Header.Get("X-Forwarded-For")+r.Header.Get("Forwarded")+r.Header.Get("Via") != ""
+	switch header, query := r.Header.Get(lastHeader), r.URL.Query().Get(lastQuery); {
+	case !proxied, header == "2", query == "2":
+		return evenStale
+	case header != "", query != "":
+		return makeDo
+	}
+	return firstTry
+}
+
+// passOn sends a cache to the next server. If there is none, nginx obeys this header, and asks again, as far as the given resort.
+func passOn(w http.ResponseWriter, r *http.Request, last resort, why string, status int) {
+	if query, now := r.URL.Query(), resortOf(r); now < last {
+		query.Set(lastQuery, strconv.Itoa(int(now+1)))
+		w.Header().Set("X-Accel-Redirect", r.URL.EscapedPath()+"?"+query.Encode())
+	}
+	fail(w, why, status)
+}
+
+func serve(w http.ResponseWriter, r *http.Request, kind, caching string, body []byte) {
+	w.Header().Set("Cache-Control", caching)
+	w.Header().Set("Content-Type", kind)
+	if r.Header.Get("Range") != "" {
+		r.Header.Del("If-Match") // its refusal would be cached as the answer is, for everyone
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
+	} else if w.Header().Set("Content-Length", strconv.Itoa(len(body))); r.Method != http.MethodHead {
+		w.Write(body) // in one piece, which spares a copy
+	}
+}
+
+// fail is never cached, since another server may do better.
+func fail(w http.ResponseWriter, why string, status int) {
+	w.Header().Set("Cache-Control", never)
+	http.Error(w, why, status)
+}
+
+// counter counts what is written.
+type counter struct {
+	http.ResponseWriter
+	sent    *atomic.Int64
+	written int
+}
+
+func (c *counter) Write(b []byte) (int, error) {
+	n, err := c.ResponseWriter.Write(b)
+	c.sent.Add(int64(n))
+	c.written += n
+	return n, err
+}

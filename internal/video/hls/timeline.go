@@ -1,0 +1,99 @@
+package hls
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/objects"
+)
+
+// mostRuns is more than a playlist, and the segments that are not yet due, can span.
+const mostRuns = 4 * stream.MaxWindow
+
+// entry is all that a playlist says of a segment. It is made from signed fields alone.
+type entry struct {
+	seq    uint32
+	index  uint32 // its media sequence number, which leaves out numbers without video
+	breaks uint32 // its discontinuity sequence number
+	run    mesh.Time
+	date   mesh.Time
+	length time.Duration
+}
+
+// entryOf returns the entry of the count'th segment of a heading's run.
+func entryOf(h stream.Heading, count uint32) entry {
+	seq := h.Seq - h.Run.Count + count
+	return entry{seq, seq - h.Run.Vacant, h.Breaks, h.Run.Due, h.Run.Due + time.Duration(count-1)*h.Length(), h.Length()}
+}
+
+func (e entry) object(variant int) objects.Object {
+	return objects.Object{Kind: objects.HLS, Seq: e.seq, Layer: variant, Run: e.run}
+}
+
+// timeline is the newest heading of each run that is known, oldest first. Any one of them tells all of its run so far.
+type timeline []stream.Heading
+
+func firstOf(h stream.Heading) uint32 { return h.Seq - h.Run.Count + 1 }
+
+// learn takes headings in any order.
+func (t *timeline) learn(h stream.Heading) {
+	if h.Run.Count == 0 {
+		return
+	}
+	h.Extras = nil
+	switch i, found := slices.BinarySearchFunc(*t, firstOf(h), func(g stream.Heading, first uint32) int { return cmp.Compare(firstOf(g), first) }); {
+	case !found:
+		*t = slices.Insert(*t, i, h)
+		*t = (*t)[max(len(*t)-mostRuns, 0):]
+	case h.Seq > (*t)[i].Seq:
+		(*t)[i] = h
+	}
+}
+
+// count returns how many segments the i'th run is known to have, and whether the next is known to follow them.
+// If it does, it tells of any that were missed at the end of this one.
+func (t timeline) count(i int) (n uint32, joined bool) {
+	h := t[i]
+	if i+1 < len(t) {
+		if next := t[i+1]; next.Breaks == h.Breaks+1 && next.Run.Vacant >= h.Run.Vacant && entryOf(next, 1).index > entryOf(h, h.Run.Count).index {
+			return entryOf(next, 1).index - entryOf(h, 1).index, true
+		}
+	}
+	return h.Run.Count, false
+}
+
+// due returns the number of the last segment that is due by a time, or 0.
+func (t timeline) due(now mesh.Time) uint32 {
+	for i, h := range slices.Backward(t) {
+		if count, _ := t.count(i); now >= h.Run.Due {
+			// Due times keep within 0.2% of the length, so it is counted from the nearest that is known.
+			since := (now - h.Due) / h.Length()
+			if (now-h.Due)%h.Length() < 0 {
+				since--
+			}
+			return entryOf(h, uint32(min(max(int64(h.Run.Count)+int64(since), 1), int64(count)))).seq
+		}
+	}
+	return 0
+}
+
+// upTo returns at most so many entries, which end with a number and have none missing among them.
+func (t timeline) upTo(last uint32, most int) (entries []entry) {
+	for i, h := range slices.Backward(t) {
+		if firstOf(h) > last {
+			continue
+		}
+		count, joined := t.count(i)
+		if len(entries) > 0 && !joined {
+			break
+		}
+		for count = min(count, last-firstOf(h)+1); count > 0 && len(entries) < most; count-- {
+			entries = append(entries, entryOf(h, count))
+		}
+	}
+	slices.Reverse(entries)
+	return entries
+}
