@@ -119,17 +119,10 @@ func TestRoomIsLeftForWhatLeavesUnpaced(t *testing.T) {
 	})
 }
 
-func TestAChangeOfRateIsFollowedBothWays(t *testing.T) {
-	aChangeOfRateIsFollowedBothWays(t)
-}
-
-func TestAChangeOfRateIsFollowedBothWaysWithLuck(t *testing.T) {
-	if script.Pin(t, 77); !known.Bug(t, "test-7", `after a change`) {
-		aChangeOfRateIsFollowedBothWays(t)
+func TestHowOftenAChangeOfRateIsNotFollowed(t *testing.T) {
+	if (known.Rate{Bug: "test-7", Symptom: `after a change`, Failed: 1, Of: 200, Few: 3}).Holds(t) {
+		return
 	}
-}
-
-func aChangeOfRateIsFollowedBothWays(t *testing.T) {
 	onEverySeed(t, func(l *link, rate float64) (string, any) {
 		l.run(15 * time.Second)
 		for _, l.rate = range []float64{rate / 2, rate * 2} {

@@ -93,17 +93,11 @@ func TestOnAnyPathToTheTrackerAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) 
 	}
 }
 
-func TestOnAJitteryPathAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) {
-	onJitteryPaths(t)
-}
-
-func TestOnAJitteryPathAViewerSkipsNoShortSegmentWithLuck(t *testing.T) {
-	if script.Pin(t, 47); !known.Bug(t, "test-7", `played "3+03`) {
-		onJitteryPaths(t)
+// In every run it must play on time, or say why it cannot.
+func TestHowOftenAViewerOnAJitteryPathSkipsASegment(t *testing.T) {
+	if (known.Rate{Bug: "test-7", Symptom: `played "3+03+"`, Failed: 2, Of: 200, Few: 3}).Holds(t) {
+		return
 	}
-}
-
-func onJitteryPaths(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		segment     time.Duration

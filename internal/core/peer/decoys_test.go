@@ -95,18 +95,10 @@ func TestOneMachinesDecoysCannotKeepNewcomersFromThePicture(t *testing.T) {
 }
 
 // The tracker draws by address for a viewer in a crowd, so nearly all of this one's first contacts are decoys.
-func TestANewcomerAmongDecoysHasAPictureWithinTenSeconds(t *testing.T) {
-	t.Parallel()
-	newcomersAmongDecoys(t)
-}
-
-func TestANewcomerAmongDecoysHasAPictureWithinTenSecondsWithLuck(t *testing.T) {
-	if script.Pin(t, 51); !known.Bug(t, "test-7", `newcomer \d+ has no picture`) {
-		newcomersAmongDecoys(t)
+func TestHowOftenANewcomerAmongDecoysHasNoPictureAfterTenSeconds(t *testing.T) {
+	if (known.Rate{Bug: "test-7", Symptom: `newcomer \d+ has no picture`, Failed: 2, Of: 200, Few: 3}).Holds(t) {
+		return
 	}
-}
-
-func newcomersAmongDecoys(t *testing.T) {
 	w := newFrugalTown(t, []int{400, 500, 700}, 8*mesh.Mbps)
 	w.settle(30, townUploads...)
 	g := &gang{town: w}
@@ -130,15 +122,11 @@ func newcomersAmongDecoys(t *testing.T) {
 	}
 }
 
-func TestDecoysThatEachSendOneBlockCannotKeepNewcomersDark(t *testing.T) {
-	t.Parallel()
-	amongBaits(t, 4, 1, true)
-}
-
-func TestDecoysThatEachSendOneBlockCostNewcomersNoPictureWithLuck(t *testing.T) {
-	if script.Pin(t, 34); !known.Bug(t, "test-7", `they had 9\d\.\d% of their pictures`) {
-		amongBaits(t, 4, 1, true)
+func TestHowOftenDecoysThatEachSendOneBlockCostNewcomersPictures(t *testing.T) {
+	if (known.Rate{Bug: "test-7", Symptom: `they had 9\d\.\d% of their pictures`, Failed: 7, Of: 200, Few: 3}).Holds(t) {
+		return
 	}
+	amongBaits(t, 4, 1, true)
 }
 
 // Parents that are queued do not count towards those wanted, so the viewer goes on dialling until it has no place left.

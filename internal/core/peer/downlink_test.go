@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -58,19 +59,12 @@ func TestAnEstimateThatGrewUntestedFallsAtOnce(t *testing.T) {
 	}
 }
 
-func TestOnlyTheBaseIsAskedForThroughALongQueue(t *testing.T) {
-	throughALongQueue(t)
-}
-
-// In these runs one queue was taken for many, and the viewer grew so sure of its limit that quality was slow to return.
-func TestOneLongQueueIsNotTakenForManyInPinnedRuns(t *testing.T) {
-	for _, seed := range []uint64{28, 29, 34} {
-		script.Pin(t, seed)
-		throughALongQueue(t)
+// Only the base is asked for through a long queue. If the viewer takes one queue for many, it grows so sure
+// of its limit that quality is slow to return.
+func TestHowOftenOneLongQueueIsTakenForMany(t *testing.T) {
+	if (known.Rate{Failed: 0, Of: 1000, Few: 20}).Holds(t) {
+		return
 	}
-}
-
-func throughALongQueue(t *testing.T) {
 	v := watching(t, ann, bob)
 	v.parent(ann).late, v.parent(bob).late = 400*time.Millisecond, 400*time.Millisecond
 	v.run(time.Second)

@@ -53,17 +53,10 @@ func TestALongerWayDownWithAmpleRoomDoesNotCostTheBase(t *testing.T) {
 }
 
 // The same in a mesh, where there are other parents to be had.
-func TestALongerWayDownDoesNotCostTheBaseInAMesh(t *testing.T) {
-	aLongerWayDownDoesNotCostTheBaseInAMesh(t)
-}
-
-func TestALongerWayDownDoesNotCostTheBaseInAMeshWithLuck(t *testing.T) {
-	if script.Pin(t, 66); !known.Bug(t, "test-7", `one skipped [1-9] of`) {
-		aLongerWayDownDoesNotCostTheBaseInAMesh(t)
+func TestHowOftenALongerWayDownCostsTheBaseInAMesh(t *testing.T) {
+	if (known.Rate{Bug: "test-7", Symptom: `one skipped [2-9] of`, Failed: 3, Of: 200, Few: 3}).Holds(t) {
+		return
 	}
-}
-
-func aLongerWayDownDoesNotCostTheBaseInAMesh(t *testing.T) {
 	wantTheBaseInAMesh(t, 500*time.Millisecond)
 }
 

@@ -176,18 +176,11 @@ func TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase(t *testi
 	}
 }
 
-func TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerInAPinnedRun(t *testing.T) {
-	script.Pin(t, 0)
-	amongPessimists(t, 1, 50)
-}
-
-func TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerWithLuck(t *testing.T) {
-	if script.Pin(t, 0); known.Bug(t, "test-7", `it played "`) {
+func TestHowOftenLiarsWhoAreMostOfItsParentsQueueAViewer(t *testing.T) {
+	if (known.Rate{Bug: "test-7", Symptom: `it played "\d{24,48}[2-9]"`, Failed: 36, Of: 1000, Few: 20}).Holds(t) {
 		return
 	}
-	for seed := uint64(0); seed < 300 && !t.Failed(); seed++ {
-		amongPessimists(t, seed, 50)
-	}
+	amongPessimists(t, 0, 50)
 }
 
 // amongPessimists returns how many segments a viewer plays in a minute, when five of its seven

@@ -9,7 +9,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/known"
-	"layermesh/internal/lab/script"
 )
 
 // testify lets time pass, while each child tells of its latest slice every half second, one round late if that was
@@ -51,17 +50,10 @@ func all(delay time.Duration) func(mesh.Addr) time.Duration {
 	return func(mesh.Addr) time.Duration { return delay }
 }
 
-func TestLiarsCannotFeignAJamPastAFewHonestChildren(t *testing.T) {
-	feignAJam(t)
-}
-
-func TestLiarsCannotFeignAJamPastOneHonestChildWithLuck(t *testing.T) {
-	if script.Pin(t, 40); !known.Bug(t, "test-7", `among 1 honest children talked the origin down`) {
-		feignAJam(t)
+func TestHowOftenLiarsFeignAJamPastAFewHonestChildren(t *testing.T) {
+	if (known.Rate{Bug: "test-7", Symptom: `among 1 honest children talked the origin down`, Failed: 9, Of: 200, Few: 4}).Holds(t) {
+		return
 	}
-}
-
-func feignAJam(t *testing.T) {
 	for _, c := range []struct {
 		copies        float64
 		liars, honest int

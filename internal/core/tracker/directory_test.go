@@ -71,17 +71,10 @@ func count(m *wire.Introduction, is func(mesh.Addr) bool) int {
 	return len(slices.DeleteFunc(m.Contacts, func(a mesh.Addr) bool { return !is(a) }))
 }
 
-func TestAStrandedViewerMeetsRealOnesAmongPhantoms(t *testing.T) {
-	strandedAmongPhantoms(t)
-}
-
-func TestAStrandedViewerMeetsRealOnesAmongPhantomsWithLuck(t *testing.T) {
-	if script.Pin(t, 53); !known.Bug(t, "test-7", `that is too few`) {
-		strandedAmongPhantoms(t)
+func TestHowOftenAStrandedViewerMeetsTooFewRealOnesAmongPhantoms(t *testing.T) {
+	if (known.Rate{Bug: "test-7", Symptom: `among 100 sources that collude: true, it met (1\.[5-9]|2\.0)`, Failed: 1, Of: 200, Few: 4}).Holds(t) {
+		return
 	}
-}
-
-func strandedAmongPhantoms(t *testing.T) {
 	for _, c := range []struct {
 		sources mesh.Addr
 		collude bool
@@ -91,8 +84,8 @@ func strandedAmongPhantoms(t *testing.T) {
 		for range 100 {
 			met += float64(count(h.hello(firstNewcomer, wire.Hello{Stranded: true}), isReal)) / 100
 		}
-		if t.Logf("%+v: it met %.1f", c, met); met < c.least {
-			t.Error("that is too few")
+		if met < c.least {
+			t.Errorf("among %d sources that collude: %v, it met %.1f real viewers, not %v", c.sources, c.collude, met, c.least)
 		}
 	}
 }

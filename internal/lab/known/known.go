@@ -2,6 +2,7 @@
 //
 // Such a test is written as any other: it asks for what is promised, and fails. Marked, it
 // still runs, passes while it fails in the way that is expected, and fails once the bug is gone.
+// A test that fails on only some seeds is held to its [Rate] of failure instead.
 package known
 
 import (
@@ -18,7 +19,7 @@ import (
 const unmasked = "LAYERMESH_SHOW_BUGS"
 
 // Bug runs the calling test again in a process of its own, and requires it to fail there with
-// output that matches symptom. The id is the bug's in the README's known issues. It reports
+// output that matches symptom. The id is the bug's in the known issues. It reports
 // whether it has done so, in which case the caller has nothing left to do:
 //
 //	if known.Bug(t, "base-8", `under 99%`) {
@@ -40,7 +41,7 @@ func Bug(t *testing.T, id, symptom string) bool {
 	return true
 }
 
-func rerun(test string) (string, error) {
+func rerun(test string, env ...string) (string, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return "", err
@@ -50,7 +51,7 @@ func rerun(test string) (string, error) {
 		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
 	}
 	cmd := exec.Command(program, "-test.run="+strings.Join(levels, "/"), "-test.timeout=15m")
-	cmd.Env = append(os.Environ(), unmasked+"=1")
+	cmd.Env = append(append(os.Environ(), unmasked+"=1"), env...)
 	out, err := cmd.CombinedOutput()
 	return string(out), err
 }

@@ -10,7 +10,7 @@ import (
 
 var (
 	testFunction = regexp.MustCompile(`(?ms)^func (Test\w+)\(.*?^}`)
-	bugMark      = regexp.MustCompile(`(?:known\.Bug|stillFails)\(t, "`)
+	bugMark      = regexp.MustCompile(`(?:known\.Bug|stillFails)\(t, "|known\.Rate\{Bug: "`)
 	namedTest    = regexp.MustCompile(`\x60(Test\w+)\x60`)
 )
 
@@ -33,7 +33,7 @@ func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
 		for _, m := range testFunction.FindAllStringSubmatch(read(t, name), -1) {
 			if test := m[1]; bugMark.MatchString(m[0]) {
 				if !listed[test] {
-					t.Errorf("%s is expected to fail, but the README's known issues do not name it", test)
+					t.Errorf("%s is expected to fail, but the known issues do not name it", test)
 				}
 				delete(listed, test)
 			}
@@ -44,6 +44,6 @@ func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
 		t.Fatal(err)
 	}
 	for test := range listed {
-		t.Errorf("the README's known issues name %s, but no such test is expected to fail", test)
+		t.Errorf("the known issues name %s, but no such test is expected to fail", test)
 	}
 }
