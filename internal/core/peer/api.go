@@ -45,6 +45,8 @@ type Config struct {
 	Parted func(now mesh.Time, addr mesh.Addr, why neighbours.Cause)
 	// Noticed, if set, is told likewise of each notice of a pause that is new and genuine.
 	Noticed func(now mesh.Time, n wire.Notice)
+	// Posted, if set, is told likewise of each bulletin that is new and genuine.
+	Posted func(b stream.Bulletin)
 
 	Scheduler schedule.Scheduler // nil for [schedule.Greedy]
 	Rules     Rules

@@ -10,7 +10,7 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-func TestAViewerOnThePanelReportsToTheFirstTrackerWhateverElseItAsks(t *testing.T) {
+func TestAViewerOnThePanelReportsInEveryPeriodWhateverElseItAsks(t *testing.T) {
 	const period, floor = 7 * time.Second, 27
 	for story, parents := range map[string][]mesh.Addr{"content": {ann, bob, cat, dan}, "lonely": {ann}} {
 		v := newViewer(t, parents...)
@@ -18,9 +18,7 @@ func TestAViewerOnThePanelReportsToTheFirstTrackerWhateverElseItAsks(t *testing.
 		v.Hear = func(f script.Sent) {
 			if m, ok := f.Message().(*wire.Hello); ok {
 				answer := wire.Introduction{Nonce: m.Nonce, Time: v.Now, ComeBack: period, OnPanel: true, Newest: v.live().Mark(), Contacts: v.contacts()}
-				if f.To == mesh.Tracker(0) {
-					answer.Floor = floor
-				}
+				answer.Floor = floor
 				v.Say(f.To, &answer)
 			}
 			v.answer(f)
@@ -29,7 +27,11 @@ func TestAViewerOnThePanelReportsToTheFirstTrackerWhateverElseItAsks(t *testing.
 		for range 10 {
 			v.wipe()
 			v.run(period + time.Second)
-			if said := script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0)); len(said) == 0 || said[0].Floor != floor || said[0].Layers == 0 {
+			var said []*wire.Hello
+			for i := range v.trackers {
+				said = append(said, script.Heard[*wire.Hello](v.Scene, mesh.Tracker(i))...)
+			}
+			if len(said) == 0 || said[0].Floor != floor || said[0].Layers == 0 {
 				t.Fatalf("%s, it reported %+v", story, said)
 			}
 		}

@@ -76,6 +76,8 @@ type Config struct {
 	SourceOf func(mesh.Addr) mesh.Source
 	// StoodStill, if set, is told when the origin's clock has lost time against most of its children's.
 	StoodStill func()
+	// Bulletins, if set, are passed on to the children.
+	Bulletins *serving.Bulletins
 }
 
 // Stats is a summary for the operator.
@@ -88,6 +90,9 @@ type Stats struct {
 // Seeder is the [mesh.Machine] at [mesh.Origin]. It never dials: trackers send
 // viewers to it.
 type Seeder struct {
+	// Withdrawn says that this origin cannot be relied on for new segments. Viewers must then look for another.
+	Withdrawn bool
+
 	cfg            Config
 	tag            uint64
 	rng            *rand.Rand
@@ -121,7 +126,7 @@ func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *See
 		cfg.SourceOf = func(mesh.Addr) mesh.Source { return 0 }
 	}
 	server := serving.NewServer(up)
-	server.Extras.Rate = extraShare * cfg.Upload
+	server.Extras.Rate, server.Bulletins = extraShare*cfg.Upload, cmp.Or(cfg.Bulletins, server.Bulletins)
 	s := &Seeder{
 		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: server,
 		sources: sources{held: map[mesh.Source]int{}}, pause: newPause(now, cfg.Format), nextTick: now, use: 1,
@@ -199,6 +204,8 @@ func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	switch {
 	case (kind == wire.KindSubscribe || kind == wire.KindPiece) && s.server.ChargeAnswer(now, from) != nil:
 		s.dismiss(now, from)
+	case kind == wire.KindSubscribe && c == nil && s.Withdrawn:
+		s.up.Hangup(from) // with no Dismiss, so that it tries another member
 	case kind == wire.KindSubscribe:
 		s.subscribe(now, from, f)
 	case kind == wire.KindPiece:
@@ -366,6 +373,12 @@ func (s *Seeder) Wake(now mesh.Time) {
 	}
 	s.absence.check(now, s.server.Children())
 	s.server.Review(now, s.up.Hangup)
+	if s.Withdrawn && !fresh(now, s.server.Newest()) {
+		for _, c := range slices.Backward(s.server.Children()) {
+			s.server.Forget(c.Addr)
+			s.up.Hangup(c.Addr)
+		}
+	}
 	s.server.SetReport(s.report())
 	s.server.Advertise(now)
 	s.poll()
@@ -377,6 +390,11 @@ func (s *Seeder) Wake(now mesh.Time) {
 	if s.cfg.Key != nil && s.pause.due(now) {
 		s.Notify(now, stream.SignNotice(s.cfg.Key, s.cfg.Stream.Name, now, s.pause.newest))
 	}
+}
+
+// fresh reports whether children may still be fetching a segment, and have yet to miss the next.
+func fresh(now mesh.Time, m *stream.Manifest) bool {
+	return m != nil && now < m.Due-m.Format.Delay+m.Format.NoticeAfter()
 }
 
 // Notify passes a notice of a pause on to the children.

@@ -31,11 +31,12 @@ const (
 // Census estimates the audience from a random panel of viewers. It rests on their
 // word, so it informs the operator and decides nothing about the stream.
 type Census struct {
-	Audience int
-	Margin   int                       // of Audience, nineteen times in twenty; 0 if everyone is counted
-	States   [mesh.OffAir + 1]int      // viewers in each state
-	Layers   [stream.MaxLayers + 1]int // viewers playing each number of layers
-	Joins    int64                     // through this tracker, since it started
+	Audience  int
+	Margin    int                       // of Audience, nineteen times in twenty; 0 if everyone is counted
+	States    [mesh.OffAir + 1]int      // viewers in each state
+	Layers    [stream.MaxLayers + 1]int // viewers playing each number of layers
+	Unreached int                       // those of them who are queued or joining because the stream does not reach them
+	Joins     int64                     // through this tracker, since it started
 
 	// Reports is how many fresh reports the figures below rest on. It is 0, and they are
 	// unknown, if most of the panel has fallen silent or nobody is past joining.
@@ -54,41 +55,44 @@ type census struct {
 	away            [wire.Ranks]mesh.Time
 	cutoff          int
 	began, reviewed mesh.Time
+	elsewhere       func(mesh.Addr) bool // may be nil
 }
 
 type seat struct {
 	lot
-	source   mesh.Source
-	reported mesh.Time
-	recalled int // the floor that its first Hello quoted
-	state    mesh.State
-	layers   int
-	room     float64
+	source    uint32
+	reported  mesh.Time
+	recalled  int // the floor that its first Hello quoted
+	state     mesh.State
+	layers    int
+	room      float64
+	unreached bool
 }
 
-func newCensus(now mesh.Time) *census {
-	return &census{began: now, reviewed: now}
+func newCensus(now mesh.Time, elsewhere func(mesh.Addr) bool) *census {
+	return &census{began: now, reviewed: now, elsewhere: elsewhere}
 }
 
-// count takes in a Hello. Only the first in each period is a report: viewers in
+// count takes in a Hello, and says whether it was a report. Only the first in each period is: viewers in
 // trouble say Hello more often, and their later ones would darken the picture.
-func (c *census) count(now mesh.Time, from mesh.Addr, source mesh.Source, t lot, m *wire.Hello) {
+func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 	if now >= c.reviewed+reviewEvery {
 		c.review(now)
 	}
-	s := c.seats.find(from)
+	s := c.seats.find(m.Addr)
 	if t.rank < c.cutoff || s != nil && t.period(now) == t.period(s.reported) {
-		return
+		return false
 	}
 	if s == nil {
-		s = c.seats.put(from, seat{lot: t, recalled: m.Floor})
+		s = c.seats.put(m.Addr, seat{lot: t, recalled: m.Floor})
 		c.heads[t.rank]++
 		c.resize(now)
 	}
-	s.source, s.reported, s.state, s.layers, s.room = source, now, m.State, 0, m.Room
+	s.source, s.reported, s.state, s.layers, s.room, s.unreached = m.Source, now, m.State, 0, m.Room, m.Unreached
 	if m.State == mesh.Playing || m.State == mesh.BaseOnly { // else the last segment was long ago
 		s.layers = m.Layers
 	}
+	return true
 }
 
 // review unseats those who have left or are no longer needed.
@@ -157,12 +161,14 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 	floor := c.floor(now)
 	var fresh int
 	var room float64
-	var with, without []mesh.Source // a picture
-	for _, s := range c.seats.values {
-		if s.rank < floor {
+	var with, without []uint32 // a picture
+	for i, s := range c.seats.values {
+		if s.rank < floor || c.elsewhere != nil && c.elsewhere(c.seats.keys[i]) {
 			continue
 		}
-		out.Audience++
+		if out.Audience++; s.unreached {
+			out.Unreached++
+		}
 		out.States[s.state]++
 		out.Layers[s.layers]++
 		if now-s.reported > freshFor {
@@ -190,14 +196,14 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 		}
 	}
 	out.Margin = int(2 * math.Sqrt(float64(out.Audience+1)*(1-sampled)) / sampled)
-	out.Audience = viewers(out.Audience)
+	out.Audience, out.Unreached = viewers(out.Audience), viewers(out.Unreached)
 	return out
 }
 
 // excess returns how many reports of a picture to leave out, given a source for each report with one, and for each without.
 // A machine that makes up viewers looks just like a carrier's NAT. So that it cannot hide a blackout, a source's good news
 // counts for at most half as many as there are sources. So that a carrier's is not hidden either, bad news all counts.
-func excess(with, without []mesh.Source) (n int) {
+func excess(with, without []uint32) (n int) {
 	sources := len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(with, without)))))
 	if sources < leastSources {
 		return 0

@@ -17,13 +17,15 @@ const (
 	beat     = 250 * time.Millisecond
 )
 
-// crowd is an audience that keeps its appointments with some trackers, the first of which counts it.
+// crowd is an audience that keeps its appointments with some trackers, of which the first few are members', and count it.
 type crowd struct {
 	*testing.T
 	now      mesh.Time
 	rng      *rand.Rand
 	cfg      Config
 	trackers []*Tracker
+	members  int
+	dead     int // a tracker that answers nobody, or -1
 	diary    map[mesh.Time][]member
 	next     mesh.Addr
 	answer   wire.Introduction
@@ -34,6 +36,7 @@ type crowd struct {
 	each func(Census)
 	// Hellos from the panel, and from the rest after their first.
 	reports, returns int
+	passed           int // bytes of tallies
 }
 
 type member struct {
@@ -42,9 +45,11 @@ type member struct {
 	back, reporting bool
 }
 
-func newCrowd(t *testing.T, trackers int) *crowd {
+func newCrowd(t *testing.T, trackers int) *crowd { return newGroupsCrowd(t, 1, trackers) }
+
+func newGroupsCrowd(t *testing.T, members, trackers int) *crowd {
 	t.Parallel()
-	c := &crowd{T: t, now: script.Start, rng: script.Rand(1, 0), diary: map[mesh.Time][]member{}, next: script.Crowd}
+	c := &crowd{T: t, now: script.Start, rng: script.Rand(1, 0), diary: map[mesh.Time][]member{}, next: script.Crowd, members: members, dead: -1}
 	c.cfg.Stream = script.Final().Identity
 	for i := range c.cfg.PanelKey {
 		c.cfg.PanelKey[i] = byte(c.rng.Uint32())
@@ -56,14 +61,33 @@ func newCrowd(t *testing.T, trackers int) *crowd {
 	return c
 }
 
-func (c *crowd) Dial(_, _ mesh.Addr)            {}
-func (c *crowd) Hangup(mesh.Addr)               {}
-func (c *crowd) Send(_ mesh.Addr, f mesh.Frame) { c.answer.Decode(f) }
+func (c *crowd) Dial(_, _ mesh.Addr) {}
+func (c *crowd) Hangup(mesh.Addr)    {}
+
+func (c *crowd) Send(to mesh.Addr, f mesh.Frame) {
+	if to == mesh.Origin {
+		c.pass(-1, f)
+	} else {
+		c.answer.Decode(f)
+	}
+}
+
+// pass hands a tally from a member, or else from a lone tracker, to the other members.
+func (c *crowd) pass(member int, f mesh.Frame) {
+	c.passed += f.Len()
+	for i, t := range c.trackers[:c.members] {
+		if i != member && i != c.dead {
+			t.Tally(c.now, f, member >= 0)
+		}
+	}
+}
 
 func (c *crowd) restart(tracker int) {
 	cfg := c.cfg
-	if tracker > 0 {
+	if tracker >= c.members {
 		cfg = Config{Stream: cfg.Stream, Replica: true}
+	} else if c.members > 1 {
+		cfg.Share = func(msg []byte) { c.pass(tracker, mesh.Frame{Head: msg}) }
 	}
 	c.trackers[tracker] = New(c.now, cfg, c, c.rng)
 }
@@ -88,9 +112,12 @@ func (c *crowd) hello(tracker int, from mesh.Addr, m wire.Hello) {
 func (c *crowd) run(span time.Duration) {
 	for end := c.now + span; c.now < end; c.now += beat {
 		if c.now%time.Second == 0 {
-			panel := c.trackers[0].Panel()
-			for _, replica := range c.trackers[1:] {
-				replica.Receive(c.now, mesh.Origin, mesh.Frame{Head: panel.Append(nil)})
+			for i, member := range c.trackers[:c.members] {
+				for _, replica := range c.trackers[c.members:] {
+					if panel := member.Panel(c.now); i != c.dead {
+						replica.Receive(c.now, mesh.Origin, mesh.Frame{Head: panel.Append(nil)})
+					}
+				}
 			}
 			if census := c.census(); c.each != nil {
 				c.each(census)
@@ -100,6 +127,11 @@ func (c *crowd) run(span time.Duration) {
 			c.visit(v)
 		}
 		delete(c.diary, c.now)
+		for i, t := range c.trackers {
+			if i != c.dead {
+				t.Wake(c.now)
+			}
+		}
 	}
 }
 
@@ -112,16 +144,16 @@ func (c *crowd) visit(v member) {
 	if c.say != nil && !c.say(v.addr, &m) {
 		return
 	}
-	if v.tracker = (v.tracker + 1) % len(c.trackers); v.reporting {
-		v.tracker = 0
+	if v.tracker = (v.tracker + 1) % len(c.trackers); v.tracker == c.dead {
+		v.tracker = (v.tracker + 1) % len(c.trackers)
+	}
+	if v.reporting {
 		c.reports++
 	} else if v.back {
 		c.returns++
 	}
-	if c.hello(v.tracker, v.addr, m); v.tracker == 0 {
-		v.floor = c.answer.Floor
-	}
-	v.back, v.reporting = true, c.answer.OnPanel
+	c.hello(v.tracker, v.addr, m)
+	v.back, v.reporting, v.floor = true, c.answer.OnPanel, c.answer.Floor
 	at := c.now + c.answer.ComeBack + time.Duration(c.rng.IntN(3))*beat // a viewer is not punctual
 	c.diary[at] = append(c.diary[at], v)
 }
@@ -185,6 +217,54 @@ func TestTheCensusOutlivesARestartOfAnyTracker(t *testing.T) {
 		c.restart(tracker)
 		c.run(10 * time.Second)
 		c.wantAudience(2*time.Minute, cupFinal, 0.1)
+	}
+}
+
+func TestEveryMemberCountsEachViewerOnceThoughAnotherDiesAndReturns(t *testing.T) {
+	for story, s := range map[string]struct {
+		viewers int
+		within  float64
+	}{"a hundred": {100, 0}, "a cup final": {cupFinal, 0.1}} {
+		t.Run(story, func(t *testing.T) {
+			c := newGroupsCrowd(t, 3, 4)
+			c.arrive(s.viewers, time.Minute)
+			c.run(10 * time.Second)
+			c.passed = 0
+			c.wantAudience(time.Minute, s.viewers, s.within)
+			if rate := c.passed / 60; rate > 6000 {
+				t.Errorf("the trackers passed on %d bytes a second", rate)
+			}
+			c.dead = 1
+			c.wantAudience(time.Minute, s.viewers, s.within)
+			c.dead = -1
+			c.restart(1)
+			c.wantAudience(10*time.Second, s.viewers, s.within)
+			c.trackers[0], c.trackers[1] = c.trackers[1], c.trackers[0] // only to be read
+			if got := c.census().Audience; math.Abs(float64(got)/float64(s.viewers)-1) > s.within {
+				t.Errorf("ten seconds after its return, a member counts %d", got)
+			}
+		})
+	}
+}
+
+func TestALoneTrackerCannotHaveTheAudienceSampled(t *testing.T) {
+	c := newCrowd(t, 2)
+	c.arrive(100, 10*time.Second)
+	c.pass(-1, mesh.Frame{Head: (&wire.Tally{Cutoff: 40}).Append(nil)})
+	c.wantAudience(time.Minute, 100, 0)
+}
+
+func TestTheCensusTellsTheUnreachedFromTheQueuedAndLeavesOutThoseCountedElsewhere(t *testing.T) {
+	d := newFixture(t, 0)
+	d.Tracker = New(d.Now, Config{Stream: d.show.Identity, Elsewhere: func(a mesh.Addr) bool { return a == script.Eve }}, d.Scene, d.Rand)
+	d.Machine = d.Tracker
+	d.hello(ann, wire.Hello{State: mesh.Queued, NoRoom: true})
+	d.hello(bob, wire.Hello{State: mesh.Queued})
+	d.hello(cat, wire.Hello{Stranded: true})
+	d.hello(script.Dan, wire.Hello{})
+	d.hello(script.Eve, wire.Hello{State: mesh.Queued})
+	if c := d.Census(d.Now); c.Audience != 4 || c.Unreached != 2 || c.States[mesh.Queued] != 2 {
+		t.Errorf("the census is %+v", c)
 	}
 }
 
@@ -330,7 +410,7 @@ func TestOnlyTheOriginCanTellAReplicaOfThePanel(t *testing.T) {
 	d.Machine = d.Tracker
 	for _, from := range []mesh.Addr{bob, mesh.Tracker(1), mesh.Origin} {
 		if d.Say(from, &wire.Panel{}); d.hello(ann, wire.Hello{}).OnPanel != (from == mesh.Origin) {
-			t.Errorf("after word from %d, the panel is %+v", from, d.Panel())
+			t.Errorf("after word from %d, the panel is %+v", from, d.Panel(d.Now))
 		}
 	}
 }

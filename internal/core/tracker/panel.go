@@ -31,10 +31,20 @@ type lot struct {
 	phase time.Duration // which spreads the reports over reportEvery
 }
 
-func (p *panel) draw(addr mesh.Addr) lot {
+func (p *panel) hash(x uint64) [sha256.Size]byte {
 	var text [len(p.Key) + 8]byte
-	binary.BigEndian.PutUint64(text[copy(text[:], p.Key[:]):], uint64(addr))
-	hash := sha256.Sum256(text[:])
+	binary.BigEndian.PutUint64(text[copy(text[:], p.Key[:]):], x)
+	return sha256.Sum256(text[:])
+}
+
+// disguise returns a name for a source that is the same at every tracker, and does not give its address away.
+func (p *panel) disguise(source mesh.Source) uint32 {
+	hash := p.hash(uint64(source))
+	return binary.BigEndian.Uint32(hash[16:])
+}
+
+func (p *panel) draw(addr mesh.Addr) lot {
+	hash := p.hash(uint64(addr))
 	uniform := (float64(binary.BigEndian.Uint32(hash[:])) + 1) / (1 << 32)
 	return lot{
 		rank:  min(int(-ranksPerHalving*math.Log2(uniform)), wire.Ranks-1),

@@ -7,21 +7,23 @@ import (
 )
 
 // witness keeps the furthest manifest that an origin has sent, for one that has
-// lost its disk or has a rival. It is signed, so a false tracker cannot move the numbers.
+// an old disk or a rival. It is signed, so a false tracker cannot move the numbers.
 type witness struct {
 	stream stream.Identity
 	held   *stream.Manifest
 	behind func() bool
 }
 
-// receive takes a frame from the origin: a manifest to keep, or a Subscribe that asks for it.
-func (w *witness) receive(net mesh.Network, f mesh.Frame) {
-	switch kind := wire.KindOf(f); {
-	case kind == wire.KindPiece:
-		if m, err := w.stream.Open(f.Body); err == nil && (w.held == nil || m.Seq > w.held.Seq) {
-			w.held = m
-		}
-	case kind == wire.KindSubscribe && w.held != nil:
+// keep takes a manifest from an origin.
+func (w *witness) keep(raw []byte) {
+	if m, err := w.stream.Open(raw); err == nil && (w.held == nil || m.Seq > w.held.Seq) {
+		w.held = m
+	}
+}
+
+// show answers an origin that has none from the given number on.
+func (w *witness) show(net mesh.Network, beyond uint32) {
+	if w.held != nil && w.held.Seq >= beyond {
 		piece := wire.Piece{Ref: wire.Ref{Seq: w.held.Seq}}
 		if w.behind != nil && w.behind() {
 			piece.Seq = 0 // the broadcast got this far, and perhaps further

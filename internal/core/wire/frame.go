@@ -36,6 +36,8 @@ const (
 	KindNeeds                        // up, to the origin: I cannot get these elsewhere
 	KindPanel                        // from the origin to a tracker: who is to report to the census
 	KindPiggyback                    // another message, which shares the frame with the one that follows
+	KindBulletin                     // down, or from a tracker: a signed document, such as the list of servers
+	KindTally                        // from a tracker to a member: what viewers have told the census
 )
 
 // KindOf returns a frame's kind, or 0 if it is empty.

@@ -39,12 +39,17 @@ type Subscribe struct {
 	Needy     bool   // it has few other parents
 	Unfed     bool   // none has sent it a block for some seconds
 	Beyond    uint32 // one more than the number of the newest manifest held, or 0
+	Posted    uint32 // a digest of the bulletins held, or 0 for none
 }
 
 // Append implements the encoding.
 func (m *Subscribe) Append(b []byte) []byte {
 	b = appendRate(append(opening(b, KindSubscribe, m.Stream), byte(m.Aim)), m.Upload)
-	return binary.AppendUvarint(append(b, flagByte(m.Childless)|flagByte(m.Needy)<<1|flagByte(m.Unfed)<<2), uint64(m.Beyond))
+	b = binary.AppendUvarint(append(b, flagByte(m.Childless)|flagByte(m.Needy)<<1|flagByte(m.Unfed)<<2), uint64(m.Beyond))
+	if m.Posted != 0 {
+		b = be.AppendUint32(b, m.Posted)
+	}
+	return b
 }
 
 // Decode implements the decoding.
@@ -53,6 +58,10 @@ func (m *Subscribe) Decode(f mesh.Frame) error {
 	*m = Subscribe{Stream: r.opening(), Aim: r.upto(stream.MaxLayers), Upload: r.rate()}
 	flags := r.upto(7)
 	m.Childless, m.Needy, m.Unfed, m.Beyond = flags&1 != 0, flags&2 != 0, flags&4 != 0, r.seq()
+	if r.more() {
+		m.Posted = r.u32()
+		r.require(m.Posted != 0)
+	}
 	return r.end()
 }
 
@@ -107,10 +116,12 @@ type Hello struct {
 	Seeded   bool      // it is a child of the origin already
 	Stranded bool      // it has had time to find parents, and has hardly any
 	Parent   mesh.Addr // a viewer that is serving it, or 0
-	Floor    int       // that the first tracker last named
+	Floor    int       // that a tracker last named
 	State    mesh.State
 	Layers   int     // of the last segment to fall due
 	Room     float64 // the part of the mesh's upload that the base layer leaves free
+	NoRoom   bool    // it is queued for want of room, and not because nothing reaches it
+	Posted   uint32  // as in [Subscribe]
 }
 
 // Append implements the encoding.
@@ -119,6 +130,7 @@ func (m *Hello) Append(b []byte) []byte {
 	b = appendRate(be.AppendUint64(opening(b, KindHello, m.Stream), m.Nonce), m.Upload)
 	b = be.AppendUint64(append(b, flagByte(m.First), flagByte(m.Seeded), flagByte(m.Stranded)), uint64(m.Parent))
 	b = append(b, byte(m.Floor), byte(m.State), byte(m.Layers), fractionByte(m.Room))
+	b = be.AppendUint32(append(b, flagByte(m.NoRoom)), m.Posted)
 	return append(b, make([]byte, end-len(b))...)
 }
 
@@ -130,6 +142,7 @@ func (m *Hello) Decode(f mesh.Frame) error {
 		Stream: r.opening(), Nonce: r.u64(), Upload: r.rate(),
 		First: r.flag(), Seeded: r.flag(), Stranded: r.flag(), Parent: mesh.Addr(r.u64()),
 		Floor: r.upto(Ranks), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
+		NoRoom: r.flag(), Posted: r.u32(),
 	}
 	r.rest = nil // padding
 	return r.end()
@@ -142,7 +155,7 @@ type Introduction struct {
 	Time     mesh.Time     // the earliest that it can show, in whole milliseconds
 	Spread   time.Duration // how much later it may be, if the tracker has only heard
 	ComeBack time.Duration // when to say Hello again, in whole seconds
-	OnPanel  bool          // and to say it to the first tracker, which keeps the census
+	OnPanel  bool          // that is soon, because the census counts this viewer
 	Floor    int           // the lowest rank that it counts, for viewers to remind it of after a restart
 	Newest   stream.Mark   // the origin's, as far as the tracker knows
 	Unheard  time.Duration // by how much that is older than the time, up to LongestUnheard
@@ -182,33 +195,5 @@ func (m *Introduction) Decode(f mesh.Frame) error {
 	m.OnPanel, m.Unheard, m.Floor = both&1 == 1, time.Duration(both>>1)*unheardStep, r.upto(Ranks)
 	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
 	m.Contacts = r.addrs(m.Contacts, r.upto(MaxContacts))
-	return r.end()
-}
-
-// A key of PanelKeyLen bytes gives each viewer a rank that is less than Ranks.
-const (
-	PanelKeyLen = 16
-	Ranks       = 64
-)
-
-// Panel tells a tracker which viewers are to report to the census: those
-// whose rank is at least the cutoff.
-type Panel struct {
-	Key    [PanelKeyLen]byte
-	Cutoff int
-}
-
-// Append implements the encoding.
-func (m *Panel) Append(b []byte) []byte {
-	return append(append(append(b, byte(KindPanel)), m.Key[:]...), byte(m.Cutoff))
-}
-
-// Decode implements the decoding.
-func (m *Panel) Decode(f mesh.Frame) error {
-	r := read(f, KindPanel)
-	for i := range m.Key {
-		m.Key[i] = r.u8()
-	}
-	m.Cutoff = r.upto(Ranks)
 	return r.end()
 }

@@ -44,6 +44,10 @@ func Decode(f mesh.Frame) (Message, error) {
 		m = &wire.Needs{}
 	case wire.KindNotice:
 		m = &wire.Notice{}
+	case wire.KindBulletin:
+		m = &wire.Bulletin{}
+	case wire.KindTally:
+		m = &wire.Tally{}
 	default:
 		return nil, wire.ErrMalformed
 	}

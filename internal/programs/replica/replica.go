@@ -29,9 +29,6 @@ const (
 	longestStall = time.Second
 )
 
-// A socket that closes over hangUpWithin after the last ping has only timed out.
-const hangUpWithin = 2500 * time.Millisecond
-
 // Replica is a tracker's web service: its sockets, the player page and /healthz.
 type Replica struct {
 	http.Handler
@@ -53,7 +50,7 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 		cfg.Behind = func() bool { return r.machine.behind }
 		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log}
 		r.beat(now)
-		r.board.OriginPing, r.board.OriginEnded = r.machine.ping, r.machine.ended
+		r.board.OriginPing = r.machine.ping
 		r.board.Serve(&r.machine)
 	})
 	mux.Handle(streamlink.TrackerPath, rtc.Handler(r.board))
@@ -133,14 +130,6 @@ func (m *machine) ping(now mesh.Time, p transport.Ping) {
 	}
 	m.clock.Observe(p.Since, now, p.Time)
 	m.name, m.heard = p.Clock, now
-	m.Pinged(now)
-}
-
-// ended tells an origin whose process has ended, and so hangs up between pings, from one that has given up on this tracker and is going on.
-func (m *machine) ended(now mesh.Time) {
-	if now-m.heard < hangUpWithin {
-		m.OriginEnded()
-	}
 }
 
 func (m *machine) time(now mesh.Time) (earliest, latest mesh.Time) {

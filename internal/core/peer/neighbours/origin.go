@@ -19,13 +19,13 @@ const (
 	restartWait = 6 * time.Second
 )
 
-// originLink dials the origin. If that goes without dismissing this child it has probably
-// crashed, and will need its children back the moment it restarts.
+// originLink dials the origin. If that goes without dismissing this child it has probably crashed. It will need its
+// children back the moment it restarts, and in a group the other members need them now. So each try is through the next tracker.
 type originLink struct {
 	*Config
 	dialer *dialer
 
-	via      mesh.Addr // if it was a parent and was lost, how to reach it
+	via      mesh.Addr // if it was a parent and was lost, the tracker last tried
 	lastSeen mesh.Time
 	nextTry  mesh.Time
 }
@@ -68,6 +68,9 @@ func (o *originLink) retry(now mesh.Time) {
 	patience := dialDoubt + time.Duration(originPatience/o.dialer.perSecond()*float64(time.Second))
 	if d, ok := o.dialer.find(mesh.Origin); ok && now-d.at > patience {
 		o.dialer.abandon(mesh.Origin)
+	}
+	if _, dialling := o.dialer.find(mesh.Origin); !dialling && o.NextTracker != nil {
+		o.via = o.NextTracker(now, o.via)
 	}
 	o.dial(now, o.via)
 	o.nextTry = now + originRetry

@@ -11,11 +11,21 @@ import (
 )
 
 // answer is a network that keeps what a tracker last sent.
-type answer struct{ wire.Introduction }
+type answer struct {
+	wire.Introduction
+	tally func(mesh.Frame)
+}
 
-func (*answer) Dial(_, _ mesh.Addr)              {}
-func (*answer) Hangup(mesh.Addr)                 {}
-func (a *answer) Send(_ mesh.Addr, f mesh.Frame) { a.Decode(f) }
+func (*answer) Dial(_, _ mesh.Addr) {}
+func (*answer) Hangup(mesh.Addr)    {}
+
+func (a *answer) Send(to mesh.Addr, f mesh.Frame) {
+	if to == mesh.Origin {
+		a.tally(f)
+	} else {
+		a.Decode(f)
+	}
+}
 
 // countedAfterRestart returns the census ten seconds after the origin and a lone tracker restart,
 // just as their one viewer's report is lost. The origin tells that tracker the panel after a wait.
@@ -34,8 +44,9 @@ func countedAfterRestart(toldAfter mesh.Time) tracker.Census {
 		if restarted != mesh.Never && now > restarted+10*s {
 			return trackers[0].Census(now)
 		}
-		if now-toldAfter >= restarted {
-			panel := trackers[0].Panel()
+		got.tally = func(f mesh.Frame) { trackers[0].Tally(now, f, false) }
+		if trackers[1].Wake(now); now-toldAfter >= restarted {
+			panel := trackers[0].Panel(now)
 			trackers[1].Receive(now, mesh.Origin, mesh.Frame{Head: panel.Append(nil)})
 		}
 		to, nonce, send := v.Poll(now, visit.Need{Wanted: now == 0, Overdue: mesh.Never})
@@ -47,7 +58,7 @@ func countedAfterRestart(toldAfter mesh.Time) tracker.Census {
 			m := wire.Hello{Stream: id.Tag(), Nonce: nonce, Seeded: true, State: mesh.Playing, Layers: 1}
 			trackers[to-mesh.Tracker(0)].Receive(now, script.Crowd, mesh.Frame{Head: m.Append(nil)})
 			v.Answered(now, got.Nonce, got.ComeBack)
-			v.Seat(to, got.OnPanel, got.Floor)
+			v.SetFloor(got.Floor)
 		}
 	}
 }

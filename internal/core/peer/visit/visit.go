@@ -19,9 +19,9 @@ const (
 	// One that is calm waits longer the larger the audience, up to calmRetry.
 	calmRetry   = 30 * time.Second
 	calmDivisor = 4 // of the wait that the tracker asked for
-	// A report is owed until the first tracker answers. It is made again after reportAgain, just over
-	// the census's period, unless another tracker names a time: one that has restarted may not know the panel.
-	reportAgain = 8 * time.Second
+	// While some tracker has yet to be tried, the last is given only hedgeAfter, or twice what the last answer took.
+	// That covers the round trips of a new socket on most paths.
+	hedgeAfter = 400 * time.Millisecond
 	// An answer that takes lostAnswer is no longer waited for.
 	lostAnswer = time.Minute
 )
@@ -41,84 +41,109 @@ type hello struct {
 	to    mesh.Addr
 	nonce uint64
 	sent  mesh.Time
+	lost  bool // with its socket
 }
 
 // Schedule is the state of a viewer's dealings with the trackers.
 type Schedule struct {
-	trackers int
+	trackers rota
 	rng      *rand.Rand
 
-	tracker     int           // the last one asked; they are taken in turn
 	tries       int           // since the viewer last had no need of a tracker
 	awaited     []hello       // oldest first
 	sent        mesh.Time     // when the latest Hello was
 	unanswered  mesh.Time     // the first since the latest to be answered, or Never
 	first       mesh.Time     // the first to be answered
 	answeredAt  mesh.Time     // when the latest answer came, or Never
+	took        time.Duration // and after how long
 	answerer    mesh.Addr     // who gave it
 	earliest    mesh.Time     // of the next Hello
 	appointment mesh.Time     // when the tracker asked to hear from it again
 	away        time.Duration // the wait that it asked for
-
-	report mesh.Time // when the first tracker's census expects a Hello, or Never
-	floor  int       // to be quoted back to that tracker, in case it has restarted
+	floor       int           // that it named, to be quoted back to a census that has restarted
 }
 
 // New returns the schedule of a viewer whose link names so many trackers.
 func New(now mesh.Time, trackers int, rng *rand.Rand) *Schedule {
 	return &Schedule{
-		trackers: trackers, rng: rng, tracker: rng.IntN(max(trackers, 1)),
-		earliest: now, appointment: mesh.Never, unanswered: mesh.Never, answeredAt: mesh.Never, report: mesh.Never,
+		trackers: newRota(trackers, rng), rng: rng,
+		earliest: now, appointment: mesh.Never, unanswered: mesh.Never, answeredAt: mesh.Never,
 	}
 }
 
 // Begin has the next Hello go to a tracker that has already been called, if the address is one.
 func (s *Schedule) Begin(first mesh.Addr) {
 	if first.IsTracker() {
-		s.tracker = int(first-mesh.FirstTracker) - 1
+		s.trackers.begin(first)
 	}
 }
 
 // Poll says whether to send a Hello now, to whom, and with what nonce.
 func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, send bool) {
+	trackers := s.trackers.len(now)
 	overdue := need.Wanted && now > need.Overdue
 	if overdue && s.sent <= need.Overdue {
 		s.tries, s.earliest = 0, now // it must know before the segment falls due
 	}
 	longest := s.longestWait(need, overdue)
 	s.earliest = min(s.earliest, s.sent+longest) // its need may have grown since
-	if overdue && s.unanswered != mesh.Never && s.inVain() <= s.trackers {
-		s.earliest = min(s.earliest, s.sent+FirstRetry/time.Duration(s.trackers)) // neither a lost Hello nor dead trackers may leave it without word
+	if overdue && s.unanswered != mesh.Never && s.inVain() <= trackers {
+		s.earliest = min(s.earliest, s.sent+FirstRetry/time.Duration(trackers)) // neither a lost Hello nor dead trackers may leave it without word
+	}
+	if s.Impatient(now) {
+		s.trackers.suspect(now, s.awaited[len(s.awaited)-1].to)
+		s.earliest = now
 	}
 	// There is no time for two Hellos in vain, so the second goes where the last answer came from.
 	back := need.Alone && s.inVain() == 1 && s.awaited[len(s.awaited)-1].to != s.answerer && s.answeredAt != mesh.Never
-	reports := now >= s.report && !back
 	switch {
 	case need.AtOnce:
-	case reports:
-		s.report = now + reportAgain
 	case !need.Wanted && now < s.appointment:
 		s.tries = 0
 		return 0, 0, false
-	case now < s.earliest || s.trackers == 0:
+	case now < s.earliest || trackers == 0:
 		return 0, 0, false
 	}
 
 	nonce = s.rng.Uint64()
-	if to = mesh.Tracker(0); back {
-		to = s.answerer
-	} else if !reports || s.tracker == s.trackers-1 { // a report does not start the turns again
-		s.tracker = (s.tracker + 1) % s.trackers
-		to = mesh.Tracker(s.tracker)
+	if to = s.answerer; !back {
+		to = s.trackers.take(now, s.tries)
 	}
 	s.sent, s.unanswered = now, min(s.unanswered, now)
-	s.awaited = append(slices.DeleteFunc(s.awaited, func(h hello) bool { return now-h.sent > lostAnswer }), hello{to, nonce, now})
-	wait := min(FirstRetry<<min(s.tries/s.trackers, 8), longest)
+	s.awaited = append(slices.DeleteFunc(s.awaited, func(h hello) bool { return now-h.sent > lostAnswer }), hello{to: to, nonce: nonce, sent: now})
+	wait := min(FirstRetry<<min(s.tries/trackers, 8), longest)
 	s.earliest = now + wait/2 + time.Duration(s.rng.Int64N(int64(wait/2)))
-	if s.tries++; overdue && s.tries < s.trackers {
+	if s.tries++; overdue && s.tries < trackers {
 		s.earliest = now // this one may have lost touch with the origin, and the next not
 	}
 	return to, nonce, true
+}
+
+// Impatient reports whether the last Hello has had its time, and another tracker is yet to be tried.
+func (s *Schedule) Impatient(now mesh.Time) bool {
+	if s.unanswered == mesh.Never || len(s.awaited) == 0 {
+		return false
+	}
+	last := s.awaited[len(s.awaited)-1]
+	return (last.lost || now >= last.sent+max(hedgeAfter, 2*s.took)) && s.inVain() < s.trackers.all()
+}
+
+// Lost takes in that a tracker's socket has failed.
+func (s *Schedule) Lost(now mesh.Time, tracker mesh.Addr) {
+	for i, h := range s.awaited {
+		if h.to == tracker && h.sent >= s.unanswered {
+			s.awaited[i].lost = true
+			s.trackers.suspect(now, tracker)
+		}
+	}
+}
+
+// Use replaces the trackers. The spares are asked only while none of the rest answers.
+func (s *Schedule) Use(listed, spare []mesh.Addr) { s.trackers.replace(listed, spare) }
+
+// After returns the tracker whose turn follows another's.
+func (s *Schedule) After(now mesh.Time, tracker mesh.Addr) mesh.Addr {
+	return s.trackers.after(now, tracker, false)
 }
 
 // inVain returns how many Hellos have been sent since the latest to be answered.
@@ -166,21 +191,16 @@ func (s *Schedule) Answered(now mesh.Time, nonce uint64, comeBack time.Duration)
 		s.first = sent
 	}
 	s.answeredAt, s.away, s.appointment = now, comeBack, now+comeBack
+	s.earliest = min(s.earliest, s.appointment) // the census expects it then, however far it has backed off
+	s.took = now - sent
+	s.trackers.trust(s.answerer)
 	return sent, true
 }
 
-// Seat takes in what the answer just taken said of the census's panel. Any tracker can put
-// the viewer on it, but only the first, which keeps the census, can put off a report.
-func (s *Schedule) Seat(from mesh.Addr, onPanel bool, floor int) {
-	if from == mesh.Tracker(0) {
-		s.report, s.floor = mesh.Never, floor
-	}
-	if onPanel {
-		s.report = min(s.report, s.appointment)
-	}
-}
+// SetFloor keeps the one that a tracker has just named.
+func (s *Schedule) SetFloor(floor int) { s.floor = floor }
 
-// Floor returns the one that the first tracker last named.
+// Floor returns the one that a tracker last named.
 func (s *Schedule) Floor() int { return s.floor }
 
 // First returns when the first Hello to be answered was sent.

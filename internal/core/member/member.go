@@ -1,0 +1,168 @@
+// Package member is one origin's part in the mesh, whether it is alone or in a group: a seeder, its
+// tracker, and the news that the lone trackers need.
+//
+// Every member is [mesh.Origin] to children of its own. A viewer is the child of at most one.
+package member
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/seeder"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/tracker"
+	"layermesh/internal/core/wire"
+)
+
+// briefEvery is how often a lone tracker is told of the panel, and asked whether it has seen a further segment.
+const briefEvery = time.Second
+
+// Config is that of the two machines. [New] gives them their bulletins.
+type Config struct {
+	Seeder  seeder.Config
+	Tracker tracker.Config
+}
+
+// Member is the [mesh.Machine] at [mesh.Origin]. Its driver runs Tracker beside it, and calls
+// Connected and Closed with the address of each lone tracker, as its socket opens and ends.
+type Member struct {
+	Seeder  *seeder.Seeder
+	Tracker *tracker.Tracker
+
+	stream    stream.Identity
+	net       mesh.Network
+	bulletins *serving.Bulletins
+	lone      []mesh.Addr
+	newest    *stream.Manifest
+	notice    *wire.Notice
+	nextBrief mesh.Time
+}
+
+// New returns a member that is serving, and has announced nothing. If nobody can reach its tracker, that needs no network.
+func New(now mesh.Time, cfg Config, net, trackerNet mesh.Network, rng *rand.Rand) *Member {
+	m := &Member{stream: cfg.Seeder.Stream, net: net, bulletins: new(serving.Bulletins), nextBrief: now}
+	cfg.Seeder.Bulletins, cfg.Tracker.Bulletins = m.bulletins, m.bulletins
+	m.Seeder, m.Tracker = seeder.NewSeeder(now, cfg.Seeder, net, rng), tracker.New(now, cfg.Tracker, trackerNet, rng)
+	return m
+}
+
+// SetServing says whether this origin can be relied on for new segments. One that cannot takes no
+// children, soon lets go of those that it has, and tells the lone trackers nothing. They still show it manifests.
+func (m *Member) SetServing(now mesh.Time, serving bool) {
+	if was := !m.Seeder.Withdrawn; was != serving {
+		m.Seeder.Withdrawn, m.Tracker.Withdrawn = !serving, !serving
+		for _, to := range m.lone {
+			m.greet(now, to)
+		}
+	}
+}
+
+// Announce starts to seed a segment that the ledger has committed.
+func (m *Member) Announce(now mesh.Time, seg stream.Segment) {
+	m.Seeder.Announce(now, seg)
+	if m.newest == nil || seg.Seq >= m.newest.Seq {
+		m.newest = seg.Manifest
+		m.Tracker.Announce(seg.Mark())
+		m.tell(m.manifest(), m.lone...)
+	}
+}
+
+// Notify spreads a notice of a pause.
+func (m *Member) Notify(now mesh.Time, n stream.Notice) {
+	m.notice = (*wire.Notice)(&n)
+	m.Seeder.Notify(now, n)
+	m.Tracker.Notify(n)
+	m.tell(frameOf(m.notice), m.lone...)
+}
+
+// Post spreads a bulletin, unless it has had a later one on that topic.
+func (m *Member) Post(_ mesh.Time, b stream.Bulletin) {
+	if news, _ := m.bulletins.Post(m.stream, b); news { // the ledger's own is never forged
+		m.tell(frameOf((*wire.Bulletin)(&b)), m.lone...)
+	}
+}
+
+// Shared takes what another member's [tracker.Config.Share] has sent.
+func (m *Member) Shared(now mesh.Time, msg []byte) {
+	m.Tracker.Tally(now, mesh.Frame{Head: msg}, true)
+}
+
+func frameOf(m interface{ Append([]byte) []byte }) mesh.Frame { return mesh.Frame{Head: m.Append(nil)} }
+
+func (m *Member) manifest() mesh.Frame {
+	return mesh.Frame{Head: (&wire.Piece{Ref: wire.Ref{Seq: m.newest.Seq}}).Append(nil), Body: m.newest.Raw}
+}
+
+func (m *Member) tell(f mesh.Frame, trackers ...mesh.Addr) {
+	for _, to := range trackers {
+		if !m.Seeder.Withdrawn {
+			m.net.Send(to, f)
+		}
+	}
+}
+
+// greet tells a lone tracker all that it may have missed.
+func (m *Member) greet(now mesh.Time, to mesh.Addr) {
+	m.brief(now, to)
+	if m.newest != nil {
+		m.tell(m.manifest(), to)
+	}
+	if m.notice != nil {
+		m.tell(frameOf(m.notice), to)
+	}
+	for b := range m.bulletins.For(0) {
+		m.tell(frameOf(b), to)
+	}
+}
+
+func (m *Member) brief(now mesh.Time, to mesh.Addr) {
+	panel, ask := m.Tracker.Panel(now), wire.Subscribe{}
+	if m.tell(frameOf(&panel), to); m.newest != nil {
+		ask.Beyond = m.newest.Seq + 1
+	}
+	m.net.Send(to, frameOf(&ask))
+}
+
+// Receive implements [mesh.Machine].
+func (m *Member) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+	if from.IsTracker() && wire.KindOf(f) == wire.KindTally {
+		m.Tracker.Tally(now, f, false)
+	} else {
+		m.Seeder.Receive(now, from, f)
+	}
+}
+
+// Connected implements [mesh.Machine].
+func (m *Member) Connected(now mesh.Time, to mesh.Addr) {
+	if !to.IsTracker() {
+		return
+	}
+	if !slices.Contains(m.lone, to) {
+		m.lone = append(m.lone, to)
+	}
+	m.greet(now, to)
+}
+
+// Closed implements [mesh.Machine].
+func (m *Member) Closed(now mesh.Time, addr mesh.Addr) {
+	m.lone = slices.DeleteFunc(m.lone, func(a mesh.Addr) bool { return a == addr })
+	m.Seeder.Closed(now, addr)
+}
+
+// Wake implements [mesh.Machine].
+func (m *Member) Wake(now mesh.Time) {
+	m.Seeder.Wake(now)
+	m.Tracker.Wake(now) // in case it has no network, and so no driver
+	if now >= m.nextBrief {
+		m.nextBrief = now + briefEvery
+		for _, to := range m.lone {
+			m.brief(now, to)
+		}
+	}
+}
+
+// NextWake implements [mesh.Machine]. The seeder wakes often enough for all.
+func (m *Member) NextWake() mesh.Time { return m.Seeder.NextWake() }

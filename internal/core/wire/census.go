@@ -1,0 +1,80 @@
+package wire
+
+// The messages by which trackers keep one census between them.
+
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+// A key of PanelKeyLen bytes gives each viewer a rank that is less than Ranks.
+const (
+	PanelKeyLen = 16
+	Ranks       = 64
+)
+
+// Panel tells a lone tracker which viewers are to report to the census: those
+// whose rank is at least the cutoff.
+type Panel struct {
+	Key    [PanelKeyLen]byte
+	Cutoff int
+	Floor  int // for its Introductions
+}
+
+// Append implements the encoding.
+func (m *Panel) Append(b []byte) []byte {
+	return append(append(append(b, byte(KindPanel)), m.Key[:]...), byte(m.Cutoff), byte(m.Floor))
+}
+
+// Decode implements the decoding.
+func (m *Panel) Decode(f mesh.Frame) error {
+	r := read(f, KindPanel)
+	for i := range m.Key {
+		m.Key[i] = r.u8()
+	}
+	m.Cutoff, m.Floor = r.upto(Ranks), r.upto(Ranks)
+	return r.end()
+}
+
+// MaxReturns bounds those in one Tally.
+const MaxReturns = 256
+
+// Tally passes on to a member what viewers on the panel have said to another tracker.
+type Tally struct {
+	Cutoff  int // by which that tracker is sending the other viewers away
+	Returns []Return
+}
+
+// Return is what the census takes from one Hello.
+type Return struct {
+	Addr      mesh.Addr
+	Source    uint32 // a keyed hash of where it is
+	Floor     int
+	State     mesh.State
+	Layers    int
+	Room      float64
+	Unreached bool // it is kept waiting, and not for want of room
+}
+
+// Append implements the encoding.
+func (m *Tally) Append(b []byte) []byte {
+	b = append(b, byte(KindTally), byte(m.Cutoff))
+	for _, v := range m.Returns {
+		b = be.AppendUint32(be.AppendUint64(b, uint64(v.Addr)), v.Source)
+		b = append(b, byte(v.Floor), byte(v.State), byte(v.Layers), fractionByte(v.Room), flagByte(v.Unreached))
+	}
+	return b
+}
+
+// Decode implements the decoding.
+func (m *Tally) Decode(f mesh.Frame) error {
+	r := read(f, KindTally)
+	m.Cutoff, m.Returns = r.upto(Ranks), m.Returns[:0]
+	for r.more() && len(m.Returns) < MaxReturns {
+		m.Returns = append(m.Returns, Return{
+			Addr: mesh.Addr(r.u64()), Source: r.u32(), Floor: r.upto(Ranks),
+			State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(), Unreached: r.flag(),
+		})
+	}
+	return r.end()
+}
