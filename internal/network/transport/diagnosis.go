@@ -1,15 +1,15 @@
 package transport
 
-// Diagnosis is why an endpoint has no connections, for telling a person.
+// Diagnosis is why an endpoint has no connections.
 type Diagnosis uint8
 
 // The diagnoses.
 const (
 	NoProblem        Diagnosis = iota
-	NoTracker                  // none answers, or none serves this stream
+	NoTracker                  // none answers: it may be down, crowded or out of reach
 	NoOrigin                   // a tracker answers, but knows of nobody to connect to
 	NoPath                     // handshakes begin but do not finish
-	Crowded                    // a tracker is keeping it waiting
+	WrongLink                  // a tracker answers, but serves another key or name
 	NewerTracker               // it speaks a later version of the protocol
 	OlderTracker               // or an earlier one
 	RelaysFull                 // it needs a relay, and none has a place
@@ -19,14 +19,14 @@ const (
 	UntrustedRelay             // there is no path, and so has a relay
 )
 
-// String explains the diagnosis, and what may help.
+// String explains the diagnosis to an operator, and says what may help. A viewer gets other words, from package explain.
 func (h Diagnosis) String() string {
 	return [...]string{
 		NoProblem:        "",
-		NoTracker:        "No tracker answers for this stream; the broadcast may be over, or the link wrong.",
+		NoTracker:        "No tracker answers. It may be down or crowded, or this computer may be offline.",
 		NoOrigin:         "The tracker knows of nobody who has the stream; the broadcast may not have begun.",
 		NoPath:           "Cannot connect to anyone; a firewall or a privacy setting may be blocking UDP, and a relay would help.",
-		Crowded:          "Waiting for a turn to join. The tracker is slow to answer, as it is when many arrive at once.",
+		WrongLink:        "The tracker does not know this link's key, name or address. Take the link that the origin now prints.",
 		NewerTracker:     "This broadcast needs a newer version of layermesh. Reload the page, or update the program.",
 		OlderTracker:     "This broadcast runs an older version of layermesh. Use the player from its own link, or ask the broadcaster to update.",
 		RelaysFull:       "Your network keeps you from connecting to other viewers, and every relay is full. You will be let in when there is room.",
@@ -39,7 +39,7 @@ func (h Diagnosis) String() string {
 
 // final reports whether waiting will not help. Only a tracker's answer then changes what is said.
 func (h Diagnosis) final() bool {
-	return h == NewerTracker || h == OlderTracker || h == NoTicket || h == BadTicket
+	return h == WrongLink || h == NewerTracker || h == OlderTracker || h == NoTicket || h == BadTicket
 }
 
 // Diagnosis returns what the endpoint last ran into, if it has no connections.

@@ -62,7 +62,6 @@ func TestAViewerIsToldThatItsTrackerIsOfAnotherVersion(t *testing.T) {
 				t.Fatalf("it is told %q, and left the socket as %+v", r.Diagnosis(), socket)
 			}
 			visit()
-			r.after(slowTurn + sweepEvery)
 			if r.after(turnTimeout + sweepEvery); r.Diagnosis() != c.want {
 				t.Errorf("after a visit that went unanswered, it is told %q", r.Diagnosis())
 			}
@@ -75,7 +74,7 @@ func TestAViewerIsToldThatItsTrackerIsOfAnotherVersion(t *testing.T) {
 	}
 }
 
-func TestAViewerThatIsKeptWaitingIsToldSoAndKeepsItsPlace(t *testing.T) {
+func TestAViewerThatIsKeptWaitingBlamesNothingAndKeepsItsPlace(t *testing.T) {
 	r := newRig(t)
 	r.site.loop.Do(func(mesh.Time) {
 		r.board.Close()
@@ -84,7 +83,7 @@ func TestAViewerThatIsKeptWaitingIsToldSoAndKeepsItsPlace(t *testing.T) {
 		}
 	})
 	socket := r.last()
-	if r.after(lineTimeout + sweepEvery); r.Diagnosis() != Crowded || socket.closed {
+	if r.after(lineTimeout + sweepEvery); r.Diagnosis() != NoProblem || socket.closed {
 		t.Errorf("it is told %q; it gave up: %v", r.Diagnosis(), socket.closed)
 	}
 	socket.Message(Control, challenge(wire.Version))

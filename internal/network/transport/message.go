@@ -31,6 +31,7 @@ const (
 	msgTicket  // this replaces the one in my proof
 	msgRefused // from a tracker: your ticket will not do
 	msgPort    // from the origin to a tracker: my end of this socket
+	msgUnknown // from a tracker: your proof is not for this broadcast
 )
 
 // What a pipe may have queued on each lane before more is dropped. Bulk is the
