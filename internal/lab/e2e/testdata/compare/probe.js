@@ -3,19 +3,21 @@
 
 // The camera draws the time, in tenths of a second, as a row of so many bits.
 const BITS = 10;
-const clock = new OffscreenCanvas(BITS, 1).getContext("2d", { willReadFrequently: true });
+const clock = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(BITS, 1).getContext("2d", { willReadFrequently: true }));
 
+/** @param {HTMLVideoElement} video */
 function secondsBehind(video) {
   clock.imageSmoothingEnabled = false;
   clock.drawImage(video, 0, 1, video.videoWidth, 1, 0, 0, BITS, 1);
   const { data } = clock.getImageData(0, 0, BITS, 1);
   let filmed = 0;
-  for (let bit = 0; bit < BITS; bit++) filmed |= (data[4 * bit] > 127) << bit;
+  for (let bit = 0; bit < BITS; bit++) filmed |= Number(data[4 * bit] > 127) << bit;
   return ((Date.now() / 100 - filmed) % 2 ** BITS) / 10;
 }
 
 const { setTimeout } = window; // before a player replaces it
 
+/** @param {number} n */
 function look(n) {
   const video = document.querySelector("video");
   console.log("SIGHT", JSON.stringify({
@@ -24,7 +26,7 @@ function look(n) {
     Position: video?.currentTime,
     Frames: video?.getVideoPlaybackQuality().totalVideoFrames,
     Bytes: video && video.webkitVideoDecodedByteCount + video.webkitAudioDecodedByteCount,
-    Behind: n % 20 === 0 && video?.readyState >= video?.HAVE_CURRENT_DATA ? secondsBehind(video) : 0,
+    Behind: n % 20 === 0 && video && video.readyState >= video.HAVE_CURRENT_DATA ? secondsBehind(video) : 0,
   }));
   setTimeout(look, 100, n + 1);
 }
