@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/programs/explain"
 )
 
 // Line is one line of the JSON output. It has one of Play, Missed and Status.
@@ -40,6 +41,7 @@ type MissedLine struct {
 type StatusLine struct {
 	State        string `json:"state"`
 	Reason       string `json:"reason"`
+	Message      string `json:"message"`             // what a person is told
 	Unwritten    bool   `json:"unwritten,omitempty"` // the video comes, and it is the player that is not receiving it
 	Diagnosis    string `json:"diagnosis,omitempty"`
 	Relay        string `json:"relay,omitempty"`
@@ -63,11 +65,14 @@ type StatusLine struct {
 }
 
 // JSON returns an output that writes a [Line] for everything that happens.
-func JSON(w io.Writer) Output { return jsonLines{json.NewEncoder(w)} }
+func JSON(w io.Writer) Output { return &jsonLines{Encoder: json.NewEncoder(w)} }
 
-type jsonLines struct{ *json.Encoder }
+type jsonLines struct {
+	*json.Encoder
+	teller explain.Teller
+}
 
-func (j jsonLines) Play(at mesh.Time, p peer.Play) error {
+func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
 	line := PlayLine{Seq: p.Seq, Layers: p.Layers, Unwritten: isUnwritten(p)}
 	if p.Layers > 0 {
 		digest := sha256.New()
@@ -82,13 +87,14 @@ func (j jsonLines) Play(at mesh.Time, p peer.Play) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Play: &line})
 }
 
-func (j jsonLines) Missed(at, due mesh.Time) error {
+func (j *jsonLines) Missed(at, due mesh.Time) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Missed: &MissedLine{due.Milliseconds()}})
 }
 
-func (j jsonLines) Status(at mesh.Time, s Status) error {
+func (j *jsonLines) Status(at mesh.Time, s Status) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
 		State: s.State.String(), Reason: s.Reason.String(), Diagnosis: s.Diagnosis.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
+		Message:   s.message(at, &j.teller).String(),
 		Unwritten: s.Unwritten, Ticket: s.Ticket.State.String(), TicketProblem: s.Ticket.Message,
 		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),
 		DownloadKbps: int(s.Download / mesh.Kbps), Relay: s.Relay,

@@ -8,16 +8,11 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/network/ticket"
-	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/explain"
 )
 
-var stateNews = map[mesh.State]string{
-	mesh.Joining:  "Joining. You will share upload with other viewers, and they will see your IP address.",
-	mesh.Queued:   "Queued. Playing starts by itself when it can.",
-	mesh.BaseOnly: "Playing at base quality, which is all that there is room for.",
-	mesh.Playing:  "Playing.",
-	mesh.OffAir:   "Off air. Playing resumes by itself when the broadcast does.",
-}
+// privacy is the first thing that a person is told.
+const privacy = "Other viewers will see your IP address, and get video from you unless you give --no-upload."
 
 // Text returns an output for a person: a line for each piece of news, and one
 // with the figures. On a terminal that one is redrawn in place.
@@ -28,7 +23,8 @@ type text struct {
 	terminal bool
 	width    int // of the figures now on the terminal
 
-	news           [3]string // about the state, the diagnosis and the ticket, as last given
+	teller         explain.Teller
+	news           [4]string // as last given
 	seq            uint32
 	layers, ladder int
 
@@ -51,17 +47,12 @@ func (t *text) Play(_ mesh.Time, p peer.Play) error {
 }
 
 func (t *text) Status(at mesh.Time, s Status) error {
-	news := [3]string{strings.TrimSpace(stateNews[s.State] + " " + s.Reason.Text()), t.news[1], s.Ticket.Message}
-	if s.Unwritten {
-		news[0] = "The stream is coming in time, but the player is not taking it, or it has no video."
-	}
-	if s.Ticket.State == ticket.Lacking { // which explains everything else
-		news[0], news[1] = "", ""
-	} else if s.Diagnosis != transport.NoProblem || s.Parents > 0 {
-		news[1] = s.Diagnosis.String()
-	}
+	news := [4]string{privacy, s.message(at, &t.teller).String()}
 	if s.Relay != "" {
-		news[1] = "No other viewer can be reached, so the video comes from the relay at " + s.Relay + "."
+		news[2] = "The video comes from the relay at " + s.Relay + "."
+	}
+	if s.Ticket.State == ticket.Expiring {
+		news[3] = s.Ticket.Message
 	}
 	for i := range news {
 		if news[i] != t.news[i] && news[i] != "" {

@@ -18,6 +18,7 @@ import (
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/explain"
 )
 
 var fiveLayers = stream.Segment{Manifest: &stream.Manifest{Sizes: make([]int, 5)}}
@@ -26,17 +27,20 @@ func TestAPersonIsToldEachPieceOfNewsOnce(t *testing.T) {
 	var b strings.Builder
 	out := Text(&b, false)
 	out.Status(1*time.Second, Status{Diagnosis: transport.NoOrigin})
-	out.Status(2*time.Second, Status{Diagnosis: transport.NoOrigin})
+	out.Status(6*time.Second, Status{Diagnosis: transport.NoTracker})
+	out.Status(7*time.Second, Status{Diagnosis: transport.NoOrigin})
 	for i, layers := range []int{3, 0, 0, 2} {
 		out.Play(0, peer.Play{Seq: uint32(7 + i), Layers: layers, Segment: fiveLayers})
 	}
-	out.Status(3*time.Second, Status{Stats: peer.Stats{State: mesh.Playing, Parents: 9, Children: 4, Skipped: 2, FromPeers: 250_000}})
-	const want = `Joining. You will share upload with other viewers, and they will see your IP address.
-The tracker knows of nobody who has the stream; the broadcast may not have begun.
+	out.Status(8*time.Second, Status{Stats: peer.Stats{State: mesh.Playing, Reason: status.Playing, Parents: 9, Children: 4, Skipped: 2, FromPeers: 250_000}})
+	const want = privacy + `
+Joining the broadcast. The picture usually starts in a few seconds.
+joining  parents 0 children 0  Mbps 0.0 in 0.0 out
+The broadcast is not reaching you. If your internet is working, keep this open, and it will play as soon as it can.
 joining  parents 0 children 0  Mbps 0.0 in 0.0 out
 joining  parents 0 children 0  Mbps 0.0 in 0.0 out
 Skipping from segment 8, which did not come in time.
-Playing.
+Live.
 playing #10  layers 2/5  skips 2  parents 9 children 4  Mbps 2.0 in 0.0 out
 `
 	if b.String() != want {
@@ -117,9 +121,13 @@ func wantDiagnosis(t *testing.T, tracker string, want transport.Diagnosis) {
 func TestTheReasonForAWaitIsGivenAndSoIsAChangeOfIt(t *testing.T) {
 	var text, json strings.Builder
 	outputs := []Output{Text(&text, false), JSON(&json)}
-	for _, r := range []status.Reason{status.ClockUnsure, status.NoSignal} {
-		event{reason: r}.tell(outputs, Status{})
-		if !strings.Contains(text.String(), r.Text()) || !strings.Contains(json.String(), `"state":"queued","reason":"`+r.String()+`"`) {
+	var now mesh.Time
+	for r, want := range map[status.Reason]explain.Message{status.ClockUnsure: explain.Untimed, status.NoSignal: explain.NotReaching} {
+		for range 10 {
+			now += time.Second
+			event{at: now, reason: r}.tell(outputs, Status{})
+		}
+		if !strings.Contains(text.String(), want.String()) || !strings.Contains(json.String(), `"state":"queued","reason":"`+r.String()+`","message":"`+want.String()) {
 			t.Errorf("for %v, got:\n%s%s", r, &text, &json)
 		}
 	}

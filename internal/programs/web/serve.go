@@ -1,6 +1,7 @@
 package web
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math/rand/v2"
@@ -22,6 +23,11 @@ const busyPage = `<!doctype html><html lang="en"><meta name="viewport" content="
 Many people are arriving at once. This page will try again by itself.
 <script>setTimeout(() => location.reload(), (%d + 1) * 1000)</script>`
 
+// fetchAgain has the page ask again for its first script, which fetches the rest again if need be. That takes a script
+// in the page itself, so an export goes without: its host may have a policy that allows none.
+const fetchAgain = ` onerror="const { type, onerror } = this;
+setTimeout(() => document.head.append(Object.assign(document.createElement('script'), { type, onerror, src: 'page.js?' + Date.now() })), 1000 + 4000 * Math.random())"`
+
 type server struct {
 	files    map[string]file
 	forecast func(r *http.Request, bytes int) time.Duration
@@ -33,11 +39,20 @@ func Handler() http.Handler {
 	if err != nil {
 		apology := fmt.Appendf(nil, "Sorry: %v.\nYou can still watch with: layermesh watch 'THE WHOLE LINK' -o - | ffplay -threads 2 -\n", err)
 		files = map[string]file{index: newFile("text/plain; charset=utf-8", apology)}
+	} else {
+		const script = `src="page.js"`
+		files[index] = newFile(files[index].kind, bytes.Replace(files[index].plain, []byte(script), []byte(script+fetchAgain), 1))
 	}
 	return &server{files, httpd.Forecast}
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// Some chat programs escape a link's #, and the browser then asks for all of it.
+	if _, fields, escaped := strings.Cut(r.RequestURI, "/%23key="); escaped {
+		w.Header().Set("Location", "/#key="+fields)
+		w.WriteHeader(http.StatusFound)
+		return
+	}
 	name, header := cmp.Or(strings.TrimPrefix(r.URL.Path, "/"), index), w.Header()
 	f, ok := s.files[name]
 	cached := ok && strings.Contains(r.Header.Get("If-None-Match"), f.etag)

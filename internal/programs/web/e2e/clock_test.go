@@ -16,11 +16,10 @@ const steppable = `{ const Real = Date; window.step = 0; Date = class extends Re
 // The computer's time is corrected, under a viewer who has WebRTC and one whose network blocks UDP.
 func TestAPageWhoseClockIsSteppedKeepsToTheTimetable(t *testing.T) {
 	t.Parallel()
-	const noUDP = `RTCPeerConnection = class extends RTCPeerConnection { constructor(c) { super({ ...c, iceTransportPolicy: "relay" }); } };`
 	for _, c := range []struct {
 		name, network string
 		step          time.Duration
-	}{{"forward, by relay", noUDP, 2 * time.Second}, {"far forward", "", time.Hour}, {"back", "", -2 * time.Second}} {
+	}{{"forward, by relay", blockedUDP, 2 * time.Second}, {"far forward", "", time.Hour}, {"back", "", -2 * time.Second}} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			relay := newAddress()

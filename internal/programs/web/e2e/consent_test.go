@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
-	"github.com/chromedp/chromedp/kb"
 )
 
 // The origin has little to spare, so the other viewer takes whatever this one will give.
@@ -33,20 +32,6 @@ func TestAVisitorSharesOnlyWhileItAgreesAndMissesNothing(t *testing.T) {
 	}
 	b.do(chromedp.Reload())
 	b.until(`player?.stats && ask.hidden && player.uploadLimit === 0`)
-}
-
-// These keys scroll a page, but would change a list that had the focus.
-func TestKeysAfterAClickDoNotChangeTheAnswer(t *testing.T) {
-	t.Parallel()
-	o := startOrigin(t, small, 2)
-	for button, limit := range map[string]int{"refuse": 0, "agree": 25} {
-		b := newVisitor(t)
-		b.do(chromedp.Navigate(o.link.String()))
-		b.until("player?.stats && !ask.hidden")
-		at := eval[[]float64](b, "((r) => [r.x + r.width / 2, r.y + r.height / 2])(player.shadowRoot.getElementById('"+button+"').getBoundingClientRect())")
-		b.do(chromedp.MouseClickXY(at[0], at[1]), chromedp.KeyEvent(kb.ArrowUp+kb.Home))
-		b.insist(fmt.Sprint("player.uploadLimit === ", limit))
-	}
 }
 
 const stopSharing = `sharing.value = 0; sharing.dispatchEvent(new Event("change"))`

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"layermesh/internal/programs/web"
 )
 
 func TestAPageWhoseDownloadFailsSaysSoAndTriesAgain(t *testing.T) {
@@ -49,6 +51,44 @@ func TestAPageWhoseDownloadFailsSaysSoAndTriesAgain(t *testing.T) {
 			b.until(`player?.state == "queued"`)
 			well.Store(true)
 			b.watch(1)
+		})
+	}
+}
+
+// The origin is restarted, or the computer changes its network, while the page is loading.
+func TestAPageWhoseScriptsBreakOffFetchesThemAgain(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	o.playClip()
+	for _, c := range []struct {
+		file    string
+		freezes bool
+	}{{"page.js", false}, {"layermesh-player.js", false}, {"layermesh-player.js", true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			var asked atomic.Int32
+			files := http.FileServer(http.Dir(siteFolder))
+			if c.file == "page.js" { // which only the origin's own page can ask for again
+				files = web.Handler()
+			}
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if !strings.HasSuffix(r.URL.Path, c.file) || asked.Add(1) > 2 || c.freezes && asked.Load() > 1 {
+					files.ServeHTTP(w, r)
+					return
+				}
+				w.Header().Set("Content-Type", "text/javascript")
+				w.Write([]byte("// half of it"))
+				if w.(http.Flusher).Flush(); c.freezes {
+					<-r.Context().Done()
+				}
+				panic(http.ErrAbortHandler)
+			}))
+			t.Cleanup(server.Close)
+			link, b := o.link, newTab(t)
+			link.Page = server.URL
+			b.before(`window.expected = (e) => e.target.matches?.("link, script")`)
+			eval[any](b, fmt.Sprintf("location = %q", link)) // Navigate would wait for the page to load
+			eventually(t, "a request", func() bool { return asked.Load() > 0 })
+			b.until("window.player?.stats?.received")
 		})
 	}
 }

@@ -114,6 +114,7 @@ func TestEmbeddedInOurPageItWorksByKeyboardAndScreenReader(t *testing.T) {
 	held := o.playClip()
 	b := newVisitor(t)
 	b.before(pretendTelevision)
+	b.before(fmt.Sprintf(onNetwork, "wifi"))
 	b.do(chromedp.EmulateViewport(1100, 678), chromedp.Navigate(o.link.String()))
 	b.watch(1)
 	b.audit("asking")
@@ -123,9 +124,9 @@ func TestEmbeddedInOurPageItWorksByKeyboardAndScreenReader(t *testing.T) {
 
 	b.tabTo("refuse")
 	b.do(chromedp.KeyEvent(kb.Enter))
-	b.insist(`player.uploadLimit === 0 && player.shadowRoot.activeElement == sharing`)
-	b.do(chromedp.KeyEvent(kb.ArrowUp + kb.ArrowUp))
-	b.insist(`player.uploadLimit == 2`)
+	b.insist(`player.uploadLimit === 0 && player.shadowRoot.activeElement == notice`)
+	b.do(chromedp.KeyEvent(kb.Tab + kb.Enter + kb.Tab + kb.Enter + kb.Tab + kb.ArrowDown))
+	b.insist(`player.uploadLimit == 10`)
 	b.hears("combobox: How much of your upload to share")
 
 	b.tabTo("details")

@@ -1,24 +1,35 @@
 // Notes each picture that the browser presents: its segment, how far into that it is, and the time.
 // It goes by what is given to Media Source, and takes the player's word for nothing. Segments must last a second.
 
-const seqs = new WeakMap(), ends = [], pictures = new WeakSet();
+/** @type {WeakMap<ArrayBufferLike, number>} */
+const seqs = new WeakMap();
+/** @type {{ seq?: number, end: number }[]} */
+const ends = [];
+const pictures = new WeakSet();
 const { appendBuffer } = SourceBuffer.prototype, { addSourceBuffer } = MediaSource.prototype;
-Object.assign(window, { presented: [], handed: [], reported: [], warned: [], stalls: [] });
+/** @type {Record<string, unknown[]>} */
+const notes = { presented: [], handed: [], reported: [], warned: [], stalls: [] };
+Object.assign(window, notes);
+const { presented, handed, reported, warned, stalls } = notes;
 console.warn = (...words) => warned.push(words.join(" "));
 
-addEventListener("layermesh:segment", ({ detail: { seq, layers, top } }) => {
+addEventListener("layermesh:segment", ({ detail }) => {
+  const { seq, layers, top } = /** @type {Handed} */ (detail);
   handed.push({ Seq: seq, Layers: layers, bytes: top && new WeakRef(top.buffer) });
   if (top) seqs.set(top.buffer, seq); // the base is in it too
 });
 addEventListener("layermesh:shown", ({ detail }) => reported.push(detail));
 
-MediaSource.prototype.addSourceBuffer = function (type) {
+MediaSource.prototype.addSourceBuffer = function (/** @type {string} */ type) {
   const buffer = addSourceBuffer.call(this, type);
-  if (type.startsWith("video")) pictures.add(buffer), (ends.length = 0);
+  if (type.startsWith("video")) {
+    pictures.add(buffer);
+    ends.length = 0;
+  }
   return buffer;
 };
-SourceBuffer.prototype.appendBuffer = function (bytes) {
-  if (pictures.has(this) && String.fromCharCode(...bytes.subarray(4, 8)) == "moof") {
+SourceBuffer.prototype.appendBuffer = function (/** @type {Bytes} */ bytes) {
+  if (pictures.has(this) && String.fromCharCode(...bytes.subarray(4, 8)) === "moof") {
     this.addEventListener("updateend", () => {
       try {
         ends.push({ seq: seqs.get(bytes.buffer), end: this.buffered.end(this.buffered.length - 1) });
@@ -28,15 +39,17 @@ SourceBuffer.prototype.appendBuffer = function (bytes) {
   appendBuffer.call(this, bytes);
 };
 
+/** @type {VideoFrameRequestCallback} */
 function frame(_, { mediaTime, expectedDisplayTime }) {
+  if (!video) return;
   video.requestVideoFrameCallback(frame);
   const own = ends.findLast(({ end }) => end - 1 < mediaTime + 0.002); // after a skip, two may overlap
   if (own && !video.paused) presented.push({ Seq: own.seq, Into: 1 - (own.end - mediaTime), At: performance.timeOrigin + expectedDisplayTime });
 }
-const begin = setInterval(() => window.video && (clearInterval(begin), video.requestVideoFrameCallback(frame)), 20);
+const begin = setInterval(() => video && (clearInterval(begin), video.requestVideoFrameCallback(frame)), 20);
 
 // These are the times for which the browser drew nothing at all, having been kept off the processor.
-(function drawn(before) {
+(function drawn(before = Infinity) {
   const at = performance.timeOrigin + performance.now();
   if (at - before > 60) stalls.push({ From: before, To: at });
   requestAnimationFrame(() => drawn(at));

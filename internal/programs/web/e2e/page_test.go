@@ -18,7 +18,6 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"layermesh/internal/core/peer/status"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -29,14 +28,6 @@ func TestThePageSaysWhatIsHappeningAndObeysTheKeyboard(t *testing.T) {
 	b := newTab(t)
 	b.do(chromedp.EmulateViewport(1100, 678), chromedp.Navigate(o.link.String()))
 	b.await("the peer", func(view) bool { return strings.Contains(eval[string](b, "document.title"), o.link.Stream.Name) })
-	for _, state := range []string{"queued", "joining"} {
-		eval[any](b, fmt.Sprintf("layermeshHost.state(%q)", state)) // as the peer would
-		b.awaitState(state)
-	}
-	eval[any](b, fmt.Sprintf("layermeshHost.state('queued', %q, %q)", status.ClockUnsure, status.ClockUnsure.Text()))
-	b.await("the reason", func(view) bool {
-		return strings.Contains(eval[string](b, "words.textContent"), status.ClockUnsure.Text())
-	})
 	held := o.playClip()
 	b.watch(3)
 	b.awaitState("playing")
@@ -51,7 +42,7 @@ func TestThePageSaysWhatIsHappeningAndObeysTheKeyboard(t *testing.T) {
 		`notice.textContent.startsWith("You are not sharing") && localStorage["layermesh.sharing"] == -1`,
 		`parents.textContent == 1`,
 	)
-	b.do(chromedp.KeyEvent(kb.Home+kb.ArrowDown), chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile, chromedp.EmulateTouch))
+	b.do(chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile, chromedp.EmulateTouch))
 	if b.watch(1); !eval[bool](b, `document.body.scrollWidth == 360 && video.clientWidth == 360 && details.offsetHeight >= 44`) {
 		t.Error("the page does not suit a phone")
 	}

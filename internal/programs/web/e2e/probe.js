@@ -1,10 +1,12 @@
 // Runs in every frame before the page does, and keeps the top frame's `seen` up
 // to date with what a viewer would see and hear.
 
+/** @type {{ Layers: number[], Sums: number[], Stats: object, Errors: string[], Stalls: number, FirstPictureMs: number }} */
 const seen = { Layers: [], Sums: [], Stats: {}, Errors: [], Stalls: 0, FirstPictureMs: 0 };
 
 // A test may name the player, the nodes inside it, and the host of its peer.
-const inside = (id) => window.player?.shadowRoot?.getElementById(id);
+/** @param {string} id */
+const inside = (id) => player?.shadowRoot?.getElementById(id);
 Object.defineProperty(window, "player", { get: () => document.querySelector("layermesh-player") });
 for (const id of "address agree ask cast details heading notice panel parents refuse sharing start television video words".split(" ")) {
   Object.defineProperty(window, id, { get: () => inside(id) });
@@ -16,10 +18,10 @@ Object.defineProperty(Object.prototype, "layermeshHost", {
 });
 
 function report() {
-  if (!video) return;
-  video.onerror = () => seen.Errors.push(video.error.message);
+  if (!player || !video) return;
+  video.onerror = () => seen.Errors.push(`${video?.error?.message}`);
   const quality = video.getVideoPlaybackQuality();
-  top.postMessage({
+  top?.postMessage({
     ...seen, State: player.state, Hidden: document.hidden,
     Frames: quality.totalVideoFrames, SoundBytes: video.webkitAudioDecodedByteCount,
     Time: video.played.length ? video.currentTime - video.played.start(0) : 0,
@@ -28,22 +30,27 @@ function report() {
 }
 
 // The FNV-1a of some layers.
+/** @param {Uint8Array[]} layers */
 function sum(...layers) {
   let hash = 0x811c9dc5;
   for (const layer of layers) for (const byte of layer) hash = Math.imul(hash ^ byte, 0x01000193);
   return hash >>> 0;
 }
 
-addEventListener("message", (e) => (window.seen = e.data));
+addEventListener("message", (e) => Object.assign(window, { seen: e.data }));
 addEventListener("layermesh:stats", (e) => ((seen.Stats = e.detail), report()));
-addEventListener("layermesh:segment", ({ detail }) => {
+addEventListener("layermesh:segment", (e) => {
+  const detail = /** @type {Handed} */ (e.detail);
   seen.Layers.push(detail.layers);
   if (detail.layers) seen.Sums.push(sum(detail.base, detail.top));
   report();
 });
-addEventListener("error", (e) => e.target === player || window.expected?.(e) || seen.Errors.push(e.message ?? e.target.error?.message ?? e.target.outerHTML), true);
+addEventListener("error", (e) => {
+  const source = /** @type {Partial<HTMLVideoElement>} */ (e.target);
+  if (e.target !== player && !window.expected?.(e)) seen.Errors.push(e.message ?? source.error?.message ?? source.outerHTML);
+}, true);
 addEventListener("securitypolicyviolation", (e) => (seen.Errors.push(`${e.violatedDirective} refused ${e.blockedURI}`), report()));
 addEventListener("unhandledrejection", (e) => seen.Errors.push(String(e.reason)));
-addEventListener("waiting", (e) => e.target.played.length && seen.Stalls++, true);
+addEventListener("waiting", (e) => /** @type {Player} */ (e.target).played.length && seen.Stalls++, true);
 addEventListener("loadeddata", () => ((seen.FirstPictureMs ||= performance.now()), report()), true);
 console.warn = console.log = (...words) => (seen.Errors.push(words.join(" ")), report());

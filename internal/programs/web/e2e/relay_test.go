@@ -67,15 +67,6 @@ func (r relayProcess) health() (h relay.Health) {
 	return h
 }
 
-func eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(2 * patience); !done(); time.Sleep(200 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for", what)
-		}
-	}
-}
-
 // blockUDP has the kernel drop all but what passes among the ports that newAddress gives out.
 func blockUDP(t testing.TB) (unblock func()) {
 	const rules = `add table inet office; add chain inet office out { type filter hook output priority 0; };

@@ -7,8 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"image/png"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -233,15 +231,10 @@ func TestAPlayerThatMayNotOpenItsVideoSaysSo(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 4)
 	o.playClip()
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", "media-src 'self'")
-		http.FileServer(http.Dir(siteFolder)).ServeHTTP(w, r)
-	}))
-	defer server.Close()
 	link := o.link
-	link.Page = server.URL
+	link.Page = withPolicy(t, "media-src 'self'")
 	b := newLoneTab(t)
-	b.before(`window.postMessage = () => {}`) // the probe would take the refusal for a failure
+	b.before(refusalsExpected)
 	b.film(link).until(`player?.state == "failed"`)
 	b.insist(`player.error.message.includes("media-src blob:") && reported.every((s) => !s.layers)`)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 )
 
 // article serves the exported player, and at /article a page with the given body.
@@ -44,35 +45,54 @@ func wantNothingServed(b tab, o *origin, player string) {
 	}
 }
 
+// onNetwork has the browser name its network, as one on Android does.
+const onNetwork = `Object.defineProperty(NetworkInformation.prototype, "type", { get: () => window.kind }); window.kind = %q`
+
 func TestAPhoneOnMobileDataDoesNotShare(t *testing.T) {
 	t.Parallel()
-	const network = `Object.defineProperty(NetworkInformation.prototype, "type", { get: () => window.kind }); window.kind = %q`
 	t.Run("the site says on", func(t *testing.T) {
 		t.Parallel()
 		o, b := startNeedyBroadcast(t), newVisitor(t)
-		b.before(fmt.Sprintf(network, "cellular"))
+		b.before(fmt.Sprintf(onNetwork, "cellular"))
 		b.do(chromedp.Navigate(article(t, fmt.Sprintf(`<layermesh-player src="%s" autoplay sharing="on">`, o.link))))
 		wantNothingServed(b, o, "player")
 	})
 	t.Run("it agreed at home, another day", func(t *testing.T) {
 		t.Parallel()
 		o, b := startNeedyBroadcast(t), newTab(t)
-		b.before(fmt.Sprintf(network, "cellular"))
+		b.before(fmt.Sprintf(onNetwork, "cellular"))
 		b.do(chromedp.Navigate(o.link.String()))
 		wantNothingServed(b, o, "player")
+	})
+	t.Run("its browser does not say", func(t *testing.T) {
+		t.Parallel()
+		o, b := startNeedyBroadcast(t), newTab(t) // which agreed on another day
+		b.before(`delete Navigator.prototype.connection`)
+		b.do(chromedp.EmulateViewport(360, 640, chromedp.EmulateMobile, chromedp.EmulateTouch), chromedp.Navigate(o.link.String()))
+		wantNothingServed(b, o, "player")
+		b.insist(`ask.hidden && notice.textContent.includes("mobile data")`)
+		b.photograph("unknown-network")
+		b.press("reconsider", kb.Enter)
+		b.insist(`ask.textContent.includes("Wi-Fi")`)
+		b.photograph("unknown-network-asking")
+		eval[any](b, "agree.click()")
+		b.insist("player.uploadLimit == 25")
+		b.do(chromedp.Reload())
+		b.until("player?.uploadLimit === 0")
 	})
 	t.Run("it leaves the house", func(t *testing.T) {
 		t.Parallel()
 		o, b := startNeedyBroadcast(t), newVisitor(t)
-		b.before(fmt.Sprintf(network, "wifi"))
+		b.before(fmt.Sprintf(onNetwork, "wifi"))
 		b.do(chromedp.Navigate(o.link.String()))
 		b.watch(1)
 		eval[any](b, `agree.click(); kind = "cellular"; navigator.connection.dispatchEvent(new Event("change"))`)
 		wantNothingServed(b, o, "player")
 		eval[any](b, `sharing.value = 10; sharing.dispatchEvent(new Event("change"))`)
-		b.insist(`sharing.disabled && player.uploadLimit === 0`)
+		b.insist(`!sharing.checkVisibility() && player.uploadLimit === 0 && notice.textContent.includes("on mobile data")`)
+		b.photographBoth("mobile-data")
 		eval[any](b, `kind = "wifi"`) // with no event
-		b.until(`!sharing.disabled && player.uploadLimit > 0`)
+		b.until(`sharing.checkVisibility() && player.uploadLimit > 0`)
 	})
 }
 

@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	_ "embed"
 	"encoding/binary"
 	"flag"
 	"fmt"
@@ -37,9 +36,6 @@ const (
 	// A browser may falter as it starts, and the last second has nothing after it.
 	warmUp, coolDown = 4, 1
 )
-
-//go:embed switch.html
-var switchPage string
 
 const firefoxSettings = `user_pref("media.autoplay.default", 0); user_pref("browser.aboutwelcome.enabled", false);
 user_pref("datareporting.policy.dataSubmissionEnabled", false); user_pref("termsofuse.bypassNotification", true);`
@@ -118,8 +114,8 @@ const blipLength = 2 * time.Millisecond
 // play returns when each frame first appeared, and all that was heard.
 func play(b *testing.B, command string, segments [][][]byte, layers func(second int) int) (shown map[int]time.Time, heard []blip) {
 	done, mux := make(chan string, 1), http.NewServeMux()
-	mux.Handle("/", http.FileServer(http.Dir("../player")))
-	mux.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, switchPage) })
+	mux.Handle("/", http.FileServer(http.Dir(".")))
+	mux.Handle("/player/{name}", http.FileServer(http.Dir("..")))
 	mux.HandleFunc("/done", func(_ http.ResponseWriter, r *http.Request) { done <- string(must(io.ReadAll(r.Body))) })
 	mux.HandleFunc("/{layer}/{n}", func(w http.ResponseWriter, r *http.Request) {
 		if n, _ := strconv.Atoi(r.PathValue("n")); n < len(segments) {
@@ -148,7 +144,7 @@ func play(b *testing.B, command string, segments [][][]byte, layers func(second 
 	var senses sync.WaitGroup
 	senses.Go(func() { shown = watchScreen(screen) })
 	senses.Go(func() { heard = listen(sound) })
-	start(b, program(strings.Replace(command, "URL", server.URL, 1)))
+	start(b, program(strings.Replace(command, "URL", server.URL+"/switch.html", 1)))
 	select {
 	case said := <-done:
 		b.Log("the browser says", said)

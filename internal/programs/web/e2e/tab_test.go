@@ -135,6 +135,25 @@ func (b tab) photograph(name string) {
 	}
 }
 
+// photographBoth leaves a picture, and another at the size of a phone.
+func (b tab) photographBoth(name string) {
+	if os.Getenv("SCREENSHOTS") != "" {
+		b.photograph(name)
+		b.do(chromedp.EmulateViewport(360, 640, chromedp.EmulateMobile))
+		b.photograph(name + "-phone")
+		b.do(chromedp.EmulateViewport(800, 510))
+	}
+}
+
+func eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(2 * patience); !done(); time.Sleep(200 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("gave up waiting for", what)
+		}
+	}
+}
+
 // hide puts another tab in front.
 func (b tab) hide() {
 	must(chromedp.CallBrowser(b.ctx, target.CreateTarget, target.CreateTargetParams{

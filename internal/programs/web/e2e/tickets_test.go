@@ -64,15 +64,12 @@ func (b tab) awaitWords(id, words string) {
 	})
 }
 
-const (
-	wrongClock = `{ const Real = Date, off = %d; Date = class extends Real { constructor() { super(Real.now() + off); } static now() { return Real.now() + off; } }; }`
-	noWebRTC   = `RTCPeerConnection = class extends RTCPeerConnection { constructor(c) { super({ ...c, iceTransportPolicy: "relay" }); } };`
-)
+const wrongClock = `{ const Real = Date, off = %d; Date = class extends Real { constructor() { super(Real.now() + off); } static now() { return Real.now() + off; } }; }`
 
 func TestTicketsAreRenewedWithNoBreakUntilTheSiteFails(t *testing.T) {
 	const year = 365 * 24 * 3600 * 1000
 	p := startPaywall(t)
-	tabs := []tab{p.visit(fmt.Sprintf(wrongClock, year)), p.visit(fmt.Sprintf(wrongClock, -year)), p.visit(noWebRTC)}
+	tabs := []tab{p.visit(fmt.Sprintf(wrongClock, year)), p.visit(fmt.Sprintf(wrongClock, -year)), p.visit(blockedUDP)}
 	for _, b := range tabs {
 		v := b.await("three tickets' lives of video", func(v view) bool { return v.Time > 3*ticketLife.Seconds() })
 		asked := eval[int](b, `performance.getEntriesByName(origin + "/ticket").length`)

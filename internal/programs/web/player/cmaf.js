@@ -5,7 +5,14 @@ export const TYPES = { video: 'video/mp4; codecs="avc1.64002a"', sound: 'audio/m
 
 const HEAD = 8; // a box's length and type
 
+/** @typedef {{ start: number, end: number }} Box */
+
 // boxes yields each box's type, where its contents begin, and where it ends.
+/**
+ * @param {DataView} view
+ * @param {number} from
+ * @param {number} to
+ */
 function* boxes(view, from, to) {
   while (from + HEAD <= to) {
     const end = from + view.getUint32(from);
@@ -15,26 +22,42 @@ function* boxes(view, from, to) {
   }
 }
 
+/**
+ * @param {DataView} view
+ * @param {Box} box
+ * @param {string[]} path
+ */
 function find(view, box, ...path) {
-  for (const type of path) box = [...boxes(view, box.start, box.end)].find((b) => b.type === type);
+  for (const type of path) {
+    const inner = [...boxes(view, box.start, box.end)].find((b) => b.type === type);
+    if (!inner) throw new RangeError(`there is no ${type} box`);
+    box = inner;
+  }
   return box;
 }
 
 // samples returns where a fragment's samples are, and their times in seconds.
+/**
+ * @param {DataView} view
+ * @param {Box} moov
+ * @param {Box} moof
+ */
 function samples(view, moov, moof) {
-  const [mdhd, tfhd, tfdt, trun] = [[moov, "trak", "mdia", "mdhd"], ...["tfhd", "tfdt", "trun"].map((type) => [moof, "traf", type])]
-    .map((path) => find(view, ...path).start);
+  const mdhd = find(view, moov, "trak", "mdia", "mdhd").start;
+  const [tfhd, tfdt, trun] = ["tfhd", "tfdt", "trun"].map((type) => find(view, moof, "traf", type).start);
   const scale = view.getUint32(mdhd + (view.getUint8(mdhd) ? 20 : 12));
   let ticks = view.getUint8(tfdt) ? Number(view.getBigUint64(tfdt + 4)) : view.getUint32(tfdt + 4);
 
   // A box's flags say which of its fields are there.
-  let at, flags;
+  let at = 0, flags = 0;
+  /** @param {number} box */
   const open = (box) => ([at, flags] = [box + 8, view.getUint32(box)]);
+  /** @param {number} flag */
   const field = (flag) => (flags & flag ? view.getInt32((at += 4) - 4) : undefined);
   open(tfhd);
-  const [, usualLength, usualSize] = [0x2, 0x8, 0x10].map(field);
+  const [, usualLength = 0, usualSize = 0] = [0x2, 0x8, 0x10].map(field);
   open(trun);
-  let offset = moof.start - HEAD + [0x1, 0x4].map(field)[0];
+  let offset = moof.start - HEAD + ([0x1, 0x4].map(field)[0] ?? 0);
   return Array.from({ length: Math.min(view.getUint32(trun + 4), view.byteLength) }, () => {
     const [length = usualLength, size = usualSize, , delay = 0] = [0x100, 0x200, 0x400, 0x800].map(field);
     const sample = { offset, size, start: (ticks + delay) / scale, end: (ticks + delay + length) / scale };
@@ -43,6 +66,7 @@ function samples(view, moov, moof) {
   });
 }
 
+/** @param {Bytes} layer */
 function* tracks(layer) {
   const view = new DataView(layer.buffer, layer.byteOffset, layer.length);
   let start = 0, moov, moof;
@@ -50,6 +74,7 @@ function* tracks(layer) {
     if (box.type === "moov") moov = box;
     if (box.type === "moof") moof = box;
     if (box.type === "mdat") {
+      if (!moov || !moof) return;
       yield { header: layer.subarray(start, moov.end), fragment: layer.subarray(moov.end, box.end), view, samples: samples(view, moov, moof) };
       start = box.end;
     }
@@ -58,6 +83,11 @@ function* tracks(layer) {
 
 // choose returns the pictures of the top layer and the sound of the base, or
 // nothing if the layers are not video.
+/**
+ * @param {Bytes} base
+ * @param {Bytes} top
+ * @returns {Tracks | undefined}
+ */
 export function choose(base, top) {
   try {
     const [video] = tracks(top), [, sound] = tracks(base);

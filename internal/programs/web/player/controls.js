@@ -1,66 +1,146 @@
 // The keys and buttons, and what covers the picture.
+//
+// The buttons are the player's own. A browser's keep the keys to themselves once they are clicked, offer a
+// timeline that cannot be moved along, and fill the screen with the video alone, where no message can be shown.
 
-import { write } from "./view.js";
+import { draw, write } from "./view.js";
+
+// The buttons go once the pointer has rested for so many ms.
+const LINGER = 3000;
+const VOLUME_STEP = 0.1;
 
 export class Controls {
-  #ui;
-  #sheets; // for each button, what it opens
+  #player; #ui;
+  /** For each button, what it opens. */
+  #sheets;
   #heard = false;
+  #resting = 0;
 
-  constructor(player, ui, captions, television) {
-    const { video, stage } = (this.#ui = ui);
-    const play = () => player.play().catch(() => {}); // the cover says why not
+  /**
+   * @param {Pick<Player, "play" | "pause" | "paused"> & HTMLElement} player
+   * @param {UI} ui
+   * @param {import("./captions.js").Captions} captions
+   * @param {import("./television.js").Television} television
+   * @param {() => void} start is called by the button on the cover
+   */
+  constructor(player, ui, captions, television, start) {
+    this.#player = player;
+    this.#ui = ui;
+    const { video, stage } = ui;
     this.#sheets = new Map([[ui.details, ui.panel], [ui.television, ui.tv]]);
     ui.details.onclick = () => this.#toggle(ui.details);
     ui.television.onclick = () => this.#toggle(ui.television) && television.opened();
-    ui.start.onclick = () => (stage.focus(), play());
-    ui.unmute.onclick = () => ((video.muted = false), video.focus());
+    ui.start.onclick = () => (stage.focus(), start());
+    ui.unmute.onclick = () => ((video.muted = false), stage.focus());
+
+    const pause = () => (player.paused ? player.play().catch(() => {}) : player.pause()); // the cover says why not
+    const mute = () => (video.muted = !video.muted), fill = () => this.#fillScreen();
+    ui.pause.onclick = pause;
+    ui.mute.onclick = mute;
+    ui.volume.oninput = () => this.#setVolume(ui.volume.valueAsNumber);
+    ui.captions.onclick = () => captions.next();
+    ui.pop.onclick = () => (video.matches(":picture-in-picture") ? document.exitPictureInPicture() : video.requestPictureInPicture()).catch(() => {});
+    ui.fill.onclick = fill;
+    // One who uses a pointer does not know that a button has the focus, and takes Space for pause.
+    ui.buttons.onclick = ({ detail: clicks }) => clicks && stage.focus();
+    // A tap only brings the buttons back.
+    video.onclick = (e) => !video.controls && e.pointerType === "mouse" && pause();
+    video.ondblclick = () => video.controls || fill();
+    stage.onpointermove = stage.onpointerdown = () => this.#wake();
+
     // Once there has been sound, silence is the viewer's own choice.
     video.onvolumechange = video.onplaying = () => {
       this.#heard ||= !video.muted;
-      this.#offerSound();
+      this.#showButtons();
     };
+    stage.onfullscreenchange = video.textTracks.onchange = video.textTracks.onaddtrack = () => this.#showButtons();
 
+    /** @type {Record<string, (() => unknown) | undefined>} */
     const keys = {
-      k: () => (player.paused ? play() : player.pause()),
-      m: () => (video.muted = !video.muted),
-      f: () => (document.fullscreenElement ? document.exitFullscreen() : stage.requestFullscreen?.()),
+      k: pause, " ": pause, m: mute, f: fill,
+      arrowup: () => this.#setVolume(video.volume + VOLUME_STEP),
+      arrowdown: () => (video.volume = Math.max(video.volume - VOLUME_STEP, 0)),
       c: () => captions.next(),
-      d: ui.details.onclick,
+      d: () => this.#toggle(ui.details),
       escape: () => this.close(),
     };
     player.addEventListener("keydown", (e) => {
-      const key = e.key.toLowerCase(), typing = e.composedPath()[0] === ui.sharing && key !== "escape";
-      if (!e.ctrlKey && !e.metaKey && !e.altKey && !typing) keys[key]?.();
+      const key = e.key.toLowerCase(), act = keys[key];
+      if (!act || e.ctrlKey || e.metaKey || e.altKey || (!e.defaultPrevented && this.#hasOwnUse(e.composedPath()[0], key))) return;
+      if (key !== "escape") e.preventDefault(); // the site would scroll, and may have a dialogue to close
+      this.#wake();
+      act();
     });
   }
 
-  show({ state, label, heading, words, warning }) {
+  /**
+   * @param {Description} said
+   * @param {boolean} startable
+   */
+  show({ state, label, heading, advice, warning }, startable) {
     const ui = this.#ui;
     ui.frame.dataset.state = state;
-    for (const [id, text] of Object.entries({ label, heading, words, warning })) write(ui[id], text);
-    // The controls go with the picture, and must not take the keyboard's place with them.
-    if (heading && ui.video.matches(":focus")) ui.stage.focus();
-    [ui.cover.hidden, ui.video.controls, ui.start.hidden] = [!heading, !heading, state !== "idle"];
-    this.#offerSound();
+    for (const [id, text] of Object.entries({ label, heading, words: advice, warning })) write(ui[id], text);
+    [ui.cover.hidden, ui.start.hidden, ui.video.controls] = [!heading, !startable, state === "hls"];
+    this.#showButtons();
   }
 
   close() {
     for (const [button, sheet] of this.#sheets) {
       if (sheet.matches(":focus-within")) button.focus();
-      [sheet.hidden, button.ariaExpanded] = [true, false];
+      [sheet.hidden, button.ariaExpanded] = [true, "false"];
     }
   }
 
+  /**
+   * hasOwnUse reports whether a key means something to the node that has the focus.
+   * @param {EventTarget} node
+   * @param {string} key
+   */
+  #hasOwnUse(node, key) {
+    if (!(node instanceof Element) || key === "escape") return false;
+    if (node === this.#ui.sharing) return true;
+    return key === " " ? node.matches("button, video[controls], .sheet") : key.startsWith("arrow") && node.matches("input, video[controls], .sheet, .sheet *");
+  }
+
+  /** @param {HTMLElement} button */
   #toggle(button) {
-    const sheet = this.#sheets.get(button), open = sheet.hidden;
+    const sheet = /** @type {HTMLElement} */ (this.#sheets.get(button)), open = sheet.hidden;
     this.close();
-    [sheet.hidden, button.ariaExpanded] = [!open, open];
+    [sheet.hidden, button.ariaExpanded] = [!open, `${open}`];
     return open;
   }
 
-  #offerSound() {
-    const { cover, unmute, video } = this.#ui;
-    unmute.hidden = !cover.hidden || !video.muted || this.#heard;
+  /** @param {number} volume */
+  #setVolume(volume) {
+    Object.assign(this.#ui.video, { volume: Math.min(volume, 1), muted: false });
+  }
+
+  // An iPhone fills its screen with nothing but a video.
+  #fillScreen() {
+    const { stage, video } = this.#ui;
+    if (!document.fullscreenEnabled) return video.readyState && video.webkitEnterFullscreen?.();
+    return (stage.matches(":fullscreen") ? document.exitFullscreen() : stage.requestFullscreen()).catch(() => {}); // it may want a click first
+  }
+
+  #wake() {
+    const { classList } = this.#ui.stage;
+    classList.add("awake");
+    clearTimeout(this.#resting);
+    this.#resting = setTimeout(() => classList.remove("awake"), LINGER);
+  }
+
+  #showButtons() {
+    const ui = this.#ui, { video } = ui, { paused } = this.#player, tracks = [...video.textTracks];
+    ui.frame.classList.toggle("paused", paused);
+    draw(ui.pause, paused ? "Play" : "Pause");
+    draw(ui.mute, video.muted ? "Unmute" : "Mute");
+    draw(ui.fill, ui.stage.matches(":fullscreen") ? "Leave full screen" : "Full screen");
+    ui.volume.valueAsNumber = video.muted ? 0 : video.volume;
+    ui.captions.ariaPressed = `${tracks.some((track) => track.mode === "showing")}`;
+    ui.captions.hidden = !tracks.length;
+    ui.pop.hidden = !document.pictureInPictureEnabled || !ui.cover.hidden;
+    ui.fill.hidden = !document.fullscreenEnabled && !video.webkitEnterFullscreen;
+    ui.unmute.hidden = !ui.cover.hidden || !video.muted || this.#heard;
   }
 }

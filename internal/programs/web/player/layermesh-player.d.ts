@@ -1,7 +1,10 @@
-/** The last four come with an `error` event. `low_limit` lasts until the upload limit changes, and the others are final. */
+/**
+ * The last five come with an `error` event. `low_limit` lasts until the upload limit changes. While `stats` is not null the player is still
+ * trying, and may yet play. `hls` follows `unsupported` if the viewer takes the offer of a relay's HLS.
+ */
 export type State =
-  | "idle" | "joining" | "queued" | "base_only" | "playing" | "waiting" | "off_air" | "no_video" | "no_ticket"
-  | "low_limit" | "bad_link" | "unsupported" | "failed";
+  | "idle" | "joining" | "queued" | "base_only" | "playing" | "waiting" | "off_air" | "no_video" | "no_ticket" | "hls"
+  | "low_limit" | "blocked" | "bad_link" | "unsupported" | "failed";
 
 /** Counts are from when the player joined. */
 export interface Stats {
@@ -27,7 +30,7 @@ export interface Stats {
   served: number;
   /** Bytes sent of every kind, with an estimate of headers and acknowledgements. */
   sent: number;
-  /** Why it has no connection, in words for the viewer, or "". */
+  /** Why it has no connection, in technical words for a log, or "". */
   diagnosis: string;
   /** "expiring" means that renewal is failing. It and "lacking" have a message, which the viewer is shown. */
   ticket: { state: "unneeded" | "awaited" | "valid" | "expiring" | "lacking"; message: string };
@@ -46,6 +49,7 @@ export interface Shown extends Segment {
 
 /** These bubble, up to the window. */
 export interface LayermeshEventMap {
+  /** When any of these changes. `message` is what covers the picture, or "". */
   "layermesh:state": CustomEvent<{ state: State; reason: string; message: string }>;
   /** Once a second. */
   "layermesh:stats": CustomEvent<Stats>;
@@ -77,10 +81,12 @@ export class LayermeshPlayer extends HTMLElement {
   readonly uploadLimit: number | null;
 
   readonly state: State;
+  /** The word or two on the bar, such as "Live", "Paused" or "Off air". */
+  readonly label: string;
   readonly paused: boolean;
   /** The latest, or null until it has joined. */
   readonly stats: Stats | null;
-  /** Why it stopped, if it has. */
+  /** Why it has stopped, or cannot get through. */
   readonly error: Error | null;
   /** The broadcast's name, once it has joined. */
   readonly name: string;

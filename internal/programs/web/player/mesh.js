@@ -1,11 +1,28 @@
 // Starts the peer, which is Go's, as WebAssembly. See ../wasm.
 
 import newGo from "go:wasm_exec";
-import { startEarly } from "./early.js";
+import { hasNoWebRTC, startEarly } from "./early.js";
+import { Forbidden } from "./errors.js";
 import { Connection, Socket } from "./pipes.js";
+import { isForbidden } from "./policy.js";
 import { clearTimeout, now, setTimeout, startWorker } from "./timers.js";
 
+/**
+ * @typedef {object} Host What the peer needs of the element.
+ * @property {number} lead
+ * @property {() => number} upload
+ * @property {() => void} delayed The download has failed, or is slow.
+ * @property {() => void} changed The peer's state has.
+ * @property {(segment: DueSegment) => void} play
+ * @property {(due: number) => void} missed
+ * @property {(request: TicketRequest, address: string) => Promise<string>} ticket
+ * @property {(error: Error) => void} stopped
+ */
+
+const moduleAddress = () => new URL("./mesh.bin", import.meta.url);
+
 // The file is gzipped, unless the host sent mesh.bin.br for it, which the browser has unpacked already.
+/** @param {ReadableStream<Bytes>} body */
 async function unpacked(body) {
   const GZIP = 0x1f;
   const [sample, whole] = body.tee();
@@ -18,31 +35,40 @@ async function unpacked(body) {
 // A download is explained once it has taken SLOW ms, and is given up if nothing comes for FROZEN. A crowded origin is never silent for so long.
 const SLOW = 8000, FROZEN = 20000;
 
-let cache; // how the browser is to use its own, in which a damaged copy would stay, and a frozen one hold up the next
+/** @type {RequestCache | undefined} How the browser is to use its own, in which a damaged copy would stay, and a frozen one hold up the next. */
+let cache;
 let damaged = false; // one download has been
 
 // A failure that may pass is a TypeError, as the network's own are.
 async function fetchModule() {
   const frozen = new AbortController();
+  /**
+   * @template T
+   * @param {Promise<T>} step
+   */
   function patiently(step) {
     const timer = setTimeout(() => ((cache = "reload"), frozen.abort(new TypeError("the player's download has frozen"))), FROZEN);
     return step.finally(() => clearTimeout(timer));
   }
-  const { ok, status, body } = await patiently(fetch(new URL("./mesh.bin", import.meta.url), { cache, signal: frozen.signal }));
-  if (!ok) throw new (status >= 500 || status === 429 ? TypeError : Error)(`the player could not be fetched (status ${status})`);
+  const { ok, status, body } = await patiently(fetch(moduleAddress(), { cache, signal: frozen.signal }));
+  if (!ok || !body) throw new (status >= 500 || status === 429 ? TypeError : Error)(`the player could not be fetched (status ${status})`);
   cache = undefined; // this copy has replaced the bad one, and a download that breaks can go on from it
   const reader = body.getReader();
   return { read: () => patiently(reader.read()), stop: () => frozen.abort() };
 }
 
 // compile calls halfway when so much has come, since a tracker will not wait for all of a slow download. ../pack defines MODULE_BYTES.
+/** @param {() => void} halfway */
 async function compile(halfway) {
   const file = await fetchModule();
-  let left = MODULE_BYTES / 2, broken;
+  let left = MODULE_BYTES / 2;
+  /** @type {Error | undefined} */
+  let broken;
   const body = new ReadableStream({
     async pull(out) {
       const { done, value } = await file.read().catch((error) => Promise.reject((broken = error)));
-      done ? out.close() : out.enqueue(value);
+      if (done) out.close();
+      else out.enqueue(value);
     },
   });
   const counter = new TransformStream({
@@ -59,23 +85,27 @@ async function compile(halfway) {
     // Once may be a mishap on the way. Twice is the host's own file.
     const Kind = damaged ? Error : TypeError;
     [cache, damaged] = ["reload", true];
-    throw new Kind(`the player is damaged, or may not be run here (${error.message})`);
+    throw new Kind(`the player is damaged, or may not be run here (${error})`);
   }
 }
 
-let compiled; // once for all the page's players
+/** @type {Promise<WebAssembly.Module> | null} It is compiled once for all the page's players. */
+let compiled = null;
 
 // The wait after a failed download doubles from about the first of these to the second, in ms.
 const FIRST_WAIT = 1000, LONGEST_WAIT = 15000;
 
+/**
+ * @param {() => void} halfway
+ * @param {Host} player
+ * @param {AbortSignal} signal
+ */
 async function download(halfway, player, signal) {
-  const say = (...said) => signal.aborted || player.state(...said);
+  const delayed = () => signal.aborted || player.delayed();
   for (let wait = FIRST_WAIT; ; wait = Math.min(2 * wait, LONGEST_WAIT)) {
-    const slow = setTimeout(() => say("queued", "no_signal", "The player is slow to download."), SLOW);
+    const slow = setTimeout(delayed, SLOW);
     try {
-      const module = await (compiled ??= compile(halfway));
-      say("joining");
-      return module;
+      return await (compiled ??= compile(halfway));
     } catch (error) {
       compiled = null;
       if (signal.aborted || !(error instanceof TypeError)) throw error;
@@ -83,41 +113,55 @@ async function download(halfway, player, signal) {
     } finally {
       clearTimeout(slow);
     }
-    say("queued", "no_signal", "The player could not be downloaded.");
-    await new Promise((resolve) => setTimeout(resolve, wait * (0.5 + Math.random())));
+    if (wait > FIRST_WAIT) delayed(); // one failure is not worth a word
+    await new Promise((resolve) => setTimeout(() => resolve(null), wait * (0.5 + Math.random())));
     signal.throwIfAborted();
+    if (isForbidden(moduleAddress())) throw new Forbidden(`a Content-Security-Policy must allow connect-src ${moduleAddress().origin}`);
   }
 }
 
-export const canJoin = () => Boolean(globalThis.RTCPeerConnection && globalThis.WebAssembly && globalThis.DecompressionStream);
+// A browser with no WebRTC may yet play from a relay.
+export const canJoin = () => "WebAssembly" in globalThis && "DecompressionStream" in globalThis;
 
-// join resolves to the running peer: {name, tickets, hls(), stats(), affords(limit), setUpload(limit), setLead(seconds), leave()}.
-// The player has a lead, upload(), state(name, reason, explanation), play(segment), missed(due), ticket(request, address) and stopped(error).
-// Once the signal aborts, the peer leaves or never starts, and the player hears no more.
+/**
+ * join resolves to the running peer. Once the signal aborts, the peer leaves or never starts, and the player hears no more.
+ * @param {string} link
+ * @param {Host} player
+ * @param {AbortSignal} signal
+ * @returns {Promise<Peer>}
+ */
 export async function join(link, player, signal) {
   startWorker();
+  /** @type {number | undefined} */
   let tracker;
   const module = await download(() => signal.aborted || (tracker = startEarly(link)), player, signal);
+  /** @type {Record<string, unknown>} */
   const globals = { Object, Array, Uint8Array, JSON, Date, TextEncoder, TextDecoder, crypto, performance };
   const go = newGo(globals, setTimeout, clearTimeout), instance = await WebAssembly.instantiate(module, go.importObject);
   signal.throwIfAborted();
   // An exception must never reach Go, where it would be a panic.
+  /** @type {<A extends unknown[]>(call: (...args: A) => unknown) => (...args: A) => void} */
   const later = (call) => (...args) => queueMicrotask(() => signal.aborted || call(...args));
+  /** @type {Set<string>} */
+  const servers = new Set();
+  const forbidden = () => servers.size > 0 && [...servers].every(isForbidden);
   return new Promise((resolve, reject) => {
     globals.layermeshHost = {
       link, tracker, lead: player.lead,
       upload: Math.min(player.upload(), 0), // a peer given a limit at birth would take it for what the link can carry
+      /** @param {GoPeer} peer */
       joined(peer) {
         signal.onabort = () => go.exited || peer.leave();
-        resolve(peer);
+        resolve({ ...peer, explain: (dark) => peer.explain({ dark, noWebRTC: hasNoWebRTC(), forbidden: forbidden() }) });
       },
-      badLink: (why) => reject(new URIError(why)),
-      connect: (...args) => new Connection(...args),
-      socket: (...args) => new Socket(...args),
-      state: later(player.state),
-      play: (segment) => later(player.play)({ ...segment, due: now() + segment.left }),
+      badLink: (/** @type {string} */ why) => reject(new URIError(why)),
+      connect: (/** @type {ConstructorParameters<typeof Connection>} */ ...args) => new Connection(...args),
+      socket: (/** @type {string} */ url, /** @type {PipeListener} */ listener) => (servers.add(url), new Socket(url, listener)),
+      changed: later(player.changed),
+      play: (/** @type {Handed} */ segment) => later(player.play)({ ...segment, due: now() + segment.left }),
       missed: later(player.missed),
-      ticket: later((request, address, done) => player.ticket(request, address).then(later(done), later((error) => done("", `${error?.message ?? error}`)))),
+      ticket: later((/** @type {TicketRequest} */ request, /** @type {string} */ address, /** @type {(token: string, refusal?: string) => void} */ done) =>
+        player.ticket(request, address).then(later(done), later((error) => done("", `${error?.message ?? error}`)))),
     };
     go.exit = later((status) => status && player.stopped(new Error("the peer has crashed")));
     go.run(instance);

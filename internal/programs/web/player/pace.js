@@ -33,18 +33,31 @@ const LEAD = 0.4, SPARE = 0.25, LEAD_MARGIN = 0.3;
 
 export class Pace {
   #video; #park; #hide;
-  #hidden = false; #seenFrom; // where in the video the picture last came into view
-  #phase = "held"; // then cued, starting and running
-  #cue = null; #cuedToKey; #cuedAt; #seekTook; #releasedAt;
+  #hidden = false; #seenFrom = Infinity; // where in the video the picture last came into view
+  /** @type {"held" | "cued" | "starting" | "running"} */
+  #phase = "held";
+  /** @type {number | null} */
+  #cue = null;
+  #cuedToKey = false; #cuedAt = 0; #releasedAt = 0;
+  /** @type {number | null} */
+  #seekTook = null;
   #margin = 0; #lookBy = Infinity;
-  #last; // the segment that was last put in the video
+  /** @type {Placed | undefined} The segment that was last put in the video. */
+  #last;
   #room = 0; // for that margin, by how soon the last segment came
   #idleSince = 0; // from when it has had segments to show, and tried none
   #keyTime = KEY_SEEK; #seekTime = SEEK; #startTime = START; // as found on this computer
 
   // park sends the video to where there is no picture. hide is told whether to keep the picture from view.
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {() => void} park
+   * @param {(hidden: boolean) => void} hide
+   */
   constructor(video, park, hide) {
-    [this.#video, this.#park, this.#hide] = [video, park, hide];
+    this.#video = video;
+    this.#park = park;
+    this.#hide = hide;
   }
 
   get starting() {
@@ -56,13 +69,15 @@ export class Pace {
   }
 
   // reached reports whether the video has run into a segment, or through it, in view, since it was last let go.
+  /** @param {Placed} segment */
   reached({ start, length }) {
     const at = this.#video.currentTime;
-    return (this.running || (this.starting && at - this.#cue > MOVED)) && !this.#hidden && this.#seenFrom < start + length && start < at;
+    return (this.running || (this.starting && at - (this.#cue ?? 0) > MOVED)) && !this.#hidden && this.#seenFrom < start + length && start < at;
   }
 
   // lead returns how long before they are due this computer needs segments of that length.
   // Sound that is slow to start may be as slow all the while, on its way to the ear.
+  /** @param {number} length */
   lead(length) {
     const running = this.#startTime + IN_HAND, toKey = running + this.#margin + this.#keyTime;
     const toAny = running + Math.min(this.#margin, LEAD_MARGIN) + Math.max(Math.max(this.#keyTime, this.#seekTime) + SPARE - length, 0);
@@ -71,26 +86,43 @@ export class Pace {
 
   // takes reports whether a segment may be put in the video yet. One that follows a skip must wait until the video is done with the last.
   // Only a look could stop that running on into it, and a busy page is late for those.
+  /**
+   * @param {number} now
+   * @param {Placed} next
+   */
   takes(now, next) {
-    if (!this.#followsSkip(next)) return true;
+    if (!this.#last || !this.#followsSkip(next)) return true;
     const { start, due, length } = this.#last;
     return this.#phase === "held" ? now > due + length - IN_HAND : start + length - this.#video.currentTime < 2 * TICK;
   }
 
+  /** @param {Placed} segment */
   #followsSkip({ due, length }) {
     return this.#last && due - this.#last.due - this.#last.length > length / 2;
   }
 
   // makeWay parks the video further on, since the next segment is about to be put where it was.
   // So is one that has run up to a skip, and would show that segment as soon as it had it.
+  /**
+   * @param {number} now
+   * @param {Placed} next
+   */
   makeWay(now, next) {
     this.#room = Math.max(next.due - now - IN_HAND, 0);
-    if (this.#followsSkip(next)) this.hold(), (this.#cue = null);
+    if (this.#followsSkip(next)) {
+      this.hold();
+      this.#cue = null;
+    }
     this.#last = next;
     if (this.#cue === null && !this.#video.paused) this.#park();
   }
 
   // After a skip, the next picture in the video is not the next that is due.
+  /**
+   * @param {number} now
+   * @param {Placed} segment
+   * @param {number} mostEarly
+   */
   #mustStopFor(now, { start, due }, mostEarly) {
     const ahead = start - this.#video.currentTime;
     return this.#video.playbackRate && !this.#hidden && ahead < 2 * TICK && due - now - ahead > mostEarly;
@@ -103,28 +135,40 @@ export class Pace {
 
   // steer takes the segments that are in the video, each with its start and length there and the time when it is due.
   // It returns how soon to call it again.
+  /**
+   * @param {number} now
+   * @param {Placed[]} segments
+   */
   steer(now, segments) {
     const video = this.#video, at = video.currentTime, current = segments.findLast((s) => s.start <= at);
-    const late = current && now - current.due - (at - current.start);
+    const late = current ? now - current.due - (at - current.start) : 0, last = segments[segments.length - 1];
     const mostEarly = Math.max(...segments.map((s) => s.length));
     const atSkip = segments.some((s) => s.start > at && this.#mustStopFor(now, s, mostEarly));
-    if (now > this.#lookBy && segments.length) this.#keepEarlier(segments.at(-1));
+    if (now > this.#lookBy && segments.length) this.#keepEarlier(last);
     this.#lookBy = segments.length ? now + TICK + LATE : Infinity;
     if (this.#phase !== "held" || video.paused || !segments.length) this.#idleSince = now;
     if (video.paused || !current || atSkip) this.hold();
     else if (this.#phase === "cued") this.#release(now, late + this.#startTime);
-    else if (this.starting) this.#awaitStart(now, at - this.#cue, late);
+    else if (this.starting) this.#awaitStart(now, at - (this.#cue ?? 0), late);
     if (this.running && late < -mostEarly) this.hold();
-    if (this.running) this.#nudge(now, late, segments.at(-1));
+    if (this.running) this.#nudge(now, late, last);
     if (this.#phase === "held" && !video.paused) this.#seek(now, segments, mostEarly);
     // Even a video that is held shows what it was seeking, or decoding, however late that is ready.
-    if (this.#phase === "held" && !video.paused && this.#cue !== null) (this.#cue = null), this.#park();
+    if (this.#phase === "held" && !video.paused && this.#cue !== null) {
+      this.#cue = null;
+      this.#park();
+    }
     this.#veil(now, segments, mostEarly);
     const nearlyLate = this.running && late + TICK > LATE;
     return this.#phase === "cued" || this.starting || nearlyLate ? TICK / 4 : TICK;
   }
 
   // Until a seek ends the video has an older picture, which must not come back into view.
+  /**
+   * @param {number} now
+   * @param {Placed[]} segments
+   * @param {number} mostEarly
+   */
   #veil(now, segments, mostEarly) {
     const at = this.#video.currentTime, s = segments.findLast((s) => s.start - ROUNDING <= at && at < s.start + s.length);
     if (this.#hidden) this.#seenFrom = at;
@@ -134,10 +178,16 @@ export class Pace {
     else if (late <= LATE && !this.#video.seeking) this.#setHidden(false);
   }
 
+  /** @param {boolean} hidden */
   #setHidden(hidden) {
     if (hidden !== this.#hidden) this.#hide((this.#hidden = hidden));
   }
 
+  /**
+   * @param {number} now
+   * @param {Placed[]} segments
+   * @param {number} mostEarly
+   */
   #seek(now, segments, mostEarly) {
     const last = segments.at(-1);
     if (!last) return;
@@ -157,28 +207,41 @@ export class Pace {
   }
 
   // late is how late it would be, if it were let go now.
+  /**
+   * @param {number} now
+   * @param {number} late
+   */
   #release(now, late) {
     const video = this.#video, ready = !video.seeking && video.readyState >= video.HAVE_CURRENT_DATA;
-    if (ready) this.#seekTook ??= now - this.#cuedAt;
+    const took = ready ? (this.#seekTook ??= now - this.#cuedAt) : 0;
     if (late > LATE) {
       if (!ready && this.#cuedToKey) this.#keyTime += Math.min(this.#keyTime, KEY_STEP);
       else if (!ready) this.#seekTime = Math.min(2 * this.#seekTime, LONGEST_SEEK);
       this.hold();
     } else if (ready && late >= -this.#aim) {
       // A slow computer's seek can outlast its allowance and be in time by luck. The next would fail, and ask for more lead than it needs.
-      if (this.#cuedToKey && this.#keyTime > KEY_STEP) this.#keyTime = Math.max(this.#keyTime, Math.min(this.#seekTook, this.#keyTime + KEY_STEP));
-      const eased = (time, least) => Math.max(time / 2, Math.min(time, this.#seekTook), least);
+      if (this.#cuedToKey && this.#keyTime > KEY_STEP) this.#keyTime = Math.max(this.#keyTime, Math.min(took, this.#keyTime + KEY_STEP));
+      /** @type {(time: number, least: number) => number} */
+      const eased = (time, least) => Math.max(time / 2, Math.min(time, took), least);
       [this.#keyTime, this.#seekTime] = [eased(this.#keyTime, KEY_SEEK), eased(this.#seekTime, SEEK)];
       [this.#phase, this.#releasedAt, video.playbackRate] = ["starting", now, 1];
     }
   }
 
+  /**
+   * @param {number} now
+   * @param {number} moved
+   * @param {number} late
+   */
   #awaitStart(now, moved, late) {
     // A start is given up as soon as it is seen to be late. How much longer it needed is then unknown,
     // so the next is allowed twice as long, unless that could make it too early.
     const waited = now - this.#releasedAt, most = this.#startTime + Math.min(this.#startTime + LATE + EARLY, TOO_EARLY);
     if (moved > SETTLED) [this.#phase, this.#startTime] = ["running", Math.min(Math.max(waited - moved, 0), most)];
-    else if (late > LATE) (this.#startTime = most), this.hold();
+    else if (late > LATE) {
+      this.#startTime = most;
+      this.hold();
+    }
   }
 
   // The peer may give less lead than it is asked for, and a video that kept its whole margin would then run dry.
@@ -186,10 +249,16 @@ export class Pace {
     return EARLY + Math.min(this.#margin, this.#room);
   }
 
+  /** @param {Placed} segment */
   #keepEarlier({ length }) {
     this.#margin = Math.min(this.#margin + MARGIN_STEP, MOST_MARGIN, length / 2);
   }
 
+  /**
+   * @param {number} now
+   * @param {number} late
+   * @param {Placed} last
+   */
   #nudge(now, late, last) {
     const out = late + this.#aim, video = this.#video, dry = now > last.due + last.length - IN_HAND;
     if (late > LATE && !dry) this.#keepEarlier(last);

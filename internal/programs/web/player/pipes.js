@@ -11,25 +11,41 @@ const CONTROL = 0, BULK = 1, DESCRIBED = 2, OPENED = 3, CLOSED = 4;
 const DRAIN = 500;
 
 class Pipe {
+  /** @type {(WebSocket | RTCDataChannel)[]} */
   lanes = [];
+  /** @type {PipeListener | null} */
+  listener;
+  steps = Promise.resolve();
 
+  /** @param {PipeListener} listener */
   constructor(listener) {
     this.listener = listener;
   }
 
+  /** @param {Parameters<PipeListener>} event */
   emit(...event) {
     this.listener?.(...event);
   }
 
   // Any failure has the same cure: the mesh tries someone else.
+  /** @param {() => Promise<void> | void} step */
   attempt(step) {
-    this.steps = Promise.resolve(this.steps).then(() => this.listener && step()).catch(() => this.close());
+    this.steps = this.steps.then(() => (this.listener ? step() : undefined)).catch(() => this.close());
   }
 
+  /**
+   * @param {number} lane
+   * @param {unknown} data
+   */
   receive(lane, data) {
     if (data instanceof ArrayBuffer) this.emit(lane, new Uint8Array(data), data.byteLength);
   }
 
+  /**
+   * @param {number} lane
+   * @param {Bytes} bytes
+   * @param {number} length
+   */
   send(lane, bytes, length) {
     try {
       this.lanes[lane].send(bytes.subarray(0, length));
@@ -38,6 +54,7 @@ class Pipe {
     }
   }
 
+  /** @param {number} lane */
   buffered(lane) {
     return this.lanes[lane]?.bufferedAmount ?? 0;
   }
@@ -52,15 +69,19 @@ class Pipe {
 }
 
 export class Socket extends Pipe {
+  /**
+   * @param {string} url
+   * @param {PipeListener} listener
+   */
   constructor(url, listener) {
     super(listener);
     this.attempt(() => {
       const { socket, heard } = openSocket(url);
-      this.lanes[CONTROL] = Object.assign(socket, {
-        onopen: () => this.emit(OPENED),
-        onmessage: (e) => this.receive(CONTROL, e.data),
-        onclose: () => this.close(),
-      });
+      this.lanes[CONTROL] = socket;
+      socket.onopen = () => this.emit(OPENED);
+      socket.onmessage = (e) => this.receive(CONTROL, e.data);
+      // One that the site's policy refuses has an error, and is never closed.
+      socket.onclose = socket.onerror = () => this.close();
       if (socket.readyState === WebSocket.OPEN) this.emit(OPENED);
       for (const data of heard) this.receive(CONTROL, data);
     });
@@ -68,18 +89,27 @@ export class Socket extends Pipe {
 }
 
 export class Connection extends Pipe {
+  /** @type {RTCPeerConnection | null} */
+  pc = null;
+  opened = false;
+
   // It answers the offer, or makes one if that is empty.
+  /**
+   * @param {RTCIceServer[]} iceServers
+   * @param {string} offer
+   * @param {PipeListener} listener
+   */
   constructor(iceServers, offer, listener) {
     super(listener);
     this.attempt(async () => {
       const pc = (this.pc = await newConnection(iceServers));
       pc.onconnectionstatechange = () => pc.connectionState === "failed" && this.close();
-      pc.onicecandidate = (e) => this.emit(DESCRIBED, pc.localDescription.sdp, !e.candidate);
+      pc.onicecandidate = (e) => this.emit(DESCRIBED, pc.localDescription?.sdp ?? "", !e.candidate);
       this.lanes = [CONTROL, BULK].map((id) =>
         Object.assign(pc.createDataChannel("", { negotiated: true, id }), {
           binaryType: "arraybuffer",
           onopen: () => this.open(),
-          onmessage: (e) => (this.open(), this.receive(id, e.data)),
+          onmessage: (/** @type {MessageEvent} */ e) => (this.open(), this.receive(id, e.data)),
           // Only the control lane ends the connection, so that its last words are heard.
           onclose: () => id === CONTROL && this.close(),
         }),
@@ -96,12 +126,14 @@ export class Connection extends Pipe {
     this.emit(OPENED);
   }
 
+  /** @param {string} sdp */
   accept(sdp) {
-    this.attempt(() => this.pc.setRemoteDescription({ type: "answer", sdp }));
+    this.attempt(() => this.pc?.setRemoteDescription({ type: "answer", sdp }));
   }
 
+  /** @param {string} candidate */
   addCandidate(candidate) {
-    this.attempt(() => this.pc.addIceCandidate({ candidate, sdpMid: "0" }));
+    this.attempt(() => this.pc?.addIceCandidate({ candidate, sdpMid: "0" }));
   }
 
   close() {

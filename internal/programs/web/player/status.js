@@ -1,73 +1,82 @@
-// What the viewer is told, from what the peer says and what has been played.
+// What the viewer is told. The peer explains the broadcast (see internal/programs/explain), and only what is of this device is worded here.
 
-// For each state, and each reason that its state's words would misdescribe: its label, and then any heading and words that cover the picture.
-const WORDS = {
-  idle: ["Not started", "Live broadcast"],
-  joining: ["Joining", "Joining the broadcast", "Finding other viewers to receive it from."],
-  queued: ["Queued", "You are in the queue", "The broadcast is not reaching you just now. It will start by itself; viewers who share get in sooner."],
-  no_signal: ["No signal", "The broadcast is not coming through"],
-  clock_unsure: ["Queued", "Finding out the broadcast's time"],
-  base_only: ["Basic quality"],
-  playing: ["Live"],
-  waiting: ["Reconnecting", "The picture is not getting through", "Looking for other viewers to receive it from."],
-  undecodable: ["No picture", "This browser cannot decode the picture", "It will carry on by itself if the picture changes. Another browser may do better."],
-  late: ["No picture", "This device is not keeping up", "The picture arrives, but cannot be shown in time. Closing other tabs or programs may help."],
-  off_air: ["Off air", "The broadcast is off air", "Leave this page open, and it will carry on by itself when the picture returns."],
-  no_ticket: ["No ticket", "You need a ticket to watch"],
-  low_limit: ["Stopped", "The upload limit is too low", "Even asking for the picture would send more. Choose a higher limit, or not to share, and it will start again."],
-  bad_link: ["Stopped", "This link is not complete", "Ask the broadcaster for it again, and copy all of it."],
-  unsupported: ["Stopped", "This browser cannot play the broadcast", "It needs WebRTC and H.264 video. Try a recent Chrome, Edge, Firefox or Safari."],
-  no_video: ["No video", "This broadcast has no picture", "It carries test data, which this page is receiving."],
-  failed: ["Stopped", "The player has stopped", "Reload the page to try again."],
+/**
+ * Each has the element's state, a label, and then any heading and advice that cover the picture.
+ * @satisfies {Record<string, [PlayerState, string, string?, string?]>}
+ */
+const OWN = {
+  idle: ["idle", "Not started", "Live broadcast"],
+  joining: ["joining", "Joining", "Joining the broadcast", "The picture usually starts in a few seconds."],
+  downloading: ["queued", "Loading", "The player has not finished downloading", "If your internet is working, keep this open, and it will play as soon as it can."],
+  base_only: ["base_only", "Basic quality"],
+  undecodable: ["waiting", "No picture", "This browser cannot decode the picture", "Try another browser."],
+  late: ["waiting", "No picture", "This device is not keeping up", "Close other tabs or programs, and it will play by itself."],
+  no_video: ["no_video", "No video", "This broadcast has no picture", "It carries test data, which this page is receiving."],
+  low_limit: ["low_limit", "Stopped", "The upload limit is too low", "Choose a higher limit, or not to share, and it will start again."],
+  bad_link: ["bad_link", "Wrong link", "This link is not complete", "Ask the broadcaster for it again, and copy all of it."],
+  unsupported: ["unsupported", "Stopped", "This browser cannot play the broadcast", "Update it, or try a recent Chrome, Edge, Firefox or Safari."],
+  hls_offered: ["unsupported", "Not started", "This browser can play only the version for televisions", "It runs a little further behind."],
+  hls_failed: ["unsupported", "Stopped", "The version for televisions is not reaching you", "If your internet is working, try again in a moment."],
+  hls: ["hls", "TV version"],
+  forbidden: ["failed", "Stopped", "This site does not let the player run", "Open the broadcaster's own link, or tell the site's owner."],
+  failed: ["failed", "Stopped", "The player has stopped", "Reload the page to try again."],
 };
+
+/** @typedef {keyof typeof OWN} Own */
 
 // So many skips in a row are more than a hiccup, and get an explanation.
 const SKIPS_EXPLAINED = 3;
-// So many seconds without a connection are more than a slow start.
-const DIAGNOSIS_EXPLAINED = 5;
+
+/**
+ * @param {Own} name
+ * @returns {Description}
+ */
+function own(name, reason = "", warning = "") {
+  const [state, label, heading = "", advice = ""] = OWN[name];
+  return { state, reason, label, heading, advice, warning };
+}
 
 export class Status {
-  #state; #reason = ""; #explanation = "";
-  #skips = 0; #fault = ""; // of the latest segments, and why the screen showed less than came
-  #diagnosis = ""; #unconnected = 0; // why there is no connection, and for how many seconds
-  #ticket = {};
+  /** How the element stands while it has no peer. */
+  standing;
+  #skips = 0; // in a row, of the latest segments
+  /** @type {Fault} Why the screen showed less than came. */
+  #fault = "";
 
-  constructor(state) {
-    this.#state = state;
+  /** @param {Own} standing */
+  constructor(standing) {
+    this.standing = standing;
   }
 
-  peerSays(state, reason = "", explanation = "") {
-    [this.#state, this.#reason, this.#explanation] = [state, reason, explanation];
-  }
-
+  /** @param {Outcome} outcome */
   segment({ layers, reason }) {
     this.#skips = layers || reason === "unwatched" || reason === "no_video" ? 0 : this.#skips + 1;
     if (layers || reason || this.#skips >= SKIPS_EXPLAINED) this.#fault = reason;
   }
 
-  everySecond({ diagnosis, ticket }) {
-    this.#ticket = ticket;
-    [this.#diagnosis, this.#unconnected] = [diagnosis, diagnosis ? this.#unconnected + 1 : 0];
+  /**
+   * @param {Peer | null} peer
+   * @param {boolean} paused
+   * @returns {Description & { obstacle?: string }}
+   */
+  describe(peer, paused) {
+    if (!peer) return own(this.standing, this.standing === "downloading" ? "no_signal" : "");
+    const said = this.#describeBroadcast(peer);
+    if (!paused || said.obstacle || said.state === "no_video") return said;
+    return said.heading ? { ...said, advice: "The player is paused. Press play, and it will start when it can." } : { ...said, label: "Paused" };
   }
 
-  // A heading means that there is no picture to show. A warning goes over whatever is shown.
-  describe() {
-    const { state: ticket, message = "" } = this.#ticket, [label, heading] = WORDS.no_ticket;
-    if (ticket === "lacking") return { state: "no_ticket", reason: "", label, heading, words: message, warning: "" };
-    return { ...this.#describeStream(), warning: message };
-  }
-
-  #describeStream() {
-    let state = this.#state;
-    if (state === "playing" || state === "base_only") {
-      if (this.#skips >= SKIPS_EXPLAINED) state = "waiting";
-      else if (this.#fault === "no_video") state = "no_video";
-      else if (this.#fault === "undecodable") state = "base_only";
-    }
-    const explained = state === this.#state && this.#explanation;
-    const own = state !== this.#state && state !== "no_video" && this.#fault, reason = own || this.#reason;
-    const [label, heading = "", usual = ""] = ((explained || (own && state === "waiting")) && WORDS[reason]) || WORDS[state];
-    const words = explained ? `${explained} Leave this page open, and it will play by itself.` : usual;
-    return { state, reason, label, heading, words: this.#unconnected >= DIAGNOSIS_EXPLAINED ? this.#diagnosis : words };
+  /**
+   * @param {Peer} peer
+   * @returns {Description & { obstacle?: string }}
+   */
+  #describeBroadcast(peer) {
+    const fault = this.#fault, dark = this.#skips >= SKIPS_EXPLAINED, ours = fault === "late" || fault === "undecodable";
+    const said = peer.explain(dark && !ours);
+    if (said.obstacle) return { ...said, state: said.obstacle, reason: "" };
+    if (said.state !== "playing" && said.state !== "base_only") return said;
+    if (dark) return ours ? own(fault, fault, said.warning) : { ...said, state: "waiting" };
+    if (fault === "no_video") return own(fault, said.reason, said.warning);
+    return fault === "undecodable" && said.state === "playing" ? own("base_only", fault, said.warning) : said;
   }
 }

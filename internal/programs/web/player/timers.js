@@ -2,9 +2,15 @@
 // this viewer a useless parent. A worker's timers are left alone, so the player
 // hands its timeouts to one. Until it has loaded, or if it is refused, the page's serve.
 
+/** @type {Map<number, () => unknown>} */
 const pending = new Map();
-let last = 0, loading, worker;
+let last = 0;
+/** @type {Worker | undefined} */
+let loading;
+/** @type {Worker | undefined} */
+let worker;
 
+/** @param {number} id */
 function fire(id) {
   const callback = pending.get(id);
   pending.delete(id);
@@ -12,6 +18,7 @@ function fire(id) {
 }
 
 // A site that demands Trusted Types must allow the policy "layermesh".
+/** @param {string} url */
 function trusted(url) {
   try {
     return trustedTypes.createPolicy("layermesh", { createScriptURL: () => url }).createScriptURL("");
@@ -28,6 +35,7 @@ export function startWorker() {
   } catch {} // the script is on another site
 }
 
+/** @param {() => unknown} callback */
 export function setTimeout(callback, ms = 0) {
   pending.set(++last, callback);
   if (worker) worker.postMessage([last, ms]);
@@ -35,11 +43,12 @@ export function setTimeout(callback, ms = 0) {
   return last;
 }
 
+/** @param {number} id */
 export const clearTimeout = (id) => pending.delete(id);
 
 // A gap of over so many ms between the browser's two clocks is taken for sleep, as the peer takes it.
 const SHORTEST_SLEEP = 1000;
-let apart, slept = 0;
+let apart = Infinity, slept = 0;
 
 // now returns the time in seconds, by a clock that never goes back and does not stop while the computer sleeps.
 export function now() {

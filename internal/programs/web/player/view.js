@@ -3,35 +3,85 @@
 
 import css from "./element.css";
 
+/**
+ * @param {string} tag
+ * @param {Record<string, string | number | boolean>} attributes
+ * @param {(Node | string)[]} children
+ */
 export function h(tag, attributes = {}, ...children) {
   const node = document.createElement(tag);
-  for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
+  for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, `${value}`);
   node.append(...children);
   return node;
 }
 
 // A screen reader reads out whatever is set, changed or not.
+/**
+ * @param {Node} node
+ * @param {string | number} text
+ */
 export function write(node, text) {
-  if (node.textContent !== `${text}`) node.textContent = text;
+  if (node.textContent !== `${text}`) node.textContent = `${text}`;
 }
 
+/** @param {number} bytes */
 export const size = (bytes) => (bytes < 1e9 ? `${(bytes / 1e6).toFixed(bytes < 1e7 ? 1 : 0)} MB` : `${(bytes / 1e9).toFixed(1)} GB`);
 
 // A page cannot see how often TCP acknowledges a relay's video, so it reckons on the most that is usual, which may be twice the truth.
+/** @param {PlayerStats} stats */
 export const upTo = ({ fromRelay }) => (fromRelay ? "up to " : "");
 
+// These are outlines on a grid of 24.
+const SPEAKER = "M4 9v6h4l5 4V5L8 9z";
+const ICONS = {
+  Play: "M7 4v16l13-8z",
+  Pause: "M8 5v14M16 5v14",
+  Mute: `${SPEAKER}M17 8a6 6 0 0 1 0 8`,
+  Unmute: `${SPEAKER}M17 9l5 6m0-6l-5 6`,
+  Captions: "M3 5h18v14H3zM10 10H7v4h3M17 10h-3v4h3",
+  "Picture in picture": "M9 19H3V5h18v5M13 14h8v5h-8z",
+  "Full screen": "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5",
+  "Leave full screen": "M4 9h5V4M15 4v5h5M20 15h-5v5M9 20v-5H4",
+};
+
+/**
+ * draw gives a button a name, and the icon for it.
+ * @param {HTMLElement} button
+ * @param {keyof typeof ICONS} name
+ */
+export function draw(button, name) {
+  if (button.title === name) return button;
+  const [svg, path] = ["svg", "path"].map((tag) => document.createElementNS("http://www.w3.org/2000/svg", tag));
+  path.setAttribute("d", ICONS[name]);
+  svg.append(path);
+  button.replaceChildren(svg);
+  button.setAttribute("aria-label", (button.title = name));
+  return button;
+}
+
 const hidden = "";
+/** @type {(title: string, rows: Record<string, string>) => HTMLElement[]} */
 const figures = (title, rows) => [h("h2", {}, title), h("dl", {}, ...Object.entries(rows).flatMap(([id, name]) => [h("dt", {}, name), h("dd", { id }, "–")]))];
+/** @type {(id: string, sheet: string, text: string) => HTMLElement} */
 const opener = (id, sheet, text) => h("button", { id, "aria-expanded": false, "aria-controls": sheet }, text);
+/** @type {(id: string, name: string, ...children: Node[]) => HTMLElement} */
 const sheet = (id, name, ...children) => h("div", { id, class: "sheet", role: "group", "aria-label": name, tabindex: 0, hidden }, ...children);
 
 const stage = () => h("div", { id: "stage", tabindex: -1 },
-  h("video", { id: "video", part: "video", playsinline: "", controlslist: "nodownload noplaybackrate", "aria-label": "Live video" }),
+  h("video", { id: "video", part: "video", playsinline: "", "aria-label": "Live video" }),
   h("button", { id: "unmute", class: "main", hidden }, "Turn on sound"),
   h("div", { id: "cover" },
     h("div", { id: "mark", "aria-hidden": true }, ...Array.from({ length: 5 }, () => h("i"))),
     h("div", { role: "status" }, h("p", { id: "heading" }), h("p", { id: "words" })),
     h("button", { id: "start", class: "main", hidden }, "Watch")),
+  h("div", { id: "buttons" },
+    h("button", { id: "pause" }),
+    h("button", { id: "mute" }),
+    h("input", { id: "volume", type: "range", max: 1, step: 0.05, "aria-label": "Volume" }),
+    h("span"),
+    draw(h("button", { id: "captions" }), "Captions"),
+    draw(h("button", { id: "pop" }), "Picture in picture"),
+    h("button", { id: "fill" })),
   h("p", { id: "warning", role: "alert" }));
 
 const bar = () => h("div", { id: "bar", part: "bar" },
@@ -39,10 +89,11 @@ const bar = () => h("div", { id: "bar", part: "bar" },
   h("span", { id: "meter", role: "img", "aria-label": "Quality" }),
   h("div", { id: "consent" },
     h("div", { id: "ask", role: "group", "aria-labelledby": "question", hidden },
-      h("p", { role: "status" }, h("span", { id: "question" }), " ", h("small", {}, "Either way, those you connect to can see your IP address.")),
+      h("p", { id: "asking", role: "status", tabindex: -1 }, h("span", { id: "question" }), " ", h("small", {}, "Either way, those you connect to can see your IP address.")),
       h("button", { id: "agree", class: "main" }, "Share"),
       h("button", { id: "refuse", class: "main" }, "Don’t share")),
-    h("p", { id: "notice" }),
+    h("p", { id: "notice", tabindex: -1 }),
+    h("button", { id: "reconsider", "aria-describedby": "notice" }, "Share…"),
     h("select", { id: "sharing", "aria-label": "How much of your upload to share", "aria-describedby": "notice" })),
   opener("television", "tv", "TV"),
   opener("details", "panel", "Details"));
@@ -52,7 +103,7 @@ const details = () => sheet("panel", "Details",
     .toSpliced(1, 0, h("div", { id: "chart", role: "img", "aria-label": "Layers played in recent segments" })),
   ...figures("Neighbours", { parents: "Receiving from", children: "Sending to" }),
   ...figures("Traffic", { down: "In", up: "Out", fromPeers: "From viewers" }),
-  h("p", { id: "keys" }, ...Object.entries({ K: "pause", M: "mute", F: "full screen", C: "captions", D: "details" })
+  h("p", { id: "keys" }, ...Object.entries({ K: "pause", M: "mute", "↑": "louder", "↓": "quieter", F: "full screen", C: "captions", D: "details" })
     .map(([key, does]) => h("span", {}, h("kbd", {}, key), ` ${does} `))));
 
 const television = () => sheet("tv", "Watch on a television",
@@ -64,13 +115,15 @@ const television = () => sheet("tv", "Watch on a television",
   h("p", { id: "outcome", role: "status" }),
   h("video", { id: "remote", playsinline: "", preload: "metadata", hidden }));
 
+/** @type {CSSStyleSheet | undefined} */
 let styles;
 
 // render fills an element, and returns its nodes by their ids.
+/** @param {HTMLElement} host */
 export function render(host) {
   const root = host.attachShadow({ mode: "open" });
   if (!styles) (styles = new CSSStyleSheet()).replaceSync(css);
   root.adoptedStyleSheets = [styles];
   root.append(h("div", { id: "frame", role: "group", "aria-label": "Video player" }, stage(), bar(), television(), details()));
-  return Object.fromEntries([...root.querySelectorAll("[id]")].map((node) => [node.id, node]));
+  return /** @type {UI} */ (Object.fromEntries([...root.querySelectorAll("[id]")].map((node) => [node.id, node])));
 }

@@ -1,12 +1,27 @@
 // The page is one player that fills the window, and its address is the link.
 
-import "./built/layermesh-player.js";
+// The wait after the player's script has failed to come doubles from about the first of these to the second, in ms.
+const FIRST_WAIT = 1000, LONGEST_WAIT = 15000;
+// A script that has not come after so many ms is asked for again, though the first request may yet succeed.
+const FROZEN = 10000;
 
-const player = document.querySelector("layermesh-player");
+const player = /** @type {import("../player/layermesh-player.js").LayermeshPlayer} */ (document.querySelector("layermesh-player"));
 
+const entitle = () => (document.title = [player.name, player.label].filter(Boolean).join(" · "));
+for (const type of ["layermesh:state", "layermesh:stats", "play", "pause"]) player.addEventListener(type, entitle);
 addEventListener("layermesh:state", ({ detail: { state, reason } }) => Object.assign(document.body.dataset, { state, reason }));
-addEventListener("layermesh:stats", () => (document.title = `${player.name} · live`));
 // The keys work before the player has been given the focus.
 addEventListener("keydown", (e) => e.target === document.body && player.dispatchEvent(new KeyboardEvent("keydown", e)));
-addEventListener("hashchange", () => (player.src = location.href));
-player.src = location.href;
+addEventListener("hashchange", () => player.setAttribute("src", location.href));
+player.setAttribute("src", location.href);
+
+/** @param {number} ms */
+const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+// A browser remembers a module that failed by its address, so each try has its own.
+for (let tries = 0; !customElements.get("layermesh-player"); tries++) {
+  const rest = Math.min(FIRST_WAIT * 2 ** tries, LONGEST_WAIT) * (0.5 + Math.random());
+  await Promise.race([import(`./built/layermesh-player.js${tries ? `?try=${tries}` : ""}`).catch(() => sleep(rest)), sleep(FROZEN + rest)]);
+}
+
+export {};

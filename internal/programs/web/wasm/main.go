@@ -17,6 +17,7 @@ import (
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/viewer"
+	"layermesh/internal/programs/explain"
 )
 
 var host = js.Global().Get("layermeshHost")
@@ -39,12 +40,14 @@ func main() {
 	if rule.Issuer != nil {
 		tickets = map[string]any{"broadcast": rule.Audience, "address": link.TicketURL, "refuse": forTelevision(link)}
 	}
+	var teller explain.Teller
 	host.Call("joined", map[string]any{
 		"name":      link.Stream.Name,
 		"tickets":   tickets,
 		"hls":       js.FuncOf(func(js.Value, []js.Value) any { return hls }),
 		"affords":   js.FuncOf(func(_ js.Value, args []js.Value) any { return args[0].Float() >= v.Stats().LeastUpload }),
 		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
+		"explain":   js.FuncOf(func(_ js.Value, args []js.Value) any { return tell(&teller, v, args[0]) }),
 		"setUpload": js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetUpload(args[0].Float()); return nil }),
 		"setLead":   js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetLead(seconds(args[0])); return nil }),
 		"leave":     js.FuncOf(func(js.Value, []js.Value) any { v.Leave(); return nil }),
@@ -66,12 +69,28 @@ func stats(v *viewer.Viewer) map[string]any {
 	}
 }
 
+// tell adds what the page knows to what the peer does, and returns what the viewer is to be told.
+func tell(teller *explain.Teller, v *viewer.Viewer, page js.Value) map[string]any {
+	reason, held := v.Stats().Reason, v.Ticket()
+	relay, _ := v.Relay()
+	m := teller.Tell(node.Now(), explain.Facts{
+		Reason: reason, Diagnosis: v.Diagnosis(), Ticket: held, Relayed: relay != "",
+		Dark: page.Get("dark").Truthy(), NoWebRTC: page.Get("noWebRTC").Truthy(), Forbidden: page.Get("forbidden").Truthy(),
+	})
+	warning := ""
+	if held.State == ticket.Expiring {
+		warning = held.Message
+	}
+	return map[string]any{
+		"state": reason.State().String(), "reason": reason.String(), "warning": warning,
+		"label": m.Label, "heading": m.Heading, "advice": m.Advice, "obstacle": m.Obstacle,
+	}
+}
+
 // player implements [peer.Player] and [peer.DeadlineWatcher].
 type player struct{}
 
-func (player) Status(_ mesh.Time, r status.Reason) {
-	host.Call("state", r.State().String(), r.String(), r.Text())
-}
+func (player) Status(mesh.Time, status.Reason) { host.Call("changed") }
 
 func (player) Missed(_, due mesh.Time) { host.Call("missed", due.Milliseconds()) }
 

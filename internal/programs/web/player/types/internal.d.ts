@@ -1,0 +1,69 @@
+// The types that the player's scripts share. Those that a site sees are in ../layermesh-player.d.ts.
+
+type Player = import("../layermesh-player.js").LayermeshPlayer;
+type PlayerState = import("../layermesh-player.js").State;
+type PlayerStats = import("../layermesh-player.js").Stats;
+type Fault = import("../layermesh-player.js").Shown["reason"];
+type Bytes = Uint8Array<ArrayBuffer>;
+
+/** The element's nodes, by their ids. */
+type UI = Record<string, HTMLElement> & {
+  video: HTMLVideoElement; remote: HTMLVideoElement; sharing: HTMLSelectElement; address: HTMLInputElement; volume: HTMLInputElement;
+};
+
+/** What the viewer is told. A heading means that there is no picture to show. A warning goes over whatever is shown. */
+interface Description { state: PlayerState; reason: string; label: string; heading: string; advice: string; warning: string }
+
+/** What the peer would have it told. An obstacle is a state that waiting is unlikely to end. */
+interface Explanation extends Description { obstacle: PlayerState | "" }
+
+interface TicketRequest { broadcast: string; key?: string }
+
+/** The running peer, as ../../wasm/main.go makes it. */
+interface GoPeer {
+  name: string;
+  tickets: { broadcast: string; address: string; refuse(token: string): string } | null;
+  hls(): string;
+  stats(): Omit<PlayerStats, "layers" | "ladder" | "delay" | "played" | "skipped" | "received">;
+  explain(facts: { dark: boolean; noWebRTC: boolean; forbidden: boolean }): Explanation;
+  affords(limit: number): boolean;
+  setUpload(limit: number): void;
+  setLead(seconds: number): void;
+  leave(): void;
+}
+
+/** The same, with the facts of its connections filled in. */
+interface Peer extends Omit<GoPeer, "explain"> { explain(dark: boolean): Explanation }
+
+/** A segment as the peer hands it over, due in so many seconds. A skip has no layers, and only its number. */
+interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; base: Bytes; top: Bytes }
+interface DueSegment extends Handed { due: number }
+interface Outcome extends DueSegment { reason: Fault }
+
+/** Where a segment is in the video, and when it is due. */
+interface Placed { start: number; length: number; due: number }
+
+interface Sample { offset: number; size: number; start: number; end: number }
+interface Track { header: Bytes; fragment: Bytes; view: DataView; samples: Sample[] }
+interface Tracks { video: Track; sound: Track }
+
+/** Takes a pipe's events: the kind, and what ../../wasm/stack.go expects with it. */
+type PipeListener = (kind: number, ...details: unknown[]) => void;
+
+// ../../pack supplies these three.
+declare const MODULE_BYTES: number;
+declare module "*.css" {
+  const text: string;
+  export default text;
+}
+declare module "go:wasm_exec" {
+  export default function (globals: object, setTimeout: unknown, clearTimeout: unknown): {
+    importObject: WebAssembly.Imports; exited: boolean; exit(status: number): void; run(instance: WebAssembly.Instance): Promise<void>;
+  };
+}
+
+// Only some browsers have these.
+declare var ManagedMediaSource: typeof MediaSource | undefined;
+declare var trustedTypes: { createPolicy(name: string, rules: { createScriptURL(): string }): { createScriptURL(input: string): string } };
+interface Navigator { connection?: Partial<EventTarget> & { type?: string; saveData?: boolean } }
+interface HTMLVideoElement { webkitEnterFullscreen?(): void }
