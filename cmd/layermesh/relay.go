@@ -3,14 +3,18 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"net/netip"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/relay"
 )
 
@@ -46,7 +50,12 @@ func (c *relayCmd) Run(ctx context.Context) error {
 		}
 		link.Relays = own
 	}
-	r, err := relay.Start(relay.Config{Link: link, Upload: upload, Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
+	key, err := relayKey(c.Port.Data, log)
+	if err != nil {
+		return err
+	}
+	machine, _ := os.Hostname() // the name is only for the dashboard to show
+	r, err := relay.Start(relay.Config{Key: key, Name: strings.TrimSpace(machine + " " + c.Port.address(relayPort)), Link: link, Upload: upload, Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
 		Listen: cmp.Or(c.UDP, c.Port.address(relayPort)), ICE: link.ICE, Public: c.PublicIP, Loopback: link.IsLocal(),
 	}}, log)
 	if err != nil {
@@ -58,8 +67,23 @@ func (c *relayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	log.Info("relaying", "stream", link.Stream.Name, "listen", listener.Addr(), "hls", link.HLSPath()+streamlink.MasterPlaylist)
+	log.Info("relaying", "stream", link.Stream.Name, "listen", listener.Addr(), "key", r.Health().Key, "hls", link.HLSPath()+streamlink.MasterPlaylist)
 	return httpd.Serve(ctx, listener, r, log)
+}
+
+// relayKey returns the key in a relay's data folder, which it makes if there is none. It returns nil
+// if it cannot: a relay needs no folder, and the origin finds a listed one under whatever key it has.
+func relayKey(data string, log *slog.Logger) (ed25519.PrivateKey, error) {
+	path := filepath.Join(data, "relay.key")
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 { // an empty one is being made by another relay
+		return origin.ReadKey(path)
+	}
+	os.MkdirAll(data, 0o700) // if this fails, so does the next step
+	key, err := origin.CreateKey(path)
+	if err != nil {
+		log.Warn("cannot keep a key, so this relay has a new one at each start; give --data a folder that it can write", "file", path)
+	}
+	return key, nil
 }
 
 func (c *relayCmd) hlsSecret(link streamlink.Link) ([]byte, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	_ "embed"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -143,10 +144,12 @@ func (d *demo) snapshot() dashboard.Snapshot {
 }
 
 // press starts halftime, unless it is under way.
-func (d *demo) press() {
+func (d *demo) press() error {
 	select {
 	case d.pressed <- struct{}{}:
+		return nil
 	default:
+		return errors.New("halftime is already under way")
 	}
 }
 

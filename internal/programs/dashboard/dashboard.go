@@ -1,6 +1,12 @@
 // Package dashboard shows an operator how a broadcast is going, as a live web
-// page and as Prometheus metrics. It checks nobody's credentials: that is for
-// whoever serves it.
+// page, as Prometheus metrics and in the log. It checks no operator's credentials:
+// that is for whoever serves it.
+//
+//	verdict.go   whether all is well, and if not why: one pure function of the facts
+//	audience.go  each viewer once; savings.go, the bandwidth that they save
+//	encoders.go  what encoders say and are told
+//	relays.go    what relays report, and which are believed; report.go, the format
+//	group.go     what the other members know
 package dashboard
 
 import (
@@ -8,11 +14,13 @@ import (
 	"embed"
 	"encoding/json"
 	"io/fs"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -41,60 +49,74 @@ const (
 	Failing    Status = "failing"    // it cannot announce what it is handed
 )
 
-// Snapshot is the broadcast at one instant.
+// Snapshot is the broadcast at one instant, as one origin sees it.
 type Snapshot struct {
 	At      mesh.Time
 	Name    string
+	Tag     string // of the name and the key together
 	Link    string
-	Format  stream.Format
+	Format  stream.Format // with no ladder until the broadcast has one
 	Status  Status
 	Problem string // what is wrong and what to do, if anything
 
 	Seq         uint32 // the newest segment
 	Census      tracker.Census
-	Children    int     // viewers that the origin feeds itself
-	SentBytes   int64   // all the origin's upload so far
+	Children    int     // viewers that this origin feeds itself
+	SentBytes   int64   // all its upload so far
 	UploadLimit float64 // bytes a second
+
+	Relays    []string // their listed addresses
+	RelayKeys []string // of those that may report, whether or not an address leads to them
+
+	// These are empty without a group.
+	Members      []string
+	Self, Leader string
+	NoMajority   bool
 }
 
-// Action is a button on the page.
+// Action is a button on the page. If it cannot be done now, its error is shown.
 type Action struct {
-	Label string `json:"label"`
-	Do    func() `json:"-"`
+	Label string       `json:"label"`
+	Do    func() error `json:"-"`
 }
 
 // point is a snapshot as the charts need it. Rates are in bytes a second.
 type point struct {
-	AtMs       int64   `json:"at_ms"`
-	Audience   int     `json:"audience"`
-	Margin     int     `json:"margin"`
-	Reports    int     `json:"reports"` // without any, BaseOnTime and Spare are unknown
-	States     []int   `json:"states"`
-	Layers     []int   `json:"layers"` // viewers playing none, one, and so on
-	BaseOnTime float64 `json:"base_on_time"`
-	Spare      float64 `json:"spare"`
-	Played     float64 `json:"played"`
-	Upload     float64 `json:"upload"`
+	AtMs int64 `json:"at_ms"`
+	audience
+	Spare       *float64 `json:"spare"`
+	Watched     float64  `json:"watched"` // by televisions too
+	Upload      float64  `json:"upload"`  // of all members
+	RelayUpload float64  `json:"relay_upload"`
+	Saved       *float64 `json:"saved"` // the share of Watched
 
-	// These are not added to the census, which for a while may count the same viewers.
-	AtRelays       int `json:"at_relays"`
-	QueuedAtRelays int `json:"queued_at_relays"`
+	own           float64       // this member's upload
+	elapsed, made time.Duration // since the last point: the time, and the video
 }
 
 // Dashboard is an [http.Handler] for the page, and for metrics at /metrics.
 type Dashboard struct {
 	http.Handler
-	actions []Action
-	lookUp  func(ctx context.Context, host string) ([]string, error)
+	// Log is told of each finding as it begins and ends. Set it before the first snapshot.
+	Log *slog.Logger
 
-	mu      sync.Mutex
-	latest  Snapshot
-	refresh func(*Snapshot)
-	history []point
-	relays  map[string]servers // by listed address
-	// balance is the bytes played, less those sent. It dips whenever video is sent and has yet
-	// to be played. A counter may not fall, so saved is the highest that it has been.
-	balance, saved float64
+	actions    []Action
+	lookUp     func(ctx context.Context, host string) ([]string, error)
+	relayAddrs atomic.Pointer[map[mesh.Addr]bool]
+
+	mu       sync.Mutex
+	latest   Snapshot
+	refresh  func(*Snapshot)
+	history  []point
+	facts    facts
+	offAir   time.Time // when the broadcast last was
+	logged   map[topic]logged
+	encoders encoders
+	relays   relays
+	others   map[string]*member
+
+	savings savings
+	stored  *savings // if they are kept in a file, as far as they have been
 	// unplayed is the video that has been made and not yet counted as played. Reports are seconds old,
 	// so without it viewers would seem to play on into a pause.
 	unplayed time.Duration
@@ -102,14 +124,22 @@ type Dashboard struct {
 
 // New returns a dashboard with a button for each action.
 func New(actions ...Action) *Dashboard {
-	d := &Dashboard{actions: actions, refresh: func(*Snapshot) {}, relays: map[string]servers{}, lookUp: net.DefaultResolver.LookupHost}
+	d := &Dashboard{
+		Log: slog.New(slog.DiscardHandler), actions: actions, lookUp: net.DefaultResolver.LookupHost,
+		refresh: func(*Snapshot) {}, offAir: time.Now(), logged: map[topic]logged{}, others: map[string]*member{},
+		encoders: encoders{runs: map[string]*encoder{}}, relays: relays{listed: map[string]*listing{}, runs: map[string]*run{}},
+	}
 	files, _ := fs.Sub(page, "page") // fails only for a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.Handle("GET /metrics", d.metrics())
 	mux.HandleFunc("GET /state", d.state)
 	for i, a := range actions {
-		mux.HandleFunc("POST /actions/"+strconv.Itoa(i), func(http.ResponseWriter, *http.Request) { a.Do() })
+		mux.HandleFunc("POST /actions/"+strconv.Itoa(i), func(w http.ResponseWriter, _ *http.Request) {
+			if err := a.Do(); err != nil {
+				http.Error(w, err.Error(), http.StatusConflict)
+			}
+		})
 	}
 	// Another site, open in the operator's browser, must not press the buttons.
 	d.Handler = http.NewCrossOriginProtection().Handler(mux)
@@ -123,57 +153,118 @@ func (d *Dashboard) Refresh(refresh func(*Snapshot)) {
 	d.refresh = refresh
 }
 
+// Run gathers what snapshots do not hold, until the context ends. Call it after the first. It visits the relays and,
+// if there is a group, asks the other members through its client.
+func (d *Dashboard) Run(ctx context.Context, members *http.Client) {
+	var tasks sync.WaitGroup
+	tasks.Go(func() { every(ctx, visitEvery, func() { d.visitRelays(ctx) }) })
+	if members != nil {
+		tasks.Go(func() { every(ctx, Interval, func() { d.askMembers(ctx, members, &tasks) }) })
+	}
+	tasks.Wait()
+}
+
+// every calls f now, and then at each interval until the context ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	for ticks := time.Tick(interval); ctx.Err() == nil; {
+		f()
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // Record adds a snapshot.
 func (d *Dashboard) Record(s Snapshot) {
-	c := s.Census
-	p := point{
-		AtMs: s.At.Milliseconds(), Audience: c.Audience, Margin: c.Margin, Reports: c.Reports, States: c.States[:],
-		Layers: c.Layers[:len(s.Format.Ladder)+1], BaseOnTime: c.BaseOnTime, Spare: c.Spare,
-	}
-	if c.Reports > 0 { // else viewers who have gone would pass for bandwidth saved
-		for layers, viewers := range p.Layers {
-			p.Played += float64(viewers) * s.Format.Rate(layers)
-		}
-	}
-
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	r := d.atRelays()
-	p.AtRelays, p.QueuedAtRelays = r.Children, r.Queued
-	if c.Reports > 0 && r.Reports > 0 {
-		// A relay counts everyone, and the census may be only a sample.
-		inMesh := float64(max(c.Audience-c.States[mesh.Joining], c.Reports))
-		p.BaseOnTime = (c.BaseOnTime*inMesh + float64(r.OnTime)) / (inMesh + float64(r.Reports))
+	now, p := time.Now(), point{AtMs: s.At.Milliseconds()}
+	if s.At < d.latest.At { // the broadcast's clock has been set back
+		d.history = nil
 	}
-	if elapsed := (s.At - d.latest.At).Seconds(); len(d.history) > 0 && elapsed > 0 {
-		p.Upload = float64(max(s.SentBytes-d.latest.SentBytes, 0)) / elapsed
-		made := time.Duration(max(s.Seq, d.latest.Seq)-d.latest.Seq) * s.Format.Segment
-		d.unplayed = min(d.unplayed+made, s.Format.Delay+s.Format.Segment)
-		playing := min(s.At-d.latest.At, d.unplayed)
-		if p.Played > 0 {
-			d.unplayed -= playing
+	if len(d.history) > 0 && s.At > d.latest.At {
+		p.elapsed, p.made = s.At-d.latest.At, time.Duration(max(s.Seq, d.latest.Seq)-d.latest.Seq)*s.Format.Segment
+		p.own = float64(max(s.SentBytes-d.latest.SentBytes, 0)) / p.elapsed.Seconds()
+		if p.made > p.elapsed+s.Format.Delay { // numbers were passed over
+			p.made = 0
 		}
-		d.balance += p.Played*playing.Seconds() - p.Upload*elapsed
-		d.saved = max(d.saved, d.balance)
 	}
-	d.latest, d.history = s, append(d.history[max(len(d.history)+1-points, 0):], p)
+	d.latest = s
+
+	running, relayViews := d.relays.review(now, d.Log)
+	d.relayAddrs.Store(new(d.relays.addrs))
+	var reports []Relay
+	var hls float64
+	for _, r := range running {
+		reports, hls, p.RelayUpload = append(reports, r.Relay), hls+r.hls, p.RelayUpload+r.upload
+	}
+	p.audience = count(s.Census, reports, s.Format)
+	p.Televisions, p.Children, p.Upload = hls > 0, s.Children, p.own
+	if s.Census.Reports > 0 {
+		p.Spare = new(s.Census.Spare)
+	}
+	members := d.members(now, p.own)
+	for _, m := range members {
+		if m.Address != s.Self {
+			p.Children, p.Upload = p.Children+m.Children, p.Upload+m.Upload
+		}
+	}
+	d.facts = facts{
+		Status: s.Status, Problem: s.Problem, Seq: s.Seq, Delay: s.Format.Delay, NoMajority: s.NoMajority, Members: members,
+		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, Audience: p.audience,
+	}
+	if r := d.encoders.refusal; r != nil {
+		d.facts.Refusal = new(*r)
+	}
+	if !d.facts.onAir() {
+		d.offAir = now
+	}
+	d.facts.OnAirFor = now.Sub(d.offAir)
+
+	d.save(&p, hls)
+	d.history = append(d.history[max(len(d.history)+1-points, 0):], p)
+	if d.facts.onAir() {
+		d.history[len(d.history)-1].Saved = savedShare(d.history)
+	}
+	d.log(now, judge(d.facts))
+}
+
+// current returns the latest snapshot with its status brought up to date, and the verdict on that.
+func (d *Dashboard) current() (Snapshot, Verdict) {
+	s, f := d.latest, d.facts
+	d.refresh(&s)
+	f.Status, f.Problem, f.Seq, f.NoMajority = s.Status, s.Problem, s.Seq, s.NoMajority
+	if f.Members = slices.Clone(f.Members); s.Self != "" {
+		if i := slices.IndexFunc(f.Members, func(m memberView) bool { return m.Address == s.Self }); i >= 0 {
+			f.Members[i].Status, f.Members[i].Problem = s.Status, s.Problem
+		}
+	}
+	return s, judge(f)
 }
 
 // state answers the page's poll with the points after the time that it names.
 func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 	after, _ := strconv.ParseInt(r.FormValue("after"), 10, 64) // all of them, if it names none
 	d.mu.Lock()
-	s, saved := d.latest, d.saved
-	d.refresh(&s)
+	s, verdict := d.current()
+	f, saved := d.facts, max(d.savings.Balance, 0)
 	fresh := slices.DeleteFunc(append([]point{}, d.history...), func(p point) bool { return p.AtMs <= after })
 	d.mu.Unlock()
 
+	limit := s.UploadLimit
+	for _, m := range f.Members {
+		if m.Address != s.Self {
+			limit += m.UploadLimit
+		}
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	json.NewEncoder(w).Encode(map[string]any{ // a page that misses a reply asks again
-		"name": s.Name, "link": s.Link, "status": s.Status, "problem": s.Problem,
+		"name": s.Name, "link": s.Link, "status": s.Status, "problem": s.Problem, "verdict": verdict,
 		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "layers_kbps": s.Format.Ladder,
-		"children": s.Children, "upload_limit": s.UploadLimit, "saved_bytes": saved,
-		"actions": d.actions, "points": fresh, "span_ms": points * Interval.Milliseconds(),
+		"children": f.Audience.Children, "upload_limit": limit, "saved_bytes": saved,
+		"self": s.Self, "members": f.Members, "encoders": f.Encoders, "relays": f.Relays,
+		"actions": d.actions, "points": fresh, "at_ms": s.At.Milliseconds(), "span_ms": points * Interval.Milliseconds(),
 	})
 }

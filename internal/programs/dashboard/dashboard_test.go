@@ -1,20 +1,24 @@
 package dashboard
 
 import (
-	"context"
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"net"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
-	"layermesh/internal/lab/known"
 )
 
 func request(d *Dashboard, method, path, site string) *httptest.ResponseRecorder {
@@ -38,12 +42,12 @@ func TestFigures(t *testing.T) {
 		if err := json.NewDecoder(request(d, "GET", path, "none").Body).Decode(&state); err != nil || len(state.Points) != want {
 			t.Fatalf("%s has %d points, %v", path, len(state.Points), err)
 		}
-		if p := state.Points[0]; p.Played != 2*1000+4*3000 || p.Upload != 1000 {
+		if p := state.Points[0]; p.Watched != 2*1000+4*2000 || p.Upload != 1000 {
 			t.Errorf("got %+v", p)
 		}
 	}
 	metrics := request(d, "GET", "/metrics", "none").Body.String()
-	for _, want := range []string{`status{status="on_air"} 1`, `viewers{state="queued"} 1`, `viewers_by_layers{layers="2"} 4`, "saved_bytes_total 7.787e+06"} {
+	for _, want := range []string{`status{status="on_air"} 1`, `viewers{state="queued"} 1`, `viewers_by_layers{layers="2"} 4`, "played_bytes_per_second 14000", "saved_bytes_total 5.391e+06"} {
 		if !strings.Contains(metrics, "\nlayermesh_"+want+"\n") {
 			t.Errorf("the metrics lack %s", want)
 		}
@@ -54,10 +58,11 @@ func TestNothingIsClaimedWithoutFreshReports(t *testing.T) {
 	d := New()
 	for _, reports := range []int{5, 0} {
 		d.Record(Snapshot{Format: stream.Format{Ladder: []int{8}}, Census: tracker.Census{Audience: 7, Layers: [9]int{1: 7}, Reports: reports}})
-		if played := d.history[len(d.history)-1].Played; (played > 0) != (reports > 0) {
-			t.Errorf("with %d reports, %v is played", reports, played)
-		}
 		metrics := request(d, "GET", "/metrics", "none").Body.String()
+		watched := d.history[len(d.history)-1].watched(d.latest.Format)
+		if played := !strings.Contains(metrics, "played_bytes_per_second 0\n"); played != (reports > 0) || played != (watched > 0) {
+			t.Errorf("with %d reports, something is played: %v, and %v is watched", reports, played, watched)
+		}
 		for _, name := range []string{"base_on_time_ratio", "spare_capacity_ratio"} {
 			if shown := strings.Contains(metrics, "\nlayermesh_"+name+" 0\n"); shown != (reports > 0) {
 				t.Errorf("with %d reports, %s is shown: %v", reports, name, shown)
@@ -68,7 +73,7 @@ func TestNothingIsClaimedWithoutFreshReports(t *testing.T) {
 
 func TestOnlyThePageCanPressItsButtons(t *testing.T) {
 	pressed := 0
-	d := New(Action{"Halftime", func() { pressed++ }})
+	d := New(Action{"Halftime", func() error { pressed++; return nil }})
 	request(d, "POST", "/actions/0", "cross-site")
 	request(d, "GET", "/actions/0", "same-origin")
 	if w := request(d, "POST", "/actions/0", "same-origin"); w.Code != http.StatusOK || pressed != 1 {
@@ -76,8 +81,7 @@ func TestOnlyThePageCanPressItsButtons(t *testing.T) {
 	}
 }
 
-// docs/operating.md: bandwidth saved is "what is played, less what the origin sends". Here the
-// origin sends its one viewer every byte, a delay before that is played.
+// The origin sends its one viewer every byte, a delay before that is played.
 func TestNothingIsSavedOnAViewerThatTheOriginFeeds(t *testing.T) {
 	const segments, delay = 20, 8
 	format := stream.Format{Segment: time.Second, Delay: delay * time.Second, Ladder: []int{4000}}
@@ -90,139 +94,154 @@ func TestNothingIsSavedOnAViewerThatTheOriginFeeds(t *testing.T) {
 			}
 			d.Record(Snapshot{At: time.Duration(i+1) * time.Second, Format: format, Seq: uint32(made), Census: census, SentBytes: int64(made) * int64(format.Rate(1))})
 		}
-		if got, want := d.saved/format.Rate(1), float64((c.viewers-1)*segments); got != want {
+		if got, want := d.savedTotal()/format.Rate(1), float64((c.viewers-1)*segments); got != want {
 			t.Errorf("%+v: %.0f segments were saved, want %.0f", c, got, want)
 		}
 	}
 }
 
-func TestViewersAtARelayAreCounted(t *testing.T) {
-	for tag, want := range map[string]int{"ours": 7, "a rehearsal's": 0} {
-		ctx, stop := context.WithCancel(t.Context())
-		relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			json.NewEncoder(w).Encode(relayed{Tag: tag, Children: 5, Queued: 2})
-		}))
-		d := New()
-		go d.FollowRelay(ctx, relay.URL, "ours")
-		for asked := false; !asked; time.Sleep(time.Millisecond) {
-			d.mu.Lock()
-			asked = len(d.relays) > 0
-			d.mu.Unlock()
+// origin stands in for one that is on air with three renditions, of 1, 3 and 6 kB a second.
+type origin struct {
+	*Dashboard
+	Snapshot
+	log *bytes.Buffer
+}
+
+func newOrigin() *origin {
+	o := &origin{New(), Snapshot{
+		Tag: "ours", Status: OnAir, Format: stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{8, 24, 48}},
+		Census: watching(10),
+	}, new(bytes.Buffer)}
+	o.Log = slog.New(slog.NewTextHandler(o.log, nil))
+	return o
+}
+
+// watching returns the census of viewers who all play every layer.
+func watching(n int) tracker.Census {
+	return tracker.Census{Audience: n, Reports: n, BaseOnTime: 1, States: [5]int{mesh.Playing: n}, Layers: [9]int{3: n}}
+}
+
+func (o *origin) tick() {
+	if o.At += time.Second; o.Status == OnAir {
+		o.Seq++
+	}
+	o.Record(o.Snapshot)
+}
+
+// pass lets seconds go by, which takes no time under synctest, and does some things in each.
+func (o *origin) pass(seconds int, each ...func()) {
+	for range seconds {
+		time.Sleep(time.Second)
+		for _, f := range each {
+			f()
 		}
-		d.Record(Snapshot{})
-		if p := d.history[0]; p.AtRelays+p.QueuedAtRelays != want || want > 0 && !strings.Contains(request(d, "GET", "/metrics", "none").Body.String(), "relay_children 5\n") {
-			t.Errorf("%s: %+v", tag, p)
-		}
-		stop()
-		relay.Close()
+		o.tick()
 	}
 }
 
-// counted follows a relay until it has been asked twice over, or all of 12 viewers are counted, and returns the figures.
-func counted(t *testing.T, d *Dashboard, address string) point {
-	go d.FollowRelay(t.Context(), address, "ours")
-	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		d.Record(Snapshot{})
-		if p := d.history[len(d.history)-1]; p.AtRelays == 12 || time.Since(began) > 2*relayEvery {
-			return p
+func (o *origin) now() point { return o.history[len(o.history)-1] }
+
+func (o *origin) wantMetrics(t *testing.T, lines ...string) {
+	t.Helper()
+	metrics := request(o.Dashboard, "GET", "/metrics", "none").Body.String()
+	for _, line := range lines {
+		if name, _, _ := strings.Cut(line, " "); !strings.Contains(metrics, "\nlayermesh_"+line+"\n") {
+			t.Errorf("the metrics lack %s, and have %q", line, regexp.MustCompile(`\nlayermesh_`+regexp.QuoteMeta(name)+` .*`).FindString(metrics))
 		}
 	}
 }
 
-// twoServers answers as the one that is chosen, of two with 12 viewers in all.
-func twoServers(choose func(*http.Request) int) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		i := choose(r)
-		json.NewEncoder(w).Encode(relayed{Tag: "ours", Server: fmt.Sprint(i), Children: []int{5, 7}[i]})
+// want checks that the page, the metrics and the log all give just these causes, and returns the page's words.
+func (o *origin) want(t *testing.T, level Level, causes ...Cause) (words string) {
+	t.Helper()
+	var state struct{ Verdict Verdict }
+	if err := json.NewDecoder(request(o.Dashboard, "GET", "/state", "none").Body).Decode(&state); err != nil {
+		t.Fatal(err)
+	}
+	var shown []Cause
+	for _, f := range state.Verdict.Findings {
+		shown, words = append(shown, f.Cause), words+f.Text+" "+f.Remedy+" "
+		if !strings.Contains(o.log.String(), fmt.Sprintf("cause=%s remedy=%q", f.Cause, f.Remedy)) {
+			t.Errorf("the log lacks %+v:\n%s", f, o.log)
+		}
+	}
+	if state.Verdict.Level != level || !slices.Equal(shown, causes) {
+		t.Fatalf("the verdict is %+v, want %s for %v", state.Verdict, level, causes)
+	}
+	o.wantMetrics(t, fmt.Sprintf(`verdict{level="%s"} 1`, level))
+	for _, cause := range Causes {
+		o.wantMetrics(t, fmt.Sprintf(`problem{cause="%s"} %d`, cause, oneIf(slices.Contains(causes, cause))))
+	}
+	return words
+}
+
+func wantWords(t *testing.T, said string, words ...string) {
+	t.Helper()
+	for _, w := range words {
+		if !strings.Contains(said, w) {
+			t.Errorf("%q is not in %q", w, said)
+		}
+	}
+}
+
+func TestAButtonSaysWhenItDidNothing(t *testing.T) {
+	d := New(Action{"Halftime", func() error { return errors.New("under way") }})
+	if w := request(d, "POST", "/actions/0", "same-origin"); w.Code != http.StatusConflict || w.Body.String() != "under way\n" {
+		t.Errorf("status %d, %q", w.Code, w.Body)
+	}
+}
+
+func TestOnlyTheRenditionThatIsShownIsSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOrigin()
+		o.pass(60, func() { o.SentBytes += 15_000 })
+		if p := o.now(); p.Watched != 60_000 || *p.Saved != 0.75 {
+			t.Errorf("%v is watched, and %v of it saved", p.Watched, *p.Saved)
+		}
+		o.wantMetrics(t, "played_bytes_per_second 100000", "watched_bytes_per_second 60000", "saved_bytes_total 2.655e+06")
 	})
 }
 
-// A balancer gives each connection to the next server.
-func TestViewersAtEveryServerBehindANameAreCounted(t *testing.T) {
-	t.Parallel()
-	type key struct{}
-	var connections atomic.Int32
-	name := httptest.NewUnstartedServer(twoServers(func(r *http.Request) int { return r.Context().Value(key{}).(int) }))
-	name.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
-		return context.WithValue(ctx, key{}, int(connections.Add(1)%2))
-	}
-	name.Start()
-	defer name.Close()
-	if p := counted(t, New(), name.URL); p.AtRelays != 12 {
-		t.Errorf("it counts %d of 12 viewers", p.AtRelays)
-	}
-}
-
-// The second server has two of the addresses.
-func TestViewersAtEveryAddressOfANameAreCountedOnce(t *testing.T) {
-	t.Parallel()
-	ips, port := []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"}, "0"
-	for i, ip := range ips {
-		listener, err := net.Listen("tcp", ip+":"+port)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer listener.Close()
-		_, port, _ = net.SplitHostPort(listener.Addr().String())
-		go http.Serve(listener, twoServers(func(*http.Request) int { return min(i, 1) }))
-	}
-	d := New()
-	d.lookUp = func(context.Context, string) ([]string, error) { return ips, nil }
-	if p := counted(t, d, "http://localhost:"+port); p.AtRelays != 12 {
-		t.Errorf("it counts %d of 12 viewers", p.AtRelays)
-	}
-}
-
-func TestViewersAtAServerToWhichTheOriginIsNeverLedAreCounted(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "relay-31", `of 12 viewers`) {
-		return
-	}
-	name := httptest.NewServer(twoServers(func(*http.Request) int { return 0 })) // it goes by the caller's address
-	defer name.Close()
-	if p := counted(t, New(), name.URL); p.AtRelays != 12 {
-		t.Errorf("it counts %d of 12 viewers", p.AtRelays)
-	}
-}
-
-func TestViewersAtRelaysWeighAsMuchAsThoseInTheMesh(t *testing.T) {
-	d := New()
-	d.relays["a"] = servers{"a": {Reports: 2000, OnTime: 1000, heard: time.Now()}}
-	d.Record(Snapshot{Census: tracker.Census{Audience: 9000, States: [5]int{0: 1000, 3: 8000}, Reports: 1800, BaseOnTime: 1}})
-	if got := d.history[0].BaseOnTime; got != 0.9 {
-		t.Errorf("1,000 of 10,000 have no picture, and the ratio is %v", got)
-	}
-}
-
-func TestARelayThatHasRestartedIsCountedOnce(t *testing.T) {
-	var process atomic.Int32
-	name := httptest.NewServer(twoServers(func(*http.Request) int { return int(process.Load()) }))
-	defer name.Close()
-	s := servers{}
-	for range 2 {
-		s.ask(t.Context(), name.Client(), name.URL, "ours")
-		process.Store(1)
-	}
-	if len(s) != 1 || s["1"].Children != 7 {
-		t.Errorf("it counts %+v", s)
-	}
-}
-
-// The round ends after three answers, which is too few to show that a server has gone.
-func TestAFarRelayThatHasRestartedIsCountedOnce(t *testing.T) {
-	for uptime, want := range map[time.Duration]int{time.Second: 1, time.Hour: 2} {
-		round, end := context.WithCancel(t.Context())
-		var asked atomic.Int32
-		name := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			if asked.Add(1) > 3 {
-				end()
+func TestTheShareSavedDoesNotRiseAsTheFeedDies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOrigin()
+		o.pass(60, func() { o.SentBytes += 15_000 })
+		for i := range 20 { // viewers play on, and report so for longer still
+			if o.At += time.Second; i == 3 {
+				o.Status = NoFeed
 			}
-			fmt.Fprintf(w, `{"tag": "ours", "server": "new", "uptime_ms": %d}`, uptime.Milliseconds())
-		}))
-		s := servers{"old": {heard: time.Now().Add(-relayEvery)}}
-		s.ask(round, name.Client(), name.URL, "ours")
-		end()
-		if name.Close(); len(s) != want {
-			t.Errorf("with a server that has been up for %v, it counts %+v", uptime, s)
+			if o.Record(o.Snapshot); o.now().Saved != nil && (i >= 3 || *o.now().Saved > 0.75) {
+				t.Fatalf("%d s after the last segment, %v is saved", i+1, *o.now().Saved)
+			}
 		}
+	})
+}
+
+func TestTheTotalSavedOutlivesARestartButNotTheBroadcast(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "saved")
+	run := func(tag string, seconds int) (first, last float64) {
+		synctest.Test(t, func(t *testing.T) {
+			o := newOrigin()
+			o.Tag = tag
+			keep := o.Keep(file)
+			o.tick()
+			first = o.savedTotal()
+			go keep(t.Context())
+			o.pass(seconds)
+			time.Sleep(2 * Interval)
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			if last = o.savedTotal(); loadSavings(file).Most != last {
+				t.Errorf("the counter is %v, and a crash would leave %v", last, loadSavings(file).Most)
+			}
+		})
+		return first, last
+	}
+	_, before := run("ours", 10)
+	if first, last := run("ours", 10); before != 600_000 || first != before || last != 2*before {
+		t.Errorf("it was %v, and after a restart went from %v to %v", before, first, last)
+	}
+	if first, last := run("the next", 1); first != 0 || last != 60_000 {
+		t.Errorf("in another broadcast it went from %v to %v", first, last)
 	}
 }

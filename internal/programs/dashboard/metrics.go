@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,8 +29,8 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	if len(d.history) == 0 {
 		return
 	}
-	s, p := d.latest, d.history[len(d.history)-1]
-	d.refresh(&s)
+	s, verdict := d.current()
+	f, c, p := d.facts, s.Census, d.history[len(d.history)-1]
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	one := func(kind prometheus.ValueType, name, help string, v float64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("layermesh_"+name, help, nil, nil), kind, v)
@@ -38,32 +39,72 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("layermesh_"+name, help, []string{label}, nil), gauge, float64(v), value)
 	}
 
+	for _, level := range levels {
+		by("level", string(level), "verdict", "1 for how the broadcast is going, as the dashboard shows it.", oneIf(level == verdict.Level))
+	}
+	for _, cause := range Causes {
+		found := slices.ContainsFunc(verdict.Findings, func(f Finding) bool { return f.Cause == cause })
+		by("cause", string(cause), "problem", "1 for each reason that the dashboard is not green.", oneIf(found))
+	}
 	for _, status := range []Status{OnAir, NoFeed, Recovering, Failing} {
-		is := 0
-		if status == s.Status {
-			is = 1
+		by("status", string(status), "status", "1 for the broadcast's present status.", oneIf(status == s.Status))
+	}
+
+	for state, n := range c.States {
+		by("state", mesh.State(state).String(), "viewers", "Viewers in each state, estimated from a sample. Those whom a relay counts are left out.", n)
+	}
+	var played float64
+	for layers, n := range c.Layers[:len(s.Format.Ladder)+1] {
+		by("layers", strconv.Itoa(layers), "viewers_by_layers", "The same viewers, by how many layers they play.", n)
+		if c.Reports > 0 {
+			played += float64(n) * s.Format.Rate(layers)
 		}
-		by("status", string(status), "status", "1 for the broadcast's present status.", is)
 	}
-	for state, n := range p.States {
-		by("state", mesh.State(state).String(), "viewers", "Viewers in each state, estimated from a sample.", n)
-	}
-	for layers, n := range p.Layers {
-		by("layers", strconv.Itoa(layers), "viewers_by_layers", "Viewers playing each number of layers.", n)
-	}
-	one(gauge, "relay_children", "Viewers that the listed relays serve over WebSockets.", float64(p.AtRelays))
-	one(gauge, "relay_queued", "Viewers waiting for a place at those relays.", float64(p.QueuedAtRelays))
+	one(gauge, "audience", "Viewers in the mesh and at relays, each counted once.", float64(p.Total))
+	one(gauge, "viewers_unreached", "Viewers who have no picture because they cannot connect, or receive too little.", float64(p.Unreached))
 	one(gauge, "viewers_margin", "The margin of error of the sum of viewers, at 95%.", float64(p.Margin))
 	one(gauge, "census_reports", "Fresh reports behind the two ratios. With none they are unknown, and absent.", float64(p.Reports))
 	if p.Reports > 0 {
 		one(gauge, "base_on_time_ratio", "The share of viewers, but for those joining, who played the last base segment.", p.BaseOnTime)
-		one(gauge, "spare_capacity_ratio", "The share of viewers' upload that the base leaves free.", p.Spare)
 	}
-	one(gauge, "played_bytes_per_second", "What the audience is playing, at the ladder's nominal rates.", p.Played)
+	if p.Spare != nil {
+		one(gauge, "spare_capacity_ratio", "The share of viewers' upload that the base leaves free.", *p.Spare)
+	}
+	one(gauge, "played_bytes_per_second", "What viewers in the mesh are playing, at the ladder's nominal rates.", played)
+	one(gauge, "watched_bytes_per_second", "What servers would send to give every viewer the one rendition that it shows.", p.Watched)
+	one(counter, "saved_bytes_total", "Bytes watched that no origin or relay had to send.", d.savedTotal())
+	one(counter, "joins_total", "Viewers that have joined through this tracker.", float64(c.Joins))
+
+	var relays, queued, sending int
+	for _, r := range f.Relays {
+		relays, queued = relays+oneIf(!r.Silent), queued+r.Queued
+	}
+	one(gauge, "relays", "Relays that are reporting.", float64(relays))
+	one(gauge, "relay_children", "Viewers that those relays serve over WebSockets.", float64(p.AtRelays))
+	one(gauge, "relay_queued", "Viewers waiting for a place at those relays.", float64(queued))
+	one(gauge, "relay_upload_bytes_per_second", "What those relays are sending, in every way.", p.RelayUpload)
+
+	for _, e := range f.Encoders {
+		sending += oneIf(!e.Lost)
+	}
+	one(gauge, "encoders", "Encoders that are sending, a standby included.", float64(sending))
+	one(counter, "feed_dropped_seconds_total", "Video that the main encoder threw away because it could not keep up.", d.encoders.aired.Dropped.Seconds())
+	one(counter, "feed_frozen_seconds_total", "Time for which the main encoder's input had no new picture.", d.encoders.aired.Frozen.Seconds())
+	one(counter, "feed_silent_seconds_total", "Time for which it had no sound.", d.encoders.aired.Silent.Seconds())
+
+	for _, m := range f.Members {
+		by("member", m.Address, "member_up", "1 for each member of the group that answers this one.", oneIf(m.Status != ""))
+		by("member", m.Address, "member_leader", "1 for the member that leads the group.", oneIf(m.Leader))
+	}
 	one(gauge, "segment_number", "The newest segment announced.", float64(s.Seq))
-	one(gauge, "origin_children", "Viewers that the origin feeds itself.", float64(s.Children))
-	one(gauge, "origin_upload_limit_bytes_per_second", "The most that the origin may send.", s.UploadLimit)
-	one(counter, "origin_sent_bytes_total", "All that the origin has sent.", float64(s.SentBytes))
-	one(counter, "saved_bytes_total", "Bytes played that the origin did not have to send.", d.saved)
-	one(counter, "joins_total", "Viewers that have joined through this tracker.", float64(s.Census.Joins))
+	one(gauge, "origin_children", "Viewers that this origin feeds itself.", float64(s.Children))
+	one(gauge, "origin_upload_limit_bytes_per_second", "The most that this origin may send.", s.UploadLimit)
+	one(counter, "origin_sent_bytes_total", "All that this origin has sent.", float64(s.SentBytes))
+}
+
+func oneIf(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
 }

@@ -1,155 +1,231 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
+	"log/slog"
 	"maps"
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
+
+	"layermesh/internal/core/mesh"
 )
 
+// A relay reports under a key of its own. The origin believes a key that the operator has named, or that it has
+// itself been shown at an address that the operator has listed. Whoever answers there is who viewers are sent to.
 const (
-	// Each relay is asked every relayEvery, which is about as often as a viewer reports.
-	relayEvery = 5 * time.Second
-	// longestHealth is far more than a relay's answer, and mostRelayed than its viewers.
-	longestHealth = 1 << 14
-	mostRelayed   = 1 << 16
-	// An address that has led to several servers is asked asksEach times for each, and up to searchEach while one has yet to answer.
-	// That one has then gone: if a balancer chooses at random, it would be missed about once in 100,000 times.
-	asksEach   = 3
-	searchEach = 12
-	// If the rounds are too short for so many questions, it is forgotten after serverMemory.
-	serverMemory = 4 * relayEvery
-	// An answer may wait a round for an address that is dead, and must then last another.
-	reportMemory = 2*relayEvery + Interval
-	// mostServers bounds the addresses of a name, and the servers at an address.
-	mostServers = 32
+	// Each listed address is visited every visitEvery, and counts as down after missedVisits in vain.
+	visitEvery   = 5 * time.Second
+	missedVisits = 2
+	// While a key that is not known is reporting, an address is asked searchAsks times a visit, since a balancer may hide it.
+	searchAsks = 4
+	// A report lasts until two more are overdue, or one if it was fetched on a visit.
+	postLasts  = 3*ReportEvery + Interval
+	visitLasts = 2*visitEvery + Interval
+	// A relay that has stopped is remembered for runMemory, so that its last report cannot be posted again.
+	runMemory = time.Hour
+	// mostServers bounds the addresses of a name, and the keys behind it. mostRuns bounds all the relays' processes.
+	mostServers = 64
+	mostRuns    = 4096
 )
 
-// relayed is what a relay's /healthz says of the viewers on its WebSockets, who tell no tracker of themselves.
-type relayed struct {
-	Tag      string `json:"tag"`
-	Server   string `json:"server"`
-	UptimeMS int64  `json:"uptime_ms"`
-	Children int    `json:"children"`
-	Queued   int    `json:"queued"`
-	Reports  int    `json:"reports"`
-	OnTime   int    `json:"on_time"`
-
-	heard time.Time
+// relays is what is known of the operator's relays.
+type relays struct {
+	listed  map[string]*listing // by address
+	runs    map[string]*run     // by key and server
+	unknown time.Time           // when a key that is not believed last reported
+	addrs   map[mesh.Addr]bool  // that they count
 }
 
-func (r relayed) isSound(tag string) bool {
-	return r.Tag == tag && min(r.Children, r.Queued, r.OnTime) >= 0 && r.OnTime <= r.Reports && max(r.Children, r.Queued, r.Reports) <= mostRelayed
+type listing struct {
+	keys   []string // that have answered there, the latest last
+	missed int      // visits, in a row
 }
 
-// servers holds the latest answer of each.
-type servers map[string]relayed
+// run is one process of a relay.
+type run struct {
+	Relay
+	heard, lapses time.Time
+	posted        bool    // to this member, which must tell the others
+	upload, hls   float64 // bytes a second, between its last two reports
+	counted       bool    // as last logged
+}
 
-func (s servers) add(others servers) {
-	for id, r := range others {
-		if r.heard.After(s[id].heard) {
-			s[id] = r
+// relayView is a relay as the operator is shown it.
+type relayView struct {
+	Name     string        `json:"name"`
+	Silent   bool          `json:"silent"` // it is a listed address, at which none answers
+	OK       bool          `json:"ok"`
+	Uptime   time.Duration `json:"-"`
+	Children int           `json:"children"`
+	Queued   int           `json:"queued"`
+	Upload   float64       `json:"upload"`
+}
+
+// take keeps a report, unless it is no newer than the last of that process.
+func (rs *relays) take(r Relay, heard time.Time, lasts time.Duration, posted bool) {
+	id := r.Key + r.Server
+	next := &run{Relay: r, heard: heard, lapses: heard.Add(lasts), posted: posted}
+	if last := rs.runs[id]; last != nil {
+		// A visit shows no addresses, so it must not displace a report that does.
+		if r.UptimeMS <= last.UptimeMS || len(r.Addrs) == 0 && len(last.Addrs) > 0 && heard.Before(last.lapses) {
+			return
+		}
+		elapsed := (r.uptime() - last.uptime()).Seconds()
+		next.upload, next.hls = float64(max(r.SentBytes-last.SentBytes, 0))/elapsed, float64(max(r.HLSBytes-last.HLSBytes, 0))/elapsed
+		next.counted = last.counted
+	} else if len(rs.runs) >= mostRuns {
+		return
+	}
+	rs.runs[id] = next
+}
+
+// review returns the relays that are running, each once, and logs those that have begun or ceased to be.
+func (rs *relays) review(now time.Time, log *slog.Logger) (live []*run, views []relayView) {
+	maps.DeleteFunc(rs.runs, func(_ string, r *run) bool { return now.Sub(r.heard) > runMemory })
+	began := map[string]time.Time{} // the newest process under each key
+	for _, r := range rs.runs {
+		if at := r.heard.Add(-r.uptime()); at.After(began[r.Key]) {
+			began[r.Key] = at
 		}
 	}
-}
-
-// atRelays adds up the servers, each once, however many names and addresses it has.
-func (d *Dashboard) atRelays() (sum relayed) {
-	all := servers{}
-	for _, s := range d.relays {
-		all.add(s)
+	rs.addrs = map[mesh.Addr]bool{}
+	for _, r := range slices.SortedFunc(maps.Values(rs.runs), func(a, b *run) int { return cmp.Compare(a.Name+a.Server, b.Name+b.Server) }) {
+		// One that has not been heard since another with its key began has become that other, or will be heard in a moment.
+		running := now.Before(r.lapses) && !r.heard.Before(began[r.Key])
+		if running && !r.counted {
+			log.Info("a relay is reporting", "relay", r.Name, "key", r.Key)
+			r.counted = true
+		} else if r.counted && !now.Before(r.lapses) {
+			log.Warn("a relay has stopped reporting", "relay", r.Name, "key", r.Key)
+			r.counted, r.Addrs = false, nil
+		}
+		if !running {
+			continue
+		}
+		for _, addr := range r.Addrs {
+			rs.addrs[addr] = true
+		}
+		live = append(live, r)
+		views = append(views, relayView{Name: cmp.Or(r.Name, r.Key), OK: r.OK, Uptime: r.uptime(), Children: r.Children, Queued: r.Queued, Upload: r.upload})
 	}
-	for _, r := range all {
-		sum.Children, sum.Queued = sum.Children+r.Children, sum.Queued+r.Queued
-		if time.Since(r.heard) < reportMemory { // or one that has died would go on giving good news
-			sum.Reports, sum.OnTime = sum.Reports+r.Reports, sum.OnTime+r.OnTime
+	for _, address := range slices.Sorted(maps.Keys(rs.listed)) {
+		if rs.listed[address].missed >= missedVisits {
+			views = append(views, relayView{Name: address, Silent: true})
 		}
 	}
-	return sum
+	return live, views
 }
 
-// FollowRelay counts the viewers at every server behind a relay's name, if it has the broadcast with that tag, until the context ends.
-func (d *Dashboard) FollowRelay(ctx context.Context, address, tag string) {
-	health, err := url.Parse(address)
+// CountedByRelay reports whether an address is a relay's, or that of a viewer whom a relay counts. The census leaves those out.
+func (d *Dashboard) CountedByRelay(addr mesh.Addr) bool {
+	addrs := d.relayAddrs.Load()
+	return addrs != nil && (*addrs)[addr]
+}
+
+func (d *Dashboard) believes(key string) bool {
+	for _, l := range d.relays.listed {
+		if slices.Contains(l.keys, key) {
+			return true
+		}
+	}
+	return slices.Contains(d.latest.RelayKeys, key)
+}
+
+// Reports returns the handler for [ReportPath]. It is for the public port: it believes only the operator's relays.
+func (d *Dashboard) Reports() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		d.mu.Lock()
+		tag := d.latest.Tag
+		d.mu.Unlock()
+		body, _ := io.ReadAll(http.MaxBytesReader(w, req.Body, longestReport)) // one that is cut short has no signature
+		r, err := openReport(body, tag)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		d.mu.Lock()
+		believed := d.believes(r.Key)
+		if believed {
+			d.relays.take(r, time.Now(), postLasts, true)
+		} else {
+			d.relays.unknown = time.Now()
+		}
+		d.mu.Unlock()
+		if !believed {
+			http.Error(w, "the origin does not know this relay's key", http.StatusForbidden)
+			return
+		}
+		w.WriteHeader(http.StatusNoContent)
+	})
+}
+
+// visitRelays asks every listed address who is there. The answer also serves as a report, for relays that cannot reach the origin's port.
+func (d *Dashboard) visitRelays(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, visitEvery)
+	defer cancel()
+	d.mu.Lock()
+	addresses, tag, asks := d.latest.Relays, d.latest.Tag, 1
+	if time.Since(d.relays.unknown) < RetryEvery+visitEvery {
+		asks = searchAsks
+	}
+	maps.DeleteFunc(d.relays.listed, func(address string, _ *listing) bool { return !slices.Contains(addresses, address) })
+	for _, address := range addresses {
+		d.relays.listed[address] = cmp.Or(d.relays.listed[address], &listing{})
+	}
+	listed := maps.Clone(d.relays.listed)
+	d.mu.Unlock()
+
+	var visits sync.WaitGroup
+	for address, l := range listed {
+		visits.Go(func() {
+			answered := false
+			d.visit(ctx, address, asks, func(r Relay) {
+				if r.Addrs = nil; !r.isSound(tag) {
+					return
+				}
+				d.mu.Lock()
+				defer d.mu.Unlock()
+				l.keys = append(slices.DeleteFunc(l.keys, func(key string) bool { return key == r.Key }), r.Key)
+				l.keys, l.missed, answered = l.keys[max(len(l.keys)-mostServers, 0):], 0, true
+				r.Name = cmp.Or(r.Name, address)
+				d.relays.take(r, time.Now(), visitLasts, false)
+			})
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			if !answered {
+				l.missed++
+			}
+		})
+	}
+	visits.Wait()
+}
+
+// visit asks for /healthz at every IP address of a relay's name.
+func (d *Dashboard) visit(ctx context.Context, address string, asks int, found func(Relay)) {
+	u, err := url.Parse(address)
 	if err != nil {
 		return // a link's addresses have been parsed before
 	}
-	health = health.JoinPath("healthz")
-	known := map[string]servers{} // by IP address
-	for ticks := time.Tick(relayEvery); ; {
-		known = d.askName(ctx, health, tag, known)
-		all := servers{}
-		for _, s := range known {
-			all.add(s)
-		}
-		d.mu.Lock()
-		d.relays[address] = all
-		d.mu.Unlock()
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// askName asks at all of a name's addresses together.
-func (d *Dashboard) askName(ctx context.Context, health *url.URL, tag string, before map[string]servers) map[string]servers {
-	ctx, cancel := context.WithTimeout(ctx, relayEvery)
-	defer cancel()
-	ips, err := d.lookUp(ctx, health.Hostname())
+	ips, err := d.lookUp(ctx, u.Hostname())
 	if err != nil {
-		ips = []string{health.Hostname()} // a proxy may know it
+		ips = []string{u.Hostname()} // a proxy may know it
 	}
-	known := map[string]servers{}
 	var asking sync.WaitGroup
 	for _, ip := range ips[:min(len(ips), mostServers)] {
-		s := servers{}
-		s.add(before[ip])
-		known[ip] = s
-		asking.Go(func() { s.ask(ctx, clientAt(health.Hostname(), ip), health.String(), tag) })
+		asking.Go(func() {
+			for range asks {
+				found(askRelay(ctx, clientAt(u.Hostname(), ip), u.JoinPath("healthz").String()))
+			}
+		})
 	}
 	asking.Wait()
-	return known
-}
-
-// ask brings up to date the servers at one address. If none answers, they are taken to have no viewers.
-func (s servers) ask(ctx context.Context, client *http.Client, health, tag string) {
-	maps.DeleteFunc(s, func(_ string, r relayed) bool { return time.Since(r.heard) > serverMemory })
-	answered := map[string]bool{}
-	var began []time.Time // of the servers that are new here
-	more := func(asked int) bool {
-		return len(s) > 1 && (asked < asksEach*len(s) || len(answered) < len(s) && asked < searchEach*len(s))
-	}
-	for asked := 0; asked == 0 || more(asked); asked++ {
-		r := askRelay(ctx, client, health)
-		if r.Server == "" { // it is of an earlier build
-			r.Server = health
-		}
-		if _, known := s[r.Server]; r.isSound(tag) && (known || len(s) < mostServers) {
-			r.heard, answered[r.Server] = time.Now(), true
-			if s[r.Server] = r; !known && r.UptimeMS > 0 {
-				began = append(began, r.heard.Add(-time.Duration(r.UptimeMS)*time.Millisecond))
-			}
-		}
-	}
-	// If the round was too short to search, one that has not been heard since a new one began is taken to have become that.
-	for _, at := range began {
-		for id, r := range s {
-			if !answered[id] && r.heard.Before(at) {
-				delete(s, id)
-				break
-			}
-		}
-	}
-	if len(answered) == 0 || ctx.Err() == nil {
-		maps.DeleteFunc(s, func(id string, _ relayed) bool { return !answered[id] })
-	}
 }
 
 // clientAt reaches a host at one of its addresses. It keeps no connection, since that would always lead to the same server.
@@ -167,7 +243,7 @@ func clientAt(host, ip string) *http.Client {
 }
 
 // askRelay returns nothing if there is no answer.
-func askRelay(ctx context.Context, client *http.Client, health string) (r relayed) {
+func askRelay(ctx context.Context, client *http.Client, health string) (r Relay) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, health, nil)
 	if err != nil {
 		return r
@@ -177,8 +253,8 @@ func askRelay(ctx context.Context, client *http.Client, health string) (r relaye
 		return r
 	}
 	defer reply.Body.Close()
-	if json.NewDecoder(io.LimitReader(reply.Body, longestHealth)).Decode(&r) != nil {
-		return relayed{}
+	if json.NewDecoder(io.LimitReader(reply.Body, longestReport)).Decode(&r) != nil {
+		return Relay{}
 	}
 	return r
 }

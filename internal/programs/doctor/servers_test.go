@@ -18,6 +18,7 @@ import (
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/relay"
 	"layermesh/internal/programs/replica"
@@ -223,7 +224,7 @@ func TestRelays(t *testing.T) {
 		return judgeRelay("it", link, h)
 	}
 	want(t, judge(relay.Health{TicketProblem: "Pay first."}), Fail, "--ticket-url")
-	want(t, judge(relay.Health{Places: 1, Queued: 3}), Warn, "3 waiting")
+	want(t, judge(relay.Health{Places: 1, Relay: dashboard.Relay{Queued: 3}}), Warn, "3 waiting")
 	want(t, judge(relay.Health{}), Fail, "no place")
 }
 

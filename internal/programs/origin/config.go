@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -76,6 +77,9 @@ type Config struct {
 	// gain was not measured. See journal/relays.md.
 	Relays []string `toml:"relays"`
 	CDN    string   `toml:"cdn"`
+	// RelayKeys lets relays report to the dashboard though no listed address leads the origin to them. It is empty because most need no
+	// such help. See journal/green-means-watching.md.
+	RelayKeys []string `toml:"relay_keys"`
 
 	// TicketIssuer admits only those to whom your site gives a ticket, at a cost of at most 0.001 of efficiency in simulation. It is off
 	// because it needs such a site, whose answer delays each first picture. Turn it on for a paid or private broadcast. See
@@ -189,6 +193,8 @@ func (c Config) Validate() error {
 		return errors.New("own_tracker is false, so nobody could join; list some trackers")
 	case len(c.Trackers)+len(c.Relays) >= streamlink.MaxTrackers:
 		return fmt.Errorf("trackers and relays are too many; list fewer than %d in all", streamlink.MaxTrackers)
+	case slices.ContainsFunc(c.RelayKeys, func(key string) bool { _, ok := streamlink.ParseKey(key); return !ok }):
+		return errors.New("one of relay_keys is not a public key; copy the 43 characters that the relay logs as it starts")
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("only one of tls_cert and tls_key is set; set both")
 	case c.Host != "" && c.TLSCert != "":

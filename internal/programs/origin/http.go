@@ -70,6 +70,7 @@ func (s *Server) serve(p port, h http.Handler) {
 func (s *Server) publicHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
+	mux.Handle("POST "+dashboard.ReportPath, s.dashboard.Reports())
 	if s.seeding.socket != nil {
 		mux.Handle(streamlink.TrackerPath, s.seeding.socket)
 	}
@@ -96,7 +97,7 @@ func (s *Server) adminHandler() (http.Handler, error) {
 		})
 	}
 	mux := http.NewServeMux()
-	mux.Handle(ingest.Path, feed)
+	mux.Handle(ingest.Path, s.dashboard.WatchIngest(feed))
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle("/", operatorsOnly(adminToken, s.dashboard))
 	if s.admin.guard == nil {

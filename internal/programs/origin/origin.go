@@ -170,59 +170,6 @@ func (s *Server) makeLink(own string) error {
 	return nil
 }
 
-// watch keeps the dashboard and the log up with the broadcast, and gives up on
-// one that cannot be recovered.
-func (s *Server) watch() {
-	var was dashboard.Status
-	patience, began := time.Duration(s.cfg.RecoverS)*time.Second, time.Now()
-	look := func() {
-		c := s.announcer.condition()
-		snap := dashboard.Snapshot{
-			Name: s.broadcast.Name, Link: s.link.String(), Format: publish.WithLadder(s.announcer.format()),
-			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
-		}
-		if c.status != dashboard.OnAir { // no segment will do it
-			s.seeding.reckonReserve(snap.Format)
-		}
-		s.seeding.measure(&snap)
-		s.seeding.askTrackers(c.whole)
-		s.dashboard.Record(snap)
-
-		switch {
-		case c.lost && c.status == dashboard.Recovering && time.Since(began) > patience:
-			s.fail(fmt.Errorf("%s has no trace of the broadcast %q, and no viewer or encoder has shown how far it had got; restore the folder, or %s%s",
-				s.cfg.Data, s.broadcast.Name, beginAnew, s.ifNeverFed(c.lost)))
-		case c.status == was:
-		case c.status == dashboard.OnAir:
-			s.log.Info("on air", "seq", c.seq)
-		case c.status == dashboard.Failing:
-			s.log.Error(c.problem, "status", c.status, "seq", c.seq)
-		case c.status == dashboard.NoFeed && was == "":
-			s.log.Info("waiting for the feed")
-		default:
-			s.log.Warn(c.problem, "status", c.status, "seq", c.seq)
-		}
-		was = c.status
-	}
-	s.dashboard.Refresh(func(snap *dashboard.Snapshot) {
-		c := s.announcer.condition()
-		snap.Status, snap.Problem, snap.Seq = c.status, c.problem, c.seq
-	})
-	look()
-	for _, address := range s.link.Relays {
-		s.tasks.Go(func() { s.dashboard.FollowRelay(s.ctx, address, s.link.TagText()) })
-	}
-	s.tasks.Go(func() {
-		for ticks := time.Tick(dashboard.Interval); ; look() {
-			select {
-			case <-ticks:
-			case <-s.ctx.Done():
-				return
-			}
-		}
-	})
-}
-
 // Link returns what a viewer needs to watch.
 func (s *Server) Link() streamlink.Link { return s.link }
 

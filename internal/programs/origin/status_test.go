@@ -24,7 +24,7 @@ func TestTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
 	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
 	synctest.Test(t, func(t *testing.T) {
 		s := &Server{
-			ctx: t.Context(), log: quiet, dashboard: dashboard.New(), link: streamlink.Link{Trackers: []string{"http://localhost"}},
+			ctx: t.Context(), cfg: Config{Data: t.TempDir()}, log: quiet, dashboard: dashboard.New(), link: streamlink.Link{Trackers: []string{"http://localhost"}},
 			announcer: newAnnouncer(must(publish.Open(node.Now(), cfg, &store.Mem{})), quiet),
 			seeding: &seeding{
 				reckonReserve: func(stream.Format) {},

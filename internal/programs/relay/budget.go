@@ -22,6 +22,8 @@ const (
 	// Beyond all of that, children time out and come back, and their handshakes sink the rest.
 	placesPerCore = 600
 	uploadPerCore = 1000 * mesh.Mbps
+	// WebRTC costs far more for each byte: a core carried 279 Mbps of it.
+	meshPerCore = 180 * mesh.Mbps
 )
 
 // demand is what a relay's upload is wanted for.
@@ -45,8 +47,12 @@ type plan struct {
 // layers as all of them can have. The mesh has the rest.
 func divide(upload float64, cores int, d demand) plan {
 	port, places := mostShare*upload, min(cores*placesPerCore, mostPlaces)
+	// The mesh has the cores that the port leaves.
+	meshBeside := func(taken float64) float64 {
+		return min(upload-taken, port, meshPerCore*(float64(cores)-taken/uploadPerCore))
+	}
 	if len(d.format.Ladder) == 0 { // nothing has been broadcast, so nobody costs anything yet
-		return plan{places: places, most: places, layers: 1, hls: port, mesh: port}
+		return plan{places: places, most: places, layers: 1, hls: port, mesh: meshBeside(0)}
 	}
 	cost := func(layers int) float64 { return headroom * d.format.Rate(layers) }
 	fit := func(upload float64) int { return min(int(upload/cost(1)), places) }
@@ -55,6 +61,6 @@ func divide(upload float64, cores int, d demand) plan {
 	for p.layers < d.layers && taken(p.layers+1) <= port {
 		p.layers++
 	}
-	p.mesh = min(upload-min(taken(p.layers)+float64(d.starting)*cost(1), port), port)
+	p.mesh = meshBeside(min(taken(p.layers)+float64(d.starting)*cost(1), port))
 	return p
 }

@@ -27,23 +27,25 @@ var errFlood = errors.New("it asks for more than it could need")
 
 // child is a viewer on a WebSocket.
 type child struct {
-	addr              mesh.Addr
-	source            mesh.Source
-	placed            bool
-	seated            mesh.Time // when it was
-	turn              uint64    // its number in the queue; 0 if it has none, or was put at the front
-	subscribed        bool
-	resigned          bool      // it has said that it no longer needs its place
-	kept              mesh.Time // until when its place, or its turn, is kept while it has no socket
-	heard, probed     mesh.Time
-	nextReferral      mesh.Time
-	greeted           mesh.Time // when it last said Hello
-	joining, pictured bool      // by that
-	beat              mesh.Time // when it was last sent a report
-	subscribes        int       // since then
-	segments          []ledger  // a ring, like the cache
-	use               use
-	reserved          float64 // bytes a second of the port
+	addr          mesh.Addr
+	source        mesh.Source
+	placed        bool
+	seated        mesh.Time // when it was
+	turn          uint64    // its number in the queue; 0 if it has none, or was put at the front
+	subscribed    bool
+	resigned      bool      // it has said that it no longer needs its place
+	kept          mesh.Time // until when its place, or its turn, is kept while it has no socket
+	heard, probed mesh.Time
+	nextReferral  mesh.Time
+	greeted       mesh.Time // when it last said Hello
+	joining       bool      // by that
+	played        int       // and the layers of its last segment
+	reporting     mesh.Time // since when it has said Hello here, and so not to a tracker
+	beat          mesh.Time // when it was last sent a report
+	subscribes    int       // since then
+	segments      []ledger  // a ring, like the cache
+	use           use
+	reserved      float64 // bytes a second of the port
 }
 
 // keep notes that the child has lost its socket, and whatever had yet to leave by it. One that was using

@@ -139,8 +139,13 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 			return nil
 		}
 	}
-	c.heard, c.greeted = now, now
-	c.joining, c.pictured = m.State == mesh.Joining, m.Layers > 0 && (m.State == mesh.Playing || m.State == mesh.BaseOnly)
+	if now-c.greeted > freshFor {
+		c.reporting = now
+	}
+	c.heard, c.greeted, c.joining, c.played = now, now, m.State == mesh.Joining, 0
+	if m.State == mesh.Playing || m.State == mesh.BaseOnly { // else the last segment was long ago
+		c.played = m.Layers
+	}
 	answer := wire.Introduction{Nonce: m.Nonce, Clock: p.source.clock.Name(), ComeBack: comeBack, Newest: p.source.newest()}
 	answer.SetTime(p.source.clock.Earliest(now), p.source.clock.Latest(now))
 	answer.Unheard = answer.Time - p.source.asOf(now)
@@ -155,20 +160,6 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 		c.probed, answer.Contacts = now, append(answer.Contacts, p.self)
 	}
 	return p.answer(c, answer.Append(p.head[:0]))
-}
-
-// census counts those who are past joining and report here, and those of them who played the last segment. One that has
-// parents too says Hello to a tracker instead. Good news is believed only from a child that takes the base.
-func (p *parent) census(now mesh.Time) (reports, onTime int) {
-	for _, c := range p.children {
-		if c.kept > 0 || c.placed && (c.joining || now-c.greeted > freshFor) {
-			continue
-		}
-		if reports++; c.placed && c.pictured && c.use.taking {
-			onTime++
-		}
-	}
-	return reports, onTime
 }
 
 // putOff tells a newcomer that there is no stream here, and keeps its socket. If no relay has

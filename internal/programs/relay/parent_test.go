@@ -41,6 +41,17 @@ func TestUploadGoesToEveryBaseBeforeAnyOtherLayer(t *testing.T) {
 	}
 }
 
+func TestTheMeshIsGivenNoMoreThanTheCoresCanSendOverWebRTC(t *testing.T) {
+	const measured = 279 * mesh.Mbps // for a core
+	for _, d := range []demand{{}, {format: format, layers: 3}, {format: format, layers: 3, children: 100}, {format: format, layers: 3, children: 1000}} {
+		p := divide(2*uploadPerCore, 2, d)
+		sockets := float64(d.children) * format.Rate(p.layers)
+		if cores := p.mesh/measured + sockets/uploadPerCore; cores > 2 || p.mesh < 20*mesh.Mbps {
+			t.Errorf("with %d children, the mesh has %.0f Mbps, and all takes %.1f cores of 2", d.children, p.mesh/mesh.Mbps, cores)
+		}
+	}
+}
+
 func TestHLSIsRefusedUntilItsDebtIsPaid(t *testing.T) {
 	var r ration
 	served := 0

@@ -27,18 +27,18 @@ func queueUp(t *testing.T, hadParent bool) (*crowd, *guest) {
 	return c, g
 }
 
-// wantCountedOnce adds up the reports behind the base on time: the relay's, and the tracker's.
+// wantCountedOnce adds up the reports behind the base on time: the relay's, and the tracker's unless the relay has it left out.
 func wantCountedOnce(t *testing.T, hadParent bool) {
 	c, g := queueUp(t, hadParent)
 	const seconds = 60
 	twice := 0
 	for range seconds {
 		c.pass(time.Second)
-		if reports, _ := c.census(c.now); reports == len(c.viewers) && c.now-g.reported < freshFor {
+		if r := c.census(c.now); r.Reports == len(c.viewers) && c.now-g.reported < freshFor && !slices.Contains(r.Addrs, g.addr) {
 			twice++
 		}
 	}
-	if twice > seconds/10 {
+	if twice > 0 {
 		t.Errorf("it was counted twice for %d s of %d", twice, seconds)
 	}
 }
@@ -48,9 +48,6 @@ func TestAQueuedViewerIsCountedOnce(t *testing.T) {
 }
 
 func TestAQueuedViewerThatWasInTheMeshIsCountedOnce(t *testing.T) {
-	if known.Bug(t, "base-91", `counted twice`) {
-		return
-	}
 	wantCountedOnce(t, true)
 }
 

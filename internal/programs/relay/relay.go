@@ -13,8 +13,8 @@ package relay
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
-	"encoding/json"
 	"log/slog"
 	"math"
 	"net/http"
@@ -52,6 +52,10 @@ type Config struct {
 	Network rtc.Config
 	Upload  float64 // in bytes a second, for everything
 
+	// Key signs the relay's reports to the origin, whose dashboard shows it by Name. With no key, it makes one up.
+	Key  ed25519.PrivateKey
+	Name string
+
 	// If the link has an issuer, the relay needs Tickets of its own, and signs the sessions of HLS players with HLSSecret.
 	Tickets   ticket.Source
 	HLSSecret []byte
@@ -60,17 +64,18 @@ type Config struct {
 // Relay is a relay's web service: its sockets, its HLS and /healthz.
 type Relay struct {
 	http.Handler
-	tag, id string
-	upload  float64
-	log     *slog.Logger
-	stack   *rtc.Stack
-	viewer  *viewer.Viewer
-	began   time.Time
-	hls     *hls.Server
-	ration  ration
-	plays   chan peer.Play
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	tag, id, name string
+	key           ed25519.PrivateKey
+	upload        float64
+	log           *slog.Logger
+	stack         *rtc.Stack
+	viewer        *viewer.Viewer
+	began         time.Time
+	hls           *hls.Server
+	ration        ration
+	plays         chan peer.Play
+	stop          context.CancelFunc
+	running       sync.WaitGroup
 
 	// These belong to the viewer's loop.
 	source *source
@@ -90,10 +95,13 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		log.Warn("too few cores for this upload; using less", "mbps", most/mesh.Mbps)
 		cfg.Upload = most
 	}
+	if cfg.Key == nil {
+		_, cfg.Key, _ = ed25519.GenerateKey(nil) // the system's randomness cannot fail
+	}
 	link, mux := cfg.Link, http.NewServeMux()
 	link.Relays = nil // it must not be the child of one, least of all itself
 	r := &Relay{
-		Handler: mux, tag: link.TagText(), id: rand.Text(), upload: cfg.Upload, log: log, stack: stack,
+		Handler: mux, tag: link.TagText(), id: rand.Text(), name: cfg.Name, key: cfg.Key, upload: cfg.Upload, log: log, stack: stack,
 		began: time.Now(), hls: hls.NewServer(namesOf(link, cfg.HLSSecret)), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
 	}
 	r.source.shelved = r.hls.Learn
@@ -122,6 +130,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.running.Go(func() { r.replan(ctx) })
+	r.running.Go(func() { r.report(ctx, func() []string { return link.Trackers }) })
 	r.running.Go(func() { r.packageHLS(ctx) })
 	return r, nil
 }
@@ -227,55 +236,4 @@ func (p player) Play(_ mesh.Time, play peer.Play) {
 
 func (p player) Status(_ mesh.Time, r status.Reason) {
 	go p.log.Info("relay is "+r.State().String(), "reason", r.String())
-}
-
-// Health is what /healthz says. Its counts of bytes are since the start.
-type Health struct {
-	OK            bool   `json:"ok"` // it has the base, or word of a pause
-	Stream        string `json:"stream"`
-	Tag           string `json:"tag"`    // of the name and the key together
-	Server        string `json:"server"` // tells this process from others behind the same name
-	UptimeMS      int64  `json:"uptime_ms"`
-	State         string `json:"state"`
-	Diagnosis     string `json:"diagnosis,omitempty"`
-	TicketProblem string `json:"ticket_problem,omitempty"`
-	Layers        int    `json:"layers"` // of the last segment that it got
-	Parents       int    `json:"parents"`
-	MeshChildren  int    `json:"mesh_children"`
-	Places        int    `json:"places"`
-	Children      int    `json:"children"`
-	ChildLayers   int    `json:"child_layers"`
-	Queued        int    `json:"queued"`
-	Reports       int    `json:"reports"` // of children and the queued, but for those joining
-	OnTime        int    `json:"on_time"` // those of them who played the last segment
-	MeshBytes     int64  `json:"mesh_bytes"`
-	SocketBytes   int64  `json:"socket_bytes"`
-	HLSBytes      int64  `json:"hls_bytes"`
-}
-
-// Health returns how the relay is faring.
-func (r *Relay) Health() Health {
-	s := r.viewer.Stats()
-	h := Health{
-		Stream: r.source.Name, Tag: r.tag, Server: r.id, UptimeMS: time.Since(r.began).Milliseconds(), State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
-		TicketProblem: r.viewer.Ticket().Message,
-		Parents:       s.Parents, MeshChildren: s.Children, MeshBytes: s.ServedBytes, HLSBytes: r.hls.Sent(),
-	}
-	r.viewer.Do(func(now mesh.Time) {
-		p := r.parent
-		h.OK, h.ChildLayers, h.SocketBytes = r.source.well(now), p.layers, p.served
-		h.Places, h.Children, h.Queued = p.places.limit, p.places.held.Len(), len(p.places.queue)
-		h.Reports, h.OnTime = p.census(now)
-	})
-	return h
-}
-
-func (r *Relay) health(w http.ResponseWriter, _ *http.Request) {
-	h := r.Health()
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Cache-Control", "no-store")
-	if !h.OK {
-		w.WriteHeader(http.StatusServiceUnavailable)
-	}
-	json.NewEncoder(w).Encode(h)
 }

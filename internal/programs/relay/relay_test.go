@@ -19,13 +19,11 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
-	"layermesh/internal/core/tracker"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
 	"layermesh/internal/network/viewer"
-	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin"
 )
 
@@ -206,28 +204,6 @@ func TestAViewerGoesBackToTheMeshWhenItCan(t *testing.T) {
 	v.blocked.Store(false)
 	await(t, "the mesh", func() bool { return v.relay() == "" && a.Health().Children+b.Health().Children == 0 })
 	v.watch(t, 10)
-}
-
-// The relay has one place, and is itself the only viewer in the mesh.
-func TestTheBaseOnTimeCountsViewersAtARelay(t *testing.T) {
-	link := broadcast(t)
-	r := start(t, &link, 0.25)
-	d := dashboard.New()
-	go d.FollowRelay(t.Context(), r.address, link.TagText())
-	awaitRatio := func(inMesh float64, want string) {
-		t.Helper()
-		await(t, "a ratio of "+want, func() bool {
-			d.Record(dashboard.Snapshot{Census: tracker.Census{Audience: 1, Reports: 1, BaseOnTime: inMesh}})
-			w := httptest.NewRecorder()
-			d.ServeHTTP(w, httptest.NewRequest("GET", "/metrics", nil))
-			return strings.Contains(w.Body.String(), "\nlayermesh_base_on_time_ratio "+want+"\n")
-		})
-	}
-	join(t, link)
-	awaitRatio(0, "0.5")
-	join(t, link)
-	join(t, link)
-	awaitRatio(1, "0.5")
 }
 
 func TestAFullRelaySendsViewersOnOrQueuesThem(t *testing.T) {

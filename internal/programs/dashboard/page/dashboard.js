@@ -1,191 +1,283 @@
-// Polls the origin once a second, and shows what it says.
+// Polls the origin once a second, and shows what it says. The verdict is the origin's: this page decides nothing but
+// whether the origin answers. Whatever is shown is set as text, never as HTML.
 import { spark, stack } from "./charts.js";
+
+/** @import { Point, State, Verdict } from "./state.js" */
 
 const POLL_MS = 1000;
 const PROMISE = 0.99; // of base segments on time
 const TIGHT = 0.2; // spare capacity under which newcomers may soon be queued
-const UNKNOWN = ["unknown"];
+const UNKNOWN = ["–", ""];
 const MBPS = 125_000; // in bytes a second
 
-const STATUSES = {
-  on_air: ["On air", "good"],
-  no_feed: ["No feed", "warn"],
-  recovering: ["Recovering", "warn"],
-  failing: ["Failing", "bad"],
-  unreachable: ["Unreachable", "bad"],
-};
-const [JOINING, QUEUED, BASE_ONLY, PLAYING, OFF_AIR] = [0, 1, 2, 3, 4];
+/** @type {[(p: Point) => number, string, string][]} */
 const STATES = [
-  [PLAYING, "Playing", "var(--good)"],
-  [BASE_ONLY, "Base only", "var(--calm)"],
-  [JOINING, "Joining", "var(--dim)"],
-  [QUEUED, "Queued", "var(--warn)"],
-  [OFF_AIR, "Off air", "var(--bad)"],
+  [(p) => p.playing, "Playing", "var(--good)"],
+  [(p) => p.base_only, "Base only", "var(--calm)"],
+  [(p) => p.joining, "Joining", "var(--dim)"],
+  [(p) => p.waiting + p.queued_at_relays, "Waiting for room", "var(--warn)"],
+  [(p) => p.unreached, "Cannot connect", "var(--bad)"],
+  [(p) => p.off_air, "Off air", "var(--none)"],
 ];
 
-const $ = (id) => document.getElementById(id);
-const element = (tag, text = "") => Object.assign(document.createElement(tag), { textContent: text });
-const count = (n) => Math.round(n).toLocaleString("en");
-const compact = (n) => n.toLocaleString("en", { notation: "compact", maximumFractionDigits: 1 });
-// Rounded down, so that nothing short of perfect reads as 100%.
-const percent = (share, digits) => [(Math.floor(share * 10 ** (digits + 2) + 1e-6) / 10 ** digits).toFixed(digits), "%"];
+const $ = (/** @type {string} */ selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
+const count = (/** @type {number} */ n) => Math.round(n).toLocaleString("en");
+const compact = (/** @type {number} */ n) => n.toLocaleString("en", { notation: "compact", maximumFractionDigits: 1 });
+const rate = (/** @type {number} */ bytes) => scaled(bytes / 125, ["kbps", "Mbps", "Gbps", "Tbps"]);
+const size = (/** @type {number} */ bytes) => scaled(bytes / 1e6, ["MB", "GB", "TB", "PB"]);
+const dark = (/** @type {Point} */ p) => p.waiting + p.queued_at_relays + p.unreached + p.off_air;
+/** Joins those parts of a note that apply. */
+const list = (/** @type {unknown[]} */ ...parts) => parts.filter(Boolean).join(" · ");
 
+/**
+ * @param {string} tag
+ * @param {...(string | Node)} contents
+ */
+function element(tag, ...contents) {
+  const node = document.createElement(tag);
+  node.append(...contents);
+  return node;
+}
+
+/**
+ * Rounds down, so that nothing short of perfect reads as 100%.
+ * @param {number} share
+ * @param {number} digits
+ */
+function percent(share, digits) {
+  return [(Math.floor(share * 10 ** (digits + 2) + 1e-6) / 10 ** digits).toFixed(digits), "%"];
+}
+
+/**
+ * @param {number} v
+ * @param {string[]} units
+ */
 function scaled(v, units) {
   const i = Math.min(Math.max(Math.floor(Math.log10(v) / 3), 0), units.length - 1);
   return [String(Number((v / 1000 ** i).toPrecision(3))), units[i]];
 }
-const rate = (bytes) => scaled(bytes / 125, ["kbps", "Mbps", "Gbps", "Tbps"]);
-const size = (bytes) => scaled(bytes / 1e6, ["MB", "GB", "TB", "PB"]);
 
-// From indigo for the base alone to green for every layer.
+/**
+ * From indigo for the base alone to green for every layer.
+ * @param {number} layers
+ * @param {number} of
+ */
 function layerColour(layers, of) {
   const t = of > 1 ? (layers - 1) / (of - 1) : 1;
   return layers ? `oklch(${0.52 + 0.29 * t} ${0.18 - 0.04 * t} ${285 - 115 * t})` : "var(--none)";
 }
 
-let state;
+/** @type {State | undefined} */
+let latest;
+/** @type {Point[]} */
 let points = [];
 
 // The charts widen with the history, so that a young broadcast fills them.
-const span = () => Math.max(points.at(-1).at_ms - points[0].at_ms, 30_000);
+const span = () => Math.max(points[points.length - 1].at_ms - points[0].at_ms, 30_000);
 
-function showStatus(status, problem) {
-  const [text, tone] = STATUSES[status];
-  // Screen readers announce every write to these two.
-  if ($("status").textContent !== text) $("status").textContent = text;
-  if ($("problem").textContent !== problem) $("problem").textContent = problem;
-  $("status").className = $("problem").className = tone;
-  $("problem").hidden = !problem;
-  document.querySelector("main").classList.toggle("stale", status === "unreachable");
-  document.title = `${text} · ${$("name").textContent}`;
+/** @param {Verdict} verdict */
+function showVerdict({ level, title, findings }) {
+  // Screen readers announce every write to these, so figures that change each second are not announced.
+  if ($("#status").textContent !== title) $("#status").textContent = title;
+  const causes = findings.map((f) => f.cause).join(" ");
+  $("#problem").ariaLive = causes === $("#problem").dataset.causes ? "off" : "polite";
+  $("#problem").dataset.causes = causes;
+  const lines = findings.map((f) => Object.assign(element("p", element("b", f.text), element("span", f.remedy)), { className: f.level }));
+  const shown = $("#problem").children;
+  if (lines.length !== shown.length || lines.some((line, i) => !line.isEqualNode(shown[i]))) $("#problem").replaceChildren(...lines);
+  $("#status").className = level;
+  document.title = `${title} · ${$("#name").textContent}`;
 }
 
-function showHeader() {
-  $("name").textContent = state.name;
-  $("facts").textContent = `${state.seq ? `Segment ${count(state.seq)}` : "No segments yet"} · ${state.delay_ms / 1000} s behind live`;
-  $("watch").href = state.link;
-  showStatus(state.status, state.problem);
-  if ($("actions").children.length) return;
+/**
+ * Says why the figures are old.
+ * @param {number} [status] of the answer, if there was one
+ */
+function showFailure(status) {
+  const [title, text, remedy] = status === 401
+    ? ["Token refused", "The origin is running, but refuses this page's token.", "Reload the page, and give the origin's admin.token as the password."]
+    : ["Unreachable", status ? `The origin's address answers with error ${status}.` : "The origin is not answering.",
+      "Check that it is running, and any tunnel to it. This page will catch up when it returns."];
+  showVerdict({ level: "bad", title, findings: [{ cause: title, level: "bad", text, remedy }] });
+  $("#base").className = "";
+  $("main").className = "stale";
+}
+
+/** @param {State} state */
+function showHeader(state) {
+  $("#name").textContent = state.name;
+  $("#facts").textContent = list(state.seq ? `Segment ${count(state.seq)}` : "No segments yet", `${state.delay_ms / 1000} s behind live`);
+  $("#watch").setAttribute("href", state.link);
+  $("main").className = "";
+  showVerdict(state.verdict);
+  if ($("#actions").children.length) return;
   state.actions?.forEach(({ label }, i) => {
-    const button = $("actions").appendChild(element("button", label));
-    button.onclick = () => confirmed(button, "Started", ask(`actions/${i}`, { method: "POST" }).then(checked));
+    const button = $("#actions").appendChild(element("button", label));
+    button.onclick = () => confirmed(button, async () => {
+      const response = await ask(`actions/${i}`, { method: "POST" });
+      if (response.status === 409) return (await response.text()).trim();
+      return response.ok ? "Started" : "Failed";
+    });
   });
 }
 
-function tile(id, { figure, note, tone = "", value, top = 1 }) {
-  const [number, unit] = figure || ["–"];
+/**
+ * @param {string} id
+ * @param {{figure: string[], note: string, tone?: string, value: (p: Point) => number | null, top?: number}} contents
+ */
+function tile(id, { figure: [number, unit = ""], note, tone = "", value, top = 1 }) {
   $(id).className = tone;
-  $(id).querySelector("b").replaceChildren(number, element("small", unit));
-  $(id).querySelector("p").textContent = note;
-  spark($(id).querySelector("svg"), points, span(), value, top);
+  $(`${id} b`).replaceChildren(number, element("small", unit));
+  $(`${id} p`).textContent = note;
+  spark($(`${id} svg`), points, span(), value, top);
 }
 
-function showTiles(now) {
+/**
+ * @param {State} state
+ * @param {Point} now
+ */
+function showTiles(state, now) {
   const known = now.reports > 0;
-  const margin = now.margin ? `±${count(now.margin)} · ` : "";
-  const queued = now.states[QUEUED];
-  const atRelays = now.at_relays ? ` · ${count(now.at_relays)} at relays` : "";
-  const waiting = now.queued_at_relays ? `${count(now.queued_at_relays)} waiting at relays` : queued ? "waiting for room" : "nobody is waiting";
-  const saved = (p) => Math.max(p.played - p.upload, 0);
-  tile("audience", {
-    figure: [count(now.audience)], note: `${margin}${count(state.children)} fed by the origin${atRelays}`, value: (p) => p.audience,
+  tile("#audience", {
+    figure: [count(now.audience)], value: (p) => p.audience,
+    note: list(now.margin && `±${count(now.margin)}`, `${count(now.children)} fed by the origin`, now.at_relays && `${count(now.at_relays)} at relays`),
   });
-  tile("base", {
+  tile("#base", {
     figure: known ? percent(now.base_on_time, 2) : UNKNOWN, note: known ? "the promise is 99%" : "no fresh reports",
     value: (p) => (p.reports ? p.base_on_time : null),
-    tone: !known ? "warn" : now.base_on_time >= PROMISE ? "good" : "bad",
+    tone: known && now.base_on_time < PROMISE ? "bad" : state.verdict.level === "good" ? "good" : "",
   });
-  tile("queued", {
-    figure: [count(queued)], note: waiting, value: (p) => p.states[QUEUED],
-    tone: queued || now.queued_at_relays ? "warn" : "",
+  tile("#dark", {
+    figure: [count(dark(now))], value: dark, tone: dark(now) > (1 - PROMISE) * now.audience ? "warn" : "",
+    note: list(
+      now.waiting && `${count(now.waiting)} waiting for room`, now.queued_at_relays && `${count(now.queued_at_relays)} waiting at relays`,
+      now.unreached && `${count(now.unreached)} cannot connect`, now.off_air && `${count(now.off_air)} off air`,
+    ) || "nobody is waiting",
   });
-  tile("spare", {
-    figure: known ? percent(now.spare, 0) : UNKNOWN, note: "of upload, after the base", value: (p) => (p.reports ? p.spare : null),
-    tone: known && now.spare < TIGHT ? "warn" : "",
+  tile("#spare", {
+    figure: now.spare === null ? UNKNOWN : percent(now.spare, 0), note: "of upload, after the base", value: (p) => p.spare,
+    tone: now.spare !== null && now.spare < TIGHT ? "warn" : "",
   });
-  tile("upload", {
-    figure: rate(now.upload), note: `of ${rate(state.upload_limit).join(" ")} allowed`, value: (p) => p.upload,
-    top: state.upload_limit,
+  tile("#upload", {
+    figure: rate(now.upload), value: (p) => p.upload, top: state.upload_limit,
+    note: list(`of ${rate(state.upload_limit).join(" ")} allowed`, now.relay_upload && `relays send ${rate(now.relay_upload).join(" ")}`),
   });
-  tile("saved", {
-    figure: now.played > 0 && percent(saved(now) / now.played, 2), value: saved,
-    note: `${rate(saved(now)).join(" ")} · ${size(state.saved_bytes).join(" ")} so far`,
+  tile("#saved", {
+    figure: now.saved === null ? UNKNOWN : percent(now.saved, 1), value: (p) => p.saved, note: `${size(state.saved_bytes).join(" ")} so far`,
   });
 }
 
+/**
+ * @param {string} id
+ * @param {number} total
+ * @param {[name: string, detail: string, viewers: number, colour: string][]} rows
+ */
 function bars(id, total, rows) {
   $(id).replaceChildren(...rows.map(([name, detail, viewers, colour]) => {
-    const [row, bar] = [element("div"), element("i")];
+    const bar = element("i");
     bar.style.setProperty("--colour", colour);
     bar.style.setProperty("--share", `${(100 * viewers) / (total || 1)}%`);
-    row.append(element("span", name), element("small", detail), element("span", count(viewers)), bar);
-    return row;
+    return element("div", element("span", name), element("small", detail), element("span", count(viewers)), bar);
   }));
 }
 
-function showCharts(now) {
-  const ladder = state.layers_kbps;
-  const bands = now.layers.map((_, n) => ({ n, value: (p) => p.layers[n], colour: layerColour(n, ladder.length) })).reverse();
-  stack($("viewers"), points, span(), bands, compact, 1);
-  stack($("traffic"), points, span(), [
+/**
+ * @param {State} state
+ * @param {Point} now
+ */
+function showCharts(state, now) {
+  const ladder = state.layers_kbps ?? []; // there is none before the first feed
+  const bands = [0, ...ladder].map((_, n) => ({
+    n, value: (/** @type {Point} */ p) => p.layers[n] ?? 0, colour: layerColour(n, ladder.length),
+  })).reverse();
+  stack($("#viewers"), points, span(), bands, compact, 1);
+  stack($("#traffic"), points, span(), [
     { value: (p) => p.upload, colour: "var(--warn)" },
-    { value: (p) => Math.max(p.played - p.upload, 0), colour: "var(--calm)" },
+    { value: (p) => p.relay_upload, colour: "var(--relay)" },
+    { value: (p) => Math.max(p.watched - p.upload - p.relay_upload, 0), colour: "var(--calm)" },
   ], (v) => rate(v).join(" "), MBPS);
 
-  bars("layers", now.audience, bands.map(({ n, colour }) => {
+  bars("#layers", now.audience, bands.map(({ n, value, colour }) => {
     const kbps = ladder.slice(0, n).reduce((a, b) => a + b, 0);
-    return [["No picture", "Base"][n] ?? `${n} layers`, n ? rate(kbps * 125).join(" ") : "", now.layers[n], colour];
+    return [["No picture", "Base"][n] ?? `${n} layers`, n ? rate(kbps * 125).join(" ") : "", value(now), colour];
   }));
-  bars("states", now.audience, STATES.map(([i, name, colour]) => [name, "", now.states[i], colour]));
+  bars("#states", now.audience, STATES.map(([value, name, colour]) => [name, "", value(now), colour]));
+}
+
+/** @param {State} state */
+function showMachines({ encoders, members, relays, self }) {
+  /** @type {(role: string, name: string, doing: string, well: boolean) => HTMLElement} */
+  const row = (role, name, doing, well) =>
+    Object.assign(element("div", element("b", role), element("span", name), element("small", doing)), { className: well ? "" : "warn" });
+  const seconds = (/** @type {number} */ ns) => `${(ns / 1e9).toFixed(1)} s`;
+  const rows = [
+    ...(encoders ?? []).map((e) => row(e.lost ? "Lost encoder" : e.main ? "Main encoder" : "Standby", e.from,
+      e.lost ? "not sending" : `in the last 30 s, ${seconds(e.dropped_ns)} dropped and ${seconds(e.frozen_ns)} frozen`, !e.lost)),
+    ...(members ?? []).map((m) => row(m.leader && m.status ? "Leader" : "Member", m.address + (m.address === self ? " (this one)" : ""),
+      m.status ? list(m.status.replace("_", " "), `feeds ${count(m.children)}`, rate(m.upload).join(" ")) : "does not answer",
+      m.status === "on_air" || m.status === "no_feed")),
+    ...(relays ?? []).map((r) => row("Relay", r.name,
+      r.silent ? "does not answer" : list(!r.ok && "no stream", `serves ${count(r.children)}`, r.queued && `${count(r.queued)} waiting`, rate(r.upload).join(" ")), r.ok)),
+  ];
+  $("#machines").replaceChildren(...rows);
+  $("#servers").hidden = !rows.length;
 }
 
 function draw() {
-  if (!points.length) return;
-  showTiles(points.at(-1));
-  showCharts(points.at(-1));
+  if (!latest || !points.length || $("main").className === "stale") return;
+  showTiles(latest, points[points.length - 1]);
+  showCharts(latest, points[points.length - 1]);
+  showMachines(latest);
 }
 
-function checked(response) {
-  if (!response.ok) throw new Error(response.statusText);
-  return response;
-}
-
-// confirmed shows on a button, for a moment, how its work went.
-async function confirmed(button, done, work) {
+/**
+ * Shows on a button, for a moment, how its work went.
+ * @param {HTMLElement} button
+ * @param {() => Promise<string>} work
+ */
+async function confirmed(button, work) {
   const label = button.textContent;
-  button.disabled = true;
-  button.textContent = await work.then(() => done, () => "Failed");
-  setTimeout(() => Object.assign(button, { textContent: label, disabled: false }), 1500);
+  button.toggleAttribute("disabled", true);
+  const outcome = await work().catch(() => "Failed");
+  button.textContent = outcome.charAt(0).toUpperCase() + outcome.slice(1);
+  setTimeout(() => Object.assign(button, { textContent: label, disabled: false }), 2000);
 }
 
-async function poll() {
-  try {
-    await refresh();
-  } catch {
-    showStatus("unreachable", "The origin is not answering. These figures are old; the page will catch up when it returns.");
-  }
-  setTimeout(poll, POLL_MS);
-}
-
-// The page's own address may hold the token, and fetch refuses one that does. The browser still sends it.
+/**
+ * The page's own address may hold the token, and fetch refuses one that does. The browser still sends it.
+ * @param {string} path
+ * @param {RequestInit} options
+ */
 function ask(path, options) {
   return fetch(new URL(path, location.origin + location.pathname), options);
 }
 
-async function refresh() {
-  const signal = AbortSignal.timeout(3 * POLL_MS);
-  const next = await checked(await ask(`state?after=${points.at(-1)?.at_ms ?? 0}`, { signal })).json();
-  if (!next.status) return; // nothing has been recorded yet
-  if (next.name !== state?.name) points = [];
-  state = next;
-  points.push(...state.points);
-  points = points.filter((p) => p.at_ms >= points.at(-1).at_ms - state.span_ms);
-  showHeader();
+/** @param {State} state */
+function show(state) {
+  // The history is another's if the broadcast is, or if its clock has been set back.
+  if (state.name !== latest?.name || state.at_ms < latest.at_ms) points = [];
+  latest = state;
+  points = [...points, ...state.points].filter((p) => p.at_ms >= state.at_ms - state.span_ms);
+  showHeader(state);
   draw();
 }
 
+async function poll() {
+  try {
+    const response = await ask(`state?after=${points.at(-1)?.at_ms ?? 0}`, { signal: AbortSignal.timeout(3 * POLL_MS) });
+    const state = response.ok && /** @type {State} */ (await response.json());
+    if (!state) showFailure(response.status);
+    else if (state.status) show(state); // or nothing has been recorded yet
+  } catch {
+    // A browser whose token is refused asks its user for another, and meanwhile gives no answer. /healthz needs none.
+    const running = await ask("healthz", { signal: AbortSignal.timeout(POLL_MS) }).then((r) => r.json()).catch(() => null);
+    showFailure(running?.status ? 401 : undefined);
+  }
+  setTimeout(poll, POLL_MS);
+}
+
 // A page served without TLS from another machine has no clipboard.
-$("copy").hidden = !navigator.clipboard;
-$("copy").onclick = () => confirmed($("copy"), "Copied", navigator.clipboard.writeText(state.link));
+$("#copy").hidden = !navigator.clipboard;
+$("#copy").onclick = () => confirmed($("#copy"), () => navigator.clipboard.writeText(latest?.link ?? "").then(() => "Copied"));
 addEventListener("resize", draw);
 poll();

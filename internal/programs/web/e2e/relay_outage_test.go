@@ -24,7 +24,7 @@ type television struct {
 func newTelevision(t *testing.T, address string, own bool) television {
 	tv := television{newTab(t), "hls.js"}
 	must(chromedp.Call(tv.ctx, security.SetIgnoreCertificateErrors, security.SetIgnoreCertificateErrorsParams{Ignore: true}))
-	tv.do(chromedp.Navigate(site+"/built/"))
+	tv.do(chromedp.Navigate(site + "/built/"))
 	script := string(must(os.ReadFile("testdata/hlsjs/node_modules/hls.js/dist/hls.min.js"))) + "\n" + fmt.Sprintf(hlsPage, address)
 	if own {
 		tv.name, script = "Chromium's own player", fmt.Sprintf(`window.faults = [];

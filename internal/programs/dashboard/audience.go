@@ -1,0 +1,74 @@
+package dashboard
+
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/tracker"
+)
+
+// audience is every viewer once, whether the census or a relay counts it.
+type audience struct {
+	Total  int `json:"audience"`
+	Margin int `json:"margin"`
+
+	// These add up to Total, but for rounding.
+	Playing         int `json:"playing"`
+	BaseOnly        int `json:"base_only"`
+	Joining         int `json:"joining"`
+	Waiting         int `json:"waiting"` // for room in the mesh
+	WaitingAtRelays int `json:"queued_at_relays"`
+	Unreached       int `json:"unreached"` // without a picture, and not for lack of room
+	OffAir          int `json:"off_air"`
+
+	Layers     []int   `json:"layers"`  // viewers playing none, one, and so on
+	Reports    int     `json:"reports"` // without any, BaseOnTime is unknown
+	BaseOnTime float64 `json:"base_on_time"`
+
+	Children    int  `json:"children"`  // fed by the origin's members
+	AtRelays    int  `json:"at_relays"` // with a place there
+	Televisions bool `json:"televisions"`
+}
+
+// count adds the relays' viewers to a census, which leaves those out.
+func count(c tracker.Census, relays []Relay, f stream.Format) audience {
+	a := audience{
+		Total: c.Audience, Margin: c.Margin, Playing: c.States[mesh.Playing], BaseOnly: c.States[mesh.BaseOnly], OffAir: c.States[mesh.OffAir],
+		Waiting: max(c.States[mesh.Queued]-c.Unreached, 0), Unreached: c.Unreached, Layers: c.Layers[:len(f.Ladder)+1],
+	}
+	a.Joining = max(c.States[mesh.Joining]+c.States[mesh.Queued]-a.Waiting-a.Unreached, 0)
+	// A relay counts everyone, and the census may be only a sample.
+	inMesh := float64(max(c.Audience-c.States[mesh.Joining], c.Reports))
+	reports, onTime := 0, 0
+	for _, r := range relays {
+		a.AtRelays += r.Children
+		a.Total += r.Reports + r.Joining
+		a.Joining += r.Joining
+		a.WaitingAtRelays += r.Waiting
+		a.Layers[0] += r.Reports + r.Joining - r.OnTime
+		reports, onTime = reports+r.Reports, onTime+r.OnTime
+		for i, viewers := range r.Playing {
+			if a.Layers[min(i+1, len(f.Ladder))] += viewers; i == 0 && len(f.Ladder) > 1 {
+				a.BaseOnly += viewers
+			} else {
+				a.Playing += viewers
+			}
+		}
+		a.OffAir += r.Reports - r.OnTime - r.Waiting
+	}
+	if c.Reports > 0 || inMesh == 0 && reports > 0 {
+		a.Reports, a.BaseOnTime = c.Reports+reports, (c.BaseOnTime*inMesh+float64(onTime))/(inMesh+float64(reports))
+	}
+	return a
+}
+
+// watched returns the bytes a second that a server would have to send to give each viewer the picture that it has.
+// A layer is a whole rendition, so only the highest counts, though the mesh carries those below it too.
+func (a audience) watched(f stream.Format) (rate float64) {
+	if a.Reports == 0 { // or viewers who have gone would pass for bandwidth saved
+		return 0
+	}
+	for layers := 1; layers < len(a.Layers); layers++ {
+		rate += float64(a.Layers[layers]) * (f.Rate(layers) - f.Rate(layers-1))
+	}
+	return rate
+}

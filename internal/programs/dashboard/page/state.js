@@ -1,0 +1,53 @@
+// What the origin answers at /state. Rates are in bytes a second.
+
+/** @typedef {"good" | "idle" | "warn" | "bad"} Level */
+/** @typedef {{cause: string, level: Level, text: string, remedy: string}} Finding */
+/** @typedef {{level: Level, title: string, findings: Finding[]}} Verdict */
+
+/**
+ * One second of the charts.
+ * @typedef {object} Point
+ * @property {number} at_ms
+ * @property {number} audience
+ * @property {number} margin
+ * @property {number} playing
+ * @property {number} base_only
+ * @property {number} joining
+ * @property {number} waiting
+ * @property {number} queued_at_relays
+ * @property {number} unreached
+ * @property {number} off_air
+ * @property {number[]} layers
+ * @property {number} reports
+ * @property {number} base_on_time
+ * @property {number} children
+ * @property {number} at_relays
+ * @property {number | null} spare
+ * @property {number} watched
+ * @property {number} upload
+ * @property {number} relay_upload
+ * @property {number | null} saved
+ */
+
+/**
+ * @typedef {object} State
+ * @property {string} name
+ * @property {string} link
+ * @property {string} status
+ * @property {Verdict} verdict
+ * @property {number} seq
+ * @property {number} delay_ms
+ * @property {number[] | null} layers_kbps
+ * @property {number} upload_limit
+ * @property {number} saved_bytes
+ * @property {string} self
+ * @property {{address: string, leader: boolean, status: string, children: number, upload: number}[] | null} members
+ * @property {{from: string, main: boolean, lost: boolean, dropped_ns: number, frozen_ns: number}[] | null} encoders
+ * @property {{name: string, silent: boolean, ok: boolean, children: number, queued: number, upload: number}[] | null} relays
+ * @property {{label: string}[] | null} actions
+ * @property {Point[]} points
+ * @property {number} at_ms
+ * @property {number} span_ms
+ */
+
+export {};

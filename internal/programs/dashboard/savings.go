@@ -1,0 +1,123 @@
+package dashboard
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"sync"
+	"time"
+)
+
+// shareWindow is how many points the share that is saved is averaged over. Segments are sent in bursts.
+const shareWindow = 30
+
+// coversSlack is how far members' totals may seem to differ only because they look at different moments.
+const coversSlack = 5 * time.Second
+
+// savings is the broadcast's running total of bytes watched, less the bytes that the operator's servers sent.
+type savings struct {
+	Tag string `json:"tag"`
+	// Balance dips whenever video has been sent and has yet to be played. A counter may not fall, so Most is the highest that it has been.
+	Balance float64 `json:"balance"`
+	Most    float64 `json:"most"`
+	// Covers is how much of the broadcast went into the total. Of two members' totals, the one that covers more is nearer the truth.
+	Covers time.Duration `json:"covers_ns"`
+}
+
+func (s *savings) add(bytes float64, made time.Duration) {
+	s.Balance += bytes
+	s.Most, s.Covers = max(s.Most, s.Balance), s.Covers+made
+}
+
+// adopt takes another member's total, if this one has missed some of the broadcast.
+func (s *savings) adopt(other savings) {
+	if other.Tag == s.Tag && other.Covers > s.Covers+coversSlack {
+		s.Balance, s.Most, s.Covers = other.Balance, max(s.Most, other.Most), other.Covers
+	}
+}
+
+// save adds a point to the total. What relays send televisions is both watched and sent.
+func (d *Dashboard) save(p *point, hls float64) {
+	f, watched := d.latest.Format, p.watched(d.latest.Format)
+	if d.savings.Tag != d.latest.Tag {
+		d.savings = savings{Tag: d.latest.Tag}
+	}
+	d.unplayed = min(d.unplayed+p.made, f.Delay+f.Segment)
+	playing := min(p.elapsed, d.unplayed)
+	if watched > 0 {
+		d.unplayed -= playing
+	}
+	if p.Watched = hls; playing > 0 || p.made > 0 {
+		p.Watched += watched
+	}
+	d.savings.add(watched*playing.Seconds()+(hls-p.Upload-p.RelayUpload)*p.elapsed.Seconds(), p.made)
+}
+
+// Keep takes the total from a file, if that is this broadcast's, and returns a function that keeps
+// the file up to date until its context ends. Call it before the first snapshot.
+func (d *Dashboard) Keep(path string) func(context.Context) {
+	d.savings = loadSavings(path)
+	d.stored = new(d.savings)
+	var warn sync.Once
+	store := func() {
+		d.mu.Lock()
+		s, same := d.savings, d.savings == *d.stored || d.savings.Covers == 0
+		d.mu.Unlock()
+		if same {
+			return
+		}
+		if err := s.store(path); err != nil {
+			warn.Do(func() { d.Log.Warn("the total of bandwidth saved will not outlive a restart", "error", err) })
+		}
+		d.mu.Lock()
+		d.stored = &s
+		d.mu.Unlock()
+	}
+	return func(ctx context.Context) {
+		every(ctx, Interval, store)
+		store()
+	}
+}
+
+// savedTotal returns the counter. It is never ahead of the file, so that it does not fall after a crash.
+func (d *Dashboard) savedTotal() float64 {
+	if d.stored == nil {
+		return d.savings.Most
+	} else if d.stored.Tag != d.savings.Tag {
+		return 0
+	}
+	return d.stored.Most
+}
+
+// loadSavings returns nothing if the file is missing or damaged: the total is only a figure, and begins again.
+func loadSavings(path string) (s savings) {
+	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &s) != nil {
+		return savings{}
+	}
+	return s
+}
+
+// store replaces the file. It does not sync, which would hold up the segments' own syncs.
+func (s savings) store(path string) error {
+	data, _ := json.Marshal(s) // fails only for numbers that are not finite
+	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// savedShare returns the share of what was lately watched that the operator's servers did not send, or nil if that is unknown.
+// A segment is sent as it is made and watched a delay later, so it is counted as it is made. Otherwise, as a feed
+// dies, the last seconds would be watched with nothing sent.
+func savedShare(history []point) *float64 {
+	var worth, sent float64
+	for _, p := range history[max(len(history)-shareWindow, 0):] {
+		if p.Watched > 0 {
+			worth, sent = worth+p.Watched*p.made.Seconds(), sent+(p.Upload+p.RelayUpload)*p.elapsed.Seconds()
+		}
+	}
+	if worth == 0 || history[len(history)-1].Watched == 0 {
+		return nil
+	}
+	return new(max(1-sent/worth, 0))
+}

@@ -1,0 +1,301 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// promise is the share of viewers who must have a picture. Under outage, the trouble is no longer a few viewers' own.
+	promise = 0.99
+	outage  = 0.9
+	// feedWindow is how far back the feed must be whole. A flaw shorter than leastFlaw in all that time is
+	// what two clocks that drift apart cause, and nobody sees it. From gravestFlaw, everybody does.
+	feedWindow  = 30 * time.Second
+	leastFlaw   = 250 * time.Millisecond
+	gravestFlaw = feedWindow / 10
+	// reportLag is how long viewers take to report a change.
+	reportLag = 12 * time.Second
+)
+
+// Level is how well a broadcast is going. Only Good is green.
+type Level string
+
+// The levels.
+const (
+	Good Level = "good" // the audience has a picture, the feed is whole, and every server is there
+	Idle Level = "idle" // nothing has failed, but nobody is known to have a picture
+	Warn Level = "warn"
+	Bad  Level = "bad"
+)
+
+// levels lists them from best to worst.
+var levels = []Level{Good, Idle, Warn, Bad}
+
+// Cause names one thing that can be wrong. The page, the metrics and the log all use these names.
+type Cause string
+
+// The causes. docs/monitoring.md explains each.
+const (
+	NoMajority       Cause = "no_majority"
+	OriginFailing    Cause = "origin_failing"
+	OriginRecovering Cause = "origin_recovering"
+	OriginWarning    Cause = "origin_warning"
+	EncoderRefused   Cause = "encoder_refused"
+	FeedMissing      Cause = "no_feed"
+	FeedDropping     Cause = "feed_dropping"
+	FeedStalling     Cause = "feed_stalling"
+	FeedSilent       Cause = "feed_silent"
+	FeedLate         Cause = "feed_late"
+	CannotConnect    Cause = "viewers_cannot_connect"
+	MeshFull         Cause = "mesh_full"
+	RelaysFull       Cause = "relays_full"
+	Skipping         Cause = "viewers_skipping"
+	MainEncoderLost  Cause = "main_encoder_lost"
+	StandbyLost      Cause = "standby_lost"
+	StandbyFlawed    Cause = "standby_flawed"
+	MemberDown       Cause = "member_down"
+	MemberUnwell     Cause = "member_unwell"
+	RelayDown        Cause = "relay_down"
+	AudienceUnknown  Cause = "audience_unknown"
+	Starting         Cause = "starting"
+	NoAudience       Cause = "no_audience"
+)
+
+// Causes lists them all. Of two that are as grave, the earlier is shown first.
+var Causes = []Cause{
+	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, FeedMissing, FeedDropping, FeedStalling, FeedSilent, FeedLate,
+	CannotConnect, MeshFull, RelaysFull, Skipping, OriginWarning, MainEncoderLost, StandbyLost, StandbyFlawed,
+	MemberDown, MemberUnwell, RelayDown, AudienceUnknown, Starting, NoAudience,
+}
+
+// Finding is one thing that is wrong, and what to do about it.
+type Finding struct {
+	Cause  Cause  `json:"cause"`
+	Level  Level  `json:"level"`
+	Title  string `json:"title"`
+	Text   string `json:"text"`
+	Remedy string `json:"remedy"`
+	// Subject is the server or encoder that it is about, if there may be several.
+	Subject string `json:"subject,omitempty"`
+}
+
+// Verdict is what the operator is told. Its level and title are those of its first finding, which is the gravest.
+type Verdict struct {
+	Level    Level     `json:"level"`
+	Title    string    `json:"title"`
+	Findings []Finding `json:"findings"`
+}
+
+// facts is all that a verdict depends on.
+type facts struct {
+	Status   Status // of this origin
+	Problem  string
+	Seq      uint32
+	Delay    time.Duration
+	OnAirFor time.Duration // since the broadcast last was not
+
+	NoMajority bool
+	Members    []memberView // all of them, or none if there is no group
+	Encoders   []encoderView
+	Refusal    *refusal
+	Relays     []relayView
+	Audience   audience
+}
+
+// onAir reports whether any member is. One that is catching up says nothing of the broadcast.
+func (f facts) onAir() bool {
+	return f.Status == OnAir || slices.ContainsFunc(f.Members, func(m memberView) bool { return m.Status == OnAir })
+}
+
+// judge decides what the operator is told.
+func judge(f facts) Verdict {
+	found := slices.Concat(judgeOrigin(f), judgeGroup(f), judgeRelays(f))
+	if f.onAir() { // otherwise these would only be the same news again
+		found = slices.Concat(found, judgeEncoders(f), judgeAudience(f))
+	}
+	if len(found) == 0 {
+		return Verdict{Good, "On air", []Finding{}}
+	}
+	slices.SortStableFunc(found, func(a, b Finding) int {
+		return cmp.Or(slices.Index(levels, b.Level)-slices.Index(levels, a.Level), slices.Index(Causes, a.Cause)-slices.Index(Causes, b.Cause))
+	})
+	return Verdict{found[0].Level, found[0].Title, found}
+}
+
+func finding(cause Cause, level Level, title, format string, args ...any) Finding {
+	return Finding{Cause: cause, Level: level, Title: title, Text: fmt.Sprintf(format, args...)}
+}
+
+// so adds the remedy.
+func (f Finding) so(remedy string) Finding {
+	f.Remedy = remedy
+	return f
+}
+
+func (f Finding) about(subject string) Finding {
+	f.Subject = subject
+	return f
+}
+
+// quoting makes a finding of an error, which by the project's rule reads "what is wrong; what to do".
+func quoting(cause Cause, level Level, title, prefix, problem string) Finding {
+	wrong, remedy, _ := strings.Cut(problem, "; ")
+	return finding(cause, level, title, "%s", sentence(prefix+wrong)).so(sentence(cmp.Or(remedy, "see the origin's log")))
+}
+
+func sentence(s string) string {
+	if s != "" && 'a' <= s[0] && s[0] <= 'z' {
+		s = strings.ToUpper(s[:1]) + s[1:]
+	}
+	return strings.TrimSuffix(s, ".") + "."
+}
+
+// graveIf returns the level of something that is wrong.
+func graveIf(grave bool) Level {
+	if grave {
+		return Bad
+	}
+	return Warn
+}
+
+func judgeOrigin(f facts) (found []Finding) {
+	// Anyone who can reach the port can show a wrong token, so that matters only while there is no feed.
+	if r := f.Refusal; r != nil && (!f.onAir() || !r.Stranger && r.Ago < refusalMemory) {
+		found = append(found, quoting(EncoderRefused, graveIf(!f.onAir()), "Encoder refused", "the origin refused the encoder at "+r.From+": ", r.Reason))
+	}
+	switch {
+	case f.Status == OnAir && f.Problem != "":
+		return append(found, quoting(OriginWarning, Warn, "Origin needs attention", "", f.Problem))
+	case f.onAir():
+		return found
+	case f.NoMajority:
+		reached := 0
+		for _, m := range f.Members {
+			if m.Status != "" {
+				reached++
+			}
+		}
+		return append(found, finding(NoMajority, Bad, "No majority", "This member has no majority, so it signs nothing. It reaches %d of the group's %d, itself included.", reached, len(f.Members)).
+			so("Start the missing members, or mend the network between them. If only this one is cut off, the broadcast goes on: look at another's dashboard."))
+	case f.Status == Failing:
+		return append(found, quoting(OriginFailing, Bad, "Failing", "", f.Problem))
+	case f.Status == Recovering:
+		return append(found, quoting(OriginRecovering, Bad, "Recovering", "", f.Problem))
+	case f.Seq == 0:
+		return append(found, finding(FeedMissing, Idle, "No feed", "The origin is waiting for the feed.").so("Start the encoder, and whatever sends to it."))
+	}
+	return append(found, finding(FeedMissing, Bad, "No feed", "No segments are arriving, so viewers have no picture.").so("Start the encoder, or whatever sends to it. The encoder's log says which has stopped."))
+}
+
+func judgeGroup(f facts) (found []Finding) {
+	for _, m := range f.Members {
+		switch {
+		case m.Status == "":
+			found = append(found, finding(MemberDown, Warn, "Member down", "The member at %s does not answer.", m.Address).about(m.Address).
+				so("Start it again, or replace it, before another fails."))
+		case f.onAir() && (m.Status == Failing || m.Status == Recovering):
+			found = append(found, quoting(MemberUnwell, Warn, "Member "+string(m.Status), "the member at "+m.Address+" is "+string(m.Status)+": ", m.Problem).about(m.Address))
+		}
+	}
+	return found
+}
+
+func judgeRelays(f facts) (found []Finding) {
+	for _, r := range f.Relays {
+		switch {
+		case r.Silent:
+			found = append(found, finding(RelayDown, Warn, "Relay down", "No relay of this broadcast answers at %s.", r.Name).about(r.Name).
+				so("Start it with this broadcast's link, or take it off the list."))
+		case !r.OK && f.onAir() && min(f.OnAirFor, r.Uptime) > f.Delay+reportLag:
+			found = append(found, finding(RelayDown, Warn, "Relay has no stream", "The relay %s is not getting the stream.", r.Name).about(r.Name).
+				so("Open its UDP port, and see its log."))
+		}
+	}
+	return found
+}
+
+func judgeEncoders(f facts) (found []Finding) {
+	lost := func(d time.Duration) string {
+		return fmt.Sprintf("%.1f s of the last %.0f", min(d, feedWindow).Seconds(), feedWindow.Seconds())
+	}
+	for _, e := range f.Encoders {
+		add := func(one Finding) { found = append(found, one.about(e.Feed)) }
+		switch {
+		case e.Lost && e.Main:
+			add(finding(MainEncoderLost, Warn, "Main encoder lost", "The main encoder, at %s, has stopped sending, and the standby has taken over.", e.From).
+				so("Start it again, or whatever sends to it. It will become the standby."))
+		case e.Lost:
+			add(finding(StandbyLost, Warn, "Standby lost", "The standby encoder, at %s, has stopped sending.", e.From).
+				so("Start it again, or whatever sends to it."))
+		case !e.Main && max(e.Dropped, e.Frozen) >= leastFlaw:
+			add(finding(StandbyFlawed, Warn, "Standby losing video", "The standby encoder, at %s, dropped or froze %s.", e.From, lost(e.Dropped+e.Frozen)).
+				so("See its log before it is needed."))
+		}
+		if e.Lost || !e.Main {
+			continue
+		}
+		if e.Dropped >= leastFlaw {
+			add(finding(FeedDropping, graveIf(e.Dropped >= gravestFlaw), "Dropping video", "The encoder at %s cannot keep up, and dropped %s.", e.From, lost(e.Dropped)).
+				so("Give it more cores, or restart it with a faster --preset, a smaller --size or a lower --fps."))
+		}
+		if e.Frozen >= leastFlaw {
+			add(finding(FeedStalling, Warn, "Picture freezing", "Video is not reaching the encoder at %s steadily, so the picture was frozen for %s.", e.From, lost(e.Frozen)).
+				so("Check the sender and its line, or lower the sender's rate."))
+		}
+		if e.Silent >= gravestFlaw {
+			add(finding(FeedSilent, Warn, "No sound", "The encoder at %s was sent no sound for %s.", e.From, lost(e.Silent)).
+				so("Check the sender's sound. The encoder's log lists the tracks that it found."))
+		}
+		if e.Late {
+			add(finding(FeedLate, Warn, "Segments lost", "Segments from the encoder at %s were overdue before the origin could take them, so viewers skipped them.", e.From).
+				so("If this lasts, check the encoder's line to the origin, and the origin's disk."))
+		}
+	}
+	return found
+}
+
+func judgeAudience(f facts) (found []Finding) {
+	a := f.Audience
+	dark := a.Waiting + a.WaitingAtRelays + a.Unreached
+	settled := a.Total - a.Joining
+	pictured := 1 - float64(dark)/float64(max(settled, 1))
+	if a.Reports > 0 {
+		pictured = min(pictured, a.BaseOnTime)
+	}
+	switch {
+	case a.Total == 0 && a.Televisions:
+		return []Finding{finding(NoAudience, Idle, "On air, televisions only", "Only HLS players are watching, and they do not say whether they have a picture.").so("Open the link to see it for yourself.")}
+	case a.Total == 0:
+		return []Finding{finding(NoAudience, Idle, "On air, no viewers", "Nobody is watching.").so("Open the link, or give it out.")}
+	case a.Reports > 0 && pictured >= promise:
+		return nil
+	case settled == 0 || f.OnAirFor < f.Delay+reportLag:
+		return []Finding{finding(Starting, Idle, "On air, viewers starting", "Viewers have yet to report a picture.").so("Wait a few seconds.")}
+	case a.Reports == 0 && pictured >= promise:
+		return []Finding{finding(AudienceUnknown, Warn, "Audience silent", "Most viewers have stopped reporting, so whether they have a picture is unknown.").
+			so("If they have not just left, check that the origin's public port can be reached.")}
+	}
+
+	// Of several causes, those that are under a tenth of the trouble are left out.
+	missing, level := (1-pictured)*float64(settled), graveIf(pictured < outage)
+	add := func(cause Cause, viewers int, title, text, remedy string) {
+		if viewers > 0 && float64(viewers) >= missing/10 {
+			found = append(found, finding(cause, level, title, "%d of %d viewers %s.", viewers, a.Total, text).so(remedy))
+		}
+	}
+	remedy := "Check the STUN server, and add a relay for networks that block UDP."
+	if a.Children == 0 {
+		remedy = "The origin feeds nobody, so open its UDP port, and check public_ips."
+	}
+	add(CannotConnect, a.Unreached, "Viewers cannot connect", "cannot connect, or receive too little for a picture", remedy)
+	add(MeshFull, a.Waiting, "Viewers queued", "are waiting for room, since the audience has too little upload", "Run `layermesh relay` on well-connected servers. Each adds its upload to the mesh.")
+	add(RelaysFull, a.WaitingAtRelays, "Relays full", "are waiting for a place at a relay", "Add a relay, or give the relays more upload and cores.")
+	if rest := int(missing+0.5) - dark; len(found) == 0 || rest > dark {
+		add(Skipping, max(rest, 1), "Viewers missing video", "did not play the last segment", "If this lasts, check the origin's line against upload_mbps, and add relays.")
+	}
+	return found
+}
