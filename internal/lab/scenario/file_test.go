@@ -107,6 +107,10 @@ func TestMistakesGetOneLineThatNamesThem(t *testing.T) {
 		"takes the audience past":          with(`do="join"; share=1e6`),
 		"upload_factor is -1":              with(`do="throttle"; share=0.1; upload_factor=-1`),
 		"[[event]] 2: for_s is 0":          with(`do="join"; share=1`, `do="pause"; share=0.1`),
+		"members is 9":                     edit("upload_mbps = 60", "upload_mbps = 60\nmembers = 9"),
+		"origin_loss needs a group":        with(`do="origin_loss"; pick="leader"`),
+		`pick is "random"; use one of ["l`: with(`do="origin_loss"; pick="random"`),
+		`how is "bye"`:                     with(`do="origin_loss"; pick="follower"; how="bye"`),
 		"origin_crash does not take share": with(`do="origin_crash"; share=0.1; for_s=1`),
 	} {
 		_, err := Parse([]byte(text))

@@ -40,7 +40,8 @@ type Stream struct {
 
 // Origin is the broadcaster.
 type Origin struct {
-	UploadMbps float64 `toml:"upload_mbps"`
+	UploadMbps float64 `toml:"upload_mbps"`       // of all its members together
+	Members    int     `toml:"members,omitempty"` // 1 if zero
 }
 
 // Network is what lies between the nodes.
@@ -119,12 +120,12 @@ type Event struct {
 	OverS          float64  `toml:"over_s,omitempty"`
 	Do             Action   `toml:"do"`
 	Share          float64  `toml:"share,omitempty"`
-	Pick           string   `toml:"pick,omitempty"`  // PickRandom if empty, PickFastest, or a class
-	How            string   `toml:"how,omitempty"`   // HowCrash if empty, or HowBye
+	Pick           string   `toml:"pick,omitempty"`  // PickRandom if empty, PickFastest, or a class; for OriginLoss, PickLeader or PickFollower
+	How            string   `toml:"how,omitempty"`   // HowCrash if empty, or HowBye; for OriginLoss, one of Losses
 	Class          string   `toml:"class,omitempty"` // of those who join; the usual mix if empty
 	UploadFactor   *float64 `toml:"upload_factor,omitempty"`
 	DownloadFactor *float64 `toml:"download_factor,omitempty"`
-	ForS           float64  `toml:"for_s,omitempty"` // a throttle without it lasts for good
+	ForS           float64  `toml:"for_s,omitempty"` // a throttle or an origin_loss without it lasts for good
 }
 
 // MayPick reports whether the event can strike viewers of a class.
@@ -143,7 +144,11 @@ const (
 	Pause       Action = "pause"
 	Partition   Action = "partition"
 	OriginCrash Action = "origin_crash"
+	OriginLoss  Action = "origin_loss"
 )
+
+// StrikesOrigin reports whether the action befalls the origin, and not a share of the audience.
+func (a Action) StrikesOrigin() bool { return a == OriginCrash || a == OriginLoss }
 
 // Values of [Event.Pick] and [Event.How].
 const (
@@ -151,7 +156,28 @@ const (
 	PickFastest = "fastest"
 	HowCrash    = "crash"
 	HowBye      = "bye"
+
+	PickLeader   = "leader"
+	PickFollower = "follower"
+	HowFreeze    = "freeze"
+	HowCut       = "cut"      // from the other members and the encoder, but not from its viewers
+	HowBlank     = "blank"    // a crash, after which its disk is empty
+	HowRollback  = "rollback" // a crash, after which its disk is as it was RollbackAge before
 )
+
+// Losses are the ways in which a member can be lost.
+var Losses = []string{HowCrash, HowFreeze, HowCut, HowBlank, HowRollback}
+
+// RollbackAge is how old a disk is when it has been rolled back.
+const RollbackAge = 30 * time.Second
+
+// Span returns when an event that strikes the origin is in force.
+func (e Event) Span() Span {
+	if e.ForS == 0 {
+		return Span{seconds(e.AtS), mesh.Never}
+	}
+	return Span{seconds(e.AtS), seconds(e.AtS + e.ForS)}
+}
 
 // Class returns the class of a name, or nil.
 func (s *Scenario) Class(name string) *Class {
@@ -184,12 +210,15 @@ func (s *Scenario) FirstSegment() time.Duration {
 // OriginUpload returns all that the broadcaster may send, in bytes a second.
 func (s *Scenario) OriginUpload() float64 { return s.Origin.UploadMbps * 1000 * mesh.Kbps }
 
+// Members returns how many origins keep the log.
+func (s *Scenario) Members() int { return max(s.Origin.Members, 1) }
+
 // Outages returns when the origin is down, in order and without overlaps.
 func (s *Scenario) Outages() []Span {
 	var spans []Span
 	for _, e := range s.Events {
 		if e.Do == OriginCrash {
-			spans = append(spans, Span{seconds(e.AtS), seconds(e.AtS + e.ForS)})
+			spans = append(spans, e.Span())
 		}
 	}
 	return Merge(spans)

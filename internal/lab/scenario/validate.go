@@ -13,6 +13,7 @@ const (
 	maxViewers = 20_000_000
 	maxSeconds = 7 * 24 * 3600
 	maxMbps    = 1e6
+	maxMembers = 7
 	minMbps    = 0.001 // rates are planned in whole kbit/s
 	// shareSlack forgives shares such as three of 0.333.
 	shareSlack = 0.002
@@ -26,6 +27,7 @@ var eventKeys = map[Action][]string{
 	Pause:       {"over_s", "share", "pick", "for_s"},
 	Partition:   {"over_s", "share", "pick", "for_s"},
 	OriginCrash: {"for_s"},
+	OriginLoss:  {"pick", "how", "for_s"},
 }
 
 // checker keeps the first complaint about a scenario.
@@ -71,6 +73,7 @@ func (s *Scenario) Validate() error {
 
 	c.table = "[origin]: "
 	c.within("upload_mbps", s.Origin.UploadMbps, minMbps, maxMbps)
+	c.within("members", float64(s.Origin.Members), 0, maxMembers)
 
 	c.table = "[network]: "
 	c.pair("rtt_ms", s.Network.RTTMs, 0, 60_000)
@@ -84,6 +87,7 @@ func (s *Scenario) Validate() error {
 	for i, e := range s.Events {
 		c.table = fmt.Sprintf("[[event]] %d: ", i+1)
 		c.event(e, classes)
+		c.that(e.Do != OriginLoss || s.Members() >= 3, "origin_loss needs a group; set members = 3 in [origin], or use origin_crash")
 		if e.Do == Join {
 			audience += e.Share * float64(s.Viewers)
 			c.that(audience <= maxViewers, "share takes the audience past %d; lower it", maxViewers)
@@ -113,7 +117,7 @@ func (c *checker) classes(classes []Class) (names []string) {
 }
 
 func (c *checker) event(e Event, classes []string) {
-	oneOf(c, "do", e.Do, Leave, Join, Throttle, Pause, Partition, OriginCrash)
+	oneOf(c, "do", e.Do, Leave, Join, Throttle, Pause, Partition, OriginCrash, OriginLoss)
 	// given reports whether a key is set, and complains if it should not be.
 	given := func(key string, set bool) bool {
 		keys := eventKeys[e.Do]
@@ -124,13 +128,17 @@ func (c *checker) event(e Event, classes []string) {
 	if given("over_s", e.OverS != 0) {
 		c.within("over_s", e.OverS, 0, maxSeconds)
 	}
-	if given("share", e.Share != 0) || e.Do != OriginCrash {
+	if given("share", e.Share != 0) || !e.Do.StrikesOrigin() {
 		c.that(e.Share > 0 && e.Share <= maxViewers, "share is %v; set it to a part of the audience, such as 0.15", e.Share)
 	}
-	if given("pick", e.Pick != "") {
+	if e.Do == OriginLoss {
+		oneOf(c, "pick", e.Pick, PickLeader, PickFollower)
+	} else if given("pick", e.Pick != "") {
 		oneOf(c, "pick", e.Pick, append([]string{PickRandom, PickFastest}, classes...)...)
 	}
-	if given("how", e.How != "") {
+	if e.Do == OriginLoss {
+		oneOf(c, "how", cmp.Or(e.How, HowCrash), Losses...)
+	} else if given("how", e.How != "") {
 		oneOf(c, "how", e.How, HowCrash, HowBye)
 	}
 	if given("class", e.Class != "") {

@@ -3,6 +3,7 @@ package score
 import (
 	"math"
 	"slices"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record"
@@ -14,6 +15,7 @@ const (
 	playSlackMs     = 100
 	skipSlackMs     = 1000
 	announceSlackMs = 1000
+	failoverMs      = float64(record.Failover / time.Millisecond)
 	// catchUpMs is how long a viewer with nothing wrong may go without word of a segment.
 	catchUpMs = 30_000
 	// burstMs is what a full token bucket holds, and the slack of a clock.
@@ -62,17 +64,54 @@ func (s *scorer) auditOrigin() {
 		if math.Abs(drift) > playSlackMs || math.Abs(flight(&segment).length()-run.Stream.DelayMs) > 1 {
 			s.Violations.add(Timetable, "segment %d was handed over at %.0f ms, to be due at %.0f", segment.Seq, segment.HandedMs, segment.DueMs)
 		}
-		wait := window{segment.HandedMs, segment.AnnouncedMs}
-		if held := wait.length() - s.downtime(wait); held > announceSlackMs {
+		wait, allowed := window{segment.HandedMs, segment.AnnouncedMs}, float64(announceSlackMs)
+		if s.lostLeader(window{wait.from - failoverMs, wait.to}) {
+			allowed = failoverMs
+		}
+		if held := wait.length() - s.downtime(wait); held > allowed {
 			s.Violations.add(LateAnnouncement, "the origin held segment %d for %.0f ms", segment.Seq, held)
+		}
+		if around := (window{wait.to - playSlackMs, wait.to + playSlackMs}); s.downtime(around) >= around.length() {
+			s.Violations.add(Malformed, "segment %d was announced with the origin down", segment.Seq)
+		}
+		if i > 0 && segment.SentBytes < s.Segments[i-1].SentBytes {
+			s.Violations.add(Malformed, "the origin's total falls at segment %d", segment.Seq)
 		}
 		if i < originStride {
 			continue
 		}
 		before := s.Segments[i-originStride]
-		allowed := bytesIn(segment.AnnouncedMs-before.AnnouncedMs+burstMs, run.Origin.UploadMbps*1000) + messageBytes
-		if sent := segment.SentBytes - before.SentBytes; float64(sent) > allowed {
+		most := bytesIn(segment.AnnouncedMs-before.AnnouncedMs+burstMs, run.Origin.UploadMbps*1000) + messageBytes
+		if sent := segment.SentBytes - before.SentBytes; float64(sent) > most {
 			s.Violations.add(OverUpload, "the origin sent %d bytes between segments %d and %d", sent, before.Seq, segment.Seq)
+		}
+	}
+	for _, e := range run.Events {
+		if e.Do == scenario.OriginLoss {
+			s.auditLoss(e)
+		}
+	}
+}
+
+// lostLeader reports whether the scenario takes a group's leader away at some time in a window.
+func (s *scorer) lostLeader(w window) bool {
+	return slices.ContainsFunc(s.Scenario.Events, func(e scenario.Event) bool {
+		return e.Do == scenario.OriginLoss && e.Pick == scenario.PickLeader && w.from <= e.AtS*1000 && e.AtS*1000 <= w.to
+	})
+}
+
+// auditLoss checks that a member really was missing, and that it was the leader if the event says so.
+func (s *scorer) auditLoss(e scenario.Event) {
+	leader, from, to := -1, e.AtS*1000, (e.AtS+e.ForS)*1000
+	for _, segment := range s.Segments {
+		switch {
+		case len(segment.By) == 0:
+			s.Violations.add(WrongMembers, "nobody announced segment %d", segment.Seq)
+		case segment.AnnouncedMs < from:
+			leader = segment.By[0]
+		case segment.HandedMs <= from, e.ForS > 0 && segment.HandedMs+failoverMs >= to:
+		case len(segment.By) >= s.Scenario.Members(), e.Pick == scenario.PickLeader && slices.Contains(segment.By, leader):
+			s.Violations.add(WrongMembers, "segment %d was announced by a member that was lost", segment.Seq)
 		}
 	}
 }

@@ -76,6 +76,22 @@ func addEvent(e scenario.Event) func(*run) {
 	return func(r *run) { r.Scenario.Events = append(r.Scenario.Events, e) }
 }
 
+// loseMember takes one of three members away from 50 s to 60 s. Member 0 had led, and the given ones announce meanwhile.
+// The segment that is ready just then is held back for so long.
+func loseMember(pick string, heldMs float64, by ...int) func(*run) {
+	return func(r *run) {
+		r.Scenario.Origin.Members = 3
+		addEvent(scenario.Event{Do: scenario.OriginLoss, Pick: pick, AtS: 50, ForS: 10})(r)
+		for i := range r.Segments {
+			if r.Segments[i].By = []int{0, 1, 2}; i >= 50 && i < 60 {
+				r.Segments[i].By = by
+			}
+			r.Segments[i].SentBytes /= 2 // to leave room for a shorter span between two announcements
+		}
+		r.Segments[50].AnnouncedMs += heldMs
+	}
+}
+
 // Each case takes a faultless record and breaks one promise, or comes as near
 // to it as is allowed.
 func TestEveryBrokenPromiseIsCaught(t *testing.T) {
@@ -121,6 +137,16 @@ func TestEveryBrokenPromiseIsCaught(t *testing.T) {
 			r.Segments[119].AnnouncedMs += 2500
 			addEvent(scenario.Event{Do: scenario.OriginCrash, AtS: 119, ForS: 2})(r)
 		}},
+
+		"announced while down":         {Malformed, addEvent(scenario.Event{Do: scenario.OriginCrash, AtS: 50.5, ForS: 1})},
+		"a total that falls":           {Malformed, func(r *run) { r.Segments[119].SentBytes = 0 }},
+		"held by a failover":           {allowed, loseMember(scenario.PickLeader, 1500, 1, 2)},
+		"held for longer":              {LateAnnouncement, loseMember(scenario.PickLeader, 1501, 1, 2)},
+		"a follower lost":              {allowed, loseMember(scenario.PickFollower, 1000, 0, 2)},
+		"held by a follower's loss":    {LateAnnouncement, loseMember(scenario.PickFollower, 1001, 0, 2)},
+		"a lost leader that announces": {WrongMembers, loseMember(scenario.PickLeader, 0, 1, 0)},
+		"nobody really lost":           {WrongMembers, loseMember(scenario.PickFollower, 0, 0, 1, 2)},
+		"announced by nobody":          {WrongMembers, loseMember(scenario.PickFollower, 0)},
 
 		"an origin too fast": {OverUpload, func(r *run) { r.Segments[119].SentBytes += 500_000 }},
 		"a viewer too fast":  {OverUpload, func(r *run) { r.Viewers[0].SentBytes *= 2 }},

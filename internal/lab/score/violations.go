@@ -20,6 +20,7 @@ const (
 	Starved          Kind = "silently starved"
 	Numbering        Kind = "gap or reuse in numbering"
 	LateAnnouncement Kind = "late announcement"
+	WrongMembers     Kind = "announced by the wrong members"
 	OverUpload       Kind = "more sent than the link allows"
 	Unwilling        Kind = "shared against its will"
 	OutOfNowhere     Kind = "more played than sent"

@@ -23,9 +23,15 @@ func Make(s *scenario.Scenario, layers func(v *scenario.Viewer, seq uint32) int)
 	r := &record.Record{Scenario: s, Run: record.Run{Driver: "test"}}
 	format := s.Format()
 	for at := time.Duration(0); at < s.Duration(); at += format.Segment {
+		announced := at
+		for _, outage := range s.Outages() {
+			if outage.Contains(announced) {
+				announced = outage.To
+			}
+		}
 		segment := record.Segment{
-			Seq: uint32(len(r.Segments)), HandedMs: record.Millis(at), AnnouncedMs: record.Millis(at),
-			DueMs: record.Millis(at + format.Delay), SentBytes: int64(UploadUse * s.OriginUpload() * at.Seconds()),
+			Seq: uint32(len(r.Segments)), HandedMs: record.Millis(at), AnnouncedMs: record.Millis(announced), By: announcers(s, at),
+			DueMs: record.Millis(at + format.Delay), SentBytes: int64(UploadUse * s.OriginUpload() * announced.Seconds()),
 		}
 		for j, kbps := range format.Ladder {
 			segment.Bytes = append(segment.Bytes, int(float64(kbps)*mesh.Kbps*format.Segment.Seconds()))
@@ -38,6 +44,30 @@ func Make(s *scenario.Scenario, layers func(v *scenario.Viewer, seq uint32) int)
 		r.Viewers = append(r.Viewers, watch(r, &v, layers))
 	}
 	return r
+}
+
+// announcers returns the members of a group that are not lost, the leader first. They lead in turn.
+func announcers(s *scenario.Scenario, at time.Duration) (by []int) {
+	n := s.Members()
+	if n == 1 {
+		return nil
+	}
+	leader, present := 0, n
+	for _, e := range s.Events {
+		if e.Do != scenario.OriginLoss || at < e.Span().From {
+			continue
+		}
+		if e.Pick == scenario.PickLeader {
+			leader++
+		}
+		if e.Span().Contains(at) {
+			present--
+		}
+	}
+	for i := range present {
+		by = append(by, (leader+i)%n)
+	}
+	return by
 }
 
 func watch(r *record.Record, v *scenario.Viewer, layers func(*scenario.Viewer, uint32) int) *record.Viewer {
