@@ -39,6 +39,7 @@ func (b *bucket) spend(now mesh.Time, bytes int) {
 type outlet struct {
 	bucket
 	departed mesh.Time // when the last frame left
+	member   uint8     // on an origin's link, its own number; on a viewer's, that of the origin it last reached
 	world    World
 	carrier  Carrier
 	loss     uint64 // out of 1<<32

@@ -35,6 +35,7 @@ type Carrier interface {
 // Config describes one link.
 type Config struct {
 	Self             mesh.Addr
+	Member           int       // an origin's number in its group, and so its tracker's
 	Upload, Download float64   // bytes a second; a Download of 0 has no limit
 	WebRTC           bool      // or else the plain wire
 	Loss             float64   // the chance that a packet must be sent again
@@ -96,7 +97,7 @@ type wireModel interface {
 // New returns a link with nothing attached.
 func New(now mesh.Time, cfg Config) *Link {
 	l := &Link{now: now, next: mesh.Never, alarm: mesh.Never, clock: cfg.Clock, self: cfg.Self}
-	out := outlet{world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self))}
+	out := outlet{member: uint8(cfg.Member), world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self)+uint64(cfg.Member)<<32)}
 	if cfg.WebRTC {
 		w := &webrtc{link: l, sctp: &sctp{link: l, outlet: out}, sweepAt: now + sweepEvery, signalled: cfg.Signalled, holder: newTicketHolder(now, cfg)}
 		w.reset()
@@ -196,7 +197,7 @@ func (l *Link) Usage(now mesh.Time) Usage {
 
 // Arrive hands over a packet that has crossed the network. It is only lent.
 func (l *Link) Arrive(now mesh.Time, p *Packet) {
-	if l.machine == nil {
+	if l.machine == nil || p.From == mesh.Origin && p.Member != l.up.member {
 		return
 	}
 	l.now = now
@@ -285,6 +286,16 @@ func (l *Link) Hangup(to mesh.Addr) { l.wire.Hangup(to) }
 
 // TrackerNetwork returns the network of a tracker that shares this link.
 func (l *Link) TrackerNetwork() mesh.Network { return trackerNetwork{l} }
+
+// trackerAddr returns the address of that tracker.
+func (l *Link) trackerAddr() mesh.Addr { return mesh.Tracker(int(l.up.member)) }
+
+// reach notes who a node is, if it is the origin: in a group, the member whose tracker led to it.
+func (l *Link) reach(node, via mesh.Addr) {
+	if node == mesh.Origin && via.IsTracker() {
+		l.up.member = uint8(via - mesh.FirstTracker)
+	}
+}
 
 // trackerNetwork has no connections.
 type trackerNetwork struct{ link *Link }

@@ -8,7 +8,7 @@ import (
 )
 
 // inlineHead makes a Packet 128 bytes, and holds nearly every head.
-const inlineHead = 70
+const inlineHead = 69
 
 // Signal says what a packet is for.
 type Signal uint8
@@ -20,10 +20,11 @@ const Data Signal = 0
 // that carrying one allocates nothing.
 type Packet struct {
 	At      mesh.Time // when its last byte reaches the receiver's download bucket
-	From    mesh.Addr // no two packets share both From and At
+	From    mesh.Addr // no two packets share all of From, Member and At
 	body    []byte
 	long    *[]byte // the head, if it is not inline
 	Signal  Signal
+	Member  uint8 // which of a group is meant, if From or To is [mesh.Origin]
 	headLen uint8
 	head    [inlineHead]byte
 	To      mesh.Addr // last, so that sorting by To and At brings all of it into cache
@@ -43,6 +44,14 @@ func (p *Packet) Frame() mesh.Frame {
 		return mesh.Frame{Head: *p.long, Body: p.body}
 	}
 	return mesh.Frame{Head: p.head[:p.headLen], Body: p.body}
+}
+
+// Host returns the number of the member that a packet for an origin or its tracker goes to.
+func (p *Packet) Host() int {
+	if p.To.IsTracker() {
+		return int(p.To - mesh.FirstTracker)
+	}
+	return int(p.Member)
 }
 
 func (p *Packet) len() int { return p.Frame().Len() }

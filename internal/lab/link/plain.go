@@ -33,7 +33,8 @@ type plain struct {
 
 // Dial implements [mesh.Network]. Nobody relays the handshake, and a dial that
 // gets no answer is never reported.
-func (w *plain) Dial(to, _ mesh.Addr) {
+func (w *plain) Dial(to, via mesh.Addr) {
+	w.link.reach(to, via)
 	w.conns.set(to, state(firstLeg))
 	w.signal(to, firstLeg)
 }
@@ -45,7 +46,7 @@ func (w *plain) Send(to mesh.Addr, f mesh.Frame) {
 	}
 }
 
-func (w *plain) reply(to mesh.Addr, f mesh.Frame) { w.sendFrame(mesh.Tracker(0), to, f) }
+func (w *plain) reply(to mesh.Addr, f mesh.Frame) { w.sendFrame(w.link.trackerAddr(), to, f) }
 
 func (w *plain) sendFrame(from, to mesh.Addr, f mesh.Frame) {
 	o := outgoingFrame(from, to, f)

@@ -101,6 +101,7 @@ func (s *sctp) post(a *association, o *outgoing) {
 	now := s.link.now
 	s.advance(now)
 	s.Frames++
+	o.Member = s.member
 	if len(a.backlog) > 0 {
 		if a.full(o.lane()) {
 			s.Dropped++

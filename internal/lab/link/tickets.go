@@ -55,7 +55,7 @@ func (p *Packet) ticketBytes() int {
 	return int(binary.BigEndian.Uint16(p.head[signalHead:]))
 }
 
-// renew gets a new ticket when it is time, and shows it to the tracker and a few more neighbours.
+// renew gets a new ticket when it is time, and shows it to its trackers and a few more neighbours.
 func (w *webrtc) renew(now mesh.Time) {
 	h, self := &w.holder, w.link.self
 	if h.Bytes == 0 {
@@ -66,8 +66,11 @@ func (w *webrtc) renew(now mesh.Time) {
 		h.schedule(now)
 		// The broadcaster's site costs a TLS connection, as a tracker does.
 		w.sctp.overhead(now, Handshakes, socketTrips, socketBytes/socketTrips)
-		if w.link.down.spend(now, socketBytes+h.Bytes); w.client.open() {
-			w.sctp.post(&w.client.association, h.attach(signalling(self, mesh.Tracker(0), renewal, 0)))
+		w.link.down.spend(now, socketBytes+h.Bytes)
+		for _, c := range w.clients {
+			if c.open() {
+				w.sctp.post(&c.association, h.attach(signalling(self, c.addr, renewal, 0)))
+			}
 		}
 	}
 	few := 1 + len(w.order)/renewalSweeps

@@ -55,16 +55,17 @@ const (
 // handshaker is told what a tracker's socket means for a node's handshakes.
 type handshaker interface {
 	negotiate(via, from mesh.Addr, s Signal)
-	trackerLost()
+	trackerLost(tracker mesh.Addr)
 }
 
-// trackerClient is a viewer's socket.
+// trackerClient is a viewer's socket to one tracker.
 type trackerClient struct {
 	link   *Link
 	sctp   *sctp
 	peers  handshaker
 	holder *ticketHolder
 	association
+	addr           mesh.Addr
 	state          socketState
 	asked, retryAt mesh.Time  // when it was opened or last pinged; when to knock again
 	ticket         mesh.Addr  // with which to resume TLS
@@ -95,8 +96,8 @@ func (c *trackerClient) send(o *outgoing) {
 // the round trips that come before the last.
 func (c *trackerClient) knock(s Signal) {
 	now := c.link.now
-	delay, _ := c.sctp.world.Route(now, c.link.self, mesh.Tracker(0))
-	o := signalling(c.link.self, mesh.Tracker(0), s, c.ticket)
+	delay, _ := c.sctp.world.Route(now, c.link.self, c.addr)
+	o := signalling(c.link.self, c.addr, s, c.ticket)
 	if s == visit {
 		o = *c.holder.attach(o)
 	}
@@ -108,7 +109,7 @@ func (c *trackerClient) knock(s Signal) {
 func (c *trackerClient) pingIfQuiet(quiet time.Duration) {
 	if c.state == socketOpen && c.link.now >= c.asked+quiet {
 		c.state, c.asked = socketPinged, c.link.now
-		c.sctp.signal(&c.association, c.link.self, mesh.Tracker(0), ping, 0)
+		c.sctp.signal(&c.association, c.link.self, c.addr, ping, 0)
 	}
 }
 
@@ -125,13 +126,13 @@ func (c *trackerClient) sweep(now mesh.Time) {
 
 func (c *trackerClient) close() {
 	c.state, c.held, c.backlog = socketClosed, nil, nil
-	c.peers.trackerLost()
+	c.peers.trackerLost(c.addr)
 }
 
 // quit tells the tracker that the socket is closed.
 func (c *trackerClient) quit() {
 	if c.open() {
-		c.sctp.signal(&c.association, c.link.self, mesh.Tracker(0), eviction, 0)
+		c.sctp.signal(&c.association, c.link.self, c.addr, eviction, 0)
 	}
 }
 

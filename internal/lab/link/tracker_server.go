@@ -119,7 +119,7 @@ func (t *trackerServer) admitNext() {
 	case t.sockets[s.addr] != s:
 	case now-s.heard > backlogTimeout:
 		t.drop(s)
-		t.sctp.signal(&s.association, mesh.Tracker(0), s.addr, turnedAway, 0)
+		t.sctp.signal(&s.association, t.link.trackerAddr(), s.addr, turnedAway, 0)
 	default:
 		if t.entriesLeft--; t.recent.Len() == pool {
 			t.evict(t.recent.Back().Value.(*socket))
@@ -128,7 +128,7 @@ func (t *trackerServer) admitNext() {
 		if s.place, s.heard = t.recent.PushFront(s), now; s.ticket == t.ticket {
 			greeting = welcomeBack
 		}
-		t.sctp.signal(&s.association, mesh.Tracker(0), s.addr, greeting, t.ticket)
+		t.sctp.signal(&s.association, t.link.trackerAddr(), s.addr, greeting, t.ticket)
 	}
 }
 
@@ -144,7 +144,7 @@ func (t *trackerServer) sweep(now mesh.Time) {
 // evict closes a socket, which was paid for when it was opened.
 func (t *trackerServer) evict(s *socket) {
 	t.drop(s)
-	o := signalling(mesh.Tracker(0), s.addr, eviction, 0)
+	o := signalling(t.link.trackerAddr(), s.addr, eviction, 0)
 	t.sctp.depart(t.link.now, &o)
 }
 
@@ -161,7 +161,7 @@ func (t *trackerServer) drop(s *socket) {
 
 // relay relays a signal between two visitors, or one of them and the origin.
 func (t *trackerServer) relay(from, to mesh.Addr, s Signal) {
-	tracker, now := mesh.Tracker(0), t.link.now
+	tracker, now := t.link.trackerAddr(), t.link.now
 	switch far, near := t.socket(to), t.socket(from); {
 	case to == t.link.self:
 		if t.inbox.take(now, inboxRate, inboxBurst) {
@@ -178,7 +178,7 @@ func (t *trackerServer) relay(from, to mesh.Addr, s Signal) {
 
 func (t *trackerServer) reply(to mesh.Addr, f mesh.Frame) {
 	if s := t.socket(to); s != nil {
-		o := outgoingFrame(mesh.Tracker(0), to, f)
+		o := outgoingFrame(t.link.trackerAddr(), to, f)
 		o.left = int32(f.Len())
 		t.send(s, o)
 	}

@@ -89,10 +89,11 @@ type connection struct {
 	signals   quota
 	shown     uint8 // the serial of the ticket that the far end has seen
 
-	began   mesh.Time // the handshake or resumption, if awaits is not Data
-	awaits  Signal
-	via     mesh.Addr
-	dialled bool // the machine is waiting to hear
+	began    mesh.Time // the handshake or resumption, if awaits is not Data
+	awaits   Signal
+	via      mesh.Addr
+	dialled  bool // the machine is waiting to hear
+	rerouted bool
 }
 
 // answering reports whether the far end began the handshake that is under way.
@@ -133,7 +134,7 @@ type webrtc struct {
 	link      *Link
 	signalled bool // see Config.Signalled
 	sctp      *sctp
-	client    trackerClient
+	clients   []*trackerClient // in order of first use
 	server    trackerServer
 	holder    ticketHolder
 
@@ -146,9 +147,8 @@ type webrtc struct {
 // reset also readies a new wire.
 func (w *webrtc) reset() {
 	w.sctp.reset()
-	w.client = trackerClient{link: w.link, sctp: w.sctp, peers: w, holder: &w.holder}
 	w.server = trackerServer{link: w.link, sctp: w.sctp, origin: w}
-	w.conns, w.order = nil, nil
+	w.clients, w.conns, w.order = nil, nil, nil
 	w.answers, w.hearsay, w.relays, w.resumes = quota{}, quota{}, quota{}, quota{}
 }
 
@@ -157,8 +157,24 @@ func (w *webrtc) buffered(now mesh.Time) int64        { return w.sctp.buffered(n
 func (w *webrtc) setRate(now mesh.Time, rate float64) { w.sctp.setRate(now, rate) }
 func (w *webrtc) reply(to mesh.Addr, f mesh.Frame)    { w.server.reply(to, f) }
 
-// flush closes the tracker's socket. What the buffer took has been given to the carrier.
-func (w *webrtc) flush(mesh.Time) { w.client.quit() }
+// flush closes the trackers' sockets. What the buffer took has been given to the carrier.
+func (w *webrtc) flush(mesh.Time) {
+	for _, c := range w.clients {
+		c.quit()
+	}
+}
+
+// client returns the socket to a tracker, which may be closed.
+func (w *webrtc) client(tracker mesh.Addr) *trackerClient {
+	for _, c := range w.clients {
+		if c.addr == tracker {
+			return c
+		}
+	}
+	c := &trackerClient{link: w.link, sctp: w.sctp, peers: w, holder: &w.holder, addr: tracker}
+	w.clients = append(w.clients, c)
+	return c
+}
 
 func (w *webrtc) nextWake() mesh.Time { return min(w.sweepAt, w.server.nextWake(), w.sctp.nextWake()) }
 
@@ -194,7 +210,7 @@ func (w *webrtc) Dial(to, via mesh.Addr) {
 }
 
 func (w *webrtc) offer(c *connection, via mesh.Addr) {
-	c.began, c.awaits, c.via = w.link.now, answer, via
+	c.began, c.awaits, c.via, c.rerouted = w.link.now, answer, via, false
 	if w.signalled {
 		c.awaits = firstTurn + 1
 		w.sctp.signal(&c.association, w.link.self, c.addr, direct, 0)
@@ -203,19 +219,20 @@ func (w *webrtc) offer(c *connection, via mesh.Addr) {
 	}
 }
 
-// reroute gives an offer that its relay could not deliver one more chance, if a tracker's socket is open.
+// reroute gives an offer that its relay could not deliver one more chance, if another tracker's socket is open.
 func (w *webrtc) reroute(c *connection) bool {
-	if !c.dialled || c.via.IsTracker() || !w.client.open() {
+	i := slices.IndexFunc(w.clients, func(t *trackerClient) bool { return t.open() && t.addr != c.via })
+	if !c.dialled || c.rerouted || i < 0 {
 		return false
 	}
-	c.via = mesh.Tracker(0)
+	c.via, c.rerouted = w.clients[i].addr, true
 	return w.through(c.via, c.addr, offer)
 }
 
-// trackerLost gives up on the offers that went down its socket unanswered. The transport says so at once.
-func (w *webrtc) trackerLost() {
+// trackerLost reroutes the offers that went down its socket unanswered, or gives up on them at once, as the transport does.
+func (w *webrtc) trackerLost(tracker mesh.Addr) {
 	for _, c := range w.order {
-		if c.awaits == answer && c.via.IsTracker() {
+		if c.awaits == answer && c.via == tracker && !w.reroute(c) {
 			w.fail(c)
 		}
 	}
@@ -226,7 +243,7 @@ func (w *webrtc) Send(to mesh.Addr, f mesh.Frame) {
 	o := outgoingFrame(w.link.self, to, f)
 	o.left = int32(f.Len())
 	if to.IsTracker() {
-		w.client.send(&o)
+		w.client(to).send(&o)
 	} else if c := w.conns[to]; c != nil && c.phase == established {
 		c.expiry = mesh.Never
 		w.sctp.post(&c.association, &o)
@@ -286,7 +303,7 @@ func (w *webrtc) through(via, to mesh.Addr, s Signal) bool {
 		w.server.relay(w.link.self, to, s)
 	case via.IsTracker():
 		o := signalling(w.link.self, via, s, to)
-		w.client.send(&o)
+		w.client(via).send(&o)
 	case c != nil && c.phase != unconnected:
 		w.carrySignal(c, s, to)
 	default:
@@ -312,6 +329,7 @@ func (w *webrtc) cost(p *Packet) int {
 	if over := max(down.free, w.link.now-burst) + down.span(cost) - w.link.now - buffer; over > 0 && p.Signal == Data && wire.Bulk(p.Frame()) && !w.link.paused {
 		// The message keeps its place in the queue, and its sender pays for the repair.
 		o := signalling(w.link.self, p.From, overflow, mesh.Addr(min(int(over/down.span(chunkPayload))+1, packetsIn(n))))
+		o.Member = p.Member
 		w.sctp.depart(w.link.now, &o)
 	}
 	return cost
@@ -323,7 +341,7 @@ func (w *webrtc) receive(p *Packet) {
 	case p.To != l.self:
 		w.server.receive(p)
 	case p.From.IsTracker():
-		w.client.receive(p)
+		w.client(p.From).receive(p)
 	case p.Signal == direct && !mesh.Bars(l.machine, l.Clock(l.now), p.From):
 		c = w.connection(p.From)
 		c.began, c.awaits = l.now, firstTurn
@@ -381,6 +399,7 @@ func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
 	offering := c != nil && c.awaits == answer
 	switch {
 	case s == answer && offering:
+		l.reach(from, via)
 		c.awaits = firstTurn + 1
 		w.sctp.signal(&c.association, l.self, from, firstTurn, 0)
 	case offering && (s == busy || s == unreachable && via == c.via && !w.reroute(c)):
@@ -476,7 +495,9 @@ func (w *webrtc) wake(now mesh.Time) {
 func (w *webrtc) sweep(now mesh.Time) {
 	l := w.link
 	w.sweepAt = now + sweepEvery
-	w.client.sweep(now)
+	for _, c := range w.clients {
+		c.sweep(now)
+	}
 	w.server.sweep(now)
 	w.renew(now)
 	for i := 0; i < len(w.order); i++ { // the machine may dial

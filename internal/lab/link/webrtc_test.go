@@ -274,7 +274,7 @@ func TestRelaysKeepTheirLimits(t *testing.T) {
 		w.dial(ann, bob, tracker)
 		w.run(5 * time.Second)
 		if via == bob {
-			w.links[ann].wire.(*webrtc).client.close()
+			w.links[ann].wire.(*webrtc).client(mesh.Tracker(0)).close()
 		}
 		for i := range mesh.Addr(110) {
 			w.dial(ann, crowd+i, via)
@@ -398,7 +398,7 @@ func TestAVisitCostsTheOriginWhatTheKernelCounted(t *testing.T) {
 	}
 	costs("a Hello on an open socket", introduction, func() { w.hello(ann) })
 	costs("an offer and its answer", 3190+2*200, func() { w.dial(bob, ann, tracker) })
-	w.links[ann].wire.(*webrtc).client.close()
+	w.links[ann].wire.(*webrtc).client(mesh.Tracker(0)).close()
 	costs("a return", 930+introduction, func() { w.hello(ann) })
 
 	w.run(5 * time.Second)
@@ -472,7 +472,7 @@ func TestTheSocketThatSaidHelloLongestAgoGivesWay(t *testing.T) {
 	}
 	w.run(time.Second)
 	for a, open := range map[mesh.Addr]bool{ann: true, bob: false, cat: true} {
-		if w.links[a].wire.(*webrtc).client.open() != open || w.count("tracker closed") != 1 {
+		if w.links[a].wire.(*webrtc).client(mesh.Tracker(0)).open() != open || w.count("tracker closed") != 1 {
 			t.Errorf("whether %d has a socket should be %v: %v", a, open, w.diary)
 		}
 	}

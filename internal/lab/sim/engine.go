@@ -74,7 +74,7 @@ func (e *engine) nodeAt(a mesh.Addr) int {
 	if i := a - mesh.FirstViewer; i < mesh.Addr(e.nodes-1) {
 		return int(i) + 1
 	}
-	if a == mesh.Origin || a == mesh.Tracker(0) {
+	if a == mesh.Origin || a.IsTracker() {
 		return 0
 	}
 	return -1

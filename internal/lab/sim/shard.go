@@ -126,5 +126,5 @@ func (a arrival) compare(b arrival) int {
 	if a.at != b.at {
 		return cmp.Compare(a.at, b.at)
 	}
-	return cmp.Compare(a.packet.From, b.packet.From)
+	return cmp.Or(cmp.Compare(a.packet.From, b.packet.From), cmp.Compare(a.packet.Member, b.packet.Member))
 }

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// A packet crosses the fabric as its time, its two addresses, its signal, how
+	// A packet crosses the fabric as its time, its two addresses, its signal, its member, how
 	// many bytes were left off the end of its frame, and the rest of the frame.
-	envelopeLen = 8 + 8 + 8 + 1 + 4
+	envelopeLen = 8 + 8 + 8 + 1 + 1 + 4
 
 	// transit is the part of a packet's emulated delay that is kept for really
 	// crossing to another host. It spends the rest waiting to share a write.
@@ -44,7 +44,7 @@ func encodePacket(b []byte, p *link.Packet, short *pieceCache) (head, body []byt
 	b = binary.BigEndian.AppendUint64(b, uint64(p.At))
 	b = binary.BigEndian.AppendUint64(b, uint64(p.From))
 	b = binary.BigEndian.AppendUint64(b, uint64(p.To))
-	b = binary.BigEndian.AppendUint32(append(b, byte(p.Signal)), uint32(len(f.Body)-len(body)))
+	b = binary.BigEndian.AppendUint32(append(b, byte(p.Signal), p.Member), uint32(len(f.Body)-len(body)))
 	return append(b, f.Head...), body
 }
 
@@ -56,8 +56,8 @@ func decodePacket(b []byte, p *link.Packet, blocks *pieceCache) bool {
 	p.At = mesh.Time(binary.BigEndian.Uint64(b))
 	p.From = mesh.Addr(binary.BigEndian.Uint64(b[8:]))
 	p.To = mesh.Addr(binary.BigEndian.Uint64(b[16:]))
-	p.Signal = link.Signal(b[24])
-	f, omitted := wire.Split(b[envelopeLen:]), binary.BigEndian.Uint32(b[25:])
+	p.Signal, p.Member = link.Signal(b[24]), b[25]
+	f, omitted := wire.Split(b[envelopeLen:]), binary.BigEndian.Uint32(b[26:])
 	if omitted > 0 && (!wire.Bulk(f) || len(f.Body) != ShortPayload || omitted > wire.MaxFrame) {
 		return false
 	}
