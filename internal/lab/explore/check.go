@@ -53,7 +53,7 @@ func check(r *record.Record) (failures []Failure) {
 	for _, v := range whole.Violations {
 		fail(v.Kind, "%d times; %s", v.Count, v.Examples[0])
 	}
-	if whole.Figures["cover_min"] >= ampleCover {
+	if assuredCover(r, whole) >= ampleCover {
 		missed(BaseMissed, whole)
 	}
 
@@ -68,4 +68,14 @@ func check(r *record.Record) (failures []Failure) {
 		fail(QualityStuck, "efficiency %.2f", got)
 	}
 	return failures
+}
+
+// assuredCover returns the least cover of a run, without the upload of the members that a group may lose.
+func assuredCover(r *record.Record, whole *score.Score) float64 {
+	if r.Scenario.Members() > 1 {
+		depleted, s := *r, *r.Scenario
+		depleted.Scenario, s.Origin.UploadMbps = &s, assuredMbps(&s)
+		whole = score.Of(&depleted)
+	}
+	return whole.Figures["cover_min"]
 }

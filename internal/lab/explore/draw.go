@@ -38,6 +38,9 @@ const FirstVaried = 1_000_001
 // FirstHarsh is the first that may also draw narrow downloads, and short outages at short delays.
 const FirstHarsh = 6_000_001
 
+// FirstGrouped is the first that may also draw a group of origins, and the loss of its members.
+const FirstGrouped = 10_000_001
+
 // dice draws round numbers, so that a failing scenario is easy to read.
 type dice struct{ *rand.Rand }
 
@@ -96,6 +99,9 @@ func Draw(seed int64) *scenario.Scenario {
 	}
 	if seed >= FirstHarsh {
 		d.harshen(s, base)
+	}
+	if seed >= FirstGrouped && d.chance(0.5) {
+		d.group(s)
 	}
 	heal(s, base, full)
 	return s
@@ -189,7 +195,7 @@ func (d dice) fault(s *scenario.Scenario) scenario.Event {
 // heal brings in fast viewers, if those who remain cannot carry the base with ease.
 // If nobody remains it brings in one, or there would be nobody to show a recovery.
 func heal(s *scenario.Scenario, base, full float64) {
-	short, deserted := -s.Origin.UploadMbps, true
+	short, deserted := -assuredMbps(s), true
 	for _, v := range s.Plan().Audience {
 		if v.Exit == scenario.Stays {
 			short, deserted = short+healedCover*base, false

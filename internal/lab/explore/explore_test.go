@@ -16,8 +16,8 @@ import (
 )
 
 func TestEveryDrawIsAValidScenarioThatHeals(t *testing.T) {
-	for i := range int64(6000) {
-		seed := i/3 + []int64{0, FirstVaried, FirstHarsh}[i%3]
+	for i := range int64(8000) {
+		seed := i/4 + []int64{0, FirstVaried, FirstHarsh, FirstGrouped}[i%4]
 		s := Draw(seed)
 		read, err := scenario.Parse(s.Marshal())
 		if err != nil || !reflect.DeepEqual(read.Plan().Audience, s.Plan().Audience) {
@@ -57,6 +57,31 @@ func TestLaterSeedsDrawEveryKindOfViewerOnBothWires(t *testing.T) {
 				t.Errorf("%s was drawn %d times in 1,000", name, drawn[name])
 			}
 		}
+	}
+}
+
+func TestGroupsLoseMembersInEveryWayButKeepAMajority(t *testing.T) {
+	drawn := map[string]int{}
+	for seed := range int64(1000) {
+		s := Draw(FirstGrouped + seed)
+		for _, e := range s.Events {
+			if e.Do != scenario.OriginLoss {
+				continue
+			}
+			drawn[fmt.Sprint(s.Members(), e.Pick, e.How)]++
+			lost := 0
+			for _, other := range s.Events {
+				if other.Do == scenario.OriginLoss && other.Span().Contains(e.Span().From) {
+					lost++
+				}
+			}
+			if 2*lost > s.Members() {
+				t.Errorf("seed %d loses %d of %d members at once", s.Seed, lost, s.Members())
+			}
+		}
+	}
+	if want := 2 * 2 * len(scenario.Losses); len(drawn) != want {
+		t.Errorf("want %d kinds of loss, got %v", want, drawn)
 	}
 }
 
