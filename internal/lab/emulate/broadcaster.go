@@ -1,9 +1,10 @@
 package emulate
 
 import (
-	"errors"
-	"fmt"
+	"bytes"
 	"math/rand/v2"
+	"slices"
+	"sort"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -12,23 +13,17 @@ import (
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/record"
-	"layermesh/internal/lab/scenario"
-	"layermesh/internal/ledger/publish"
 	"layermesh/internal/ledger/store"
 )
 
-const (
-	// retryAfter is how long the encoder waits to repeat a refused segment.
-	retryAfter = 100 * time.Millisecond
-	// saveSteps is more than the disk operations in saving one segment.
-	saveSteps = 22
-)
+// groupHop is the time from one member of a group to another, or to the encoder.
+const groupHop = 10 * time.Millisecond
 
 // BroadcasterConfig describes the broadcaster's side of a run.
 type BroadcasterConfig struct {
 	Carrier link.Carrier
-	// Disk is the origin's. A [store.Mem] loses power in each planned outage.
-	Disk store.FS
+	// Disks has one for each member. A [store.Mem] loses power in each planned crash.
+	Disks []store.FS
 	// Secret is what the payloads are made from. No peer is given it.
 	Secret []byte
 	// Period, if set, makes each layer only so many random bytes, over and over.
@@ -38,161 +33,176 @@ type BroadcasterConfig struct {
 	// Start is when the first segment is ready.
 	Start mesh.Time
 	// Resume is the lines noted by an earlier process of the same run, which had
-	// the same disk, secret and start.
+	// the same disks, secret and start.
 	Resume []record.Segment
-	// Note is given each segment's line, in order, as it is announced.
-	Note func(record.Segment)
+	// Note is given each segment's line as it is first announced, and its place among the
+	// lines. It is given the line again whenever another member is added to its By.
+	Note func(place int, line record.Segment)
 }
 
-// Broadcaster is the [Node] at [mesh.Origin] and mesh.Tracker(0): an encoder, and
-// an origin and a tracker that share one link and crash together.
+// Broadcaster is the [Node] at [mesh.Origin] and the trackers' addresses: an encoder, and
+// the members of the origin, of which there may be only one.
 type Broadcaster struct {
-	// Seeder and Tracker are nil during an outage. They are there to be observed.
-	Seeder  *seeder.Seeder
-	Tracker *tracker.Tracker
-	// Err is why the origin last failed to start or to take a segment, if it has
-	// not succeeded since. The broadcaster keeps trying.
+	// Err is the first failure that the plan does not explain, such as one of a real disk.
 	Err error
 
-	env       *Env
-	cfg       BroadcasterConfig
-	link      *link.Link
-	rng       *rand.Rand
-	encoder   encoder
-	publisher *publish.Publisher
-	outages   []scenario.Span // that have yet to end
-	nextEvent mesh.Time
-	earlier   int64 // bytes sent by earlier processes
+	env     *Env
+	cfg     BroadcasterConfig
+	rng     *rand.Rand // for faults
+	now     mesh.Time
+	agenda  []appointment // in order
+	members []*member
+	feeder  feeder
+
+	lines   []notedLine // the latest
+	noted   int         // lines in all
+	earlier int64       // bytes sent by earlier processes
+}
+
+type appointment struct {
+	at mesh.Time
+	do func()
+}
+
+// notedLine is a segment's line, and its manifest if this process saw that.
+type notedLine struct {
+	record.Segment
+	manifest []byte
 }
 
 // NewBroadcaster returns a broadcaster that starts at its first Wake.
 func (s *Env) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster {
-	b := &Broadcaster{env: s, cfg: cfg, rng: s.rng(mesh.Origin), outages: s.Plan.Outages(), nextEvent: now}
-	upload := s.Plan.OriginUpload()
-	b.link = s.newLink(now, link.Config{Self: mesh.Origin, Upload: upload, Spare: seeder.Spare(upload, s.Plan.Format()), Carrier: cfg.Carrier})
-	b.encoder = encoder{format: s.Plan.Format(), jitter: s.Plan.Stream.SizeJitter, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start, next: len(cfg.Resume)}
-	if n := len(cfg.Resume); n > 0 {
-		last := cfg.Resume[n-1]
-		b.encoder.acked = publish.Receipt{Seq: last.Seq, Due: s.Epoch + mesh.Time(last.DueMs)*time.Millisecond}
-		b.earlier = last.SentBytes
+	b := &Broadcaster{env: s, cfg: cfg, rng: s.rng(mesh.Tracker(0)), now: now, noted: len(cfg.Resume)}
+	for i, disk := range cfg.Disks {
+		b.members = append(b.members, b.newMember(i, disk))
 	}
+	b.feeder = feeder{Broadcaster: b, next: len(cfg.Resume), encoder: encoder{
+		format: s.Plan.Format(), jitter: s.Plan.Stream.SizeJitter, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start,
+	}}
+	for _, line := range cfg.Resume {
+		b.lines, b.earlier = append(b.lines, notedLine{Segment: line}), line.SentBytes
+	}
+	b.planFaults()
+	b.at(now, b.feeder.step)
 	return b
+}
+
+// at has something done at a time, after all that has been arranged for that time so far.
+func (b *Broadcaster) at(when mesh.Time, do func()) {
+	i := sort.Search(len(b.agenda), func(i int) bool { return b.agenda[i].at > when })
+	b.agenda = slices.Insert(b.agenda, i, appointment{when, do})
+}
+
+// hop has something done once a message has crossed the group's own network. One origin has none to cross.
+func (b *Broadcaster) hop(do func()) {
+	if len(b.members) == 1 {
+		b.at(b.now, do)
+	} else {
+		b.at(b.now+groupHop, do)
+	}
+}
+
+func (b *Broadcaster) fail(err error) {
+	if b.Err == nil {
+		b.Err = err
+	}
 }
 
 // Arrive implements [Node].
 func (b *Broadcaster) Arrive(now mesh.Time, p *link.Packet) {
-	b.link.Arrive(now, p)
+	if b.now = now; p.Host() < len(b.members) {
+		b.members[p.Host()].link.Arrive(now, p)
+	}
 }
 
 // Wake implements [Node].
 func (b *Broadcaster) Wake(now mesh.Time) {
-	if b.nextEvent <= now {
-		b.follow(now)
+	for b.now = now; len(b.agenda) > 0 && b.agenda[0].at <= now; {
+		do := b.agenda[0].do
+		b.agenda = slices.Delete(b.agenda, 0, 1)
+		do()
 	}
-	b.link.Wake(now)
+	for _, m := range b.members {
+		m.wake()
+	}
 }
 
 // NextWake implements [Node].
-func (b *Broadcaster) NextWake() mesh.Time { return min(b.nextEvent, b.link.NextWake()) }
-
-// Usage returns what the broadcaster's link has been charged for.
-func (b *Broadcaster) Usage() link.Usage { return b.link.Usage(b.link.Now()) }
-
-// follow crashes, restarts and publishes, as the time requires.
-func (b *Broadcaster) follow(now mesh.Time) {
-	for len(b.outages) > 0 && b.outages[0].From <= now {
-		b.crash(now)
-		if b.nextEvent = b.outages[0].To; now < b.nextEvent {
-			return
-		}
-		b.outages = b.outages[1:]
+func (b *Broadcaster) NextWake() mesh.Time {
+	next := mesh.Never
+	if len(b.agenda) > 0 {
+		next = b.agenda[0].at
 	}
-	if b.Err = b.broadcast(now); b.Err == nil && b.encoder.ready() > now {
-		b.nextEvent = b.encoder.ready()
-	} else {
-		b.nextEvent = now + retryAfter
+	for _, m := range b.members {
+		next = min(next, m.nextWake())
 	}
-	if len(b.outages) > 0 {
-		b.nextEvent = min(b.nextEvent, b.outages[0].From)
-	}
+	return max(next, b.now)
 }
 
-func (b *Broadcaster) broadcast(now mesh.Time) error {
-	if b.publisher == nil {
-		if err := b.start(now); err != nil {
-			return fmt.Errorf("the origin cannot start: %w", err)
-		}
+// Usage returns what the members' links have been charged for.
+func (b *Broadcaster) Usage() (all link.Usage) {
+	for _, m := range b.members {
+		use := m.link.Usage(b.now)
+		all.Add(use)
+		all.Buffered += use.Buffered
 	}
-	for b.encoder.ready() <= now {
-		handover, line := b.encoder.encode(b.env.Epoch)
-		for _, m := range b.Seeder.Shown() {
-			b.publisher.Witness(b.link.Clock(now), m)
-		}
-		if b.Seeder.Stats().Children > 0 {
-			b.publisher.Watched()
-		}
-		r, err := b.publisher.Publish(b.link.Clock(now), handover)
-		if errors.Is(err, publish.ErrListening) {
-			break
-		} else if err != nil {
-			return fmt.Errorf("the origin refused segment %s: %w", handover.ID, err)
-		}
-		b.encoder.next, b.encoder.acked = b.encoder.next+1, r.Receipt
-		line.Seq, line.DueMs = r.Seq, record.Millis(r.Due-b.env.Epoch)
-		use := b.link.Usage(now)
-		line.AnnouncedMs, line.SentBytes = record.Millis(now), b.earlier+use.Sent()-use.Buffered
-		b.cfg.Note(line)
-		if r.Fresh {
-			b.announce(now, r.Segment)
-		}
-	}
-	return nil
+	return all
 }
 
-func (b *Broadcaster) start(now mesh.Time) (err error) {
-	s, clock := b.env, b.link.Clock(now)
-	b.publisher, err = publish.Open(clock, publish.Config{Key: s.Key, Name: s.Stream.Name, Format: b.encoder.format, New: true}, b.cfg.Disk)
-	if err != nil {
-		b.publisher = nil
-		return err
+// Seeding returns the sum of the figures of the seeders that are running.
+func (b *Broadcaster) Seeding() (all seeder.Stats) {
+	for _, m := range b.members {
+		if m.process != nil && m.process.core != nil {
+			one := m.process.core.Seeder.Stats()
+			all.Children, all.Served, all.Upload = all.Children+one.Children, all.Served+one.Served, all.Upload+one.Upload
+		}
 	}
-	upload := s.Plan.OriginUpload()
-	b.Seeder = seeder.NewSeeder(clock, seeder.Config{Stream: s.Stream, Key: s.Key, Format: b.encoder.format, Upload: upload, Meter: b.link.Sent}, b.link, b.rng)
-	b.Tracker = tracker.New(clock, tracker.Config{Stream: s.Stream, Upload: upload}, b.link.TrackerNetwork(), b.rng)
-	b.link.Attach(now, b.Seeder, b.Tracker)
-	saved, damage := b.publisher.Saved(clock)
-	for _, seg := range saved {
-		b.announce(now, seg)
-	}
-	return damage
+	return all
 }
 
-func (b *Broadcaster) announce(now mesh.Time, seg stream.Segment) {
-	b.Tracker.Announce(seg.Mark())
-	b.link.Do(now, func(clock mesh.Time) {
-		if seg.Due > clock {
-			b.Seeder.Announce(clock, b.env.verifier.add(seg))
+// Census returns the estimate of the first tracker that is running, if any is.
+func (b *Broadcaster) Census(clock mesh.Time) (tracker.Census, bool) {
+	for _, m := range b.members {
+		if m.process != nil && m.process.core != nil {
+			return m.process.core.Tracker.Census(clock), true
 		}
-	})
-}
-
-// crash loses all but the disk. If a segment is ready, the power fails at some
-// step of saving it, and the encoder never hears how far it got.
-func (b *Broadcaster) crash(now mesh.Time) {
-	if b.publisher == nil {
-		return
 	}
-	if disk, ok := b.cfg.Disk.(*store.Mem); ok {
-		if b.encoder.ready() <= now {
-			handover, _ := b.encoder.encode(b.env.Epoch)
-			disk.FailAfter(b.rng.IntN(saveSteps))
-			_, _ = b.publisher.Publish(b.link.Clock(now), handover)
-		}
-		disk.PowerLoss(b.rng)
-	}
-	b.link.Detach(now)
-	b.publisher, b.Seeder, b.Tracker = nil, nil, nil
+	return tracker.Census{}, false
 }
 
 // SetLine changes what the broadcaster's line carries, in bytes a second. The origin is not told.
-func (b *Broadcaster) SetLine(upload float64) { b.link.SetRates(b.link.Now(), upload, 0) }
+func (b *Broadcaster) SetLine(upload float64) {
+	for _, m := range b.members {
+		m.link.SetRates(b.now, upload/float64(len(b.members)), 0)
+	}
+}
+
+// note records that a member has announced a segment. A number that comes again with
+// another manifest gets another line, so that the score finds it.
+func (b *Broadcaster) note(by int, seg stream.Segment) {
+	due := record.Millis(seg.Due - b.env.Epoch)
+	for i := range slices.Backward(b.lines) {
+		line := &b.lines[i]
+		if line.Seq != seg.Seq || line.DueMs != due || line.manifest != nil && !bytes.Equal(line.manifest, seg.Raw) {
+			continue
+		}
+		if len(b.members) > 1 && !slices.Contains(line.By, by) && record.Millis(b.now-record.Failover) <= line.HandedMs {
+			line.By = append(slices.Clip(line.By), by)
+			b.cfg.Note(b.noted-len(b.lines)+i, line.Segment)
+		}
+		return
+	}
+	line, use := b.feeder.lineOf(seg.Due-b.env.Epoch), b.Usage()
+	line.Seq, line.DueMs, line.AnnouncedMs, line.SentBytes = seg.Seq, due, record.Millis(b.now), b.earlier+use.Sent()-use.Buffered
+	if len(b.members) > 1 {
+		line.By = []int{by}
+	}
+	b.cfg.Note(b.noted, line)
+	b.noted++
+	// A member that was frozen or cut off may announce a place again until the next entry reaches it, however old that is.
+	forgotten := max(len(b.lines)-int(longestMemory/b.feeder.format.Segment), 0)
+	b.lines = append(b.lines[forgotten:], notedLine{line, seg.Raw})
+}
+
+// longestMemory is how long a line is kept for that.
+const longestMemory = 30 * time.Minute

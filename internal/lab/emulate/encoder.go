@@ -6,15 +6,13 @@ import (
 	"hash/crc32"
 	"math"
 	"math/rand/v2"
-	"strconv"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/record"
-	"layermesh/internal/ledger/publish"
 )
 
-// encoder makes random segments on a timetable, and outlives the origin. Each is
+// encoder makes random segments on a timetable. Each is
 // a function of the secret and its place, so it keeps any number that are not
 // yet acknowledged without holding them.
 type encoder struct {
@@ -24,32 +22,32 @@ type encoder struct {
 	period int
 	feed   func(n int) [][]byte
 	start  mesh.Time
-	next   int // the first that has no receipt
-	acked  publish.Receipt
 }
 
-// ready returns when the next segment is, or was, ready.
-func (e *encoder) ready() mesh.Time { return e.start + mesh.Time(e.next)*e.format.Segment }
+// ready returns when the n'th segment is, or was, ready.
+func (e *encoder) ready(n int) mesh.Time { return e.start + mesh.Time(n)*e.format.Segment }
 
-// encode returns the next segment, and the harness's own note of it.
-func (e *encoder) encode(epoch mesh.Time) (publish.Handover, record.Segment) {
-	h := publish.Handover{ID: strconv.Itoa(e.next), Handed: epoch + e.ready(), Acked: e.acked}
-	line := record.Segment{HandedMs: record.Millis(e.ready())}
+// encode returns the layers of the n'th segment.
+func (e *encoder) encode(n int) [][]byte {
 	if e.feed != nil {
-		h.Layers = e.feed(e.next)
-	} else {
-		h.Layers = e.noise()
+		return e.feed(n)
 	}
+	return e.noise(n)
+}
+
+// describe returns the harness's own note of them.
+func (e *encoder) describe(n int, layers [][]byte) record.Segment {
+	line := record.Segment{HandedMs: record.Millis(e.ready(n))}
 	var sum uint32
-	for _, layer := range h.Layers {
+	for _, layer := range layers {
 		sum = crc32.Update(sum, castagnoli, layer)
 		line.Bytes, line.CRC = append(line.Bytes, len(layer)), append(line.CRC, sum)
 	}
-	return h, line
+	return line
 }
 
-func (e *encoder) noise() (layers [][]byte) {
-	noise := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, e.secret, e.next)))
+func (e *encoder) noise(n int) (layers [][]byte) {
+	noise := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, e.secret, n)))
 	for _, kbps := range e.format.Ladder {
 		scale := 1 + e.jitter*(2*rand.New(noise).Float64()-1)
 		layer := make([]byte, max(1, int(math.Round(float64(kbps)*mesh.Kbps*e.format.Segment.Seconds()*scale))))

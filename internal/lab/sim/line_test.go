@@ -39,7 +39,7 @@ func onLineWith(t *testing.T, viewers int, keepsUpload bool, line map[time.Durat
 				if mbps, ok := line[now/time.Second]; ok {
 					c.Broadcaster.SetLine(mbps * mesh.Mbps)
 				}
-				upload = c.Broadcaster.Seeder.Stats().Upload
+				upload = c.Broadcaster.Seeding().Upload
 			}})
 			if err != nil {
 				t.Fatal(err)

@@ -76,7 +76,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	}
 	e := newEngine(c.World, 1+len(c.Viewers), o.Cores, s.Duration(), func(node int, carrier link.Carrier) emulate.Node {
 		if node == 0 {
-			c.Broadcaster = goLive(c.Env, carrier, func(line record.Segment) { r.Segments = append(r.Segments, line) })
+			c.Broadcaster = goLive(c.Env, carrier, func(place int, line record.Segment) { r.Segments = record.Place(r.Segments, place, line) })
 			return c.Broadcaster
 		}
 		c.Viewers[node-1] = c.NewViewer(&c.Plan.Audience[node-1], carrier)
@@ -105,11 +105,15 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 }
 
 // goLive returns a broadcaster at time zero. It may have started before then.
-func goLive(env *emulate.Env, carrier link.Carrier, note func(record.Segment)) *emulate.Broadcaster {
+func goLive(env *emulate.Env, carrier link.Carrier, note func(int, record.Segment)) *emulate.Broadcaster {
 	plan := env.Plan
 	start := plan.FirstSegment()
+	disks := make([]store.FS, plan.Members())
+	for i := range disks {
+		disks[i] = new(store.Mem)
+	}
 	b := env.NewBroadcaster(start, emulate.BroadcasterConfig{
-		Carrier: carrier, Disk: new(store.Mem), Secret: fmt.Append(nil, "payload ", plan.Seed), Start: start, Note: note,
+		Carrier: carrier, Disks: disks, Secret: fmt.Append(nil, "payload ", plan.Seed), Start: start, Note: note,
 	})
 	for b.NextWake() < 0 {
 		b.Wake(b.NextWake())

@@ -48,16 +48,30 @@ func load(t *testing.T) *scenario.Scenario {
 }
 
 func TestRecordIsSoundAndTheSameOnAnyCores(t *testing.T) {
-	one, err1 := Run(t.Context(), load(t), Options{Cores: 1})
-	many, err2 := Run(t.Context(), load(t), Options{Cores: 5, Observe: func(time.Duration, *Nodes) {}})
-	if err := errors.Join(err1, err2); err != nil {
-		t.Fatal(err)
+	group := func(wire scenario.Wire) *scenario.Scenario {
+		s := load(t)
+		s.Origin, s.Network.Wire = scenario.Origin{UploadMbps: 12, Members: 3}, wire
+		s.Events = append(s.Events,
+			scenario.Event{AtS: 8, Do: scenario.OriginLoss, Pick: scenario.PickLeader, How: scenario.HowBlank, ForS: 3},
+			scenario.Event{AtS: 16, Do: scenario.OriginLoss, Pick: scenario.PickLeader, How: scenario.HowFreeze, ForS: 3},
+			scenario.Event{AtS: 32, Do: scenario.OriginLoss, Pick: scenario.PickFollower, How: scenario.HowCrash})
+		return s
 	}
-	if !reflect.DeepEqual(one, many) {
-		t.Error("one core and five made different records")
-	}
-	if s := score.Of(one.Record); len(s.Violations) > 0 || s.Figures["efficiency"] == 0 {
-		t.Errorf("efficiency %v, with violations %v", s.Figures["efficiency"], s.Violations)
+	for name, s := range map[string]*scenario.Scenario{"one origin": load(t), "a group": group(scenario.Plain), "a group on WebRTC": group(scenario.WebRTC)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			one, err1 := Run(t.Context(), s, Options{Cores: 1})
+			many, err2 := Run(t.Context(), s, Options{Cores: 5, Observe: func(time.Duration, *Nodes) {}})
+			if err := errors.Join(err1, err2); err != nil {
+				t.Fatal(err)
+			}
+			if !reflect.DeepEqual(one, many) {
+				t.Error("one core and five made different records")
+			}
+			if s := score.Of(one.Record); len(s.Violations) > 0 || s.Figures["efficiency"] == 0 {
+				t.Errorf("efficiency %v, with violations %v", s.Figures["efficiency"], s.Violations)
+			}
+		})
 	}
 }
 

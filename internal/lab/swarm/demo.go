@@ -136,9 +136,10 @@ func (d *demo) snapshot() dashboard.Snapshot {
 		At: h.env.Epoch + h.run.Now(), Name: h.Scenario.Name, Link: s.realViewers.link.String(), Format: h.Scenario.Format(),
 		Status: dashboard.NoFeed, SentBytes: s.sent(), UploadLimit: h.Scenario.OriginUpload(),
 	}
-	if n := len(s.log.segments); n > 0 && s.Seeder != nil {
+	census, running := s.Census(shot.At)
+	if n := len(s.log.segments); n > 0 && running {
 		shot.Status, shot.Seq = dashboard.OnAir, s.log.segments[n-1].Seq
-		shot.Census, shot.Children = s.Tracker.Census(shot.At), s.Seeder.Stats().Children
+		shot.Census, shot.Children = census, s.Seeding().Children
 	}
 	return shot
 }

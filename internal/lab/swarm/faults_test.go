@@ -69,7 +69,7 @@ func TestTheOriginLogSurvivesATornLine(t *testing.T) {
 	if err := os.Truncate(path, info.Size()-3); err != nil {
 		t.Fatal(err)
 	}
-	live(5*time.Second, entry{At: 6 * time.Second, Sent: 60, Segment: &record.Segment{Seq: 2}})
+	live(5*time.Second, entry{At: 6 * time.Second, Sent: 60, Segment: &record.Segment{Seq: 2}, Place: 1})
 
 	l := live(8 * time.Second)
 	if len(l.segments) != 2 || l.sent != 60 || !reflect.DeepEqual(l.outages, spans(1, 5, 6, 8)) {

@@ -20,12 +20,12 @@ import (
 // the record knows when it was killed.
 const heartbeat = 100 * time.Millisecond
 
-// originHost is the origin's host: the broadcaster, its disk and its log.
+// originHost is the origin's host: the broadcaster, its disks and its log.
 type originHost struct {
 	*emulate.Broadcaster
 	worker      *worker
 	folder      string
-	disk        *store.Dir
+	disks       []*store.Dir
 	log         *originLog
 	realViewers *gatewayServer // nil if real viewers cannot join
 	earlier     int64          // bytes sent by earlier processes
@@ -34,11 +34,17 @@ type originHost struct {
 // openOrigin starts the broadcaster, or resumes it if this run has had one.
 func (h *host) openOrigin() (s *originHost, err error) {
 	s = &originHost{worker: newWorker(h.run.Now), folder: filepath.Join(h.Data, "origin-"+h.run.ID)}
-	if s.disk, err = store.OpenDir(filepath.Join(s.folder, "segments")); err != nil {
-		return nil, err
+	var disks []store.FS
+	for i := range h.Scenario.Members() {
+		disk, err := store.OpenDir(filepath.Join(s.folder, fmt.Sprint("member-", i)))
+		if err != nil {
+			s.closeDisks()
+			return nil, err
+		}
+		s.disks, disks = append(s.disks, disk), append(disks, disk)
 	}
 	if s.log, err = openOriginLog(filepath.Join(s.folder, "origin-log.jsonl"), h.run.Now()); err != nil {
-		s.disk.Close()
+		s.closeDisks()
 		return nil, err
 	}
 	resume := slices.Clone(s.log.segments)
@@ -51,12 +57,14 @@ func (h *host) openOrigin() (s *originHost, err error) {
 		period = ShortPayload
 	}
 	s.Broadcaster = h.env.NewBroadcaster(h.run.Now(), emulate.BroadcasterConfig{
-		Carrier: h.newCarrier(), Disk: s.disk, Secret: h.derive("payload"), Period: period, Feed: h.Feed,
+		Carrier: h.newCarrier(), Disks: disks, Secret: h.derive("payload"), Period: period, Feed: h.Feed,
 		Start: h.Scenario.FirstSegment(), Resume: resume,
-		Note: func(line record.Segment) {
+		Note: func(place int, line record.Segment) {
 			now := h.run.Now() // after the real disk has taken its time
-			line.AnnouncedMs = record.Millis(now)
-			s.log.write(entry{At: now, Sent: line.SentBytes, Segment: &line})
+			if line.AnnouncedMs = record.Millis(now); place < len(s.log.segments) {
+				line.AnnouncedMs = s.log.segments[place].AnnouncedMs
+			}
+			s.log.write(entry{At: now, Sent: line.SentBytes, Segment: &line, Place: place})
 		},
 	})
 	s.worker.add(s.Broadcaster)
@@ -92,13 +100,19 @@ func (s *originHost) keepLog(ctx context.Context) error {
 	return err
 }
 
-// close leaves the disk as it is, for a restart.
+// close leaves the disks as they are, for a restart.
 func (s *originHost) close() {
 	if s.realViewers != nil {
 		s.realViewers.close()
 	}
 	s.log.file.Close()
-	s.disk.Close()
+	s.closeDisks()
+}
+
+func (s *originHost) closeDisks() {
+	for _, disk := range s.disks {
+		disk.Close()
+	}
 }
 
 // discard removes the disk of a run that is over.

@@ -32,6 +32,7 @@ type entry struct {
 	At      time.Duration
 	Sent    int64
 	Segment *record.Segment `json:",omitempty"`
+	Place   int             `json:",omitempty"` // of the segment's line
 	Outage  *scenario.Span  `json:",omitempty"`
 }
 
@@ -61,7 +62,7 @@ func openOriginLog(path string, now time.Duration) (*originLog, error) {
 func (l *originLog) apply(e entry) {
 	l.alive, l.sent = max(l.alive, e.At), max(l.sent, e.Sent)
 	if e.Segment != nil {
-		l.segments = append(l.segments, *e.Segment)
+		l.segments = record.Place(l.segments, e.Place, *e.Segment)
 	}
 	if e.Outage != nil {
 		l.outages = append(l.outages, *e.Outage)

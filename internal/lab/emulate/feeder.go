@@ -1,0 +1,136 @@
+package emulate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/record"
+	"layermesh/internal/ledger"
+)
+
+const (
+	// retryAfter is how long the encoder waits to repeat a refused segment, and how often it probes a member that has not answered.
+	retryAfter = 100 * time.Millisecond
+	// probeTimeout is how long a member may leave a probe unanswered before the next is asked as well.
+	probeTimeout = 200 * time.Millisecond
+)
+
+// feeder hands the encoder's segments to the origin as a real encoder does: one at a time, until it has a
+// receipt or the segment is overdue. It outlives the origin.
+type feeder struct {
+	*Broadcaster
+	encoder
+	next     int // the first segment that has neither a receipt nor been dropped
+	layers   [][]byte
+	skipped  int
+	receipt  ledger.Receipt
+	answered *member // the last that did
+
+	asking int           // the member whose turn it is
+	asked  *process      // that has been sent the segment, and has yet to answer
+	doubt  time.Duration // for how long that member will have been silent at the next step, or 0 if it has not been asked
+	alarm  int           // counts the steps that have been arranged, of which only the last is taken
+}
+
+// stepAt replaces the next step.
+func (f *feeder) stepAt(at mesh.Time) {
+	f.alarm++
+	alarm := f.alarm
+	f.at(at, func() {
+		if alarm == f.alarm {
+			f.step()
+		}
+	})
+}
+
+func (f *feeder) step() {
+	for f.now-f.ready(f.next) >= f.format.Delay {
+		f.advance(f.skipped + 1)
+	}
+	if ready := f.ready(f.next); ready > f.now {
+		f.stepAt(ready)
+		return
+	}
+	f.stepAt(f.now + retryAfter)
+	// Until the group has a clock, a follower cannot allow for the time that forwarding takes. That
+	// would start the timetable a hop late, and a record must have it to the millisecond.
+	if f.receipt.Seq == 0 && len(f.members) > 1 {
+		if f.asking = max(slices.IndexFunc(f.members, (*member).leads), 0); !f.members[f.asking].leads() {
+			return
+		}
+	}
+	switch m := f.members[f.asking]; {
+	case f.doubt == 0: // nobody has been asked
+	case m.reachable() && m.process == f.asked:
+		f.doubt = retryAfter
+		return
+	case len(f.members) > 1 && f.doubt <= probeTimeout:
+		f.doubt += retryAfter
+		return
+	default:
+		f.asking = (f.asking + 1) % len(f.members)
+	}
+	f.send(f.members[f.asking])
+}
+
+// advance goes on to the next segment, with so many dropped before it.
+func (f *feeder) advance(skipped int) {
+	f.next, f.skipped, f.layers, f.doubt = f.next+1, skipped, nil, 0
+}
+
+func (f *feeder) send(m *member) {
+	if f.layers == nil {
+		f.layers = f.encode(f.next)
+	}
+	n, h := f.next, ledger.Handover{Feed: "lab", Index: strconv.Itoa(f.next), Layers: f.layers, Skipped: f.skipped, Receipt: f.receipt}
+	f.asked, f.doubt = nil, retryAfter
+	submit := func(p *process, steady mesh.Time) {
+		if h.Age = f.now - f.ready(n); m.index == f.asking {
+			f.asked = p
+		}
+		p.ledger.Submit(steady, h, func(r ledger.Receipt, err error) {
+			if !m.cut {
+				f.hop(func() { f.hear(m, n, r, err) })
+			} else if f.asked == p {
+				f.asked = nil
+			}
+		})
+	}
+	if len(f.members) == 1 {
+		m.deliver(submit)
+	} else {
+		f.hop(func() { m.deliver(submit) })
+	}
+}
+
+// hear takes a member's answer about the n'th segment.
+func (f *feeder) hear(from *member, n int, r ledger.Receipt, err error) {
+	switch f.answered = from; {
+	case n != f.next:
+	case err == nil:
+		f.asking, f.receipt = from.index, r
+		f.advance(0)
+		f.step()
+	case errors.Is(err, ledger.ErrOverdue):
+		f.advance(f.skipped + 1)
+		f.step()
+	case errors.Is(err, ledger.ErrInvalid), errors.Is(err, ledger.ErrConflict), errors.Is(err, ledger.ErrRival):
+		f.fail(fmt.Errorf("the origin refused segment %d: %w", n, err))
+	case from.index == f.asking:
+		f.asking, f.doubt = (f.asking+1)%len(f.members), 0
+		f.stepAt(f.now + retryAfter)
+	}
+}
+
+// lineOf returns the harness's own note of the segment that should be due nearest to a time.
+func (f *feeder) lineOf(due mesh.Time) record.Segment {
+	n := max(int((due-f.format.Delay-f.start+f.format.Segment/2)/f.format.Segment), 0)
+	if n == f.next && f.layers != nil {
+		return f.describe(n, f.layers)
+	}
+	return f.describe(n, f.encode(n))
+}
