@@ -85,7 +85,7 @@ const (
 )
 
 // MaxMessageLen bounds a message between members.
-const MaxMessageLen = 1 << 30
+const MaxMessageLen = 80 << 20
 
 // Host is what a ledger needs of the program that runs it. No method may block, or call the ledger.
 type Host interface {

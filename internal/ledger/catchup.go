@@ -18,8 +18,12 @@ import (
 // old. So it is in that log. A vote that it cast and forgot may still be on its way to a candidate, so each
 // member that answers changes its token, and gives no vote to a candidate who stood before that.
 
-// fetchAgain is how long a copy of the log is waited for, while the member that was asked still has the fullest.
-const fetchAgain = 3 * time.Second
+const (
+	// fetchAgain is how long a copy of the log is waited for, while the member that was asked is in touch.
+	fetchAgain = 3 * time.Second
+	// mostCopied is how much video comes with it, newest first. That is all of it, unless the delay is of minutes.
+	mostCopied = MaxMessageLen * 3 / 4
+)
 
 // catchUp is a member's progress toward that.
 type catchUp struct {
@@ -107,11 +111,14 @@ func (m *member) adopt(now mesh.Time, term uint64) {
 }
 
 func (m *member) sendCopy(to string, boot uint64) {
-	c := copied{For: boot, Book: *m.book, Files: slices.Sorted(maps.Keys(m.book.videos))}
+	c, room := copied{For: boot, Book: *m.book}, mostCopied
 	c.Book.Commit = m.book.at
 	var videos [][]byte
-	for _, name := range c.Files {
-		videos, c.Sizes = append(videos, m.book.videos[name]), append(c.Sizes, len(m.book.videos[name]))
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(m.book.videos))) {
+		video := m.book.videos[name]
+		if room -= len(video); room >= 0 {
+			videos, c.Files, c.Sizes = append(videos, video), append(c.Files, name), append(c.Sizes, len(video))
+		}
 	}
 	m.host.Send(to, Bulk, pack([]byte{kindCopy}, c, videos...))
 }

@@ -28,6 +28,7 @@ const (
 type clock struct {
 	offset   time.Duration
 	set      bool
+	of       uint32 // the name that the log gave the clock when this was set
 	rename   bool   // viewers' time may not be this one, so the next signature is to name another clock
 	fresh    uint32 // that name
 	readings map[string]reading
@@ -44,12 +45,26 @@ func (c *clock) time(now mesh.Time) mesh.Time { return now + c.offset }
 // sure reports whether this is known to be the clock that the log names.
 func (c *clock) sure() bool { return c.set && !c.rename }
 
-// name returns the clock's, given the one in the log.
-func (c *clock) name(logged uint32) uint32 {
+// name returns the one to give with the time.
+func (c *clock) name() uint32 {
 	if c.sure() {
-		return logged
+		return c.of
 	}
 	return c.fresh
+}
+
+// follow takes the name that the log gives the clock. If another member has chosen that, the time is now that member's.
+func (c *clock) follow(logged uint32, alone bool) (changed bool) {
+	if logged == c.of {
+		return false
+	}
+	if c.of = logged; c.rename && logged == c.fresh {
+		c.rename = false
+	} else if !alone {
+		c.set, c.rename = false, false
+		clear(c.readings)
+	}
+	return true
 }
 
 // hear takes a source's reading, and returns how far that has moved a clock that was set.

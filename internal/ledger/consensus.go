@@ -86,7 +86,7 @@ func (m *member) keepTime(now mesh.Time) {
 		if now >= c.tick {
 			c.tick = now + heartbeatEvery
 			c.Tick()
-			if m.resigned || m.stalled(now) > slowSave {
+			if m.resigned || m.diskLags(now) {
 				m.handOver(now)
 			}
 		}
@@ -96,7 +96,7 @@ func (m *member) keepTime(now mesh.Time) {
 		c.forget, _ = mesh.Never, c.ForgetLeader()
 	}
 	if now >= c.stand {
-		if m.putOffElection(now); !m.resigned && m.stalled(now) <= slowSave {
+		if m.putOffElection(now); !m.resigned && !m.diskLags(now) {
 			_ = c.Campaign() // it is tried again
 		}
 	}
@@ -205,6 +205,7 @@ func (m *member) drain(now mesh.Time) bool {
 	}
 	if !slices.Contains(m.book.now.Members, m.self) {
 		m.begin(now)
+		m.catching.outside = true
 	}
 	return true
 }

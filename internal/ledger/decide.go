@@ -133,7 +133,7 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 	} else if at.Seq > stream.MaxSeq {
 		return nil, fmt.Errorf("%w: the broadcast has used every segment number; begin another", ErrInvalid)
 	}
-	f.Began, f.Clock = began(f, at.Mark), m.clock.name(f.Clock)
+	f.Began, f.Clock = began(f, at.Mark), m.clock.name()
 	made := r.record
 	s.fill(&made, at, f, h.Long)
 	return &entry{Format: f, Segment: &made, Turn: &next}, errWait
@@ -183,7 +183,7 @@ func (l *Ledger) pause(now mesh.Time) *entry {
 		return nil
 	}
 	m.clock.guess(now, s.At)
-	return &entry{Format: stream.Format{Clock: m.clock.name(f.Clock)}, Pause: (m.clock.time(now) + f.NoticeHolds()).Truncate(time.Millisecond)}
+	return &entry{Format: stream.Format{Clock: m.clock.name()}, Pause: (m.clock.time(now) + f.NoticeHolds()).Truncate(time.Millisecond)}
 }
 
 // amend returns the entry for what is still to be done of an amendment, with errWait, or else the answer to it.
@@ -210,6 +210,9 @@ func (l *Ledger) amend(now mesh.Time, a *Amendment) (*entry, error) {
 	}
 	if err := l.canBecome(now, e); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	} else if e.Remove != "" && e.Remove == m.self {
+		m.handOver(now) // the next leader removes it, so that the group is never without one
+		return nil, errWait
 	}
 	return e, errWait
 }

@@ -65,6 +65,7 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 		return c.job(h)
 	}
 	m.dirty = resume(m.book, cfg, c.original)
+	m.clock.of = m.book.now.Format.Clock
 	m.begin(now)
 	return l, nil
 }
@@ -185,9 +186,6 @@ func (l *Ledger) settle(now mesh.Time) {
 
 // applied notes what an entry means to this process, and not to the log.
 func (l *Ledger) applied(e *entry) {
-	if c := &l.member.clock; c.rename && e.Format.Clock == c.fresh {
-		c.rename, c.fresh, l.member.dirty = false, l.member.rng.Uint32(), true
-	}
 	switch {
 	case e.Doubt != nil:
 		l.firstMade, l.rival = 0, l.rival || e.Doubt.Rival && e.At >= l.member.clock.time(l.opened).Truncate(time.Millisecond)

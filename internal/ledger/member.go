@@ -13,8 +13,10 @@ import (
 const (
 	// saveAgain is how soon a save that failed is tried again.
 	saveAgain = 250 * time.Millisecond
-	// slowSave is how long a leader waits for its own disk before it hands over to a member whose disk has answered.
+	// A leader waits for its own disk for slowSave, or slowerBy times as long as
+	// the last save took, before it hands over to a member whose disk has answered.
 	slowSave = 400 * time.Millisecond
+	slowerBy = 3
 )
 
 // member keeps one copy of the log the same as the others', and on its disk. It knows nothing of what the entries mean.
@@ -43,6 +45,7 @@ type member struct {
 	inJob     []func(mesh.Time) // and for the job that is running
 	saving    bool
 	saveBegan mesh.Time // or that of the first of a run that have failed
+	saveTook  time.Duration
 	saveError error
 	nextSave  mesh.Time
 }
@@ -119,7 +122,7 @@ func (m *member) receive(now mesh.Time, from string, kind byte, data []byte) boo
 func (m *member) beacon() beacon {
 	b := beacon{
 		Boot: m.boot, Token: m.token, Running: m.raft != nil, Leads: m.leads(), New: m.isNew,
-		Term: m.book.Term, Log: m.book.position(), Members: m.book.now.Members, TimeSet: m.clock.sure(),
+		Term: m.book.Term, Log: m.book.position(), Members: m.book.now.Members, TimeSet: m.clock.sure(), Clock: m.clock.of,
 	}
 	if next := m.book.tip().Members; !slices.Equal(next, b.Members) {
 		b.Next = next
@@ -142,8 +145,13 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 	p, own := m.peers[from], m.book.position()
 	restarted := b.Boot != p.Boot
 	p.beacon, p.came, p.token = b, now, b.Token
-	if b.Echo.Boot == m.boot && b.Log.Epoch >= own.Epoch {
+	if b.Echo.Boot == m.boot {
 		p.roundTrip = max(now-b.Echo.Sent-b.Held, 0)
+	}
+	if b.Echo.Boot == m.boot && b.Log.Epoch == own.Epoch && b.Clock == m.clock.of && slices.Contains(m.book.now.Members, from) {
+		if b.TimeSet && m.clock.rename {
+			m.clock.set, m.clock.rename = false, false // there was no need to guess
+		}
 		m.clock.hear(from, reading{bounds.Interval{Least: b.Time - now, Most: b.Time - now + p.roundTrip}, now, b.TimeSet})
 	}
 	removed := b.Log.Epoch == own.Epoch && b.Log.Applied > own.Applied && !slices.Contains(b.Members, m.self)
@@ -204,6 +212,9 @@ func (m *member) settle(now mesh.Time) {
 	}
 	for again := true; again; {
 		again = m.raft != nil && m.drain(now)
+		if m.clock.follow(m.book.now.Format.Clock, m.alone()) {
+			m.clock.fresh, m.dirty = m.rng.Uint32(), true
+		}
 		if !m.dirty && !m.saving && len(m.waiting) > 0 {
 			again = true
 			m.release(now, &m.waiting)
@@ -235,7 +246,12 @@ func (m *member) saved(now mesh.Time, err error) {
 		m.dirty, m.waiting, m.inJob, m.nextSave = true, append(m.inJob, m.waiting...), nil, now+saveAgain
 		return
 	}
+	m.saveTook = now - m.saveBegan
 	m.release(now, &m.inJob)
+}
+
+func (m *member) diskLags(now mesh.Time) bool {
+	return m.saveError != nil || m.stalled(now) > max(slowSave, slowerBy*m.saveTook)
 }
 
 // stalled returns for how long the disk has been asked to save something, and has not.

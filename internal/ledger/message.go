@@ -27,6 +27,7 @@ type beacon struct {
 	Sent    mesh.Time     // by the sender's steady count
 	Time    mesh.Time     // by its broadcast's clock
 	TimeSet bool          `json:",omitzero"`
+	Clock   uint32        // the name that its log gives that
 	Echo    echo          `json:",omitzero"`
 	Held    time.Duration `json:",omitzero"` // since the beacon that is echoed came
 

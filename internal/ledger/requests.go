@@ -33,13 +33,17 @@ type request struct {
 // Submit hands over a segment, at any member. The answer comes once, within about [LongestHold].
 // A receipt means that a majority has saved the segment. A repeat gets the same one.
 func (l *Ledger) Submit(now mesh.Time, h Handover, answer func(Receipt, error)) {
+	l.hearEncoder(now, &h)
+	l.open(now, &request{forwarded: forwarded{ID: l.member.rng.Uint64(), Handover: &h}, ready: now - h.Age, local: true, answer: answer})
+	l.settle(now)
+}
+
+// hearEncoder takes an encoder's time, which is the broadcast's only if it came from the clock that has the name now.
+func (l *Ledger) hearEncoder(now mesh.Time, h *Handover) {
 	s := &l.member.book.now
-	// An encoder's time is the broadcast's only if it was taken from the clock that has the name now.
 	if name := h.Receipt.Format.Clock; h.Clock != 0 && h.Receipt.Seq > 0 && (name == s.Format.Clock || name == 0 || h.Receipt.Seq > s.Last.Seq) {
 		l.Hear(now, "encoder", bounds.Interval{Least: h.Clock - now, Most: h.Clock - now + encoderLag})
 	}
-	l.open(now, &request{forwarded: forwarded{ID: l.member.rng.Uint64(), Handover: &h}, ready: now - h.Age, local: true, answer: answer})
-	l.settle(now)
 }
 
 // Amend changes the group or a bulletin, at any member. The answer comes as it does to Submit, and a repeat is harmless.
@@ -83,6 +87,7 @@ func (l *Ledger) receiveRequest(now mesh.Time, from string, kind byte, data []by
 		return
 	}
 	if h := r.Handover; h != nil {
+		l.hearEncoder(now, h)
 		if h.Layers, r.ready = layers, now-h.Age; r.Handed != 0 && m.clock.sure() {
 			r.ready = min(r.Handed-m.clock.offset, now) // which is right however long the message was held up
 		}
@@ -115,6 +120,8 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 		switch {
 		case !r.local && !m.leads():
 			return true // whoever forwarded it will give it to the next leader
+		case r.Amendment != nil && r.Amendment.Remove != "" && r.Amendment.Remove == m.self && m.catching.outside:
+			err = nil
 		case err != errWait:
 		case canDecide():
 			var e *entry
@@ -170,6 +177,9 @@ func (l *Ledger) forward(now mesh.Time, r *request) {
 	r.sentIn = m.book.Term
 	var layers [][]byte
 	if h := r.Handover; h != nil {
+		if h.Clock != 0 {
+			h.Clock += now - r.ready - h.Age
+		}
 		if h.Age, layers = now-r.ready, h.Layers; m.clock.sure() {
 			r.Handed = m.clock.time(r.ready)
 		}

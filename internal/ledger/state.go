@@ -164,7 +164,6 @@ func (s *state) format(settings stream.Format) stream.Format {
 	if s.Last.Seq > 0 {
 		return s.Format
 	}
-	settings.Clock = s.Format.Clock
 	return settings
 }
 

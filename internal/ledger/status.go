@@ -63,7 +63,7 @@ func (l *Ledger) Status(now mesh.Time) Status {
 	s := &m.book.now
 	st := Status{
 		Problem: l.problem(now), Serving: m.raft != nil && !s.Doubt && !l.rival, Damage: l.damage,
-		Time: m.clock.time(now), Clock: m.clock.name(s.Format.Clock), Timed: m.clock.set,
+		Time: m.clock.time(now), Clock: m.clock.name(), Timed: m.clock.set,
 		Format: s.format(l.cfg.Format), Last: s.Last, Fed: s.Turn.Taken, Paused: s.Paused != 0, Jumped: s.Jumped, Reused: s.Reused,
 		Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(),
 	}
@@ -115,5 +115,5 @@ func (l *Ledger) problem(now mesh.Time) error {
 // Now returns the broadcast's time and its clock's name, as in [Status].
 func (l *Ledger) Now(now mesh.Time) (mesh.Time, uint32) {
 	m := &l.member
-	return m.clock.time(now), m.clock.name(m.book.now.Format.Clock)
+	return m.clock.time(now), m.clock.name()
 }

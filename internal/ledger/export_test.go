@@ -1,0 +1,19 @@
+package ledger
+
+import "layermesh/internal/core/mesh"
+
+// VoteAtOnce breaks a member that has just been opened: it trusts its disk, as plain raft would.
+func VoteAtOnce(l *Ledger, now mesh.Time) {
+	if l.member.book.BaseIndex > 0 {
+		l.member.run(now)
+	}
+}
+
+// Seal returns a head whose digest is right.
+func Seal(line []byte) []byte {
+	sealed := append(line[:len(line):len(line)], '\n')
+	return append(sealed, digest(sealed)+"\n"...)
+}
+
+// IsRafts reports whether a message is one that is passed to raft.
+func IsRafts(message []byte) bool { return len(message) > 0 && message[0] == kindRaft }
