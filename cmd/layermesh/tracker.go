@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 
+	"layermesh/internal/core/servers"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/replica"
@@ -26,21 +27,24 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 		return err
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	own, err := c.Port.own(link.Trackers, trackerPort)
-	if err != nil && len(link.Trackers) > 1 && !link.Lone { // the first is the origin's own
-		own, err = c.Port.own(link.Trackers[1:], trackerPort)
-	}
+	self := locator{port: &c.Port, plain: trackerPort, log: log}
+	err := self.start(ctx, link, servers.Tracker, func() ([]string, error) {
+		own, err := c.Port.own(link.Trackers, trackerPort)
+		if err != nil && len(link.Trackers) > 1 && !link.Lone { // the first is the origin's own
+			return c.Port.own(link.Trackers[1:], trackerPort)
+		}
+		return own, err
+	})
 	if err != nil {
 		return err
 	}
-	link.Trackers = own
 	listener, err := c.Port.open(ctx, trackerPort, httpd.Limits{Upload: upload}, log)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 
-	r := replica.New(link, upload, log)
+	r := replica.Start(replica.Config{Link: link, Upload: upload, Addresses: self.own, Locate: self.locate}, log)
 	defer r.Close()
 	log.Info("waiting for the origin", "stream", link.Stream.Name, "listen", listener.Addr())
 	return httpd.Serve(ctx, listener, r, log)

@@ -35,6 +35,7 @@ type Census struct {
 	Margin    int                       // of Audience, nineteen times in twenty; 0 if everyone is counted
 	States    [mesh.OffAir + 1]int      // viewers in each state
 	Layers    [stream.MaxLayers + 1]int // viewers playing each number of layers
+	NoRoom    int                       // those of them who are queued for want of room
 	Unreached int                       // those of them who are queued or joining because the stream does not reach them
 	Joins     int64                     // through this tracker, since it started
 
@@ -168,6 +169,8 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 		}
 		if out.Audience++; s.unreached {
 			out.Unreached++
+		} else if s.state == mesh.Queued {
+			out.NoRoom++
 		}
 		out.States[s.state]++
 		out.Layers[s.layers]++
@@ -196,7 +199,7 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 		}
 	}
 	out.Margin = int(2 * math.Sqrt(float64(out.Audience+1)*(1-sampled)) / sampled)
-	out.Audience, out.Unreached = viewers(out.Audience), viewers(out.Unreached)
+	out.Audience, out.NoRoom, out.Unreached = viewers(out.Audience), viewers(out.NoRoom), viewers(out.Unreached)
 	return out
 }
 

@@ -263,7 +263,7 @@ func TestTheCensusTellsTheUnreachedFromTheQueuedAndLeavesOutThoseCountedElsewher
 	d.hello(cat, wire.Hello{Stranded: true})
 	d.hello(script.Dan, wire.Hello{})
 	d.hello(script.Eve, wire.Hello{State: mesh.Queued})
-	if c := d.Census(d.Now); c.Audience != 4 || c.Unreached != 2 || c.States[mesh.Queued] != 2 {
+	if c := d.Census(d.Now); c.Audience != 4 || c.Unreached != 2 || c.NoRoom != 1 || c.States[mesh.Queued] != 2 {
 		t.Errorf("the census is %+v", c)
 	}
 }

@@ -11,7 +11,6 @@ import (
 type witness struct {
 	stream stream.Identity
 	held   *stream.Manifest
-	behind func() bool
 }
 
 // keep takes a manifest from an origin.
@@ -25,9 +24,6 @@ func (w *witness) keep(raw []byte) {
 func (w *witness) show(net mesh.Network, beyond uint32) {
 	if w.held != nil && w.held.Seq >= beyond {
 		piece := wire.Piece{Ref: wire.Ref{Seq: w.held.Seq}}
-		if w.behind != nil && w.behind() {
-			piece.Seq = 0 // the broadcast got this far, and perhaps further
-		}
 		net.Send(mesh.Origin, mesh.Frame{Head: piece.Append(nil), Body: w.held.Raw})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -30,7 +29,6 @@ type socket struct {
 	queue    chan []byte
 	buffered atomic.Int64
 	hangup   func() // comes before the usual closing
-	from     string // the dialler's address, as this end sees it
 }
 
 func newSocket() *socket {
@@ -49,11 +47,12 @@ func (s *Stack) Socket(address string, ev transport.Events) transport.Pipe {
 	}
 	sock.hear()
 	s.pipes.Go(func() {
+		var local string
 		ctx := context.WithValue(sock.ctx, reached{}, &sock.server)
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { sock.from = c.Conn.LocalAddr().String() }})
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { local = c.Conn.LocalAddr().String() }})
 		if ws, _, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: s.client}); err == nil {
 			ws.SetReadLimit(transport.MaxMessage) // a relay sends blocks
-			if from, err := netip.ParseAddrPort(sock.from); err == nil {
+			if from, err := netip.ParseAddrPort(local); err == nil {
 				sock.stranded.Store(new(func() bool { return s.dialer.lost(from.Addr()) }))
 			}
 			sock.run(ws, ev)
@@ -120,11 +119,15 @@ func meteredClient(u *uplink, d *dialer) *http.Client {
 	return &http.Client{Transport: t}
 }
 
-// Handler serves a tracker's sockets, at [streamlink.TrackerPath], or a relay's.
+// Handler serves a tracker's sockets, at [streamlink.TrackerPath], or a relay's. It also serves the signed list of servers.
 func Handler(sb *transport.SignalServer) http.Handler {
 	// However many visitors speak at once, only one is ahead of the seeder for the loop.
 	var oneAtATime sync.Mutex
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery == listQuery {
+			serveList(w, sb)
+			return
+		}
 		w.Header()["Date"] = nil // every byte counts at kick-off
 		// The player page may be hosted anywhere, and there is no cookie to abuse.
 		ws, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
@@ -133,7 +136,7 @@ func Handler(sb *transport.SignalServer) http.Handler {
 		}
 		ws.SetReadLimit(transport.MaxSocketMessage)
 		sock := newSocket()
-		sock.hangup, sock.from = func() { httpd.Hangup(r) }, r.RemoteAddr
+		sock.hangup = func() { httpd.Hangup(r) }
 		ev := sb.Accept(served{sock, r}, httpd.Client(r))
 		deliver := ev.Message
 		ev.Message = func(lane transport.Lane, msg []byte) {
@@ -153,9 +156,6 @@ func (s *socket) run(ws *websocket.Conn, ev transport.Events) {
 	ev.Opened()
 	for {
 		_, msg, err := ws.Read(context.Background()) // write ends it
-		if errors.Is(err, io.EOF) && ev.Ended != nil {
-			ev.Ended()
-		}
 		if err != nil {
 			return
 		}
@@ -188,12 +188,6 @@ func (s *socket) Send(_ transport.Lane, msg []byte) {
 func (s *socket) Buffered(transport.Lane) int { return int(s.buffered.Load()) }
 
 func (s *socket) Close() { s.cancel() }
-
-// Port implements [transport.Ported].
-func (s *socket) Port() uint16 {
-	from, _ := netip.ParseAddrPort(s.from)
-	return from.Port()
-}
 
 // served implements [transport.Outlet].
 type served struct {

@@ -48,10 +48,17 @@ func newParty(t testing.TB) *party {
 func (p *party) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
 	p.events <- event{"frame", from, slices.Concat(f.Head, f.Body)}
 }
-func (p *party) Connected(_ mesh.Time, to mesh.Addr) { p.events <- event{what: "connected", addr: to} }
-func (p *party) Closed(_ mesh.Time, to mesh.Addr)    { p.events <- event{what: "closed", addr: to} }
+func (p *party) Connected(_ mesh.Time, to mesh.Addr) { p.note("connected", to) }
+func (p *party) Closed(_ mesh.Time, to mesh.Addr)    { p.note("closed", to) }
 func (p *party) Wake(mesh.Time)                      {}
 func (p *party) NextWake() mesh.Time                 { return mesh.Never }
+
+// note leaves out the sockets to trackers, which come and go.
+func (p *party) note(what string, addr mesh.Addr) {
+	if !addr.IsTracker() {
+		p.events <- event{what: what, addr: addr}
+	}
+}
 
 func (p *party) dial(to, via mesh.Addr)          { p.loop.Do(func(mesh.Time) { p.net.Dial(to, via) }) }
 func (p *party) send(to mesh.Addr, f mesh.Frame) { p.loop.Do(func(mesh.Time) { p.net.Send(to, f) }) }

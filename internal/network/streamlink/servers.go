@@ -16,3 +16,28 @@ func (l Link) Servers() servers.List {
 	}
 	return list
 }
+
+// SocketOf returns the WebSocket address of a listed server, unless it has none or its role is unknown.
+func SocketOf(s servers.Server) (string, bool) {
+	address, err := ParseAddress(s.Address)
+	switch {
+	case err != nil:
+	case s.Role == servers.Member || s.Role == servers.Tracker:
+		return socket(address, TrackerPath), true
+	case s.Role == servers.Relay:
+		return socket(address, RelayPath), true
+	}
+	return "", false
+}
+
+// With returns the link with the servers of a list in place of its own. Its signature for HLS no longer applies, and is left out.
+func (l Link) With(list servers.List) Link {
+	if l.Page == "" {
+		l.Page = l.Trackers[0]
+	}
+	if trackers := list.Addresses(servers.Member, servers.Tracker); len(trackers) > 0 {
+		l.Trackers, l.Lone = trackers, false
+	}
+	l.Relays, l.CDN, l.HLSSignature = list.Addresses(servers.Relay), list.CDN, nil
+	return l
+}

@@ -8,10 +8,10 @@ import (
 )
 
 // The longest message on a data channel is what every WebRTC stack accepts
-// (RFC 8841). A tracker has no use for long ones, and has many sockets.
+// (RFC 8841). A tracker has no use for one longer than a bulletin, and has many sockets.
 const (
 	MaxMessage       = 64 << 10
-	MaxSocketMessage = 8 << 10
+	MaxSocketMessage = wire.MaxBulletinFrame
 )
 
 // A message is one of the mesh's frames, unchanged, unless its first byte is
@@ -30,7 +30,6 @@ const (
 	msgPong
 	msgTicket  // this replaces the one in my proof
 	msgRefused // from a tracker: your ticket will not do
-	msgPort    // from the origin to a tracker: my end of this socket
 	msgUnknown // from a tracker: your proof is not for this broadcast
 )
 

@@ -8,8 +8,7 @@ import (
 	"layermesh/internal/core/stream"
 )
 
-// The origin may die before its next ping. Viewers who hold a newer segment than
-// a tracker names take it to be out of touch, and not the broadcast to be off air.
+// A lone tracker sends viewers only to origins that have named the furthest segment.
 func TestTrackersAreToldOfEachSegmentAtOnce(t *testing.T) {
 	r, socket := newRig(t), &pipe{}
 	r.site.loop.Do(func(now mesh.Time) {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
@@ -23,6 +25,9 @@ type Site struct {
 
 	loop    *node.Loop
 	link    streamlink.Link
+	list    servers.List // the link's, until one is posted
+	posted  *stream.Bulletin
+	servers []server
 	rule    ticket.Rule
 	clock   originClock
 	parties map[mesh.Addr]party
@@ -35,6 +40,8 @@ type party interface {
 	// relay passes a signal on, or tells its sender that it cannot.
 	relay(now mesh.Time, from, to mesh.Addr, s signal)
 	sweep(now mesh.Time)
+	// follow takes in that the site has a new list of servers.
+	follow(now mesh.Time)
 }
 
 // call is news for a machine, which must wait until it is not itself calling.
@@ -45,7 +52,7 @@ type call struct {
 
 // NewSite returns a site with nobody in it.
 func NewSite(loop *node.Loop, link streamlink.Link) *Site {
-	s := &Site{loop: loop, link: link, rule: ticket.RuleOf(link), parties: map[mesh.Addr]party{}}
+	s := &Site{loop: loop, link: link, list: link.Servers(), servers: callable(link.Servers()), rule: ticket.RuleOf(link), parties: map[mesh.Addr]party{}}
 	loop.Add(s)
 	return s
 }
@@ -99,7 +106,7 @@ func (s *Site) find(addr mesh.Addr) party {
 // deliver hands a signal to an endpoint of this site, if that is who it is for.
 func (s *Site) deliver(now mesh.Time, via, from, to mesh.Addr, sig signal) bool {
 	e, ok := s.find(to).(*Endpoint)
-	if ok {
+	if ok = ok && !(e.withdrawn && sig.kind == sigOffer); ok {
 		e.signalled(now, via, from, sig)
 	}
 	return ok

@@ -58,12 +58,6 @@ type Located interface {
 	RemoteIP() netip.Addr
 }
 
-// Ported is a socket that can tell which port it was dialled from. Its two ends differ if there is a proxy between them.
-type Ported interface {
-	// Port is good once the socket is open.
-	Port() uint16
-}
-
 // Steerable is a socket to one of the servers behind a name, among which its stack chooses. A browser's is not.
 type Steerable interface {
 	// PassOver has the others called first from now on.
@@ -80,8 +74,6 @@ type Events struct {
 	Opened func()
 	// Message hands over a message for good.
 	Message func(lane Lane, msg []byte)
-	// Ended, if set, comes before Closed when the far end closed a socket, though that may be a proxy. A reset may be anybody's, and does not count.
-	Ended func()
 	// Untrusted, if set, comes before Closed when a socket's server has a bad certificate. A browser does not say.
 	Untrusted func()
 	Closed    func()

@@ -7,6 +7,8 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/fallback"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
@@ -21,20 +23,29 @@ type Viewer struct {
 	endpoint *transport.Endpoint
 	limiter  *node.Limiter
 	peer     *peer.Peer
-	fallback *fallback.Fallback // nil if the link names no relay
-	relays   []string
+	fallback *fallback.Fallback // nil if the caller has given a shim of its own
+	site     *transport.Site
+	link     streamlink.Link
+	hls      string
+	hlsFrom  []string       // the servers of which that was drawn
 	tickets  *ticket.Holder // nil if the broadcast is open to all
 }
 
 // Join starts watching. It fills in what cfg says about the stream and the
 // viewer's address, and holds its frames to cfg.Upload. Only the stack can limit what it adds to them.
+// The link is the way in: the viewer goes on to the servers in the signed list.
 func Join(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player) *Viewer {
-	return JoinThrough(stack, link, cfg, player, func(now mesh.Time, _ *transport.Site, e *transport.Endpoint) Shim {
-		if len(link.Relays) == 0 {
-			return direct{e}
-		}
-		return fallback.New(now, e, link.RelayAddrs(), node.Rand())
-	})
+	return JoinThrough(stack, link, cfg, player, toRelays)
+}
+
+// JoinAsLinked is Join for a check of the link's own servers. It never goes on to any other.
+func JoinAsLinked(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player) *Viewer {
+	return (&Viewer{loop: node.NewLoop()}).join(stack, link, cfg, player, toRelays)
+}
+
+func toRelays(now mesh.Time, site *transport.Site, e *transport.Endpoint) Shim {
+	relays, _ := site.Slots(servers.Relay)
+	return fallback.New(now, e, relays, node.Rand())
 }
 
 // Shim stands between a peer and its endpoint.
@@ -44,18 +55,25 @@ type Shim interface {
 	Wrap(peer mesh.Machine) mesh.Machine
 }
 
-type direct struct{ mesh.Network }
-
-func (direct) Wrap(peer mesh.Machine) mesh.Machine { return peer }
-
 // JoinThrough is Join with a shim of the caller's, which is made on the loop.
 func JoinThrough(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player,
 	newShim func(mesh.Time, *transport.Site, *transport.Endpoint) Shim) *Viewer {
-	v := &Viewer{loop: node.NewLoop(), relays: link.Relays}
+	v, told := &Viewer{loop: node.NewLoop()}, cfg.Posted
+	cfg.Posted = func(b stream.Bulletin) {
+		if v.posted(b); told != nil {
+			told(b)
+		}
+	}
+	return v.join(stack, link, cfg, player, newShim)
+}
+
+func (v *Viewer) join(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player,
+	newShim func(mesh.Time, *transport.Site, *transport.Endpoint) Shim) *Viewer {
+	v.link, v.hls, v.hlsFrom = link, link.HLS(), hlsServers(link.Servers())
 	v.loop.Do(func(now mesh.Time) {
-		site := transport.NewSite(v.loop, link)
-		v.endpoint = site.Endpoint(stack, transport.Anonymous())
-		shim := newShim(now, site, v.endpoint)
+		v.site = transport.NewSite(v.loop, link)
+		v.endpoint = v.site.Endpoint(stack, transport.Anonymous())
+		shim := newShim(now, v.site, v.endpoint)
 		v.fallback, _ = shim.(*fallback.Fallback)
 		v.limiter = v.loop.Limit(shim, cfg.Upload)
 		cfg.Stream, cfg.Trackers, cfg.Self = link.Stream, len(link.Trackers), v.endpoint.Addr()
@@ -85,7 +103,7 @@ func (v *Viewer) Relay() (address string, bytes int64) {
 	v.loop.Do(func(mesh.Time) {
 		s := v.relayStatus()
 		if bytes = s.Bytes; s.State == fallback.Served {
-			address = v.relays[s.Relay]
+			address = v.site.Address(v.fallback.Relay())
 		}
 	})
 	return address, bytes

@@ -109,7 +109,7 @@ func (s *Server) askTime(ctx context.Context, address string) mesh.Time {
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, longestTime)) // a time that was cut short is too early to be believed
 	var tag uint64
 	var ms int64
-	if _, err := fmt.Sscanf(string(text), "%x %d\n", &tag, &ms); err != nil || tag != s.broadcast.Identity().Tag() {
+	if _, err := fmt.Sscanf(string(text), "%x %d ", &tag, &ms); err != nil || tag != s.broadcast.Identity().Tag() {
 		return 0
 	}
 	return time.Duration(ms) * time.Millisecond

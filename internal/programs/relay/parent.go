@@ -59,6 +59,8 @@ type parent struct {
 	nextTick mesh.Time
 	noticed  mesh.Time // the time in the last notice that was passed on
 
+	bulletins serving.Bulletins // for children, with each Hello
+
 	layers int            // that the plan allows
 	caps   map[uint32]int // the fewest that it has allowed of each segment
 	offer  []wire.Holding // what any child may ask for
@@ -137,6 +139,11 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	if first {
 		if c = p.admit(now, from); c == nil {
 			return nil
+		}
+	}
+	for b := range p.bulletins.For(m.Posted) {
+		if now-c.greeted >= comeBack/2 { // or a stream of Hellos would draw a stream of these
+			_ = p.answer(c, b.Append(p.head[:0])) // the Introduction meets the same limit
 		}
 	}
 	if now-c.greeted > freshFor {

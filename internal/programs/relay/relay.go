@@ -26,6 +26,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
@@ -49,6 +50,7 @@ const (
 // Config says what to relay, and how.
 type Config struct {
 	Link    streamlink.Link
+	Locate  func(listed []string) []string // as in [transport.SignalServer]
 	Network rtc.Config
 	Upload  float64 // in bytes a second, for everything
 
@@ -109,11 +111,12 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	own := peer.Config{
 		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now}, Noticed: r.source.noticed,
 	}
+	own.Posted = func(b stream.Bulletin) { _, _ = r.parent.bulletins.Post(link.Stream, b) } // the peer has checked it
 	q := quality{source: r.source, upload: cfg.Upload}
 	own.Rules.Layers = func(s peer.Stats) int { return q.layers(node.Now(), s, r.parent.taking) }
 	r.viewer = viewer.JoinThrough(stack, link, own, player{r}, func(_ mesh.Time, site *transport.Site, e *transport.Endpoint) viewer.Shim {
 		r.server = site.SignalServer(len(link.Trackers))
-		r.server.Addresses = cfg.Link.Relays
+		r.server.Addresses, r.server.Locate = cfg.Link.Relays, cfg.Locate
 		r.server.Relay, r.server.Pool = true, mostPlaces+2*mostQueued
 		r.parent = newParent(r.server, r.source, e.Addr())
 		r.server.Serve(r.parent)

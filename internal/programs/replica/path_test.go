@@ -60,7 +60,9 @@ func (s *slowPath) Receive(_ mesh.Time, _ mesh.Addr, f mesh.Frame) {
 		s.behind <- s.asked - (m.Time + m.Spread)
 	}
 }
-func (*slowPath) NextWake() mesh.Time { return mesh.Never }
+func (*slowPath) Connected(mesh.Time, mesh.Addr) {}
+func (*slowPath) Closed(mesh.Time, mesh.Addr)    {}
+func (*slowPath) NextWake() mesh.Time            { return mesh.Never }
 
 // A viewer takes the time in an Introduction to be no earlier than its Hello left, whatever queue there is in the origin's uplink.
 func TestAReplicaNeverGivesATimeThatHasPassed(t *testing.T) {

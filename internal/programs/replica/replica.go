@@ -5,13 +5,17 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/network/node"
@@ -21,35 +25,47 @@ import (
 	"layermesh/internal/programs/web"
 )
 
-const (
-	// originSilence is how long without a ping counts as the origin's absence. It sends one every second.
-	originSilence = 5 * time.Second
-	// A replica looks at its clock every pulse. If longestStall passes between two looks, it has been frozen.
-	pulse        = 200 * time.Millisecond
-	longestStall = time.Second
-)
+// originSilence is how long without a ping counts as the origin's absence. It sends one every second.
+const originSilence = 5 * time.Second
 
 // Replica is a tracker's web service: its sockets, the player page and /healthz.
 type Replica struct {
 	http.Handler
 	loop    *node.Loop
+	site    *transport.Site
 	board   *transport.SignalServer
 	machine machine
+	stop    context.CancelFunc
+	seeking sync.WaitGroup
 }
 
 // New starts a tracker for the link's stream, on a host with the given upload
 // in bytes a second. It answers to the address of each of the link's trackers.
 func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
+	return Start(Config{Link: link, Upload: upload, Addresses: link.Trackers}, log)
+}
+
+// Config says what to track, and under which names.
+type Config struct {
+	Link   streamlink.Link
+	Upload float64
+	// Addresses and Locate are as in [transport.SignalServer].
+	Addresses []string
+	Locate    func(listed []string) []string
+}
+
+// Start is [New] for a tracker that must tell itself from the others.
+func Start(c Config, log *slog.Logger) *Replica {
+	link, upload, bulletins := c.Link, c.Upload, new(serving.Bulletins)
 	mux := http.NewServeMux()
 	r := &Replica{Handler: mux, loop: node.NewLoop()}
 	r.loop.Do(func(now mesh.Time) {
-		r.board = transport.NewSite(r.loop, link).SignalServer(0) // its own place in the link is never used
-		r.board.Addresses = link.Trackers
+		r.site = transport.NewSite(r.loop, link)
+		r.board = r.site.SignalServer(0) // its own place in the link is never used
+		r.board.Addresses, r.board.Locate = c.Addresses, c.Locate
 		r.board.HelloRate = tracker.HelloRate(upload)
-		cfg := tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Replica: true, Time: r.machine.time, Clock: func() uint32 { return r.machine.name }}
-		cfg.Behind = func() bool { return r.machine.behind }
-		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log}
-		r.beat(now)
+		cfg := tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Replica: true, Bulletins: bulletins, Time: r.machine.time, Clock: func() uint32 { return r.machine.name }}
+		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log, stream: link.Stream, bulletins: bulletins, board: r.board, follow: r.site.Follow}
 		r.board.OriginPing = r.machine.ping
 		r.board.Serve(&r.machine)
 	})
@@ -57,40 +73,41 @@ func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
 	mux.Handle("/", web.Handler())
 	mux.HandleFunc("GET /healthz", r.health)
 	mux.HandleFunc("GET "+streamlink.ClockPath, func(w http.ResponseWriter, _ *http.Request) { r.tellTime(w, link.TagText()) })
+	var ctx context.Context
+	ctx, r.stop = context.WithCancel(context.Background())
+	if c.Locate != nil {
+		r.seeking.Go(func() { r.seek(ctx, link) })
+	}
 	return r
 }
 
-// beat goes on until the loop stops.
-func (r *Replica) beat(now mesh.Time) {
-	r.machine.look(now)
-	r.loop.After(pulse, r.beat)
-}
-
-// tellTime answers with the stream's tag, and the latest that its clock can show, in milliseconds.
+// tellTime answers with the stream's tag, and the latest and the earliest that its clock can show, in milliseconds.
 func (r *Replica) tellTime(w http.ResponseWriter, tag string) {
-	var latest mesh.Time
+	var earliest, latest mesh.Time
 	r.loop.Do(func(now mesh.Time) {
 		if r.machine.clock.Known() {
-			latest = r.machine.clock.Latest(now)
+			earliest, latest = r.machine.time(now)
 		}
 	})
 	if w.Header().Set("Cache-Control", "no-store"); latest == 0 {
 		http.Error(w, "no origin has given the time", http.StatusServiceUnavailable)
 		return
 	}
-	fmt.Fprintln(w, tag, latest.Milliseconds()+1)
+	fmt.Fprintln(w, tag, latest.Milliseconds()+1, earliest.Milliseconds())
 }
 
 func (r *Replica) health(w http.ResponseWriter, _ *http.Request) {
 	heard := false
 	r.loop.Do(func(now mesh.Time) { heard = now-r.machine.heard < originSilence })
 	if !heard {
-		http.Error(w, "the origin is not connected", http.StatusServiceUnavailable)
+		http.Error(w, "no origin that is serving is connected", http.StatusServiceUnavailable)
 	}
 }
 
 // Close ends every socket.
 func (r *Replica) Close() {
+	r.stop()
+	r.seeking.Wait()
 	r.loop.Do(func(mesh.Time) { r.board.Close() })
 	r.loop.Stop()
 }
@@ -98,28 +115,21 @@ func (r *Replica) Close() {
 // machine is a tracker that keeps bounds on the origin's clock.
 type machine struct {
 	*tracker.Tracker
+	stream    stream.Identity
+	bulletins *serving.Bulletins
+	follow    func(mesh.Time, stream.Bulletin)
+	board     interface {
+		mesh.Network
+		HasOrigin() bool
+	}
 	log   *slog.Logger
 	clock clock.Clock
 	name  uint32    // of that clock
 	heard mesh.Time // when it last learned the time
-	timed bool      // on the origin's present socket
-
-	// While it is frozen the origin may give up on it, or die with manifests unread. What was left in the
-	// socket proves nothing, so it is behind until a manifest follows a ping that was sent after it woke.
-	looked, woke    mesh.Time
-	behind, drained bool
-}
-
-func (m *machine) look(now mesh.Time) {
-	if m.looked != 0 && now-m.looked > longestStall {
-		m.woke, m.behind, m.drained = now, true, false
-	}
-	m.looked = now
+	timed bool      // since an origin last opened a socket
 }
 
 func (m *machine) ping(now mesh.Time, p transport.Ping) {
-	m.look(now)
-	m.drained = m.drained || p.Since >= m.woke
 	if m.Announce(p.Newest); p.Since == 0 {
 		m.timed = false
 		return
@@ -137,8 +147,17 @@ func (m *machine) time(now mesh.Time) (earliest, latest mesh.Time) {
 }
 
 func (m *machine) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
-	if m.look(now); m.clock.Known() {
+	var bulletin wire.Bulletin
+	var hello wire.Hello
+	switch {
+	case from == mesh.Origin && bulletin.Decode(f) == nil:
+		m.post(now, stream.Bulletin(bulletin))
+	case from == mesh.Origin || m.clock.Known():
+		m.Withdrawn = !m.board.HasOrigin()
 		m.Tracker.Receive(now, from, f)
-		m.behind = m.behind && !(m.drained && from == mesh.Origin && wire.KindOf(f) == wire.KindPiece)
+	case hello.Decode(f) == nil: // it cannot give the time, but it may know who can
+		for b := range m.bulletins.For(hello.Posted) {
+			m.board.Send(from, mesh.Frame{Head: b.Append(nil)})
+		}
 	}
 }

@@ -34,7 +34,7 @@ func main() {
 		cfg.FirstTracker = mesh.Tracker(early.Int())
 	}
 	v := viewer.Join(stack, link, cfg, player{})
-	rule, hls := ticket.RuleOf(link), link.HLS()
+	rule := ticket.RuleOf(link)
 	v.KeepTicket(rule, fromPage(link.TicketURL))
 	var tickets any
 	if rule.Issuer != nil {
@@ -44,7 +44,7 @@ func main() {
 	host.Call("joined", map[string]any{
 		"name":      link.Stream.Name,
 		"tickets":   tickets,
-		"hls":       js.FuncOf(func(js.Value, []js.Value) any { return hls }),
+		"hls":       js.FuncOf(func(js.Value, []js.Value) any { return v.HLS() }),
 		"affords":   js.FuncOf(func(_ js.Value, args []js.Value) any { return args[0].Float() >= v.Stats().LeastUpload }),
 		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
 		"explain":   js.FuncOf(func(_ js.Value, args []js.Value) any { return tell(&teller, v, args[0]) }),

@@ -32,7 +32,7 @@ func fromPage(address string) ticket.Source {
 // or else "". The link's writer chose both where to ask and where the answer would go.
 func forTelevision(link streamlink.Link) js.Func {
 	return js.FuncOf(func(_ js.Value, args []js.Value) any {
-		if !link.HLSIsVouchedFor() {
+		if link.HLS() != "" && !link.HLSIsVouchedFor() { // any other address is from the signed list
 			return "This link's address for televisions is not the broadcaster's own. Ask the broadcaster for the link again."
 		}
 		if _, _, err := ticket.RuleOf(link).CheckBearer(args[0].String()); err != nil {

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"layermesh/internal/core/servers"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+)
+
+// locator finds a tracker's or relay's own addresses in the signed list of servers, as that changes.
+type locator struct {
+	port  *portFlags
+	plain string // the command's default for --listen
+	log   *slog.Logger
+	own   []string
+	found bool // it has been in a list
+}
+
+// start goes by the list if a tracker gives one. Otherwise it goes by the link, as the caller reads that.
+func (l *locator) start(ctx context.Context, link streamlink.Link, role servers.Role, byLink func() ([]string, error)) (err error) {
+	list, unanswered := rtc.FetchServers(ctx, link)
+	if unanswered != nil {
+		l.own, err = byLink()
+		return err
+	}
+	if l.own, err = l.port.own(nil, l.plain); err != nil {
+		return err
+	}
+	if mine := l.evident(slices.Concat(link.Trackers, link.Relays)); len(mine) > 0 {
+		l.own, l.found = mine, true
+	}
+	l.locate(list.Addresses(role))
+	return nil
+}
+
+// evident returns those of the addresses that the flags show to be this server's.
+func (l *locator) evident(listed []string) (mine []string) {
+	stated, _ := l.port.own(nil, l.plain) // checked at the start
+	for _, a := range listed {
+		if sameServer(stated, a) || l.port.Address == "" && leadsTo(a, l.port.address(l.plain)) {
+			mine = append(mine, a)
+		}
+	}
+	return mine
+}
+
+func sameServer(addresses []string, a string) bool {
+	return slices.ContainsFunc(addresses, func(b string) bool { return streamlink.ServerName(a) == streamlink.ServerName(b) })
+}
+
+// locate returns the addresses to answer to, given those listed for servers of this kind. It takes the only one
+// for its own just once: if it did so again after it had been replaced, it would answer to its successor's name.
+func (l *locator) locate(listed []string) []string {
+	switch mine := l.evident(listed); {
+	case len(mine) > 0:
+		l.own, l.found = mine, true
+	case slices.ContainsFunc(listed, func(a string) bool { return sameServer(l.own, a) }):
+		l.found = true
+	case len(listed) == 1 && !l.found && l.port.Address == "" && l.port.Host == "":
+		l.own, l.found = listed, true
+		l.log.Info("taking the only server of this kind in the list for this one; if it is another, give --address", "address", listed[0])
+	default:
+		l.log.Warn("this server is not in the broadcast's list; add it at the origin, or if it is there, give --address", "listed", strings.Join(listed, ", "))
+	}
+	return l.own
+}

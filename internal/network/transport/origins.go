@@ -1,0 +1,165 @@
+package transport
+
+// Every member of a group proves the same address, and keeps a socket to each lone tracker. Its pings say
+// whether it is serving, and how far the broadcast has got. The tracker sends viewers only to those that can feed them.
+
+import (
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// An origin pings, and redials, often enough to be back within a segment's delay.
+	originPing = time.Second
+	// One that has been silent for originSilence is chosen only if all have.
+	originSilence = 3 * originPing / 2
+	// mostOrigins is a large group, and the sockets that its members' last lives have left open.
+	mostOrigins = 16
+
+	// An origin's ping has its time, a flag, and a segment's number and due time. Its pongs carry
+	// the tracker's clock, and its later pings give that back, with the name of its own.
+	originPingLen = pingLen + 1
+	timedPingLen  = originPingLen + 8 + 4
+	originPongLen = 1 + 8
+)
+
+// Ping is a serving origin's word that its clock showed Time, and that its newest segment was Newest.
+type Ping struct {
+	Time   mesh.Time
+	Newest stream.Mark
+	// Since is the earliest that this can have been on the tracker's clock. It is 0
+	// in the first pings on a socket, which may be from an origin on another clock.
+	Since mesh.Time
+	Clock uint32 // the name of the origin's, if Since is set
+}
+
+// Announce tells the lone trackers at once of the origin's newest segment.
+func (e *Endpoint) Announce(now mesh.Time, newest stream.Mark) {
+	e.newest = newest
+	e.pingAll(now)
+}
+
+// SetServing says whether the origin can be relied on for new segments, as it is taken to be at first. If not, no tracker passes it an offer.
+func (e *Endpoint) SetServing(now mesh.Time, serving bool) {
+	if e.withdrawn == serving {
+		e.withdrawn = !serving
+		e.pingAll(now)
+	}
+}
+
+func (e *Endpoint) pingAll(now mesh.Time) {
+	for _, l := range e.lines {
+		if l.ready {
+			l.ping(now)
+		}
+	}
+}
+
+// originsNews adds what an origin says in a ping. That includes the earliest that the tracker's
+// own clock can now show. With the time of arrival, that bounds one clock by the other.
+func (l *line) originsNews(now mesh.Time, ping []byte) []byte {
+	serving := byte(1)
+	if l.e.withdrawn {
+		serving = 0
+	}
+	if ping = append(ping, serving); l.timed {
+		ping = be.AppendUint32(be.AppendUint64(ping, uint64(now+l.ahead)), l.e.site.loop.ClockName())
+	}
+	l.pace.pinged(now)
+	return ping
+}
+
+// originsPong takes the tracker's clock.
+func (l *line) originsPong(now, theirs mesh.Time) {
+	first := !l.timed
+	if l.pace.leapt(now, theirs) && l.e.StoodStill != nil {
+		l.e.StoodStill()
+	}
+	if l.ahead, l.timed = theirs-now, true; first {
+		l.ping(now) // the tracker answers nobody until then
+	}
+}
+
+// origin is a socket whose far end has proved that it holds the broadcaster's key.
+type origin struct {
+	*visitor
+	serving bool
+	newest  uint32
+	pinged  mesh.Time
+}
+
+// origins is all such sockets of one tracker.
+type origins struct {
+	all      []*origin
+	furthest uint32 // the newest segment that any has named while it was serving
+	turn     int
+}
+
+func (s *origins) find(v *visitor) *origin {
+	if i := slices.IndexFunc(s.all, func(o *origin) bool { return o.visitor == v }); i >= 0 {
+		return s.all[i]
+	}
+	return nil
+}
+
+// fit reports whether an origin can feed a child. One that is behind is cut off from the rest, or is not of this group.
+func (s *origins) fit(o *origin) bool { return o.serving && o.newest >= s.furthest }
+
+// choose takes the fit ones in turn. It returns nil if there is none.
+func (s *origins) choose(now mesh.Time) (best *origin) {
+	for range s.all {
+		s.turn = (s.turn + 1) % len(s.all)
+		switch o := s.all[s.turn]; {
+		case !s.fit(o):
+		case now-o.pinged <= originSilence:
+			return o
+		case best == nil || o.pinged > best.pinged:
+			best = o
+		}
+	}
+	return best
+}
+
+// HasOrigin reports whether a lone tracker has an origin to send viewers to.
+func (sb *SignalServer) HasOrigin() bool { return slices.ContainsFunc(sb.origins.all, sb.origins.fit) }
+
+func (sb *SignalServer) admitOrigin(now mesh.Time, v *visitor) {
+	if all := sb.origins.all; len(all) >= mostOrigins {
+		sb.drop(slices.MinFunc(all, func(a, b *origin) int { return int(a.pinged - b.pinged) }).visitor)
+	}
+	sb.origins.all = append(sb.origins.all, &origin{visitor: v, pinged: now})
+	sb.pool.Remove(v)
+}
+
+func (sb *SignalServer) originPinged(now mesh.Time, v *visitor, msg []byte) {
+	send(v.pipe, be.AppendUint64([]byte{msgPong}, uint64(now)))
+	p := Ping{Time: mesh.Time(be.Uint64(msg[1:])), Newest: stream.Mark{Seq: be.Uint32(msg[9:]), Due: mesh.Time(be.Uint64(msg[13:]))}}
+	if len(msg) == timedPingLen {
+		p.Since, p.Clock = min(mesh.Time(be.Uint64(msg[originPingLen:])), now), be.Uint32(msg[originPingLen+8:])
+	}
+	o := sb.origins.find(v)
+	if o.serving, o.newest, o.pinged = msg[pingLen] == 1, p.Newest.Seq, now; !sb.origins.fit(o) {
+		return
+	}
+	sb.origins.furthest = o.newest
+	if sb.site.clock.set(now, p.Time); sb.OriginPing != nil {
+		sb.OriginPing(now, p)
+	}
+}
+
+// originFor returns the socket to which a visitor's signal for the origin goes, or nil. All of one handshake go to the same.
+func (sb *SignalServer) originFor(now mesh.Time, from *visitor, s signal) *visitor {
+	if from == nil || sb.site.parties[mesh.Origin] != nil { // a member's tracker leads only to that member
+		return nil
+	}
+	if s.kind == sigOffer && (from.origin == nil || from.session != s.session) {
+		from.origin, from.session = sb.origins.choose(now), s.session
+	}
+	if from.origin == nil || from.origin.pipe == nil {
+		return nil
+	}
+	return from.origin.visitor
+}

@@ -1,0 +1,43 @@
+package viewer
+
+import (
+	"slices"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
+)
+
+// posted takes a bulletin from the peer, which cannot be called back until it has returned.
+func (v *Viewer) posted(b stream.Bulletin) {
+	if b.Topic == stream.Servers {
+		v.loop.After(0, func(now mesh.Time) { v.follow(now, b) })
+	}
+}
+
+func (v *Viewer) follow(now mesh.Time, b stream.Bulletin) {
+	v.site.Follow(now, b)
+	v.peer.UseTrackers(v.site.Slots(servers.Member, servers.Tracker))
+	if v.fallback != nil {
+		listed, spare := v.site.Slots(servers.Relay)
+		v.fallback.Use(now, listed, spare)
+	}
+	if list, _ := v.site.List(); !slices.Equal(hlsServers(list), v.hlsFrom) && v.link.With(list).HLS() != "" {
+		v.hls, v.hlsFrom = v.link.With(list).HLS(), hlsServers(list)
+	}
+}
+
+func hlsServers(l servers.List) []string { return append(l.Addresses(servers.Relay), l.CDN) }
+
+// Servers returns the signed list, or until that has come, those that the link names.
+func (v *Viewer) Servers() (list servers.List) {
+	v.loop.Do(func(mesh.Time) { list, _ = v.site.List() })
+	return list
+}
+
+// HLS returns an address for a television, or "". It is the signed list's if that has one, and otherwise the link's.
+// It stays the same until the list's relays or CDN change.
+func (v *Viewer) HLS() (address string) {
+	v.loop.Do(func(mesh.Time) { address = v.hls })
+	return address
+}
