@@ -76,11 +76,12 @@ func TestAFeebleNeighbourIsNotNamedToOthers(t *testing.T) {
 
 func TestAViewerWhoseRequestsAreHeldUpIsToldToWaitWhenTheBroadcastReturns(t *testing.T) {
 	v := watching(t, ann)
-	v.offAir = v.Now
+	v.pause()
 	v.run(30 * time.Second)
 	v.wantState(mesh.OffAir)
-	v.offAir, v.parent(ann).serve = 0, func(stream.Segment, int) []byte { return nil }
-	v.run(3 * time.Second)
+	v.resume()
+	v.parent(ann).serve = func(stream.Segment, int) []byte { return nil }
+	v.run(v.show.Format.Delay) // until the first is due
 	v.wantState(mesh.Queued)
 }
 

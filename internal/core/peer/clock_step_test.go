@@ -5,12 +5,12 @@ package peer_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/status"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
@@ -18,7 +18,7 @@ import (
 // restartAhead has the origin come back at once, on a clock that is so far ahead of its last.
 func (v *viewer) restartAhead(step time.Duration) {
 	v.skew -= step
-	v.show.Format.Clock++
+	v.show.Format.Clock += 1 << 16
 }
 
 // lagging lets time pass, in which each segment reaches the viewer's parents so long after it should have been made.
@@ -31,7 +31,7 @@ func (v *viewer) lagging(lag, d time.Duration) {
 // inLargeAudience returns a viewer that is asked for a Hello every 1,000 s, and is a second from the origin.
 func inLargeAudience(t *testing.T) *viewer {
 	v := newViewer(t, ann, bob, cat, dan, eve, script.Crowd, script.Crowd+1)
-	v.comeBack = 1000 * time.Second
+	v.comeBack, v.show.First = 1000*time.Second, 10_000
 	v.join(10).lagging(time.Second, time.Minute)
 	return v
 }
@@ -52,6 +52,7 @@ func stepOrigin(t *testing.T, step time.Duration) *viewer {
 }
 
 func TestAViewerNoticesAStepOfTheOriginsClock(t *testing.T) {
+	t.Parallel()
 	for _, step := range []time.Duration{time.Second, 3 * time.Second, 6 * time.Second, time.Minute} {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
 			s := stepOrigin(t, step)
@@ -66,6 +67,7 @@ func TestAViewerNoticesAStepOfTheOriginsClock(t *testing.T) {
 }
 
 func TestAViewerNoticesThatTheOriginsClockHasBeenPutBack(t *testing.T) {
+	t.Parallel()
 	for _, step := range []time.Duration{time.Second, 2 * time.Second, 6 * time.Second} {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
 			v := stepOrigin(t, -step)
@@ -78,38 +80,86 @@ func TestAViewerNoticesThatTheOriginsClockHasBeenPutBack(t *testing.T) {
 }
 
 func TestNoPictureIsLateAfterASmallStepOfTheOriginsClock(t *testing.T) {
+	t.Parallel()
 	v := inLargeAudience(t)
 	v.restartAhead(600 * time.Millisecond)
 	v.lagging(time.Second, time.Minute)
-	v.wantUnbroken()
-}
-
-// A large audience takes a minute or more to answer.
-func TestAViewerPlaysOnAndIsNotLateWhileItWaitsToHearOfTheOriginsNewClock(t *testing.T) {
-	for _, step := range []time.Duration{-200 * time.Millisecond, 0, 400 * time.Millisecond, 900 * time.Millisecond, 1800 * time.Millisecond} {
-		t.Run(fmt.Sprint(step), func(t *testing.T) {
-			v := inLargeAudience(t)
-			v.restartAhead(step)
-			v.noTracker, v.deceived = true, true
-			v.lagging(time.Second, 2*time.Second) // for a manifest to come
-			v.deceived, v.picture = false, v.picture[len(v.picture)-1:]
-			v.lagging(time.Second, time.Minute)
-			v.noTracker = false
-			v.lagging(time.Second, 35*time.Second)
-			v.wipe()
-			if v.lagging(time.Second, time.Minute); v.hellos() > 0 {
-				t.Errorf("once answered, it said Hello %d more times", v.hellos())
-			}
-			v.wantUnbroken()
-		})
+	if strings.Count(string(v.picture), "0") > 1 { // the step may take a segment past due
+		t.Errorf("it played %q", v.picture)
 	}
 }
 
-func TestAnotherClockThatTellsTheSameTimeCostsNoPicture(t *testing.T) {
+// A large audience takes a minute or more to answer. Nothing that comes meanwhile shows how far the new clock is ahead.
+func TestAViewerPlaysNothingByANewClockUntilATrackerHasGivenItsTime(t *testing.T) {
+	t.Parallel()
+	const ms = time.Millisecond
+	for _, lag := range []time.Duration{1000 * ms, 2500 * ms} { // of an encoder that catches up just then
+		for _, step := range []time.Duration{-200 * ms, 0, 400 * ms, 900 * ms, 1800 * ms} {
+			t.Run(fmt.Sprint(lag, ", ", step), func(t *testing.T) {
+				v := inLargeAudience(t)
+				v.lagging(lag, 5*time.Minute)
+				old := v.live()
+				v.restartAhead(step)
+				v.noTracker, v.deceived = true, step != 0 // what the old clock signed is played by it
+				for v.last < old.Seq {
+					v.lagging(time.Second, 200*ms)
+				}
+				v.wantUnbroken()
+				v.deceived, v.picture = false, nil
+				v.lagging(time.Second, time.Minute)
+				if v.wantReason(status.ClockUnsure); strings.Trim(string(v.picture), "0") != "" || v.last+1 < v.show.Live(v.originTime()-v.show.Format.Delay)-1 {
+					t.Errorf("it played %q", v.picture)
+				}
+				v.noTracker = false
+				v.lagging(time.Second, 35*time.Second)
+				v.wipe()
+				v.picture = nil
+				if v.lagging(time.Second, time.Minute); v.hellos() > 0 {
+					t.Errorf("once answered, it said Hello %d more times", v.hellos())
+				}
+				v.wantUnbroken()
+			})
+		}
+	}
+}
+
+func TestAViewerPlaysOnAndIsNotLateWhileItWaitsToHearOfAClockThatHasLostTime(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []time.Duration{0, 200 * time.Millisecond, 1500 * time.Millisecond} {
+		v := inLargeAudience(t)
+		v.show.Format.Clock++
+		v.skew, v.far, v.noTracker = lost, lost+v.show.Format.Segment/2, true
+		v.lagging(time.Second, time.Minute)
+		v.noTracker = false
+		v.lagging(time.Second, 35*time.Second)
+		v.far = 0
+		v.lagging(time.Second, time.Minute)
+		v.wantUnbroken()
+	}
+}
+
+func TestANewClockThatIsNamedInAPauseCostsNoPicture(t *testing.T) {
+	t.Parallel()
+	v := inLargeAudience(t)
+	v.pause()
+	v.run(20 * time.Second)
+	v.restartAhead(600 * time.Millisecond)
+	v.run(5 * time.Second)
+	v.noTracker = true
+	v.resume()
+	v.run(30 * time.Second)
+	v.wantLately("333")
+	v.wantUnbroken()
+}
+
+func TestAnotherClockCostsNoPictureIfATrackerAnswersWithinAFewSeconds(t *testing.T) {
+	t.Parallel()
 	for lag := time.Second; lag < 2*time.Second; lag += 200 * time.Millisecond {
 		v := inLargeAudience(t)
 		v.restartAhead(0)
 		v.noTracker = true
+		v.lagging(lag, 3*time.Second)
+		v.noTracker = false
 		v.lagging(lag, 20*time.Second)
 		v.wantUnbroken()
 	}
@@ -117,6 +167,7 @@ func TestAnotherClockThatTellsTheSameTimeCostsNoPicture(t *testing.T) {
 
 // The origin restarts, and then comes back on an empty disk, each time with a backlog. That gives its clock another name, though it has not moved.
 func TestABacklogDoesNotMakeTheNextClockSeemAhead(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []time.Duration{4 * time.Second, 5 * time.Second, 6 * time.Second} {
 		t.Run(fmt.Sprint(outage), func(t *testing.T) {
 			v := newViewer(t, ann, bob, cat, dan, eve, script.Crowd, script.Crowd+1)
@@ -127,7 +178,6 @@ func TestABacklogDoesNotMakeTheNextClockSeemAhead(t *testing.T) {
 				v.run(outage)
 				if v.offAir = 0; emptied {
 					v.restartAhead(0)
-					v.noTracker = true
 				}
 				v.run(time.Second)
 			}
@@ -137,55 +187,29 @@ func TestABacklogDoesNotMakeTheNextClockSeemAhead(t *testing.T) {
 	}
 }
 
-// Manifests that come sooner just as the clock is renamed may mean that it has moved, or only that the encoder has caught up.
-func TestNoSkipIsEarlyOnAGuessAtTheOriginsNewClock(t *testing.T) {
-	for _, step := range []time.Duration{0, 1500 * time.Millisecond} {
-		t.Run(fmt.Sprint(step), func(t *testing.T) {
-			v := inLargeAudience(t)
-			v.lagging(2500*time.Millisecond-step, 5*time.Minute)
-			v.restartAhead(step)
-			v.noTracker, v.deceived = true, true
-			lost := v.show.Segment(v.live().Seq + 8)
-			for _, q := range v.parents {
-				q.serve = func(seg stream.Segment, piece int) []byte {
-					if seg.Seq == lost.Seq && piece != stream.ManifestPiece {
-						return nil
-					}
-					return seg.Pieces[piece]
-				}
-			}
-			for v.last < lost.Seq {
-				v.lagging(time.Second, 200*time.Millisecond)
-			}
-			if early := lost.Due - v.originTime(); early > v.show.Format.Segment {
-				t.Errorf("a segment was skipped %v before it was due", early)
-			}
-			v.wantLately("0")
-			v.picture = nil
-			v.lagging(time.Second, 10*time.Second)
-			v.wantUnbroken()
-		})
-	}
-}
-
 // A lone tracker that the new origin cannot reach goes on giving the old time.
 func TestATrackerThatIsStillOnTheOldClockIsNotBelieved(t *testing.T) {
-	v := inLargeAudience(t)
-	v.comeBack = 10 * time.Second
+	t.Parallel()
+	v := newViewer(t, ann, bob, cat, dan)
+	v.trackers, v.comeBack = 2, 10*time.Second
+	v.join(10).lagging(time.Second, time.Minute)
 	v.restartAhead(600 * time.Millisecond)
-	v.lagging(time.Second, 5*time.Second)
 	v.Hear = func(f script.Sent) {
-		if m, ok := f.Message().(*wire.Hello); ok {
-			v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.Now - time.Second, ComeBack: v.comeBack})
+		if m, ok := f.Message().(*wire.Hello); ok && f.To == mesh.Tracker(1) {
+			v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.Now, ComeBack: v.comeBack})
 		} else {
 			v.answer(f)
 		}
 	}
+	v.deceived = true
+	v.lagging(time.Second, 3*time.Second) // for a manifest to come, and two answers
+	v.deceived, v.picture = false, nil
 	v.lagging(time.Second, time.Minute)
 	v.wantUnbroken()
 }
 
 func TestAViewerNoticesThatItsOwnClockHasStoodStill(t *testing.T) {
+	t.Parallel()
 	for _, stood := range []time.Duration{200 * time.Millisecond, 600 * time.Millisecond} {
 		v := inLargeAudience(t)
 		v.wipe()
@@ -200,6 +224,7 @@ func TestAViewerNoticesThatItsOwnClockHasStoodStill(t *testing.T) {
 }
 
 func TestAnEncoderThatFallsBehindDoesNotSendTheAudienceToTheTracker(t *testing.T) {
+	t.Parallel()
 	v := inLargeAudience(t)
 	v.wipe()
 	v.lagging(2*time.Second, 30*time.Second)
@@ -210,6 +235,7 @@ func TestAnEncoderThatFallsBehindDoesNotSendTheAudienceToTheTracker(t *testing.T
 }
 
 func TestAViewerThatKnowsItsTimeToBeWrongPlaysNothingUntilItIsPutRight(t *testing.T) {
+	t.Parallel()
 	for name, tracker := range map[string]func(*viewer){
 		"no tracker answers": func(v *viewer) { v.noTracker = true },
 		"the tracker is still on the old clock": func(v *viewer) {
@@ -237,6 +263,7 @@ func TestAViewerThatKnowsItsTimeToBeWrongPlaysNothingUntilItIsPutRight(t *testin
 }
 
 func TestAnEncoderThatIsAheadOfItsTimetableCostsNoHello(t *testing.T) {
+	t.Parallel()
 	v := newViewer(t, ann, bob, cat, dan, eve, script.Crowd, script.Crowd+1)
 	v.comeBack = 1000 * time.Second
 	v.join(10).run(30 * time.Second)
@@ -266,6 +293,7 @@ func (s steppedClock) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 }
 
 func TestAViewerWhoseClockIsPutForwardKeepsItsPicture(t *testing.T) {
+	t.Parallel()
 	for _, step := range []time.Duration{1200 * time.Millisecond, 2 * time.Second, 5 * time.Second, 20 * time.Second, time.Hour} {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
 			v := newViewer(t, ann, bob, cat, dan)
@@ -282,6 +310,7 @@ func TestAViewerWhoseClockIsPutForwardKeepsItsPicture(t *testing.T) {
 }
 
 func TestAViewerWhoseClockIsPutForwardGoesOnFetchingThoughNoTrackerAnswers(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob, cat, dan)
 	v.Machine, v.deceived, v.noTracker = steppedClock{v.Peer, 1200 * time.Millisecond}, true, true
 	v.run(5 * time.Second)

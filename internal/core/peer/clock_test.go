@@ -31,6 +31,7 @@ func (v *viewer) answerSlowly(there, back time.Duration) {
 }
 
 func TestANewcomerPlaysOnlyOnceItKnowsTheTimeWellEnough(t *testing.T) {
+	t.Parallel()
 	for _, wait := range []time.Duration{500 * time.Millisecond, 950 * time.Millisecond, 1500 * time.Millisecond} {
 		for _, silence := range []time.Duration{0, 3 * time.Second, 15 * time.Second} {
 			for _, there := range []time.Duration{wait, 0} {
@@ -50,6 +51,7 @@ func TestANewcomerPlaysOnlyOnceItKnowsTheTimeWellEnough(t *testing.T) {
 }
 
 func TestAnswersThatQueueOnTheWayBackDoNotMakeAViewerPlayLate(t *testing.T) {
+	t.Parallel()
 	v := newViewer(t, ann, bob).join(10)
 	for _, back := range []time.Duration{1900, 1600, 1800, 1300, 1700} {
 		v.answerSlowly(0, back*time.Millisecond)
@@ -61,6 +63,7 @@ func TestAnswersThatQueueOnTheWayBackDoNotMakeAViewerPlayLate(t *testing.T) {
 }
 
 func TestAViewerWhoseClockJumpsAsksAgainIfTheNewTimeIsVague(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob)
 	v.run(4 * time.Minute)
 	v.skew, v.deceived = -2*time.Second, true // as if it had slept
@@ -72,6 +75,7 @@ func TestAViewerWhoseClockJumpsAsksAgainIfTheNewTimeIsVague(t *testing.T) {
 
 // The viewer fails any test in which it plays late, or earlier than a segment or its round trip allows.
 func TestOnAnyPathToTheTrackerAViewerPlaysOnTimeOrSaysWhyItCannot(t *testing.T) {
+	t.Parallel()
 	const ms = time.Millisecond
 	for _, segment := range []time.Duration{250 * ms, 1000 * ms, 2000 * ms} {
 		for _, trip := range []time.Duration{0, 240 * ms, 500 * ms, 999 * ms, 1200 * ms, 2500 * ms, 8000 * ms, 30_000 * ms} {
@@ -135,6 +139,7 @@ func TestHowOftenAViewerOnAJitteryPathSkipsASegment(t *testing.T) {
 }
 
 func TestOnAPathThatJittersAroundASegmentAViewerGetsThePicture(t *testing.T) {
+	t.Parallel()
 	each := leg{500 * time.Millisecond, 750 * time.Millisecond}
 	for seed := range uint64(10) {
 		v := newViewer(t, ann, bob)
@@ -147,6 +152,7 @@ func TestOnAPathThatJittersAroundASegmentAViewerGetsThePicture(t *testing.T) {
 
 // Such a viewer is not far, so it may not play over a segment early.
 func TestAQueueThatFillsOrDrainsOnTheWayThereIsNotTakenForDistance(t *testing.T) {
+	t.Parallel()
 	for _, queue := range [][]time.Duration{{1200, 1600, 2000, 2400, 2800, 3200}, {3800, 2900, 2200, 1600, 1200}} {
 		v := newViewer(t, ann, bob).join(10)
 		for _, there := range queue {
@@ -159,6 +165,7 @@ func TestAQueueThatFillsOrDrainsOnTheWayThereIsNotTakenForDistance(t *testing.T)
 }
 
 func TestAQueueThatHoldsUpManifestsTooDoesNotMakeAViewerPlayLate(t *testing.T) {
+	t.Parallel()
 	v := newViewer(t, ann, bob)
 	v.Now += time.Minute
 	run := v.join(10).farFromTracker(jitter(0, leg{}, leg{1300 * time.Millisecond, 1700 * time.Millisecond}))
@@ -194,6 +201,7 @@ func (l leg) draws(rng *rand.Rand) func() time.Duration {
 }
 
 func TestAQuickWayThereAndAQuickWayBackNeedNotComeTogether(t *testing.T) {
+	t.Parallel()
 	v := newViewer(t, ann, bob)
 	hellos := 0
 	v.join(10).farFromTracker(func() (there, back time.Duration) {
@@ -207,6 +215,7 @@ func TestAQuickWayThereAndAQuickWayBackNeedNotComeTogether(t *testing.T) {
 }
 
 func TestAPassingSpellOfSlowAnswersKeepsAViewerWaitingNotMuchLongerThanItLasts(t *testing.T) {
+	t.Parallel()
 	for spell, after := range map[time.Duration]time.Duration{12 * time.Second: 18 * time.Second, 2 * time.Minute: time.Minute} {
 		v := newViewer(t, ann, bob, cat, dan)
 		v.comeBack = 15 * time.Minute
@@ -229,6 +238,7 @@ func TestAPassingSpellOfSlowAnswersKeepsAViewerWaitingNotMuchLongerThanItLasts(t
 
 // Such a spell looks like distance, so the picture is early while it lasts.
 func TestPicturesAreOnTimeAgainSoonAfterASpellOfAnswersThatPassedForDistance(t *testing.T) {
+	t.Parallel()
 	for spell, after := range map[time.Duration]time.Duration{12 * time.Second: 18 * time.Second, 2 * time.Minute: time.Minute} {
 		v := newViewer(t, ann, bob, cat, dan)
 		v.comeBack = 15 * time.Minute
@@ -251,6 +261,7 @@ func TestPicturesAreOnTimeAgainSoonAfterASpellOfAnswersThatPassedForDistance(t *
 }
 
 func TestAViewerWithLittleToSpareAsksBeforeDriftCostsItThePicture(t *testing.T) {
+	t.Parallel()
 	v := newViewer(t, ann, bob, cat, dan)
 	v.comeBack = 20 * time.Minute
 	v.join(10).farFromTracker(func() (there, back time.Duration) { return 0, 999 * time.Millisecond })(6 * time.Minute)
@@ -294,6 +305,7 @@ func (v *viewer) farFromTracker(legs func() (there, back time.Duration)) (run fu
 
 // Every round trip to the tracker takes 1.2 s, though its parents are near and have all of the stream.
 func TestAViewerThatIsFarFromTheTrackerGetsTheBase(t *testing.T) {
+	t.Parallel()
 	v := newViewer(t, ann, bob, cat, dan)
 	v.join(10).farFromTracker(func() (there, back time.Duration) { return 600 * time.Millisecond, 600 * time.Millisecond })(2 * time.Minute)
 	if len(v.picture) == 0 {
@@ -303,6 +315,7 @@ func TestAViewerThatIsFarFromTheTrackerGetsTheBase(t *testing.T) {
 
 // Drift parts its bounds by a segment in 88 minutes.
 func TestAViewerThatLosesOnlyItsTrackerKeepsThePicture(t *testing.T) {
+	t.Parallel()
 	v := newViewer(t, ann, bob, cat, dan)
 	v.show.Format.Ladder = []int{8}
 	v.join(100).run(20 * time.Second)
@@ -316,6 +329,7 @@ func TestAViewerThatLosesOnlyItsTrackerKeepsThePicture(t *testing.T) {
 }
 
 func TestAViewerPlaysOnTimeWhereverInItsTrackersBoundsTheTruthLies(t *testing.T) {
+	t.Parallel()
 	const spread = 900 * time.Millisecond
 	for _, behind := range []time.Duration{0, spread} {
 		v := newViewer(t, ann, bob, cat, dan)

@@ -9,6 +9,7 @@ import (
 
 // Nothing on the origin's machine has run on, and it has no lone tracker.
 func TestAnOriginsChildrenShowItThatItWasFrozen(t *testing.T) {
+	t.Parallel()
 	for _, viewers := range []int{1, 3, 40} {
 		for _, ladder := range [][]int{{400}, {400, 500, 700}} {
 			for _, loss := range []time.Duration{0, 50 * time.Millisecond, 250 * time.Millisecond, time.Second, 1900 * time.Millisecond} {

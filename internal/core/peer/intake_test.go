@@ -50,11 +50,10 @@ func TestIntakeGoesByWhatComes(t *testing.T) {
 func TestAViewerThatWaitsForItsFirstPictureAfterAPauseIsUnfedOnlyIfTheBaseIsLate(t *testing.T) {
 	for _, withheld := range []bool{false, true} {
 		v := watching(t, ann, bob, cat, dan)
-		v.offAir = v.Now
+		v.pause()
 		old := v.live().Seq
 		v.run(20 * time.Second)
-		v.show.First -= v.show.Live(v.Now) - (old + 1) // so that the next number is made now
-		v.offAir = 0
+		v.resume()
 		for _, q := range v.parents {
 			if withheld {
 				q.serve = func(stream.Segment, int) []byte { return nil }

@@ -2,6 +2,7 @@ package peer_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 // An origin that is back at once, on an old copy of its disk, passes over numbers (journal/one-rule-for-signing.md).
 // The segments that the viewer holds whole, and that are not yet due, are none the worse for that.
 func TestAJumpInTheNumbersDoesNotCostSegmentsThatAreHeld(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob)
 	v.offAir = v.Now
 	held := v.live()
@@ -22,6 +24,7 @@ func TestAJumpInTheNumbersDoesNotCostSegmentsThatAreHeld(t *testing.T) {
 		t.Fatal(err)
 	}
 	from, last := len(v.picture), v.last
+	v.unused = [2]uint32{held.Seq + 1, next.Seq}
 	v.Give(ann, next, stream.ManifestPiece)
 	v.runUntil(held.Due)
 	if got := string(v.picture[from:][:held.Seq-last]); got != "33333333"[:len(got)] {
@@ -34,6 +37,7 @@ func TestAJumpInTheNumbersDoesNotCostSegmentsThatAreHeld(t *testing.T) {
 
 // An origin that has lost its disk goes on in whatever format its settings give.
 func TestAViewerFollowsABroadcastWhoseFormatChanges(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		change func(*stream.Format)
 		want   string
@@ -59,6 +63,7 @@ func TestAViewerFollowsABroadcastWhoseFormatChanges(t *testing.T) {
 }
 
 func TestAMeshPlaysOnThroughAJumpInTheNumbers(t *testing.T) {
+	t.Parallel()
 	w := newTown(t, []int{400, 500}, 4*mesh.Mbps)
 	for range 20 {
 		w.join(3 * mesh.Mbps)
@@ -72,25 +77,60 @@ func TestAMeshPlaysOnThroughAJumpInTheNumbers(t *testing.T) {
 	}
 }
 
-// A jump covers every pause that the broadcast has had. To report a week's would hang a page.
-func TestNumbersThatCannotHaveBeenMadeAreNotReported(t *testing.T) {
-	const week = 7 * 24 * 3600
-	for _, away := range []time.Duration{3 * time.Second, 10 * time.Minute} {
-		t.Run(away.String(), func(t *testing.T) {
+// A jump covers every pause that the broadcast has had, which may be weeks.
+func TestAJumpInTheNumbersCostsNoMoreSkipsThanDeadlinesPassedOutsideAPause(t *testing.T) {
+	t.Parallel()
+	for _, jump := range []uint32{5, 150, 7 * 24 * 3600} {
+		for _, pause := range []time.Duration{0, 150 * time.Second} {
+			for _, away := range []time.Duration{3 * time.Second, 12 * time.Second, 10 * time.Minute} {
+				t.Run(fmt.Sprint("by ", jump, ", after a pause of ", pause, " and ", away, " away"), func(t *testing.T) {
+					v := watching(t, ann, bob)
+					v.pause()
+					old := v.live()
+					v.run(pause)
+					from := old.Due + time.Second
+					if last, given := v.promise(); given {
+						from = last.Until
+					}
+					v.paused = false
+					v.run(away)
+					v.offAir, v.show.First = 0, v.show.First+jump
+					next := v.live()
+					v.unused, v.oldest = [2]uint32{old.Seq + 1, next.Seq}, next.Seq
+					v.run(time.Minute)
+					v.wantLately("3333333333")
+					if skips, passed := bytes.Count(v.picture, []byte("0")), int((next.Due-from)/time.Second); skips != passed {
+						t.Errorf("it reported %d skips, and %d deadlines had passed", skips, passed)
+					}
+				})
+			}
+		}
+	}
+}
+
+// The origin numbers the places that an outage has left empty, so that its timetable has no gap.
+func TestNumbersThatOnlyHoldAPlaceAreSkipped(t *testing.T) {
+	t.Parallel()
+	for _, away := range []time.Duration{7 * time.Second, 10 * time.Second, 2 * time.Minute} {
+		for _, announced := range []bool{false, true} {
 			v := watching(t, ann, bob)
 			v.offAir = v.Now
 			old := v.live().Seq
 			v.run(away)
-			// It cannot tell whether those that it missed came before the jump or after.
-			missed := uint32(away / time.Second)
-			v.unused = [2]uint32{old + missed + 1, old + week}
-			v.show.First += week
-			v.offAir = 0
-			v.run(time.Minute)
-			v.wantLately("3333333333")
-			if skips := bytes.Count(v.picture, []byte("0")); skips > 3*int(missed)+300 {
-				t.Errorf("it reported %d skips", skips)
+			v.offAir, v.oldest = 0, v.show.Live(v.Now-4*time.Second)
+			for seq := old + 1; announced && seq < v.oldest; seq++ {
+				empty, err := v.show.Segment(seq).Heading.Sign(v.show.PrivateKey(), v.show.Name, make([][]byte, len(v.show.Format.Ladder)))
+				if err != nil {
+					t.Fatal(err)
+				}
+				v.Give(ann, empty, stream.ManifestPiece)
+				v.Give(bob, empty, stream.ManifestPiece)
 			}
-		})
+			v.run(20 * time.Second)
+			v.wantLately("333")
+			if skips := bytes.Count(v.picture, []byte("0")); skips != int(v.oldest-old-1) {
+				t.Errorf("away for %v, %d places were empty, and it played %q", away, v.oldest-old-1, v.picture)
+			}
+		}
 	}
 }

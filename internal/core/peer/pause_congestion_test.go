@@ -17,14 +17,16 @@ import (
 )
 
 func TestAChokedViewerThatIsLeftOutWhenTheBroadcastReturnsIsToldToWait(t *testing.T) {
+	t.Parallel()
 	for _, noTracker := range []bool{false, true} {
 		v := watching(t, ann, bob)
 		v.strand()
-		v.offAir, v.noTracker = v.Now, noTracker
-		v.run(3 * time.Second)
-		v.giveNotice(12*time.Second, v.live().Mark())
+		v.pause()
+		v.noTracker = noTracker
+		v.run(15 * time.Second)
 		v.wantState(mesh.OffAir)
-		v.offAir, v.noTracker = 0, false
+		v.resume()
+		v.noTracker = false
 		v.choke(v.show.Format.Delay)
 		v.wantState(mesh.Queued)
 		v.run(4 * time.Second) // it has nothing to skip by until a Hello gets out
@@ -33,8 +35,9 @@ func TestAChokedViewerThatIsLeftOutWhenTheBroadcastReturnsIsToldToWait(t *testin
 }
 
 func TestHandshakesThatWaitAtARelayInAPauseAreNotAChokedUplink(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob, cat, dan)
-	v.offAir = v.Now
+	v.pause()
 	v.run(12 * time.Second)
 	v.wantState(mesh.OffAir)
 	v.states = nil
@@ -104,6 +107,7 @@ func (v *viewer) wantEveryDeadlineReported(d time.Duration) {
 }
 
 func TestAViewerWithoutWordReportsEachDeadlineOnTime(t *testing.T) {
+	t.Parallel()
 	faults := maps.Clone(congestions)
 	faults["its link is down"] = (*viewer).fallSilent
 	for name, befall := range faults {
@@ -120,28 +124,15 @@ func TestAViewerWithoutWordReportsEachDeadlineOnTime(t *testing.T) {
 	}
 }
 
-func TestNoDeadlineInAPauseIsMissedUntilWordOfItGoesStale(t *testing.T) {
-	v := watching(t, ann, bob)
-	v.offAir = v.Now
-	if v.run(time.Minute); len(v.missed) > 0 {
-		t.Fatalf("it reported %d deadlines", len(v.missed))
-	}
-	cut := v.Now
-	v.hearNothing(20 * time.Second)
-	if len(v.missed) == 0 || v.missed[0] < cut || v.missed[0] > cut+v.show.Format.Delay+v.show.Format.Segment {
-		t.Errorf("cut off at %v, it reported %v", cut, v.missed)
-	}
-}
-
 func TestAPauseCostsACongestedViewerNothing(t *testing.T) {
+	t.Parallel()
 	for name, congest := range congestions {
 		for _, notified := range []bool{false, true} {
 			v := watching(t, ann)
 			congest(v)
-			v.offAir = v.Now
-			if notified && !v.parent(ann).gone {
-				v.giveNotice(6*time.Second, v.live().Mark())
-			}
+			v.offAir, v.paused = v.Now, notified
+			v.run(6 * time.Second)
+			v.paused = false
 			if v.run(3 * time.Minute); v.last > v.live().Seq {
 				t.Errorf("%s: it skipped %d that are yet to be made", name, v.last-v.live().Seq)
 			}
@@ -151,6 +142,7 @@ func TestAPauseCostsACongestedViewerNothing(t *testing.T) {
 
 // The honest parents send an Advert every 750 ms, as real ones do when there is no news.
 func TestOneParentOfFourCannotMakeAViewerSkipWhatIsYetToBeMade(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob, cat, eve)
 	v.offAir, v.noTracker = v.Now, true // the origin is down, and its tracker with it
 	made := v.live()

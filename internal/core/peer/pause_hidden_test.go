@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
-	"layermesh/internal/lab/script"
 )
 
 // Only a segment that lies between two pauses is due neither as counted on from the last that was known, nor as counted back from the next.
 func TestEachDeadlineIsReportedAfterACutThatHidTwoPauses(t *testing.T) {
+	t.Parallel()
 	const cutAt = 3 * time.Second
 	for _, feed := range []string{ // by the second: a segment is made, or none is
 		"++++++++....",
@@ -32,8 +33,8 @@ func TestEachDeadlineIsReportedAfterACutThatHidTwoPauses(t *testing.T) {
 						if v.offAir != 0 {
 							v.show.First--
 						}
-						if v.offAir = 0; second < len(feed) && feed[second] == '.' {
-							v.offAir = v.Now
+						if v.offAir, v.paused = 0, false; second < len(feed) && feed[second] == '.' {
+							v.pause()
 						}
 					}
 					if at == cutAt && !fedAgain {
@@ -57,11 +58,12 @@ func TestEachDeadlineIsReportedAfterACutThatHidTwoPauses(t *testing.T) {
 	}
 }
 
-func TestAPauseThatWasSeenHasNoDeadlinesThoughTheFirstSegmentAfterItNeverComes(t *testing.T) {
+func TestAPauseHasNoDeadlinesThoughTheFirstSegmentAfterItNeverComes(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob, cat, dan)
-	v.offAir = v.Now
+	v.pause()
 	old := v.live()
-	v.giveNotice(30*time.Second, old.Mark())
+	v.run(30 * time.Second)
 	for _, q := range v.parents {
 		q.holds = func(seg stream.Segment) stream.Set {
 			if seg.Seq == old.Seq+1 {
@@ -70,40 +72,45 @@ func TestAPauseThatWasSeenHasNoDeadlinesThoughTheFirstSegmentAfterItNeverComes(t
 			return everything
 		}
 	}
-	v.show.First -= v.show.Live(v.Now) - (old.Seq + 2) // so that two are made now
-	v.offAir = 0
-	if v.run(15 * time.Second); len(v.missed) > 0 && v.missed[0] < v.show.Segment(old.Seq+1).Due-2*time.Second { // notices are that far apart
+	last, _ := v.promise()
+	v.resume()
+	v.show.First++ // so that two are made now
+	if v.run(15 * time.Second); len(v.missed) > 0 && v.missed[0] < last.Until {
 		t.Errorf("it reported %d deadlines, and played %q", len(v.missed), v.picture)
 	}
 	v.wantLately("333")
 }
 
-// cutOffTogether has a backlog end a pause just as the viewer and its parents, who still hear each other, lose everyone else.
-// It wants each deadline of that backlog reported within some time.
-func cutOffTogether(t *testing.T, within time.Duration) {
-	for into := range 8 {
-		v := watching(t, ann, bob)
-		v.offAir = v.Now
-		v.run(3 * time.Second)
-		v.giveNotice(20*time.Second, v.live().Mark())
-		v.run(time.Duration(into) * 250 * time.Millisecond)
-		v.noTracker = true
-		for seq, cut := v.show.Live(v.Now+2*time.Second-v.show.Format.Delay), v.Now; v.Now < cut+20*time.Second; seq++ {
-			due := v.show.Segment(seq).Due
-			if v.runUntil(due + within); !slices.Contains(v.missed, due) {
-				t.Fatalf("nothing was said of a deadline %v into the cut, %v after it", due-cut, within)
+// An encoder that was only cut off may hand over segments for any deadline that was not promised.
+func TestAViewerThatIsCutOffInAPauseReportsJustTheDeadlinesThatWereNotPromisedAndEachOnTime(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		parents []mesh.Addr
+		cut     func(*viewer)
+	}{
+		"alone":                   {[]mesh.Addr{ann, bob}, (*viewer).fallSilent},
+		"with only one parent":    {[]mesh.Addr{ann}, (*viewer).fallSilent},
+		"along with its parents":  {[]mesh.Addr{ann, bob}, func(v *viewer) { v.cutOffParents(); v.noTracker = true }},
+		"along with its trackers": {[]mesh.Addr{ann, bob}, func(v *viewer) { v.paused = false }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for into := range 8 {
+				v := watching(t, c.parents...)
+				v.pause()
+				v.run(20*time.Second + time.Duration(into)*250*time.Millisecond)
+				last, _ := v.promise()
+				c.cut(v)
+				v.runUntil(last.Until - 10*time.Millisecond)
+				if v.wantReason(status.Paused); len(v.missed) > 0 {
+					t.Fatalf("it missed %v, in a pause until %v", v.missed, last.Until)
+				}
+				for due := last.Until; due < last.Until+20*time.Second; due += v.show.Format.Segment {
+					if v.runUntil(due + 100*time.Millisecond); v.lastMissed() != due {
+						t.Fatalf("%v after the promise lapsed, it had reported %v", due-last.Until, v.missed)
+					}
+					v.wantReason(status.NoSignal)
+				}
 			}
-		}
+		})
 	}
-}
-
-func TestViewersWhoAreCutOffTogetherInAPauseReportEachDeadlineWithinADelay(t *testing.T) {
-	cutOffTogether(t, script.Final().Format.Delay)
-}
-
-func TestViewersWhoAreCutOffTogetherInAPauseReportEachDeadlineOnTime(t *testing.T) {
-	if known.Bug(t, "time-80", `nothing was said of a deadline`) {
-		return
-	}
-	cutOffTogether(t, time.Second)
 }

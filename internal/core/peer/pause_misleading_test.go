@@ -25,9 +25,10 @@ func (v *viewer) speakOfNewer(addr mesh.Addr, d time.Duration) {
 }
 
 func TestAParentThatSpeaksOfNewerSegmentsIsNotBelieved(t *testing.T) {
-	for noTracker, want := range map[bool]status.Reason{true: status.NoSignal, false: status.Paused} {
+	t.Parallel()
+	for paused, want := range map[bool]status.Reason{false: status.NoSignal, true: status.Paused} {
 		v := watching(t, ann, bob, cat, dan)
-		v.offAir, v.noTracker = v.Now, noTracker
+		v.offAir, v.paused = v.Now, paused
 		v.run(12 * time.Second)
 		v.speakOfNewer(ann, 1600*time.Millisecond)
 		v.wantReason(want)
@@ -36,6 +37,7 @@ func TestAParentThatSpeaksOfNewerSegmentsIsNotBelieved(t *testing.T) {
 }
 
 func TestAParentsWordInAPauseDoesNotCostAViewerItsPlace(t *testing.T) {
+	t.Parallel()
 	v := arriving(t, 1, 1.3)
 	v.run(40 * time.Second)
 	v.cover, v.offAir, v.noTracker = 1.16, v.Now, true
@@ -48,6 +50,7 @@ func TestAParentsWordInAPauseDoesNotCostAViewerItsPlace(t *testing.T) {
 }
 
 func TestATrackerCannotSkipAViewerFarIntoTheFuture(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann)
 	v.offAir, v.noTracker = v.Now, true
 	v.Say(mesh.Tracker(0), &wire.Introduction{Newest: stream.Mark{Seq: v.last + 1e6, Due: v.Now}})
@@ -57,6 +60,7 @@ func TestATrackerCannotSkipAViewerFarIntoTheFuture(t *testing.T) {
 }
 
 func TestOneBadTrackerOfTwoDoesNotPutAViewerOffAir(t *testing.T) {
+	t.Parallel()
 	for _, dead := range []bool{true, false} {
 		v := newViewer(t, ann, bob, cat, dan)
 		v.trackers = 2
@@ -77,6 +81,7 @@ func TestOneBadTrackerOfTwoDoesNotPutAViewerOffAir(t *testing.T) {
 }
 
 func TestAJumpInTheNumbersIsNotTakenForAPause(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob)
 	v.parent(ann).gone, v.parent(bob).gone = true, true
 	v.Hear = func(f script.Sent) {
@@ -93,6 +98,7 @@ func TestAJumpInTheNumbersIsNotTakenForAPause(t *testing.T) {
 }
 
 func TestAStrandedViewerSaysOffAirAfterAJumpOnlyWhenTheFeedStops(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{2 * time.Second, 4 * time.Second, 8 * time.Second} {
 		for trackers := 1; trackers <= 2; trackers++ {
 			t.Run(fmt.Sprint(delay, ", ", trackers), func(t *testing.T) {
@@ -119,6 +125,8 @@ func TestAStrandedViewerSaysOffAirAfterAJumpOnlyWhenTheFeedStops(t *testing.T) {
 				}
 				v.offAir = v.Now
 				v.run(delay + 2*time.Second)
+				v.unused = [2]uint32{v.last + 1, v.live().Seq + 100}
+				v.Say(mesh.Tracker(0), v.notice(0, stream.Mark{Seq: v.live().Seq + 100, Due: v.live().Due}))
 				v.wantState(mesh.OffAir)
 			})
 		}
@@ -126,6 +134,7 @@ func TestAStrandedViewerSaysOffAirAfterAJumpOnlyWhenTheFeedStops(t *testing.T) {
 }
 
 func TestOneLyingParentCannotMakeAViewerSkipThroughAnOutage(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob, cat, dan)
 	v.offAir, v.noTracker = v.Now, true
 	for range 150 {

@@ -8,18 +8,29 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
 
-func TestANewcomerWhoseParentsAreAsNewIsToldOffAirOnlyIfTheTrackerAgrees(t *testing.T) {
-	for age, want := range map[time.Duration]mesh.State{time.Minute: mesh.OffAir, 0: mesh.Queued} {
+func TestANewcomerWhoseParentsAreAsNewIsToldOffAirOnlyOnAPromise(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		stopped, promised bool
+		want              status.Reason
+	}{{true, true, status.Paused}, {true, false, status.NoSignal}, {false, false, status.NotReceiving}} {
 		v := newViewer(t)
 		v.Hear = func(f script.Sent) {
 			if m, ok := f.Message().(*wire.Hello); ok {
-				newest := stream.Mark{Seq: 1, Due: v.Now - age + v.show.Format.Delay}
+				newest := stream.Mark{Seq: 1, Due: v.Now + v.show.Format.Delay}
+				if c.stopped {
+					newest.Due = script.Start - time.Minute
+				}
 				v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.Now, ComeBack: time.Minute, Newest: newest, Contacts: []mesh.Addr{ann}})
+				if c.promised {
+					v.Say(f.To, v.notice(0, newest))
+				}
 			}
 		}
 		v.join(10).run(100 * time.Millisecond)
@@ -28,11 +39,14 @@ func TestANewcomerWhoseParentsAreAsNewIsToldOffAirOnlyIfTheTrackerAgrees(t *test
 			v.Say(ann, &wire.Advert{Sent: wire.StampAt(v.Now)})
 			v.run(500 * time.Millisecond)
 		}
-		v.wantState(want)
+		if v.wantReason(c.want); len(v.states) != 1 {
+			t.Errorf("%+v: it was told %v", c, v.states)
+		}
 	}
 }
 
 func TestAViewerThatArrivesBeforeTheBroadcastIsNotToldToWaitWhenItBegins(t *testing.T) {
+	t.Parallel()
 	v := newViewer(t, ann, bob, cat, dan)
 	resume := v.arriveInPause(time.Minute)
 	v.run(20 * time.Second)
@@ -48,7 +62,7 @@ func TestAViewerThatArrivesBeforeTheBroadcastIsNotToldToWaitWhenItBegins(t *test
 // a manifest to show. It returns a function that starts the feed again, which reaches
 // the tracker at once and the parents after a lag.
 func (v *viewer) arriveInPause(after time.Duration) (resume func(lag time.Duration)) {
-	v.offAir = v.Now
+	v.pause()
 	old := v.live().Seq
 	for _, q := range v.parents {
 		q.holds = func(seg stream.Segment) stream.Set {
@@ -68,8 +82,8 @@ func (v *viewer) arriveInPause(after time.Duration) (resume func(lag time.Durati
 	v.Now += after
 	v.join(10)
 	return func(lag time.Duration) {
-		v.show.First -= v.show.Live(v.Now) - (old + 1) // so that the next number is made now
-		v.offAir, v.Hear = 0, v.answer
+		v.resume()
+		v.Hear = v.answer
 		v.run(lag)
 		for _, q := range v.parents {
 			v.Give(q.addr, v.live(), stream.ManifestPiece)
@@ -78,9 +92,10 @@ func (v *viewer) arriveInPause(after time.Duration) (resume func(lag time.Durati
 }
 
 func TestANewcomerIsNeverToldToWaitForRoomBecauseOfAPause(t *testing.T) {
+	t.Parallel()
 	for _, parents := range [][]mesh.Addr{{ann}, {ann, bob, cat, dan}} {
 		for _, after := range []time.Duration{0, 2 * time.Second, 5 * time.Second, time.Minute} {
-			for wait := time.Second; wait < 15*time.Second; wait += time.Second {
+			for wait := max(time.Second, script.Final().Format.NoticeAfter()-after); wait < 15*time.Second; wait += time.Second {
 				v := newViewer(t, parents...)
 				resume := v.arriveInPause(after)
 				if v.run(wait); after+wait > 10*time.Second && wait > 4*time.Second {
@@ -97,8 +112,9 @@ func TestANewcomerIsNeverToldToWaitForRoomBecauseOfAPause(t *testing.T) {
 }
 
 func TestANewcomerThatIsLeftOutIsToldToWaitWhateverCameBefore(t *testing.T) {
+	t.Parallel()
 	for name, befall := range map[string]func(*viewer){
-		"the feed returns": func(v *viewer) { v.offAir = 0 },
+		"the feed returns": (*viewer).resume,
 		"the tracker dies": func(v *viewer) { v.noTracker = true },
 	} {
 		for wait := 100 * time.Millisecond; wait < 7*time.Second; wait += time.Second {
@@ -106,7 +122,7 @@ func TestANewcomerThatIsLeftOutIsToldToWaitWhateverCameBefore(t *testing.T) {
 			v.arriveInPause(0)
 			v.run(wait)
 			befall(v)
-			if v.run(4500 * time.Millisecond); !slices.Equal(v.states, []mesh.State{mesh.Queued}) {
+			if v.run(4500 * time.Millisecond); v.reason.State() != mesh.Queued || slices.Contains(v.states, mesh.Joining) {
 				t.Errorf("%s after %v, and it was told %v", name, wait, v.states)
 			}
 		}
@@ -115,6 +131,7 @@ func TestANewcomerThatIsLeftOutIsToldToWaitWhateverCameBefore(t *testing.T) {
 
 // A crowded tracker's first two answers come late, and so close together that they name the same segment.
 func TestTheWaitForACrowdedTrackerIsNotTakenForAPause(t *testing.T) {
+	t.Parallel()
 	v := newViewer(t)
 	var waiting []script.Sent
 	v.Hear = func(f script.Sent) { waiting = append(waiting, f) }

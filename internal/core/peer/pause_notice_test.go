@@ -1,6 +1,6 @@
 package peer_test
 
-// The origin's signed notices of a pause.
+// The origin's signed promises of a pause.
 
 import (
 	"slices"
@@ -15,45 +15,52 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-// notice returns the origin's word that its feed had paused so long ago.
+// notice returns a promise that the origin made so long ago.
 func (v *viewer) notice(ago time.Duration, newest stream.Mark) *wire.Notice {
-	return new(wire.Notice(stream.SignNotice(v.show.PrivateKey(), v.show.Name, v.originTime()-ago, newest)))
+	at, f := v.originTime()-ago, v.show.Format
+	return new(wire.Notice(stream.Notice{At: at, Until: at + f.NoticeHolds(), Clock: f.Clock, Newest: newest}.Sign(v.show.PrivateKey(), v.show.Name)))
 }
 
-// giveNotice lets time pass, in which every parent passes on the origin's notices.
-func (v *viewer) giveNotice(d time.Duration, newest stream.Mark) {
-	for range d / (2 * time.Second) {
-		m := v.notice(0, newest)
-		for _, q := range v.parents {
-			if !q.gone {
-				v.Say(q.addr, m)
-			}
-		}
-		v.run(2 * time.Second)
+func TestALongPauseSendsNobodyToATracker(t *testing.T) {
+	t.Parallel()
+	v := inLargeAudience(t)
+	v.lagging(0, 5*time.Second)
+	v.pause()
+	v.wipe()
+	v.states = nil
+	v.run(10 * time.Minute)
+	v.resume()
+	if v.run(20 * time.Second); v.hellos() > 0 || !slices.Equal(v.states, []mesh.State{mesh.OffAir, mesh.Joining, mesh.Playing}) {
+		t.Errorf("it said Hello %d times, and was told %v", v.hellos(), v.states)
 	}
+	v.wantUnbroken()
 }
 
-func TestTheOriginsNoticeTellsOfAPauseWithoutATracker(t *testing.T) {
-	for _, restarted := range []bool{false, true} {
-		v := watching(t, ann, bob, cat, dan)
-		v.offAir, v.noTracker, v.states = v.Now, true, nil
-		newest := v.live().Mark()
-		if restarted {
-			newest = stream.Mark{}
-		}
-		v.run(3 * time.Second)
+// For a second and a half nothing is signed, and then the backlog is.
+func TestAFailoverSendsNobodyToATracker(t *testing.T) {
+	t.Parallel()
+	for into := range 8 {
+		v := inLargeAudience(t)
+		v.lagging(0, 5*time.Second+time.Duration(into)*125*time.Millisecond)
 		v.wipe()
-		v.giveNotice(30*time.Second, newest)
-		if hellos := script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0)); len(hellos) > 0 || !slices.Equal(v.states, []mesh.State{mesh.OffAir}) {
-			t.Errorf("it said Hello %d times, and was told %v", len(hellos), v.states)
+		v.offAir, v.states = v.Now, nil
+		v.run(1500 * time.Millisecond)
+		v.offAir = 0
+		v.run(20 * time.Second)
+		v.pause()
+		v.run(20 * time.Second)
+		v.paused = false
+		v.run(1500 * time.Millisecond)
+		v.paused = true
+		if v.run(20 * time.Second); v.hellos() > 0 || !slices.Equal(v.states, []mesh.State{mesh.OffAir}) {
+			t.Errorf("it said Hello %d times, and was told %v", v.hellos(), v.states)
 		}
-		v.run(v.show.Format.Delay)
-		v.wantReason(status.NoSignal)
 		v.wantUnbroken()
 	}
 }
 
 func TestANoticeIsPassedOnOnceAndOnlyIfItIsFreshAndGenuine(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob, eve)
 	v.offAir, v.noTracker = v.Now, true
 	v.run(20 * time.Second)
@@ -63,9 +70,11 @@ func TestANoticeIsPassedOnOnceAndOnlyIfItIsFreshAndGenuine(t *testing.T) {
 	forged.At = genuine.At
 	v.Say(ann, v.notice(10*time.Second, newest))
 	v.Say(eve, forged)
+	v.Say(mesh.Tracker(0), forged)
 	v.wantReason(status.NoSignal)
 	v.Say(ann, genuine)
 	v.Say(bob, genuine)
+	v.Say(mesh.Tracker(0), genuine)
 	v.wantReason(status.Paused)
 	if got := script.Heard[*wire.Notice](v.Scene, cat); len(got) != 1 || *got[0] != *genuine {
 		t.Errorf("its child was sent %v", got)
@@ -77,6 +86,7 @@ func TestANoticeIsPassedOnOnceAndOnlyIfItIsFreshAndGenuine(t *testing.T) {
 
 // A relay takes this for word that the broadcast is paused, and keeps its children.
 func TestOnlyAGenuineNoticeIsToldToTheDriver(t *testing.T) {
+	t.Parallel()
 	v, told := newViewer(t, ann, bob, eve), 0
 	cfg := peer.Config{Stream: v.show.Identity, Trackers: 1, Self: script.Me, Noticed: func(mesh.Time, wire.Notice) { told++ }}
 	v.Peer = peer.New(v.Now, cfg, v.Scene, v, v.Rand)
@@ -94,14 +104,13 @@ func TestOnlyAGenuineNoticeIsToldToTheDriver(t *testing.T) {
 }
 
 func TestReplayedNoticesDoNotHideThatTheFeedIsBack(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob, cat, dan)
 	v.strand()
-	v.offAir = v.Now
-	old := v.live().Mark()
-	v.giveNotice(20*time.Second, old)
-	last := v.notice(0, old)
-	v.show.First -= v.show.Live(v.Now) - (old.Seq + 1) // so that the next number is made now
-	v.offAir = 0
+	v.pause()
+	v.run(20 * time.Second)
+	last := v.notice(0, v.live().Mark())
+	v.resume()
 	for range 20 {
 		v.Say(ann, last)
 		v.wantEverySkipOnTime(time.Second)
@@ -109,19 +118,28 @@ func TestReplayedNoticesDoNotHideThatTheFeedIsBack(t *testing.T) {
 	v.wantState(mesh.Queued)
 }
 
-func TestANewcomerInAPauseWaitsForANoticeIfItsTrackerHasForgottenTheNewestSegment(t *testing.T) {
-	v := newViewer(t, ann, bob, cat, dan)
-	v.offAir = v.Now
-	v.Now += time.Minute
+func TestANewcomerIsOffAirBeforeTheFirstSegment(t *testing.T) {
+	t.Parallel()
+	v := newViewer(t)
 	v.Hear = func(f script.Sent) {
 		if m, ok := f.Message().(*wire.Hello); ok {
-			v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute, Contacts: v.contacts()})
-		} else {
-			v.answer(f)
+			v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute})
+			v.Say(f.To, v.notice(0, stream.Mark{}))
 		}
 	}
-	v.join(10).run(3 * time.Second)
-	if v.giveNotice(10*time.Second, stream.Mark{}); !slices.Equal(v.states, []mesh.State{mesh.OffAir}) {
+	if v.join(10).run(time.Minute); !slices.Equal(v.states, []mesh.State{mesh.OffAir}) {
 		t.Errorf("it was told %v", v.states)
+	}
+}
+
+func TestAViewerPassesOnAPromiseThatItHadFromATracker(t *testing.T) {
+	t.Parallel()
+	v := watching(t, ann, bob)
+	v.pause()
+	v.cutOffParents()
+	v.run(20 * time.Second)
+	v.Say(cat, v.show.Subscribe(0))
+	if v.run(3 * time.Second); len(script.Heard[*wire.Notice](v.Scene, cat)) == 0 {
+		t.Error("its child was sent none")
 	}
 }

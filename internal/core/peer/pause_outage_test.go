@@ -9,15 +9,16 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
 func TestALongPauseCostsNothingToAViewerThatLosesItsLinkInIt(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob)
-	v.offAir = v.Now
+	v.pause()
 	v.run(time.Minute)
 	v.choke(20 * time.Second)
 	v.run(10 * time.Second)
@@ -26,6 +27,7 @@ func TestALongPauseCostsNothingToAViewerThatLosesItsLinkInIt(t *testing.T) {
 }
 
 func TestALapseInAPauseSkipsNothingThatIsYetToBeMade(t *testing.T) {
+	t.Parallel()
 	freeze := func(v *viewer, d time.Duration) { v.Now += d }
 	for name, c := range map[string]struct {
 		lapse     func(*viewer, time.Duration)
@@ -40,7 +42,7 @@ func TestALapseInAPauseSkipsNothingThatIsYetToBeMade(t *testing.T) {
 		for _, d := range []time.Duration{c.longest / 9, c.longest / 4, c.longest / 2, c.longest} {
 			for at := 10 * time.Second; at < 36*time.Second; at += time.Second {
 				v := watching(t, ann, bob, cat, dan)
-				v.offAir, v.noTracker = v.Now, c.noTracker
+				v.offAir, v.paused, v.noTracker = v.Now, !c.noTracker, c.noTracker
 				v.run(at)
 				c.lapse(v, d)
 				if v.run(30 * time.Second); v.last > v.live().Seq {
@@ -52,9 +54,10 @@ func TestALapseInAPauseSkipsNothingThatIsYetToBeMade(t *testing.T) {
 }
 
 func TestAViewerThatSleepsIntoAPauseAsksBeforeItSkips(t *testing.T) {
+	t.Parallel()
 	for _, d := range []time.Duration{10 * time.Second, 15 * time.Second, 25 * time.Second} {
 		v := watching(t, ann, bob, cat, dan)
-		v.offAir = v.Now
+		v.pause()
 		v.run(time.Second)
 		v.Now += d
 		if v.run(10 * time.Second); v.last > v.live().Seq {
@@ -64,6 +67,7 @@ func TestAViewerThatSleepsIntoAPauseAsksBeforeItSkips(t *testing.T) {
 }
 
 func TestAViewerThatSleepsIntoAPauseLosesNothingIfAnyoneAnswersWithinADelay(t *testing.T) {
+	t.Parallel()
 	for name, wake := range map[string]func(*viewer){
 		"one Hello is lost":        func(v *viewer) { v.choke(300 * time.Millisecond) },
 		"its link comes up slowly": func(v *viewer) { v.choke(4 * time.Second) },
@@ -95,6 +99,7 @@ func TestAViewerThatSleepsIntoAPauseLosesNothingIfAnyoneAnswersWithinADelay(t *t
 }
 
 func TestAnyAnswerThatComesWithinADelayOfWakingSavesWhatFollowsAPause(t *testing.T) {
+	t.Parallel()
 	for name, wake := range map[string]func(v *viewer, wait time.Duration){
 		"its link is down for": func(v *viewer, wait time.Duration) {
 			v.choke(wait)
@@ -126,6 +131,7 @@ func (v *viewer) hearNothing(d time.Duration) {
 }
 
 func TestAViewerWhoseOnlyParentIsAnOriginThatDiesLosesNothingThatFollows(t *testing.T) {
+	t.Parallel()
 	for _, noTracker := range []bool{false, true} {
 		for _, heard := range []time.Duration{2 * time.Second, 3 * time.Second, 6 * time.Second} {
 			for silence := 12 * time.Second; silence < 50*time.Second; silence += 9 * time.Second {
@@ -139,11 +145,10 @@ func TestAViewerWhoseOnlyParentIsAnOriginThatDiesLosesNothingThatFollows(t *test
 				}
 				v.wantState(mesh.Queued)
 				v.choke(2 * time.Second) // it hears its parents again before anyone answers
-				v.noTracker = false
+				v.noTracker, v.paused = false, true
 				v.run(10 * time.Second)
 				v.wantState(mesh.OffAir)
-				v.show.First -= v.show.Live(v.Now) - (old + 1)
-				v.offAir = 0
+				v.resume()
 				if v.run(20 * time.Second); v.last <= old || slices.Contains(v.picture, '0') {
 					t.Errorf("silent for %v from %v into the pause, it played %q", silence, heard, v.picture)
 				}
@@ -172,20 +177,21 @@ var lapses = map[string]func(*viewer, time.Duration){
 }
 
 func TestAViewerWithoutWordSaysSoAndResumesPromptlyAfterAPause(t *testing.T) {
+	t.Parallel()
 	for name, lapse := range lapses {
 		for _, from := range []time.Duration{0, 2 * time.Second, 20 * time.Second} {
 			for _, d := range []time.Duration{12 * time.Second, 45 * time.Second} {
 				t.Run(fmt.Sprint(name, " for ", d, ", from ", from, " into the pause"), func(t *testing.T) {
 					v := watching(t, ann, bob, cat, dan)
-					v.offAir = v.Now
+					v.pause()
 					old := v.live().Seq
 					v.run(from)
+					v.cutOffParents()
 					lapse(v, d)
 					if v.wantState(mesh.Queued); v.last > old {
 						t.Fatalf("it has reported up to %d, and the last to be made was %d", v.last, old)
 					}
-					v.show.First -= v.show.Live(v.Now) - (old + 1) // so that the next number is made now
-					v.offAir = 0
+					v.resume()
 					v.runUntil(v.show.Segment(old + 15).Due)
 					if v.picture = v.picture[len(v.picture)-15:]; v.last != old+15 {
 						t.Errorf("it played %q, up to %d, after %d", v.picture, v.last, old)
@@ -198,6 +204,7 @@ func TestAViewerWithoutWordSaysSoAndResumesPromptlyAfterAPause(t *testing.T) {
 }
 
 func TestAViewerWithoutWordNeverSaysOffAirAndCatchesUpWithItsSkipsOnceItHasAny(t *testing.T) {
+	t.Parallel()
 	for name, lapse := range lapses {
 		for _, parents := range [][]mesh.Addr{{mesh.Origin}, {ann, bob}, {ann, bob, cat, dan}} {
 			t.Run(fmt.Sprint(name, ", ", parents), func(t *testing.T) {
@@ -218,7 +225,8 @@ func TestAViewerWithoutWordNeverSaysOffAirAndCatchesUpWithItsSkipsOnceItHasAny(t
 }
 
 // An origin that has restarted is handed its encoder's backlog, oldest first, and may be asked in the middle of that.
-func TestWordFromTheMiddleOfABacklogIsNotLongTakenForAPause(t *testing.T) {
+func TestWordFromTheMiddleOfABacklogIsNotTakenForAPause(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob)
 	v.fallSilent()
 	v.run(20 * time.Second)
@@ -234,23 +242,27 @@ func TestWordFromTheMiddleOfABacklogIsNotLongTakenForAPause(t *testing.T) {
 	for !answered {
 		v.run(10 * time.Millisecond)
 	}
-	v.run(time.Second)
+	if v.wantEveryDeadlineReported(5 * time.Second); slices.Contains(v.states, mesh.OffAir) {
+		t.Errorf("it was told %v", v.states)
+	}
 	v.wantEverySkipOnTime(10 * time.Second)
 }
 
 // The first tracker dies with the origin, and a viewer on the census's panel still owes it reports.
-func TestDeadTrackersDoNotLetWordOfAPauseGoStaleWhileOneAnswers(t *testing.T) {
+func TestDeadTrackersDoNotLetAPromiseLapseWhileOneAnswers(t *testing.T) {
+	t.Parallel()
 	for trackers := 2; trackers <= 4; trackers++ {
 		for _, comeBack := range []time.Duration{3 * time.Second, 4 * time.Second, 5 * time.Second, 7 * time.Second, time.Minute} {
 			v := newViewer(t, ann, bob, cat, dan)
 			v.trackers = trackers
 			v.join(10).run(20 * time.Second)
-			v.offAir = v.Now
+			v.pause()
+			v.cutOffParents()
 			v.Hear = func(f script.Sent) {
 				if m, ok := f.Message().(*wire.Hello); !ok {
 					v.answer(f)
 				} else if f.To == mesh.Tracker(trackers-1) {
-					v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: comeBack, OnPanel: true, Newest: v.live().Mark()})
+					v.introduce(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: comeBack, OnPanel: true, Newest: v.live().Mark()})
 				}
 			}
 			if v.run(10 * time.Minute); slices.Contains(v.states, mesh.Queued) {
@@ -261,7 +273,8 @@ func TestDeadTrackersDoNotLetWordOfAPauseGoStaleWhileOneAnswers(t *testing.T) {
 }
 
 // An origin that returns signs its encoder's backlog with the due times that it would have had.
-func TestSkipsAreOnTimeWhenABacklogEndsAPause(t *testing.T) {
+func TestSkipsAreOnTimeWhenABacklogEndsAnOutage(t *testing.T) {
+	t.Parallel()
 	for into := range 64 {
 		v := watching(t, ann, bob)
 		v.offAir = v.Now
@@ -277,38 +290,16 @@ func TestSkipsAreOnTimeWhenABacklogEndsAPause(t *testing.T) {
 	}
 }
 
-func TestSkipsAreOnTimeWhenABacklogEndsAPauseJustAsTheViewerIsCutOff(t *testing.T) {
-	v := watching(t, ann, bob)
-	v.offAir = v.Now
-	v.run(30 * time.Second)
-	v.offAir = 0
-	due := v.show.Segment(v.show.Live(v.Now + 2*time.Second - v.show.Format.Delay)).Due
-	if v.hearNothing(due + time.Second - v.Now); v.lastMissed() < due {
-		t.Errorf("nothing was said of a deadline, a second after it; the viewer was told %v", v.states)
-	}
-}
-
-func TestAViewerThatIsCutOffInAPauseReportsEveryDeadlineSince(t *testing.T) {
-	for into := range 8 {
-		v := watching(t, ann, bob)
-		v.offAir = v.Now
-		v.run(30*time.Second + time.Duration(into)*125*time.Millisecond)
-		cut := v.Now
-		if v.hearNothing(2500 * time.Millisecond); len(v.missed) == 0 || v.missed[0] > cut+v.show.Format.Segment {
-			t.Errorf("cut off at %v, it reported %v", cut, v.missed)
-		}
-	}
-}
-
 // Nothing shows which of the segments between two that it has heard of came before the pause.
 func TestAViewerWithNoManifestsReportsEachDeadlineAroundAShortPause(t *testing.T) {
+	t.Parallel()
 	for _, fedAgain := range []bool{false, true} {
 		for _, pause := range []uint32{2, 3, 5} {
 			for into := range 24 {
 				v := watching(t, ann, bob, cat, dan)
 				v.strand()
 				v.run(time.Duration(into) * 600 * time.Millisecond)
-				v.offAir = v.Now
+				v.pause()
 				old := v.live().Seq
 				run := func(d time.Duration) {
 					for end := v.Now + d; v.Now < end; {
@@ -321,7 +312,7 @@ func TestAViewerWithNoManifestsReportsEachDeadlineAroundAShortPause(t *testing.T
 					}
 				}
 				run(time.Duration(pause) * time.Second)
-				v.offAir, v.show.First = 0, v.show.First-pause
+				v.offAir, v.paused, v.show.First = 0, false, v.show.First-pause
 				for _, q := range v.parents {
 					q.holds = func(seg stream.Segment) stream.Set {
 						if fedAgain && seg.Seq > old {
@@ -344,7 +335,7 @@ func loseOrigin(t *testing.T, alone bool) (told []mesh.State) {
 	for into := range 8 {
 		v := watching(t, ann, bob, cat, dan)
 		v.run(time.Duration(into) * 130 * time.Millisecond)
-		v.offAir, v.lostOrigin, v.states = v.Now, v.Now, nil
+		v.offAir, v.states = v.Now, nil
 		for seq := v.live().Seq + 1; v.Now < v.offAir+time.Minute; seq++ {
 			for _, q := range v.parents {
 				q.gone = alone
@@ -354,11 +345,12 @@ func loseOrigin(t *testing.T, alone bool) (told []mesh.State) {
 				t.Fatalf("nothing was said of a deadline %v after the loss; the viewer was told %v", due-v.offAir, v.states)
 			}
 		}
+		v.wantReason(status.NoSignal)
 		told = append(told, v.states...)
 		for _, q := range v.parents {
 			q.gone = false
 		}
-		v.offAir, v.lostOrigin = 0, 0
+		v.offAir = 0
 		v.run(20 * time.Second)
 		v.wantLately("333")
 	}
@@ -372,38 +364,29 @@ func wantOnly(t *testing.T, want mesh.State, told []mesh.State) {
 	}
 }
 
-// The origin goes on signing, but nothing leaves it.
-func TestDeadlinesAreReportedWhileTheOriginIsCutOffFromItsTracker(t *testing.T) {
+// It may be dead or frozen, or be signing behind a cut. The viewer receives the same in each case.
+func TestAnOriginThatPromisesNothingIsNoSignalAndItsDeadlinesAreReported(t *testing.T) {
+	t.Parallel()
 	wantOnly(t, mesh.Queued, loseOrigin(t, false))
 }
 
 // Everyone else may be watching.
 func TestAViewerThatHasLostTheMeshIsNotToldOffAirByATrackerThatHearsNothing(t *testing.T) {
+	t.Parallel()
 	wantOnly(t, mesh.Queued, loseOrigin(t, true))
 }
 
-// This asks the opposite of the last two, of a viewer that receives just the same.
-func TestAnOriginThatIsFrozenOrHasLostItsPowerIsOffAir(t *testing.T) {
-	if known.Bug(t, "time-15", `was told \[queued\]`) {
-		return
-	}
-	v := watching(t, ann, bob, cat, dan)
-	v.offAir, v.lostOrigin, v.states = v.Now, v.Now, nil
-	v.run(time.Minute)
-	wantOnly(t, mesh.OffAir, v.states)
-}
-
-// With no parent, only a tracker's answers show it that it is not cut off.
 func TestAViewerWithNoParentStaysOffAirWhileOneTrackerAnswers(t *testing.T) {
+	t.Parallel()
 	for trackers := 2; trackers <= 4; trackers++ {
 		for _, comeBack := range []time.Duration{3 * time.Second, 4 * time.Second, 5 * time.Second, 7 * time.Second, time.Minute} {
 			v := newViewer(t, mesh.Origin)
 			v.trackers = trackers
 			v.join(10).run(20 * time.Second)
-			v.offAir, v.parents[0].gone, v.states = v.Now, true, nil
+			v.offAir, v.paused, v.parents[0].gone, v.states = v.Now, true, true, nil
 			v.Hear = func(f script.Sent) {
 				if m, ok := f.Message().(*wire.Hello); ok && f.To == mesh.Tracker(trackers-1) {
-					v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: comeBack, OnPanel: true, Newest: v.live().Mark()})
+					v.introduce(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: comeBack, OnPanel: true, Newest: v.live().Mark()})
 				}
 			}
 			if v.run(10 * time.Minute); !slices.Equal(v.states, []mesh.State{mesh.OffAir}) || len(v.missed) > 0 {
@@ -415,6 +398,7 @@ func TestAViewerWithNoParentStaysOffAirWhileOneTrackerAnswers(t *testing.T) {
 
 // Every hop of a late block waits for a round, so rounds come quickly until the backlog is in.
 func TestAfterAnOutageTheBaseIsAskedForAsSoonAsItIsOffered(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob)
 	v.offAir = v.Now
 	v.run(4 * time.Second)

@@ -36,24 +36,36 @@ func (v *viewer) wantEverySkipOnTime(d time.Duration) {
 	}
 }
 
+// cutOffParents leaves the parents alive, but with no promise to pass on.
+func (v *viewer) cutOffParents() {
+	for _, q := range v.parents {
+		q.cutOff = true
+	}
+}
+
 func TestWhenTheFeedStopsTheViewerIsToldAndNothingIsSkipped(t *testing.T) {
-	for name, befall := range map[string]func(*viewer){
-		"the encoder alone":       func(*viewer) {},
-		"with origin and tracker": func(v *viewer) { v.noTracker = true },
-		"with every parent":       func(v *viewer) { v.parent(ann).gone, v.parent(bob).gone = true, true },
-		"with all but one parent": func(v *viewer) { v.noTracker, v.parent(ann).gone = true, true },
+	t.Parallel()
+	for name, c := range map[string]struct {
+		befall func(*viewer)
+		want   status.Reason
+	}{
+		"the encoder alone":         {func(*viewer) {}, status.Paused},
+		"with the tracker":          {func(v *viewer) { v.noTracker = true }, status.Paused},
+		"and all but one parent":    {func(v *viewer) { v.noTracker, v.parent(ann).gone = true, true }, status.Paused},
+		"with every parent":         {func(v *viewer) { v.parent(ann).gone, v.parent(bob).gone = true, true }, status.Paused},
+		"and its parents hear none": {(*viewer).cutOffParents, status.Paused},
+		// A dead origin promises nothing, and nothing tells that from a broadcast that goes on without the viewer.
+		"with the origin":         {func(v *viewer) { v.paused = false }, status.NoSignal},
+		"with origin and tracker": {func(v *viewer) { v.paused, v.noTracker = false, true }, status.NoSignal},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := watching(t, ann, bob)
-			v.offAir, v.states = v.Now, nil
-			befall(v)
+			v.pause()
+			v.states = nil
+			c.befall(v)
 			v.run(2 * time.Minute)
-			want := status.Paused
-			if v.noTracker { // nothing tells this from a broadcast that goes on without it and its parents
-				want = status.NoSignal
-			}
-			if v.wantReason(want); len(v.states) != 1 {
-				t.Errorf("the viewer was told %v", v.states)
+			if v.wantReason(c.want); len(v.states) != 1 || (len(v.missed) == 0) != (c.want == status.Paused) {
+				t.Errorf("the viewer was told %v, and missed %d deadlines", v.states, len(v.missed))
 			}
 			played := v.picture
 			if v.parent(ann).gone { // and took with it blocks that were yet to be fetched
@@ -66,18 +78,26 @@ func TestWhenTheFeedStopsTheViewerIsToldAndNothingIsSkipped(t *testing.T) {
 	}
 }
 
-func TestWhenTheFeedStopsAViewerWithNoTrackerIsToldByAnyParentThatIsLeft(t *testing.T) {
-	for _, annGone := range []bool{false, true} {
-		v := watching(t, ann, bob)
-		v.offAir, v.noTracker, v.states, v.parent(ann).gone = v.Now, true, nil, annGone
-		v.run(3 * time.Second)
-		if v.giveNotice(2*time.Minute, v.live().Mark()); !slices.Equal(v.states, []mesh.State{mesh.OffAir}) || v.last != v.live().Seq {
-			t.Errorf("the last segment was %d, but it played up to %d, and was told %v", v.live().Seq, v.last, v.states)
+func TestAPauseOfAnyLengthCostsNoSkipAndNoDeadline(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{3 * time.Second, 8 * time.Second, 20 * time.Second} {
+		for pause := time.Second; pause < 16*time.Second; pause += time.Second {
+			v := newViewer(t, ann, bob, cat, dan)
+			v.show.Format.Delay = delay
+			v.join(10).run(30 * time.Second)
+			v.pause()
+			v.run(pause)
+			v.resume()
+			v.run(delay + 5*time.Second)
+			if v.wantUnbroken(); len(v.missed) > 0 || slices.Contains(v.states, mesh.Queued) || v.reason != status.Playing {
+				t.Errorf("with a delay of %v and a pause of %v it was told %v, and missed %v", delay, pause, v.states, v.missed)
+			}
 		}
 	}
 }
 
 func TestAViewerWhoseParentsAreAsCutOffAsItIsGoesOnReportingSkips(t *testing.T) {
+	t.Parallel()
 	v := watching(t, ann, bob, cat, dan)
 	v.strand()
 	v.wantEverySkipOnTime(2 * time.Minute)
@@ -87,12 +107,15 @@ func TestAViewerWhoseParentsAreAsCutOffAsItIsGoesOnReportingSkips(t *testing.T) 
 }
 
 func TestAViewerThatIsLeftOutWhenTheBroadcastReturnsIsToldToWait(t *testing.T) {
+	t.Parallel()
 	for _, noTracker := range []bool{false, true} {
 		v := watching(t, ann, bob)
 		v.strand()
-		v.offAir, v.noTracker = v.Now, noTracker
+		v.pause()
+		v.noTracker = noTracker
 		v.run(15 * time.Second)
-		v.offAir, v.noTracker = 0, false
+		v.resume()
+		v.noTracker = false
 		v.run(v.show.Format.Delay)
 		v.wantReason(status.NotReceiving)
 		v.wantEverySkipOnTime(10 * time.Second)

@@ -30,7 +30,7 @@ func TestStatsCountEachChangeOfState(t *testing.T) {
 	if want[status.Playing] != 1 {
 		t.Fatalf("it counted %v on its way to a picture", want)
 	}
-	v.offAir = v.Now
+	v.pause()
 	v.run(20 * time.Second)
 	v.wantReason(status.Paused)
 	if want[status.Paused]++; v.Stats().Changes != want {

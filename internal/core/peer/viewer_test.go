@@ -30,20 +30,21 @@ const (
 type viewer struct {
 	*script.Scene
 	*peer.Peer
-	show       *script.Broadcast
-	skew       time.Duration // how far the viewer's clock is ahead of the origin's
-	stood      time.Duration // for which it has stood still
-	offAir     mesh.Time     // when the origin stopped, if it has
-	cover      float64       // the upload behind what parents report as the supply, in base layers
-	deceived   bool          // it may have been told the wrong time
-	far        time.Duration // its longest round trip to a tracker, by which it may play early
-	trackers   int
-	comeBack   time.Duration // the wait that they ask for
-	noTracker  bool
-	slept      func() time.Duration // its driver's count
-	lostOrigin mesh.Time            // when its trackers did, if they have
-	parents    []*parent
-	dialled    int // how many of the peer's dials have been dealt with
+	show      *script.Broadcast
+	skew      time.Duration // how far the viewer's clock is ahead of the origin's
+	stood     time.Duration // for which it has stood still
+	offAir    mesh.Time     // when segments stopped coming, if they have
+	paused    bool          // because the feed did, so that the origin promises a pause
+	oldest    uint32        // that parents hold
+	cover     float64       // the upload behind what parents report as the supply, in base layers
+	deceived  bool          // it may have been told the wrong time
+	far       time.Duration // its longest round trip to a tracker, by which it may play early
+	trackers  int
+	comeBack  time.Duration // the wait that they ask for
+	noTracker bool
+	slept     func() time.Duration // its driver's count
+	parents   []*parent
+	dialled   int // how many of the peer's dials have been dealt with
 
 	picture []byte      // the layers of each segment played, as digits; 0 is a skip
 	last    uint32      // the number of the last of them
@@ -63,6 +64,8 @@ type parent struct {
 	late       time.Duration // its adverts, by their stamps
 	gone       bool
 	subscribed bool
+	cutOff     bool      // so that it passes on no promise
+	promised   mesh.Time // by the last that it did
 }
 
 func newViewer(t testing.TB, parents ...mesh.Addr) *viewer {
@@ -129,8 +132,42 @@ func (v *viewer) run(d time.Duration) {
 		for _, q := range v.parents {
 			if q.subscribed && !q.gone {
 				v.advertise(q)
+				v.passOnPromise(q)
 			}
 		}
+	}
+}
+
+// pause stops the feed.
+func (v *viewer) pause() { v.offAir, v.paused = v.originTime(), true }
+
+// resume has the next number made now.
+func (v *viewer) resume() {
+	v.show.First -= v.show.Live(v.originTime()) - (v.live().Seq + 1)
+	v.offAir, v.paused = 0, false
+}
+
+// promise returns the origin's latest, if it is giving any.
+func (v *viewer) promise() (*wire.Notice, bool) {
+	if !v.paused {
+		return nil, false
+	}
+	n, given := v.show.Promise(v.originTime(), v.live().Mark())
+	return &n, given
+}
+
+func (v *viewer) passOnPromise(q *parent) {
+	if n, given := v.promise(); given && !q.cutOff && n.Until != q.promised {
+		q.promised = n.Until
+		v.Say(q.addr, n)
+	}
+}
+
+// introduce has a tracker give an answer, and then the origin's promise.
+func (v *viewer) introduce(tracker mesh.Addr, m *wire.Introduction) {
+	v.Say(tracker, m)
+	if n, given := v.promise(); given {
+		v.Say(tracker, n)
 	}
 }
 
@@ -142,7 +179,7 @@ func (v *viewer) advertise(q *parent) {
 	m := wire.Advert{Sent: wire.StampAt(v.Now + v.stood - q.late), HasReport: true}
 	m.Report = wire.Report{Upload: 1e6, Share: supply / float64(len(v.parents)), Supply: supply, Yield: 0.8, Aim: len(f.Ladder)}
 	q.report(&m.Report)
-	for seq := max(live+1-uint32(f.Window()), v.show.First); seq-1 != live; seq++ {
+	for seq := max(live+1-uint32(f.Window()), v.show.First, v.oldest); seq-1 != live; seq++ {
 		if seg := v.show.Segment(seq); seg.Due > v.originTime() {
 			m.Holdings = append(m.Holdings, wire.Holding{Seq: seq, Pieces: q.holds(seg) & seg.Upto(stream.MaxLayers)})
 		}
@@ -152,8 +189,7 @@ func (v *viewer) advertise(q *parent) {
 
 func (v *viewer) answer(f script.Sent) {
 	if m, ok := f.Message().(*wire.Hello); ok && !v.noTracker {
-		unheard := v.Now - cmp.Or(v.lostOrigin, v.Now)
-		v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Clock: v.show.Format.Clock, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Unheard: unheard, Contacts: v.contacts()})
+		v.introduce(f.To, &wire.Introduction{Nonce: m.Nonce, Clock: v.show.Format.Clock, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Contacts: v.contacts()})
 	}
 	q := v.parent(f.To)
 	if q == nil || q.gone {

@@ -130,7 +130,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 	p.view = neighbours.Situation{
 		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Narrow: p.downlink.Narrow(),
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
-		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.timetable.Touched(), RoundTrip: p.trackers.RoundTrip(),
+		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}
 	p.view.Late = p.plan.Late(now) || p.plan.CatchingUp(now)
 	p.view.Jammed = p.downlink.Jammed()

@@ -1,18 +1,8 @@
 package seeder
 
 import (
-	"time"
-
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-)
-
-const (
-	// A notice holds for a delay, so noticesPerDelay leave room for some to be lost. The first
-	// goes as long after a segment should have come, before viewers would ask a tracker.
-	noticesPerDelay = 4
-	// A newcomer does not know the delay, and is never left for over longestNoticeGap.
-	longestNoticeGap = 2 * time.Second
 )
 
 // pause tells when to give notice that the feed has stopped. Notices spread through
@@ -30,7 +20,7 @@ func newPause(now mesh.Time, f stream.Format) pause {
 }
 
 func (p *pause) announced(now mesh.Time, newest stream.Mark) {
-	p.newest, p.next = newest, now+p.format.Segment+p.format.Delay/noticesPerDelay
+	p.newest, p.next = newest, now+p.format.NoticeAfter()
 }
 
 // due reports whether to give notice now.
@@ -38,6 +28,6 @@ func (p *pause) due(now mesh.Time) bool {
 	if now < p.next {
 		return false
 	}
-	p.next = now + min(p.format.Delay/noticesPerDelay, longestNoticeGap)
+	p.next = now + p.format.NoticeEvery()
 	return true
 }

@@ -19,7 +19,7 @@ func TestEveryChildIsGivenNoticeOfAPauseForAsLongAsItLasts(t *testing.T) {
 	newest := s.show.Segment(s.next - 1).Mark()
 	s.Run(20 * time.Second)
 	for i := range crowd {
-		if n := len(notices(i)); n < 8 || n > 10 {
+		if n := len(notices(i)); n < 16 || n > 19 {
 			t.Errorf("child %d had %d notices in 20 s", i, n)
 		}
 		for _, n := range notices(i) {

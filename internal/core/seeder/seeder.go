@@ -139,7 +139,7 @@ func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *See
 // Announce starts to seed a segment, which must already be safe on disk.
 // Segments are announced in increasing order.
 func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
-	s.cfg.Format.Ladder = seg.Format.Ladder
+	s.cfg.Format.Ladder, s.cfg.Format.Clock = seg.Format.Ladder, seg.Format.Clock
 	// After a lost disk, segments may come back in any order.
 	if newest := s.pause.newest.Seq; seg.Seq >= newest {
 		s.pause.announced(now, seg.Mark())
@@ -388,7 +388,7 @@ func (s *Seeder) Wake(now mesh.Time) {
 	s.makeOffers(now)
 	s.catchUp.tell(now, s.server)
 	if s.cfg.Key != nil && s.pause.due(now) {
-		s.Notify(now, stream.SignNotice(s.cfg.Key, s.cfg.Stream.Name, now, s.pause.newest))
+		s.Notify(now, stream.Notice{At: now, Until: now + s.cfg.Format.NoticeHolds(), Clock: s.cfg.Format.Clock, Newest: s.pause.newest}.Sign(s.cfg.Key, s.cfg.Stream.Name))
 	}
 }
 

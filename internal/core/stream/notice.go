@@ -40,11 +40,6 @@ func (n Notice) Sign(key ed25519.PrivateKey, name string) Notice {
 	return n
 }
 
-// SignNotice returns a notice that promises nothing beyond its own time.
-func SignNotice(key ed25519.PrivateKey, name string, at mesh.Time, newest Mark) Notice {
-	return Notice{At: at, Until: at, Newest: newest}.Sign(key, name)
-}
-
 // Issued reports whether a notice is the broadcaster's own, and of this broadcast.
 func (id Identity) Issued(n Notice) bool {
 	return len(id.Key) == ed25519.PublicKeySize && ed25519.Verify(id.Key, n.signed(id), n.Signature[:])
@@ -58,3 +53,7 @@ func (n Notice) signed(id Identity) []byte {
 	}
 	return be.AppendUint32(be.AppendUint32(b, n.Clock), n.Newest.Seq)
 }
+
+// LostTime reports whether a clock's new name says that it is the old clock, which has only lost time or been put back.
+// Such a name is a little higher. A bound on the latest that the old clock could show holds for it too.
+func LostTime(old, name uint32) bool { return name-old < 1<<8 }

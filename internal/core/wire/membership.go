@@ -158,15 +158,8 @@ type Introduction struct {
 	OnPanel  bool          // that is soon, because the census counts this viewer
 	Floor    int           // the lowest rank that it counts, for viewers to remind it of after a restart
 	Newest   stream.Mark   // the origin's, as far as the tracker knows
-	Unheard  time.Duration // by how much that is older than the time, up to LongestUnheard
 	Contacts []mesh.Addr
 }
-
-// Unheard travels in steps of unheardStep, rounded up, in the seven bits that OnPanel leaves of its byte.
-const (
-	unheardStep    = 250 * time.Millisecond
-	LongestUnheard = 127 * unheardStep // or any longer
-)
 
 // longestSpread is the most that an Introduction can carry, and far more than any viewer would play by.
 const longestSpread = time.Minute
@@ -181,8 +174,7 @@ func (m *Introduction) SetTime(earliest, latest mesh.Time) {
 func (m *Introduction) Append(b []byte) []byte {
 	b = appendInstant(be.AppendUint32(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Clock), m.Time)
 	b = be.AppendUint16(b, uint16(m.Spread/time.Millisecond))
-	unheard := byte((min(max(m.Unheard, 0), LongestUnheard) + unheardStep - 1) / unheardStep)
-	b = append(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), unheard<<1|flagByte(m.OnPanel), byte(m.Floor))
+	b = append(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), flagByte(m.OnPanel), byte(m.Floor))
 	return appendAddrs(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
 }
 
@@ -191,8 +183,7 @@ func (m *Introduction) Decode(f mesh.Frame) error {
 	r := read(f, KindIntroduction)
 	m.Nonce, m.Clock, m.Time, m.Spread = r.u64(), r.u32(), r.instant(), time.Duration(r.u16())*time.Millisecond
 	m.ComeBack = time.Duration(r.u16()) * time.Second
-	both := r.u8()
-	m.OnPanel, m.Unheard, m.Floor = both&1 == 1, time.Duration(both>>1)*unheardStep, r.upto(Ranks)
+	m.OnPanel, m.Floor = r.flag(), r.upto(Ranks)
 	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
 	m.Contacts = r.addrs(m.Contacts, r.upto(MaxContacts))
 	return r.end()

@@ -21,8 +21,9 @@ type Broadcast struct {
 	Format stream.Format
 	First  uint32 // the number of the segment handed over at Start
 
-	key  ed25519.PrivateKey
-	made map[uint32]stream.Segment
+	key    ed25519.PrivateKey
+	made   map[uint32]stream.Segment
+	notice stream.Notice // the last to be signed
 }
 
 // NewBroadcast returns a broadcast of three layers, each of a few blocks. Those of
@@ -65,6 +66,20 @@ func (b *Broadcast) Segment(seq uint32) stream.Segment {
 	}
 	b.made[seq] = seg
 	return seg
+}
+
+// Promise returns the latest notice of an origin that has been handed nothing since its newest segment, if there has been one.
+func (b *Broadcast) Promise(now mesh.Time, newest stream.Mark) (n wire.Notice, given bool) {
+	f := b.Format
+	first := newest.Due - f.Delay + f.NoticeAfter()
+	if now < first {
+		return n, false
+	}
+	at := first + (now - first).Truncate(f.NoticeEvery())
+	if b.notice.At != at.Truncate(time.Millisecond) || b.notice.Newest != newest || b.notice.Clock != f.Clock {
+		b.notice = stream.Notice{At: at, Until: at + f.NoticeHolds(), Clock: f.Clock, Newest: newest}.Sign(b.key, b.Name)
+	}
+	return wire.Notice(b.notice), true
 }
 
 // Subscribe returns the subscription of a newcomer that wants every layer.

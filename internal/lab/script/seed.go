@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"strconv"
-	"testing"
 )
 
 // seed is the LAYERMESH_SEED of the environment, or 0. The core's tests must pass on any.
@@ -16,15 +15,6 @@ var seed = func() uint64 {
 	}
 	return n
 }()
-
-// Pin gives a test one seed, whatever the environment says. That is for runs that have once passed a
-// limit which luck can break, or have once shown a bug. The test must not be parallel; its subtests may be.
-func Pin(t testing.TB, n uint64) {
-	t.Setenv("LAYERMESH_SEED", strconv.FormatUint(n, 10)) // which refuses a parallel test
-	was := seed
-	seed = n
-	t.Cleanup(func() { seed = was })
-}
 
 // Rand returns one of a test's random sequences, named by two small numbers. Every
 // sequence changes with LAYERMESH_SEED, which `make test-seeds` sets.

@@ -115,7 +115,7 @@ func (c *crowd) join() *guest {
 func (c *crowd) pass(d time.Duration) {
 	for end := c.now + d; c.now < end; {
 		if c.now += crowdStep; c.now%format.Segment == 0 && c.paused {
-			c.source.noticed(c.now, wire.Notice{At: c.now, Newest: c.source.newest()})
+			c.source.noticed(c.now, wire.Notice(stream.Notice{At: c.now, Until: c.now + format.NoticeHolds(), Newest: c.source.newest()}.Sign(c.key, "")))
 		} else if c.now%format.Segment == 0 {
 			c.made = append(c.made, c.now)
 		}

@@ -155,7 +155,6 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	}
 	answer := wire.Introduction{Nonce: m.Nonce, Clock: p.source.clock.Name(), ComeBack: comeBack, Newest: p.source.newest()}
 	answer.SetTime(p.source.clock.Earliest(now), p.source.clock.Latest(now))
-	answer.Unheard = answer.Time - p.source.asOf(now)
 	if c.placed {
 		answer.Contacts = append(answer.Contacts, mesh.Origin)
 	} else if now >= c.nextReferral && p.refers.AllowN(time.Unix(0, int64(now)), 1) {
@@ -166,7 +165,11 @@ func (p *parent) onHello(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	if now-c.probed >= probeEvery && p.probes.AllowN(time.Unix(0, int64(now)), 1) {
 		c.probed, answer.Contacts = now, append(answer.Contacts, p.self)
 	}
-	return p.answer(c, answer.Append(p.head[:0]))
+	err := p.answer(c, answer.Append(p.head[:0]))
+	if notice := &p.source.notice; err == nil && notice.Until > answer.Time {
+		p.send(c, notice.Append(p.head[:0]), nil)
+	}
+	return err
 }
 
 // putOff tells a newcomer that there is no stream here, and keeps its socket. If no relay has

@@ -232,7 +232,7 @@ func TestARelayWithoutTheStreamSendsItsChildrenAwayButNotInAPause(t *testing.T) 
 	for _, paused := range []bool{true, false} {
 		for range 3 {
 			if paused {
-				s.source.noticed(s.now, wire.Notice(stream.SignNotice(s.key, "", s.now, s.source.newest())))
+				s.source.noticed(s.now, wire.Notice(stream.Notice{At: s.now, Until: s.now + format.NoticeHolds(), Newest: s.source.newest()}.Sign(s.key, "")))
 			}
 			s.pass(2 * time.Second)
 		}

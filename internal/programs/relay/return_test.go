@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
 
@@ -79,7 +80,7 @@ func TestANewClockCostsARelaysViewersNothingThatTheyHold(t *testing.T) {
 		renamed.Clock++
 		last = must(stream.Sign(c.key, "", renamed, last.Seq, last.Due, [][]byte{make([]byte, int(format.Rate(1))), {2}, {3}}))
 		c.fetch(last, true)
-		c.source.clock.ObserveRange(c.now, c.now, renamed.Clock, c.now, c.now)
+		c.source.clock.ObserveRange(mesh.Origin, c.now, c.now, renamed.Clock, c.now, c.now)
 		wantPlayed(t, away, c, g, last)
 		lostNothing(t, away, c.viewers)
 	}

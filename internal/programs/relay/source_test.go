@@ -16,7 +16,7 @@ import (
 func TestARelayChecksNoNoticeItself(t *testing.T) {
 	show := script.Final()
 	s := newSource(show.Identity)
-	notice := wire.Notice(stream.SignNotice(show.PrivateKey(), show.Name, time.Hour, stream.Mark{}))
+	notice := wire.Notice(stream.Notice{At: time.Hour}.Sign(show.PrivateKey(), show.Name))
 	if s.received(1, script.Eve, mesh.Frame{Head: notice.Append(nil)}); s.notice.At != 0 {
 		t.Error("it took a stranger's")
 	}

@@ -24,33 +24,34 @@ func upTo100() *timetable.Timetable {
 	c.Observe(0, 0, 0)
 	c.SetSegment(s)
 	t := timetable.New(script.Start, &c)
-	t.Saw(100*s, &stream.Manifest{Heading: stream.Heading{Seq: 100, Due: made(100).Due, Format: format}})
+	m := &stream.Manifest{Heading: stream.Heading{Seq: 100, Due: made(100).Due, Format: format}}
+	t.Saw(100*s, m)
+	t.Pass(m.Seq, m)
 	return t
 }
 
-func TestTheFeedIsPausedOnlyOnFreshWord(t *testing.T) {
-	type word struct {
-		newest stream.Mark
-		at     mesh.Time
-	}
+func TestTheFeedIsPausedOnlyOnAPromise(t *testing.T) {
+	promise := stream.Notice{At: 105 * s, Until: 108 * s, Newest: made(100)}
 	for name, c := range map[string]struct {
-		words []word
-		now   mesh.Time
-		want  timetable.Feed
+		promise stream.Notice
+		words   []stream.Mark
+		now     mesh.Time
+		want    timetable.Feed
 	}{
-		"nothing is overdue":           {nil, 103 * s, timetable.Running},
-		"no word":                      {nil, 109 * s, timetable.Unknown},
-		"word of a pause":              {[]word{{made(100), 105 * s}}, 112 * s, timetable.Paused},
-		"which goes stale":             {[]word{{made(100), 105 * s}}, 113 * s, timetable.Unknown},
-		"word from before it was late": {[]word{{made(100), 101 * s}}, 106 * s, timetable.Unknown},
-		"word of a later segment":      {[]word{{made(105), 105 * s}}, 108 * s, timetable.Running},
-		"a tracker that is behind":     {[]word{{made(90), 108 * s}}, 109 * s, timetable.Unknown},
-		"behind another":               {[]word{{made(105), 105 * s}, {made(100), 112 * s}}, 113 * s, timetable.Unknown},
-		"a jump in the numbers":        {[]word{{stream.Mark{Seq: 900, Due: made(108).Due}, 108 * s}}, 109 * s, timetable.Running},
+		"nothing is overdue":         {now: 103 * s, want: timetable.Running},
+		"no word":                    {now: 109 * s, want: timetable.Unknown},
+		"a tracker has nothing new":  {words: []stream.Mark{made(100)}, now: 109 * s, want: timetable.Unknown},
+		"a promise":                  {promise: promise, now: 107 * s, want: timetable.Paused},
+		"which lapses":               {promise: promise, now: 109 * s, want: timetable.Unknown},
+		"a promise that is outdated": {promise: stream.Notice{At: 105 * s, Until: 108 * s, Newest: made(99)}, now: 107 * s, want: timetable.Unknown},
+		"word of a later segment":    {words: []stream.Mark{made(105)}, now: 108 * s, want: timetable.Running},
+		"and from one behind":        {words: []stream.Mark{made(105), made(100)}, now: 108 * s, want: timetable.Running},
+		"a jump in the numbers":      {words: []stream.Mark{{Seq: 900, Due: made(108).Due}}, now: 109 * s, want: timetable.Running},
 	} {
 		tt := upTo100()
+		tt.Promise(c.promise, true)
 		for _, w := range c.words {
-			tt.Hear(c.now, w.newest, w.at) // however long it took to come
+			tt.Hear(c.now, w)
 		}
 		if got := tt.Feed(c.now); got != c.want {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
@@ -69,10 +70,12 @@ func TestOnlyWhatWasMadeIsSkipped(t *testing.T) {
 		"word that cannot be so": {stream.Mark{Seq: 900, Due: made(105).Due}, 100},
 	} {
 		tt := upTo100()
-		tt.Hear(105*s, c.named, 105*s)
+		tt.Hear(105*s, c.named)
 		for seq := uint32(101); seq < 180; seq++ {
-			if due, skip := tt.Due(made(seq).Due, seq); due != made(seq).Due || skip != (seq <= c.last) {
-				t.Errorf("%s: segment %d is due at %v, and to be skipped: %v", name, seq, due, skip)
+			if later, skip := tt.Made(made(seq).Due, seq); skip != (seq <= c.last) || skip && later != c.named {
+				t.Errorf("%s: segment %d is to be skipped: %v, by %v", name, seq, skip, later)
+			} else if skip {
+				tt.Pass(seq, nil)
 			}
 		}
 	}

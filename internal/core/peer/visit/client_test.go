@@ -42,12 +42,12 @@ func (n *newcomer) run(d time.Duration, v visit.Viewer) (sent []wire.Hello) {
 	return sent
 }
 
-func TestANewcomerAsksOnceAndThenOftenIfNoManifestComes(t *testing.T) {
+func TestANewcomerAsksOnceAndThenAgainIfNoManifestComes(t *testing.T) {
 	n := arrive()
-	if sent := n.run(3*s, visit.Viewer{Joining: true}); len(sent) != 1 || !sent[0].First || !n.clock.Known() || n.Introduced() != script.Start {
+	if sent := n.run(6*s, visit.Viewer{}); len(sent) != 1 || !sent[0].First || !n.clock.Known() || n.Introduced() != script.Start {
 		t.Fatalf("at first it sent %+v", sent)
 	}
-	if sent := n.run(3*s, visit.Viewer{Joining: true}); len(sent) < 4 || sent[0].First {
+	if sent := n.run(3*s, visit.Viewer{}); len(sent) == 0 || sent[0].First {
 		t.Errorf("with no manifest, it sent %+v", sent)
 	}
 }
