@@ -143,3 +143,33 @@ func TestAViewerPassesOnAPromiseThatItHadFromATracker(t *testing.T) {
 		t.Error("its child was sent none")
 	}
 }
+
+func TestAWholeMeshSitsOutAPauseWithNoMoreCallsOnTheTrackerThanOnAir(t *testing.T) {
+	t.Parallel()
+	w := newTown(t, []int{200}, 4*mesh.Mbps)
+	w.show.First += 1000
+	for range 200 {
+		w.join(mesh.Mbps)
+		w.run(50 * time.Millisecond)
+	}
+	w.run(20 * time.Second)
+	w.hellos = 0
+	w.run(time.Minute)
+	onAir := w.hellos
+	w.hellos, w.paused = 0, true
+	w.run(30 * time.Second)
+	newcomer := w.join(mesh.Mbps)
+	w.run(30 * time.Second)
+	t.Logf("%d Hellos in a minute on air, and %d in the pause", onAir, w.hellos)
+	if w.hellos > onAir*11/10 {
+		t.Errorf("%d Hellos in a minute on air, and %d in the pause", onAir, w.hellos)
+	}
+	w.paused = false
+	w.run(20 * time.Second)
+	for _, n := range w.viewers {
+		changes := n.peer.Stats().Changes
+		if changes[status.Paused] != 1 || changes[status.NoSignal]+changes[status.NotReceiving] > 0 || n.reason != status.Playing || slices.Contains(n.picture, '0') {
+			t.Fatalf("a viewer (the newcomer: %v) was told %v, and played %q", n == newcomer, changes, n.picture)
+		}
+	}
+}

@@ -18,28 +18,28 @@ const (
 	NoRoom                     // it is not admitted
 	NotReceiving               // the broadcast goes on, but too little reaches it
 	SlowUplink                 // its requests do not get out
-	ClockUnsure                // no moment is sure to be neither late nor too early
+	ClockUnsure                // it cannot bound the time closely enough to play
 	NoSignal                   // it cannot find out whether the broadcast goes on
-	Paused                     // it has fresh word that nothing is being made
+	Paused                     // it holds the origin's promise that nothing is due
 
 	// Reasons is how many there are.
 	Reasons
 )
 
 var reasons = [...]struct {
-	state      mesh.State
-	name, text string
+	state mesh.State
+	name  string
 }{
-	Starting:     {mesh.Joining, "starting", ""},
-	Resuming:     {mesh.Joining, "resuming", "The broadcast is coming through again, and the picture will follow in a few seconds."},
-	Playing:      {mesh.Playing, "playing", ""},
-	BaseOnly:     {mesh.BaseOnly, "base_only", ""},
-	NoRoom:       {mesh.Queued, "no_room", "The viewers within your reach have no upload to spare. Those who share their upload get in sooner."},
-	NotReceiving: {mesh.Queued, "not_receiving", "The broadcast is on, but too little of it is reaching you."},
-	SlowUplink:   {mesh.Queued, "slow_uplink", "Your connection is too busy sending to ask for the video."},
-	ClockUnsure:  {mesh.Queued, "clock_unsure", "The broadcaster's answers take too long to tell exactly when to play."},
-	NoSignal:     {mesh.Queued, "no_signal", "There is no word from the broadcaster: either it is down, or your connection is."},
-	Paused:       {mesh.OffAir, "paused", ""},
+	Starting:     {mesh.Joining, "starting"},
+	Resuming:     {mesh.Joining, "resuming"},
+	Playing:      {mesh.Playing, "playing"},
+	BaseOnly:     {mesh.BaseOnly, "base_only"},
+	NoRoom:       {mesh.Queued, "no_room"},
+	NotReceiving: {mesh.Queued, "not_receiving"},
+	SlowUplink:   {mesh.Queued, "slow_uplink"},
+	ClockUnsure:  {mesh.Queued, "clock_unsure"},
+	NoSignal:     {mesh.Queued, "no_signal"},
+	Paused:       {mesh.OffAir, "paused"},
 }
 
 // State returns what the viewer is told.
@@ -47,9 +47,6 @@ func (r Reason) State() mesh.State { return reasons[r].state }
 
 // String returns the name that logs and programs use.
 func (r Reason) String() string { return reasons[r].name }
-
-// Text returns a sentence for a person, or "" if the state says it all.
-func (r Reason) Text() string { return reasons[r].text }
 
 // Sidelined reports whether the mesh has failed or refused the viewer, which then needs
 // a safe start again. In any other wait it keeps its place.

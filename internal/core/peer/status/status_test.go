@@ -29,12 +29,11 @@ func TestWhatAViewerIsToldIsTrueInEveryCase(t *testing.T) {
 		for broken, is := range map[string]bool{
 			"a picture in another state":         f.Event == Played && !picture,
 			"playing without a picture":          f.Event != Played && picture && next != r,
-			"off air without word":               told == mesh.OffAir && f.Feed != timetable.Paused,
+			"off air without a promise":          told == mesh.OffAir && f.Feed != timetable.Paused,
 			"stalled in silence":                 f.Event == Stalled && told != mesh.Queued && told != mesh.OffAir,
 			"failing in silence":                 f.Event == Skipped && f.Failing && told != mesh.Queued && told != mesh.OffAir,
 			"unsure of the time in silence":      f.Vague && f.Event != Played && next != ClockUnsure && next != Paused,
 			"unsure of the time, when it is not": !f.Vague && next == ClockUnsure,
-			"queued with no explanation":         told == mesh.Queued && next.Text() == "",
 		} {
 			if is {
 				t.Fatalf("%s: %v and %+v gave %v", broken, r, f, next)
