@@ -22,8 +22,10 @@ func (v *Viewer) follow(now mesh.Time, b stream.Bulletin) {
 		listed, spare := v.site.Slots(servers.Relay)
 		v.fallback.Use(now, listed, spare)
 	}
-	if list, _ := v.site.List(); !slices.Equal(hlsServers(list), v.hlsFrom) && v.link.With(list).HLS() != "" {
-		v.hls, v.hlsFrom = v.link.With(list).HLS(), hlsServers(list)
+	list, _ := v.site.List()
+	if address := v.link.With(list).HLS(); address != "" && !slices.Equal(hlsServers(list), v.hlsFrom) {
+		v.hlsFrom = hlsServers(list)
+		v.hls.Store(address)
 	}
 }
 
@@ -37,7 +39,4 @@ func (v *Viewer) Servers() (list servers.List) {
 
 // HLS returns an address for a television, or "". It is the signed list's if that has one, and otherwise the link's.
 // It stays the same until the list's relays or CDN change.
-func (v *Viewer) HLS() (address string) {
-	v.loop.Do(func(mesh.Time) { address = v.hls })
-	return address
-}
+func (v *Viewer) HLS() string { return v.hls.Load().(string) }

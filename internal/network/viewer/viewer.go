@@ -3,6 +3,7 @@
 package viewer
 
 import (
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -26,7 +27,7 @@ type Viewer struct {
 	fallback *fallback.Fallback // nil if the caller has given a shim of its own
 	site     *transport.Site
 	link     streamlink.Link
-	hls      string
+	hls      atomic.Value   // a string, which is still asked for after Leave
 	hlsFrom  []string       // the servers of which that was drawn
 	tickets  *ticket.Holder // nil if the broadcast is open to all
 }
@@ -69,7 +70,8 @@ func JoinThrough(stack transport.Stack, link streamlink.Link, cfg peer.Config, p
 
 func (v *Viewer) join(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player,
 	newShim func(mesh.Time, *transport.Site, *transport.Endpoint) Shim) *Viewer {
-	v.link, v.hls, v.hlsFrom = link, link.HLS(), hlsServers(link.Servers())
+	v.link, v.hlsFrom = link, hlsServers(link.Servers())
+	v.hls.Store(link.HLS())
 	v.loop.Do(func(now mesh.Time) {
 		v.site = transport.NewSite(v.loop, link)
 		v.endpoint = v.site.Endpoint(stack, transport.Anonymous())
