@@ -51,7 +51,7 @@ type Broadcaster struct {
 	rng     *rand.Rand // for faults
 	now     mesh.Time
 	agenda  []appointment // in order
-	members []*member
+	members []*machine
 	feeder  feeder
 
 	lines   []notedLine // the latest
@@ -74,7 +74,7 @@ type notedLine struct {
 func (s *Env) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster {
 	b := &Broadcaster{env: s, cfg: cfg, rng: s.rng(mesh.Tracker(0)), now: now, noted: len(cfg.Resume)}
 	for i, disk := range cfg.Disks {
-		b.members = append(b.members, b.newMember(i, disk))
+		b.members = append(b.members, b.newMachine(i, disk))
 	}
 	b.feeder = feeder{Broadcaster: b, next: len(cfg.Resume), encoder: encoder{
 		format: s.Plan.Format(), jitter: s.Plan.Stream.SizeJitter, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start,

@@ -44,7 +44,7 @@ func (b *Broadcaster) during(span scenario.Span, begin func() (end func())) {
 	})
 }
 
-func (b *Broadcaster) switchOff(members ...*member) (switchOn func()) {
+func (b *Broadcaster) switchOff(members ...*machine) (switchOn func()) {
 	for _, m := range members {
 		m.off++
 		m.crash()
@@ -91,9 +91,9 @@ func (b *Broadcaster) planLoss(e scenario.Event) {
 
 // pick chooses among the members that nothing has struck, or returns nil if there is none to choose.
 // Where no member leads, the leader is the one that last answered the encoder.
-func (b *Broadcaster) pick(role string) *member {
-	well := slices.DeleteFunc(slices.Clone(b.members), func(m *member) bool { return !m.reachable() })
-	leader := slices.IndexFunc(well, (*member).leads)
+func (b *Broadcaster) pick(role string) *machine {
+	well := slices.DeleteFunc(slices.Clone(b.members), func(m *machine) bool { return !m.reachable() })
+	leader := slices.IndexFunc(well, (*machine).leads)
 	if leader < 0 {
 		leader = slices.Index(well, b.feeder.answered)
 	}

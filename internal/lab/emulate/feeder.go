@@ -28,7 +28,7 @@ type feeder struct {
 	layers   [][]byte
 	skipped  int
 	receipt  ledger.Receipt
-	answered *member // the last that did
+	answered *machine // the last that did
 
 	asking int           // the member whose turn it is
 	asked  *process      // that has been sent the segment, and has yet to answer
@@ -59,7 +59,7 @@ func (f *feeder) step() {
 	// Until the group has a clock, a follower cannot allow for the time that forwarding takes. That
 	// would start the timetable a hop late, and a record must have it to the millisecond.
 	if f.receipt.Seq == 0 && len(f.members) > 1 {
-		if f.asking = max(slices.IndexFunc(f.members, (*member).leads), 0); !f.members[f.asking].leads() {
+		if f.asking = max(slices.IndexFunc(f.members, (*machine).leads), 0); !f.members[f.asking].leads() {
 			return
 		}
 	}
@@ -82,7 +82,7 @@ func (f *feeder) advance(skipped int) {
 	f.next, f.skipped, f.layers, f.doubt = f.next+1, skipped, nil, 0
 }
 
-func (f *feeder) send(m *member) {
+func (f *feeder) send(m *machine) {
 	if f.layers == nil {
 		f.layers = f.encode(f.next)
 	}
@@ -108,7 +108,7 @@ func (f *feeder) send(m *member) {
 }
 
 // hear takes a member's answer about the n'th segment.
-func (f *feeder) hear(from *member, n int, r ledger.Receipt, err error) {
+func (f *feeder) hear(from *machine, n int, r ledger.Receipt, err error) {
 	switch f.answered = from; {
 	case n != f.next:
 	case err == nil:

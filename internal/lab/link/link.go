@@ -56,18 +56,19 @@ type Config struct {
 // Link is the [mesh.Network] of the machine attached to it. A driver makes one
 // call at a time, with times that never decrease, and asks NextWake after each.
 type Link struct {
-	now     mesh.Time
-	next    mesh.Time // when anything is next due
-	alarm   mesh.Time // when a machine is
-	clock   mesh.Time
-	self    mesh.Addr
-	paused  bool
-	machine mesh.Machine
-	tracker mesh.Machine
-	opened  []mesh.Addr // dialled when already open, and not yet told so
-	down    downlink
-	up      *outlet
-	wire    wireModel
+	now       mesh.Time
+	next      mesh.Time // when anything is next due
+	alarm     mesh.Time // when a machine is
+	clock     mesh.Time
+	self      mesh.Addr
+	paused    bool
+	withdrawn bool // it is an origin that is not serving
+	machine   mesh.Machine
+	tracker   mesh.Machine
+	opened    []mesh.Addr // dialled when already open, and not yet told so
+	down      downlink
+	up        *outlet
+	wire      wireModel
 }
 
 // wireModel is what differs between the wires: how connections are made, what
@@ -179,6 +180,10 @@ func (l *Link) SetPaused(now mesh.Time, paused bool) {
 	l.now, l.paused = now, paused
 	l.settle()
 }
+
+// SetServing says whether an origin can be relied on for new segments, as it is taken to be at first.
+// If not, its tracker passes it no offer.
+func (l *Link) SetServing(serving bool) { l.withdrawn = !serving }
 
 // Sent is a [mesh.Meter].
 func (l *Link) Sent() int64 { return l.up.total }

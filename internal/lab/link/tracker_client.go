@@ -125,8 +125,11 @@ func (c *trackerClient) sweep(now mesh.Time) {
 }
 
 func (c *trackerClient) close() {
+	awaited := c.state == socketOpening || c.state == socketPinged
 	c.state, c.held, c.backlog = socketClosed, nil, nil
-	c.peers.trackerLost(c.addr)
+	if c.peers.trackerLost(c.addr); awaited { // a tracker may close an idle socket at any time
+		c.link.machine.Closed(c.link.Clock(c.link.now), c.addr)
+	}
 }
 
 // quit tells the tracker that the socket is closed.

@@ -163,7 +163,7 @@ func (t *trackerServer) drop(s *socket) {
 func (t *trackerServer) relay(from, to mesh.Addr, s Signal) {
 	tracker, now := t.link.trackerAddr(), t.link.now
 	switch far, near := t.socket(to), t.socket(from); {
-	case to == t.link.self:
+	case to == t.link.self && !t.link.withdrawn:
 		if t.inbox.take(now, inboxRate, inboxBurst) {
 			t.origin.negotiate(tracker, from, s)
 		}

@@ -199,8 +199,8 @@ func (w *webrtc) Dial(to, via mesh.Addr) {
 	c, now := w.connection(to), w.link.now
 	underWay := c.awaits != Data && !c.hopeless(now) && (w.signalled || !c.answering() || c.via.IsTracker() || !via.IsTracker())
 	switch c.dialled = true; {
-	case underWay:
-	case c.phase == parted:
+	case underWay && !(to == mesh.Origin && via != c.via && c.awaits == answer): // that tracker may have died with its member
+	case c.phase == parted && to != mesh.Origin: // the member that hung up may no longer be serving
 		c.began, c.awaits, c.via = now, resumed, via
 		w.sctp.signal(&c.association, w.link.self, to, resume, 0)
 	default:
@@ -495,8 +495,8 @@ func (w *webrtc) wake(now mesh.Time) {
 func (w *webrtc) sweep(now mesh.Time) {
 	l := w.link
 	w.sweepAt = now + sweepEvery
-	for _, c := range w.clients {
-		c.sweep(now)
+	for i := 0; i < len(w.clients); i++ { // the machine may call another
+		w.clients[i].sweep(now)
 	}
 	w.server.sweep(now)
 	w.renew(now)

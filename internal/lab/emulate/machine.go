@@ -1,13 +1,16 @@
 package emulate
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"layermesh/internal/core/member"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/seeder"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/lab/link"
@@ -19,11 +22,13 @@ const (
 	// saveTime is how long a disk takes over a save, and saveSteps is more than the operations in one.
 	saveTime  = 5 * time.Millisecond
 	saveSteps = 24
+	// withdrawAfter is how long a member goes on serving once it knows that it has no majority.
+	withdrawAfter = 600 * time.Millisecond
 )
 
-// member is one of the origin's machines. Each has an equal part of the broadcaster's upload, which
+// machine is the one that a member of the origin runs on. Each has an equal part of the broadcaster's upload, which
 // the others cannot use, as on real machines. Together they keep to the scenario's one bucket.
-type member struct {
+type machine struct {
 	*Broadcaster
 	index   int
 	address string
@@ -38,42 +43,39 @@ type member struct {
 
 // process is one run of a member's program, from its start to a crash. It is its ledger's [ledger.Host].
 type process struct {
-	*member
+	*machine
 	ledger *ledger.Ledger
-	core   *core                   // nil until the ledger has caught up and has the time
+	core   *member.Member          // nil until the ledger has caught up and has the time
 	news   []func(clock mesh.Time) // for the core, from the ledger
 	job    func(store.FS) error    // that the disk is working on
 	held   []func()                // while it is frozen
+	joined mesh.Time               // when it last had a majority
+	listed bool                    // the list of servers has been posted, or it has asked for that
 }
 
-type core struct {
-	Seeder  *seeder.Seeder
-	Tracker *tracker.Tracker
-}
-
-func (b *Broadcaster) newMember(i int, disk store.FS) *member {
-	m := &member{Broadcaster: b, index: i, address: fmt.Sprintf("origin%d.example", i), disk: disk, rng: b.env.rng(mesh.Origin + mesh.Addr(i)<<32)}
+func (b *Broadcaster) newMachine(i int, disk store.FS) *machine {
+	m := &machine{Broadcaster: b, index: i, address: fmt.Sprintf("origin%d.example.org", i), disk: disk, rng: b.env.rng(mesh.Origin + mesh.Addr(i)<<32)}
 	m.link = b.env.newLink(b.now, link.Config{
 		Self: mesh.Origin, Member: i, Upload: m.upload(), Spare: seeder.Spare(m.upload(), b.env.Plan.Format()), Carrier: b.cfg.Carrier,
 	})
 	return m
 }
 
-func (m *member) upload() float64 { return m.env.Plan.OriginUpload() / float64(m.env.Plan.Members()) }
+func (m *machine) upload() float64 { return m.env.Plan.OriginUpload() / float64(m.env.Plan.Members()) }
 
 // steady returns the machine's steady count. It is the right time, and outlasts every crash.
-func (m *member) steady() mesh.Time { return m.link.Clock(m.now) }
+func (m *machine) steady() mesh.Time { return m.link.Clock(m.now) }
 
 // reachable reports whether the encoder and the other members would get an answer from it.
-func (m *member) reachable() bool { return m.process != nil && !m.frozen && !m.cut }
+func (m *machine) reachable() bool { return m.process != nil && !m.frozen && !m.cut }
 
-func (m *member) leads() bool { return m.reachable() && m.process.ledger.Status(m.steady()).Leads }
+func (m *machine) leads() bool { return m.reachable() && m.process.ledger.Status(m.steady()).Leads }
 
-func (m *member) start() {
+func (m *machine) start() {
 	if m.off > 0 || m.process != nil {
 		return
 	}
-	s, p := m.env, &process{member: m}
+	s, p := m.env, &process{machine: m}
 	cfg := ledger.Config{Key: s.Key, Name: s.Stream.Name, Format: s.Plan.Format(), New: m.noted == 0, Self: m.address, Boot: "lab"}
 	for _, other := range m.members {
 		cfg.Members = append(cfg.Members, other.address)
@@ -88,7 +90,7 @@ func (m *member) start() {
 }
 
 // crash loses all but the disk. If that is saving, the power fails at some step of the save.
-func (m *member) crash() {
+func (m *machine) crash() {
 	if m.process == nil {
 		return
 	}
@@ -103,7 +105,7 @@ func (m *member) crash() {
 	m.process = nil
 }
 
-func (m *member) setFrozen(frozen bool) {
+func (m *machine) setFrozen(frozen bool) {
 	m.frozen = frozen
 	m.link.SetPaused(m.now, frozen)
 	if p := m.process; p != nil && !frozen {
@@ -115,14 +117,14 @@ func (m *member) setFrozen(frozen bool) {
 	}
 }
 
-func (m *member) wake() {
+func (m *machine) wake() {
 	if p := m.process; p != nil && !m.frozen && p.ledger.NextWake() <= m.steady() {
 		p.call(p.ledger.Wake)
 	}
 	m.link.Wake(m.now)
 }
 
-func (m *member) nextWake() mesh.Time {
+func (m *machine) nextWake() mesh.Time {
 	if m.process == nil || m.frozen {
 		return mesh.Never
 	}
@@ -130,7 +132,7 @@ func (m *member) nextWake() mesh.Time {
 }
 
 // deliver hands the member's process something from the group's network, unless it is down or cut off.
-func (m *member) deliver(do func(p *process, steady mesh.Time)) {
+func (m *machine) deliver(do func(p *process, steady mesh.Time)) {
 	if p := m.process; p != nil && !m.cut {
 		p.call(func(steady mesh.Time) { do(p, steady) })
 	}
@@ -145,16 +147,25 @@ func (p *process) call(f func(steady mesh.Time)) {
 		return
 	}
 	f(p.steady())
-	if p.core == nil {
-		if status := p.ledger.Status(p.steady()); !status.Serving || !status.Timed {
-			return
-		}
+	status := p.ledger.Status(p.steady())
+	if status.Leads && !p.listed {
+		p.listServers()
+	}
+	if !errors.Is(status.Problem, ledger.ErrNoMajority) {
+		p.joined = p.now
+	}
+	serving := status.Serving && p.now-p.joined < withdrawAfter
+	if p.core == nil && !(serving && status.Timed) {
+		return
+	} else if p.core == nil {
 		p.startCore()
 	}
 	for _, shown := range p.core.Seeder.Shown() {
 		p.ledger.Witness(p.steady(), shown)
 	}
 	p.link.Do(p.now, func(clock mesh.Time) {
+		p.link.SetServing(serving)
+		p.core.SetServing(clock, serving)
 		for _, tell := range p.news {
 			tell(clock)
 		}
@@ -162,25 +173,58 @@ func (p *process) call(f func(steady mesh.Time)) {
 	p.news = nil
 }
 
+// listServers has the members listed in a bulletin, so that its cost is counted.
+func (p *process) listServers() {
+	var list servers.List
+	for i, m := range p.members {
+		list.Servers = append(list.Servers, servers.Server{Slot: mesh.Tracker(i), Role: servers.Member, ID: ^uint64(i), Address: "https://" + m.address})
+	}
+	p.listed = true
+	p.ledger.Amend(p.steady(), ledger.Amendment{Topic: stream.Servers, Body: list.Encode()}, func(err error) {
+		p.listed = err == nil || errors.Is(err, ledger.ErrReplaced)
+	})
+}
+
 func (p *process) startCore() {
-	s, clock := p.env, p.steady()
-	name := func() uint32 {
-		_, name := p.ledger.Now(p.steady())
-		return name
+	s := p.env
+	cfg := member.Config{
+		Seeder: seeder.Config{Stream: s.Stream, Format: s.Plan.Format(), Upload: p.upload(), Meter: p.link.Sent},
+		Tracker: tracker.Config{Stream: s.Stream, Upload: p.upload(), Clock: func() uint32 {
+			_, name := p.ledger.Now(p.steady())
+			return name
+		}},
 	}
-	p.core = &core{
-		seeder.NewSeeder(clock, seeder.Config{Stream: s.Stream, Format: s.Plan.Format(), Upload: p.upload(), Meter: p.link.Sent}, p.link, p.rng),
-		tracker.New(clock, tracker.Config{Stream: s.Stream, Upload: p.upload(), Clock: name}, p.link.TrackerNetwork(), p.rng),
+	if len(p.members) > 1 {
+		cfg.Tracker.Share = p.share
 	}
-	p.link.Attach(p.now, p.core.Seeder, p.core.Tracker)
+	p.core = member.New(p.steady(), cfg, p.link, p.link.TrackerNetwork(), p.rng)
+	p.link.Attach(p.now, p.core, p.core.Tracker)
+}
+
+// send has another member's process do something, once a message has reached it.
+func (p *process) send(to *machine, do func(far *process, steady mesh.Time)) {
+	if !p.cut {
+		p.hop(func() { to.deliver(do) })
+	}
+}
+
+// share sends the tracker's message to every other member.
+func (p *process) share(message []byte) {
+	for _, m := range p.members {
+		if m != p.machine {
+			p.send(m, func(far *process, _ mesh.Time) {
+				if far.core != nil {
+					far.news = append(far.news, func(clock mesh.Time) { far.core.Shared(clock, message) })
+				}
+			})
+		}
+	}
 }
 
 // Send implements [ledger.Host]. The group's network has no limit, so its lanes are alike.
 func (p *process) Send(to string, _ ledger.Lane, message []byte) {
-	if i := slices.IndexFunc(p.members, func(m *member) bool { return m.address == to }); i >= 0 && !p.cut {
-		p.hop(func() {
-			p.members[i].deliver(func(far *process, steady mesh.Time) { far.ledger.Receive(steady, p.address, message) })
-		})
+	if i := slices.IndexFunc(p.members, func(m *machine) bool { return m.address == to }); i >= 0 {
+		p.send(p.members[i], func(far *process, steady mesh.Time) { far.ledger.Receive(steady, p.address, message) })
 	}
 }
 
@@ -201,17 +245,16 @@ func (p *process) Save(job func(store.FS) error) {
 // Announce implements [ledger.Host].
 func (p *process) Announce(seg stream.Segment) {
 	p.note(p.index, seg)
-	p.news = append(p.news, func(clock mesh.Time) {
-		if p.core.Tracker.Announce(seg.Mark()); seg.Due > clock {
-			p.core.Seeder.Announce(clock, p.env.verifier.add(seg))
-		}
-	})
+	p.news = append(p.news, func(clock mesh.Time) { p.core.Announce(clock, p.env.verifier.add(seg)) })
 }
 
 // Notify implements [ledger.Host].
 func (p *process) Notify(n stream.Notice) {
-	p.news = append(p.news, func(clock mesh.Time) { p.core.Seeder.Notify(clock, n) })
+	p.news = append(p.news, func(clock mesh.Time) { p.core.Notify(clock, n) })
 }
 
 // Post implements [ledger.Host].
-func (p *process) Post(stream.Bulletin) {}
+func (p *process) Post(b stream.Bulletin) {
+	p.listed = true
+	p.news = append(p.news, func(clock mesh.Time) { p.core.Post(clock, b) })
+}
