@@ -34,11 +34,15 @@ func (d *Dashboard) log(now time.Time, v Verdict) {
 		}
 		d.logged[t] = logged{was.level, now}
 	}
+	hadFindings := len(d.logged) > 0
 	for t, was := range d.logged {
 		if now.Sub(was.seen) >= overAfter {
 			if delete(d.logged, t); was.level != Idle {
 				d.Log.Info("that problem is over", "cause", t.cause, "of", t.subject, "verdict", v.Level)
 			}
 		}
+	}
+	if hadFindings && len(d.logged) == 0 {
+		d.Log.Info("all is well", "verdict", v.Level, "audience", d.facts.Audience.Total)
 	}
 }

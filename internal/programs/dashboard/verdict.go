@@ -120,6 +120,9 @@ func judge(f facts) Verdict {
 	if len(found) == 0 {
 		return Verdict{Good, "On air", []Finding{}}
 	}
+	for i, one := range found {
+		found[i] = one.or("If this lasts, see \"When something fails\" in the guide.")
+	}
 	slices.SortStableFunc(found, func(a, b Finding) int {
 		return cmp.Or(slices.Index(levels, b.Level)-slices.Index(levels, a.Level), slices.Index(Causes, a.Cause)-slices.Index(Causes, b.Cause))
 	})
@@ -136,6 +139,9 @@ func (f Finding) so(remedy string) Finding {
 	return f
 }
 
+// or adds a remedy if there is none.
+func (f Finding) or(remedy string) Finding { return f.so(cmp.Or(f.Remedy, remedy)) }
+
 func (f Finding) about(subject string) Finding {
 	f.Subject = subject
 	return f
@@ -144,11 +150,13 @@ func (f Finding) about(subject string) Finding {
 // quoting makes a finding of an error, which by the project's rule reads "what is wrong; what to do".
 func quoting(cause Cause, level Level, title, prefix, problem string) Finding {
 	wrong, remedy, _ := strings.Cut(problem, "; ")
-	return finding(cause, level, title, "%s", sentence(prefix+wrong)).so(sentence(cmp.Or(remedy, "see the origin's log")))
+	return finding(cause, level, title, "%s", sentence(prefix+wrong)).so(sentence(remedy))
 }
 
 func sentence(s string) string {
-	if s != "" && 'a' <= s[0] && s[0] <= 'z' {
+	if s == "" {
+		return ""
+	} else if 'a' <= s[0] && s[0] <= 'z' {
 		s = strings.ToUpper(s[:1]) + s[1:]
 	}
 	return strings.TrimSuffix(s, ".") + "."
@@ -165,7 +173,7 @@ func graveIf(grave bool) Level {
 func judgeOrigin(f facts) (found []Finding) {
 	// Anyone who can reach the port can show a wrong token, so that matters only while there is no feed.
 	if r := f.Refusal; r != nil && (!f.onAir() || !r.Stranger && r.Ago < refusalMemory) {
-		found = append(found, quoting(EncoderRefused, graveIf(!f.onAir()), "Encoder refused", "the origin refused the encoder at "+r.From+": ", r.Reason))
+		found = append(found, quoting(EncoderRefused, graveIf(!f.onAir()), "Encoder refused", "the origin refused the encoder at "+r.From+": ", r.Reason).or("Correct the encoder's settings, and restart it."))
 	}
 	switch {
 	case f.Status == OnAir && f.Problem != "":
