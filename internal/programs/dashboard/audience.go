@@ -17,7 +17,7 @@ type audience struct {
 	Joining         int `json:"joining"`
 	Waiting         int `json:"waiting"` // for room in the mesh
 	WaitingAtRelays int `json:"queued_at_relays"`
-	Unreached       int `json:"unreached"` // without a picture, and not for lack of room
+	Unreached       int `json:"unreached"` // without a picture, since they have no parent
 	OffAir          int `json:"off_air"`
 
 	Layers     []int   `json:"layers"`  // viewers playing none, one, and so on
@@ -33,7 +33,7 @@ type audience struct {
 func count(c tracker.Census, relays []Relay, f stream.Format) audience {
 	a := audience{
 		Total: c.Audience, Margin: c.Margin, Playing: c.States[mesh.Playing], BaseOnly: c.States[mesh.BaseOnly], OffAir: c.States[mesh.OffAir],
-		Waiting: max(c.States[mesh.Queued]-c.Unreached, 0), Unreached: c.Unreached, Layers: c.Layers[:len(f.Ladder)+1],
+		Waiting: c.NoRoom, Unreached: c.Unreached, Layers: c.Layers[:len(f.Ladder)+1],
 	}
 	a.Joining = max(c.States[mesh.Joining]+c.States[mesh.Queued]-a.Waiting-a.Unreached, 0)
 	// A relay counts everyone, and the census may be only a sample.

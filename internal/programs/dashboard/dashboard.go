@@ -261,7 +261,7 @@ func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	json.NewEncoder(w).Encode(map[string]any{ // a page that misses a reply asks again
-		"name": s.Name, "link": s.Link, "status": s.Status, "problem": s.Problem, "verdict": verdict,
+		"name": s.Name, "link": s.Link, "status": s.Status, "on_air": f.onAir(), "problem": s.Problem, "verdict": verdict,
 		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "layers_kbps": s.Format.Ladder,
 		"children": f.Audience.Children, "upload_limit": limit, "saved_bytes": saved,
 		"self": s.Self, "members": f.Members, "encoders": f.Encoders, "relays": f.Relays,

@@ -61,7 +61,7 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 		}
 	}
 	one(gauge, "audience", "Viewers in the mesh and at relays, each counted once.", float64(p.Total))
-	one(gauge, "viewers_unreached", "Viewers who have no picture because they cannot connect, or receive too little.", float64(p.Unreached))
+	one(gauge, "viewers_unreached", "Viewers who have no picture because they cannot connect to anyone who has the stream.", float64(p.Unreached))
 	one(gauge, "viewers_margin", "The margin of error of the sum of viewers, at 95%.", float64(p.Margin))
 	one(gauge, "census_reports", "Fresh reports behind the two ratios. With none they are unknown, and absent.", float64(p.Reports))
 	if p.Reports > 0 {

@@ -196,7 +196,7 @@ func judgeOrigin(f facts) (found []Finding) {
 	case f.Seq == 0:
 		return append(found, finding(FeedMissing, Idle, "No feed", "The origin is waiting for the feed.").so("Start the encoder, and whatever sends to it."))
 	}
-	return append(found, finding(FeedMissing, Bad, "No feed", "No segments are arriving, so viewers have no picture.").so("Start the encoder, or whatever sends to it. The encoder's log says which has stopped."))
+	return append(found, finding(FeedMissing, Bad, "No feed", "No segments are arriving, so viewers lose their picture.").so("Start the encoder, or whatever sends to it. The encoder's log says which has stopped."))
 }
 
 func judgeGroup(f facts) (found []Finding) {
@@ -278,7 +278,7 @@ func judgeAudience(f facts) (found []Finding) {
 	case a.Total == 0 && a.Televisions:
 		return []Finding{finding(NoAudience, Idle, "On air, televisions only", "Only HLS players are watching, and they do not say whether they have a picture.").so("Open the link to see it for yourself.")}
 	case a.Total == 0:
-		return []Finding{finding(NoAudience, Idle, "On air, no viewers", "Nobody is watching.").so("Open the link, or give it out.")}
+		return []Finding{finding(NoAudience, Idle, "On air, no viewers", "No viewer has reported.").so("Open the link, or give it out.")}
 	case a.Reports > 0 && pictured >= promise:
 		return nil
 	case settled == 0 || f.OnAirFor < f.Delay+reportLag:
@@ -299,7 +299,7 @@ func judgeAudience(f facts) (found []Finding) {
 	if a.Children == 0 {
 		remedy = "The origin feeds nobody, so open its UDP port, and check public_ips."
 	}
-	add(CannotConnect, a.Unreached, "Viewers cannot connect", "cannot connect, or receive too little for a picture", remedy)
+	add(CannotConnect, a.Unreached, "Viewers cannot connect", "cannot connect to anyone who has the stream", remedy)
 	add(MeshFull, a.Waiting, "Viewers queued", "are waiting for room, since the audience has too little upload", "Run `layermesh relay` on well-connected servers. Each adds its upload to the mesh.")
 	add(RelaysFull, a.WaitingAtRelays, "Relays full", "are waiting for a place at a relay", "Add a relay, or give the relays more upload and cores.")
 	if rest := int(missing+0.5) - dark; len(found) == 0 || rest > dark {

@@ -40,12 +40,12 @@ func TestItIsGreenOnlyWhileTheAudienceHasAPicture(t *testing.T) {
 		words  string
 	}{
 		"all have":          {watching(10), Good, nil, ""},
-		"all but 1 in 200":  {tracker.Census{Audience: 200, Reports: 200, BaseOnTime: 0.995, States: [5]int{mesh.Playing: 199, mesh.Queued: 1}}, Good, nil, ""},
-		"nobody watches":    {tracker.Census{}, Idle, []Cause{NoAudience}, "Nobody is watching"},
+		"all but 1 in 200":  {tracker.Census{Audience: 200, Reports: 200, BaseOnTime: 0.995, States: [5]int{mesh.Playing: 199, mesh.Queued: 1}, NoRoom: 1}, Good, nil, ""},
+		"nobody watches":    {tracker.Census{}, Idle, []Cause{NoAudience}, "No viewer has reported"},
 		"all are joining":   {tracker.Census{Audience: 5, States: [5]int{mesh.Joining: 5}}, Idle, []Cause{Starting}, "yet to report"},
 		"reports have gone": {tracker.Census{Audience: 5, States: [5]int{mesh.Playing: 5}}, Warn, []Cause{AudienceUnknown}, "stopped reporting"},
 		"9 of 10 are queued": {
-			tracker.Census{Audience: 10, Reports: 10, BaseOnTime: 0.1, States: [5]int{mesh.Playing: 1, mesh.Queued: 9}},
+			tracker.Census{Audience: 10, Reports: 10, BaseOnTime: 0.1, States: [5]int{mesh.Playing: 1, mesh.Queued: 9}, NoRoom: 9},
 			Bad, []Cause{MeshFull}, "9 of 10 viewers are waiting for room"},
 		"3 of 100 cannot connect": {
 			tracker.Census{Audience: 100, Reports: 100, BaseOnTime: 0.97, States: [5]int{mesh.Playing: 97, mesh.Queued: 3}, Unreached: 3},

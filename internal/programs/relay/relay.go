@@ -133,7 +133,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.running.Go(func() { r.replan(ctx) })
-	r.running.Go(func() { r.report(ctx, func() []string { return link.Trackers }) })
+	r.running.Go(func() { r.report(ctx, func() []string { return link.With(r.viewer.Servers()).Trackers }) })
 	r.running.Go(func() { r.packageHLS(ctx) })
 	return r, nil
 }

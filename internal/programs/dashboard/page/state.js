@@ -34,6 +34,7 @@
  * @property {string} name
  * @property {string} link
  * @property {string} status
+ * @property {boolean} on_air
  * @property {Verdict} verdict
  * @property {number} seq
  * @property {number} delay_ms

@@ -69,7 +69,7 @@ func (spectator) Play(mesh.Time, peer.Play)       {}
 func (o *origin) addSpectators(n int, walledIn bool) {
 	for range n {
 		s := spectator{must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"})), walledIn}
-		v := viewer.Join(s, o.link, peer.Config{}, s)
+		v := viewer.Join(s, o.link, peer.Config{Upload: -1}, s)
 		o.t.Cleanup(func() { v.Leave(); s.Close() })
 	}
 }
