@@ -16,6 +16,7 @@ import (
 
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/textfile"
 	"layermesh/internal/programs/doctor"
 	"layermesh/internal/programs/version"
 )
@@ -67,6 +68,7 @@ func untilSignalled(soon time.Duration) context.Context {
 
 // run carries out a command line and returns its exit status.
 func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	textfile.MendEnvironment("LAYERMESH_")
 	parser := kong.Must(&commands{},
 		kong.Name("layermesh"),
 		kong.Description("A peer-to-peer mesh for layered live video."),

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/textfile"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/origin"
 )
@@ -29,7 +31,7 @@ type ticketCmd struct {
 
 func (c *ticketCmd) Run(stdout io.Writer) error {
 	link, err := streamlink.Parse(c.Link)
-	holder, ok := streamlink.ParseKey(c.For)
+	holder, ok := streamlink.ParseKey(strings.TrimSpace(c.For))
 	switch {
 	case err != nil:
 		return err
@@ -59,10 +61,11 @@ func (c *ticketCmd) Run(stdout io.Writer) error {
 }
 
 func (c *ticketCmd) check(rule ticket.Rule, holder ed25519.PublicKey, stdout io.Writer) error {
-	term, err := rule.Check(*c.Check, holder)
+	token := strings.TrimSpace(string(textfile.Decode([]byte(*c.Check)))) // it may have come from a file
+	term, err := rule.Check(token, holder)
 	if c.HLS {
 		var until mesh.Time
-		term, until, err = rule.CheckBearer(*c.Check)
+		term, until, err = rule.CheckBearer(token)
 		term.Expires = min(term.Expires, until)
 	}
 	if err = cmp.Or(err, term.At(time.Duration(time.Now().UnixNano()))); err != nil {

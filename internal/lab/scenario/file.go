@@ -60,7 +60,7 @@ func Builtin() []string {
 func Parse(text []byte) (*Scenario, error) {
 	s := &Scenario{Seed: 1, Network: Network{RatesKnown: true}}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s); err != nil {
-		return nil, explain(err)
+		return nil, explain(text, err)
 	}
 	for i := range s.Classes {
 		s.Classes[i].Behaviour = cmp.Or(s.Classes[i].Behaviour, Honest)
@@ -72,15 +72,14 @@ func Parse(text []byte) (*Scenario, error) {
 }
 
 // explain turns the decoder's error into one line that says where to look.
-func explain(err error) error {
+func explain(text []byte, err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := unknown.Errors[0]
 		line, _ := first.Position()
 		return fmt.Errorf("line %d: unknown key %q; remove it, or see docs/lab.md for its spelling", line, strings.Join(first.Key(), "."))
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return fmt.Errorf("line %d: %s; see docs/lab.md for the format", line, strings.TrimPrefix(bad.Error(), "toml: "))
+		return fmt.Errorf("%w; see docs/lab.md for the format", textfile.ExplainTOML(text, bad))
 	}
 	return err
 }

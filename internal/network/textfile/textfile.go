@@ -46,3 +46,13 @@ func Value(path string) (string, error) {
 	text, err := Read(path)
 	return strings.TrimSpace(string(text)), err
 }
+
+// MendEnvironment takes the carriage return off each variable whose name has a prefix. A shell leaves one
+// there when it reads a file with Windows's line ends, and it would silently become part of a secret.
+func MendEnvironment(prefix string) {
+	for _, variable := range os.Environ() {
+		if name, value, _ := strings.Cut(variable, "="); strings.HasPrefix(name, prefix) && strings.HasSuffix(value, "\r") {
+			os.Setenv(name, strings.TrimRight(value, "\r")) // which cannot fail for a name that is set already
+		}
+	}
+}

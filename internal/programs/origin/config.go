@@ -135,9 +135,7 @@ func (c *Config) decode(text []byte) error {
 		return fmt.Errorf("there is no setting %q", strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		source := bytes.Split(text, []byte("\n"))
-		return fmt.Errorf("line %d, %.80q, is not a valid setting", line, bytes.TrimSpace(source[min(line, len(source))-1]))
+		return textfile.ExplainTOML(text, bad)
 	}
 	return err
 }

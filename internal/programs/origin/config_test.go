@@ -62,7 +62,7 @@ func TestAHostIsAllThatAPublicOriginNeeds(t *testing.T) {
 func TestBadSettingIsNamedInOneLine(t *testing.T) {
 	for _, c := range []struct{ file, variable, want string }{
 		{file: "uplod_mbps = 3", want: `no setting "uplod_mbps"`},
-		{file: "\ndelay_ms = '8s'", want: `line 2, "delay_ms = '8s'"`},
+		{file: "\ndelay_ms = '8s'", want: `line 2: "delay_ms = '8s'"`},
 		{file: "ice = ['example.org']", want: "ice"},
 		{file: "delay_ms = 10", want: "delay_ms"},
 		{file: "name = '../up'", want: "name"},
