@@ -33,7 +33,7 @@ func (s *Server) SetReport(r wire.Report) { s.report = r }
 
 // Advertise sends the adverts that cannot wait for a ride. It should be called several times a second.
 func (s *Server) Advertise(now mesh.Time) {
-	s.spread(now)
+	s.courier.deliver(now, s)
 	if s.credit = min(s.credit, 1); s.Wait(now) < nearlyIdle {
 		s.credit += idleShare * s.up.Rate() * min(now-s.advertised, Heartbeat).Seconds() / advertCost
 	}

@@ -75,22 +75,27 @@ func (b *Bulletins) known(digest uint32) int {
 	return 0
 }
 
-// spread sends children the bulletins that they lack, as far as the uplink can afford.
-func (s *Server) spread(now mesh.Time) {
-	first := s.readersTurn
+// courier sends children the bulletins that they lack, as far as the uplink can afford.
+type courier struct {
+	turn int       // of the children
+	paid mesh.Time // when the uplink's share will have covered those sent
+}
+
+func (d *courier) deliver(now mesh.Time, s *Server) {
+	first := d.turn
 	for i := range s.children {
 		k := (first + i) % len(s.children)
 		c := s.children[k]
 		for _, p := range s.Bulletins.held {
 			if p.change <= c.posted {
 				continue
-			} else if s.postagePaid > now+leastLull {
+			} else if d.paid > now+leastLull {
 				return
 			}
 			frame := p.Append(s.up.Buffer())
-			s.postagePaid = max(s.postagePaid, now) + time.Duration(float64(mesh.Cost(len(frame)))/(bulletinShare*s.up.Rate())*float64(time.Second))
+			d.paid = max(d.paid, now) + time.Duration(float64(mesh.Cost(len(frame)))/(bulletinShare*s.up.Rate())*float64(time.Second))
 			s.up.Send(now, c.Addr, frame)
-			c.posted, s.readersTurn = p.change, k+1
+			c.posted, d.turn = p.change, k+1
 		}
 	}
 }

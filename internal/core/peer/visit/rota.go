@@ -25,9 +25,9 @@ type post struct {
 }
 
 func newRota(trackers int, rng *rand.Rand) rota {
-	posts := make([]post, trackers)
-	for i := range posts {
-		posts[i].addr = mesh.Tracker(i)
+	var posts []post
+	for i := range trackers {
+		posts = append(posts, post{addr: mesh.Tracker(i)})
 	}
 	return rota{posts, mesh.Tracker(rng.IntN(max(trackers, 1)))}
 }
