@@ -26,10 +26,12 @@ var core = map[string]int{
 	"stream":  1,
 	"bounds":  1,
 	"wire":    2,
+	"servers": 2,
 	"pacer":   3,
 	"serving": 4,
 	"seeder":  5,
 	"tracker": 5,
+	"member":  6,
 
 	"peer/admission":  5,
 	"peer/clock":      5,
