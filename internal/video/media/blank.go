@@ -10,8 +10,13 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 )
 
-// silence is a packet of AAC in stereo, with nothing in any band.
-var silence = []byte{0x21, 0x10, 0x04, 0x60, 0x8c, 0x1c}
+// Silence returns a packet of AAC, in mono or stereo, with nothing in any band.
+func Silence(channels uint8) []byte {
+	if channels == 1 {
+		return []byte{0x01, 0x40, 0x20, 0x07}
+	}
+	return []byte{0x21, 0x10, 0x04, 0x60, 0x8c, 0x1c}
+}
 
 // A blank is the same whatever the broadcast, so that every server makes the same bytes.
 const blankFPS = 25
@@ -33,7 +38,7 @@ func Blank(index uint32, length time.Duration) ([]byte, error) {
 			err = w.picture(sample, shown-rescale(decodeLead, VideoScale), shown, i == 0)
 		}
 		for ; err == nil && heard*frames < (i+1)*packets; heard++ {
-			packet := mpeg4audio.ADTSPackets{{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: SampleRate, ChannelConfig: Channels, AU: silence}}
+			packet := mpeg4audio.ADTSPackets{{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: SampleRate, ChannelConfig: Channels, AU: Silence(Channels)}}
 			err = w.sound(packet, start+rescale(heard*PacketSamples+PacketSamples/2, SampleRate))
 		}
 		if err != nil {

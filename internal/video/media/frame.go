@@ -6,13 +6,16 @@ import (
 	"time"
 )
 
-// Sound is always stereo, at one rate.
+// Raw sound is always stereo, at one rate.
 const (
 	SampleRate = 48000
 	Channels   = 2
 	// SampleLen is the length of one raw sample of every channel.
 	SampleLen = Channels * 2
 )
+
+// IsSampleRate reports whether a layer's sound may have a rate. Only sound that is passed through has the second.
+func IsSampleRate(hertz int) bool { return hertz == SampleRate || hertz == 44100 }
 
 // Size is a picture's size in pixels.
 type Size struct{ Width, Height int }

@@ -50,11 +50,11 @@ func MuxTransport(layers [][]byte, index uint32, length time.Duration) (t Transp
 
 	w := newTransportWriter()
 	start := transportStart(index, length)
-	soundStart := start + rescale(int64(sound.Start), SampleRate) - rescale(int64(video.Start), video.Scale)
+	soundStart := start + rescale(int64(sound.Start), sound.Scale) - rescale(int64(video.Start), video.Scale)
 	heard, at := 0, int64(0)
 	sendSound := func(until int64) {
 		for ; heard < len(sound.Samples) && err == nil; heard += packetsAtOnce {
-			when := soundStart + rescale(int64(heard)*PacketSamples, SampleRate)
+			when := soundStart + rescale(int64(heard)*PacketSamples, sound.Scale)
 			if when > until {
 				return
 			}
@@ -87,9 +87,7 @@ func transportStart(index uint32, length time.Duration) int64 {
 	return tsStart + int64(index)*length.Microseconds()*9/100
 }
 
-func rescale(ticks int64, scale uint32) int64 {
-	return ticks/int64(scale)*tsScale + ticks%int64(scale)*tsScale/int64(scale)
-}
+func rescale(ticks int64, scale uint32) int64 { return convert(ticks, int64(scale), tsScale) }
 
 // transportWriter writes one segment.
 type transportWriter struct {

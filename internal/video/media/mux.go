@@ -2,6 +2,7 @@ package media
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,8 +23,8 @@ const (
 	// leastChunk is how long a chunk lasts at least. Each costs about 150 bytes, and a turn of its reader.
 	leastChunk = VideoScale / 10
 
-	ticksPerSample = VideoScale / SampleRate
-	ticksPerPacket = PacketSamples * ticksPerSample
+	// soundScale is the ticks in a second by which a sample, at either rate, lasts a whole number.
+	soundScale = 7_056_000
 )
 
 // Layers returns the lowest layers of a segment, each in one piece.
@@ -57,9 +58,17 @@ type Cut struct {
 // stall or lose sync at a hole, but all of them can wait for data. A change of
 // rendition needs no new header, since each key frame is given its parameter sets.
 type Muxer struct {
-	count            uint32
-	decoded, sounded int64 // where each track has got to, in ticks of video, the sound's less decodeLead
+	count   uint32
+	rate    uint32 // of the first sound, which is the track's scale from then on
+	decoded int64  // where the pictures have got to, in ticks of video
+	heard   int64  // and the sound, less decodeLead, in ticks of soundScale
 }
+
+// sounded returns where the sound has got to, in ticks of video.
+func (m *Muxer) sounded() int64 { return convert(m.heard, soundScale, VideoScale) }
+
+// convert returns ticks of one scale in those of another.
+func convert(ticks, from, to int64) int64 { return ticks/from*to + ticks%from*to/from }
 
 // Mux makes the next fragment from the lowest layers of a segment: the pictures
 // of the highest, and the sound of the base.
@@ -73,29 +82,31 @@ func (m *Muxer) mux(layers [][]byte, chunked bool) (Fragment, error) {
 	if err != nil {
 		return Fragment{}, err
 	}
+	m.rate = cmp.Or(m.rate, sound.Scale)
+	packet := PacketSamples * soundScale / int64(sound.Scale)
 	header, err := marshal(fmp4.Init{Tracks: []*fmp4.InitTrack{
 		{ID: videoTrack, TimeScale: VideoScale, Codec: video.Codec},
-		{ID: soundTrack, TimeScale: SampleRate, Codec: sound.Codec},
+		{ID: soundTrack, TimeScale: m.rate, Codec: sound.Codec},
 	}})
 	if err != nil {
 		return Fragment{}, err
 	}
 
-	from, start := m.decoded, m.sounded
-	until := retime(video, m.sounded-int64(sound.Start)*ticksPerSample, from)
+	from, start := m.decoded, m.sounded()
+	until := retime(video, start-convert(int64(sound.Start), int64(sound.Scale), VideoScale), from)
 	sets, key := video.Codec.(*codecs.H264), video.Samples[0]
 	key.Payload = insert(key.Payload, isDelimiter, sets.SPS, sets.PPS)
 
 	f := Fragment{Init: header, Length: time.Duration(until-from) * time.Second / VideoScale}
 	for pictures, packets := video.Samples, sound.Samples; len(pictures) > 0; {
 		if len(f.Data) > 0 {
-			f.Cuts = append(f.Cuts, Cut{len(f.Data), time.Duration(m.sounded-start) * time.Second / VideoScale, *m})
+			f.Cuts = append(f.Cuts, Cut{len(f.Data), time.Duration(m.sounded()-start) * time.Second / VideoScale, *m})
 		}
 		v, a := len(pictures), len(packets)
 		if chunked {
-			v, a = m.chunk(pictures, a)
+			v, a = m.chunk(pictures, a, packet)
 		}
-		data, err := m.join(pictures[:v], packets[:a])
+		data, err := m.join(pictures[:v], packets[:a], packet)
 		if err != nil {
 			return Fragment{}, err
 		}
@@ -104,17 +115,17 @@ func (m *Muxer) mux(layers [][]byte, chunked bool) (Fragment, error) {
 	return f, nil
 }
 
-// chunk returns how many of the pictures, and of so many packets of sound, make the next chunk.
+// chunk returns how many of the pictures, and of so many packets of sound of a length, make the next chunk.
 // It ends only where every picture so far is shown before all that follow, and its sound lasts until those are.
-func (m *Muxer) chunk(pictures []*fmp4.Sample, packets int) (v, a int) {
+func (m *Muxer) chunk(pictures []*fmp4.Sample, packets int, packet int64) (v, a int) {
 	shown, at := make([]int64, len(pictures)), m.decoded
 	for i, s := range pictures {
 		shown[i], at = at+int64(s.PTSOffset)-decodeLead, at+int64(s.Duration)
 	}
 	for v = 1; v < len(pictures); v++ {
 		next := slices.Min(shown[v:])
-		a = int((next - m.sounded + ticksPerPacket - 1) / ticksPerPacket)
-		if next-m.sounded >= leastChunk && next > slices.Max(shown[:v]) && a < packets {
+		a = int((convert(next, VideoScale, soundScale) - m.heard + packet - 1) / packet)
+		if next-m.sounded() >= leastChunk && next > slices.Max(shown[:v]) && a < packets {
 			return v, a
 		}
 	}
@@ -122,16 +133,21 @@ func (m *Muxer) chunk(pictures []*fmp4.Sample, packets int) (v, a int) {
 }
 
 // join puts pictures and sound next on the timeline.
-func (m *Muxer) join(pictures, packets []*fmp4.Sample) ([]byte, error) {
+func (m *Muxer) join(pictures, packets []*fmp4.Sample, packet int64) ([]byte, error) {
 	m.count++
+	samples := func() int64 { return convert(m.heard+decodeLead*soundScale/VideoScale, soundScale, int64(m.rate)) }
 	part := fmp4.Part{SequenceNumber: m.count, Tracks: []*fmp4.PartTrack{
 		{ID: videoTrack, BaseTime: uint64(m.decoded), Samples: pictures},
-		{ID: soundTrack, BaseTime: uint64(m.sounded+decodeLead) / ticksPerSample, Samples: packets},
+		{ID: soundTrack, BaseTime: uint64(samples()), Samples: packets},
 	}}
 	for _, s := range pictures {
 		m.decoded += int64(s.Duration)
 	}
-	m.sounded += int64(len(packets)) * ticksPerPacket
+	for _, s := range packets {
+		from := samples()
+		m.heard += packet
+		s.Duration = uint32(samples() - from)
+	}
 	return marshal(part)
 }
 
@@ -155,7 +171,7 @@ func choose(layers [][]byte) (video, sound Track, err error) {
 	}
 	_, isH264 := video.Codec.(*codecs.H264)
 	_, isAAC := sound.Codec.(*codecs.MPEG4Audio)
-	if err != nil || !isH264 || !isAAC || sound.Scale != SampleRate {
+	if err != nil || !isH264 || !isAAC || !IsSampleRate(int(sound.Scale)) {
 		return video, sound, ErrNotVideo
 	}
 	return video, sound, nil
@@ -164,10 +180,7 @@ func choose(layers [][]byte) (video, sound Track, err error) {
 // retime has pictures shown later by shift, and decoded evenly from the given
 // time until the one that it returns. All three are in ticks of [VideoScale].
 func retime(video Track, shift, from int64) (until int64) {
-	moved := func(ticks int64) int64 {
-		scale := int64(video.Scale)
-		return ticks/scale*VideoScale + ticks%scale*VideoScale/scale + shift
-	}
+	moved := func(ticks int64) int64 { return convert(ticks, int64(video.Scale), VideoScale) + shift }
 	at, count := int64(video.Start), int64(len(video.Samples))
 	end := at
 	for _, s := range video.Samples {
