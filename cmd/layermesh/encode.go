@@ -40,6 +40,8 @@ type encodeCmd struct {
 	// was measured. See journal/sec-1.md.
 	AllowAnySender bool `help:"Listen with no passphrase, as RTMP and UDP must. Whoever can reach the port can broadcast as you."`
 
+	passthroughFlags
+
 	Origin    string `default:"${origin}" placeholder:"URL" help:"The origin's admin address (default: ${origin})."`
 	TokenFile string `default:"layermesh-data/ingest.token" help:"The file that holds the origin's ingest token."`
 	Token     string `env:"LAYERMESH_INGEST_TOKEN" help:"The token itself, in place of the file."`
@@ -65,6 +67,9 @@ func (c *encodeCmd) Run(ctx context.Context) error {
 }
 
 func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
+	if c.Passthrough || len(c.Renditions) > 0 {
+		return c.passThrough(ctx, log)
+	}
 	cfg := encode.Config{FFmpeg: ffmpeg.Program(c.FFmpeg), Codec: c.Codec, Preset: c.Preset, Segment: previewSegment, Ladder: c.LayersKbps, SoundKbps: c.SoundKbps}
 	if _, err := fmt.Sscanf(c.Size+"\n", "%dx%d\n", &cfg.Size.Width, &cfg.Size.Height); err != nil {
 		return fmt.Errorf("--size %q is not a size; write one like 1280x720", c.Size)
@@ -97,13 +102,19 @@ func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
 	if cfg.Codec, err = encode.FindCodec(ctx, cfg); err != nil {
 		return err
 	}
+	return c.deliver(ctx, client, cfg, log, func(ctx context.Context, emit func([][]byte) error) error {
+		return c.encode(ctx, source, cfg, log, emit)
+	})
+}
 
+// deliver gives the segments that a function makes to the origin, or to the preview.
+func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg encode.Config, log *slog.Logger, produce func(context.Context, func([][]byte) error) error) error {
 	if c.Preview != "" {
 		preview, err := output.NewPreview(c.Preview, len(cfg.Ladder))
 		if err != nil {
 			return fmt.Errorf("%w; choose another folder with --preview", err)
 		}
-		return cmp.Or(c.encode(ctx, source, cfg, log, preview.Add), preview.Close())
+		return cmp.Or(produce(ctx, preview.Add), preview.Close())
 	}
 	client.Ladder, client.Length = cfg.Ladder, cfg.Segment
 	segments := ingest.NewFeed(client, log)
@@ -114,7 +125,7 @@ func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
 	group.Go(func() error { return segments.Run(ctx) })
 	group.Go(func() error {
 		defer segments.Close()
-		return c.encode(ctx, source, cfg, log, func(layers [][]byte) error {
+		return produce(ctx, func(layers [][]byte) error {
 			segments.Add(layers)
 			return nil
 		})

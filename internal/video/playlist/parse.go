@@ -16,6 +16,7 @@ import (
 type Variant struct {
 	Address    *url.URL
 	Bandwidth  int    // at its peak, in bit/s; 0 if that is not given
+	Average    int    // in bit/s, if given
 	Codecs     string // as "avc1.64001f,mp4a.40.2", if given
 	Resolution string // as "1280x720", if given
 	Sound      []Rendition
@@ -92,6 +93,7 @@ func parse(text string, base *url.URL) (l list, err error) {
 		case "#EXT-X-STREAM-INF":
 			variant = &Variant{Codecs: a["CODECS"], Resolution: a["RESOLUTION"], group: a["AUDIO"]}
 			variant.Bandwidth, _ = strconv.Atoi(a["BANDWIDTH"])
+			variant.Average, _ = strconv.Atoi(a["AVERAGE-BANDWIDTH"])
 		case "#EXT-X-MEDIA":
 			r := Rendition{Name: a["NAME"], Language: a["LANGUAGE"], Default: a["DEFAULT"] == "YES"}
 			if a["URI"] != "" {

@@ -1,0 +1,172 @@
+package passthrough
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"layermesh/internal/video/playlist"
+)
+
+// packager is a web server that publishes a finished ladder, with sound apart, as if it were live.
+type packager struct {
+	dir    string
+	length time.Duration
+	began  time.Time
+	// hidden says whether a playlist is, at a time, stuck at an earlier one.
+	hidden func(list string, now time.Duration) (since time.Duration, ok bool)
+	lost   []string
+}
+
+func (p *packager) RoundTrip(r *http.Request) (*http.Response, error) {
+	name, now := path.Base(r.URL.Path), time.Since(p.began)
+	body, err := os.ReadFile(filepath.Join(p.dir, name))
+	if err != nil || slices.Contains(p.lost, name) {
+		return &http.Response{StatusCode: 404, Body: http.NoBody, Request: r}, nil
+	}
+	if parts := strings.Split(string(body), "#EXTINF"); len(parts) > 1 {
+		if p.hidden != nil {
+			if since, ok := p.hidden(name, now); ok {
+				now = since
+			}
+		}
+		body = []byte(strings.Join(parts[:min(1+sampled+int(now/p.length), len(parts))], "#EXTINF"))
+	}
+	return &http.Response{StatusCode: 200, Body: io.NopCloser(bytes.NewReader(body)), Request: r}, nil
+}
+
+// air broadcasts a ladder in a bubble's time, and returns when each segment went out too.
+func (p packager) air(t *testing.T, master string) (b broadcast, times []time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer stop()
+		p.dir, p.began = filepath.Dir(master), time.Now()
+		c := Config{Client: playlist.Client{HTTP: &http.Client{Transport: &p}}, Input: "http://packager/master.m3u8", Segment: 2 * time.Second}
+		if b.Ladder, b.err = Open(ctx, c, slog.New(slog.NewTextHandler(&log, nil))); b.err != nil {
+			t.Fatal(b.err)
+		}
+		b.err = b.Run(ctx, func(layers [][]byte) error {
+			b.segments, times = append(b.segments, layers), append(times, time.Since(p.began))
+			return nil
+		})
+		b.log = log.String()
+	})
+	return b, times
+}
+
+// uneven returns the steps between some times that are not of a length.
+func uneven(times []time.Duration, length time.Duration) (steps []time.Duration) {
+	for i := 1; i < len(times); i++ {
+		if step := times[i] - times[i-1]; step != length {
+			steps = append(steps, step)
+		}
+	}
+	return steps
+}
+
+func TestALiveLadder(t *testing.T) {
+	t.Parallel()
+	const s = time.Second
+	master := recipe{seconds: 60, video: "-g 50", hls: "-hls_time 2", apart: true}.make(t)
+	stuck := func(list string, from, to time.Duration) func(string, time.Duration) (time.Duration, bool) {
+		return func(name string, now time.Duration) (time.Duration, bool) {
+			return from, (list == "" || list == name) && now >= from && now < to
+		}
+	}
+	t.Run("goes out evenly from long segments", func(t *testing.T) {
+		b, times := packager{length: 6006 * ms}.air(t, recipe{fps: "30000/1001", seconds: 36, video: "-g 60", hls: "-hls_time 6", apart: true}.make(t))
+		if b.err != nil || len(times) != 18 || times[0] != 0 || len(uneven(times, 2002*ms)) > 0 || b.Health() != (Health{}) {
+			t.Error(b.err, times, b.Health(), b.log)
+		}
+	})
+	t.Run("loses nothing when one playlist is late", func(t *testing.T) {
+		for _, list := range []string{"0.m3u8", "1.m3u8", "2.m3u8"} {
+			b, times := packager{length: 2 * s, hidden: stuck(list, 9*s, 11*s)}.air(t, master)
+			if b.err != nil || len(times) != 30 || len(uneven(times, 2*s)) > 0 || strings.Contains(b.log, "ERROR") {
+				t.Error(list, b.err, times, b.log)
+			}
+		}
+	})
+	t.Run("pauses once for a stall, and catches up", func(t *testing.T) {
+		b, times := packager{length: 2 * s, hidden: stuck("", 9*s, 40*s)}.air(t, master)
+		if h := b.Health(); b.err != nil || len(uneven(times, 2*s)) != 1 || times[len(times)-1] > 66*s || h.Stalled < 20*s || h.Lost < 16*s || h.Silent > 50*ms {
+			t.Error(b.err, times, h, b.log)
+		}
+		inStep(t, "the recording", b.recording(2), 2*len(times)-1, 15*ms)
+	})
+	t.Run("goes on without a rendition or the sound", func(t *testing.T) {
+		b, times := packager{length: 2 * s, hidden: stuck("1.m3u8", 19*s, 40*s), lost: []string{"15.ts", "27.ts"}}.air(t, master)
+		var stoodIn []int
+		for i, layers := range b.segments {
+			if bytes.HasPrefix(layers[0], layers[1]) {
+				stoodIn = append(stoodIn, i)
+			}
+		}
+		if h := b.Health(); b.err != nil || len(times) != 30 || times[29] > 60*s || len(stoodIn) == 0 || stoodIn[0] != 5 || stoodIn[len(stoodIn)-1] > 20 || h.Silent < 1900*ms || h.Silent > 2100*ms {
+			t.Error(b.err, times, stoodIn, h, b.log)
+		}
+		if got := len(sums(t, "-", b.recording(2))); got != 60*25 || !strings.Contains(b.log, "a rendition is back") {
+			t.Error(got, "pictures", b.log)
+		}
+	})
+}
+
+// splice returns a ladder that is some others in turn, with discontinuities between.
+func splice(masters ...string) string {
+	for _, list := range []string{"0.m3u8", "1.m3u8", "2.m3u8"} {
+		for _, next := range masters[1:] {
+			more := string(must(os.ReadFile(filepath.Join(filepath.Dir(next), list))))
+			more = strings.ReplaceAll(more[strings.Index(more, "#EXTINF"):], ",\n", fmt.Sprintf(",\n%s/", filepath.Dir(next)))
+			rewrite(masters[0], list, func(text string) string {
+				return strings.Replace(text, "#EXT-X-ENDLIST", "#EXT-X-DISCONTINUITY\n"+more, 1)
+			})
+		}
+	}
+	return masters[0]
+}
+
+// The advertisement's times begin again, it has another size and frame rate, and it ends in the middle of a segment.
+func TestAnAdvertisementIsSplicedIn(t *testing.T) {
+	t.Parallel()
+	programme := recipe{seconds: 8, video: "-g 50", hls: "-hls_time 2", apart: true}
+	advert := recipe{seconds: 5, fps: "30", video: "-g 60", upper: "-s:v:1 128x72", hls: "-hls_time 2", apart: true}
+	later := programme
+	later.hls += " -output_ts_offset 5000"
+	b := pass(t, Config{Input: splice(programme.make(t), advert.make(t), later.make(t)), Segment: 2 * time.Second})
+	if h := b.Health(); b.err != nil || len(b.segments) != 11 || h.Lost > 0 || (h.Held-time.Second).Abs() > 40*ms || strings.Contains(b.log, "ERROR") {
+		t.Fatal(b.err, len(b.segments), h, b.log)
+	}
+	if got := len(sums(t, "-", b.television(2))); got != 16*25+5*30 {
+		t.Error(got, "pictures")
+	}
+	inStep(t, "the relay's HLS", b.television(1), 20, 30*ms) // the packet that only primes a decoder is left out at a splice, which dulls the first click
+}
+
+func TestKeyFramesThatShiftCostOnlyTheVideoBetween(t *testing.T) {
+	t.Parallel()
+	b := pass(t, Config{Input: recipe{seconds: 17, video: keys("0,2,4,6,8,9,11,13,15"), hls: "-hls_time 2"}.make(t), Segment: 2 * time.Second})
+	if b.err != nil || len(b.segments) != 8 || (b.Health().Lost-time.Second).Abs() > 200*ms || !strings.Contains(b.log, "video is left out") {
+		t.Fatal(b.err, len(b.segments), b.Health(), b.log)
+	}
+	inStep(t, "the recording", b.recording(2), 15, 15*ms)
+}
+
+func TestALadderThatStopsFittingEndsWithTheReason(t *testing.T) {
+	t.Parallel()
+	good, bad := recipe{video: "-g 50", hls: "-hls_time 2", apart: true}, recipe{seconds: 30, video: "-g 100", hls: "-hls_time 4", apart: true}
+	if b := pass(t, Config{Input: splice(good.make(t), bad.make(t))}); b.err == nil || !strings.Contains(b.err.Error(), "no longer has a key frame every 2s") {
+		t.Error(b.err)
+	}
+}

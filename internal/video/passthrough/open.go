@@ -1,0 +1,269 @@
+// Package passthrough makes a broadcast's segments from an existing HLS ladder, with no encoding.
+//
+// Each rendition becomes a layer. Its pictures are cut at key frames, whatever the length of the playlist's own segments,
+// and are matched with those of the others, and with the sound, by their timestamps. docs/passthrough.md says what fits.
+//
+//	open.go    which renditions and which sound; fit.go, whether they fit
+//	source.go  one playlist's pictures and sound; demux.go and cmaf.go read its segments
+//	run.go     cutting them into layers, in real time; sound.go, keeping the sound in step
+package passthrough
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/video/playlist"
+)
+
+const (
+	// A ladder is judged by sampled segments of each playlist, which is what a live one gives at once. They must come within sampleWait.
+	sampled    = 3
+	sampleWait = time.Minute
+
+	orEncode = "or leave out --passthrough, to encode it again"
+)
+
+// Config says what to pass through.
+type Config struct {
+	Client playlist.Client
+	Input  string // the address or path of a master playlist, or of one rendition's
+	// Renditions chooses some by number, from 1 for the lowest in H.264. The default is all.
+	Renditions []int
+	// Sound chooses among separate sound playlists, by language, name or number. The default is the playlist's.
+	Sound string
+	// Segment is the broadcast's length. If it is 0, the shortest that fits is taken.
+	Segment time.Duration
+	// Ladder is the broadcast's, if it has one.
+	Ladder []int
+	// Hurry makes segments as fast as they can be read, and not in real time.
+	Hurry bool
+}
+
+// Ladder is a source that has been seen to fit.
+type Ladder struct {
+	Segment time.Duration
+	Kbps    []int // each layer's own rate
+
+	hurry      bool
+	log        *slog.Logger
+	stop       context.CancelFunc
+	near       int64
+	renditions []*source // the base first
+	track      soundTrack
+	health     health
+}
+
+// Open reads the first segments of a ladder. If they do not fit, it says why, and what to do. Otherwise the ladder must be closed.
+func Open(ctx context.Context, c Config, log *slog.Logger) (*Ladder, error) {
+	ctx, stop := context.WithCancel(ctx)
+	l := &Ladder{Segment: c.Segment, hurry: c.Hurry, log: log, stop: stop}
+	if err := l.open(ctx, c); err != nil {
+		stop()
+		return nil, fmt.Errorf("cannot pass the input through: %w", err)
+	}
+	return l, nil
+}
+
+// Close stops fetching.
+func (l *Ladder) Close() { l.stop() }
+
+func (l *Ladder) open(ctx context.Context, c Config) error {
+	address, err := playlist.Address(c.Input)
+	var variants []playlist.Variant
+	if err == nil {
+		variants, err = c.Client.Open(ctx, address)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; give the address of a ladder's .m3u8, %s", err, orEncode)
+	}
+	slices.SortStableFunc(variants, func(a, b playlist.Variant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
+	offered := l.inH264(variants)
+	if len(offered) == 0 {
+		return fmt.Errorf("it has no rendition in H.264, only %s; use a ladder in H.264, %s", variants[0].Codecs, orEncode)
+	}
+	numbers, err := choose(offered, c.Renditions)
+	if err != nil {
+		return err
+	}
+	for _, n := range numbers {
+		name := fmt.Sprint("rendition ", n)
+		if _, err := c.Client.Open(ctx, offered[n-1].Address); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		l.renditions = append(l.renditions, follow(ctx, c.Client, offered[n-1].Address, name, &l.near, l.log))
+	}
+	for _, r := range l.renditions {
+		if err := l.sample(ctx, r); err != nil {
+			return fmt.Errorf("%s: %w", r.name, err)
+		}
+		if err := playable(r); err != nil {
+			return fmt.Errorf("%s: %w; %s%s", r.name, err, others(offered), orEncode)
+		}
+	}
+	if err := l.fitKeys(); err != nil {
+		return err
+	}
+	if err := l.findSound(ctx, c, variants); err != nil {
+		return err
+	}
+	for i, n := range numbers {
+		l.Kbps = append(l.Kbps, l.rate(i, offered[n-1]))
+	}
+	if err := l.fitRates(c.Ladder, offered); err != nil {
+		return err
+	}
+	for j, r := range l.renditions {
+		sps := spsOf(r)
+		l.log.Info("passing through", "layer", j+1, "from", r.name, "size", fmt.Sprintf("%dx%d", sps.Width(), sps.Height()),
+			"fps", fmt.Sprintf("%.4g", float64(second)/float64(r.frame)), "kbps", l.Kbps[j])
+	}
+	return nil
+}
+
+// inH264 returns the variants that may have such pictures. Those that repeat one for another sound, or from another server, are left out.
+func (l *Ladder) inH264(variants []playlist.Variant) (offered []playlist.Variant) {
+	for _, v := range variants {
+		repeats := func(o playlist.Variant) bool {
+			return *o.Address == *v.Address || o.Bandwidth == v.Bandwidth && o.Resolution == v.Resolution && o.Codecs == v.Codecs
+		}
+		// Some packagers leave a picture's codec out, so a variant with a size is ruled out only by another codec's name.
+		if !strings.Contains(v.Codecs, "avc") && v.Codecs != "" && (v.Resolution == "" || !onlyAAC(v.Codecs)) {
+			l.log.Info("a variant is left out, since it has no H.264", "codecs", v.Codecs, "kbps", v.Bandwidth/1000)
+		} else if !slices.ContainsFunc(offered, repeats) {
+			offered = append(offered, v)
+		}
+	}
+	return offered
+}
+
+func onlyAAC(codecs string) bool {
+	return strings.HasPrefix(codecs, "mp4a") && !strings.Contains(codecs, ",")
+}
+
+// choose returns the numbers of the renditions to pass through.
+func choose(offered []playlist.Variant, wanted []int) ([]int, error) {
+	numbers := slices.Compact(slices.Sorted(slices.Values(wanted)))
+	for n := 1; len(wanted) == 0 && n <= len(offered); n++ {
+		numbers = append(numbers, n)
+	}
+	switch {
+	case numbers[0] < 1 || numbers[len(numbers)-1] > len(offered):
+		return nil, fmt.Errorf("--renditions is %v, but it has %s", wanted, menu(offered))
+	case len(numbers) > stream.MaxLayers:
+		return nil, fmt.Errorf("it has %d renditions, and a broadcast takes at most %d; choose about three with --renditions, from %s", len(numbers), stream.MaxLayers, menu(offered))
+	}
+	return numbers, nil
+}
+
+func menu(offered []playlist.Variant) string {
+	var items []string
+	for i, v := range offered {
+		items = append(items, fmt.Sprintf("%d (%s)", i+1, strings.TrimSpace(fmt.Sprintf("%s %d kbit/s", v.Resolution, v.Bandwidth/1000))))
+	}
+	return strings.Join(items, ", ")
+}
+
+// others returns the remedy of choosing other renditions, if there are any.
+func others(offered []playlist.Variant) string {
+	if len(offered) == 1 {
+		return "change the ladder, "
+	}
+	return "choose with --renditions from " + menu(offered) + ", "
+}
+
+// sample reads enough of a playlist to judge it by.
+func (l *Ladder) sample(ctx context.Context, s *source) error {
+	s.await(ctx, time.Now().Add(sampleWait), func() bool {
+		return s.pieces >= sampled && (len(s.pictures) == 0 || int64(len(s.pictures)-2)*s.frame > ticks(l.Segment))
+	})
+	switch {
+	case errors.Is(s.failure, errDRM):
+		return fmt.Errorf("%w; ask for a ladder without DRM", s.failure)
+	case s.failure != nil || ctx.Err() != nil:
+		return cmp.Or(s.failure, ctx.Err())
+	case s.pieces == 0:
+		return errors.New("its playlist has no segments; start its packager first")
+	}
+	return nil
+}
+
+// findSound takes the first sound that players can decode, from the lowest variant up. The lowest is often HE-AAC.
+func (l *Ladder) findSound(ctx context.Context, c Config, variants []playlist.Variant) error {
+	var lists []playlist.Rendition
+	var names []string
+	for _, v := range variants {
+		usual := max(slices.IndexFunc(v.Sound, func(r playlist.Rendition) bool { return r.Default }), 0)
+		for i, r := range v.Sound {
+			if name := fmt.Sprintf("%d (%s)", i+1, strings.TrimSpace(r.Language+" "+r.Name)); !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+			named := c.Sound == strconv.Itoa(i+1) || strings.EqualFold(c.Sound, r.Language) || strings.EqualFold(c.Sound, r.Name)
+			if c.Sound == "" && i == usual || c.Sound != "" && named {
+				lists = append(lists, r)
+			}
+		}
+	}
+	if c.Sound != "" && len(lists) == 0 {
+		return fmt.Errorf("it has no sound %q, only %s; choose one of those, or none", c.Sound, cmp.Or(strings.Join(names, ", "), "what is with its pictures"))
+	}
+	if len(lists) == 0 {
+		lists = []playlist.Rendition{{Name: "with the pictures"}}
+	}
+	var unfit error
+	tried := map[string]bool{}
+	for _, r := range lists {
+		candidates := l.renditions
+		if r.Address != nil {
+			if tried[r.Address.String()] {
+				continue
+			}
+			tried[r.Address.String()] = true
+			s := follow(ctx, c.Client, r.Address, "the sound", &l.near, l.log)
+			if err := l.sample(ctx, s); err != nil {
+				s.stop()
+				unfit = cmp.Or(unfit, fmt.Errorf("its sound: %w", err))
+				continue
+			}
+			candidates = []*source{s}
+		}
+		for _, s := range candidates {
+			err := audible(s, l.renditions[0])
+			if err == nil && len(s.packets) > 0 {
+				l.log.Info("passing the sound through", "sound", r.Name, "of", cmp.Or(strings.Join(names, ", "), "1"))
+				l.hear(s)
+				return nil
+			}
+			if unfit = cmp.Or(unfit, err); r.Address != nil {
+				s.stop()
+			}
+		}
+	}
+	if unfit != nil {
+		return fmt.Errorf("%w; have its encoder make AAC-LC at 48 kHz in stereo, %s", unfit, orEncode)
+	}
+	l.log.Warn("the ladder has no sound, so the broadcast is silent")
+	l.hear(nil)
+	return nil
+}
+
+// hear takes the sound of one source, if of any, and lets go of the others'.
+func (l *Ladder) hear(from *source) {
+	for _, r := range l.renditions {
+		if r != from {
+			r.heard, r.packets = false, nil
+		}
+	}
+	l.track = newSoundTrack(from)
+}
+
+func ticks(d time.Duration) int64 { return d.Microseconds() * second / 1e6 }
+
+func duration(ticks int64) time.Duration { return time.Duration(ticks) * time.Second / second }

@@ -1,0 +1,92 @@
+package passthrough
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"layermesh/internal/video/media"
+)
+
+// Sound runs on, packet after packet, while it is within astray of its pictures, or a frame if that is more. Then it is put back in step.
+const astray = second / 20
+
+// soundTrack is the broadcast's sound. It has one format and no holes, since players stall at those.
+type soundTrack struct {
+	from    *source // if there is any
+	format  sound
+	at      int64 // when the next packet begins, in samples
+	until   int64 // the source's time at the end of the last slot
+	running bool  // the last packet was the source's
+	silent  bool  // none of the last segment's were
+}
+
+func newSoundTrack(from *source) soundTrack {
+	if from == nil {
+		return soundTrack{format: sound{mpeg4audio.ObjectTypeAACLC, media.SampleRate, media.Channels}}
+	}
+	return soundTrack{from: from, format: from.packets[0].sound}
+}
+
+// kbps returns the rate of what has been read.
+func (t *soundTrack) kbps() int {
+	const packetBoxes = 8
+	if t.from == nil {
+		return 0
+	}
+	bytes := 0
+	for _, p := range t.from.packets {
+		bytes += len(p.data) + packetBoxes
+	}
+	return int(int64(bytes) * 8 * second / t.format.packets(len(t.from.packets)) / 1000)
+}
+
+// take returns the packets that begin within a slot, and for how long silence stands in for any that are missing.
+func (t *soundTrack) take(ctx context.Context, at slot, slack int64, until time.Time) (_ media.Track, silence time.Duration) {
+	s, rate, one := t.from, int64(t.format.rate), t.format.packets(1)
+	if slack = max(slack, astray); s == nil {
+		s = &source{}
+	} else {
+		s.await(ctx, until, func() bool {
+			s.packets = passed(s.packets, at.from-slack, s.live, func(p packet) int64 { return p.at })
+			return len(s.packets) >= mostHeld && !s.live || covers(s.packets, at.from-slack, at.to+slack)
+		})
+	}
+	if i := slices.IndexFunc(s.packets, func(p packet) bool { return p.at >= at.from }); i >= 0 && at.number == 1 {
+		t.at = (s.packets[i].at - at.from) % one * rate / second
+	}
+
+	t.running, t.until = t.running && at.from == t.until, at.to
+	config := mpeg4audio.AudioSpecificConfig{Type: t.format.kind, SampleRate: t.format.rate, ChannelConfig: t.format.channels}
+	track, real := media.Track{Codec: &codecs.MPEG4Audio{Config: config}, Scale: uint32(rate), Start: uint64(t.at)}, 0
+	for ; t.at*media.VideoScale < (at.start+at.length)*rate; t.at += media.PacketSamples {
+		want, next := at.from+t.at*second/rate-at.start*second/media.VideoScale, 0
+		if !t.running || len(s.packets) == 0 || abs(s.packets[0].at-want) > slack {
+			next = slices.IndexFunc(s.packets, func(p packet) bool { return abs(p.at-want) <= one/2+1 })
+		}
+		data := media.Silence(t.format.channels)
+		if t.running = next >= 0 && (at.whole || want < at.to) && s.packets[next].sound == t.format; t.running {
+			data, s.packets, real = s.packets[next].data, s.packets[next+1:], real+1
+		} else if t.from != nil && want < at.to {
+			silence += duration(one)
+		}
+		track.Samples = append(track.Samples, &fmp4.Sample{Duration: media.PacketSamples, Payload: data})
+	}
+	t.silent = real == 0 && t.from != nil
+	return track, silence
+}
+
+// covers reports whether there is no more sound to wait for between two times: some is from soon after, or from after a jump.
+func covers(packets []packet, from, to int64) bool {
+	first := slices.IndexFunc(packets, func(p packet) bool { return p.at >= from && p.at < to+stale })
+	for i := first; i >= 0 && i < len(packets); i++ {
+		if packets[i].at > to || i > first && packets[i].at < packets[i-1].at-second {
+			return true
+		}
+	}
+	return false
+}

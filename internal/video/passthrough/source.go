@@ -1,0 +1,171 @@
+package passthrough
+
+import (
+	"context"
+	"log/slog"
+	"net/url"
+	"time"
+
+	"layermesh/internal/video/playlist"
+)
+
+const (
+	// A transport stream's times wrap at this.
+	wrap = 1 << 33
+	// Pictures that are over longestStep apart do not follow on.
+	longestStep = second
+	// readAhead is how many segments of each playlist may be fetched before they are wanted.
+	readAhead = 8
+)
+
+// fetched is a segment, or what went wrong with one.
+type fetched struct {
+	piece
+	err error
+}
+
+// source is one playlist, and what has been read from it but not yet used.
+type source struct {
+	name    string // for messages
+	in      <-chan fetched
+	stop    context.CancelFunc
+	near    *int64 // a time that all of the ladder's are unwrapped by
+	log     *slog.Logger
+	heard   bool // its sound is kept
+	missing bool // its pictures were not there for the last segment
+
+	pictures []picture
+	packets  []packet
+	others   []string
+	pieces   int   // so far
+	last     int64 // when the last picture is decoded
+	frame    int64 // from one picture to the next
+	longest  int64 // of its segments
+	live     bool
+	ended    bool
+	failure  error // the first, if that came before any segment
+}
+
+// follow begins to fetch a playlist's segments.
+func follow(ctx context.Context, client playlist.Client, address *url.URL, name string, near *int64, log *slog.Logger) *source {
+	ctx, stop := context.WithCancel(ctx)
+	out := make(chan fetched, readAhead)
+	send := func(f fetched) {
+		select {
+		case out <- f:
+		case <-ctx.Done():
+		}
+	}
+	go func() {
+		defer close(out)
+		follower, d := playlist.Follower{Client: client, Address: address, Warn: func(err error) { send(fetched{err: err}) }}, demuxer{}
+		for ctx.Err() == nil {
+			s, err := follower.Next(ctx)
+			if err != nil {
+				return
+			}
+			p, err := d.read(s)
+			send(fetched{p, err})
+		}
+	}()
+	return &source{name: name, in: out, stop: stop, near: near, log: log, heard: true}
+}
+
+// await reads segments until it has enough, and reports whether it does. It gives up if the playlist ends, if it
+// fails before its first segment, or at a time. What has already come is read even after that time.
+func (s *source) await(ctx context.Context, until time.Time, enough func() bool) bool {
+	timer := time.NewTimer(time.Until(until))
+	defer timer.Stop()
+	for !enough() {
+		if s.ended || s.failure != nil {
+			return false
+		}
+		var giveUp <-chan time.Time
+		if len(s.in) == 0 {
+			giveUp = timer.C
+		}
+		select {
+		case f, more := <-s.in:
+			if s.ended = !more; f.err != nil && s.pieces == 0 {
+				s.failure = f.err
+			} else if f.err != nil {
+				s.log.Error("the source has a fault", "in", s.name, "why", f.err)
+			} else if more {
+				s.add(f.piece)
+			}
+		case <-giveUp:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+func (s *source) add(p piece) {
+	s.pieces, s.others, s.live, s.longest = s.pieces+1, p.others, p.live, max(s.longest, p.length)
+	unwrap := func(t int64) int64 { return *s.near + (t-*s.near+wrap/2)&(wrap-1) - wrap/2 }
+	var steps, total int64
+	for _, pic := range p.pictures {
+		if *s.near == 0 {
+			*s.near = pic.decoded
+		}
+		pic.decoded, pic.shown = unwrap(pic.decoded), unwrap(pic.shown)
+		step := pic.decoded - s.last
+		if pic.broken = step <= 0 || step > longestStep; !pic.broken && s.last != 0 {
+			steps, total = steps+1, total+step
+		}
+		s.pictures, s.last = append(s.pictures, pic), pic.decoded
+	}
+	if steps > 0 {
+		s.frame = total / steps
+	}
+	for _, a := range p.packets {
+		if a.at = unwrap(a.at); s.heard {
+			s.packets = append(s.packets, a)
+		}
+	}
+}
+
+// slack is how far from its place a key frame may be: an encoder that is told a time takes the next picture.
+func (s *source) slack() int64 { return s.frame + s.frame/10 }
+
+func abs(n int64) int64 { return max(n, -n) }
+
+// keyNear returns the index of the key frame that is nearest to a time, in the first stretch that has one within some slack, or else -1.
+func (s *source) keyNear(at, slack int64) int {
+	best := -1
+	for i, p := range s.pictures {
+		if best >= 0 && (p.broken || p.shown > at+slack) {
+			break
+		}
+		if p.sets != nil && abs(p.shown-at) <= slack && (best < 0 || abs(p.shown-at) < abs(s.pictures[best].shown-at)) {
+			best = i
+		}
+	}
+	return best
+}
+
+// cut returns how many pictures, from the first on, are shown before a time, and when they end.
+// If there is a key frame about then, they end at that. It reports false if more must be read to tell.
+func (s *source) cut(at, slack int64) (n int, end int64, sure bool) {
+	key, stop := 0, 1
+	for ; stop < len(s.pictures) && !sure; stop++ {
+		p := s.pictures[stop]
+		if p.broken {
+			sure = true
+			break
+		}
+		if p.sets != nil && abs(p.shown-at) <= slack && (key == 0 || abs(p.shown-at) < abs(s.pictures[key].shown-at)) {
+			key = stop
+		}
+		sure = p.sets != nil && p.shown >= at-s.frame/2 || min(p.decoded, p.shown) > at+slack
+	}
+	if key > 0 {
+		return key, s.pictures[key].shown, sure || s.ended
+	}
+	for end = s.pictures[0].shown; n < stop && (n == 0 || s.pictures[n].shown < at-s.frame/2); n++ {
+		end = max(end, s.pictures[n].shown+max(s.frame, 1))
+	}
+	return n, end, sure || s.ended
+}
