@@ -16,7 +16,7 @@ import (
 
 type exploreCmd struct {
 	Seeds int    `default:"2000" help:"How many seeds to try."`
-	From  int64  `default:"6000001" help:"The first of them. Seeds up to six million draw fewer kinds of viewer and fault."`
+	From  int64  `default:"10000001" help:"The first of them. Seeds up to ten million draw fewer kinds of viewer, origin and fault."`
 	Cores int    `placeholder:"N" help:"How many to run at once. The default is one for each core."`
 	Seed  *int64 `placeholder:"N" help:"Replay this seed alone, showing its scenario and score."`
 	Out   string `placeholder:"DIR" help:"Write the replayed seed's record here."`
