@@ -115,7 +115,7 @@ func TestOnlyThoseWithAGoodTicketAreServed(t *testing.T) {
 	ann, _ := wall.knows("ann")
 	relayPeer, _ := wall.knows("relay")
 	for _, kind := range []string{"good", "none", "expired", "elsewhere", "copied"} {
-		nodes := []mesh.Addr{mesh.Tracker(0), mesh.Tracker(1), link.RelayAddrs()[0], mesh.Origin, ann, relayPeer}
+		nodes := []mesh.Addr{mesh.Tracker(0), mesh.Tracker(1), mesh.Tracker(len(link.Trackers)), mesh.Origin, ann, relayPeer}
 		for addr, frames := range gatecrash(t, link, wall, kind, nodes) {
 			if (frames > 0) != (kind == "good") {
 				t.Errorf("with a ticket that is %s, %d frames came from %x", kind, frames, addr)

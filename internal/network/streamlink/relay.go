@@ -4,8 +4,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
-
-	"layermesh/internal/core/mesh"
 )
 
 // RelayPath is where, under its address, a relay accepts WebSockets.
@@ -13,14 +11,6 @@ const RelayPath = "/relay"
 
 // MasterPlaylist is the name, under [Link.HLSPath], of the playlist that lists the variants.
 const MasterPlaylist = "live.m3u8"
-
-// RelayAddrs returns the addresses by which a viewer knows the relays. They follow the trackers'.
-func (l Link) RelayAddrs() (addrs []mesh.Addr) {
-	for i := range l.Relays {
-		addrs = append(addrs, mesh.Tracker(len(l.Trackers)+i))
-	}
-	return addrs
-}
 
 // RelaySocket returns the WebSocket address of the i'th relay.
 func (l Link) RelaySocket(i int) string { return socket(l.Relays[i], RelayPath) }

@@ -10,7 +10,7 @@ import (
 
 func TestOnlyAServerThatIsLeftWhileItIsFullIsPassedOver(t *testing.T) {
 	link := streamlink.Link{Trackers: []string{"http://a"}, Relays: []string{"http://b"}}
-	r, relay := newRigFor(t, link), link.RelayAddrs()[0]
+	r, relay := newRigFor(t, link), mesh.Tracker(len(link.Trackers))
 	for _, c := range []struct {
 		said   []wire.Kind
 		passed bool
