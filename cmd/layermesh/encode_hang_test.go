@@ -15,19 +15,14 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
 )
 
 // runEncoder runs the test pattern into an origin, until the test ends or the encoder does.
-func runEncoder(t *testing.T, ffmpeg string, took func(publish.Handover)) (ended chan error) {
-	server := httptest.NewServer(&ingest.Handler{
-		Format: func() stream.Format {
-			return stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{200}}
-		},
-		Token:   "secret",
-		Publish: func(h publish.Handover) (publish.Receipt, error) { took(h); return publish.Receipt{Seq: 1}, nil },
-	})
+func runEncoder(t *testing.T, ffmpeg string, took func(ledger.Handover)) (ended chan error) {
+	format := stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{200}}
+	server := httptest.NewServer(&ingest.Handler{Token: "secret", Ledger: &takesAll{format: format, took: took}})
 	c := encodeCmd{Input: "test", Origin: server.URL, Token: "secret", Size: "256x144", SoundKbps: 32, FFmpeg: ffmpeg}
 	ctx, cancel := context.WithCancel(t.Context())
 	ended, done := make(chan error, 1), make(chan struct{})
@@ -46,7 +41,7 @@ func TestEncoderOutlivesAnFFmpegThatHangs(t *testing.T) {
 		t.Fatal(err)
 	}
 	segments := make(chan struct{}, 1000)
-	ended := runEncoder(t, wrapper, func(publish.Handover) { segments <- struct{}{} })
+	ended := runEncoder(t, wrapper, func(ledger.Handover) { segments <- struct{}{} })
 	select {
 	case <-segments:
 	case err := <-ended:

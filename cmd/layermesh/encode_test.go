@@ -8,27 +8,39 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
 
-// encoding returns a good command line, and what its origin, which has this ladder or none, is handed.
-func encoding(t *testing.T, ladder ...int) (encodeCmd, *[]publish.Handover) {
-	var handed []publish.Handover
-	origin := &ingest.Handler{
-		Format: func() stream.Format { return stream.Format{Segment: time.Second, Delay: time.Minute, Ladder: ladder} },
-		Token:  "secret",
-		Publish: func(h publish.Handover) (publish.Receipt, error) {
-			handed = append(handed, h)
-			return publish.Receipt{Seq: uint32(len(handed))}, nil
-		},
+// takesAll is a ledger that numbers whatever it is handed.
+type takesAll struct {
+	format stream.Format
+	took   func(ledger.Handover)
+	last   atomic.Uint32
+}
+
+func (l *takesAll) Status() ledger.Status { return ledger.Status{Format: l.format} }
+
+func (l *takesAll) Submit(h ledger.Handover) (ledger.Receipt, error) {
+	if h.Feed == "" {
+		return ledger.Receipt{}, nil
 	}
+	l.took(h)
+	return ledger.Receipt{Mark: stream.Mark{Seq: l.last.Add(1)}, Format: ledger.WithLadder(l.format)}, nil
+}
+
+// encoding returns a good command line, and what its origin, which has this ladder or none, is handed.
+func encoding(t *testing.T, ladder ...int) (encodeCmd, *[]ledger.Handover) {
+	var handed []ledger.Handover
+	format := stream.Format{Segment: time.Second, Delay: time.Minute, Ladder: ladder}
+	origin := &ingest.Handler{Token: "secret", Ledger: &takesAll{format: format, took: func(h ledger.Handover) { handed = append(handed, h) }}}
 	server := httptest.NewServer(origin)
 	t.Cleanup(server.Close)
 	return encodeCmd{Input: "test", Origin: server.URL, Token: origin.Token, Size: "256x144", SoundKbps: 32, FFmpeg: "ffmpeg"}, &handed

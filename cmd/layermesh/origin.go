@@ -17,7 +17,7 @@ type originCmd struct {
 	// SampleConfig gives a file to start from. It is off because no origin then runs. Turn it on once, when you set one up. Nothing was
 	// measured, and it has no journal entry.
 	SampleConfig bool `help:"Print a file that explains every setting, and exit."`
-	// New begins at number 1, with no wait for witnesses. It is off because a restart must resume, and a name that is begun twice has its
+	// New begins at number 1, on the operator's word. It is off because a restart must resume, and a name that is begun twice has its
 	// numbers signed twice. Turn it on by hand, once for each new name, and never in a service's command. No gain was measured. See
 	// journal/one-rule-for-signing.md and journal/num-7.md.
 	New bool `help:"Begin a new broadcast rather than resume one. Its name must never have been used with this key."`
@@ -33,6 +33,9 @@ type originCmd struct {
 	URL        *string  `placeholder:"URL" help:"That address as viewers see it, for the link."`
 	UDP        *string  `placeholder:"ADDR" help:"The address for WebRTC (default: as --listen)."`
 	Admin      *string  `placeholder:"ADDR" help:"The private address of the ingest and dashboard (default: 127.0.0.1:8081)."`
+
+	Members []string `placeholder:"HOST:PORT" help:"The addresses by which the members of a group reach each other (default: this origin is alone)."`
+	Member  *string  `placeholder:"HOST:PORT" help:"Which of those this origin is."`
 
 	TicketIssuer *string `placeholder:"KEY" help:"Admit only viewers with a ticket signed by this public key (default: anyone with the link)."`
 	TicketURL    *string `placeholder:"URL" help:"Where players ask your site for one."`
@@ -59,16 +62,22 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 	override(&cfg.Admin, c.Admin)
 	override(&cfg.TicketIssuer, c.TicketIssuer)
 	override(&cfg.TicketURL, c.TicketURL)
+	override(&cfg.Member, c.Member)
+	if c.Members != nil {
+		cfg.Members = c.Members
+	}
 
-	for first := true; ; first = false {
-		s, err := origin.Start(ctx, cfg, origin.Options{New: c.New && first, Log: cfg.Logger(os.Stderr)})
+	for o := (origin.Options{New: c.New, Log: cfg.Logger(os.Stderr)}); ; o.New, o.Alone = false, true {
+		s, err := origin.Start(ctx, cfg, o)
 		if err != nil {
 			return err
 		}
-		if first {
+		select {
+		case <-s.Linked():
 			fmt.Fprintln(stdout, s.Link())
+		case <-s.Done():
 		}
-		if err := s.Wait(); !errors.Is(err, origin.ErrStartAgain) {
+		if err := s.Wait(); !errors.Is(err, origin.ErrGoAlone) {
 			return err
 		}
 	}

@@ -20,8 +20,8 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/programs/origin"
 )
@@ -109,7 +109,7 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 	}()
 
 	// A write is over in moments, so half of the kills lie in wait for one.
-	writing := func() bool { _, err := os.Stat(filepath.Join(segments, "unfinished")); return err == nil }
+	writing := func() bool { _, err := os.Stat(filepath.Join(segments, "ledger.draft")); return err == nil }
 	torn := 0
 	for i := range kills {
 		o.live(func(p *os.Process) {
@@ -125,10 +125,14 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 			torn++
 		}
 		// Look now: the encoder's retry would soon hide a segment that was announced unsaved.
-		files, _ := filepath.Glob(filepath.Join(segments, "*.seg"))
+		_, last, err := ledger.Peek(store.Peek(segments), o.broadcast())
+		if err != nil && len(o.announced) > 0 {
+			t.Fatal(err)
+		}
+		files, _ := filepath.Glob(filepath.Join(segments, "*.video"))
 		for seq := range o.announced {
-			if int(seq) > len(files) {
-				t.Fatalf("segment %d was announced, but only %d were on disk at kill %d", seq, len(files), i+1)
+			if seq > last.Seq || int(seq) > len(files) {
+				t.Fatalf("segment %d was announced, but only %d were on disk at kill %d", seq, min(len(files), int(last.Seq)), i+1)
 			}
 		}
 	}
@@ -143,16 +147,17 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 		t.Fatalf("asked to stop, the origin ended with %v", err)
 	}
 
-	saved := savedSegments(t, o.data, segments, format)
-	if len(saved) != len(acks) || len(acks) == 0 {
-		t.Fatalf("%d segments were acknowledged, and %d are on disk", len(acks), len(saved))
+	saved, _ := filepath.Glob(filepath.Join(segments, "*.video")) // in order of number
+	chosen, last, err := ledger.Peek(store.Peek(segments), o.broadcast())
+	if len(saved) != len(acks) || int(last.Seq) != len(acks) || len(acks) == 0 || err != nil || !slices.Equal(chosen.Ladder, format.Ladder) {
+		t.Fatalf("%d segments were acknowledged, and %d are on disk, up to %d, with the ladder %v: %v", len(acks), len(saved), last.Seq, chosen.Ladder, err)
 	}
-	for i, seg := range saved {
-		seq, due := uint32(i+1), seg.Due.Milliseconds()
-		if said, ok := o.announced[seq]; seg.Seq != seq || acks[i].Seq != seq || acks[i].DueMs != due || ok && said != due {
-			t.Fatalf("segment %d was acknowledged as %+v, announced for %d, and saved as %d for %d", seq, acks[i], said, seg.Seq, due)
+	for i, path := range saved {
+		seq := uint32(i + 1)
+		if said, ok := o.announced[seq]; acks[i].Seq != seq || ok && said != acks[i].DueMs {
+			t.Fatalf("segment %d was acknowledged as %+v, and announced for %d", seq, acks[i], said)
 		}
-		if !bytes.Equal(slices.Concat(seg.Pieces[1:]...), slices.Concat(ingest.Synthetic(format, seq)...)) {
+		if video, _ := os.ReadFile(path); !bytes.Equal(video, slices.Concat(ingest.Synthetic(format, seq)...)) {
 			t.Fatalf("segment %d has the wrong bytes", seq)
 		}
 	}
@@ -164,28 +169,10 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 		len(saved), kills, torn, o.restarts[len(o.restarts)/2], slices.Max(o.restarts))
 }
 
-func savedSegments(t *testing.T, data, folder string, f stream.Format) []stream.Segment {
-	key, err := origin.ReadKey(filepath.Join(data, "origin.key"))
+func (o *originLives) broadcast() ledger.Config {
+	key, err := origin.ReadKey(filepath.Join(o.data, "origin.key"))
 	if err != nil {
-		t.Fatal(err)
+		o.t.Fatal(err)
 	}
-	dir, err := store.OpenDir(folder)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer dir.Close()
-	chosen := f.Ladder
-	f.Ladder = nil // as in the origin's settings: the folder says what the encoder chose
-	p, err := publish.Open(0, publish.Config{Key: key, Name: "final", Format: f}, dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if got := p.Format().Ladder; !slices.Equal(got, chosen) {
-		t.Fatalf("the folder's ladder is %v, want %v", got, chosen)
-	}
-	saved, err := p.Saved(0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return saved
+	return ledger.Config{Key: key, Name: "final"}
 }

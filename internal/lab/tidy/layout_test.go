@@ -68,7 +68,7 @@ func under(folders string) *regexp.Regexp {
 const corePath = "internal/core/"
 
 // productCommands share a package with the lab's commands, but not its code.
-var productCommands = []string{"main.go", "doctor.go", "encode.go", "keygen.go", "ticket.go", "origin.go", "port.go", "tracker.go", "relay.go", "watch.go", "watch_video.go", "player.go"}
+var productCommands = []string{"main.go", "doctor.go", "encode.go", "group.go", "keygen.go", "ticket.go", "origin.go", "port.go", "tracker.go", "relay.go", "watch.go", "watch_video.go", "player.go"}
 
 // ignored matches the folders that hold none of our packages.
 var ignored = regexp.MustCompile(`^([._].+|testdata|node_modules)$`)

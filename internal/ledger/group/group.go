@@ -23,9 +23,8 @@ import (
 
 const (
 	// Lanes is how many there are. Each has a connection of its own, so that video does not hold up heartbeats.
-	Lanes = 2
-	// MaxMessage is the longest message, with room for the largest segment twice over.
-	MaxMessage = 80 << 20
+	// The ledger uses the first two, and the trackers' census the third.
+	Lanes = 3
 
 	// handshakeWithin is how long a connection has to be made and proved: several round trips across the world.
 	handshakeWithin = 2 * time.Second
@@ -36,7 +35,7 @@ const (
 )
 
 // protocols names what a connection carries: a lane, by its number, or else HTTP.
-var protocols = []string{"layermesh-group-1/0", "layermesh-group-1/1", Lanes: "layermesh-group-1/http"}
+var protocols = []string{"layermesh-group-1/0", "layermesh-group-1/1", "layermesh-group-1/2", Lanes: "layermesh-group-1/http"}
 
 // Config describes one member's end of the link.
 type Config struct {
@@ -44,7 +43,7 @@ type Config struct {
 	Name string             // the broadcast's
 	Self string             // the host and port by which the others know this member
 	// Receive is given each message, which it may keep. Calls for one lane from one member never overlap.
-	Receive func(from string, message []byte)
+	Receive func(from string, lane int, message []byte)
 	// Handler, if set, answers what other members ask through [Link.Client].
 	Handler http.Handler
 	Log     *slog.Logger
@@ -102,6 +101,15 @@ func New(cfg Config, listener net.Listener) (*Link, error) {
 // Client reaches the Handler of another member, at "http://" and its address. The request is encrypted and both ends
 // are proved, whatever the scheme says. Give each request a deadline, since a member may freeze.
 func (l *Link) Client() *http.Client { return l.client }
+
+// Reach says why an address cannot be dialled as a member's, or returns nil.
+func (l *Link) Reach(ctx context.Context, member string) error {
+	c, err := l.dial(ctx, member, protocols[Lanes])
+	if err == nil {
+		c.Close()
+	}
+	return err
+}
 
 // Close ends every connection, and waits for the calls to Receive that are under way.
 func (l *Link) Close() {

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"layermesh/internal/ledger"
 )
 
 var key, otherKey = ed25519.NewKeyFromSeed(make([]byte, 32)), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32))
@@ -52,7 +54,7 @@ func start(t *testing.T, l net.Listener, change func(*Config)) *member {
 	}
 	m := &member{got: make(chan delivery, 1<<14)}
 	cfg := Config{Key: key, Name: "final", Self: l.Addr().String(), Log: slog.New(slog.DiscardHandler)}
-	cfg.Receive = func(from string, message []byte) { m.got <- delivery{from, message} }
+	cfg.Receive = func(from string, _ int, message []byte) { m.got <- delivery{from, message} }
 	cfg.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, "this is ", r.URL.Path) })
 	if change != nil {
 		change(&cfg)
@@ -155,7 +157,7 @@ func TestAStuckLaneHoldsUpNeitherTheOtherNorTheSender(t *testing.T) {
 	t.Parallel()
 	urgent := make(chan struct{}, 1)
 	a, b := start(t, nil, nil), start(t, nil, func(c *Config) {
-		c.Receive = func(_ string, message []byte) {
+		c.Receive = func(_ string, _ int, message []byte) {
 			if len(message) > 1 {
 				<-t.Context().Done()
 			} else {
@@ -175,7 +177,7 @@ func TestAStuckLaneHoldsUpNeitherTheOtherNorTheSender(t *testing.T) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if queued := a.senders[route{b.address, 1}].bytes; queued > mostQueuedBytes {
+	if queued := a.senders[route{b.address, 1}].bytes; queued > mostQueuedBytes+len(video) {
 		t.Errorf("%d bytes are queued", queued)
 	}
 }
@@ -292,11 +294,11 @@ func TestOneMemberCallsAnothersHandler(t *testing.T) {
 
 func FuzzReadMessage(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 7, 8, 9})
-	f.Add(binary.BigEndian.AppendUint32(nil, MaxMessage+1))
+	f.Add(binary.BigEndian.AppendUint32(nil, ledger.MaxMessageLen+1))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		message, err := readMessage(bytes.NewReader(data))
 		var again bytes.Buffer
-		if writeMessage(&again, message); len(message) > MaxMessage || err == nil && !bytes.HasPrefix(data, again.Bytes()) {
+		if writeMessage(&again, message); len(message) > ledger.MaxMessageLen || err == nil && !bytes.HasPrefix(data, again.Bytes()) {
 			t.Errorf("%x was read as %d other bytes", data, len(message))
 		}
 	})

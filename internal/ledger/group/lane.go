@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -10,12 +11,16 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"layermesh/internal/ledger"
 )
 
 const (
-	// A lane's queue holds at most this much. More would be too old to matter by the time it left.
-	mostQueuedBytes    = MaxMessage
+	// A lane's queue holds this much, and then one message more. More would be too old to matter by the time it left.
+	mostQueuedBytes    = 64 << 20
 	mostQueuedMessages = 4096
+	// usualMessage is more than most segments take.
+	usualMessage = 2 << 20
 	// redialAfter is the least time from one attempt to the next, so that a member that is down costs little.
 	redialAfter = 50 * time.Millisecond
 	// A member that has the wrong key or name is tried less often, since each try is a whole handshake.
@@ -57,12 +62,13 @@ func readMessage(r io.Reader) ([]byte, error) {
 	var n uint32
 	if err := binary.Read(r, binary.BigEndian, &n); err != nil {
 		return nil, err
-	} else if n > MaxMessage {
+	} else if n > ledger.MaxMessageLen {
 		return nil, fmt.Errorf("it sent a message of %d bytes", n)
 	}
-	message := make([]byte, n)
-	_, err := io.ReadFull(r, message)
-	return message, err
+	// Room for a segment is made at once, and for a copy of the whole log as it arrives.
+	message := bytes.NewBuffer(make([]byte, 0, min(n, usualMessage)+bytes.MinRead))
+	_, err := io.CopyN(message, r, int64(n))
+	return message.Bytes(), err
 }
 
 // sender is the queue of a lane to a member. The link's mutex guards it.
@@ -88,7 +94,7 @@ func (l *Link) Send(to string, lane int, message []byte) {
 		l.senders[r] = s
 		l.tasks.Go(func() { l.keepUp(r, s) })
 	}
-	if s.used = time.Now(); len(s.queue) >= mostQueuedMessages || s.bytes+len(message) > mostQueuedBytes {
+	if s.used = time.Now(); len(s.queue) >= mostQueuedMessages || s.bytes >= mostQueuedBytes {
 		return
 	}
 	s.queue, s.bytes = append(s.queue, message), s.bytes+len(message)
@@ -227,7 +233,7 @@ func (l *Link) read(r route, w wire) {
 		if err != nil {
 			return
 		} else if len(message) > 0 {
-			l.cfg.Receive(r.member, message)
+			l.cfg.Receive(r.member, r.lane, message)
 		}
 	}
 }

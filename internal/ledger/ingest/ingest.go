@@ -29,6 +29,7 @@ const (
 	resumesHeader  = "Layermesh-Resumes"
 	keepsHeader    = "Layermesh-Keeps"
 	leftoverHeader = "Layermesh-Leftover"
+	skippedHeader  = "Layermesh-Skipped"
 	standbyHeader  = "Layermesh-Standby"
 )
 
@@ -40,7 +41,7 @@ type description struct {
 	LayersKbps []int  `json:"layers_kbps,omitempty"` // once it is fixed
 }
 
-// Ack is the origin's word that a segment is on its disk and announced.
+// Ack is the origin's word that a segment is on its disk, or a majority of its group's, and signed.
 type Ack struct {
 	Seq   uint32 `json:"seq"`
 	DueMs int64  `json:"due_ms"`
@@ -54,13 +55,18 @@ type Ack struct {
 // shortestToken keeps out passwords that could be guessed.
 const shortestToken = 16
 
+// IsToken reports whether a text will do as one.
+func IsToken(text string) bool {
+	return len(text) >= shortestToken && !strings.ContainsAny(text, " \t\r\n")
+}
+
 // ReadToken reads the secret that an origin and its encoders share.
 func ReadToken(path string) (string, error) {
 	token, err := textfile.Value(path)
 	if err != nil {
 		return "", fmt.Errorf("cannot read the ingest token: %w; the origin writes it when it first starts", err)
 	}
-	if len(token) < shortestToken || strings.ContainsAny(token, " \t\r\n") {
+	if !IsToken(token) {
 		return "", fmt.Errorf("%s is not a token; put one word of at least %d random characters in it", path, shortestToken)
 	}
 	return token, nil

@@ -4,63 +4,54 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/ledger/publish"
 )
 
 // receipt is all that an origin with no disk needs to know of a segment that it signed.
 type receipt struct {
-	tag     uint64 // the stream's
-	place   publish.Receipt
-	format  stream.Format
-	own     uint64 // a digest of the segment's id and bytes
-	next    uint64 // a digest of the id that follows it in its feed
-	standby uint64 // a digest of the name of a feed that was waiting for its turn, or 0
+	tag    uint64 // the stream's
+	place  stream.Mark
+	format stream.Format
+	breaks uint32
+	run    stream.Run
+	own    uint64 // a digest of the segment's id and bytes
 }
 
-const receiptFormat = "%x.%d.%d.%d.%d.%d.%x.%x.%x.%s"
+// A receipt is its tag, number, due time, the broadcast's start, segment length and delay, and the digest; then
+// the clock's name, the breaks and the run; and last the ladder. Times are in milliseconds.
+const (
+	receiptFormat = "%x.%d.%d.%d.%d.%d.%x.%x.%d.%d.%d.%d.%t.%s"
+	// Those of release 0.2, which encoders have on their disks, have two other digests in place of the clock, the breaks and the run.
+	receiptFormat02 = "%x.%d.%d.%d.%d.%d.%x.%x.%x.%s"
+)
 
 func (r receipt) String() string {
-	return fmt.Sprintf(receiptFormat, r.tag, r.place.Seq, r.place.Due.Milliseconds(), r.format.Began.Milliseconds(), r.format.Segment.Milliseconds(),
-		r.format.Delay.Milliseconds(), r.own, r.next, r.standby, join(r.format.Ladder, func(kbps int) int { return kbps }))
+	f := r.format
+	return fmt.Sprintf(receiptFormat, r.tag, r.place.Seq, r.place.Due.Milliseconds(), f.Began.Milliseconds(), f.Segment.Milliseconds(), f.Delay.Milliseconds(), r.own,
+		f.Clock, r.breaks, r.run.Count, r.run.Vacant, r.run.Due.Milliseconds(), r.run.Long, join(f.Ladder, func(kbps int) int { return kbps }))
 }
 
 func parseReceipt(text string) (r receipt, ok bool) {
-	var dueMs, beganMs int64
+	var dueMs, beganMs, runMs int64
 	var segmentMs, delayMs uint32
 	var ladder string
-	_, err := fmt.Sscanf(text, receiptFormat, &r.tag, &r.place.Seq, &dueMs, &beganMs, &segmentMs, &delayMs, &r.own, &r.next, &r.standby, &ladder)
-	r.place.Due = time.Duration(dueMs) * time.Millisecond
-	r.format = stream.Format{Segment: time.Duration(segmentMs) * time.Millisecond, Delay: time.Duration(delayMs) * time.Millisecond, Ladder: split(ladder)}
-	r.format.Began = time.Duration(beganMs) * time.Millisecond
-	return r, err == nil && dueMs >= 0 && dueMs <= mesh.Never.Milliseconds()/2 && beganMs >= -stream.MaxAge.Milliseconds() && beganMs <= dueMs && r.format.Validate() == nil
-}
-
-// show adds the receipt to a handover, as what it is to that segment.
-func (r receipt) show(h *publish.Handover) {
-	switch h.Format = r.format; {
-	case r.next == digest(h.ID), h.Resumed:
-		h.Acked = r.place
-	case r.own == digest(h.ID, h.Layers...):
-		h.Again = r.place
-	default:
-		h.Earlier = r.place
+	var err error
+	head := []any{&r.tag, &r.place.Seq, &dueMs, &beganMs, &segmentMs, &delayMs, &r.own}
+	if strings.Count(text, ".") == strings.Count(receiptFormat02, ".") {
+		_, err = fmt.Sscanf(text, receiptFormat02, append(head, new(uint64), new(uint64), &ladder)...)
+		r.run.Count, runMs = 1, dueMs
+	} else {
+		_, err = fmt.Sscanf(text, receiptFormat, append(head, &r.format.Clock, &r.breaks, &r.run.Count, &r.run.Vacant, &runMs, &r.run.Long, &ladder)...)
 	}
-}
-
-// successor returns the id after one in its feed, or "" if they are not counted.
-func successor(id string) string {
-	feed, index, _ := strings.Cut(id, "/")
-	n, err := strconv.ParseUint(index, 10, 63)
-	if err != nil {
-		return ""
-	}
-	return fmt.Sprint(feed, "/", n+1)
+	r.place.Due, r.run.Due = time.Duration(dueMs)*time.Millisecond, time.Duration(runMs)*time.Millisecond
+	f := &r.format
+	f.Segment, f.Delay, f.Began, f.Ladder = time.Duration(segmentMs)*time.Millisecond, time.Duration(delayMs)*time.Millisecond, time.Duration(beganMs)*time.Millisecond, split(ladder)
+	inOrder := -stream.MaxAge.Milliseconds() <= beganMs && beganMs <= dueMs && 0 <= runMs && runMs <= dueMs && dueMs <= mesh.Never.Milliseconds()/2
+	return r, err == nil && inOrder && f.Validate() == nil
 }
 
 func digest(id string, layers ...[]byte) uint64 {

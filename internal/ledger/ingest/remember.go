@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/ledger/publish"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/store"
 )
 
@@ -150,7 +150,7 @@ func (f *Feed) inherit(disks []store.FS) (done func()) {
 		}
 		all = append(all, h.kept...)
 	}
-	place := func(k kept) publish.Receipt {
+	place := func(k kept) stream.Mark {
 		r, _ := parseReceipt(k.receipt)
 		return r.place
 	}

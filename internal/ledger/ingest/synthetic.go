@@ -2,15 +2,14 @@ package ingest
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	mathrand "math/rand/v2"
+	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/ledger/publish"
-	"layermesh/internal/network/node"
+	"layermesh/internal/ledger"
 )
 
 // Synthetic returns noise at the ladder's rates. It depends only on the
@@ -18,7 +17,7 @@ import (
 func Synthetic(f stream.Format, seq uint32) [][]byte {
 	var seed [32]byte
 	binary.BigEndian.PutUint32(seed[:], seq)
-	noise := mathrand.NewChaCha8(seed)
+	noise := rand.NewChaCha8(seed)
 	layers := make([][]byte, len(f.Ladder))
 	for j, kbps := range f.Ladder {
 		layers[j] = make([]byte, int64(kbps)*f.Segment.Milliseconds()/8)
@@ -27,25 +26,29 @@ func Synthetic(f stream.Format, seq uint32) [][]byte {
 	return layers
 }
 
-// Synthesize stands in for an encoder until the context ends, carrying on from
-// the last segment on the origin's disk.
-func Synthesize(ctx context.Context, f stream.Format, last publish.Receipt, put func(publish.Handover) (publish.Receipt, error)) {
-	id, handed := rand.Text(), last.Due-f.Delay+f.Segment
+// Synthesize stands in for an encoder until the context ends. In a group it feeds the ledger only while its member leads.
+// A segment's name and bytes follow from its number, so every member, and every run, is the same feed.
+func Synthesize(ctx context.Context, l Ledger) {
+	var err error
 	for wait := time.Duration(0); ; {
 		select {
-		case <-time.After(max(wait, handed-node.Now())):
+		case <-time.After(wait):
 		case <-ctx.Done():
 			return
 		}
-		// Make up for a short outage, as an encoder would, but not for a long one.
-		if now := node.Now(); handed+f.Delay/2 < now {
-			handed = now
+		st := l.Status()
+		f, seq := ledger.WithLadder(st.Format), st.Last.Seq+1
+		age := st.Time - (st.Last.Due - f.Delay + f.Segment)
+		if wait = retryEvery; !st.Leads || age < 0 {
+			wait = min(wait, age.Abs())
+			continue
 		}
-		got, err := put(publish.Handover{ID: id, Handed: handed, Layers: Synthetic(f, last.Seq+1), Acked: last})
-		if wait = retryEvery; err == nil {
-			last, id, handed, wait = got, rand.Text(), handed+f.Segment, 0
-		} else if errors.Is(err, publish.ErrStale) {
-			handed += f.Segment
+		// Make up for a short outage, as an encoder would, but not for a long one.
+		if age > f.Delay/2 || errors.Is(err, ledger.ErrOverdue) {
+			age = 0
+		}
+		if _, err = l.Submit(ledger.Handover{Feed: "synthetic", Index: fmt.Sprint(seq), Age: age, Layers: Synthetic(f, seq)}); err == nil {
+			wait = 0
 		}
 	}
 }

@@ -3,13 +3,12 @@ package origin
 import (
 	"cmp"
 	"crypto/ed25519"
-	"fmt"
 	"path/filepath"
 
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
 	"layermesh/internal/ledger/store"
-	"layermesh/internal/network/node"
+	"layermesh/internal/ledger/upgrade"
 )
 
 // Check says why [Start] would refuse these settings, with the data folder as it is. It changes
@@ -19,23 +18,25 @@ func Check(cfg Config) (saved Saved, err error) {
 		return saved, err
 	}
 	s, f := &Server{cfg: cfg.Resolved()}, folder{store.Peek(cfg.Data), cfg.Data}
-	if f.needsKey(cfg) {
-		s.broadcast = publish.Config{Name: "new", Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))} // any will do
+	if f.needsKey(cfg) && len(cfg.Members) < 2 {
+		s.broadcast = ledger.Config{Name: "new", New: true, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))} // any will do
 	} else if s.broadcast, err = f.choose(cfg, false); err != nil {
 		return saved, err
 	}
-	if err := s.makeLink(cmp.Or(s.cfg.URL, "http://localhost")); err != nil {
+	name := filepath.Join(broadcastsDir, s.broadcast.Name)
+	s.saved.path = filepath.Join(cfg.Data, name)
+	s.saved.Dir = store.Peek(s.saved.path)
+	if _, err := newRoster(cfg, s.broadcast, cmp.Or(s.cfg.URL, "http://localhost"), s.saved); err != nil {
 		return saved, err
 	}
-	if name := filepath.Join(broadcastsDir, s.broadcast.Name); !s.broadcast.New && !f.needsKey(cfg) && f.has(name) {
-		path := filepath.Join(cfg.Data, name)
-		p, err := publish.Open(node.Now(), s.broadcast, store.Peek(path))
+	if !s.broadcast.New && f.has(name) {
+		format, _, err := upgrade.Peek(s.saved, s.broadcast)
 		if err != nil {
-			return saved, fmt.Errorf("%s: %w; put that right, or %s", path, err, beginAnew)
-		} else if err := cfg.carries(p.Format()); err != nil {
+			return saved, s.unusable(err)
+		} else if err := cfg.carries(format); err != nil {
 			return saved, err
 		}
-		saved = Saved{Folder: path, Ladder: p.Format().Ladder}
+		saved = Saved{Folder: s.saved.path, Ladder: format.Ladder}
 	}
 	for _, name := range []string{ingestTokenFile, adminTokenFile} {
 		if _, err := ingest.ReadToken(filepath.Join(cfg.Data, name)); err != nil && f.has(name) {

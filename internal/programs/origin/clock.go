@@ -1,81 +1,75 @@
 package origin
 
 import (
-	"errors"
+	"context"
 	"fmt"
-	"os"
+	"io"
+	"net/http"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
-	"layermesh/internal/core/mesh"
-	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
-	"layermesh/internal/ledger/store"
+	"layermesh/internal/core/bounds"
+	"layermesh/internal/core/servers"
+	"layermesh/internal/ledger"
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/streamlink"
 )
-
-// Viewers play by the broadcast's clock, which is the machine's as it stood when the
-// broadcast began. No step of the machine's moves a running origin's, and none must move it at a restart.
 
 const (
-	// clockFile says when the machine was booted, by the broadcast's clock.
-	clockFile = "clock"
-	// clockNoise is less than anyone would notice, and more than two readings of one clock differ by.
-	clockNoise = 20 * time.Millisecond
+	// askTimeFor is all that a tracker that is down can add to a reboot.
+	askTimeFor = time.Second
+	// longestTime is ample for a tag and two times, in case the address is something else's.
+	longestTime = 128
 )
 
-// bootID names the count that [node.Booted] refers to, or is "" if the system does not say.
-func bootID() string {
-	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+// hearTrackers gives an origin that is alone, and has been rebooted, the time that the lone trackers have kept.
+//
+// Their word is not signed. So it is taken only where a lie can do no more than make an outage seem longer or shorter:
+// not for a time before the last segment, nor long after it, nor on a disk that must reckon its numbers by the clock.
+func (s *Server) hearTrackers() {
+	st := s.keeper.Status()
+	if st.Timed || !st.Serving || st.Last.Seq == 0 || !s.isAlone(st) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, askTimeFor)
+	defer cancel()
+	trackers := s.roster.wanted(st).Addresses(servers.Tracker)
+	readings := make([]*bounds.Interval, len(trackers))
+	var asking sync.WaitGroup
+	for i, address := range trackers {
+		asking.Go(func() { readings[i] = s.askTime(ctx, address) })
+	}
+	asking.Wait()
+	var likely []bounds.Interval
+	for _, r := range slices.DeleteFunc(readings, func(r *bounds.Interval) bool { return r == nil }) {
+		if now := node.Now(); now+r.Most >= st.Last.Due-st.Format.Delay-st.Format.Segment && now+r.Least <= st.Last.Due+ledger.ClockMemory {
+			likely = append(likely, *r)
+		}
+	}
+	if len(likely) > 0 && !s.keeper.Status().Timed {
+		s.keeper.Hear("trackers", bounds.Agree(likely...))
+	}
+}
+
+// askTime returns how far a lone tracker takes the broadcast's clock to be ahead of [node.Now], or nil.
+func (s *Server) askTime(ctx context.Context, address string) *bounds.Interval {
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(address, "/")+streamlink.ClockPath, nil)
 	if err != nil {
-		return ""
+		return nil
 	}
-	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // a container may count from elsewhere
-	return strings.Join(strings.Fields(string(id)+string(offsets)), " ")
-}
-
-const clockFormat = "%q %d"
-
-// clockStep returns how far the clock must move to be that of the last origin on this
-// folder, which got as far as last. It is 0 if the machine has been booted since.
-func clockStep(dir *store.Dir, last publish.Receipt) time.Duration {
-	var id string
-	var booted mesh.Time
-	text, _ := dir.Read(clockFile) // without it, the machine's clock is all there is
-	if _, err := fmt.Sscanf(string(text), clockFormat, &id, (*int64)(&booted)); err != nil || id == "" || id != bootID() {
-		return 0
+	asked := node.Now()
+	resp, err := http.DefaultClient.Do(r)
+	if err != nil {
+		return nil
 	}
-	step := booted - node.Booted()
-	if last.Seq == 0 || node.Now()+step > last.Due+ingest.ClockMemory {
-		return 0
+	defer resp.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, longestTime)) // a time that was cut short is too early to be believed
+	var tag uint64
+	var latest, earliest int64
+	if _, err := fmt.Sscanf(string(text), "%x %d %d\n", &tag, &latest, &earliest); err != nil || tag != s.broadcast.Identity().Tag() || earliest > latest {
+		return nil
 	}
-	return step
-}
-
-// ErrStartAgain ends an origin that has had to set its clock, which nothing that is running could bear.
-var ErrStartAgain = errors.New("the origin has set its clock by the encoder's, and must be started again")
-
-// noteClock tells the next origin of a move that is about to be made, which may be none.
-func (s *Server) noteClock(dir *store.Dir, by time.Duration) {
-	if by.Abs() >= clockNoise {
-		s.log.Warn("the machine's clock is not the broadcast's, which is kept until another begins", "moved_by", by.Round(time.Millisecond))
-	}
-	// An origin must start on a full disk, to serve what it has.
-	if err := (folder{Dir: dir}).note(clockFile, fmt.Sprintf(clockFormat, bootID(), int64(node.Booted()+by))); err != nil {
-		s.log.Warn("cannot note the time, so a restart will take the machine's; check the disk", "error", err)
-	}
-}
-
-// keepClock sets the clock to the broadcast's, as far as the disk knows it, and has the witnesses correct it.
-func (s *Server) keepClock(dir *store.Dir, step time.Duration) {
-	s.announcer.hasten = func(by time.Duration) {
-		s.noteClock(dir, by)
-		node.MoveClock(by)
-	}
-	s.announcer.hasten(step)
-	s.announcer.reset = func(by time.Duration) {
-		s.noteClock(dir, by)
-		s.skew = by
-		s.fail(ErrStartAgain)
-	}
+	return &bounds.Interval{Least: time.Duration(earliest)*time.Millisecond - node.Now(), Most: time.Duration(latest)*time.Millisecond - asked}
 }

@@ -2,10 +2,6 @@ package origin
 
 import (
 	"cmp"
-	"context"
-	"crypto/ed25519"
-	"encoding/base64"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -14,96 +10,100 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/known"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/node"
 )
 
-// clockConfig is for tests that move the whole program's clock, and so cannot run beside others.
-func clockConfig(t *testing.T) Config {
-	booted := node.Booted()
-	t.Cleanup(func() { node.MoveClock(booted - node.Booted()) })
-	c := DefaultConfig()
-	c.Data, c.Listen, c.Admin = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0"
-	c.Name, c.SegmentMs, c.DelayMs, c.LayersKbps = "final", 200, 4000, []int{40, 80}
-	return c
+// nearly is what a busy machine may add to a reading of another's clock. Every step in these tests is far more.
+const nearly = 2 * time.Second
+
+// onMachine starts an origin in a boot of the given name, with its wall clock so far out.
+func onMachine(t *testing.T, cfg Config, boot string, step time.Duration) running {
+	t.Helper()
+	return startWith(t, cfg, Options{machine: func(c *ledger.Config) { c.Boot, c.Wall = boot, c.Wall+step }})
 }
 
-// reboot has the next origin take the folder for one from before the machine's last boot.
-func reboot(t *testing.T, cfg Config) {
-	if err := os.Remove(filepath.Join(cfg.Data, broadcastsDir, cfg.Name, clockFile)); err != nil {
-		t.Fatal(err)
-	}
+// moved returns how far the time that the origin gives viewers is from the true one, and that clock's name.
+func (r running) moved(t *testing.T) (by time.Duration, name uint32) {
+	t.Helper()
+	await(t, "it has the time", func() bool { return r.keeper.Status().Timed })
+	await(t, "its mesh has that too", func() bool {
+		r.inMesh(t, func(g *seeding) { by, name = g.loop.Now()-node.Now(), g.loop.ClockName() })
+		st := r.keeper.Status()
+		return name == st.Clock && (st.Time-node.Now()-by).Abs() < clockNoise
+	})
+	return by, name
+}
+
+// clockConfig begins a broadcast on a machine whose clock is right, and stops it.
+func clockConfig(t *testing.T) (cfg Config, first running, last ingest.Ack) {
+	cfg = testConfig(t)
+	cfg.SegmentMs, cfg.DelayMs = 1000, 8000
+	first = onMachine(t, cfg, "first", 0)
+	last = must(first.put(t, 0))
+	first.stop()
+	return cfg, first, last
 }
 
 func TestARestartAfterAStepOfTheClockKeepsTheBroadcastsTime(t *testing.T) {
-	if bootID() == "" {
-		t.Skip("this system does not say when it has been booted again")
-	}
-	cfg := clockConfig(t)
-	s, booted := start(t, cfg, true), node.Booted()
-	must(s.put(t, 0))
-	for _, step := range []time.Duration{5 * time.Millisecond, 3 * time.Second, 14 * time.Second, time.Hour, -3 * time.Second, -time.Hour} {
-		s.stop()
-		node.MoveClock(step) // as a new process would find it
-		if s = start(t, cfg, false); node.Booted() != booted {
-			t.Fatalf("after a step of %v, the broadcast has moved by %v", step, node.Booted()-booted)
+	cfg, first, _ := clockConfig(t)
+	for _, step := range []time.Duration{3 * time.Second, 14 * time.Second, time.Hour, -3 * time.Second, -time.Hour} {
+		s := onMachine(t, cfg, "first", step)
+		if by, name := s.moved(t); by.Abs() > 2*clockNoise || name != first.keeper.Status().Clock {
+			t.Fatalf("after a step of %v, the broadcast has moved by %v, to clock %x", step, by, name)
 		}
+		s.stop()
 	}
 }
 
 func TestNumberingResumesOnceAFastClockIsPutRight(t *testing.T) {
-	cfg := clockConfig(t)
-	first := start(t, cfg, true)
-	last := must(first.put(t, 0))
-	first.stop()
-	node.MoveClock(-time.Hour)
-	reboot(t, cfg)
-	if ack := start(t, cfg, false).insist(t, 1); ack.Seq != 2 || ack.DueMs <= last.DueMs {
+	cfg, _, last := clockConfig(t)
+	if ack := onMachine(t, cfg, "second", -time.Hour).insist(t, 1); ack.Seq != 2 || ack.DueMs <= last.DueMs {
 		t.Fatalf("after %+v came %+v", last, ack)
+	}
+}
+
+// Nothing has kept the time, so the machine's must do. The new name has viewers ask for it.
+func TestARebootOntoAWrongClockWithNoOtherSourceNamesAnotherClock(t *testing.T) {
+	cfg, first, _ := clockConfig(t)
+	if by, name := onMachine(t, cfg, "second", time.Minute).moved(t); (by-time.Minute).Abs() > nearly || name == first.keeper.Status().Clock {
+		t.Fatalf("the broadcast has moved by %v, to clock %x", by, name)
 	}
 }
 
 func TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder(t *testing.T) {
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
-		t.Run(step.String(), func(t *testing.T) {
-			cfg := clockConfig(t)
-			first, booted := start(t, cfg, true), node.Booted()
-			last := must(first.put(t, 0))
-			first.stop()
-			time.Sleep(2 * time.Second) // so that the disk cannot say what time it is
-			node.MoveClock(step)
-			reboot(t, cfg)
-
-			second := start(t, cfg, false)
-			ctx, stop := context.WithTimeout(second.ctx, 10*time.Second)
-			defer stop()
-			for ctx.Err() == nil {
-				r := must(http.NewRequestWithContext(ctx, "PUT", second.admin.url+ingest.Path+"test/1", nil))
+		for _, lost := range []bool{false, true} {
+			t.Run(fmt.Sprint(step, ", with a lost disk: ", lost), func(t *testing.T) {
+				cfg, first, last := clockConfig(t)
+				if lost {
+					os.RemoveAll(first.saved.path)
+				}
+				second := onMachine(t, cfg, "second", step)
+				r := must(http.NewRequest("PUT", second.admin.url+ingest.Path+"test/1", nil))
 				r.Header.Set("Authorization", "Bearer "+must(second.folder.token(ingestTokenFile)))
 				r.Header.Set("Layermesh-Layers", "0,0")
 				r.Header.Set("Layermesh-Receipt", last.Receipt)
-				r.Header.Set("Layermesh-Clock-Ms", fmt.Sprint((node.Now() - node.Booted() + booted).Milliseconds()))
-				if resp, err := http.DefaultClient.Do(r); err == nil {
-					resp.Body.Close()
+				await(t, "it has the time", func() bool {
+					r.Header.Set("Layermesh-Clock-Ms", fmt.Sprint(node.Now().Milliseconds()))
+					must(http.DefaultClient.Do(r)).Body.Close()
+					return second.keeper.Status().Timed
+				})
+				if by, _ := second.moved(t); by.Abs() > nearly {
+					t.Fatalf("the broadcast has moved by %v", by)
 				}
-				handIn(t, second, "standby", 0, "") // it tries as often, and so in between
-			}
-			if err := second.stop(); !errors.Is(err, ErrStartAgain) {
-				t.Fatalf("the origin ended with %v", err)
-			}
-			if start(t, cfg, false); (node.Booted() - booted).Abs() > publish.LeastSkew {
-				t.Fatalf("the broadcast has moved by %v", node.Booted()-booted)
-			}
-		})
+			})
+		}
 	}
 }
 
-// keptTime is a lone tracker on a machine of its own, which no step of this one's clock moves.
-func keptTime(t *testing.T, tag string, booted, lie time.Duration) string {
+// keptTime is a lone tracker on a machine of its own, whose time is so far out.
+func keptTime(t *testing.T, tag string, lie mesh.Time) string {
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintln(w, tag, (node.Now()-node.Booted()+booted+lie).Milliseconds()+1)
+		ms := (node.Now() + lie).Milliseconds()
+		fmt.Fprintln(w, tag, ms+1, ms)
 	}))
 	t.Cleanup(front.Close)
 	return front.URL
@@ -112,87 +112,52 @@ func keptTime(t *testing.T, tag string, booted, lie time.Duration) string {
 func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 	const step = 30 * time.Second
 	for name, c := range map[string]struct {
-		lies  []time.Duration
-		tag   string
-		paid  bool
-		site  time.Duration // if there is one for tickets, how long the outage has been by its clock
-		more  time.Duration // than the step
-		lost  string        // a file of the broadcast's
-		moved time.Duration
+		lies   []time.Duration
+		tag    string
+		copied bool
+		moved  time.Duration
 	}{
 		"an honest one":                            {lies: []time.Duration{0}},
 		"one that says it is before the crash":     {lies: []time.Duration{-time.Minute}, moved: step},
-		"one that would put the clock forward":     {lies: []time.Duration{time.Minute}, moved: step},
-		"one that says it is long after the crash": {lies: []time.Duration{time.Hour}, more: 2 * time.Hour, moved: step + 2*time.Hour},
-		"a disk that is not whole":                 {lies: []time.Duration{0}, lost: "furthest", moved: step},
-		"two that differ":                          {lies: []time.Duration{0, 10 * time.Second}, moved: 10 * time.Second},
+		"one that says it is long after the crash": {lies: []time.Duration{time.Hour}, moved: step},
+		"a disk that is not whole":                 {lies: []time.Duration{0}, copied: true, moved: step},
+		"one of three that differs":                {lies: []time.Duration{time.Minute, 0, 0}},
 		"one of another broadcast":                 {lies: []time.Duration{0}, tag: "1234", moved: step},
-		"one that could bring back old tickets":    {lies: []time.Duration{0}, paid: true, moved: step},
-		"one that the ticket site bears out":       {lies: []time.Duration{0}, paid: true, site: 1},
-		"one that the ticket site does not":        {lies: []time.Duration{0}, paid: true, site: 20 * time.Second, moved: 20 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cfg := clockConfig(t)
-			first, booted := start(t, cfg, true), node.Booted()
-			must(first.put(t, 0))
-			first.stop()
+			cfg, first, _ := clockConfig(t)
 			for _, lie := range c.lies {
-				cfg.Trackers = append(cfg.Trackers, keptTime(t, cmp.Or(c.tag, first.Link().TagText()), booted, lie))
+				cfg.Trackers = append(cfg.Trackers, keptTime(t, cmp.Or(c.tag, first.Link().TagText()), lie))
 			}
-			if c.lost != "" {
-				must(0, os.Remove(filepath.Join(cfg.Data, broadcastsDir, cfg.Name, c.lost)))
+			if c.copied {
+				cfg.Data = filepath.Join(t.TempDir(), "copy")
+				must(0, os.CopyFS(cfg.Data, os.DirFS(first.cfg.Data)))
 			}
-			if c.paid {
-				cfg.TicketIssuer = base64.RawURLEncoding.EncodeToString(must(CreateKey(filepath.Join(t.TempDir(), "issuer"))).Public().(ed25519.PublicKey))
-			}
-			if c.site > 0 {
-				site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-					w.Header().Set("Date", time.Unix(0, int64(node.Now()-node.Booted()+booted+c.site)).UTC().Format(http.TimeFormat))
-				}))
-				t.Cleanup(site.Close)
-				cfg.TicketURL = site.URL + "/ticket"
-			}
-			node.MoveClock(step + c.more)
-			reboot(t, cfg)
-			start(t, cfg, false)
-			rounded := min(c.site, time.Second+askTimeFor) // a site gives whole seconds
-			if moved := node.Booted() - booted; moved < c.moved-rounded || moved > c.moved+askTimeFor {
-				t.Fatalf("the broadcast has moved by %v, not %v", moved, c.moved)
+			if by := onMachine(t, cfg, "second", step).keeper.Status().Time - node.Now(); (by - c.moved).Abs() > nearly {
+				t.Fatalf("the broadcast has moved by %v, not %v", by, c.moved)
 			}
 		})
 	}
 }
 
-// Here there is no lone tracker, and so nothing that has kept the time.
-func TestARebootOntoAFastClockKeepsTheBroadcastsTime(t *testing.T) {
-	if known.Bug(t, "num-11", `the broadcast has moved by 3s`) {
-		return
-	}
-	cfg := clockConfig(t)
-	first, booted := start(t, cfg, true), node.Booted()
+func TestARealLoneTrackerKeepsTheTimeForAnOriginThatHasGone(t *testing.T) {
+	cfg, begin := sharedTracker(t)
+	first := start(t, cfg, true)
 	must(first.put(t, 0))
+	begin(first)
+	await(t, "the tracker has the time", func() bool { return first.askTime(t.Context(), cfg.Trackers[0]) != nil })
 	first.stop()
-	node.MoveClock(3 * time.Second)
-	reboot(t, cfg)
-	if start(t, cfg, false); node.Booted() != booted {
-		t.Fatalf("the broadcast has moved by %v", node.Booted()-booted)
+	if by, name := onMachine(t, cfg, "second", time.Minute).moved(t); by.Abs() > nearly || name != first.keeper.Status().Clock {
+		t.Fatalf("the broadcast has moved by %v, to clock %x", by, name)
 	}
 }
 
-// The link names no ticket site. The origin sees the same after a longer outage with a false tracker, where to believe it would bring back old tickets.
-func TestALoneTrackerGivesTheTimeDespiteTickets(t *testing.T) {
-	if known.Bug(t, "num-11", `the broadcast has moved by 3s`) {
-		return
-	}
-	cfg := clockConfig(t)
-	cfg.TicketIssuer = base64.RawURLEncoding.EncodeToString(must(CreateKey(filepath.Join(t.TempDir(), "issuer"))).Public().(ed25519.PublicKey))
-	first, booted := start(t, cfg, true), node.Booted()
-	must(first.put(t, 0))
-	first.stop()
-	cfg.Trackers = []string{keptTime(t, first.Link().TagText(), booted, 0)}
-	node.MoveClock(3 * time.Second)
-	reboot(t, cfg)
-	if start(t, cfg, false); node.Booted()-booted > askTimeFor {
-		t.Fatalf("the broadcast has moved by %v", node.Booted()-booted)
-	}
+func TestAClockThatHasStoodStillIsGivenAnotherName(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.Synthetic = true
+	s := start(t, cfg, false)
+	await(t, "it is on air", func() bool { return s.condition().seq > 0 })
+	_, was := s.moved(t)
+	s.inMesh(t, func(g *seeding) { g.stoodStill.Store(true) })
+	await(t, "a manifest names another clock", func() bool { return s.keeper.Status().Format.Clock != was })
 }

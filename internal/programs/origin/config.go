@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/netip"
 	"reflect"
 	"regexp"
@@ -21,7 +22,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/seeder"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/textfile"
@@ -67,9 +68,8 @@ type Config struct {
 	// measured. See journal/bandwidth-estimation.md and journal/webrtc-transport.md.
 	ICE        []streamlink.ICEServer `toml:"ice"`
 	OwnTracker bool                   `toml:"own_tracker"`
-	// Trackers keep introducing viewers while the origin is away, and are witnesses that can spare it a gap in the numbers after a lost disk.
-	// They are off because each needs a server. Turn them on for a broadcast that matters. journal/one-rule-for-signing.md has the cases; no
-	// gain was measured beyond those.
+	// Trackers keep introducing viewers while the origin is away, and keep the broadcast's time for one that is rebooted. They are off because
+	// each needs a server. Turn them on for a crowd that arrives faster than the origin can admit it. journal/kick-off.md has that rate.
 	Trackers []string `toml:"trackers"`
 	Page     string   `toml:"page"`
 	// Relays serve viewers whose networks block UDP, and televisions; CDN puts a cache before them. They are off because they need servers,
@@ -86,6 +86,12 @@ type Config struct {
 	// journal/tickets.md.
 	TicketIssuer string `toml:"ticket_issuer"`
 	TicketURL    string `toml:"ticket_url"`
+
+	// Members keep the broadcast going, with no gap, when a minority of their machines die. They are off because they need three servers, and
+	// a fast line between them. Turn them on for a broadcast that must outlive a machine. See journal/members-link.md.
+	Members      []string `toml:"members"`
+	Member       string   `toml:"member"`
+	MemberListen string   `toml:"member_listen"`
 
 	Admin         string     `toml:"admin"`
 	ACMEDirectory string     `toml:"acme_directory"`
@@ -174,17 +180,19 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // Validate says what, if anything, makes the settings unusable.
 func (c Config) Validate() error {
-	f := publish.WithLadder(c.Format())
+	f := ledger.WithLadder(c.Format())
 	if err := f.Validate(); err != nil {
 		return fmt.Errorf("check segment_ms, delay_ms and layers_kbps: %w", err)
 	}
-	switch small := c.carries(f); {
+	switch small, group := c.carries(f), c.checkGroup(); {
 	case c.Data == "":
 		return errors.New("data is empty; name a folder")
 	case c.Name != "" && !namePattern.MatchString(c.Name):
 		return fmt.Errorf("name is %q; use up to 64 letters, digits, dots and dashes", c.Name)
 	case small != nil:
 		return small
+	case group != nil:
+		return group
 	case c.HistoryS < 0 || c.RecoverS < 0:
 		return errors.New("history_s or recover_s is negative; use a number of seconds")
 	case !c.OwnTracker && len(c.Trackers) == 0:
@@ -207,6 +215,43 @@ func (c Config) Validate() error {
 	return nil
 }
 
+// checkGroup says what is wrong with the settings of a group.
+func (c Config) checkGroup() error {
+	switch {
+	case c.Member == "" && (len(c.Members) > 0 || c.MemberListen != ""):
+		return errors.New("member is empty; set it to the address by which the other members reach this one")
+	case c.Member == "":
+		return nil
+	case len(c.Members) > ledger.MaxMembers:
+		return fmt.Errorf("members are too many; list three or five, and at most %d", ledger.MaxMembers)
+	}
+	for i, address := range c.Members {
+		if err := checkMember(address); err != nil {
+			return fmt.Errorf("check members: %w", err)
+		} else if slices.Contains(c.Members[:i], address) {
+			return fmt.Errorf("members lists %s twice", address)
+		}
+	}
+	if err := checkMember(c.Member); err != nil {
+		return fmt.Errorf("check member: %w", err)
+	} else if len(c.Members) > 0 && !slices.Contains(c.Members, c.Member) {
+		return fmt.Errorf("member is %s, which is not one of members; list it there, spelt the same way", c.Member)
+	}
+	return nil
+}
+
+// checkMember refuses what other members could not dial.
+func checkMember(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	n, _ := strconv.ParseUint(port, 10, 16)
+	if ip, _ := netip.ParseAddr(host); err != nil || n == 0 || fmt.Sprint(n) != port || !hostPattern.MatchString(host) || ip.IsUnspecified() {
+		return fmt.Errorf("%.80q is not a member's address; use a host and port, like a.example.org:8082", address)
+	}
+	return nil
+}
+
+var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:-]{1,253}$`)
+
 // carries refuses an upload that cannot send one copy of a stream, whose ladder may be from the settings or the disk.
 func (c Config) carries(f stream.Format) error {
 	if need := f.Rate(stream.MaxLayers); !(c.upload() >= need && c.UploadMbps <= 1e6) {
@@ -222,6 +267,12 @@ func (c Config) Resolved() Config {
 	}
 	c.Listen = cmp.Or(c.Listen, ":8080")
 	c.UDP = cmp.Or(c.UDP, c.Listen)
+	if host, port, err := net.SplitHostPort(c.Member); err == nil && c.MemberListen == "" {
+		c.MemberListen = ":" + port // a name may lead here through a NAT
+		if ip, _ := netip.ParseAddr(host); ip.IsLoopback() || host == "localhost" {
+			c.MemberListen = c.Member
+		}
+	}
 	return c
 }
 
@@ -234,7 +285,7 @@ func (c Config) upload() float64 { return c.UploadMbps * mesh.Mbps }
 
 // spare returns the upload that strangers may use. The format is the broadcast's, since the settings may have no ladder.
 func (c Config) spare(f stream.Format) float64 {
-	return seeder.Spare(c.upload(), publish.WithLadder(f))
+	return seeder.Spare(c.upload(), ledger.WithLadder(f))
 }
 
 // Format returns that of the stream. Its ladder is empty if the encoder is to choose.

@@ -11,10 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
 	"layermesh/internal/ledger/store"
-	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/textfile"
 )
@@ -27,7 +26,8 @@ const (
 	linkFile        = "link"
 	currentFile     = "current"    // the name of the last broadcast
 	usedFile        = "used"       // every broadcast that the folder has had
-	broadcastsDir   = "broadcasts" // a folder of segments for each name
+	beginFile       = "begin"      // the name of a group's broadcast that the operator has said is new, until it has begun
+	broadcastsDir   = "broadcasts" // a folder for each name, with its ledger
 )
 
 const beginAnew = "begin a new broadcast, which has a new link, with --new and a name never used before (or none)"
@@ -60,6 +60,14 @@ func (f folder) token(name string) (string, error) {
 		}
 	}
 	return ingest.ReadToken(filepath.Join(f.path, name))
+}
+
+// tokens returns the encoders' and the operator's.
+func (f folder) tokens() (ingestToken, adminToken string, err error) {
+	if ingestToken, err = f.token(ingestTokenFile); err == nil {
+		adminToken, err = f.token(adminTokenFile)
+	}
+	return ingestToken, adminToken, err
 }
 
 // checkOwn refuses a folder that no origin has used, if it has a file of someone else's that one would replace.
@@ -97,16 +105,37 @@ func (f folder) needsKey(cfg Config) bool {
 	return cfg.Key == "" && !f.has(keyFile) && !f.has(currentFile)
 }
 
-// choose decides which broadcast this is, and whether it is certainly new.
-func (f folder) choose(cfg Config, begin bool) (publish.Config, error) {
-	b := publish.Config{Name: cfg.Name, Format: cfg.Format(), New: begin, Trackers: len(cfg.Trackers) > 0, Clock: node.ClockName}
-	b.Keep = int(time.Duration(cfg.HistoryS) * time.Second / b.Format.Segment)
+func (f folder) keyPath(cfg Config) string { return cmp.Or(cfg.Key, filepath.Join(f.path, keyFile)) }
 
-	if b.Name == "" && !begin && f.has(currentFile) {
-		text, err := f.Read(currentFile)
-		if b.Name = strings.TrimSpace(string(text)); err != nil || !namePattern.MatchString(b.Name) {
-			return b, fmt.Errorf("%s is damaged; give the broadcast's name with --name", filepath.Join(f.path, currentFile))
+// name returns that of the broadcast to resume, or "" if there is none.
+func (f folder) name(cfg Config) (string, error) {
+	if cfg.Name != "" || !f.has(currentFile) {
+		return cfg.Name, nil
+	}
+	path := filepath.Join(f.path, currentFile)
+	name, err := textfile.Value(path)
+	if err != nil || !namePattern.MatchString(name) {
+		return "", fmt.Errorf("%s is damaged; give the broadcast's name with --name", path)
+	}
+	return name, nil
+}
+
+// choose decides which broadcast this is, and whether it is certainly new.
+func (f folder) choose(cfg Config, begin bool) (b ledger.Config, err error) {
+	b = ledger.Config{Name: cfg.Name, Format: cfg.Format(), New: begin, Self: cfg.Member, Members: cfg.Members}
+	b.Keep = int(time.Duration(cfg.HistoryS) * time.Second / b.Format.Segment)
+	if !begin {
+		if b.Name, err = f.name(cfg); err != nil {
+			return b, err
 		}
+	}
+	if len(cfg.Members) > 1 && !begin {
+		if b.Name == "" || f.needsKey(cfg) { // each member would make up its own
+			return b, fmt.Errorf("%s does not have the group's key and the broadcast's name; %s", f.path, shareSecrets)
+		}
+		// Unlike a lone origin's, this word is safe in a backup: it counts only while every member's disk is blank.
+		name, _ := textfile.Value(filepath.Join(f.path, beginFile))
+		b.New = name == b.Name
 	}
 	if b.Name == "" {
 		// With a name that nobody has used, it does not matter what the disk forgot.
@@ -118,85 +147,23 @@ func (f folder) choose(cfg Config, begin bool) (publish.Config, error) {
 		}
 		b.New = true // and likewise with a new key
 	}
-	var err error
-	b.Key, err = ReadKey(cmp.Or(cfg.Key, filepath.Join(f.path, keyFile)))
+	b.Key, err = ReadKey(f.keyPath(cfg))
 	return b, err
 }
 
-// openBroadcast takes the data folder and opens the broadcast in it.
-func (s *Server) openBroadcast(begin bool) error {
-	path := s.cfg.Data
-	dir, err := s.hold(path)
-	if err != nil {
+// adopt makes a broadcast the folder's own, and one that is never to be begun again.
+func (f folder) adopt(b ledger.Config) error {
+	if err := cmp.Or(f.use(b), f.note(currentFile, b.Name)); err != nil || !f.has(beginFile) {
 		return err
 	}
-	s.folder = folder{dir, path}
-	if err := s.folder.checkOwn(); err != nil {
-		return err
-	}
-	if s.broadcast, err = s.folder.choose(s.cfg, begin); err != nil {
-		return err
-	}
-	path = filepath.Join(path, broadcastsDir, s.broadcast.Name)
-	if dir, err = s.hold(path); err != nil {
-		return err
-	}
-	// Left in a service's command line, --new would one day bless a lost disk.
-	used, err := s.folder.used(s.broadcast)
-	if err != nil {
-		return err
-	}
-	s.broadcast.New = s.broadcast.New && !used
-	p, err := publish.Open(node.Now(), s.broadcast, dir)
-	var step time.Duration
-	if err == nil {
-		if step = clockStep(dir, p.Last()); rebooted(dir) {
-			step = s.trackersStep(p)
-		}
-		p, err = publish.Open(node.Now()+step, s.broadcast, dir)
-	}
-	if err != nil {
-		return fmt.Errorf("%s: %w; put that right, or %s", path, err, beginAnew)
-	}
-	if begin && (p.Last().Seq > 0 || p.Lost()) {
-		return fmt.Errorf("the broadcast %q has already begun; resume it without --new, or choose another name%s", s.broadcast.Name, s.ifNeverFed(p.Lost()))
-	}
-	if err := s.cfg.carries(p.Format()); err != nil {
-		return err
-	}
-	s.announcer = newAnnouncer(p, s.log)
-	s.keepClock(dir, step+p.Slow(node.Now()+step))
-	return nil
-}
-
-// ifNeverFed ends an error with how to keep a link whose folder was moved before its first segment. That looks just like a backup from
-// before the match, so it takes the operator's word, and in a form that cannot be left in a command line.
-func (s *Server) ifNeverFed(lost bool) string {
-	if used, _ := s.folder.used(s.broadcast); !used || !lost {
-		return ""
-	}
-	return fmt.Sprintf("; only if it has never been fed, here or anywhere, delete its line from %s, and start once with --new --name %s",
-		filepath.Join(s.cfg.Data, usedFile), s.broadcast.Name)
-}
-
-// adopt makes the broadcast the folder's own, once nothing else can stop the origin from starting.
-func (s *Server) adopt() error {
-	remember := func() error {
-		return cmp.Or(s.folder.use(s.broadcast), s.folder.note(currentFile, s.broadcast.Name))
-	}
-	if s.announcer.lost {
-		s.announcer.recovered = remember // until then, the name may be a slip of the finger
-	} else if err := remember(); err != nil {
-		return err
-	}
-	return s.folder.note(linkFile, s.link.String())
+	return f.Remove(beginFile)
 }
 
 // usedLine names a broadcast in the usedFile. The tag stands for the key too.
-func usedLine(b publish.Config) string { return fmt.Sprintf("%016x %s", b.Identity().Tag(), b.Name) }
+func usedLine(b ledger.Config) string { return fmt.Sprintf("%016x %s", b.Identity().Tag(), b.Name) }
 
 // used reports whether the folder has ever had a broadcast.
-func (f folder) used(b publish.Config) (bool, error) {
+func (f folder) used(b ledger.Config) (bool, error) {
 	text, err := f.Read(usedFile)
 	if errors.Is(err, os.ErrNotExist) {
 		return false, nil
@@ -205,22 +172,10 @@ func (f folder) used(b publish.Config) (bool, error) {
 }
 
 // use notes that it has.
-func (f folder) use(b publish.Config) error {
+func (f folder) use(b ledger.Config) error {
 	if used, err := f.used(b); used || err != nil {
 		return err
 	}
 	text, _ := f.Read(usedFile) // it has just been read, unless there is none
 	return f.note(usedFile, string(text)+usedLine(b))
-}
-
-// hold locks a folder until the server closes.
-func (s *Server) hold(path string) (*store.Dir, error) {
-	dir, err := store.OpenDir(path)
-	if errors.Is(err, store.ErrLocked) {
-		return nil, err
-	} else if err != nil {
-		return nil, fmt.Errorf("cannot use the data folder: %w; choose another with --data", err)
-	}
-	s.onClose(func() { dir.Close() })
-	return dir, nil
 }

@@ -11,10 +11,7 @@ import (
 	"net/url"
 	"strings"
 
-	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
@@ -71,26 +68,21 @@ func (s *Server) publicHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
 	mux.Handle("POST "+dashboard.ReportPath, s.dashboard.Reports())
-	if s.seeding.socket != nil {
-		mux.Handle(streamlink.TrackerPath, s.seeding.socket)
+	if s.cfg.OwnTracker {
+		mux.HandleFunc(streamlink.TrackerPath, func(w http.ResponseWriter, r *http.Request) {
+			if g := s.seeding.Load(); g != nil {
+				g.socket.ServeHTTP(w, r)
+			} else {
+				http.Error(w, "this origin is not serving the broadcast yet, or any longer", http.StatusServiceUnavailable)
+			}
+		})
 	}
 	return mux
 }
 
 // adminHandler serves the encoder and the operator.
-func (s *Server) adminHandler() (http.Handler, error) {
-	ingestToken, err := s.folder.token(ingestTokenFile)
-	if err != nil {
-		return nil, err
-	}
-	adminToken, err := s.folder.token(adminTokenFile)
-	if err != nil {
-		return nil, err
-	}
-	var feed http.Handler = &ingest.Handler{
-		Stream: s.link.Stream, Format: s.announcer.format, Token: ingestToken,
-		Publish: s.publish, Overhear: s.announcer.overhear, Saved: s.announcer.newest, Lacks: s.announcer.lacks,
-	}
+func (s *Server) adminHandler(ingestToken, adminToken string) http.Handler {
+	var feed http.Handler = &ingest.Handler{Stream: s.broadcast.Identity(), Token: ingestToken, Ledger: s.intake}
 	if s.cfg.Synthetic {
 		feed = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "this origin takes no encoder; restart it without --synthetic", http.StatusForbidden)
@@ -99,30 +91,27 @@ func (s *Server) adminHandler() (http.Handler, error) {
 	mux := http.NewServeMux()
 	mux.Handle(ingest.Path, s.dashboard.WatchIngest(feed))
 	mux.HandleFunc("GET /healthz", s.health)
+	mux.Handle(controlPath, operatorsOnly(adminToken, s.controls()))
 	mux.Handle("/", operatorsOnly(adminToken, s.dashboard))
 	if s.admin.guard == nil {
-		return mux, nil
+		return mux
 	}
-	return s.admin.guard.Handler(func(r *http.Request) bool { return isLocal(r) || hasToken(r, ingestToken) || hasToken(r, adminToken) }, mux), nil
-}
-
-// publish refuses a ladder of which the origin cannot send even one copy.
-func (s *Server) publish(h publish.Handover) (publish.Receipt, error) {
-	if need := (stream.Format{Ladder: h.Ladder}).Rate(stream.MaxLayers); need > s.cfg.upload() {
-		return publish.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other", publish.ErrInvalid, need/mesh.Mbps)
-	}
-	return s.announcer.publish(h)
+	return s.admin.guard.Handler(func(r *http.Request) bool { return isLocal(r) || hasToken(r, ingestToken) || hasToken(r, adminToken) }, mux)
 }
 
 // health answers 200 if the origin would announce what it was handed. Having no
 // feed is not its fault, and restarting it would not help.
 func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
-	c := s.announcer.condition()
+	c := s.condition()
 	w.Header().Set("Content-Type", "application/json")
 	if c.status == dashboard.Failing || c.status == dashboard.Recovering {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
-	json.NewEncoder(w).Encode(map[string]any{"status": c.status, "seq": c.seq})
+	json.NewEncoder(w).Encode(struct {
+		Status dashboard.Status `json:"status"`
+		Seq    uint32           `json:"seq"`
+		Cause  string           `json:"cause,omitempty"`
+	}{c.status, c.seq, c.cause})
 }
 
 // operatorsOnly admits requests with the token. Being made on this machine is no proof: a proxy here may leave no sign of itself.

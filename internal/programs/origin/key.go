@@ -13,11 +13,27 @@ import (
 	"layermesh/internal/network/textfile"
 )
 
-// newKey returns a key file's contents: PKCS #8 in PEM, as OpenSSL writes it.
+// newKey returns a key file's contents.
 func newKey() []byte {
-	_, key, _ := ed25519.GenerateKey(nil)      // the system's randomness cannot fail
-	der, _ := x509.MarshalPKCS8PrivateKey(key) // nor can this, for a key of this type
+	_, key, _ := ed25519.GenerateKey(nil) // the system's randomness cannot fail
+	return encodeKey(key)
+}
+
+// encodeKey writes PKCS #8 in PEM, as OpenSSL does.
+func encodeKey(key ed25519.PrivateKey) []byte {
+	der, _ := x509.MarshalPKCS8PrivateKey(key) // it cannot fail for a key of this type
 	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
+}
+
+// decodeKey returns nil for anything else.
+func decodeKey(text []byte) ed25519.PrivateKey {
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil
+	}
+	parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+	key, _ := parsed.(ed25519.PrivateKey)
+	return key
 }
 
 // CreateKey writes a new signing key to a file that must not exist.
@@ -41,11 +57,8 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the signing key: %w; restore it, or make one with `layermesh keygen %s`", err, path)
 	}
-	if block, _ := pem.Decode(text); block != nil {
-		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if key, ok := parsed.(ed25519.PrivateKey); ok {
-			return key, nil
-		}
+	if key := decodeKey(text); key != nil {
+		return key, nil
 	}
 	return nil, fmt.Errorf("%s is not an Ed25519 key in PEM; restore it, or make another with `layermesh keygen`", path)
 }

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -68,17 +69,17 @@ func TestSeedingKeepsThreeCopiesOfTheLadderThatTheEncoderChose(t *testing.T) {
 	cfg.LayersKbps, cfg.UploadMbps = nil, 60
 	s := start(t, cfg, false)
 	want := func(when string, mbps float64) {
-		var charged float64
-		s.seeding.loop.Do(func(mesh.Time) { charged = s.seeding.reserve.rate })
-		if sent := s.public.gate.Upload(); math.Abs(sent/mesh.Mbps-mbps) > 0.01 || charged != sent {
-			t.Errorf("%s, strangers may have %v Mbps, and seeding pays for %v; want %v", when, sent/mesh.Mbps, charged/mesh.Mbps, mbps)
-		}
+		await(t, fmt.Sprint(when, ", strangers may have ", mbps, " Mbps, and seeding pays for that"), func() bool {
+			var charged float64
+			s.inMesh(t, func(g *seeding) { charged = g.reserve.rate })
+			sent := s.public.gate.Upload()
+			return math.Abs(sent/mesh.Mbps-mbps) < 0.01 && charged == sent
+		})
 	}
 	want("before any segment", 48)
 	must(s.encoder(1000, 7000).Put(t.Context(), segment(0, 2), ""))
 	want("after the first", 36)
 	s.stop()
-	time.Sleep(cfg.Format().Delay)
 	s = start(t, cfg, false)
 	want("after a restart", 36)
 }
@@ -87,24 +88,8 @@ func TestThePageAndTheTrackerShareWhatIsLeftOfALineThatHasFallen(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.LayersKbps, cfg.UploadMbps = nil, 60
 	s := start(t, cfg, false)
-	c := s.encoder()
-	for i, line := range []struct{ mbps, spare float64 }{{5, 2.5}, {60, 48}} {
-		s.seeding.loop.Do(func(mesh.Time) { s.seeding.upload = func() float64 { return paced * line.mbps * mesh.Mbps } })
-		must(c.Put(t.Context(), segment(i, 5), ""))
-		if got := s.public.gate.Upload() / mesh.Mbps; math.Abs(got-line.spare) > 0.01 {
-			t.Errorf("of %v Mbps strangers may have %v; want %v", line.mbps, got, line.spare)
-		}
-	}
-}
-
-func TestThePagesShareFollowsTheLineWhileThereIsNoFeed(t *testing.T) {
-	cfg := testConfig(t)
-	cfg.LayersKbps, cfg.UploadMbps = nil, 60
-	s := start(t, cfg, false)
-	s.public.gate.SetUpload(0.8 * mesh.Mbps) // as the last segment before a pause may have left it
-	for end := time.Now().Add(20 * time.Second); s.public.gate.Upload() < 30*mesh.Mbps; time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(end) {
-			t.Fatalf("strangers may have only %v Mbps", s.public.gate.Upload()/mesh.Mbps)
-		}
+	for _, line := range []struct{ mbps, spare float64 }{{5, 2.5}, {60, 48}} {
+		s.inMesh(t, func(g *seeding) { g.upload = func() float64 { return paced * line.mbps * mesh.Mbps } })
+		await(t, fmt.Sprint("of ", line.mbps, " Mbps strangers may have ", line.spare), func() bool { return math.Abs(s.public.gate.Upload()/mesh.Mbps-line.spare) < 0.01 })
 	}
 }

@@ -1,10 +1,13 @@
 package origin
 
 import (
-	"fmt"
+	"errors"
+	"net/http"
 	"path/filepath"
 	"time"
 
+	"layermesh/internal/core/servers"
+	"layermesh/internal/ledger"
 	"layermesh/internal/programs/dashboard"
 )
 
@@ -14,36 +17,38 @@ const savedFile = "saved"
 // watch keeps the dashboard, and through it the log, up with the broadcast.
 func (s *Server) watch() {
 	var was dashboard.Status
-	began := time.Now()
 	look := func() {
-		c := s.announcer.condition()
+		c, st := s.condition(), s.ledgerStatus()
+		list, _ := s.roster.current()
 		snap := dashboard.Snapshot{
-			Name: s.broadcast.Name, Tag: s.link.TagText(), Link: s.link.String(), Format: s.announcer.format(),
+			Name: s.broadcast.Name, Tag: s.roster.template.TagText(), Link: s.linkText(), Format: st.Format,
 			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
-			Relays: s.link.Relays, RelayKeys: s.cfg.RelayKeys,
+			Relays: list.Addresses(servers.Relay), RelayKeys: s.cfg.RelayKeys,
 		}
-		if c.status != dashboard.OnAir { // no segment will do it
-			s.seeding.reckonReserve(snap.Format)
-		} else if was != c.status {
+		if !s.isAlone(st) {
+			snap.Members, snap.Self, snap.Leader, snap.NoMajority = addresses(st), s.cfg.Member, leader(st), errors.Is(st.Problem, ledger.ErrNoMajority)
+		}
+		if c.status == dashboard.OnAir && was != c.status {
 			s.log.Info("on air", "seq", c.seq)
 		}
-		s.seeding.measure(&snap)
-		s.seeding.askTrackers(c.whole)
+		was = c.status
+		s.measure(&snap)
 		s.dashboard.Record(snap)
-		if was = c.status; c.lost && c.status == dashboard.Recovering && time.Since(began) > time.Duration(s.cfg.RecoverS)*time.Second {
-			s.fail(fmt.Errorf("%s has no trace of the broadcast %q, and no viewer or encoder has shown how far it had got; restore the folder, or %s%s",
-				s.cfg.Data, s.broadcast.Name, beginAnew, s.ifNeverFed(c.lost)))
-		}
+	}
+	var members *http.Client
+	if s.group != nil {
+		members = s.group.Client()
+		s.membersMux.Handle("GET "+dashboard.SharePath, s.dashboard.Shares())
 	}
 	s.dashboard.Log = s.log
 	s.dashboard.Refresh(func(snap *dashboard.Snapshot) {
-		c := s.announcer.condition()
+		c := s.condition()
 		snap.Status, snap.Problem, snap.Seq = c.status, c.problem, c.seq
 	})
 	keep := s.dashboard.Keep(filepath.Join(s.cfg.Data, savedFile))
 	look()
 	s.tasks.Go(func() { keep(s.ctx) })
-	s.tasks.Go(func() { s.dashboard.Run(s.ctx, nil) })
+	s.tasks.Go(func() { s.dashboard.Run(s.ctx, members) })
 	s.tasks.Go(func() {
 		for ticks := time.Tick(dashboard.Interval); ; look() {
 			select {

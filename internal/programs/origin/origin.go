@@ -1,6 +1,5 @@
-// Package origin assembles the origin process: its settings and data folder,
-// the ingest, the publisher, the seeder and tracker on WebRTC, and the
-// operator's dashboard.
+// Package origin assembles the origin process, alone or as a member of a group: its settings and data folder,
+// the ingest, the ledger and its link to the other members, the seeder and tracker on WebRTC, and the operator's dashboard and commands.
 package origin
 
 import (
@@ -10,17 +9,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/group"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/network/httpd"
-	"layermesh/internal/network/node"
+	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/web"
@@ -30,22 +32,38 @@ import (
 type Options struct {
 	// New begins a broadcast, on the operator's word that its name is unused.
 	New bool
-	Log *slog.Logger
+	// Alone is only for the start that follows [ErrGoAlone].
+	Alone bool
+	Log   *slog.Logger
+
+	machine func(*ledger.Config) // lets a test reboot the machine, or set its clock
 }
 
 // Server is a running origin.
 type Server struct {
 	cfg           Config
 	log           *slog.Logger
-	folder        folder
-	broadcast     publish.Config
-	link          streamlink.Link
+	folder, saved folder // the data folder, and the broadcast's in it
+	broadcast     ledger.Config
+	opened        stream.Format // as the disk had it at the start
 	public, admin port
-	announcer     *announcer
-	seeding       *seeding
-	charged       atomic.Pointer[seeding] // the same, for the gate, which opens first
-	dashboard     *dashboard.Dashboard
-	skew          time.Duration // by which to move the clock, once all has stopped
+	stack         *rtc.Stack
+	sentByTCP     atomic.Int64
+
+	keeper     *keeper.Keeper
+	intake     *intake
+	group      *group.Link    // nil if it has no address for other members
+	membersMux *http.ServeMux // what they can ask of it, or nil likewise
+	roster     *roster
+	seeding    atomic.Pointer[seeding] // nil while it has no part in the mesh
+	dashboard  *dashboard.Dashboard
+
+	link    atomic.Pointer[streamlink.Link]
+	hasLink chan struct{}
+	// These belong to tend.
+	linked     string    // the list of servers that the folder's link was made from
+	incomplete time.Time // since when a member has been missing from the list
+	adopted    bool
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -53,20 +71,26 @@ type Server struct {
 	closers []func()
 }
 
-// Start returns an origin that is serving viewers and taking segments. It runs
-// until the context ends; [Server.Wait] must then be called.
+// Start returns an origin that is serving viewers and taking segments, or a member that will once it
+// has caught up with its group. It runs until the context ends; [Server.Wait] must then be called.
 func Start(ctx context.Context, cfg Config, o Options) (*Server, error) {
 	if err := cfg.Validate(); err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg.Resolved(), log: o.Log, dashboard: dashboard.New()}
+	s := &Server{cfg: cfg.Resolved(), log: o.Log, dashboard: dashboard.New(), hasLink: make(chan struct{})}
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(ctx))
-	stop := context.AfterFunc(ctx, func() { s.fail(nil) })
-	s.onClose(func() { stop() })
 	if err := s.start(o); err != nil {
 		s.close()
 		return nil, err
 	}
+	s.tasks.Go(func() {
+		select {
+		case <-ctx.Done():
+			s.handOver()
+			s.fail(nil)
+		case <-s.ctx.Done():
+		}
+	})
 	return s, nil
 }
 
@@ -81,7 +105,7 @@ func (s *Server) start(o Options) error {
 	}
 	// The folder comes before the ports: of a second origin's two complaints,
 	// it is the one that matters.
-	if err := s.openBroadcast(o.New); err != nil {
+	if err := s.openFolder(o); err != nil {
 		return err
 	}
 	var manager *httpd.Manager
@@ -91,37 +115,29 @@ func (s *Server) start(o Options) error {
 		}
 		secure = manager.TLS()
 	}
-	limits := &httpd.Limits{Upload: cfg.spare(s.announcer.format()), Proxies: cfg.Proxies, Spent: func(bytes int) {
-		if g := s.charged.Load(); g != nil {
-			g.loop.Do(func(now mesh.Time) { g.spent(now, bytes) })
-		}
-	}, Elsewhere: func() (bytes int) {
-		if g := s.charged.Load(); g != nil {
-			g.loop.Do(func(mesh.Time) { bytes = g.overhead.since(g.udp(), g.seeder.Stats().Served) })
-		}
-		return bytes
-	}}
-	if s.public, err = s.listen("listen", cfg.Listen, limits, secure); err != nil {
+	if err := s.openPorts(secure); err != nil {
 		return err
 	}
-	if s.admin, err = s.listen("admin", cfg.Admin, nil, secure); err != nil {
+	if s.roster, err = newRoster(cfg, s.broadcast, cmp.Or(cfg.URL, s.public.url), s.saved); err != nil {
 		return err
 	}
-	if err := s.makeLink(cmp.Or(cfg.URL, s.public.url)); err != nil {
-		return err
-	}
-	if err := s.joinMesh(); err != nil {
-		return err
-	}
-	adminHandler, err := s.adminHandler()
+	ingestToken, adminToken, err := s.folder.tokens()
 	if err != nil {
 		return err
 	}
-	if err := s.adopt(); err != nil {
+	if err := s.openLedger(o); err != nil {
+		return err
+	}
+	f := &follower{Server: s, bulletins: map[stream.Topic]stream.Bulletin{}}
+	s.onClose(s.leaveMesh)
+	f.step()
+	s.hearTrackers()
+	f.step()
+	if err := s.updateFolder(s.keeper.Status()); err != nil {
 		return err
 	}
 
-	s.log.Info("origin started", "name", s.broadcast.Name, "new", s.broadcast.New, "last_seq", s.announcer.last.Seq, "data", cfg.Data, "dashboard", s.admin.url)
+	s.log.Info("origin started", "name", s.broadcast.Name, "new", s.broadcast.New, "last_seq", f.was.Last.Seq, "data", cfg.Data, "dashboard", s.admin.url)
 	if cfg.URL == "" && strings.Contains(s.public.url, "//localhost:") {
 		s.log.Warn("the link works only on this machine; give its name with --host, or the address that viewers use with --url")
 	}
@@ -131,58 +147,63 @@ func (s *Server) start(o Options) error {
 	if !s.admin.loopback && secure == nil {
 		s.log.Warn("tokens will cross the network in the clear; set host, or tls_cert and tls_key")
 	}
-	s.announcer.resume(s.seeding)
-	last := s.announcer.last
-	s.tasks.Go(func() { s.announcer.listen(s.ctx) })
+	s.tasks.Go(f.run)
+	s.tasks.Go(s.tend)
 	s.watch()
 	if cfg.Synthetic {
-		s.tasks.Go(func() { ingest.Synthesize(s.ctx, publish.WithLadder(s.announcer.format()), last, s.announcer.publish) })
+		s.tasks.Go(func() { ingest.Synthesize(s.ctx, s.intake) })
 	}
 	s.serve(s.public, s.publicHandler())
-	s.serve(s.admin, adminHandler)
+	s.serve(s.admin, s.adminHandler(ingestToken, adminToken))
 	if manager != nil {
 		s.tasks.Go(func() { manager.Run(s.ctx) })
 	}
 	return nil
 }
 
-// makeLink makes the stream link, and leaves a copy in the data folder.
-func (s *Server) makeLink(own string) error {
-	addresses := append([]string{cmp.Or(s.cfg.Page, own), own}, s.cfg.Trackers...)
-	for i, text := range addresses {
-		var err error
-		if addresses[i], err = streamlink.ParseAddress(text); err != nil {
-			return fmt.Errorf("check url, page and trackers: %w", err)
-		}
-	}
-	s.link = streamlink.Link{Stream: s.broadcast.Identity(), Page: addresses[0], Trackers: addresses[1:], ICE: s.cfg.ICE}
-	if !s.cfg.OwnTracker {
-		s.link.Trackers, s.link.Lone = addresses[2:], len(s.cfg.Trackers) > 1 // an only one has no choice to make
-	}
-	s.link.Relays, s.link.CDN = s.cfg.Relays, s.cfg.CDN
-	if _, err := streamlink.Parse(s.link.String()); err != nil {
-		return fmt.Errorf("check relays and cdn: %w", errors.Unwrap(err))
-	}
-	if err := s.cfg.requireTickets(&s.link); err != nil {
+// openPorts opens those of viewers, encoders and the operator.
+func (s *Server) openPorts(secure *tls.Config) (err error) {
+	cfg := s.cfg
+	limits := &httpd.Limits{Upload: cfg.spare(s.opened), Proxies: cfg.Proxies, Spent: s.spent, Elsewhere: s.spentByUDP}
+	if s.public, err = s.listen("listen", cfg.Listen, limits, secure); err != nil {
 		return err
 	}
-	s.link.VouchForHLS(s.broadcast.Key)
+	if s.admin, err = s.listen("admin", cfg.Admin, nil, secure); err != nil {
+		return err
+	}
+	if s.stack, err = rtc.Listen(rtc.Config{Listen: cfg.UDP, ICE: cfg.ICE, Public: cfg.PublicIPs, Loopback: true, Capacity: cfg.upload()}); err != nil {
+		return fmt.Errorf("--udp: %w", err)
+	}
+	s.onClose(func() { s.stack.Close() })
 	return nil
 }
 
-// Link returns what a viewer needs to watch.
-func (s *Server) Link() streamlink.Link { return s.link }
+// Linked is closed once the server has a link. One that is alone has it from the start, and a member once it has caught up.
+func (s *Server) Linked() <-chan struct{} { return s.hasLink }
+
+// Done is closed once the server has begun to stop.
+func (s *Server) Done() <-chan struct{} { return s.ctx.Done() }
+
+// Link returns what a viewer needs to watch, with the servers as they are now. It must not be called until [Server.Linked].
+func (s *Server) Link() streamlink.Link { return *s.link.Load() }
+
+// linkText returns the link, or "" if there is none yet.
+func (s *Server) linkText() string {
+	if link := s.link.Load(); link != nil {
+		return link.String()
+	}
+	return ""
+}
 
 // Wait blocks until the server's context ends, when it returns nil, or until
 // the server fails. Either way it has then let go of its ports and its folder.
 func (s *Server) Wait() error {
 	<-s.ctx.Done()
 	s.close()
-	node.MoveClock(s.skew)
 	if err := context.Cause(s.ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}
-	s.log.Info("origin stopped", "last_seq", s.announcer.condition().seq)
+	s.log.Info("origin stopped", "last_seq", s.condition().seq)
 	return nil
 }
 

@@ -1,11 +1,11 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/pem"
-	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -17,12 +17,8 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/core/stream"
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
-	"layermesh/internal/ledger/store"
-	"layermesh/internal/network/node"
-	"layermesh/internal/programs/dashboard"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -43,8 +39,14 @@ type running struct {
 
 func start(t *testing.T, cfg Config, begin bool) running {
 	t.Helper()
+	return startWith(t, cfg, Options{New: begin})
+}
+
+func startWith(t *testing.T, cfg Config, o Options) running {
+	t.Helper()
+	o.Log = cmp.Or(o.Log, quiet)
 	ctx, cancel := context.WithCancel(t.Context())
-	s, err := Start(ctx, cfg, Options{New: begin, Log: quiet})
+	s, err := Start(ctx, cfg, o)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -73,7 +75,7 @@ func (r running) put(t *testing.T, index int) (ingest.Ack, error) {
 	return c.Put(t.Context(), ingest.Segment{Feed: "test", Index: index, Ready: time.Now(), Layers: make([][]byte, 2)}, "")
 }
 
-// insist repeats that while the origin is listening.
+// insist repeats that while the origin says to wait.
 func (r running) insist(t *testing.T, index int) ingest.Ack {
 	return patiently(func() (ingest.Ack, error) { return r.put(t, index) })
 }
@@ -84,6 +86,27 @@ func patiently(put func() (ingest.Ack, error)) ingest.Ack {
 			return must(ack, err)
 		}
 	}
+}
+
+// await waits for a condition, with a limit that no busy machine reaches.
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for limit := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatal("gave up waiting until " + what)
+		}
+	}
+}
+
+// health returns the status and body of /healthz.
+func (r running) healthz() (int, string) { return get(http.DefaultClient, r.admin.url+"/healthz") }
+
+// inMesh runs a step on the mesh's loop, once the origin has joined it.
+func (r running) inMesh(t *testing.T, step func(*seeding)) {
+	t.Helper()
+	await(t, "it has joined the mesh", func() bool { return r.seeding.Load() != nil })
+	g := r.seeding.Load()
+	g.loop.Do(func(mesh.Time) { step(g) })
 }
 
 func get(c *http.Client, url string) (int, string) {
@@ -119,62 +142,13 @@ func TestResumesByDefaultAndBeginsOnlyWhenTold(t *testing.T) {
 	}
 }
 
-func TestRestoredBackupReusesNoNumber(t *testing.T) {
-	cfg := testConfig(t)
-	cfg.SegmentMs, cfg.DelayMs = 500, 60_000
-	backup, index := cfg, 0
-	backup.Data = filepath.Join(t.TempDir(), "backup")
-	// live runs an origin, with a new encoder, for one segment.
-	live := func(cfg Config) uint32 {
-		s := start(t, cfg, false)
-		defer s.stop()
-		for range 600 {
-			index++
-			if ack, err := s.put(t, index); err == nil {
-				return ack.Seq
-			}
-			time.Sleep(50 * time.Millisecond)
-		}
-		t.Fatal("no segment was taken")
-		return 0
-	}
-	live(cfg)
-	if err := os.CopyFS(backup.Data, os.DirFS(cfg.Data)); err != nil {
-		t.Fatal(err)
-	}
-	live(cfg)
-	used, restored, next := live(cfg), live(backup), live(backup)
-	if used != 3 || restored <= used || next != restored+1 {
-		t.Fatalf("after %d, the backup went on with %d and %d", used, restored, next)
-	}
-}
-
 func TestEmptyFolderWithNoViewerRefusesToBroadcast(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.Synthetic, cfg.RecoverS = filepath.Join(t.TempDir(), "key"), "final", true, 1
 	must(CreateKey(cfg.Key))
 	s := must(Start(t.Context(), cfg, Options{Log: quiet}))
-	if err := s.Wait(); err == nil || !strings.Contains(err.Error(), "--new") || s.announcer.condition().seq != 0 {
-		t.Fatalf("got %v after segment %d", err, s.announcer.condition().seq)
-	}
-}
-
-func TestRecoveredFolderResumesWithoutBeingNamed(t *testing.T) {
-	cfg := testConfig(t)
-	cfg.Key, cfg.Name = filepath.Join(t.TempDir(), "key"), "final"
-	must(CreateKey(cfg.Key))
-	recovered := start(t, cfg, false)
-	acked := publish.Receipt{Seq: 7, Due: node.Now().Truncate(time.Millisecond)}
-	recovered.bearOut(acked)
-	patiently(func() (ingest.Ack, error) {
-		_, err := recovered.announcer.publish(publish.Handover{ID: "next", Handed: node.Now(), Layers: make([][]byte, 2), Acked: acked})
-		return ingest.Ack{}, err
-	})
-	recovered.stop()
-
-	cfg.Name = ""
-	if again := start(t, cfg, false); again.broadcast.Name != "final" || again.announcer.condition().seq != 8 {
-		t.Fatalf("went on with %q, after segment %d", again.broadcast.Name, again.announcer.condition().seq)
+	if err := s.Wait(); err == nil || !strings.Contains(err.Error(), "--new") || s.condition().seq != 0 {
+		t.Fatalf("got %v after segment %d", err, s.condition().seq)
 	}
 }
 
@@ -193,12 +167,13 @@ func TestKeyIsNeverOverwrittenOrReplaced(t *testing.T) {
 
 func TestDashboardAndIngestAreClosedToThePublic(t *testing.T) {
 	s := start(t, testConfig(t), false)
-	for _, path := range []string{"/state", "/metrics", "/healthz", ingest.Path} {
+	for _, path := range []string{"/state", "/metrics", "/healthz", controlPath, ingest.Path} {
 		if status, body := get(http.DefaultClient, s.Link().Page+path); status != http.StatusNotFound {
 			t.Errorf("the public port answers %s with %q", path, body)
 		}
 	}
-	admin, token := must(s.adminHandler()), must(s.folder.token(adminTokenFile))
+	ingestToken, token, _ := s.folder.tokens()
+	admin := s.adminHandler(ingestToken, token)
 	const here, away = "127.0.0.1:999", "192.0.2.1:999"
 	for _, c := range []struct {
 		from, url, header, value string
@@ -209,6 +184,9 @@ func TestDashboardAndIngestAreClosedToThePublic(t *testing.T) {
 		{here, "http://localhost:8081/", "Authorization", "Basic " + base64.StdEncoding.EncodeToString([]byte("anyone:"+token)), 200},
 		{here, "http://[::1]:8081/metrics", "Authorization", "Bearer " + token, 200},
 		{here, "http://localhost/ingest/", "", "", 401},
+		{here, "http://localhost/group", "", "", 401},
+		{here, "http://localhost/group", "Authorization", "Bearer " + ingestToken, 401},
+		{here, "http://localhost/group", "Authorization", "Bearer " + token, 200},
 		{here, "http://rebound.example/state", "", "", 401},
 		{here, "http://localhost/state", "X-Forwarded-For", "192.0.2.1", 401},
 		{here, "http://localhost/state", "X-Real-IP", "192.0.2.1", 401},
@@ -246,31 +224,5 @@ func TestTLS(t *testing.T) {
 	page := start(t, cfg, false).Link().Page
 	if status, _ := get(donor.Client(), page); status != http.StatusOK || !strings.HasPrefix(page, "https://") {
 		t.Errorf("%s answers %d", page, status)
-	}
-}
-
-// cache is an outlet with no viewers.
-type cache []stream.Segment
-
-func (s *cache) announce(seg stream.Segment, _ bool)                    { *s = append(*s, seg) }
-func (s *cache) audience() ([]*stream.Manifest, *stream.Manifest, bool) { return nil, nil, false }
-
-func TestFullDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
-	format, disk, out := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}, &store.Mem{}, cache{}
-	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
-	s := &Server{announcer: newAnnouncer(must(publish.Open(node.Now(), cfg, disk)), quiet)}
-	s.announcer.resume(&out)
-	for _, step := range []struct {
-		capacity, health, announced int
-		status                      dashboard.Status
-		err                         error
-	}{{1, 503, 0, dashboard.Failing, store.ErrNoSpace}, {0, 200, 1, dashboard.OnAir, nil}} {
-		disk.Capacity = step.capacity
-		_, err := s.announcer.publish(publish.Handover{ID: "first", Handed: node.Now(), Layers: [][]byte{{1}}})
-		w := httptest.NewRecorder()
-		s.health(w, nil)
-		if !errors.Is(err, step.err) || w.Code != step.health || len(out) != step.announced || s.announcer.condition().status != step.status {
-			t.Errorf("%+v: got %v, %d %s with %d announced", step, err, w.Code, w.Body, len(out))
-		}
 	}
 }

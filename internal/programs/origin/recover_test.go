@@ -1,9 +1,12 @@
 package origin
 
 import (
+	"bytes"
+	"fmt"
 	"log/slog"
 	"net/http/httptest"
 	"net/http/httputil"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -11,9 +14,8 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
-	"layermesh/internal/ledger/publish"
-	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/rtc"
+	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/watch"
 )
 
@@ -67,7 +69,7 @@ func TestBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 	t.Cleanup(func() { <-left })
 	played.after(t, 0)
 	first.stop()
-	used := first.announcer.condition().seq
+	used := first.condition().seq
 	time.Sleep(cfg.Format().Delay + time.Second)
 
 	cfg.Data = t.TempDir()
@@ -75,15 +77,39 @@ func TestBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 	backend.Store(second.public.Addr().String())
 	t.Logf("after %d, the viewer went on with %d", used, played.after(t, used))
 	second.stop()
-	for _, seg := range must(must(publish.Open(0, second.broadcast, openDir(t, cfg))).Saved(0)) {
-		if seg.Seq <= used {
-			t.Errorf("number %d was used again", seg.Seq)
+	for _, path := range must(filepath.Glob(filepath.Join(second.saved.path, "*.video"))) {
+		if filepath.Base(path) < fmt.Sprintf("%010d", used+1) {
+			t.Errorf("the number of %s was used again", path)
 		}
 	}
 }
 
-func openDir(t *testing.T, cfg Config) *store.Dir {
-	dir := must(store.OpenDir(filepath.Join(cfg.Data, broadcastsDir, cfg.Name)))
-	t.Cleanup(func() { dir.Close() })
-	return dir
+// With no group, what was acknowledged comes back from the encoder, and then the numbers jump.
+func TestALostDiskTakesBackWhatTheEncoderKeptAndThenJumps(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.Key, cfg.Name, cfg.Admin, cfg.DelayMs = filepath.Join(t.TempDir(), "key"), "final", freeAddress(t), 12_000
+	must(CreateKey(cfg.Key))
+	first := start(t, cfg, true)
+	e := startEncoder(t, cfg.Format(), must(first.folder.token(ingestTokenFile)), cfg.Admin)
+	e.more(t, 5)
+	first.stop()
+	used := first.condition().seq
+
+	cfg.Data = t.TempDir()
+	os.WriteFile(filepath.Join(cfg.Data, ingestTokenFile), must(first.folder.Read(ingestTokenFile)), 0o600)
+	second := start(t, cfg, false)
+	await(t, "it is on air", func() bool { return second.condition().status == dashboard.OnAir })
+	second.stop()
+	for _, path := range must(filepath.Glob(filepath.Join(first.saved.path, "*.video")))[:used] {
+		if again, _ := os.ReadFile(filepath.Join(second.saved.path, filepath.Base(path))); !bytes.Equal(again, must(os.ReadFile(path))) {
+			t.Errorf("%s did not come back", filepath.Base(path))
+		}
+	}
+	if jumped := second.keeper.Status().Jumped; jumped <= used+1 {
+		t.Errorf("after %d, it went on with %d", used, jumped)
+	}
+	cfg.Name = ""
+	if again := start(t, cfg, false); again.broadcast.Name != "final" || !again.keeper.Status().Serving {
+		t.Errorf("the folder resumes %q, with %v", again.broadcast.Name, again.keeper.Status().Problem)
+	}
 }

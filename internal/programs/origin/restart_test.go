@@ -2,35 +2,24 @@ package origin
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
-	"layermesh/internal/network/node"
-	"layermesh/internal/programs/dashboard"
 )
 
 // handIn makes one request, as the named encoder, for a segment that is ready now.
 func handIn(t *testing.T, r running, feed string, index int, receipt string) (ingest.Ack, error) {
 	c := must(ingest.NewClient(r.admin.url, must(r.folder.token(ingestTokenFile))))
 	return c.Put(t.Context(), ingest.Segment{Feed: feed, Index: index, Ready: time.Now(), Layers: [][]byte{fmt.Append(nil, feed, index), nil}}, receipt)
-}
-
-// bearOut has a tracker agree with a receipt, so that it does not matter how long an origin with no disk took to start.
-func (r running) bearOut(place publish.Receipt) {
-	held := must(stream.Sign(r.broadcast.Key, r.broadcast.Name, r.broadcast.Format, place.Seq, place.Due, make([][]byte, 2)))
-	r.announcer.writing.Lock()
-	defer r.announcer.writing.Unlock()
-	r.announcer.publisher.Vouch(node.Now(), held.Manifest)
 }
 
 // handInRun has n segments of an encoder accepted, and returns their acknowledgements.
@@ -49,6 +38,56 @@ func handInRun(t *testing.T, r running, feed string, from, n int) (acks []ingest
 	return acks
 }
 
+func TestRestoredBackupReusesNoNumber(t *testing.T) {
+	cfg := testConfig(t)
+	backup := cfg
+	backup.Data = filepath.Join(t.TempDir(), "backup")
+	// live runs an origin, with a new encoder, for one segment.
+	live := func(cfg Config) uint32 {
+		s := start(t, cfg, false)
+		defer s.stop()
+		return handInRun(t, s, rand.Text(), 0, 1)[0].Seq
+	}
+	live(cfg)
+	if err := os.CopyFS(backup.Data, os.DirFS(cfg.Data)); err != nil {
+		t.Fatal(err)
+	}
+	live(cfg)
+	used, restored, next := live(cfg), live(backup), live(backup)
+	if used != 3 || restored <= used || next != restored+1 {
+		t.Fatalf("after %d, the backup went on with %d and %d", used, restored, next)
+	}
+}
+
+// An image passes for the original, so only a witness can give it away. Here that is the main encoder, whose segment is not wanted.
+func TestAReceiptShowsThatADiskIsAnOldImage(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.DelayMs = 400
+	first := start(t, cfg, false)
+	handInRun(t, first, "main", 0, 3)
+	first.stop()
+	head := filepath.Join(first.saved.path, ledger.HeadFile)
+	image, marker := must(os.ReadFile(head)), must(filepath.Glob(filepath.Join(first.saved.path, "saves-*")))[0]
+	first = start(t, cfg, false)
+	last := handInRun(t, first, "main", 3, 7)[6]
+	first.stop()
+	if err := errors.Join(os.WriteFile(head, image, 0o600), os.Rename(must(filepath.Glob(filepath.Join(first.saved.path, "saves-*")))[0], marker)); err != nil {
+		t.Fatal(err)
+	}
+
+	second := start(t, cfg, false)
+	if st := second.keeper.Status(); !st.Serving || st.Last.Seq != 3 {
+		t.Fatalf("the image did not pass for the original: %+v", st)
+	}
+	await(t, "the receipt is heeded", func() bool {
+		handIn(t, second, "main", 10, last.Receipt)
+		return second.keeper.Status().Last.Seq >= last.Seq
+	})
+	if got := handInRun(t, second, "standby", 0, 1)[0].Seq; got <= last.Seq {
+		t.Fatalf("the origin was shown the receipt for %d, and then gave %d", last.Seq, got)
+	}
+}
+
 // restoreInPlace does what `rsync -a --delete from/ to/` does: it leaves alone the files that have not changed.
 func restoreInPlace(t *testing.T, from, to string) {
 	fs.WalkDir(os.DirFS(to), ".", func(name string, d fs.DirEntry, _ error) error {
@@ -58,6 +97,9 @@ func restoreInPlace(t *testing.T, from, to string) {
 		return nil
 	})
 	fs.WalkDir(os.DirFS(from), ".", func(name string, d fs.DirEntry, _ error) error {
+		if d.IsDir() {
+			return os.MkdirAll(filepath.Join(to, name), 0o700)
+		}
 		want, err := os.ReadFile(filepath.Join(from, name))
 		if have, missing := os.ReadFile(filepath.Join(to, name)); err == nil && (missing != nil || !bytes.Equal(have, want)) {
 			path, at := filepath.Join(to, name), must(d.Info()).ModTime()
@@ -76,9 +118,11 @@ func TestBackupRestoredInPlaceReusesNoNumber(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	first := start(t, cfg, false)
 	handInRun(t, first, "a", 0, 3)
+	first.stop()
 	if err := os.CopyFS(backup, os.DirFS(cfg.Data)); err != nil {
 		t.Fatal(err)
 	}
+	first = start(t, cfg, false)
 	used := handInRun(t, first, "a", 3, 10)[9].Seq
 	first.stop()
 
@@ -99,77 +143,6 @@ func TestRestartAfterChmodLeavesNoGap(t *testing.T) {
 	filepath.WalkDir(cfg.Data, func(path string, d fs.DirEntry, _ error) error { return os.Chmod(path, must(d.Info()).Mode()) })
 	if got := handInRun(t, start(t, cfg, false), "b", 0, 1)[0].Seq; got != used+1 {
 		t.Fatalf("after %d came %d", used, got)
-	}
-}
-
-// After a restart the standby may ask first. It must not gain the floor by being refused.
-func TestStandbyDoesNotSilenceTheReceipt(t *testing.T) {
-	cfg := testConfig(t)
-	cfg.Key, cfg.Name, cfg.SegmentMs = filepath.Join(t.TempDir(), "key"), "final", 1000
-	must(CreateKey(cfg.Key))
-	first := start(t, cfg, true)
-	last := handInRun(t, first, "main", 0, 2)[1]
-	first.stop()
-
-	cfg.Data = t.TempDir()
-	second := start(t, cfg, false)
-	second.bearOut(publish.Receipt{Seq: last.Seq, Due: time.Duration(last.DueMs) * time.Millisecond})
-	if _, err := handIn(t, second, "standby", 0, ""); !ingest.Passing(err) {
-		t.Fatalf("the standby got %v", err)
-	}
-	time.Sleep(time.Second)
-	if ack := patiently(func() (ingest.Ack, error) { return handIn(t, second, "main", 2, last.Receipt) }); ack.Seq != last.Seq+1 {
-		t.Fatalf("with the receipt for %d, the encoder got %d", last.Seq, ack.Seq)
-	}
-}
-
-// The same with an old image of the disk, where the outcome is a reuse.
-func TestStandbyDoesNotCauseAReuse(t *testing.T) {
-	cfg := testConfig(t)
-	cfg.DelayMs = 400
-	first := start(t, cfg, false)
-	handInRun(t, first, "main", 0, 3)
-	// A hard link brings back the very file, as an image does, once its bytes are put back too.
-	record, image := must(filepath.Glob(filepath.Join(cfg.Data, broadcastsDir, "*", "furthest")))[0], filepath.Join(cfg.Data, "image")
-	linked, was := os.Link(record, image), must(os.ReadFile(record))
-	last := handInRun(t, first, "main", 3, 7)[6]
-	first.stop()
-	if err := errors.Join(linked, os.WriteFile(image, was, 0o600), os.Rename(image, record)); err != nil {
-		t.Fatal(err)
-	}
-	files := must(filepath.Glob(filepath.Join(cfg.Data, broadcastsDir, "*", "*.seg")))
-	for _, file := range files[3:] {
-		os.Remove(file)
-	}
-	time.Sleep(time.Second)
-
-	second, receipt := start(t, cfg, false), last.Receipt
-	for index := 10; index < 200; index++ {
-		for _, feed := range []string{"standby", "main"} {
-			ack, err := handIn(t, second, feed, index, map[string]string{"main": receipt}[feed])
-			if refusal, ok := errors.AsType[*ingest.Refusal](err); ok && refusal.Status == http.StatusGone && feed == "main" {
-				receipt = "" // as an encoder may
-			}
-			if err == nil && ack.Seq <= last.Seq {
-				t.Fatalf("the origin was shown the receipt for %d, and then gave %d to the %s", last.Seq, ack.Seq, feed)
-			} else if err == nil {
-				return
-			}
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-	t.Fatal("nothing was taken")
-}
-
-// An encoder that was last told 429, and then stopped, leaves a sound origin with no feed.
-func TestEncoderThatStopsWhileEarlyIsNoFeed(t *testing.T) {
-	s := start(t, testConfig(t), false)
-	for index, err := 0, error(nil); err == nil; index++ {
-		_, err = handIn(t, s, "a", index, "")
-	}
-	time.Sleep(3 * time.Second)
-	if code, body := get(http.DefaultClient, s.admin.url+"/healthz"); s.announcer.condition().status != dashboard.NoFeed {
-		t.Fatalf("/healthz answers %d %s%s", code, body, s.announcer.condition().problem)
 	}
 }
 

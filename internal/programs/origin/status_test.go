@@ -1,110 +1,88 @@
 package origin
 
 import (
-	"errors"
-	"net/http/httptest"
+	"net/http"
+	"os"
 	"path/filepath"
-	"regexp"
+	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"layermesh/internal/core/seeder"
-	"layermesh/internal/core/stream"
-	"layermesh/internal/ledger/publish"
-	"layermesh/internal/ledger/store"
-	"layermesh/internal/network/node"
-	"layermesh/internal/network/streamlink"
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/programs/dashboard"
 )
 
+// longConfig has segments so long that no delay in the test matters.
+func longConfig(t *testing.T) Config {
+	cfg := testConfig(t)
+	cfg.SegmentMs, cfg.DelayMs = 60_000, 60_000
+	return cfg
+}
+
 func TestTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
-	// The announcer keeps real time, so segments are long enough for no delay in the test to matter.
-	format := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}
-	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
-	synctest.Test(t, func(t *testing.T) {
-		s := &Server{
-			ctx: t.Context(), cfg: Config{Data: t.TempDir()}, log: quiet, dashboard: dashboard.New(), link: streamlink.Link{Trackers: []string{"http://localhost"}},
-			announcer: newAnnouncer(must(publish.Open(node.Now(), cfg, &store.Mem{})), quiet),
-			seeding: &seeding{
-				reckonReserve: func(stream.Format) {},
-				loop:          node.NewLoop(), udp: func() int64 { return 0 },
-				seeder: seeder.NewSeeder(node.Now(), seeder.Config{Format: format, Upload: 1}, nil, node.Rand()),
-			},
-		}
-		defer s.seeding.loop.Stop()
-		scrape := func() string {
-			synctest.Wait()
-			w := httptest.NewRecorder()
-			s.dashboard.ServeHTTP(w, httptest.NewRequest("GET", "/metrics", nil))
-			return regexp.MustCompile(`layermesh_status{status="(\w+)"} 1`).FindStringSubmatch(w.Body.String())[1]
-		}
-		s.announcer.resume(&cache{})
-		s.watch()
-		must(s.announcer.publish(publish.Handover{ID: "first", Handed: node.Now(), Layers: [][]byte{{1}}}))
-		time.Sleep(300 * time.Millisecond)
-		soon := scrape()
-		time.Sleep(dashboard.Interval)
-		if later := scrape(); later != string(dashboard.OnAir) {
-			t.Fatalf("even at the next look, the status is %s", later)
-		}
-		if soon != string(dashboard.OnAir) {
-			t.Errorf("just after an acknowledgement, the status is %s", soon)
-		}
-	})
+	s := start(t, longConfig(t), false)
+	must(s.put(t, 0))
+	metrics := strings.Replace(s.admin.url, "//", "//any:"+must(s.folder.token(adminTokenFile))+"@", 1) + "/metrics"
+	if _, body := get(http.DefaultClient, metrics); !strings.Contains(body, `layermesh_status{status="on_air"} 1`) {
+		t.Errorf("just after an acknowledgement, the status is %s", s.condition().status)
+	}
 }
 
 func TestOverdueSegmentsAreNotOnAir(t *testing.T) {
-	format := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}
-	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
-	a := newAnnouncer(must(publish.Open(node.Now(), cfg, &store.Mem{})), quiet)
-	a.resume(&cache{})
-	for _, c := range []struct {
-		age  time.Duration
-		want dashboard.Status
-	}{{10 * time.Minute, dashboard.Recovering}, {0, dashboard.OnAir}} {
-		must(a.publish(publish.Handover{ID: c.age.String(), Handed: node.Now() - c.age, Layers: [][]byte{{1}}}))
-		if got := a.condition().status; got != c.want {
-			t.Errorf("after a segment that was %v old, the status is %s", c.age, got)
-		}
+	s := start(t, longConfig(t), false)
+	s.encoder().Put(t.Context(), ingest.Segment{Feed: "test", Ready: time.Now().Add(-10 * time.Minute), Layers: make([][]byte, 2)}, "")
+	if code, body := s.healthz(); code != 503 || !strings.Contains(body, `"recovering"`) || !strings.Contains(body, `"overdue"`) {
+		t.Errorf("after an overdue segment, /healthz answers %d %s", code, body)
+	}
+	if must(s.put(t, 1)); s.condition().status != dashboard.OnAir {
+		t.Errorf("after one in time, the status is %s", s.condition().status)
 	}
 }
 
-func TestADiskThatNobodyIsTryingIsNotFailing(t *testing.T) {
-	format, disk := stream.Format{Segment: time.Minute, Delay: time.Minute, Ladder: []int{1}}, &store.Mem{}
-	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
-	a := newAnnouncer(must(publish.Open(node.Now(), cfg, disk)), quiet)
-	a.resume(&cache{})
-	want := func(when string, status dashboard.Status) {
-		if got := a.condition().status; got != status {
-			t.Errorf("%s, the status is %s", when, got)
-		}
+func TestAFailingDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
+	s := start(t, longConfig(t), false)
+	// No file can be made in the place of a folder that is not empty.
+	obstacle := filepath.Join(s.saved.path, "ledger.draft")
+	await(t, "the obstacle is in place", func() bool {
+		return os.Mkdir(obstacle, 0o700) == nil && os.Mkdir(filepath.Join(obstacle, "x"), 0o700) == nil
+	})
+	if _, err := s.put(t, 0); !ingest.Passing(err) || !strings.Contains(err.Error(), "cannot save") {
+		t.Errorf("the encoder was told %v", err)
 	}
-	disk.FailAfter(0)
-	a.publish(publish.Handover{ID: "refused", Handed: node.Now(), Layers: [][]byte{{1}}})
-	want("while the disk fails", dashboard.Failing)
-	a.fed, a.tried = a.fed-time.Hour, a.tried-time.Hour
-	want("long after the encoder has stopped trying it", dashboard.NoFeed)
+	if code, body := s.healthz(); code != 503 || body != `{"status":"failing","seq":0,"cause":"disk"}`+"\n" {
+		t.Errorf("/healthz answers %d %s", code, body)
+	}
+	os.RemoveAll(obstacle)
+	await(t, "it is healthy, with no encoder to try the disk", func() bool { code, _ := s.healthz(); return code == 200 })
+	if ack := s.insist(t, 0); ack.Seq != 1 {
+		t.Errorf("it went on with %d", ack.Seq)
+	}
 }
 
-func TestAnOriginThatRefusesNewSegmentsIsNotOnAirForThoseThatItGotBack(t *testing.T) {
-	format, disk := stream.Format{Segment: time.Minute, Delay: 8 * time.Minute, Ladder: []int{1}}, &store.Mem{}
-	cfg := publish.Config{Key: must(CreateKey(filepath.Join(t.TempDir(), "key"))), Format: format, New: true}
-	first, now := must(publish.Open(node.Now(), cfg, disk)), node.Now()
-	old := publish.Handover{ID: "old", Handed: now - 4*time.Minute, Layers: [][]byte{{1}}}
-	must(first.Publish(old.Handed, old))
-	backup := disk.Snapshot()
-	lost := publish.Handover{ID: "lost", Handed: now - 3*time.Minute, Layers: [][]byte{{2}}}
-	lost.Again = must(first.Publish(lost.Handed, lost)).Receipt
-
-	cfg.New = false
-	a := newAnnouncer(must(publish.Open(node.Now(), cfg, backup)), quiet)
-	a.resume(&cache{})
-	must(a.publish(lost))
-	if _, err := a.publish(publish.Handover{ID: "new", Handed: now, Layers: [][]byte{{3}}}); !errors.Is(err, publish.ErrListening) {
-		t.Fatalf("the new segment got %v", err)
+// An encoder that was last told 429, and then stopped, leaves a sound origin with no feed.
+func TestEncoderThatStopsWhileEarlyIsNoFeed(t *testing.T) {
+	s := start(t, testConfig(t), false)
+	for index, err := 0, error(nil); err == nil; index++ {
+		_, err = handIn(t, s, "a", index, "")
 	}
-	if got := a.condition().status; got != dashboard.Recovering {
-		t.Errorf("the status is %s", got)
+	await(t, "there is no feed", func() bool {
+		code, body := s.healthz()
+		if code != 200 {
+			t.Fatalf("/healthz answers %d %s", code, body)
+		}
+		return strings.Contains(body, "no_feed")
+	})
+}
+
+func TestAnOriginIsNotOnAirForSegmentsThatItOnlyGotBack(t *testing.T) {
+	cfg := longConfig(t)
+	cfg.Key, cfg.Name = filepath.Join(t.TempDir(), "key"), "final"
+	must(CreateKey(cfg.Key))
+	last := must(handIn(t, start(t, cfg, true), "a", 0, ""))
+	cfg.Data = t.TempDir()
+	s := start(t, cfg, false)
+	must(handIn(t, s, "a", 0, last.Receipt))
+	if code, body := s.healthz(); code != 503 || body != `{"status":"recovering","seq":1,"cause":"doubt"}`+"\n" {
+		t.Errorf("/healthz answers %d %s", code, body)
 	}
 }

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -11,8 +10,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/transport"
@@ -62,7 +60,7 @@ func TestEveryTrackerNamesTheClockAndTheNewestSegmentAndKnowsThePanel(t *testing
 	defer loop.Do(func(mesh.Time) { endpoint.Close() })
 	hello := wire.Hello{Stream: origin.Link().Stream.Tag()}
 	for i := range origin.Link().Trackers {
-		for deadline, got := time.Now().Add(time.Minute), (wire.Introduction{}); got.Newest.Seq != newest || !got.OnPanel || got.Clock != node.ClockName(); time.Sleep(200 * time.Millisecond) {
+		for deadline, got := time.Now().Add(time.Minute), (wire.Introduction{}); got.Newest.Seq != newest || !got.OnPanel || got.Clock != origin.keeper.Status().Format.Clock; time.Sleep(200 * time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("tracker %d says %+v; want segment %d, the clock, and a seat", i, got, newest)
 			}
@@ -114,7 +112,7 @@ func TestOneOfTwoOriginsStopsAndSaysWhy(t *testing.T) {
 	second := start(t, cfg, true)
 	for limit := time.Now().Add(time.Minute); time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
 		for _, s := range []running{first, second} {
-			if c := s.announcer.condition(); c.status == dashboard.Failing && c.problem == publish.ErrRival.Error() {
+			if c := s.condition(); c.status == dashboard.Failing && c.problem == ledger.ErrRival.Error() {
 				return
 			}
 		}
@@ -122,76 +120,15 @@ func TestOneOfTwoOriginsStopsAndSaysWhy(t *testing.T) {
 	t.Fatal("both are still signing")
 }
 
-func TestALoneTrackerKeepsTheTimeForAnOriginThatHasGone(t *testing.T) {
+// The tracker was away for the last segment, and in a pause no other will come.
+func TestATrackerThatReturnsInAPauseCanShowTheNewestManifest(t *testing.T) {
 	cfg, begin := sharedTracker(t)
 	first := start(t, cfg, true)
+	last := must(first.put(t, 0))
 	begin(first)
-	for limit := time.Now().Add(time.Minute); first.askTime(t.Context(), cfg.Trackers[0]) == 0; time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(limit) {
-			t.Fatal("the tracker never knew the time")
-		}
-	}
+	await(t, "the tracker has the time", func() bool { return first.askTime(t.Context(), cfg.Trackers[0]) != nil })
 	first.stop()
-	if asked, told := node.Now(), first.askTime(t.Context(), cfg.Trackers[0]); told < asked || told > node.Now()+5*time.Second {
-		t.Fatalf("the tracker is %v out", told-asked)
-	}
-}
-
-// The outage is too long for the receipt alone. Segments that come back must not pass for the tracker's own word.
-func TestOnlyATrackerThatRemembersSparesALostDiskItsGap(t *testing.T) {
-	for _, remembers := range []bool{true, false} {
-		t.Run(fmt.Sprint("remembers: ", remembers), func(t *testing.T) {
-			cfg, begin := sharedTracker(t)
-			cfg.DelayMs = 20_000
-			first := start(t, cfg, true)
-			begin(first)
-			acks := handInRun(t, first, "a", 0, 25)
-			last := acks[24]
-			time.Sleep(time.Second)
-			first.stop()
-			time.Sleep(time.Second)
-			if cfg.Data = t.TempDir(); !remembers {
-				begin(first)
-			}
-			second := start(t, cfg, false)
-			time.Sleep(time.Second) // for its socket to the tracker
-			must(handIn(t, second, "a", 24, last.Receipt))
-			ack := patiently(func() (ingest.Ack, error) { return handIn(t, second, "a", 25, last.Receipt) })
-			if ack.Seq <= last.Seq || (ack.Seq == last.Seq+1) != remembers {
-				t.Fatalf("after %d came %d", last.Seq, ack.Seq)
-			}
-		})
-	}
-}
-
-func TestManifestsNameTheSameClockAsTheTrackers(t *testing.T) {
-	a := start(t, testConfig(t), true).announcer
-	a.writing.Lock()
-	defer a.writing.Unlock()
-	r := must(a.publisher.Publish(node.Now(), publish.Handover{ID: "a", Handed: node.Now(), Layers: make([][]byte, 2)}))
-	if got := r.Segment.Format.Clock; got != node.ClockName() {
-		t.Errorf("a manifest names clock %x, and the trackers %x", got, node.ClockName())
-	}
-}
-
-// One that was away for the last segments would otherwise vouch for an earlier one, for as long as the pause lasted.
-func TestATrackerThatReturnsInAPauseIsSentTheNewestManifest(t *testing.T) {
-	cfg, begin := sharedTracker(t)
-	origin := start(t, cfg, true)
-	last := must(origin.put(t, 0))
-	time.Sleep(cfg.Format().Delay) // for whatever was waiting for its socket to be dropped
-	begin(origin)
-	for limit := time.Now().Add(30 * time.Second); ; time.Sleep(100 * time.Millisecond) {
-		var held uint32
-		origin.seeding.loop.Do(func(mesh.Time) {
-			if m := origin.seeding.seeder.Vouched(); m != nil {
-				held = m.Seq
-			}
-		})
-		if held == last.Seq {
-			return
-		} else if time.Now().After(limit) {
-			t.Fatalf("the tracker vouches for %d, not %d", held, last.Seq)
-		}
-	}
+	cfg.Data = t.TempDir()
+	second := start(t, cfg, false)
+	await(t, "a blank disk knows of the segment", func() bool { return second.condition().seq == last.Seq })
 }

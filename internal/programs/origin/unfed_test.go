@@ -1,13 +1,14 @@
 package origin
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
-	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/ingest"
 )
 
 func TestALinkThatWasNeverFedOutlivesAMoveOfItsFolder(t *testing.T) {
@@ -43,11 +44,14 @@ func TestABroadcastThatIsRecoveredInAPauseIsTheFoldersOwn(t *testing.T) {
 	cfg.Key, cfg.Name, cfg.URL = filepath.Join(t.TempDir(), "key"), "cup-final", "https://live.example.org"
 	must(CreateKey(cfg.Key))
 	first := start(t, cfg, true)
-	must(first.put(t, 0))
+	last := must(first.put(t, 0))
 	first.stop()
 	cfg.Data = t.TempDir()
 	second := start(t, cfg, false)
-	second.announcer.overhear(publish.Handover{Earlier: first.announcer.last})
+	r := must(http.NewRequest("GET", second.admin.url+ingest.Path, nil))
+	r.Header = http.Header{"Authorization": {"Bearer " + must(second.folder.token(ingestTokenFile))}, "Layermesh-Receipt": {last.Receipt}}
+	must(http.DefaultClient.Do(r)).Body.Close()
+	await(t, "the folder has the name", func() bool { return second.folder.has(currentFile) })
 	second.stop()
 	cfg.Name = ""
 	if got := start(t, cfg, false).Link(); got.String() != first.Link().String() {

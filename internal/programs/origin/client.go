@@ -1,0 +1,101 @@
+package origin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"layermesh/internal/ledger/ingest"
+)
+
+// longestAnswer is ample for the longest list of servers, and its link.
+const longestAnswer = 64 << 10
+
+// Client gives the operator's commands to a running origin.
+type Client struct {
+	address, token string
+	http           *http.Client
+}
+
+// NewClient returns one for the origin that has these settings, with the token in its data folder. The address, if not empty, is that of its admin port.
+func NewClient(cfg Config, address string) (*Client, error) {
+	path := filepath.Join(cfg.Data, adminTokenFile)
+	token, err := ingest.ReadToken(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read a token from %s; run this as the origin's user, with its --config or --data", path)
+	}
+	transport := &http.Transport{DisableKeepAlives: true}
+	if address == "" {
+		at, err := net.ResolveTCPAddr("tcp", cfg.Admin)
+		if err != nil {
+			return nil, fmt.Errorf("check admin: %w", err)
+		}
+		secure := (cfg.Host != "" || cfg.TLSCert != "") && !at.IP.IsLoopback()
+		if at.IP == nil || at.IP.IsUnspecified() {
+			at.IP = net.IPv4(127, 0, 0, 1)
+		}
+		if address = "http://" + at.String(); secure { // the certificate is for the public name
+			public, err := url.Parse(cmp.Or(cfg.Resolved().URL, address))
+			if err != nil {
+				return nil, fmt.Errorf("check url: %w", err)
+			}
+			address = "https://" + net.JoinHostPort(public.Hostname(), fmt.Sprint(at.Port))
+			transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
+				return new(net.Dialer).DialContext(ctx, network, at.String())
+			}
+		}
+	}
+	return &Client{strings.TrimRight(address, "/"), token, &http.Client{Transport: transport, Timeout: 2*changeWithin + 10*time.Second}}, nil
+}
+
+// Group returns the servers as the origin sees them.
+func (c *Client) Group(ctx context.Context) (Group, error) { return c.do(ctx, http.MethodGet, nil) }
+
+// Change makes a change, and returns the servers after it.
+func (c *Client) Change(ctx context.Context, change Change) (Group, error) {
+	body, _ := json.Marshal(change) // it has only strings
+	g, err := c.do(ctx, http.MethodPatch, body)
+	if err != nil || len(change.Alone) == 0 {
+		return g, err
+	}
+	for limit := time.Now().Add(changeWithin); ctx.Err() == nil && time.Now().Before(limit); time.Sleep(tendEvery) {
+		if g, err = c.Group(ctx); err == nil && len(g.Members) == 1 {
+			return g, nil
+		}
+	}
+	return g, fmt.Errorf("the origin has not come back by itself; see its log")
+}
+
+func (c *Client) do(ctx context.Context, method string, body []byte) (g Group, err error) {
+	r, err := http.NewRequestWithContext(ctx, method, c.address+controlPath, bytes.NewReader(body))
+	if err != nil {
+		return g, fmt.Errorf("%q is not an origin's admin address; use one like %s", c.address, ingest.DefaultURL)
+	}
+	r.Header.Set("Authorization", "Bearer "+c.token)
+	resp, err := c.http.Do(r)
+	if err != nil {
+		return g, fmt.Errorf("cannot reach the origin: %w; start it, or give its admin address with --origin", err)
+	}
+	defer resp.Body.Close()
+	text, err := io.ReadAll(io.LimitReader(resp.Body, longestAnswer))
+	switch line, _, _ := strings.Cut(string(text), "\n"); {
+	case err != nil:
+		return g, fmt.Errorf("the origin's answer was cut short: %w", err)
+	case resp.StatusCode == http.StatusUnauthorized:
+		return g, fmt.Errorf("the origin at %s has another %s; give its --config or --data", c.address, adminTokenFile)
+	case resp.StatusCode == http.StatusBadRequest || resp.StatusCode == http.StatusServiceUnavailable:
+		return g, fmt.Errorf("%.500s", line)
+	case resp.StatusCode != http.StatusOK || json.Unmarshal(text, &g) != nil:
+		return g, fmt.Errorf("%s is not an origin's admin address; give that with --origin", c.address)
+	}
+	return g, nil
+}

@@ -1,0 +1,90 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"layermesh/internal/ledger"
+	"layermesh/internal/network/node"
+	"layermesh/internal/programs/dashboard"
+)
+
+// quietSegments is how long the feed may be silent and still count as on air.
+const quietSegments = 3
+
+// condition is how the origin is faring.
+type condition struct {
+	status  dashboard.Status
+	cause   string // a word for programs, if the status is recovering or failing. It gives nothing away, so it needs no token.
+	problem string // a sentence for the operator
+	seq     uint32
+}
+
+// ledgerStatus returns the ledger's own account. It never waits for the disk.
+func (s *Server) ledgerStatus() ledger.Status { return s.keeper.Status() }
+
+func (s *Server) condition() condition {
+	st := s.ledgerStatus()
+	c := condition{status: dashboard.Recovering, seq: st.Last.Seq}
+	if st.Problem != nil {
+		c.problem = st.Problem.Error()
+	}
+	is := func(kind error) bool { return errors.Is(st.Problem, kind) }
+	switch quiet := quietSegments * st.Format.Segment; {
+	case is(ledger.ErrRival):
+		c.status, c.cause = dashboard.Failing, "rival"
+	case is(ledger.ErrDisk):
+		c.status, c.cause, c.problem = dashboard.Failing, "disk", c.problem+"; check the disk"
+	case is(ledger.ErrNoMajority):
+		c.status, c.cause, c.problem = dashboard.Failing, "no_majority", c.problem+s.missing(st)
+	case is(ledger.ErrOutside):
+		c.status, c.cause = dashboard.Failing, "not_a_member"
+		c.problem += "; if it has been retired, stop it, and if it is new, run `layermesh group add member " + s.cfg.Member + "` on a member"
+	case is(ledger.ErrCatchingUp):
+		c.cause, c.problem = "catching_up", c.problem+s.missing(st)
+	case is(ledger.ErrLost) && s.isAlone(st):
+		c.cause, c.problem = "lost", "the data folder has no trace of this broadcast: "+c.problem+"; if it is a new one, start with --new"
+	case is(ledger.ErrLost):
+		c.cause, c.problem = "lost", "no member has any trace of this broadcast: "+c.problem+"; to begin a new one, "+shareSecrets
+	case is(ledger.ErrDoubt):
+		c.cause = "doubt"
+	case st.Problem != nil:
+		c.cause = "stopping"
+	case st.Fed != 0 && st.Time-st.Fed < quiet:
+		if c.status = dashboard.OnAir; st.Reused > 0 {
+			c.problem = reuse(st.Reused)
+		}
+	case node.Now()-time.Duration(s.intake.overdue.Load()) < quiet:
+		c.cause, c.problem = "overdue", "segments are overdue by the time they arrive, so viewers have no picture; if this lasts, the disk or the encoder's line is too slow"
+	default:
+		c.status, c.problem = dashboard.NoFeed, "no segments are arriving; start the encoder, or see its log"
+	}
+	return c
+}
+
+// missing ends a sentence with the members that cannot be reached, and why.
+func (s *Server) missing(st ledger.Status) string {
+	var all []string
+	for _, m := range st.Members {
+		if !m.InTouch {
+			all = append(all, fmt.Sprintf("%s (%s)", m.Address, s.whyUnreachable(m.Address)))
+		}
+	}
+	if len(all) == 0 {
+		return ""
+	}
+	return "; no word from " + strings.Join(all, ", ")
+}
+
+func (s *Server) whyUnreachable(member string) string {
+	if err := s.group.Problem(member); err != nil {
+		return err.Error()
+	}
+	return "it has sent nothing lately"
+}
+
+func reuse(seq uint32) string {
+	return fmt.Sprintf("number %d, and perhaps those near it, was signed twice, after a disk image or by a second origin; see \"A lost disk\" in the guide", seq)
+}

@@ -1,0 +1,257 @@
+package origin
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"layermesh/internal/core/servers"
+	"layermesh/internal/ledger"
+	"layermesh/internal/network/streamlink"
+)
+
+const (
+	// controlPath is where, on the admin port, the operator reads and changes the servers.
+	controlPath = "/group"
+	// longestChange is ample for two addresses.
+	longestChange = 4 << 10
+	// changeWithin is how long a change is tried, through elections and other members' changes.
+	changeWithin = 10 * time.Second
+	// aloneAfter is how long a majority must have been missing before a member goes on alone. It outlasts the restart of a process.
+	aloneAfter = 5 * time.Second
+)
+
+// ErrGoAlone ends an origin whose operator has said that the other members are gone for good. It is to be started again, with [Options.Alone].
+var ErrGoAlone = errors.New("the origin must be started again, to go on alone")
+
+// The roles of servers, as the operator names them.
+const (
+	RoleMember  = "member"
+	RoleTracker = "tracker"
+	RoleRelay   = "relay"
+)
+
+var roles = map[string]servers.Role{RoleMember: servers.Member, RoleTracker: servers.Tracker, RoleRelay: servers.Relay}
+
+// Change retires a server, or adds one, or does both. A member is named by its address in the group, and any other by its URL.
+type Change struct {
+	Role   string `json:"role,omitempty"`
+	Retire string `json:"retire,omitempty"`
+	Add    string `json:"add,omitempty"`
+	// Alone, in place of all those, names the members that are gone for good. They must be all the others.
+	Alone []string `json:"alone,omitempty"`
+}
+
+// Group is a broadcast's servers, as one member sees them.
+type Group struct {
+	Name     string   `json:"name"`
+	Link     string   `json:"link,omitempty"`
+	Status   string   `json:"status"`
+	Problem  string   `json:"problem,omitempty"`
+	Members  []Member `json:"members"`
+	Trackers []string `json:"trackers"`
+	Relays   []string `json:"relays"`
+}
+
+// Member is one of a [Group].
+type Member struct {
+	Address string `json:"address"`
+	URL     string `json:"url,omitempty"`
+	Self    bool   `json:"self,omitempty"`
+	// State is "leading", "following", "catching up" or "unreachable". Why explains the last.
+	State string `json:"state"`
+	Why   string `json:"why,omitempty"`
+}
+
+// controls serves the operator's commands. A browser adds the admin token to any request by itself, so those that another site has caused are refused.
+func (s *Server) controls() http.Handler {
+	mux := http.NewServeMux()
+	describe := func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		json.NewEncoder(w).Encode(s.describe())
+	}
+	mux.HandleFunc("GET "+controlPath, describe)
+	// A browser too old to say where a request comes from still lets no other site use this method.
+	mux.HandleFunc("PATCH "+controlPath, func(w http.ResponseWriter, r *http.Request) {
+		var c Change
+		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, longestChange))
+		if body.DisallowUnknownFields(); body.Decode(&c) != nil {
+			http.Error(w, `send a change in JSON, such as {"role": "relay", "add": "https://relay1.example.org"}`, http.StatusBadRequest)
+		} else if err := s.change(c); errors.Is(err, ledger.ErrInvalid) {
+			http.Error(w, strings.TrimPrefix(err.Error(), ledger.ErrInvalid.Error()+": "), http.StatusBadRequest)
+		} else if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		} else {
+			describe(w, r)
+		}
+	})
+	return http.NewCrossOriginProtection().Handler(mux)
+}
+
+func (s *Server) describe() Group {
+	st, c := s.keeper.Status(), s.condition()
+	list, _ := s.roster.current()
+	g := Group{Name: s.broadcast.Name, Link: s.linkText(), Status: string(c.status), Problem: c.problem, Trackers: list.Addresses(servers.Tracker), Relays: list.Addresses(servers.Relay)}
+	for _, m := range st.Members {
+		one := Member{Address: m.Address, Self: m.Address == s.cfg.Member, State: "following"}
+		if i := slices.IndexFunc(list.Servers, same(servers.Server{Role: servers.Member, ID: s.roster.id(m.Address)})); i >= 0 {
+			one.URL = list.Servers[i].Address
+		}
+		switch {
+		case !m.InTouch:
+			one.State, one.Why = "unreachable", s.whyUnreachable(m.Address)
+		case !m.Running:
+			one.State = "catching up"
+		case m.Leads:
+			one.State = "leading"
+		}
+		g.Members = append(g.Members, one)
+	}
+	return g
+}
+
+func invalid(format string, a ...any) error {
+	return fmt.Errorf("%w: %s", ledger.ErrInvalid, fmt.Sprintf(format, a...))
+}
+
+func (s *Server) change(c Change) (err error) {
+	switch role := roles[c.Role]; {
+	case len(c.Alone) > 0:
+		return s.goAlone(c.Alone)
+	case role == 0 || c.Add == "" && c.Retire == "":
+		return invalid("name a member, tracker or relay to add or retire")
+	case role == servers.Member:
+		err = s.changeMember(c)
+	default:
+		err = s.changeServer(role, c)
+	}
+	if err == nil {
+		s.log.Info("the operator has changed the servers", "role", c.Role, "retired", c.Retire, "added", c.Add)
+	}
+	return err
+}
+
+// insist repeats a step until it is done, or is refused for good, or has taken too long.
+func (s *Server) insist(step func() error) error {
+	for limit := time.Now().Add(changeWithin); ; time.Sleep(followEvery) {
+		if err := step(); err == nil || errors.Is(err, ledger.ErrInvalid) || time.Now().After(limit) || s.ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+var errNotYet = errors.New("the change has been made, but has not taken effect here yet; see `layermesh group list`")
+
+// changeServer changes a tracker or relay, in one bulletin.
+func (s *Server) changeServer(role servers.Role, c Change) (err error) {
+	retired, added := servers.Server{Role: role}, servers.Server{Role: role}
+	for address, text := range map[*string]string{&retired.Address: c.Retire, &added.Address: c.Add} {
+		if *address, err = streamlink.ParseAddress(text); err != nil && text != "" {
+			return invalid("%v", err)
+		}
+	}
+	if list := s.roster.wanted(s.keeper.Status()); c.Retire != "" && !slices.ContainsFunc(list.Servers, same(retired)) {
+		return invalid("%s is not a %s of this broadcast; see `layermesh group list`", retired.Address, c.Role)
+	}
+	return s.insist(func() error {
+		done := true
+		err := s.roster.amend(s.keeper, func(list servers.List) (servers.List, error) {
+			if c.Retire != "" && retired.Address != added.Address && slices.ContainsFunc(list.Servers, same(retired)) {
+				list, done = without(list, same(retired)), false
+			}
+			if c.Add != "" && !slices.ContainsFunc(list.Servers, same(added)) {
+				list, done = with(list, added), false
+			}
+			if _, err := s.roster.link(list); err != nil {
+				return list, invalid("%v", err)
+			}
+			return list, nil
+		})
+		if err == nil && !done {
+			return errNotYet
+		}
+		return err
+	})
+}
+
+// changeMember takes one out before it brings one in, so that a dead member never counts toward a larger majority.
+func (s *Server) changeMember(c Change) error {
+	members := addresses(s.keeper.Status())
+	switch {
+	case s.group == nil:
+		return invalid("this origin has no address for other members; set member in its settings, and restart it")
+	case c.Retire != "" && !slices.Contains(members, c.Retire):
+		return invalid("%.80q is not one of the members, %v", c.Retire, members)
+	case c.Retire == c.Add:
+		return invalid("a member that keeps its address needs no command; start it with the group's secrets, and it catches up by itself")
+	case c.Retire != "" && len(members) == 1:
+		return invalid("%s is the only member; add another first", c.Retire)
+	case c.Retire == s.cfg.Member && c.Add != "":
+		return invalid("a member cannot replace itself; run this on one that is staying")
+	}
+	if c.Add != "" {
+		if err := s.reach(c.Add); err != nil {
+			return err
+		}
+	}
+	if c.Retire != "" {
+		if err := s.amendMembers(ledger.Amendment{Remove: c.Retire}, func(st ledger.Status) bool { return !slices.Contains(addresses(st), c.Retire) }); err != nil {
+			return err
+		}
+	}
+	if c.Add == "" {
+		return nil
+	}
+	return s.amendMembers(ledger.Amendment{Add: c.Add}, func(st ledger.Status) bool {
+		list, _ := s.roster.current()
+		return slices.ContainsFunc(list.Servers, same(servers.Server{Role: servers.Member, ID: s.roster.id(c.Add)}))
+	})
+}
+
+// amendMembers makes a change, and waits until this member can see that it is done.
+func (s *Server) amendMembers(a ledger.Amendment, done func(ledger.Status) bool) error {
+	return s.insist(func() error {
+		st := s.keeper.Status()
+		if done(st) || a.Remove == s.cfg.Member && errors.Is(st.Problem, ledger.ErrOutside) {
+			return nil
+		} else if err := s.keeper.Amend(a); err != nil {
+			return err
+		}
+		return errNotYet
+	})
+}
+
+// reach makes sure that a member which is to be added is running this broadcast, and can be dialled.
+func (s *Server) reach(member string) error {
+	if err := checkMember(member); err != nil {
+		return invalid("%v", err)
+	} else if member == s.cfg.Member {
+		return nil
+	} else if err := s.group.Reach(s.ctx, member); err != nil {
+		return invalid("cannot reach %s: %v; start it first, with this broadcast's secrets, and open its port to the other members", member, err)
+	}
+	return nil
+}
+
+// goAlone is the way on when a majority is gone for good. It is a command and not a setting, so it cannot be left on.
+func (s *Server) goAlone(gone []string) error {
+	others := slices.DeleteFunc(addresses(s.keeper.Status()), func(m string) bool { return m == s.cfg.Member })
+	if len(others) == 0 {
+		return invalid("this origin is alone already")
+	} else if !slices.Equal(slices.Sorted(slices.Values(gone)), others) {
+		return invalid("name every other member, to say that each is off and will stay off: %v", others)
+	}
+	for limit := time.Now().Add(aloneAfter); time.Now().Before(limit); time.Sleep(followEvery) {
+		st := s.keeper.Status()
+		if i := slices.IndexFunc(st.Members, func(m ledger.Member) bool { return m.InTouch && m.Address != s.cfg.Member }); i >= 0 {
+			return invalid("%s is still running; stop it first, or if a majority is running, retire the others one by one", st.Members[i].Address)
+		}
+	}
+	s.log.Warn("going on alone, on the operator's word that the other members are gone for good", "gone", gone)
+	s.fail(ErrGoAlone)
+	return nil
+}

@@ -1,0 +1,77 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/ingest"
+)
+
+var handedOut sync.Map
+
+// freeAddress returns one that an origin can keep through restarts. Its port is below those that the system gives to whoever asks for any.
+func freeAddress(t *testing.T) string {
+	for range 1000 {
+		address := fmt.Sprint("127.0.0.1:", 10000+rand.N(10000))
+		if _, taken := handedOut.LoadOrStore(address, true); taken {
+			continue
+		} else if l, err := net.Listen("tcp", address); err == nil {
+			l.Close()
+			return address
+		}
+	}
+	t.Fatal("no port is free")
+	return ""
+}
+
+// encoder is a live feed of noise, which runs until the test ends.
+type encoder struct {
+	stop func()
+	mu   sync.Mutex
+	acks []ingest.Ack
+}
+
+func startEncoder(t *testing.T, f stream.Format, token string, admins ...string) *encoder {
+	e, feed := &encoder{}, ingest.NewFeed(must(ingest.NewClient("http://"+strings.Join(admins, ",http://"), token)), quiet)
+	feed.Acked = func(_ ingest.Segment, ack ingest.Ack) {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.acks = append(e.acks, ack)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	tasks.Go(func() {
+		if err := feed.Run(ctx); ctx.Err() == nil {
+			t.Errorf("the encoder ended: %v", err)
+		}
+	})
+	tasks.Go(func() {
+		for ticks := time.Tick(f.Segment); ctx.Err() == nil; <-ticks {
+			feed.Add(ingest.Synthetic(f, rand.Uint32()))
+		}
+	})
+	e.stop = func() { cancel(); tasks.Wait() }
+	t.Cleanup(e.stop)
+	return e
+}
+
+func (e *encoder) acked() []ingest.Ack {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Clone(e.acks)
+}
+
+// more waits for so many more segments to be acknowledged.
+func (e *encoder) more(t *testing.T, n int) {
+	t.Helper()
+	want := len(e.acked()) + n
+	await(t, fmt.Sprint(want, " segments are acknowledged"), func() bool { return len(e.acked()) >= want })
+}

@@ -1,0 +1,137 @@
+package origin
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/textfile"
+)
+
+// secrets is what the members of a group must have in common, apart from their settings.
+type secrets struct {
+	Name        string `toml:"name"`
+	IngestToken string `toml:"ingest_token"`
+	AdminToken  string `toml:"admin_token"`
+	Key         string `toml:"key,multiline"`
+}
+
+const (
+	secretsHeading = "# For `layermesh group import`. Keep this secret: whoever has it can broadcast as you.\n"
+	// longestSecrets is many times what an export takes.
+	longestSecrets = 16 << 10
+	shareSecrets   = "on one machine run `layermesh group new`, and copy its secrets to the others with `layermesh group export` and `layermesh group import`"
+)
+
+// change runs a command on the data folder of an origin that is not running.
+func change(cfg Config, command func(folder) error) error {
+	if err := cmp.Or(cfg.Validate(), checkOwner(cfg.Data)); err != nil {
+		return err
+	}
+	dir, err := store.OpenDir(cfg.Data)
+	if errors.Is(err, store.ErrLocked) {
+		return fmt.Errorf("an origin is running on %s; stop it first", cfg.Data)
+	} else if err != nil {
+		return fmt.Errorf("cannot use the data folder: %w", err)
+	}
+	defer dir.Close()
+	f := folder{dir, cfg.Data}
+	if err := f.checkOwn(); err != nil {
+		return err
+	}
+	return command(f)
+}
+
+// NewGroup makes a data folder ready to begin a group's broadcast, and returns its name. The folder keeps any key and tokens that it has.
+func NewGroup(cfg Config) (name string, err error) {
+	if len(cfg.Members) < 2 {
+		return "", errors.New("the settings have no members; list them, or start an origin that is alone with `layermesh origin --new`")
+	}
+	err = change(cfg, func(f folder) error {
+		b, err := f.choose(cfg, true)
+		if err != nil {
+			return err
+		}
+		if used, err := f.used(b); used || err != nil {
+			return cmp.Or(err, fmt.Errorf("the broadcast %q has already begun; choose another name", b.Name))
+		}
+		if _, _, err := f.tokens(); err != nil {
+			return err
+		}
+		if err := f.note(beginFile, b.Name); err != nil {
+			return err
+		}
+		name = b.Name
+		return f.note(currentFile, b.Name)
+	})
+	return name, err
+}
+
+// Export writes a data folder's secrets. It may be called beside a running origin.
+func Export(cfg Config, w io.Writer) error {
+	f := folder{store.Peek(cfg.Data), cfg.Data}
+	name, err := f.name(cfg)
+	if name == "" || err != nil {
+		return cmp.Or(err, fmt.Errorf("%s has no broadcast; run `layermesh group new` first, or name another folder with --data", cfg.Data))
+	}
+	key, err := ReadKey(f.keyPath(cfg))
+	if err != nil {
+		return err
+	}
+	s := secrets{Name: name, Key: string(encodeKey(key))}
+	for file, token := range map[string]*string{ingestTokenFile: &s.IngestToken, adminTokenFile: &s.AdminToken} {
+		if *token, err = ingest.ReadToken(filepath.Join(cfg.Data, file)); err != nil {
+			return err
+		}
+	}
+	io.WriteString(w, secretsHeading) // if this fails, so will the rest
+	return toml.NewEncoder(w).Encode(s)
+}
+
+func parseSecrets(data []byte) (s secrets, err error) {
+	err = toml.NewDecoder(bytes.NewReader(textfile.Decode(data))).DisallowUnknownFields().Decode(&s)
+	if err != nil || len(data) > longestSecrets || !namePattern.MatchString(s.Name) || decodeKey([]byte(s.Key)) == nil || !ingest.IsToken(s.IngestToken) || !ingest.IsToken(s.AdminToken) {
+		return s, errors.New("the input is not a broadcast's secrets; give it all that `layermesh group export` prints")
+	}
+	return s, nil
+}
+
+// Import gives a data folder the secrets that [Export] wrote, and returns the broadcast's name. It never replaces a key.
+func Import(cfg Config, r io.Reader) (name string, err error) {
+	data, err := io.ReadAll(io.LimitReader(r, longestSecrets+1))
+	if err != nil {
+		return "", err
+	}
+	s, err := parseSecrets(data)
+	if err != nil {
+		return "", err
+	}
+	if cfg.Name != "" && cfg.Name != s.Name {
+		return "", fmt.Errorf("these are the secrets of %q, but the settings name %q; take the name out of the settings", s.Name, cfg.Name)
+	}
+	return s.Name, change(cfg, func(f folder) error {
+		key := decodeKey([]byte(s.Key))
+		if cfg.Key == "" && !f.has(keyFile) {
+			if err := store.WriteFile(f, keyFile, encodeKey(key)); err != nil {
+				return err
+			}
+		}
+		if own, err := ReadKey(f.keyPath(cfg)); err != nil || !own.Equal(key) {
+			return cmp.Or(err, fmt.Errorf("%s is another key, and links may depend on it; move it away, and import again", f.keyPath(cfg)))
+		}
+		// The name comes last, since an origin does not start as a member without it.
+		for _, file := range [][2]string{{ingestTokenFile, s.IngestToken}, {adminTokenFile, s.AdminToken}, {currentFile, s.Name}} {
+			if err := f.note(file[0], file[1]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
