@@ -12,17 +12,17 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
-	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger"
+	"layermesh/internal/network/node"
 )
 
 const (
-	// requestTimeout gives up on an origin that lost power with a request open,
-	// soon enough to reach its successor while the segment is still of use.
-	requestTimeout = 5 * time.Second
+	// requestTimeout is longer than an origin holds a request.
+	requestTimeout = ledger.LongestHold + 2*time.Second
 	// awaitEvery is how often an origin that is not up yet is asked. Nobody is
 	// watching so far, so there is no hurry.
 	awaitEvery = time.Second
@@ -57,7 +57,7 @@ type Segment struct {
 
 func (s Segment) id() string { return fmt.Sprint(s.Feed, "/", s.Index) }
 
-// Client makes single requests of an origin. A [Feed] adds the retries.
+// Client makes single requests of an origin, or of whichever member of a group will take them. A [Feed] adds the retries.
 type Client struct {
 	HTTP *http.Client
 	// Ladder, if set, is the rates at which the segments were made. The origin
@@ -66,16 +66,26 @@ type Client struct {
 	// Length, if set, is how long they last. The origin refuses any but the broadcast's.
 	Length time.Duration
 
-	base, token string
+	members []string     // the address of each one's ingest
+	current atomic.Int32 // the one that is asked first
+	token   string
 }
 
-// NewClient returns a client of the origin at an address like [DefaultURL].
-func NewClient(address, token string) (*Client, error) {
-	u, err := url.Parse(address)
-	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
-		return nil, fmt.Errorf("%q is not an origin's address; use one like %s", address, DefaultURL)
+// NewClient returns a client of the origin at an address like [DefaultURL], or of the members at several, with commas between.
+func NewClient(addresses, token string) (*Client, error) {
+	// With HTTP/2, a probe would wait behind the segment whose slowness it is to explain.
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.Protocols, transport.TLSClientConfig = new(http.Protocols), nil
+	transport.Protocols.SetHTTP1(true)
+	c := &Client{HTTP: &http.Client{Timeout: requestTimeout, Transport: transport}, token: token}
+	for address := range strings.SplitSeq(addresses, ",") {
+		address = strings.TrimSpace(address)
+		if u, err := url.Parse(address); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+			return nil, fmt.Errorf("%q is not an origin's address; use one like %s", address, DefaultURL)
+		}
+		c.members = append(c.members, strings.TrimRight(address, "/")+Path)
 	}
-	return &Client{HTTP: &http.Client{Timeout: requestTimeout}, base: strings.TrimRight(address, "/") + Path, token: token}, nil
+	return c, nil
 }
 
 // Format asks what the broadcast's segments must be like. The ladder is empty
@@ -86,11 +96,11 @@ func (c *Client) Format(ctx context.Context) (stream.Format, error) {
 		return stream.Format{}, err
 	}
 	f := stream.Format{Segment: time.Duration(d.SegmentMs) * time.Millisecond, Delay: time.Duration(d.DelayMs) * time.Millisecond, Ladder: d.LayersKbps}
-	return f, publish.WithLadder(f).Validate()
+	return f, ledger.WithLadder(f).Validate()
 }
 
 func (c *Client) describe(ctx context.Context, receipt string, more extras) (d description, err error) {
-	err = c.do(ctx, http.MethodGet, "", more.header(receipt), nil, &d)
+	err = c.do(ctx, request{http.MethodGet, "", func() http.Header { return more.header(receipt) }, nil}, &d)
 	return d, err
 }
 
@@ -118,50 +128,76 @@ func (c *Client) Put(ctx context.Context, s Segment, receipt string) (Ack, error
 	return c.put(ctx, s, receipt, extras{})
 }
 
+// Health is how much of an encoder's video, since it started, is not as the source made it.
+type Health struct {
+	Dropped  time.Duration // for want of CPU
+	Repeated time.Duration // in place of pictures that the source lost
+	Stalled  time.Duration // for which the source gave nothing
+	Silent   time.Duration // that had no sound
+}
+
+const healthHeader = "Layermesh-Health"
+
 // extras is what else a [Feed] can tell the origin.
 type extras struct {
-	keeps    bool      // the segments before this one can be handed over again
-	resumes  bool      // the receipt is an earlier run's, which tried no other segment after it
-	leftover bool      // the segment is not the feed's next, and is only for the broadcast that gave the receipt
-	standby  bool      // the segment is not to be taken, so nothing of this feed's can have been since it was last turned away
-	former   []string  // the last receipts of other broadcasts
-	clock    mesh.Time // the broadcast's, or 0
+	keeps    bool          // the segments before this one can be handed over again
+	leftover bool          // the segment is one of those
+	skipped  int           // segments that were dropped just before this one
+	former   []string      // the last receipts of other broadcasts
+	clock    time.Duration // how far the broadcast's is ahead of node.Now,
+	hasClock bool          // if that is known
+	health   *Health
 }
 
 func (more extras) header(receipt string) http.Header {
-	header := http.Header{receiptHeader: {receipt}}
-	if len(more.former) > 0 {
-		header.Set(formerHeader, strings.Join(more.former, " "))
-	}
-	if more.clock != 0 {
-		header.Set(clockHeader, strconv.FormatInt(more.clock.Milliseconds(), 10))
-	}
-	for name, yes := range map[string]bool{keepsHeader: more.keeps, resumesHeader: more.resumes, leftoverHeader: more.leftover, standbyHeader: more.standby} {
-		if yes {
-			header.Set(name, "yes")
+	header := http.Header{}
+	set := func(name string, wanted bool, value any) {
+		if wanted {
+			header.Set(name, fmt.Sprint(value))
 		}
+	}
+	set(receiptHeader, receipt != "", receipt)
+	set(formerHeader, len(more.former) > 0, strings.Join(more.former, " "))
+	set(clockHeader, more.hasClock, (node.Now() + more.clock).Milliseconds())
+	set(keepsHeader, more.keeps, "yes")
+	set(leftoverHeader, more.leftover, "yes")
+	set(skippedHeader, more.skipped > 0, more.skipped)
+	if h := more.health; h != nil {
+		header.Set(healthHeader, fmt.Sprintf("dropped_ms=%d, repeated_ms=%d, stalled_ms=%d, silent_ms=%d",
+			h.Dropped.Milliseconds(), h.Repeated.Milliseconds(), h.Stalled.Milliseconds(), h.Silent.Milliseconds()))
 	}
 	return header
 }
 
 func (c *Client) put(ctx context.Context, s Segment, receipt string, more extras) (ack Ack, err error) {
-	header := more.header(receipt)
-	header.Set(layersHeader, join(s.Layers, func(l []byte) int { return len(l) }))
-	header.Set(ladderHeader, join(c.Ladder, func(kbps int) int { return kbps }))
-	header.Set(ageHeader, strconv.FormatInt(max(time.Since(s.Ready).Milliseconds(), 0), 10))
-	if c.Length > 0 {
-		header.Set(lengthHeader, strconv.FormatInt(c.Length.Milliseconds(), 10))
+	header := func() http.Header {
+		header := more.header(receipt)
+		header.Set(layersHeader, join(s.Layers, func(l []byte) int { return len(l) }))
+		header.Set(ladderHeader, join(c.Ladder, func(kbps int) int { return kbps }))
+		header.Set(ageHeader, strconv.FormatInt(max(time.Since(s.Ready).Milliseconds(), 0), 10))
+		if c.Length > 0 {
+			header.Set(lengthHeader, strconv.FormatInt(c.Length.Milliseconds(), 10))
+		}
+		return header
 	}
-	err = c.do(ctx, http.MethodPut, fmt.Sprint(url.PathEscape(s.Feed), "/", s.Index), header, bytes.Join(s.Layers, nil), &ack)
+	err = c.do(ctx, request{http.MethodPut, fmt.Sprint(url.PathEscape(s.Feed), "/", s.Index), header, bytes.Join(s.Layers, nil)}, &ack)
 	return ack, err
 }
 
-func (c *Client) do(ctx context.Context, method, path string, header http.Header, body []byte, into any) error {
-	req, err := http.NewRequestWithContext(ctx, method, c.base+path, bytes.NewReader(body))
+// request is one that can be made of any member. Its header has times in it, so it is made anew for each.
+type request struct {
+	method, path string
+	header       func() http.Header
+	body         []byte
+}
+
+// ask makes a request of one member.
+func (c *Client) ask(ctx context.Context, member int, r request, into any) error {
+	req, err := http.NewRequestWithContext(ctx, r.method, c.members[member]+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return err
 	}
-	req.Header = header
+	req.Header = r.header()
 	req.Header.Set("Authorization", "Bearer "+c.token)
 	resp, err := c.HTTP.Do(req)
 	if err != nil {
@@ -180,4 +216,12 @@ func (c *Client) do(ctx context.Context, method, path string, header http.Header
 		return &Refusal{resp.StatusCode, "this is not an ingest address; use the origin's admin address"}
 	}
 	return nil
+}
+
+// statusOf returns that of a refusal, or 0.
+func statusOf(err error) int {
+	if refusal, ok := errors.AsType[*Refusal](err); ok {
+		return refusal.Status
+	}
+	return 0
 }

@@ -6,47 +6,39 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger"
 	"layermesh/internal/network/node"
 )
 
 const (
-	// retryEvery is short and never backs off: there is one encoder, so no herd,
+	// retryEvery is short and never backs off: there are two encoders at most, so no herd,
 	// and an origin that restarts should be announcing again at once.
 	retryEvery = 100 * time.Millisecond
 	// warnEvery keeps a long outage from flooding the log.
 	warnEvery = 5 * time.Second
-	// checkEvery is how often a feed with nothing to hand over asks whether the origin still has the rest,
-	// and shows its receipt: several times while a new origin listens.
+	// checkEvery is how often a feed with nothing to hand over shows its receipt, and asks whether the origin still has the rest.
 	checkEvery = 1500 * time.Millisecond
-	// mostWaiting is how many segments a live feed lets wait for their turn.
-	mostWaiting = 1
 	// longestBurst is more than an encoder looks ahead, all of which comes at once when its input ends.
 	longestBurst = time.Second
-	// mostFormer allows for a few false starts in bringing a broadcast back.
-	mostFormer = 8
-	// mostKept bounds memory. A segment further behind than this is overdue in
-	// any broadcast.
-	mostKept = stream.MaxWindow + 1
+	// mostQueued bounds memory. A segment further behind than this is overdue in any broadcast.
+	mostQueued = stream.MaxWindow + 1
+	// longestQueue is for how many delays a queue may stand before the quick segments in it are no reason to think that it will drain.
+	longestQueue = 2
 )
-
-// ClockMemory is how long a broadcast's clock is kept with no segments: the longest that a viewer
-// goes without asking the time. After that nobody plays by it, and the machine's is the better.
-const ClockMemory = 20 * time.Minute
 
 // Feed hands over an encoder's segments in order, one at a time, through any
 // outage. It keeps each until it is due, in case the origin loses its disk.
 type Feed struct {
 	// Acked, if set before Run, is told of each acknowledgement.
 	Acked func(Segment, Ack)
+	// Report, if set before Run, says how whole the video is. The origin's dashboard shows that.
+	Report func() Health
 	// Live, if set before Run, says that it is better to drop segments than to stay behind.
 	Live bool
 
@@ -57,11 +49,12 @@ type Feed struct {
 
 	// These are Run's own.
 	holdings
-	told, toldAt mesh.Time // the broadcast's time in the last acknowledgement, and this machine's
-	memory       *memory
-	resumes      bool // the receipt is an earlier run's
-	down         bool // it is settled, and the origin could not be dialled
-	standby      bool // it has been turned away, and not invited since
+	memory  *memory
+	clock   keptClock
+	owed    int              // the first index that has neither gone out, nor been covered by another encoder
+	took    [3]time.Duration // to hand over the last segments: enough that a stall or two does not decide
+	drained time.Time        // when there was last no queue, or nothing had been taken for a delay
+	taken   time.Time        // when a segment last was
 
 	mu     sync.Mutex
 	queue  []Segment
@@ -69,39 +62,15 @@ type Feed struct {
 	closed bool
 }
 
-// holdings is what an origin that has lost its disk needs of a feed.
-type holdings struct {
-	receipt string
-	former  []string // the last of each other broadcast, oldest first
-	settled bool     // no segment can have been signed since the receipt,
-	tried   *kept    // unless it is this one
-	tries   tries    // up to that one
-	kept    []kept   // those that were acknowledged, oldest first
-}
-
-// kept is a segment that may have to be handed over again.
-type kept struct {
-	Segment
-	sum     uint64 // a digest of its id and bytes
-	receipt string
-	until   time.Time // by when it is surely due
-}
-
 // NewFeed returns an empty feed under a new name.
 func NewFeed(c *Client, log *slog.Logger) *Feed {
 	return &Feed{client: c, log: log, name: rand.Text(), added: make(chan struct{}, 1)}
 }
 
-// Add queues a segment that has just become ready. It never blocks. The layers
-// must not be written to again.
+// Add queues a segment that has just become ready. It never blocks. The layers must not be written to again.
 func (f *Feed) Add(layers [][]byte) {
 	f.update(func() {
-		if len(f.queue) == mostKept {
-			// Never the first: the origin may have signed it, and one that has lost
-			// its disk will give that number to whatever comes next.
-			f.queue = slices.Delete(f.queue, 1, 2)
-		}
-		f.queue = append(f.queue, Segment{f.name, f.next, time.Now(), layers})
+		f.queue = append(f.queue[max(len(f.queue)+1-mostQueued, 0):], Segment{f.name, f.next, time.Now(), layers})
 		f.next++
 	})
 }
@@ -126,10 +95,11 @@ func (f *Feed) update(change func()) {
 	}
 }
 
-// first waits for the oldest segment. It reports false if there won't be one.
+// first waits for the oldest segment that is worth handing over. It reports false if there won't be one.
 func (f *Feed) first(ctx context.Context) (Segment, bool) {
 	for ctx.Err() == nil {
 		f.mu.Lock()
+		f.queue = slices.Delete(f.queue, 0, f.useless())
 		head, closed := slices.Clone(f.queue[:min(len(f.queue), 1)]), f.closed
 		f.mu.Unlock()
 		if len(head) > 0 {
@@ -143,7 +113,7 @@ func (f *Feed) first(ctx context.Context) (Segment, bool) {
 		}
 		select {
 		case <-idle:
-			_ = f.check(ctx) // it is tried again
+			f.check(ctx)
 		case <-f.added:
 		case <-ctx.Done():
 		}
@@ -151,97 +121,56 @@ func (f *Feed) first(ctx context.Context) (Segment, bool) {
 	return Segment{}, false
 }
 
-// check shows the origin the receipt, which one with an old disk needs to know of, and gives it what it has lost.
-func (f *Feed) check(ctx context.Context) error {
-	_, err := f.client.describe(ctx, f.receipt, extras{keeps: f.expire(), former: f.former})
-	if statusOf(err) == http.StatusPreconditionFailed {
-		return f.restore(ctx)
+// useless returns how many of the oldest segments a live feed is to drop: those that are overdue,
+// and all but the newest if that would lose over half of its time to spread by waiting for them.
+func (f *Feed) useless() (n int) {
+	r, known := parseReceipt(f.receipt)
+	delay := r.format.Delay
+	if len(f.queue) <= 1 || time.Since(f.taken) > delay {
+		f.drained = time.Now()
 	}
-	return err
+	if !f.Live || !known || len(f.queue) <= 1 {
+		return 0
+	}
+	for n < len(f.queue)-1 && time.Since(f.queue[n].Ready) >= delay {
+		n++
+	}
+	wait := time.Duration(len(f.queue)-n) * slices.Min(f.took[:])
+	if time.Since(f.drained) > longestQueue*delay {
+		wait = max(wait, time.Since(f.queue[n].Ready))
+	}
+	if wait > delay/2 {
+		n, f.drained = len(f.queue)-1, time.Now()
+	}
+	return n
 }
 
-// expire lets go of the segments that are due, and reports whether any are left.
-func (f *Feed) expire() bool {
-	had := len(f.kept)
-	if f.kept = slices.DeleteFunc(f.kept, func(k kept) bool { return time.Now().After(k.until) }); len(f.kept) < had {
-		f.memory.post(f.holdings)
-	}
-	return len(f.kept) > 0
-}
-
-// keep holds on to a segment that has a receipt until it is due.
-func (f *Feed) keep(k kept) {
-	if r, ok := parseReceipt(k.receipt); ok {
-		k.until = time.Now().Add(r.format.Delay + r.format.Segment)
-		f.kept = append(f.kept[max(len(f.kept)-r.format.Window()-1, 0):], k)
-	}
-}
-
-// restore hands over again those that are not yet due, each with its own receipt.
-func (f *Feed) restore(ctx context.Context) error {
-	for _, k := range f.kept {
-		// One that is refused for good is lost, which is no reason to stop the rest.
-		if _, err := f.client.put(ctx, k.Segment, k.receipt, extras{leftover: true}); Passing(err) {
-			return err
-		}
-	}
-	return nil
-}
-
-// try notes that a segment is about to reach the origin. It reports whether that changes what is known.
-func (f *Feed) try(s Segment) bool {
-	switch {
-	case !f.settled || f.tried != nil && f.tried.id() == s.id():
-		return false
-	case f.tried == nil:
-		f.tried = &kept{Segment: s, sum: digest(s.id(), s.Layers...)}
-	default:
-		f.settled, f.tried = false, nil
-	}
-	f.tries.Count++
-	return true
+// isEarly reports whether more is waiting than an encoder gives in one go, with more to come.
+func (f *Feed) isEarly() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.closed && len(f.queue) > max(1, int(longestBurst/cmp.Or(f.client.Length, longestBurst)))
 }
 
 // put makes one attempt at a segment.
 func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
-	if f.down { // wait for it in a way that leaves nothing in flight
-		if _, err := f.client.describe(ctx, "", extras{}); err != nil {
-			return Ack{}, err
-		}
+	more, began, sent := f.past(), time.Now(), node.Now()
+	if more.skipped = s.Index - f.owed; f.Report != nil {
+		more.health = new(f.Report())
 	}
-	clear := f.settled && f.tried == nil
-	if f.try(s) {
-		f.memory.save(f.holdings)
-	}
-	more := extras{keeps: f.expire(), resumes: f.resumes && f.settled, leftover: s.Feed != f.name, standby: f.standby, former: f.former, clock: f.clock()}
-	sent := node.Now()
 	ack, err := f.client.put(ctx, s, f.receipt, more)
-	failed, ok := errors.AsType[*net.OpError](err)
-	if f.down = clear && ok && failed.Op == "dial" && f.memory != nil; f.down {
-		f.tried = nil
-		f.memory.post(f.holdings)
-	}
-	for {
-		if status := statusOf(err); status == http.StatusPreconditionRequired && more.standby {
-			f.standby, more.standby = false, false
-		} else if status != http.StatusPreconditionFailed || !more.keeps {
-			break
-		} else if err = f.restore(ctx); err != nil {
-			break
-		} else {
-			more.keeps = false
+	if statusOf(err) == http.StatusPreconditionFailed && more.keeps {
+		if err = f.restore(ctx); err == nil {
+			more.keeps, sent = false, node.Now()
+			ack, err = f.client.put(ctx, s, f.receipt, more)
 		}
-		more.clock, sent = f.clock(), node.Now()
-		ack, err = f.client.put(ctx, s, f.receipt, more)
 	}
 	if err != nil {
-		f.standby = f.standby || statusOf(err) == http.StatusGone && !more.leftover
 		return ack, err
 	}
-	f.setClock(time.Duration(ack.NowMs)*time.Millisecond, node.Now()-sent)
-	f.supersede(ack.Receipt)
-	f.receipt, f.settled, f.tried, f.resumes, f.standby = ack.Receipt, true, nil, more.leftover, false
-	f.keep(kept{Segment: s, sum: digest(s.id(), s.Layers...), receipt: ack.Receipt})
+	f.took, f.taken = [...]time.Duration{time.Since(began), f.took[0], f.took[1]}, time.Now()
+	f.clock.set(time.Duration(ack.NowMs)*time.Millisecond, sent)
+	f.acknowledged(s, ack.Receipt)
 	f.memory.post(f.holdings)
 	if f.Acked != nil {
 		f.Acked(s, ack)
@@ -249,103 +178,80 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 	return ack, nil
 }
 
-// supersede keeps the last receipt if the next is of another broadcast. An origin that finds its
-// folder empty begins one by itself, before its operator can bring back the one that was lost.
-func (f *Feed) supersede(next string) {
-	was, ok := parseReceipt(f.receipt)
-	if is, _ := parseReceipt(next); ok && was.tag != is.tag {
-		former := slices.DeleteFunc(slices.Clone(f.former), func(text string) bool {
-			r, _ := parseReceipt(text)
-			return r.tag == is.tag
-		})
-		f.former = append(former[max(len(former)+1-mostFormer, 0):], f.receipt)
-	}
-}
-
-// clock returns the broadcast's time, or 0 if the feed has not been told it lately.
-func (f *Feed) clock() mesh.Time {
-	if since := node.Now() - f.toldAt; f.told != 0 && since < ClockMemory {
-		return f.told + since
-	}
-	return 0
-}
-
-// setClock takes the time in an acknowledgement. One that was slow to come, or to be read,
-// says only that it is now somewhat later: to believe it would put the broadcast back.
-func (f *Feed) setClock(told mesh.Time, took time.Duration) {
-	if was := f.clock(); took > publish.LeastSkew/2 && was != 0 {
-		told = min(max(was, told), told+took)
-	} else if took > publish.LeastSkew/2 {
-		told = 0
-	}
-	f.told, f.toldAt = told, node.Now()
-}
-
-// isBehind reports whether more is waiting than an encoder gives in one go, with more to come.
-func (f *Feed) isBehind() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return !f.closed && len(f.queue) > max(mostWaiting, int(longestBurst/cmp.Or(f.client.Length, longestBurst)))
-}
-
-// statusOf returns that of a refusal, or 0.
-func statusOf(err error) int {
-	if refusal, ok := errors.AsType[*Refusal](err); ok {
-		return refusal.Status
-	}
-	return 0
-}
-
 // Run hands segments over until the feed is closed and empty, when it returns
 // nil; or until the context ends, or the origin refuses in a way that no retry
 // can mend.
 func (f *Feed) Run(ctx context.Context) error {
-	var warned time.Time
-	var repeating bool
-	var pace pace
 	if len(f.kept) > 0 {
-		_ = f.check(ctx) // an earlier run's cannot wait for the first new segment, which asks again
+		f.check(ctx) // an earlier run's cannot wait for the first new segment
 	}
+	news := reporter{log: f.log}
 	for {
 		s, ok := f.first(ctx)
 		if !ok {
 			return ctx.Err()
 		}
-		began := time.Now()
 		ack, err := f.put(ctx, s)
 		status, retry := statusOf(err), Passing(err)
-		pace.note(began, err, func() bool { return f.answers(ctx) })
-		leftover := s.Feed != f.name // no refusal of it says anything of this run's
-		if err != nil && !retry && status != http.StatusGone && !leftover {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err != nil && !retry && status != http.StatusGone {
 			return err
 		}
-		// The timetable is full, and newer video is waiting: the feed stalled and has caught up. To keep
-		// all of it would leave the broadcast that much further behind live.
-		if f.Live && status == http.StatusTooManyRequests && f.isBehind() {
-			retry = false
+		news.report(s, ack, err, s.Index-f.owed, f.Backlog())
+		if err == nil || isCovered(err) {
+			f.owed = s.Index + 1
 		}
-
-		// Being held back for a moment after a burst is no cause for alarm. Nor is being
-		// asked once to send a segment again, as the first after every silence is.
-		routine := status == http.StatusTooManyRequests && time.Since(s.Ready) < warnEvery ||
-			status == http.StatusServiceUnavailable && !repeating || leftover && !retry
-		repeating = retry
-		if err != nil && !routine && ctx.Err() == nil && time.Since(warned) > warnEvery {
-			f.log.Warn("segments are not reaching viewers", "waiting", f.Backlog(), "reason", err)
-			warned = time.Now()
-		} else if err == nil && !warned.IsZero() && f.Backlog() == 1 {
-			f.log.Info("segments are reaching viewers again", "seq", ack.Seq)
-			warned = time.Time{}
+		// If the timetable is full and newer video is waiting, the feed stalled and has caught up.
+		// To keep all of it would leave the broadcast that much further behind live.
+		if retry && !(f.Live && status == http.StatusTooManyRequests && f.isEarly()) {
+			sleep(ctx, retryEvery)
+			continue
 		}
+		f.update(func() { f.queue = slices.DeleteFunc(f.queue, func(q Segment) bool { return q.Index <= s.Index }) })
+	}
+}
 
-		if retry {
-			select {
-			case <-time.After(retryEvery):
-			case <-ctx.Done():
-			}
-		} else {
-			f.update(func() { f.queue = slices.Delete(f.queue, 0, 1) })
-			f.catchUp(&pace)
+func isCovered(err error) bool {
+	r, refused := errors.AsType[*Refusal](err)
+	return refused && r.Reason == ledger.ErrCovered.Error()
+}
+
+// reporter logs how handing over is going, when that changes.
+type reporter struct {
+	log     *slog.Logger
+	standby bool
+	failing time.Time // since when no attempt has succeeded
+	warned  time.Time // of that
+	dropped time.Time // when that was last logged
+}
+
+// worryAfter is longer than a change of leader takes, or an origin's request for a fresh age.
+const worryAfter = time.Second
+
+func (r *reporter) report(s Segment, ack Ack, err error, skipped, waiting int) {
+	switch {
+	case isCovered(err):
+		if !r.standby {
+			r.log.Info("standing by: another encoder is feeding the broadcast, and this one takes over if that one stops")
+		}
+		r.standby, r.failing, r.warned = true, time.Time{}, time.Time{}
+	case err == nil:
+		if r.standby {
+			r.log.Warn("took over the broadcast from another encoder", "seq", ack.Seq)
+		} else if !r.warned.IsZero() {
+			r.log.Info("segments are reaching viewers again", "seq", ack.Seq)
+		}
+		if skipped > 0 && time.Since(r.dropped) > warnEvery {
+			r.log.Warn("dropped video to get back to live; if the origin was not down, its disk or the line to it is too slow", "segments", skipped)
+			r.dropped = time.Now()
+		}
+		r.standby, r.failing, r.warned = false, time.Time{}, time.Time{}
+	case statusOf(err) == http.StatusTooManyRequests && time.Since(s.Ready) < warnEvery: // as after a burst
+	default:
+		if r.failing = cmp.Or(r.failing, time.Now()); time.Since(r.failing) >= worryAfter && time.Since(r.warned) > warnEvery {
+			r.log.Warn("segments are not reaching viewers", "waiting", waiting, "reason", err)
+			r.warned = time.Now()
 		}
 	}
 }

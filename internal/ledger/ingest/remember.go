@@ -32,12 +32,9 @@ func ReceiptsDir() string {
 const (
 	// listFile has a feed's holdings, but for the segments' bytes, each of which has a file of its own.
 	listFile = "list.json"
-	// staleFile is its name once it could not be brought up to date. A full disk allows that much.
+	// staleFile is the name that release 0.2 gave a list which it could not bring up to date.
 	staleFile   = "stale.json"
 	segmentFile = "%016x.segment"
-	// diskPatience is how long a segment waits to be saved. If the list is too late for a crash, the
-	// [tally] says so, and the next run's receipt shows only that the broadcast got that far.
-	diskPatience = 50 * time.Millisecond
 	// lastPatience is how long a disk that hangs may keep the encoder from ending.
 	lastPatience = 2 * time.Second
 )
@@ -46,9 +43,6 @@ const (
 type list struct {
 	Receipt string
 	Former  []string `json:",omitempty"`
-	Settled bool
-	Tries   tries
-	Tried   *listed `json:",omitempty"`
 	Kept    []listed
 }
 
@@ -95,11 +89,7 @@ func recall(disk store.FS) (h holdings) {
 	} else if _, ok := parseReceipt(l.Receipt); !ok {
 		return h
 	}
-	h.receipt, h.settled, h.tries, h.former = l.Receipt, l.Settled && missing == nil, l.Tries, l.Former
-	if h.settled && l.Tried != nil {
-		h.tried = l.Tried.read(disk)
-		h.settled = h.tried != nil
-	}
+	h.receipt, h.former = l.Receipt, l.Former
 	for _, entry := range l.Kept {
 		if k := entry.read(disk); k != nil {
 			h.kept = append(h.kept, *k)
@@ -114,12 +104,12 @@ func (f *Feed) Remember(dir string) (done func()) {
 	// Each encoder that is running has a numbered folder to itself. This one is heir to all the others.
 	var free []store.FS
 	for i := 0; ; i++ {
-		path := filepath.Join(dir, fmt.Sprintf("feed-%016x-%d", digest(f.client.base), i))
+		path := filepath.Join(dir, fmt.Sprintf("feed-%016x-%d", digest(f.client.members[0]), i))
 		if _, err := os.Stat(path); err != nil && len(free) > 0 {
 			break
 		}
 		if disk, err := store.OpenDir(path); err == nil {
-			free = append(free, folder{disk, path})
+			free = append(free, disk)
 		} else if !errors.Is(err, store.ErrLocked) {
 			f.log.Warn(cannotKeep, "error", err)
 			break
@@ -129,12 +119,6 @@ func (f *Feed) Remember(dir string) (done func()) {
 		return func() {}
 	}
 	return f.inherit(free)
-}
-
-// folder is a disk that has a path, by which its tally is found.
-type folder struct {
-	store.FS
-	path string
 }
 
 const cannotKeep = "cannot keep segments and receipts, which an origin that loses its disk would need; choose another folder with --receipts, or add it to the ReadWritePaths of a service"
@@ -155,25 +139,12 @@ func (f *Feed) inherit(disks []store.FS) (done func()) {
 		return r.place
 	}
 	slices.SortFunc(all, func(a, b kept) int { return cmp.Compare(place(a).Due, place(b).Due) })
-	f.kept, f.resumes = nil, true
+	f.kept = nil
 	for _, k := range slices.CompactFunc(all, func(a, b kept) bool { return a.sum == b.sum }) {
 		f.keep(k) // whether it is due is for the origin to say, since this machine's clock may have been set
 	}
-	count := tally{tries: tries{Series: f.name}}
-	if dir, ok := own.(folder); ok {
-		count = openTally(dir.path)
-	}
-	if !f.tries.covers(count.tries) {
-		f.settled, f.tried, f.tries = false, nil, count.tries
-	}
-	if f.tried != nil {
-		f.queue = append(f.queue, f.tried.Segment)
-	}
 
 	release := func(disk store.FS) {
-		if dir, ok := disk.(folder); ok {
-			disk = dir.FS
-		}
 		if c, ok := disk.(io.Closer); ok {
 			c.Close()
 		}
@@ -183,7 +154,7 @@ func (f *Feed) inherit(disks []store.FS) (done func()) {
 			release(disk)
 		}
 	}
-	f.memory = &memory{disk: own, tally: count, latest: make(chan note, 1)}
+	f.memory = &memory{disk: own, latest: make(chan holdings, 1)}
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
@@ -192,7 +163,6 @@ func (f *Feed) inherit(disks []store.FS) (done func()) {
 	}()
 	return func() {
 		close(f.memory.latest)
-		f.memory.tally.file.Close()
 		select {
 		case <-ended:
 		case <-time.After(lastPatience):
@@ -203,66 +173,40 @@ func (f *Feed) inherit(disks []store.FS) (done func()) {
 // memory keeps a feed's holdings on a disk. A nil one keeps nothing.
 type memory struct {
 	disk   store.FS
-	tally  tally
-	latest chan note // the disk is given only the last that it has not begun
+	latest chan holdings // the disk is given only the last that it has not begun
 }
 
-// note is what the disk should have.
-type note struct {
-	holdings
-	saved chan struct{}
-}
-
-// post has the holdings saved as soon as may be.
-func (m *memory) post(h holdings) (saved <-chan struct{}) {
+// post has the holdings saved as soon as may be. It does not wait: the broadcast comes first.
+func (m *memory) post(h holdings) {
 	if m == nil {
-		return nil
+		return
 	}
 	select {
 	case <-m.latest:
 	default:
 	}
 	h.kept = slices.Clone(h.kept)
-	n := note{h, make(chan struct{})}
-	m.latest <- n
-	return n.saved
-}
-
-// save comes before a try. It waits for the disk too, but not for long: the broadcast comes first.
-func (m *memory) save(h holdings) {
-	if m != nil {
-		select {
-		case <-m.post(h):
-		case <-time.After(diskPatience):
-		}
-		m.tally.set(h.tries)
-	}
+	m.latest <- h
 }
 
 func (m *memory) run(log *slog.Logger) {
 	warned := false
-	for n := range m.latest {
-		if err := m.write(n.holdings); err != nil && !warned {
+	for h := range m.latest {
+		if err := m.write(h); err != nil && !warned {
 			log.Warn(cannotKeep, "error", err)
 			warned = true
 		}
-		close(n.saved)
 	}
 }
 
-// write begins with the list, which must not say for a moment longer than need be that nothing is in flight.
+// write begins with the list, since the receipt matters most.
 func (m *memory) write(h holdings) error {
-	l := list{Receipt: h.receipt, Settled: h.settled, Tries: h.tries, Former: h.former}
+	l := list{Receipt: h.receipt, Former: h.former}
 	for _, k := range h.kept {
 		l.Kept = append(l.Kept, k.listed())
 	}
-	if h.tried != nil {
-		l.Tried, h.kept = new(h.tried.listed()), append(h.kept, *h.tried)
-	}
 	text, err := json.Marshal(l)
-	if err = cmp.Or(err, store.WriteFile(m.disk, listFile, text)); err != nil && m.disk.Rename(listFile, staleFile) == nil {
-		err = errors.Join(err, m.disk.Sync())
-	}
+	err = cmp.Or(err, store.WriteFile(m.disk, listFile, text))
 
 	names, listing := m.disk.List()
 	err = errors.Join(err, listing)
