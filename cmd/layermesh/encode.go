@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,10 +43,10 @@ type encodeCmd struct {
 
 	passthroughFlags
 
-	Origin    string `default:"${origin}" placeholder:"URL" help:"The origin's admin address (default: ${origin})."`
-	TokenFile string `default:"layermesh-data/ingest.token" help:"The file that holds the origin's ingest token."`
-	Token     string `env:"LAYERMESH_INGEST_TOKEN" help:"The token itself, in place of the file."`
-	Receipts  string `default:"${receipts}" placeholder:"DIR" help:"Where to keep the last receipt, and the segments that are not yet due, for an origin that loses its disk. Best on another disk than the origin's (default: in the user's cache)."`
+	Origin    []string `default:"${origin}" placeholder:"URL" help:"The origin's admin address, or those of all the members of a group, with commas between (default: ${origin})."`
+	TokenFile string   `default:"layermesh-data/ingest.token" help:"The file that holds the origin's ingest token."`
+	Token     string   `env:"LAYERMESH_INGEST_TOKEN" help:"The token itself, in place of the file."`
+	Receipts  string   `default:"${receipts}" placeholder:"DIR" help:"Where to keep the last receipt, and the segments that are not yet due, for an origin that loses its disk. Best on another disk than the origin's (default: in the user's cache)."`
 	// Preview shows what each layer looks like, with no origin. It is off because nothing is then broadcast. Turn it on to choose rates and
 	// sizes beforehand. No gain was measured. See journal/renditions.md and journal/file-2.md.
 	Preview string `placeholder:"DIR" help:"Broadcast nothing, and write 1.mp4, 2.mp4 and so on: what a viewer with that many layers is shown."`
@@ -118,6 +119,11 @@ func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg enco
 	}
 	client.Ladder, client.Length = cfg.Ladder, cfg.Segment
 	segments := ingest.NewFeed(client, log)
+	source.Meter = new(feed.Meter)
+	segments.Report = func() ingest.Health {
+		h := source.Meter.Health()
+		return ingest.Health{Dropped: h.Dropped.Time + h.Slow, Repeated: h.Repeated.Time, Stalled: h.Stalled, Silent: h.Silent.Time}
+	}
 	if segments.Live = true; c.Receipts != "" {
 		defer segments.Remember(c.Receipts)()
 	}
@@ -141,7 +147,7 @@ func (c *encodeCmd) consult(ctx context.Context, cfg *encode.Config, log *slog.L
 			return nil, err
 		}
 	}
-	if client, err = ingest.NewClient(c.Origin, token); err != nil {
+	if client, err = ingest.NewClient(strings.Join(c.Origin, ","), token); err != nil {
 		return nil, err
 	}
 	format, err := client.AwaitFormat(ctx, log)

@@ -23,7 +23,7 @@ import (
 func runEncoder(t *testing.T, ffmpeg string, took func(ledger.Handover)) (ended chan error) {
 	format := stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{200}}
 	server := httptest.NewServer(&ingest.Handler{Token: "secret", Ledger: &takesAll{format: format, took: took}})
-	c := encodeCmd{Input: "test", Origin: server.URL, Token: "secret", Size: "256x144", SoundKbps: 32, FFmpeg: ffmpeg}
+	c := encodeCmd{Input: "test", Origin: []string{server.URL}, Token: "secret", Size: "256x144", SoundKbps: 32, FFmpeg: ffmpeg}
 	ctx, cancel := context.WithCancel(t.Context())
 	ended, done := make(chan error, 1), make(chan struct{})
 	go func() { defer close(done); ended <- c.run(ctx, slog.New(slog.DiscardHandler)) }()

@@ -43,7 +43,7 @@ func encoding(t *testing.T, ladder ...int) (encodeCmd, *[]ledger.Handover) {
 	origin := &ingest.Handler{Token: "secret", Ledger: &takesAll{format: format, took: func(h ledger.Handover) { handed = append(handed, h) }}}
 	server := httptest.NewServer(origin)
 	t.Cleanup(server.Close)
-	return encodeCmd{Input: "test", Origin: server.URL, Token: origin.Token, Size: "256x144", SoundKbps: 32, FFmpeg: "ffmpeg"}, &handed
+	return encodeCmd{Input: "test", Origin: []string{server.URL}, Token: origin.Token, Size: "256x144", SoundKbps: 32, FFmpeg: "ffmpeg"}, &handed
 }
 
 func twoSeconds(t *testing.T) string {

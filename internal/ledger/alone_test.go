@@ -240,13 +240,15 @@ func (*folder) Post(stream.Bulletin)             {}
 func feedFolder(t *testing.T, fs store.FS, index int) (trusted bool) {
 	t.Helper()
 	f, now := &folder{FS: fs}, time.Duration(index)*sec
-	l, err := ledger.Open(now, ledger.Config{Key: key, Name: "final", Format: format, New: index == 0, Wall: epoch}, f, f, rand.New(rand.NewPCG(1, 1)))
+	l, err := ledger.Open(now, ledger.Config{Key: key, Name: "final", Format: format, New: index == 0, Boot: "boot", Wall: epoch}, f, f, rand.New(rand.NewPCG(1, 1)))
 	if err != nil {
 		return false
 	}
 	l.Submit(now, segment(index), func(_ ledger.Receipt, err error) { trusted = err == nil })
-	for ; len(f.jobs) > 0; f.jobs = f.jobs[1:] {
-		l.Saved(now, f.jobs[0](f))
+	for _, now := range []mesh.Time{now, now + 600*ms} {
+		for l.Wake(now); len(f.jobs) > 0; f.jobs = f.jobs[1:] {
+			l.Saved(now, f.jobs[0](f))
+		}
 	}
 	return trusted
 }

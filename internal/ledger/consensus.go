@@ -195,7 +195,7 @@ func (m *member) drain(now mesh.Time) bool {
 		case raft.LocalAppendThread:
 			m.store(now, ready, msg.GetResponses())
 		case raft.LocalApplyThread:
-			m.apply(msg.GetEntries())
+			m.apply(now, msg.GetEntries())
 			m.deliver(msg.GetResponses())
 		default:
 			if m.send(msg); msg.GetType() == pb.MsgSnap {
@@ -241,7 +241,7 @@ func (m *member) deliver(responses []*pb.Message) {
 	}
 }
 
-func (m *member) apply(entries []*pb.Entry) {
+func (m *member) apply(now mesh.Time, entries []*pb.Entry) {
 	for _, raw := range entries {
 		if raw.GetIndex() <= m.book.at {
 			continue // a snapshot has overtaken it
@@ -252,7 +252,7 @@ func (m *member) apply(entries []*pb.Entry) {
 			m.dirty = true // so that after a power cut, nobody waits for a member that has been removed
 		}
 		if e != nil {
-			m.applied(e)
+			m.applied(now, e)
 		}
 	}
 	m.book.compact()

@@ -21,6 +21,8 @@ const (
 	leastGrace = 300 * time.Millisecond
 	// longestBacklogWait is how long a new leader gives encoders to hand over what they have kept, before it calls the silence a pause.
 	longestBacklogWait = 2 * time.Second
+	// guessAfter is how long a new leader without the time waits for a source of it, before it goes by the wall clocks.
+	guessAfter = 500 * time.Millisecond
 
 	mostFeeds       = 4
 	feedMemory      = time.Minute
@@ -96,6 +98,10 @@ func (l *Ledger) takeBack(now mesh.Time, r *request) (*entry, error) {
 func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, error) {
 	m, h := &l.member, r.Handover
 	s := &m.book.now
+	if at := m.raft.ledSince + guessAfter; !m.clock.set && s.Last.Seq > 0 && now < at {
+		l.nextLook = min(l.nextLook, at)
+		return nil, errWait
+	}
 	m.clock.guess(now, s.At)
 	t := m.clock.time(now)
 	next := turn{Feed: feedName(h.Feed), Index: -1, Handed: m.clock.time(r.ready).Truncate(time.Millisecond), Taken: t}
@@ -125,7 +131,7 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 		at, err = s.follow(f, t, natural, 0)
 		at.broke = true
 	}
-	if err == nil || own && errors.Is(err, ErrEarly) {
+	if own && errors.Is(err, ErrEarly) {
 		l.turnSeen = now
 	}
 	if err != nil {
@@ -172,7 +178,7 @@ func (l *Ledger) pause(now mesh.Time) *entry {
 	f := s.format(l.cfg.Format)
 	at := s.Paused + f.NoticeEvery() - m.clock.offset
 	if s.Paused == 0 {
-		at = s.Turn.Taken + f.NoticeAfter() - m.clock.offset
+		at = max(s.Turn.Taken-m.clock.offset, l.turnSeen) + f.NoticeAfter() // a slow disk is no silence of the feed's
 	}
 	// The silence may have been the group's own, unless a promise is still running.
 	if s.Paused == 0 || !m.clock.set || s.Floor < m.clock.time(m.raft.ledSince) {

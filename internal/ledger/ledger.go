@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -23,7 +24,7 @@ type Ledger struct {
 
 	requests []*request // oldest first
 	feeds    []Feed     // that have lately called on this leader
-	turnSeen mesh.Time  // when the one whose turn it is last offered a segment in time
+	turnSeen mesh.Time  // when the one whose turn it is last had a segment committed, or held back as early
 	nextLook mesh.Time  // when the leader may have something to decide
 
 	shown     evidence // the furthest that the log could not account for, when it was shown
@@ -185,11 +186,11 @@ func (l *Ledger) settle(now mesh.Time) {
 }
 
 // applied notes what an entry means to this process, and not to the log.
-func (l *Ledger) applied(e *entry) {
+func (l *Ledger) applied(now mesh.Time, e *entry) {
 	switch {
 	case e.Doubt != nil:
 		l.firstMade, l.rival = 0, l.rival || e.Doubt.Rival && e.At >= l.member.clock.time(l.opened).Truncate(time.Millisecond)
-	case e.Turn != nil && l.firstMade == 0:
-		l.firstMade = e.Segment.Seq
+	case e.Turn != nil:
+		l.firstMade, l.turnSeen = cmp.Or(l.firstMade, e.Segment.Seq), now
 	}
 }

@@ -37,7 +37,7 @@ type member struct {
 	catching catchUp
 	raft     *consensus // nil until it has caught up
 	resigned bool
-	applied  func(*entry) // is told of each entry that is committed from then on
+	applied  func(mesh.Time, *entry) // is told of each entry that is committed from then on
 
 	job       func() func(store.FS) error
 	dirty     bool              // the book has something that no job has been given
@@ -148,7 +148,8 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 	if b.Echo.Boot == m.boot {
 		p.roundTrip = max(now-b.Echo.Sent-b.Held, 0)
 	}
-	if b.Echo.Boot == m.boot && b.Log.Epoch == own.Epoch && b.Clock == m.clock.of && slices.Contains(m.book.now.Members, from) {
+	guessing := m.clock.rename && m.leads() // its guess may be in the log already
+	if b.Echo.Boot == m.boot && !guessing && b.Log.Epoch == own.Epoch && b.Clock == m.clock.of && slices.Contains(m.book.now.Members, from) {
 		if b.TimeSet && m.clock.rename {
 			m.clock.set, m.clock.rename = false, false // there was no need to guess
 		}

@@ -68,7 +68,7 @@ func TestAFeedLeavesAMemberThatIsGoneAndOnlySuchAOne(t *testing.T) {
 	}
 	refuse := func(status int) wire {
 		return func(r *http.Request) (*http.Response, error) {
-			return call(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }), r)
+			return handOver(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }), r)
 		}
 	}
 	for name, c := range map[string]struct {
@@ -116,7 +116,7 @@ func TestAFeedStopsOnlyIfEveryMemberRefusesForGood(t *testing.T) {
 			if down && r.URL.Host == "b" {
 				return nil, io.EOF
 			}
-			return call(&Handler{Token: "another"}, r)
+			return handOver(&Handler{Token: "another"}, r)
 		})
 		if _, err := c.Format(t.Context()); err == nil || Passing(err) != down {
 			t.Errorf("with a member down: %v; got %v", down, err)

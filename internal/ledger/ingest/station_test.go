@@ -31,8 +31,8 @@ type wire func(*http.Request) (*http.Response, error)
 
 func (w wire) RoundTrip(r *http.Request) (*http.Response, error) { return w(r) }
 
-// call passes a request to a handler, and waits for the answer or for the request's end.
-func call(h http.Handler, r *http.Request) (*http.Response, error) {
+// handOver passes a request to a handler, and waits for the answer or for the request's end.
+func handOver(h http.Handler, r *http.Request) (*http.Response, error) {
 	answer := make(chan *http.Response, 1)
 	go func() {
 		w := httptest.NewRecorder()
@@ -54,7 +54,7 @@ func clientOver(addresses string, w wire) *Client {
 }
 
 func clientOn(h http.HandlerFunc) *Client {
-	return clientOver(DefaultURL, func(r *http.Request) (*http.Response, error) { return call(h, r) })
+	return clientOver(DefaultURL, func(r *http.Request) (*http.Response, error) { return handOver(h, r) })
 }
 
 // station is an origin with a real ledger, in virtual time. It fails the test if a number is reused.
@@ -161,7 +161,7 @@ func (s *station) roundTrip(r *http.Request) (*http.Response, error) {
 	if !s.with(func(*ledger.Ledger) {}) {
 		return nil, errSilent
 	}
-	return call(&s.handler, r)
+	return handOver(&s.handler, r)
 }
 
 func (s *station) feed() *Feed {
