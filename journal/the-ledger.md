@@ -1,0 +1,77 @@
+# The ledger: commit before signing, and catch up before voting
+
+**Decided.** The origin's log is a state machine on etcd's raft, with one member or several. Only committed state is signed. After every start a member catches up
+from the others before it runs raft at all. One origin by itself is the same code, and jumps past every possible number whenever it doubts its disk.
+
+## The problem
+
+At 4beecc4 a restarted origin guessed whether its disk was current, from eight predicates and four waits, on the word of encoders, trackers and viewers
+([one-rule-for-signing.md](one-rule-for-signing.md), which this supersedes). After a rollback 44 numbers were reused. A dead machine was 17 to 29 s of dark, and an idle
+second origin could take every child. Each earlier fix added a witness or a wait. None could work, since no witness can prove that nothing later was signed.
+
+## Old disks: the options
+
+Raft assumes that what a member synced is still there. A restored image looks like the original, so the member cannot tell.
+
+| option | why not, or why |
+| --- | --- |
+| Plain raft | Built, as a mutant in the model test. 18 of 300 seeds fail, 5 with a number signed twice. |
+| Detect old disks (birth times, a count in shared memory) | Reasoned only. Births miss images. A count in memory misses a disk that went to another machine and back. Kept only as one origin's best effort. |
+| A new raft identity at every start, by a change of members | Reasoned only. Sound while a majority runs, but after a power cut of all there is no leader to make the change, so it needs a second protocol anyway. |
+| Run raft, but mute votes and acknowledgements until caught up | Reasoned only. The leader still believes that the member has its old entries, the library cannot lower that figure, and a heartbeat then panics the member. |
+| **Copy the fullest log first, and only then start raft** | Chosen. The member's log then covers all that any leader can believe of it, and the library is used unchanged. One rule serves a single restart and a whole group's. |
+
+The rule is: hear from every member, or from a running majority that includes the leader of the highest term. Take the fullest log and the highest term, and count that term as voted in.
+
+Why nothing less will do. With *f* old disks among 2*f* + 1, a set of answers is safe only if its sound members meet every majority. That is a majority of members that have not restarted,
+or everyone. The leader must be among them because an entry that this member acknowledged may so far be only on the leader's disk, and the leader will still count that acknowledgement.
+
+**Forgotten votes.** With five members, a vote that was cast before the crash can still be on its way to a candidate whom none of the three who answer has heard of. The restarted member
+then acknowledges entries in the older term, and the candidate wins without them. (This is the known flaw in Viewstamped Replication's recovery.) Version vectors would need an order among a member's starts, which a blank disk does not have.
+So each member has a token, which changes whenever it sees a peer restart, and a request for its vote must quote the token as the candidate knew it when it stood. A candidacy that began before the restart is then dead at every member that answered.
+
+**The price.** With one member of three dead for good, a second cannot restart unaided, even with a good disk: that case cannot be told from a rollback behind which the dead member signed more. Plain raft would carry on.
+The operator removes the dead member first, or goes on alone with a jump. Falling back to a jump automatically was rejected, since a partition looks the same and the promise is no gap.
+
+## Smaller choices
+
+- **One entry at a time.** The leader decides from a fully applied log, and a request is answered by being decided again, as a repeat. There is no table of proposals. An encoder sends one segment at a time anyway.
+- **Elections are timed outside raft**, whose jitter comes from a global source. Heartbeats are 50 ms apart, and a follower stands after 300 to 450 ms. The wait doubles with each leaderless term, or disks that take 500 ms to sync never elect anyone.
+- **Writes are asynchronous**, so a slow disk holds up no heartbeat. A leader whose disk lags hands over. The first threshold was a fixed 400 ms, and with all disks at 400 to 600 ms the lead went round in circles, leaving segments 2.6 s to spread. It is now also three times the last save.
+- **A head file and a file for each video**, not a write-ahead log. In a log, a damaged last record looks like a torn one, and for one origin that reuses a number. It costs two waits for the disk, as before.
+- **A folder as the marker of a copy.** Hard links defeated the birth time of a file (num-85, num-87), and 60 lines marked old records to make up for it. A folder cannot be hard-linked.
+- **The tripwire is an entry.** A deposed leader sees manifests beyond its log, just as an old disk does. Both propose to doubt the log, and only the old disk's proposal can commit.
+
+## Overdue segments
+
+After an outage, the backlog went first (num-22). Three designs:
+
+| option | result |
+| --- | --- |
+| Refuse overdue segments, with no number | Nothing waits, but the outage looks like a pause, and viewers never learn that video was lost. It is what an encoder gets that says nothing more. |
+| Save the backlog in one batch | Not built. It spares the disk, but 30 s of backlog on a 10 Mbps line still takes 12 s. |
+| **The encoder drops them and gives the count; the next entry numbers their places, empty** | Chosen. One write, no bytes, no gap in the numbers or the timetable. With saves of 0.8 s and an outage of 30 s, the picture is back within a delay, where the old test expected it to fail. |
+
+## Two encoders
+
+The standby used to take over with its first segment *after* the other's last, which could be most of a segment late for its place. That was won back at 2 ms a second (n2).
+It now takes over with the last segment that it had ready *before* the place was expected. Over 20 phases, later segments keep at least 7.85 s of 8, and no due time moves. The price is that up to a segment is shown twice.
+A short freeze in place of the repeat was rejected, as the issue asks for no dark.
+
+The ledger holds a standby's request until it is covered. So the encoder cannot treat a slow answer as a dead member: a hedge by timeout would have sent every standby segment to all three. It probes instead.
+
+## The clock
+
+Following the leader was the first idea, but a leader's machine that freezes for less than an election would drag everyone back. Always taking the latest time is simple and never goes back, but one clock that leaps takes all with it.
+The median of intervals has neither fault, and with two sources it is the later one, which is right for a frozen machine. A clock that has been through a reboot has no vote until another sets it.
+
+## What the model test found
+
+Each seed is 20 s of random faults on 1, 3 or 5 members, and then must recover unaided. No seed has broken the catch-up rule. It and the scripted tests found these, all outside that rule:
+
+| fault | how often | mend |
+| --- | --- | --- |
+| A leader guessed the time, was deposed, and kept its own name for the clock | 5 of 1,200 seeds | A member's time lapses when the log takes a name that another chose. |
+| That mend let a leader withdraw a guess that was already in the log, and the clock was renamed with every segment | 2 of 12,000 | A leader stands by its guess, and waits 500 ms for a source before it makes one. |
+| After a power cut, the encoder's time reached only the follower that it called | scripted | It is forwarded with the segment. |
+| A save of over 3 s counted as the feed's silence, and the pause that followed refused the backlog | 107 segments of 168 in time | Silence counts from the commit. |
