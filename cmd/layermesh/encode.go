@@ -58,6 +58,8 @@ type encodeCmd struct {
 	Codec      string `placeholder:"NAME" help:"One of ffmpeg's H.264 encoders, such as h264_nvenc (default: libx264, or else any that works)."`
 	Preset     string `placeholder:"NAME" help:"That encoder's preset. A slower one improves the picture, and takes more CPU (default for libx264: faster, or veryfast beyond 720p30)."`
 	FFmpeg     string `default:"ffmpeg" name:"ffmpeg" help:"The ffmpeg program."`
+
+	meter feed.Meter
 }
 
 func (c *encodeCmd) Run(ctx context.Context) error {
@@ -119,9 +121,8 @@ func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg enco
 	}
 	client.Ladder, client.Length = cfg.Ladder, cfg.Segment
 	segments := ingest.NewFeed(client, log)
-	source.Meter = new(feed.Meter)
 	segments.Report = func() ingest.Health {
-		h := source.Meter.Health()
+		h := c.meter.Health()
 		return ingest.Health{Dropped: h.Dropped.Time + h.Slow, Repeated: h.Repeated.Time, Stalled: h.Stalled, Silent: h.Silent.Time}
 	}
 	if segments.Live = true; c.Receipts != "" {
@@ -164,7 +165,7 @@ func (c *encodeCmd) consult(ctx context.Context, cfg *encode.Config, log *slog.L
 func (c *encodeCmd) source(cfg encode.Config) (feed.Config, error) {
 	source := feed.Config{
 		FFmpeg: cfg.FFmpeg, Input: c.Input, Listen: c.Listen, Loop: c.Loop, Hurry: c.Preview != "", Options: c.FFArgs,
-		Size: cfg.Size, FPS: c.FPS, Passphrase: os.Getenv(feed.PassphraseVariable), AnySender: c.AllowAnySender,
+		Size: cfg.Size, FPS: c.FPS, Passphrase: os.Getenv(feed.PassphraseVariable), AnySender: c.AllowAnySender, Meter: &c.meter,
 	}
 	if c.PassphraseFile != "" {
 		text, err := textfile.Value(c.PassphraseFile)
