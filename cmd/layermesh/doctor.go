@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"layermesh/internal/network/streamlink"
@@ -31,6 +32,7 @@ func (c *doctorCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
+	checks = append(checks, doctor.ForServices(filepath.Dir(packagedConfig))...)
 	checks = slices.DeleteFunc(checks, func(check doctor.Check) bool { return slices.Contains(c.Skip, check.Topic) })
 	failed := doctor.Run(ctx, checks, stdout)
 	if c.Link == "" {
@@ -48,7 +50,7 @@ func (c *doctorCmd) checks(ctx context.Context) ([]doctor.Check, error) {
 		if err != nil {
 			return nil, err
 		}
-		return c.forLink(link), nil
+		return c.forLink(doctor.Current(ctx, link)), nil
 	}
 	if _, err := os.Stat(packagedConfig); err == nil && c.Config == "" {
 		c.Config = packagedConfig

@@ -72,6 +72,9 @@ type Snapshot struct {
 	Members      []string
 	Self, Leader string
 	NoMajority   bool
+	Unreached    map[string]string // why a member cannot be reached, if that is known
+	Machine      string            // the same at members that share one
+	Settings     map[string]string // that must be the same at all
 }
 
 // Action is a button on the page. If it cannot be done now, its error is shown.
@@ -236,7 +239,7 @@ func (d *Dashboard) current() (Snapshot, Verdict) {
 	d.refresh(&s)
 	f.Status, f.Problem, f.Seq, f.NoMajority = s.Status, s.Problem, s.Seq, s.NoMajority
 	if f.Members = slices.Clone(f.Members); s.Self != "" {
-		if i := slices.IndexFunc(f.Members, func(m memberView) bool { return m.Address == s.Self }); i >= 0 {
+		if i := slices.IndexFunc(f.Members, func(m Member) bool { return m.Address == s.Self }); i >= 0 {
 			f.Members[i].Status, f.Members[i].Problem = s.Status, s.Problem
 		}
 	}

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -16,8 +17,8 @@ const SharePath = "/dashboard"
 // memberSilence is how long a member may leave that unanswered before it counts as down.
 const memberSilence = 3 * Interval
 
-// memberView is a member as the operator is shown it. One that does not answer has no status.
-type memberView struct {
+// Member is one of a group, as the operator is shown it. One that does not answer has no status.
+type Member struct {
 	Address     string  `json:"address"`
 	Leader      bool    `json:"leader"`
 	Status      Status  `json:"status"`
@@ -26,11 +27,18 @@ type memberView struct {
 	Children    int     `json:"children"`
 	Upload      float64 `json:"upload"`
 	UploadLimit float64 `json:"upload_limit"`
+
+	// These are for the doctor. Skew is by how much its machine's clock is ahead of this one's.
+	Machine   string            `json:"machine"`
+	Settings  map[string]string `json:"settings"`
+	RoundTrip time.Duration     `json:"round_trip_ns"`
+	Skew      time.Duration     `json:"skew_ns"`
 }
 
 // share is what one member knows, and the others do not.
 type share struct {
-	Self     memberView
+	Self     Member
+	Wall     time.Time
 	Encoders []sighting
 	Refusal  *refusal
 	Relays   []sharedReport // those that were posted to it
@@ -45,20 +53,29 @@ type sharedReport struct {
 
 // member is another one.
 type member struct {
-	view   memberView
+	view   Member
 	heard  time.Time // or when it was first asked
 	asking bool
+	trips  []trip // the latest few
 }
 
-func (d *Dashboard) self(upload float64) memberView {
+// trip is one question and its answer. The quickest of tripMemory says most, since the rest were held up.
+type trip struct{ took, skew time.Duration }
+
+const tripMemory = 5
+
+func (d *Dashboard) self(upload float64) Member {
 	s := d.latest
-	return memberView{Address: s.Self, Status: s.Status, Problem: s.Problem, Seq: s.Seq, Children: s.Children, Upload: upload, UploadLimit: s.UploadLimit}
+	return Member{
+		Address: s.Self, Status: s.Status, Problem: s.Problem, Seq: s.Seq, Children: s.Children, Upload: upload, UploadLimit: s.UploadLimit,
+		Machine: s.Machine, Settings: s.Settings,
+	}
 }
 
 // members returns them all, but for any that has had no time to answer yet.
-func (d *Dashboard) members(now time.Time, upload float64) (views []memberView) {
+func (d *Dashboard) members(now time.Time, upload float64) (views []Member) {
 	for _, address := range d.latest.Members {
-		view := memberView{Address: address}
+		view := Member{Address: address, Problem: d.latest.Unreached[address]}
 		switch m := d.others[address]; {
 		case address == d.latest.Self:
 			view = d.self(upload)
@@ -77,7 +94,7 @@ func (d *Dashboard) members(now time.Time, upload float64) (views []memberView) 
 func (d *Dashboard) Shares() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		d.mu.Lock()
-		now, out := time.Now(), share{Savings: d.savings, Keys: map[string][]string{}}
+		now, out := time.Now(), share{Wall: time.Now(), Savings: d.savings, Keys: map[string][]string{}}
 		if len(d.history) > 0 {
 			out.Self = d.self(d.history[len(d.history)-1].own)
 		}
@@ -115,11 +132,14 @@ func (d *Dashboard) askMembers(ctx context.Context, client *http.Client, tasks *
 			tasks.Go(func() {
 				asked := time.Now()
 				s, err := askMember(ctx, client, address)
+				took := time.Since(asked)
 				d.mu.Lock()
 				defer d.mu.Unlock()
 				if m.asking = false; err == nil && s.Self.Status != "" {
 					m.view, m.heard = s.Self, time.Now()
-					m.view.Address = address
+					m.trips = append(m.trips[max(len(m.trips)+1-tripMemory, 0):], trip{took, s.Wall.Sub(asked.Add(took / 2))})
+					best := slices.MinFunc(m.trips, func(a, b trip) int { return cmp.Compare(a.took, b.took) })
+					m.view.Address, m.view.RoundTrip, m.view.Skew = address, best.took, best.skew
 					d.learn(s, asked)
 				}
 			})

@@ -99,7 +99,7 @@ type facts struct {
 	OnAirFor time.Duration // since the broadcast last was not
 
 	NoMajority bool
-	Members    []memberView // all of them, or none if there is no group
+	Members    []Member // all of them, or none if there is no group
 	Encoders   []encoderView
 	Refusal    *refusal
 	Relays     []relayView
@@ -108,7 +108,7 @@ type facts struct {
 
 // onAir reports whether any member is. One that is catching up says nothing of the broadcast.
 func (f facts) onAir() bool {
-	return f.Status == OnAir || slices.ContainsFunc(f.Members, func(m memberView) bool { return m.Status == OnAir })
+	return f.Status == OnAir || slices.ContainsFunc(f.Members, func(m Member) bool { return m.Status == OnAir })
 }
 
 // judge decides what the operator is told.
@@ -203,8 +203,8 @@ func judgeGroup(f facts) (found []Finding) {
 	for _, m := range f.Members {
 		switch {
 		case m.Status == "":
-			found = append(found, finding(MemberDown, Warn, "Member down", "The member at %s does not answer.", m.Address).about(m.Address).
-				so("Start it again, or replace it, before another fails."))
+			found = append(found, quoting(MemberDown, Warn, "Member down", "", strings.TrimSuffix("the member at "+m.Address+" does not answer: "+m.Problem, ": ")).
+				about(m.Address).or("Start it again, or replace it, before another fails."))
 		case f.onAir() && (m.Status == Failing || m.Status == Recovering):
 			found = append(found, quoting(MemberUnwell, Warn, "Member "+string(m.Status), "the member at "+m.Address+" is "+string(m.Status)+": ", m.Problem).about(m.Address))
 		}

@@ -3,8 +3,10 @@ package doctor
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -31,11 +33,15 @@ var (
 type localOrigin struct {
 	finding Finding
 	files   int // its limit, which is not the shell's; 0 if unknown
+
+	Verdict dashboard.Verdict
+	Self    string
+	Members []dashboard.Member
 }
 
 // findOrigin reads the metrics at the admin address.
 func findOrigin(ctx context.Context, cfg origin.Config) (o localOrigin, running bool) {
-	metrics, status := readMetrics(ctx, cfg)
+	metrics, status := askAdmin(ctx, cfg, "/metrics")
 	if files := filesMetric.FindSubmatch(metrics); files != nil {
 		limit, _ := strconv.ParseFloat(string(files[1]), 64)
 		o.files = int(min(limit, 1<<30))
@@ -49,6 +55,8 @@ func findOrigin(ctx context.Context, cfg origin.Config) (o localOrigin, running 
 		o.finding = warn("it is not running, so its trackers and relays were not checked").so("Start it, and run this again.")
 		return o, false
 	}
+	state, _ := askAdmin(ctx, cfg, "/state?after="+strconv.FormatInt(math.MaxInt64, 10))
+	json.Unmarshal(state, &o) // without it, the status alone is judged
 	switch status := dashboard.Status(found[1]); status {
 	case dashboard.OnAir:
 		o.finding = ok("it is on air")
@@ -60,13 +68,30 @@ func findOrigin(ctx context.Context, cfg origin.Config) (o localOrigin, running 
 	return o, true
 }
 
-// readMetrics returns a status of 0 if nothing answers.
-func readMetrics(ctx context.Context, cfg origin.Config) (text []byte, status int) {
+// checks gives what the dashboard shows too, but for what has a check of its own.
+func (o localOrigin) checks() (checks []Check) {
+	elsewhere := []dashboard.Cause{dashboard.FeedMissing, dashboard.NoMajority, dashboard.MemberDown, dashboard.MemberUnwell, dashboard.RelayDown}
+	checks = append(checks, known("origin", o.finding))
+	for _, f := range o.Verdict.Findings {
+		if f.Level != dashboard.Idle && !slices.Contains(elsewhere, f.Cause) {
+			checks = append(checks, known("origin", warn("%s", f.Text).so("%s", f.Remedy)))
+		}
+	}
+	if len(o.Members) > 0 {
+		for _, f := range judgeGroup(o.Self, o.Members) {
+			checks = append(checks, known("group", f))
+		}
+	}
+	return checks
+}
+
+// askAdmin returns a status of 0 if nothing answers.
+func askAdmin(ctx context.Context, cfg origin.Config, path string) (text []byte, status int) {
 	at, err := net.ResolveTCPAddr("tcp", cfg.Admin)
 	if err != nil {
 		return nil, 0
 	}
-	u := url.URL{Scheme: "http", Path: "/metrics"}
+	u := url.URL{Scheme: "http", Path: path}
 	if (cfg.Host != "" || cfg.TLSCert != "") && !at.IP.IsLoopback() {
 		u.Scheme = "https"
 	}

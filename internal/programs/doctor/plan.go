@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/origin"
@@ -41,7 +42,7 @@ func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 		known("clock", checkClock(clockSynchronized())),
 	}
 	o, running := findOrigin(ctx, cfg)
-	checks = append(checks, known("origin", o.finding))
+	checks = append(checks, o.checks()...)
 	if refusal != nil {
 		checks = append(checks, known("origin", warn("its key and its folder were not checked: %v", refusal).so("Run this with sudo.")))
 	}
@@ -68,7 +69,15 @@ func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 	if err != nil {
 		return append(checks, known("tracker", fail("cannot read the link: %v", err).so("Run this with sudo, and give --config the origin's own settings.")))
 	}
-	return append(checks, forLink(link)...)
+	return append(checks, forLink(Current(ctx, link))...)
+}
+
+// Current returns a link with the servers that its broadcast has now, if any that it names will say. They may have changed since it was made.
+func Current(ctx context.Context, link streamlink.Link) streamlink.Link {
+	if list, err := rtc.FetchServers(ctx, link); err == nil {
+		return link.With(list)
+	}
+	return link
 }
 
 // ForLink returns the checks of every server that a link names. With no source of tickets,

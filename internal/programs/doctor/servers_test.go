@@ -22,7 +22,6 @@ import (
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/relay"
 	"layermesh/internal/programs/replica"
-	"layermesh/internal/programs/watch"
 )
 
 func settings(t *testing.T) origin.Config {
@@ -173,7 +172,7 @@ func TestTrackers(t *testing.T) {
 
 func TestAParentWithNothingIsNoSignOfTheOrigin(t *testing.T) {
 	var j joining
-	if j.Status(0, watch.Status{Stats: peer.Stats{Parents: 1}}) != nil {
+	if j.joined(peer.Stats{}, true) || j.joined(peer.Stats{Parents: 1}, false) {
 		t.Error("it has joined")
 	}
 	want(t, j.judge("it"), Fail, "UDP port")

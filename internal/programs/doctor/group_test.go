@@ -1,0 +1,63 @@
+package doctor
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/programs/dashboard"
+)
+
+func TestEachFaultOfAGroupIsNamed(t *testing.T) {
+	type group = []dashboard.Member
+	for name, c := range map[string]struct {
+		spoil   func(g group) group
+		verdict Verdict
+		text    string
+	}{
+		"none":             {func(g group) group { return g }, OK, "b has the same broadcast, settings and time"},
+		"two members":      {func(g group) group { return g[:2] }, Warn, "stops if either does"},
+		"another key":      {func(g group) group { g[1].Status, g[1].Problem = "", "it has another key"; return g }, Fail, "b does not answer: it has another key"},
+		"no majority":      {func(g group) group { g[1].Status, g[2].Status = "", ""; return g }, Fail, "1 of 3, itself included, which is no majority"},
+		"no leader":        {func(g group) group { g[0].Leader = false; return g }, Fail, "none leads"},
+		"other settings":   {func(g group) group { g[2].Settings["delay_ms"] = "6000"; return g }, Fail, `c has delay_ms "6000", and this member "8000"`},
+		"a wrong clock":    {func(g group) group { g[1].Skew = -time.Minute; return g }, Fail, "the clock of b differs"},
+		"a far member":     {func(g group) group { g[1].RoundTrip = 150 * time.Millisecond; return g }, Warn, "150ms"},
+		"one too far":      {func(g group) group { g[1].RoundTrip = time.Second; return g }, Fail, "too far"},
+		"a shared machine": {func(g group) group { g[2].Machine = g[0].Machine; return g }, Warn, "a and c share a machine"},
+		"a failing disk":   {func(g group) group { g[1].Status, g[1].Problem = dashboard.Failing, "the disk is full"; return g }, Fail, "b is failing: the disk is full"},
+		"four members": {func(g group) group {
+			g = append(g, g[2])
+			g[3].Address, g[3].Machine = "d", "d"
+			return g
+		}, Warn, "can lose only 1, as one of 3 could"},
+	} {
+		var members group
+		for _, address := range []string{"a", "b", "c"} {
+			members = append(members, dashboard.Member{
+				Address: address, Leader: address == "a", Status: dashboard.OnAir, Machine: address, Settings: map[string]string{"delay_ms": "8000"},
+			})
+		}
+		found := judgeGroup("a", c.spoil(members))
+		if !slices.ContainsFunc(found, func(f Finding) bool { return f.Verdict == c.verdict && strings.Contains(f.Text, c.text) }) ||
+			slices.ContainsFunc(found, func(f Finding) bool { return f.Verdict != OK && (f.Verdict != c.verdict || f.Remedy == "") }) {
+			t.Errorf("%s: %+v", name, found)
+		}
+	}
+}
+
+func TestAnEnvironmentFileThatSystemdWouldMisreadIsFailed(t *testing.T) {
+	for text, bad := range map[string]bool{
+		"LINK=é\r\n": false, "\ufeff# mine\r\nLINK=a\r\n": false, "": false,
+		"\ufeffLINK=a\n": true, "\xff\xfeL\x00": true, "LINK=caf\xe9\n": true,
+	} {
+		dir := t.TempDir()
+		os.WriteFile(filepath.Join(dir, "relay.env"), []byte(text), 0o600)
+		if found := answers(t, ForServices(dir), "files"); (len(found) > 0) != bad {
+			t.Errorf("%q: %+v", text, found)
+		}
+	}
+}
