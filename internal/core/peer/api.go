@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/peer/status"
@@ -19,6 +20,9 @@ type Config struct {
 	FirstTracker mesh.Addr       // the tracker to ask first, or 0 for any
 	Self         mesh.Addr
 	Meter        mesh.Meter
+
+	// Clock, if set, is where the peer keeps the origin's time, for a driver that passes it on or judges tickets by it.
+	Clock *clock.Clock
 
 	// Slept, if set, returns a count that rises by any time which the driver did not see pass: a sleep, or a step of the
 	// clock that looks like one. Without it, every long wait for the processor is taken for such.

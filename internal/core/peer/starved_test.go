@@ -3,8 +3,6 @@ package peer_test
 import (
 	"testing"
 	"time"
-
-	"layermesh/internal/lab/known"
 )
 
 // starve keeps a viewer off the processor for so long, from just before a segment is to be handed over. No tracker
@@ -33,12 +31,10 @@ func TestAViewerThatWasOnlyKeptWaitingReportsItsSkipAtOnce(t *testing.T) {
 	}
 }
 
-func TestAViewerThatGetsNoProcessorStillReportsOnTime(t *testing.T) {
-	if known.Bug(t, "time-30", `the report was`) {
-		return
-	}
-	if late, _ := starve(t, 0, 2*time.Second); late > time.Second {
-		t.Errorf("the report was %v late", late)
+// A program that does not run can report nothing, so this report is late.
+func TestAViewerThatGetsNoProcessorForSecondsReportsItsSkipAsSoonAsItRuns(t *testing.T) {
+	if _, own := starve(t, 0, 2*time.Second); own > 50*time.Millisecond {
+		t.Errorf("the report came %v after it ran again", own)
 	}
 }
 

@@ -3,11 +3,13 @@
 package viewer
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/fallback"
@@ -79,7 +81,8 @@ func (v *Viewer) join(stack transport.Stack, link streamlink.Link, cfg peer.Conf
 		v.fallback, _ = shim.(*fallback.Fallback)
 		v.limiter = v.loop.Limit(shim, cfg.Upload)
 		cfg.Stream, cfg.Trackers, cfg.Self = link.Stream, len(link.Trackers), v.endpoint.Addr()
-		cfg.Slept = node.Slept
+		cfg.Slept, cfg.Clock = node.Slept, cmp.Or(cfg.Clock, new(clock.Clock))
+		v.endpoint.Clock = cfg.Clock
 		v.peer = peer.New(now, cfg, v.limiter, player, node.Rand())
 		v.endpoint.Serve(shim.Wrap(v.peer))
 	})

@@ -109,7 +109,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	r.source.shelved = r.hls.Learn
 	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
 	own := peer.Config{
-		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now}, Noticed: r.source.noticed,
+		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now}, Noticed: r.source.noticed, Clock: &r.source.clock,
 	}
 	own.Posted = func(b stream.Bulletin) { _, _ = r.parent.bulletins.Post(link.Stream, b) } // the peer has checked it
 	q := quality{source: r.source, upload: cfg.Upload}
@@ -120,7 +120,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		r.server.Relay, r.server.Pool = true, mostPlaces+2*mostQueued
 		r.parent = newParent(r.server, r.source, e.Addr())
 		r.server.Serve(r.parent)
-		return tap{r.source, e, node.Now}
+		return direct{e}
 	})
 	if rule := ticket.RuleOf(link); rule.Issuer != nil {
 		r.viewer.KeepTicket(rule, logged(cfg.Tickets, log))

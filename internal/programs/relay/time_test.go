@@ -8,8 +8,8 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/script"
 )
 
 // introductions is a scene that keeps the last one sent.
@@ -30,8 +30,7 @@ func TestARelayPassesOnAllOfItsDoubtAboutTheTime(t *testing.T) {
 	s.parent = newParent(s, s.source, mesh.FirstViewer)
 	s.follow(plan{places: 1, most: 1, layers: 1})
 	s.source.clock = clock.Clock{}
-	s.source.sent(s.now-trip, mesh.Tracker(0), mesh.Frame{Head: (&wire.Hello{Nonce: 1}).Append(nil)})
-	s.source.received(s.now, mesh.Tracker(0), mesh.Frame{Head: (&wire.Introduction{Nonce: 1, Clock: 7, Time: s.now, Spread: spread}).Append(nil)})
+	s.source.clock.ObserveRange(mesh.Tracker(0), s.now-trip, s.now, 7, s.now, s.now+spread)
 	s.say(100, &wire.Hello{Stream: s.tag})
 	if s.last.Clock != 7 {
 		t.Errorf("it names clock %d, and its tracker 7", s.last.Clock)
@@ -41,20 +40,14 @@ func TestARelayPassesOnAllOfItsDoubtAboutTheTime(t *testing.T) {
 	}
 }
 
-func TestARelayPassesOnNoOldTimeOnceManifestsNameAnotherClock(t *testing.T) {
-	show := script.Final()
-	show.Format.Clock = 2
-	s, m := newSource(show.Identity), show.Segment(show.First).Manifest
-	now := m.Due - m.Format.Delay
-	answer := func(name uint32, at mesh.Time) {
-		s.sent(now, mesh.Tracker(0), mesh.Frame{Head: (&wire.Hello{Nonce: 1}).Append(nil)})
-		s.received(now, mesh.Tracker(0), mesh.Frame{Head: (&wire.Introduction{Nonce: 1, Clock: name, Time: at}).Append(nil)})
-	}
-	answer(1, now)
-	s.shelve(now, m)
-	answer(2, now+time.Second)
-	if answer(1, now); s.clock.Name() != 2 || s.clock.Latest(now) < now+time.Second {
-		t.Errorf("it went back to clock %d", s.clock.Name())
+func TestARelayPassesOnNoTimeThatAManifestHasShownToBeWrong(t *testing.T) {
+	s := &introductions{scene: newScene(1, 1)}
+	s.parent = newParent(s, s.source, mesh.FirstViewer)
+	s.follow(plan{places: 1, most: 1, layers: 1})
+	s.source.clock.SetDelay(format.Delay)
+	s.source.clock.Witness(s.now, &stream.Manifest{Heading: stream.Heading{Seq: 1, Due: s.now + time.Minute, Format: format}})
+	if s.say(100, &wire.Hello{Stream: s.tag}); s.last.Time != 0 {
+		t.Errorf("it answered %+v", s.last)
 	}
 }
 

@@ -79,6 +79,18 @@ func TestBoundsNarrowUntilAClockJumps(t *testing.T) {
 	}
 }
 
+// One name may have several servers behind it, of which one has lost the origin.
+func TestASourceThatGoesBackToAnOldClockIsNotFollowed(t *testing.T) {
+	var c clock.Clock
+	now := time.Hour
+	c.ObserveRange(mesh.Tracker(0), now, now, 1, now, now)
+	c.Named(now, 1, 2)
+	c.ObserveRange(mesh.Tracker(0), now, now, 2, now+time.Second, now+time.Second)
+	if c.ObserveRange(mesh.Tracker(0), now, now, 1, now, now); c.Name() != 2 || c.Latest(now) < now+time.Second {
+		t.Errorf("it went back to clock %d", c.Name())
+	}
+}
+
 func TestAClockThatEndsItsDoubtHasAMinuteToAskAgain(t *testing.T) {
 	for trip := 250 * ms; trip < 310*ms; trip += ms / 4 {
 		var c clock.Clock
