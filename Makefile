@@ -48,7 +48,7 @@ test: lint player video-tools race-tools ## Lint, then run tests under the race 
 	go test -race -count=1 -timeout 20m $$(go list ./... | grep -v -e /lab/swarm$$ -e /programs/relay$$)
 	go test -race -count=1 ./internal/lab/swarm ./internal/programs/relay # apart: their viewers have deadlines, and the floods and encoders fill every core
 	go test -count=1 -run ^TestSimulated ./internal/lab/sim ./internal/lab/explore
-	go test -count=1 ./internal/core/peer # again, with the attacks on whole meshes, which are too slow under the race detector
+	go test -count=1 ./internal/core/... ./internal/ledger # again, with the failure rates, the attacks on whole meshes and the model, which are too slow under the race detector
 	$(MAKE) test-browser
 
 test-seeds: ## Run the core's tests on each of SEEDS, by default 1 to 100
@@ -130,7 +130,7 @@ audit: player video-tools browser-tools ## Hold real processes to the promises w
 	rm -rf bin/audit/run
 	bin/audit/audit bin/audit/layermesh bin/audit/run $(PLANS)
 
-lint: ## Check formatting, go.mod, go vet and staticcheck
+lint: lint-js ## Check formatting, go.mod, go vet and staticcheck, and the JavaScript
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l $$(go list -f '{{.Dir}}' ./...) | sort -u); \
 	test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go mod tidy -diff

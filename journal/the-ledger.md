@@ -75,3 +75,8 @@ Each seed is 20 s of random faults on 1, 3 or 5 members, and then must recover u
 | That mend let a leader withdraw a guess that was already in the log, and the clock was renamed with every segment | 2 of 12,000 | A leader stands by its guess, and waits 500 ms for a source before it makes one. |
 | After a power cut, the encoder's time reached only the follower that it called | scripted | It is forwarded with the segment. |
 | A save of over 3 s counted as the feed's silence, and the pause that followed refused the backlog | 107 segments of 168 in time | Silence counts from the commit. |
+
+Reading the code found a worse one, which the model could not, since it never grew a group from one. A member restored from an image of the time when it was alone believed itself a whole group, and signed
+a number twice. The epoch now rises when one origin stops being alone, and a member whose settings list others gives them a second to answer.
+
+The two five-member cases above are too rare for random faults. `forgetting_test.go` tells each as a story, and each fails when its rule is taken out.

@@ -328,10 +328,11 @@ func FuzzHead(f *testing.F) {
 func FuzzReceive(f *testing.F) {
 	w := newWorld(1, 3, format)
 	seen := map[byte]int{}
-	w.tap = func(message []byte) {
+	w.tap = func(_, _ string, message []byte) bool {
 		if seen[message[0]]++; seen[message[0]] <= 3 {
 			f.Add(message)
 		}
+		return false
 	}
 	w.startAll()
 	w.addEncoder(sec).target = 1

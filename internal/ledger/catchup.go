@@ -21,6 +21,8 @@ import (
 const (
 	// fetchAgain is how long a copy of the log is waited for, while the member that was asked is in touch.
 	fetchAgain = 3 * time.Second
+	// awaitListed is how long members that are in the settings, but not in the log, are given to answer.
+	awaitListed = time.Second
 	// mostCopied is how much video comes with it, newest first. That is all of it, unless the delay is of minutes.
 	mostCopied = MaxMessageLen * 3 / 4
 )
@@ -81,6 +83,10 @@ func (m *member) catchUp(now mesh.Time) {
 		return
 	}
 	if c.outside = !slices.Contains(best.Members, m.self); c.outside || !enough(answers, best.Members, term) || !enough(answers, best.Next, term) {
+		return
+	}
+	// A disk that says that this member is alone may be from before the group that the settings list.
+	if len(best.Members) == 1 && !enough(answers, m.seeds, term) && now < m.began+awaitListed {
 		return
 	}
 	if who == m.self {

@@ -1,6 +1,11 @@
 package ledger
 
-import "layermesh/internal/core/mesh"
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"layermesh/internal/core/mesh"
+)
 
 // VoteAtOnce breaks a member that has just been opened: it trusts its disk, as plain raft would.
 func VoteAtOnce(l *Ledger, now mesh.Time) {
@@ -17,3 +22,12 @@ func Seal(line []byte) []byte {
 
 // IsRafts reports whether a message is one that is passed to raft.
 func IsRafts(message []byte) bool { return len(message) > 0 && message[0] == kindRaft }
+
+// RaftType returns the name of the type of such a message, or "" for any other.
+func RaftType(message []byte) string {
+	var msg pb.Message
+	if !IsRafts(message) || proto.Unmarshal(message[1+raftHeaderSize:], &msg) != nil {
+		return ""
+	}
+	return msg.GetType().String()
+}

@@ -262,6 +262,32 @@ func TestOneOriginGrowsIntoAGroupAndIsThenRetired(t *testing.T) {
 	}
 }
 
+func TestADiskFromBeforeThereWasAGroupSignsNothing(t *testing.T) {
+	w := onAir(1, 1)
+	w.audit.quorum = 0
+	first := w.nodes[0]
+	image := first.disk.Snapshot()
+	for range 2 {
+		n := w.addNode(first.cfg.Members)
+		n.start()
+		w.run(sec)
+		if err := first.amend(ledger.Amendment{Add: n.cfg.Self}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	first.kill()
+	first.swapDisk(image)
+	first.cfg.Members = []string{"member0", "member1", "member2"}
+	w.encoders[0].stopped = true
+	w.addEncoder(sec) // which has no receipt to give the disk away
+	w.run(sec)
+	first.start()
+	w.run(3 * sec)
+	if w.wantKept(t, false); len(first.status().Members) != 3 {
+		t.Errorf("its members are %v", first.status().Members)
+	}
+}
+
 func TestOneMemberGoesOnAloneAndPassesOverWhatTheOthersSigned(t *testing.T) {
 	w := onAir(1, 3)
 	w.audit.quorum = 0

@@ -30,6 +30,7 @@ type member struct {
 	clock clock
 
 	boot, token uint64
+	began       mesh.Time // to catch up
 	peers       peers
 	nextBeacon  mesh.Time
 	feeds       func() []Feed // for a leader's beacons
@@ -52,7 +53,7 @@ type member struct {
 
 // begin sets the member to catch up.
 func (m *member) begin(now mesh.Time) {
-	m.boot, m.token = m.rng.Uint64(), m.rng.Uint64()
+	m.boot, m.token, m.began = m.rng.Uint64(), m.rng.Uint64(), now
 	m.raft, m.catching, m.waiting, m.inJob, m.nextBeacon = nil, catchUp{}, nil, nil, now
 }
 

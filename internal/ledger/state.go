@@ -13,7 +13,9 @@ import (
 // state is what the log has decided up to some entry. It has no video. Its
 // slices are shared with earlier states, so they are replaced, and never changed.
 type state struct {
-	Epoch   uint32 // how often an operator has gone on without a majority
+	// Epoch counts the times that one origin has gone on alone, or has ceased to be alone. A disk from
+	// before either may hold a log that no majority of today's members has seen, so it yields to any of a later epoch.
+	Epoch   uint32
 	Members []string
 	Format  stream.Format // once there has been a segment
 	At      mesh.Time     // of the last entry
@@ -104,6 +106,9 @@ func (s state) apply(e *entry, keep int) state {
 		s.distrust(e.At, e.Doubt)
 	}
 	if e.Add != "" {
+		if len(s.Members) == 1 {
+			s.Epoch++
+		}
 		s.Members = slices.Sorted(slices.Values(append(slices.Clone(s.Members), e.Add)))
 	}
 	if e.Remove != "" {

@@ -41,7 +41,7 @@ type world struct {
 	cut     map[[2]string]bool
 	arrival map[link]time.Duration // of the last message on each
 	opened  func(*ledger.Ledger, mesh.Time)
-	tap     func(message []byte)
+	tap     func(from, to string, message []byte) (lose bool)
 }
 
 type link struct {
@@ -253,8 +253,8 @@ func (n *node) call(f func(mesh.Time)) {
 }
 
 func (n *node) Send(to string, lane ledger.Lane, message []byte) {
-	if n.w.tap != nil {
-		n.w.tap(message)
+	if n.w.tap != nil && n.w.tap(n.cfg.Self, to, message) {
+		return
 	}
 	for _, other := range n.w.nodes {
 		if other.cfg.Self == to {

@@ -15,8 +15,7 @@ var (
 )
 
 func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
-	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
+	issues := read(t, "docs/known-issues.md")
 	listed := map[string]bool{}
 	for _, m := range namedTest.FindAllStringSubmatch(issues, -1) {
 		listed[m[1]] = true
