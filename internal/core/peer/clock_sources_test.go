@@ -52,6 +52,28 @@ func TestOneWrongTrackerOfThreeDoesNotMoveAViewersTime(t *testing.T) {
 	}
 }
 
+// Each wait for the processor makes it ask, and the wrong tracker's answer is never the same.
+func TestATrackerWhoseClockRacesDoesNotMoveTheTimeOfAViewerThatIsOftenKeptWaiting(t *testing.T) {
+	t.Parallel()
+	v := newViewer(t, ann, bob, cat, dan)
+	v.trackers, v.comeBack, v.slept = 3, 10*time.Second, func() time.Duration { return 0 }
+	v.trackersOff(func(tracker mesh.Addr) (time.Duration, bool) {
+		if tracker == mesh.Tracker(0) {
+			return time.Minute + v.Now - script.Start, true
+		}
+		return 0, true
+	})
+	v.join(10).run(time.Minute)
+	for range 12 {
+		v.Now += 1100 * time.Millisecond
+		v.run(4 * time.Second)
+		v.wantLately("333")
+	}
+	if slices.Contains(v.states, mesh.Queued) {
+		t.Errorf("it was told %v", v.states)
+	}
+}
+
 func TestAViewerWhoseTwoTrackersAreFarApartSaysThatItIsUnsureOfTheTime(t *testing.T) {
 	t.Parallel()
 	v := newViewer(t, ann, bob, cat, dan)

@@ -31,7 +31,7 @@ func newFixture(t testing.TB, copies float64) *fixture {
 	s := &fixture{Scene: script.NewScene(t), show: script.Final(), children: map[mesh.Addr]float64{}, sources: map[mesh.Addr]mesh.Source{}}
 	s.upload, s.next = copies*s.show.Format.Rate(stream.MaxLayers), s.show.First
 	s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{
-		Stream: s.show.Identity, Key: s.show.PrivateKey(), Format: s.show.Format, Upload: s.upload,
+		Stream: s.show.Identity, Format: s.show.Format, Upload: s.upload,
 		SourceOf: func(a mesh.Addr) mesh.Source { return s.sources[a] }, StoodStill: func() { s.freezes++ },
 	}, s.Scene, s.Rand)
 	s.Machine, s.Hear = s.Seeder, s.take

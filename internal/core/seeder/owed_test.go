@@ -75,7 +75,7 @@ type crowdFixture struct{ *fixture }
 func newCrowdFixture(t *testing.T, upload float64) crowdFixture {
 	s := newFixture(t, 1)
 	s.show.Format.Ladder, s.upload = []int{400, 500, 700, 1000, 1400}, upload
-	s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{Stream: s.show.Identity, Key: s.show.PrivateKey(), Format: s.show.Format, Upload: upload}, s.Scene, s.Rand)
+	s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{Stream: s.show.Identity, Format: s.show.Format, Upload: upload}, s.Scene, s.Rand)
 	s.Machine, s.Hear = s.Seeder, nil
 	return crowdFixture{s}
 }

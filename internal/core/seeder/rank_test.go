@@ -12,7 +12,7 @@ import (
 // announced returns a seeder with three children, and the seed of its one segment.
 func announced(t *testing.T) (*Seeder, *seed, *script.Scene) {
 	scene, show := script.NewScene(t), script.Final()
-	s := NewSeeder(scene.Now, Config{Stream: show.Identity, Key: show.PrivateKey(), Format: show.Format, Upload: mesh.Mbps}, scene, scene.Rand)
+	s := NewSeeder(scene.Now, Config{Stream: show.Identity, Format: show.Format, Upload: mesh.Mbps}, scene, scene.Rand)
 	scene.Machine = s
 	for _, child := range []mesh.Addr{script.Ann, script.Bob, script.Eve} {
 		scene.Say(child, show.Subscribe(100_000))

@@ -11,7 +11,6 @@ package seeder
 import (
 	"bytes"
 	"cmp"
-	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -68,9 +67,8 @@ type displaced struct {
 // Config describes a broadcast and the upload that it may use.
 type Config struct {
 	Stream stream.Identity
-	Key    ed25519.PrivateKey // signs notices of a pause
-	Format stream.Format      // its ladder is a guess, to take viewers by until a segment is announced
-	Upload float64            // bytes a second, for all that the broadcaster sends
+	Format stream.Format // its ladder is a guess, to take viewers by until a segment is announced
+	Upload float64       // bytes a second, for all that the broadcaster sends
 	Meter  mesh.Meter
 	// SourceOf, if set, is asked for the source of a viewer whose frame is being received.
 	SourceOf func(mesh.Addr) mesh.Source
@@ -108,7 +106,7 @@ type Seeder struct {
 	eldest         *serving.Child
 	wanting        [stream.MaxLayers]float64 // children, for each layer
 	shown          []*stream.Manifest
-	pause          pause
+	newest         uint32 // that has been announced
 	line           line
 	catchUp        catchUp
 	nextTick       mesh.Time
@@ -129,7 +127,7 @@ func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *See
 	server.Extras.Rate, server.Bulletins = extraShare*cfg.Upload, cmp.Or(cfg.Bulletins, server.Bulletins)
 	s := &Seeder{
 		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: server,
-		sources: sources{held: map[mesh.Source]int{}}, pause: newPause(now, cfg.Format), nextTick: now, use: 1,
+		sources: sources{held: map[mesh.Source]int{}}, nextTick: now, use: 1,
 	}
 	s.absence = absence{heard: now, places: map[mesh.Addr]keptPlace{}}
 	s.line = line{cfg: &s.cfg, up: up, server: server, upload: cfg.Upload}
@@ -139,11 +137,9 @@ func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *See
 // Announce starts to seed a segment, which must already be safe on disk.
 // Segments are announced in increasing order.
 func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
-	s.cfg.Format.Ladder, s.cfg.Format.Clock = seg.Format.Ladder, seg.Format.Clock
+	s.cfg.Format.Ladder = seg.Format.Ladder
 	// After a lost disk, segments may come back in any order.
-	if newest := s.pause.newest.Seq; seg.Seq >= newest {
-		s.pause.announced(now, seg.Mark())
-	} else if int(newest-seg.Seq) >= serving.RingSize(seg.Format) {
+	if s.newest = max(s.newest, seg.Seq); int(s.newest-seg.Seq) >= serving.RingSize(seg.Format) {
 		return // it is from before a jump in the numbers, and could take a later one's slot
 	}
 	slot := s.server.Open(seg.Manifest)
@@ -387,9 +383,6 @@ func (s *Seeder) Wake(now mesh.Time) {
 	s.fadeClaims()
 	s.makeOffers(now)
 	s.catchUp.tell(now, s.server)
-	if s.cfg.Key != nil && s.pause.due(now) {
-		s.Notify(now, stream.Notice{At: now, Until: now + s.cfg.Format.NoticeHolds(), Clock: s.cfg.Format.Clock, Newest: s.pause.newest}.Sign(s.cfg.Key, s.cfg.Stream.Name))
-	}
 }
 
 // fresh reports whether children may still be fetching a segment, and have yet to miss the next.

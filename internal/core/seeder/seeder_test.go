@@ -67,11 +67,6 @@ func TestASegmentThatComesBackOutOfOrderIsOfferedAndCostsNoLaterOne(t *testing.T
 			t.Errorf("ann was refused %v", s.Refused(ann))
 		}
 	}
-	s.Now += s.show.Format.Delay / 2
-	s.Wake(s.Now)
-	if told := script.Heard[*wire.Notice](s.Scene, ann); len(told) != 1 || told[0].Newest.Seq != first+1 {
-		t.Errorf("the pause was given out as %+v", told)
-	}
 }
 
 func TestManifestsAreWithheldOnlyWhileTheUplinkIsBehind(t *testing.T) {
@@ -238,7 +233,7 @@ func TestTheFirstSegmentPutsRightAGuessAtTheLadder(t *testing.T) {
 		s := newFixture(t, 2)
 		guess := s.show.Format
 		guess.Ladder = ladder
-		s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{Stream: s.show.Identity, Key: s.show.PrivateKey(), Format: guess, Upload: s.upload}, s.Scene, s.Rand)
+		s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{Stream: s.show.Identity, Format: guess, Upload: s.upload}, s.Scene, s.Rand)
 		s.Machine = s.Seeder
 		s.Announce(s.Now, s.show.Segment(s.show.First))
 		s.crowd(100)

@@ -35,8 +35,8 @@ type reading struct {
 // sources has a reading for each tracker or relay that has answered.
 type sources []reading
 
-// add takes in an answer, and reports whether the source's earlier ones on that clock were well off it.
-func (s *sources) add(r reading) (jumped bool) {
+// add takes in an answer, and reports whether it is well off the source's earlier ones, which agreed with some bounds.
+func (s *sources) add(r reading, agreed bounds.Interval) (jumped bool) {
 	i := slices.IndexFunc(*s, func(old reading) bool { return old.source == r.source && old.name == r.name })
 	if i < 0 {
 		*s = append(*s, r)
@@ -48,7 +48,7 @@ func (s *sources) add(r reading) (jumped bool) {
 	} else {
 		(*s)[i] = r
 	}
-	return !agrees(old, r.Interval)
+	return agrees(old, agreed) && !agrees(old, r.Interval)
 }
 
 // forget drops the readings for which a condition holds.
