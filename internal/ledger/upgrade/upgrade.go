@@ -77,7 +77,7 @@ func Peek(f Folder, cfg ledger.Config) (stream.Format, stream.Mark, error) {
 	if past == nil || past.Furthest.Seq == 0 {
 		return cfg.Format, stream.Mark{}, err
 	}
-	return past.Format, past.Furthest, nil
+	return past.Format, past.Furthest, err
 }
 
 func isOld(name string) bool {
@@ -86,15 +86,22 @@ func isOld(name string) bool {
 		slices.Contains([]string{recordFile, stampFile, clockFile, watchedFile}, name)
 }
 
+// sameSettings names each setting that is not the broadcast's. Settings with no ladder take the broadcast's.
 func sameSettings(was, want stream.Format) error {
-	if len(want.Ladder) == 0 {
-		want.Ladder = was.Ladder
+	var wrong []string
+	if want.Segment != was.Segment {
+		wrong = append(wrong, fmt.Sprintf("segment_ms is %d, and must be %d", want.Segment.Milliseconds(), was.Segment.Milliseconds()))
 	}
-	if was.Equal(want) {
+	if want.Delay != was.Delay {
+		wrong = append(wrong, fmt.Sprintf("delay_ms is %d, and must be %d", want.Delay.Milliseconds(), was.Delay.Milliseconds()))
+	}
+	if len(want.Ladder) > 0 && !slices.Equal(want.Ladder, was.Ladder) {
+		wrong = append(wrong, fmt.Sprintf("layers_kbps is %v, and must be %v or empty", want.Ladder, was.Ladder))
+	}
+	if len(wrong) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w; use segment_ms = %d, delay_ms = %d and layers_kbps of %v, or begin another broadcast",
-		ledger.ErrFormat, was.Segment.Milliseconds(), was.Delay.Milliseconds(), was.Ladder)
+	return fmt.Errorf("%w: %s", ledger.ErrFormat, strings.Join(wrong, "; "))
 }
 
 // read returns the broadcast in a folder of an earlier release, or nil if there is none.

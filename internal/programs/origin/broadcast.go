@@ -68,9 +68,6 @@ func (s *Server) openFolder(o Options) error {
 }
 
 func (s *Server) unusable(err error) error {
-	if errors.Is(err, ledger.ErrFormat) {
-		return fmt.Errorf("%s: %w, which has a new link, with --new", s.saved.path, err)
-	}
 	return fmt.Errorf("%s: %w; put that right, or %s", s.saved.path, err, beginAnew)
 }
 

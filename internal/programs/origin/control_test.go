@@ -1,0 +1,202 @@
+package origin
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"layermesh/internal/core/servers"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+)
+
+func wantRefusal(t *testing.T, c *Client, change Change, want string) {
+	t.Helper()
+	if _, err := c.Change(t.Context(), change); err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("%+v got %v, not a refusal that says %q", change, err, want)
+	}
+}
+
+// awaitListed waits until the signed list, as a viewer with the link gets it, has just these servers in a role.
+func awaitListed(t *testing.T, link streamlink.Link, role servers.Role, want ...string) {
+	t.Helper()
+	await(t, "the list has "+strings.Join(want, " "), func() bool {
+		list, err := rtc.FetchServers(t.Context(), link)
+		return err == nil && slices.Equal(slices.Sorted(slices.Values(list.Addresses(role))), slices.Sorted(slices.Values(want)))
+	})
+}
+
+// In the end, no server that the viewers' link names is left.
+func TestEveryMemberCanBeReplacedUnderTheSameLink(t *testing.T) {
+	g := newTeam(t, 3)
+	spares := []int{g.recruit(), g.recruit(), g.recruit()}
+	await(t, "a spare says what it needs", func() bool { return strings.Contains(g.members[3].condition().problem, "group add member") })
+	e := g.encoder()
+	viewers := watching(t, g.members[0].Link())
+
+	g.crash(0)
+	must(g.client(1).Change(t.Context(), Change{Role: RoleMember, Retire: g.cfgs[0].Member, Add: g.cfgs[spares[0]].Member}))
+	e.more(t, 5)
+	must(g.client(spares[0]).Change(t.Context(), Change{Role: RoleMember, Retire: g.cfgs[1].Member, Add: g.cfgs[spares[1]].Member}))
+	await(t, "a retired member says so", func() bool { _, body := g.members[1].healthz(); return strings.Contains(body, "not_a_member") })
+	e.more(t, 5)
+	must(g.client(2).Change(t.Context(), Change{Role: RoleMember, Add: g.cfgs[spares[2]].Member}))
+	e.more(t, 5)
+	must(g.client(2).Change(t.Context(), Change{Role: RoleMember, Retire: g.cfgs[2].Member}))
+	g.members[1].stop()
+	g.members[2].stop()
+
+	var urls []string
+	for _, i := range spares {
+		urls = append(urls, g.members[i].public.url)
+	}
+	awaitListed(t, g.members[spares[0]].Link(), servers.Member, urls...)
+	viewers.wantNoSkip(t, e)
+	g.wantUnbroken(e)
+}
+
+func TestALoneOriginGrowsIntoAGroup(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.Listen, cfg.Admin, cfg.UDP = freeAddress(t), freeAddress(t), "127.0.0.1:0"
+	g := &team{T: t, cfgs: []Config{cfg}, members: []running{start(t, cfg, false)}}
+	link := g.members[0].Link()
+	used := handInRun(t, g.members[0], "a", 0, 3)[2].Seq
+	wantRefusal(t, g.client(0), Change{Role: RoleMember, Add: freeAddress(t)}, "set member")
+	g.members[0].stop()
+	g.cfgs[0].Member = freeAddress(t)
+	g.start(0)
+	for range 2 {
+		must(g.client(0).Change(t.Context(), Change{Role: RoleMember, Add: g.cfgs[g.recruit()].Member}))
+	}
+	awaitListed(t, link, servers.Member, g.members[0].public.url, g.members[1].public.url, g.members[2].public.url)
+	g.crash(0)
+	if got := handInRun(t, g.members[1], "a", 3, 1)[0].Seq; got != used+1 {
+		t.Errorf("after %d came %d", used, got)
+	}
+}
+
+func TestAChangeThatWouldStopTheGroupIsRefused(t *testing.T) {
+	g := newTeam(t, 3)
+	stranger := g.cfgs[0]
+	stranger.Data, stranger.Members, stranger.Member, stranger.Listen, stranger.Admin = t.TempDir(), nil, freeAddress(t), "127.0.0.1:0", "127.0.0.1:0"
+	start(t, stranger, false)
+	g.crash(2)
+	await(t, "the loss is known", func() bool {
+		return slices.ContainsFunc(g.members[g.leader()].describe().Members, func(m Member) bool { return m.State == "unreachable" })
+	})
+	for want, change := range map[string]Change{
+		"cannot reach":           {Role: RoleMember, Retire: g.cfgs[2].Member, Add: freeAddress(t)},
+		"broadcaster's key":      {Role: RoleMember, Add: stranger.Member},
+		"would be running":       {Role: RoleMember, Retire: g.cfgs[1].Member},
+		"not one of the members": {Role: RoleMember, Retire: "b.example.org:8082"},
+		"a host and port":        {Role: RoleMember, Add: "https://b.example.org"},
+		"needs no command":       {Role: RoleMember, Retire: g.cfgs[2].Member, Add: g.cfgs[2].Member},
+		"is not a relay":         {Role: RoleRelay, Retire: "http://127.0.0.1:1"},
+		"is not an address":      {Role: RoleTracker, Add: "tracker.example.org"},
+		"name a member":          {Role: "encoder", Add: "http://127.0.0.1:1"},
+	} {
+		wantRefusal(t, g.client(0), change, want)
+	}
+	if members := must(g.client(0).Group(t.Context())).Members; len(members) != 3 {
+		t.Errorf("the members are now %v", members)
+	}
+}
+
+func TestCommandsAndSettingsBothChangeTheServersAndNeitherUndoesTheOther(t *testing.T) {
+	cfg := testConfig(t)
+	var url [4]string
+	for i := range url {
+		front := httptest.NewServer(http.NotFoundHandler())
+		t.Cleanup(front.Close)
+		url[i] = front.URL
+	}
+	cfg.Admin, cfg.Relays = freeAddress(t), url[:2]
+	s := start(t, cfg, false)
+	c := must(NewClient(cfg, ""))
+	if got := must(c.Change(t.Context(), Change{Role: RoleRelay, Retire: url[0] + "/", Add: url[2]})).Relays; !slices.Equal(got, url[1:3]) {
+		t.Errorf("the relays are %v", got)
+	}
+	must(c.Change(t.Context(), Change{Role: RoleTracker, Add: url[0]}))
+	awaitListed(t, s.Link(), servers.Relay, url[1], url[2])
+	await(t, "the settings are noted", func() bool { return s.saved.has(listedFile) })
+
+	s.stop()
+	cfg.Relays = []string{url[0], url[3]}
+	s = start(t, cfg, false)
+	if link := s.Link(); !slices.Equal(link.Relays, url[2:]) || !slices.Equal(link.Trackers, []string{s.public.url, url[0]}) {
+		t.Errorf("the link is %v", link)
+	}
+	awaitListed(t, s.Link(), servers.Relay, url[2], url[3])
+}
+
+func TestNoOtherSiteCanPressAControl(t *testing.T) {
+	s := start(t, testConfig(t), false)
+	token := must(s.folder.token(adminTokenFile))
+	for _, c := range []struct {
+		method, password, header, value string
+		want                            int
+	}{
+		{"PATCH", "guess", "Accept", "*/*", 401},
+		{"PATCH", token, "Sec-Fetch-Site", "cross-site", 403},
+		{"PATCH", token, "Sec-Fetch-Site", "same-site", 403},
+		{"PATCH", token, "Origin", "https://other.example", 403},
+		{"POST", token, "Content-Type", "text/plain", 405},
+		{"GET", token, "Accept", "*/*", 200},
+	} {
+		r := must(http.NewRequest(c.method, s.admin.url+controlPath, strings.NewReader(`{"role": "relay", "add": "http://127.0.0.1:1"}`)))
+		r.SetBasicAuth("any", c.password)
+		r.Header.Set(c.header, c.value)
+		resp := must(http.DefaultClient.Do(r))
+		if resp.Body.Close(); resp.StatusCode != c.want || len(s.describe().Relays) > 0 {
+			t.Errorf("%+v got %d, and the relays are %v", c, resp.StatusCode, s.describe().Relays)
+		}
+	}
+}
+
+func TestSecretsAreImportedWholeOrNotAtAll(t *testing.T) {
+	from := testConfig(t)
+	s := start(t, from, false)
+	var export bytes.Buffer
+	must(0, Export(from, &export))
+	text, other := export.String(), from
+	other.Data = t.TempDir()
+	start(t, other, false).stop()
+	for want, c := range map[string]struct{ data, input string }{
+		"stop it first":             {from.Data, text},
+		"is another key":            {other.Data, text},
+		"not a broadcast's secrets": {t.TempDir(), text[:len(text)-40]},
+		"all that":                  {t.TempDir(), ""},
+	} {
+		to := from
+		to.Data = c.data
+		before, _ := os.ReadFile(filepath.Join(c.data, adminTokenFile))
+		_, err := Import(to, strings.NewReader(c.input))
+		if after, _ := os.ReadFile(filepath.Join(c.data, adminTokenFile)); err == nil || !strings.Contains(err.Error(), want) || !bytes.Equal(before, after) {
+			t.Errorf("got %v, want a refusal that says %q, and no change", err, want)
+		}
+	}
+	other.Data = filepath.Join(t.TempDir(), "new")
+	if name, err := Import(other, strings.NewReader("\ufeff"+strings.ReplaceAll(text, "\n", "\r\n"))); err != nil || name != s.broadcast.Name {
+		t.Fatalf("as Notepad saves them, they gave %q, %v", name, err)
+	}
+	for _, file := range []string{keyFile, ingestTokenFile, adminTokenFile, currentFile} {
+		path := filepath.Join(other.Data, file)
+		if !bytes.Equal(must(os.ReadFile(path)), must(s.folder.Read(file))) || must(os.Stat(path)).Mode()&0o077 != 0 {
+			t.Errorf("%s differs, or others can read it", file)
+		}
+	}
+}
+
+func FuzzSecrets(f *testing.F) {
+	f.Add([]byte("name = 'final'\ningest_token = '0123456789abcdef'\nadmin_token = '0123456789abcdef'\nkey = '''\n" + string(newKey()) + "'''\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if s, err := parseSecrets(data); err == nil && (filepath.Base(s.Name) != s.Name || decodeKey([]byte(s.Key)) == nil) {
+			t.Errorf("%+v was taken", s)
+		}
+	})
+}
