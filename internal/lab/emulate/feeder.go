@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// retryAfter is how long the encoder waits to repeat a refused segment, and how often it probes a member that has not answered.
+	// retryAfter is how long the encoder waits to repeat a refused segment, and how often it looks at a member that has not answered.
 	retryAfter = 100 * time.Millisecond
-	// probeTimeout is how long a member may leave a probe unanswered before the next is asked as well.
-	probeTimeout = 200 * time.Millisecond
+	// giveUpAfter is how long a member may be silent before the next is asked. A real encoder's probes take a little less.
+	giveUpAfter = 400 * time.Millisecond
 )
 
 // feeder hands the encoder's segments to the origin as a real encoder does: one at a time, until it has a
@@ -68,7 +68,7 @@ func (f *feeder) step() {
 	case m.reachable() && m.process == f.asked:
 		f.doubt = retryAfter
 		return
-	case len(f.members) > 1 && f.doubt <= probeTimeout:
+	case len(f.members) > 1 && f.doubt < giveUpAfter:
 		f.doubt += retryAfter
 		return
 	default:
