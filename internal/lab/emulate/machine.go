@@ -22,8 +22,8 @@ const (
 	// saveTime is how long a disk takes over a save, and saveSteps is more than the operations in one.
 	saveTime  = 5 * time.Millisecond
 	saveSteps = 24
-	// withdrawAfter is how long a member goes on serving once it knows that it has no majority.
-	withdrawAfter = 600 * time.Millisecond
+	// withdrawAfter is how long a member goes on serving once it knows that it has no majority, as a real one does.
+	withdrawAfter = time.Second
 )
 
 // machine is the one that a member of the origin runs on. Each has an equal part of the broadcaster's upload, which

@@ -87,7 +87,9 @@ func (p *pair) run(span time.Duration) {
 		if len(p.flying) > 0 && p.flying[0].At <= p.now {
 			k := p.flying[0]
 			p.now, p.flying = k.At, p.flying[1:]
-			if k.To.IsTracker() {
+			if k.To < mesh.FirstViewer && k.Host() == 1 {
+				p.links[secondMember].Arrive(p.now, &k)
+			} else if k.To.IsTracker() {
 				p.links[mesh.Origin].Arrive(p.now, &k)
 			} else if l := p.links[k.To]; l != nil {
 				l.Arrive(p.now, &k)
