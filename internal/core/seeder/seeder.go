@@ -97,7 +97,6 @@ type Seeder struct {
 	up             *serving.Uplink
 	server         *serving.Server
 	seeds          []seed // the segments not yet due
-	vouched        *stream.Manifest
 	displaced      []displaced
 	absence        absence
 	sources        sources
@@ -168,9 +167,6 @@ func (s *Seeder) Shown() (shown []*stream.Manifest) {
 	return shown
 }
 
-// Vouched returns the furthest manifest that a tracker has shown as the last that it was sent, or nil.
-func (s *Seeder) Vouched() *stream.Manifest { return s.vouched }
-
 // Stats returns a summary.
 func (s *Seeder) Stats() Stats {
 	return Stats{len(s.server.Children()), s.server.Served(), s.line.upload}
@@ -179,10 +175,8 @@ func (s *Seeder) Stats() Stats {
 // Receive implements [mesh.Machine].
 func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if from < mesh.FirstViewer {
-		if piece := (wire.Piece{}); piece.Decode(f) == nil {
-			if m := s.noteManifest(f.Body); m != nil && m.Seq == piece.Seq && (s.vouched == nil || m.Seq > s.vouched.Seq) {
-				s.vouched = m
-			}
+		if wire.KindOf(f) == wire.KindPiece {
+			s.noteManifest(f.Body)
 		}
 		return
 	}
