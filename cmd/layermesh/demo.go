@@ -1,43 +1,98 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"os"
 
+	"layermesh/internal/lab/groupdemo"
 	"layermesh/internal/lab/swarm"
+	"layermesh/internal/ledger"
 	"layermesh/internal/programs/web"
 	"layermesh/internal/video/clip"
 )
 
+// A real viewer costs as much processor time as dozens of emulated ones.
+const emulatedViewers, realViewers = 80, 8
+
 type demoCmd struct {
-	Viewers   uint16 `default:"80" help:"How many viewers to emulate."`
-	Listen    string `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where viewers join."`
-	Dashboard string `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where the dashboard is. It asks for no password."`
-	UDP       string `name:"udp" placeholder:"IP" help:"Use only this address for WebRTC. Some browsers will not use 127.0.0.1."`
+	Viewers   *uint16 `placeholder:"N" help:"How many viewers to emulate (default: 80), or with --members, how many real ones to run (default: 8)."`
+	Members   uint8   `default:"1" help:"Run a group of this many origins, each a process of its own, whose leader you can kill."`
+	Listen    string  `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where viewers join."`
+	Dashboard string  `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where the dashboard is. It asks for no password."`
+	UDP       string  `name:"udp" placeholder:"IP" help:"Use only this address for WebRTC. Some browsers will not use 127.0.0.1."`
 }
 
 func (c *demoCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if c.Listen == "" {
 		return errors.New("--listen is empty; give an address such as 127.0.0.1:8080")
 	}
-	if c.Viewers == 0 {
+	if c.Members == 0 || c.Members == 2 || c.Members > ledger.MaxMembers {
+		return fmt.Errorf("--members is %d; use 1, or from 3 to %d for a group that outlives a member", c.Members, ledger.MaxMembers)
+	}
+	viewers := uint16(emulatedViewers)
+	if c.Members > 1 {
+		viewers = realViewers
+	}
+	if override(&viewers, c.Viewers); viewers == 0 {
 		return errors.New("--viewers is 0; emulate at least one, or run `layermesh origin` for a broadcast without them")
 	}
 	if c.UDP != "" && net.ParseIP(c.UDP) == nil {
 		return fmt.Errorf("--udp %q is not an IP address; give one of this machine's, with no port", c.UDP)
 	}
+	if c.Members > 1 {
+		return c.runGroup(ctx, stdout, int(viewers))
+	}
 	return swarm.Demo(ctx, swarm.DemoConfig{
-		Viewers: int(c.Viewers), Listen: c.Listen, Dashboard: c.Dashboard, UDP: c.UDP,
+		Viewers: int(viewers), Listen: c.Listen, Dashboard: c.Dashboard, UDP: c.UDP,
 		Feed: clip.Segment, Page: web.Handler(),
 		Ready: func(link, dashboard string) {
-			fmt.Fprintf(stdout, demoGreeting, c.Viewers, link, os.Args[0], dashboard)
+			fmt.Fprintf(stdout, demoGreeting, viewers, link, os.Args[0], dashboard)
 		},
 	})
 }
+
+func (c *demoCmd) runGroup(ctx context.Context, stdout io.Writer, viewers int) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	enter := make(chan struct{})
+	go func() {
+		for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+			enter <- struct{}{}
+		}
+	}()
+	say := log.New(stdout, "", 0)
+	return groupdemo.Run(ctx, groupdemo.Config{
+		Program: program, Members: int(c.Members), Viewers: viewers, Listen: c.Listen, Dashboard: c.Dashboard, UDP: c.UDP, Kill: enter,
+		Ready: func(link, dashboard string) {
+			say.Printf(groupGreeting, c.Members, viewers, link, os.Args[0], dashboard)
+		},
+		Say: func(line string) { say.Print(line) },
+	})
+}
+
+const groupGreeting = `A group of %d origins is broadcasting to %d viewers. Join them in your browser:
+
+    %s
+
+or from another terminal:
+
+    %s watch '%[3]s' -o - | ffplay -threads 2 -
+
+The dashboard shows the whole group:
+
+    %[5]s
+
+Press Enter to kill the leader. Ctrl-C ends the demo.
+
+`
 
 const demoGreeting = `An origin is broadcasting to %d emulated viewers. Join them in your browser:
 
