@@ -18,7 +18,8 @@ import (
 // The ladder is live CMAF in segments of 4 s, at 29.97 frames a second, with captions, and with sound apart, in mono at 44.1 kHz.
 func TestRelayPageAndWatchPlayALadderThatIsPassedThrough(t *testing.T) {
 	dir := t.TempDir()
-	packager := exec.Command("ffmpeg", strings.Fields("-v error -re -stream_loop -1 -i "+mediatest.Captioned(t, "30000/1001", "KICK OFF", "A GOAL", "HALF TIME", "FULL TIME")+
+	mediatest.FFmpeg(t, nil, "-i", mediatest.Captioned(t, "30000/1001", "KICK OFF", "A GOAL", "HALF TIME", "FULL TIME"), "-c", "copy", filepath.Join(dir, "film.mp4"))
+	packager := exec.Command("ffmpeg", strings.Fields("-v error -re -stream_loop -1 -i film.mp4"+
 		" -map 0:v -map 0:v -map 0:a -r 30000/1001 -af aresample=async=1 -s:v:0 160x90 -b:v:0 100k -b:v:1 300k -c:v libx264 -preset veryfast -g 60 -sc_threshold 0"+
 		" -f hls -hls_time 4 -hls_segment_type fmp4 -hls_flags delete_segments -master_pl_name master.m3u8")...)
 	packager.Dir, packager.Args = dir, append(packager.Args, "-var_stream_map", "v:0,agroup:a v:1,agroup:a a:0,agroup:a", "%v.m3u8")
