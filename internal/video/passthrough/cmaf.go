@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/abema/go-mp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -59,7 +60,7 @@ func (d *demuxer) readMP4(p *piece, header, data []byte) error {
 				return nil
 			}
 		default:
-			p.others = append(p.others, nameOf(c))
+			p.others = append(p.others, strings.TrimPrefix(fmt.Sprintf("%T", c), "*codecs."))
 			continue
 		}
 		if err := eachSample(parts, track, timings[track.ID], add); err != nil {

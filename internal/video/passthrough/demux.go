@@ -2,19 +2,17 @@ package passthrough
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"strings"
 
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
-	tscodecs "github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
 
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/playlist"
@@ -27,6 +25,12 @@ const (
 	timeOwner = "com.apple.streaming.transportStreamTimestamp\x00"
 	id3Head   = 10
 )
+
+// otherCodecs names the types of stream that are pictures or sound, and cannot be passed through.
+var otherCodecs = map[astits.StreamType]string{
+	0x01: "MPEG-1 video", 0x02: "MPEG-2 video", 0x10: "MPEG-4 part 2", 0x24: "H265",
+	0x03: "MP2 or MP3", 0x04: "MP2 or MP3", 0x11: "AAC with LATM", 0x81: "AC3", 0x87: "EAC3",
+}
 
 // picture is one coded picture.
 type picture struct {
@@ -83,47 +87,55 @@ func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
 	return p, err
 }
 
+// readTransport takes the first track of H.264, and the first of AAC. mediacommon's reader is not used, since it
+// refuses a whole segment in which the sound has dropped out.
 func (d *demuxer) readTransport(p *piece, data []byte) error {
-	r := mpegts.Reader{R: bytes.NewReader(data)}
-	if r.Initialize() != nil {
-		return errors.New("its segments are neither MPEG-TS nor CMAF")
+	var tracks []*astits.PMTElementaryStream
+	isFirst := func(pid uint16, kind astits.StreamType) bool {
+		i := slices.IndexFunc(tracks, func(t *astits.PMTElementaryStream) bool { return t.StreamType == kind })
+		return i >= 0 && tracks[i].ElementaryPID == pid
 	}
-	var seen, heard bool
-	for _, track := range r.Tracks() {
-		switch c := track.Codec.(type) {
-		case *tscodecs.H264:
-			if !seen {
-				r.OnDataH264(track, func(shown, decoded int64, units [][]byte) error { return d.addPicture(p, decoded, shown, units) })
-			}
-			seen = true
-		case *tscodecs.MPEG4Audio:
-			if s := soundOf(c.Config); !heard {
-				r.OnDataMPEG4Audio(track, func(at int64, units [][]byte) error {
-					for i, unit := range units {
-						p.packets = append(p.packets, packet{at + s.packets(i), unit, s})
-					}
-					return nil
-				})
-			}
-			heard = true
-		case *tscodecs.Unsupported: // such as timed data
-		default:
-			p.others = append(p.others, nameOf(c))
-		}
-	}
-	for {
-		if err := r.Read(); errors.Is(err, io.EOF) || errors.Is(err, astits.ErrNoMorePackets) {
+	for from := astits.NewDemuxer(context.Background(), bytes.NewReader(data), astits.DemuxerOptPacketSize(astits.MpegTsPacketSize)); ; {
+		next, err := from.NextData()
+		switch {
+		case err != nil && tracks == nil:
+			return errors.New("its segments are neither MPEG-TS nor CMAF")
+		case errors.Is(err, astits.ErrNoMorePackets):
 			return nil
-		} else if err != nil {
+		case err != nil:
+		case next.PMT != nil && tracks == nil:
+			tracks = next.PMT.ElementaryStreams
+			for _, t := range tracks {
+				if name := otherCodecs[t.StreamType]; name != "" {
+					p.others = append(p.others, name)
+				}
+			}
+		case next.PES == nil || next.PES.Header.OptionalHeader == nil || next.PES.Header.OptionalHeader.PTS == nil:
+		case isFirst(next.PID, astits.StreamTypeH264Video):
+			var units h264.AnnexB
+			if times := next.PES.Header.OptionalHeader; units.Unmarshal(next.PES.Data) == nil {
+				err = d.addPicture(p, cmp.Or(times.DTS, times.PTS).Base, times.PTS.Base, units)
+			}
+		case isFirst(next.PID, astits.StreamTypeAACAudio):
+			_ = p.addPackets(next.PES.Header.OptionalHeader.PTS.Base, next.PES.Data) // silence stands in for them
+		}
+		if err != nil {
 			return fmt.Errorf("a segment is damaged: %w", err)
 		}
 	}
 }
 
-// nameOf returns a codec's name, such as H265 or AC3.
-func nameOf(codec any) string {
-	name := fmt.Sprintf("%T", codec)
-	return name[strings.LastIndex(name, ".")+1:]
+// addPackets takes AAC in ADTS.
+func (p *piece) addPackets(at int64, data []byte) error {
+	var packets mpeg4audio.ADTSPackets
+	if err := packets.Unmarshal(data); err != nil {
+		return err
+	}
+	for i, a := range packets {
+		s := sound{a.Type, a.SampleRate, a.ChannelConfig}
+		p.packets = append(p.packets, packet{at + s.packets(i), a.AU, s})
+	}
+	return nil
 }
 
 // readPacked reads sound that has only ID3 tags before it.
@@ -133,13 +145,8 @@ func readPacked(p *piece, data []byte) error {
 		size := int(data[6])<<21 | int(data[7])<<14 | int(data[8])<<7 | int(data[9])
 		data = data[min(id3Head+size, len(data)):]
 	}
-	var packets mpeg4audio.ADTSPackets
-	if len(stamp) < 8 || packets.Unmarshal(data) != nil {
+	if len(stamp) < 8 || p.addPackets(int64(binary.BigEndian.Uint64(stamp)%wrap), data) != nil {
 		return errors.New("it is not AAC with timestamps")
-	}
-	for i, a := range packets {
-		s := sound{a.Type, a.SampleRate, a.ChannelConfig}
-		p.packets = append(p.packets, packet{int64(binary.BigEndian.Uint64(stamp)%wrap) + s.packets(i), a.AU, s})
 	}
 	return nil
 }

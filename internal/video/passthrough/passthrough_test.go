@@ -186,6 +186,14 @@ func TestALadderWithNoSoundIsSilent(t *testing.T) {
 	}
 }
 
+func TestPicturesGoOnThroughSegmentsWhoseSoundHasDroppedOut(t *testing.T) {
+	t.Parallel()
+	b := pass(t, Config{Input: recipe{video: "-g 50", sound: `-af aselect=not(between(t\,5.5\,8.5))`, hls: "-hls_time 2"}.make(t)})
+	if b.err != nil || len(sums(t, "-", b.recording(2))) != 300 || (b.Health().Silent-3*time.Second).Abs() > 400*ms || !strings.Contains(b.log, "the sound is back") {
+		t.Error(b.err, len(b.segments), b.Health(), b.log)
+	}
+}
+
 // Apple's own tools put sound in files with no container.
 func TestPackedSoundIsInStep(t *testing.T) {
 	t.Parallel()

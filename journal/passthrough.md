@@ -1,0 +1,42 @@
+# Passthrough: cut at key frames, and match by timestamps
+
+**Decided.** `layermesh encode --passthrough` demuxes each of a ladder's playlists in Go, cuts the pictures at key frames into the broadcast's segments, and matches
+renditions and sound by their timestamps. It moves pictures onto the broadcast's even timeline, by a frame at most, and never changes their bytes.
+
+## The problem
+
+A broadcaster who already has a ladder had to give its top rendition to our encoder, which takes about four cores and a generation of quality. But ladders differ from layers in most
+things that are not the pictures. Their segments last 2 to 6 s and ours 1 or 2. Their sound is in every rendition, or in a playlist whose segments end at other times. At 29.97 frames a second their key frames are not evenly spaced.
+
+## Options
+
+The losers were rejected by reasoning, and not built.
+
+| question | options | why |
+| --- | --- | --- |
+| What is a segment? | One of theirs; **the pictures from one key frame to another** | Six-second segments would need a delay of 24 s, though they usually have a key frame every 2 s. |
+| How are playlists matched? | By sequence number; **by timestamp** | RFC 8216 promises only timestamps. ffmpeg's own sound playlist had a third segment while its pictures' had two. |
+| Who demuxes? | `ffmpeg -c copy`; **mediacommon** | ffmpeg would own the playlist again, and hide its discontinuities. |
+| Key frames 2 s apart in a broadcast of 1 s? | Split each group in two; **refuse, and name the `segment_ms`** | The second half could not be played without the first, so one skip would cost two, and no viewer could change quality there. |
+| Whose times? | The source's; **the broadcast's grid** | A relay's HLS times each segment by its number and length, so every segment must last the same. |
+| Sound at 44.1 kHz? | Refuse; **widen the layers' format** | It is what ffmpeg keeps from many files, and cannot be converted without encoding. |
+
+## What needed care
+
+- **29.97.** A key frame every 60 pictures gives 2.002 s for ever. `-force_key_frames expr:gte(t,n_forced*2)` gives the same sixteen times, and then 1.969 s. The first segments cannot tell them apart.
+  So the length begins as measured, and goes to the nominal at the first short group, which costs televisions one discontinuity. From then on the sound is up to a frame early.
+- **Edit lists.** ffmpeg's CMAF delays reordered pictures by two frames, and takes that back in an edit list, which mediacommon does not read. They are read with go-mp4.
+- **A wrong guess.** Sound was at first put back in step only when it was over 50 ms out. After video had been left out, the queue's first packet was always just within that,
+  so the sound stayed 36 ms late. It is now matched afresh at every jump, to half a packet.
+- **A wrong suggestion.** Any key frame is some length from the first, so a ladder with key frames at 0, 2, 3.4 and 5.4 s was told to use segments of 5.4 s. A length other than the first must now be seen twice.
+
+The tests flash the picture and click each second, and measure the two in what `watch` records and what a relay serves. They are within 5 ms in eight kinds of ladder.
+At 29.97 the flash itself is up to a frame off the second, so those two are held to one frame and to two.
+
+## Measured
+
+MEASURED
+
+## Not done
+
+HE-AAC is refused, for want of an encoder to test it with. No packager but ffmpeg's was tried.
