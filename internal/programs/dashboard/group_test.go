@@ -88,3 +88,16 @@ func TestAMemberWithNoMajoritySaysSo(t *testing.T) {
 		wantWords(t, a.want(t, Bad, NoMajority, MemberDown, MemberDown), "reaches 1 of the group's 3")
 	})
 }
+
+func TestARetiredMemberIsNotGreen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := group{}
+		g.start("a")
+		g.start("b")
+		g.start("c")
+		d := g.start("d")
+		d.Status, d.Problem = Failing, "it is not one of the group; stop it now"
+		g.pass(t, 5)
+		d.want(t, Warn, MemberUnwell)
+	})
+}

@@ -192,7 +192,7 @@ func judgeOrigin(f facts) (found []Finding) {
 	case f.Status == Failing:
 		return append(found, quoting(OriginFailing, Bad, "Failing", "", f.Problem))
 	case f.Status == Recovering:
-		return append(found, quoting(OriginRecovering, Bad, "Recovering", "", f.Problem))
+		return append(found, quoting(OriginRecovering, graveIf(f.Seq > 0), "Recovering", "", f.Problem))
 	case f.Seq == 0:
 		return append(found, finding(FeedMissing, Idle, "No feed", "The origin is waiting for the feed.").so("Start the encoder, and whatever sends to it."))
 	}

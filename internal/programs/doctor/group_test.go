@@ -1,14 +1,19 @@
 package doctor
 
 import (
+	"bytes"
+	"context"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin"
 )
 
 func TestEachFaultOfAGroupIsNamed(t *testing.T) {
@@ -47,6 +52,59 @@ func TestEachFaultOfAGroupIsNamed(t *testing.T) {
 			t.Errorf("%s: %+v", name, found)
 		}
 	}
+}
+
+// awaitFinding runs the checks of an origin's machine until one on the topic comes out as wanted.
+func awaitFinding(t *testing.T, cfg origin.Config, topic string, verdict Verdict, text string) {
+	t.Helper()
+	var found []Finding
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
+		found = answers(t, ForOrigin(t.Context(), cfg, "ffmpeg", func(streamlink.Link) []Check { return nil }), topic)
+		if slices.ContainsFunc(found, func(f Finding) bool { return f.Verdict == verdict && strings.Contains(f.Text, text) }) {
+			return
+		}
+	}
+	t.Fatalf("got %+v, want %s with %q", found, verdict, text)
+}
+
+func TestARealGroupBeforeAndAfterItStarts(t *testing.T) {
+	base := settings(t)
+	base.Members = []string{unused(), unused(), unused()}
+	var members []origin.Config
+	var secrets bytes.Buffer
+	for i, address := range base.Members {
+		cfg := base
+		if cfg.Member, cfg.Data, cfg.Admin = address, t.TempDir(), unused(); i == 0 {
+			must(origin.NewGroup(cfg))
+			origin.Export(cfg, &secrets)
+		} else {
+			must(origin.Import(cfg, bytes.NewReader(secrets.Bytes())))
+		}
+		members = append(members, cfg)
+	}
+	a, b, c := members[0], members[1], members[2]
+	awaitFinding(t, a, "group", Fail, b.Member+" cannot be reached")
+
+	start := func(cfg origin.Config) context.CancelFunc {
+		ctx, stop := context.WithCancel(t.Context())
+		o, stopped := must(origin.Start(ctx, cfg, origin.Options{Log: quiet})), make(chan error)
+		go func() { stopped <- o.Wait() }()
+		t.Cleanup(func() { <-stopped })
+		return stop
+	}
+	c.Page = "https://elsewhere.example.org"
+	start(a)
+	start(b)
+	stopC := start(c)
+	awaitFinding(t, a, "group", OK, "3 of 3 members answer")
+	awaitFinding(t, a, "group", OK, b.Member+" has the same broadcast")
+	awaitFinding(t, a, "group", Fail, c.Member+` has page "https://elsewhere.example.org"`)
+	if runtime.GOOS == "linux" {
+		awaitFinding(t, a, "group", Warn, "share a machine")
+	}
+	stopC()
+	awaitFinding(t, b, "group", Fail, c.Member+" does not answer: ")
+	awaitFinding(t, b, "group", OK, "2 of 3 members answer")
 }
 
 func TestAnEnvironmentFileThatSystemdWouldMisreadIsFailed(t *testing.T) {

@@ -15,8 +15,9 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/node"
 	"layermesh/internal/programs/origin"
@@ -68,8 +69,8 @@ func checkDisk(cfg origin.Config, saved origin.Saved, free func(dir string) (flo
 	if len(saved.Ladder) > 0 {
 		cfg.LayersKbps = saved.Ladder
 	}
-	format := publish.WithLadder(cfg.Format())
-	history := max(time.Duration(cfg.HistoryS)*time.Second, time.Duration(publish.LeastKept(format))*format.Segment)
+	format := ledger.WithLadder(cfg.Format())
+	history := max(time.Duration(cfg.HistoryS)*time.Second, time.Duration(ledger.LeastKept(format))*format.Segment)
 	space, err := free(dir)
 	if need := max(0, format.Rate(stream.MaxLayers)*history.Seconds()-sizeOf(saved.Folder)) + spareDisk; err == nil && space < need {
 		return fail("%s has %.0f MB free", dir, space/1e6).so("Make that %.0f MB, or lower history_s.", need/1e6)
@@ -208,20 +209,24 @@ func trySaving(dir string, format stream.Format) (time.Duration, error) {
 // timeSaving returns the median time that the origin's own code takes over a segment, with all its syncs.
 func timeSaving(disk store.FS, format stream.Format) (time.Duration, error) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)) // any will do
-	format.Delay = format.Segment                                 // and so will any delay
-	now := node.Now()
-	p, err := publish.Open(now, publish.Config{Key: key, Name: "doctor", Format: format, New: true}, disk)
+	// The segments are a backlog, so that none is too early.
+	format.Delay = 2 * syncTrials * format.Segment
+	k, err := keeper.Start(ledger.Config{Key: key, Name: "doctor", Format: format, New: true, Wall: node.Booted()}, disk, nil)
 	if err != nil {
 		return 0, err
 	}
+	defer k.Close()
 	var times []time.Duration
-	layers := ingest.Synthetic(format, 0)
+	layers, ready := ingest.Synthetic(format, 0), time.Now().Add(-syncTrials*format.Segment)
 	for i := range syncTrials {
 		began := time.Now()
-		if _, err := p.Publish(now, publish.Handover{ID: strconv.Itoa(i), Handed: now, Layers: layers}); err != nil {
+		_, err := k.Submit(ledger.Handover{Feed: "doctor", Index: strconv.Itoa(i), Age: max(began.Sub(ready), 0), Layers: layers})
+		if took := time.Since(began); err != nil && took > format.Segment { // the ledger has given up on the disk
+			return took, nil
+		} else if err != nil {
 			return 0, err
 		}
-		times, now = append(times, time.Since(began)), now+format.Segment
+		times, ready = append(times, time.Since(began)), ready.Add(format.Segment)
 	}
 	slices.Sort(times)
 	return times[len(times)/2], nil

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"layermesh/internal/ledger/publish"
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/programs/origin"
@@ -112,7 +112,7 @@ func (d *slowDisk) Create(name string) (store.File, error) {
 
 func TestADiskIsTimedOverEverySyncOfASave(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		format := publish.WithLadder(origin.DefaultConfig().Format())
+		format := ledger.WithLadder(origin.DefaultConfig().Format())
 		want(t, judgeSaving("it", 1e9, must(timeSaving(&slowDisk{}, format)), format.Segment), Fail, "takes 800ms")
 	})
 }

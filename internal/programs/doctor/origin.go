@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -55,7 +54,7 @@ func findOrigin(ctx context.Context, cfg origin.Config) (o localOrigin, running 
 		o.finding = warn("it is not running, so its trackers and relays were not checked").so("Start it, and run this again.")
 		return o, false
 	}
-	state, _ := askAdmin(ctx, cfg, "/state?after="+strconv.FormatInt(math.MaxInt64, 10))
+	state, _ := askAdmin(ctx, cfg, "/state")
 	json.Unmarshal(state, &o) // without it, the status alone is judged
 	switch status := dashboard.Status(found[1]); status {
 	case dashboard.OnAir:

@@ -50,6 +50,14 @@ func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 		checks = append(checks, known("disk", f))
 	}
 	saved := Check{"certificate", func(ctx context.Context) Finding { return checkSaved(ctx, cfg, nil, http.DefaultClient) }}
+	if !running && cfg.Member != "" {
+		checks = append(checks, known("ports", checkFree("tcp", cfg.MemberListen, "member_listen")), known("group", judgeSize(max(len(cfg.Members), 1))))
+		for _, address := range cfg.Members {
+			if address != cfg.Member {
+				checks = append(checks, Check{"group", func(ctx context.Context) Finding { return knockAtMember(ctx, address) }})
+			}
+		}
+	}
 	if !running {
 		return slices.Concat(checks, iceChecks(cfg.ICE), []Check{
 			known("ports", checkFree("tcp", cfg.Listen, "listen")),

@@ -75,7 +75,9 @@ func TestAnOriginBeforeAndAfterItStarts(t *testing.T) {
 func TestAnOriginThatCannotStartIsFailed(t *testing.T) {
 	good := settings(t)
 	ctx, stop := context.WithCancel(t.Context())
+	good.Synthetic = true // until its first segment, a broadcast may change its delay
 	o := must(origin.Start(ctx, good, origin.Options{Log: quiet}))
+	awaitFinding(t, good, "origin", OK, "on air")
 	stop()
 	o.Wait()
 	verdict := func(cfg origin.Config) Finding {
@@ -83,12 +85,12 @@ func TestAnOriginThatCannotStartIsFailed(t *testing.T) {
 	}
 	want(t, verdict(good), Warn, "not running")
 	for words, spoil := range map[string]func(*origin.Config){
-		"check url":     func(c *origin.Config) { c.URL = "live.example.org" },
-		"trackers":      func(c *origin.Config) { c.Trackers = []string{"tracker1.example.org"} },
-		"check relays":  func(c *origin.Config) { c.Relays = []string{"relay1.example.org"} },
-		"ticket_issuer": func(c *origin.Config) { c.TicketIssuer = "cut-short" },
-		"no-such.key":   func(c *origin.Config) { c.Key = "no-such.key" },
-		"8s delay":      func(c *origin.Config) { c.DelayMs = 6000 },
+		"check url":       func(c *origin.Config) { c.URL = "live.example.org" },
+		"trackers":        func(c *origin.Config) { c.Trackers = []string{"tracker1.example.org"} },
+		"check relays":    func(c *origin.Config) { c.Relays = []string{"relay1.example.org"} },
+		"ticket_issuer":   func(c *origin.Config) { c.TicketIssuer = "cut-short" },
+		"no-such.key":     func(c *origin.Config) { c.Key = "no-such.key" },
+		"delay_ms = 8000": func(c *origin.Config) { c.DelayMs = 6000 },
 	} {
 		cfg := good
 		spoil(&cfg)

@@ -2,13 +2,18 @@ package origin
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"layermesh/internal/core/servers"
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/version"
 )
 
 // savedFile, in the data folder, holds the dashboard's total of bandwidth saved.
@@ -17,6 +22,7 @@ const savedFile = "saved"
 // watch keeps the dashboard, and through it the log, up with the broadcast.
 func (s *Server) watch() {
 	var was dashboard.Status
+	machine := machineName()
 	look := func() {
 		c, st := s.condition(), s.ledgerStatus()
 		list, _ := s.roster.current()
@@ -27,6 +33,12 @@ func (s *Server) watch() {
 		}
 		if !s.isAlone(st) {
 			snap.Members, snap.Self, snap.Leader, snap.NoMajority = addresses(st), s.cfg.Member, leader(st), errors.Is(st.Problem, ledger.ErrNoMajority)
+			snap.Machine, snap.Settings, snap.Unreached = machine, s.sharedSettings(), map[string]string{}
+			for _, address := range snap.Members {
+				if err := s.group.Problem(address); err != nil {
+					snap.Unreached[address] = err.Error()
+				}
+			}
 		}
 		if c.status == dashboard.OnAir && was != c.status {
 			s.log.Info("on air", "seq", c.seq)
@@ -58,4 +70,21 @@ func (s *Server) watch() {
 			}
 		}
 	})
+}
+
+// sharedSettings returns those that must be the same at every member, or viewers would be treated differently by each.
+func (s *Server) sharedSettings() map[string]string {
+	c := s.cfg
+	return map[string]string{
+		"the release": version.String(), "segment_ms": fmt.Sprint(c.SegmentMs), "delay_ms": fmt.Sprint(c.DelayMs), "layers_kbps": fmt.Sprint(c.LayersKbps),
+		"ice": fmt.Sprint(c.ICE), "page": c.Page, "ticket_issuer": c.TicketIssuer, "ticket_url": c.TicketURL,
+		"relay_keys": fmt.Sprint(slices.Sorted(slices.Values(c.RelayKeys))),
+	}
+}
+
+// machineName is the same for processes under one kernel, in containers too. It is empty if the system does not say.
+func machineName() string {
+	boot, _ := keeper.Machine()
+	name, _, _ := strings.Cut(boot, " ")
+	return name
 }
