@@ -1,9 +1,6 @@
 package store
 
 import (
-	"errors"
-	"os"
-	"runtime"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -21,35 +18,11 @@ func TestAnInodeThatIsUsedAgainHasAnotherName(t *testing.T) {
 	}
 	seen := map[string]bool{}
 	for range 10 {
-		WriteFile(dir, recordFile)
-		name := inode(dir.join(recordFile))
+		WriteFile(dir, "marker")
+		name := inode(dir.join("marker"))
 		if seen[name] {
 			t.Fatalf("two records are both %s", name)
 		}
 		seen[name] = true
-	}
-}
-
-func TestABackupOfHardLinksIsOutdatedEvenIfItIsReadOnly(t *testing.T) {
-	if os.Geteuid() == 0 { // who may write to anything
-		runtime.LockOSThread() // and it ends with the test
-		unix.Setfsuid(65534)
-	}
-	dir, err := OpenDir(t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer dir.Close()
-	s, _ := Open(dir, "final", 2)
-	s.Note(Record{Began: 1, Whole: true})
-	backup := dir.join("backup")
-	if err := errors.Join(os.Link(dir.join(recordFile), backup), os.Chmod(backup, 0o400), s.Note(Record{Whole: true}), os.Rename(backup, dir.join(recordFile))); err != nil {
-		t.Fatal(err)
-	}
-	if s, _ = Open(dir, "final", 2); s.Record().Whole {
-		t.Error("the backup passes for the original")
-	}
-	if info, _ := os.Stat(dir.join(recordFile)); info.Mode() != 0o400 {
-		t.Errorf("its mode is now %v", info.Mode())
 	}
 }

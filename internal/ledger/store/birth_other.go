@@ -2,10 +2,6 @@
 
 package store
 
-import "os"
-
 // birth has nothing to go on here, since Windows lets a copy keep every one of
 // a file's times. So a copy passes for the original, as a disk image does.
 func birth(string) string { return "" }
-
-func links(*os.File) int { return 0 }

@@ -1,3 +1,4 @@
+// Package store is the disk as a ledger sees it: one folder of files, which is real, or is in memory and fails on demand.
 package store
 
 import (
@@ -44,16 +45,11 @@ const (
 // WriteFile saves a file so that, whenever the power fails, it is either
 // absent or whole. It is certain to last once WriteFile has returned nil.
 func WriteFile(fs FS, name string, chunks ...[]byte) error {
-	return writeFile(fs, name, func() [][]byte { return chunks })
-}
-
-// writeFile asks for the contents once the file exists.
-func writeFile(fs FS, name string, contents func() [][]byte) error {
-	f, err := draft(fs, scratch, contents)
+	finish, err := Draft(fs, scratch, chunks...)
 	if err != nil {
 		return err
 	}
-	if err := f.finish(); err != nil {
+	if err := finish(); err != nil {
 		return err
 	}
 	if err := fs.Rename(scratch, name); err != nil {
@@ -64,28 +60,18 @@ func writeFile(fs FS, name string, contents func() [][]byte) error {
 
 // Draft writes a file, and returns the step that syncs and closes it, so that several can be synced together.
 func Draft(fs FS, name string, chunks ...[]byte) (finish func() error, err error) {
-	f, err := draft(fs, name, func() [][]byte { return chunks })
-	return f.finish, err
-}
-
-// drafted is a file that has all its bytes, and is still to be finished.
-type drafted struct{ File }
-
-func draft(fs FS, name string, contents func() [][]byte) (drafted, error) {
 	f, err := fs.Create(name)
 	if err != nil {
-		return drafted{}, err
+		return nil, err
 	}
-	for _, chunk := range contents() {
+	for _, chunk := range chunks {
 		if _, err := f.Write(chunk); err != nil {
 			f.Close()
-			return drafted{}, err
+			return nil, err
 		}
 	}
-	return drafted{f}, nil
+	return func() error { return cmp.Or(f.Sync(), f.Close()) }, nil
 }
-
-func (f drafted) finish() error { return cmp.Or(f.Sync(), f.Close()) }
 
 // ErrLocked says that another origin has the folder open.
 var ErrLocked = errors.New("another origin is using this folder; stop it, or give this one a folder of its own")
@@ -163,66 +149,12 @@ func (d *Dir) Read(name string) ([]byte, error) { return os.ReadFile(d.join(name
 
 // Create implements [FS]. Only the owner can read the file.
 func (d *Dir) Create(name string) (File, error) {
-	// A backup of hard links may share one that a crash has left, and have made it read-only. If that is a record, it is now out of date.
-	if name == scratch {
-		d.outdateDraft()
-	}
-	_ = d.Remove(name)
+	_ = d.Remove(name) // a backup of hard links may share one that a crash has left, and have made it read-only
 	return os.OpenFile(d.join(name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 }
 
-// outdateDraft marks a record that was never put in place. The second time is for a link that is made meanwhile.
-func (d *Dir) outdateDraft() {
-	left, err := openToAppend(d.join(scratch))
-	if err != nil {
-		return
-	}
-	defer left.Close()
-	if data, _ := d.Read(scratch); readRecord(d, scratch, data).Whole && links(left) > 0 {
-		if outdate(left, 1); d.Remove(scratch) == nil {
-			outdate(left, 0)
-		}
-	}
-}
-
 // Rename implements [FS].
-func (d *Dir) Rename(from, to string) error {
-	if d.lock == nil {
-		return nil // what [Open] would put right is left to the folder's owner
-	}
-	// A backup that is made of hard links has the very file, birth and all, so that must be told that it is out of date.
-	// The second time is for a link that is made meanwhile. No backup is worth stopping the broadcast for.
-	if to == recordFile {
-		if old, err := openToAppend(d.join(to)); err == nil && links(old) == 0 {
-			old.Close() // this system does not count them, and may not replace a file that is open
-		} else if err == nil {
-			defer old.Close()
-			outdate(old, 1)
-			defer func() {
-				if _, err := os.Stat(d.join(from)); err != nil { // so the old one has been replaced
-					outdate(old, 0)
-				}
-			}()
-		}
-	}
-	return os.Rename(d.join(from), d.join(to))
-}
-
-// openToAppend opens even a file that has been made read-only, as a backup may be, and leaves it so.
-func openToAppend(path string) (*os.File, error) {
-	if info, err := os.Stat(path); err == nil && info.Mode()&0o200 == 0 && os.Chmod(path, info.Mode()|0o200) == nil {
-		defer os.Chmod(path, info.Mode())
-	}
-	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-}
-
-// outdate marks a record, if it has more names than its own.
-func outdate(record *os.File, own int) {
-	if links(record) > own {
-		record.WriteString(outOfDate)
-		record.Sync()
-	}
-}
+func (d *Dir) Rename(from, to string) error { return os.Rename(d.join(from), d.join(to)) }
 
 // Mkdir implements [FS].
 func (d *Dir) Mkdir(name string) error { return os.Mkdir(d.join(name), 0o700) }

@@ -30,7 +30,3 @@ func uptime() time.Duration {
 	clock.last, clock.elapsed = now, clock.elapsed+step
 	return clock.elapsed
 }
-
-var started = time.Now()
-
-func uncorrected() time.Duration { return time.Since(started) }
