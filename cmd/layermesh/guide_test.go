@@ -40,7 +40,9 @@ func TestTheGuidesWayToNameABroadcastLetsNoOldEncoderFeedIt(t *testing.T) {
 // An alert on a figure's value cannot fire once the figure has gone, as all do if the origin dies or has another token.
 func TestTheGuidesAlertsOutliveTheOrigin(t *testing.T) {
 	guide, _ := os.ReadFile("../../docs/operating.md")
-	for _, pattern := range []string{`Alert on .*absent\(layermesh_status\)`, `Back up the key,\s.*admin\.token`, `data folder with only .*admin\.token`} {
+	alerts, _ := os.ReadFile("../../docs/monitoring.md")
+	guide = append(guide, alerts...)
+	for _, pattern := range []string{`alert on these:[^#]*absent\(layermesh_status\)`, `Back up the key,\s.*admin\.token`, `data folder with only .*admin\.token`} {
 		if !regexp.MustCompile(pattern).Match(guide) {
 			t.Errorf("the guide has nothing like %s", pattern)
 		}
