@@ -32,20 +32,22 @@ const (
 var errSilent = errors.New("it has stopped answering")
 
 // wire is a lane's connection. Each message on it follows its length, in four bytes. One of no length is a beat.
-type wire struct{ *tls.Conn }
+type wire struct{ conn *tls.Conn }
+
+func (w wire) Write(p []byte) (int, error) { return w.conn.Write(p) }
 
 // Read fails if the other end is silent for too long. A slow line that is still delivering is not silent.
 func (w wire) Read(p []byte) (int, error) {
-	w.SetReadDeadline(time.Now().Add(deadAfter))
-	return w.Conn.Read(p)
+	w.conn.SetReadDeadline(time.Now().Add(deadAfter))
+	return w.conn.Read(p)
 }
 
 // cut ends the connection at once, with no goodbye to wait for, and drops what the system has yet to send.
 func (w wire) cut() {
-	if tcp, ok := w.NetConn().(*net.TCPConn); ok {
+	if tcp, ok := w.conn.NetConn().(*net.TCPConn); ok {
 		tcp.SetLinger(0)
 	}
-	w.NetConn().Close()
+	w.conn.NetConn().Close()
 }
 
 func writeMessage(w io.Writer, message []byte) error {

@@ -81,7 +81,7 @@ func (s *Server) controls() http.Handler {
 		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, longestChange))
 		if body.DisallowUnknownFields(); body.Decode(&c) != nil {
 			http.Error(w, `send a change in JSON, such as {"role": "relay", "add": "https://relay1.example.org"}`, http.StatusBadRequest)
-		} else if err := s.change(c); errors.Is(err, ledger.ErrInvalid) {
+		} else if err := (orders{s}).change(c); errors.Is(err, ledger.ErrInvalid) {
 			http.Error(w, strings.TrimPrefix(err.Error(), ledger.ErrInvalid.Error()+": "), http.StatusBadRequest)
 		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -114,20 +114,24 @@ func (s *Server) describe() Group {
 	return g
 }
 
+// orders carries out the operator's changes.
+type orders struct{ server *Server }
+
 func invalid(format string, a ...any) error {
 	return fmt.Errorf("%w: %s", ledger.ErrInvalid, fmt.Sprintf(format, a...))
 }
 
-func (s *Server) change(c Change) (err error) {
+func (o orders) change(c Change) (err error) {
+	s := o.server
 	switch role := roles[c.Role]; {
 	case len(c.Alone) > 0:
-		return s.goAlone(c.Alone)
+		return o.goAlone(c.Alone)
 	case role == 0 || c.Add == "" && c.Retire == "":
 		return invalid("name a member, tracker or relay to add or retire")
 	case role == servers.Member:
-		err = s.changeMember(c)
+		err = o.changeMember(c)
 	default:
-		err = s.changeServer(role, c)
+		err = o.changeServer(role, c)
 	}
 	if err == nil {
 		s.log.Info("the operator has changed the servers", "role", c.Role, "retired", c.Retire, "added", c.Add)
@@ -136,9 +140,9 @@ func (s *Server) change(c Change) (err error) {
 }
 
 // insist repeats a step until it is done, or is refused for good, or has taken too long.
-func (s *Server) insist(step func() error) error {
+func (o orders) insist(step func() error) error {
 	for limit := time.Now().Add(changeWithin); ; time.Sleep(followEvery) {
-		if err := step(); err == nil || errors.Is(err, ledger.ErrInvalid) || time.Now().After(limit) || s.ctx.Err() != nil {
+		if err := step(); err == nil || errors.Is(err, ledger.ErrInvalid) || time.Now().After(limit) || o.server.ctx.Err() != nil {
 			return err
 		}
 	}
@@ -147,7 +151,8 @@ func (s *Server) insist(step func() error) error {
 var errNotYet = errors.New("the change has been made, but has not taken effect here yet; see `layermesh group list`")
 
 // changeServer changes a tracker or relay, in one bulletin.
-func (s *Server) changeServer(role servers.Role, c Change) (err error) {
+func (o orders) changeServer(role servers.Role, c Change) (err error) {
+	s := o.server
 	retired, added := servers.Server{Role: role}, servers.Server{Role: role}
 	for address, text := range map[*string]string{&retired.Address: c.Retire, &added.Address: c.Add} {
 		if *address, err = streamlink.ParseAddress(text); err != nil && text != "" {
@@ -157,7 +162,7 @@ func (s *Server) changeServer(role servers.Role, c Change) (err error) {
 	if list := s.roster.wanted(s.keeper.Status()); c.Retire != "" && !slices.ContainsFunc(list.Servers, same(retired)) {
 		return invalid("%s is not a %s of this broadcast; see `layermesh group list`", retired.Address, c.Role)
 	}
-	return s.insist(func() error {
+	return o.insist(func() error {
 		done := true
 		err := s.roster.amend(s.keeper, func(list servers.List) (servers.List, error) {
 			if c.Retire != "" && retired.Address != added.Address && slices.ContainsFunc(list.Servers, same(retired)) {
@@ -179,7 +184,8 @@ func (s *Server) changeServer(role servers.Role, c Change) (err error) {
 }
 
 // changeMember takes one out before it brings one in, so that a dead member never counts toward a larger majority.
-func (s *Server) changeMember(c Change) error {
+func (o orders) changeMember(c Change) error {
+	s := o.server
 	members := addresses(s.keeper.Status())
 	switch {
 	case s.group == nil:
@@ -194,27 +200,28 @@ func (s *Server) changeMember(c Change) error {
 		return invalid("a member cannot replace itself; run this on one that is staying")
 	}
 	if c.Add != "" {
-		if err := s.reach(c.Add); err != nil {
+		if err := o.reach(c.Add); err != nil {
 			return err
 		}
 	}
 	if c.Retire != "" {
-		if err := s.amendMembers(ledger.Amendment{Remove: c.Retire}, func(st ledger.Status) bool { return !slices.Contains(addresses(st), c.Retire) }); err != nil {
+		if err := o.amendMembers(ledger.Amendment{Remove: c.Retire}, func(st ledger.Status) bool { return !slices.Contains(addresses(st), c.Retire) }); err != nil {
 			return err
 		}
 	}
 	if c.Add == "" {
 		return nil
 	}
-	return s.amendMembers(ledger.Amendment{Add: c.Add}, func(st ledger.Status) bool {
+	return o.amendMembers(ledger.Amendment{Add: c.Add}, func(st ledger.Status) bool {
 		list, _ := s.roster.current()
 		return slices.ContainsFunc(list.Servers, same(servers.Server{Role: servers.Member, ID: s.roster.id(c.Add)}))
 	})
 }
 
 // amendMembers makes a change, and waits until this member can see that it is done.
-func (s *Server) amendMembers(a ledger.Amendment, done func(ledger.Status) bool) error {
-	return s.insist(func() error {
+func (o orders) amendMembers(a ledger.Amendment, done func(ledger.Status) bool) error {
+	s := o.server
+	return o.insist(func() error {
 		st := s.keeper.Status()
 		if done(st) || a.Remove == s.cfg.Member && errors.Is(st.Problem, ledger.ErrOutside) {
 			return nil
@@ -226,7 +233,8 @@ func (s *Server) amendMembers(a ledger.Amendment, done func(ledger.Status) bool)
 }
 
 // reach makes sure that a member which is to be added is running this broadcast, and can be dialled.
-func (s *Server) reach(member string) error {
+func (o orders) reach(member string) error {
+	s := o.server
 	if err := checkMember(member); err != nil {
 		return invalid("%v", err)
 	} else if member == s.cfg.Member {
@@ -238,7 +246,8 @@ func (s *Server) reach(member string) error {
 }
 
 // goAlone is the way on when a majority is gone for good. It is a command and not a setting, so it cannot be left on.
-func (s *Server) goAlone(gone []string) error {
+func (o orders) goAlone(gone []string) error {
+	s := o.server
 	others := slices.DeleteFunc(addresses(s.keeper.Status()), func(m string) bool { return m == s.cfg.Member })
 	if len(others) == 0 {
 		return invalid("this origin is alone already")

@@ -14,7 +14,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
@@ -60,10 +59,6 @@ type Server struct {
 
 	link    atomic.Pointer[streamlink.Link]
 	hasLink chan struct{}
-	// These belong to tend.
-	linked     string    // the list of servers that the folder's link was made from
-	incomplete time.Time // since when a member has been missing from the list
-	adopted    bool
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -128,12 +123,12 @@ func (s *Server) start(o Options) error {
 	if err := s.openLedger(o); err != nil {
 		return err
 	}
-	f := &follower{Server: s, bulletins: map[stream.Topic]stream.Bulletin{}}
+	t, f := &tender{server: s}, &follower{server: s, bulletins: map[stream.Topic]stream.Bulletin{}}
 	s.onClose(s.leaveMesh)
 	f.step()
 	s.hearTrackers()
 	f.step()
-	if err := s.updateFolder(s.keeper.Status()); err != nil {
+	if err := t.updateFolder(s.keeper.Status()); err != nil {
 		return err
 	}
 
@@ -148,7 +143,7 @@ func (s *Server) start(o Options) error {
 		s.log.Warn("tokens will cross the network in the clear; set host, or tls_cert and tls_key")
 	}
 	s.tasks.Go(f.run)
-	s.tasks.Go(s.tend)
+	s.tasks.Go(t.run)
 	s.watch()
 	if cfg.Synthetic {
 		s.tasks.Go(func() { ingest.Synthesize(s.ctx, s.intake) })

@@ -1,0 +1,92 @@
+package origin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"layermesh/internal/ledger"
+)
+
+const (
+	// listedWithin is how long the link waits for a member to list itself. After that, a link that lacks one is better than none.
+	listedWithin = 5 * time.Second
+	// tendEvery is how often the list of servers and the data folder are brought up to date.
+	tendEvery = 100 * time.Millisecond
+)
+
+// tender keeps the list of servers and the data folder up with the ledger. Unlike the follower, it may wait for the disk or for other members.
+type tender struct {
+	server     *Server
+	adopted    bool
+	linked     string    // the list of servers that the folder's link was made from
+	incomplete time.Time // since when a member has been missing from the list
+}
+
+// run goes on until the server closes.
+func (t *tender) run() {
+	s := t.server
+	began, failed := time.Now(), ""
+	for ticks := time.Tick(tendEvery); ; {
+		st := s.keeper.Status()
+		err := t.updateFolder(st)
+		if st.Problem == nil {
+			if listErr := s.roster.settle(s.keeper); errors.Is(listErr, ledger.ErrInvalid) { // anything else passes
+				err = listErr
+			}
+		}
+		if err != nil && err.Error() != failed {
+			failed = err.Error()
+			s.log.Warn("cannot bring the data folder or the list of servers up to date", "error", err)
+		}
+		if errors.Is(st.Problem, ledger.ErrLost) && s.isAlone(st) && time.Since(began) > time.Duration(s.cfg.RecoverS)*time.Second {
+			s.fail(fmt.Errorf("%s has no trace of the broadcast %q, and no viewer or encoder has shown how far it had got; restore the folder, or %s%s",
+				s.cfg.Data, s.broadcast.Name, beginAnew, s.ifNeverFed(true)))
+		}
+		select {
+		case <-ticks:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// updateFolder makes the broadcast the folder's own, and leaves the link there, as soon as each can be done.
+func (t *tender) updateFolder(st ledger.Status) error {
+	s := t.server
+	if !s.hasCaughtUp(st) && !s.isAlone(st) {
+		return nil
+	}
+	// Until the broadcast is found, its name may be a slip of the finger.
+	if !t.adopted && (st.Serving || st.Last.Seq > 0) {
+		if err := s.folder.adopt(s.broadcast); err != nil {
+			return err
+		}
+		t.adopted = true
+	}
+	list, _ := s.roster.current()
+	if s.isAlone(st) {
+		list = s.roster.wanted(st)
+	} else if s.roster.complete(list, st) {
+		t.incomplete = time.Time{}
+	} else if t.incomplete = cmp.Or(t.incomplete, time.Now()); time.Since(t.incomplete) < listedWithin {
+		return nil
+	}
+	if encoded := string(list.Encode()); encoded != t.linked {
+		link, err := s.roster.link(list)
+		if err != nil {
+			return nil // this member has yet to list itself
+		}
+		// The link is given out even if the disk is full.
+		err = s.folder.note(linkFile, link.String())
+		if s.link.Swap(&link) == nil {
+			close(s.hasLink)
+		}
+		if err != nil {
+			return err
+		}
+		t.linked = encoded
+	}
+	return nil
+}
