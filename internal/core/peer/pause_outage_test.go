@@ -396,6 +396,25 @@ func TestAViewerWithNoParentStaysOffAirWhileOneTrackerAnswers(t *testing.T) {
 	}
 }
 
+// The shorter the delay, the less a promise lasts.
+func TestAViewerWithNoParentFetchesEachPromiseInTime(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{2 * time.Second, 3 * time.Second, 8 * time.Second} {
+		v := newViewer(t, mesh.Origin)
+		v.show.Format.Delay = delay
+		v.join(10).run(20 * time.Second)
+		v.pause()
+		v.parents[0].gone = true
+		v.run(10 * time.Second)
+		v.wantReason(status.Paused)
+		v.wipe()
+		v.states, v.missed = nil, nil
+		if v.run(time.Minute); len(v.states)+len(v.missed) > 0 || v.hellos() > int(time.Minute/v.show.Format.NoticeEvery())*5/4 {
+			t.Errorf("with a delay of %v it said Hello %d times, changed state %d times, and missed %d deadlines", delay, v.hellos(), len(v.states), len(v.missed))
+		}
+	}
+}
+
 // Every hop of a late block waits for a round, so rounds come quickly until the backlog is in.
 func TestAfterAnOutageTheBaseIsAskedForAsSoonAsItIsOffered(t *testing.T) {
 	t.Parallel()

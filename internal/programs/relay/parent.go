@@ -292,11 +292,13 @@ func (p *parent) Wake(now mesh.Time) {
 			p.hangUp(now, c.addr)
 		case now-c.heard > childSilence:
 			p.drop(c.addr)
-		case c.subscribed:
-			if notice.At != p.noticed {
+		default:
+			if notice.At != p.noticed { // to the queue too, or each there would ask for it
 				p.send(c, notice.Append(p.head[:0]), nil)
 			}
-			p.advertise(now, c)
+			if c.subscribed {
+				p.advertise(now, c)
+			}
 		}
 	}
 	p.noticed = notice.At

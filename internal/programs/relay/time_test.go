@@ -101,6 +101,14 @@ func TestAViewerInARelaysQueueKeepsToOneReason(t *testing.T) {
 	}
 }
 
+func TestAViewerInARelaysQueueIsOffAirForAllOfAPause(t *testing.T) {
+	c, g := putOut(t)
+	g.said, c.paused, c.alone = nil, true, true
+	if c.pass(time.Minute); !slices.Equal(g.said, []status.Reason{status.Paused}) {
+		t.Error("it said", g.said)
+	}
+}
+
 func TestAViewerInTheQueueOfARelayThatIsGoneSaysSo(t *testing.T) {
 	c, g := putOut(t)
 	g.said, g.severed, c.alone = nil, true, true

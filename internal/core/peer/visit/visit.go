@@ -32,7 +32,7 @@ type Need struct {
 	Urgent  bool          // so that it must not back off
 	AtOnce  bool          // without any wait
 	Calm    bool          // it has parents, and no word to keep fresh
-	Alone   bool          // in a pause, so that only answers show that it is not cut off
+	Alone   bool          // in a pause, and only a tracker will give it the next promise
 	Overdue mesh.Time     // when the next segment is overdue, or Never
 	Delay   time.Duration // of the stream, if Overdue is known
 }
