@@ -43,8 +43,10 @@ func (h home) rates() (received, sent float64) {
 	return received, sent
 }
 
-// This and the next run alone, since Chromium abandons what it is loading when a home's address appears.
 func TestATabKeepsToASmallLimit(t *testing.T) {
+	if apart(t) {
+		return
+	}
 	const limit = 0.1
 	if _, sent := trafficAt(t, startMesh(t, full, 4), limit); sent > 1.05*limit {
 		t.Errorf("it sent %.3f Mbps, over its limit of %v", sent, limit)
@@ -52,6 +54,9 @@ func TestATabKeepsToASmallLimit(t *testing.T) {
 }
 
 func TestATabKeepsToALimitThatTheBaseAloneWouldPass(t *testing.T) {
+	if apart(t) {
+		return
+	}
 	const limit = 0.01
 	h, b := openAtHome(t, startMesh(t, full, 4))
 	b.watch(1)
@@ -66,6 +71,9 @@ func TestATabKeepsToALimitThatTheBaseAloneWouldPass(t *testing.T) {
 }
 
 func TestATabAtARelayCountsWhatItSends(t *testing.T) {
+	if apart(t) {
+		return
+	}
 	o := startMesh(t, full, 0)
 	address := strings.Replace(newAddress(), "127.0.0.1", serverIP, 1)
 	start(t, exec.Command(layermesh, "relay", o.link.String(), "--listen", address, "--udp", newAddress()))

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ const (
 	layermesh = "../../../../bin/layermesh"
 
 	insideVariable = "LAYERMESH_E2E_INSIDE"
+	apartVariable  = "LAYERMESH_E2E_APART"
 	serverIP       = "192.0.2.1"
 	// Chromium offers no address unless it has a default route, even one to nowhere.
 	// It also abandons what it is loading when an address appears, as an IPv6 one
@@ -47,7 +49,7 @@ func TestMain(m *testing.M) {
 		}
 		os.Exit(cmd.ProcessState.ExitCode())
 	}
-	os.Unsetenv(insideVariable) // so that the test of a known bug, which runs itself again, has namespaces of its own
+	os.Unsetenv(insideVariable) // so that a test which runs itself again has namespaces of its own
 	if err := run(m); err != nil {
 		log.Fatal(err, "; `make test-browser` installs and builds what these tests need")
 	}
@@ -74,6 +76,22 @@ func run(m *testing.M) error {
 	}
 	m.Run()
 	return nil
+}
+
+// apart runs the calling test again, beside the others but in namespaces of its own, and reports whether it has done so.
+// A test that adds a network needs that, since Chromium abandons what it is loading when an address appears.
+func apart(t *testing.T) bool {
+	if os.Getenv(apartVariable) != "" {
+		return false
+	}
+	t.Parallel()
+	cmd := exec.Command(must(os.Executable()), "-test.v", "-test.run=^"+t.Name()+"$")
+	cmd.Env = append(os.Environ(), apartVariable+"=1")
+	out, err := cmd.CombinedOutput()
+	if t.Logf("%s", out); err != nil || !bytes.Contains(out, []byte("--- PASS: "+t.Name())) {
+		t.Errorf("it did not pass: %v", err)
+	}
+	return true
 }
 
 func newChromium(options ...chromedp.ExecAllocatorOption) (browser context.Context, stop func()) {

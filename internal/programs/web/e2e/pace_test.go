@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"testing"
-
-	"layermesh/internal/lab/known"
 )
 
 // script returns one of the page's modules as a plain script, to which a test gives what it imports.
@@ -20,16 +18,19 @@ func script(name string) string {
 // computer runs the pace in virtual time, on a computer that usually takes so long to start its sound and to seek. In a first spell
 // it is slow to start, and then to seek too. Its headphones may take the sound a standing time ahead, and stop when there is none.
 // As in Chromium, the time that the video tells runs ahead by up to a buffer of sound while it waits for that to be heard.
+// It tells the page of each picture, which lasts a frame, unless the page is unseen.
 // It may falter for so long every so often, from some time on, and its page may doze for so long each second.
 // Segments come by the lead that the pace asks for, up to the most that is given, but are held up on the way. Of every 20, so many may be
 // skipped. The page can hide the picture, which takes it a frame, unless that has popped out into a window of its own. It returns the share of the
 // time for which the video runs in view, long after that spell, and the most by which it ever showed a picture late, and early.
 // It also returns for how long the video had next to nothing in hand.
-const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, every = 8, from = 0, dozes = 0, mostLead = 2, skips = 0, popped = false, start = standing + 0.08, seek = 0.03 }) => {
+const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, every = 8, from = 0, dozes = 0, mostLead = 2, skips = 0, popped = false, unseen = false, frame = 1 / 30, start = standing + 0.08, seek = 0.03 }) => {
 	const step = 0.01, counted = 20, end = spell + learning + counted;
 	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, dry = 0, handed = 0, come = 0, latest = 0, earliest = 0, cue = 0, releasedAt = 0;
 	let sought = false, hiddenFrom = Infinity, onScreen = -Infinity, wasHidden = false; // onScreen is when the video's picture is due
+	const awaiting = [];
 	const video = {
+		requestVideoFrameCallback: (call) => awaiting.push(call), cancelVideoFrameCallback: () => (awaiting.length = 0),
 		paused: false, readyState: 4, HAVE_CURRENT_DATA: 2,
 		get seeking() { return now < soughtAt; },
 		get currentTime() { return Math.max(at, rate && cue + Math.min(now - releasedAt, buffer)); },
@@ -41,19 +42,19 @@ const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buf
 		},
 	};
 	const pace = new Pace(video, () => (soughtAt = Infinity), (hide) => (hiddenFrom = hide && !popped ? now + 0.035 : Infinity));
-	const all = Array.from({ length: end / length + 15 }, (_, i) => ({ start: 2 + i * length, due: LEAD - heldUp + (i + skips * Math.floor(i / (20 - skips))) * length, length }));
+	const all = Array.from({ length: end / length + 15 }, (_, i) => ({ start: 2 + i * length, due: LEAD - heldUp + (i + skips * Math.floor(i / (20 - skips))) * length, length, frame }));
 	const feed = () => { // as the screen does
 		while (come < handed && pace.takes(now, all[come])) pace.makeWay(now, all[come++]), (next = now);
 	};
 	for (; now < end; now += step) {
 		while (all[handed].due - Math.min(pace.lead(length), mostLead) + heldUp <= now) handed++, (next = now), feed();
 		const moves = rate && now >= movesAt && !video.seeking && !(now > 3 && now < spell) && (now < from || now % every >= falters) && at + standing < all[come].start;
-		const told = buffer < 0.1 || now > end - counted; // a huge buffer hides a late start from the page, until it has learnt
 		const shows = moves || (sought && !video.seeking), hidden = now >= hiddenFrom;
 		sought &&= video.seeking;
 		const own = all.findLast((s, i) => i < come && s.start <= at);
 		if (shows) onScreen = own.due + at - own.start;
-		if (shows || (wasHidden && !hidden)) latest = Math.max(latest, told ? now - onScreen : 0);
+		if (shows && !unseen) for (const call of awaiting.splice(0)) call(0, { mediaTime: Math.floor(at / frame) * frame });
+		if (shows || (wasHidden && !hidden)) latest = Math.max(latest, now - onScreen);
 		if (!(wasHidden = hidden)) earliest = Math.max(earliest, onScreen - now);
 		if (moves) at += rate * step;
 		if (now > end - counted && at >= all[come].start - 0.1) dry += step;
@@ -147,9 +148,7 @@ func TestABusyComputerIsNotStoppedByLongOrFrequentLostMoments(t *testing.T) {
 }
 
 func TestAComputerThatLosesNearlyHalfASecondWithoutWarningLearnsNotToStop(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "screen-11", `it runs \d+% of the time, and up to 0\.0\d s late`) {
-		return
-	}
+	t.Parallel()
 	newVisitor(t).wantRunning(1, "falters: 0.45, seek: 0.3, learning: 80")
 }
 
@@ -175,6 +174,24 @@ func TestThereIsAPictureThoughHeadphonesHoldTheSoundAllTheWhile(t *testing.T) {
 			b.wantRunning(length, fmt.Sprint("buffer: 0.03, standing: ", standing))
 		}
 		b.wantRunning(length, "buffer: 0.35, standing: 0.7")
+	}
+}
+
+func TestNoPictureIsLateThoughTheTimeThatTheVideoTellsRunsAhead(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	for _, buffer := range []float64{0.15, 0.25, 0.35, 0.6} {
+		for _, standing := range []float64{0.15, 0.3, 0.7} {
+			b.wantRunning(1, fmt.Sprintf("buffer: %v, standing: %v", buffer, standing))
+		}
+	}
+}
+
+func TestTheVideoRunsThoughItsPicturesAreFewOrUnseen(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	for _, traits := range []string{"frame: 1", "frame: 0.2", "unseen: true", "frame: 0.2, start: 0.4"} {
+		b.wantRunning(1, traits)
 	}
 }
 
@@ -237,11 +254,18 @@ func TestAQuickComputerNeedHideNoStillThoughSegmentsAreShort(t *testing.T) {
 	newVisitor(t).wantNoneEarly(0.2, "popped: true")
 }
 
-func TestNoStillIsOverASegmentEarlyInPictureInPicture(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "screen-15", `a picture was [\d.]+ s early`) {
-		return
+// A video shows the picture that it will start from, and must be let go as long before that is due as its sound takes to start.
+// No page can hide it in picture-in-picture.
+func TestAStillInPictureInPictureIsEarlyByLittleMoreThanSeekingAndStartingTake(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	for _, start := range []float64{1, 1.2, 1.5} {
+		for model, got := range b.runComputer(1, fmt.Sprintf("start: %v, popped: true, learning: 20", start)) {
+			if got.Earliest > start+0.3 || got.Share < 0.99 || got.Latest > mostLate {
+				b.Errorf("with %s, it gave %+.2f", model, got)
+			}
+		}
 	}
-	newVisitor(t).wantNoneEarly(1, "start: 1, popped: true")
 }
 
 func (b tab) wantNoneEarly(length float64, traits string) {

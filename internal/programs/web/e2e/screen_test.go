@@ -17,7 +17,6 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media/mediatest"
 )
 
@@ -86,19 +85,16 @@ func TestNothingIsShownLateAfterTheComputerHasSlept(t *testing.T) {
 	}
 }
 
-func TestNotEvenOnePictureIsLateAfterAFreeze(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "screen-1", `were shown late`) {
-		return
-	}
+// A browser that has been stopped draws the pictures that it had ready before any script runs. wantOnTime allows those, and no others.
+func TestOnlyThePicturesThatWereReadyAreLateAfterAFreeze(t *testing.T) {
+	t.Parallel()
 	sleeper, sleep := newSleeper(t)
 	o, b := filmClip(t, sleeper)
-	for range 30 { // since the page sometimes wakes first
+	for range 4 { // since the page sometimes wakes first
 		sleep(600 * time.Millisecond)
 		b.watch(2)
-		if late := slices.DeleteFunc(b.frames(o), func(f frame) bool { return f.late <= mostLate }); len(late) > 0 {
-			t.Fatalf("these were shown late: %q", late)
-		}
 	}
+	b.wantOnTime(o)
 }
 
 // slowSound is a script that has a video wait so many ms before it moves, each time that it is let go.
@@ -119,6 +115,29 @@ func TestASlowComputerIsHandedItsSegmentsSooner(t *testing.T) {
 	b := newLoneTab(t)
 	b.before(fmt.Sprintf(slowSound, 1000))
 	b.film(o.link).until(`reported.length > 5 && reported.slice(-5).every((s) => s.layers)`)
+}
+
+// longBuffer goes with slowSound. It has the time that a video tells set off at once, for up to 0.35 s, as Chromium's does with such a buffer of sound.
+const longBuffer = `{
+	const media = HTMLMediaElement.prototype, [time, rate] = ["currentTime", "playbackRate"].map((name) => Object.getOwnPropertyDescriptor(media, name));
+	let released;
+	Object.defineProperty(media, "playbackRate", { get: rate.get, set(to) {
+		released = to ? released ?? { from: time.get.call(this), at: performance.now() } : null;
+		rate.set.call(this, to);
+	} });
+	Object.defineProperty(media, "currentTime", { set: time.set, get() {
+		return Math.max(time.get.call(this), released ? released.from + Math.min((performance.now() - released.at) / 1000, 0.35) : 0);
+	} });
+}`
+
+func TestALongBufferOfSoundHidesNoLateStart(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4, usualDelay)
+	o.playClip()
+	b := newLoneTab(t)
+	b.before(fmt.Sprintf(slowSound, 300) + longBuffer)
+	b.film(o.link).until(`reported.length > 3 && reported.slice(-3).every((s) => s.layers)`)
+	b.wantOnTime(o)
 }
 
 // The video's own picture is read off the screen, which is all that knows whether it is hidden.

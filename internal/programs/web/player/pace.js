@@ -9,8 +9,8 @@
 export const LATE = 0.06;
 const EARLY = 0.03, TOO_EARLY = 0.2;
 // A busy computer loses moments, and each stop costs it far more. So it then keeps earlier by a margin that grows by MARGIN_STEP at each,
-// and at each look that was itself LATE, up to MOST_MARGIN or half a segment. That wears off at MARGIN_WEAR for each look.
-const MARGIN_STEP = 0.1, MOST_MARGIN = 0.5, MARGIN_WEAR = 1e-4;
+// and at each look that was itself LATE, up to MOST_MARGIN or half a segment. Once no moment has been lost for CALM, that wears off at MARGIN_WEAR for each look.
+const MARGIN_STEP = 0.1, MOST_MARGIN = 0.5, CALM = 30, MARGIN_WEAR = 1e-4;
 // What is out by more than TOLERANCE is mended by playing faster or slower by NUDGE, which cannot be heard.
 // A margin that has been lost is regained by playing faster by HURRY, before the next lost moment.
 const TOLERANCE = 0.03, NUDGE = 0.03, HURRY = 0.15;
@@ -23,6 +23,7 @@ const ROUNDING = 0.001;
 const KEY_SEEK = 0.05, KEY_STEP = 0.2, SEEK = 0.15, LONGEST_SEEK = 5, IN_HAND = 0.25;
 // The sound takes about START to begin, and longer in wireless headphones. Chromium's currentTime sets off at once, for as long as a buffer of
 // sound lasts, and only then waits for it to be heard. So it has begun once the video has MOVED, unless the buffers are huge, and surely once it has SETTLED.
+// The pictures do not set off with it, so the video has moved no further than it can have since the cued one was last on the screen.
 const START = 0.08, MOVED = 0.2, SETTLED = 0.5;
 // Segments are wanted LEAD before they are due, since the decoders work ahead. A slow computer wants them sooner, which leaves less time to
 // fetch them. So it asks for over EASY_LEAD only if it could reach no picture otherwise, with SPARE for a segment that is handed over slowly.
@@ -41,7 +42,8 @@ export class Pace {
   #cuedToKey = false; #cuedAt = 0; #releasedAt = 0;
   /** @type {number | null} */
   #seekTook = null;
-  #margin = 0; #lookBy = Infinity;
+  #still = false; #stillAt = 0; #watching = 0; // whether the cued picture is known to be on the screen yet, and when it last was
+  #margin = 0; #behindAt = -Infinity; #lookBy = Infinity;
   /** @type {Placed | undefined} The segment that was last put in the video. */
   #last;
   #room = 0; // for that margin, by how soon the last segment came
@@ -149,7 +151,7 @@ export class Pace {
     if (this.#phase !== "held" || video.paused || !segments.length) this.#idleSince = now;
     if (video.paused || !current || atSkip) this.hold();
     else if (this.#phase === "cued") this.#release(now, late + this.#startTime);
-    else if (this.starting) this.#awaitStart(now, at - (this.#cue ?? 0), late);
+    else if (this.starting) this.#awaitStart(now, at - (this.#cue ?? 0), late, current.frame);
     if (this.running && late < -mostEarly) this.hold();
     if (this.running) this.#nudge(now, late, last);
     if (this.#phase === "held" && !video.paused) this.#seek(now, segments, mostEarly);
@@ -204,6 +206,20 @@ export class Pace {
     }
     this.#video.currentTime = this.#seenFrom = this.#cue = (coming ?? last).start + into + ROUNDING;
     [this.#phase, this.#cuedToKey, this.#cuedAt, this.#seekTook] = ["cued", !!coming, now, null];
+    this.#watchCue(this.#cue);
+  }
+
+  // A browser tells of no picture in a page that is out of sight.
+  /** @param {number} cue */
+  #watchCue(cue) {
+    const video = this.#video;
+    /** @type {VideoFrameRequestCallback} */
+    const presented = (_, { mediaTime }) => {
+      if ((this.#still = mediaTime <= cue + ROUNDING)) this.#watching = video.requestVideoFrameCallback(presented);
+    };
+    this.#still = false;
+    video.cancelVideoFrameCallback?.(this.#watching);
+    this.#watching = video.requestVideoFrameCallback?.(presented);
   }
 
   // late is how late it would be, if it were let go now.
@@ -232,8 +248,12 @@ export class Pace {
    * @param {number} now
    * @param {number} moved
    * @param {number} late
+   * @param {number} frame
    */
-  #awaitStart(now, moved, late) {
+  #awaitStart(now, moved, late, frame) {
+    if (this.#still) this.#stillAt = now;
+    const unearned = Math.max(moved - frame - (now - Math.max(this.#stillAt, this.#releasedAt)), 0);
+    [moved, late] = [moved - unearned, late + unearned];
     // A start is given up as soon as it is seen to be late. How much longer it needed is then unknown,
     // so the next is allowed twice as long, unless that could make it too early.
     const waited = now - this.#releasedAt, most = this.#startTime + Math.min(this.#startTime + LATE + EARLY, TOO_EARLY);
@@ -263,8 +283,8 @@ export class Pace {
     const out = late + this.#aim, video = this.#video, dry = now > last.due + last.length - IN_HAND;
     if (late > LATE && !dry) this.#keepEarlier(last);
     if (late > LATE || late + EARLY + this.#margin < -TOO_EARLY) return this.hold();
-    this.#margin = Math.max(this.#margin - MARGIN_WEAR, 0);
-    if (out > MARGIN_STEP) video.playbackRate = 1 + HURRY;
+    if (now - this.#behindAt > CALM) this.#margin = Math.max(this.#margin - MARGIN_WEAR, 0);
+    if (out > MARGIN_STEP) [video.playbackRate, this.#behindAt] = [1 + HURRY, now];
     else if (Math.abs(out) > TOLERANCE) video.playbackRate = 1 + Math.sign(out) * NUDGE;
     else if (out * (video.playbackRate - 1) < 0) video.playbackRate = 1;
   }

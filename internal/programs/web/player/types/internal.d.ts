@@ -40,8 +40,8 @@ interface Handed { seq: number; layers: number; ladder: number; delay: number; l
 interface DueSegment extends Handed { due: number }
 interface Outcome extends DueSegment { reason: Fault }
 
-/** Where a segment is in the video, and when it is due. */
-interface Placed { start: number; length: number; due: number }
+/** Where a segment is in the video, how long its longest picture lasts, and when it is due. */
+interface Placed { start: number; length: number; frame: number; due: number }
 
 interface Sample { offset: number; size: number; start: number; end: number }
 interface Track { header: Bytes; fragment: Bytes; view: DataView; samples: Sample[] }
