@@ -1,5 +1,7 @@
 # screen-1: pictures reached the screen late
 
+**Since then** the last picture has been accepted as a limit. `TestOnlyThePicturesThatWereReadyAreLateAfterAFreeze` checks what does happen.
+
 **Found by** the independent review of f5c650e.
 
 **How it showed.** Every picture was presented 0.23 s after it was due, 1 s after it following a pause, and up to 15 s after it when the computer woke.

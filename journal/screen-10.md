@@ -1,5 +1,7 @@
 # screen-10: where sound was slow to start, there was no picture at all
 
+**Since then** long buffers of sound have been [mended too](one-sentence.md#pictures-on-time).
+
 **Found by** those who wrote and reviewed the mends near it. Which of them saw it first was not recorded.
 
 **How it showed.** In a model, a computer that took about a segment to start its sound or to seek never showed a picture. In Chromium with PulseAudio

@@ -1,5 +1,7 @@
 # screen-11: a tab short of processor time dropped segments that it had in time
 
+**Since then** the case that is called open below has been [mended](one-sentence.md#pictures-on-time). Dropping segments on full cores is a limit.
+
 **Found by** the independent check of the promises.
 
 **How it showed.** Four Chromiums on full cores dropped 58 segments of 680 as `late`, up to eight in a row, though every base had come. Before the mend to

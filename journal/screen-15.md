@@ -1,5 +1,7 @@
 # screen-15: a still picture could be shown over a segment early
 
+**Since then** picture-in-picture has been accepted as [a limit](one-sentence.md#pictures-on-time). `TestAStillInPictureInPictureIsEarlyByLittleMoreThanSeekingAndStartingTake` checks what does happen.
+
 **Found by** those who wrote and reviewed the mends near it. Which of them saw it first was not recorded.
 
 **How it showed.** At a start, and after each break, the page cues a picture and lets the video go in time for it. That picture stood on the screen meanwhile. In the model, with

@@ -46,6 +46,8 @@ var (
 
 	NotReaching = Message{Label: "No signal", Heading: "The broadcast is not reaching you",
 		Advice: "If your internet is working, keep this open, and it will play as soon as it can."}
+	Offline = Message{Label: "Offline", Heading: "This device is not online",
+		Advice: "Connect it to the internet, and it will play by itself."}
 	Full = Message{Label: "Queued", Heading: "The broadcast is full just now",
 		Advice: "Keep this open, and it will play when there is room for you."}
 	BusyUplink = Message{Label: "No signal", Heading: "Your connection is too busy sending",
@@ -83,6 +85,7 @@ type Facts struct {
 	Dark      bool // several segments in a row have not come, whatever the reason says
 	NoWebRTC  bool // the browser makes no connections to other viewers
 	Forbidden bool // the site's policy has refused every server that was tried
+	Offline   bool // the device says that it has no network
 	Relayed   bool // a relay is serving it
 }
 
@@ -106,6 +109,8 @@ func (f Facts) message() Message {
 	case d == transport.OlderTracker:
 		return NewPlayer
 
+	case f.Offline && (d == transport.NoTracker || r == status.NoSignal): // a broadcast on this very computer needs none
+		return Offline
 	case f.Forbidden:
 		return Forbidden
 	case d == transport.UntrustedTracker, d == transport.UntrustedRelay:

@@ -61,6 +61,7 @@ func TestWhatAViewerIsTold(t *testing.T) {
 		"the link is cut":        {[]spell{starting, of(1, status.Starting, transport.WrongLink), of(20, status.NoSignal, transport.WrongLink)}, []Message{Joining, WrongLink}},
 		"segments stop coming":   {[]spell{playing, {1, Facts{Reason: status.Playing, Dark: true}}}, []Message{Live, NotReaching}},
 		"a policy forbids it":    {[]spell{{20, Facts{Reason: status.NoSignal, Diagnosis: transport.NoTracker, Forbidden: true}}}, []Message{Joining, Forbidden}},
+		"it goes offline":        {[]spell{playing, {20, Facts{Reason: status.NoSignal, Offline: true}}, playing}, []Message{Live, Offline, Live}},
 		"no WebRTC":              {[]spell{{20, Facts{NoWebRTC: true}}}, []Message{Joining, NoWebRTC}},
 		"no WebRTC, but a relay": {[]spell{{2, Facts{NoWebRTC: true}}, {9, Facts{NoWebRTC: true, Relayed: true}}, playing}, []Message{Joining, Live}},
 		"the ticket runs out": {

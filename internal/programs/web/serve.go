@@ -18,7 +18,7 @@ const longestLoad = 15 * time.Second
 
 // busyPage reloads itself, since a browser fetches nothing for a Refresh of an address with a fragment, as every link has.
 // It waits a second longer than the header, which could otherwise cancel the reload.
-const busyPage = `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width"><title>Live</title>
+const busyPage = `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width"><title>Live broadcast</title>
 <body style="background:#0b0f17;color:#e9eef7;font:18px system-ui;text-align:center;padding:30vh 1em">
 Many people are arriving at once. This page will try again by itself.
 <script>setTimeout(() => location.reload(), (%d + 1) * 1000)</script>`

@@ -365,14 +365,14 @@ func TestOneBroadcastsCaptionIsNotShownOverAnother(t *testing.T) {
 }
 
 // captioning gives the captions some segments of a second, which begin at these times by their encoder. Only the first has a caption.
-// It returns until when that is shown. As on the screen, each segment is put where the last ended.
+// As a broadcaster's encoder would, it puts that after another message. It returns until when it is shown. As on the screen, each segment is put where the last ended.
 const captioning = `async (times) => {
 	%s
 	const cues = [], captions = new Captions({ textTracks: new EventTarget(), addTextTrack: () => ({ addCue: (cue) => cues.push(cue) }) });
 	for (const [i, start] of times.entries()) {
 		const pairs = i ? [] : [0x94, 0x20, 0x94, 0x70, 0x4f, 0xce, 0x94, 0x2f];
 		const triplets = pairs.flatMap((byte, k) => (k %% 2 ? [byte] : [0xfc, byte]));
-		const unit = i ? [1] : [6, 4, 11 + triplets.length, 0xb5, 0, 0x31, 0x47, 0x41, 0x39, 0x34, 3, 0x44, 0xff, ...triplets, 0xff, 0x80];
+		const unit = i ? [1] : [6, 1, 1, 0x10, 4, 11 + triplets.length, 0xb5, 0, 0x31, 0x47, 0x41, 0x39, 0x34, 3, 0x44, 0xff, ...triplets, 0xff, 0x80];
 		const view = new DataView(Uint8Array.of(0, 0, 0, unit.length, ...unit).buffer);
 		await captions.add({ view, samples: [{ offset: 0, size: view.byteLength, start, end: start + 1 }] }, 2 + i - start);
 	}

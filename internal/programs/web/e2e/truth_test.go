@@ -124,6 +124,7 @@ func TestAViewerWhoCannotGetThroughIsToldWhy(t *testing.T) {
 		"no-webrtc":   {overhear(t, o.link.String(), absentWebRTC), explain.NoWebRTC, "unsupported"},
 		"off-webrtc":  {overhear(t, o.link.String(), brokenWebRTC), explain.NoWebRTC, "unsupported"},
 		"wrong-link":  {overhear(t, cut.String()), explain.WrongLink, "bad_link"},
+		"offline":     {overhear(t, dead.String(), `Object.defineProperty(navigator, "onLine", { value: false });`), explain.Offline, ""},
 		"not-started": {overhear(t, dead.String()), explain.NotReaching, ""},
 	}
 	time.Sleep(25 * time.Second) // for each to try several times

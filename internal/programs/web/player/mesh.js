@@ -152,7 +152,7 @@ export async function join(link, player, signal) {
       /** @param {GoPeer} peer */
       joined(peer) {
         signal.onabort = () => go.exited || peer.leave();
-        resolve({ ...peer, explain: (dark) => peer.explain({ dark, noWebRTC: hasNoWebRTC(), forbidden: forbidden() }) });
+        resolve({ ...peer, explain: (dark) => peer.explain({ dark, noWebRTC: hasNoWebRTC(), forbidden: forbidden(), offline: !navigator.onLine }) });
       },
       badLink: (/** @type {string} */ why) => reject(new URIError(why)),
       connect: (/** @type {ConstructorParameters<typeof Connection>} */ ...args) => new Connection(...args),

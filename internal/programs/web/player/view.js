@@ -95,7 +95,7 @@ const bar = () => h("div", { id: "bar", part: "bar" },
     h("p", { id: "notice", tabindex: -1 }),
     h("button", { id: "reconsider", "aria-describedby": "notice" }, "Share…"),
     h("select", { id: "sharing", "aria-label": "How much of your upload to share", "aria-describedby": "notice" })),
-  opener("television", "tv", "TV"),
+  Object.assign(opener("television", "tv", "TV"), { hidden: true }),
   opener("details", "panel", "Details"));
 
 const details = () => sheet("panel", "Details",

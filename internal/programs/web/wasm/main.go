@@ -76,6 +76,7 @@ func tell(teller *explain.Teller, v *viewer.Viewer, page js.Value) map[string]an
 	m := teller.Tell(node.Now(), explain.Facts{
 		Reason: reason, Diagnosis: v.Diagnosis(), Ticket: held, Relayed: relay != "",
 		Dark: page.Get("dark").Truthy(), NoWebRTC: page.Get("noWebRTC").Truthy(), Forbidden: page.Get("forbidden").Truthy(),
+		Offline: page.Get("offline").Truthy(),
 	})
 	warning := ""
 	if held.State == ticket.Expiring {

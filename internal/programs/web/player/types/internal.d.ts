@@ -25,7 +25,7 @@ interface GoPeer {
   tickets: { broadcast: string; address: string; refuse(token: string): string } | null;
   hls(): string;
   stats(): Omit<PlayerStats, "layers" | "ladder" | "delay" | "played" | "skipped" | "received">;
-  explain(facts: { dark: boolean; noWebRTC: boolean; forbidden: boolean }): Explanation;
+  explain(facts: { dark: boolean; noWebRTC: boolean; forbidden: boolean; offline: boolean }): Explanation;
   affords(limit: number): boolean;
   setUpload(limit: number): void;
   setLead(seconds: number): void;
