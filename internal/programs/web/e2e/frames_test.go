@@ -5,7 +5,7 @@ package e2e
 import (
 	_ "embed"
 	"fmt"
-	"path/filepath"
+	"maps"
 	"slices"
 	"syscall"
 	"testing"
@@ -39,15 +39,11 @@ func (b tab) film(link fmt.Stringer) tab {
 	return b
 }
 
-// dueTimes returns each segment's, in ms, from the names of the origin's files.
+// dueTimes returns each segment's, in ms, as the origin acknowledged it to [origin.playClip].
 func (o *origin) dueTimes() map[int]float64 {
-	dues := map[int]float64{}
-	for _, name := range must(filepath.Glob(filepath.Join(filepath.Dir(o.token), "broadcasts", o.link.Stream.Name, "0*"))) {
-		var seq, due int
-		fmt.Sscanf(filepath.Base(name), "%d-%d", &seq, &due)
-		dues[seq] = float64(due)
-	}
-	return dues
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return maps.Clone(o.dues)
 }
 
 // frame is a picture as it was presented: so many seconds into its segment, at a time in ms, and so many seconds late.

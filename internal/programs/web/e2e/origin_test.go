@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -53,6 +54,9 @@ type origin struct {
 	args, env    []string
 	cmd          *exec.Cmd
 	link         streamlink.Link
+
+	mu   sync.Mutex
+	dues map[int]float64
 }
 
 // startOrigin starts one that can send so many copies of the ladder or, with no
@@ -64,7 +68,7 @@ func startOrigin(t testing.TB, ladder []int, copies float64, settings ...string)
 		kbps += rate
 	}
 	o := &origin{
-		t: t, ladder: ladder, admin: "http://" + admin, token: filepath.Join(data, "ingest.token"), env: os.Environ(),
+		t: t, dues: map[int]float64{}, ladder: ladder, admin: "http://" + admin, token: filepath.Join(data, "ingest.token"), env: os.Environ(),
 		args: []string{"origin", "--data", data, "--admin", admin},
 	}
 	if ladder != nil {
@@ -102,6 +106,11 @@ func (o *origin) playClip() (held *atomic.Bool) { return o.playClipWith(func([][
 func (o *origin) playClipWith(change func(layers [][]byte)) (held *atomic.Bool) {
 	ctx, held := o.t.Context(), new(atomic.Bool)
 	feed := ingest.NewFeed(must(ingest.NewClient(o.admin, must(ingest.ReadToken(o.token)))), slog.New(slog.DiscardHandler))
+	feed.Acked = func(_ ingest.Segment, ack ingest.Ack) {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.dues[int(ack.Seq)] = float64(ack.DueMs)
+	}
 	go feed.Run(ctx)
 	go func() {
 		for n, second := 0, time.Tick(time.Second); ctx.Err() == nil; n++ {
