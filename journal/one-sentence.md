@@ -31,6 +31,8 @@ None of them fired `error`. Now each gets one message after "Joining". So does e
 Signed or stated facts are shown and withdrawn at once: a picture, a pause, a refused ticket, a wrong link. Any other cause must last 5 s, and is kept for 10 s after its evidence has gone.
 If causes keep changing, none lasts, and the general message is shown. "Joining" never replaces a message of trouble, so an outage ends with a picture and not with one more message.
 
+At first a signed pause replaced any message at once. But an origin that wakes from a freeze signs one for a second or so, and viewers read three messages. So after "not reaching you", a pause too must last 5 s.
+
 Holding the first message until the picture returns would be simpler, and was not built: a viewer who was told "off air" would go on reading that after the origin had died.
 
 ## The same kind of fault in the controls

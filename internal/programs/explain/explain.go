@@ -157,8 +157,10 @@ func (t *Teller) Tell(now mesh.Time, f Facts) Message {
 		t.suggested, t.since = m, now
 	}
 	hopeful := m == Joining || m == Resuming
+	// An origin that comes back may sign a moment's pause before its first segment.
+	urgent := m.proved && !(m == OffAir && t.shown == NotReaching)
 	switch {
-	case m == t.shown, m.proved, t.shown.proved && m.Obstacle == "", t.shown == Joining && m == Full:
+	case m == t.shown, urgent, t.shown.proved && m.Obstacle == "", t.shown == Joining && m == Full:
 		t.shown, t.supported = m, now
 	case !hopeful && now-t.since >= settle: // hope is not news: once there is trouble, it takes a picture to end it
 		t.shown, t.supported = m, now

@@ -54,16 +54,19 @@ func TestWhatAViewerIsTold(t *testing.T) {
 		"the block is lifted": {[]spell{starting, of(9, status.Starting, transport.NoPath), of(20, status.Starting, transport.NoProblem)}, []Message{Joining, Blocked, NotReaching}},
 		"the causes keep changing": {
 			slices.Repeat([]spell{of(3, status.Starting, transport.NoPath), of(3, status.Starting, transport.NoTracker)}, 9), []Message{Joining, NotReaching}},
-		"the mesh is full":       {[]spell{starting, of(1, status.NoRoom, transport.NoProblem), of(3, status.NotReceiving, transport.NoProblem), of(9, status.NoRoom, transport.NoProblem)}, []Message{Joining, Full}},
-		"the relays are full":    {[]spell{starting, of(9, status.NotReceiving, transport.RelaysFull)}, []Message{Joining, Full}},
-		"halftime":               {[]spell{playing, of(30, status.Paused, transport.NoTracker), of(8, status.Resuming, transport.NoProblem), playing}, []Message{Live, OffAir, Resuming, Live}},
-		"it dies at halftime":    {[]spell{of(3, status.Paused, transport.NoProblem), of(1, status.NoSignal, transport.NoProblem)}, []Message{OffAir, NotReaching}},
-		"the link is cut":        {[]spell{starting, of(1, status.Starting, transport.WrongLink), of(20, status.NoSignal, transport.WrongLink)}, []Message{Joining, WrongLink}},
-		"segments stop coming":   {[]spell{playing, {1, Facts{Reason: status.Playing, Dark: true}}}, []Message{Live, NotReaching}},
-		"a policy forbids it":    {[]spell{{20, Facts{Reason: status.NoSignal, Diagnosis: transport.NoTracker, Forbidden: true}}}, []Message{Joining, Forbidden}},
-		"it goes offline":        {[]spell{playing, {20, Facts{Reason: status.NoSignal, Offline: true}}, playing}, []Message{Live, Offline, Live}},
-		"no WebRTC":              {[]spell{{20, Facts{NoWebRTC: true}}}, []Message{Joining, NoWebRTC}},
-		"no WebRTC, but a relay": {[]spell{{2, Facts{NoWebRTC: true}}, {9, Facts{NoWebRTC: true, Relayed: true}}, playing}, []Message{Joining, Live}},
+		"the mesh is full":    {[]spell{starting, of(1, status.NoRoom, transport.NoProblem), of(3, status.NotReceiving, transport.NoProblem), of(9, status.NoRoom, transport.NoProblem)}, []Message{Joining, Full}},
+		"the relays are full": {[]spell{starting, of(9, status.NotReceiving, transport.RelaysFull)}, []Message{Joining, Full}},
+		"halftime":            {[]spell{playing, of(30, status.Paused, transport.NoTracker), of(8, status.Resuming, transport.NoProblem), playing}, []Message{Live, OffAir, Resuming, Live}},
+		"the origin comes back with a pause": {
+			[]spell{playing, of(20, status.NoSignal, transport.NoTracker), of(2, status.Paused, transport.NoProblem), of(8, status.Resuming, transport.NoProblem), playing}, []Message{Live, NotReaching, Live}},
+		"it comes back at halftime": {[]spell{playing, of(20, status.NoSignal, transport.NoTracker), of(6, status.Paused, transport.NoProblem)}, []Message{Live, NotReaching, OffAir}},
+		"it dies at halftime":       {[]spell{of(3, status.Paused, transport.NoProblem), of(1, status.NoSignal, transport.NoProblem)}, []Message{OffAir, NotReaching}},
+		"the link is cut":           {[]spell{starting, of(1, status.Starting, transport.WrongLink), of(20, status.NoSignal, transport.WrongLink)}, []Message{Joining, WrongLink}},
+		"segments stop coming":      {[]spell{playing, {1, Facts{Reason: status.Playing, Dark: true}}}, []Message{Live, NotReaching}},
+		"a policy forbids it":       {[]spell{{20, Facts{Reason: status.NoSignal, Diagnosis: transport.NoTracker, Forbidden: true}}}, []Message{Joining, Forbidden}},
+		"it goes offline":           {[]spell{playing, {20, Facts{Reason: status.NoSignal, Offline: true}}, playing}, []Message{Live, Offline, Live}},
+		"no WebRTC":                 {[]spell{{20, Facts{NoWebRTC: true}}}, []Message{Joining, NoWebRTC}},
+		"no WebRTC, but a relay":    {[]spell{{2, Facts{NoWebRTC: true}}, {9, Facts{NoWebRTC: true, Relayed: true}}, playing}, []Message{Joining, Live}},
 		"the ticket runs out": {
 			[]spell{playing, {1, Facts{Reason: status.Playing, Ticket: ticket.Status{State: ticket.Lacking, Message: "Log in."}}}}, []Message{Live, needTicket("Log in.")}},
 	} {
@@ -73,7 +76,7 @@ func TestWhatAViewerIsTold(t *testing.T) {
 	}
 }
 
-// Whatever came before, a picture and a signed pause are told at once, and never a moment longer than they last.
+// Whatever came before, a picture is told at once, and neither that nor a pause for a moment longer than it lasts.
 func TestAnyHistoryGivesATrueMessageInAFansWords(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	var teller Teller
@@ -84,7 +87,7 @@ func TestAnyHistoryGivesATrueMessageInAFansWords(t *testing.T) {
 		}
 		m := teller.Tell(time.Duration(second)*time.Second, f)
 		picture := f.Reason == status.Playing || f.Reason == status.BaseOnly
-		if picture != (m.Heading == "") || m == OffAir && f.Reason != status.Paused || f == (Facts{Reason: status.Paused}) && m != OffAir || !picture && m.Advice == "" {
+		if picture != (m.Heading == "") || m == OffAir && f.Reason != status.Paused || f == (Facts{Reason: status.Paused}) && m != OffAir && m != NotReaching || !picture && m.Advice == "" {
 			t.Fatalf("with %+v, it is told %q", f, m)
 		}
 		for _, jargon := range []string{"tracker", "relay", "UDP", "origin", "mesh", "peer", "segment"} {

@@ -6,20 +6,21 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 )
 
 const (
-	layermesh = "../../../../bin/layermesh"
-
 	insideVariable = "LAYERMESH_E2E_INSIDE"
 	apartVariable  = "LAYERMESH_E2E_APART"
 	serverIP       = "192.0.2.1"
@@ -32,6 +33,8 @@ const (
 )
 
 var (
+	layermesh = must(filepath.Abs("../../../../bin/layermesh"))
+
 	chromium context.Context
 	// site is a plain web server with the exported page, as a CDN would be.
 	site, siteFolder string
@@ -74,6 +77,9 @@ func run(m *testing.M) error {
 	if err := chromedp.Do(chromium); err != nil {
 		return err
 	}
+	// A test spends most of its time waiting for segments, so a small machine can run two on each core. The command line may say otherwise.
+	cores := runtime.GOMAXPROCS(0)
+	must(0, flag.Set("test.parallel", fmt.Sprint(max(cores, min(2*cores, 16)))))
 	m.Run()
 	return nil
 }

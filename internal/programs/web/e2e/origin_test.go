@@ -34,6 +34,9 @@ func start(t testing.TB, cmd *exec.Cmd) {
 	t.Helper()
 	log := must(os.CreateTemp(t.TempDir(), "log"))
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Setpgid: true}
+	if cmd.Path == layermesh && cmd.Dir == "" {
+		cmd.Dir = t.TempDir() // a relay keeps its key there
+	}
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}
