@@ -17,7 +17,7 @@ type locator struct {
 	plain string // the command's default for --listen
 	log   *slog.Logger
 	own   []string
-	found bool // it has been in a list
+	found bool // the flags have shown it to be in a list, or in the link
 }
 
 // start goes by the list if a tracker gives one. Otherwise it goes by the link, as the caller reads that.
@@ -33,7 +33,7 @@ func (l *locator) start(ctx context.Context, link streamlink.Link, role servers.
 	if mine := l.evident(slices.Concat(link.Trackers, link.Relays)); len(mine) > 0 {
 		l.own, l.found = mine, true
 	}
-	l.locate(list.Addresses(role))
+	l.locate(list.Addresses(role), false)
 	return nil
 }
 
@@ -52,16 +52,15 @@ func sameServer(addresses []string, a string) bool {
 	return slices.ContainsFunc(addresses, func(b string) bool { return streamlink.ServerName(a) == streamlink.ServerName(b) })
 }
 
-// locate returns the addresses to answer to, given those listed for servers of this kind. It takes the only one
-// for its own just once: if it did so again after it had been replaced, it would answer to its successor's name.
-func (l *locator) locate(listed []string) []string {
+// locate is a [transport.Locator]. It takes the only one listed for its own just until it knows better:
+// if it went on doing so after it had been replaced, it would answer to its successor's name.
+func (l *locator) locate(listed []string, called bool) []string {
 	switch mine := l.evident(listed); {
 	case len(mine) > 0:
 		l.own, l.found = mine, true
 	case slices.ContainsFunc(listed, func(a string) bool { return sameServer(l.own, a) }):
-		l.found = true
-	case len(listed) == 1 && !l.found && l.port.Address == "" && l.port.Host == "":
-		l.own, l.found = listed, true
+	case len(listed) == 1 && !l.found && !called && l.port.Address == "" && l.port.Host == "":
+		l.own = listed
 		l.log.Info("taking the only server of this kind in the list for this one; if it is another, give --address", "address", listed[0])
 	default:
 		l.log.Warn("this server is not in the broadcast's list; add it at the origin, or if it is there, give --address", "listed", strings.Join(listed, ", "))

@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/transport"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/relay"
 )
@@ -44,7 +45,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	if link.Issuer != nil && secret == nil {
 		log.Warn("televisions will be refused; give every relay the same --hls-secret")
 	}
-	var locate func([]string) []string
+	var locate transport.Locator
 	if link.Issuer != nil { // or no visitor's proof names it
 		self := locator{port: &c.Port, plain: relayPort, log: log}
 		if err := self.start(ctx, link, servers.Relay, func() ([]string, error) { return c.Port.own(link.Relays, relayPort) }); err != nil {

@@ -139,6 +139,10 @@ func (e *Endpoint) follow(now mesh.Time) {
 	}
 }
 
+// Locator returns a server's own addresses, given those of the list's lone trackers, or of its relays.
+// called says that a visitor has reached it by one that it had before.
+type Locator func(listed []string, called bool) []string
+
 // follow has a tracker or relay find itself in the list.
 func (sb *SignalServer) follow(mesh.Time) {
 	role := servers.Tracker
@@ -146,7 +150,7 @@ func (sb *SignalServer) follow(mesh.Time) {
 		role = servers.Relay
 	}
 	if sb.Locate != nil {
-		sb.Addresses = sb.Locate(sb.site.list.Addresses(role))
+		sb.Addresses = sb.Locate(sb.site.list.Addresses(role), sb.called)
 	}
 }
 

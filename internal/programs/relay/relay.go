@@ -50,7 +50,7 @@ const (
 // Config says what to relay, and how.
 type Config struct {
 	Link    streamlink.Link
-	Locate  func(listed []string) []string // as in [transport.SignalServer]
+	Locate  transport.Locator // nil keeps to the addresses in Link
 	Network rtc.Config
 	Upload  float64 // in bytes a second, for everything
 

@@ -51,7 +51,7 @@ type Config struct {
 	Upload float64
 	// Addresses and Locate are as in [transport.SignalServer].
 	Addresses []string
-	Locate    func(listed []string) []string
+	Locate    transport.Locator
 }
 
 // Start is [New] for a tracker that must tell itself from the others.
@@ -134,9 +134,11 @@ func (m *machine) ping(now mesh.Time, p transport.Ping) {
 		m.timed = false
 		return
 	}
+	if now-m.heard >= originSilence || p.Clock != m.name {
+		m.log.Info("following the origin's clock", "ahead", (p.Time - now).Round(time.Millisecond))
+	}
 	if !m.timed || p.Clock != m.name { // an origin that has restarted may be on a clock that is only a little off the old
 		m.clock, m.timed = clock.Clock{}, true
-		m.log.Info("following the origin's clock", "ahead", (p.Time - now).Round(time.Millisecond))
 	}
 	m.clock.Observe(p.Since, now, p.Time)
 	m.name, m.heard = p.Clock, now

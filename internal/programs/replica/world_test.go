@@ -100,7 +100,7 @@ func (w *world) serve(s *server, h http.Handler, closers ...func()) {
 }
 
 // locate finds a server in the list. Until then it answers to no name.
-func (s *server) locate(listed []string) []string {
+func (s *server) locate(listed []string, _ bool) []string {
 	if slices.Contains(listed, s.Address) {
 		return []string{s.Address}
 	}
@@ -108,7 +108,7 @@ func (s *server) locate(listed []string) []string {
 }
 
 func (w *world) startTracker(s *server) *server {
-	r := replica.Start(replica.Config{Link: w.link, Upload: upload, Addresses: s.locate(w.link.Trackers), Locate: s.locate}, quiet)
+	r := replica.Start(replica.Config{Link: w.link, Upload: upload, Addresses: s.locate(w.link.Trackers, false), Locate: s.locate}, quiet)
 	w.serve(s, r, r.Close)
 	return s
 }
