@@ -104,9 +104,12 @@ func (rs *relays) review(now time.Time, log *slog.Logger) (live []*run, views []
 			r.counted = true
 		} else if r.counted && !now.Before(r.lapses) {
 			log.Warn("a relay has stopped reporting", "relay", r.Name, "key", r.Key)
-			r.counted, r.Addrs = false, nil
+			r.counted, r.Addrs = false, slices.Clone(r.Addrs[:min(len(r.Addrs), 1)])
 		}
 		if !running {
+			if len(r.Addrs) > 0 { // or the census, which is slower to forget, would take it for a viewer
+				rs.addrs[r.Addrs[0]] = true
+			}
 			continue
 		}
 		for _, addr := range r.Addrs {

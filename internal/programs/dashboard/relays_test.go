@@ -28,7 +28,7 @@ type relay struct {
 func newRelay(viewers int) *relay {
 	public, key, _ := ed25519.GenerateKey(nil)
 	return &relay{Relay{
-		Tag: "ours", Key: KeyText(public), Server: rand.Text(), OK: true, Addrs: []mesh.Addr{mesh.FirstViewer},
+		Tag: "ours", Key: KeyText(public), Server: rand.Text(), OK: true, Addrs: []mesh.Addr{mesh.FirstViewer + 2, mesh.FirstViewer},
 		Children: viewers, Reports: viewers, OnTime: viewers, Playing: []int{0, 0, viewers},
 	}, key, time.Now()}
 }
@@ -173,8 +173,8 @@ func TestARelayThatHasRestartedIsCountedOnceAndOneThatHasDiedNotAtAll(t *testing
 		last := r.Sign(r.key)
 		o.pass(8, func() { o.post(last) }) // by someone who overheard it
 		o.wantMetrics(t, "relay_children 0")
-		if wantWords(t, o.log.String(), "a relay has stopped reporting"); o.CountedByRelay(mesh.FirstViewer) {
-			t.Error("the census still leaves out its viewers")
+		if wantWords(t, o.log.String(), "a relay has stopped reporting"); o.CountedByRelay(mesh.FirstViewer) || !o.CountedByRelay(r.Addrs[0]) {
+			t.Error("the census still leaves out its viewers, or takes it for one")
 		}
 	})
 }

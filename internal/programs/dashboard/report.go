@@ -44,7 +44,7 @@ type Relay struct {
 	Waiting int   `json:"waiting"` // those of them who are in the queue
 	OnTime  int   `json:"on_time"` // and those who played the last segment
 	Playing []int `json:"playing"` // the same, by whether they played one layer, two, and so on
-	// Addrs names those of them whom a tracker may also have heard from lately, and the relay itself, for the census to leave out.
+	// Addrs names the relay itself, and then those of them whom a tracker may also have heard from lately, for the census to leave out.
 	Addrs []mesh.Addr `json:"addrs,omitempty"`
 
 	SentBytes int64 `json:"sent_bytes"` // in every way, since it started

@@ -76,7 +76,7 @@ func judgeGroup(self string, members []dashboard.Member) []Finding {
 	}
 	for _, machine := range slices.Sorted(maps.Keys(machines)) {
 		if sharing := machines[machine]; machine != "" && len(sharing) > 1 {
-			found = append(found, warn("%s share a machine, and would fail together", strings.Join(sharing, " and ")).so("Give each member a machine of its own."))
+			found = append(found, warn("these share a machine, and would fail together: %s", strings.Join(sharing, ", ")).so("Give each member a machine of its own."))
 		}
 	}
 	return found

@@ -32,7 +32,7 @@ func TestEachFaultOfAGroupIsNamed(t *testing.T) {
 		"a wrong clock":    {func(g group) group { g[1].Skew = -time.Minute; return g }, Fail, "the clock of b differs"},
 		"a far member":     {func(g group) group { g[1].RoundTrip = 150 * time.Millisecond; return g }, Warn, "150ms"},
 		"one too far":      {func(g group) group { g[1].RoundTrip = time.Second; return g }, Fail, "too far"},
-		"a shared machine": {func(g group) group { g[2].Machine = g[0].Machine; return g }, Warn, "a and c share a machine"},
+		"a shared machine": {func(g group) group { g[2].Machine = g[0].Machine; return g }, Warn, "share a machine, and would fail together: a, c"},
 		"a failing disk":   {func(g group) group { g[1].Status, g[1].Problem = dashboard.Failing, "the disk is full"; return g }, Fail, "b is failing: the disk is full"},
 		"four members": {func(g group) group {
 			g = append(g, g[2])

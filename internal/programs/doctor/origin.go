@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -33,6 +34,7 @@ type localOrigin struct {
 	finding Finding
 	files   int // its limit, which is not the shell's; 0 if unknown
 
+	Problem string
 	Verdict dashboard.Verdict
 	Self    string
 	Members []dashboard.Member
@@ -62,14 +64,14 @@ func findOrigin(ctx context.Context, cfg origin.Config) (o localOrigin, running 
 	case dashboard.NoFeed:
 		o.finding = warn("it is running, but has no feed").so("Start the encoder, and whatever sends to it.")
 	default:
-		o.finding = fail("it is %s", status).so("Its log says why: journalctl -u layermesh-origin")
+		o.finding = fail("it is %s", status).so("%s", cmp.Or(o.Problem, "Its log says why: journalctl -u layermesh-origin"))
 	}
 	return o, true
 }
 
 // checks gives what the dashboard shows too, but for what has a check of its own.
 func (o localOrigin) checks() (checks []Check) {
-	elsewhere := []dashboard.Cause{dashboard.FeedMissing, dashboard.NoMajority, dashboard.MemberDown, dashboard.MemberUnwell, dashboard.RelayDown}
+	elsewhere := []dashboard.Cause{dashboard.FeedMissing, dashboard.OriginFailing, dashboard.OriginRecovering, dashboard.NoMajority, dashboard.MemberDown, dashboard.MemberUnwell, dashboard.RelayDown}
 	checks = append(checks, known("origin", o.finding))
 	for _, f := range o.Verdict.Findings {
 		if f.Level != dashboard.Idle && !slices.Contains(elsewhere, f.Cause) {
