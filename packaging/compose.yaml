@@ -8,6 +8,8 @@
 # On a relay's server, put its own name and LAYERMESH_LINK='...' in .env, and run:
 #
 #     docker compose --profile relay up -d relay
+#
+# For a group of origins, see compose.group.yaml.
 
 x-server: &server
   image: localhost/layermesh
@@ -64,7 +66,7 @@ services:
     profiles: [relay]
     command: [relay, "${LAYERMESH_LINK:-}", --host, "${LAYERMESH_HOST}", --upload-mbps, "100"]
     volumes:
-      - relay:/var/lib/layermesh # its certificate
+      - relay:/var/lib/layermesh # its certificate and its key
 
 volumes:
   origin:

@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// shareWindow is how many points the share that is saved is averaged over. Segments are sent in bursts.
-const shareWindow = 30
+// shareWindow is how many points the share that is saved is averaged over. Segments are sent
+// in bursts, so until leastShare of video has been watched in that time, the share is unknown.
+const (
+	shareWindow = 30
+	leastShare  = 5 * time.Second
+)
 
 // coversSlack is how far members' totals may seem to differ only because they look at different moments.
 const coversSlack = 5 * time.Second
@@ -111,12 +115,14 @@ func (s savings) store(path string) error {
 // dies, the last seconds would be watched with nothing sent.
 func savedShare(history []point) *float64 {
 	var worth, sent float64
+	var made time.Duration
 	for _, p := range history[max(len(history)-shareWindow, 0):] {
 		if p.Watched > 0 {
+			made += p.made
 			worth, sent = worth+p.Watched*p.made.Seconds(), sent+(p.Upload+p.RelayUpload)*p.elapsed.Seconds()
 		}
 	}
-	if worth == 0 || history[len(history)-1].Watched == 0 {
+	if made < leastShare || history[len(history)-1].Watched == 0 {
 		return nil
 	}
 	return new(max(1-sent/worth, 0))

@@ -67,7 +67,7 @@ const (
 
 // Causes lists them all. Of two that are as grave, the earlier is shown first.
 var Causes = []Cause{
-	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, FeedMissing, FeedDropping, FeedStalling, FeedSilent, FeedLate,
+	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, FeedDropping, FeedMissing, FeedStalling, FeedSilent, FeedLate,
 	CannotConnect, MeshFull, RelaysFull, Skipping, OriginWarning, MainEncoderLost, StandbyLost, StandbyFlawed,
 	MemberDown, MemberUnwell, RelayDown, AudienceUnknown, Starting, NoAudience,
 }
@@ -113,7 +113,7 @@ func (f facts) onAir() bool {
 
 // judge decides what the operator is told.
 func judge(f facts) Verdict {
-	found := slices.Concat(judgeOrigin(f), judgeGroup(f), judgeRelays(f))
+	found := slices.Concat(judgeOrigin(f), judgeGroup(f), judgeRelays(f), judgeDropping(f))
 	if f.onAir() { // otherwise these would only be the same news again
 		found = slices.Concat(found, judgeEncoders(f), judgeAudience(f))
 	}
@@ -226,10 +226,22 @@ func judgeRelays(f facts) (found []Finding) {
 	return found
 }
 
-func judgeEncoders(f facts) (found []Finding) {
-	lost := func(d time.Duration) string {
-		return fmt.Sprintf("%.1f s of the last %.0f", min(d, feedWindow).Seconds(), feedWindow.Seconds())
+func lost(d time.Duration) string {
+	return fmt.Sprintf("%.1f s of the last %.0f", min(d, feedWindow).Seconds(), feedWindow.Seconds())
+}
+
+// judgeDropping holds off air too: an encoder can be so slow that the feed seems to stop between its segments.
+func judgeDropping(f facts) (found []Finding) {
+	for _, e := range f.Encoders {
+		if e.Main && e.Dropped >= leastFlaw {
+			found = append(found, finding(FeedDropping, graveIf(e.Dropped >= gravestFlaw), "Dropping video", "The encoder at %s cannot keep up, and dropped %s.", e.From, lost(e.Dropped)).
+				about(e.Feed).so("Give it more cores, or restart it with a faster --preset, a smaller --size or a lower --fps."))
+		}
 	}
+	return found
+}
+
+func judgeEncoders(f facts) (found []Finding) {
 	for _, e := range f.Encoders {
 		add := func(one Finding) { found = append(found, one.about(e.Feed)) }
 		switch {
@@ -245,10 +257,6 @@ func judgeEncoders(f facts) (found []Finding) {
 		}
 		if e.Lost || !e.Main {
 			continue
-		}
-		if e.Dropped >= leastFlaw {
-			add(finding(FeedDropping, graveIf(e.Dropped >= gravestFlaw), "Dropping video", "The encoder at %s cannot keep up, and dropped %s.", e.From, lost(e.Dropped)).
-				so("Give it more cores, or restart it with a faster --preset, a smaller --size or a lower --fps."))
 		}
 		if e.Frozen >= leastFlaw {
 			add(finding(FeedStalling, Warn, "Picture freezing", "Video is not reaching the encoder at %s steadily, so the picture was frozen for %s.", e.From, lost(e.Frozen)).

@@ -120,6 +120,20 @@ func TestItIsGreenOnlyWhileTheFeedIsWhole(t *testing.T) {
 	}
 }
 
+func TestAnEncoderTooSlowToStayOnAirIsNamedAsTheCause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOrigin()
+		for i := range 3 {
+			o.put("a", "10.0.0.1", http.StatusOK, "", "Layermesh-Health", fmt.Sprint("dropped_ms=", 6000*i))
+			o.Status = OnAir
+			o.pass(3)
+			o.Status = NoFeed
+			o.pass(4)
+		}
+		o.want(t, Bad, FeedDropping, FeedMissing)
+	})
+}
+
 func TestSegmentsThatWerePassedOverAreShown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := newOrigin()

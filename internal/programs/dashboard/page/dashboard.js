@@ -138,12 +138,14 @@ function tile(id, { figure: [number, unit = ""], note, tone = "", value, top = 1
  */
 function showTiles(state, now) {
   const known = now.reports > 0 && state.on_air; // reports are seconds old
+  const dropping = state.verdict.findings.some((f) => f.cause === "feed_dropping");
+  const basis = dropping ? "of what was not dropped" : "the promise is 99%";
   tile("#audience", {
     figure: [count(now.audience)], value: (p) => p.audience,
     note: list(now.margin && `±${count(now.margin)}`, `${count(now.children)} fed by the origin`, now.at_relays && `${count(now.at_relays)} at relays`),
   });
   tile("#base", {
-    figure: known ? percent(now.base_on_time, 2) : UNKNOWN, note: known ? "the promise is 99%" : state.on_air ? "no fresh reports" : "off air",
+    figure: known ? percent(now.base_on_time, 2) : UNKNOWN, note: known ? basis : state.on_air ? "no fresh reports" : "off air",
     value: (p) => (p.reports ? p.base_on_time : null),
     tone: known && now.base_on_time < PROMISE ? "bad" : state.verdict.level === "good" ? "good" : "",
   });
