@@ -52,6 +52,14 @@ func (tv television) playsOn(t *testing.T, seconds int, when string) {
 	t.Logf("%s plays %s; faults so far: %q", tv.name, when, faults)
 }
 
+func (r *relayProcess) restart(t *testing.T) {
+	r.Process.Kill()
+	r.Wait()
+	time.Sleep(700 * time.Millisecond)
+	r.Cmd = exec.Command(r.Path, r.Args[1:]...)
+	start(t, r.Cmd)
+}
+
 func TestRelayThatIsAloneRestartsUnderHLSJS(t *testing.T) {
 	o := startOrigin(t, small, 10, usualDelay)
 	o.playClip()
@@ -59,11 +67,7 @@ func TestRelayThatIsAloneRestartsUnderHLSJS(t *testing.T) {
 	tv := newTelevision(t, o.link.HLS(), false)
 	tv.playsOn(t, 4, "at first")
 	for range 3 {
-		r.Process.Kill()
-		r.Wait()
-		time.Sleep(700 * time.Millisecond)
-		r.Cmd = exec.Command(r.Path, r.Args[1:]...)
-		start(t, r.Cmd)
+		r.restart(t)
 		tv.playsOn(t, 18, "after a restart")
 	}
 }
@@ -92,4 +96,18 @@ func TestRelayFreezesAndTheOriginDiesUnderTelevisionsBehindACache(t *testing.T) 
 	c.origin.start()
 	time.Sleep(10 * time.Second)
 	playOn("after an outage of the origin")
+}
+
+// A limit of that player, which keeps only the last three of the segments that are new: see docs/relays.md.
+func TestRelayCannotKeepChromiumsOwnPlayerGoingThroughAStallThatHLSJSOutlasts(t *testing.T) {
+	o := startOrigin(t, small, 10, usualDelay)
+	o.playClip()
+	r := o.startRelay(newAddress())
+	own, other := newTelevision(t, o.link.HLS(), true), newTelevision(t, o.link.HLS(), false)
+	own.playsOn(t, 4, "at first")
+	r.Process.Signal(syscall.SIGSTOP)
+	time.Sleep(7 * time.Second)
+	r.Process.Signal(syscall.SIGCONT)
+	other.playsOn(t, 14, "after a stall")
+	own.insist(`document.querySelector("body > video").error`)
 }

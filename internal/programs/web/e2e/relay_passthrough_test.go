@@ -36,7 +36,7 @@ func TestRelayPageAndWatchPlayALadderThatIsPassedThrough(t *testing.T) {
 	page.do(chromedp.KeyEvent("c"))
 	page.until(`[...video.textTracks[0].activeCues ?? []].some((cue) => cue.text.includes("A GOAL"))`)
 	o.ladder = make([]int, 2)
-	o.startRelay(newAddress())
+	r := o.startRelay(newAddress())
 	if v := page.watch(10); v.Height != 180 || slices.Contains(v.Layers, 0) || v.Stalls > 0 {
 		t.Errorf("the page showed %d lines, with %d stalls; layers %v", v.Height, v.Stalls, v.Layers)
 	}
@@ -48,6 +48,8 @@ func TestRelayPageAndWatchPlayALadderThatIsPassedThrough(t *testing.T) {
 	eval[any](sets[1].tab, `for (const track of hls.media.textTracks) track.mode = "hidden"; 0`)
 	sets[1].until(`[...hls.media.textTracks].some((track) => [...track.cues].some((cue) => cue.text.includes("A GOAL")))`)
 	sets[1].insist(`faults.length == 0`, `hls.media.buffered.length == 1`)
+	r.restart(t) // which brings blanks, whose sound is in another format
+	sets[1].playsOn(t, 20, "after a restart")
 
 	if said := mediatest.Captions(t, must(os.ReadFile(recording))); !strings.Contains(said, "HALF TIME") {
 		t.Errorf("the recording's captions are %q", said)
