@@ -105,13 +105,17 @@ func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
 	if cfg.Codec, err = encode.FindCodec(ctx, cfg); err != nil {
 		return err
 	}
-	return c.deliver(ctx, client, cfg, log, func(ctx context.Context, emit func([][]byte) error) error {
+	report := func() ingest.Health {
+		h := c.meter.Health()
+		return ingest.Health{Dropped: h.Dropped.Time + h.Slow, Repeated: h.Repeated.Time, Stalled: h.Stalled, Silent: h.Silent.Time}
+	}
+	return c.deliver(ctx, client, cfg, log, report, func(ctx context.Context, emit func([][]byte) error) error {
 		return c.encode(ctx, source, cfg, log, emit)
 	})
 }
 
 // deliver gives the segments that a function makes to the origin, or to the preview.
-func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg encode.Config, log *slog.Logger, produce func(context.Context, func([][]byte) error) error) error {
+func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg encode.Config, log *slog.Logger, report func() ingest.Health, produce func(context.Context, func([][]byte) error) error) error {
 	if c.Preview != "" {
 		preview, err := output.NewPreview(c.Preview, len(cfg.Ladder))
 		if err != nil {
@@ -121,10 +125,7 @@ func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg enco
 	}
 	client.Ladder, client.Length = cfg.Ladder, cfg.Segment
 	segments := ingest.NewFeed(client, log)
-	segments.Report = func() ingest.Health {
-		h := c.meter.Health()
-		return ingest.Health{Dropped: h.Dropped.Time + h.Slow, Repeated: h.Repeated.Time, Stalled: h.Stalled, Silent: h.Silent.Time}
-	}
+	segments.Report = report
 	if segments.Live = true; c.Receipts != "" {
 		defer segments.Remember(c.Receipts)()
 	}

@@ -40,5 +40,9 @@ func (c *encodeCmd) passThrough(ctx context.Context, log *slog.Logger) (err erro
 	}
 	defer ladder.Close()
 	cfg.Segment, cfg.Ladder = ladder.Segment, ladder.Kbps
-	return c.deliver(ctx, client, cfg, log, ladder.Run)
+	report := func() ingest.Health {
+		h := ladder.Health() // all of which is the source's doing, and none for want of CPU
+		return ingest.Health{Repeated: h.Lost + h.Held, Stalled: h.Stalled, Silent: h.Silent}
+	}
+	return c.deliver(ctx, client, cfg, log, report, ladder.Run)
 }
