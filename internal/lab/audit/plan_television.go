@@ -86,7 +86,10 @@ func (tv *television) watch(folder string) {
 				if done[fetch{host, name}] {
 					continue
 				}
-				response, err := client.Get("http://" + address(host) + ":8083" + folder + name)
+				request, err := http.NewRequest("GET", "http://"+address(host)+":8083"+folder+name, nil)
+				must(err)
+				request.Header.Set("Via", "1.1 audit") // or a blank would stand for a segment that this relay lacks
+				response, err := client.Do(request)
 				status, stream := outcome(response, err)
 				if status != http.StatusOK {
 					continue
