@@ -17,6 +17,7 @@ import (
 	"layermesh/internal/network/textfile"
 	"layermesh/internal/video/encode"
 	"layermesh/internal/video/feed"
+	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/output"
@@ -26,7 +27,7 @@ import (
 const previewSegment = time.Second
 
 type encodeCmd struct {
-	Input  string   `arg:"" help:"An address (srt://, rtmp://, udp://, ...), a file, a device, or \"test\" for a test pattern."`
+	Input  string   `arg:"" help:"An address (srt://, rtmp://, udp://, ...), a playlist, a file, - for the standard input, a device, or \"test\" for a test pattern."`
 	FFArgs []string `arg:"" optional:"" name:"ffmpeg-options" help:"Input options for ffmpeg, after --, such as: -- -f v4l2"`
 	// Listen lets a sender such as OBS call in. It is off because it opens a port, and most inputs are files, devices or addresses to call.
 	// Turn it on when the sender does the calling. No gain was measured. See journal/sec-1.md and journal/feed-3.md.
@@ -35,11 +36,18 @@ type encodeCmd struct {
 	// rehearsal or a holding picture. No gain was measured. See journal/feed-11.md.
 	Loop bool `help:"Play a file again and again."`
 
+	// Live and Film say what a web server cannot. They are off because most servers do say. Turn one on when the encoder asks, or for a live
+	// feed whose server makes up a length. See journal/go-owns-the-bytes.md.
+	Live       bool   `xor:"kind" help:"The feed on the web is live, whatever its server says: after a break, take it as it comes."`
+	Film       bool   `xor:"kind" help:"The feed on the web is a film, whatever its server says: play it once, and after a break go on from there."`
+	SoundTrack string `placeholder:"TRACK" help:"The sound track to broadcast: its number from 1, its language or its name (default: the one marked as the default, or else the first)."`
+
 	PassphraseFile string `placeholder:"FILE" help:"The file that holds SRT's passphrase, in place of the variable LAYERMESH_FEED_PASSPHRASE. A listener beyond this machine needs one."`
-	// AllowAnySender makes RTMP, UDP and ffmpeg options that are not on our list usable. It is off because a stranger who reached the port
+	StreamKeyFile  string `placeholder:"FILE" help:"The same for RTMP's stream key, in place of LAYERMESH_FEED_STREAM_KEY."`
+	// AllowAnySender makes UDP and ffmpeg options that are not on our list usable. It is off because a stranger who reached the port
 	// had their video signed and broadcast. Turn it on only where a firewall or a private network keeps all but your own senders out. No gain
 	// was measured. See journal/sec-1.md.
-	AllowAnySender bool `help:"Listen with no passphrase, as RTMP and UDP must. Whoever can reach the port can broadcast as you."`
+	AllowAnySender bool `help:"Listen with no passphrase or stream key, as UDP must. Whoever can reach the port can broadcast as you."`
 
 	passthroughFlags
 
@@ -163,19 +171,24 @@ func (c *encodeCmd) consult(ctx context.Context, cfg *encode.Config, log *slog.L
 }
 
 // source returns the feed's settings, but for the length of a segment, which the origin has yet to give.
-func (c *encodeCmd) source(cfg encode.Config) (feed.Config, error) {
-	source := feed.Config{
-		FFmpeg: cfg.FFmpeg, Input: c.Input, Listen: c.Listen, Loop: c.Loop, Hurry: c.Preview != "", Options: c.FFArgs,
-		Size: cfg.Size, FPS: c.FPS, Passphrase: os.Getenv(feed.PassphraseVariable), AnySender: c.AllowAnySender, Meter: &c.meter,
+func (c *encodeCmd) source(cfg encode.Config) (f feed.Config, err error) {
+	f = feed.Config{FFmpeg: cfg.FFmpeg, Loop: c.Loop, Hurry: c.Preview != "", SoundTrack: c.SoundTrack, Size: cfg.Size, FPS: c.FPS, Meter: &c.meter}
+	f.Config = source.Config{Input: c.Input, Options: c.FFArgs, Listen: c.Listen, Live: c.Live, Film: c.Film, AnySender: c.AllowAnySender}
+	if f.Passphrase, err = secretFrom(c.PassphraseFile, source.PassphraseVariable); err != nil {
+		return f, fmt.Errorf("%w; give --passphrase-file a file that holds the passphrase", err)
 	}
-	if c.PassphraseFile != "" {
-		text, err := textfile.Value(c.PassphraseFile)
-		if err != nil {
-			return source, fmt.Errorf("%w; give --passphrase-file a file that holds the passphrase", err)
-		}
-		source.Passphrase = text
+	if f.StreamKey, err = secretFrom(c.StreamKeyFile, source.StreamKeyVariable); err != nil {
+		return f, fmt.Errorf("%w; give --stream-key-file a file that holds the stream key", err)
 	}
-	return source, source.Check()
+	_, err = f.Source()
+	return f, err
+}
+
+func secretFrom(file, variable string) (string, error) {
+	if file == "" {
+		return os.Getenv(variable), nil
+	}
+	return textfile.Value(file)
 }
 
 // encode emits the input's segments.

@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/video/encode"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -43,7 +44,7 @@ func encoding(t *testing.T, ladder ...int) (encodeCmd, *[]ledger.Handover) {
 	origin := &ingest.Handler{Token: "secret", Ledger: &takesAll{format: format, took: func(h ledger.Handover) { handed = append(handed, h) }}}
 	server := httptest.NewServer(origin)
 	t.Cleanup(server.Close)
-	return encodeCmd{Input: "test", Origin: []string{server.URL}, Token: origin.Token, Size: "256x144", SoundKbps: 32, FFmpeg: "ffmpeg"}, &handed
+	return encodeCmd{Input: "test", Origin: []string{server.URL}, Token: origin.Token, Size: "256x144", SoundKbps: 32, FFmpeg: string(mediatest.Program())}, &handed
 }
 
 func twoSeconds(t *testing.T) string {
@@ -122,5 +123,16 @@ func TestTheEncodersMistakesAreNamed(t *testing.T) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 		cancel()
+	}
+}
+
+func TestASecretsFileMayBeAsWindowsSavesIt(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "secret")
+	for _, text := range []string{"a-long-and-secret-word\r\n", "\ufeffa-long-and-secret-word\r\n", "\xff\xfe" + strings.Join(strings.Split("a-long-and-secret-word\r\n", ""), "\x00") + "\x00"} {
+		os.WriteFile(path, []byte(text), 0o600)
+		got, err := (&encodeCmd{Input: "rtmp://0.0.0.0/live", Listen: true, PassphraseFile: path, StreamKeyFile: path}).source(encode.Config{})
+		if err != nil || got.Passphrase != "a-long-and-secret-word" || got.StreamKey != got.Passphrase {
+			t.Errorf("%q was read as %q and %q: %v", text, got.Passphrase, got.StreamKey, err)
+		}
 	}
 }

@@ -26,6 +26,11 @@ func (c *encodeCmd) passThrough(ctx context.Context, log *slog.Logger) (err erro
 		return errors.New("--passthrough fetches a playlist, and encodes nothing; leave out --listen, --loop, --fps, --codec and --preset")
 	}
 	cfg := encode.Config{Ladder: c.LayersKbps}
+	settings, err := c.source(cfg)
+	if err != nil {
+		return err
+	}
+	input, _ := settings.Source() // which has just been checked
 	var client *ingest.Client
 	if c.Preview == "" {
 		if client, err = c.consult(ctx, &cfg, log); err != nil {
@@ -33,7 +38,7 @@ func (c *encodeCmd) passThrough(ctx context.Context, log *slog.Logger) (err erro
 		}
 	}
 	ladder, err := passthrough.Open(ctx, passthrough.Config{
-		Input: c.Input, Renditions: c.Renditions, Segment: cfg.Segment, Ladder: cfg.Ladder, Hurry: c.Preview != "",
+		Input: c.Input, Client: input.Web, Sound: c.SoundTrack, Renditions: c.Renditions, Segment: cfg.Segment, Ladder: cfg.Ladder, Hurry: c.Preview != "",
 	}, log)
 	if err != nil {
 		return err

@@ -1,9 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -25,7 +25,7 @@ func buildProgram(t *testing.T) string {
 	return program
 }
 
-// waitingEncoder starts the real program, and returns it with the folder in /proc of its ffmpeg.
+// waitingEncoder starts the real program, and returns it with the folder in /proc of an ffmpeg that decodes.
 func waitingEncoder(t *testing.T, input ...string) (encoder *exec.Cmd, ffmpeg string) {
 	encoder = exec.CommandContext(t.Context(), buildProgram(t), append([]string{"encode", "--preview", t.TempDir(), "--size", "256x144", "--token", "A-SECRET-TOKEN"}, input...)...)
 	encoder.Env = append(os.Environ(), "LAYERMESH_INGEST_TOKEN=ANOTHER-SECRET")
@@ -54,7 +54,9 @@ func contents(path string) string {
 
 func TestOtherUsersCannotReadTheEncodersSecrets(t *testing.T) {
 	t.Parallel()
-	encoder, ffmpeg := waitingEncoder(t, "--listen", mediatest.FreeAddress(t, "srt")+"?passphrase=A-LONG-SECRET")
+	address := mediatest.FreeAddress(t, "srt") + "?passphrase=A-LONG-SECRET"
+	go mediatest.Send(t.Context(), address)
+	encoder, ffmpeg := waitingEncoder(t, "--listen", address)
 	for _, file := range []string{fmt.Sprintf("/proc/%d/cmdline", encoder.Process.Pid), ffmpeg + "/cmdline", ffmpeg + "/environ"} {
 		if secret := regexp.MustCompile(`(A|A-LONG|ANOTHER)-SECRET`).FindString(contents(file)); secret != "" {
 			t.Errorf("%s shows %s", file, secret)
@@ -77,14 +79,14 @@ func TestAnOptionsValueIsHiddenHoweverItIsNamed(t *testing.T) {
 	}
 }
 
-func TestAKilledEncoderLeavesNoFFmpegOnItsPort(t *testing.T) {
+func TestAKilledEncoderLeavesNoFFmpeg(t *testing.T) {
 	t.Parallel()
-	encoder, ffmpeg := waitingEncoder(t, "--listen", mediatest.FreeAddress(t, "srt"))
+	encoder, ffmpeg := waitingEncoder(t, "test")
 	encoder.Process.Kill()
 	for until := time.Now().Add(20 * time.Second); contents(ffmpeg+"/cmdline") != ""; time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(until) {
 			exec.Command("kill", "-9", filepath.Base(ffmpeg)).Run()
-			t.Fatal("its ffmpeg is still listening")
+			t.Fatal("its ffmpeg is still running")
 		}
 	}
 }
@@ -131,15 +133,25 @@ func TestKeygenSyncsTheKeysFolder(t *testing.T) {
 	}
 }
 
-func TestOtherUsersCannotReadACamerasPassword(t *testing.T) {
+// ffmpeg's own standard input is another, so the encoder must read it, by whatever name.
+func TestTheStandardInputMayBeTheFeed(t *testing.T) {
 	t.Parallel()
-	camera, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer camera.Close()
-	if _, ffmpeg := waitingEncoder(t, "rtsp://admin:A-LONG-SECRET@"+camera.Addr().String()+"/main"); strings.Contains(contents(ffmpeg+"/cmdline"), "SECRET") {
-		t.Error("ffmpeg's command line shows the password")
+	program, link := buildProgram(t), filepath.Join(t.TempDir(), "link")
+	os.Symlink("/dev/stdin", link)
+	film := mediatest.FFmpeg(t, nil, "-i", twoSeconds(t), "-c", "copy", "-f", "mpegts", "-")
+	for _, input := range []string{"-", "pipe:0", "/dev/stdin", link} {
+		for _, piped := range []bool{true, false} {
+			dir := t.TempDir()
+			encoder := exec.CommandContext(t.Context(), program, "encode", input, "--preview", dir, "--size", "256x144", "--layers-kbps", "200", "--ffmpeg", string(mediatest.Program()))
+			if piped {
+				encoder.Stdin = bytes.NewReader(film)
+			}
+			if said, err := encoder.CombinedOutput(); (err == nil) != piped || !piped && !bytes.Contains(said, []byte("nothing is piped")) {
+				t.Fatalf("%s: %v: %s", input, err, said)
+			} else if piped {
+				wantTwoSeconds(t, []byte(contents(filepath.Join(dir, "1.mp4"))))
+			}
+		}
 	}
 }
 

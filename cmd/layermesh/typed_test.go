@@ -13,7 +13,7 @@ import (
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/video/encode"
-	"layermesh/internal/video/feed"
+	"layermesh/internal/video/feed/source"
 )
 
 // editors says how each saves a text.
@@ -68,9 +68,9 @@ func TestTypedFilesWorkAsEveryEditorSavesThem(t *testing.T) {
 }
 
 func TestASecretFromAFileWithWindowsLineEndsIsTheSame(t *testing.T) {
-	t.Setenv(feed.PassphraseVariable, "a-long-secret-1\r")
+	t.Setenv(source.PassphraseVariable, "a-long-secret-1\r")
 	runFor(t, time.Minute, "origin", "--sample-config")
-	if secret := os.Getenv(feed.PassphraseVariable); secret != "a-long-secret-1" {
+	if secret := os.Getenv(source.PassphraseVariable); secret != "a-long-secret-1" {
 		t.Errorf("it is %q", secret)
 	}
 }

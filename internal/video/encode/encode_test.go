@@ -26,7 +26,7 @@ var (
 )
 
 func config(ladder ...int) Config {
-	return Config{FFmpeg: "ffmpeg", Codec: "libx264", Segment: time.Second, Ladder: ladder, Size: small, SoundKbps: 32}
+	return Config{FFmpeg: mediatest.Program(), Codec: "libx264", Segment: time.Second, Ladder: ladder, Size: small, SoundKbps: 32}
 }
 
 // film makes a file from a filter graph, with options for its encoding.
@@ -44,7 +44,8 @@ func encodeFile(t testing.TB, c Config, path string) (b broadcast) {
 	if err := c.Validate(); err != nil {
 		t.Fatal(err)
 	}
-	source := feed.Config{FFmpeg: c.FFmpeg, Input: path, Hurry: true, Size: c.Size, Segment: c.Segment}
+	source := feed.Config{FFmpeg: c.FFmpeg, Hurry: true, Size: c.Size, Segment: c.Segment}
+	source.Input = path
 	err := feed.Run(t.Context(), source, quiet, func(ctx context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
 		return Run(ctx, c, cadence, frames, quiet, func(layers [][]byte) error {
 			b = append(b, layers)
@@ -256,7 +257,7 @@ func BenchmarkLive720p50(b *testing.B) {
 	const seconds = 20
 	path := film(b, "feed.ts", fmt.Sprintf("testsrc2=s=1280x720:r=50:d=%d,scroll=h=0.002,noise=c0s=10:c0f=t[out0];anoisesrc=d=%[1]d[out1]", seconds),
 		"-c:v", "libx264", "-preset", "veryfast", "-b:v", "12M", "-c:a", "aac")
-	c := Config{FFmpeg: "ffmpeg", Codec: "libx264", Segment: time.Second, Ladder: DefaultLadder(), Size: media.Size{Width: 1280, Height: 720}, SoundKbps: 48}
+	c := Config{FFmpeg: mediatest.Program(), Codec: "libx264", Segment: time.Second, Ladder: DefaultLadder(), Size: media.Size{Width: 1280, Height: 720}, SoundKbps: 48}
 	began := cpuTime()
 	for b.Loop() {
 		encodeFile(b, c, path)

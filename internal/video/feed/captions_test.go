@@ -2,10 +2,9 @@ package feed
 
 import (
 	"fmt"
+	"os"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -23,57 +22,47 @@ func TestCaptionsStayWithTheirPictures(t *testing.T) {
 			}
 		}
 		// ffmpeg takes as many threads as it believes there are cores.
+		film, _ := os.ReadFile(path)
+		// The second time, its clock goes back.
+		twice := slices.Concat(want, want)
+		for i := range want {
+			twice[len(want)+i] += 3 * perSecond
+		}
 		for _, cores := range []int{1, 16} {
-			var got []int
-			p := &pacer{segment: time.Second, mostFPS: MostFPS}
-			p.emit = func(_ media.Cadence, f media.Frame) {
-				for range slices.Chunk(f.Captions, 3) {
-					got = append(got, int(p.next-1))
-				}
-			}
-			c := Config{FFmpeg: "ffmpeg", Input: path, Size: media.Size{Width: 1280, Height: 720}, Options: []string{"-cpucount", fmt.Sprint(cores)}}
-			if err := c.decode(t.Context(), p, nil); err != nil || !slices.Equal(got, want) {
-				t.Errorf("at %s, on %d cores, captions are in frames %v, want %v (%v)", fps, cores, got, want, err)
+			c := config(written(t, "twice.ts", slices.Concat(film, film)))
+			c.Size, c.Options, c.AnySender = media.Size{Width: 640, Height: 360}, []string{"-cpucount", fmt.Sprint(cores)}, true
+			if got := captioned(allFrames(t, c)); !slices.Equal(got, twice) {
+				t.Errorf("at %s, on %d cores, captions are in frames %v, want %v", fps, cores, got, twice)
 			}
 		}
 	}
 }
 
+// captioned returns the number of the frame that has each pair of bytes.
+func captioned(frames []media.Frame) (numbers []int) {
+	for n, f := range frames {
+		for range slices.Chunk(f.Captions, 3) {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers
+}
+
 func TestCaptionsFindTheirPicturesInWhateverOrderTheyCome(t *testing.T) {
-	const fps, count = 25, 20
-	for name, c := range map[string]struct {
-		lead  int   // by how many pictures the captions come first
-		ahead int64 // of the pictures' clock, the captions' is, as after a jump back
-	}{
-		"just before":       {1, 0},
-		"long before":       {5, 0},
-		"after":             {-3, 0},
-		"with a wrong time": {1, 3600 * media.SampleRate},
-	} {
-		var got, want strings.Builder
-		p := &pacer{segment: time.Second, mostFPS: MostFPS, slotRate: 2 * fps, emit: func(_ media.Cadence, f media.Frame) {
-			fmt.Fprintf(&got, "%s%s ", f.Picture, f.Captions)
-		}}
-		// The pictures are held until the last caption has come, as they are until the sound begins.
-		q := queue{pacer: p, hasSound: true}
-		for n := -count; n < 2*count; n++ {
-			if n >= 0 && n < count {
-				q.addPicture(int64(2*n), []byte{'A' + byte(n)})
-				fmt.Fprintf(&want, "%c", 'A'+n)
-				if n < count/2 {
-					fmt.Fprintf(&want, "%c", 'a'+n)
-				}
-				want.WriteByte(' ')
+	const pictures, step = 26, media.SampleRate / 25
+	for _, lead := range []int{0, 1, 18, -1, -18} { // by how many pictures the captions come first
+		got := ""
+		c := captioner{pass: func(b block) { got += string(b.data) + string(b.captions) }}
+		for n := -pictures; n < 2*pictures; n++ {
+			if n >= 0 && n < pictures {
+				c.addPicture(int64(n*step), block{data: []byte{'A' + byte(n)}})
 			}
-			if m := n + c.lead; m >= 0 && m < count/2 {
-				q.addCaptions(p.slotTime(int64(2*m))+8*samplesPerMs+c.ahead, []byte{'a' + byte(m)})
-				if m == count/2-1 {
-					q.pass(len(q.held))
-				}
+			if m := n + lead; m >= 0 && m < pictures {
+				c.addCaptions(int64(m*step+(m%3-1)*4*samplesPerMs), []byte{'a' + byte(m)})
 			}
 		}
-		if q.finish(); got.String() != want.String() {
-			t.Errorf("%s: got %s", name, &got)
+		if got != "AaBbCcDdEeFfGgHhIiJjKkLlMmNnOoPpQqRrSsTtUuVvWwXxYyZz" {
+			t.Errorf("with a lead of %d: %s", lead, got)
 		}
 	}
 }

@@ -2,271 +2,347 @@ package feed
 
 import (
 	"bufio"
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
-	"math"
-	"net"
-	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"layermesh/internal/video/ffmpeg"
+	"layermesh/internal/video/feed/demux"
+	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/media"
 )
 
-// lookEvery is how often a listener is looked at, to see whether it has been called.
-const lookEvery = time.Second
+const (
+	// mostPieces of a track may wait for its decoder. That is how far apart in a film its pictures and sound may be stored: 32 MB or more.
+	mostPieces = 512
+	// mostBehind is how long the pictures of a feed that cannot wait may do so.
+	mostBehind = 5 * time.Second
+	// zeroMs is added to every time, since a feed's may go back to before its first, and Matroska's cannot be negative.
+	zeroMs = 10_000_000_000
+	// tsWrap is when a transport stream's clock begins again, in samples. ffmpeg counts on from there, but only if it has seen that happen.
+	tsWrap = (1 << 33) * media.SampleRate / 90_000
+	// captionSlack, in samples, is more than the rounding of captions' times.
+	captionSlack = 6 * samplesPerMs
+	// ffmpeg writes no packet with an earlier time of decoding than the last, so one that strayed ahead would take
+	// all the rest with it. Matroska keeps only the time of showing, so the other is made a mere count.
+	counted = "setts=pts=PTS:dts=(N-1e11)/TB"
+)
 
-// mostSpoilt is how many seconds may have errors in place of sound, with none between them, before a feed is opened again.
-const mostSpoilt = 3
+var errNoPicture = errors.New("it has sound but no picture; give it one, such as a still, in the program that makes it")
 
-// endSlack is by how many seconds a playlist's pictures may be shorter than it says.
-const endSlack = 0.5
+// run is the decoding of one opening. Pictures and sound each have a decoder of their own, so that neither can hold up the other.
+type run struct {
+	*feed
+	source.Opening
+	ctx    context.Context
+	stop   context.CancelCauseFunc
+	tracks [2]track
+	jammed atomic.Bool // the source is waiting for room for its sound
+}
 
-// decode gives a pacer all that ffmpeg makes of the input. It calls uncalled now and then, for as long as a listener has no caller.
-func (c Config) decode(ctx context.Context, p *pacer, uncalled func()) error {
-	ctx, stop := context.WithCancel(ctx)
+type track struct {
+	coded   chan piece
+	begun   atomic.Bool
+	sieve   sieve
+	decoded chan block
+}
+
+type piece struct {
+	coding *demux.Coding
+	data   []byte
+	came   time.Time
+}
+
+// decode gives the pacer all that there is in the opening, and then ends that.
+func (r *run) decode(p *pacer) error {
+	// What can be opened only once, as a device, has one ffmpeg for both. That cannot be kept waiting for just one of them.
+	together, running := r.Read == nil && r.Pace < source.Playlist, sync.WaitGroup{}
+	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[together] {
+		t := &r.tracks[kind]
+		t.coded, t.decoded = make(chan piece, mostPieces), make(chan block, ahead)
+		if r.Pace < source.Playlist {
+			t.coded = make(chan piece, mostPieces*32) // since they come a packet at a time
+		}
+		t.sieve.pass = func(b block) { send(r.ctx, t.decoded, b) }
+	}
+	var failures [2]error
+	start := func(kind demux.Kind, decode func() error) {
+		running.Go(func() {
+			failures[kind] = decode()
+			r.tracks[kind].sieve.flush()
+			close(r.tracks[kind].decoded)
+		})
+	}
+	read := make(chan error, 1)
+	switch {
+	case r.Read != nil:
+		go func() {
+			read <- r.Read(demux.Sink{Put: r.put, Choose: r.choose})
+			close(r.tracks[demux.Picture].coded)
+			close(r.tracks[demux.Sound].coded)
+		}()
+		start(demux.Sound, func() error { return r.follow(demux.Sound) })
+		start(demux.Picture, func() error { return r.follow(demux.Picture) })
+	case together:
+		start(demux.Picture, func() error {
+			defer close(r.tracks[demux.Sound].decoded)
+			return r.ffmpeg(slices.Concat(r.Args, r.pictureOptions("v:0"), soundOptions(cmp.Or(r.soundStream(), "a:0")+"?", r.source.Mute)), nil, nil)
+		})
+	default:
+		stream, args := r.list(), append([]string{"-copyts"}, r.Args...)
+		r.tracks[demux.Sound].decoded <- block{expected: true}
+		start(demux.Sound, func() error { return r.ffmpeg(slices.Concat(args, soundOptions(stream, r.source.Mute)), nil, nil) })
+		start(demux.Picture, func() error { return r.ffmpeg(slices.Concat(args, r.pictureOptions("v:0")), nil, nil) })
+	}
+	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
+	why := context.Cause(r.ctx)
+	if len(read) > 0 {
+		why = cmp.Or(why, <-read)
+	} else if r.Read != nil && r.Pace == source.Playlist { // which must be left as it is for the next opening
+		defer func() { <-read }()
+	}
+	r.stop(nil)
+	if running.Wait(); r.tracks[demux.Sound].begun.Load() && !r.tracks[demux.Picture].begun.Load() {
+		return errNoPicture
+	}
+	return cmp.Or(why, failures[demux.Picture])
+}
+
+func (r *run) put(kind demux.Kind, coding *demux.Coding, data []byte) {
+	r.tracks[kind].begun.Store(true)
+	r.jammed.Store(kind == demux.Sound)
+	defer r.jammed.Store(false)
+	send(r.ctx, r.tracks[kind].coded, piece{coding, data, time.Now()})
+}
+
+// take returns the next piece, which has no coding if there are no more.
+func (t *track) take(ctx context.Context) (p piece) {
+	select {
+	case p = <-t.coded:
+	case <-ctx.Done():
+	}
+	return p
+}
+
+// follow runs a decoder for each coding of a track in turn, and another if one fails.
+func (r *run) follow(kind demux.Kind) (err error) {
+	t := &r.tracks[kind]
+	for p := t.take(r.ctx); p.coding != nil && r.ctx.Err() == nil; {
+		coding, format := p.coding, []string{"-f", p.coding.Format}
+		stream := cmp.Or(coding.Stream, "v:0")
+		output := r.pictureOptions(stream)
+		if kind == demux.Sound {
+			output = soundOptions(cmp.Or(coding.Stream, r.soundStream()), r.source.Mute)
+			send(r.ctx, t.decoded, block{expected: true})
+		}
+		if coding.Format == "" {
+			format = nil
+		}
+		input := slices.Concat([]string{"-copyts", "-protocol_whitelist", "pipe"}, r.source.Decoding(format != nil), format, []string{"-i", "pipe:0"})
+		isWhole, stopped := format == nil || coding.Format == "mp4", true // before its input did
+		err = r.ffmpeg(append(input, output...), coding, func(ctx context.Context, to io.Writer) {
+			for to.Write(coding.Header); p.coding == coding; p = t.take(ctx) {
+				if kind == demux.Picture && r.Pace == source.Pushed && time.Since(p.came) > mostBehind {
+					r.log.Error("THE DECODER HAS FALLEN BEHIND LIVE and is dropping video; give the encoder more cores, or send a smaller picture")
+					for len(t.coded) > 0 && p.coding == coding {
+						p = t.take(ctx)
+					}
+				} else if _, err := to.Write(p.data); err != nil {
+					return
+				}
+			}
+			stopped = p.coding == nil && ctx.Err() != nil
+		})
+		if kind == demux.Picture && (stopped && err == nil || err != nil && (t.sieve.last == nil || isWhole)) {
+			return err
+		} else if kind == demux.Sound && err != nil {
+			r.soundFailure.Store(&err)
+			send(r.ctx, t.decoded, block{})
+		}
+		// What only ffmpeg can take apart, or has ended as it was told to, cannot be begun again in its middle.
+		for retry := time.Now().Add(retryPause); stopped; {
+			p = t.take(r.ctx)
+			stopped = p.coding == coding && (isWhole || err == nil || time.Now().Before(retry))
+		}
+	}
+	return err
+}
+
+// ffmpeg runs a decoder to its end, with whatever is written as its standard input, and passes on what it makes.
+func (r *run) ffmpeg(args []string, coding *demux.Coding, write func(context.Context, io.Writer)) error {
+	ctx, stop := context.WithCancel(r.ctx)
+	var writer sync.WaitGroup
+	defer writer.Wait()
 	defer stop()
-	decoder, err := c.open(ctx)
+	// By default ffmpeg studies its input for five seconds, and decodes with a thread for each core, each of which holds back
+	// a frame. And it takes pictures that do not name their colours for standard definition. Each packet is to be written at once, with its time as it stands.
+	decoder, err := r.FFmpeg.Start(ctx, slices.Concat(strings.Fields("-analyzeduration 500000 -threads 3 -colorspace bt709"), args, strings.Fields(fmt.Sprint(
+		"-max_interleave_delta 1 -avoid_negative_ts disabled -f matroska -live 1 -write_crc32 0 -cluster_size_limit 0 -flush_packets 1 -output_ts_offset ", zeroMs/1000, " pipe:1")))...)
 	if err != nil {
 		return err
+	} else if coding = cmp.Or(coding, new(demux.Coding)); write != nil {
+		writer.Go(func() { write(ctx, decoder.In); decoder.In.Close() })
 	}
-	p.playlist, p.stored, p.film = c.playlist, isFile(c.Input), c.paced && !c.playlist && c.past != nil
-	var finished list
-	if p.playlist || p.stored && slices.Contains(playlists, strings.ToLower(filepath.Ext(c.Input))) {
-		p.fragment = sync.OnceValue(func() int64 {
-			l, err := c.readList(ctx)
-			if c.past != nil {
-				c.past.edition, finished = l.edition, l
-				missed, _ := decoder.Missed()
-				c.past.shifted = missed == l.first+1
-			}
-			if err == nil && c.past != nil {
-				c.past.live = l.edition == ""
-			}
-			return l.fragment
-		})
-	}
-	if p.fragment != nil || p.film {
-		defer readAhead(p)()
-	}
-	if c.Loop && p.stored {
-		return c.loop(ctx, stop, decoder, p)
-	}
-	go func() {
-		for ticks := time.Tick(lookEvery); c.takesOneCaller() && ctx.Err() == nil; <-ticks {
-			if !c.isCalled(decoder.Process) {
-				uncalled()
-			}
+	c := captioner{pass: r.tracks[demux.Picture].sieve.add}
+	_, err = demux.ReadMatroska(bufio.NewReader(decoder.Out), func(track demux.Output, ms int64, data []byte) {
+		at := (ms - zeroMs) * samplesPerMs
+		b := block{at: at + coding.Start.Milliseconds()*samplesPerMs, data: data, rate: track.Rate}
+		if coding.Format == "mpegts" {
+			b.at = (b.at%tsWrap + tsWrap) % tsWrap
 		}
-	}()
-	var lost, late bool
-	if c.scheme() != "" {
-		p.emit = watchSound(decoder.Process, p, func() {
-			// If it was waited for in vain, a sender that begins again would only be as late again.
-			if lost = lost || (p.sound.begun || !c.patient) && c.movesOn(ctx); lost {
-				late = !p.sound.begun
-				stop()
-			}
-		})
-	}
-	if err = c.play(ctx, decoder, decoder.Out, p, stop); late {
-		return errLateSound
-	} else if lost {
-		return errors.New("its sound can no longer be decoded, and may have changed codec or track")
-	}
-	// ffmpeg warns too of a segment that it could only not fetch early, so the pictures must also have stopped short.
-	_, highest := decoder.Missed()
-	missed := finished.segments > 0 && highest >= finished.segments && float64(p.next) < (finished.seconds-endSlack)*p.cadence.FPS()
-	// What is refused has one more try, and so has what will come round again. Otherwise a server that is failing has as many as it needs.
-	if missed && (decoder.Refused() || c.Loop) {
-		p.flawed = true
-	} else if missed && err == nil {
-		return errors.New("its last segments could not be fetched")
-	}
-	return err
-}
-
-// readAhead changes a pacer's emit. Once sound is known to lag, a segment's pictures must all be decoded before any can go,
-// so that is done while the last frames of the one before are played. It returns a function that waits for those.
-func readAhead(p *pacer) (wait func()) {
-	emit, ahead := p.emit, make(chan func(), 2*MostFPS)
-	var player sync.WaitGroup
-	player.Go(func() {
-		for play := range ahead {
-			play()
+		if track.Kind == demux.Sound {
+			r.tracks[demux.Sound].sieve.add(b)
+		} else if !track.Raw {
+			c.addCaptions(at, media.FindCaptions(data))
+		} else if len(data) == r.Size.PictureLen() {
+			c.addPicture(at, b)
 		}
 	})
-	p.emit = func(cadence media.Cadence, f media.Frame) {
-		if p.soundLag == 0 {
-			emit(cadence, f)
-		} else {
-			ahead <- func() { emit(cadence, f) }
+	if c.release(0); err != nil {
+		stop()
+	}
+	return cmp.Or(err, decoder.Wait())
+}
+
+func (r *run) pictureOptions(stream string) []string {
+	// Fit the picture, as it is meant to be displayed, and put bars round it. One
+	// that is within 2% of the right shape is stretched instead, which nobody sees.
+	fit := func(side int, wanted string) string {
+		return fmt.Sprintf("'if(gt(%s,0.98*%d),%[2]d,2*trunc(%[1]s/2+0.01))'", wanted, side)
+	}
+	w, h := r.Size.Width, r.Size.Height
+	// Threads would only copy raw pictures, and each might hold one back. Those have no room for captions. A corner of
+	// each, as MPEG-2, has, whatever the feed's own codec, and costs next to nothing. Its times must not fall.
+	return strings.Fields(fmt.Sprintf(`-map 0:%s -c:v:0 rawvideo -threads:v:0 1 -fps_mode:v:0 passthrough -enc_time_base:v:0 1:1000 -bsf:v:0 %s
+		-filter:v:0 bwdif=mode=send_field:deint=interlaced,scale=%s:%s:out_color_matrix=bt709:out_range=tv,format=yuv420p,pad=%d:%d:-1:-1
+		-map 0:%[1]s -c:v:1 mpeg2video -threads:v:1 1 -flags:v:1 +low_delay -fps_mode:v:1 vfr -enc_time_base:v:1 1:120
+		-filter:v:1 crop=16:16,format=yuv420p,settb=AVTB,setpts='if(isnan(PREV_OUTPTS),PTS,PREV_OUTPTS+max(PTS-PREV_INPTS,0))'`,
+		stream, counted, fit(w, fmt.Sprint(h, "*dar")), fit(h, fmt.Sprint(w, "/dar")), w, h))
+}
+
+// soundOptions has ffmpeg take the track that is marked as the default, unless another is named.
+func soundOptions(stream string, mute bool) []string {
+	options := strings.Fields(fmt.Sprintf("-c:a pcm_s16le -bsf:a %s -ar %d -ac %d", counted, media.SampleRate, media.Channels))
+	if mute {
+		options = append(options, "-an")
+	}
+	if stream == "" {
+		return append(options, "-vn", "-sn", "-dn")
+	}
+	return append(options, "-map", "0:"+stream)
+}
+
+// soundStream returns ffmpeg's name for the operator's choice, unless that has been made already, from a list.
+func (r *run) soundStream() string {
+	if n, err := strconv.Atoi(r.SoundTrack); r.SoundTrack == "" || r.listed.Load() != nil {
+		return ""
+	} else if err == nil {
+		return fmt.Sprint("a:", n-1)
+	}
+	return "a:m:language:" + r.SoundTrack
+}
+
+// list returns the sound track to take from an input that ffmpeg opens. It has that write all the tracks, with nothing in them.
+func (r *run) list() string {
+	probe, err := r.FFmpeg.Start(r.ctx, slices.Concat([]string{"-analyzeduration", "500000"}, r.Args,
+		strings.Fields("-map 0:v:0? -map 0:a? -t 0 -c:v rawvideo -pix_fmt yuv420p -c:a pcm_s16le -f matroska pipe:1"))...)
+	if err != nil {
+		return r.soundStream()
+	}
+	defer probe.Wait()
+	all, _ := demux.ReadMatroska(bufio.NewReader(probe.Out), func(demux.Output, int64, []byte) {})
+	var sound []demux.Track
+	for _, t := range all {
+		if r.tracks[t.Kind].begun.Store(true); t.Kind == demux.Sound {
+			sound = append(sound, t.Track)
 		}
 	}
-	return func() { close(ahead); player.Wait() }
+	if i := r.choose(sound); i >= 0 {
+		return fmt.Sprint("a:", i)
+	}
+	return r.soundStream()
 }
 
-// watchSound adds to a pacer's emit. It calls lost if sound keeps coming, and none of it can be
-// decoded, or it is on a new track. ffmpeg chooses its tracks and decoders only as it starts, though a transport stream may change both.
-func watchSound(decoder *ffmpeg.Process, p *pacer, lost func()) func(media.Cadence, media.Frame) {
-	emit, said, spoilt := p.emit, int64(0), 0
-	return func(cadence media.Cadence, f media.Frame) {
-		if emit(cadence, f); p.next%int64(math.Ceil(cadence.FPS())) != 0 {
-			return
-		}
-		before := said
-		if said = decoder.SoundErrors(); !p.sound.begun && !decoder.NewSound() || p.sound.begun && p.sound.end > p.frameTime(p.next)-media.SampleRate {
-			spoilt = 0
-		} else if said > before || decoder.NewSound() {
-			if spoilt++; spoilt == mostSpoilt {
-				lost()
-			}
-		}
+// choose returns the sound track that the operator has named or, failing that, the default. It logs any change in those that are left out.
+func (r *run) choose(tracks []demux.Track) int {
+	if len(tracks) == 0 || r.source.Mute {
+		return -1
 	}
-}
-
-// opening is the ffmpeg that begins the input, and the parts that follow, if it is played in parts.
-type opening struct {
-	*ffmpeg.Process
-	parts *parts
-}
-
-func (c Config) open(ctx context.Context) (o opening, err error) {
-	if o.parts = c.openParts(); o.parts == nil {
-		o.Process, err = c.start(ctx)
-	} else {
-		o.parts.forget = context.AfterFunc(ctx, o.parts.close)
-		o.Process, err = o.parts.start(ctx, c)
-	}
-	return o, err
-}
-
-// play drains an opening's ffmpeg, and then one for each further part. It fails only as the last does.
-func (c Config) play(ctx context.Context, o opening, out io.Reader, p *pacer, kill func()) error {
-	recall := func() {}
-	if p.stored {
-		p.scout, recall = c.newScout(ctx)
-	}
-	err := c.drain(o.Process, out, p, kill)
-	recall()
-	if p.scout = nil; o.parts == nil {
-		return err
-	}
-	defer o.parts.close()
-	defer o.parts.forget()
-	if err != nil && !c.apart && ffmpeg.Overfull.MatchString(err.Error()) { // it will have another try
-		return err
-	}
-	for ctx.Err() == nil && o.parts.goesOn() {
-		// A later part has no second try, so its pictures do not wait for its sound. But ffmpeg refuses a pipe with no track for it.
-		c.apart = !o.parts.silent
-		var decoder *ffmpeg.Process
-		if decoder, err = o.parts.start(ctx, c); err != nil {
-			break
-		}
-		err = c.drain(decoder, decoder.Out, p, kill)
-	}
-	return err
-}
-
-func (c Config) start(ctx context.Context) (*ffmpeg.Process, error) {
-	decoder, err := c.FFmpeg.Start(ctx, c.arguments()...)
-	if err == nil && c.list != "" {
-		// If this fails ffmpeg has ended, and says why.
-		io.WriteString(decoder.In, c.list)
-		decoder.In.Close()
-	}
-	return decoder, err
-}
-
-// drain reads what a decoder writes, to the end.
-func (c Config) drain(decoder *ffmpeg.Process, out io.Reader, p *pacer, kill func()) error {
-	var err error
-	if decoder.Aside == nil {
-		err = readMatroska(bufio.NewReader(out), c.Size.PictureLen(), p)
-	} else {
-		defer decoder.Aside.Close()
-		err = readApart(bufio.NewReader(out), decoder.Aside, c.Size.PictureLen(), p, kill)
-	}
-	if isEnd(err) {
-		err = decoder.Wait()
-		if p.flawed = decoder.Complained(); err != nil && c.apart && p.next > 0 && ffmpeg.EmptyTrack.MatchString(err.Error()) {
-			return nil
-		}
-		return err
-	}
-	kill()
-	decoder.Wait()
-	return err
-}
-
-// loop opens the file afresh each time round, since in some kinds ffmpeg cannot find its way back to the start.
-// The next ffmpeg is started a round ahead, so that no time is lost. A file too short for that is played from memory.
-func (c Config) loop(ctx context.Context, kill func(), decoder opening, p *pacer) error {
-	for round := (recording{most: MostFPS * c.Size.PictureLen()}); ; {
-		next, err := c.open(ctx)
-		if err == nil {
-			before := p.next
-			if err = c.play(ctx, decoder, io.TeeReader(decoder.Out, &round), p, kill); err == nil && p.next > before {
-				for ctx.Err() == nil && round.most >= 0 && (decoder.parts == nil || decoder.parts.cuts == 0) {
-					readMatroska(bytes.NewReader(round.data), c.Size.PictureLen(), p)
-				}
-				decoder = next
-				continue
-			}
-			decoder = next
-		}
-		kill()
-		decoder.Wait()
-		return err
-	}
-}
-
-// recording keeps what is written to it, unless that is too much.
-type recording struct {
-	data []byte
-	most int // more that it may keep; negative once it has given up
-}
-
-func (r *recording) Write(p []byte) (int, error) {
-	if r.most = max(r.most-len(p), -1); r.most < 0 {
-		r.data = nil
-	} else {
-		r.data = append(r.data, p...)
-	}
-	return len(p), nil
-}
-
-// isCalled reports whether a listener is known to have taken a caller, and so to be turning others away.
-func (c Config) isCalled(decoder *ffmpeg.Process) bool {
-	if c.scheme() == "srt" {
-		return decoder.Accepted()
-	}
-	// On TCP ffmpeg says nothing, but it lets go of its port.
-	_, port, err := net.SplitHostPort(c.authority())
-	if err != nil && c.scheme() == "rtmp" {
-		port = "1935"
-	} else if err != nil {
-		return false
-	}
-	hosts := []string{c.host()}
-	if found, err := net.LookupHost(c.host()); err == nil {
-		hosts = found
-	}
-	free := false
-	for _, host := range hosts {
-		l, err := net.Listen("tcp", net.JoinHostPort(host, port))
-		if err == nil {
-			free = l.Close() == nil
-		} else if l, err = net.Listen("tcp", net.JoinHostPort(host, "0")); err == nil { // so it is the port that is taken
-			l.Close()
-			return false
+	chosen, best, names := 0, -1, make([]string, len(tracks))
+	for i, t := range tracks {
+		number := strconv.Itoa(i + 1)
+		names[i] = strings.Join(strings.Fields(number+" "+strings.TrimPrefix(t.Language, "und")+" "+t.Name), " ")
+		isNamed := r.SoundTrack != "" && slices.ContainsFunc([]string{number, t.Language, t.Name}, func(s string) bool { return strings.EqualFold(s, r.SoundTrack) })
+		if rank := map[bool]int{true: 4}[isNamed] + map[bool]int{false: 2}[t.Empty] + map[bool]int{true: 1}[t.Default]; rank > best {
+			chosen, best = i, rank
 		}
 	}
-	return free
+	said := fmt.Sprint(chosen, names)
+	if was := r.listed.Swap(&said); was != nil && *was == said {
+		return chosen
+	} else if r.SoundTrack != "" && best < 4 {
+		err := fmt.Errorf("it has no sound track %q; give --sound-track one of %q", r.SoundTrack, names)
+		if !r.hasBeenUp.Load() {
+			r.stop(err)
+			r.listed.Store(nil)
+			return -1
+		}
+		r.log.Warn("the default sound track is taken", "why", err)
+	}
+	if len(tracks) > 1 {
+		r.log.Info("only one sound track is broadcast; --sound-track chooses another", "taken", names[chosen], "left_out", strings.Join(slices.Concat(names[:chosen], names[chosen+1:]), ", "))
+	}
+	return chosen
+}
+
+// captioner gives captions to the pictures of their times, since ffmpeg writes the two in no fixed order.
+// Every picture has a packet of them, if only an empty one. Their clock stands still when the pictures' goes back.
+type captioner struct {
+	pass           func(block)
+	held, captions []timed
+	last           *timed // picture
+	reached        *int64 // by the captions
+}
+
+type timed struct {
+	block
+	written, clock int64
+}
+
+func (c *captioner) addPicture(at int64, b block) {
+	t := timed{b, at, at}
+	if c.last != nil {
+		t.clock = c.last.clock + max(at-c.last.written, 0)
+	}
+	c.held, c.last = append(c.held, t), &t
+	c.release(MostFPS)
+}
+
+func (c *captioner) addCaptions(at int64, triplets []byte) {
+	c.captions, c.reached = append(c.captions, timed{block{data: triplets}, at, at}), &at
+	c.release(MostFPS)
+}
+
+// release passes on the pictures whose captions have come, and any more than so many.
+func (c *captioner) release(most int) {
+	for ; len(c.held) > most || len(c.held) > 0 && c.reached != nil && c.held[0].clock <= *c.reached+captionSlack; c.held[0], c.held = (timed{}), c.held[1:] {
+		for ; len(c.captions) > 0 && (c.captions[0].clock <= c.held[0].clock+captionSlack || len(c.captions) > MostFPS); c.captions = c.captions[1:] {
+			c.held[0].captions = append(c.held[0].captions, c.captions[0].data...)
+		}
+		c.pass(c.held[0].block)
+	}
+}
+
+func send[T any](ctx context.Context, to chan<- T, v T) {
+	select {
+	case to <- v:
+	case <-ctx.Done():
+	}
 }

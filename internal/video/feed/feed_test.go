@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -12,8 +13,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -21,7 +24,7 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 func config(input string) Config {
-	return Config{FFmpeg: "ffmpeg", Input: input, Size: media.Size{Width: 128, Height: 72}, Segment: time.Second}
+	return Config{Config: source.Config{Input: input}, FFmpeg: mediatest.Program(), Size: media.Size{Width: 128, Height: 72}, Segment: time.Second}
 }
 
 // each calls a function with each frame.
@@ -40,10 +43,97 @@ func loud(f media.Frame) bool { return slices.Max(f.Sound) > 0 }
 func film(t *testing.T, graph string) (frames []media.Frame) {
 	path := filepath.Join(t.TempDir(), "film.mkv")
 	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", graph, "-c:a", "pcm_s16le", path)
-	if err := Run(t.Context(), config(path), quiet, each(func(f media.Frame) { frames = append(frames, f) })); err != nil {
-		t.Fatal(err)
+	return allFrames(t, config(path))
+}
+
+// allFrames returns those of a film, without waiting for it to play.
+func allFrames(t *testing.T, c Config) (frames []media.Frame) {
+	t.Helper()
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	c.Hurry = true
+	if err := Run(ctx, c, quiet, each(func(f media.Frame) { frames = append(frames, f) })); err != nil || ctx.Err() != nil {
+		t.Fatalf("after %d frames: %v", len(frames), cmp.Or(err, ctx.Err()))
 	}
 	return frames
+}
+
+// patience is how long any test waits for what must happen.
+const patience = 2 * time.Minute
+
+// until returns a feed's frames up to one that the test is waiting for, and the log.
+func until(t *testing.T, c Config, enough func([]media.Frame) bool) (frames []media.Frame, log string) {
+	t.Helper()
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	var said logbook
+	err := Run(ctx, c, said.logger(), each(func(f media.Frame) {
+		if ctx.Err() == nil {
+			if frames = append(frames, f); enough(frames) {
+				stop()
+			}
+		}
+	}))
+	if ctx.Err() != context.Canceled {
+		t.Fatalf("after %d frames: %v; the log:\n%s", len(frames), cmp.Or(err, ctx.Err()), &said)
+	}
+	return frames, said.String()
+}
+
+func count(n int) func([]media.Frame) bool {
+	return func(frames []media.Frame) bool { return len(frames) == n }
+}
+
+// logbook keeps a log, and may end a test's run at some words.
+type logbook struct {
+	mu    sync.Mutex
+	text  strings.Builder
+	words string
+	found func()
+}
+
+func (l *logbook) logger() *slog.Logger { return slog.New(slog.NewTextHandler(l, nil)) }
+
+func (l *logbook) Write(line []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.found != nil && bytes.Contains(line, []byte(l.words)) {
+		l.found()
+	}
+	return l.text.Write(line)
+}
+
+func (l *logbook) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.String()
+}
+
+// untilSaid returns the brightness of a feed's frames up to when the log has some words, and the log.
+func untilSaid(t *testing.T, c Config, words string) (seen []byte, log string) {
+	t.Helper()
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	said := logbook{words: words, found: stop}
+	if err := Run(ctx, c, said.logger(), each(func(f media.Frame) { seen = append(seen, f.Picture[0]) })); ctx.Err() != context.Canceled {
+		t.Fatalf("it never said %q, and ended with %v:\n%s", words, err, &said)
+	}
+	return seen, said.String()
+}
+
+func brightness(frames []media.Frame) (seen []byte) {
+	for _, f := range frames {
+		seen = append(seen, f.Picture[0])
+	}
+	return seen
+}
+
+func written(t *testing.T, name string, data []byte) string {
+	path := filepath.Join(t.TempDir(), name)
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
 }
 
 func TestSoundStaysWithItsPicture(t *testing.T) {
@@ -101,7 +191,7 @@ func TestAFeedThatDropsAndReturnsCarriesOn(t *testing.T) {
 				mediatest.Send(first, c.Input)
 				mediatest.Send(ctx, c.Input)
 			})
-			var log strings.Builder
+			var log logbook
 			heard, ups := map[int]int{}, 0 // frames with sound, for each time that the feed came up
 			listen := each(func(f media.Frame) {
 				if loud(f) {
@@ -114,7 +204,7 @@ func TestAFeedThatDropsAndReturnsCarriesOn(t *testing.T) {
 					cancel()
 				}
 			})
-			err := Run(ctx, c, slog.New(slog.NewTextHandler(&log, nil)), func(ctx context.Context, c media.Cadence, frames <-chan media.Frame) error {
+			err := Run(ctx, c, log.logger(), func(ctx context.Context, c media.Cadence, frames <-chan media.Frame) error {
 				ups++
 				return listen(ctx, c, frames)
 			})
@@ -142,7 +232,6 @@ func TestASourceThatAnswersAndSaysNothingIsCalledAgain(t *testing.T) {
 		}
 	}()
 	c := config("rtmp://" + source.Addr().String() + "/live")
-	c.openLimit = 3 * time.Second
 	if err := Run(ctx, c, quiet, nil); err != nil || ctx.Err() != context.Canceled {
 		t.Errorf("after one call: %v, %v", err, ctx.Err())
 	}
@@ -155,14 +244,87 @@ func TestAConsumerThatFailsEndsTheFeed(t *testing.T) {
 	}
 }
 
-func FuzzReadMatroska(f *testing.F) {
-	const segment, rate, picture, sound = "\x18\x53\x80\x67\xff", "\x23\xe3\x83\x84\x01\xfd\x22\x8a", "\xa3\x86\x81\x00\x00\x80ab", "\xa3\x88\x83\x00\x00\x80wxyz"
-	f.Add([]byte(segment + rate + picture + sound + "\xe7\x81\x21" + picture + sound))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		readMatroska(bytes.NewReader(data), 2, &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(c media.Cadence, f media.Frame) {
-			if len(f.Picture) != 2 || len(f.Sound) == 0 || len(f.Sound)%media.SampleLen != 0 || c.Frames > MostFPS {
-				t.Fatalf("got %v at %v", f, c)
+func TestTheDefaultSoundTrackIsTakenUnlessAnotherIsChosen(t *testing.T) {
+	t.Parallel()
+	// The second is the only one with a tone.
+	tracks := strings.Fields("-f lavfi -i color=s=128x72:d=2 -f lavfi -i anullsrc=d=2 -f lavfi -i sine=d=2 -map 0 -map 1 -map 2 -c:v libx264 -c:a aac " +
+		"-metadata:s:a:0 language=eng -metadata:s:a:1 language=cym")
+	for name, marks := range map[string]string{
+		"a.mkv":  "-disposition:a:0 0 -disposition:a:1 default",
+		"a.mp4":  "-disposition:a:0 0 -disposition:a:1 default",
+		"a.ts":   "-disposition:a:0 visual_impaired",
+		"a.m3u8": "-master_pl_name a.m3u8 -var_stream_map",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir, options := t.TempDir(), strings.Fields(marks)
+			c, out := config(filepath.Join(dir, name)), name
+			if name == "a.m3u8" {
+				options, out = append(options, "v:0,agroup:x a:0,agroup:x,language:eng a:1,agroup:x,language:cym,default:yes"), "%v.m3u8"
 			}
-		}})
+			mediatest.FFmpeg(t, nil, slices.Concat(tracks, options, []string{filepath.Join(dir, out)})...)
+			for c.SoundTrack = range map[string]bool{"": true, "1": true, "2": true, "ENG": true, "cym": true} {
+				c.Hurry = true
+				frames, log := until(t, c, count(40))
+				taken, left := "2 cym", "1 eng"
+				if c.SoundTrack == "1" || c.SoundTrack == "ENG" {
+					taken, left = left, taken
+				}
+				if loud(frames[20]) != (taken == "2 cym") || !strings.Contains(log, `taken="`+taken) || !strings.Contains(log, `left_out="`+left) {
+					t.Errorf("asked for %q, it had a tone: %v; the log:\n%s", c.SoundTrack, loud(frames[20]), log)
+				}
+			}
+			c.SoundTrack = "fra"
+			if err := Run(t.Context(), c, quiet, nil); err == nil || !strings.Contains(err.Error(), `no sound track "fra"`) || !strings.Contains(err.Error(), "2 cym") {
+				t.Errorf("asked for one that it lacks: %v", err)
+			}
+		})
+	}
+}
+
+func TestWhatCannotBeUsedIsRefusedWithItsTrueCause(t *testing.T) {
+	t.Parallel()
+	tone := func(format string) []byte {
+		return mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "sine=d=3", "-f", format, "-")
+	}
+	for input, want := range map[string]string{
+		written(t, "a.mp3", tone("mp3")):   "sound but no picture",
+		written(t, "a.ts", tone("mpegts")): "sound but no picture",
+		written(t, "a.flv", tone("flv")):   "sound but no picture",
+		written(t, "a.mp4", nil):           "it is empty",
+		written(t, "a.m3u8", []byte("#EXTM3U\n#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://a\"\n")): "DRM",
+		t.TempDir(): "directory",
+	} {
+		if err := Run(t.Context(), config(input), quiet, nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", input, err, want)
+		}
+	}
+}
+
+func TestAnEncoderThatCannotKeepUpIsCounted(t *testing.T) {
+	t.Parallel()
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	c, log := config(TestPattern), logbook{words: "FALLEN BEHIND", found: stop}
+	c.Meter = new(Meter)
+	Run(ctx, c, log.logger(), func(ctx context.Context, _ media.Cadence, _ <-chan media.Frame) error { <-ctx.Done(); return nil })
+	if h := c.Meter.Health(); h.Dropped.Pictures != testFPS || h.Dropped.Time.Round(time.Millisecond) != time.Second || h.Made.Pictures <= backlogSeconds*testFPS || h.Repeated.Pictures > 0 {
+		t.Errorf("got %+v", h)
+	}
+}
+
+func TestTimeWithNoFramesIsCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m Meter
+		for _, wait := range []time.Duration{time.Hour, time.Second, 5 * time.Second} {
+			time.Sleep(wait)
+			m.add(time.Second/25, false, true, 0, 0)
+		}
+		if h := m.Health(); !h.Up || h.Stalled != 5*time.Second || h.Silent.Pictures != 3 {
+			t.Errorf("got %+v", h)
+		}
+		if time.Sleep(7 * time.Second); m.Health().Up || m.Health().Stalled != 12*time.Second {
+			t.Errorf("while it is down: %+v", m.Health())
+		}
 	})
 }

@@ -24,33 +24,39 @@ type Span struct {
 	Time     time.Duration
 }
 
-func (s *Span) add(picture time.Duration) { s.Pictures, s.Time = s.Pictures+1, s.Time+picture }
-
 // Meter keeps a feed's [Health], for any goroutine to read. The zero value works.
 type Meter struct {
 	mu     sync.Mutex
 	health Health
-	downAt time.Time // when it was last up, if it is no longer
+	last   time.Time // when a frame was made
 }
 
 // Health returns the totals so far.
 func (m *Meter) Health() Health {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	h := m.health
-	if !h.Up && !m.downAt.IsZero() {
-		h.Stalled += time.Since(m.downAt)
+	return m.now()
+}
+
+// now takes no account of a wait that the backlog can make up for.
+func (m *Meter) now() Health {
+	h, wait := m.health, time.Since(m.last)
+	if h.Up = wait < backlogSeconds*time.Second; !h.Up && !m.last.IsZero() {
+		h.Stalled += wait
 	}
 	return h
 }
 
-func (m *Meter) note(change func(*Health)) {
+// add counts a frame of some length.
+func (m *Meter) add(length time.Duration, repeated, silent bool, dropped int, slow time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	was := m.health.Up
-	if change(&m.health); was && !m.health.Up {
-		m.downAt = time.Now()
-	} else if !was && m.health.Up && !m.downAt.IsZero() {
-		m.health.Stalled += time.Since(m.downAt)
+	if m.health.Slow += slow; slow == 0 {
+		m.health = m.now()
 	}
+	h, one := &m.health, map[bool]int{true: 1}
+	for s, n := range map[*Span]int{&h.Made: 1, &h.Dropped: dropped, &h.Repeated: one[repeated], &h.Silent: one[silent]} {
+		s.Pictures, s.Time = s.Pictures+int64(n), s.Time+time.Duration(n)*length
+	}
+	m.last = time.Now()
 }

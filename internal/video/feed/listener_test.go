@@ -1,16 +1,21 @@
 package feed
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/url"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -29,7 +34,8 @@ func TestSilentCallerDoesNotHoldTheListenerForEver(t *testing.T) {
 			defer cancel()
 
 			scheme, guarded := strings.CutSuffix(name, " with a passphrase")
-			c := Config{FFmpeg: "ffmpeg", Input: mediatest.FreeAddress(t, scheme), Listen: true, Size: media.Size{Width: 128, Height: 72}, Segment: time.Second}
+			c := config(mediatest.FreeAddress(t, scheme))
+			c.Listen = true
 			if guarded {
 				c.Input += "?passphrase=" + passphrase
 			}
@@ -85,77 +91,72 @@ func TestACallerThatTricklesDoesNotHoldTheListener(t *testing.T) {
 	}
 }
 
-func TestOnlyASenderWithThePassphraseIsHeard(t *testing.T) {
+const passphrase = "A-LONG-AND-SECRET-WORD"
+
+func TestOnlyASenderWithTheSecretIsHeard(t *testing.T) {
 	t.Parallel()
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	address := mediatest.FreeAddress(t, "srt")
-	c := config(address)
-	c.Listen, c.Passphrase = true, passphrase
-	invited := make(chan struct{})
-	running.Go(func() {
-		for _, guess := range []string{"", "?passphrase=A-WRONG-SECRET"} {
-			ctx, stop := context.WithTimeout(ctx, 4*time.Second)
-			mediatest.Send(ctx, address+guess)
-			stop()
+	for scheme, strangers := range map[string]map[string]string{
+		"srt":  {"": "it has no passphrase", "?passphrase=A-WRONG-SECRET": "its passphrase is not"},
+		"rtmp": {"/A-WRONG-SECRET": "its stream key is not"},
+	} {
+		for guess, why := range strangers {
+			t.Run(scheme+guess, func(t *testing.T) {
+				t.Parallel()
+				address := strings.TrimSuffix(mediatest.FreeAddress(t, scheme), "/key")
+				c, watcher := watched(t, config(address))
+				c.Listen, c.Passphrase, c.StreamKey = true, passphrase, passphrase
+				var running sync.WaitGroup
+				defer running.Wait()
+				ctx, stop := context.WithTimeout(t.Context(), patience)
+				defer stop()
+				stranger, turnedAway := context.WithCancel(ctx)
+				log := logbook{words: why, found: turnedAway}
+				running.Go(func() {
+					mediatest.Send(stranger, address+guess)
+					mediatest.Send(ctx, address+map[string]string{"srt": "?passphrase=", "rtmp": "/"}[scheme]+passphrase)
+				})
+				err := Run(ctx, c, log.logger(), each(func(media.Frame) {
+					if stranger.Err() == nil {
+						t.Error("a stranger was heard")
+					}
+					stop()
+				}))
+				if err != nil || ctx.Err() != context.Canceled || strings.Contains(log.String()+watcher(), "SECRET") {
+					t.Errorf("%v, %v; the log:\n%s\nffmpeg was told:\n%s", err, ctx.Err(), &log, watcher())
+				}
+			})
 		}
-		close(invited)
-		mediatest.Send(ctx, address+"?passphrase="+passphrase)
-	})
-	var log strings.Builder
-	err := Run(ctx, c, slog.New(slog.NewTextHandler(&log, nil)), each(func(media.Frame) {
-		select {
-		case <-invited:
-		default:
-			t.Error("a stranger was heard")
-		}
-		cancel()
-	}))
-	if err != nil || ctx.Err() != context.Canceled || strings.Contains(log.String(), passphrase) {
-		t.Errorf("%v, %v; the log:\n%s", err, ctx.Err(), &log)
 	}
 }
 
-func TestOnlyACallerStartsTheWaitForAPicture(t *testing.T) {
-	t.Parallel()
-	for _, scheme := range []string{"srt", "rtmp"} {
-		t.Run(scheme, func(t *testing.T) {
-			t.Parallel()
-			c := config(mediatest.FreeAddress(t, scheme))
-			c.Listen = true
-			c, _ = c.resolve()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			decoder, err := c.start(ctx)
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer decoder.Wait()
-			defer cancel()
-			for c.isCalled(decoder) && ctx.Err() == nil { // until it has its port
-				time.Sleep(100 * time.Millisecond)
-			}
-			if time.Sleep(2 * time.Second); c.isCalled(decoder) {
-				t.Fatal("it is taken to have a caller, and would be restarted for nothing")
-			}
-			trickle := []string{"-nostdin", "-re", "-f", "lavfi", "-i", "anullsrc=r=100:n=10", "-f", "s16le", "-flush_packets", "1", "srt://" + c.authority()}
-			go func() {
-				for ctx.Err() == nil {
-					if scheme == "srt" {
-						exec.CommandContext(ctx, "ffmpeg", trickle...).Run()
-					} else if caller, err := net.Dial("tcp", c.authority()); err == nil {
-						<-ctx.Done()
-						caller.Close()
-					}
-				}
-			}()
-			for ; !c.isCalled(decoder); time.Sleep(100 * time.Millisecond) {
-				if ctx.Err() != nil {
-					t.Fatal("its caller was never noticed")
-				}
-			}
-		})
+// watched returns settings with an ffmpeg that keeps a copy of its arguments and all its input, and a function that returns that.
+func watched(t *testing.T, c Config) (Config, func() string) {
+	dir := t.TempDir()
+	script, told := filepath.Join(dir, "ffmpeg"), filepath.Join(dir, "told")
+	mediatest.Script(t, script, fmt.Sprintf("#!/bin/bash\necho \"$*\" >>'%s'\nexec '%s' \"$@\" < <(exec tee -a '%[1]s' 2>/dev/null)\n", told, c.FFmpeg))
+	c.FFmpeg = ffmpeg.Program(script)
+	return c, func() string {
+		text, _ := os.ReadFile(told)
+		if !bytes.Contains(text, []byte(" -i ")) {
+			t.Error("ffmpeg was never given an input")
+		}
+		return string(text)
 	}
+}
+
+func TestASecondSenderDoesNotDisturbTheFirst(t *testing.T) {
+	t.Parallel()
+	c := config(mediatest.FreeAddress(t, "rtmp"))
+	c.Listen = true
+	keepSending(t, c.Input)
+	keepSending(t, c.Input)
+	if _, log := untilSaid(t, c, "another sender is on air"); strings.Count(log, "has called") != 1 {
+		t.Error(log)
+	}
+}
+
+func keepSending(t *testing.T, address string) {
+	var running sync.WaitGroup
+	running.Go(func() { mediatest.Send(t.Context(), address) })
+	t.Cleanup(running.Wait)
 }

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
-	"time"
 
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -21,7 +23,8 @@ func TestATransportStreamWithOneKeyPictureCanBeLooped(t *testing.T) {
 		"-c:v", "libx264", "-preset", "veryfast", "-threads", "1", "-c:a", "aac", path)
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	c, count := Config{FFmpeg: "ffmpeg", Input: path, Loop: true, Size: media.Size{Width: 128, Height: 72}, Segment: time.Second}, 0
+	c, count := config(path), 0
+	c.Loop = true
 	err := Run(ctx, c, quiet, func(_ context.Context, _ media.Cadence, frames <-chan media.Frame) error {
 		for range frames {
 			if count++; count > 2*pictures {
@@ -45,19 +48,8 @@ func TestEachTimeRoundALoopIsTheSame(t *testing.T) {
 			c := config(filepath.Join(t.TempDir(), name))
 			mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "testsrc2=s=320x180:r=50", "-f", "lavfi", "-i", "sine", "-t", fmt.Sprint(float64(pictures)/50),
 				"-c:v", "libx264", "-preset", "veryfast", "-g", "50", "-c:a", "aac", c.Input)
-			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-			defer stop()
-			var frames []media.Frame
-			c, _ = c.resolve()
 			c.Loop = true
-			c.decode(ctx, &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(_ media.Cadence, f media.Frame) {
-				if frames = append(frames, f); len(frames) == 4*pictures {
-					stop()
-				}
-			}}, nil)
-			if len(frames) < 4*pictures {
-				t.Fatalf("the loop ended after %d frames", len(frames))
-			}
+			frames, _ := until(t, c, count(4*pictures))
 			for i, f := range frames[pictures : 4*pictures] {
 				if first := frames[i%pictures]; !bytes.Equal(f.Picture, first.Picture) || !bytes.Equal(f.Sound, first.Sound) {
 					t.Fatalf("frame %d differs from the first time round", pictures+i)
@@ -71,18 +63,34 @@ func TestALoopedStillKeepsItsRateAndAllItsSound(t *testing.T) {
 	t.Parallel()
 	c := config(filepath.Join(t.TempDir(), "slate.mkv"))
 	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=0.04[out0];sine=r=48000:d=1,adelay=1000[out1]", "-c:a", "pcm_s16le", c.Input)
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-	defer stop()
 	c.Loop = true
-	fps, frames, heard := 0.0, 0, 0
-	c.decode(ctx, &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(cadence media.Cadence, f media.Frame) {
-		if fps, frames = cadence.FPS(), frames+1; frames > 150 {
-			stop()
-		} else if loud(f) {
-			heard++
-		}
-	}}, nil)
-	if fps != 25 || heard != 75 {
-		t.Errorf("at %v frames a second, %d of 150 have the tone", fps, heard)
+	frames, log := until(t, c, count(150))
+	if heard := len(slices.DeleteFunc(frames, loud)); !strings.Contains(log, "fps=25\n") || heard != 75 {
+		t.Errorf("%d of 150 frames are silent; the log:\n%s", heard, log)
+	}
+}
+
+func TestALoopedFileKeepsEveryPart(t *testing.T) {
+	t.Parallel()
+	c := config(written(t, "film.ts", slices.Concat(clapperFilm(t, 48000, 0, 2, 9, ""), clapperFilm(t, 48000, 2, 3, 2, "", "-c:a", "mp2"))))
+	c.Loop = true
+	if frames, _ := until(t, c, count(150)); len(slices.DeleteFunc(frames, loud)) != 100 {
+		t.Error("it did not have the tone for a second each time round")
+	}
+}
+
+func TestWhatIsOnTheWebMayBeLooped(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"a.mp4", "a.ts", "a.m3u8"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			brightening(t, filepath.Join(dir, name), "-t", "3")
+			c := config(serve(t, http.FileServer(http.Dir(dir)).ServeHTTP) + "/" + name)
+			c.Loop = true
+			if frames, _ := until(t, c, count(85)); !bytes.Equal(brightness(frames[75:]), brightness(frames[:10])) {
+				t.Errorf("its pictures were %v", brightness(frames))
+			}
+		})
 	}
 }

@@ -1,12 +1,14 @@
 package feed
 
 import (
+	"context"
 	"math"
 	"time"
 
 	"layermesh/internal/video/media"
 )
 
+// Times here are in samples.
 const (
 	// studied is how many pictures the frame rate is judged by.
 	studied = 10
@@ -14,193 +16,232 @@ const (
 	span = 4
 	// Fewer than leastMoving pictures a second may be slides, or a screen at rest, and say nothing of what is to come.
 	leastMoving = 14
-	// statedStep gives the rate that the feed claims, since ffmpeg leaves a slot for each field.
-	statedStep = 2
 	// leeway is how far, in frames, a picture may be from its place. Over a half,
 	// so that one whose timestamps jitter is not dropped and repeated by turns.
 	leeway = 0.9
-	// leastJump, in samples, is a time with neither pictures nor sound that is taken for a jump of the feed's clock.
+	// leastLeap is a step in a track's times that may be a mistake. It is believed once the track has kept to it for doubtWait.
+	leastLeap, doubtWait = media.SampleRate / 2, media.SampleRate / 4
+	// leastJump is a time with neither pictures nor sound that is taken for a jump of the feed's clock.
 	leastJump = 10 * media.SampleRate
 	// leastLoss is the same for a playlist, whose segments expire. To wait out one that was missed would be to miss the next too.
 	leastLoss = media.SampleRate * 4 / 5
-	// mostPadding, in samples, is how long a file's sound may outlast its pictures without being meant to.
+	// mostPadding is how long a film's sound may outlast its pictures without being meant to.
 	mostPadding = media.SampleRate / 4
 )
 
-// pacer turns pictures, sound and captions, which come in order of time, into
-// even frames. It learns their rate from the first pictures, since ffmpeg cannot
-// say in advance whether it will make a picture of each field or of each frame.
+// block is a picture or some sound, as a decoder gave it. Sound with no data says only whether any is to be expected.
+type block struct {
+	at             int64
+	data, captions []byte
+	rate           float64 // of pictures, as ffmpeg guesses it: twice what the feed claims, to leave room for fields
+	leap           int64   // from the one before, if that is a leap that has been borne out
+	expected       bool
+}
+
+// sieve drops the blocks of one track whose times have strayed, so that they take no others with them.
+type sieve struct {
+	pass func(block)
+	held []block // from a leap on
+	last *block
+}
+
+func (s *sieve) add(b block) {
+	away := func(from *block) int64 { return max(b.at-from.at, from.at-b.at) }
+	if n := len(s.held); n > 0 && away(s.last) < away(&s.held[n-1]) {
+		s.held = nil // it has come back
+	}
+	if s.held = append(s.held, b); s.last == nil || away(s.last) <= leastLeap || away(&s.held[0]) >= doubtWait || len(s.held) > MostFPS {
+		s.flush()
+	}
+}
+
+func (s *sieve) flush() {
+	for _, b := range s.held {
+		if s.last == nil {
+			b.leap = 1
+		} else if step := b.at - s.last.at; max(step, -step) > leastLeap {
+			b.leap = step
+		}
+		s.last = &b
+		s.pass(b)
+	}
+	s.held = nil
+}
+
+// pacer turns pictures and sound into even frames. The pictures set the clock, and sound is fetched as far as each frame needs.
+// It learns their rate from the first pictures, since ffmpeg cannot say in advance whether it will make a picture of each field or of each frame.
 type pacer struct {
-	segment      time.Duration
-	mostFPS      float64
-	slotRate     float64      // slots in a second; set before the first picture
-	stored       bool         // it is a file, in which no picture was lost or came late
-	playlist     bool         // its segments expire, and each may have all its sound after its pictures
-	film         bool         // on the web, whose fragments may be like that too
-	soundLag     int64        // by how much that has been found to be so
-	fragment     func() int64 // if set, says how many seconds of pictures may come before their sound
-	mostSound    int          // if set, in place of maxSoundLen
-	flawed       bool         // ffmpeg has complained, so its end may not be the input's
-	scout        *scout       // of a file
-	tellsLeftOut bool
-	emit         func(media.Cadence, media.Frame)
+	segment  time.Duration
+	mostFPS  float64
+	jump     int64         // leastJump or leastLoss
+	stored   bool          // it is a film, in which no picture was lost or came late
+	patience time.Duration // for sound that has stopped coming
+	emit     func(f media.Frame, repeated, silent bool)
 
-	cadence media.Cadence // zero while the first pictures are studied
-	start   int64         // when the first frame begins, in samples
-	next    int64         // the number of the next frame
-
-	waiting  []picture
+	cadence  media.Cadence // zero while the first pictures are studied
+	start    int64         // when the first frame begins, by the feed's clock
+	next     int64         // the number of the next frame
+	waiting  []block
 	shown    []byte
+	showings int // of that picture
+
+	ctx      context.Context
+	sounds   <-chan block
+	expected bool   // more is worth waiting for
+	head     *block // the next of it, which is not yet wanted
+	rewound  bool   // the pictures' clock has gone back, and the sound's is yet to
+	early    int    // for how many frames it has been the other way round
 	sound    soundtrack
-	captions []byte // for the next frame, from pictures that wait no longer
 }
 
-type picture struct {
-	slot     int64
-	data     []byte
-	captions []byte
-}
-
-func (p *pacer) addPicture(slot int64, data []byte) {
-	if p.waiting = append(p.waiting, picture{slot: slot, data: data}); p.cadence.Frames == 0 && len(p.waiting) == studied {
+// play emits a run of pictures, which follows on from any before it.
+func (p *pacer) play(ctx context.Context, pictures, sounds <-chan block) {
+	p.ctx, p.sounds, p.expected, p.head = ctx, sounds, false, nil
+	for b := range pictures {
+		if b.leap < 0 || b.leap == 1 {
+			if p.cadence.Frames > 0 {
+				p.finish()
+			}
+			p.start, p.waiting, p.sound, p.rewound = p.start+b.at-p.frameTime(p.next), nil, soundtrack{}, b.leap < 0
+		}
+		if p.waiting = append(p.waiting, b); p.cadence.Frames == 0 && len(p.waiting) == studied {
+			p.settle()
+		}
+		for p.closeJump(); p.cadence.Frames > 0 && p.frameTime(p.next+1) <= b.at && ctx.Err() == nil; p.closeJump() {
+			p.frame()
+		}
+	}
+	if p.cadence.Frames == 0 && len(p.waiting) > 0 {
 		p.settle()
 	}
-	// A frame's sound has all come once a picture from after it has.
-	for p.closeJump(); p.cadence.Frames > 0 && p.frameTime(p.next+1) <= p.slotTime(slot); p.closeJump() {
+	// The last picture of a film stays for as long as there is sound, unless that is only a codec's padding.
+	p.finish()
+	for after := int64(mostPadding); p.stored && p.cadence.Frames > 0 && ctx.Err() == nil && p.hasSound(after, leastJump); after = leastGap {
 		p.frame()
 	}
-}
-
-// rewind has the next frame show a picture that does not follow on from those before.
-func (p *pacer) rewind(slot int64) {
-	if p.cadence.Frames == 0 {
-		p.take(len(p.waiting))
-		return
-	}
-	p.finish()
-	p.take(len(p.waiting))
-	p.start += p.slotTime(slot) - p.frameTime(p.next)
-}
-
-// closeJump has the next frame show the next picture, if the feed's clock has jumped to it.
-func (p *pacer) closeJump() {
-	if p.cadence.Frames == 0 || len(p.waiting) == 0 {
-		return
-	}
-	// Sound that is nearer may only have jumped a little after the pictures, and any that is further, astray.
-	from, to := p.frameTime(p.next), p.slotTime(p.waiting[0].slot)
-	jump := int64(leastJump)
-	if p.playlist {
-		jump = leastLoss
-	}
-	if to-from > jump && !p.sound.has(from+jump/4, from+3*jump/4) {
-		p.start += to - from
-	}
-}
-
-// addCaptions takes those of the latest picture.
-func (p *pacer) addCaptions(triplets []byte) {
-	to := &p.captions
-	if n := len(p.waiting); n > 0 {
-		to = &p.waiting[n-1].captions
-	}
-	*to = append(*to, triplets...)
-}
-
-// take ends the wait of the first n pictures. Their captions are kept even if they are not shown, since each holds only a part of a line.
-func (p *pacer) take(n int) {
-	for _, pic := range p.waiting[:n] {
-		p.captions = append(p.captions, pic.captions...)
-	}
-	p.waiting = p.waiting[n:]
 }
 
 // finish emits what is waiting.
 func (p *pacer) finish() {
-	if p.cadence.Frames == 0 && len(p.waiting) > 0 {
-		p.settle()
-	}
-	for p.closeJump(); len(p.waiting) > 0 && p.lateness(p.waiting[len(p.waiting)-1]) <= leeway; p.closeJump() {
+	for p.closeJump(); len(p.waiting) > 0 && p.lateness(p.waiting[len(p.waiting)-1]) <= leeway && p.ctx.Err() == nil; p.closeJump() {
 		p.frame()
 	}
 }
 
-// repeat emits a frame without waiting for a later picture, if there is an earlier one, and sound to go with it.
-func (p *pacer) repeat() bool {
-	if p.cadence.Frames == 0 && len(p.waiting) > 0 {
-		p.settle()
+// closeJump has the next frame show the next picture, if the feed's clock has jumped to it.
+func (p *pacer) closeJump() {
+	// Sound that is nearer may only have jumped a little after the pictures.
+	if p.cadence.Frames > 0 && len(p.waiting) > 0 && p.waiting[0].at-p.frameTime(p.next) > p.jump && !p.hasSound(p.jump/4, 3*p.jump/4) {
+		p.start += p.waiting[0].at - p.frameTime(p.next)
 	}
-	if from := p.frameTime(p.next); p.cadence.Frames == 0 || !p.sound.has(from, from+maxSoundLen/media.SampleLen) {
-		return false
-	}
-	p.frame()
-	return true
 }
 
-// playOut keeps the last picture of a file for as long as there is sound, unless that is only a codec's padding.
-func (p *pacer) playOut() {
-	has := func(from int64) bool { return p.sound.has(from, from+leastJump) }
-	if p.stored && p.cadence.Frames > 0 && has(p.frameTime(p.next)+mostPadding) {
-		for has(p.frameTime(p.next) + leastGap) {
-			p.frame()
+// hasSound reports whether there is any between two times from now.
+func (p *pacer) hasSound(from, to int64) bool {
+	now := p.frameTime(p.next)
+	p.hear(now + from + 1)
+	return p.sound.has(now+from, now+to) || p.head != nil && p.head.at > now && p.head.at < now+to
+}
+
+// hear fetches the sound that begins before a time.
+func (p *pacer) hear(until int64) {
+	for now := p.frameTime(p.next); !p.sound.begun || p.sound.end < until; p.head = nil {
+		if p.head == nil && !p.await() {
+			return
+		}
+		b := p.head
+		if p.rewound = p.rewound && b.leap == 0; p.rewound && b.at > now+leastLeap {
+			continue // it is from before the clock went back
+		}
+		if b.at >= until {
+			return
+		} else if b.leap < 0 && b.at < now-doubtWait && p.early < leastJump/media.SampleRate*int(p.cadence.FPS()) {
+			p.early++
+			return
+		}
+		if p.early, p.rewound = 0, false; b.at > now-leastJump {
+			p.sound.add(b.at, b.data)
 		}
 	}
+}
+
+// await waits for sound only if some is expected, and only once in vain.
+func (p *pacer) await() bool {
+	for p.sounds != nil && (p.expected || len(p.sounds) > 0) {
+		patience := p.patience
+		if p.next == 0 && p.stored { // nothing is on air yet
+			patience = hurriedPatience
+		}
+		select {
+		case b, open := <-p.sounds:
+			if p.expected = b.expected || b.data != nil; b.data != nil {
+				p.head = &b
+				return true
+			} else if !open {
+				p.sounds = nil
+			}
+		case <-time.After(patience):
+			p.expected = false
+		}
+	}
+	return false
 }
 
 // settle chooses the cadence, and begins the first frame at the first picture.
 func (p *pacer) settle() {
-	step, w := 1.0, p.waiting
-	if p.stored && len(w) <= 2 { // too few to judge by
-		step = statedStep
-	}
+	w, fps := p.waiting, 0.0
+	rate := w[0].rate
 	if reach := min(span, len(w)-2); reach > 0 {
 		least := int64(math.MaxInt64) // since a feed that is starting up may lose pictures
 		for i := 1; i+reach < len(w); i++ {
-			least = min(least, w[i+reach].slot-w[i].slot)
+			least = min(least, w[i+reach].at-w[i].at)
 		}
-		step = min(max(1, math.Round(float64(least)/float64(reach))), leastJump/media.SampleRate*p.slotRate)
+		// Ten timestamps cannot tell 29.97 from 30, so ffmpeg's guess is taken if it fits them.
+		if fps = float64(reach) * media.SampleRate / float64(max(least, 1)); fps < 1.5*rate && rate <= 4*MostFPS {
+			fps = rate / math.Round(rate/fps)
+		} else {
+			fps = math.Round(fps)
+		}
 		// A first picture that came long before the rest would begin a live feed with a rush of repeats.
 		if !p.stored {
-			w[0].slot = max(min(0, w[0].slot), w[1].slot-int64(step))
+			w[0].at = max(w[0].at, w[1].at-int64(media.SampleRate/max(fps, 1)))
 		}
 	}
-	if p.slotRate/step < leastMoving {
-		step = min(step, statedStep)
+	if fps < leastMoving {
+		fps = max(fps, min(rate/2, MostFPS), 1)
 	}
-	fps := p.slotRate / step
-	p.cadence = media.NewCadence(fps/math.Ceil(math.Round(max(fps, 1))/p.mostFPS), p.segment)
-	p.start, p.shown = p.slotTime(w[0].slot), w[0].data
+	p.cadence = media.NewCadence(fps/math.Ceil(math.Round(fps)/p.mostFPS), p.segment)
+	p.start, p.shown = w[0].at, w[0].data
 }
 
-func (p *pacer) slotOf(ms int64) int64 { return int64(math.Round(float64(ms) * p.slotRate / 1000)) }
-
-func (p *pacer) slotTime(slot int64) int64 {
-	return int64(math.Round(float64(slot) * media.SampleRate / p.slotRate))
+func (p *pacer) frameTime(n int64) int64 {
+	if n == 0 {
+		return p.start
+	}
+	return p.start + p.cadence.Ticks(n, media.SampleRate)
 }
-
-func (p *pacer) frameTime(n int64) int64 { return p.start + p.cadence.Ticks(n, media.SampleRate) }
 
 // lateness returns by how many frames the next one would show a picture late.
-func (p *pacer) lateness(pic picture) float64 {
-	return float64(p.frameTime(p.next)-p.slotTime(pic.slot)) * p.cadence.FPS() / media.SampleRate
+func (p *pacer) lateness(b block) float64 {
+	return float64(p.frameTime(p.next)-b.at) * p.cadence.FPS() / media.SampleRate
 }
 
 // frame emits the next frame. If it has no picture of its own, it repeats the last.
+// It has the captions even of pictures that are not shown, since each holds only a part of a line.
 func (p *pacer) frame() {
-	var leftOut []byte
-	for len(p.waiting) > 0 {
-		late := p.lateness(p.waiting[0])
-		if late < -leeway {
+	var f media.Frame
+	for p.showings++; len(p.waiting) > 0 && p.lateness(p.waiting[0]) >= -leeway; {
+		b := p.waiting[0]
+		p.waiting[0] = block{}
+		if p.waiting, p.shown, p.showings, f.Captions = p.waiting[1:], b.data, 1, append(f.Captions, b.captions...); p.lateness(b) <= leeway {
 			break
-		}
-		p.shown = p.waiting[0].data
-		if p.take(1); late <= leeway {
-			break
-		} else if p.tellsLeftOut {
-			leftOut = p.shown
 		}
 	}
-	f := media.Frame{At: p.frameTime(p.next + 1), LeftOut: leftOut, Picture: p.shown, Sound: p.sound.take(p.frameTime(p.next), p.frameTime(p.next+1)), Captions: p.captions}
-	p.next, p.captions = p.next+1, nil
-	p.emit(p.cadence, f)
+	from, to := p.frameTime(p.next), p.frameTime(p.next+1)
+	p.hear(to)
+	silent := !p.sound.has(from, to)
+	f.Picture, f.Sound = p.shown, p.sound.take(from, to)
+	p.next++
+	// A picture that stands for up to three frames is only a feed whose rate has changed.
+	p.emit(f, p.showings > 3 && !p.stored, silent)
 }

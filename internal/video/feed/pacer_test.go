@@ -8,44 +8,71 @@ import (
 	"layermesh/internal/video/media"
 )
 
+// paced returns the rate and the pictures of the frames that are made of pictures at these times, which are in slots, and how many were counted as repeats.
+func paced(t *testing.T, slotRate int64, slots []int64, sound ...block) (fps float64, shown []byte, repeats int) {
+	pictures, sounds := make(chan block, len(slots)), make(chan block, len(sound))
+	s := sieve{pass: func(b block) { pictures <- b }}
+	for i, slot := range slots {
+		s.add(block{at: slot * media.SampleRate / slotRate, data: []byte{'a' + byte(i)}, rate: float64(slotRate)})
+	}
+	for _, b := range sound {
+		sounds <- b
+	}
+	s.flush()
+	close(pictures)
+	close(sounds)
+	p := pacer{segment: time.Second, mostFPS: MostFPS, jump: leastJump, patience: patience, emit: func(f media.Frame, repeated, _ bool) {
+		if shown = append(shown, f.Picture...); repeated {
+			repeats++
+		}
+	}}
+	p.play(t.Context(), pictures, sounds)
+	return p.cadence.FPS(), shown, repeats
+}
+
 func TestPicturesAreDroppedOrRepeatedOnlyWhenTheyMustBe(t *testing.T) {
 	for name, c := range map[string]struct {
 		slots []int64 // of a fiftieth of a second
 		want  string
 	}{
-		"frames":             {[]int64{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22}, "25 abcdefghijkl"},
-		"fields":             {[]int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, "50 abcdefghijkl"},
-		"jitter":             {[]int64{0, 2, 5, 6, 9, 11, 12, 15, 16, 18, 21, 22}, "25 abcdefghijkl"},
-		"a late start":       {[]int64{0, 92, 94, 96, 98, 100, 102, 104, 106, 108, 110}, "25 abcdefghijk"},
-		"a loss":             {[]int64{0, 2, 4, 10, 12, 14, 16, 18, 20, 22, 24}, "25 abcccdefghijk"},
-		"frames then fields": {[]int64{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 21, 22, 23, 24}, "25 abcdefghijkln"},
-		"one picture":        {[]int64{0}, "50 a"},
+		"frames":             {[]int64{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22}, "25 abcdefghijkl 0"},
+		"fields":             {[]int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, "50 abcdefghijkl 0"},
+		"jitter":             {[]int64{0, 2, 5, 6, 9, 11, 12, 15, 16, 18, 21, 22}, "25 abcdefghijkl 0"},
+		"a late start":       {[]int64{0, 92, 94, 96, 98, 100, 102, 104, 106, 108, 110}, "25 abcdefghijk 0"},
+		"a loss":             {[]int64{0, 2, 4, 16, 18, 20, 22, 24, 26, 28, 30}, "25 abccccccdefghijk 3"},
+		"frames then fields": {[]int64{0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 21, 22, 23, 24}, "25 abcdefghijkln 0"},
+		"fields then frames": {[]int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 14}, "50 abcdefghijkkllm 0"},
+		"one picture":        {[]int64{0}, "25 a 0"},
 	} {
-		var fps float64
-		var shown []byte
-		p := pacer{segment: time.Second, mostFPS: MostFPS, slotRate: 50, emit: func(c media.Cadence, f media.Frame) {
-			fps, shown = c.FPS(), append(shown, f.Picture...)
-		}}
-		for i, slot := range c.slots {
-			p.addPicture(slot, []byte{'a' + byte(i)})
-		}
-		if p.finish(); fmt.Sprint(fps, " ", string(shown)) != c.want {
-			t.Errorf("%s: got %v %s, want %s", name, fps, shown, c.want)
+		if fps, shown, repeats := paced(t, 50, c.slots); fmt.Sprint(fps, " ", string(shown), " ", repeats) != c.want {
+			t.Errorf("%s: got %v %s %d, want %s", name, fps, shown, repeats, c.want)
 		}
 	}
 }
 
 func TestALongWaitForAPictureIsKeptOnlyIfSoundFillsIt(t *testing.T) {
 	for name, c := range map[string]struct{ soundFrom, soundFor, want int64 }{"a still": {0, 60, 3001}, "a jump": {0, 1, 13}, "a jump, with stray sound": {30, 1, 13}} {
-		var frames int64
-		p := pacer{segment: time.Second, mostFPS: MostFPS, slotRate: 50, emit: func(media.Cadence, media.Frame) { frames++ }}
-		for slot := range int64(12) {
-			p.addPicture(slot, nil)
+		sound := block{at: c.soundFrom * media.SampleRate, data: make([]byte, c.soundFor*media.SampleRate*media.SampleLen)}
+		if _, shown, _ := paced(t, 50, []int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 3000}, sound); int64(len(shown)) != c.want {
+			t.Errorf("%s: %d frames, want %d", name, len(shown), c.want)
 		}
-		p.sound.add(c.soundFrom*media.SampleRate, make([]byte, c.soundFor*media.SampleRate*media.SampleLen))
-		p.addPicture(3000, nil)
-		if p.finish(); frames != c.want {
-			t.Errorf("%s: %d frames, want %d", name, frames, c.want)
+	}
+}
+
+func TestThePicturesAfterALeapSayIfItIsReal(t *testing.T) {
+	for name, c := range map[string]struct {
+		then []int64 // after the first twelve slots, of a tenth of a second
+		want string
+	}{
+		"one ahead":   {[]int64{62, 13, 14}, "lno"},
+		"two ahead":   {[]int64{36012, 36013, 14, 15}, "llop"},
+		"one behind":  {[]int64{-50, 13, 14}, "lno"},
+		"a jump on":   {[]int64{36012, 36013, 36014, 36015, 36016}, "mnopq"},
+		"a jump back": {[]int64{-50, -49, -48, -47, -46}, "mnopq"},
+		"a pause":     {[]int64{24, 25, 26, 27}, "llllllllllllmnop"},
+	} {
+		if _, shown, _ := paced(t, 10, append([]int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, c.then...)); string(shown) != "abcdefghijkl"+c.want {
+			t.Errorf("%s: got %s", name, shown)
 		}
 	}
 }

@@ -29,7 +29,6 @@ const (
 // drift forgets the time whenever its resampler restarts.
 type soundtrack struct {
 	packets []packet
-	held    int // bytes
 
 	begun         bool
 	end           int64 // of the last packet
@@ -57,7 +56,7 @@ func (s *soundtrack) add(at int64, data []byte) {
 		}
 	}
 	if p := (packet{s.end, data}); p.end() > p.at {
-		s.packets, s.held, s.end = append(s.packets, p), s.held+len(data), p.end()
+		s.packets, s.end = append(s.packets, p), p.end()
 	}
 }
 
@@ -84,19 +83,14 @@ func nudge(data []byte, longer bool) []byte {
 	return slices.Delete(data, best, best+media.SampleLen)
 }
 
-// take returns the sound between two times, with silence for any that has not come, and forgets
-// all before the second, and any that is far ahead of both that and the sound which came after it.
+// take returns the sound between two times, with silence for any that has not come, and forgets all before the second.
 func (s *soundtrack) take(from, to int64) []byte {
 	sound := make([]byte, (to-from)*media.SampleLen)
 	s.packets = slices.DeleteFunc(s.packets, func(p packet) bool {
 		if first := max(from, p.at); first < min(to, p.end()) {
 			copy(sound[(first-from)*media.SampleLen:], p.data[(first-p.at)*media.SampleLen:])
 		}
-		if strayed := p.at > max(to, s.end)+leastJump; p.end() > to && !strayed {
-			return false
-		}
-		s.held -= len(p.data)
-		return true
+		return p.end() <= to
 	})
 	return sound
 }

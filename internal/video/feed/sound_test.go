@@ -27,8 +27,8 @@ func TestSoundFollowsAClockThatDriftsOrJittersWithoutABreak(t *testing.T) {
 				t.Fatalf("%s: packet %d is %.1f ms from its place", name, i, off)
 			}
 		}
-		if breaks > 0 || s.held != 0 {
-			t.Errorf("%s: %d breaks, and %d bytes left", name, breaks, s.held)
+		if breaks > 0 || len(s.packets) != 0 {
+			t.Errorf("%s: %d breaks, and %d bytes left", name, breaks, len(s.packets))
 		}
 	}
 }

@@ -10,12 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -76,26 +73,22 @@ func TestAFileGoesOnAfterAPause(t *testing.T) {
 	t.Parallel()
 	dir, _ := shelf(t)
 	c, slow := config(filepath.Join(dir, "a.ts")), filepath.Join(dir, "ffmpeg")
-	c.FFmpeg = ffmpeg.Program(slow)
-	os.WriteFile(slow, []byte("#!/bin/sh\nffmpeg \"$@\" | { head -c 400000; sleep 6; cat; }\n"), 0o700)
+	script := fmt.Sprintf("#!/bin/sh\n'%s' \"$@\" | { head -c 400000; sleep 6; cat; }\n", c.FFmpeg)
+	c.FFmpeg, c.Meter = ffmpeg.Program(slow), new(Meter)
+	mediatest.Script(t, slow, script)
 	if seen, _ := watchFor(t, c, 140); seen[139] < seen[0]+139 || bytes.Count(seen, seen[:1]) > 2 {
 		t.Errorf("its pictures were %v", seen)
+	}
+	if h := c.Meter.Health(); h.Slow < 2*time.Second {
+		t.Errorf("the pause was not counted: %+v", h)
 	}
 }
 
 // lateSound has 20 s of pictures, and a sound track that begins after 15.
 func lateSound(t *testing.T) (c Config, film []byte) {
-	c.FFmpeg, c.Size, c.Segment = "ffmpeg", media.Size{Width: 1280, Height: 720}, time.Second
+	c = config("")
+	c.Size = media.Size{Width: 640, Height: 360}
 	return c, mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=20", "-itsoffset", "15", "-f", "lavfi", "-i", "sine=d=5", "-c:a", "mp2", "-f", "matroska", "-")
-}
-
-func TestAFeedWhoseSoundDoesNotComeStillHasAPicture(t *testing.T) {
-	t.Parallel()
-	c, film := lateSound(t)
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(film) }))
-	defer site.Close()
-	c.Input = site.URL + "/live"
-	watchFor(t, c, 10)
 }
 
 func TestAFileWhoseSoundBeginsLateIsPlayed(t *testing.T) {
@@ -107,42 +100,6 @@ func TestAFileWhoseSoundBeginsLateIsPlayed(t *testing.T) {
 	err := Run(t.Context(), c, quiet, each(func(f media.Frame) { heard = append(heard, loud(f)) }))
 	if first := slices.Index(heard, true); err != nil || len(heard) != 500 || first < 374 || first > 375 || slices.Contains(heard[first:], false) {
 		t.Errorf("of %d frames, the first with sound is number %d: %v", len(heard), first, err)
-	}
-}
-
-// mostCalls is for a feed with a late track. It needs two, and two more after each stall.
-const mostCalls = 6
-
-// It counts calls, not seconds: half a gigabyte of pictures comes before the sound, as slowly as a busy machine likes.
-func TestALiveFeedWhoseSoundBeginsLateIsHeard(t *testing.T) {
-	t.Parallel()
-	c, film := lateSound(t)
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	var calls atomic.Int32
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if calls.Add(1) > mostCalls {
-			stop()
-		}
-		w.Write(film)
-	}))
-	defer site.Close()
-	c.Input = site.URL + "/live"
-	heard := false
-	Run(ctx, c, quiet, func(run context.Context, _ media.Cadence, frames <-chan media.Frame) error {
-		for f := range frames {
-			if loud(f) {
-				heard = true
-				stop()
-			}
-		}
-		if run.Err() == nil { // it has been played to its end
-			stop()
-		}
-		return nil
-	})
-	if !heard {
-		t.Errorf("its sound never came, in %d calls", calls.Load())
 	}
 }
 
@@ -179,19 +136,6 @@ func TestAPlaylistsLostSegmentIsNotWaitedOut(t *testing.T) {
 	}
 }
 
-// It is not asked, so the lag must be learnt.
-func TestAPlaylistOfMP4FragmentsKeepsItsSound(t *testing.T) {
-	t.Parallel()
-	files := http.FileServer(http.Dir(fragments(t, "4")))
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.UserAgent(), "Lavf") {
-			files.ServeHTTP(w, r)
-		}
-	}))
-	defer site.Close()
-	hearBetween(t, config(site.URL+"/a.m3u8"), 100, 300)
-}
-
 func TestAPlaylistOfMP4FragmentsHasSoundFromItsStart(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"4 web", "4 disk", "14 web", "4 large"} {
@@ -204,7 +148,7 @@ func TestAPlaylistOfMP4FragmentsHasSoundFromItsStart(t *testing.T) {
 			c := config(site.URL + "/a.m3u8")
 			if where == "disk" {
 				c.Input = filepath.Join(dir, "a.m3u8")
-			} else if where == "large" { // too much for ffmpeg to hold until the first sound
+			} else if where == "large" {
 				c.Size = media.Size{Width: 1280, Height: 720}
 			}
 			hearBetween(t, c, 5, 150)
@@ -214,22 +158,7 @@ func TestAPlaylistOfMP4FragmentsHasSoundFromItsStart(t *testing.T) {
 
 func TestAFilmOfMP4FragmentsHasSoundThoughItsServerCannotSeek(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "feed-23", `had sound thus`) {
-		return
-	}
-	hearBetween(t, unseekable(t), 5, 150)
-}
-
-func TestAFilmOfMP4FragmentsHasSoundAfterItsFirst(t *testing.T) {
-	t.Parallel()
-	for _, size := range []media.Size{{Width: 128, Height: 72}, {Width: 1280, Height: 720}} {
-		t.Run(fmt.Sprint(size.Height), func(t *testing.T) {
-			t.Parallel()
-			c := unseekable(t)
-			c.Size = size
-			hearBetween(t, c, 100, 290)
-		})
-	}
+	hearBetween(t, unseekable(t), 5, 295)
 }
 
 // unseekable is a film of three fragments of 4 s, whose server sends it only whole.
@@ -242,7 +171,9 @@ func unseekable(t *testing.T) Config {
 		}
 	}))
 	t.Cleanup(site.Close)
-	return config(site.URL + "/a.mp4")
+	c := config(site.URL + "/download")
+	c.Film = true
+	return c
 }
 
 // fragments returns the folder of a playlist. ffmpeg reads all the pictures of each segment before any of its sound.
@@ -255,50 +186,12 @@ func fragments(t *testing.T, seconds string) string {
 
 // hearBetween wants sound between two frames.
 func hearBetween(t *testing.T, c Config, from, to int) {
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-	defer stop()
 	var heard []bool
-	Run(ctx, c, quiet, each(func(f media.Frame) {
-		if heard = append(heard, loud(f)); len(heard) == to {
-			stop()
-		}
-	}))
+	for _, f := range allFrames(t, c) {
+		heard = append(heard, loud(f))
+	}
 	if len(heard) < to || slices.Contains(heard[from:to], false) {
 		t.Errorf("its frames had sound thus: %v", heard)
-	}
-}
-
-// Its sound's list stops growing at 3 s, as one does that ffmpeg writes during a gap.
-func TestAPlaylistsPicturesDoNotWaitForASeparateListOfSound(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "feed-26", `its pictures stopped`) {
-		return
-	}
-	dir := t.TempDir()
-	brightening(t, filepath.Join(dir, "%v.m3u8"), "-map", "0", "-map", "1", "-hls_time", "1", "-hls_flags", "omit_endlist", "-hls_list_size", "0",
-		"-var_stream_map", "v:0,agroup:x,name:a a:0,agroup:x,name:s", "-master_pl_name", "all.m3u8")
-	os.WriteFile(filepath.Join(dir, "s.m3u8"), []byte(strings.ReplaceAll(listOf(0, 3, ""), "\na", "\ns")), 0o600)
-	site := httptest.NewServer(http.FileServer(http.Dir(dir)))
-	defer site.Close()
-	c, done := config(site.URL+"/all.m3u8"), make(chan struct{})
-	c.Options = []string{"-live_start_index", "0"}
-	defer time.AfterFunc(20*time.Second, func() { close(done) }).Stop()
-	if seen := watchUntil(t, c, done, 150); len(seen) == 0 {
-		t.Error("it had no picture")
-	} else if !slices.Contains(seen, 150) {
-		t.Errorf("its pictures stopped after %d", len(seen))
-	}
-}
-
-// The test holds up the pictures for less than a stall. Only a live feed should then catch up.
-func TestAFilmWithALiveFeedsEndingIsNotRushedAfterAPause(t *testing.T) {
-	t.Parallel()
-	dir, site := shelf(t)
-	c, slow := config(site+"/a.ts"), filepath.Join(dir, "ffmpeg")
-	c.FFmpeg = ffmpeg.Program(slow)
-	os.WriteFile(slow, []byte("#!/bin/sh\ncase \"$*\" in *rawvideo*) ;; *) exec ffmpeg \"$@\";; esac\nffmpeg \"$@\" | { head -c 400000; sleep 4.2; cat; }\n"), 0o700)
-	if _, took := watchFor(t, c, 140); took < 7*time.Second {
-		t.Errorf("with a pause of 3 s, 5.6 s of it came in %v", took)
 	}
 }
 
@@ -310,55 +203,5 @@ func TestAFilmThatCannotBeReadIsGivenItsRealReason(t *testing.T) {
 	os.WriteFile(c.Input, film[:bytes.Index(film, []byte("mdat"))+4], 0o600)
 	if err := Run(t.Context(), c, quiet, each(func(media.Frame) {})); err == nil || !strings.Contains(err.Error(), "partial file") {
 		t.Error(err)
-	}
-}
-
-// A feed that was called again for its empty sound track may by then have none.
-func TestPicturesAreNotPlayedAsSound(t *testing.T) {
-	t.Parallel()
-	c := config(filepath.Join(t.TempDir(), "film.ts"))
-	os.WriteFile(c.Input, clapperFilm(t, 48000, 0, 3, 9, "", "-an"), 0o600)
-	c.apart = true
-	heard := 0
-	c.decode(t.Context(), &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(_ media.Cadence, f media.Frame) {
-		if loud(f) {
-			heard++
-		}
-	}}, nil)
-	if heard > 0 {
-		t.Errorf("%d frames had sound", heard)
-	}
-}
-
-// heldPipe holds up its reader.
-type heldPipe struct {
-	*ffmpeg.Aside
-	until <-chan struct{}
-}
-
-func (p heldPipe) Await()                     { <-p.until; p.Aside.Await() }
-func (p heldPipe) Read(b []byte) (int, error) { <-p.until; return p.Aside.Read(b) }
-
-// All of the sound fits in its pipe, whose reader is held up, as on a busy machine.
-func TestAFilesSoundIsNotLostInItsOwnPipe(t *testing.T) {
-	t.Parallel()
-	c := config(filepath.Join(t.TempDir(), "film.mkv"))
-	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=4", "-f", "lavfi", "-i", "sine=d=0.12", "-c:a", "pcm_s16le", c.Input)
-	c.apart = true
-	decoder, err := c.start(t.Context())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer decoder.Wait()
-	begun, heard := make(chan struct{}), []bool{}
-	begin := sync.OnceFunc(func() { close(begun) })
-	defer time.AfterFunc(30*time.Second, begin).Stop()
-	readApart(decoder.Out, heldPipe{decoder.Aside, begun}, c.Size.PictureLen(), &pacer{segment: time.Second, mostFPS: MostFPS, stored: true, emit: func(_ media.Cadence, f media.Frame) {
-		if heard = append(heard, loud(f)); len(heard) == 2 {
-			begin()
-		}
-	}}, func() {})
-	if len(heard) < 2 || !heard[1] {
-		t.Error("its sound was lost")
 	}
 }

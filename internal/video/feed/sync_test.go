@@ -5,11 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -28,11 +25,8 @@ func clapperFilm(t *testing.T, rate, from, to, clap int, soundFilter string, opt
 // clapperInStep fails unless the feed's frames have the tone with the light, and counts them.
 func clapperInStep(t *testing.T, film []byte) (frames int) {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "film.ts")
-	if err := os.WriteFile(path, film, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	c := Config{FFmpeg: "ffmpeg", Input: path, Hurry: true, Size: media.Size{Width: 128, Height: 72}, Segment: time.Second}
+	c := config(written(t, "film", film))
+	c.Hurry = true
 	n, light, tone := 0, -1, -1
 	err := Run(t.Context(), c, slog.New(slog.DiscardHandler), each(func(f media.Frame) {
 		if light < 0 && f.Picture[0] > 128 {
@@ -62,6 +56,7 @@ func lostPacket(rate, second int) []string {
 
 // Sound at 48 kHz needs no resampling, which once made the first correction, at time T, leave it T late.
 func TestSoundAt48kHzStaysInStep(t *testing.T) {
+	t.Parallel()
 	t.Run("control: one packet lost at 44.1 kHz", func(t *testing.T) {
 		clapperInStep(t, clapperFilm(t, 44100, 0, 15, 8, "", lostPacket(44100, 5)...))
 	})
@@ -78,6 +73,7 @@ func TestSoundAt48kHzStaysInStep(t *testing.T) {
 
 // Sound may change its channels or its rate at a break, and ffmpeg then starts its filters afresh.
 func TestSoundThatChangesFormatStaysInStep(t *testing.T) {
+	t.Parallel()
 	first := clapperFilm(t, 44100, 0, 5, 8, "", "-ac", "2")
 	t.Run("control: stereo throughout", func(t *testing.T) {
 		clapperInStep(t, slices.Concat(first, clapperFilm(t, 44100, 5, 15, 8, "", "-ac", "2")))
@@ -92,6 +88,7 @@ func TestSoundThatChangesFormatStaysInStep(t *testing.T) {
 
 // In a transport stream, as SRT carries, ffmpeg takes a gap of over 10 s for a jump of the clock.
 func TestSoundThatReturnsIsHeard(t *testing.T) {
+	t.Parallel()
 	for _, seconds := range []int{8, 20, 60} {
 		t.Run(fmt.Sprint("after ", seconds, " s"), func(t *testing.T) {
 			gap := fmt.Sprintf(`noise=amount=0:drop=between(n\,200\,%d)`, 200+seconds*44100/media.PacketSamples)
@@ -102,7 +99,8 @@ func TestSoundThatReturnsIsHeard(t *testing.T) {
 
 // A source that restarts, or is switched for another, begins its timestamps anywhere.
 func TestAJumpOfTheFeedsClockCostsNothing(t *testing.T) {
-	for name, c := range map[string]struct{ first, second int }{"forward": {0, 3600}, "back a little": {35, 5}, "back a lot": {3600, 0}} {
+	t.Parallel()
+	for name, c := range map[string]struct{ first, second int }{"forward": {0, 3600}, "back a little": {35, 5}, "back a lot": {3600, 0}, "round": {1<<33/90_000 - 18, 1<<33/90_000 - 13}} {
 		t.Run(name, func(t *testing.T) {
 			film := slices.Concat(clapperFilm(t, 48000, c.first, c.first+5, c.first+9, ""), clapperFilm(t, 48000, c.second, c.second+5, c.second+3, ""))
 			if frames := clapperInStep(t, film); frames < 245 || frames > 255 {
@@ -114,6 +112,7 @@ func TestAJumpOfTheFeedsClockCostsNothing(t *testing.T) {
 
 // RTMP's timestamps are of 32 bits, in milliseconds, so a feed of 25 days passes their sign.
 func TestSoundStaysInStepPastTheSignOfRTMPsClock(t *testing.T) {
+	t.Parallel()
 	film := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 10, 7, ""), "-i", "-", "-c", "copy", "-f", "flv", "-")
 	for _, start := range []uint32{1<<31 - 3000, 1<<32 - 3000} {
 		film := restamp(film, func(_ bool, ms uint32) uint32 { return start + ms })
@@ -125,18 +124,22 @@ func TestSoundStaysInStepPastTheSignOfRTMPsClock(t *testing.T) {
 
 // ffmpeg puts right no timestamp of RTMP's, as it does those of a transport stream.
 func TestOnePacketOfSoundFromTheFutureCostsNoMore(t *testing.T) {
+	t.Parallel()
 	stray(t, 1, true)
 }
 
 func TestTwoPacketsOfSoundFromTheFutureCostNoMore(t *testing.T) {
+	t.Parallel()
 	stray(t, 2, true)
 }
 
 func TestOnePictureFromTheFutureCostsNoMore(t *testing.T) {
+	t.Parallel()
 	stray(t, 1, false)
 }
 
 func TestAnyFewStraysCostOnlyThemselves(t *testing.T) {
+	t.Parallel()
 	heard := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 10, 7, ""), "-i", "-", "-c", "copy", "-f", "flv", "-")
 	for _, by := range []int32{3600_000, 5000, 700, -2500} {
 		for _, packets := range []int{1, 5} {
@@ -159,6 +162,7 @@ func TestAnyFewStraysCostOnlyThemselves(t *testing.T) {
 }
 
 func TestAJumpOfRTMPsClockCostsNothing(t *testing.T) {
+	t.Parallel()
 	film := mediatest.FFmpeg(t, clapperFilm(t, 48000, 0, 10, 7, ""), "-i", "-", "-c", "copy", "-f", "flv", "-")
 	for _, by := range []int32{3600_000, -3000, -3600_000} {
 		frames := clapperInStep(t, restamp(film, func(_ bool, ms uint32) uint32 {
@@ -187,9 +191,10 @@ func stray(t *testing.T, packets int, ofSound bool) {
 // restamp returns an FLV file with other timestamps.
 func restamp(film []byte, change func(sound bool, ms uint32) uint32) []byte {
 	film = bytes.Clone(film)
+	unsigned := func(b []byte) uint32 { return uint32(b[0])<<16 | uint32(b[1])<<8 | uint32(b[2]) }
 	const head, tagHead, tail, soundTag = 13, 11, 4, 8
 	for tag := film[head:]; len(tag) > 0; tag = tag[tagHead+unsigned(tag[1:4])+tail:] {
-		ms := change(tag[0] == soundTag, uint32(tag[7])<<24+uint32(unsigned(tag[4:7])))
+		ms := change(tag[0] == soundTag, uint32(tag[7])<<24+unsigned(tag[4:7]))
 		tag[4], tag[5], tag[6], tag[7] = byte(ms>>16), byte(ms>>8), byte(ms), byte(ms>>24)
 	}
 	return film

@@ -1,22 +1,15 @@
 package feed
 
 import (
-	"bufio"
 	"bytes"
-	"context"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -27,14 +20,11 @@ func hurried(t *testing.T, path string) (seen []byte, heard int) {
 }
 
 func hurriedWith(t *testing.T, c Config) (seen []byte, heard int) {
-	c.Hurry = true
-	err := Run(t.Context(), c, quiet, each(func(f media.Frame) {
+	t.Helper()
+	for _, f := range allFrames(t, c) {
 		if seen = append(seen, f.Picture[0]); loud(f) {
 			heard++
 		}
-	}))
-	if err != nil {
-		t.Fatalf("after %d frames: %v", len(seen), err)
 	}
 	return seen, heard
 }
@@ -54,7 +44,6 @@ func TestAFileIsPlayedWholeHoweverLongItsStills(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := config(slides(t, "110", chosen))
-			c.mostSound = 16 << 20 // or the film would have to be far longer
 			if seen, heard := hurriedWith(t, c); len(seen) != 110*25 || heard != len(seen) || seen[0] != 30 {
 				t.Errorf("%d frames, %d of them with sound", len(seen), heard)
 			}
@@ -63,9 +52,9 @@ func TestAFileIsPlayedWholeHoweverLongItsStills(t *testing.T) {
 }
 
 // showsInTurn checks a show of eight slides of 30 s, coded as usual, so that ffmpeg holds several back.
-func showsInTurn(t *testing.T, claimed string, mostSound int) {
+func showsInTurn(t *testing.T, claimed string) {
 	c := config(filepath.Join(t.TempDir(), "slides.mkv"))
-	c.mostSound, c.FPS = mostSound, 1
+	c.FPS = 1
 	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=1/30:d=240,geq=30+20*N:128:128", "-f", "lavfi", "-i", "sine=r=8000:d=240",
 		"-r", claimed, "-fps_mode", "vfr", "-c:v", "libx264", "-c:a", "pcm_s16le", c.Input)
 	seen, _ := hurriedWith(t, c)
@@ -79,14 +68,8 @@ func showsInTurn(t *testing.T, claimed string, mostSound int) {
 func TestSlidesAreShownInTheirTurn(t *testing.T) {
 	t.Parallel()
 	for _, claimed := range []string{"1/30", "1"} {
-		t.Run(claimed, func(t *testing.T) { showsInTurn(t, claimed, 0) })
+		t.Run(claimed, func(t *testing.T) { showsInTurn(t, claimed) })
 	}
-}
-
-func TestSlidesAreShownInTheirTurnHoweverSlow(t *testing.T) {
-	t.Parallel()
-	showsInTurn(t, "1", 16<<20)
-	showsInTurn(t, "1", 2<<20) // less than the sound of one
 }
 
 func TestAFileThatBeginsSlowlyLosesNoPictureLater(t *testing.T) {
@@ -96,72 +79,7 @@ func TestAFileThatBeginsSlowlyLosesNoPictureLater(t *testing.T) {
 	}
 }
 
-// changeOfCodec returns a silent transport stream, and one with a tone in another codec that follows on.
-func changeOfCodec(t *testing.T, from, to string) (first, second []byte) {
-	return clapperFilm(t, 48000, 0, 3, 9, "", "-c:a", from), clapperFilm(t, 48000, 3, 60, 3, "", "-c:a", to)
-}
-
-func TestAFeedIsCalledAgainOnlyIfItsSoundChangesCodec(t *testing.T) {
-	t.Parallel()
-	gap := `noise=amount=0:drop=between(n\,100\,1500)`
-	for name, films := range map[string]func() (first, second []byte){
-		"to mp2": func() ([]byte, []byte) { return changeOfCodec(t, "aac", "mp2") },
-		"to aac": func() ([]byte, []byte) { return changeOfCodec(t, "mp2", "aac") },
-		"to ac3": func() ([]byte, []byte) { return changeOfCodec(t, "aac", "ac3") },
-		"a gap":  func() ([]byte, []byte) { return clapperFilm(t, 48000, 0, 60, 40, "", "-bsf:a", gap), nil },
-		"damage": func() ([]byte, []byte) {
-			return clapperFilm(t, 48000, 0, 60, 0, "", "-bsf:a", "noise=amount=1000"), nil
-		},
-	} {
-		first, second := films()
-		site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(slices.Concat(first, second)) }))
-		c := config(site.URL)
-		err := c.decode(t.Context(), &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(media.Cadence, media.Frame) { time.Sleep(time.Millisecond) }}, nil)
-		if site.Close(); (err != nil) != (second != nil) {
-			t.Errorf("%s: it ended with %v", name, err)
-		}
-	}
-}
-
-func TestALiveFeedsSoundReturnsAfterAChangeOfCodec(t *testing.T) {
-	t.Parallel()
-	first, second := changeOfCodec(t, "aac", "mp2")
-	var calls atomic.Int32
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if calls.Add(1) == 1 {
-			w.Write(first)
-		}
-		for piece := range slices.Chunk(second, len(second)/570) { // at ten times its pace
-			if _, err := w.Write(piece); err != nil {
-				return
-			}
-			w.(http.Flusher).Flush()
-			time.Sleep(10 * time.Millisecond)
-		}
-		if calls.Load() == 1 { // a live feed does not end or stall
-			for r.Context().Err() == nil {
-				w.Write(second)
-				time.Sleep(time.Second)
-			}
-		}
-	}))
-	defer site.Close()
-	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
-	defer stop()
-	heard := 0
-	Run(ctx, config(site.URL), quiet, each(func(f media.Frame) {
-		if heard++; !loud(f) {
-			heard = 0
-		} else if heard == 25 {
-			stop()
-		}
-	}))
-	if ctx.Err() != context.Canceled {
-		t.Error("the sound never came back")
-	}
-}
-
-// changes returns the same for each way in which sound may change.
+// changes returns a silent transport stream and one with a tone that follows on, for each way in which sound may change.
 func changes(t *testing.T) map[string][2][]byte {
 	first := clapperFilm(t, 48000, 0, 3, 9, "")
 	then := func(options ...string) [2][]byte {
@@ -232,146 +150,12 @@ func showsAdvert(t *testing.T, c Config) {
 
 func TestAPlaylistOfMP4SegmentsMayChangeItsHeader(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "feed-85", `of the advert's 50 pictures`) {
-		return
-	}
 	showsAdvert(t, advert(t))
 }
 
 func TestAPlaylistOfMP4SegmentsMayChangeSizeIfItsKeyPicturesSaySo(t *testing.T) {
 	t.Parallel()
 	showsAdvert(t, advert(t, "-x264-params", "repeat-headers=1"))
-}
-
-func TestALoopedFileKeepsEveryPart(t *testing.T) {
-	t.Parallel()
-	c := config(filepath.Join(t.TempDir(), "film.ts"))
-	os.WriteFile(c.Input, slices.Concat(clapperFilm(t, 48000, 0, 1, 9, ""), clapperFilm(t, 48000, 1, 2, 1, "", "-c:a", "mp2")), 0o600)
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-	defer stop()
-	c.Loop = true
-	frames, heard := 0, 0
-	c.decode(ctx, &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(_ media.Cadence, f media.Frame) {
-		if frames++; frames > 150 {
-			stop()
-		} else if loud(f) {
-			heard++
-		}
-	}}, nil)
-	if heard != 75 {
-		t.Errorf("%d of 150 frames have the tone", heard)
-	}
-}
-
-func FuzzParts(f *testing.F) {
-	f.Add([]byte("\x47\x40\x00\x10\x00\x00\xb0\x0d\x00\x01\xc1\x00\x00\x00\x01\xf0\x00\x2a\xb1\x04\xb2"))
-	f.Add([]byte("\xe1\x00\xf0\x00\x06\xe1\x01\xf0\x06\x05\x04AC-3"))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		data = append(data, make([]byte, packetLen)...)
-		tracksIn(data)
-		var got bytes.Buffer
-		s := parts{r: bufio.NewReader(bytes.NewReader(data))}
-		if s.copy(&got); !s.more && !bytes.Equal(got.Bytes(), data) {
-			t.Error("it was changed")
-		}
-	})
-}
-
-// hears reports whether a source's tone is heard for a second.
-func hears(t *testing.T, c Config, within time.Duration) bool {
-	ctx, stop := context.WithTimeout(t.Context(), within)
-	defer stop()
-	return hearsDuring(ctx, c)
-}
-
-func hearsDuring(ctx context.Context, c Config) (enough bool) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	heard := 0
-	Run(ctx, c, quiet, each(func(f media.Frame) {
-		if heard++; !loud(f) {
-			heard = 0
-		} else if heard == 25 {
-			enough = true
-			stop()
-		}
-	}))
-	return enough
-}
-
-func TestALiveFeedIsCalledAgainIfItsSoundMovesToAnotherTrack(t *testing.T) {
-	t.Parallel()
-	films := changes(t)["track"]
-	added := mediatest.FFmpeg(t, films[1], "-copyts", "-i", "-", "-map", "0", "-map", "0:a", "-c", "copy", "-f", "mpegts", "-")
-	for moved, second := range map[bool][]byte{true: films[1], false: added} {
-		site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(slices.Concat(films[0], second)) }))
-		err := config(site.URL).decode(t.Context(), &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(media.Cadence, media.Frame) { time.Sleep(time.Millisecond) }}, nil)
-		if site.Close(); (err != nil) != moved {
-			t.Errorf("moved: %v; it ended with %v", moved, err)
-		}
-	}
-}
-
-func TestALivePlaylistsSoundReturnsAfterAChange(t *testing.T) {
-	t.Parallel()
-	for name, options := range map[string][]string{"codec": {"-c:a", "mp2"}, "track": {"-streamid", "1:400"}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var segments [][]byte
-			for n := range 12 {
-				options := slices.Concat([]string{"-vf", fmt.Sprintf("geq=30+15*%d+N/5:128:128", n)}, options)
-				if n < 2 {
-					segments = append(segments, clapperFilm(t, 48000, 2*n, 2*n+2, 99, "", options[:2]...))
-				} else {
-					segments = append(segments, clapperFilm(t, 48000, 2*n, 2*n+2, 2*n, "", options...))
-				}
-			}
-			began := sync.OnceValue(time.Now)
-			site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				var n int
-				if _, err := fmt.Sscanf(r.URL.Path, "/a%d.ts", &n); err == nil {
-					w.Write(segments[n])
-				} else {
-					fmt.Fprint(w, listOf(0, min(3+int(time.Since(began())/(2*time.Second)), len(segments)), ""))
-				}
-			}))
-			defer site.Close()
-			c := config(site.URL + "/a.m3u8")
-			c.openLimit = time.Hour // or it would be opened again for its silence
-			if !hears(t, c, time.Minute) {
-				t.Error("the sound never came back")
-			}
-		})
-	}
-}
-
-// changingFilm is on the web, and has a tone from its fourth second, in another codec.
-func changingFilm(t *testing.T) Config {
-	dir := t.TempDir()
-	first, second := changeOfCodec(t, "aac", "mp2")
-	os.WriteFile(filepath.Join(dir, "a.ts"), slices.Concat(first, second), 0o600)
-	site := httptest.NewServer(http.FileServer(http.Dir(dir)))
-	t.Cleanup(site.Close)
-	return config(site.URL + "/a.ts")
-}
-
-// To open it again would only bring it to the same place.
-func TestAFilmOnTheWebKeepsItsPicturesThroughAChangeOfCodec(t *testing.T) {
-	t.Parallel()
-	c := changingFilm(t).choosePace()
-	if err := c.decode(t.Context(), &pacer{segment: time.Second, mostFPS: MostFPS, emit: func(media.Cadence, media.Frame) { time.Sleep(time.Millisecond) }}, nil); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAFilmOnTheWebKeepsItsSoundThroughAChangeOfCodec(t *testing.T) {
-	t.Parallel()
-	if known.Bug(t, "feed-18", `never came back`) {
-		return
-	}
-	if !hears(t, changingFilm(t), 15*time.Second) {
-		t.Error("the sound never came back")
-	}
 }
 
 // ffmpeg gives up its only picture at the very end.
@@ -385,34 +169,74 @@ func TestOneCodedPictureMayHaveAnyAmountOfSound(t *testing.T) {
 	}
 }
 
-// FLV, which RTMP carries, has no list of its tracks. A server sends sound at once, and pictures from the next key picture.
-func TestATrackThatIsNotListedMayBeginLate(t *testing.T) {
+func TestSoundThatChangesIsKeptFromEveryKindOfSource(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []string{"pictures 2 /key", "pictures 2 ", "sound 1 /key", "sound 6 "} {
-		t.Run(kind, func(t *testing.T) {
-			t.Parallel()
-			words := strings.Split(kind, " ")
-			inputs := map[string][]string{"pictures": {"-f", "lavfi", "-i", "color=s=128x72:r=25:d=20"}, "sound": {"-f", "lavfi", "-i", "sine=d=20"}}
-			inputs[words[0]] = append([]string{"-itsoffset", words[1]}, inputs[words[0]]...)
-			film := mediatest.FFmpeg(t, nil, slices.Concat(inputs["pictures"], inputs["sound"], []string{"-fps_mode", "passthrough", "-f", "flv", "-"})...)
-			ctx, stop := context.WithCancel(t.Context())
-			defer stop()
-			var calls atomic.Int32
-			site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-				if calls.Add(1) > mostCalls {
-					stop()
-				}
-				for piece := range slices.Chunk(film, len(film)/200) { // at about five times its pace
-					w.Write(piece)
-					w.(http.Flusher).Flush()
-					time.Sleep(20 * time.Millisecond)
-				}
-			}))
-			defer site.Close()
-			c := config(site.URL + words[2])
-			if c.Size = (media.Size{Width: 1280, Height: 720}); !hearsDuring(ctx, c) {
-				t.Error("it never had both")
+	for name, films := range changes(t) {
+		dir := filepath.Dir(written(t, "a.ts", slices.Concat(films[0], films[1])))
+		for name, data := range map[string][]byte{"0.ts": films[0], "1.ts": films[1], "a.m3u8": []byte("#EXTM3U\n0.ts\n1.ts\n#EXT-X-ENDLIST\n")} {
+			os.WriteFile(filepath.Join(dir, name), data, 0o600)
+		}
+		site := serve(t, http.FileServer(http.Dir(dir)).ServeHTTP)
+		for _, line := range []string{site + "/a.ts", site + "/a.m3u8", filepath.Join(dir, "a.ts") + " -colorspace smpte170m"} {
+			c := config(strings.Fields(line)[0])
+			c.Options = strings.Fields(line)[1:]
+			if seen, heard := hurriedWith(t, c); len(seen) != 60*25 || heard < 57*25 {
+				t.Errorf("%s, from %s: of %d frames, %d have sound", name, line, len(seen), heard)
+			}
+		}
+	}
+}
+
+func TestALiveFeedStaysUpThroughAChangeOfCodec(t *testing.T) {
+	t.Parallel()
+	films := changes(t)["both"]
+	c := config(serve(t, func(w http.ResponseWriter, _ *http.Request) { w.Write(slices.Concat(films[0], films[1])) }))
+	if frames, log := until(t, c, count(5*25)); !loud(frames[len(frames)-1]) || strings.Contains(log, "is down") {
+		t.Errorf("its sound did not return, or it went down:\n%s", log)
+	}
+}
+
+func TestSoundIsFollowedFromATrackThatIsStillListed(t *testing.T) {
+	t.Parallel()
+	film := mediatest.FFmpeg(t, nil, strings.Fields("-f lavfi -i color=s=128x72:d=12 -f lavfi -i anullsrc=d=2 -itsoffset 2 -f lavfi -i sine=d=10 -map 0 -map 1 -map 2 -f mpegts -")...)
+	if frames := allFrames(t, config(written(t, "a.ts", film))); len(frames) < 300 || !loud(frames[8*25]) {
+		t.Errorf("of %d frames, none was heard", len(frames))
+	}
+}
+
+func TestATransportStreamIsReadAsPeopleHaveIt(t *testing.T) {
+	t.Parallel()
+	film := clapperFilm(t, 48000, 0, 4, 2, "", "-g", "25")
+	remux := func(options string) []byte {
+		return mediatest.FFmpeg(t, film, strings.Fields("-i - "+options+" -f mpegts -")...)
+	}
+	for name, film := range map[string][]byte{
+		"from a Blu-ray":      remux("-c:v copy -c:a ac3 -mpegts_m2ts_mode 1"),
+		"begun within packet": slices.Concat(film[188*5:][100:188], film),
+		"with rubbish in it":  slices.Concat(film[:188*20], bytes.Repeat([]byte("Good grief "), 30), film[188*20:]),
+		"radio first":         remux("-map 0:a -map 0:v -map 0:a -c copy -program st=0 -program st=1:st=2"),
+		"in MPEG-2 and LATM":  remux("-c:v mpeg2video -c:a aac -mpegts_flags latm"),
+		"in Opus":             remux("-c:v copy -c:a libopus"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			if frames := clapperInStep(t, film); frames < 99 || frames > 102 {
+				t.Errorf("four seconds came out as %d frames", frames)
 			}
 		})
+	}
+}
+
+func TestAFilmMayBeCut(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"a.ts", "a.mkv"} {
+		for options, want := range map[string][2]int{"-t 2": {30, 50}, "-ss 4 -t 1": {130, 25}, "-an -to 0:03": {30, 75}} {
+			c := config(filepath.Join(t.TempDir(), name))
+			brightening(t, c.Input)
+			c.Options = strings.Fields(options)
+			// ffmpeg counts from the first sound, and in a transport stream may miss a key picture.
+			if seen, heard := hurriedWith(t, c); max(int(seen[0])-want[0], want[0]-int(seen[0])) > 25 || len(seen) > want[1]+2 || len(seen) < want[1]-25 || (heard == 0) != (c.Options[0] == "-an") {
+				t.Errorf("%s %s: %d frames had sound, and the pictures were %v", name, options, heard, seen)
+			}
+		}
 	}
 }

@@ -2,6 +2,6 @@ package ffmpeg
 
 import "syscall"
 
-// withParent has ffmpeg killed when this program is. One that waits for a sender
-// touches none of its pipes, so would never notice, and would keep the port.
+// withParent has ffmpeg killed when this program is. One that waits for a device
+// touches none of its pipes, so would never notice, and would keep it.
 func withParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }

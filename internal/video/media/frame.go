@@ -29,8 +29,6 @@ type Frame struct {
 	Picture  []byte // planar YUV 4:2:0, in BT.709
 	Sound    []byte // interleaved 16-bit little-endian samples
 	Captions []byte // CTA-708's triplets, which also carry CTA-608
-	LeftOut  []byte // the picture before, if no frame shows it, and its feed needs to know
-	At       int64  // when it ends, in samples, as its input counts them
 }
 
 // Cadence is a frame rate, as a whole number of frames to a segment.

@@ -2,30 +2,37 @@ package mediatest
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"os/exec"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
 )
 
-// FreeAddress returns a loopback address at which to listen for "srt" or "rtmp".
+// FreeAddress returns a loopback address at which to listen with a scheme, such as "srt" or "rtmp".
 func FreeAddress(t testing.TB, scheme string) string {
 	t.Helper()
-	if scheme == "srt" {
-		c, err := net.ListenPacket("udp", "127.0.0.1:0")
+	host := "127.0.0.1:0"
+	if runtime.GOOS == "linux" { // where it can have a host of its own, so that no other test's connection takes its port
+		host = fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	}
+	if scheme == "srt" || scheme == "udp" {
+		c, err := net.ListenPacket("udp", host)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer c.Close()
-		return "srt://" + c.LocalAddr().String()
+		return scheme + "://" + c.LocalAddr().String()
 	}
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := net.Listen("tcp", host)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer l.Close()
-	return "rtmp://" + l.Addr().String() + "/live/key"
+	return scheme + "://" + l.Addr().String() + map[string]string{"rtmp": "/live/key"}[scheme]
 }
 
 // Send streams a small picture and a tone to an address, as OBS would, trying

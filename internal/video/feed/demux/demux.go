@@ -1,0 +1,104 @@
+// Package demux takes a feed apart into a picture track and a sound track, each wrapped for a decoder of its own.
+package demux
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"slices"
+	"time"
+)
+
+// Kind is that of a track.
+type Kind int
+
+// A feed is broadcast with one track of each kind.
+const (
+	Picture Kind = iota
+	Sound
+)
+
+// Coding is all that a decoder must know before its first packet. So a packet with another needs a new decoder.
+type Coding struct {
+	Format string // ffmpeg's name for the wrapping; if empty, the packets are pieces of a stream that only ffmpeg can take apart
+	Header []byte
+	Stream string        // ffmpeg's specifier for the track, if that has been chosen and the header lists others
+	Start  time.Duration // to be added to its times
+}
+
+// Track describes one of a feed's sound tracks.
+type Track struct {
+	Name, Language string
+	Default        bool
+	Empty          bool // it is listed, but nothing comes on it
+}
+
+// Sink takes what a feed holds.
+type Sink struct {
+	Put    func(Kind, *Coding, []byte)
+	Choose func([]Track) int // which to put, or -1
+}
+
+// HeadLen is enough of a stream to tell what it is, and mostPiece is the most of one that is put at a time.
+const HeadLen, mostPiece = 1024, 1 << 16
+
+// Read puts a stream to its end. Unless it is MPEG-TS, both decoders have the whole of it.
+func Read(from io.Reader, to Sink) error {
+	r := bufio.NewReaderSize(from, mostPiece)
+	if head, _ := r.Peek(HeadLen); IsTS(head) {
+		return new(transport).read(r, to)
+	}
+	for whole, buffer := new(Coding), make([]byte, mostPiece); ; {
+		n, err := r.Read(buffer)
+		if err != nil {
+			return Ended(err)
+		}
+		to.both(whole, bytes.Clone(buffer[:n]))
+	}
+}
+
+// Segments takes apart those of one HLS playlist.
+type Segments struct {
+	ts     transport
+	coding *Coding
+}
+
+// Read puts a segment of MPEG-TS, of MP4, or of bare sound. A fresh one does not follow on from the last.
+func (s *Segments) Read(header, data []byte, fresh bool, to Sink) {
+	isBare := bytes.HasPrefix(data, []byte("ID3"))
+	if !isBare && (len(header) == 0 || header[0] == syncByte) {
+		s.coding = nil
+		s.ts.read(bufio.NewReaderSize(io.MultiReader(bytes.NewReader(header), bytes.NewReader(data)), mostPiece), to)
+		return
+	}
+	if fresh || s.coding == nil || !bytes.Equal(s.coding.Header, header) {
+		s.coding = &Coding{Format: "mp4", Header: header}
+		// RFC 8216, section 3.4, has bare sound say so when it begins.
+		if _, at, _ := bytes.Cut(data, []byte("com.apple.streaming.transportStreamTimestamp\x00")); isBare && len(at) >= 8 {
+			s.coding = &Coding{Start: time.Duration(unsigned(at[:8])%(1<<33)) * time.Second / 90_000}
+		}
+	}
+	to.both(s.coding, data)
+}
+
+func (s Sink) both(coding *Coding, data []byte) {
+	for piece := range slices.Chunk(data, mostPiece) {
+		s.Put(Sound, coding, piece)
+		s.Put(Picture, coding, piece)
+	}
+}
+
+// Ended returns an error in reading, unless that is only the end.
+func Ended(err error) error {
+	if err == io.EOF || err == io.ErrUnexpectedEOF {
+		return nil
+	}
+	return err
+}
+
+func unsigned(b []byte) (n uint64) {
+	for _, digit := range b {
+		n = n<<8 | uint64(digit)
+	}
+	return n
+}

@@ -1,0 +1,186 @@
+package demux
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/asticode/go-astits"
+)
+
+// A transport stream is as ISO/IEC 13818-1 has it.
+const (
+	packetLen = 188
+	syncByte  = 0x47
+	// A sound track is empty once so many pictures have come without any of it.
+	emptyAfter = 100
+)
+
+var (
+	pictureTypes = []astits.StreamType{0x01, 0x02, 0x10, 0x1b, 0x24, 0x33, 0xea}                   // MPEG-1, 2 and 4, H.264, 265 and 266, and VC-1
+	soundTypes   = []astits.StreamType{0x03, 0x04, 0x0f, 0x11, 0x80, 0x81, 0x82, 0x83, 0x85, 0x87} // MPEG's, AAC, and those of ATSC and Blu-ray
+	soundTags    = []uint8{0x6a, 0x7a, 0x7b}                                                       // DVB's descriptors for AC-3, E-AC-3 and DTS
+	soundNames   = []string{"AC-3", "EAC3", "Opus", "BSSD"}                                        // as registered
+)
+
+// IsTS reports whether a stream is MPEG-TS. It allows for one that begins within a packet, and for Blu-ray's four more bytes to each.
+func IsTS(head []byte) bool {
+	for i := range min(packetLen, len(head)) {
+		for _, step := range []int{packetLen, packetLen + 4} {
+			if h := head[i:]; len(h) > 3*step && h[0] == syncByte && h[step] == syncByte && h[2*step] == syncByte && h[3*step] == syncByte {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// transport sorts a transport stream's packets by track, and passes them on as they are. So any codec will do, and a decoder
+// conceals damage as it always would. Only the tables go to astits, which takes quadratic time to gather a picture.
+type transport struct {
+	to        Sink
+	tables    map[uint16][]byte // the latest packets of those that are wanted
+	programme uint16            // the first that had pictures
+	sound     []*tsTrack
+	taken     [2]*tsTrack
+	gathered  [2][]byte
+	pictures  int
+}
+
+type tsTrack struct {
+	Track
+	id     uint16
+	codec  string
+	coding *Coding
+	heard  int // how many pictures had come when it last had a packet
+}
+
+// read may be called for one segment after another.
+func (t *transport) read(r *bufio.Reader, to Sink) error {
+	if t.to = to; t.tables == nil {
+		t.tables = map[uint16][]byte{astits.PIDPAT: nil}
+	}
+	for lost := packetLen; ; { // how many bytes have been passed over
+		if r.Buffered() < packetLen {
+			t.flush()
+		}
+		b, err := r.Peek(packetLen)
+		if err != nil {
+			return Ended(err)
+		}
+		found := b[0] == syncByte && (lost == 0 || lost == 4)
+		if !found && b[0] == syncByte { // which may be chance, unless another packet follows
+			t.flush()
+			b, _ = r.Peek(packetLen + 5)
+			found = len(b) < packetLen+5 || b[packetLen] == syncByte || b[packetLen+4] == syncByte
+		}
+		if found {
+			t.add(b[:packetLen])
+			r.Discard(packetLen)
+			lost = 0
+		} else {
+			r.Discard(1)
+			lost++
+		}
+	}
+}
+
+func (t *transport) add(packet []byte) {
+	id, begins := uint16(unsigned(packet[1:3])&0x1fff), packet[1]&0x40 != 0
+	if table, wanted := t.tables[id]; wanted {
+		if begins || len(table) > 8*packetLen { // which is more than any needs
+			table = nil
+		}
+		t.readTable(id, append(table, packet...))
+	}
+	for _, s := range t.sound {
+		if s.id == id {
+			s.heard = t.pictures
+		}
+	}
+	for kind, s := range t.taken {
+		if s != nil && s.id == id {
+			if t.gathered[kind] = append(t.gathered[kind], packet...); begins && Kind(kind) == Picture {
+				t.pictures++
+			}
+		}
+	}
+}
+
+func (t *transport) flush() {
+	for kind, data := range t.gathered {
+		if t.gathered[kind] = nil; len(data) > 0 {
+			t.to.Put(Kind(kind), t.taken[kind].coding, data)
+		}
+	}
+}
+
+func (t *transport) readTable(id uint16, packets []byte) {
+	if t.tables[id] = packets; id != astits.PIDPAT {
+		packets = slices.Concat(t.tables[astits.PIDPAT], packets)
+	}
+	defer func() { recover() }() // astits panics at some tables that are damaged
+	for d := astits.NewDemuxer(context.Background(), bytes.NewReader(packets), astits.DemuxerOptPacketSize(packetLen)); ; {
+		switch data, err := d.NextData(); {
+		case err != nil:
+			return
+		case data.PAT != nil:
+			tables, listed := map[uint16][]byte{astits.PIDPAT: t.tables[astits.PIDPAT]}, false
+			for _, p := range data.PAT.Programs {
+				tables[p.ProgramMapID], listed = t.tables[p.ProgramMapID], listed || p.ProgramNumber == t.programme
+			}
+			if t.tables = tables; !listed {
+				t.programme = 0
+			}
+		case data.PMT != nil && (t.programme == 0 || t.programme == data.PMT.ProgramNumber):
+			t.list(data.PMT, packets)
+		}
+	}
+}
+
+// list takes a programme's tracks. One that is as it was keeps its decoder.
+func (t *transport) list(programme *astits.PMTData, header []byte) {
+	var tracks [2][]*tsTrack
+	for _, es := range programme.ElementaryStreams {
+		s := &tsTrack{Track: Track{Default: true}, id: es.ElementaryPID, codec: fmt.Sprint(uint8(es.StreamType)), heard: t.pictures}
+		isSound := slices.Contains(soundTypes, es.StreamType)
+		for _, d := range es.ElementaryStreamDescriptors {
+			if l := d.ISO639LanguageAndAudioType; l != nil { // any type but the first is a description for the blind, or the like
+				s.Language, s.Default = string(l.Language), l.Type == 0
+			} else if slices.Contains(soundTags, d.Tag) {
+				isSound, s.codec = true, fmt.Sprint(s.codec, " ", d.Tag)
+			} else if r := d.Registration; r != nil && slices.Contains(soundNames, string(bigEndian(r.FormatIdentifier))) {
+				isSound, s.codec = true, fmt.Sprint(s.codec, " ", r.FormatIdentifier)
+			}
+		}
+		s.coding = &Coding{Format: "mpegts", Header: header, Stream: fmt.Sprint("i:", s.id)}
+		for _, old := range append(t.taken[:1:1], t.sound...) {
+			if old != nil && old.id == s.id && old.codec == s.codec {
+				old.Language, old.Default, s = s.Language, s.Default, old
+			}
+		}
+		if isSound {
+			tracks[Sound] = append(tracks[Sound], s)
+		} else if slices.Contains(pictureTypes, es.StreamType) {
+			tracks[Picture] = append(tracks[Picture], s)
+		}
+	}
+	var taken [2]*tsTrack
+	var listed []Track
+	for _, s := range tracks[Sound] {
+		s.Empty = t.pictures-s.heard > emptyAfter
+		listed = append(listed, s.Track)
+	}
+	if i := t.to.Choose(listed); i >= 0 {
+		taken[Sound] = tracks[Sound][i]
+	}
+	if len(tracks[Picture]) > 0 {
+		t.programme, taken[Picture] = programme.ProgramNumber, tracks[Picture][0]
+	}
+	if t.sound = tracks[Sound]; taken != t.taken {
+		t.flush()
+		t.taken = taken
+	}
+}
