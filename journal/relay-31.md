@@ -1,4 +1,6 @@
-# relay-31: the dashboard counted only one of the servers behind a relay's name (partly open)
+# relay-31: the dashboard counted only one of the servers behind a relay's name
+
+**Superseded** by [green-means-watching.md](green-means-watching.md), which also mends what was open.
 
 **Found by** an independent tester of the packages, relays and page.
 
