@@ -82,9 +82,9 @@ Real processes on loopback: three members, two encoders, a relay and six viewers
 
 | killed | verdict | after |
 | --- | --- | --- |
-| the main encoder | amber, `main_encoder_lost` | about 5 s |
+| the main encoder | amber, `main_encoder_lost` | 4 s |
 | the leader | amber, `member_down` | 4 s |
-| the relay | amber, `relay_down` | about 8 s |
+| the relay | amber, `relay_down` | 7 s |
 | two members | red, `no_majority` | 2 s |
 
 Every running member gave the same verdict and the same audience, and all were green again within 12 s of the encoder's and the member's return. An encoder held to one core read "dropped 22.0 s of the last 30".
