@@ -11,6 +11,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/seeder"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
@@ -82,6 +83,9 @@ func (m *Member) Notify(now mesh.Time, n stream.Notice) {
 func (m *Member) Post(_ mesh.Time, b stream.Bulletin) {
 	if news, _ := m.bulletins.Post(m.stream, b); news { // the ledger's own is never forged
 		m.tell(frameOf((*wire.Bulletin)(&b)), m.lone...)
+		if list, err := servers.Decode(b.Body); b.Topic == stream.Servers && err == nil {
+			m.Tracker.Members = len(list.Addresses(servers.Member))
+		}
 	}
 }
 
