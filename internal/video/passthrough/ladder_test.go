@@ -84,6 +84,7 @@ type broadcast struct {
 	*Ladder
 	segments [][][]byte
 	log      string
+	health   Health // at the last segment of a live one
 	err      error
 }
 

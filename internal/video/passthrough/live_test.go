@@ -27,10 +27,14 @@ type packager struct {
 	// hidden says whether a playlist is, at a time, stuck at an earlier one.
 	hidden func(list string, now time.Duration) (since time.Duration, ok bool)
 	lost   []string
+	again  time.Duration // if set, it is restarted then
 }
 
 func (p *packager) RoundTrip(r *http.Request) (*http.Response, error) {
 	name, now := path.Base(r.URL.Path), time.Since(p.began)
+	if p.again > 0 && now >= p.again {
+		now -= p.again
+	}
 	body, err := os.ReadFile(filepath.Join(p.dir, name))
 	if err != nil || slices.Contains(p.lost, name) {
 		return &http.Response{StatusCode: 404, Body: http.NoBody, Request: r}, nil
@@ -59,9 +63,13 @@ func (p packager) air(t *testing.T, master string) (b broadcast, times []time.Du
 		}
 		b.err = b.Run(ctx, func(layers [][]byte) error {
 			b.segments, times = append(b.segments, layers), append(times, time.Since(p.began))
+			b.health = b.Health()
 			return nil
 		})
-		b.log = log.String()
+		if b.log = log.String(); b.err == ctx.Err() { // it waits for the playlist to begin again
+			b.err = nil
+		}
+		time.Sleep(refill)
 	})
 	return b, times
 }
@@ -87,24 +95,30 @@ func TestALiveLadder(t *testing.T) {
 	}
 	t.Run("goes out evenly from long segments", func(t *testing.T) {
 		b, times := packager{length: 6006 * ms}.air(t, recipe{fps: "30000/1001", seconds: 36, video: "-g 60", hls: "-hls_time 6", apart: true}.make(t))
-		if b.err != nil || len(times) != 18 || times[0] != 0 || len(uneven(times, 2002*ms)) > 0 || b.Health() != (Health{}) {
-			t.Error(b.err, times, b.Health(), b.log)
+		if b.err != nil || len(times) != 18 || times[0] != 0 || len(uneven(times, 2002*ms)) > 0 || b.health != (Health{}) {
+			t.Error(b.err, times, b.health, b.log)
 		}
 	})
 	t.Run("loses nothing when one playlist is late", func(t *testing.T) {
 		for _, list := range []string{"0.m3u8", "1.m3u8", "2.m3u8"} {
 			b, times := packager{length: 2 * s, hidden: stuck(list, 9*s, 11*s)}.air(t, master)
-			if b.err != nil || len(times) != 30 || len(uneven(times, 2*s)) > 0 || strings.Contains(b.log, "ERROR") {
+			if b.err != nil || len(times) != 30 || len(uneven(times, 2*s)) > 0 || b.health != (Health{}) || strings.Contains(b.log, "missing") {
 				t.Error(list, b.err, times, b.log)
 			}
 		}
 	})
 	t.Run("pauses once for a stall, and catches up", func(t *testing.T) {
 		b, times := packager{length: 2 * s, hidden: stuck("", 9*s, 40*s)}.air(t, master)
-		if h := b.Health(); b.err != nil || len(uneven(times, 2*s)) != 1 || times[len(times)-1] > 66*s || h.Stalled < 20*s || h.Lost < 16*s || h.Silent > 50*ms {
+		if h := b.health; b.err != nil || len(uneven(times, 2*s)) != 1 || times[len(times)-1] > 66*s || h.Stalled < 20*s || h.Lost < 16*s || h.Silent > 50*ms {
 			t.Error(b.err, times, h, b.log)
 		}
 		inStep(t, "the recording", b.recording(2), 2*len(times)-1, 15*ms)
+	})
+	t.Run("resumes when its packager has ended it, and begins again", func(t *testing.T) {
+		b, times := packager{length: 2 * s, again: 80 * s}.air(t, master)
+		if b.err != nil || len(times) != 60 || len(uneven(times, 2*s)) != 1 || strings.Contains(b.log, "missing") {
+			t.Error(b.err, times, b.log)
+		}
 	})
 	t.Run("goes on without a rendition or the sound", func(t *testing.T) {
 		b, times := packager{length: 2 * s, hidden: stuck("1.m3u8", 19*s, 40*s), lost: []string{"15.ts", "27.ts"}}.air(t, master)
@@ -114,7 +128,7 @@ func TestALiveLadder(t *testing.T) {
 				stoodIn = append(stoodIn, i)
 			}
 		}
-		if h := b.Health(); b.err != nil || len(times) != 30 || times[29] > 60*s || len(stoodIn) == 0 || stoodIn[0] != 5 || stoodIn[len(stoodIn)-1] > 20 || h.Silent < 1900*ms || h.Silent > 2100*ms {
+		if h := b.health; b.err != nil || len(times) != 30 || times[29] > 60*s || len(stoodIn) == 0 || stoodIn[0] != 5 || stoodIn[len(stoodIn)-1] > 20 || h.Silent < 1900*ms || h.Silent > 2100*ms {
 			t.Error(b.err, times, stoodIn, h, b.log)
 		}
 		if got := len(sums(t, "-", b.recording(2))); got != 60*25 || !strings.Contains(b.log, "a rendition is back") {

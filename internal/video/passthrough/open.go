@@ -182,7 +182,7 @@ func others(offered []playlist.Variant) string {
 // sample reads enough of a playlist to judge it by.
 func (l *Ladder) sample(ctx context.Context, s *source) error {
 	s.await(ctx, time.Now().Add(sampleWait), func() bool {
-		return s.pieces >= sampled && (len(s.pictures) == 0 || int64(len(s.pictures)-2)*s.frame > ticks(l.Segment))
+		return s.ended || s.pieces >= sampled && (len(s.pictures) == 0 || int64(len(s.pictures)-2)*s.frame > ticks(l.Segment))
 	})
 	switch {
 	case errors.Is(s.failure, errDRM):

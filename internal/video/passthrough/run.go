@@ -17,8 +17,8 @@ const (
 	grace, finishedGrace = 2 * time.Second, 30 * time.Second
 	// After running dry, it waits for a segment and refill more before it goes on, so that it does not run dry again at once.
 	refill = time.Second
-	// The source is said to be silent when a segment has been awaited for quiet.
-	quiet = 4 * time.Second
+	// The source is said to be silent when a segment is overdue by quiet.
+	quiet = 2 * time.Second
 	// Once so many segments in a row have lacked a key frame, the ladder no longer fits.
 	mostMisfits = 5
 	// mostHeld bounds the pictures or packets that are read in search of a time. Those up to stale before it have been passed.
@@ -60,7 +60,7 @@ type slot struct {
 	whole         bool // or else the source's stretch ends early
 }
 
-// Run emits each segment's layers, until the playlist ends. It fails if the ladder stops fitting.
+// Run emits each segment's layers, until a finished playlist is over. A live one that ends is waited for. It fails if the ladder stops fitting.
 func (l *Ladder) Run(ctx context.Context, emit func(layers [][]byte) error) error {
 	var (
 		base, nominal = l.renditions[0], ticks(l.Segment)
@@ -71,7 +71,7 @@ func (l *Ladder) Run(ctx context.Context, emit func(layers [][]byte) error) erro
 	)
 	for {
 		l.catchUp(ctx)
-		n, lost := l.next(ctx, &at)
+		n, lost := l.next(ctx, &at, due)
 		if n == 0 {
 			return ctx.Err()
 		}
@@ -116,7 +116,7 @@ func (l *Ladder) Run(ctx context.Context, emit func(layers [][]byte) error) erro
 
 // next waits for the base's next segment, and sets the source's times of a slot. It returns how many pictures that has, or 0 at
 // the end, and how much video was passed over to reach a key frame.
-func (l *Ladder) next(ctx context.Context, at *slot) (n int, lost int64) {
+func (l *Ladder) next(ctx context.Context, at *slot, due time.Time) (n int, lost int64) {
 	base, nominal := l.renditions[0], ticks(l.Segment)
 	ready := func() (sure bool) {
 		for ; len(base.pictures) > 0 && !isKey(base.pictures[0]); base.pictures = base.pictures[1:] {
@@ -128,15 +128,18 @@ func (l *Ladder) next(ctx context.Context, at *slot) (n int, lost int64) {
 		}
 		return sure
 	}
-	for began, told := time.Now(), false; !base.await(ctx, time.Now().Add(refill), ready); {
-		if base.ended || ctx.Err() != nil {
+	told := false
+	for until := due.Add(refill); !base.await(ctx, until, ready); until = until.Add(refill) {
+		if base.closed || base.ended && l.hurry || ctx.Err() != nil {
 			return 0, 0
 		}
-		if l.health.add(&l.health.Stalled, refill); !told && time.Since(began) > quiet {
+		if l.health.add(&l.health.Stalled, refill); !told && time.Since(due) >= quiet {
 			l.log.Error("the source has no new segments; waiting for it", "in", base.name)
-			defer l.log.Info("the source is back")
 			told = true
 		}
+	}
+	if told {
+		l.log.Info("the source is back")
 	}
 	return n, lost
 }

@@ -2,6 +2,7 @@ package passthrough
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"net/url"
 	"time"
@@ -18,7 +19,7 @@ const (
 	readAhead = 8
 )
 
-// fetched is a segment, or what went wrong with one.
+// fetched is a segment, or what went wrong with one, or [io.EOF] if a live playlist has ended.
 type fetched struct {
 	piece
 	err error
@@ -41,8 +42,9 @@ type source struct {
 	last     int64 // when the last picture is decoded
 	frame    int64 // from one picture to the next
 	longest  int64 // of its segments
-	live     bool
-	ended    bool
+	live     bool  // it was when it was opened
+	ended    bool  // for now
+	closed   bool  // for good
 	failure  error // the first, if that came before any segment
 }
 
@@ -59,13 +61,20 @@ func follow(ctx context.Context, client playlist.Client, address *url.URL, name 
 	go func() {
 		defer close(out)
 		follower, d := playlist.Follower{Client: client, Address: address, Warn: func(err error) { send(fetched{err: err}) }}, demuxer{}
-		for ctx.Err() == nil {
+		for live, ended := false, false; ; {
 			s, err := follower.Next(ctx)
-			if err != nil {
+			switch {
+			case err == nil:
+				p, err := d.read(s)
+				send(fetched{p, err})
+			case !live || ctx.Err() != nil:
 				return
+			case !ended: // a packager that is restarted ends its playlist first
+				send(fetched{err: io.EOF})
+			default:
+				time.Sleep(refill)
 			}
-			p, err := d.read(s)
-			send(fetched{p, err})
+			live, ended = live || s.Live, err != nil
 		}
 	}()
 	return &source{name: name, in: out, stop: stop, near: near, log: log, heard: true}
@@ -77,7 +86,7 @@ func (s *source) await(ctx context.Context, until time.Time, enough func() bool)
 	timer := time.NewTimer(time.Until(until))
 	defer timer.Stop()
 	for !enough() {
-		if s.ended || s.failure != nil {
+		if s.closed || s.failure != nil {
 			return false
 		}
 		var giveUp <-chan time.Time
@@ -86,12 +95,15 @@ func (s *source) await(ctx context.Context, until time.Time, enough func() bool)
 		}
 		select {
 		case f, more := <-s.in:
-			if s.ended = !more; f.err != nil && s.pieces == 0 {
-				s.failure = f.err
-			} else if f.err != nil {
-				s.log.Error("the source has a fault", "in", s.name, "why", f.err)
-			} else if more {
+			switch s.closed = !more; {
+			case s.closed || f.err == io.EOF:
+				s.ended = true
+			case f.err == nil:
 				s.add(f.piece)
+			case s.pieces == 0:
+				s.failure = f.err
+			default:
+				s.log.Error("the source has a fault", "in", s.name, "why", f.err)
 			}
 		case <-giveUp:
 			return false
@@ -103,7 +115,7 @@ func (s *source) await(ctx context.Context, until time.Time, enough func() bool)
 }
 
 func (s *source) add(p piece) {
-	s.pieces, s.others, s.live, s.longest = s.pieces+1, p.others, p.live, max(s.longest, p.length)
+	s.pieces, s.others, s.live, s.ended, s.longest = s.pieces+1, p.others, s.live || p.live, false, max(s.longest, p.length)
 	unwrap := func(t int64) int64 { return *s.near + (t-*s.near+wrap/2)&(wrap-1) - wrap/2 }
 	var steps, total int64
 	for _, pic := range p.pictures {
