@@ -69,7 +69,7 @@ func Peek(f Folder, cfg ledger.Config) (stream.Format, stream.Mark, error) {
 	} else if slices.Contains(names, ledger.HeadFile) {
 		format, last, err := ledger.Peek(f, cfg)
 		if err == nil && last.Seq > 0 {
-			err = sameSettings(format, cfg.Format)
+			err = SameSettings(format, cfg.Format)
 		}
 		return format, last, err
 	}
@@ -86,8 +86,8 @@ func isOld(name string) bool {
 		slices.Contains([]string{recordFile, stampFile, clockFile, watchedFile}, name)
 }
 
-// sameSettings names each setting that is not the broadcast's. Settings with no ladder take the broadcast's.
-func sameSettings(was, want stream.Format) error {
+// SameSettings names each setting that is not the broadcast's. Settings with no ladder take the broadcast's.
+func SameSettings(was, want stream.Format) error {
 	var wrong []string
 	if want.Segment != was.Segment {
 		wrong = append(wrong, fmt.Sprintf("segment_ms is %d, and must be %d", want.Segment.Milliseconds(), was.Segment.Milliseconds()))
@@ -160,7 +160,7 @@ func read(f Folder, cfg ledger.Config, names []string) (past *ledger.Past, damag
 		return &ledger.Past{Whole: past.Whole}, nil, nil
 	}
 	past.Format = ledger.WithLadder(past.Format)
-	return past, damage, sameSettings(past.Format, cfg.Format)
+	return past, damage, SameSettings(past.Format, cfg.Format)
 }
 
 // readLabel returns the folder's, and whether release 0.2 has used the folder. One that has been lost or damaged is taken to have been that of the settings.

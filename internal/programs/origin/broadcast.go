@@ -116,19 +116,18 @@ func (s *Server) openLedger(o Options) error {
 	if damage = errors.Join(damage, st.Damage); damage != nil {
 		s.log.Warn("some of what was saved cannot be used; check the disk", "error", damage)
 	}
-	if !s.isAlone(st) {
-		if s.group == nil {
-			return fmt.Errorf("%s belongs to a member of the group %v; set member to this one's address", s.saved.path, addresses(st))
-		}
-		for limit := time.Now().Add(catchUpWithin); s.keeper.Status().Problem != nil && time.Now().Before(limit); {
-			time.Sleep(glanceEvery)
-		}
-		return nil
+	if s.group == nil && !s.isAlone(st) {
+		return fmt.Errorf("%s belongs to a member of the group %v; set member to this one's address", s.saved.path, addresses(st))
 	}
-	for ; errors.Is(st.Problem, ledger.ErrCatchingUp); st = s.keeper.Status() {
+	// A disk that says that the origin is alone may be from before it grew. If so, the other members will soon call.
+	for limit := time.Now().Add(catchUpWithin); s.group != nil && time.Now().Before(limit) && (st.Problem != nil || s.isAlone(st)); st = s.keeper.Status() {
+		time.Sleep(glanceEvery)
+	}
+	for ; s.isAlone(st) && errors.Is(st.Problem, ledger.ErrCatchingUp); st = s.keeper.Status() {
 		time.Sleep(glanceEvery)
 	}
 	switch {
+	case !s.isAlone(st):
 	case s.broadcast.New && errors.Is(st.Problem, ledger.ErrDisk): // the next start would not know that it was new
 		return fmt.Errorf("%s: %w", s.saved.path, st.Problem)
 	case o.New && errors.Is(st.Problem, ledger.ErrLost):

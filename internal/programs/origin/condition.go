@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/upgrade"
 	"layermesh/internal/network/node"
 	"layermesh/internal/programs/dashboard"
 )
@@ -55,6 +56,8 @@ func (s *Server) condition() condition {
 	case st.Fed != 0 && st.Time-st.Fed < quiet:
 		if c.status = dashboard.OnAir; st.Reused > 0 {
 			c.problem = reuse(st.Reused)
+		} else if err := upgrade.SameSettings(st.Format, s.broadcast.Format); err != nil { // an empty disk has taken the broadcast's
+			c.problem = err.Error() + "; correct the settings, or this origin will not start again"
 		}
 	case node.Now()-time.Duration(s.intake.overdue.Load()) < quiet:
 		c.cause, c.problem = "overdue", "segments are overdue by the time they arrive, so viewers have no picture; if this lasts, the disk or the encoder's line is too slow"

@@ -65,7 +65,7 @@ func TestALoneOriginGrowsIntoAGroup(t *testing.T) {
 	cfg.Listen, cfg.Admin, cfg.UDP = freeAddress(t), freeAddress(t), "127.0.0.1:0"
 	g := &team{T: t, cfgs: []Config{cfg}, members: []running{start(t, cfg, false)}}
 	link := g.members[0].Link()
-	used := handInRun(t, g.members[0], "a", 0, 3)[2].Seq
+	handInRun(t, g.members[0], "a", 0, 3)
 	wantRefusal(t, g.client(0), Change{Role: RoleMember, Add: freeAddress(t)}, "set member")
 	g.members[0].stop()
 	g.cfgs[0].Member = freeAddress(t)
@@ -75,8 +75,24 @@ func TestALoneOriginGrowsIntoAGroup(t *testing.T) {
 	}
 	awaitListed(t, link, servers.Member, g.members[0].public.url, g.members[1].public.url, g.members[2].public.url)
 	g.crash(0)
-	if got := handInRun(t, g.members[1], "a", 3, 1)[0].Seq; got != used+1 {
-		t.Errorf("after %d came %d", used, got)
+	if got := handInRun(t, g.members[1], "a", 3, 1)[0].Seq; got != 4 {
+		t.Errorf("after 3 came %d", got)
+	}
+}
+
+func TestAMemberWithOtherSettingsAndAnEmptyDiskSaysSo(t *testing.T) {
+	g := newTeam(t, 3)
+	g.encoder().more(t, 2)
+	g.crash(2)
+	os.RemoveAll(g.members[2].saved.path)
+	g.cfgs[2].DelayMs, g.cfgs[2].Relays = 6000, []string{"http://127.0.0.1:1"}
+	g.start(2)
+	await(t, "it names the setting", func() bool {
+		return strings.Contains(g.members[2].condition().problem, "delay_ms is 6000, and must be 4000")
+	})
+	await(t, "it has noted its settings", func() bool { return g.members[2].saved.has(listedFile) })
+	if relays := g.members[g.leader()].describe().Relays; len(relays) > 0 {
+		t.Errorf("its old settings have brought back %v", relays)
 	}
 }
 

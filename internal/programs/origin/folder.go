@@ -130,8 +130,8 @@ func (f folder) choose(cfg Config, begin bool) (b ledger.Config, err error) {
 		}
 	}
 	if len(cfg.Members) > 1 && !begin {
-		if b.Name == "" || f.needsKey(cfg) { // each member would make up its own
-			return b, fmt.Errorf("%s does not have the group's key and the broadcast's name; %s", f.path, shareSecrets)
+		if b.Name == "" || f.needsKey(cfg) || !f.has(ingestTokenFile) || !f.has(adminTokenFile) { // each member would make up its own
+			return b, fmt.Errorf("%s does not have the group's key, tokens and name; %s", f.path, shareSecrets)
 		}
 		// Unlike a lone origin's, this word is safe in a backup: it counts only while every member's disk is blank.
 		name, _ := textfile.Value(filepath.Join(f.path, beginFile))

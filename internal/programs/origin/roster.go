@@ -36,6 +36,7 @@ type roster struct {
 
 	mu      sync.Mutex
 	applied servers.List // the settings, as they were
+	known   bool         // they have been applied before, in this run or an earlier one
 	settled bool         // those are the present ones, and on the disk
 	signed  servers.List
 	version uint64 // of that, or 0 if there is none yet
@@ -74,11 +75,10 @@ func newRoster(cfg Config, b ledger.Config, address string, disk store.FS) (*ros
 	if _, err := (servers.List{}).Revise(with(r.settings, r.own)); err != nil {
 		return nil, fmt.Errorf("check trackers and relays: %w", err)
 	}
-	// A member that has never applied its settings is new to a list that may have moved on, and changes nothing in it.
 	r.applied = r.settings
 	if text, err := disk.Read(listedFile); err == nil {
 		if was, err := servers.Decode(text); err == nil {
-			r.applied, r.settled = was, bytes.Equal(text, r.encodedSettings())
+			r.applied, r.known, r.settled = was, true, bytes.Equal(text, r.encodedSettings())
 		}
 	}
 	return r, nil
@@ -144,9 +144,10 @@ func (r *roster) wanted(st ledger.Status) servers.List {
 
 func (r *roster) revised(list servers.List, version uint64, st ledger.Status) servers.List {
 	r.mu.Lock()
-	applied := r.applied
+	applied, known := r.applied, r.known
 	r.mu.Unlock()
-	if version == 0 {
+	// Once the broadcast has begun, a member that is new to it may have settings that are out of date, and so changes nothing.
+	if version == 0 || !known && st.Last.Seq == 0 {
 		applied = servers.List{}
 	}
 	lacks := func(l servers.List, s servers.Server) bool { return !slices.ContainsFunc(l.Servers, same(s)) }
@@ -196,7 +197,7 @@ func (r *roster) settle(l amender) error {
 		return err
 	}
 	r.mu.Lock()
-	r.applied = r.settings
+	r.applied, r.known = r.settings, true
 	r.mu.Unlock()
 	err := store.WriteFile(r.disk, listedFile, r.encodedSettings())
 	r.settled = err == nil
