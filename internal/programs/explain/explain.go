@@ -100,8 +100,10 @@ func (f Facts) message() Message {
 		return Basic
 
 	// A tracker has said why it will not help.
-	case d == transport.NoTicket, d == transport.BadTicket:
-		return needTicket("Take the link again from the broadcaster's own site.")
+	case d == transport.NoTicket:
+		return needTicket("Take the whole link from the broadcaster's own site, since this link cannot get one.")
+	case d == transport.BadTicket:
+		return needTicket("Take the link again from the broadcaster's own site, since its servers do not accept your ticket.")
 	case d == transport.WrongLink:
 		return WrongLink
 	case d == transport.NewerTracker:
