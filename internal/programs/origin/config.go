@@ -88,7 +88,7 @@ type Config struct {
 	TicketURL    string `toml:"ticket_url"`
 
 	// Members keep the broadcast going, with no gap, when a minority of their machines die. They are off because they need three servers, and
-	// a fast line between them. Turn them on for a broadcast that must outlive a machine. See journal/members-link.md.
+	// a fast line between them. Turn them on for a broadcast that must outlive a machine. See journal/running-a-group.md.
 	Members      []string `toml:"members"`
 	Member       string   `toml:"member"`
 	MemberListen string   `toml:"member_listen"`

@@ -96,6 +96,9 @@ func (s *Server) describe() Group {
 	st, c := s.keeper.Status(), s.condition()
 	list, _ := s.roster.current()
 	g := Group{Name: s.broadcast.Name, Link: s.linkText(), Status: string(c.status), Problem: c.problem, Trackers: list.Addresses(servers.Tracker), Relays: list.Addresses(servers.Relay)}
+	if link, err := s.roster.link(list); err == nil && g.Link != "" { // the folder's may be a moment behind a change
+		g.Link = link.String()
+	}
 	for _, m := range st.Members {
 		one := Member{Address: m.Address, Self: m.Address == s.cfg.Member, State: "following"}
 		if i := slices.IndexFunc(list.Servers, same(servers.Server{Role: servers.Member, ID: s.roster.id(m.Address)})); i >= 0 {

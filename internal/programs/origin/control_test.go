@@ -137,7 +137,9 @@ func TestCommandsAndSettingsBothChangeTheServersAndNeitherUndoesTheOther(t *test
 	if got := must(c.Change(t.Context(), Change{Role: RoleRelay, Retire: url[0] + "/", Add: url[2]})).Relays; !slices.Equal(got, url[1:3]) {
 		t.Errorf("the relays are %v", got)
 	}
-	must(c.Change(t.Context(), Change{Role: RoleTracker, Add: url[0]}))
+	if link := must(c.Change(t.Context(), Change{Role: RoleTracker, Add: url[0]})).Link; !strings.Contains(link, "tracker="+url[0]) {
+		t.Errorf("the command gave the link %s", link)
+	}
 	awaitListed(t, s.Link(), servers.Relay, url[1], url[2])
 	await(t, "the settings are noted", func() bool { return s.saved.has(listedFile) })
 
