@@ -93,12 +93,14 @@ func TestARealGroupBeforeAndAfterItStarts(t *testing.T) {
 		return stop
 	}
 	c.Page = "https://elsewhere.example.org"
+	os.WriteFile(filepath.Join(c.Data, "ingest.token"), []byte("not-the-others-token"), 0o600)
 	start(a)
 	start(b)
 	stopC := start(c)
 	awaitFinding(t, a, "group", OK, "3 of 3 members answer")
 	awaitFinding(t, a, "group", OK, b.Member+" has the same broadcast")
 	awaitFinding(t, a, "group", Fail, c.Member+` has page "https://elsewhere.example.org"`)
+	awaitFinding(t, a, "group", Fail, c.Member+" has a digest of ingest.token")
 	if runtime.GOOS == "linux" {
 		awaitFinding(t, a, "group", Warn, "share a machine")
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -241,13 +240,5 @@ func checkFFmpeg(ctx context.Context, program ffmpeg.Program) Finding {
 		problem, _, _ := strings.Cut(err.Error(), "; ")
 		return fail("%s", problem).so("Install ffmpeg 5.1 or later, with libx264. If the encoder is on another machine, add --skip ffmpeg.")
 	}
-	var protocols []byte
-	if p, err := program.Start(ctx, "-protocols"); err == nil {
-		protocols, _ = io.ReadAll(p.Out)
-		_ = p.Wait() // what it listed is the answer
-	}
-	if !slices.Contains(strings.Fields(string(protocols)), "srt") {
-		return warn("it encodes with %s, but cannot take SRT", codec).so("Install one that was built with libsrt, or have OBS send RTMP.")
-	}
-	return ok("it encodes with %s, and takes SRT", codec)
+	return ok("it encodes with %s", codec)
 }

@@ -125,8 +125,8 @@ func TestFFmpeg(t *testing.T) {
 		return ffmpeg.Program(script)
 	}
 	noSRT, noH264 := blind("-protocols"), blind("-encoders")
-	want(t, checkFFmpeg(t.Context(), "ffmpeg"), OK, "takes SRT")
+	want(t, checkFFmpeg(t.Context(), "ffmpeg"), OK, "encodes with")
 	want(t, checkFFmpeg(t.Context(), "no-such-ffmpeg"), Fail, "cannot run no-such-ffmpeg")
-	want(t, checkFFmpeg(t.Context(), noSRT), Warn, "libsrt")
+	want(t, checkFFmpeg(t.Context(), noSRT), OK, "encodes with") // the encoder takes SRT itself
 	want(t, checkFFmpeg(t.Context(), noH264), Fail, "no H.264 encoder")
 }

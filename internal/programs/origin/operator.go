@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"layermesh/internal/core/servers"
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/version"
@@ -22,7 +24,7 @@ const savedFile = "saved"
 // watch keeps the dashboard, and through it the log, up with the broadcast.
 func (s *Server) watch() {
 	var was dashboard.Status
-	machine := machineName()
+	machine, settings := machineName(), s.sharedSettings()
 	look := func() {
 		c, st := s.condition(), s.ledgerStatus()
 		list, _ := s.roster.current()
@@ -33,7 +35,7 @@ func (s *Server) watch() {
 		}
 		if !s.isAlone(st) {
 			snap.Members, snap.Self, snap.Leader, snap.NoMajority = addresses(st), s.cfg.Member, leader(st), errors.Is(st.Problem, ledger.ErrNoMajority)
-			snap.Machine, snap.Settings, snap.Unreached = machine, s.sharedSettings(), map[string]string{}
+			snap.Machine, snap.Settings, snap.Unreached = machine, settings, map[string]string{}
 			for _, address := range snap.Members {
 				if err := s.group.Problem(address); err != nil {
 					snap.Unreached[address] = err.Error()
@@ -75,10 +77,15 @@ func (s *Server) watch() {
 // sharedSettings returns those that must be the same at every member, or viewers would be treated differently by each.
 func (s *Server) sharedSettings() map[string]string {
 	c := s.cfg
+	digest := func(file string) string { // an encoder that fails over to a member with another token is refused
+		token, _ := ingest.ReadToken(filepath.Join(s.cfg.Data, file)) // an origin does not start without it
+		return fmt.Sprintf("%.4x", sha256.Sum256([]byte(token)))
+	}
 	return map[string]string{
 		"the release": version.String(), "segment_ms": fmt.Sprint(c.SegmentMs), "delay_ms": fmt.Sprint(c.DelayMs), "layers_kbps": fmt.Sprint(c.LayersKbps),
 		"ice": fmt.Sprint(c.ICE), "page": c.Page, "ticket_issuer": c.TicketIssuer, "ticket_url": c.TicketURL,
-		"relay_keys": fmt.Sprint(slices.Sorted(slices.Values(c.RelayKeys))),
+		"relay_keys":                     fmt.Sprint(slices.Sorted(slices.Values(c.RelayKeys))),
+		"a digest of " + ingestTokenFile: digest(ingestTokenFile), "a digest of " + adminTokenFile: digest(adminTokenFile),
 	}
 }
 
