@@ -119,7 +119,8 @@ func TestNumbersThatOnlyHoldAPlaceAreSkipped(t *testing.T) {
 			v.run(away)
 			v.offAir, v.oldest = 0, v.show.Live(v.Now-4*time.Second)
 			for seq := old + 1; announced && seq < v.oldest; seq++ {
-				empty, err := v.show.Segment(seq).Heading.Sign(v.show.PrivateKey(), v.show.Name, make([][]byte, len(v.show.Format.Ladder)))
+				place := v.show.Segment(seq).Heading.After(v.show.Segment(seq-1).Heading, stream.Contents{Empty: true})
+				empty, err := place.Sign(v.show.PrivateKey(), v.show.Name, make([][]byte, len(v.show.Format.Ladder)))
 				if err != nil {
 					t.Fatal(err)
 				}

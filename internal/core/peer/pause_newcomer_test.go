@@ -95,7 +95,7 @@ func TestANewcomerIsNeverToldToWaitForRoomBecauseOfAPause(t *testing.T) {
 	t.Parallel()
 	for _, parents := range [][]mesh.Addr{{ann}, {ann, bob, cat, dan}} {
 		for _, after := range []time.Duration{0, 2 * time.Second, 5 * time.Second, time.Minute} {
-			for wait := max(time.Second, script.Final().Format.NoticeAfter()-after); wait < 15*time.Second; wait += time.Second {
+			for wait := time.Second; wait < 15*time.Second; wait += time.Second {
 				v := newViewer(t, parents...)
 				resume := v.arriveInPause(after)
 				if v.run(wait); after+wait > 10*time.Second && wait > 4*time.Second {

@@ -118,16 +118,20 @@ func TestReplayedNoticesDoNotHideThatTheFeedIsBack(t *testing.T) {
 	v.wantState(mesh.Queued)
 }
 
-func TestANewcomerIsOffAirBeforeTheFirstSegment(t *testing.T) {
+func TestANewcomerIsOffAirUntilTheFirstSegment(t *testing.T) {
 	t.Parallel()
-	v := newViewer(t)
+	v := newViewer(t, ann, bob)
 	v.Hear = func(f script.Sent) {
 		if m, ok := f.Message().(*wire.Hello); ok {
-			v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute})
+			v.Say(f.To, &wire.Introduction{Nonce: m.Nonce, Time: v.originTime(), ComeBack: time.Minute, Contacts: v.contacts()})
 			v.Say(f.To, v.notice(0, stream.Mark{}))
 		}
 	}
-	if v.join(10).run(time.Minute); !slices.Equal(v.states, []mesh.State{mesh.OffAir}) {
+	v.Now -= time.Minute
+	v.show.First = 1
+	v.join(10).Run(time.Minute)
+	v.Hear = v.answer
+	if v.run(20 * time.Second); !slices.Equal(v.states, []mesh.State{mesh.OffAir, mesh.Joining, mesh.Playing}) {
 		t.Errorf("it was told %v", v.states)
 	}
 }

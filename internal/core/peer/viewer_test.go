@@ -143,7 +143,8 @@ func (v *viewer) pause() { v.offAir, v.paused = v.originTime(), true }
 
 // resume has the next number made now.
 func (v *viewer) resume() {
-	v.show.First -= v.show.Live(v.originTime()) - (v.live().Seq + 1)
+	v.show.Broke = v.live().Seq
+	v.show.First -= v.show.Live(v.originTime()) - (v.show.Broke + 1)
 	v.offAir, v.paused = 0, false
 }
 
@@ -179,7 +180,7 @@ func (v *viewer) advertise(q *parent) {
 	m := wire.Advert{Sent: wire.StampAt(v.Now + v.stood - q.late), HasReport: true}
 	m.Report = wire.Report{Upload: 1e6, Share: supply / float64(len(v.parents)), Supply: supply, Yield: 0.8, Aim: len(f.Ladder)}
 	q.report(&m.Report)
-	for seq := max(live+1-uint32(f.Window()), v.show.First, v.oldest); seq-1 != live; seq++ {
+	for seq := max(live+1-min(uint32(f.Window()), live), v.show.First, v.oldest); seq-1 != live; seq++ {
 		if seg := v.show.Segment(seq); seg.Due > v.originTime() {
 			m.Holdings = append(m.Holdings, wire.Holding{Seq: seq, Pieces: q.holds(seg) & seg.Upto(stream.MaxLayers)})
 		}

@@ -1,6 +1,7 @@
 package script
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -20,6 +21,7 @@ type Broadcast struct {
 	stream.Identity
 	Format stream.Format
 	First  uint32 // the number of the segment handed over at Start
+	Broke  uint32 // the number of the last segment before the latest break, such as a pause
 
 	key    ed25519.PrivateKey
 	made   map[uint32]stream.Segment
@@ -60,7 +62,11 @@ func (b *Broadcast) Segment(seq uint32) stream.Segment {
 		noise.Read(layers[j])
 	}
 	due := Start + time.Duration(int32(seq-b.First))*b.Format.Segment + b.Format.Delay
-	seg, err := stream.Sign(b.key, b.Name, b.Format, seq, due, layers)
+	h := stream.Heading{Seq: seq, Due: due, Format: b.Format, Run: stream.Run{Count: seq, Due: cmp.Or(b.Format.Began, due)}}
+	if seq > b.Broke {
+		h.Run.Count -= b.Broke
+	}
+	seg, err := h.Sign(b.key, b.Name, layers)
 	if err != nil {
 		panic(err)
 	}
