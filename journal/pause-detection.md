@@ -1,7 +1,6 @@
 # Telling a pause from a lost signal
 
-*Superseded in part: a viewer with no word now [reports each deadline without a number](time-3.md), and [skips nothing on trust](time-4.md).
-That also mends both cases under "Left".*
+*Superseded: [a pause is now a promise](a-pause-is-a-promise.md).*
 
 **Decided.** A viewer says `off_air` only on fresh word that nothing is being made: a notice that the origin signs and the mesh spreads, or else a
 tracker's answer. It skips only what it knows was made, but for up to a minute while its own link is congested. Otherwise it says `queued`, with the

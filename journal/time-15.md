@@ -1,5 +1,7 @@
 # time-15: a frozen origin was not off air, and a firewall's reset hid deadlines
 
+*Superseded: [a pause is now a promise](a-pause-is-a-promise.md), which ends what was open here.*
+
 **Found by** an independent tester of the mend to [time-13](time-13.md).
 
 **How it showed.** On real processes, with a lone tracker up:

@@ -1,5 +1,7 @@
 # time-2: a step of the origin's clock made every picture late
 
+*Superseded in part: a viewer [no longer guesses at a new clock](one-clock.md).*
+
 **Found by** the independent review of f5c650e.
 
 **How it showed.** After a step of 3 s, a viewer played 2.7 s late until its next Hello, which in a large audience is 17 minutes.

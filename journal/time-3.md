@@ -1,5 +1,7 @@
 # time-3: a viewer with no word reported its skips late
 
+*Superseded: [a pause is now a promise](a-pause-is-a-promise.md), which ends what was open here.*
+
 **Found by** the independent review of f5c650e.
 
 **How it showed.** A viewer that was cut off, or behind a download of a few kbps, reported skips up to 33 s late.

@@ -1,5 +1,7 @@
 # time-6: no picture far from a tracker, or long after losing it
 
+*Superseded in part: a viewer [no longer keeps time by manifests](one-clock.md).*
+
 **Found by** the independent review of f5c650e.
 
 **How it showed.** A viewer whose round trip was over a segment never had a picture, and one that no tracker answered lost it after 88 minutes.

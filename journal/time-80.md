@@ -1,5 +1,7 @@
 # time-80: viewers who are cut off together in a pause report late (open in part)
 
+*Superseded: [a pause is now a promise](a-pause-is-a-promise.md), which ends what was open here.*
+
 **Found by** an independent tester of the promises.
 
 **How it showed.** The origin was away for 16 s. A second before its encoder's backlog ended that pause, three viewers of six lost everyone but each other. They went on saying `off_air`,

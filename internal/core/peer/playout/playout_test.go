@@ -61,7 +61,7 @@ func (v *viewer) receive(story string) {
 		if layers != '-' {
 			seg := v.show.Segment(v.show.Live(v.now))
 			v.buffer.Open(seg.Manifest).Have = seg.Upto(int(layers - '0'))
-			v.timetable.Saw(v.now, seg.Manifest)
+			v.timetable.Saw(seg.Manifest)
 		}
 		v.wait(v.show.Format.Segment)
 	}

@@ -25,7 +25,7 @@ func upTo100() *timetable.Timetable {
 	c.SetSegment(s)
 	t := timetable.New(script.Start, &c)
 	m := &stream.Manifest{Heading: stream.Heading{Seq: 100, Due: made(100).Due, Format: format}}
-	t.Saw(100*s, m)
+	t.Saw(m)
 	t.Pass(m.Seq, m)
 	return t
 }
