@@ -43,6 +43,6 @@ It needs every other member to be named, and is refused if any is heard within f
 
 ## The time after a reboot
 
-A lone origin used to check a lone tracker's time against the `Date` header of the ticket site, and never let it move the clock forward. Now the trackers' intervals go through the same agreement as any other source.
-They are still heard only after a reboot, only on a whole disk, and only for a time between the last segment and 20 minutes after it, because their word is not signed. Within that, a lone tracker that lies can make tickets last
-longer, by up to the length of the outage, or expire early.
+A lone origin that has been rebooted still asks its lone trackers for the time, and their intervals now go through the same agreement as any other source. Their word is not signed, so they are heard only
+then, only on a whole disk, and never to put the clock forward. With tickets they are not heard at all, which replaces a check against the `Date` header of the ticket site. A first version heard them
+with tickets too, but a lone tracker that lied could then have brought back tickets that expired during the outage. The encoder gives the time in any case.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -22,6 +23,7 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/programs/origin"
 )
@@ -87,9 +89,10 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 	}}
 	feed, drained := ingest.NewFeed(client, slog.New(slog.DiscardHandler)), make(chan error, 1)
 	var acks []ingest.Ack
+	var sent []ingest.Segment
 	onAir := make(chan struct{})
-	feed.Acked = func(_ ingest.Segment, ack ingest.Ack) {
-		if acks = append(acks, ack); len(acks) == 1 {
+	feed.Acked = func(s ingest.Segment, ack ingest.Ack) {
+		if acks, sent = append(acks, ack), append(sent, s); len(acks) == 1 {
 			close(onAir)
 		}
 	}
@@ -152,8 +155,19 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 	if len(saved) != len(acks) || int(last.Seq) != len(acks) || len(acks) == 0 || err != nil || !slices.Equal(chosen.Ladder, format.Ladder) {
 		t.Fatalf("%d segments were acknowledged, and %d are on disk, up to %d, with the ladder %v: %v", len(acks), len(saved), last.Seq, chosen.Ladder, err)
 	}
+	cfg := o.broadcast()
+	cfg.Format, cfg.Keep = format, len(saved)
+	disk, err := keeper.Start(cfg, store.Peek(segments), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer disk.Close()
 	for i, path := range saved {
 		seq := uint32(i + 1)
+		// A repeat is answered from what was saved.
+		if got, err := disk.Submit(ledger.Handover{Feed: sent[i].Feed, Index: fmt.Sprint(sent[i].Index), Layers: sent[i].Layers}); got.Seq != seq || got.Due.Milliseconds() != acks[i].DueMs {
+			t.Fatalf("segment %d was acknowledged as %+v, and saved as %+v: %v", seq, acks[i], got.Mark, err)
+		}
 		if said, ok := o.announced[seq]; acks[i].Seq != seq || ok && said != acks[i].DueMs {
 			t.Fatalf("segment %d was acknowledged as %+v, and announced for %d", seq, acks[i], said)
 		}

@@ -85,12 +85,12 @@ func TestAnOriginThatCannotStartIsFailed(t *testing.T) {
 	}
 	want(t, verdict(good), Warn, "not running")
 	for words, spoil := range map[string]func(*origin.Config){
-		"check url":       func(c *origin.Config) { c.URL = "live.example.org" },
-		"trackers":        func(c *origin.Config) { c.Trackers = []string{"tracker1.example.org"} },
-		"check relays":    func(c *origin.Config) { c.Relays = []string{"relay1.example.org"} },
-		"ticket_issuer":   func(c *origin.Config) { c.TicketIssuer = "cut-short" },
-		"no-such.key":     func(c *origin.Config) { c.Key = "no-such.key" },
-		"delay_ms = 8000": func(c *origin.Config) { c.DelayMs = 6000 },
+		"check url":     func(c *origin.Config) { c.URL = "live.example.org" },
+		"trackers":      func(c *origin.Config) { c.Trackers = []string{"tracker1.example.org"} },
+		"check relays":  func(c *origin.Config) { c.Relays = []string{"relay1.example.org"} },
+		"ticket_issuer": func(c *origin.Config) { c.TicketIssuer = "cut-short" },
+		"no-such.key":   func(c *origin.Config) { c.Key = "no-such.key" },
+		"must be 8000":  func(c *origin.Config) { c.DelayMs = 6000 },
 	} {
 		cfg := good
 		spoil(&cfg)

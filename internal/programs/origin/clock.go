@@ -26,11 +26,11 @@ const (
 
 // hearTrackers gives an origin that is alone, and has been rebooted, the time that the lone trackers have kept.
 //
-// Their word is not signed. So it is taken only where a lie can do no more than make an outage seem longer or shorter:
-// not for a time before the last segment, nor long after it, nor on a disk that must reckon its numbers by the clock.
+// Their word is not signed, so it is taken only where a lie can do no more than hide an outage: never forward, never to before
+// the last segment, never on a disk that must reckon its numbers by the clock, and never where tickets expire by it.
 func (s *Server) hearTrackers() {
 	st := s.keeper.Status()
-	if st.Timed || !st.Serving || st.Last.Seq == 0 || !s.isAlone(st) {
+	if st.Timed || !st.Serving || st.Last.Seq == 0 || !s.isAlone(st) || s.cfg.TicketIssuer != "" {
 		return
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, askTimeFor)
@@ -44,7 +44,7 @@ func (s *Server) hearTrackers() {
 	asking.Wait()
 	var likely []bounds.Interval
 	for _, r := range slices.DeleteFunc(readings, func(r *bounds.Interval) bool { return r == nil }) {
-		if now := node.Now(); now+r.Most >= st.Last.Due-st.Format.Delay-st.Format.Segment && now+r.Least <= st.Last.Due+ledger.ClockMemory {
+		if now := node.Now(); now+r.Most >= st.Last.Due-st.Format.Delay-st.Format.Segment && now+r.Least <= min(st.Last.Due+ledger.ClockMemory, s.keeper.Status().Time) {
 			likely = append(likely, *r)
 		}
 	}

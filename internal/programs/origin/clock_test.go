@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -14,10 +15,11 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/ticket"
 )
 
 // nearly is what a busy machine may add to a reading of another's clock. Every step in these tests is far more.
-const nearly = 2 * time.Second
+const nearly = time.Second
 
 // onMachine starts an origin in a boot of the given name, with its wall clock so far out.
 func onMachine(t *testing.T, cfg Config, boot string, step time.Duration) running {
@@ -115,13 +117,18 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 		lies   []time.Duration
 		tag    string
 		copied bool
+		paid   bool
+		more   time.Duration // than the step
 		moved  time.Duration
 	}{
 		"an honest one":                            {lies: []time.Duration{0}},
 		"one that says it is before the crash":     {lies: []time.Duration{-time.Minute}, moved: step},
-		"one that says it is long after the crash": {lies: []time.Duration{time.Hour}, moved: step},
+		"one that says it is long after the crash": {lies: []time.Duration{time.Hour}, more: 2 * time.Hour, moved: step + 2*time.Hour},
+		"one that would put the clock forward":     {lies: []time.Duration{time.Minute}, moved: step},
+		"one that could bring back old tickets":    {lies: []time.Duration{0}, paid: true, moved: step},
 		"a disk that is not whole":                 {lies: []time.Duration{0}, copied: true, moved: step},
-		"one of three that differs":                {lies: []time.Duration{time.Minute, 0, 0}},
+		"one of three that differs":                {lies: []time.Duration{10 * time.Second, 0, 0}},
+		"two that differ":                          {lies: []time.Duration{0, 10 * time.Second}, moved: 10 * time.Second},
 		"one of another broadcast":                 {lies: []time.Duration{0}, tag: "1234", moved: step},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -129,11 +136,14 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 			for _, lie := range c.lies {
 				cfg.Trackers = append(cfg.Trackers, keptTime(t, cmp.Or(c.tag, first.Link().TagText()), lie))
 			}
+			if c.paid {
+				cfg.TicketIssuer = ticket.KeyText(must(CreateKey(filepath.Join(t.TempDir(), "issuer"))).Public().(ed25519.PublicKey))
+			}
 			if c.copied {
 				cfg.Data = filepath.Join(t.TempDir(), "copy")
 				must(0, os.CopyFS(cfg.Data, os.DirFS(first.cfg.Data)))
 			}
-			if by := onMachine(t, cfg, "second", step).keeper.Status().Time - node.Now(); (by - c.moved).Abs() > nearly {
+			if by := onMachine(t, cfg, "second", step+c.more).keeper.Status().Time - node.Now(); (by - c.moved).Abs() > nearly {
 				t.Fatalf("the broadcast has moved by %v, not %v", by, c.moved)
 			}
 		})
