@@ -25,11 +25,11 @@ The origin's children still tell it when its machine has stood still, since noth
 | option | verdict |
 | --- | --- |
 | The median of each bound (`bounds.Agree`), and nothing else | A reading widens by 0.72 s an hour. Two trackers that had died would in the end outvote the one that lived, and so would two slow ones. |
-| Intersect all the readings that agree | A wrong tracker could always pull the time to one edge of the others' bounds. |
 | Keep one interval, and poll every tracker when an answer contradicts it | One wrong tracker of three would cost two more visits each time that anyone met it. |
-| **The median, narrowed by the readings that agree with it only if it is over half a segment wide** | Chosen. |
+| The median, narrowed by the readings that agree with it only if it is over half a segment wide | Built, in "Take a pause only on the origin's promise, and the time by majority". A first answer pays for a handshake, so a third tracker's could raise the later bound by 340 ms at once. In a simulated group, about one viewer in 150 then skipped a segment that it held. |
+| **The median picks out the majority, and the interval is what their readings share** | Chosen. An answer that agrees can only narrow it. A wrong tracker can pull the time to an edge of the others' bounds, and no further. |
 
-Only the last was built. With no majority, the interval spans all the readings. `Agree` gives a tie to the later time, which suits an origin. But a viewer that
+Only the last two were built. With no majority, the interval spans all the readings. `Agree` gives a tie to the later time, which suits an origin. But a viewer that
 took a tracker's word for an hour ahead would skip all that it held, and could not take that back. A span holds if either is right, and the rules for wide bounds then apply unchanged.
 
 If the viewer's own clock jumps, all of its readings are wrong together. So it forgets them if it had reason to suspect that, and a source contradicts its own earlier word. At first any source would do.

@@ -79,6 +79,21 @@ func TestBoundsNarrowUntilAClockJumps(t *testing.T) {
 	}
 }
 
+// The first answer from each pays for a handshake. Were the later bound to rise, a segment that is about to be played would be past due.
+func TestASlowAnswerFromAnotherSourceDoesNotWidenTheBounds(t *testing.T) {
+	for _, slow := range [][]time.Duration{{900 * ms, 340 * ms}, {300 * ms, 900 * ms}, {450 * ms, 200 * ms}} {
+		var c clock.Clock
+		c.SetSegment(time.Second)
+		now := time.Hour
+		c.ObserveRange(mesh.Tracker(0), now-20*ms, now, 0, now, now)
+		for i, trip := range slow {
+			if c.ObserveRange(mesh.Tracker(1+i), now-trip, now, 0, now, now); c.Latest(now) > now+25*ms {
+				t.Errorf("after %v, the later bound is %v out", slow[:i+1], c.Latest(now)-now)
+			}
+		}
+	}
+}
+
 // One name may have several servers behind it, of which one has lost the origin.
 func TestASourceThatGoesBackToAnOldClockIsNotFollowed(t *testing.T) {
 	var c clock.Clock

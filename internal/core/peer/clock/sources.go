@@ -64,23 +64,20 @@ func (s sources) on(name uint32, now mesh.Time) (all []bounds.Interval) {
 	return all
 }
 
-// agree returns the interval that most readings allow. If that is wider than enough, because they are slow or old,
-// the others may narrow it. If there is no majority it spans them all, so that it holds if any is right.
-func agree(readings []bounds.Interval, enough time.Duration) (agreed bounds.Interval, votes int) {
-	agreed = bounds.Agree(readings...)
-	narrowest, span := agreed, agreed
+// agree returns what the readings of the majority share, and how many they are. A minority can so move the time only within
+// the others' bounds. If there is no majority the interval spans all the readings, so that it holds if any is right.
+func agree(readings []bounds.Interval) (_ bounds.Interval, votes int) {
+	agreed := bounds.Agree(readings...)
+	shared, span := agreed, agreed
 	for _, r := range readings {
 		if span.Least, span.Most = min(span.Least, r.Least), max(span.Most, r.Most); agrees(r, agreed) {
-			narrowest, votes = meet(narrowest, r), votes+1
+			shared, votes = meet(shared, r), votes+1
 		}
 	}
-	switch {
-	case 2*votes <= len(readings):
+	if 2*votes <= len(readings) {
 		return span, votes
-	case width(agreed) > enough && width(narrowest) >= 0:
-		return narrowest, votes
 	}
-	return agreed, votes
+	return bounds.Interval{Least: min(shared.Least, shared.Most), Most: max(shared.Least, shared.Most)}, votes // they may just miss each other
 }
 
 // agrees reports whether two intervals overlap, or miss each other by too little to make a picture late.
