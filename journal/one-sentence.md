@@ -57,6 +57,9 @@ Two open bugs of the screen had simple causes.
   In the model, with buffers of 0.15 to 0.6 s, pictures were up to 0.59 s late, and now none is. The first attempt corrected the time only while the cued picture stood. With a buffer of 0.6 s that never played at all,
   since the start was taken to be over as soon as a picture moved.
 
+Real, with PulseAudio holding the sound for 0.7 s, old and new side by side six times: the old page showed from 3 to at least 19 pictures late in a run, mostly in bursts at its first starts. The new one showed 1 or 2, each alone.
+One earlier run of the new page, beside an encoder on the same cores, showed 10 late after it had learnt. That was not traced.
+
 Judging by pictures could have cost a busy page good starts, since it hears of them late. Six Chromiums, half on each page, ran with fourteen busy loops on four cores and every fourth segment skipped, three times for 60 s.
 The old page showed 11,073 pictures and dropped one segment, and the new one 11,150 and none. Neither showed any late.
 
