@@ -1,5 +1,7 @@
 # K48: relays could disagree about where a change of frame rate falls
 
+*Superseded by [hls-from-manifests](hls-from-manifests.md). The tests named here went with the rules that they tested.*
+
 **Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
 
 **How it showed.** [relay-5](relay-5.md) marks the jump in HLS's times. A relay that missed the first segment at the new rate put the mark a segment later than the others.

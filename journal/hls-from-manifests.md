@@ -57,11 +57,27 @@ but a relay cannot list by content what it has missed. With tickets, codes are m
 ## Chromium's own player
 
 By its source, it keeps the last three of the segments that are new at a reload, and stops at a hole of over 2 s unless the count of discontinuities has changed.
-The holes that were ours are gone: an outage changes that count, and nginx now waits 0.7 s for a frozen relay where it had to wait 4 s.
-A stall of the player's own connection still stops it, as it would at any server with segments of a second. No count can differ only when segments were passed over,
+Two causes of such holes are gone: an outage changes that count, and nginx now waits 0.7 s for a frozen relay where it had to wait 4 s.
+A stall of the player's own connection, or of a relay that it asks directly, still stops it, as it would at any server with segments of a second. No count can differ only when segments were passed over,
 since a playlist does not know which was fetched last. A count that changes at every reload was tried before, and costs gaps for everyone ([relay-36](relay-36.md)).
 Joining segments in pairs would only move the limit, and a pair cannot straddle a break.
 
 ## Measured
 
-MEASURED
+All six of the script's rules are now kept. With real programs on loopback, Chromium 156 and hls.js 1.7:
+
+| | hls.js | Chromium's own player |
+| --- | --- | --- |
+| A lone relay is killed, and started 0.7 s later, three times | plays on, with no stall | not tried |
+| Behind nginx, each of two relays is frozen in turn | no fault | plays on |
+| Then the origin is killed for 15 s | stalls, and plays on | plays on. It stopped in a run in which the origin did not yet sign runs |
+| A lone relay is frozen for 7 s | stalls, and plays on | **stops** |
+
+Serving costs about what it did. A relay with one core, TLS and packets of 1,500 bytes gave 200 clients 510 Mbps, by turns with 4beecc4's, on a busy AMD EPYC:
+
+| | Mbps for each core, three runs of 10 s |
+| --- | --- |
+| 4beecc4 | 1,626, 1,512, 1,434 |
+| this | 1,539, 1,714, 1,655 |
+
+The ranges overlap, although each segment takes one request where it took two. A variant's playlist is 1,151 bytes, or 232 gzipped.

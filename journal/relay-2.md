@@ -1,5 +1,7 @@
 # relay-2: relays contradicted each other's playlists
 
+*Superseded by [hls-from-manifests](hls-from-manifests.md). The tests named here went with the rules that they tested.*
+
 **Found by** the independent review of f5c650e.
 
 **How it showed.** One relay's outage of 10 s was fatal to hls.js behind nginx, though the other relay missed nothing.

@@ -1,5 +1,7 @@
 # relay-36: Chromium's own HLS player gives up at a hole in the times (open in part)
 
+*Superseded by [hls-from-manifests](hls-from-manifests.md). The tests named here went with the rules that they tested.*
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** A `<video>` with a relay's playlist ended for good with "gap too large". It did so in all eight outages of the origin that cost segments, and in three runs of ten in which one relay of two froze behind the guide's nginx.

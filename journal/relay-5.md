@@ -1,5 +1,7 @@
 # relay-5: HLS times jumped, unmarked, at a change of frame rate
 
+*Superseded by [hls-from-manifests](hls-from-manifests.md). The tests named here went with the rules that they tested.*
+
 **Found by** the independent review of f5c650e.
 
 **How it showed.** Ten hours in, a change from 30 frames a second to 29.97 moved the times by 36 s (K48).

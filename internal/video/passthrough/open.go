@@ -76,6 +76,9 @@ func Open(ctx context.Context, c Config, log *slog.Logger) (*Ladder, error) {
 func (l *Ladder) Close() { l.stop() }
 
 func (l *Ladder) open(ctx context.Context, c Config) error {
+	if scheme, _, found := strings.Cut(c.Input, "://"); found && scheme != "http" && scheme != "https" {
+		return fmt.Errorf("it comes by %s, and not as HLS; give the address of a ladder's .m3u8, %s", scheme, orEncode)
+	}
 	address, err := playlist.Address(c.Input)
 	var variants []playlist.Variant
 	if err == nil {
@@ -100,6 +103,7 @@ func (l *Ladder) open(ctx context.Context, c Config) error {
 		}
 		l.renditions = append(l.renditions, follow(ctx, c.Client, offered[n-1].Address, name, &l.near, l.log))
 	}
+	l.log.Info("reading the ladder's first segments", "renditions", len(numbers))
 	for _, r := range l.renditions {
 		if err := l.sample(ctx, r); err != nil {
 			return fmt.Errorf("%s: %w", r.name, err)
@@ -248,6 +252,9 @@ func (l *Ladder) findSound(ctx context.Context, c Config, variants []playlist.Va
 	}
 	if unfit != nil {
 		return fmt.Errorf("%w; have its encoder make AAC-LC at 48 kHz in stereo, %s", unfit, orEncode)
+	}
+	if len(names) > 0 || strings.Contains(variants[0].Codecs, "mp4a") {
+		return errors.New("its playlist names sound, but its first segments have none; try again once they have")
 	}
 	l.log.Warn("the ladder has no sound, so the broadcast is silent")
 	l.hear(nil)

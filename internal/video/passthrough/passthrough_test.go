@@ -127,6 +127,7 @@ func TestALadderThatDoesNotFitIsRefusedAtOnceWithTheReasonAndTheRemedy(t *testin
 		`rendition 2 has \d+ kbit/s, and the broadcast's layer 2 has only 50;`:          {Config: Config{Ladder: []int{400, 50}}},
 		`--renditions is \[3\], but it has 1 .*, 2 `:                                    {Config: Config{Renditions: []int{3}}},
 		`it has no sound "fr", only 1 \(en`:                                             {recipe: recipe{apart: true}, Config: Config{Sound: "fr"}},
+		"names sound, but its first segments have none":                                 {recipe: recipe{mute: true}, change: in("master.m3u8", `CODECS="`, `CODECS="mp4a.40.2,`)},
 		"it is not an HLS playlist; give the address":                                   {change: in("master.m3u8", "#EXTM3U", "<MPD>")},
 	} {
 		t.Run("", func(t *testing.T) {
@@ -148,6 +149,12 @@ func TestALadderThatDoesNotFitIsRefusedAtOnceWithTheReasonAndTheRemedy(t *testin
 				t.Errorf("after %v got %v; want %s", time.Since(began), b.err, want)
 			}
 		})
+	}
+}
+
+func TestAFeedThatIsNotHLSIsRefusedWithoutItsSecret(t *testing.T) {
+	if err := pass(t, Config{Input: "srt://127.0.0.1:1?passphrase=hunter2hunter2"}).err; err == nil || !strings.Contains(err.Error(), "by srt") || strings.Contains(err.Error(), "hunter2") {
+		t.Error(err)
 	}
 }
 

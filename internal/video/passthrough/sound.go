@@ -22,7 +22,7 @@ type soundTrack struct {
 	at      int64 // when the next packet begins, in samples
 	until   int64 // the source's time at the end of the last slot
 	running bool  // the last packet was the source's
-	silent  bool  // none of the last segment's were
+	silent  bool  // most of the last segment's were missing
 }
 
 func newSoundTrack(from *source) soundTrack {
@@ -62,7 +62,7 @@ func (t *soundTrack) take(ctx context.Context, at slot, slack int64, until time.
 
 	t.running, t.until = t.running && at.from == t.until, at.to
 	config := mpeg4audio.AudioSpecificConfig{Type: t.format.kind, SampleRate: t.format.rate, ChannelConfig: t.format.channels}
-	track, real := media.Track{Codec: &codecs.MPEG4Audio{Config: config}, Scale: uint32(rate), Start: uint64(t.at)}, 0
+	track := media.Track{Codec: &codecs.MPEG4Audio{Config: config}, Scale: uint32(rate), Start: uint64(t.at)}
 	for ; t.at*media.VideoScale < (at.start+at.length)*rate; t.at += media.PacketSamples {
 		want, next := at.from+t.at*second/rate-at.start*second/media.VideoScale, 0
 		if !t.running || len(s.packets) == 0 || abs(s.packets[0].at-want) > slack {
@@ -70,13 +70,13 @@ func (t *soundTrack) take(ctx context.Context, at slot, slack int64, until time.
 		}
 		data := media.Silence(t.format.channels)
 		if t.running = next >= 0 && (at.whole || want < at.to) && s.packets[next].sound == t.format; t.running {
-			data, s.packets, real = s.packets[next].data, s.packets[next+1:], real+1
+			data, s.packets = s.packets[next].data, s.packets[next+1:]
 		} else if t.from != nil && want < at.to {
 			silence += duration(one)
 		}
 		track.Samples = append(track.Samples, &fmp4.Sample{Duration: media.PacketSamples, Payload: data})
 	}
-	t.silent = real == 0 && t.from != nil
+	t.silent = ticks(silence) > at.length*second/media.VideoScale/2
 	return track, silence
 }
 
