@@ -60,7 +60,7 @@ func Adopt(fs store.FS, cfg Config, past Past) error {
 		s.Run = last.Run
 	}
 	b.restart(s, 1, 1)
-	return c.job(head{Stream: streamName(cfg), Boot: past.Boot, Offset: past.Offset, Book: *b})(fs)
+	return c.job(head{Stream: streamName(cfg), Clock: s.Format.Clock, Boot: past.Boot, Offset: past.Offset, Book: *b})(fs)
 }
 
 // Peek returns the format and the furthest place in a folder, which may be a running origin's. It changes nothing.

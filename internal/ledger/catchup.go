@@ -75,6 +75,11 @@ func (m *member) catchUp(now mesh.Time) {
 		return
 	}
 	answers := m.peers.answers(now, m.boot)
+	for address, p := range m.peers {
+		if answers[address] == nil && m.alone() && m.outgrownBy(p.beacon) {
+			return // its own answer would be enough
+		}
+	}
 	answers[m.self] = new(m.beacon())
 	who, term := fullest(answers, m.self)
 	best := answers[who]

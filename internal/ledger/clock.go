@@ -103,9 +103,5 @@ func (c *clock) guess(now, earliest mesh.Time) {
 	}
 }
 
-// notBefore keeps a clock that is not set from being earlier than a time that is known to have passed.
-func (c *clock) notBefore(now, earliest mesh.Time) {
-	if !c.set {
-		c.offset = max(c.offset, earliest-now)
-	}
-}
+// notBefore keeps the clock from being earlier than a time by which something has been signed.
+func (c *clock) notBefore(now, earliest mesh.Time) { c.offset = max(c.offset, earliest-now) }

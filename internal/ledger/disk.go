@@ -39,7 +39,8 @@ type head struct {
 	Saves   uint64
 	Birth   string // the marker's
 
-	// The broadcast's clock was this far ahead of the steady count with this name.
+	// The broadcast's clock, by the name Clock, was Offset ahead of the steady count named Boot.
+	Clock  uint32
 	Boot   string
 	Offset time.Duration
 

@@ -75,6 +75,9 @@ func (e *encoder) ask(h ledger.Handover, then func(ledger.Receipt, error)) {
 		}
 	}
 	w.carry(link{from: e.name, to: n.cfg.Self}, func() {
+		if n.ledger != process {
+			return // its connection was to one that has died
+		}
 		n.call(func(now mesh.Time) {
 			n.ledger.Submit(now, h, func(r ledger.Receipt, err error) {
 				if err == nil {

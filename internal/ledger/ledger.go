@@ -54,19 +54,19 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 	if len(m.seeds) == 0 {
 		m.seeds = []string{cfg.Self}
 	}
-	if cfg.Boot != "" && c.Boot == cfg.Boot && now+c.Offset < m.book.now.At+ClockMemory {
-		m.clock.offset, m.clock.set = c.Offset, true
-	}
 	name := streamName(cfg)
 	m.job = func() func(store.FS) error {
 		h := head{Stream: name, Book: *m.book}
 		if m.clock.sure() {
-			h.Boot, h.Offset = cfg.Boot, m.clock.offset
+			h.Clock, h.Boot, h.Offset = m.clock.of, cfg.Boot, m.clock.offset
 		}
 		return c.job(h)
 	}
 	m.dirty = resume(m.book, cfg, c.original)
 	m.clock.of = m.book.now.Format.Clock
+	if cfg.Boot != "" && c.Boot == cfg.Boot && (c.Clock == m.clock.of || m.alone()) && now+c.Offset < m.book.now.At+ClockMemory {
+		m.clock.offset, m.clock.set = c.Offset, true
+	}
 	m.begin(now)
 	return l, nil
 }

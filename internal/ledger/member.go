@@ -157,13 +157,18 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 		m.clock.hear(from, reading{bounds.Interval{Least: b.Time - now, Most: b.Time - now + p.roundTrip}, now, b.TimeSet})
 	}
 	removed := b.Log.Epoch == own.Epoch && b.Log.Applied > own.Applied && !slices.Contains(b.Members, m.self)
-	if m.raft != nil && (removed || b.Log.Epoch > own.Epoch) {
+	if m.raft != nil && (m.outgrownBy(b) || removed || b.Log.Epoch > own.Epoch) {
 		m.begin(now)
 	}
 	if restarted {
 		m.token++
 		m.sendBeacon(now, from, m.beacon())
 	}
+}
+
+// outgrownBy reports whether a beacon shows that an origin whose disk says that it is alone has since become one of a group.
+func (m *member) outgrownBy(b beacon) bool {
+	return len(m.book.now.Members) <= 1 && len(b.Members) > 1 && slices.Contains(b.Members, m.self) && b.Log.compare(m.book.position()) > 0
 }
 
 // others returns those who are sent beacons, in order.

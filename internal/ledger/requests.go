@@ -22,12 +22,13 @@ const (
 // request is a handover or an amendment that has not been answered.
 type request struct {
 	forwarded
-	record record    // of a handover, with no place yet
-	ready  mesh.Time // when its segment was, by the steady count
-	until  mesh.Time
-	local  bool   // it was made here, and not forwarded
-	sentIn uint64 // the term in whose leader's hands it is
-	answer func(Receipt, error)
+	record  record    // of a handover, with no place yet
+	ready   mesh.Time // when its segment was, by the steady count
+	until   mesh.Time
+	local   bool      // it was made here, and not forwarded
+	sentIn  uint64    // the term in whose leader's hands it is
+	decided *answered // by that leader
+	answer  func(Receipt, error)
 }
 
 // Submit hands over a segment, at any member. The answer comes once, within about [LongestHold].
@@ -75,8 +76,7 @@ func (l *Ledger) receiveRequest(now mesh.Time, from string, kind byte, data []by
 		var a answered
 		_, err := unpack(data, &a)
 		if i := slices.IndexFunc(l.requests, func(r *request) bool { return r.local && r.ID == a.ID }); err == nil && i >= 0 {
-			l.requests[i].answer(a.Receipt, a.err())
-			l.requests = slices.Delete(l.requests, i, i+1)
+			l.requests[i].decided = &a
 		}
 		return
 	}
@@ -118,6 +118,11 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 	l.requests = slices.DeleteFunc(l.requests, func(r *request) bool {
 		got, err := Receipt{}, cmp.Or(l.obstacle(now), errWait)
 		switch {
+		case r.decided != nil:
+			// An encoder takes the time from whoever gives it a receipt, so that must be of the clock that the receipt names.
+			if got = r.decided.Receipt; got.Seq == 0 || m.clock.sure() && (m.clock.of == got.Format.Clock || got.Seq <= m.book.now.Last.Seq) {
+				err = r.decided.err()
+			}
 		case !r.local && !m.leads():
 			return true // whoever forwarded it will give it to the next leader
 		case r.Amendment != nil && r.Amendment.Remove != "" && r.Amendment.Remove == m.self && m.catching.outside:

@@ -43,7 +43,9 @@ func (l *Ledger) weigh(now mesh.Time, e evidence) *entry {
 		return nil
 	}
 	c := &l.member.clock
-	c.notBefore(now, e.Due-e.Format.Delay-e.Format.Segment)
+	if !c.set {
+		c.notBefore(now, e.Due-e.Format.Delay-e.Format.Segment)
+	}
 	// Whoever got that far also used the numbers that have been given here. If it did so after this origin started, it is still there.
 	d := &doubt{Shown: e.Receipt, Reused: l.firstMade, Rival: l.firstMade > 0 && e.Due > horizon(e.Format, c.time(l.opened))}
 	if l.clashes(e) {

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -68,15 +69,23 @@ func TestALoneOriginGrowsIntoAGroup(t *testing.T) {
 	handInRun(t, g.members[0], "a", 0, 3)
 	wantRefusal(t, g.client(0), Change{Role: RoleMember, Add: freeAddress(t)}, "set member")
 	g.members[0].stop()
+	folder, backup := g.members[0].saved.path, filepath.Join(t.TempDir(), "backup")
+	must(0, os.CopyFS(backup, os.DirFS(folder)))
 	g.cfgs[0].Member = freeAddress(t)
 	g.start(0)
 	for range 2 {
 		must(g.client(0).Change(t.Context(), Change{Role: RoleMember, Add: g.cfgs[g.recruit()].Member}))
 	}
 	awaitListed(t, link, servers.Member, g.members[0].public.url, g.members[1].public.url, g.members[2].public.url)
-	g.crash(0)
-	if got := handInRun(t, g.members[1], "a", 3, 1)[0].Seq; got != 4 {
-		t.Errorf("after 3 came %d", got)
+	// The first machine's settings still list no members. Neither a blank disk, nor one from before, must leave it on its own.
+	for i, restore := range []func() error{func() error { return nil }, func() error { return os.CopyFS(folder, os.DirFS(backup)) }} {
+		g.crash(0)
+		handInRun(t, g.members[1], "a", 3+2*i, 1)
+		must(0, errors.Join(os.RemoveAll(folder), restore()))
+		g.start(0)
+		if got := handInRun(t, g.members[0], "a", 4+2*i, 1)[0].Seq; got != uint32(5+2*i) || len(g.members[0].describe().Members) != 3 {
+			t.Fatalf("it gave number %d, as one of %v", got, g.members[0].describe().Members)
+		}
 	}
 }
 
