@@ -80,3 +80,10 @@ Reading the code found a worse one, which the model could not, since it never gr
 a number twice. The epoch now rises when one origin stops being alone, and a member whose settings list others gives them a second to answer.
 
 The two five-member cases above are too rare for random faults. `forgetting_test.go` tells each as a story, and each fails when its rule is taken out.
+
+The first run toward 100,000 seeds stopped at its twentieth failure, after about 45,000:
+
+- In 19, the broadcast did not resume for up to a minute. After a power cut the leader had guessed the time. A follower that still had the old time passed an encoder a receipt with the new name, and the encoder then set
+  the other followers, who outvoted the leader. A follower now holds a receipt until it has the time that this names, the saved offset carries its clock's name, and no clock may be earlier than the log. The three went in together.
+- In one, the model was wrong. An origin that was alone lost its disk, and was then frozen with a request in its buffers for a segment that it had signed before. It gave that second of video a new number.
+  It cannot know, and nothing promises otherwise. The model now excuses just that: a request that was held up for over a segment, of video from before the loss of the only disk. It is among the limits.

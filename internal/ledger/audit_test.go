@@ -20,6 +20,8 @@ type audit struct {
 	manifests map[uint32]*stream.Manifest
 	first     map[uint32]time.Duration // when each was first announced
 	numbers   map[string]uint32        // by the base's bytes
+	video     map[uint32]string        // and the other way round
+	forgotten uint32                   // the last number before an origin that is alone lost its disk
 	notices   []stream.Notice
 	last      uint32
 	acked     []acked
@@ -53,7 +55,7 @@ func (a *audit) announce(seg stream.Segment) {
 	if base := string(seg.Layer(0)[0]); a.numbers[base] != 0 {
 		a.fail("%s has the numbers %d and %d", base, a.numbers[base], seg.Seq)
 	} else {
-		a.numbers[base] = seg.Seq
+		a.numbers[base], a.video[seg.Seq] = seg.Seq, base
 	}
 	saved := 0
 	for _, n := range a.w.nodes {
@@ -84,6 +86,13 @@ func (a *audit) keeps(n stream.Notice, m *stream.Manifest) {
 	}
 }
 
+// heldUp notes a request whose age has gone stale. An origin that has lost its disk cannot tell that it has had the segment before.
+func (a *audit) heldUp(h ledger.Handover) {
+	if base := string(h.Layers[0]); !h.Leftover && a.numbers[base] <= a.forgotten {
+		delete(a.numbers, base)
+	}
+}
+
 func (a *audit) acknowledge(h ledger.Handover, r ledger.Receipt) {
 	if h.Feed != "" {
 		a.acked = append(a.acked, acked{h, r})
@@ -109,8 +118,8 @@ func (a *audit) finish(jumps bool) error {
 		before = m
 	}
 	for _, ack := range a.acked {
-		if seq := a.numbers[string(ack.Layers[0])]; seq != ack.got.Seq || a.manifests[seq].Due != ack.got.Due {
-			a.fail("%s was acknowledged as %d, and announced as %d", ack.Layers[0], ack.got.Seq, seq)
+		if seq := ack.got.Seq; a.video[seq] != string(ack.Layers[0]) || a.manifests[seq].Due != ack.got.Due {
+			a.fail("%s was acknowledged as %d, which was announced with %q", ack.Layers[0], seq, a.video[seq])
 		}
 	}
 	return a.broken

@@ -142,7 +142,9 @@ func (t *trial) spoil(n *node) bool {
 	default:
 		n.swapDisk(old.Snapshot())
 	}
-	t.diskLost = alone
+	if t.diskLost = alone; alone {
+		t.audit.forgotten = t.audit.last
+	}
 	return true
 }
 

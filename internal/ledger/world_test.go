@@ -78,7 +78,7 @@ func (e *events) Pop() any {
 func newWorld(seed uint64, members int, f stream.Format) *world {
 	w := &world{rng: rand.New(rand.NewPCG(seed, 1)), format: f, cut: map[[2]string]bool{}, arrival: map[link]time.Duration{}}
 	w.latency, w.syncing = func() time.Duration { return 10 * ms }, func() time.Duration { return 5 * ms }
-	w.audit = audit{w: w, manifests: map[uint32]*stream.Manifest{}, first: map[uint32]time.Duration{}, numbers: map[string]uint32{}}
+	w.audit = audit{w: w, manifests: map[uint32]*stream.Manifest{}, first: map[uint32]time.Duration{}, numbers: map[string]uint32{}, video: map[uint32]string{}}
 	var addresses []string
 	for i := range members {
 		addresses = append(addresses, fmt.Sprint("member", i))
