@@ -55,10 +55,10 @@ func TestCaptionsFindTheirPicturesInWhateverOrderTheyCome(t *testing.T) {
 		c := captioner{pass: func(b block) { got += string(b.data) + string(b.captions) }}
 		for n := -pictures; n < 2*pictures; n++ {
 			if n >= 0 && n < pictures {
-				c.addPicture(int64(n*step), block{data: []byte{'A' + byte(n)}})
+				c.add(int64(n*step), block{data: []byte{'A' + byte(n)}}, true)
 			}
 			if m := n + lead; m >= 0 && m < pictures {
-				c.addCaptions(int64(m*step+(m%3-1)*4*samplesPerMs), []byte{'a' + byte(m)})
+				c.add(int64(m*step+(m%3-1)*4*samplesPerMs), block{data: []byte{'a' + byte(m)}}, false)
 			}
 		}
 		if got != "AaBbCcDdEeFfGgHhIiJjKkLlMmNnOoPpQqRrSsTtUuVvWwXxYyZz" {

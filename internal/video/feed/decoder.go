@@ -21,7 +21,8 @@ import (
 
 const (
 	// mostPieces of a track may wait for its decoder. That is how far apart in a film its pictures and sound may be stored: 32 MB or more.
-	mostPieces = 512
+	// A feed that cannot wait comes a packet at a time.
+	mostPieces, mostPackets = 512, 1 << 14
 	// mostBehind is how long the pictures of a feed that cannot wait may do so.
 	mostBehind = 5 * time.Second
 	// zeroMs is added to every time, since a feed's may go back to before its first, and Matroska's cannot be negative.
@@ -66,10 +67,7 @@ func (r *run) decode(p *pacer) error {
 	together, running := r.Read == nil && r.Pace < source.Playlist, sync.WaitGroup{}
 	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[together] {
 		t := &r.tracks[kind]
-		t.coded, t.decoded = make(chan piece, mostPieces), make(chan block, ahead)
-		if r.Pace < source.Playlist {
-			t.coded = make(chan piece, mostPieces*32) // since they come a packet at a time
-		}
+		t.coded, t.decoded = make(chan piece, map[bool]int{false: mostPieces, true: mostPackets}[r.Pace == source.Pushed]), make(chan block, ahead)
 		t.sieve.pass = func(b block) { send(r.ctx, t.decoded, b) }
 	}
 	var failures [2]error
@@ -93,12 +91,12 @@ func (r *run) decode(p *pacer) error {
 	case together:
 		start(demux.Picture, func() error {
 			defer close(r.tracks[demux.Sound].decoded)
-			return r.ffmpeg(slices.Concat(r.Args, r.pictureOptions("v:0"), soundOptions(cmp.Or(r.soundStream(), "a:0")+"?", r.source.Mute)), nil, nil)
+			return r.ffmpeg(slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("", "a:0?")), nil, nil)
 		})
 	default:
 		stream, args := r.list(), append([]string{"-copyts"}, r.Args...)
 		r.tracks[demux.Sound].decoded <- block{expected: true}
-		start(demux.Sound, func() error { return r.ffmpeg(slices.Concat(args, soundOptions(stream, r.source.Mute)), nil, nil) })
+		start(demux.Sound, func() error { return r.ffmpeg(slices.Concat(args, r.soundOptions(stream, "")), nil, nil) })
 		start(demux.Picture, func() error { return r.ffmpeg(slices.Concat(args, r.pictureOptions("v:0")), nil, nil) })
 	}
 	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
@@ -135,18 +133,16 @@ func (t *track) take(ctx context.Context) (p piece) {
 func (r *run) follow(kind demux.Kind) (err error) {
 	t := &r.tracks[kind]
 	for p := t.take(r.ctx); p.coding != nil && r.ctx.Err() == nil; {
-		coding, format := p.coding, []string{"-f", p.coding.Format}
-		stream := cmp.Or(coding.Stream, "v:0")
-		output := r.pictureOptions(stream)
+		coding, input := p.coding, append([]string{"-copyts", "-protocol_whitelist", "pipe"}, r.source.Decoding(p.coding.Format)...)
+		output := r.pictureOptions(cmp.Or(coding.Stream, "v:0"))
 		if kind == demux.Sound {
-			output = soundOptions(cmp.Or(coding.Stream, r.soundStream()), r.source.Mute)
+			output = r.soundOptions(coding.Stream, "")
+			if coding.Format != "" { // so there is no other track to be found
+				input = append([]string{"-analyzeduration", "1"}, input...)
+			}
 			send(r.ctx, t.decoded, block{expected: true})
 		}
-		if coding.Format == "" {
-			format = nil
-		}
-		input := slices.Concat([]string{"-copyts", "-protocol_whitelist", "pipe"}, r.source.Decoding(format != nil), format, []string{"-i", "pipe:0"})
-		isWhole, stopped := format == nil || coding.Format == "mp4", true // before its input did
+		isWhole, stopped := coding.Format == "" || coding.Format == "mp4", true // before its input did
 		err = r.ffmpeg(append(input, output...), coding, func(ctx context.Context, to io.Writer) {
 			for to.Write(coding.Header); p.coding == coding; p = t.take(ctx) {
 				if kind == demux.Picture && r.Pace == source.Pushed && time.Since(p.came) > mostBehind {
@@ -200,9 +196,9 @@ func (r *run) ffmpeg(args []string, coding *demux.Coding, write func(context.Con
 		if track.Kind == demux.Sound {
 			r.tracks[demux.Sound].sieve.add(b)
 		} else if !track.Raw {
-			c.addCaptions(at, media.FindCaptions(data))
+			c.add(at, block{data: media.FindCaptions(data)}, false)
 		} else if len(data) == r.Size.PictureLen() {
-			c.addPicture(at, b)
+			c.add(at, b, true)
 		}
 	})
 	if c.release(0); err != nil {
@@ -227,47 +223,37 @@ func (r *run) pictureOptions(stream string) []string {
 		stream, counted, fit(w, fmt.Sprint(h, "*dar")), fit(h, fmt.Sprint(w, "/dar")), w, h))
 }
 
-// soundOptions has ffmpeg take the track that is marked as the default, unless another is named.
-func soundOptions(stream string, mute bool) []string {
-	options := strings.Fields(fmt.Sprintf("-c:a pcm_s16le -bsf:a %s -ar %d -ac %d", counted, media.SampleRate, media.Channels))
-	if mute {
-		options = append(options, "-an")
+// soundOptions has ffmpeg take a stream. If none has been chosen from a list, it takes the operator's, or the usual one, or else the one that is marked as the default.
+func (r *run) soundOptions(stream, usual string) []string {
+	if n, err := strconv.Atoi(r.SoundTrack); err == nil && r.listed.Load() == nil {
+		stream = fmt.Sprint("a:", n-1)
+	} else if r.SoundTrack != "" && r.listed.Load() == nil {
+		stream = "a:m:language:" + r.SoundTrack
 	}
-	if stream == "" {
+	options := strings.Fields(fmt.Sprintf("-c:a pcm_s16le -bsf:a %s -ar %d -ac %d %s", counted, media.SampleRate, media.Channels, map[bool]string{true: "-an"}[r.source.Mute]))
+	if stream = cmp.Or(stream, usual); stream == "" {
 		return append(options, "-vn", "-sn", "-dn")
 	}
 	return append(options, "-map", "0:"+stream)
 }
 
-// soundStream returns ffmpeg's name for the operator's choice, unless that has been made already, from a list.
-func (r *run) soundStream() string {
-	if n, err := strconv.Atoi(r.SoundTrack); r.SoundTrack == "" || r.listed.Load() != nil {
-		return ""
-	} else if err == nil {
-		return fmt.Sprint("a:", n-1)
-	}
-	return "a:m:language:" + r.SoundTrack
-}
-
 // list returns the sound track to take from an input that ffmpeg opens. It has that write all the tracks, with nothing in them.
 func (r *run) list() string {
-	probe, err := r.FFmpeg.Start(r.ctx, slices.Concat([]string{"-analyzeduration", "500000"}, r.Args,
-		strings.Fields("-map 0:v:0? -map 0:a? -t 0 -c:v rawvideo -pix_fmt yuv420p -c:a pcm_s16le -f matroska pipe:1"))...)
-	if err != nil {
-		return r.soundStream()
-	}
-	defer probe.Wait()
-	all, _ := demux.ReadMatroska(bufio.NewReader(probe.Out), func(demux.Output, int64, []byte) {})
 	var sound []demux.Track
-	for _, t := range all {
-		if r.tracks[t.Kind].begun.Store(true); t.Kind == demux.Sound {
-			sound = append(sound, t.Track)
+	if probe, err := r.FFmpeg.Start(r.ctx, slices.Concat([]string{"-analyzeduration", "500000"}, r.Args,
+		strings.Fields("-map 0:v:0? -map 0:a? -t 0 -c:v rawvideo -pix_fmt yuv420p -c:a pcm_s16le -f matroska pipe:1"))...); err == nil {
+		defer probe.Wait()
+		all, _ := demux.ReadMatroska(bufio.NewReader(probe.Out), func(demux.Output, int64, []byte) {})
+		for _, t := range all {
+			if r.tracks[t.Kind].begun.Store(true); t.Kind == demux.Sound {
+				sound = append(sound, t.Track)
+			}
 		}
 	}
 	if i := r.choose(sound); i >= 0 {
 		return fmt.Sprint("a:", i)
 	}
-	return r.soundStream()
+	return ""
 }
 
 // choose returns the sound track that the operator has named or, failing that, the default. It logs any change in those that are left out.
@@ -284,19 +270,10 @@ func (r *run) choose(tracks []demux.Track) int {
 			chosen, best = i, rank
 		}
 	}
-	said := fmt.Sprint(chosen, names)
-	if was := r.listed.Swap(&said); was != nil && *was == said {
-		return chosen
-	} else if r.SoundTrack != "" && best < 4 {
-		err := fmt.Errorf("it has no sound track %q; give --sound-track one of %q", r.SoundTrack, names)
-		if !r.hasBeenUp.Load() {
-			r.stop(err)
-			r.listed.Store(nil)
-			return -1
-		}
-		r.log.Warn("the default sound track is taken", "why", err)
-	}
-	if len(tracks) > 1 {
+	// Once on air, any sound is better than none.
+	if said, isMissing := fmt.Sprint(chosen, names), r.SoundTrack != "" && best < 4; isMissing && !r.hasBeenUp.Load() {
+		r.stop(fmt.Errorf("it has no sound track %q; give --sound-track one of %q", r.SoundTrack, names))
+	} else if was := r.listed.Swap(&said); (was == nil || *was != said) && (len(tracks) > 1 || isMissing) {
 		r.log.Info("only one sound track is broadcast; --sound-track chooses another", "taken", names[chosen], "left_out", strings.Join(slices.Concat(names[:chosen], names[chosen+1:]), ", "))
 	}
 	return chosen
@@ -307,8 +284,7 @@ func (r *run) choose(tracks []demux.Track) int {
 type captioner struct {
 	pass           func(block)
 	held, captions []timed
-	last           *timed // picture
-	reached        *int64 // by the captions
+	last, reached  *timed // picture, and packet of captions
 }
 
 type timed struct {
@@ -316,23 +292,19 @@ type timed struct {
 	written, clock int64
 }
 
-func (c *captioner) addPicture(at int64, b block) {
-	t := timed{b, at, at}
-	if c.last != nil {
-		t.clock = c.last.clock + max(at-c.last.written, 0)
+func (c *captioner) add(at int64, b block, isPicture bool) {
+	if t := (timed{b, at, at}); !isPicture {
+		c.captions, c.reached = append(c.captions, t), &t
+	} else {
+		t.clock = cmp.Or(c.last, &t).clock + max(at-cmp.Or(c.last, &t).written, 0)
+		c.held, c.last = append(c.held, t), &t
 	}
-	c.held, c.last = append(c.held, t), &t
-	c.release(MostFPS)
-}
-
-func (c *captioner) addCaptions(at int64, triplets []byte) {
-	c.captions, c.reached = append(c.captions, timed{block{data: triplets}, at, at}), &at
 	c.release(MostFPS)
 }
 
 // release passes on the pictures whose captions have come, and any more than so many.
 func (c *captioner) release(most int) {
-	for ; len(c.held) > most || len(c.held) > 0 && c.reached != nil && c.held[0].clock <= *c.reached+captionSlack; c.held[0], c.held = (timed{}), c.held[1:] {
+	for ; len(c.held) > most || len(c.held) > 0 && c.reached != nil && c.held[0].clock <= c.reached.clock+captionSlack; c.held[0], c.held = (timed{}), c.held[1:] {
 		for ; len(c.captions) > 0 && (c.captions[0].clock <= c.held[0].clock+captionSlack || len(c.captions) > MostFPS); c.captions = c.captions[1:] {
 			c.held[0].captions = append(c.held[0].captions, c.captions[0].data...)
 		}

@@ -318,7 +318,7 @@ func TestTimeWithNoFramesIsCounted(t *testing.T) {
 		var m Meter
 		for _, wait := range []time.Duration{time.Hour, time.Second, 5 * time.Second} {
 			time.Sleep(wait)
-			m.add(time.Second/25, false, true, 0, 0)
+			m.add(time.Second/25, false, true, 0, 0, false)
 		}
 		if h := m.Health(); !h.Up || h.Stalled != 5*time.Second || h.Silent.Pictures != 3 {
 			t.Errorf("got %+v", h)
@@ -327,4 +327,12 @@ func TestTimeWithNoFramesIsCounted(t *testing.T) {
 			t.Errorf("while it is down: %+v", m.Health())
 		}
 	})
+}
+
+func TestAFilesNameMayLookLikeAnAddress(t *testing.T) {
+	t.Chdir(t.TempDir())
+	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:d=1", "file:match 12:30.mkv")
+	if frames := allFrames(t, config("match 12:30.mkv")); len(frames) != 25 {
+		t.Errorf("%d frames", len(frames))
+	}
 }

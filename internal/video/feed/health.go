@@ -47,14 +47,14 @@ func (m *Meter) now() Health {
 	return h
 }
 
-// add counts a frame of some length.
-func (m *Meter) add(length time.Duration, repeated, silent bool, dropped int, slow time.Duration) {
+// add counts a frame of some length. One that is late has put the feed that much behind, which is this machine's doing if the source was at hand.
+func (m *Meter) add(length time.Duration, repeated, silent bool, dropped int, late time.Duration, atHand bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.health.Slow += slow; slow == 0 {
-		m.health = m.now()
-	}
 	h, one := &m.health, map[bool]int{true: 1}
+	if *h = m.now(); h.Up { // or the wait has been counted
+		*map[bool]*time.Duration{true: &h.Slow, false: &h.Stalled}[atHand] += late
+	}
 	for s, n := range map[*Span]int{&h.Made: 1, &h.Dropped: dropped, &h.Repeated: one[repeated], &h.Silent: one[silent]} {
 		s.Pictures, s.Time = s.Pictures+int64(n), s.Time+time.Duration(n)*length
 	}

@@ -91,13 +91,13 @@ func TestACallerThatTricklesDoesNotHoldTheListener(t *testing.T) {
 	}
 }
 
-const passphrase = "A-LONG-AND-SECRET-WORD"
+const passphrase = "A-LONG-AND-SECRET/WORD"
 
 func TestOnlyASenderWithTheSecretIsHeard(t *testing.T) {
 	t.Parallel()
 	for scheme, strangers := range map[string]map[string]string{
 		"srt":  {"": "it has no passphrase", "?passphrase=A-WRONG-SECRET": "its passphrase is not"},
-		"rtmp": {"/A-WRONG-SECRET": "its stream key is not"},
+		"rtmp": {"/A-WRONG-SECRET": "its stream key is not", "/WORD": "its stream key is not"},
 	} {
 		for guess, why := range strangers {
 			t.Run(scheme+guess, func(t *testing.T) {

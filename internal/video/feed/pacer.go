@@ -21,6 +21,8 @@ const (
 	leeway = 0.9
 	// leastLeap is a step in a track's times that may be a mistake. It is believed once the track has kept to it for doubtWait.
 	leastLeap, doubtWait = media.SampleRate / 2, media.SampleRate / 4
+	// first stands for a leap in the first block of a track.
+	first = 1
 	// leastJump is a time with neither pictures nor sound that is taken for a jump of the feed's clock.
 	leastJump = 10 * media.SampleRate
 	// leastLoss is the same for a playlist, whose segments expire. To wait out one that was missed would be to miss the next too.
@@ -58,7 +60,7 @@ func (s *sieve) add(b block) {
 func (s *sieve) flush() {
 	for _, b := range s.held {
 		if s.last == nil {
-			b.leap = 1
+			b.leap = first
 		} else if step := b.at - s.last.at; max(step, -step) > leastLeap {
 			b.leap = step
 		}
@@ -98,11 +100,12 @@ type pacer struct {
 func (p *pacer) play(ctx context.Context, pictures, sounds <-chan block) {
 	p.ctx, p.sounds, p.expected, p.head = ctx, sounds, false, nil
 	for b := range pictures {
-		if b.leap < 0 || b.leap == 1 {
+		if b.leap < 0 || b.leap == first {
 			if p.cadence.Frames > 0 {
 				p.finish()
+				p.start += b.at - p.frameTime(p.next)
 			}
-			p.start, p.waiting, p.sound, p.rewound = p.start+b.at-p.frameTime(p.next), nil, soundtrack{}, b.leap < 0
+			p.waiting, p.sound, p.rewound = nil, soundtrack{}, b.leap < 0
 		}
 		if p.waiting = append(p.waiting, b); p.cadence.Frames == 0 && len(p.waiting) == studied {
 			p.settle()
@@ -152,8 +155,7 @@ func (p *pacer) hear(until int64) {
 		b := p.head
 		if p.rewound = p.rewound && b.leap == 0; p.rewound && b.at > now+leastLeap {
 			continue // it is from before the clock went back
-		}
-		if b.at >= until {
+		} else if b.at >= until {
 			return
 		} else if b.leap < 0 && b.at < now-doubtWait && p.early < leastJump/media.SampleRate*int(p.cadence.FPS()) {
 			p.early++
@@ -165,22 +167,18 @@ func (p *pacer) hear(until int64) {
 	}
 }
 
-// await waits for sound only if some is expected, and only once in vain.
+// await waits for sound only if some is expected, and only once in vain. A live feed does not wait for any that is far too late.
 func (p *pacer) await() bool {
 	for p.sounds != nil && (p.expected || len(p.sounds) > 0) {
-		patience := p.patience
-		if p.next == 0 && p.stored { // nothing is on air yet
-			patience = hurriedPatience
-		}
 		select {
 		case b, open := <-p.sounds:
-			if p.expected = b.expected || b.data != nil; b.data != nil {
+			if p.expected = b.expected || b.data != nil && (p.stored || b.at > p.frameTime(p.next)-2*leastLeap); b.data != nil {
 				p.head = &b
 				return true
 			} else if !open {
 				p.sounds = nil
 			}
-		case <-time.After(patience):
+		case <-time.After(p.patience):
 			p.expected = false
 		}
 	}
@@ -189,8 +187,7 @@ func (p *pacer) await() bool {
 
 // settle chooses the cadence, and begins the first frame at the first picture.
 func (p *pacer) settle() {
-	w, fps := p.waiting, 0.0
-	rate := w[0].rate
+	w, rate, fps := p.waiting, p.waiting[0].rate, 0.0
 	if reach := min(span, len(w)-2); reach > 0 {
 		least := int64(math.MaxInt64) // since a feed that is starting up may lose pictures
 		for i := 1; i+reach < len(w); i++ {
@@ -214,12 +211,7 @@ func (p *pacer) settle() {
 	p.start, p.shown = w[0].at, w[0].data
 }
 
-func (p *pacer) frameTime(n int64) int64 {
-	if n == 0 {
-		return p.start
-	}
-	return p.start + p.cadence.Ticks(n, media.SampleRate)
-}
+func (p *pacer) frameTime(n int64) int64 { return p.start + p.cadence.Ticks(n, media.SampleRate) }
 
 // lateness returns by how many frames the next one would show a picture late.
 func (p *pacer) lateness(b block) float64 {

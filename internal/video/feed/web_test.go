@@ -208,13 +208,10 @@ func TestAWebSourceThatCannotBeUsedIsGivenItsTrueCause(t *testing.T) {
 			w.WriteHeader(http.StatusForbidden)
 		}
 	})
-	for name, want := range map[string]string{"/watch": "a web page", "/?key=SECRET": "403 Forbidden"} {
+	for name, want := range map[string]string{"/watch": "a web page", "/?key=SECRET": "403 Forbidden", "/a.mp4": "index is at its end"} {
 		if _, log := untilSaid(t, config(site+name), want); strings.Contains(log, "SECRET") {
 			t.Error(log)
 		}
-	}
-	if err := Run(t.Context(), config(site+"/a.mp4"), quiet, nil); err == nil || !strings.Contains(err.Error(), "its index is at its end") {
-		t.Error(err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -297,5 +298,30 @@ func TestACameraGetsItsPasswordAndFFmpegDoesNot(t *testing.T) {
 				t.Errorf("its picture was %d, and its tone %v; the log:\n%s", last.Picture[0], loud(last), log)
 			}
 		})
+	}
+}
+
+func TestSoundByAnotherClockDoesNotHoldUpThePictures(t *testing.T) {
+	t.Parallel()
+	film := mediatest.FFmpeg(t, nil, strings.Fields("-f lavfi -i color=s=128x72:r=25:d=20 -f lavfi -i sine=d=20 -c:v libx264 -bf 0 -c:a aac -f mpegts -")...)
+	late := mediatest.FFmpeg(t, film, "-i", "-", "-c", "copy", "-f", "flv", "-")
+	late = restamp(late, func(sound bool, ms uint32) uint32 { return ms + map[bool]uint32{false: 60_000}[sound] })
+	address := mediatest.FreeAddress(t, "tcp")
+	l, err := net.Listen("tcp", address[len("tcp://"):])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	go func() {
+		conn, err := l.Accept()
+		for piece := range slices.Chunk(late, len(late)/200) {
+			if err == nil {
+				_, err = conn.Write(piece)
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+	}()
+	if _, log := until(t, config(address), count(5*25)); strings.Contains(log, "is down") || !strings.Contains(log, "no sound") {
+		t.Error(log)
 	}
 }

@@ -4,6 +4,7 @@ package demux
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -47,6 +48,8 @@ func Read(from io.Reader, to Sink) error {
 	r := bufio.NewReaderSize(from, mostPiece)
 	if head, _ := r.Peek(HeadLen); IsTS(head) {
 		return new(transport).read(r, to)
+	} else if bytes.Contains(head, []byte("ftyp")) && bytes.Contains(head, []byte("mdat")) && !bytes.Contains(head, []byte("moov")) {
+		return errors.New("it is an MP4 whose index is at its end, and this source can be read only from its start; save it, and name the file")
 	}
 	for whole, buffer := new(Coding), make([]byte, mostPiece); ; {
 		n, err := r.Read(buffer)

@@ -35,11 +35,10 @@ func element(id uint32, members ...[]byte) []byte {
 
 // Matroska returns the coding of a track whose codec has a name there. Its times are in microseconds. Only raw sound needs a rate.
 func Matroska(codec string, private []byte, rate float32) *Coding {
-	kind := map[byte][]byte{'V': {1}, 'A': {2}}[codec[0]]
 	return &Coding{Format: "matroska", Header: slices.Concat(
 		element(idEBML, element(idDocType, []byte("matroska"))), bigEndian(idSegment), []byte{0xff}, // whose length is unknown
 		element(idInfo, element(idTimestampScale, bigEndian(1000))),
-		element(idTracks, element(idTrackEntry, element(idTrackNumber, []byte{1}), element(idTrackType, kind), element(idCodecID, []byte(codec)),
+		element(idTracks, element(idTrackEntry, element(idTrackNumber, []byte{1}), element(idTrackType, map[byte][]byte{'V': {1}, 'A': {2}}[codec[0]]), element(idCodecID, []byte(codec)),
 			element(idCodecPrivate, private), element(idAudio, element(idSamplingFrequency, bigEndian(math.Float32bits(rate)))))))}
 }
 

@@ -76,14 +76,12 @@ func (t *transport) read(r *bufio.Reader, to Sink) error {
 			b, _ = r.Peek(packetLen + 5)
 			found = len(b) < packetLen+5 || b[packetLen] == syncByte || b[packetLen+4] == syncByte
 		}
-		if found {
+		if lost++; found {
 			t.add(b[:packetLen])
-			r.Discard(packetLen)
+			r.Discard(packetLen - 1)
 			lost = 0
-		} else {
-			r.Discard(1)
-			lost++
 		}
+		r.Discard(1)
 	}
 }
 
@@ -95,10 +93,8 @@ func (t *transport) add(packet []byte) {
 		}
 		t.readTable(id, append(table, packet...))
 	}
-	for _, s := range t.sound {
-		if s.id == id {
-			s.heard = t.pictures
-		}
+	if i := slices.IndexFunc(t.sound, func(s *tsTrack) bool { return s.id == id }); i >= 0 {
+		t.sound[i].heard = t.pictures
 	}
 	for kind, s := range t.taken {
 		if s != nil && s.id == id {

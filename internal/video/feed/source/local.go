@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"layermesh/internal/video/feed/demux"
+	"layermesh/internal/video/playlist"
 )
 
 const (
@@ -37,11 +38,15 @@ var (
 // to listen than can be listed. So without the operator's word it is given only what is known not to, and may use no other protocol.
 func (s *Source) prepareLocal() error {
 	const unknown = "%s is not known to keep strangers from broadcasting as you; do without it, or add --allow-any-sender if only your own machines can reach this one"
+	if info, err := os.Stat(s.Input); err == nil && info.Mode().IsRegular() { // whatever else its name could mean
+		s.Input, _ = filepath.EvalSymlinks(s.Input) // to ffmpeg, /dev/stdin would be its own
+		s.Input = "file:" + s.Input
+	}
 	format := s.options.value("-f")
 	isDevice, args := slices.Contains(devices, format), append(slices.Concat(s.options...), "-i", s.Input)
-	names := strings.Split(strings.TrimPrefix(s.Input, "concat:"), "|")
-	if !strings.HasPrefix(s.Input, "concat:") {
-		names = []string{strings.TrimPrefix(strings.TrimPrefix(s.Input, "file://"), "file:")}
+	names := []string{strings.TrimPrefix(strings.TrimPrefix(s.Input, "file://"), "file:")}
+	if list, several := strings.CutPrefix(s.Input, "concat:"); several {
+		names = strings.Split(list, "|")
 	}
 	isStdin := slices.Contains([]string{"-", "pipe:", "pipe:0"}, s.Input)
 	isFile := isStdin || !isDevice && format != "lavfi" && plainFiles.MatchString(s.Input) && !strings.EqualFold(filepath.Ext(s.Input), ".sdp")
@@ -112,13 +117,10 @@ func (s *Source) openFiles(ctx context.Context, names, args []string) (Opening, 
 	case len(head) == 0 && err == io.EOF:
 		return Opening{}, errors.New("it is empty")
 	case isPlaylist(head):
-		return s.openPlaylist(ctx, names[0])
+		address, _ := playlist.Address(names[0])
+		return s.openPlaylist(ctx, address)
 	case demux.IsTS(head) && s.options.value("-ss") == "": // only ffmpeg can seek
 		return stream(Film, r), nil
-	}
-	// To ffmpeg, a name such as /dev/stdin would mean its own.
-	if real, err := filepath.EvalSymlinks(s.Input); err == nil && real != filepath.Clean(s.Input) {
-		args = append(slices.Clone(args[:len(args)-1]), "file:"+real)
 	}
 	return Opening{Pace: Film, Finite: true, Args: args}, nil
 }

@@ -11,7 +11,6 @@ import (
 	"io"
 	"net"
 	"net/url"
-	"path"
 	"strings"
 
 	"github.com/bluenviron/gortmplib"
@@ -55,8 +54,7 @@ func (s *Source) prepareRTMP() error {
 		greeting, stop := context.WithTimeout(ctx, silenceLimit)
 		defer stop()
 		if err := client.Initialize(greeting); err != nil {
-			why := strings.ReplaceAll(err.Error(), cmp.Or(key, "\x00"), "KEY") // a server may repeat it
-			return Opening{}, fmt.Errorf("%s; check the address, or add --listen to wait for a sender such as OBS", why)
+			return Opening{}, errors.New(strings.ReplaceAll(err.Error(), cmp.Or(key, "\x00"), "KEY") + callAdvice) // a server may repeat it
 		}
 		return s.rtmp(r, client), nil
 	}
@@ -67,7 +65,7 @@ func (s *Source) admitRTMP(r *recorder, key string) (Opening, error) {
 	conn := &gortmplib.ServerConn{RW: r}
 	if conn.Initialize() != nil || conn.AcceptConn() != nil || !conn.Publish {
 		return Opening{}, errors.New("it is not an RTMP sender")
-	} else if key != "" && subtle.ConstantTimeCompare([]byte(path.Base(conn.URL.Path)), []byte(path.Base(key))) == 0 {
+	} else if given := conn.URL.Path; subtle.ConstantTimeCompare([]byte(given[max(0, len(given)-len(key)):]), []byte(key)) == 0 {
 		conn.RejectAction()
 		return Opening{}, errors.New("its stream key is not the encoder's")
 	} else if err := conn.AcceptAction(); err != nil {
@@ -105,8 +103,6 @@ func (s *Source) rtmp(r *recorder, conn gortmplib.Conn) Opening {
 				err = messages.SetChunkSize(max(value, 1))
 			case message.TypeSetWindowAckSize:
 				messages.SetWindowAckSize(value)
-			case message.TypeAbortMessage:
-				messages.AbortChunkStream(value)
 			case message.TypeUserControl:
 				if message.UserControlType(value>>16) == message.UserControlTypePingRequest {
 					err = conn.Write(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(b[2:])})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bluenviron/gortsplib/v5"
@@ -21,14 +22,12 @@ import (
 
 func (s *Source) prepareRTSP() error {
 	address, err := s.address.url()
-	protocol, tunnel := gortsplib.ProtocolTCP, gortsplib.TunnelNone
-	switch s.options.take("-rtsp_transport") {
-	case "udp":
+	transport := s.options.take("-rtsp_transport")
+	protocol, tunnel := gortsplib.ProtocolTCP, map[bool]gortsplib.Tunnel{true: gortsplib.TunnelHTTP}[strings.HasPrefix(transport, "http")]
+	if strings.HasPrefix(transport, "udp") {
 		if protocol = gortsplib.ProtocolUDP; !s.AnySender {
 			return errors.New("over UDP a stranger could send as the camera; leave out -rtsp_transport, or add --allow-any-sender if only your own machines can reach this one")
 		}
-	case "http", "https":
-		tunnel = gortsplib.TunnelHTTP
 	}
 	s.Open = func(ctx context.Context) (Opening, error) {
 		camera := &gortsplib.Client{Scheme: address.Scheme, Host: address.Host, Protocol: &protocol, Tunnel: tunnel, TLSConfig: s.secure,
@@ -64,9 +63,17 @@ func (s *Source) readRTSP(camera *gortsplib.Client, offer *description.Session, 
 		coding := demux.Matroska(codec, settings, float32(f.ClockRate()))
 		camera.OnPacketRTP(m, f, func(p *rtp.Packet) {
 			at, known := camera.PacketPTS(m, p)
-			for i, data := range unpack(p) { // only AAC has several to a packet
-				if known {
-					seconds := float64(at+int64(i)*mpeg4audio.SamplesPerAccessUnit) / float64(f.ClockRate())
+			var packets [][]byte
+			switch data := unpack(p).(type) {
+			case []byte:
+				packets = [][]byte{data}
+			case [][]byte: // a picture's units, or several packets of AAC
+				if packets = data; kind == int(demux.Picture) {
+					packets = [][]byte{delimited(data...)}
+				}
+			}
+			for i, data := range packets {
+				if seconds := float64(at+int64(i)*mpeg4audio.SamplesPerAccessUnit) / float64(f.ClockRate()); known && len(data) > 0 {
 					to.Put(demux.Kind(kind), coding, demux.Block(time.Minute+time.Duration(seconds*1e9), data)) // a time may be a little before 0
 				}
 			}
@@ -78,44 +85,33 @@ func (s *Source) readRTSP(camera *gortsplib.Client, offer *description.Session, 
 	return camera.Wait()
 }
 
-// unpacker returns a function that gives whatever a packet completes, or nil if the format is not known.
-func unpacker(f format.Format) (codec string, settings []byte, unpack func(*rtp.Packet) [][]byte) {
-	delimited := func(units ...[]byte) []byte { return bytes.Join(append([][]byte{nil}, units...), []byte{0, 0, 0, 1}) }
-	picture := func(units [][]byte) [][]byte { return [][]byte{delimited(units...)} }
-	one := func(data []byte) [][]byte { return [][]byte{data} }
+// unpacker returns a codec as Matroska describes it, and a function that gives whatever a packet completes. That is nil if the format is not known.
+func unpacker(f format.Format) (codec string, settings []byte, unpack func(*rtp.Packet) any) {
 	switch f := f.(type) {
 	case *format.H264:
-		d, err := f.CreateDecoder()
-		return "V_MPEG4/ISO/AVC", delimited(f.SPS, f.PPS), whole(d.Decode, err, picture)
+		return "V_MPEG4/ISO/AVC", delimited(f.SPS, f.PPS), whole(f.CreateDecoder())
 	case *format.H265:
-		d, err := f.CreateDecoder()
-		return "V_MPEGH/ISO/HEVC", delimited(f.VPS, f.SPS, f.PPS), whole(d.Decode, err, picture)
+		return "V_MPEGH/ISO/HEVC", delimited(f.VPS, f.SPS, f.PPS), whole(f.CreateDecoder())
 	case *format.MJPEG:
-		d, err := f.CreateDecoder()
-		return "V_MJPEG", nil, whole(d.Decode, err, one)
+		return "V_MJPEG", nil, whole(f.CreateDecoder())
 	case *format.MPEG4Audio:
-		d, err := f.CreateDecoder()
-		settings, _ := f.Config.Marshal()
-		return "A_AAC", settings, whole(d.Decode, err, slices.Clone)
+		settings, _ = f.Config.Marshal()
+		return "A_AAC", settings, whole(f.CreateDecoder())
 	case *format.Opus:
-		d, err := f.CreateDecoder()
-		return "A_OPUS", nil, whole(d.Decode, err, one)
-	case *format.G711: // which Matroska describes as Windows does
-		d, err := f.CreateDecoder()
-		settings := []byte{map[bool]byte{false: 6, true: 7}[f.MULaw], 0, byte(f.ChannelCount), 0, byte(f.SampleRate), byte(f.SampleRate >> 8), 0, 0, 0, 0, 0, 0, 1, 0, 8, 0}
-		return "A_MS/ACM", settings, whole(d.Decode, err, one)
+		return "A_OPUS", nil, whole(f.CreateDecoder())
+	case *format.G711: // as Windows does: the law, the channels, two rates that are not read, and the size of a sample
+		return "A_MS/ACM", []byte{map[bool]byte{false: 6, true: 7}[f.MULaw], 0, byte(f.ChannelCount), 0, 1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 8, 0}, whole(f.CreateDecoder())
 	}
 	return "", nil, nil
 }
 
-func whole[T any](decode func(*rtp.Packet) (T, error), err error, units func(T) [][]byte) func(*rtp.Packet) [][]byte {
+func delimited(units ...[]byte) []byte {
+	return bytes.Join(append([][]byte{nil}, units...), []byte{0, 0, 0, 1})
+}
+
+func whole[T any, D interface{ Decode(*rtp.Packet) (T, error) }](d D, err error) func(*rtp.Packet) any {
 	if err != nil {
 		return nil
 	}
-	return func(p *rtp.Packet) [][]byte {
-		if data, err := decode(p); err == nil {
-			return units(data)
-		}
-		return nil
-	}
+	return func(p *rtp.Packet) any { data, _ := d.Decode(p); return data }
 }

@@ -6,18 +6,24 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
+	"net/http/cookiejar"
 	"net/netip"
 	"net/url"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"layermesh/internal/network/textfile"
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/playlist"
 )
@@ -87,30 +93,24 @@ type Source struct {
 
 // New checks the settings, and opens nothing.
 func New(c Config) (*Source, error) {
-	s := &Source{Config: c, address: parseAddress(c.Input), Name: c.Input, Log: slog.Default(), Close: func() error { return nil }}
-	s.noisy.First, s.noisy.Interval = 10, time.Second
+	s := &Source{Config: c, address: parseAddress(c.Input), Name: c.Input, Log: slog.Default(), Close: func() error { return nil }, noisy: rate.Sometimes{First: 10, Interval: time.Second}}
 	if s.Remote = s.address.scheme != ""; s.Remote {
 		s.Name = s.address.scheme + "://" + cmp.Or(s.address.host, "...")
 	}
 	if err := s.readOptions(); err != nil {
 		return nil, err
-	}
-	if c.Listen && s.address.scheme != "srt" && s.address.scheme != "rtmp" {
+	} else if c.Listen && s.address.scheme != "srt" && s.address.scheme != "rtmp" {
 		return nil, fmt.Errorf("cannot listen at %s; give an address such as srt://0.0.0.0:9000 or rtmp://127.0.0.1:1935/live", s.Name)
 	}
 	prepare := map[string]func() error{
 		"srt": s.prepareSRT, "rtmp": s.prepareRTMP, "rtmps": s.prepareRTMP, "rtsp": s.prepareRTSP, "rtsps": s.prepareRTSP,
 		"udp": s.prepareSocket, "tcp": s.prepareSocket, "tls": s.prepareSocket, "http": s.prepareWeb, "https": s.prepareWeb,
 	}[s.address.scheme]
-	// ffmpeg knows more ways to join a multicast group.
-	if prepare == nil || s.address.scheme == "udp" && multicast.MatchString(s.address.query+fmt.Sprint(s.options)) {
+	if prepare == nil || unusual.MatchString(s.Input+fmt.Sprint(s.options)) {
 		return s, s.prepareLocal()
-	} else if err := s.prepareClient(); err != nil {
-		return nil, err
-	} else if err := prepare(); err != nil {
-		return nil, err
 	}
-	return s, s.options.only(decoding, "%s cannot be used with "+s.address.scheme+"; leave it out, or give it in the address")
+	// Each takes the options that it knows, and any that are left must be a decoder's.
+	return s, cmp.Or(s.prepareClient(), prepare(), s.options.only(decoding, "%s cannot be used with "+s.address.scheme+"; leave it out, or give it in the address"))
 }
 
 // Played says that the last opening went on air.
@@ -135,9 +135,10 @@ type address struct {
 }
 
 var (
-	schemed   = regexp.MustCompile(`(?s)^(?:([a-z]\w+)://|(srt|udp|tcp|tls|rtmps?|rtsps?|https?):/?)(?:([^/?]*)@)?([^/?]*)([^?]*)\??(.*)`)
-	multicast = regexp.MustCompile(`localaddr|sources|block`)
-	hostPort  = regexp.MustCompile(`^(\[[\w:.%]*\]|[\w.-]*)(:\d+)?`)
+	schemed = regexp.MustCompile(`(?s)^(?:([a-z]\w+)://|(srt|udp|tcp|tls|rtmps?|rtsps?|https?):/?)(?:([^/?]*)@)?([^/?]*)([^?]*)\??(.*)`)
+	// Only ffmpeg knows these ways to listen.
+	unusual  = regexp.MustCompile(`^udp.*(localaddr|sources|block)|^tls.*listen`)
+	hostPort = regexp.MustCompile(`^(\[[\w:.%]*\]|[\w.-]*)(:\d+)?`)
 )
 
 func parseAddress(input string) (a address) {
@@ -183,3 +184,125 @@ func (a address) url() (*url.URL, error) {
 	u.User, u.RawQuery = a.userinfo(), strings.ReplaceAll(a.query, " ", "%20")
 	return u, nil
 }
+
+var (
+	switches = strings.Fields("-re -an -sn -dn -noautorotate")
+	// needless options tune what ffmpeg no longer does.
+	needless = strings.Fields(`-sn -dn -timeout -rw_timeout -listen_timeout -reconnect -reconnect_streamed -reconnect_at_eof -reconnect_delay_max
+		-fifo_size -buffer_size -overrun_nonfatal -rtmp_live -rtmp_buffer -live_start_index -allowed_media_types -max_delay -readrate`)
+	// decoding options suit any input.
+	decoding = strings.Fields(`-f -r -s -c -codec -vcodec -acodec -threads -thread_queue_size -hwaccel -hwaccel_device -noautorotate -colorspace -color_range
+		-color_primaries -color_trc -pix_fmt -flags -fflags -err_detect -analyzeduration -probesize -use_wallclock_as_timestamps -itsoffset
+		-framerate -video_size -pixel_format -ss -t -to`)
+	// capturing options are for files and devices. Like the last, they are known not to make ffmpeg listen.
+	capturing = strings.Fields("-stream_loop -loop -input_format -standard -channel -channels -format_code -video_input -audio_input -raw_format -rtbufsize -draw_mouse -capture_cursor")
+
+	// ffmpeg takes a cookie on each line, with its attributes.
+	cookieEnds = regexp.MustCompile(`;.*\n?|\n`)
+	isOption   = regexp.MustCompile(`^-[a-zA-Z]\w*(:.*)?$`)
+)
+
+// options are what followed -- on the command line, each as a name and perhaps a value.
+type options [][]string
+
+// readOptions takes those that mean the same for any input.
+func (s *Source) readOptions() error {
+	for words := s.Options; len(words) > 0; {
+		n := 2
+		if !isOption.MatchString(words[0]) { // it may be a secret, so it is not repeated
+			return errors.New("a word after -- follows no option")
+		} else if slices.Contains(switches, words[0]) || len(words) == 1 || isOption.MatchString(words[1]) {
+			n = 1
+		}
+		s.options, words = append(s.options, words[:n]), words[n:]
+	}
+	s.options.take(needless...)
+	s.Film, s.Mute = s.Film || s.options.take("-re") != "" && !s.Live, s.options.take("-an") != ""
+	return nil
+}
+
+// value returns that of the last option with one of these names, or its name if it has none.
+func (o options) value(names ...string) (value string) {
+	for _, option := range o {
+		if name, _, _ := strings.Cut(option[0], ":"); slices.Contains(names, name) {
+			value = option[len(option)-1]
+		}
+	}
+	return value
+}
+
+// take removes them too.
+func (o *options) take(names ...string) string {
+	value := o.value(names...)
+	*o = slices.DeleteFunc(slices.Clone(*o), func(option []string) bool { return slices.Contains(names, option[0]) })
+	return value
+}
+
+// only refuses any other, with a message that has a place for its name.
+func (o options) only(names []string, refusal string) error {
+	for _, option := range o {
+		if name, _, _ := strings.Cut(option[0], ":"); !slices.Contains(names, name) { // the rest says for which streams
+			return fmt.Errorf(refusal, "the option "+name)
+		}
+	}
+	return nil
+}
+
+// Decoding returns the options for a decoder of what is read here, in a format if that is known. If so, its times are settled too.
+func (s *Source) Decoding(format string) []string {
+	o := s.options
+	if format != "" {
+		o.take(append(strings.Fields("-f -r -s -framerate -video_size -pixel_format -use_wallclock_as_timestamps -itsoffset"), capturing...)...)
+		o = append(o, []string{"-f", format})
+	}
+	return append(slices.Concat(o...), "-i", "pipe:0")
+}
+
+// prepareClient takes the options for calling a server.
+func (s *Source) prepareClient() error {
+	if s.address.host == "" {
+		return errAddress
+	}
+	secure := &tls.Config{InsecureSkipVerify: s.options.take("-tls_verify") == "0"}
+	if name := s.options.take("-ca_file"); name != "" {
+		text, err := textfile.Read(name)
+		if secure.RootCAs = x509.NewCertPool(); err != nil || !secure.RootCAs.AppendCertsFromPEM(text) {
+			return cmp.Or(err, fmt.Errorf("%s holds no certificate in PEM", name))
+		}
+	}
+	if name, key := s.options.take("-cert_file"), s.options.take("-key_file"); name != "" {
+		text, _ := textfile.Read(name)
+		secret, _ := textfile.Read(cmp.Or(key, name))
+		pair, err := tls.X509KeyPair(text, secret)
+		if secure.Certificates = []tls.Certificate{pair}; err != nil {
+			return fmt.Errorf("cannot read -cert_file and -key_file: %w", err)
+		}
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig, transport.ResponseHeaderTimeout = secure.Clone(), 5*silenceLimit
+	jar, _ := cookiejar.New(nil)
+	s.secure, s.Web.HTTP, s.Web.Header = secure, &http.Client{Transport: transport, Jar: jar}, http.Header{}
+
+	lines := s.options.take("-headers") + "\nUser-Agent: " + s.options.take("-user_agent") + "\nReferer: " + s.options.take("-referer")
+	cookies := cookieEnds.ReplaceAllString(strings.TrimSpace(s.options.take("-cookies")), "; ")
+	for line := range strings.Lines(lines + "\nCookie: " + strings.TrimSuffix(cookies, "; ")) {
+		if name, value, _ := strings.Cut(line, ":"); strings.TrimSpace(value) != "" {
+			s.Web.Header.Add(strings.TrimSpace(name), strings.TrimSpace(value))
+		}
+	}
+	return nil
+}
+
+// setting returns one from the address or, failing that, from the options. Like ffmpeg, it takes the address's first of that name.
+func (s *Source) setting(name string) string {
+	option := s.options.take("-" + name)
+	for pair := range strings.SplitSeq(s.address.query, "&") {
+		if key, value, hasValue := strings.Cut(pair, "="); key == name {
+			return map[bool]string{true: value, false: "1"}[hasValue]
+		}
+	}
+	return option
+}
+
+// number is the same for one that is to be a number, and is 0 if it is not.
+func (s *Source) number(name string) int { n, _ := strconv.Atoi(s.setting(name)); return n }

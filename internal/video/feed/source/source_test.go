@@ -84,7 +84,7 @@ func TestAListenerBeyondThisMachineNeedsASecretOrTheOperatorsWord(t *testing.T) 
 		}
 		// Even so, what is opened here takes only the options that it knows.
 		c.AnySender = true
-		if _, err := New(c); err != nil && err != errAddress && !strings.Contains(err.Error(), "cannot be used with") && !strings.Contains(err.Error(), "only with SRT") {
+		if _, err := New(c); err != nil && err != errAddress && !strings.Contains(err.Error(), "cannot be used with") {
 			t.Errorf("%s: in spite of the operator's word, %v", line, err)
 		}
 	}

@@ -14,40 +14,33 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/playlist"
 )
 
-// askEvery is how often a server is asked again.
-const askEvery = time.Second
+// A server is asked again after askEvery. A playlist that gives no segment within firstLimit is opened again, in case its variants have moved.
+const askEvery, firstLimit = time.Second, 30 * time.Second
 
 // place is how far a source that could repeat itself has been played.
 type place struct {
 	edition, played string                // of a film: the one that was last opened, and the last that went on air
 	followers       [2]*playlist.Follower // of a playlist: for its pictures, and any sound that is apart
-	over            bool                  // the log has said so
 }
 
 func (s *Source) prepareWeb() error {
 	address, err := s.address.url()
-	if format := s.options.value("-f"); format == "hls" || format == "dash" { // what it holds says so too
-		s.options.take("-f")
-	}
 	s.Open = func(ctx context.Context) (Opening, error) {
-		for {
-			o, err := s.openWeb(ctx, address)
-			if err != io.EOF {
-				s.place.over = false
-				return o, err
-			} else if !s.place.over {
-				s.Log.Info("the input is over, and will be opened again once it changes", "input", s.Name)
-			}
-			if s.place.over = true; !pause(ctx) {
-				return o, ctx.Err()
-			}
+		o, err := s.openWeb(ctx, address)
+		if err == io.EOF {
+			s.Log.Info("the input is over, and will be opened again once it changes", "input", s.Name)
 		}
+		for err == io.EOF && pause(ctx) {
+			o, err = s.openWeb(ctx, address)
+		}
+		return o, err
 	}
 	return err
 }
@@ -66,7 +59,7 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	if err != nil {
 		return o, err
 	}
-	body := &download{ctx: ctx, source: s, address: address, body: answer.Body, edition: edition(answer)}
+	body := &download{ctx: ctx, source: s, address: address, body: answer.Body}
 	r := bufio.NewReader(body)
 	head, err := r.Peek(demux.HeadLen)
 	defer func() {
@@ -79,7 +72,7 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	case len(head) == 0:
 		return o, fmt.Errorf("its server sent nothing: %w", err)
 	case isPlaylist(head):
-		return s.openPlaylist(ctx, address.String())
+		return s.openPlaylist(ctx, address)
 	case strings.HasPrefix(http.DetectContentType(head), "text/html"):
 		return o, errors.New("that is a web page; give the address of the video or playlist itself")
 	case isDASH && bytes.Contains(head, []byte("dynamic")):
@@ -89,16 +82,14 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	case !isDASH && !s.Film && !seeks && answer.Header.Get("Last-Modified")+answer.Header.Get("ETag") == "":
 		return o, Refusal{errors.New("its server does not say whether it is a film or live; add --film or --live")}
 	}
-	if s.place.edition = body.edition; s.place.played == body.edition {
+	if s.place.edition = edition(answer); s.place.played == s.place.edition {
 		return o, io.EOF
 	} else if o = (Opening{Pace: Film, Finite: true}); isDASH {
 		return s.lend(ctx, o, answer.Request.URL, "")
 	} else if seeks && !demux.IsTS(head) {
-		return s.lend(ctx, o, address, body.edition)
-	} else if bytes.Contains(head, []byte("mdat")) && !bytes.Contains(head, []byte("moov")) {
-		return o, Refusal{errors.New("its index is at its end, and its server sends only whole files; download it, and name the file")}
+		return s.lend(ctx, o, address, s.place.edition)
 	}
-	body.resumes = true
+	body.edition = s.place.edition
 	return stream(Film, r), nil
 }
 
@@ -110,47 +101,35 @@ func edition(answer *http.Response) string {
 
 // download reads an answer. If that is a film's, it goes on after any break from the byte that it had reached.
 type download struct {
-	ctx      context.Context
-	source   *Source
-	address  *url.URL
-	edition  string
-	resumes  bool
-	body     io.ReadCloser
-	at, want int64 // where the body has come to, and the reader
+	ctx     context.Context
+	source  *Source
+	address *url.URL
+	edition string // if it is a film
+	body    io.ReadCloser
+	at      int64
 }
 
 func (d *download) Read(b []byte) (int, error) {
-	for {
-		body := d.body
-		limit := time.AfterFunc(2*silenceLimit, func() { body.Close() })
-		n, err := body.Read(b)
-		limit.Stop()
+	body := d.body
+	limit := time.AfterFunc(2*silenceLimit, func() { body.Close() })
+	n, err := body.Read(b)
+	if limit.Stop(); n > 0 || err == nil {
 		d.at += int64(n)
-		if fresh := d.at - d.want; fresh > 0 {
-			d.want = d.at
-			return copy(b, b[int64(n)-fresh:n]), nil
-		} else if err == nil {
+		return n, nil
+	} else if err == io.EOF || d.edition == "" || d.ctx.Err() != nil {
+		return 0, err
+	}
+	for d.source.Log.Warn("the film has broken off, and will go on from there", "why", err); err != nil && pause(d.ctx); {
+		var answer *http.Response
+		if answer, err = d.source.Web.Get(d.ctx, d.address, fmt.Sprintf("bytes=%d-", d.at)); err != nil {
 			continue
-		} else if err == io.EOF || !d.resumes || d.ctx.Err() != nil {
-			return 0, err
-		}
-		body.Close()
-		d.source.Log.Warn("the film has broken off, and will go on from there", "why", err)
-		for err != nil {
-			if !pause(d.ctx) {
-				return 0, d.ctx.Err()
-			}
-			var answer *http.Response
-			if answer, err = d.source.Web.Get(d.ctx, d.address, fmt.Sprintf("bytes=%d-", d.want)); err != nil {
-				continue
-			} else if d.body, d.at = answer.Body, 0; edition(answer) != d.edition {
-				answer.Body.Close()
-				return 0, errors.New("another film has taken its place")
-			} else if answer.StatusCode == http.StatusPartialContent {
-				d.at = d.want
-			}
+		} else if d.body = answer.Body; edition(answer) != d.edition {
+			return 0, errors.New("another film has taken its place")
+		} else if answer.StatusCode != http.StatusPartialContent {
+			_, err = io.CopyN(io.Discard, d.body, d.at)
 		}
 	}
+	return 0, d.ctx.Err()
 }
 
 // lend lets ffmpeg seek in one edition of a film or, with none, fetch what is beside a DASH manifest. It does so
@@ -166,8 +145,7 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 			target = address.ResolveReference(&url.URL{Path: "." + path.Clean(r.URL.Path), RawQuery: r.URL.RawQuery})
 		}
 		answer, err := s.Web.Get(r.Context(), target, r.Header.Get("Range"))
-		if err != nil {
-			status, _ := errors.AsType[playlist.StatusError](err)
+		if status, _ := errors.AsType[playlist.StatusError](err); err != nil {
 			w.WriteHeader(cmp.Or(int(status), http.StatusBadGateway))
 			return
 		}
@@ -183,4 +161,67 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 	o.Args = slices.Concat(strings.Fields("-protocol_whitelist http,https,tcp,tls -rw_timeout 12000000 -reconnect 1 -reconnect_on_http_error 5xx,408,429"),
 		slices.Concat(s.options...), []string{"-i", "http://" + l.Addr().String() + "/feed"})
 	return o, nil
+}
+
+func isPlaylist(head []byte) bool {
+	return bytes.HasPrefix(bytes.TrimLeft(head, "\ufeff \r\n"), []byte("#EXTM3U"))
+}
+
+// openPlaylist goes on from wherever the last opening had come to, in the best variant.
+func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, error) {
+	s.options.take("-f") // which is not that of its segments
+	variants, err := s.Web.Open(ctx, address)
+	if err != nil {
+		return Opening{}, err
+	}
+	best := slices.MaxFunc(variants, func(a, b playlist.Variant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
+	limited, stop := context.WithTimeoutCause(ctx, firstLimit, errors.New("its playlist has no new segment"))
+	defer stop()
+	first, err := s.follower(demux.Picture, best.Address).Next(limited)
+	if err != nil {
+		return Opening{}, cmp.Or(context.Cause(limited), err)
+	}
+	return Opening{Pace: Playlist, Finite: !first.Live, Read: func(to demux.Sink) error {
+		var tracks []demux.Track
+		for _, r := range best.Sound {
+			tracks = append(tracks, demux.Track{Name: r.Name, Language: r.Language, Default: r.Default})
+		}
+		var apart sync.WaitGroup
+		defer apart.Wait()
+		if i := to.Choose(tracks); i >= 0 && best.Sound[i].Address != nil {
+			// The pictures wait a little for the first of it, and after that the two lists are read apart.
+			f, sound := s.follower(demux.Sound, best.Sound[i].Address), only(demux.Sound, to)
+			limited, stop := context.WithTimeout(ctx, silenceLimit)
+			defer stop()
+			first, _ := f.Next(limited)
+			apart.Go(func() { follow(ctx, f, first, sound) })
+			to = only(demux.Picture, to)
+		} else if len(tracks) > 0 {
+			to.Choose = firstTrack
+		}
+		return follow(ctx, s.place.followers[demux.Picture], first, to)
+	}}, nil
+}
+
+func (s *Source) follower(kind demux.Kind, address *url.URL) *playlist.Follower {
+	f := cmp.Or(s.place.followers[kind], &playlist.Follower{Client: s.Web, Warn: func(err error) { s.Log.Warn(err.Error()) }})
+	s.place.followers[kind], f.Address = f, address
+	return f
+}
+
+func follow(ctx context.Context, f *playlist.Follower, segment playlist.Segment, to demux.Sink) (err error) {
+	for segments := new(demux.Segments); err == nil; segment, err = f.Next(ctx) {
+		segments.Read(segment.Header, segment.Data, segment.Break, to)
+	}
+	return demux.Ended(err)
+}
+
+func firstTrack(tracks []demux.Track) int { return min(0, len(tracks)-1) }
+
+func only(wanted demux.Kind, to demux.Sink) demux.Sink {
+	return demux.Sink{Choose: firstTrack, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
+		if kind == wanted {
+			to.Put(kind, coding, data)
+		}
+	}}
 }

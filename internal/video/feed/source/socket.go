@@ -2,19 +2,24 @@ package source
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
-
+	"fmt"
 	"net"
+	"regexp"
 	"time"
+
+	srt "github.com/datarhei/gosrt"
 )
 
 const (
 	// mostCallers may be kept at once that have not yet shown themselves to be senders. One more ends the oldest's turn.
 	mostCallers = 64
 	// busyWait is how long a sender waits for the last one's opening to end.
-	busyWait = 1500 * time.Millisecond
+	busyWait   = 1500 * time.Millisecond
+	callAdvice = "; check the address and any secret, or add --listen to wait for a sender such as OBS"
 )
 
 // sender is a caller that has given any secret and begun to send. Only then has it a turn, so no other can keep the real sender out.
@@ -57,9 +62,8 @@ func (s *Source) answer(l net.Listener, admit func(net.Conn) (Opening, error)) {
 		if limits[n] != nil && limits[n].Stop() {
 			limits[n].Reset(0)
 		}
-		limit := time.AfterFunc(silenceLimit, func() { conn.Close() })
-		limits[n] = limit
-		go func() {
+		limits[n] = time.AfterFunc(silenceLimit, func() { conn.Close() })
+		go func(limit *time.Timer) {
 			o, err := admit(conn)
 			if !limit.Stop() {
 				err = errors.New("it sent no feed in time")
@@ -73,7 +77,7 @@ func (s *Source) answer(l net.Listener, admit func(net.Conn) (Opening, error)) {
 			}
 			s.turnAway(conn.RemoteAddr(), err)
 			conn.Close()
-		}()
+		}(limits[n])
 	}
 }
 
@@ -103,9 +107,7 @@ func (s *Source) dial(ctx context.Context, address string, secure bool) (conn ne
 
 // prepareSocket is for a bare stream on UDP, TCP or TLS.
 func (s *Source) prepareSocket() error {
-	if listens := s.number("listen") > 0; listens && s.address.scheme == "tls" {
-		return errors.New("a listener can have a secret only with SRT or RTMP; use one of those")
-	} else if listens && s.address.scheme == "tcp" {
+	if s.address.scheme == "tcp" && s.number("listen") > 0 {
 		s.listen(func() (net.Listener, error) { return net.Listen("tcp", s.address.host) }, admitStream)
 	} else if s.Open = s.listenUDP; s.address.scheme != "udp" {
 		s.Open = func(ctx context.Context) (Opening, error) {
@@ -130,4 +132,75 @@ func (s *Source) listenUDP(ctx context.Context) (Opening, error) {
 	}
 	closing(ctx, conn).SetReadBuffer(8 << 20) // or as much as the system allows
 	return admitStream(conn)
+}
+
+// A passphrase is of SRT's own length, and has nothing that a sender would read otherwise in an address.
+var usablePassphrase = regexp.MustCompile(`^[^&+%#\s]{10,79}$`)
+
+// prepareSRT takes the settings by ffmpeg's names and in its units, which are also those of OBS.
+func (s *Source) prepareSRT() error {
+	c, mode := srt.DefaultConfig(), s.setting("mode")
+	c.Passphrase, c.StreamId = cmp.Or(s.setting("passphrase"), s.Passphrase), unescaped(s.setting("streamid"))
+	latency := s.number("latency")
+	for name, d := range map[string]*time.Duration{"rcvlatency": &c.ReceiverLatency, "peerlatency": &c.PeerLatency} {
+		*d = cmp.Or(time.Duration(cmp.Or(s.number(name), latency))*time.Microsecond, *d)
+	}
+	for name, n := range map[string]*uint32{"ffs": &c.FC, "mss": &c.MSS, "rcvbuf": &c.ReceiverBufferSize, "lossmaxttl": &c.LossMaxTTL} {
+		*n = cmp.Or(uint32(s.number(name)), *n)
+	}
+	c.ConnectionTimeout = cmp.Or(time.Duration(s.number("connect_timeout"))*time.Millisecond, c.ConnectionTimeout)
+	c.PBKeylen, c.PayloadSize = cmp.Or(s.number("pbkeylen"), c.PBKeylen), min(c.PayloadSize, c.MSS-srt.UDP_HEADER_SIZE-srt.SRT_HEADER_SIZE)
+	s.options.take("-enforced_encryption", "-recv_buffer_size", "-nakreport", "-tlpktdrop")
+	switch err := c.Validate(); {
+	case c.Passphrase != "" && !usablePassphrase.MatchString(c.Passphrase):
+		return errors.New("SRT cannot use that passphrase; choose 10 to 79 letters, digits and dashes")
+	case err != nil:
+		return fmt.Errorf("SRT cannot use those settings: %w", err)
+	case s.Listen || mode == "listener":
+		s.listen(func() (net.Listener, error) {
+			l, err := srt.Listen("srt", s.address.host, c)
+			return srtListener{l, s, c.Passphrase}, err
+		}, admitStream)
+		return s.guard(c.Passphrase != "", "set "+PassphraseVariable+" to 10 to 79 letters, digits and dashes, and add ?passphrase= and the same to the sender's address")
+	case mode != "" && mode != "caller":
+		return errors.New("SRT's mode must be caller or listener")
+	}
+	s.Open = func(ctx context.Context) (Opening, error) {
+		conn, err := srt.DialWithContext(ctx, "srt", s.address.host, c)
+		if err != nil {
+			return Opening{}, errors.New(err.Error() + callAdvice)
+		}
+		return stream(Pushed, closing(ctx, conn)), nil
+	}
+	return nil
+}
+
+// srtListener is a [net.Listener] that accepts only callers who have the passphrase.
+type srtListener struct {
+	srt.Listener
+	source     *Source
+	passphrase string
+}
+
+func (l srtListener) Close() error { l.Listener.Close(); return nil }
+
+func (l srtListener) Accept() (net.Conn, error) {
+	for {
+		call, err := l.Accept2()
+		if err != nil {
+			return nil, net.ErrClosed
+		}
+		switch wanted := l.passphrase != ""; {
+		case call.IsEncrypted() && !wanted:
+			err = errors.New("it has a passphrase, and the encoder was given none")
+		case wanted && !call.IsEncrypted():
+			err = errors.New("it has no passphrase")
+		case wanted && call.SetPassphrase(l.passphrase) != nil:
+			err = errors.New("its passphrase is not the encoder's")
+		default:
+			return call.Accept()
+		}
+		call.Reject(srt.REJ_BADSECRET)
+		l.source.turnAway(call.RemoteAddr(), err)
+	}
 }
