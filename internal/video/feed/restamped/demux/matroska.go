@@ -1,0 +1,115 @@
+package demux
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// Matroska is the simplest way to get any codec down a pipe with its times. These are the elements that matter, as RFC 9559 has them.
+const (
+	idEBML, idDocType, idSegment, idInfo, idTimestampScale = 0x1a45dfa3, 0x4282, 0x18538067, 0x1549a966, 0x2ad7b1
+	idTracks, idTrackEntry, idTrackNumber, idTrackType     = 0x1654ae6b, 0xae, 0xd7, 0x83
+	idCodecID, idCodecPrivate, idDefaultDuration           = 0x86, 0x63a2, 0x23e383
+	idName, idLanguage, idFlagDefault                      = 0x536e, 0x22b59c, 0x88
+	idCluster, idTimestamp                                 = 0x1f43b675, 0xe7
+	idBlockGroup, idBlock, idSimpleBlock                   = 0xa0, 0xa1, 0xa3
+
+	// blockHead is a block's track, its time within the cluster, and its flags.
+	blockHead = 4
+	// mostElementLen is more than the largest raw picture.
+	mostElementLen = 32 << 20
+)
+
+func bigEndian(n uint32) []byte { return binary.BigEndian.AppendUint32(nil, n) }
+
+func element(id uint32, members ...[]byte) []byte {
+	body := slices.Concat(members...)
+	return slices.Concat(bigEndian(id)[bits.LeadingZeros32(id)/8:], []byte{0x08}, bigEndian(uint32(len(body))), body)
+}
+
+// Matroska returns the coding of a track whose codec has a name there. Its times are in microseconds.
+func Matroska(codec string, private []byte) *Coding {
+	kind := map[byte][]byte{'V': {1}, 'A': {2}}[codec[0]]
+	return &Coding{Format: "matroska", Header: string(slices.Concat(
+		element(idEBML, element(idDocType, []byte("matroska"))), bigEndian(idSegment), []byte{0xff}, // whose length is unknown
+		element(idInfo, element(idTimestampScale, bigEndian(1000))),
+		element(idTracks, element(idTrackEntry,
+			element(idTrackNumber, []byte{1}), element(idTrackType, kind), element(idCodecID, []byte(codec)), element(idCodecPrivate, private)))))}
+}
+
+func cluster(at time.Duration, data []byte) []byte {
+	return element(idCluster, element(idTimestamp, binary.BigEndian.AppendUint64(nil, uint64(max(at.Microseconds(), 0)))),
+		element(idSimpleBlock, []byte{0x81, 0, 0, 0x80}, data))
+}
+
+// Output is a track that ffmpeg writes.
+type Output struct {
+	Track
+	Kind Kind
+	Raw  bool    // it has raw pictures
+	Rate float64 // of those, if ffmpeg has a guess
+}
+
+// ReadMatroska has each block that ffmpeg writes added, with its time in milliseconds, and returns the tracks.
+func ReadMatroska(r io.Reader, add func(track Output, ms int64, data []byte) error) (tracks []Output, err error) {
+	for cluster, t := int64(0), new(Output); ; {
+		id, _, err := readNumber(r)
+		if err != nil {
+			return tracks, ended(err)
+		}
+		_, size, err := readNumber(r)
+		if id == idTrackEntry {
+			tracks = append(tracks, Output{Track: Track{Default: true}})
+			t = &tracks[len(tracks)-1]
+		}
+		if err != nil {
+			return tracks, ended(err)
+		} else if slices.Contains([]uint64{idSegment, idTracks, idTrackEntry, idCluster, idBlockGroup}, id) {
+			continue // its members follow
+		} else if size > mostElementLen {
+			return tracks, fmt.Errorf("ffmpeg wrote an element of %d bytes", size)
+		}
+		body := make([]byte, size)
+		if _, err := io.ReadFull(r, body); err != nil {
+			return tracks, ended(err)
+		}
+		switch id {
+		case idTrackType:
+			t.Kind = Kind(min(unsigned(body)-1, 1))
+		case idCodecID:
+			t.Raw = string(body) == "V_UNCOMPRESSED"
+		case idDefaultDuration:
+			t.Rate = 1e9 / float64(max(unsigned(body), 1))
+		case idName:
+			t.Name = string(body)
+		case idLanguage:
+			t.Language = string(body)
+		case idFlagDefault:
+			t.Default = unsigned(body) != 0
+		case idTimestamp:
+			cluster = int64(min(unsigned(body), 1<<42)) // over a century
+		case idBlock, idSimpleBlock:
+			if size >= blockHead && body[0] > 0x80 && int(body[0]-0x80) <= len(tracks) {
+				if err := add(tracks[body[0]-0x81], cluster+int64(int16(unsigned(body[1:3]))), body[blockHead:]); err != nil {
+					return tracks, err
+				}
+			}
+		}
+	}
+}
+
+// readNumber reads one whose leading zeros give its length, and returns it with and without the bit that ends them.
+func readNumber(r io.Reader) (whole, value uint64, err error) {
+	var b [9]byte
+	if _, err := io.ReadFull(r, b[:1]); err != nil {
+		return 0, 0, err
+	}
+	n := bits.LeadingZeros8(b[0]) + 1
+	_, err = io.ReadFull(r, b[1:n])
+	whole = unsigned(b[:n])
+	return whole, whole &^ (1 << (7 * n)), err
+}

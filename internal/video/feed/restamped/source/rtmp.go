@@ -1,0 +1,124 @@
+package source
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"path"
+	"strings"
+
+	"github.com/bluenviron/gortmplib"
+	"github.com/bluenviron/gortmplib/pkg/bytecounter"
+	"github.com/bluenviron/gortmplib/pkg/message"
+	"github.com/bluenviron/gortmplib/pkg/rawmessage"
+
+	"layermesh/internal/video/feed/restamped/demux"
+)
+
+const (
+	// leastKeyLen makes a stream key too long to guess.
+	leastKeyLen = 16
+	// handshakeLen is what each end sends before its first message, and mostGreeting bounds all that comes before a feed.
+	handshakeLen, mostGreeting = 1 + 2*1536, 1 << 20
+)
+
+func (s *Source) prepareRTMP() error {
+	app, key, _ := strings.Cut(strings.Trim(s.address.path, "/"), "/")
+	if deeper, rest, ok := strings.Cut(key, "/"); ok { // as ffmpeg has it
+		app, key = app+"/"+deeper, rest
+	}
+	app, key = cmp.Or(s.options.take("-rtmp_app"), app), cmp.Or(s.options.take("-rtmp_playpath"), key, s.StreamKey)
+	if s.number("listen") > 0 || s.Listen {
+		address := hostPort.FindStringSubmatch(s.address.host)
+		s.listen(func() (net.Listener, error) { return net.Listen("tcp", address[1]+cmp.Or(address[2], ":1935")) },
+			func(conn net.Conn) (Opening, error) { return s.admitRTMP(&recorder{Conn: conn}, key) })
+		return s.guard(len(key) >= leastKeyLen, fmt.Sprintf("set %s to %d or more letters and digits, and give the sender the same as its stream key", StreamKeyVariable, leastKeyLen))
+	}
+	if key == "" {
+		app, key = "", app
+	}
+	target := &url.URL{Scheme: s.address.scheme, User: s.address.userinfo(), Host: s.address.host, Path: "/" + app, Fragment: strings.TrimSuffix(key+"?"+s.address.query, "?")}
+	s.open = func(ctx context.Context) (Opening, error) {
+		var r *recorder
+		client := &gortmplib.Client{URL: target, DialTLSContext: func(_ context.Context, _, address string) (net.Conn, error) {
+			conn, err := s.dial(ctx, address, target.Scheme == "rtmps")
+			r = &recorder{Conn: conn}
+			return r, err
+		}}
+		greeting, stop := context.WithTimeout(ctx, silenceLimit)
+		defer stop()
+		if err := client.Initialize(greeting); err != nil {
+			why := strings.ReplaceAll(err.Error(), cmp.Or(key, "\x00"), "KEY") // a server may repeat it
+			return Opening{}, fmt.Errorf("%s; check the address, or add --listen to wait for a sender such as OBS", why)
+		}
+		return s.rtmp(r, client), nil
+	}
+	return nil
+}
+
+func (s *Source) admitRTMP(r *recorder, key string) (Opening, error) {
+	conn := &gortmplib.ServerConn{RW: r}
+	if conn.Initialize() != nil || conn.AcceptConn() != nil || !conn.Publish {
+		return Opening{}, errors.New("it is not an RTMP sender")
+	} else if key != "" && subtle.ConstantTimeCompare([]byte(path.Base(conn.URL.Path)), []byte(path.Base(key))) == 0 {
+		conn.RejectAction()
+		return Opening{}, errors.New("its stream key is not the encoder's")
+	} else if err := conn.AcceptAction(); err != nil {
+		return Opening{}, err
+	}
+	_, err := r.Read(make([]byte, 1))
+	return s.rtmp(r, conn), err
+}
+
+// recorder keeps what is read while gortmplib greets the other end.
+type recorder struct {
+	net.Conn
+	read bytes.Buffer
+}
+
+func (r *recorder) Read(b []byte) (int, error) {
+	return io.TeeReader(io.LimitReader(r.Conn, mostGreeting-int64(r.read.Len())), &r.read).Read(b)
+}
+
+// rtmp reads the connection's messages again from the first, and undecoded: gortmplib's own reader ends the call at any codec that it does not know.
+func (s *Source) rtmp(r *recorder, conn gortmplib.Conn) Opening {
+	return Opening{Pace: Pushed, Args: s.options.decoder(true), Read: func(to demux.Sink) error {
+		r.read.Next(handshakeLen)
+		counted, tags := bytecounter.NewReader(io.MultiReader(&r.read, r.Conn)), demux.FLV{To: to}
+		counted.SetCount(handshakeLen)
+		messages := rawmessage.NewReader(counted, counted, func(n uint32) error { return conn.Write(&message.Acknowledge{Value: n}) })
+		for {
+			m, err := messages.Read()
+			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			b := append(m.Body[:min(len(m.Body), 6):min(len(m.Body), 6)], 0, 0, 0, 0, 0, 0)
+			switch value := binary.BigEndian.Uint32(b); message.Type(m.Type) {
+			case message.TypeSetChunkSize:
+				err = messages.SetChunkSize(max(value, 1))
+			case message.TypeSetWindowAckSize:
+				messages.SetWindowAckSize(value)
+			case message.TypeAbortMessage:
+				messages.AbortChunkStream(value)
+			case message.TypeUserControl:
+				if message.UserControlType(value>>16) == message.UserControlTypePingRequest {
+					err = conn.Write(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(b[2:])})
+				}
+			default:
+				err = tags.Add(m.Type, m.Timestamp, m.Body)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}}
+}
