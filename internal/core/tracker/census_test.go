@@ -247,7 +247,7 @@ func TestEveryMemberCountsEachViewerOnceThoughAnotherDiesAndReturns(t *testing.T
 	}
 }
 
-func TestALoneTrackerCannotHaveTheAudienceSampled(t *testing.T) {
+func TestALoneTrackersCutoffIsNotBelieved(t *testing.T) {
 	c := newCrowd(t, 2)
 	c.arrive(100, 10*time.Second)
 	c.pass(-1, mesh.Frame{Head: (&wire.Tally{Cutoff: 40}).Append(nil)})
