@@ -4,6 +4,8 @@
 most 2,000, chosen by a keyed hash of their addresses, who report every 7 s on sockets that stay open. So the figures are prompt at a fixed cost, and
 a liar has one vote.
 
+**Superseded in part** by [signed-servers](signed-servers.md): the panel now reports to any tracker, and every member of a group keeps the census.
+
 **Problem.** A newcomer needs live addresses and the time, and the operator needs to know how the audience fares. But the tracker shares the origin's
 uplink and dies with it, so it can afford neither frequent word from everyone nor a memory that matters.
 

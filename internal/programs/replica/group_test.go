@@ -81,9 +81,9 @@ func TestAnOnlyViewerSkipsNothingWhenItsMemberFails(t *testing.T) {
 			w.play("at first", 1)
 			for range 2 {
 				i := slices.IndexFunc(members, func(o *origin) bool { return o.children() > 0 })
+				failed := time.Now()
 				fail(w, members[i])
 				members = slices.Delete(members, i, i+1)
-				failed := time.Now()
 				w.until("another member has it", func() bool {
 					return slices.ContainsFunc(members, func(o *origin) bool { return o.children() > 0 })
 				})
