@@ -40,10 +40,21 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [upload-limit](upload-limit.md) | A native viewer's limit is kept by a shaper under every packet. |
 | [congested-uplinks](congested-uplinks.md) | A viewer whose requests queue in its own uplink stops dialling and serving. |
 | [partition-recovery](partition-recovery.md) | Idle viewers invite strangers until shares are even. |
-| [pause-detection](pause-detection.md) | A viewer skips, or says `off_air`, only on evidence. |
+| [pause-detection](pause-detection.md) | Superseded by [a-pause-is-a-promise](a-pause-is-a-promise.md): a pause was inferred from evidence. |
 | [relays](relays.md) | A relay stands in for the origin and the trackers, and its HLS follows from what was signed. |
 | [full-parents](full-parents.md) | A viewer with upload to spare does not turn away one that needs it. |
 | [clock-sync](clock-sync.md) | A viewer keeps bounds on the time, and never guesses. |
+
+## The origin, and the time
+
+| entry | decision |
+| --- | --- |
+| [the-ledger](the-ledger.md) | A group commits before it signs, and a member catches up before it votes. |
+| [members-link](members-link.md) | Members prove themselves with the broadcaster's key, over mutual TLS. |
+| [running-a-group](running-a-group.md) | Two settings, a pipe for the secrets, and commands for every change. |
+| [signed-servers](signed-servers.md) | The list of servers is signed and spreads through the mesh. Every member seeds, tracks and keeps the whole census. |
+| [a-pause-is-a-promise](a-pause-is-a-promise.md) | A viewer is `off_air` only on the origin's signed promise. |
+| [one-clock](one-clock.md) | A viewer goes by the time that most sources agree on, and never guesses. |
 
 ## Crowds, and too little upload
 
@@ -76,8 +87,12 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [renditions](renditions.md) | Each layer is a whole H.264 rendition. |
 | [vp9-svc](vp9-svc.md) | Superseded: release 0.1's layered VP9. |
 | [segment-storage](segment-storage.md) | One synced file a segment, and even due times. |
-| [one-rule-for-signing](one-rule-for-signing.md) | The origin hears every witness, and leaves a gap if it is still in doubt. |
+| [one-rule-for-signing](one-rule-for-signing.md) | Superseded by [the-ledger](the-ledger.md): the origin heard every witness, and left a gap if it was still in doubt. |
 | [old-disk](old-disk.md) | Superseded by that: a table of cases, some of which reused numbers. |
+| [passthrough](passthrough.md) | An existing ladder is cut at key frames and matched by timestamps, with no encoding. |
+| [hls-from-manifests](hls-from-manifests.md) | The origin signs each segment's run, and a relay's HLS follows from that alone. |
+| [one-sentence](one-sentence.md) | One package chooses what a viewer is told, and names a cause only on evidence. |
+| [green-means-watching](green-means-watching.md) | The dashboard, the metrics and the log give one verdict. Relays report under their own keys. |
 | [certificates](certificates.md) | One ECDSA certificate by ACME, ordered in the background and proved through the gate. |
 | [packaging](packaging.md) | nfpm makes the package, and the guide's first screen is its test. |
 | [browser-peer](browser-peer.md) | The page runs the core as WebAssembly, with its timers in a worker. |
@@ -95,13 +110,14 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [swarm](swarm.md) | Thousands of emulated viewers on real sockets, under a budget of writes. |
 | [fault-explorer](fault-explorer.md) | Thousands of small random scenarios, and what they broke. |
 | [any-seed](any-seed.md) | The core's tests hold on any seed, and what they found. |
+| [rates-not-seeds](rates-not-seeds.md) | A rare fault is held to its rate over many seeds, and no test pins one seed's luck. |
 | [independent-check](independent-check.md) | An audit of real processes, and reviewers who did not write the code. |
 | [soak](soak.md) | What may grow in the length of a match. |
 | [p2p-media-loader](p2p-media-loader.md) | How the comparison was kept fair. |
 
 ## Bugs
 
-Each of these says how one bug showed, what caused it, how it was mended and which test shows it. Those still open are also in the README's [known issues](../README.md#known-issues).
+Each of these says how one bug showed, what caused it, how it was mended and which test shows it. The [known issues](../docs/known-issues.md) say which are still open.
 
 ### Numbering and the disk
 
@@ -139,7 +155,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [num-44](num-44.md) | After another encoder's turn, an outage's segments were dropped. |
 | [num-85](num-85.md) | A crash just after a backup of hard links left a gap. |
 | [num-86](num-86.md) | After a turn of release 0.1, a restore in place passed for the original. |
-| [num-87](num-87.md) | **Open.** A second restore, by hard links, can pass for the original. |
+| [num-87](num-87.md) | A second restore, by hard links, can pass for the original. |
 | [ops-11](ops-11.md) | An upgrade between two builds of 0.2 left a gap. |
 | [feed-5](feed-5.md) | Segments of another length were accepted. |
 | [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |
@@ -170,7 +186,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-15](feed-15.md) | Short segments were dropped at the end of a file. |
 | [feed-16](feed-16.md) | A sound track that was empty, or began late, stopped the picture. |
 | [feed-17](feed-17.md) | A long still in a file ended the broadcast. |
-| [feed-18](feed-18.md) | A change of codec lost the sound. Open: in a film on the web. |
+| [feed-18](feed-18.md) | A change of codec lost the sound. |
 | [feed-19](feed-19.md) | A feed that began at one picture a second stayed so. |
 | [feed-20](feed-20.md) | A playlist that had once fallen behind lost half its video from then on. |
 | [feed-21](feed-21.md) | Late sound was lost for good, and bad sound took the picture with it. |
@@ -190,7 +206,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [feed-82](feed-82.md) | A film with no usual ending was broadcast again and again. |
 | [feed-83](feed-83.md) | One damaged segment had the rest of a finished playlist broadcast twice. |
 | [feed-84](feed-84.md) | When a device's feed dropped, the encoder exited without a word. |
-| [feed-85](feed-85.md) | A change in the pictures' track lost them. Open: a new header in a playlist of MP4 segments. |
+| [feed-85](feed-85.md) | A change in the pictures' track lost them. |
 | [feed-86](feed-86.md) | The mends to feed-81 to feed-83 stopped feeds that had worked. |
 | [feed-100](feed-100.md) | `encode` waited for ever on its standard input. |
 | [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
@@ -225,12 +241,12 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [time-12](time-12.md) | A relay that was behind told of a pause. A viewer in its queue flickered to `no_signal`. |
 | [time-13](time-13.md) | A tracker that had lost the origin kept deadlines from being reported. |
 | [time-14](time-14.md) | A viewer with no parent flickered to `no_signal` while the origin was dead. |
-| [time-15](time-15.md) | A firewall's reset hid deadlines. **Open:** a frozen origin is not off air, since it cannot be told from one that is cut off. |
+| [time-15](time-15.md) | A firewall's reset hid deadlines. |
 | [time-16](time-16.md) | Viewers reported missed deadlines while they said `off_air`. |
 | [time-17](time-17.md) | Behind a proxy, a tracker still took a reset for the origin's end. |
-| [time-30](time-30.md) | A viewer that had waited for the processor held its reports back further. **Open:** it can report nothing while it waits. |
+| [time-30](time-30.md) | A viewer that had waited for the processor held its reports back further. |
 | [time-70](time-70.md) | After a cut that hid two pauses, a skip was reported late. |
-| [time-80](time-80.md) | Viewers who are cut off together in a pause reported late. **Open:** by up to a delay. |
+| [time-80](time-80.md) | Viewers who are cut off together in a pause reported late. |
 | [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
 | [ops-3](ops-3.md) | The score took two short dark runs for one. |
 | [test-1](test-1.md) | The test of skips on a slow link was never run. |
@@ -253,7 +269,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [screen-12](screen-12.md) | A seek that has taken too long is called off. |
 | [screen-13](screen-13.md) | The test of a cut download has a browser of its own. |
 | [screen-14](screen-14.md) | A video that waits out a break moves on when a segment comes too late to show. |
-| [screen-15](screen-15.md) | A still that would be over a segment early is cued later, or hidden. Open: picture-in-picture shows it. |
+| [screen-15](screen-15.md) | A still that would be over a segment early is cued later, or hidden. |
 | [screen-16](screen-16.md) | A top layer with no video no longer blanks the page. |
 | [screen-20](screen-20.md) | A caption outstayed its feed. |
 | [screen-21](screen-21.md) | A site could seek back to a late picture. |
@@ -295,7 +311,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-20](relay-20.md) | With tickets, an outage of the origin stopped televisions behind a cache. |
 | [relay-21](relay-21.md) | After a lost disk, a relay's viewers skipped segments that they held. |
 | [relay-30](relay-30.md) | A viewer in the only relay's queue never found a server that was added behind its name. |
-| [relay-31](relay-31.md) | The dashboard counted only one of the servers behind a relay's name. **Open:** those to which the origin is never led. |
+| [relay-31](relay-31.md) | The dashboard counted only one of the servers behind a relay's name. |
 | [relay-32](relay-32.md) | A queued viewer lost its turn whenever it dialled again. |
 | [relay-33](relay-33.md) | The origin now and then counted viewers who were in a relay's queue. |
 | [relay-34](relay-34.md) | The base on time left out viewers at relays. |
@@ -333,7 +349,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [K29](K29.md) | A relay skipped when a crowd arrived. |
 | [K51](K51.md) | Made-up viewers could outvote real ones in the census (partly open). |
 | [K42](K42.md) | Open in part: many addresses can take a relay's places. |
-| [K48](K48.md) | Open in part: relays could disagree about where a change of frame rate falls. |
+| [K48](K48.md) | Relays could disagree about where a change of frame rate falls. |
 
 ### Strangers on the network
 
@@ -415,7 +431,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-90](base-90.md) | A visitor who was asked to wait for the page was never let in. |
 | [base-91](base-91.md) | A viewer that lost its parents for seconds stayed in a full relay's queue, beside an idle origin. |
 | [base-92](base-92.md) | A mend to that let the page flood a narrow line, and was taken out. |
-| [base-100](base-100.md) | **Open.** Newcomers miss what the origin's disk has damaged, though others hold it. |
+| [base-100](base-100.md) | Newcomers miss what the origin's disk has damaged, though others hold it. |
 | [base-70](base-70.md) | After an outage, a full mesh cost those who were there first their picture. Now those who bring least ask behind them. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |

@@ -1,5 +1,7 @@
 # One rule for when the origin may sign
 
+*Superseded by [the-ledger.md](the-ledger.md).*
+
 **Decided.** After a start, the origin hears the witnesses. Then it goes on from the furthest place that any has shown: with the next number
 if that place is **known to be the last**, and otherwise past every number that there has been time to use. This supersedes [old-disk](old-disk.md),
 whose table of cases signed at once on evidence that might be old. A reuse is worse than a gap, and a gap is worse than a wait.
