@@ -233,7 +233,7 @@ func TestASegmentThatReachesTheVideoTooLateIsNotShown(t *testing.T) {
 // As with a middle click on the link. Chromium loads no media in a tab that has never been in front.
 func TestATabOpenedInTheBackgroundHoardsNothing(t *testing.T) {
 	t.Parallel()
-	o := startOrigin(t, small, 4)
+	o := startOrigin(t, small[:1], 4) // so thin that the peer's own collector does not run
 	o.playClip()
 	b := newLoneTab(t)
 	b.do(chromedp.Navigate("about:blank"))

@@ -120,6 +120,16 @@ async function download(halfway, player, signal) {
   }
 }
 
+// Go holds what it has handed over until its own collector runs. So the bytes are moved, with no copy, and it is left an empty buffer.
+/** @param {Handed} segment */
+function takeOver({ layers, base, top }) {
+  if (!layers) return {};
+  const spans = [base, top].map(({ byteOffset, length }) => [byteOffset, length]);
+  const moved = structuredClone(base.buffer, { transfer: [base.buffer] });
+  [base, top] = spans.map(([at, length]) => new Uint8Array(moved, at, length));
+  return { base, top };
+}
+
 // A browser with no WebRTC may yet play from a relay.
 export const canJoin = () => "WebAssembly" in globalThis && "DecompressionStream" in globalThis;
 
@@ -158,7 +168,7 @@ export async function join(link, player, signal) {
       connect: (/** @type {ConstructorParameters<typeof Connection>} */ ...args) => new Connection(...args),
       socket: (/** @type {string} */ url, /** @type {PipeListener} */ listener) => (servers.add(url), new Socket(url, listener)),
       changed: later(player.changed),
-      play: (/** @type {Handed} */ segment) => later(player.play)({ ...segment, due: now() + segment.left }),
+      play: (/** @type {Handed} */ segment) => later(player.play)({ ...segment, due: now() + segment.left, ...takeOver(segment) }),
       missed: later(player.missed),
       ticket: later((/** @type {TicketRequest} */ request, /** @type {string} */ address, /** @type {(token: string, refusal?: string) => void} */ done) =>
         player.ticket(request, address).then(later(done), later((error) => done("", `${error?.message ?? error}`)))),
