@@ -5,8 +5,11 @@
 package explore
 
 import (
+	"slices"
 	"testing"
 
+	"layermesh/internal/lab/scenario"
+	"layermesh/internal/lab/score"
 	"layermesh/internal/lab/sim"
 )
 
@@ -15,6 +18,31 @@ import (
 func TestSimulatedFaultsBreakNoPromise(t *testing.T) {
 	if s := Search(t.Context(), 1, 18, 2, t.Output()); s.Failed > 0 {
 		t.Error(s)
+	}
+}
+
+// Small meshes miss the base now and then whatever the origin does, so these are held only to the audit.
+func TestSimulatedLossesOfMembersCauseNoViolation(t *testing.T) {
+	const wanted = 10
+	for seed, found := int64(FirstGrouped), 0; found < wanted; seed++ {
+		s := Draw(seed)
+		has := func(do scenario.Action) bool {
+			return slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Do == do })
+		}
+		if s.Viewers > 30 || !has(scenario.OriginLoss) || has(scenario.OriginCrash) { // open_test.go has a group's power cut
+			continue
+		}
+		found++
+		t.Run(s.Name, func(t *testing.T) {
+			t.Parallel()
+			r, err := sim.Run(t.Context(), s, sim.Options{Cores: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if found := score.Of(r.Record).Violations; len(found) > 0 {
+				t.Error(found)
+			}
+		})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"regexp"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -147,4 +148,13 @@ func logBeta(a, b int) float64 {
 		return log
 	}
 	return logGamma(a) + logGamma(b) - logGamma(a+b)
+}
+
+// Seed returns the seed of this run of a test that is held to a [Rate], for a test that takes one of its own.
+func Seed() int64 {
+	n, err := strconv.ParseInt(os.Getenv(seedVariable), 10, 64)
+	if err != nil {
+		return 1
+	}
+	return n
 }

@@ -204,6 +204,21 @@ func TestEveryEventIsPlayed(t *testing.T) {
 	}
 }
 
+func TestAGroupOutlivesItsLeaders(t *testing.T) {
+	t.Parallel()
+	s := load(t, "testdata/small.toml")
+	s.Viewers, s.DurationS, s.Origin = 24, 18, scenario.Origin{UploadMbps: 6, Members: 3}
+	s.Events = []scenario.Event{
+		{AtS: 6, Do: scenario.OriginLoss, Pick: scenario.PickLeader, How: scenario.HowBlank, ForS: 2},
+		{AtS: 12, Do: scenario.OriginLoss, Pick: scenario.PickLeader, How: scenario.HowCrash},
+	}
+	m, printed := newMachines(t, s, 3), newScreen()
+	if err := m.runAll(t.Context(), printed); err != nil {
+		t.Fatal(err)
+	}
+	wantPromisesKept(t, m.cfg.Out, printed)
+}
+
 func TestEveryBehaviourIsPlayed(t *testing.T) {
 	t.Parallel()
 	s := load(t, "testdata/small.toml")
