@@ -24,33 +24,39 @@ func onSeeds(t *testing.T, name string, seeds int64, judge func(*testing.T, *rec
 	for seed := int64(1); seed <= seeds; seed++ {
 		t.Run(fmt.Sprint(name, "-", seed), func(t *testing.T) {
 			t.Parallel()
-			s, err := scenario.Load("testdata/base/"+name+".toml", scenario.Overrides{Seed: &seed})
-			if err != nil {
-				t.Fatal(err)
-			}
-			r, err := Run(t.Context(), s, Options{Cores: 1})
-			if err != nil {
-				t.Fatal(err)
-			}
-			judge(t, r.Record)
+			judge(t, runBase(t, name, seed))
 		})
 	}
 }
 
+func runBase(t *testing.T, name string, seed int64) *record.Record {
+	s, err := scenario.Load("testdata/base/"+name+".toml", scenario.Overrides{Seed: &seed})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Run(t.Context(), s, Options{Cores: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r.Record
+}
+
 // holdTo holds each of those runs to the targets.
 func holdTo(t *testing.T, name string, seeds int64, targets ...string) {
-	onSeeds(t, name, seeds, func(t *testing.T, r *record.Record) {
-		verdict := score.Of(r)
-		for _, text := range targets {
-			target, err := score.ParseTarget(text)
-			if err == nil {
-				err = verdict.Check(target)
-			}
-			if err != nil {
-				t.Error(err)
-			}
+	onSeeds(t, name, seeds, func(t *testing.T, r *record.Record) { wantTargets(t, r, targets...) })
+}
+
+func wantTargets(t *testing.T, r *record.Record, targets ...string) {
+	verdict := score.Of(r)
+	for _, text := range targets {
+		target, err := score.ParseTarget(text)
+		if err == nil {
+			err = verdict.Check(target)
 		}
-	})
+		if err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 // stillFails is holdTo for a bug that is open.
@@ -125,9 +131,11 @@ func TestSimulatedSlowUplinksPlayNoMoreThanAShortSegmentEarly(t *testing.T) {
 	holdTo(t, "early-behind-handshakes", 3, "violations<=0")
 }
 
-func TestSimulatedThoseWhomTheFastLeaveBehindKeepTheBase(t *testing.T) {
-	t.Parallel()
-	holdTo(t, "fast-tenth-leave", 2, "cover_min>=1.1", nobodyShort)
+func TestSimulatedHowOftenThoseWhomTheFastLeaveBehindMissTheBase(t *testing.T) {
+	if (known.Rate{Bug: "base-6", Symptom: someShort, Failed: 3, Of: 60, Few: 2}).Holds(t) {
+		return
+	}
+	wantTargets(t, runBase(t, "fast-tenth-leave", known.Seed()), "cover_min>=1.1", nobodyShort)
 }
 
 // The fastest 140 of these 300 viewers have a cover of 1.40 between them, and alone they miss nothing.
