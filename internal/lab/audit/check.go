@@ -13,33 +13,37 @@ import (
 
 // The promises, as journal/independent-check.md numbers them.
 const (
-	rightBytes  = "1 only the encoder's bytes are played"
-	inOrder     = "2a each segment is reported once, in order"
-	onTime      = "2b nothing is played late, and nothing stalls"
-	baseOnTime  = "3 each live viewer gets 99% of the base"
-	numbering   = "4a no gap or reuse in the numbering"
-	nothingLost = "4b nothing acknowledged is lost"
-	notStarved  = "5 nobody is silently starved"
-	answers     = "6 the ingest answers as documented"
-	timetable   = "7 due times stay in place"
-	carriesOn   = "8 processes carry on, under the same link"
-	pauses      = "9 a pause is told as one, and costs no video"
-	toldTruly   = "10 a viewer is told the state that it is in"
-	reasons     = "11 each state has a reason, which can be true"
-	uploads     = "12 nobody sends more than its limit"
-	firstCome   = "13 newcomers cost those who were there first at most two segments"
-	oneOrigin   = "14 of two origins with one key and name, one gives way"
-	outputs     = "15 what is reported as played is written, and nothing written is lost"
-	relayHealth = "16 a relay that lacks the stream says so"
-	noPrying    = "17 an offer from outside draws no probe of a private address"
-	pageKeeps   = "18 the page fetches and shares only when asked, under its policy"
-	hlsTrue     = "19 HLS has the encoder's pictures, the same from each relay, and outlives one"
-	ticketsHold = "20 only a valid ticket is served"
-	trueFigures = "21 the operator's figures are true, and private"
+	rightBytes    = "1 only the encoder's bytes are played"
+	inOrder       = "2a each segment is reported once, in order"
+	onTime        = "2b nothing is played late, and nothing stalls"
+	baseOnTime    = "3 each live viewer gets 99% of the base"
+	numbering     = "4a no gap or reuse in the numbering"
+	nothingLost   = "4b nothing acknowledged is lost"
+	notStarved    = "5 nobody is silently starved"
+	answers       = "6 the ingest answers as documented"
+	timetable     = "7 due times stay in place"
+	carriesOn     = "8 processes carry on, under the same link"
+	pauses        = "9 a pause is told as one, and costs no video"
+	toldTruly     = "10 a viewer is told the state that it is in"
+	reasons       = "11 each state has a reason, which can be true"
+	uploads       = "12 nobody sends more than its limit"
+	firstCome     = "13 newcomers cost those who were there first at most two segments"
+	oneOrigin     = "14 of two origins with one key and name, one gives way"
+	outputs       = "15 what is reported as played is written, and nothing written is lost"
+	relayHealth   = "16 a relay that lacks the stream says so"
+	noPrying      = "17 an offer from outside draws no probe of a private address"
+	pageKeeps     = "18 the page fetches and shares only when asked, under its policy"
+	hlsTrue       = "19 HLS has the encoder's pictures, the same from each relay, and outlives one"
+	ticketsHold   = "20 only a valid ticket is served"
+	trueFigures   = "21 the operator's figures are true, and private"
+	noSignal      = "22 with no origin, viewers say that they have no signal"
+	trueHealth    = "23 a member says it is well only when it has a majority, and has caught up"
+	needsMajority = "24 nothing is acknowledged without a majority"
+	changes       = "25 servers can be changed in mid-match, and an unsafe change is refused"
 )
 
 var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses, toldTruly, reasons, uploads,
-	firstCome, oneOrigin, outputs, relayHealth, noPrying, pageKeeps, hlsTrue, ticketsHold, trueFigures}
+	firstCome, oneOrigin, outputs, relayHealth, noPrying, pageKeeps, hlsTrue, ticketsHold, trueFigures, noSignal, trueHealth, needsMajority, changes}
 
 // verdict is what a record shows.
 type verdict struct {
@@ -150,6 +154,7 @@ type checker struct {
 	busiest  map[int]int // the most sent, by limit
 	viewers  []*node
 	relays   []*node
+	members  map[string]*node
 	unfed    spans
 	made     map[string]event // by ID
 	acked    []*ack           // in the order of their first acknowledgement
@@ -158,13 +163,15 @@ type checker struct {
 }
 
 func check(p *plan, events []event) *verdict {
-	c := &checker{made: map[string]event{}, numbered: map[int]event{}, twins: map[int]event{}, busiest: map[int]int{}}
+	c := &checker{made: map[string]event{}, numbered: map[int]event{}, twins: map[int]event{}, busiest: map[int]int{}, members: map[string]*node{}}
 	c.origin = node{name: origin, kbps: p.originKbps}
 	c.verdict = verdict{plan: p, began: events[0].At, tested: map[string]int{}, broken: map[string][]string{}, known: map[string]bool{}}
 	c.gather(events)
 	c.checkIngest(events)
+	c.checkGroup(events)
 	c.checkViewers()
 	c.checkPauses()
+	c.checkOutages()
 	c.checkUploads()
 	for _, promise := range p.tests {
 		if c.tested[promise] == 0 {
@@ -192,6 +199,8 @@ func (c *checker) gather(events []event) {
 					c.viewers = append(c.viewers, n)
 				} else if strings.HasPrefix(e.Node, "relay") {
 					c.relays = append(c.relays, n)
+				} else if strings.HasPrefix(e.Node, "m") {
+					c.members[e.Node] = n
 				}
 			}
 			n.absent.shut(e.At)

@@ -17,6 +17,8 @@ const (
 	// recoveryMs is how long an origin that is up, with room on its disk, may go
 	// without accepting a segment. The documents allow it 5 s to listen and 2 to pass over.
 	recoveryMs = 10_000
+	// keptMs is the age up to which no promise of a pause can stand in a segment's way.
+	keptMs = delayMs * 5 / 8
 )
 
 // ack is a segment that the origin said it had saved.
@@ -36,9 +38,14 @@ func (c *checker) checkIngest(events []event) {
 		byID     = map[string]*ack{}
 		diskGone bool  // since the last acknowledgement
 		feedGone bool  // likewise
+		passed   bool  // likewise, a segment was too old
 		rivals   bool  // two encoders are running
+		swapped  int64 // when a member last lost its disk
 		able     int64 // since when the origin has had no reason to refuse
 	)
+	if c.plan.members > 0 {
+		events = inNumberOrder(events)
+	}
 	for _, e := range events {
 		if e.Node == twin {
 			if e.Kind == answered && e.Status == http.StatusOK {
@@ -49,6 +56,10 @@ func (c *checker) checkIngest(events []event) {
 		switch e.Kind {
 		case standby:
 			rivals = true
+		case replaced:
+			swapped = e.At
+		case dropped:
+			passed = true
 		case probed:
 			c.expect(answers, e.Status == e.Want, e.At, "%s got %d, not %d", e.Text, e.Status, e.Want)
 		case newFeed:
@@ -72,7 +83,8 @@ func (c *checker) checkIngest(events []event) {
 			}
 		case surveyed:
 			for _, a := range c.acked {
-				if a.lost == 0 && e.At-a.ready < historyMs-segmentMs {
+				// A member that catches up is given the number of a segment that is past due, but not its video.
+				if a.lost == 0 && e.At-a.ready < historyMs-segmentMs && (a.At > swapped || a.Due > e.At) {
 					c.expect(nothingLost, slices.Contains(e.IDs, a.ID), e.At, "segment %d is not on the disk", a.Seq)
 				}
 			}
@@ -80,14 +92,17 @@ func (c *checker) checkIngest(events []event) {
 			c.expect(carriesOn, e.At-able < recoveryMs, e.At, "the origin had stopped accepting segments")
 		case answered:
 			if e.Status != http.StatusOK {
-				expected := e.Status == 0 || e.Status == http.StatusTooManyRequests || e.Status >= 500 ||
-					(e.Status == http.StatusGone || e.Status == http.StatusPreconditionRequired && e.Standby) && (feedGone || rivals) ||
+				if a := byID[e.ID]; a != nil && a.lost == 0 {
+					c.expect(nothingLost, e.Status == 0 || e.Status >= 500, e.At, "a repeat of segment %d got %d: %s", a.Seq, e.Status, e.Text)
+					continue
+				}
+				old := e.Status == http.StatusGone && e.At-c.made[e.ID].At >= keptMs
+				passed = passed || old
+				expected := e.Status == 0 || e.Status == http.StatusTooManyRequests || e.Status >= 500 || old ||
+					e.Status == http.StatusGone && (feedGone || rivals || diskGone || byID[e.ID] != nil) ||
 					e.Status == http.StatusPreconditionFailed && diskGone
 				c.expect(answers, expected, e.At, "%s got %d: %s", e.ID, e.Status, e.Text)
 				continue
-			}
-			if e.Standby {
-				c.expect(answers, false, e.At, "%s was taken, though it came from a standby", e.ID)
 			}
 			if a := byID[e.ID]; a != nil {
 				c.expect(nothingLost, e.Seq == a.Seq && e.Due == a.Due, e.At, "a repeat of segment %d came back as %d, due %d ms later", a.Seq, e.Seq, e.Due-a.Due)
@@ -99,35 +114,39 @@ func (c *checker) checkIngest(events []event) {
 				before.orphaned = before.orphaned || bothGone && before.lost >= last.At
 			}
 			// An encoder that was stopped may not have heard the answer to its last segment.
-			if last != nil && feedGone && a.Seq == last.Seq+2 && c.playedUnheard(events, last.Seq+1, a.ID) {
-				last = &ack{event: event{Seq: last.Seq + 1, Due: last.Due + segmentMs}}
+			if last != nil && (feedGone || rivals) && a.Seq == last.Seq+2 {
+				if due := c.playedUnheard(events, last.Seq+1, a.ID); due != 0 {
+					last = &ack{event: event{Seq: last.Seq + 1, Due: due}}
+				}
 			}
-			c.checkPlace(a, last, bothGone, feedGone || rivals)
+			// Encoders that both send everything take over from each other with no pause.
+			seamless := rivals && c.plan.members > 0 && !c.plan.oldEncoder
+			c.checkPlace(a, last, diskGone, feedGone || diskGone || passed || e.Skipped > 0 && !rivals || rivals && !seamless, rivals)
 			c.expect(carriesOn, e.At-able < recoveryMs, e.At, "the origin accepted nothing for %d ms", e.At-able)
-			last, able, diskGone, feedGone = a, e.At, false, false
+			last, able, diskGone, feedGone, passed = a, e.At, false, false, false
 			byID[e.ID], c.numbered[e.Seq], c.acked = a, e, append(c.acked, a)
 		}
 	}
 }
 
-// playedUnheard reports whether a number was played as a segment that had no other, and was not the next.
-func (c *checker) playedUnheard(events []event, seq int, next string) bool {
+// playedUnheard returns the due time of a number that was played as a segment that had no other, and was not the next, or else 0.
+func (c *checker) playedUnheard(events []event, seq int, next string) int64 {
 	for _, e := range events {
 		if e.Kind != played || e.Seq != seq || e.Layers == 0 {
 			continue
 		}
 		for id := range c.made {
 			if id != next && c.is(e, id) && !slices.ContainsFunc(c.acked, func(a *ack) bool { return a.ID == id }) {
-				return true
+				return e.Due
 			}
 		}
 	}
-	return false
+	return 0
 }
 
-// checkPlace checks a new segment's number and due time. Numbers may be passed
-// over only if both the disk and the receipt were lost.
-func (c *checker) checkPlace(a, last *ack, mayJump, mayPause bool) {
+// checkPlace checks a new segment's number and due time. Numbers may be passed over only if
+// the only disk was lost, or for the places of segments that a lone encoder says it dropped.
+func (c *checker) checkPlace(a, last *ack, mayJump, mayPause, rivals bool) {
 	off := a.Due - a.ready - delayMs
 	c.expect(timetable, max(off, -off) <= driftMs, a.At, "segment %d is due %d ms from its place", a.Seq, off)
 	if last == nil {
@@ -136,10 +155,14 @@ func (c *checker) checkPlace(a, last *ack, mayJump, mayPause bool) {
 	}
 	_, a.reuses = c.numbered[a.Seq]
 	c.expect(numbering, !a.reuses, a.At, "the number %d was used again", a.Seq)
-	c.expect(numbering, a.reuses || a.Seq == last.Seq+1 || mayJump && a.Seq > last.Seq, a.At, "segment %d follows %d", a.Seq, last.Seq)
-	if mayJump && a.Seq > last.Seq+1 {
-		c.notes = append(c.notes, fmt.Sprintf("a gap that cannot be avoided (num-9): at %.1f s, with disk and encoder both lost, %d follows %d", c.second(a.At), a.Seq, last.Seq))
+	places := 1
+	if !rivals && a.Seq > last.Seq {
+		places = min(a.Seq-last.Seq, 1+a.Skipped)
 	}
-	step := a.Due - last.Due
+	c.expect(numbering, a.reuses || a.Seq == last.Seq+places || mayJump && a.Seq > last.Seq, a.At, "segment %d follows %d", a.Seq, last.Seq)
+	if mayJump && a.Seq > last.Seq+1 {
+		c.notes = append(c.notes, fmt.Sprintf("at %.1f s, with the only disk lost, %d follows %d", c.second(a.At), a.Seq, last.Seq))
+	}
+	step := (a.Due - last.Due) / int64(places)
 	c.expect(timetable, step >= segmentMs-slewMs && (mayPause || step <= segmentMs+slewMs), a.At, "segment %d is due %d ms after the last", a.Seq, step)
 }

@@ -116,19 +116,3 @@ func TestAKnownBugExcusesOnlySoMuch(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAStandbyIsInvitedAndItsSegmentIsNeverTaken(t *testing.T) {
-	for _, c := range []struct {
-		status          int
-		standby, caught bool
-	}{{428, true, false}, {428, false, true}, {200, true, true}, {200, false, false}} {
-		events := faultless()
-		again := events[slices.IndexFunc(events, func(e event) bool { return e.Kind == answered })]
-		again.Status, again.Standby = c.status, c.standby
-		events = append(events, event{At: 1, Kind: standby}, again)
-		slices.SortStableFunc(events, byTime)
-		if broken := check(match, events).broken[answers]; len(broken) > 0 != c.caught {
-			t.Errorf("%+v: the complaints were %q", c, broken)
-		}
-	}
-}

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -45,7 +46,7 @@ func (c *checker) checkUpload(n *node) {
 
 func (c *checker) checkUploads() {
 	c.checkUpload(&c.origin)
-	for _, v := range slices.Concat(c.viewers, c.relays) {
+	for _, v := range slices.Concat(c.viewers, c.relays, slices.Collect(maps.Values(c.members))) {
 		c.checkUpload(v)
 	}
 	c.notes = append(c.notes, fmt.Sprintf("the most kbit/s sent for 10 s, by limit: %v", c.busiest))

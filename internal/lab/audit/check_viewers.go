@@ -239,17 +239,32 @@ func (c *checker) beforePause(a *ack) bool { return c.unfed.within(0, a.ready) =
 // checkPauses checks that once the last segment has been played, and until the feed
 // returns, each viewer that has had time to ask says that the broadcast is off air.
 // One that arrives meanwhile is not told to wait for room while it finds that out.
+// Only a running origin promises a pause, and one that is back has as long as a newcomer to be heard.
 func (c *checker) checkPauses() {
 	for _, pause := range c.unfed {
 		for _, v := range c.viewers {
 			for _, e := range v.said {
-				if e.Kind == told && v.joined > pause.from && e.At < pause.to {
+				if e.Kind == told && v.joined > pause.from && e.At < pause.to && c.origin.absent.within(e.At-joinMs, e.At) == 0 {
 					c.expect(toldTruly, e.Text != "queued", e.At, "%s arrived in a pause, and was queued", v.name)
 				}
 			}
 			for at := pause.from + delayMs + segmentMs + reportMs; at < min(pause.to, v.left); at += segmentMs / 4 {
-				if at > v.joined+joinMs && v.absent.within(at-2*reportMs, at) == 0 {
+				if at > v.joined+joinMs && v.absent.within(at-2*reportMs, at) == 0 && c.origin.absent.within(at-joinMs, at) == 0 {
 					c.expect(pauses, v.state(at) == "off_air", at, "%s was %s in a pause", v.name, v.state(at))
+				}
+			}
+		}
+	}
+}
+
+// checkOutages checks that once an origin has been away for so long that its last segment has been
+// played and its last promise has lapsed, each viewer says that it has no signal.
+func (c *checker) checkOutages() {
+	for _, outage := range c.origin.absent {
+		for _, v := range c.viewers {
+			for at := outage.from + delayMs + segmentMs + reportMs; at < min(outage.to, v.left); at += segmentMs / 4 {
+				if e := v.status(at); at > v.joined+joinMs && v.absent.within(at-2*reportMs, at) == 0 {
+					c.expect(noSignal, e.Reason == "no_signal", at, "%s was %s, for the reason %q, with the origin away", v.name, e.Text, e.Reason)
 				}
 			}
 		}
@@ -284,11 +299,13 @@ func (c *checker) cover(at, cameBy int64) float64 {
 }
 
 // state returns what a viewer had last been told at a time.
-func (v *node) state(at int64) string {
+func (v *node) state(at int64) string { return v.status(at).Text }
+
+func (v *node) status(at int64) event {
 	for _, e := range slices.Backward(v.said) {
 		if e.Kind == told && e.At <= at {
-			return e.Text
+			return e
 		}
 	}
-	return "joining"
+	return event{Text: "joining"}
 }

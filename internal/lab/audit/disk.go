@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -35,18 +36,18 @@ func (w *world) snapshot() {
 }
 
 func (w *world) rollBack() {
-	load(image)
+	load(image, device, disk)
 	w.lose("a snapshot")
 }
 
 // cutPower leaves a dead origin only what had reached its block device.
 func (w *world) cutPower() {
 	shell("cp %[1]s %[1]s.synced", device)
-	load(device + ".synced")
+	load(device+".synced", device, disk)
 	w.survey()
 }
 
-func load(image string) {
+func load(image, device, disk string) {
 	shell("umount --lazy %[1]s; rm %[2]s; cp %[3]s %[2]s; mount -o loop %[2]s %[1]s", disk, device, image)
 }
 
@@ -100,21 +101,26 @@ func (w *world) freeDisk() {
 	w.note(event{Kind: diskFree, Node: origin})
 }
 
-// survey notes which segments are on the disk. It knows nothing of the format,
-// except that a file holds a segment's layers, joined, at its end.
-func (w *world) survey() {
-	e, segments := event{Kind: surveyed}, w.encoder.everything()
-	must(filepath.WalkDir(dataDir, func(path string, entry fs.DirEntry, err error) error {
+// survey notes which segments are on the disk.
+func (w *world) survey() { w.note(event{Kind: surveyed, IDs: w.segmentsIn(dataDir)}) }
+
+// segmentsIn knows nothing of a folder's format, except that a file holds a segment's layers, joined, at its end.
+func (w *world) segmentsIn(folder string) (ids []string) {
+	segments := w.encoder.everything()
+	must(filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
 		data, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) { // a running member has removed it
+			return nil
+		}
 		for _, s := range segments {
 			if bytes.HasSuffix(data, s.body) {
-				e.IDs = append(e.IDs, s.id)
+				ids = append(ids, s.id)
 			}
 		}
 		return err
 	}))
-	w.note(e)
+	return ids
 }

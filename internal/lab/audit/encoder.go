@@ -28,12 +28,18 @@ const (
 	repeats = 6
 )
 
-var client = http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{}}
+var (
+	client = http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{}}
+	// patient waits as long as docs/ingest.md says to for a segment's answer.
+	patient = http.Client{Timeout: 5 * time.Second, Transport: client.Transport}
+)
 
-// encoder feeds an origin random layers. It was written from docs/ingest.md.
+// encoder feeds an origin random layers. Until it is given members, it follows the docs/ingest.md
+// of release 0.2, which must keep working.
 type encoder struct {
 	*recorder
-	node, admin string // of its origin
+	node, admin string                   // of its origin
+	members     atomic.Pointer[[]string] // the admin addresses of its group
 	ladder      []int
 	feed        *feed
 	stops       []context.CancelFunc
@@ -53,6 +59,7 @@ type segment struct {
 	ready     time.Time
 	keeps     bool   // whether to say that those before it can be handed over again
 	standby   bool   // whether to say that its feed has been turned away, and not invited since
+	skipped   int    // how many were dropped just before it
 	receipt   string // its own
 }
 
@@ -123,7 +130,11 @@ func (e *encoder) run(f *feed) {
 	ctx, stop := context.WithCancel(context.Background())
 	e.stops = append(e.stops, stop)
 	backlog := make(chan segment, historyMs/segmentMs)
-	go e.handOver(ctx, f, backlog)
+	if e.members.Load() == nil {
+		go e.handOver(ctx, f, backlog)
+	} else {
+		go e.handOverToGroup(ctx, f, backlog)
+	}
 	go func() {
 		defer close(backlog)
 		for ticks := time.Tick(segmentMs * time.Millisecond); ctx.Err() == nil; <-ticks {
@@ -201,14 +212,8 @@ func (e *encoder) handOver(ctx context.Context, f *feed, backlog <-chan segment)
 				if acks++; acks%loseEvery == 0 {
 					continue
 				}
-				f.receipt, s.receipt, s.keeps = receipt, receipt, false
+				e.acknowledged(ctx, e.admin, f, &s, receipt)
 				kept = append(kept, s)
-				e.lock.Lock()
-				e.history = append(e.history, s)
-				e.lock.Unlock()
-				if e.probing.Swap(false) {
-					e.probe(ctx, s, receipt)
-				}
 			}
 			if status == http.StatusOK || status == http.StatusGone {
 				break
@@ -219,6 +224,17 @@ func (e *encoder) handOver(ctx context.Context, f *feed, backlog <-chan segment)
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
+	}
+}
+
+// acknowledged keeps a segment's receipt, and makes a probe if one was asked for.
+func (e *encoder) acknowledged(ctx context.Context, admin string, f *feed, s *segment, receipt string) {
+	f.receipt, s.receipt, s.keeps = receipt, receipt, false
+	e.lock.Lock()
+	e.history = append(e.history, *s)
+	e.lock.Unlock()
+	if e.probing.Swap(false) {
+		e.probe(ctx, admin, *s, receipt)
 	}
 }
 
@@ -234,14 +250,19 @@ func (e *encoder) giveBack(ctx context.Context, kept []segment) bool {
 
 // offer hands over a segment of the feed once, and records the exchange.
 func (e *encoder) offer(ctx context.Context, s segment, receipt string) (status int, next string) {
+	return e.offerTo(ctx, e.admin, s, receipt)
+}
+
+func (e *encoder) offerTo(ctx context.Context, admin string, s segment, receipt string) (status int, next string) {
 	e.note(event{Kind: sent, ID: s.id})
-	status, body := e.put(ctx, s, token, receipt)
-	return status, e.hear(s.id, s.standby, status, body)
+	status, body := e.put(ctx, admin, s, token, receipt)
+	return status, e.hear(s, status, body)
 }
 
 // hear records the origin's answer to a hand-over, and returns the receipt in it.
-func (e *encoder) hear(id string, standby bool, status int, body []byte) (receipt string) {
-	answer := event{Kind: answered, Node: e.node, ID: id, Standby: standby, Status: status, Text: string(body)}
+func (e *encoder) hear(s segment, status int, body []byte) (receipt string) {
+	answer := event{Kind: answered, Node: e.node, ID: s.id, Skipped: s.skipped, Status: status, Text: string(body)}
+	fresh := false
 	var ack struct {
 		Seq     int
 		DueMs   int64 `json:"due_ms"`
@@ -250,11 +271,12 @@ func (e *encoder) hear(id string, standby bool, status int, body []byte) (receip
 	if status == http.StatusOK && json.Unmarshal(body, &ack) == nil {
 		answer.Seq, answer.Due, answer.Text = ack.Seq, ack.DueMs, ""
 		e.lock.Lock()
-		e.ids[ack.Seq] = id
+		fresh = e.ids[ack.Seq] != s.id
+		e.ids[ack.Seq] = s.id
 		e.lock.Unlock()
 	}
 	e.note(answer)
-	if status == http.StatusOK {
+	if fresh {
 		if acked := e.onAck.Swap(nil); acked != nil {
 			close(*acked)
 		}
@@ -262,8 +284,8 @@ func (e *encoder) hear(id string, standby bool, status int, body []byte) (receip
 	return ack.Receipt
 }
 
-func (e *encoder) put(ctx context.Context, s segment, token, receipt string) (int, []byte) {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPut, e.admin+"/ingest/"+s.id, bytes.NewReader(s.body))
+func (e *encoder) put(ctx context.Context, admin string, s segment, token, receipt string) (int, []byte) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPut, admin+"/ingest/"+s.id, bytes.NewReader(s.body))
 	must(err)
 	r.Header.Set("Authorization", "Bearer "+token)
 	r.Header.Set("Layermesh-Layers", s.sizes)
@@ -271,11 +293,17 @@ func (e *encoder) put(ctx context.Context, s segment, token, receipt string) (in
 	if s.keeps {
 		r.Header.Set("Layermesh-Keeps", "yes")
 	}
+	if s.skipped > 0 {
+		r.Header.Set("Layermesh-Skipped", fmt.Sprint(s.skipped))
+	}
 	if s.standby {
 		r.Header.Set("Layermesh-Standby", "yes")
 	}
 	if receipt != "" {
 		r.Header.Set("Layermesh-Receipt", receipt)
+	}
+	if e.members.Load() != nil {
+		return outcome(patient.Do(r))
 	}
 	return outcome(client.Do(r))
 }
@@ -297,16 +325,16 @@ func outcome(response *http.Response, err error) (int, []byte) {
 func (e *encoder) probeSoon() { e.probing.Store(true) }
 
 // probe repeats old hand-overs, and breaks the ingest's rules.
-func (e *encoder) probe(ctx context.Context, last segment, receipt string) {
+func (e *encoder) probe(ctx context.Context, admin string, last segment, receipt string) {
 	e.lock.Lock()
 	old := slices.Clone(e.history[max(0, len(e.history)-repeats):])
 	e.lock.Unlock()
 	for _, s := range old {
-		status, _ := e.offer(ctx, s, receipt)
+		status, _ := e.offerTo(ctx, admin, s, receipt)
 		e.note(event{Kind: probed, Text: "a repeat", Status: status, Want: http.StatusOK})
 	}
 	try := func(what string, want int, s segment, token string) {
-		status, _ := e.put(ctx, s, token, receipt)
+		status, _ := e.put(ctx, admin, s, token, receipt)
 		e.note(event{Kind: probed, Text: what, Status: status, Want: want})
 	}
 	conflicting, standby, malformed := last, last, last
@@ -317,10 +345,12 @@ func (e *encoder) probe(ctx context.Context, last segment, receipt string) {
 	try("a second encoder", http.StatusGone, standby, token)
 	try("wrong lengths", http.StatusBadRequest, malformed, token)
 	try("a wrong token", http.StatusUnauthorized, last, "wrong")
-	e.health(http.StatusOK)
+	e.healthOf(admin, http.StatusOK)
 }
 
-func (e *encoder) health(want int) {
-	status, _ := outcome(client.Get(e.admin + "/healthz"))
+func (e *encoder) health(want int) { e.healthOf(e.admin, want) }
+
+func (e *encoder) healthOf(admin string, want int) {
+	status, _ := outcome(client.Get(admin + "/healthz"))
 	e.note(event{Kind: probed, Text: "/healthz", Status: status, Want: want})
 }

@@ -16,8 +16,10 @@ type plan struct {
 	ladder      []int    // if not evenLadder
 	settings    []string // for the origin's environment
 	blockDevice bool
+	members     int // of its group, or 0 for one origin
 	write       func(*script)
 
+	oldEncoder   bool // a group's encoder follows release 0.2, and knows one member
 	encoderKeeps bool // a new encoder has the last one's segments and receipt, so its loss excuses nothing
 
 	tests []string // the promises that count as broken if the record never tests them
@@ -29,7 +31,7 @@ type plan struct {
 }
 
 // plans has the longest first, so that the rest can run beside them.
-var plans = []*plan{match, links, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, exodus, realEncoder, hostile, withholders, bothKilled, busy, players, page, twins}
+var plans = slices.Concat([]*plan{match, links, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, exodus, realEncoder, hostile, withholders, bothKilled, busy, players, page, twins}, groupPlans)
 
 func planNamed(name string) *plan {
 	if i := slices.IndexFunc(plans, func(p *plan) bool { return p.name == name }); i >= 0 {

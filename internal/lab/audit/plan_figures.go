@@ -52,10 +52,12 @@ var figures = &plan{name: "figures", cores: 1, originKbps: 8000, tests: append(s
 }}
 
 // metrics returns the origin's, by their names after the program's.
-func (w *world) metrics() map[string]float64 {
-	token, err := os.ReadFile(dataDir + "/admin.token")
+func (w *world) metrics() map[string]float64 { return metricsOf(w.encoder.admin, dataDir) }
+
+func metricsOf(admin, folder string) map[string]float64 {
+	token, err := os.ReadFile(folder + "/admin.token")
 	must(err)
-	r, err := http.NewRequest(http.MethodGet, w.encoder.admin+"/metrics", nil)
+	r, err := http.NewRequest(http.MethodGet, admin+"/metrics", nil)
 	must(err)
 	r.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
 	_, body := outcome(client.Do(r))

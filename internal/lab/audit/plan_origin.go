@@ -32,9 +32,10 @@ var disks = &plan{name: "disks", cores: 1, originKbps: 8000, blockDevice: true, 
 
 // rollback brings back an old image and a new encoder while no viewer can reach the origin.
 // Nothing tells that from a plain crash, so numbers are used again until the viewers are back.
-// Only that is excused: the first due time, reuse for a second after they can be reached, and the jump that ends it.
+// Only that is excused: the first due time, reuse for a second after they can be reached, and the jump that ends it,
+// with the two segments or so that a jump passes over.
 var rollback = &plan{name: "rollback", cores: 1, originKbps: 8000, blockDevice: true, tests: usual,
-	bug: "num-5", symptom: `^ (5[12]\.\d s: segment \d+ is due \d+ ms after the last|5[1-9]\.\d s: the number \d+ was used again|(59|60)\.\d s: segment \d+ follows)`,
+	bug: "num-5", symptom: `^ ((4[6-9]|5[0-2])\.\d s: segment \d+ is due|(4[6-9]|5\d)\.\d s: the number \d+ was used again|(59|6[0-2])\.\d s: (segment \d+ (follows|is due)|\S+ got 410))`,
 	write: func(s *script) {
 		s.begin(6, s.encoder.restart)
 		s.at(15.5, s.snapshot)
@@ -58,8 +59,8 @@ var standbys = &plan{name: "standbys", cores: 1, originKbps: 8000, tests: usual,
 	s.at(105, s.stopOrigin)
 }}
 
-// outages kills the origin and its feed soon after a segment, or just before the next, while a lone tracker lives to say so.
-var outages = &plan{name: "outages", cores: 1, originKbps: 8000, settings: []string{loneTracker}, tests: append(slices.Clip(usual), pauses), write: func(s *script) {
+// outages kills the origin and its feed soon after a segment, or just before the next, while a lone tracker lives.
+var outages = &plan{name: "outages", cores: 1, originKbps: 8000, settings: []string{loneTracker}, tests: append(slices.Clip(usual), pauses, noSignal), write: func(s *script) {
 	s.begin(6, s.encoder.restart)
 	s.at(0, s.startTracker)
 	for i, after := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond} {

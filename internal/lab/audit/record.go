@@ -38,7 +38,7 @@ type event struct {
 	Reason string   `json:"reason,omitempty"`
 	Text   string   `json:"text,omitempty"`
 
-	Standby bool `json:"standby,omitempty"` // the request that was answered had Layermesh-Standby
+	Skipped int `json:"skipped,omitempty"` // the Layermesh-Skipped of the request that was answered
 
 	Promise string `json:"promise,omitempty"`
 	Kept    bool   `json:"kept,omitempty"`
@@ -51,6 +51,8 @@ const (
 	made     = "made"     // the encoder has had a segment ready for Ms: ID, Hashes
 	sent     = "sent"     // it begins a hand-over: ID
 	answered = "answered" // ID, Status, and Seq and Due or Text
+	dropped  = "dropped"  // it gave up a segment that was overdue: ID
+	health   = "health"   // a member's /healthz, asked Ms ago: Status, Seq, and the cause as Reason
 	probed   = "probed"   // a request outside the feed: Text, Status, Want
 	newFeed  = "new feed" // the encoder restarted, and has no receipt
 	noFeed   = "no feed"  // it stopped, until the next new feed
@@ -75,8 +77,9 @@ const (
 	counted  = "counted" // the Bytes that a node's host has sent, by the kernel's count at most Ms ago
 
 	linked   = "linked"    // the origin printed its link: Text
-	surveyed = "surveyed"  // the IDs whose bytes are on a dead origin's disk
+	surveyed = "surveyed"  // the IDs whose bytes are on a dead origin's disk, or on most of a group's
 	diskLost = "disk lost" // Text says what took its place
+	replaced = "replaced"  // a member's disk, by a blank or an old one
 	diskFull = "disk full"
 	diskFree = "disk free"
 

@@ -14,27 +14,34 @@ import (
 )
 
 const (
-	tapAddress = "127.0.0.1:8081"
+	tapPort = 8200 // and the next ones, for the members of a group
 	// framesEach is the pictures in a segment of the real encoder's.
 	framesEach = 25
 )
 
 // startEncoder runs the real encoder on a small test pattern, and records what passes between it and the origin.
 func (w *world) startEncoder() {
-	if w.running[routerHost] == nil {
-		l, err := net.Listen("tcp", tapAddress)
-		must(err)
-		go http.Serve(l, w.encoder)
+	admins, taps := []string{w.encoder.admin}, []string(nil)
+	if members := w.encoder.members.Load(); members != nil {
+		admins = *members
+	}
+	for i, admin := range admins {
+		tap := "127.0.0.1:" + strconv.Itoa(tapPort+i)
+		if taps = append(taps, "http://"+tap); w.running[routerHost] == nil {
+			l, err := net.Listen("tcp", tap)
+			must(err)
+			go http.Serve(l, http.HandlerFunc(func(to http.ResponseWriter, r *http.Request) { w.encoder.passOn(admin, to, r) }))
+		}
 	}
 	w.note(event{Kind: newFeed})
 	w.start(routerHost, "encoder", 0, ignore, "encode", "test", "--size", "320x180", "--fps", strconv.Itoa(framesEach),
-		"--preset", "ultrafast", "--token", token, "--origin", "http://"+tapAddress, "--receipts", "/run/receipts")
+		"--preset", "ultrafast", "--token", token, "--origin", strings.Join(taps, ","), "--receipts", "/run/receipts")
 }
 
 func (w *world) killEncoder() { w.signal(killed, routerHost) }
 
-// ServeHTTP passes a request on to the origin, and its answer back.
-func (e *encoder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+// passOn passes a request on to the origin, and its answer back.
+func (e *encoder) passOn(admin string, w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		return
@@ -50,16 +57,17 @@ func (e *encoder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		age, _ := strconv.ParseInt(r.Header.Get("Layermesh-Age-Ms"), 10, 64)
 		e.keep(id, layers, age)
 	}
-	onward, err := http.NewRequest(r.Method, e.admin+r.URL.RequestURI(), bytes.NewReader(body))
+	onward, err := http.NewRequest(r.Method, admin+r.URL.RequestURI(), bytes.NewReader(body))
 	must(err)
 	onward.Header = r.Header
-	response, err := client.Do(onward)
+	response, err := patient.Do(onward)
 	if err == nil {
 		w.Header().Set("Content-Type", response.Header.Get("Content-Type"))
 	}
 	status, answer := outcome(response, err)
 	if r.Method == http.MethodPut {
-		e.hear(id, r.Header.Get("Layermesh-Standby") != "", status, answer)
+		skipped, _ := strconv.Atoi(r.Header.Get("Layermesh-Skipped"))
+		e.hear(segment{id: id, skipped: skipped}, status, answer)
 	}
 	w.WriteHeader(cmp.Or(status, http.StatusBadGateway))
 	w.Write(answer)

@@ -29,8 +29,9 @@ const (
 	relayHost
 	otherRelayHost
 	publicHost // the only one whose address is not private
-	routerHost
-	hostCount
+	memberHost // the first of a group
+	routerHost = memberHost + mostMembers
+	hostCount  = routerHost + 1
 )
 
 func network(host int) string {
@@ -104,9 +105,22 @@ func shell(format string, args ...any) {
 func (w *world) build() {
 	shell(`mount -t proc none /proc; mount -t tmpfs none /run
 		ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
-		for set in far alone office strict; do nft "add table ip audit; add set ip audit $set { type ipv4_addr; }"; done
+		for set in far alone office strict severed mute lossy; do nft "add table ip audit; add set ip audit $set { type ipv4_addr; }"; done
 		nft 'add chain ip audit router { type filter hook forward priority 0; }
+			add chain ip audit apart
+			add rule ip audit apart ip saddr @far ip daddr != @far drop
+			add rule ip audit apart ip saddr != @far ip daddr @far drop
+			add rule ip audit apart ip saddr @mute drop
+			add rule ip audit apart ip saddr @lossy numgen random mod 10 0 drop
+			add rule ip audit apart ip daddr @lossy numgen random mod 10 0 drop
+			add rule ip audit apart accept
 			add set ip audit sent { type ipv4_addr; flags dynamic; }
+			add rule ip audit router ip saddr @severed ip daddr != @severed tcp dport %[3]d drop
+			add rule ip audit router ip saddr != @severed ip daddr @severed tcp dport %[3]d drop
+			add rule ip audit router ip saddr @severed ip daddr != @severed tcp sport %[3]d drop
+			add rule ip audit router ip saddr != @severed ip daddr @severed tcp sport %[3]d drop
+			add rule ip audit router tcp dport %[3]d jump apart
+			add rule ip audit router tcp sport %[3]d jump apart
 			add rule ip audit router update @sent { ip saddr counter }
 			add rule ip audit router ip saddr @far ip daddr != @far drop
 			add rule ip audit router ip saddr != @far ip daddr @far drop
@@ -115,7 +129,7 @@ func (w *world) build() {
 			add rule ip audit router ip saddr @office ip daddr != @office ip protocol udp drop
 			add rule ip audit router ip saddr != @office ip daddr @office ip protocol udp drop
 			add rule ip audit router ip saddr @strict ip daddr @strict drop'
-		%s keygen %s >/dev/null`, w.program, keyFile)
+		%[1]s keygen %[2]s >/dev/null`, w.program, keyFile, memberPort)
 	for host := range routerHost {
 		shell(`ip netns add h%[1]d; ip link add h%[1]d type veth peer eth0 netns h%[1]d
 			ip addr add %[2]s.1/24 dev h%[1]d; ip link set h%[1]d up
@@ -252,7 +266,7 @@ func (w *world) signal(kind string, hosts ...int) {
 	}
 }
 
-// countUploads notes every second what each host has sent. The encoder is on the router, so its answers are left out.
+// countUploads notes every second what each host has sent. The encoder is on the router, so its answers are left out, as is what members send each other.
 func (w *world) countUploads() {
 	counter := regexp.MustCompile(`([\d.]+) counter packets \d+ bytes (\d+)`)
 	for range time.Tick(time.Second) {
@@ -276,6 +290,7 @@ func (w *world) killOrigin() {
 
 func (w *world) stopOrigin() {
 	w.terminate(originHost)
+	w.note(event{Kind: killed, Node: origin})
 	w.survey()
 }
 

@@ -1,0 +1,84 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+)
+
+// noticeMs is how long a member may take to find that it is out of touch. The dashboard's is the documented figure.
+const noticeMs = 3000
+
+// checkGroup holds each member's answers to docs/group.md.
+func (c *checker) checkGroup(events []event) {
+	if c.plan.members == 0 {
+		return
+	}
+	lost, behind := map[string]int64{}, map[string]int64{} // by member: when it last lost its disk, and since when it has been well but behind
+	for _, e := range events {
+		if e.Kind == replaced {
+			lost[e.Node] = e.At
+		}
+		if e.Kind == health && e.Status != http.StatusOK {
+			delete(behind, e.Node)
+		}
+		if e.Kind != health || e.Status != http.StatusOK {
+			continue
+		}
+		asked := e.At - e.Ms
+		away := c.origin.absent.within(asked-noticeMs, asked) == noticeMs && c.origin.absent.within(asked, e.At) == e.Ms
+		c.expect(trueHealth, !away, e.At, "%s was well, with no majority for %d ms", e.Node, noticeMs)
+		had := c.newestBy(lost[e.Node])
+		c.expect(trueHealth, e.Seq >= had, e.At, "%s was well at %d, though it had lost its disk at %d", e.Node, e.Seq, had)
+		// One that has kept its disk passes segments to the leader, so it may be well for a moment before it has caught up.
+		if e.Seq >= c.newestBy(asked-noticeMs) {
+			delete(behind, e.Node)
+		} else {
+			behind[e.Node] = cmp.Or(behind[e.Node], e.At)
+			c.expect(trueHealth, e.At-behind[e.Node] < segmentMs, e.At, "%s had been well at %d for %d ms, and behind", e.Node, e.Seq, e.At-behind[e.Node])
+		}
+	}
+	var slowest *ack
+	for _, a := range c.acked {
+		// One that was saved before the majority went may be answered at any time.
+		c.expect(needsMajority, c.origin.absent.within(a.ready, a.At) <= max(0, a.At-a.ready-1), a.At, "segment %d was made and acknowledged with no majority", a.Seq)
+		if c.origin.absent.within(a.ready-recoveryMs, a.At) == 0 && (slowest == nil || a.At-a.ready > slowest.At-slowest.ready) {
+			slowest = a
+		}
+	}
+	if slowest != nil {
+		c.notes = append(c.notes, fmt.Sprintf("with a majority, the longest wait for an acknowledgement was %d ms, at %.1f s", slowest.At-slowest.ready, c.second(slowest.At)))
+	}
+}
+
+// newestBy returns the highest number that had been acknowledged by a time.
+func (c *checker) newestBy(at int64) (seq int) {
+	for _, a := range c.acked {
+		if a.At < at {
+			seq = max(seq, a.Seq)
+		}
+	}
+	return seq
+}
+
+// inNumberOrder puts the first acknowledgements of a group's segments in the order of their numbers.
+// Two encoders, at two members, may hear theirs in the other order.
+func inNumberOrder(events []event) []event {
+	var places []int
+	var firsts []event
+	seen := map[string]bool{}
+	for i, e := range events {
+		if e.Kind == answered && e.Status == http.StatusOK && !seen[e.ID] {
+			seen[e.ID], places, firsts = true, append(places, i), append(firsts, e)
+		}
+	}
+	slices.SortStableFunc(firsts, func(a, b event) int { return cmp.Compare(a.Seq, b.Seq) })
+	events = slices.Clone(events)
+	for i, place := range places {
+		events[place] = firsts[i]
+	}
+	return events
+}
