@@ -1,5 +1,7 @@
 # feed-10: One picture from the future stopped the rest
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** those who wrote and reviewed the mends near it. Which of them saw it first was not recorded.
 
 **Showed.** In an FLV file, which is what RTMP carries, one picture was stamped an hour ahead. No later picture came. Two such packets of sound in a row silenced the rest.

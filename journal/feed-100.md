@@ -1,5 +1,7 @@
 # feed-100: encode waited for ever on its standard input
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester, on the real programs.
 
 **How it showed.** `cat match.ts | layermesh encode /dev/stdin` gave no picture, and said nothing. So did `/dev/fd/0`, and `pipe:0` with `--allow-any-sender`.

@@ -1,5 +1,7 @@
 # feed-12: Captions came before their pictures
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** the project's own tests, on a busy machine.
 
 **How it showed.** `TestCaptionsAreInEveryLayer` failed on a busy machine, in 4 runs of 8: a caption had begun in the segment before its own, so whoever lacked that one lost the line.

@@ -1,5 +1,7 @@
 # feed-13: a healthy playlist was broadcast in scraps
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the encoder and the players.
 
 **How it showed.** Of a live HLS source with segments of 6 s, half was lost, and the rest kept jumping back. A film on the web, or a file named with `file:` or `concat:`, went by in seconds.

@@ -1,5 +1,7 @@
 # feed-16: a sound track that was empty, or began late, stopped the picture
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the encoder and the players.
 
 **How it showed.** A sender that named a sound track and sent none of it was hung up on at every call. A file whose sound began 6 s in was refused, in ffmpeg's words about a buffer.

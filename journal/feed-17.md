@@ -1,5 +1,7 @@
 # feed-17: a long still in a file ended the broadcast
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** A file had no new picture for 100 s, while its sound went on. `encode` stopped, saying that the feed had sound but no pictures.

@@ -1,4 +1,6 @@
-# feed-18: a change of codec lost the sound (partly open)
+# feed-18: a change of codec lost the sound
+
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
 
 **Found by** an independent tester of the clients.
 

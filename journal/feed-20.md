@@ -1,5 +1,7 @@
 # feed-20: a playlist that had once fallen behind lost half its video from then on
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the mend to [feed-13](feed-13.md), which caused it.
 
 **How it showed.** A live playlist listed five segments of 2 s. After one pause of 8 s, 2 s played and 2 to 4 s were frozen and silent, by turns, for good. Nothing was logged. A list of three did so with no fault at all.

@@ -1,5 +1,7 @@
 # feed-21: late sound was lost for good, and bad sound took the picture with it
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the mends to [feed-16](feed-16.md) and [feed-18](feed-18.md), which caused it.
 
 **How it showed.** A UDP feed whose sound began after 6 s was silent for the whole broadcast, where it used to be heard at the second try. One whose sound turned to junk went off air for as long as that lasted,

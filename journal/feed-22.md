@@ -1,5 +1,7 @@
 # feed-22: a film on the web with a live feed's ending went by in scraps
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the mend to [feed-13](feed-13.md).
 
 **How it showed.** 40 s of `.ts`, `.flv` or `.webm` from a web server came in a second or two, and most of it was dropped.

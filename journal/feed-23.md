@@ -1,4 +1,6 @@
-# feed-23: a playlist of MP4 segments lost much of its sound (partly open)
+# feed-23: a playlist of MP4 segments lost much of its sound
+
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
 
 **Found by** an independent tester of the mends to [feed-20](feed-20.md) and its neighbours. It is older than those.
 

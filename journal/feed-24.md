@@ -1,5 +1,7 @@
 # feed-24: the reason why an input could not be read was hidden
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the mend to [feed-21](feed-21.md), which caused it.
 
 **How it showed.** Of an MP4 file whose data ffmpeg could not reach, the encoder said only "Cannot determine format of input stream", where it used to say "partial file".

@@ -1,5 +1,7 @@
 # feed-25: a second gap in a playlist's sound stopped its pictures
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the mend to [feed-23](feed-23.md), which caused it.
 
 **How it showed.** A live HLS source with segments of 2 s had every picture, but no sound from 12 to 20 s, or from 28 to 42 s. With MP4 segments, its viewer had no picture for 8 s in the second gap,

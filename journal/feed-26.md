@@ -1,4 +1,6 @@
-# feed-26: gaps in a separate playlist of sound cost pictures (open)
+# feed-26: gaps in a separate playlist of sound cost pictures
+
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
 
 **Found by** an independent tester of the mend to [feed-25](feed-25.md). It is older than that.
 

@@ -1,5 +1,7 @@
 # feed-27: over RTMP, a track that began late was missed
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** From nginx-rtmp, with a key picture every 2 s, 8 starts in 10 had no picture in 30 s. A sender whose sound began 0.7 s after its picture was silent to its end, and nothing was logged.

@@ -1,5 +1,7 @@
 # feed-28: a live slate was passed over as a repeat
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the mend to [feed-13](feed-13.md), which caused it.
 
 **How it showed.** A live feed at an address ending in `.mp4` or `.mkv` showed a slate, dropped, and returned. It stayed off air for as long as the slate had been on.

@@ -1,5 +1,7 @@
 # feed-29: a hiccup took a live feed on the web off air
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the later mend to [feed-22](feed-22.md), which caused it.
 
 **How it showed.** A live `.ts` over HTTP paused for 2.5 s, which used to cost nothing. If its server took one caller at a time, the feed went down, and 2 to 7 s were lost.

@@ -1,5 +1,7 @@
 # feed-3: One silent connection held the listener
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** the independent review of f5c650e.
 
 **Showed.** A scanner, or a sender whose line died as it connected, kept OBS out for ever.

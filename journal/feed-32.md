@@ -1,5 +1,7 @@
 # feed-32: a file's last sound before a gap could be lost
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** the author of the mend to [feed-30](feed-30.md), running the package under heavy load.
 
 **How it showed.** In one run of twelve, `TestAFileKeepsItsSoundThroughAChangeOfCodec` had sound in one frame too few. With the reader of the sound slowed on purpose, three or four were lost.

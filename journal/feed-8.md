@@ -1,5 +1,7 @@
 # feed-8: A killed encoder's ffmpeg kept the port
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** the independent review of f5c650e.
 
 **Showed.** The next encoder could not listen.

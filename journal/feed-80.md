@@ -1,5 +1,7 @@
 # feed-80: tests of playlists ran out of time on starved cores
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** the author of the mend to [feed-30](feed-30.md), running the package under heavy load.
 
 **How it showed.** Three copies of the package ran under the race detector, 72 tests at once, on three cores. `TestAPlaylistThatIsOpenedAgainRepeatsNothing` gave up after its minute in all three, and so did three

@@ -1,5 +1,7 @@
 # feed-81: a few seconds of 503 ended a finished playlist for good
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** A finished HLS source of 40 s answered 503 for its segments for 4 s. Its viewer saw the first 12 s. The encoder said that the input was over, and waited for it to change.

@@ -1,5 +1,7 @@
 # feed-82: a film with no usual ending was broadcast again and again
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of the clients.
 
 **How it showed.** The guide says to add `-- -re` for such a film. With that, one of 40 s was played for ever, and began again after a break.

@@ -1,5 +1,7 @@
 # feed-83: one damaged segment had the rest of a finished playlist broadcast twice
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** the author of the mend to [feed-81](feed-81.md), testing beside it. It is older than that.
 
 **How it showed.** The fourth of eight segments was cut short, once. The playlist was played to its end, and then again from that segment.

@@ -1,4 +1,6 @@
-# feed-85: a change in the pictures' track lost them (partly open)
+# feed-85: a change in the pictures' track lost them
+
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
 
 **Found by** an independent tester of the clients.
 

@@ -1,5 +1,7 @@
 # feed-86: the mends to feed-81 to feed-83 stopped feeds that had worked
 
+*Superseded by [go-owns-the-bytes](go-owns-the-bytes.md), which removed the cause, and with it the code and some of the tests named here.*
+
 **Found by** an independent tester of those mends, on the real programs.
 
 | how it showed | cause | mend | test |

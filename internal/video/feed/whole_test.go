@@ -325,3 +325,31 @@ func TestSoundByAnotherClockDoesNotHoldUpThePictures(t *testing.T) {
 		t.Error(log)
 	}
 }
+
+func TestSRTRecoversWhatTheNetworkLoses(t *testing.T) {
+	t.Parallel()
+	address := mediatest.FreeAddress(t, "srt")
+	line, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	go func() { // which loses one in ten of the sender's packets of data
+		encoder, _ := net.ResolveUDPAddr("udp", address[len("srt://"):])
+		var sender net.Addr
+		for b, count := make([]byte, 2000), 0; ; {
+			n, from, err := line.ReadFrom(b)
+			if err != nil {
+				return
+			} else if from.String() == encoder.String() {
+				line.WriteTo(b[:n], sender)
+				continue
+			}
+			if sender, count = from, count+1; b[0]&0x80 != 0 || count%10 != 0 {
+				line.WriteTo(b[:n], encoder)
+			}
+		}
+	}()
+	keepRunning(t, "-re", "-stream_loop", "3", "-i", reference(t), "-c", "copy", "-f", "mpegts", "srt://"+line.LocalAddr().String())
+	wantReference(t, config(address+"?mode=listener&latency=2000000"))
+}

@@ -117,7 +117,7 @@ func (t *transport) readTable(id uint16, packets []byte) {
 	if t.tables[id] = packets; id != astits.PIDPAT {
 		packets = slices.Concat(t.tables[astits.PIDPAT], packets)
 	}
-	defer func() { recover() }() // astits panics at some tables that are damaged
+	defer func() { recover() }() // a damaged table must not end a broadcast, whatever astits makes of it
 	for d := astits.NewDemuxer(context.Background(), bytes.NewReader(packets), astits.DemuxerOptPacketSize(packetLen)); ; {
 		switch data, err := d.NextData(); {
 		case err != nil:
