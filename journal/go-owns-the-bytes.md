@@ -17,7 +17,7 @@ One ffmpeg had the socket, the playlist, the demuxer and both decoders. The enco
 | what had already been broadcast | a checksum of every picture | a live still looks like a repeat ([feed-28](feed-28.md)) |
 | how to keep a secret out of `ps` | a playlist of one entry, on ffmpeg's standard input | ffmpeg 9.0 dropped the `hls` protocol, and the passphrase went on the command line |
 
-Six bugs were open, and the entries for five of them say that the mend needs the bytes, or that none exists.
+Six bugs were open, and most of their entries said that the mend needed the bytes.
 
 One more fault had another cause. From 7.1, ffmpeg takes raw pictures that name no colours for BT.601, and converts them to what the output names. Green's luma went from 133 to 155.
 Naming the colours before `scale` made the worst error 0, with 5.1 and with 9.0. No test had seen it, since only 5.1 had ever been run. `make test-new-ffmpeg` is the mend for that.
