@@ -61,6 +61,17 @@ The 19 take about 75 s of CPU, in parallel, and are skipped under the race detec
 - Nine liars in twelve kept a block until only 250 ms were left, on seed 523. The old tests held that no run was ever short by over a second, and had not met that seed. The symptom allows it.
 - 130 steady liars take some pictures on 54 seeds of 60: from 1% to 16.5%, with a median of 5%. A rate so high cannot be seen to rise, so that test now counts the runs that lose over a tenth.
 
+## Two tests of the simulator
+
+These were expected to pass on two or three seeds, and each broke by luck while the origin was being rebuilt. They are now rates too. Both counts have risen since, by less than chance explains.
+
+| `TestSimulatedHowOften...` | failed at 4beecc4 | with the ledger | may fail |
+| --- | --- | --- | --- |
+| `ThoseWhomTheFastLeaveBehindMissTheBase` | 3 of 60 | 5 | 15 |
+| `ThatFallCostsAHundredViewersTheBase` | 2 of 40 | 4 | 13 |
+
+Many other tests of the simulator still run a few fixed seeds. One of them, `TestSimulatedAudiencesAreServedWell/base-only`, once scored 0.7194 against its 0.72, and is likely to need the same treatment.
+
 ## Other options
 
 | option | why not |
