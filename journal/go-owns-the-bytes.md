@@ -72,12 +72,12 @@ A film on the web that needs seeking is fetched by both decoders.
 
 | lines, without tests | 4beecc4 | now |
 | --- | --- | --- |
-| `video/feed`, with the packages under it | 2,570 | 2,562 |
-| the same without comments, blank lines and imports | 1,973 | 1,963 |
+| `video/feed`, with the packages under it | 2,570 | 2,567 |
+| the same without comments, blank lines and imports | 1,973 | 1,968 |
 | `video/ffmpeg` | 344 | 141 |
 | `video/playlist`, which passthrough shares | 0 | 447 |
 
-The estimate had been 900 lines fewer. The guessing did go, but speaking five protocols, and taking ffmpeg's options for them, costs nearly as much. With the playlists counted there are 236 lines more.
+The estimate had been 900 lines fewer. The guessing did go, but speaking five protocols, and taking ffmpeg's options for them, costs nearly as much. With the playlists counted there are 241 lines more.
 
 ## What failed
 
@@ -86,6 +86,7 @@ The estimate had been 900 lines fewer. The guessing did go, but speaking five pr
   after a jump, so they now stand still for a jump, and the encoder keeps the same clock for the pictures.
 - G.711 from a camera was silent, since ffmpeg takes its rate from Matroska's own field, and not from the Windows header that also has it.
 - A sound decoder that could not be started was started again at once, for ever, once the feed had been stopped. Only a feed with no picture showed it.
+- With 32 tests at once on two cores, a preview lost the first seven frames of a sound track that began late, in one run. The pictures had probably got ahead of its decoder's start, so they now wait from when the track is listed.
 - The first check of a stream key compared only what followed its last slash, and keys in base64 have slashes.
 
 ## Limits

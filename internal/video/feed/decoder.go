@@ -45,6 +45,7 @@ type run struct {
 	ctx    context.Context
 	stop   context.CancelCauseFunc
 	tracks [2]track
+	gained atomic.Bool // a sound track has just been listed
 	jammed atomic.Bool // the source is waiting for room for its sound
 }
 
@@ -107,7 +108,7 @@ func (r *run) decode(p *pacer) error {
 		defer func() { <-read }()
 	}
 	r.stop(nil)
-	if running.Wait(); r.tracks[demux.Sound].begun.Load() && !r.tracks[demux.Picture].begun.Load() {
+	if running.Wait(); (why == nil || why == errStalled) && r.tracks[demux.Sound].begun.Load() && !r.tracks[demux.Picture].begun.Load() {
 		return errNoPicture
 	}
 	return cmp.Or(why, failures[demux.Picture])
@@ -273,8 +274,10 @@ func (r *run) choose(tracks []demux.Track) int {
 	// Once on air, any sound is better than none.
 	if said, isMissing := fmt.Sprint(chosen, names), r.SoundTrack != "" && best < 4; isMissing && !r.hasBeenUp.Load() {
 		r.stop(fmt.Errorf("it has no sound track %q; give --sound-track one of %q", r.SoundTrack, names))
-	} else if was := r.listed.Swap(&said); (was == nil || *was != said) && (len(tracks) > 1 || isMissing) {
-		r.log.Info("only one sound track is broadcast; --sound-track chooses another", "taken", names[chosen], "left_out", strings.Join(slices.Concat(names[:chosen], names[chosen+1:]), ", "))
+	} else if was := r.listed.Swap(&said); was == nil || *was != said {
+		if r.gained.Store(true); len(tracks) > 1 || isMissing {
+			r.log.Info("only one sound track is broadcast; --sound-track chooses another", "taken", names[chosen], "left_out", strings.Join(slices.Concat(names[:chosen], names[chosen+1:]), ", "))
+		}
 	}
 	return chosen
 }
