@@ -87,3 +87,17 @@ The first run toward 100,000 seeds stopped at its twentieth failure, after about
   the other followers, who outvoted the leader. A follower now holds a receipt until it has the time that this names, the saved offset carries its clock's name, and no clock may be earlier than the log. The three went in together.
 - In one, the model was wrong. An origin that was alone lost its disk, and was then frozen with a request in its buffers for a segment that it had signed before. It gave that second of video a new number.
   It cannot know, and nothing promises otherwise. The model now excuses just that: a request that was held up for over a segment, of video from before the loss of the only disk. It is among the limits.
+
+## What the review and the audit found
+
+Both were made by models that had not written the code. Each of these has a test that failed.
+
+| fault | mend |
+| --- | --- |
+| A member never caught up if the copy took over 3 s, as at 10 Mbps. It asked again for a later log, and threw away each copy that came as too old. | What was enough at first stays enough. The wait doubles, and video that the member has is not sent. |
+| The second that a once-lone disk gave the others was a guess. If its machine booted sooner than theirs, it signed alone and left a gap. | It waits for every listed member that its log has not removed, for as long as that takes. |
+| A leader whose steady count leapt took the leap for silence, logged a pause, and so took everyone's clock with it. The median alone does not prevent that. | After a second in which it was not called, a leader decides nothing for 400 ms. The model now leaps too. |
+| One origin on a disk image, with a new encoder, signed 0.6 s after its start, and its viewers redialled at 0.7 s. A number was played with two contents, which 4beecc4 had not done. | Deleting all listening went too far. A feed that the disk does not know is held for 3 s after a start. That loses no video. |
+
+The audit also showed that a member which catches up copies only the video that is not yet due. Older segments keep their numbers and receipts, but after several blank disks in turn their video may be on no disk.
+Nothing reads it today. An archive will have to copy it.

@@ -104,8 +104,18 @@ func unwitnessed(w *world) (forgotten []*stream.Manifest) {
 	w.run(sec)
 	n.start()
 	w.addEncoder(0)
-	w.run(3 * sec)
 	return forgotten
+}
+
+func TestAnImageWithANewEncoderReusesNoNumberIfAViewerRedials(t *testing.T) {
+	w := onAir(1, 1)
+	n, forgotten := w.nodes[0], unwitnessed(w)
+	w.run(2 * sec)
+	n.show(forgotten[0])
+	w.run(4 * sec)
+	if w.wantKept(t, true); w.audit.manifests[forgotten[19].Seq] != nil || n.status().Reused != 0 {
+		t.Errorf("number %d was used again", forgotten[19].Seq)
+	}
 }
 
 // That numbers are used again until then is a limit of one origin.
@@ -113,6 +123,7 @@ func TestAnImageWithNoWitnessJumpsAndSaysSoOnceItIsShownAManifest(t *testing.T) 
 	for _, which := range []int{0, 19} { // one beyond the image's numbers, and one that it has used again
 		w := onAir(1, 1)
 		n, forgotten := w.nodes[0], unwitnessed(w)
+		w.run(5 * sec)
 		if reused := forgotten[19]; w.audit.manifests[reused.Seq] == nil {
 			t.Fatal("the image was noticed, so this is no longer a limit")
 		}
@@ -245,7 +256,7 @@ func feedFolder(t *testing.T, fs store.FS, index int) (trusted bool) {
 		return false
 	}
 	l.Submit(now, segment(index), func(_ ledger.Receipt, err error) { trusted = err == nil })
-	for _, now := range []mesh.Time{now, now + 600*ms} {
+	for _, now := range []mesh.Time{now, now + 600*ms, now + 2900*ms} {
 		for l.Wake(now); len(f.jobs) > 0; f.jobs = f.jobs[1:] {
 			l.Saved(now, f.jobs[0](f))
 		}

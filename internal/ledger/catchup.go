@@ -19,22 +19,21 @@ import (
 // member that answers changes its token, and gives no vote to a candidate who stood before that.
 
 const (
-	// fetchAgain is how long a copy of the log is waited for, while the member that was asked is in touch.
+	// fetchAgain is how long a copy of the log is first waited for, while the member that was asked is in touch. That doubles each time.
 	fetchAgain = 3 * time.Second
-	// awaitListed is how long members that are in the settings, but not in the log, are given to answer.
-	awaitListed = time.Second
 	// mostCopied is how much video comes with it, newest first. That is all of it, unless the delay is of minutes.
 	mostCopied = MaxMessageLen * 3 / 4
 )
 
 // catchUp is a member's progress toward that.
 type catchUp struct {
-	asked   string // for its log
-	askedAt mesh.Time
-	least   position // that the log must have reached
-	term    uint64   // the highest that anyone had
-	saving  bool     // the log is in hand, and not yet on the disk
-	outside bool     // the fullest log does not name this member
+	asked    string // for its log
+	askedAt  mesh.Time
+	patience time.Duration // with that
+	least    position      // that the log must have reached
+	term     uint64        // the highest that anyone had
+	saving   bool          // the log is in hand, and not yet on the disk
+	outside  bool          // the fullest log does not name this member
 }
 
 // enough reports whether the answers, which include this member's own, show all that it can have forgotten.
@@ -90,16 +89,30 @@ func (m *member) catchUp(now mesh.Time) {
 	if c.outside = !slices.Contains(best.Members, m.self); c.outside || !enough(answers, best.Members, term) || !enough(answers, best.Next, term) {
 		return
 	}
-	// A disk that says that this member is alone may be from before the group that the settings list.
-	if len(best.Members) == 1 && !enough(answers, m.seeds, term) && now < m.began+awaitListed {
+	if len(best.Members) == 1 && !enough(answers, m.listed(), term) {
 		return
 	}
 	if who == m.self {
 		m.adopt(now, term)
-	} else if !m.peers.inTouch(now, c.asked) || now >= c.askedAt+fetchAgain {
-		*c = catchUp{asked: who, askedAt: now, least: best.Log, term: term}
-		m.host.Send(who, Quick, pack([]byte{kindFetch}, m.boot))
+	} else if waiting := m.peers.inTouch(now, c.asked); m.peers.inTouch(now, who) && (!waiting || now >= c.askedAt+c.patience) {
+		if c.asked == "" { // what was enough once stays so, and a copy that is slow to come is still good
+			c.least, c.term = best.Log, term
+		}
+		if c.asked, c.askedAt, c.patience = who, now, min(2*c.patience, time.Minute); !waiting {
+			c.patience = fetchAgain
+		}
+		m.host.Send(who, Quick, pack([]byte{kindFetch}, fetch{m.boot, slices.Sorted(maps.Keys(m.book.videos))}))
 	}
+}
+
+// listed returns this member, and those in its settings whom its log has not ruled out.
+// A disk that says that it is alone may be from before they formed a group, so they must answer too.
+func (m *member) listed() []string {
+	all := slices.DeleteFunc(append(slices.Clone(m.seeds), m.self), func(address string) bool {
+		return address != m.self && slices.Contains(m.book.now.Former, address)
+	})
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // found begins the log of a group whose disks are all blank. One member does, so that there is only one beginning.
@@ -121,13 +134,14 @@ func (m *member) adopt(now mesh.Time, term uint64) {
 	m.afterSaving(func(now mesh.Time) { m.run(now) })
 }
 
-func (m *member) sendCopy(to string, boot uint64) {
-	c, room := copied{For: boot, Book: *m.book}, mostCopied
+func (m *member) sendCopy(to string, wanted fetch) {
+	c, room := copied{For: wanted.Boot, Book: *m.book}, mostCopied
 	c.Book.Commit = m.book.at
 	var videos [][]byte
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(m.book.videos))) {
 		video := m.book.videos[name]
-		if room -= len(video); room >= 0 {
+		if len(video) <= room && !slices.Contains(wanted.Has, name) {
+			room -= len(video)
 			videos, c.Files, c.Sizes = append(videos, video), append(c.Files, name), append(c.Sizes, len(video))
 		}
 	}

@@ -21,6 +21,8 @@ const (
 	leastGrace = 300 * time.Millisecond
 	// longestBacklogWait is how long a new leader gives encoders to hand over what they have kept, before it calls the silence a pause.
 	longestBacklogWait = 2 * time.Second
+	// longestWitnessWait is how long after its start an origin that is alone holds back a new feed. It is less at a short delay, so that no video is lost.
+	longestWitnessWait = 3 * time.Second
 	// guessAfter is how long a new leader without the time waits for a source of it, before it goes by the wall clocks.
 	guessAfter = 500 * time.Millisecond
 
@@ -113,7 +115,11 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 	natural, own := next.Handed+f.Delay, next.Feed == s.Turn.Feed
 	var at slot
 	var err error
-	switch {
+	switch heard := l.opened + min(f.NoticeHolds(), longestWitnessWait); {
+	case !own && m.alone() && !s.Doubt && s.Last.Seq > 0 && now < heard:
+		// The feed that the disk knows has a receipt by which an image would be found out. Another must wait for viewers to redial.
+		l.nextLook = min(l.nextLook, heard)
+		return nil, errWait
 	case s.Doubt:
 		at, err = s.jump(m.clock.time(l.opened), natural)
 	case own && next.Index >= 0 && next.Index <= s.Turn.Index:

@@ -342,3 +342,42 @@ func TestABulletinIsTheSameAtEveryMemberAndOutlivesThem(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskFromBeforeThereWasAGroupSignsNothingThoughTheOthersAreSlowToAnswer(t *testing.T) {
+	for name, restore := range map[string]func(*store.Mem) *store.Mem{"an image": (*store.Mem).Snapshot, "a backup": (*store.Mem).Copy} {
+		t.Run(name, func(t *testing.T) {
+			w := onAir(1, 1)
+			w.audit.quorum = 0
+			first := w.nodes[0]
+			old := first.disk.Snapshot()
+			for range 2 {
+				n := w.addNode(first.cfg.Members)
+				n.start()
+				w.run(sec)
+				if err := first.amend(ledger.Amendment{Add: n.cfg.Self}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			first.cfg.Members = []string{"member0", "member1", "member2"}
+			for _, n := range w.nodes {
+				n.cutPower()
+				w.after(10*sec, n.start)
+			}
+			first.swapDisk(restore(old))
+			w.after(3*sec, first.start) // its machine boots sooner
+			w.run(20 * sec)
+			w.wantKept(t, false)
+		})
+	}
+}
+
+func TestALeaderWhoseClockLeapsIsPutRight(t *testing.T) {
+	for seed := range uint64(100) {
+		w := onAir(seed, 3)
+		w.leader().steady += time.Minute
+		w.run(3 * sec)
+		if out := w.leader().status().Time - epoch - w.now; out.Abs() > 50*ms {
+			t.Fatalf("seed %d: the clock is %v out", seed, out)
+		}
+	}
+}

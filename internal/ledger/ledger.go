@@ -25,10 +25,13 @@ type Ledger struct {
 	requests []*request // oldest first
 	feeds    []Feed     // that have lately called on this leader
 	turnSeen mesh.Time  // when the one whose turn it is last had a segment committed, or held back as early
+	called   mesh.Time  // last
+	wary     mesh.Time  // until when it decides nothing, since it may have missed something
 	nextLook mesh.Time  // when the leader may have something to decide
 
 	shown     evidence // the furthest that the log could not account for, when it was shown
 	firstMade uint32   // the first number that was given since the start, or the last jump
+	reused    uint32   // one that has been found, since the start, to have been signed twice
 	rival     bool
 }
 
@@ -45,7 +48,7 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 	if err := sameSettings(c.Book.tip(), cfg.Format); err != nil {
 		return nil, err
 	}
-	l := &Ledger{cfg: cfg, opened: now, damage: c.damage, signer: signer{cfg: cfg, host: host}}
+	l := &Ledger{cfg: cfg, opened: now, called: now, damage: c.damage, signer: signer{cfg: cfg, host: host}}
 	m := &l.member
 	*m = member{
 		self: cfg.Self, seeds: slices.Compact(slices.Sorted(slices.Values(cfg.Members))), isNew: cfg.New, host: host, rng: rng, book: &c.Book, peers: peers{},
@@ -91,7 +94,7 @@ func resume(b *book, cfg Config, original bool) bool {
 	switch {
 	case b.BaseIndex == 0 && cfg.Alone:
 		s = state{Doubt: true, Epoch: 1}
-	case lone:
+	case lone && !cfg.Alone:
 		s.Doubt = (s.Doubt || !original) && !(cfg.New && s.Last.Seq == 0)
 		if original && s.Doubt == b.tip().Doubt && s.Members[0] == cfg.Self {
 			b.Commit = b.last() // whatever is on the only disk is committed
@@ -102,6 +105,9 @@ func resume(b *book, cfg Config, original bool) bool {
 		s.Doubt, s.Epoch = true, s.Epoch+1
 	default:
 		return false
+	}
+	if cfg.Alone {
+		s.Former = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Former, s.Members, cfg.Members))))
 	}
 	s.Members, b.Term = []string{cfg.Self}, max(b.Term, 1)
 	b.restart(s, b.last()+1, b.Term)
@@ -175,6 +181,11 @@ func (l *Ledger) Resign(now mesh.Time) {
 // settle carries out all that the last call has made ready. What is committed is announced before any encoder is told.
 func (l *Ledger) settle(now mesh.Time) {
 	m := &l.member
+	// Either it has been frozen, or its steady count has leapt. The others must have time to say which.
+	if now > l.called+answerLife && !m.alone() {
+		l.wary = now + outOfTouch
+	}
+	l.called = now
 	for again := true; again; {
 		m.settle(now)
 		m.clock.notBefore(now, m.book.now.At)
@@ -189,6 +200,7 @@ func (l *Ledger) settle(now mesh.Time) {
 func (l *Ledger) applied(now mesh.Time, e *entry) {
 	switch {
 	case e.Doubt != nil:
+		l.reused = cmp.Or(e.Doubt.Reused, l.reused)
 		l.firstMade, l.rival = 0, l.rival || e.Doubt.Rival && e.At >= l.member.clock.time(l.opened).Truncate(time.Millisecond)
 	case e.Turn != nil:
 		l.firstMade, l.turnSeen = cmp.Or(l.firstMade, e.Segment.Seq), now

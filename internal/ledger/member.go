@@ -30,7 +30,6 @@ type member struct {
 	clock clock
 
 	boot, token uint64
-	began       mesh.Time // to catch up
 	peers       peers
 	nextBeacon  mesh.Time
 	feeds       func() []Feed // for a leader's beacons
@@ -53,7 +52,7 @@ type member struct {
 
 // begin sets the member to catch up.
 func (m *member) begin(now mesh.Time) {
-	m.boot, m.token, m.began = m.rng.Uint64(), m.rng.Uint64(), now
+	m.boot, m.token = m.rng.Uint64(), m.rng.Uint64()
 	m.raft, m.catching, m.waiting, m.inJob, m.nextBeacon = nil, catchUp{}, nil, nil, now
 }
 
@@ -108,9 +107,9 @@ func (m *member) receive(now mesh.Time, from string, kind byte, data []byte) boo
 			m.hear(now, from, b)
 		}
 	case kindFetch:
-		var boot uint64
-		if _, err := unpack(data, &boot); err == nil {
-			m.sendCopy(from, boot)
+		var wanted fetch
+		if _, err := unpack(data, &wanted); err == nil {
+			m.sendCopy(from, wanted)
 		}
 	case kindCopy:
 		m.receiveCopy(now, data)

@@ -13,7 +13,7 @@ import (
 const (
 	kindRaft    byte = iota + 1 // the epoch, two tokens, and a message of raft's; see [consensus.send]
 	kindBeacon                  // a [beacon]
-	kindFetch                   // the boot of a member that wants a copy of the log
+	kindFetch                   // a [fetch]
 	kindCopy                    // a [copied], then the videos
 	kindRequest                 // a [forwarded], then the layers
 	kindAnswer                  // an [answered]
@@ -59,6 +59,12 @@ func (p position) compare(q position) int {
 }
 
 func (b *book) position() position { return position{b.now.Epoch, b.lastTerm(), b.last(), b.at} }
+
+// fetch asks for a copy of a member's log.
+type fetch struct {
+	Boot uint64
+	Has  []string // videos that need not come with it
+}
 
 // copied is a member's whole log.
 type copied struct {

@@ -102,6 +102,9 @@ func (t *trial) strike() {
 	case 9:
 		t.cutSome()
 	case 10:
+		if t.size > 1 && t.rng.IntN(3) == 0 {
+			n.steady += t.between(0, time.Minute) // as by a hypervisor's fault
+		}
 		if !t.diskLost { // a wrong clock and no disk is a stated limit
 			n.wall = t.between(-time.Minute, time.Minute)
 		}

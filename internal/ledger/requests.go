@@ -109,7 +109,7 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 		e.At = m.clock.time(now).Truncate(time.Millisecond)
 		proposed = m.propose(e, layers...)
 	}
-	canDecide := func() bool { return m.idle() && !proposed && !l.rival }
+	canDecide := func() bool { return m.idle() && !proposed && !l.rival && now >= l.wary }
 	if canDecide() {
 		if e := l.weigh(now, l.shown); e != nil {
 			propose(e)
@@ -164,7 +164,7 @@ func (l *Ledger) obstacle(now mesh.Time) error {
 		return fmt.Errorf("%w: %w", ErrDisk, m.saveError)
 	case m.raft == nil && m.catching.outside:
 		return ErrOutside
-	case m.raft == nil && !m.alone():
+	case m.raft == nil && (!m.alone() || len(m.listed()) > 1):
 		return ErrCatchingUp
 	case !m.hasMajority(now):
 		return ErrNoMajority

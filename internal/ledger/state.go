@@ -17,6 +17,7 @@ type state struct {
 	// before either may hold a log that no majority of today's members has seen, so it yields to any of a later epoch.
 	Epoch   uint32
 	Members []string
+	Former  []string      `json:",omitzero"` // members that have been removed, or given up for lost
 	Format  stream.Format // once there has been a segment
 	At      mesh.Time     // of the last entry
 
@@ -31,7 +32,6 @@ type state struct {
 
 	Doubt  bool   // numbers after Last may have been used
 	Jumped uint32 // the first number after the last jump
-	Reused uint32 // one that is known to have been signed twice
 
 	Bulletins []bulletin
 }
@@ -82,8 +82,8 @@ type entry struct {
 // doubt is proof that something was signed which the log does not have.
 type doubt struct {
 	Shown  Receipt
-	Reused uint32
-	Rival  bool // whoever signed it is still at work
+	Reused uint32 // a number that is known to have been signed twice
+	Rival  bool   // whoever signed it is still at work
 }
 
 // apply returns the state after an entry, with at most so many recent segments.
@@ -112,6 +112,7 @@ func (s state) apply(e *entry, keep int) state {
 		s.Members = slices.Sorted(slices.Values(append(slices.Clone(s.Members), e.Add)))
 	}
 	if e.Remove != "" {
+		s.Former = append(slices.Clone(s.Former), e.Remove)
 		s.Members = slices.DeleteFunc(slices.Clone(s.Members), func(m string) bool { return m == e.Remove })
 	}
 	if b := e.Bulletin; b != nil {
@@ -137,7 +138,7 @@ func (s *state) distrust(now mesh.Time, d *doubt) {
 	}
 	s.Format.Began = min(began(s.Format, shown.Mark), began(shown.Format, shown.Mark))
 	s.Last = stream.Mark{Seq: max(s.Last.Seq, shown.Seq), Due: max(s.Last.Due, shown.Due)}
-	s.Doubt, s.Reused = true, cmp.Or(d.Reused, s.Reused)
+	s.Doubt = true
 	s.Floor = max(s.Floor, horizon(s.Format, now))
 }
 

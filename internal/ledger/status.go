@@ -32,7 +32,7 @@ type Status struct {
 	Fed    mesh.Time     // when the last new segment was taken, or 0
 	Paused bool          // a notice has been signed since
 	Jumped uint32        // the first number after the last jump, or 0
-	Reused uint32        // one that is known to have been signed twice, or 0
+	Reused uint32        // one that has been found, since the start, to have been signed twice, or 0
 
 	Turn  string // the feed that the last new segment came from
 	Feeds []Feed // those that have lately called on the leader, most recent last
@@ -64,7 +64,7 @@ func (l *Ledger) Status(now mesh.Time) Status {
 	st := Status{
 		Problem: l.problem(now), Serving: m.raft != nil && !s.Doubt && !l.rival, Damage: l.damage,
 		Time: m.clock.time(now), Clock: m.clock.name(), Timed: m.clock.set,
-		Format: s.format(l.cfg.Format), Last: s.Last, Fed: s.Turn.Taken, Paused: s.Paused != 0, Jumped: s.Jumped, Reused: s.Reused,
+		Format: s.format(l.cfg.Format), Last: s.Last, Fed: s.Turn.Taken, Paused: s.Paused != 0, Jumped: s.Jumped, Reused: l.reused,
 		Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(),
 	}
 	leader, led := m.leader()
@@ -74,6 +74,8 @@ func (l *Ledger) Status(now mesh.Time) Status {
 	members := s.Members
 	if len(members) == 0 {
 		members = m.seeds
+	} else if m.raft == nil && m.alone() && !m.catching.saving && !m.catching.outside {
+		members = m.listed()
 	}
 	for _, address := range members {
 		one := Member{Address: address, InTouch: true, Running: m.raft != nil, Leads: led && address == leader}

@@ -1,0 +1,87 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
+)
+
+// limitLines gives the video between each pair of members a line of so many bits a second.
+func (w *world) limitLines(bits float64) {
+	free := map[[2]string]time.Duration{}
+	w.tap = func(from, to string, message []byte) bool {
+		if kind := ledger.RaftType(message); len(message) < 10_000 && kind != "MsgApp" && kind != "MsgSnap" {
+			return false
+		}
+		pair := [2]string{from, to}
+		free[pair] = max(free[pair], w.now) + time.Duration(float64(8*len(message))/bits*float64(sec))
+		for _, n := range w.nodes {
+			if l := n.ledger; n.cfg.Self == to && l != nil {
+				w.after(free[pair]-w.now+w.latency(), func() {
+					if n.ledger == l {
+						n.call(func(now mesh.Time) { l.Receive(now, from, message) })
+					}
+				})
+			}
+		}
+		return true
+	}
+}
+
+// feedInFull hands the leader a segment of the ladder's whole size each second, for so many seconds.
+func (w *world) feedInFull(seconds int) {
+	for range seconds {
+		h := segment(int(w.now / sec))
+		h.Layers = h.Layers[:1]
+		for _, kbps := range w.format.Ladder[1:] {
+			h.Layers = append(h.Layers, make([]byte, kbps*1000/8))
+		}
+		if n := w.leader(); n != nil {
+			n.call(func(now mesh.Time) { n.ledger.Submit(now, h, func(ledger.Receipt, error) {}) })
+		}
+		w.run(sec)
+	}
+}
+
+// The copy of the log holds a whole delay's video, so it takes seconds on a line that carries the stream with ease.
+func TestAMemberCatchesUpOverALineThatIsSeveralTimesTheStream(t *testing.T) {
+	for _, c := range []struct {
+		delay time.Duration
+		mbps  float64
+	}{{8 * sec, 100}, {8 * sec, 20}, {8 * sec, 15}, {8 * sec, 10}, {30 * sec, 30}} {
+		w := newWorld(1, 3, ledger.WithLadder(stream.Format{Segment: sec, Delay: c.delay}))
+		w.limitLines(c.mbps * 1e6)
+		w.startAll()
+		w.run(sec)
+		w.feedInFull(int(c.delay/sec) + 4)
+		n := w.follower()
+		n.kill()
+		w.feedInFull(2)
+		n.start()
+		w.feedInFull(30)
+		if s := n.status(); s.Problem != nil || s.Last.Seq+2 < w.audit.last || w.audit.broken != nil {
+			t.Errorf("with a delay of %v and %v Mbps, it is at %d of %d after 30 s: %v %v", c.delay, c.mbps, s.Last.Seq, w.audit.last, s.Problem, w.audit.broken)
+		}
+	}
+}
+
+// Raft probes a follower after each election, and sends the entry again at each heartbeat until it is answered.
+func TestAGroupChangesItsLeaderOverALineThatIsSeveralTimesTheStream(t *testing.T) {
+	for _, mbps := range []float64{100, 40, 20, 10} {
+		for phase := 50 * ms; phase < sec; phase += 200 * ms {
+			w := newWorld(uint64(phase), 3, ledger.WithLadder(stream.Format{Segment: sec, Delay: 8 * sec}))
+			w.limitLines(mbps * 1e6)
+			w.startAll()
+			w.run(sec)
+			w.feedInFull(4)
+			w.after(phase, w.leader().kill)
+			w.feedInFull(20)
+			if lead := w.leastLead(2); w.audit.last < 22 || lead < w.format.Delay-2*sec {
+				t.Errorf("at %v Mbps and a phase of %v, %d of 24 went out, and one had %v to spread", mbps, phase, w.audit.last, lead)
+			}
+		}
+	}
+}
