@@ -213,6 +213,22 @@ func TestOneOriginKeepsTheBroadcastsTimeThroughARebootOrAFreeze(t *testing.T) {
 	}
 }
 
+func TestAnEntryThatIsMadeWithoutTheTimeDoesNotSetIt(t *testing.T) {
+	w := onAir(1, 1)
+	n := w.nodes[0]
+	w.encoders[0].busy = true
+	n.cutPower()
+	n.wall = time.Hour
+	n.start()
+	n.call(func(now mesh.Time) { n.ledger.Amend(now, ledger.Amendment{Body: []byte("list")}, func(error) {}) })
+	w.run(200 * ms)
+	w.encoders[0].send(true)
+	w.run(2 * sec)
+	if out := n.status().Time - epoch - w.now; len(n.posts) == 0 || out.Abs() > 100*ms {
+		t.Errorf("after %d bulletins, the clock is %v out", len(n.posts), out)
+	}
+}
+
 func TestOtherSettingsAreRefusedByName(t *testing.T) {
 	n := onAir(1, 1).nodes[0]
 	n.kill()

@@ -39,7 +39,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	}
 	h, b := r.Handover, l.member.book
 	s := &b.now
-	if e := l.weigh(now, evidence{Receipt: h.Receipt}); e != nil {
+	if e := l.weigh(evidence{Receipt: h.Receipt}); e != nil {
 		return Receipt{}, e, errWait
 	}
 	if h.Keeps && l.lacks(now, h.Receipt.Mark) {

@@ -106,12 +106,14 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 	m := &l.member
 	l.nextLook = mesh.Never
 	propose := func(e *entry, layers ...[]byte) {
-		e.At = m.clock.time(now).Truncate(time.Millisecond)
+		if m.clock.set {
+			e.At = m.clock.time(now).Truncate(time.Millisecond)
+		}
 		proposed = m.propose(e, layers...)
 	}
 	canDecide := func() bool { return m.idle() && !proposed && !l.rival && now >= l.wary }
 	if canDecide() {
-		if e := l.weigh(now, l.shown); e != nil {
+		if e := l.weigh(l.shown); e != nil {
 			propose(e)
 		}
 	}

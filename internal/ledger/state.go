@@ -65,7 +65,7 @@ type bulletin struct {
 
 // entry is one step of the log. The leader makes each from the state that all before it have left, so none can fail.
 type entry struct {
-	At     mesh.Time
+	At     mesh.Time     // when it was made, or if the leader did not have the time, one that had surely passed
 	Format stream.Format `json:",omitzero"` // from now on, with a new segment or a pause
 
 	Segment *record `json:",omitzero"`

@@ -38,18 +38,15 @@ func (l *Ledger) strange(e evidence) bool {
 }
 
 // weigh returns the entry that a place calls for, or nil.
-func (l *Ledger) weigh(now mesh.Time, e evidence) *entry {
+func (l *Ledger) weigh(e evidence) *entry {
 	if !l.strange(e) {
 		return nil
 	}
 	c := &l.member.clock
-	if !c.set {
-		c.notBefore(now, e.Due-e.Format.Delay-e.Format.Segment)
-	}
 	// Whoever got that far also used the numbers that have been given here. If it did so after this origin started, it is still there.
 	d := &doubt{Shown: e.Receipt, Reused: l.firstMade, Rival: l.firstMade > 0 && e.Due > horizon(e.Format, c.time(l.opened))}
 	if l.clashes(e) {
 		d.Reused = e.Seq
 	}
-	return &entry{Doubt: d}
+	return &entry{At: e.Due - e.Format.Delay - e.Format.Segment, Doubt: d}
 }

@@ -71,7 +71,7 @@ func (g *group) run(name string, gid uint32, hear func(line string), args ...str
 	g.must(err)
 	p := &process{exec.Command(*program, args...), make(chan struct{})}
 	p.Env = append(os.Environ(), "GOMAXPROCS=2", "XDG_CACHE_HOME="+g.dir)
-	p.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: gid}, Pdeathsig: syscall.SIGKILL}
+	p.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: gid}, Pdeathsig: syscall.SIGKILL, Setsid: true} // a shell would hang up on one that is frozen
 	out, err := p.StdoutPipe()
 	g.must(err)
 	p.Stderr = p.Stdout
