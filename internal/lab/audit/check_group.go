@@ -18,7 +18,14 @@ func (c *checker) checkGroup(events []event) {
 		return
 	}
 	lost, behind := map[string]int64{}, map[string]int64{} // by member: when it last lost its disk, and since when it has been well but behind
+	var held spans
 	for _, e := range events {
+		if e.Kind == heldUp {
+			held = append(held, span{e.At, e.At + e.Ms})
+		}
+		if e.Kind == diskLost { // with most disks, so the group is no better off than one origin
+			clear(lost)
+		}
 		if e.Kind == replaced {
 			lost[e.Node] = e.At
 		}
@@ -45,7 +52,12 @@ func (c *checker) checkGroup(events []event) {
 	for _, a := range c.acked {
 		// One that was saved before the majority went may be answered at any time.
 		c.expect(needsMajority, c.origin.absent.within(a.ready, a.At) <= max(0, a.At-a.ready-1), a.At, "segment %d was made and acknowledged with no majority", a.Seq)
-		if c.origin.absent.within(a.ready-recoveryMs, a.At) == 0 && (slowest == nil || a.At-a.ready > slowest.At-slowest.ready) {
+		if c.origin.absent.within(a.ready-recoveryMs, a.At)+held.within(a.ready, a.At) > 0 {
+			continue
+		}
+		// Any later, and the viewers would not be owed it.
+		c.expect(carriesOn, a.At-a.ready <= outageMs, a.At, "segment %d waited %d ms, though there was a majority", a.Seq, a.At-a.ready)
+		if slowest == nil || a.At-a.ready > slowest.At-slowest.ready {
 			slowest = a
 		}
 	}

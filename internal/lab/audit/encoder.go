@@ -59,6 +59,7 @@ type segment struct {
 	ready     time.Time
 	keeps     bool   // whether to say that those before it can be handed over again
 	standby   bool   // whether to say that its feed has been turned away, and not invited since
+	leftover  bool   // whether to say that it is handed over again
 	skipped   int    // how many were dropped just before it
 	receipt   string // its own
 }
@@ -124,7 +125,10 @@ func (e *encoder) addStandby() {
 }
 
 // holdUp keeps the first feed from making requests for a while.
-func (e *encoder) holdUp(ms int64) { e.feed.notBefore.Store(time.Now().UnixMilli() + ms) }
+func (e *encoder) holdUp(ms int64) {
+	e.note(event{Kind: heldUp, Ms: ms})
+	e.feed.notBefore.Store(time.Now().UnixMilli() + ms)
+}
 
 func (e *encoder) run(f *feed) {
 	ctx, stop := context.WithCancel(context.Background())
@@ -199,11 +203,11 @@ func (e *encoder) handOver(ctx context.Context, f *feed, backlog <-chan segment)
 	var kept []segment
 	acks, waiting := 0, false
 	for s := range backlog {
-		kept = slices.DeleteFunc(kept, func(k segment) bool { return time.Since(k.ready) > (delayMs+segmentMs)*time.Millisecond })
+		kept = stillKept(kept)
 		for s.keeps = true; ctx.Err() == nil; {
 			time.Sleep(time.Until(time.UnixMilli(f.notBefore.Load())))
 			s.standby = waiting
-			status, receipt := e.offer(ctx, s, f.receipt)
+			status, receipt := e.offer(ctx, e.admin, s, f.receipt)
 			if waiting = waiting || status == http.StatusGone; status == http.StatusPreconditionRequired && waiting {
 				waiting = false
 				continue
@@ -218,13 +222,17 @@ func (e *encoder) handOver(ctx context.Context, f *feed, backlog <-chan segment)
 			if status == http.StatusOK || status == http.StatusGone {
 				break
 			}
-			if status == http.StatusPreconditionFailed && s.keeps && e.giveBack(ctx, kept) {
+			if status == http.StatusPreconditionFailed && s.keeps && e.giveBack(ctx, e.admin, kept) {
 				s.keeps = false
 				continue
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
+}
+
+func stillKept(kept []segment) []segment {
+	return slices.DeleteFunc(kept, func(k segment) bool { return time.Since(k.ready) > (delayMs+segmentMs)*time.Millisecond })
 }
 
 // acknowledged keeps a segment's receipt, and makes a probe if one was asked for.
@@ -239,9 +247,10 @@ func (e *encoder) acknowledged(ctx context.Context, admin string, f *feed, s *se
 }
 
 // giveBack hands over again the segments that an origin has lost, and reports whether each had its answer.
-func (e *encoder) giveBack(ctx context.Context, kept []segment) bool {
+func (e *encoder) giveBack(ctx context.Context, admin string, kept []segment) bool {
 	for _, s := range kept {
-		if status, _ := e.offer(ctx, s, s.receipt); status != http.StatusOK && status != http.StatusGone {
+		s.leftover = e.members.Load() != nil
+		if status, _ := e.offer(ctx, admin, s, s.receipt); status != http.StatusOK && status != http.StatusGone {
 			return false
 		}
 	}
@@ -249,11 +258,7 @@ func (e *encoder) giveBack(ctx context.Context, kept []segment) bool {
 }
 
 // offer hands over a segment of the feed once, and records the exchange.
-func (e *encoder) offer(ctx context.Context, s segment, receipt string) (status int, next string) {
-	return e.offerTo(ctx, e.admin, s, receipt)
-}
-
-func (e *encoder) offerTo(ctx context.Context, admin string, s segment, receipt string) (status int, next string) {
+func (e *encoder) offer(ctx context.Context, admin string, s segment, receipt string) (status int, next string) {
 	e.note(event{Kind: sent, ID: s.id})
 	status, body := e.put(ctx, admin, s, token, receipt)
 	return status, e.hear(s, status, body)
@@ -296,6 +301,9 @@ func (e *encoder) put(ctx context.Context, admin string, s segment, token, recei
 	if s.skipped > 0 {
 		r.Header.Set("Layermesh-Skipped", fmt.Sprint(s.skipped))
 	}
+	if s.leftover {
+		r.Header.Set("Layermesh-Leftover", "yes")
+	}
 	if s.standby {
 		r.Header.Set("Layermesh-Standby", "yes")
 	}
@@ -330,7 +338,7 @@ func (e *encoder) probe(ctx context.Context, admin string, last segment, receipt
 	old := slices.Clone(e.history[max(0, len(e.history)-repeats):])
 	e.lock.Unlock()
 	for _, s := range old {
-		status, _ := e.offerTo(ctx, admin, s, receipt)
+		status, _ := e.offer(ctx, admin, s, receipt)
 		e.note(event{Kind: probed, Text: "a repeat", Status: status, Want: http.StatusOK})
 	}
 	try := func(what string, want int, s segment, token string) {

@@ -14,8 +14,10 @@ const deafMs = 500
 
 // handOverToGroup is handOver as docs/ingest.md describes it today, for an encoder that is given every member.
 func (e *encoder) handOverToGroup(ctx context.Context, f *feed, backlog <-chan segment) {
+	var kept []segment
 	acks, skipped, turn := 0, 0, 0
 	for s := range backlog {
+		kept, s.keeps = stillKept(kept), true
 		status, receipt := 0, ""
 		for s.skipped = skipped; ctx.Err() == nil && status != http.StatusOK && status != http.StatusGone; {
 			time.Sleep(time.Until(time.UnixMilli(f.notBefore.Load())))
@@ -26,7 +28,7 @@ func (e *encoder) handOverToGroup(ctx context.Context, f *feed, backlog <-chan s
 			admins := *e.members.Load()
 			admin := admins[turn%len(admins)]
 			request, done := whileHeard(ctx, admin)
-			status, receipt = e.offerTo(request, admin, s, f.receipt)
+			status, receipt = e.offer(request, admin, s, f.receipt)
 			done()
 			switch {
 			case status == http.StatusOK:
@@ -34,6 +36,8 @@ func (e *encoder) handOverToGroup(ctx context.Context, f *feed, backlog <-chan s
 					status = 0
 					turn++ // so that another member gets the repeat
 				}
+			case status == http.StatusPreconditionFailed && s.keeps && e.giveBack(ctx, admin, kept):
+				s.keeps = false
 			case status == 0 || status >= 500:
 				turn++
 				fallthrough
@@ -42,6 +46,7 @@ func (e *encoder) handOverToGroup(ctx context.Context, f *feed, backlog <-chan s
 			}
 			if status == http.StatusOK {
 				e.acknowledged(ctx, admin, f, &s, receipt)
+				kept = append(kept, s)
 			}
 		}
 		if skipped++; status == http.StatusOK {

@@ -263,7 +263,7 @@ var badLines = groupPlan("bad-lines", 3, func(s *script) {
 })
 
 // allLost blanks every disk, with the encoder alive and then with a new one, and then brings back every disk's old image.
-// The last is more than a group promises to survive with no gap, but its encoder has a receipt.
+// Each is more than a group promises to survive with no gap, so it is owed only what one origin is.
 var allLost = groupPlan("all-lost", 3, func(s *script) {
 	s.beginGroup(s.encoder.restart)
 	everywhere := func(f fault) fault {
