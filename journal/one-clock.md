@@ -65,4 +65,21 @@ A viewer that gets no processor reports its skips only once it runs again ([time
 
 ## Size
 
-The viewer's `clock`, `timetable`, `playout` and `status` went from 1,289 lines and 46 constants to 1,187 and 32, with [the change to pauses](a-pause-is-a-promise.md).
+The viewer's `clock`, `timetable`, `playout` and `status` went from 1,289 lines and 46 constants to 1,184 and 32, with [the change to pauses](a-pause-is-a-promise.md).
+
+## What it did to the rest
+
+These are simulated, with 2,000 viewers on seed 1, one run each. The new figures include the ledger and the list of servers. No run had a violation, or a viewer under 99% of the base.
+
+| | 4beecc4 | 01707e8 |
+| --- | --- | --- |
+| `rtc-cup-final`: efficiency, and in its worst 10 s | 0.838, 0.813 | 0.838, 0.818 |
+| `rtc-outage` | 0.770, 0.555 | 0.773, 0.592 |
+| `rough` | 0.908, 0.702 | 0.907, 0.706 |
+| `hostile` | 0.863, 0.820 | 0.860, 0.808 |
+| `explore --from 6000001`: seeds that fail, of 200 | 12 | 14 |
+| and of 800 | 62 | 63 |
+
+By itself, the commit that changed the viewer took those last two from 13 and 61 to 15 and 63. Both seeds that it added had parted from the old run within the first 5 s, long before their faults.
+
+In `rtc-failover` the trackers had 460 to 640 Hellos in every 2 s, through all five losses of a member. The one exception was 1,036, as a frozen leader woke.
