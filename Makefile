@@ -140,6 +140,7 @@ lint: lint-js ## Check formatting, go.mod, go vet and staticcheck, and the JavaS
 	GOOS=linux go vet -tags browser,tickets,relay,embed ./internal/programs/web/e2e ./internal/programs/relay ./internal/video/hls
 	GOOS=js GOARCH=wasm go vet ./internal/programs/web/wasm
 	go tool staticcheck ./...
+	go tool staticcheck -tags browser,tickets,relay,embed,netns,failover ./...
 
 fuzz: ## Run each fuzzer for FUZZTIME
 	@go test -list '^Fuzz' ./... | awk '/^Fuzz/ { f[n++] = $$1 } /^ok/ { while (n) print $$2, f[--n] }' | \

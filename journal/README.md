@@ -89,6 +89,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [segment-storage](segment-storage.md) | One synced file a segment, and even due times. |
 | [one-rule-for-signing](one-rule-for-signing.md) | Superseded by [the-ledger](the-ledger.md): the origin heard every witness, and left a gap if it was still in doubt. |
 | [old-disk](old-disk.md) | Superseded by that: a table of cases, some of which reused numbers. |
+| [go-owns-the-bytes](go-owns-the-bytes.md) | The encoder takes the feed apart itself, and ffmpeg only decodes. |
 | [passthrough](passthrough.md) | An existing ladder is cut at key frames and matched by timestamps, with no encoding. |
 | [hls-from-manifests](hls-from-manifests.md) | The origin signs each segment's run, and a relay's HLS follows from that alone. |
 | [one-sentence](one-sentence.md) | One package chooses what a viewer is told, and names a cause only on evidence. |
@@ -110,6 +111,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [swarm](swarm.md) | Thousands of emulated viewers on real sockets, under a budget of writes. |
 | [fault-explorer](fault-explorer.md) | Thousands of small random scenarios, and what they broke. |
 | [any-seed](any-seed.md) | The core's tests hold on any seed, and what they found. |
+| [group-in-the-lab](group-in-the-lab.md) | The lab runs the real ledger, and gives each member its own part of the upload. |
 | [rates-not-seeds](rates-not-seeds.md) | A rare fault is held to its rate over many seeds, and no test pins one seed's luck. |
 | [independent-check](independent-check.md) | An audit of real processes, and reviewers who did not write the code. |
 | [soak](soak.md) | What may grow in the length of a match. |

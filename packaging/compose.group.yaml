@@ -3,11 +3,11 @@
 #
 #     COMPOSE_FILE=compose.yaml:compose.group.yaml
 #     LAYERMESH_HOST=a.example.org
-#     LAYERMESH_MEMBERS=a.example.org:8083,b.example.org:8083,c.example.org:8083
+#     LAYERMESH_MEMBERS=a.example.org:8084,b.example.org:8084,c.example.org:8084
 #     LAYERMESH_INGEST=https://a.example.org:8081,https://b.example.org:8081,https://c.example.org:8081
 #     LAYERMESH_ICE=stun:a.example.org:3478,stun:b.example.org:3478
 #
-# Open TCP 8081 and 8083 to the other servers. On the first, make the broadcast, and give it to each of the others:
+# Open TCP 8081 and 8084 to the other servers. On the first, make the broadcast, and give it to each of the others:
 #
 #     docker compose run --rm origin group new
 #     docker compose run --rm -T origin group export | ssh b.example.org 'cd layermesh/packaging && docker compose run --rm -T origin group import'
@@ -18,7 +18,7 @@
 services:
   origin:
     environment:
-      LAYERMESH_ORIGIN_MEMBER: ${LAYERMESH_HOST}:8083
+      LAYERMESH_ORIGIN_MEMBER: ${LAYERMESH_HOST}:8084
       LAYERMESH_ORIGIN_MEMBERS: ${LAYERMESH_MEMBERS:?list every member's name and port}
       LAYERMESH_ORIGIN_ADMIN: :8081 # for the encoders on the other servers
       LAYERMESH_ORIGIN_ICE: ${LAYERMESH_ICE:?list the same STUN servers on every member} # they are in the link

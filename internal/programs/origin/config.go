@@ -245,7 +245,7 @@ func checkMember(address string) error {
 	host, port, err := net.SplitHostPort(address)
 	n, _ := strconv.ParseUint(port, 10, 16)
 	if ip, _ := netip.ParseAddr(host); err != nil || n == 0 || fmt.Sprint(n) != port || !hostPattern.MatchString(host) || ip.IsUnspecified() {
-		return fmt.Errorf("%.80q is not a member's address; use a host and port, like a.example.org:8083", address)
+		return fmt.Errorf("%.80q is not a member's address; use a host and port, like a.example.org:8084", address)
 	}
 	return nil
 }

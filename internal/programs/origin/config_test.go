@@ -73,7 +73,7 @@ func TestBadSettingIsNamedInOneLine(t *testing.T) {
 		{file: "members = ['a:1', 'b:1']\nmember = 'A:1'", want: "not one of members"},
 		{file: "members = ['a:1', 'a:1']\nmember = 'a:1'", want: "twice"},
 		{file: "members = ['a:1', 'b']\nmember = 'a:1'", want: "host and port"},
-		{file: "member = '0.0.0.0:8083'", want: "host and port"},
+		{file: "member = '0.0.0.0:8084'", want: "host and port"},
 		{file: "host = 'https://a.example'", want: "host"},
 		{file: "host = 'a.example'\ntls_cert = 'a.pem'\ntls_key = 'a.key'", want: "both"},
 		{variable: envPrefix + "DELAY=1", want: envPrefix + "DELAY"},

@@ -118,7 +118,7 @@ func TestAChangeThatWouldStopTheGroupIsRefused(t *testing.T) {
 		"cannot reach":           {Role: RoleMember, Retire: g.cfgs[2].Member, Add: freeAddress(t)},
 		"broadcaster's key":      {Role: RoleMember, Add: stranger.Member},
 		"would be running":       {Role: RoleMember, Retire: g.cfgs[1].Member},
-		"not one of the members": {Role: RoleMember, Retire: "b.example.org:8083"},
+		"not one of the members": {Role: RoleMember, Retire: "b.example.org:8084"},
 		"a host and port":        {Role: RoleMember, Add: "https://b.example.org"},
 		"needs no command":       {Role: RoleMember, Retire: g.cfgs[2].Member, Add: g.cfgs[2].Member},
 		"is not a relay":         {Role: RoleRelay, Retire: "http://127.0.0.1:1"},
