@@ -49,12 +49,14 @@ Simulated with 10,000 viewers, one run each, on the scenario's own seed unless a
 | scenario | efficiency at 4beecc4 | now | worst 10 s at 4beecc4 | now | viewers under 99% now |
 | --- | --- | --- | --- | --- | --- |
 | `rtc-failover` | | 0.834 | | 0.798 | 0 |
+| `rtc-failover`, seed 7 | | 0.837 | | 0.801 | 0 |
 | `rtc-cup-final` | 0.838 | 0.838 | 0.820 | 0.822 | 0 |
 | `rtc-tight` | 0.679 | 0.679 | 0.678 | 0.678 | 0 |
 | `hostile` | 0.850 | 0.851 | | 0.819 | 0 |
-| `rtc-outage` | | 0.758 | | 0.374 | 4 |
+| `rtc-outage` | 0.741 | 0.758 | 0.355 | 0.374 | 4 |
 
 The last four were run before the mend of the clock's bounds. `rtc-outage` misses its targets of 0.80, 0.60 and nobody under 99%.
+The last of those held at 4beecc4. No viewer skipped twice, but some who arrived as the 3 s outage began waited 11 to 12 s for a first picture, where only one did before. The 99th percentile of that wait rose from 9.2 s to 9.9 s. The cause was not traced.
 
 In `rtc-failover` a segment is announced 35 or 45 ms after it is ready, and 435 to 501 ms after at the four losses of a leader. In `swarm` with 300 viewers, on real disks, that was about 70 ms, and 472 to 511 ms, with no violation and
 nobody under 99%. Its efficiency there was 0.818.
