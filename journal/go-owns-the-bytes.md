@@ -87,6 +87,8 @@ The estimate had been 900 lines fewer. The guessing did go, but speaking five pr
 - G.711 from a camera was silent, since ffmpeg takes its rate from Matroska's own field, and not from the Windows header that also has it.
 - A sound decoder that could not be started was started again at once, for ever, once the feed had been stopped. Only a feed with no picture showed it.
 - With 32 tests at once on two cores, a preview lost the first seven frames of a sound track that began late, in one run. The pictures had probably got ahead of its decoder's start, so they now wait from when the track is listed.
+- A playlist that stalled lost the seven pictures inside its decoder, which was killed. ffmpeg used to fetch them again, but a follower never returns a segment twice. So only the call is now ended, and the decoders finish.
+  Other live feeds are still cut short at a stall, since they resume somewhere else, and what is in hand is stale.
 - The first check of a stream key compared only what followed its last slash, and keys in base64 have slashes.
 
 ## Limits

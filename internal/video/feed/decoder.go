@@ -42,11 +42,11 @@ var errNoPicture = errors.New("it has sound but no picture; give it one, such as
 type run struct {
 	*feed
 	source.Opening
-	ctx    context.Context
-	stop   context.CancelCauseFunc
-	tracks [2]track
-	gained atomic.Bool // a sound track has just been listed
-	jammed atomic.Bool // the source is waiting for room for its sound
+	ctx, call    context.Context // to end the call alone lets the decoders finish what they have
+	stop, hangUp context.CancelCauseFunc
+	tracks       [2]track
+	gained       atomic.Bool // a sound track has just been listed
+	jammed       atomic.Bool // the source is waiting for room for its sound
 }
 
 type track struct {
@@ -101,7 +101,7 @@ func (r *run) decode(p *pacer) error {
 		start(demux.Picture, func() error { return r.ffmpeg(slices.Concat(args, r.pictureOptions("v:0")), nil, nil) })
 	}
 	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
-	why := context.Cause(r.ctx)
+	why := context.Cause(r.call)
 	if len(read) > 0 {
 		why = cmp.Or(why, <-read)
 	} else if r.Read != nil && r.Pace == source.Playlist { // which must be left as it is for the next opening

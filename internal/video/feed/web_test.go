@@ -69,7 +69,6 @@ func bright(level byte) func([]media.Frame) bool {
 	return func(frames []media.Frame) bool { return frames[len(frames)-1].Picture[0] >= level }
 }
 
-// A stall loses the few pictures that are inside the decoder.
 func TestAPlaylistThatIsOpenedAgainRepeatsNothing(t *testing.T) {
 	t.Parallel()
 	var openings atomic.Int32
@@ -81,9 +80,7 @@ func TestAPlaylistThatIsOpenedAgainRepeatsNothing(t *testing.T) {
 	})
 	c.openLimit = 6 * time.Second
 	frames, _ := until(t, c, bright(160))
-	seen := brightness(frames)
-	onceEach(t, seen, 30, 80)
-	onceEach(t, seen[max(0, slices.Index(seen, 105)):], 105, 160)
+	onceEach(t, brightness(frames), 30, 160)
 }
 
 func TestALivePlaylistThatEndsIsNotPlayedAgainUntilItGoesOn(t *testing.T) {

@@ -37,7 +37,7 @@ func (s *Source) prepareWeb() error {
 		if err == io.EOF {
 			s.Log.Info("the input is over, and will be opened again once it changes", "input", s.Name)
 		}
-		for err == io.EOF && pause(ctx) {
+		for err == io.EOF && Pause(ctx, askEvery) {
 			o, err = s.openWeb(ctx, address)
 		}
 		return o, err
@@ -45,9 +45,10 @@ func (s *Source) prepareWeb() error {
 	return err
 }
 
-func pause(ctx context.Context) bool {
+// Pause waits, and reports whether the context has outlasted that.
+func Pause(ctx context.Context, d time.Duration) bool {
 	select {
-	case <-time.After(askEvery):
+	case <-time.After(d):
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
@@ -119,7 +120,7 @@ func (d *download) Read(b []byte) (int, error) {
 	} else if err == io.EOF || d.edition == "" || d.ctx.Err() != nil {
 		return 0, err
 	}
-	for d.source.Log.Warn("the film has broken off, and will go on from there", "why", err); err != nil && pause(d.ctx); {
+	for d.source.Log.Warn("the film has broken off, and will go on from there", "why", err); err != nil && Pause(d.ctx, askEvery); {
 		var answer *http.Response
 		if answer, err = d.source.Web.Get(d.ctx, d.address, fmt.Sprintf("bytes=%d-", d.at)); err != nil {
 			continue
