@@ -28,6 +28,7 @@ type ack struct {
 	lost  int64 // when the audit took away the disk that it was on, or 0
 	// orphaned says that its encoder was lost with that disk, so that no machine had it unless a viewer did.
 	orphaned bool
+	unheard  bool // its encoder has no receipt for it yet, and so could not hand it back
 	reuses   bool // its number was another's
 }
 
@@ -58,6 +59,10 @@ func (c *checker) checkIngest(events []event) {
 			rivals = true
 		case replaced:
 			swapped = e.At
+		case unheard:
+			if a := byID[e.ID]; a != nil {
+				a.unheard = true
+			}
 		case dropped:
 			passed = true
 		case probed:
@@ -78,7 +83,7 @@ func (c *checker) checkIngest(events []event) {
 			diskGone = true
 			for _, a := range c.acked {
 				if a.lost == 0 {
-					a.lost = e.At
+					a.lost, a.orphaned = e.At, a.unheard
 				}
 			}
 		case surveyed:
@@ -105,6 +110,7 @@ func (c *checker) checkIngest(events []event) {
 				continue
 			}
 			if a := byID[e.ID]; a != nil {
+				a.unheard = false
 				c.expect(nothingLost, e.Seq == a.Seq && e.Due == a.Due, e.At, "a repeat of segment %d came back as %d, due %d ms later", a.Seq, e.Seq, e.Due-a.Due)
 				continue
 			}

@@ -39,11 +39,11 @@ func TestAFaultlessRecordPassesAndNoDoctoredOneDoes(t *testing.T) {
 }
 
 func TestAnUnheardAnswerExcusesNoSegmentThatHasTwoNumbers(t *testing.T) {
-	const unheard = 20
-	for shown, caught := range map[int]bool{unheard: false, unheard - 1: true, unheard + 1: true} {
-		events := slices.DeleteFunc(faultless(), func(e event) bool { return e.Kind == answered && e.Seq == unheard })
-		events[slices.IndexFunc(events, func(e event) bool { return e.Seq == unheard })].Text = fmt.Sprint("base of feed/", shown)
-		events = append(events, event{At: unheard*segmentMs + 1, Kind: newFeed})
+	const lost = 20
+	for shown, caught := range map[int]bool{lost: false, lost - 1: true, lost + 1: true} {
+		events := slices.DeleteFunc(faultless(), func(e event) bool { return e.Kind == answered && e.Seq == lost })
+		events[slices.IndexFunc(events, func(e event) bool { return e.Seq == lost })].Text = fmt.Sprint("base of feed/", shown)
+		events = append(events, event{At: lost*segmentMs + 1, Kind: newFeed})
 		slices.SortStableFunc(events, byTime)
 		if broken := check(match, events).broken[numbering]; len(broken) > 0 != caught {
 			t.Errorf("with the video of %d, the complaints were %q", shown, broken)

@@ -44,6 +44,7 @@ type encoder struct {
 	feed        *feed
 	stops       []context.CancelFunc
 	probing     atomic.Bool
+	deaf        atomic.Bool // it throws away every acknowledgement
 	onAck       atomic.Pointer[chan struct{}]
 
 	lock    sync.Mutex
@@ -213,7 +214,7 @@ func (e *encoder) handOver(ctx context.Context, f *feed, backlog <-chan segment)
 				continue
 			}
 			if status == http.StatusOK {
-				if acks++; acks%loseEvery == 0 {
+				if acks++; acks%loseEvery == 0 || e.deaf.Load() {
 					continue
 				}
 				e.acknowledged(ctx, e.admin, f, &s, receipt)

@@ -34,6 +34,7 @@ func (e *encoder) handOverToGroup(ctx context.Context, f *feed, backlog <-chan s
 			case status == http.StatusOK:
 				if acks++; acks%loseEvery == 0 {
 					status = 0
+					e.note(event{Kind: unheard, ID: s.id})
 					turn++ // so that another member gets the repeat
 				}
 			case status == http.StatusPreconditionFailed && s.keeps && e.giveBack(ctx, admin, kept):

@@ -113,3 +113,10 @@ func thinLine(s *script, members ...int) func() {
 	each(hostsOf(members), func(host int) { undo = append(undo, s.throttle(host, baseKbps, true)) })
 	return func() { each(upTo(len(undo)), func(i int) { undo[i]() }) }
 }
+
+// reboot is a power cut after which the machines have another boot id, so that none knows how long it was off.
+// The id is covered only in the plan's own mount namespace.
+func reboot(s *script, members ...int) func() {
+	defer shell(`id=$(mktemp -p /run); cat /proc/sys/kernel/random/uuid >$id; mount --bind $id /proc/sys/kernel/random/boot_id`)
+	return powerCut(s, members...)
+}

@@ -9,7 +9,7 @@ import (
 )
 
 var groupPlans = []*plan{leaders, staleMembers, overlaps, minorities, blackouts, five, twoEncoders, oldEncoder, groupPauses, groupEncoder, churn, replacements, alone,
-	badDisks, badLines, allLost, returners, growing}
+	badDisks, badLines, allLost, reboots, returners, growing}
 
 // groupPlan makes a plan for a group. Unless it says noMajority, its faults excuse nothing.
 func groupPlan(name string, members int, write func(*script), tests ...string) *plan {
@@ -279,3 +279,16 @@ var allLost = groupPlan("all-lost", 3, func(s *script) {
 	s.strike(90, 92, onAck(everywhere(rollingBack)), 0, 1, 2)
 	s.endGroup(125, 0, 1, 2)
 })
+
+// reboots restarts every machine just as an acknowledgement is lost, so that an encoder which gives no time begins with a repeat.
+// Which member then leads is left to chance, so it is done several times.
+var reboots = withOldEncoder(groupPlan("reboots", 3, func(s *script) {
+	s.beginGroup(s.encoder.restart)
+	for i := range 4 {
+		second := float64(15 + 22*i)
+		s.at(second, func() { s.encoder.deaf.Store(true) })
+		s.strike(second, second+2, onAck(reboot), 0, 1, 2)
+		s.at(second+2, func() { s.encoder.deaf.Store(false) })
+	}
+	s.endGroup(110, 0, 1, 2)
+}))

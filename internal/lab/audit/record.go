@@ -53,6 +53,7 @@ const (
 	answered = "answered" // ID, Status, and Seq and Due or Text
 	dropped  = "dropped"  // it gave up a segment that was overdue: ID
 	heldUp   = "held up"  // it can make no request for Ms
+	unheard  = "unheard"  // it threw away the acknowledgement of ID
 	health   = "health"   // a member's /healthz, asked Ms ago: Status, Seq, and the cause as Reason
 	probed   = "probed"   // a request outside the feed: Text, Status, Want
 	newFeed  = "new feed" // the encoder restarted, and has no receipt
