@@ -378,3 +378,25 @@ func FuzzReceive(f *testing.F) {
 		}
 	})
 }
+
+func TestAnEncoderIsNotAskedForWhatAnotherHasMade(t *testing.T) {
+	w := onAir(1, 1)
+	n := w.nodes[0]
+	w.encoders[0].stopped = true
+	n.kill()
+	names, _ := n.disk.List()
+	for _, name := range names {
+		if strings.HasSuffix(name, ".video") {
+			n.disk.Remove(name)
+		}
+	}
+	n.start()
+	w.run(3 * sec)
+	next := segment(1)
+	next.Receipt, _ = n.submit(segment(0))
+	next.Keeps = true
+	w.run(sec)
+	if _, err := n.submit(next); err != nil || next.Receipt.Seq == 0 {
+		t.Errorf("after %d it got %v", next.Receipt.Seq, err)
+	}
+}

@@ -42,7 +42,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	if e := l.weigh(evidence{Receipt: h.Receipt}); e != nil {
 		return Receipt{}, e, errWait
 	}
-	if h.Keeps && l.lacks(now, h.Receipt.Mark) {
+	if h.Keeps && l.lacks(now, h.Receipt) {
 		return Receipt{}, nil, ErrMissing
 	} else if h.Feed == "" {
 		return Receipt{}, nil, nil
@@ -51,6 +51,14 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	if err != nil {
 		return Receipt{}, nil, err
 	}
+	// An encoder takes the time from its answer, so none is given without that.
+	c := &l.member.clock
+	if at := l.member.raft.ledSince + guessAfter; !c.set && s.Last.Seq > 0 && now < at {
+		l.nextLook = min(l.nextLook, at)
+		return Receipt{}, nil, errWait
+	} else if !s.lost() {
+		c.guess(now, s.At)
+	}
 	if i := slices.IndexFunc(s.Recent, func(old record) bool { return old.ID == r.record.ID }); i >= 0 {
 		old := s.Recent[i]
 		if old.Sum != r.record.Sum {
@@ -58,6 +66,9 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		}
 		if _, held := b.videos[old.file()]; !held && i >= len(s.Recent)-len(s.live()) {
 			return Receipt{}, &entry{Segment: &old}, errWait // the disk has damaged it
+		}
+		if c.rename && !l.member.alone() { // a follower takes the time only once its name is in the log
+			return Receipt{}, &entry{Rename: new(c.name())}, errWait
 		}
 		return old.receipt(f), nil, nil
 	}
@@ -76,12 +87,12 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 }
 
 // lacks reports whether the log is without a segment that an encoder with this receipt keeps, and that is not yet due.
-func (l *Ledger) lacks(now mesh.Time, last stream.Mark) bool {
+func (l *Ledger) lacks(now mesh.Time, last Receipt) bool {
 	b, t := l.member.book, l.member.clock.time(now)
 	_, held := b.now.find(last.Seq)
 	return last.Due > t && (!held || slices.ContainsFunc(b.now.live(), func(r record) bool {
 		_, whole := b.videos[r.file()]
-		return !whole && r.Due > t && r.Seq <= last.Seq
+		return !whole && r.Due > t && r.Seq <= last.Seq && r.Run.Due == last.Run.Due // an earlier run may be another encoder's
 	}))
 }
 
@@ -100,11 +111,6 @@ func (l *Ledger) takeBack(now mesh.Time, r *request) (*entry, error) {
 func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, error) {
 	m, h := &l.member, r.Handover
 	s := &m.book.now
-	if at := m.raft.ledSince + guessAfter; !m.clock.set && s.Last.Seq > 0 && now < at {
-		l.nextLook = min(l.nextLook, at)
-		return nil, errWait
-	}
-	m.clock.guess(now, s.At)
 	t := m.clock.time(now)
 	next := turn{Feed: feedName(h.Feed), Index: -1, Handed: m.clock.time(r.ready).Truncate(time.Millisecond), Taken: t}
 	if n, err := strconv.ParseUint(h.Index, 10, 63); err == nil {
@@ -195,7 +201,7 @@ func (l *Ledger) pause(now mesh.Time) *entry {
 		return nil
 	}
 	m.clock.guess(now, s.At)
-	return &entry{Format: stream.Format{Clock: m.clock.name()}, Pause: (m.clock.time(now) + f.NoticeHolds()).Truncate(time.Millisecond)}
+	return &entry{Rename: new(m.clock.name()), Pause: (m.clock.time(now) + f.NoticeHolds()).Truncate(time.Millisecond)}
 }
 
 // amend returns the entry for what is still to be done of an amendment, with errWait, or else the answer to it.

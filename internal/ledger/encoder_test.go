@@ -16,7 +16,8 @@ type encoder struct {
 	w       *world
 	name    string
 	stopped bool
-	target  int // the member that it sends to
+	plain   bool // it sends no optional header, and repeats each segment until it is answered
+	target  int  // the member that it sends to
 
 	made, skipped int
 	queue, kept   []made
@@ -56,8 +57,11 @@ func (w *world) addEncoder(first time.Duration) *encoder {
 
 func (e *encoder) handover(m made) ledger.Handover {
 	h := ledger.Handover{Feed: e.name, Index: fmt.Sprint(m.index), Layers: video(e.name, m.index), Age: e.w.now - m.ready, Skipped: e.skipped, Receipt: e.receipt}
-	if e.receipt.Seq > 0 {
+	if e.receipt.Seq > 0 && !e.plain {
 		h.Clock = e.w.now + e.ahead
+	}
+	if e.plain {
+		h.Skipped = 0
 	}
 	return h
 }
@@ -116,7 +120,7 @@ var errSilent = errors.New("no answer")
 
 func (e *encoder) send(keeps bool) {
 	w := e.w
-	for len(e.queue) > 0 && w.now-e.queue[0].ready >= w.format.Delay {
+	for len(e.queue) > 0 && !e.plain && w.now-e.queue[0].ready >= w.format.Delay {
 		e.queue, e.skipped = e.queue[1:], e.skipped+1
 	}
 	e.kept = slices.DeleteFunc(e.kept, func(m made) bool { return w.now > m.ready+w.format.Delay+w.format.Segment })

@@ -381,3 +381,19 @@ func TestALeaderWhoseClockLeapsIsPutRight(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterARebootOfAllARepeatIsAnsweredThoughNobodyHasTheTime(t *testing.T) {
+	w := newWorld(1, 3, format)
+	w.startAll()
+	w.run(sec)
+	first, _ := w.follower().submit(segment(0))
+	for _, n := range w.nodes {
+		n.cutPower()
+	}
+	w.startAll()
+	w.run(500 * ms)
+	began, via := w.now, w.follower()
+	if again, err := via.submit(segment(0)); err != nil || again.Mark != first.Mark || w.now > began+sec || !via.status().Timed {
+		t.Errorf("after %v it got %+v, %v", w.now-began, again.Mark, err)
+	}
+}

@@ -49,7 +49,7 @@ func runTrial(seed uint64, opened func(*ledger.Ledger, mesh.Time)) (err error) {
 	t.opened, t.audit.quorum = opened, size/2+1
 	t.startAll()
 	for range 1 + t.rng.IntN(2) {
-		t.addEncoder(t.between(0, sec))
+		t.addEncoder(t.between(0, sec)).plain = t.rng.IntN(3) == 0
 	}
 	t.run(2 * sec)
 

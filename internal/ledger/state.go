@@ -66,7 +66,8 @@ type bulletin struct {
 // entry is one step of the log. The leader makes each from the state that all before it have left, so none can fail.
 type entry struct {
 	At     mesh.Time     // when it was made, or if the leader did not have the time, one that had surely passed
-	Format stream.Format `json:",omitzero"` // from now on, with a new segment or a pause
+	Format stream.Format `json:",omitzero"` // from now on, with a new segment
+	Rename *uint32       `json:",omitzero"` // the clock's name from now on, without one
 
 	Segment *record `json:",omitzero"`
 	Turn    *turn   `json:",omitzero"` // absent if the segment was signed before, and is being taken back
@@ -99,8 +100,11 @@ func (s state) apply(e *entry, keep int) state {
 		s.Format, s.Turn, s.Paused = e.Format, *e.Turn, 0
 		s.Last, s.Breaks, s.Run = e.Segment.Mark, e.Segment.Breaks, e.Segment.Run
 	}
+	if e.Rename != nil {
+		s.Format.Clock = *e.Rename
+	}
 	if e.Pause != 0 {
-		s.Format.Clock, s.Floor, s.Paused = e.Format.Clock, max(s.Floor, e.Pause), e.At
+		s.Floor, s.Paused = max(s.Floor, e.Pause), e.At
 	}
 	if e.Doubt != nil {
 		s.distrust(e.At, e.Doubt)

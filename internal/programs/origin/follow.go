@@ -65,8 +65,8 @@ func (f *follower) step() {
 		g = nil
 	}
 	// One that is lost takes children, since they may be its only witnesses, and lets them go once one has spoken.
-	// A lone tracker that knows of any segment sends it none.
-	serving := st.Serving && time.Since(f.majority) < cutOffAfter || errors.Is(st.Problem, ledger.ErrLost)
+	// A lone tracker that knows of any segment sends it none. A member whose disk fails signs nothing, so its children must go to another.
+	serving := st.Serving && time.Since(f.majority) < cutOffAfter && (s.isAlone(st) || !errors.Is(st.Problem, ledger.ErrDisk)) || errors.Is(st.Problem, ledger.ErrLost)
 	if g == nil && f.mayJoin(st) {
 		g, news = s.joinMesh(st, ahead, serving), f.live
 		news.Bulletins = slices.Collect(maps.Values(f.bulletins))
