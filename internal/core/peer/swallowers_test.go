@@ -126,7 +126,7 @@ func freezeAmongLiars(t *testing.T, length time.Duration) {
 }
 
 func TestHowOftenLiarsWhoComeFirstTakeTheOriginsPlaces(t *testing.T) {
-	if (known.Rate{Bug: "sec-34", Symptom: `the audience had 9`, Failed: 1, Of: 200, Few: 6}).Holds(t) {
+	if (known.Rate{Bug: "sec-34", Symptom: `the audience had 9\d`, Failed: 1, Of: 200, Few: 6}).Holds(t) {
 		return
 	}
 	w := newTown(t, []int{400, 500, 700}, 12*mesh.Mbps)
@@ -183,7 +183,7 @@ func TestLiarsWhoClaimInBurstsCannotTakeThePicture(t *testing.T) {
 }
 
 func TestHowOftenSteadyLiarsWhoComeFirstTakeASegment(t *testing.T) {
-	if (known.Rate{Bug: "sec-34", Symptom: `the audience had 9`, Failed: 10, Of: 200, Few: 4}).Holds(t) {
+	if (known.Rate{Bug: "sec-34", Symptom: `the audience had 9\d`, Failed: 10, Of: 200, Few: 4}).Holds(t) {
 		return
 	}
 	if got := afterSwallowers(t, 12, 100, swallower{aim: 3, fresh: true}); got < 0.99 {

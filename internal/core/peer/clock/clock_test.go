@@ -208,6 +208,8 @@ func TestWithNoTrackerAViewerPlaysForFiveHoursAndIsNeverLate(t *testing.T) {
 					t.Fatalf("%s, at %d ppm: after %v it plays nothing", name, ppm, alone)
 				} else if late := o.at(at) - m.Due; plays && late > 70*ms { // 100 ms is late, and a timer may add 30
 					t.Fatalf("%s, at %d ppm: after %v it plays %v late", name, ppm, alone, late)
+				} else if plays && -late > f.Segment/2+alone/5000 { // two clocks may drift apart by so much
+					t.Fatalf("%s, at %d ppm: after %v it plays %v early", name, ppm, alone, -late)
 				}
 			}
 		}
