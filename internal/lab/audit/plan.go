@@ -25,13 +25,13 @@ type plan struct {
 	tests []string // the promises that count as broken if the record never tests them
 	only  bool     // no other promise is owed
 
-	// A plan that shows a bug in the README's known issues names it. It then fails if no complaint
+	// A plan that shows a bug in docs/known-issues.md names it. It then fails if no complaint
 	// matches the symptom, as well as for any that does not.
 	bug, symptom string
 }
 
 // plans has the longest first, so that the rest can run beside them.
-var plans = slices.Concat([]*plan{match, links, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, exodus, realEncoder, hostile, withholders, bothKilled, busy, players, page, twins}, groupPlans)
+var plans = slices.Concat([]*plan{match, links, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, exodus, realEncoder, hostile, withholders, bothKilled, busy, players, page, twins, trackedTwins}, groupPlans)
 
 func planNamed(name string) *plan {
 	if i := slices.IndexFunc(plans, func(p *plan) bool { return p.name == name }); i >= 0 {

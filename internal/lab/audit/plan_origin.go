@@ -97,7 +97,16 @@ var bothKilled = &plan{name: "both", cores: 2, originKbps: 8000, settings: []str
 
 // twins copies the origin's folder to another machine, and leaves the old one on. Some viewers' links name both.
 // Two that cannot hear of each other must both sign, so the other promises are not owed.
-var twins = &plan{name: "twins", cores: 1, originKbps: 8000, tests: []string{rightBytes, oneOrigin}, only: true, write: func(s *script) {
+var twins = &plan{name: "twins", cores: 1, originKbps: 8000, tests: []string{rightBytes, oneOrigin}, only: true, write: writeTwins,
+	bug: "num-14", symptom: `they said`}
+
+// trackedTwins is twins with a lone tracker, which both origins call.
+var trackedTwins = &plan{name: "tracked-twins", cores: 1, originKbps: 8000, settings: []string{loneTracker}, tests: twins.tests, only: true, write: func(s *script) {
+	writeTwins(s)
+	s.at(0, s.startTracker)
+}}
+
+func writeTwins(s *script) {
 	const folder = "/run/twin"
 	second := newEncoder(s.recorder, s.plan, twinHost)
 	s.begin(2, s.encoder.restart)
@@ -118,4 +127,4 @@ var twins = &plan{name: "twins", cores: 1, originKbps: 8000, tests: []string{rig
 		onAir := []byte("on_air")
 		s.observe(oneOrigin, !bytes.Contains(one, onAir) || !bytes.Contains(other, onAir), "they said %q and %q", one, other)
 	})
-}}
+}
