@@ -44,9 +44,12 @@ race-tools:
 demo: build ## Run an origin and a small audience, and print the link to watch
 	bin/layermesh demo
 
+# These packages' viewers have deadlines, and the other packages' floods and encoders fill every core.
+APART := ./internal/lab/swarm ./internal/programs/origin ./internal/programs/relay ./internal/programs/replica
+
 test: lint player video-tools race-tools ## Lint, then run tests under the race detector, simulations and real browsers
-	go test -race -count=1 -timeout 20m $$(go list ./... | grep -v -e /lab/swarm$$ -e /programs/relay$$)
-	go test -race -count=1 ./internal/lab/swarm ./internal/programs/relay # apart: their viewers have deadlines, and the floods and encoders fill every core
+	go test -race -count=1 -timeout 20m $$(go list ./... | grep -v $(addprefix -e ,$(APART:.%=%$$)))
+	go test -race -count=1 $(APART)
 	go test -count=1 -run ^TestSimulated ./internal/lab/sim ./internal/lab/explore
 	go test -count=1 ./internal/core/... ./internal/ledger # again, with the failure rates, the attacks on whole meshes and the model, which are too slow under the race detector
 	$(MAKE) test-browser

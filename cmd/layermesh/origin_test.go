@@ -34,6 +34,7 @@ type originLives struct {
 	data      string
 	admin     atomic.Value     // the address of the present one
 	announced map[uint32]int64 // each segment's due time
+	empty     map[uint32]bool  // the places of those that were overdue by the time that an origin lived to take them
 	restarts  []time.Duration  // from starting a process to its first announcement
 }
 
@@ -52,6 +53,7 @@ func (o *originLives) live(end func(*os.Process)) error {
 		var line struct {
 			Msg, Dashboard string
 			Seq            uint32
+			Bytes          []int
 			DueMs          int64 `json:"due_ms"`
 		}
 		switch err := json.Unmarshal(lines.Bytes(), &line); {
@@ -64,6 +66,7 @@ func (o *originLives) live(end func(*os.Process)) error {
 			if was, ok := o.announced[line.Seq]; ok && was != line.DueMs {
 				o.t.Errorf("segment %d was announced for %d, then for %d", line.Seq, was, line.DueMs)
 			}
+			o.empty[line.Seq] = line.Bytes[0] == 0
 			if o.announced[line.Seq] = line.DueMs; len(o.announced) == before+1 {
 				o.restarts = append(o.restarts, time.Since(began))
 			}
@@ -75,7 +78,7 @@ func (o *originLives) live(end func(*os.Process)) error {
 func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 	const kills = 40
 	format := stream.Format{Segment: 100 * time.Millisecond, Delay: 8 * time.Second, Ladder: []int{400, 500, 700, 1000, 1400}}
-	o := &originLives{t: t, data: t.TempDir(), announced: map[uint32]int64{}}
+	o := &originLives{t: t, data: t.TempDir(), announced: map[uint32]int64{}, empty: map[uint32]bool{}}
 	segments := filepath.Join(o.data, "broadcasts", "final")
 	const token = "known-to-origin-and-encoder"
 	if err := os.WriteFile(filepath.Join(o.data, "ingest.token"), []byte(token), 0o600); err != nil {
@@ -90,15 +93,16 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 	feed, drained := ingest.NewFeed(client, slog.New(slog.DiscardHandler)), make(chan error, 1)
 	var acks []ingest.Ack
 	var sent []ingest.Segment
+	var took []time.Duration
 	onAir := make(chan struct{})
 	feed.Acked = func(s ingest.Segment, ack ingest.Ack) {
-		if acks, sent = append(acks, ack), append(sent, s); len(acks) == 1 {
+		if acks, sent, took = append(acks, ack), append(sent, s), append(took, time.Since(s.Ready)); len(acks) == 1 {
 			close(onAir)
 		}
 	}
 	go func() { drained <- feed.Run(t.Context()) }()
 
-	// The encoder pauses if it gets far ahead, so that it never has to drop one.
+	// The encoder pauses if it gets far ahead, so that its own queue never overflows.
 	encoding, stop := context.WithCancel(t.Context())
 	defer stop()
 	go func() {
@@ -132,10 +136,10 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 		if err != nil && len(o.announced) > 0 {
 			t.Fatal(err)
 		}
-		files, _ := filepath.Glob(filepath.Join(segments, "*.video"))
+		files, _ := store.Peek(segments).List()
 		for seq := range o.announced {
-			if seq > last.Seq || int(seq) > len(files) {
-				t.Fatalf("segment %d was announced, but only %d were on disk at kill %d", seq, min(len(files), int(last.Seq)), i+1)
+			if seq > last.Seq || !o.empty[seq] && !slices.ContainsFunc(files, func(name string) bool { return strings.HasPrefix(name, fmt.Sprintf("%010d-", seq)) }) {
+				t.Fatalf("segment %d was announced, but was not on disk at kill %d, which went up to %d", seq, i+1, last.Seq)
 			}
 		}
 	}
@@ -152,7 +156,7 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 
 	saved, _ := filepath.Glob(filepath.Join(segments, "*.video")) // in order of number
 	chosen, last, err := ledger.Peek(store.Peek(segments), o.broadcast())
-	if len(saved) != len(acks) || int(last.Seq) != len(acks) || len(acks) == 0 || err != nil || !slices.Equal(chosen.Ladder, format.Ladder) {
+	if len(saved) != len(acks) || len(acks) == 0 || last.Seq != acks[len(acks)-1].Seq || err != nil || !slices.Equal(chosen.Ladder, format.Ladder) {
 		t.Fatalf("%d segments were acknowledged, and %d are on disk, up to %d, with the ladder %v: %v", len(acks), len(saved), last.Seq, chosen.Ladder, err)
 	}
 	cfg := o.broadcast()
@@ -162,16 +166,22 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer disk.Close()
+	before, index := uint32(0), -1
 	for i, path := range saved {
-		seq := uint32(i + 1)
+		// On a busy machine, some segments are overdue before any origin lives to take them. Only their places may lie between.
+		seq, dropped := acks[i].Seq, sent[i].Index-index-1
+		if seq <= before || int(seq-before-1) > dropped || dropped > 0 && took[i] < format.Delay/2 {
+			t.Fatalf("after %d came %d, with %d segments dropped between, and %v after it was ready", before, seq, dropped, took[i])
+		}
+		before, index = seq, sent[i].Index
 		// A repeat is answered from what was saved.
 		if got, err := disk.Submit(ledger.Handover{Feed: sent[i].Feed, Index: fmt.Sprint(sent[i].Index), Layers: sent[i].Layers}); got.Seq != seq || got.Due.Milliseconds() != acks[i].DueMs {
 			t.Fatalf("segment %d was acknowledged as %+v, and saved as %+v: %v", seq, acks[i], got.Mark, err)
 		}
-		if said, ok := o.announced[seq]; acks[i].Seq != seq || ok && said != acks[i].DueMs {
+		if said, ok := o.announced[seq]; o.empty[seq] || ok && said != acks[i].DueMs {
 			t.Fatalf("segment %d was acknowledged as %+v, and announced for %d", seq, acks[i], said)
 		}
-		if video, _ := os.ReadFile(path); !bytes.Equal(video, slices.Concat(ingest.Synthetic(format, seq)...)) {
+		if video, _ := os.ReadFile(path); !bytes.Equal(video, slices.Concat(sent[i].Layers...)) {
 			t.Fatalf("segment %d has the wrong bytes", seq)
 		}
 	}
