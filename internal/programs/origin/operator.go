@@ -49,11 +49,6 @@ func (s *Server) watch() {
 		s.measure(&snap)
 		s.dashboard.Record(snap)
 	}
-	var members *http.Client
-	if s.group != nil {
-		members = s.group.Client()
-		s.membersMux.Handle("GET "+dashboard.SharePath, s.dashboard.Shares())
-	}
 	s.dashboard.Log = s.log
 	s.dashboard.Refresh(func(snap *dashboard.Snapshot) {
 		c := s.condition()
@@ -61,6 +56,11 @@ func (s *Server) watch() {
 	})
 	keep := s.dashboard.Keep(filepath.Join(s.cfg.Data, savedFile))
 	look()
+	var members *http.Client
+	if s.group != nil {
+		members = s.group.Client()
+		s.membersMux.Handle("GET "+dashboard.SharePath, s.dashboard.Shares()) // only now, since the others may call at once
+	}
 	s.tasks.Go(func() { keep(s.ctx) })
 	s.tasks.Go(func() { s.dashboard.Run(s.ctx, members) })
 	s.tasks.Go(func() {
