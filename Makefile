@@ -48,10 +48,10 @@ demo: build ## Run an origin and a small audience, and print the link to watch
 APART := ./internal/lab/swarm ./internal/programs/origin ./internal/programs/relay ./internal/programs/replica
 
 test: lint player video-tools race-tools ## Lint, then run tests under the race detector, simulations and real browsers
-	go test -race -count=1 -timeout 20m $$(go list ./... | grep -v $(addprefix -e ,$(APART:.%=%$$)))
+	go test -race -count=1 -timeout 20m $$(go list ./... | grep -v -e /internal/ledger$$ $(addprefix -e ,$(APART:.%=%$$)))
 	go test -race -count=1 $(APART)
 	go test -count=1 -run ^TestSimulated ./internal/lab/sim ./internal/lab/explore
-	go test -count=1 ./internal/core/... ./internal/ledger # again, with the failure rates, the attacks on whole meshes and the model, which are too slow under the race detector
+	go test -count=1 ./internal/core/... ./internal/ledger # the failure rates, the attacks on whole meshes and the ledger have no goroutines, and are too slow under the race detector
 	$(MAKE) test-browser
 
 test-seeds: ## Run the core's tests on each of SEEDS, by default 1 to 100

@@ -99,6 +99,7 @@ Both were made by models that had not written the code. Each of these has a test
 | A leader whose steady count leapt took the leap for silence, logged a pause, and so took everyone's clock with it. The median alone does not prevent that. | After a second in which it was not called, a leader decides nothing for 400 ms. The model now leaps too. |
 | One origin on a disk image, with a new encoder, signed 0.6 s after its start, and its viewers redialled at 0.7 s. A number was played with two contents, which 4beecc4 had not done. | Deleting all listening went too far. A feed that the disk does not know is held for 3 s after a start. That loses no video. |
 | After a reboot of all, with an encoder that sends no time, a follower held the answer to a repeat for ever. The mend that holds a receipt had brought that: only a new segment made the leader guess the time. | Any segment does, and the name is logged before the answer. The model now has such encoders. |
+| With every disk lost and a new encoder, the group stayed lost if no viewer happened to be the leader's child (2 runs of 6). | A follower passes on what it is shown. |
 | A member whose disk had failed kept its children, and had nothing for them. | It stops serving. |
 
 The audit also showed that a member which catches up copies only the video that is not yet due. Older segments keep their numbers and receipts, but after several blank disks in turn their video may be on no disk.

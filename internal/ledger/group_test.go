@@ -397,3 +397,19 @@ func TestAfterARebootOfAllARepeatIsAnsweredThoughNobodyHasTheTime(t *testing.T) 
 		t.Errorf("after %v it got %+v, %v", w.now-began, again.Mark, err)
 	}
 }
+
+func TestAGroupThatHasLostEveryDiskRecoversFromAViewerAtAnyMember(t *testing.T) {
+	w := onAir(1, 3)
+	w.audit.quorum, w.encoders[0].stopped = 0, true
+	for _, n := range w.nodes {
+		n.kill()
+		n.swapDisk(&store.Mem{})
+	}
+	w.startAll()
+	w.addEncoder(0)
+	w.run(3 * sec)
+	wantProblem(t, w.leader(), ledger.ErrLost)
+	w.follower().show(w.audit.manifests[w.audit.last])
+	w.run(4 * sec)
+	w.wantKept(t, true)
+}

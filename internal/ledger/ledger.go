@@ -29,10 +29,11 @@ type Ledger struct {
 	wary     mesh.Time  // until when it decides nothing, since it may have missed something
 	nextLook mesh.Time  // when the leader may have something to decide
 
-	shown     evidence // the furthest that the log could not account for, when it was shown
-	firstMade uint32   // the first number that was given since the start, or the last jump
-	reused    uint32   // one that has been found, since the start, to have been signed twice
-	rival     bool
+	shown       evidence  // the furthest that the log could not account for, when it was shown
+	nextShowing mesh.Time // of that to the leader
+	firstMade   uint32    // the first number that was given since the start, or the last jump
+	reused      uint32    // one that has been found, since the start, to have been signed twice
+	rival       bool
 }
 
 // Open begins or resumes a member's part in the broadcast on a disk, which it reads before it returns.

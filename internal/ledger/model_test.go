@@ -1,5 +1,3 @@
-//go:build !race
-
 package ledger_test
 
 import (

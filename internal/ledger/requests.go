@@ -116,6 +116,8 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 		if e := l.weigh(l.shown); e != nil {
 			propose(e)
 		}
+	} else if !m.leads() {
+		l.passOn(now)
 	}
 	l.requests = slices.DeleteFunc(l.requests, func(r *request) bool {
 		got, err := Receipt{}, cmp.Or(l.obstacle(now), errWait)

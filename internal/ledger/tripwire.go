@@ -23,6 +23,16 @@ func (l *Ledger) Witness(now mesh.Time, m *stream.Manifest) {
 	}
 }
 
+// passOn has a follower show the leader a place that its own log cannot account for. Unless that log is in doubt, it may only be a moment behind, so it waits until the place is due.
+func (l *Ledger) passOn(now mesh.Time) {
+	m := &l.member
+	overdue := m.book.now.Doubt || l.shown.Due < m.clock.time(now)
+	if _, led := m.leader(); led && overdue && now >= l.nextShowing && l.strange(l.shown) {
+		l.nextShowing = now + LongestHold
+		l.open(now, &request{forwarded: forwarded{ID: m.rng.Uint64(), Handover: &Handover{Receipt: l.shown.Receipt}}, ready: now, local: true, answer: func(Receipt, error) {}})
+	}
+}
+
 // clashes reports whether the log has given the number to another segment. A clash from before a jump has been dealt with.
 func (l *Ledger) clashes(e evidence) bool {
 	s := &l.member.book.now
