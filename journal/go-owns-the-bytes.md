@@ -89,10 +89,14 @@ The estimate had been 900 lines fewer. The guessing did go, but speaking five pr
 - With 32 tests at once on two cores, a preview lost the first seven frames of a sound track that began late, in one run. The pictures had probably got ahead of its decoder's start, so they now wait from when the track is listed.
 - A playlist that stalled lost the seven pictures inside its decoder, which was killed. ffmpeg used to fetch them again, but a follower never returns a segment twice. So only the call is now ended, and the decoders finish.
   Other live feeds are still cut short at a stall, since they resume somewhere else, and what is in hand is stale.
+- Live DASH lost most of its sound, and repeated pictures. ffmpeg's reader fetches some segments many times, which the checksums had hidden, and each repeat was taken for a jump of the clock. It now has one decoder, and times that go back are dropped.
+  In 30 s runs with segments of 1, 2 and 4 s and both ffmpegs, that lost no more sound than 4beecc4 did. One decoder alone did not help.
+  Having the loopback server wait up to 10 s for a segment that is not yet there mended manifests with no `SegmentTimeline` (26 and 28 s played, against 9 and 18 at 4beecc4), but cost 10 s with `$Time$` in the names, so it was left out.
 - The first check of a stream key compared only what followed its last slash, and keys in base64 have slashes.
 
 ## Limits
 
 - A file that is opened with `-ss`, and any format but MPEG-TS, RTMP and HLS, is taken apart by ffmpeg, so a change of codec in it is not followed.
+- Live DASH that is opened again is joined wherever ffmpeg joins it, so may repeat. To keep the last time across openings would leave a packager whose clock had begun again off air for good.
 - If only the sound's clock jumps, the sound is lost until the two agree again. The log and the dashboard say that there is none.
 - The tests' senders are ffmpeg and gortmplib, and their camera is gortsplib's server. OBS itself, real cameras, capture cards and multicast have not been tried.

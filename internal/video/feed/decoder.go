@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -36,8 +35,6 @@ const (
 	counted = "setts=pts=PTS:dts=(N-1e11)/TB"
 )
 
-var errNoPicture = errors.New("it has sound but no picture; give it one, such as a still, in the program that makes it")
-
 // run is the decoding of one opening. Pictures and sound each have a decoder of their own, so that neither can hold up the other.
 type run struct {
 	*feed
@@ -64,12 +61,12 @@ type piece struct {
 
 // decode gives the pacer all that there is in the opening, and then ends that.
 func (r *run) decode(p *pacer) error {
-	// What can be opened only once, as a device, has one ffmpeg for both. That cannot be kept waiting for just one of them.
-	together, running := r.Read == nil && r.Pace < source.Playlist, sync.WaitGroup{}
+	// What can be opened only once, as a device or live DASH, has one ffmpeg for both. That cannot be kept waiting for just one of them.
+	together, running := r.Read == nil && !r.Finite, sync.WaitGroup{}
 	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[together] {
 		t := &r.tracks[kind]
 		t.coded, t.decoded = make(chan piece, map[bool]int{false: mostPieces, true: mostPackets}[r.Pace == source.Pushed]), make(chan block, ahead)
-		t.sieve.pass = func(b block) { send(r.ctx, t.decoded, b) }
+		t.sieve = sieve{pass: func(b block) { send(r.ctx, t.decoded, b) }, onward: together && r.Pace == source.Playlist}
 	}
 	var failures [2]error
 	start := func(kind demux.Kind, decode func() error) {
@@ -92,12 +89,12 @@ func (r *run) decode(p *pacer) error {
 	case together:
 		start(demux.Picture, func() error {
 			defer close(r.tracks[demux.Sound].decoded)
-			return r.ffmpeg(slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("", "a:0?")), nil, nil)
+			return r.ffmpeg(slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("a:0?")), nil, nil)
 		})
 	default:
 		stream, args := r.list(), append([]string{"-copyts"}, r.Args...)
 		r.tracks[demux.Sound].decoded <- block{expected: true}
-		start(demux.Sound, func() error { return r.ffmpeg(slices.Concat(args, r.soundOptions(stream, "")), nil, nil) })
+		start(demux.Sound, func() error { return r.ffmpeg(slices.Concat(args, r.soundOptions(stream)), nil, nil) })
 		start(demux.Picture, func() error { return r.ffmpeg(slices.Concat(args, r.pictureOptions("v:0")), nil, nil) })
 	}
 	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
@@ -137,7 +134,7 @@ func (r *run) follow(kind demux.Kind) (err error) {
 		coding, input := p.coding, append([]string{"-copyts", "-protocol_whitelist", "pipe"}, r.source.Decoding(p.coding.Format)...)
 		output := r.pictureOptions(cmp.Or(coding.Stream, "v:0"))
 		if kind == demux.Sound {
-			output = r.soundOptions(coding.Stream, "")
+			output = r.soundOptions(coding.Stream)
 			if coding.Format != "" { // so there is no other track to be found
 				input = append([]string{"-analyzeduration", "1"}, input...)
 			}
@@ -224,15 +221,15 @@ func (r *run) pictureOptions(stream string) []string {
 		stream, counted, fit(w, fmt.Sprint(h, "*dar")), fit(h, fmt.Sprint(w, "/dar")), w, h))
 }
 
-// soundOptions has ffmpeg take a stream. If none has been chosen from a list, it takes the operator's, or the usual one, or else the one that is marked as the default.
-func (r *run) soundOptions(stream, usual string) []string {
+// soundOptions has ffmpeg take a stream. If none has been chosen from a list, it takes the operator's, or the one given, or else the one that is marked as the default.
+func (r *run) soundOptions(stream string) []string {
 	if n, err := strconv.Atoi(r.SoundTrack); err == nil && r.listed.Load() == nil {
 		stream = fmt.Sprint("a:", n-1)
 	} else if r.SoundTrack != "" && r.listed.Load() == nil {
 		stream = "a:m:language:" + r.SoundTrack
 	}
 	options := strings.Fields(fmt.Sprintf("-c:a pcm_s16le -bsf:a %s -ar %d -ac %d %s", counted, media.SampleRate, media.Channels, map[bool]string{true: "-an"}[r.source.Mute]))
-	if stream = cmp.Or(stream, usual); stream == "" {
+	if stream == "" {
 		return append(options, "-vn", "-sn", "-dn")
 	}
 	return append(options, "-map", "0:"+stream)

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"context"
 	"encoding/pem"
 	"fmt"
 	"maps"
@@ -103,6 +104,57 @@ func TestALivePlaylistThatEndsIsNotPlayedAgainUntilItGoesOn(t *testing.T) {
 	frames, log := until(t, c, bright(190))
 	if onceEach(t, brightness(frames), 80, 190); !strings.Contains(log, "the input is over") {
 		t.Error(log)
+	}
+}
+
+// Whether ffmpeg fetches a segment twice depends on the clock, so here the manifest makes it do so.
+func TestASegmentOfLiveDASHThatComesTwiceIsPlayedOnce(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	brightening(t, filepath.Join(dir, "a.mpd"), "-seg_duration", "1", "-use_template", "0")
+	manifest, _ := os.ReadFile(filepath.Join(dir, "a.mpd"))
+	manifest = bytes.Replace(manifest, []byte(`"static"`), []byte(`"dynamic"`), 1)
+	for _, again := range []string{"stream0-00004", "stream1-00003"} {
+		line := fmt.Appendf(nil, `<SegmentURL media="chunk-%s.m4s" />`, again)
+		if !bytes.Contains(manifest, line) {
+			t.Fatalf("%s is not in %s", line, manifest)
+		}
+		manifest = bytes.Replace(manifest, line, bytes.Repeat(line, 2), 1)
+	}
+	os.WriteFile(filepath.Join(dir, "a.mpd"), manifest, 0o600)
+	frames, _ := until(t, config(serve(t, http.FileServer(http.Dir(dir)).ServeHTTP)+"/a.mpd"), bright(160))
+	onceEach(t, brightness(frames), min(int(frames[0].Picture[0]), 55), 160)
+	if i := slices.IndexFunc(frames[5:], func(f media.Frame) bool { return !loud(f) }); i >= 0 {
+		t.Errorf("frame %d has no sound", 5+i)
+	}
+}
+
+func TestLiveDASHThatHasEndedIsNotPlayedAgainAsAFilm(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	brightening(t, filepath.Join(dir, "a.mpd"))
+	film, _ := os.ReadFile(filepath.Join(dir, "a.mpd"))
+	var ended atomic.Bool
+	s, err := config(serve(t, func(w http.ResponseWriter, _ *http.Request) {
+		if ended.Load() {
+			w.Write(film)
+		} else {
+			w.Write(bytes.Replace(film, []byte(`"static"`), []byte(`"dynamic"`), 1))
+		}
+	})).Source()
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	s.Log = (&logbook{words: "the input is over", found: stop}).logger()
+	if o, err := s.Open(ctx); err != nil || o.Finite {
+		t.Fatalf("while it was live: %+v, %v", o, err)
+	}
+	s.Played()
+	ended.Store(true)
+	if o, err := s.Open(ctx); err == nil || ctx.Err() != context.Canceled {
+		t.Errorf("once it had ended: %+v, %v", o, err)
 	}
 }
 

@@ -77,13 +77,15 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	case strings.HasPrefix(http.DetectContentType(head), "text/html"):
 		return o, errors.New("that is a web page; give the address of the video or playlist itself")
 	case isDASH && bytes.Contains(head, []byte("dynamic")):
+		s.place.edition = "live" // so that the film which it becomes when it ends is taken as played
 		return s.lend(ctx, Opening{Pace: Playlist}, answer.Request.URL, "")
 	case !isDASH && (s.Live || !s.Film && answer.ContentLength < 0 && !seeks):
 		return stream(Pulled, r), nil
 	case !isDASH && !s.Film && !seeks && answer.Header.Get("Last-Modified")+answer.Header.Get("ETag") == "":
 		return o, Refusal{errors.New("its server does not say whether it is a film or live; add --film or --live")}
 	}
-	if s.place.edition = edition(answer); s.place.played == s.place.edition {
+	if s.place.edition = edition(answer); s.place.played == s.place.edition || isDASH && s.place.played == "live" {
+		s.Played()
 		return o, io.EOF
 	} else if o = (Opening{Pace: Film, Finite: true}); isDASH {
 		return s.lend(ctx, o, answer.Request.URL, "")
@@ -148,16 +150,13 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 		answer, err := s.Web.Get(r.Context(), target, r.Header.Get("Range"))
 		if status, _ := errors.AsType[playlist.StatusError](err); err != nil {
 			w.WriteHeader(cmp.Or(int(status), http.StatusBadGateway))
-			return
-		}
-		defer answer.Body.Close()
-		if only != "" && edition(answer) != only {
+		} else if body := closing(r.Context(), answer.Body); only != "" && edition(answer) != only {
 			w.WriteHeader(http.StatusGone)
-			return
+		} else {
+			w.Header()["Content-Range"], w.Header()["Content-Length"] = answer.Header["Content-Range"], answer.Header["Content-Length"]
+			w.WriteHeader(answer.StatusCode)
+			io.Copy(w, body)
 		}
-		w.Header()["Content-Range"], w.Header()["Content-Length"] = answer.Header["Content-Range"], answer.Header["Content-Length"]
-		w.WriteHeader(answer.StatusCode)
-		io.Copy(w, answer.Body)
 	})}).Serve(l)
 	o.Args = slices.Concat(strings.Fields("-protocol_whitelist http,https,tcp,tls -rw_timeout 12000000 -reconnect 1 -reconnect_on_http_error 5xx,408,429"),
 		slices.Concat(s.options...), []string{"-i", "http://" + l.Addr().String() + "/feed"})
