@@ -72,12 +72,12 @@ A film on the web that needs seeking is fetched by both decoders.
 
 | lines, without tests | 4beecc4 | now |
 | --- | --- | --- |
-| `video/feed`, with the packages under it | 2,570 | 2,567 |
+| `video/feed`, with the packages under it | 2,570 | 2,569 |
 | the same without comments, blank lines and imports | 1,973 | 1,968 |
 | `video/ffmpeg` | 344 | 141 |
 | `video/playlist`, which passthrough shares | 0 | 447 |
 
-The estimate had been 900 lines fewer. The guessing did go, but speaking five protocols, and taking ffmpeg's options for them, costs nearly as much. With the playlists counted there are 241 lines more.
+The estimate had been 900 lines fewer. The guessing did go, but speaking five protocols, and taking ffmpeg's options for them, costs nearly as much. With the playlists counted there are 243 lines more.
 
 ## What failed
 
