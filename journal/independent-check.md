@@ -1,6 +1,6 @@
 # The independent check
 
-**Decided.** The promises are checked from outside, by people who did not write the code. `make audit` puts real processes through twenty-two plans of
+**Decided.** The promises are checked from outside, by people who did not write the code. `make audit` puts real processes through forty-two plans of
 faults, with a checker that shares no code with them. Reviewers read each change, attack it with scripts, and check every test that its own author
 changed.
 
@@ -15,12 +15,12 @@ disk. It now has the faults that showed those bugs, and neither excuse. The [fin
 | 1 | A viewer plays only what the origin signed, and a layer only with all below it. | the design, [security](../docs/security.md) | Each picture's hash is that of the first *n* layers of the random bytes acknowledged under its number, with their due time. |
 | 2 | Segments come in order. A late one is skipped and reported, never played, and nothing stalls. | the design, [transport](../docs/transport.md) | No number is missing or repeated. A picture is chosen by its due time and read within 100 ms of it, and nothing is reported over a segment early. Within 1 s of each due time there is a picture, a skip or a `missed`, however the viewer is cut off. Only a frozen one is excused, and one that says it has no stream while the origin is away. |
 | 3 | While upload covers the base, each live viewer gets 99% of it on time. | the design, [lab](../docs/lab.md) | By the lab's definitions of live, owed and rightly queued, written again from their description. |
-| 4 | Numbers have no gap or reuse, and nothing acknowledged is lost. An old or empty disk catches up before it answers. | the design, [ingest](../docs/ingest.md), [operating](../docs/operating.md) | Each new number is the next; it may jump only if disk and receipt were both lost. After each kill or power cut, the acknowledged bytes are on the disk. One whose disk is lost is still played, if its encoder lives. A repeat gets the same number and due time. |
+| 4 | Numbers have no gap or reuse, and nothing acknowledged is lost. An old or empty disk catches up before it answers. | the design, [ingest](../docs/ingest.md), [operating](../docs/operating.md) | Each new number is the next; it may jump only if the only disk was lost, or by as many as the encoder says it dropped. After each kill or power cut, the acknowledged bytes are on the disk. One whose disk is lost is still played, if its encoder lives. A repeat gets the same number and due time. |
 | 5 | A newcomer to a full mesh gets the base or is queued. | the design | Nobody goes ten segments without a picture unless told `queued`. |
 | 6 | The ingest refuses other bytes under a used name, a second encoder, wrong lengths and a wrong token. `/healthz` shows a full disk. | ingest, operating | Ten rounds of probes, most of them soon after a restart. |
 | 7 | Due times are even to 0.2%, and stay in place through an outage. | ingest | Each is compared with the last, and with when the segment was ready. |
-| 8 | The origin resumes under the same link, resumes by itself when space is freed, and exits 0 on SIGTERM. | operating | No process ends unasked, and an able origin accepts a segment within 10 s. |
-| 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`. |
+| 8 | The origin resumes under the same link, resumes by itself when space is freed, and exits 0 on SIGTERM. | operating | No process ends unasked, and an able origin accepts a segment within 10 s. A group with a majority accepts each within 3 s. |
+| 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`, while the origin is up. |
 | 10 | A viewer is told the state that it is in. | lab, protocol, [pauses](pause-detection.md) | A picture comes only in `playing` or `base_only`. One that can reach only a tracker is never `off_air` while the broadcast goes on. One that arrives in a pause is not `queued` during it. |
 | 11 | Each state has a reason, and it is true. | transport, [pauses](pause-detection.md) | The reason is one of its state's. `no_room` needs a cover under 1.40, `slow_uplink` an upload under the base, and `clock_unsure` or `no_signal` a fault, within 20 s. Nobody stays `off_air` over a segment saved on time. |
 | 12 | Nobody sends more than its limit. | `--upload-mbps`, lab | By the router's count of IP bytes, within 5% over any 10 s. One that shares nothing sends under 15% of what it plays and 50 kbit/s. |
@@ -33,9 +33,12 @@ disk. It now has the faults that showed those bugs, and neither excuse. The [fin
 | 19 | HLS has the encoder's pictures, the same from each relay, and outlives one. | relays | Pieces of the pictures are looked for in each segment, and no number may be missing. |
 | 20 | Only a valid ticket is served. | [tickets](../docs/tickets.md) | No picture for the unpaid or an edited link, nor a delay after a ticket ends; `403` for a playlist with no right. |
 | 21 | The operator's figures are true, and private. | operating | `/metrics` against the processes alive, once the census has had time. |
+| 22 | With no origin, viewers say that they have no signal. | protocol, [group](../docs/group.md) | From 10 s into an outage until its end, the reason is `no_signal`. |
+| 23 | A member says that it is well only when it has a majority, and has caught up. | group | Its `/healthz`, twice a second. A 200 is never behind what was acknowledged when it lost its disk, nor behind for a second, nor given 3 s after the majority went. |
+| 24 | Nothing is acknowledged without a majority. | group | No segment is both made and acknowledged while the plan has left none. |
+| 25 | Servers can be changed in mid-match, and an unsafe change is refused. | group | The exit status of each `layermesh group`, and all the other rows meanwhile. |
 
-Rows 1 to 5 are the README's five. Row 3 is owed from a cover of 1.25, where release 0.1 needed about 1.26. Row 4 allows one kind of gap, which
-[cannot be avoided](one-rule-for-signing.md#what-no-rule-can-mend): with disk and encoder both lost, nobody can say whether one more number was signed. Each is noted.
+Rows 1 to 5 are the README's five. Row 3 is owed from a cover of 1.25, where release 0.1 needed about 1.26. Row 4 lets one origin jump after a lost disk, and notes each jump. A group may not.
 The reuse in `rollback` cannot be avoided either. It is printed as `KNOWN`, as are the misses in `nats`, which are an open bug. Each of those plans fails if its bug does not show,
 or shows more: a reuse once the viewers have been back for a second, or over a tenth of the base missed.
 
@@ -57,6 +60,7 @@ The plans are fixed, and run side by side as far as there are cores. `make audit
 | `encoder` | The disk is lost the moment that it has acknowledged the real encoder's segment. | num-8 |
 | `both` | The real encoder is killed with the origin, which loses its disk. | not run |
 | `twins` | Two origins have one key and name. | num-14 |
+| `tracked-twins` | The same, with a lone tracker that both call. | not run |
 | `tracker` | The only tracker stands alone behind a queue, stalls, and is 1.3 s from some. | time-1, time-6 |
 | `outages` | The origin and its feed die while a lone tracker lives. | time-9 |
 | `busy` | Viewers run for a part of each moment. | time-8 |
@@ -72,7 +76,24 @@ The plans are fixed, and run side by side as far as there are cores. `make audit
 | `figures` | Viewers leave, the feed pauses and the origin restarts, under the operator's eyes. | ops-2 |
 | `page` | Chromium loads the player with no `autoplay`, plays it with no consent, and removes it. | nothing |
 
-It has no TLS, no flood and no real player of HLS, and does not look at a browser's screen. In [`match`](../internal/lab/audit/plan_match.go) the origin has 4 Mbps, and there is a
+These plans have a group, of three unless they say otherwise. Each member has a block device. Twice a second each is also sent a repeat of an acknowledged segment, with no receipt,
+so that one which answers too soon is heard doing so. The encoder follows today's ingest.md, where that of the plans above follows release 0.2's.
+
+| plan | what happens |
+| --- | --- |
+| `leaders` | The leader is killed, frozen, cut off from the members, cut off from its viewers too, stopped, and loses power. |
+| `stale` | It comes back blank or on an old image, with the encoder and without. These are the lost disks for which one origin once had to leave no gap. |
+| `overlaps` | The newest segments are on two disks. One is lost, and the other is out of reach. |
+| `minorities`, `blackouts`, `reboots` | The majority is away for 2 to 17 s. All lose their unsynced writes. All get another boot id. |
+| `five` | Two members of five fail at once, in each way, and then three. |
+| `churn` | A member fails every five seconds, 24 times. |
+| `bad-disks`, `bad-lines` | A disk fills or hangs. The leader's line is one-way, lossy or thin, and the encoder is held up. |
+| `two-encoders`, `old-encoder`, `group-encoder` | The encoder with the turn is lost; one written for 0.2 knows one member; `layermesh encode` feeds the group. |
+| `pauses` | The leader fails in a pause, and as one begins and ends. Then the majority goes. |
+| `replacements`, `returners`, `growing` | Every server is replaced; retired members come back; one origin becomes three. |
+| `alone`, `all-lost` | The member that is behind goes on alone. Every disk is lost. |
+
+The audit has no TLS, no flood and no real player of HLS, and does not look at a browser's screen. In [`match`](../internal/lab/audit/plan_match.go) the origin has 4 Mbps, and there is a
 stand-alone tracker, and 21 viewers with 0.6 to 4 Mbps:
 
 | seconds | what happens |
@@ -95,6 +116,35 @@ so that no machine need have had it.
 
 The audit had two faults of its own in run 1. Job control hung up on a frozen viewer, and the checker took a dead origin for one that never came back,
 and so *passed* promise 3. A run now fails if a third of its segments are not owed.
+
+## The check of the ledger
+
+When the ledger replaced the publisher, four promises changed, and the checker with them. No old plan's timing, workload or limits changed otherwise.
+
+- One origin may jump after any lost disk, and answers `410` meanwhile. The check of no gap moved to `stale`.
+- A segment that is five eighths of the delay old may get `410`, and a pause may follow.
+- `off_air` is owed only while the origin has been up for 10 s. With it away, `no_signal` is owed, which is a new check.
+- `Layermesh-Standby` is ignored, so the check that such a segment is never taken went, with its test.
+- In `rollback`, the excused reuse begins sooner, as the origin waits less after a start, and the jump that ends it passes over two segments.
+
+No run of a group had a gap, a number used twice, a wrong byte or a lost segment that could still be played while a majority of its disks lasted. The faults were at the edges:
+
+| plan | finding | state |
+| --- | --- | --- |
+| `disks` | One origin, on an image 3 s old and with a new encoder, signed 0.6 s after its start, before its viewers had redialled. A number was played with two contents. Release 0.2 had passed. | Mended: a new feed waits 3 s |
+| `twins` | A link that names two origins no longer brings them together, since a viewer keeps its first signed list. Both stayed on air, and green. Release 0.2 had passed. | **Open**: num-14. `tracked-twins` holds |
+| `all-lost` | A follower withheld the answer to a segment that was handed back, for want of a clock. The later ones were never taken back, and nothing was signed for 7 s. | Mended |
+| `all-lost` | With a new encoder too, the group stayed `lost` for good in two runs of six. Followers did not pass on what viewers showed them, which is thought to be the cause. | Mended in 2825b95 |
+| `match` | A new feed got `412` six times, for video that it had never had. | Mended |
+| `stale` | A member that catches up is not given video that is past due. After each had been blanked, 49 segments of 103 were on no majority of disks. | A limit. The guide and the check were narrowed |
+| `leaders` | A member that was cut off answers `/healthz` with 200 while up to 14 segments behind, for under 0.5 s. | Left. The check allows a second |
+| `all-lost` | With every disk on an old image, the log says that a number was signed twice, though the record shows none. | Open, and not traced. That case is outside the group's promises |
+| `disks` | The warning of a number signed twice came back at every restart. | Mended, by its author's word |
+
+Six complaints were the audit's own. It assumed an exact due time for a segment whose answer went unheard. Its group encoder kept no segments at first. It expected back a segment whose receipt it had
+thrown away itself. And it first held every 200 from `/healthz` to be up to date, which the documents promise only after a lost disk. After a jump it divided the time among numbers that were never made, and it wanted a skip under the
+very number of a segment that no machine had kept, where the protocol puts it under one of the jump's. Those two were corrected after the last run, whose records were then judged again. One guess was wrong too: that the wait for a clock would hang a group
+for good after a reboot. `reboots` showed a wait of under 4 s.
 
 ## Findings
 

@@ -162,7 +162,7 @@ func (c *checker) checkPlace(a, last *ack, mayJump, mayPause, rivals bool) {
 	_, a.reuses = c.numbered[a.Seq]
 	c.expect(numbering, !a.reuses, a.At, "the number %d was used again", a.Seq)
 	places := 1
-	if !rivals && a.Seq > last.Seq {
+	if !rivals && !mayJump && a.Seq > last.Seq {
 		places = min(a.Seq-last.Seq, 1+a.Skipped)
 	}
 	c.expect(numbering, a.reuses || a.Seq == last.Seq+places || mayJump && a.Seq > last.Seq, a.At, "segment %d follows %d", a.Seq, last.Seq)

@@ -116,3 +116,31 @@ func TestAKnownBugExcusesOnlySoMuch(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupIsHeldToItsOwnPromises(t *testing.T) {
+	const at, member = 20_500, "m1"
+	well := func(at int64, seq int) event { return event{At: at, Kind: health, Node: member, Status: 200, Seq: seq} }
+	away := func(ms int64) []event {
+		return []event{{At: at, Kind: paused, Node: origin}, {At: at + ms, Kind: resumed, Node: origin}}
+	}
+	for name, c := range map[string]struct {
+		promise string
+		story   []event
+		caught  bool
+	}{
+		"well, and up to date":          {trueHealth, []event{well(at, 20)}, false},
+		"well, and behind for a moment": {trueHealth, []event{well(at, 9), well(at+500, 20)}, false},
+		"well, and behind for a second": {trueHealth, []event{well(at, 9), well(at+1000, 9)}, true},
+		"well too soon on a blank disk": {trueHealth, []event{{At: at, Kind: replaced, Node: member}, well(at+100, 19)}, true},
+		"well with no majority":         {trueHealth, append(away(5000), well(at+4000, 24)), true},
+		"signing with no majority":      {needsMajority, away(2000), true},
+		"playing on with no origin":     {noSignal, away(15_000), true},
+		"a repeat that is turned away":  {nothingLost, []event{{At: at, Kind: answered, ID: "feed/9", Status: 410}}, true},
+	} {
+		events := slices.Concat(faultless(), c.story)
+		slices.SortStableFunc(events, byTime)
+		if broken := check(leaders, events).broken[c.promise]; len(broken) > 0 != c.caught {
+			t.Errorf("%s: the complaints were %q", name, broken)
+		}
+	}
+}

@@ -72,7 +72,7 @@ func (c *checker) checkPlays(v *node, shown map[string]bool) map[int]event {
 		if e.Kind != played {
 			continue
 		}
-		passedOver := func(a *ack) bool { return last < a.Seq && a.Seq < e.Seq }
+		passedOver := func(a *ack) bool { return last < a.Seq && a.Seq < e.Seq && !a.orphaned }
 		c.expect(inOrder, last == 0 || e.Seq == last+1 || e.Seq > last && !slices.ContainsFunc(c.acked, passedOver), e.At, "%s reported %d after %d", v.name, e.Seq, last)
 		if reports[e.Seq], last = e, e.Seq; e.Layers == 0 {
 			continue
@@ -127,6 +127,12 @@ func (c *checker) checkDeadlines(v *node, reports map[int]event) {
 			continue
 		}
 		report, reported := reports[a.Seq]
+		if !reported && a.orphaned { // nobody knows its number now, so its deadline is skipped under one of the jump's
+			i := slices.IndexFunc(v.said, func(e event) bool { return e.Kind == played && e.Seq > a.Seq })
+			if reported = i >= 0 && v.said[i].Layers == 0; reported {
+				report = v.said[i]
+			}
+		}
 		c.expect(pauses, !reported || report.At >= a.ready, report.At, "%s skipped %d, which was not made for another %d ms", v.name, a.Seq, a.ready-report.At)
 		if reported && report.Layers == 0 && report.At >= a.ready {
 			c.expect(onTime, report.At >= a.Due-v.earlyMs, report.At, "%s skipped %d, which was not due for another %d ms", v.name, a.Seq, a.Due-report.At)
