@@ -20,6 +20,7 @@ type newcomer struct {
 	now     mesh.Time
 	clock   clock.Clock
 	parents *parents.Table
+	silent  bool // the tracker has stopped answering
 }
 
 func arrive() *newcomer {
@@ -35,7 +36,9 @@ func (n *newcomer) run(d time.Duration, v visit.Viewer) (sent []wire.Hello) {
 			q.Hear(n.now)
 		}
 		if to, m, send := n.Poll(n.now, v); send {
-			sent = append(sent, m)
+			if sent = append(sent, m); n.silent {
+				continue
+			}
 			n.Answer(n.now, to, &wire.Introduction{Nonce: m.Nonce, Time: n.now, ComeBack: time.Minute, Newest: stream.Mark{Seq: 1, Due: script.Start + 8*s}})
 		}
 	}
@@ -66,5 +69,35 @@ func TestALonelyViewerSaysWhetherItIsStrandedAndVouchesOnlyForAViewerThatServesI
 	}
 	if m := n.run(5*s, visit.Viewer{Lonely: true})[0]; m.Stranded || !m.Seeded || m.Parent != script.Ann {
 		t.Errorf("with three parents, it sent %+v", m)
+	}
+}
+
+// A tracker that dies just after its first answer takes the newcomer's handshakes with it. When it is back,
+// one Hello is spent on finding that the old socket is dead, so the newcomer is left out for up to two waits.
+func TestANewcomerWithNoWayInBacksOffFromASilentTrackerNoFurtherThanAStranger(t *testing.T) {
+	for name, c := range map[string]struct {
+		parent, silent bool
+		delay          time.Duration
+		prompt         bool
+	}{
+		"it has no way in":      {silent: true, prompt: true},
+		"its tracker answers":   {},
+		"it has a parent":       {silent: true, parent: true},
+		"it has had a manifest": {silent: true, delay: 8 * s},
+	} {
+		n := arrive()
+		n.run(s/10, visit.Viewer{})
+		if n.silent = c.silent; c.parent {
+			n.parents.At(n.parents.Add(n.now, script.Ann, mesh.Tracker(0))).Advertised(n.now, &wire.Advert{})
+		}
+		var longest time.Duration
+		for last := n.now; n.now < script.Start+time.Minute; longest = max(longest, n.now-last) {
+			if len(n.run(s/10, visit.Viewer{Lonely: true, Delay: c.delay})) > 0 {
+				last = n.now
+			}
+		}
+		if prompt := longest <= 3*s/2; prompt != c.prompt {
+			t.Errorf("when %s, it waited up to %v between Hellos", name, longest)
+		}
 	}
 }

@@ -14,7 +14,8 @@ const (
 	// waits longer, at random, so that an outage does not end in a stampede, up to lastRetry.
 	FirstRetry = 700 * time.Millisecond
 	lastRetry  = 4 * time.Second
-	// One that has never been answered has no other way in, and no head start when it is.
+	// One that has never been answered has no other way in, and no head start when it is. Nor has one
+	// whose tracker fell silent before it had a parent, since its handshakes went through that tracker.
 	strangerRetry = 1500 * time.Millisecond
 	// One that is calm waits longer the larger the audience, up to calmRetry.
 	calmRetry   = 30 * time.Second
@@ -31,6 +32,7 @@ type Need struct {
 	Wanted  bool          // contacts, the time, or word of the feed
 	Urgent  bool          // so that it must not back off
 	AtOnce  bool          // without any wait
+	Outside bool          // it has yet to reach the mesh: it has no parent, and has had no manifest
 	Calm    bool          // it has parents, and no word to keep fresh
 	Alone   bool          // in a pause, and only a tracker will give it the next promise
 	Overdue mesh.Time     // when the next segment is overdue, or Never
@@ -164,7 +166,7 @@ func (s *Schedule) longestWait(need Need, overdue bool) time.Duration {
 		return FirstRetry
 	case need.Calm:
 		longest = min(max(s.away/calmDivisor, lastRetry), calmRetry)
-	case s.answeredAt == mesh.Never:
+	case s.answeredAt == mesh.Never, need.Outside && s.unanswered != mesh.Never:
 		longest = strangerRetry
 	}
 	if overdue && need.Delay < 2*lastRetry { // twice in a delay, however short
