@@ -56,9 +56,32 @@ Simulated with 10,000 viewers, one run each, on the scenario's own seed unless a
 | `rtc-outage` | 0.741 | 0.758 | 0.355 | 0.374 | 4 |
 
 The last four were run before the mend of the clock's bounds. `rtc-outage` misses its targets of 0.80, 0.60 and nobody under 99%.
-The last of those held at 4beecc4. No viewer skipped twice, but some who arrived as the 3 s outage began waited 11 to 12 s for a first picture, where only one did before. The 99th percentile of that wait rose from 9.2 s to 9.9 s. The cause was not traced.
+The last of those held at 4beecc4. No viewer skipped twice, but some who arrived as the 3 s outage began waited 11 to 12 s for a first picture, where only one did before. The 99th percentile of that wait rose from 9.2 s to 9.9 s. The last section has the cause.
 
 In `rtc-failover` a segment is announced 35 or 45 ms after it is ready, and 435 to 501 ms after at the four losses of a leader. In `swarm` with 300 viewers, on real disks, that was about 70 ms, and 472 to 511 ms, with no violation and
 nobody under 99%. Its efficiency there was 0.818.
 
 `explore` failed 14 of the 120 seeds from 10,000,001. Nine of those drew a group. Three were the slow backlog, and no other had a violation. The rest missed the base or were slow to recover their quality, and were not traced.
+
+## Newcomers whose tracker died just after it answered
+
+The slow newcomers had not arrived during the outage, but 0.2 to 0.4 s before it. Each had its first answer, and then lost all its handshakes with the tracker.
+Having been answered, it backed off to 4 s between Hellos, where one that has never been answered stops at 1.5 s. Its first Hello after the restart only showed that the old socket was dead, so it waited twice.
+One that arrived at 21.6 s, in an outage from 22 to 25 s, said Hello at 24.6, 28.6 and 31.6 s, and had a picture at 33.8 s.
+
+At 4beecc4 a newcomer with no manifest asked every 0.7 s, to find out whether the feed had paused. That covered this case too, and was removed when [a pause became a promise](a-pause-is-a-promise.md).
+We also suspected the 30 s for which a failed tracker is passed over, but a lone tracker never is.
+
+Now a viewer with no live parent and no manifest yet stops at 1.5 s too, for as long as a Hello is unanswered. One whose tracker answers backs off as before.
+
+These runs have the network and classes of `rtc-outage` with 400 viewers, and 32 more who arrive in the second before an outage of 3 s. The figures are those newcomers' waits for a first picture.
+
+| | seeds 1 to 6, 192 newcomers: 90th percentile, longest, number over 9 s | seeds 101 to 108, run after the choice, 256 newcomers |
+| --- | --- | --- |
+| 4beecc4 | 6.2 s, 8.8 s, 0 | 6.1 s, 8.0 s, 0 |
+| backing off to 4 s | 7.9 s, 10.9 s, 8 | 8.8 s, 10.9 s, 19 |
+| **to 1.5 s** | 6.9 s, 8.1 s, 0 | 7.0 s, 8.8 s, 0 |
+| to 0.7 s | 6.1 s, 8.0 s, 0 | not run |
+
+Asking every 0.7 s would win back the last 0.8 s at the 90th percentile. We did not choose it, because an overloaded tracker is silent too, and these newcomers would ask it twice as often. That cost was not measured.
+`rtc-cup-final` at 2,000 viewers gives the same figures with and without the change.
