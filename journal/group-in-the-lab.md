@@ -85,3 +85,6 @@ These runs have the network and classes of `rtc-outage` with 400 viewers, and 32
 
 Asking every 0.7 s would win back the last 0.8 s at the 90th percentile. We did not choose it, because an overloaded tracker is silent too, and these newcomers would ask it twice as often. That cost was not measured.
 `rtc-cup-final` at 2,000 viewers gives the same figures with and without the change.
+
+In one run of `rtc-outage` at 10,000 viewers, nobody is now under 99%, and the 99th percentile of the wait is 9.3 s. Efficiency is 0.753 and the worst 10 s 0.341, which still miss their targets.
+Both are lower than in the table of results. That run was also before the mend of the clock's bounds, so we cannot say whether either change, or chance, is the reason.
