@@ -64,7 +64,7 @@ test-browser: build video-tools browser-tools ## Put real video through Chromium
 	go test -tags browser -count=1 -v ./internal/programs/web/e2e
 
 .PHONY: test-relay bench-relay
-test-relay: build video-tools browser-tools npm-tools ## Block UDP, kill relays, and play HLS through nginx (Linux; 12 minutes)
+test-relay: build video-tools browser-tools npm-tools ## Block UDP, kill relays, and play HLS through nginx (Linux; 17 minutes)
 	@{ command -v nginx && command -v Xvfb && command -v xdotool; } >/dev/null || $(call install,nginx-light xvfb xdotool)
 	npm ci --prefix internal/programs/web/e2e/testdata/hlsjs --ignore-scripts --no-audit --no-fund
 	go test -tags browser,relay -count=1 -timeout 30m -v -run ^TestRelay ./internal/video/hls ./internal/programs/web/e2e
@@ -128,7 +128,7 @@ compare: build video-tools browser-tools ## Race p2p-media-loader in real browse
 	go mod download # while there is still a network
 	go test -C internal/lab/e2e -tags netns -exec 'nice -n -10 unshare --net' -timeout 0 -run P2PMediaLoader $(COMPARE)
 
-audit: player video-tools browser-tools ## Hold real processes to the promises while they fail, in all plans or PLANS (Linux, as root; 6 minutes on 16 cores)
+audit: player video-tools browser-tools ## Hold real processes to the promises while they fail, in all plans or PLANS (Linux, as root; about 10 minutes on 32 cores)
 	CGO_ENABLED=0 $(BUILD) -o bin/audit/ ./cmd/layermesh ./internal/lab/audit/...
 	rm -rf bin/audit/run
 	bin/audit/audit bin/audit/layermesh bin/audit/run $(PLANS)

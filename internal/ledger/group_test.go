@@ -413,3 +413,22 @@ func TestAGroupThatHasLostEveryDiskRecoversFromAViewerAtAnyMember(t *testing.T) 
 	w.run(4 * sec)
 	w.wantKept(t, true)
 }
+
+func TestAGroupOfOldImagesThatIsFoundOutInTimeReportsNoReuse(t *testing.T) {
+	w := onAir(1, 3)
+	w.audit.quorum = 0
+	var images []*store.Mem
+	for _, n := range w.nodes {
+		images = append(images, n.disk.Snapshot())
+	}
+	w.run(5 * sec)
+	for i, n := range w.nodes {
+		n.kill()
+		n.swapDisk(images[i])
+	}
+	w.startAll()
+	w.run(5 * sec)
+	if w.wantKept(t, true); w.leader().status().Reused != 0 {
+		t.Errorf("it says that %d was signed twice", w.leader().status().Reused)
+	}
+}

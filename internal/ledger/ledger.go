@@ -199,11 +199,11 @@ func (l *Ledger) settle(now mesh.Time) {
 
 // applied notes what an entry means to this process, and not to the log.
 func (l *Ledger) applied(now mesh.Time, e *entry) {
+	isNew := e.At >= l.member.clock.time(l.opened).Truncate(time.Millisecond) // and not one that a start has replayed
 	switch {
 	case e.Doubt != nil:
-		l.reused = cmp.Or(e.Doubt.Reused, l.reused)
-		l.firstMade, l.rival = 0, l.rival || e.Doubt.Rival && e.At >= l.member.clock.time(l.opened).Truncate(time.Millisecond)
-	case e.Turn != nil:
+		l.firstMade, l.reused, l.rival = 0, cmp.Or(e.Doubt.Reused, l.reused), l.rival || e.Doubt.Rival && isNew
+	case e.Turn != nil && isNew:
 		l.firstMade, l.turnSeen = cmp.Or(l.firstMade, e.Segment.Seq), now
 	}
 }
