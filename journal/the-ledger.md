@@ -104,3 +104,6 @@ Both were made by models that had not written the code. Each of these has a test
 
 The audit also showed that a member which catches up copies only the video that is not yet due. Older segments keep their numbers and receipts, but after several blank disks in turn their video may be on no disk.
 Nothing reads it today. An archive will have to copy it.
+
+A later run of 100,000 seeds failed on two. One origin crashed after saving a segment, came back on a copy of that disk when the segment was overdue, and acknowledged the repeat without ever announcing it.
+To sign it then is not safe, since the original disk may have lost it and used the number. So a disk in doubt now refuses such a repeat.

@@ -64,6 +64,10 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		if old.Sum != r.record.Sum {
 			return Receipt{}, nil, fmt.Errorf("segment %.80q: %w", h.Feed+"/"+h.Index, ErrConflict)
 		}
+		// A disk in doubt signs nothing that is overdue, and so cannot say that it has been announced.
+		if (s.Doubt || old.Seq < s.Jumped) && old.Due <= c.time(now) && l.signer.manifests[old.Seq] == nil {
+			return Receipt{}, nil, ErrOverdue
+		}
 		if _, held := b.videos[old.file()]; !held && i >= len(s.Recent)-len(s.live()) {
 			return Receipt{}, &entry{Segment: &old}, errWait // the disk has damaged it
 		}
