@@ -100,6 +100,7 @@ Both were made by models that had not written the code. Each of these has a test
 | One origin on a disk image, with a new encoder, signed 0.6 s after its start, and its viewers redialled at 0.7 s. A number was played with two contents, which 4beecc4 had not done. | Deleting all listening went too far. A feed that the disk does not know is held for 3 s after a start. That loses no video. |
 | After a reboot of all, with an encoder that sends no time, a follower held the answer to a repeat for ever. The mend that holds a receipt had brought that: only a new segment made the leader guess the time. | Any segment does, and the name is logged before the answer. The model now has such encoders. |
 | With every disk lost and a new encoder, the group stayed lost if no viewer happened to be the leader's child (2 runs of 6). | A follower passes on what it is shown. |
+| While a new feed was being held for those 3 s, the origin promised a pause over it, and then refused its oldest segments. | No pause is promised while a request is waiting. |
 | A member whose disk had failed kept its children, and had nothing for them. | It stops serving. |
 
 The audit also showed that a member which catches up copies only the video that is not yet due. Older segments keep their numbers and receipts, but after several blank disks in turn their video may be on no disk.

@@ -400,3 +400,18 @@ func TestAnEncoderIsNotAskedForWhatAnotherHasMade(t *testing.T) {
 		t.Errorf("after %d it got %v", next.Receipt.Seq, err)
 	}
 }
+
+func TestNoPauseIsPromisedOverASegmentThatIsBeingHeld(t *testing.T) {
+	w := onAir(1, 1)
+	n := w.nodes[0]
+	w.encoders[0].stopped = true
+	n.kill()
+	w.run(6 * sec)
+	n.start()
+	w.run(100 * ms)
+	held := segment(0)
+	held.Age = 4 * sec
+	if _, err := n.submit(held); err != nil {
+		t.Errorf("with a second left, it got %v", err)
+	}
+}

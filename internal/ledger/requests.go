@@ -150,7 +150,7 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 		}
 		return err != errWait
 	})
-	if canDecide() {
+	if canDecide() && len(l.requests) == 0 { // a segment that is being held is no silence
 		if e := l.pause(now); e != nil {
 			propose(e)
 		}

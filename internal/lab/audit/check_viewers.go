@@ -72,7 +72,7 @@ func (c *checker) checkPlays(v *node, shown map[string]bool) map[int]event {
 		if e.Kind != played {
 			continue
 		}
-		passedOver := func(a *ack) bool { return last < a.Seq && a.Seq < e.Seq && !a.orphaned }
+		passedOver := func(a *ack) bool { return last < a.Seq && a.Seq < e.Seq && !(a.orphaned && a.Due > a.lost) }
 		c.expect(inOrder, last == 0 || e.Seq == last+1 || e.Seq > last && !slices.ContainsFunc(c.acked, passedOver), e.At, "%s reported %d after %d", v.name, e.Seq, last)
 		if reports[e.Seq], last = e, e.Seq; e.Layers == 0 {
 			continue
@@ -127,7 +127,7 @@ func (c *checker) checkDeadlines(v *node, reports map[int]event) {
 			continue
 		}
 		report, reported := reports[a.Seq]
-		if !reported && a.orphaned { // nobody knows its number now, so its deadline is skipped under one of the jump's
+		if !reported && a.orphaned && a.Due > a.lost { // nobody knows its number now, so its deadline is skipped under one of the jump's
 			i := slices.IndexFunc(v.said, func(e event) bool { return e.Kind == played && e.Seq > a.Seq })
 			if reported = i >= 0 && v.said[i].Layers == 0; reported {
 				report = v.said[i]
