@@ -108,3 +108,5 @@ Nothing reads it today. An archive will have to copy it.
 
 A later run of 100,000 seeds failed on two. One origin crashed after saving a segment, came back on a copy of that disk when the segment was overdue, and acknowledged the repeat without ever announcing it.
 To sign it then is not safe, since the original disk may have lost it and used the number. So a disk in doubt now refuses such a repeat.
+
+On the last code, 4283af1, seeds 600,000 to 699,999 all pass. That takes about 100 minutes of one core.

@@ -108,7 +108,9 @@ func (w *world) survey() { w.note(event{Kind: surveyed, IDs: w.segmentsIn(dataDi
 func (w *world) segmentsIn(folder string) (ids []string) {
 	segments := w.encoder.everything()
 	must(filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if errors.Is(err, fs.ErrNotExist) && path != folder { // a running member has renamed it
+			return nil
+		} else if err != nil || entry.IsDir() {
 			return err
 		}
 		data, err := os.ReadFile(path)
