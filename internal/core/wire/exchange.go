@@ -81,16 +81,6 @@ func (r *reader) holdings(into []Holding) []Holding {
 	return into
 }
 
-// Report is how a parent sees itself and the mesh. Rates are in bytes a second.
-type Report struct {
-	Upload float64 // what it can send in all
-	Share  float64 // its upload divided among its children
-	Supply float64 // the mesh's upload for each viewer; 0 for no opinion
-	Yield  float64 // the part of that which becomes video
-	Aim    int     // the layers that the tide gives it
-	Queue  float64 // its queued children, after the first, for each that is watching; from 0 to 1
-}
-
 // Advert tells a child of pieces that its parent has gained.
 type Advert struct {
 	Sent      Stamp
@@ -100,21 +90,14 @@ type Advert struct {
 	Holdings  []Holding // in increasing order of Seq
 }
 
-const (
-	reportFlag = 0x80
-	// The aim has the low half of a byte, and the queue the high half.
-	halfByte = 15
-	// YieldScale lets a yield travel as a rate.
-	YieldScale = 1 << 16
-)
+const reportFlag = 0x80
 
 // Append implements the encoding.
 func (m *Advert) Append(b []byte) []byte {
 	b = append(be.AppendUint16(append(b, byte(KindAdvert)), uint16(m.Sent)), waitByte(m.Wait))
 	if m.HasReport {
 		b[len(b)-1] |= reportFlag
-		b = appendRate(appendRate(appendRate(b, m.Report.Upload), m.Report.Share), m.Report.Supply)
-		b = append(appendRate(b, m.Report.Yield*YieldScale), byte(m.Report.Aim)|byte(min(max(m.Report.Queue, 0), 1)*halfByte+0.5)<<4)
+		b = m.Report.append(b)
 	}
 	return appendHoldings(b, m.Holdings)
 }
@@ -126,10 +109,7 @@ func (m *Advert) Decode(f mesh.Frame) error {
 	wait := r.u8()
 	m.Wait, m.HasReport, m.Report = waitOf(wait), wait&reportFlag != 0, Report{}
 	if m.HasReport {
-		m.Report = Report{Upload: r.rate(), Share: r.rate(), Supply: r.rate(), Yield: r.rate() / YieldScale}
-		both := r.u8()
-		m.Report.Aim, m.Report.Queue = int(both&halfByte), float64(both>>4)/halfByte
-		r.require(m.Report.Aim <= stream.MaxLayers)
+		m.Report = r.report()
 	}
 	m.Holdings = r.holdings(m.Holdings)
 	return r.end()
