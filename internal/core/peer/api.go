@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/schedule"
@@ -20,6 +21,7 @@ type Config struct {
 	FirstTracker mesh.Addr       // the tracker to ask first, or 0 for any
 	Self         mesh.Addr
 	Meter        mesh.Meter
+	HTTPS        cdn.Driver // nil in a driver that never gives the peer [Sources]
 
 	// Clock, if set, is where the peer keeps the origin's time, for a driver that passes it on or judges tickets by it.
 	Clock *clock.Clock
@@ -120,6 +122,8 @@ type Stats struct {
 	PlayedBytes, DuplicateBytes, UnfinishedBytes int64
 	FromOrigin, FromPeers, ServedBytes           int64
 	SentBytes                                    int64 // of every kind, with packet headers
+
+	cdn.Stats
 
 	Changes  [status.Reasons]int    // how often it has come to stand where each says
 	Partings [neighbours.Causes]int // parents and children lost, for each
