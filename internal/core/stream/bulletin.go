@@ -17,6 +17,7 @@ type Topic uint8
 const (
 	Servers   Topic = iota // the members, trackers and relays
 	Programme              // what is on, and when
+	Allowance              // what viewers may take from the CDN
 	Topics    = 8          // how many there can be
 )
 

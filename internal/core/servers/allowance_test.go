@@ -1,0 +1,24 @@
+package servers
+
+import (
+	"bytes"
+	"math"
+	"testing"
+)
+
+func TestAnAllowanceTooLargeToWriteIsUnlimited(t *testing.T) {
+	if got := DecodeAllowance(Allowance{Upper: math.Inf(1), Shut: 1}.Encode()); got != (Allowance{Unlimited, 1}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func FuzzAllowance(f *testing.F) {
+	f.Add([]byte{})
+	f.Add(Allowance{125_000, 0.3}.Encode())
+	f.Fuzz(func(t *testing.T, body []byte) {
+		a := DecodeAllowance(body)
+		if again := a.Encode(); a.Shut > 1 || len(body) >= len(again) && !bytes.HasPrefix(body, again) {
+			t.Errorf("%x was read as %+v", body, a)
+		}
+	})
+}
