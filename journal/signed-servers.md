@@ -80,6 +80,9 @@ At 2,000 simulated viewers with one origin, efficiency did not move. At caf4828,
 **The list does not simply replace the link.** A viewer may reach a tracker under a name that the origin does not know, as when the origin calls itself `localhost` and a phone uses its
 address on the network. So the link's other servers stay as spares, which are called only while no listed one answers.
 
+That alone brought back num-14. Each of two rival origins signed a list with only itself, so a link that named both no longer mixed their audiences, and the audit's plan `twins` failed every time.
+Now a viewer keeps one routine appointment at each spare that it has never called. That costs no extra visit unless the spare is dead.
+
 **Slots are each node's own.** A link made later may number the servers differently from the list. If a node took the list's numbers, a newcomer's handshakes would be under way through a slot that had just changed its meaning.
 
 ## A server finds itself

@@ -97,8 +97,7 @@ var bothKilled = &plan{name: "both", cores: 2, originKbps: 8000, settings: []str
 
 // twins copies the origin's folder to another machine, and leaves the old one on. Some viewers' links name both.
 // Two that cannot hear of each other must both sign, so the other promises are not owed.
-var twins = &plan{name: "twins", cores: 1, originKbps: 8000, tests: []string{rightBytes, oneOrigin}, only: true, write: writeTwins,
-	bug: "num-14", symptom: `they said`}
+var twins = &plan{name: "twins", cores: 1, originKbps: 8000, tests: []string{rightBytes, oneOrigin}, only: true, write: writeTwins}
 
 // trackedTwins is twins with a lone tracker, which both origins call.
 var trackedTwins = &plan{name: "tracked-twins", cores: 1, originKbps: 8000, settings: []string{loneTracker}, tests: twins.tests, only: true, write: func(s *script) {

@@ -21,6 +21,7 @@ type rota struct {
 type post struct {
 	addr    mesh.Addr
 	spare   bool      // the link names it, but the signed list does not
+	visited bool      // it has been sent a Hello
 	suspect mesh.Time // until when
 }
 
@@ -41,7 +42,7 @@ func (r *rota) replace(listed, spare []mesh.Addr) {
 	for i, addr := range slices.Concat(listed, spare) {
 		posts = append(posts, post{addr: addr, spare: i >= len(listed)})
 		if old := r.index(addr); old >= 0 {
-			posts[i].suspect = r.posts[old].suspect
+			posts[i].visited, posts[i].suspect = r.posts[old].visited, r.posts[old].suspect
 		}
 	}
 	r.posts = posts
@@ -85,8 +86,17 @@ func (r *rota) len(now mesh.Time) (n int) {
 
 // take returns the tracker whose turn it is, given how many Hellos have not met the viewer's need.
 // After a round of those, the suspects are tried too: the rest may answer, and yet know nobody.
-func (r *rota) take(now mesh.Time, tries int) mesh.Addr {
+//
+// A viewer that needs nothing calls once on each spare. That may be a second origin with the same key,
+// which signs a list of its own. Neither gives way until their audiences have met.
+func (r *rota) take(now mesh.Time, tries int, needy bool) mesh.Addr {
 	r.last = r.after(now, r.last, tries < r.len(now))
+	if i := slices.IndexFunc(r.posts, func(p post) bool { return p.spare && !p.visited }); i >= 0 && !needy && tries == 0 {
+		r.last = r.posts[i].addr
+	}
+	if i := r.index(r.last); i >= 0 {
+		r.posts[i].visited = true
+	}
 	return r.last
 }
 

@@ -79,3 +79,13 @@ func TestASpareIsAskedOnlyWhileNoListedTrackerAnswers(t *testing.T) {
 		t.Errorf("with none up, it sent %v", sent)
 	}
 }
+
+func TestASpareThatWasNeverAskedGetsOneAppointment(t *testing.T) {
+	for _, dead := range [][]mesh.Addr{nil, {third}} {
+		v := introduced(1, 7*s)
+		v.Use([]mesh.Addr{first}, []mesh.Addr{third})
+		if sent := keepAppointments(v, s, time.Minute, dead...); count(sent, third) != 1 || count(sent, first) < 7 {
+			t.Errorf("with %v dead, it sent %v", dead, sent)
+		}
+	}
+}

@@ -109,7 +109,7 @@ func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 
 	nonce = s.rng.Uint64()
 	if to = s.answerer; !back {
-		to = s.trackers.take(now, s.tries)
+		to = s.trackers.take(now, s.tries, need.Wanted)
 	}
 	s.sent, s.unanswered = now, min(s.unanswered, now)
 	s.awaited = append(slices.DeleteFunc(s.awaited, func(h hello) bool { return now-h.sent > lostAnswer }), hello{to: to, nonce: nonce, sent: now})
@@ -140,7 +140,7 @@ func (s *Schedule) Lost(now mesh.Time, tracker mesh.Addr) {
 	}
 }
 
-// Use replaces the trackers. The spares are asked only while none of the rest answers.
+// Use replaces the trackers. The spares are asked once, and then only while none of the rest answers.
 func (s *Schedule) Use(listed, spare []mesh.Addr) { s.trackers.replace(listed, spare) }
 
 // After returns the tracker whose turn follows another's.
