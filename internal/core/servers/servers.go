@@ -54,7 +54,7 @@ func (s Server) is(t Server) bool {
 // List is all of a broadcast's servers.
 type List struct {
 	Servers []Server
-	// CDN, if not empty, is the address of a cache in front of the relays' HLS.
+	// CDN, if not empty, is the address of a cache of the broadcast's objects, and of any relays' HLS.
 	CDN string
 }
 

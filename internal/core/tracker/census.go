@@ -29,7 +29,7 @@ const (
 )
 
 // Census estimates the audience from a random panel of viewers. It rests on their
-// word, so it informs the operator and decides nothing about the stream.
+// word, so it informs the operator, and decides nothing but how a cap on the CDN is kept.
 type Census struct {
 	Audience  int
 	Margin    int                       // of Audience, nineteen times in twenty; 0 if everyone is counted
@@ -38,6 +38,7 @@ type Census struct {
 	NoRoom    int                       // those of them who are queued for want of room
 	Unreached int                       // those of them who are queued or joining because the stream does not reach them
 	Joins     int64                     // through this tracker, since it started
+	Drawn     Drawn                     // bytes from the CDN, likewise
 
 	// Reports is how many fresh reports the figures below rest on. It is 0, and they are
 	// unknown, if most of the panel has fallen silent or nobody is past joining.
@@ -57,6 +58,8 @@ type census struct {
 	cutoff          int
 	began, reviewed mesh.Time
 	elsewhere       func(mesh.Addr) bool // may be nil
+	format          stream.Format
+	drawn           Drawn
 }
 
 type seat struct {
@@ -68,6 +71,7 @@ type seat struct {
 	layers    int
 	room      float64
 	unreached bool
+	drawn     wire.Drawn
 }
 
 func newCensus(now mesh.Time, elsewhere func(mesh.Addr) bool) *census {
@@ -88,7 +92,10 @@ func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 		s = c.seats.put(m.Addr, seat{lot: t, recalled: m.Floor})
 		c.heads[t.rank]++
 		c.resize(now)
+	} else if floor := c.floor(now); t.rank >= floor {
+		c.drawn.add(c.format, s.drawn, m.Drawn, now-s.reported, 1/share(floor))
 	}
+	s.drawn = m.Drawn
 	s.source, s.reported, s.state, s.layers, s.room, s.unreached = m.Source, now, m.State, 0, m.Room, m.Unreached
 	if m.State == mesh.Playing || m.State == mesh.BaseOnly { // else the last segment was long ago
 		s.layers = m.Layers
@@ -159,6 +166,7 @@ func (c *census) headsFrom(rank int) (heads int) {
 
 func (c *census) estimate(now mesh.Time) (out Census) {
 	c.review(now)
+	out.Drawn = c.drawn
 	floor := c.floor(now)
 	var fresh int
 	var room float64

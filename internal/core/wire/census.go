@@ -3,6 +3,8 @@ package wire
 // The messages by which trackers keep one census between them.
 
 import (
+	"encoding/binary"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
@@ -54,7 +56,20 @@ type Return struct {
 	Layers    int
 	Room      float64
 	Unreached bool // it is kept waiting, and not for want of room
+	Drawn     Drawn
 }
+
+// Drawn is the bytes that a viewer has ever taken from the CDN.
+type Drawn struct {
+	Base  uint64 // with the manifests
+	Upper uint64
+}
+
+func (d Drawn) append(b []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(b, d.Base), d.Upper)
+}
+
+func (r *reader) drawn() Drawn { return Drawn{r.uvarint(), r.uvarint()} }
 
 // Append implements the encoding.
 func (m *Tally) Append(b []byte) []byte {
@@ -62,6 +77,7 @@ func (m *Tally) Append(b []byte) []byte {
 	for _, v := range m.Returns {
 		b = be.AppendUint32(be.AppendUint64(b, uint64(v.Addr)), v.Source)
 		b = append(b, byte(v.Floor), byte(v.State), byte(v.Layers), fractionByte(v.Room), flagByte(v.Unreached))
+		b = v.Drawn.append(b)
 	}
 	return b
 }
@@ -73,7 +89,7 @@ func (m *Tally) Decode(f mesh.Frame) error {
 	for r.more() && len(m.Returns) < MaxReturns {
 		m.Returns = append(m.Returns, Return{
 			Addr: mesh.Addr(r.u64()), Source: r.u32(), Floor: r.upto(Ranks),
-			State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(), Unreached: r.flag(),
+			State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(), Unreached: r.flag(), Drawn: r.drawn(),
 		})
 	}
 	return r.end()

@@ -122,6 +122,7 @@ type Hello struct {
 	Room     float64 // the part of the mesh's upload that the base layer leaves free
 	NoRoom   bool    // it is queued for want of room, and not because nothing reaches it
 	Posted   uint32  // as in [Subscribe]
+	Drawn    Drawn
 }
 
 // Append implements the encoding.
@@ -130,7 +131,7 @@ func (m *Hello) Append(b []byte) []byte {
 	b = appendRate(be.AppendUint64(opening(b, KindHello, m.Stream), m.Nonce), m.Upload)
 	b = be.AppendUint64(append(b, flagByte(m.First), flagByte(m.Seeded), flagByte(m.Stranded)), uint64(m.Parent))
 	b = append(b, byte(m.Floor), byte(m.State), byte(m.Layers), fractionByte(m.Room))
-	b = be.AppendUint32(append(b, flagByte(m.NoRoom)), m.Posted)
+	b = m.Drawn.append(be.AppendUint32(append(b, flagByte(m.NoRoom)), m.Posted))
 	return append(b, make([]byte, end-len(b))...)
 }
 
@@ -142,7 +143,7 @@ func (m *Hello) Decode(f mesh.Frame) error {
 		Stream: r.opening(), Nonce: r.u64(), Upload: r.rate(),
 		First: r.flag(), Seeded: r.flag(), Stranded: r.flag(), Parent: mesh.Addr(r.u64()),
 		Floor: r.upto(Ranks), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
-		NoRoom: r.flag(), Posted: r.u32(),
+		NoRoom: r.flag(), Posted: r.u32(), Drawn: r.drawn(),
 	}
 	r.rest = nil // padding
 	return r.end()

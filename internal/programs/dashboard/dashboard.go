@@ -6,6 +6,7 @@
 //	audience.go  each viewer once; savings.go, the bandwidth that they save
 //	encoders.go  what encoders say and are told
 //	relays.go    what relays report, and which are believed; report.go, the format
+//	cdn.go       what the CDN sends, and whether it works
 //	group.go     what the other members know
 package dashboard
 
@@ -65,6 +66,7 @@ type Snapshot struct {
 	SentBytes   int64   // all its upload so far
 	UploadLimit float64 // bytes a second
 
+	CDN       CDN
 	Relays    []string // their listed addresses
 	RelayKeys []string // of those that may report, whether or not an address leads to them
 
@@ -91,9 +93,11 @@ type point struct {
 	Watched     float64  `json:"watched"` // by televisions too
 	Upload      float64  `json:"upload"`  // of all members
 	RelayUpload float64  `json:"relay_upload"`
+	CDNUpload   float64  `json:"cdn_upload"`
 	Saved       *float64 `json:"saved"` // the share of Watched
 
 	own           float64       // this member's upload
+	drawn         float64       // bytes from the CDN, since the last point
 	elapsed, made time.Duration // since the last point: the time, and the video
 }
 
@@ -189,6 +193,7 @@ func (d *Dashboard) Record(s Snapshot) {
 	if len(d.history) > 0 && s.At > d.latest.At {
 		p.elapsed, p.made = s.At-d.latest.At, time.Duration(max(s.Seq, d.latest.Seq)-d.latest.Seq)*s.Format.Segment
 		p.own = float64(max(s.SentBytes-d.latest.SentBytes, 0)) / p.elapsed.Seconds()
+		p.drawn = max(s.Census.Drawn.All()-d.latest.Census.Drawn.All(), 0)
 		if p.made > p.elapsed+s.Format.Delay { // numbers were passed over
 			p.made = 0
 		}
@@ -215,7 +220,7 @@ func (d *Dashboard) Record(s Snapshot) {
 	}
 	d.facts = facts{
 		Status: s.Status, Problem: s.Problem, Seq: s.Seq, Delay: s.Format.Delay, NoMajority: s.NoMajority, Members: members,
-		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, Audience: p.audience,
+		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, CDN: s.CDN, Audience: p.audience,
 	}
 	if r := d.encoders.refusal; r != nil {
 		d.facts.Refusal = new(*r)
@@ -227,6 +232,7 @@ func (d *Dashboard) Record(s Snapshot) {
 
 	d.save(&p, hls)
 	d.history = append(d.history[max(len(d.history)+1-points, 0):], p)
+	d.history[len(d.history)-1].CDNUpload = cdnRate(d.history)
 	if d.facts.onAir() {
 		d.history[len(d.history)-1].Saved = savedShare(d.history)
 	}
@@ -267,7 +273,7 @@ func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 		"name": s.Name, "link": s.Link, "status": s.Status, "on_air": f.onAir(), "problem": s.Problem, "verdict": verdict,
 		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "layers_kbps": s.Format.Ladder,
 		"children": f.Audience.Children, "upload_limit": limit, "saved_bytes": saved,
-		"self": s.Self, "members": f.Members, "encoders": f.Encoders, "relays": f.Relays,
+		"self": s.Self, "members": f.Members, "encoders": f.Encoders, "relays": f.Relays, "cdn": s.CDN,
 		"actions": d.actions, "points": fresh, "at_ms": s.At.Milliseconds(), "span_ms": points * Interval.Milliseconds(),
 	})
 }

@@ -18,7 +18,7 @@ const (
 // coversSlack is how far members' totals may seem to differ only because they look at different moments.
 const coversSlack = 5 * time.Second
 
-// savings is the broadcast's running total of bytes watched, less the bytes that the operator's servers sent.
+// savings is the broadcast's running total of bytes watched, less the bytes that the operator's servers and CDN sent.
 type savings struct {
 	Tag string `json:"tag"`
 	// Balance dips whenever video has been sent and has yet to be played. A counter may not fall, so Most is the highest that it has been.
@@ -54,7 +54,7 @@ func (d *Dashboard) save(p *point, hls float64) {
 	if p.Watched = hls; playing > 0 || p.made > 0 {
 		p.Watched += watched
 	}
-	d.savings.add(watched*playing.Seconds()+(hls-p.Upload-p.RelayUpload)*p.elapsed.Seconds(), p.made)
+	d.savings.add(watched*playing.Seconds()+(hls-p.Upload-p.RelayUpload)*p.elapsed.Seconds()-p.drawn, p.made)
 }
 
 // Keep takes the total from a file, if that is this broadcast's, and returns a function that keeps
@@ -119,7 +119,7 @@ func savedShare(history []point) *float64 {
 	for _, p := range history[max(len(history)-shareWindow, 0):] {
 		if p.Watched > 0 {
 			made += p.made
-			worth, sent = worth+p.Watched*p.made.Seconds(), sent+(p.Upload+p.RelayUpload)*p.elapsed.Seconds()
+			worth, sent = worth+p.Watched*p.made.Seconds(), sent+(p.Upload+p.RelayUpload)*p.elapsed.Seconds()+p.drawn
 		}
 	}
 	if made < leastShare || history[len(history)-1].Watched == 0 {

@@ -60,6 +60,8 @@ const (
 	MemberDown       Cause = "member_down"
 	MemberUnwell     Cause = "member_unwell"
 	RelayDown        Cause = "relay_down"
+	CDNDown          Cause = "cdn_down"
+	CDNCapped        Cause = "cdn_capped"
 	AudienceUnknown  Cause = "audience_unknown"
 	Starting         Cause = "starting"
 	NoAudience       Cause = "no_audience"
@@ -69,7 +71,7 @@ const (
 var Causes = []Cause{
 	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, FeedDropping, FeedMissing, FeedStalling, FeedSilent, FeedLate,
 	CannotConnect, MeshFull, RelaysFull, Skipping, OriginWarning, MainEncoderLost, StandbyLost, StandbyFlawed,
-	MemberDown, MemberUnwell, RelayDown, AudienceUnknown, Starting, NoAudience,
+	MemberDown, MemberUnwell, RelayDown, CDNDown, CDNCapped, AudienceUnknown, Starting, NoAudience,
 }
 
 // Finding is one thing that is wrong, and what to do about it.
@@ -103,6 +105,7 @@ type facts struct {
 	Encoders   []encoderView
 	Refusal    *refusal
 	Relays     []relayView
+	CDN        CDN
 	Audience   audience
 }
 
@@ -115,7 +118,7 @@ func (f facts) onAir() bool {
 func judge(f facts) Verdict {
 	found := slices.Concat(judgeOrigin(f), judgeGroup(f), judgeRelays(f), judgeDropping(f))
 	if f.onAir() { // otherwise these would only be the same news again
-		found = slices.Concat(found, judgeEncoders(f), judgeAudience(f))
+		found = slices.Concat(found, judgeEncoders(f), judgeAudience(f), judgeCDN(f))
 	}
 	if len(found) == 0 {
 		return Verdict{Good, "On air", []Finding{}}

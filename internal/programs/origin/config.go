@@ -36,6 +36,10 @@ var SampleConfig string
 const (
 	envPrefix = "LAYERMESH_ORIGIN_"
 	seeSample = "see `layermesh origin --sample-config`"
+
+	// What a CDN may give.
+	fillBase = "base"
+	fillAll  = "all"
 )
 
 // Config holds an origin's settings. origin.toml says what each one means.
@@ -72,11 +76,14 @@ type Config struct {
 	// each needs a server. Turn them on for a crowd that arrives faster than the origin can admit it. journal/kick-off.md has that rate.
 	Trackers []string `toml:"trackers"`
 	Page     string   `toml:"page"`
-	// Relays serve viewers whose networks block UDP, and televisions; CDN puts a cache before them. They are off because they need servers,
-	// and upload that you pay for. Turn them on if you have such viewers. One core of a relay carried 200 at 4 Mbps with no skip. A CDN's
-	// gain was not measured. See journal/relays.md.
+	// Relays serve viewers whose networks block UDP, and televisions. They are off because they need servers, and upload that you pay
+	// for. Turn them on if you have such viewers. See journal/relays.md.
 	Relays []string `toml:"relays"`
-	CDN    string   `toml:"cdn"`
+	// CDN gives viewers a first picture at once, and whatever the mesh cannot. It is off because you pay for what it sends. Turn it on if many
+	// viewers will not share, or nobody may be queued. journal/the-cap.md explains CDNMbps.
+	CDN     string  `toml:"cdn"`
+	CDNFill string  `toml:"cdn_fill"`
+	CDNMbps float64 `toml:"cdn_mbps"`
 	// RelayKeys lets relays report to the dashboard though no listed address leads the origin to them. It is empty because most need no
 	// such help. See journal/green-means-watching.md.
 	RelayKeys []string `toml:"relay_keys"`
@@ -106,7 +113,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Data: "layermesh-data", SegmentMs: 1000, DelayMs: 8000,
-		HistoryS: 120, RecoverS: 60, UploadMbps: 60, OwnTracker: true,
+		HistoryS: 120, RecoverS: 60, UploadMbps: 60, OwnTracker: true, CDNFill: fillBase,
 		Admin: "127.0.0.1:8081", ACMEDirectory: httpd.LetsEncrypt, LogFormat: "text",
 	}
 }
@@ -201,6 +208,10 @@ func (c Config) Validate() error {
 		return fmt.Errorf("trackers and relays are too many; list fewer than %d in all", streamlink.MaxTrackers)
 	case slices.ContainsFunc(c.RelayKeys, func(key string) bool { _, ok := streamlink.ParseKey(key); return !ok }):
 		return errors.New("one of relay_keys is not a public key; copy the 43 characters that the relay logs as it starts")
+	case c.CDNFill != fillBase && c.CDNFill != fillAll:
+		return fmt.Errorf("cdn_fill is %q; use %q or %q", c.CDNFill, fillBase, fillAll)
+	case !(c.CDNMbps >= 0 && c.CDNMbps <= 1e9):
+		return fmt.Errorf("cdn_mbps is %v; use the most that the CDN may send, or 0 for no cap", c.CDNMbps)
 	case (c.TLSCert == "") != (c.TLSKey == ""):
 		return errors.New("only one of tls_cert and tls_key is set; set both")
 	case c.Host != "" && c.TLSCert != "":

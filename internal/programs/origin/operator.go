@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
@@ -32,6 +33,7 @@ func (s *Server) watch() {
 			Name: s.broadcast.Name, Tag: s.roster.template.TagText(), Link: s.linkText(), Format: st.Format,
 			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
 			Relays: list.Addresses(servers.Relay), RelayKeys: s.cfg.RelayKeys,
+			CDN: dashboard.CDN{Address: list.CDN, Cap: s.cfg.CDNMbps * mesh.Mbps, Allowance: servers.DecodeAllowance(s.roster.allowance().Body)},
 		}
 		if !s.isAlone(st) {
 			snap.Members, snap.Self, snap.Leader, snap.NoMajority = addresses(st), s.cfg.Member, leader(st), errors.Is(st.Problem, ledger.ErrNoMajority)
@@ -84,6 +86,7 @@ func (s *Server) sharedSettings() map[string]string {
 	return map[string]string{
 		"the release": version.String(), "segment_ms": fmt.Sprint(c.SegmentMs), "delay_ms": fmt.Sprint(c.DelayMs), "layers_kbps": fmt.Sprint(c.LayersKbps),
 		"ice": fmt.Sprint(c.ICE), "page": c.Page, "ticket_issuer": c.TicketIssuer, "ticket_url": c.TicketURL,
+		"cdn_fill": c.CDNFill, "cdn_mbps": fmt.Sprint(c.CDNMbps),
 		"relay_keys":                     fmt.Sprint(slices.Sorted(slices.Values(c.RelayKeys))),
 		"a digest of " + ingestTokenFile: digest(ingestTokenFile), "a digest of " + adminTokenFile: digest(adminTokenFile),
 	}

@@ -144,6 +144,7 @@ func (s *Server) start(o Options) error {
 	}
 	s.tasks.Go(f.run)
 	s.tasks.Go(t.run)
+	s.tasks.Go(s.steerCDN)
 	s.watch()
 	if cfg.Synthetic {
 		s.tasks.Go(func() { ingest.Synthesize(s.ctx, s.intake) })

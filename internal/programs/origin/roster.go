@@ -39,7 +39,8 @@ type roster struct {
 	known   bool         // they have been applied before, in this run or an earlier one
 	settled bool         // those are the present ones, and on the disk
 	signed  servers.List
-	version uint64 // of that, or 0 if there is none yet
+	version uint64          // of that, or 0 if there is none yet
+	allowed stream.Bulletin // what viewers may take from the CDN
 }
 
 // newRoster checks all that goes into the link. The address is that of this origin's own page and tracker.
@@ -123,7 +124,10 @@ func without(l servers.List, gone func(servers.Server) bool) servers.List {
 func (r *roster) posted(b stream.Bulletin) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if b.Topic == stream.Servers {
+	switch b.Topic {
+	case stream.Allowance:
+		r.allowed = b
+	case stream.Servers:
 		r.signed, _ = servers.Decode(b.Body) // one that cannot be read is made again
 		r.version = b.Version
 	}
@@ -134,6 +138,12 @@ func (r *roster) current() (servers.List, uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.signed, r.version
+}
+
+func (r *roster) allowance() stream.Bulletin {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.allowed
 }
 
 // wanted returns the list as this member would have it.

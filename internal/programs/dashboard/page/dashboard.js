@@ -196,7 +196,8 @@ function showCharts(state, now) {
   stack($("#traffic"), points, span(), [
     { value: (p) => p.upload, colour: "var(--warn)" },
     { value: (p) => p.relay_upload, colour: "var(--relay)" },
-    { value: (p) => Math.max(p.watched - p.upload - p.relay_upload, 0), colour: "var(--calm)" },
+    { value: (p) => p.cdn_upload, colour: "var(--cdn)" },
+    { value: (p) => Math.max(p.watched - p.upload - p.relay_upload - p.cdn_upload, 0), colour: "var(--calm)" },
   ], (v) => rate(v).join(" "), MBPS);
 
   bars("#layers", now.audience, bands.map(({ n, value, colour }) => {
@@ -206,8 +207,11 @@ function showCharts(state, now) {
   bars("#states", now.audience, STATES.map(([value, name, colour]) => [name, "", value(now), colour]));
 }
 
-/** @param {State} state */
-function showMachines({ encoders, members, relays, self }) {
+/**
+ * @param {State} state
+ * @param {Point} now
+ */
+function showMachines({ encoders, members, relays, cdn, self }, now) {
   /** @type {(role: string, name: string, doing: string, well: boolean) => HTMLElement} */
   const row = (role, name, doing, well) =>
     Object.assign(element("div", element("b", role), element("span", name), element("small", doing)), { className: well ? "" : "warn" });
@@ -221,6 +225,9 @@ function showMachines({ encoders, members, relays, self }) {
     ...(relays ?? []).map((r) => row("Relay", r.name,
       r.silent ? "does not answer" : list(!r.ok && "no stream", `serves ${count(r.children)}`, r.queued && `${count(r.queued)} waiting`, rate(r.upload).join(" ")), r.ok)),
   ];
+  if (cdn.address) {
+    rows.push(row("CDN", cdn.address, list(cdn.problem && "no stream", rate(now.cdn_upload).join(" "), cdn.cap && `capped at ${rate(cdn.cap).join(" ")}`), !cdn.problem));
+  }
   $("#machines").replaceChildren(...rows);
   $("#servers").hidden = !rows.length;
 }
@@ -229,7 +236,7 @@ function draw() {
   if (!latest || !points.length || $("main").className === "stale") return;
   showTiles(latest, points[points.length - 1]);
   showCharts(latest, points[points.length - 1]);
-  showMachines(latest);
+  showMachines(latest, points[points.length - 1]);
 }
 
 /**

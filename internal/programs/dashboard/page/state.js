@@ -26,6 +26,7 @@
  * @property {number} watched
  * @property {number} upload
  * @property {number} relay_upload
+ * @property {number} cdn_upload
  * @property {number | null} saved
  */
 
@@ -36,6 +37,7 @@
  * @property {string} status
  * @property {boolean} on_air
  * @property {Verdict} verdict
+ * @property {{address: string, cap: number, problem: string}} cdn
  * @property {number} seq
  * @property {number} delay_ms
  * @property {number[] | null} layers_kbps

@@ -1,0 +1,44 @@
+package dashboard
+
+import (
+	"time"
+
+	"layermesh/internal/core/servers"
+)
+
+// cdnWindow is how many points the CDN's rate is averaged over. Each viewer on the panel reports twice in that time.
+const cdnWindow = 14
+
+// CDN is the operator's cache, as the origin knows it.
+type CDN struct {
+	Address   string            `json:"address"` // empty if there is none
+	Cap       float64           `json:"cap"`     // bytes a second, or 0
+	Allowance servers.Allowance `json:"-"`
+	// Problem says why the origin could not fetch its own video through it, if it could not.
+	Problem string `json:"problem"`
+}
+
+// cdnRate returns the bytes a second that viewers have lately taken from the CDN.
+func cdnRate(history []point) float64 {
+	var bytes float64
+	var elapsed time.Duration
+	for _, p := range history[max(len(history)-cdnWindow, 0):] {
+		bytes, elapsed = bytes+p.drawn, elapsed+p.elapsed
+	}
+	return bytes / max(elapsed, Interval).Seconds()
+}
+
+func judgeCDN(f facts) (found []Finding) {
+	if f.CDN.Address == "" {
+		return nil
+	}
+	if f.CDN.Problem != "" {
+		found = append(found, finding(CDNDown, Warn, "CDN down", "The CDN at %s is not serving the stream: %s.", f.CDN.Address, f.CDN.Problem).
+			so("Check that it fetches from the address in the origin's pull.url. Meanwhile viewers have only the mesh and any relays."))
+	}
+	if shut := f.CDN.Allowance.Shut; shut > 0 {
+		found = append(found, finding(CDNCapped, Warn, "CDN at its cap", "The base alone would pass cdn_mbps, so %.0f%% of viewers may not use the CDN.", 100*shut).
+			so("Raise cdn_mbps, or add relays."))
+	}
+	return found
+}
