@@ -2,13 +2,20 @@
 //
 //	/objects/TAG/1234.manifest      the signed manifest of segment 1234
 //	/objects/TAG/2/1234.layer       its second layer, whole
+//	/objects/TAG/17/1234.block      its piece 17 alone
+//	/objects/TAG/5678.news          notices and bulletins, in quarter-second 5678: see [cdn.NewsAt]
 //	/hls/TAG/v1/2/1234-RUN.ts       its second rendition as a segment of HLS
 //
 // A manifest's or a layer's address follows from its number, so a viewer can ask for the next before it exists, and
 // checks what it gets. A television checks nothing, so its addresses also name the run: see [stream.Run].
 //
-// At a broadcast with tickets, each address has a code before its ending, as in 1234.CODE.manifest, which only
-// those who have the secret, or a [Pass], can make. A cache then needs to know nothing of tickets.
+// At a broadcast with tickets, each address but the news has a code before its ending, as in 1234.CODE.manifest,
+// which only those who have the secret, or a [Pass], can make. A cache then needs to know nothing of tickets.
+//
+// Two more addresses are never cached:
+//
+//	/objects/TAG/now                the origin's time, and how far the broadcast has got: see [cdn.Reading]
+//	/objects/TAG/passes/PROOF       the [Passes] of a viewer who shows a good ticket
 package objects
 
 import (
@@ -29,8 +36,13 @@ const (
 	// Packaging is the version of the bytes of an HLS segment. Raise it whenever the same layers would give other bytes.
 	Packaging = 1
 	// PassSegments is how many numbers one [Pass] covers.
-	PassSegments = 32
+	PassSegments = 8
 
+	// NowName and PassesName are in the folder of the objects. A proof follows the second.
+	NowName    = "now"
+	PassesName = "passes/"
+
+	passLen = 16
 	codeLen = 16
 )
 
@@ -41,6 +53,8 @@ type Kind string
 const (
 	Manifest Kind = ".manifest"
 	Layer    Kind = ".layer"
+	Block    Kind = ".block"
+	News     Kind = ".news"
 	HLS      Kind = ".ts"
 )
 
@@ -49,6 +63,7 @@ type Object struct {
 	Kind Kind
 	Seq  uint32
 	// Layer counts from 1, the base. It is 0 for a manifest, and for the blank that stands in for a segment of HLS.
+	// A block has its piece number here.
 	Layer int
 	// Run is when the segment's run began. Only a segment of HLS has it.
 	Run mesh.Time
@@ -74,7 +89,16 @@ func (n Names) Name(o Object) string { return n.Pass(o.Seq).Name(o) }
 // Parse returns the object whose address is a path. Each object has exactly one, so that
 // a stranger cannot draw the same bytes past a cache again and again.
 func (n Names) Parse(address string) (o Object, ok bool) {
-	if o.Kind = Kind(path.Ext(address)); o.Kind != Manifest && o.Kind != Layer && o.Kind != HLS {
+	least, most := 0, 0 // of its Layer
+	switch o.Kind = Kind(path.Ext(address)); o.Kind {
+	case Manifest, News:
+	case Layer:
+		least, most = 1, stream.MaxLayers
+	case Block:
+		least, most = 1, stream.MaxPieces-1
+	case HLS:
+		most = stream.MaxLayers
+	default:
 		return Object{}, false
 	}
 	// A field that is not a number is read as 0 or the largest, and then fails the comparison below.
@@ -83,20 +107,20 @@ func (n Names) Parse(address string) (o Object, ok bool) {
 	number, run, _ := strings.Cut(file, "-")
 	seq, _ := strconv.ParseUint(number, 10, 31)
 	o.Seq = uint32(seq)
-	if o.Kind != Manifest {
+	if most > 0 {
 		o.Layer, _ = strconv.Atoi(path.Base(folder))
 	}
 	if o.Kind == HLS {
 		ms, _ := strconv.ParseUint(run, 36, 43)
 		o.Run = mesh.Time(ms) * time.Millisecond
 	}
-	if o.Layer < 0 || o.Layer > stream.MaxLayers || o.Kind == Layer && o.Layer == 0 || !hmac.Equal([]byte(address), []byte(n.Folder(o.Kind)+n.Name(o))) {
+	if o.Layer < least || o.Layer > most || !hmac.Equal([]byte(address), []byte(n.Folder(o.Kind)+n.Name(o))) {
 		return Object{}, false
 	}
 	return o, true
 }
 
-// CacheControl returns the header for an object. With tickets it is kept only
+// CacheControl returns the header for a segment of HLS. With tickets it is kept only
 // while a player may ask for it, since its address admits anyone.
 func (n Names) CacheControl() string {
 	if len(n.Secret) > 0 {
@@ -116,19 +140,19 @@ func (n Names) Pass(seq uint32) Pass {
 	}
 	mac := hmac.New(sha256.New, n.Secret)
 	fmt.Fprintf(mac, "layermesh objects\x00%016x\x00%d", n.Tag, seq/PassSegments)
-	return mac.Sum(nil)
+	return mac.Sum(nil)[:passLen]
 }
 
 // Name is [Names.Name], for an object that the pass covers.
 func (p Pass) Name(o Object) string {
 	name := fmt.Sprint(o.Seq)
 	switch o.Kind {
-	case Layer:
+	case Layer, Block:
 		name = fmt.Sprintf("%d/%d", o.Layer, o.Seq)
 	case HLS:
 		name = fmt.Sprintf("v%d/%d/%d-%s", Packaging, o.Layer, o.Seq, strconv.FormatInt(o.Run.Milliseconds(), 36))
 	}
-	if len(p) > 0 {
+	if len(p) > 0 && o.Kind != News {
 		mac := hmac.New(sha256.New, p)
 		mac.Write([]byte(name + string(o.Kind)))
 		name += "." + hex.EncodeToString(mac.Sum(nil)[:codeLen])

@@ -29,6 +29,7 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/objectserver"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
@@ -107,11 +108,16 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		began: time.Now(), hls: hls.NewServer(namesOf(link, cfg.HLSSecret)), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
 	}
 	r.source.shelved = r.hls.Learn
+	r.source.objects = objectserver.New(objectserver.Config{Names: namesOf(link, cfg.HLSSecret), Rule: ticket.RuleOf(link), Clock: r.clock})
+	mux.Handle("GET "+r.source.objects.Folder(), r.source.objects)
 	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
 	own := peer.Config{
 		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now}, Noticed: r.source.noticed, Clock: &r.source.clock,
 	}
-	own.Posted = func(b stream.Bulletin) { _, _ = r.parent.bulletins.Post(link.Stream, b) } // the peer has checked it
+	own.Posted = func(b stream.Bulletin) {
+		_, _ = r.parent.bulletins.Post(link.Stream, b) // the peer has checked it
+		r.source.objects.Post(b)
+	}
 	q := quality{source: r.source, upload: cfg.Upload}
 	own.Rules.Layers = func(s peer.Stats) int { return q.layers(node.Now(), s, r.parent.taking) }
 	r.viewer = viewer.JoinThrough(stack, link, own, player{r}, func(_ mesh.Time, site *transport.Site, e *transport.Endpoint) viewer.Shim {
@@ -136,6 +142,15 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	r.running.Go(func() { r.report(ctx, func() []string { return link.With(r.viewer.Servers()).Trackers }) })
 	r.running.Go(func() { r.packageHLS(ctx) })
 	return r, nil
+}
+
+// clock implements [objectserver.Config.Clock].
+func (r *Relay) clock() (name uint32, earliest, latest mesh.Time, known bool) {
+	r.viewer.Do(func(now mesh.Time) {
+		c := &r.source.clock
+		name, earliest, latest, known = c.Name(), c.Earliest(now), c.Latest(now), c.Holds(now)
+	})
+	return name, earliest, latest, known
 }
 
 // logged tells the operator of each failure, long before the ticket in hand runs out.

@@ -1,0 +1,185 @@
+package objectserver
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/cdn"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/objects"
+	"layermesh/internal/network/ticket"
+)
+
+const (
+	// A request is held if its object should exist within soon, which is longer than nginx keeps a refusal.
+	// So nobody can have a refusal cached that outlasts the wait for the object.
+	soon = 3 * time.Second
+	// It is refused once the object is overdue by so much. The sum is under the 5 s for which nginx lets others wait behind a request.
+	overdue = time.Second
+	// The news is served at the addresses of newsSpan either side of the present.
+	newsSpan = 10 * time.Second
+
+	// Once an entry has expired, nginx passes on every request for it, unless it may give the old answer meanwhile.
+	briefly = "public, max-age=1, stale-while-revalidate=5"
+	never   = "no-store"
+)
+
+// Config says what is served, and to whom.
+type Config struct {
+	// Names must have a secret if the Rule has an issuer.
+	Names objects.Names
+	Rule  ticket.Rule
+	// Clock returns the name of the origin's clock and bounds on what it shows, if those are known. It is called from any goroutine.
+	Clock func() (name uint32, earliest, latest mesh.Time, known bool)
+	// Allow, if set, is asked whether there is room to send so many bytes of a layer. The base is 1.
+	Allow func(r *http.Request, layer, bytes int) bool
+}
+
+// Folder returns the path, ending in a slash, at which to mount the server.
+func (s *Server) Folder() string { return s.folder }
+
+// ServeHTTP serves every address in the [Server.Folder].
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.mu.Lock()
+	names := s.names
+	s.mu.Unlock()
+	o, named := names.Parse(r.URL.Path)
+	switch proof, forPasses := strings.CutPrefix(r.URL.Path, s.folder+objects.PassesName); {
+	case r.URL.Path == s.folder+objects.NowName:
+		s.ServeNow(w, r)
+	case forPasses:
+		s.servePasses(w, names, proof)
+	case !named && names.Secret != nil:
+		refuse(w, never, "this broadcast needs a ticket", http.StatusForbidden)
+	// With another spelling of an address, a stranger could draw the same bytes past a cache again and again.
+	case !named || o.Kind == objects.HLS || r.URL.RawPath != "" || r.URL.RawQuery != "" || r.URL.ForceQuery:
+		refuse(w, never, "there is no such object", http.StatusNotFound)
+	case o.Kind == objects.News:
+		s.serveNews(w, o)
+	default:
+		s.serveVideo(w, r, o)
+	}
+}
+
+// ServeNow gives a [cdn.Reading] to anyone. Its address is [objects.NowName] in the [Server.Folder].
+func (s *Server) ServeNow(w http.ResponseWriter, _ *http.Request) {
+	s.mu.Lock()
+	reading, known := cdn.Reading{Newest: s.newest, Segment: s.format.Segment, News: s.news()}, false
+	s.mu.Unlock()
+	if reading.Clock, reading.Earliest, reading.Latest, known = s.cfg.Clock(); !known {
+		refuse(w, never, "this server does not know the broadcast's time", http.StatusBadGateway)
+		return
+	}
+	w.Header().Set("Timing-Allow-Origin", "*") // so that a page can leave the handshake out of the round trip
+	s.send(w, never, reading.Encode())
+}
+
+func (s *Server) serveNews(w http.ResponseWriter, o objects.Object) {
+	_, now, _, known := s.cfg.Clock()
+	if !known || (o.Seq-cdn.NewsAt(now-newsSpan).Seq)&stream.MaxSeq > uint32(2*newsSpan/cdn.NewsPeriod) {
+		refuse(w, briefly, "there is no news of that time", http.StatusNotFound)
+		return
+	}
+	s.mu.Lock()
+	news := s.news()
+	s.mu.Unlock()
+	s.send(w, briefly, news.Encode())
+}
+
+// servePasses gives those for the segments in flight, and for those that will be made before the ticket expires.
+func (s *Server) servePasses(w http.ResponseWriter, names objects.Names, proof string) {
+	_, now, _, known := s.cfg.Clock()
+	s.mu.Lock()
+	newest, format := s.newest.Seq, s.format
+	s.mu.Unlock()
+	if !known || format.Segment == 0 || s.cfg.Rule.Issuer == nil {
+		refuse(w, never, "there are no passes to give", http.StatusNotFound)
+		return
+	}
+	token, holder, ok := names.Examine(proof, now)
+	if !ok {
+		refuse(w, never, "the proof is forged, or too old", http.StatusForbidden)
+		return
+	}
+	term, err := s.cfg.Rule.Check(token, holder)
+	if err == nil {
+		err = term.At(now)
+	}
+	if err != nil {
+		refuse(w, never, err.Error(), http.StatusForbidden)
+		return
+	}
+	ahead := uint32(min(term.Expires-now, ticket.UsualLife) / format.Segment)
+	s.send(w, never, names.Passes(newest-min(newest, uint32(format.Window())), newest+ahead))
+}
+
+func (s *Server) serveVideo(w http.ResponseWriter, r *http.Request, o objects.Object) {
+	s.mu.Lock()
+	body, layer, ok := s.find(o)
+	if !ok {
+		s.await(r.Context(), o)
+		body, layer, ok = s.find(o)
+	}
+	// Nobody needs an object after it is due. So if a restored origin does use a number again, no cache holds the old one for long.
+	life := int((s.format.Delay + afterDue) / time.Second)
+	s.mu.Unlock()
+	switch {
+	case !ok:
+		refuse(w, briefly, "that object is not here", http.StatusNotFound)
+	case layer > 0 && s.cfg.Allow != nil && r.Method != http.MethodHead && !s.cfg.Allow(r, layer, len(body)):
+		Full(w)
+	default:
+		s.send(w, "public, max-age="+strconv.Itoa(life)+", immutable", body)
+	}
+}
+
+// await returns once an object is here, or is not worth waiting for. The caller holds the lock, which is let go meanwhile.
+func (s *Server) await(ctx context.Context, o objects.Object) {
+	ahead := int(o.Seq) - int(s.newest.Seq)
+	early := time.Duration(min(ahead, stream.MaxWindow))*s.format.Segment - min(time.Since(s.came), s.format.Segment)
+	if s.format.Segment == 0 || ahead < -s.format.Window() || early > soon {
+		return
+	}
+	w := s.awaited[o]
+	if w == nil {
+		w = &wait{ready: make(chan struct{})}
+		s.awaited[o] = w
+	}
+	w.requests++
+	s.mu.Unlock()
+	select {
+	case <-w.ready:
+	case <-ctx.Done():
+	case <-time.After(max(early, 0) + overdue):
+	}
+	s.mu.Lock()
+	if w.requests--; w.requests == 0 && s.awaited[o] == w {
+		delete(s.awaited, o)
+	}
+}
+
+func (s *Server) send(w http.ResponseWriter, caching string, body []byte) {
+	h := w.Header()
+	h.Set("Access-Control-Allow-Origin", "*")
+	h.Set("Cache-Control", caching)
+	h.Set("Content-Type", "application/octet-stream")
+	h.Set("Content-Length", strconv.Itoa(len(body)))
+	n, _ := w.Write(body) // a client that has gone needs no answer
+	s.sent.Add(int64(n))
+}
+
+// Full answers that the server has no room.
+func Full(w http.ResponseWriter) {
+	w.Header().Set("Retry-After", "1")
+	refuse(w, never, "this relay is full", http.StatusServiceUnavailable)
+}
+
+func refuse(w http.ResponseWriter, caching, why string, status int) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Cache-Control", caching)
+	http.Error(w, why, status)
+}
