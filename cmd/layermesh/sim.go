@@ -68,6 +68,7 @@ func (c *simCmd) Run(ctx context.Context, stdout io.Writer) error {
 	score.Of(r.Record).Print(stdout, score.Targets(s.Name)...)
 	fmt.Fprintln(stdout)
 	r.PrintUpload(stdout)
+	r.PrintSpread(stdout)
 	fmt.Fprintf(stdout, "simulated %v in %v\n", s.Duration(), took.Round(100*time.Millisecond))
 	return nil
 }

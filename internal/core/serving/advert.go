@@ -66,7 +66,36 @@ func (s *Server) awaitsNews(c *Child, lull time.Duration) bool {
 }
 
 // Tell tells a child at once of all that it has yet to hear of.
-func (s *Server) Tell(now mesh.Time, c *Child) { s.tell(now, c, s.news(c)) }
+func (s *Server) Tell(now mesh.Time, c *Child) {
+	if !s.owesManifest(c) {
+		s.tell(now, c, s.news(c))
+		return
+	}
+	c.manifests = s.last + 1
+	s.Piggyback(now, c)
+	s.up.SendPiece(now, c.Addr, wire.Piece{Ref: wire.Ref{Seq: s.last}, Wait: s.Wait(now)}, s.newest.Raw)
+}
+
+// stand notes whether a child has a standing request for manifests. It begins with the next that the server gains.
+func (s *Server) stand(c *Child, standing bool) {
+	if !c.standing {
+		c.manifests = s.last + 1
+	}
+	c.standing = standing
+}
+
+func (s *Server) owesManifest(c *Child) bool {
+	return c.standing && !c.Throttled && c.manifests <= s.last
+}
+
+// PassManifest sends the newest manifest to the children who have a standing request for it.
+func (s *Server) PassManifest(now mesh.Time) {
+	for _, c := range s.children {
+		if s.owesManifest(c) {
+			s.Tell(now, c)
+		}
+	}
+}
 
 func (s *Server) tell(now mesh.Time, c *Child, news []wire.Holding) {
 	s.up.Send(now, c.Addr, s.advertFor(now, c, news))

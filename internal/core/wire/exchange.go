@@ -151,12 +151,13 @@ type Request struct {
 	Aim        int     // the layers that the child wants to hear of
 	Upload     float64 // what the child can send
 	LostTime   bool    // the parent's clock has, against the child's, since the last request; only the origin is told
+	Standing   bool    // the child asks for each new manifest, until a request says otherwise
 	HasReceipt bool
 	Receipt    Receipt
 	Wants      []Want
 }
 
-const receiptFlag, lostTimeFlag = 0x80, 0x40
+const receiptFlag, lostTimeFlag, standingFlag = 0x80, 0x40, 0x20
 
 // Append implements the encoding.
 func (m *Request) Append(b []byte) []byte {
@@ -166,6 +167,9 @@ func (m *Request) Append(b []byte) []byte {
 	}
 	if m.LostTime {
 		aim |= lostTimeFlag
+	}
+	if m.Standing {
+		aim |= standingFlag
 	}
 	b = appendRate(append(b, byte(KindRequest), aim), m.Upload)
 	if m.HasReceipt {
@@ -182,8 +186,8 @@ func (m *Request) Append(b []byte) []byte {
 func (m *Request) Decode(f mesh.Frame) error {
 	r := read(f, KindRequest)
 	aim := r.u8()
-	m.Aim, m.HasReceipt, m.Receipt = int(aim&^(receiptFlag|lostTimeFlag)), aim&receiptFlag != 0, Receipt{}
-	m.LostTime = aim&lostTimeFlag != 0
+	m.Aim, m.HasReceipt, m.Receipt = int(aim&^(receiptFlag|lostTimeFlag|standingFlag)), aim&receiptFlag != 0, Receipt{}
+	m.LostTime, m.Standing = aim&lostTimeFlag != 0, aim&standingFlag != 0
 	r.require(m.Aim <= stream.MaxLayers)
 	m.Upload = r.rate()
 	if m.HasReceipt {

@@ -174,7 +174,7 @@ func (v *viewer) round() map[mesh.Addr]stream.Set {
 // run makes rounds as often as the fetcher likes, and the parents serve whatever is asked.
 // It returns the bytes that the viewer sent.
 func (v *viewer) run(d time.Duration, beforeEach func()) (spent int) {
-	for end := v.Now + d; v.Now < end; v.wait(v.Period(&v.Policy)) {
+	for end := v.Now + d; v.Now < end; v.wait(v.NextRound() - v.Now) {
 		if beforeEach != nil {
 			beforeEach()
 		}

@@ -23,6 +23,7 @@ type subscription struct {
 
 	told       mesh.Time // when it was last sent that or a Request
 	toldAim    int
+	standing   bool // it has been asked for each new manifest
 	hasReceipt bool
 	receipt    wire.Receipt
 
