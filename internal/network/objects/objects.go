@@ -41,6 +41,8 @@ const (
 	// NowName and PassesName are in the folder of the objects. A proof follows the second.
 	NowName    = "now"
 	PassesName = "passes/"
+	// ViewerQuery, and then a random name, is the query by which a relay knows whose place a request is for. A cache is sent none.
+	ViewerQuery = "viewer="
 
 	passLen = 16
 	codeLen = 16

@@ -48,6 +48,9 @@ func isLost(own netip.Addr) bool {
 // reached is the key, in a call's context, of where to note the address that took it.
 type reached struct{}
 
+// favoured is the key of the address to call first.
+type favoured struct{}
+
 // passOver puts an address behind any others of its name.
 func (d *dialer) passOver(ip netip.Addr) {
 	d.mu.Lock()
@@ -101,7 +104,11 @@ func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, e
 		err error
 	}
 	outcomes := make(chan outcome)
-	for left, calling := d.order(ips), 0; len(left)+calling > 0; {
+	ips = d.order(ips)
+	if first, _ := ctx.Value(favoured{}).(netip.Addr); slices.Contains(ips, first) {
+		ips = append([]netip.Addr{first}, slices.DeleteFunc(ips, func(ip netip.Addr) bool { return ip == first })...)
+	}
+	for left, calling := ips, 0; len(left)+calling > 0; {
 		var next <-chan time.Time
 		if len(left) > 0 {
 			ip := left[0]

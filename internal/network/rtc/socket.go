@@ -50,7 +50,7 @@ func (s *Stack) Socket(address string, ev transport.Events) transport.Pipe {
 		var local string
 		ctx := context.WithValue(sock.ctx, reached{}, &sock.server)
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { local = c.Conn.LocalAddr().String() }})
-		if ws, _, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: s.client}); err == nil {
+		if ws, _, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: s.clientOf(netip.Addr{})}); err == nil {
 			ws.SetReadLimit(transport.MaxMessage) // a relay sends blocks
 			if from, err := netip.ParseAddrPort(local); err == nil {
 				sock.stranded.Store(new(func() bool { return s.dialer.lost(from.Addr()) }))
@@ -106,11 +106,13 @@ func (c *called) Close() {
 	c.socket.Close()
 }
 
-// meteredClient is the usual HTTP client, but charges an uplink.
-func meteredClient(u *uplink, d *dialer) *http.Client {
+// meteredClient is the usual HTTP client, but charges an uplink. If first is one of a name's addresses, it is called before the rest.
+func meteredClient(u *uplink, d *dialer, first netip.Addr) *http.Client {
 	t := http.DefaultTransport.(*http.Transport).Clone()
+	t.MaxIdleConnsPerHost, t.MaxResponseHeaderBytes, t.DisableCompression = idleConns, longestHeader, true
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
 	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		c, err := d.dial(ctx, network, address)
+		c, err := d.dial(context.WithValue(ctx, favoured{}, first), network, address)
 		if err != nil {
 			return nil, err
 		}

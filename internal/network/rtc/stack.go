@@ -89,7 +89,7 @@ type Stack struct {
 	fingerprint [sha256.Size]byte
 	turn        []*stun.URI
 	dialer      *dialer
-	client      *http.Client
+	clients     sync.Map // see [Stack.clientOf]
 	pipes       sync.WaitGroup
 }
 
@@ -110,7 +110,6 @@ func Listen(cfg Config) (*Stack, error) {
 		mux: m, budget: newBudget(max(cfg.Upload, cfg.Capacity)), finder: &finder{cfg: cfg, mux: m}, dialer: newDialer(),
 		certificate: certificate, fingerprint: sha256.Sum256(certificate.Certificate[0]),
 	}
-	s.client = meteredClient(&m.uplink, s.dialer)
 	for _, server := range cfg.ICE {
 		// pion would ask STUN from a port of its own. The finder asks from ours.
 		if uri, err := stun.ParseURI(server.URL); err == nil && uri.Scheme != stun.SchemeTypeSTUN {
@@ -193,6 +192,9 @@ func (s *Stack) Sent() int64 { return s.mux.uplink.sent.Load() }
 // Close waits a moment for closed pipes to say goodbye, and frees the port.
 // Close the endpoint first.
 func (s *Stack) Close() error {
+	for _, client := range s.clients.Range {
+		client.(*http.Client).CloseIdleConnections()
+	}
 	done := make(chan struct{})
 	go func() {
 		s.pipes.Wait()

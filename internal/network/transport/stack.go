@@ -24,13 +24,29 @@ const (
 	Bulk
 )
 
-// Stack is the platform's WebRTC and WebSockets. No method of it, or of what it
+// Stack is the platform's WebRTC, WebSockets and HTTP. No method of it, or of what it
 // returns, may block or call an event; failure is reported by Events.Closed.
 type Stack interface {
 	// Connect starts a connection that answers offer, or makes one if it is nil.
 	Connect(offer *Description, ev Events) Conn
 	// Socket opens a WebSocket.
 	Socket(url string, ev Events) Pipe
+	// Fetch begins an HTTP GET for a body of up to limit bytes. It calls done once, off the loop, even if it is cancelled.
+	Fetch(url string, limit int, done func(Reply)) (cancel func())
+}
+
+// Reply is how a fetch ended.
+type Reply struct {
+	Status    int    // 0 if no answer came, or it was cut short or too long
+	Body      []byte // if the status is 200
+	Untrusted bool   // the server has a bad certificate. A browser does not say
+}
+
+// Resolver is a [Stack] that can tell apart the servers behind a name. A browser's cannot.
+type Resolver interface {
+	// Servers calls done, off the loop, with a copy of an address for each server, or with nil if there is only one.
+	// Each copy ends in a fragment, which steers any fetch to that server. If the name cannot be looked up, done is not called.
+	Servers(address string, done func([]string))
 }
 
 // Pipe is a socket or a WebRTC connection.

@@ -18,6 +18,7 @@ func (v *Viewer) posted(b stream.Bulletin) {
 func (v *Viewer) follow(now mesh.Time, b stream.Bulletin) {
 	v.site.Follow(now, b)
 	v.peer.UseTrackers(v.site.Slots(servers.Member, servers.Tracker))
+	v.courier.follow(now)
 	if v.fallback != nil {
 		listed, spare := v.site.Slots(servers.Relay)
 		v.fallback.Use(now, listed, spare)

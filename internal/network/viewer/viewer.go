@@ -4,6 +4,7 @@ package viewer
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,9 @@ type Viewer struct {
 	peer     *peer.Peer
 	fallback *fallback.Fallback // nil if the caller has given a shim of its own
 	site     *transport.Site
+	courier  *courier
+	aloof    bool     // it asks no relay or CDN
+	origins  []string // see [Viewer.PullFrom]
 	link     streamlink.Link
 	hls      atomic.Value   // a string, which is still asked for after Leave
 	hlsFrom  []string       // the servers of which that was drawn
@@ -43,7 +47,7 @@ func Join(stack transport.Stack, link streamlink.Link, cfg peer.Config, player p
 
 // JoinAsLinked is Join for a check of the link's own servers. It never goes on to any other.
 func JoinAsLinked(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player) *Viewer {
-	return (&Viewer{loop: node.NewLoop()}).join(stack, link, cfg, player, toRelays)
+	return (&Viewer{loop: node.NewLoop(), aloof: true}).join(stack, link, cfg, player, toRelays)
 }
 
 func toRelays(now mesh.Time, site *transport.Site, e *transport.Endpoint) Shim {
@@ -83,10 +87,24 @@ func (v *Viewer) join(stack transport.Stack, link streamlink.Link, cfg peer.Conf
 		cfg.Stream, cfg.Trackers, cfg.Self = link.Stream, len(link.Trackers), v.endpoint.Addr()
 		cfg.Slept, cfg.Clock = node.Slept, cmp.Or(cfg.Clock, new(clock.Clock))
 		v.endpoint.Clock = cfg.Clock
+		v.courier = newCourier(v, stack)
+		cfg.HTTPS = v.courier
 		v.peer = peer.New(now, cfg, v.limiter, player, node.Rand())
+		v.aloof = v.aloof || v.fallback == nil
+		v.courier.follow(now)
 		v.endpoint.Serve(shim.Wrap(v.peer))
 	})
 	return v
+}
+
+// PullFrom gives a relay's own peer the addresses at which the origin's members serve it objects.
+func (v *Viewer) PullFrom(origins []string) {
+	v.loop.Do(func(now mesh.Time) {
+		if !slices.Equal(origins, v.origins) {
+			v.origins = origins
+			v.courier.follow(now)
+		}
+	})
 }
 
 // Do runs f on the viewer's loop.
@@ -158,6 +176,9 @@ func (v *Viewer) Leave() {
 	v.loop.Do(func(now mesh.Time) {
 		v.peer.Leave(now)
 		v.endpoint.Close()
+		for r := range v.courier.open {
+			v.courier.Cancel(r)
+		}
 	})
 	v.loop.Stop()
 }

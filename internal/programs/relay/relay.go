@@ -109,7 +109,10 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	}
 	r.source.shelved = r.hls.Learn
 	r.source.objects = objectserver.New(objectserver.Config{Names: namesOf(link, cfg.HLSSecret), Rule: ticket.RuleOf(link), Clock: r.clock})
-	mux.Handle("GET "+r.source.objects.Folder(), r.source.objects)
+	mux.HandleFunc("GET "+r.source.objects.Folder(), func(w http.ResponseWriter, req *http.Request) {
+		req.URL.RawQuery = ""
+		r.source.objects.ServeHTTP(w, req)
+	})
 	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
 	own := peer.Config{
 		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now}, Noticed: r.source.noticed, Clock: &r.source.clock,

@@ -3,6 +3,7 @@
 import newGo from "go:wasm_exec";
 import { hasNoWebRTC, startEarly } from "./early.js";
 import { Forbidden } from "./errors.js";
+import { fetchObject } from "./fetch.js";
 import { Connection, Socket } from "./pipes.js";
 import { isForbidden } from "./policy.js";
 import { clearTimeout, now, setTimeout, startWorker } from "./timers.js";
@@ -167,6 +168,7 @@ export async function join(link, player, signal) {
       badLink: (/** @type {string} */ why) => reject(new URIError(why)),
       connect: (/** @type {ConstructorParameters<typeof Connection>} */ ...args) => new Connection(...args),
       socket: (/** @type {string} */ url, /** @type {PipeListener} */ listener) => (servers.add(url), new Socket(url, listener)),
+      fetch: (/** @type {Parameters<typeof fetchObject>} */ ...[url, limit, ended]) => fetchObject(url, limit, (...reply) => go.exited || ended(...reply)),
       changed: later(player.changed),
       play: (/** @type {Handed} */ segment) => later(player.play)({ ...segment, due: now() + segment.left, ...takeOver(segment) }),
       missed: later(player.missed),
