@@ -1,6 +1,8 @@
 package tracker
 
 import (
+	"time"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
@@ -18,6 +20,14 @@ func (w *witness) keep(raw []byte) {
 	if m, err := w.stream.Open(raw); err == nil && (w.held == nil || m.Seq > w.held.Seq) {
 		w.held = m
 	}
+}
+
+// Segment returns the length of a segment, or 0 until an origin has sent a manifest.
+func (t *Tracker) Segment() time.Duration {
+	if t.witness.held == nil {
+		return 0
+	}
+	return t.witness.held.Format.Segment
 }
 
 // show answers an origin that has none from the given number on.

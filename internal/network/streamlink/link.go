@@ -24,9 +24,6 @@ import (
 // TrackerPath is where, under its address, a tracker accepts WebSockets.
 const TrackerPath = "/tracker"
 
-// ClockPath is where a lone tracker tells an origin that has been rebooted the broadcast's time.
-const ClockPath = "/clock"
-
 // MaxTrackers is how many trackers and relays, together, the mesh has addresses for.
 const MaxTrackers = int(mesh.FirstViewer - mesh.FirstTracker)
 

@@ -23,7 +23,7 @@ func (l Link) HLSPath() string { return "/hls/" + l.TagText() + "/" }
 func (l Link) TagText() string { return fmt.Sprintf("%016x", l.Stream.Tag()) }
 
 // HLS returns an address for a television: the CDN's, or else that of a relay drawn at
-// random. It is empty if there is neither.
+// random. It is empty if there is no relay.
 func (l Link) HLS() string {
 	servers := l.hlsServers()
 	if len(servers) == 0 {
@@ -33,7 +33,7 @@ func (l Link) HLS() string {
 }
 
 func (l Link) hlsServers() []string {
-	if l.CDN != "" {
+	if l.CDN != "" && len(l.Relays) > 0 { // only relays make HLS
 		return []string{l.CDN}
 	}
 	return l.Relays

@@ -18,6 +18,12 @@ type CDN struct {
 	Problem string `json:"problem"`
 }
 
+// Access lets one of the operator's relays fetch objects from the origin.
+type Access struct {
+	Pull   string `json:"pull"`             // the secret path, on the origin's public port
+	Secret []byte `json:"secret,omitempty"` // from which the objects' addresses are made, if there are tickets
+}
+
 // cdnRate returns the bytes a second that viewers have lately taken from the CDN.
 func cdnRate(history []point) float64 {
 	var bytes float64

@@ -106,6 +106,8 @@ type Dashboard struct {
 	http.Handler
 	// Log is told of each finding as it begins and ends. Set it before the first snapshot.
 	Log *slog.Logger
+	// Access is the answer to a report that is believed. Set it before the first snapshot too.
+	Access Access
 
 	actions    []Action
 	lookUp     func(ctx context.Context, host string) ([]string, error)

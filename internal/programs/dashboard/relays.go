@@ -165,7 +165,7 @@ func (d *Dashboard) Reports() http.Handler {
 			http.Error(w, "the origin does not know this relay's key", http.StatusForbidden)
 			return
 		}
-		w.WriteHeader(http.StatusNoContent)
+		json.NewEncoder(w).Encode(d.Access) // a relay that misses it reports again
 	})
 }
 

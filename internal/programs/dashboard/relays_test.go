@@ -77,8 +77,8 @@ func TestOnlyTheOperatorsRelaysCanReport(t *testing.T) {
 	rehearsal, absurd := *named, *named
 	rehearsal.Tag, absurd.OnTime = "a rehearsal's", 8
 	for name, c := range map[string][2]int{
-		"one at a listed address": {listed.reportTo(o), http.StatusNoContent},
-		"one whose key is named":  {named.reportTo(o), http.StatusNoContent},
+		"one at a listed address": {listed.reportTo(o), http.StatusOK},
+		"one whose key is named":  {named.reportTo(o), http.StatusOK},
 		"a stranger":              {stranger.reportTo(o), http.StatusForbidden},
 		"a forgery":               {o.post(forged), http.StatusBadRequest},
 		"another broadcast's":     {rehearsal.reportTo(o), http.StatusBadRequest},
@@ -215,7 +215,7 @@ func FuzzReport(f *testing.F) {
 		json.Unmarshal(text, &said)
 		o := newOrigin()
 		o.trust(r)
-		if o.post(append(make([]byte, ed25519.SignatureSize), text...)) == http.StatusNoContent {
+		if o.post(append(make([]byte, ed25519.SignatureSize), text...)) == http.StatusOK {
 			t.Error("it needed no signature")
 		}
 		o.post(said.Sign(r.key))

@@ -2,7 +2,6 @@ package origin
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -11,17 +10,19 @@ import (
 	"time"
 
 	"layermesh/internal/core/bounds"
+	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/node"
-	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/objects"
 )
 
 const (
 	// askTimeFor is all that a tracker that is down can add to a reboot.
 	askTimeFor = time.Second
-	// longestTime is ample for a tag and two times, in case the address is something else's.
-	longestTime = 128
+	// longestReading is ample for the time and every bulletin, in case the address is something else's.
+	longestReading = (stream.Topics + 1) * stream.MaxBulletinLen
 )
 
 // hearTrackers gives an origin that is alone, and has been rebooted, the time that the lone trackers have kept.
@@ -55,7 +56,8 @@ func (s *Server) hearTrackers() {
 
 // askTime returns how far a lone tracker takes the broadcast's clock to be ahead of [node.Now], or nil.
 func (s *Server) askTime(ctx context.Context, address string) *bounds.Interval {
-	r, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(address, "/")+streamlink.ClockPath, nil)
+	folder := objects.Names{Tag: s.broadcast.Identity().Tag()}.Folder(objects.Manifest)
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(address, "/")+folder+objects.NowName, nil)
 	if err != nil {
 		return nil
 	}
@@ -65,11 +67,10 @@ func (s *Server) askTime(ctx context.Context, address string) *bounds.Interval {
 		return nil
 	}
 	defer resp.Body.Close()
-	text, _ := io.ReadAll(io.LimitReader(resp.Body, longestTime)) // a time that was cut short is too early to be believed
-	var tag uint64
-	var latest, earliest int64
-	if _, err := fmt.Sscanf(string(text), "%x %d %d\n", &tag, &latest, &earliest); err != nil || tag != s.broadcast.Identity().Tag() || earliest > latest {
+	body, _ := io.ReadAll(io.LimitReader(resp.Body, longestReading)) // one that was cut short is refused below
+	reading, err := cdn.DecodeReading(body)
+	if err != nil || resp.StatusCode != http.StatusOK || reading.Earliest > reading.Latest {
 		return nil
 	}
-	return &bounds.Interval{Least: time.Duration(earliest)*time.Millisecond - node.Now(), Most: time.Duration(latest)*time.Millisecond - asked}
+	return &bounds.Interval{Least: reading.Earliest - node.Now(), Most: reading.Latest + time.Millisecond - asked}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/node"
@@ -103,10 +104,11 @@ func TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder(t *testing.T) {
 
 // keptTime is a lone tracker on a machine of its own, whose time is so far out.
 func keptTime(t *testing.T, tag string, lie mesh.Time) string {
-	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		ms := (node.Now() + lie).Milliseconds()
-		fmt.Fprintln(w, tag, ms+1, ms)
-	}))
+	mux := http.NewServeMux()
+	mux.HandleFunc("/objects/"+tag+"/now", func(w http.ResponseWriter, _ *http.Request) {
+		w.Write(cdn.Reading{Earliest: node.Now() + lie, Latest: node.Now() + lie}.Encode())
+	})
+	front := httptest.NewServer(mux)
 	t.Cleanup(front.Close)
 	return front.URL
 }

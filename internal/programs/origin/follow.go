@@ -55,6 +55,7 @@ func (f *follower) step() {
 		return
 	}
 	f.keep(news, st)
+	s.shelve(news)
 	f.logChanges(news, st, ahead)
 	if !errors.Is(st.Problem, ledger.ErrNoMajority) {
 		f.majority = time.Now()
@@ -67,6 +68,7 @@ func (f *follower) step() {
 	// One that is lost takes children, since they may be its only witnesses, and lets them go once one has spoken.
 	// A lone tracker that knows of any segment sends it none. A member whose disk fails signs nothing, so its children must go to another.
 	serving := st.Serving && time.Since(f.majority) < cutOffAfter && (s.isAlone(st) || !errors.Is(st.Problem, ledger.ErrDisk)) || errors.Is(st.Problem, ledger.ErrLost)
+	s.serving.Store(serving)
 	if g == nil && f.mayJoin(st) {
 		g, news = s.joinMesh(st, ahead, serving), f.live
 		news.Bulletins = slices.Collect(maps.Values(f.bulletins))

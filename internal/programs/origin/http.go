@@ -18,6 +18,8 @@ import (
 	"layermesh/internal/programs/web"
 )
 
+const notServing = "this origin is not serving the broadcast yet, or any longer"
+
 // port is a TCP address that the server listens on.
 type port struct {
 	net.Listener
@@ -68,12 +70,13 @@ func (s *Server) publicHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
 	mux.Handle("POST "+dashboard.ReportPath, s.dashboard.Reports())
+	s.mountObjects(mux)
 	if s.cfg.OwnTracker {
 		mux.HandleFunc(streamlink.TrackerPath, func(w http.ResponseWriter, r *http.Request) {
 			if g := s.seeding.Load(); g != nil {
 				g.socket.ServeHTTP(w, r)
 			} else {
-				http.Error(w, "this origin is not serving the broadcast yet, or any longer", http.StatusServiceUnavailable)
+				http.Error(w, notServing, http.StatusServiceUnavailable)
 			}
 		})
 	}

@@ -48,10 +48,11 @@ func (s *Server) watch() {
 			s.log.Info("on air", "seq", c.seq)
 		}
 		was = c.status
+		snap.CDN.Problem, _ = s.cdnProblem.Load().(string)
 		s.measure(&snap)
 		s.dashboard.Record(snap)
 	}
-	s.dashboard.Log = s.log
+	s.dashboard.Log, s.dashboard.Access = s.log, s.access()
 	s.dashboard.Refresh(func(snap *dashboard.Snapshot) {
 		c := s.condition()
 		snap.Status, snap.Problem, snap.Seq = c.status, c.problem, c.seq

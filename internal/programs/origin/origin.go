@@ -21,6 +21,7 @@ import (
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/objectserver"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
@@ -55,6 +56,9 @@ type Server struct {
 	membersMux *http.ServeMux // what they can ask of it, or nil likewise
 	roster     *roster
 	seeding    atomic.Pointer[seeding] // nil while it has no part in the mesh
+	serving    atomic.Bool             // it has the broadcast as it stands
+	objects    *objectserver.Server
+	cdnProblem atomic.Value // a string, once the CDN has been tried
 	dashboard  *dashboard.Dashboard
 
 	link    atomic.Pointer[streamlink.Link]
@@ -123,6 +127,7 @@ func (s *Server) start(o Options) error {
 	if err := s.openLedger(o); err != nil {
 		return err
 	}
+	s.openObjects()
 	t, f := &tender{server: s}, &follower{server: s, bulletins: map[stream.Topic]stream.Bulletin{}}
 	s.onClose(s.leaveMesh)
 	f.step()
@@ -145,6 +150,7 @@ func (s *Server) start(o Options) error {
 	s.tasks.Go(f.run)
 	s.tasks.Go(t.run)
 	s.tasks.Go(s.steerCDN)
+	s.tasks.Go(s.probeCDN)
 	s.watch()
 	if cfg.Synthetic {
 		s.tasks.Go(func() { ingest.Synthesize(s.ctx, s.intake) })

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -92,9 +90,7 @@ func (r *roster) encodedSettings() []byte {
 
 // id returns a member's name in the list, which is public. It gives away nothing of the address.
 func (r *roster) id(member string) uint64 {
-	mac := hmac.New(sha256.New, r.key.Seed())
-	fmt.Fprint(mac, "layermesh member ", member)
-	return binary.BigEndian.Uint64(mac.Sum(nil)) | 1
+	return binary.BigEndian.Uint64(derive(r.key, "member "+member)) | 1
 }
 
 // same returns a test for the entries that stand for a server.

@@ -149,7 +149,7 @@ func (r *Relay) post(ctx context.Context, member string) error {
 		return err
 	}
 	switch reply.Body.Close(); reply.StatusCode {
-	case http.StatusNoContent:
+	case http.StatusOK:
 		return nil
 	case http.StatusForbidden:
 		return errUnknownKey

@@ -6,7 +6,6 @@ package replica
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -19,6 +18,8 @@ import (
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/objects"
+	"layermesh/internal/network/objectserver"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
@@ -59,20 +60,21 @@ func Start(c Config, log *slog.Logger) *Replica {
 	link, upload, bulletins := c.Link, c.Upload, new(serving.Bulletins)
 	mux := http.NewServeMux()
 	r := &Replica{Handler: mux, loop: node.NewLoop()}
+	readings := objectserver.New(objectserver.Config{Names: objects.Names{Tag: link.Stream.Tag()}, Clock: r.readClock})
 	r.loop.Do(func(now mesh.Time) {
 		r.site = transport.NewSite(r.loop, link)
 		r.board = r.site.SignalServer(0) // its own place in the link is never used
 		r.board.Addresses, r.board.Locate = c.Addresses, c.Locate
 		r.board.HelloRate = tracker.HelloRate(upload)
 		cfg := tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Replica: true, Bulletins: bulletins, Time: r.machine.time, Clock: func() uint32 { return r.machine.name }}
-		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log, stream: link.Stream, bulletins: bulletins, board: r.board, follow: r.site.Follow}
+		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log, stream: link.Stream, bulletins: bulletins, board: r.board, follow: r.site.Follow, readings: readings}
 		r.board.OriginPing = r.machine.ping
 		r.board.Serve(&r.machine)
 	})
 	mux.Handle(streamlink.TrackerPath, rtc.Handler(r.board))
 	mux.Handle("/", web.Handler())
 	mux.HandleFunc("GET /healthz", r.health)
-	mux.HandleFunc("GET "+streamlink.ClockPath, func(w http.ResponseWriter, _ *http.Request) { r.tellTime(w, link.TagText()) })
+	mux.HandleFunc("GET "+readings.Folder()+objects.NowName, readings.ServeNow)
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
 	if c.Locate != nil {
@@ -81,19 +83,14 @@ func Start(c Config, log *slog.Logger) *Replica {
 	return r
 }
 
-// tellTime answers with the stream's tag, and the latest and the earliest that its clock can show, in milliseconds.
-func (r *Replica) tellTime(w http.ResponseWriter, tag string) {
-	var earliest, latest mesh.Time
+// readClock returns the name of the origin's clock, and bounds on what it shows.
+func (r *Replica) readClock() (name uint32, earliest, latest mesh.Time, known bool) {
 	r.loop.Do(func(now mesh.Time) {
-		if r.machine.clock.Known() {
+		if name, known = r.machine.name, r.machine.clock.Known(); known {
 			earliest, latest = r.machine.time(now)
 		}
 	})
-	if w.Header().Set("Cache-Control", "no-store"); latest == 0 {
-		http.Error(w, "no origin has given the time", http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(w, tag, latest.Milliseconds()+1, earliest.Milliseconds())
+	return name, earliest, latest, known
 }
 
 func (r *Replica) health(w http.ResponseWriter, _ *http.Request) {
@@ -117,6 +114,7 @@ type machine struct {
 	*tracker.Tracker
 	stream    stream.Identity
 	bulletins *serving.Bulletins
+	readings  *objectserver.Server // which has no video, and gives only the time and the news
 	follow    func(mesh.Time, stream.Bulletin)
 	board     interface {
 		mesh.Network
@@ -130,6 +128,7 @@ type machine struct {
 }
 
 func (m *machine) ping(now mesh.Time, p transport.Ping) {
+	m.readings.Announce(p.Newest, m.Segment())
 	if m.Announce(p.Newest); p.Since == 0 {
 		m.timed = false
 		return

@@ -1,10 +1,6 @@
 package origin
 
 import (
-	"crypto/ed25519"
-	"crypto/hmac"
-	"crypto/sha256"
-	"fmt"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -14,21 +10,8 @@ import (
 	"layermesh/internal/programs/dashboard"
 )
 
-const (
-	// pullFolder is where the public port serves the objects, under a secret name. pullFile, in the data folder, has the whole address.
-	pullFolder = "/pull/"
-	pullFile   = "pull.url"
-	// postEvery is how soon a new leader puts its allowance in the ledger.
-	postEvery = 250 * time.Millisecond
-)
-
-// pullPath returns the secret path under which the operator's CDN and relays ask for objects. It follows
-// from the key alone, so it is the same at every member, and a CDN's settings outlast the broadcast.
-func pullPath(key ed25519.PrivateKey) string {
-	mac := hmac.New(sha256.New, key.Seed())
-	fmt.Fprint(mac, "layermesh pull")
-	return fmt.Sprintf("%s%.16x", pullFolder, mac.Sum(nil))
-}
+// postEvery is how soon a new leader puts its allowance in the ledger.
+const postEvery = 250 * time.Millisecond
 
 // steerCDN keeps the signed allowance in step with the settings and the census, until the server closes.
 // Every member keeps the accounts, and the leader signs.

@@ -1,0 +1,86 @@
+package origin
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/keeper"
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/objects"
+	"layermesh/internal/network/objectserver"
+	"layermesh/internal/network/ticket"
+	"layermesh/internal/programs/dashboard"
+)
+
+const (
+	// pullFolder is where the public port serves the objects, under a secret name. pullFile, in the data folder, has the whole address.
+	pullFolder = "/pull/"
+	pullFile   = "pull.url"
+	// pullCopies of the stream may go down one connection ahead of strangers: one as whole layers, and one as blocks.
+	pullCopies = 2
+)
+
+// derive returns a secret that is the same at every member, and says nothing of the signing key.
+func derive(key ed25519.PrivateKey, purpose string) []byte {
+	mac := hmac.New(sha256.New, key.Seed())
+	fmt.Fprint(mac, "layermesh ", purpose)
+	return mac.Sum(nil)
+}
+
+// access returns what the operator's CDN and relays need to fetch objects. The path outlasts the broadcast, and so do a CDN's settings.
+func (s *Server) access() dashboard.Access {
+	a := dashboard.Access{Pull: fmt.Sprintf("%s%.16x", pullFolder, derive(s.broadcast.Key, "pull"))}
+	if s.roster.template.Issuer != nil {
+		a.Secret = derive(s.broadcast.Key, "objects "+s.roster.template.TagText())
+	}
+	return a
+}
+
+func (s *Server) openObjects() {
+	s.objects = objectserver.New(objectserver.Config{
+		Names: objects.Names{Tag: s.broadcast.Identity().Tag(), Secret: s.access().Secret}, Rule: ticket.RuleOf(s.roster.template),
+		Clock: func() (name uint32, earliest, latest mesh.Time, known bool) {
+			if g := s.seeding.Load(); g != nil && s.serving.Load() {
+				g.loop.Do(func(now mesh.Time) { name, earliest, latest, known = g.loop.ClockName(), now, now, true })
+			}
+			return name, earliest, latest, known
+		},
+	})
+}
+
+func (s *Server) shelve(news keeper.Signed) {
+	for _, seg := range news.Segments {
+		s.objects.Add(seg)
+	}
+	for _, n := range news.Notices {
+		s.objects.Notice(n)
+	}
+	for _, b := range news.Bulletins {
+		s.objects.Post(b)
+	}
+}
+
+// mountObjects gives anyone the time, and the rest only to those who know the secret path.
+func (s *Server) mountObjects(mux *http.ServeMux) {
+	path := s.access().Pull
+	serve := http.StripPrefix(path, s.objects)
+	mux.HandleFunc("GET "+s.objects.Folder()+objects.NowName, s.objects.ServeNow)
+	mux.HandleFunc("GET "+pullFolder+"{secret}/", func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case !hmac.Equal([]byte(pullFolder+r.PathValue("secret")), []byte(path)):
+			http.NotFound(w, r)
+		case !s.serving.Load(): // so that a cache asks another member
+			w.Header().Set("Cache-Control", "no-store")
+			http.Error(w, notServing, http.StatusServiceUnavailable)
+		default:
+			httpd.Reserve(r, pullCopies*ledger.WithLadder(s.keeper.Status().Format).Rate(stream.MaxLayers))
+			serve.ServeHTTP(w, r)
+		}
+	})
+}
