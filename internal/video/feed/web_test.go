@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -126,6 +127,44 @@ func TestASegmentOfLiveDASHThatComesTwiceIsPlayedOnce(t *testing.T) {
 	onceEach(t, brightness(frames), min(int(frames[0].Picture[0]), 55), 160)
 	if i := slices.IndexFunc(frames[5:], func(f media.Frame) bool { return !loud(f) }); i >= 0 {
 		t.Errorf("frame %d has no sound", 5+i)
+	}
+}
+
+func TestLiveDASHThatIsOpenedAgainRepeatsNothing(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	brightening(t, filepath.Join(dir, "a.mpd"), "-seg_duration", "1", "-use_template", "0")
+	whole, _ := os.ReadFile(filepath.Join(dir, "a.mpd"))
+	whole = bytes.Replace(whole, []byte(`"static"`), []byte(`"dynamic"`), 1)
+	var down atomic.Bool
+	c := config(serve(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path != "/a.mpd":
+			http.ServeFile(w, r, filepath.Join(dir, r.URL.Path))
+		case down.Load():
+			w.Write(whole)
+		default:
+			w.Write(regexp.MustCompile(`<SegmentURL[^>]*-0000[7-9].m4s" />`).ReplaceAll(whole, nil))
+		}
+	}) + "/a.mpd")
+	c.openLimit = 6 * time.Second
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	var frames []media.Frame
+	log := &logbook{words: "the feed is down", found: func() { down.Store(true) }}
+	err := Run(ctx, c, log.logger(), func(_ context.Context, _ media.Cadence, more <-chan media.Frame) error {
+		for f := range more {
+			if frames = append(frames, f); bright(200)(frames) {
+				stop()
+			}
+		}
+		return nil
+	})
+	if err != nil || len(frames) == 0 {
+		t.Fatalf("it gave %d frames: %v", len(frames), err)
+	}
+	if seen := brightness(frames); !slices.IsSorted(seen) || !bright(200)(frames) || !slices.Contains(seen, 180) {
+		t.Errorf("its pictures were %v", seen)
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -89,6 +90,7 @@ type Source struct {
 	senders chan sender
 	noisy   rate.Sometimes // callers that are turned away
 	place   place
+	lent    sync.Map // for each segment of live DASH, the opening that had it
 }
 
 // New checks the settings, and opens nothing.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -142,6 +143,7 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 	if err != nil {
 		return o, err
 	}
+	opened := time.Now()
 	go closing(ctx, &http.Server{ReadHeaderTimeout: silenceLimit, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		target := address
 		if r.URL.Path != "/feed" && only == "" {
@@ -150,8 +152,11 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 		answer, err := s.Web.Get(r.Context(), target, r.Header.Get("Range"))
 		if status, _ := errors.AsType[playlist.StatusError](err); err != nil {
 			w.WriteHeader(cmp.Or(int(status), http.StatusBadGateway))
-		} else if body := closing(r.Context(), answer.Body); only != "" && edition(answer) != only {
+		} else if body := bufio.NewReader(closing(r.Context(), answer.Body)); only != "" && edition(answer) != only || o.Pace == Playlist && s.lentBefore(body, opened) {
 			w.WriteHeader(http.StatusGone)
+		} else if target == address && only == "" { // ffmpeg 9 cannot read a manifest whose length it is not told
+			manifest, _ := io.ReadAll(io.LimitReader(body, 16<<20)) // one that is cut short does not parse
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(manifest))
 		} else {
 			w.Header()["Content-Range"], w.Header()["Content-Length"] = answer.Header["Content-Range"], answer.Header["Content-Length"]
 			w.WriteHeader(answer.StatusCode)
@@ -161,6 +166,15 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 	o.Args = slices.Concat(strings.Fields("-protocol_whitelist http,https,tcp,tls -rw_timeout 12000000 -reconnect 1 -reconnect_on_http_error 5xx,408,429"),
 		slices.Concat(s.options...), []string{"-i", "http://" + l.Addr().String() + "/feed"})
 	return o, nil
+}
+
+// lentBefore reports whether an earlier opening had a segment of live DASH. It goes by the first bytes, since a packager that restarts uses the same names.
+func (s *Source) lentBefore(segment *bufio.Reader, opened time.Time) bool {
+	head, _ := segment.Peek(segment.Size())
+	sum := sha256.Sum256(head)
+	first, _ := s.lent.LoadOrStore(sum, opened)
+	time.AfterFunc(time.Hour, func() { s.lent.Delete(sum) })
+	return first != opened && bytes.Contains(head, []byte("moof"))
 }
 
 func isPlaylist(head []byte) bool {
