@@ -1,25 +1,74 @@
 package peer
 
 import (
+	"errors"
 	"math/rand/v2"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/cdn"
+	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 // Sources is the side of a [Peer] that faces HTTPS. Its methods are called as the peer's own are.
-type Sources struct{ peer *Peer }
+type Sources struct {
+	peer   *Peer
+	parent *cdn.Parent
+}
 
-func (s *Sources) init(_ mesh.Time, p *Peer, _ *rand.Rand) { s.peer = p }
+func (s *Sources) init(now mesh.Time, p *Peer, rng *rand.Rand) {
+	s.peer, s.parent = p, cdn.New(now, cdn.Config{
+		Driver: p.cfg.HTTPS, Verifier: p.cfg.Verifier, Rand: rng, Download: p.cfg.Download,
+		Clock: p.clock, Timetable: p.timetable, Window: p.window, AddManifest: p.addManifest, Read: s.read,
+		FromMesh: func() int64 {
+			t := p.fetcher.Totals()
+			return t.FromOrigin + t.FromPeers + t.Duplicate
+		},
+	})
+}
 
 // Use replaces the sources. There are none at first. It needs [Config.HTTPS].
-func (s *Sources) Use(now mesh.Time, sources []cdn.Source) {}
-
-// Allow sets the bytes a second that the viewer may take from a CDN for the upper layers: 0, as at first, up to [cdn.Unlimited].
-func (s *Sources) Allow(now mesh.Time, rate float64) {}
+func (s *Sources) Use(now mesh.Time, sources []cdn.Source) {
+	if !s.peer.left {
+		s.parent.Use(now, sources)
+	}
+}
 
 // Answer ends a request. The body is never written to again, so the peer may keep it.
-func (s *Sources) Answer(now mesh.Time, r cdn.Request, outcome cdn.Outcome, body []byte) {}
+func (s *Sources) Answer(now mesh.Time, r cdn.Request, outcome cdn.Outcome, body []byte) {
+	if p := s.peer; !p.left {
+		p.keepTime(now)
+		p.downlink.Arrived(now, mesh.Frame{Body: body})
+		s.parent.Answer(now, r, outcome, body)
+		p.play(now)
+		s.round(now)
+	}
+}
+
+func (s *Sources) round(now mesh.Time) {
+	if p := s.peer; p.cfg.HTTPS != nil {
+		s.parent.Round(now, cdn.Viewer{Alone: p.parents.Alive(now) == 0, Queued: p.aim() == 0, Started: p.playout.Started()})
+	}
+}
+
+// read takes in the news, as if a parent had sent its parts.
+func (s *Sources) read(now mesh.Time, e cdn.Edition) (err error) {
+	if e.Notice.Until != 0 {
+		err = s.peer.onNotice(now, mesh.Origin, mesh.Frame{Head: (*wire.Notice)(&e.Notice).Append(nil)})
+	}
+	for _, b := range e.Bulletins {
+		err = errors.Join(err, s.peer.onBulletin(mesh.Frame{Head: (*wire.Bulletin)(&b).Append(nil)}))
+	}
+	return err
+}
+
+// posted takes in a bulletin that is new and genuine.
+func (s *Sources) posted(b stream.Bulletin) {
+	if b.Topic == stream.Allowance {
+		s.parent.Allow(servers.DecodeAllowance(b.Body))
+	}
+}
 
 // HeadStart is what a page did before there was a peer. All of it is checked again, but for the time.
 type HeadStart struct {
@@ -30,7 +79,7 @@ type HeadStart struct {
 
 	Fetched []Fetched // each manifest before its layers
 	// Next is the number after the last that the page has played or reported as skipped, or 0 if it has had no picture.
-	// The peer plays or skips that one first.
+	// The peer plays or skips that one first. Fetched must then have the manifest of the one before.
 	Next uint32
 }
 
@@ -41,4 +90,18 @@ type Fetched struct {
 }
 
 // TakeOver carries on from a page. It is called at most once, after [Sources.Use] and before the peer has played anything.
-func (s *Sources) TakeOver(now mesh.Time, h HeadStart) {}
+func (s *Sources) TakeOver(now mesh.Time, h HeadStart) {
+	p := s.peer
+	if h.Answered != 0 {
+		p.clock.ObserveRange(mesh.Origin, h.Sent, h.Answered, h.Clock, h.Earliest, h.Latest)
+	}
+	for _, f := range h.Fetched {
+		s.parent.Adopt(now, f.Request, f.Body)
+	}
+	if last := p.window.Slot(h.Next - 1); last != nil {
+		p.playout.Resume(last.Manifest)
+		p.window.MoveTo(h.Next)
+	}
+	p.play(now)
+	s.round(now)
+}

@@ -43,7 +43,7 @@ const joinTrips = 11
 
 // starting reports whether the viewer is hurrying to its first picture.
 func (p *Peer) starting(now mesh.Time) bool {
-	return !p.playout.Started() && now-p.joined < p.window.Format().Delay/2+joinTrips*p.trackers.RoundTrip() && p.room().Roomy()
+	return (!p.playout.Started() || p.Sources.parent.Backs()) && now-p.joined < p.window.Format().Delay/2+joinTrips*p.trackers.RoundTrip() && p.room().Roomy()
 }
 
 // fresh reports whether the driver found the viewer a source less than a delay ago.
@@ -106,7 +106,7 @@ func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 	return playout.Place{
 		Aim: p.aim(), Since: p.gate.Since(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.room().Roomy(),
 		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
-		CutOff: p.tide.CutOffAt(), HeldOut: p.heldOut, Fresh: p.fresh(now), Stock: p.stock(now),
+		CutOff: p.tide.CutOffAt(), Backed: p.Sources.parent.Backs(), HeldOut: p.heldOut || p.Sources.parent.Stats().AllFull && p.parents.Alive(now) == 0, Fresh: p.fresh(now), Stock: p.stock(now),
 	}
 }
 
@@ -162,6 +162,7 @@ func (p *Peer) Stats() Stats {
 	s.LeastUpload = sharing.Asking(p.window.Format(), 1)
 	s.Tide, s.Supply = p.tide.Level(), p.tide.Supply()
 	s.FromOrigin, s.FromPeers, s.DuplicateBytes = fetched.FromOrigin, fetched.FromPeers, fetched.Duplicate
+	s.Stats = p.Sources.parent.Stats()
 	s.ServedBytes, s.SentBytes = p.server.Served(), p.uplink.Sent()
 	return s
 }

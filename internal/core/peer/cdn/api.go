@@ -6,11 +6,11 @@
 package cdn
 
 import (
-	"math"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 // Source is a server of objects.
@@ -20,9 +20,6 @@ type Source struct {
 	Relay bool
 	Spare bool // it is asked only while none of the rest will do
 }
-
-// Unlimited is the allowance of a viewer that may take all of the upper layers from a CDN.
-const Unlimited = math.MaxFloat64
 
 // Kind says what an [Object] is.
 type Kind uint8
@@ -77,8 +74,10 @@ const (
 
 // Stats is a summary of a viewer's dealings with its sources.
 type Stats struct {
-	// Bytes of video that have come whole, used or not. UpperFromCDN is the part of FromCDN that the allowance covers.
-	FromCDN, UpperFromCDN, FromRelays int64
+	// Bytes of video that have come whole, used or not.
+	FromCDN, FromRelays int64
+	// Drawn is all that has come from a CDN, video or not.
+	Drawn wire.Drawn
 	// Mainstay is the address of the source that gives the viewer its base because the mesh does not, or "".
 	Mainstay string
 	// AllFull says that the viewer needs a source, and that those which answer have no room.

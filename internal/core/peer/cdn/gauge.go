@@ -1,0 +1,99 @@
+package cdn
+
+// How many layers the way from the sources can carry, and how many the allowance pays for.
+
+import (
+	"cmp"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// A sample of the rate is a spell in which video was awaited, cut off at fullSample. One of under
+	// leastSample is mostly a round trip, and shows only that the rate is no lower.
+	fullSample  = time.Second
+	leastSample = 250 * time.Millisecond
+	// A viewer takes one more layer if that fills no more than climbUse of the rate, and keeps it until it does not fit.
+	climbUse = 0.85
+	// While there is nothing to measure, the estimate grows by creep a second, or one bad spell would stand for ever.
+	creep = 0.02
+)
+
+// gauge measures the viewer's download while it waits for a source. What the mesh brings meanwhile counts too.
+type gauge struct {
+	rate   float64 // bytes a second
+	layers int
+
+	began   mesh.Time // the sample; 0 while no video is awaited
+	arrived int64     // the bytes that had come by then
+	checked mesh.Time
+}
+
+// begin notes that video has been asked for.
+func (g *gauge) begin(now mesh.Time, arrived int64) {
+	if g.began == 0 {
+		g.began, g.arrived = now, arrived
+	}
+}
+
+// measure notes that some has come.
+func (g *gauge) measure(now mesh.Time, arrived int64, awaited bool) {
+	span := max(now-g.began, time.Millisecond)
+	if awaited && span < fullSample {
+		return
+	}
+	if sample := float64(arrived-g.arrived) / span.Seconds(); span < leastSample {
+		g.rate = max(g.rate, (g.rate+sample)/2)
+	} else {
+		g.rate += (sample - g.rate) * min(span.Seconds()/fullSample.Seconds(), 1) / 2
+	}
+	if g.began = 0; awaited {
+		g.begin(now, arrived)
+	}
+}
+
+// abandon ends a sample that shows only how long a source took to fail.
+func (g *gauge) abandon() { g.began = 0 }
+
+// review chooses the layers, within a limit on the download if that is not 0. It begins by hoping for all of them.
+func (g *gauge) review(now mesh.Time, f stream.Format, limit float64) {
+	all := f.Rate(stream.MaxLayers)/climbUse + 1
+	if g.rate == 0 {
+		g.rate, g.layers = all, 1
+	} else if g.began == 0 && g.rate < all {
+		g.rate *= 1 + creep*(now-g.checked).Seconds()
+	}
+	g.checked, g.rate = now, max(min(g.rate, cmp.Or(limit, g.rate)), f.Rate(1))
+	for g.layers < len(f.Ladder) && f.Rate(g.layers+1) <= climbUse*g.rate {
+		g.layers++
+	}
+	for g.layers > len(f.Ladder) || f.Rate(g.layers) > g.rate {
+		g.layers--
+	}
+}
+
+// time returns how long so many bytes should take.
+func (g *gauge) time(bytes int) time.Duration {
+	if g.rate == 0 {
+		return 0
+	}
+	return time.Duration(float64(bytes) / g.rate * float64(time.Second))
+}
+
+// purse is the allowance for upper layers, as a token bucket.
+type purse struct {
+	rate, bytes float64
+	filled      mesh.Time
+}
+
+func (p *purse) setRate(rate float64) { p.rate = rate }
+
+// fill saves up to half a delay of it, since no two segments are the same size.
+func (p *purse) fill(now mesh.Time, f stream.Format) {
+	p.bytes, p.filled = min(p.bytes+p.rate*(now-p.filled).Seconds(), p.rate*max(f.Delay/2, 2*f.Segment).Seconds()), now
+}
+
+// spend takes bytes out, or puts them back if negative.
+func (p *purse) spend(bytes int) { p.bytes -= float64(bytes) }

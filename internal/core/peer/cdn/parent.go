@@ -1,0 +1,264 @@
+package cdn
+
+// What to ask for, and when. The mesh has the first chance at all that it is likely to bring.
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/peer/timetable"
+	"layermesh/internal/core/peer/window"
+	"layermesh/internal/core/servers"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// The mesh has until manifestAge to bring a manifest, baseAge to bring the base, and upperAge to bring the other
+	// layers that the viewer aims for. That leaves the base the time to try a second source.
+	manifestAge = 0.5
+	baseAge     = 0.75
+	upperAge    = 0.85
+	// The layers beyond its aim are fetched from beyondAge, when the aim for that segment has settled.
+	beyondAge = 0.3
+	// A newcomer has one part in joinDivisor of the delay to find a parent, before it stops leaving anything to the mesh.
+	joinDivisor = 4
+	// No more is asked for while queueTime of the download is on its way, beyond a round trip.
+	queueTime = 200 * time.Millisecond
+	// A viewer with no parent reads the news every newsEvery, for the bulletins.
+	newsEvery = 5 * time.Second
+)
+
+// Config is what a [Parent] works with.
+type Config struct {
+	Driver    Driver
+	Verifier  stream.Verifier
+	Rand      *rand.Rand
+	Download  float64 // the most to use, or 0
+	Clock     *clock.Clock
+	Timetable *timetable.Timetable
+	Window    *window.Window
+
+	AddManifest func(mesh.Time, *stream.Manifest) // puts one that is new and genuine in the window
+	Read        func(mesh.Time, Edition) error    // takes in the news, unless some of it is forged
+	FromMesh    func() int64                      // returns the bytes of video that neighbours have sent
+}
+
+// Viewer is where the viewer stands in the mesh.
+type Viewer struct {
+	Alone   bool // no parent is being heard
+	Queued  bool
+	Started bool // it has had a picture
+}
+
+// Parent is all of one viewer's sources. With none, it does nothing.
+type Parent struct {
+	Config
+	roster roster
+	gauge  gauge
+	purse  purse
+	open   []request // oldest first
+	holds  []hold
+	stats  Stats
+
+	joined          mesh.Time
+	lot             float64   // drawn once, from 0 to 1: it says whether a cap shuts this viewer out
+	named           uint32    // the number after the newest, by the news
+	newsAt, newsDue mesh.Time // when that last came, and the soonest that it is asked for again
+	lastBase        string    // who sent it
+
+	// These are each one more than a segment's number.
+	fed      uint32 // the newest whose base the mesh brought
+	fetched  uint32 // the newest whose base a source was asked for
+	unfedFor uint32 // the newest that was made before the mesh last began to feed the viewer
+}
+
+// New returns the parent of a viewer that has just arrived.
+func New(now mesh.Time, cfg Config) *Parent { return &Parent{Config: cfg, joined: now} }
+
+// Use replaces the sources.
+func (p *Parent) Use(now mesh.Time, sources []Source) {
+	p.roster.use(sources, p.Rand)
+	p.giveUp(now)
+}
+
+// Allow sets what the viewer may take from a CDN.
+func (p *Parent) Allow(a servers.Allowance) {
+	if p.lot == 0 {
+		p.lot = p.Rand.Float64()
+	}
+	p.purse.setRate(a.Upper)
+	p.roster.setShut(p.lot < a.Shut)
+}
+
+// Backs reports whether a source has given the viewer a base, and can be expected to give the next.
+func (p *Parent) Backs() bool {
+	sound, _ := p.roster.outlook()
+	return sound && p.lastBase != ""
+}
+
+// Informs reports whether the viewer has lately had the news.
+func (p *Parent) Informs(now mesh.Time) bool { return p.newsAt != 0 && now-p.newsAt < 2*newsEvery }
+
+// unfed reports whether the mesh has brought no base yet, or has left the last two to the sources.
+func (p *Parent) unfed() bool { return p.fed == 0 || p.fetched > p.fed+1 }
+
+// Stats returns a summary.
+func (p *Parent) Stats() Stats {
+	s := p.stats
+	if sound, full := p.roster.outlook(); p.unfed() {
+		if s.AllFull = full; sound {
+			s.Mainstay = p.lastBase
+		}
+	}
+	return s
+}
+
+// made returns the first number that is not known to have been used.
+func (p *Parent) made() uint32 {
+	if newest := p.Window.Newest(); newest != nil {
+		return max(newest.Seq+1, p.named)
+	}
+	return p.named
+}
+
+// Round asks for what the mesh has not brought. It should be called several times a second, and after each answer.
+func (p *Parent) Round(now mesh.Time, v Viewer) {
+	if len(p.roster.all) == 0 {
+		return
+	}
+	p.giveUp(now)
+	if !p.Window.IsOpen() {
+		if p.named > 0 {
+			p.ask(now, Object{Kind: Manifest, Seq: p.named - 1}, true)
+		}
+		p.readNews(now, lackWait)
+		return
+	} else if !p.Clock.Known() {
+		return
+	}
+	f := p.Window.Format()
+	v.Alone = v.Alone && now-p.joined > f.Delay/joinDivisor
+	p.gauge.review(now, f, p.Download)
+	p.purse.fill(now, f)
+	p.askManifests(now, v)
+	if p.askBases(now, v) && v.Started {
+		p.askUpper(now, v)
+	}
+}
+
+// readNews asks for the news, and then not again for a while. Until the time is known, the viewer's own clock is worth a try.
+func (p *Parent) readNews(now mesh.Time, every time.Duration) {
+	for i := range p.open {
+		if p.open[i].Kind == News {
+			return
+		}
+	}
+	if now >= p.newsDue && p.ask(now, NewsAt(p.Clock.Earliest(now)), true) && (p.Clock.Known() || p.newsAt != 0) {
+		p.newsDue = now + every
+	}
+}
+
+// askManifests asks for those that are overdue from the mesh. It goes by the numbers, and by the news if those lead nowhere.
+func (p *Parent) askManifests(now mesh.Time, v Viewer) {
+	newest, feed := p.Window.Newest(), p.Timetable.Feed(now)
+	f := newest.Format
+	// overdue returns for how long the manifest of a number has been, if the feed has run without a break.
+	overdue := func(seq uint32) time.Duration {
+		due := newest.Due + time.Duration(int32(seq-newest.Seq))*f.Segment
+		if v.Alone {
+			return p.Clock.Earliest(now) - (due - f.Delay)
+		}
+		return now - p.Clock.PlayTime(due) + time.Duration((1-manifestAge)*float64(f.Delay))
+	}
+	for seq, _ := p.Window.Span(); seq < newest.Seq; seq++ {
+		if p.Window.Slot(seq) == nil && overdue(seq) >= 0 {
+			p.ask(now, Object{Kind: Manifest, Seq: seq}, true)
+		}
+	}
+	late := overdue(newest.Seq + 1)
+	if late >= 0 && (feed != timetable.Paused || p.named > newest.Seq+1) {
+		p.ask(now, Object{Kind: Manifest, Seq: newest.Seq + 1}, true)
+	}
+	if late >= 0 && p.named > newest.Seq+2 {
+		p.ask(now, Object{Kind: Manifest, Seq: p.named - 1}, true)
+	}
+	renewal, _ := p.Timetable.Renewal(now)
+	puzzled := late > f.Segment/2 && (feed != timetable.Paused || v.Alone || now > renewal)
+	if puzzled || p.newsAt == 0 || v.Alone && now-p.newsAt > newsEvery {
+		p.readNews(now, max(f.NoticeEvery()/2, NewsPeriod))
+	}
+}
+
+// askBases asks for those that the mesh has had its chance at, oldest first, and reports whether there was room for them all.
+func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
+	wanted := func(slot *serving.Slot) bool {
+		return slot != nil && slot.Playable(slot.Have) == 0 && (v.Alone || v.Queued || p.Clock.Age(now, slot.Manifest) >= baseAge)
+	}
+	for slot := range p.Window.All() {
+		if slot.Seq >= p.fetched && slot.Playable(slot.Have) > 0 && p.Clock.Age(now, slot.Manifest) < baseAge && !v.Alone {
+			p.fed = max(p.fed, slot.Seq+1)
+		}
+		if !wanted(slot) {
+			continue
+		}
+		missing, awaited := p.missing(slot, 1), p.awaited(baseLane)
+		switch left := p.Clock.LastChance(slot.Due) - now; {
+		case missing == 0, left < 0:
+		case p.gauge.time(awaited+int(slot.Bytes(missing))) > left && wanted(p.Window.Slot(slot.Seq+1)): // trying would make that late too
+		case p.gauge.time(awaited) > queueTime:
+			return false
+		case p.askLayer(now, slot, 1, true):
+			p.fetched = max(p.fetched, slot.Seq+1)
+		}
+	}
+	if p.unfed() {
+		p.unfedFor = p.Window.Newest().Seq + 1
+	}
+	return true
+}
+
+// askUpper asks for the other layers, as far as the download and the allowance go. A relay gives them only in place of a mesh.
+func (p *Parent) askUpper(now mesh.Time, v Viewer) {
+	for slot := range p.Window.All() {
+		f, age, aim := slot.Format, p.Clock.Age(now, slot.Manifest), max(p.Window.Aim(slot.Seq), 1)
+		if v.Alone {
+			age, aim = 1, 1
+		}
+		for layer := 2; layer <= min(p.gauge.layers, len(slot.Sizes)) && age >= beyondAge; layer++ {
+			missing := p.missing(slot, layer)
+			if missing == 0 || layer <= aim && age < upperAge {
+				continue
+			}
+			size, awaited := int(slot.Bytes(missing)), p.awaited(upperLane)
+			if p.gauge.time(awaited) > queueTime {
+				return
+			}
+			pay := f.Rate(layer)-f.Rate(aim) <= p.purse.rate && float64(size) <= p.purse.bytes
+			if !pay && slot.Seq >= p.unfedFor || p.gauge.time(awaited+size) > p.Clock.PlayTime(slot.Due)-now || !p.askLayer(now, slot, layer, pay) {
+				break
+			}
+		}
+	}
+}
+
+// missing returns the blocks of a layer, counting the base as 1, that are neither held nor on their way from a source.
+func (p *Parent) missing(slot *serving.Slot, layer int) stream.Set {
+	return slot.Upto(layer) &^ slot.Upto(layer-1) &^ slot.Have &^ p.Coming(slot.Seq)
+}
+
+// askLayer asks for what is missing of a layer: in one request if that is all of it, since a CDN charges for those too.
+func (p *Parent) askLayer(now mesh.Time, slot *serving.Slot, layer int, pay bool) (asked bool) {
+	missing := p.missing(slot, layer)
+	if missing == slot.Upto(layer)&^slot.Upto(layer-1) {
+		return p.ask(now, Object{Layer, slot.Seq, layer}, pay)
+	}
+	for piece := range missing.All() {
+		if !p.ask(now, Object{Block, slot.Seq, piece}, pay) {
+			return false
+		}
+	}
+	return true
+}

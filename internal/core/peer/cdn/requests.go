@@ -1,0 +1,230 @@
+package cdn
+
+// The requests that are open, and what comes of them.
+
+import (
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// A request is given up after patience, with twice what the source last took and twice what the bytes should.
+	patience = 750 * time.Millisecond
+	// Another source is tried if an answer takes one part in slowDivisor of the delay.
+	slowDivisor = 4
+	// An object that a source lacks is not asked of it again for lackWait, nor one that it had wrong for wrongWait. A cache is slow to change its mind.
+	lackWait  = 500 * time.Millisecond
+	wrongWait = 2 * time.Second
+)
+
+type request struct {
+	Request
+	from        *source
+	lane        lane
+	pieces      stream.Set // the blocks that it is for
+	size        int        // of those
+	at, overdue mesh.Time
+}
+
+// hold is a request that is not to be made again for a while.
+type hold struct {
+	Request
+	until mesh.Time
+}
+
+// describe returns the request for an object, which is for no blocks if their manifest is not held.
+func (p *Parent) describe(o Object) request {
+	r, slot := request{Request: Request{Object: o}}, p.Window.Slot(o.Seq)
+	switch {
+	case slot == nil || o.Index < 1:
+		return r
+	case o.Kind == Layer:
+		r.pieces = slot.Upto(o.Index) &^ slot.Upto(o.Index-1)
+	case o.Kind == Block && o.Index < slot.Manifest.Pieces():
+		r.pieces = stream.Only(o.Index)
+	}
+	if r.lane, r.size = baseLane, int(slot.Bytes(r.pieces)); r.pieces&slot.Upto(1) == 0 {
+		r.lane = upperLane
+	}
+	return r
+}
+
+// ask sends a request to the best source, unless it is open already. If it is not to be paid for, only a relay will do.
+func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
+	if slices.ContainsFunc(p.open, func(r request) bool { return r.Object == o }) {
+		return false
+	}
+	r := p.describe(o)
+	from := p.roster.best(now, r.lane, func(s *source) bool {
+		return (pay || s.Relay) && !slices.ContainsFunc(p.holds, func(h hold) bool { return h.Request == Request{s.Address, o} })
+	})
+	if from == nil {
+		return false
+	}
+	limit := r.size
+	switch o.Kind {
+	case Manifest:
+		limit = stream.MaxManifestLen
+	case News:
+		limit = MaxNewsLen
+	default:
+		p.gauge.begin(now, p.arrived())
+	}
+	wait := patience + 2*from.took + 2*p.gauge.time(p.awaited(upperLane)+r.size)
+	p.open = append(p.open, request{Request{from.Address, o}, from, r.lane, r.pieces, r.size, now, now + wait})
+	p.purse.spend(p.open[len(p.open)-1].price())
+	p.Driver.Get(Request{from.Address, o}, limit)
+	return true
+}
+
+// price returns what a request takes from the allowance.
+func (r *request) price() int {
+	if r.lane == upperLane && !r.from.Relay {
+		return r.size
+	}
+	return 0
+}
+
+// awaited returns the bytes of video that are on their way, in the lanes up to one.
+func (p *Parent) awaited(upto lane) (bytes int) {
+	for i := range p.open {
+		if p.open[i].lane <= upto {
+			bytes += p.open[i].size
+		}
+	}
+	return bytes
+}
+
+// Coming returns the blocks of a segment that have been asked for.
+func (p *Parent) Coming(seq uint32) (pieces stream.Set) {
+	for i := range p.open {
+		if p.open[i].Seq == seq {
+			pieces |= p.open[i].pieces
+		}
+	}
+	return pieces
+}
+
+// arrived returns all the video that has come down the viewer's link.
+func (p *Parent) arrived() int64 { return p.FromMesh() + p.stats.FromCDN + p.stats.FromRelays }
+
+// giveUp cancels the requests that are overdue, or whose source is no longer listed.
+func (p *Parent) giveUp(now mesh.Time) {
+	p.holds = slices.DeleteFunc(p.holds, func(h hold) bool { return h.until <= now })
+	for i, r := range slices.Backward(p.open) {
+		if now >= r.overdue || p.roster.find(r.Source) == nil {
+			p.open = slices.Delete(p.open, i, i+1)
+			p.Driver.Cancel(r.Request)
+			r.from.timed(min(now-r.at, p.slow()))
+			p.fail(now, r, Failed)
+		}
+	}
+}
+
+func (p *Parent) slow() time.Duration { return max(p.Window.Format().Delay/slowDivisor, 2*patience) }
+
+// Answer ends a request.
+func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte) {
+	i := slices.IndexFunc(p.open, func(r request) bool { return r.Request == to })
+	if i < 0 {
+		return
+	}
+	r := p.open[i]
+	p.open = slices.Delete(p.open, i, i+1)
+	if r.from.timed(min(now-r.at, p.slow())); now-r.at > p.slow() && r.lane != upperLane {
+		r.from.doubt(now)
+	}
+	if outcome != Got {
+		p.fail(now, r, outcome)
+		return
+	}
+	if p.count(r.from.Source, r, len(body)); r.size > 0 {
+		p.gauge.measure(now, p.arrived(), p.awaited(upperLane) > 0)
+	}
+	if !p.take(now, r, body) {
+		r.from.strike(now, r.lane, false, p.Rand)
+		p.holds = append(p.holds, hold{r.Request, now + wrongWait})
+	} else if r.from.served(r.lane); r.lane == baseLane {
+		p.lastBase = r.Source
+	}
+}
+
+// fail follows a request that brought nothing.
+func (p *Parent) fail(now mesh.Time, r request, why Outcome) {
+	if p.purse.spend(-r.price()); p.awaited(upperLane) == 0 {
+		p.gauge.abandon()
+	}
+	if why == NotYet {
+		p.holds = append(p.holds, hold{r.Request, now + lackWait})
+		if r.Kind == News && !p.Clock.Known() || r.Kind == Manifest && (r.Seq >= p.made() || p.Timetable.Bygone(r.Seq)) {
+			return // it may be right
+		}
+	}
+	r.from.strike(now, r.lane, why == Full, p.Rand)
+}
+
+// Adopt takes in an object that was fetched before there was a peer.
+func (p *Parent) Adopt(now mesh.Time, from Request, body []byte) {
+	r := p.describe(from.Object)
+	if s := p.roster.find(from.Source); s != nil {
+		p.count(s.Source, r, len(body))
+	}
+	if p.take(now, r, body) && r.lane == baseLane {
+		p.lastBase = from.Source
+	}
+}
+
+func (p *Parent) count(from Source, r request, bytes int) {
+	video := int64(min(bytes, r.size))
+	switch {
+	case from.Relay:
+		p.stats.FromRelays += video
+		return
+	case r.lane == upperLane:
+		p.stats.Drawn.Upper += uint64(bytes)
+	default:
+		p.stats.Drawn.Base += uint64(bytes)
+	}
+	p.stats.FromCDN += video
+}
+
+// take checks an answer and keeps what is new in it. It reports false if that is not what was asked for.
+func (p *Parent) take(now mesh.Time, r request, body []byte) bool {
+	switch r.Kind {
+	case Manifest:
+		m, err := p.Verifier.Open(body)
+		if err != nil || m.Seq != r.Seq {
+			return false
+		}
+		if next, _ := p.Window.Span(); m.Seq >= next && p.Window.Slot(m.Seq) == nil {
+			p.AddManifest(now, m)
+		}
+		return true
+	case News:
+		e, err := DecodeNews(body)
+		if err != nil || e.Next > stream.MaxSeq || p.Read(now, e) != nil {
+			return false
+		}
+		p.named, p.newsAt = e.Next, now
+		return true
+	}
+	slot := p.Window.Slot(r.Seq)
+	if slot == nil || len(body) != r.size {
+		return len(body) == r.size
+	}
+	for piece := range r.pieces.All() {
+		part := body[:slot.Len(piece)]
+		if body = body[len(part):]; slot.Have.Has(piece) {
+			continue
+		}
+		block := p.Verifier.Join(slot.Manifest, piece, [][]byte{part})
+		if !p.Verifier.Check(slot.Manifest, piece, block) {
+			return false
+		}
+		p.Window.Put(r.Seq, piece, block)
+	}
+	return true
+}

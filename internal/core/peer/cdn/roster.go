@@ -1,0 +1,140 @@
+package cdn
+
+// Which source to ask, by how each has done.
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// A source that lets the viewer down is not asked for firstRest, and for twice as long each time
+	// in a row, up to mostDoublings. The rest is drawn from up to half as much again, so that a crowd does not return at once.
+	firstRest     = 125 * time.Millisecond
+	mostDoublings = 4
+	// For distrust afterwards, any other is asked first.
+	distrust = 30 * time.Second
+)
+
+// lane is a kind of request. A source is judged on each apart: a relay may have room for
+// the base and no more, and a cache that has one object wrong is no reason to do without the others.
+type lane uint8
+
+const (
+	signedLane lane = iota // manifests and the news
+	baseLane
+	upperLane
+	lanes
+)
+
+// source is what the viewer has seen of one.
+type source struct {
+	Source
+	lanes   [lanes]standing
+	letDown mesh.Time     // when it last did so, over anything but an upper layer
+	took    time.Duration // its last answer, or the wait for one that did not come
+}
+
+type standing struct {
+	strikes   int       // in a row
+	full      bool      // was the reason for the last
+	at, until mesh.Time // its rest
+}
+
+func (s *source) served(l lane) { s.lanes[l] = standing{} }
+
+func (s *source) timed(took time.Duration) { s.took = took }
+
+// doubt has any other source asked first.
+func (s *source) doubt(now mesh.Time) { s.letDown = now }
+
+// strike notes a request that came to nothing. Those that were open together count once.
+func (s *source) strike(now mesh.Time, l lane, full bool, rng *rand.Rand) {
+	if l != upperLane {
+		s.doubt(now)
+	}
+	if was := s.lanes[l]; now >= was.until {
+		rest := firstRest << min(was.strikes, mostDoublings)
+		if full {
+			rest = firstRest << mostDoublings
+		}
+		s.lanes[l] = standing{was.strikes + 1, full, now, now + rest + time.Duration(rng.Int64N(int64(rest/2)))}
+	}
+}
+
+// rank orders the sources: those that are trusted, then the spares, and then whichever let the viewer down longest ago.
+// A CDN comes before a relay, whose upload the mesh is counting on.
+func (s *source) rank(now mesh.Time, l lane) (class int, letDown mesh.Time) {
+	switch letDown = max(s.letDown, s.lanes[l].at); {
+	case letDown != 0 && now-letDown < distrust:
+		return 3, letDown
+	case s.Spare:
+		return 2, letDown
+	case s.Relay:
+		return 1, letDown
+	}
+	return 0, letDown
+}
+
+// roster is all of a viewer's sources, in an order of its own so that an audience spreads over them.
+type roster struct {
+	all  []*source
+	shut bool // out of any CDN, by the cap
+}
+
+// use replaces them. Those that stay keep their places, and their records.
+func (r *roster) use(sources []Source, rng *rand.Rand) {
+	var kept []*source
+	for _, s := range r.all {
+		if i := slices.IndexFunc(sources, func(n Source) bool { return n.Address == s.Address }); i >= 0 {
+			s.Source, kept = sources[i], append(kept, s)
+		}
+	}
+	r.all = kept
+	for _, i := range rng.Perm(len(sources)) {
+		if r.find(sources[i].Address) == nil {
+			r.all = append(r.all, &source{Source: sources[i]})
+		}
+	}
+}
+
+func (r *roster) setShut(shut bool) { r.shut = shut }
+
+func (r *roster) find(address string) *source {
+	if i := slices.IndexFunc(r.all, func(s *source) bool { return s.Address == address }); i >= 0 {
+		return r.all[i]
+	}
+	return nil
+}
+
+// best returns the one to ask, of those that will do, or nil.
+func (r *roster) best(now mesh.Time, l lane, willDo func(*source) bool) (best *source) {
+	var bestClass int
+	var bestTime mesh.Time
+	for _, s := range r.all {
+		if now < s.lanes[l].until || r.shut && !s.Relay || !willDo(s) {
+			continue
+		}
+		if class, at := s.rank(now, l); best == nil || cmp.Or(cmp.Compare(class, bestClass), cmp.Compare(at, bestTime)) < 0 {
+			best, bestClass, bestTime = s, class, at
+		}
+	}
+	return best
+}
+
+// outlook reports whether some source can be expected to give the base, and if not, whether that is for want of room.
+func (r *roster) outlook() (sound, full bool) {
+	for _, s := range r.all {
+		switch signed, base := s.lanes[signedLane], s.lanes[baseLane]; {
+		case r.shut && !s.Relay, signed.full, base.full:
+			full = true
+		case signed.strikes == 0 && base.strikes == 0:
+			return true, false
+		}
+	}
+	return false, full
+}
