@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/seeder"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
@@ -46,22 +46,18 @@ type Broadcaster struct {
 	// Err is the first failure that the plan does not explain, such as one of a real disk.
 	Err error
 
-	env     *Env
-	cfg     BroadcasterConfig
-	rng     *rand.Rand // for faults
-	now     mesh.Time
-	agenda  []appointment // in order
+	env *Env
+	cfg BroadcasterConfig
+	rng *rand.Rand // for faults
+	now mesh.Time
+	agenda
 	members []*machine
 	feeder  feeder
+	puller  puller
 
 	lines   []notedLine // the latest
 	noted   int         // lines in all
 	earlier int64       // bytes sent by earlier processes
-}
-
-type appointment struct {
-	at mesh.Time
-	do func()
 }
 
 // notedLine is a segment's line, and its manifest if this process saw that.
@@ -79,18 +75,13 @@ func (s *Env) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster 
 	b.feeder = feeder{Broadcaster: b, next: len(cfg.Resume), encoder: encoder{
 		format: s.Plan.Format(), jitter: s.Plan.Stream.SizeJitter, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start,
 	}}
+	b.puller = puller{Broadcaster: b, waiting: map[cdn.Object][]mesh.Addr{}, refusals: map[cdn.Object]cached{}}
 	for _, line := range cfg.Resume {
 		b.lines, b.earlier = append(b.lines, notedLine{Segment: line}), line.SentBytes
 	}
 	b.planFaults()
 	b.at(now, b.feeder.step)
 	return b
-}
-
-// at has something done at a time, after all that has been arranged for that time so far.
-func (b *Broadcaster) at(when mesh.Time, do func()) {
-	i := sort.Search(len(b.agenda), func(i int) bool { return b.agenda[i].at > when })
-	b.agenda = slices.Insert(b.agenda, i, appointment{when, do})
 }
 
 // hop has something done once a message has crossed the group's own network. One origin has none to cross.
@@ -110,18 +101,17 @@ func (b *Broadcaster) fail(err error) {
 
 // Arrive implements [Node].
 func (b *Broadcaster) Arrive(now mesh.Time, p *link.Packet) {
-	if b.now = now; p.Host() < len(b.members) {
+	if b.now = now; p.Member == cdnMember {
+		b.puller.miss(p)
+	} else if p.Host() < len(b.members) {
 		b.members[p.Host()].link.Arrive(now, p)
 	}
 }
 
 // Wake implements [Node].
 func (b *Broadcaster) Wake(now mesh.Time) {
-	for b.now = now; len(b.agenda) > 0 && b.agenda[0].at <= now; {
-		do := b.agenda[0].do
-		b.agenda = slices.Delete(b.agenda, 0, 1)
-		do()
-	}
+	b.now = now
+	b.keep(now)
 	for _, m := range b.members {
 		m.wake()
 	}
@@ -129,10 +119,7 @@ func (b *Broadcaster) Wake(now mesh.Time) {
 
 // NextWake implements [Node].
 func (b *Broadcaster) NextWake() mesh.Time {
-	next := mesh.Never
-	if len(b.agenda) > 0 {
-		next = b.agenda[0].at
-	}
+	next := b.soonest()
 	for _, m := range b.members {
 		next = min(next, m.nextWake())
 	}

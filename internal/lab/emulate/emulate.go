@@ -16,6 +16,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/hostile"
@@ -50,6 +51,10 @@ type Options struct {
 	Endless bool
 	// TicketLife, if set, has viewers show tickets that last so long, and renew them.
 	TicketLife time.Duration
+	// Sources, if set, are the names under which viewers know the scenario's CDN.
+	Sources []cdn.Source
+	// Tamper, if set, may change each of its answers, but not write to their bodies. It is called for several viewers at once.
+	Tamper func(now mesh.Time, r cdn.Request, a Answer) Answer
 }
 
 // defaultEpoch is late enough that no skewed clock falls before 1970.
@@ -65,6 +70,7 @@ type Env struct {
 
 	verifier *cachingVerifier
 	tickets  link.Tickets
+	cache    *cache
 }
 
 // NewEnv prepares to run a plan.
@@ -82,7 +88,12 @@ func NewEnv(plan *scenario.Plan, o Options) *Env {
 		issuer := ticket.Issuer{Key: o.Key, Audience: ticket.RuleOf(streamlink.Link{Stream: id}).Audience}
 		tickets = link.Tickets{Bytes: len(issuer.Ticket(id.Key, time.Unix(0, int64(o.Epoch)))), Life: o.TicketLife}
 	}
-	return &Env{Options: o, tickets: tickets, World: NewWorld(plan), Plan: plan, Stream: id, verifier: newCachingVerifier(id, plan.Format())}
+	if o.Sources == nil {
+		o.Sources = []cdn.Source{{Address: "https://cdn.example.org"}}
+	}
+	return &Env{
+		Options: o, cache: &cache{held: map[cdn.Object]cached{}}, tickets: tickets, World: NewWorld(plan), Plan: plan, Stream: id, verifier: newCachingVerifier(id, plan.Format()),
+	}
 }
 
 func (s *Env) newLink(now mesh.Time, cfg link.Config) *link.Link {

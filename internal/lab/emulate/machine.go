@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/lab/link"
+	"layermesh/internal/lab/scenario"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 )
@@ -50,7 +51,8 @@ type process struct {
 	job    func(store.FS) error    // that the disk is working on
 	held   []func()                // while it is frozen
 	joined mesh.Time               // when it last had a majority
-	listed bool                    // the list of servers has been posted, or it has asked for that
+	shelf  shelf
+	listed bool // the list of servers has been posted, or it has asked for that
 }
 
 func (b *Broadcaster) newMachine(i int, disk store.FS) *machine {
@@ -183,6 +185,9 @@ func (p *process) listServers() {
 	p.ledger.Amend(p.steady(), ledger.Amendment{Topic: stream.Servers, Body: list.Encode()}, func(err error) {
 		p.listed = err == nil || errors.Is(err, ledger.ErrReplaced)
 	})
+	if p.env.Plan.CDN.Fill == scenario.FillAll {
+		p.ledger.Amend(p.steady(), ledger.Amendment{Topic: stream.Allowance, Body: servers.Allowance{Upper: servers.Unlimited}.Encode()}, func(error) {})
+	}
 }
 
 func (p *process) startCore() {
@@ -245,16 +250,23 @@ func (p *process) Save(job func(store.FS) error) {
 // Announce implements [ledger.Host].
 func (p *process) Announce(seg stream.Segment) {
 	p.note(p.index, seg)
-	p.news = append(p.news, func(clock mesh.Time) { p.core.Announce(clock, p.env.verifier.add(seg)) })
+	p.news = append(p.news, func(clock mesh.Time) {
+		seg = p.env.verifier.add(seg)
+		p.core.Announce(clock, seg)
+		p.shelf.add(seg)
+		p.puller.release()
+	})
 }
 
 // Notify implements [ledger.Host].
 func (p *process) Notify(n stream.Notice) {
+	p.shelf.edition.Notice = n
 	p.news = append(p.news, func(clock mesh.Time) { p.core.Notify(clock, n) })
 }
 
 // Post implements [ledger.Host].
 func (p *process) Post(b stream.Bulletin) {
+	p.shelf.post(b)
 	p.listed = true
 	p.news = append(p.news, func(clock mesh.Time) { p.core.Post(clock, b) })
 }

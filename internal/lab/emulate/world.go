@@ -32,7 +32,7 @@ func NewWorld(plan *scenario.Plan) *World {
 	for i := range plan.Audience {
 		w.legs[i] = int32(leg(plan.Audience[i].RTT).Microseconds())
 	}
-	w.barriers = plan.Network.UnreachablePercent > 0 || slices.ContainsFunc(plan.Classes, func(c scenario.Class) bool { return c.NAT == scenario.SymmetricNAT })
+	w.barriers = plan.Network.UnreachablePercent > 0 || slices.ContainsFunc(plan.Classes, func(c scenario.Class) bool { return !c.NAT.Meets(c.NAT) })
 	w.splits = slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return e.Do == scenario.Partition })
 	return w
 }

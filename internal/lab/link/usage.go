@@ -18,6 +18,7 @@ const (
 	Handshakes    // and hang-ups
 	Introductions // whatever a tracker sends
 	Resends       // of lost packets
+	HTTPS         // requests to a CDN and acknowledgements, or the origin's answers to it
 	uses
 )
 

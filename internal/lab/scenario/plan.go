@@ -94,11 +94,12 @@ func (p *Plan) Viewer(a mesh.Addr) *Viewer {
 }
 
 // Unreachable reports whether two nodes can never connect. Everyone can reach
-// the origin and the trackers.
+// the trackers, and all who have UDP can reach the origin.
 func (p *Plan) Unreachable(a, b mesh.Addr) bool {
 	va, vb := p.Viewer(a), p.Viewer(b)
 	if va == nil || vb == nil {
-		return false
+		v := cmp.Or(va, vb)
+		return v != nil && v.Class.NAT == Blocked && !a.IsTracker() && !b.IsTracker()
 	}
 	if !va.Class.NAT.Meets(vb.Class.NAT) {
 		return true

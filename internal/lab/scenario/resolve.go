@@ -22,7 +22,7 @@ func (s *Scenario) Plan() *Plan {
 	for i, e := range s.Events {
 		if e.Do == Join {
 			p.arrive(e, generator(i+1))
-		} else if !e.Do.StrikesOrigin() {
+		} else if e.Do.strikesViewers() {
 			others = append(others, i)
 		}
 	}

@@ -6,6 +6,7 @@ package scenario
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -25,6 +26,7 @@ type Scenario struct {
 	DurationS   float64 `toml:"duration_s"`
 	Stream      Stream  `toml:"stream"`
 	Origin      Origin  `toml:"origin"`
+	CDN         CDN     `toml:"cdn,omitempty"`
 	Network     Network `toml:"network"`
 	Classes     []Class `toml:"class"`
 	Events      []Event `toml:"event,omitempty"`
@@ -43,6 +45,24 @@ type Origin struct {
 	UploadMbps float64 `toml:"upload_mbps"`       // of all its members together
 	Members    int     `toml:"members,omitempty"` // 1 if zero
 }
+
+// CDN is a cache that every viewer can reach over HTTPS. There is none if Fill is empty.
+type CDN struct {
+	Fill  Fill    `toml:"fill"`
+	RTTMs float64 `toml:"rtt_ms"` // from any viewer, and to the origin
+}
+
+// RTT returns its round trip.
+func (c CDN) RTT() time.Duration { return millis(c.RTTMs) }
+
+// Fill is what a viewer may take from the CDN.
+type Fill string
+
+// The fills.
+const (
+	FillBase Fill = "base"
+	FillAll  Fill = "all"
+)
 
 // Network is what lies between the nodes.
 type Network struct {
@@ -91,10 +111,14 @@ const (
 	OpenNAT      NAT = "open"
 	ConeNAT      NAT = "cone"
 	SymmetricNAT NAT = "symmetric"
+	Blocked      NAT = "blocked" // no UDP at all: it reaches only trackers and the CDN
 )
 
 // Meets reports whether viewers behind two NATs can connect.
 func (n NAT) Meets(other NAT) bool {
+	if n == Blocked || other == Blocked {
+		return false
+	}
 	closed := func(n NAT) bool { return n == ConeNAT || n == SymmetricNAT }
 	return !closed(n) || !closed(other) || n == ConeNAT && other == ConeNAT
 }
@@ -145,10 +169,14 @@ const (
 	Partition   Action = "partition"
 	OriginCrash Action = "origin_crash"
 	OriginLoss  Action = "origin_loss"
+	CDNOutage   Action = "cdn_outage"
 )
 
 // StrikesOrigin reports whether the action befalls the origin, and not a share of the audience.
 func (a Action) StrikesOrigin() bool { return a == OriginCrash || a == OriginLoss }
+
+// strikesViewers reports whether it befalls a share of the audience.
+func (a Action) strikesViewers() bool { return !a.StrikesOrigin() && a != CDNOutage }
 
 // Values of [Event.Pick] and [Event.How].
 const (
@@ -171,7 +199,7 @@ var Losses = []string{HowCrash, HowFreeze, HowCut, HowBlank, HowRollback}
 // RollbackAge is how old a disk is when it has been rolled back.
 const RollbackAge = 30 * time.Second
 
-// Span returns when an event that strikes the origin is in force.
+// Span returns when an event that strikes the origin or the CDN is in force.
 func (e Event) Span() Span {
 	if e.ForS == 0 {
 		return Span{seconds(e.AtS), mesh.Never}
@@ -222,6 +250,13 @@ func (s *Scenario) Outages() []Span {
 		}
 	}
 	return Merge(spans)
+}
+
+// HasCDN reports whether there is a CDN, and it is up all the way from one time to another.
+func (s *Scenario) HasCDN(from, to time.Duration) bool {
+	return s.CDN.Fill != "" && !slices.ContainsFunc(s.Events, func(e Event) bool {
+		return e.Do == CDNOutage && e.Span().From <= to && from <= e.Span().To
+	})
 }
 
 // Every planned time is a whole millisecond, so that a record holds it exactly.

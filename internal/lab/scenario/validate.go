@@ -27,6 +27,7 @@ var eventKeys = map[Action][]string{
 	Pause:       {"over_s", "share", "pick", "for_s"},
 	Partition:   {"over_s", "share", "pick", "for_s"},
 	OriginCrash: {"for_s"},
+	CDNOutage:   {"for_s"},
 	OriginLoss:  {"pick", "how", "for_s"},
 }
 
@@ -75,6 +76,11 @@ func (s *Scenario) Validate() error {
 	c.within("upload_mbps", s.Origin.UploadMbps, minMbps, maxMbps)
 	c.within("members", float64(s.Origin.Members), 0, maxMembers)
 
+	if c.table = "[cdn]: "; s.CDN != (CDN{}) {
+		oneOf(c, "fill", s.CDN.Fill, FillBase, FillAll)
+		c.within("rtt_ms", s.CDN.RTTMs, 1, 60_000)
+	}
+
 	c.table = "[network]: "
 	c.pair("rtt_ms", s.Network.RTTMs, 0, 60_000)
 	oneOf(c, "wire", cmp.Or(s.Network.Wire, Plain), Plain, WebRTC)
@@ -88,6 +94,7 @@ func (s *Scenario) Validate() error {
 		c.table = fmt.Sprintf("[[event]] %d: ", i+1)
 		c.event(e, classes)
 		c.that(e.Do != OriginLoss || s.Members() >= 3, "origin_loss needs a group; set members = 3 in [origin], or use origin_crash")
+		c.that(e.Do != CDNOutage || s.CDN.Fill != "", "cdn_outage needs a CDN; add a [cdn] table, or remove the event")
 		if e.Do == Join {
 			audience += e.Share * float64(s.Viewers)
 			c.that(audience <= maxViewers, "share takes the audience past %d; lower it", maxViewers)
@@ -107,7 +114,7 @@ func (c *checker) classes(classes []Class) (names []string) {
 		c.pair("upload_mbps", class.UploadMbps, minMbps, maxMbps)
 		c.pair("download_mbps", class.DownloadMbps, minMbps, maxMbps)
 		oneOf(c, "behaviour", class.Behaviour, Honest, Freeride, Corrupt, Blackhole, Greedy, Forge, Understate, Overstate)
-		oneOf(c, "nat", cmp.Or(class.NAT, OpenNAT), OpenNAT, ConeNAT, SymmetricNAT)
+		oneOf(c, "nat", cmp.Or(class.NAT, OpenNAT), OpenNAT, ConeNAT, SymmetricNAT, Blocked)
 		c.that(!class.KeepsUpload || class.Behaviour == Honest, "keeps_upload is for honest viewers; remove it, or the behaviour")
 		names, total = append(names, class.Name), total+class.Share
 	}
@@ -117,7 +124,7 @@ func (c *checker) classes(classes []Class) (names []string) {
 }
 
 func (c *checker) event(e Event, classes []string) {
-	oneOf(c, "do", e.Do, Leave, Join, Throttle, Pause, Partition, OriginCrash, OriginLoss)
+	oneOf(c, "do", e.Do, Leave, Join, Throttle, Pause, Partition, OriginCrash, OriginLoss, CDNOutage)
 	// given reports whether a key is set, and complains if it should not be.
 	given := func(key string, set bool) bool {
 		keys := eventKeys[e.Do]
@@ -128,7 +135,7 @@ func (c *checker) event(e Event, classes []string) {
 	if given("over_s", e.OverS != 0) {
 		c.within("over_s", e.OverS, 0, maxSeconds)
 	}
-	if given("share", e.Share != 0) || !e.Do.StrikesOrigin() {
+	if given("share", e.Share != 0) || e.Do.strikesViewers() {
 		c.that(e.Share > 0 && e.Share <= maxViewers, "share is %v; set it to a part of the audience, such as 0.15", e.Share)
 	}
 	if e.Do == OriginLoss {
@@ -150,7 +157,7 @@ func (c *checker) event(e Event, classes []string) {
 	if given("download_factor", e.DownloadFactor != nil) {
 		c.within("download_factor", *e.DownloadFactor, 0, 1000)
 	}
-	if given("for_s", e.ForS != 0) || e.Do == Pause || e.Do == Partition || e.Do == OriginCrash {
+	if given("for_s", e.ForS != 0) || e.Do == Pause || e.Do == Partition || e.Do == OriginCrash || e.Do == CDNOutage {
 		c.within("for_s", e.ForS, 0.001, maxSeconds)
 	}
 }

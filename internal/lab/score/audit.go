@@ -140,10 +140,10 @@ func (s *service) auditKept(v *record.Viewer, played int64) {
 }
 
 // auditPlays checks what an honest viewer's player was handed, and when,
-// and returns how many bytes that came to.
-func (s *service) auditPlays(v *record.Viewer) (played int64) {
+// and returns how many bytes that came to, and how many of them the mesh brought.
+func (s *service) auditPlays(v *record.Viewer) (played, fromMesh int64) {
 	if v.Behaviour != scenario.Honest {
-		return 0
+		return 0, 0
 	}
 	missed := s.auditMissed(v)
 	next := -1 // the index of the segment that should come next, once one has come
@@ -157,9 +157,8 @@ func (s *service) auditPlays(v *record.Viewer) (played int64) {
 			s.found.add(OutOfOrder, "viewer %d went from segment %d to %d", v.ID, s.Segments[next-1].Seq, p.Seq)
 		}
 		s.auditPlay(v, p, &s.Segments[i], missed[i])
-		for _, n := range s.Segments[i].Bytes[:p.Layers] {
-			played += int64(n)
-		}
+		size := s.Segments[i].Size(int(p.Layers))
+		played, fromMesh = played+size, fromMesh+max(size-int64(p.CDNBytes), 0)
 		next = i + 1
 	}
 	for i := next; i >= 0 && i < len(s.Segments); i++ {
@@ -168,7 +167,7 @@ func (s *service) auditPlays(v *record.Viewer) (played int64) {
 			break
 		}
 	}
-	return played
+	return played, fromMesh
 }
 
 func (s *service) auditPlay(v *record.Viewer, p record.Play, segment *record.Segment, missed bool) {
@@ -234,7 +233,7 @@ func (s *scorer) mayBeFrozen(w window) bool {
 // mayNotKnow reports whether a viewer can have left without learning that a segment was made.
 func (s *scorer) mayNotKnow(v *record.Viewer, segment *record.Segment) bool {
 	last := window{v.LeftMs - catchUpMs, v.LeftMs}
-	if segment.DueMs > last.from || !inTouch(v, last) || s.downtime(last) > 0 {
+	if segment.DueMs > last.from || !inTouch(v, last) || s.downtime(last) > 0 || s.blocked(v) && !s.hasCDN(last) {
 		return true
 	}
 	upload, download := link(v, last)
@@ -245,7 +244,9 @@ func (s *scorer) mayNotKnow(v *record.Viewer, segment *record.Segment) bool {
 func (s *scorer) auditBalance() {
 	sent, played := s.Segments[len(s.Segments)-1].SentBytes, int64(0)
 	for i, v := range s.Viewers {
-		sent, played = sent+v.SentBytes, played+s.Outcomes[i].PlayedBytes
+		if played += s.Outcomes[i].MeshBytes; !s.blocked(v) {
+			sent += v.SentBytes
+		}
 	}
 	if _, leastCost := allowances(s.Scenario.Network.Wire); float64(played)*leastCost > float64(sent) {
 		s.Violations.add(OutOfNowhere, "%d bytes were played, and %d sent", played, sent)

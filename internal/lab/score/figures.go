@@ -16,8 +16,10 @@ type Term struct{ Name, Meaning string }
 
 // Glossary lists every figure, in the order that they are shown.
 var Glossary = []Term{
-	{"efficiency", "bits played on time, of the most that the links allowed"},
+	{"efficiency", "bits played on time, less those from a CDN, of the most that the links allowed"},
 	{"efficiency_worst_10s", "the same, over the worst ten segments in a row"},
+	{"quality", "bits played on time, from wherever, of the most that the downloads allowed"},
+	{"cdn_share", "video fetched from the CDN, for each byte played"},
 	{"mean_kbps", "the rate that the average live viewer played"},
 	{"worst_1pct", "what the unluckiest 1% played, of their fair share"},
 	{"switches_per_min", "changes in the number of layers, for each viewer"},
@@ -96,11 +98,12 @@ func (s *scorer) summarise() {
 
 func (s *scorer) summariseMoments(scored []*Moment) {
 	var all Served
-	var live, played float64
+	var live, played, caps float64
 	worstStretch, worstBase, cover := 1.0, 1.0, float64(ampleCover)
 	for i, m := range scored {
 		all.add(m.Served)
 		live, played, cover = live+float64(m.Live), played+m.PlayedKbps(), min(cover, m.Cover)
+		caps += m.CapsKbps
 		worstBase = min(worstBase, 1-ratio(m.Missed, m.Owed))
 		if i+worstRun <= len(scored) {
 			worstStretch = min(worstStretch, efficiency(scored[i:i+worstRun]))
@@ -110,6 +113,7 @@ func (s *scorer) summariseMoments(scored []*Moment) {
 	f["efficiency"], f["efficiency_worst_10s"] = efficiency(scored), worstStretch
 	f["base_on_time"], f["base_worst_segment"] = ratio(all.Owed-all.Missed, all.Owed), worstBase
 	f["mean_kbps"], f["cover_min"] = played/live, cover
+	f["quality"] = ratio(played, caps)
 	f["queued_share"] = float64(all.Queued) / live
 	f["switches_per_min"] = float64(all.Changed) / (live * s.Scenario.Stream.SegmentMs / 60_000)
 }
@@ -117,15 +121,16 @@ func (s *scorer) summariseMoments(scored []*Moment) {
 func efficiency(moments []*Moment) float64 {
 	var played, bound float64
 	for _, m := range moments {
-		played, bound = played+m.PlayedKbps(), bound+m.BoundKbps
+		played, bound = played+m.PlayedKbps()-m.CDNKbps, bound+m.BoundKbps
 	}
 	return ratio(played, bound)
 }
 
 func (s *scorer) summariseOutcomes() {
-	var under99, evicted float64
+	var under99, evicted, played, fetched float64
 	var settles []float64
-	for _, o := range s.Outcomes {
+	for i, o := range s.Outcomes {
+		played, fetched = played+float64(o.PlayedBytes), fetched+float64(s.Viewers[i].CDNBytes)
 		// One miss is forgiven even to those owed under a hundred.
 		if o.Missed > 1 && 100*o.Missed > o.Owed {
 			under99++
@@ -140,6 +145,7 @@ func (s *scorer) summariseOutcomes() {
 	f, joins := s.Figures, s.Joins()
 	f["worst_1pct"], f["viewers_under_99"], f["evicted"] = Quantile(s.Shares(), 0.01), under99, evicted
 	f["join_p50_s"], f["join_p99_s"] = Quantile(joins, 0.5), Quantile(joins, 0.99)
+	f["cdn_share"] = ratio(fetched, played)
 	slices.Sort(settles)
 	f["settle_p50_s"] = Quantile(settles, 0.5)
 }

@@ -34,6 +34,7 @@ type Moment struct {
 	Live       int
 	UploadKbps float64 // the live viewers' and the origin's
 	BoundKbps  float64 // the most that they could have played together
+	CapsKbps   float64 // the most that their downloads could have taken, from wherever
 	Cover      float64 // upload, in base layers for each live viewer
 	FairLayers int     // what everyone could have had
 	MayQueue   bool    // upload is, or lately was, too short to let all in
@@ -47,6 +48,7 @@ type Served struct {
 	Queued  int           // those among Playing[0] who were rightly queued
 	Owed    int           // how many were owed the base
 	Missed  int           // and did not get it
+	CDNKbps float64       // how much of what they played came from the CDN
 	Changed int           // how many played more or fewer layers than just before
 }
 
@@ -75,6 +77,7 @@ type Outcome struct {
 	// Over its whole stay, scored or not.
 	CanSend     float64 // bytes that its upload allowed
 	PlayedBytes int64
+	MeshBytes   int64 // those of them that did not come from the CDN
 }
 
 // NoPicture is the time to a first picture of a viewer who never had one.

@@ -19,8 +19,8 @@ func allowances(w scenario.Wire) (tightCover, leastCost float64) {
 
 // supply is what the live viewers could take and give during one segment.
 type supply struct {
-	caps   byLayers[int]
-	upload float64
+	caps, blocked byLayers[int] // those that the mesh can reach, and the rest
+	upload        float64
 }
 
 // measureSupply works out what was possible for each segment.
@@ -28,8 +28,11 @@ func (s *scorer) measureSupply() {
 	parts := eachShard(s, func(_ int, viewers []*record.Viewer) []supply {
 		supplies := make([]supply, len(s.Segments))
 		for _, v := range viewers {
+			blocked := s.blocked(v)
 			for i := range s.Segments {
-				if most, upload := s.capacity(v, flight(&s.Segments[i])); most > 0 {
+				if most, upload := s.capacity(v, flight(&s.Segments[i])); most > 0 && blocked {
+					supplies[i].blocked[most]++
+				} else if most > 0 {
 					supplies[i].caps[most]++
 					supplies[i].upload += upload
 				}
@@ -57,7 +60,8 @@ func (s *scorer) measureSupply() {
 			m.UploadKbps += part[i].upload
 			for layers, n := range part[i].caps {
 				caps[layers] += n
-				m.Live += n
+				m.Live += n + part[i].blocked[layers]
+				m.CapsKbps += float64(n+part[i].blocked[layers]) * m.Kbps[layers]
 			}
 		}
 		m.BoundKbps = min(m.UploadKbps, m.total(caps, len(m.Bytes)))
@@ -67,6 +71,6 @@ func (s *scorer) measureSupply() {
 		if m.Cover = m.UploadKbps / (float64(m.Live) * s.ladder[1]); m.Cover < tightCover {
 			queueUntil = m.DueMs + drainMs
 		}
-		m.MayQueue = m.DueMs <= queueUntil
+		m.MayQueue = m.DueMs <= queueUntil && !s.hasCDN(window{m.HandedMs - drainMs, m.DueMs})
 	}
 }

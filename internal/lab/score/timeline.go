@@ -69,7 +69,8 @@ func link(v *record.Viewer, w window) (upload, download float64) {
 // a window, and its upload. A viewer with room for none, one who is not honest
 // and one who was out of touch are not live, and have a cap of 0.
 func (s *scorer) capacity(v *record.Viewer, w window) (most int, upload float64) {
-	if !inTouch(v, w) || v.Behaviour != scenario.Honest {
+	blocked := s.blocked(v)
+	if !inTouch(v, w) || v.Behaviour != scenario.Honest || blocked && !s.hasCDN(w) {
 		return 0, 0
 	}
 	upload, download := link(v, w)
@@ -79,12 +80,16 @@ func (s *scorer) capacity(v *record.Viewer, w window) (most int, upload float64)
 	for most = len(s.Scenario.Stream.LayersKbps); most > 0 && s.ladder[most] > usable*download; {
 		most--
 	}
+	if blocked && s.Scenario.CDN.Fill == scenario.FillBase {
+		most = min(most, 1)
+	}
 	return most, upload
 }
 
+// keepsUpload reports whether a viewer shares nothing, by choice or for want of UDP.
 func (s *scorer) keepsUpload(v *record.Viewer) bool {
 	c := s.Scenario.Class(v.Class)
-	return c != nil && c.KeepsUpload
+	return c != nil && (c.KeepsUpload || c.NAT == scenario.Blocked)
 }
 
 // told reports whether a viewer was in a state at any time in a window.

@@ -24,6 +24,7 @@ const (
 	OverUpload       Kind = "more sent than the link allows"
 	Unwilling        Kind = "shared against its will"
 	OutOfNowhere     Kind = "more played than sent"
+	WrongCDN         Kind = "bytes that the CDN cannot account for"
 	Timetable        Kind = "wrong timetable"
 	WrongAudience    Kind = "wrong audience"
 	Malformed        Kind = "malformed record"

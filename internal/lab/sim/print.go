@@ -59,6 +59,7 @@ func workAfter(plan *scenario.Plan, now time.Duration) (work float64) {
 func (r *Result) PrintUpload(w io.Writer) {
 	var capacity, seconds float64
 	var got record.Received
+	blocks := r.Audience.Bytes[link.Blocks] + r.Origin.Bytes[link.Blocks]
 	for _, v := range r.Viewers {
 		until := v.LeftMs
 		for i := len(v.Rates) - 1; i >= 0; i-- {
@@ -66,13 +67,13 @@ func (r *Result) PrintUpload(w io.Writer) {
 			until = v.Rates[i].FromMs()
 		}
 		seconds += (v.LeftMs - v.JoinedMs) / 1000
+		blocks += v.CDNBytes
 		got.Played += v.Received.Played
 		got.Duplicate += v.Received.Duplicate
 		got.Unfinished += v.Received.Unfinished
 	}
 	fmt.Fprintln(w, "audience upload:", uses(r.Audience, capacity))
 	fmt.Fprintln(w, "origin upload:  ", uses(r.Origin, r.Scenario.OriginUpload()*r.Scenario.DurationS))
-	blocks := r.Audience.Bytes[link.Blocks] + r.Origin.Bytes[link.Blocks]
 	fmt.Fprintln(w, "blocks sent:    ", shares(float64(blocks), "lost or left behind",
 		part{"played", got.Played}, part{"duplicate", got.Duplicate}, part{"unfinished layers", got.Unfinished}))
 	fmt.Fprintf(w, "frames:          %.0f a viewer-second; %d dropped from full queues; %.2f packets a viewer-second met a full buffer\n",
@@ -82,7 +83,8 @@ func (r *Result) PrintUpload(w io.Writer) {
 func uses(u link.Usage, capacity float64) string {
 	return shares(capacity, "idle",
 		part{"blocks", u.Bytes[link.Blocks]}, part{"control", u.Bytes[link.Control]}, part{"headers", u.Bytes[link.Headers]},
-		part{"acknowledgements", u.Bytes[link.Acks]}, part{"handshakes", u.Bytes[link.Handshakes]}, part{"tracker", u.Bytes[link.Introductions]}, part{"resends", u.Bytes[link.Resends]})
+		part{"acknowledgements", u.Bytes[link.Acks]}, part{"handshakes", u.Bytes[link.Handshakes]}, part{"tracker", u.Bytes[link.Introductions]}, part{"resends", u.Bytes[link.Resends]},
+		part{"CDN", u.Bytes[link.HTTPS]})
 }
 
 type part struct {
