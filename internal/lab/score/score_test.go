@@ -23,6 +23,12 @@ network = { rtt_ms = [20, 120] }
 class = [{ name = "home", share = 1, upload_mbps = [1.2, 1.2], download_mbps = [10, 10] }]
 `
 
+const withCDN = `cdn = { fill = "all", rtt_ms = 30 }
+`
+
+var halfBlocked = withCDN + strings.Replace(even, `{ name = "home", share = 1,`,
+	`{ name = "office", share = 0.5, nat = "blocked", upload_mbps = [9, 9], download_mbps = [10, 10] }, { name = "home", share = 0.5,`, 1)
+
 const queued = -1
 
 func made(t *testing.T, text string, layers func(id, seq int) int) *record.Record {
@@ -67,6 +73,9 @@ func TestFigures(t *testing.T) {
 			"queued_share": 0, "viewers_under_99": 10, "evicted": 0, "violations": 0}},
 		"it is when upload is tight": {tight, except(10, 0, 22, queued), Figures{
 			"queued_share": 0.01, "viewers_under_99": 0, "evicted": 0, "cover_min": 1.1}},
+		"but not with a CDN": {tight + withCDN, except(10, 0, 22, queued), Figures{"viewers_under_99": 10}},
+		"what a CDN gives counts for quality, and not for efficiency": {halfBlocked, steady, Figures{
+			"efficiency": 50.0 / 65, "quality": 0.5, "cdn_share": 0.5, "violations": 0}},
 		"queued after a picture": {tight, except(3, 50, 60, queued), Figures{"evicted": 3}},
 		"newcomers": {even + `event = [{ do = "join", at_s = 50, share = 0.1 }]`, steady, Figures{
 			"join_p50_s": 2, "join_p99_s": 2, "settle_p50_s": 0, "viewers": 110, "violations": 0}},

@@ -43,6 +43,7 @@ var core = map[string]int{
 	"peer/window":     6,
 	"peer/congestion": 7,
 	"peer/status":     7,
+	"peer/cdn":        8,
 	"peer/fetch":      8,
 	"peer/neighbours": 8,
 	"peer/playout":    8,

@@ -30,6 +30,7 @@ const (
 	Layer                    // all the blocks of one layer, joined
 	Block                    // one of them
 	News                     // an encoded [Edition]
+	Time                     // an encoded [Reading], which is asked only of a relay: a CDN might keep it
 )
 
 // Object is one part of a broadcast.

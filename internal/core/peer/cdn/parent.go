@@ -29,6 +29,8 @@ const (
 	queueTime = 200 * time.Millisecond
 	// A viewer with no parent reads the news every newsEvery, for the bulletins.
 	newsEvery = 5 * time.Second
+	// Trackers have trackerWait to give the time, before a relay is asked too.
+	trackerWait = 750 * time.Millisecond
 )
 
 // Config is what a [Parent] works with.
@@ -63,11 +65,12 @@ type Parent struct {
 	holds  []hold
 	stats  Stats
 
-	joined          mesh.Time
-	lot             float64   // drawn once, from 0 to 1: it says whether a cap shuts this viewer out
-	named           uint32    // the number after the newest, by the news
-	newsAt, newsDue mesh.Time // when that last came, and the soonest that it is asked for again
-	lastBase        string    // who sent it
+	joined             mesh.Time
+	lot                float64   // drawn once, from 0 to 1: it says whether a cap shuts this viewer out
+	named              uint32    // the number after the newest, by the news
+	newsAt, newsDue    mesh.Time // when that last came, and the soonest that it is asked for again
+	timedAt, askedTime mesh.Time // when the clock was last content or a relay was asked for the time, and when one last was
+	lastBase           string    // who sent one
 
 	// These are each one more than a segment's number.
 	fed      uint32 // the newest whose base the mesh brought
@@ -76,7 +79,7 @@ type Parent struct {
 }
 
 // New returns the parent of a viewer that has just arrived.
-func New(now mesh.Time, cfg Config) *Parent { return &Parent{Config: cfg, joined: now} }
+func New(now mesh.Time, cfg Config) *Parent { return &Parent{Config: cfg, joined: now, timedAt: now} }
 
 // Use replaces the sources.
 func (p *Parent) Use(now mesh.Time, sources []Source) {
@@ -130,6 +133,11 @@ func (p *Parent) Round(now mesh.Time, v Viewer) {
 		return
 	}
 	p.giveUp(now)
+	if !p.Clock.WantsAnswer(now, p.askedTime) {
+		p.timedAt = now
+	} else if now-p.timedAt >= trackerWait && p.ask(now, Object{Kind: Time}, false) {
+		p.timedAt, p.askedTime = now, now
+	}
 	if !p.Window.IsOpen() {
 		if p.named > 0 {
 			p.ask(now, Object{Kind: Manifest, Seq: p.named - 1}, true)
@@ -232,7 +240,7 @@ func (p *Parent) askUpper(now mesh.Time, v Viewer) {
 			if missing == 0 || layer <= aim && age < upperAge {
 				continue
 			}
-			size, awaited := int(slot.Bytes(missing)), p.awaited(upperLane)
+			size, awaited := int(slot.Bytes(missing)), p.awaited(topLane)
 			if p.gauge.time(awaited) > queueTime {
 				return
 			}
@@ -246,13 +254,13 @@ func (p *Parent) askUpper(now mesh.Time, v Viewer) {
 
 // missing returns the blocks of a layer, counting the base as 1, that are neither held nor on their way from a source.
 func (p *Parent) missing(slot *serving.Slot, layer int) stream.Set {
-	return slot.Upto(layer) &^ slot.Upto(layer-1) &^ slot.Have &^ p.Coming(slot.Seq)
+	return blocksOf(slot, layer) &^ slot.Have &^ p.Coming(slot.Seq)
 }
 
 // askLayer asks for what is missing of a layer: in one request if that is all of it, since a CDN charges for those too.
 func (p *Parent) askLayer(now mesh.Time, slot *serving.Slot, layer int, pay bool) (asked bool) {
 	missing := p.missing(slot, layer)
-	if missing == slot.Upto(layer)&^slot.Upto(layer-1) {
+	if missing == blocksOf(slot, layer) {
 		return p.ask(now, Object{Layer, slot.Seq, layer}, pay)
 	}
 	for piece := range missing.All() {

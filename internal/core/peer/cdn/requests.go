@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 )
 
@@ -37,19 +38,23 @@ type hold struct {
 
 // describe returns the request for an object, which is for no blocks if their manifest is not held.
 func (p *Parent) describe(o Object) request {
-	r, slot := request{Request: Request{Object: o}}, p.Window.Slot(o.Seq)
+	var pieces stream.Set
+	var layer int
+	slot := p.Window.Slot(o.Seq)
 	switch {
-	case slot == nil || o.Index < 1:
-		return r
-	case o.Kind == Layer:
-		r.pieces = slot.Upto(o.Index) &^ slot.Upto(o.Index-1)
-	case o.Kind == Block && o.Index < slot.Manifest.Pieces():
-		r.pieces = stream.Only(o.Index)
+	case slot != nil && o.Kind == Layer && o.Index >= 1 && o.Index <= len(slot.Sizes):
+		pieces, layer = blocksOf(slot, o.Index), o.Index
+	case slot != nil && o.Kind == Block && o.Index >= 1 && o.Index < slot.Manifest.Pieces():
+		pieces, layer = stream.Only(o.Index), slot.LayerOf(o.Index)+1
+	default:
+		return request{Request: Request{Object: o}}
 	}
-	if r.lane, r.size = baseLane, int(slot.Bytes(r.pieces)); r.pieces&slot.Upto(1) == 0 {
-		r.lane = upperLane
-	}
-	return r
+	return request{Request: Request{Object: o}, lane: lane(layer), pieces: pieces, size: int(slot.Bytes(pieces))}
+}
+
+// blocksOf returns those of one layer, counting the base as 1.
+func blocksOf(slot *serving.Slot, layer int) stream.Set {
+	return slot.Upto(layer) &^ slot.Upto(layer-1)
 }
 
 // ask sends a request to the best source, unless it is open already. If it is not to be paid for, only a relay will do.
@@ -70,10 +75,12 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 		limit = stream.MaxManifestLen
 	case News:
 		limit = MaxNewsLen
+	case Time:
+		limit = MaxReadingLen
 	default:
 		p.gauge.begin(now, p.arrived())
 	}
-	wait := patience + 2*from.took + 2*p.gauge.time(p.awaited(upperLane)+r.size)
+	wait := patience + 2*from.took + 2*p.gauge.time(p.awaited(topLane)+r.size)
 	p.open = append(p.open, request{Request{from.Address, o}, from, r.lane, r.pieces, r.size, now, now + wait})
 	p.purse.spend(p.open[len(p.open)-1].price())
 	p.Driver.Get(Request{from.Address, o}, limit)
@@ -82,7 +89,7 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 
 // price returns what a request takes from the allowance.
 func (r *request) price() int {
-	if r.lane == upperLane && !r.from.Relay {
+	if r.lane > baseLane && !r.from.Relay {
 		return r.size
 	}
 	return 0
@@ -134,7 +141,7 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 	}
 	r := p.open[i]
 	p.open = slices.Delete(p.open, i, i+1)
-	if r.from.timed(min(now-r.at, p.slow())); now-r.at > p.slow() && r.lane != upperLane {
+	if r.from.timed(min(now-r.at, p.slow())); now-r.at > p.slow() && r.lane <= baseLane {
 		r.from.doubt(now)
 	}
 	if outcome != Got {
@@ -142,10 +149,10 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 		return
 	}
 	if p.count(r.from.Source, r, len(body)); r.size > 0 {
-		p.gauge.measure(now, p.arrived(), p.awaited(upperLane) > 0)
+		p.gauge.measure(now, p.arrived(), p.awaited(topLane) > 0)
 	}
 	if !p.take(now, r, body) {
-		r.from.strike(now, r.lane, false, p.Rand)
+		p.roster.blame(now, r.from, r.lane, false, p.Rand)
 		p.holds = append(p.holds, hold{r.Request, now + wrongWait})
 	} else if r.from.served(r.lane); r.lane == baseLane {
 		p.lastBase = r.Source
@@ -154,7 +161,7 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 
 // fail follows a request that brought nothing.
 func (p *Parent) fail(now mesh.Time, r request, why Outcome) {
-	if p.purse.spend(-r.price()); p.awaited(upperLane) == 0 {
+	if p.purse.spend(-r.price()); p.awaited(topLane) == 0 {
 		p.gauge.abandon()
 	}
 	if why == NotYet {
@@ -163,7 +170,7 @@ func (p *Parent) fail(now mesh.Time, r request, why Outcome) {
 			return // it may be right
 		}
 	}
-	r.from.strike(now, r.lane, why == Full, p.Rand)
+	p.roster.blame(now, r.from, r.lane, why == Full, p.Rand)
 }
 
 // Adopt takes in an object that was fetched before there was a peer.
@@ -183,7 +190,7 @@ func (p *Parent) count(from Source, r request, bytes int) {
 	case from.Relay:
 		p.stats.FromRelays += video
 		return
-	case r.lane == upperLane:
+	case r.lane > baseLane:
 		p.stats.Drawn.Upper += uint64(bytes)
 	default:
 		p.stats.Drawn.Base += uint64(bytes)
@@ -205,11 +212,15 @@ func (p *Parent) take(now mesh.Time, r request, body []byte) bool {
 		return true
 	case News:
 		e, err := DecodeNews(body)
-		if err != nil || e.Next > stream.MaxSeq || p.Read(now, e) != nil {
+		return err == nil && p.takeNews(now, e)
+	case Time:
+		t, err := DecodeReading(body)
+		if err != nil || r.from == nil {
 			return false
 		}
-		p.named, p.newsAt = e.Next, now
-		return true
+		p.Clock.ObserveRange(r.from.voter, r.at, now, t.Clock, t.Earliest, t.Latest)
+		p.Timetable.Hear(now, t.Newest)
+		return p.takeNews(now, t.News)
 	}
 	slot := p.Window.Slot(r.Seq)
 	if slot == nil || len(body) != r.size {
@@ -226,5 +237,13 @@ func (p *Parent) take(now mesh.Time, r request, body []byte) bool {
 		}
 		p.Window.Put(r.Seq, piece, block)
 	}
+	return true
+}
+
+func (p *Parent) takeNews(now mesh.Time, e Edition) bool {
+	if e.Next > stream.MaxSeq || p.Read(now, e) != nil {
+		return false
+	}
+	p.named, p.newsAt = e.Next, now
 	return true
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 )
 
 const (
@@ -16,6 +17,9 @@ const (
 	// in a row, up to mostDoublings. The rest is drawn from up to half as much again, so that a crowd does not return at once.
 	firstRest     = 125 * time.Millisecond
 	mostDoublings = 4
+	// A viewer keeps its turn at one full source by asking again after queueRest. It leaves any other for fullRest.
+	queueRest = 750 * time.Millisecond
+	fullRest  = 4 * time.Second
 	// For distrust afterwards, any other is asked first.
 	distrust = 30 * time.Second
 )
@@ -27,14 +31,14 @@ type lane uint8
 const (
 	signedLane lane = iota // manifests and the news
 	baseLane
-	upperLane
-	lanes
+	topLane lane = stream.MaxLayers // each layer has its own
 )
 
 // source is what the viewer has seen of one.
 type source struct {
 	Source
-	lanes   [lanes]standing
+	voter   mesh.Addr // its name to the clock
+	lanes   [topLane + 1]standing
 	letDown mesh.Time     // when it last did so, over anything but an upper layer
 	took    time.Duration // its last answer, or the wait for one that did not come
 }
@@ -52,18 +56,12 @@ func (s *source) timed(took time.Duration) { s.took = took }
 // doubt has any other source asked first.
 func (s *source) doubt(now mesh.Time) { s.letDown = now }
 
-// strike notes a request that came to nothing. Those that were open together count once.
-func (s *source) strike(now mesh.Time, l lane, full bool, rng *rand.Rand) {
-	if l != upperLane {
+// strike has it rest.
+func (s *source) strike(now mesh.Time, l lane, full bool, rest time.Duration) {
+	if l <= baseLane {
 		s.doubt(now)
 	}
-	if was := s.lanes[l]; now >= was.until {
-		rest := firstRest << min(was.strikes, mostDoublings)
-		if full {
-			rest = firstRest << mostDoublings
-		}
-		s.lanes[l] = standing{was.strikes + 1, full, now, now + rest + time.Duration(rng.Int64N(int64(rest/2)))}
-	}
+	s.lanes[l] = standing{s.lanes[l].strikes + 1, full, now, now + rest}
 }
 
 // rank orders the sources: those that are trusted, then the spares, and then whichever let the viewer down longest ago.
@@ -83,7 +81,8 @@ func (s *source) rank(now mesh.Time, l lane) (class int, letDown mesh.Time) {
 // roster is all of a viewer's sources, in an order of its own so that an audience spreads over them.
 type roster struct {
 	all  []*source
-	shut bool // out of any CDN, by the cap
+	met  mesh.Addr // how many there have ever been
+	shut bool      // out of any CDN, by the cap
 }
 
 // use replaces them. Those that stay keep their places, and their records.
@@ -97,7 +96,8 @@ func (r *roster) use(sources []Source, rng *rand.Rand) {
 	r.all = kept
 	for _, i := range rng.Perm(len(sources)) {
 		if r.find(sources[i].Address) == nil {
-			r.all = append(r.all, &source{Source: sources[i]})
+			r.met++
+			r.all = append(r.all, &source{Source: sources[i], voter: mesh.FirstViewer + r.met})
 		}
 	}
 }
@@ -109,6 +109,20 @@ func (r *roster) find(address string) *source {
 		return r.all[i]
 	}
 	return nil
+}
+
+// blame notes a request that came to nothing. Those that were open together count once.
+func (r *roster) blame(now mesh.Time, s *source, l lane, full bool, rng *rand.Rand) {
+	rest := firstRest << min(s.lanes[l].strikes, mostDoublings)
+	switch queue := slices.IndexFunc(r.all, func(other *source) bool { return other == s || other.lanes[l].full }); {
+	case now < s.lanes[l].until || queue < 0:
+		return
+	case full && l <= baseLane && r.all[queue] == s:
+		rest = queueRest
+	case full:
+		rest = fullRest
+	}
+	s.strike(now, l, full, rest+time.Duration(rng.Int64N(int64(rest/2))))
 }
 
 // best returns the one to ask, of those that will do, or nil.

@@ -72,7 +72,13 @@ func announcers(s *scenario.Scenario, at time.Duration) (by []int) {
 
 func watch(r *record.Record, v *scenario.Viewer, layers func(*scenario.Viewer, uint32) int) *record.Viewer {
 	recorder := record.NewRecorder(v)
-	recorder.Neighbours(v.Join, 20)
+	blocked := v.Class.NAT == scenario.Blocked
+	if !blocked {
+		recorder.Neighbours(v.Join, 20)
+	}
+	if r.Scenario.CDN.Fill != "" {
+		recorder.UseCDN()
+	}
 	var received record.Received
 	for _, segment := range r.Segments {
 		due := time.Duration(segment.DueMs) * time.Millisecond
@@ -80,13 +86,14 @@ func watch(r *record.Record, v *scenario.Viewer, layers func(*scenario.Viewer, u
 			continue
 		}
 		n, crc := layers(v, segment.Seq), uint32(0)
-		if n < 0 {
+		if n < 0 || blocked && !r.Scenario.HasCDN(due, due) {
+			n = 0
 			recorder.State(due, mesh.Queued)
 		} else if n > 0 {
 			recorder.State(due, mesh.Playing)
 			crc = segment.CRC[n-1]
-			for _, bytes := range segment.Bytes[:n] {
-				received.Played += int64(bytes)
+			if received.Played += segment.Size(n); blocked {
+				recorder.Fetched(segment.Seq, int(segment.Size(n)))
 			}
 		}
 		if received.Played > 0 {
@@ -96,7 +103,7 @@ func watch(r *record.Record, v *scenario.Viewer, layers func(*scenario.Viewer, u
 	var sent, peak int64
 	for at := v.Join; at+time.Second <= v.Leave; at += time.Second {
 		upload := int64(UploadUse * min(v.RateAt(at).Upload, v.RateAt(at+time.Second).Upload))
-		if v.Class.KeepsUpload {
+		if v.Class.KeepsUpload || blocked {
 			upload = 0
 		}
 		sent, peak = sent+upload, max(peak, upload)
