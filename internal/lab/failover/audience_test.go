@@ -33,10 +33,14 @@ const recordPlays = `localStorage["layermesh.sharing"] = 25; window.plays = [];
 	addEventListener("layermesh:missed", () => plays.push({}));
 	document.querySelector("layermesh-player").uploadLimit = 25; true`
 
-// gather returns an audience once all of it has had a picture for a while.
-func gather(g *group, viewers int) *audience {
+// gather returns an audience once all of it has had a picture for a while. Each viewer shares as many Mbps as it is told.
+func gather(g *group, viewers int, upload func(viewer int) int) *audience {
 	a, link := &audience{group: g, plays: make([][]play, viewers+1)}, g.describe(0).Link
 	for i := range viewers {
+		share := "--no-upload"
+		if mbps := upload(i); mbps > 0 {
+			share = fmt.Sprint("--upload-mbps=", mbps)
+		}
 		g.run(fmt.Sprint("viewer", i), 0, func(text string) {
 			var line struct{ Play, Missed *play }
 			a.lock.Lock()
@@ -46,7 +50,7 @@ func gather(g *group, viewers int) *audience {
 			} else if line.Missed != nil {
 				a.plays[i] = append(a.plays[i], play{})
 			}
-		}, "watch", link, "--json", "--quiet", "--upload-mbps", fmt.Sprint(1+i%4))
+		}, "watch", link, "--json", "--quiet", share)
 		time.Sleep(100 * time.Millisecond)
 	}
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), chromedp.Headless, chromedp.NoSandbox, chromedp.DisableGPU, chromedp.NoFirstRun,
@@ -76,12 +80,17 @@ func (a *audience) awaitPictures(n int) {
 	before := a.look()
 	a.await("everyone to have a picture", func() bool {
 		for i, plays := range a.look() {
-			if len(plays) < len(before[i])+n || skips(plays[len(plays)-n:]) > 0 {
+			if !pictured(before[i], plays, n) {
 				return false
 			}
 		}
 		return true
 	})
+}
+
+// pictured reports whether a viewer's last n reports are all new, and of pictures.
+func pictured(before, plays []play, n int) bool {
+	return len(plays) >= len(before)+n && skips(plays[len(plays)-n:]) == 0
 }
 
 // skips counts the reports that were not of a picture.

@@ -121,7 +121,7 @@ func TestAllThreeLosePower(t *testing.T) {
 // suffer makes a fault again and again, each time at a random point between two segments.
 func suffer(t *testing.T, outage bool, prepare fault) {
 	g := newGroup(t)
-	a := gather(g, *viewers)
+	a := gather(g, *viewers, func(i int) int { return 1 + i%4 })
 	var untilNext, heldBack []time.Duration
 	for range *rounds {
 		strike := prepare(g, g.awaitWhole())

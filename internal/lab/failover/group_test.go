@@ -67,9 +67,14 @@ func (p *process) kill() {
 
 // run starts the program, and gives each line that it prints to hear, and to a log.
 func (g *group) run(name string, gid uint32, hear func(line string), args ...string) *process {
+	return g.launch(name, gid, hear, exec.Command(*program, args...))
+}
+
+// launch is run for any command.
+func (g *group) launch(name string, gid uint32, hear func(line string), cmd *exec.Cmd) *process {
 	log, err := os.OpenFile(filepath.Join(g.dir, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	g.must(err)
-	p := &process{exec.Command(*program, args...), make(chan struct{})}
+	p := &process{cmd, make(chan struct{})}
 	p.Env = append(os.Environ(), "GOMAXPROCS=2", "XDG_CACHE_HOME="+g.dir)
 	p.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: gid}, Pdeathsig: syscall.SIGKILL, Setsid: true} // a shell would hang up on one that is frozen
 	out, err := p.StdoutPipe()
@@ -115,7 +120,7 @@ func (g *group) data(i int) string     { return filepath.Join(g.dir, fmt.Sprint(
 func (g *group) settings(i int) string { return g.data(i) + ".toml" }
 
 // newGroup sets one up as docs/group.md says, and returns once it is on air. The logs of a test that fails are kept.
-func newGroup(t *testing.T) *group {
+func newGroup(t *testing.T, settings ...string) *group {
 	dir, err := os.MkdirTemp("", "failover-")
 	g := &group{T: t, dir: dir, due: map[int]int64{}}
 	g.must(err)
@@ -127,8 +132,8 @@ func newGroup(t *testing.T) *group {
 		}
 	})
 	for i := range members {
-		g.must(os.WriteFile(g.settings(i), fmt.Appendf(nil, "data = %q\nlisten = '%s:%d'\nadmin = '127.0.0.1:%d'\nmembers = [%s]\nmember = '127.0.0.1:%d'\nupload_mbps = 4\nlog_level = 'debug'\n",
-			g.data(i), host, publicPort(i), adminPort(i), each("'127.0.0.1:%d'", memberPort), memberPort(i)), 0o600))
+		g.must(os.WriteFile(g.settings(i), fmt.Appendf(nil, "data = %q\nlisten = '%s:%d'\nadmin = '127.0.0.1:%d'\nmembers = [%s]\nmember = '127.0.0.1:%d'\nupload_mbps = 4\nlog_level = 'debug'\n%s",
+			g.data(i), host, publicPort(i), adminPort(i), each("'127.0.0.1:%d'", memberPort), memberPort(i), strings.Join(settings, "\n")), 0o600))
 		if i == 0 {
 			g.shell("%s group -c %s new; %[1]s group -c %[2]s export >%s/secrets", *program, g.settings(i), dir)
 		} else {
@@ -213,12 +218,17 @@ type description struct {
 	Members []struct{ State string }
 }
 
-func (g *group) describe(i int) (d description) {
+// asOperator returns a request to a member's admin port.
+func (g *group) asOperator(i int, path string) *http.Request {
 	token, _ := os.ReadFile(filepath.Join(g.data(i), "admin.token"))
-	r, err := http.NewRequest(http.MethodGet, fmt.Sprintf("http://127.0.0.1:%d/group", adminPort(i)), nil)
+	r, err := http.NewRequest(http.MethodGet, fmt.Sprintf("http://127.0.0.1:%d%s", adminPort(i), path), nil)
 	g.must(err)
 	r.SetBasicAuth("", strings.TrimSpace(string(token)))
-	if resp, err := (&http.Client{Timeout: time.Second}).Do(r); err == nil {
+	return r
+}
+
+func (g *group) describe(i int) (d description) {
+	if resp, err := (&http.Client{Timeout: time.Second}).Do(g.asOperator(i, "/group")); err == nil {
 		defer resp.Body.Close()
 		json.NewDecoder(resp.Body).Decode(&d) // an answer that cannot be read describes nothing
 	}

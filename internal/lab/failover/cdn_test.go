@@ -1,0 +1,122 @@
+//go:build linux && failover
+
+package failover
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+const cdnAddress = host + ":8400"
+
+// cache is an nginx in front of a group.
+type cache struct {
+	*group
+	process *process
+}
+
+// start runs it with the settings that docs/cdn.md gives, and any more.
+func (c *cache) start(more string) {
+	guide, err := os.ReadFile("../../../docs/cdn.md")
+	c.must(err)
+	text, err := os.ReadFile(filepath.Join(c.data(0), "pull.url"))
+	c.must(err)
+	pull, err := url.Parse(strings.TrimSpace(string(text)))
+	c.must(err)
+	settings := strings.NewReplacer(
+		"/var/cache/nginx/live", c.dir+"/cache", "server live.example.org:443;", strings.ReplaceAll(each("server "+host+":%d;", publicPort), ",", " "),
+		"443 ssl http2;", cdnAddress+"; "+more, "https://origin/pull/SECRET", "http://origin"+pull.Path,
+	).Replace(string(regexp.MustCompile("(?s)```nginx(.*?)```").FindSubmatch(guide)[1]))
+	file := filepath.Join(c.dir, "nginx.conf")
+	c.must(os.WriteFile(file, fmt.Appendf(nil, `daemon off; master_process off; pid nginx.pid; events { worker_connections 4096; }
+		http { proxy_temp_path temp; log_format sent '$status $body_bytes_sent $uri $upstream_cache_status'; access_log access.log sent; %s }`, settings), 0o600))
+	c.process = c.launch("nginx", 0, func(string) {}, exec.Command("nginx", "-p", c.dir, "-c", file, "-e", "stderr"))
+}
+
+var videoSent = regexp.MustCompile(`(?m)^200 (\d+) (\S+\.(?:manifest|layer|block)) (\S+)$`)
+
+// logged returns the bytes of video that nginx has sent, and how many times it has fetched the average object.
+func (c *cache) logged() (sent, fetches float64) {
+	log, err := os.ReadFile(filepath.Join(c.dir, "access.log"))
+	c.must(err)
+	objects := map[string]bool{}
+	for _, line := range videoSent.FindAllStringSubmatch(string(log), -1) {
+		n, _ := strconv.ParseFloat(line[1], 64)
+		if sent, objects[line[2]] = sent+n, true; line[3] != "HIT" {
+			fetches++
+		}
+	}
+	return sent, fetches / float64(len(objects))
+}
+
+// metrics returns the sum of those of a member whose names match a pattern.
+func (g *group) metrics(member int, pattern string) (sum float64) {
+	resp, err := http.DefaultClient.Do(g.asOperator(member, "/metrics"))
+	g.must(err)
+	defer resp.Body.Close()
+	text, err := io.ReadAll(resp.Body)
+	g.must(err)
+	for _, line := range regexp.MustCompile(`(?m)^layermesh_`+pattern+` (\S+)$`).FindAllSubmatch(text, -1) {
+		n, _ := strconv.ParseFloat(string(line[1]), 64)
+		sum += n
+	}
+	return sum
+}
+
+func TestACDNIsASafetyNet(t *testing.T) {
+	const spell = 20 * time.Second
+	g := newGroup(t, "cdn = 'http://"+cdnAddress+"'", "cdn_fill = 'all'")
+	cdn := &cache{group: g}
+	cdn.start("")
+	inMesh := gather(g, *viewers, func(i int) int { return []int{0, 1, 0, 2}[i%4] })
+	outside := openWithoutUDP(g)
+	awaitWarning := func(is float64) {
+		g.await("the dashboard to say how the CDN is", func() bool { return g.metrics(0, `problem\{cause="cdn_down"\}`) == is })
+	}
+
+	outside.skipNothing(func() {
+		time.Sleep(spell) // until every newcomer has reported
+		sentBefore, _ := cdn.logged()
+		countedBefore := g.metrics(0, `cdn_\w+_bytes_total`)
+		time.Sleep(70 * time.Second)
+		sent, fetches := cdn.logged()
+		counted := g.metrics(0, `cdn_\w+_bytes_total`) - countedBefore
+		t.Logf("in 70 s nginx sent %.1f MB, and the dashboard counted %.1f; it fetched each object %.3f times", (sent-sentBefore)/1e6, counted/1e6, fetches)
+		if math.Abs(counted/(sent-sentBefore)-1) > 0.05 || fetches > 1.01 {
+			t.Error("those should agree to a twentieth, and each be fetched once")
+		}
+	})
+
+	cdn.process.kill()
+	time.Sleep(spell)
+	awaitWarning(1)
+	cdn.start("")
+	awaitWarning(0)
+	outside.awaitPictures()
+
+	cdn.process.kill()
+	cdn.start("sub_filter_types *; sub_filter_once off; sub_filter 1 2; sub_filter 3 4; sub_filter 5 6;") // which changes a byte in 85
+	time.Sleep(spell)
+	awaitWarning(1)
+	cdn.process.kill()
+	cdn.start("")
+	awaitWarning(0)
+
+	outside.skipNothing(func() {
+		g.origins[g.awaitWhole()].kill()
+		time.Sleep(spell)
+	})
+	inMesh.check(false)
+	outside.checkOrder()
+}
