@@ -22,9 +22,9 @@ import (
 const (
 	// cdnMember marks the packets to and from the cache.
 	cdnMember = 255
-	// The cache keeps an object for keptFor beyond the delay, and any other answer for refusalKept.
+	// The cache keeps a part of a segment for keptFor beyond the delay, and any other answer for brieflyKept.
 	keptFor     = 10 * time.Second
-	refusalKept = time.Second
+	brieflyKept = time.Second
 	// The origin answers for the news within newsSlack of its clock.
 	newsSlack = 10 * time.Second
 	// pullChunk is how much of an answer enters the origin's uplink at once.
@@ -93,7 +93,7 @@ func (u *puller) miss(p *link.Packet) {
 	o, _ := objectIn(p)
 	maps.DeleteFunc(u.refusals, func(_ cdn.Object, old cached) bool { return old.until <= u.now })
 	entry, ok := u.env.cache.get(o)
-	if !ok {
+	if !ok || entry.until <= u.now {
 		entry, ok = u.refusals[o]
 	}
 	if ok {
@@ -152,8 +152,10 @@ func (u *puller) send(p *process, o cdn.Object, a Answer, bytes int) {
 // finish follows an answer that leaves the origin at the given time.
 func (u *puller) finish(o cdn.Object, a Answer, left mesh.Time) {
 	entry := cached{Answer: a, written: u.now, from: left + u.env.Plan.CDN.RTT()/2}
-	if entry.until = entry.from + refusalKept; a.Outcome == cdn.Got {
+	if entry.until = entry.from + brieflyKept; a.Outcome == cdn.Got && o.Kind != cdn.News {
 		entry.until = entry.from + u.feeder.format.Delay + keptFor
+	}
+	if a.Outcome == cdn.Got {
 		u.env.cache.put(o, entry)
 	} else {
 		u.refusals[o] = entry

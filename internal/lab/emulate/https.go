@@ -69,7 +69,7 @@ func (c *httpsClient) send(x *exchange) {
 	if x.reaches = at + half; !c.reachable(x.reaches) {
 		return
 	}
-	if entry, ok := c.env.cache.get(x.Object); ok && entry.written+way < c.now && c.now < entry.until {
+	if entry, ok := c.env.cache.get(x.Object); ok && entry.written+way < c.now && c.now+way < entry.until {
 		c.answer(x, entry.Answer, entry.from+half)
 		return
 	}

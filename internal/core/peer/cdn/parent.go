@@ -69,6 +69,7 @@ type Parent struct {
 	lot                float64   // drawn once, from 0 to 1: it says whether a cap shuts this viewer out
 	named              uint32    // the number after the newest, by the news
 	newsAt, newsDue    mesh.Time // when that last came, and the soonest that it is asked for again
+	guessed            bool      // the time, when it last asked
 	timedAt, askedTime mesh.Time // when the clock was last content or a relay was asked for the time, and when one last was
 	lastBase           string    // who sent one
 
@@ -164,8 +165,12 @@ func (p *Parent) readNews(now mesh.Time, every time.Duration) {
 			return
 		}
 	}
-	if now >= p.newsDue && p.ask(now, NewsAt(p.Clock.Earliest(now)), true) && (p.Clock.Known() || p.newsAt != 0) {
-		p.newsDue = now + every
+	at, known := now, p.Clock.Known()
+	if known {
+		at = p.Clock.Earliest(now)
+	}
+	if (now >= p.newsDue || known && p.guessed && p.newsAt == 0) && p.ask(now, NewsAt(at), true) {
+		p.newsDue, p.guessed = now+every, !known
 	}
 }
 
