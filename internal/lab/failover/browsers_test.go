@@ -21,7 +21,7 @@ import (
 const noUDP = 7100
 
 // reporter is a page on another site that embeds the player, and posts all that it has played after each segment.
-const reporter = `<!doctype html><script type="module" src="%s/built/layermesh-player.js"></script>
+const reporter = `<!doctype html><script type="module" src="built/layermesh-player.js"></script>
 <layermesh-player src="%s" autoplay muted></layermesh-player>
 <script>const plays = [];
 const post = (play) => fetch(location, {method: "POST", body: JSON.stringify((plays.push(play), plays))});
@@ -38,18 +38,22 @@ type browsers struct {
 // openWithoutUDP starts a Chromium and a Firefox whose UDP is dropped, and a Firefox with WebRTC turned off.
 func openWithoutUDP(g *group) *browsers {
 	b, link := &browsers{group: g, plays: map[string][]play{"chromium": nil, "firefox": nil, "firefox-no-webrtc": nil}}, g.describe(0).Link
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	g.shell("%s player %s/site", *program, g.dir)
+	mux := http.NewServeMux()
+	mux.Handle("/built/", http.FileServer(http.Dir(g.dir+"/site")))
+	mux.HandleFunc("/{name}", func(w http.ResponseWriter, r *http.Request) {
 		var plays []play
 		if json.NewDecoder(r.Body).Decode(&plays) != nil {
-			fmt.Fprintf(w, reporter, fmt.Sprint("http://", host, ":", publicPort(0)), html.EscapeString(link))
+			fmt.Fprintf(w, reporter, html.EscapeString(link))
 			return
 		}
 		b.lock.Lock()
 		defer b.lock.Unlock()
-		if name := r.URL.Path[1:]; len(plays) > len(b.plays[name]) {
+		if name := r.PathValue("name"); len(plays) > len(b.plays[name]) {
 			b.plays[name] = plays
 		}
-	}))
+	})
+	site := httptest.NewServer(mux)
 	g.Cleanup(site.Close)
 	g.shell(`nft 'add table inet udp_; add chain inet udp_ out { type filter hook output priority 0; }; add rule inet udp_ out meta skgid %d meta l4proto udp drop'`, noUDP)
 	for name := range b.look() {
