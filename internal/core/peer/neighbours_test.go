@@ -11,12 +11,12 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-func TestAChildIsGivenTheNewestManifestAndOneToStartWithThenWhatItAsksFor(t *testing.T) {
+func TestAChildIsGivenTheNewestManifestAndTwoToStartWithThenWhatItAsksFor(t *testing.T) {
 	v := watching(t, ann)
 	seg := v.show.Segment(v.live().Seq - 3)
 	v.Say(cat, v.show.Subscribe(0))
-	if pieces := script.Heard[*wire.Piece](v.Scene, cat); len(pieces) != 2 || pieces[0].Piece != stream.ManifestPiece || pieces[0].Seq <= seg.Seq ||
-		pieces[1].Ref != (wire.Ref{Seq: pieces[0].Seq + 2 - uint32(seg.Format.Window())}) {
+	if pieces := script.Heard[*wire.Piece](v.Scene, cat); len(pieces) != 3 || pieces[0].Piece != stream.ManifestPiece || pieces[0].Seq <= seg.Seq ||
+		pieces[1].Ref != (wire.Ref{Seq: pieces[0].Seq + 1 - uint32(seg.Format.Window())}) || pieces[2].Ref != (wire.Ref{Seq: pieces[1].Seq + 1}) {
 		t.Errorf("cat was greeted with %+v", pieces)
 	}
 	if told := v.Advertised(cat, seg.Seq); told != seg.Upto(3) {

@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/fetch"
 	"layermesh/internal/core/peer/neighbours"
+	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/peer/playout"
 	"layermesh/internal/core/peer/quality"
 	"layermesh/internal/core/peer/sharing"
@@ -32,7 +33,7 @@ func (p *Peer) room() admission.Room { return p.gate.Room(p.tide.Guess() / p.win
 // ownRoom is no more than a newcomer's own links imply. In a rush the votes are seconds
 // behind, and a crowd that went back for a whole delay on their word would lose what follows.
 func (p *Peer) ownRoom() admission.Room {
-	if implied := p.parents.ImpliedSupply(); implied > 0 && !p.playout.Started() {
+	if implied := p.parents.ImpliedSupply(); implied > 0 && !p.playout.Started() && p.parents.Trusted().Len() >= parents.Few {
 		return min(p.room(), admission.Room(implied/p.window.Format().Rate(1)))
 	}
 	return p.room()
