@@ -48,7 +48,11 @@ func (s *Sources) Answer(now mesh.Time, r cdn.Request, outcome cdn.Outcome, body
 
 func (s *Sources) round(now mesh.Time) {
 	if p := s.peer; p.cfg.HTTPS != nil {
-		s.parent.Round(now, cdn.Viewer{Alone: p.parents.Alive(now) == 0, Queued: p.aim() == 0, Started: p.playout.Started()})
+		v := cdn.Viewer{Alone: p.parents.Alive(now) == 0, Queued: p.aim() == 0, Started: p.playout.Started()}
+		if len(p.server.Children()) > 1 {
+			v.Idle = p.uplink.Idle()
+		}
+		s.parent.Round(now, v)
 	}
 }
 

@@ -12,39 +12,57 @@ import (
 
 const (
 	// A sample of the rate is a spell in which video was awaited, cut off at fullSample. One of under
-	// leastSample is mostly a round trip, and shows only that the rate is no lower.
+	// leastSample, or in which nothing more was waiting to be asked for, is mostly round trips. It shows only that the rate is no lower.
 	fullSample  = time.Second
 	leastSample = 250 * time.Millisecond
 	// A viewer takes one more layer if that fills no more than climbUse of the rate, and keeps it until it does not fit.
 	climbUse = 0.85
 	// While there is nothing to measure, the estimate grows by creep a second, or one bad spell would stand for ever.
 	creep = 0.02
+	// The round trip is that of the quickest answer lately. Each slower one raises it by one part in tripDivisor of the difference, up to longestTrip.
+	tripDivisor = 16
+	longestTrip = time.Second
 )
 
 // gauge measures the viewer's download while it waits for a source. What the mesh brings meanwhile counts too.
 type gauge struct {
 	rate   float64 // bytes a second
 	layers int
+	trip   time.Duration
 
 	began   mesh.Time // the sample; 0 while no video is awaited
 	arrived int64     // the bytes that had come by then
+	pressed bool      // a request has been held back since
 	checked mesh.Time
 }
 
 // begin notes that video has been asked for.
 func (g *gauge) begin(now mesh.Time, arrived int64) {
 	if g.began == 0 {
-		g.began, g.arrived = now, arrived
+		g.began, g.arrived, g.pressed = now, arrived, false
 	}
 }
 
-// measure notes that some has come.
+// hasRoom reports whether to ask for more bytes while some are awaited.
+func (g *gauge) hasRoom(awaited, more int) bool {
+	return awaited == 0 || g.time(awaited+more) <= queueTime+g.trip
+}
+
+// holdBack notes that more would have been asked for.
+func (g *gauge) holdBack() { g.pressed = true }
+
+// answered notes how long a request took.
+func (g *gauge) answered(took time.Duration) {
+	g.trip = min(took, cmp.Or(g.trip, took)+(took-g.trip)/tripDivisor, longestTrip)
+}
+
+// measure notes that video has come.
 func (g *gauge) measure(now mesh.Time, arrived int64, awaited bool) {
 	span := max(now-g.began, time.Millisecond)
 	if awaited && span < fullSample {
 		return
 	}
-	if sample := float64(arrived-g.arrived) / span.Seconds(); span < leastSample {
+	if sample := float64(arrived-g.arrived) / span.Seconds(); span < leastSample || !g.pressed {
 		g.rate = max(g.rate, (g.rate+sample)/2)
 	} else {
 		g.rate += (sample - g.rate) * min(span.Seconds()/fullSample.Seconds(), 1) / 2

@@ -21,12 +21,15 @@ const (
 	manifestAge = 0.5
 	baseAge     = 0.75
 	upperAge    = 0.85
+	// Parents are asked for no more of those for drainAge before that, so that what they have yet to send is not bought too.
+	drainAge = 0.08
 	// The layers beyond its aim are fetched from beyondAge, when the aim for that segment has settled.
 	beyondAge = 0.3
 	// A newcomer has one part in joinDivisor of the delay to find a parent, before it stops leaving anything to the mesh.
 	joinDivisor = 4
 	// No more is asked for while queueTime of the download is on its way, beyond a round trip.
-	queueTime = 200 * time.Millisecond
+	// More would overflow a home router's buffer, and the parents would pay to send their blocks again.
+	queueTime = 130 * time.Millisecond
 	// A viewer with no parent reads the news every newsEvery, for the bulletins.
 	newsEvery = 5 * time.Second
 	// Trackers have trackerWait to give the time, before a relay is asked too.
@@ -52,7 +55,8 @@ type Config struct {
 type Viewer struct {
 	Alone   bool // no parent is being heard
 	Queued  bool
-	Started bool // it has had a picture
+	Started bool    // it has had a picture
+	Idle    float64 // the part of its upload that goes unused, if it has children to pass a block on to
 }
 
 // Parent is all of one viewer's sources. With none, it does nothing.
@@ -74,6 +78,7 @@ type Parent struct {
 	lastBase           string    // who sent one
 
 	// These are each one more than a segment's number.
+	seeded   uint32 // the newest of which blocks may have been bought to pass on
 	fed      uint32 // the newest whose base the mesh brought
 	fetched  uint32 // the newest whose base a source was asked for
 	unfedFor uint32 // the newest that was made before the mesh last began to feed the viewer
@@ -154,7 +159,11 @@ func (p *Parent) Round(now mesh.Time, v Viewer) {
 	p.purse.fill(now, f)
 	p.askManifests(now, v)
 	if p.askBases(now, v) && v.Started {
+		p.seed(now, v)
 		p.askUpper(now, v)
+	}
+	for slot := range p.Window.All() {
+		p.Window.SetElsewhere(slot.Seq, p.claim(now, v, slot))
 	}
 }
 
@@ -221,9 +230,10 @@ func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
 		switch left := p.Clock.LastChance(slot.Due) - now; {
 		case missing == 0, left < 0:
 		case p.gauge.time(awaited+int(slot.Bytes(missing))) > left && wanted(p.Window.Slot(slot.Seq+1)): // trying would make that late too
-		case p.gauge.time(awaited) > queueTime:
+		case awaited > 0 && !v.Started, !p.gauge.hasRoom(awaited, 0):
+			p.gauge.holdBack()
 			return false
-		case p.askLayer(now, slot, 1, true):
+		case p.askBlocks(now, slot, 1, missing, true):
 			p.fetched = max(p.fetched, slot.Seq+1)
 		}
 	}
@@ -233,28 +243,104 @@ func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
 	return true
 }
 
-// askUpper asks for the other layers, as far as the download and the allowance go. A relay gives them only in place of a mesh.
+// aim returns how many layers of a segment are being asked of the mesh, or 1 if none are.
+func (p *Parent) aim(v Viewer, slot *serving.Slot) int {
+	if v.Alone {
+		return 1
+	}
+	return max(p.Window.Aim(slot.Seq), 1)
+}
+
+// goal returns how many layers of a segment the sources are to make whole, and how many of those the allowance pays for.
+// A relay gives the rest only in place of a mesh.
+func (p *Parent) goal(v Viewer, slot *serving.Slot) (layers, paid int) {
+	f, aim := slot.Format, p.aim(v, slot)
+	layers = min(max(p.gauge.layers, aim), len(slot.Sizes))
+	for paid = layers; paid > 1 && f.Rate(paid)-f.Rate(aim) > p.purse.rate; {
+		paid--
+	}
+	if p.purse.rate == 0 {
+		paid = 1
+	}
+	if slot.Seq >= p.unfedFor {
+		return paid, paid
+	}
+	return layers, paid
+}
+
+// askUpper asks for the other layers, oldest first.
 func (p *Parent) askUpper(now mesh.Time, v Viewer) {
 	for slot := range p.Window.All() {
-		f, age, aim := slot.Format, p.Clock.Age(now, slot.Manifest), max(p.Window.Aim(slot.Seq), 1)
-		if v.Alone {
-			age, aim = 1, 1
-		}
-		for layer := 2; layer <= min(p.gauge.layers, len(slot.Sizes)) && age >= beyondAge; layer++ {
+		age, aim := p.Clock.Age(now, slot.Manifest), p.aim(v, slot)
+		goal, paid := p.goal(v, slot)
+		for layer := 2; layer <= goal && (age >= beyondAge || v.Alone); layer++ {
 			missing := p.missing(slot, layer)
 			if missing == 0 || layer <= aim && age < upperAge {
 				continue
 			}
 			size, awaited := int(slot.Bytes(missing)), p.awaited(topLane)
-			if p.gauge.time(awaited) > queueTime {
-				return
-			}
-			pay := f.Rate(layer)-f.Rate(aim) <= p.purse.rate && float64(size) <= p.purse.bytes
-			if !pay && slot.Seq >= p.unfedFor || p.gauge.time(awaited+size) > p.Clock.PlayTime(slot.Due)-now || !p.askLayer(now, slot, layer, pay) {
+			if p.gauge.time(awaited+size) > p.Clock.PlayTime(slot.Due)-now {
 				break
+			}
+			fits := p.fitting(v, slot, missing, awaited)
+			if fits != 0 && !p.askBlocks(now, slot, layer, fits, layer <= paid && float64(size) <= p.purse.bytes) {
+				break
+			} else if fits != missing {
+				p.gauge.holdBack()
+				return
 			}
 		}
 	}
+}
+
+// fitting returns those of some blocks that the download has room for. They are divided only if they
+// would fill it by themselves, and parents are sending too.
+func (p *Parent) fitting(v Viewer, slot *serving.Slot, blocks stream.Set, awaited int) (fits stream.Set) {
+	size := int(slot.Bytes(blocks))
+	if v.Alone {
+		size = 0
+	}
+	if p.gauge.time(size) <= queueTime {
+		if p.gauge.hasRoom(awaited, size) {
+			return blocks
+		}
+		return 0
+	}
+	for piece := range blocks.All() {
+		if !p.gauge.hasRoom(awaited, slot.Len(piece)) {
+			break
+		}
+		fits, awaited = fits|stream.Only(piece), awaited+slot.Len(piece)
+	}
+	return fits
+}
+
+// seed gives an idle uplink something that its children lack. A viewer that has to buy layers anyway buys
+// a part of each new segment at once, drawn at random, and as large as the part of its upload that is idle.
+func (p *Parent) seed(now mesh.Time, v Viewer) {
+	slot := p.Window.Slot(p.Window.Newest().Seq)
+	if slot == nil || slot.Seq < p.seeded {
+		return
+	}
+	p.seeded = slot.Seq + 1
+	if _, paid := p.goal(v, slot); paid > p.aim(v, slot) {
+		for piece := range (slot.Upto(p.aim(v, slot)) &^ slot.Upto(1) &^ slot.Have).All() {
+			if p.Rand.Float64() < v.Idle && float64(slot.Len(piece)) <= p.purse.bytes {
+				p.ask(now, Object{Block, slot.Seq, piece}, true)
+			}
+		}
+	}
+}
+
+// claim returns the blocks of a segment that no parent is to be asked for. Both may always try for the base.
+func (p *Parent) claim(now mesh.Time, v Viewer, slot *serving.Slot) stream.Set {
+	blocks := p.Coming(slot.Seq)
+	if p.Clock.Age(now, slot.Manifest) >= upperAge-drainAge && p.roster.sells() {
+		if _, paid := p.goal(v, slot); float64(slot.Bytes(slot.Upto(paid)&^slot.Have)) <= p.purse.bytes {
+			blocks |= slot.Upto(paid)
+		}
+	}
+	return blocks &^ slot.Upto(1)
 }
 
 // missing returns the blocks of a layer, counting the base as 1, that are neither held nor on their way from a source.
@@ -262,13 +348,12 @@ func (p *Parent) missing(slot *serving.Slot, layer int) stream.Set {
 	return blocksOf(slot, layer) &^ slot.Have &^ p.Coming(slot.Seq)
 }
 
-// askLayer asks for what is missing of a layer: in one request if that is all of it, since a CDN charges for those too.
-func (p *Parent) askLayer(now mesh.Time, slot *serving.Slot, layer int, pay bool) (asked bool) {
-	missing := p.missing(slot, layer)
-	if missing == blocksOf(slot, layer) {
+// askBlocks asks for some of a layer: in one request if that is all of it, since a CDN charges for those too.
+func (p *Parent) askBlocks(now mesh.Time, slot *serving.Slot, layer int, blocks stream.Set, pay bool) (asked bool) {
+	if blocks == blocksOf(slot, layer) {
 		return p.ask(now, Object{Layer, slot.Seq, layer}, pay)
 	}
-	for piece := range missing.All() {
+	for piece := range blocks.All() {
 		if !p.ask(now, Object{Block, slot.Seq, piece}, pay) {
 			return false
 		}

@@ -64,7 +64,8 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	}
 	r := p.describe(o)
 	from := p.roster.best(now, r.lane, func(s *source) bool {
-		return (pay || s.Relay) && !slices.ContainsFunc(p.holds, func(h hold) bool { return h.Request == Request{s.Address, o} })
+		wanted := pay && !s.Relay || s.Relay && (r.lane <= baseLane || o.Seq < p.unfedFor)
+		return wanted && !slices.ContainsFunc(p.holds, func(h hold) bool { return h.Request == Request{s.Address, o} })
 	})
 	if from == nil {
 		return false
@@ -148,6 +149,7 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 		p.fail(now, r, outcome)
 		return
 	}
+	p.gauge.answered(now - r.at)
 	if p.count(r.from.Source, r, len(body)); r.size > 0 {
 		p.gauge.measure(now, p.arrived(), p.awaited(topLane) > 0)
 	}

@@ -39,7 +39,8 @@ type source struct {
 	Source
 	voter   mesh.Addr // its name to the clock
 	lanes   [topLane + 1]standing
-	letDown mesh.Time     // when it last did so, over anything but an upper layer
+	failing bool          // in the last request to end
+	letDown mesh.Time     // when it last did that to the viewer, over anything but an upper layer
 	took    time.Duration // its last answer, or the wait for one that did not come
 }
 
@@ -49,7 +50,7 @@ type standing struct {
 	at, until mesh.Time // its rest
 }
 
-func (s *source) served(l lane) { s.lanes[l] = standing{} }
+func (s *source) served(l lane) { s.lanes[l], s.failing = standing{}, false }
 
 func (s *source) timed(took time.Duration) { s.took = took }
 
@@ -61,7 +62,7 @@ func (s *source) strike(now mesh.Time, l lane, full bool, rest time.Duration) {
 	if l <= baseLane {
 		s.doubt(now)
 	}
-	s.lanes[l] = standing{s.lanes[l].strikes + 1, full, now, now + rest}
+	s.lanes[l], s.failing = standing{s.lanes[l].strikes + 1, full, now, now + rest}, true
 }
 
 // rank orders the sources: those that are trusted, then the spares, and then whichever let the viewer down longest ago.
@@ -151,4 +152,9 @@ func (r *roster) outlook() (sound, full bool) {
 		}
 	}
 	return false, full
+}
+
+// sells reports whether a CDN is open to the viewer, and did not let it down when last asked.
+func (r *roster) sells() bool {
+	return !r.shut && slices.ContainsFunc(r.all, func(s *source) bool { return !s.Relay && !s.failing })
 }
