@@ -11,11 +11,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"layermesh/internal/core/servers"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
-	"layermesh/internal/network/transport"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/relay"
 )
@@ -45,20 +43,12 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	if link.Issuer != nil && secret == nil {
 		log.Warn("televisions will be refused; give every relay the same --hls-secret")
 	}
-	var locate transport.Locator
-	if link.Issuer != nil { // or no visitor's proof names it
-		self := locator{port: &c.Port, plain: relayPort, log: log}
-		if err := self.start(ctx, link, servers.Relay, func() ([]string, error) { return c.Port.own(link.Relays, relayPort) }); err != nil {
-			return err
-		}
-		link.Relays, locate = self.own, self.locate
-	}
 	key, err := relayKey(c.Port.Data, log)
 	if err != nil {
 		return err
 	}
 	machine, _ := os.Hostname() // the name is only for the dashboard to show
-	r, err := relay.Start(relay.Config{Key: key, Name: strings.TrimSpace(machine + " " + c.Port.address(relayPort)), Link: link, Locate: locate, Upload: upload, Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
+	r, err := relay.Start(relay.Config{Key: key, Name: strings.TrimSpace(machine + " " + c.Port.address(relayPort)), Link: link, Upload: upload, Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
 		Listen: cmp.Or(c.UDP, c.Port.address(relayPort)), ICE: link.ICE, Public: c.PublicIP, Loopback: link.IsLocal(),
 	}}, log)
 	if err != nil {

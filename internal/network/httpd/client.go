@@ -95,23 +95,6 @@ func Hangup(r *http.Request) {
 	}
 }
 
-// Undelivered returns how much of what was written to a request's connection has yet to be acknowledged, if the kernel says.
-func Undelivered(r *http.Request) int {
-	if c := connOf(r); c != nil {
-		return undelivered(c.socket)
-	}
-	return 0
-}
-
-// Abort ends a request's connection, and loses all that.
-func Abort(r *http.Request) {
-	if c := connOf(r); c != nil {
-		c.gate.mu.Lock()
-		defer c.gate.mu.Unlock()
-		c.abort()
-	}
-}
-
 func (g *Gate) isProxy(ip netip.Addr) bool {
 	return slices.ContainsFunc(g.limits.Proxies, func(p Proxy) bool { return p.Contains(ip) })
 }

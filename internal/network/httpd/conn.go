@@ -1,9 +1,10 @@
 package httpd
 
 import (
+	"bufio"
 	"net"
 	"net/netip"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,7 @@ const (
 type usage struct {
 	sent    int           // in all its packets, with their headers
 	headers int           // of one packet
+	acked   int64         // of what was written
 	unsent  int           // written, and yet to leave
 	pending bool          // some of what was written has not been acknowledged
 	ended   bool          // the far end has closed it
@@ -53,6 +55,10 @@ type conn struct {
 	proxied  bool
 	done     chan struct{} // closed once it is no longer open
 	written  atomic.Int64  // a guess at what has been sent, for a kernel that does not say
+	payload  atomic.Int64  // what the kernel has accepted
+
+	writing sync.Mutex
+	batch   *bufio.Writer // see [Send]
 
 	// Guarded by gate.mu.
 	state           connState
@@ -62,7 +68,8 @@ type conn struct {
 	credit          int // the part of that which may be written without a turn
 	sent            int // as last reported
 	moved, reviewed mesh.Time
-	reserve         reserve
+	preferred       int   // bytes that may yet go by the reserved lane
+	delivered       int64 // of payload, as last counted
 }
 
 func newConn(g *Gate, socket *net.TCPConn) *conn {
@@ -86,20 +93,51 @@ func (c *conn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-func (c *conn) Write(b []byte) (written int, err error) {
-	const longest = 3 * usualPayload // about a quantum, in whole packets
-	for part := range slices.Chunk(b, longest) {
-		cost := len(part) + (len(part)+usualPayload-1)/usualPayload*usualHeaders
-		if !c.await(cost, cost) {
-			return written, net.ErrClosed
-		}
-		n, err := c.socket.Write(part)
-		if written += n; err != nil {
-			return written, err
-		}
-		c.written.Add(int64(cost))
+func (c *conn) Write(b []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	if c.batch != nil {
+		return c.batch.Write(b)
 	}
-	return written, nil
+	return unbatched{c}.Write(b)
+}
+
+type unbatched struct{ *conn }
+
+// Write takes turns only while the upload is short. Until then there is nothing to share out, and the
+// processor is shared by the turns that requests take to be read.
+func (c unbatched) Write(b []byte) (written int, err error) {
+	const longest = 3 * usualPayload // about a quantum, in whole packets
+	for written < len(b) && err == nil {
+		part := b[written:min(written+batchLen, len(b))]
+		if !c.afford(withHeaders(part)) {
+			part = part[:min(len(part), longest)]
+			if !c.await(withHeaders(part), withHeaders(part)) {
+				return written, net.ErrClosed
+			}
+		}
+		var n int
+		n, err = c.socket.Write(part)
+		written += n
+		c.payload.Add(int64(n))
+		c.written.Add(int64(withHeaders(part[:n])))
+	}
+	return written, err
+}
+
+func withHeaders(b []byte) int { return len(b) + (len(b)+usualPayload-1)/usualPayload*usualHeaders }
+
+// afford pays for a write, if that leaves the upload's bucket half full.
+func (c *conn) afford(cost int) bool {
+	g := c.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.pay(0); c.state != open || c.credit >= cost || g.tokens-float64(cost) < g.limits.Upload*burst.Seconds()/2 {
+		return false
+	}
+	c.preferred = max(c.preferred-cost, 0)
+	g.charge(c, cost, cost)
+	return true
 }
 
 // await waits for a turn, and reports false if the connection ends first.
@@ -113,9 +151,10 @@ func (c *conn) await(weight, cost int) bool {
 	}
 	t := turn{c, max(weight, leastTurn), cost, make(chan struct{})}
 	l, source := &g.lanes.reserved, c.source
-	if now := node.Now(); !c.reserve.take(now, t.weight) {
-		l = g.lanes.of(now, source)
+	if c.preferred == 0 {
+		l = g.lanes.of(node.Now(), source)
 	}
+	c.preferred = max(c.preferred-t.weight, 0)
 	l.turns.Push(source, t)
 	g.mu.Unlock()
 	signal(g.work)
@@ -200,6 +239,8 @@ func (c *conn) review(now mesh.Time) {
 	}
 }
 
+func (c *conn) countDelivered() { c.delivered = c.usage().acked }
+
 // abort ends the connection with a reset, which frees the kernel's memory at once.
 func (c *conn) abort() {
 	if c.state != released {
@@ -215,6 +256,7 @@ func (c *conn) release() {
 		close(c.done)
 	}
 	used := c.state != waiting
+	c.delivered = u.acked
 	c.state = released
 	g.backlog.Remove(c)
 	g.conns.Remove(c)
@@ -229,5 +271,5 @@ func (c *conn) release() {
 // guess stands in for the kernel's account.
 func (c *conn) guess() usage {
 	const opening = 3 // packets that carry nothing
-	return usage{sent: max(int(c.written.Load())+opening*usualHeaders, c.sent), headers: usualHeaders}
+	return usage{sent: max(int(c.written.Load())+opening*usualHeaders, c.sent), headers: usualHeaders, acked: c.payload.Load()}
 }

@@ -225,16 +225,19 @@ func TestAHandshakeIsSparedPostQuantumKeys(t *testing.T) {
 
 // A relay finds by this that its link is too small, and then frees it of those that it puts out.
 func TestWhatAClientHasNotTakenIsUndeliveredAndIsLostByAnAbort(t *testing.T) {
-	p, asked := &port{t: t, Gate: NewGate(must(net.Listen("tcp", "127.0.0.1:0")), Limits{Upload: 1e9}, quiet)}, make(chan *http.Request, 1)
+	p, asked := &port{t: t, Gate: NewGate(must(net.Listen("tcp", "127.0.0.1:0")), Limits{Upload: 1e9}, quiet)}, make(chan *Transfer, 1)
 	go Serve(t.Context(), p.Gate, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		asked <- r
-		w.Write(make([]byte, 32<<20))
+		asked <- Track(r, 32<<20)
+		Send(w, r, make([]byte, 32<<20))
 	}), quiet)
 	c := p.dial(1, "")
 	c.ask(1)
-	r := <-asked
-	p.await("the client's buffer to fill", func() bool { return Undelivered(r) > 0 })
-	Abort(r)
+	reply := <-asked
+	p.await("the client's buffer to fill", func() bool { u := reply.conn.usage(); return u.unsent > 0 && u.acked > 0 })
+	if bytes, ended := reply.Progress(); ended || bytes == 0 || int64(bytes) > reply.conn.usage().acked {
+		t.Errorf("%d bytes count as delivered, of %+v", bytes, reply.conn.usage())
+	}
+	reply.Abort()
 	if _, err := io.Copy(io.Discard, c); !errors.Is(err, syscall.ECONNRESET) {
 		t.Error("it ended with", err)
 	}

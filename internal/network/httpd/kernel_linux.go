@@ -31,6 +31,7 @@ func (c *conn) usage() usage {
 	u := usage{
 		sent:    int(info.Bytes_sent) + (int(info.Segs_out)+1)*headers + synOptionsLen, // the SYN-ACK was the listener's
 		headers: headers,
+		acked:   int64(info.Bytes_acked),
 		ended:   info.State != unix.BPF_TCP_ESTABLISHED,
 		silent:  time.Duration(info.Last_data_recv) * time.Millisecond,
 	}
@@ -38,11 +39,6 @@ func (c *conn) usage() usage {
 		u.unsent, u.pending = int(info.Notsent_bytes), info.Notsent_bytes+info.Unacked > 0
 	}
 	return u
-}
-
-func undelivered(socket *net.TCPConn) (bytes int) {
-	control(socket, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) })
-	return bytes
 }
 
 // limitUnsent bounds what waits in the kernel, and leaves alone what is in flight.

@@ -10,5 +10,3 @@ func (c *conn) usage() usage { return c.guess() }
 func limitUnsent(socket *net.TCPConn, bytes int) { _ = socket.SetWriteBuffer(8 * bytes) }
 
 func delayAcks(*net.TCPConn) {}
-
-func undelivered(*net.TCPConn) int { return 0 }

@@ -59,13 +59,14 @@ type lanes struct {
 	light, heavy lane
 	asked        fair.Tally
 	downloads    fair.Tally
-	lead         int // how many more bytes the light lane has had
-	ahead        int // and the reserved one, of those that it may
+	welcome      fair.Tally // see [Prefer]
+	lead         int        // how many more bytes the light lane has had
+	ahead        int        // and the reserved one, of those that it may
 }
 
 func newLanes(upload float64) lanes {
 	entries := int(min(max(upload*entryTime.Seconds()/handshakeCost, 1), maxEntries))
-	return lanes{light: lane{entriesPerRound: entries}, heavy: lane{entriesPerRound: entries}}
+	return lanes{reserved: lane{entriesPerRound: entries}, light: lane{entriesPerRound: entries}, heavy: lane{entriesPerRound: entries}}
 }
 
 func (l *lane) busy() bool { return l.turns.Sources()+l.arrivals.Sources() > 0 }
@@ -88,6 +89,16 @@ func (ls *lanes) of(now mesh.Time, source mesh.Source) *lane {
 		return &ls.heavy
 	}
 	return &ls.light
+}
+
+// arrive puts a new connection in its lane.
+func (ls *lanes) arrive(c *conn) {
+	l := ls.of(c.moved, c.source)
+	if ls.welcome.Debt(c.moved, c.source) > 0 {
+		ls.welcome.Add(c.moved, c.source, -welcomeFor, mostWelcome)
+		l, c.preferred = &ls.reserved, handshakeCost+exchangeLen
+	}
+	l.arrivals.Push(c.source, c)
 }
 
 // step either hands one source's quantum of turns to grant, or one arrival to admit.

@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/ticket"
 )
@@ -36,6 +37,7 @@ type Config struct {
 	// Clock returns the name of the origin's clock and bounds on what it shows, if those are known. It is called from any goroutine.
 	Clock func() (name uint32, earliest, latest mesh.Time, known bool)
 	// Allow, if set, is asked whether there is room to send so many bytes of a layer. The base is 1.
+	// A request for a whole layer is first asked about with no bytes, so that none is held only to be refused.
 	Allow func(r *http.Request, layer, bytes int) bool
 }
 
@@ -52,21 +54,21 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == s.folder+objects.NowName:
 		s.ServeNow(w, r)
 	case forPasses:
-		s.servePasses(w, names, proof)
+		s.servePasses(w, r, names, proof)
 	case !named && names.Secret != nil:
 		refuse(w, never, "this broadcast needs a ticket", http.StatusForbidden)
 	// With another spelling of an address, a stranger could draw the same bytes past a cache again and again.
 	case !named || o.Kind == objects.HLS || r.URL.RawPath != "" || r.URL.RawQuery != "" || r.URL.ForceQuery:
 		refuse(w, never, "there is no such object", http.StatusNotFound)
 	case o.Kind == objects.News:
-		s.serveNews(w, o)
+		s.serveNews(w, r, o)
 	default:
 		s.serveVideo(w, r, o)
 	}
 }
 
 // ServeNow gives a [cdn.Reading] to anyone. Its address is [objects.NowName] in the [Server.Folder].
-func (s *Server) ServeNow(w http.ResponseWriter, _ *http.Request) {
+func (s *Server) ServeNow(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
 	reading, known := cdn.Reading{Newest: s.newest, Segment: s.format.Segment, News: s.news()}, false
 	s.mu.Unlock()
@@ -75,10 +77,10 @@ func (s *Server) ServeNow(w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	w.Header().Set("Timing-Allow-Origin", "*") // so that a page can leave the handshake out of the round trip
-	s.send(w, never, reading.Encode())
+	s.send(w, r, never, reading.Encode())
 }
 
-func (s *Server) serveNews(w http.ResponseWriter, o objects.Object) {
+func (s *Server) serveNews(w http.ResponseWriter, r *http.Request, o objects.Object) {
 	_, now, _, known := s.cfg.Clock()
 	if !known || (o.Seq-cdn.NewsAt(now-newsSpan).Seq)&stream.MaxSeq > uint32(2*newsSpan/cdn.NewsPeriod) {
 		refuse(w, briefly, "there is no news of that time", http.StatusNotFound)
@@ -87,11 +89,11 @@ func (s *Server) serveNews(w http.ResponseWriter, o objects.Object) {
 	s.mu.Lock()
 	news := s.news()
 	s.mu.Unlock()
-	s.send(w, briefly, news.Encode())
+	s.send(w, r, briefly, news.Encode())
 }
 
 // servePasses gives those for the segments in flight, and for those that will be made before the ticket expires.
-func (s *Server) servePasses(w http.ResponseWriter, names objects.Names, proof string) {
+func (s *Server) servePasses(w http.ResponseWriter, r *http.Request, names objects.Names, proof string) {
 	_, now, _, known := s.cfg.Clock()
 	s.mu.Lock()
 	newest, format := s.newest.Seq, s.format
@@ -114,10 +116,17 @@ func (s *Server) servePasses(w http.ResponseWriter, names objects.Names, proof s
 		return
 	}
 	ahead := uint32(min(term.Expires-now, ticket.UsualLife) / format.Segment)
-	s.send(w, never, names.Passes(newest-min(newest, uint32(format.Window())), newest+ahead))
+	s.send(w, r, never, names.Passes(newest-min(newest, uint32(format.Window())), newest+ahead))
 }
 
 func (s *Server) serveVideo(w http.ResponseWriter, r *http.Request, o objects.Object) {
+	allowed := func(layer, bytes int) bool {
+		return s.cfg.Allow == nil || r.Method == http.MethodHead || s.cfg.Allow(r, layer, bytes)
+	}
+	if o.Kind == objects.Layer && !allowed(o.Layer, 0) {
+		Full(w)
+		return
+	}
 	s.mu.Lock()
 	body, layer, ok := s.find(o)
 	if !ok {
@@ -130,10 +139,10 @@ func (s *Server) serveVideo(w http.ResponseWriter, r *http.Request, o objects.Ob
 	switch {
 	case !ok:
 		refuse(w, briefly, "that object is not here", http.StatusNotFound)
-	case layer > 0 && s.cfg.Allow != nil && r.Method != http.MethodHead && !s.cfg.Allow(r, layer, len(body)):
+	case layer > 0 && !allowed(layer, len(body)):
 		Full(w)
 	default:
-		s.send(w, "public, max-age="+strconv.Itoa(life)+", immutable", body)
+		s.send(w, r, "public, max-age="+strconv.Itoa(life)+", immutable", body)
 	}
 }
 
@@ -162,14 +171,12 @@ func (s *Server) await(ctx context.Context, o objects.Object) {
 	}
 }
 
-func (s *Server) send(w http.ResponseWriter, caching string, body []byte) {
+func (s *Server) send(w http.ResponseWriter, r *http.Request, caching string, body []byte) {
 	h := w.Header()
 	h.Set("Access-Control-Allow-Origin", "*")
 	h.Set("Cache-Control", caching)
 	h.Set("Content-Type", "application/octet-stream")
-	h.Set("Content-Length", strconv.Itoa(len(body)))
-	n, _ := w.Write(body) // a client that has gone needs no answer
-	s.sent.Add(int64(n))
+	s.sent.Add(int64(httpd.Send(w, r, body)))
 }
 
 // Full answers that the server has no room.

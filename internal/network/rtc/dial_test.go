@@ -43,10 +43,10 @@ func twoServers(t *testing.T, first func(context.Context) (net.Conn, error)) *St
 	return s
 }
 
-// opens gives a socket the 2 s that a viewer gives a relay.
+// opens gives a socket 2 s.
 func opens(s *Stack) bool {
 	opened := make(chan struct{})
-	defer s.Socket("ws://localhost/relay", transport.Events{Opened: func() { close(opened) }, Closed: func() {}}).Close()
+	defer s.Socket("ws://localhost/tracker", transport.Events{Opened: func() { close(opened) }, Closed: func() {}}).Close()
 	select {
 	case <-opened:
 		return true
@@ -136,26 +136,6 @@ func TestAFrozenServerIsPassedOverForOneOfTheOtherFamily(t *testing.T) {
 	d := newDialer()
 	d.passOver(frozen)
 	if got := d.order([]netip.Addr{frozen, well}); got[0] != well {
-		t.Error("it calls", got)
-	}
-}
-
-func TestAServerThatWasFullIsCalledAfterAnotherOfItsNameThoughItHasJustSpoken(t *testing.T) {
-	s := twoServers(t, nil)
-	call := s.dialer.call
-	s.dialer.call = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if strings.HasPrefix(address, "192.0.2.1:") {
-			address = "192.0.2.2:80" // so it answers too
-		}
-		return call(ctx, network, address)
-	}
-	opened := make(chan struct{})
-	socket := s.Socket("ws://localhost/relay", transport.Events{Opened: func() { close(opened) }, Closed: func() {}})
-	<-opened
-	full := socket.(transport.Located).RemoteIP()
-	socket.(transport.Steerable).PassOver()
-	socket.Close()
-	if got := s.dialer.order([]netip.Addr{full, netip.MustParseAddr("192.0.2.3")}); got[0] == full {
 		t.Error("it calls", got)
 	}
 }

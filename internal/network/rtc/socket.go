@@ -51,7 +51,7 @@ func (s *Stack) Socket(address string, ev transport.Events) transport.Pipe {
 		ctx := context.WithValue(sock.ctx, reached{}, &sock.server)
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { local = c.Conn.LocalAddr().String() }})
 		if ws, _, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: s.clientOf(netip.Addr{})}); err == nil {
-			ws.SetReadLimit(transport.MaxMessage) // a relay sends blocks
+			ws.SetReadLimit(transport.MaxMessage)
 			if from, err := netip.ParseAddrPort(local); err == nil {
 				sock.stranded.Store(new(func() bool { return s.dialer.lost(from.Addr()) }))
 			}
@@ -92,8 +92,8 @@ func (c *called) RemoteIP() (ip netip.Addr) {
 	return ip
 }
 
-// PassOver implements [transport.Steerable].
-func (c *called) PassOver() {
+// passOver has the name's other servers called first from now on.
+func (c *called) passOver() {
 	if server := c.server.Load(); server != nil {
 		c.dialer.passOver(*server)
 	}
@@ -101,7 +101,7 @@ func (c *called) PassOver() {
 
 func (c *called) Close() {
 	if c.ctx.Err() == nil && time.Since(*c.heard.Load()) > mute {
-		c.PassOver()
+		c.passOver()
 	}
 	c.socket.Close()
 }
@@ -121,7 +121,7 @@ func meteredClient(u *uplink, d *dialer, first netip.Addr) *http.Client {
 	return &http.Client{Transport: t}
 }
 
-// Handler serves a tracker's sockets, at [streamlink.TrackerPath], or a relay's. It also serves the signed list of servers.
+// Handler serves a tracker's sockets, at [streamlink.TrackerPath]. It also serves the signed list of servers.
 func Handler(sb *transport.SignalServer) http.Handler {
 	// However many visitors speak at once, only one is ahead of the seeder for the loop.
 	var oneAtATime sync.Mutex
@@ -139,7 +139,7 @@ func Handler(sb *transport.SignalServer) http.Handler {
 		ws.SetReadLimit(transport.MaxSocketMessage)
 		sock := newSocket()
 		sock.hangup = func() { httpd.Hangup(r) }
-		ev := sb.Accept(served{sock, r}, httpd.Client(r))
+		ev := sb.Accept(sock, httpd.Client(r))
 		deliver := ev.Message
 		ev.Message = func(lane transport.Lane, msg []byte) {
 			oneAtATime.Lock()
@@ -190,13 +190,3 @@ func (s *socket) Send(_ transport.Lane, msg []byte) {
 func (s *socket) Buffered(transport.Lane) int { return int(s.buffered.Load()) }
 
 func (s *socket) Close() { s.cancel() }
-
-// served implements [transport.Outlet].
-type served struct {
-	*socket
-	request *http.Request
-}
-
-func (s served) Reserve(rate float64) { httpd.Reserve(s.request, rate) }
-func (s served) Undelivered() int     { return httpd.Undelivered(s.request) }
-func (s served) Abort()               { httpd.Abort(s.request) }

@@ -6,14 +6,8 @@ import (
 	"math/rand/v2"
 )
 
-// RelayPath is where, under its address, a relay accepts WebSockets.
-const RelayPath = "/relay"
-
 // MasterPlaylist is the name, under [Link.HLSPath], of the playlist that lists the variants.
 const MasterPlaylist = "live.m3u8"
-
-// RelaySocket returns the WebSocket address of the i'th relay.
-func (l Link) RelaySocket(i int) string { return socket(l.Relays[i], RelayPath) }
 
 // HLSPath returns the folder in which a relay serves HLS. It names the broadcast, so
 // that no cache can answer with another's.

@@ -17,17 +17,13 @@ func (l Link) Servers() servers.List {
 	return list
 }
 
-// SocketOf returns the WebSocket address of a listed server, unless it has none or its role is unknown.
+// SocketOf returns the WebSocket address of a listed server, if it has a tracker.
 func SocketOf(s servers.Server) (string, bool) {
 	address, err := ParseAddress(s.Address)
-	switch {
-	case err != nil:
-	case s.Role == servers.Member || s.Role == servers.Tracker:
-		return socket(address, TrackerPath), true
-	case s.Role == servers.Relay:
-		return socket(address, RelayPath), true
+	if err != nil || s.Role != servers.Member && s.Role != servers.Tracker {
+		return "", false
 	}
-	return "", false
+	return socket(address, TrackerPath), true
 }
 
 // With returns the link with the servers of a list in place of its own. Its signature for HLS no longer applies, and is left out.

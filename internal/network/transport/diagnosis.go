@@ -48,12 +48,8 @@ func (e *Endpoint) Diagnosis() Diagnosis {
 		return NoProblem
 	}
 	for _, l := range e.lines {
-		switch {
-		case !l.untrusted:
-		case !l.toRelay && e.diagnosis == NoTracker:
+		if l.untrusted && e.diagnosis == NoTracker {
 			return UntrustedTracker
-		case l.toRelay && e.diagnosis == NoPath:
-			return UntrustedRelay
 		}
 	}
 	return e.diagnosis

@@ -112,14 +112,6 @@ func (s *Site) Slots(roles ...servers.Role) (listed, spare []mesh.Addr) {
 	return listed, spare
 }
 
-// Address returns the http or https address of the server in a slot, or "".
-func (s *Site) Address(slot mesh.Addr) string {
-	if srv := s.serverAt(slot); srv != nil {
-		return srv.Address
-	}
-	return ""
-}
-
 // follow gives the endpoint a line to each server that it may call. An origin calls only the lone trackers.
 func (e *Endpoint) follow(now mesh.Time) {
 	old := e.lines
@@ -131,7 +123,7 @@ func (e *Endpoint) follow(now mesh.Time) {
 		if i := slices.IndexFunc(old, func(l *line) bool { return l.addr == srv.Slot && l.url == srv.socket }); i >= 0 {
 			e.lines, old = append(e.lines, old[i]), slices.Delete(old, i, i+1)
 		} else {
-			e.lines = append(e.lines, &line{e: e, addr: srv.Slot, url: srv.socket, toRelay: srv.Role == servers.Relay})
+			e.lines = append(e.lines, &line{e: e, addr: srv.Slot, url: srv.socket})
 		}
 	}
 	for _, l := range old {
@@ -139,18 +131,14 @@ func (e *Endpoint) follow(now mesh.Time) {
 	}
 }
 
-// Locator returns a server's own addresses, given those of the list's lone trackers, or of its relays.
+// Locator returns a server's own addresses, given those of the list's lone trackers.
 // called says that a visitor has reached it by one that it had before.
 type Locator func(listed []string, called bool) []string
 
-// follow has a tracker or relay find itself in the list.
+// follow has a tracker find itself in the list.
 func (sb *SignalServer) follow(mesh.Time) {
-	role := servers.Tracker
-	if sb.Relay {
-		role = servers.Relay
-	}
 	if sb.Locate != nil {
-		sb.Addresses = sb.Locate(sb.site.list.Addresses(role), sb.called)
+		sb.Addresses = sb.Locate(sb.site.list.Addresses(servers.Tracker), sb.called)
 	}
 }
 

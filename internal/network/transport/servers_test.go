@@ -49,7 +49,7 @@ func TestAListChangesWhomAViewerCallsButEndsNoSocketThatItStillNeeds(t *testing.
 	if len(listed) != 2 || listed[1] != mesh.Tracker(1) || !slices.Equal(spare, []mesh.Addr{mesh.Tracker(0)}) || toB.closed {
 		t.Errorf("its trackers are %v, and its spares %v", listed, spare)
 	}
-	if got := r.sockets(); !slices.Equal(got, []string{"ws://s/relay", "ws://c/tracker", "ws://b/tracker", "ws://a/tracker", "ws://r/relay"}) {
+	if got := r.sockets(); !slices.Equal(got, []string{"ws://c/tracker", "ws://b/tracker", "ws://a/tracker"}) {
 		t.Errorf("it may call %v", got)
 	}
 	r.Send(listed[0], mesh.Frame{Head: frame})

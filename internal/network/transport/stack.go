@@ -74,12 +74,6 @@ type Located interface {
 	RemoteIP() netip.Addr
 }
 
-// Steerable is a socket to one of the servers behind a name, among which its stack chooses. A browser's is not.
-type Steerable interface {
-	// PassOver has the others called first from now on.
-	PassOver()
-}
-
 // Events is what a pipe reports. They take the loop themselves, so they must be
 // called off it, and are harmless after Close.
 type Events struct {

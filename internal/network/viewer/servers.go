@@ -19,10 +19,6 @@ func (v *Viewer) follow(now mesh.Time, b stream.Bulletin) {
 	v.site.Follow(now, b)
 	v.peer.UseTrackers(v.site.Slots(servers.Member, servers.Tracker))
 	v.courier.follow(now)
-	if v.fallback != nil {
-		listed, spare := v.site.Slots(servers.Relay)
-		v.fallback.Use(now, listed, spare)
-	}
 	list, _ := v.site.List()
 	if address := v.link.With(list).HLS(); address != "" && !slices.Equal(hlsServers(list), v.hlsFrom) {
 		v.hlsFrom = hlsServers(list)

@@ -11,9 +11,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/clock"
-	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/network/fallback"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
@@ -27,7 +25,6 @@ type Viewer struct {
 	endpoint *transport.Endpoint
 	limiter  *node.Limiter
 	peer     *peer.Peer
-	fallback *fallback.Fallback // nil if the caller has given a shim of its own
 	site     *transport.Site
 	courier  *courier
 	aloof    bool     // it asks no relay or CDN
@@ -42,57 +39,59 @@ type Viewer struct {
 // viewer's address, and holds its frames to cfg.Upload. Only the stack can limit what it adds to them.
 // The link is the way in: the viewer goes on to the servers in the signed list.
 func Join(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player) *Viewer {
-	return JoinThrough(stack, link, cfg, player, toRelays)
+	return JoinThrough(stack, link, cfg, player, nil)
 }
 
 // JoinAsLinked is Join for a check of the link's own servers. It never goes on to any other.
 func JoinAsLinked(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player) *Viewer {
-	return (&Viewer{loop: node.NewLoop(), aloof: true}).join(stack, link, cfg, player, toRelays)
+	return (&Viewer{loop: node.NewLoop(), aloof: true}).join(stack, link, cfg, player, nil)
 }
 
-func toRelays(now mesh.Time, site *transport.Site, e *transport.Endpoint) Shim {
-	relays, _ := site.Slots(servers.Relay)
-	return fallback.New(now, e, relays, node.Rand())
+// JoinAsRelay is Join for a relay's own peer. It takes nothing from a relay, least of all itself, or from a CDN, which may stand in front of it.
+func JoinAsRelay(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player) *Viewer {
+	v := &Viewer{loop: node.NewLoop(), aloof: true}
+	return v.join(stack, link, v.following(cfg), player, nil)
 }
 
-// Shim stands between a peer and its endpoint.
-type Shim interface {
-	mesh.Network
-	// Wrap returns the machine that the endpoint is to call in place of the peer.
-	Wrap(peer mesh.Machine) mesh.Machine
+// Shim makes what is to stand between a peer and its endpoint. It is called on the loop.
+type Shim func(*transport.Endpoint) mesh.Network
+
+// JoinThrough is Join with a shim, or nil for none.
+func JoinThrough(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player, shim Shim) *Viewer {
+	v := &Viewer{loop: node.NewLoop()}
+	return v.join(stack, link, v.following(cfg), player, shim)
 }
 
-// JoinThrough is Join with a shim of the caller's, which is made on the loop.
-func JoinThrough(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player,
-	newShim func(mesh.Time, *transport.Site, *transport.Endpoint) Shim) *Viewer {
-	v, told := &Viewer{loop: node.NewLoop()}, cfg.Posted
+// following has the viewer told of each list of servers.
+func (v *Viewer) following(cfg peer.Config) peer.Config {
+	told := cfg.Posted
 	cfg.Posted = func(b stream.Bulletin) {
 		if v.posted(b); told != nil {
 			told(b)
 		}
 	}
-	return v.join(stack, link, cfg, player, newShim)
+	return cfg
 }
 
-func (v *Viewer) join(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player,
-	newShim func(mesh.Time, *transport.Site, *transport.Endpoint) Shim) *Viewer {
+func (v *Viewer) join(stack transport.Stack, link streamlink.Link, cfg peer.Config, player peer.Player, shim Shim) *Viewer {
 	v.link, v.hlsFrom = link, hlsServers(link.Servers())
 	v.hls.Store(link.HLS())
 	v.loop.Do(func(now mesh.Time) {
 		v.site = transport.NewSite(v.loop, link)
 		v.endpoint = v.site.Endpoint(stack, transport.Anonymous())
-		shim := newShim(now, v.site, v.endpoint)
-		v.fallback, _ = shim.(*fallback.Fallback)
-		v.limiter = v.loop.Limit(shim, cfg.Upload)
+		network := mesh.Network(v.endpoint)
+		if shim != nil {
+			network = shim(v.endpoint)
+		}
+		v.limiter = v.loop.Limit(network, cfg.Upload)
 		cfg.Stream, cfg.Trackers, cfg.Self = link.Stream, len(link.Trackers), v.endpoint.Addr()
 		cfg.Slept, cfg.Clock = node.Slept, cmp.Or(cfg.Clock, new(clock.Clock))
 		v.endpoint.Clock = cfg.Clock
 		v.courier = newCourier(v, stack)
 		cfg.HTTPS = v.courier
 		v.peer = peer.New(now, cfg, v.limiter, player, node.Rand())
-		v.aloof = v.aloof || v.fallback == nil
 		v.courier.follow(now)
-		v.endpoint.Serve(shim.Wrap(v.peer))
+		v.endpoint.Serve(v.peer)
 	})
 	return v
 }
@@ -110,44 +109,41 @@ func (v *Viewer) PullFrom(origins []string) {
 // Do runs f on the viewer's loop.
 func (v *Viewer) Do(f func(now mesh.Time)) { v.loop.Do(f) }
 
-// Stats returns a summary of the peer. A relay counts as a peer, whatever the peer takes it for.
+// Addr returns the viewer's address in the mesh.
+func (v *Viewer) Addr() mesh.Addr { return v.endpoint.Addr() }
+
+// Stats returns a summary of the peer. A relay counts as a peer, however its video came.
 func (v *Viewer) Stats() (s peer.Stats) {
-	v.loop.Do(func(mesh.Time) {
-		s = v.peer.Stats()
-		relayed := min(v.relayStatus().Bytes, s.FromOrigin)
-		s.FromOrigin, s.FromPeers = s.FromOrigin-relayed, s.FromPeers+relayed
-	})
+	v.loop.Do(func(mesh.Time) { s = v.peer.Stats() })
+	s.FromPeers += s.FromRelays
 	return s
 }
 
-// Relay returns the address of the relay that is serving the viewer over a WebSocket, or "",
-// and the bytes of blocks that have ever come that way.
+// Relay returns the address of the relay or CDN that is serving the viewer in place of the mesh, or "",
+// and the bytes of video that have ever come from relays over HTTPS.
 func (v *Viewer) Relay() (address string, bytes int64) {
 	v.loop.Do(func(mesh.Time) {
-		s := v.relayStatus()
-		if bytes = s.Bytes; s.State == fallback.Served {
-			address = v.site.Address(v.fallback.Relay())
+		s := v.peer.Stats()
+		if source := find(v.courier.sources, s.Mainstay); source != nil {
+			address = source.base
 		}
+		bytes = s.FromRelays
 	})
 	return address, bytes
 }
 
-func (v *Viewer) relayStatus() fallback.Status {
-	if v.fallback == nil {
-		return fallback.Status{}
-	}
-	return v.fallback.Status()
-}
-
-// Diagnosis says what, if anything, is keeping the viewer from the mesh.
+// Diagnosis says what, if anything, is keeping the viewer from the mesh, unless a relay or CDN makes up for it.
 func (v *Viewer) Diagnosis() (h transport.Diagnosis) {
 	v.loop.Do(func(mesh.Time) {
-		switch s := v.relayStatus(); {
-		case s.State == fallback.Served:
-		case s.Full && s.State != fallback.Unneeded:
+		h = v.endpoint.Diagnosis()
+		switch s := v.peer.Stats(); {
+		case v.aloof:
+		case s.AllFull:
 			h = transport.RelaysFull
-		default:
-			h = v.endpoint.Diagnosis()
+		case s.Mainstay != "":
+			h = transport.NoProblem
+		case h == transport.NoPath && slices.ContainsFunc(v.courier.sources, func(s *source) bool { return s.untrusted }):
+			h = transport.UntrustedRelay
 		}
 	})
 	return h

@@ -6,7 +6,7 @@ import (
 	"layermesh/internal/core/tracker"
 )
 
-// audience is every viewer once, whether the census or a relay counts it.
+// audience is every viewer once.
 type audience struct {
 	Total  int `json:"audience"`
 	Margin int `json:"margin"`
@@ -29,34 +29,17 @@ type audience struct {
 	Televisions bool `json:"televisions"`
 }
 
-// count adds the relays' viewers to a census, which leaves those out.
+// count reads a census. The relays say how many of its viewers they serve, and how many wait for them.
 func count(c tracker.Census, relays []Relay, f stream.Format) audience {
 	a := audience{
 		Total: c.Audience, Margin: c.Margin, Playing: c.States[mesh.Playing], BaseOnly: c.States[mesh.BaseOnly], OffAir: c.States[mesh.OffAir],
 		Waiting: c.NoRoom, Unreached: c.Unreached, Layers: c.Layers[:len(f.Ladder)+1],
 	}
 	a.Joining = max(c.States[mesh.Joining]+c.States[mesh.Queued]-a.Waiting-a.Unreached, 0)
-	// A relay counts everyone, and the census may be only a sample.
-	inMesh := float64(max(c.Audience-c.States[mesh.Joining], c.Reports))
-	reports, onTime := 0, 0
+	a.Reports, a.BaseOnTime = c.Reports, c.BaseOnTime
 	for _, r := range relays {
-		a.AtRelays += r.Children
-		a.Total += r.Reports + r.Joining
-		a.Joining += r.Joining
-		a.WaitingAtRelays += r.Waiting
-		a.Layers[0] += r.Reports + r.Joining - r.OnTime
-		reports, onTime = reports+r.Reports, onTime+r.OnTime
-		for i, viewers := range r.Playing {
-			if a.Layers[min(i+1, len(f.Ladder))] += viewers; i == 0 && len(f.Ladder) > 1 {
-				a.BaseOnly += viewers
-			} else {
-				a.Playing += viewers
-			}
-		}
-		a.OffAir += r.Reports - r.OnTime - r.Waiting
-	}
-	if c.Reports > 0 || inMesh == 0 && reports > 0 {
-		a.Reports, a.BaseOnTime = c.Reports+reports, (c.BaseOnTime*inMesh+float64(onTime))/(inMesh+float64(reports))
+		queued := min(r.Queued, a.Waiting) // one viewer may wait at several
+		a.AtRelays, a.Waiting, a.WaitingAtRelays = a.AtRelays+r.Children, a.Waiting-queued, a.WaitingAtRelays+queued
 	}
 	return a
 }

@@ -54,7 +54,7 @@ func TestEveryMemberShowsTheWholeGroup(t *testing.T) {
 		g.pass(t, 30, main, standby, report)
 		for _, o := range g {
 			o.want(t, Good)
-			o.wantMetrics(t, "audience 15", "encoders 2", "origin_children 2", `member_up{member="b"} 1`, `member_leader{member="a"} 1`)
+			o.wantMetrics(t, "audience 10", "encoders 2", "origin_children 2", `member_up{member="b"} 1`, `member_leader{member="a"} 1`)
 			if p := o.now(); p.Children != 6 || p.Upload != 15_000 {
 				t.Errorf("%s shows %d children and an upload of %v", o.Self, p.Children, p.Upload)
 			}

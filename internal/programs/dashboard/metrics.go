@@ -51,7 +51,7 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	}
 
 	for state, n := range c.States {
-		by("state", mesh.State(state).String(), "viewers", "Viewers in each state, estimated from a sample. Those whom a relay counts are left out.", n)
+		by("state", mesh.State(state).String(), "viewers", "Viewers in each state, estimated from a sample.", n)
 	}
 	var played float64
 	for layers, n := range c.Layers[:len(s.Format.Ladder)+1] {
@@ -82,7 +82,7 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 		relays, queued = relays+oneIf(!r.Silent), queued+r.Queued
 	}
 	one(gauge, "relays", "Relays that are reporting.", float64(relays))
-	one(gauge, "relay_children", "Viewers that those relays serve over WebSockets.", float64(p.AtRelays))
+	one(gauge, "relay_children", "Viewers that those relays serve over HTTPS.", float64(p.AtRelays))
 	one(gauge, "relay_queued", "Viewers waiting for a place at those relays.", float64(queued))
 	one(gauge, "relay_upload_bytes_per_second", "What those relays are sending, in every way.", p.RelayUpload)
 

@@ -40,7 +40,7 @@ type relays struct {
 	listed  map[string]*listing // by address
 	runs    map[string]*run     // by key and server
 	unknown time.Time           // when a key that is not believed last reported
-	addrs   map[mesh.Addr]bool  // that they count
+	addrs   map[mesh.Addr]bool  // their own, in the mesh
 }
 
 type listing struct {
@@ -73,8 +73,8 @@ func (rs *relays) take(r Relay, heard time.Time, lasts time.Duration, posted boo
 	id := r.Key + r.Server
 	next := &run{Relay: r, heard: heard, lapses: heard.Add(lasts), posted: posted}
 	if last := rs.runs[id]; last != nil {
-		// A visit shows no addresses, so it must not displace a report that does.
-		if r.UptimeMS <= last.UptimeMS || len(r.Addrs) == 0 && len(last.Addrs) > 0 && heard.Before(last.lapses) {
+		// A visit shows no address, so it must not displace a report that does.
+		if r.UptimeMS <= last.UptimeMS || r.Addr == 0 && last.Addr != 0 && heard.Before(last.lapses) {
 			return
 		}
 		elapsed := (r.uptime() - last.uptime()).Seconds()
@@ -104,16 +104,11 @@ func (rs *relays) review(now time.Time, log *slog.Logger) (live []*run, views []
 			r.counted = true
 		} else if r.counted && !now.Before(r.lapses) {
 			log.Warn("a relay has stopped reporting", "relay", r.Name, "key", r.Key)
-			r.counted, r.Addrs = false, slices.Clone(r.Addrs[:min(len(r.Addrs), 1)])
+			r.counted = false
 		}
+		rs.addrs[r.Addr] = true // even if it has stopped, or the census, which is slower to forget, would take it for a viewer
 		if !running {
-			if len(r.Addrs) > 0 { // or the census, which is slower to forget, would take it for a viewer
-				rs.addrs[r.Addrs[0]] = true
-			}
 			continue
-		}
-		for _, addr := range r.Addrs {
-			rs.addrs[addr] = true
 		}
 		live = append(live, r)
 		views = append(views, relayView{Name: cmp.Or(r.Name, r.Key), OK: r.OK, Uptime: r.uptime(), Children: r.Children, Queued: r.Queued, Upload: r.upload})
@@ -126,8 +121,8 @@ func (rs *relays) review(now time.Time, log *slog.Logger) (live []*run, views []
 	return live, views
 }
 
-// CountedByRelay reports whether an address is a relay's, or that of a viewer whom a relay counts. The census leaves those out.
-func (d *Dashboard) CountedByRelay(addr mesh.Addr) bool {
+// IsRelay reports whether an address is a relay's. The census leaves those out.
+func (d *Dashboard) IsRelay(addr mesh.Addr) bool {
 	addrs := d.relayAddrs.Load()
 	return addrs != nil && (*addrs)[addr]
 }
@@ -190,7 +185,7 @@ func (d *Dashboard) visitRelays(ctx context.Context) {
 		visits.Go(func() {
 			answered := false
 			d.visit(ctx, address, asks, func(r Relay) {
-				if r.Addrs = nil; !r.isSound(tag) {
+				if r.Addr = 0; !r.isSound(tag) {
 					return
 				}
 				d.mu.Lock()

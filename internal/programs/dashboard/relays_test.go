@@ -28,8 +28,7 @@ type relay struct {
 func newRelay(viewers int) *relay {
 	public, key, _ := ed25519.GenerateKey(nil)
 	return &relay{Relay{
-		Tag: "ours", Key: KeyText(public), Server: rand.Text(), OK: true, Addrs: []mesh.Addr{mesh.FirstViewer + 2, mesh.FirstViewer},
-		Children: viewers, Reports: viewers, OnTime: viewers, Playing: []int{0, 0, viewers},
+		Tag: "ours", Key: KeyText(public), Server: rand.Text(), OK: true, Addr: mesh.FirstViewer + 2, Children: viewers,
 	}, key, time.Now()}
 }
 
@@ -75,7 +74,7 @@ func TestOnlyTheOperatorsRelaysCanReport(t *testing.T) {
 	forged := newRelay(1000).Sign(named.key)
 	forged = bytes.Replace(forged, []byte(`"children":1000`), []byte(`"children":1001`), 1)
 	rehearsal, absurd := *named, *named
-	rehearsal.Tag, absurd.OnTime = "a rehearsal's", 8
+	rehearsal.Tag, absurd.HLSBytes = "a rehearsal's", 8
 	for name, c := range map[string][2]int{
 		"one at a listed address": {listed.reportTo(o), http.StatusOK},
 		"one whose key is named":  {named.reportTo(o), http.StatusOK},
@@ -90,7 +89,7 @@ func TestOnlyTheOperatorsRelaysCanReport(t *testing.T) {
 		}
 	}
 	o.tick()
-	o.wantMetrics(t, "relay_children 12", "relays 2", "audience 22")
+	o.wantMetrics(t, "relay_children 12", "relays 2", "audience 10")
 
 	o.Relays = nil
 	o.tick()
@@ -167,23 +166,23 @@ func TestARelayThatHasRestartedIsCountedOnceAndOneThatHasDiedNotAtAll(t *testing
 		r.Server, r.began, r.UptimeMS = "again", time.Now(), 0
 		o.pass(1, func() { r.reportTo(o) })
 		o.wantMetrics(t, "relay_children 5")
-		if !o.CountedByRelay(mesh.FirstViewer) || o.CountedByRelay(mesh.FirstViewer+1) {
-			t.Error("the census is not told whom the relay counts")
+		if !o.IsRelay(r.Addr) || o.IsRelay(mesh.FirstViewer+1) {
+			t.Error("the census is not told which is the relay")
 		}
 		last := r.Sign(r.key)
 		o.pass(8, func() { o.post(last) }) // by someone who overheard it
 		o.wantMetrics(t, "relay_children 0")
-		if wantWords(t, o.log.String(), "a relay has stopped reporting"); o.CountedByRelay(mesh.FirstViewer) || !o.CountedByRelay(r.Addrs[0]) {
-			t.Error("the census still leaves out its viewers, or takes it for one")
+		if wantWords(t, o.log.String(), "a relay has stopped reporting"); o.IsRelay(mesh.FirstViewer) || !o.IsRelay(r.Addr) {
+			t.Error("the census leaves out a viewer, or takes the relay for one")
 		}
 	})
 }
 
-func TestViewersAtRelaysWeighAsMuchAsThoseInTheMesh(t *testing.T) {
+func TestViewersWhoWaitAtRelaysAreToldFromThoseWhoWaitForTheMesh(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o, r := newOrigin(), newRelay(1000)
-		r.Reports, r.Waiting, r.Queued = 2000, 1000, 1000
-		o.Census = tracker.Census{Audience: 9000, States: [5]int{mesh.Joining: 1000, mesh.Playing: 8000}, Reports: 1800, BaseOnTime: 1}
+		r.Queued = 1000
+		o.Census = tracker.Census{Audience: 11000, States: [5]int{mesh.Joining: 1000, mesh.Playing: 9000, mesh.Queued: 1000}, NoRoom: 1000, Reports: 1800, BaseOnTime: 0.9}
 		o.trust(r)
 		o.pass(30, func() { r.reportTo(o) })
 		o.wantMetrics(t, "base_on_time_ratio 0.9", "audience 11000", "relay_queued 1000")
@@ -194,7 +193,6 @@ func TestViewersAtRelaysWeighAsMuchAsThoseInTheMesh(t *testing.T) {
 func TestNothingIsSavedOnViewersAtARelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o, r := newOrigin(), newRelay(10)
-		o.Census = tracker.Census{}
 		o.trust(r)
 		o.pass(60, func() {
 			o.SentBytes, r.SentBytes, r.HLSBytes = o.SentBytes+10_000, r.SentBytes+100_000+50_000, r.HLSBytes+50_000

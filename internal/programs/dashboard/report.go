@@ -5,11 +5,9 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
-	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -21,12 +19,12 @@ const (
 	RetryEvery  = 10 * time.Second
 
 	reportContext = "layermesh relay report\x00"
-	// mostRelayed is far more viewers than a relay takes, and longestReport has room for the addresses of all that it does.
+	// mostRelayed is far more viewers than a relay takes.
 	mostRelayed   = 1 << 16
-	longestReport = 1 << 18
+	longestReport = 1 << 14
 )
 
-// Relay is what a relay says of itself, and of the viewers on its WebSockets.
+// Relay is what a relay says of itself.
 type Relay struct {
 	Tag      string `json:"tag"`    // of the broadcast's name and key together
 	Key      string `json:"key"`    // the relay's own, which signs its reports
@@ -38,14 +36,8 @@ type Relay struct {
 	Children int `json:"children"` // places that are held
 	Queued   int `json:"queued"`
 
-	// These count the viewers who report to the relay. One that has parents too reports to a tracker instead.
-	Joining int   `json:"joining"`
-	Reports int   `json:"reports"` // all the rest
-	Waiting int   `json:"waiting"` // those of them who are in the queue
-	OnTime  int   `json:"on_time"` // and those who played the last segment
-	Playing []int `json:"playing"` // the same, by whether they played one layer, two, and so on
-	// Addrs names the relay itself, and then those of them whom a tracker may also have heard from lately, for the census to leave out.
-	Addrs []mesh.Addr `json:"addrs,omitempty"`
+	// Addr is its own in the mesh, for the census to leave out.
+	Addr mesh.Addr `json:"addr,omitempty"`
 
 	SentBytes int64 `json:"sent_bytes"` // in every way, since it started
 	HLSBytes  int64 `json:"hls_bytes"`
@@ -81,12 +73,8 @@ func openReport(body []byte, tag string) (r Relay, err error) {
 // isSound reports whether it is of this broadcast, and its figures agree with each other.
 func (r Relay) isSound(tag string) bool {
 	_, keyed := streamlink.ParseKey(r.Key)
-	counts, playing := append([]int{r.Children, r.Queued, r.Joining, r.Reports, r.Waiting, r.OnTime}, r.Playing...), 0
-	for _, viewers := range r.Playing {
-		playing += viewers
-	}
-	return r.Tag == tag && keyed && max(len(r.Server), len(r.Name)) <= longestText && len(r.Playing) <= stream.MaxLayers &&
-		slices.Min(counts) >= 0 && slices.Max(counts) <= mostRelayed && r.OnTime+r.Waiting <= r.Reports && playing == r.OnTime &&
+	return r.Tag == tag && keyed && max(len(r.Server), len(r.Name)) <= longestText &&
+		min(r.Children, r.Queued) >= 0 && max(r.Children, r.Queued) <= mostRelayed &&
 		min(r.UptimeMS, r.HLSBytes) >= 0 && r.HLSBytes <= r.SentBytes
 }
 

@@ -207,9 +207,9 @@ func TestRelays(t *testing.T) {
 	for ctx := within(t, time.Minute); !good.Health().OK && ctx.Err() == nil; {
 		time.Sleep(50 * time.Millisecond)
 	}
-	socketsOnly := http.NewServeMux()
-	socketsOnly.Handle(streamlink.RelayPath, good)
-	link.Relays = []string{serve(t, good), "http://" + unused(), serve(t, start(cutOff)), serve(t, socketsOnly)}
+	objectsOnly := http.NewServeMux()
+	objectsOnly.Handle("/objects/", good)
+	link.Relays = []string{serve(t, good), "http://" + unused(), serve(t, start(cutOff)), serve(t, objectsOnly)}
 	found := answers(t, ForLink(link, nil), "relay")
 	want(t, found[0], OK, "has the stream")
 	want(t, found[1], Fail, "refused")

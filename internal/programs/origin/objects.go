@@ -9,7 +9,6 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/objects"
@@ -22,8 +21,6 @@ const (
 	// pullFolder is where the public port serves the objects, under a secret name. pullFile, in the data folder, has the whole address.
 	pullFolder = "/pull/"
 	pullFile   = "pull.url"
-	// pullCopies of the stream may go down one connection ahead of strangers: one as whole layers, and one as blocks.
-	pullCopies = 2
 )
 
 // derive returns a secret that is the same at every member, and says nothing of the signing key.
@@ -79,7 +76,7 @@ func (s *Server) mountObjects(mux *http.ServeMux) {
 			w.Header().Set("Cache-Control", "no-store")
 			http.Error(w, notServing, http.StatusServiceUnavailable)
 		default:
-			httpd.Reserve(r, pullCopies*ledger.WithLadder(s.keeper.Status().Format).Rate(stream.MaxLayers))
+			httpd.Prefer(r, stream.MaxSegmentBytes)
 			serve.ServeHTTP(w, r)
 		}
 	})

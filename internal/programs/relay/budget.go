@@ -9,7 +9,7 @@ const (
 	// Neither the mesh nor the port is given more than mostShare of the upload. The relay's own
 	// requests go by the one, and newcomers and /healthz must be answered on the other.
 	mostShare = 0.9
-	// headroom covers headers, adverts, segments that are over their rate, and newcomers catching up.
+	// headroom covers headers, manifests, segments that are over their rate, and newcomers catching up.
 	headroom = 1.25
 	// However much televisions take, places are counted as if it were no more than
 	// mostHLS of the port. Anyone can fetch segments, and nobody is promised them.
@@ -30,14 +30,13 @@ const (
 type demand struct {
 	format   stream.Format
 	layers   int     // that the relay fetches: only the base, while the mesh is short of that
-	children int     // who are using their places
-	starting int     // who have had no time to, and would get nothing if the mesh kept their part
-	hls      float64 // bytes a second
+	children int     // who have places
+	hls      float64 // bytes a second, for televisions and caches
 }
 
 // plan is a division of the upload.
 type plan struct {
-	places    int     // for children on WebSockets
+	places    int     // for children over HTTPS
 	most      int     // who may keep theirs: none is put out for a television
 	layers    int     // for each of them
 	hls, mesh float64 // the most for each, in bytes a second
@@ -61,6 +60,6 @@ func divide(upload float64, cores int, d demand) plan {
 	for p.layers < d.layers && taken(p.layers+1) <= port {
 		p.layers++
 	}
-	p.mesh = meshBeside(min(taken(p.layers)+float64(d.starting)*cost(1), port))
+	p.mesh = meshBeside(min(taken(p.layers), port))
 	return p
 }

@@ -2,306 +2,279 @@ package relay
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/serving"
-	"layermesh/internal/core/stream"
-	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/known"
 )
 
-// docs/relays.md: "An address that holds more places than others gives one up."
+var baseLen = int(format.Rate(1))
+
+// scene is a relay's places, whose viewers are played by a test. A viewer's source is its number's hundreds, and all from a million up share one.
+type scene struct {
+	*places
+	now     mesh.Time
+	offAir  bool
+	askers  []int                    // who ask for the base each second
+	rate    func(viewer int) float64 // at which each takes it, in bases; nil for at once
+	drawing map[int]*draw
+}
+
+// draw implements [transfer].
+type draw struct {
+	left int
+	rate func() float64
+}
+
+func (d *draw) Abort() { d.left = 0 }
+
+func (d *draw) Progress() (bytes int, ended bool) {
+	bytes = min(d.left, int(d.rate()*float64(baseLen)/round))
+	d.left -= bytes
+	return bytes, d.left == 0
+}
+
+func uploadFor(places float64) float64 {
+	return (places + 0.5) * headroom * format.Rate(1) / mostShare
+}
+
+func newScene(places float64) *scene {
+	s := &scene{places: newPlaces(uploadFor(places), 1), now: time.Hour, drawing: map[int]*draw{}}
+	s.pass(time.Second)
+	return s
+}
+
+func (s *scene) fetch(viewer, layer, bytes int) bool {
+	d := &draw{bytes, func() float64 {
+		if s.rate == nil {
+			return 1000
+		}
+		return s.rate(viewer)
+	}}
+	ok := s.ask(s.now, strconv.Itoa(viewer), mesh.Source(min(viewer, 1e6)/100), layer, bytes, d)
+	if ok {
+		s.drawing[viewer] = d
+	}
+	return ok
+}
+
+// come has viewers ask now, and from now on.
+func (s *scene) come(viewers ...int) {
+	for _, v := range viewers {
+		s.askers = append(s.askers, v)
+		s.fetch(v, 1, baseLen)
+	}
+}
+
+func (s *scene) leave(viewers ...int) {
+	s.askers = slices.DeleteFunc(s.askers, func(v int) bool { return slices.Contains(viewers, v) })
+}
+
+func (s *scene) pass(d time.Duration) {
+	for range d / reviewEvery {
+		latest := baseLen
+		if s.now += reviewEvery; s.offAir {
+			latest = 0
+		}
+		s.review(s.now, demand{format: format, layers: 3}, latest)
+		for _, v := range s.askers {
+			if d := s.drawing[v]; s.now%time.Second != 0 || s.offAir {
+			} else if d != nil && d.left > 0 {
+				d.left += baseLen
+			} else {
+				s.fetch(v, 1, baseLen)
+			}
+		}
+	}
+}
+
+func (s *scene) seated() (viewers []int) {
+	for g := range s.placed {
+		viewers = append(viewers, must(strconv.Atoi(g.id)))
+	}
+	slices.Sort(viewers)
+	return viewers
+}
+
+func (s *scene) want(t *testing.T, after time.Duration, viewers ...int) {
+	t.Helper()
+	if s.pass(after); !slices.Equal(s.seated(), viewers) {
+		t.Fatalf("%v have the places, want %v", s.seated(), viewers)
+	}
+}
+
+// numbers returns so many, a step apart.
+func numbers(first, step, n int) (all []int) {
+	for i := range n {
+		all = append(all, first+i*step)
+	}
+	return all
+}
+
+const lapse = placeKept + time.Second
+
+func TestOneSourceCannotHoldEveryPlace(t *testing.T) {
+	s := newScene(4)
+	s.come(101, 102, 103, 104, 105, 201, 202, 203)
+	s.want(t, reviewEvery, 101, 102, 201, 202)
+	s.leave(201)
+	s.want(t, lapse, 101, 102, 202, 203)
+	s.leave(101)
+	s.want(t, lapse, 102, 103, 202, 203)
+}
+
 func TestAQueuedViewerGetsAPlaceFromASourceThatHoldsThemAll(t *testing.T) {
-	s := newScene(4, 1)
-	early := []mesh.Addr{100, 200, 300, 400} // each from a source of its own
-	for _, addr := range early {
-		s.come(addr)
-	}
-	for addr := range mesh.Addr(10) { // one source
-		s.come(900 + addr)
-	}
-	const viewer = 500
-	if s.come(viewer) {
-		t.Fatal("the relay was meant to be full")
-	}
-	for _, addr := range early {
-		s.leave(addr)
-	}
-	for seq := uint32(2); seq < 60; seq++ {
-		s.announce(seq)
-		s.pass(time.Second - tick)
-		for addr, c := range s.children { // all behave as viewers do
-			if s.say(addr, &wire.Hello{Stream: s.tag}); c.placed {
-				s.say(addr, &wire.Subscribe{Stream: s.tag})
-				s.fetch(addr, seq, 1)
-			}
-		}
-	}
-	if c := s.children[viewer]; c == nil || !c.placed {
-		t.Errorf("after a minute it is still queued, while one source holds %d of 4 places", s.places.of[9])
+	s := newScene(4)
+	s.come(100, 200, 300, 400)
+	s.come(numbers(900, 1, 10)...)
+	s.come(500)
+	s.want(t, time.Second, 100, 200, 300, 400)
+	s.leave(100, 200, 300, 400)
+	s.want(t, lapse, 500, 900, 901, 902)
+}
+
+func TestAPlaceThatIsNotUsedGoesToOneWhoWaitsAndNotToTheSameSource(t *testing.T) {
+	s := newScene(1)
+	s.rate = func(v int) float64 { return float64(v / 200 * 10) } // the first source reads nothing
+	s.come(100, 101, 200)
+	s.want(t, lapse, 200)
+}
+
+func TestAPlaceIsKeptBrieflyButForAllOfAnOutage(t *testing.T) {
+	s := newScene(1)
+	s.come(100, 200)
+	s.offAir = true
+	s.pass(time.Hour)
+	s.offAir = false
+	s.leave(100)
+	s.want(t, placeKept-time.Second, 100)
+	s.want(t, 2*time.Second, 200)
+}
+
+func TestAQueuedViewerThatTriesOtherRelaysKeepsItsTurnButNoPlaceWaitsForIt(t *testing.T) {
+	for away, want := range map[time.Duration]int{10 * time.Second: 200, 50 * time.Second: 200, 70 * time.Second: 400} {
+		s := newScene(1)
+		s.come(100, 200, 300, 400)
+		s.leave(100, 200)
+		s.want(t, away, 300)
+		s.come(200)
+		s.leave(300)
+		s.want(t, lapse, want)
 	}
 }
 
-func TestASourceThatWastedAPlaceWaitsBehindTheOthers(t *testing.T) {
-	s := newScene(1, 1)
+func TestOneSourceCannotUseUpTheTurnsThatAreKept(t *testing.T) {
+	s := newScene(1)
+	s.come(100, 200)
+	for _, v := range numbers(1e6, 1, 2*mostTurns) {
+		s.fetch(v, 1, baseLen)
+	}
+	if s.come(300); len(s.guests) > 1+mostTurns {
+		t.Error(len(s.guests), "are kept")
+	}
+	s.leave(100)
+	s.want(t, lapse, 200)
+}
+
+func TestAViewerGetsOnlyThePlannedLayersAndNoMoreThanTwiceItsShare(t *testing.T) {
+	s := newScene(4)
 	s.come(100)
-	s.come(101)
+	s.pass(reviewEvery)
+	if s.leave(100); !s.fetch(100, 2, 1) || s.fetch(100, 3, 1) {
+		t.Error("it should have two layers, by", s.plan)
+	}
+	bases, preferred := 0, 0
+	for range 1000 {
+		s.fetch(100, 2, 3*baseLen) // which must not cost it a base
+		if s.pass(reviewEvery); s.fetch(100, 1, baseLen) {
+			bases++
+		}
+		for s.prefers(s.now, "100") {
+			preferred++
+		}
+	}
+	if bases < 200 || bases > 220 || preferred > 2200 || s.prefers(s.now, "200") {
+		t.Errorf("in 100 s it had %d bases, and %d small objects went first", bases, preferred)
+	}
 	s.come(200)
-	for seq := uint32(2); s.children[100] != nil; seq++ {
-		s.announce(seq)
-	}
-	if !s.children[200].placed {
-		t.Error("the place went to the same source again")
+	if s.pass(reviewEvery); s.fetch(200, 2, 1) {
+		t.Error("with no room for both to have the second layer, one was given it")
 	}
 }
 
-// oneSource is the network of a scene in which the addresses from 1000 up are one machine's.
-type oneSource struct{ *scene }
-
-func (oneSource) SourceOf(a mesh.Addr) mesh.Source { return mesh.Source(min(a, 1000)) }
-
-// docs/relays.md: "If all are [full], it waits at one and says queued."
-func TestOneSourceCannotFillTheQueue(t *testing.T) {
-	s := newScene(2, 1)
-	s.net = oneSource{s}
-	s.come(100)
-	s.come(200)
-	for addr := range mesh.Addr(mostQueued) {
-		s.come(1000 + addr)
-	}
-	if s.say(300, &wire.Hello{Stream: s.tag}); slices.Contains(s.hungUp, 300) {
-		t.Errorf("it was hung up on, for %d sockets from one address", len(s.places.queue))
-	}
-}
-
-// docs/relays.md: /healthz gives "503 while it lacks the stream", and a viewer whose relay "loses the stream goes to the next".
-func TestARelayThatGetsOnlyManifestsSendsItsChildrenOn(t *testing.T) {
-	s := newScene(1, 1)
-	s.come(100)
-	for seq := uint32(2); seq < 32; seq++ {
-		s.source.shelve(s.now, must(stream.Sign(s.key, "", format, seq, s.now+format.Delay, [][]byte{{1}, {2}, {3}})).Manifest)
-		s.say(100, &wire.Hello{Stream: s.tag})
-		s.pass(time.Second)
-	}
-	if s.source.well(s.now) || len(s.hungUp) == 0 || s.come(200) {
-		t.Errorf("with no base for 30 s: healthy is %v, and it has hung up on %v", s.source.well(s.now), s.hungUp)
-	}
-}
-
-// The origin's first notice of a pause comes a segment and a quarter of the delay after its last segment, and
-// until then a late segment keeps its place (docs/ingest.md). So the relay has lost nothing.
-func TestARelayKeepsItsChildrenUntilANoticeIsDue(t *testing.T) {
-	long, s := format, newScene(1, 1)
-	long.Delay, s.source.cache = 30*time.Second, serving.Cache{}
-	s.source.shelve(s.now, must(stream.Sign(s.key, "", long, 2, s.now+long.Delay, [][]byte{{1}, {2}, {3}})).Manifest)
-	s.come(100)
-	if s.pass(long.Segment + long.Delay/5); len(s.hungUp) > 0 {
-		t.Error("it hung up on", s.hungUp)
-	}
-}
-
-func TestOneBaseThatIsLostToEveryoneCostsNobodyAPlace(t *testing.T) {
-	s := newScene(1, 1)
-	s.come(100)
-	for seq := uint32(2); seq < 20; seq++ {
-		if s.pass(time.Second - tick); seq == 5 {
-			s.source.shelve(s.now, must(stream.Sign(s.key, "", format, seq, s.now+format.Delay, [][]byte{{1}, {2}, {3}})).Manifest)
-		} else {
-			s.announce(seq)
-		}
-	}
-	if len(s.hungUp) > 0 {
-		t.Error("it hung up on", s.hungUp)
-	}
-}
-
-// serveFor runs a relay of 40 places, whose children each take the base if gets says so. It is
-// also told how many have a place, and which of them this is. It returns how many bases were not taken.
-func (s *scene) serveFor(seconds int, gets func(addr mesh.Addr, i, of int) bool) (short int) {
-	for range seconds {
-		seq := s.source.newest().Seq + 1
-		s.follow(plan{places: 40, most: 40, layers: 1})
-		s.announce(seq)
-		held := slices.SortedFunc(s.places.held.All, func(a, b *child) int { return int(a.addr) - int(b.addr) })
-		for addr := range s.children {
-			s.say(addr, &wire.Hello{Stream: s.tag})
-		}
-		for i, c := range held {
-			if s.say(c.addr, &wire.Subscribe{Stream: s.tag}); !gets(c.addr, (i+int(seq)*len(held)/3)%len(held), len(held)) || !s.fetch(c.addr, seq, 1) {
-				short++
-			}
-		}
-		s.pass(time.Second - tick)
-	}
-	return short
-}
-
+// TCP may give a near viewer all that it wants of a link that is too small for the rest.
 func TestARelayThatCannotServeItsPlacesQueuesTheLatest(t *testing.T) {
-	s := newScene(40, 1)
-	s.come(100)
-	for addr := range mesh.Addr(29) {
-		s.pass(time.Millisecond)
-		s.come(20100 * addr)
-	}
-	carries := func(_ mesh.Addr, i, _ int) bool { return i < 12 }
-	s.serveFor(12, carries)
-	if short := s.serveFor(45, carries); short > 0 || s.places.held.Len() < 10 || !s.children[100].placed || s.come(9000) {
-		t.Errorf("%d bases were missed, with %d places taken", short, s.places.held.Len())
-	}
-	if s.serveFor(300, func(mesh.Addr, int, int) bool { return true }); len(s.places.queue) > 0 {
-		t.Error("with its upload back, it still queues", len(s.places.queue))
+	for _, near := range []int{0, 100} {
+		s := newScene(40)
+		s.come(numbers(100, 100, 30)...)
+		s.rate = func(v int) float64 {
+			if v == near {
+				return 10
+			}
+			return 12 / float64(len(s.placed))
+		}
+		s.pass(12 * time.Second)
+		for range 45 {
+			if s.pass(time.Second); len(s.placed) < 10 || len(s.placed) > 12 || s.seated()[9] != 1000 {
+				t.Fatal("a link of 12 bases has", s.seated())
+			}
+		}
+		s.rate = nil
+		s.want(t, 2*time.Minute, s.askers...)
 	}
 }
 
 func TestOneSourceCannotFeignAStrain(t *testing.T) {
-	s := newScene(40, 1)
+	s := newScene(40)
 	s.come(100)
-	for addr := range mesh.Addr(30) {
-		s.come(200 + addr)
-	}
-	if s.serveFor(30, func(addr mesh.Addr, i, _ int) bool { return addr == 100 || i < 11 }); s.places.limit != 40 {
-		t.Error("it has", s.places.limit, "places")
-	}
-}
-
-// thinLink is the network of a scene in which only half of a child's bases leave.
-type thinLink struct{ *scene }
-
-func (l thinLink) Backlog(a mesh.Addr) int { return l.children[a].use.sent / 2 }
-
-func TestABaseThatIsAskedForAndDoesNotLeaveShowsAStrain(t *testing.T) {
-	s := newScene(40, 1)
-	s.net = thinLink{s}
-	for addr := range mesh.Addr(30) {
-		s.come(100 + 100*addr)
-	}
-	if s.serveFor(30, func(mesh.Addr, int, int) bool { return true }); s.places.held.Len() > 15 {
-		t.Error("it keeps", s.places.held.Len(), "children, who get every base late")
+	s.come(numbers(200, 1, 30)...)
+	s.rate = func(v int) float64 { return map[bool]float64{true: 10, false: 0.3}[v == 100] }
+	for range 300 {
+		if s.pass(reviewEvery); s.plan.places != 40 {
+			t.Fatal("it has", s.plan.places, "places")
+		}
 	}
 }
 
-// feignAmong has twelve addresses take one base in three, beside so many viewers who take all.
-// It returns how many of twenty who come next are given a place, of the relay's 40.
-func feignAmong(t *testing.T, viewers mesh.Addr) (placed int) {
-	s := newScene(40, 1)
-	for i := range 12 + viewers {
-		s.pass(time.Millisecond)
-		s.come(100 * (1 + i))
+// feignAmong has twelve addresses draw at a rate of their choosing, beside so many viewers who take all.
+// It returns how many of twenty who come next have a place after half a minute, of the relay's 40.
+func feignAmong(t *testing.T, viewers int, feigned func(*scene) float64) (placed int) {
+	s := newScene(40)
+	s.rate = func(v int) float64 {
+		if v > 1200 {
+			return 10
+		}
+		return feigned(s)
 	}
-	honest := func(addr mesh.Addr, _, _ int) bool { return addr > 1200 || s.source.newest().Seq%3 == 0 }
-	if s.serveFor(30, honest); s.strain.past == 0 {
+	s.come(numbers(100, 100, 12+viewers)...)
+	if s.pass(30 * time.Second); s.link.cut == 0 {
 		t.Fatal("it took no notice of them, so this shows nothing")
 	}
-	for i := range viewers {
-		if !s.children[1300+100*i].placed {
-			t.Error("a viewer lost its place")
-		}
+	if viewers > 0 && !slices.Contains(s.seated(), 1300) {
+		t.Error("a viewer lost its place")
 	}
-	for i := range mesh.Addr(20) {
-		s.come(5000 + 100*i)
-	}
-	s.serveFor(30, honest)
-	for c := range s.places.held.All {
-		if c.addr >= 5000 {
-			placed++
-		}
-	}
-	return placed
+	s.come(numbers(5000, 100, 20)...)
+	s.pass(30 * time.Second)
+	return len(slices.DeleteFunc(s.seated(), func(v int) bool { return v < 5000 }))
 }
 
-func TestManyWhoFeignAStrainBesideOneViewerLoseOnlyTheirOwnPlaces(t *testing.T) {
-	if placed := feignAmong(t, 1); placed < 20 {
-		t.Errorf("only %d newcomers have a place", placed)
+func TestManyWhoTakeAThirdOfTheBaseCostNobodyElseAPlace(t *testing.T) {
+	for viewers := range 2 {
+		if placed := feignAmong(t, viewers, func(*scene) float64 { return 1.0 / 3 }); placed < 20 {
+			t.Errorf("beside %d viewers, only %d newcomers have a place", viewers, placed)
+		}
 	}
 }
 
+// These behave just as viewers on a link of four bases would.
 func TestManyCannotFeignAStrainAtARelayThatHasNoViewer(t *testing.T) {
 	if known.Bug(t, "K42", `newcomers have a place`) {
 		return
 	}
-	if placed := feignAmong(t, 0); placed < 20 {
+	if placed := feignAmong(t, 0, func(s *scene) float64 { return 4 / float64(len(s.placed)) }); placed < 20 {
 		t.Errorf("only %d newcomers have a place", placed)
-	}
-}
-
-// TCP may give a near child all that it wants of a link that is too small for the rest.
-func TestARelayThatCanServeOnlyTheNearestQueuesSomeOfTheRest(t *testing.T) {
-	s := newScene(40, 1)
-	for addr := range mesh.Addr(30) {
-		s.pass(time.Millisecond)
-		s.come(100 + 100*addr)
-	}
-	carries := func(addr mesh.Addr, i, _ int) bool { return addr == 100 || i < 12 }
-	s.serveFor(12, carries)
-	if short := s.serveFor(45, carries); short > 0 || s.places.held.Len() < 10 || !s.children[100].placed {
-		t.Errorf("%d bases were missed, with %d places taken", short, s.places.held.Len())
-	}
-	if s.serveFor(300, func(mesh.Addr, int, int) bool { return true }); len(s.places.queue) > 0 {
-		t.Error("with its upload back, it still queues", len(s.places.queue))
-	}
-}
-
-func TestAStrainThatDrewHalfOfTheUploadHoldsForNewcomersToo(t *testing.T) {
-	s := newScene(40, 1)
-	for i := range mesh.Addr(24) {
-		s.come(100 + i)
-	}
-	for i := range mesh.Addr(10) {
-		s.come(200 + 100*i)
-	}
-	if s.serveFor(12, func(addr mesh.Addr, _, _ int) bool { return addr < 200 || s.source.newest().Seq%3 == 0 }); s.places.limit > 30 {
-		t.Error("it has", s.places.limit, "places")
-	}
-}
-
-// A viewer opens a new socket when its old one has been silent for 2 s, which a crowded link can do.
-func TestAChildThatChangesItsSocketKeepsItsPlace(t *testing.T) {
-	s := newScene(1, 1)
-	s.come(100)
-	s.come(200)
-	s.Closed(s.now, 100)
-	if s.pass(time.Second); !s.come(100) {
-		t.Error("its place went to one who came later")
-	}
-}
-
-func TestAPlaceIsKeptOnlyBriefly(t *testing.T) {
-	s := newScene(1, 1)
-	s.come(100)
-	s.come(200)
-	s.Closed(s.now, 100)
-	for range placeKept / tick {
-		s.source.heard = s.now
-		s.pass(tick)
-	}
-	if s.pass(tick); !s.children[200].placed || s.come(100) {
-		t.Error("it is still kept")
-	}
-}
-
-func TestNewSocketsDoNotHideThatAPlaceIsUnused(t *testing.T) {
-	s := newScene(1, 1)
-	s.come(100)
-	s.come(200)
-	for seq := uint32(2); !s.children[200].placed; seq++ {
-		s.Closed(s.now, 100)
-		s.come(100)
-		if s.announce(seq); seq > 2*idleAfter {
-			t.Fatal("it still has the place")
-		}
-	}
-}
-
-// A relay that has stood still finds that it has lost the stream, and hangs up on everyone.
-func TestAChildKeepsItsPlaceWhileItsRelayIsBrieflyUnwell(t *testing.T) {
-	s := newScene(1, 1)
-	s.come(100)
-	s.pass(5 * time.Second)
-	s.announce(2)
-	if s.come(200) || !s.come(100) {
-		t.Error("its place went to one who came later")
 	}
 }
 
@@ -310,128 +283,10 @@ func TestAHundredAddressesThatTakeEachBaseCannotKeepALatecomerQueued(t *testing.
 	if known.Bug(t, "K42", `still queued`) {
 		return
 	}
-	s := newScene(40, 1)
-	for addr := range mesh.Addr(200) {
-		s.come(100*(1+addr%100) + addr/100)
-	}
-	const viewer = 50_000
-	s.come(viewer)
-	if s.serveFor(10, func(mesh.Addr, int, int) bool { return true }); !s.children[viewer].placed {
+	s := newScene(40)
+	s.come(slices.Concat(numbers(100, 100, 100), numbers(101, 100, 100))...)
+	s.come(50_000)
+	if s.pass(10 * time.Second); !slices.Contains(s.seated(), 50_000) {
 		t.Error("after 10 s it is still queued")
-	}
-}
-
-// televisionAmong returns how many segments of 30 a television gets from a relay of 10 Mbps, while strangers take all that they can.
-func televisionAmong(strangers mesh.Source) (got int) {
-	const base, best = 30_000, 140_000
-	var r ration
-	for step := range 80 {
-		now := mesh.Time(step) * planEvery
-		r.refill(9*mesh.Mbps, headroom*base, planEvery)
-		for i := range mesh.Source(200) {
-			r.take(now, 1+i%strangers, best)
-		}
-		if step >= 20 && step%2 == 0 && r.take(now, 0, base) {
-			got++
-		}
-	}
-	return got
-}
-
-func TestAFewAddressesCannotTakeAllTheHLS(t *testing.T) {
-	for _, strangers := range []mesh.Source{1, 10} {
-		if got := televisionAmong(strangers); got < 30 {
-			t.Errorf("beside %d, the television got %d of 30", strangers, got)
-		}
-	}
-}
-
-func TestAHundredAddressesCannotTakeAllTheHLS(t *testing.T) {
-	if got := televisionAmong(100); got < 30 {
-		t.Errorf("the television got %d of 30", got)
-	}
-}
-
-// The silence, the new socket and a first base on it can together take as long as makes a child idle.
-func TestAChildThatLostItsSocketIsNotTakenForIdle(t *testing.T) {
-	s := newScene(1, 1)
-	s.come(100)
-	s.come(200)
-	s.fetch(100, 1, 1)
-	for seq := uint32(2); seq < 2*idleAfter; seq++ {
-		if s.announce(seq); seq == idleAfter {
-			s.Closed(s.now, 100)
-			s.come(100)
-		}
-	}
-	if s.children[200].placed {
-		t.Error("its place went to one who came later")
-	}
-}
-
-// Those who were queued wait there too, and are invited in no order.
-func TestAChildThatWaitsOutAnOutageKeepsItsPlace(t *testing.T) {
-	s := newScene(10, 1)
-	for round := range 2 {
-		for addr := range mesh.Addr(40) {
-			s.say(100+100*addr, &wire.Hello{Stream: s.tag})
-		}
-		for range (5 + 10*round) * int(time.Second/tick) {
-			s.pass(tick)
-		}
-	}
-	s.announce(2)
-	for addr := range mesh.Addr(10) {
-		if !s.children[100+100*addr].placed {
-			t.Fatal("its place went to one who was queued")
-		}
-	}
-}
-
-// A viewer in a queue dials again every few seconds, to look for a place elsewhere. It may then wait 12 s at each other server of the name.
-func TestAQueuedViewerThatDialsAgainKeepsItsTurn(t *testing.T) {
-	kept := []mesh.Addr{200, 300, 400}
-	for away, want := range map[time.Duration][]mesh.Addr{time.Second: kept, 12 * time.Second: kept, 5 * 12 * time.Second: kept, 66 * time.Second: {400, 300, 200}} {
-		s := newScene(1, 1)
-		for _, addr := range []mesh.Addr{100, 200, 300} {
-			s.come(addr)
-		}
-		s.Closed(s.now, 200)
-		s.Closed(s.now, 300)
-		if len(s.places.queue) > 0 {
-			t.Fatal("a place could go to one who has left")
-		}
-		for range away / tick {
-			s.source.heard = s.now
-			s.say(100, &wire.Hello{Stream: s.tag})
-			s.pass(tick)
-		}
-		var order []mesh.Addr
-		for _, addr := range []mesh.Addr{400, 300, 200} {
-			s.come(addr)
-		}
-		for _, c := range s.places.queue {
-			order = append(order, c.addr)
-		}
-		if !slices.Equal(order, want) {
-			t.Errorf("after %v away, the queue is %v, not %v", away, order, want)
-		}
-	}
-}
-
-func TestOneSourceCannotUseUpTheTurnsThatAreKept(t *testing.T) {
-	s := newScene(1, 1)
-	s.net = oneSource{s}
-	s.come(100)
-	for addr := range mesh.Addr(2 * mostQueued) {
-		s.come(1000 + addr)
-		if s.Closed(s.now, 1000+addr); addr == 1.5*mostQueued {
-			s.come(200)
-			s.Closed(s.now, 200)
-		}
-	}
-	s.come(300)
-	if s.come(200); s.places.queue[0].addr != 200 || len(s.places.away) > mostQueued {
-		t.Errorf("%v is first, and %d turns are kept", s.places.queue[0].addr, len(s.places.away))
 	}
 }

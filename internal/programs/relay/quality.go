@@ -24,18 +24,18 @@ type quality struct {
 	until  mesh.Time // of a retreat
 }
 
-func (q *quality) layers(now mesh.Time, s peer.Stats, onSockets int) int {
-	newest := q.source.cache.Newest()
+func (q *quality) layers(now mesh.Time, s peer.Stats, overHTTPS int) int {
+	newest := q.source.newest
 	if newest == nil {
 		return 1
 	}
 	f, origin := newest.Format, q.source.clock.Latest(now)
-	for slot := range q.source.cache.All() {
-		if left := slot.Due - origin; s.Played > 0 && left > 0 && float64(left) < (1-lateAge)*float64(f.Delay) && slot.Playable(slot.Have) == 0 {
+	for m, layers := range q.source.objects.Held {
+		if left := m.Due - origin; s.Played > 0 && left > 0 && float64(left) < (1-lateAge)*float64(f.Delay) && layers == 0 {
 			q.until = now + retreat
 		}
 	}
-	share, layers := mostShare*q.upload/headroom/float64(max(s.Children+onSockets, 1)), 1
+	share, layers := mostShare*q.upload/headroom/float64(max(s.Children+overHTTPS, 1)), 1
 	for now >= q.until && layers < len(f.Ladder) && (f.Rate(layers+1) <= share || contested*f.Rate(layers) <= s.Tide) {
 		layers++
 	}

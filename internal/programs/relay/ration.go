@@ -20,13 +20,14 @@ const (
 	mostAsked = 2 * rationBurst
 )
 
-// ration holds HLS to a rate by refusing segments, since slowing them would slow the whole port.
+// ration holds televisions and caches to a rate by refusing segments, since slowing them would slow the whole port.
 // A player then tries a lower variant, and a CDN another relay. The last half of a burst is
 // kept for sources that take no more than the base. Very many of those can still empty it, if each
 // asks all the time. So the last quarter is for sources that ask for no more, either.
 type ration struct {
 	mu            sync.Mutex
 	left, reserve float64 // bytes
+	taken         float64 // since [ration.drawn] was last called
 	base          float64 // bytes a second
 	owed, asked   fair.Tally
 }
@@ -55,7 +56,7 @@ func (r *ration) take(now mesh.Time, source mesh.Source, bytes int) bool {
 		}
 		r.owed.Add(now, source, cost, mostOwed)
 	}
-	r.left -= float64(bytes)
+	r.left, r.taken = r.left-float64(bytes), r.taken+float64(bytes)
 	return true
 }
 
@@ -63,5 +64,20 @@ func (r *ration) take(now mesh.Time, source mesh.Source, bytes int) bool {
 func (r *ration) refund(bytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.left += float64(bytes)
+	r.left, r.taken = r.left+float64(bytes), r.taken-float64(bytes)
+}
+
+// ample reports whether there is no shortage.
+func (r *ration) ample() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.left > r.reserve
+}
+
+// drawn returns the bytes that have been allowed since it was last called.
+func (r *ration) drawn() (bytes float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	bytes, r.taken = r.taken, 0
+	return bytes
 }

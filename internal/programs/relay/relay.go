@@ -3,12 +3,12 @@
 //
 //	source.go   what it has to give, learned from its own peer
 //	quality.go  how many layers that fetches
-//	budget.go   how its upload is divided; ration.go holds HLS to that
-//	places.go   which viewers it serves over WebSockets, and which wait; use.go, which are idle
-//	strain.go   how many it can really serve
-//	parent.go   being their tracker; child.go, being their origin
+//	budget.go   how its upload is divided; ration.go holds HLS and caches to their part
+//	objects.go  serving the video over HTTPS
+//	places.go   which viewers are served so, and which wait
+//	link.go     how much its link really carries
 //
-// The viewers' side is in package fallback, and docs/relays.md explains the whole.
+// The viewers' side is in package cdn, and docs/relays.md explains the whole.
 package relay
 
 import (
@@ -26,7 +26,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/objectserver"
@@ -39,11 +38,11 @@ import (
 )
 
 const (
-	// The upload is divided afresh every planEvery. What HLS takes is averaged over hlsMemory of those.
-	planEvery = 500 * time.Millisecond
-	hlsMemory = 6
-	// The mesh's part is changed only by more than planSlack, since its pacer then starts afresh.
+	// What televisions and caches take is averaged over rationMemory.
+	rationMemory = 3 * time.Second
+	// The mesh's part is changed only by more than planSlack, and only every planEvery, since its pacer then starts afresh.
 	planSlack = 0.05
+	planEvery = 500 * time.Millisecond
 	// mostWaiting bounds the segments that are waiting to be packaged as HLS.
 	mostWaiting = 16
 )
@@ -51,7 +50,6 @@ const (
 // Config says what to relay, and how.
 type Config struct {
 	Link    streamlink.Link
-	Locate  transport.Locator // nil keeps to the addresses in Link
 	Network rtc.Config
 	Upload  float64 // in bytes a second, for everything
 
@@ -64,7 +62,7 @@ type Config struct {
 	HLSSecret []byte
 }
 
-// Relay is a relay's web service: its sockets, its HLS and /healthz.
+// Relay is a relay's web service: its objects, its HLS and /healthz.
 type Relay struct {
 	http.Handler
 	tag, id, name string
@@ -79,15 +77,11 @@ type Relay struct {
 	plays         chan peer.Play
 	stop          context.CancelFunc
 	running       sync.WaitGroup
-
-	// These belong to the viewer's loop.
-	source *source
-	server *transport.SignalServer
-	parent *parent
+	places        *places
+	source        *source // which belongs to the viewer's loop
 }
 
-// Start joins the mesh, and answers to the address of each of the link's relays.
-// Serve the relay behind a gate with its [Relay.Limits].
+// Start joins the mesh. Serve the relay behind a gate with its [Relay.Limits].
 func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	cfg.Network.Capacity = cfg.Upload
 	stack, err := rtc.Listen(cfg.Network)
@@ -102,40 +96,30 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		_, cfg.Key, _ = ed25519.GenerateKey(nil) // the system's randomness cannot fail
 	}
 	link, mux := cfg.Link, http.NewServeMux()
-	link.Relays = nil // it must not be the child of one, least of all itself
+	names := namesOf(link, cfg.HLSSecret)
 	r := &Relay{
 		Handler: mux, tag: link.TagText(), id: rand.Text(), name: cfg.Name, key: cfg.Key, upload: cfg.Upload, log: log, stack: stack,
-		began: time.Now(), hls: hls.NewServer(namesOf(link, cfg.HLSSecret)), plays: make(chan peer.Play, mostWaiting), source: newSource(link.Stream),
+		began: time.Now(), hls: hls.NewServer(names), plays: make(chan peer.Play, mostWaiting), places: newPlaces(cfg.Upload, runtime.GOMAXPROCS(0)),
 	}
-	r.source.shelved = r.hls.Learn
-	r.source.objects = objectserver.New(objectserver.Config{Names: namesOf(link, cfg.HLSSecret), Rule: ticket.RuleOf(link), Clock: r.clock})
-	mux.HandleFunc("GET "+r.source.objects.Folder(), func(w http.ResponseWriter, req *http.Request) {
-		req.URL.RawQuery = ""
-		r.source.objects.ServeHTTP(w, req)
-	})
+	r.source = &source{
+		Identity: link.Stream, now: node.Now, opened: r.hls.Learn,
+		objects: objectserver.New(objectserver.Config{Names: names, Rule: ticket.RuleOf(link), Clock: r.clock, Allow: r.allow}),
+	}
 	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
 	own := peer.Config{
-		Upload: cfg.Upload, Meter: stack.Sent, Verifier: tap{source: r.source, now: node.Now}, Noticed: r.source.noticed, Clock: &r.source.clock,
-	}
-	own.Posted = func(b stream.Bulletin) {
-		_, _ = r.parent.bulletins.Post(link.Stream, b) // the peer has checked it
-		r.source.objects.Post(b)
+		Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.source.noticed, Posted: r.source.objects.Post, Clock: &r.source.clock,
 	}
 	q := quality{source: r.source, upload: cfg.Upload}
-	own.Rules.Layers = func(s peer.Stats) int { return q.layers(node.Now(), s, r.parent.taking) }
-	r.viewer = viewer.JoinThrough(stack, link, own, player{r}, func(_ mesh.Time, site *transport.Site, e *transport.Endpoint) viewer.Shim {
-		r.server = site.SignalServer(len(link.Trackers))
-		r.server.Addresses, r.server.Locate = cfg.Link.Relays, cfg.Locate
-		r.server.Relay, r.server.Pool = true, mostPlaces+2*mostQueued
-		r.parent = newParent(r.server, r.source, e.Addr())
-		r.server.Serve(r.parent)
-		return direct{e}
-	})
+	own.Rules.Layers = func(s peer.Stats) int {
+		held, _, _ := r.places.count()
+		return q.layers(node.Now(), s, held)
+	}
+	r.viewer = viewer.JoinAsRelay(stack, link, own, player{r})
 	if rule := ticket.RuleOf(link); rule.Issuer != nil {
 		r.viewer.KeepTicket(rule, logged(cfg.Tickets, log))
 		r.hls.Admit = (&hlsGate{rule: rule, secret: cfg.HLSSecret, originTime: r.viewer.OriginTime, ownTime: node.Now}).admit
 	}
-	mux.Handle(streamlink.RelayPath, rtc.Handler(r.server))
+	mux.HandleFunc("GET "+r.source.objects.Folder(), r.serveObjects)
 	mux.Handle("GET "+link.HLSPath(), r.hls)
 	mux.HandleFunc("GET /healthz", r.health)
 
@@ -145,15 +129,6 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	r.running.Go(func() { r.report(ctx, func() []string { return link.With(r.viewer.Servers()).Trackers }) })
 	r.running.Go(func() { r.packageHLS(ctx) })
 	return r, nil
-}
-
-// clock implements [objectserver.Config.Clock].
-func (r *Relay) clock() (name uint32, earliest, latest mesh.Time, known bool) {
-	r.viewer.Do(func(now mesh.Time) {
-		c := &r.source.clock
-		name, earliest, latest, known = c.Name(), c.Earliest(now), c.Latest(now), c.Holds(now)
-	})
-	return name, earliest, latest, known
 }
 
 // logged tells the operator of each failure, long before the ticket in hand runs out.
@@ -177,46 +152,41 @@ func (r *Relay) Limits() httpd.Limits {
 	}}
 }
 
-// Close sends the relay's children elsewhere, and leaves the mesh.
+// Close leaves the mesh.
 func (r *Relay) Close() {
 	r.stop()
 	r.running.Wait()
-	r.viewer.Do(func(mesh.Time) { r.server.Close() })
 	r.viewer.Leave()
 	r.stack.Close()
 }
 
 // replan keeps the plan up with the demand.
 func (r *Relay) replan(ctx context.Context) {
-	given, counted := r.upload, int64(0)
+	given, changed := r.upload, mesh.Time(0)
 	var d demand
 	var told transport.Diagnosis
-	for ticks := time.Tick(planEvery); ; {
+	for ticks := time.Tick(reviewEvery); ; {
 		if why := r.viewer.Diagnosis(); why != told {
 			if told = why; why != transport.NoProblem {
 				r.log.Warn("cannot reach the mesh", "why", why.String())
 			}
 		}
-		sent := r.hls.Sent()
-		d.hls += (float64(sent-counted)/planEvery.Seconds() - d.hls) / hlsMemory
-		stats := r.viewer.Stats()
-		d.layers, counted = stats.Aim, sent
-		var p plan
+		stats, baseLen := r.viewer.Stats(), 0
 		r.viewer.Do(func(now mesh.Time) {
 			if r.source.clock.Known() {
 				r.hls.SetTime(r.source.clock.Earliest(now), r.source.well(now) || stats.Reason == status.Paused)
 			}
-			if m := r.source.cache.Newest(); m != nil {
-				d.format = m.Format
-			}
-			p = divide(r.upload, runtime.GOMAXPROCS(0), r.parent.demand(d))
-			r.parent.follow(p)
+			d.format, baseLen = r.source.format(), r.source.latestBase(now)
 		})
+		d.layers = stats.Aim
+		d.hls += (r.ration.drawn() - d.hls*reviewEvery.Seconds()) / rationMemory.Seconds()
+		now := node.Now()
+		p := r.places.review(now, d, baseLen)
 		if len(d.format.Ladder) > 0 {
-			r.ration.refill(p.hls, headroom*d.format.Rate(1), planEvery)
+			r.ration.refill(p.hls, headroom*d.format.Rate(1), reviewEvery)
 		}
-		if math.Abs(p.mesh-given) > planSlack*p.mesh {
-			given = p.mesh
+		if math.Abs(p.mesh-given) > planSlack*p.mesh && now >= changed+planEvery {
+			given, changed = p.mesh, now
 			r.viewer.SetUpload(given)
 		}
 		select {

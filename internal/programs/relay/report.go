@@ -7,22 +7,20 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/stream"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/programs/dashboard"
 )
 
 // An origin that has taken no report for reportPatience has had time to visit the link's relays, and find this one. The
 // relay then says so, and tries only every dashboard.RetryEvery: it may be a volunteer's, which will never be believed.
 const reportPatience = 30 * time.Second
-
-// A tracker counts a viewer for up to censusMemory after its last Hello there.
-const censusMemory = 25 * time.Second
 
 // Health is what /healthz says. Its counts of bytes are since the start.
 type Health struct {
@@ -37,7 +35,7 @@ type Health struct {
 	Places        int    `json:"places"`
 	ChildLayers   int    `json:"child_layers"`
 	MeshBytes     int64  `json:"mesh_bytes"`
-	SocketBytes   int64  `json:"socket_bytes"`
+	SocketBytes   int64  `json:"socket_bytes"` // of objects
 }
 
 // Health returns how the relay is faring.
@@ -47,11 +45,10 @@ func (r *Relay) Health() Health {
 		Stream: r.source.Name, State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
 		TicketProblem: r.viewer.Ticket().Message, Parents: s.Parents, MeshChildren: s.Children, MeshBytes: s.ServedBytes,
 	}
-	r.viewer.Do(func(now mesh.Time) {
-		p := r.parent
-		h.Relay, h.ChildLayers, h.SocketBytes, h.Places = p.census(now), p.layers, p.served, p.places.limit
-		h.OK = r.source.well(now)
-	})
+	r.viewer.Do(func(now mesh.Time) { h.OK = r.source.well(now) })
+	var p plan
+	h.Children, h.Queued, p = r.places.count()
+	h.Addr, h.Places, h.ChildLayers, h.SocketBytes = r.viewer.Addr(), p.places, p.layers, r.source.objects.Sent()
 	h.Tag, h.Key, h.Server, h.Name = r.tag, dashboard.KeyText(r.key.Public().(ed25519.PublicKey)), r.id, r.name
 	h.UptimeMS, h.HLSBytes = time.Since(r.began).Milliseconds(), r.hls.Sent()
 	h.SentBytes = r.stack.Sent() + h.SocketBytes + h.HLSBytes
@@ -60,40 +57,13 @@ func (r *Relay) Health() Health {
 
 func (r *Relay) health(w http.ResponseWriter, _ *http.Request) {
 	h := r.Health()
-	h.Addrs, h.Name = nil, "" // anyone can read this
+	h.Addr, h.Name = 0, "" // anyone can read this
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	if !h.OK {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	json.NewEncoder(w).Encode(h)
-}
-
-// census counts the viewers who report here. One that has parents too says Hello to a tracker instead.
-// Good news is believed only from a child that takes the base.
-func (p *parent) census(now mesh.Time) dashboard.Relay {
-	r := dashboard.Relay{Children: p.places.held.Len(), Queued: len(p.places.queue), Playing: make([]int, stream.MaxLayers), Addrs: []mesh.Addr{p.self}}
-	for _, c := range p.children {
-		if c.kept > 0 || c.placed && now-c.greeted > freshFor {
-			continue
-		}
-		// One in the queue may be calling a tracker all the while.
-		if !c.placed || now-max(c.seated, c.reporting) < censusMemory {
-			r.Addrs = append(r.Addrs, c.addr)
-		}
-		switch {
-		case !c.placed:
-			r.Reports, r.Waiting = r.Reports+1, r.Waiting+1
-		case c.joining:
-			r.Joining++
-		case c.played > 0 && c.use.taking:
-			r.Reports, r.OnTime = r.Reports+1, r.OnTime+1
-			r.Playing[c.played-1]++
-		default:
-			r.Reports++
-		}
-	}
-	return r
 }
 
 var errUnknownKey = errors.New("the origin does not know this relay's key")
@@ -148,11 +118,32 @@ func (r *Relay) post(ctx context.Context, member string) error {
 	if err != nil {
 		return err
 	}
-	switch reply.Body.Close(); reply.StatusCode {
+	defer reply.Body.Close()
+	switch reply.StatusCode {
 	case http.StatusOK:
-		return nil
+		return r.gainAccess(reply.Body)
 	case http.StatusForbidden:
 		return errUnknownKey
 	}
 	return fmt.Errorf("%s answers %s", address, reply.Status)
+}
+
+// gainAccess reads the origin's answer to a report, which lets the relay fetch from every member what the mesh does not bring.
+func (r *Relay) gainAccess(answer io.Reader) error {
+	const longest = 1 << 10
+	var access dashboard.Access
+	if err := json.NewDecoder(io.LimitReader(answer, longest)).Decode(&access); err != nil {
+		return err
+	}
+	if len(access.Secret) > 0 { // so that one pass holds at every server behind a name or a CDN
+		r.source.objects.SetSecret(access.Secret)
+	}
+	var origins []string
+	for _, member := range r.viewer.Servers().Addresses(servers.Member) {
+		if address, err := url.JoinPath(member, access.Pull); err == nil {
+			origins = append(origins, address)
+		}
+	}
+	r.viewer.PullFrom(origins)
+	return nil
 }

@@ -61,7 +61,7 @@ func TestTheOriginCountsEachViewerAtItsRelaysOnce(t *testing.T) {
 	awaitMetrics("audience 4", "relay_children 1", "relay_queued 2", "base_on_time_ratio 0.5", `problem{cause="relays_full"} 1`)
 
 	var h Health
-	if json.Unmarshal([]byte(get(c.Relays[0]+"/healthz")), &h); h.Key == "" || len(h.Addrs) > 0 {
-		t.Errorf("/healthz must give the key, and no viewer's address: %+v", h)
+	if json.Unmarshal([]byte(get(c.Relays[0]+"/healthz")), &h); h.Key == "" || h.Addr != 0 {
+		t.Errorf("/healthz must give the key, and no address in the mesh: %+v", h)
 	}
 }

@@ -4,9 +4,7 @@ package relay
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/sha256"
-	"encoding/binary"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -18,11 +16,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coder/websocket"
 	"golang.org/x/time/rate"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/wire"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin"
@@ -147,34 +144,18 @@ func (s *siege) newestSegment(c *http.Client, variant int) string {
 	return folder + lines[len(lines)-1]
 }
 
-// holdPlace asks for one, and reads nothing. It may ask for each base as well.
+// holdPlace asks for one each second, with a request that draws no video. It may ask for each base instead, and read none.
 func (s *siege) holdPlace(c *http.Client, asks bool) {
-	ws, _, err := websocket.Dial(s.ctx, s.address+streamlink.RelayPath, &websocket.DialOptions{HTTPClient: c})
+	conn, err := c.Transport.(*http.Transport).DialContext(s.ctx, "tcp", strings.TrimPrefix(s.address, "http://"))
 	if err != nil {
 		return
 	}
-	defer ws.CloseNow()
-	_, challenge, err := ws.Read(s.ctx)
-	if err != nil {
-		return
-	}
-	say := func(msg []byte) bool { return ws.Write(s.ctx, websocket.MessageBinary, msg) == nil }
-	public, key, _ := ed25519.GenerateKey(nil)
-	digest, tag := sha256.Sum256(public), s.link.Stream.Tag()
-	digest[0] |= 0x80
-	claim := fmt.Appendf(binary.BigEndian.AppendUint64([]byte("layermesh proof\x00"), tag), "%s%s", digest[:8], challenge[1:])
-	say(fmt.Appendf([]byte{0x83, wire.Version}, "%s%s%s", digest[:8], []byte(public), ed25519.Sign(key, claim)))
-	for ; say((&wire.Hello{Stream: tag}).Append(nil)); time.Sleep(time.Second) {
+	defer conn.Close()
+	for id := rand.Text(); s.ctx.Err() == nil && err == nil; time.Sleep(time.Second) {
+		seq := uint32(stream.MaxSeq)
 		if asks {
-			var request wire.Request
-			s.viewer.Do(func(mesh.Time) {
-				m := s.source.cache.Newest()
-				for piece := range m.Upto(1).All() {
-					request.Wants = append(request.Wants, wire.Want{Ref: wire.Ref{Seq: m.Seq - 1, Piece: piece}})
-				}
-			})
-			say((&wire.Subscribe{Stream: tag, Beyond: 1 << 31}).Append(nil))
-			say(request.Append(nil))
+			s.viewer.Do(func(mesh.Time) { seq = s.source.newest.Seq - 1 })
 		}
+		_, err = fmt.Fprintf(conn, "GET %s1/%d.layer?viewer=%s HTTP/1.1\r\nHost: relay\r\n\r\n", s.source.objects.Folder(), seq, id)
 	}
 }

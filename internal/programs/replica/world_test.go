@@ -114,7 +114,7 @@ func (w *world) startTracker(s *server) *server {
 }
 
 func (w *world) startRelay(s *server) *server {
-	r, err := relay.Start(relay.Config{Link: w.link, Locate: s.locate, Upload: upload, Network: network}, quiet)
+	r, err := relay.Start(relay.Config{Link: w.link, Upload: upload, Network: network}, quiet)
 	if err != nil {
 		w.Fatal(err)
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -175,8 +176,8 @@ func serve(w http.ResponseWriter, r *http.Request, kind, caching string, body []
 	if r.Header.Get("Range") != "" {
 		r.Header.Del("If-Match") // its refusal would be cached as the answer is, for everyone
 		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
-	} else if w.Header().Set("Content-Length", strconv.Itoa(len(body))); r.Method != http.MethodHead {
-		w.Write(body) // in one piece, which spares a copy
+	} else {
+		httpd.Send(w, r, body)
 	}
 }
 
@@ -192,6 +193,8 @@ type counter struct {
 	sent    *atomic.Int64
 	written int
 }
+
+func (c *counter) Unwrap() http.ResponseWriter { return c.ResponseWriter }
 
 func (c *counter) Write(b []byte) (int, error) {
 	n, err := c.ResponseWriter.Write(b)

@@ -53,7 +53,7 @@ func main() {
 		}
 		f := &forger{manifests: turn%2 == 0, replays: turn%4 < 2, withholds: *withholds, from: time.Now().Add(honestFor), earlier: map[int][]byte{}}
 		v := viewer.JoinThrough(prier{stack, decoys}, link, peer.Config{Upload: upload}, blind{},
-			func(_ mesh.Time, _ *transport.Site, e *transport.Endpoint) viewer.Shim {
+			func(e *transport.Endpoint) mesh.Network {
 				f.Network = e
 				return f
 			})
@@ -71,8 +71,6 @@ type forger struct {
 	from               time.Time
 	earlier            map[int][]byte // the first that it sent of each length
 }
-
-func (f *forger) Wrap(m mesh.Machine) mesh.Machine { return m }
 
 func (f *forger) Send(to mesh.Addr, frame mesh.Frame) {
 	if n := len(frame.Body); n > 0 && wire.Bulk(frame) != f.manifests {

@@ -20,34 +20,14 @@ func TestWhatIsReservedGoesBeforeAnyCrowd(t *testing.T) {
 	}
 }
 
-func TestAReserveIsNoMoreThanItsRate(t *testing.T) {
-	for rate, want := range map[float64]int{0: 0, 1000: 4 + 10} {
-		r, taken := reserve{rate: rate}, 0
-		for now := time.Hour; now <= time.Hour+10*time.Second; now += time.Second {
-			for r.take(now, 1000) {
-				taken++
-			}
-		}
-		if taken != want {
-			t.Errorf("at %v bytes a second, it took %d thousand", rate, taken)
-		}
-	}
-}
-
-// After an outage a relay's children all catch up at once, each on what its reserve has saved. Their
+// After an outage a relay's children all catch up at once. Their
 // places are counted to fill nine tenths of the port, and the rest is meant for newcomers and /healthz.
 func TestChildrenWhoCatchUpLeaveANewConnectionItsTurn(t *testing.T) {
 	const upload, children, began = 4 * mesh.Mbps, 7, time.Hour
 	ls, now := newLanes(upload), began
-	ask := func(c *conn) {
-		l := &ls.reserved
-		if !c.reserve.take(now, quantum) {
-			l = ls.of(now, c.source)
-		}
-		l.turns.Push(c.source, turn{conn: c, weight: quantum})
-	}
+	ask := func(c *conn) { ls.reserved.turns.Push(c.source, turn{conn: c, weight: quantum}) }
 	for source := range mesh.Source(children) {
-		ask(&conn{source: source, reserve: reserve{rate: 0.9 * upload / children}})
+		ask(&conn{source: source})
 	}
 	ls.light.arrivals.Push(children, new(conn))
 	for admitted := false; !admitted && now < began+time.Minute; {

@@ -1,0 +1,141 @@
+package relay
+
+import (
+	"iter"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// reviewEvery is how often the kernel is asked what viewers have acknowledged. A round is so many reviews.
+	reviewEvery = 100 * time.Millisecond
+	round       = 10
+	// A viewer is behind once it has lost mostLag of the video that it had in hand.
+	mostLag = time.Second
+	// One that has acknowledged nothing for deafAfter is cut off, or the link has paused. Neither shows what the link can carry.
+	deafAfter = 500 * time.Millisecond
+	// One that was receiving for under easyBusy of a round could have taken much more.
+	easyBusy = 0.7
+	// After a cut, more is tried in firstHold. Each further cut makes that four times as long, up to longestHold.
+	firstHold   = 2 * time.Second
+	longestHold = time.Minute
+)
+
+// pace is how one viewer is keeping up.
+type pace struct {
+	lag    time.Duration // the time that it has spent receiving, less the base that it got for that
+	flowed mesh.Time     // when something last reached it, or nothing was waiting to
+	busy   int           // the reviews of this round at which it was receiving
+	active bool          // something has reached it in this round
+	heard  bool          // or in the last
+
+	tried bool // it was kept when the limit was cut, and so has had room enough
+	slow  bool // its own download is to blame, so it shows nothing about the link
+}
+
+// beyondHelp reports whether the viewer fell behind even with the link's limit cut for it.
+func (p *pace) beyondHelp() bool { return p.slow && p.tried }
+
+func (p *pace) begin() {
+	if p.lag = 0; !p.beyondHelp() {
+		*p = pace{}
+	}
+}
+
+// measure takes the bytes that have reached the viewer since the last review, and whether more are on their way.
+func (p *pace) measure(now mesh.Time, got int, busy bool, base float64) {
+	if p.active = p.active || got > 0; got > 0 || !busy {
+		p.flowed = now
+	}
+	if busy {
+		if p.busy++; now-p.flowed < deafAfter {
+			p.lag += reviewEvery
+		}
+	}
+	if base > 0 {
+		p.lag = min(max(p.lag-timeFor(got, base), 0), 2*mostLag)
+	}
+	p.slow = p.slow || p.tried && p.behind()
+}
+
+func (p *pace) behind() bool { return p.lag >= mostLag }
+func (p *pace) easy() bool   { return p.busy < easyBusy*round && !p.behind() }
+
+// link finds out when a relay's link, or its processor, carries less than the operator said.
+//
+// When most viewers fall behind, the limit is cut to the rate that has just drained. If those who are kept
+// fall behind even so, their own downloads are to blame, and the limit is lifted. While most have time to spare, it rises.
+type link struct {
+	limit   float64 // an upload, in place of the operator's; or 0
+	drained [round]int
+	reviews int
+	hold    time.Duration
+	cut     mesh.Time
+}
+
+// review takes the viewers who have places, and the bytes that have reached them since the last. Rates are in bytes a second.
+func (l *link) review(now mesh.Time, guests iter.Seq[*guest], drained int, base, upload float64) {
+	l.drained[l.reviews%round], l.reviews = drained, l.reviews+1
+	place := 1.01 * headroom * base / mostShare // the upload that has room for one, however it is rounded
+	if share, behind := poll(guests, (*guest).behind); share > 0.5 && behind > 1 {
+		sum := 0
+		for _, bytes := range l.drained {
+			sum += bytes
+		}
+		// What drained was all video, so it needs no headroom. The port's share leaves a tenth in which to catch up.
+		l.limit = min(max(headroom*float64(sum)/(round*reviewEvery).Seconds(), place), upload)
+		l.cut, l.hold = now, min(max(4*l.hold, firstHold), longestHold)
+		for g := range guests {
+			g.lag, g.tried = 0, true
+		}
+	}
+	if l.reviews%round != 0 {
+		return
+	}
+	easy, _ := poll(guests, (*guest).easy)
+	_, witnesses := poll(guests, func(*guest) bool { return true })
+	slow := false
+	for g := range guests {
+		if g.easy() && g.active {
+			g.slow, g.tried = false, false
+		} else if easy >= 0.5 && g.lag > mostLag/4 {
+			g.slow = true
+		}
+		slow, g.busy, g.heard, g.active = slow || g.slow, 0, g.active, false
+	}
+	if l.limit > 0 && easy >= 0.5 && now >= l.cut+l.hold {
+		l.limit += max(l.limit/4, place)
+	}
+	if l.limit >= upload || slow && witnesses == 0 {
+		l.limit = 0
+	}
+	if l.limit == 0 && now > l.cut+2*longestHold {
+		l.hold = 0
+	}
+}
+
+// poll returns the share and the number of the witnesses of whom something is true. Each source has one vote, or one stranger could decide.
+func poll(guests iter.Seq[*guest], is func(*guest) bool) (share float64, ayes int) {
+	witness := func(g *guest) bool { return !g.slow && (g.active || g.heard) }
+	for g := range guests {
+		if witness(g) && is(g) {
+			ayes++
+		}
+	}
+	if ayes == 0 {
+		return 0, 0
+	}
+	sources := map[mesh.Source]int{}
+	for g := range guests {
+		if witness(g) {
+			sources[g.source]++
+		}
+	}
+	for g := range guests {
+		if witness(g) && is(g) {
+			share += 1 / float64(sources[g.source])
+		}
+	}
+	return share / float64(len(sources)), ayes
+}
