@@ -15,11 +15,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
+
+	"layermesh/internal/programs/watch"
 )
 
 //go:embed testdata/compare/probe.js
@@ -53,13 +54,14 @@ type sight struct {
 	Opened        float64 // when the link was opened, in Unix milliseconds
 	At            float64 // since then
 	Position      float64
-	Frames, Bytes int     // decoded so far
-	Behind        float64 // the age of the picture, or 0 if it was not read
+	Frames, Bytes int             // decoded so far
+	Play          *watch.PlayLine // if set, there is nothing else
+	Behind        float64         // the age of the picture, or 0 if it was not read
 }
 
 // browser is a Chromium with one tab, and what that has shown.
 type browser struct {
-	mu     sync.Mutex
+	viewer // with only its plays, and only if the player is ours
 	sights []sight
 }
 
@@ -86,7 +88,11 @@ func (h *home) browse(address string, at time.Time) *browser {
 			var s sight
 			if match := sightLine.FindSubmatch(p.stdout.Bytes()); match != nil && json.Unmarshal(match[1], &s) == nil {
 				b.mu.Lock()
-				b.sights = append(b.sights, s)
+				if s.Play != nil {
+					b.lines = append(b.lines, watch.Line{AtMs: time.Now().UnixMilli(), Play: s.Play})
+				} else {
+					b.sights = append(b.sights, s)
+				}
 				b.mu.Unlock()
 			}
 		}

@@ -21,16 +21,18 @@ const camera = `color=s=10x2:r=30,format=gray,realtime,geq='255*mod(floor(time(0
 
 const soundKbps = 48
 
+// builtProgram has the page built in.
+const builtProgram = "../../../bin/layermesh"
+
 // startLayermesh runs it as a broadcaster would, with every setting but the addresses at its default.
 func startLayermesh(t *testing.T, origin []string) func(int) string {
-	const bin = "../../../bin/layermesh" // has the page built in
 	data, page := t.TempDir(), t.TempDir()
-	shell(t, nil, "%s player %s", bin, page)
+	shell(t, nil, "%s player %s", builtProgram, page)
 	b := broadcast{t: t, env: []string{"LAYERMESH_ORIGIN_ICE=" + stunServer, "LAYERMESH_ORIGIN_PAGE=" + startSite(t, page)},
-		command: slices.Concat(origin, []string{bin, "origin", "--data", data, "--listen", originIP + ":8080"})}
+		command: slices.Concat(origin, []string{builtProgram, "origin", "--data", data, "--listen", originIP + ":8080"})}
 	b.start()
-	start(t, nil, slices.Concat(origin, []string{bin, "encode", "--token-file", filepath.Join(data, "ingest.token"),
-		"--receipts", t.TempDir(), "--size", "384x216", "--sound-kbps", fmt.Sprint(soundKbps), camera, "--", "-f", "lavfi"})...)
+	start(t, nil, slices.Concat(origin, []string{builtProgram, "encode", "--token-file", filepath.Join(data, "ingest.token"),
+		"--receipts", t.TempDir(), "--size", "384x216", "--sound-kbps", fmt.Sprint(soundKbps), "--allow-any-sender", camera, "--", "-f", "lavfi"})...)
 	return func(int) string { return b.link }
 }
 

@@ -80,22 +80,28 @@ func numbers(t *testing.T, list string) (all []int) {
 	return all
 }
 
+// connect adds a home. A pair's round trip is the mean of their two, so a home is a quarter of its own from the middle.
+func connect(t *testing.T, n, kbps int, rtt, buffer time.Duration) *home {
+	h := newHome(t, n, kbps, rtt/4, false)
+	h.buffer = buffer
+	h.shape(kbps)
+	return h
+}
+
+// connectOrigin adds the origin's. It runs on the router, whose address is public.
+func connectOrigin(t *testing.T, plan *scenario.Plan) *home {
+	origin := connect(t, originHome, int(plan.Origin.UploadMbps*1000), plan.OriginRTT, originBuffer)
+	shell(t, origin.router, "nft flush ruleset; ip link set lo up")
+	return origin
+}
+
 // compete shows one system's broadcast to the plan's audience, each in a home of their own.
 func compete(t *testing.T, plan *scenario.Plan, broadcast system) result {
-	// A pair's round trip is the mean of their two, so a home is a quarter of its own from the middle.
-	connect := func(n, kbps int, rtt, buffer time.Duration) *home {
-		h := newHome(t, n, kbps, rtt/4, false)
-		h.buffer = buffer
-		h.shape(kbps)
-		return h
-	}
-	// The origin runs on a router, whose address is public.
-	origin := connect(originHome, int(plan.Origin.UploadMbps*1000), plan.OriginRTT, originBuffer)
-	shell(t, origin.router, "nft flush ruleset; ip link set lo up")
+	origin := connectOrigin(t, plan)
 	var homes []*home
 	var capacity float64
 	for i, v := range plan.Audience {
-		homes = append(homes, connect(1+i, int(v.Rates[0].Upload/125), v.RTT, homeBuffer))
+		homes = append(homes, connect(t, 1+i, int(v.Rates[0].Upload/125), v.RTT, homeBuffer))
 		capacity += v.Rates[0].Upload
 	}
 

@@ -112,8 +112,13 @@ func newHome(t *testing.T, n, kbps int, delay time.Duration, strict bool) *home 
 
 func (h *home) shape(kbps int) {
 	h.kbps = kbps
+	shape(h.t, h.router, "wan", kbps, h.buffer)
+}
+
+// shape limits what leaves by an interface.
+func shape(t *testing.T, in []string, device string, kbps int, buffer time.Duration) {
 	burst := max(5<<10, kbps*5/8) // 5 ms of a fast link, or a late timer would slow it
-	shell(h.t, h.router, "tc qdisc replace dev wan root tbf rate %dkbit burst %d latency %dms", kbps, burst, h.buffer.Milliseconds())
+	shell(t, in, "tc qdisc replace dev %s root tbf rate %dkbit burst %d latency %dms", device, kbps, burst, buffer.Milliseconds())
 }
 
 // counters returns the bytes that have left by the uplink, and those waiting to.

@@ -107,6 +107,7 @@ type broadcast struct {
 	command []string
 	origin  process
 	link    string
+	filmed  bool // it is fed by a camera instead, whose bytes the test does not know
 }
 
 // newBroadcast prepares an origin that can upload so many copies of the stream.
@@ -179,7 +180,7 @@ func (b *broadcast) audit(v *viewer) {
 			continue
 		}
 		want := sha256.Sum256(slices.Concat(ingest.Synthetic(b.format, p.Seq)[:p.Layers]...))
-		if p.SHA256 != hex.EncodeToString(want[:]) {
+		if !b.filmed && p.SHA256 != hex.EncodeToString(want[:]) {
 			b.t.Errorf("segment %d was played with the wrong bytes", p.Seq)
 		}
 		if line.AtMs > p.DueMs+slackMs {

@@ -1,5 +1,5 @@
 // Runs before either player, and says ten times a second what its <video> has shown.
-// It knows nothing of the player, and reports by the console, which costs no upload.
+// It reports by the console, which costs no upload.
 
 // The camera draws the time, in tenths of a second, as a row of so many bits.
 const BITS = 10;
@@ -15,11 +15,15 @@ function secondsBehind(video) {
   return ((Date.now() / 100 - filmed) % 2 ** BITS) / 10;
 }
 
+// Only layermesh's player says what it plays, or asks whether it may share.
+addEventListener("layermesh:segment", ({ detail: { seq, layers } }) => console.log("SIGHT", JSON.stringify({ Play: { seq, layers } })));
+localStorage.setItem("layermesh.sharing", "25");
+
 const { setTimeout } = window; // before a player replaces it
 
 /** @param {number} n */
 function look(n) {
-  const video = document.querySelector("video");
+  const video = (document.querySelector("layermesh-player")?.shadowRoot ?? document).querySelector("video");
   console.log("SIGHT", JSON.stringify({
     At: performance.now() / 1000,
     Opened: performance.timeOrigin,
