@@ -4,16 +4,20 @@ package link
 
 import "layermesh/internal/core/mesh"
 
-// httpsQueue is how much of the uplink's buffer TCP is taken to fill.
-const httpsQueue = buffer / 2
+// bulkQueue is how much of its uplink's buffer an origin's answers are taken to fill.
+const bulkQueue = buffer / 2
 
 // Upload charges the uplink for bytes that travel by HTTPS, and returns when they will have left.
 // If there is no room for them it charges nothing, and returns when to try again.
 func (l *Link) Upload(now mesh.Time, bytes int) (at mesh.Time, sent bool) {
 	l.now = now
 	l.wire.advance(now)
-	if l.up.refill(now); l.up.free > now+httpsQueue {
-		at = l.up.free - httpsQueue
+	depth := buffer
+	if l.self == mesh.Origin {
+		depth = bulkQueue
+	}
+	if l.up.refill(now); l.up.free > now+depth {
+		at = l.up.free - depth
 	} else {
 		l.up.charge(HTTPS, int32(bytes), 0)
 		at, sent = max(l.up.free, now), true

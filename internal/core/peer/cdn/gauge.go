@@ -19,8 +19,9 @@ const (
 	climbUse = 0.85
 	// While there is nothing to measure, the estimate grows by creep a second, or one bad spell would stand for ever.
 	creep = 0.02
-	// The round trip is that of the quickest answer lately. Each slower one raises it by one part in tripDivisor of the difference, up to longestTrip.
-	tripDivisor = 16
+	// The round trip is that of the quickest answer lately. Each slower one that was not
+	// held up by video raises it by one part in tripDivisor of the difference, up to longestTrip.
+	tripDivisor = 8
 	longestTrip = time.Second
 )
 
@@ -30,16 +31,17 @@ type gauge struct {
 	layers int
 	trip   time.Duration
 
-	began   mesh.Time // the sample; 0 while no video is awaited
-	arrived int64     // the bytes that had come by then
-	pressed bool      // a request has been held back since
-	checked mesh.Time
+	began             mesh.Time // the sample; 0 while no video is awaited
+	arrived           int64     // the bytes that had come by then
+	pressed           bool      // a request has been held back since
+	flowing           bool      // video was on its way already, so the sample has no round trip in it
+	checked, measured mesh.Time
 }
 
 // begin notes that video has been asked for.
 func (g *gauge) begin(now mesh.Time, arrived int64) {
 	if g.began == 0 {
-		g.began, g.arrived, g.pressed = now, arrived, false
+		g.began, g.arrived, g.pressed, g.flowing = now, arrived, false, false
 	}
 }
 
@@ -51,9 +53,12 @@ func (g *gauge) hasRoom(awaited, more int) bool {
 // holdBack notes that more would have been asked for.
 func (g *gauge) holdBack() { g.pressed = true }
 
-// answered notes how long a request took.
-func (g *gauge) answered(took time.Duration) {
-	g.trip = min(took, cmp.Or(g.trip, took)+(took-g.trip)/tripDivisor, longestTrip)
+// answered notes how long a request took, and how much video had to come first, its own included.
+func (g *gauge) answered(took time.Duration, behind int) {
+	if g.time(behind) < queueTime/2 {
+		g.trip = cmp.Or(g.trip, took) + (took-g.trip)/tripDivisor
+	}
+	g.trip = min(g.trip, took, longestTrip)
 }
 
 // measure notes that video has come.
@@ -62,13 +67,19 @@ func (g *gauge) measure(now mesh.Time, arrived int64, awaited bool) {
 	if awaited && span < fullSample {
 		return
 	}
-	if sample := float64(arrived-g.arrived) / span.Seconds(); span < leastSample || !g.pressed {
-		g.rate = max(g.rate, (g.rate+sample)/2)
-	} else {
+	if !g.flowing {
+		span = max(span-g.trip, span/4)
+	}
+	switch sample := float64(arrived-g.arrived) / span.Seconds(); {
+	case sample < g.rate && (span < leastSample || !g.pressed):
+	case sample < g.rate && g.measured == 0:
+		g.rate = sample
+	default:
 		g.rate += (sample - g.rate) * min(span.Seconds()/fullSample.Seconds(), 1) / 2
 	}
-	if g.began = 0; awaited {
+	if g.began, g.measured = 0, now; awaited {
 		g.begin(now, arrived)
+		g.flowing = true
 	}
 }
 
@@ -80,7 +91,7 @@ func (g *gauge) review(now mesh.Time, f stream.Format, limit float64) {
 	all := f.Rate(stream.MaxLayers)/climbUse + 1
 	if g.rate == 0 {
 		g.rate, g.layers = all, 1
-	} else if g.began == 0 && g.rate < all {
+	} else if now-g.measured > f.Delay/2 && g.rate < all {
 		g.rate *= 1 + creep*(now-g.checked).Seconds()
 	}
 	g.checked, g.rate = now, max(min(g.rate, cmp.Or(limit, g.rate)), f.Rate(1))
@@ -98,6 +109,14 @@ func (g *gauge) time(bytes int) time.Duration {
 		return 0
 	}
 	return time.Duration(float64(bytes) / g.rate * float64(time.Second))
+}
+
+// longest returns the longest that they may fairly take. Until there is a sample, the link may carry no more than the base.
+func (g *gauge) longest(bytes int, f stream.Format) time.Duration {
+	if g.measured == 0 && bytes > 0 {
+		return time.Duration(min(float64(bytes)/f.Rate(1), f.Segment.Seconds()) * float64(time.Second))
+	}
+	return 2 * g.time(bytes)
 }
 
 // purse is the allowance for upper layers, as a token bucket.

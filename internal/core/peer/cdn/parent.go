@@ -102,10 +102,10 @@ func (p *Parent) Allow(a servers.Allowance) {
 	p.roster.setShut(p.lot < a.Shut)
 }
 
-// Backs reports whether a source has given the viewer a base, and can be expected to give the next.
+// Backs reports whether a source can be expected to give the viewer any base that it lacks.
 func (p *Parent) Backs() bool {
 	sound, _ := p.roster.outlook()
-	return sound && p.lastBase != ""
+	return sound
 }
 
 // Informs reports whether the viewer has lately had the news.
@@ -227,10 +227,14 @@ func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
 			continue
 		}
 		missing, awaited := p.missing(slot, 1), p.awaited(baseLane)
-		switch left := p.Clock.LastChance(slot.Due) - now; {
+		left := p.Clock.LastChance(slot.Due) - now
+		if !v.Started { // its first word of the time includes a handshake, and the next will be closer
+			left = slot.Due - p.Clock.Earliest(now)
+		}
+		switch {
 		case missing == 0, left < 0:
-		case p.gauge.time(awaited+int(slot.Bytes(missing))) > left && wanted(p.Window.Slot(slot.Seq+1)): // trying would make that late too
-		case awaited > 0 && !v.Started, !p.gauge.hasRoom(awaited, 0):
+		case max(p.gauge.trip, p.gauge.time(awaited))+p.gauge.time(int(slot.Bytes(missing))) > left && wanted(p.Window.Slot(slot.Seq+1)): // trying would make that late too
+		case awaited > 0 && p.lastBase == "", !p.gauge.hasRoom(awaited-slot.Sizes[0], 0): // the first comes alone, and then at least two at a time
 			p.gauge.holdBack()
 			return false
 		case p.askBlocks(now, slot, 1, missing, true):

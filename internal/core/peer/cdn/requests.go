@@ -27,6 +27,7 @@ type request struct {
 	lane        lane
 	pieces      stream.Set // the blocks that it is for
 	size        int        // of those
+	behind      int        // with all else that was awaited then
 	at, overdue mesh.Time
 }
 
@@ -67,8 +68,8 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 		wanted := pay && !s.Relay || s.Relay && (r.lane <= baseLane || o.Seq < p.unfedFor)
 		return wanted && !slices.ContainsFunc(p.holds, func(h hold) bool { return h.Request == Request{s.Address, o} })
 	})
-	if from == nil {
-		return false
+	if from == nil || from.lanes[r.lane].full && slices.ContainsFunc(p.open, func(other request) bool { return other.from == from && other.lane == r.lane }) {
+		return false // one request at a time will show whether it has room
 	}
 	limit := r.size
 	switch o.Kind {
@@ -81,8 +82,9 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	default:
 		p.gauge.begin(now, p.arrived())
 	}
-	wait := patience + 2*from.took + 2*p.gauge.time(p.awaited(topLane)+r.size)
-	p.open = append(p.open, request{Request{from.Address, o}, from, r.lane, r.pieces, r.size, now, now + wait})
+	behind := p.awaited(topLane) + r.size
+	wait := patience + 2*from.took + p.gauge.longest(behind, p.Window.Format())
+	p.open = append(p.open, request{Request{from.Address, o}, from, r.lane, r.pieces, r.size, behind, now, now + wait})
 	p.purse.spend(p.open[len(p.open)-1].price())
 	p.Driver.Get(Request{from.Address, o}, limit)
 	return true
@@ -149,7 +151,7 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 		p.fail(now, r, outcome)
 		return
 	}
-	p.gauge.answered(now - r.at)
+	p.gauge.answered(now-r.at, r.behind)
 	if p.count(r.from.Source, r, len(body)); r.size > 0 {
 		p.gauge.measure(now, p.arrived(), p.awaited(topLane) > 0)
 	}
@@ -168,7 +170,7 @@ func (p *Parent) fail(now mesh.Time, r request, why Outcome) {
 	}
 	if why == NotYet {
 		p.holds = append(p.holds, hold{r.Request, now + lackWait})
-		if r.Kind == News && !p.Clock.Known() || r.Kind == Manifest && (r.Seq >= p.made() || p.Timetable.Bygone(r.Seq)) {
+		if r.Kind == News && p.guessed || r.Kind == Manifest && (r.Seq >= p.made() || p.Timetable.Bygone(r.Seq)) {
 			return // it may be right
 		}
 	}
