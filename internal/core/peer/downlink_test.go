@@ -158,7 +158,7 @@ func TestNoOtherLayerIsAskedForWhileABaseIsLate(t *testing.T) {
 			return everything
 		}
 	}
-	v.runUntil(late.Due - late.Format.Delay*4/10)
+	v.runUntil(late.Due - late.Format.Delay/4)
 	v.wipe()
 	v.runUntil(late.Due - time.Second)
 	for _, q := range v.parents {

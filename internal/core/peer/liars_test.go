@@ -112,7 +112,7 @@ func TestOneParentInFourCannotMoveTheTide(t *testing.T) {
 	for _, lie := range []float64{2, 4e9} {
 		v := watching(t, ann, bob, cat, eve)
 		before := v.Stats().Tide
-		v.parent(eve).report = func(r *wire.Report) { r.Supply, r.Yield = lie, lie/1e5 }
+		v.parent(eve).report = func(r *wire.Report) { r.Supply, r.Yield, r.Lateness = lie, lie/1e5, 2/lie }
 		v.run(10 * time.Second)
 		if after := v.Stats().Tide; after != before {
 			t.Errorf("a report of %g moved the tide from %.0f to %.0f", lie, before, after)

@@ -92,7 +92,7 @@ func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 func (p *Peer) means(now mesh.Time) quality.Means {
 	m := quality.Means{
 		Tide: p.tide.Level(), Tight: p.gate.Tight(p.cover()), Speed: p.budget.Goodput() / p.tide.Supply(),
-		Layers: p.downlink.Layers(p.window.Format()), Parents: p.parents.Len(), Quiet: p.parents.Quiet(now).Len(),
+		Layers: p.downlink.Layers(p.window.Format()),
 	}
 	if p.cfg.Unshaped {
 		m.Layers = min(m.Layers, p.budget.Layers(p.window.Format()))
@@ -113,17 +113,24 @@ func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 
 func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	room := p.room()
-	// One that is still without a picture when its hurry is over has no request to spare for upper layers.
-	late := !p.playout.Started() && !p.starting(now)
-	catchingUp := p.plan.CatchingUp(now)
-	// What the origin's children leave is lost to everyone, and among liars they lose more of the base by leaving it.
-	short := p.plan.Late(now) && p.parents.Find(mesh.Origin) == nil
-	return fetch.Policy{
-		Aim: p.aim(), BaseOnly: p.budget.Strained(now) || late || catchingUp || p.plan.Behind(now) || short,
-		Starting: p.starting(now), Started: p.playout.Started(),
+	policy := fetch.Policy{
+		Aim: p.aim(), Starting: p.starting(now), Started: p.playout.Started(),
 		StockFrom: p.stockFrom(now), Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
-		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: catchingUp,
+		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now),
 	}
+	root := p.parents.Has(mesh.Origin) // what the origin's children leave, or put off, is lost to everyone
+	if p.budget.Strained(now) || !policy.Started && !policy.Starting {
+		policy.Most = 1
+	} else if !root || !policy.Started {
+		policy.Most = p.plan.Most(now)
+	}
+	if l := &policy.Lopsided; policy.Started {
+		if c := p.tide.Carriers(); !root {
+			l.Carriers, l.Carried = c.Parents, c.Layers
+		}
+		l.PassOn, l.Reach = p.demand.PassOn(policy.Aim, policy.Upload, p.downlink.Rate())
+	}
+	return policy
 }
 
 // forNeighbours lends its result, until the next call.
@@ -133,7 +140,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}
-	p.view.Late = p.plan.Late(now) || p.plan.CatchingUp(now)
+	p.view.Late = p.plan.Short(now)
 	p.view.Jammed = p.downlink.Jammed()
 	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)
 	p.view.Dark = (p.playout.Dark() > 0 || withheld) && !p.view.Narrow && !p.congestion.Suspected(now)
@@ -146,9 +153,9 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 
 func (p *Peer) forChildren(now mesh.Time) wire.Report {
 	vote := p.tide.Vote()
-	r := wire.Report{Upload: p.budget.Goodput(), Share: p.neighbours.Share(p.forNeighbours(now)), Supply: vote.Supply, Yield: vote.Yield, Queue: p.demand.Queue()}
+	r := wire.Report{Upload: p.budget.Goodput(), Share: p.neighbours.Share(p.forNeighbours(now)), Supply: vote.Supply, Yield: vote.Yield, Lateness: p.demand.Lateness(), Queue: p.demand.Queue()}
 	if p.aim() > 0 {
-		r.Aim = p.plan.Covered()
+		r.Aim = p.plan.Layers()
 	}
 	return r
 }

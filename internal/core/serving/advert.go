@@ -127,7 +127,7 @@ func (s *Server) news(c *Child) []wire.Holding {
 		c.told = make([]wire.Holding, len(s.slots))
 	}
 	for slot := range s.All() {
-		told, pieces := &c.told[int(slot.seq)&(len(c.told)-1)], slot.Have&slot.Upto(max(c.Aim, 1))
+		told, pieces := &c.told[int(slot.seq)&(len(c.told)-1)], slot.Have&slot.Upto(c.hears(slot.Format))
 		if c.Offered != nil {
 			pieces = c.Offer(slot.seq).Pieces | stream.Only(stream.ManifestPiece)
 		}

@@ -27,7 +27,7 @@ type Slot struct {
 	held  bool // this and seq spare a lookup the trip to the manifest
 	seq   uint32
 	Have  stream.Set
-	Asked [2]int // requests for its base and upper blocks, since its owner last cleared the count
+	Asked [stream.MaxLayers]uint16 // requests for its base and upper blocks, since its owner last cleared the count
 	gains *int
 	stream.Segment
 	copies [stream.MaxPieces]uint8

@@ -7,26 +7,56 @@ import (
 	"layermesh/internal/core/stream"
 )
 
-// askFade is the part of the count of requests that each call of Lateness forgets.
-const askFade = 0.3
+const (
+	// askFade is the part of the count of requests that each review forgets.
+	askFade = 0.3
+	// A viewer that can send passSpeed times what it plays may pass on blocks of the layers above those.
+	passSpeed = 2
+	// It fetches up to passPart of what its children want beyond its own aim, and fills up to passUse of its download.
+	passPart = 0.5
+	passUse  = 0.9
+)
 
 // Demand takes a server's children as a sample of the audience: what they ask of it shows how the mesh fares.
 type Demand struct {
 	server     *Server
-	asks, ages [2]float64 // the fading sums behind Lateness
+	rate       float64                   // as of the last review
+	asks, ages [stream.MaxLayers]float64 // the fading sums behind Lateness
 }
 
 // NewDemand returns the demand on a server.
 func NewDemand(s *Server) *Demand { return &Demand{server: s} }
 
 // Rate returns the mean rate that the children aim for, or 0 if none is watching.
-func (d *Demand) Rate() (rate float64) {
-	for _, c := range d.server.children {
-		if !c.Throttled && d.server.newest != nil {
-			rate += d.server.newest.Format.Rate(c.Aim)
-		}
+func (d *Demand) Rate() float64 { return d.rate }
+
+// PassOn returns the rate at which a viewer should fetch blocks beyond its aim for its children's sake,
+// and from how many layers. Its download is 0 if no limit to that has been met.
+func (d *Demand) PassOn(aim int, upload, download float64) (rate float64, layers int) {
+	f := d.server.newest.Format
+	if !passesOn(f, aim, upload) {
+		return 0, 0
 	}
-	return rate / float64(max(d.server.watching, 1))
+	for layers = aim; layers < len(f.Ladder) && f.Rate(layers) < d.rate; {
+		layers++
+	}
+	rate = passPart * (d.rate - f.Rate(aim))
+	if download > 0 {
+		rate = min(rate, passUse*download-f.Rate(aim))
+	}
+	return max(rate, 0), layers
+}
+
+func passesOn(f stream.Format, aim int, upload float64) bool {
+	return aim > 0 && upload > passSpeed*f.Rate(aim)
+}
+
+// hears returns how many layers a child is told of.
+func (c *Child) hears(f stream.Format) int {
+	if passesOn(f, c.Aim, c.Upload) {
+		return stream.MaxLayers
+	}
+	return max(c.Aim, 1)
 }
 
 // Queue returns how many of the children are queued for each that is watching, up to 1.
@@ -52,10 +82,14 @@ func (d *Demand) Promised(since mesh.Time, supply float64) (part float64) {
 	return part / float64(max(d.server.watching, 1))
 }
 
-// Lateness returns how old, as a part of the delay, the older of the blocks are that children
-// have lately asked for: a mean of fourth powers, in which they dominate. The base is counted
-// apart, or in a tight mesh its many requests would hide the rest.
-func (d *Demand) Lateness(ageOf func(*stream.Manifest) float64) (late float64) {
+// Review takes stock of the children, and of their requests since the last. It is to be called twice a second.
+func (d *Demand) Review(ageOf func(*stream.Manifest) float64) {
+	d.rate = 0
+	for _, c := range d.server.children {
+		if !c.Throttled && d.server.newest != nil {
+			d.rate += d.server.newest.Format.Rate(c.Aim) / float64(max(d.server.watching, 1))
+		}
+	}
 	for k := range d.asks {
 		d.asks[k], d.ages[k] = d.asks[k]*(1-askFade), d.ages[k]*(1-askFade)
 		for slot := range d.server.All() {
@@ -64,6 +98,14 @@ func (d *Demand) Lateness(ageOf func(*stream.Manifest) float64) (late float64) {
 			d.ages[k] += float64(slot.Asked[k]) * age * age * age * age
 			slot.Asked[k] = 0
 		}
+	}
+}
+
+// Lateness returns how old, as a part of the delay, the older of the blocks are that children
+// have lately asked for: a mean of fourth powers, in which they dominate. It goes by the layer
+// that is furthest behind, or the many requests for the others would hide that one.
+func (d *Demand) Lateness() (late float64) {
+	for k := range d.asks {
 		late = max(late, d.ages[k]/(d.asks[k]+askFade))
 	}
 	return math.Sqrt(math.Sqrt(late))

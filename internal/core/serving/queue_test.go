@@ -38,7 +38,9 @@ func TestANewChildThatIsCatchingUpDoesNotMakeTheMeshSeemLate(t *testing.T) {
 	s := newFixture(t, 100_000, ann)
 	lateness := func() float64 {
 		s.askHonestly(ann, script.Ask(s.seq, 0, 1))
-		return serving.NewDemand(s.Server).Lateness(func(*stream.Manifest) float64 { return 1 })
+		d := serving.NewDemand(s.Server)
+		d.Review(func(*stream.Manifest) float64 { return 1 })
+		return d.Lateness()
 	}
 	atFirst := lateness()
 	if s.Run(4500 * time.Millisecond); atFirst > 0 || lateness() == 0 {

@@ -1,15 +1,20 @@
 package wire
 
-import "layermesh/internal/core/stream"
+import (
+	"math"
+
+	"layermesh/internal/core/stream"
+)
 
 // Report is how a parent sees itself and the mesh. Rates are in bytes a second.
 type Report struct {
-	Upload float64 // what it can send in all
-	Share  float64 // its upload divided among its children
-	Supply float64 // the mesh's upload for each viewer; 0 for no opinion
-	Yield  float64 // the part of that which becomes video
-	Aim    int     // the layers that the tide gives it
-	Queue  float64 // its queued children, after the first, for each that is watching; from 0 to 1
+	Upload   float64 // what it can send in all
+	Share    float64 // its upload divided among its children
+	Supply   float64 // the mesh's upload for each viewer; 0 for no opinion
+	Yield    float64 // the part of that which becomes video
+	Lateness float64 // how old the blocks are that its children ask for, as a part of the delay
+	Aim      int     // the layers that the tide gives it
+	Queue    float64 // its queued children, after the first, for each that is watching; from 0 to 1
 }
 
 const (
@@ -21,11 +26,11 @@ const (
 
 func (m *Report) append(b []byte) []byte {
 	b = appendRate(appendRate(appendRate(b, m.Upload), m.Share), m.Supply)
-	return append(appendRate(b, m.Yield*YieldScale), byte(m.Aim)|byte(min(max(m.Queue, 0), 1)*halfByte+0.5)<<4)
+	return append(appendRate(b, m.Yield*YieldScale), byte(min(max(m.Lateness, 0), 1)*math.MaxUint8+0.5), byte(m.Aim)|byte(min(max(m.Queue, 0), 1)*halfByte+0.5)<<4)
 }
 
 func (r *reader) report() Report {
-	m := Report{Upload: r.rate(), Share: r.rate(), Supply: r.rate(), Yield: r.rate() / YieldScale}
+	m := Report{Upload: r.rate(), Share: r.rate(), Supply: r.rate(), Yield: r.rate() / YieldScale, Lateness: float64(r.u8()) / math.MaxUint8}
 	both := r.u8()
 	m.Aim, m.Queue = int(both&halfByte), float64(both>>4)/halfByte
 	r.require(m.Aim <= stream.MaxLayers)

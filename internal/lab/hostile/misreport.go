@@ -27,6 +27,7 @@ func (r *misreporter) Send(to mesh.Addr, f mesh.Frame) {
 	case wire.KindAdvert:
 		_ = r.advert.Decode(f)
 		r.advert.Report.Supply, r.advert.Report.Yield = r.said, r.said/wire.YieldScale
+		r.advert.Report.Lateness = 1 / r.said
 		if r.advert.Report.Aim > 0 { // none would say that it is queued
 			r.advert.Report.Aim = r.layers
 		}

@@ -35,6 +35,7 @@ func TestLiarsFalsifyEveryReportOfTheMeshAloneOrRiding(t *testing.T) {
 
 		lie := honest
 		lie.Report.Supply, lie.Report.Yield, lie.Report.Aim = c.said, c.said/wire.YieldScale, c.layers
+		lie.Report.Lateness = 1 - c.room
 		want, _ := script.Decode(mesh.Frame{Head: lie.Append(nil)})
 		if r := want.(*wire.Advert).Report; r.Supply*r.Yield == 0 {
 			t.Errorf("%+v is no opinion at all", r)

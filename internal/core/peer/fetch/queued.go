@@ -5,7 +5,6 @@ package fetch
 
 import (
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 )
@@ -38,12 +37,7 @@ func (f *Fetcher) wanted(now mesh.Time, slot *serving.Slot, age float64, p *Poli
 		quota = 1 // it has only its parents' word that the mesh is full, so one of them must show that it is in the mesh
 	}
 	if age < queuedAge && (base&coming).Len() < quota {
-		fewest := parents.Max << 8
-		for piece := range (base & f.Window.Offered(slot.Seq) &^ coming).All() {
-			if n := f.Window.Holders(slot.Seq, piece).Len()<<8 + f.Rand.IntN(1<<8); n < fewest {
-				rarest, fewest = stream.Only(piece), n
-			}
-		}
+		rarest = f.rarest(slot.Seq, base&^coming)
 	}
 	return rarest | f.dare(slot, age, p)
 }

@@ -7,7 +7,6 @@ import (
 	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/window"
-	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 )
 
@@ -16,15 +15,6 @@ const (
 	// may have none. So one that has been its child for rootAfter counts as rootSpeed times as fast.
 	rootAfter = 30 * time.Second
 	rootSpeed = 5
-	// The base is in trouble if troubleLack of it is missing at troubleAge.
-	troubleAge  = 0.7
-	troubleLack = 0.4
-	// A newcomer is behind if a base of behindAge is not whole, of those made up to a delay after it came.
-	behindAge = 0.35
-	// Any viewer's base is late if one of lateAge is not whole. Less than half of the delay is then in hand.
-	lateAge = 0.55
-	// It soon will be if more than one parent, and over desertion of them, have gone quiet. The tide takes seconds to show that.
-	desertion = 0.3
 	// replanAge is the age up to which a segment follows a change of aim.
 	replanAge = 0.25
 	// An older one gives up a layer with the aim, unless it holds halfDone of it.
@@ -61,12 +51,11 @@ type Viewer struct {
 
 // Means is what the mesh and the viewer's links can carry.
 type Means struct {
-	Tide           float64       // bytes a second
-	Tight          bool          // nobody may take more than the base
-	Speed          float64       // the viewer's upload, as a multiple of the mean
-	Layers         int           // that its download has room for
-	Root           time.Duration // for which it has been a child of the origin
-	Parents, Quiet int           // how many it has, and how many of them have probably gone
+	Tide   float64       // bytes a second
+	Tight  bool          // nobody may take more than the base
+	Speed  float64       // the viewer's upload, as a multiple of the mean
+	Layers int           // that its download has room for
+	Root   time.Duration // for which it has been a child of the origin
 }
 
 // Plan applies a [Selector]'s choice to each segment in the window.
@@ -75,27 +64,20 @@ type Plan struct {
 	clock    *clock.Clock
 	joined   mesh.Time
 	selector Selector
-	layers   int
 	stopped  mesh.Time // when the stream was last found to have, or 0
 }
 
 // NewPlan returns the plan of a viewer that has just arrived. The lot is as for [New].
 func NewPlan(now mesh.Time, w *window.Window, c *clock.Clock, lot float64) *Plan {
-	return &Plan{window: w, clock: c, joined: now, selector: New(lot), layers: 1}
+	return &Plan{window: w, clock: c, joined: now, selector: New(lot)}
 }
 
 // Layers returns how many the viewer aims for, unless it is queued.
-func (p *Plan) Layers() int { return p.layers }
-
-// Covered returns how many it would aim for if its base were in no trouble.
-func (p *Plan) Covered() int { return p.selector.Covered() }
+func (p *Plan) Layers() int { return p.selector.Layers() }
 
 // Follow chooses the layers by the tide. It should be called about twice a second.
 func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {
 	f := p.window.Format()
-	if float64(m.Quiet) > max(1, desertion*float64(m.Parents)) || p.baseInTrouble(now, v) {
-		p.selector.Retreat(now, f)
-	}
 	if m.Root > rootAfter {
 		m.Speed *= rootSpeed
 	}
@@ -116,9 +98,6 @@ func (p *Plan) Set(now mesh.Time, v Viewer, m Means, layers int) {
 // apply gives the choice to the segments that are still young enough to follow.
 // Older ones finish the layers that are well under way.
 func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
-	if p.layers = p.selector.Layers(now); p.selector.Retreating(now) {
-		most = 1
-	}
 	// A segment that was passed over may be worth going back for after all, but one
 	// that leaves the queue for a tight mesh would only fall behind by trying.
 	goBack := v.Room.Roomy() || !v.EverQueued || v.Watching
@@ -134,24 +113,13 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 		if v.Queued || rash || aim == 0 && goBack || p.clock.Age(now, slot.Manifest) < replan {
 			aim = p.AimFor(now, v, slot.Manifest)
 		} else {
-			for aim = min(aim, most); aim > p.layers && window.Progress(slot, aim-1) < halfDone; {
+			for aim = min(aim, most); aim > p.Layers() && window.Progress(slot, aim-1) < halfDone; {
 				aim--
 			}
 		}
 		p.window.SetAim(slot.Seq, aim)
 	}
-}
-
-// Behind reports whether the viewer is new, and has yet to get the base in hand. In a rush its tide is of a mesh that was
-// far smaller, and of uploads that are only guesses. So it is to ask for no other layer until the mesh has shown that it can send the base.
-func (p *Plan) Behind(now mesh.Time) bool {
-	for slot := range p.window.All() {
-		early := p.clock.Age(p.joined+slot.Format.Delay, slot.Manifest) >= 0
-		if early && p.lacks(now, slot) {
-			return true
-		}
-	}
-	return false
+	p.shed(now)
 }
 
 // Starved notes that the next manifest is overdue. If a parent offers it, the fault is in the viewer's own links, and haste would only fill them.
@@ -166,44 +134,9 @@ func (p *Plan) HeldBack(m *stream.Manifest) bool {
 	return p.stopped != 0 && p.clock.Age(p.stopped, m) > heldAge
 }
 
-// CatchingUp reports whether the stream has lately come back, and a base that it owed is not yet whole.
+// CatchingUp reports whether the stream has lately come back, and the viewer is still short of the base.
 func (p *Plan) CatchingUp(now mesh.Time) bool {
-	for slot := range p.window.All() {
-		if p.stopped != 0 && now-p.stopped < slot.Format.Delay && p.lacks(now, slot) {
-			return true
-		}
-	}
-	return false
-}
-
-// Late reports whether a base that is wanted is past lateAge, and not whole.
-func (p *Plan) Late(now mesh.Time) bool {
-	for slot := range p.window.All() {
-		if p.clock.Age(now, slot.Manifest) > lateAge && p.lacks(now, slot) {
-			return true
-		}
-	}
-	return false
-}
-
-// lacks reports whether a base that is wanted is past behindAge, and not whole.
-func (p *Plan) lacks(now mesh.Time, slot *serving.Slot) bool {
-	return p.clock.Age(now, slot.Manifest) > behindAge && p.window.Aim(slot.Seq) > 0 && slot.Playable(slot.Have) == 0
-}
-
-// baseInTrouble reports whether the base of some segment is far behind, and not just
-// because the viewer is new.
-func (p *Plan) baseInTrouble(now mesh.Time, v Viewer) bool {
-	for slot := range p.window.All() {
-		aim, age := p.window.Aim(slot.Seq), p.clock.Age(now, slot.Manifest)
-		base := slot.Upto(1)
-		lack := (base &^ slot.Have).Len()
-		catchingUp := !v.Started || p.clock.Age(p.joined, slot.Manifest) >= 0
-		if (aim > 1 || aim == 1 && !catchingUp) && age > troubleAge && float64(lack) > troubleLack*float64(base.Len()) {
-			return true
-		}
-	}
-	return false
+	return p.stopped != 0 && now-p.stopped < p.window.Format().Delay && p.Short(now)
 }
 
 // AimFor returns the layers to fetch of a segment. Of one that was under way before
@@ -218,7 +151,7 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 	case ageOnArrival > 0:
 		return 1
 	}
-	return p.layers
+	return p.Layers()
 }
 
 // lost reports whether to leave a segment that was of some age when the stream came back. If the

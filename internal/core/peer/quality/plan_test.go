@@ -105,19 +105,36 @@ func TestWhenTheTideFallsOnlyLayersThatAreWellUnderWayAreFinished(t *testing.T) 
 	}
 }
 
-func TestAViewerWhoseBaseIsFarBehindTakesNothingElse(t *testing.T) {
+func TestTheLessOfTheBaseIsInHandTheFewerLayersAreAskedFor(t *testing.T) {
+	for gap, want := range []int{1, 1, 1, 3, all, all} {
+		held := []float64{5, 5, 5, 5, 5, 5, 1, 0}
+		held[gap] = 0.5
+		if gap > 1 {
+			held[gap] = 0
+		}
+		v := watching(held...)
+		if got := v.Most(now); got != want || v.Short(now) != (want < all) {
+			t.Errorf("with a gap in base %d, it asks for %d layers, want %d", gap, got, want)
+		}
+		slot := v.window.Slot(show.First + uint32(gap))
+		if slot.Have |= slot.Upto(1); v.Most(now) != all || v.Layers() != all {
+			t.Errorf("once base %d is whole, it asks for %d layers", gap, v.Most(now))
+		}
+	}
+}
+
+func TestABacklogKeepsTheLayersThatThereIsTimeFor(t *testing.T) {
 	for _, c := range []struct {
 		name string
 		v    *viewer
 		want string
 	}{
-		{"half a base is missing with two seconds to go", watching(5, 0.5, 5, 5, 3, 1, 0, 0), "11111111"},
-		{"a little is no alarm", watching(5, 0.8, 5, 5, 3, 1, 0, 0), "55555555"},
-		{"nor is half with time to spare", watching(5, 5, 5, 0.5, 3, 1, 0, 0), "55555555"},
-		{"nor is what a newcomer went back for", arrive(now-2*time.Second, quality.Viewer{Room: 4, Started: true}), "11111155"},
+		{"it is up to date", watching(5, 5, 5, 5, 3, 1, 0, 0), "55555555"},
+		{"it is four seconds behind", watching(5, 5, 5, 5, 0, 0, 0, 0), "55555555"},
+		{"it holds nothing", watching(0, 0, 0, 0, 0, 0, 0, 0), "44545454"},
 	} {
-		if got := c.v.follow(plenty); got != c.want || c.v.Covered() != all {
-			t.Errorf("%s: it aims for %s, want %s, and reports %d layers", c.name, got, c.want, c.v.Covered())
+		if got := c.v.follow(plenty); got != c.want {
+			t.Errorf("%s: it aims for %s, want %s", c.name, got, c.want)
 		}
 	}
 }
@@ -131,32 +148,6 @@ func TestALastingChildOfTheOriginBringsInALayerThatFewCanHave(t *testing.T) {
 		if v.follow(quality.Means{Tide: 1.2 * format.Rate(1), Speed: 1, Layers: all, Root: c.root}); v.Layers() != c.want {
 			t.Errorf("%+v: it aims for %d layers", c, v.Layers())
 		}
-	}
-}
-
-func TestAViewerThatLosesManyParentsAtOnceTakesOnlyTheBaseBeforeItIsLate(t *testing.T) {
-	for _, c := range []struct {
-		parents, quiet int
-		want           string
-	}{{12, 4, "11111111"}, {12, 3, "55555555"}, {2, 1, "55555555"}} {
-		m := plenty
-		m.Parents, m.Quiet = c.parents, c.quiet
-		if got := watching(5, 5, 5, 5, 3, 1, 0, 0).follow(m); got != c.want {
-			t.Errorf("with %d of %d quiet, it aims for %s, want %s", c.quiet, c.parents, got, c.want)
-		}
-	}
-}
-
-func TestANewcomerIsBehindUntilItsOlderBasesAreWhole(t *testing.T) {
-	v := arrive(now, quality.Viewer{Room: 10})
-	behind := v.Behind(now)
-	for slot := range v.window.All() {
-		if slot.Seq+2 < show.Live(now) { // the youngest are still spreading
-			slot.Have |= slot.Upto(1)
-		}
-	}
-	if senior := watching(make([]float64, inFlight)...); !behind || v.Behind(now) || senior.Behind(now) {
-		t.Errorf("it was behind=%t, and then=%t; one that has long been watching is behind=%t", behind, v.Behind(now), senior.Behind(now))
 	}
 }
 

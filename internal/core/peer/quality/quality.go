@@ -7,9 +7,7 @@ package quality
 
 import (
 	"math"
-	"time"
 
-	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
 
@@ -20,16 +18,15 @@ const (
 	// favour is how steeply a viewer's marks fall with its speed. Those who take a contested layer
 	// should be mostly the fast, who have each other for parents and so can spread it in few hops.
 	favour = 2
-	// retreatSpell is for how much of the delay a viewer whose base is in trouble takes
-	// nothing else: about long enough for the segments that were behind to fall due.
-	retreatSpell = 0.5
+	// However slow a viewer is, its lot is raised to no less than leastFavour. The marks of the slow would
+	// otherwise bunch at the top of each layer, and demand would follow the tide hardly at all, and then all at once.
+	leastFavour = 0.5
 )
 
 // Selector is one viewer's choice.
 type Selector struct {
 	lot     float64 // drawn once, from 0 to 1: it places the marks
 	covered int
-	retreat mesh.Time // until when it takes only the base
 }
 
 // New returns a selector that begins with the base. The lot is a random number from 0 to 1.
@@ -52,28 +49,11 @@ func (s *Selector) Follow(f stream.Format, tide, speed float64, most int) {
 // lie lower: it should get a contested layer first, because it passes it on.
 func (s *Selector) mark(f stream.Format, layer int, speed float64) float64 {
 	without, with := f.Rate(layer), f.Rate(layer+1)
-	return without + (with-without)*math.Pow(s.lot, math.Pow(speed, favour))
+	return without + (with-without)*math.Pow(s.lot, max(math.Pow(speed, favour), leastFavour))
 }
 
 // Set takes the place of Follow, for a design that has no tide.
 func (s *Selector) Set(layers int) { s.covered = layers }
 
-// Retreat gives up all but the base for a while, without waiting for the tide,
-// which may be wrong or may not share the viewer's trouble.
-func (s *Selector) Retreat(now mesh.Time, f stream.Format) {
-	s.retreat = now + time.Duration(retreatSpell*float64(f.Delay))
-}
-
-// Retreating reports whether that is in force.
-func (s *Selector) Retreating(now mesh.Time) bool { return now < s.retreat }
-
-// Covered returns the layers chosen, whatever retreat is in force.
-func (s *Selector) Covered() int { return s.covered }
-
-// Layers returns how many to aim for.
-func (s *Selector) Layers(now mesh.Time) int {
-	if s.Retreating(now) {
-		return 1
-	}
-	return s.covered
-}
+// Layers returns how many are chosen.
+func (s *Selector) Layers() int { return s.covered }

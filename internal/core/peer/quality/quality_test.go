@@ -19,7 +19,7 @@ func choices(tide, speed float64) (layers []int) {
 	for lot := 0.0005; lot < 1; lot += 0.001 {
 		s := quality.New(lot)
 		s.Follow(format, tide, speed, all)
-		layers = append(layers, s.Covered())
+		layers = append(layers, s.Layers())
 	}
 	return layers
 }
@@ -63,14 +63,14 @@ func TestARipplingTideChangesAChoiceAtMostOnce(t *testing.T) {
 		lot, tide, speed := rng.Float64(), rng.Float64()*1.2*format.Rate(all), rng.Float64()*3
 		s, switches := quality.New(lot), 0
 		s.Follow(format, tide, speed, all)
-		first := s.Covered()
+		first := s.Layers()
 		for range 100 {
-			before := s.Covered()
-			if s.Follow(format, tide*(0.99+0.02*rng.Float64()), speed, all); s.Covered() != before {
+			before := s.Layers()
+			if s.Follow(format, tide*(0.99+0.02*rng.Float64()), speed, all); s.Layers() != before {
 				switches++
 			}
 		}
-		if switches > s.Covered()-first {
+		if switches > s.Layers()-first {
 			t.Fatalf("with a lot of %v and a speed of %v, a tide near %v made %d switches", lot, speed, tide, switches)
 		}
 	}
@@ -82,19 +82,8 @@ func TestTheChoiceIsAtLeastTheBaseAndAtMostWhatIsAllowed(t *testing.T) {
 		tide       float64
 		most, want int
 	}{{1e9, all, all}, {1e9, 2, 2}, {1e9, stream.MaxLayers, all}, {0, all, 1}} {
-		if s.Follow(format, c.tide, 1, c.most); s.Layers(time.Hour) != c.want {
-			t.Errorf("%+v gave %d", c, s.Layers(time.Hour))
+		if s.Follow(format, c.tide, 1, c.most); s.Layers() != c.want {
+			t.Errorf("%+v gave %d", c, s.Layers())
 		}
-	}
-}
-
-func TestARetreatTakesOnlyTheBaseAndEndsWithinTheDelay(t *testing.T) {
-	const now = time.Hour
-	s := quality.New(0.5)
-	s.Follow(format, 1e9, 1, all)
-	s.Retreat(now, format)
-	s.Follow(format, 1e9, 1, all)
-	if !s.Retreating(now+time.Second) || s.Layers(now+time.Second) != 1 || s.Covered() != all || s.Layers(now+format.Delay) != all {
-		t.Errorf("it takes %d layers, and later %d", s.Layers(now+time.Second), s.Layers(now+format.Delay))
 	}
 }

@@ -47,7 +47,7 @@ func (v *viewer) vote(after time.Duration, fellShort bool) Opinion {
 		q.Hear(now)
 	}
 	if v.Listen(now, v.Viewer) {
-		v.Measure(now, v.Viewer, 0, fellShort)
+		v.Measure(now, v.Viewer, fellShort)
 	}
 	return v.Vote()
 }

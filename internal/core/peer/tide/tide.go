@@ -9,6 +9,8 @@
 //   - yield, by which the supply is multiplied until what viewers aim for just uses it up.
 //     What a viewer's children aim for is a sample of that.
 //
+// The product is lowered at once while the parents say that the mesh is behind (load.go).
+//
 // Both are tied to measurements in every round, so a lie cannot add up over time. One that
 // is far from the truth is left out. One that is near is not: docs/security.md says what it costs.
 package tide
@@ -38,15 +40,7 @@ const (
 	// supplyGain and yieldGain are the weights of a viewer's own samples.
 	supplyGain = 0.3
 	yieldGain  = 0.1
-	// Viewers should aim for fullUse of the supply while the blocks that they ask for are
-	// no older than comfortable, as a part of the delay. A mesh with no backlog leaves slow
-	// uplinks idle, but each further part of the delay takes lateCost of that.
-	fullUse     = 1.01
-	comfortable = 0.53
-	lateCost    = 0.6
-	// A mesh that is far behind must also catch up, which takes alarmCost of the square.
-	alarmCost = 3
-	// missCost is what it would take if every viewer missed its aim. In an audience
+	// missCost is the part of the supply that would be left unused if every viewer missed its aim. In an audience
 	// fed mostly by the origin, nothing else shows that the tide is too high.
 	missCost = 0.3
 )
@@ -64,7 +58,8 @@ func (o Opinion) Level() float64 { return o.Supply * o.Yield }
 type Sample struct {
 	Supply    float64 // the shares behind its own links, or 0 while those are not typical
 	Demand    float64 // the mean that its children aim for, or 0 while that says nothing
-	Lateness  float64 // how old the older blocks that they ask for are, as a part of the delay
+	Stranded  float64 // the supply that goes unused because its owners lack the layers that are wanted
+	Use       float64 // the part of the supply that demand should come to
 	FellShort bool    // of its own aim, in the last segment
 	Tight     bool    // nobody may take more than the base, so demand cannot follow the tide
 }
@@ -144,15 +139,14 @@ func (t *Tide) Measure(s Sample, f stream.Format) {
 	if s.Demand == 0 {
 		return
 	}
-	over := max(s.Lateness-comfortable, 0)
-	use := fullUse - lateCost*over - alarmCost*over*over
+	target := s.Use
 	if s.FellShort {
-		use -= missCost
+		target -= missCost
 	}
 	most := max(FirstYield, springTide*f.Rate(stream.MaxLayers)/b.Supply)
 	if s.Tight {
 		most = FirstYield
 	}
 	least := FirstYield * max(min(f.Rate(1)/b.Supply, 1), 1.1/credible)
-	t.vote.Yield = min(max(b.Yield*(1+yieldGain*max(use-s.Demand/b.Supply, -1)), least), most, FirstYield*credible/1.1)
+	t.vote.Yield = min(max(b.Yield*(1+yieldGain*max(target-(s.Demand+s.Stranded)/b.Supply, -1)), least), most, FirstYield*credible/1.1)
 }

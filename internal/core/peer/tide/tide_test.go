@@ -75,7 +75,7 @@ func (s *sea) run(d time.Duration) float64 {
 			}
 			s.tides[i].Listen(votes, s.supply)
 			s.tides[i].Measure(Sample{
-				Supply: s.supply * (1 + (2*s.rng.Float64()-1)/3), Demand: mean.Level(), Lateness: s.lateness, Tight: s.tight,
+				Supply: s.supply * (1 + (2*s.rng.Float64()-1)/3), Demand: mean.Level(), Use: use(s.lateness, format), Tight: s.tight,
 			}, format)
 		}
 	}
@@ -118,7 +118,7 @@ func TestItFollowsAnExodusAndAReturnWithinSeconds(t *testing.T) {
 
 func TestItFallsAsBlocksGrowLateButNeverBelowTheBase(t *testing.T) {
 	s, last := newSea(1), math.Inf(1)
-	for _, s.lateness = range []float64{0.2, 0.6, 0.75, 1} {
+	for _, s.lateness = range []float64{0.2, 0.65, 0.75, 1} {
 		s.rng = script.Rand(1, 2) // the same errors each time, so that only the lateness differs
 		level := s.run(time.Minute)
 		if level > 0.95*last || level*usual < format.Rate(1) {
@@ -134,8 +134,8 @@ func TestItDoesNotWindUpWhereDemandCannotFollow(t *testing.T) {
 		Sample
 		most float64
 	}{
-		{Sample{Supply: 1.1 * format.Rate(1), Demand: format.Rate(1), Tight: true}, FirstYield * 1.1 * format.Rate(1)},
-		{Sample{Supply: 1.1 * top, Demand: top}, springTide * top},
+		{Sample{Supply: 1.1 * format.Rate(1), Demand: format.Rate(1), Use: fullUse, Tight: true}, FirstYield * 1.1 * format.Rate(1)},
+		{Sample{Supply: 1.1 * top, Demand: top, Use: fullUse}, springTide * top},
 	} {
 		var tide Tide
 		tide.Found(c.Supply)

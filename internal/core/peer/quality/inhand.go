@@ -1,0 +1,59 @@
+package quality
+
+// The tide takes seconds to follow a shock, and knows nothing of one viewer's trouble. So a viewer also
+// watches how much time it has in hand, and leaves out as many of its top layers as a shortfall needs.
+
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/window"
+)
+
+const (
+	// It takes spreadSeconds for a base to reach a viewer, so only the rest of the delay can be in hand.
+	spreadSeconds = 1.2
+	// With easyHand of that rest in hand, a viewer asks for every layer. With bareHand, it asks only for the base.
+	easyHand = 0.5
+	bareHand = 0.25
+	// It counts on fetching at surePace times the rate that it aims for, and on spareSeconds of video besides.
+	surePace     = 0.8
+	spareSeconds = 0.3
+)
+
+// ease says how much of the base is in hand, from 0 for too little to 1 for enough. What is in hand is
+// the time until the first base with a gap is due, less the video that is missing from that base.
+func (p *Plan) ease(now mesh.Time) float64 {
+	f := p.window.Format()
+	for slot := range p.window.All() {
+		if slot.Upto(1)&^slot.Have != 0 && p.window.Aim(slot.Seq) > 0 {
+			inHand := (1-p.clock.Age(now, slot.Manifest))*f.Delay.Seconds() - (1-window.Progress(slot, 0))*f.Segment.Seconds()
+			part := inHand / max(f.Delay.Seconds()-spreadSeconds, f.Segment.Seconds())
+			return min(max((part-bareHand)/(easyHand-bareHand), 0), 1)
+		}
+	}
+	return 1
+}
+
+// Short reports whether the viewer has less of the base in hand than it should.
+func (p *Plan) Short(now mesh.Time) bool { return p.ease(now) < 1 }
+
+// Most returns how many layers the base in hand allows the viewer to ask for now.
+func (p *Plan) Most(now mesh.Time) int {
+	if ease := p.ease(now); ease < 1 {
+		return 1 + int(ease*float64(p.Layers()))
+	}
+	return len(p.window.Format().Ladder)
+}
+
+// shed gives up the top layers of each segment that could not be finished in time, after the segments that are due before it.
+func (p *Plan) shed(now mesh.Time) {
+	f, owed := p.window.Format(), 0.0
+	for slot := range p.window.All() {
+		missing := func(layers int) float64 { return float64(slot.Bytes(slot.Upto(layers) &^ slot.Have)) }
+		aim, left := p.window.Aim(slot.Seq), (1-p.clock.Age(now, slot.Manifest))*f.Delay.Seconds()
+		for aim > 1 && owed+missing(aim) > f.Rate(p.Layers())*(surePace*left+spareSeconds) && window.Progress(slot, aim-1) < halfDone {
+			aim--
+		}
+		owed += missing(aim)
+		p.window.SetAim(slot.Seq, aim)
+	}
+}
