@@ -36,6 +36,7 @@ type Need struct {
 	Calm    bool          // it has parents, and no word to keep fresh
 	Alone   bool          // in a pause, and only a tracker will give it the next promise
 	Overdue mesh.Time     // when the next segment is overdue, or Never
+	Renamed mesh.Time     // when the origin named a clock that the viewer has yet to read, or 0
 	Delay   time.Duration // of the stream, if Overdue is known
 }
 
@@ -84,7 +85,7 @@ func (s *Schedule) Begin(first mesh.Addr) {
 func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, send bool) {
 	trackers := s.trackers.len(now)
 	overdue := need.Wanted && now > need.Overdue
-	if overdue && s.sent <= need.Overdue {
+	if overdue && s.sent <= need.Overdue || s.sent < need.Renamed {
 		s.tries, s.earliest = 0, now // it must know before the segment falls due
 	}
 	longest := s.longestWait(need, overdue)
