@@ -3,8 +3,6 @@ package peer
 // What each part is told of the others. Nothing here changes a part.
 
 import (
-	"time"
-
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/fetch"
@@ -13,7 +11,6 @@ import (
 	"layermesh/internal/core/peer/playout"
 	"layermesh/internal/core/peer/quality"
 	"layermesh/internal/core/peer/sharing"
-	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/wire"
 )
 
@@ -47,31 +44,6 @@ func (p *Peer) starting(now mesh.Time) bool {
 	return (!p.playout.Started() || p.Sources.parent.Backs()) && now-p.joined < p.window.Format().Delay/2+joinTrips*p.trackers.RoundTrip() && p.room().Roomy()
 }
 
-// fresh reports whether the driver found the viewer a source less than a delay ago.
-func (p *Peer) fresh(now mesh.Time) bool {
-	return p.seated != 0 && now-p.seated <= p.window.Format().Delay
-}
-
-// mostStock outlasts the silence after which a viewer looks for another relay, and the first base from that.
-const mostStock = 4 * time.Second
-
-// stock returns how much video the viewer is to have in hand before a picture. A relay may have
-// little more than the base's rate to give, so what one starts with there is about all that it will have.
-func (p *Peer) stock(now mesh.Time) time.Duration {
-	if p.fresh(now) && (!p.playout.Started() || p.playout.Reason() == status.NoRoom) {
-		return min(p.window.Format().Delay/2, mostStock)
-	}
-	return 0
-}
-
-// stockFrom returns by when even such a source can have sent that much, or 0.
-func (p *Peer) stockFrom(now mesh.Time) mesh.Time {
-	if stock := p.stock(now); stock > 0 {
-		return p.seated + stock
-	}
-	return 0
-}
-
 func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	base := p.window.Format().Rate(1)
 	return admission.Reading{
@@ -83,7 +55,7 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 	return quality.Viewer{
 		Room: p.ownRoom(), Queued: p.aim() == 0, EverQueued: p.gate.EverQueued(),
-		Starting: p.starting(now), Started: p.playout.Started(), Watching: p.playout.Watching(), Fresh: p.fresh(now),
+		Starting: p.starting(now), Started: p.playout.Started(), Watching: p.playout.Watching(),
 		Introduced: p.trackers.Introduced(), CutOff: p.tide.CutOffAt(),
 	}
 }
@@ -107,7 +79,7 @@ func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 	return playout.Place{
 		Aim: p.aim(), Since: p.gate.Since(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.room().Roomy(),
 		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
-		CutOff: p.tide.CutOffAt(), Backed: p.Sources.parent.Backs(), HeldOut: p.heldOut || p.Sources.parent.Stats().AllFull && p.parents.Alive(now) == 0, Fresh: p.fresh(now), Stock: p.stock(now),
+		CutOff: p.tide.CutOffAt(), Backed: p.Sources.parent.Backs(), HeldOut: p.Sources.parent.Stats().AllFull && p.parents.Alive(now) == 0,
 	}
 }
 
@@ -115,7 +87,7 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	room := p.room()
 	policy := fetch.Policy{
 		Aim: p.aim(), Starting: p.starting(now), Started: p.playout.Started(),
-		StockFrom: p.stockFrom(now), Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
+		Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
 		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now),
 	}
 	root := p.parents.Has(mesh.Origin) // what the origin's children leave, or put off, is lost to everyone

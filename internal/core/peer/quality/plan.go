@@ -44,7 +44,6 @@ type Viewer struct {
 	Queued, EverQueued bool
 	Starting           bool // it is hurrying to its first picture
 	Started, Watching  bool // it has had one, and has kept its place since
-	Fresh              bool // its driver has just found it a source, which sends a manifest before it says that it has the base
 	Introduced         mesh.Time
 	CutOff             mesh.Time // when it last was, or else when it joined
 }
@@ -157,7 +156,7 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 // lost reports whether to leave a segment that was of some age when the stream came back. If the
 // viewer's parents have its base, the outage was the viewer's own, and any room is enough.
 func (p *Plan) lost(v Viewer, m *stream.Manifest, age float64) bool {
-	spread := v.Fresh || m.Upto(1)&^p.window.Offered(m.Seq) == 0
+	spread := m.Upto(1)&^p.window.Offered(m.Seq) == 0
 	return age > lostCause+(1-lostCause)*v.Room.Towards(salvageCover) && !(spread && v.Room.Roomy())
 }
 

@@ -64,7 +64,6 @@ type Want struct {
 	Age         float64       // the part of its delay that has passed
 	Progress    float64       // the part of its layer that is held
 	Endangered  bool          // it is base, and nearly due
-	Extra       bool          // it would only bring a first picture forward
 	Holders     parents.Set   // the sources that hold it
 	Free        parents.Set   // those of them that may be asked
 	Tried       parents.Set   // those that have had their turn, since a request for it came to nothing
