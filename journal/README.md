@@ -53,6 +53,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [members-link](members-link.md) | Members prove themselves with the broadcaster's key, over mutual TLS. |
 | [running-a-group](running-a-group.md) | Two settings, a pipe for the secrets, and commands for every change. |
 | [signed-servers](signed-servers.md) | The list of servers is signed and spreads through the mesh. Every member seeds, tracks and keeps the whole census. |
+| [the-cap](the-cap.md) | A CDN fetches from a secret path. Its cost is counted by the census, and capped by a signed allowance. |
 | [a-pause-is-a-promise](a-pause-is-a-promise.md) | A viewer is `off_air` only on the origin's signed promise. |
 | [one-clock](one-clock.md) | A viewer goes by the time that most sources agree on, and never guesses. |
 

@@ -67,8 +67,11 @@ func Start(c Config, log *slog.Logger) *Replica {
 		r.board.Addresses, r.board.Locate = c.Addresses, c.Locate
 		r.board.HelloRate = tracker.HelloRate(upload)
 		cfg := tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Replica: true, Bulletins: bulletins, Time: r.machine.time, Clock: func() uint32 { return r.machine.name }}
-		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log, stream: link.Stream, bulletins: bulletins, board: r.board, follow: r.site.Follow, readings: readings}
-		r.board.OriginPing = r.machine.ping
+		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log, stream: link.Stream, bulletins: bulletins, board: r.board, follow: r.site.Follow}
+		r.board.OriginPing = func(now mesh.Time, p transport.Ping) {
+			r.machine.ping(now, p)
+			readings.Announce(p.Newest, r.machine.Segment())
+		}
 		r.board.Serve(&r.machine)
 	})
 	mux.Handle(streamlink.TrackerPath, rtc.Handler(r.board))
@@ -114,7 +117,6 @@ type machine struct {
 	*tracker.Tracker
 	stream    stream.Identity
 	bulletins *serving.Bulletins
-	readings  *objectserver.Server // which has no video, and gives only the time and the news
 	follow    func(mesh.Time, stream.Bulletin)
 	board     interface {
 		mesh.Network
@@ -128,7 +130,6 @@ type machine struct {
 }
 
 func (m *machine) ping(now mesh.Time, p transport.Ping) {
-	m.readings.Announce(p.Newest, m.Segment())
 	if m.Announce(p.Newest); p.Since == 0 {
 		m.timed = false
 		return
