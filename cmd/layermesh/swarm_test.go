@@ -32,13 +32,14 @@ func TestSwarmStartsItsOwnHostsAndPrintsTheScore(t *testing.T) {
 func TestSwarmAndDemoSayWhatIsWrong(t *testing.T) {
 	swarm := "swarm herd --viewers 9 --out " + filepath.ToSlash(t.TempDir())
 	for line, want := range map[string]string{
-		"swarm herd":                    "--out",
-		swarm + " --rank 1":             "--rank needs --hosts",
-		swarm + " --hosts a,b --rank 0": "LAYERMESH_SECRET",
-		swarm + " --gateway nowhere":    "the gateway for real viewers",
-		swarm + " --data " + os.DevNull: "--data",
-		"demo --dashboard nowhere":      "the dashboard",
-		"demo --listen nowhere":         "the gateway for real viewers",
+		"swarm herd":                     "--out",
+		swarm + " --rank 1":              "--rank needs --hosts",
+		swarm + " --hosts a,b --rank 0":  "LAYERMESH_SECRET",
+		swarm + " --gateway nowhere":     "the gateway for real viewers",
+		swarm + " --data " + os.DevNull:  "--data",
+		"swarm rtc-hybrid --out nowhere": "a swarm has no CDN",
+		"demo --dashboard nowhere":       "the dashboard",
+		"demo --listen nowhere":          "the gateway for real viewers",
 	} {
 		var stderr strings.Builder
 		cmd := program(t, strings.Fields(line)...)

@@ -80,7 +80,7 @@ func baseMissed(runs []*Run) Chart {
 
 func efficiencyOverTime(runs []*Run) Chart {
 	axis := chart.Axis{Label: "played, of the bound", Max: 1, Format: chart.Percent}
-	p := timeline(runs, "Efficiency", axis, func(m *score.Moment) float64 { return m.PlayedKbps() / m.BoundKbps })
+	p := timeline(runs, "Efficiency", axis, func(m *score.Moment) float64 { return (m.PlayedKbps() - m.CDNKbps) / m.BoundKbps })
 	// Half a row is left over unless this fills it.
 	p.Wide = len(runs) == 1 || len(runs)%2 == 0
 	return plotted("efficiency", "A segment's bound is all that its viewers could download, or all that they and the origin could upload if that is less.", p)

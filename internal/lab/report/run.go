@@ -88,7 +88,7 @@ func account(r *record.Record, s *score.Score) (u upload) {
 	for _, i := range s.BySpeed {
 		v, o := r.Viewers[i], &s.Outcomes[i]
 		sent, canSend = sent+float64(v.SentBytes), canSend+o.CanSend
-		u.played += float64(o.PlayedBytes)
+		u.played += float64(o.MeshBytes)
 		u.unfinished += float64(v.Received.Unfinished)
 		u.duplicate += float64(v.Received.Duplicate)
 		u.control += float64(v.Sent.Control)

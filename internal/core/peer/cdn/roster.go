@@ -20,7 +20,7 @@ const (
 	// A viewer keeps its turn at one full source by asking again after queueRest. It leaves any other for fullRest.
 	queueRest = 750 * time.Millisecond
 	fullRest  = 4 * time.Second
-	// For distrust afterwards, any other is asked first.
+	// For distrust afterwards, any other is asked first. That doubles likewise each time that it is trusted again in vain.
 	distrust = 30 * time.Second
 )
 
@@ -37,11 +37,12 @@ const (
 // source is what the viewer has seen of one.
 type source struct {
 	Source
-	voter   mesh.Addr // its name to the clock
-	lanes   [topLane + 1]standing
-	failing bool          // in the last request to end
-	letDown mesh.Time     // when it last did that to the viewer, over anything but an upper layer
-	took    time.Duration // its last answer, or the wait for one that did not come
+	voter    mesh.Addr // its name to the clock
+	lanes    [topLane + 1]standing
+	failing  bool      // in the last request to end
+	letDown  mesh.Time // when it last did that to the viewer, over anything but an upper layer
+	relapses int
+	took     time.Duration // its last answer, or the wait for one that did not come
 }
 
 type standing struct {
@@ -55,7 +56,12 @@ func (s *source) served(l lane) { s.lanes[l], s.failing = standing{}, false }
 func (s *source) timed(took time.Duration) { s.took = took }
 
 // doubt has any other source asked first.
-func (s *source) doubt(now mesh.Time) { s.letDown = now }
+func (s *source) doubt(now mesh.Time) {
+	if s.letDown != 0 && now-s.letDown >= distrust<<s.relapses {
+		s.relapses = min(s.relapses+1, mostDoublings)
+	}
+	s.letDown = now
+}
 
 // strike has it rest.
 func (s *source) strike(now mesh.Time, l lane, full bool, rest time.Duration) {
@@ -65,18 +71,25 @@ func (s *source) strike(now mesh.Time, l lane, full bool, rest time.Duration) {
 	s.lanes[l], s.failing = standing{s.lanes[l].strikes + 1, full, now, now + rest}, true
 }
 
-// rank orders the sources: those that are trusted, then the spares, and then whichever let the viewer down longest ago.
-// A CDN comes before a relay, whose upload the mesh is counting on.
+// The classes of source, best first. A CDN comes before a relay, whose upload the mesh is counting on.
+const (
+	trustedCDN = iota
+	trustedRelay
+	spare
+	distrusted
+)
+
+// rank orders the sources by class, and then by which let the viewer down longest ago.
 func (s *source) rank(now mesh.Time, l lane) (class int, letDown mesh.Time) {
 	switch letDown = max(s.letDown, s.lanes[l].at); {
-	case letDown != 0 && now-letDown < distrust:
-		return 3, letDown
+	case letDown != 0 && now-letDown < distrust<<s.relapses:
+		return distrusted, letDown
 	case s.Spare:
-		return 2, letDown
+		return spare, letDown
 	case s.Relay:
-		return 1, letDown
+		return trustedRelay, letDown
 	}
-	return 0, letDown
+	return trustedCDN, letDown
 }
 
 // roster is all of a viewer's sources, in an order of its own so that an audience spreads over them.
@@ -137,6 +150,9 @@ func (r *roster) best(now mesh.Time, l lane, willDo func(*source) bool) (best *s
 		if class, at := s.rank(now, l); best == nil || cmp.Or(cmp.Compare(class, bestClass), cmp.Compare(at, bestTime)) < 0 {
 			best, bestClass, bestTime = s, class, at
 		}
+	}
+	if best != nil && best.failing && bestClass < distrusted {
+		best.timed(0) // it is on trial, and has earned no patience by being slow
 	}
 	return best
 }
