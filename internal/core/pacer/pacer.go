@@ -37,7 +37,7 @@ const (
 	emptyBy = standingQueue * 7 / 10
 	// An empty queue says only that the link is faster. If it had been kept busy for
 	// provingRun, the rate grows by a step, which doubles each time up to largestStep.
-	provingRun  = 150 * time.Millisecond
+	provingRun  = 100 * time.Millisecond
 	leastStep   = 0.01
 	largestStep = 0.6
 	// After a cut the step begins at rebound of the part that was cut.
@@ -252,10 +252,22 @@ func (p *Pacer) correct(now mesh.Time) {
 	}
 	slices.SortFunc(places, func(a, b uint8) int { return cmp.Compare(p.at(a).surprise(), p.at(b).surprise()) })
 	place := places[len(places)/3]
+	// A short burst leaves as soon from a fast link as from a slower one. So if there is no sign
+	// of a queue, only the slices that ended a long one have anything to say of the rate.
+	telling := true
+	if p.brief(place) && p.at(place).surprise() < emptyBy && p.limit == 0 {
+		places = slices.DeleteFunc(places, p.brief)
+		if telling = len(places) > 0; telling {
+			place = places[len(places)/3]
+		}
+	}
 	d := p.at(place)
 
 	// The error built up since the last correction, or since the queue was last empty.
-	surprise, span := d.surprise(), max(p.Time(min(d.total-p.mark.total, int64(d.run))), epoch)
+	surprise, span := d.surprise(), max(p.Time(min(d.total-p.mark.total, int64(d.run))), provingRun)
+	if surprise > 0 {
+		span = max(span, epoch) // a delay may have other causes, which an early arrival cannot
+	}
 	queued := d.expected - d.at - p.Time(int64(d.size))
 	factor := func(e time.Duration) float64 { return span.Seconds() / (span + max(e, -span/3)).Seconds() }
 	switch drain := p.draining(now); {
@@ -263,11 +275,11 @@ func (p *Pacer) correct(now mesh.Time) {
 		p.setRate(drain)
 	case surprise > noise:
 		p.lower(now, max(p.rate*max(factor(surprise-time.Duration((1-rateGain)*float64(noise))), deepestCut), drain))
-	case drain > 0:
+	case drain > 0, !telling:
 	case surprise >= -emptyBy && queued > standingQueue/2 || surprise > 0:
 		p.setRate(p.rate * factor(time.Duration(rateGain*float64(surprise))))
 		p.step, p.measured = leastStep, true
-	case p.Time(int64(d.run)) >= provingRun && surprise < -emptyBy || p.limit > 0:
+	case !p.brief(place) && surprise < -emptyBy || p.limit > 0:
 		rate := p.rate * (1 + p.step) * factor(time.Duration(rateGain*float64(surprise)))
 		if p.Thin() && p.limit == 0 && now-p.choked > chokeMemory {
 			rate = min(rate, p.rate*(1+thinStep))
@@ -280,6 +292,9 @@ func (p *Pacer) correct(now mesh.Time) {
 	p.mark = *d
 	p.replay(now, place)
 }
+
+// brief reports whether the link had been busy for less than provingRun when a slice left.
+func (p *Pacer) brief(place uint8) bool { return p.Time(int64(p.at(place).run)) < provingRun }
 
 // draining returns the rate at which a long queue is draining, or 0 if there is none. The link
 // is then never idle, so slices leave exactly as fast as it can send. The span is the widest

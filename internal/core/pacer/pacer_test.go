@@ -324,3 +324,23 @@ func TestAThinLinkIsProbedInSmallSteps(t *testing.T) {
 		}
 	}
 }
+
+// At a short delay a fast viewer is busy for a moment after each segment, and sends odd slices in between.
+func TestALinkThatIsBusyOnlyInBurstsIsFoundOut(t *testing.T) {
+	const rate = 2e6
+	p, free := pacer.New(start, 0), mesh.Time(0)
+	for n := range 20_000 {
+		now := start + time.Duration(n)*ms
+		if n%500 >= 130 && n%40 != 0 || p.Next() > now {
+			continue
+		}
+		child := mesh.FirstViewer + mesh.Addr(n)
+		free = max(free, now) + time.Duration(slice/rate*float64(time.Second))
+		p.Spend(now, slice)
+		p.Expect(now, child, slice)
+		p.Receipt(free+ms, child, wire.Receipt{Sent: wire.StampAt(now), Delay: free - now + ms})
+	}
+	if p.Rate() < 0.8*rate {
+		t.Errorf("after 20 s the estimate is %.0f of %.0f", p.Rate(), rate)
+	}
+}

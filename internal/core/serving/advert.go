@@ -23,7 +23,7 @@ const (
 	advertCost = 200
 	// With less than nearlyIdle of requests queued, a server spends up to idleShare of its
 	// upload on lone adverts. No child gets two within leastLull.
-	nearlyIdle = 150 * time.Millisecond
+	nearlyIdle = 50 * time.Millisecond
 	idleShare  = 0.05
 	leastLull  = 200 * time.Millisecond
 )

@@ -48,11 +48,14 @@ const (
 // A block is forwarded only once it is whole, so short ones spread faster; but
 // each costs a request, so long ones are cheaper. A layer is hardest to spread
 // in an audience whose upload only just reaches it, so its blocks are cut to
-// take blockTime on such an uplink, within these bounds in packets.
+// take blockTime on such an uplink, within these bounds in packets. Where the
+// delay is short they have at most packetsPerSecond for each second of it, or a
+// slow parent could not send one in the time that is left.
 const (
-	blockTime    = 90 * time.Millisecond
-	leastPackets = 4
-	mostPackets  = 18
+	blockTime        = 90 * time.Millisecond
+	leastPackets     = 4
+	mostPackets      = 18
+	packetsPerSecond = 4
 )
 
 // cut chooses the block length, in packets, for layers of the given sizes.
@@ -62,7 +65,7 @@ func cut(f Format, sizes []int) []int {
 		pieces := 1
 		for j, size := range sizes {
 			uplink := (f.Rate(j) + f.Rate(j+1)) / 2
-			longest := min(max(uplink*blockTime.Seconds()/PacketLen, leastPackets), mostPackets)
+			longest := max(min(uplink*blockTime.Seconds()/PacketLen, packetsPerSecond*f.Delay.Seconds(), mostPackets), leastPackets)
 			// Even out the blocks, rather than leave a runt at the end.
 			blocks := max(1, ceilDiv(size, blockLen(min(int(longest*stretch), MaxBlockLen/PacketLen)&^1)))
 			packets[j] = 2 * ceilDiv(ceilDiv(size, blocks)+piggybackRoom, 2*(PacketLen-sliceRoom))
