@@ -3,6 +3,8 @@
 // Left alone, a <video> carries on from wherever it stopped. So whenever it is out of step it is
 // held still, cued to a picture that is not yet due, and let go in time for that.
 // It shows that picture meanwhile, so one that has to be cued over a segment early is hidden until it no longer is.
+//
+// The first start does not wait. The video is let go as soon as it is ready, and plays a little slowly until that head start is used up.
 
 // Times are in seconds. A picture counts as late from 0.1 after it is due, and takes a frame or two to reach
 // the screen. So the video aims to be EARLY, and is stopped if it is LATE, or TOO_EARLY for its segments to come in time.
@@ -27,10 +29,17 @@ const KEY_SEEK = 0.05, KEY_STEP = 0.2, SEEK = 0.15, LONGEST_SEEK = 5, IN_HAND = 
 const START = 0.08, MOVED = 0.2, SETTLED = 0.5;
 // Segments are wanted LEAD before they are due, since the decoders work ahead. A slow computer wants them sooner, which leaves less time to
 // fetch them. So it asks for over EASY_LEAD only if it could reach no picture otherwise, with SPARE for a segment that is handed over slowly.
-// The first segment has decoders to wait for, and nothing is known of the computer yet, so that one is wanted by EASY_LEAD.
-export const EASY_LEAD = 0.8;
+const EASY_LEAD = 0.8;
 // Beyond that, only LEAD_MARGIN of the margin counts, so that being busy does not bring segments over a second early.
 const LEAD = 0.4, SPARE = 0.25, LEAD_MARGIN = 0.3;
+// The first segment is wanted about as soon as one of the usual length may be shown.
+export const FIRST_LEAD = 0.95;
+// The peer hands a segment over no sooner than this part of the delay before it is due.
+const MOST_LEAD = 1 / 4;
+
+// mostHeadStart returns how early a segment may run: surely under its own length, and so that the next can still come in time.
+/** @param {Placed} segment */
+const mostHeadStart = ({ length, doubt = 0, delay = 0 }) => Math.max(Math.min(length - doubt, MOST_LEAD * delay - LEAD), 0);
 
 export class Pace {
   #video; #park; #hide;
@@ -46,6 +55,7 @@ export class Pace {
   #margin = 0; #behindAt = -Infinity; #lookBy = Infinity;
   /** @type {Placed | undefined} The segment that was last put in the video. */
   #last;
+  #headStart = 0; // how early the video runs, or is about to, because its first start did not wait
   #room = 0; // for that margin, by how soon the last segment came
   #idleSince = 0; // from when it has had segments to show, and tried none
   #keyTime = KEY_SEEK; #seekTime = SEEK; #startTime = START; // as found on this computer
@@ -60,6 +70,11 @@ export class Pace {
     this.#video = video;
     this.#park = park;
     this.#hide = hide;
+  }
+
+  // reset readies it for another broadcast.
+  reset() {
+    [this.#last, this.#headStart] = [undefined, 0];
   }
 
   get starting() {
@@ -83,7 +98,7 @@ export class Pace {
   lead(length) {
     const running = this.#startTime + IN_HAND, toKey = running + this.#margin + this.#keyTime;
     const toAny = running + Math.min(this.#margin, LEAD_MARGIN) + Math.max(Math.max(this.#keyTime, this.#seekTime) + SPARE - length, 0);
-    return Math.max(Math.min(toKey, Math.max(toAny, EASY_LEAD)), LEAD);
+    return Math.max(Math.min(toKey, Math.max(toAny, EASY_LEAD)), LEAD, this.#headStart && this.#headStart + Math.max(running, LEAD));
   }
 
   // takes reports whether a segment may be put in the video yet. One that follows a skip must wait until the video is done with the last.
@@ -93,7 +108,8 @@ export class Pace {
    * @param {Placed} next
    */
   takes(now, next) {
-    if (!this.#last || !this.#followsSkip(next)) return true;
+    if (!this.#last) return next.due - now <= Math.max(next.length - (next.doubt ?? 0), EASY_LEAD);
+    if (!this.#followsSkip(next)) return true;
     const { start, due, length } = this.#last;
     return this.#phase === "held" ? now > due + length - IN_HAND : start + length - this.#video.currentTime < 2 * TICK;
   }
@@ -113,8 +129,9 @@ export class Pace {
     this.#room = Math.max(next.due - now - IN_HAND, 0);
     if (this.#followsSkip(next)) {
       this.hold();
-      this.#cue = null;
+      [this.#cue, this.#headStart] = [null, 0];
     }
+    if (!this.#last) this.#headStart = Math.min(Math.max(next.due - now - this.#startTime, SEEK), mostHeadStart(next));
     this.#last = next;
     if (this.#cue === null && !this.#video.paused) this.#park();
   }
@@ -131,6 +148,7 @@ export class Pace {
   }
 
   hold() {
+    if (this.running) this.#headStart = 0;
     this.#phase = "held";
     this.#video.playbackRate = 0;
   }
@@ -234,7 +252,7 @@ export class Pace {
       if (!ready && this.#cuedToKey) this.#keyTime += Math.min(this.#keyTime, KEY_STEP);
       else if (!ready) this.#seekTime = Math.min(2 * this.#seekTime, LONGEST_SEEK);
       this.hold();
-    } else if (ready && late >= -this.#aim) {
+    } else if (ready && late >= -Math.max(this.#aim, this.#headStart - this.#startTime)) {
       // A slow computer's seek can outlast its allowance and be in time by luck. The next would fail, and ask for more lead than it needs.
       if (this.#cuedToKey && this.#keyTime > KEY_STEP) this.#keyTime = Math.max(this.#keyTime, Math.min(took, this.#keyTime + KEY_STEP));
       /** @type {(time: number, least: number) => number} */
@@ -282,7 +300,9 @@ export class Pace {
   #nudge(now, late, last) {
     const out = late + this.#aim, video = this.#video, dry = now > last.due + last.length - IN_HAND;
     if (late > LATE && !dry) this.#keepEarlier(last);
-    if (late > LATE || late + EARLY + this.#margin < -TOO_EARLY) return this.hold();
+    // It may grow as well, when a better reading of the time shows that all is due later.
+    if (this.#headStart) this.#headStart = out < 0 ? Math.min(-late, mostHeadStart(last)) : 0;
+    if (late > LATE || late + Math.max(EARLY + this.#margin, this.#headStart) < -TOO_EARLY) return this.hold();
     if (now - this.#behindAt > CALM) this.#margin = Math.max(this.#margin - MARGIN_WEAR, 0);
     if (out > MARGIN_STEP) [video.playbackRate, this.#behindAt] = [1 + HURRY, now];
     else if (Math.abs(out) > TOLERANCE) video.playbackRate = 1 + Math.sign(out) * NUDGE;

@@ -12,6 +12,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
@@ -30,10 +31,11 @@ func main() {
 	}
 	stack := newStack(link.ICE)
 	cfg := peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read, Unshaped: true, Lead: seconds(host.Get("lead"))}
+	cfg.Clock = new(clock.Clock)
 	if early := host.Get("tracker"); !early.IsUndefined() {
 		cfg.FirstTracker = mesh.Tracker(early.Int())
 	}
-	v := viewer.Join(stack, link, cfg, player{})
+	v := viewer.Join(stack, link, cfg, player{cfg.Clock})
 	rule := ticket.RuleOf(link)
 	v.KeepTicket(rule, fromPage(link.TicketURL))
 	var tickets any
@@ -89,13 +91,13 @@ func tell(teller *explain.Teller, v *viewer.Viewer, page js.Value) map[string]an
 }
 
 // player implements [peer.Player] and [peer.DeadlineWatcher].
-type player struct{}
+type player struct{ clock *clock.Clock }
 
 func (player) Status(mesh.Time, status.Reason) { host.Call("changed") }
 
 func (player) Missed(_, due mesh.Time) { host.Call("missed", due.Milliseconds()) }
 
-func (player) Play(now mesh.Time, play peer.Play) {
+func (p player) Play(now mesh.Time, play peer.Play) {
 	// An encoder may leave a layer empty, and those below it are none the worse.
 	for play.Layers > 1 && play.Segment.Sizes[play.Layers-1] == 0 {
 		play.Layers--
@@ -104,6 +106,7 @@ func (player) Play(now mesh.Time, play peer.Play) {
 	if play.Layers > 0 {
 		format := play.Segment.Format
 		segment["ladder"], segment["delay"] = len(format.Ladder), format.Delay.Seconds()
+		segment["doubt"] = (p.clock.Latest(now) - p.clock.Earliest(now)).Seconds()
 		// One buffer holds both, and the base only once if it is the top too.
 		data := bytes.Join(play.Segment.Layer(0), nil)
 		baseEnd, topStart := len(data), 0

@@ -35,13 +35,13 @@ interface GoPeer {
 /** The same, with the facts of its connections filled in. */
 interface Peer extends Omit<GoPeer, "explain"> { explain(dark: boolean): Explanation }
 
-/** A segment as the peer hands it over, due in so many seconds. A skip has no layers, and only its number. */
-interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; base: Bytes; top: Bytes }
+/** A segment as the peer hands it over, due in so many seconds, or later by up to its doubt. A skip has no layers, and only its number. */
+interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; doubt: number; base: Bytes; top: Bytes }
 interface DueSegment extends Handed { due: number }
 interface Outcome extends DueSegment { reason: Fault }
 
 /** Where a segment is in the video, how long its longest picture lasts, and when it is due. */
-interface Placed { start: number; length: number; frame: number; due: number }
+interface Placed { start: number; length: number; frame: number; due: number; doubt?: number; delay?: number }
 
 interface Sample { offset: number; size: number; start: number; end: number }
 interface Track { header: Bytes; fragment: Bytes; view: DataView; samples: Sample[] }
