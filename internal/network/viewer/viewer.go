@@ -78,7 +78,8 @@ func (v *Viewer) join(stack transport.Stack, link streamlink.Link, cfg peer.Conf
 	v.hls.Store(link.HLS())
 	v.loop.Do(func(now mesh.Time) {
 		v.site = transport.NewSite(v.loop, link)
-		v.endpoint = v.site.Endpoint(stack, transport.Anonymous())
+		head := headStartOf(stack)
+		v.endpoint = v.site.Endpoint(stack, head.identity())
 		network := mesh.Network(v.endpoint)
 		if shim != nil {
 			network = shim(v.endpoint)
@@ -92,6 +93,7 @@ func (v *Viewer) join(stack transport.Stack, link streamlink.Link, cfg peer.Conf
 		v.peer = peer.New(now, cfg, v.limiter, player, node.Rand())
 		v.courier.follow(now)
 		v.endpoint.Serve(v.peer)
+		head.giveTo(now, v.peer)
 	})
 	return v
 }

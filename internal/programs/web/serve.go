@@ -1,7 +1,6 @@
 package web
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"math/rand/v2"
@@ -23,10 +22,17 @@ const busyPage = `<!doctype html><html lang="en"><meta name="viewport" content="
 Many people are arriving at once. This page will try again by itself.
 <script>setTimeout(() => location.reload(), (%d + 1) * 1000)</script>`
 
-// fetchAgain has the page ask again for its first script, which fetches the rest again if need be. That takes a script
-// in the page itself, so an export goes without: its host may have a policy that allows none.
-const fetchAgain = ` onerror="const { type, onerror } = this;
-setTimeout(() => document.head.append(Object.assign(document.createElement('script'), { type, onerror, src: 'page.js?' + Date.now() })), 1000 + 4000 * Math.random())"`
+// inlined returns the page with its style and scripts in it, which saves two or three round trips.
+// An export keeps them apart, since its host may have a policy that allows nothing inline.
+func inlined(files map[string]file) file {
+	page := strings.NewReplacer(
+		`<script type="module" src="page.js"></script>`, "",
+		`<link rel="modulepreload" href="`+script+`">`, `<base href="built/">`, // where the script looks for its files
+		"</body>", `<script type="module" async>`+string(files["page.js"].plain)+`</script><script type="module">`+string(files[script].plain)+"</script></body>",
+		`<link rel="stylesheet" href="page.css">`, "<style>"+string(files["page.css"].plain)+"</style>",
+	).Replace(string(files[index].plain))
+	return newFile(files[index].kind, []byte(page))
+}
 
 type server struct {
 	files    map[string]file
@@ -40,8 +46,7 @@ func Handler() http.Handler {
 		apology := fmt.Appendf(nil, "Sorry: %v.\nYou can still watch with: layermesh watch 'THE WHOLE LINK' -o - | ffplay -threads 2 -\n", err)
 		files = map[string]file{index: newFile("text/plain; charset=utf-8", apology)}
 	} else {
-		const script = `src="page.js"`
-		files[index] = newFile(files[index].kind, bytes.Replace(files[index].plain, []byte(script), []byte(script+fetchAgain), 1))
+		files[index] = inlined(files)
 	}
 	return &server{files, httpd.Forecast}
 }

@@ -20,8 +20,9 @@ import (
 var embedded embed.FS
 
 const (
-	index = "index.html"
-	peer  = "built/mesh.bin"
+	index  = "index.html"
+	script = "built/layermesh-player.js"
+	peer   = "built/mesh.bin"
 )
 
 // ErrNotBuilt says that the program was built without running go generate.

@@ -1,83 +1,173 @@
-// Begins what the peer will need first while its code is still arriving: a socket to a tracker,
-// which takes two or three round trips to open, and connections that have found their addresses.
+// Shakes hands with a few parents while the peer is downloading.
 //
-// It only guesses at the link, which the peer reads with more care. What it gets wrong goes unused.
+// The page knows none of the mesh's messages. It gives a tracker plain offers, and the tracker finds the parents and
+// brings back their answers: see network/transport/usher.go. The peer then takes over the pipes, and hears all that they have said.
 
-import { forbid } from "./policy.js";
+import { fromBase64, under } from "./link.js";
+import { CLOSED, Connection, CONTROL, DESCRIBED, Socket } from "./pipes.js";
 import { setTimeout } from "./timers.js";
+import { joined } from "./verify.js";
 
-// A tracker hangs up on a socket that has said nothing for 4 s. An older one than this, in ms, is not worth the risk.
-const FRESH = 3000;
+// A tracker hangs up on a socket whose peer has not spoken in 4 s. An older one than this, in ms, is not worth the risk.
+export const FRESH = 3000;
 // A newcomer dials so many at once.
 const FIRST_DIALS = 6;
+// An offer is sent only once, so it waits this long after its first candidate for the rest, in ms.
+const GATHERING = 300;
+const CONTEXT = "layermesh usher\0";
 
-/** @type {Promise<RTCCertificate> | undefined} */
-let certificate;
-/** @type {boolean | undefined} Whether a connection has ever been made, once one has been tried. */
-let made;
-/** @type {{ url?: string, socket?: WebSocket | null, heard: unknown[], servers?: string, connections: Promise<RTCPeerConnection | null>[] }} */
-let early = { heard: [], connections: [] };
+// Held keeps what a pipe says, until the peer is there to hear it.
+/** @template {Socket | Connection} P */
+class Held {
+  /** @type {Parameters<PipeListener>[]} */
+  #events = [];
+  /** @type {PipeListener | undefined} */
+  #listener;
+  #taken = false;
 
-/** @param {string} url */
-function dial(url) {
-  try {
-    return Object.assign(new WebSocket(url), { binaryType: "arraybuffer" });
-  } catch (error) {
-    // A secure page may open only secure sockets.
-    if (error instanceof DOMException && error.name === "SecurityError") forbid(url);
-    throw error;
+  /**
+   * @param {(listener: PipeListener) => P} open
+   * @param {PipeListener} overhear is told of each event as it comes
+   */
+  constructor(open, overhear) {
+    this.pipe = open((...event) => {
+      overhear(...event);
+      if (this.#listener) this.#listener(...event);
+      else this.#events.push(event);
+    });
+  }
+
+  get available() {
+    return !this.#taken && Boolean(this.pipe.listener);
+  }
+
+  // take returns a function that has the listener told all, from the beginning.
+  /** @param {PipeListener} listener */
+  take(listener) {
+    this.#taken = true;
+    return () => queueMicrotask(() => {
+      for (let event; (event = this.#events.shift()); ) listener(...event);
+      this.#listener = listener;
+    });
   }
 }
 
-// One certificate serves every connection: making one takes longer than a round trip.
-/** @param {RTCConfiguration} configuration */
-async function create(configuration) {
-  made ??= false;
-  certificate ??= RTCPeerConnection.generateCertificate(/** @type {EcKeyGenParams} */ ({ name: "ECDSA", namedCurve: "P-256" }));
-  const connection = new RTCPeerConnection({ ...configuration, certificates: [await certificate] });
-  made = true;
-  return connection;
+// readAnswer returns nothing for a message that is meant for the peer.
+/** @param {unknown} message */
+function readAnswer(message) {
+  const found = message instanceof Uint8Array && new TextDecoder().decode(message).match(/^(\d) (\w+) (v=0.*)$/s);
+  return found ? { index: Number(found[1]), token: found[2], sdp: found[3] } : undefined;
 }
 
-// WebRTC may be missing, or be there only to refuse.
-export const hasNoWebRTC = () => made === false;
+export class Handshakes {
+  #url; #socket; #ice; #open;
+  #began = performance.now();
+  /** @type {Promise<Uint8Array>} */
+  #challenge;
+  /** @type {{ held: Held<Connection>, offer: Promise<string> }[]} */
+  #dials = [];
+  /** @type {Held<Connection> | undefined} The one that the peer is adopting. */
+  #adopted;
+  /** @type {Bytes | undefined} Of the key by which the tracker knows the page, once it does. */
+  #seed;
+  #over = false;
 
-// startEarly returns which of the link's trackers it chose.
-/** @param {string} link */
-export function startEarly(link) {
-  const [page, fragment] = link.split("#"), fields = new URLSearchParams(fragment);
-  const trackers = fields.getAll("tracker"), chosen = Math.floor(Math.random() * trackers.length), servers = fields.getAll("ice");
-  const url = (trackers[chosen] ?? page).replace(/^http/, "ws").replace(/\/*(\?.*)?$/, "/tracker");
-  if (!fields.has("key")) return;
-  try {
-    const socket = dial(url);
-    /** @type {typeof early} */
-    const mine = (early = { url, socket, heard: [], servers: servers.join(), connections: [] });
-    socket.onmessage = (e) => mine.heard.push(e.data);
+  // It opens the socket and makes the offers, which troubles no other viewer.
+  /** @param {import("./link.js").Link} link */
+  constructor({ tracker, ice, open }) {
+    this.#url = under(tracker.replace(/^http/, "ws"), "/tracker");
+    this.#ice = ice.join();
+    this.#open = open;
+    let challenged = (/** @type {Uint8Array} */ message) => void message;
+    this.#challenge = new Promise((resolve) => (challenged = (message) => void resolve(message)));
+    this.#socket = new Held((listener) => new Socket(this.#url, listener), (_, message) => {
+      const answer = readAnswer(message);
+      if (answer) this.#dials[answer.index]?.held.pipe.accept(answer.sdp);
+      else if (message instanceof Uint8Array) challenged(message);
+    });
     // A place on a TURN server is too dear to take on a guess.
-    if (servers.every((urls) => urls.startsWith("stun:"))) {
-      const configuration = { iceServers: servers.map((urls) => ({ urls })), iceCandidatePoolSize: 1 };
-      mine.connections = Array.from({ length: FIRST_DIALS }, () => create(configuration).catch(() => null));
-    }
-    setTimeout(() => {
-      mine.socket?.close();
-      for (const unused of mine.connections.splice(0)) unused.then((pc) => pc?.close());
-    }, FRESH);
-    return chosen;
-  } catch {} // the peer will say what is wrong
-}
+    if (ice.every((urls) => urls.startsWith("stun:"))) this.#dials = Array.from({ length: FIRST_DIALS }, () => this.#dial(ice));
+    setTimeout(() => this.close(), FRESH);
+  }
 
-// openSocket returns a WebSocket, which may be open already, and the messages that it has had.
-/** @param {string} url */
-export function openSocket(url) {
-  const { socket, heard } = early;
-  if (early.url !== url || !socket || socket.readyState > WebSocket.OPEN) return { socket: dial(url), heard: [] };
-  early.socket = null;
-  return { socket, heard };
-}
+  // lasts reports whether it will be of use to a peer that starts within half of FRESH.
+  get lasts() {
+    return performance.now() - this.#began < FRESH / 2;
+  }
 
-/** @param {RTCIceServer[]} iceServers */
-export async function newConnection(iceServers) {
-  const ready = early.servers === iceServers.map((server) => server.urls).join() && (await early.connections.shift());
-  return ready || create({ iceServers });
+  /** @param {string[]} ice */
+  #dial(ice) {
+    let sdp = "", gathered = () => {};
+    const complete = new Promise((resolve) => (gathered = () => resolve(null)));
+    const held = new Held((listener) => new Connection(ice.map((urls) => ({ urls })), "", listener), (kind, description, whole) => {
+      if (kind === DESCRIBED && !sdp) setTimeout(gathered, GATHERING);
+      if (kind === DESCRIBED) sdp = `${description}`;
+      if ((kind === DESCRIBED && whole) || kind === CLOSED) gathered();
+    });
+    return { held, offer: complete.then(() => sdp) };
+  }
+
+  // offer sends them. It does nothing without a ticket that is needed, or without WebCrypto: the peer then sends them itself.
+  async offer() {
+    if (!this.#open) return;
+    try {
+      const { privateKey } = /** @type {CryptoKeyPair} */ (await crypto.subtle.generateKey("Ed25519", true, ["sign"]));
+      const { d = "", x = "" } = await crypto.subtle.exportKey("jwk", privateKey);
+      const signature = await crypto.subtle.sign("Ed25519", privateKey, joined(CONTEXT, await this.#challenge));
+      if (!(await this.#dials[0]?.offer) || this.#over) return;
+      this.#seed = fromBase64(d);
+      this.#send(joined(CONTEXT, fromBase64(x), new Uint8Array(signature)));
+      for (const { offer } of this.#dials) this.#send(joined((await offer) || "none"));
+    } catch {}
+  }
+
+  /** @param {Bytes} message */
+  #send(message) {
+    if (!this.#over) this.#socket.pipe.send(CONTROL, message, message.length);
+  }
+
+  // finish leaves the socket to the peer, and returns the seed of the key that it must use, if any.
+  finish() {
+    this.#over = true;
+    return this.#seed;
+  }
+
+  // close ends all that the peer has not taken.
+  close() {
+    this.#over = true;
+    for (const held of [this.#socket, ...this.#dials.splice(0).map(({ held }) => held)]) if (held.available) held.pipe.close();
+  }
+
+  /**
+   * socket gives the peer the one that is open, if that will do.
+   * @param {string} url
+   * @param {PipeListener} listener
+   * @param {(token: string) => void} adopt has the peer ask for a connection that has been answered
+   */
+  socket(url, listener, adopt) {
+    if (url !== this.#url || !this.#socket.available) return;
+    this.#socket.take((...event) => {
+      const answer = readAnswer(event[1]);
+      if (!answer) return listener(...event);
+      this.#adopted = this.#dials[answer.index]?.held;
+      if (this.#adopted?.available) adopt(answer.token);
+      this.#adopted = undefined;
+    })();
+    return this.#socket.pipe;
+  }
+
+  /**
+   * connect gives it the connection that it is adopting, or else one whose offer has gone to nobody.
+   * @param {RTCIceServer[]} iceServers
+   * @param {string} offer
+   * @param {PipeListener} listener
+   */
+  connect(iceServers, offer, listener) {
+    // The peer must have read the answer before it hears that the connection is open.
+    if (this.#adopted) return Object.assign(this.#adopted.pipe, { accept: this.#adopted.take(listener) });
+    if (offer || this.#seed || this.#ice !== iceServers.map(({ urls }) => urls).join()) return;
+    const spare = this.#dials.shift()?.held;
+    spare?.take(listener)();
+    return spare?.pipe;
+  }
 }

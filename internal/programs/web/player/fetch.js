@@ -15,6 +15,23 @@ async function readUpTo(body, limit) {
 }
 
 /**
+ * get rejects unless a whole answer of up to limit bytes comes. Only one with the status 200 is read.
+ * @param {string} url
+ * @param {number | Promise<number>} limit
+ * @param {AbortController} request
+ */
+export async function get(url, limit, request) {
+  try {
+    // The browser's own cache would write every segment to disk, and none is wanted twice.
+    const { status, body } = await fetch(url, { signal: request.signal, credentials: "omit", cache: "no-store" });
+    return { status, bytes: status === 200 && body ? await readUpTo(body, await limit) : new Uint8Array() };
+  } catch (error) {
+    request.abort();
+    throw error;
+  }
+}
+
+/**
  * fetchObject calls ended once, and never before it returns. The status is 0 if no whole answer of up to limit bytes came.
  * @param {string} url
  * @param {number} limit
@@ -22,11 +39,7 @@ async function readUpTo(body, limit) {
  * @returns {() => void} A way to give up.
  */
 export function fetchObject(url, limit, ended) {
-  const request = new AbortController(), nothing = new Uint8Array();
-  // The browser's own cache would write every segment to disk, and none is wanted twice.
-  fetch(url, { signal: request.signal, credentials: "omit", cache: "no-store" })
-    .then(async ({ status, body }) => ({ status, bytes: status === 200 && body ? await readUpTo(body, limit) : nothing }))
-    .catch(() => (request.abort(), { status: 0, bytes: nothing }))
-    .then(({ status, bytes }) => ended(status, bytes));
+  const request = new AbortController();
+  get(url, limit, request).then(({ status, bytes }) => ended(status, bytes), () => ended(0, new Uint8Array()));
   return () => request.abort();
 }

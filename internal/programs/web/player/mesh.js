@@ -1,18 +1,22 @@
 // Starts the peer, which is Go's, as WebAssembly. See ../wasm.
 
 import newGo from "go:wasm_exec";
-import { hasNoWebRTC, startEarly } from "./early.js";
+import { FRESH, Handshakes } from "./early.js";
 import { Forbidden } from "./errors.js";
 import { fetchObject } from "./fetch.js";
-import { Connection, Socket } from "./pipes.js";
+import { skim } from "./link.js";
+import { Connection, hasNoWebRTC, Socket } from "./pipes.js";
 import { isForbidden } from "./policy.js";
-import { clearTimeout, now, setTimeout, startWorker } from "./timers.js";
+import { Prelude } from "./prelude.js";
+import { canPlay } from "./source.js";
+import { clearTimeout, now, setTimeout, sleep, startWorker } from "./timers.js";
 
 /**
  * @typedef {object} Host What the peer needs of the element.
- * @property {number} lead
+ * @property {() => number} lead
  * @property {() => number} upload
  * @property {() => void} delayed The download has failed, or is slow.
+ * @property {(playing: boolean) => void} prelude Segments are being played with no peer, or no longer are.
  * @property {() => void} changed The peer's state has.
  * @property {(segment: DueSegment) => void} play
  * @property {(due: number) => void} missed
@@ -58,11 +62,14 @@ async function fetchModule() {
   return { read: () => patiently(reader.read()), stop: () => frozen.abort() };
 }
 
-// compile calls halfway when so much has come, since a tracker will not wait for all of a slow download. ../pack defines MODULE_BYTES.
-/** @param {() => void} halfway */
-async function compile(halfway) {
-  const file = await fetchModule();
-  let left = MODULE_BYTES / 2;
+// What has come by the first look is taken to have needed so many ms.
+const BEFORE_LOOKING = 150;
+
+// compile calls nearing once the rest should soon have come, since a tracker will not wait for all of a slow download. ../pack defines MODULE_BYTES.
+/** @param {(() => void) | null} nearing */
+async function compile(nearing) {
+  const file = await fetchModule(), began = performance.now() - BEFORE_LOOKING;
+  let come = 0;
   /** @type {Error | undefined} */
   let broken;
   const body = new ReadableStream({
@@ -74,7 +81,8 @@ async function compile(halfway) {
   });
   const counter = new TransformStream({
     transform(chunk, out) {
-      if (left > 0 && (left -= chunk.length) <= 0) halfway();
+      come += chunk.length;
+      if (nearing && ((performance.now() - began) * (MODULE_BYTES - come)) / come < FRESH / 2) nearing = (nearing(), null);
       out.enqueue(chunk);
     },
   });
@@ -97,16 +105,16 @@ let compiled = null;
 const FIRST_WAIT = 1000, LONGEST_WAIT = 15000;
 
 /**
- * @param {() => void} halfway
+ * @param {() => void} nearing
  * @param {Host} player
  * @param {AbortSignal} signal
  */
-async function download(halfway, player, signal) {
+async function download(nearing, player, signal) {
   const delayed = () => signal.aborted || player.delayed();
   for (let wait = FIRST_WAIT; ; wait = Math.min(2 * wait, LONGEST_WAIT)) {
     const slow = setTimeout(delayed, SLOW);
     try {
-      return await (compiled ??= compile(halfway));
+      return await (compiled ??= compile(nearing));
     } catch (error) {
       compiled = null;
       if (signal.aborted || !(error instanceof TypeError)) throw error;
@@ -115,7 +123,7 @@ async function download(halfway, player, signal) {
       clearTimeout(slow);
     }
     if (wait > FIRST_WAIT) delayed(); // one failure is not worth a word
-    await new Promise((resolve) => setTimeout(() => resolve(null), wait * (0.5 + Math.random())));
+    await sleep(wait * (0.5 + Math.random()));
     signal.throwIfAborted();
     if (isForbidden(moduleAddress())) throw new Forbidden(`a Content-Security-Policy must allow connect-src ${moduleAddress().origin}`);
   }
@@ -143,12 +151,21 @@ export const canJoin = () => "WebAssembly" in globalThis && "DecompressionStream
  */
 export async function join(link, player, signal) {
   startWorker();
-  /** @type {number | undefined} */
-  let tracker;
-  const module = await download(() => signal.aborted || (tracker = startEarly(link)), player, signal);
+  const skimmed = skim(link), prelude = skimmed && canPlay() ? new Prelude(skimmed, player, signal) : undefined;
+  await prelude?.underWay;
+  signal.throwIfAborted();
+  // Making offers would take the processor from a first picture that is on its way already.
+  let early = skimmed && !prelude?.underWay ? new Handshakes(skimmed) : undefined;
+  signal.addEventListener("abort", () => early?.close());
+  const module = await download(() => {
+    if (!skimmed || signal.aborted) return;
+    if (!early?.lasts) early = (early?.close(), new Handshakes(skimmed));
+    early.offer();
+  }, player, signal);
   /** @type {Record<string, unknown>} */
   const globals = { Object, Array, Uint8Array, JSON, Date, TextEncoder, TextDecoder, crypto, performance };
   const go = newGo(globals, setTimeout, clearTimeout), instance = await WebAssembly.instantiate(module, go.importObject);
+  const played = await prelude?.finish();
   signal.throwIfAborted();
   // An exception must never reach Go, where it would be a panic.
   /** @type {<A extends unknown[]>(call: (...args: A) => unknown) => (...args: A) => void} */
@@ -156,19 +173,24 @@ export async function join(link, player, signal) {
   /** @type {Set<string>} */
   const servers = new Set();
   const forbidden = () => servers.size > 0 && [...servers].every(isForbidden);
+  /** @type {GoPeer | undefined} */
+  let running;
+  const adopt = (/** @type {string} */ token) => signal.aborted || running?.adopt(token);
   return new Promise((resolve, reject) => {
     globals.layermeshHost = {
-      link, tracker, lead: player.lead,
+      link, tracker: skimmed?.trackerIndex, lead: player.lead(),
+      seed: early?.finish(), prelude: () => played?.(),
       upload: Math.min(player.upload(), 0), // a peer given a limit at birth would take it for what the link can carry
       /** @param {GoPeer} peer */
       joined(peer) {
+        running = peer;
         signal.onabort = () => go.exited || peer.leave();
         resolve({ ...peer, explain: (dark) => peer.explain({ dark, noWebRTC: hasNoWebRTC(), forbidden: forbidden(), offline: !navigator.onLine }) });
       },
       badLink: (/** @type {string} */ why) => reject(new URIError(why)),
-      connect: (/** @type {ConstructorParameters<typeof Connection>} */ ...args) => new Connection(...args),
-      socket: (/** @type {string} */ url, /** @type {PipeListener} */ listener) => (servers.add(url), new Socket(url, listener)),
       fetch: (/** @type {Parameters<typeof fetchObject>} */ ...[url, limit, ended]) => fetchObject(url, limit, (...reply) => go.exited || ended(...reply)),
+      connect: (/** @type {ConstructorParameters<typeof Connection>} */ ...args) => early?.connect(...args) ?? new Connection(...args),
+      socket: (/** @type {string} */ url, /** @type {PipeListener} */ listener) => (servers.add(url), early?.socket(url, listener, adopt) ?? new Socket(url, listener)),
       changed: later(player.changed),
       play: (/** @type {Handed} */ segment) => later(player.play)({ ...segment, due: now() + segment.left, ...takeOver(segment) }),
       missed: later(player.missed),

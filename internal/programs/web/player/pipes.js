@@ -1,14 +1,43 @@
 // The browser's WebRTC and WebSockets, in the shape of Go's transport.Stack.
 // No call throws, or reports an event before it has returned.
 
-import { newConnection, openSocket } from "./early.js";
+import { forbid } from "./policy.js";
 import { setTimeout } from "./timers.js";
 
 // Events, as wasm/stack.go numbers them. A message's is its lane.
-const CONTROL = 0, BULK = 1, DESCRIBED = 2, OPENED = 3, CLOSED = 4;
+export const CONTROL = 0, BULK = 1, DESCRIBED = 2, OPENED = 3, CLOSED = 4;
 
 // How long a closing connection waits for its last words to leave, in ms.
 const DRAIN = 500;
+
+/** @type {Promise<RTCCertificate> | undefined} */
+let certificate;
+/** @type {boolean | undefined} Whether a connection has ever been made, once one has been tried. */
+let made;
+
+// WebRTC may be missing, or be there only to refuse.
+export const hasNoWebRTC = () => made === false;
+
+// One certificate serves every connection: making one takes longer than a round trip.
+/** @param {RTCIceServer[]} iceServers */
+async function newConnection(iceServers) {
+  made ??= false;
+  certificate ??= RTCPeerConnection.generateCertificate(/** @type {EcKeyGenParams} */ ({ name: "ECDSA", namedCurve: "P-256" }));
+  const connection = new RTCPeerConnection({ iceServers, certificates: [await certificate] });
+  made = true;
+  return connection;
+}
+
+/** @param {string} url */
+function newSocket(url) {
+  try {
+    return Object.assign(new WebSocket(url), { binaryType: "arraybuffer" });
+  } catch (error) {
+    // A secure page may open only secure sockets.
+    if (error instanceof DOMException && error.name === "SecurityError") forbid(url);
+    throw error;
+  }
+}
 
 class Pipe {
   /** @type {(WebSocket | RTCDataChannel)[]} */
@@ -76,14 +105,11 @@ export class Socket extends Pipe {
   constructor(url, listener) {
     super(listener);
     this.attempt(() => {
-      const { socket, heard } = openSocket(url);
-      this.lanes[CONTROL] = socket;
+      const socket = (this.lanes[CONTROL] = newSocket(url));
       socket.onopen = () => this.emit(OPENED);
       socket.onmessage = (e) => this.receive(CONTROL, e.data);
       // One that the site's policy refuses has an error, and is never closed.
       socket.onclose = socket.onerror = () => this.close();
-      if (socket.readyState === WebSocket.OPEN) this.emit(OPENED);
-      for (const data of heard) this.receive(CONTROL, data);
     });
   }
 }

@@ -39,6 +39,8 @@ function own(name, reason = "", warning = "") {
 export class Status {
   /** How the element stands while it has no peer. */
   standing;
+  /** Whether the page has played without a peer, and did not give up before there was one. */
+  prelude = false;
   #skips = 0; // in a row, of the latest segments
   /** @type {Fault} Why the screen showed less than came. */
   #fault = "";
@@ -60,8 +62,10 @@ export class Status {
    * @returns {Description & { obstacle?: string }}
    */
   describe(peer, paused) {
-    if (!peer) return own(this.standing, this.standing === "downloading" ? "no_signal" : "");
-    const said = this.#describeBroadcast(peer);
+    let said = peer && this.#describeBroadcast(peer);
+    if (said && said.state !== "joining") this.prelude = false;
+    if (this.prelude && this.#skips < SKIPS_EXPLAINED) said = own(this.#fault === "no_video" ? "no_video" : "base_only", "base_only");
+    if (!said) return own(this.standing, this.standing === "downloading" ? "no_signal" : "");
     if (!paused || said.obstacle || said.state === "no_video") return said;
     return said.heading ? { ...said, advice: "The player is paused. Press play, and it will start when it can." } : { ...said, label: "Paused" };
   }

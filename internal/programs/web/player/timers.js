@@ -46,6 +46,9 @@ export function setTimeout(callback, ms = 0) {
 /** @param {number} id */
 export const clearTimeout = (id) => pending.delete(id);
 
+/** @type {(ms: number) => Promise<void>} */
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
 // A gap of over so many ms between the browser's two clocks is taken for sleep, as the peer takes it.
 const SHORTEST_SLEEP = 1000;
 let apart = Infinity, slept = 0;

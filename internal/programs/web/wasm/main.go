@@ -52,6 +52,7 @@ func main() {
 		"explain":   js.FuncOf(func(_ js.Value, args []js.Value) any { return tell(&teller, v, args[0]) }),
 		"setUpload": js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetUpload(args[0].Float()); return nil }),
 		"setLead":   js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetLead(seconds(args[0])); return nil }),
+		"adopt":     js.FuncOf(func(_ js.Value, args []js.Value) any { v.Adopt(cfg.FirstTracker, args[0].String()); return nil }),
 		"leave":     js.FuncOf(func(js.Value, []js.Value) any { v.Leave(); return nil }),
 	})
 	select {}

@@ -29,6 +29,7 @@ interface GoPeer {
   affords(limit: number): boolean;
   setUpload(limit: number): void;
   setLead(seconds: number): void;
+  adopt(token: string): void;
   leave(): void;
 }
 
@@ -36,7 +37,7 @@ interface GoPeer {
 interface Peer extends Omit<GoPeer, "explain"> { explain(dark: boolean): Explanation }
 
 /** A segment as the peer hands it over, due in so many seconds, or later by up to its doubt. A skip has no layers, and only its number. */
-interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; doubt: number; base: Bytes; top: Bytes }
+interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; doubt?: number; base: Bytes; top: Bytes }
 interface DueSegment extends Handed { due: number }
 interface Outcome extends DueSegment { reason: Fault }
 
@@ -48,7 +49,7 @@ interface Track { header: Bytes; fragment: Bytes; view: DataView; samples: Sampl
 interface Tracks { video: Track; sound: Track }
 
 /** Takes a pipe's events: the kind, and what ../../wasm/stack.go expects with it. */
-type PipeListener = (kind: number, ...details: unknown[]) => void;
+type PipeListener = (kind: number, ...details: unknown[]) => unknown;
 
 // ../../pack supplies these three.
 declare const MODULE_BYTES: number;

@@ -1,0 +1,34 @@
+// What the page makes of a link before there is a peer. The peer reads it with more care, and mends one that
+// a chat program has mangled. Such a link only starts more slowly.
+
+/** @param {string} text in unpadded base64url */
+export const fromBase64 = (text) => Uint8Array.from(atob(text.replaceAll("-", "+").replaceAll("_", "/")), (c) => c.charCodeAt(0));
+
+// A server that the page has begun to connect to is the quickest. Otherwise viewers spread over them all.
+/** @param {string[]} servers */
+function choose(servers) {
+  const warm = [...document.querySelectorAll("link[rel=preconnect]")].map((link) => link.getAttribute("href"));
+  const found = servers.findIndex((server) => warm.includes(server));
+  return found >= 0 ? found : Math.floor(Math.random() * servers.length);
+}
+
+/**
+ * @param {string} server
+ * @param {string} path
+ */
+export const under = (server, path) => server.replace(/\/*(\?.*)?$/, path);
+
+// skim returns nothing unless the link begins as a broadcaster's does, so that it cannot find another key than the peer will.
+/** @param {string} link */
+export function skim(link) {
+  const [, page, fragment, key] = link.match(/^(http[^#]*)#(key=([\w-]{43})&name=.*)$/) ?? [];
+  if (!key) return;
+  const fields = new URLSearchParams(fragment), relays = fields.getAll("relay");
+  const trackers = fields.has("tracker") ? fields.getAll("tracker") : [page], trackerIndex = choose(trackers);
+  return {
+    key: fromBase64(key), name: fields.get("name") ?? "", open: !fields.has("issuer"), ice: fields.getAll("ice"),
+    trackerIndex, tracker: trackers[trackerIndex], relay: relays.at(choose(relays)), cdn: fields.get("cdn"),
+  };
+}
+
+/** @typedef {NonNullable<ReturnType<typeof skim>>} Link */

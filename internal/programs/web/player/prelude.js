@@ -1,0 +1,176 @@
+// Plays the base from a relay or a CDN while the peer is downloading, and then hands over all that it has fetched.
+//
+// It asks one server, once for each object. Whatever goes wrong, it leaves the cure to the peer.
+
+import { get } from "./fetch.js";
+import { under } from "./link.js";
+import { now, sleep } from "./timers.js";
+import { checkBase, identify, inTime, openManifest, originTime } from "./verify.js";
+
+// Times are in ms. A first base takes about FIRST_TRIPS round trips to come, on a new connection.
+const FIRST_TRIPS = 4;
+// The peer's download would fill the line's queue and treble each of those, so it waits, for up to RIGHT_OF_WAY.
+const RIGHT_OF_WAY = 1000;
+// The rest are asked for so long AHEAD of when they are due, since they queue behind the peer's download.
+const AHEAD = 3000;
+// It looks at the time every TICK. After a LONG_GAP the computer may have slept, or its clock been set.
+const TICK = 20, LONG_GAP = 1000;
+// Until there is a peer, nobody counts what a viewer takes or holds it to the broadcaster's cap. So it ends after LONGEST.
+const LONGEST = 30000;
+// The peer waits so long for what is on its way, which it would otherwise ask for again.
+const LAST_CALL = 200;
+// No manifest or reading of the time has more bytes.
+const MOST_MANIFEST = 4 << 10, MOST_READING = 128 << 10;
+
+const localTime = () => 1000 * now();
+
+/**
+ * @typedef {object} Fetch One segment's. It has each part once that has been checked.
+ * @property {import("./verify.js").Manifest} [manifest]
+ * @property {Bytes} [raw] the manifest, as signed
+ * @property {Bytes} [base]
+ * @property {Promise<void> | null} pending
+ */
+
+export class Prelude {
+  /** @type {Promise<unknown> | undefined} It resolves once the peer's download may begin. */
+  underWay;
+  #giveWay = () => {};
+  #link; #player; #source;
+  /** @type {AbortController[]} */
+  #requests = [];
+  #over = false;
+  /** @type {Map<number, Fetch>} */
+  #fetches = new Map();
+  /** @type {import("./verify.js").Reading | undefined} */
+  #reading;
+  #looked = 0; // when it last used that
+  #next = 0; // the number after the last that was played or skipped, or 0 before a first picture
+
+  /**
+   * @param {import("./link.js").Link} link
+   * @param {Pick<import("./mesh.js").Host, "lead" | "play" | "prelude">} player
+   * @param {AbortSignal} signal
+   */
+  constructor(link, player, signal) {
+    this.#link = link;
+    this.#player = player;
+    this.#source = link.relay ?? link.cdn ?? "";
+    signal.addEventListener("abort", () => this.#stop());
+    // With tickets the objects' addresses are secret. A page that is not secure has no WebCrypto.
+    if (!this.#source || !link.open || !crypto.subtle) return;
+    this.underWay = Promise.race([new Promise((resolve) => (this.#giveWay = () => resolve(null))), sleep(RIGHT_OF_WAY)]);
+    this.#run().catch(() => {}).then(async () => {
+      this.#giveWay();
+      await sleep(AHEAD); // for the last to be shown
+      if (!this.#over) player.prelude(false);
+    });
+  }
+
+  // finish resolves once it has stopped, to a function that gives the peer its head start, as ../wasm/headstart.go reads it.
+  async finish() {
+    await Promise.race([Promise.all([...this.#fetches.values()].map((f) => f.pending)), sleep(LAST_CALL)]);
+    this.#stop();
+    return () => {
+      const fetched = [...this.#fetches].filter(([, { raw }]) => raw).map(([seq, { raw, base }]) => ({ seq, raw, base }));
+      this.#fetches.clear();
+      return { source: this.#source, fetched, next: this.#next, reading: this.#stale ? undefined : this.#reading, now: localTime() };
+    };
+  }
+
+  get #stale() {
+    return localTime() > this.#looked + LONG_GAP;
+  }
+
+  #stop() {
+    this.#over = true;
+    for (const request of this.#requests.splice(0)) request.abort();
+  }
+
+  async #run() {
+    const identity = await identify(this.#link), began = localTime();
+    // A relay speaks HTTP/1.1, so asking twice opens a connection for the manifest as well as one for the base.
+    const asks = Array.from({ length: this.#link.relay ? 2 : 1 }, () => this.#readTime(identity));
+    let reading = (this.#reading = await Promise.any(asks)), looked = (this.#looked = localTime());
+    const { segment, sent, answered } = reading;
+    // The server's word on the numbers is only a guide to what to ask for.
+    const inFlight = Math.floor((reading.newestDue - originTime(reading, looked + FIRST_TRIPS * (answered - sent)).latest) / segment);
+    if (segment < 100 || inFlight < 0) return;
+    let seq = Math.max(reading.newest - inFlight, 0), due = reading.newestDue - (reading.newest - seq) * segment;
+
+    while (localTime() < began + LONGEST) {
+      if (seq > reading.newest || this.#stale) reading = this.#reading = await this.#readTime(identity);
+      if (this.#over || seq > reading.newest) return;
+      const { manifest, base, pending } = this.#fetch(identity, seq), { earliest, latest } = originTime(reading, (looked = this.#looked = localTime()));
+      const left = (due = manifest?.due ?? due) - latest, playable = manifest && base && inTime(manifest, reading, looked);
+      if (base || this.#next) for (let n = 1; left + n * segment < AHEAD; n++) this.#fetch(identity, seq + n);
+      else if (!pending) return;
+      if (base) this.#giveWay();
+
+      if (left > (playable ? 1000 * this.#player.lead() : 0)) {
+        await Promise.race([sleep(TICK), ...(pending ? [pending] : [])]);
+        continue;
+      }
+      if (playable) {
+        const { ladder, delay } = manifest;
+        this.#player.prelude(true);
+        this.#player.play({ seq, layers: 1, ladder, delay: delay / 1000, left: left / 1000, doubt: (latest - earliest) / 1000, due: (looked + left) / 1000, base, top: base });
+      } else if (this.#next) {
+        this.#player.play(/** @type {DueSegment} */ ({ seq, layers: 0 }));
+      }
+      [seq, due] = [seq + 1, due + segment];
+      if (playable || this.#next) this.#next = seq;
+    }
+  }
+
+  // A CDN is never asked the time, since it might have kept the answer.
+  /** @param {import("./verify.js").Identity} identity */
+  async #readTime({ tag }) {
+    const address = new URL(under(this.#link.relay ?? this.#link.tracker, `/objects/${tag}/now?${crypto.randomUUID()}`)).href, asked = localTime();
+    const view = new DataView((await this.#get(address, MOST_READING)).buffer), answered = localTime();
+    // The request did not leave until there was a connection.
+    const [timing] = /** @type {PerformanceResourceTiming[]} */ (performance.getEntriesByName(address));
+    const sent = Math.min(asked + (timing?.requestStart ? timing.requestStart - timing.startTime : 0), answered);
+    const [earliest, latest, newestDue] = [4, 12, 24].map((at) => Number(view.getBigUint64(at)));
+    if (earliest > latest || latest >= 2 ** 42) throw new Error("a malformed reading of the time");
+    return { clock: view.getUint32(0), earliest, latest, sent, answered, newest: view.getUint32(20), newestDue, segment: view.getUint32(32) };
+  }
+
+  /**
+   * @param {import("./verify.js").Identity} identity
+   * @param {number} seq
+   */
+  #fetch(identity, seq) {
+    const begun = this.#fetches.get(seq);
+    if (begun) return begun;
+    /** @type {Fetch} */
+    const f = { pending: null }, folder = under(this.#source, `/objects/${identity.tag}/`);
+    // The base is asked for first, and so has the connection that is ready. It is read once the manifest gives its size.
+    const opened = Promise.resolve().then(async () => {
+      const raw = await this.#get(`${folder}${seq}.manifest`, MOST_MANIFEST);
+      const manifest = await openManifest(identity, raw);
+      if (manifest.seq !== seq) throw new Error("another segment's manifest");
+      return Object.assign(f, { manifest, raw }).manifest;
+    });
+    const size = opened.then(({ base }) => base.size, () => 0);
+    f.pending = Promise.all([opened, this.#get(`${folder}1/${seq}.layer`, size)])
+      .then(([manifest, base]) => checkBase(manifest, base).then(() => (f.base = base)))
+      .catch(() => {})
+      .then(() => void (f.pending = null));
+    this.#fetches.set(seq, f);
+    return f;
+  }
+
+  /**
+   * @param {string} address
+   * @param {number | Promise<number>} most bytes to take
+   */
+  async #get(address, most) {
+    if (this.#over) throw new Error("the prelude is over");
+    const request = new AbortController();
+    this.#requests.push(request);
+    const { status, bytes } = await get(address, most, request);
+    if (status !== 200) throw new Error(`${address} gave status ${status}`);
+    return bytes.slice();
+  }
+}
