@@ -17,12 +17,13 @@ const (
 // longestGap is the most zeros worth writing out to save a segment's header.
 const longestGap = 4096
 
-var errUnfamiliar = errors.New("the compiler's WebAssembly has changed shape; mend or remove joinData")
+var errUnfamiliar = errors.New("the compiler's WebAssembly has changed shape; mend or remove joinData and dropLines")
 
 // joinData returns the same module with its data in a few long segments. Go's linker cuts
 // it into tens of thousands, to leave out zeros. But zeros compress to nothing, and each
 // segment's address to hardly less than it was.
-func joinData(module []byte) ([]byte, error) {
+// Each change is then made to those segments.
+func joinData(module []byte, changes ...func([]segment) error) ([]byte, error) {
 	out := module[:headerLen:headerLen]
 	for r := (reader{module[headerLen:]}); len(r.rest) > 0; {
 		id, body := r.bytes(1)[0], r.bytes(r.number())
@@ -35,6 +36,11 @@ func joinData(module []byte) ([]byte, error) {
 				return nil, err
 			}
 			segments = join(segments)
+			for _, change := range changes {
+				if err := change(segments); err != nil {
+					return nil, err
+				}
+			}
 			body = binary.AppendUvarint(nil, uint64(len(segments)))
 			for _, s := range segments {
 				body = appendVector(append(appendSigned(append(body, 0, i32Const), s.address), done), s.data)

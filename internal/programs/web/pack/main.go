@@ -38,7 +38,7 @@ func main() {
 	wasm, err := os.ReadFile(raw)
 	check(err)
 	check(os.Remove(raw))
-	wasm, err = joinData(wasm)
+	wasm, err = joinData(wasm, dropLines)
 	check(err)
 
 	// Packing takes many seconds.
