@@ -5,3 +5,8 @@ lint-js: .lint/node_modules/.package-lock.json ## Check all JavaScript with ESLi
 
 .lint/node_modules/.package-lock.json: .lint/package-lock.json | npm-tools
 	npm ci --prefix .lint --ignore-scripts --no-audit --no-fund
+
+.PHONY: test-firefox
+test-firefox: build video-tools browser-tools ## Check in Firefox what the page plays before its WebAssembly has come (Linux; 1 minute)
+	@command -v firefox-esr >/dev/null || $(call install,firefox-esr)
+	go test -tags browser -count=1 -v -run ^TestPrelude -parallel 2 ./internal/programs/web/e2e -firefox firefox-esr

@@ -63,11 +63,11 @@ func TestAPageWhoseScriptsBreakOffFetchesThemAgain(t *testing.T) {
 	for _, c := range []struct {
 		file    string
 		freezes bool
-	}{{"page.js", false}, {"layermesh-player.js", false}, {"layermesh-player.js", true}} {
+	}{{"/", false}, {"/", true}, {"layermesh-player.js", false}, {"layermesh-player.js", true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			var asked atomic.Int32
 			files := http.FileServer(http.Dir(siteFolder))
-			if c.file == "page.js" { // which only the origin's own page can ask for again
+			if c.file == "/" { // the origin's own page, which ends with the player's script
 				files = web.Handler()
 			}
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -75,8 +75,10 @@ func TestAPageWhoseScriptsBreakOffFetchesThemAgain(t *testing.T) {
 					files.ServeHTTP(w, r)
 					return
 				}
-				w.Header().Set("Content-Type", "text/javascript")
-				w.Write([]byte("// half of it"))
+				whole := httptest.NewRecorder()
+				files.ServeHTTP(whole, httptest.NewRequest("GET", r.URL.Path, nil))
+				maps.Copy(w.Header(), whole.Header())
+				w.Write(whole.Body.Next(whole.Body.Len() / 2))
 				if w.(http.Flusher).Flush(); c.freezes {
 					<-r.Context().Done()
 				}
@@ -85,7 +87,7 @@ func TestAPageWhoseScriptsBreakOffFetchesThemAgain(t *testing.T) {
 			t.Cleanup(server.Close)
 			link, b := o.link, newTab(t)
 			link.Page = server.URL
-			b.before(`window.expected = (e) => e.target.matches?.("link, script")`)
+			b.before(`window.expected = (e) => e.target.matches?.("link, script") || e.error instanceof SyntaxError`)
 			eval[any](b, fmt.Sprintf("location = %q", link)) // Navigate would wait for the page to load
 			eventually(t, "a request", func() bool { return asked.Load() > 0 })
 			b.until("window.player?.stats?.received")

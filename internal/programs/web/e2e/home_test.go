@@ -30,7 +30,7 @@ type home struct {
 	pid     string // of the process that holds the namespace
 }
 
-func newHome(t testing.TB, downMbps, upMbps float64, roundTrip time.Duration) home {
+func newHome(t testing.TB, downMbps, upMbps float64, roundTrip time.Duration, options ...chromedp.ExecAllocatorOption) home {
 	holder := exec.Command("unshare", "--net", "sh", "-c", "echo $$; exec sleep infinity")
 	stdout := must(holder.StdoutPipe())
 	start(t, holder)
@@ -48,9 +48,9 @@ func newHome(t testing.TB, downMbps, upMbps float64, roundTrip time.Duration) ho
 	}
 
 	var stop func()
-	h.browser, stop = newChromium(chromedp.ModifyCmdFunc(func(cmd *exec.Cmd) {
+	h.browser, stop = newChromium(append(options, chromedp.ModifyCmdFunc(func(cmd *exec.Cmd) {
 		cmd.Path, cmd.Args = must(exec.LookPath("nsenter")), append([]string{"nsenter", "--net", "--target", h.pid}, cmd.Args...)
-	}))
+	}))...)
 	t.Cleanup(stop)
 	must(0, chromedp.Do(h.browser))
 	return h
@@ -84,8 +84,7 @@ func startMeshFrom(t testing.TB, ladder []int, copies float64, viewers int, feed
 var otherPages = flag.String("pages", "", "folders from `layermesh player` that BenchmarkFirstPicture compares with this one, separated by commas")
 
 // BenchmarkFirstPicture opens the link in a new browser, behind a home's link, from a host that compresses nothing.
-// Pages take turns, so that each meets the same load. It also reports when the first connection opened, which is
-// steadier, since the picture then waits for a segment to fall due.
+// Pages take turns, so that each meets the same load. It reports when the picture moved, and when the first connection opened.
 func BenchmarkFirstPicture(b *testing.B) {
 	for _, mbps := range []float64{50, 10} {
 		b.Run(fmt.Sprint("mbps=", mbps), func(b *testing.B) {
@@ -97,33 +96,33 @@ func BenchmarkFirstPicture(b *testing.B) {
 					go http.Serve(listener, http.FileServer(http.Dir(folder)))
 					link := o.link
 					link.Page = "http://" + listener.Addr().String()
-					h := newHome(b, mbps, mbps/5, 70*time.Millisecond)
+					// A real page is on https, and so has WebCrypto.
+					h := newHome(b, mbps, mbps/5, 70*time.Millisecond, chromedp.Flag("unsafely-treat-insecure-origin-as-secure", link.Page))
 					viewer := visit(b, h.browser).agreed()
-					viewer.before(timeFirstEvents)
+					viewer.before(timeFirstConnection)
 					time.Sleep(time.Second + rand.N(time.Second)) // to any point of a segment
 					viewer.do(chromedp.Navigate(link.String()))
-					viewer.await("a picture", func(view) bool { return eval[float64](viewer, "first.picture") > 0 })
-					pictures[i] = append(pictures[i], eval[float64](viewer, "first.picture"))
-					connections[i] = append(connections[i], eval[float64](viewer, "first.connection"))
+					v := viewer.await("a moving picture", func(v view) bool { return v.FirstPictureMs > 0 })
+					pictures[i] = append(pictures[i], v.FirstPictureMs/1000)
+					connections[i] = append(connections[i], eval[float64](viewer, "firstConnection"))
 					chromedp.Cancel(h.browser)
 					listener.Close()
 				}
 			}
 			for i, folder := range folders {
-				b.Logf("%s: connected in %.2f s; a picture in %.2f s, and %.2f s at worst", folder, median(connections[i]), median(pictures[i]), slices.Max(pictures[i]))
+				b.Logf("%s: connected in %.2f s; a moving picture in %.2f s, and %.2f s at worst", folder, median(connections[i]), median(pictures[i]), slices.Max(pictures[i]))
 			}
 			b.ReportMetric(median(pictures[0]), "median-s")
 		})
 	}
 }
 
-const timeFirstEvents = `{
-	window.first = { connection: 0, picture: 0 };
-	const note = (what) => () => (first[what] ||= performance.now() / 1000), { createDataChannel } = RTCPeerConnection.prototype;
-	addEventListener("loadeddata", note("picture"), true);
+const timeFirstConnection = `{
+	window.firstConnection = 0;
+	const { createDataChannel } = RTCPeerConnection.prototype;
 	RTCPeerConnection.prototype.createDataChannel = function (...args) {
 		const channel = createDataChannel.apply(this, args);
-		channel.addEventListener("open", note("connection"));
+		channel.addEventListener("open", () => (firstConnection ||= performance.now() / 1000));
 		return channel;
 	};
 }`

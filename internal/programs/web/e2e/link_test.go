@@ -56,7 +56,7 @@ func startTicketSite(t *testing.T, hold func(*http.Request), settings ...string)
 func TestADoctoredLinkIsSentNothingFromTheSite(t *testing.T) {
 	t.Parallel()
 	const genuine, stranger = "http://127.0.0.1:9", "http://127.0.0.1:19"
-	o, address := startTicketSite(t, func(*http.Request) {}, "CDN="+genuine+"/")
+	o, address := startTicketSite(t, func(*http.Request) {}, "CDN="+genuine+"/", "RELAYS=http://127.0.0.1:29") // only a relay makes HLS
 	public, private, _ := ed25519.GenerateKey(nil)
 	for name, doctor := range map[string]func(*streamlink.Link){
 		"nothing":                 nil,

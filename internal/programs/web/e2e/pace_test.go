@@ -23,11 +23,13 @@ func script(name string) string {
 // Segments come by the lead that the pace asks for, up to the most that is given, but are held up on the way. Of every 20, so many may be
 // skipped. The page can hide the picture, which takes it a frame, unless that has popped out into a window of its own. It returns the share of the
 // time for which the video runs in view, long after that spell, and the most by which it ever showed a picture late, and early.
-// It also returns for how long the video had next to nothing in hand.
-const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, every = 8, from = 0, dozes = 0, mostLead = 2, skips = 0, popped = false, unseen = false, frame = 1 / 30, start = standing + 0.08, seek = 0.03 }) => {
+// It also returns for how long the video had next to nothing in hand, when it first moved, for how long it stood still after that,
+// and how early it was at the end. The first segment comes so long before it is due.
+const computer = `({ length, heldUp, first = LEAD, delay = 8, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, every = 8, from = 0, dozes = 0, mostLead = 2, skips = 0, popped = false, unseen = false, frame = 1 / 30, start = standing + 0.08, seek = 0.03 }) => {
 	const step = 0.01, counted = 20, end = spell + learning + counted;
 	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, dry = 0, handed = 0, come = 0, latest = 0, earliest = 0, cue = 0, releasedAt = 0;
 	let sought = false, hiddenFrom = Infinity, onScreen = -Infinity, wasHidden = false; // onScreen is when the video's picture is due
+	let moved = Infinity, stopped = 0;
 	const awaiting = [];
 	const video = {
 		requestVideoFrameCallback: (call) => awaiting.push(call), cancelVideoFrameCallback: () => (awaiting.length = 0),
@@ -42,12 +44,12 @@ const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buf
 		},
 	};
 	const pace = new Pace(video, () => (soughtAt = Infinity), (hide) => (hiddenFrom = hide && !popped ? now + 0.035 : Infinity));
-	const all = Array.from({ length: end / length + 15 }, (_, i) => ({ start: 2 + i * length, due: LEAD - heldUp + (i + skips * Math.floor(i / (20 - skips))) * length, length, frame }));
+	const all = Array.from({ length: end / length + 15 }, (_, i) => ({ start: 2 + i * length, due: first - heldUp + (i + skips * Math.floor(i / (20 - skips))) * length, length, frame, delay }));
 	const feed = () => { // as the screen does
 		while (come < handed && pace.takes(now, all[come])) pace.makeWay(now, all[come++]), (next = now);
 	};
 	for (; now < end; now += step) {
-		while (all[handed].due - Math.min(pace.lead(length), mostLead) + heldUp <= now) handed++, (next = now), feed();
+		while (all[handed].due - (handed || first == LEAD ? Math.min(pace.lead(length), mostLead) : first + step) + heldUp <= now) handed++, (next = now), feed();
 		const moves = rate && now >= movesAt && !video.seeking && !(now > 3 && now < spell) && (now < from || now % every >= falters) && at + standing < all[come].start;
 		const shows = moves || (sought && !video.seeking), hidden = now >= hiddenFrom;
 		sought &&= video.seeking;
@@ -56,15 +58,16 @@ const computer = `({ length, heldUp, spell = 0, learning = 10, standing = 0, buf
 		if (shows && !unseen) for (const call of awaiting.splice(0)) call(0, { mediaTime: Math.floor(at / frame) * frame });
 		if (shows || (wasHidden && !hidden)) latest = Math.max(latest, now - onScreen);
 		if (!(wasHidden = hidden)) earliest = Math.max(earliest, onScreen - now);
-		if (moves) at += rate * step;
+		if (moves) [at, moved] = [at + rate * step, Math.min(moved, now)];
+		else if (now > moved) stopped += step;
 		if (now > end - counted && at >= all[come].start - 0.1) dry += step;
 		if (now >= next && now % 1 <= 1 - dozes) (next = now + pace.steer(now, all.slice(0, come).filter((s) => now < s.due + length + LATE))), feed();
 		if (now > end - counted && pace.running && !hidden) running += step;
 	}
-	return { Share: running / counted, Latest: latest, Earliest: earliest, Dry: dry };
+	return { Share: running / counted, Latest: latest, Earliest: earliest, Dry: dry, Moved: Math.min(moved, end), Stopped: stopped, EarlyAtLast: onScreen - now };
 }`
 
-type outcome struct{ Share, Latest, Earliest, Dry float64 }
+type outcome struct{ Share, Latest, Earliest, Dry, Moved, Stopped, EarlyAtLast float64 }
 
 // runComputer returns what comes of a computer with such traits, whether segments of that length come promptly or not.
 func (b tab) runComputer(length float64, traits string) map[string]outcome {
@@ -341,5 +344,28 @@ func TestTheSegmentAfterASkipIsKeptOutOfTheVideoUntilTheLastIsOver(t *testing.T)
 	eval[any](b, fmt.Sprintf("(%s)().then((all) => (window.counts = all)), 0", fmt.Sprintf(withholding, script("pace.js")+script("screen.js"))))
 	if b.until("window.counts"); !slices.Equal(eval[[]int](b, "counts"), []int{1, 2}) {
 		t.Error("the video held", eval[[]int](b, "counts"))
+	}
+}
+
+func TestAFirstPictureMovesAtOnceAndEasesIntoTheTimetableWithNoStop(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	for _, first := range []float64{0.05, 0.3, 0.6, 0.9} {
+		for _, traits := range []string{"", "start: 0.01", "start: 0.15, seek: 0.1"} {
+			model := fmt.Sprintf("{ length: 1, heldUp: 0.02, delay: 8, learning: 20, first: %v, %s }", first, traits)
+			got := eval[outcome](b, fmt.Sprintf("{ %s; (%s)(%s) }", script("pace.js"), computer, model))
+			if got.Moved > 0.3 || got.Stopped > 0 || got.Earliest > 1 || got.Latest > mostLate || got.EarlyAtLast > 0.07 {
+				t.Errorf("with %s, it gave %+.2f", model, got)
+			}
+		}
+	}
+}
+
+func TestAHeadStartLeavesTimeToFetchAtAShortDelay(t *testing.T) {
+	t.Parallel()
+	for model, got := range newVisitor(t).runComputer(1, "delay: 3, mostLead: 0.75, first: 0.75") {
+		if got.Stopped > 0 || got.Latest > mostLate {
+			t.Errorf("with %s, it gave %+.2f", model, got)
+		}
 	}
 }

@@ -52,5 +52,9 @@ addEventListener("error", (e) => {
 addEventListener("securitypolicyviolation", (e) => (seen.Errors.push(`${e.violatedDirective} refused ${e.blockedURI}`), report()));
 addEventListener("unhandledrejection", (e) => seen.Errors.push(String(e.reason)));
 addEventListener("waiting", (e) => /** @type {Player} */ (e.target).played.length && seen.Stalls++, true);
-addEventListener("loadeddata", () => ((seen.FirstPictureMs ||= performance.now()), report()), true);
+// A first picture counts once it has moved: a still may be there long before.
+addEventListener("loadedmetadata", () => video?.requestVideoFrameCallback(() => video?.requestVideoFrameCallback((_, { expectedDisplayTime }) => {
+  seen.FirstPictureMs ||= expectedDisplayTime;
+  report();
+})), true);
 console.warn = console.log = (...words) => (seen.Errors.push(words.join(" ")), report());

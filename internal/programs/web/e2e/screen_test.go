@@ -46,7 +46,7 @@ func TestTheFirstSegmentComesSoonerAndFindsTheVideoOpen(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 4)
 	b := newLoneTab(t).film(o.link)
-	b.until(`window.video?.src`)
+	b.until(`window.video?.src && window.layermeshHost`)
 	b.tamper(`(s) => { if (s.layers) window.firstLeft ??= s.left }`)
 	o.playClip()
 	b.watch(3)

@@ -187,6 +187,7 @@ func TestABrowserThatLacksSomethingPlaysFromTheRelay(t *testing.T) {
 	for name, lack := range map[string]string{"WebRTC": absentWebRTC, "working WebRTC": brokenWebRTC} {
 		t.Run(name, func(t *testing.T) {
 			b := overhear(t, o.link.String(), lack)
+			b.until("window.player?.stats?.relay") // the first pictures come before there is a peer
 			b.watch(1)
 			b.insist("errors == 0 && player.stats.relay")
 		})

@@ -192,7 +192,7 @@ export async function join(link, player, signal) {
       connect: (/** @type {ConstructorParameters<typeof Connection>} */ ...args) => early?.connect(...args) ?? new Connection(...args),
       socket: (/** @type {string} */ url, /** @type {PipeListener} */ listener) => (servers.add(url), early?.socket(url, listener, adopt) ?? new Socket(url, listener)),
       changed: later(player.changed),
-      play: (/** @type {Handed} */ segment) => later(player.play)({ ...segment, due: now() + segment.left, ...takeOver(segment) }),
+      play: (/** @type {Handed} */ segment) => prelude?.hasReported(segment.seq) || later(player.play)({ ...segment, due: now() + segment.left, ...takeOver(segment) }),
       missed: later(player.missed),
       ticket: later((/** @type {TicketRequest} */ request, /** @type {string} */ address, /** @type {(token: string, refusal?: string) => void} */ done) =>
         player.ticket(request, address).then(later(done), later((error) => done("", `${error?.message ?? error}`)))),

@@ -74,8 +74,15 @@ export class Prelude {
     return () => {
       const fetched = [...this.#fetches].filter(([, { raw }]) => raw).map(([seq, { raw, base }]) => ({ seq, raw, base }));
       this.#fetches.clear();
-      return { source: this.#source, fetched, next: this.#next, reading: this.#stale ? undefined : this.#reading, now: localTime() };
+      // The peer can carry on only from a manifest, so it may report again some that were skipped for want of theirs.
+      const next = Math.max(0, ...fetched.map(({ seq }) => (seq < this.#next ? seq + 1 : 0)));
+      return { source: this.#source, fetched, next, reading: this.#stale ? undefined : this.#reading, now: localTime() };
     };
+  }
+
+  /** @param {number} seq */
+  hasReported(seq) {
+    return seq < this.#next;
   }
 
   get #stale() {
@@ -88,7 +95,7 @@ export class Prelude {
   }
 
   async #run() {
-    const identity = await identify(this.#link), began = localTime();
+    const identity = await identify(this.#link), began = performance.now();
     // A relay speaks HTTP/1.1, so asking twice opens a connection for the manifest as well as one for the base.
     const asks = Array.from({ length: this.#link.relay ? 2 : 1 }, () => this.#readTime(identity));
     let reading = (this.#reading = await Promise.any(asks)), looked = (this.#looked = localTime());
@@ -98,7 +105,7 @@ export class Prelude {
     if (segment < 100 || inFlight < 0) return;
     let seq = Math.max(reading.newest - inFlight, 0), due = reading.newestDue - (reading.newest - seq) * segment;
 
-    while (localTime() < began + LONGEST) {
+    while (performance.now() < began + LONGEST) {
       if (seq > reading.newest || this.#stale) reading = this.#reading = await this.#readTime(identity);
       if (this.#over || seq > reading.newest) return;
       const { manifest, base, pending } = this.#fetch(identity, seq), { earliest, latest } = originTime(reading, (looked = this.#looked = localTime()));

@@ -1,0 +1,105 @@
+//go:build browser
+
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"layermesh/internal/programs/explain"
+)
+
+// openSlowly films a page whose peer's last bytes come only once they are released.
+func (b tab) openSlowly(o *origin) (release func()) {
+	module, released, files := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin"))), make(chan struct{}), http.NewServeMux()
+	files.Handle("/", http.FileServer(http.Dir(siteFolder)))
+	files.HandleFunc("/built/mesh.bin", func(w http.ResponseWriter, r *http.Request) {
+		w.Write(module[:len(module)-1000])
+		select {
+		case <-released:
+			w.Write(module[len(module)-1000:])
+		case <-r.Context().Done():
+		}
+	})
+	server := httptest.NewServer(files)
+	b.Cleanup(func() { server.CloseClientConnections(); server.Close() })
+	link := o.link
+	link.Page = server.URL
+	b.before("{" + framesProbe + "}")
+	eval[any](b, fmt.Sprintf("location = %q", link)) // Navigate would wait for the page to load
+	return func() { close(released) }
+}
+
+// awaitVideo returns once a newcomer would find a segment about to fall due.
+func (o *origin) awaitVideo(delaySeconds int) {
+	eventually(o.t, "a whole delay of video", func() bool { return len(o.dueTimes()) > delaySeconds+2 })
+}
+
+const notingRequests = `{
+	const real = fetch;
+	window.asked = [];
+	window.fetch = (url, how) => real(url, how).then((reply) => (reply.ok && asked.push(String(url).split("?")[0]), reply));
+}`
+
+func TestThePeerCarriesOnFromThePreludeWithNothingRepeatedOrLost(t *testing.T) {
+	t.Parallel()
+	relay := newAddress()
+	o := startOrigin(t, small, 6, usualDelay, "RELAYS=http://"+relay)
+	o.playClip()
+	start(t, exec.Command(layermesh, "relay", o.link.String(), "--listen", relay))
+	o.awaitVideo(8)
+	// The second outlasts all that had been made when it began.
+	for _, alone := range []int{1, 11} {
+		t.Run(fmt.Sprint("after ", alone), func(t *testing.T) {
+			t.Parallel()
+			b := newLoneTab(t)
+			b.before(listening + notingRequests)
+			release := b.openSlowly(o)
+			b.until(fmt.Sprintf(`window.reported?.filter((s) => s.layers).length >= %d`, alone))
+			b.insist(`player.state == "base_only" && !player.paused && !player.stats`, `!(told.length = 0)`)
+			release()
+			b.await("every layer", func(v view) bool { return v.lately(2, 3, 3) })
+			b.wantOnTime(o)
+			b.wantTold([]explain.Message{}...)
+			b.insist(`handed.every((s, i) => s.Seq == handed[0].Seq + i && s.Layers)`)
+			if twice := eval[[]string](b, `asked.filter((url, i) => /manifest|layer$/.test(url) && asked.indexOf(url) < i)`); len(twice) > 0 {
+				t.Error("these were fetched twice:", twice)
+			}
+		})
+	}
+}
+
+// notingChannels counts the data channels that open before the peer has started, and the bytes that they ever bring.
+const notingChannels = `{
+	const { createDataChannel } = RTCPeerConnection.prototype;
+	window.early = { opened: 0, bytes: 0 };
+	RTCPeerConnection.prototype.createDataChannel = function (...args) {
+		const channel = createDataChannel.apply(this, args);
+		channel.addEventListener("open", () => {
+			if (window.layermeshHost) return;
+			early.opened++;
+			channel.addEventListener("message", ({ data }) => (early.bytes += data.byteLength));
+		});
+		return channel;
+	};
+}`
+
+func TestAConnectionThatOpensDuringTheDownloadBringsTheVideo(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 60)
+	o.playClip()
+	o.addNativeViewers(2)
+	o.awaitVideo(5)
+	b := newLoneTab(t)
+	b.before(notingChannels)
+	release := b.openSlowly(o)
+	b.until("window.early?.opened")
+	release()
+	b.watch(1)
+	b.until("early.bytes > 20e3")
+}
