@@ -43,7 +43,7 @@ func (h HeadStart) giveTo(now mesh.Time, p *peer.Peer) {
 func (v *Viewer) Adopt(tracker mesh.Addr, token string) {
 	v.loop.Do(func(now mesh.Time) {
 		if addr := v.endpoint.Adopt(now, tracker, token); addr != 0 {
-			v.peer.Meet(now, tracker, addr)
+			v.peer.Sources.Meet(now, tracker, addr)
 		}
 	})
 }

@@ -26,6 +26,7 @@ Many people are arriving at once. This page will try again by itself.
 // An export keeps them apart, since its host may have a policy that allows nothing inline.
 func inlined(files map[string]file) file {
 	page := strings.NewReplacer(
+		`<script src="hint.js">`, "<script>"+string(files["hint.js"].plain),
 		`<script type="module" src="page.js"></script>`, "",
 		`<link rel="modulepreload" href="`+script+`">`, `<base href="built/">`, // where the script looks for its files
 		"</body>", `<script type="module" async>`+string(files["page.js"].plain)+`</script><script type="module">`+string(files[script].plain)+"</script></body>",

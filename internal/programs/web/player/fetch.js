@@ -23,7 +23,7 @@ async function readUpTo(body, limit) {
 export async function get(url, limit, request) {
   try {
     // The browser's own cache would write every segment to disk, and none is wanted twice.
-    const { status, body } = await fetch(url, { signal: request.signal, credentials: "omit", cache: "no-store" });
+    const { status, body } = await fetch(url, { signal: request.signal, cache: "no-store" });
     return { status, bytes: status === 200 && body ? await readUpTo(body, await limit) : new Uint8Array() };
   } catch (error) {
     request.abort();

@@ -8,7 +8,7 @@ import { now, sleep } from "./timers.js";
 import { checkBase, identify, inTime, openManifest, originTime } from "./verify.js";
 
 // Times are in ms. A first base takes about FIRST_TRIPS round trips to come, on a new connection.
-const FIRST_TRIPS = 4;
+const FIRST_TRIPS = 3;
 // The peer's download would fill the line's queue and treble each of those, so it waits, for up to RIGHT_OF_WAY.
 const RIGHT_OF_WAY = 1000;
 // The rest are asked for so long AHEAD of when they are due, since they queue behind the peer's download.
@@ -134,10 +134,10 @@ export class Prelude {
   /** @param {import("./verify.js").Identity} identity */
   async #readTime({ tag }) {
     const address = new URL(under(this.#link.relay ?? this.#link.tracker, `/objects/${tag}/now?${crypto.randomUUID()}`)).href, asked = localTime();
-    const view = new DataView((await this.#get(address, MOST_READING)).buffer), answered = localTime();
-    // The request did not leave until there was a connection.
+    const view = new DataView((await this.#get(address, MOST_READING)).buffer), readAt = performance.now(), read = localTime();
+    // The request did not leave until there was a connection, and the page may have been busy when the answer came.
     const [timing] = /** @type {PerformanceResourceTiming[]} */ (performance.getEntriesByName(address));
-    const sent = Math.min(asked + (timing?.requestStart ? timing.requestStart - timing.startTime : 0), answered);
+    const [sent, answered] = timing?.requestStart ? [asked + timing.requestStart - timing.startTime, read - (readAt - timing.responseStart)] : [asked, read];
     const [earliest, latest, newestDue] = [4, 12, 24].map((at) => Number(view.getBigUint64(at)));
     if (earliest > latest || latest >= 2 ** 42) throw new Error("a malformed reading of the time");
     return { clock: view.getUint32(0), earliest, latest, sent, answered, newest: view.getUint32(20), newestDue, segment: view.getUint32(32) };

@@ -5,15 +5,6 @@ const FIRST_WAIT = 1000, LONGEST_WAIT = 15000;
 // A script that has not come after so many ms is asked for again, though the first request may yet succeed.
 const FROZEN = 10000;
 
-/** @param {string} name */
-const built = (name) => new URL(`built/${name}`, location.href).href;
-
-// The first pictures come from one of the link's relays, or else its CDN, or else they need the peer. That is begun while the player's script is coming.
-const fields = new URLSearchParams(location.hash.slice(1)), sources = fields.getAll(fields.has("relay") ? "relay" : "cdn");
-const href = sources[Math.floor(Math.random() * sources.length)];
-const hint = href && !fields.has("issuer") ? { rel: "preconnect", href } : { rel: "preload", as: "fetch", href: built("mesh.bin") };
-document.head.append(Object.assign(document.createElement("link"), { crossOrigin: "anonymous", ...hint }));
-
 const player = /** @type {import("../player/layermesh-player.js").LayermeshPlayer} */ (document.querySelector("layermesh-player"));
 
 const entitle = () => (document.title = [player.name, player.label].filter(Boolean).join(" · "));
@@ -35,7 +26,8 @@ if (document.querySelector("base")) {
 // A browser remembers a module that failed by its address, so each try has its own.
 for (let tries = 0; !customElements.get("layermesh-player"); tries++) {
   const rest = Math.min(FIRST_WAIT * 2 ** tries, LONGEST_WAIT) * (0.5 + Math.random());
-  await Promise.race([import(built(`layermesh-player.js${tries ? `?try=${tries}` : ""}`)).catch(() => sleep(rest)), sleep(FROZEN + rest)]);
+  const { href } = new URL(`built/layermesh-player.js${tries ? `?try=${tries}` : ""}`, location.href);
+  await Promise.race([import(href).catch(() => sleep(rest)), sleep(FROZEN + rest)]);
 }
 
 export {};
