@@ -79,7 +79,7 @@ func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 	return playout.Place{
 		Aim: p.aim(), Since: p.gate.Since(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.room().Roomy(),
 		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
-		CutOff: p.tide.CutOffAt(), Backed: p.Sources.parent.Backs(), HeldOut: p.Sources.parent.Stats().AllFull && p.parents.Alive(now) == 0,
+		CutOff: p.tide.CutOffAt(), Backed: p.Sources.parent.Backs(), Stocking: p.Sources.parent.Stocking(), HeldOut: p.Sources.parent.Stats().AllFull && p.parents.Alive(now) == 0,
 	}
 }
 

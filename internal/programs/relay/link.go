@@ -2,6 +2,7 @@ package relay
 
 import (
 	"iter"
+	"math"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -17,6 +18,8 @@ const (
 	deafAfter = 500 * time.Millisecond
 	// One that was receiving for under easyBusy of a round could have taken much more.
 	easyBusy = 0.7
+	// A cut leaves the viewers who are kept cutUse of what drained. The rest is for catching up.
+	cutUse = 0.93
 	// After a cut, more is tried in firstHold. Each further cut makes that four times as long, up to longestHold.
 	firstHold   = 2 * time.Second
 	longestHold = time.Minute
@@ -38,7 +41,7 @@ type pace struct {
 func (p *pace) beyondHelp() bool { return p.slow && p.tried }
 
 func (p *pace) begin() {
-	if p.lag = 0; !p.beyondHelp() {
+	if !p.beyondHelp() {
 		*p = pace{}
 	}
 }
@@ -56,18 +59,19 @@ func (p *pace) measure(now mesh.Time, got int, busy bool, base float64) {
 	if base > 0 {
 		p.lag = min(max(p.lag-timeFor(got, base), 0), 2*mostLag)
 	}
-	p.slow = p.slow || p.tried && p.behind()
 }
 
 func (p *pace) behind() bool { return p.lag >= mostLag }
+func (p *pace) losing() bool { return p.lag > mostLag/2 }
 func (p *pace) easy() bool   { return p.busy < easyBusy*round && !p.behind() }
 
 // link finds out when a relay's link, or its processor, carries less than the operator said.
 //
 // When most viewers fall behind, the limit is cut to the rate that has just drained. If those who are kept
-// fall behind even so, their own downloads are to blame, and the limit is lifted. While most have time to spare, it rises.
+// fall behind even so, and less drains than before, their own downloads are to blame, and the limit is lifted. While most have time to spare, it rises.
 type link struct {
 	limit   float64 // an upload, in place of the operator's; or 0
+	carried float64 // the rate that had drained at the last cut
 	drained [round]int
 	reviews int
 	hold    time.Duration
@@ -77,41 +81,55 @@ type link struct {
 // review takes the viewers who have places, and the bytes that have reached them since the last. Rates are in bytes a second.
 func (l *link) review(now mesh.Time, guests iter.Seq[*guest], drained int, base, upload float64) {
 	l.drained[l.reviews%round], l.reviews = drained, l.reviews+1
-	place := 1.01 * headroom * base / mostShare // the upload that has room for one, however it is rounded
-	if share, behind := poll(guests, (*guest).behind); share > 0.5 && behind > 1 {
-		sum := 0
-		for _, bytes := range l.drained {
-			sum += bytes
-		}
-		// What drained was all video, so it needs no headroom. The port's share leaves a tenth in which to catch up.
-		l.limit = min(max(headroom*float64(sum)/(round*reviewEvery).Seconds(), place), upload)
-		l.cut, l.hold = now, min(max(4*l.hold, firstHold), longestHold)
-		for g := range guests {
-			g.lag, g.tried = 0, true
-		}
+	place := 1.001 * headroom * base / mostShare // the upload that has room for one, however it is rounded
+	if _, behind := poll(guests, (*guest).behind); behind > 0 {
+		l.judge(now, guests, base, place)
 	}
 	if l.reviews%round != 0 {
 		return
 	}
 	easy, _ := poll(guests, (*guest).easy)
-	_, witnesses := poll(guests, func(*guest) bool { return true })
-	slow := false
 	for g := range guests {
-		if g.easy() && g.active {
+		if g.easy() && g.active && g.lag == 0 {
 			g.slow, g.tried = false, false
 		} else if easy >= 0.5 && g.lag > mostLag/4 {
 			g.slow = true
 		}
-		slow, g.busy, g.heard, g.active = slow || g.slow, 0, g.active, false
+		g.busy, g.heard, g.active = 0, g.active, false
 	}
 	if l.limit > 0 && easy >= 0.5 && now >= l.cut+l.hold {
 		l.limit += max(l.limit/4, place)
 	}
-	if l.limit >= upload || slow && witnesses == 0 {
+	if l.limit >= upload {
 		l.limit = 0
 	}
 	if l.limit == 0 && now > l.cut+2*longestHold {
 		l.hold = 0
+	}
+}
+
+// judge decides what is to blame for a viewer who is behind.
+func (l *link) judge(now mesh.Time, guests iter.Seq[*guest], base, place float64) {
+	rate := 0.0
+	for _, bytes := range l.drained {
+		rate += float64(bytes) / (round * reviewEvery).Seconds()
+	}
+	share, losing := poll(guests, (*guest).losing)
+	tried, _ := poll(guests, func(g *guest) bool { return g.tried })
+	switch {
+	case share <= 0.5:
+	case losing == 1 || tried > 0.5 && rate < cutUse*l.carried:
+		for g := range guests {
+			g.slow = g.slow || g.losing()
+		}
+		l.limit = 0
+	default:
+		held := 0.0
+		for g := range guests {
+			g.lag, g.tried, held = 0, true, held+1
+		}
+		l.limit, l.carried = place*max(min(math.Floor(cutUse*rate/base), held-1), 1), rate
+		l.cut, l.hold = now, min(max(4*l.hold, firstHold), longestHold)
 	}
 }
 

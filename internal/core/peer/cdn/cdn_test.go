@@ -185,7 +185,11 @@ func TestItTakesTheLayersThatItsDownloadCarries(t *testing.T) {
 			t.Run(fmt.Sprint(kbps, far), func(t *testing.T) {
 				o := newOffice(t)
 				o.download, o.tamper = kbps*mesh.Kbps, func(_ cdn.Request, a *answer) { a.delay = far }
-				if played := o.join(relay).run(30 * s); len(played) < 26 || strings.Contains(played, "0") {
+				least := 26
+				if kbps < 800 { // it first gets 4 s in hand
+					least = 24
+				}
+				if played := o.join(relay).run(30 * s); len(played) < least || strings.Contains(played, "0") {
 					t.Errorf("it began with %q", played)
 				}
 				o.steady(60, layers)

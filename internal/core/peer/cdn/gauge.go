@@ -71,7 +71,7 @@ func (g *gauge) measure(now mesh.Time, arrived int64, awaited bool) {
 		span = max(span-g.trip, span/4)
 	}
 	switch sample := float64(arrived-g.arrived) / span.Seconds(); {
-	case sample < g.rate && (span < leastSample || !g.pressed):
+	case sample < g.rate && (span < leastSample || !g.pressed && g.measured != 0):
 	case sample < g.rate && g.measured == 0:
 		g.rate = sample
 	default:

@@ -73,8 +73,11 @@ type Parent struct {
 	lot                float64   // drawn once, from 0 to 1: it says whether a cap shuts this viewer out
 	named              uint32    // the number after the newest, by the news
 	newsAt, newsDue    mesh.Time // when that last came, and the soonest that it is asked for again
+	manifestAt         mesh.Time // when a source last gave the newest
 	guessed            bool      // the time, when it last asked
 	timedAt, askedTime mesh.Time // when the clock was last content or a relay was asked for the time, and when one last was
+	started            bool
+	stockedAt          mesh.Time // on the origin's clock: when a slow download will have its stock, or 0
 	lastBase           string    // who sent one
 
 	// These are each one more than a segment's number.
@@ -157,6 +160,8 @@ func (p *Parent) Round(now mesh.Time, v Viewer) {
 	v.Alone = v.Alone && now-p.joined > f.Delay/joinDivisor
 	p.gauge.review(now, f, p.Download)
 	p.purse.fill(now, f)
+	p.started = v.Started
+	p.planStart(now)
 	p.askManifests(now, v)
 	if p.askBases(now, v) && v.Started {
 		p.seed(now, v)
@@ -208,7 +213,8 @@ func (p *Parent) askManifests(now mesh.Time, v Viewer) {
 		p.ask(now, Object{Kind: Manifest, Seq: p.named - 1}, true)
 	}
 	renewal, _ := p.Timetable.Renewal(now)
-	puzzled := late > f.Segment/2 && (feed != timetable.Paused || v.Alone || now > renewal)
+	// A relay has each manifest some time after it is made, so what counts is whether they have stopped coming.
+	puzzled := late > f.Segment/2 && now-p.manifestAt > 3*f.Segment/2 && (feed != timetable.Paused || v.Alone || now > renewal)
 	if puzzled || p.newsAt == 0 || v.Alone && now-p.newsAt > newsEvery {
 		p.readNews(now, max(f.NoticeEvery()/2, NewsPeriod))
 	}
@@ -216,8 +222,10 @@ func (p *Parent) askManifests(now mesh.Time, v Viewer) {
 
 // askBases asks for those that the mesh has had its chance at, oldest first, and reports whether there was room for them all.
 func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
+	// A relay's bytes cost nothing more, so a newcomer does not wait to see what the mesh will bring.
+	early := v.Alone || v.Queued || p.stockedAt != 0 || p.stats.FromRelays > p.stats.FromCDN && now-p.joined <= p.Window.Format().Delay/joinDivisor
 	wanted := func(slot *serving.Slot) bool {
-		return slot != nil && slot.Playable(slot.Have) == 0 && (v.Alone || v.Queued || p.Clock.Age(now, slot.Manifest) >= baseAge)
+		return slot != nil && slot.Playable(slot.Have) == 0 && (early || p.Clock.Age(now, slot.Manifest) >= baseAge)
 	}
 	for slot := range p.Window.All() {
 		if slot.Seq >= p.fetched && slot.Playable(slot.Have) > 0 && p.Clock.Age(now, slot.Manifest) < baseAge && !v.Alone {
@@ -226,15 +234,14 @@ func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
 		if !wanted(slot) {
 			continue
 		}
-		missing, awaited := p.missing(slot, 1), p.awaited(baseLane)
-		left := p.Clock.LastChance(slot.Due) - now
+		missing, left := p.missing(slot, 1), p.Clock.LastChance(slot.Due)-now
 		if !v.Started { // its first word of the time includes a handshake, and the next will be closer
 			left = slot.Due - p.Clock.Earliest(now)
 		}
 		switch {
-		case missing == 0, left < 0:
-		case max(p.gauge.trip, p.gauge.time(awaited))+p.gauge.time(int(slot.Bytes(missing))) > left && wanted(p.Window.Slot(slot.Seq+1)): // trying would make that late too
-		case awaited > 0 && p.lastBase == "", !p.gauge.hasRoom(awaited-slot.Sizes[0], 0): // the first comes alone, and then at least two at a time
+		case missing == 0, left < 0, slot.Due < p.stockedAt && slot.Manifest != p.Window.Newest():
+		case p.arrival(now, int(slot.Bytes(missing))) > now+left && wanted(p.Window.Slot(slot.Seq+1)): // trying would make that late too
+		case p.awaited(baseLane) > 0 && p.lastBase == "", p.arrival(now, 0) > now+p.gauge.trip+queueTime: // the first comes alone
 			p.gauge.holdBack()
 			return false
 		case p.askBlocks(now, slot, 1, missing, true):

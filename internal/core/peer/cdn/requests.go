@@ -23,12 +23,12 @@ const (
 
 type request struct {
 	Request
-	from        *source
-	lane        lane
-	pieces      stream.Set // the blocks that it is for
-	size        int        // of those
-	behind      int        // with all else that was awaited then
-	at, overdue mesh.Time
+	from                  *source
+	lane                  lane
+	pieces                stream.Set // the blocks that it is for
+	size                  int        // of those
+	behind                int        // with all else that was awaited then
+	at, expected, overdue mesh.Time
 }
 
 // hold is a request that is not to be made again for a while.
@@ -84,7 +84,10 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	}
 	behind := p.awaited(topLane) + r.size
 	wait := patience + 2*from.took + p.gauge.longest(behind, p.Window.Format())
-	p.open = append(p.open, request{Request{from.Address, o}, from, r.lane, r.pieces, r.size, behind, now, now + wait})
+	if r.lane == baseLane && p.unfed() && len(p.roster.all) == 1 { // with nowhere else to go, a slow answer is better than beginning again
+		wait += p.slow()
+	}
+	p.open = append(p.open, request{Request{from.Address, o}, from, r.lane, r.pieces, r.size, behind, now, p.arrival(now, r.size), now + wait})
 	p.purse.spend(p.open[len(p.open)-1].price())
 	p.Driver.Get(Request{from.Address, o}, limit)
 	return true
@@ -106,6 +109,20 @@ func (p *Parent) awaited(upto lane) (bytes int) {
 		}
 	}
 	return bytes
+}
+
+// arrival returns when so many more bytes of the base should have come, after those that are on their way.
+// A driver does not say how far an answer has got, so one that is late is taken to have half to go.
+func (p *Parent) arrival(now mesh.Time, bytes int) mesh.Time {
+	free, late := now+p.gauge.trip, 0
+	for i := range p.open {
+		if r := &p.open[i]; r.lane == baseLane && r.expected < now {
+			late += r.size / 2
+		} else if r.lane == baseLane {
+			free = max(free, r.expected)
+		}
+	}
+	return free + p.gauge.time(late+bytes)
 }
 
 // Coming returns the blocks of a segment that have been asked for.
@@ -130,8 +147,19 @@ func (p *Parent) giveUp(now mesh.Time) {
 			p.Driver.Cancel(r.Request)
 			r.from.timed(min(now-r.at, p.slow()))
 			p.fail(now, r, Failed)
+		} else if p.inTheWay(now, i) {
+			p.open = slices.Delete(p.open, i, i+1)
+			p.Driver.Cancel(r.Request)
 		}
 	}
+}
+
+// inTheWay reports whether a request for a base takes half of a slow download from an earlier one that is late.
+func (p *Parent) inTheWay(now mesh.Time, i int) bool {
+	r := &p.open[i]
+	return r.lane == baseLane && p.gauge.time(r.size) > leastSample && slices.ContainsFunc(p.open[:i], func(first request) bool {
+		return first.lane == baseLane && first.from == r.from && p.Window.Contains(first.Seq) && now > first.expected+patience
+	})
 }
 
 func (p *Parent) slow() time.Duration { return max(p.Window.Format().Delay/slowDivisor, 2*patience) }
@@ -154,6 +182,7 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 	p.gauge.answered(now-r.at, r.behind)
 	if p.count(r.from.Source, r, len(body)); r.size > 0 {
 		p.gauge.measure(now, p.arrived(), p.awaited(topLane) > 0)
+		p.planStart(now)
 	}
 	if !p.take(now, r, body) {
 		p.roster.blame(now, r.from, r.lane, false, p.Rand)
@@ -211,7 +240,9 @@ func (p *Parent) take(now mesh.Time, r request, body []byte) bool {
 			return false
 		}
 		if next, _ := p.Window.Span(); m.Seq >= next && p.Window.Slot(m.Seq) == nil {
-			p.AddManifest(now, m)
+			if p.AddManifest(now, m); p.Window.Newest() == m {
+				p.manifestAt = now
+			}
 		}
 		return true
 	case News:
