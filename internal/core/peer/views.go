@@ -66,7 +66,6 @@ func (p *Peer) means(now mesh.Time) quality.Means {
 		Tide: p.tide.Level(), Tight: p.gate.Tight(p.cover()), Speed: p.budget.Goodput() / p.tide.Supply(),
 		Layers: p.downlink.Layers(p.window.Format()),
 	}
-	m.Tide += p.Sources.parent.Allowance()
 	if p.cfg.Unshaped {
 		m.Layers = min(m.Layers, p.budget.Layers(p.window.Format()))
 	}
