@@ -48,7 +48,7 @@ func (s *Server) watch() {
 			s.log.Info("on air", "seq", c.seq)
 		}
 		was = c.status
-		snap.CDN.Problem, _ = s.cdnProblem.Load().(string)
+		snap.CDN.Problem = s.prober.problem()
 		s.measure(&snap)
 		s.dashboard.Record(snap)
 	}

@@ -58,7 +58,7 @@ type Server struct {
 	seeding    atomic.Pointer[seeding] // nil while it has no part in the mesh
 	serving    atomic.Bool             // it has the broadcast as it stands
 	objects    *objectserver.Server
-	cdnProblem atomic.Value // a string, once the CDN has been tried
+	prober     *prober
 	dashboard  *dashboard.Dashboard
 
 	link    atomic.Pointer[streamlink.Link]
@@ -150,7 +150,8 @@ func (s *Server) start(o Options) error {
 	s.tasks.Go(f.run)
 	s.tasks.Go(t.run)
 	s.tasks.Go(s.steerCDN)
-	s.tasks.Go(s.probeCDN)
+	s.prober = &prober{server: s}
+	s.tasks.Go(s.prober.run)
 	s.watch()
 	if cfg.Synthetic {
 		s.tasks.Go(func() { ingest.Synthesize(s.ctx, s.intake) })

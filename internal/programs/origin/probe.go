@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/stream"
@@ -21,9 +22,22 @@ const (
 	failedProbes = 2
 )
 
-// probeCDN fetches the origin's own newest manifest as a viewer would, until the server closes.
+// prober fetches the origin's own newest manifest through the CDN, as a viewer would.
 // A safety net that is broken would otherwise show only when it was needed.
-func (s *Server) probeCDN() {
+type prober struct {
+	server *Server
+	found  atomic.Value // a string, once the CDN has been tried
+}
+
+// problem says why the CDN is failing, if it is.
+func (p *prober) problem() string {
+	why, _ := p.found.Load().(string)
+	return why
+}
+
+// run goes on until the server closes.
+func (p *prober) run() {
+	s := p.server
 	for ticks, failures := time.Tick(probeEvery), 0; ; {
 		select {
 		case <-ticks:
@@ -32,18 +46,19 @@ func (s *Server) probeCDN() {
 		}
 		var err error
 		if list, _ := s.roster.current(); list.CDN != "" && s.condition().status == dashboard.OnAir {
-			err = s.fetchManifest(list.CDN, s.keeper.Status().Last.Seq)
+			err = p.fetchManifest(list.CDN, s.keeper.Status().Last.Seq)
 		}
 		if failures++; err == nil {
 			failures = 0
-			s.cdnProblem.Store("")
+			p.found.Store("")
 		} else if failures >= failedProbes {
-			s.cdnProblem.Store(err.Error())
+			p.found.Store(err.Error())
 		}
 	}
 }
 
-func (s *Server) fetchManifest(cdn string, seq uint32) error {
+func (p *prober) fetchManifest(cdn string, seq uint32) error {
+	s := p.server
 	ctx, cancel := context.WithTimeout(s.ctx, probeEvery)
 	defer cancel()
 	id := s.broadcast.Identity()

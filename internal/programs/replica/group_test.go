@@ -57,7 +57,7 @@ func TestEveryServerCanBeReplacedWhileViewersPlay(t *testing.T) {
 			t.Errorf("a viewer with no UDP is served by %q, and the relay is %s", address, listed[4].Address)
 		}
 	}
-	w.until("a new member counts the seven in the mesh, and the relay", func() bool { return newest.audience() == 8 })
+	w.until("a new member counts all nine viewers, and the relay", func() bool { return newest.audience() == 10 })
 }
 
 // With one viewer there is no neighbour to hide the loss.
