@@ -178,7 +178,7 @@ func (r *Relay) replan(ctx context.Context) {
 			}
 			d.format, baseLen = r.source.format(), r.source.latestBase(now)
 		})
-		d.layers = stats.Aim
+		d.layers = max(stats.Aim, stats.Layers) // with no mesh it has no aim, and takes what the origin gives
 		d.hls += (r.ration.drawn() - d.hls*reviewEvery.Seconds()) / rationMemory.Seconds()
 		now := node.Now()
 		p := r.places.review(now, d, baseLen)

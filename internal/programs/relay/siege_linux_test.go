@@ -119,7 +119,7 @@ func from(network, host int) *http.Transport {
 	return &http.Transport{DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, byte(network), byte(host+1))}}).DialContext}
 }
 
-func (s *siege) viewerAt(b *testing.B, host int) *firewalled {
+func (s *siege) viewerAt(b testing.TB, host int) *firewalled {
 	defer func(usual http.RoundTripper) { http.DefaultTransport = usual }(http.DefaultTransport)
 	http.DefaultTransport = from(0, host)
 	return join(b, s.link)

@@ -201,7 +201,7 @@ func (p *Parent) askManifests(now mesh.Time, v Viewer) {
 		return now - p.Clock.PlayTime(due) + time.Duration((1-manifestAge)*float64(f.Delay))
 	}
 	for seq, _ := p.Window.Span(); seq < newest.Seq; seq++ {
-		if p.Window.Slot(seq) == nil && overdue(seq) >= 0 {
+		if seq > 0 && p.Window.Slot(seq) == nil && overdue(seq) >= 0 {
 			p.ask(now, Object{Kind: Manifest, Seq: seq}, true)
 		}
 	}

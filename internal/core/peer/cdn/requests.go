@@ -86,6 +86,8 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	wait := patience + 2*from.took + p.gauge.longest(behind, p.Window.Format())
 	if r.lane == baseLane && p.unfed() && len(p.roster.all) == 1 { // with nowhere else to go, a slow answer is better than beginning again
 		wait += p.slow()
+	} else if o.Kind == Manifest && o.Seq >= p.made() { // the source holds it until it is made
+		wait += p.Window.Format().Segment
 	}
 	p.open = append(p.open, request{Request{from.Address, o}, from, r.lane, r.pieces, r.size, behind, now, p.arrival(now, r.size), now + wait})
 	p.purse.spend(p.open[len(p.open)-1].price())
@@ -172,7 +174,7 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 	}
 	r := p.open[i]
 	p.open = slices.Delete(p.open, i, i+1)
-	if r.from.timed(min(now-r.at, p.slow())); now-r.at > p.slow() && r.lane <= baseLane {
+	if r.from.timed(min(now-r.at, p.slow())); now-r.at > p.slow() && (r.lane == baseLane || r.lane == signedLane && !r.from.Relay) {
 		r.from.doubt(now)
 	}
 	if outcome != Got {

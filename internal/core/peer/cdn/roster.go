@@ -65,7 +65,7 @@ func (s *source) doubt(now mesh.Time) {
 
 // strike has it rest.
 func (s *source) strike(now mesh.Time, l lane, full bool, rest time.Duration) {
-	if l <= baseLane {
+	if l == baseLane || l == signedLane && !s.Relay { // it leaves its place at a relay only if that fails it over the base
 		s.doubt(now)
 	}
 	s.lanes[l], s.failing = standing{s.lanes[l].strikes + 1, full, now, now + rest}, true

@@ -44,10 +44,10 @@ func (a *audience) Play(_ mesh.Time, p peer.Play) {
 	}
 }
 
-// socketsOnly is a stack whose connections never begin, so that thousands of viewers fit in a process.
-type socketsOnly struct{ transport.Stack }
+// httpsOnly is a stack whose connections never begin, so that thousands of viewers fit in a process.
+type httpsOnly struct{ transport.Stack }
 
-func (socketsOnly) Connect(*transport.Description, transport.Events) transport.Conn { return noConn{} }
+func (httpsOnly) Connect(*transport.Description, transport.Events) transport.Conn { return noConn{} }
 
 type noConn struct{ transport.Conn }
 
@@ -58,7 +58,7 @@ func (o *origin) joinWithoutWebRTC(n int) *audience {
 	a, stack := &audience{}, must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
 	o.t.Cleanup(func() { stack.Close() })
 	for range n {
-		o.t.Cleanup(viewer.Join(socketsOnly{stack}, o.link, peer.Config{}, a).Leave)
+		o.t.Cleanup(viewer.Join(httpsOnly{stack}, o.link, peer.Config{}, a).Leave)
 		time.Sleep(10 * time.Millisecond)
 	}
 	return a
@@ -111,8 +111,8 @@ func BenchmarkRelay(b *testing.B) {
 		ladder         []int
 		cores, viewers int
 	}{
-		{"websocket", full, 1, 170}, {"websocket", full, 4, 600},
-		{"websocket-base", full[:1], 1, 1000}, {"websocket-base", full[:1], 4, 2000}, // the first has places for 600
+		{"objects", full, 1, 170}, {"objects", full, 4, 600},
+		{"objects-base", full[:1], 1, 1000}, {"objects-base", full[:1], 4, 2000}, // the first has places for 600
 		{"hls", full, 1, 300},
 	} {
 		b.Run(fmt.Sprintf("%s/cores=%d/viewers=%d", c.kind, c.cores, c.viewers), func(b *testing.B) {
