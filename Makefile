@@ -50,7 +50,8 @@ APART := ./internal/lab/swarm ./internal/programs/origin ./internal/programs/rel
 test: lint player video-tools race-tools ## Lint, then run tests under the race detector, simulations and real browsers
 	go test -race -count=1 -timeout 20m $$(go list ./... | grep -v -e /internal/ledger$$ $(addprefix -e ,$(APART:.%=%$$)))
 	go test -race -count=1 $(filter-out %/origin,$(APART))
-	GOMAXPROCS=4 go test -race -count=1 ./internal/programs/origin # few at a time: all share one process, and with segments of 200 ms its slightest stall is a skip
+	go test -race -count=1 ./internal/programs/origin
+	go test -count=1 ./internal/programs/origin # the race detector's own stalls would make its viewers skip
 	go test -count=1 -run ^TestSimulated ./internal/lab/sim ./internal/lab/explore
 	go test -count=1 ./internal/core/... ./internal/ledger # the failure rates, the attacks on whole meshes and the ledger have no goroutines, and are too slow under the race detector
 	$(MAKE) test-browser

@@ -46,3 +46,9 @@ It needs every other member to be named, and is refused if any is heard within f
 A lone origin that has been rebooted still asks its lone trackers for the time, and their intervals now go through the same agreement as any other source. Their word is not signed, so they are heard only
 then, only on a whole disk, and never to put the clock forward. With tickets they are not heard at all, which replaces a check against the `Date` header of the ticket site. A first version heard them
 with tickets too, but a lone tracker that lied could then have brought back tickets that expired during the outage. The encoder gives the time in any case.
+
+## Skips that were the race detector's
+
+The origin's tests run dozens of origins and viewers in one process, with segments of 200 ms. Under the race detector their viewers skipped a segment in six runs of eight.
+A goroutine that slept 5 ms at a time showed why. In two runs with the detector, the whole process stood still eight times for 70 to 120 ms, and one run had skips. `strace` put four of those stalls at the moment
+when the detector maps its shadow memory afresh. In two runs without it there was no such stall, and no skip. So the tests now run both ways, and count skips only without it.

@@ -2,4 +2,5 @@
 
 package known
 
-const raceDetector = false
+// RaceDetector says whether the tests were built with it.
+const RaceDetector = false

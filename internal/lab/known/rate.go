@@ -54,7 +54,7 @@ func (r Rate) Holds(t *testing.T) bool {
 	if os.Getenv(unmasked) != "" {
 		return false
 	}
-	if raceDetector {
+	if RaceDetector {
 		t.Skip("many runs of one goroutine are slow under the race detector, and show it nothing")
 	}
 	t.Parallel()

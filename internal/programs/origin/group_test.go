@@ -14,6 +14,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
@@ -181,11 +182,12 @@ func (a *audience) reach(t *testing.T, seq uint32) (skipped []uint32) {
 	return skipped
 }
 
+// wantNoSkip counts skips only without the race detector, which now and then stops the whole process for over half a segment. `make test` runs both ways.
 func (a *audience) wantNoSkip(t *testing.T, e *encoder) {
 	t.Helper()
 	e.more(t, 5)
 	acks := e.acked()
-	if skipped := a.reach(t, acks[len(acks)-1].Seq); len(skipped) > 0 {
+	if skipped := a.reach(t, acks[len(acks)-1].Seq); len(skipped) > 0 && !known.RaceDetector {
 		t.Errorf("viewers skipped %v", skipped)
 	}
 }
