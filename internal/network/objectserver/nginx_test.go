@@ -19,13 +19,14 @@ import (
 	"layermesh/internal/network/objectserver"
 )
 
+// Nginx counts the requests for an entry in ten bits. Without proxy_cache_min_uses, each 1,024th goes past the lock.
 const nginxConfig = `daemon off; master_process off; user root; pid nginx.pid; error_log stderr; events { worker_connections 12000; }
 http {
 	access_log off; client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;
 	proxy_cache_path cache keys_zone=objects:1m;
 	server {
 		listen unix:%s backlog=12000;
-		location / { proxy_pass %s; proxy_cache objects; proxy_cache_lock on; }
+		location / { proxy_pass %s; proxy_cache objects; proxy_cache_lock on; proxy_cache_min_uses 0; }
 	}
 }`
 

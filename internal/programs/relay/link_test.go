@@ -390,3 +390,22 @@ func TestAViewerIsNotPutOutForAnotherWhoseOwnDownloadHasJustBecomeTooSlow(t *tes
 		}
 	}
 }
+
+// They all catch up at once, each at a small part of the rate that it has been used to.
+func TestAfterAnOutageAFullRelaysViewersLoseOnlyWhatWasNearlyDue(t *testing.T) {
+	for outage := 8 * time.Second; outage < 14*time.Second; outage += 350 * time.Millisecond {
+		c := newCrowd(uint64(outage), 7, 8.5)
+		c.seat(7)
+		c.pass(15 * time.Second)
+		c.outage = true
+		c.pass(outage)
+		c.outage = false
+		c.pass(20 * time.Second)
+		gone := int((outage - format.Delay + crowdLag) / format.Segment)
+		for i, g := range c.viewers {
+			if skipped := g.peer.Stats().Skipped; skipped > gone+3 {
+				t.Errorf("after %v, viewer %d skipped %d, of which %d were past due", outage, i, skipped, gone)
+			}
+		}
+	}
+}

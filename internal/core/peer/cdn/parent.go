@@ -77,6 +77,8 @@ type Parent struct {
 	guessed            bool      // the time, when it last asked
 	timedAt, askedTime mesh.Time // when the clock was last content or a relay was asked for the time, and when one last was
 	started            bool
+	pace               float64   // the rate at which the last base came, if that was from a relay
+	pacedAt            mesh.Time // and when
 	stockedAt          mesh.Time // on the origin's clock: when a slow download will have its stock, or 0
 	lastBase           string    // who sent one
 
@@ -207,7 +209,8 @@ func (p *Parent) askManifests(now mesh.Time, v Viewer) {
 	}
 	late := overdue(newest.Seq + 1)
 	if late >= 0 && (feed != timetable.Paused || p.named > newest.Seq+1) {
-		p.ask(now, Object{Kind: Manifest, Seq: newest.Seq + 1}, true)
+		next, _ := p.Window.Span() // an earlier one would not be kept, and so would be asked for without end
+		p.ask(now, Object{Kind: Manifest, Seq: max(newest.Seq+1, next)}, true)
 	}
 	if late >= 0 && p.named > newest.Seq+2 {
 		p.ask(now, Object{Kind: Manifest, Seq: p.named - 1}, true)
@@ -237,6 +240,8 @@ func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
 		missing, left := p.missing(slot, 1), p.Clock.LastChance(slot.Due)-now
 		if !v.Started { // its first word of the time includes a handshake, and the next will be closer
 			left = slot.Due - p.Clock.Earliest(now)
+		} else if left > 0 && now-p.joined > slot.Format.Delay { // only its first pictures wait until the last moment
+			left = max(p.Clock.PlayTime(slot.Due)-now, 0)
 		}
 		switch {
 		case missing == 0, left < 0, slot.Due < p.stockedAt && slot.Manifest != p.Window.Newest():

@@ -16,6 +16,8 @@ const (
 	patience = 750 * time.Millisecond
 	// Another source is tried if an answer takes one part in slowDivisor of the delay.
 	slowDivisor = 4
+	// A full relay can give each of its viewers about placeRate bases.
+	placeRate = 1.15
 	// An object that a source lacks is not asked of it again for lackWait, nor one that it had wrong for wrongWait. A cache is slow to change its mind.
 	lackWait  = 500 * time.Millisecond
 	wrongWait = 2 * time.Second
@@ -124,7 +126,19 @@ func (p *Parent) arrival(now mesh.Time, bytes int) mesh.Time {
 			free = max(free, r.expected)
 		}
 	}
+	if p.unfed() && p.pace > 0 {
+		return free + max(p.gauge.time(late+bytes), time.Duration(float64(late+bytes)/p.paceAt(now)*float64(time.Second)))
+	}
 	return free + p.gauge.time(late+bytes)
+}
+
+// paceAt returns the rate at which to expect a base from a relay. After a gap all of its viewers catch up at once, so that may be no more than a place.
+func (p *Parent) paceAt(now mesh.Time) float64 {
+	f := p.Window.Format()
+	if now-p.pacedAt > 3*f.Segment {
+		return placeRate * f.Rate(1)
+	}
+	return max(p.pace, placeRate*f.Rate(1))
 }
 
 // Coming returns the blocks of a segment that have been asked for.
@@ -190,7 +204,9 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 		p.roster.blame(now, r.from, r.lane, false, p.Rand)
 		p.holds = append(p.holds, hold{r.Request, now + wrongWait})
 	} else if r.from.served(r.lane); r.lane == baseLane {
-		p.lastBase = r.Source
+		if p.lastBase, p.pace = r.Source, 0; r.from.Relay {
+			p.pace, p.pacedAt = float64(r.size)/max(now-r.at-p.gauge.trip, time.Millisecond).Seconds(), now
+		}
 	}
 }
 

@@ -32,8 +32,8 @@ func guideConfig(a, b, own string) string {
 		"server {", "server { listen "+own+";").Replace(config)
 }
 
-// cdn is nginx, taking turns at two relays and obeying their Cache-Control.
-type cdn struct {
+// hlsCache is nginx, taking turns at two relays and obeying their Cache-Control.
+type hlsCache struct {
 	dir, address string // of the master playlist
 	relays       []relayProcess
 	origin       *origin
@@ -44,11 +44,11 @@ func fullLadder(o *origin) {
 	o.encode("test", "--layers-kbps", "400,1200,2400")
 }
 
-func startCDN(t *testing.T, feed func(*origin)) cdn {
+func startCDN(t *testing.T, feed func(*origin)) hlsCache {
 	o := startOrigin(t, nil, 0, usualDelay)
 	feed(o)
 	a, b, own := newAddress(), newAddress(), newAddress()
-	c := cdn{origin: o, dir: t.TempDir(), relays: []relayProcess{o.startRelay(a, "--proxies", "127.0.0.1"), o.startRelay(b, "--proxies", "127.0.0.1")}}
+	c := hlsCache{origin: o, dir: t.TempDir(), relays: []relayProcess{o.startRelay(a, "--proxies", "127.0.0.1"), o.startRelay(b, "--proxies", "127.0.0.1")}}
 	if err := os.WriteFile(filepath.Join(c.dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, guideConfig(a, b, own)), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -66,7 +66,7 @@ func startCDN(t *testing.T, feed func(*origin)) cdn {
 }
 
 // count returns how many lines of the proxy's log match.
-func (c cdn) count(pattern string) int {
+func (c hlsCache) count(pattern string) int {
 	return len(regexp.MustCompile(pattern).FindAll(must(os.ReadFile(filepath.Join(c.dir, "access.log"))), -1))
 }
 
