@@ -100,7 +100,9 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 		if c := p.tide.Carriers(); !root {
 			l.Carriers, l.Carried = c.Parents, c.Layers
 		}
-		l.PassOn, l.Reach = p.demand.PassOn(policy.Aim, policy.Upload, p.downlink.Rate())
+		if p.plan.UpToDate() {
+			l.PassOn, l.Reach = p.demand.PassOn(policy.Aim, policy.Upload, p.downlink.Rate())
+		}
 	}
 	return policy
 }
@@ -112,7 +114,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}
-	p.view.Late = p.plan.Short(now)
+	p.view.Late, p.view.Lopsided = p.plan.Short(now), p.tide.Carriers().Layers > 0
 	p.view.Jammed = p.downlink.Jammed()
 	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)
 	p.view.Dark = (p.playout.Dark() > 0 || withheld) && !p.view.Narrow && !p.congestion.Suspected(now)

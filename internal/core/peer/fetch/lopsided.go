@@ -31,6 +31,11 @@ func (f *Fetcher) toPassOn(slot *serving.Slot, age float64, p *Policy) stream.Se
 	}
 	beyond, coming := slot.Upto(p.Lopsided.Reach)&^slot.Upto(p.Aim), slot.Have|f.outlook.at(slot.Seq).expected
 	room := p.Lopsided.PassOn*slot.Format.Segment.Seconds() - float64(slot.Bytes(beyond&coming))
+	// The top layer has the fewest holders, and its blocks are the last to be offered. So the last place is kept for one.
+	top := beyond &^ slot.Upto(p.Lopsided.Reach-1)
+	if top&coming == 0 && room*float64(top.Len()) < 1.5*float64(slot.Bytes(top)) {
+		beyond = top
+	}
 	if block := f.rarest(slot.Seq, beyond&^coming); float64(slot.Bytes(block))/2 < room {
 		return block
 	}

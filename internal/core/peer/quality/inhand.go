@@ -17,6 +17,8 @@ const (
 	// It counts on fetching at surePace times the rate that it aims for, and on spareSeconds of video besides.
 	surePace     = 0.8
 	spareSeconds = 0.3
+	// It is up to date while it lacks under easyLag of a delay of video.
+	easyLag = 0.35
 )
 
 // ease says how much of the base is in hand, from 0 for too little to 1 for enough. What is in hand is
@@ -56,4 +58,8 @@ func (p *Plan) shed(now mesh.Time) {
 		owed += missing(aim)
 		p.window.SetAim(slot.Seq, aim)
 	}
+	p.lag = owed / f.Rate(p.Layers()) / f.Delay.Seconds()
 }
+
+// UpToDate reports whether the viewer has so little of its own left to fetch that it can fetch for others.
+func (p *Plan) UpToDate() bool { return p.lag < easyLag }

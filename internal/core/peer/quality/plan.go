@@ -63,6 +63,8 @@ type Plan struct {
 	clock    *clock.Clock
 	joined   mesh.Time
 	selector Selector
+	damper   damper
+	lag      float64   // the video that it has yet to fetch, as a part of the delay
 	stopped  mesh.Time // when the stream was last found to have, or 0
 }
 
@@ -83,7 +85,9 @@ func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {
 	if m.Tight {
 		p.selector.Set(1)
 	} else {
-		p.selector.Follow(f, m.Tide, m.Speed, m.Layers)
+		before := p.Layers()
+		p.selector.Follow(f, m.Tide, m.Speed, min(m.Layers, p.damper.most(now, before)))
+		p.damper.moved(now, p.Layers()-before)
 	}
 	p.apply(now, v, m.Layers)
 }

@@ -161,3 +161,30 @@ func TestOnlyWhatWasOldWhenTheStreamCameBackWasHeldBack(t *testing.T) {
 		t.Errorf("held back: the old one %v, and the young one %v", v.HeldBack(old), v.HeldBack(young))
 	}
 }
+
+func TestADownloadThatIsNearALayersRateSeldomChangesTheAim(t *testing.T) {
+	v, m := watching(5, 5, 5, 5, 5, 5, 5, 5), plenty
+	var rises []time.Duration
+	for after := time.Duration(0); after < 5*time.Minute; after += time.Second {
+		before := v.Layers()
+		m.Layers = all - 1 + int(after/time.Second)%2
+		if v.Follow(now+after, v.Viewer, m); v.Layers() > before {
+			rises = append(rises, after)
+		}
+	}
+	if len(rises) < 4 || len(rises) > 10 || rises[0] != time.Second {
+		t.Errorf("it took the layer again after %v", rises)
+	}
+}
+
+func TestALayerThatKeepsFailingIsGivenUp(t *testing.T) {
+	for every, want := range map[int]int{2: all - 1, 10: all} {
+		v := watching(5, 5, 5, 5, 5, 5, 5, 5)
+		for i := range 40 {
+			v.Played(show.First, all-1+min(i%every, 1))
+		}
+		if v.follow(plenty); v.Layers() != want {
+			t.Errorf("having missed its top layer once in %d, it aims for %d", every, v.Layers())
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package quality
+
+// A picture that keeps changing is worse than a steady one that is a little poorer. A download that is
+// near a layer's rate would cause that, and so would a layer that the mesh brings only now and then.
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// A viewer gives up its top layer when it has missed that in mostMissed of the recent segments.
+	// The latest has a weight of missGain.
+	mostMissed = 0.25
+	missGain   = 0.06
+	// A layer that it gives up may be taken again at once, as after a shock. But if the aim
+	// turns downwards a second time within turnMemory, it stays down for holdTime.
+	turnMemory = 2 * time.Minute
+	holdTime   = 40 * time.Second
+)
+
+// damper keeps a viewer from going back and forth between two qualities.
+type damper struct {
+	missed     float64   // the share of recent segments
+	rose       bool      // the last change was upwards
+	fell, held mesh.Time // when the aim last turned downwards, and until when it may not rise
+}
+
+// Played notes how many layers of a segment were.
+func (p *Plan) Played(seq uint32, layers int) {
+	if aim := p.window.Aim(seq); aim == p.Layers() && aim > 1 && layers > 0 {
+		p.damper.note(layers < aim)
+	}
+}
+
+func (d *damper) note(missed bool) {
+	if d.missed *= 1 - missGain; missed {
+		d.missed += missGain
+	}
+}
+
+// most returns the most layers to aim for, given how many are aimed for now.
+func (d *damper) most(now mesh.Time, layers int) int {
+	switch {
+	case d.missed > mostMissed && layers > 1:
+		return layers - 1
+	case now < d.held:
+		return layers
+	}
+	return stream.MaxLayers
+}
+
+// moved notes by how many layers the aim has just risen.
+func (d *damper) moved(now mesh.Time, by int) {
+	if by == 0 {
+		return
+	}
+	if by < 0 && d.rose {
+		if d.fell != 0 && now-d.fell < turnMemory {
+			d.held = now + holdTime
+		}
+		d.fell = now
+	}
+	d.rose, d.missed = by > 0, 0
+}
