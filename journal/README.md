@@ -72,6 +72,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 
 | entry | decision |
 | --- | --- |
+| [one-order-of-blocks](one-order-of-blocks.md) | The origin seeds in one order, on standing requests, and owes its relays the base. |
 | [origin-seeding](origin-seeding.md) | The origin's children tell it which blocks they cannot find. |
 | [origin-children](origin-children.md) | Half of its places go by length of service. |
 | [request-floods](request-floods.md) | High priority uses up a child's fair share. |

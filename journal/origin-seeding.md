@@ -1,5 +1,7 @@
 # How the origin seeds
 
+The order of offers below is superseded by [one order of blocks](one-order-of-blocks.md). Needs and doubt remain.
+
 **Decided.** The origin offers each block to one child at a time, the least spread first, as fast as its uplink drains. Its children tell it four
 times a second which blocks they **need** and cannot find. It offers those again, and *doubts* whoever was offered what the others lack. A count over
 all children cannot be swayed by a few, and a need earns only an offer.

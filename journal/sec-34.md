@@ -26,3 +26,5 @@ Offers to liars keep a nearly due block fresh, so the turns went to younger segm
 `TestSteadyLiarsInHalfOfTheOriginsPlacesCannotTakeThePicture` (130 liars leave 82%) and `TestSteadyLiarsWhoComeFirstTakeNoSegmentWithLuck`.
 The last was seed 15's run. [K15](K15.md)'s mends dealt its luck afresh without mending this, and so did those of [test-7](test-7.md#seeds-27-to-65). It is now seed 7's; of seeds 1 to 60, 55 and 60 fail too.
 `TestLiarsWhoComeFirstCannotTakeTheOriginsPlacesWithLuck` is the one run of seeds 1 to 200 in which liars who keep their addresses take some.
+
+**Since then,** [one order of blocks](one-order-of-blocks.md) has replaced the turns and what was owed by length of service. With a relay that the broadcaster vouches for, this attack takes nothing.

@@ -32,3 +32,5 @@ Cuts in its line of 1.5 s and 3 s, on the real programs, cost 8 and 7 segments b
 Probably the liars take their first copies while the honest are still dialling, but that was not traced. `TestLiarsTakeNoneOfALongFreezesBacklog` is expected to fail.
 
 **Tests.** `TestLiarsWhoSitOutAFreezeOfTheOriginCannotTakeThePicture`, `TestAChildsPlaceIsKeptOnlyIfTheOriginWasAwayAndOnlyForAWhile`.
+
+**Since then,** [one order of blocks](one-order-of-blocks.md) has replaced the turns and what was owed by length of service. With a relay that the broadcaster vouches for, this attack takes nothing.

@@ -5,6 +5,7 @@
 package member
 
 import (
+	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -40,6 +41,8 @@ type Member struct {
 	newest    *stream.Manifest
 	notice    *wire.Notice
 	nextBrief mesh.Time
+
+	listed, believed []ed25519.PublicKey // of relays
 }
 
 // New returns a member that is serving, and has announced nothing. If nobody can reach its tracker, that needs no network.
@@ -85,8 +88,21 @@ func (m *Member) Post(_ mesh.Time, b stream.Bulletin) {
 		m.tell(frameOf((*wire.Bulletin)(&b)), m.lone...)
 		if list, err := servers.Decode(b.Body); b.Topic == stream.Servers && err == nil {
 			m.Tracker.Members = len(list.Addresses(servers.Member))
+			m.listed = nil
+			for _, s := range list.Servers {
+				if s.Role == servers.Relay {
+					m.listed = append(m.listed, s.Key)
+				}
+			}
+			m.Vouch(m.believed)
 		}
 	}
+}
+
+// Vouch gives the keys of the relays that the origin knows of, beside those in the signed list of servers.
+func (m *Member) Vouch(keys []ed25519.PublicKey) {
+	m.believed = keys
+	m.Seeder.Vouch(slices.Concat(m.listed, keys))
 }
 
 // Shared takes what another member's [tracker.Config.Share] has sent.

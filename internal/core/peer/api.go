@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -20,6 +21,7 @@ type Config struct {
 	Trackers     int             // how many the stream's link names
 	FirstTracker mesh.Addr       // the tracker to ask first, or 0 for any
 	Self         mesh.Addr
+	RelayKey     ed25519.PrivateKey // if it is a relay: the key for which the origin may vouch
 	Meter        mesh.Meter
 	HTTPS        cdn.Driver // nil in a driver that never gives the peer [Sources]
 

@@ -37,3 +37,14 @@ func TestTheOriginIsToldOfABlockThatOnlyALiarHas(t *testing.T) {
 		t.Error("a viewer was told too")
 	}
 }
+
+func TestAChildOfTheOriginIsSentItsFirstBlocksWithoutARoundTrip(t *testing.T) {
+	w := newTown(t, []int{400, 500, 700}, 12*mesh.Mbps)
+	n := w.join(3.2 * mesh.Mbps)
+	w.run(20*time.Second - time.Millisecond)
+	before := n.peer.Stats()
+	w.run(time.Millisecond + 2*(n.away+w.nodes[mesh.Origin].away))
+	if after := n.peer.Stats(); after.FromOrigin == before.FromOrigin || after.DuplicateBytes > 0 {
+		t.Errorf("a round trip after a segment came out, it had %d bytes of it, and had wasted %d", after.FromOrigin-before.FromOrigin, after.DuplicateBytes)
+	}
+}

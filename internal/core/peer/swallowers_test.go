@@ -172,11 +172,9 @@ func TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture(t *testin
 	}
 }
 
-// While they are silent the audience claims freely, and so is the last in turn when they all speak.
+// While they are silent the audience claims freely, which must not count against it when they all speak.
 func TestLiarsWhoClaimInBurstsCannotTakeThePicture(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "sec-34", `the audience had`) {
-		return
-	}
+	t.Parallel()
 	if got := afterSwallowers(t, 12, 100, swallower{aim: 1, pulses: true}); got < 0.99 {
 		t.Errorf("the audience had %.1f%% of its pictures", 100*got)
 	}

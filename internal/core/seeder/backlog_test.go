@@ -47,19 +47,6 @@ func TestABaseOfTheBacklogGetsMoreCopiesTheSoonerItIsDue(t *testing.T) {
 	}
 }
 
-func TestABaseThatHasNoTimeToSpreadMakesWayForTheNext(t *testing.T) {
-	s, oldest := returning(t, 30)
-	crowd, seg := s.crowd(12), s.show.Segment(oldest)
-	for _, child := range crowd {
-		s.Say(child, &wire.Needs{Holdings: []wire.Holding{{Seq: oldest, Pieces: seg.Upto(1) &^ stream.Only(stream.ManifestPiece)}}})
-	}
-	left := seg.Due - s.Now
-	s.run(left)
-	if n := s.copies(crowd...)[wire.Ref{Seq: oldest, Piece: 1}]; n > 4 {
-		t.Errorf("it sent %d copies of a block with %v to go", n, left)
-	}
-}
-
 func TestOffersOfABacklogShareTheirAdverts(t *testing.T) {
 	s, _ := returning(t, 15)
 	s.Say(ann, s.show.Subscribe(100_000))

@@ -70,6 +70,7 @@ type line struct {
 	failing mesh.Time // when it was first cut since a child last found it clear, or 0
 	leapt   bool      // the last change was a leap
 	full    float64   // the upload at which it was last found full, or 0 after a flood
+	relayed bool      // some child is vouched for
 	doubted bool      // over doubtShare of them are held up, and not only by their silence
 }
 
@@ -123,6 +124,11 @@ func (l *line) rise(now, clear mesh.Time, idle bool) {
 	}
 }
 
+// witness reports whether a child finds the line clear, and is believed. Where the broadcaster vouches for some, only they are.
+func (l *line) witness(c *serving.Child) bool {
+	return c.Testimony.Steady() && (c.Vouched || !l.relayed)
+}
+
 // heldUp returns when a child was sent a slice that has been held up, or 0, and whether it is stuck.
 func heldUp(now mesh.Time, c *serving.Child) (sent mesh.Time, stuck bool) {
 	switch t := c.Testimony; {
@@ -138,8 +144,9 @@ func heldUp(now mesh.Time, c *serving.Child) (sent mesh.Time, stuck bool) {
 // The origin is idle if it has no child, or nothing to send.
 func (l *line) review(now, due mesh.Time, idle bool) (cut, flooded bool) {
 	var clear mesh.Time
+	l.relayed = slices.ContainsFunc(l.server.Children(), vouched)
 	for _, c := range l.server.Children() {
-		if l.heard = max(l.heard, c.Heard()); c.Testimony.Steady() {
+		if l.heard = max(l.heard, c.Heard()); l.witness(c) {
 			clear = max(clear, c.Testimony.Sent)
 		}
 	}
@@ -195,7 +202,7 @@ func (l *line) hear(now mesh.Time) verdict {
 		t := c.Testimony
 		sent, stuck := heldUp(now, c)
 		if sent == 0 {
-			if v.unheard = v.unheard || t.Steady() && now-t.Sent < witnessLife; t.Sent > settled {
+			if v.unheard = v.unheard || l.witness(c) && now-t.Sent < witnessLife; t.Sent > settled {
 				v.prompt++
 			}
 			continue
@@ -220,7 +227,7 @@ func (s *Seeder) followLine(now mesh.Time) {
 	if !cut {
 		return
 	}
-	for _, c := range slices.Backward(s.server.Children()) {
+	for _, c := range slices.Backward(s.strangers()) {
 		n := len(s.server.Children())
 		if sent, _ := heldUp(now, c); sent != 0 && (n > s.line.affordable() || flooded && n > leastHeld) {
 			s.dismiss(now, c.Addr)

@@ -14,11 +14,8 @@ const (
 	// at firstDoubt, or a liar would gain by being replaced with another.
 	doubtGain  = 0.1
 	firstDoubt = 0.4
-	// Needs cost nothing to claim, so those of a child that already takes over
-	// believedGreed fair shares of the uplink go unheard.
-	believedGreed = 1.5
-	// The eldest is the child that has served longest, of those that claim upload for eldestCopies of the base.
-	eldestCopies = 8
+	// leastStake is that of a child that shares nothing.
+	leastStake = 1.0 / 64
 )
 
 // noteNeeds takes in what a child needs, in place of what it needed before.
@@ -26,6 +23,7 @@ func (s *Seeder) noteNeeds(c *serving.Child, f mesh.Frame) error {
 	if err := s.needs.Decode(f); err != nil {
 		return err
 	}
+	c.Allowance = s.needs.Standing
 	for i := range c.Offered {
 		c.Offered[i].Needed = 0
 	}
@@ -40,65 +38,92 @@ func (s *Seeder) noteNeeds(c *serving.Child, f mesh.Frame) error {
 // trust falls fast if what a child is given goes no further.
 func trust(c *serving.Child) float64 { return (1 - c.Doubt) * (1 - c.Doubt) * (1 - c.Doubt) }
 
-// believed reports whether a child's need of a block counts. A base block that has never left the origin is
-// needed beyond doubt: idle children could otherwise so shrink a fair share that nobody who asks is heard.
-// The eldest may always have the base, though in a crowd that is over its share: it may be all that the others have.
-// So may one that has claimed little: what else it takes was the origin's own choice.
-func (s *Seeder) believed(c *serving.Child, sd *seed, piece int) bool {
-	return sd.LayerOf(piece) == 0 && (sd.Copies(piece) == 0 || c == s.eldest || s.claimed(c) < modestShare) || s.server.Greed(c) <= believedGreed
-}
-
-// lags reports whether a child needs a base block that is late.
-func (s *Seeder) lags(c *serving.Child) bool {
-	for i := 0; i < len(s.seeds) && s.seeds[i].late; i++ {
-		if sd := &s.seeds[i]; c.Offer(sd.seq).Needed&sd.blocks()&sd.Upto(1) != 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// poll weighs the children who want each layer, those who lag, and those who need each
-// block and have yet to be offered it.
+// poll begins a round. It weighs the children who want each layer, and those who need each block.
 func (s *Seeder) poll() {
-	s.wanting, s.lagging = [stream.MaxLayers]float64{}, 0
+	s.wanting, s.stakes, s.needy = [stream.MaxLayers]float64{}, 0, s.needy[:0]
+	layers := s.line.layers()
 	for i := range s.seeds {
-		s.seeds[i].needy = [stream.MaxPieces]float64{}
-	}
-	s.eldest = nil
-	for _, c := range s.server.Children() {
-		if c.Upload >= eldestCopies*s.cfg.Format.Rate(1) && c.Aim > 0 && (s.eldest == nil || c.Since < s.eldest.Since) {
-			s.eldest = c
+		sd := &s.seeds[i]
+		sd.open = sd.blocks(layers)
+		for piece := range sd.blocks(stream.MaxLayers).All() {
+			sd.block[piece].needy, sd.block[piece].rank = 0, 0
 		}
+	}
+	for _, c := range s.server.Children() {
 		if c.Throttled {
 			continue
+		}
+		if c.Aim > 0 {
+			s.stakes += s.stake(c)
 		}
 		for layer := range c.Aim {
 			s.wanting[layer] += c.Weight
 		}
-	}
-	for _, c := range s.server.Children() {
-		if c.Throttled {
-			continue
-		}
-		if c.Aim > 0 && s.lags(c) {
-			s.lagging += c.Weight
-		}
-		for i := range s.seeds {
+		for i := 0; i < len(s.seeds) && s.seeds[i].ripe; i++ {
 			sd := &s.seeds[i]
 			o := c.Offer(sd.seq)
-			for piece := range (o.Needed & sd.blocks() & sd.Upto(c.Aim) &^ o.Pieces).All() {
-				if s.believed(c, sd, piece) {
-					sd.needy[piece] += c.Weight
-				}
+			needed := o.Needed & sd.blocks(c.Aim) &^ o.Pieces
+			for piece := range needed.All() {
+				sd.block[piece].needy += c.Weight
+			}
+			if needed&sd.blocks(1) != 0 {
+				s.needy = append(s.needy, need{c, sd, o})
+			}
+		}
+	}
+	s.findClaimers()
+}
+
+// need is a child that needs some of a segment's base.
+type need struct {
+	child *serving.Child
+	seed  *seed
+	offer *serving.Offer
+}
+
+func (s *Seeder) findClaimers() {
+	for i := range s.seeds {
+		for piece := range s.seeds[i].blocks(1).All() {
+			s.seeds[i].block[piece].claimer = nil
+		}
+	}
+	for _, n := range s.needy {
+		for piece := range (n.offer.Needed & n.seed.blocks(1) &^ n.offer.Pieces).All() {
+			if b := &n.seed.block[piece]; b.claimer == nil || n.child.Claimed < b.claimer.Claimed {
+				b.claimer = n.child
 			}
 		}
 	}
 }
 
+// claim charges a child for a block of the base that it has been offered on its word. The charge soon fades,
+// or liars could stay silent while the honest ran up claims, and then all go ahead of them.
+func (s *Seeder) claim(c *serving.Child, bytes int) {
+	share := s.line.upload * s.stake(c) / s.stakes
+	c.Claimed += float64(bytes) / (share * copyMemory * s.cfg.Format.Delay.Seconds())
+	s.findClaimers()
+}
+
+// stake is the size of a child's share. It is small if the child says that it cannot send a whole base, or the
+// claims of many such would keep the base from the few who could pass it on to them. To claim more upload gains nothing.
+func (s *Seeder) stake(c *serving.Child) float64 {
+	able := min(c.Upload/s.cfg.Format.Rate(1), 1)
+	return c.Weight * max(able*able*able, leastStake)
+}
+
+// usualClaim returns what a new child is taken to have claimed, so that a new address gains nothing.
+// It is the mean of the others, in which each counts by its claims, or idle children could bring it down.
+func (s *Seeder) usualClaim() float64 {
+	sum, squares := 0.0, 0.0
+	for _, c := range s.server.Children() {
+		sum, squares = sum+c.Claimed, squares+c.Claimed*c.Claimed
+	}
+	return squares / max(sum, 1)
+}
+
 // lack returns the part of the children who want a block that need it.
 func (s *Seeder) lack(sd *seed, piece int) float64 {
-	return sd.needy[piece] / max(s.wanting[sd.LayerOf(piece)], 1)
+	return sd.block[piece].needy / max(s.wanting[sd.LayerOf(piece)], 1)
 }
 
 // judge doubts each child by how many of the others lack what it was offered. Whether
@@ -110,7 +135,7 @@ func (s *Seeder) judge(sd *seed) {
 		common++
 	}
 	for _, c := range s.server.Children() {
-		for piece := range (c.Offer(sd.seq).Pieces & sd.blocks() & sd.Upto(common)).All() {
+		for piece := range (c.Offer(sd.seq).Pieces & sd.blocks(common)).All() {
 			c.Doubt += doubtGain * (s.lack(sd, piece) - c.Doubt)
 		}
 	}

@@ -33,7 +33,7 @@ func TestARipeBlockIsSentAgainOnlyIfChildrenNeedIt(t *testing.T) {
 	lost, about := wire.Ref{Seq: seq, Piece: top}, wire.Ref{Seq: seq, Piece: top - 1}
 	before := s.copies(crowd...)
 	s.need(seq, stream.Only(top), s.without(lost, crowd)...)
-	s.run(2 * time.Second)
+	s.run(4 * time.Second)
 	if after := s.copies(crowd...); after[lost] < before[lost]+2 || after[about] != before[about] {
 		t.Errorf("the lost block went from %d copies to %d, and the other from %d to %d", before[lost], after[lost], before[about], after[about])
 	}
@@ -63,27 +63,6 @@ func TestHowOftenOneChildIsNotSentALateBase(t *testing.T) {
 	}
 	if sent == 0 || sent&^m.Upto(1) != 0 {
 		t.Errorf("it was sent %b, of which %b is the base", sent, m.Upto(1))
-	}
-}
-
-func TestGreedyChildrensWordDoesNotMakeABlockSeemLost(t *testing.T) {
-	for _, greedy := range []bool{false, true} {
-		s := newFixture(t, 2)
-		crowd, seq := s.crowd(12), s.show.First+5
-		s.run(7500 * time.Millisecond)
-		top := s.show.Segment(seq).Manifest.Pieces() - 1
-		block := wire.Ref{Seq: seq, Piece: top}
-		needy := s.without(block, crowd)[:8]
-		for _, child := range needy[:4] { // the other four are too few
-			for piece := 1; greedy && piece <= top; piece++ {
-				s.Say(child, script.Ask(seq, 0, piece, piece))
-			}
-		}
-		s.need(seq, stream.Only(top), needy...)
-		s.run(2 * time.Second)
-		if sent := len(s.without(block, needy)) < len(needy); sent == greedy {
-			t.Errorf("half of the needy were greedy: %v; any was sent the block: %v", greedy, sent)
-		}
 	}
 }
 
@@ -300,38 +279,6 @@ func (s *fixture) contend(d time.Duration, liars, honest []mesh.Addr, claim func
 		}
 	}
 	return least
-}
-
-func TestYoungBaseFavoursLateChildrenOnlyIfTheyAreMost(t *testing.T) {
-	const block, manifest = 1, stream.ManifestPiece
-	for _, c := range []struct {
-		late, needing int // children of twelve, and the piece that they say they need
-		favoured      bool
-	}{{7, block, true}, {6, block, false}, {7, manifest, false}} {
-		s := newFixture(t, 2)
-		crowd := s.crowd(12)
-		var toLate, toAll float64
-		for range 240 {
-			s.Wipe()
-			old := s.show.Live(s.Now) - uint32(s.show.Format.Window()) + 2
-			for _, child := range crowd[:c.late] {
-				s.Say(child, &wire.Needs{Holdings: []wire.Holding{{Seq: old, Pieces: stream.Only(c.needing)}}})
-			}
-			s.run(250 * time.Millisecond)
-			for i, child := range crowd {
-				for _, ref := range s.Blocks(child) {
-					if ref.Seq == s.show.Live(s.Now) && s.show.Segment(ref.Seq).LayerOf(ref.Piece) == 0 {
-						if toAll++; i < c.late {
-							toLate++
-						}
-					}
-				}
-			}
-		}
-		if part := toLate / toAll; (part > 0.75) != c.favoured {
-			t.Errorf("%d children that need piece %d got %.2f of the newest base", c.late, c.needing, part)
-		}
-	}
 }
 
 func TestIdleChildrenCannotKeepTheBaseFromLeaving(t *testing.T) {

@@ -3,15 +3,14 @@
 //
 // The origin can send only a handful of copies. Were it to advertise everything
 // to every child, each would ask for the low layers first, and the high ones
-// would barely leave it. So it offers each piece to different children in turn,
-// the piece offered least first, just fast enough to keep its uplink full. Once a
-// piece should have spread, the children say whether it has.
+// would barely leave it. So it offers each piece to different children, in one
+// order (order.go), just fast enough to keep its uplink full.
 package seeder
 
 import (
 	"bytes"
 	"cmp"
-	"math"
+	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -47,6 +46,8 @@ const (
 	// fastDivisor for those who claim to be fastest, whom a tight mesh cannot do without.
 	seniorDivisor = 2
 	fastDivisor   = 8
+	// A child that claims over dependentClaim of a fair share lives on the origin.
+	dependentClaim = 0.1
 	// No claim of speed counts beyond believedCopies of the stream.
 	believedCopies = 1.5
 	// minStay is how long a child is safe from being displaced.
@@ -91,28 +92,29 @@ type Seeder struct {
 	// Withdrawn says that this origin cannot be relied on for new segments. Viewers must then look for another.
 	Withdrawn bool
 
-	cfg            Config
-	tag            uint64
-	rng            *rand.Rand
-	up             *serving.Uplink
-	server         *serving.Server
-	seeds          []seed // the segments not yet due
-	displaced      []displaced
-	absence        absence
-	sources        sources
-	needs          wire.Needs
-	lagging        float64 // children who need a late base block
-	eldest         *serving.Child
-	wanting        [stream.MaxLayers]float64 // children, for each layer
-	shown          []*stream.Manifest
-	newest         uint32 // that has been announced
-	line           line
-	catchUp        catchUp
-	nextTick       mesh.Time
-	asks, lateAsks float64 // for the base, fading
-	credit         float64 // bytes that may be offered
-	use            float64 // the part of the uplink lately used
-	sent           int64   // as of the last round of offers
+	cfg       Config
+	tag       uint64
+	rng       *rand.Rand
+	up        *serving.Uplink
+	server    *serving.Server
+	offerer   *serving.Offerer
+	seeds     []seed // the segments not yet due
+	displaced []displaced
+	absence   absence
+	sources   sources
+	needs     wire.Needs
+	stakes    float64 // of the children who are watching
+	needy     []need
+	relays    []ed25519.PublicKey
+	wanting   [stream.MaxLayers]float64 // children, for each layer
+	shown     []*stream.Manifest
+	newest    uint32 // that has been announced
+	line      line
+	nextTick  mesh.Time
+	announced mesh.Time // when a segment was that has yet to be offered, or never
+	credit    float64   // bytes that may be offered
+	use       float64   // the part of the uplink lately used
+	sent      int64     // as of the last round of offers
 }
 
 // NewSeeder returns a seeder with nothing announced.
@@ -123,10 +125,11 @@ func NewSeeder(now mesh.Time, cfg Config, net mesh.Network, rng *rand.Rand) *See
 		cfg.SourceOf = func(mesh.Addr) mesh.Source { return 0 }
 	}
 	server := serving.NewServer(up)
+	server.Origin = true
 	server.Extras.Rate, server.Bulletins = extraShare*cfg.Upload, cmp.Or(cfg.Bulletins, server.Bulletins)
 	s := &Seeder{
-		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: server,
-		sources: sources{held: map[mesh.Source]int{}}, nextTick: now, use: 1,
+		cfg: cfg, tag: cfg.Stream.Tag(), rng: rng, up: up, server: server, offerer: (*serving.Offerer)(server),
+		sources: sources{held: map[mesh.Source]int{}}, nextTick: now, announced: mesh.Never, use: 1,
 	}
 	s.absence = absence{heard: now, places: map[mesh.Addr]keptPlace{}}
 	s.line = line{cfg: &s.cfg, up: up, server: server, upload: cfg.Upload}
@@ -142,16 +145,16 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 		return // it is from before a jump in the numbers, and could take a later one's slot
 	}
 	slot := s.server.Open(seg.Manifest)
-	slot.Backlog = float64(seg.Due-now) < (1-backlogAge)*float64(seg.Format.Delay)
 	for piece, data := range seg.Pieces {
 		slot.Put(piece, data)
 	}
-	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq})
+	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq, block: make([]block, len(seg.Pieces))})
 	slices.SortFunc(s.seeds, func(a, b seed) int { return cmp.Compare(a.seq, b.seq) })
 	s.seeds = slices.DeleteFunc(s.seeds, func(sd seed) bool { return s.server.Slot(sd.seq) == nil })
 	for _, c := range s.server.Children() {
-		s.offer(now, c, seg.Seq, stream.Only(stream.ManifestPiece))
+		c.Announce(seg.Seq)
 	}
+	s.announced = now // others of a backlog may follow in this same moment
 }
 
 // Spent accounts for upload that went on something else, such as a tracker. It takes
@@ -183,13 +186,16 @@ func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	s.absence.check(now, s.server.Children())
 	s.absence.heard = now
 	piggyback, rest := wire.SplitPiggyback(f)
-	if piggyback.Len() > 0 {
-		s.dispatch(now, from, piggyback)
+	var credential mesh.Frame
+	if wire.KindOf(piggyback) == wire.KindCredential {
+		credential = piggyback
+	} else if piggyback.Len() > 0 {
+		s.dispatch(now, from, piggyback, credential)
 	}
-	s.dispatch(now, from, rest)
+	s.dispatch(now, from, rest, credential)
 }
 
-func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f, credential mesh.Frame) {
 	c, kind := s.server.Child(from), wire.KindOf(f)
 	switch {
 	case (kind == wire.KindSubscribe || kind == wire.KindPiece) && s.server.ChargeAnswer(now, from) != nil:
@@ -197,7 +203,7 @@ func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	case kind == wire.KindSubscribe && c == nil && s.Withdrawn:
 		s.up.Hangup(from) // with no Dismiss, so that it tries another member
 	case kind == wire.KindSubscribe:
-		s.subscribe(now, from, f)
+		s.subscribe(now, from, f, s.keyOf(from, credential))
 	case kind == wire.KindPiece:
 		if s.noteManifest(f.Body) == nil {
 			s.dismiss(now, from)
@@ -230,23 +236,24 @@ func (s *Seeder) noteManifest(raw []byte) *stream.Manifest {
 	return m
 }
 
-func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
+func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame, key ed25519.PublicKey) {
 	var m wire.Subscribe
-	if m.Decode(f) != nil || m.Stream != s.tag || s.server.Child(from) == nil && !s.makeRoom(now, from, m) {
+	if m.Decode(f) != nil || m.Stream != s.tag || s.server.Child(from) == nil && !s.vouches(key) && !s.makeRoom(now, from, m) {
 		s.dismiss(now, from)
 		return
 	}
 	c := s.server.Adopt(now, from, m)
-	if c.Offered == nil {
+	if c.Allowance = 0; c.Offered == nil {
 		c.Offered, c.Doubt = make([]serving.Offer, serving.RingSize(s.cfg.Format)), firstDoubt
-		c.Source, c.Presumed = s.cfg.SourceOf(from), s.usualClaim()
+		c.Source, c.Claimed, c.Key = s.cfg.SourceOf(from), s.usualClaim(), key
+		c.Vouched = s.vouches(key)
 		if former := s.absence.former(now, from); former != nil {
-			c.Since, c.Doubt, c.Claimed, c.Presumed = former.Since, former.Doubt, former.Claimed, former.Presumed
+			c.Since, c.Doubt, c.Claimed = former.Since, former.Doubt, former.Claimed
 		}
 		s.sources.weigh(s.server.Children())
 	}
 	s.server.SetReport(s.report())
-	if s.server.Extras.Allow(now, 0) { // or else its heartbeat will do
+	if c.Vouched || s.server.Extras.Allow(now, 0) { // or else its heartbeat will do
 		s.server.Tell(now, c)
 	}
 }
@@ -256,7 +263,7 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 // of the places are out of their reach, since length of service cannot be claimed. Most
 // of the rest turn over, so that liars who came first cannot keep them all.
 func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) bool {
-	children, wanted := slices.Clone(s.server.Children()), 0.0
+	children, wanted := s.strangers(), 0.0
 	for _, c := range children {
 		wanted += s.cfg.Format.Rate(max(c.Aim, 1))
 	}
@@ -294,7 +301,7 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 	slices.SortStableFunc(juniors, func(a, b *serving.Child) int { return cmp.Compare(s.merit(b), s.merit(a)) })
 	juniors = juniors[len(children)/fastDivisor:]
 	if affordable { // one that lives on what it claims may be the audience's only way in, and need not go for another to be saved
-		juniors = slices.DeleteFunc(juniors, func(c *serving.Child) bool { return c.Claimed > claimSlack })
+		juniors = slices.DeleteFunc(juniors, func(c *serving.Child) bool { return c.Claimed > dependentClaim })
 	}
 	if len(juniors) == 0 {
 		return false
@@ -320,13 +327,13 @@ func (s *Seeder) standing(now mesh.Time, c *serving.Child) float64 {
 	return (now - c.Since).Seconds() * trust(c) * min(c.Upload/s.cfg.Format.Rate(1), 1)
 }
 
-// merit is how much a child counts. It grows slowly with the upload claimed, and
-// not at all beyond a copy or two of the stream, so that a lie gains little.
+// merit is how much a child counts: the upload that it claims, since a faster child passes a block on sooner.
+// A lie gains only until the child is doubted.
 func (s *Seeder) merit(c *serving.Child) float64 {
 	if c.Throttled {
 		return 1
 	}
-	return 1 + math.Sqrt(min(c.Upload, believedCopies*s.cfg.Format.Rate(stream.MaxLayers)))*trust(c)
+	return 1 + min(c.Upload, believedCopies*s.cfg.Format.Rate(stream.MaxLayers))*trust(c)
 }
 
 func (s *Seeder) dismiss(now mesh.Time, addr mesh.Addr) {
@@ -347,14 +354,26 @@ func (s *Seeder) Closed(now mesh.Time, addr mesh.Addr) {
 }
 
 // NextWake implements [mesh.Machine].
-func (s *Seeder) NextWake() mesh.Time { return min(s.nextTick, s.server.NextWake()) }
+func (s *Seeder) NextWake() mesh.Time { return min(s.nextTick, s.announced, s.server.NextWake()) }
 
 // Wake implements [mesh.Machine].
 func (s *Seeder) Wake(now mesh.Time) {
-	s.server.Serve(now)
-	if now < s.nextTick {
-		return
+	span := time.Duration(0)
+	if now >= s.nextTick {
+		s.review(now)
+		span = offerEvery
 	}
+	if s.announced != mesh.Never {
+		s.announced, span = mesh.Never, mostQueue
+	}
+	if span > 0 {
+		s.makeOffers(now, span)
+		s.server.Advertise(now)
+	}
+	s.server.Serve(now)
+}
+
+func (s *Seeder) review(now mesh.Time) {
 	s.followLine(now)
 	s.nextTick = now + offerEvery
 	s.sources.weigh(s.server.Children())
@@ -370,13 +389,7 @@ func (s *Seeder) Wake(now mesh.Time) {
 		}
 	}
 	s.server.SetReport(s.report())
-	s.server.Advertise(now)
-	s.poll()
 	s.age(now)
-	s.measure()
-	s.fadeClaims()
-	s.makeOffers(now)
-	s.catchUp.tell(now, s.server)
 }
 
 // fresh reports whether children may still be fetching a segment, and have yet to miss the next.
@@ -386,13 +399,6 @@ func fresh(now mesh.Time, m *stream.Manifest) bool {
 
 // Notify passes a notice of a pause on to the children.
 func (s *Seeder) Notify(now mesh.Time, n stream.Notice) { s.server.Notify(now, wire.Notice(n)) }
-
-func (s *Seeder) offer(now mesh.Time, c *serving.Child, seq uint32, pieces stream.Set) {
-	c.Offer(seq).Pieces |= pieces
-	if !s.catchUp.withholds(c, pieces) {
-		s.server.Tell(now, c)
-	}
-}
 
 // report has no opinion on the tide.
 func (s *Seeder) report() wire.Report {

@@ -43,13 +43,14 @@ func TestTheUplinkIsFilledButNeverOverfilled(t *testing.T) {
 
 func TestEveryChildHearsOfASegmentAtOnceButMayHaveOnlyWhatItIsOffered(t *testing.T) {
 	s := newFixture(t, 4)
-	s.Say(ann, s.show.Subscribe(0))
-	seq := s.show.First
-	s.Announce(s.Now, s.show.Segment(seq))
-	if told := s.Advertised(ann, seq); told != stream.Only(stream.ManifestPiece) {
+	s.Say(ann, &wire.Subscribe{Stream: s.show.Tag(), Aim: 1})
+	seg := s.show.Segment(s.show.First)
+	s.Announce(s.Now, seg)
+	s.Wake(s.NextWake())
+	if told := s.Advertised(ann, seg.Seq); told != seg.Upto(1) {
 		t.Errorf("ann was told of %b", told)
 	}
-	s.Say(ann, script.Ask(seq, 255, 0, 1, 2))
+	s.Say(ann, script.Ask(seg.Seq, 255, 0, len(seg.Pieces)-1, len(seg.Pieces)-2))
 	if pieces := script.Heard[*wire.Piece](s.Scene, ann); len(pieces) != 1 || len(s.Refused(ann)) != 2 {
 		t.Errorf("ann was sent %+v", pieces)
 	}

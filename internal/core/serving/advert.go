@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
 
@@ -129,7 +128,7 @@ func (s *Server) news(c *Child) []wire.Holding {
 	for slot := range s.All() {
 		told, pieces := &c.told[int(slot.seq)&(len(c.told)-1)], slot.Have&slot.Upto(c.hears(slot.Format))
 		if c.Offered != nil {
-			pieces = c.Offer(slot.seq).Pieces | stream.Only(stream.ManifestPiece)
+			pieces = c.Offer(slot.seq).advertised()
 		}
 		if told.Seq != slot.seq {
 			*told = wire.Holding{Seq: slot.seq}

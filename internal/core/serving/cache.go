@@ -21,9 +21,6 @@ type Cache struct {
 
 // Slot is what a node holds of one segment.
 type Slot struct {
-	// Backlog is set by the origin, if an outage held the segment back.
-	Backlog bool
-
 	held  bool // this and seq spare a lookup the trip to the manifest
 	seq   uint32
 	Have  stream.Set

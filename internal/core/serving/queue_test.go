@@ -132,16 +132,17 @@ func TestAnUplinkThatIsFullOfOverheadStillHasAGoodput(t *testing.T) {
 	}
 }
 
-// After an outage a child asks for several segments at once, and the newest is the first whose manifest it has.
-func TestOfTheBasesThatWereOfferedTheOneThatIsDueFirstLeavesFirst(t *testing.T) {
+func TestOfferedBlocksLeaveInTheOriginsOrderWhateverTheChildClaims(t *testing.T) {
 	s := newFixture(t, 100_000, ann)
 	c, newest := s.Child(ann), s.seq+3
 	s.Run(3 * time.Second)
 	s.stock(newest)
-	s.Slot(s.seq).Backlog = true
 	c.Offered = make([]serving.Offer, serving.RingSize(s.show.Format))
-	c.Offer(s.seq).Pieces, c.Offer(newest).Pieces = s.Slot(s.seq).Have, s.Slot(newest).Have
-	s.Say(ann, script.Ask(newest, 0, 1, 2, 3, 4))
+	for piece := 1; piece <= 4; piece++ {
+		(*serving.Offerer)(s.Server).Offer(s.Now, c, s.Slot(newest), piece, 0.5, false)
+	}
+	(*serving.Offerer)(s.Server).Offer(s.Now, c, s.Slot(s.seq), 1, 0.25, false)
+	s.Say(ann, script.Ask(newest, 255, 1, 2, 3, 4))
 	s.Say(ann, script.Ask(s.seq, 0, 1))
 	s.Run(time.Second)
 	if sent := s.Blocks(ann); len(sent) != 5 || slices.Index(sent, wire.Ref{Seq: s.seq, Piece: 1}) > 2 {

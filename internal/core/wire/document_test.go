@@ -68,9 +68,10 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 			Aim: 2, Upload: upload, HasReceipt: true, Receipt: wire.Receipt{Sent: stamp, Delay: 25 * time.Millisecond},
 			Wants: []wire.Want{{Ref: base, Priority: 200}, {Ref: more, Priority: 100}},
 		},
-		"needs":   &wire.Needs{Holdings: []wire.Holding{{Seq: 300, Pieces: 0b100}}},
-		"piece":   &wire.Piece{Ref: base, Sent: stamp, Wait: 48 * time.Millisecond},
-		"refusal": &wire.Refusal{Wait: 512 * time.Millisecond, Refs: []wire.Ref{more}},
+		"credential": wire.NewCredential(key, nonce, viewer),
+		"needs":      &wire.Needs{Standing: upload, Holdings: []wire.Holding{{Seq: 300, Pieces: 0b100}}},
+		"piece":      &wire.Piece{Ref: base, Sent: stamp, Wait: 48 * time.Millisecond},
+		"refusal":    &wire.Refusal{Wait: 512 * time.Millisecond, Refs: []wire.Ref{more}},
 	}
 
 	documented := examples(t)

@@ -115,24 +115,6 @@ func (m *Advert) Decode(f mesh.Frame) error {
 	return r.end()
 }
 
-// Needs tells the origin of the blocks that a child cannot get elsewhere, or not
-// in time. Each takes the place of the last.
-type Needs struct {
-	Holdings []Holding // in increasing order of Seq
-}
-
-// Append implements the encoding.
-func (m *Needs) Append(b []byte) []byte {
-	return appendHoldings(append(b, byte(KindNeeds)), m.Holdings)
-}
-
-// Decode implements the decoding.
-func (m *Needs) Decode(f mesh.Frame) error {
-	r := read(f, KindNeeds)
-	m.Holdings = r.holdings(m.Holdings)
-	return r.end()
-}
-
 // Want is a request for one piece. A parent serves higher priorities first.
 type Want struct {
 	Ref

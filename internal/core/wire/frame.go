@@ -38,6 +38,7 @@ const (
 	KindPiggyback                    // another message, which shares the frame with the one that follows
 	KindBulletin                     // down, or from a tracker: a signed document, such as the list of servers
 	KindTally                        // from a tracker to a member: what viewers have told the census
+	KindCredential                   // up, to the origin, riding with a Subscribe: I hold this relay's key
 )
 
 // KindOf returns a frame's kind, or 0 if it is empty.

@@ -54,6 +54,7 @@ var (
 		&wire.Contacts{Parents: everyone, Children: everyone},
 		&wire.Hello{First: true, Seeded: true, Stranded: true, Parent: math.MaxUint64, Floor: wire.Ranks, State: mesh.OffAir, Layers: stream.MaxLayers, Room: 1},
 		&wire.Introduction{Time: script.Start, ComeBack: time.Hour, OnPanel: true, Floor: wire.Ranks, Newest: stream.Mark{Seq: math.MaxUint32, Due: script.Start}, Contacts: everyone},
+		&wire.Credential{Key: [32]byte{1}, Signature: [64]byte{63: 2}},
 		&wire.Needs{Holdings: []wire.Holding{{Seq: 7, Pieces: 0b110}, {Seq: math.MaxUint32, Pieces: math.MaxUint64}}},
 		&wire.Panel{Key: [wire.PanelKeyLen]byte{0: 1, 15: 255}, Cutoff: wire.Ranks, Floor: wire.Ranks},
 		&wire.Bulletin{Topic: stream.Topics - 1, Version: math.MaxUint64, Body: []byte("news"), Signature: [64]byte{63: 1}},

@@ -138,7 +138,7 @@ func (h *Fuzzer) message() Message {
 	return []Message{
 		&wire.Refusal{Wait: h.span(), Refs: []wire.Ref{h.ref()}}, &wire.Contacts{Parents: h.several(), Children: h.several()},
 		wire.KindUnsubscribe, wire.KindDismiss, wire.KindAskContacts, &wire.Notice{At: h.Now - h.span(), Newest: stream.Mark{Seq: h.seq(), Due: h.Now + h.span()}},
-		&wire.Needs{Holdings: []wire.Holding{{Seq: h.seq(), Pieces: stream.Set(h.number())}}},
+		&wire.Needs{Standing: 1e5, Holdings: []wire.Holding{{Seq: h.seq(), Pieces: stream.Set(h.number())}}},
 	}[h.upto(6)]
 }
 

@@ -42,6 +42,8 @@ func Decode(f mesh.Frame) (Message, error) {
 		m = &wire.Panel{}
 	case wire.KindNeeds:
 		m = &wire.Needs{}
+	case wire.KindCredential:
+		m = &wire.Credential{}
 	case wire.KindNotice:
 		m = &wire.Notice{}
 	case wire.KindBulletin:

@@ -184,6 +184,16 @@ func every(ctx context.Context, interval time.Duration, f func()) {
 	}
 }
 
+// ListedKeys returns the keys of the relays that have answered at a listed address.
+func (d *Dashboard) ListedKeys() (keys []string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, l := range d.relays.listed {
+		keys = append(keys, l.keys...)
+	}
+	return keys
+}
+
 // Record adds a snapshot.
 func (d *Dashboard) Record(s Snapshot) {
 	d.mu.Lock()

@@ -107,7 +107,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	}
 	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
 	own := peer.Config{
-		Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.source.noticed, Posted: r.source.objects.Post, Clock: &r.source.clock,
+		RelayKey: cfg.Key, Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.source.noticed, Posted: r.source.objects.Post, Clock: &r.source.clock,
 	}
 	q := quality{source: r.source, upload: cfg.Upload}
 	own.Rules.Layers = func(s peer.Stats) int {

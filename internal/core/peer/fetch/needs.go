@@ -24,15 +24,14 @@ const (
 // tellNeeds tells the origin, if it is a parent, which blocks the viewer needs of it.
 func (f *Fetcher) tellNeeds(now mesh.Time, p *Policy) {
 	origin := f.Parents.Index(mesh.Origin)
-	if origin < 0 || f.held.Has(origin) || !f.Clock.Known() || now-f.needsTold < time.Duration(f.gathered())*needsEvery {
+	if origin < 0 || f.held.Has(origin) || !f.Clock.Known() || now-f.seeded.toldAt < time.Duration(f.gathered())*needsEvery {
 		return
 	}
 	var serving parents.Set
 	if !p.mainstay(f.Parents.At(origin)) { // or else the others could never send it all
 		serving = f.Parents.Serving(now) &^ parents.Only(origin)
 	}
-	wasInNeed := len(f.needs) > 0
-	f.needs = f.needs[:0]
+	m := wire.Needs{Standing: f.seeded.standing(f, p)}
 	for slot := range f.Window.All() {
 		age := f.Clock.Age(now, slot.Manifest)
 		if age < unseenAge {
@@ -45,11 +44,10 @@ func (f *Fetcher) tellNeeds(now mesh.Time, p *Policy) {
 			}
 		}
 		if needed != 0 {
-			f.needs = append(f.needs, wire.Holding{Seq: slot.Seq, Pieces: needed})
+			m.Holdings = append(m.Holdings, wire.Holding{Seq: slot.Seq, Pieces: needed})
 		}
 	}
-	if m := (wire.Needs{Holdings: f.needs}); wasInNeed || len(f.needs) > 0 {
-		f.needsTold = now
+	if f.seeded.tell(now, m) {
 		f.Uplink.Send(now, mesh.Origin, m.Append(f.Uplink.Buffer()))
 	}
 }

@@ -132,7 +132,9 @@ func TestTheOriginIsToldOfTheBlocksThatOthersMayNotSendInTime(t *testing.T) {
 		v.round()
 		var needs stream.Set
 		for _, m := range script.Heard[*wire.Needs](v.Scene, origin) {
-			needs = m.Holdings[0].Pieces
+			for _, h := range m.Holdings {
+				needs |= h.Pieces
+			}
 		}
 		if needs != c.needs {
 			t.Errorf("%s: it needs %b, want %b", c.why, needs, c.needs)

@@ -17,6 +17,8 @@ const (
 	originSilence = serving.Heartbeat + 200*time.Millisecond
 	// restartWait is how long the origin is expected back at any moment.
 	restartWait = 6 * time.Second
+	// A relay that is turned away tries again ever less often, up to mostClaimWait. The origin may yet learn its key.
+	mostClaimWait = 15 * time.Second
 )
 
 // originLink dials the origin. If that goes without dismissing this child it has probably crashed. It will need its
@@ -28,6 +30,9 @@ type originLink struct {
 	via      mesh.Addr // if it was a parent and was lost, the tracker last tried
 	lastSeen mesh.Time
 	nextTry  mesh.Time
+
+	claimVia  mesh.Addr // the tracker through which a relay last claimed its place
+	claimWait time.Duration
 }
 
 // dial approaches the origin, which is worth a handshake unless the uplink is choked.
@@ -46,7 +51,7 @@ func (o *originLink) silent(s *Situation, origin *parents.Parent) bool {
 // lose notes that a node is about to be forgotten without having said goodbye.
 func (o *originLink) lose(addr mesh.Addr) {
 	if q := o.Parents.Find(addr); q != nil && q.IsOrigin() {
-		o.via, o.lastSeen = q.Via(), q.Heard()
+		o.via, o.lastSeen, o.nextTry = q.Via(), q.Heard(), min(o.nextTry, q.Heard()+originRetry)
 	}
 }
 
@@ -62,7 +67,11 @@ func (o *originLink) awaited(now mesh.Time) bool { return o.via != 0 && now-o.la
 
 // retry dials a lost origin, if it is time to.
 func (o *originLink) retry(now mesh.Time) {
-	if o.via == 0 || now < o.nextTry {
+	if now < o.nextTry {
+		return
+	}
+	if o.via == 0 {
+		o.claimPlace(now)
 		return
 	}
 	patience := dialDoubt + time.Duration(originPatience/o.dialer.perSecond()*float64(time.Second))
@@ -74,4 +83,15 @@ func (o *originLink) retry(now mesh.Time) {
 	}
 	o.dial(now, o.via)
 	o.nextTry = now + originRetry
+}
+
+// claimPlace has a relay dial the origin without waiting for a tracker to send it there.
+func (o *originLink) claimPlace(now mesh.Time) {
+	if q := o.Parents.Find(mesh.Origin); q != nil && q.Answered() {
+		o.claimWait = 0
+	} else if q == nil && o.Relay {
+		o.claimVia, o.claimWait = o.NextTracker(now, o.claimVia), min(2*o.claimWait+dialDoubt, mostClaimWait)
+		o.dial(now, o.claimVia)
+		o.nextTry = now + o.claimWait
+	}
 }

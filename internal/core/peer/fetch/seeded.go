@@ -1,0 +1,86 @@
+package fetch
+
+// Every block's first hop is from the origin. To hear of a block, fetch its manifest and ask for it would take
+// two round trips more than to be sent it. So a child of the origin keeps a standing request there.
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/wire"
+)
+
+// It is for standingShare of what the viewer plays or of what it can send, whichever is less.
+const standingShare = 0.5
+
+// seeded is the viewer's side of being the origin's child.
+type seeded struct {
+	told    wire.Needs
+	toldAt  mesh.Time
+	stood   mesh.Time // when it last replaced a standing request
+	heldUp  bool      // the latest slice was
+	granted []grant   // oldest first
+}
+
+// grant is a block that is coming on the standing request.
+type grant struct {
+	wire.Ref
+	slices assembly
+}
+
+// tell reports whether the origin should be sent a message, and if so takes it to be sent.
+func (s *seeded) tell(now mesh.Time, m wire.Needs) bool {
+	if len(m.Holdings)+len(s.told.Holdings) == 0 && math.Abs(m.Standing-s.told.Standing) <= m.Standing/4 {
+		return false
+	}
+	if s.told.Standing > 0 {
+		s.stood = now
+	}
+	s.told, s.toldAt = m, now
+	return true
+}
+
+// time notes how late a slice from the origin was.
+func (s *seeded) time(late time.Duration) { s.heldUp = late > leastFreeze }
+
+// stands reports whether blocks may be on their way for a standing request.
+func (s *seeded) stands(now mesh.Time) bool { return s.told.Standing > 0 || now-s.stood < time.Second }
+
+// standing returns the bytes a second to ask for in that way. A download that sets the limit needs all of its room for blocks of the viewer's choice.
+// A slice that is held up has met a queue, or else the origin's clock has lost time, which only a plain request can show.
+func (s *seeded) standing(f *Fetcher, p *Policy) float64 {
+	playing := f.Window.Format().Rate(p.Aim)
+	if limit := f.Downlink.Rate(); s.heldUp || limit > 0 && limit*standingShare < playing {
+		return 0
+	}
+	return standingShare * min(playing, max(p.Upload, 0))
+}
+
+// present goes before a Subscribe. The origin may have forgotten what it was told, and is shown a relay's credential.
+func (s *seeded) present(f *Fetcher, now mesh.Time, i int) {
+	if !f.Parents.At(i).IsOrigin() {
+		return
+	}
+	s.told.Standing, s.toldAt, s.stood = 0, 0, now
+	if f.Credential != nil {
+		f.Uplink.Piggyback(now, mesh.Origin, f.Credential.Append(f.Uplink.Buffer()))
+	}
+}
+
+// add takes a slice that has come on the standing request, and returns the block's parts once it has them all.
+func (s *seeded) add(m *wire.Piece, part []byte, size int) (parts [][]byte, err error) {
+	k := slices.IndexFunc(s.granted, func(g grant) bool { return g.Ref == m.Ref })
+	if k < 0 {
+		s.granted = append(s.granted[len(s.granted)/serving.MaxOpen:], grant{Ref: m.Ref})
+		k = len(s.granted) - 1
+	}
+	if whole, err := s.granted[k].slices.add(m.Offset, part, size); !whole {
+		return nil, err
+	}
+	parts = s.granted[k].slices.parts
+	s.granted = slices.Delete(s.granted, k, k+1)
+	return parts, nil
+}
