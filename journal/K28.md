@@ -1,5 +1,7 @@
 # K28: a relay that overstated its upload cost its viewers segments
 
+**What was open here is mended by [relay-over-https](relay-over-https.md).**
+
 **Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
 
 **How it showed.** A relay that said 15 Mbps, on a link of 3.5, took 24 viewers where it could carry 15. Those whom it kept skipped up to 25 s before it had queued the rest.

@@ -1,5 +1,7 @@
 # K42: many addresses can take a relay
 
+**The slow downloads are mended by [relay-over-https](relay-over-https.md).**
+
 **Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
 
 **Open, in part.** Strangers with 100 addresses who take each base keep latecomers queued. Four who find a relay with no viewer can feign a strain ([relay-3](relay-3.md)), and leave it an eighth of its places for some minutes. No viewer skips.

@@ -41,7 +41,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [congested-uplinks](congested-uplinks.md) | A viewer whose requests queue in its own uplink stops dialling and serving. |
 | [partition-recovery](partition-recovery.md) | Idle viewers invite strangers until shares are even. |
 | [pause-detection](pause-detection.md) | Superseded by [a-pause-is-a-promise](a-pause-is-a-promise.md): a pause was inferred from evidence. |
-| [relays](relays.md) | A relay stands in for the origin and the trackers, and its HLS follows from what was signed. |
+| [relays](relays.md) | A relay's HLS follows from what was signed. Its standing in for the origin is superseded. |
+| [relay-over-https](relay-over-https.md) | A relay is a peer that serves plain objects, with one limit, from the rate that drains. |
 | [full-parents](full-parents.md) | A viewer with upload to spare does not turn away one that needs it. |
 | [clock-sync](clock-sync.md) | A viewer keeps bounds on the time, and never guesses. |
 
@@ -326,10 +327,10 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [relay-51](relay-51.md) | The dashboard counted a restarted relay's viewers twice. |
 | [relay-52](relay-52.md) | A relay put a viewer out for another whose own download was a little too slow. |
 | [relay-53](relay-53.md) | Behind one name, a relay's hiccup cost its viewers their places. |
-| [relay-54](relay-54.md) | After an outage, viewers queued at a full relay while another had room. **Open** in part, behind one name. |
+| [relay-54](relay-54.md) | After an outage, viewers queued at a full relay while another had room. |
 | [relay-85](relay-85.md) | The end of a pause sent well-fed viewers to the relays. |
 | [relay-100](relay-100.md) | After an outage, a full relay answered new connections late. |
-| [relay-101](relay-101.md) | **Open.** Under a flood, a full relay's viewers can miss the base after an outage. |
+| [relay-101](relay-101.md) | Under a flood, a full relay's viewers missed the base after an outage. |
 | [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
 | [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
 | [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |
@@ -349,7 +350,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [ops-100](ops-100.md) | After a restore the origin said `on_air` while it refused every new segment. |
 | [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
 | [sec-17](sec-17.md) | A relay checked forged notices without end. |
-| [K28](K28.md) | Open in part: a relay that overstated its upload cost its viewers segments. |
+| [K28](K28.md) | A relay that overstated its upload cost its viewers segments. |
 | [K29](K29.md) | A relay skipped when a crowd arrived. |
 | [K51](K51.md) | Made-up viewers could outvote real ones in the census (partly open). |
 | [K42](K42.md) | Open in part: many addresses can take a relay's places. |

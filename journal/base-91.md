@@ -1,5 +1,7 @@
 # base-91: a viewer that lost its parents for seconds stayed in a full relay's queue, beside an idle origin
 
+**What was open here is mended by [relay-over-https](relay-over-https.md).**
+
 **Found by** an independent tester of the promises.
 
 **How it showed.** A link's only relay was full, and the origin nearly idle. Three viewers lost UDP for 5 s. They then said `queued` for 45 s or more, with no parent, and had as few as 20 of 78 bases.

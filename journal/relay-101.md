@@ -1,4 +1,6 @@
-# relay-101: under a flood, a full relay's viewers can miss the base after an outage (open)
+# relay-101: under a flood, a full relay's viewers can miss the base after an outage
+
+**Mended by [relay-over-https](relay-over-https.md).**
 
 **Found by** an independent tester of the mend to [relay-100](relay-100.md).
 

@@ -1,5 +1,7 @@
 # relay-54: after an outage, viewers queued at a full relay while another had room
 
+**What was open here is mended, but for a browser's choice of server, by [relay-over-https](relay-over-https.md).**
+
 **Found by** an independent tester of the mend to [relay-50](relay-50.md).
 
 **How it showed.** Two relays had just enough places, and the origin was away for 15 s. In three such outages, 4 viewers of 18 skipped 6 to 9 segments more than the rest. Behind one name, 11 did, by up to 19.

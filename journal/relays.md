@@ -1,5 +1,7 @@
 # Relays
 
+**The fall-back and the places are superseded by [relay-over-https](relay-over-https.md).**
+
 **Decided.** To a viewer that cannot use WebRTC, a relay stands in for the origin and the trackers, so the core is unchanged and the real origin hears no more of that viewer.
 A relay fetches the layers that the mesh or its own upload has room for. Its HLS is a function of what the origin signed, so that one cache can front many relays.
 

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -51,6 +52,7 @@ type usage struct {
 type conn struct {
 	net.Conn // and no more of the socket, so that no byte can go around Write
 	socket   *net.TCPConn
+	raw      syscall.RawConn
 	gate     *Gate
 	proxied  bool
 	done     chan struct{} // closed once it is no longer open
@@ -69,11 +71,13 @@ type conn struct {
 	sent            int // as last reported
 	moved, reviewed mesh.Time
 	preferred       int   // bytes that may yet go by the reserved lane
+	hasServed       bool  // much has been written without a turn, so the next read needs none
 	delivered       int64 // of payload, as last counted
 }
 
 func newConn(g *Gate, socket *net.TCPConn) *conn {
 	c := &conn{Conn: socket, socket: socket, gate: g, done: make(chan struct{}), moved: node.Now()}
+	c.raw, _ = socket.SyscallConn() // only a nil socket has none
 	ip := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	if c.proxied = g.isProxy(ip); !c.proxied {
 		c.client, c.source = ip, fair.SourceOf(ip)
@@ -86,7 +90,7 @@ func newConn(g *Gate, socket *net.TCPConn) *conn {
 }
 
 func (c *conn) Read(b []byte) (int, error) {
-	n, err := c.socket.Read(b[:min(len(b), quantum)])
+	n, err := c.read(b[:min(len(b), quantum)])
 	if n > 0 && !c.await(n, 0) {
 		return 0, net.ErrClosed
 	}
@@ -117,7 +121,7 @@ func (c unbatched) Write(b []byte) (written int, err error) {
 			}
 		}
 		var n int
-		n, err = c.socket.Write(part)
+		n, err = c.write(part)
 		written += n
 		c.payload.Add(int64(n))
 		c.written.Add(int64(withHeaders(part[:n])))
@@ -136,6 +140,7 @@ func (c *conn) afford(cost int) bool {
 		return false
 	}
 	c.preferred = max(c.preferred-cost, 0)
+	c.hasServed = c.hasServed || cost > quantum
 	g.charge(c, cost, cost)
 	return true
 }
@@ -148,6 +153,11 @@ func (c *conn) await(weight, cost int) bool {
 		c.credit -= max(cost, leastTurn)
 		g.mu.Unlock()
 		return isOpen
+	}
+	if cost == 0 && c.hasServed { // the reply before it was what cost something, and that has been paid for
+		c.hasServed = false
+		g.mu.Unlock()
+		return true
 	}
 	t := turn{c, max(weight, leastTurn), cost, make(chan struct{})}
 	l, source := &g.lanes.reserved, c.source

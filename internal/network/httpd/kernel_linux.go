@@ -3,6 +3,7 @@ package httpd
 import (
 	"net"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,9 +17,12 @@ const (
 )
 
 func (c *conn) usage() usage {
-	var info *unix.TCPInfo
-	control(c.socket, func(fd int) { info, _ = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO) })
-	if info == nil {
+	var info unix.TCPInfo
+	size, errno := uint32(unix.SizeofTCPInfo), unix.EBADF
+	control(c.socket, func(fd int) { // see [unblocked]
+		_, _, errno = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	})
+	if errno != 0 {
 		return c.guess()
 	}
 	headers := headersIPv6
@@ -57,4 +61,41 @@ func control(socket *net.TCPConn, f func(fd int)) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 	}
+}
+
+func (c *conn) read(b []byte) (n int, err error) {
+	var errno unix.Errno
+	err = c.raw.Read(func(fd uintptr) bool {
+		n, errno = unblocked(unix.SYS_READ, fd, b)
+		return errno != unix.EAGAIN
+	})
+	if err == nil && n <= 0 {
+		return c.socket.Read(b) // which names the error as package net does
+	}
+	return max(n, 0), err
+}
+
+func (c *conn) write(b []byte) (written int, err error) {
+	err = c.raw.Write(func(fd uintptr) bool {
+		for written < len(b) {
+			n, errno := unblocked(unix.SYS_WRITE, fd, b[written:])
+			if errno != 0 {
+				return errno != unix.EAGAIN
+			}
+			written += n
+		}
+		return true
+	})
+	if err == nil && written < len(b) {
+		n, err := c.socket.Write(b[written:]) // likewise
+		return written + n, err
+	}
+	return written, err
+}
+
+// unblocked reads or writes a socket without telling Go's scheduler, which need not know since the call never
+// waits. Telling it wakes its monitor thread, and that took an eighth of a relay's processor time.
+func unblocked(call, fd uintptr, b []byte) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
+	return int(n), errno
 }

@@ -10,3 +10,6 @@ func (c *conn) usage() usage { return c.guess() }
 func limitUnsent(socket *net.TCPConn, bytes int) { _ = socket.SetWriteBuffer(8 * bytes) }
 
 func delayAcks(*net.TCPConn) {}
+
+func (c *conn) read(b []byte) (int, error)  { return c.socket.Read(b) }
+func (c *conn) write(b []byte) (int, error) { return c.socket.Write(b) }
