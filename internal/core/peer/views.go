@@ -56,7 +56,7 @@ func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 	return quality.Viewer{
 		Room: p.ownRoom(), Queued: p.aim() == 0, EverQueued: p.gate.EverQueued(),
 		Starting: p.starting(now), Started: p.playout.Started(), Watching: p.playout.Watching(),
-		Introduced: p.trackers.Introduced(), CutOff: p.tide.CutOffAt(),
+		Introduced: p.trackers.Introduced(), CutOff: p.tide.CutOffAt(), New: now-p.joined < p.window.Format().Delay/4,
 	}
 }
 

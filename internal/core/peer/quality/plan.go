@@ -27,6 +27,10 @@ const (
 	// With that cover it takes every layer of the segments under settleAge, which is as far back
 	// as it can finish them. So it is at its lasting quality three segments after its first picture.
 	settleAge = 0.6
+	// Going back further takes from the rest, unless the mesh could send everyone plenty times the whole ladder.
+	// There it goes back to plentyAge, and is at the top two segments after its first picture.
+	plenty    = 2
+	plentyAge = 0.85
 	// A segment that is past lostCause when the stream comes back may be left: everyone fetching it at once would
 	// finish neither it nor those behind it. That age rises with the cover, and at salvageCover nothing is left.
 	lostCause    = 0.65
@@ -42,6 +46,7 @@ const (
 type Viewer struct {
 	Room               admission.Room
 	Queued, EverQueued bool
+	New                bool // it has only just arrived
 	Starting           bool // it is hurrying to its first picture
 	Started, Watching  bool // it has had one, and has kept its place since
 	Introduced         mesh.Time
@@ -108,6 +113,9 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 	if v.settling() {
 		replan = settleAge
 	}
+	if v.amidPlenty(p.window.Format()) {
+		replan = plentyAge
+	}
 	// A newcomer may have chosen its oldest segments before any parent had spoken. It thinks again, up to the first that is well under way.
 	rash := !v.Started && !v.EverQueued
 	for slot := range p.window.All() {
@@ -150,7 +158,7 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 	switch ageOnArrival := p.clock.Age(arrived-m.Format.Segment/4, m); {
 	case v.Queued, ageOnArrival > v.catchUp(), lostInOutage:
 		return 0
-	case v.settling() && p.clock.Age(now, m) < settleAge:
+	case v.settling() && p.clock.Age(now, m) < settleAge, v.amidPlenty(m.Format) && p.clock.Age(now, m) < plentyAge:
 	case ageOnArrival > 0:
 		return 1
 	}
@@ -162,6 +170,10 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 func (p *Plan) lost(v Viewer, m *stream.Manifest, age float64) bool {
 	spread := m.Upto(1)&^p.window.Offered(m.Seq) == 0
 	return age > lostCause+(1-lostCause)*v.Room.Towards(salvageCover) && !(spread && v.Room.Roomy())
+}
+
+func (v Viewer) amidPlenty(f stream.Format) bool {
+	return v.New && float64(v.Room)*f.Rate(1) > plenty*f.Rate(stream.MaxLayers)
 }
 
 // settling reports whether the viewer is a newcomer that may go back for more than the base.
