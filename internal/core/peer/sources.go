@@ -81,7 +81,8 @@ type HeadStart struct {
 	Clock                            uint32
 	Sent, Answered, Earliest, Latest mesh.Time
 
-	Fetched []Fetched // each manifest before its layers
+	Download float64   // the bytes a second at which the peer itself came, or 0
+	Fetched  []Fetched // each manifest before its layers
 	// Next is the number after the last that the page has played or reported as skipped, or 0 if it has had no picture.
 	// The peer plays or skips that one first. Fetched must then have the manifest of the one before.
 	Next uint32
@@ -99,6 +100,7 @@ func (s *Sources) TakeOver(now mesh.Time, h HeadStart) {
 	if h.Answered != 0 {
 		p.clock.ObserveRange(mesh.Origin, h.Sent, h.Answered, h.Clock, h.Earliest, h.Latest)
 	}
+	s.parent.Expect(h.Download)
 	for _, f := range h.Fetched {
 		s.parent.Adopt(now, f.Request, f.Body)
 	}

@@ -28,6 +28,7 @@ const (
 // gauge measures the viewer's download while it waits for a source. What the mesh brings meanwhile counts too.
 type gauge struct {
 	rate   float64 // bytes a second
+	shown  float64 // what the line carried before there was a peer, or 0
 	layers int
 	trip   time.Duration
 
@@ -37,6 +38,9 @@ type gauge struct {
 	flowing           bool      // video was on its way already, so the sample has no round trip in it
 	checked, measured mesh.Time
 }
+
+// Expect gives the bytes a second that a new viewer's download has already been seen to carry.
+func (p *Parent) Expect(rate float64) { p.gauge.shown = rate }
 
 // begin notes that video has been asked for.
 func (g *gauge) begin(now mesh.Time, arrived int64) {
@@ -90,7 +94,7 @@ func (g *gauge) abandon() { g.began = 0 }
 func (g *gauge) review(now mesh.Time, f stream.Format, limit float64) {
 	all := f.Rate(stream.MaxLayers)/climbUse + 1
 	if g.rate == 0 {
-		g.rate, g.layers = all, 1
+		g.rate, g.layers = max(all, g.shown), 1
 	} else if now-g.measured > f.Delay/2 && g.rate < all {
 		g.rate *= 1 + creep*(now-g.checked).Seconds()
 	}

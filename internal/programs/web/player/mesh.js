@@ -129,6 +129,12 @@ async function download(nearing, player, signal) {
   }
 }
 
+// downloadRate returns the bytes a second at which the module came, or 0 if it was in the cache or its host does not say.
+function downloadRate() {
+  const timing = /** @type {PerformanceResourceTiming[]} */ (performance.getEntriesByName(moduleAddress().href)).at(-1);
+  return timing ? (1000 * timing.transferSize) / Math.max(timing.responseEnd - timing.responseStart, BEFORE_LOOKING) || 0 : 0;
+}
+
 // Go holds what it has handed over until its own collector runs. So the bytes are moved, with no copy, and it is left an empty buffer.
 /** @param {Handed} segment */
 function takeOver({ layers, base, top }) {
@@ -179,7 +185,7 @@ export async function join(link, player, signal) {
   return new Promise((resolve, reject) => {
     globals.layermeshHost = {
       link, tracker: skimmed?.trackerIndex, lead: player.lead(),
-      seed: early?.finish(), prelude: () => played?.(),
+      seed: early?.finish(), prelude: () => played?.(), download: downloadRate(),
       upload: Math.min(player.upload(), 0), // a peer given a limit at birth would take it for what the link can carry
       /** @param {GoPeer} peer */
       joined(peer) {

@@ -22,7 +22,7 @@ func (stack) HeadStart() (h viewer.HeadStart) {
 	if !played.Truthy() {
 		return h
 	}
-	h.Video = &peer.HeadStart{Next: uint32(played.Get("next").Int())}
+	h.Video = &peer.HeadStart{Next: uint32(played.Get("next").Int()), Download: host.Get("download").Float()}
 	if r := played.Get("reading"); r.Truthy() {
 		now := milliseconds(played.Get("now"))
 		h.Video.Sent, h.Video.Answered = before-now+milliseconds(r.Get("sent")), after-now+milliseconds(r.Get("answered"))
