@@ -98,7 +98,7 @@ export class Pace {
   lead(length) {
     const running = this.#startTime + IN_HAND, toKey = running + this.#margin + this.#keyTime;
     const toAny = running + Math.min(this.#margin, LEAD_MARGIN) + Math.max(Math.max(this.#keyTime, this.#seekTime) + SPARE - length, 0);
-    return Math.max(Math.min(toKey, Math.max(toAny, EASY_LEAD)), LEAD, this.#headStart && this.#headStart + Math.max(running, LEAD));
+    return Math.max(Math.min(toKey, Math.max(toAny, EASY_LEAD)), LEAD, this.#headStart && this.#headStart + Math.max(running + Math.min(this.#margin, MARGIN_STEP), LEAD));
   }
 
   // takes reports whether a segment may be put in the video yet. One that follows a skip must wait until the video is done with the last.

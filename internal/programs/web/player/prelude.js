@@ -19,6 +19,8 @@ const TICK = 20, LONG_GAP = 1000;
 const LONGEST = 30000;
 // The peer waits so long for what is on its way, which it would otherwise ask for again.
 const LAST_CALL = 200;
+// A busy computer takes up to START_UP to start the peer, so a segment that is wanted by then is handed over first.
+const START_UP = 400;
 // No manifest or reading of the time has more bytes.
 const MOST_MANIFEST = 4 << 10, MOST_READING = 128 << 10;
 
@@ -45,6 +47,7 @@ export class Prelude {
   /** @type {import("./verify.js").Reading | undefined} */
   #reading;
   #looked = 0; // when it last used that
+  #sooner = 0; // than the player asks for them
   #next = 0; // the number after the last that was played or skipped, or 0 before a first picture
 
   /**
@@ -70,6 +73,8 @@ export class Prelude {
   // finish resolves once it has stopped, to a function that gives the peer its head start, as ../wasm/headstart.go reads it.
   async finish() {
     await Promise.race([Promise.all([...this.#fetches.values()].map((f) => f.pending)), sleep(LAST_CALL)]);
+    this.#sooner = START_UP;
+    if (this.#next) await sleep(TICK);
     this.#stop();
     return () => {
       const fetched = [...this.#fetches].filter(([, { raw }]) => raw).map(([seq, { raw, base }]) => ({ seq, raw, base }));
@@ -96,9 +101,7 @@ export class Prelude {
 
   async #run() {
     const identity = await identify(this.#link), began = performance.now();
-    // A relay speaks HTTP/1.1, so asking twice opens a connection for the manifest as well as one for the base.
-    const asks = Array.from({ length: this.#link.relay ? 2 : 1 }, () => this.#readTime(identity));
-    let reading = (this.#reading = await Promise.any(asks)), looked = (this.#looked = localTime());
+    let reading = (this.#reading = await this.#readTime(identity)), looked = (this.#looked = localTime());
     const { segment, sent, answered } = reading;
     // The server's word on the numbers is only a guide to what to ask for.
     const inFlight = Math.floor((reading.newestDue - originTime(reading, looked + FIRST_TRIPS * (answered - sent)).latest) / segment);
@@ -114,7 +117,7 @@ export class Prelude {
       else if (!pending) return;
       if (base) this.#giveWay();
 
-      if (left > (playable ? 1000 * this.#player.lead() : 0)) {
+      if (left > (playable ? 1000 * this.#player.lead() + this.#sooner : 0)) {
         await Promise.race([sleep(TICK), ...(pending ? [pending] : [])]);
         continue;
       }
@@ -130,10 +133,20 @@ export class Prelude {
     }
   }
 
-  // A CDN is never asked the time, since it might have kept the answer.
+  // A CDN is never asked the time, since it might have kept the answer. A tracker that served the page has a connection open already.
   /** @param {import("./verify.js").Identity} identity */
-  async #readTime({ tag }) {
-    const address = new URL(under(this.#link.relay ?? this.#link.tracker, `/objects/${tag}/now?${crypto.randomUUID()}`)).href, asked = localTime();
+  #readTime({ tag }) {
+    const { relay, tracker } = this.#link;
+    if (relay && new URL(tracker).origin !== location.origin) return this.#askTime(relay, tag);
+    return this.#askTime(tracker, tag).catch((error) => (relay ? this.#askTime(relay, tag) : Promise.reject(error)));
+  }
+
+  /**
+   * @param {string} server
+   * @param {string} tag
+   */
+  async #askTime(server, tag) {
+    const address = new URL(under(server, `/objects/${tag}/now?${crypto.randomUUID()}`)).href, asked = localTime();
     const view = new DataView((await this.#get(address, MOST_READING)).buffer), readAt = performance.now(), read = localTime();
     // The request did not leave until there was a connection, and the page may have been busy when the answer came.
     const [timing] = /** @type {PerformanceResourceTiming[]} */ (performance.getEntriesByName(address));
