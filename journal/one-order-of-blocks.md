@@ -24,6 +24,16 @@ The second was measured before the last changes to shares and merit.
 With viewers that still waited for timers, the same change took 3 s from 0.760 to 0.808, and 2 s from 0.525 to 0.611. So the two gains do not add up.
 The order and the standing requests were not measured apart.
 
+The finished change was then run in the same way against the commit before it, by which time the viewers had improved:
+
+| efficiency | before | after |
+| --- | --- | --- |
+| 3 s; 2 s | 0.823; 0.737 | 0.832; 0.767 |
+| `hostile`; `doomsayers-tight` | 0.844; 0.753 | 0.847; 0.746 |
+| the outages; their worst 10 s | 0.733; 0.648 | 0.720; 0.647 |
+
+So it gains nothing after an outage. The slowest first copies there now leave after 6.4 s, where they left after 3.5 s. That was not traced.
+
 ## What was tried
 
 | option | result |
