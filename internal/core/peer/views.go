@@ -70,7 +70,7 @@ func (p *Peer) means(now mesh.Time) quality.Means {
 		m.Layers = min(m.Layers, p.budget.Layers(p.window.Format()))
 	}
 	if origin := p.parents.Find(mesh.Origin); origin != nil {
-		m.Root = now - origin.Since()
+		m.Root, m.Origin = now-origin.Since(), origin.Report().Upload
 	}
 	return m
 }

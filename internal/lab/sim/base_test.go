@@ -226,9 +226,7 @@ func TestSimulatedBacklogAfterALongOutageCostsNoLaterBase(t *testing.T) {
 }
 
 func TestSimulatedFewViewersDoNotChangeQualityEveryFewSeconds(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "base-11", `changed quality`) {
-		return
-	}
+	t.Parallel()
 	s, err := scenario.Load("rtc-cup-final", scenario.Overrides{Viewers: new(5)})
 	if err != nil {
 		t.Fatal(err)

@@ -16,7 +16,7 @@ const (
 	mostMissed = 0.25
 	missGain   = 0.06
 	// A layer that it gives up may be taken again at once, as after a shock. But if the aim
-	// turns downwards a second time within turnMemory, it stays down for holdTime.
+	// turns downwards a second time within turnMemory, it stays below that layer for holdTime.
 	turnMemory = 2 * time.Minute
 	holdTime   = 40 * time.Second
 )
@@ -24,8 +24,9 @@ const (
 // damper keeps a viewer from going back and forth between two qualities.
 type damper struct {
 	missed     float64   // the share of recent segments
+	below      int       // the layers that it turned from
 	rose       bool      // the last change was upwards
-	fell, held mesh.Time // when the aim last turned downwards, and until when it may not rise
+	fell, held mesh.Time // when the aim last turned downwards, and until when it may not go back
 }
 
 // Played notes how many layers of a segment were.
@@ -47,21 +48,21 @@ func (d *damper) most(now mesh.Time, layers int) int {
 	case d.missed > mostMissed && layers > 1:
 		return layers - 1
 	case now < d.held:
-		return layers
+		return d.below - 1
 	}
 	return stream.MaxLayers
 }
 
-// moved notes by how many layers the aim has just risen.
-func (d *damper) moved(now mesh.Time, by int) {
-	if by == 0 {
+// moved notes the aim before a choice, and after.
+func (d *damper) moved(now mesh.Time, from, to int) {
+	if to == from {
 		return
 	}
-	if by < 0 && d.rose {
+	if to < from && d.rose {
 		if d.fell != 0 && now-d.fell < turnMemory {
 			d.held = now + holdTime
 		}
-		d.fell = now
+		d.fell, d.below = now, from
 	}
-	d.rose, d.missed = by > 0, 0
+	d.rose, d.missed = to > from, 0
 }

@@ -15,6 +15,8 @@ const (
 	// may have none. So one that has been its child for rootAfter counts as rootSpeed times as fast.
 	rootAfter = 30 * time.Second
 	rootSpeed = 5
+	// They aim for no more than the origin can send originCopies times. It would finish another layer only now and then.
+	originCopies = 1.2
 	// replanAge is the age up to which a segment follows a change of aim.
 	replanAge = 0.25
 	// An older one gives up a layer with the aim, unless it holds halfDone of it.
@@ -60,6 +62,7 @@ type Means struct {
 	Speed  float64       // the viewer's upload, as a multiple of the mean
 	Layers int           // that its download has room for
 	Root   time.Duration // for which it has been a child of the origin
+	Origin float64       // what that can send, in bytes a second; 0 if it is no parent
 }
 
 // Plan applies a [Selector]'s choice to each segment in the window.
@@ -87,12 +90,18 @@ func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {
 	if m.Root > rootAfter {
 		m.Speed *= rootSpeed
 	}
+	for m.Origin > 0 && m.Layers > 1 && originCopies*f.Rate(m.Layers) > m.Origin {
+		m.Layers--
+	}
 	if m.Tight {
 		p.selector.Set(1)
 	} else {
+		if m.Root > 0 {
+			p.damper = damper{} // a layer that the origin's children leave is lost to everyone
+		}
 		before := p.Layers()
 		p.selector.Follow(f, m.Tide, m.Speed, min(m.Layers, p.damper.most(now, before)))
-		p.damper.moved(now, p.Layers()-before)
+		p.damper.moved(now, before, p.Layers())
 	}
 	p.apply(now, v, m.Layers)
 }
