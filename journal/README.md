@@ -26,6 +26,9 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [mesh-degree](mesh-degree.md) | Children are in proportion to upload, and parents about equal for all. |
 | [request-priority](request-priority.md) | Rare blocks go first while young, and common ones when old. The base no longer waits: see [base-4](base-4.md). |
 | [quality-selection](quality-selection.md) | Neighbours agree on a rate from the measured supply, in a way that lies cannot pile up in. |
+| [time-in-hand](time-in-hand.md) | A shock costs the top layers that the time in hand requires, and lateness acts on the tide at once. |
+| [lopsided-upload](lopsided-upload.md) | Parents that lack the upper layers count for what they deliver, carry the lower ones, and pass on a few blocks. |
+| [steady-quality](steady-quality.md) | The last blocks of a layer are rescued, and a viewer that keeps changing quality stays down for a while. |
 | [published-schedulers](published-schedulers.md) | What we took from PRIME, min-cost flow and CoolStreaming, and how they fare here. |
 | [ablation](ablation.md) | Mechanisms are judged by near misses, as well as by the score. |
 | [rule-ablation](rule-ablation.md) | Each of the viewer's 155 rules was switched off, and 25 are gone. |
@@ -413,7 +416,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-8](base-8.md) | Mostly mended: a newcomer gets the base in hand first. **Open**, but halved, for uplinks of about 120 kbit/s. |
 | [base-9](base-9.md) | **Open**, but smaller. A small origin's tracker is slow to let a crowd in. |
 | [base-10](base-10.md) | **Partly open.** The base after an outage, or a mass departure. |
-| [base-11](base-11.md) | **Open.** Quality stays low, or will not settle. |
+| [base-11](base-11.md) | **Partly open.** Quality stays low. It no longer swings under a small origin. |
 | [base-12](base-12.md) | A busy viewer skipped what it held, and a newcomer made a false start. |
 | [base-13](base-13.md) | Mended. Two late bases tied for the top priority, and neither was finished. |
 | [K15](K15.md) | **Partly open.** Random trials that still miss the base. |

@@ -4,6 +4,8 @@
 viewer, times a **yield** that makes children's aims just use it up. Both are pulled towards a fresh measurement in every round, and votes far from
 the parents' median are left out, so a lie cannot pile up (eef7aa3).
 
+What this says of lateness is superseded by [time-in-hand](time-in-hand.md). See also [lopsided-upload](lopsided-upload.md).
+
 **Problem.** In the baseline each viewer moved its own aim by how early its segments were complete. The whole audience swung between 0.75 and 0.97
 every 45 s: lateness sums past excess, aims summed past lateness, and two integrators in a loop oscillate. Independent coin tosses also gave some
 viewers two layers while others had five.
