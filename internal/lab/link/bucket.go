@@ -84,9 +84,12 @@ func (d *downlink) admit(now mesh.Time, p *Packet, cost int, frozen bool) bool {
 	if d.free <= now && d.queue.n == 0 && !frozen {
 		return true
 	}
-	*d.queue.push() = waiting{d.free, *p}
+	d.enqueue(p)
 	return false
 }
+
+// enqueue takes a packet that has been paid for.
+func (d *downlink) enqueue(p *Packet) { *d.queue.push() = waiting{d.free, *p} }
 
 func (d *downlink) nextWake() mesh.Time {
 	if d.queue.n == 0 {

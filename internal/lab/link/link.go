@@ -10,6 +10,7 @@
 package link
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -44,6 +45,8 @@ type Config struct {
 	World            World
 	Carrier          Carrier
 
+	// DownloadBuffer is how much of its rate the download holds on the WebRTC wire, or 0 for the usual 200 ms.
+	DownloadBuffer time.Duration
 	// Spare is the part of Upload that a tracker's visitors may take on the WebRTC wire
 	// before new ones must wait, or 0 for no limit.
 	Spare float64
@@ -77,8 +80,8 @@ type wireModel interface {
 	mesh.Network
 	// reply sends a frame from the tracker that shares the link.
 	reply(to mesh.Addr, f mesh.Frame)
-	// cost returns what a packet takes from the download bucket.
-	cost(p *Packet) int
+	// arrive charges a packet to the download bucket, and reports whether it passes at once.
+	arrive(p *Packet) bool
 	// receive takes a packet that has passed it.
 	receive(p *Packet)
 	connected(to mesh.Addr) bool
@@ -101,6 +104,7 @@ func New(now mesh.Time, cfg Config) *Link {
 	out := outlet{member: uint8(cfg.Member), world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self)+uint64(cfg.Member)<<32)}
 	if cfg.WebRTC {
 		w := &webrtc{link: l, sctp: &sctp{link: l, outlet: out}, sweepAt: now + sweepEvery, signalled: cfg.Signalled, holder: newTicketHolder(now, cfg)}
+		w.intake = intake{link: l, sctp: w.sctp, buffer: cmp.Or(cfg.DownloadBuffer, buffer)}
 		w.reset()
 		if w.sctp.gate.free = now - burst; cfg.Spare > 0 {
 			w.sctp.gate.perByte = float64(time.Second) / cfg.Spare
@@ -206,7 +210,7 @@ func (l *Link) Arrive(now mesh.Time, p *Packet) {
 		return
 	}
 	l.now = now
-	if l.down.admit(now, p, l.wire.cost(p), l.paused) {
+	if l.wire.arrive(p) {
 		l.wire.receive(p)
 	}
 	l.settle()

@@ -54,6 +54,11 @@ func (w *plain) sendFrame(from, to mesh.Addr, f mesh.Frame) {
 	w.send(w.link.now, &o)
 }
 
+func (w *plain) arrive(p *Packet) bool {
+	return w.link.down.admit(w.link.now, p, w.cost(p), w.link.paused)
+}
+
+// cost returns what a packet takes from the download bucket.
 func (w *plain) cost(p *Packet) int {
 	const legs = int(lastLeg) / 2
 	switch p.Signal {

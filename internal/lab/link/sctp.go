@@ -17,6 +17,7 @@ const (
 	// DTLS, and SCTP's own two.
 	chunkPayload = 1156
 	chunkHeaders = 77 + 20
+	fullChunk    = chunkPayload + chunkHeaders
 	// Every second packet is acknowledged at once, and an odd one after ackDelay. An
 	// acknowledgement always has a packet to itself: the native stack never bundles one.
 	ackBytes = 77 + 16
@@ -28,6 +29,7 @@ const (
 	// each time that it is lost again, up to longestRepair.
 	repairWait    = 105 * time.Millisecond
 	longestRepair = 3 * time.Second
+	mostRepairs   = 8 // that are counted
 	// A window grows by a packet in each round trip that fills it, and is halved by a
 	// loss, down to the native stack's leastWindow.
 	leastWindow = 18_000
@@ -75,6 +77,11 @@ func (o *outgoing) lane() int { return int(min(o.use^Blocks, 1)) }
 type delayedAck struct {
 	at mesh.Time
 	of *association
+}
+
+// repairTime returns how long a lost packet waits to be sent again, after so many earlier losses.
+func repairTime(trip time.Duration, losses uint8) time.Duration {
+	return min((2*trip+repairWait)<<losses, longestRepair)
 }
 
 func packetsIn(bytes int) int { return max(bytes+chunkPayload-1, chunkPayload) / chunkPayload }
@@ -198,8 +205,8 @@ func (s *sctp) transmit(now mesh.Time, a *association, o *outgoing) bool {
 	case o.left > 0:
 		o.At, a.grown = a.roundEnd, a.grown+chunkPayload
 	case o.lost > 0:
-		o.At = max(now, s.free) + min((4*delay+repairWait)<<a.repairs, longestRepair)
-		a.repairs = min(a.repairs+1, 8)
+		o.At = max(now, s.free) + repairTime(2*delay, a.repairs)
+		a.repairs = min(a.repairs+1, mostRepairs)
 		a.shrink()
 	default:
 		a.repairs = 0

@@ -29,6 +29,7 @@ type Usage struct {
 	Buffered   int64       // of those, the bytes that have yet to leave the WebRTC wire's buffer
 	Peak       int64       // the most bytes in any second
 	Overflowed int64       // packets that met a full buffer in the uplink
+	Spilt      int64       // and in the downlink
 	Dropped    int64       // frames, either way, that would have waited too long
 }
 
@@ -47,6 +48,7 @@ func (u *Usage) Add(other Usage) {
 	}
 	u.Frames += other.Frames
 	u.Overflowed += other.Overflowed
+	u.Spilt += other.Spilt
 	u.Dropped += other.Dropped
 	u.Peak = max(u.Peak, other.Peak)
 }

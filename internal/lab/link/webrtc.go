@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/wire"
 )
 
 // What a packet carries, if not a frame. A signal to a relay names whom it is for,
@@ -134,6 +133,7 @@ type webrtc struct {
 	link      *Link
 	signalled bool // see Config.Signalled
 	sctp      *sctp
+	intake    intake
 	clients   []*trackerClient // in order of first use
 	server    trackerServer
 	holder    ticketHolder
@@ -147,6 +147,7 @@ type webrtc struct {
 // reset also readies a new wire.
 func (w *webrtc) reset() {
 	w.sctp.reset()
+	w.intake.partials = nil
 	w.server = trackerServer{link: w.link, sctp: w.sctp, origin: w}
 	w.clients, w.conns, w.order = nil, nil, nil
 	w.answers, w.hearsay, w.relays, w.resumes = quota{}, quota{}, quota{}, quota{}
@@ -176,7 +177,9 @@ func (w *webrtc) client(tracker mesh.Addr) *trackerClient {
 	return c
 }
 
-func (w *webrtc) nextWake() mesh.Time { return min(w.sweepAt, w.server.nextWake(), w.sctp.nextWake()) }
+func (w *webrtc) nextWake() mesh.Time {
+	return min(w.sweepAt, w.server.nextWake(), w.sctp.nextWake(), w.intake.nextWake())
+}
 
 func (w *webrtc) connected(to mesh.Addr) bool {
 	c := w.conns[to]
@@ -320,20 +323,7 @@ func (w *webrtc) carrySignal(c *connection, s Signal, named mesh.Addr) {
 	w.sctp.signal(&c.association, w.link.self, c.addr, s, named)
 }
 
-func (w *webrtc) cost(p *Packet) int {
-	if p.Signal == overflow {
-		return 0
-	}
-	n := p.payload()
-	cost, down := n+packetsIn(n)*p.headers(), &w.link.down
-	if over := max(down.free, w.link.now-burst) + down.span(cost) - w.link.now - buffer; over > 0 && p.Signal == Data && wire.Bulk(p.Frame()) && !w.link.paused {
-		// The message keeps its place in the queue, and its sender pays for the repair.
-		o := signalling(w.link.self, p.From, overflow, mesh.Addr(min(int(over/down.span(chunkPayload))+1, packetsIn(n))))
-		o.Member = p.Member
-		w.sctp.depart(w.link.now, &o)
-	}
-	return cost
-}
+func (w *webrtc) arrive(p *Packet) bool { return w.intake.arrive(p) }
 
 func (w *webrtc) receive(p *Packet) {
 	l, c := w.link, w.conns[p.From]
@@ -486,6 +476,7 @@ func (w *webrtc) fail(c *connection) {
 
 func (w *webrtc) wake(now mesh.Time) {
 	w.sctp.advance(now)
+	w.intake.wake(now)
 	if w.server.dispatch(); now >= w.sweepAt {
 		w.sweep(now)
 	}
@@ -523,6 +514,7 @@ func (w *webrtc) sweep(now mesh.Time) {
 		gone := c.phase == unconnected && c.awaits == Data
 		if gone {
 			c.backlog = nil
+			w.intake.forget(c.addr)
 			delete(w.conns, c.addr)
 		}
 		return gone

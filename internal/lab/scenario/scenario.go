@@ -75,6 +75,7 @@ type Network struct {
 	UnreachablePercent float64 `toml:"unreachable_percent,omitempty"`
 	RatesKnown         bool    `toml:"rates_known"`
 	ClockSkewMs        float64 `toml:"clock_skew_ms,omitempty"`
+	DownloadBufferMs   float64 `toml:"download_buffer_ms,omitempty"` // on the WebRTC wire; 200 if zero
 }
 
 // Wire is how the links charge for what is sent.

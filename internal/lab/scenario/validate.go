@@ -84,6 +84,7 @@ func (s *Scenario) Validate() error {
 	c.table = "[network]: "
 	c.pair("rtt_ms", s.Network.RTTMs, 0, 60_000)
 	oneOf(c, "wire", cmp.Or(s.Network.Wire, Plain), Plain, WebRTC)
+	c.within("download_buffer_ms", s.Network.DownloadBufferMs, 0, 4000)
 	c.within("loss_percent", s.Network.LossPercent, 0, 99)
 	c.within("unreachable_percent", s.Network.UnreachablePercent, 0, 100)
 	c.within("clock_skew_ms", s.Network.ClockSkewMs, 0, maxSeconds*1000)
