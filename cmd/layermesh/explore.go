@@ -16,7 +16,7 @@ import (
 
 type exploreCmd struct {
 	Seeds int    `default:"2000" help:"How many seeds to try."`
-	From  int64  `default:"10000001" help:"The first of them. Seeds up to ten million draw fewer kinds of viewer, origin and fault."`
+	From  int64  `default:"20000001" help:"The first of them. Seeds up to twenty million draw fewer kinds of viewer, origin and fault."`
 	Cores int    `placeholder:"N" help:"How many to run at once. The default is one for each core."`
 	Seed  *int64 `placeholder:"N" help:"Replay this seed alone, showing its scenario and score."`
 	Out   string `placeholder:"DIR" help:"Write the replayed seed's record here."`
@@ -46,22 +46,25 @@ func (c *exploreCmd) replay(ctx context.Context, stdout io.Writer) error {
 		}
 	}
 	fmt.Fprintf(stdout, "%s\n", explore.Draw(*c.Seed).Marshal())
-	r, failures := explore.Try(ctx, *c.Seed, emulate.Options{})
+	r, verdict := explore.Try(ctx, *c.Seed, emulate.Options{})
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	if r != nil {
 		score.Of(r).Print(stdout)
 	}
-	for _, f := range failures {
-		fmt.Fprintf(stdout, "failed: %s: %s\n", f.Kind, f.Detail)
+	for _, f := range verdict.Failures {
+		fmt.Fprintf(stdout, "failed: %s: %s\n", f.Heading(), f.Detail)
+	}
+	if verdict.Excused {
+		fmt.Fprintln(stdout, "no system could have given every viewer the base")
 	}
 	if r != nil && c.Out != "" {
 		if err := r.Write(c.Out); err != nil {
 			return err
 		}
 	}
-	if len(failures) > 0 {
+	if len(verdict.Failures) > 0 {
 		return fmt.Errorf("seed %d failed", *c.Seed)
 	}
 	return nil

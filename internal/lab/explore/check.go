@@ -7,17 +7,12 @@ import (
 	"layermesh/internal/lab/score"
 )
 
-const (
-	// ampleCover is the upload, in base layers for each viewer, from which the base
-	// is owed to everyone through any fault. It is the README's figure.
-	ampleCover = 1.40
-	// recoveredEfficiency is what shows that quality came back, and not just the base.
-	recoveredEfficiency = 0.5
-)
+// recoveredEfficiency is what shows that quality came back, and not just the base.
+const recoveredEfficiency = 0.5
 
 // The kinds of failure that are not violations.
 const (
-	BaseMissed    score.Kind = "base missed with upload to spare"
+	BaseMissed    score.Kind = "base missed"
 	NoRecovery    score.Kind = "base missed after healing"
 	StillQueued   score.Kind = "still queued after healing"
 	QualityStuck  score.Kind = "quality low after healing"
@@ -29,12 +24,28 @@ const (
 type Failure struct {
 	Kind   score.Kind
 	Detail string
+	Cause  string // of a missed base: the circumstance in which most of the misses fell
+}
+
+// Heading returns the kind of failure, with its cause if it has one.
+func (f Failure) Heading() string {
+	if f.Cause == "" {
+		return string(f.Kind)
+	}
+	return fmt.Sprintf("%s (%s)", f.Kind, f.Cause)
+}
+
+// Verdict is what the record of a run showed.
+type Verdict struct {
+	Failures []Failure // the gravest first
+	Excused  bool      // viewers missed the base or were queued, and no system could have served them all
+	Queued   bool      // viewers were queued, as the score allows in a tight mesh, though a flow could have served them all
 }
 
 // check holds the record of a drawn scenario to every promise, and to recovery.
-func check(r *record.Record) (failures []Failure) {
+func check(r *record.Record) (v Verdict) {
 	fail := func(kind score.Kind, format string, args ...any) {
-		failures = append(failures, Failure{kind, fmt.Sprintf(format, args...)})
+		v.Failures = append(v.Failures, Failure{Kind: kind, Detail: fmt.Sprintf(format, args...)})
 	}
 	missed := func(kind score.Kind, s *score.Score) {
 		if n := s.Figures["viewers_under_99"]; n > 0 {
@@ -46,14 +57,18 @@ func check(r *record.Record) (failures []Failure) {
 			}
 			o := s.Outcomes[worst]
 			fail(kind, "%.0f of %d viewers; viewer %d missed %d of %d", n, len(r.Viewers), r.Viewers[worst].ID, o.Missed, o.Owed)
+			v.Failures[len(v.Failures)-1].Cause = causeOfMisses(r, s)
 		}
 	}
 
 	whole := score.Of(r)
-	for _, v := range whole.Violations {
-		fail(v.Kind, "%d times; %s", v.Count, v.Examples[0])
+	for _, broken := range whole.Violations {
+		fail(broken.Kind, "%d times; %s", broken.Count, broken.Examples[0])
 	}
-	if assuredCover(r, whole) >= ampleCover {
+	queued := whole.Figures["queued_share"] > 0
+	v.Excused = (queued || whole.Figures["viewers_under_99"] > 0) && impossible(r.Scenario.Plan())
+	if !v.Excused {
+		v.Queued = queued
 		missed(BaseMissed, whole)
 	}
 
@@ -67,15 +82,5 @@ func check(r *record.Record) (failures []Failure) {
 	if got, scored := after.Figures["efficiency"]; scored && got < recoveredEfficiency {
 		fail(QualityStuck, "efficiency %.2f", got)
 	}
-	return failures
-}
-
-// assuredCover returns the least cover of a run, without the upload of the members that a group may lose.
-func assuredCover(r *record.Record, whole *score.Score) float64 {
-	if r.Scenario.Members() > 1 {
-		depleted, s := *r, *r.Scenario
-		depleted.Scenario, s.Origin.UploadMbps = &s, assuredMbps(&s)
-		whole = score.Of(&depleted)
-	}
-	return whole.Figures["cover_min"]
+	return v
 }

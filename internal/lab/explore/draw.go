@@ -41,6 +41,9 @@ const FirstHarsh = 6_000_001
 // FirstGrouped is the first that may also draw a group of origins, and the loss of its members.
 const FirstGrouped = 10_000_001
 
+// FirstLopsided is the first that may also draw fast uplinks with slow downloads, delays down to 2 s, and other download buffers.
+const FirstLopsided = 20_000_001
+
 // dice draws round numbers, so that a failing scenario is easy to read.
 type dice struct{ *rand.Rand }
 
@@ -100,6 +103,9 @@ func Draw(seed int64) *scenario.Scenario {
 	if seed >= FirstHarsh {
 		d.harshen(s, base)
 	}
+	if seed >= FirstLopsided {
+		d.skew(s, base, full)
+	}
 	if seed >= FirstGrouped && d.chance(0.5) {
 		d.group(s)
 	}
@@ -156,6 +162,21 @@ func (d dice) harshen(s *scenario.Scenario, base float64) {
 	if d.chance(0.25) {
 		s.Stream.DelayMs = max(500*math.Round(d.between(8, 12)), 4*s.Stream.SegmentMs)
 		s.Events = append(s.Events, scenario.Event{Do: scenario.OriginCrash, AtS: d.between(troubled, healed-10), ForS: d.between(0.5, 3)})
+	}
+}
+
+// skew may give a class much upload and a download that cannot take every layer, shorten the delay, and change the downloads' buffers.
+func (d dice) skew(s *scenario.Scenario, base, full float64) {
+	if c := &s.Classes[d.IntN(len(s.Classes))]; d.chance(0.3) {
+		upload, download := d.scale(full, 6*full), d.scale(2*base, max(full, 3*base))
+		c.UploadMbps = scenario.Range{upload, round(upload * d.scale(1, 3))}
+		c.DownloadMbps = scenario.Range{download, round(download * d.scale(1, 1.5))}
+	}
+	if d.chance(0.25) {
+		s.Stream.DelayMs = max(500*math.Round(d.between(4, 8)), 3*s.Stream.SegmentMs)
+	}
+	if d.chance(0.5) && s.Network.Wire == scenario.WebRTC {
+		s.Network.DownloadBufferMs = pick(d, 50, 100, 100, 1000.0)
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 )
 
 func TestEveryDrawIsAValidScenarioThatHeals(t *testing.T) {
-	for i := range int64(8000) {
-		seed := i/4 + []int64{0, FirstVaried, FirstHarsh, FirstGrouped}[i%4]
+	for i := range int64(10_000) {
+		seed := i/5 + []int64{0, FirstVaried, FirstHarsh, FirstGrouped, FirstLopsided}[i%5]
 		s := Draw(seed)
 		read, err := scenario.Parse(s.Marshal())
 		if err != nil || !reflect.DeepEqual(read.Plan().Audience, s.Plan().Audience) {
@@ -106,9 +106,9 @@ func TestBrokenPeersAreCaught(t *testing.T) {
 		NoRecovery:       func(c *peer.Config) { c.Scheduler = idler{} },
 		Panicked:         func(*peer.Config) { panic("on purpose") },
 	} {
-		_, failures := Try(t.Context(), seed, emulate.Options{Tune: tune})
-		if !slices.ContainsFunc(failures, func(f Failure) bool { return f.Kind == want }) {
-			t.Errorf("seed %d: wanted %q among %v", seed, want, failures)
+		_, verdict := Try(t.Context(), seed, emulate.Options{Tune: tune})
+		if !slices.ContainsFunc(verdict.Failures, func(f Failure) bool { return f.Kind == want }) {
+			t.Errorf("seed %d: wanted %q among %v", seed, want, verdict.Failures)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func replay(t *testing.T, seeds int64, judge func(*testing.T, *record.Record), d
 }
 
 func breaksNoPromise(t *testing.T, r *record.Record) {
-	for _, f := range check(r) {
+	for _, f := range check(r).Failures {
 		t.Errorf("%s: %s", f.Kind, f.Detail)
 	}
 }

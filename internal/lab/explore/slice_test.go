@@ -85,7 +85,7 @@ func TestSimulatedNewcomersWhoShareNothingAndSoonLeaveOweNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, failure := range check(r.Record) {
+	for _, failure := range check(r.Record).Failures {
 		t.Error(failure)
 	}
 }

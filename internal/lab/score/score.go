@@ -66,6 +66,7 @@ func (m *Moment) total(viewers byLayers[int], most int) (kbps float64) {
 // Outcome is one viewer, across the scored segments for which it was owed the base.
 type Outcome struct {
 	Owed, Missed int
+	Misses       []int // the indexes of the segments missed
 	// Sums over those segments, in kbit/s: divide by Owed for means.
 	Played, Fair, Cap float64
 

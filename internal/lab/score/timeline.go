@@ -2,6 +2,7 @@ package score
 
 import (
 	"math"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record"
@@ -15,6 +16,11 @@ const (
 	// and the mesh still be expected to deliver it.
 	offAirMs = 3000
 )
+
+// Owes reports whether a viewer who is in touch is owed a segment's base, given its download and the origin's downtime during the delay.
+func Owes(base, download float64, downtime time.Duration) bool {
+	return base <= usable*download && record.Millis(downtime) <= offAirMs
+}
 
 // window is a stretch of the run.
 type window struct{ from, to float64 }

@@ -1,0 +1,133 @@
+package explore
+
+// The one excuse for missing the base: that no system could have delivered it.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"gonum.org/v1/gonum/graph/network"
+	"gonum.org/v1/gonum/graph/simple"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/scenario"
+	"layermesh/internal/lab/score"
+)
+
+const (
+	// The stretches of a run that are examined begin and end on multiples of stretchStep. The flow is worked out
+	// for the tightestStretches, by total upload. To overlook one can only deny an excuse.
+	stretchStep       = 4 * time.Second
+	tightestStretches = 12
+	// No protocol can send a byte of video for less than these, which are the headers of full packets.
+	plainCost  = 1.04
+	webRTCCost = 1.08
+)
+
+// stretch is the segments that are made and fall due within some time. Its figures are bytes of video.
+type stretch struct {
+	origin     float64
+	give, need []float64 // by viewer
+}
+
+// impossible reports whether no system could have given every live viewer the base. It could not if, for some stretch, the
+// maximum flow over the pairs that can connect is less than what is owed. Delay, loss and requests are taken to cost nothing.
+func impossible(plan *scenario.Plan) bool {
+	var all []stretch
+	delay := plan.Format().Delay
+	for first := time.Duration(plan.ScoreFromS * float64(time.Second)); first < plan.Duration(); first += stretchStep {
+		for last := first + stretchStep; last <= plan.Duration(); last += stretchStep {
+			all = append(all, stretchOf(plan, scenario.Span{From: first - delay, To: last}))
+		}
+	}
+	slices.SortStableFunc(all, func(a, b stretch) int { return cmp.Compare(b.load(), a.load()) })
+	return slices.ContainsFunc(all[:min(len(all), tightestStretches)], func(s stretch) bool { return s.flow(plan) < sum(s.need)-1 })
+}
+
+func stretchOf(plan *scenario.Plan, span scenario.Span) stretch {
+	format, cost := plan.Format(), plainCost
+	if plan.Network.Wire == scenario.WebRTC {
+		cost = webRTCCost
+	}
+	outages := plan.Outages()
+	s := stretch{origin: plan.OriginUpload() * outside(span, outages).Seconds() / cost}
+	for i := range plan.Audience {
+		v, owed := &plan.Audience[i], 0
+		stay, cutOff := within(span, scenario.Span{From: v.Join, To: v.Leave}), v.CutOff()
+		for made := stay.From; made+format.Delay < stay.To; made += format.Segment {
+			flight := scenario.Span{From: made, To: made + format.Delay}
+			if outside(flight, cutOff) == format.Delay && score.Owes(format.Rate(1), v.RateAt(made).Download, format.Delay-outside(flight, outages)) {
+				owed++
+			}
+		}
+		s.need = append(s.need, float64(max(owed-1, 0))*format.Rate(1)*format.Segment.Seconds()) // one miss is forgiven
+		s.give = append(s.give, canSend(v, stay)/cost)
+	}
+	return s
+}
+
+// canSend returns the bytes that a viewer is able and willing to send in some part of its stay.
+func canSend(v *scenario.Viewer, span scenario.Span) (bytes float64) {
+	if !serves(v.Class) {
+		return 0
+	}
+	until := mesh.Never
+	for _, r := range slices.Backward(v.Rates) {
+		bytes += r.Upload * outside(within(span, scenario.Span{From: r.From, To: until}), v.CutOff()).Seconds()
+		until = r.From
+	}
+	return bytes
+}
+
+func serves(c *scenario.Class) bool {
+	return !c.KeepsUpload && slices.Contains([]scenario.Behaviour{scenario.Honest, scenario.Understate, scenario.Overstate}, c.Behaviour)
+}
+
+// load returns what is owed, for each byte that can be sent.
+func (s stretch) load() float64 { return sum(s.need) / max(s.origin+sum(s.give), 1) }
+
+// flow returns the most of what is owed that can be delivered.
+func (s stretch) flow(plan *scenario.Plan) float64 {
+	const source, sink, origin = simple.Node(-1), simple.Node(-2), simple.Node(-3)
+	sender := func(i int) simple.Node { return simple.Node(2 * i) }
+	receiver := func(i int) simple.Node { return simple.Node(2*i + 1) }
+	g := simple.NewWeightedDirectedGraph(0, 0)
+	join := func(from, to simple.Node, bytes float64) { g.SetWeightedEdge(g.NewWeightedEdge(from, to, bytes)) }
+	g.AddNode(sink)
+	join(source, origin, s.origin)
+	for i, need := range s.need {
+		join(source, sender(i), s.give[i])
+		join(origin, receiver(i), need)
+		join(receiver(i), sink, need)
+		for j, give := range s.give {
+			if i != j && need > 0 && give > 0 && !plan.Unreachable(plan.Audience[i].Addr(), plan.Audience[j].Addr()) {
+				join(sender(j), receiver(i), need)
+			}
+		}
+	}
+	return network.MaxFlowDinic(g, source, sink, 1e-6)
+}
+
+func sum(xs []float64) (total float64) {
+	for _, x := range xs {
+		total += x
+	}
+	return total
+}
+
+// within returns the part of one span that is in another.
+func within(a, b scenario.Span) scenario.Span {
+	from := max(a.From, b.From)
+	return scenario.Span{From: from, To: max(from, min(a.To, b.To))}
+}
+
+// outside returns how much of a span is in none of some others, which do not overlap.
+func outside(span scenario.Span, others []scenario.Span) time.Duration {
+	left := span.To - span.From
+	for _, other := range others {
+		both := within(span, other)
+		left -= both.To - both.From
+	}
+	return left
+}
