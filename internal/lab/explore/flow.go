@@ -19,7 +19,7 @@ const (
 	// The stretches of a run that are examined begin and end on multiples of stretchStep. The flow is worked out
 	// for the tightestStretches, by total upload. To overlook one can only deny an excuse.
 	stretchStep       = 4 * time.Second
-	tightestStretches = 12
+	tightestStretches = 3
 	// No protocol can send a byte of video for less than these, which are the headers of full packets.
 	plainCost  = 1.04
 	webRTCCost = 1.08
@@ -89,9 +89,9 @@ func (s stretch) load() float64 { return sum(s.need) / max(s.origin+sum(s.give),
 
 // flow returns the most of what is owed that can be delivered.
 func (s stretch) flow(plan *scenario.Plan) float64 {
-	const source, sink, origin = simple.Node(-1), simple.Node(-2), simple.Node(-3)
-	sender := func(i int) simple.Node { return simple.Node(2 * i) }
-	receiver := func(i int) simple.Node { return simple.Node(2*i + 1) }
+	const source, sink, origin = simple.Node(0), simple.Node(1), simple.Node(2) // MaxFlowDinic needs them numbered without gaps
+	sender := func(i int) simple.Node { return simple.Node(2*i + 3) }
+	receiver := func(i int) simple.Node { return simple.Node(2*i + 4) }
 	g := simple.NewWeightedDirectedGraph(0, 0)
 	join := func(from, to simple.Node, bytes float64) { g.SetWeightedEdge(g.NewWeightedEdge(from, to, bytes)) }
 	g.AddNode(sink)

@@ -47,6 +47,8 @@ type Config struct {
 
 	// DownloadBuffer is how much of its rate the download holds on the WebRTC wire, or 0 for the usual 200 ms.
 	DownloadBuffer time.Duration
+	// DownloadLoss is the chance that a packet is lost on its way down, on that wire.
+	DownloadLoss float64
 	// Spare is the part of Upload that a tracker's visitors may take on the WebRTC wire
 	// before new ones must wait, or 0 for no limit.
 	Spare float64
@@ -104,7 +106,7 @@ func New(now mesh.Time, cfg Config) *Link {
 	out := outlet{member: uint8(cfg.Member), world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self)+uint64(cfg.Member)<<32)}
 	if cfg.WebRTC {
 		w := &webrtc{link: l, sctp: &sctp{link: l, outlet: out}, sweepAt: now + sweepEvery, signalled: cfg.Signalled, holder: newTicketHolder(now, cfg)}
-		w.intake = intake{link: l, sctp: w.sctp, buffer: cmp.Or(cfg.DownloadBuffer, buffer)}
+		w.intake = intake{link: l, sctp: w.sctp, buffer: cmp.Or(cfg.DownloadBuffer, buffer), loss: uint64(cfg.DownloadLoss * (1 << 32))}
 		w.reset()
 		if w.sctp.gate.free = now - burst; cfg.Spare > 0 {
 			w.sctp.gate.perByte = float64(time.Second) / cfg.Spare

@@ -31,6 +31,7 @@ type intake struct {
 	link     *Link
 	sctp     *sctp
 	buffer   time.Duration // how much of its rate the download's holds
+	loss     uint64        // out of 1<<32
 	partials []partial     // in order of arrival
 }
 
@@ -43,11 +44,15 @@ func (in *intake) arrive(p *Packet) bool {
 	n := p.payload()
 	cost := n + packetsIn(n)*p.headers()
 	blocked := in.blocked(p, in.partials)
-	if l.paused || !blocked && in.fit(cost) == cost {
+	if l.paused || !blocked && in.loss == 0 && in.fit(cost) == cost {
 		return l.down.admit(l.now, p, cost, l.paused)
 	}
 	in.partials = append(in.partials, partial{Packet: *p, missing: cost})
-	in.offer(&in.partials[len(in.partials)-1])
+	last := len(in.partials) - 1
+	if in.offer(&in.partials[last]); !blocked && in.partials[last].missing == 0 {
+		in.partials = slices.Delete(in.partials, last, last+1)
+		return l.down.admit(l.now, p, 0, false)
+	}
 	return false
 }
 
@@ -70,10 +75,20 @@ func (in *intake) fit(bytes int) int {
 	return int(max(room, 0)/down.span(fullChunk)) * fullChunk
 }
 
+// lost returns how many of some bytes are lost by chance on the way to the buffer.
+func (in *intake) lost(bytes int) (lost int) {
+	for ; in.loss > 0 && bytes > 0; bytes -= fullChunk {
+		if in.sctp.rng.Uint64()>>32 < in.loss {
+			lost += min(bytes, fullChunk)
+		}
+	}
+	return lost
+}
+
 // offer puts what is missing of a message to the buffer. Its sender pays again for what is dropped, and shrinks its window.
 func (in *intake) offer(p *partial) {
 	l := in.link
-	fit := in.fit(p.missing)
+	fit := in.fit(p.missing - in.lost(p.missing))
 	l.down.spend(l.now, fit)
 	if p.missing -= fit; p.missing == 0 {
 		return

@@ -92,12 +92,13 @@ type Range []float64
 
 // Class is one kind of viewer.
 type Class struct {
-	Name         string    `toml:"name"`
-	Share        float64   `toml:"share"`
-	UploadMbps   Range     `toml:"upload_mbps"`
-	DownloadMbps Range     `toml:"download_mbps"`
-	Behaviour    Behaviour `toml:"behaviour"`
-	NAT          NAT       `toml:"nat,omitempty"` // OpenNAT if empty
+	Name                string    `toml:"name"`
+	Share               float64   `toml:"share"`
+	UploadMbps          Range     `toml:"upload_mbps"`
+	DownloadMbps        Range     `toml:"download_mbps"`
+	DownloadLossPercent float64   `toml:"download_loss_percent,omitempty"` // on the WebRTC wire
+	Behaviour           Behaviour `toml:"behaviour"`
+	NAT                 NAT       `toml:"nat,omitempty"` // OpenNAT if empty
 	// KeepsUpload is an honest viewer's choice to share nothing.
 	// It is off because sharing is a viewer's default. Turn it on for a class that stands for metered links or tabs that have not agreed: as
 	// these went from 25% to 90% of rtc-match-day, efficiency fell from 0.84 to 0.75. See journal/consent.md.
