@@ -12,74 +12,14 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-// lateAdverts has the parents' adverts reach the viewer late for a while, in bursts.
-// Between bursts, the viewer is either frozen or waiting.
-func (v *viewer) lateAdverts(between func(time.Duration)) {
-	v.Hear = nil
-	for range 6 {
-		began := v.Now
-		between(600 * time.Millisecond)
-		for _, q := range v.parents {
-			for sent := began; sent < v.Now-150*time.Millisecond; sent += 200 * time.Millisecond {
-				v.Say(q.addr, &wire.Advert{Sent: wire.StampAt(sent)})
-			}
-		}
-		v.Run(0)
-	}
-}
-
-func TestLateFramesMeanAFullDownlinkUnlessTheViewerItselfWasBusy(t *testing.T) {
-	for name, busy := range map[string]func(*viewer, time.Duration){
-		"the frames come first": func(v *viewer, d time.Duration) { v.Now += d },
-		"the timer comes first": func(v *viewer, d time.Duration) { v.Now += d; v.Run(0) },
-	} {
-		v := watching(t, ann, bob)
-		v.lateAdverts(func(d time.Duration) { busy(v, d) })
-		if rate := v.Stats().Download; rate != 0 {
-			t.Errorf("when %s, it took its downlink for one of %.0f bytes a second", name, rate)
-		}
-	}
-	v := watching(t, ann, bob)
-	if v.lateAdverts(v.Run); v.Stats().Download == 0 {
-		t.Error("it did not notice a full downlink")
-	}
-}
-
-func TestAnEstimateThatGrewUntestedFallsAtOnce(t *testing.T) {
-	v := watching(t, ann, bob)
-	v.lateAdverts(v.Run)
-	limit := v.Stats().Download
-
-	v.Hear = v.answer
-	if v.run(40 * time.Second); v.Stats().Download < 200*limit {
-		t.Fatalf("the estimate only grew from %.0f to %.0f", limit, v.Stats().Download)
-	}
-	if v.lateAdverts(v.Run); v.Stats().Download > limit {
-		t.Errorf("on meeting a limit of %.0f again, it believed in %.0f", limit, v.Stats().Download)
-	}
-}
-
-// Only the base is asked for through a long queue. If the viewer takes one queue for many, it grows so sure
-// of its limit that quality is slow to return.
+// Quality returns after a long queue, which may have been somebody else's.
 func TestHowOftenOneLongQueueIsTakenForMany(t *testing.T) {
 	if (known.Rate{Failed: 0, Of: 1000, Few: 20}).Holds(t) {
 		return
 	}
 	v := watching(t, ann, bob)
 	v.parent(ann).late, v.parent(bob).late = 400*time.Millisecond, 400*time.Millisecond
-	v.run(time.Second)
-	v.wipe()
-	v.run(10 * time.Second)
-	for _, q := range v.parents {
-		for _, m := range script.Heard[*wire.Request](v.Scene, q.addr) {
-			for _, w := range m.Wants {
-				if layer := v.show.Segment(w.Seq).LayerOf(w.Piece); layer > 0 {
-					t.Fatalf("it asked for layer %d of segment %d", layer, w.Seq)
-				}
-			}
-		}
-	}
-
+	v.run(11 * time.Second)
 	v.parent(ann).late, v.parent(bob).late = 0, 0
 	v.run(30 * time.Second)
 	v.wantLately("333")

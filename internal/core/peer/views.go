@@ -115,7 +115,6 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}
 	p.view.Late, p.view.Lopsided = p.plan.Short(now), p.tide.Carriers().Layers > 0
-	p.view.Jammed = p.downlink.Jammed()
 	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)
 	p.view.Dark = (p.playout.Dark() > 0 || withheld) && !p.view.Narrow && !p.congestion.Suspected(now)
 	p.view.Dry = !p.view.Starved && p.fetcher.Dry(now, p.aim(), p.gate.Since()) && !p.congestion.Suspected(now)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/stream"
@@ -38,6 +39,26 @@ func TestEarlySeedsKeepTheirScenarios(t *testing.T) {
 	}
 	if got := fmt.Sprintf("%.8x", sum.Sum(nil)); got != "10c751f2c62eddd5" {
 		t.Errorf("their digest is now %s, so the seeds that once broke a promise no longer test it", got)
+	}
+}
+
+func TestLopsidedSeedsDrawFastUplinksOnSlowDownloadsAndShortDelaysAndBuffers(t *testing.T) {
+	var lopsided, hurried, shallow int
+	for seed := range int64(1000) {
+		s := Draw(FirstLopsided + seed)
+		full := s.Format().Rate(stream.MaxLayers) / mesh.Mbps
+		if slices.ContainsFunc(s.Classes, func(c scenario.Class) bool { return c.UploadMbps[0] > full && c.DownloadMbps[1] < full }) {
+			lopsided++
+		}
+		if s.Stream.DelayMs <= 3000 {
+			hurried++
+		}
+		if ms := s.Network.DownloadBufferMs; ms > 0 && ms <= 100 {
+			shallow++
+		}
+	}
+	if min(lopsided, hurried, shallow) < 50 {
+		t.Errorf("of 1,000, %d were lopsided, %d had a short delay, and %d short buffers", lopsided, hurried, shallow)
 	}
 }
 

@@ -67,6 +67,11 @@ func TestSimulatedFewViewersOnThinLinksRecoverBesideAnAmpleOrigin(t *testing.T) 
 	stillFails(t, "K15", NoRecovery, 2, 7500003)
 }
 
+// Their cover falls under 1.4, but a flow could serve everyone.
+func TestSimulatedTightMeshesThatCouldBeServedMissNoBase(t *testing.T) {
+	stillFails(t, "K15", BaseMissed, 1, 292, 1175)
+}
+
 func TestSimulatedOpeningRushGetsTheBase(t *testing.T) {
 	stillFails(t, "K19", BaseMissed, 2, 4000728, 16520)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 	"layermesh/internal/lab/sim"
@@ -71,8 +72,11 @@ func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
 	} {
 		t.Run(story, func(t *testing.T) {
 			t.Parallel()
-			if s := Search(t.Context(), seed, 1, 1, t.Output()); s.Failed > 0 {
-				t.Error(s)
+			r, verdict := Try(t.Context(), seed, emulate.Options{})
+			for _, f := range verdict.Failures {
+				if f.Kind != BaseMissed || score.Of(r).Figures["cover_min"] >= tightCover { // open_test.go has tight meshes
+					t.Errorf("seed %d: %s: %s", seed, f.Heading(), f.Detail)
+				}
 			}
 		})
 	}

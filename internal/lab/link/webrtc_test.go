@@ -220,6 +220,25 @@ func TestTheWindowGrowsWithUseAndIsHalvedByAFullDownlink(t *testing.T) {
 	}
 }
 
+func TestWhatOverflowsADownloadComesAgainAndHoldsUpItsChannel(t *testing.T) {
+	w := linked(Config{Upload: fast, Download: rtcSlow, DownloadBuffer: 50 * ms})
+	spent := w.tab(ann)
+	w.send(slice(12 * 1156)) // the bucket and the buffer hold just under ten packets
+	w.run(100 * ms)
+	w.send(slice(100))
+	w.send(control(20))
+	if w.run(150 * ms); len(w.diary) != 1 {
+		t.Errorf("before the repair, Bob had %v", w.diary)
+	}
+	w.run(time.Second)
+	if len(w.diary) != 3 || !strings.HasSuffix(w.diary[1], " 13872") {
+		t.Errorf("after it, he had %v", w.diary)
+	}
+	if spilt := w.links[bob].Usage(w.now).Spilt; spilt != 3 || spent(Resends) != 3*rtcPacket {
+		t.Errorf("%d packets were dropped, and %d bytes sent again", spilt, spent(Resends))
+	}
+}
+
 func TestAFloodOfAConnectionIsBoundedAndKeepsToTheRate(t *testing.T) {
 	w := linked(Config{Upload: rtcSlow})
 	for range 2000 {

@@ -1,214 +1,149 @@
 package downlink_test
 
 import (
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/downlink"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/script"
 )
 
 const (
 	ms    = time.Millisecond
-	start = 1000 * time.Hour
-	block = 4000
+	block = 4500
+	trip  = 60 * ms
 )
 
-var (
-	format = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 500, 700, 1000, 1400}}
-	piece  = mesh.Frame{Body: make([]byte, block)}
-)
+var format = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 500, 700, 1000, 1400}}
 
-// link is a real queue in front of a viewer that asks for all the layers that it is told will fit.
-type link struct {
+// viewer asks, as far as its downlink allows, for a segment a second. The blocks come through one queue.
+type viewer struct {
 	*downlink.Downlink
-	rng       *rand.Rand
-	rate      float64
 	now, free mesh.Time
-	wanted    float64 // bytes
+	rate      float64              // of the link, in bytes of video a second
+	extra     func() time.Duration // a further delay for each block
+	wanted    float64
 	coming    []arrival
-	excuse    func(late time.Duration) time.Duration // adds delay that is not the link's
+	got       int
+	longest   time.Duration // queue
 }
 
-type arrival struct{ at, late time.Duration }
+type arrival struct{ asked, at mesh.Time }
 
-func newLink(seed uint64, rate, limit float64) *link {
-	l := &link{Downlink: downlink.New(start, limit), rng: script.Rand(seed, 1), rate: rate, now: start}
-	l.Open(format)
-	return l
+func newViewer(kbps, limit float64) *viewer {
+	v := &viewer{now: time.Hour, rate: kbps * mesh.Kbps, extra: func() time.Duration { return 0 }}
+	v.Downlink = downlink.New(v.now, limit*mesh.Kbps)
+	v.Open(format)
+	return v
 }
 
-// run returns the bytes a second that came, and the longest queue that any met.
-func (l *link) run(d time.Duration) (got float64, queue time.Duration) {
-	const step = 10 * ms
-	for end := l.now + d; l.now < end; l.now += step {
-		rate := format.Rate(l.Layers(format))
-		l.wanted = min(l.wanted+2*l.rng.Float64()*rate*step.Seconds(), rate/2)
-		for ; l.wanted >= block && l.Allowance(l.now) > 0; l.wanted -= block {
-			l.Reserve(block)
-			late := max(l.free-l.now, 0)
-			l.free = l.now + late + time.Duration(float64(mesh.Cost(block))/l.rate*float64(time.Second))
-			l.coming = append(l.coming, arrival{l.free, late})
-		}
-		for ; len(l.coming) > 0 && l.coming[0].at <= l.now; l.coming = l.coming[1:] {
-			late := l.coming[0].late
-			if got, queue = got+block/d.Seconds(), max(queue, late); l.excuse != nil {
-				late = l.excuse(late)
+// run returns how often the number of layers changed.
+func (v *viewer) run(d time.Duration) (changes int) {
+	v.got, v.longest = 0, 0
+	frame := mesh.Frame{Body: make([]byte, block)}
+	for end, layers := v.now+d, v.Layers(format); v.now < end; v.now += ms {
+		v.coming = slices.DeleteFunc(v.coming, func(a arrival) bool {
+			if took := v.now - a.asked; a.at <= v.now {
+				v.Arrived(v.now, frame)
+				v.Delayed(v.now, took-trip, 0)
+				v.Answered(took, took-trip)
+				v.got += block
 			}
-			l.Arrived(l.now, piece)
-			l.Delayed(late)
+			return a.at <= v.now
+		})
+		if v.now%(40*ms) == 0 { // an advert
+			v.Arrived(v.now, mesh.Frame{})
+			v.Delayed(v.now, max(v.free-v.now-trip, 0)+v.extra(), 0)
+		}
+		if now := v.Layers(format); now != layers {
+			layers, changes = now, changes+1
+		}
+		if v.now%time.Second == 0 {
+			v.wanted = min(v.wanted, format.Rate(layers)) + format.Rate(layers)
+		}
+		for ; min(v.Room(v.now, block*len(v.coming), trip), v.Paced(v.now, 30*ms), v.wanted) > 0; v.wanted -= block {
+			v.Reserve(block)
+			v.free = max(v.free, v.now+trip) + time.Duration(block/v.rate*float64(time.Second))
+			v.coming, v.longest = append(v.coming, arrival{v.now, v.free + v.extra()}), max(v.longest, v.free-v.now-trip)
 		}
 	}
-	return got, queue
+	return changes
 }
 
-func TestAnUnknownLinkIsFoundAndNotFlooded(t *testing.T) {
-	for seed := range uint64(50) {
-		for layers, rate := range map[int]float64{1: 80e3, 2: 160e3, 3: 260e3, 4: 420e3} {
-			l := newLink(seed, rate, 0)
-			l.run(30 * time.Second)
-			if got, queue := l.run(time.Minute); got < 0.95*format.Rate(layers) || queue > time.Second {
-				t.Errorf("seed %d: %.0f of %.0f bytes a second came, behind up to %v", seed, got, rate, queue)
-			}
+func TestALinkSettlesOnTheLayersThatItCarries(t *testing.T) {
+	for kbps, want := range map[float64]int{500: 1, 1100: 2, 1800: 3, 3200: 4, 50_000: 5} {
+		v := newViewer(kbps, 0)
+		v.run(10 * time.Second)
+		if changes := v.run(time.Minute); v.Layers(format) != want || changes > 0 || v.Narrow() != (want == 1) {
+			t.Errorf("%.0f kbit/s: %d layers after %d changes, and narrow is %t", kbps, v.Layers(format), changes, v.Narrow())
 		}
-	}
-}
-
-// Here a jam begins just after an epoch has.
-func TestAnUnluckyLinkIsNotFlooded(t *testing.T) {
-	l := newLink(0, 80e3, 0)
-	l.rng = rand.New(rand.NewPCG(38, 1+51<<32))
-	l.run(30 * time.Second)
-	if _, queue := l.run(time.Minute); queue > time.Second {
-		t.Errorf("it met a queue of %v", queue)
-	}
-}
-
-func TestALinkThatHasGotBetterIsNoticed(t *testing.T) {
-	for seed := range uint64(50) {
-		l := newLink(seed, 80e3, 0)
-		l.run(time.Minute)
-		l.rate = 1e7
-		if l.run(time.Minute); l.Layers(format) != len(format.Ladder) {
-			t.Errorf("seed %d: a minute later it takes %d layers", seed, l.Layers(format))
+		if v.longest > 250*ms || float64(v.got) < 0.99*60*format.Rate(want) {
+			t.Errorf("%.0f kbit/s: %d bytes came, behind a queue of up to %v", kbps, v.got, v.longest)
 		}
 	}
 }
 
-func TestAStatedLimitIsKeptTo(t *testing.T) {
-	for seed := range uint64(50) {
-		l := newLink(seed, 1e7, 250e3)
-		if got, _ := l.run(time.Minute); l.Layers(format) != 3 || got > 250e3 || got < 0.95*format.Rate(3) || l.Rate() != 250e3 {
-			t.Errorf("seed %d: it takes %d layers, and %.0f bytes a second", seed, l.Layers(format), got)
+func TestANewcomerMayAskForAWholeBaseAtOnceButNotForEverything(t *testing.T) {
+	v := newViewer(500, 0)
+	if min(v.Room(v.now, 0, trip), v.Paced(v.now, 30*ms)) < format.Rate(1) || v.Room(v.now, 2*int(format.Rate(1)), trip) > 0 {
+		t.Errorf("its window is %.0f bytes", v.Room(v.now, 0, trip))
+	}
+}
+
+func TestAChangeOfRateIsFollowedBothWays(t *testing.T) {
+	v := newViewer(50_000, 0)
+	v.run(10 * time.Second)
+	v.rate = 1200 * mesh.Kbps
+	if v.run(10 * time.Second); v.Layers(format) != 2 {
+		t.Errorf("after a fall it takes %d layers", v.Layers(format))
+	}
+	v.rate = 50 * mesh.Mbps
+	if v.run(30 * time.Second); v.Layers(format) != 5 {
+		t.Errorf("after a rise it takes %d layers", v.Layers(format))
+	}
+}
+
+func TestALossyLinkWhosePathGrowsLongerKeepsTheBaseAndRegainsItsLayers(t *testing.T) {
+	v, dice, longer := newViewer(50_000, 0), rand.New(rand.NewPCG(1, 2)), time.Duration(0)
+	v.extra = func() time.Duration { return longer + 400*ms*time.Duration(dice.IntN(5)/3) }
+	if v.run(20 * time.Second); v.Rate() != 0 {
+		t.Errorf("loss alone was taken for a limit of %.0f", v.Rate())
+	}
+	longer = 150 * ms
+	for range 8 {
+		if v.run(4 * time.Second); float64(v.got) < 0.95*4*format.Rate(1) {
+			t.Errorf("%d bytes came in 4 s", v.got)
 		}
 	}
+	if v.Layers(format) != 5 {
+		t.Errorf("it is left with %d layers", v.Layers(format))
+	}
 }
 
-func TestLatenessThatIsNotTheLinksIsNoJam(t *testing.T) {
-	for seed := range uint64(50) {
-		for name, excuse := range map[string]func(*link, time.Duration) time.Duration{
-			"half of the parents are slow": func(l *link, late time.Duration) time.Duration {
-				return late + time.Duration(l.rng.IntN(2))*time.Second
-			},
-			"the viewer is busy": func(l *link, late time.Duration) time.Duration {
-				l.CheckTimer(l.now, l.now-time.Second)
-				return late + time.Second
-			},
-		} {
-			l := newLink(seed, 1e7, 0)
-			l.excuse = func(late time.Duration) time.Duration { return excuse(l, late) }
-			if l.run(30 * time.Second); l.Rate() != 0 {
-				t.Errorf("seed %d: when %s, it finds a limit of %.0f", seed, name, l.Rate())
-			}
+func TestAStatedLimitIsKept(t *testing.T) {
+	v := newViewer(50_000, 1100)
+	v.run(ms)
+	v.wanted = math.MaxInt32
+	if v.run(990 * ms); v.Layers(format) != 2 || v.got > 1100*mesh.Kbps {
+		t.Errorf("it takes %d layers, and fetched %d bytes in a second", v.Layers(format), v.got)
+	}
+}
+
+func TestLateFramesMeanAFullLinkUnlessTheViewerItselfWasBusy(t *testing.T) {
+	for _, timerLate := range []time.Duration{0, 150 * ms} {
+		v := newViewer(50_000, 0)
+		for range 40 {
+			v.now += 30 * ms
+			v.CheckTimer(v.now, v.now-timerLate)
+			v.Arrived(v.now, mesh.Frame{})
+			v.Delayed(v.now, 150*ms, 0)
 		}
-	}
-}
-
-func TestTheLinkIsNeverBelievedTooSlowForTheBase(t *testing.T) {
-	l := newLink(1, 1e7, 0)
-	l.excuse = func(time.Duration) time.Duration { return 200 * ms }
-	if l.run(time.Minute); l.Rate() < format.Rate(1) || l.Layers(format) != 1 {
-		t.Errorf("it believes in %.0f bytes a second, and %d layers", l.Rate(), l.Layers(format))
-	}
-}
-
-func TestWhatWillNotComeMayBeAskedForAgain(t *testing.T) {
-	d, now := downlink.New(start, 100e3), start+time.Minute
-	idle := d.Allowance(now)
-	d.Reserve(block)
-	reserved := d.Allowance(now)
-	if d.Release(block); idle > 50e3 || reserved > idle-block || d.Allowance(now) != idle {
-		t.Errorf("it allows %.0f, then %.0f, then %.0f", idle, reserved, d.Allowance(now))
-	}
-}
-
-func TestItTakesTwoLateAdvertsInARowToShowAQueue(t *testing.T) {
-	d := downlink.New(start, 0)
-	for i, c := range []struct{ late, lag time.Duration }{{time.Second, 0}, {0, 0}, {500 * ms, 0}, {time.Second, 500 * ms}, {0, 0}} {
-		if d.AdvertDelayed(c.late); d.Lag() != c.lag || d.Cramped(1) != (c.lag > 0) {
-			t.Errorf("after advert %d, the lag is %v", i, d.Lag())
+		if (v.Rate() > 0) != (timerLate == 0) {
+			t.Errorf("with its timer %v late, it found a limit of %.0f", timerLate, v.Rate())
 		}
-	}
-}
-
-// Each try costs a queue, and a change of quality.
-func TestALimitThatIsMetAgainAndAgainIsSeldomTried(t *testing.T) {
-	for seed := range uint64(10) {
-		l, tries := newLink(seed, 160e3, 0), 0
-		l.run(2 * time.Minute)
-		for range 5 * time.Minute / (500 * ms) {
-			was := l.Layers(format)
-			if l.run(500 * ms); was == 2 && l.Layers(format) > 2 {
-				tries++
-			}
-		}
-		if tries > 20 {
-			t.Errorf("seed %d: it tried a third layer %d times in five minutes", seed, tries)
-		}
-	}
-}
-
-func TestTheQueueLeftByAFallInTheLinkIsDrained(t *testing.T) {
-	for seed := range uint64(50) {
-		for rate, least := range map[float64]time.Duration{130e3: time.Second, 100e3: 2 * time.Second} {
-			l := newLink(seed, 1e7, 0)
-			l.run(10 * time.Second)
-			l.rate = rate
-			_, before := l.run(8 * time.Second)
-			if _, after := l.run(2 * time.Second); before < least || after > time.Second {
-				t.Errorf("seed %d: at %.0f, a queue of %v became one of %v", seed, rate, before, after)
-			}
-		}
-	}
-}
-
-func TestANarrowLinkIsAskedForNoMoreAtOnceThanARoutersBufferHolds(t *testing.T) {
-	const buffer = 200 * ms
-	rate := 1.4 * format.Rate(1)
-	l := newLink(0, rate, rate)
-	l.now += time.Second
-	if got := max(l.Allowance(l.now), l.BaseAllowance(l.now)); got+block > rate*buffer.Seconds() {
-		t.Errorf("it may ask for %.0f bytes at once, at %.0f a second", got, rate)
-	}
-	l.SetRound(500 * ms)
-	if got := l.BaseAllowance(l.now + time.Second); got < format.Rate(1)/2 {
-		t.Errorf("with two rounds a second it may ask for only %.0f bytes in each", got)
-	}
-}
-
-func TestALinkIsNotThoughtToHaveGrownWhileTheStreamWasAway(t *testing.T) {
-	l := newLink(0, 80e3, 0)
-	l.run(30 * time.Second)
-	before := l.Rate()
-	for range 100 {
-		l.now += 300 * ms
-		l.Arrived(l.now, mesh.Frame{Head: make([]byte, 20)})
-		l.AdvertDelayed(0)
-	}
-	if l.Rate() > 1.5*before {
-		t.Errorf("on adverts alone the estimate grew from %.0f to %.0f", before, l.Rate())
 	}
 }

@@ -66,6 +66,7 @@ func newViewerWithDelay(t *testing.T, delay time.Duration) *viewer {
 		Clock: new(clock.Clock), Window: window.New(&server.Cache), Parents: parents.New(),
 		Congestion: congestion.New(up), Downlink: downlink.New(v.Now, 0), Uplink: up, Server: server,
 	})
+	v.Downlink.Open(stream.Format{Segment: time.Second, Ladder: []int{100_000}}) // so that its window is no limit
 	v.Clock.SetSegment(v.show.Format.Segment)
 	v.Clock.Observe(v.Now, v.Now, v.Now)
 	v.Window.Open(v.seg.Manifest)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
@@ -51,32 +50,6 @@ func TestAParentIsKeptWhileItOwesSomeOfTheBaseFromFarAway(t *testing.T) {
 		if v.giveLate(ann, v.seg, 1, late); !retire() {
 			t.Errorf("behind %v, it is kept though it owes nothing", late)
 		}
-	}
-}
-
-func TestNothingIsSentBehindRequestsThatAreStuckInTheUplink(t *testing.T) {
-	v, all := newViewer(t), []mesh.Addr{ann, bob, script.Cat}
-	for _, addr := range all {
-		v.add(addr, plenty, 3)
-	}
-	v.wait(100 * ms)
-	for i, addr := range all {
-		v.offer(addr, stream.Only(1+i))
-	}
-	v.round()
-	v.wait(500 * ms)
-	for _, addr := range all {
-		v.offer(addr, base)
-	}
-	for range 4 { // past the time for a keepalive
-		if v.round(); len(v.Sent) > 0 {
-			t.Fatalf("it sent %v", v.round())
-		}
-		v.wait(500 * ms)
-	}
-	v.serve(ann, first)
-	if v.round()[ann] == 0 {
-		t.Error("it asked for nothing once the uplink was clear")
 	}
 }
 

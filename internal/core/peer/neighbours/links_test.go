@@ -15,7 +15,7 @@ func TestAViewerWhoseOwnLinkIsFullInvitesNobody(t *testing.T) {
 		invites bool
 	}{
 		"none":       {func(*viewer) {}, true},
-		"a download": {func(v *viewer) { v.fares.Jammed = true }, false},
+		"a download": {func(v *viewer) { v.fares.Narrow = true }, false},
 		"an uplink":  {(*viewer).choke, false},
 	} {
 		v := newViewer(t, 100*fast, 7)
@@ -28,14 +28,14 @@ func TestAViewerWhoseOwnLinkIsFullInvitesNobody(t *testing.T) {
 
 func TestAViewerWhoseDownloadIsFullTakesNoHandshakesOnceItHasAChild(t *testing.T) {
 	v := newViewer(t, fast, 7)
-	v.fares.Jammed = true
+	v.fares.Narrow = true
 	v.run(time.Second)
 	childless := v.Bars(v.Now, v.stranger())
 	v.subscribe(ann)
 	if barred, swapped := v.Bars(v.Now, v.stranger()), v.invite(v.stranger(), 10*fast); childless || !barred || swapped {
 		t.Errorf("it barred a stranger=%t, and with a child=%t; it took on another parent=%t", childless, barred, swapped)
 	}
-	v.fares.Jammed = false
+	v.fares.Narrow = false
 	if v.run(time.Second); v.Bars(v.Now, v.stranger()) || !v.invite(v.stranger(), 10*fast) {
 		t.Error("it keeps to itself, though its download is clear")
 	}

@@ -1,0 +1,76 @@
+package downlink
+
+import (
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// A frame has queued somewhere if it is over queued later than the quickest of late. Beyond surelyQueued,
+	// and what a slow parent's uplink can add, that was probably in the viewer's own link.
+	queued       = 30 * time.Millisecond
+	surelyQueued = 60 * time.Millisecond
+	// One that is later by a further repaired may have been lost instead. That happens on wide links too, so it counts for repairedWeight.
+	repaired       = 150 * time.Millisecond
+	repairedWeight = 0.2
+	// Each frame has frameWeight of the say in what share of them queue. From crowdedShare, the link is crowded, and under clearShare it is clear.
+	frameWeight  = 0.06
+	crowdedShare = 0.55
+	clearShare   = 0.4
+	// It is full once every frame for fullSpell has queued, and those that surely did outnumber the rest by fullVotes.
+	fullSpell = 250 * time.Millisecond
+	fullVotes = 3
+)
+
+// queue finds the spells in which a link is full, from the delays of its frames. They are measured against the least
+// of the last few epochs, so that a path which has grown longer, or somebody else's queue, soon stops counting.
+type queue struct {
+	least [epochs]time.Duration // newest first
+	share float64               // of frames that queue
+	since mesh.Time             // when every frame has, or 0
+	bytes int                   // of video since then
+	votes int
+}
+
+func (q *queue) nextEpoch() {
+	copy(q.least[1:], q.least[:])
+	q.least[0] = mesh.Never
+}
+
+// excess notes a frame's delay, and returns the part that not every frame has lately had.
+func (q *queue) excess(delay time.Duration) time.Duration {
+	q.least[0] = min(q.least[0], max(delay, 0))
+	return delay - slices.Min(q.least[:])
+}
+
+func (q *queue) crowded() bool { return q.share > crowdedShare }
+
+func (q *queue) clear() bool { return q.share < clearShare }
+
+// frame takes a frame's excess delay, and the most of it that its sender's uplink explains.
+// If that ends a spell in which the link was full, it returns the rate that came through.
+func (q *queue) frame(now mesh.Time, bytes int, excess, explained time.Duration) (through float64, full bool) {
+	switch {
+	case excess < queued:
+		q.share, q.since, q.votes = q.share*(1-frameWeight), 0, 0
+		return 0, false
+	case excess < queued+explained+repaired:
+		q.share += frameWeight * (1 - q.share)
+	default:
+		q.share += frameWeight * repairedWeight * (1 - q.share)
+	}
+	if q.votes--; excess > surelyQueued+explained {
+		q.votes += 2
+	}
+	if q.bytes += bytes; q.since == 0 {
+		q.since, q.bytes = now, 0
+	}
+	if now-q.since < fullSpell || q.votes < fullVotes || !q.crowded() {
+		return 0, false
+	}
+	through = float64(q.bytes) / (now - q.since).Seconds()
+	q.since, q.bytes, q.votes = now, 0, 0
+	return through, true
+}

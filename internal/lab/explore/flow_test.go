@@ -1,0 +1,56 @@
+package explore
+
+import (
+	"testing"
+
+	"layermesh/internal/lab/record"
+	"layermesh/internal/lab/scenario"
+	"layermesh/internal/lab/score"
+)
+
+// halves returns twenty viewers who need 8 Mbps of base between them, and an origin with 1.
+func halves(nat scenario.NAT, behindNAT, open float64) *scenario.Scenario {
+	class := func(name string, nat scenario.NAT, upload float64) scenario.Class {
+		return scenario.Class{Name: name, Share: 0.5, Behaviour: scenario.Honest, NAT: nat, UploadMbps: scenario.Range{upload, upload}, DownloadMbps: scenario.Range{9, 9}}
+	}
+	return &scenario.Scenario{
+		Viewers: 20, ScoreFromS: troubled, DurationS: over, Origin: scenario.Origin{UploadMbps: 1},
+		Stream:  scenario.Stream{SegmentMs: 1000, DelayMs: 8000, LayersKbps: []float64{400}},
+		Network: scenario.Network{RTTMs: scenario.Range{20, 20}},
+		Classes: []scenario.Class{class("behind", nat, behindNAT), class("rest", scenario.OpenNAT, open)},
+	}
+}
+
+func TestARunIsExcusedOnlyIfNoFlowServesIt(t *testing.T) {
+	throttled := func(seconds float64) *scenario.Scenario {
+		s := halves(scenario.OpenNAT, 0.6, 0.6)
+		s.Events = []scenario.Event{{Do: scenario.Throttle, AtS: 20, ForS: seconds, Share: 1, UploadFactor: new(0.05)}}
+		return s
+	}
+	for name, c := range map[string]struct {
+		*scenario.Scenario
+		want bool
+	}{
+		"a cover of 1.1":                       {halves(scenario.OpenNAT, 0.4, 0.4), false},
+		"a cover of 0.75":                      {halves(scenario.OpenNAT, 0.25, 0.25), true},
+		"ample upload that reaches everyone":   {halves(scenario.ConeNAT, 9, 0.1), false},
+		"ample upload that reaches only half":  {halves(scenario.SymmetricNAT, 9, 0.1), true},
+		"a shortage that the delay can absorb": {throttled(4), false},
+		"a longer one":                         {throttled(20), true},
+	} {
+		if got := impossible(c.Plan()); got != c.want {
+			t.Errorf("%s: impossible is %t", name, got)
+		}
+	}
+}
+
+func TestMissesArePutDownToWhatHadLatelyHappened(t *testing.T) {
+	s := halves(scenario.OpenNAT, 5, 5)
+	s.Events = []scenario.Event{{Do: scenario.OriginCrash, AtS: 20, ForS: 2}, {Do: scenario.Leave, AtS: 50, Share: 0.1}}
+	for dueMs, want := range map[float64]string{27_000: "an outage of the origin", 55_000: "the loss of other viewers' upload", 90_000: "nothing that is known"} {
+		verdict := &score.Score{Moments: []score.Moment{{Segment: record.Segment{DueMs: dueMs}, Cover: 12}}, Outcomes: []score.Outcome{{Misses: []int{0}}}}
+		if got := causeOfMisses(&record.Record{Scenario: s, Viewers: []*record.Viewer{{}}}, verdict); got != want {
+			t.Errorf("a miss at %.0f ms was put down to %s", dueMs, got)
+		}
+	}
+}
