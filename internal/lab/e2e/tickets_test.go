@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -14,8 +15,10 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/objects"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
@@ -115,7 +118,10 @@ func TestOnlyThoseWithAGoodTicketAreServed(t *testing.T) {
 	ann, _ := wall.knows("ann")
 	relayPeer, _ := wall.knows("relay")
 	for _, kind := range []string{"good", "none", "expired", "elsewhere", "copied"} {
-		nodes := []mesh.Addr{mesh.Tracker(0), mesh.Tracker(1), mesh.Tracker(len(link.Trackers)), mesh.Origin, ann, relayPeer}
+		nodes := []mesh.Addr{mesh.Tracker(0), mesh.Tracker(1), mesh.Origin, ann, relayPeer}
+		if got := drawBase(t, link, "http://"+relay, wall.seller(kind)); got != (kind == "good") {
+			t.Errorf("with a ticket that is %s, a base came from the relay over HTTP: %v", kind, got)
+		}
 		for addr, frames := range gatecrash(t, link, wall, kind, nodes) {
 			if (frames > 0) != (kind == "good") {
 				t.Errorf("with a ticket that is %s, %d frames came from %x", kind, frames, addr)
@@ -220,7 +226,31 @@ func gatecrash(t *testing.T, link streamlink.Link, wall *paywall, kind string, n
 	return got
 }
 
-// visit says Hello to a tracker or relay, and returns the frames that came before any refusal.
+// drawBase shows a relay a ticket, and reports whether it then gives a base. It asks even if it was given no pass.
+func drawBase(t *testing.T, link streamlink.Link, relay string, token func(ed25519.PublicKey) string) bool {
+	names := objects.Names{Tag: link.Stream.Tag()}
+	get := func(name string) (body []byte) {
+		reply, err := http.Get(relay + names.Folder(objects.Layer) + name + "?viewer=test")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer reply.Body.Close()
+		if reply.StatusCode == http.StatusOK {
+			body, _ = io.ReadAll(reply.Body)
+		}
+		return body
+	}
+	now, err := cdn.DecodeReading(get(objects.NowName))
+	if err != nil {
+		t.Fatal("the relay does not give the time:", err)
+	}
+	public, key, _ := ed25519.GenerateKey(nil)
+	passes := objects.Passes(get(objects.PassesName + names.Prove(token(public), key, now.Earliest)))
+	seq := now.Newest.Seq - 4 // whose base has had time to reach the relay
+	return get(passes.For(seq).Name(objects.Object{Kind: objects.Layer, Seq: seq, Layer: 1})) != nil
+}
+
+// visit says Hello to a tracker, and returns the frames that came before any refusal.
 func visit(t *testing.T, link streamlink.Link, addr mesh.Addr, token func(ed25519.PublicKey) string) (frames int) {
 	stack, err := rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"})
 	if err != nil {

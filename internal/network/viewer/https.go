@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/network/objects"
+	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
 )
 
@@ -124,10 +125,11 @@ func (c *courier) Get(r cdn.Request, limit int) {
 	c.open[r] = e
 	c.lookUp(c.v.loop.Now())
 	_, signed := c.v.site.List()
+	ticketed := c.v.tickets != nil && c.v.tickets.Status(c.v.loop.Now()).State != ticket.Lacking
 	switch {
-	case s != nil && (!c.needsPass(r) || s.passes.For(r.Seq) != nil):
+	case s != nil && (!c.needsPass(r) || ticketed && s.passes.For(r.Seq) != nil):
 		c.send(s, e)
-	case s == nil || !signed || s.Spare: // a proof works for whoever is sent it, and anyone can write a link
+	case s == nil || !ticketed || !signed || s.Spare: // a proof works for whoever is sent it, and anyone can write a link
 		c.v.loop.After(0, func(now mesh.Time) { c.end(now, e, cdn.Failed, nil) })
 	default:
 		c.awaitPasses(s, e)
