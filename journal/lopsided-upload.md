@@ -31,6 +31,9 @@ and the fast sent all 1.6 Mbps of the lower ones, efficiency would be 0.82. Anyt
 | and six more parents (two seeds) | 0.78, 0.81 | 2.4, 1.8 |
 | **and the first tenth of idleness is not counted** (two seeds) | 0.868, 0.871 | 1.6, 1.6 |
 | the last, at 2,500 viewers | 0.801 | 5.0 |
+| | | |
+| the same, at 1,200 viewers (two seeds) | 0.786, 0.826 | 3.8, 1.9 |
+| **and the origin offers each fast child one block beyond its aim** | 0.840, 0.861 | 1.4, 1.6 |
 
 Drawing the last block by lot was worse in a second trial (0.863 against 0.877), so the simpler rule stayed.
 

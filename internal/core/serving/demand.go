@@ -110,3 +110,9 @@ func (d *Demand) Lateness() (late float64) {
 	}
 	return math.Sqrt(math.Sqrt(late))
 }
+
+// Takes reports whether the origin may offer a child a block of a layer. If others want the layer, one
+// that passes blocks on takes a single block of each segment beyond its aim: no child spreads it sooner.
+func (c *Child) Takes(slot *Slot, layer int, wanted bool) bool {
+	return layer < max(c.Aim, 1) || wanted && passesOn(slot.Format, c.Aim, c.Upload) && c.Offer(slot.Seq).Pieces&^slot.Upto(c.Aim) == 0
+}

@@ -4,6 +4,7 @@ package fetch
 // them busy: their children leave the lower layers to them, and they pass on a few blocks that they do not play.
 
 import (
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
@@ -31,9 +32,10 @@ func (f *Fetcher) toPassOn(slot *serving.Slot, age float64, p *Policy) stream.Se
 	}
 	beyond, coming := slot.Upto(p.Lopsided.Reach)&^slot.Upto(p.Aim), slot.Have|f.outlook.at(slot.Seq).expected
 	room := p.Lopsided.PassOn*slot.Format.Segment.Seconds() - float64(slot.Bytes(beyond&coming))
-	// The top layer has the fewest holders, and its blocks are the last to be offered. So the last place is kept for one.
+	// The top layer has the fewest holders, and its blocks are the last to be offered. So the last place is kept for one,
+	// unless the origin may offer a block, which needs passing on most.
 	top := beyond &^ slot.Upto(p.Lopsided.Reach-1)
-	if top&coming == 0 && room*float64(top.Len()) < 1.5*float64(slot.Bytes(top)) {
+	if top&coming == 0 && !f.Parents.Has(mesh.Origin) && room*float64(top.Len()) < 1.5*float64(slot.Bytes(top)) {
 		beyond = top
 	}
 	if block := f.rarest(slot.Seq, beyond&^coming); float64(slot.Bytes(block))/2 < room {
