@@ -46,7 +46,7 @@ func (s *Server) Advertise(now mesh.Time) {
 		c := s.children[k]
 		if lull := now - c.toldAt; lull >= heartbeatDue {
 			s.Tell(now, c)
-		} else if s.credit >= 1 && s.awaitsNews(c, lull) {
+		} else if s.credit >= 1 && c.awaitsNews(lull, s.AdvertPeriod, c == s.sending.child) {
 			if news := s.news(c); len(news) > 0 {
 				s.tell(now, c, news)
 				s.credit, s.turn = s.credit-1, k+1
@@ -57,44 +57,15 @@ func (s *Server) Advertise(now mesh.Time) {
 
 // awaitsNews reports whether a child that was last told so long ago has no ride coming. One that shares
 // nothing can wait for a heartbeat: it passes nothing on, and pays to acknowledge each advert.
-func (s *Server) awaitsNews(c *Child, lull time.Duration) bool {
-	if s.AdvertPeriod > 0 {
-		return lull >= s.AdvertPeriod
+func (c *Child) awaitsNews(lull, period time.Duration, beingServed bool) bool {
+	if period > 0 {
+		return lull >= period
 	}
-	return c.Upload > 0 && lull >= leastLull && c.open == 0 && c != s.sending.child
+	return c.Upload > 0 && lull >= leastLull && c.open == 0 && !beingServed
 }
 
 // Tell tells a child at once of all that it has yet to hear of.
-func (s *Server) Tell(now mesh.Time, c *Child) {
-	if !s.owesManifest(c) {
-		s.tell(now, c, s.news(c))
-		return
-	}
-	c.manifests = s.last + 1
-	s.Piggyback(now, c)
-	s.up.SendPiece(now, c.Addr, wire.Piece{Ref: wire.Ref{Seq: s.last}, Wait: s.Wait(now)}, s.newest.Raw)
-}
-
-// stand notes whether a child has a standing request for manifests. It begins with the next that the server gains.
-func (s *Server) stand(c *Child, standing bool) {
-	if !c.standing {
-		c.manifests = s.last + 1
-	}
-	c.standing = standing
-}
-
-func (s *Server) owesManifest(c *Child) bool {
-	return c.standing && !c.Throttled && c.manifests <= s.last
-}
-
-// PassManifest sends the newest manifest to the children who have a standing request for it.
-func (s *Server) PassManifest(now mesh.Time) {
-	for _, c := range s.children {
-		if s.owesManifest(c) {
-			s.Tell(now, c)
-		}
-	}
-}
+func (s *Server) Tell(now mesh.Time, c *Child) { s.tell(now, c, s.news(c)) }
 
 func (s *Server) tell(now mesh.Time, c *Child, news []wire.Holding) {
 	s.up.Send(now, c.Addr, s.advertFor(now, c, news))

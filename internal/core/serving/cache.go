@@ -8,15 +8,17 @@ import (
 	"math/bits"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 // Cache holds the verified pieces of the segments in flight. Its zero value is
 // empty, and takes its size from the manifests.
 type Cache struct {
-	slots  []Slot // a ring, indexed by segment number
-	last   uint32 // the number of newest
-	newest *stream.Manifest
-	gains  int // pieces, ever
+	slots    []Slot // a ring, indexed by segment number
+	last     uint32 // the number of newest
+	newest   *stream.Manifest
+	gains    int        // pieces, ever
+	arrivals []wire.Ref // the latest of them, until the server has looked for standing requests
 }
 
 // Slot is what a node holds of one segment.
@@ -25,7 +27,7 @@ type Slot struct {
 	seq   uint32
 	Have  stream.Set
 	Asked [stream.MaxLayers]uint16 // requests for its base and upper blocks, since its owner last cleared the count
-	gains *int
+	cache *Cache
 	stream.Segment
 	copies [stream.MaxPieces]uint8
 }
@@ -66,7 +68,7 @@ func (s *Cache) Open(m *stream.Manifest) *Slot {
 	}
 	slot := s.place(m.Seq)
 	clear(slot.Pieces)
-	*slot = Slot{held: true, seq: m.Seq, gains: &s.gains, Segment: stream.Segment{Manifest: m, Pieces: append(slot.Pieces[:0], make([][]byte, m.Pieces())...)}}
+	*slot = Slot{held: true, seq: m.Seq, cache: s, Segment: stream.Segment{Manifest: m, Pieces: append(slot.Pieces[:0], make([][]byte, m.Pieces())...)}}
 	slot.Put(stream.ManifestPiece, m.Raw)
 	return slot
 }
@@ -92,9 +94,13 @@ func (s *Cache) All() iter.Seq[*Slot] {
 
 // Put stores a verified piece.
 func (slot *Slot) Put(piece int, data []byte) {
+	if slot.Have.Has(piece) {
+		return
+	}
 	slot.Pieces[piece] = data
 	slot.Have |= stream.Only(piece)
-	*slot.gains++
+	slot.cache.gains++
+	slot.cache.arrivals = append(slot.cache.arrivals, wire.Ref{Seq: slot.seq, Piece: piece})
 }
 
 // Copies returns how many times a piece has been sent, up to 255.

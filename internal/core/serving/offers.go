@@ -138,8 +138,7 @@ func (c *Child) allows(slot *Slot, piece int) bool {
 // sendManifest sends a child one that it has not been sent.
 func (s *Offerer) sendManifest(now mesh.Time, c *Child, slot *Slot) {
 	if !c.Offer(slot.Seq).once.Has(stream.ManifestPiece) {
-		c.manifests = max(c.manifests, slot.Seq+1)
-		s.server().count(c, slot, stream.ManifestPiece)
+		c.count(slot, stream.ManifestPiece)
 		s.server().Piggyback(now, c)
 		s.up.SendPiece(now, c.Addr, wire.Piece{Ref: wire.Ref{Seq: slot.Seq}}, slot.Raw)
 	}
@@ -153,7 +152,7 @@ func (s *Offerer) TellOffers(now mesh.Time) {
 		if !c.untold {
 			continue
 		}
-		if slot := s.Slot(s.last); slot != nil && (c.Allowance > 0 || c.standing) && c.Offer(slot.Seq).Pieces.Has(stream.ManifestPiece) {
+		if slot := s.Slot(s.last); slot != nil && (c.Allowance > 0 || len(c.standing) > 0) && c.Offer(slot.Seq).Pieces.Has(stream.ManifestPiece) {
 			s.sendManifest(now, c, slot)
 		}
 		if news := s.server().news(c); len(news) > 0 {

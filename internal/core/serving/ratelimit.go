@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 )
 
 const (
@@ -41,11 +42,11 @@ func (s *Server) ChargeAnswer(now mesh.Time, addr mesh.Addr) error {
 	return s.charge(now, addr, answerPrice)
 }
 
-func (s *Server) manifestPrice() time.Duration {
-	if s.newest == nil {
+func manifestPrice(newest *stream.Manifest) time.Duration {
+	if newest == nil {
 		return 0
 	}
-	return s.newest.Format.Segment / manifestsPerSegment
+	return newest.Format.Segment / manifestsPerSegment
 }
 
 func (s *Server) charge(now mesh.Time, addr mesh.Addr, price time.Duration) error {
@@ -54,7 +55,7 @@ func (s *Server) charge(now mesh.Time, addr mesh.Addr, price time.Duration) erro
 	switch {
 	case i < 0:
 		s.debts = append(s.debts[len(s.debts)/maxDebtors:], debt{addr, now + price})
-	case price < floodPrice && s.debts[i].paid-now > leeway+time.Duration(len(s.slots))*s.manifestPrice():
+	case price < floodPrice && s.debts[i].paid-now > leeway+time.Duration(len(s.slots))*manifestPrice(s.newest):
 		return ErrFlood
 	default:
 		s.debts[i].paid += price

@@ -88,6 +88,13 @@ func (f Format) Fits(layers [][]byte) error {
 // Window returns how many segments are announced but not yet due, at most.
 func (f Format) Window() int { return int((f.Delay + f.Segment - 1) / f.Segment) }
 
+// hurriedDelay is the longest delay at which the first hops from the origin limit the quality.
+const hurriedDelay = 4 * time.Second
+
+// Hurried reports whether the delay is so short that blocks should take the same first hops in every segment.
+// At 8 s that gains nothing, and lets liars among the origin's children hold blocks up for longer.
+func (f Format) Hurried() bool { return f.Delay <= hurriedDelay }
+
 // Rate returns the nominal bytes a second of the lowest layers together.
 func (f Format) Rate(layers int) float64 {
 	kbps := 0

@@ -15,6 +15,7 @@ import (
 const (
 	MaxHoldings = 2 * stream.MaxWindow
 	MaxWants    = 32
+	MaxStanding = 8
 )
 
 // Ref names a piece of a segment.
@@ -133,10 +134,12 @@ type Request struct {
 	Aim        int     // the layers that the child wants to hear of
 	Upload     float64 // what the child can send
 	LostTime   bool    // the parent's clock has, against the child's, since the last request; only the origin is told
-	Standing   bool    // the child asks for each new manifest, until a request says otherwise
 	HasReceipt bool
 	Receipt    Receipt
 	Wants      []Want
+	// Standing is all of the child's standing requests. Each is for one piece number,
+	// of its segment and of every later one, until a request leaves it out.
+	Standing []Want
 }
 
 const receiptFlag, lostTimeFlag, standingFlag = 0x80, 0x40, 0x20
@@ -150,13 +153,19 @@ func (m *Request) Append(b []byte) []byte {
 	if m.LostTime {
 		aim |= lostTimeFlag
 	}
-	if m.Standing {
+	if len(m.Standing) > 0 {
 		aim |= standingFlag
 	}
 	b = appendRate(append(b, byte(KindRequest), aim), m.Upload)
 	if m.HasReceipt {
 		b = be.AppendUint16(b, uint16(m.Receipt.Sent))
 		b = binary.AppendUvarint(b, uint64(max(m.Receipt.Delay, 0).Milliseconds()))
+	}
+	if len(m.Standing) > 0 {
+		b = append(b, byte(len(m.Standing)))
+	}
+	for _, w := range m.Standing {
+		b = append(w.Ref.append(b), w.Priority)
 	}
 	for _, w := range m.Wants {
 		b = append(w.append(b), w.Priority)
@@ -169,11 +178,16 @@ func (m *Request) Decode(f mesh.Frame) error {
 	r := read(f, KindRequest)
 	aim := r.u8()
 	m.Aim, m.HasReceipt, m.Receipt = int(aim&^(receiptFlag|lostTimeFlag|standingFlag)), aim&receiptFlag != 0, Receipt{}
-	m.LostTime, m.Standing = aim&lostTimeFlag != 0, aim&standingFlag != 0
+	m.LostTime = aim&lostTimeFlag != 0
 	r.require(m.Aim <= stream.MaxLayers)
 	m.Upload = r.rate()
 	if m.HasReceipt {
 		m.Receipt = Receipt{Stamp(r.u16()), time.Duration(r.seq()) * time.Millisecond}
+	}
+	if m.Standing = m.Standing[:0]; aim&standingFlag != 0 {
+		for range r.upto(MaxStanding) {
+			m.Standing = append(m.Standing, Want{Ref: r.ref(), Priority: r.u8()})
+		}
 	}
 	m.Wants = m.Wants[:0]
 	for r.more() && len(m.Wants) < MaxWants {

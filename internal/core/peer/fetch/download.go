@@ -73,7 +73,7 @@ func (f *Fetcher) budget(now mesh.Time, p *Policy) {
 func (f *Fetcher) awaited(now mesh.Time) (bytes int) {
 	for i := range f.requests.all {
 		r := &f.requests.all[i]
-		if q := f.Parents.At(r.parent); r.Piece != stream.ManifestPiece && (!r.failed && !q.Quiet(now) || q.Proven() && f.Downlink.Narrow()) {
+		if q := f.Parents.At(r.parent); r.Piece != stream.ManifestPiece && !r.standing && (!r.failed && !q.Quiet(now) || q.Proven() && f.Downlink.Narrow()) {
 			bytes += r.size - r.slices.bytes
 		}
 	}

@@ -25,6 +25,8 @@ type request struct {
 	sending     time.Duration // how long that takes the parent
 	at, overdue mesh.Time
 	failed      bool // it has been counted against the parent
+	standing    bool // no message asked for it, so it cannot be timed, and takes no slot
+	priority    uint8
 	slices      assembly
 }
 
@@ -34,6 +36,9 @@ func (r *request) fail() (first bool) {
 	return first
 }
 
+// expire makes the request overdue by some time at the latest.
+func (r *request) expire(by mesh.Time) { r.overdue = min(r.overdue, by) }
+
 // requests is those that are open, oldest first.
 type requests struct {
 	all    []request
@@ -41,7 +46,7 @@ type requests struct {
 }
 
 func (rs *requests) add(r request) {
-	if rs.all = append(rs.all, r); r.Piece != stream.ManifestPiece {
+	if rs.all = append(rs.all, r); r.Piece != stream.ManifestPiece && !r.standing {
 		rs.blocks[r.parent]++
 	}
 }
@@ -62,7 +67,7 @@ func (rs *requests) close(parent int, ref wire.Ref) (request, bool) {
 		return request{}, false
 	}
 	r := rs.all[i]
-	if rs.all = slices.Delete(rs.all, i, i+1); ref.Piece != stream.ManifestPiece {
+	if rs.all = slices.Delete(rs.all, i, i+1); ref.Piece != stream.ManifestPiece && !r.standing {
 		rs.blocks[parent]--
 	}
 	return r, true

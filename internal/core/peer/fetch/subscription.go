@@ -23,7 +23,7 @@ type subscription struct {
 
 	told       mesh.Time // when it was last sent that or a Request
 	toldAim    int
-	standing   bool // it has been asked for each new manifest
+	standing   standing
 	hasReceipt bool
 	receipt    wire.Receipt
 
@@ -42,6 +42,7 @@ type subscription struct {
 // renew notes a Subscribe. The parent may have forgotten the viewer, and start its count afresh.
 func (s *subscription) renew(now mesh.Time, aim int) {
 	s.since, s.told, s.toldAim, s.missed, s.earned = now, now, aim, false, 0
+	s.standing = standing{}
 }
 
 func (s *subscription) name(seq uint32) { s.named = max(s.named, seq) }
@@ -77,7 +78,7 @@ func (s *subscription) time(r wire.Receipt) {
 // hasNews reports whether the parent should be sent a Request even if it asks for nothing.
 // A delay that the viewer's own lag explains is no news.
 func (s *subscription) hasNews(now mesh.Time, aim int, lag time.Duration) bool {
-	return s.toldAim != aim || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt+lag
+	return s.toldAim != aim || s.standing.changed || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt+lag
 }
 
 // tell returns the receipt, if any, for a Request that is being sent.

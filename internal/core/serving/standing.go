@@ -1,0 +1,55 @@
+package serving
+
+// A standing request is for one piece number of every segment. When such a piece comes, it
+// is treated as if the child had asked for it just then, at the same price.
+
+import (
+	"slices"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+// stand replaces a child's standing requests by those in a message.
+func (s *Server) stand(now mesh.Time, c *Child, m *wire.Request) {
+	s.passNew(now)
+	for _, w := range m.Standing { // one that is new may have crossed with its first piece
+		if slot := s.Slot(w.Seq); slot != nil && slot.Have.Has(w.Piece) && !slices.Contains(c.standing, w) && c.mayStand(slot, w) {
+			m.Wants = append(m.Wants, w)
+		}
+	}
+	c.standing = append(c.standing[:0], m.Standing...)
+}
+
+// passNew takes up the standing requests for the pieces that have come since it was last called.
+func (s *Server) passNew(now mesh.Time) {
+	for _, ref := range s.arrivals {
+		slot := s.Slot(ref.Seq)
+		for _, c := range s.children {
+			if w, ok := c.standsFor(ref); ok && slot != nil && c.mayStand(slot, w) {
+				c.requested += float64(slot.Bytes(stream.Only(w.Piece))) * c.price(slot, w)
+				s.accept(now, c, slot, w)
+			}
+		}
+	}
+	s.arrivals = s.arrivals[:0]
+}
+
+// standsFor returns the request that the child's standing requests make for a piece, if any.
+func (c *Child) standsFor(ref wire.Ref) (wire.Want, bool) {
+	for _, w := range c.standing {
+		if w.Piece == ref.Piece && w.Seq <= ref.Seq {
+			w.Ref = ref
+			return w, true
+		}
+	}
+	return wire.Want{}, false
+}
+
+// mayStand reports whether a standing request is honoured. One for blocks is only once the child
+// has earned all that it may have open, so that it can never take the child over that limit.
+// The origin chooses for itself what to send.
+func (c *Child) mayStand(slot *Slot, w wire.Want) bool {
+	return c.Offered == nil && !c.Throttled && (w.Piece == stream.ManifestPiece || slot.LayerOf(w.Piece) < c.Aim && c.served >= MaxOpen && c.open < MaxOpen)
+}
