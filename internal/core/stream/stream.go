@@ -92,7 +92,7 @@ func (f Format) Window() int { return int((f.Delay + f.Segment - 1) / f.Segment)
 const hurriedDelay = 4 * time.Second
 
 // Hurried reports whether the delay is so short that blocks should take the same first hops in every segment.
-// At 8 s that gains nothing, and lets liars among the origin's children hold blocks up for longer.
+// At 8 s that gains nothing, and lets liars among the origin's children hold blocks up for longer (journal/pull-versus-push.md).
 func (f Format) Hurried() bool { return f.Delay <= hurriedDelay }
 
 // Rate returns the nominal bytes a second of the lowest layers together.

@@ -17,6 +17,9 @@ func (r *Result) PrintSpread(w io.Writer) {
 		}
 	}
 	fmt.Fprintln(w, " s")
+	plan := r.Scenario.Plan()
+	fmt.Fprintf(w, "roofline:        one block by itself could reach 99%% in %.2f s on standing requests, or %.2f s on plain ones\n",
+		Roofline(plan, 1).Seconds(), Roofline(plan, 3).Seconds())
 }
 
 // quantile returns the age by which a share of the arrivals in a histogram had happened.

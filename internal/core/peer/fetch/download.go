@@ -30,9 +30,6 @@ type download struct {
 	wayDown time.Duration // how long frames are held up, by the viewer's own queue or by another's
 }
 
-// surveyLink begins a round.
-func (f *Fetcher) surveyLink() { f.wayDown = f.Parents.WayDown() }
-
 // delayed tells the download how late a parent's frame was.
 func (f *Fetcher) delayed(now mesh.Time, q *parents.Parent, late time.Duration) {
 	f.Downlink.Delayed(now, late+q.Hidden(), time.Duration(uplinkQueue/max(q.Report().Upload, 1)*float64(time.Second)))

@@ -6,6 +6,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
@@ -105,4 +106,14 @@ func (o outlook) add(ref wire.Ref, expected bool) {
 	if p.open |= stream.Only(ref.Piece); expected {
 		p.expected |= stream.Only(ref.Piece)
 	}
+}
+
+// lacks reports whether some of a holding could be asked for, and was not on its way at the last round.
+func (o outlook) lacks(h wire.Holding, slot *serving.Slot) bool {
+	if slot != nil {
+		h.Pieces &^= slot.Have
+	} else {
+		h.Pieces &= stream.Only(stream.ManifestPiece)
+	}
+	return len(o) == 0 || h.Pieces&^o.at(h.Seq).expected != 0
 }

@@ -6,6 +6,7 @@ package fetch
 import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/schedule"
+	"layermesh/internal/core/peer/window"
 )
 
 // drawAfter is how many requests for a manifest or a block of the base may fail before the
@@ -21,8 +22,8 @@ func (f *Fetcher) letDown(r *request) (first bool) {
 }
 
 // takeTurns tells the scheduler what has come of the earlier requests for a want.
-func (f *Fetcher) takeTurns(w *schedule.Want) {
-	if failures, untried := f.Window.Failures(w.Seq, w.Piece); failures > 0 {
+func takeTurns(w *schedule.Want, in *window.Window) {
+	if failures, untried := in.Failures(w.Seq, w.Piece); failures > 0 {
 		w.Tried, w.ByLot = ^untried, failures >= drawAfter && w.Layer == 0
 	} else {
 		w.Tried, w.ByLot = 0, false

@@ -39,16 +39,13 @@ func (f *Fetcher) Withheld(now mesh.Time) bool {
 	return false
 }
 
-// callOn gives a new parent the next turn at each block of the base that has often been asked for in vain,
-// if a tracker named it. Anyone else waits behind those who were there, since it may be one of them under a new address.
-func (f *Fetcher) callOn(i int) {
-	if !f.Parents.At(i).Via().IsTracker() {
-		return
-	}
-	for slot := range f.Window.All() {
+// callOn gives a new parent the next turn at each block of the base that has often been asked for in vain.
+// It is only for one that a tracker named. Anyone else waits behind those who were there, since it may be one of them under a new address.
+func callOn(w *window.Window, i int) {
+	for slot := range w.All() {
 		for piece := range (slot.Upto(1) &^ slot.Have).All() {
-			if failures, _ := f.Window.Failures(slot.Seq, piece); failures >= drawAfter {
-				f.Window.GiveTurn(i, slot.Seq, piece)
+			if failures, _ := w.Failures(slot.Seq, piece); failures >= drawAfter {
+				w.GiveTurn(i, slot.Seq, piece)
 			}
 		}
 	}
