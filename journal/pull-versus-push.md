@@ -18,7 +18,7 @@ Pull has two costs. In a tight mesh headers, control and handshakes take 12% of 
 1.13](ablation.md). And each hop waits for an advert, a round and a round trip: `cup-final` scores 0.936 at a delay of 8 s, and [0.808 at 3
 s](../results/release-0.1.md#size-and-delay). In `rtc-low-delay` at 6,000 viewers, 15% of the upload was idle.
 
-## The first design for standing requests
+## Standing requests
 
 A piece number that one parent kept delivering, a *stripe*, was asked of it for every segment. Whatever was then late or refused was pulled.
 
