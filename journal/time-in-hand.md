@@ -34,7 +34,11 @@ parts of what remains of the delay after a fixed time for spreading. With the re
 | Aiming for up to 12% more while blocks are young, through the yield | The tide swung with a period of about 40 s: 3.7 changes a minute in `rtc-cup-final`, against 0.7. It is now 3%, and direct |
 | Twice the gain on the yield, with lateness smoothed | 0.749 in the outage, against 0.775 |
 | A weight of 60 for lower layers | 2.9 changes a minute in `rtc-cup-final` |
+| Half the response to lateness, and less shedding | The worst 10 s of the outage rose from 0.594 to 0.616 at 1,200 viewers, but changes at a delay of 3 s rose from 1.7 a minute to 3.1 |
 | Less base in hand: 0.35 and 0.15 in place of 0.5 and 0.25 | No more efficient, and the worst 1% fell from 0.87 to 0.75 |
 
 **The limit.** Upload that is idle while the origin is away cannot be used later. `rtc-outage` is away for 6 s of 125, and for about 2 s more while children reconnect.
 That is 6% of the upload, so a mesh that scores 0.85 in calm can score about 0.80.
+
+**Open.** The worst ten seconds of the whole exodus, about 0.76, come when it has ended. The tide is then just over three layers, and a tenth of the audience aims for the fourth.
+Among so few, some of its blocks never reach their parents, and the layer is wasted. Favouring the origin's children less did not help.

@@ -19,6 +19,8 @@ const (
 	// turns downwards a second time within turnMemory, it stays below that layer for holdTime.
 	turnMemory = 2 * time.Minute
 	holdTime   = 40 * time.Second
+	// None of this applies for findingFeet after a viewer arrives.
+	findingFeet = 20 * time.Second
 )
 
 // damper keeps a viewer from going back and forth between two qualities.

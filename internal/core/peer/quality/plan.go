@@ -96,8 +96,9 @@ func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {
 	if m.Tight {
 		p.selector.Set(1)
 	} else {
-		if m.Root > 0 {
-			p.damper = damper{} // a layer that the origin's children leave is lost to everyone
+		// A newcomer is still measuring its links, and a layer that the origin's children leave is lost to everyone.
+		if now-p.joined < findingFeet || m.Root > 0 {
+			p.damper = damper{}
 		}
 		before := p.Layers()
 		p.selector.Follow(f, m.Tide, m.Speed, min(m.Layers, p.damper.most(now, before)))

@@ -188,3 +188,14 @@ func TestALayerThatKeepsFailingIsGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerWhoseDownloadWasMisjudgedIsNotHeldDown(t *testing.T) {
+	v, m := arrive(now, quality.Viewer{Room: 10}), plenty
+	for i, layers := range []int{1, 2, 1, all} {
+		m.Layers = layers
+		v.Follow(now+time.Duration(i)*time.Second, v.Viewer, m)
+	}
+	if v.Layers() != all {
+		t.Errorf("it aims for %d layers", v.Layers())
+	}
+}
