@@ -36,6 +36,7 @@ These were tried, with whole viewers in virtual time:
 | Keep 90% | A link of 12 bases, with 30 in the queue, kept 9 places, and so put out one of the first ten. |
 | Cut only when most are a whole second behind | Of two viewers on a link of 1.5, the first kept its lag under that with two connections. The second was taken for slow, and then both starved. |
 | No judgement on a lone witness | One slow viewer held a relay of 54 places to one, for good. |
+| Put last any kept viewer who lags while the rest have time to spare | On real sockets, with 30 viewers on a link of 7 Mbps, two of the first ten were queued for good. |
 
 **The cost.** A dip of the link to a trickle now queues the latest viewers while it lasts, where before everyone kept a place and skipped. That cannot be had together with K28's mend, since a dip and a lasting fall begin alike.
 Four slow downloads at an otherwise empty relay still take its places down during the experiments, which end within 20 s, where before it was minutes. Strangers who imitate a small link exactly are still believed (K42).

@@ -33,12 +33,12 @@ type pace struct {
 	active bool          // something has reached it in this round
 	heard  bool          // or in the last
 
-	tried bool // it was kept when the limit was cut, and so has had room enough
-	slow  bool // its own download is to blame, so it shows nothing about the link
+	tried  bool // it was kept when the limit was cut, and so has had room enough
+	slow   bool // its own download is to blame, so it shows nothing about the link
+	failed bool // it fell behind even with the limit cut for it
 }
 
-// beyondHelp reports whether the viewer fell behind even with the link's limit cut for it.
-func (p *pace) beyondHelp() bool { return p.slow && p.tried }
+func (p *pace) beyondHelp() bool { return p.failed }
 
 func (p *pace) begin() {
 	if !p.beyondHelp() {
@@ -91,7 +91,7 @@ func (l *link) review(now mesh.Time, guests iter.Seq[*guest], drained int, base,
 	easy, _ := poll(guests, (*guest).easy)
 	for g := range guests {
 		if g.easy() && g.active && g.lag == 0 {
-			g.slow, g.tried = false, false
+			g.slow, g.tried, g.failed = false, false, false
 		} else if easy >= 0.5 && g.lag > mostLag/4 {
 			g.slow = true
 		}
@@ -120,7 +120,9 @@ func (l *link) judge(now mesh.Time, guests iter.Seq[*guest], base, place float64
 	case share <= 0.5:
 	case losing == 1 || tried > 0.5 && rate < cutUse*l.carried:
 		for g := range guests {
-			g.slow = g.slow || g.losing()
+			if g.losing() {
+				g.slow, g.failed = true, g.tried
+			}
 		}
 		l.limit = 0
 	default:

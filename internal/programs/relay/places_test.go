@@ -290,3 +290,26 @@ func TestAHundredAddressesThatTakeEachBaseCannotKeepALatecomerQueued(t *testing.
 		t.Error("after 10 s it is still queued")
 	}
 }
+
+// On a link that is nearly full, TCP leaves one viewer or another short for a moment.
+func TestAnEarlyViewerKeepsItsPlaceAtAStrainedRelayThroughAStumble(t *testing.T) {
+	s := newScene(40)
+	s.come(numbers(100, 100, 30)...)
+	stumbling := false
+	s.rate = func(v int) float64 {
+		switch {
+		case !stumbling:
+			return 12 / float64(len(s.placed))
+		case v == 100:
+			return 0.4
+		}
+		return 5
+	}
+	s.pass(4 * time.Second)
+	stumbling = true
+	for range 30 {
+		if s.pass(reviewEvery); s.seated()[0] != 100 {
+			t.Fatal("it lost its place")
+		}
+	}
+}

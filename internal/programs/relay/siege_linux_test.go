@@ -19,9 +19,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/network/viewer"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/video/clip"
 )
@@ -116,13 +120,36 @@ func newSiege(b *testing.B) *siege {
 }
 
 func from(network, host int) *http.Transport {
-	return &http.Transport{DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, byte(network), byte(host+1))}}).DialContext}
+	return &http.Transport{MaxIdleConnsPerHost: 8, DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 9, byte(network), byte(host+1))}}).DialContext}
+}
+
+// elsewhere is a stack that fetches from an address of its own.
+type elsewhere struct {
+	*firewalled
+	client *http.Client
+}
+
+func (e elsewhere) Fetch(url string, _ int, done func(transport.Reply)) func() {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		var r transport.Reply
+		if reply, err := e.client.Do(must(http.NewRequestWithContext(ctx, "GET", url, nil))); err == nil {
+			defer reply.Body.Close()
+			if r.Body, err = io.ReadAll(reply.Body); err == nil {
+				r.Status = reply.StatusCode
+			}
+		}
+		done(r)
+	}()
+	return cancel
 }
 
 func (s *siege) viewerAt(b testing.TB, host int) *firewalled {
-	defer func(usual http.RoundTripper) { http.DefaultTransport = usual }(http.DefaultTransport)
-	http.DefaultTransport = from(0, host)
-	return join(b, s.link)
+	f := &firewalled{Stack: must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))}
+	f.blocked.Store(true)
+	f.viewer = viewer.Join(elsewhere{f, &http.Client{Transport: from(0, host)}}, s.link, peer.Config{}, f)
+	b.Cleanup(func() { f.viewer.Leave(); f.Close() })
+	return f
 }
 
 // get returns a body, or nothing if it was refused.
