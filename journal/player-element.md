@@ -1,7 +1,7 @@
 # The player as an element
 
 **Decided.** The page is one `<layermesh-player>`, and the npm package holds the same built files, so that there is one player to test. It calls a tracker
-and gathers its addresses once half of its WebAssembly has come.
+and gathers its addresses once half of its WebAssembly has come. [The first second](first-second.md) supersedes that last part.
 
 **Being a guest.** The page had replaced the global `setTimeout`, and Go's glue defines `process` and `fs`. Now the glue is wrapped in a function, and each
 peer has globals of its own. Styles are an adopted sheet and nodes are made one by one, which a strict policy allows. esbuild, as a Go library, joins a dozen

@@ -3,6 +3,8 @@
 **Since then** `page.js` asks again for the player's script, and the origin's copy of the page asks again for `page.js` (`TestAPageWhoseScriptsBreakOffFetchesThemAgain`).
 That takes an `onerror` attribute. It was tried in the exported page too, but Chromium reports it to a strict policy on every load. A policy that forbids the WebAssembly is now known from that kind of report, and gives an `error`.
 
+The origin's page now has its scripts [inline](first-second.md), and the `onerror` has gone.
+
 **Found by** an independent tester of the packages, relays and page.
 
 **How it showed.** The origin was restarted while a page was fetching `mesh.bin`, which in a crowd can take half a minute. The page said that it had stopped, until it was reloaded. So it did when the computer's network changed, and so it would at the origin's own 503.

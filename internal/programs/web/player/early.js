@@ -12,8 +12,9 @@ import { joined } from "./verify.js";
 export const FRESH = 3000;
 // A newcomer dials so many at once.
 const FIRST_DIALS = 6;
-// An offer is sent only once, so it waits this long after its first candidate for the rest, in ms.
-const GATHERING = 300;
+// An offer is sent only once. So it waits up to GATHERING ms for a STUN server's answer, if there is
+// a server, and then SIBLINGS for the candidates of the computer's other addresses.
+const GATHERING = 400, SIBLINGS = 30;
 const CONTEXT = "layermesh usher\0";
 
 // Held keeps what a pipe says, until the peer is there to hear it.
@@ -102,6 +103,7 @@ export class Handshakes {
     const held = new Held((listener) => new Connection(ice.map((urls) => ({ urls })), "", listener), (kind, description, whole) => {
       if (kind === DESCRIBED && !sdp) setTimeout(gathered, GATHERING);
       if (kind === DESCRIBED) sdp = `${description}`;
+      if (kind === DESCRIBED && (!ice.length || sdp.includes(" typ srflx"))) setTimeout(gathered, SIBLINGS);
       if ((kind === DESCRIBED && whole) || kind === CLOSED) gathered();
     });
     return { held, offer: complete.then(() => sdp) };

@@ -28,10 +28,15 @@ async function newConnection(iceServers) {
   return connection;
 }
 
+// newSocket returns a WebSocket, which the page may have opened already, and the messages that it has had.
 /** @param {string} url */
 function newSocket(url) {
+  const hint = globalThis.layermeshHint;
+  if (hint) globalThis.layermeshHint = undefined;
+  if (hint?.socket.url === url && hint.socket.readyState <= WebSocket.OPEN) return hint;
+  hint?.socket.close();
   try {
-    return Object.assign(new WebSocket(url), { binaryType: "arraybuffer" });
+    return { socket: Object.assign(new WebSocket(url), { binaryType: "arraybuffer" }), heard: [] };
   } catch (error) {
     // A secure page may open only secure sockets.
     if (error instanceof DOMException && error.name === "SecurityError") forbid(url);
@@ -105,11 +110,14 @@ export class Socket extends Pipe {
   constructor(url, listener) {
     super(listener);
     this.attempt(() => {
-      const socket = (this.lanes[CONTROL] = newSocket(url));
+      const { socket, heard } = newSocket(url);
+      this.lanes[CONTROL] = socket;
       socket.onopen = () => this.emit(OPENED);
       socket.onmessage = (e) => this.receive(CONTROL, e.data);
       // One that the site's policy refuses has an error, and is never closed.
       socket.onclose = socket.onerror = () => this.close();
+      if (socket.readyState === WebSocket.OPEN) this.emit(OPENED);
+      for (const data of heard) this.receive(CONTROL, data);
     });
   }
 }

@@ -1,8 +1,18 @@
 // Begins what the first picture will need, while the player's script is coming: a connection to one of the
-// link's relays or else to its CDN, or with neither, the peer. It is not a module, since those run later.
+// link's relays or else to its CDN, or with neither, the peer and a socket. It is not a module, since those run later.
 {
   const fields = new URLSearchParams(location.hash.slice(1)), sources = fields.getAll(fields.has("relay") ? "relay" : "cdn");
   const href = sources[Math.floor(Math.random() * sources.length)];
   const hint = href && !fields.has("issuer") ? { rel: "preconnect", href } : { rel: "preload", as: "fetch", href: "built/mesh.bin" };
   document.head.append(Object.assign(document.createElement("link"), { crossOrigin: "anonymous", ...hint }));
+
+  // Once the peer's download has filled the line's queue, each of a socket's three round trips takes three times as long.
+  // player/pipes.js takes this one over, with what it has heard.
+  if (!href && fields.has("key") && !fields.has("tracker")) {
+    const socket = new WebSocket(`${location.origin.replace("http", "ws")}${location.pathname.replace(/\/*$/, "/tracker")}`);
+    /** @type {unknown[]} */
+    const heard = [];
+    Object.assign(socket, { binaryType: "arraybuffer", onmessage: (/** @type {MessageEvent} */ e) => heard.push(e.data) });
+    globalThis.layermeshHint = { socket, heard };
+  }
 }

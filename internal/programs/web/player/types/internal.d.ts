@@ -63,6 +63,9 @@ declare module "go:wasm_exec" {
   };
 }
 
+// ../../static/hint.js may leave this.
+declare var layermeshHint: { socket: WebSocket; heard: unknown[] } | undefined;
+
 // Only some browsers have these.
 declare var ManagedMediaSource: typeof MediaSource | undefined;
 declare var trustedTypes: { createPolicy(name: string, rules: { createScriptURL(): string }): { createScriptURL(input: string): string } };
