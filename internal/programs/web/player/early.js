@@ -9,7 +9,7 @@ import { setTimeout } from "./timers.js";
 import { joined } from "./verify.js";
 
 // A tracker hangs up on a socket whose peer has not spoken in 4 s. An older one than this, in ms, is not worth the risk.
-export const FRESH = 3000;
+const FRESH = 3000;
 // A newcomer dials so many at once.
 const FIRST_DIALS = 6;
 // An offer is sent only once. So it waits up to GATHERING ms for a STUN server's answer, if there is
@@ -91,9 +91,10 @@ export class Handshakes {
     setTimeout(() => this.close(), FRESH);
   }
 
-  // lasts reports whether it will be of use to a peer that starts within half of FRESH.
-  get lasts() {
-    return performance.now() - this.#began < FRESH / 2;
+  // lasts reports whether it will be of use to a peer that starts in so many ms.
+  /** @param {number} ms */
+  lasts(ms) {
+    return performance.now() - this.#began + ms < FRESH;
   }
 
   /** @param {string[]} ice */

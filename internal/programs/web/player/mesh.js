@@ -1,7 +1,7 @@
 // Starts the peer, which is Go's, as WebAssembly. See ../wasm.
 
 import newGo from "go:wasm_exec";
-import { FRESH, Handshakes } from "./early.js";
+import { Handshakes } from "./early.js";
 import { Forbidden } from "./errors.js";
 import { fetchObject } from "./fetch.js";
 import { skim } from "./link.js";
@@ -64,9 +64,11 @@ async function fetchModule() {
 
 // What has come by the first look is taken to have needed so many ms.
 const BEFORE_LOOKING = 150;
+// Handshakes begin once the rest should take under NEAR ms. They need about 900, and a download is far slower at first than later.
+const NEAR = 2500;
 
 // compile calls nearing once the rest should soon have come, since a tracker will not wait for all of a slow download. ../pack defines MODULE_BYTES.
-/** @param {(() => void) | null} nearing */
+/** @param {((rest: number) => void) | null} nearing */
 async function compile(nearing) {
   const file = await fetchModule(), began = performance.now() - BEFORE_LOOKING;
   let come = 0;
@@ -82,7 +84,8 @@ async function compile(nearing) {
   const counter = new TransformStream({
     transform(chunk, out) {
       come += chunk.length;
-      if (nearing && ((performance.now() - began) * (MODULE_BYTES - come)) / come < FRESH / 2) nearing = (nearing(), null);
+      const rest = ((performance.now() - began) * (MODULE_BYTES - come)) / come;
+      if (nearing && rest < NEAR) nearing = (nearing(rest), null);
       out.enqueue(chunk);
     },
   });
@@ -105,7 +108,7 @@ let compiled = null;
 const FIRST_WAIT = 1000, LONGEST_WAIT = 15000;
 
 /**
- * @param {() => void} nearing
+ * @param {(rest: number) => void} nearing
  * @param {Host} player
  * @param {AbortSignal} signal
  */
@@ -163,9 +166,9 @@ export async function join(link, player, signal) {
   // Making offers would take the processor from a first picture that is on its way already.
   let early = skimmed && !prelude?.underWay ? new Handshakes(skimmed) : undefined;
   signal.addEventListener("abort", () => early?.close());
-  const module = await download(() => {
+  const module = await download((rest) => {
     if (!skimmed || signal.aborted) return;
-    if (!early?.lasts) early = (early?.close(), new Handshakes(skimmed));
+    if (!early?.lasts(rest)) early = (early?.close(), new Handshakes(skimmed));
     early.offer();
   }, player, signal);
   /** @type {Record<string, unknown>} */
