@@ -148,7 +148,7 @@ export class Pace {
   }
 
   hold() {
-    if (this.running) this.#headStart = 0;
+    if (this.running || this.starting) this.#headStart = 0;
     this.#phase = "held";
     this.#video.playbackRate = 0;
   }
