@@ -1,0 +1,44 @@
+# The first second
+
+**Decided.** The page does not wait for its WebAssembly. With a relay or CDN it plays the base from there in JavaScript, and hands over to the peer.
+Meanwhile a tracker passes on its plain offers, so the peer starts with open connections. The first picture moves as soon as it is ready, up to a segment early.
+
+**The problem.** On a line of 10 Mbps and 60 ms, a picture moved after 3.5 s and reached the top layer after 6.8. hls.js takes 1.1 s.
+The benchmark stopped at `loadeddata`, and so missed the 0.7 s for which the first picture stood still.
+
+All figures are real: a new Chromium for each start, with an origin, its encoder and twelve native viewers on the same three cores of a busy machine.
+Each row of the next table is the median of only three to five starts, and the core changed between rows, so trust the steps more than the totals.
+
+| change | the step | moving, s | top, s |
+| --- | --- | --- | --- |
+| none | | 3.49 | 6.7 |
+| let the video go at once, and ease in at 3% | from handing over to moving: 0.78 s to 0.3 | 3.00 | 6.6 |
+| handshakes during the download, with the scripts inline | a first open channel: 1.80 s to 1.39 | 2.77 | 6.1 |
+| no line tables in the WebAssembly | 1,003 kB to 922, though the core grew meanwhile: 0.07 s | 2.39 | 6.3 |
+| wait for a missing manifest until its segment's last chance; all layers from the third segment | a wait of up to 0.6 s for a segment that was too young; the top two segments sooner | 2.10 | 4.1 |
+| **with a relay:** the base in JavaScript, beside the download | the first base came at 1.25 s | | |
+| the download waits for that base, with the scripts inline | at 0.69 s | 1.10 | 7.0 |
+| the peer takes upper layers from the relay | | 0.99 | 3.9 |
+| it is told how fast it was downloaded | the third segment has all layers in 8 starts of 9, against 1 of 8 | 1.03 | 3.0 |
+
+**The floor** with a relay is about 0.7 s: three round trips for the page, two to connect, three for 50 kB on a new connection, and 0.17 s for Chromium to decode and start its sound.
+Without one it is about 1.7 s: the download ends at 1.18, Go starts in 0.08, and an advert, manifests and blocks take a round trip each. Most of what is left is the processor: the decoder's start took 0.2 to 0.5 s on these cores.
+
+## What failed
+
+- **Fetching the first base beside the WebAssembly.** The sender's BBR filled the line's 200 ms queue, so each round trip took three times as long, and 50 kB took 0.7 s. The download now waits for it, for a second at most.
+- **Shaking hands from halfway through the download.** That takes nine of those slow round trips. The answers came just after the peer had started, and it dialled afresh, which was slower than before. So the peer now adopts an answer whenever it comes.
+- **Two wrong guesses** at why offers left at 0.62 s: the socket, and the wait for candidates. Neither change gained anything by itself. The cause was the estimate of how long the download had left.
+- **Asking a relay the time twice**, to open two connections, gained about 0.05 s. Asking the server that gave the page replaced it.
+- **All layers from the third segment in any roomy mesh** cost efficiency in short simulations of 400 viewers, one seed each: 0.822 to 0.817 on `rtc-cup-final`, and 0.881 to 0.863 on `hostile`. It is now done only where the supply is twice the whole ladder.
+
+## Not built
+
+- A small first WebAssembly for the handshakes: an empty Go program is half of the whole.
+- The tracker's messages in JavaScript, which would be a second copy of the protocol. Ushering costs the tracker about 3 kB more of upload for each browser, by estimate, so it is refused in a surge.
+- Dropping function names too would save 30 kB, and leave a panic's trace unreadable.
+
+## Costs
+
+A newcomer is up to a second ahead of other viewers for half a minute, and has that much less time to fetch. A panic in the page names no file or line.
+The first bases from a CDN are taken before the page has heard of the broadcaster's cap, and those from a relay before it has a place there. With tickets, only the early start and the smaller download apply.
