@@ -147,3 +147,16 @@ func TestLateFramesMeanAFullLinkUnlessTheViewerItselfWasBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitThatWasMetOnlyForAMomentIsForgotten(t *testing.T) {
+	v := newViewer(50_000, 0)
+	for _, late := range []time.Duration{150 * ms, 0} {
+		for end := v.now + 15*time.Second - 93*late; v.now < end; v.now += 30 * ms { // late for a second
+			v.Arrived(v.now, mesh.Frame{})
+			v.Delayed(v.now, late, 0)
+		}
+		if v.Narrow() != (late > 0) {
+			t.Errorf("after adverts that were %v late, narrow is %t", late, v.Narrow())
+		}
+	}
+}

@@ -10,8 +10,8 @@ import (
 const (
 	// A frame has queued somewhere if it is over queued later than the quickest of late. Beyond surelyQueued,
 	// and what a slow parent's uplink can add, that was probably in the viewer's own link.
-	queued       = 30 * time.Millisecond
-	surelyQueued = 60 * time.Millisecond
+	queued       = 40 * time.Millisecond
+	surelyQueued = 70 * time.Millisecond
 	// One that is later by a further repaired may have been lost instead. That happens on wide links too, so it counts for repairedWeight.
 	repaired       = 150 * time.Millisecond
 	repairedWeight = 0.2
@@ -21,7 +21,7 @@ const (
 	clearShare   = 0.4
 	// It is full once every frame for fullSpell has queued, and those that surely did outnumber the rest by fullVotes.
 	fullSpell = 250 * time.Millisecond
-	fullVotes = 3
+	fullVotes = 5
 )
 
 // queue finds the spells in which a link is full, from the delays of its frames. They are measured against the least
