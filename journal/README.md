@@ -66,8 +66,10 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 
 | entry | decision |
 | --- | --- |
-| [admission-control](admission-control.md) | Each viewer reads the cover, and queues itself. |
-| [flash-crowds](flash-crowds.md) | Poor newcomers request at a lower priority. |
+| [places](places.md) | Parents serve placed viewers first. A newcomer asks on standby until the cover includes it. |
+| [first-picture-in-the-mesh](first-picture-in-the-mesh.md) | A first picture is handed over as soon as it may be played, and a tight mesh goes back half way for it. |
+| [admission-control](admission-control.md) | Superseded by [places](places.md): each viewer read the cover, and queued itself. |
+| [flash-crowds](flash-crowds.md) | Superseded by that: poor newcomers requested at a lower priority. |
 | [kick-off](kick-off.md) | In a surge a tracker names as few as three contacts, and borrows the origin's upload. |
 | [small-origins](small-origins.md) | Contacts, handshakes and children are in proportion to the origin's upload. |
 | [audience-census](audience-census.md) | Viewers return by appointment, and a secret random panel is counted. |

@@ -1,5 +1,7 @@
 # Admission control
 
+**Superseded** by [places](places.md).
+
 **Decided.** No server keeps the queue. Each viewer reads the cover from the supply behind its own links, and queues itself if the mesh is full.
 Queued viewers pass on base blocks, and so make room. Whoever has a picture is not turned away, and a viewer believes parents who all say that there
 is room. All figures are simulated. The rules for entering and leaving the queue are superseded in part by [base-6](base-6.md).

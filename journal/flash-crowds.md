@@ -1,5 +1,7 @@
 # A crowd that comes faster than the news of it
 
+**Superseded** by [places](places.md).
+
 **Decided.** A poor newcomer requests at a lower priority, and queues itself on its second skip; and the tide falls sooner (ba1971f). Those who came
 first are then served first whether or not the mesh is full, and the newcomer's own skips, which are never stale, become the signal.
 

@@ -17,7 +17,9 @@ import (
 // it joined a mesh that has the given cover.
 func arriving(t *testing.T, upload, cover float64) *viewer {
 	v := newViewer(t, ann, bob, cat, dan)
-	v.cover = cover
+	if v.cover = cover; cover <= 1 {
+		v.refuses = onStandby
+	}
 	v.join(upload).run(20 * time.Second)
 	return v
 }
@@ -29,7 +31,7 @@ func TestASlowNewcomerToAFullMeshIsQueuedThenLetInUnasked(t *testing.T) {
 		t.Errorf("while queued it played %q, and took %d bytes", v.picture, s.FromPeers)
 	}
 
-	v.cover = 10
+	v.cover, v.refuses = 10, nothing
 	v.run(40 * time.Second)
 	v.wantState(mesh.Playing)
 	v.wantUnbroken()
@@ -73,7 +75,7 @@ func TestANewcomerWhosePictureIsSlowToComeAsksOnlyForTheBase(t *testing.T) {
 func TestAViewerThatLosesItsPlaceIsTold(t *testing.T) {
 	v := arriving(t, 0.5, 10)
 	v.wantState(mesh.Playing)
-	v.cover = 0.3
+	v.cover, v.refuses = 0.3, mostBlocks
 	v.run(time.Minute)
 	v.wantState(mesh.Queued)
 }
@@ -108,48 +110,22 @@ func TestALatecomerThatTheOriginAnswersFirstIsNotQueued(t *testing.T) {
 	}
 }
 
-// urgency returns the highest priority at which a viewer, with upload for so many base
-// layers, asks for a block some time after joining a tight mesh.
-func urgency(t *testing.T, upload float64, after time.Duration) (priority uint8) {
-	v := newViewer(t, ann, bob, cat, dan)
-	v.cover = 1.3
-	v.join(upload).run(after)
-	v.wipe()
-	v.run(2 * time.Second)
-	for _, f := range v.Sent {
-		if m, ok := f.Message().(*wire.Request); ok {
-			for _, w := range m.Wants {
-				if w.Piece != stream.ManifestPiece {
-					priority = max(priority, w.Priority)
-				}
-			}
-		}
-	}
-	return priority
-}
+// mostBlocks is what an overfull mesh has no upload for.
+func mostBlocks(w wire.Want) bool { return w.Piece > 1 }
 
-func TestANewcomerThatBringsLittleAsksBehindOneThatPaysItsWay(t *testing.T) {
-	if poor, paying := urgency(t, 0.1, 5*time.Second), urgency(t, 1.3, 5*time.Second); poor == 0 || poor+30 > paying {
-		t.Errorf("the poor one asked at up to %d, and the other at %d", poor, paying)
+func TestANewcomerAsksForTheBaseOnStandbyUntilItHasAPlace(t *testing.T) {
+	v, asked := newViewer(t, ann, bob, cat, dan), map[bool]int{}
+	v.cover, v.refuses = 1.25, func(w wire.Want) bool {
+		asked[w.Standby] += min(w.Piece, 1)
+		return false
 	}
-}
-
-func TestANewcomerThatIsALittleShortAsksLikeAnyOtherOnceItHasAPicture(t *testing.T) {
-	if short, paying := urgency(t, 0.55, 10*time.Second), urgency(t, 1.3, 10*time.Second); short+5 < paying {
-		t.Errorf("the short one asked at up to %d, and the other at %d", short, paying)
+	if v.join(-1).run(3 * time.Second); asked[true] == 0 || asked[false] > 0 {
+		t.Errorf("at first it asked for %d blocks on standby, and %d others", asked[true], asked[false])
 	}
-}
-
-func TestASecondSkipQueuesOnlyANewcomerThatBringsLittle(t *testing.T) {
-	for upload, want := range map[float64]mesh.State{0.1: mesh.Queued, 1.3: mesh.BaseOnly} {
-		v := newViewer(t, ann, bob, cat, dan)
-		v.cover = 1.3
-		v.join(upload).run(10 * time.Second)
-		for _, state := range []mesh.State{mesh.BaseOnly, want} {
-			v.runUntil(v.lacking(lastBlockOf(0)).Due)
-			v.wantLately("10")
-			v.wantState(state)
-		}
+	v.run(7 * time.Second)
+	clear(asked)
+	if v.run(3 * time.Second); asked[true] > 0 || asked[false] == 0 {
+		t.Errorf("later it asked for %d blocks on standby, and %d others", asked[true], asked[false])
 	}
 }
 
@@ -164,23 +140,9 @@ func TestAViewerBackFromTheQueueWaitsOutABadPatch(t *testing.T) {
 			return everything
 		}
 	}
-	v.cover = 1.34
+	v.cover, v.refuses = 1.34, nothing
 	v.run(40 * time.Second)
 	v.wantUnbroken()
-}
-
-func TestAViewerKeepsToTheBaseForAWhileAfterTheMeshWasFull(t *testing.T) {
-	v := arriving(t, 3, 1.2)
-	v.cover = 2.1
-	for _, q := range v.parents {
-		q.report = func(r *wire.Report) { r.Yield = 1.15 } // so that the tide offers everyone a second layer
-	}
-	if v.run(8 * time.Second); v.Stats().Aim != 1 {
-		t.Errorf("it aims for %d layers already", v.Stats().Aim)
-	}
-	if v.run(8 * time.Second); v.Stats().Aim == 1 {
-		t.Error("it still aims for the base alone")
-	}
 }
 
 // amongGloomyParents returns one of many viewers, who was watching when its parents began to report
@@ -213,21 +175,15 @@ func TestAViewerWhoseOwnLinksAreAmpleKeepsItsPlaceWhateverItsParentsSay(t *testi
 	}
 }
 
-// Each leaves by chance, so one in a hundred takes over a minute.
-func TestViewersWhoseOwnLinksAreAsPoorAsTheirParentsSayGiveUpTheirPlaces(t *testing.T) {
-	const viewers, mostSlow = 20, 4
+func TestViewersGiveUpTheirPlacesOnlyWhenTheMeshIsAsPoorAsTheirParentsSay(t *testing.T) {
 	for _, said := range []float64{0.9, 0.6} {
-		slow := 0
-		for who := range uint64(viewers) {
+		for who := range uint64(20) {
 			v := amongGloomyParents(t, who, said, 1)
-			if v.run(time.Minute); v.reason != status.NoRoom {
-				slow++
-				v.run(5 * time.Minute)
-			}
+			v.run(time.Minute)
+			v.wantUnbroken()
+			v.refuses = mostBlocks
+			v.run(12 * time.Second)
 			v.wantReason(status.NoRoom)
-		}
-		if slow > mostSlow {
-			t.Errorf("at a cover of %v, %d of %d kept their places for over a minute", said, slow, viewers)
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -162,37 +161,16 @@ func TestTwoParentsCannotMakeAViewerSkipWhatIsYetToBeMade(t *testing.T) {
 	}
 }
 
-// By ill luck its first parents are all liars, and it is queued until a tracker names others: after 3 s, 9 s or 27 s.
+// Five of its seven contacts say that there is no room.
 func TestLiarsWhoAreMostOfItsParentsCannotQueueAViewerOrHoldItAtTheBase(t *testing.T) {
-	const runs = 24
-	slow := 0
-	for seed := range uint64(runs) {
-		if amongPessimists(t, seed, 25) < 50 {
-			slow++
+	for seed := range uint64(100) {
+		v := newViewer(t, crowd(7)...)
+		*v.Rand = *script.Rand(seed, 2)
+		for _, q := range v.parents[:5] {
+			q.report = func(r *wire.Report) { r.Supply, r.Share = r.Supply/16, r.Share/16 }
+		}
+		if v.join(0.5).run(time.Minute); len(v.picture) < 50 || v.picture[len(v.picture)-1] < '2' {
+			t.Errorf("on seed %d it played %q, and says %v", seed, v.picture, v.reason)
 		}
 	}
-	if slow > runs/4 {
-		t.Errorf("it played under 50 segments in %d runs of %d", slow, runs)
-	}
-}
-
-func TestHowOftenLiarsWhoAreMostOfItsParentsQueueAViewer(t *testing.T) {
-	if (known.Rate{Bug: "test-7", Symptom: `it played "\d{24,48}[2-9]"`, Failed: 36, Of: 1000, Few: 20}).Holds(t) {
-		return
-	}
-	amongPessimists(t, 0, 50)
-}
-
-// amongPessimists returns how many segments a viewer plays in a minute, when five of its seven
-// contacts say that there is no room. It must play at least so many, and end above the base.
-func amongPessimists(t *testing.T, seed uint64, least int) int {
-	v := newViewer(t, crowd(7)...)
-	*v.Rand = *script.Rand(seed, 2)
-	for _, q := range v.parents[:5] {
-		q.report = func(r *wire.Report) { r.Supply, r.Share = r.Supply/16, r.Share/16 }
-	}
-	if v.join(0.5).run(time.Minute); len(v.picture) < least || v.picture[len(v.picture)-1] < '2' {
-		t.Errorf("it played %q, and says %v", v.picture, v.reason)
-	}
-	return len(v.picture)
 }

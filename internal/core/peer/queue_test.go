@@ -18,7 +18,7 @@ import (
 func TestAViewerLeftWithAnIdleOriginAndAnotherWhoIsQueuedIsLetIn(t *testing.T) {
 	v := newViewer(t, mesh.Origin, ann, bob)
 	base := v.show.Format.Rate(1)
-	v.cover = 0.8
+	v.cover, v.refuses = 0.8, onStandby
 	v.parent(mesh.Origin).report = func(r *wire.Report) { *r = wire.Report{Upload: 1e6, Share: r.Share} }
 	v.join(0.7).run(20 * time.Second)
 	v.wantReason(status.NoRoom)
@@ -26,6 +26,7 @@ func TestAViewerLeftWithAnIdleOriginAndAnotherWhoIsQueuedIsLetIn(t *testing.T) {
 	v.parent(mesh.Origin).report = func(r *wire.Report) { *r = wire.Report{Upload: 1e6, Share: 10 * base} }
 	v.parent(ann).report = func(r *wire.Report) { r.Aim, r.Share = 0, 0 }
 	v.parent(ann).holds = func(stream.Segment) stream.Set { return stream.Only(stream.ManifestPiece) }
+	v.refuses = nothing
 	v.Closed(v.Now, bob)
 	v.parents = v.parents[:2]
 	if v.run(10 * time.Minute); len(v.picture) == 0 {

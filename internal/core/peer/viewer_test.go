@@ -31,14 +31,15 @@ type viewer struct {
 	*script.Scene
 	*peer.Peer
 	show      *script.Broadcast
-	skew      time.Duration // how far the viewer's clock is ahead of the origin's
-	stood     time.Duration // for which it has stood still
-	offAir    mesh.Time     // when segments stopped coming, if they have
-	paused    bool          // because the feed did, so that the origin promises a pause
-	oldest    uint32        // that parents hold
-	cover     float64       // the upload behind what parents report as the supply, in base layers
-	deceived  bool          // it may have been told the wrong time
-	far       time.Duration // its longest round trip to a tracker, by which it may play early
+	skew      time.Duration        // how far the viewer's clock is ahead of the origin's
+	stood     time.Duration        // for which it has stood still
+	offAir    mesh.Time            // when segments stopped coming, if they have
+	paused    bool                 // because the feed did, so that the origin promises a pause
+	oldest    uint32               // that parents hold
+	cover     float64              // the upload behind what parents report as the supply, in base layers
+	refuses   func(wire.Want) bool // what every parent is too busy for
+	deceived  bool                 // it may have been told the wrong time
+	far       time.Duration        // its longest round trip to a tracker, by which it may play early
 	trackers  int
 	comeBack  time.Duration // the wait that they ask for
 	noTracker bool
@@ -68,6 +69,11 @@ type parent struct {
 	promised   mesh.Time // by the last that it did
 }
 
+func nothing(wire.Want) bool { return false }
+
+// onStandby is what a full mesh has no upload for.
+func onStandby(w wire.Want) bool { return w.Standby }
+
 func newViewer(t testing.TB, parents ...mesh.Addr) *viewer {
 	v := &viewer{Scene: script.NewScene(t), show: script.Final(), cover: 10, trackers: 1, comeBack: time.Minute}
 	for _, addr := range parents {
@@ -78,7 +84,7 @@ func newViewer(t testing.TB, parents ...mesh.Addr) *viewer {
 			report: func(*wire.Report) {},
 		})
 	}
-	v.Hear = v.answer
+	v.Hear, v.refuses = v.answer, nothing
 	return v
 }
 
@@ -208,7 +214,9 @@ func (v *viewer) answer(f script.Sent) {
 			if w.Seq > v.live().Seq {
 				continue
 			}
-			if data := q.serve(v.show.Segment(w.Seq), w.Piece); data != nil {
+			if v.refuses(w) {
+				v.Say(q.addr, &wire.Refusal{Refs: []wire.Ref{w.Ref}})
+			} else if data := q.serve(v.show.Segment(w.Seq), w.Piece); data != nil {
 				v.GiveAs(q.addr, w.Ref, data)
 			}
 		}

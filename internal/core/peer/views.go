@@ -3,6 +3,8 @@ package peer
 // What each part is told of the others. Nothing here changes a part.
 
 import (
+	"time"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/fetch"
@@ -16,7 +18,7 @@ import (
 
 // aim returns how many layers the viewer is fetching, which is none while it is queued.
 func (p *Peer) aim() int {
-	if p.gate.State().Queued() {
+	if p.gate.State() == admission.Queued {
 		return 0
 	}
 	return p.plan.Layers()
@@ -25,13 +27,15 @@ func (p *Peer) aim() int {
 // cover returns the supply in base layers.
 func (p *Peer) cover() float64 { return p.tide.Supply() / p.window.Format().Rate(1) }
 
-func (p *Peer) room() admission.Room { return p.gate.Room(p.tide.Guess() / p.window.Format().Rate(1)) }
+func (p *Peer) room() admission.Room {
+	return admission.Room(min(p.tide.Guess()/p.window.Format().Rate(1), admission.EndlessCover))
+}
 
-// ownRoom is no more than a newcomer's own links imply. In a rush the votes are seconds
+// ownRoom leaves no more haste than a newcomer's own links imply. In a rush the votes are seconds
 // behind, and a crowd that went back for a whole delay on their word would lose what follows.
 func (p *Peer) ownRoom() admission.Room {
 	if implied := p.parents.ImpliedSupply(); implied > 0 && !p.playout.Started() && p.parents.Trusted().Len() >= parents.Few {
-		return min(p.room(), admission.Room(implied/p.window.Format().Rate(1)))
+		return min(p.room(), max(admission.Room(implied/p.window.Format().Rate(1)), admission.TightCover))
 	}
 	return p.room()
 }
@@ -41,20 +45,21 @@ const joinTrips = 11
 
 // starting reports whether the viewer is hurrying to its first picture.
 func (p *Peer) starting(now mesh.Time) bool {
-	return (!p.playout.Started() || p.Sources.parent.Backs()) && now-p.joined < p.window.Format().Delay/2+joinTrips*p.trackers.RoundTrip() && p.room().Roomy()
+	return (!p.playout.Started() || p.Sources.parent.Backs()) && now-p.joined < p.window.Format().Delay/2+joinTrips*p.trackers.RoundTrip() && p.room() > admission.SpareCover
 }
 
 func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	base := p.window.Format().Rate(1)
 	return admission.Reading{
-		Cover: p.cover(), OwnCover: p.parents.Supply(now) / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured(),
-		Told: p.parents.TrustedSupply() / base, Queue: p.tide.Queue(), Waiting: p.playout.Waiting(now), Dark: p.playout.Dark(), LetDown: p.playout.LetDown(),
+		Delay: p.window.Format().Delay, Cover: p.cover(), Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
+		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(),
+		Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
 	}
 }
 
 func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 	return quality.Viewer{
-		Room: p.ownRoom(), Queued: p.aim() == 0, EverQueued: p.gate.EverQueued(),
+		Room: p.ownRoom(), Queued: p.aim() == 0, EverQueued: p.gate.EverQueued(), Since: p.gate.Since(),
 		Starting: p.starting(now), Started: p.playout.Started(), Watching: p.playout.Watching(),
 		Introduced: p.trackers.Introduced(), CutOff: p.tide.CutOffAt(), New: now-p.joined < p.window.Format().Delay/4,
 	}
@@ -63,7 +68,7 @@ func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 // means is the rest of what quality needs, to choose the layers afresh.
 func (p *Peer) means(now mesh.Time) quality.Means {
 	m := quality.Means{
-		Tide: p.tide.Level(), Tight: p.gate.Tight(p.cover()), Speed: p.budget.Goodput() / p.tide.Supply(),
+		Tide: p.tide.Level(), Tight: p.cover() < admission.TightCover, Speed: p.budget.Goodput() / p.tide.Supply(),
 		Layers: p.downlink.Layers(p.window.Format()),
 	}
 	if p.cfg.Unshaped {
@@ -77,17 +82,16 @@ func (p *Peer) means(now mesh.Time) quality.Means {
 
 func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 	return playout.Place{
-		Aim: p.aim(), Since: p.gate.Since(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.room().Roomy(),
+		Aim: p.aim(), Since: p.gate.Since(), Full: p.gate.Full(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.room().Roomy(),
 		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
 		CutOff: p.tide.CutOffAt(), Backed: p.Sources.parent.Backs(), Stocking: p.Sources.parent.Stocking(), HeldOut: p.Sources.parent.Stats().AllFull && p.parents.Alive(now) == 0,
 	}
 }
 
 func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
-	room := p.room()
 	policy := fetch.Policy{
 		Aim: p.aim(), Starting: p.starting(now), Started: p.playout.Started(),
-		Room: room, Deference: p.gate.Deference(now, room.Haste(), p.playout.Watching()),
+		Room: p.room(), Standby: p.gate.State() == admission.Standby && p.cfg.Rules.Layers == nil,
 		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now),
 	}
 	root := p.parents.Has(mesh.Origin) // what the origin's children leave, or put off, is lost to everyone
@@ -107,6 +111,9 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	return policy
 }
 
+// hollowPatience is how long a newcomer bears with parents half of whom offer no block. In a rush they may be as new as it is.
+const hollowPatience = 3 * time.Second
+
 // forNeighbours lends its result, until the next call.
 func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 	p.view = neighbours.Situation{
@@ -114,19 +121,25 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}
-	p.view.Late, p.view.Lopsided = p.plan.Short(now), p.tide.Carriers().Layers > 0
+	if p.view.InHand = 1; p.playout.Watching() {
+		p.view.Late, p.view.InHand = p.plan.Short(now), p.plan.InHand(now)
+	}
+	p.view.Lopsided = p.tide.Carriers().Layers > 0
 	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)
 	p.view.Dark = (p.playout.Dark() > 0 || withheld) && !p.view.Narrow && !p.congestion.Suspected(now)
 	p.view.Dry = !p.view.Starved && p.fetcher.Dry(now, p.aim(), p.gate.Since()) && !p.congestion.Suspected(now)
 	// A block now and then is no video either, where the parents themselves say that there is plenty.
 	p.view.Teased = p.view.Dark && !p.view.Starved && p.view.Room.Roomy() && p.playout.Dark() >= p.view.Format.Window()/2
+	if hollow := p.parents.Hollow(); hollow >= max(parents.Few, p.parents.Len()/2) && !p.view.Starved && !p.playout.Watching() {
+		p.view.Teased = p.view.Teased || now-p.joined > hollowPatience
+	}
 	p.view.Dry = p.view.Dry || p.view.Teased
 	return &p.view
 }
 
 func (p *Peer) forChildren(now mesh.Time) wire.Report {
 	vote := p.tide.Vote()
-	r := wire.Report{Upload: p.budget.Goodput(), Share: p.neighbours.Share(p.forNeighbours(now)), Supply: vote.Supply, Yield: vote.Yield, Lateness: p.demand.Lateness(), Queue: p.demand.Queue()}
+	r := wire.Report{Upload: p.budget.Goodput(), Share: p.neighbours.Share(p.forNeighbours(now)), Supply: vote.Supply, Yield: vote.Yield, Lateness: p.demand.Lateness()}
 	if p.aim() > 0 {
 		r.Aim = p.plan.Layers()
 	}

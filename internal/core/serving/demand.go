@@ -59,18 +59,6 @@ func (c *Child) hears(f stream.Format) int {
 	return max(c.Aim, 1)
 }
 
-// Queue returns how many of the children are queued for each that is watching, up to 1.
-// It leaves one out, since it is the queued who want to know, and of the others.
-func (d *Demand) Queue() float64 {
-	others := -1
-	for _, c := range d.server.children {
-		if c.Aim == 0 && !c.Throttled {
-			others++
-		}
-	}
-	return min(float64(max(others, 0))/float64(max(d.server.watching, 1)), 1)
-}
-
 // Promised returns the part by which a supply will grow when the children who have come since a given
 // time have children too. Their uploads are only claims, and count for no more than the supply.
 func (d *Demand) Promised(since mesh.Time, supply float64) (part float64) {

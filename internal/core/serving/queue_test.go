@@ -12,18 +12,6 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-func TestAChildThatTakesOnlyTheBaseIsRefusedSooner(t *testing.T) {
-	s := newFixture(t, 100_000, ann, bob)
-	s.busy(2 * time.Second)
-	base := script.Ask(s.seq, 0, 1)
-	base.Aim = 1
-	s.Say(ann, base)
-	s.Say(bob, script.Ask(s.seq, 0, 1))
-	if s.Run(s.Patience() * 4 / 5); len(s.Refused(ann)) != 1 || len(s.Refused(bob)) != 0 {
-		t.Errorf("ann was refused %v, and bob %v", s.Refused(ann), s.Refused(bob))
-	}
-}
-
 func TestASlowUplinkKeepsTheRequestThatItNeedsNext(t *testing.T) {
 	s := newFixture(t, 5000, ann, bob)
 	s.Run(time.Second)

@@ -104,6 +104,9 @@ func (u *Uplink) Idle() float64 { return max(1-u.all.rate/u.Rate(), 0) }
 // Took notes bytes of video that the node has been given.
 func (u *Uplink) Took(bytes int) { u.taken.total += int64(bytes) }
 
+// Given returns the bytes a second of video that the node has lately sent.
+func (u *Uplink) Given() float64 { return u.given.rate }
+
 // Surplus returns by how much the video that the node has lately sent exceeds what it has taken.
 func (u *Uplink) Surplus() float64 { return u.given.rate - u.taken.rate }
 

@@ -120,6 +120,7 @@ func (m *Advert) Decode(f mesh.Frame) error {
 type Want struct {
 	Ref
 	Priority uint8
+	Standby  bool // the child has no place, so other children's base comes first
 }
 
 // Receipt tells a parent how long its latest block took to arrive, beyond the
@@ -168,6 +169,7 @@ func (m *Request) Append(b []byte) []byte {
 		b = append(w.Ref.append(b), w.Priority)
 	}
 	for _, w := range m.Wants {
+		w.Piece += int(flagByte(w.Standby)) * stream.MaxPieces
 		b = append(w.append(b), w.Priority)
 	}
 	return b
@@ -191,7 +193,8 @@ func (m *Request) Decode(f mesh.Frame) error {
 	}
 	m.Wants = m.Wants[:0]
 	for r.more() && len(m.Wants) < MaxWants {
-		m.Wants = append(m.Wants, Want{r.ref(), r.u8()})
+		seq, piece := r.seq(), r.upto(2*stream.MaxPieces-1)
+		m.Wants = append(m.Wants, Want{Ref{seq, piece % stream.MaxPieces}, r.u8(), piece >= stream.MaxPieces})
 	}
 	return r.end()
 }

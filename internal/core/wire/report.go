@@ -14,25 +14,18 @@ type Report struct {
 	Yield    float64 // the part of that which becomes video
 	Lateness float64 // how old the blocks are that its children ask for, as a part of the delay
 	Aim      int     // the layers that the tide gives it
-	Queue    float64 // its queued children, after the first, for each that is watching; from 0 to 1
 }
 
-const (
-	// The aim has the low half of a byte, and the queue the high half.
-	halfByte = 15
-	// YieldScale lets a yield travel as a rate.
-	YieldScale = 1 << 16
-)
+// YieldScale lets a yield travel as a rate.
+const YieldScale = 1 << 16
 
 func (m *Report) append(b []byte) []byte {
 	b = appendRate(appendRate(appendRate(b, m.Upload), m.Share), m.Supply)
-	return append(appendRate(b, m.Yield*YieldScale), byte(min(max(m.Lateness, 0), 1)*math.MaxUint8+0.5), byte(m.Aim)|byte(min(max(m.Queue, 0), 1)*halfByte+0.5)<<4)
+	return append(appendRate(b, m.Yield*YieldScale), byte(min(max(m.Lateness, 0), 1)*math.MaxUint8+0.5), byte(m.Aim))
 }
 
 func (r *reader) report() Report {
 	m := Report{Upload: r.rate(), Share: r.rate(), Supply: r.rate(), Yield: r.rate() / YieldScale, Lateness: float64(r.u8()) / math.MaxUint8}
-	both := r.u8()
-	m.Aim, m.Queue = int(both&halfByte), float64(both>>4)/halfByte
-	r.require(m.Aim <= stream.MaxLayers)
+	m.Aim = r.upto(stream.MaxLayers)
 	return m
 }

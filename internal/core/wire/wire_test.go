@@ -42,7 +42,7 @@ var (
 		&wire.Invite{}, &wire.Contacts{}, &wire.Hello{}, &wire.Introduction{},
 		&wire.Piece{Ref: lastRef, Sent: math.MaxUint16, Wait: 2032 * time.Millisecond},
 		&wire.Advert{
-			HasReport: true, Report: wire.Report{Upload: 1 << 31, Yield: 1, Aim: stream.MaxLayers, Queue: 1},
+			HasReport: true, Report: wire.Report{Upload: 1 << 31, Yield: 1, Aim: stream.MaxLayers},
 			Holdings: slices.Repeat([]wire.Holding{{Seq: math.MaxUint32, Pieces: math.MaxUint64}}, wire.MaxHoldings),
 		},
 		&wire.Request{
@@ -78,7 +78,7 @@ func TestAValueOutOfRangeIsMalformed(t *testing.T) {
 		&wire.Advert{Holdings: make([]wire.Holding, wire.MaxHoldings+1)},
 		&wire.Request{Aim: stream.MaxLayers + 1},
 		&wire.Request{Wants: make([]wire.Want, wire.MaxWants+1)},
-		&wire.Request{Wants: []wire.Want{{Ref: wire.Ref{Piece: stream.MaxPieces}}}},
+		&wire.Request{Wants: []wire.Want{{Ref: wire.Ref{Piece: stream.MaxPieces}, Standby: true}}},
 		&wire.Refusal{Refs: make([]wire.Ref, wire.MaxWants+1)},
 		&wire.Subscribe{Aim: stream.MaxLayers + 1},
 		&wire.Contacts{Children: tooMany},

@@ -23,7 +23,7 @@ type viewer struct {
 	Reading
 }
 
-// read lets time pass at a cover, and returns how often the viewer changed places.
+// read lets time pass at a cover, and returns how often the viewer joined or left the queue.
 func (v *viewer) read(d time.Duration, cover float64) (moves int) {
 	v.Cover = cover
 	for end := v.now + d; v.now < end; {
@@ -38,7 +38,7 @@ func (v *viewer) read(d time.Duration, cover float64) (moves int) {
 func share(brings float64, story func(*viewer) bool) float64 {
 	n := 0
 	for seed := range uint64(crowd) {
-		if story(&viewer{New(start, script.Rand(seed, 1)), start, Reading{Brings: brings, Measured: true, Waiting: true}}) {
+		if story(&viewer{New(start, script.Rand(seed, 1)), start, Reading{Delay: 8 * time.Second, Brings: brings, Measured: true, Served: true, InHand: 0.5}}) {
 			n++
 		}
 	}
@@ -54,237 +54,115 @@ func always(t *testing.T, brings float64, story func(*viewer) bool) {
 
 // watch has a viewer come while there is room, and watch for a while.
 func (v *viewer) watch(d time.Duration) {
-	v.read(2*time.Second, TightCover)
-	v.Waiting = false
+	v.read(4*time.Second, TightCover)
+	v.Watching = true
 	v.read(d, TightCover)
 }
 
-func TestANewcomerIsLetStraightIntoAMeshWithRoom(t *testing.T) {
-	always(t, 0, func(v *viewer) bool {
-		return v.read(time.Minute, owedCover) == 0 && v.State() == Admitted && !v.EverQueued()
-	})
+// queue has a viewer come to a full mesh, and stay until it is queued.
+func (v *viewer) queue() {
+	for v.Dark = 1; v.State() != Queued; {
+		v.read(time.Second/2, full)
+	}
+	v.Dark = 0
 }
 
-func TestANewcomerIsTurnedAwayFromAFullMeshUntilThereIsRoom(t *testing.T) {
+func TestANewcomerIsOnStandbyUntilTheCoverIncludesIt(t *testing.T) {
 	always(t, light, func(v *viewer) bool {
-		undecided := v.read(time.Second, full) == 0 && v.State() == Arriving
-		waits := v.read(time.Minute, full) == 1 && v.State() == TurnedAway && v.EverQueued()
-		return undecided && waits && v.read(longestTurn+3*time.Second, TightCover) == 1 && v.State() == Admitted
+		v.read(3*time.Second, ample)
+		before := v.State()
+		v.read(time.Second, ample)
+		return before == Standby && v.State() == Placed
 	})
 }
 
-func TestOneWhosePictureCameBeforeTheDecisionIsNotTurnedAway(t *testing.T) {
+func TestACrowdThatComesOnAStaleCoverTakesNoPlaces(t *testing.T) {
 	always(t, light, func(v *viewer) bool {
-		v.read(time.Second, shedCover)
-		v.Waiting = false
-		return v.read(time.Minute, (shedCover+openCover)/2) == 0 && v.State() == Admitted
-	})
-}
-
-func TestOneWhoPaysItsWayIsNeverQueuedButAGuessDoesNotCount(t *testing.T) {
-	always(t, fair, func(v *viewer) bool {
-		v.Dark, v.LetDown = giveUp, 1
-		return v.read(time.Minute, 0.5) == 0 && !v.Missed(v.now, 2, 0)
-	})
-	always(t, fair, func(v *viewer) bool {
-		v.Measured = false
-		return v.read(time.Minute, 0.5) == 1
-	})
-}
-
-func TestTheQueueComesInByTurnsAndThoseWhoBringMostFirst(t *testing.T) {
-	inBy := func(d time.Duration) func(*viewer) bool {
-		return func(v *viewer) bool {
-			v.read(10*time.Second, full)
-			return v.read(d, TightCover) > 0
+		v.read(time.Second, TightCover)
+		for range 60 {
+			if v.read(time.Second/2, full); v.State() == Placed {
+				return false
+			}
 		}
-	}
-	if poor, rich := share(0, inBy(3*time.Second)), share(1, inBy(3*time.Second)); poor > 0.5 || rich < 0.9 {
-		t.Errorf("after 3 s, %.2f of those who bring nothing are in, and %.2f of those who bring a base layer", poor, rich)
-	}
-}
-
-func TestAWaitIsNeverOnlyAFlicker(t *testing.T) {
-	always(t, 1, func(v *viewer) bool { return v.read(2*time.Second, full) == 1 && v.read(leastWait, ample) == 0 })
-}
-
-func TestOneWithNoPictureWithdrawsWhenTheMeshFillsOrNothingComes(t *testing.T) {
-	always(t, light, func(v *viewer) bool {
-		v.read(2*time.Second, TightCover)
-		return v.read(10*time.Second, full) == 1 && v.State() == Withdrawn
+		return v.Full()
 	})
-	for cover, want := range map[float64]State{TightCover: Withdrawn, ample: Admitted} {
-		always(t, light, func(v *viewer) bool {
-			v.read(2*time.Second, cover)
-			v.Dark = giveUp
-			v.read(time.Second, cover)
-			return v.State() == want
+}
+
+func TestOneWhoPaysItsWayHasAPlaceInAFullMeshButAGuessDoesNotCount(t *testing.T) {
+	for _, measured := range []bool{true, false} {
+		always(t, fair, func(v *viewer) bool {
+			v.Measured = measured
+			v.read(5*time.Second, full)
+			return (v.State() == Placed) == measured
 		})
 	}
 }
 
-func TestOneWhoIsWatchingKeepsItsPlaceWhileTheBaseIsCovered(t *testing.T) {
-	always(t, 0, func(v *viewer) bool {
-		v.watch(time.Second)
-		return v.read(5*time.Minute, shedCover) == 0
-	})
-	always(t, 0, func(v *viewer) bool { // or its own links belie its parents
-		v.watch(time.Second)
-		v.OwnCover = ample
-		return v.read(time.Minute, 0.5) == 0
+func TestOneThatIsWellFedOnStandbyDoesNotBelieveThatTheMeshIsFull(t *testing.T) {
+	always(t, light, func(v *viewer) bool {
+		v.InHand = 0.8
+		return v.read(9*time.Second, 0.1) == 0 && v.State() == Placed
 	})
 }
 
-func TestTheNewestAndThoseWhoBringLeastAreShedFirst(t *testing.T) {
-	shedAfter := func(watched, short time.Duration) func(*viewer) bool {
-		return func(v *viewer) bool {
-			v.watch(watched)
-			return v.read(short, full) > 0 && v.State() == Shed
-		}
-	}
-	if hasty := share(light, shedAfter(3*time.Minute, seniorPatience)); hasty > 0 {
-		t.Errorf("%.2f of old hands were shed before a crowd had had time to withdraw", hasty)
-	}
-	const short = 5 * time.Second
-	junior, senior, giver := share(light, shedAfter(0, short)), share(light, shedAfter(3*time.Minute, seniorPatience+short)), share(0.9, shedAfter(0, short))
-	if senior == 0 || junior < 2*senior || junior < 2*giver {
-		t.Errorf("%.2f of newcomers were shed, %.2f of old hands, and %.2f of newcomers who bring more", junior, senior, giver)
-	}
+func TestOneWhoIsWatchingKeepsItsPlaceWhileItHasTheBaseInHand(t *testing.T) {
+	always(t, light, func(v *viewer) bool {
+		v.watch(time.Second)
+		return v.read(time.Minute, full) == 0 && v.State() == Placed
+	})
 }
 
-func TestSkipsShedAViewerOnlyInATightMesh(t *testing.T) {
-	shedAt := func(cover float64) float64 {
+func TestInAnOverfullMeshTheNewestGiveWayFirst(t *testing.T) {
+	after := func(watched time.Duration) float64 {
 		return share(light, func(v *viewer) bool {
-			v.watch(0)
-			v.LetDown = 0.5
-			return v.read(20*time.Second, cover) > 0
+			v.watch(watched)
+			v.InHand = 0.2
+			v.read(5*time.Second, full)
+			return v.State() == Standby
 		})
 	}
-	if tight, roomy := shedAt(owedCover), shedAt(ample); tight < 0.99 || roomy > 0 {
-		t.Errorf("%.2f left a tight mesh, and %.2f a roomy one", tight, roomy)
+	if junior, senior := after(time.Second), after(2*time.Minute); junior < 0.5 || senior > 0.1 {
+		t.Errorf("%.0f%% of the new gave way, and %.0f%% of the old", 100*junior, 100*senior)
 	}
 }
 
-func TestAHeavyNewcomerAsksLastAndLeavesFirstUntilItHasSeniority(t *testing.T) {
-	always(t, 0, func(v *viewer) bool {
-		v.watch(0)
-		tight, roomy := v.Deference(v.now, 0, true), v.Deference(v.now, 1, true)
-		return tight > roomy && roomy > 0 && v.Missed(v.now, 2, 0) && v.State() == Shed && v.Deference(v.now, 0, false) == 0 && !v.Missed(v.now, 2, 0)
-	})
-	always(t, 0, func(v *viewer) bool {
-		v.watch(2 * time.Minute)
-		return v.Deference(v.now, 0, true) == 0 && !v.Missed(v.now, 2, 0)
-	})
-}
-
-func TestOfTwoHeavyNewcomersTheOneWithAPictureToLoseAsksFirst(t *testing.T) {
-	always(t, light, func(v *viewer) bool {
-		v.watch(0)
-		watching, waiting := v.Deference(v.now, 0, true), v.Deference(v.now, 0, false)
-		return watching > 0 && watching < waiting/2
-	})
-}
-
-func TestADipInItsOwnUploadDoesNotMakeAViewerHeavy(t *testing.T) {
-	always(t, fair, func(v *viewer) bool {
-		v.watch(0)
-		v.Reading.Brings = 0
-		v.read(2*time.Second, TightCover)
-		return !v.Missed(v.now, 2, 0)
-	})
-}
-
-func TestAMeshThatWasFullIsTreatedAsTightForAWhile(t *testing.T) {
-	always(t, fair, func(v *viewer) bool {
-		v.read(5*time.Second, full)
-		v.read(wariness/2, RoomyCover)
-		wary := v.Tight(RoomyCover) && v.Room(RoomyCover).Haste() == 0
-		v.read(wariness, RoomyCover)
-		return wary && !v.Tight(RoomyCover) && v.Room(RoomyCover).Haste() == 1
-	})
-}
-
-func TestANewcomerIsNotTurnedAwayOnAPoorFirstReadingAlone(t *testing.T) {
-	always(t, light, func(v *viewer) bool {
-		v.read(time.Second/2, 0.75)
-		return v.read(3*time.Second/2, 1.2) == 0 && v.State() == Admitted
-	})
-}
-
-func TestALongQueueComesInOnlyAsFastAsThereIsRoom(t *testing.T) {
-	inBy := func(d time.Duration, queue, cover float64) float64 {
-		return share(0.8, func(v *viewer) bool {
-			v.Queue = queue
-			v.read(10*time.Second, full)
-			return v.read(d, cover) > 0
+func TestOneThatKeepsSkippingAsksOnStandbyAndIsQueuedUnlessThereIsRoom(t *testing.T) {
+	for cover, last := range map[float64]State{TightCover: Queued, ample: Standby} {
+		always(t, light, func(v *viewer) bool {
+			v.watch(time.Minute)
+			v.read(5*time.Second, cover)
+			for _, want := range []State{Placed, Standby, Standby, last} {
+				v.Dark++
+				if v.read(time.Second, cover); v.State() != want {
+					return false
+				}
+			}
+			return true
 		})
 	}
-	if long, short := inBy(longestTurn, 1, TightCover), inBy(longestTurn, 0, TightCover); long == 0 || long > 0.1 || short < 1 {
-		t.Errorf("%.2f of a long queue came in at once, and %.2f of a short one", long, short)
-	}
-	if in := inBy(20*time.Second, 1, 2*ample); in < 0.99 {
-		t.Errorf("with room for all, %.2f of a long queue came in", in)
-	}
 }
 
-func TestThoseWhoLackMostWithdrawFirst(t *testing.T) {
-	withdraws := func(v *viewer) bool {
-		v.read(2*time.Second, TightCover)
-		return v.read(5*time.Second, full) > 0
+func TestThoseWhoLackMostJoinTheQueueFirstAndLeaveItLast(t *testing.T) {
+	joins := func(v *viewer) bool { return v.read(5*time.Second, full) > 0 }
+	if poor, nearly := share(light, joins), share(1, joins); poor < 2*nearly {
+		t.Errorf("%.0f%% of the poor joined it, and %.0f%% of the rest", 100*poor, 100*nearly)
 	}
-	if poor, near := share(light, withdraws), share(0.95, withdraws); poor < 0.9 || near > 0.2 {
-		t.Errorf("%.2f of those who bring little withdrew, and %.2f of those who nearly pay their way", poor, near)
+	leaves := func(v *viewer) bool { v.queue(); return v.read(8*time.Second, 1.08) > 0 }
+	if poor, nearly := share(light, leaves), share(1, leaves); poor > 0.2 || nearly < 0.9 {
+		t.Errorf("%.0f%% of the poor left it, and %.0f%% of the rest", 100*poor, 100*nearly)
 	}
 }
 
-func TestAViewerInAPoorCornerOfARichMeshIsNotQueued(t *testing.T) {
-	always(t, 0, func(v *viewer) bool {
-		v.Told, v.Dark, v.LetDown = ample, giveUp, 1
-		waits := v.read(20*time.Second, full) == 0 && !v.Missed(v.now, 2, 0)
-		v.Waiting, v.Told = false, 0
-		return waits && v.read(time.Minute, full) == 0
+func TestAWaitIsNeverAFlickerAndEndsSoonWhenThereIsRoom(t *testing.T) {
+	always(t, light, func(v *viewer) bool {
+		v.queue()
+		return v.read(3*time.Second, ample) == 0 && v.read(time.Second, ample) == 1
 	})
 }
 
-// It was turned away while its upload was only a guess.
-func TestOneThatIsFoundToPayItsWayLeavesEvenALongQueue(t *testing.T) {
-	always(t, fair, func(v *viewer) bool {
-		v.Queue, v.Measured = 1, false
-		waits := v.read(10*time.Second, full) == 1
-		v.Measured = true
-		return waits && v.read(time.Second, full) == 1
+func TestAQueuedViewerTriesAgainWhateverItIsTold(t *testing.T) {
+	always(t, light, func(v *viewer) bool {
+		v.queue()
+		return v.read(30*time.Second, 0.1) == 0 && v.read(90*time.Second, 0.1) > 0
 	})
-}
-
-func TestFalseWordOfALongQueueKeepsNobodyOutOfRoomThatGoesUnused(t *testing.T) {
-	always(t, 0, func(v *viewer) bool {
-		v.Queue = 1
-		return v.read(10*time.Second, full) == 1 && v.read(30*time.Second, 1.3) == 1
-	})
-}
-
-func TestNobodyLosesTheDrawForLongWhileOthersAreLetIn(t *testing.T) {
-	always(t, 0.75, func(v *viewer) bool {
-		v.Queue = 0.1
-		v.read(5*time.Second, full)
-		queued := v.State().Queued()
-		v.read(30*time.Second, 1.19)
-		return queued && !v.State().Queued()
-	})
-}
-
-func TestAfterABacklogThoseWhoBringLittleAskBehindForAWhileInATightMesh(t *testing.T) {
-	defers := func(v *viewer, cover float64) bool {
-		v.watch(2 * time.Minute)
-		v.read(5*time.Second, cover)
-		before := v.Deference(v.now, 0, true)
-		v.Backlog(v.now)
-		return v.Deference(v.now, 0, true) > before
-	}
-	always(t, 0, func(v *viewer) bool {
-		keepsItsPlace := defers(v, openCover) && !v.Missed(v.now, 12, 0)
-		return keepsItsPlace && v.read(time.Minute, openCover) == 0 && v.Deference(v.now, 0, true) == 0
-	})
-	always(t, 0, func(v *viewer) bool { return !defers(v, RoomyCover) })
-	always(t, 1, func(v *viewer) bool { return !defers(v, openCover) })
 }

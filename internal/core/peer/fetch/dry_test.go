@@ -13,11 +13,12 @@ func TestAQueuedViewerLooksFurtherIfOnlyOneOfItsParentsHasAnyVideo(t *testing.T)
 	for held, want := range map[stream.Set]bool{stream.Only(stream.ManifestPiece): true, first: false} {
 		v := newViewer(t)
 		v.add(ann, trickle, 1)
+		v.wait(4 * time.Second)
 		for _, addr := range []mesh.Addr{bob, script.Crowd, script.Crowd + 1} {
 			v.add(addr, trickle, 0)
 			v.offer(addr, held)
 		}
-		if v.wait(6 * time.Second); v.Dry(v.Now, 0, 0) != want {
+		if v.wait(2 * time.Second); v.Dry(v.Now, 0, 0) != want {
 			t.Errorf("beside three parents that hold %b, it is dry: %v", held, !want)
 		}
 	}

@@ -25,6 +25,7 @@ type request struct {
 	size        int
 	sending     time.Duration // how long that takes the parent
 	at, overdue mesh.Time
+	standby     bool
 	failed      bool // it has been counted against the parent
 	standing    bool // no message asked for it, so it cannot be timed, and takes no slot
 	priority    uint8

@@ -62,7 +62,6 @@ func (b *blocklist) add(addr mesh.Addr, until mesh.Time) {
 
 // addressBook is what a viewer knows of nodes that are not its neighbours.
 type addressBook struct {
-	witnesses stack // who may tell a queued viewer that the mesh is not as full as its parents say
 	suppliers stack // others' parents: likely to be fast
 	audience  stack // viewers at random
 	hearsay   stack // named by a parent that has delivered nothing, and may name only its like; a last resort
@@ -75,7 +74,7 @@ type addressBook struct {
 
 // nextParent returns a node to ask to be a parent, if any is known.
 func (b *addressBook) nextParent(rng *rand.Rand) (contact, bool) {
-	for _, from := range [...]*stack{&b.witnesses, &b.suppliers, &b.audience, &b.hearsay} {
+	for _, from := range [...]*stack{&b.suppliers, &b.audience, &b.hearsay} {
 		if len(*from) > 0 {
 			return from.take(rng), true
 		}
@@ -85,8 +84,6 @@ func (b *addressBook) nextParent(rng *rand.Rand) (contact, bool) {
 
 // forgetNamed forgets those whom it would have asked first.
 func (b *addressBook) forgetNamed() { b.suppliers, b.audience = nil, nil }
-
-func (b *addressBook) forgetWitnesses() { b.witnesses = nil }
 
 // forgetVia forgets those who could be reached only through a node.
 func (b *addressBook) forgetVia(via mesh.Addr) {

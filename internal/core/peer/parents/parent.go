@@ -13,6 +13,8 @@ const (
 	// QuietAfter is the silence after which a parent is asked for nothing more.
 	// Adverts come at least every serving.Heartbeat.
 	QuietAfter = 1300 * time.Millisecond
+	// One that is watching has a new block to advertise within hollowAfter, while the stream runs.
+	hollowAfter = 3 * time.Second
 	// mostFailures is how many requests in a row a parent may refuse. One that it
 	// leaves unanswered counts as timeoutCost.
 	mostFailures = 32
@@ -38,7 +40,7 @@ type Parent struct {
 	addr, via    mesh.Addr
 	since, heard mesh.Time
 	answered     bool
-	stocked      bool // it has advertised a block
+	stockedUntil mesh.Time // see hollowAfter
 	report       wire.Report
 
 	rtt     time.Duration
@@ -90,7 +92,9 @@ func (q *Parent) Advertised(now mesh.Time, m *wire.Advert) (late time.Duration, 
 		q.report = m.Report
 	}
 	for _, h := range m.Holdings {
-		q.stocked = q.stocked || h.Pieces&^stream.Only(stream.ManifestPiece) != 0
+		if h.Pieces&^stream.Only(stream.ManifestPiece) != 0 {
+			q.stockedUntil = now + hollowAfter
+		}
 	}
 	transit := wire.StampAt(now) - m.Sent
 	if !q.answered {
@@ -119,6 +123,11 @@ func (q *Parent) Report() wire.Report { return q.report }
 
 // Queued reports whether it waits for a place, and so holds only a few blocks.
 func (q *Parent) Queued() bool { return q.report.Supply > 0 && q.report.Aim == 0 }
+
+// Hollow reports whether it says that it is watching, and has not lately advertised a block.
+func (q *Parent) Hollow() bool {
+	return q.answered && !q.Queued() && !q.IsOrigin() && q.heard > q.stockedUntil
+}
 
 // ClaimsSpeed reports whether it says that it is too fast to have an excuse for silence.
 func (q *Parent) ClaimsSpeed() bool { return q.report.Upload > fastUpload }

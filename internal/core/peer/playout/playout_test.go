@@ -112,6 +112,7 @@ func TestStories(t *testing.T) {
 		{"though a few are", "330333303333033330", roomy, "330333303333033330", status.Playing},
 		{"a lucky picture does not start the count again", "33000000100", roomy, "33000000100", status.NotReceiving},
 		{"a tight mesh waits for a safe start", "1101111", tight, "1111", status.BaseOnly},
+		{"and for a place", "1111", playout.Place{Aim: 1, Full: true}, "", status.NotReceiving},
 		{"one that is not admitted plays nothing", "111", playout.Place{}, "", status.NoRoom},
 	} {
 		v := arrive(c.place)
@@ -153,23 +154,6 @@ func TestOnlyAFirstPictureIsWaitedForUntilTheLastMoment(t *testing.T) {
 	}
 }
 
-func TestAViewerThatIsSlowToResumeAfterAnOutageIsNoNewcomerForAWhile(t *testing.T) {
-	const outage = "33----------"
-	for _, c := range []struct {
-		name, story string
-		waiting     bool
-	}{
-		{"the stream has just come back", outage + "0", false},
-		{"it has had its time", outage + "000000000000", true},
-		{"there was no outage", "330000000", true},
-	} {
-		v := arrive(roomy)
-		if v.playOut(c.story); v.Reason() != status.NotReceiving || v.Waiting(v.now) != c.waiting {
-			t.Errorf("%s: it is %v, and waiting=%t", c.name, v.Reason(), v.Waiting(v.now))
-		}
-	}
-}
-
 func TestASegmentWhoseDeadlineWasReportedAsMissedIsNotPlayed(t *testing.T) {
 	v := arrive(roomy)
 	v.playOut("33")
@@ -190,5 +174,16 @@ func TestEvenWithRoomAFirstPictureDoesNotComeBeforeASegmentThatWasPassedOver(t *
 	v.buffer.passed = v.buffer.next + 2
 	if v.playOut("110111"); v.reported != "111" {
 		t.Errorf("it reported %q", v.reported)
+	}
+}
+
+func TestOnlyAFirstPictureIsHandedOverNearlyASegmentEarly(t *testing.T) {
+	v := arrive(roomy)
+	v.receive("3333333") // the first is then due in a second
+	if v.wait(150 * time.Millisecond); v.reported != "3" {
+		t.Errorf("850 ms before the first was due, it had reported %q", v.reported)
+	}
+	if v.wait(time.Second); v.reported != "3" {
+		t.Errorf("as long before the second was due, it had reported %q", v.reported)
 	}
 }

@@ -6,6 +6,7 @@ package quality
 import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/window"
+	"layermesh/internal/core/serving"
 )
 
 const (
@@ -24,15 +25,31 @@ const (
 // ease says how much of the base is in hand, from 0 for too little to 1 for enough. What is in hand is
 // the time until the first base with a gap is due, less the video that is missing from that base.
 func (p *Plan) ease(now mesh.Time) float64 {
+	slot := p.firstGap()
+	if slot == nil {
+		return 1
+	}
 	f := p.window.Format()
-	for slot := range p.window.All() {
-		if slot.Upto(1)&^slot.Have != 0 && p.window.Aim(slot.Seq) > 0 {
-			inHand := (1-p.clock.Age(now, slot.Manifest))*f.Delay.Seconds() - (1-window.Progress(slot, 0))*f.Segment.Seconds()
-			part := inHand / max(f.Delay.Seconds()-spreadSeconds, f.Segment.Seconds())
-			return min(max((part-bareHand)/(easyHand-bareHand), 0), 1)
-		}
+	inHand := (1-p.clock.Age(now, slot.Manifest))*f.Delay.Seconds() - (1-window.Progress(slot, 0))*f.Segment.Seconds()
+	part := inHand / max(f.Delay.Seconds()-spreadSeconds, f.Segment.Seconds())
+	return min(max((part-bareHand)/(easyHand-bareHand), 0), 1)
+}
+
+// InHand returns the part of the delay until the first base with a gap is due.
+func (p *Plan) InHand(now mesh.Time) float64 {
+	if slot := p.firstGap(); slot != nil {
+		return 1 - p.clock.Age(now, slot.Manifest)
 	}
 	return 1
+}
+
+func (p *Plan) firstGap() *serving.Slot {
+	for slot := range p.window.All() {
+		if slot.Upto(1)&^slot.Have != 0 && p.window.Aim(slot.Seq) > 0 {
+			return slot
+		}
+	}
+	return nil
 }
 
 // Short reports whether the viewer has less of the base in hand than it should.

@@ -21,11 +21,10 @@ const (
 	replanAge = 0.25
 	// An older one gives up a layer with the aim, unless it holds halfDone of it.
 	halfDone = 0.4
-	// From a cover of catchUpCover, a newcomer goes back for all that is not yet due. That
-	// is a whole delay of base at once, and with less a crowd would take it from everyone.
-	// Going back modestCatchUp of the way needs only haste.
+	// From a cover of catchUpCover, a newcomer goes back for all that is not yet due. With less, a crowd that did so
+	// would start with nothing in hand, and stay so. Going back modestCatchUp of the way needs only some upload to spare.
 	catchUpCover  = 3.6
-	modestCatchUp = 0.25
+	modestCatchUp = 0.5
 	// With that cover it takes every layer of the segments under settleAge, which is as far back
 	// as it can finish them. So it is at its lasting quality three segments after its first picture.
 	settleAge = 0.6
@@ -37,8 +36,6 @@ const (
 	// finish neither it nor those behind it. That age rises with the cover, and at salvageCover nothing is left.
 	lostCause    = 0.65
 	salvageCover = 6
-	// One that is past heldAge by then was held back, and is not just slow to come.
-	heldAge = 0.25
 	// A viewer's time runs from when it reached a tracker, but from no later than trackerWait after
 	// it came: a picture is owed as soon, however long the tracker was silent.
 	trackerWait = 700 * time.Millisecond
@@ -52,6 +49,7 @@ type Viewer struct {
 	Starting           bool // it is hurrying to its first picture
 	Started, Watching  bool // it has had one, and has kept its place since
 	Introduced         mesh.Time
+	Since              mesh.Time // when it last left the queue, if it was ever in it
 	CutOff             mesh.Time // when it last was, or else when it joined
 }
 
@@ -116,9 +114,6 @@ func (p *Plan) Set(now mesh.Time, v Viewer, m Means, layers int) {
 // apply gives the choice to the segments that are still young enough to follow.
 // Older ones finish the layers that are well under way.
 func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
-	// A segment that was passed over may be worth going back for after all, but one
-	// that leaves the queue for a tight mesh would only fall behind by trying.
-	goBack := v.Room.Roomy() || !v.EverQueued || v.Watching
 	replan := replanAge
 	if v.settling() {
 		replan = settleAge
@@ -127,11 +122,11 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 		replan = plentyAge
 	}
 	// A newcomer may have chosen its oldest segments before any parent had spoken. It thinks again, up to the first that is well under way.
-	rash := !v.Started && !v.EverQueued
+	rash := !v.Watching
 	for slot := range p.window.All() {
 		aim := p.window.Aim(slot.Seq)
-		rash = rash && (aim == 0 || window.Progress(slot, 0) < halfDone)
-		if v.Queued || rash || aim == 0 && goBack || p.clock.Age(now, slot.Manifest) < replan {
+		rash = rash && (aim == 0 || window.Progress(slot, 0) < halfDone || v.straggling() && slot.Playable(slot.Have) == 0)
+		if v.Queued || rash || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
 			aim = p.AimFor(now, v, slot.Manifest)
 		} else {
 			for aim = min(aim, most); aim > p.Layers() && window.Progress(slot, aim-1) < halfDone; {
@@ -150,11 +145,6 @@ func (p *Plan) Starved(now mesh.Time) {
 	}
 }
 
-// HeldBack reports whether a segment was already old when the stream came back. After a pause none is.
-func (p *Plan) HeldBack(m *stream.Manifest) bool {
-	return p.stopped != 0 && p.clock.Age(p.stopped, m) > heldAge
-}
-
 // CatchingUp reports whether the stream has lately come back, and the viewer is still short of the base.
 func (p *Plan) CatchingUp(now mesh.Time) bool {
 	return p.stopped != 0 && now-p.stopped < p.window.Format().Delay && p.Short(now)
@@ -164,6 +154,9 @@ func (p *Plan) CatchingUp(now mesh.Time) bool {
 // the viewer arrived, the base is enough.
 func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 	arrived, resumed := min(v.Introduced, p.joined+trackerWait), max(v.CutOff, v.Introduced)
+	if v.EverQueued {
+		arrived = v.Since
+	}
 	lostInOutage := resumed > arrived && p.lost(v, m, p.clock.Age(resumed, m))
 	switch ageOnArrival := p.clock.Age(arrived-m.Format.Segment/4, m); {
 	case v.Queued, ageOnArrival > v.catchUp(), lostInOutage:
@@ -189,8 +182,15 @@ func (v Viewer) amidPlenty(f stream.Format) bool {
 // settling reports whether the viewer is a newcomer that may go back for more than the base.
 func (v Viewer) settling() bool { return v.Starting && v.Room.Towards(catchUpCover) == 1 }
 
+// straggling reports whether its hurry has ended without a picture, where there is little room. It would
+// only go on spending that on each base in turn, just before it was due.
+func (v Viewer) straggling() bool { return !v.Starting && !v.Watching && !v.Room.Roomy() }
+
 // catchUp returns the age up to which a newcomer goes back for the segments that were
 // under way. The tighter the mesh, the lower it is.
 func (v Viewer) catchUp() float64 {
-	return min(v.Room.Haste(), max(v.Room.Towards(catchUpCover), modestCatchUp))
+	if v.Room <= admission.SpareCover || v.straggling() {
+		return 0
+	}
+	return max(modestCatchUp, v.Room.Towards(catchUpCover))
 }

@@ -87,8 +87,8 @@ func TestANewcomerGoesBackAsFarAsTheMeshHasRoomFor(t *testing.T) {
 		starting bool
 		want     string
 	}{
-		{"in a tight mesh it waits for the next segment", admission.TightCover, false, "00000000"},
-		{"any room is enough to go back a little", admission.RoomyCover, true, "00000011"},
+		{"with nothing to spare it waits for the next segment", admission.SpareCover, false, "00000000"},
+		{"a little is enough to go back half way", admission.TightCover, true, "00001111"},
 		{"with plenty it takes every layer that it can finish", 4, true, "11155555"},
 		{"but only while it hurries to its first picture", 4, false, "11111111"},
 	} {
@@ -148,17 +148,6 @@ func TestALastingChildOfTheOriginBringsInALayerThatFewCanHave(t *testing.T) {
 		if v.follow(quality.Means{Tide: 1.2 * format.Rate(1), Speed: 1, Layers: all, Root: c.root}); v.Layers() != c.want {
 			t.Errorf("%+v: it aims for %d layers", c, v.Layers())
 		}
-	}
-}
-
-func TestOnlyWhatWasOldWhenTheStreamCameBackWasHeldBack(t *testing.T) {
-	v := watching(0, 0, 0, 0, 0, 0, 0, 0)
-	old, young := show.Segment(show.First).Manifest, show.Segment(show.Live(now)).Manifest
-	if v.HeldBack(old) {
-		t.Error("a segment was held back though the stream never stopped")
-	}
-	if v.Starved(now); !v.HeldBack(old) || v.HeldBack(young) {
-		t.Errorf("held back: the old one %v, and the young one %v", v.HeldBack(old), v.HeldBack(young))
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/script"
@@ -145,20 +144,14 @@ func TestOfTwoShortBasesInDangerTheOneThatIsDueFirstIsFinishedFirst(t *testing.T
 }
 
 // A parent ranks its children's requests by these figures.
-func TestInARoomyMeshEvenTheHeaviestNewcomersBaseComesBeforeAnothersUpperLayer(t *testing.T) {
-	gate := admission.New(script.Start, script.Rand(1, 1))
-	gate.Review(script.Start, admission.Reading{Cover: 8, Measured: true, Waiting: true})
-	other := schedule.Round{Haste: 1, Sources: make([]schedule.Source, 3)}
-	newcomer := other
-	if newcomer.Deference = gate.Deference(script.Start, 1, false); newcomer.Deference == 0 {
-		t.Fatal("it defers to nobody")
-	}
+func TestInARoomyMeshOneViewersBaseComesBeforeAnothersUpperLayer(t *testing.T) {
+	round := schedule.Round{Haste: 1, Format: script.Final().Format, Sources: make([]schedule.Source, 3)}
 	for _, age := range []float64{0.05, 0.2, 0.5, 0.9} {
 		for _, base := range []schedule.Want{{Holders: 0b1}, {Holders: 0b111}} {
 			base.Piece, base.Age = 1, age
 			upper := base
 			upper.Layer = 1
-			if b, u := (schedule.Greedy{}).Priority(&newcomer, &base), (schedule.Greedy{}).Priority(&other, &upper); b <= u {
+			if b, u := (schedule.Greedy{}).Priority(&round, &base), (schedule.Greedy{}).Priority(&round, &upper); b <= u {
 				t.Errorf("at an age of %v, with %d holders, its base has %d and the upper layer %d", age, base.Holders.Len(), b, u)
 			}
 		}

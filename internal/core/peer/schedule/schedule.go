@@ -30,7 +30,6 @@ type Round struct {
 	Allowance  float64  // the bytes that the viewer's download has room for
 	Speed      float64  // doublings by which its upload exceeds what it plays
 	Haste      float64  // from 0 in a mesh that barely covers the base, to 1 in one with room
-	Deference  float64  // the priority that it gives up to those who were there first
 	Cramped    bool     // its download has little to spare
 	Starting   bool     // it is hurrying to a first picture
 	CatchingUp bool     // it is fetching the base that an outage held back
@@ -64,6 +63,8 @@ type Want struct {
 	Age         float64       // the part of its delay that has passed
 	Progress    float64       // the part of its layer that is held
 	Endangered  bool          // it is base, and nearly due
+	Seed        bool          // it is base that a viewer without a place will pass on several times
+	Standby     bool          // it is base that such a viewer asks for behind those with one
 	Holders     parents.Set   // the sources that hold it
 	Free        parents.Set   // those of them that may be asked
 	Tried       parents.Set   // those that have had their turn, since a request for it came to nothing
@@ -121,6 +122,9 @@ type Ask struct {
 	want         *Want
 	pinned       bool // to its source
 }
+
+// Standby reports whether its want is.
+func (a *Ask) Standby() bool { return a.want.Standby }
 
 func (a *Ask) pin() { a.pinned = true }
 

@@ -1,0 +1,25 @@
+# A first picture in the mesh
+
+**Decided.** A newcomer hands over its first picture as soon as it is whole and under a segment early. In a tight mesh it goes back half of the delay, on [standby](places.md). All figures are simulated, one run each.
+
+**Problem.** A first picture took 2.1 s in a small `rtc-cup-final`, and 8.2 s in any tight mesh. These are the medians of a trace of the first, in ms from arrival:
+
+| step | before | floor, at round trips of 70 ms |
+| --- | --- | --- |
+| the tracker's answer | 282 | 280: four trips |
+| a first connection | 860 | 770: two trips of signals, and five of handshake |
+| a manifest | 947 | 840 |
+| a first block | 1,102 | 910 |
+| a whole base | 1,433 | about 1,000 |
+| the picture | 2,138 | the same |
+
+| change | median |
+| --- | --- |
+| Hand it over up to a segment early | 2.14 to 1.71 s |
+| Volunteer both manifests that it may begin with, wait for none of the second base if the first came quickly, and judge its own links only from three parents | 1.84 to 1.66 s, with twice the arrivals |
+| Ask again for a slow block after 50 ms, not 250, and open as many requests as a parent allows | within the noise of 0.05 s |
+| `rtc-tight`: go back half of the delay, and wait for three whole bases | 8.2 to between 4.5 and 5.3 s |
+| and wait for only 70% of the second and third, with a place after 3 s | 3.7 s, and 4.5 s at the 99th percentile |
+
+**Not kept.** Three requests at first, not two, gained 0.08 s at most, and would let a greedy child take half as much again from each new parent. Dialling nine parents at once, not six, gained nothing.
+Contacts that all lean to fast viewers made the first connection 90 ms slower.
