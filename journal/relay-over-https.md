@@ -38,6 +38,8 @@ These were tried, with whole viewers in virtual time:
 | No judgement on a lone witness | One slow viewer held a relay of 54 places to one, for good. |
 | Put last any kept viewer who lags while the rest have time to spare | On real sockets, with 30 viewers on a link of 7 Mbps, two of the first ten were queued for good. |
 
+That real link was a token bucket in front of a relay that was told 200 Mbps. With the final rule it kept 14 viewers, none of whom skipped, and queued 16, in one run. Each later trial of 17 places gave three more a few pictures at most.
+
 **The cost.** A dip of the link to a trickle now queues the latest viewers while it lasts, where before everyone kept a place and skipped. That cannot be had together with K28's mend, since a dip and a lasting fall begin alike.
 Four slow downloads at an otherwise empty relay still take its places down during the experiments, which end within 20 s, where before it was minutes. Strangers who imitate a small link exactly are still believed (K42).
 
