@@ -227,6 +227,8 @@ func (p *Parent) askManifests(now mesh.Time, v Viewer) {
 func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
 	// A relay's bytes cost nothing more, so a newcomer does not wait to see what the mesh will bring.
 	early := v.Alone || v.Queued || p.stockedAt != 0 || p.stats.FromRelays > p.stats.FromCDN && now-p.joined <= p.Window.Format().Delay/joinDivisor
+	// After an outage the manifests come one by one, so the next may be only a round trip away.
+	backlog := v.Started && p.pace > 0 && now-p.pacedAt > p.Window.Format().Delay/2 && now-p.manifestAt < p.gauge.trip+queueTime
 	wanted := func(slot *serving.Slot) bool {
 		return slot != nil && slot.Playable(slot.Have) == 0 && (early || p.Clock.Age(now, slot.Manifest) >= baseAge)
 	}
@@ -245,7 +247,7 @@ func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
 		}
 		switch {
 		case missing == 0, left < 0, slot.Due < p.stockedAt && slot.Manifest != p.Window.Newest():
-		case p.arrival(now, int(slot.Bytes(missing))) > now+left && wanted(p.Window.Slot(slot.Seq+1)): // trying would make that late too
+		case p.arrival(now, int(slot.Bytes(missing))) > now+left && (wanted(p.Window.Slot(slot.Seq+1)) || backlog): // trying would make that late too
 		case p.awaited(baseLane) > 0 && p.lastBase == "", p.arrival(now, 0) > now+p.gauge.trip+queueTime: // the first comes alone
 			p.gauge.holdBack()
 			return false
