@@ -55,7 +55,8 @@ The relay's tests of promises were moved onto the new core, and about half of th
 | A held manifest was taken for a failure, so one viewer took places at two relays, and another waited 10 s. | Only a failure over the base makes a viewer leave its relay. |
 | The news was read twice a second, because a relay has each manifest late. | It is read when manifests stop coming. |
 | After an outage of 8 to 14 s, seven viewers on a link of 8.5 bases skipped up to 12 more than were past due. Each hoped for its old rate, so every base came just too late. | After a gap, a viewer expects only a place's rate. With play times in place of last chances, that left 4 more in the cases that were read. |
-| A viewer whose window had moved on asked for a bygone manifest without end. | It asks for the first that it can keep. That leaves 3 more at most. |
+| A viewer whose window had moved on asked for a bygone manifest without end. | It asks for the first that it can keep. That leaves 3 more at most, on the test's own seeds. |
+| On fresh seeds a few skipped 5 more. The manifests came one by one, so they chose a base that was nearly due before they knew of the next. | They wait a round trip for the next manifest. A few still skip 4 more, in about half of the sets of 18 outages. That was not traced. |
 
 The first three, and the one about the news, moved `rtc-hybrid` at 500 viewers from 0.794 to 0.792, and `rtc-safety-net` from 0.847 to 0.842, in one run each.
 Halving the rate that is expected after a gap gained nothing.
