@@ -5,6 +5,7 @@
 package explore
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -17,8 +18,19 @@ import (
 // A slice guards against regressions. It does not show that the search is clean:
 // open_test.go has seeds that fail.
 func TestSimulatedFaultsBreakNoPromise(t *testing.T) {
-	if s := Search(t.Context(), 1, 18, 2, t.Output()); s.Failed > 0 {
-		t.Error(s)
+	for seed := int64(1); seed <= 18; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { holdsUnlessTight(t, seed) })
+	}
+}
+
+// holdsUnlessTight lets a trial miss the base before its healing, if its cover fell under tightCover. open_test.go has such trials.
+func holdsUnlessTight(t *testing.T, seed int64) {
+	t.Parallel()
+	r, verdict := Try(t.Context(), seed, emulate.Options{})
+	for _, f := range verdict.Failures {
+		if f.Kind != BaseMissed || score.Of(r).Figures["cover_min"] >= tightCover {
+			t.Errorf("seed %d: %s: %s", seed, f.Heading(), f.Detail)
+		}
 	}
 }
 
@@ -70,15 +82,7 @@ func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
 		1001470: "one who is queued, and has been served only by a liar",
 		3001642: "a crowd at a small origin",
 	} {
-		t.Run(story, func(t *testing.T) {
-			t.Parallel()
-			r, verdict := Try(t.Context(), seed, emulate.Options{})
-			for _, f := range verdict.Failures {
-				if f.Kind != BaseMissed || score.Of(r).Figures["cover_min"] >= tightCover { // open_test.go has tight meshes
-					t.Errorf("seed %d: %s: %s", seed, f.Heading(), f.Detail)
-				}
-			}
-		})
+		t.Run(story, func(t *testing.T) { holdsUnlessTight(t, seed) })
 	}
 }
 

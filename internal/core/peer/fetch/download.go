@@ -27,8 +27,14 @@ const (
 
 // download is what a round knows of the viewer's own link.
 type download struct {
-	wayDown time.Duration // how long frames are held up, by the viewer's own queue or by another's
+	wayDown time.Duration    // how long frames are held up, by the viewer's own queue or by another's
+	late    [2]time.Duration // the last two adverts, which tell of that sooner, and with only one parent
 }
+
+func (d *download) advertised(late time.Duration) { d.late = [2]time.Duration{late, d.late[0]} }
+
+// lag returns how long the latest frames were held up.
+func (d *download) lag() time.Duration { return min(d.late[0], d.late[1], 2*distant) }
 
 // delayed tells the download how late a parent's frame was.
 func (f *Fetcher) delayed(now mesh.Time, q *parents.Parent, late time.Duration) {
@@ -41,7 +47,7 @@ func (f *Fetcher) seenUpTo(now mesh.Time, q *parents.Parent) mesh.Time {
 	if !f.roomForCopies() {
 		now -= f.Downlink.Delay()
 	}
-	return now - q.Lag(f.wayDown)
+	return now - max(f.lag(), q.Lag(f.wayDown))
 }
 
 // trip returns the round trip to a parent, with the queues on the way.
