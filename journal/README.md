@@ -41,6 +41,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [webrtc-transport](webrtc-transport.md) | Addresses are keys, signals are fields, and SCTP has a least window. |
 | [packet-overhead](packet-overhead.md) | Adverts ride with data, and blocks leave in paced slices. |
 | [bandwidth-estimation](bandwidth-estimation.md) | Rates are measured by one-way delay. |
+| [download-window](download-window.md) | One window of bytes limits what a viewer asks for, and the simulated download drops packets. |
 | [upload-limit](upload-limit.md) | A native viewer's limit is kept by a shaper under every packet. |
 | [congested-uplinks](congested-uplinks.md) | A viewer whose requests queue in its own uplink stops dialling and serving. |
 | [partition-recovery](partition-recovery.md) | Idle viewers invite strangers until shares are even. |
@@ -120,6 +121,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [records](records.md) | Every draw is made beforehand, and the score trusts no peer. |
 | [swarm](swarm.md) | Thousands of emulated viewers on real sockets, under a budget of writes. |
 | [fault-explorer](fault-explorer.md) | Thousands of small random scenarios, and what they broke. |
+| [excused-by-flow](excused-by-flow.md) | A trial may miss the base only if a maximum flow shows that it had to. |
 | [any-seed](any-seed.md) | The core's tests hold on any seed, and what they found. |
 | [group-in-the-lab](group-in-the-lab.md) | The lab runs the real ledger, and gives each member its own part of the upload. |
 | [rates-not-seeds](rates-not-seeds.md) | A rare fault is held to its rate over many seeds, and no test pins one seed's luck. |
@@ -435,7 +437,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-41](base-41.md) | A small origin sent a late block to everyone but the viewer who could spread it. |
 | [base-42](base-42.md) | Two fast viewers among many slow ones were not counted in the supply. |
 | [base-43](base-43.md) | Open: a viewer waits for a block on parents that are too slow to send it. |
-| [base-60](base-60.md) | **Partly open.** On real links, a narrow download got little of the base. A near one that drops packets is now asked for its blocks one by one. |
+| [base-60](base-60.md) | **Partly open.** On real links, a narrow download got little of the base. Its mend is superseded by [download-window](download-window.md). |
 | [base-61](base-61.md) | A mend to that took wide, far and lossy links for narrow ones, and was taken out. |
 | [base-50](base-50.md) | The origin slowed down too far, and for too long. |
 | [base-85](base-85.md) | **Open.** The origin takes a few narrow downloads for its own line, and starves them. |

@@ -1,5 +1,7 @@
 # base-60: On real links, a narrow download gets little of the base
 
+*The rules and tests named here are superseded by [one window of bytes](download-window.md).*
+
 **Found by** an independent tester of the mends to [base-2](base-2.md), which had only been simulated. It is older than the last of them.
 
 **Showed.** Real `watch` processes were put behind `tc tbf` on their downloads, with the buffer of 200 ms that the simulator assumes. Six other viewers gave 2 Mbps each, and missed nothing. Each figure is of one viewer, for 80 s.

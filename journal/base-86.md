@@ -1,5 +1,7 @@
 # base-86: the mend to base-60 can take a wide, very lossy link for a narrow one (open)
 
+*The rules and tests named here are superseded by [one window of bytes](download-window.md).*
+
 **Found by** an independent tester of [that mend](base-60.md), on real processes.
 
 **How it shows.** A link with no limit, 150 ms away, loses 15% of its packets. Its way down then grows by 150 ms. Eight such viewers skipped 85 of 641, the worst 31 of 80, and none without the mend.
