@@ -48,9 +48,9 @@ func (s *Sources) Answer(now mesh.Time, r cdn.Request, outcome cdn.Outcome, body
 
 func (s *Sources) round(now mesh.Time) {
 	if p := s.peer; p.cfg.HTTPS != nil {
-		v := cdn.Viewer{Alone: p.parents.Alive(now) == 0, Queued: p.aim() == 0, Started: p.playout.Started()}
+		v := cdn.Viewer{Alone: p.parents.Alive(now) == 0, Queued: p.aim() == 0, Started: p.playout.Started(), Download: p.downlink.Rate()}
 		if len(p.server.Children()) > 1 {
-			v.Idle = p.uplink.Idle()
+			v.Idle = p.uplink.Idle() * p.budget.Upload()
 		}
 		s.parent.Round(now, v)
 	}

@@ -80,6 +80,15 @@ func TestACDNGivesOnlyWhatTheMeshCannot(t *testing.T) {
 	}
 }
 
+func TestAtAShortDelayUpperLayersCrowdOutNeitherTheBaseNorTheMesh(t *testing.T) {
+	t.Parallel()
+	s := backed(t, scenario.FillAll, 0.8, "")
+	s.Stream.SegmentMs, s.Stream.DelayMs = 500, 2500
+	slow := s.Class("keeps")
+	slow.KeepsUpload, slow.DownloadMbps = false, scenario.Range{0.7, 1.1}
+	runBacked(t, s, emulate.Options{}, "efficiency>=0.6")
+}
+
 func TestThePromisesHoldThroughACacheThatIsStaleSlowAndLying(t *testing.T) {
 	t.Parallel()
 	spoil := func(how uint64, a emulate.Answer) emulate.Answer {

@@ -16,15 +16,9 @@ import (
 )
 
 const (
-	// The mesh has until manifestAge to bring a manifest, baseAge to bring the base, and upperAge to bring the other
-	// layers that the viewer aims for. That leaves the base the time to try a second source.
+	// The mesh has until manifestAge to bring a manifest, and baseAge to bring the base. That leaves the time to try a second source.
 	manifestAge = 0.5
 	baseAge     = 0.75
-	upperAge    = 0.85
-	// Parents are asked for no more of those for drainAge before that, so that what they have yet to send is not bought too.
-	drainAge = 0.08
-	// The layers beyond its aim are fetched from beyondAge, when the aim for that segment has settled.
-	beyondAge = 0.3
 	// A newcomer has one part in joinDivisor of the delay to find a parent, before it stops leaving anything to the mesh.
 	joinDivisor = 4
 	// No more is asked for while queueTime of the download is on its way, beyond a round trip.
@@ -53,10 +47,11 @@ type Config struct {
 
 // Viewer is where the viewer stands in the mesh.
 type Viewer struct {
-	Alone   bool // no parent is being heard
-	Queued  bool
-	Started bool    // it has had a picture
-	Idle    float64 // the part of its upload that goes unused, if it has children to pass a block on to
+	Alone    bool // no parent is being heard
+	Queued   bool
+	Started  bool    // it has had a picture
+	Idle     float64 // bytes a second of upload, if it has children to pass a block on to
+	Download float64 // as its parents' delays show it, or 0 if no limit has been met
 }
 
 // Parent is all of one viewer's sources. With none, it does nothing.
@@ -160,7 +155,10 @@ func (p *Parent) Round(now mesh.Time, v Viewer) {
 	}
 	f := p.Window.Format()
 	v.Alone = v.Alone && now-p.joined > f.Delay/joinDivisor
-	p.gauge.review(now, f, p.Download)
+	if v.Alone || v.Download == 0 {
+		v.Download = p.Download
+	}
+	p.gauge.review(now, f, v.Download)
 	p.purse.fill(now, f)
 	p.started = v.Started
 	p.planStart(now)
@@ -259,106 +257,6 @@ func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
 		p.unfedFor = p.Window.Newest().Seq + 1
 	}
 	return true
-}
-
-// aim returns how many layers of a segment are being asked of the mesh, or 1 if none are.
-func (p *Parent) aim(v Viewer, slot *serving.Slot) int {
-	if v.Alone {
-		return 1
-	}
-	return max(p.Window.Aim(slot.Seq), 1)
-}
-
-// goal returns how many layers of a segment the sources are to make whole, and how many of those the allowance pays for.
-// A relay gives the rest only in place of a mesh.
-func (p *Parent) goal(v Viewer, slot *serving.Slot) (layers, paid int) {
-	f, aim := slot.Format, p.aim(v, slot)
-	layers = min(max(p.gauge.layers, aim), len(slot.Sizes))
-	for paid = layers; paid > 1 && f.Rate(paid)-f.Rate(aim) > p.purse.rate; {
-		paid--
-	}
-	if p.purse.rate == 0 {
-		paid = 1
-	}
-	if slot.Seq >= p.unfedFor {
-		return paid, paid
-	}
-	return layers, paid
-}
-
-// askUpper asks for the other layers, oldest first.
-func (p *Parent) askUpper(now mesh.Time, v Viewer) {
-	for slot := range p.Window.All() {
-		age, aim := p.Clock.Age(now, slot.Manifest), p.aim(v, slot)
-		goal, paid := p.goal(v, slot)
-		for layer := 2; layer <= goal && (age >= beyondAge || v.Alone); layer++ {
-			missing := p.missing(slot, layer)
-			if missing == 0 || layer <= aim && age < upperAge {
-				continue
-			}
-			size, awaited := int(slot.Bytes(missing)), p.awaited(topLane)
-			if p.gauge.time(awaited+size) > p.Clock.PlayTime(slot.Due)-now {
-				break
-			}
-			fits := p.fitting(v, slot, missing, awaited)
-			if fits != 0 && !p.askBlocks(now, slot, layer, fits, layer <= paid && float64(size) <= p.purse.bytes) {
-				break
-			} else if fits != missing {
-				p.gauge.holdBack()
-				return
-			}
-		}
-	}
-}
-
-// fitting returns those of some blocks that the download has room for. They are divided only if they
-// would fill it by themselves, and parents are sending too.
-func (p *Parent) fitting(v Viewer, slot *serving.Slot, blocks stream.Set, awaited int) (fits stream.Set) {
-	size := int(slot.Bytes(blocks))
-	if v.Alone {
-		size = 0
-	}
-	if p.gauge.time(size) <= queueTime {
-		if p.gauge.hasRoom(awaited, size) {
-			return blocks
-		}
-		return 0
-	}
-	for piece := range blocks.All() {
-		if !p.gauge.hasRoom(awaited, slot.Len(piece)) {
-			break
-		}
-		fits, awaited = fits|stream.Only(piece), awaited+slot.Len(piece)
-	}
-	return fits
-}
-
-// seed gives an idle uplink something that its children lack. A viewer that has to buy layers anyway buys
-// a part of each new segment at once, drawn at random, and as large as the part of its upload that is idle.
-func (p *Parent) seed(now mesh.Time, v Viewer) {
-	slot := p.Window.Slot(p.Window.Newest().Seq)
-	if slot == nil || slot.Seq < p.seeded {
-		return
-	}
-	p.seeded = slot.Seq + 1
-	if _, paid := p.goal(v, slot); paid > p.aim(v, slot) {
-		for piece := range (slot.Upto(p.aim(v, slot)) &^ slot.Upto(1) &^ slot.Have).All() {
-			if p.Rand.Float64() < v.Idle && float64(slot.Len(piece)) <= p.purse.bytes {
-				p.ask(now, Object{Block, slot.Seq, piece}, true)
-			}
-		}
-	}
-}
-
-// claim returns the blocks of a segment that no parent is to be asked for. Both may always try for the base.
-func (p *Parent) claim(now mesh.Time, v Viewer, slot *serving.Slot) stream.Set {
-	blocks := p.Coming(slot.Seq)
-	if p.Clock.Age(now, slot.Manifest) >= upperAge-drainAge && p.roster.sells() {
-		if _, paid := p.goal(v, slot); float64(slot.Bytes(slot.Upto(paid)&^slot.Have)) <= p.purse.bytes {
-			blocks |= slot.Upto(paid)
-		}
-	}
-	return blocks &^ slot.Upto(1)
 }
 
 // missing returns the blocks of a layer, counting the base as 1, that are neither held nor on their way from a source.

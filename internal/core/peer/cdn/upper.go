@@ -1,0 +1,124 @@
+package cdn
+
+// The layers above the base.
+
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// The mesh has until upperAge to bring the layers that the viewer aims for.
+	upperAge = 0.85
+	// Parents are asked for no more of those for drainAge before that, so that what they have yet to send is not bought too.
+	drainAge = 0.08
+	// The layers beyond its aim are fetched from beyondAge, when the aim for that segment has settled.
+	beyondAge = 0.3
+	// A block that is bought to be passed on should be sent seedCopies times. At one, the purchases would leave as much
+	// upload idle at the viewer's parents as they filled at its own.
+	seedCopies = 4
+)
+
+// aim returns how many layers of a segment are being asked of the mesh, or 1 if none are.
+func (p *Parent) aim(v Viewer, slot *serving.Slot) int {
+	if v.Alone {
+		return 1
+	}
+	return max(p.Window.Aim(slot.Seq), 1)
+}
+
+// goal returns how many layers of a segment the sources are to make whole, and how many of those the allowance pays for.
+// A relay gives the rest only in place of a mesh.
+func (p *Parent) goal(v Viewer, slot *serving.Slot) (layers, paid int) {
+	f, aim := slot.Format, p.aim(v, slot)
+	layers = min(max(p.gauge.layers, aim), len(slot.Sizes))
+	for paid = layers; paid > 1 && f.Rate(paid)-f.Rate(aim) > p.purse.rate; {
+		paid--
+	}
+	if p.purse.rate == 0 {
+		paid = 1
+	}
+	if slot.Seq >= p.unfedFor {
+		return paid, paid
+	}
+	return layers, paid
+}
+
+// askUpper asks for the other layers, oldest first.
+func (p *Parent) askUpper(now mesh.Time, v Viewer) {
+	for slot := range p.Window.All() {
+		age, aim := p.Clock.Age(now, slot.Manifest), p.aim(v, slot)
+		goal, paid := p.goal(v, slot)
+		for layer := 2; layer <= goal && (age >= beyondAge || v.Alone); layer++ {
+			missing := p.missing(slot, layer)
+			if missing == 0 || layer <= aim && age < upperAge {
+				continue
+			}
+			size, awaited := int(slot.Bytes(missing)), p.awaited(topLane)
+			if p.gauge.time(awaited+size) > p.Clock.PlayTime(slot.Due)-now {
+				break
+			}
+			fits := p.fitting(v, slot, missing, awaited)
+			if fits != 0 && !p.askBlocks(now, slot, layer, fits, layer <= paid && float64(size) <= p.purse.bytes) {
+				break
+			} else if fits != missing {
+				p.gauge.holdBack()
+				return
+			}
+		}
+	}
+}
+
+// fitting returns those of some blocks that the download has room for. They are divided only if they
+// would fill it by themselves, and parents are sending too.
+func (p *Parent) fitting(v Viewer, slot *serving.Slot, blocks stream.Set, awaited int) (fits stream.Set) {
+	size := int(slot.Bytes(blocks))
+	if v.Alone {
+		size = 0
+	}
+	if p.gauge.time(size) <= queueTime {
+		if p.gauge.hasRoom(awaited, size) {
+			return blocks
+		}
+		return 0
+	}
+	for piece := range blocks.All() {
+		if !p.gauge.hasRoom(awaited, slot.Len(piece)) {
+			break
+		}
+		fits, awaited = fits|stream.Only(piece), awaited+slot.Len(piece)
+	}
+	return fits
+}
+
+// seed gives an idle uplink something that its children lack. A viewer that has to buy layers anyway
+// buys some blocks of each new segment at once, drawn at random, unless its download is short.
+func (p *Parent) seed(now mesh.Time, v Viewer) {
+	slot := p.Window.Slot(p.Window.Newest().Seq)
+	if slot == nil || slot.Seq < p.seeded {
+		return
+	}
+	p.seeded = slot.Seq + 1
+	aim := p.aim(v, slot)
+	if _, paid := p.goal(v, slot); paid <= aim || p.gauge.layers < len(slot.Sizes) {
+		return
+	}
+	for piece := range (slot.Upto(aim) &^ slot.Upto(1) &^ slot.Have).All() {
+		drawn, size := p.Rand.Float64()*slot.Format.Rate(aim) < v.Idle/seedCopies, slot.Len(piece)
+		if drawn && float64(size) <= p.purse.bytes && p.gauge.hasRoom(p.awaited(topLane), size) {
+			p.ask(now, Object{Block, slot.Seq, piece}, true)
+		}
+	}
+}
+
+// claim returns the blocks of a segment that no parent is to be asked for. Both may always try for the base.
+func (p *Parent) claim(now mesh.Time, v Viewer, slot *serving.Slot) stream.Set {
+	blocks := p.Coming(slot.Seq)
+	if p.Clock.Age(now, slot.Manifest) >= upperAge-drainAge && p.roster.sells() {
+		if _, paid := p.goal(v, slot); float64(slot.Bytes(slot.Upto(paid)&^slot.Have)) <= p.purse.bytes {
+			blocks |= slot.Upto(paid)
+		}
+	}
+	return blocks &^ slot.Upto(1)
+}
