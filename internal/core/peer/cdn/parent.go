@@ -49,10 +49,14 @@ type Config struct {
 type Viewer struct {
 	Alone    bool // no parent is being heard
 	Queued   bool
-	Started  bool    // it has had a picture
-	Idle     float64 // bytes a second of upload, if it has children to pass a block on to
-	Download float64 // as its parents' delays show it, or 0 if no limit has been met
+	Started  bool          // it has had a picture
+	Idle     float64       // bytes a second of upload, if it has children to pass a block on to
+	Download float64       // as its parents' delays show it, or 0 if no limit has been met
+	Lag      time.Duration // the queue that those show
 }
+
+// crowded reports whether the download is full. What is late is then on its way already, and more would only hold up the base.
+func (v Viewer) crowded() bool { return !v.Alone && v.Download > 0 && v.Lag > queueTime }
 
 // Parent is all of one viewer's sources. With none, it does nothing.
 type Parent struct {
@@ -163,7 +167,7 @@ func (p *Parent) Round(now mesh.Time, v Viewer) {
 	p.started = v.Started
 	p.planStart(now)
 	p.askManifests(now, v)
-	if p.askBases(now, v) && v.Started {
+	if p.askBases(now, v) && v.Started && !v.crowded() {
 		p.seed(now, v)
 		p.askUpper(now, v)
 	}

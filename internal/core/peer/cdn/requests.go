@@ -86,8 +86,11 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	}
 	behind := p.awaited(topLane) + r.size
 	wait := patience + 2*from.took + p.gauge.longest(behind, p.Window.Format())
-	if r.lane == baseLane && p.unfed() && len(p.roster.all) == 1 { // with nowhere else to go, a slow answer is better than beginning again
-		wait += p.slow()
+	if r.lane == baseLane && p.unfed() && len(p.roster.all) == 1 {
+		// With nowhere else to go, a slow answer is better than beginning again, unless a fast link is about to lose its chance to.
+		if p.gauge.time(r.size) > leastSample || now+wait+p.slow()+patience < p.Clock.PlayTime(p.Window.Slot(o.Seq).Due) || p.gauge.measured == 0 {
+			wait += p.slow()
+		}
 	} else if o.Kind == Manifest && o.Seq >= p.made() { // the source holds it until it is made
 		wait += p.Window.Format().Segment
 	}

@@ -39,7 +39,6 @@ type source struct {
 	Source
 	voter    mesh.Addr // its name to the clock
 	lanes    [topLane + 1]standing
-	failing  bool      // in the last request to end
 	letDown  mesh.Time // when it last did that to the viewer, over anything but an upper layer
 	relapses int
 	took     time.Duration // its last answer, or the wait for one that did not come
@@ -51,7 +50,7 @@ type standing struct {
 	at, until mesh.Time // its rest
 }
 
-func (s *source) served(l lane) { s.lanes[l], s.failing = standing{}, false }
+func (s *source) served(l lane) { s.lanes[l] = standing{} }
 
 func (s *source) timed(took time.Duration) { s.took = took }
 
@@ -68,7 +67,7 @@ func (s *source) strike(now mesh.Time, l lane, full bool, rest time.Duration) {
 	if l == baseLane || l == signedLane && !s.Relay { // it leaves its place at a relay only if that fails it over the base
 		s.doubt(now)
 	}
-	s.lanes[l], s.failing = standing{s.lanes[l].strikes + 1, full, now, now + rest}, true
+	s.lanes[l] = standing{s.lanes[l].strikes + 1, full, now, now + rest}
 }
 
 // The classes of source, best first. A CDN comes before a relay, whose upload the mesh is counting on.
@@ -151,7 +150,7 @@ func (r *roster) best(now mesh.Time, l lane, willDo func(*source) bool) (best *s
 			best, bestClass, bestTime = s, class, at
 		}
 	}
-	if best != nil && best.failing && bestClass < distrusted {
+	if best != nil && best.lanes[l].strikes > 0 && bestClass < distrusted {
 		best.timed(0) // it is on trial, and has earned no patience by being slow
 	}
 	return best
@@ -170,7 +169,8 @@ func (r *roster) outlook() (sound, full bool) {
 	return false, full
 }
 
-// sells reports whether a CDN is open to the viewer, and did not let it down when last asked.
-func (r *roster) sells() bool {
-	return !r.shut && slices.ContainsFunc(r.all, func(s *source) bool { return !s.Relay && !s.failing })
+// sells reports whether a CDN is open to the viewer, and has made good any recent failure.
+func (r *roster) sells(now mesh.Time) bool {
+	failing := func(l standing) bool { return l.strikes > 0 && now-l.at < distrust }
+	return !r.shut && slices.ContainsFunc(r.all, func(s *source) bool { return !s.Relay && !slices.ContainsFunc(s.lanes[:], failing) })
 }

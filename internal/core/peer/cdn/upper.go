@@ -101,7 +101,7 @@ func (p *Parent) seed(now mesh.Time, v Viewer) {
 	}
 	p.seeded = slot.Seq + 1
 	aim := p.aim(v, slot)
-	if _, paid := p.goal(v, slot); paid <= aim || p.gauge.layers < len(slot.Sizes) {
+	if _, paid := p.goal(v, slot); paid <= aim || p.gauge.layers < len(slot.Sizes) || !p.roster.sells(now) {
 		return
 	}
 	for piece := range (slot.Upto(aim) &^ slot.Upto(1) &^ slot.Have).All() {
@@ -114,8 +114,11 @@ func (p *Parent) seed(now mesh.Time, v Viewer) {
 
 // claim returns the blocks of a segment that no parent is to be asked for. Both may always try for the base.
 func (p *Parent) claim(now mesh.Time, v Viewer, slot *serving.Slot) stream.Set {
+	if !p.roster.sells(now) {
+		return 0
+	}
 	blocks := p.Coming(slot.Seq)
-	if p.Clock.Age(now, slot.Manifest) >= upperAge-drainAge && p.roster.sells() {
+	if p.Clock.Age(now, slot.Manifest) >= upperAge-drainAge {
 		if _, paid := p.goal(v, slot); float64(slot.Bytes(slot.Upto(paid)&^slot.Have)) <= p.purse.bytes {
 			blocks |= slot.Upto(paid)
 		}
