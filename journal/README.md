@@ -31,6 +31,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [lopsided-upload](lopsided-upload.md) | Parents that lack the upper layers count for what they deliver, carry the lower ones, and pass on a few blocks. |
 | [steady-quality](steady-quality.md) | The last blocks of a layer are rescued, and a viewer that keeps changing quality stays down for a while. |
 | [published-schedulers](published-schedulers.md) | What we took from PRIME, min-cost flow and CoolStreaming, and how they fare here. |
+| [cdn-parent](cdn-parent.md) | A CDN finishes what the mesh leaves, and the mesh aims as if there were none. |
 | [ablation](ablation.md) | Mechanisms are judged by near misses, as well as by the score. |
 | [rule-ablation](rule-ablation.md) | Each of the viewer's 155 rules was switched off, and 25 are gone. |
 

@@ -159,7 +159,7 @@ func (p *Parent) Round(now mesh.Time, v Viewer) {
 	}
 	f := p.Window.Format()
 	v.Alone = v.Alone && now-p.joined > f.Delay/joinDivisor
-	if v.Alone || v.Download == 0 {
+	if v.Alone || v.Download == 0 || p.gauge.burst.refutes(v.Download) {
 		v.Download = p.Download
 	}
 	p.gauge.review(now, f, v.Download)

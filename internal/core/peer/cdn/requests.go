@@ -18,7 +18,8 @@ const (
 	slowDivisor = 4
 	// A full relay can give each of its viewers about placeRate bases.
 	placeRate = 1.15
-	// An object that a source lacks is not asked of it again for lackWait, nor one that it had wrong for wrongWait. A cache is slow to change its mind.
+	// An object that a source lacks is not asked of it again for lackWait, nor one that it had wrong for wrongWait,
+	// since a cache is slow to change its mind. A base cannot wait that long.
 	lackWait  = 500 * time.Millisecond
 	wrongWait = 2 * time.Second
 )
@@ -205,7 +206,11 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 	}
 	if !p.take(now, r, body) {
 		p.roster.blame(now, r.from, r.lane, false, p.Rand)
-		p.holds = append(p.holds, hold{r.Request, now + wrongWait})
+		wait := wrongWait
+		if r.lane == baseLane {
+			wait = lackWait
+		}
+		p.holds = append(p.holds, hold{r.Request, now + wait})
 	} else if r.from.served(r.lane); r.lane == baseLane {
 		if p.lastBase, p.pace = r.Source, 0; r.from.Relay {
 			p.pace, p.pacedAt = float64(r.size)/max(now-r.at-p.gauge.trip, time.Millisecond).Seconds(), now

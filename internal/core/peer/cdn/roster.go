@@ -39,7 +39,8 @@ type source struct {
 	Source
 	voter    mesh.Addr // its name to the clock
 	lanes    [topLane + 1]standing
-	letDown  mesh.Time // when it last did that to the viewer, over anything but an upper layer
+	letDown  mesh.Time // when it last failed the viewer, over anything but an upper layer
+	onTrial  bool      // the last request to end came to nothing
 	relapses int
 	took     time.Duration // its last answer, or the wait for one that did not come
 }
@@ -50,7 +51,7 @@ type standing struct {
 	at, until mesh.Time // its rest
 }
 
-func (s *source) served(l lane) { s.lanes[l] = standing{} }
+func (s *source) served(l lane) { s.lanes[l], s.onTrial = standing{}, false }
 
 func (s *source) timed(took time.Duration) { s.took = took }
 
@@ -67,7 +68,7 @@ func (s *source) strike(now mesh.Time, l lane, full bool, rest time.Duration) {
 	if l == baseLane || l == signedLane && !s.Relay { // it leaves its place at a relay only if that fails it over the base
 		s.doubt(now)
 	}
-	s.lanes[l] = standing{s.lanes[l].strikes + 1, full, now, now + rest}
+	s.lanes[l], s.onTrial = standing{s.lanes[l].strikes + 1, full, now, now + rest}, true
 }
 
 // The classes of source, best first. A CDN comes before a relay, whose upload the mesh is counting on.
@@ -150,8 +151,8 @@ func (r *roster) best(now mesh.Time, l lane, willDo func(*source) bool) (best *s
 			best, bestClass, bestTime = s, class, at
 		}
 	}
-	if best != nil && best.lanes[l].strikes > 0 && bestClass < distrusted {
-		best.timed(0) // it is on trial, and has earned no patience by being slow
+	if best != nil && best.onTrial && bestClass < distrusted {
+		best.timed(0) // it has earned no patience by being slow
 	}
 	return best
 }
