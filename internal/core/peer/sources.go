@@ -20,7 +20,7 @@ type Sources struct {
 func (s *Sources) init(now mesh.Time, p *Peer, rng *rand.Rand) {
 	s.peer, s.parent = p, cdn.New(now, cdn.Config{
 		Driver: p.cfg.HTTPS, Verifier: p.cfg.Verifier, Rand: rng, Download: p.cfg.Download,
-		Clock: p.clock, Timetable: p.timetable, Window: p.window, AddManifest: p.addManifest, Read: s.read,
+		Clock: p.clock, Timetable: p.timetable, Window: p.window, AddManifest: p.addManifest, Read: s.read, Fetched: p.downlink.Fetched,
 		FromMesh: func() int64 {
 			t := p.fetcher.Totals()
 			return t.FromOrigin + t.FromPeers + t.Duplicate
@@ -39,7 +39,6 @@ func (s *Sources) Use(now mesh.Time, sources []cdn.Source) {
 func (s *Sources) Answer(now mesh.Time, r cdn.Request, outcome cdn.Outcome, body []byte) {
 	if p := s.peer; !p.left {
 		p.keepTime(now)
-		p.downlink.Arrived(now, mesh.Frame{Body: body})
 		s.parent.Answer(now, r, outcome, body)
 		p.play(now)
 		s.round(now)
@@ -48,7 +47,7 @@ func (s *Sources) Answer(now mesh.Time, r cdn.Request, outcome cdn.Outcome, body
 
 func (s *Sources) round(now mesh.Time) {
 	if p := s.peer; p.cfg.HTTPS != nil {
-		v := cdn.Viewer{Alone: p.parents.Alive(now) == 0, Queued: p.aim() == 0, Started: p.playout.Started(), Download: p.downlink.Rate(), Lag: p.downlink.Lag()}
+		v := cdn.Viewer{Alone: p.parents.Alive(now) == 0, Queued: p.aim() == 0, Started: p.playout.Started(), Download: p.downlink.Rate(), Lag: p.parents.WayDown()}
 		if len(p.server.Children()) > 1 {
 			v.Idle = p.uplink.Idle() * p.budget.Upload()
 		}

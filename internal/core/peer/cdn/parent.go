@@ -40,9 +40,10 @@ type Config struct {
 	Timetable *timetable.Timetable
 	Window    *window.Window
 
-	AddManifest func(mesh.Time, *stream.Manifest) // puts one that is new and genuine in the window
-	Read        func(mesh.Time, Edition) error    // takes in the news, unless some of it is forged
-	FromMesh    func() int64                      // returns the bytes of video that neighbours have sent
+	AddManifest func(mesh.Time, *stream.Manifest)       // puts one that is new and genuine in the window
+	Read        func(mesh.Time, Edition) error          // takes in the news, unless some of it is forged
+	Fetched     func(now, asked mesh.Time, body []byte) // counts an answer against the download
+	FromMesh    func() int64                            // returns the bytes of video that neighbours have sent
 }
 
 // Viewer is where the viewer stands in the mesh.

@@ -199,6 +199,7 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 		p.fail(now, r, outcome)
 		return
 	}
+	p.Fetched(now, r.at, body)
 	p.gauge.answered(now-r.at, r.behind)
 	if p.count(r.from.Source, r, len(body)); r.size > 0 {
 		p.gauge.measure(now, p.arrived(), p.awaited(topLane) > 0)
