@@ -64,7 +64,8 @@ In that same scenario, slow downloads skipped with a CDN where they did not with
 | buy no upper layer while that has a queue | 1, 4, 4 |
 | both | 0, 0, 1 |
 
-A few slow parents can make a wide link look narrow, so a burst from the CDN can refute their estimate. That raised quality in `rtc-hybrid` from 0.994 to 0.997.
+Once [the download had a window](download-window.md), the second rule was enough by itself, and the first went. The parents' estimate is too low on some wide links, and keeping to it
+held quality in `rtc-hybrid` to 0.95, against 0.9997 without. Letting a burst from the CDN refute that estimate was tried, and is included in the 0.95.
 
 Two wrong turns in measuring the download: giving short samples as much weight as long ones made slow links flap, and so did subtracting a round trip that included the viewer's own queue.
 

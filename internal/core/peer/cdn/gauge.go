@@ -23,8 +23,6 @@ const (
 	// held up by video raises it by one part in tripDivisor of the difference, up to longestTrip.
 	tripDivisor = 8
 	longestTrip = time.Second
-	// The largest sample is kept for burstMemory.
-	burstMemory = 3 * time.Second
 )
 
 // gauge measures the viewer's download while it waits for a source. What the mesh brings meanwhile counts too.
@@ -33,7 +31,6 @@ type gauge struct {
 	shown  float64 // what the line carried before there was a peer, or 0
 	layers int
 	trip   time.Duration
-	burst  burst
 
 	began             mesh.Time // the sample; 0 while no video is awaited
 	arrived           int64     // the bytes that had come by then
@@ -44,22 +41,6 @@ type gauge struct {
 
 // Expect gives the bytes a second that a new viewer's download has already been seen to carry.
 func (p *Parent) Expect(rate float64) { p.gauge.shown = rate }
-
-// burst is the largest sample of the last burstMemory.
-type burst struct {
-	bytes float64
-	span  time.Duration
-	at    mesh.Time
-}
-
-func (b *burst) add(now mesh.Time, bytes float64, span time.Duration) {
-	if bytes >= b.bytes || now-b.at > burstMemory {
-		*b = burst{bytes, span, now}
-	}
-}
-
-// refutes reports whether a link of some rate would have taken far longer over it. A few slow parents can make a wide link seem narrow.
-func (b *burst) refutes(rate float64) bool { return b.bytes > rate*(2*b.span+queueTime).Seconds() }
 
 // begin notes that video has been asked for.
 func (g *gauge) begin(now mesh.Time, arrived int64) {
@@ -90,7 +71,6 @@ func (g *gauge) measure(now mesh.Time, arrived int64, awaited bool) {
 	if awaited && span < fullSample {
 		return
 	}
-	g.burst.add(now, float64(arrived-g.arrived), span)
 	if !g.flowing {
 		span = max(span-g.trip, span/4)
 	}

@@ -48,16 +48,15 @@ type Config struct {
 
 // Viewer is where the viewer stands in the mesh.
 type Viewer struct {
-	Alone    bool // no parent is being heard
-	Queued   bool
-	Started  bool          // it has had a picture
-	Idle     float64       // bytes a second of upload, if it has children to pass a block on to
-	Download float64       // as its parents' delays show it, or 0 if no limit has been met
-	Lag      time.Duration // the queue that those show
+	Alone   bool // no parent is being heard
+	Queued  bool
+	Started bool          // it has had a picture
+	Idle    float64       // bytes a second of upload, if it has children to pass a block on to
+	Lag     time.Duration // the queue that its parents' messages meet, if its download has a known limit
 }
 
 // crowded reports whether the download is full. What is late is then on its way already, and more would only hold up the base.
-func (v Viewer) crowded() bool { return !v.Alone && v.Download > 0 && v.Lag > queueTime }
+func (v Viewer) crowded() bool { return !v.Alone && v.Lag > queueTime }
 
 // Parent is all of one viewer's sources. With none, it does nothing.
 type Parent struct {
@@ -160,10 +159,7 @@ func (p *Parent) Round(now mesh.Time, v Viewer) {
 	}
 	f := p.Window.Format()
 	v.Alone = v.Alone && now-p.joined > f.Delay/joinDivisor
-	if v.Alone || v.Download == 0 || p.gauge.burst.refutes(v.Download) {
-		v.Download = p.Download
-	}
-	p.gauge.review(now, f, v.Download)
+	p.gauge.review(now, f, p.Download)
 	p.purse.fill(now, f)
 	p.started = v.Started
 	p.planStart(now)
