@@ -64,8 +64,8 @@ In that same scenario, slow downloads skipped with a CDN where they did not with
 | buy no upper layer while that has a queue | 1, 4, 4 |
 | both | 0, 0, 1 |
 
-Once [the download had a window](download-window.md), the second rule was enough by itself, and the first went. The parents' estimate is too low on some wide links, and keeping to it
-held quality in `rtc-hybrid` to 0.95, against 0.9997 without. Letting a burst from the CDN refute that estimate was tried, and is included in the 0.95.
+The parents' estimate is far too low on some wide links. Always keeping to it later held quality in `rtc-hybrid` to 0.95, even when a burst from the CDN was allowed to refute it.
+Never keeping to it gave 0.9997, but efficiency fell to 0.52 in an audience with many downloads of about 0.9 Mbps, from 0.78 with a CDN that gave only the base. So a viewer keeps to it for 30 s after it has seen a queue, unless its sources have shown three times as much. Ten seconds was no better.
 
 Two wrong turns in measuring the download: giving short samples as much weight as long ones made slow links flap, and so did subtracting a round trip that included the viewer's own queue.
 

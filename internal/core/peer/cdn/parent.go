@@ -24,6 +24,10 @@ const (
 	// No more is asked for while queueTime of the download is on its way, beyond a round trip.
 	// More would overflow a home router's buffer, and the parents would pay to send their blocks again.
 	queueTime = 130 * time.Millisecond
+	// For heedFor after a longer queue, it keeps within the download that its parents have found.
+	// That may be far too low, so it does not if the sources have shown heedWithin times as much.
+	heedWithin = 3
+	heedFor    = 30 * time.Second
 	// A viewer with no parent reads the news every newsEvery, for the bulletins.
 	newsEvery = 5 * time.Second
 	// Trackers have trackerWait to give the time, before a relay is asked too.
@@ -48,15 +52,16 @@ type Config struct {
 
 // Viewer is where the viewer stands in the mesh.
 type Viewer struct {
-	Alone   bool // no parent is being heard
-	Queued  bool
-	Started bool          // it has had a picture
-	Idle    float64       // bytes a second of upload, if it has children to pass a block on to
-	Lag     time.Duration // the queue that its parents' messages meet, if its download has a known limit
+	Alone    bool // no parent is being heard
+	Queued   bool
+	Started  bool          // it has had a picture
+	Idle     float64       // bytes a second of upload, if it has children to pass a block on to
+	Download float64       // as its parents' delays show it, or 0 if no limit has been met
+	Lag      time.Duration // the queue that their messages meet
 }
 
 // crowded reports whether the download is full. What is late is then on its way already, and more would only hold up the base.
-func (v Viewer) crowded() bool { return !v.Alone && v.Lag > queueTime }
+func (v Viewer) crowded() bool { return !v.Alone && v.Download > 0 && v.Lag > queueTime }
 
 // Parent is all of one viewer's sources. With none, it does nothing.
 type Parent struct {
@@ -73,6 +78,7 @@ type Parent struct {
 	named              uint32    // the number after the newest, by the news
 	newsAt, newsDue    mesh.Time // when that last came, and the soonest that it is asked for again
 	manifestAt         mesh.Time // when a source last gave the newest
+	heedUntil          mesh.Time
 	guessed            bool      // the time, when it last asked
 	timedAt, askedTime mesh.Time // when the clock was last content or a relay was asked for the time, and when one last was
 	started            bool
@@ -159,7 +165,13 @@ func (p *Parent) Round(now mesh.Time, v Viewer) {
 	}
 	f := p.Window.Format()
 	v.Alone = v.Alone && now-p.joined > f.Delay/joinDivisor
-	p.gauge.review(now, f, p.Download)
+	if v.crowded() && p.gauge.rate < heedWithin*v.Download {
+		p.heedUntil = now + heedFor
+	}
+	if v.Alone || v.Download == 0 || now > p.heedUntil {
+		v.Download = p.Download
+	}
+	p.gauge.review(now, f, v.Download)
 	p.purse.fill(now, f)
 	p.started = v.Started
 	p.planStart(now)
