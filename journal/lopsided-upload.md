@@ -34,6 +34,7 @@ and the fast sent all 1.6 Mbps of the lower ones, efficiency would be 0.82. Anyt
 | | | |
 | the same, at 1,200 viewers (two seeds) | 0.786, 0.826 | 3.8, 1.9 |
 | **and the origin offers each fast child one block beyond its aim** | 0.840, 0.861 | 1.4, 1.6 |
+| the last, with a window on the download, at 2,500 viewers on a fresh seed | 0.880 | 1.2 |
 
 Drawing the last block by lot was worse in a second trial (0.863 against 0.877), so the simpler rule stayed.
 
@@ -48,5 +49,5 @@ What a parent delivers is something that the child sees for itself. Neither of t
 - A capped viewer takes nearly everything from capped parents, so its sample said that nothing was unused. These viewers are most of the votes, and the mesh ran a tenth too full.
 - A layer that a quarter of the audience takes, all of them slow, hardly spreads: each has fewer than three parents that hold it. A lower tide can therefore give more changes of quality, and not fewer.
 
-**Cost.** The fast viewers send more, so more of their download goes on acknowledgements. They play fewer than their three layers about 70% of the time, where it was 41%.
+**Cost.** The fast viewers send more, so more of their download goes on acknowledgements. They play fewer than their three layers about two thirds of the time, where it was 41%.
 Holding their upload to what leaves room for their own picture would bring the bound down to about 0.79. That was not built.

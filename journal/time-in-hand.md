@@ -41,4 +41,5 @@ parts of what remains of the delay after a fixed time for spreading. With the re
 That is 6% of the upload, so a mesh that scores 0.85 in calm can score about 0.80.
 
 **Open.** The worst ten seconds of the whole exodus, about 0.76, come when it has ended. The tide is then just over three layers, and a tenth of the audience aims for the fourth.
-Among so few, some of its blocks never reach their parents, and the layer is wasted. Favouring the origin's children less did not help.
+Among so few, some of its blocks never reach their parents, and the layer is wasted. Nothing that was tried moved it by more than 0.005: less favour for the origin's children or for the fast, less hysteresis,
+more viewers passing blocks on, or less weight for the lower layers.
