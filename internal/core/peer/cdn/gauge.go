@@ -40,7 +40,9 @@ type gauge struct {
 }
 
 // Expect gives the bytes a second that a new viewer's download has already been seen to carry.
-func (p *Parent) Expect(rate float64) { p.gauge.shown = rate }
+func (p *Parent) Expect(rate float64) { p.gauge.expect(rate) }
+
+func (g *gauge) expect(rate float64) { g.shown = rate }
 
 // begin notes that video has been asked for.
 func (g *gauge) begin(now mesh.Time, arrived int64) {
