@@ -29,4 +29,7 @@ and most slices are not at the end of one. After 38 s the fastest tenth still be
 - *More open requests* (500 ms of the share) and *twice the patience* both lengthened the tail: 0.530 fell to 0.507, and then to 0.442.
 - *Other priorities.* In a loaded mesh at 2 s that scored about 0.78, more weight for age gave 0.52, half as much 0.71, less for rarity 0.43, and none for a fast child 0.65. The weights were left alone.
 
+**Rules that might go.** Without `makeWay`, `rtc-cup-final` scored 0.839 and 0.843 against 0.841 twice, and `rtc-tight` 0.659 against 0.660 twice, so it can probably be deleted. The penalty for each copy
+earns a little (0.835 and 0.833 without). So does the shorter patience for the base: without it more viewers of `rtc-tight` fell under 99% on three seeds of three.
+
 **Cost.** At 8 s a viewer sends 155 to 159 frames a second, where it sent 151.

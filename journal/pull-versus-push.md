@@ -73,7 +73,7 @@ Without lasting takers a standing request brings less than one block before it i
 
 **Why only at 4 s or less.** At 8 s, `rtc-cup-final` (800 viewers, still warming up) scored 0.801 with them and 0.804 without, and `hostile` 0.837 and 0.835. And a liar who is a lasting taker
 holds up the same block of every segment. With nine liars among twelve children, some block was kept for three quarters of its delay on 200 seeds of 200, against 5 of 1,000. The origin now draws again for a piece number
-that most children still need when it is late. How much of the harm that undoes at a short delay has not been measured.
+that most children still need when it is late. How much of the harm that undoes at a short delay has not been measured. `hostile` at 3 s, where a tenth lie, scored 0.843, 0.851 and 0.847 with lasting takers, and 0.834, 0.843 and 0.844 without.
 
 **What else was tried.**
 
