@@ -18,6 +18,7 @@
 | Hand it over up to a segment early | 2.14 to 1.71 s |
 | Volunteer both manifests that it may begin with, wait for none of the second base if the first came quickly, and judge its own links only from three parents | 1.84 to 1.66 s, with twice the arrivals |
 | Ask again for a slow block after 50 ms, not 250, and open as many requests as a parent allows | within the noise of 0.05 s |
+| Judge its links by the parents that it will have, not the seven that it starts with; and make half of a tracker's contacts the fastest of four, not of two | 1.75 to 1.63 s. The fastest of three was kept, for a more even spread, and was not measured alone |
 | `rtc-tight`: go back half of the delay, and wait for three whole bases | 8.2 to between 4.5 and 5.3 s |
 | and wait for only 70% of the second and third, with a place after 3 s | 3.7 s, and 4.5 s at the 99th percentile |
 

@@ -39,6 +39,8 @@ counted, which is unknown until it has served. A parent's share already is a gra
 - Base blocks of 6 or 8 packets, to spare requests: 0.701 and 0.665 against 0.710, since the base then ran late.
 - Preferring parents that are also children: no clear gain.
 - Giving up a place at any cover under 1.0, by what is in hand. The ramp's swing then put out about 150 of 3,000. The threshold now grows with the shortfall.
+- Standby for a viewer that skips in a roomy mesh. Those behind strict NATs then recovered more slowly.
+- Doing without the rule for an outage. Those who were there first skipped up to seven more segments in `queue-outage`.
 - Counting a refusal on standby against the parent. A fast parent in a full mesh was shunned for it.
 - A wrong guess: a crowd that shared nothing starved, and going back too far was blamed. The cause was that such a viewer never measures its upload, and so never left standby.
 

@@ -35,6 +35,7 @@ func (p *Peer) room() admission.Room {
 // behind, and a crowd that went back for a whole delay on their word would lose what follows.
 func (p *Peer) ownRoom() admission.Room {
 	if implied := p.parents.ImpliedSupply(); implied > 0 && !p.playout.Started() && p.parents.Trusted().Len() >= parents.Few {
+		implied *= max(neighbours.UsualParents(p.tide.Guess(), p.window.Format())/float64(max(p.parents.Wanted(), parents.Least)), 1) // it has yet to want as many
 		return min(p.room(), max(admission.Room(implied/p.window.Format().Rate(1)), admission.TightCover))
 	}
 	return p.room()
@@ -49,11 +50,14 @@ func (p *Peer) starting(now mesh.Time) bool {
 }
 
 func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
-	base := p.window.Format().Rate(1)
+	base, cover := p.window.Format().Rate(1), p.cover()
+	if told := p.parents.ReportedSupply() / base; p.parents.Trusted().Len() >= parents.Few && admission.Room(told).Roomy() {
+		cover = max(cover, told) // its own links are a poor corner, so its going would make room for nobody
+	}
 	return admission.Reading{
-		Delay: p.window.Format().Delay, Cover: p.cover(), Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
+		Delay: p.window.Format().Delay, Cover: cover, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
 		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(),
-		Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
+		Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
 	}
 }
 

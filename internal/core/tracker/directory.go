@@ -13,6 +13,8 @@ import (
 const (
 	// mostVisitors bounds the directory.
 	mostVisitors = 1 << 20
+	// A contact that leans to the fast is the fastest of fastDraws.
+	fastDraws = 3
 	// vouchedContacts is how many of a stranded viewer's contacts are vouched for, if so
 	// many are. The rest are for when none is yet, or liars have vouched for each other.
 	vouchedContacts = 9
@@ -161,6 +163,11 @@ func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to visit
 			v = d.drawFor(now, to.source)
 			if rival := d.drawFor(now, to.source); try%2 == 0 && rival.upload > v.upload || try%2 == 1 && rival.seen > v.seen {
 				v = rival
+			}
+			for k := 2; k < fastDraws && try%2 == 0; k++ {
+				if rival := d.drawFor(now, to.source); rival.upload > v.upload {
+					v = rival
+				}
 			}
 		}
 		if v.addr != 0 && v.addr != to.addr && !slices.Contains(list, v.addr) {

@@ -41,17 +41,22 @@ const (
 
 	// In an overfull mesh, a viewer gives up its place when it has less in hand than yieldRate times
 	// the shortfall, times a factor from 0 to 1. Half of that is chance, and half fades over seniority.
-	yieldRate = 3
+	yieldRate = 5
 	seniority = 4
-	// But a crowd on standby takes a while to leave, so one that has long been watching waits out patience of a shortfall.
-	patience = 1.5
-	// In any mesh it does so after lostSkips in a row. Unless the mesh is roomy, it joins the queue after twice as many.
+	// But a crowd on standby takes a while to leave, so one that has long been watching waits out forbearance of a shortfall.
+	forbearance = 1
+	// In any mesh that is not roomy it does so after lostSkips in a row, and joins the queue after twice as many.
 	lostSkips = 2
+	// A tight mesh has no upload to catch up with after an outage. So a viewer that lacks over heavyLack asks on standby until it has caught up.
+	// So does one that finds the mesh full within heavyTrial: a large crowd takes longer than leastTrial to show in the cover.
+	heavyLack  = 0.6
+	heavyTrial = 2
 
 	// A viewer waits in the queue for about the square of what it lacks of paying its way, and twice as long for each earlier
-	// wait, up to mostDoublings. That time passes faster for each hopeStep of cover beyond openCover, and never slower than leastHope.
+	// wait, up to mostDoublings, unless it has lost a place.
+	// That time passes faster for each hopeStep of cover beyond openCover, and never slower than leastHope.
 	mostDoublings = 3
-	hopeStep      = 0.1
+	hopeStep      = 0.05
 	leastHope     = 0.1
 )
 
@@ -73,6 +78,7 @@ type Reading struct {
 	Measured bool    // which is more than a guess
 	Watching bool    // it has a picture to lose
 	Served   bool    // its parents have shown that they are in the mesh
+	Backlog  bool    // it is fetching what an outage held back
 	InHand   float64 // the part of the delay until the first base that it lacks is due
 	Dark     int     // segments wanted and skipped, in a row
 }
@@ -93,6 +99,8 @@ type Gate struct {
 	cover, inHand float64 // smoothed
 	brings        float64
 	watching      bool
+	behind        bool // see heavyLack
+	seated        bool // it has ever watched from a place
 	full          bool // there is no place for this viewer
 }
 
@@ -135,15 +143,19 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	}
 	g.wait -= max((g.cover-openCover)/hopeStep, leastHope) * float64(span) / float64(r.Delay)
 
+	g.behind = lack > heavyLack && g.cover < TightCover && (r.InHand < ampleHand/2 || g.full) && (r.Backlog || g.behind || g.full && r.Cover < SpareCover && tried < heavyTrial)
+
 	next := g.next(tried, span, r)
 	if moved = (next == Queued) != (g.state == Queued); moved {
 		g.since = now
 	}
 	if moved && next == Queued {
-		g.wait = lack * lack * (0.5 + g.rng.Float64()) * float64(int(1)<<min(g.waits, mostDoublings))
+		if g.wait = lack * lack * (0.5 + g.rng.Float64()); !g.seated {
+			g.wait *= float64(int(1) << min(g.waits, mostDoublings))
+		}
 		g.waits++
 	}
-	g.state, g.watching = next, r.Watching
+	g.state, g.watching, g.seated = next, r.Watching, g.seated || r.Watching && next == Placed
 	return moved
 }
 
@@ -161,9 +173,9 @@ func (g *Gate) next(tried float64, span time.Duration, r Reading) State {
 		}
 	case Placed:
 		juniority := math.Exp(-tried / seniority)
-		lasting := float64(g.readAt-g.openAt) > patience*(1-juniority)*float64(r.Delay)
+		lasting := float64(g.readAt-g.openAt) > forbearance*(1-juniority)*float64(r.Delay)
 		yields := lasting && (skips > 0 || r.InHand < yieldRate*shortfall*(g.lot+juniority)/2)
-		if g.full && (!r.Watching || yields) || skips >= lostSkips && (lasting || !g.full) {
+		if g.behind || g.full && (!r.Watching || yields) || skips >= lostSkips && !g.full && !roomy {
 			return Standby
 		}
 	case Standby:
@@ -171,9 +183,9 @@ func (g *Gate) next(tried float64, span time.Duration, r Reading) State {
 		switch {
 		case g.full && shortfall > 0 && (skips > 0 || waiting && g.rng.Float64() < quitRate*shortfall*lack*span.Seconds()):
 			return Queued
-		case skips >= 2*lostSkips && lack > 0 && !roomy:
+		case g.behind && skips > 0, skips >= 2*lostSkips && lack > 0 && !roomy:
 			return Queued
-		case skips >= lostSkips:
+		case skips >= lostSkips && !roomy, g.behind:
 		case r.Watching && !g.watching && !roomy: // there a first picture waits for a place
 			return Placed
 		case !g.full && tried > leastTrial && (r.Measured || r.Watching || tried > 2*leastTrial):

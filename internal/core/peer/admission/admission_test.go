@@ -107,7 +107,7 @@ func TestOneThatIsWellFedOnStandbyDoesNotBelieveThatTheMeshIsFull(t *testing.T) 
 
 func TestOneWhoIsWatchingKeepsItsPlaceWhileItHasTheBaseInHand(t *testing.T) {
 	always(t, light, func(v *viewer) bool {
-		v.watch(time.Second)
+		v.watch(20 * time.Second)
 		return v.read(time.Minute, full) == 0 && v.State() == Placed
 	})
 }
@@ -116,22 +116,22 @@ func TestInAnOverfullMeshTheNewestGiveWayFirst(t *testing.T) {
 	after := func(watched time.Duration) float64 {
 		return share(light, func(v *viewer) bool {
 			v.watch(watched)
-			v.InHand = 0.2
-			v.read(5*time.Second, full)
+			v.InHand = 0.35
+			v.read(10*time.Second, full)
 			return v.State() == Standby
 		})
 	}
-	if junior, senior := after(time.Second), after(2*time.Minute); junior < 0.5 || senior > 0.1 {
+	if junior, senior := after(13*time.Second), after(2*time.Minute); junior < 0.3 || senior > 0.1 {
 		t.Errorf("%.0f%% of the new gave way, and %.0f%% of the old", 100*junior, 100*senior)
 	}
 }
 
 func TestOneThatKeepsSkippingAsksOnStandbyAndIsQueuedUnlessThereIsRoom(t *testing.T) {
-	for cover, last := range map[float64]State{TightCover: Queued, ample: Standby} {
+	for cover, states := range map[float64][]State{TightCover: {Placed, Standby, Standby, Queued}, ample: {Placed, Placed, Placed, Placed}} {
 		always(t, light, func(v *viewer) bool {
 			v.watch(time.Minute)
 			v.read(5*time.Second, cover)
-			for _, want := range []State{Placed, Standby, Standby, last} {
+			for _, want := range states {
 				v.Dark++
 				if v.read(time.Second, cover); v.State() != want {
 					return false
@@ -147,7 +147,7 @@ func TestThoseWhoLackMostJoinTheQueueFirstAndLeaveItLast(t *testing.T) {
 	if poor, nearly := share(light, joins), share(1, joins); poor < 2*nearly {
 		t.Errorf("%.0f%% of the poor joined it, and %.0f%% of the rest", 100*poor, 100*nearly)
 	}
-	leaves := func(v *viewer) bool { v.queue(); return v.read(8*time.Second, 1.08) > 0 }
+	leaves := func(v *viewer) bool { v.queue(); return v.read(8*time.Second, 1.06) > 0 }
 	if poor, nearly := share(light, leaves), share(1, leaves); poor > 0.2 || nearly < 0.9 {
 		t.Errorf("%.0f%% of the poor left it, and %.0f%% of the rest", 100*poor, 100*nearly)
 	}
