@@ -19,7 +19,17 @@ Each row of the next table is the median of only three to five starts, and the c
 | **with a relay:** the base in JavaScript, beside the download | the first base came at 1.25 s | | |
 | the download waits for that base, with the scripts inline | at 0.69 s | 1.10 | 7.0 |
 | the peer takes upper layers from the relay | | 0.99 | 3.9 |
-| it is told how fast it was downloaded | the third segment has all layers in 8 starts of 9, against 1 of 8 | 1.03 | 3.0 |
+| it is told how fast it was downloaded | the third segment has all layers in at least 8 starts of 9, against 1 of 8 | 1.03 | 3.0 |
+
+These are medians of nine starts, by turns with hls.js. Other work had the machine's load at 40 to 110 on 32 cores, and hls.js itself took 1.3 s.
+
+| as it stands | moving, s | as a part of hls.js's | top, s | stalls |
+| --- | --- | --- | --- | --- |
+| with a relay | 1.04 | 0.80 | 3.70 | 2, in one start |
+| without | 2.17 | 1.72 | 4.13 | 0 |
+
+With a relay the top comes at about 3.0 s if the third segment's layers arrive in time, and a second later if not. Under that load they did in about half of the starts.
+Two other starts that stalled were traced. In both, consecutive segments were due over 3 s apart: the broadcast itself had a gap, probably because its encoder shared the cores.
 
 **The floor** with a relay is about 0.7 s: three round trips for the page, two to connect, three for 50 kB on a new connection, and 0.17 s for Chromium to decode and start its sound.
 Without one it is about 1.7 s: the download ends at 1.18, Go starts in 0.08, and an advert, manifests and blocks take a round trip each. Most of what is left is the processor: the decoder's start took 0.2 to 0.5 s on these cores.
