@@ -35,6 +35,11 @@ func (g *grader) Schedule(r *schedule.Round) {
 	}
 
 	schedule.Greedy{}.Schedule(r)
+	for i := range r.Sources { // the solver may have the extra slot that a rescue was given
+		if s := &exact.Sources[i]; s.Slots >= 0 && r.Sources[i].Slots < 0 {
+			s.Slots++
+		}
+	}
 	got, blocks := 0.0, 0
 	for _, a := range r.Asks {
 		if a.Piece != stream.ManifestPiece {

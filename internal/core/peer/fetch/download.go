@@ -64,7 +64,7 @@ func (f *Fetcher) budget(now mesh.Time, p *Policy) {
 	}
 	r.Allowance = f.Downlink.Room(now, f.awaited(now), f.Parents.UsualTrip())
 	r.Cramped = rate > 0 && r.Format.Rate(max(p.Aim, 1)) > crampedUse*rate
-	if !r.Cramped && f.roomForCopies() {
+	if !r.Cramped && f.roomForCopies() || f.Unpaced {
 		burst = max(burst, roomyBurst)
 	}
 	if paced := f.Downlink.Paced(now, burst); paced < r.Allowance {
