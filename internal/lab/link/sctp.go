@@ -71,6 +71,12 @@ func (a *association) sendingBlocks() bool {
 	return slices.ContainsFunc(a.backlog, func(o outgoing) bool { return o.use == Blocks })
 }
 
+// dropFrames forgets those that have yet to get through, as closing a connection does. The signals of a new handshake stay.
+func (a *association) dropFrames() {
+	a.backlog = slices.DeleteFunc(a.backlog, func(o outgoing) bool { return o.Signal == Data })
+	a.wake = 0
+}
+
 // lane is 0 for blocks and 1 for the rest, which are ordered apart.
 func (o *outgoing) lane() int { return int(min(o.use^Blocks, 1)) }
 

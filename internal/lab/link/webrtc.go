@@ -445,6 +445,9 @@ func (w *webrtc) turn(c *connection, s Signal) {
 
 func (w *webrtc) establish(c *connection) {
 	l, was, abandoned := w.link, c.phase, (c.awaits == lastTurn+2 || c.awaits == resumed) && !c.dialled
+	if c.awaits >= lastTurn { // a new connection takes the old one's place
+		c.dropFrames()
+	}
 	c.phase, c.awaits, c.expiry, c.keepalive = established, Data, l.now+strangerTimeout, l.now+keepaliveEvery
 	if was == established { // the far end had given up on the old one
 		l.machine.Closed(l.Clock(l.now), c.addr)
@@ -501,6 +504,7 @@ func (w *webrtc) sweep(now mesh.Time) {
 		}
 		switch was := c.phase; {
 		case was != unconnected && now >= c.expiry:
+			c.dropFrames()
 			if c.phase = unconnected; was == established {
 				l.machine.Closed(l.Clock(now), c.addr)
 			}

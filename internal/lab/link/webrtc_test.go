@@ -358,6 +358,31 @@ func TestAConnectionDoesNotLingerToSendBlocks(t *testing.T) {
 	}
 }
 
+// In package transport, what is queued goes with the connection that a handshake replaces.
+func TestANewConnectionDoesNotSendTheOldOnesBlocks(t *testing.T) {
+	w := newTestMesh(Config{Upload: rtcSlow}, Config{Upload: fast})
+	w.hello(ann)
+	w.run(time.Second)
+	w.dial(ann, mesh.Origin, tracker)
+	w.run(time.Second)
+	w.do(mesh.Origin, func(l *Link) {
+		for range 60 {
+			l.Send(ann, slice(4000))
+		}
+	})
+	w.do(ann, func(l *Link) { l.Hangup(mesh.Origin) })
+	w.dial(ann, mesh.Origin, tracker)
+	for end := w.now + handshakeTimeout; w.count("ann connected") < 2; w.run(oneWay) {
+		if w.now > end {
+			t.Fatal("it did not connect again")
+		}
+	}
+	spent := w.tab(mesh.Origin)
+	if w.run(linger); spent(Blocks, Resends) > 0 {
+		t.Errorf("it went on to send %d bytes of them", spent(Blocks, Resends))
+	}
+}
+
 // The buffer would have taken 10 s to empty, had the uplink not recovered.
 func TestARepairDoesNotWaitForABufferThatHasEmptied(t *testing.T) {
 	w := linked(Config{Upload: rtcSlow})
