@@ -25,10 +25,9 @@ const (
 	witnessLife = 3 * time.Second
 	doubtShare  = 0.75
 	// A slice is stuck if it took lossDelay, which is more than a queue explains, or has no receipt after
-	// receiptWait, or if its child has spoken without one after roundTrip.
+	// receiptWait, or if its child has spoken without one that was overdue.
 	lossDelay   = 400 * time.Millisecond
 	receiptWait = 1300 * time.Millisecond
-	roundTrip   = 700 * time.Millisecond
 	// A line that only queues is cut to mildCut. One in which most slices are stuck could be of any size, and
 	// is full of resends. It is cut to leastBases copies of the base, which no word can take from it.
 	mildCut    = 0.7
@@ -47,7 +46,7 @@ const (
 	// others for nothing. The stated upload then stands for respite, or until one does find it clear.
 	futile  = 20 * time.Second
 	respite = 2 * time.Minute
-	// If no child is heard for outage, the origin was cut off or stood still. That says nothing of
+	// If all of its children fall silent for outage, the origin was cut off or stood still. That says nothing of
 	// the line's size, and nor does what is held up for repairTime afterwards.
 	outage     = time.Second
 	repairTime = 3 * time.Second
@@ -132,7 +131,7 @@ func (l *line) witness(c *serving.Child) bool {
 // heldUp returns when a child was sent a slice that has been held up, or 0, and whether it is stuck.
 func heldUp(now mesh.Time, c *serving.Child) (sent mesh.Time, stuck bool) {
 	switch t := c.Testimony; {
-	case t.Awaited != 0 && (now-t.Awaited > receiptWait || c.Heard()-t.Awaited > roundTrip):
+	case t.Awaited != 0 && now-t.Awaited > receiptWait, t.Overdue(c.Heard()):
 		return t.Awaited, true
 	case t.Late():
 		return t.Sent, t.Delay > lossDelay
@@ -150,7 +149,7 @@ func (l *line) review(now, due mesh.Time, idle bool) (cut, flooded bool) {
 			clear = max(clear, c.Testimony.Sent)
 		}
 	}
-	if l.settled = max(l.settled, clear); now-l.heard > outage || now-due > outage {
+	if l.settled = max(l.settled, clear); l.heard != 0 && now-l.heard > outage || now-due > outage {
 		l.settled = now + repairTime
 	}
 	if clear > l.changed || idle || now-l.failing > futile+respite {

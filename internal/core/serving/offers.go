@@ -112,13 +112,14 @@ func priorityOf(step uint8) int { return -stepPriority * int(step) }
 
 // Offer lets a child have a block, which queues by its rank whatever priority the child claims.
 // If it is fresh, and the child's standing request covers it, it is queued at once.
+// That stops while a receipt is overdue, or nothing would slow the origin on a line that has fallen.
 func (s *Offerer) Offer(now mesh.Time, c *Child, slot *Slot, piece int, rank float64, fresh bool) {
 	if slot.LayerOf(piece) == 0 {
 		rank = min(rank, worstBaseRank)
 	}
 	o := c.Offer(slot.Seq)
 	o.Pieces, o.step[piece] = o.Pieces|stream.Only(piece), stepOf(rank)
-	if !fresh || !c.allows(slot, piece) {
+	if !fresh || c.Testimony.Overdue(now) || !c.allows(slot, piece) {
 		c.untold = true
 		return
 	}

@@ -10,6 +10,8 @@ import (
 const (
 	// promptDelay is the most that a slice waits in an uplink that is not overfull: twice what a pacer keeps there.
 	promptDelay = 50 * time.Millisecond
+	// longestTrip is the longest that a round trip takes on a clear line.
+	longestTrip = 700 * time.Millisecond
 	// The odd slice gets through any flood, and the odd one is lost on any line. So a prompt receipt earns
 	// one credit, up to mostCredit, a late one costs lateCost, and it takes steadyCredit to be believed.
 	steadyCredit = 3
@@ -29,6 +31,9 @@ type Testimony struct {
 
 // Late reports whether its last receipt told of a queue.
 func (t Testimony) Late() bool { return t.Delay > promptDelay }
+
+// Overdue reports whether a slice had been without a receipt for over a round trip, at some time.
+func (t Testimony) Overdue(at mesh.Time) bool { return t.Awaited != 0 && at-t.Awaited > longestTrip }
 
 // Steady reports whether its receipts have been telling of none.
 func (t Testimony) Steady() bool { return t.credit >= steadyCredit }
