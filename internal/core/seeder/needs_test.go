@@ -33,7 +33,7 @@ func TestARipeBlockIsSentAgainOnlyIfChildrenNeedIt(t *testing.T) {
 	lost, about := wire.Ref{Seq: seq, Piece: top}, wire.Ref{Seq: seq, Piece: top - 1}
 	before := s.copies(crowd...)
 	s.need(seq, stream.Only(top), s.without(lost, crowd)...)
-	s.run(4 * time.Second)
+	s.run(2 * time.Second)
 	if after := s.copies(crowd...); after[lost] < before[lost]+2 || after[about] != before[about] {
 		t.Errorf("the lost block went from %d copies to %d, and the other from %d to %d", before[lost], after[lost], before[about], after[about])
 	}

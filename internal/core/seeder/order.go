@@ -29,12 +29,14 @@ const (
 	// In ripeAge of the delay a block should have spread, and from lateAge it is late.
 	ripeAge = 0.25
 	lateAge = 0.45
-	// A base is overdue after overdueAfter, or overdueAge of a short delay. Until then most children lack it anyway, and their claims would take half of the upload.
+	// A base is overdue after overdueAfter, or overdueAge of the time that it had. Until then most children lack it anyway, and their claims would take half of the upload.
 	overdueAfter = 2 * time.Second
 	overdueAge   = 0.6
 	// With under spreadTime to go, a block gets no further than the child that takes it.
 	spreadTime = 700 * time.Millisecond
-	// A block that lostShare of the children need is lost: the rest may be those who swallowed it.
+	// Viewers take a late base first, so the layers above it need upperTime.
+	upperTime = 3 * time.Second
+	// A block that lostShare of the children need is lost: the rest may be those who swallowed it. If more need it, it goes ahead of a new one.
 	lostShare = 0.7
 	// A block that no child needs counts as lacked by leastLack of them: it is offered only if there is nothing else to send.
 	leastLack = 0.001
@@ -68,9 +70,9 @@ func (sd *seed) blocks(layers int) stream.Set {
 // rank returns a block's place in the order, lowest first.
 func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 	b, layer, left := &sd.block[piece], sd.LayerOf(piece), sd.due-now
-	lack := min(s.lack(sd, piece)/lostShare, 1)
+	lack := s.lack(sd, piece) / lostShare
 	lack = max(lack*lack, leastLack/float64(1+layer)) // one that only some lack is on its way to the rest
-	unspread := (!sd.spread || sd.Copies(piece) == 0) && (!sd.late || layer == 0 && left > spreadTime)
+	unspread := (!sd.spread || sd.Copies(piece) == 0) && (!sd.late || left > upperTime || layer == 0 && left > spreadTime)
 	if unspread {
 		lack = 1
 	}
@@ -92,10 +94,11 @@ func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 	return rank
 }
 
-// overdue reports whether the mesh should have brought the base by now. All need a backlog at first, and nothing is learnt from that.
+// overdue reports whether the mesh should have brought the base by now. Its time runs from the first offer:
+// all need a backlog at first, and their claims would leave no upload for the other layers.
 func (sd *seed) overdue(now mesh.Time) bool {
-	delay := sd.Format.Delay
-	return now-(sd.due-delay) > min(overdueAfter, time.Duration(overdueAge*float64(delay))) && now-sd.first(now) > offerLife
+	first := sd.first(now)
+	return now-first > min(overdueAfter, time.Duration(overdueAge*float64(sd.due-first)))
 }
 
 // first returns when the segment was first offered, or now if it has yet to be.

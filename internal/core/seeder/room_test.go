@@ -130,7 +130,7 @@ func TestOffersThatHaveHadNoTimeToBeTakenAreNotThoughtDeclined(t *testing.T) {
 			}
 		}
 	}
-	if seconds := float64(offered) / s.upload; seconds > 1.25 {
+	if seconds := float64(offered) / s.upload; seconds > 1.15 {
 		t.Errorf("in 0.4 s it offered what would take %.1f s to send", seconds)
 	}
 }
