@@ -36,7 +36,7 @@ const (
 	spreadTime = 700 * time.Millisecond
 	// Viewers take a late base first, so the layers above it need upperTime.
 	upperTime = 3 * time.Second
-	// A block that lostShare of the children need is lost: the rest may be those who swallowed it. If more need it, it goes ahead of a new one.
+	// A block that lostShare of the children need is lost: the rest may be those who swallowed it. If more need an upper block, it gets more copies than a new one.
 	lostShare = 0.7
 	// A block that no child needs counts as lacked by leastLack of them: it is offered only if there is nothing else to send.
 	leastLack = 0.001
@@ -71,6 +71,9 @@ func (sd *seed) blocks(layers int) stream.Set {
 func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 	b, layer, left := &sd.block[piece], sd.LayerOf(piece), sd.due-now
 	lack := s.lack(sd, piece) / lostShare
+	if layer == 0 { // claims see to a lost base
+		lack = min(lack, 1)
+	}
 	lack = max(lack*lack, leastLack/float64(1+layer)) // one that only some lack is on its way to the rest
 	unspread := (!sd.spread || sd.Copies(piece) == 0) && (!sd.late || left > upperTime || layer == 0 && left > spreadTime)
 	if unspread {

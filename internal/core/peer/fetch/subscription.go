@@ -81,6 +81,11 @@ func (s *subscription) hasNews(now mesh.Time, aim int, lag time.Duration) bool {
 	return s.toldAim != aim || s.standing.changed || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt+lag
 }
 
+// owesReceipt reports whether one should go to the origin, which sends no more unasked while it waits for it.
+func (s *subscription) owesReceipt(now mesh.Time) bool {
+	return s.hasReceipt && now-s.told > urgentReceipt
+}
+
 // tell returns the receipt, if any, for a Request that is being sent.
 func (s *subscription) tell(now mesh.Time, aim int) (r wire.Receipt, ok bool) {
 	r, ok = s.receipt, s.hasReceipt
