@@ -33,8 +33,14 @@ Liars who hold every place can now bring it down to four copies of the base, whe
 [base-50](base-50.md) has since made the cut shallower and the return quicker.
 
 **Open.** A fall from 60 to 5 Mbps at one stroke, with 90 children, still costs up to 6 segments, once; a fall to 3 Mbps cost 10. By the time that the last child has been heard, the line is owed seconds of resends.
-`TestSimulatedFallOfTheOriginsLineToATwelfthCostsNoBase` is expected to fail. A quicker verdict needs each connection's own acknowledgements, which the core is not given.
+`TestSimulatedFallOfTheOriginsLineToATwelfthCostsNoBase` was expected to fail (see the last paragraph). A quicker verdict needs each connection's own acknowledgements, which the core is not given.
 
 And a child that lies the other way, and says that all is prompt, keeps the flood going as before. Receipts cannot mend that: one liar among honest children on a narrow line
 says just what one honest child says among liars on a wide one. The origin guards against the second, which needs no fault to help it.
 `TestOneChildThatFalselyFindsTheLineClearCannotKeepAFloodGoing` is expected to fail.
+
+**Later: much of that was the simulator's.** The fall came to cost up to 14 segments. A trace showed the line still full 10 s after the origin had slowed to 1.6 Mbps, and receipts for slices that were 9 s old.
+A dismissed child dials again at once, and the model sent the old connection's queue over the new one. The transport discards it. With the model corrected, four seeds lost nothing.
+Three guesses came first, and each still lost six segments or more: refusing to resume a connection that has blocks queued, offering nothing to a child whose slices are stuck,
+and holding a standing request while a receipt is overdue. The last was kept. With the corrected model, it raised the efficiency on a line that is narrow from the start from 0.18-0.26 to 0.45-0.65 (four seeds).
+That line also cost the base because an origin with no child yet took the silence for an outage, and so ignored the jam for 3 s.

@@ -32,7 +32,7 @@ The finished change was then run in the same way against the commit before it, b
 | `hostile`; `doomsayers-tight` | 0.844; 0.753 | 0.847; 0.746 |
 | the outages; their worst 10 s | 0.733; 0.648 | 0.720; 0.647 |
 
-So it gains nothing after an outage. The slowest first copies there now leave after 6.4 s, where they left after 3.5 s. That was not traced.
+So it gains nothing after an outage. The slowest first copies there now leave after 6.4 s, where they left after 3.5 s. The last section has the cause.
 
 ## What was tried
 
@@ -55,4 +55,22 @@ One wrong turn judged children before their needs had been counted, so nobody wa
 
 Without a relay, the origin cannot tell liars who say that they feed each other from the audience, so it can only share its upload among all of them.
 Nor can it tell a full line from children whose downloads are all full ([base-50](base-50.md)). With a relay, only the relay is believed that the line is clear.
-A sudden deep fall of the line ([base-20](base-20.md)) and an outage that leaves a segment about a second ([base-10](base-10.md)) still cost the base.
+An outage that leaves a segment about a second ([base-10](base-10.md)) still costs the base.
+
+## After an outage
+
+A trace of 500 viewers and a 40 Mbps origin showed why the first copies left late. Half a second after a backlog was first offered, every child claimed its base.
+One base got 51 copies, where 12 are usual, and the oldest segment's top layer left 2.4 s after its base. Claims now count from 2 s after the first offer, as they do for a new segment.
+The upper layers of a backlog are also taken to be lacked while they have 3 s to go. These runs have 400 viewers and one crash of 3 s. The two changes were not measured apart.
+
+| | before | after |
+| --- | --- | --- |
+| most copies of one base, seed 1 | 45 | 7 |
+| age of the slowest first copy (offers resume at 3.6 s), seed 1 | 5.8 s | 4.5 s |
+| efficiency, seeds 1 and 2 | 0.777, 0.780 | 0.789, 0.783 |
+| its worst 10 s | 0.696, 0.694 | 0.734, 0.717 |
+
+Claims from 1.4 s did about as well (0.780 and 0.732 on seed 2). More copies of a held-back base, by the cube of its time left, gained nothing in `short-delay-outage`.
+
+A lost upper block got only one more copy in 2 s from an origin that can send two, because no lack counted for more than a new block's. That cap is now kept only for the base.
+Without it there too, liars who sat out a freeze took a picture on two seeds of ten.

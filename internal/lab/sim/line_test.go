@@ -91,9 +91,8 @@ func TestSimulatedFallOfTheOriginsLineToATwelfthCostsLessThanADelay(t *testing.T
 }
 
 func TestSimulatedFallOfTheOriginsLineToATwelfthCostsNoBase(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "base-20", `skipped [1-7] segments`) {
-		onLine(t, 100, map[time.Duration]float64{30: 5}, 0)
-	}
+	t.Parallel()
+	onLine(t, 100, map[time.Duration]float64{30: 5}, 0)
 }
 
 func TestSimulatedOriginThatFeedsEveryoneIsNotCutBelowTheirBase(t *testing.T) {
