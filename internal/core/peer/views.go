@@ -51,13 +51,14 @@ func (p *Peer) starting(now mesh.Time) bool {
 
 func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	base, cover := p.window.Format().Rate(1), p.cover()
-	if told := p.parents.ReportedSupply() / base; p.parents.Trusted().Len() >= parents.Few && admission.Room(told).Roomy() {
+	lonely := p.parents.Trusted().Len() < parents.Few
+	if told := p.parents.ReportedSupply() / base; !lonely && admission.Room(told).Roomy() {
 		cover = max(cover, told) // its own links are a poor corner, so its going would make room for nobody
 	}
 	return admission.Reading{
 		Delay: p.window.Format().Delay, Cover: cover, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
 		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(),
-		Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
+		Lonely: lonely, Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
 	}
 }
 

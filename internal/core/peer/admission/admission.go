@@ -35,7 +35,7 @@ const (
 	// The cover takes leastTrial to include a newcomer. A first picture comes within longestTrial, if it is going to.
 	leastTrial   = 0.4
 	longestTrial = 1.25
-	// Until then, a viewer with no picture joins the queue with a chance each second of quitRate, times the cover's
+	// A viewer with no picture, or that has given up its place, joins the queue with a chance each second of quitRate, times the cover's
 	// shortfall, times its own. If all went at once, too few would be left to carry the queue.
 	quitRate = 10
 
@@ -79,6 +79,7 @@ type Reading struct {
 	Watching bool    // it has a picture to lose
 	Served   bool    // its parents have shown that they are in the mesh
 	Backlog  bool    // it is fetching what an outage held back
+	Lonely   bool    // it has too few of them to go by
 	InHand   float64 // the part of the delay until the first base that it lacks is due
 	Dark     int     // segments wanted and skipped, in a row
 }
@@ -166,22 +167,23 @@ func (g *Gate) next(tried float64, span time.Duration, r Reading) State {
 	if !r.Watching && tried < longestTrial {
 		skips = 0 // of segments that it only went back for
 	}
+	juniority := math.Exp(-tried / seniority)
+	lasting := float64(g.readAt-g.openAt) > forbearance*(1-juniority)*float64(r.Delay)
+	yields := lasting && (skips > 0 || r.InHand < yieldRate*shortfall*(g.lot+juniority)/2)
 	switch g.state {
 	case Queued:
 		if tried > leastTrial && (g.wait < 0 || lack <= 0) {
 			return Standby
 		}
 	case Placed:
-		juniority := math.Exp(-tried / seniority)
-		lasting := float64(g.readAt-g.openAt) > forbearance*(1-juniority)*float64(r.Delay)
-		yields := lasting && (skips > 0 || r.InHand < yieldRate*shortfall*(g.lot+juniority)/2)
 		if g.behind || g.full && (!r.Watching || yields) || skips >= lostSkips && !g.full && !roomy {
 			return Standby
 		}
 	case Standby:
 		waiting := !r.Watching && r.Served && tried > leastTrial && r.InHand < ampleHand
 		switch {
-		case g.full && shortfall > 0 && (skips > 0 || waiting && g.rng.Float64() < quitRate*shortfall*lack*span.Seconds()):
+		case g.seated && r.Lonely && skips > 0: // losing its parents says nothing of the mesh
+		case g.full && shortfall > 0 && (skips > 0 || (waiting || yields && r.Watching) && g.rng.Float64() < quitRate*shortfall*lack*span.Seconds()):
 			return Queued
 		case g.behind && skips > 0, skips >= 2*lostSkips && lack > 0 && !roomy:
 			return Queued

@@ -118,7 +118,7 @@ func TestInAnOverfullMeshTheNewestGiveWayFirst(t *testing.T) {
 			v.watch(watched)
 			v.InHand = 0.35
 			v.read(10*time.Second, full)
-			return v.State() == Standby
+			return v.State() != Placed
 		})
 	}
 	if junior, senior := after(13*time.Second), after(2*time.Minute); junior < 0.3 || senior > 0.1 {
