@@ -61,6 +61,10 @@ Simulated, with 16 to 30 such viewers among 40 to 60, on the one seed that was t
 | Keeping a limit until bursts disprove it | After a rush, 94 of 300 viewers had a limit under 0.6 of the truth. Hence a stricter sign, and a limit that lapses. |
 | Sending nothing behind requests that seem stuck in the uplink | Removed. `uplink-stall` passed the seeds that were run without it. |
 
+**A stall of the only source.** When the origin's line falls from 60 to 15 Mbps under 24 viewers who share nothing, too few frames come for the sign of a full link. They kept their aim, and so kept the line overfull.
+Half a second of late frames from a sole source now cuts the layers. Cutting the rate too made a dip of 4 s cost three segments or more, on up to six seeds of twelve. Asking only for the base, or holding back requests, did not help.
+Some viewer still skips on about a third of the seeds, where none did on eight before the window. In the traces the origin goes on sending over its line, and one connection waits for repair after repair.
+
 ## What is left
 
 The rows in bold are open, and none has been shown to be a limit. They pull against each other: a short buffer's queue is no longer than a busy parent's, and its losses look like a lossy path's.

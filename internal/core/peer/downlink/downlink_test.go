@@ -160,3 +160,20 @@ func TestALimitThatWasMetOnlyForAMomentIsForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallOfTheOnlySourceCutsTheLayersButNotTheWindow(t *testing.T) {
+	v := newViewer(50_000, 0)
+	v.run(5 * time.Second)
+	for range 3 {
+		v.now += 300 * ms
+		v.Arrived(v.now, mesh.Frame{})
+		v.Delayed(v.now, 600*ms, 0)
+		v.SoleSource(v.now)
+	}
+	if v.Layers(format) != 1 || v.Narrow() {
+		t.Errorf("it takes %d layers, and narrow is %t", v.Layers(format), v.Narrow())
+	}
+	if v.run(15 * time.Second); v.Layers(format) != 5 {
+		t.Errorf("it is left with %d layers", v.Layers(format))
+	}
+}

@@ -39,7 +39,12 @@ func (d *download) lag() time.Duration { return min(d.late[0], d.late[1], 2*dist
 // delayed tells the download how late a parent's frame was.
 func (f *Fetcher) delayed(now mesh.Time, q *parents.Parent, late time.Duration) {
 	f.Downlink.Delayed(now, late+q.Hidden(), time.Duration(uplinkQueue/max(q.Report().Upload, 1)*float64(time.Second)))
+	if q.IsOrigin() && soleSource(f.Parents, now) {
+		f.Downlink.SoleSource(now)
+	}
 }
+
+func soleSource(t *parents.Table, now mesh.Time) bool { return t.Serving(now).Len() < 2 }
 
 // seenUpTo returns the time up to which what a parent sent has arrived. A later answer may be
 // waiting in the viewer's own downlink, or for a repair, and asking again would only lengthen that wait.
@@ -86,7 +91,7 @@ func (f *Fetcher) awaited(now mesh.Time) (bytes int) {
 // hopeless reports whether the download could not finish a base in the time left. Trying would leave the next no better off.
 func (f *Fetcher) hopeless(slot *serving.Slot, left time.Duration) bool {
 	rate := f.Downlink.Rate()
-	return rate > 0 && float64(slot.Bytes(slot.Upto(1)&^slot.Have)) > rate*left.Seconds()
+	return rate > 0 && float64(slot.Bytes(slot.Upto(1)&^slot.Have)) > rate*left.Seconds() && !soleSource(f.Parents, f.round.Now)
 }
 
 // reserve charges the download for a piece that is being asked for, and returns the charge. Manifests are too small to count.
