@@ -41,7 +41,7 @@ counted, which is unknown until it has served. A parent's share already is a gra
 - Giving up a place at any cover under 1.0, by what is in hand. The ramp's swing then put out about 150 of 3,000. The threshold now grows with the shortfall.
 - Standby for a viewer that skips in a roomy mesh. Those behind strict NATs then recovered more slowly.
 - Doing without the rule for an outage. Those who were there first skipped up to seven more segments in `queue-outage`.
-- Leaving those who give up a place on standby until they skip. Most of what they took was paid for, so that relieved nobody, and `fast-tenth-leave` failed on 11 seeds of 20.
+- Queueing those who give up a place before they skip, or having them give it up sooner. More lost their pictures in `fast-tenth-leave`, and as many missed the base.
 - Counting a refusal on standby against the parent. A fast parent in a full mesh was shunned for it.
 - A wrong guess: a crowd that shared nothing starved, and going back too far was blamed. The cause was that such a viewer never measures its upload, and so never left standby.
 

@@ -35,21 +35,21 @@ const (
 	// The cover takes leastTrial to include a newcomer. A first picture comes within longestTrial, if it is going to.
 	leastTrial   = 0.4
 	longestTrial = 1.25
-	// A viewer with no picture, or that has given up its place, joins the queue with a chance each second of quitRate, times the cover's
+	// Until then, a viewer with no picture joins the queue with a chance each second of quitRate, times the cover's
 	// shortfall, times its own. If all went at once, too few would be left to carry the queue.
 	quitRate = 10
 
 	// In an overfull mesh, a viewer gives up its place when it has less in hand than yieldRate times
 	// the shortfall, times a factor from 0 to 1. Half of that is chance, and half fades over seniority.
-	yieldRate = 5
+	yieldRate = 3
 	seniority = 4
 	// But a crowd on standby takes a while to leave, so one that has long been watching waits out forbearance of a shortfall.
-	forbearance = 1
+	forbearance = 0.7
 	// In any mesh that is not roomy it does so after lostSkips in a row, and joins the queue after twice as many.
 	lostSkips = 2
 	// A tight mesh has no upload to catch up with after an outage. So a viewer that lacks over heavyLack asks on standby until it has caught up.
 	// So does one that finds the mesh full within heavyTrial: a large crowd takes longer than leastTrial to show in the cover.
-	heavyLack  = 0.6
+	heavyLack  = 0.75
 	heavyTrial = 2
 
 	// A viewer waits in the queue for about the square of what it lacks of paying its way, and twice as long for each earlier
@@ -183,7 +183,7 @@ func (g *Gate) next(tried float64, span time.Duration, r Reading) State {
 		waiting := !r.Watching && r.Served && tried > leastTrial && r.InHand < ampleHand
 		switch {
 		case g.seated && r.Lonely && skips > 0: // losing its parents says nothing of the mesh
-		case g.full && shortfall > 0 && (skips > 0 || (waiting || yields && r.Watching) && g.rng.Float64() < quitRate*shortfall*lack*span.Seconds()):
+		case g.full && shortfall > 0 && (skips > 0 || waiting && g.rng.Float64() < quitRate*shortfall*lack*span.Seconds()):
 			return Queued
 		case g.behind && skips > 0, skips >= 2*lostSkips && lack > 0 && !roomy:
 			return Queued

@@ -116,7 +116,7 @@ func TestInAnOverfullMeshTheNewestGiveWayFirst(t *testing.T) {
 	after := func(watched time.Duration) float64 {
 		return share(light, func(v *viewer) bool {
 			v.watch(watched)
-			v.InHand = 0.35
+			v.InHand = 0.21
 			v.read(10*time.Second, full)
 			return v.State() != Placed
 		})
