@@ -32,6 +32,8 @@ Real `watch` processes behind `tc tbf`, with no added delay, beside six viewers 
 | 1.2, 2.2 and 3.4: usual layers, of 2, 3 and 4 that fit | 1, 1, 1 | 2, 3, 4 | 1, 1, 1 to 2 | 2, 3, 3 |
 | their drops a second | 13, 90, 77 | 5, 3, 6 | 24, 116, 41 | 20, 42, 7 |
 
+With the mend for false limits, one more run behind 200 ms skipped nothing on any of these links, with the same layers. First pictures took up to 5.4 s.
+
 Simulated, with 16 to 30 such viewers among 40 to 60, on the one seed that was tuned on. Other changes to the core came between the two columns.
 
 | download | before | after |
@@ -59,11 +61,12 @@ Simulated, with 16 to 30 such viewers among 40 to 60, on the one seed that was t
 | Always leaving the way down out of receipts | In a tight mesh it is the parents' own queues. They then overfill them, and over 30% of the base was lost. |
 | Believing any queue of 30 ms | Best for narrow links (6% missed behind 60 ms). But a busy parent's uplink adds as much, and a small `rtc-cup-final` fell from 0.83 to 0.72. |
 | Keeping a limit until bursts disprove it | After a rush, 94 of 300 viewers had a limit under 0.6 of the truth. Hence a stricter sign, and a limit that lapses. |
+| A link is crowded when 0.55 of its frames queue, and not half | A narrow newcomer in trial 6400008 fell under 99% on 4 of 30 fresh seeds, and on none with half. Links that lose 12% did so on none of 8 seeds, and on 3 with half. Narrow links are the commoner, so it is half. |
 | Sending nothing behind requests that seem stuck in the uplink | Removed. `uplink-stall` passed the seeds that were run without it. |
 
 **A stall of the only source.** When the origin's line falls from 60 to 15 Mbps under 24 viewers who share nothing, too few frames come for the sign of a full link. They kept their aim, and so kept the line overfull.
 Half a second of late frames from a sole source now cuts the layers. Cutting the rate too made a dip of 4 s cost three segments or more, on up to six seeds of twelve. Asking only for the base, or holding back requests, did not help.
-Some viewer still skips on about a third of the seeds, where none did on eight before the window. In the traces the origin goes on sending over its line, and one connection waits for repair after repair.
+Some viewer then still skipped on a third of the seeds, where none did on eight before the window: the origin went on sending over its line. With "Send the origin its receipts promptly" too, the test's three seeds pass.
 
 ## What is left
 

@@ -17,7 +17,7 @@ const (
 	repairedWeight = 0.2
 	// Each frame has frameWeight of the say in what share of them queue. From crowdedShare, the link is crowded, and under clearShare it is clear.
 	frameWeight  = 0.06
-	crowdedShare = 0.55
+	crowdedShare = 0.5
 	clearShare   = 0.4
 	// It is full once every frame for fullSpell has queued, and those that surely did outnumber the rest by fullVotes.
 	fullSpell = 250 * time.Millisecond
