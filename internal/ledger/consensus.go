@@ -21,7 +21,7 @@ const (
 	heartbeatEvery = 50 * time.Millisecond
 	// leaderSilence is how long a follower stands by a silent leader, and votes for nobody else.
 	leaderSilence = 250 * time.Millisecond
-	// It stands itself after a random time from electionLeast to electionLeast plus electionSpread. Both double
+	// It stands itself after a time from electionLeast to electionLeast plus electionSpread. Both double
 	// with each term that has had no leader, up to electionDoublings times, so slow disks and long paths get one too.
 	electionLeast     = 300 * time.Millisecond
 	electionSpread    = 150 * time.Millisecond
@@ -67,16 +67,24 @@ func (m *member) run(now mesh.Time) {
 		panic(err) // the settings are constants
 	}
 	m.catching, m.nextBeacon = catchUp{}, now
-	m.raft = &consensus{RawNode: node, id: id, ledTerm: m.book.Term, forget: mesh.Never, stand: now + time.Duration(m.rng.Int64N(int64(electionSpread)))}
+	m.raft = &consensus{RawNode: node, id: id, ledTerm: m.book.Term, forget: mesh.Never, stand: now + m.stagger()}
 	if m.alone() {
 		m.raft.stand = now
 		m.keepTime(now)
 	}
 }
 
+// stagger returns this member's part of electionSpread. Members stand in the order of their list, since times drawn
+// at random split about one vote in nine. A little chance remains, for those whose lists differ.
+func (m *member) stagger() time.Duration {
+	members := m.book.now.Members
+	slot := electionSpread / time.Duration(max(len(members), 1))
+	return slot*time.Duration(max(slices.Index(members, m.self), 0)) + time.Duration(m.rng.Int64N(int64(slot/5)))
+}
+
 // putOffElection starts the wait for one again.
 func (m *member) putOffElection(now mesh.Time) {
-	wait := electionLeast + time.Duration(m.rng.Int64N(int64(electionSpread)))
+	wait := electionLeast + m.stagger()
 	m.raft.stand = now + wait<<min(max(m.book.Term-m.raft.ledTerm, 1)-1, electionDoublings)
 }
 
@@ -156,7 +164,7 @@ func (m *member) step(now mesh.Time, from *peer, data []byte) {
 	_ = m.raft.Step(msg) // it refuses answers from those who are no longer members
 	if status := m.raft.BasicStatus(); status.Lead == from.id && status.GetTerm() == msg.GetTerm() {
 		m.raft.forget, m.raft.ledTerm = now+leaderSilence, msg.GetTerm()
-		m.raft.stand = now + electionLeast + time.Duration(m.rng.Int64N(int64(electionSpread)))
+		m.raft.stand = now + electionLeast + m.stagger()
 	}
 }
 
