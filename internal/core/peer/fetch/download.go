@@ -67,7 +67,7 @@ func (f *Fetcher) budget(now mesh.Time, p *Policy) {
 	if f.gathered() > 1 {
 		burst = f.period
 	}
-	r.Allowance = f.Downlink.Room(now, f.awaited(now), f.Parents.UsualTrip())
+	r.Allowance = f.Downlink.Room(now, f.requests.awaited(now, f.Parents, f.Downlink.Narrow()), f.Parents.UsualTrip())
 	r.Cramped = rate > 0 && r.Format.Rate(max(p.Aim, 1)) > crampedUse*rate
 	if !r.Cramped && f.roomForCopies() || f.Unpaced {
 		burst = max(burst, roomyBurst)
@@ -77,11 +77,11 @@ func (f *Fetcher) budget(now mesh.Time, p *Policy) {
 	}
 }
 
-// awaited returns the bytes of blocks that are on their way. Those that are overdue may still come, unless their parent has never sent any.
-func (f *Fetcher) awaited(now mesh.Time) (bytes int) {
-	for i := range f.requests.all {
-		r := &f.requests.all[i]
-		if q := f.Parents.At(r.parent); r.Piece != stream.ManifestPiece && !r.standing && (!r.failed && !q.Quiet(now) || q.Proven() && f.Downlink.Narrow()) {
+// awaited returns the bytes of blocks that are on their way. On a narrow link those that are overdue count too, unless their parent has never sent any.
+func (rs *requests) awaited(now mesh.Time, from *parents.Table, narrow bool) (bytes int) {
+	for i := range rs.all {
+		r := &rs.all[i]
+		if q := from.At(r.parent); r.Piece != stream.ManifestPiece && !r.standing && (!r.failed && !q.Quiet(now) || q.Proven() && narrow) {
 			bytes += r.size - r.slices.bytes
 		}
 	}
