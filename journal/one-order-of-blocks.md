@@ -74,3 +74,5 @@ Claims from 1.4 s did about as well (0.780 and 0.732 on seed 2). More copies of 
 
 A lost upper block got only one more copy in 2 s from an origin that can send two, because no lack counted for more than a new block's. That cap is now kept only for the base.
 Without it there too, liars who sat out a freeze took a picture on two seeds of ten.
+
+With these changes, `rtc-outage` scored 0.806 (worst 10 s 0.671) with 700 viewers on seed 7, and 0.798 (0.628) with 2,000 on seed 11. The target is 0.80 (0.60).
