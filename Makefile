@@ -69,7 +69,7 @@ test-browser: build video-tools browser-tools ## Put real video through Chromium
 test-relay: build video-tools browser-tools npm-tools ## Block UDP, kill relays, and play HLS through nginx (Linux; 17 minutes)
 	@{ command -v nginx && command -v Xvfb && command -v xdotool; } >/dev/null || $(call install,nginx-light xvfb xdotool)
 	npm ci --prefix internal/programs/web/e2e/testdata/hlsjs --ignore-scripts --no-audit --no-fund
-	go test -tags browser,relay -count=1 -timeout 30m -v -run ^TestRelay ./internal/video/hls ./internal/programs/web/e2e
+	go test -tags browser,relay -count=1 -timeout 30m -v -run ^TestRelay ./internal/network/objectserver ./internal/programs/relay ./internal/video/hls ./internal/programs/web/e2e
 
 bench-relay: build video-tools browser-tools ## Measure a relay's Mbps and viewers for each core (Linux; 8 cores; 8 minutes)
 	go test -tags browser,relay -run '^$$' -bench Relay -benchtime 1x -timeout 30m ./internal/programs/web/e2e

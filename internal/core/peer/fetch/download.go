@@ -55,9 +55,6 @@ func (f *Fetcher) seenUpTo(now mesh.Time, q *parents.Parent) mesh.Time {
 	return now - max(f.lag(), q.Lag(f.wayDown))
 }
 
-// trip returns the round trip to a parent, with the queues on the way.
-func (f *Fetcher) trip(q *parents.Parent) time.Duration { return q.RTT() + q.Lag(f.wayDown) }
-
 // roomForCopies reports whether the download can take a second copy of a block without making the next one late.
 func (f *Fetcher) roomForCopies() bool { return !f.Downlink.Narrow() }
 

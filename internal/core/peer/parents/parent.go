@@ -170,6 +170,9 @@ func (q *Parent) Lag(wayDown time.Duration) time.Duration {
 	return max(min(q.late, wayDown-q.hidden), 0)
 }
 
+// Trip returns the round trip as it is now, with that lag.
+func (q *Parent) Trip(wayDown time.Duration) time.Duration { return q.rtt + q.Lag(wayDown) }
+
 // RTT returns the shortest round trip.
 func (q *Parent) RTT() time.Duration { return q.rtt }
 
