@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 )
 
 // seat lets so many come, a second apart.
@@ -102,6 +103,24 @@ func TestOnceALinkHasDippedToATrickleEveryoneIsSoonBack(t *testing.T) {
 			t.Errorf("after %v, only %d are back", dip, len(c.places.placed))
 		}
 		lostNothing(t, dip, c.viewers[:2])
+	}
+}
+
+// Those who are queued skip segments, even in a dip that what they had in hand would have outlasted.
+func TestALinkThatDipsToATricklePutsNobodyOutOfAnEighthOfThePlaces(t *testing.T) {
+	if known.Bug(t, "relay-102", `after \d+s, \d+ are queued`) {
+		return
+	}
+	for dip := 3 * time.Second; dip < 12*time.Second; dip += 2 * time.Second {
+		c := newCrowd(uint64(dip), 200, 100)
+		c.seat(10)
+		c.pass(10 * time.Second)
+		link := c.link
+		c.link = 3 * format.Rate(1)
+		c.pass(dip)
+		if c.link = link; len(c.places.placed) < 10 {
+			t.Errorf("after %v, %d are queued", dip, 10-len(c.places.placed))
+		}
 	}
 }
 
@@ -257,6 +276,18 @@ func TestFourSlowDownloadsAreNoStrain(t *testing.T) {
 	lostNothing(t, "at the end", later)
 }
 
+// This counts the first 20 s too, in which the relay tries a few at a time.
+func TestFourSlowDownloadsNeverCostARelayAPlace(t *testing.T) {
+	if known.Bug(t, "K42", `it has \d+ places of 54`) {
+		return
+	}
+	c := newCrowd(1, 54, 100)
+	for range 4 {
+		c.join().download = 0.7 * format.Rate(1)
+	}
+	keepsPlaces(t, c, "with four slow downloads", 30*time.Second)
+}
+
 // It comes when the first segments that it can play are nearly due, however long it has waited.
 func TestAViewerLetInFromARelaysQueueDoesNotSkipAfterItsFirstPicture(t *testing.T) {
 	for phase := time.Duration(0); phase < format.Segment; phase += 50 * time.Millisecond {
@@ -335,6 +366,31 @@ func TestAViewersFirstPictureFromARelayComesWithEnoughInHandForAShortSilence(t *
 			}
 			if download > 3 { // it has started at once, and gets the rest in a moment
 				c.pass(1500 * time.Millisecond)
+			}
+			g.download = 0
+			c.pass(2500 * time.Millisecond)
+			g.download = download * format.Rate(1)
+			c.pass(15 * time.Second)
+			lostNothing(t, download, c.viewers)
+		}
+	}
+}
+
+// A fast download gets no time to fetch more before the silence.
+func TestAShortSilenceRightAfterAFirstPictureFromARelayCostsNothing(t *testing.T) {
+	if known.Bug(t, "relay-103", `: 5: viewer 0 played \[[\d ]*\b0\b`) {
+		return
+	}
+	for phase := time.Duration(0); phase < format.Segment; phase += 200 * time.Millisecond {
+		for _, download := range []float64{1.05, 1.3, 2.5, 5} {
+			c := newCrowd(uint64(phase), 5, 100)
+			c.pass(phase)
+			g, came := c.join(), c.now
+			for g.download = download * format.Rate(1); len(g.layers) == 0 && c.now-came < 7*time.Second; {
+				c.pass(crowdStep)
+			}
+			if len(g.layers) == 0 {
+				t.Fatal("it has no picture, with a download of", download)
 			}
 			g.download = 0
 			c.pass(2500 * time.Millisecond)
