@@ -1,6 +1,6 @@
 # A first picture in the mesh
 
-**Decided.** A newcomer hands over its first picture as soon as it is whole and under a segment early. In a tight mesh it goes back half of the delay, on [standby](places.md). All figures are simulated, one run each.
+**Decided.** A newcomer hands over its first picture as soon as it is whole and under a segment early. In a tight mesh it starts with the newest segment, on [standby](places.md). All figures are simulated, one run each.
 
 **Problem.** A first picture took 2.1 s in a small `rtc-cup-final`, and 8.2 s in any tight mesh. These are the medians of a trace of the first, in ms from arrival:
 
@@ -21,6 +21,10 @@
 | Judge its links by the parents that it will have, not the seven that it starts with; and make half of a tracker's contacts the fastest of four, not of two | 1.75 to 1.63 s. The fastest of three was kept, for a more even spread, and was not measured alone |
 | `rtc-tight`: go back half of the delay, and wait for three whole bases | 8.2 to between 4.5 and 5.3 s |
 | and wait for only 70% of the second and third, with a place after 3 s | 3.7 s, and 4.5 s at the 99th percentile |
+
+**Going back in a tight mesh was withdrawn.** When 800 viewers joined `rtc-tight` in 12 s, 10 to 18 fell under 99% of the base. The first votes showed a cover of 2, so the crowd went back, fell behind together, and was queued.
+Meanwhile a third of the viewers took their parents' queues for a full download, and those that seemed narrow shed parents. Now, under a cover of 2.5, a newcomer hurries only if its own links are roomy, and only the origin's children shed parents.
+At most one viewer then fell under 99%, on five seeds, and a first picture takes 7.7 s again. Hurrying whenever the votes and the links agree kept 3.8 s, but left up to 11 under 99%.
 
 **Not kept.** Three requests at first, not two, gained 0.08 s at most, and would let a greedy child take half as much again from each new parent. Dialling nine parents at once, not six, gained nothing.
 Contacts that all lean to fast viewers made the first connection 90 ms slower.

@@ -44,9 +44,16 @@ func (p *Peer) ownRoom() admission.Room {
 // joinTrips is about how many round trips a newcomer needs before it can ask for anything: to a tracker, and then to a parent.
 const joinTrips = 11
 
-// starting reports whether the viewer is hurrying to its first picture.
+// surelyRoomy is more cover than most votes in a tight mesh show, even in a rush.
+const surelyRoomy = 2.5
+
+// roomy reports whether the mesh can afford haste. Under surelyRoomy, a newcomer's own links must bear that out.
+func (p *Peer) roomy() bool { return p.room() > surelyRoomy || p.ownRoom().Roomy() }
+
+// starting reports whether the viewer is hurrying to its first picture. In a tight mesh it does not: a crowd
+// that went back for old segments would keep the young ones from spreading, and everyone would fall behind.
 func (p *Peer) starting(now mesh.Time) bool {
-	return (!p.playout.Started() || p.Sources.parent.Backs()) && now-p.joined < p.window.Format().Delay/2+joinTrips*p.trackers.RoundTrip() && p.room() > admission.SpareCover
+	return (!p.playout.Started() || p.Sources.parent.Backs()) && now-p.joined < p.window.Format().Delay/2+joinTrips*p.trackers.RoundTrip() && p.roomy()
 }
 
 func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
@@ -87,7 +94,7 @@ func (p *Peer) means(now mesh.Time) quality.Means {
 
 func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 	return playout.Place{
-		Aim: p.aim(), Since: p.gate.Since(), Full: p.gate.Full(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.room().Roomy(),
+		Aim: p.aim(), Since: p.gate.Since(), Full: p.gate.Full(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.roomy(),
 		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
 		CutOff: p.tide.CutOffAt(), Backed: p.Sources.parent.Backs(), Stocking: p.Sources.parent.Stocking(), HeldOut: p.Sources.parent.Stats().AllFull && p.parents.Alive(now) == 0,
 	}
@@ -121,8 +128,10 @@ const hollowPatience = 3 * time.Second
 
 // forNeighbours lends its result, until the next call.
 func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
+	// In a tight mesh, parents' own queues look like a narrow download, and without the origin a few parents could not supply the base.
+	narrow := p.downlink.Narrow() && (p.room() > surelyRoomy || p.parents.Has(mesh.Origin))
 	p.view = neighbours.Situation{
-		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Narrow: p.downlink.Narrow(),
+		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Narrow: narrow,
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}
