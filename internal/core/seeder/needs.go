@@ -72,6 +72,27 @@ func (s *Seeder) poll() {
 		}
 	}
 	s.findClaimers()
+	if s.starving() {
+		for i := range s.seeds {
+			s.seeds[i].open &= s.seeds[i].blocks(1)
+		}
+	}
+}
+
+// starving reports whether so many children need one late base that no other layer is to be offered.
+func (s *Seeder) starving() bool {
+	for i := 0; i < len(s.seeds) && s.seeds[i].late; i++ {
+		weight := 0.0
+		for _, n := range s.needy {
+			if n.seed == &s.seeds[i] {
+				weight += n.child.Weight
+			}
+		}
+		if s.seeds[i].spread && weight > lostShare*s.wanting[0] {
+			return true
+		}
+	}
+	return false
 }
 
 // need is a child that needs some of a segment's base.

@@ -260,3 +260,9 @@ func TestSimulatedTwoFastViewersEmptyTheQueue(t *testing.T) {
 	t.Parallel()
 	holdTo(t, "two-fast-late", 8, "cover_min>=2.5", nobodyShort)
 }
+
+// There is not quite upload enough for them all. An origin that went on sending upper layers left them a quarter of the base.
+func TestSimulatedOriginSendsNoUpperLayerWhileMostOfItsChildrenStarve(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "strict-majority", 3, "base_on_time>=0.75")
+}
