@@ -447,6 +447,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-91](base-91.md) | A viewer that lost its parents for seconds stayed in a full relay's queue, beside an idle origin. |
 | [base-92](base-92.md) | A mend to that let the page flood a narrow line, and was taken out. |
 | [base-100](base-100.md) | Newcomers miss what the origin's disk has damaged, though others hold it. |
+| [base-110](base-110.md) | **Open.** What the new mesh made worse for small audiences, and the two faults of that kind that were mended. |
 | [base-70](base-70.md) | After an outage, a full mesh cost those who were there first their picture. Now those who bring least ask behind them. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |

@@ -110,3 +110,8 @@ A later run of 100,000 seeds failed on two. One origin crashed after saving a se
 To sign it then is not safe, since the original disk may have lost it and used the number. So a disk in doubt now refuses such a repeat.
 
 On the last code, 4283af1, seeds 600,000 to 699,999 all pass. That takes about 100 minutes of one core.
+
+## Standing in turn
+
+With election times drawn at random, a frozen leader of three held a segment back by over 700 ms on 22 of 200 simulated seeds, and by over 1.5 s on two: the votes had split once or twice.
+Members now stand in the order of their list, 50 ms apart. None of those seeds is then over 600 ms (`TestSimulatedLossOfALeaderTakesOneElection`).

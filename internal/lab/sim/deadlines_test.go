@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"testing"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 )
@@ -75,11 +74,8 @@ func TestSimulatedBrowsersFarFromEveryoneGetTheBase(t *testing.T) {
 	}
 }
 
-// The test above fails on about two seeds in five.
 func TestSimulatedEveryFarBrowserSoonHasAPicture(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "time-6", `viewers are under 99%`) {
-		return
-	}
+	t.Parallel()
 	for seed := int64(21); seed <= 36 && !t.Failed(); seed++ {
 		got := scoreExtra(t, "far", func(s *scenario.Scenario) { s.Network.Wire, s.Seed = scenario.WebRTC, seed })
 		if n := got.Figures["viewers_under_99"]; n > 0 {
