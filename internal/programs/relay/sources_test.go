@@ -44,12 +44,17 @@ func (n oneName) Fetch(url string, limit int, done func(transport.Reply)) func()
 
 func TestAViewerLosesNoTimeAtTheFullServersOfAName(t *testing.T) {
 	link := broadcast(t)
+	var servers []running
 	for range 3 {
-		start(t, &link, 0.25) // a place each
+		servers = append(servers, start(t, &link, 0.25)) // a place each
 	}
 	relays := link.Relays
 	link.Relays = relays[:1]
 	for i := range relays {
+		// A viewer that has moved from one server to another holds both places for some seconds.
+		await(t, "each viewer to hold one place", func() bool {
+			return servers[0].Health().Children+servers[1].Health().Children+servers[2].Health().Children == i
+		})
 		f := &firewalled{Stack: must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))}
 		f.blocked.Store(true)
 		f.viewer = viewer.Join(oneName{f, relays}, link, peer.Config{}, f)
@@ -58,7 +63,7 @@ func TestAViewerLosesNoTimeAtTheFullServersOfAName(t *testing.T) {
 		if await(t, "a place", func() bool { return f.relay() == relays[0] }); time.Since(came) > 3*time.Second {
 			t.Errorf("viewer %d waited %v", i, time.Since(came))
 		}
-		f.watch(t, 1)
+		await(t, "a picture", func() bool { return slices.Contains(f.played(), 1) }) // it may skip the next, which is relay-103
 	}
 }
 
