@@ -66,6 +66,7 @@ func TestAPageWhoseScriptsBreakOffFetchesThemAgain(t *testing.T) {
 	}{{"/", false}, {"/", true}, {"layermesh-player.js", false}, {"layermesh-player.js", true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			var asked atomic.Int32
+			begun := make(chan struct{})
 			files := http.FileServer(http.Dir(siteFolder))
 			if c.file == "/" { // the origin's own page, which ends with the player's script
 				files = web.Handler()
@@ -81,6 +82,11 @@ func TestAPageWhoseScriptsBreakOffFetchesThemAgain(t *testing.T) {
 				w.Write(whole.Body.Next(whole.Body.Len() / 2))
 				if w.(http.Flusher).Flush(); c.freezes {
 					<-r.Context().Done()
+				} else if c.file == "/" { // a page that breaks off before any of it has run can only be reloaded
+					select {
+					case <-begun:
+					case <-r.Context().Done():
+					}
 				}
 				panic(http.ErrAbortHandler)
 			}))
@@ -90,6 +96,8 @@ func TestAPageWhoseScriptsBreakOffFetchesThemAgain(t *testing.T) {
 			b.before(`window.expected = (e) => e.target.matches?.("link, script") || e.error instanceof SyntaxError`)
 			eval[any](b, fmt.Sprintf("location = %q", link)) // Navigate would wait for the page to load
 			eventually(t, "a request", func() bool { return asked.Load() > 0 })
+			b.until(`document.querySelector("layermesh-player")?.hasAttribute("src")`)
+			close(begun)
 			b.until("window.player?.stats?.received")
 		})
 	}

@@ -303,8 +303,8 @@ func TestATopLayerWithNoVideoLeavesThoseBelowIt(t *testing.T) {
 			b := newLoneTab(t).film(o.link)
 			b.until(`reported.some((s) => s.layers > 1 || s.reason == "undecodable" || s.reason == "no_video")`) // it has climbed
 			b.awaitSegments(5)
-			b.insist(`reported.every((s) => s.reason != "no_video")`,
-				`reported.some((s) => `+c.want+` && presented.some((f) => f.Seq == s.seq))`)
+			b.until(`reported.some((s) => ` + c.want + ` && presented.some((f) => f.Seq == s.seq))`) // it may have climbed only to the second
+			b.insist(`reported.every((s) => s.reason != "no_video")`)
 		})
 	}
 }
