@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -18,6 +19,8 @@ func FreeAddress(t testing.TB, scheme string) string {
 	host := "127.0.0.1:0"
 	if runtime.GOOS == "linux" { // where it can have a host of its own, so that no other test's connection takes its port
 		host = fmt.Sprintf("127.%d.%d.%d:0", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+		syscall.ForkLock.RLock() // or a process that is being started could hold the port for a moment after it is closed
+		defer syscall.ForkLock.RUnlock()
 	}
 	if scheme == "srt" || scheme == "udp" {
 		c, err := net.ListenPacket("udp", host)
