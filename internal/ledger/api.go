@@ -137,4 +137,5 @@ type Amendment struct {
 	Topic       stream.Topic
 	Body        []byte // nil leaves the bulletin as it is
 	Replaces    uint64 // the version that the body was made from, or 0 if there was none
+	Order       *Order `json:",omitzero"` // if set, in place of all the rest
 }

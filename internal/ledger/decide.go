@@ -84,6 +84,8 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		err = fmt.Errorf("%w: it is left over from an earlier run", ErrOverdue)
 	case s.lost():
 		err = ErrLost
+	case !s.Programme.OnAir():
+		err = ErrOffAir
 	default:
 		e, err = l.place(now, f, r)
 	}
@@ -210,6 +212,9 @@ func (l *Ledger) pause(now mesh.Time) *entry {
 
 // amend returns the entry for what is still to be done of an amendment, with errWait, or else the answer to it.
 func (l *Ledger) amend(now mesh.Time, a *Amendment) (*entry, error) {
+	if a.Order != nil {
+		return l.obey(now, a.Order)
+	}
 	m := &l.member
 	s, e := &m.book.now, &entry{}
 	if a.Add != "" && a.Remove != "" || a.Topic >= stream.Topics || len(a.Body) > stream.MaxBulletinLen {
@@ -221,7 +226,7 @@ func (l *Ledger) amend(now mesh.Time, a *Amendment) (*entry, error) {
 		} else if was.Version != a.Replaces {
 			return nil, ErrReplaced
 		}
-		e.Bulletin = &bulletin{a.Topic, max(was.Version+1, uint64(max(m.clock.time(now).Milliseconds(), 0))), a.Body}
+		e.Bulletin = was.replaced(m.clock.time(now), a.Body)
 	}
 	if a.Add != "" && !slices.Contains(s.Members, a.Add) {
 		e.Add = a.Add

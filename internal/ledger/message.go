@@ -92,7 +92,7 @@ type answered struct {
 }
 
 // refusals are the errors that keep their identity on the way from the leader. Any other counts as the first.
-var refusals = []error{ErrBusy, ErrInvalid, ErrConflict, ErrOverdue, ErrCovered, ErrReplaced, ErrMissing, ErrEarly, ErrNoMajority, ErrLost, ErrDoubt, ErrDisk, ErrRival}
+var refusals = []error{ErrBusy, ErrInvalid, ErrConflict, ErrOverdue, ErrCovered, ErrReplaced, ErrMissing, ErrEarly, ErrNoMajority, ErrLost, ErrDoubt, ErrDisk, ErrRival, ErrOffAir}
 
 func newAnswered(id uint64, r Receipt, err error) answered {
 	if err == nil {

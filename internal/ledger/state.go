@@ -8,6 +8,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/programme"
 )
 
 // state is what the log has decided up to some entry. It has no video. Its
@@ -34,6 +35,8 @@ type state struct {
 	Jumped uint32 // the first number after the last jump
 
 	Bulletins []bulletin
+	Programme programme.Programme `json:",omitzero"`
+	Orders    []uint64            `json:",omitzero"` // the last that have changed that
 }
 
 // turn describes the feed of the last new segment.
@@ -63,6 +66,11 @@ type bulletin struct {
 	Body    []byte
 }
 
+// replaced returns the bulletin that follows this one, at a time.
+func (b bulletin) replaced(now mesh.Time, body []byte) *bulletin {
+	return &bulletin{b.Topic, max(b.Version+1, uint64(max(now.Milliseconds(), 0))), body}
+}
+
 // entry is one step of the log. The leader makes each from the state that all before it have left, so none can fail.
 type entry struct {
 	At     mesh.Time     // when it was made, or if the leader did not have the time, one that had surely passed
@@ -78,6 +86,9 @@ type entry struct {
 	Add      string    `json:",omitzero"`
 	Remove   string    `json:",omitzero"`
 	Bulletin *bulletin `json:",omitzero"`
+
+	Order     uint64               `json:",omitzero"`
+	Programme *programme.Programme `json:",omitzero"` // after that order
 }
 
 // doubt is proof that something was signed which the log does not have.
@@ -122,6 +133,7 @@ func (s state) apply(e *entry, keep int) state {
 	if b := e.Bulletin; b != nil {
 		s.Bulletins = append(slices.DeleteFunc(slices.Clone(s.Bulletins), func(old bulletin) bool { return old.Topic == b.Topic }), *b)
 	}
+	s.applyProgramme(e)
 	return s
 }
 

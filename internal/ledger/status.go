@@ -6,6 +6,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/programme"
 )
 
 // stuckAfter is how long a save may take before the disk counts as failing.
@@ -33,6 +34,8 @@ type Status struct {
 	Paused bool          // a notice has been signed since
 	Jumped uint32        // the first number after the last jump, or 0
 	Reused uint32        // one that has been found, since the start, to have been signed twice, or 0
+
+	Programme programme.Programme // the whole of it, past matches too
 
 	Turn  string // the feed that the last new segment came from
 	Feeds []Feed // those that have lately called on the leader, most recent last
@@ -65,7 +68,7 @@ func (l *Ledger) Status(now mesh.Time) Status {
 		Problem: l.problem(now), Serving: m.raft != nil && !s.Doubt && !l.rival, Damage: l.damage,
 		Time: m.clock.time(now), Clock: m.clock.name(), Timed: m.clock.set,
 		Format: s.format(l.cfg.Format), Last: s.Last, Fed: s.Turn.Taken, Paused: s.Paused != 0, Jumped: s.Jumped, Reused: l.reused,
-		Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(),
+		Programme: s.Programme, Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(),
 	}
 	leader, led := m.leader()
 	if p := m.peers[leader]; led && p != nil {

@@ -1,0 +1,184 @@
+package programme
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"layermesh/internal/core/mesh"
+)
+
+// Limits, which keep the ledger's state and the bulletin small.
+const (
+	MaxTitle     = 120 // characters
+	MaxScheduled = 100
+	MaxEnded     = 500 // the oldest are then forgotten
+
+	// A start time further off than these is a slip of the finger.
+	furthestAhead = 2 * 366 * 24 * time.Hour
+	furthestBack  = time.Hour
+)
+
+// Action is what an order does.
+type Action string
+
+// The actions.
+const (
+	Schedule Action = "schedule" // adds a match, with a Title and a Planned time
+	Change   Action = "change"   // gives a match another Title, or if it has not started, another Planned time
+	Cancel   Action = "cancel"   // removes a scheduled match
+	Start    Action = "start"    // puts a match on air: the one named, or a new one with the Title, or else the next
+	End      Action = "end"      // takes the live match off air; if one is named, it must be that one
+)
+
+// Order is one of the operator's changes.
+type Order struct {
+	Action  Action
+	Match   uint32    `json:",omitzero"`
+	Title   string    `json:",omitzero"`
+	Planned mesh.Time `json:",omitzero"`
+}
+
+// Air is how the broadcast stands when an order is carried out.
+type Air struct {
+	Now   mesh.Time
+	Last  uint32    // the newest segment, or 0
+	Began mesh.Time // when the first was made
+	Until mesh.Time // when the newest leaves viewers' screens
+}
+
+// Obey returns the programme after an order, or says in a sentence for the operator why that cannot be.
+func (p Programme) Obey(o Order, air Air) (Programme, error) {
+	air.Now, o.Planned, o.Title = air.Now.Truncate(time.Millisecond), o.Planned.Truncate(time.Millisecond), strings.TrimSpace(o.Title)
+	if err := o.check(air.Now); err != nil {
+		return p, err
+	}
+	next := Programme{slices.Clone(p.Matches), p.Count}
+	// Whatever went out before there was a programme becomes its first match. If that is still going out, only an End stops it.
+	if p.Count == 0 && air.Last > 0 {
+		next.add(Match{State: Live, Start: air.Began, First: 1})
+		if air.Until <= air.Now && o.Action != End {
+			next.Matches[0].end(air, air.Until)
+		}
+	}
+	if err := next.apply(o, air); err != nil {
+		return p, err
+	}
+	slices.SortStableFunc(next.Matches, func(a, b Match) int {
+		if a.State == Scheduled && b.State == Scheduled {
+			return cmp.Compare(a.Planned, b.Planned)
+		}
+		return cmp.Compare(b.State, a.State)
+	})
+	next.Matches = next.Matches[max(next.ended()-MaxEnded, 0):]
+	return next, nil
+}
+
+func (o Order) check(now mesh.Time) error {
+	titled, timed := o.Title != "", o.Planned != 0
+	switch {
+	case !slices.Contains([]Action{Schedule, Change, Cancel, Start, End}, o.Action):
+		return fmt.Errorf("%.40q is not an action; use schedule, change, cancel, start or end", o.Action)
+	case utf8.RuneCountInString(o.Title) > MaxTitle:
+		return fmt.Errorf("the title has %d characters; keep it to %d", utf8.RuneCountInString(o.Title), MaxTitle)
+	case !isLine(o.Title):
+		return errors.New("the title must be one line of UTF-8 text, with no control characters")
+	case o.Action == Schedule && (!titled || !timed || o.Match != 0):
+		return errors.New("to schedule a match, give its title and its start time, and no number")
+	case o.Action == Change && (o.Match == 0 || !titled && !timed):
+		return errors.New("to change a match, give its number, and a new title or start time")
+	case o.Action == Cancel && (o.Match == 0 || titled || timed):
+		return errors.New("to cancel a match, give only its number")
+	case o.Action == Start && (timed || titled && o.Match != 0):
+		return errors.New("to start a match, give either its number or a title, and no start time")
+	case o.Action == End && (titled || timed):
+		return errors.New("to end a match, give no title or start time")
+	case timed && o.Planned < now-furthestBack:
+		return errors.New("that start time has passed; check its date and its time zone")
+	case timed && o.Planned > now+furthestAhead:
+		return errors.New("that start time is over two years away; check its date")
+	}
+	return nil
+}
+
+// isLine reports whether text is safe to print: it can neither move a terminal's cursor nor begin another line.
+// A decoder leaves U+FFFD for bytes that were not UTF-8, so that is refused too.
+func isLine(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool {
+		return unicode.IsControl(r) || r == utf8.RuneError || r == '\u2028' || r == '\u2029'
+	})
+}
+
+func (p *Programme) apply(o Order, air Air) error {
+	named, live := slices.IndexFunc(p.Matches, func(m Match) bool { return m.ID == o.Match }), p.first(Live)
+	if o.Match != 0 && named < 0 {
+		return fmt.Errorf("there is no match %d", o.Match)
+	}
+	renames := o.Action == Change && o.Planned == 0
+	if m, _ := p.at(named); m.State == Ended && !renames {
+		return fmt.Errorf("match %d has already ended", m.ID)
+	} else if m.State == Live && !renames && o.Action != End {
+		return fmt.Errorf("match %d has already started", m.ID)
+	}
+	switch o.Action {
+	case Schedule:
+		if next := p.first(Scheduled); next >= 0 && len(p.Matches)-next >= MaxScheduled {
+			return fmt.Errorf("%d matches are scheduled, which is the most; add this one once another has been played", MaxScheduled)
+		}
+		p.add(Match{Title: o.Title, State: Scheduled, Planned: o.Planned})
+	case Change:
+		m := &p.Matches[named]
+		m.Title, m.Planned = cmp.Or(o.Title, m.Title), cmp.Or(o.Planned, m.Planned)
+	case Cancel:
+		p.Matches = slices.Delete(p.Matches, named, named+1)
+	case Start:
+		if m, is := p.at(live); is && m.Title != "" {
+			return fmt.Errorf("match %d is live; end it first", m.ID)
+		} else if is {
+			p.Matches[live].end(air, max(air.Now, air.Until))
+		}
+		if o.Title != "" {
+			named = p.add(Match{Title: o.Title})
+		} else if named < 0 {
+			named = p.first(Scheduled)
+		}
+		if named < 0 {
+			return errors.New("no match is scheduled; give a title to start one now")
+		}
+		p.Matches[named].State, p.Matches[named].Start = Live, air.Now
+	case End:
+		if live < 0 || named >= 0 && named != live {
+			return errors.New("only a match that is live can be ended")
+		}
+		p.Matches[live].end(air, max(air.Now, air.Until))
+	}
+	return nil
+}
+
+// add returns the new match's place.
+func (p *Programme) add(m Match) int {
+	p.Count++
+	m.ID = p.Count
+	p.Matches = append(p.Matches, m)
+	return len(p.Matches) - 1
+}
+
+func (m *Match) end(air Air, at mesh.Time) {
+	if m.State, m.End = Ended, at; m.First > 0 {
+		m.Last = air.Last
+	}
+}
+
+// Fed returns the programme after a new segment.
+func (p Programme) Fed(seq uint32) Programme {
+	if i := p.first(Live); i >= 0 && p.Matches[i].First == 0 {
+		p.Matches = slices.Clone(p.Matches)
+		p.Matches[i].First = seq
+	}
+	return p
+}

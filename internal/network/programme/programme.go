@@ -1,0 +1,108 @@
+// Package programme says what is on a channel: its matches, past, live and to come.
+//
+// The ledger keeps the whole [Programme], and changes it by an [Order]. Viewers are sent only its
+// [Programme.Bill], as the body of the [stream.Programme] bulletin. The page links this package, so it must stay small.
+package programme
+
+import (
+	"slices"
+
+	"layermesh/internal/core/mesh"
+)
+
+// State is where a match stands.
+type State uint8
+
+// The states, in the order that a match goes through them.
+const (
+	Scheduled State = iota + 1
+	Live
+	Ended
+)
+
+// String returns the state's name, or "" for the zero State.
+func (s State) String() string { return [...]string{"", "scheduled", "live", "ended"}[s] }
+
+// Match is one item of the programme. Its times are on the broadcast's clock, in whole milliseconds from the Unix epoch.
+type Match struct {
+	ID    uint32 // from 1, and never used again
+	Title string // as the operator typed it; empty for what was on air before there was a programme
+	State State
+
+	Planned mesh.Time // when it is or was to start; 0 if it was never scheduled
+	Start   mesh.Time // when the operator started it
+	// End is when its last picture leaves viewers' screens, which is about a delay after the operator ended it.
+	End mesh.Time
+
+	// First is the number of its first segment, or 0 while it has had none.
+	// Last is that of its last segment, or 0 until it has ended with any.
+	First, Last uint32
+}
+
+// Has reports whether a segment is the match's.
+func (m Match) Has(seq uint32) bool {
+	return m.First > 0 && seq >= m.First && (m.State == Live || seq <= m.Last)
+}
+
+// Programme is a channel's matches. Its zero value is that of a channel that has never had one, and broadcasts whatever it is fed.
+// Copies share the slice, so it is replaced, and never changed.
+type Programme struct {
+	// Matches has those that have ended, oldest first, then any that is live, then those that are scheduled, soonest first.
+	Matches []Match
+	// Count is the last ID that was given.
+	Count uint32
+}
+
+// OnAir reports whether video is to go out.
+func (p Programme) OnAir() bool { return p.Count == 0 || p.first(Live) >= 0 }
+
+// Find returns the match that has an ID.
+func (p Programme) Find(id uint32) (Match, bool) {
+	return p.at(slices.IndexFunc(p.Matches, func(m Match) bool { return m.ID == id }))
+}
+
+// Live returns the match that is live.
+func (p Programme) Live() (Match, bool) { return p.at(p.first(Live)) }
+
+// Next returns the scheduled match that is soonest.
+func (p Programme) Next() (Match, bool) { return p.at(p.first(Scheduled)) }
+
+// Latest returns the match that ended last.
+func (p Programme) Latest() (Match, bool) { return p.at(p.ended() - 1) }
+
+func (p Programme) first(s State) int {
+	return slices.IndexFunc(p.Matches, func(m Match) bool { return m.State == s })
+}
+
+// ended returns how many matches have.
+func (p Programme) ended() (n int) {
+	for n < len(p.Matches) && p.Matches[n].State == Ended {
+		n++
+	}
+	return n
+}
+
+func (p Programme) at(i int) (Match, bool) {
+	if i < 0 {
+		return Match{}, false
+	}
+	return p.Matches[i], true
+}
+
+// Bill returns the part that viewers need: the match that ended last, the one that is live, and the next.
+func (p Programme) Bill() Programme {
+	end := len(p.Matches)
+	if next := p.first(Scheduled); next >= 0 {
+		end = next + 1
+	}
+	return Programme{p.Matches[max(p.ended()-1, 0):end], p.Count}
+}
+
+// Seen returns the programme as it stands on viewers' screens at a time: a match is live there until its last picture has been shown.
+func (p Programme) Seen(now mesh.Time) Programme {
+	if i := p.ended() - 1; i >= 0 && now < p.Matches[i].End {
+		p.Matches = slices.DeleteFunc(slices.Clone(p.Matches), func(m Match) bool { return m.State == Live })
+		p.Matches[i].State = Live
+	}
+	return p
+}
