@@ -3,6 +3,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -84,6 +85,37 @@ func TestAGroupChangesItsLeaderOverALineThatIsSeveralTimesTheStream(t *testing.T
 			if lead := w.leastLead(2); w.audit.last < 22 || lead < w.format.Delay-2*sec {
 				t.Errorf("at %v Mbps and a phase of %v, %d of 24 went out, and one had %v to spread", mbps, phase, w.audit.last, lead)
 			}
+		}
+	}
+}
+
+// Its beacons get through, so the member is in touch with the others all the while.
+func TestAMemberOnALineSlowerThanTheStreamWithdrawsUntilItHasCaughtUp(t *testing.T) {
+	for _, mbps := range []float64{0.3, 3} {
+		w := newWorld(1, 3, ledger.WithLadder(stream.Format{Segment: sec, Delay: 8 * sec}))
+		w.startAll()
+		w.run(sec)
+		w.feedInFull(4)
+		slow := w.follower()
+		w.limitLines(mbps * 1e6)
+		limit := w.tap
+		w.tap = func(from, to string, message []byte) bool { return to == slow.cfg.Self && limit(from, to, message) }
+		for second := range 15 {
+			w.feedInFull(1)
+			for _, n := range w.nodes {
+				s := n.status()
+				if fit := s.Problem == nil && s.Serving; fit && s.Last.Seq+2 < w.audit.last || !fit && n != slow {
+					t.Fatalf("at %v Mbps, after %d s, %s is at %d of %d, and says: %v", mbps, second, n.cfg.Self, s.Last.Seq, w.audit.last, s.Problem)
+				}
+			}
+		}
+		if s := slow.status(); !errors.Is(s.Problem, ledger.ErrCatchingUp) || s.Serving {
+			t.Errorf("at %v Mbps, it is at %d of %d, and says: %v", mbps, s.Last.Seq, w.audit.last, s.Problem)
+		}
+		w.tap = nil
+		w.feedInFull(3)
+		if s := slow.status(); s.Problem != nil || !s.Serving || s.Last.Seq != w.audit.last {
+			t.Errorf("with its line of %v Mbps mended, it is at %d of %d, and says: %v", mbps, s.Last.Seq, w.audit.last, s.Problem)
 		}
 	}
 }

@@ -35,6 +35,7 @@ type member struct {
 	feeds       func() []Feed // for a leader's beacons
 
 	catching catchUp
+	lag      lag
 	raft     *consensus // nil until it has caught up
 	resigned bool
 	applied  func(mesh.Time, *entry) // is told of each entry that is committed from then on
@@ -53,7 +54,7 @@ type member struct {
 // begin sets the member to catch up.
 func (m *member) begin(now mesh.Time) {
 	m.boot, m.token = m.rng.Uint64(), m.rng.Uint64()
-	m.raft, m.catching, m.waiting, m.inJob, m.nextBeacon = nil, catchUp{}, nil, nil, now
+	m.raft, m.catching, m.lag, m.waiting, m.inJob, m.nextBeacon = nil, catchUp{}, nil, nil, nil, now
 }
 
 // alone reports whether the group has no other member.
@@ -148,8 +149,12 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 	if b.Echo.Boot == m.boot {
 		p.roundTrip = max(now-b.Echo.Sent-b.Held, 0)
 	}
+	fellow := b.Log.Epoch == own.Epoch && slices.Contains(m.book.now.Members, from)
+	if fellow {
+		m.lag.heard(now, b.Log.Applied)
+	}
 	guessing := m.clock.rename && m.leads() // its guess may be in the log already
-	if b.Echo.Boot == m.boot && !guessing && b.Log.Epoch == own.Epoch && b.Clock == m.clock.of && slices.Contains(m.book.now.Members, from) {
+	if b.Echo.Boot == m.boot && !guessing && fellow && b.Clock == m.clock.of {
 		if b.TimeSet && m.clock.rename {
 			m.clock.set, m.clock.rename = false, false // there was no need to guess
 		}

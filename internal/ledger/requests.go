@@ -172,6 +172,8 @@ func (l *Ledger) obstacle(now mesh.Time) error {
 		return ErrCatchingUp
 	case !m.hasMajority(now):
 		return ErrNoMajority
+	case m.behind(now):
+		return errBehind
 	}
 	return nil
 }

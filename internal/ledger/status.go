@@ -65,7 +65,7 @@ func (l *Ledger) Status(now mesh.Time) Status {
 	m := &l.member
 	s := &m.book.now
 	st := Status{
-		Problem: l.problem(now), Serving: m.raft != nil && !s.Doubt && !l.rival, Damage: l.damage,
+		Problem: l.problem(now), Serving: m.raft != nil && !m.behind(now) && !s.Doubt && !l.rival, Damage: l.damage,
 		Time: m.clock.time(now), Clock: m.clock.name(), Timed: m.clock.set,
 		Format: s.format(l.cfg.Format), Last: s.Last, Fed: s.Turn.Taken, Paused: s.Paused != 0, Jumped: s.Jumped, Reused: l.reused,
 		Programme: s.Programme, Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(),
@@ -109,6 +109,8 @@ func (l *Ledger) problem(now mesh.Time) error {
 		return ErrCatchingUp
 	case 1+m.peers.running(now, s.Members) < majority(s.Members):
 		return ErrNoMajority
+	case m.behind(now):
+		return errBehind
 	case s.lost():
 		return ErrLost
 	case s.Doubt:
