@@ -12,11 +12,16 @@ import (
 	"layermesh/internal/programs/origin"
 )
 
-// groupCmd acts on the origin of this machine. Its subcommands are given it, for the settings.
-type groupCmd struct {
+// originFlags lead a command to the origin of this machine.
+type originFlags struct {
 	Config string  `short:"c" placeholder:"FILE" help:"The origin's settings (default: /etc/layermesh/origin.toml, if it is there)."`
 	Data   *string `placeholder:"DIR" help:"Its data folder (default: as in the settings)."`
 	Origin string  `placeholder:"URL" help:"Its admin address (default: as in the settings)."`
+}
+
+// groupCmd acts on the origin of this machine. Its subcommands are given it, for the settings.
+type groupCmd struct {
+	originFlags `embed:""`
 
 	New     groupNewCmd     `cmd:"" help:"Make the key, tokens and name of a group's new broadcast, on one of its machines."`
 	Export  groupExportCmd  `cmd:"" help:"Print the broadcast's key, tokens and name, for another member to import. Keep them secret."`
@@ -28,7 +33,7 @@ type groupCmd struct {
 	Alone   groupAloneCmd   `cmd:"" help:"Go on with this member alone, when a majority is gone for good. Some segment numbers are passed over."`
 }
 
-func (c *groupCmd) settings() (origin.Config, error) {
+func (c *originFlags) settings() (origin.Config, error) {
 	if _, err := os.Stat(packagedConfig); err == nil && c.Config == "" && c.Data == nil {
 		c.Config = packagedConfig
 	}

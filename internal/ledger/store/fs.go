@@ -85,7 +85,7 @@ type Dir struct {
 // OpenDir makes the folder if need be, and locks it. The operating system
 // lifts the lock when the process ends, however it ends.
 func OpenDir(path string) (*Dir, error) {
-	if err := makeDir(filepath.Clean(path)); err != nil {
+	if err := MakeDir(filepath.Clean(path)); err != nil {
 		return nil, err
 	}
 	d := &Dir{path: path}
@@ -102,13 +102,13 @@ func OpenDir(path string) (*Dir, error) {
 // Peek returns a folder that may be another process's. It is only for reading, and is not to be closed.
 func Peek(path string) *Dir { return &Dir{path: path} }
 
-// makeDir is os.MkdirAll, except that the new folders outlast a power cut.
-func makeDir(path string) error {
+// MakeDir is os.MkdirAll, except that the new folders outlast a power cut.
+func MakeDir(path string) error {
 	parent := filepath.Dir(path)
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
 		return err
 	}
-	if err := makeDir(parent); err != nil {
+	if err := MakeDir(parent); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(path, 0o700); err != nil {

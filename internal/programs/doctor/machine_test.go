@@ -63,7 +63,7 @@ func TestFiles(t *testing.T) {
 
 func TestDisk(t *testing.T) {
 	dir, cfg := t.TempDir(), origin.DefaultConfig()
-	if space, err := freeSpace(dir); space <= 0 || err != nil {
+	if space, err := store.Free(dir); space <= 0 || err != nil {
 		t.Errorf("%v bytes are free (%v)", space, err)
 	}
 	holding := func(bytes float64) func(string) (float64, error) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
@@ -34,7 +35,7 @@ func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 	}
 	cfg = cfg.Resolved()
 	checks := []Check{
-		{"disk", func(context.Context) Finding { return checkDisk(cfg, resumed, freeSpace) }},
+		{"disk", func(context.Context) Finding { return checkDisk(cfg, resumed, store.Free) }},
 		{"ffmpeg", func(ctx context.Context) Finding { return checkFFmpeg(ctx, encoder) }},
 		{"address", func(ctx context.Context) Finding {
 			return checkAddress(ctx, cfg, ownAddresses(), net.DefaultResolver.LookupNetIP)

@@ -56,6 +56,9 @@ func (f *follower) step() {
 	}
 	f.keep(news, st)
 	s.shelve(news)
+	if len(news.Segments) > 0 {
+		s.library.kept.Wake()
+	}
 	f.logChanges(news, st, ahead)
 	if !errors.Is(st.Problem, ledger.ErrNoMajority) {
 		f.majority = time.Now()

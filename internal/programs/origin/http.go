@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 
+	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
@@ -95,6 +96,7 @@ func (s *Server) adminHandler(ingestToken, adminToken string) http.Handler {
 	mux.Handle(ingest.Path, s.dashboard.WatchIngest(feed))
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle(controlPath, operatorsOnly(adminToken, s.controls()))
+	mux.Handle(archive.Path, operatorsOnly(adminToken, s.library.exports()))
 	mux.Handle("/", operatorsOnly(adminToken, s.dashboard))
 	if s.admin.guard == nil {
 		return mux

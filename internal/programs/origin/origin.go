@@ -58,6 +58,7 @@ type Server struct {
 	seeding    atomic.Pointer[seeding] // nil while it has no part in the mesh
 	serving    atomic.Bool             // it has the broadcast as it stands
 	objects    *objectserver.Server
+	library    *library
 	prober     *prober
 	dashboard  *dashboard.Dashboard
 
@@ -128,6 +129,7 @@ func (s *Server) start(o Options) error {
 		return err
 	}
 	s.openObjects()
+	s.library = openLibrary(s)
 	t, f := &tender{server: s}, &follower{server: s, bulletins: map[stream.Topic]stream.Bulletin{}}
 	s.onClose(s.leaveMesh)
 	f.step()

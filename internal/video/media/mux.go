@@ -77,27 +77,38 @@ func (m *Muxer) Mux(layers [][]byte) (Fragment, error) { return m.mux(layers, fa
 // MuxChunks is Mux for a fragment that its player may not get to the end of. Each chunk has a few pictures, and their sound.
 func (m *Muxer) MuxChunks(layers [][]byte) (Fragment, error) { return m.mux(layers, true) }
 
-func (m *Muxer) mux(layers [][]byte, chunked bool) (Fragment, error) {
-	video, sound, err := choose(layers)
-	if err != nil {
-		return Fragment{}, err
+// prepare returns a segment's tracks, with the pictures timed to come next, and how long those last.
+func (m *Muxer) prepare(layers [][]byte) (video, sound Track, length time.Duration, err error) {
+	if video, sound, err = choose(layers); err != nil {
+		return video, sound, 0, err
 	}
 	m.rate = cmp.Or(m.rate, sound.Scale)
-	packet := PacketSamples * soundScale / int64(sound.Scale)
-	header, err := marshal(fmp4.Init{Tracks: []*fmp4.InitTrack{
-		{ID: videoTrack, TimeScale: VideoScale, Codec: video.Codec},
-		{ID: soundTrack, TimeScale: m.rate, Codec: sound.Codec},
+	until := retime(video, m.sounded()-convert(int64(sound.Start), int64(sound.Scale), VideoScale), m.decoded)
+	sets, key := video.Codec.(*codecs.H264), video.Samples[0]
+	key.Payload = insert(key.Payload, isDelimiter, sets.SPS, sets.PPS)
+	return video, sound, time.Duration(until-m.decoded) * time.Second / VideoScale, nil
+}
+
+func (m *Muxer) header(video, sound codecs.Codec) ([]byte, error) {
+	return marshal(fmp4.Init{Tracks: []*fmp4.InitTrack{
+		{ID: videoTrack, TimeScale: VideoScale, Codec: video},
+		{ID: soundTrack, TimeScale: m.rate, Codec: sound},
 	}})
+}
+
+// packetOf returns how long one of a track's packets of sound lasts, in ticks of soundScale.
+func packetOf(sound Track) int64 { return PacketSamples * soundScale / int64(sound.Scale) }
+
+func (m *Muxer) mux(layers [][]byte, chunked bool) (Fragment, error) {
+	video, sound, length, err := m.prepare(layers)
 	if err != nil {
 		return Fragment{}, err
 	}
-
-	from, start := m.decoded, m.sounded()
-	until := retime(video, start-convert(int64(sound.Start), int64(sound.Scale), VideoScale), from)
-	sets, key := video.Codec.(*codecs.H264), video.Samples[0]
-	key.Payload = insert(key.Payload, isDelimiter, sets.SPS, sets.PPS)
-
-	f := Fragment{Init: header, Length: time.Duration(until-from) * time.Second / VideoScale}
+	header, err := m.header(video.Codec, sound.Codec)
+	if err != nil {
+		return Fragment{}, err
+	}
+	f, start, packet := Fragment{Init: header, Length: length}, m.sounded(), packetOf(sound)
 	for pictures, packets := video.Samples, sound.Samples; len(pictures) > 0; {
 		if len(f.Data) > 0 {
 			f.Cuts = append(f.Cuts, Cut{len(f.Data), time.Duration(m.sounded()-start) * time.Second / VideoScale, *m})
@@ -106,7 +117,7 @@ func (m *Muxer) mux(layers [][]byte, chunked bool) (Fragment, error) {
 		if chunked {
 			v, a = m.chunk(pictures, a, packet)
 		}
-		data, err := m.join(pictures[:v], packets[:a], packet)
+		data, err := marshal(m.join(pictures[:v], packets[:a], packet))
 		if err != nil {
 			return Fragment{}, err
 		}
@@ -133,7 +144,7 @@ func (m *Muxer) chunk(pictures []*fmp4.Sample, packets int, packet int64) (v, a 
 }
 
 // join puts pictures and sound next on the timeline.
-func (m *Muxer) join(pictures, packets []*fmp4.Sample, packet int64) ([]byte, error) {
+func (m *Muxer) join(pictures, packets []*fmp4.Sample, packet int64) fmp4.Part {
 	m.count++
 	samples := func() int64 { return convert(m.heard+decodeLead*soundScale/VideoScale, soundScale, int64(m.rate)) }
 	part := fmp4.Part{SequenceNumber: m.count, Tracks: []*fmp4.PartTrack{
@@ -148,7 +159,7 @@ func (m *Muxer) join(pictures, packets []*fmp4.Sample, packet int64) ([]byte, er
 		m.heard += packet
 		s.Duration = uint32(samples() - from)
 	}
-	return marshal(part)
+	return part
 }
 
 // IsVideo reports whether the lowest layers of a segment can be played.

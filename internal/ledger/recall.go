@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"fmt"
+	"os"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
+)
+
+// History is the committed segments that a ledger still had at one moment. It never changes, so any goroutine may use it.
+type History struct {
+	cfg   Config
+	state state
+}
+
+// History returns the last [Config.Keep] segments. A member that has yet to catch up has none.
+func (l *Ledger) History() History {
+	if l.member.raft == nil {
+		return History{}
+	}
+	return History{l.cfg, l.member.book.now}
+}
+
+// Numbers yields the segments' numbers in order.
+func (h History) Numbers(yield func(uint32) bool) {
+	for _, r := range h.state.Recent {
+		if !yield(r.Seq) {
+			return
+		}
+	}
+}
+
+// Read signs a segment again, from the ledger's folder, with the same bytes as before. The error is
+// [os.ErrNotExist] if its video has gone since, or if this member was away and never had it.
+func (h History) Read(fs store.FS, seq uint32) (stream.Segment, error) {
+	i, held := h.state.find(seq)
+	if !held {
+		return stream.Segment{}, os.ErrNotExist
+	}
+	r := h.state.Recent[i]
+	video, err := fs.Read(r.file())
+	if err != nil {
+		return stream.Segment{}, err
+	}
+	layers, whole := cut(video, r.Sizes)
+	if !whole || r.sum(video) != r.Sum {
+		return stream.Segment{}, fmt.Errorf("segment %d is damaged, or is still being saved", seq)
+	}
+	heading := r.receipt(h.state.Format).heading()
+	heading.Extras = r.Extras
+	return heading.Sign(h.cfg.Key, h.cfg.Name, layers)
+}
+
+// PeekProgramme returns the programme in a folder, which may be that of a running origin. It needs no key.
+func PeekProgramme(fs store.FS) (programme.Programme, error) {
+	var h head
+	data, err := fs.Read(HeadFile)
+	if err != nil {
+		return programme.Programme{}, err
+	} else if _, err := unpack(data, &h); err != nil || h.Version > headVersion || !h.Book.valid() {
+		return programme.Programme{}, fmt.Errorf("the file %q is damaged, or from a later release", HeadFile)
+	}
+	h.Book.open(1, nil)
+	return h.Book.tip().Programme, nil
+}

@@ -1,0 +1,13 @@
+package store
+
+import "golang.org/x/sys/windows"
+
+// Free returns the bytes that this user may still write in a folder.
+func Free(dir string) (float64, error) {
+	var free uint64
+	name, err := windows.UTF16PtrFromString(dir)
+	if err == nil {
+		err = windows.GetDiskFreeSpaceEx(name, &free, nil, nil)
+	}
+	return float64(free), err
+}

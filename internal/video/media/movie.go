@@ -1,0 +1,236 @@
+package media
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"io"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/abema/go-mp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+)
+
+const (
+	// movieType opens the file. dataHead follows it, and then the length of that box in 64 bits, since a match can pass 4 GB.
+	movieType = "\x00\x00\x00\x1cftyp" + "isom\x00\x00\x02\x00" + "isomavc1mp41"
+	dataHead  = "\x00\x00\x00\x01mdat"
+)
+
+// Movie writes segments as an ordinary MP4 file, with an index at its end, which players can seek in and editors can cut.
+// It has the same timeline as a [Muxer]'s. Its memory grows by about 2 kB for each segment.
+type Movie struct {
+	file         io.WriteSeeker
+	out          *bufio.Writer
+	size         uint64
+	muxer        Muxer
+	video, sound index
+	firstShown   int64 // in ticks of video
+}
+
+// NewMovie returns one that writes to an empty file.
+func NewMovie(file io.WriteSeeker) *Movie {
+	m := &Movie{file: file, out: bufio.NewWriterSize(file, 1<<20)}
+	m.write(binary.BigEndian.AppendUint64([]byte(movieType+dataHead), 0)) // which only fills the buffer
+	return m
+}
+
+// Length returns how long the segments so far last.
+func (m *Movie) Length() time.Duration {
+	return time.Duration(convert(m.muxer.sounded(), VideoScale, int64(time.Second)))
+}
+
+// Size returns the bytes so far.
+func (m *Movie) Size() int64 { return int64(m.size) }
+
+// Add appends the lowest layers of a segment: the pictures of the highest, and the sound of the base. After [ErrNotVideo] it can go on.
+func (m *Movie) Add(layers [][]byte) error {
+	video, sound, _, err := m.muxer.prepare(layers)
+	if err != nil {
+		return err
+	}
+	m.muxer.join(video.Samples, sound.Samples, packetOf(sound))
+	if m.video.codec == nil {
+		m.firstShown = max(int64(video.Samples[0].PTSOffset), 0)
+	}
+	if !reflect.DeepEqual(video.Codec, m.video.codec) || !reflect.DeepEqual(sound.Codec, m.sound.codec) {
+		header, err := m.muxer.header(video.Codec, sound.Codec)
+		if err != nil || m.video.describe(header, videoTrack, video.Codec) != nil || m.sound.describe(header, soundTrack, sound.Codec) != nil {
+			return ErrNotVideo
+		}
+	}
+	return cmp.Or(m.chunk(&m.video, video.Samples), m.chunk(&m.sound, sound.Samples))
+}
+
+func (m *Movie) chunk(x *index, samples []*fmp4.Sample) (err error) {
+	x.add(m.size, samples)
+	for _, s := range samples {
+		err = m.write(s.Payload) // the buffer repeats its first error
+	}
+	return err
+}
+
+func (m *Movie) write(data []byte) error {
+	n, err := m.out.Write(data)
+	m.size += uint64(n)
+	return err
+}
+
+// Finish writes the index. The file cannot be played without it.
+func (m *Movie) Finish() error {
+	if m.video.codec == nil {
+		return ErrNotVideo
+	}
+	// Whichever of the first picture and the first sound is the earlier begins the film.
+	begins := min(m.firstShown, decodeLead)
+	video, videoEnds := m.video.track(VideoScale, m.firstShown-begins, m.firstShown)
+	sound, soundEnds := m.sound.track(m.muxer.rate, decodeLead-begins, 0)
+	head := &mp4.Mvhd{
+		FullBox: wide, Timescale: VideoScale, DurationV1: max(videoEnds, soundEnds),
+		Rate: 1 << 16, Volume: 1 << 8, Matrix: m.video.head.Matrix, NextTrackID: soundTrack + 1,
+	}
+	var moov seekablebuffer.Buffer
+	if err := box(&mp4.Moov{}, box(head), video, sound)(mp4.NewWriter(&moov)); err != nil {
+		return err
+	}
+	dataLen := m.size - uint64(len(movieType))
+	if err := cmp.Or(m.write(moov.Bytes()), m.out.Flush()); err != nil {
+		return err
+	}
+	if _, err := m.file.Seek(int64(len(movieType+dataHead)), io.SeekStart); err != nil {
+		return err
+	}
+	return binary.Write(m.file, binary.BigEndian, dataLen)
+}
+
+// wide is the version of a box whose times have 64 bits. In 32, ticks of video would last five hours.
+var wide = mp4.FullBox{Version: 1}
+
+// index is the tables of one track. Each segment is a chunk.
+type index struct {
+	codec        codecs.Codec // the latest
+	descriptions []part       // of each codec in turn
+	head         *mp4.Tkhd
+	handler      part
+	kind         []part // what comes before the tables
+
+	ticks   int64
+	lengths []mp4.SttsEntry
+	delays  []mp4.CttsEntry
+	keys    []uint32
+	sizes   []uint32
+	chunks  []mp4.StscEntry
+	offsets []uint64
+}
+
+// describe takes what it can from the header of a fragmented file with the same codec.
+func (x *index) describe(header []byte, track int, codec codecs.Codec) error {
+	if reflect.DeepEqual(codec, x.codec) {
+		return nil
+	}
+	// An stsd has a version and a count before its entry.
+	const entryAt = boxHeadLen + 8
+	within := 0
+	x.codec, x.kind = codec, nil
+	_, err := mp4.ReadBoxStructure(bytes.NewReader(header), func(h *mp4.ReadHandle) (any, error) {
+		whole := header[h.BoxInfo.Offset:][:h.BoxInfo.Size]
+		switch h.BoxInfo.Type.String() {
+		case "trak":
+			if within++; within == track {
+				return h.Expand()
+			}
+		case "moov", "mdia", "minf", "stbl":
+			return h.Expand()
+		case "tkhd":
+			head, _, err := h.ReadPayload()
+			x.head, _ = head.(*mp4.Tkhd)
+			return nil, err
+		case "hdlr":
+			x.handler = copied(whole)
+		case "vmhd", "smhd", "dinf":
+			x.kind = append(x.kind, copied(whole))
+		case "stsd":
+			x.descriptions = append(x.descriptions, copied(whole[entryAt:]))
+		}
+		return nil, nil
+	})
+	return err
+}
+
+func (x *index) add(offset uint64, samples []*fmp4.Sample) {
+	x.offsets = append(x.offsets, offset)
+	x.chunks = append(x.chunks, mp4.StscEntry{FirstChunk: count32(x.offsets), SamplesPerChunk: count32(samples), SampleDescriptionIndex: count32(x.descriptions)})
+	for _, s := range samples {
+		x.ticks, x.sizes = x.ticks+int64(s.Duration), append(x.sizes, count32(s.Payload))
+		if !s.IsNonSyncSample {
+			x.keys = append(x.keys, count32(x.sizes))
+		}
+		if n := len(x.lengths); n == 0 || x.lengths[n-1].SampleDelta != s.Duration {
+			x.lengths = append(x.lengths, mp4.SttsEntry{SampleDelta: s.Duration})
+		}
+		if n := len(x.delays); n == 0 || x.delays[n-1].SampleOffsetV1 != s.PTSOffset {
+			x.delays = append(x.delays, mp4.CttsEntry{SampleOffsetV1: s.PTSOffset})
+		}
+		x.lengths[len(x.lengths)-1].SampleCount++
+		x.delays[len(x.delays)-1].SampleCount++
+	}
+}
+
+func count32[T any](s []T) uint32 { return uint32(len(s)) }
+
+// track returns the track's box, and when it ends. After a wait, it plays from one of its own ticks. The other times are in ticks of video.
+func (x *index) track(scale uint32, wait, from int64) (_ part, ends uint64) {
+	length := uint64(convert(x.ticks, int64(scale), VideoScale))
+	edits := []mp4.ElstEntry{{SegmentDurationV1: length, MediaTimeV1: from, MediaRateInteger: 1}}
+	if wait > 0 {
+		edits = slices.Insert(edits, 0, mp4.ElstEntry{SegmentDurationV1: uint64(wait), MediaTimeV1: -1, MediaRateInteger: 1})
+	}
+	tables := []part{
+		box(&mp4.Stsd{EntryCount: count32(x.descriptions)}, x.descriptions...),
+		box(&mp4.Stts{EntryCount: count32(x.lengths), Entries: x.lengths}),
+	}
+	if x.codec.IsVideo() {
+		tables = append(tables, box(&mp4.Ctts{FullBox: wide, EntryCount: count32(x.delays), Entries: x.delays}), box(&mp4.Stss{EntryCount: count32(x.keys), SampleNumber: x.keys}))
+	}
+	tables = append(tables,
+		box(&mp4.Stsc{EntryCount: count32(x.chunks), Entries: x.chunks}),
+		box(&mp4.Stsz{SampleCount: count32(x.sizes), EntrySize: x.sizes}),
+		box(&mp4.Co64{EntryCount: count32(x.offsets), ChunkOffset: x.offsets}))
+	x.head.Version, x.head.DurationV1 = wide.Version, uint64(wait)+length
+	return box(&mp4.Trak{},
+		box(x.head),
+		box(&mp4.Edts{}, box(&mp4.Elst{FullBox: wide, EntryCount: count32(edits), Entries: edits})),
+		box(&mp4.Mdia{},
+			box(&mp4.Mdhd{FullBox: wide, Timescale: scale, DurationV1: uint64(x.ticks), Language: [3]byte{'u', 'n', 'd'}}),
+			x.handler,
+			box(&mp4.Minf{}, append(x.kind, box(&mp4.Stbl{}, tables...))...))), x.head.DurationV1
+}
+
+// A part writes a box.
+type part func(*mp4.Writer) error
+
+func copied(data []byte) part {
+	return func(w *mp4.Writer) error {
+		_, err := w.Write(data)
+		return err
+	}
+}
+
+func box(b mp4.IImmutableBox, inner ...part) part {
+	return func(w *mp4.Writer) error {
+		if _, err := w.StartBox(&mp4.BoxInfo{Type: b.GetType()}); err != nil {
+			return err
+		}
+		_, err := mp4.Marshal(w, b, mp4.Context{})
+		for _, write := range inner {
+			err = cmp.Or(err, write(w))
+		}
+		_, ended := w.EndBox()
+		return cmp.Or(err, ended)
+	}
+}
