@@ -87,7 +87,7 @@ func (m *Member) Post(_ mesh.Time, b stream.Bulletin) {
 	if news, _ := m.bulletins.Post(m.stream, b); news { // the ledger's own is never forged
 		m.tell(frameOf((*wire.Bulletin)(&b)), m.lone...)
 		if list, err := servers.Decode(b.Body); b.Topic == stream.Servers && err == nil {
-			m.Tracker.Members = len(list.Addresses(servers.Member))
+			m.Tracker.Follow(list)
 			m.listed = nil
 			for _, s := range list.Servers {
 				if s.Role == servers.Relay {

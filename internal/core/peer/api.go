@@ -19,6 +19,7 @@ type Config struct {
 	Stream       stream.Identity
 	Verifier     stream.Verifier // nil for Stream itself
 	Trackers     int             // how many the stream's link names
+	Members      int             // how many of those, from the first, are the origin's own
 	FirstTracker mesh.Addr       // the tracker to ask first, or 0 for any
 	Self         mesh.Addr
 	RelayKey     ed25519.PrivateKey // if it is a relay: the key for which the origin may vouch

@@ -40,8 +40,8 @@ type BroadcasterConfig struct {
 	Note func(place int, line record.Segment)
 }
 
-// Broadcaster is the [Node] at [mesh.Origin] and the trackers' addresses: an encoder, and
-// the members of the origin, of which there may be only one.
+// Broadcaster is the [Node] at [mesh.Origin] and the trackers' addresses: an encoder,
+// the members of the origin, of which there may be only one, and any lone trackers.
 type Broadcaster struct {
 	// Err is the first failure that the plan does not explain, such as one of a real disk.
 	Err error
@@ -51,9 +51,10 @@ type Broadcaster struct {
 	rng *rand.Rand // for faults
 	now mesh.Time
 	agenda
-	members []*machine
-	feeder  feeder
-	puller  puller
+	members  []*machine
+	trackers []*link.Link
+	feeder   feeder
+	puller   puller
 
 	lines   []notedLine // the latest
 	noted   int         // lines in all
@@ -71,6 +72,9 @@ func (s *Env) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster 
 	b := &Broadcaster{env: s, cfg: cfg, rng: s.rng(mesh.Tracker(0)), now: now, noted: len(cfg.Resume)}
 	for i, disk := range cfg.Disks {
 		b.members = append(b.members, b.newMachine(i, disk))
+	}
+	for _, t := range s.loneTrackers() {
+		b.trackers = append(b.trackers, s.startTracker(now, t.Slot, b))
 	}
 	b.feeder = feeder{Broadcaster: b, next: len(cfg.Resume), encoder: encoder{
 		format: s.Plan.Format(), jitter: s.Plan.Stream.SizeJitter, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start,
@@ -99,12 +103,24 @@ func (b *Broadcaster) fail(err error) {
 	}
 }
 
+// Carry implements [link.Carrier] for the servers' links. What they send each other needs no driver, so it can begin before the run does.
+func (b *Broadcaster) Carry(p link.Packet) {
+	if p.To >= mesh.FirstViewer {
+		b.cfg.Carrier.Carry(p)
+	} else {
+		kept := p
+		b.at(p.At, func() { b.Arrive(b.now, &kept) })
+	}
+}
+
 // Arrive implements [Node].
 func (b *Broadcaster) Arrive(now mesh.Time, p *link.Packet) {
 	if b.now = now; p.Member == cdnMember {
 		b.puller.miss(p)
 	} else if p.Host() < len(b.members) {
 		b.members[p.Host()].link.Arrive(now, p)
+	} else if i := p.Host() - len(b.members); i < len(b.trackers) {
+		b.trackers[i].Arrive(now, p)
 	}
 }
 
@@ -115,6 +131,9 @@ func (b *Broadcaster) Wake(now mesh.Time) {
 	for _, m := range b.members {
 		m.wake()
 	}
+	for _, l := range b.trackers {
+		l.Wake(now)
+	}
 }
 
 // NextWake implements [Node].
@@ -122,6 +141,9 @@ func (b *Broadcaster) NextWake() mesh.Time {
 	next := b.soonest()
 	for _, m := range b.members {
 		next = min(next, m.nextWake())
+	}
+	for _, l := range b.trackers {
+		next = min(next, l.NextWake())
 	}
 	return max(next, b.now)
 }

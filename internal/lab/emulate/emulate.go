@@ -101,7 +101,7 @@ func (s *Env) newLink(now mesh.Time, cfg link.Config) *link.Link {
 	cfg.Loss, cfg.Seed, cfg.World = s.Plan.Network.LossPercent/100, uint64(s.Plan.Seed), s.World
 	cfg.WebRTC = s.Plan.Network.Wire == scenario.WebRTC
 	cfg.DownloadBuffer = time.Duration(s.Plan.Network.DownloadBufferMs * float64(time.Millisecond))
-	cfg.Tickets = s.tickets
+	cfg.Tickets, cfg.Members = s.tickets, s.Plan.Members()
 	return link.New(now, cfg)
 }
 

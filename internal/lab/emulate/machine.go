@@ -52,13 +52,15 @@ type process struct {
 	held   []func()                // while it is frozen
 	joined mesh.Time               // when it last had a majority
 	shelf  shelf
-	listed bool // the list of servers has been posted, or it has asked for that
+	newest stream.Mark
+	called []mesh.Addr // the lone trackers
+	listed bool        // the list of servers has been posted, or it has asked for that
 }
 
 func (b *Broadcaster) newMachine(i int, disk store.FS) *machine {
 	m := &machine{Broadcaster: b, index: i, address: fmt.Sprintf("origin%d.example.org", i), disk: disk, rng: b.env.rng(mesh.Origin + mesh.Addr(i)<<32)}
 	m.link = b.env.newLink(b.now, link.Config{
-		Self: mesh.Origin, Member: i, Upload: m.upload(), Spare: seeder.Spare(m.upload(), b.env.Plan.Format()), Carrier: b.cfg.Carrier,
+		Self: mesh.Origin, Member: i, Upload: m.upload(), Spare: seeder.Spare(m.upload(), b.env.Plan.Format()), Carrier: b,
 	})
 	return m
 }
@@ -166,7 +168,9 @@ func (p *process) call(f func(steady mesh.Time)) {
 		p.ledger.Witness(p.steady(), shown)
 	}
 	p.link.Do(p.now, func(clock mesh.Time) {
-		p.link.SetServing(serving)
+		if p.link.SetServing(serving); serving == p.core.Tracker.Withdrawn {
+			p.pingTrackers()
+		}
 		p.core.SetServing(clock, serving)
 		for _, tell := range p.news {
 			tell(clock)
@@ -175,13 +179,13 @@ func (p *process) call(f func(steady mesh.Time)) {
 	p.news = nil
 }
 
-// listServers has the members listed in a bulletin, so that its cost is counted.
+// listServers has the servers listed in a bulletin, so that its cost is counted.
 func (p *process) listServers() {
 	var list servers.List
 	for i, m := range p.members {
 		list.Servers = append(list.Servers, servers.Server{Slot: mesh.Tracker(i), Role: servers.Member, ID: ^uint64(i), Address: "https://" + m.address})
 	}
-	p.listed = true
+	list.Servers, p.listed = append(list.Servers, p.env.loneTrackers()...), true
 	p.ledger.Amend(p.steady(), ledger.Amendment{Topic: stream.Servers, Body: list.Encode()}, func(err error) {
 		p.listed = err == nil || errors.Is(err, ledger.ErrReplaced)
 	})
@@ -193,17 +197,20 @@ func (p *process) listServers() {
 func (p *process) startCore() {
 	s := p.env
 	cfg := member.Config{
-		Seeder: seeder.Config{Stream: s.Stream, Format: s.Plan.Format(), Upload: p.upload(), Meter: p.link.Sent},
-		Tracker: tracker.Config{Stream: s.Stream, Upload: p.upload(), Clock: func() uint32 {
-			_, name := p.ledger.Now(p.steady())
-			return name
-		}},
+		Seeder:  seeder.Config{Stream: s.Stream, Format: s.Plan.Format(), Upload: p.upload(), Meter: p.link.Sent},
+		Tracker: tracker.Config{Stream: s.Stream, Upload: p.upload(), Clock: p.clockName},
 	}
 	if len(p.members) > 1 {
 		cfg.Tracker.Share = p.share
 	}
 	p.core = member.New(p.steady(), cfg, p.link, p.link.TrackerNetwork(), p.rng)
 	p.link.Attach(p.now, p.core, p.core.Tracker)
+	p.callTrackers()
+}
+
+func (p *process) clockName() uint32 {
+	_, name := p.ledger.Now(p.steady())
+	return name
 }
 
 // send has another member's process do something, once a message has reached it.
@@ -253,6 +260,10 @@ func (p *process) Announce(seg stream.Segment) {
 	p.news = append(p.news, func(clock mesh.Time) {
 		seg = p.env.verifier.add(seg)
 		p.core.Announce(clock, seg)
+		if seg.Seq >= p.newest.Seq {
+			p.newest = seg.Mark()
+			p.pingTrackers()
+		}
 		p.shelf.add(seg)
 		p.puller.release()
 	})

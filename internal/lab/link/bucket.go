@@ -49,6 +49,9 @@ type outlet struct {
 	rng   rand.PCG
 }
 
+// stamp says in a packet which member is meant. A lone tracker's say so already.
+func (o *outlet) stamp(p *Packet) { p.Member = max(p.Member, o.member) }
+
 // charge takes a packet's bytes from the bucket, and reports whether it is then lost.
 func (o *outlet) charge(use Use, payload, headers int32) (lost bool) {
 	o.Bytes[use] += int64(payload)

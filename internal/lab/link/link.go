@@ -37,6 +37,7 @@ type Carrier interface {
 type Config struct {
 	Self             mesh.Addr
 	Member           int       // an origin's number in its group, and so its tracker's
+	Members          int       // in that group, if there may be lone trackers
 	Upload, Download float64   // bytes a second; a Download of 0 has no limit
 	WebRTC           bool      // or else the plain wire
 	Loss             float64   // the chance that a packet must be sent again
@@ -68,12 +69,14 @@ type Link struct {
 	self      mesh.Addr
 	paused    bool
 	withdrawn bool // it is an origin that is not serving
+	groupSize uint8
 	machine   mesh.Machine
 	tracker   mesh.Machine
 	opened    []mesh.Addr // dialled when already open, and not yet told so
 	down      downlink
 	up        *outlet
 	wire      wireModel
+	members   *memberSockets // nil unless it is a lone tracker's
 }
 
 // wireModel is what differs between the wires: how connections are made, what
@@ -82,6 +85,8 @@ type wireModel interface {
 	mesh.Network
 	// reply sends a frame from the tracker that shares the link.
 	reply(to mesh.Addr, f mesh.Frame)
+	// toMember sends a message from a lone tracker.
+	toMember(a *association, o *outgoing)
 	// arrive charges a packet to the download bucket, and reports whether it passes at once.
 	arrive(p *Packet) bool
 	// receive takes a packet that has passed it.
@@ -102,7 +107,7 @@ type wireModel interface {
 
 // New returns a link with nothing attached.
 func New(now mesh.Time, cfg Config) *Link {
-	l := &Link{now: now, next: mesh.Never, alarm: mesh.Never, clock: cfg.Clock, self: cfg.Self}
+	l := &Link{now: now, next: mesh.Never, alarm: mesh.Never, clock: cfg.Clock, self: cfg.Self, groupSize: uint8(cfg.Members)}
 	out := outlet{member: uint8(cfg.Member), world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self)+uint64(cfg.Member)<<32)}
 	if cfg.WebRTC {
 		w := &webrtc{link: l, sctp: &sctp{link: l, outlet: out}, sweepAt: now + sweepEvery, signalled: cfg.Signalled, holder: newTicketHolder(now, cfg)}
@@ -208,7 +213,7 @@ func (l *Link) Usage(now mesh.Time) Usage {
 
 // Arrive hands over a packet that has crossed the network. It is only lent.
 func (l *Link) Arrive(now mesh.Time, p *Packet) {
-	if l.machine == nil || p.From == mesh.Origin && p.Member != l.up.member {
+	if l.machine == nil || p.From == mesh.Origin && p.Member != l.up.member && l.members == nil {
 		return
 	}
 	l.now = now
@@ -295,23 +300,36 @@ func (l *Link) Send(to mesh.Addr, f mesh.Frame) { l.wire.Send(to, f) }
 // Hangup implements [mesh.Network].
 func (l *Link) Hangup(to mesh.Addr) { l.wire.Hangup(to) }
 
-// TrackerNetwork returns the network of a tracker that shares this link.
-func (l *Link) TrackerNetwork() mesh.Network { return trackerNetwork{l} }
+// TrackerNetwork returns the network of a tracker that shares this link, or has it to itself.
+func (l *Link) TrackerNetwork() TrackerNetwork { return TrackerNetwork{l} }
 
 // trackerAddr returns the address of that tracker.
-func (l *Link) trackerAddr() mesh.Addr { return mesh.Tracker(int(l.up.member)) }
+func (l *Link) trackerAddr() mesh.Addr {
+	if l.members != nil {
+		return l.self
+	}
+	return mesh.Tracker(int(l.up.member))
+}
 
-// reach notes who a node is, if it is the origin: in a group, the member whose tracker led to it.
-func (l *Link) reach(node, via mesh.Addr) {
-	if node == mesh.Origin && via.IsTracker() {
-		l.up.member = uint8(via - mesh.FirstTracker)
+// TrackerNetwork is a [mesh.Network] that has no connections.
+type TrackerNetwork struct{ link *Link }
+
+// Dial does nothing.
+func (TrackerNetwork) Dial(_, _ mesh.Addr) {}
+
+// Hangup does nothing.
+func (TrackerNetwork) Hangup(mesh.Addr) {}
+
+// Send replies to a visitor. What a lone tracker sends to the origin goes to every member.
+func (t TrackerNetwork) Send(to mesh.Addr, f mesh.Frame) {
+	if m := t.link.members; to == mesh.Origin && m != nil {
+		for s := range m.All {
+			m.send(s, outgoingFrame(t.link.self, to, f))
+		}
+	} else {
+		t.link.wire.reply(to, f)
 	}
 }
 
-// trackerNetwork has no connections.
-type trackerNetwork struct{ link *Link }
-
-func (trackerNetwork) Dial(_, _ mesh.Addr) {}
-func (trackerNetwork) Hangup(mesh.Addr)    {}
-
-func (t trackerNetwork) Send(to mesh.Addr, f mesh.Frame) { t.link.wire.reply(to, f) }
+// HasOrigin reports whether a lone tracker has a member to send viewers to.
+func (t TrackerNetwork) HasOrigin() bool { return t.link.members.AnyFit() }

@@ -24,7 +24,7 @@ type Packet struct {
 	body    []byte
 	long    *[]byte // the head, if it is not inline
 	Signal  Signal
-	Member  uint8 // which of a group is meant, if From or To is [mesh.Origin]
+	Member  uint8 // which of a group is meant, if it is from, to or about [mesh.Origin]
 	headLen uint8
 	head    [inlineHead]byte
 	To      mesh.Addr // last, so that sorting by To and At brings all of it into cache
@@ -46,7 +46,7 @@ func (p *Packet) Frame() mesh.Frame {
 	return mesh.Frame{Head: p.head[:p.headLen], Body: p.body}
 }
 
-// Host returns the number of the member that a packet for an origin or its tracker goes to.
+// Host returns the number of the server that a packet for an origin or a tracker goes to. The members come first.
 func (p *Packet) Host() int {
 	if p.To.IsTracker() {
 		return int(p.To - mesh.FirstTracker)

@@ -32,9 +32,13 @@ type plain struct {
 }
 
 // Dial implements [mesh.Network]. Nobody relays the handshake, and a dial that
-// gets no answer is never reported.
+// gets no answer is never reported. A member's tracker leads to that member, and a lone one to any.
 func (w *plain) Dial(to, via mesh.Addr) {
-	w.link.reach(to, via)
+	if to == mesh.Origin && via.IsTracker() {
+		if w.member = uint8(via - mesh.FirstTracker); w.link.groupSize > 0 && w.member >= w.link.groupSize {
+			w.member = uint8(w.rng.Uint64() % uint64(w.link.groupSize))
+		}
+	}
 	w.conns.set(to, state(firstLeg))
 	w.signal(to, firstLeg)
 }
@@ -47,6 +51,11 @@ func (w *plain) Send(to mesh.Addr, f mesh.Frame) {
 }
 
 func (w *plain) reply(to mesh.Addr, f mesh.Frame) { w.sendFrame(w.link.trackerAddr(), to, f) }
+
+func (w *plain) toMember(_ *association, o *outgoing) {
+	o.left = int32(w.cost(&o.Packet))
+	w.send(w.link.now, o)
+}
 
 func (w *plain) sendFrame(from, to mesh.Addr, f mesh.Frame) {
 	o := outgoingFrame(from, to, f)
@@ -75,7 +84,9 @@ func (w *plain) receive(p *Packet) {
 	switch {
 	case p.Signal != Data:
 		w.signalled(from, p.Signal)
-	case p.To != l.self:
+	case from == mesh.Origin && l.members != nil:
+		l.members.receive(p)
+	case p.To.IsTracker():
 		if l.tracker != nil {
 			l.tracker.Receive(l.Clock(l.now), from, p.Frame())
 		}

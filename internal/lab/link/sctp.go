@@ -114,7 +114,7 @@ func (s *sctp) post(a *association, o *outgoing) {
 	now := s.link.now
 	s.advance(now)
 	s.Frames++
-	o.Member = s.member
+	s.stamp(&o.Packet)
 	if len(a.backlog) > 0 {
 		if a.full(o.lane()) {
 			s.Dropped++

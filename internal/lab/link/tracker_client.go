@@ -50,6 +50,7 @@ const (
 	socketOpening
 	socketOpen
 	socketPinged // open, and a pong is awaited
+	socketKept   // a member's, which is always open
 )
 
 // handshaker is told what a tracker's socket means for a node's handshakes.
@@ -58,7 +59,7 @@ type handshaker interface {
 	trackerLost(tracker mesh.Addr)
 }
 
-// trackerClient is a viewer's socket to one tracker.
+// trackerClient is a viewer's socket to one tracker, or a member's to a lone one.
 type trackerClient struct {
 	link   *Link
 	sctp   *sctp
@@ -67,6 +68,7 @@ type trackerClient struct {
 	association
 	addr           mesh.Addr
 	state          socketState
+	member         uint8      // that sent the latest signal through it
 	asked, retryAt mesh.Time  // when it was opened or last pinged; when to knock again
 	ticket         mesh.Addr  // with which to resume TLS
 	held           []outgoing // while it opens
@@ -158,6 +160,7 @@ func (c *trackerClient) receive(p *Packet) {
 		c.link.machine.Receive(c.link.Clock(c.link.now), p.From, p.Frame())
 	case s&relayed != 0:
 		c.sctp.acknowledge(&c.association, 1)
+		c.member = p.Member
 		c.peers.negotiate(p.From, p.named(), s&^relayed)
 	}
 }

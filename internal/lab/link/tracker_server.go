@@ -44,6 +44,14 @@ func (t *trackerServer) receive(p *Packet) {
 	l := t.link
 	switch s := t.sockets[p.From]; {
 	case l.tracker == nil:
+	case p.From == mesh.Origin && p.Signal == Data:
+		l.members.receive(p)
+	case p.From == mesh.Origin:
+		if far := t.socket(p.named()); far != nil {
+			o := signalling(p.To, far.addr, p.Signal|relayed, mesh.Origin)
+			o.Member = p.Member
+			t.send(far, o)
+		}
 	case p.Signal == visit, p.Signal == knockAgain && (s == nil || s.used):
 		t.drop(s)
 		if t.sockets == nil {
@@ -163,9 +171,13 @@ func (t *trackerServer) drop(s *socket) {
 func (t *trackerServer) relay(from, to mesh.Addr, s Signal) {
 	tracker, now := t.link.trackerAddr(), t.link.now
 	switch far, near := t.socket(to), t.socket(from); {
-	case to == t.link.self && !t.link.withdrawn:
+	case to == mesh.Origin && t.link.members == nil && !t.link.withdrawn:
 		if t.inbox.take(now, inboxRate, inboxBurst) {
 			t.origin.negotiate(tracker, from, s)
+		}
+	case to == mesh.Origin && t.link.members != nil && t.link.members.AnyFit():
+		if m := t.link.members; t.inbox.take(now, inboxRate, inboxBurst) {
+			m.send(m.Choose(now), signalling(tracker, to, s|relayed, from))
 		}
 	case far != nil:
 		if far.inbox.take(now, viewerInboxRate, inboxBurst) {

@@ -57,7 +57,7 @@ func (u *uplink) send(now mesh.Time, o *outgoing) {
 	u.advance(now)
 	u.refill(now)
 	u.Frames++
-	o.Member = u.member
+	u.stamp(&o.Packet)
 	q, ahead := &u.urgent, u.urgent.bytes
 	if o.use == Blocks {
 		q, ahead = &u.blocks, ahead+u.blocks.bytes

@@ -158,6 +158,11 @@ func (w *webrtc) buffered(now mesh.Time) int64        { return w.sctp.buffered(n
 func (w *webrtc) setRate(now mesh.Time, rate float64) { w.sctp.setRate(now, rate) }
 func (w *webrtc) reply(to mesh.Addr, f mesh.Frame)    { w.server.reply(to, f) }
 
+func (w *webrtc) toMember(a *association, o *outgoing) {
+	o.left = int32(o.payload())
+	w.sctp.post(a, o)
+}
+
 // flush closes the trackers' sockets. What the buffer took has been given to the carrier.
 func (w *webrtc) flush(mesh.Time) {
 	for _, c := range w.clients {
@@ -173,6 +178,9 @@ func (w *webrtc) client(tracker mesh.Addr) *trackerClient {
 		}
 	}
 	c := &trackerClient{link: w.link, sctp: w.sctp, peers: w, holder: &w.holder, addr: tracker}
+	if w.link.self == mesh.Origin {
+		c.state = socketKept
+	}
 	w.clients = append(w.clients, c)
 	return c
 }
@@ -302,7 +310,7 @@ func (p *Packet) payload() int {
 // through sends a signal by way of a relay, if there is a way to the relay.
 func (w *webrtc) through(via, to mesh.Addr, s Signal) bool {
 	switch c := w.conns[via]; {
-	case via.IsTracker() && w.link.tracker != nil:
+	case w.link.tracker != nil && via == w.link.trackerAddr():
 		w.server.relay(w.link.self, to, s)
 	case via.IsTracker():
 		o := signalling(w.link.self, via, s, to)
@@ -328,7 +336,7 @@ func (w *webrtc) arrive(p *Packet) bool { return w.intake.arrive(p) }
 func (w *webrtc) receive(p *Packet) {
 	l, c := w.link, w.conns[p.From]
 	switch {
-	case p.To != l.self:
+	case p.To.IsTracker():
 		w.server.receive(p)
 	case p.From.IsTracker():
 		w.client(p.From).receive(p)
@@ -389,7 +397,9 @@ func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
 	offering := c != nil && c.awaits == answer
 	switch {
 	case s == answer && offering:
-		l.reach(from, via)
+		if from == mesh.Origin && via.IsTracker() {
+			w.sctp.member = w.client(via).member
+		}
 		c.awaits = firstTurn + 1
 		w.sctp.signal(&c.association, l.self, from, firstTurn, 0)
 	case offering && (s == busy || s == unreachable && via == c.via && !w.reroute(c)):

@@ -20,16 +20,17 @@ type Scenario struct {
 	Seed    int64  `toml:"seed"`
 	Viewers int    `toml:"viewers"`
 	// LostViewers appears only in a record: those whose lines went down with a host.
-	LostViewers int     `toml:"lost_viewers,omitempty"`
-	RampS       float64 `toml:"ramp_s"`
-	ScoreFromS  float64 `toml:"score_from_s"`
-	DurationS   float64 `toml:"duration_s"`
-	Stream      Stream  `toml:"stream"`
-	Origin      Origin  `toml:"origin"`
-	CDN         CDN     `toml:"cdn,omitempty"`
-	Network     Network `toml:"network"`
-	Classes     []Class `toml:"class"`
-	Events      []Event `toml:"event,omitempty"`
+	LostViewers int      `toml:"lost_viewers,omitempty"`
+	RampS       float64  `toml:"ramp_s"`
+	ScoreFromS  float64  `toml:"score_from_s"`
+	DurationS   float64  `toml:"duration_s"`
+	Stream      Stream   `toml:"stream"`
+	Origin      Origin   `toml:"origin"`
+	Trackers    Trackers `toml:"trackers,omitempty"`
+	CDN         CDN      `toml:"cdn,omitempty"`
+	Network     Network  `toml:"network"`
+	Classes     []Class  `toml:"class"`
+	Events      []Event  `toml:"event,omitempty"`
 }
 
 // Stream is what is broadcast.
@@ -44,6 +45,12 @@ type Stream struct {
 type Origin struct {
 	UploadMbps float64 `toml:"upload_mbps"`       // of all its members together
 	Members    int     `toml:"members,omitempty"` // 1 if zero
+}
+
+// Trackers are lone ones, beside the origin's own. They carry no video, and outlive its crashes.
+type Trackers struct {
+	Count      int     `toml:"count"`
+	UploadMbps float64 `toml:"upload_mbps"` // of each
 }
 
 // CDN is a cache that every viewer can reach over HTTPS. There is none if Fill is empty.
@@ -239,6 +246,9 @@ func (s *Scenario) FirstSegment() time.Duration {
 
 // OriginUpload returns all that the broadcaster may send, in bytes a second.
 func (s *Scenario) OriginUpload() float64 { return s.Origin.UploadMbps * 1000 * mesh.Kbps }
+
+// TrackerUpload returns what each lone tracker may send.
+func (s *Scenario) TrackerUpload() float64 { return s.Trackers.UploadMbps * mesh.Mbps }
 
 // Members returns how many origins keep the log.
 func (s *Scenario) Members() int { return max(s.Origin.Members, 1) }

@@ -6,15 +6,18 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"layermesh/internal/core/servers"
 )
 
 // Limits that keep a slip of the finger from exhausting memory or overflowing.
 const (
-	maxViewers = 20_000_000
-	maxSeconds = 7 * 24 * 3600
-	maxMbps    = 1e6
-	maxMembers = 7
-	minMbps    = 0.001 // rates are planned in whole kbit/s
+	maxViewers  = 20_000_000
+	maxSeconds  = 7 * 24 * 3600
+	maxMbps     = 1e6
+	maxMembers  = 7
+	maxTrackers = servers.Most - maxMembers
+	minMbps     = 0.001 // rates are planned in whole kbit/s
 	// shareSlack forgives shares such as three of 0.333.
 	shareSlack = 0.002
 )
@@ -75,6 +78,11 @@ func (s *Scenario) Validate() error {
 	c.table = "[origin]: "
 	c.within("upload_mbps", s.Origin.UploadMbps, minMbps, maxMbps)
 	c.within("members", float64(s.Origin.Members), 0, maxMembers)
+
+	if c.table = "[trackers]: "; s.Trackers != (Trackers{}) {
+		c.within("count", float64(s.Trackers.Count), 0, float64(maxTrackers))
+		c.within("upload_mbps", s.Trackers.UploadMbps, minMbps, maxMbps)
+	}
 
 	if c.table = "[cdn]: "; s.CDN != (CDN{}) {
 		oneOf(c, "fill", s.CDN.Fill, FillBase, FillAll)

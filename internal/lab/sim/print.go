@@ -74,6 +74,9 @@ func (r *Result) PrintUpload(w io.Writer) {
 	}
 	fmt.Fprintln(w, "audience upload:", uses(r.Audience, capacity))
 	fmt.Fprintln(w, "origin upload:  ", uses(r.Origin, r.Scenario.OriginUpload()*r.Scenario.DurationS))
+	if n := r.Scenario.Trackers.Count; n > 0 {
+		fmt.Fprintf(w, "tracker upload:  %s; %d bytes a viewer\n", uses(r.Trackers, float64(n)*r.Scenario.TrackerUpload()*r.Scenario.DurationS), r.Trackers.Sent()/int64(len(r.Viewers)))
+	}
 	fmt.Fprintln(w, "blocks sent:    ", shares(float64(blocks), "lost or left behind",
 		part{"played", got.Played}, part{"duplicate", got.Duplicate}, part{"unfinished layers", got.Unfinished}))
 	fmt.Fprintf(w, "frames:          %.0f a viewer-second; %d dropped from full queues; %.2f packets a viewer-second met a full buffer\n",

@@ -62,8 +62,8 @@ type Nodes struct {
 // Result is a finished run.
 type Result struct {
 	*record.Record
-	Outcomes         []emulate.Outcome // by viewer ID
-	Audience, Origin link.Usage        // what their links were charged for
+	Outcomes                   []emulate.Outcome // by viewer ID
+	Audience, Origin, Trackers link.Usage        // what their links were charged for
 }
 
 // Run simulates a valid scenario.
@@ -122,7 +122,7 @@ func goLive(env *emulate.Env, carrier link.Carrier, note func(int, record.Segmen
 }
 
 func (r *Result) collect(c *Nodes) {
-	r.Origin = c.Broadcaster.Usage()
+	r.Origin, r.Trackers = c.Broadcaster.Usage(), c.Broadcaster.TrackerUsage()
 	for _, v := range c.Viewers {
 		out := v.Finish(r.Scenario.Duration())
 		r.Outcomes, r.Viewers = append(r.Outcomes, out), append(r.Viewers, out.Line)

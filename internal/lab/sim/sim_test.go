@@ -57,7 +57,9 @@ func TestRecordIsSoundAndTheSameOnAnyCores(t *testing.T) {
 			scenario.Event{AtS: 32, Do: scenario.OriginLoss, Pick: scenario.PickFollower, How: scenario.HowCrash})
 		return s
 	}
-	for name, s := range map[string]*scenario.Scenario{"one origin": load(t), "a group": group(scenario.Plain), "a group on WebRTC": group(scenario.WebRTC)} {
+	tracked := group(scenario.WebRTC)
+	tracked.Trackers = scenario.Trackers{Count: 2, UploadMbps: 5}
+	for name, s := range map[string]*scenario.Scenario{"one origin": load(t), "lone trackers": tracked, "a group": group(scenario.Plain), "a group on WebRTC": group(scenario.WebRTC)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			one, err1 := Run(t.Context(), s, Options{Cores: 1})

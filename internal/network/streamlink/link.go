@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"strconv"
 	"strings"
 
 	"layermesh/internal/core/mesh"
@@ -35,6 +36,8 @@ type Link struct {
 	Trackers []string
 	// Lone says that the origin has no tracker of its own. If it has, that is the first.
 	Lone bool
+	// Members is how many of the first trackers are the origin's own, if lone ones follow. Newcomers then go to those.
+	Members int
 	// Page is the address of the player page. If empty, it is the first tracker.
 	Page string
 	// ICE lists the STUN and TURN servers that viewers may use.
@@ -91,6 +94,9 @@ func parse(s string) (l Link, err error) {
 	}
 	if l.Lone = fields.Has("lone"); len(l.Trackers) == 0 {
 		l.Trackers = []string{l.Page}
+	}
+	if n, err := strconv.Atoi(fields.Get("members")); err == nil && n > 0 && n < len(l.Trackers) {
+		l.Members = n
 	}
 	if l.Relays, err = parseAll(fields["relay"], ParseAddress); err != nil {
 		return l, err
@@ -182,6 +188,9 @@ func (l Link) String() string {
 	}
 	if l.Lone {
 		s += "&lone=all"
+	}
+	if l.Members > 0 {
+		s += "&members=" + strconv.Itoa(l.Members)
 	}
 	for _, server := range l.ICE {
 		s += "&ice=" + escape(server.String())

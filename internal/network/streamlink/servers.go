@@ -5,7 +5,7 @@ import (
 	"layermesh/internal/core/servers"
 )
 
-// Servers returns what the link names, as a list. A link does not say which of its trackers are members.
+// Servers returns what the link names, as a list. A link need not say which of its trackers are members.
 func (l Link) Servers() servers.List {
 	list := servers.List{CDN: l.CDN}
 	for _, address := range l.Trackers {
@@ -32,7 +32,7 @@ func (l Link) With(list servers.List) Link {
 		l.Page = l.Trackers[0]
 	}
 	if trackers := list.Addresses(servers.Member, servers.Tracker); len(trackers) > 0 {
-		l.Trackers, l.Lone = trackers, false
+		l.Trackers, l.Lone, l.Members = trackers, false, 0
 	}
 	l.Relays, l.CDN, l.HLSSignature = list.Addresses(servers.Relay), list.CDN, nil
 	return l

@@ -84,53 +84,88 @@ func (l *line) originsPong(now, theirs mesh.Time) {
 }
 
 // origin is a socket whose far end has proved that it holds the broadcaster's key.
-type origin struct {
-	*visitor
+type origin[Socket comparable] struct {
+	socket  Socket
 	serving bool
 	newest  uint32
 	pinged  mesh.Time
 }
 
-// origins is all such sockets of one tracker.
-type origins struct {
-	all      []*origin
+// Origins is all such sockets of one lone tracker. The lab's trackers choose among theirs by it too.
+type Origins[Socket comparable] struct {
+	all      []*origin[Socket]
 	furthest uint32 // the newest segment that any has named while it was serving
 	turn     int
 }
 
-func (s *origins) find(v *visitor) *origin {
-	if i := slices.IndexFunc(s.all, func(o *origin) bool { return o.visitor == v }); i >= 0 {
-		return s.all[i]
+// Add takes a new socket. If there are then too many, it returns the one to close.
+func (s *Origins[Socket]) Add(now mesh.Time, socket Socket) (stale Socket, full bool) {
+	if full = len(s.all) >= mostOrigins; full {
+		stale = slices.MinFunc(s.all, func(a, b *origin[Socket]) int { return int(a.pinged - b.pinged) }).socket
 	}
-	return nil
+	s.all = append(s.all, &origin[Socket]{socket: socket, pinged: now})
+	return stale, full
+}
+
+func (s *Origins[Socket]) index(socket Socket) int {
+	return slices.IndexFunc(s.all, func(o *origin[Socket]) bool { return o.socket == socket })
+}
+
+// Has reports whether a socket is among them.
+func (s *Origins[Socket]) Has(socket Socket) bool { return s.index(socket) >= 0 }
+
+func (s *Origins[Socket]) remove(socket Socket) {
+	i := s.index(socket)
+	s.all = slices.Concat(s.all[:i], s.all[i+1:])
+}
+
+// All yields each socket. Any may be removed meanwhile.
+func (s *Origins[Socket]) All(yield func(Socket) bool) {
+	for _, o := range s.all {
+		if !yield(o.socket) {
+			return
+		}
+	}
+}
+
+// Pinged takes in what an origin says of itself, and reports whether it can feed a child.
+func (s *Origins[Socket]) Pinged(now mesh.Time, socket Socket, serving bool, newest uint32) bool {
+	o := s.all[s.index(socket)]
+	if o.serving, o.newest, o.pinged = serving, newest, now; s.fit(o) {
+		s.furthest = newest
+	}
+	return s.fit(o)
 }
 
 // fit reports whether an origin can feed a child. One that is behind is cut off from the rest, or is not of this group.
-func (s *origins) fit(o *origin) bool { return o.serving && o.newest >= s.furthest }
+func (s *Origins[Socket]) fit(o *origin[Socket]) bool { return o.serving && o.newest >= s.furthest }
 
-// choose takes the fit ones in turn. It returns nil if there is none.
-func (s *origins) choose(now mesh.Time) (best *origin) {
+// AnyFit reports whether there is an origin to send viewers to.
+func (s *Origins[Socket]) AnyFit() bool { return slices.ContainsFunc(s.all, s.fit) }
+
+// Choose takes the fit ones in turn. It returns the zero socket if there is none.
+func (s *Origins[Socket]) Choose(now mesh.Time) Socket {
+	best := origin[Socket]{pinged: -mesh.Never}
 	for range s.all {
 		s.turn = (s.turn + 1) % len(s.all)
 		switch o := s.all[s.turn]; {
 		case !s.fit(o):
 		case now-o.pinged <= originSilence:
-			return o
-		case best == nil || o.pinged > best.pinged:
-			best = o
+			return o.socket
+		case o.pinged > best.pinged:
+			best = *o
 		}
 	}
-	return best
+	return best.socket
 }
 
 // HasOrigin reports whether a lone tracker has an origin to send viewers to.
-func (sb *SignalServer) HasOrigin() bool { return slices.ContainsFunc(sb.origins.all, sb.origins.fit) }
+func (sb *SignalServer) HasOrigin() bool { return sb.origins.AnyFit() }
 
 func (sb *SignalServer) admitOrigin(now mesh.Time, v *visitor) {
-	if all := sb.origins.all; len(all) >= mostOrigins {
-		sb.drop(slices.MinFunc(all, func(a, b *origin) int { return int(a.pinged - b.pinged) }).visitor)
+	if stale, full := sb.origins.Add(now, v); full {
+		sb.drop(stale)
 	}
-	sb.origins.all = append(sb.origins.all, &origin{visitor: v, pinged: now})
 	sb.pool.Remove(v)
 }
 
@@ -140,11 +175,9 @@ func (sb *SignalServer) originPinged(now mesh.Time, v *visitor, msg []byte) {
 	if len(msg) == timedPingLen {
 		p.Since, p.Clock = min(mesh.Time(be.Uint64(msg[originPingLen:])), now), be.Uint32(msg[originPingLen+8:])
 	}
-	o := sb.origins.find(v)
-	if o.serving, o.newest, o.pinged = msg[pingLen] == 1, p.Newest.Seq, now; !sb.origins.fit(o) {
+	if !sb.origins.Pinged(now, v, msg[pingLen] == 1, p.Newest.Seq) {
 		return
 	}
-	sb.origins.furthest = o.newest
 	if sb.site.clock.set(now, p.Time); sb.OriginPing != nil {
 		sb.OriginPing(now, p)
 	}
@@ -156,10 +189,10 @@ func (sb *SignalServer) originFor(now mesh.Time, from *visitor, s signal) *visit
 		return nil
 	}
 	if s.kind == sigOffer && (from.origin == nil || from.session != s.session) {
-		from.origin, from.session = sb.origins.choose(now), s.session
+		from.origin, from.session = sb.origins.Choose(now), s.session
 	}
 	if from.origin == nil || from.origin.pipe == nil {
 		return nil
 	}
-	return from.origin.visitor
+	return from.origin
 }

@@ -17,7 +17,9 @@ func (v *Viewer) posted(b stream.Bulletin) {
 
 func (v *Viewer) follow(now mesh.Time, b stream.Bulletin) {
 	v.site.Follow(now, b)
-	v.peer.UseTrackers(v.site.Slots(servers.Member, servers.Tracker))
+	listed, spare := v.site.Slots(servers.Member, servers.Tracker)
+	members, _ := v.site.Slots(servers.Member)
+	v.peer.UseTrackers(listed, spare, members)
 	v.courier.follow(now)
 	list, _ := v.site.List()
 	if address := v.link.With(list).HLS(); address != "" && !slices.Equal(hlsServers(list), v.hlsFrom) {

@@ -85,7 +85,7 @@ func (v *Viewer) join(stack transport.Stack, link streamlink.Link, cfg peer.Conf
 			network = shim(v.endpoint)
 		}
 		v.limiter = v.loop.Limit(network, cfg.Upload)
-		cfg.Stream, cfg.Trackers, cfg.Self = link.Stream, len(link.Trackers), v.endpoint.Addr()
+		cfg.Stream, cfg.Trackers, cfg.Members, cfg.Self = link.Stream, len(link.Trackers), link.Members, v.endpoint.Addr()
 		cfg.Slept, cfg.Clock = node.Slept, cmp.Or(cfg.Clock, new(clock.Clock))
 		v.endpoint.Clock = cfg.Clock
 		v.courier = newCourier(v, stack)

@@ -221,6 +221,9 @@ func (r *roster) link(list servers.List) (streamlink.Link, error) {
 	}
 	l.Page = cmp.Or(l.Page, append(members, r.url)[0])
 	l.Lone = len(members) == 0 && len(l.Trackers) > 1 // an only one has no choice to make
+	if len(members) < len(l.Trackers) {
+		l.Members = len(members)
+	}
 	l.VouchForHLS(r.key)
 	return l, nil
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 )
@@ -26,7 +25,7 @@ func (r *Replica) seek(ctx context.Context, link streamlink.Link) {
 		})
 		if !called {
 			if b, err := rtc.FetchBulletin(ctx, ask); err == nil {
-				r.loop.Do(func(now mesh.Time) { r.machine.post(now, b) })
+				r.loop.Do(func(now mesh.Time) { r.machine.Post(now, b) })
 			}
 		}
 		select {
@@ -34,12 +33,5 @@ func (r *Replica) seek(ctx context.Context, link streamlink.Link) {
 		case <-ctx.Done():
 			return
 		}
-	}
-}
-
-// post takes a bulletin, unless it is old or forged.
-func (m *machine) post(now mesh.Time, b stream.Bulletin) {
-	if news, _ := m.bulletins.Post(m.stream, b); news {
-		m.follow(now, b)
 	}
 }

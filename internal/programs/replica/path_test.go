@@ -81,7 +81,7 @@ func TestAReplicaNeverGivesATimeThatHasPassed(t *testing.T) {
 	}
 	join(transport.Vouched(key, mesh.Origin), 1200*time.Millisecond)
 	for known := false; !known; time.Sleep(100 * time.Millisecond) {
-		r.loop.Do(func(mesh.Time) { known = r.machine.clock.Known() })
+		r.loop.Do(func(mesh.Time) { known = r.machine.KnowsTime() })
 	}
 
 	loop, viewer, path := join(transport.Anonymous(), 0)

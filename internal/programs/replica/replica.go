@@ -1,7 +1,4 @@
 // Package replica runs a tracker apart from the origin.
-//
-// Viewers take the time from a tracker, and it must be the origin's. So a replica
-// passes on bounds on that, and answers nobody until it has some.
 package replica
 
 import (
@@ -12,17 +9,14 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/peer/clock"
-	"layermesh/internal/core/serving"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
-	"layermesh/internal/core/wire"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/objectserver"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/replica/lone"
 	"layermesh/internal/programs/web"
 )
 
@@ -35,7 +29,8 @@ type Replica struct {
 	loop    *node.Loop
 	site    *transport.Site
 	board   *transport.SignalServer
-	machine machine
+	machine *lone.Tracker
+	heard   mesh.Time // when it last learned the time
 	stop    context.CancelFunc
 	seeking sync.WaitGroup
 }
@@ -57,7 +52,7 @@ type Config struct {
 
 // Start is [New] for a tracker that must tell itself from the others.
 func Start(c Config, log *slog.Logger) *Replica {
-	link, upload, bulletins := c.Link, c.Upload, new(serving.Bulletins)
+	link, upload := c.Link, c.Upload
 	mux := http.NewServeMux()
 	r := &Replica{Handler: mux, loop: node.NewLoop()}
 	readings := objectserver.New(objectserver.Config{Names: objects.Names{Tag: link.Stream.Tag()}, Clock: r.readClock})
@@ -66,13 +61,19 @@ func Start(c Config, log *slog.Logger) *Replica {
 		r.board = r.site.SignalServer(0) // its own place in the link is never used
 		r.board.Addresses, r.board.Locate = c.Addresses, c.Locate
 		r.board.HelloRate = tracker.HelloRate(upload)
-		cfg := tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Replica: true, Bulletins: bulletins, Time: r.machine.time, Clock: func() uint32 { return r.machine.name }}
-		r.machine = machine{Tracker: tracker.New(now, cfg, r.board, node.Rand()), log: log, stream: link.Stream, bulletins: bulletins, board: r.board, follow: r.site.Follow}
+		r.machine = lone.New(now, tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf}, r.board, node.Rand())
+		r.machine.Posted = r.site.Follow
 		r.board.OriginPing = func(now mesh.Time, p transport.Ping) {
-			r.machine.ping(now, p)
+			if p.Since != 0 {
+				if now-r.heard >= originSilence || p.Clock != r.machine.ClockName() {
+					log.Info("following the origin's clock", "ahead", (p.Time - now).Round(time.Millisecond))
+				}
+				r.heard = now
+			}
+			r.machine.Ping(now, p)
 			readings.Announce(p.Newest, r.machine.Segment())
 		}
-		r.board.Serve(&r.machine)
+		r.board.Serve(r.machine)
 	})
 	mux.Handle(streamlink.TrackerPath, rtc.Handler(r.board))
 	mux.Handle("/", web.Handler())
@@ -89,8 +90,8 @@ func Start(c Config, log *slog.Logger) *Replica {
 // readClock returns the name of the origin's clock, and bounds on what it shows.
 func (r *Replica) readClock() (name uint32, earliest, latest mesh.Time, known bool) {
 	r.loop.Do(func(now mesh.Time) {
-		if name, known = r.machine.name, r.machine.clock.Known(); known {
-			earliest, latest = r.machine.time(now)
+		if name, known = r.machine.ClockName(), r.machine.KnowsTime(); known {
+			earliest, latest = r.machine.Time(now)
 		}
 	})
 	return name, earliest, latest, known
@@ -98,7 +99,7 @@ func (r *Replica) readClock() (name uint32, earliest, latest mesh.Time, known bo
 
 func (r *Replica) health(w http.ResponseWriter, _ *http.Request) {
 	heard := false
-	r.loop.Do(func(now mesh.Time) { heard = now-r.machine.heard < originSilence })
+	r.loop.Do(func(now mesh.Time) { heard = now-r.heard < originSilence })
 	if !heard {
 		http.Error(w, "no origin that is serving is connected", http.StatusServiceUnavailable)
 	}
@@ -110,56 +111,4 @@ func (r *Replica) Close() {
 	r.seeking.Wait()
 	r.loop.Do(func(mesh.Time) { r.board.Close() })
 	r.loop.Stop()
-}
-
-// machine is a tracker that keeps bounds on the origin's clock.
-type machine struct {
-	*tracker.Tracker
-	stream    stream.Identity
-	bulletins *serving.Bulletins
-	follow    func(mesh.Time, stream.Bulletin)
-	board     interface {
-		mesh.Network
-		HasOrigin() bool
-	}
-	log   *slog.Logger
-	clock clock.Clock
-	name  uint32    // of that clock
-	heard mesh.Time // when it last learned the time
-	timed bool      // since an origin last opened a socket
-}
-
-func (m *machine) ping(now mesh.Time, p transport.Ping) {
-	if m.Announce(p.Newest); p.Since == 0 {
-		m.timed = false
-		return
-	}
-	if now-m.heard >= originSilence || p.Clock != m.name {
-		m.log.Info("following the origin's clock", "ahead", (p.Time - now).Round(time.Millisecond))
-	}
-	if !m.timed || p.Clock != m.name { // an origin that has restarted may be on a clock that is only a little off the old
-		m.clock, m.timed = clock.Clock{}, true
-	}
-	m.clock.Observe(p.Since, now, p.Time)
-	m.name, m.heard = p.Clock, now
-}
-
-func (m *machine) time(now mesh.Time) (earliest, latest mesh.Time) {
-	return m.clock.Earliest(now), m.clock.Latest(now)
-}
-
-func (m *machine) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
-	var bulletin wire.Bulletin
-	var hello wire.Hello
-	switch {
-	case from == mesh.Origin && bulletin.Decode(f) == nil:
-		m.post(now, stream.Bulletin(bulletin))
-	case from == mesh.Origin || m.clock.Known():
-		m.Withdrawn = !m.board.HasOrigin()
-		m.Tracker.Receive(now, from, f)
-	case hello.Decode(f) == nil: // it cannot give the time, but it may know who can
-		for b := range m.bulletins.For(hello.Posted) {
-			m.board.Send(from, mesh.Frame{Head: b.Append(nil)})
-		}
-	}
 }

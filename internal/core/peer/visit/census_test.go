@@ -38,7 +38,7 @@ func countedAfterRestart(toldAfter mesh.Time) tracker.Census {
 			tracker.New(now, tracker.Config{Stream: id, Replica: true}, &got, rng),
 		}
 	}
-	trackers, v, restarted := start(0), visit.New(0, 2, rng), mesh.Never
+	trackers, v, restarted := start(0), visit.New(0, 2, 0, rng), mesh.Never
 	v.Begin(mesh.Tracker(0))
 	for now := mesh.Time(0); ; now += s / 10 {
 		if restarted != mesh.Never && now > restarted+10*s {

@@ -25,7 +25,7 @@ type newcomer struct {
 
 func arrive() *newcomer {
 	n := &newcomer{now: script.Start, parents: parents.New()}
-	n.Client = visit.NewClient(n.now, 1, &n.clock, timetable.New(n.now, &n.clock), n.parents, script.Rand(1, 2))
+	n.Client = visit.NewClient(n.now, 1, 0, &n.clock, timetable.New(n.now, &n.clock), n.parents, script.Rand(1, 2))
 	return n
 }
 

@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -13,9 +14,14 @@ const suspectFor = 30 * time.Second
 
 // rota takes the trackers in turn. That spreads the viewers over them, and has each
 // tracker name viewers who came through the others, so that the audience is one mesh.
+//
+// Visits that come of a viewer's own need grow with the audience. So those go to the lone
+// trackers first, which can be added to, and leave the members' upload for video.
 type rota struct {
-	posts []post
-	last  mesh.Addr
+	posts   []post
+	members []mesh.Addr
+	last    mesh.Addr
+	begun   bool // the one after that has been called already
 }
 
 type post struct {
@@ -25,19 +31,24 @@ type post struct {
 	suspect mesh.Time // until when
 }
 
-func newRota(trackers int, rng *rand.Rand) rota {
-	var posts []post
+func newRota(trackers, members int, rng *rand.Rand) rota {
+	var all []mesh.Addr
 	for i := range trackers {
-		posts = append(posts, post{addr: mesh.Tracker(i)})
+		all = append(all, mesh.Tracker(i))
 	}
-	return rota{posts, mesh.Tracker(rng.IntN(max(trackers, 1)))}
+	if members >= trackers {
+		members = 0
+	}
+	r := rota{last: mesh.Tracker(members + rng.IntN(max(trackers-members, 1)))}
+	r.replace(all, nil, all[:members])
+	return r
 }
 
 func (r *rota) index(addr mesh.Addr) int {
 	return slices.IndexFunc(r.posts, func(p post) bool { return p.addr == addr })
 }
 
-func (r *rota) replace(listed, spare []mesh.Addr) {
+func (r *rota) replace(listed, spare, members []mesh.Addr) {
 	var posts []post
 	for i, addr := range slices.Concat(listed, spare) {
 		posts = append(posts, post{addr: addr, spare: i >= len(listed)})
@@ -45,7 +56,7 @@ func (r *rota) replace(listed, spare []mesh.Addr) {
 			posts[i].visited, posts[i].suspect = r.posts[old].visited, r.posts[old].suspect
 		}
 	}
-	r.posts = posts
+	r.posts, r.members = posts, members
 }
 
 func (r *rota) suspect(now mesh.Time, addr mesh.Addr) {
@@ -63,7 +74,7 @@ func (r *rota) trust(addr mesh.Addr) {
 // begin makes it a tracker's turn.
 func (r *rota) begin(addr mesh.Addr) {
 	if i := r.index(addr); i >= 0 {
-		r.last = r.posts[(i+len(r.posts)-1)%len(r.posts)].addr
+		r.last, r.begun = r.posts[(i+len(r.posts)-1)%len(r.posts)].addr, true
 	}
 }
 
@@ -75,9 +86,11 @@ func (r *rota) serves(now mesh.Time, p post) bool {
 // all counts the trackers, and len those that have turns.
 func (r *rota) all() int { return len(r.posts) }
 
-func (r *rota) len(now mesh.Time) (n int) {
+func (r *rota) len(now mesh.Time) int { return r.count(func(p post) bool { return r.serves(now, p) }) }
+
+func (r *rota) count(which func(post) bool) (n int) {
 	for _, p := range r.posts {
-		if r.serves(now, p) {
+		if which(p) {
 			n++
 		}
 	}
@@ -90,7 +103,12 @@ func (r *rota) len(now mesh.Time) (n int) {
 // A viewer that needs nothing calls once on each spare. That may be a second origin with the same key,
 // which signs a list of its own. Neither gives way until their audiences have met.
 func (r *rota) take(now mesh.Time, tries int, needy bool) mesh.Addr {
-	r.last = r.after(now, r.last, tries < r.len(now))
+	lone := func(p post) bool { return !p.spare && now >= p.suspect && !slices.Contains(r.members, p.addr) }
+	if needy && !r.begun && tries < r.count(lone) {
+		r.last = r.next(r.last, lone)
+	} else {
+		r.last, r.begun = r.after(now, r.last, tries < r.len(now)), false
+	}
 	if i := slices.IndexFunc(r.posts, func(p post) bool { return p.spare && !p.visited }); i >= 0 && !needy && tries == 0 {
 		r.last = r.posts[i].addr
 	}
@@ -102,14 +120,17 @@ func (r *rota) take(now mesh.Time, tries int, needy bool) mesh.Addr {
 
 // after returns the next that has turns, or the same if there is none. If choosy, it passes over suspects where it can.
 func (r *rota) after(now mesh.Time, addr mesh.Addr, choosy bool) mesh.Addr {
+	trusted := r.next(addr, func(p post) bool { return choosy && r.serves(now, p) && now >= p.suspect })
+	return cmp.Or(trusted, r.next(addr, func(p post) bool { return r.serves(now, p) }), addr)
+}
+
+// next returns the first after a tracker that will do, or 0.
+func (r *rota) next(addr mesh.Addr, willDo func(post) bool) mesh.Addr {
 	from := r.index(addr)
 	for i := range r.posts {
-		if p := r.posts[(from+1+i)%len(r.posts)]; r.serves(now, p) && (!choosy || now >= p.suspect) {
+		if p := r.posts[(from+1+i)%len(r.posts)]; willDo(p) {
 			return p.addr
 		}
 	}
-	if choosy {
-		return r.after(now, addr, false)
-	}
-	return addr
+	return 0
 }

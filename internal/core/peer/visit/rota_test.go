@@ -31,11 +31,11 @@ func count(sent []hello, to mesh.Addr) int {
 func TestASilentTrackerCostsUnderHalfASecondAndABrokenOneNothing(t *testing.T) {
 	wanted := visit.Need{Wanted: true, Overdue: mesh.Never}
 	for seed := range uint64(20) {
-		v := visit.New(0, 3, script.Rand(seed, 2))
+		v := visit.New(0, 3, 0, script.Rand(seed, 2))
 		if sent := poll(v, 0, s, wanted); len(sent) != 3 || sent[1].at > s/2 || count(sent, first) != 1 || count(sent, second) != 1 {
 			t.Fatalf("with none answering, it sent %v", sent)
 		}
-		v = visit.New(0, 3, script.Rand(seed, 2))
+		v = visit.New(0, 3, 0, script.Rand(seed, 2))
 		to, _, _ := v.Poll(0, wanted)
 		v.Lost(0, to)
 		if next, _, send := v.Poll(time.Millisecond, wanted); !send || next == to {
@@ -70,7 +70,7 @@ func TestADeadTrackerLosesItsTurnsUntilItIsBack(t *testing.T) {
 
 func TestASpareIsAskedOnlyWhileNoListedTrackerAnswers(t *testing.T) {
 	v := introduced(1, 7*s)
-	v.Use([]mesh.Addr{second, third}, []mesh.Addr{first})
+	v.Use([]mesh.Addr{second, third}, []mesh.Addr{first}, nil)
 	if sent := keepAppointments(v, s, time.Minute, third); count(sent, first) > 0 || count(sent, second) < 7 {
 		t.Errorf("with one listed tracker up, it sent %v", sent)
 	}
@@ -83,7 +83,7 @@ func TestASpareIsAskedOnlyWhileNoListedTrackerAnswers(t *testing.T) {
 func TestASpareThatWasNeverAskedGetsOneAppointment(t *testing.T) {
 	for _, dead := range [][]mesh.Addr{nil, {third}} {
 		v := introduced(1, 7*s)
-		v.Use([]mesh.Addr{first}, []mesh.Addr{third})
+		v.Use([]mesh.Addr{first}, []mesh.Addr{third}, nil)
 		if sent := keepAppointments(v, s, time.Minute, dead...); count(sent, third) != 1 || count(sent, first) < 7 {
 			t.Errorf("with %v dead, it sent %v", dead, sent)
 		}

@@ -66,10 +66,10 @@ type Schedule struct {
 	floor       int           // that it named, to be quoted back to a census that has restarted
 }
 
-// New returns the schedule of a viewer whose link names so many trackers.
-func New(now mesh.Time, trackers int, rng *rand.Rand) *Schedule {
+// New returns the schedule of a viewer whose link names so many trackers, of which the first few are members of the origin.
+func New(now mesh.Time, trackers, members int, rng *rand.Rand) *Schedule {
 	return &Schedule{
-		trackers: newRota(trackers, rng), rng: rng,
+		trackers: newRota(trackers, members, rng), rng: rng,
 		earliest: now, appointment: mesh.Never, unanswered: mesh.Never, answeredAt: mesh.Never,
 	}
 }
@@ -142,7 +142,9 @@ func (s *Schedule) Lost(now mesh.Time, tracker mesh.Addr) {
 }
 
 // Use replaces the trackers. The spares are asked once, and then only while none of the rest answers.
-func (s *Schedule) Use(listed, spare []mesh.Addr) { s.trackers.replace(listed, spare) }
+func (s *Schedule) Use(listed, spare, members []mesh.Addr) {
+	s.trackers.replace(listed, spare, members)
+}
 
 // After returns the tracker whose turn follows another's.
 func (s *Schedule) After(now mesh.Time, tracker mesh.Addr) mesh.Addr {

@@ -30,7 +30,7 @@ func poll(v *visit.Schedule, from, to mesh.Time, need visit.Need) (sent []hello)
 
 // introduced returns the schedule of a viewer that was asked at the start to come back after a wait.
 func introduced(trackers int, comeBack time.Duration) *visit.Schedule {
-	v := visit.New(0, trackers, script.Rand(1, 2))
+	v := visit.New(0, trackers, 0, script.Rand(1, 2))
 	_, nonce, _ := v.Poll(0, visit.Need{Wanted: true, Overdue: mesh.Never})
 	v.Answered(0, nonce, comeBack)
 	return v
@@ -38,7 +38,7 @@ func introduced(trackers int, comeBack time.Duration) *visit.Schedule {
 
 func TestAViewerBeginsWithTheTrackerThatItIsGiven(t *testing.T) {
 	for i := range 3 {
-		v := visit.New(0, 3, script.Rand(1, 2))
+		v := visit.New(0, 3, 0, script.Rand(1, 2))
 		v.Begin(mesh.Tracker(i))
 		if sent := poll(v, 0, s, visit.Need{Wanted: true, Overdue: mesh.Never}); sent[0].to != mesh.Tracker(i) || sent[1].to != mesh.Tracker((i+1)%3) {
 			t.Errorf("given tracker %d, it sent %v", i, sent)

@@ -24,7 +24,9 @@ export function skim(link) {
   const [, page, fragment, key] = link.match(/^(http[^#]*)#(key=([\w-]{43})&name=.*)$/) ?? [];
   if (!key) return;
   const fields = new URLSearchParams(fragment), relays = fields.getAll("relay");
-  const trackers = fields.has("tracker") ? fields.getAll("tracker") : [page], trackerIndex = choose(trackers);
+  const trackers = fields.has("tracker") ? fields.getAll("tracker") : [page];
+  // The origin's own come first, and are left alone if there are others.
+  const members = Math.min(Number(fields.get("members")) >>> 0, trackers.length - 1), trackerIndex = members + choose(trackers.slice(members));
   return {
     key: fromBase64(key), name: fields.get("name") ?? "", open: !fields.has("issuer"), ice: fields.getAll("ice"),
     trackerIndex, tracker: trackers[trackerIndex], relay: relays.at(choose(relays)), cdn: fields.get("cdn"),
