@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/peer/playout"
 	"layermesh/internal/core/peer/quality"
 	"layermesh/internal/core/peer/sharing"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
 
@@ -81,7 +82,7 @@ func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 func (p *Peer) means(now mesh.Time) quality.Means {
 	m := quality.Means{
 		Tide: p.tide.Level(), Tight: p.cover() < admission.TightCover, Speed: p.budget.Goodput() / p.tide.Supply(),
-		Layers: p.downlink.Layers(p.window.Format()),
+		Layers: min(p.downlink.Layers(p.window.Format()), p.cfg.MostLayers),
 	}
 	if p.cfg.Unshaped {
 		m.Layers = min(m.Layers, p.budget.Layers(p.window.Format()))
@@ -116,7 +117,7 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 		if c := p.tide.Carriers(); !root {
 			l.Carriers, l.Carried = c.Parents, c.Layers
 		}
-		if p.plan.UpToDate() {
+		if p.plan.UpToDate() && p.cfg.MostLayers == stream.MaxLayers {
 			l.PassOn, l.Reach = p.demand.PassOn(policy.Aim, policy.Upload, p.downlink.Rate())
 		}
 	}

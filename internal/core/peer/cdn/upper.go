@@ -3,6 +3,8 @@ package cdn
 // The layers above the base.
 
 import (
+	"cmp"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
@@ -32,7 +34,7 @@ func (p *Parent) aim(v Viewer, slot *serving.Slot) int {
 // A relay gives the rest only in place of a mesh.
 func (p *Parent) goal(v Viewer, slot *serving.Slot) (layers, paid int) {
 	f, aim := slot.Format, p.aim(v, slot)
-	layers = min(max(p.gauge.layers, aim), len(slot.Sizes))
+	layers = min(max(p.gauge.layers, aim), len(slot.Sizes), cmp.Or(v.Most, stream.MaxLayers))
 	for paid = layers; paid > 1 && f.Rate(paid)-f.Rate(aim) > p.purse.rate; {
 		paid--
 	}

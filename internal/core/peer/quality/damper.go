@@ -38,6 +38,9 @@ func (p *Plan) Played(seq uint32, layers int) {
 	}
 }
 
+// Undamp forgets the changes so far. It is for when the viewer chooses its quality, which must take effect however often it does.
+func (p *Plan) Undamp() { p.damper = damper{} }
+
 func (d *damper) note(missed bool) {
 	if d.missed *= 1 - missGain; missed {
 		d.missed += missGain
