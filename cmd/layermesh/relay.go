@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
+	"math"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -23,6 +24,7 @@ const relayPort = ":8083"
 type relayCmd struct {
 	Link       string       `arg:"" help:"The stream's link, in quotes."`
 	UploadMbps float64      `default:"100" placeholder:"N" help:"The most that the relay sends, in every way together (default: ${default})."`
+	RewindMB   uint16       `name:"rewind-mb" default:"200" placeholder:"N" help:"The memory for older video, which viewers who rewind then need not get from the origin (default: ${default})."`
 	Port       portFlags    `embed:"" set:"port=:8083"`
 	UDP        string       `placeholder:"ADDR" help:"The address for WebRTC (default: as --listen)."`
 	PublicIP   []netip.Addr `name:"public-ip" placeholder:"IP" help:"The address of a router that forwards that port here."`
@@ -48,7 +50,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	machine, _ := os.Hostname() // the name is only for the dashboard to show
-	r, err := relay.Start(relay.Config{Key: key, Name: strings.TrimSpace(machine + " " + c.Port.address(relayPort)), Link: link, Upload: upload, Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
+	r, err := relay.Start(relay.Config{Key: key, Name: strings.TrimSpace(machine + " " + c.Port.address(relayPort)), Link: link, Upload: upload, Memory: int(min(int64(c.RewindMB)*1e6, math.MaxInt)), Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
 		Listen: cmp.Or(c.UDP, c.Port.address(relayPort)), ICE: link.ICE, Public: c.PublicIP, Loopback: link.IsLocal(),
 	}}, log)
 	if err != nil {

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -92,4 +93,36 @@ func (f Folder) Read(_ context.Context, seq uint32) (stream.Segment, error) {
 		return stream.Segment{}, err
 	}
 	return decode(f.Stream, seq, data)
+}
+
+// Part returns a segment's signed manifest, or with a layer from 1, that layer. It reads no more, and leaves the checking to whoever is sent it.
+func (f Folder) Part(seq uint32, layer int) ([]byte, error) {
+	file, err := os.Open(f.file(seq))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	at := 0
+	read := func(length int) []byte {
+		data := make([]byte, length)
+		if err == nil {
+			_, err = file.ReadAt(data, int64(at))
+		}
+		at += length
+		return data
+	}
+	raw := read(int(binary.BigEndian.Uint16(read(prefixLen))))
+	m, forged := f.Stream.Open(raw)
+	if forged != nil || layer > len(m.Sizes) {
+		return nil, os.ErrNotExist
+	} else if layer == 0 {
+		return raw, nil
+	}
+	for _, size := range m.Sizes[:layer-1] {
+		at += size
+	}
+	if data := read(m.Sizes[layer-1]); err == nil {
+		return data, nil
+	}
+	return nil, os.ErrNotExist
 }

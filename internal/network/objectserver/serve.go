@@ -94,18 +94,30 @@ func (s *Server) serveNews(w http.ResponseWriter, r *http.Request, o objects.Obj
 
 // servePasses gives those for the segments in flight, and for those that will be made before the ticket expires.
 func (s *Server) servePasses(w http.ResponseWriter, r *http.Request, names objects.Names, proof string) {
-	_, now, _, known := s.cfg.Clock()
 	s.mu.Lock()
 	newest, format := s.newest.Seq, s.format
 	s.mu.Unlock()
-	if !known || format.Segment == 0 || s.cfg.Rule.Issuer == nil {
-		refuse(w, never, "there are no passes to give", http.StatusNotFound)
-		return
+	if format.Segment == 0 {
+		refuse(w, never, noPasses, http.StatusNotFound)
+	} else if left, ok := s.admit(w, names, proof); ok {
+		ahead := uint32(min(left, ticket.UsualLife) / format.Segment)
+		s.send(w, r, never, names.Passes(newest-min(newest, uint32(format.Window())), newest+ahead))
+	}
+}
+
+const noPasses = "there are no passes to give"
+
+// admit returns how long the ticket in a proof has left, or else refuses the request.
+func (s *Server) admit(w http.ResponseWriter, names objects.Names, proof string) (left time.Duration, ok bool) {
+	_, now, _, known := s.cfg.Clock()
+	if !known || s.cfg.Rule.Issuer == nil {
+		refuse(w, never, noPasses, http.StatusNotFound)
+		return 0, false
 	}
 	token, holder, ok := names.Examine(proof, now)
 	if !ok {
 		refuse(w, never, "the proof is forged, or too old", http.StatusForbidden)
-		return
+		return 0, false
 	}
 	term, err := s.cfg.Rule.Check(token, holder)
 	if err == nil {
@@ -113,10 +125,8 @@ func (s *Server) servePasses(w http.ResponseWriter, r *http.Request, names objec
 	}
 	if err != nil {
 		refuse(w, never, err.Error(), http.StatusForbidden)
-		return
 	}
-	ahead := uint32(min(term.Expires-now, ticket.UsualLife) / format.Segment)
-	s.send(w, r, never, names.Passes(newest-min(newest, uint32(format.Window())), newest+ahead))
+	return term.Expires - now, err == nil
 }
 
 func (s *Server) serveVideo(w http.ResponseWriter, r *http.Request, o objects.Object) {

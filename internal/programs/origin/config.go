@@ -53,6 +53,7 @@ type Config struct {
 	HistoryS   int32   `toml:"history_s"`
 	RecoverS   int32   `toml:"recover_s"`
 	ArchiveGB  float64 `toml:"archive_gb"`
+	RewindS    int32   `toml:"rewind_s"`
 	// Synthetic tries the mesh with no encoder or ffmpeg. It is off because viewers get noise, which no player can show. Turn it on to test a
 	// set-up or its load. Nothing was measured, and it has no journal entry.
 	Synthetic bool `toml:"synthetic"`
@@ -114,7 +115,7 @@ type Config struct {
 func DefaultConfig() Config {
 	return Config{
 		Data: "layermesh-data", SegmentMs: 1000, DelayMs: 8000,
-		HistoryS: 120, ArchiveGB: 20, RecoverS: 60, UploadMbps: 60, OwnTracker: true, CDNFill: fillBase,
+		HistoryS: 120, ArchiveGB: 20, RewindS: 14400, RecoverS: 60, UploadMbps: 60, OwnTracker: true, CDNFill: fillBase,
 		Admin: "127.0.0.1:8081", ACMEDirectory: httpd.LetsEncrypt, LogFormat: "text",
 	}
 }
@@ -201,8 +202,8 @@ func (c Config) Validate() error {
 		return small
 	case group != nil:
 		return group
-	case c.HistoryS < 0 || c.RecoverS < 0:
-		return errors.New("history_s or recover_s is negative; use a number of seconds")
+	case c.HistoryS < 0 || c.RecoverS < 0 || c.RewindS < 0:
+		return errors.New("history_s, recover_s or rewind_s is negative; use a number of seconds")
 	case !(c.ArchiveGB >= 0 && c.ArchiveGB <= 1e6):
 		return fmt.Errorf("archive_gb is %v; use the most that the archive may take, up to a million, or 0 to keep nothing", c.ArchiveGB)
 	case !c.OwnTracker && len(c.Trackers) == 0:

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -66,7 +67,7 @@ func (s *Server) shelve(news keeper.Signed) {
 // mountObjects gives anyone the time, and the rest only to those who know the secret path.
 func (s *Server) mountObjects(mux *http.ServeMux) {
 	path := s.access().Pull
-	serve := http.StripPrefix(path, s.objects)
+	serve, past := http.StripPrefix(path, s.objects), http.StripPrefix(path, s.objects.ServePast(newRewinder(s)))
 	mux.HandleFunc("GET "+s.objects.Folder()+objects.NowName, s.objects.ServeNow)
 	mux.HandleFunc("GET "+pullFolder+"{secret}/", func(w http.ResponseWriter, r *http.Request) {
 		switch {
@@ -75,6 +76,8 @@ func (s *Server) mountObjects(mux *http.ServeMux) {
 		case !s.serving.Load(): // so that a cache asks another member
 			w.Header().Set("Cache-Control", "no-store")
 			http.Error(w, notServing, http.StatusServiceUnavailable)
+		case strings.HasPrefix(r.URL.Path, path+s.objects.PastFolder()):
+			past.ServeHTTP(w, r)
 		default:
 			httpd.Prefer(r, stream.MaxSegmentBytes)
 			serve.ServeHTTP(w, r)

@@ -52,6 +52,7 @@ type Config struct {
 	Link    streamlink.Link
 	Network rtc.Config
 	Upload  float64 // in bytes a second, for everything
+	Memory  int     // the bytes of older video that it keeps for viewers who rewind
 
 	// Key signs the relay's reports to the origin, whose dashboard shows it by Name. With no key, it makes one up.
 	Key  ed25519.PrivateKey
@@ -78,6 +79,7 @@ type Relay struct {
 	stop          context.CancelFunc
 	running       sync.WaitGroup
 	places        *places
+	memory        *memory
 	source        *source // which belongs to the viewer's loop
 }
 
@@ -105,6 +107,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		Identity: link.Stream, now: node.Now, opened: r.hls.Learn,
 		objects: objectserver.New(objectserver.Config{Names: names, Rule: ticket.RuleOf(link), Clock: r.clock, Allow: r.allow}),
 	}
+	r.memory = &memory{limit: cfg.Memory, allow: r.allow}
 	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
 	own := peer.Config{
 		RelayKey: cfg.Key, Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.source.noticed, Posted: r.source.objects.Post, Clock: &r.source.clock,
@@ -120,6 +123,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		r.hls.Admit = (&hlsGate{rule: rule, secret: cfg.HLSSecret, originTime: r.viewer.OriginTime, ownTime: node.Now}).admit
 	}
 	mux.HandleFunc("GET "+r.source.objects.Folder(), r.serveObjects)
+	mux.Handle("GET "+r.source.objects.PastFolder(), r.source.objects.ServePast(r.memory))
 	mux.Handle("GET "+link.HLSPath(), r.hls)
 	mux.HandleFunc("GET /healthz", r.health)
 
@@ -202,6 +206,7 @@ func (r *Relay) packageHLS(ctx context.Context) {
 	for {
 		select {
 		case play := <-r.plays:
+			r.memory.add(play.Segment, play.Layers)
 			if err := r.hls.Add(play.Segment, play.Layers); err != nil {
 				once.Do(func() { r.log.Warn("cannot serve this stream as HLS", "segment", play.Seq, "error", err) })
 			}

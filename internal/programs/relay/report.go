@@ -15,6 +15,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
+	"layermesh/internal/network/objects"
 	"layermesh/internal/programs/dashboard"
 )
 
@@ -145,5 +146,6 @@ func (r *Relay) gainAccess(answer io.Reader) error {
 		}
 	}
 	r.viewer.PullFrom(origins)
+	r.memory.pullFrom(origins, objects.Names{Tag: r.source.Tag(), Secret: access.Secret})
 	return nil
 }

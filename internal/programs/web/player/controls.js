@@ -1,8 +1,9 @@
 // The keys and buttons, and what covers the picture.
 //
-// The buttons are the player's own. A browser's keep the keys to themselves once they are clicked, offer a
-// timeline that cannot be moved along, and fill the screen with the video alone, where no message can be shown.
+// The buttons are the player's own. A browser's keep the keys to themselves once they are clicked, have a
+// timeline of only what is in the video, and fill the screen with the video alone, where no message can be shown.
 
+import { STEP } from "./timeline.js";
 import { draw, write } from "./view.js";
 
 // The buttons go once the pointer has rested for so many ms.
@@ -17,7 +18,7 @@ export class Controls {
   #resting = 0;
 
   /**
-   * @param {Pick<Player, "play" | "pause" | "paused"> & HTMLElement} player
+   * @param {Pick<Player, "resume" | "pause" | "paused" | "behind" | "goLive"> & HTMLElement} player
    * @param {UI} ui
    * @param {import("./captions.js").Captions} captions
    * @param {import("./television.js").Television} television
@@ -33,7 +34,7 @@ export class Controls {
     ui.start.onclick = () => (stage.focus(), start());
     ui.unmute.onclick = () => ((video.muted = false), stage.focus());
 
-    const pause = () => (player.paused ? player.play().catch(() => {}) : player.pause()); // the cover says why not
+    const pause = () => (player.paused ? player.resume().catch(() => {}) : player.pause()); // the cover says why not
     const mute = () => (video.muted = !video.muted), fill = () => this.#fillScreen();
     ui.pause.onclick = pause;
     ui.mute.onclick = mute;
@@ -60,6 +61,9 @@ export class Controls {
       k: pause, " ": pause, m: mute, f: fill,
       arrowup: () => this.#setVolume(video.volume + VOLUME_STEP),
       arrowdown: () => (video.volume = Math.max(video.volume - VOLUME_STEP, 0)),
+      arrowleft: () => (player.behind += STEP),
+      arrowright: () => (player.behind -= STEP),
+      l: () => player.goLive().catch(() => {}),
       c: () => captions.next(),
       d: () => this.#toggle(ui.details),
       escape: () => this.close(),
@@ -100,7 +104,7 @@ export class Controls {
   #hasOwnUse(node, key) {
     if (!(node instanceof Element) || key === "escape") return false;
     if (node === this.#ui.sharing) return true;
-    return key === " " ? node.matches("button, video[controls], .sheet") : key.startsWith("arrow") && node.matches("input, video[controls], .sheet, .sheet *");
+    return key === " " ? node.matches("button, video[controls], .sheet") : key.startsWith("arrow") && node.matches("input:not(#seek), video[controls], .sheet, .sheet *");
   }
 
   /** @param {HTMLElement} button */

@@ -3,7 +3,7 @@
  * trying, and may yet play. `hls` follows `unsupported` if the viewer takes the offer of a relay's HLS.
  */
 export type State =
-  | "idle" | "joining" | "queued" | "base_only" | "playing" | "waiting" | "off_air" | "no_video" | "no_ticket" | "hls"
+  | "idle" | "joining" | "queued" | "base_only" | "playing" | "replay" | "waiting" | "off_air" | "no_video" | "no_ticket" | "hls"
   | "low_limit" | "blocked" | "bad_link" | "unsupported" | "failed";
 
 /** Counts are from when the player joined. */
@@ -43,7 +43,7 @@ export interface Segment {
 }
 
 export interface Shown extends Segment {
-  /** Why fewer layers were shown than came, or "". "unwatched" means that the player was paused or its tab hidden. */
+  /** Why fewer layers were shown than came, or "". "unwatched" means that the player was paused or behind live, or its tab hidden. */
   reason: "" | "late" | "undecodable" | "no_video" | "unwatched";
 }
 
@@ -57,6 +57,8 @@ export interface LayermeshEventMap {
   "layermesh:segment": CustomEvent<Segment>;
   /** Once for each of those, in order, with the layers that were played: when its picture is on the screen, or it is too late for that. */
   "layermesh:shown": CustomEvent<Shown>;
+  /** As each segment comes on the screen while the player is behind live. It is in no count, and no other event. */
+  "layermesh:replayed": CustomEvent<Segment>;
   /** A deadline has come with no word of whether a segment was made for it. `due_ms` is on the origin's clock. */
   "layermesh:missed": CustomEvent<{ due_ms: number }>;
   /** When `uploadLimit` changes, whoever changed it. */
@@ -84,6 +86,10 @@ export class LayermeshPlayer extends HTMLElement {
   /** The word or two on the bar, such as "Live", "Paused" or "Off air". */
   readonly label: string;
   readonly paused: boolean;
+  /** Seconds from the picture on the screen to the live one. Set it to rewind, by up to `rewindable`. */
+  behind: number;
+  /** How far behind it can be. Reading this has any relay or CDN asked, so it may be more a moment later. */
+  readonly rewindable: number;
   /** The latest, or null until it has joined. */
   readonly stats: Stats | null;
   /** Why it has stopped, or cannot get through. */
@@ -102,8 +108,12 @@ export class LayermeshPlayer extends HTMLElement {
 
   /** Joins if need be, and resolves when the picture moves. It starts muted if the browser insists. */
   play(): Promise<void>;
-  /** Holds the picture. It stays in the mesh, and `play()` returns to live. */
+  /** Holds the picture. It stays in the mesh, and `play()` returns to live, unless this was a replay. */
   pause(): void;
+  /** Is `play()`, but goes on from where the live picture was paused, as the player's own button does. */
+  resume(): Promise<void>;
+  /** Is `play()`, but also ends a replay. */
+  goLive(): Promise<void>;
   /** Leaves the mesh, as removing the element does, and joins again if `autoplay` is set. */
   load(): void;
 }

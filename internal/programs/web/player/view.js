@@ -36,6 +36,7 @@ const SPEAKER = "M4 9v6h4l5 4V5L8 9z";
 const ICONS = {
   Play: "M7 4v16l13-8z",
   Pause: "M8 5v14M16 5v14",
+  "Back 10 seconds": "M4 4v5h5M4.5 9A8.5 8.5 0 1 1 4 14M12 8v4l3 2",
   Mute: `${SPEAKER}M17 8a6 6 0 0 1 0 8`,
   Unmute: `${SPEAKER}M17 9l5 6m0-6l-5 6`,
   Captions: "M3 5h18v14H3zM10 10H7v4h3M17 10h-3v4h3",
@@ -103,7 +104,7 @@ const details = () => sheet("panel", "Details",
     .toSpliced(1, 0, h("div", { id: "chart", role: "img", "aria-label": "Layers played in recent segments" })),
   ...figures("Neighbours", { parents: "Receiving from", children: "Sending to" }),
   ...figures("Traffic", { down: "In", up: "Out", fromPeers: "From viewers" }),
-  h("p", { id: "keys" }, ...Object.entries({ K: "pause", M: "mute", "↑": "louder", "↓": "quieter", F: "full screen", C: "captions", D: "details" })
+  h("p", { id: "keys" }, ...Object.entries({ K: "pause", M: "mute", "↑": "louder", "↓": "quieter", "←": "back", "→": "forward", L: "live", F: "full screen", C: "captions", D: "details" })
     .map(([key, does]) => h("span", {}, h("kbd", {}, key), ` ${does} `))));
 
 const television = () => sheet("tv", "Watch on a television",

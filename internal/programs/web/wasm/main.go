@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
@@ -46,6 +47,7 @@ func main() {
 	host.Call("joined", map[string]any{
 		"name":      link.Stream.Name,
 		"tickets":   tickets,
+		"recall":    recallers(v.Recaller()),
 		"hls":       js.FuncOf(func(js.Value, []js.Value) any { return v.HLS() }),
 		"affords":   js.FuncOf(func(_ js.Value, args []js.Value) any { return args[0].Float() >= v.Stats().LeastUpload }),
 		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
@@ -99,27 +101,34 @@ func (player) Status(mesh.Time, status.Reason) { host.Call("changed") }
 func (player) Missed(_, due mesh.Time) { host.Call("missed", due.Milliseconds()) }
 
 func (p player) Play(now mesh.Time, play peer.Play) {
-	// An encoder may leave a layer empty, and those below it are none the worse.
-	for play.Layers > 1 && play.Segment.Sizes[play.Layers-1] == 0 {
-		play.Layers--
-	}
-	segment := map[string]any{"seq": play.Seq, "layers": play.Layers}
+	segment := describe(play.Seq, play.Segment, play.Layers)
 	if play.Layers > 0 {
-		format := play.Segment.Format
-		segment["ladder"], segment["delay"] = len(format.Ladder), format.Delay.Seconds()
 		segment["doubt"] = (p.clock.Latest(now) - p.clock.Earliest(now)).Seconds()
-		// One buffer holds both, and the base only once if it is the top too.
-		data := bytes.Join(play.Segment.Layer(0), nil)
-		baseEnd, topStart := len(data), 0
-		if play.Layers > 1 {
-			data, topStart = append(data, bytes.Join(play.Segment.Layer(play.Layers-1), nil)...), baseEnd
-		}
-		both := toJS(data)
-		segment["base"], segment["top"] = both.Call("subarray", 0, baseEnd), both.Call("subarray", topStart)
 		// The page counts from when it is called, which in a busy tab can be long after now.
 		segment["left"] = (play.Left - (node.Now() - now)).Seconds()
 	}
 	host.Call("play", segment)
+}
+
+// describe returns the lowest layers of a segment as the page takes them.
+func describe(seq uint32, seg stream.Segment, layers int) map[string]any {
+	// An encoder may leave a layer empty, and those below it are none the worse.
+	for layers > 1 && seg.Sizes[layers-1] == 0 {
+		layers--
+	}
+	segment := map[string]any{"seq": seq, "layers": layers}
+	if layers > 0 {
+		segment["ladder"], segment["delay"] = len(seg.Format.Ladder), seg.Format.Delay.Seconds()
+		// One buffer holds both, and the base only once if it is the top too.
+		data := bytes.Join(seg.Layer(0), nil)
+		baseEnd, topStart := len(data), 0
+		if layers > 1 {
+			data, topStart = append(data, bytes.Join(seg.Layer(layers-1), nil)...), baseEnd
+		}
+		both := toJS(data)
+		segment["base"], segment["top"] = both.Call("subarray", 0, baseEnd), both.Call("subarray", topStart)
+	}
+	return segment
 }
 
 var uint8Array = js.Global().Get("Uint8Array")

@@ -19,10 +19,18 @@ interface Explanation extends Description { obstacle: PlayerState | "" }
 
 interface TicketRequest { broadcast: string; key?: string }
 
+/** The segments that a relay or the CDN has for those who rewind, and the seconds that each lasts. */
+interface Reach { first: number; last: number; length: number }
+
 /** The running peer, as ../../wasm/main.go makes it. */
 interface GoPeer {
   name: string;
   tickets: { broadcast: string; address: string; refuse(token: string): string } | null;
+  /** Each returns a way to give up. The result is null if there is no such thing, and undefined if it cannot be had now. */
+  recall: {
+    reach(done: (reach: Reach | null | undefined) => void): () => void;
+    segment(done: (segment: Handed | null | undefined) => void, seq: number, mostLayers: number): () => void;
+  };
   hls(): string;
   stats(): Omit<PlayerStats, "layers" | "ladder" | "delay" | "played" | "skipped" | "received">;
   explain(facts: { dark: boolean; noWebRTC: boolean; forbidden: boolean; offline: boolean }): Explanation;

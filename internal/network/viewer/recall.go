@@ -1,0 +1,194 @@
+package viewer
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/objects"
+	"layermesh/internal/network/ticket"
+	"layermesh/internal/network/transport"
+)
+
+// A server has recallWithin, and twice a segment's length, to send a part of it.
+const recallWithin = 3 * time.Second
+
+// The reasons that a segment cannot be recalled.
+var (
+	ErrGone        = errors.New("no relay or CDN has that segment")
+	ErrUnavailable = errors.New("no relay or CDN has sent that segment")
+)
+
+// Recaller fetches older video from the CDN or a relay, for a viewer who has rewound. It checks that as the peer would, and the
+// peer never hears of it, so none is passed on or reported as played. Its methods wait for the network, and give up once stop is closed.
+type Recaller struct {
+	c *courier
+	// These belong to the loop.
+	last   string // the source that last answered
+	passes map[string]objects.Passes
+}
+
+// Recaller returns a new one.
+func (v *Viewer) Recaller() *Recaller {
+	return &Recaller{c: v.courier, passes: map[string]objects.Passes{}}
+}
+
+// server is a source as it was when a request began.
+type server struct {
+	address, folder, suffix string
+	signed                  bool // it is in the broadcaster's list
+}
+
+// ask tries each server until one answers: the last that did, then the CDN, and then the relays.
+func (r *Recaller) ask(try func(server) error) error {
+	var all []server
+	r.c.v.loop.Do(func(mesh.Time) {
+		_, signed := r.c.v.site.List()
+		var last, caches, relays []server
+		for _, s := range r.c.sources {
+			folder := strings.TrimSuffix(s.base, "/") + r.c.names.Folder(objects.Layer) + objects.PastName
+			switch one := (server{s.Address, folder, strings.TrimPrefix(s.Address, s.base), signed && !s.Spare}); {
+			case s.Address == r.last:
+				last = append(last, one)
+			case s.Relay:
+				relays = append(relays, one)
+			default:
+				caches = append(caches, one)
+			}
+		}
+		turn := int(r.c.id[0]) % max(len(relays), 1) // so that viewers spread over them
+		all = slices.Concat(last, caches, relays[turn:], relays[:turn])
+	})
+	gone, busy := len(all) == 0, false
+	for _, s := range all {
+		err := try(s)
+		if err == nil {
+			r.c.v.loop.Do(func(mesh.Time) { r.last = s.address })
+			return nil
+		}
+		gone, busy = gone || err == ErrGone, busy || err == errBusy
+	}
+	if gone && !busy {
+		return ErrGone
+	}
+	return ErrUnavailable
+}
+
+var errBusy = errors.New("the server is full")
+
+// Reach returns how far back the servers go.
+func (r *Recaller) Reach(stop <-chan struct{}) (reach objects.Reach, err error) {
+	err = r.ask(func(s server) error {
+		body, err := r.get(stop, s, objects.ReachName, objects.ReachLen, 0)()
+		if reach = objects.DecodeReach(body); err == nil && reach.First == 0 {
+			return ErrGone
+		}
+		return err
+	})
+	return reach, err
+}
+
+// Segment returns one with up to so many of its layers, and how many those are.
+func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, most int) (seg stream.Segment, layers int, err error) {
+	err = r.ask(func(s server) (err error) {
+		seg, layers, err = r.segmentFrom(stop, s, seq, most)
+		return err
+	})
+	return seg, layers, err
+}
+
+func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most int) (seg stream.Segment, layers int, err error) {
+	id := r.c.v.link.Stream
+	pass, err := r.pass(stop, s, seq)
+	if err != nil {
+		return seg, 0, err
+	}
+	raw, err := r.get(stop, s, pass.Name(objects.Object{Kind: objects.Manifest, Seq: seq}), stream.MaxManifestLen, 0)()
+	if err != nil {
+		return seg, 0, err
+	}
+	if seg.Manifest, err = id.Open(raw); err != nil || seg.Seq != seq {
+		return seg, 0, ErrUnavailable
+	}
+	var answers []func() ([]byte, error)
+	for j, size := range seg.Sizes[:min(max(most, 1), len(seg.Sizes))] {
+		answers = append(answers, r.get(stop, s, pass.Name(objects.Object{Kind: objects.Layer, Seq: seq, Layer: j + 1}), size, seg.Format.Segment))
+	}
+	seg.Pieces = make([][]byte, seg.Manifest.Pieces())
+	have := stream.Only(stream.ManifestPiece)
+	for j, answer := range answers {
+		body, failure := answer()
+		if j == 0 {
+			err = failure
+		}
+		for piece := range (seg.Upto(j+1) &^ seg.Upto(j)).All() {
+			n := min(seg.Len(piece), len(body))
+			if id.Check(seg.Manifest, piece, body[:n]) {
+				seg.Pieces[piece], have = body[:n], have|stream.Only(piece)
+			}
+			body = body[n:]
+		}
+	}
+	if layers = seg.Playable(have); layers == 0 && err == nil {
+		err = ErrUnavailable
+	}
+	return seg, layers, err
+}
+
+// pass returns that of a segment, which is empty at an open broadcast.
+func (r *Recaller) pass(stop <-chan struct{}, s server, seq uint32) (pass objects.Pass, _ error) {
+	v, proof := r.c.v, ""
+	if v.link.Issuer == nil {
+		return nil, nil
+	}
+	v.loop.Do(func(now mesh.Time) {
+		// A proof works for whoever is sent it, and anyone can write a link.
+		if pass = r.passes[s.address].For(seq); pass == nil && s.signed && v.tickets != nil && v.tickets.Status(now).State != ticket.Lacking {
+			proof = v.endpoint.ProveTicket(now, r.c.names)
+		}
+	})
+	if pass != nil {
+		return pass, nil
+	} else if proof == "" {
+		return nil, ErrUnavailable
+	}
+	passes, err := r.get(stop, s, objects.PassesName+strconv.Itoa(int(seq))+"/"+proof, objects.MaxPassesLen, 0)()
+	v.loop.Do(func(mesh.Time) { r.passes[s.address] = passes })
+	return objects.Passes(passes).For(seq), err
+}
+
+// get makes a request, and returns the step that waits for its answer.
+func (r *Recaller) get(stop <-chan struct{}, s server, name string, limit int, length time.Duration) func() ([]byte, error) {
+	select {
+	case <-stop:
+		return func() ([]byte, error) { return nil, ErrUnavailable }
+	default:
+	}
+	replies, overdue := make(chan transport.Reply, 1), time.After(recallWithin+2*length)
+	cancel := r.c.stack.Fetch(s.folder+name+s.suffix, limit, func(reply transport.Reply) { replies <- reply })
+	return func() ([]byte, error) {
+		var reply transport.Reply
+		select {
+		case reply = <-replies:
+		case <-overdue:
+			cancel()
+		case <-stop:
+			cancel()
+		}
+		switch reply.Status {
+		case 200:
+			return reply.Body, nil
+		case 403: // the server has another secret now
+			r.c.v.loop.Do(func(mesh.Time) { delete(r.passes, s.address) })
+		case 404:
+			return nil, ErrGone
+		case 429, 503:
+			return nil, errBusy
+		}
+		return nil, ErrUnavailable
+	}
+}

@@ -1,0 +1,136 @@
+//go:build browser
+
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+)
+
+const replayProbe = `replayed = []; addEventListener("layermesh:replayed", ({ detail }) => replayed.push(detail));`
+
+func rewinder(b tab, link fmt.Stringer) tab {
+	b.before(replayProbe)
+	return b.film(link)
+}
+
+// awaitReplayed returns the numbers and layers of the next so many segments that are replayed, as "seq:layers".
+func (b tab) awaitReplayed(n int) []string {
+	b.Helper()
+	b.until(fmt.Sprint("replayed.length >= ", n))
+	return eval[[]string](b, fmt.Sprintf("replayed.splice(0).slice(0, %d).map((s) => `${s.seq}:${s.layers}`)", n))
+}
+
+func (o *origin) awaitMade(segments int) {
+	eventually(o.t, "enough video to rewind", func() bool { return len(o.dueTimes()) >= segments })
+}
+
+func TestAFanPausesGoesBackAndReturnsToLiveWithNoServer(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	o.playClip()
+	b := rewinder(newLoneTab(t), o.link)
+	b.watch(3)
+
+	b.click("pause")
+	b.until("player.behind > 3")
+	before := b.frames(o)
+	played := eval[int](b, "reported.filter((s) => s.layers).length")
+	b.click("pause")
+	b.awaitReplayed(3)
+	last, next := before[len(before)-1], b.frames(o)[len(before)]
+	if gap := float64(next.Seq-last.Seq) + next.Into - last.Into; gap < -0.1 || gap > 0.3 {
+		t.Errorf("it paused at %v, and went on from %v", last, next)
+	}
+	b.insist(`player.state == "replay" && player.label == "Behind live" && player.behind > 3`)
+
+	b.do(chromedp.KeyEvent(kb.ArrowLeft + kb.ArrowLeft + kb.ArrowLeft))
+	b.until("replayed.some((s) => s.seq == handed.find((s) => s.Layers).Seq)")
+	b.photographBoth("rewound")
+	b.insist(fmt.Sprintf("player.stats.played == %d && reported.filter((s) => s.layers).length == %[1]d", played), `reported.at(-1).reason == "unwatched"`)
+
+	b.click("live")
+	b.until(`player.state != "replay" && player.behind == 0`)
+	eval[any](b, "presented.length = replayed.length = 0, handed.splice(0, reported.splice(0).length), 0")
+	b.until("reported.filter((s) => s.layers).length >= 3")
+	b.wantOnTime(o)
+	b.insist("!replayed.length", `player.shadowRoot.getElementById("live").hidden`)
+
+	// A site's own pause is not the fan's choice to fall behind.
+	eval[any](b, "player.pause()")
+	b.until("player.behind > 2")
+	eval[any](b, "player.play(), 0")
+	b.until(`!player.paused && player.behind == 0 && player.state != "replay"`)
+}
+
+func TestALatecomerRewindsThroughARelayThatCameLateToo(t *testing.T) {
+	t.Parallel()
+	address := newAddress()
+	o := startOrigin(t, small, 30, "RELAYS=http://"+address)
+	o.playClip()
+	o.awaitMade(12)
+	relay := exec.Command(layermesh, "relay", o.link.String(), "--listen", address)
+	start(t, relay)
+	b := rewinder(newTab(t), o.link)
+	b.until("reported.some((s) => s.layers) && player.rewindable > handed.length + 5")
+
+	b.press("seek", kb.Home)
+	got := b.awaitReplayed(6)
+	if !strings.HasPrefix(got[0], "1:") || got[5] != "6:3" {
+		t.Errorf("it replayed %v", got)
+	}
+	b.insist("handed[0].Seq > 6", "video.getVideoPlaybackQuality().totalVideoFrames > 100", "reported.every((s, i) => s.seq == handed[i].Seq)")
+	b.do(chromedp.KeyEvent("l"))
+	b.until(`player.state != "replay" && reported.at(-1).layers`)
+}
+
+func TestAReplayShowsNothingThatACDNHasChanged(t *testing.T) {
+	t.Parallel()
+	var pull atomic.Value
+	var down atomic.Bool
+	cdn := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		address, _ := pull.Load().(string)
+		reply, err := http.Get(address + strings.Replace(r.URL.Path, "/past/2.manifest", "/past/1.manifest", 1))
+		if err != nil || down.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		defer reply.Body.Close()
+		body, _ := io.ReadAll(reply.Body)
+		if strings.HasSuffix(r.URL.Path, "/past/1/4.layer") || strings.Contains(r.URL.Path, "/past/2/") {
+			body[len(body)-1]++ // in the padding, so that it would still play
+		}
+		maps.Copy(w.Header(), reply.Header)
+		w.WriteHeader(reply.StatusCode)
+		w.Write(body)
+	}))
+	t.Cleanup(cdn.Close)
+	o := startOrigin(t, small, 30, "CDN="+cdn.URL)
+	pull.Store(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(filepath.Dir(o.token), "pull.url"))))))
+	o.playClip()
+	o.awaitMade(15)
+	b := rewinder(newTab(t), o.link)
+	b.until("reported.some((s) => s.layers) && player.rewindable > handed.length + 5")
+
+	down.Store(true)
+	eval[any](b, "player.behind = Infinity, 0")
+	b.until(`heading.textContent.includes("earlier video is not reaching you")`)
+	b.photographBoth("rewind-stalled")
+	down.Store(false)
+	eval[any](b, "player.behind = Infinity, 0")
+	if got := b.awaitReplayed(6); !slices.Equal(got, []string{"1:1", "3:1", "5:1", "6:1", "7:1", "8:1"}) {
+		t.Errorf("it replayed %v", got)
+	}
+}

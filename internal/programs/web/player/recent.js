@@ -1,0 +1,42 @@
+// The segments that this tab was last handed, which are all that a viewer can rewind to without a relay or a CDN.
+
+// It keeps so many seconds, unless that is more bytes than a phone can spare.
+const KEPT = 120, MOST_BYTES = 100e6;
+// What came before a break of so many seconds is of another half, or another match.
+const LONG_BREAK = 600;
+
+/** @typedef {Pick<Handed, "seq" | "layers" | "base" | "top">} Older */
+
+export class Recent {
+  /** @type {Older[]} In order, with gaps where segments were skipped. */
+  #segments = [];
+  #bytes = 0;
+  #due = 0; // of the newest
+
+  /**
+   * @param {DueSegment} segment
+   * @param {number} length of each, in seconds
+   */
+  add({ seq, layers, base, top, due }, length) {
+    if (due > this.#due + LONG_BREAK) this.clear();
+    if (this.from(seq)) return;
+    this.#segments.push({ seq, layers, base, top });
+    [this.#bytes, this.#due] = [this.#bytes + base.length + top.length, due];
+    while (this.#bytes > MOST_BYTES || (this.#segments.length - 1) * length > KEPT) {
+      const [oldest] = this.#segments.splice(0, 1);
+      this.#bytes -= oldest.base.length + oldest.top.length;
+    }
+  }
+
+  /**
+   * from returns the first segment with a number or a later one.
+   * @param {number} seq
+   */
+  from(seq) {
+    return this.#segments.find((s) => s.seq >= seq);
+  }
+
+  clear() {
+    [this.#segments, this.#bytes] = [[], 0];
+  }
+}

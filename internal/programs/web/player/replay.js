@@ -1,0 +1,131 @@
+// Plays a <video> from a position in the past. There is no timetable here: it keeps a few seconds in hand, and waits if those run out.
+
+import { choose } from "./cmaf.js";
+import { Source } from "./source.js";
+import { now, sleep } from "./timers.js";
+
+// Times are in seconds. So much is fetched AHEAD of the picture, and between one and two of HISTORY are kept behind it.
+const AHEAD = 6, HISTORY = 10;
+// The first sound is put here, since its pictures may begin a little before it.
+const BEGINNING = 2;
+// A video stops up to so long before the end of what it has.
+const DRY = 0.3;
+// It is looked at every TICK, and what could not be had is asked for again after RETRY. A wait of over PATIENCE is explained.
+const TICK = 0.2, RETRY = 0.7, PATIENCE = 3;
+// After so many failures, the next segment is tried too, in case only this one is damaged.
+const MOST_FAILURES = 4;
+// A hole is crossed one segment at a time, and by one more for each LONG_HOLE tries.
+const LONG_HOLE = 8;
+
+/**
+ * @typedef {object} Listener
+ * @property {(segment: { seq: number, layers: number }) => void} shown A segment has come on the screen.
+ * @property {() => void} changed It has stalled, or no longer has.
+ * @property {() => void} ended It has caught up with the live picture.
+ * @property {(position: number) => void} failed The decoder has, and this is where to go on.
+ */
+
+export class Replay {
+  stalled = false;
+  #video; #past; #captions; #listener;
+  #source = new Source();
+  #stopped = new AbortController();
+  /** @type {{ seq: number, layers: number, start: number, shown?: boolean }[]} Those in the video. */
+  #placed = [];
+  #end = BEGINNING; // of the sound so far
+  #from; #next;
+  #ahead = false; // the next is not yet due
+  #fed = now(); // when the video last had something to show
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {import("./past.js").Past} past
+   * @param {import("./captions.js").Captions} captions
+   * @param {number} from a position
+   * @param {Listener} listener
+   */
+  constructor(video, past, captions, from, listener) {
+    this.#video = video;
+    this.#past = past;
+    this.#captions = captions;
+    this.#listener = listener;
+    this.#from = from;
+    this.#next = Math.floor(from);
+    const { signal } = this.#stopped, fail = () => signal.aborted || listener.failed(Math.max(this.#next, Math.floor(from) + 1));
+    video.addEventListener("error", fail, { signal });
+    this.#fetch(signal).catch(fail);
+    this.#watch(signal);
+  }
+
+  get position() {
+    const s = this.#current;
+    return s ? s.seq + Math.min((this.#video.currentTime - s.start) / this.#past.length, 1) : this.#from;
+  }
+
+  stop() {
+    this.#stopped.abort();
+  }
+
+  get #current() {
+    return this.#placed.findLast((s) => s.start <= this.#video.currentTime);
+  }
+
+  get #inHand() {
+    return this.#placed.length ? this.#end - this.#video.currentTime : 0;
+  }
+
+  /** @param {AbortSignal} signal */
+  async #fetch(signal) {
+    await this.#source.open(this.#video, () => {
+      if (!signal.aborted && this.#inHand > DRY && !this.#source.holds(this.#video.currentTime, this.#end)) this.#listener.failed(this.position);
+    });
+    for (let failures = 0, misses = 0; !signal.aborted; ) {
+      const seq = this.#next + Number(failures > MOST_FAILURES && failures % 2);
+      const found = this.#inHand > AHEAD ? "enough" : await this.#past.find(seq, signal);
+      if (signal.aborted) return;
+      [this.#ahead, failures] = [found === "ahead", found === undefined ? failures + 1 : 0];
+      if (typeof found === "number") this.#next = Math.max(found, Math.min(seq + Math.ceil(++misses / LONG_HOLE), Math.floor(this.#past.live)));
+      else if (typeof found === "object") await ((misses = 0), this.#append(found, signal));
+      else await sleep(1000 * (found ? TICK : RETRY));
+    }
+  }
+
+  /**
+   * @param {import("./recent.js").Older} segment
+   * @param {AbortSignal} signal
+   */
+  async #append({ seq, layers, base, top }, signal) {
+    const video = this.#video, tracks = choose(base, top) ?? choose(base, base);
+    this.#next = seq + 1;
+    if (!tracks) return;
+    // The sound carries on from where it was, even after a hole, and the pictures keep their place beside it.
+    const { samples } = tracks.sound, start = this.#end, shift = start - samples[0].start;
+    this.#captions.add(tracks.video, shift).catch((error) => console.warn("no captions:", error));
+    await this.#source.append(tracks, shift);
+    if (signal.aborted) return;
+    this.#end = samples[samples.length - 1].end + shift;
+    if (this.#placed.push({ seq, layers, start }) === 1) video.currentTime = Math.max(start + Math.max(this.#from - seq, 0) * this.#past.length, video.buffered.start(0));
+    const before = video.currentTime - Math.max(HISTORY, 2 * this.#past.length);
+    if (before - this.#placed[0].start > HISTORY) {
+      this.#placed = this.#placed.filter((s) => s.start >= before);
+      this.#captions.forget(before);
+      await this.#source.forget(before);
+    }
+  }
+
+  /** @param {AbortSignal} signal */
+  async #watch(signal) {
+    const video = this.#video;
+    while ((await sleep(1000 * TICK), !signal.aborted)) {
+      const dry = this.#inHand < DRY && !video.paused;
+      if (dry && this.#ahead) return this.#listener.ended();
+      if (!dry) this.#fed = now();
+      if (this.stalled !== (this.stalled = now() - this.#fed > PATIENCE)) this.#listener.changed();
+      for (const s of this.#placed) {
+        if (s.shown || s.start > video.currentTime || video.paused || video.seeking || signal.aborted) continue;
+        s.shown = true;
+        this.#listener.shown({ seq: s.seq, layers: s.layers });
+      }
+    }
+  }
+}

@@ -1,0 +1,46 @@
+//go:build js
+
+package main
+
+import (
+	"sync"
+	"syscall/js"
+
+	"layermesh/internal/network/viewer"
+)
+
+// recallers returns the functions by which player/rewind.js gets older video.
+func recallers(r *viewer.Recaller) map[string]any {
+	return map[string]any{
+		"reach": errand(func(stop <-chan struct{}, _ []js.Value) (any, error) {
+			reach, err := r.Reach(stop)
+			return map[string]any{"first": reach.First, "last": reach.Last, "length": reach.Segment.Seconds()}, err
+		}),
+		"segment": errand(func(stop <-chan struct{}, args []js.Value) (any, error) {
+			seq := uint32(args[0].Int())
+			seg, layers, err := r.Segment(stop, seq, args[1].Int())
+			return describe(seq, seg, layers), err
+		}),
+	}
+}
+
+// errand makes a function that returns a way to give up. Its first argument is later called
+// with the result, or null if there is no such thing, or undefined if it could not be had.
+func errand(run func(stop <-chan struct{}, args []js.Value) (any, error)) js.Func {
+	return js.FuncOf(func(_ js.Value, args []js.Value) any {
+		stop := make(chan struct{})
+		once := sync.OnceFunc(func() { close(stop) })
+		giveUp := js.FuncOf(func(js.Value, []js.Value) any { once(); return nil })
+		go func() {
+			result, err := run(stop, args[1:])
+			if err == viewer.ErrGone {
+				result = nil
+			} else if err != nil {
+				result = js.Undefined()
+			}
+			args[0].Invoke(result)
+			giveUp.Release()
+		}()
+		return giveUp
+	})
+}
