@@ -2,8 +2,11 @@ package explore
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"layermesh/internal/lab/record"
+	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 )
 
@@ -48,15 +51,18 @@ func check(r *record.Record) (v Verdict) {
 		v.Failures = append(v.Failures, Failure{Kind: kind, Detail: fmt.Sprintf(format, args...)})
 	}
 	missed := func(kind score.Kind, s *score.Score) {
-		if n := s.Figures["viewers_under_99"]; n > 0 {
-			worst := 0
-			for i, o := range s.Outcomes {
-				if o.Missed > s.Outcomes[worst].Missed {
-					worst = i
-				}
+		short, worst := 0, 0
+		for i, o := range s.Outcomes {
+			if len(o.Misses) > forgivenOf(o.Owed) {
+				short++
 			}
+			if len(o.Misses) > len(s.Outcomes[worst].Misses) {
+				worst = i
+			}
+		}
+		if short > 0 {
 			o := s.Outcomes[worst]
-			fail(kind, "%.0f of %d viewers; viewer %d missed %d of %d", n, len(r.Viewers), r.Viewers[worst].ID, o.Missed, o.Owed)
+			fail(kind, "%d of %d viewers; viewer %d missed %d of %d", short, len(r.Viewers), r.Viewers[worst].ID, len(o.Misses), o.Owed)
 			v.Failures[len(v.Failures)-1].Cause = causeOfMisses(r, s)
 		}
 	}
@@ -66,9 +72,9 @@ func check(r *record.Record) (v Verdict) {
 		fail(broken.Kind, "%d times; %s", broken.Count, broken.Examples[0])
 	}
 	queued := whole.Figures["queued_share"] > 0
-	v.Excused = (queued || whole.Figures["viewers_under_99"] > 0) && impossible(r.Scenario.Plan())
-	if !v.Excused {
-		v.Queued = queued
+	plan, short := r.Scenario.Plan(), whole.Figures["viewers_under_99"] > 0
+	if v.Excused = (queued || short) && impossible(plan); !v.Excused {
+		v.Queued, v.Excused = queued, short && excuse(whole, lostBacklogs(plan))
 		missed(BaseMissed, whole)
 	}
 
@@ -83,4 +89,16 @@ func check(r *record.Record) (v Verdict) {
 		fail(QualityStuck, "efficiency %.2f", got)
 	}
 	return v
+}
+
+// excuse takes the segments made in some spans out of each viewer's misses, and reports whether there are any such spans.
+// The rest of the run is judged as usual.
+func excuse(s *score.Score, lost []scenario.Span) bool {
+	for i := range s.Outcomes {
+		s.Outcomes[i].Misses = slices.DeleteFunc(s.Outcomes[i].Misses, func(k int) bool {
+			made := time.Duration(s.Moments[k].HandedMs * float64(time.Millisecond))
+			return slices.ContainsFunc(lost, func(held scenario.Span) bool { return held.Contains(made) })
+		})
+	}
+	return len(lost) > 0
 }

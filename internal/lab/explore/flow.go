@@ -23,12 +23,15 @@ const (
 	// No protocol can send a byte of video for less than these, which are the headers of full packets.
 	plainCost  = 1.04
 	webRTCCost = 1.08
+	// A crash ends every connection. The link model gives a new one these round trips, signalling included.
+	plainTrips  = 3
+	webRTCTrips = 6
 )
 
 // stretch is the segments that are made and fall due within some time. Its figures are bytes of video.
 type stretch struct {
-	origin     float64
-	give, need []float64 // by viewer
+	origin           float64
+	give, take, need []float64 // by viewer
 }
 
 // impossible reports whether no system could have given every live viewer the base. It could not if, for some stretch, the
@@ -38,34 +41,75 @@ func impossible(plan *scenario.Plan) bool {
 	delay := plan.Format().Delay
 	for first := time.Duration(plan.ScoreFromS * float64(time.Second)); first < plan.Duration(); first += stretchStep {
 		for last := first + stretchStep; last <= plan.Duration(); last += stretchStep {
-			all = append(all, stretchOf(plan, scenario.Span{From: first - delay, To: last}))
+			all = append(all, stretchOf(plan, first-delay, scenario.Span{From: first - delay, To: last}))
 		}
 	}
 	slices.SortStableFunc(all, func(a, b stretch) int { return cmp.Compare(b.load(), a.load()) })
-	return slices.ContainsFunc(all[:min(len(all), tightestStretches)], func(s stretch) bool { return s.flow(plan) < sum(s.need)-1 })
+	return slices.ContainsFunc(all[:min(len(all), tightestStretches)], func(s stretch) bool { return s.short(plan) })
 }
 
-func stretchOf(plan *scenario.Plan, span scenario.Span) stretch {
+// lostBacklogs returns when the segments were made that an outage held back for too long. Nothing can leave the origin until it has
+// restarted and a viewer has connected. A backlog is lost if the flow from then until one of its segments is due is less than what is owed by then.
+func lostBacklogs(plan *scenario.Plan) (lost []scenario.Span) {
+	format := plan.Format()
+	for _, held := range plan.Outages() {
+		held.To += reconnection(plan)
+		for made := madeFrom(plan, held.From); made < held.To; made += format.Segment {
+			due := made + format.Delay
+			if stretchOf(plan, held.From, scenario.Span{From: min(held.To, due), To: due}).short(plan) {
+				lost = append(lost, held)
+				break
+			}
+		}
+	}
+	return lost
+}
+
+// reconnection returns how long the nearest viewer takes to connect to the origin.
+func reconnection(plan *scenario.Plan) time.Duration {
+	nearest := slices.MinFunc(plan.Audience, func(a, b scenario.Viewer) int { return cmp.Compare(a.RTT, b.RTT) })
+	trip := (nearest.RTT + plan.OriginRTT) / 2
+	if plan.Network.Wire == scenario.WebRTC {
+		return webRTCTrips * trip
+	}
+	return plainTrips * trip
+}
+
+// madeFrom returns the first time, from some time on, at which a segment is made.
+func madeFrom(plan *scenario.Plan, from time.Duration) time.Duration {
+	first, segment := plan.FirstSegment(), plan.Format().Segment
+	return first + (from-first+segment-1)/segment*segment
+}
+
+// stretchOf returns the segments that are made from some time on and fall due within a span, in which they must be sent.
+func stretchOf(plan *scenario.Plan, from time.Duration, span scenario.Span) stretch {
 	format, cost := plan.Format(), plainCost
 	if plan.Network.Wire == scenario.WebRTC {
 		cost = webRTCCost
 	}
-	outages := plan.Outages()
+	outages, forgiven := plan.Outages(), forgivenOf(int((plan.DurationS-plan.ScoreFromS)/format.Segment.Seconds()))
 	s := stretch{origin: plan.OriginUpload() * outside(span, outages).Seconds() / cost}
 	for i := range plan.Audience {
 		v, owed := &plan.Audience[i], 0
 		stay, cutOff := within(span, scenario.Span{From: v.Join, To: v.Leave}), v.CutOff()
-		for made := stay.From; made+format.Delay < stay.To; made += format.Segment {
+		for made := madeFrom(plan, max(from, v.Join)); made+format.Delay <= min(span.To, v.Leave); made += format.Segment {
 			flight := scenario.Span{From: made, To: made + format.Delay}
 			if outside(flight, cutOff) == format.Delay && score.Owes(format.Rate(1), v.RateAt(made).Download, format.Delay-outside(flight, outages)) {
 				owed++
 			}
 		}
-		s.need = append(s.need, float64(max(owed-1, 0))*format.Rate(1)*format.Segment.Seconds()) // one miss is forgiven
+		s.need = append(s.need, float64(max(owed-forgiven, 0))*format.Rate(1)*format.Segment.Seconds())
 		s.give = append(s.give, canSend(v, stay)/cost)
+		s.take = append(s.take, v.Rates[0].Download*(stay.To-stay.From).Seconds()/cost) // no event widens a download
 	}
 	return s
 }
+
+// forgivenOf returns how many of the segments that a viewer is owed it may miss.
+func forgivenOf(owed int) int { return max(owed/100, 1) }
+
+// short reports whether some of what is owed cannot be delivered.
+func (s stretch) short(plan *scenario.Plan) bool { return s.flow(plan) < sum(s.need)-1 }
 
 // canSend returns the bytes that a viewer is able and willing to send in some part of its stay.
 func canSend(v *scenario.Viewer, span scenario.Span) (bytes float64) {
@@ -99,7 +143,7 @@ func (s stretch) flow(plan *scenario.Plan) float64 {
 	for i, need := range s.need {
 		join(source, sender(i), s.give[i])
 		join(origin, receiver(i), need)
-		join(receiver(i), sink, need)
+		join(receiver(i), sink, min(need, s.take[i]))
 		for j, give := range s.give {
 			if i != j && need > 0 && give > 0 && !plan.Unreachable(plan.Audience[i].Addr(), plan.Audience[j].Addr()) {
 				join(sender(j), receiver(i), need)

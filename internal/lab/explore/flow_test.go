@@ -1,7 +1,9 @@
 package explore
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
@@ -52,5 +54,35 @@ func TestMissesArePutDownToWhatHadLatelyHappened(t *testing.T) {
 		if got := causeOfMisses(&record.Record{Scenario: s, Viewers: []*record.Viewer{{}}}, verdict); got != want {
 			t.Errorf("a miss at %.0f ms was put down to %s", dueMs, got)
 		}
+	}
+}
+
+func TestABacklogIsExcusedOnlyIfNoFlowServesItInTheTimeLeft(t *testing.T) {
+	for name, c := range map[string]struct {
+		delayMs, outageS, uploadMbps float64
+		lost                         bool
+	}{
+		"five seconds are left":                        {8000, 3, 5, false},
+		"only the one forgiven segment falls due":      {3000, 3, 5, false},
+		"several fall due while the origin is away":    {3000, 6, 5, true},
+		"a long outage, of which nothing more is owed": {8000, 20, 5, false},
+		"too little upload for the time that is left":  {3000, 3, 0.35, true},
+	} {
+		s := halves(scenario.OpenNAT, c.uploadMbps, c.uploadMbps)
+		s.Stream.DelayMs, s.Events = c.delayMs, []scenario.Event{{Do: scenario.OriginCrash, AtS: 20, ForS: c.outageS}}
+		if lost := lostBacklogs(s.Plan()); (len(lost) > 0) != c.lost {
+			t.Errorf("%s: lost %v", name, lost)
+		}
+	}
+}
+
+func TestALostBacklogExcusesNoOtherSegment(t *testing.T) {
+	verdict := &score.Score{Outcomes: []score.Outcome{{Misses: []int{0, 1, 2}}}}
+	for _, ms := range []float64{19_000, 22_000, 27_000} {
+		verdict.Moments = append(verdict.Moments, score.Moment{Segment: record.Segment{HandedMs: ms}})
+	}
+	excuse(verdict, []scenario.Span{{From: 20 * time.Second, To: 26 * time.Second}})
+	if left := verdict.Outcomes[0].Misses; !slices.Equal(left, []int{0, 2}) {
+		t.Errorf("the misses left are %v", left)
 	}
 }
