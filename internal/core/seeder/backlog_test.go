@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/seeder"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
@@ -57,5 +58,46 @@ func TestOffersOfABacklogShareTheirAdverts(t *testing.T) {
 	}
 	if n := len(script.Heard[*wire.Advert](s.Scene, ann)); n > 6 || offered < 20 {
 		t.Errorf("%d offers took %d adverts", offered, n)
+	}
+}
+
+func TestAChildThatComesBackIsOfferedOnlyWhatItNeedsOfSegmentsThatItKnew(t *testing.T) {
+	s, oldest := returning(t, 4)
+	m := s.show.Subscribe(100_000)
+	m.Beyond = oldest + 3
+	s.Say(ann, m)
+	s.Say(ann, &wire.Needs{Holdings: []wire.Holding{{Seq: oldest + 2, Pieces: stream.Only(1)}}})
+	s.run(500 * time.Millisecond)
+	for seq, want := range map[uint32]int{oldest + 1: 0, oldest + 2: 1, oldest + 3: s.show.Segment(oldest).Upto(1).Len() - 1} {
+		if got := s.Advertised(ann, seq) & s.show.Segment(seq).Upto(1) &^ stream.Only(stream.ManifestPiece); got.Len() != want {
+			t.Errorf("it was offered %d blocks of the base of segment %d, and not %d", got.Len(), seq-oldest, want)
+		}
+	}
+}
+
+func TestWhatTheTrackerSentBeforeTheFirstChildCameHoldsUpNoBlock(t *testing.T) {
+	s, sent := newFixture(t, 4), int64(0)
+	s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{Stream: s.show.Identity, Format: s.show.Format, Upload: s.upload, Meter: func() int64 { return sent }}, s.Scene, s.Rand)
+	s.Machine = s.Seeder
+	for range 100 {
+		sent += int64(0.8 * s.upload / 50)
+		s.run(time.Second / 50)
+	}
+	s.join(ann, 100_000)
+	if s.run(100 * time.Millisecond); len(s.Blocks(ann)) == 0 {
+		t.Error("no block has left")
+	}
+}
+
+func TestHalfOfTheUploadIsKeptFromVisitorsForADelayAfterAnOutage(t *testing.T) {
+	s, oldest := returning(t, 15)
+	m := s.show.Subscribe(100_000)
+	m.Beyond = oldest + 3
+	s.Say(ann, m)
+	s.run(100 * time.Millisecond)
+	during := s.Spare(s.Now, s.upload, s.show.Format)
+	s.run(s.show.Format.Delay)
+	if after := s.Spare(s.Now, s.upload, s.show.Format); during != s.upload/2 || after != seeder.Spare(s.upload, s.show.Format) {
+		t.Errorf("visitors had %.2f of the upload, and then %.2f", during/s.upload, after/s.upload)
 	}
 }

@@ -1,6 +1,9 @@
 package seeder
 
-import "layermesh/internal/core/stream"
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
 
 // reservedCopies of the stream are kept for seeding, or half of a small upload.
 // Each block then still has a few ways into the mesh, and arrivals get the rest.
@@ -9,4 +12,13 @@ const reservedCopies = 3
 // Spare returns the part of an upload that strangers may use, which is all but seeding's reserve.
 func Spare(upload float64, f stream.Format) float64 {
 	return upload - min(reservedCopies*f.Rate(stream.MaxLayers), upload/2)
+}
+
+// Spare is like the function, but keeps half of any upload for a delay after an outage. Several segments
+// must leave at once then, just as the whole audience comes to ask the tracker what has happened.
+func (s *Seeder) Spare(now mesh.Time, upload float64, f stream.Format) float64 {
+	if now < s.catchUp {
+		return upload / 2
+	}
+	return Spare(upload, f)
 }

@@ -113,6 +113,7 @@ type Seeder struct {
 	draws     [stream.MaxPieces]uint64 // that decide who has the first copies of each piece number
 	nextTick  mesh.Time
 	announced mesh.Time // when a segment was that has yet to be offered, or never
+	catchUp   mesh.Time // until when it is seeding a backlog
 	credit    float64   // bytes that may be offered
 	use       float64   // the part of the uplink lately used
 	sent      int64     // as of the last round of offers
@@ -247,7 +248,7 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame, key ed25
 	if c.Allowance = 0; c.Offered == nil {
 		c.Offered, c.Doubt = make([]serving.Offer, serving.RingSize(s.cfg.Format)), firstDoubt
 		c.Source, c.Claimed, c.Key = s.cfg.SourceOf(from), s.usualClaim(), key
-		c.Vouched = s.vouches(key)
+		c.Vouched, c.Beyond = s.vouches(key), m.Beyond
 		if former := s.absence.former(now, from); former != nil {
 			c.Since, c.Doubt, c.Claimed = former.Since, former.Doubt, former.Claimed
 		}
@@ -375,6 +376,7 @@ func (s *Seeder) Wake(now mesh.Time) {
 }
 
 func (s *Seeder) review(now mesh.Time) {
+	s.up.Ready(now) // reads the meter: what the tracker sent while there were no children must not be charged all at once
 	s.followLine(now)
 	s.nextTick = now + offerEvery
 	s.sources.weigh(s.server.Children())

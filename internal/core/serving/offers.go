@@ -38,6 +38,8 @@ type Seeded struct {
 	// Offered, if not nil, is a ring of what the child may ask for. Otherwise it
 	// is told of, and may ask for, all that the server holds.
 	Offered []Offer
+	// Beyond is the first segment whose manifest it lacked when it came. Of earlier ones it says what it needs.
+	Beyond uint32
 	// Doubt is how much of the mesh, from 0 to 1, lacked what it had lately been offered.
 	Doubt float64
 	// Claimed is the base that it has lately been offered because it said that it needed it, in fair shares of the upload.

@@ -125,6 +125,9 @@ func (m *machine) wake() {
 	if p := m.process; p != nil && !m.frozen && p.ledger.NextWake() <= m.steady() {
 		p.call(p.ledger.Wake)
 	}
+	if p := m.process; p != nil && p.core != nil {
+		m.link.SetSpare(p.core.Seeder.Spare(m.steady(), m.upload(), m.feeder.format))
+	}
 	m.link.Wake(m.now)
 }
 

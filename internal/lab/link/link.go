@@ -196,6 +196,13 @@ func (l *Link) SetPaused(now mesh.Time, paused bool) {
 // If not, its tracker passes it no offer.
 func (l *Link) SetServing(serving bool) { l.withdrawn = !serving }
 
+// SetSpare replaces [Config.Spare].
+func (l *Link) SetSpare(spare float64) {
+	if w, ok := l.wire.(*webrtc); ok {
+		w.sctp.gate.perByte = float64(time.Second) / spare
+	}
+}
+
 // Sent is a [mesh.Meter].
 func (l *Link) Sent() int64 { return l.up.total }
 
