@@ -165,7 +165,7 @@ func (c *encodeCmd) consult(ctx context.Context, cfg *encode.Config, log *slog.L
 	case len(cfg.Ladder) == 0:
 		cfg.Ladder = format.Ladder
 	case len(format.Ladder) > 0 && !slices.Equal(cfg.Ladder, format.Ladder):
-		return nil, fmt.Errorf("--layers-kbps is %v, but this broadcast's ladder is %v; leave it out, or begin another with `layermesh origin --new`", cfg.Ladder, format.Ladder)
+		return nil, fmt.Errorf("--layers-kbps is %v, but this broadcast's ladder is %v; leave it out, or change it between matches, after `layermesh match end`", cfg.Ladder, format.Ladder)
 	}
 	return client, err
 }

@@ -12,13 +12,6 @@ import (
 	"layermesh/internal/programs/origin"
 )
 
-// originFlags lead a command to the origin of this machine.
-type originFlags struct {
-	Config string  `short:"c" placeholder:"FILE" help:"The origin's settings (default: /etc/layermesh/origin.toml, if it is there)."`
-	Data   *string `placeholder:"DIR" help:"Its data folder (default: as in the settings)."`
-	Origin string  `placeholder:"URL" help:"Its admin address (default: as in the settings)."`
-}
-
 // groupCmd acts on the origin of this machine. Its subcommands are given it, for the settings.
 type groupCmd struct {
 	originFlags `embed:""`
@@ -33,22 +26,9 @@ type groupCmd struct {
 	Alone   groupAloneCmd   `cmd:"" help:"Go on with this member alone, when a majority is gone for good. Some segment numbers are passed over."`
 }
 
-func (c *originFlags) settings() (origin.Config, error) {
-	if _, err := os.Stat(packagedConfig); err == nil && c.Config == "" && c.Data == nil {
-		c.Config = packagedConfig
-	}
-	cfg, err := origin.LoadConfig(c.Config, os.Environ())
-	override(&cfg.Data, c.Data)
-	return cfg, err
-}
-
 // ask makes a change, unless that is nil, and prints the servers as they then are.
 func (c *groupCmd) ask(ctx context.Context, stdout io.Writer, change *origin.Change) error {
-	cfg, err := c.settings()
-	if err != nil {
-		return err
-	}
-	client, err := origin.NewClient(cfg, c.Origin)
+	client, err := c.client()
 	if err != nil {
 		return err
 	}

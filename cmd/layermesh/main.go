@@ -38,6 +38,7 @@ type commands struct {
 
 	Demo    demoCmd    `cmd:"" group:"Broadcasting and watching:" help:"Broadcast a clip to a small emulated audience that you can join, until Ctrl-C."`
 	Origin  originCmd  `cmd:"" group:"Broadcasting and watching:" help:"Broadcast: take segments from an encoder, sign them and seed the mesh. Prints the stream link."`
+	Match   matchCmd   `cmd:"" group:"Broadcasting and watching:" help:"Schedule, start and end matches, all under the one link."`
 	Group   groupCmd   `cmd:"" group:"Broadcasting and watching:" help:"Set up a group of origins, and change the servers of a running broadcast."`
 	Encode  encodeCmd  `cmd:"" group:"Broadcasting and watching:" help:"Turn a feed into layers of H.264, and hand them to an origin. Needs ffmpeg."`
 	Watch   watchCmd   `cmd:"" group:"Broadcasting and watching:" help:"Play a stream, and pass it on to other viewers."`

@@ -17,7 +17,7 @@ import (
 )
 
 type watchCmd struct {
-	Link string `arg:"" help:"The stream's link, in quotes."`
+	Link string `arg:"" help:"The stream's link, in quotes, or its origin's address."`
 
 	Video   videoFlags  `embed:""`
 	Tickets ticketFlags `embed:""`
@@ -41,7 +41,7 @@ type watchCmd struct {
 }
 
 func (c *watchCmd) Run(ctx context.Context, stdout io.Writer) error {
-	link, linkErr := streamlink.Parse(c.Link)
+	link, linkErr := findLink(ctx, c.Link)
 	upload, uploadErr := bytesPerSecond("--upload-mbps", c.UploadMbps)
 	download, downloadErr := bytesPerSecond("--download-mbps", c.DownloadMbps)
 	tickets, ticketErr := c.Tickets.source(link)

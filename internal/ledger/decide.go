@@ -85,7 +85,9 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	case s.lost():
 		err = ErrLost
 	case !s.Programme.OnAir():
-		err = ErrOffAir
+		if err = ErrOffAir; s.Paused != 0 && feedName(h.Feed) == s.Turn.Feed {
+			l.turnSeen = now // so that a standby does not begin the next match
+		}
 	default:
 		e, err = l.place(now, f, r)
 	}
@@ -213,7 +215,7 @@ func (l *Ledger) pause(now mesh.Time) *entry {
 // amend returns the entry for what is still to be done of an amendment, with errWait, or else the answer to it.
 func (l *Ledger) amend(now mesh.Time, a *Amendment) (*entry, error) {
 	if a.Order != nil {
-		return l.obey(now, a.Order)
+		return l.obey(now, *a.Order)
 	}
 	m := &l.member
 	s, e := &m.book.now, &entry{}

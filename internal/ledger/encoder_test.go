@@ -135,7 +135,7 @@ func (e *encoder) send(keeps bool) {
 			e.queue[0].receipt = r
 			e.receipt, e.skipped, e.kept, e.queue = r, 0, append(e.kept, e.queue[0]), e.queue[1:]
 			e.send(true)
-		case errors.Is(err, ledger.ErrOverdue), errors.Is(err, ledger.ErrCovered):
+		case errors.Is(err, ledger.ErrOverdue), errors.Is(err, ledger.ErrCovered), errors.Is(err, ledger.ErrOffAir):
 			e.queue, e.skipped = e.queue[1:], e.skipped+1
 			e.send(true)
 		case errors.Is(err, ledger.ErrMissing):

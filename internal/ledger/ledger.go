@@ -76,7 +76,7 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 }
 
 func sameSettings(s state, want stream.Format) error {
-	f := s.Format
+	f := s.format(want)
 	if len(want.Ladder) == 0 {
 		want.Ladder = f.Ladder
 	}

@@ -86,9 +86,7 @@ type entry struct {
 	Add      string    `json:",omitzero"`
 	Remove   string    `json:",omitzero"`
 	Bulletin *bulletin `json:",omitzero"`
-
-	Order     uint64               `json:",omitzero"`
-	Programme *programme.Programme `json:",omitzero"` // after that order
+	Order    *obeyed   `json:",omitzero"`
 }
 
 // doubt is proof that something was signed which the log does not have.
@@ -101,6 +99,7 @@ type doubt struct {
 // apply returns the state after an entry, with at most so many recent segments.
 func (s state) apply(e *entry, keep int) state {
 	s.At = max(s.At, e.At)
+	s.applyProgramme(e)
 	if e.Segment != nil {
 		s.take(*e.Segment, keep)
 	}
@@ -133,7 +132,6 @@ func (s state) apply(e *entry, keep int) state {
 	if b := e.Bulletin; b != nil {
 		s.Bulletins = append(slices.DeleteFunc(slices.Clone(s.Bulletins), func(old bulletin) bool { return old.Topic == b.Topic }), *b)
 	}
-	s.applyProgramme(e)
 	return s
 }
 
@@ -181,12 +179,15 @@ func (s *state) bulletin(topic stream.Topic) bulletin {
 	return bulletin{Topic: topic}
 }
 
-// format returns the broadcast's, or else that of the settings.
+// format returns the broadcast's, or before its first segment that of the settings. Between matches it has their ladder.
 func (s *state) format(settings stream.Format) stream.Format {
-	if s.Last.Seq > 0 {
-		return s.Format
+	f := s.Format
+	if s.Last.Seq == 0 {
+		return settings
+	} else if s.isAtRest() {
+		f.Ladder = settings.Ladder
 	}
-	return settings
+	return f
 }
 
 // describe starts the record of a segment.

@@ -51,7 +51,7 @@ type Feed struct {
 	holdings
 	memory  *memory
 	clock   keptClock
-	owed    int              // the first index that has neither gone out, nor been covered by another encoder
+	owed    int              // the first index that has neither gone out, nor been turned down as unwanted
 	took    [3]time.Duration // to hand over the last segments: enough that a stall or two does not decide
 	drained time.Time        // when there was last no queue, or nothing had been taken for a delay
 	taken   time.Time        // when a segment last was
@@ -199,7 +199,7 @@ func (f *Feed) Run(ctx context.Context) error {
 			return err
 		}
 		news.report(s, ack, err, s.Index-f.owed, f.Backlog())
-		if err == nil || isCovered(err) {
+		if err == nil || is(err, ledger.ErrCovered) || is(err, ledger.ErrOffAir) {
 			f.owed = s.Index + 1
 		}
 		// If the timetable is full and newer video is waiting, the feed stalled and has caught up.
@@ -212,15 +212,17 @@ func (f *Feed) Run(ctx context.Context) error {
 	}
 }
 
-func isCovered(err error) bool {
+// is reports whether the origin has refused for a reason.
+func is(err, reason error) bool {
 	r, refused := errors.AsType[*Refusal](err)
-	return refused && r.Reason == ledger.ErrCovered.Error()
+	return refused && r.Reason == reason.Error()
 }
 
 // reporter logs how handing over is going, when that changes.
 type reporter struct {
 	log     *slog.Logger
 	standby bool
+	offAir  bool
 	failing time.Time // since when no attempt has succeeded
 	warned  time.Time // of that
 	dropped time.Time // when that was last logged
@@ -231,14 +233,21 @@ const worryAfter = time.Second
 
 func (r *reporter) report(s Segment, ack Ack, err error, skipped, waiting int) {
 	switch {
-	case isCovered(err):
+	case is(err, ledger.ErrOffAir):
+		if !r.offAir {
+			r.log.Info(ledger.ErrOffAir.Error())
+		}
+		*r = reporter{log: r.log, offAir: true}
+	case is(err, ledger.ErrCovered):
 		if !r.standby {
 			r.log.Info("standing by: another encoder is feeding the broadcast, and this one takes over if that one stops")
 		}
-		r.standby, r.failing, r.warned = true, time.Time{}, time.Time{}
+		*r = reporter{log: r.log, standby: true}
 	case err == nil:
 		if r.standby {
 			r.log.Warn("took over the broadcast from another encoder", "seq", ack.Seq)
+		} else if r.offAir {
+			r.log.Info("a match has started, so the video is going out", "seq", ack.Seq)
 		} else if !r.warned.IsZero() {
 			r.log.Info("segments are reaching viewers again", "seq", ack.Seq)
 		}
@@ -246,7 +255,7 @@ func (r *reporter) report(s Segment, ack Ack, err error, skipped, waiting int) {
 			r.log.Warn("dropped video to get back to live; if the origin was not down, its disk or the line to it is too slow", "segments", skipped)
 			r.dropped = time.Now()
 		}
-		r.standby, r.failing, r.warned = false, time.Time{}, time.Time{}
+		*r = reporter{log: r.log, dropped: r.dropped}
 	case statusOf(err) == http.StatusTooManyRequests && time.Since(s.Ready) < warnEvery: // as after a burst
 	default:
 		if r.failing = cmp.Or(r.failing, time.Now()); time.Since(r.failing) >= worryAfter && time.Since(r.warned) > warnEvery {

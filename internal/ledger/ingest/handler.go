@@ -80,7 +80,7 @@ func status(err error) int {
 		return http.StatusBadRequest
 	case errors.Is(err, ledger.ErrConflict):
 		return http.StatusConflict
-	case errors.Is(err, ledger.ErrOverdue), errors.Is(err, ledger.ErrCovered):
+	case errors.Is(err, ledger.ErrOverdue), errors.Is(err, ledger.ErrCovered), errors.Is(err, ledger.ErrOffAir):
 		return http.StatusGone
 	case errors.Is(err, ledger.ErrMissing):
 		return http.StatusPreconditionFailed

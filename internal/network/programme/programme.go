@@ -5,7 +5,9 @@
 package programme
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"layermesh/internal/core/mesh"
 )
@@ -38,6 +40,9 @@ type Match struct {
 	// Last is that of its last segment, or 0 until it has ended with any.
 	First, Last uint32
 }
+
+// Begins returns when the match started, or else when it is to.
+func (m Match) Begins() mesh.Time { return cmp.Or(m.Start, m.Planned) }
 
 // Has reports whether a segment is the match's.
 func (m Match) Has(seq uint32) bool {
@@ -106,3 +111,36 @@ func (p Programme) Seen(now mesh.Time) Programme {
 	}
 	return p
 }
+
+// Between reports whether the next segment, whenever it comes, will be the first of a match.
+func (p Programme) Between() bool {
+	live, _ := p.Live()
+	return p.Count > 0 && live.First == 0
+}
+
+// afterglow is for how long viewers are told that a match has ended, even if another is scheduled.
+const afterglow = 10 * time.Minute
+
+// Showing is what a viewer is told is on. It has no Match if the programme has nothing to say.
+type Showing struct {
+	Match       // the one that is live, or has lately ended, or else the next, or else the last
+	Next  Match // the soonest that is scheduled, which may be that one
+	Now   mesh.Time
+}
+
+// Showing returns what is on a viewer's screen at a time. One that has played all that there is need not wait to hear of the end.
+func (p Programme) Showing(now mesh.Time, playedAll bool) Showing {
+	if !playedAll {
+		p = p.Seen(now)
+	}
+	live, _ := p.Live()
+	next, scheduled := p.Next()
+	latest, _ := p.Latest()
+	if scheduled && now >= latest.End+afterglow {
+		latest = Match{}
+	}
+	return Showing{cmp.Or(live, latest, next), next, now}
+}
+
+// Waiting reports whether there is nothing to watch until the operator starts a match.
+func (s Showing) Waiting() bool { return s.State == Scheduled || s.State == Ended }

@@ -25,6 +25,9 @@ import (
 // TrackerPath is where, under its address, a tracker accepts WebSockets.
 const TrackerPath = "/tracker"
 
+// LinkPath is where, under its address, an origin gives its link, as a URL reference relative to that address.
+const LinkPath = "/link"
+
 // MaxTrackers is how many trackers and relays, together, the mesh has addresses for.
 const MaxTrackers = int(mesh.FirstViewer - mesh.FirstTracker)
 

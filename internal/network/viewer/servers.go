@@ -6,12 +6,15 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/programme"
 )
 
 // posted takes a bulletin from the peer, which cannot be called back until it has returned.
 func (v *Viewer) posted(b stream.Bulletin) {
 	if b.Topic == stream.Servers {
 		v.loop.After(0, func(now mesh.Time) { v.follow(now, b) })
+	} else if b.Topic == stream.Programme {
+		v.bill, _ = programme.Decode(b.Body) // one that cannot be read says nothing
 	}
 }
 

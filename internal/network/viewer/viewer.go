@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
@@ -30,6 +31,7 @@ type Viewer struct {
 	aloof    bool     // it asks no relay or CDN
 	origins  []string // see [Viewer.PullFrom]
 	link     streamlink.Link
+	bill     programme.Programme
 	hls      atomic.Value   // a string, which is still asked for after Leave
 	hlsFrom  []string       // the servers of which that was drawn
 	tickets  *ticket.Holder // nil if the broadcast is open to all

@@ -7,6 +7,7 @@
 //	encoders.go  what encoders say and are told
 //	relays.go    what relays report, and which are believed; report.go, the format
 //	cdn.go       what the CDN sends, and whether it works
+//	programme.go the matches
 //	group.go     what the other members know
 package dashboard
 
@@ -27,6 +28,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
+	"layermesh/internal/network/programme"
 )
 
 // Interval is how often Record should be called.
@@ -46,6 +48,7 @@ type Status string
 const (
 	OnAir      Status = "on_air"
 	NoFeed     Status = "no_feed"    // the origin is well, but is handed nothing
+	OffAir     Status = "off_air"    // it is well, but no match is live
 	Recovering Status = "recovering" // it is finding out how far it had got
 	Failing    Status = "failing"    // it cannot announce what it is handed
 )
@@ -59,6 +62,8 @@ type Snapshot struct {
 	Format  stream.Format // with no ladder until the broadcast has one
 	Status  Status
 	Problem string // what is wrong and what to do, if anything
+
+	Programme *programme.Programme // nil if the operator cannot change that
 
 	Seq         uint32 // the newest segment
 	Census      tracker.Census
@@ -231,7 +236,7 @@ func (d *Dashboard) Record(s Snapshot) {
 		}
 	}
 	d.facts = facts{
-		Status: s.Status, Problem: s.Problem, Seq: s.Seq, Delay: s.Format.Delay, NoMajority: s.NoMajority, Members: members,
+		Status: s.Status, Problem: s.Problem, Seq: s.Seq, Delay: s.Format.Delay, NoMajority: s.NoMajority, Members: members, Overdue: s.overdue(),
 		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, CDN: s.CDN, Audience: p.audience,
 	}
 	if r := d.encoders.refusal; r != nil {
@@ -256,6 +261,7 @@ func (d *Dashboard) current() (Snapshot, Verdict) {
 	s, f := d.latest, d.facts
 	d.refresh(&s)
 	f.Status, f.Problem, f.Seq, f.NoMajority = s.Status, s.Problem, s.Seq, s.NoMajority
+	f.Overdue = s.overdue()
 	if f.Members = slices.Clone(f.Members); s.Self != "" {
 		if i := slices.IndexFunc(f.Members, func(m Member) bool { return m.Address == s.Self }); i >= 0 {
 			f.Members[i].Status, f.Members[i].Problem = s.Status, s.Problem
@@ -285,7 +291,7 @@ func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 		"name": s.Name, "link": s.Link, "status": s.Status, "on_air": f.onAir(), "problem": s.Problem, "verdict": verdict,
 		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "layers_kbps": s.Format.Ladder,
 		"children": f.Audience.Children, "upload_limit": limit, "saved_bytes": saved,
-		"self": s.Self, "members": f.Members, "encoders": f.Encoders, "relays": f.Relays, "cdn": s.CDN,
+		"self": s.Self, "members": f.Members, "encoders": f.Encoders, "relays": f.Relays, "cdn": s.CDN, "programme": s.listing(),
 		"actions": d.actions, "points": fresh, "at_ms": s.At.Milliseconds(), "span_ms": points * Interval.Milliseconds(),
 	})
 }

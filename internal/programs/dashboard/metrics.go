@@ -46,7 +46,7 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 		found := slices.ContainsFunc(verdict.Findings, func(f Finding) bool { return f.Cause == cause })
 		by("cause", string(cause), "problem", "1 for each reason that the dashboard is not green.", oneIf(found))
 	}
-	for _, status := range []Status{OnAir, NoFeed, Recovering, Failing} {
+	for _, status := range []Status{OnAir, NoFeed, OffAir, Recovering, Failing} {
 		by("status", string(status), "status", "1 for the broadcast's present status.", oneIf(status == s.Status))
 	}
 

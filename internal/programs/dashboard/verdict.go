@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"layermesh/internal/network/programme"
 )
 
 const (
@@ -63,15 +65,17 @@ const (
 	CDNDown          Cause = "cdn_down"
 	CDNCapped        Cause = "cdn_capped"
 	AudienceUnknown  Cause = "audience_unknown"
+	MatchDue         Cause = "match_due"
+	NoMatch          Cause = "between_matches"
 	Starting         Cause = "starting"
 	NoAudience       Cause = "no_audience"
 )
 
 // Causes lists them all. Of two that are as grave, the earlier is shown first.
 var Causes = []Cause{
-	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, FeedDropping, FeedMissing, FeedStalling, FeedSilent, FeedLate,
+	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, FeedDropping, FeedMissing, FeedStalling, FeedSilent, FeedLate, MatchDue,
 	CannotConnect, MeshFull, RelaysFull, Skipping, OriginWarning, MainEncoderLost, StandbyLost, StandbyFlawed,
-	MemberDown, MemberUnwell, RelayDown, CDNDown, CDNCapped, AudienceUnknown, Starting, NoAudience,
+	MemberDown, MemberUnwell, RelayDown, CDNDown, CDNCapped, AudienceUnknown, NoMatch, Starting, NoAudience,
 }
 
 // Finding is one thing that is wrong, and what to do about it.
@@ -99,6 +103,7 @@ type facts struct {
 	Seq      uint32
 	Delay    time.Duration
 	OnAirFor time.Duration // since the broadcast last was not
+	Overdue  programme.Match
 
 	NoMajority bool
 	Members    []Member // all of them, or none if there is no group
@@ -196,6 +201,8 @@ func judgeOrigin(f facts) (found []Finding) {
 		return append(found, quoting(OriginFailing, Bad, "Failing", "", f.Problem))
 	case f.Status == Recovering:
 		return append(found, quoting(OriginRecovering, graveIf(f.Seq > 0), "Recovering", "", f.Problem))
+	case f.Status == OffAir:
+		return append(found, judgeProgramme(f))
 	case f.Seq == 0:
 		return append(found, finding(FeedMissing, Idle, "No feed", "The origin is waiting for the feed.").so("Start the encoder, and whatever sends to it."))
 	}

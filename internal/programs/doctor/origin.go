@@ -61,6 +61,8 @@ func findOrigin(ctx context.Context, cfg origin.Config) (o localOrigin, running 
 	switch status := dashboard.Status(found[1]); status {
 	case dashboard.OnAir:
 		o.finding = ok("it is on air")
+	case dashboard.OffAir:
+		o.finding = ok("it is between matches")
 	case dashboard.NoFeed:
 		o.finding = warn("it is running, but has no feed").so("Start the encoder, and whatever sends to it.")
 	default:

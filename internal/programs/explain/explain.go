@@ -9,6 +9,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/network/programme"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
 )
@@ -80,6 +81,7 @@ type Facts struct {
 	Reason    status.Reason
 	Diagnosis transport.Diagnosis
 	Ticket    ticket.Status
+	Showing   programme.Showing
 
 	// Only a page knows these.
 	Dark      bool // several segments in a row have not come, whatever the reason says
@@ -91,6 +93,7 @@ type Facts struct {
 
 // message returns what the facts of this moment suggest.
 func (f Facts) message() Message {
+	billed, explains := f.byProgramme()
 	switch r, d := f.Reason, f.Diagnosis; {
 	case f.Ticket.State == ticket.Lacking:
 		return needTicket(f.Ticket.Message)
@@ -117,6 +120,8 @@ func (f Facts) message() Message {
 		return Forbidden
 	case d == transport.UntrustedTracker, d == transport.UntrustedRelay:
 		return Untrusted
+	case explains:
+		return billed
 	case r == status.Paused:
 		return OffAir
 	case d == transport.RelaysFull:

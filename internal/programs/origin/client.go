@@ -15,10 +15,11 @@ import (
 	"time"
 
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/programs/dashboard"
 )
 
-// longestAnswer is ample for the longest list of servers, and its link.
-const longestAnswer = 64 << 10
+// longestAnswer is ample for the longest programme.
+const longestAnswer = 1 << 20
 
 // Client gives the operator's commands to a running origin.
 type Client struct {
@@ -58,12 +59,28 @@ func NewClient(cfg Config, address string) (*Client, error) {
 }
 
 // Group returns the servers as the origin sees them.
-func (c *Client) Group(ctx context.Context) (Group, error) { return c.do(ctx, http.MethodGet, nil) }
+func (c *Client) Group(ctx context.Context) (Group, error) {
+	return call[Group](ctx, c, http.MethodGet, controlPath, nil)
+}
+
+// Programme returns the matches.
+func (c *Client) Programme(ctx context.Context) (dashboard.Listing, error) {
+	return call[dashboard.Listing](ctx, c, http.MethodGet, programmePath, nil)
+}
+
+// Order changes the programme, and returns the matches after that.
+func (c *Client) Order(ctx context.Context, o Order) (dashboard.Listing, error) {
+	body, err := json.Marshal(o)
+	if err != nil {
+		return dashboard.Listing{}, err
+	}
+	return call[dashboard.Listing](ctx, c, http.MethodPatch, programmePath, body)
+}
 
 // Change makes a change, and returns the servers after it.
 func (c *Client) Change(ctx context.Context, change Change) (Group, error) {
 	body, _ := json.Marshal(change) // it has only strings
-	g, err := c.do(ctx, http.MethodPatch, body)
+	g, err := call[Group](ctx, c, http.MethodPatch, controlPath, body)
 	if err != nil || len(change.Alone) == 0 {
 		return g, err
 	}
@@ -75,8 +92,8 @@ func (c *Client) Change(ctx context.Context, change Change) (Group, error) {
 	return g, fmt.Errorf("the origin has not come back by itself; see its log")
 }
 
-func (c *Client) do(ctx context.Context, method string, body []byte) (g Group, err error) {
-	r, err := http.NewRequestWithContext(ctx, method, c.address+controlPath, bytes.NewReader(body))
+func call[Answer any](ctx context.Context, c *Client, method, path string, body []byte) (g Answer, err error) {
+	r, err := http.NewRequestWithContext(ctx, method, c.address+path, bytes.NewReader(body))
 	if err != nil {
 		return g, fmt.Errorf("%q is not an origin's admin address; use one like %s", c.address, ingest.DefaultURL)
 	}
@@ -92,7 +109,7 @@ func (c *Client) do(ctx context.Context, method string, body []byte) (g Group, e
 		return g, fmt.Errorf("the origin's answer was cut short: %w", err)
 	case resp.StatusCode == http.StatusUnauthorized:
 		return g, fmt.Errorf("the origin at %s has another %s; give its --config or --data", c.address, adminTokenFile)
-	case resp.StatusCode == http.StatusBadRequest || resp.StatusCode == http.StatusServiceUnavailable:
+	case resp.StatusCode == http.StatusBadRequest, resp.StatusCode == http.StatusRequestEntityTooLarge, resp.StatusCode == http.StatusServiceUnavailable:
 		return g, fmt.Errorf("%.500s", line)
 	case resp.StatusCode != http.StatusOK || json.Unmarshal(text, &g) != nil:
 		return g, fmt.Errorf("%s is not an origin's admin address; give that with --origin", c.address)

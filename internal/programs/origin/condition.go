@@ -33,6 +33,7 @@ func (s *Server) condition() condition {
 		c.problem = st.Problem.Error()
 	}
 	is := func(kind error) bool { return errors.Is(st.Problem, kind) }
+	live, _ := st.Programme.Live()
 	switch quiet := quietSegments * st.Format.Segment; {
 	case is(ledger.ErrRival):
 		c.status, c.cause = dashboard.Failing, "rival"
@@ -50,9 +51,13 @@ func (s *Server) condition() condition {
 	case is(ledger.ErrLost):
 		c.cause, c.problem = "lost", "no member has any trace of this broadcast: "+c.problem+"; to begin a new one, "+shareSecrets
 	case is(ledger.ErrDoubt):
-		c.cause = "doubt"
+		if c.cause = "doubt"; !st.Programme.OnAir() {
+			c.problem += "; start the encoder, and a match, which you may end as soon as it is on air"
+		}
 	case st.Problem != nil:
 		c.cause = "stopping"
+	case !st.Programme.OnAir():
+		c.status = dashboard.OffAir
 	case st.Fed != 0 && st.Time-st.Fed < quiet:
 		if c.status = dashboard.OnAir; st.Reused > 0 {
 			c.problem = reuse(st.Reused)
@@ -61,6 +66,8 @@ func (s *Server) condition() condition {
 		}
 	case node.Now()-time.Duration(s.intake.overdue.Load()) < quiet:
 		c.cause, c.problem = "overdue", "segments are overdue by the time they arrive, so viewers have no picture; if this lasts, the disk or the encoder's line is too slow"
+	case st.Time-live.Start < quiet: // the match's first segment is on its way
+		c.status = dashboard.OnAir
 	default:
 		c.status, c.problem = dashboard.NoFeed, "no segments are arriving; start the encoder, or see its log"
 	}

@@ -78,6 +78,9 @@ type Config struct {
 	// each needs a server. Turn them on for a crowd that arrives faster than the origin can admit it. journal/kick-off.md has that rate.
 	Trackers []string `toml:"trackers"`
 	Page     string   `toml:"page"`
+	// Unlisted keeps the link from those who know only the server's name. It is off because that name is what fans remember. Turn it on for a
+	// rehearsal, or a private broadcast without tickets. No gain was measured. See journal/one-link-for-good.md.
+	Unlisted bool `toml:"unlisted"`
 	// Relays serve viewers whose networks block UDP, and televisions. They are off because they need servers, and upload that you pay
 	// for. Turn them on if you have such viewers. See journal/relays.md.
 	Relays []string `toml:"relays"`

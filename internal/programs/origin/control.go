@@ -1,9 +1,12 @@
 package origin
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,7 +20,7 @@ import (
 const (
 	// controlPath is where, on the admin port, the operator reads and changes the servers.
 	controlPath = "/group"
-	// longestChange is ample for two addresses.
+	// longestChange is ample for two addresses, or a title.
 	longestChange = 4 << 10
 	// changeWithin is how long a change is tried, through elections and other members' changes.
 	changeWithin = 10 * time.Second
@@ -67,21 +70,31 @@ type Member struct {
 	Why   string `json:"why,omitempty"`
 }
 
-// controls serves the operator's commands. A browser adds the admin token to any request by itself, so those that another site has caused are refused.
 func (s *Server) controls() http.Handler {
+	return control(controlPath, `{"role": "relay", "add": "https://relay1.example.org"}`, orders{s}.change, s.describe)
+}
+
+// control serves something that the operator reads with GET and changes with PATCH, in JSON.
+// A browser adds the admin token to any request by itself, so those that another site has caused are refused.
+func control[Change, State any](path, example string, change func(Change) error, state func() State) http.Handler {
 	mux := http.NewServeMux()
 	describe := func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		json.NewEncoder(w).Encode(s.describe())
+		w.Header().Set("Cache-Control", "no-store")
+		json.NewEncoder(w).Encode(state())
 	}
-	mux.HandleFunc("GET "+controlPath, describe)
+	mux.HandleFunc("GET "+path, describe)
 	// A browser too old to say where a request comes from still lets no other site use this method.
-	mux.HandleFunc("PATCH "+controlPath, func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("PATCH "+path, func(w http.ResponseWriter, r *http.Request) {
 		var c Change
-		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, longestChange))
-		if body.DisallowUnknownFields(); body.Decode(&c) != nil {
-			http.Error(w, `send a change in JSON, such as {"role": "relay", "add": "https://relay1.example.org"}`, http.StatusBadRequest)
-		} else if err := (orders{s}).change(c); errors.Is(err, ledger.ErrInvalid) {
+		text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, longestChange))
+		strict := json.NewDecoder(bytes.NewReader(text))
+		strict.DisallowUnknownFields()
+		if _, long := errors.AsType[*http.MaxBytesError](err); long {
+			http.Error(w, fmt.Sprintf("the request is too large; keep it to %d bytes", longestChange), http.StatusRequestEntityTooLarge)
+		} else if err := cmp.Or(err, json.Unmarshal(text, new(any)), strict.Decode(&c)); err != nil { // the decoder would overlook a second value
+			http.Error(w, fmt.Sprintf("%.200v; send a change in JSON, such as %s", err, example), http.StatusBadRequest)
+		} else if err := change(c); errors.Is(err, ledger.ErrInvalid) {
 			http.Error(w, strings.TrimPrefix(err.Error(), ledger.ErrInvalid.Error()+": "), http.StatusBadRequest)
 		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

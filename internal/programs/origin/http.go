@@ -71,6 +71,7 @@ func (s *Server) publicHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", web.Handler())
 	mux.Handle("POST "+dashboard.ReportPath, s.dashboard.Reports())
+	mux.HandleFunc("GET "+streamlink.LinkPath, channel{s}.serveLink)
 	s.mountObjects(mux)
 	if s.cfg.OwnTracker {
 		mux.HandleFunc(streamlink.TrackerPath, func(w http.ResponseWriter, r *http.Request) {
@@ -97,6 +98,8 @@ func (s *Server) adminHandler(ingestToken, adminToken string) http.Handler {
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle(controlPath, operatorsOnly(adminToken, s.controls()))
 	mux.Handle(archive.Path, operatorsOnly(adminToken, s.library.exports()))
+	mux.Handle(programmePath, operatorsOnly(adminToken, channel{s}.programmeControls()))
+	mux.Handle("GET "+previewPath, operatorsOnly(adminToken, channel{s}.previewHandler()))
 	mux.Handle("/", operatorsOnly(adminToken, s.dashboard))
 	if s.admin.guard == nil {
 		return mux
@@ -127,6 +130,7 @@ func operatorsOnly(token string, next http.Handler) http.Handler {
 			http.Error(w, "give any user name, with the origin's "+adminTokenFile+" as the password", http.StatusUnauthorized)
 			return
 		}
+		w.Header().Set("X-Frame-Options", "DENY") // or another site could lay its own buttons over the operator's
 		next.ServeHTTP(w, r)
 	})
 }

@@ -25,6 +25,7 @@ type intake struct {
 
 	overdue atomic.Int64 // when a new segment was last refused as too late, by [node.Now]
 	slow    rate.Sometimes
+	preview preview
 }
 
 // Submit refuses a ladder of which the origin cannot send even one copy, and passes on any other segment.
@@ -38,6 +39,8 @@ func (in *intake) Submit(h ledger.Handover) (ledger.Receipt, error) {
 	}
 	got, err := in.Keeper.Submit(h)
 	switch took := node.Now() - began; {
+	case errors.Is(err, ledger.ErrOffAir):
+		in.preview.add(h.Feed, h.Layers[0], st.Format.Segment)
 	case errors.Is(err, ledger.ErrOverdue) && !h.Leftover && !h.Again:
 		in.overdue.Store(int64(node.Now()))
 	case err == nil && h.Feed != "" && h.Feed == st.Turn && took > st.Format.Segment: // a standby's request is held on purpose

@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/network/objectserver"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/video/media"
 )
 
 const (
@@ -55,6 +56,7 @@ func (s *Server) openObjects() {
 func (s *Server) shelve(news keeper.Signed) {
 	for _, seg := range news.Segments {
 		s.objects.Add(seg)
+		s.intake.preview.add(onAir, media.Layers(seg, 1)[0], seg.Format.Segment)
 	}
 	for _, n := range news.Notices {
 		s.objects.Notice(n)

@@ -30,7 +30,7 @@ func (s *Server) watch() {
 		c, st := s.condition(), s.ledgerStatus()
 		list, _ := s.roster.current()
 		snap := dashboard.Snapshot{
-			Name: s.broadcast.Name, Tag: s.roster.template.TagText(), Link: s.linkText(), Format: st.Format,
+			Name: s.broadcast.Name, Tag: s.roster.template.TagText(), Link: s.linkText(), Format: st.Format, Programme: &st.Programme,
 			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
 			Relays: list.Addresses(servers.Relay), RelayKeys: s.cfg.RelayKeys,
 			CDN: dashboard.CDN{Address: list.CDN, Cap: s.cfg.CDNMbps * mesh.Mbps, Allowance: servers.DecodeAllowance(s.roster.allowance().Body)},
@@ -55,7 +55,7 @@ func (s *Server) watch() {
 	s.dashboard.Log, s.dashboard.Access = s.log, s.access()
 	s.dashboard.Refresh(func(snap *dashboard.Snapshot) {
 		c := s.condition()
-		snap.Status, snap.Problem, snap.Seq = c.status, c.problem, c.seq
+		snap.Status, snap.Problem, snap.Seq, snap.Programme = c.status, c.problem, c.seq, new(s.ledgerStatus().Programme)
 	})
 	keep := s.dashboard.Keep(filepath.Join(s.cfg.Data, savedFile))
 	look()
@@ -86,7 +86,7 @@ func (s *Server) sharedSettings() map[string]string {
 	}
 	return map[string]string{
 		"the release": version.String(), "segment_ms": fmt.Sprint(c.SegmentMs), "delay_ms": fmt.Sprint(c.DelayMs), "layers_kbps": fmt.Sprint(c.LayersKbps),
-		"ice": fmt.Sprint(c.ICE), "page": c.Page, "ticket_issuer": c.TicketIssuer, "ticket_url": c.TicketURL,
+		"ice": fmt.Sprint(c.ICE), "page": c.Page, "unlisted": fmt.Sprint(c.Unlisted), "ticket_issuer": c.TicketIssuer, "ticket_url": c.TicketURL,
 		"cdn_fill": c.CDNFill, "cdn_mbps": fmt.Sprint(c.CDNMbps),
 		"relay_keys":                     fmt.Sprint(slices.Sorted(slices.Values(c.RelayKeys))),
 		"a digest of " + ingestTokenFile: digest(ingestTokenFile), "a digest of " + adminTokenFile: digest(adminTokenFile),

@@ -26,9 +26,11 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/objectserver"
+	"layermesh/internal/network/programme"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
@@ -110,7 +112,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	r.memory = &memory{limit: cfg.Memory, allow: r.allow}
 	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
 	own := peer.Config{
-		RelayKey: cfg.Key, Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.source.noticed, Posted: r.source.objects.Post, Clock: &r.source.clock,
+		RelayKey: cfg.Key, Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.source.noticed, Posted: r.posted, Clock: &r.source.clock,
 	}
 	q := quality{source: r.source, upload: cfg.Upload}
 	own.Rules.Layers = func(s peer.Stats) int {
@@ -133,6 +135,14 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	r.running.Go(func() { r.report(ctx, func() []string { return link.With(r.viewer.Servers()).Trackers }) })
 	r.running.Go(func() { r.packageHLS(ctx) })
 	return r, nil
+}
+
+// posted takes a bulletin from the relay's own peer.
+func (r *Relay) posted(b stream.Bulletin) {
+	if r.source.objects.Post(b); b.Topic == stream.Programme {
+		bill, _ := programme.Decode(b.Body) // one that cannot be read says nothing
+		r.hls.Post(bill)
+	}
 }
 
 // logged tells the operator of each failure, long before the ticket in hand runs out.

@@ -60,6 +60,8 @@ type StatusLine struct {
 	Changes  map[string]int `json:"changes,omitempty"`  // how often it has come to each reason
 	Partings map[string]int `json:"partings,omitempty"` // neighbours lost, by cause
 
+	Programme *ProgrammeLine `json:"programme,omitempty"`
+
 	Ticket        string `json:"ticket"`
 	TicketProblem string `json:"ticket_problem,omitempty"`
 }
@@ -95,6 +97,7 @@ func (j *jsonLines) Status(at mesh.Time, s Status) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
 		State: s.State.String(), Reason: s.Reason.String(), Diagnosis: s.Diagnosis.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
 		Message:   s.message(at, &j.teller).String(),
+		Programme: programmeLine(s.Showing),
 		Unwritten: s.Unwritten, Ticket: s.Ticket.State.String(), TicketProblem: s.Ticket.Message,
 		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),
 		DownloadKbps: int(s.Download / mesh.Kbps), Relay: s.Relay,

@@ -24,7 +24,7 @@ type text struct {
 	width    int // of the figures now on the terminal
 
 	teller         explain.Teller
-	news           [4]string // as last given
+	news           [5]string // as last given
 	seq            uint32
 	layers, ladder int
 
@@ -47,7 +47,7 @@ func (t *text) Play(_ mesh.Time, p peer.Play) error {
 }
 
 func (t *text) Status(at mesh.Time, s Status) error {
-	news := [4]string{privacy, s.message(at, &t.teller).String()}
+	news := [5]string{privacy, s.message(at, &t.teller).String(), 4: announce(s.Showing)}
 	if s.Relay != "" {
 		news[2] = "The video comes from the relay at " + s.Relay + "."
 	}
@@ -67,8 +67,8 @@ func (t *text) Status(at mesh.Time, s Status) error {
 		t.up = mbps(s.ServedBytes - t.before.ServedBytes)
 		t.then, t.before = at, s.Stats
 	}
-	figures := s.State.String()
-	if t.ladder > 0 {
+	figures := s.State.String() + countdown(s.Showing)
+	if t.ladder > 0 && !s.Showing.Waiting() {
 		figures += fmt.Sprintf(" #%d  layers %d/%d  skips %d", t.seq, t.layers, t.ladder, s.Skipped)
 	}
 	figures += fmt.Sprintf("  parents %d children %d  Mbps %.1f in %.1f out", s.Parents, s.Children, t.down, t.up)

@@ -81,7 +81,7 @@ func (s *Server) servePlaylist(w http.ResponseWriter, r *http.Request, name stri
 		return
 	case list == nil || resortOf(r) < doubt:
 		w.Header().Set("Retry-After", "2")
-		passOn(w, r, evenStale, "this relay has too little of the broadcast; try again in a moment", http.StatusServiceUnavailable)
+		passOn(w, r, evenStale, s.excuse(), http.StatusServiceUnavailable)
 		return
 	case s.Admit != nil:
 		onward, err := s.Admit(r.URL.Query())

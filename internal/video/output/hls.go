@@ -35,6 +35,7 @@ type HLS struct {
 	init  []byte // of the first fragment, which does for all
 	first int    // the number of kept[0]
 	kept  []media.Fragment
+	ended bool // with the last of those
 }
 
 // NewHLS returns a server with nothing to serve yet. Web pages may read it only if they are
@@ -49,9 +50,19 @@ func (h *HLS) Add(f media.Fragment) {
 		h.init = f.Init
 		close(h.started)
 	}
+	if h.ended {
+		h.init, h.first, h.kept, h.ended = f.Init, h.first+len(h.kept), nil, false
+	}
 	if h.kept = append(h.kept, f); len(h.kept) > 2*listed {
 		h.kept, h.first = h.kept[1:], h.first+1
 	}
+}
+
+// End ends the playlist, if it has begun. Any later fragment begins another.
+func (h *HLS) End() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.ended = h.kept != nil
 }
 
 // ServeHTTP holds requests until there is a picture, since players give up on
@@ -115,6 +126,9 @@ func (h *HLS) playlist() []byte {
 		max(1, math.Round(h.kept[0].Length.Seconds())), h.first+from, initPath)
 	for i := from; i < len(h.kept); i++ {
 		b = fmt.Appendf(b, "#EXTINF:%.3f,\n"+fragmentPath+"\n", h.kept[i].Length.Seconds(), h.first+i)
+	}
+	if h.ended {
+		b = append(b, "#EXT-X-ENDLIST\n"...)
 	}
 	return b
 }

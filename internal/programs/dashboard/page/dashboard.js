@@ -1,6 +1,9 @@
 // Polls the origin once a second, and shows what it says. The verdict is the origin's: this page decides nothing but
-// whether the origin answers. Whatever is shown is set as text, never as HTML.
+// whether the origin answers.
 import { spark, stack } from "./charts.js";
+import { $, ask, capital, element } from "./common.js";
+import { playPreview } from "./preview.js";
+import { showProgramme } from "./programme.js";
 
 /** @import { Point, State, Verdict } from "./state.js" */
 
@@ -20,7 +23,6 @@ const STATES = [
   [(p) => p.off_air, "Off air", "var(--none)"],
 ];
 
-const $ = (/** @type {string} */ selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 const count = (/** @type {number} */ n) => Math.round(n).toLocaleString("en");
 const compact = (/** @type {number} */ n) => n.toLocaleString("en", { notation: "compact", maximumFractionDigits: 1 });
 const rate = (/** @type {number} */ bytes) => scaled(bytes / 125, ["kbps", "Mbps", "Gbps", "Tbps"]);
@@ -28,16 +30,6 @@ const size = (/** @type {number} */ bytes) => scaled(bytes / 1e6, ["MB", "GB", "
 const dark = (/** @type {Point} */ p) => p.waiting + p.queued_at_relays + p.unreached + p.off_air;
 /** Joins those parts of a note that apply. */
 const list = (/** @type {unknown[]} */ ...parts) => parts.filter(Boolean).join(" · ");
-
-/**
- * @param {string} tag
- * @param {...(string | Node)} contents
- */
-function element(tag, ...contents) {
-  const node = document.createElement(tag);
-  node.append(...contents);
-  return node;
-}
 
 /**
  * Rounds down, so that nothing short of perfect reads as 100%.
@@ -150,7 +142,7 @@ function showTiles(state, now) {
     tone: known && now.base_on_time < PROMISE ? "bad" : state.verdict.level === "good" ? "good" : "",
   });
   tile("#dark", {
-    figure: [count(dark(now))], value: dark, tone: dark(now) > (1 - PROMISE) * now.audience ? "warn" : "",
+    figure: [count(dark(now))], value: dark, tone: state.status !== "off_air" && dark(now) > (1 - PROMISE) * now.audience ? "warn" : "",
     note: list(
       now.waiting && `${count(now.waiting)} waiting for room`, now.queued_at_relays && `${count(now.queued_at_relays)} waiting at relays`,
       now.unreached && `${count(now.unreached)} cannot connect`, now.off_air && `${count(now.off_air)} off air`,
@@ -211,17 +203,17 @@ function showCharts(state, now) {
  * @param {State} state
  * @param {Point} now
  */
-function showMachines({ encoders, members, relays, cdn, self }, now) {
+function showMachines({ encoders, members, relays, cdn, self, status }, now) {
   /** @type {(role: string, name: string, doing: string, well: boolean) => HTMLElement} */
   const row = (role, name, doing, well) =>
     Object.assign(element("div", element("b", role), element("span", name), element("small", doing)), { className: well ? "" : "warn" });
   const seconds = (/** @type {number} */ ns) => `${(ns / 1e9).toFixed(1)} s`;
   const rows = [
-    ...(encoders ?? []).map((e) => row(e.lost ? "Lost encoder" : e.main ? "Main encoder" : "Standby", e.from,
+    ...(encoders ?? []).map((e) => row(e.lost ? "Lost encoder" : e.main ? "Main encoder" : status === "off_air" ? "Encoder" : "Standby", e.from,
       e.lost ? "not sending" : `in the last 30 s, ${seconds(e.dropped_ns)} dropped and ${seconds(e.frozen_ns)} frozen`, !e.lost)),
     ...(members ?? []).map((m) => row(m.leader && m.status ? "Leader" : "Member", m.address + (m.address === self ? " (this one)" : ""),
       m.status ? list(m.status.replace("_", " "), `feeds ${count(m.children)}`, rate(m.upload).join(" ")) : "does not answer",
-      m.status === "on_air" || m.status === "no_feed")),
+      ["on_air", "no_feed", "off_air"].includes(m.status))),
     ...(relays ?? []).map((r) => row("Relay", r.name,
       r.silent ? "does not answer" : list(!r.ok && "no stream", `serves ${count(r.children)}`, r.queued && `${count(r.queued)} waiting`, rate(r.upload).join(" ")), r.ok)),
   ];
@@ -248,26 +240,19 @@ async function confirmed(button, work) {
   const label = button.textContent;
   button.toggleAttribute("disabled", true);
   const outcome = await work().catch(() => "Failed");
-  button.textContent = outcome.charAt(0).toUpperCase() + outcome.slice(1);
+  button.textContent = capital(outcome);
   setTimeout(() => Object.assign(button, { textContent: label, disabled: false }), 2000);
-}
-
-/**
- * The page's own address may hold the token, and fetch refuses one that does. The browser still sends it.
- * @param {string} path
- * @param {RequestInit} options
- */
-function ask(path, options) {
-  return fetch(new URL(path, location.origin + location.pathname), options);
 }
 
 /** @param {State} state */
 function show(state) {
   // The history is another's if the broadcast is, or if its clock has been set back.
   if (state.name !== latest?.name || state.at_ms < latest.at_ms) points = [];
+  if (state.programme && !latest) playPreview();
   latest = state;
   points = [...points, ...state.points].filter((p) => p.at_ms >= state.at_ms - state.span_ms);
   showHeader(state);
+  showProgramme(state.programme);
   draw();
 }
 

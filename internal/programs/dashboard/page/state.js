@@ -3,6 +3,8 @@
 /** @typedef {"good" | "idle" | "warn" | "bad"} Level */
 /** @typedef {{cause: string, level: Level, text: string, remedy: string}} Finding */
 /** @typedef {{level: Level, title: string, findings: Finding[]}} Verdict */
+/** @typedef {{id: number, title: string, state: string, planned?: string, start?: string}} Match */
+/** @typedef {{on_air: boolean, matches: Match[]}} Listing */
 
 /**
  * One second of the charts.
@@ -37,6 +39,7 @@
  * @property {string} status
  * @property {boolean} on_air
  * @property {Verdict} verdict
+ * @property {Listing | null} programme
  * @property {{address: string, cap: number, problem: string}} cdn
  * @property {number} seq
  * @property {number} delay_ms

@@ -47,10 +47,27 @@ export interface Shown extends Segment {
   reason: "" | "late" | "undecodable" | "no_video" | "unwatched";
 }
 
+export interface Match {
+  id: number;
+  /** Plain text, as the operator typed it. It is empty for what was on air before the first match was scheduled. */
+  title: string;
+  state: "scheduled" | "live" | "ended";
+  /** When it started or is to, in ms from the Unix epoch. */
+  start_ms: number;
+}
+
+/** The match that is live, or has lately ended, or else the next. */
+export interface Programme extends Match {
+  /** The soonest that is scheduled, which may be the same one. */
+  next: Match | null;
+}
+
 /** These bubble, up to the window. */
 export interface LayermeshEventMap {
   /** When any of these changes. `message` is what covers the picture, or "". */
   "layermesh:state": CustomEvent<{ state: State; reason: string; message: string }>;
+  /** When `programme` changes, in step with the picture. */
+  "layermesh:programme": CustomEvent<Programme | null>;
   /** Once a second. */
   "layermesh:stats": CustomEvent<Stats>;
   /** As each falls due, with the layers that have come for the screen. */
@@ -67,13 +84,15 @@ export interface LayermeshEventMap {
 
 /** These are the `<video>`'s own. */
 export interface LayermeshPlayer extends Pick<HTMLVideoElement,
-  | "buffered" | "currentTime" | "duration" | "ended" | "muted" | "played" | "readyState" | "seekable" | "seeking" | "textTracks"
+  | "buffered" | "currentTime" | "duration" | "muted" | "played" | "readyState" | "seekable" | "seeking" | "textTracks"
   | "videoHeight" | "videoWidth" | "volume" | "getVideoPlaybackQuality" | "requestPictureInPicture"> {}
 
 /** `<layermesh-player>`, which importing this module defines. */
 export class LayermeshPlayer extends HTMLElement {
-  /** The broadcast's whole link. Changing it leaves one broadcast for another. */
+  /** The channel's whole link, or its origin's bare address. Changing it leaves one channel for another. */
   src: string;
+  /** The whole link that it last joined, or "". */
+  readonly currentSrc: string;
   /** Join at once. Otherwise nothing is fetched until `play()`, or the viewer's click. */
   autoplay: boolean;
   /** The site's answer, in place of the player's question: "on" for up to 25 Mbps, "off", or a limit in Mbps. A lower choice by the viewer still holds. */
@@ -90,6 +109,10 @@ export class LayermeshPlayer extends HTMLElement {
   behind: number;
   /** How far behind it can be. Reading this has any relay or CDN asked, so it may be more a moment later. */
   readonly rewindable: number;
+  /** What the broadcaster says is on, or null if it has no programme or the player has yet to join. */
+  readonly programme: Programme | null;
+  /** Whether that has ended. The event `ended` comes as it does, and the next match plays by itself. */
+  readonly ended: boolean;
   /** The latest, or null until it has joined. */
   readonly stats: Stats | null;
   /** Why it has stopped, or cannot get through. */

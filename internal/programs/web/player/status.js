@@ -8,6 +8,7 @@ const OWN = {
   idle: ["idle", "Not started", "Live broadcast"],
   joining: ["joining", "Joining", "Joining the broadcast", "The picture usually starts in a few seconds."],
   downloading: ["queued", "Loading", "The player has not finished downloading", "If your internet is working, keep this open, and it will play as soon as it can."],
+  unreached: ["queued", "No signal", "The broadcast is not reaching you", "If your internet is working, keep this open, and it will play as soon as it can."],
   base_only: ["base_only", "Basic quality"],
   undecodable: ["waiting", "No picture", "This browser cannot decode the picture", "Try another browser."],
   late: ["waiting", "No picture", "This device is not keeping up", "Close other tabs or programs, and it will play by itself."],
@@ -65,7 +66,7 @@ export class Status {
     let said = peer && this.#describeBroadcast(peer);
     if (said && said.state !== "joining") this.prelude = false;
     if (this.prelude && this.#skips < SKIPS_EXPLAINED) said = own(this.#fault === "no_video" ? "no_video" : "base_only", "base_only");
-    if (!said) return own(this.standing, this.standing === "downloading" ? "no_signal" : "");
+    if (!said) return own(this.standing, OWN[this.standing][0] === "queued" ? "no_signal" : "");
     if (!paused || said.obstacle || said.state === "no_video") return said;
     return said.heading ? { ...said, advice: "The player is paused. Press play, and it will start when it can." } : { ...said, label: "Paused" };
   }

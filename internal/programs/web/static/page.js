@@ -1,4 +1,4 @@
-// The page is one player that fills the window, and its address is the link.
+// The page is one player that fills the window, and its address is the link, or the origin's bare address.
 
 // The wait after the player's script has failed to come doubles from about the first of these to the second, in ms.
 const FIRST_WAIT = 1000, LONGEST_WAIT = 15000;
@@ -7,11 +7,13 @@ const FROZEN = 10000;
 
 const player = /** @type {import("../player/layermesh-player.js").LayermeshPlayer} */ (document.querySelector("layermesh-player"));
 
-const entitle = () => (document.title = [player.name, player.label].filter(Boolean).join(" · "));
+const entitle = () => (document.title = [player.programme?.title || player.name, player.label].filter(Boolean).join(" · "));
 for (const type of ["layermesh:state", "layermesh:stats", "play", "pause"]) player.addEventListener(type, entitle);
 addEventListener("layermesh:state", ({ detail: { state, reason } }) => Object.assign(document.body.dataset, { state, reason }));
 // The keys work before the player has been given the focus.
 addEventListener("keydown", (e) => e.target === document.body && player.dispatchEvent(new KeyboardEvent("keydown", e)));
+// An origin whose page is kept elsewhere sends its visitors there, where their tickets are to be had.
+player.addEventListener("loadstart", () => new URL(player.currentSrc).origin === location.origin || location.replace(player.currentSrc));
 addEventListener("hashchange", () => player.setAttribute("src", location.href));
 player.setAttribute("src", location.href);
 

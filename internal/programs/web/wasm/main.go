@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/viewer"
@@ -51,6 +52,7 @@ func main() {
 		"hls":       js.FuncOf(func(js.Value, []js.Value) any { return v.HLS() }),
 		"affords":   js.FuncOf(func(_ js.Value, args []js.Value) any { return args[0].Float() >= v.Stats().LeastUpload }),
 		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
+		"showing":   js.FuncOf(func(js.Value, []js.Value) any { return showing(v.Showing()) }),
 		"explain":   js.FuncOf(func(_ js.Value, args []js.Value) any { return tell(&teller, v, args[0]) }),
 		"setUpload": js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetUpload(args[0].Float()); return nil }),
 		"setLead":   js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetLead(seconds(args[0])); return nil }),
@@ -74,12 +76,26 @@ func stats(v *viewer.Viewer) map[string]any {
 	}
 }
 
+func showing(on programme.Showing) any {
+	match := func(m programme.Match) map[string]any {
+		return map[string]any{"id": m.ID, "title": m.Title, "state": m.State.String(), "start_ms": m.Begins().Milliseconds()}
+	}
+	if on.ID == 0 {
+		return nil
+	}
+	p := match(on.Match)
+	if p["next"] = nil; on.Next.ID != 0 {
+		p["next"] = match(on.Next)
+	}
+	return map[string]any{"programme": p, "now_ms": on.Now.Milliseconds()}
+}
+
 // tell adds what the page knows to what the peer does, and returns what the viewer is to be told.
 func tell(teller *explain.Teller, v *viewer.Viewer, page js.Value) map[string]any {
 	reason, held := v.Stats().Reason, v.Ticket()
 	relay, _ := v.Relay()
 	m := teller.Tell(node.Now(), explain.Facts{
-		Reason: reason, Diagnosis: v.Diagnosis(), Ticket: held, Relayed: relay != "",
+		Reason: reason, Diagnosis: v.Diagnosis(), Ticket: held, Relayed: relay != "", Showing: v.Showing(),
 		Dark: page.Get("dark").Truthy(), NoWebRTC: page.Get("noWebRTC").Truthy(), Forbidden: page.Get("forbidden").Truthy(),
 		Offline: page.Get("offline").Truthy(),
 	})

@@ -3,6 +3,7 @@
 type Player = import("../layermesh-player.js").LayermeshPlayer;
 type PlayerState = import("../layermesh-player.js").State;
 type PlayerStats = import("../layermesh-player.js").Stats;
+type Programme = import("../layermesh-player.js").Programme;
 type Fault = import("../layermesh-player.js").Shown["reason"];
 type Bytes = Uint8Array<ArrayBuffer>;
 
@@ -16,6 +17,9 @@ interface Description { state: PlayerState; reason: string; label: string; headi
 
 /** What the peer would have it told. An obstacle is a state that waiting is unlikely to end. */
 interface Explanation extends Description { obstacle: PlayerState | "" }
+
+/** What is on, and the origin's time. */
+interface Showing { programme: Programme; now_ms: number }
 
 interface TicketRequest { broadcast: string; key?: string }
 
@@ -34,6 +38,7 @@ interface GoPeer {
   hls(): string;
   stats(): Omit<PlayerStats, "layers" | "ladder" | "delay" | "played" | "skipped" | "received">;
   explain(facts: { dark: boolean; noWebRTC: boolean; forbidden: boolean; offline: boolean }): Explanation;
+  showing(): Showing | null;
   affords(limit: number): boolean;
   setUpload(limit: number): void;
   setLead(seconds: number): void;

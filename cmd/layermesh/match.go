@@ -1,0 +1,182 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"layermesh/internal/network/programme"
+	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin"
+)
+
+// matchCmd changes the programme of this machine's origin. Its subcommands are given it, for the settings.
+type matchCmd struct {
+	originFlags `embed:""`
+
+	List     matchListCmd     `cmd:"" default:"1" help:"List the matches: past, live and scheduled."`
+	Schedule matchScheduleCmd `cmd:"" help:"Announce a match. Viewers see a countdown, and no video goes out until you start it."`
+	Start    matchStartCmd    `cmd:"" help:"Put a match on air: the next that is scheduled, unless you name another."`
+	End      matchEndCmd      `cmd:"" help:"Take the live match off air. Viewers see it to its last picture, and then that it is over."`
+	Change   matchChangeCmd   `cmd:"" help:"Give a match another title or start time."`
+	Cancel   matchCancelCmd   `cmd:"" help:"Remove a scheduled match."`
+}
+
+// order has one carried out, and prints the programme from the last match that has ended.
+func (c *matchCmd) order(ctx context.Context, stdout io.Writer, o origin.Order) error {
+	client, err := c.client()
+	if err != nil {
+		return err
+	}
+	l, err := client.Order(ctx, o)
+	if err != nil {
+		return err
+	}
+	for len(l.Matches) > 1 && l.Matches[1].State == programme.Ended.String() && l.Matches[0].ID != o.Match {
+		l.Matches = l.Matches[1:]
+	}
+	return printProgramme(stdout, l)
+}
+
+func printProgramme(stdout io.Writer, l dashboard.Listing) error {
+	table, summary := tabwriter.NewWriter(stdout, 0, 0, 2, ' ', 0), "No match is live, so no video goes out until `layermesh match start`."
+	if l.OnAir {
+		summary = "There is no programme, so whatever the encoder sends goes out."
+	}
+	if len(l.Matches) > 0 {
+		fmt.Fprintln(table, "MATCH\tSTATE\tSTART\t\tSEGMENTS\tTITLE")
+	}
+	for _, m := range l.Matches {
+		var when, segments string
+		switch left := m.Planned.Sub(l.Now); {
+		case m.State == programme.Ended.String():
+			when = "lasted " + span(m.End.Sub(m.Start))
+		case m.State == programme.Live.String():
+			when, summary = "for "+span(l.Now.Sub(m.Start)), fmt.Sprintf("Match %d is on air until `layermesh match end`.", m.ID)
+		case left > 0:
+			when = "in " + span(left)
+		default:
+			when = "due now"
+		}
+		if m.Last > 0 {
+			segments = fmt.Sprint(m.First, " to ", m.Last)
+		} else if m.First > 0 {
+			segments = fmt.Sprint("from ", m.First)
+		}
+		start := cmp.Or(m.Start, m.Planned).Local().Format("Mon 2006-01-02 15:04 MST")
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", m.ID, m.State, start, when, cmp.Or(segments, "-"), cmp.Or(m.Title, "(untitled)"))
+	}
+	fmt.Fprintln(table, summary)
+	return table.Flush()
+}
+
+// span returns a length of time in round words.
+func span(d time.Duration) string {
+	const day = 24 * time.Hour
+	switch minutes := int(d.Round(time.Minute).Minutes()); {
+	case d < 2*time.Minute:
+		return fmt.Sprintf("%.0f s", d.Seconds())
+	case minutes < 120:
+		return fmt.Sprintf("%d min", minutes)
+	case d < 2*day:
+		return fmt.Sprintf("%d h %d min", minutes/60, minutes%60)
+	}
+	return fmt.Sprintf("%d days", d.Round(day)/day)
+}
+
+// startFlags say when a match is to start.
+type startFlags struct {
+	At string         `xor:"start" placeholder:"TIME" help:"When it starts, by this machine's time zone unless you add one: 19:45, '2030-05-18 15:00' or 2030-05-18T15:00+01:00."`
+	In *time.Duration `xor:"start" placeholder:"SPAN" help:"How soon it starts, such as 90m."`
+}
+
+// planned returns the zero time if neither flag was given. A time with no date is the next such.
+func (f startFlags) planned(now time.Time) (time.Time, error) {
+	if f.In != nil {
+		return now.Add(*f.In), nil
+	} else if f.At == "" {
+		return time.Time{}, nil
+	}
+	text := strings.NewReplacer(" ", "", "UTC", "Z", "T", "").Replace(strings.ToUpper(f.At))
+	for _, clock := range []string{"15:04", "15:04:05", "15:04Z07:00", "15:04:05Z07:00", "15:04Z0700", "15:04:05Z0700"} {
+		if t, err := time.ParseInLocation(time.DateOnly+clock, text, now.Location()); err == nil {
+			return t, nil
+		}
+		for days := -1; days <= 2; days++ { // in another zone, it may be another day
+			if t, err := time.ParseInLocation(time.DateOnly+clock, now.AddDate(0, 0, days).Format(time.DateOnly)+text, now.Location()); err == nil && !t.Before(now.Truncate(time.Minute)) {
+				return t, nil
+			}
+		}
+	}
+	return time.Time{}, fmt.Errorf("--at is %.40q; use a time such as 19:45, '2030-05-18 15:00' or 2030-05-18T15:00+01:00", f.At)
+}
+
+type matchListCmd struct{}
+
+func (matchListCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
+	client, err := match.client()
+	if err != nil {
+		return err
+	}
+	l, err := client.Programme(ctx)
+	if err != nil {
+		return err
+	}
+	return printProgramme(stdout, l)
+}
+
+type matchScheduleCmd struct {
+	Title string     `arg:"" help:"What viewers are told is on, in quotes."`
+	When  startFlags `embed:""`
+}
+
+func (c *matchScheduleCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
+	planned, err := c.When.planned(time.Now())
+	if err != nil || planned.IsZero() {
+		return cmp.Or(err, fmt.Errorf("say when it starts, with --at or --in"))
+	}
+	return match.order(ctx, stdout, origin.Order{Action: programme.Schedule, Title: c.Title, Planned: planned})
+}
+
+type matchStartCmd struct {
+	Number uint32 `arg:"" optional:"" help:"The number of a scheduled match."`
+	Title  string `placeholder:"TEXT" help:"Start a match that was not scheduled, with this title."`
+}
+
+func (c *matchStartCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
+	return match.order(ctx, stdout, origin.Order{Action: programme.Start, Match: c.Number, Title: c.Title})
+}
+
+type matchEndCmd struct {
+	Number uint32 `arg:"" optional:"" help:"End it only if it has this number."`
+}
+
+func (c *matchEndCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
+	return match.order(ctx, stdout, origin.Order{Action: programme.End, Match: c.Number})
+}
+
+type matchChangeCmd struct {
+	Number uint32     `arg:"" help:"The match's number."`
+	Title  string     `placeholder:"TEXT" help:"Its new title."`
+	When   startFlags `embed:""`
+}
+
+func (c *matchChangeCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
+	planned, err := c.When.planned(time.Now())
+	if err != nil {
+		return err
+	}
+	return match.order(ctx, stdout, origin.Order{Action: programme.Change, Match: c.Number, Title: c.Title, Planned: planned})
+}
+
+type matchCancelCmd struct {
+	Number uint32 `arg:"" help:"The match's number."`
+}
+
+func (c *matchCancelCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
+	return match.order(ctx, stdout, origin.Order{Action: programme.Cancel, Match: c.Number})
+}

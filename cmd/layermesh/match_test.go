@@ -1,0 +1,31 @@
+package main
+
+import (
+	"testing"
+	"time"
+)
+
+var teatime = time.Date(2030, 5, 18, 16, 30, 20, 0, time.FixedZone("BST", 3600))
+
+func TestAStartTimeIsReadAsPeopleWriteIt(t *testing.T) {
+	for text, want := range map[string]string{
+		"19:45": "05-18 18:45", "16:30": "05-18 15:30", "9:05": "05-19 08:05", "19:45 UTC": "05-18 19:45", "08:00+10:00": "05-18 22:00",
+		"2030-05-20 15:00": "05-20 14:00", "2030-05-20 9:00": "05-20 08:00", "2030-05-20T15:00:00Z": "05-20 15:00", "2030-05-20 15:00 -0400": "05-20 19:00",
+		"20/05/2030 15:00": "", "15:00 CET": "", "2030-05-20": "", "3pm": "", "25:00": "",
+	} {
+		got, err := startFlags{At: text}.planned(teatime)
+		if (err != nil) != (want == "") || err == nil && got.UTC().Format("01-02 15:04") != want {
+			t.Errorf("%q is read as %v, %v", text, got.UTC(), err)
+		}
+	}
+}
+
+func FuzzStartTime(f *testing.F) {
+	f.Add("2030-05-20 15:00+01:00")
+	f.Fuzz(func(t *testing.T, text string) {
+		got, err := startFlags{At: text}.planned(teatime)
+		if again, _ := (startFlags{At: got.Format(time.RFC3339Nano)}).planned(teatime); err == nil && !again.Equal(got) {
+			t.Errorf("%q is read as %v, and that as %v", text, got, again)
+		}
+	})
+}

@@ -1,0 +1,152 @@
+package programme
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+)
+
+const noon = 1_800_000_000 * time.Second
+
+// channel is a programme, and the broadcast that it is of.
+type channel struct {
+	*testing.T
+	Programme
+	Air
+}
+
+func newChannel(t *testing.T) *channel { return &channel{T: t, Air: Air{Now: noon}} }
+
+func (c *channel) obey(orders ...Order) *channel {
+	c.Helper()
+	for _, o := range orders {
+		var err error
+		if c.Programme, err = c.Obey(o, c.Air); err != nil {
+			c.Fatalf("%+v: %v", o, err)
+		}
+	}
+	return c
+}
+
+func (c *channel) feed(seconds int) *channel {
+	for range seconds {
+		c.Now, c.Last = c.Now+time.Second, c.Last+1
+		c.Programme, c.Until = c.Fed(c.Last), c.Now+9*time.Second
+	}
+	return c
+}
+
+func (c *channel) want(want string) *channel {
+	c.Helper()
+	if got := summary(c.Programme); got != want {
+		c.Fatalf("got %q, want %q", got, want)
+	}
+	return c
+}
+
+func summary(p Programme) string {
+	var all []string
+	for _, m := range p.Matches {
+		all = append(all, fmt.Sprintf("%d %s %s %d-%d", m.ID, m.Title, m.State, m.First, m.Last))
+	}
+	return strings.Join(all, ", ")
+}
+
+func at(title string, after time.Duration) Order {
+	return Order{Action: Schedule, Title: title, Planned: noon + after}
+}
+
+var start, end = Order{Action: Start}, Order{Action: End}
+
+func TestMatchesStartInOrderOfTimeAndDivideTheSegments(t *testing.T) {
+	c := newChannel(t).obey(at("late", 2*time.Hour), at(" early ", time.Hour), at("never", time.Minute), Order{Action: Cancel, Match: 3})
+	if c.want("2 early scheduled 0-0, 1 late scheduled 0-0").OnAir() {
+		t.Error("it is on air before a match has started")
+	}
+	c.obey(start).feed(5).want("2 early live 1-0, 1 late scheduled 0-0")
+	c.obey(end, Order{Action: Start, Title: "empty"}, end, start).feed(2).obey(end, Order{Action: Change, Match: 2, Title: "first"})
+	c.want("2 first ended 1-5, 4 empty ended 0-0, 1 late ended 6-7")
+}
+
+func TestSchedulingTakesNothingOffAir(t *testing.T) {
+	c := newChannel(t).feed(5).obey(at("final", time.Hour)).want("1  live 1-0, 2 final scheduled 0-0")
+	c.feed(2).obey(start).feed(1).want("1  ended 1-7, 2 final live 8-0")
+
+	c = newChannel(t).feed(5)
+	c.Now += time.Minute
+	c.obey(at("final", time.Hour)).want("1  ended 1-5, 2 final scheduled 0-0")
+	newChannel(t).feed(5).obey(end).want("1  ended 1-5")
+}
+
+func TestAnOrderThatIsRefusedSaysWhyAndChangesNothing(t *testing.T) {
+	c := newChannel(t).obey(at("a", 0), at("b", 0), at("c", 0), start, end, start)
+	before := summary(c.Programme)
+	for o, want := range map[Order]string{
+		{}:                              "not an action",
+		at("", 0):                       "give its title",
+		at(strings.Repeat("é", 121), 0): "121 characters",
+		at("a\nb", 0):                   "one line",
+		at("\x1b[2J", 0):                "control",
+		at("K\xf6ln", 0):                "UTF-8",
+		at("x", -2*time.Hour):           "has passed",
+		at("x", 3*365*24*time.Hour):     "two years",
+		start:                           "match 2 is live",
+		{Action: Start, Match: 1}:       "already ended",
+		{Action: Cancel, Match: 2}:      "already started",
+		{Action: Change, Match: 2, Planned: noon}: "already started",
+		{Action: End, Match: 1}:                   "already ended",
+		{Action: End, Match: 3}:                   "only a match that is live",
+		{Action: End, Match: 9}:                   "no match 9",
+	} {
+		if got, err := c.Obey(o, c.Air); err == nil || !strings.Contains(err.Error(), want) || summary(got) != before || summary(c.Programme) != before {
+			t.Errorf("%+v gave %v, and %s", o, err, summary(got))
+		}
+	}
+}
+
+func TestViewersAreShownAMatchUntilItsLastPicture(t *testing.T) {
+	c := newChannel(t).obey(at("a", 0), at("b", time.Hour), start).feed(60).obey(end)
+	for after, want := range map[time.Duration]string{8 * time.Second: "a live", 9 * time.Second: "a ended", 11 * time.Minute: "b scheduled"} {
+		if on := c.Bill().Showing(c.Now+after, false); on.Title+" "+on.State.String() != want || on.Next.Title != "b" {
+			t.Errorf("%v after the end, viewers are shown %+v", after, on)
+		}
+	}
+	if on := c.obey(start).Bill().Showing(c.Now, false); on.Title != "a" {
+		t.Errorf("with the first still on their screens, viewers are shown %+v", on)
+	}
+}
+
+func TestTheLongestSeasonFitsItsBulletin(t *testing.T) {
+	c, longest := newChannel(t), strings.Repeat("🏆", MaxTitle)
+	for range MaxEnded + 20 {
+		c.obey(at(longest, 0), start, end)
+	}
+	c.obey(at(longest, 0), start)
+	for range MaxScheduled {
+		c.obey(at(longest, time.Hour))
+	}
+	if _, err := c.Obey(at("more", 0), c.Air); err == nil || len(c.Matches) != MaxEnded+1+MaxScheduled || c.Matches[0].ID != 21 {
+		t.Errorf("it has %d matches from number %d, and another draws %v", len(c.Matches), c.Matches[0].ID, err)
+	}
+	body := c.Bill().Encode()
+	if got, err := Decode(body); err != nil || len(got.Matches) != 3 || !reflect.DeepEqual(got, c.Bill()) || len(body) > stream.MaxBulletinLen {
+		t.Errorf("%d bytes are read as %+v, %v", len(body), got, err)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(Programme{[]Match{{1, "a", Ended, noon, noon, noon, 1, 9}, {ID: 2, Title: "b", State: Scheduled, Planned: noon}}, 2}.Encode())
+	f.Fuzz(func(t *testing.T, body []byte) {
+		p, err := Decode(body)
+		if err != nil {
+			return
+		}
+		if again, err := Decode(p.Encode()); err != nil || !reflect.DeepEqual(again, p) || !isLine(p.Showing(noon, false).Title) {
+			t.Errorf("%+v is read back as %+v, %v", p, again, err)
+		}
+	})
+}

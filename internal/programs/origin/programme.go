@@ -1,0 +1,78 @@
+package origin
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"layermesh/internal/ledger"
+	"layermesh/internal/network/programme"
+	"layermesh/internal/programs/dashboard"
+)
+
+// programmePath is where, on the admin port, the operator reads and changes the programme.
+const programmePath = "/programme"
+
+// Order is a [programme.Order] as the operator sends it.
+type Order struct {
+	Action  programme.Action `json:"action"`
+	Match   uint32           `json:"match,omitzero"`
+	Title   string           `json:"title,omitzero"`
+	Planned time.Time        `json:"planned,omitzero"`
+}
+
+// channel serves the programme, the preview and the link.
+type channel struct{ server *Server }
+
+func (c channel) programmeControls() http.Handler {
+	s := c.server
+	const example = `{"action": "schedule", "title": "Cup final", "planned": "2030-05-18T15:00:00+01:00"}`
+	return control(programmePath, example, orders{s}.obey, func() dashboard.Listing {
+		st := s.keeper.Status()
+		return dashboard.List(st.Programme, st.Time, programme.MaxEnded)
+	})
+}
+
+// obey has the group carry out an order once, and waits until this member can see that it has.
+func (o orders) obey(given Order) error {
+	s := o.server
+	order := &ledger.Order{ID: rand.Uint64(), Order: programme.Order{Action: given.Action, Match: given.Match, Title: given.Title}}
+	if !given.Planned.IsZero() {
+		order.Planned = given.Planned.Sub(time.Unix(0, 0)) // which, unlike UnixNano, cannot wrap round
+	}
+	err := o.insist(func() error {
+		if err := s.keeper.Amend(ledger.Amendment{Order: order}); err != nil || slices.Contains(s.keeper.Status().Orders, order.ID) {
+			return err
+		}
+		return errors.New("this member is behind the others")
+	})
+	if err == nil {
+		s.log.Info("the operator has changed the programme", "action", given.Action, "match", given.Match, "title", given.Title)
+	} else if !errors.Is(err, ledger.ErrInvalid) {
+		return fmt.Errorf("the change is not confirmed: %w; see the list of matches before you try again", err)
+	}
+	return err
+}
+
+// serveLink tells a player that has only this server's address which channel that is. Unless the page is kept
+// elsewhere, the answer is only the link's fragment, so it holds by whatever name the server was reached.
+func (c channel) serveLink(w http.ResponseWriter, _ *http.Request) {
+	s := c.server
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	switch link := s.linkText(); {
+	case s.cfg.Unlisted:
+		http.Error(w, "this broadcast is only for those who have its whole link", http.StatusNotFound)
+	case link == "":
+		http.Error(w, notServing, http.StatusServiceUnavailable)
+	case s.cfg.Page == "":
+		fmt.Fprint(w, link[strings.Index(link, "#"):])
+	default:
+		fmt.Fprint(w, link)
+	}
+}
