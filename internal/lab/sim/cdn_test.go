@@ -12,7 +12,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/lab/emulate"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
@@ -124,9 +123,7 @@ func TestThePromisesHoldThroughACacheThatIsStaleSlowAndLying(t *testing.T) {
 		})
 	}
 	t.Run("each of those now and then", func(t *testing.T) {
-		if t.Parallel(); known.Bug(t, "cdn-1", `falls short: viewers_under_99<=0 \(got 1\), evicted<=0 \(got 1\)\n`) {
-			return
-		}
+		t.Parallel()
 		runBacked(t, backed(t, scenario.FillAll, 0.3, ""), emulate.Options{Tamper: func(now mesh.Time, r cdn.Request, a emulate.Answer) emulate.Answer {
 			return spoil(rand.NewPCG(uint64(now), uint64(r.Index)).Uint64()%100, a)
 		}}, "quality>=0.9")

@@ -203,7 +203,7 @@ func TestACapTakesUpperLayersFirst(t *testing.T) {
 	for _, c := range []struct {
 		kbps   float64
 		layers string
-	}{{1e6, "3"}, {1100, "2"}, {400, "1"}, {1250, "3"}, {0, "1"}} {
+	}{{1e6, "3"}, {550, "2"}, {1, "1"}, {1320, "3"}, {0, "1"}} {
 		o.allow(servers.Allowance{Upper: c.kbps * mesh.Kbps})
 		o.steady(15, "123")
 		before := o.Stats().Drawn.Upper
@@ -216,6 +216,25 @@ func TestACapTakesUpperLayersFirst(t *testing.T) {
 	requests := len(o.requests)
 	if o.run(10 * s); len(o.requests) > requests || o.reason != status.NoRoom {
 		t.Errorf("shut out, it made %d requests and was told %v", len(o.requests)-requests, o.reason)
+	}
+}
+
+func TestAnAllowanceForAThirdOfALayerGivesAThirdOfTheViewersAllOfIt(t *testing.T) {
+	const viewers = 60
+	o, lucky := newOffice(t), 0
+	o.allow(servers.Allowance{Upper: 550 / 3 * mesh.Kbps})
+	for o.seed = range viewers {
+		o.join(paid).run(10 * s)
+		played := o.run(10 * s)
+		if lucky += strings.Count(played[:1], "2"); strings.Trim(played, played[:1]) != "" {
+			t.Errorf("a viewer played %q", played)
+		}
+		o.Leave(o.now)
+		o.run(s)
+		o.plays = nil
+	}
+	if lucky < 12 || lucky > 28 {
+		t.Errorf("%d of %d had it", lucky, viewers)
 	}
 }
 

@@ -127,15 +127,13 @@ func (g *gauge) longest(bytes int, f stream.Format) time.Duration {
 
 // purse is the allowance for upper layers, as a token bucket.
 type purse struct {
-	rate, bytes float64
-	filled      mesh.Time
+	bytes  float64
+	filled mesh.Time
 }
 
-func (p *purse) setRate(rate float64) { p.rate = rate }
-
 // fill saves up to half a delay of it, since no two segments are the same size.
-func (p *purse) fill(now mesh.Time, f stream.Format) {
-	p.bytes, p.filled = min(p.bytes+p.rate*(now-p.filled).Seconds(), p.rate*max(f.Delay/2, 2*f.Segment).Seconds()), now
+func (p *purse) fill(now mesh.Time, f stream.Format, rate float64) {
+	p.bytes, p.filled = min(p.bytes+rate*(now-p.filled).Seconds(), rate*max(f.Delay/2, 2*f.Segment).Seconds()), now
 }
 
 // spend takes bytes out, or puts them back if negative.

@@ -17,6 +17,7 @@ import (
 
 const (
 	// The mesh has until manifestAge to bring a manifest, and baseAge to bring the base. That leaves the time to try a second source.
+	// After a failure it has only until manifestAge for both, which leaves time for several tries.
 	manifestAge = 0.5
 	baseAge     = 0.75
 	// A newcomer has one part in joinDivisor of the delay to find a parent, before it stops leaving anything to the mesh.
@@ -76,6 +77,7 @@ type Parent struct {
 
 	joined             mesh.Time
 	lot                float64   // drawn once, from 0 to 1: it says whether a cap shuts this viewer out
+	allowance          float64   // for upper layers, as the audience's mean
 	named              uint32    // the number after the newest, by the news
 	newsAt, newsDue    mesh.Time // when that last came, and the soonest that it is asked for again
 	manifestAt         mesh.Time // when a source last gave the newest
@@ -109,7 +111,7 @@ func (p *Parent) Allow(a servers.Allowance) {
 	if p.lot == 0 {
 		p.lot = p.Rand.Float64()
 	}
-	p.purse.setRate(a.Upper)
+	p.allowance = a.Upper
 	p.roster.setShut(p.lot < a.Shut)
 }
 
@@ -173,7 +175,8 @@ func (p *Parent) Round(now mesh.Time, v Viewer) {
 		v.Download = p.Download
 	}
 	p.gauge.review(now, f, v.Download)
-	p.purse.fill(now, f)
+	next, _ := p.Window.Span()
+	p.purse.fill(now, f, p.allowed(f, p.aim(v, next)))
 	p.started = v.Started
 	p.planStart(now)
 	p.askManifests(now, v)
@@ -238,11 +241,15 @@ func (p *Parent) askManifests(now mesh.Time, v Viewer) {
 // askBases asks for those that the mesh has had its chance at, oldest first, and reports whether there was room for them all.
 func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
 	// A relay's bytes cost nothing more, so a newcomer does not wait to see what the mesh will bring.
-	early := v.Alone || v.Queued || p.stockedAt != 0 || p.stats.FromRelays > p.stats.FromCDN && now-p.joined <= p.Window.Format().Delay/joinDivisor
+	early := v.Alone || v.Queued || p.stats.FromRelays > p.stats.FromCDN && now-p.joined <= p.Window.Format().Delay/joinDivisor
 	// After an outage the manifests come one by one, so the next may be only a round trip away.
 	backlog := v.Started && p.pace > 0 && now-p.pacedAt > p.Window.Format().Delay/2 && now-p.manifestAt < p.gauge.trip+queueTime
+	age := baseAge
+	if now < p.roster.waryUntil {
+		age = manifestAge
+	}
 	wanted := func(slot *serving.Slot) bool {
-		return slot != nil && slot.Playable(slot.Have) == 0 && (early || p.Clock.Age(now, slot.Manifest) >= baseAge)
+		return slot != nil && slot.Playable(slot.Have) == 0 && (early || p.stockedAt != 0 && slot.Due < p.stockedAt+stock(slot.Format) || p.Clock.Age(now, slot.Manifest) >= age)
 	}
 	for slot := range p.Window.All() {
 		if slot.Seq >= p.fetched && slot.Playable(slot.Have) > 0 && p.Clock.Age(now, slot.Manifest) < baseAge && !v.Alone {
@@ -259,6 +266,7 @@ func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
 		}
 		switch {
 		case missing == 0, left < 0, slot.Due < p.stockedAt && slot.Manifest != p.Window.Newest():
+		case p.lastBase != "" && p.Clock.Age(now, slot.Manifest) < manifestAge && p.followsGap(slot.Seq): // it would be in the way of an earlier one
 		case p.arrival(now, int(slot.Bytes(missing))) > now+left && (wanted(p.Window.Slot(slot.Seq+1)) || backlog): // trying would make that late too
 		case p.awaited(baseLane) > 0 && p.lastBase == "", p.arrival(now, 0) > now+p.gauge.trip+queueTime: // the first comes alone
 			p.gauge.holdBack()
@@ -271,6 +279,15 @@ func (p *Parent) askBases(now mesh.Time, v Viewer) bool {
 		p.unfedFor = p.Window.Newest().Seq + 1
 	}
 	return true
+}
+
+// followsGap reports whether the manifest of some earlier segment has yet to come.
+func (p *Parent) followsGap(seq uint32) bool {
+	next, _ := p.Window.Span()
+	for p.Window.Slot(next) != nil {
+		next++
+	}
+	return next < seq
 }
 
 // missing returns the blocks of a layer, counting the base as 1, that are neither held nor on their way from a source.

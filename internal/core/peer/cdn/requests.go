@@ -18,6 +18,8 @@ const (
 	slowDivisor = 4
 	// A full relay can give each of its viewers about placeRate bases.
 	placeRate = 1.15
+	// Each base raises the rate that is expected of a relay by at most mostRise times.
+	mostRise = 1.1
 	// An object that a source lacks is not asked of it again for lackWait, nor one that it had wrong for wrongWait,
 	// since a cache is slow to change its mind. A base cannot wait that long.
 	lackWait  = 500 * time.Millisecond
@@ -68,7 +70,7 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	}
 	r := p.describe(o)
 	from := p.roster.best(now, r.lane, func(s *source) bool {
-		wanted := pay && !s.Relay || s.Relay && (r.lane <= baseLane || o.Seq < p.unfedFor)
+		wanted := pay && !s.Relay || s.Relay && (r.lane <= baseLane || o.Seq < p.unfedFor && (p.pace == 0 || s.Address == p.lastBase)) // one place is enough
 		return wanted && !slices.ContainsFunc(p.holds, func(h hold) bool { return h.Request == Request{s.Address, o} })
 	})
 	if from == nil || from.lanes[r.lane].full && slices.ContainsFunc(p.open, func(other request) bool { return other.from == from && other.lane == r.lane }) {
@@ -95,7 +97,11 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	} else if o.Kind == Manifest && o.Seq >= p.made() { // the source holds it until it is made
 		wait += p.Window.Format().Segment
 	}
-	p.open = append(p.open, request{Request{from.Address, o}, from, r.lane, r.pieces, r.size, behind, now, p.arrival(now, r.size), now + wait})
+	expected := p.arrival(now, r.size)
+	if r.lane == baseLane { // a full relay is slower than the download
+		wait = max(wait, expected-now+patience)
+	}
+	p.open = append(p.open, request{Request{from.Address, o}, from, r.lane, r.pieces, r.size, behind, now, expected, now + wait})
 	p.purse.spend(p.open[len(p.open)-1].price())
 	p.Driver.Get(Request{from.Address, o}, limit)
 	return true
@@ -145,6 +151,18 @@ func (p *Parent) paceAt(now mesh.Time) float64 {
 	return max(p.pace, placeRate*f.Rate(1))
 }
 
+// paceAfter returns the pace once a base has come. One quick answer may be luck, so it rises slowly.
+func (p *Parent) paceAfter(now mesh.Time, r request) float64 {
+	sample := float64(r.size) / max(now-r.at-p.gauge.trip, time.Millisecond).Seconds()
+	switch {
+	case !r.from.Relay:
+		return 0
+	case p.pace == 0:
+		return sample
+	}
+	return min(sample, mostRise*p.paceAt(now))
+}
+
 // Coming returns the blocks of a segment that have been asked for.
 func (p *Parent) Coming(seq uint32) (pieces stream.Set) {
 	for i := range p.open {
@@ -165,7 +183,9 @@ func (p *Parent) giveUp(now mesh.Time) {
 		if now >= r.overdue || p.roster.find(r.Source) == nil {
 			p.open = slices.Delete(p.open, i, i+1)
 			p.Driver.Cancel(r.Request)
-			r.from.timed(min(now-r.at, p.slow()))
+			if r.from.heard <= r.at { // otherwise only this request was slow
+				r.from.timed(min(now-r.at, p.slow()))
+			}
 			p.fail(now, r, Failed)
 		} else if p.inTheWay(now, i) {
 			p.open = slices.Delete(p.open, i, i+1)
@@ -191,7 +211,7 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 		return
 	}
 	r := p.open[i]
-	p.open = slices.Delete(p.open, i, i+1)
+	p.open, r.from.heard = slices.Delete(p.open, i, i+1), now
 	if r.from.timed(min(now-r.at, p.slow())); now-r.at > p.slow() && (r.lane == baseLane || r.lane == signedLane && !r.from.Relay) {
 		r.from.doubt(now)
 	}
@@ -213,8 +233,16 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 		}
 		p.holds = append(p.holds, hold{r.Request, now + wait})
 	} else if r.from.served(r.lane); r.lane == baseLane {
-		if p.lastBase, p.pace = r.Source, 0; r.from.Relay {
-			p.pace, p.pacedAt = float64(r.size)/max(now-r.at-p.gauge.trip, time.Millisecond).Seconds(), now
+		p.overtake(now, r, p.open[:i])
+		p.lastBase, p.pace, p.pacedAt = r.Source, p.paceAfter(now, r), now
+	}
+}
+
+// overtake follows a base that has come before others which were asked for sooner. Those are stuck, so they get no longer for a slow link.
+func (p *Parent) overtake(now mesh.Time, r request, earlier []request) {
+	for i := range earlier {
+		if e := &earlier[i]; e.from == r.from && e.lane == baseLane {
+			e.overdue = min(e.overdue, now+patience+p.gauge.time(e.size))
 		}
 	}
 }

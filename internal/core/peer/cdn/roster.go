@@ -17,7 +17,7 @@ const (
 	// in a row, up to mostDoublings. The rest is drawn from up to half as much again, so that a crowd does not return at once.
 	firstRest     = 125 * time.Millisecond
 	mostDoublings = 4
-	// A viewer keeps its turn at one full source by asking again after queueRest. It leaves any other for fullRest.
+	// A viewer keeps its turn at one full source by asking again within queueRest. It leaves any other for fullRest.
 	queueRest = 750 * time.Millisecond
 	fullRest  = 4 * time.Second
 	// For distrust afterwards, any other is asked first. That doubles likewise each time that it is trusted again in vain.
@@ -42,6 +42,7 @@ type source struct {
 	letDown  mesh.Time // when it last failed the viewer, over anything but an upper layer
 	onTrial  bool      // the last request to end came to nothing
 	relapses int
+	heard    mesh.Time
 	took     time.Duration // its last answer, or the wait for one that did not come
 }
 
@@ -97,6 +98,8 @@ type roster struct {
 	all  []*source
 	met  mesh.Addr // how many there have ever been
 	shut bool      // out of any CDN, by the cap
+
+	waryUntil mesh.Time // one of them has failed lately
 }
 
 // use replaces them. Those that stay keep their places, and their records.
@@ -127,12 +130,15 @@ func (r *roster) find(address string) *source {
 
 // blame notes a request that came to nothing. Those that were open together count once.
 func (r *roster) blame(now mesh.Time, s *source, l lane, full bool, rng *rand.Rand) {
+	if !full {
+		r.waryUntil = now + distrust
+	}
 	rest := firstRest << min(s.lanes[l].strikes, mostDoublings)
 	switch queue := slices.IndexFunc(r.all, func(other *source) bool { return other == s || other.lanes[l].full }); {
 	case now < s.lanes[l].until || queue < 0:
 		return
 	case full && l <= baseLane && r.all[queue] == s:
-		rest = queueRest
+		rest = min(rest, queueRest)
 	case full:
 		rest = fullRest
 	}

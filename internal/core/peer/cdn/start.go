@@ -1,7 +1,6 @@
 package cdn
 
-// A viewer with a quick download starts on its first base. One with a slow download would then
-// have nothing in hand for a long time, so it first gets a stock.
+// A newcomer gets a stock of the base before its first picture. That takes a quick download about one more round trip.
 
 import (
 	"time"
@@ -11,33 +10,38 @@ import (
 )
 
 const (
-	// A download is quick if it carries quickStart bases.
-	quickStart = 3
-	// mostStock outlasts a short silence of a source, or the move to another.
+	// The stock is to outlast a shortSilence of a source, or the move to another, and leave time to fetch the next base.
+	shortSilence = 2500 * time.Millisecond
+	// However slow the download, it is no more than mostStock.
 	mostStock = 4 * time.Second
 )
 
 func stock(f stream.Format) time.Duration { return min(f.Delay/2, mostStock) }
 
-// planStart chooses where a viewer is to begin, once its first base has shown that its download is slow.
+// planStart chooses where a viewer is to begin, once its first base has shown what its download carries.
 func (p *Parent) planStart(now mesh.Time) {
 	f := p.Window.Format()
 	if p.started || !p.unfed() {
 		p.stockedAt = 0
-	} else if p.stockedAt == 0 && p.gauge.measured != 0 && p.gauge.rate < min(quickStart*f.Rate(1), f.Rate(stream.MaxLayers)/climbUse) {
+	} else if p.stockedAt == 0 && p.gauge.measured != 0 {
 		p.stockedAt = p.Clock.Latest(now) + p.gauge.trip + p.gauge.time(int(stock(f).Seconds()*f.Rate(1)))
 	}
 }
 
 // Stocking reports whether it is too soon for a first picture.
-func (p *Parent) Stocking() bool {
+func (p *Parent) Stocking(now mesh.Time) bool {
 	next, _ := p.Window.Span()
 	first, f := p.Window.Slot(next), p.Window.Format()
 	if first == nil || p.stockedAt == 0 || first.Due >= p.stockedAt+stock(f)/2 { // it does not wait for ever
 		return false
 	}
+	until := now + shortSilence + p.gauge.trip + p.gauge.longest(first.Sizes[0], f)
+	if p.pace > 0 { // a relay's viewers would all catch up at once
+		until += f.Segment
+	}
 	for seq := next; time.Duration(seq-next)*f.Segment < stock(f); seq++ {
-		if slot := p.Window.Slot(seq); slot != nil && slot.Playable(slot.Have) == 0 {
+		slot, at := p.Window.Slot(seq), p.Clock.PlayTime(first.Due+time.Duration(seq-next)*f.Segment)
+		if slot == nil && seq < p.made() && at < now+stock(f)/2 || slot != nil && slot.Playable(slot.Have) == 0 && at < until {
 			return true
 		}
 	}

@@ -20,25 +20,42 @@ const (
 	// A block that is bought to be passed on should be sent seedCopies times. At one, the purchases would leave as much
 	// upload idle at the viewer's parents as they filled at its own.
 	seedCopies = 4
+	// A layer is priced at priceMargin times its rate, since some segments are over that.
+	priceMargin = 1.1
 )
 
 // aim returns how many layers of a segment are being asked of the mesh, or 1 if none are.
-func (p *Parent) aim(v Viewer, slot *serving.Slot) int {
+func (p *Parent) aim(v Viewer, seq uint32) int {
 	if v.Alone {
 		return 1
 	}
-	return max(p.Window.Aim(slot.Seq), 1)
+	return max(p.Window.Aim(seq), 1)
+}
+
+// allowed returns the viewer's own allowance. One that falls between the prices of two layers is rounded up or down by lot, so that
+// the audience's mean is right. Otherwise everyone would take the next layer at the same allowance, and the cost would swing round the cap.
+func (p *Parent) allowed(f stream.Format, aim int) float64 {
+	for layers := aim; layers < len(f.Ladder); layers++ {
+		down, up := priceMargin*(f.Rate(layers)-f.Rate(aim)), priceMargin*(f.Rate(layers+1)-f.Rate(aim))
+		if p.allowance < up-p.lot*(up-down) {
+			return down
+		} else if p.allowance < up {
+			return up
+		}
+	}
+	return p.allowance
 }
 
 // goal returns how many layers of a segment the sources are to make whole, and how many of those the allowance pays for.
 // A relay gives the rest only in place of a mesh.
 func (p *Parent) goal(v Viewer, slot *serving.Slot) (layers, paid int) {
-	f, aim := slot.Format, p.aim(v, slot)
+	f, aim := slot.Format, p.aim(v, slot.Seq)
 	layers = min(max(p.gauge.layers, aim), len(slot.Sizes), cmp.Or(v.Most, stream.MaxLayers))
-	for paid = layers; paid > 1 && f.Rate(paid)-f.Rate(aim) > p.purse.rate; {
+	allowed := p.allowed(f, aim)
+	for paid = layers; paid > 1 && f.Rate(paid)-f.Rate(aim) > allowed; {
 		paid--
 	}
-	if p.purse.rate == 0 {
+	if allowed == 0 {
 		paid = 1
 	}
 	if slot.Seq >= p.unfedFor {
@@ -50,7 +67,7 @@ func (p *Parent) goal(v Viewer, slot *serving.Slot) (layers, paid int) {
 // askUpper asks for the other layers, oldest first.
 func (p *Parent) askUpper(now mesh.Time, v Viewer) {
 	for slot := range p.Window.All() {
-		age, aim := p.Clock.Age(now, slot.Manifest), p.aim(v, slot)
+		age, aim := p.Clock.Age(now, slot.Manifest), p.aim(v, slot.Seq)
 		goal, paid := p.goal(v, slot)
 		for layer := 2; layer <= goal && (age >= beyondAge || v.Alone); layer++ {
 			missing := p.missing(slot, layer)
@@ -102,7 +119,7 @@ func (p *Parent) seed(now mesh.Time, v Viewer) {
 		return
 	}
 	p.seeded = slot.Seq + 1
-	aim := p.aim(v, slot)
+	aim := p.aim(v, slot.Seq)
 	if _, paid := p.goal(v, slot); paid <= aim || p.gauge.layers < len(slot.Sizes) || !p.roster.sells(now) {
 		return
 	}
