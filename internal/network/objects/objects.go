@@ -39,7 +39,9 @@ const (
 	PassSegments = 8
 
 	// NowName and PassesName are in the folder of the objects. A proof follows the second.
-	NowName    = "now"
+	NowName = "now"
+	// LeaveName is where a viewer gives up its place at a relay.
+	LeaveName  = "leave"
 	PassesName = "passes/"
 	// ViewerQuery, and then a random name, is the query by which a relay knows whose place a request is for. A cache is sent none.
 	ViewerQuery = "viewer="

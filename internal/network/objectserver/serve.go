@@ -195,6 +195,9 @@ func Full(w http.ResponseWriter) {
 	refuse(w, never, "this relay is full", http.StatusServiceUnavailable)
 }
 
+// Done answers a request that asks for nothing back.
+func Done(w http.ResponseWriter) { refuse(w, never, "", http.StatusNoContent) }
+
 func refuse(w http.ResponseWriter, caching, why string, status int) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	w.Header().Set("Cache-Control", caching)

@@ -17,6 +17,9 @@ import (
 // While a viewer is asking relays for video, it looks every lookUpEvery for servers that have been added behind their names.
 const lookUpEvery = 8 * time.Second
 
+// A relay has leaveWait to hear that a viewer has left. By then it has freed the place anyway.
+const leaveWait = 5 * time.Second
+
 var kinds = map[cdn.Kind]objects.Kind{cdn.Manifest: objects.Manifest, cdn.Layer: objects.Layer, cdn.Block: objects.Block, cdn.News: objects.News}
 
 // courier implements [cdn.Driver]. It turns the peer's requests into addresses, and at a broadcast with tickets gets the passes for that.
@@ -30,6 +33,7 @@ type courier struct {
 	open    map[cdn.Request]*errand
 	behind  map[string][]string // the servers of each relay's name, if it has several
 	looked  mesh.Time
+	bases   int // how many have been asked of relays
 }
 
 type source struct {
@@ -37,6 +41,7 @@ type source struct {
 	base      string // as listed, which Address is too unless that stands for one server of several
 	hasPlaces bool   // it is a relay, and not an origin
 	untrusted bool   // its last answer failed for its certificate
+	lastBase  int    // which of the courier's bases it was last asked for, or 0 if the viewer has no place or turn there
 
 	passes  objects.Passes
 	asking  *errand   // for new ones
@@ -160,12 +165,39 @@ func (c *courier) send(s *source, e *errand) {
 	if kind, ok := kinds[e.Kind]; ok {
 		name = s.passes.For(e.Seq).Name(objects.Object{Kind: kind, Seq: e.Seq, Layer: e.Index})
 	}
+	base := 0
+	if s.hasPlaces && e.Kind == cdn.Layer && e.Index == 1 {
+		c.bases++
+		base, s.lastBase = c.bases, c.bases
+	}
 	e.cancel = c.fetch(s, name, e.limit, func(now mesh.Time, reply transport.Reply) {
 		if reply.Status == 403 { // the server has another secret now
 			s.passes = nil
+		} else if reply.Status == 200 {
+			c.release(base)
 		}
 		c.end(now, e, outcomeOf(reply), reply.Body)
 	})
+}
+
+// release gives up the viewer's place at any relay that it had left before it asked another for a base, which has now come.
+func (c *courier) release(base int) {
+	for _, s := range c.sources {
+		if s.lastBase > 0 && s.lastBase < base && !c.awaitsVideo(s) {
+			s.lastBase = 0
+			cancel := c.fetch(s, objects.LeaveName, 0, func(mesh.Time, transport.Reply) {})
+			c.v.loop.After(leaveWait, func(mesh.Time) { cancel() })
+		}
+	}
+}
+
+func (c *courier) awaitsVideo(s *source) bool {
+	for r := range c.open {
+		if r.Source == s.Address && r.Index > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitPasses asks a source for passes, unless that has been done, and gives up when no request is left to wait for them.

@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 )
 
 const (
@@ -86,7 +87,7 @@ type watcher struct {
 // newCrowd takes the relay's upload in places: by the operator's word, and then in bases, in truth.
 func newCrowd(seed uint64, said, link float64) *crowd {
 	c := &crowd{
-		now: time.Hour, rng: rand.New(rand.NewPCG(seed, 0)), key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), way: 20 * time.Millisecond,
+		now: time.Hour, rng: rand.New(rand.NewPCG(seed, uint64(known.Seed()-1))), key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), way: 20 * time.Millisecond,
 		places: newPlaces(uploadFor(said), 1), link: link * format.Rate(1), layers: 1, segments: map[uint32]stream.Segment{},
 	}
 	c.pass(10 * time.Second)

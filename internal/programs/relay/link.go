@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 )
 
 const (
@@ -20,6 +21,16 @@ const (
 	easyBusy = 0.7
 	// A cut leaves the viewers who are kept cutUse of what drained. The rest is for catching up.
 	cutUse = 0.93
+	// A viewer is settled once it has kept up for settleRounds. It then has most of the delay in hand.
+	settleRounds = 4
+	// A link that carries under dipUse of its settled viewers has dipped. They keep their places
+	// until they have lost one part in dipDivisor of the delay, since a dip is often over by then.
+	dipUse     = 0.75
+	dipDivisor = 3
+	// Up to mostSlow viewers who have never kept up may all have slow downloads, by chance.
+	mostSlow = 6
+	// A link has recovered if one review finds it carrying recovered times what it did at the cut.
+	recovered = 3
 	// After a cut, more is tried in firstHold. Each further cut makes that four times as long, up to longestHold.
 	firstHold   = 2 * time.Second
 	longestHold = time.Minute
@@ -31,9 +42,11 @@ type pace struct {
 	flowed mesh.Time     // when something last reached it, or nothing was waiting to
 	busy   int           // the reviews of this round at which it was receiving
 	active bool          // something has reached it in this round
+	keptUp int           // rounds
 	heard  bool          // or in the last
 
 	tried  bool // it was kept when the limit was cut, and so has had room enough
+	helped bool // it was losing then, so if it keeps up now the link was to blame
 	slow   bool // its own download is to blame, so it shows nothing about the link
 	failed bool // it fell behind even with the limit cut for it
 }
@@ -47,7 +60,7 @@ func (p *pace) begin() {
 }
 
 // measure takes the bytes that have reached the viewer since the last review, and whether more are on their way.
-func (p *pace) measure(now mesh.Time, got int, busy bool, base float64) {
+func (p *pace) measure(now mesh.Time, got int, busy bool, f stream.Format) {
 	if p.active = p.active || got > 0; got > 0 || !busy {
 		p.flowed = now
 	}
@@ -56,14 +69,17 @@ func (p *pace) measure(now mesh.Time, got int, busy bool, base float64) {
 			p.lag += reviewEvery
 		}
 	}
-	if base > 0 {
-		p.lag = min(max(p.lag-timeFor(got, base), 0), 2*mostLag)
+	if base := f.Rate(1); base > 0 {
+		p.lag = min(max(p.lag-timeFor(got, base), 0), mostLag+dipLag(f))
 	}
 }
 
-func (p *pace) behind() bool { return p.lag >= mostLag }
-func (p *pace) losing() bool { return p.lag > mostLag/2 }
-func (p *pace) easy() bool   { return p.busy < easyBusy*round && !p.behind() }
+func dipLag(f stream.Format) time.Duration { return max(f.Delay/dipDivisor, mostLag) }
+
+func (p *pace) settled() bool { return p.keptUp >= settleRounds }
+func (p *pace) behind() bool  { return p.lag >= mostLag }
+func (p *pace) losing() bool  { return p.lag > mostLag/2 }
+func (p *pace) easy() bool    { return p.busy < easyBusy*round && !p.behind() }
 
 // link finds out when a relay's link, or its processor, carries less than the operator said.
 //
@@ -72,6 +88,8 @@ func (p *pace) easy() bool   { return p.busy < easyBusy*round && !p.behind() }
 type link struct {
 	limit   float64 // an upload, in place of the operator's; or 0
 	carried float64 // the rate that had drained at the last cut
+	trial   bool    // the limit binds only those who were here at the cut, until one of them keeps up under it
+	raised  bool    // it has been since the cut
 	drained [round]int
 	reviews int
 	hold    time.Duration
@@ -79,11 +97,15 @@ type link struct {
 }
 
 // review takes the viewers who have places, and the bytes that have reached them since the last. Rates are in bytes a second.
-func (l *link) review(now mesh.Time, guests iter.Seq[*guest], drained int, base, upload float64) {
+func (l *link) review(now mesh.Time, guests iter.Seq[*guest], drained int, f stream.Format, upload float64) {
+	base := f.Rate(1)
 	l.drained[l.reviews%round], l.reviews = drained, l.reviews+1
 	place := 1.001 * headroom * base / mostShare // the upload that has room for one, however it is rounded
 	if _, behind := poll(guests, (*guest).behind); behind > 0 {
-		l.judge(now, guests, base, place)
+		l.judge(now, guests, f, place)
+	}
+	if rate := float64(drained) / reviewEvery.Seconds(); l.limit > 0 && rate > recovered*l.carried && (l.hold <= firstHold || now >= l.cut+l.hold) {
+		l.limit, l.raised = max(l.limit, place*cutUse*rate/base), true
 	}
 	if l.reviews%round != 0 {
 		return
@@ -95,10 +117,14 @@ func (l *link) review(now mesh.Time, guests iter.Seq[*guest], drained int, base,
 		} else if easy >= 0.5 && g.lag > mostLag/4 {
 			g.slow = true
 		}
+		if g.active && g.lag == 0 {
+			g.keptUp++
+			l.trial = l.trial && !(g.helped && now >= l.cut+round*reviewEvery)
+		}
 		g.busy, g.heard, g.active = 0, g.active, false
 	}
 	if l.limit > 0 && easy >= 0.5 && now >= l.cut+l.hold {
-		l.limit += max(l.limit/4, place)
+		l.limit, l.raised = l.limit+max(l.limit/4, place), true
 	}
 	if l.limit >= upload {
 		l.limit = 0
@@ -109,13 +135,15 @@ func (l *link) review(now mesh.Time, guests iter.Seq[*guest], drained int, base,
 }
 
 // judge decides what is to blame for a viewer who is behind.
-func (l *link) judge(now mesh.Time, guests iter.Seq[*guest], base, place float64) {
-	rate := 0.0
+func (l *link) judge(now mesh.Time, guests iter.Seq[*guest], f stream.Format, place float64) {
+	base, rate := f.Rate(1), 0.0
 	for _, bytes := range l.drained {
 		rate += float64(bytes) / (round * reviewEvery).Seconds()
 	}
 	share, losing := poll(guests, (*guest).losing)
 	tried, _ := poll(guests, func(g *guest) bool { return g.tried })
+	_, settled := poll(guests, (*guest).settled)
+	short, _ := poll(guests, func(g *guest) bool { return g.lag >= dipLag(f) })
 	switch {
 	case share <= 0.5:
 	case losing == 1 || tried > 0.5 && rate < cutUse*l.carried:
@@ -125,13 +153,20 @@ func (l *link) judge(now mesh.Time, guests iter.Seq[*guest], base, place float64
 			}
 		}
 		l.limit = 0
+	case tried <= 0.5 && short <= 0.5 && rate < dipUse*float64(settled)*base:
+		l.limit, l.carried, l.trial = place*float64(settled), rate, false
 	default:
 		held := 0.0
+		_, harmed := poll(guests, func(g *guest) bool { return g.settled() && g.losing() })
+		l.trial = harmed == 0 && losing <= mostSlow && (l.limit == 0 || l.trial)
 		for g := range guests {
-			g.lag, g.tried, held = 0, true, held+1
+			g.lag, g.tried, g.helped, held = 0, true, g.losing() && !g.slow, held+1
 		}
 		l.limit, l.carried = place*max(min(math.Floor(cutUse*rate/base), held-1), 1), rate
-		l.cut, l.hold = now, min(max(4*l.hold, firstHold), longestHold)
+		if l.raised {
+			l.hold *= 4
+		}
+		l.cut, l.hold, l.raised = now, min(max(l.hold, firstHold), longestHold), false
 	}
 }
 

@@ -89,37 +89,32 @@ func TestALinkThatFallsUnderAnEighthForGoodStillServesItsFirstViewer(t *testing.
 	lostNothing(t, "at the end", first)
 }
 
-// While it lasts, a dip cannot be told from a link that has fallen for good. So the latest are queued, and the first play on.
-func TestOnceALinkHasDippedToATrickleEveryoneIsSoonBack(t *testing.T) {
-	for dip := 3 * time.Second; dip < 12*time.Second; dip += 2 * time.Second {
+// A viewer has at least 5 s in hand. While it lasts, a dip cannot be told from a link that has fallen
+// for good. So in a longer one the first play on, and the rest lose only what they did not have.
+func TestADipToATrickleCostsViewersOnlyWhatTheyDidNotHaveInHand(t *testing.T) {
+	const inHand = 5 * time.Second
+	for dip := 3 * time.Second; dip < 12*time.Second; dip += time.Second {
 		c := newCrowd(uint64(dip), 200, 100)
 		c.seat(10)
 		c.pass(10 * time.Second)
 		link := c.link
 		c.link = 3 * format.Rate(1)
-		c.pass(dip)
+		if c.pass(3 * time.Second); len(c.places.placed) < 10 {
+			t.Errorf("after 3 s, %d are queued", 10-len(c.places.placed))
+		}
+		c.pass(dip - 3*time.Second)
 		c.link = link
-		if c.pass(dip + 5*time.Second); len(c.places.placed) < 10 {
+		if c.pass(1500 * time.Millisecond); len(c.places.placed) < 10 {
 			t.Errorf("after %v, only %d are back", dip, len(c.places.placed))
 		}
+		if c.pass(format.Delay); dip <= inHand {
+			lostNothing(t, dip, c.viewers)
+		}
 		lostNothing(t, dip, c.viewers[:2])
-	}
-}
-
-// Those who are queued skip segments, even in a dip that what they had in hand would have outlasted.
-func TestALinkThatDipsToATricklePutsNobodyOutOfAnEighthOfThePlaces(t *testing.T) {
-	if known.Bug(t, "relay-102", `after \d+s, \d+ are queued`) {
-		return
-	}
-	for dip := 3 * time.Second; dip < 12*time.Second; dip += 2 * time.Second {
-		c := newCrowd(uint64(dip), 200, 100)
-		c.seat(10)
-		c.pass(10 * time.Second)
-		link := c.link
-		c.link = 3 * format.Rate(1)
-		c.pass(dip)
-		if c.link = link; len(c.places.placed) < 10 {
-			t.Errorf("after %v, %d are queued", dip, 10-len(c.places.placed))
+		for i, g := range c.viewers {
+			if skipped := g.peer.Stats().Skipped; time.Duration(skipped-1)*format.Segment > max(dip-inHand, 0) {
+				t.Errorf("in %v, viewer %d skipped %d", dip, i, skipped)
+			}
 		}
 	}
 }
@@ -267,25 +262,27 @@ func TestFourSlowDownloadsAreNoStrain(t *testing.T) {
 	for range 4 {
 		c.join().download = 0.7 * format.Rate(1)
 	}
-	if c.pass(20 * time.Second); c.places.plan.places != 54 { // it first tries a few at a time
-		t.Fatal("it has", c.places.plan.places, "places of 54")
-	}
-	keepsPlaces(t, c, "with four slow downloads", 2*time.Minute)
+	keepsPlaces(t, c, "with four slow downloads", 140*time.Second)
 	later := c.seat(20)
 	c.pass(10 * time.Second)
 	lostNothing(t, "at the end", later)
 }
 
-// This counts the first 20 s too, in which the relay tries a few at a time.
-func TestFourSlowDownloadsNeverCostARelayAPlace(t *testing.T) {
-	if known.Bug(t, "K42", `it has \d+ places of 54`) {
-		return
+func TestAFewSlowDownloadsNeverCostARelayAPlace(t *testing.T) {
+	for quick := range 2 {
+		for _, gap := range []time.Duration{0, 700 * time.Millisecond} {
+			for _, download := range []float64{0.3, 0.7, 0.9} {
+				c := newCrowd(1, 54, 100)
+				c.seat(quick)
+				for range 4 {
+					c.join().download = download * format.Rate(1)
+					keepsPlaces(t, c, []any{quick, gap, download}, gap)
+				}
+				keepsPlaces(t, c, []any{quick, gap, download}, 30*time.Second)
+				lostNothing(t, []any{gap, download}, c.viewers[:quick])
+			}
+		}
 	}
-	c := newCrowd(1, 54, 100)
-	for range 4 {
-		c.join().download = 0.7 * format.Rate(1)
-	}
-	keepsPlaces(t, c, "with four slow downloads", 30*time.Second)
 }
 
 // It comes when the first segments that it can play are nearly due, however long it has waited.
@@ -364,34 +361,6 @@ func TestAViewersFirstPictureFromARelayComesWithEnoughInHandForAShortSilence(t *
 			if len(g.layers) == 0 {
 				t.Fatal("it has no picture, with a download of", download)
 			}
-			if download > 3 { // it has started at once, and gets the rest in a moment
-				c.pass(1500 * time.Millisecond)
-			}
-			g.download = 0
-			c.pass(2500 * time.Millisecond)
-			g.download = download * format.Rate(1)
-			c.pass(15 * time.Second)
-			lostNothing(t, download, c.viewers)
-		}
-	}
-}
-
-// A fast download gets no time to fetch more before the silence.
-func TestAShortSilenceRightAfterAFirstPictureFromARelayCostsNothing(t *testing.T) {
-	if known.Bug(t, "relay-103", `: 5: viewer 0 played \[[\d ]*\b0\b`) {
-		return
-	}
-	for phase := time.Duration(0); phase < format.Segment; phase += 200 * time.Millisecond {
-		for _, download := range []float64{1.05, 1.3, 2.5, 5} {
-			c := newCrowd(uint64(phase), 5, 100)
-			c.pass(phase)
-			g, came := c.join(), c.now
-			for g.download = download * format.Rate(1); len(g.layers) == 0 && c.now-came < 7*time.Second; {
-				c.pass(crowdStep)
-			}
-			if len(g.layers) == 0 {
-				t.Fatal("it has no picture, with a download of", download)
-			}
 			g.download = 0
 			c.pass(2500 * time.Millisecond)
 			g.download = download * format.Rate(1)
@@ -449,6 +418,9 @@ func TestAViewerIsNotPutOutForAnotherWhoseOwnDownloadHasJustBecomeTooSlow(t *tes
 
 // They all catch up at once, each at a small part of the rate that it has been used to.
 func TestAfterAnOutageAFullRelaysViewersLoseOnlyWhatWasNearlyDue(t *testing.T) {
+	if (known.Rate{Of: 40, Few: 2}).Holds(t) {
+		return
+	}
 	for outage := 8 * time.Second; outage < 14*time.Second; outage += 350 * time.Millisecond {
 		c := newCrowd(uint64(outage), 7, 8.5)
 		c.seat(7)

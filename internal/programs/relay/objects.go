@@ -24,7 +24,11 @@ const (
 // serveObjects answers viewers, who name themselves, and caches and pages that have only begun to load, which do not.
 func (r *Relay) serveObjects(w http.ResponseWriter, req *http.Request) {
 	id, named := strings.CutPrefix(req.URL.RawQuery, objects.ViewerQuery)
-	if named && len(id) <= longestName {
+	if named && path.Base(req.URL.Path) == objects.LeaveName {
+		r.places.release(id)
+		objectserver.Done(w)
+		return
+	} else if named && len(id) <= longestName {
 		req.URL.RawQuery = ""
 		req.SetPathValue(viewerKey, strings.Clone(id))
 		if r.places.prefers(node.Now(), id) {

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,17 +45,12 @@ func (n oneName) Fetch(url string, limit int, done func(transport.Reply)) func()
 
 func TestAViewerLosesNoTimeAtTheFullServersOfAName(t *testing.T) {
 	link := broadcast(t)
-	var servers []running
 	for range 3 {
-		servers = append(servers, start(t, &link, 0.25)) // a place each
+		start(t, &link, 0.25) // a place each
 	}
 	relays := link.Relays
 	link.Relays = relays[:1]
 	for i := range relays {
-		// A viewer that has moved from one server to another holds both places for some seconds.
-		await(t, "each viewer to hold one place", func() bool {
-			return servers[0].Health().Children+servers[1].Health().Children+servers[2].Health().Children == i
-		})
 		f := &firewalled{Stack: must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))}
 		f.blocked.Store(true)
 		f.viewer = viewer.Join(oneName{f, relays}, link, peer.Config{}, f)
@@ -63,7 +59,39 @@ func TestAViewerLosesNoTimeAtTheFullServersOfAName(t *testing.T) {
 		if await(t, "a place", func() bool { return f.relay() == relays[0] }); time.Since(came) > 3*time.Second {
 			t.Errorf("viewer %d waited %v", i, time.Since(came))
 		}
-		await(t, "a picture", func() bool { return slices.Contains(f.played(), 1) }) // it may skip the next, which is relay-103
+		f.watch(t, 1)
+	}
+}
+
+// unreliable is a stack on which requests for video fail at one relay.
+type unreliable struct {
+	*firewalled
+	at *atomic.Value
+}
+
+func (u unreliable) Fetch(url string, limit int, done func(transport.Reply)) func() {
+	if at, _ := u.at.Load().(string); at != "" && strings.HasPrefix(url, at+"/") && strings.Contains(url, string(objects.Layer)) {
+		go done(transport.Reply{})
+		return func() {}
+	}
+	return u.firewalled.Fetch(url, limit, done)
+}
+
+func TestAViewerThatMovesToAnotherRelayGivesUpItsPlaceAtOnce(t *testing.T) {
+	link := broadcast(t)
+	a, b := start(t, &link, 20), start(t, &link, 20)
+	f, failing := &firewalled{Stack: must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))}, new(atomic.Value)
+	f.blocked.Store(true)
+	f.viewer = viewer.Join(unreliable{f, failing}, link, peer.Config{}, f)
+	t.Cleanup(func() { f.viewer.Leave(); f.Close() })
+	if f.watch(t, 3); f.relay() == b.address {
+		a, b = b, a
+	}
+	failing.Store(a.address)
+	await(t, "it to move", func() bool { return f.relay() == b.address })
+	moved := time.Now()
+	if await(t, "its old place to be free", func() bool { return a.Health().Children == 0 }); time.Since(moved) > placeKept/2 {
+		t.Error("that took", time.Since(moved))
 	}
 }
 
