@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,11 +22,16 @@ type play struct {
 // audience is some `watch` processes, and a Chromium, which is the last of them.
 type audience struct {
 	*group
-	tab context.Context
+	tab       context.Context
+	processes []*process
 
-	lock  sync.Mutex
-	plays [][]play
+	lock    sync.Mutex
+	plays   [][]play
+	reasons []string // for the latest status of each process
 }
+
+// withoutUDP stands for the upload of a viewer whose UDP the firewall drops.
+const withoutUDP = -1
 
 // recordPlays is run in the page.
 const recordPlays = `localStorage["layermesh.sharing"] = 25; window.plays = [];
@@ -35,22 +41,29 @@ const recordPlays = `localStorage["layermesh.sharing"] = 25; window.plays = [];
 
 // gather returns an audience once all of it has had a picture for a while. Each viewer shares as many Mbps as it is told.
 func gather(g *group, viewers int, upload func(viewer int) int) *audience {
-	a, link := &audience{group: g, plays: make([][]play, viewers+1)}, g.describe(0).Link
+	a, link := &audience{group: g, plays: make([][]play, viewers+1), reasons: make([]string, viewers)}, g.describe(0).Link
 	for i := range viewers {
-		share := "--no-upload"
+		share, gid := "--no-upload", uint32(0)
 		if mbps := upload(i); mbps > 0 {
 			share = fmt.Sprint("--upload-mbps=", mbps)
+		} else if mbps == withoutUDP {
+			gid = noUDP
 		}
-		g.run(fmt.Sprint("viewer", i), 0, func(text string) {
-			var line struct{ Play, Missed *play }
+		a.processes = append(a.processes, g.run(fmt.Sprint("viewer", i), gid, func(text string) {
+			var line struct {
+				Play, Missed *play
+				Status       *struct{ Reason string }
+			}
 			a.lock.Lock()
 			defer a.lock.Unlock()
 			if json.Unmarshal([]byte(text), &line) == nil && line.Play != nil {
 				a.plays[i] = append(a.plays[i], *line.Play)
 			} else if line.Missed != nil {
 				a.plays[i] = append(a.plays[i], play{})
+			} else if line.Status != nil {
+				a.reasons[i] = line.Status.Reason
 			}
-		}, "watch", link, "--json", "--quiet", share)
+		}, "watch", link, "--json", "--quiet", share))
 		time.Sleep(100 * time.Millisecond)
 	}
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), chromedp.Headless, chromedp.NoSandbox, chromedp.DisableGPU, chromedp.NoFirstRun,
@@ -73,6 +86,13 @@ func (a *audience) look() [][]play {
 	defer a.lock.Unlock()
 	a.plays[len(a.plays)-1] = shown
 	return append([][]play(nil), a.plays...)
+}
+
+// find returns a process whose status has a reason, or -1.
+func (a *audience) find(reason string) int {
+	a.lock.Lock()
+	defer a.lock.Unlock()
+	return slices.Index(a.reasons, reason)
 }
 
 // awaitPictures waits until every viewer's last so many reports, all of them new, are of pictures.

@@ -55,7 +55,6 @@ func openWithoutUDP(g *group) *browsers {
 	})
 	site := httptest.NewServer(mux)
 	g.Cleanup(site.Close)
-	g.shell(`nft 'add table inet udp_; add chain inet udp_ out { type filter hook output priority 0; }; add rule inet udp_ out meta skgid %d meta l4proto udp drop'`, noUDP)
 	for name := range b.look() {
 		profile, page := filepath.Join(g.dir, name), site.URL+"/"+name
 		g.must(os.Mkdir(profile, 0o700))

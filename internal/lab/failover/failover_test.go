@@ -27,7 +27,8 @@ func TestMain(m *testing.M) {
 	}
 	// Chromium offers no address of its own unless there is a default route.
 	setup := "ip link set lo up; ip link add lan type veth peer name far; ip addr add " + host + "/24 dev lan; " +
-		"ip link set lan addrgenmode none up; ip link set far addrgenmode none up; ip route add default dev lan"
+		"ip link set lan addrgenmode none up; ip link set far addrgenmode none up; ip route add default dev lan; " +
+		fmt.Sprintf(`nft 'add table inet udp_; add chain inet udp_ out { type filter hook output priority 0; }; add rule inet udp_ out meta skgid %d meta l4proto udp drop'`, noUDP)
 	if out, err := exec.Command("sh", "-ec", setup).CombinedOutput(); err != nil {
 		fmt.Printf("%v: %s", err, out)
 		os.Exit(1)
