@@ -110,7 +110,7 @@ const pretendTelevision = `
 
 func TestEmbeddedInOurPageItWorksByKeyboardAndScreenReader(t *testing.T) {
 	t.Parallel()
-	o := startOrigin(t, small, 4, "CDN=http://127.0.0.1:9")
+	o := startOrigin(t, small, 4, "CDN=http://127.0.0.1:9", "RELAYS=http://127.0.0.1:29") // only a relay makes HLS
 	held := o.playClip()
 	b := newVisitor(t)
 	b.before(pretendTelevision)

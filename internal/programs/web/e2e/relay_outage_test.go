@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"strings"
@@ -103,6 +104,11 @@ func TestRelayCannotKeepChromiumsOwnPlayerGoingThroughAStallThatHLSJSOutlasts(t 
 	o := startOrigin(t, small, 10, usualDelay)
 	o.playClip()
 	r := o.startRelay(newAddress())
+	eventually(t, "a playlist, which needs six segments to have fallen due", func() bool {
+		reply := must(http.Get(o.link.HLS()))
+		defer reply.Body.Close()
+		return reply.StatusCode == http.StatusOK
+	})
 	own, other := newTelevision(t, o.link.HLS(), true), newTelevision(t, o.link.HLS(), false)
 	own.playsOn(t, 4, "at first")
 	r.Process.Signal(syscall.SIGSTOP)
