@@ -107,6 +107,8 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	return true
 }
 
+func (r *request) endBy(t mesh.Time) { r.overdue = min(r.overdue, t) }
+
 // price returns what a request takes from the allowance.
 func (r *request) price() int {
 	if r.lane > baseLane && !r.from.Relay {
@@ -211,8 +213,8 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 		return
 	}
 	r := p.open[i]
-	p.open, r.from.heard = slices.Delete(p.open, i, i+1), now
-	if r.from.timed(min(now-r.at, p.slow())); now-r.at > p.slow() && (r.lane == baseLane || r.lane == signedLane && !r.from.Relay) {
+	p.open = slices.Delete(p.open, i, i+1)
+	if r.from.answered(now, min(now-r.at, p.slow())); now-r.at > p.slow() && (r.lane == baseLane || r.lane == signedLane && !r.from.Relay) {
 		r.from.doubt(now)
 	}
 	if outcome != Got {
@@ -242,7 +244,7 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 func (p *Parent) overtake(now mesh.Time, r request, earlier []request) {
 	for i := range earlier {
 		if e := &earlier[i]; e.from == r.from && e.lane == baseLane {
-			e.overdue = min(e.overdue, now+patience+p.gauge.time(e.size))
+			e.endBy(now + patience + p.gauge.time(e.size))
 		}
 	}
 }

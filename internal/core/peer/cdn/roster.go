@@ -56,6 +56,8 @@ func (s *source) served(l lane) { s.lanes[l], s.onTrial = standing{}, false }
 
 func (s *source) timed(took time.Duration) { s.took = took }
 
+func (s *source) answered(now mesh.Time, took time.Duration) { s.heard, s.took = now, took }
+
 // doubt has any other source asked first.
 func (s *source) doubt(now mesh.Time) {
 	if s.letDown != 0 && now-s.letDown >= distrust<<s.relapses {
