@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/programs/export"
@@ -44,9 +45,10 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if c.Layer = cmp.Or(c.Layer, part.Layers()); c.Layer < 1 || c.Layer > part.Layers() {
+	if c.Layer < 0 || c.Layer > part.Layers() {
 		return fmt.Errorf("there is no layer %d; use 1 to %d", c.Layer, part.Layers())
 	}
+	c.Layer = cmp.Or(c.Layer, stream.MaxLayers)
 	if err := c.checkRoom(part.Size(c.Layer), cfg); err != nil {
 		return err
 	}
@@ -77,7 +79,9 @@ func (c *exportCmd) choose(ctx context.Context, kept origin.Kept) (*export.Selec
 		span = archive.Span{First: m.First, Last: m.Last}
 	}
 	part, err := export.Select(ctx, kept.Source, span)
-	if errors.Is(err, export.ErrEmpty) {
+	if errors.Is(err, export.ErrEmpty) && span.First == 0 {
+		return nil, errors.New("the archive has no video of this broadcast yet")
+	} else if errors.Is(err, export.ErrEmpty) {
 		return nil, fmt.Errorf("%w; it keeps only the newest that fits in archive_gb", err)
 	} else if err == nil && part.Trim(ctx, c.From, c.To) != nil {
 		return nil, errors.New("the archive has none of that match between --from and --to; check those, or give --match or --all")

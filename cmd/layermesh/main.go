@@ -43,6 +43,7 @@ type commands struct {
 	Encode  encodeCmd  `cmd:"" group:"Broadcasting and watching:" help:"Turn a feed into layers of H.264, and hand them to an origin. Needs ffmpeg."`
 	Watch   watchCmd   `cmd:"" group:"Broadcasting and watching:" help:"Play a stream, and pass it on to other viewers."`
 	Export  exportCmd  `cmd:"" group:"Broadcasting and watching:" help:"Write a match, or a part of one, from the origin's archive to an MP4 file."`
+	Summary summaryCmd `cmd:"" group:"Broadcasting and watching:" help:"Say how a match went, or is going: its audience, their pictures, and who carried the video."`
 	Tracker trackerCmd `cmd:"" group:"Broadcasting and watching:" help:"Introduce viewers to each other, apart from the origin. Name it in the origin's trackers."`
 	Relay   relayCmd   `cmd:"" group:"Broadcasting and watching:" help:"Give a server's upload to the mesh, to viewers who cannot use WebRTC, and to televisions."`
 	Doctor  doctorCmd  `cmd:"" group:"Broadcasting and watching:" help:"Check a set-up before match day, and say what to do about each failure."`

@@ -6,7 +6,6 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/store"
-	"layermesh/internal/network/programme"
 )
 
 // History is the committed segments that a ledger still had at one moment. It never changes, so any goroutine may use it.
@@ -53,15 +52,16 @@ func (h History) Read(fs store.FS, seq uint32) (stream.Segment, error) {
 	return heading.Sign(h.cfg.Key, h.cfg.Name, layers)
 }
 
-// PeekProgramme returns the programme in a folder, which may be that of a running origin. It needs no key.
-func PeekProgramme(fs store.FS) (programme.Programme, error) {
+// PeekStatus returns the format, the last place and the programme in a folder, which may be that of a running origin. It needs no key.
+func PeekStatus(fs store.FS) (Status, error) {
 	var h head
 	data, err := fs.Read(HeadFile)
 	if err != nil {
-		return programme.Programme{}, err
+		return Status{}, err
 	} else if _, err := unpack(data, &h); err != nil || h.Version > headVersion || !h.Book.valid() {
-		return programme.Programme{}, fmt.Errorf("the file %q is damaged, or from a later release", HeadFile)
+		return Status{}, fmt.Errorf("the file %q is damaged, or from a later release", HeadFile)
 	}
 	h.Book.open(1, nil)
-	return h.Book.tip().Programme, nil
+	s := h.Book.tip()
+	return Status{Format: s.Format, Last: s.Last, Programme: s.Programme}, nil
 }

@@ -25,6 +25,7 @@ type Config struct {
 	RelayKey     ed25519.PrivateKey // if it is a relay: the key for which the origin may vouch
 	Meter        mesh.Meter
 	HTTPS        cdn.Driver // nil in a driver that never gives the peer [Sources]
+	Diary        Diary      // nil if the viewer is to be in no summary
 
 	// Clock, if set, is where the peer keeps the origin's time, for a driver that passes it on or judges tickets by it.
 	Clock *clock.Clock
@@ -90,6 +91,13 @@ type Player interface {
 	Play(now mesh.Time, p Play)
 	// Status is called on each change, which may leave the state as it was. A new peer is [status.Starting].
 	Status(now mesh.Time, r status.Reason)
+}
+
+// Diary says how the viewer has fared, for the census. Like a [Player], it must not block or call back.
+type Diary interface {
+	Report(now mesh.Time, s Stats) wire.Experience
+	// Answered is told when a Hello was sent that a tracker has now answered.
+	Answered(now, sent mesh.Time)
 }
 
 // DeadlineWatcher is a [Player] that also wants to hear of deadlines which pass with no word.

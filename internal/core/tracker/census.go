@@ -60,6 +60,7 @@ type census struct {
 	elsewhere       func(mesh.Addr) bool // may be nil
 	format          stream.Format
 	drawn           Drawn
+	heard           func(Testimony) // may be nil
 }
 
 type seat struct {
@@ -72,6 +73,8 @@ type seat struct {
 	room      float64
 	unreached bool
 	drawn     wire.Drawn
+	told      wire.Experience
+	toldAt    mesh.Time
 }
 
 func newCensus(now mesh.Time, elsewhere func(mesh.Addr) bool) *census {
@@ -86,7 +89,7 @@ func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 	}
 	s := c.seats.find(m.Addr)
 	if t.rank < c.cutoff || s != nil && t.period(now) == t.period(s.reported) {
-		return false
+		return t.rank >= c.cutoff && c.hear(now, m)
 	}
 	if s == nil {
 		s = c.seats.put(m.Addr, seat{lot: t, recalled: m.Floor})
@@ -100,6 +103,7 @@ func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 	if m.State == mesh.Playing || m.State == mesh.BaseOnly { // else the last segment was long ago
 		s.layers = m.Layers
 	}
+	c.hear(now, m)
 	return true
 }
 
@@ -108,6 +112,7 @@ func (c *census) review(now mesh.Time) {
 	c.reviewed = now
 	for i, s := range slices.Backward(c.seats.values) {
 		if now-s.reported > goneAfter || s.rank < c.cutoff {
+			c.lose(now, &s)
 			c.heads[s.rank]--
 			c.seats.remove(c.seats.keys[i])
 		}

@@ -57,6 +57,8 @@ type Return struct {
 	Room      float64
 	Unreached bool // it is kept waiting, and not for want of room
 	Drawn     Drawn
+
+	Experience Experience
 }
 
 // Drawn is the bytes that a viewer has ever taken from the CDN.
@@ -76,8 +78,10 @@ func (m *Tally) Append(b []byte) []byte {
 	b = append(b, byte(KindTally), byte(m.Cutoff))
 	for _, v := range m.Returns {
 		b = be.AppendUint32(be.AppendUint64(b, uint64(v.Addr)), v.Source)
-		b = append(b, byte(v.Floor), byte(v.State), byte(v.Layers), fractionByte(v.Room), flagByte(v.Unreached))
-		b = v.Drawn.append(b)
+		b = append(b, byte(v.Floor), byte(v.State), byte(v.Layers), fractionByte(v.Room), flagByte(v.Unreached)|flagByte(v.Experience.Number != 0)<<1)
+		if b = v.Drawn.append(b); v.Experience.Number != 0 {
+			b = v.Experience.append(b)
+		}
 	}
 	return b
 }
@@ -87,10 +91,16 @@ func (m *Tally) Decode(f mesh.Frame) error {
 	r := read(f, KindTally)
 	m.Cutoff, m.Returns = r.upto(Ranks), m.Returns[:0]
 	for r.more() && len(m.Returns) < MaxReturns {
-		m.Returns = append(m.Returns, Return{
+		v := Return{
 			Addr: mesh.Addr(r.u64()), Source: r.u32(), Floor: r.upto(Ranks),
-			State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(), Unreached: r.flag(), Drawn: r.drawn(),
-		})
+			State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
+		}
+		flags := r.upto(3)
+		if v.Unreached, v.Drawn = flags&1 != 0, r.drawn(); flags&2 != 0 {
+			v.Experience = r.experience()
+			r.require(v.Experience.Number != 0)
+		}
+		m.Returns = append(m.Returns, v)
 	}
 	return r.end()
 }

@@ -123,6 +123,8 @@ type Hello struct {
 	NoRoom   bool    // it is queued for want of room, and not because nothing reaches it
 	Posted   uint32  // as in [Subscribe]
 	Drawn    Drawn
+
+	Experience Experience
 }
 
 // Append implements the encoding.
@@ -132,6 +134,7 @@ func (m *Hello) Append(b []byte) []byte {
 	b = be.AppendUint64(append(b, flagByte(m.First), flagByte(m.Seeded), flagByte(m.Stranded)), uint64(m.Parent))
 	b = append(b, byte(m.Floor), byte(m.State), byte(m.Layers), fractionByte(m.Room))
 	b = m.Drawn.append(be.AppendUint32(append(b, flagByte(m.NoRoom)), m.Posted))
+	b = m.Experience.append(b)
 	return append(b, make([]byte, end-len(b))...)
 }
 
@@ -143,7 +146,7 @@ func (m *Hello) Decode(f mesh.Frame) error {
 		Stream: r.opening(), Nonce: r.u64(), Upload: r.rate(),
 		First: r.flag(), Seeded: r.flag(), Stranded: r.flag(), Parent: mesh.Addr(r.u64()),
 		Floor: r.upto(Ranks), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
-		NoRoom: r.flag(), Posted: r.u32(), Drawn: r.drawn(),
+		NoRoom: r.flag(), Posted: r.u32(), Drawn: r.drawn(), Experience: r.experience(),
 	}
 	r.rest = nil // padding
 	return r.end()

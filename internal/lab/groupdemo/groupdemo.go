@@ -122,6 +122,7 @@ func (d *demo) setUp(data string) error {
 	for i := range d.Members {
 		m := &member{name: fmt.Sprint("Member ", i+1), cfg: origin.DefaultConfig()}
 		m.cfg.Data, m.cfg.Listen, m.cfg.Admin, m.cfg.Member = filepath.Join(data, fmt.Sprint(i+1)), net.JoinHostPort(host, "0"), "127.0.0.1:0", "127.0.0.1:0"
+		m.cfg.ArchiveGB = 0 // its folders are temporary
 		if i == 0 {
 			m.cfg.Listen = d.Listen
 		}

@@ -9,6 +9,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
@@ -26,21 +27,23 @@ var (
 // Recaller fetches older video from the CDN or a relay, for a viewer who has rewound. It checks that as the peer would, and the
 // peer never hears of it, so none is passed on or reported as played. Its methods wait for the network, and give up once stop is closed.
 type Recaller struct {
-	c *courier
+	c       *courier
+	fetched func(by wire.Carrier, bytes int)
 	// These belong to the loop.
 	last   string // the source that last answered
 	passes map[string]objects.Passes
 }
 
-// Recaller returns a new one.
-func (v *Viewer) Recaller() *Recaller {
-	return &Recaller{c: v.courier, passes: map[string]objects.Passes{}}
+// Recaller returns a new one, which tells of all that it fetches.
+func (v *Viewer) Recaller(fetched func(by wire.Carrier, bytes int)) *Recaller {
+	return &Recaller{c: v.courier, fetched: fetched, passes: map[string]objects.Passes{}}
 }
 
 // server is a source as it was when a request began.
 type server struct {
 	address, folder, suffix string
 	signed                  bool // it is in the broadcaster's list
+	carrier                 wire.Carrier
 }
 
 // ask tries each server until one answers: the last that did, then the CDN, and then the relays.
@@ -51,7 +54,11 @@ func (r *Recaller) ask(try func(server) error) error {
 		var last, caches, relays []server
 		for _, s := range r.c.sources {
 			folder := strings.TrimSuffix(s.base, "/") + r.c.names.Folder(objects.Layer) + objects.PastName
-			switch one := (server{s.Address, folder, strings.TrimPrefix(s.Address, s.base), signed && !s.Spare}); {
+			one := server{s.Address, folder, strings.TrimPrefix(s.Address, s.base), signed && !s.Spare, wire.ByCDN}
+			if s.Relay {
+				one.carrier = wire.ByRelays
+			}
+			switch {
 			case s.Address == r.last:
 				last = append(last, one)
 			case s.Relay:
@@ -181,6 +188,7 @@ func (r *Recaller) get(stop <-chan struct{}, s server, name string, limit int, l
 		}
 		switch reply.Status {
 		case 200:
+			r.fetched(s.carrier, len(reply.Body))
 			return reply.Body, nil
 		case 403: // the server has another secret now
 			r.c.v.loop.Do(func(mesh.Time) { delete(r.passes, s.address) })

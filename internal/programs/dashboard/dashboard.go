@@ -28,6 +28,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
+	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/programme"
 )
 
@@ -72,6 +73,7 @@ type Snapshot struct {
 	UploadLimit float64 // bytes a second
 
 	CDN       CDN
+	Archive   archive.Status
 	Relays    []string // their listed addresses
 	RelayKeys []string // of those that may report, whether or not an address leads to them
 
@@ -237,7 +239,7 @@ func (d *Dashboard) Record(s Snapshot) {
 	}
 	d.facts = facts{
 		Status: s.Status, Problem: s.Problem, Seq: s.Seq, Delay: s.Format.Delay, NoMajority: s.NoMajority, Members: members, Overdue: s.overdue(),
-		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, CDN: s.CDN, Audience: p.audience,
+		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, CDN: s.CDN, Archive: s.Archive, Audience: p.audience,
 	}
 	if r := d.encoders.refusal; r != nil {
 		d.facts.Refusal = new(*r)
@@ -292,6 +294,6 @@ func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "layers_kbps": s.Format.Ladder,
 		"children": f.Audience.Children, "upload_limit": limit, "saved_bytes": saved,
 		"self": s.Self, "members": f.Members, "encoders": f.Encoders, "relays": f.Relays, "cdn": s.CDN, "programme": s.listing(),
-		"actions": d.actions, "points": fresh, "at_ms": s.At.Milliseconds(), "span_ms": points * Interval.Milliseconds(),
+		"actions": d.actions, "summary": d.relays.told != nil, "points": fresh, "at_ms": s.At.Milliseconds(), "span_ms": points * Interval.Milliseconds(),
 	})
 }

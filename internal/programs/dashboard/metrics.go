@@ -98,6 +98,8 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 		by("member", m.Address, "member_up", "1 for each member of the group that answers this one.", oneIf(m.Status != ""))
 		by("member", m.Address, "member_leader", "1 for the member that leads the group.", oneIf(m.Leader))
 	}
+	one(gauge, "archive_bytes", "The disk that this origin's archive takes.", float64(s.Archive.Bytes))
+	one(gauge, "archive_seconds", "How much of this broadcast it holds.", float64(s.Archive.Segments)*s.Format.Segment.Seconds())
 	one(gauge, "segment_number", "The newest segment announced.", float64(s.Seq))
 	one(gauge, "origin_children", "Viewers that this origin feeds itself.", float64(s.Children))
 	one(gauge, "origin_upload_limit_bytes_per_second", "The most that this origin may send.", s.UploadLimit)

@@ -41,6 +41,7 @@ type relays struct {
 	runs    map[string]*run     // by key and server
 	unknown time.Time           // when a key that is not believed last reported
 	addrs   map[mesh.Addr]bool  // their own, in the mesh
+	told    func(before, after Relay, heard time.Time)
 }
 
 type listing struct {
@@ -79,7 +80,9 @@ func (rs *relays) take(r Relay, heard time.Time, lasts time.Duration, posted boo
 		}
 		elapsed := (r.uptime() - last.uptime()).Seconds()
 		next.upload, next.hls = float64(max(r.SentBytes-last.SentBytes, 0))/elapsed, float64(max(r.HLSBytes-last.HLSBytes, 0))/elapsed
-		next.counted = last.counted
+		if next.counted = last.counted; rs.told != nil {
+			rs.told(last.Relay, r, heard)
+		}
 	} else if len(rs.runs) >= mostRuns {
 		return
 	}
@@ -120,6 +123,9 @@ func (rs *relays) review(now time.Time, log *slog.Logger) (live []*run, views []
 	}
 	return live, views
 }
+
+// OnRelay has a function told of each report that follows another of the same relay. It must not block. Call it before the first snapshot.
+func (d *Dashboard) OnRelay(told func(before, after Relay, heard time.Time)) { d.relays.told = told }
 
 // IsRelay reports whether an address is a relay's. The census leaves those out.
 func (d *Dashboard) IsRelay(addr mesh.Addr) bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -41,6 +42,9 @@ type Relay struct {
 
 	SentBytes int64 `json:"sent_bytes"` // in every way, since it started
 	HLSBytes  int64 `json:"hls_bytes"`
+	MeshBytes int64 `json:"mesh_bytes"` // of video
+	// HLSSegments counts those that it has served: the blanks, and then those of each layer.
+	HLSSegments [stream.MaxLayers + 1]int64 `json:"hls_segments"`
 }
 
 // KeyText writes a relay's key as reports and settings have it.

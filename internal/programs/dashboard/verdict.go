@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/programme"
 )
 
@@ -64,6 +65,7 @@ const (
 	RelayDown        Cause = "relay_down"
 	CDNDown          Cause = "cdn_down"
 	CDNCapped        Cause = "cdn_capped"
+	ArchiveFailing   Cause = "archive_failing"
 	AudienceUnknown  Cause = "audience_unknown"
 	MatchDue         Cause = "match_due"
 	NoMatch          Cause = "between_matches"
@@ -75,7 +77,7 @@ const (
 var Causes = []Cause{
 	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, FeedDropping, FeedMissing, FeedStalling, FeedSilent, FeedLate, MatchDue,
 	CannotConnect, MeshFull, RelaysFull, Skipping, OriginWarning, MainEncoderLost, StandbyLost, StandbyFlawed,
-	MemberDown, MemberUnwell, RelayDown, CDNDown, CDNCapped, AudienceUnknown, NoMatch, Starting, NoAudience,
+	MemberDown, MemberUnwell, RelayDown, CDNDown, CDNCapped, ArchiveFailing, AudienceUnknown, NoMatch, Starting, NoAudience,
 }
 
 // Finding is one thing that is wrong, and what to do about it.
@@ -111,6 +113,7 @@ type facts struct {
 	Refusal    *refusal
 	Relays     []relayView
 	CDN        CDN
+	Archive    archive.Status
 	Audience   audience
 }
 
@@ -121,7 +124,7 @@ func (f facts) onAir() bool {
 
 // judge decides what the operator is told.
 func judge(f facts) Verdict {
-	found := slices.Concat(judgeOrigin(f), judgeGroup(f), judgeRelays(f), judgeDropping(f))
+	found := slices.Concat(judgeOrigin(f), judgeGroup(f), judgeRelays(f), judgeDropping(f), judgeArchive(f))
 	if f.onAir() { // otherwise these would only be the same news again
 		found = slices.Concat(found, judgeEncoders(f), judgeAudience(f), judgeCDN(f))
 	}

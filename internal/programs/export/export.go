@@ -139,16 +139,17 @@ func (s *Selection) firstAfter(ctx context.Context, at Moment) uint32 {
 	return next.Seq - uint32(min(int64((next.Due-due)/next.Length()), int64(next.Seq-least)))
 }
 
-// Layers returns how many the broadcast has.
+// Layers returns how many the first segment has.
 func (s *Selection) Layers() int { return len(s.sample.Sizes) }
 
 // Size returns about how many bytes the file will have, at most.
 func (s *Selection) Size(layer int) float64 {
 	f := s.sample.Format
+	layer = min(layer, s.Layers())
 	return float64(s.held.Len()) * f.Segment.Seconds() * (f.Rate(layer) - f.Rate(max(layer-1, 1)) + f.Rate(1))
 }
 
-// Write writes the pictures of one layer, of which the base is 1, with the sound. It closes up every hole.
+// Write writes the pictures of one layer, of which the base is 1, or else of the top one, with the sound. It closes up every hole.
 func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, error) {
 	w := writer{movie: media.NewMovie(file), next: s.want.First, length: s.sample.Length()}
 	synced := int64(0)
@@ -189,6 +190,7 @@ type writer struct {
 }
 
 func (w *writer) add(seg stream.Segment, layer int) error {
+	layer = min(layer, len(seg.Sizes))         // each match may have a ladder of its own
 	for layer > 1 && seg.Sizes[layer-1] == 0 { // an encoder may leave a layer empty
 		layer--
 	}

@@ -96,11 +96,11 @@ type Kept struct {
 
 // Match returns one that has had video: the one with that number, or if that is 0, the latest. A broadcast with no programme has only the zero Match.
 func (k Kept) Match(id uint32) (programme.Match, error) {
-	p, err := ledger.PeekProgramme(k.saved)
+	st, err := ledger.PeekStatus(k.saved)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return programme.Match{}, fmt.Errorf("cannot read the programme: %w", err)
 	}
-	return chooseMatch(p, id)
+	return chooseMatch(st.Programme, id)
 }
 
 func chooseMatch(p programme.Programme, id uint32) (programme.Match, error) {

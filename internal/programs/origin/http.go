@@ -100,6 +100,7 @@ func (s *Server) adminHandler(ingestToken, adminToken string) http.Handler {
 	mux.Handle(archive.Path, operatorsOnly(adminToken, s.library.exports()))
 	mux.Handle(programmePath, operatorsOnly(adminToken, channel{s}.programmeControls()))
 	mux.Handle("GET "+previewPath, operatorsOnly(adminToken, channel{s}.previewHandler()))
+	mux.Handle("GET "+summaryPath, operatorsOnly(adminToken, summaries(s)))
 	mux.Handle("/", operatorsOnly(adminToken, s.dashboard))
 	if s.admin.guard == nil {
 		return mux

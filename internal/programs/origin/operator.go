@@ -48,7 +48,7 @@ func (s *Server) watch() {
 			s.log.Info("on air", "seq", c.seq)
 		}
 		was = c.status
-		snap.CDN.Problem = s.prober.problem()
+		snap.CDN.Problem, snap.Archive = s.prober.problem(), s.library.kept.Status()
 		s.measure(&snap)
 		s.dashboard.Record(snap)
 	}

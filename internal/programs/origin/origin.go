@@ -25,6 +25,7 @@ import (
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/summary"
 	"layermesh/internal/programs/web"
 )
 
@@ -59,6 +60,7 @@ type Server struct {
 	serving    atomic.Bool             // it has the broadcast as it stands
 	objects    *objectserver.Server
 	library    *library
+	clerk      *summary.Clerk
 	prober     *prober
 	dashboard  *dashboard.Dashboard
 
@@ -129,7 +131,7 @@ func (s *Server) start(o Options) error {
 		return err
 	}
 	s.openObjects()
-	s.library = openLibrary(s)
+	s.library, s.clerk = openLibrary(s), openClerk(s)
 	t, f := &tender{server: s}, &follower{server: s, bulletins: map[stream.Topic]stream.Bulletin{}}
 	s.onClose(s.leaveMesh)
 	f.step()

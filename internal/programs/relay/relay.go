@@ -36,6 +36,7 @@ import (
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
 	"layermesh/internal/network/viewer"
+	"layermesh/internal/programs/metrics"
 	"layermesh/internal/video/hls"
 )
 
@@ -65,7 +66,7 @@ type Config struct {
 	HLSSecret []byte
 }
 
-// Relay is a relay's web service: its objects, its HLS and /healthz.
+// Relay is a relay's web service: its objects, its HLS, /healthz and /metrics.
 type Relay struct {
 	http.Handler
 	tag, id, name string
@@ -77,6 +78,7 @@ type Relay struct {
 	began         time.Time
 	hls           *hls.Server
 	ration        ration
+	televisions   televisions
 	plays         chan peer.Play
 	stop          context.CancelFunc
 	running       sync.WaitGroup
@@ -110,7 +112,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		objects: objectserver.New(objectserver.Config{Names: names, Rule: ticket.RuleOf(link), Clock: r.clock, Allow: r.allow}),
 	}
 	r.memory = &memory{limit: cfg.Memory, allow: r.allow}
-	r.hls.Allow, r.hls.Refund = r.ration.allow, r.ration.refund
+	r.hls.Allow, r.hls.Refund = r.televisions.counting(names, r.ration.allow), r.ration.refund
 	own := peer.Config{
 		RelayKey: cfg.Key, Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.source.noticed, Posted: r.posted, Clock: &r.source.clock,
 	}
@@ -128,6 +130,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	mux.Handle("GET "+r.source.objects.PastFolder(), r.source.objects.ServePast(r.memory))
 	mux.Handle("GET "+link.HLSPath(), r.hls)
 	mux.HandleFunc("GET /healthz", r.health)
+	mux.Handle("GET /metrics", metrics.Handler("relay", r.figures))
 
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())

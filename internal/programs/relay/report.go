@@ -35,7 +35,6 @@ type Health struct {
 	MeshChildren  int    `json:"mesh_children"`
 	Places        int    `json:"places"`
 	ChildLayers   int    `json:"child_layers"`
-	MeshBytes     int64  `json:"mesh_bytes"`
 	SocketBytes   int64  `json:"socket_bytes"` // of objects
 }
 
@@ -44,7 +43,7 @@ func (r *Relay) Health() Health {
 	s := r.viewer.Stats()
 	h := Health{
 		Stream: r.source.Name, State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
-		TicketProblem: r.viewer.Ticket().Message, Parents: s.Parents, MeshChildren: s.Children, MeshBytes: s.ServedBytes,
+		TicketProblem: r.viewer.Ticket().Message, Parents: s.Parents, MeshChildren: s.Children,
 	}
 	r.viewer.Do(func(now mesh.Time) { h.OK = r.source.well(now) })
 	var p plan
@@ -52,6 +51,7 @@ func (r *Relay) Health() Health {
 	h.Addr, h.Places, h.ChildLayers, h.SocketBytes = r.viewer.Addr(), p.places, p.layers, r.source.objects.Sent()
 	h.Tag, h.Key, h.Server, h.Name = r.tag, dashboard.KeyText(r.key.Public().(ed25519.PublicKey)), r.id, r.name
 	h.UptimeMS, h.HLSBytes = time.Since(r.began).Milliseconds(), r.hls.Sent()
+	h.MeshBytes, h.HLSSegments = s.ServedBytes, r.televisions.served()
 	h.SentBytes = r.stack.Sent() + h.SocketBytes + h.HLSBytes
 	return h
 }

@@ -92,11 +92,11 @@ func (m *memory) Allow(r *http.Request, layer, bytes int) bool { return m.allow(
 
 // Reach waits for the origin only if nobody has asked lately.
 func (m *memory) Reach(ctx context.Context) objects.Reach {
-	m.mu.Lock()
-	age := time.Since(m.reached)
-	m.mu.Unlock()
-	if age > reachEvery {
+	if age := m.reachAge(); age > reachEvery {
 		asked := m.flights.DoChan(objects.ReachName, func() (any, error) {
+			if m.reachAge() <= reachEvery { // another has just asked
+				return nil, nil
+			}
 			body, err := m.pull(objects.ReachName)
 			m.mu.Lock()
 			defer m.mu.Unlock()
@@ -117,16 +117,22 @@ func (m *memory) Reach(ctx context.Context) objects.Reach {
 	return m.reach
 }
 
-func (m *memory) Find(_ context.Context, o objects.Object) ([]byte, error) {
+func (m *memory) reachAge() time.Duration {
 	m.mu.Lock()
-	name, held := m.names.Name(o), m.kept[o]
-	if held != nil {
-		defer m.mu.Unlock()
-		m.order.MoveToFront(held)
-		return held.Value.(keepsake).body, nil
-	}
-	m.mu.Unlock()
-	body, err, _ := m.flights.Do(name, func() (any, error) {
+	defer m.mu.Unlock()
+	return time.Since(m.reached)
+}
+
+func (m *memory) Find(_ context.Context, o objects.Object) ([]byte, error) {
+	body, err, _ := m.flights.Do(objects.Pass(nil).Name(o), func() (any, error) {
+		m.mu.Lock()
+		if held := m.kept[o]; held != nil {
+			defer m.mu.Unlock()
+			m.order.MoveToFront(held)
+			return held.Value.(keepsake).body, nil
+		}
+		name := m.names.Name(o)
+		m.mu.Unlock()
 		body, err := m.pull(name)
 		if err == nil {
 			m.keep(o, body)

@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/metrics"
 	"layermesh/internal/programs/replica/lone"
 	"layermesh/internal/programs/web"
 )
@@ -23,7 +24,7 @@ import (
 // originSilence is how long without a ping counts as the origin's absence. It sends one every second.
 const originSilence = 5 * time.Second
 
-// Replica is a tracker's web service: its sockets, the player page and /healthz.
+// Replica is a tracker's web service: its sockets, the player page, /healthz and /metrics.
 type Replica struct {
 	http.Handler
 	loop    *node.Loop
@@ -78,6 +79,7 @@ func Start(c Config, log *slog.Logger) *Replica {
 	mux.Handle(streamlink.TrackerPath, rtc.Handler(r.board))
 	mux.Handle("/", web.Handler())
 	mux.HandleFunc("GET /healthz", r.health)
+	mux.Handle("GET /metrics", metrics.Handler("tracker", r.figures))
 	mux.HandleFunc("GET "+readings.Folder()+objects.NowName, readings.ServeNow)
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())

@@ -100,6 +100,7 @@ function showHeader(state) {
   $("#name").textContent = state.name;
   $("#facts").textContent = list(state.seq ? `Segment ${count(state.seq)}` : "No segments yet", `${state.delay_ms / 1000} s behind live`);
   $("#watch").setAttribute("href", state.link);
+  $("#summary").hidden = !state.summary;
   $("main").className = "";
   showVerdict(state.verdict);
   if ($("#actions").children.length) return;

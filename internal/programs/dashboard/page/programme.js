@@ -56,6 +56,7 @@ function row(m) {
   /** @type {(action: string, question?: string) => () => unknown} */
   const order = (action, question) => () => (!question || confirm(question)) && give({ action, match: m.id });
   const buttons = [button("Edit", () => edit(m))];
+  if (m.state !== "scheduled") buttons.unshift(button("Summary", () => location.assign(`summary?match=${m.id}`)));
   if (m.state === "live") buttons.push(button("End", order("end", `End “${name(m)}” for every viewer?`), "grave"));
   if (m.state === "scheduled") {
     buttons.push(button("Cancel", order("cancel", `Take “${name(m)}” off the programme?`)), button("Start", order("start", `Put “${name(m)}” on air now?`), "main"));

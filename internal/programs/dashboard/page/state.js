@@ -51,6 +51,7 @@
  * @property {{from: string, main: boolean, lost: boolean, dropped_ns: number, frozen_ns: number}[] | null} encoders
  * @property {{name: string, silent: boolean, ok: boolean, children: number, queued: number, upload: number}[] | null} relays
  * @property {{label: string}[] | null} actions
+ * @property {boolean} summary whether there is one to link to
  * @property {Point[]} points
  * @property {number} at_ms
  * @property {number} span_ms

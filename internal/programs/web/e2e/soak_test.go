@@ -130,7 +130,7 @@ func (s *soak) startSwarm() (halftime func()) {
 }
 
 func (s *soak) startBroadcast() (visit func()) {
-	o := startOrigin(s, small, 4, usualDelay)
+	o := startOrigin(s, small, 4, usualDelay, "ARCHIVE_GB=0.01")
 	encode := exec.Command(layermesh, "encode", "test", "--origin", o.admin, "--token-file", o.token, "--receipts", o.t.TempDir(), "--size", "320x176")
 	start(s, encode)
 	join := func() *exec.Cmd {

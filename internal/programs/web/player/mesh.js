@@ -3,6 +3,7 @@
 import newGo from "go:wasm_exec";
 import { Handshakes } from "./early.js";
 import { Forbidden } from "./errors.js";
+import { Experience } from "./experience.js";
 import { fetchObject } from "./fetch.js";
 import { skim } from "./link.js";
 import { Connection, hasNoWebRTC, Socket } from "./pipes.js";
@@ -160,6 +161,7 @@ export const canJoin = () => "WebAssembly" in globalThis && "DecompressionStream
  */
 export async function join(link, player, signal) {
   startWorker();
+  const began = now();
   const skimmed = skim(link), prelude = skimmed && canPlay() ? new Prelude(skimmed, player, signal) : undefined;
   await prelude?.underWay;
   signal.throwIfAborted();
@@ -187,7 +189,7 @@ export async function join(link, player, signal) {
   const adopt = (/** @type {string} */ token) => signal.aborted || running?.adopt(token);
   return new Promise((resolve, reject) => {
     globals.layermeshHost = {
-      link, tracker: skimmed?.trackerIndex, lead: player.lead(),
+      link, tracker: skimmed?.trackerIndex, lead: player.lead(), waited: now() - began, kind: Experience.kind(),
       seed: early?.finish(), prelude: () => played?.(), download: downloadRate(),
       upload: Math.min(player.upload(), 0), // a peer given a limit at birth would take it for what the link can carry
       /** @param {GoPeer} peer */

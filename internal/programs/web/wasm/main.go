@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/diary"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
@@ -33,11 +34,13 @@ func main() {
 	}
 	stack := newStack(link.ICE)
 	cfg := peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read, Unshaped: true, Lead: seconds(host.Get("lead"))}
-	cfg.Clock = new(clock.Clock)
+	seen := diary.New(node.Now() - seconds(host.Get("waited")))
+	seen.Describe(host.Get("kind").Index(0).String(), host.Get("kind").Index(1).String())
+	cfg.Clock, cfg.Diary = new(clock.Clock), seen
 	if early := host.Get("tracker"); !early.IsUndefined() {
 		cfg.FirstTracker = mesh.Tracker(early.Int())
 	}
-	v := viewer.Join(stack, link, cfg, player{cfg.Clock})
+	v := viewer.Join(stack, link, cfg, player{cfg.Clock, seen})
 	rule := ticket.RuleOf(link)
 	v.KeepTicket(rule, fromPage(link.TicketURL))
 	var tickets any
@@ -48,7 +51,8 @@ func main() {
 	host.Call("joined", map[string]any{
 		"name":      link.Stream.Name,
 		"tickets":   tickets,
-		"recall":    recallers(v.Recaller()),
+		"recall":    recallers(v.Recaller(seen.Fetched)),
+		"diary":     entries(seen),
 		"hls":       js.FuncOf(func(js.Value, []js.Value) any { return v.HLS() }),
 		"affords":   js.FuncOf(func(_ js.Value, args []js.Value) any { return args[0].Float() >= v.Stats().LeastUpload }),
 		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
@@ -110,9 +114,15 @@ func tell(teller *explain.Teller, v *viewer.Viewer, page js.Value) map[string]an
 }
 
 // player implements [peer.Player] and [peer.DeadlineWatcher].
-type player struct{ clock *clock.Clock }
+type player struct {
+	clock *clock.Clock
+	diary *diary.Diary
+}
 
-func (player) Status(mesh.Time, status.Reason) { host.Call("changed") }
+func (p player) Status(now mesh.Time, r status.Reason) {
+	p.diary.Status(now, r)
+	host.Call("changed")
+}
 
 func (player) Missed(_, due mesh.Time) { host.Call("missed", due.Milliseconds()) }
 

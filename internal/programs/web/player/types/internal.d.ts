@@ -26,6 +26,9 @@ interface TicketRequest { broadcast: string; key?: string }
 /** The segments that a relay or the CDN has for those who rewind, and the seconds that each lasts. */
 interface Reach { first: number; last: number; length: number }
 
+/** What became of a segment. One that is live and has no layers was skipped. */
+type Seen = "live" | "replayed" | "unwatched";
+
 /** The running peer, as ../../wasm/main.go makes it. */
 interface GoPeer {
   name: string;
@@ -35,6 +38,7 @@ interface GoPeer {
     reach(done: (reach: Reach | null | undefined) => void): () => void;
     segment(done: (segment: Handed | null | undefined) => void, seq: number, mostLayers: number): () => void;
   };
+  diary: { describe(device: string, network: string): void; note(how: Seen, layers: number, length: number, ago: number): void };
   hls(): string;
   stats(): Omit<PlayerStats, "layers" | "ladder" | "delay" | "played" | "skipped" | "received">;
   explain(facts: { dark: boolean; noWebRTC: boolean; forbidden: boolean; offline: boolean }): Explanation;

@@ -1,0 +1,85 @@
+package wire
+
+import (
+	"encoding/binary"
+	"time"
+
+	"layermesh/internal/core/stream"
+)
+
+// LongestExperience is the most time that an [Experience] can cover.
+const LongestExperience = 10 * time.Minute
+
+// An Experience's times are sent in ticks, and its bytes in thousands, so that at their largest they fit in a Hello's padding.
+const (
+	experienceTick = 10 * time.Millisecond
+	mostKilobytes  = 1<<21 - 1
+)
+
+// Carrier is who has sent a viewer some video.
+type Carrier uint8
+
+// The carriers. A relay that is a neighbour in the mesh passes for a viewer.
+const (
+	ByViewers Carrier = iota
+	ByOrigin
+	ByRelays
+	ByCDN
+	Carriers
+)
+
+// Experience is how a viewer has fared since its last one. It is sent with every Hello until one of those is answered. The zero Experience stands for none.
+type Experience struct {
+	Number byte          // from 1, and another for each
+	Kind   byte          // of device and connection, which the mesh does not read
+	Span   time.Duration // that it covers
+	Age    time.Duration // since that ended
+
+	FirstPicture time.Duration                   // the wait for that, if it came in this span
+	Dark         time.Duration                   // with no picture, though the broadcast was on air and the player not paused
+	Replayed     time.Duration                   // behind live
+	Watched      [stream.MaxLayers]time.Duration // live, at the base, at two layers, and so on
+	Bytes        [Carriers]int64
+}
+
+func (e *Experience) times() []*time.Duration {
+	times := []*time.Duration{&e.Span, &e.Age, &e.FirstPicture, &e.Dark, &e.Replayed}
+	for j := range e.Watched {
+		times = append(times, &e.Watched[j])
+	}
+	return times
+}
+
+func (e Experience) append(b []byte) []byte {
+	if b = append(b, e.Number); e.Number == 0 {
+		return b
+	}
+	b = append(b, e.Kind)
+	for _, d := range e.times() {
+		b = binary.AppendUvarint(b, uint64(min(max(*d, 0), LongestExperience).Round(experienceTick)/experienceTick))
+	}
+	for _, n := range e.Bytes {
+		b = binary.AppendUvarint(b, uint64(min(max(n+500, 0)/1000, mostKilobytes)))
+	}
+	return b
+}
+
+func (r *reader) experience() Experience {
+	number := r.u8()
+	if number == 0 {
+		return Experience{}
+	}
+	e := Experience{Number: number, Kind: r.u8()}
+	upto := func(most int64) int64 {
+		n := r.uvarint()
+		r.require(n <= uint64(most))
+		return int64(n)
+	}
+	for _, d := range e.times() {
+		*d = time.Duration(upto(int64(LongestExperience/experienceTick))) * experienceTick
+	}
+	for i := range e.Bytes {
+		e.Bytes[i] = upto(mostKilobytes) * 1000
+	}
+	return e
+}

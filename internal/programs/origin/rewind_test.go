@@ -1,0 +1,90 @@
+package origin
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/archive"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/objects"
+	"layermesh/internal/network/programme"
+)
+
+func TestViewersCanRewindOnlyWithinTheLatestMatch(t *testing.T) {
+	const s = time.Second
+	st := ledger.Status{Format: stream.Format{Segment: s, Delay: 8 * s}, Last: stream.Mark{Seq: 100, Due: 1000 * s}, Time: 992*s + s/2}
+	ended, live := programme.Match{ID: 1, State: programme.Ended, First: 20, Last: 49}, programme.Match{ID: 2, State: programme.Live, First: 50}
+	for _, c := range []struct {
+		matches  []programme.Match
+		furthest time.Duration
+		want     archive.Span
+	}{
+		{nil, time.Hour, archive.Span{First: 1, Last: 92}},
+		{nil, 30 * s, archive.Span{First: 63, Last: 92}},
+		{nil, 0, archive.Span{}},
+		{[]programme.Match{ended, live}, time.Hour, archive.Span{First: 50, Last: 92}},
+	} {
+		if st.Programme = (programme.Programme{Matches: c.matches, Count: uint32(len(c.matches))}); reachable(st, c.furthest) != c.want {
+			t.Errorf("%+v gives %v", c, reachable(st, c.furthest))
+		}
+	}
+	if st.Time += 2 * time.Hour; reachable(st, time.Hour).First <= 100 {
+		t.Error("a match can be rewound for ever")
+	}
+}
+
+func TestOlderVideoTakesOnlyItsShareOfTheUpload(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.DelayMs, cfg.UploadMbps = 1000, 2.4 // whose share is 50 kB a second
+	s := start(t, cfg, false)
+	c, layers := must(ingest.NewClient(s.admin.url, must(s.folder.token(ingestTokenFile)))), [][]byte{make([]byte, 1000), []byte(strings.Repeat("top", 4000))}
+	must(c.Put(t.Context(), ingest.Segment{Feed: "test", Ready: time.Now(), Layers: layers}, ""))
+	past := s.public.url + s.access().Pull + s.objects.PastFolder()
+	await(t, "it is within reach", func() bool {
+		_, body := get(http.DefaultClient, past+objects.ReachName)
+		return objects.DecodeReach([]byte(body)).Last == 1
+	})
+	for _, name := range []string{"2.manifest", "3/1.layer", "1/1.block", "01.manifest", "1.manifest?again", "passes/x/y", "passes/1/y"} {
+		if status, _ := get(http.DefaultClient, past+name); status != http.StatusNotFound {
+			t.Errorf("%s gave %d", name, status)
+		}
+	}
+	for began, sent := time.Now(), 0; ; sent += len(layers[1]) {
+		status, body := get(http.DefaultClient, past+"2/1.layer")
+		if status == http.StatusServiceUnavailable && sent > 0 {
+			break
+		} else if body != string(layers[1]) || float64(sent) > 50e3*(time.Since(began)+rewindBurst).Seconds() {
+			t.Fatalf("after %d bytes it answers %d", sent, status)
+		}
+	}
+	if status, _ := get(http.DefaultClient, past+"1/1.layer"); status != http.StatusOK {
+		t.Errorf("nothing was left for the base: %d", status)
+	}
+}
+
+func TestASummaryNeedsTheTokenAndAWellMadeRequest(t *testing.T) {
+	cfg := testConfig(t)
+	s := start(t, cfg, false)
+	operator := &http.Client{Transport: must(NewClient(cfg, s.admin.url))}
+	if status, body := get(operator, s.admin.url+summaryPath); status != http.StatusNotFound || !strings.Contains(body, "no video yet") {
+		t.Errorf("before any video, it answers %d %s", status, body)
+	}
+	s.insist(t, 0)
+	if status, _ := get(http.DefaultClient, s.admin.url+summaryPath); status != http.StatusUnauthorized {
+		t.Errorf("a stranger is answered %d", status)
+	}
+	for query, want := range map[string]int{"": 200, "format=json": 200, "match=7": 404, "match=-1": 400, "match=99999999999": 400, "match=%3Cb%3E": 400, "format=xml": 400} {
+		if status, body := get(operator, s.admin.url+summaryPath+"?"+query); status != want {
+			t.Errorf("%q is answered %d %.80s", query, status, body)
+		}
+	}
+	running := must(Summarise(t.Context(), cfg, "", s.admin.url, 0))
+	s.stop()
+	if stopped := must(Summarise(t.Context(), cfg, "", "", 0)); !stopped.Start.Equal(running.Start) {
+		t.Errorf("its folder says %+v", stopped)
+	}
+}

@@ -1,0 +1,203 @@
+package summary
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/tracker"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/diary"
+	"layermesh/internal/network/programme"
+)
+
+const (
+	// Reports are added up and saved every saveEvery, which is what a crash can lose.
+	saveEvery = time.Second
+	// mostWaiting bounds those that wait for a disk that is stuck. It is a minute of a full panel's.
+	mostWaiting = 20_000
+	// A minute is kept in memory for as long as reports of it can come.
+	openFor = 2*wire.LongestExperience + time.Minute
+)
+
+// Air is how the broadcast stands.
+type Air struct {
+	Now       mesh.Time
+	Format    stream.Format
+	Last      stream.Mark
+	Programme programme.Programme
+}
+
+// Matches returns those that have had video, oldest first. A broadcast with no programme is one match, with no number.
+func (a Air) Matches() []programme.Match {
+	if a.Programme.Count == 0 && a.Last.Seq > 0 {
+		return []programme.Match{{State: programme.Live, Start: a.Format.Began - a.Format.Delay, First: 1}}
+	}
+	return slices.DeleteFunc(slices.Clone(a.Programme.Matches), func(m programme.Match) bool { return m.First == 0 })
+}
+
+// span is a stretch of the broadcast's time.
+type span struct{ from, to mesh.Time }
+
+func (s span) within(other span) span { return span{max(s.from, other.from), min(s.to, other.to)} }
+func (s span) seconds() float64       { return max(s.to-s.from, 0).Seconds() }
+
+// onScreen returns when a match was.
+func (a Air) onScreen(m programme.Match) span {
+	return span{m.Start + a.Format.Delay, cmp.Or(m.End, mesh.Never)}
+}
+
+// entry is a report as it is added up.
+type entry struct {
+	span
+	figures
+	kind    byte
+	viewers float64 // for whom each of its own stands
+	most    float64 // of its own, at once
+	relayed float64
+}
+
+// sheet names a minute of a match. A match goes by its first segment, which is never used again, and which it has with or without a programme.
+type sheet struct {
+	match  uint32
+	minute int64
+}
+
+// Clerk keeps one member's count. It is safe for concurrent use.
+type Clerk struct {
+	folder Folder
+	self   string
+	air    func() Air
+	inbox  chan func(Air) entry
+
+	mu    sync.Mutex // also of the folder
+	own   map[sheet]*minute
+	dirty map[sheet]bool
+}
+
+// NewClerk returns that of the member with an address. It saves nothing until it is run.
+func NewClerk(folder Folder, self string, air func() Air) *Clerk {
+	return &Clerk{folder: folder, self: self, air: air, inbox: make(chan func(Air) entry, mostWaiting), own: map[sheet]*minute{}, dirty: map[sheet]bool{}}
+}
+
+func (c *Clerk) post(report func(Air) entry) {
+	select {
+	case c.inbox <- report:
+	default:
+	}
+}
+
+// Hear takes a testimony. It never waits.
+func (c *Clerk) Hear(t tracker.Testimony) {
+	c.post(func(a Air) entry {
+		return entry{span: span{t.Until - t.Span, t.Until}, figures: believed(t.Experience, a.Format), kind: t.Kind, viewers: t.Viewers, most: 1}
+	})
+}
+
+// Relayed is what a relay has sent between two of its reports.
+type Relayed struct {
+	Span, Age time.Duration               // as in [wire.Experience]
+	Segments  [stream.MaxLayers + 1]int64 // of HLS: blanks, then those of each layer
+	HLS, Mesh int64                       // bytes
+}
+
+// HearRelay takes that. It never waits.
+func (c *Clerk) HearRelay(r Relayed) {
+	heard := time.Now()
+	c.post(func(a Air) entry {
+		until := a.Now - r.Age - time.Since(heard)
+		e := entry{span: span{until - min(r.Span, wire.LongestExperience), until}, kind: diary.Kind("television", "", "hls"), viewers: 1, most: 1e9, relayed: float64(r.Mesh)}
+		e.Dark, e.Bytes[wire.ByRelays] = float64(r.Segments[0])*a.Format.Segment.Seconds(), float64(r.HLS)
+		for j := range e.Watched {
+			e.Watched[j] = float64(r.Segments[j+1]) * a.Format.Segment.Seconds()
+		}
+		return e
+	})
+}
+
+// Run saves the count until the context ends.
+func (c *Clerk) Run(ctx context.Context, log *slog.Logger) {
+	var warn sync.Once
+	for ticks := time.Tick(saveEvery); ctx.Err() == nil; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+		if err := c.save(); err != nil {
+			warn.Do(func() { log.Warn("the match's summary cannot be saved; check the disk", "error", err) })
+		}
+	}
+}
+
+// save adds up the reports that are waiting, and writes each minute that has changed, unless another member's count of it is fuller.
+func (c *Clerk) save() (failure error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	a := c.air()
+	matches := a.Matches()
+	for range len(c.inbox) {
+		c.file(a, matches, (<-c.inbox)(a))
+	}
+	for s, m := range c.own {
+		if c.dirty[s] {
+			err := c.folder.improve(s, m)
+			c.dirty[s], failure = err != nil, cmp.Or(failure, err)
+		}
+		if mesh.Time(s.minute)*time.Minute < a.Now-openFor && !c.dirty[s] {
+			delete(c.own, s)
+			delete(c.dirty, s)
+		}
+	}
+	return failure
+}
+
+// file divides an entry among the matches that were on screen in its time, since nothing is played live between them.
+// If none was, it is of the match that had begun last: that is the first seconds being fetched, or a replay after full time.
+func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
+	onScreen := 0.0
+	for _, m := range matches {
+		onScreen += e.within(a.onScreen(m)).seconds()
+	}
+	for _, m := range slices.Backward(matches) {
+		if onScreen == 0 && m.Start <= e.to {
+			if e.Dark = 0; e.present()+sum(e.Bytes[:])+e.relayed > 0 {
+				c.write(a, m, e.to, e, 1, 0)
+			}
+			return
+		}
+		part := e.within(a.onScreen(m))
+		for at := part.from.Truncate(slotLength); at < part.to && part.from < part.to; at += slotLength {
+			seconds := part.within(span{at, at + slotLength}).seconds()
+			c.write(a, m, at, e, seconds/onScreen, min(e.present()/onScreen, e.most)*seconds/slotLength.Seconds())
+		}
+	}
+}
+
+// write adds a share of an entry to the minute of a time, and so much audience to its slot.
+func (c *Clerk) write(a Air, match programme.Match, at mesh.Time, e entry, share, audience float64) {
+	s := sheet{match.First, int64(at / time.Minute)}
+	m := c.own[s]
+	if m == nil {
+		// A member goes on from its own count before a restart. Another's may have this very report in it.
+		if m = c.folder.read(s); m == nil || m.By != c.self {
+			m = &minute{By: c.self, Ladder: a.Format.Ladder, Groups: map[string]*group{}}
+		}
+		c.own[s] = m
+	}
+	m.Relayed += share * e.relayed
+	if c.dirty[s] = true; e.present()+sum(e.Bytes[:]) == 0 {
+		return
+	}
+	device, network, route := diary.Names(e.kind)
+	for _, name := range []string{device, network, route} {
+		g := cmp.Or(m.Groups[name], new(group))
+		g.add(e.figures, share*e.viewers)
+		g.Audience[at%time.Minute/slotLength] += audience * e.viewers
+		m.Groups[name] = g
+	}
+}

@@ -1,0 +1,113 @@
+// Package summary says how a match went. It adds up the census's testimonies and the relays' reports, minute by minute,
+// keeps those sums on disk, and makes a page of them. Nothing in it is of any one viewer. See journal/the-summary.md.
+//
+//	figures.go  what is added up
+//	clerk.go    putting each report in its match and its minutes
+//	files.go    the disk; members.go, what the other members have counted
+//	summary.go  a whole match; words.go and page.go, that for people
+package summary
+
+import (
+	"math"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/diary"
+)
+
+const (
+	// The audience is counted in slots, which are long enough to be steady, and short beside any peak.
+	slotLength = 5 * time.Second
+	slots      = int(time.Minute / slotLength)
+	// Each bin of first pictures is for waits that are longer by binRatio than the last's.
+	binRatio = 1.02
+)
+
+// figures is the sums for some viewers. Times are in seconds.
+type figures struct {
+	Watched  [stream.MaxLayers]float64 `json:"watched"`
+	Replayed float64                   `json:"replayed,omitzero"`
+	Dark     float64                   `json:"dark,omitzero"`
+	Bytes    [wire.Carriers]float64    `json:"bytes"`
+	Starts   map[int]float64           `json:"starts,omitzero"` // viewers, by the bin of their wait for a first picture
+}
+
+func binOf(wait time.Duration) int {
+	return int(math.Round(math.Log(wait.Seconds()) / math.Log(binRatio)))
+}
+
+func (f *figures) add(other figures, times float64) {
+	for j, seconds := range other.Watched {
+		f.Watched[j] += times * seconds
+	}
+	for by, n := range other.Bytes {
+		f.Bytes[by] += times * n
+	}
+	for bin, viewers := range other.Starts {
+		if f.Starts == nil {
+			f.Starts = map[int]float64{}
+		}
+		f.Starts[bin] += times * viewers
+	}
+	f.Replayed, f.Dark = f.Replayed+times*other.Replayed, f.Dark+times*other.Dark
+}
+
+// present returns the time for which the viewers had a picture, or wanted one.
+func (f figures) present() float64 { return sum(f.Watched[:]) + f.Replayed + f.Dark }
+
+func sum(values []float64) (total float64) {
+	for _, v := range values {
+		total += v
+	}
+	return total
+}
+
+// believed returns as much of an experience as can be true. A segment is counted as it begins, so one more may be in a span than fits.
+func believed(e wire.Experience, format stream.Format) figures {
+	const mostFetched = 3 // times the stream: an encoder may be over its rates, and a viewer who rewinds fetches live video too
+	told := figures{Replayed: e.Replayed.Seconds(), Dark: e.Dark.Seconds()}
+	for j, d := range e.Watched {
+		told.Watched[j] = d.Seconds()
+	}
+	var f figures
+	f.add(told, min((e.Span+2*format.Segment).Seconds()/max(told.present(), 1e-9), 1))
+	for by, n := range e.Bytes {
+		f.Bytes[by] = min(float64(n), mostFetched*format.Rate(stream.MaxLayers)*(e.Span+format.Delay).Seconds())
+	}
+	if e.FirstPicture > 0 {
+		f.Starts = map[int]float64{binOf(e.FirstPicture): 1}
+	}
+	return f
+}
+
+// group is the viewers of one kind, in one minute.
+type group struct {
+	figures
+	Audience [slots]float64 `json:"audience"`
+}
+
+// minute is all that one member has counted in one minute of one match.
+type minute struct {
+	By     string            `json:"by,omitzero"` // that member
+	Ladder []int             `json:"ladder"`
+	Groups map[string]*group `json:"groups"` // a viewer is in three: its device's, its network's and its route's
+	// Relayed is the bytes that relays have sent their neighbours in the mesh, who took those for a viewer's.
+	Relayed float64 `json:"relayed,omitzero"`
+}
+
+// weight says how much of the audience a minute has. Of two members' counts, the heavier has missed less.
+func (m *minute) weight() (seconds float64) {
+	if m == nil {
+		return -1
+	}
+	for _, device := range diary.Devices {
+		if g := m.Groups[device]; g != nil {
+			seconds += g.present()
+		}
+	}
+	return seconds
+}
+
+// minutes is those of a match, by their numbers from the Unix epoch.
+type minutes map[int64]*minute
