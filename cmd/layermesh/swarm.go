@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"time"
 
@@ -28,7 +29,10 @@ type swarmCmd struct {
 	Processes uint   `placeholder:"N" help:"On one machine, deal the viewers among this many processes."`
 	// Short cuts the bytes on the sockets to a thirtieth. It is off because such a run does not show that the hosts can move the video. Turn
 	// it on only when the network between them cannot carry it. See "Shortened payloads" in journal/swarm.md.
-	Short   bool   `name:"short-payloads" help:"Send only the start of each block through the sockets, for an audience whose video the network cannot carry. The record says so."`
+	Short bool `name:"short-payloads" help:"Send only the start of each block through the sockets, for an audience whose video the network cannot carry. The record says so."`
+	// Apart shows what the death of a member's machine does. It is off because it takes more hosts, and a scenario's own faults of the
+	// origin cannot be played. Turn it on to kill a member from outside. See journal/members-apart.md.
+	Apart   bool   `name:"members-apart" help:"Give each member of the group a host of its own, so that it can be killed: those before the last."`
 	Gateway string `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where the origin lets real viewers join; it prints their link. Empty for nowhere."`
 
 	Hosts     string        `group:"Many machines" env:"LAYERMESH_HOSTS" placeholder:"LIST" help:"Every host, the origin last: a,b:7401,worker[0-9] or @FILE. Slurm supplies it."`
@@ -56,13 +60,20 @@ func (c *swarmCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if cfg.HostList, err = swarm.FindHostList(c.Hosts, c.Rank, int(c.Port), os.Getenv); err != nil {
 		return err
 	}
+	if c.Apart {
+		if cfg.Apart = s.Members(); cfg.Apart < 3 || slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Do.StrikesOrigin() }) {
+			return errors.New("--members-apart needs a scenario with members = 3 or more in [origin], and with no origin_crash or origin_loss")
+		} else if cfg.Hosts != nil && len(cfg.Hosts) < cfg.Apart+2 {
+			return fmt.Errorf("--members-apart needs at least %d hosts: one for viewers, one for each member, and one for the encoder", cfg.Apart+2)
+		}
+	}
 	var listener net.Listener
 	switch {
 	case c.Supervised != nil:
 		cfg.Rank = *c.Supervised
 		ctx, listener, err = swarm.Attach(ctx, &cfg, os.Stdin, stdout)
 	case cfg.Hosts == nil:
-		return c.supervise(ctx, cmp.Or(int(c.Processes), swarm.LocalHosts(cfg.Scenario.Viewers)), stdout)
+		return c.supervise(ctx, cfg.Apart+cmp.Or(int(c.Processes), swarm.LocalHosts(cfg.Scenario.Viewers)), stdout)
 	case len(c.Secret) < shortestSecret:
 		return fmt.Errorf("the hosts need a secret; set LAYERMESH_SECRET on each to the same %d or more random characters", shortestSecret)
 	default:

@@ -22,7 +22,8 @@ const groupHop = 10 * time.Millisecond
 // BroadcasterConfig describes the broadcaster's side of a run.
 type BroadcasterConfig struct {
 	Carrier link.Carrier
-	// Disks has one for each member. A [store.Mem] loses power in each planned crash.
+	// Disks has one for each member. A [store.Mem] loses power in each planned crash. It is nil for a member in
+	// another process. The encoder, the lone trackers and the lines are with all of the members, or with none.
 	Disks []store.FS
 	// Secret is what the payloads are made from. No peer is given it.
 	Secret []byte
@@ -51,6 +52,7 @@ type Broadcaster struct {
 	rng *rand.Rand // for faults
 	now mesh.Time
 	agenda
+	encodes  bool // it is the encoder's process
 	members  []*machine
 	trackers []*link.Link
 	feeder   feeder
@@ -73,9 +75,6 @@ func (s *Env) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster 
 	for i, disk := range cfg.Disks {
 		b.members = append(b.members, b.newMachine(i, disk))
 	}
-	for _, t := range s.loneTrackers() {
-		b.trackers = append(b.trackers, s.startTracker(now, t.Slot, b))
-	}
 	b.feeder = feeder{Broadcaster: b, next: len(cfg.Resume), encoder: encoder{
 		format: s.Plan.Format(), jitter: s.Plan.Stream.SizeJitter, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start,
 	}}
@@ -83,7 +82,23 @@ func (s *Env) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster 
 	for _, line := range cfg.Resume {
 		b.lines, b.earlier = append(b.lines, notedLine{Segment: line}), line.SentBytes
 	}
+	if cfg.Disks[0] == nil {
+		b.earlier = 0 // the members have kept count
+	}
 	b.planFaults()
+	here := slices.DeleteFunc(slices.Clone(b.members), func(m *machine) bool { return m.far != nil })
+	if b.encodes = len(here) == 0 || len(here) == len(b.members); !b.encodes {
+		for _, m := range here {
+			b.at(now, m.beat)
+		}
+		if now > cfg.Start {
+			b.noted++ // so that a blank disk is not taken for a new broadcast
+		}
+		return b
+	}
+	for _, t := range s.loneTrackers() {
+		b.trackers = append(b.trackers, s.startTracker(now, t.Slot, b))
+	}
 	b.at(now, b.feeder.step)
 	return b
 }
@@ -103,9 +118,9 @@ func (b *Broadcaster) fail(err error) {
 	}
 }
 
-// Carry implements [link.Carrier] for the servers' links. What they send each other needs no driver, so it can begin before the run does.
+// Carry implements [link.Carrier] for the servers' links. What they send each other in one process needs no driver, so it can begin before the run does.
 func (b *Broadcaster) Carry(p link.Packet) {
-	if p.To >= mesh.FirstViewer {
+	if p.To >= mesh.FirstViewer || b.linkOf(p.Host()) == nil {
 		b.cfg.Carrier.Carry(p)
 	} else {
 		kept := p
@@ -117,11 +132,23 @@ func (b *Broadcaster) Carry(p link.Packet) {
 func (b *Broadcaster) Arrive(now mesh.Time, p *link.Packet) {
 	if b.now = now; p.Member == cdnMember {
 		b.puller.miss(p)
-	} else if p.Host() < len(b.members) {
-		b.members[p.Host()].link.Arrive(now, p)
-	} else if i := p.Host() - len(b.members); i < len(b.trackers) {
-		b.trackers[i].Arrive(now, p)
+	} else if p.Member == groupMember && p.To == encoderAddr {
+		b.members[p.From-mesh.FirstTracker].hearFrom(p)
+	} else if p.Member == groupMember {
+		b.members[p.Host()].take(p)
+	} else if l := b.linkOf(p.Host()); l != nil {
+		l.Arrive(now, p)
 	}
+}
+
+// linkOf returns that of the i'th server, or nil if this process has no such one.
+func (b *Broadcaster) linkOf(i int) *link.Link {
+	if i < len(b.members) && b.members[i].far == nil {
+		return b.members[i].link
+	} else if i -= len(b.members); i >= 0 && i < len(b.trackers) {
+		return b.trackers[i]
+	}
+	return nil
 }
 
 // Wake implements [Node].
@@ -186,9 +213,16 @@ func (b *Broadcaster) SetLine(upload float64) {
 	}
 }
 
+// announcement is what a member has announced.
+type announcement struct {
+	stream.Mark
+	Raw   []byte // the manifest
+	Leads bool
+}
+
 // note records that a member has announced a segment. A number that comes again with
 // another manifest gets another line, so that the score finds it.
-func (b *Broadcaster) note(by int, seg stream.Segment) {
+func (b *Broadcaster) note(by int, seg announcement) {
 	due := record.Millis(seg.Due - b.env.Epoch)
 	for i := range slices.Backward(b.lines) {
 		line := &b.lines[i]
@@ -196,13 +230,20 @@ func (b *Broadcaster) note(by int, seg stream.Segment) {
 			continue
 		}
 		if len(b.members) > 1 && !slices.Contains(line.By, by) && record.Millis(b.now-record.Failover) <= line.HandedMs {
-			line.By = append(slices.Clip(line.By), by)
+			if line.By = append(slices.Clip(line.By), by); seg.Leads && b.members[by].far != nil { // its word was overtaken
+				slices.Reverse(line.By)
+			}
 			b.cfg.Note(b.noted-len(b.lines)+i, line.Segment)
 		}
 		return
 	}
 	line, use := b.feeder.lineOf(seg.Due-b.env.Epoch), b.Usage()
 	line.Seq, line.DueMs, line.AnnouncedMs, line.SentBytes = seg.Seq, due, record.Millis(b.now), b.earlier+use.Sent()-use.Buffered
+	for _, m := range b.members {
+		if m.far != nil {
+			line.SentBytes += m.far.earlier + m.far.Sent
+		}
+	}
 	if len(b.members) > 1 {
 		line.By = []int{by}
 	}

@@ -110,7 +110,7 @@ func TestANumberThatIsSignedTwiceGetsTwoLines(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if b.note(0, seg); lines != n+1 {
+		if b.note(0, announcement{Mark: seg.Mark(), Raw: seg.Raw}); lines != n+1 {
 			t.Errorf("after %d different segments there are %d lines", n+1, lines)
 		}
 	}

@@ -3,7 +3,6 @@ package emulate
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -36,6 +35,18 @@ type feeder struct {
 	alarm  int           // counts the steps that have been arranged, of which only the last is taken
 }
 
+// handover is what the encoder says of the N'th segment.
+type handover struct {
+	N, Skipped int
+	Receipt    ledger.Receipt
+}
+
+func (p *process) submit(steady mesh.Time, h handover, layers [][]byte, done func(ledger.Receipt, error)) {
+	p.ledger.Submit(steady, ledger.Handover{
+		Feed: "lab", Index: strconv.Itoa(h.N), Layers: layers, Age: p.now - p.feeder.ready(h.N), Skipped: h.Skipped, Receipt: h.Receipt,
+	}, done)
+}
+
 // stepAt replaces the next step.
 func (f *feeder) stepAt(at mesh.Time) {
 	f.alarm++
@@ -59,13 +70,13 @@ func (f *feeder) step() {
 	// Until the group has a clock, a follower cannot allow for the time that forwarding takes. That
 	// would start the timetable a hop late, and a record must have it to the millisecond.
 	if f.receipt.Seq == 0 && len(f.members) > 1 {
-		if f.asking = max(slices.IndexFunc(f.members, (*machine).leads), 0); !f.members[f.asking].leads() {
+		if f.asking = max(f.Leader(), 0); !f.members[f.asking].leads() {
 			return
 		}
 	}
 	switch m := f.members[f.asking]; {
 	case f.doubt == 0: // nobody has been asked
-	case m.reachable() && m.process == f.asked:
+	case m.reachable() && m.process == f.asked && (m.far == nil || m.far.Asked == f.next):
 		f.doubt = retryAfter
 		return
 	case len(f.members) > 1 && f.doubt < giveUpAfter:
@@ -86,13 +97,16 @@ func (f *feeder) send(m *machine) {
 	if f.layers == nil {
 		f.layers = f.encode(f.next)
 	}
-	n, h := f.next, ledger.Handover{Feed: "lab", Index: strconv.Itoa(f.next), Layers: f.layers, Skipped: f.skipped, Receipt: f.receipt}
-	f.asked, f.doubt = nil, retryAfter
+	n, h, layers := f.next, handover{f.next, f.skipped, f.receipt}, f.layers
+	if f.asked, f.doubt = nil, retryAfter; m.far != nil {
+		f.postJSON(encoderAddr, m.addr(), postHandover, h) // that process can make the same layers
+		return
+	}
 	submit := func(p *process, steady mesh.Time) {
-		if h.Age = f.now - f.ready(n); m.index == f.asking {
+		if m.index == f.asking {
 			f.asked = p
 		}
-		p.ledger.Submit(steady, h, func(r ledger.Receipt, err error) {
+		p.submit(steady, h, layers, func(r ledger.Receipt, err error) {
 			if !m.cut {
 				f.hop(func() { f.hear(m, n, r, err) })
 			} else if f.asked == p {

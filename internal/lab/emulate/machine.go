@@ -36,7 +36,9 @@ type machine struct {
 	link    *link.Link
 	disk    store.FS
 	rng     *rand.Rand
-	process *process // nil while it is down
+	process *process   // nil while it is down
+	far     *farMember // nil unless it is in another process
+	asked   int        // as in its pulse
 
 	off         int // the faults that are keeping it down
 	frozen, cut bool
@@ -54,14 +56,18 @@ type process struct {
 	shelf  shelf
 	newest stream.Mark
 	called []mesh.Addr // the lone trackers
+	led    bool        // after the ledger's last call
 	listed bool        // the list of servers has been posted, or it has asked for that
 }
 
 func (b *Broadcaster) newMachine(i int, disk store.FS) *machine {
-	m := &machine{Broadcaster: b, index: i, address: fmt.Sprintf("origin%d.example.org", i), disk: disk, rng: b.env.rng(mesh.Origin + mesh.Addr(i)<<32)}
+	m := &machine{Broadcaster: b, index: i, asked: -1, address: fmt.Sprintf("origin%d.example.org", i), disk: disk, rng: b.env.rng(mesh.Origin + mesh.Addr(i)<<32)}
 	m.link = b.env.newLink(b.now, link.Config{
 		Self: mesh.Origin, Member: i, Upload: m.upload(), Spare: seeder.Spare(m.upload(), b.env.Plan.Format()), Carrier: b,
 	})
+	if disk == nil {
+		m.far = &farMember{heard: max(b.now, b.cfg.Start)}
+	}
 	return m
 }
 
@@ -71,12 +77,22 @@ func (m *machine) upload() float64 { return m.env.Plan.OriginUpload() / float64(
 func (m *machine) steady() mesh.Time { return m.link.Clock(m.now) }
 
 // reachable reports whether the encoder and the other members would get an answer from it.
-func (m *machine) reachable() bool { return m.process != nil && !m.frozen && !m.cut }
+func (m *machine) reachable() bool {
+	if m.far != nil {
+		return m.now-m.far.heard <= missedPulses*pulseEvery
+	}
+	return m.process != nil && !m.frozen && !m.cut
+}
 
-func (m *machine) leads() bool { return m.reachable() && m.process.ledger.Status(m.steady()).Leads }
+func (m *machine) leads() bool {
+	if m.far != nil {
+		return m.reachable() && m.far.Leads
+	}
+	return m.reachable() && m.process.ledger.Status(m.steady()).Leads
+}
 
 func (m *machine) start() {
-	if m.off > 0 || m.process != nil {
+	if m.off > 0 || m.process != nil || m.far != nil {
 		return
 	}
 	s, p := m.env, &process{machine: m}
@@ -155,7 +171,7 @@ func (p *process) call(f func(steady mesh.Time)) {
 	}
 	f(p.steady())
 	status := p.ledger.Status(p.steady())
-	if status.Leads && !p.listed {
+	if p.led = status.Leads; p.led && !p.listed {
 		p.listServers()
 	}
 	if !errors.Is(status.Problem, ledger.ErrNoMajority) {
@@ -226,19 +242,25 @@ func (p *process) send(to *machine, do func(far *process, steady mesh.Time)) {
 // share sends the tracker's message to every other member.
 func (p *process) share(message []byte) {
 	for _, m := range p.members {
-		if m != p.machine {
-			p.send(m, func(far *process, _ mesh.Time) {
-				if far.core != nil {
-					far.news = append(far.news, func(clock mesh.Time) { far.core.Shared(clock, message) })
-				}
-			})
+		if m.far != nil {
+			p.post(p.addr(), m.addr(), postShared, message)
+		} else if m != p.machine {
+			p.send(m, func(far *process, _ mesh.Time) { far.shared(message) })
 		}
+	}
+}
+
+func (p *process) shared(message []byte) {
+	if p.core != nil {
+		p.news = append(p.news, func(clock mesh.Time) { p.core.Shared(clock, message) })
 	}
 }
 
 // Send implements [ledger.Host]. The group's network has no limit, so its lanes are alike.
 func (p *process) Send(to string, _ ledger.Lane, message []byte) {
-	if i := slices.IndexFunc(p.members, func(m *machine) bool { return m.address == to }); i >= 0 {
+	if i := slices.IndexFunc(p.members, func(m *machine) bool { return m.address == to }); i >= 0 && p.members[i].far != nil {
+		p.post(p.addr(), p.members[i].addr(), postLedger, message)
+	} else if i >= 0 {
 		p.send(p.members[i], func(far *process, steady mesh.Time) { far.ledger.Receive(steady, p.address, message) })
 	}
 }
@@ -259,7 +281,11 @@ func (p *process) Save(job func(store.FS) error) {
 
 // Announce implements [ledger.Host].
 func (p *process) Announce(seg stream.Segment) {
-	p.note(p.index, seg)
+	if a := (announcement{seg.Mark(), seg.Raw, p.led}); p.encodes {
+		p.note(p.index, a)
+	} else {
+		p.postJSON(p.addr(), encoderAddr, postAnnouncement, a)
+	}
 	p.news = append(p.news, func(clock mesh.Time) {
 		seg = p.env.verifier.add(seg)
 		p.core.Announce(clock, seg)

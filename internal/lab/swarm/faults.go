@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
 )
@@ -15,6 +16,11 @@ func noteFaults(s *scenario.Scenario, origin *part, viewers []*part) {
 	down := scenario.Merge(slices.Concat(origin.Outages, origin.Freezes))
 	for _, span := range without(down, s.Outages()) {
 		s.Events = append(s.Events, event(scenario.OriginCrash, span))
+	}
+	for member, spans := range origin.Losses {
+		for _, span := range spans {
+			s.Events = append(s.Events, loss(origin.Segments, member, span))
+		}
 	}
 	freezes, partitions := map[*part][]scenario.Span{}, map[*part][]scenario.Span{}
 	for _, p := range viewers {
@@ -29,6 +35,23 @@ func noteFaults(s *scenario.Scenario, origin *part, viewers []*part) {
 	}
 	cutOff(s, scenario.Pause, freezes)
 	cutOff(s, scenario.Partition, partitions)
+}
+
+// loss returns the event of a member's silence. It led if it had been the first to announce the last segment.
+func loss(segments []record.Segment, member int, span scenario.Span) scenario.Event {
+	e := event(scenario.OriginLoss, span)
+	if e.Pick, e.How = scenario.PickFollower, scenario.HowCrash; span.To == mesh.Never {
+		e.ForS = 0
+	}
+	for _, s := range slices.Backward(segments) {
+		if s.AnnouncedMs < e.AtS*1000 {
+			if s.By[0] == member {
+				e.Pick = scenario.PickLeader
+			}
+			break
+		}
+	}
+	return e
 }
 
 // cutOff makes one event of all the hosts' spells that overlap.

@@ -23,7 +23,7 @@ type gatewayServer struct {
 
 // openGateway returns nil if the host is to have none.
 func (h *host) openGateway() (*gatewayServer, error) {
-	if h.Gateway == "" {
+	if h.Gateway == "" || h.Rank != h.origin() {
 		return nil, nil
 	}
 	listener, err := net.Listen("tcp", h.Gateway)

@@ -32,6 +32,7 @@ type part struct {
 
 	Segments []record.Segment
 	Outages  []scenario.Span
+	Losses   [][]scenario.Span // of each member that has a host of its own
 }
 
 func (p *part) pack() ([]byte, error) {
@@ -110,7 +111,7 @@ func (h *host) assemble(parts []*part) (r *record.Record, hosts []Health) {
 	var viewers []*part
 	for rank, p := range parts {
 		if p == nil {
-			hosts = append(hosts, Health{Rank: rank, Address: h.Hosts[rank], Origin: rank == h.origin(), Lost: true})
+			hosts = append(hosts, Health{Rank: rank, Address: h.Hosts[rank], Origin: rank >= h.audience(), Lost: true})
 			r.Run.HostsLost++
 			continue
 		}
@@ -120,7 +121,7 @@ func (h *host) assemble(parts []*part) (r *record.Record, hosts []Health) {
 		if rank == h.origin() {
 			r.Segments = p.Segments
 			noteFaults(&s, p, viewers)
-		} else {
+		} else if rank < h.audience() {
 			viewers, r.Viewers = append(viewers, p), append(r.Viewers, p.Viewers...)
 			r.Spread.Merge(&p.Spread)
 		}
@@ -134,7 +135,10 @@ func (h *host) assemble(parts []*part) (r *record.Record, hosts []Health) {
 // They are shares of all that the viewers' hosts used, the kernel's work included.
 func viewerCost(hosts []Health) (cpuMs, megabytes float64) {
 	var cpu, viewerS, memory, viewers float64
-	for _, h := range hosts[:len(hosts)-1] {
+	for _, h := range hosts {
+		if h.Origin {
+			continue
+		}
 		cpu, viewerS = cpu+h.ScoredCPUS, viewerS+h.ScoredViewerS
 		memory, viewers = memory+float64(h.PeakMemory), viewers+float64(h.PeakViewers)
 	}

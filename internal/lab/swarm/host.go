@@ -56,7 +56,7 @@ type slot struct {
 // newHost starts connecting to the others. If one of them is of another swarm
 // before the run has begun, the host calls fail.
 func newHost(cfg Config, listener net.Listener, fail func(error)) *host {
-	if cfg.Rank == cfg.origin() {
+	if cfg.Rank >= cfg.audience() {
 		cfg.MaxWrites = 0 // it has few to make, and every viewer waits on them
 	}
 	h := &host{Config: cfg}
@@ -98,7 +98,7 @@ func (h *host) join(ctx context.Context) (err error) {
 		Endless: h.Scenario.Duration() == endless,
 	})
 	h.blocks.joined = h.env.Joined
-	if h.Rank != h.origin() {
+	if h.Rank < h.audience() {
 		h.seatViewers()
 	} else if h.source, err = h.openOrigin(); err != nil {
 		return fmt.Errorf("the origin's disk (--data): %w", err)
@@ -118,13 +118,13 @@ func (h *host) derive(use string) []byte {
 }
 
 func (h *host) seatViewers() {
-	workers := min(runtime.GOMAXPROCS(0), h.Scenario.Viewers/h.origin()/viewersPerWorker+1)
+	workers := min(runtime.GOMAXPROCS(0), h.Scenario.Viewers/h.audience()/viewersPerWorker+1)
 	carriers := make([]*carrier, workers)
 	for i := range carriers {
 		carriers[i] = h.newCarrier()
 		h.workers = append(h.workers, newWorker(h.run.Now))
 	}
-	for id := h.Rank; id < len(h.Plan.Audience); id += h.origin() {
+	for id := h.Rank; id < len(h.Plan.Audience); id += h.audience() {
 		var s slot
 		if v, i := &h.Plan.Audience[id], len(h.slots)%workers; v.Join > h.run.Now()-tooLate {
 			s = slot{h.workers[i], h.workers[i].add(h.env.NewViewer(v, carriers[i])), carriers[i]}
@@ -204,7 +204,7 @@ func (h *host) play(parent context.Context, alongside func(context.Context)) (*p
 		}
 	})
 	if h.source != nil {
-		p.Segments, p.Outages = h.source.log.segments, h.source.log.outages
+		p.Segments, p.Outages, p.Losses = h.source.log.segments, h.source.log.outages, h.source.Losses()
 	}
 	return p, nil
 }

@@ -11,6 +11,7 @@ import (
 	"unicode"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/link"
 	"layermesh/internal/network/textfile"
 )
 
@@ -22,9 +23,23 @@ const maxHosts = 10_000
 type HostList struct {
 	Rank  int
 	Hosts []string // host:port, by rank
+	// Apart is how many hosts before the last each have one member of the group, and no viewers. If 0, the last has them all.
+	Apart int
 }
 
 func (r HostList) origin() int { return len(r.Hosts) - 1 }
+
+// audience returns how many hosts have viewers.
+func (r HostList) audience() int { return r.origin() - r.Apart }
+
+// hostOf returns the host that a packet is for.
+func (r HostList) hostOf(p *link.Packet) int {
+	if p.To < mesh.FirstViewer && p.Host() < r.Apart {
+		return r.audience() + p.Host()
+	}
+	rank, _ := r.home(p.To)
+	return rank
+}
 
 // home returns the host of a node, and its place among that host's viewers.
 // Dealing them out in order of arrival gives each host a like share of every
@@ -34,7 +49,7 @@ func (r HostList) home(a mesh.Addr) (rank, place int) {
 		return r.origin(), 0
 	}
 	id := int(a - mesh.FirstViewer)
-	return id % r.origin(), id / r.origin()
+	return id % r.audience(), id / r.audience()
 }
 
 // FindHostList completes the flags from the variables that Slurm and Kubernetes
@@ -66,7 +81,7 @@ func FindHostList(hosts string, rank *int, port int, getenv func(string) string)
 	if *rank < 0 || *rank >= len(list) {
 		return HostList{}, fmt.Errorf("the rank is %d, but --hosts lists %d; use 0 to %d", *rank, len(list), len(list)-1)
 	}
-	return HostList{*rank, list}, nil
+	return HostList{Rank: *rank, Hosts: list}, nil
 }
 
 // parseHosts reads a list in Slurm's notation, such as "a,b:7401,c[01-03,07]",

@@ -38,7 +38,7 @@ type hostSettings struct {
 }
 
 // Supervise runs a swarm on this machine: the given number of hosts, and an
-// origin. The command for each rank must call [Attach], then [Run].
+// origin. Those include any that members have to themselves. The command for each rank must call [Attach], then [Run].
 //
 // A host that is killed from outside is lost, and an origin is started again.
 // Any that ends with an error ends the run.
@@ -66,7 +66,7 @@ func Supervise(ctx context.Context, hosts int, command func(ctx context.Context,
 					return err
 				}
 				if rank < hosts {
-					fmt.Fprintf(out, "host %d was killed, and its viewers are lost\n", rank)
+					fmt.Fprintf(out, "host %d was killed, and is lost\n", rank)
 					return nil
 				}
 				fmt.Fprintln(out, "the origin was killed, and is restarting")

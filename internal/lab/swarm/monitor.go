@@ -70,6 +70,11 @@ func (h *host) sample(now time.Duration, g *gauge) {
 			n.Layers += stats.Layers
 		}
 	})
+	if s := h.source; s != nil && h.Rank != h.origin() {
+		s.worker.mu.Lock()
+		n.Leads = s.Leader() >= 0
+		s.worker.mu.Unlock()
+	}
 	var l lags
 	for _, w := range h.workers {
 		w.takeLags(&l)

@@ -20,7 +20,7 @@ import (
 // the record knows when it was killed.
 const heartbeat = 100 * time.Millisecond
 
-// originHost is the origin's host: the broadcaster, its disks and its log.
+// originHost is the origin's host, or a member's: the broadcaster, its disks and its log.
 type originHost struct {
 	*emulate.Broadcaster
 	worker      *worker
@@ -33,15 +33,18 @@ type originHost struct {
 
 // openOrigin starts the broadcaster, or resumes it if this run has had one.
 func (h *host) openOrigin() (s *originHost, err error) {
-	s = &originHost{worker: newWorker(h.run.Now), folder: filepath.Join(h.Data, "origin-"+h.run.ID)}
-	var disks []store.FS
-	for i := range h.Scenario.Members() {
+	s = &originHost{worker: newWorker(h.run.Now), folder: filepath.Join(h.Data, fmt.Sprint("origin-", h.run.ID, "-", h.Rank))}
+	disks := make([]store.FS, h.Scenario.Members())
+	for i := range disks {
+		if h.Apart > 0 && h.Rank != h.audience()+i {
+			continue
+		}
 		disk, err := store.OpenDir(filepath.Join(s.folder, fmt.Sprint("member-", i)))
 		if err != nil {
 			s.closeDisks()
 			return nil, err
 		}
-		s.disks, disks = append(s.disks, disk), append(disks, disk)
+		s.disks, disks[i] = append(s.disks, disk), disk
 	}
 	if s.log, err = openOriginLog(filepath.Join(s.folder, "origin-log.jsonl"), h.run.Now()); err != nil {
 		s.closeDisks()

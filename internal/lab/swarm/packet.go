@@ -32,8 +32,7 @@ type carrier struct {
 func (c *carrier) Carry(p link.Packet) {
 	var body []byte
 	c.head, body = encodePacket(c.head[:0], &p, c.short)
-	rank, _ := c.hosts.home(p.To)
-	c.fabric.Send(rank, p.At-transit-c.now(), c.head, body)
+	c.fabric.Send(c.hosts.hostOf(&p), p.At-transit-c.now(), c.head, body)
 }
 
 func encodePacket(b []byte, p *link.Packet, short *pieceCache) (head, body []byte) {

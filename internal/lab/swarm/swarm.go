@@ -52,8 +52,8 @@ type Config struct {
 func Run(ctx context.Context, cfg Config, listener net.Listener, stdout io.Writer) (*record.Record, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	if cfg.Rank != cfg.origin() {
-		emulate.UseHugePages(heapPerViewer * len(cfg.Audience) / cfg.origin())
+	if cfg.Rank < cfg.audience() {
+		emulate.UseHugePages(heapPerViewer * len(cfg.Audience) / cfg.audience())
 	}
 	h := newHost(cfg, listener, stop)
 	defer h.close()
@@ -61,7 +61,10 @@ func Run(ctx context.Context, cfg Config, listener net.Listener, stdout io.Write
 		return nil, fmt.Errorf("--out: %w", err)
 	}
 	if cfg.Rank == 0 {
-		fmt.Fprintf(stdout, "%s: %d viewers for %v, on %d hosts and an origin\n", cfg.Scenario.Name, cfg.Scenario.Viewers, cfg.Scenario.Duration(), cfg.origin())
+		fmt.Fprintf(stdout, "%s: %d viewers for %v, on %d hosts and an origin\n", cfg.Scenario.Name, cfg.Scenario.Viewers, cfg.Scenario.Duration(), cfg.audience())
+		if cfg.Apart > 0 {
+			fmt.Fprintf(stdout, "Its members are hosts %d to %d.\n", cfg.audience(), cfg.origin()-1)
+		}
 		if cfg.Short {
 			fmt.Fprintln(stdout, shortNotice)
 		}

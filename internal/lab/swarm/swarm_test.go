@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -330,5 +331,32 @@ func TestAHostsErrorEndsALocalRun(t *testing.T) {
 	}, io.Discard)
 	if err == nil || !strings.Contains(err.Error(), `no scenario "missing"`) {
 		t.Error(err)
+	}
+}
+
+func TestTheLeadersHostCanBeLost(t *testing.T) {
+	t.Parallel()
+	s := load(t, "testdata/small.toml")
+	s.Viewers, s.DurationS, s.Network.Wire = 24, 16, scenario.WebRTC
+	s.Origin, s.Trackers = scenario.Origin{UploadMbps: 6, Members: 3}, scenario.Trackers{Count: 2, UploadMbps: 5}
+	m, printed := newMachines(t, s, 6), newScreen()
+	m.cfg.Apart, m.cfg.Wait = 3, 4*time.Second
+	var hosts sync.WaitGroup
+	stop := map[string]func(){}
+	for rank := range m.listeners {
+		ctx, cancel := context.WithCancel(t.Context())
+		stop[strconv.Itoa(rank)] = cancel
+		hosts.Go(func() {
+			if err := m.run(ctx, rank, printed); err != nil && ctx.Err() == nil {
+				t.Error(err)
+			}
+		})
+	}
+	stop[printed.await(t, "leader is host ")]()
+	hosts.Wait()
+	r := wantPromisesKept(t, m.cfg.Out, printed)
+	noted := slices.ContainsFunc(r.Scenario.Events, func(e scenario.Event) bool { return e.Do == scenario.OriginLoss && e.AtS >= 5 && e.ForS == 0 })
+	if last := r.Segments[len(r.Segments)-3]; !noted || r.Run.HostsLost != 1 || len(last.By) != 2 {
+		t.Errorf("at the end %v announced, in %+v of:\n%s", last.By, r.Run, r.Scenario.Marshal())
 	}
 }
