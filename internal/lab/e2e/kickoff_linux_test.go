@@ -26,6 +26,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/origin"
 )
@@ -38,18 +40,41 @@ var (
 	ticketed = flag.Bool("tickets", false, "have everyone at kick-off show a ticket")
 )
 
-func TestKickOffFitsThroughTheOrigin(t *testing.T) {
-	const lineMbps = 60
-	if addrs, _ := net.InterfaceAddrs(); len(addrs) > 0 {
+var rewired bool
+
+// makeRoomForACrowd gives this machine the addresses that a crowd comes from.
+func makeRoomForACrowd(t *testing.T) {
+	if addrs, _ := net.InterfaceAddrs(); len(addrs) > 0 && !rewired {
 		t.Fatal("this test rewires the network, so it needs an empty namespace: run make kick-off")
 	}
-	shell(t, nil, "ip link set lo up mtu 1500 gso_max_segs 1; ip route add local 198.18.0.0/15 dev lo")
+	rewired = true
+	shell(t, nil, "ip link set lo up mtu 1500 gso_max_segs 1; ip route replace local 198.18.0.0/15 dev lo")
+}
+
+// meter returns a count of the megabits that have left a server's address, by TCP and by UDP.
+func meter(t *testing.T, address string) func() [2]float64 {
+	_, port, _ := net.SplitHostPort(address)
+	shell(t, nil, `nft 'add table ip from%[1]s; add chain ip from%[1]s out { type filter hook output priority 0; }
+		add rule ip from%[1]s out ip saddr 127.0.0.1 tcp sport %[1]s counter; add rule ip from%[1]s out udp sport %[1]s counter'`, port)
+	t.Cleanup(func() { shell(t, nil, "nft delete table ip from%s", port) })
+	return func() (sent [2]float64) {
+		for i, m := range regexp.MustCompile(`bytes (\d+)`).FindAllSubmatch(shell(t, nil, "nft list table ip from%s", port), -1) {
+			sent[i] = must(strconv.ParseFloat(string(m[1]), 64)) / 125_000
+		}
+		return sent
+	}
+}
+
+// cpuSeconds returns the processor time that a process has had.
+func (p process) cpuSeconds() float64 { return must(must(procfs.NewProc(p.pid)).Stat()).CPUTime() }
+
+func TestKickOffFitsThroughTheOrigin(t *testing.T) {
+	const lineMbps = 60
+	makeRoomForACrowd(t)
 	s := prepare(t, fullLadder)
 	// Linux shares the CPU among sessions, so the origin and the crowd each get one, as they would a computer.
 	s.command, s.env = append([]string{"setsid"}, s.command...), append(s.env, certify(t)...)
-	_, port, _ := net.SplitHostPort(s.public)
-	shell(t, nil, `nft 'add table ip origin; add chain ip origin out { type filter hook output priority 0; }
-		add rule ip origin out ip saddr 127.0.0.1 tcp sport %[1]s counter; add rule ip origin out udp sport %[1]s counter'`, port)
+	count := meter(t, s.public)
 	ticketKey := ""
 	if *ticketed {
 		ticketKey = filepath.Join(t.TempDir(), "tickets.key")
@@ -61,13 +86,6 @@ func TestKickOffFitsThroughTheOrigin(t *testing.T) {
 	}
 	s.await(s.viewers, "[1-5]", "before the crowd")
 
-	// count returns the megabits that have left by TCP and by UDP.
-	count := func() (sent [2]float64) {
-		for i, m := range regexp.MustCompile(`bytes (\d+)`).FindAllSubmatch(shell(t, nil, "nft list table ip origin"), -1) {
-			sent[i] = must(strconv.ParseFloat(string(m[1]), 64)) / 125_000
-		}
-		return sent
-	}
 	stranger()
 	began, report := time.Now(), make(chan string)
 	ctx, stop := context.WithCancel(t.Context())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -9,6 +10,7 @@ import (
 	"log"
 	mathrand "math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -18,14 +20,17 @@ import (
 	"github.com/coder/websocket"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/visit"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 )
 
 const (
-	// A viewer gives up on a socket after socketPatience, and tries again within retryWait.
+	// A viewer gives up on a socket after socketPatience, and thinks of its trackers every tick.
 	socketPatience = 8 * time.Second
-	retryWait      = 1500 * time.Millisecond
+	tick           = 50 * time.Millisecond
 	// In simulation a newcomer dials up to firstDials of its first contacts, and one of each later
 	// list. A third say Hello again after secondHello, having no parents yet. Here all do.
 	firstDials  = 8
@@ -46,8 +51,9 @@ var padding = append(slices.Repeat([]string{strings.Repeat("x", 250)}, 6), "http
 // crowd is browsers that each have an address of their own.
 type crowd struct {
 	*run
-	ended                                context.Context
-	sockets, resumed, hellos, handshakes atomic.Int64
+	ended                       context.Context
+	latest                      atomic.Pointer[streamlink.Link]
+	sockets, hellos, handshakes atomic.Int64
 
 	mu    sync.Mutex
 	waits []time.Duration // for a first Introduction
@@ -63,115 +69,163 @@ func (r *run) kickOff() string {
 	defer stop()
 	c, n := &crowd{run: r, ended: ended}, r.rate*int(r.length.Seconds())
 	r.Context, r.sources = ended, n
+	c.latest.Store(&r.link)
+	go c.followLinks()
 	r.many(n, r.rate, func(i int, from source) {
+		i += r.first
 		from.ip = net.IPv4(198, 18+byte(i>>16&1), byte(i>>8), byte(i))
 		from.tls = &tls.Config{
-			InsecureSkipVerify: true, ClientSessionCache: tls.NewLRUClientSessionCache(1),
+			InsecureSkipVerify: true, ClientSessionCache: tls.NewLRUClientSessionCache(len(c.latest.Load().Trackers)),
 			CurvePreferences: []tls.CurveID{tls.X25519}, NextProtos: padding,
 		}
 		key := newKey()
 		if r.issuer.Key != nil {
 			from.ticket = r.issuer.Ticket(key.Public().(ed25519.PublicKey), time.Now().Add(ticket.UsualLife))
 		}
-		(&browser{crowd: c, from: from, key: key}).watch()
+		(&browser{crowd: c, link: c.latest.Load(), from: from, key: key, lines: map[mesh.Addr]*line{}, replies: make(chan reply, 1)}).watch()
 	})
 	if slices.Sort(c.waits); len(c.waits) == 0 {
 		log.Fatal("nobody was introduced; run this with make kick-off")
 	}
 	wait := func(part float64) float64 { return c.waits[int(part*float64(len(c.waits)-1))].Seconds() }
-	return fmt.Sprintf("%d of %d introduced, after %.2f s at the median and %.2f s at most; %d sockets, %d of them returns; %d Hellos; %d offers",
-		len(c.waits), n, wait(0.5), wait(1), c.sockets.Load(), c.resumed.Load(), c.hellos.Load(), c.handshakes.Load())
+	return fmt.Sprintf("%d of %d introduced, after %.2f s at the median, %.2f s at the 99th percentile and %.2f s at most; %d sockets; %d Hellos; %d offers",
+		len(c.waits), n, wait(0.5), wait(0.99), wait(1), c.sockets.Load(), c.hellos.Load(), c.handshakes.Load())
 }
 
-type browser struct {
-	*crowd
-	from source
-	key  ed25519.PrivateKey
-
-	ws      *websocket.Conn
-	closed  chan struct{}
-	answers chan wire.Introduction
-	pinged  time.Time
-}
-
-func (b *browser) watch() {
-	came := time.Now()
-	hello := wire.Hello{Stream: b.link.Stream.Tag(), Upload: mesh.Mbps, First: true}
-	for n := 0; b.ended.Err() == nil; {
-		answer, ok := b.ask(hello)
-		if !ok {
-			b.sleep(retryWait/2 + mathrand.N(retryWait/2))
-			continue
-		}
-		hello.First, hello.Floor = false, answer.Floor
-		wait, dials := answer.ComeBack, 1
-		switch n++; n {
-		case 1:
-			b.mu.Lock()
-			b.waits = append(b.waits, time.Since(came))
-			b.mu.Unlock()
-			wait, dials = secondHello, firstDials
-		case 2:
-			hello.State, hello.Layers = mesh.Playing, 1
-		}
-		for _, to := range answer.Contacts[:min(dials, len(answer.Contacts))] {
-			b.handshakes.Add(1)
-			b.signal(b.ws, to, sigOffer, mathrand.Uint32())
-		}
-		b.sleep(wait)
+// followLinks has newcomers go by each link that is given on standard input, as they would if a web site had it.
+func (c *crowd) followLinks() {
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		c.latest.Store(new(mustBeLocal(lines.Text())))
 	}
 }
 
-func (b *browser) sleep(d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-b.ended.Done():
+// browser chooses its trackers as a real viewer does.
+type browser struct {
+	*crowd
+	link       *streamlink.Link
+	from       source
+	key        ed25519.PrivateKey
+	lines      map[mesh.Addr]*line
+	replies    chan reply
+	introduced atomic.Bool
+}
+
+// line is a socket to one tracker.
+type line struct {
+	hellos chan []byte
+	closed atomic.Bool
+}
+
+// reply is an Introduction, or with none, the failure of a socket.
+type reply struct {
+	from mesh.Addr
+	*wire.Introduction
+}
+
+func (b *browser) watch() {
+	came := node.Now()
+	schedule := visit.New(came, len(b.link.Trackers), b.link.Members, node.Rand())
+	hello := wire.Hello{Stream: b.link.Stream.Tag(), Upload: mesh.Mbps, First: true}
+	for answers, busy, timer := 0, false, time.NewTimer(0); ; {
+		var r reply
+		select {
+		case <-b.ended.Done():
+			return
+		case <-timer.C:
+			now := node.Now()
+			if to, nonce, send := schedule.Poll(now, visit.Need{Wanted: answers < 2, Stay: busy && now-came < visit.Lasts}); send {
+				hello.Nonce = nonce
+				b.ask(to, hello.Append(nil))
+			}
+			timer.Reset(tick)
+			continue
+		case r = <-b.replies:
+		}
+		if r.Introduction == nil {
+			schedule.Lost(node.Now(), r.from)
+			continue
+		}
+		schedule.Answered(node.Now(), r.Nonce, r.ComeBack)
+		hello.First, hello.Floor, busy = false, r.Floor, r.Busy
+		if answers++; answers == 1 {
+			b.mu.Lock()
+			b.waits = append(b.waits, node.Now()-came)
+			b.mu.Unlock()
+			timer.Reset(secondHello)
+		} else {
+			hello.State, hello.Layers = mesh.Playing, 1
+			schedule.Poll(node.Now(), visit.Need{})
+			timer.Reset(r.ComeBack)
+		}
 	}
 }
 
 // ask says Hello, on a new socket if the tracker has closed the last.
-func (b *browser) ask(hello wire.Hello) (answer wire.Introduction, ok bool) {
-	ctx, stop := context.WithTimeout(b.ended, socketPatience)
-	defer stop()
-	select {
-	case <-b.closed:
-		b.ws = nil
-	default:
+func (b *browser) ask(to mesh.Addr, hello []byte) {
+	l := b.lines[to]
+	if l == nil || l.closed.Load() {
+		l = &line{hellos: make(chan []byte, 1)}
+		b.lines[to] = l
+		go b.call(to, l)
 	}
-	if b.ws == nil {
-		ws, err := b.from.visit(ctx, b.link, b.key)
-		if err != nil {
-			return answer, false
-		}
-		if b.sockets.Add(1); !hello.First {
-			b.resumed.Add(1)
-		}
-		b.ws, b.closed, b.answers, b.pinged = ws, make(chan struct{}), make(chan wire.Introduction, 1), time.Now()
-		go b.listen(ws, b.closed, b.answers)
+	if len(l.hellos) == 0 {
+		l.hellos <- hello
 	}
-	b.hellos.Add(1)
-	if say(b.ws, hello.Append(nil)); time.Since(b.pinged) > socketPatience/2 {
-		b.pinged = time.Now()
-		say(b.ws, append([]byte{msgPing}, make([]byte, 20)...))
-	}
-	select {
-	case answer = <-b.answers:
-		return answer, true
-	case <-b.closed:
-	case <-ctx.Done():
-	}
-	return answer, false
 }
 
-func (b *browser) listen(ws *websocket.Conn, closed chan<- struct{}, answers chan<- wire.Introduction) {
+// call opens a socket, and speaks on it until it closes.
+func (b *browser) call(to mesh.Addr, l *line) {
+	defer b.hear(reply{from: to})
+	defer l.closed.Store(true)
+	ctx, stop := context.WithTimeout(context.Background(), socketPatience)
+	defer stop()
+	link := *b.link
+	link.Trackers = link.Trackers[to-mesh.FirstTracker:]
+	ws, err := b.from.visit(ctx, link, b.key)
+	if err != nil {
+		return
+	}
+	b.sockets.Add(1)
+	closed := make(chan struct{})
+	go b.listen(to, ws, closed)
+	for pinged := time.Now(); ; {
+		select {
+		case <-closed:
+			return
+		case hello := <-l.hellos:
+			b.hellos.Add(1)
+			if say(ws, hello); time.Since(pinged) > socketPatience/2 {
+				pinged = time.Now()
+				say(ws, append([]byte{msgPing}, make([]byte, 20)...))
+			}
+		}
+	}
+}
+
+func (b *browser) hear(r reply) {
+	select {
+	case b.replies <- r:
+	case <-b.ended.Done():
+	}
+}
+
+func (b *browser) listen(tracker mesh.Addr, ws *websocket.Conn, closed chan<- struct{}) {
 	defer close(closed)
 	defer ws.CloseNow()
 	for _, msg, err := ws.Read(context.Background()); err == nil; _, msg, err = ws.Read(context.Background()) {
 		var m wire.Introduction
 		if msg[0] == msgRelayed && msg[signalStart]&0xf == sigOffer {
 			b.signal(ws, mesh.Addr(be.Uint64(msg[1:])), sigAnswer, be.Uint32(msg[signalStart+1:]))
-		} else if m.Decode(wire.Split(msg)) == nil && len(answers) == 0 {
-			answers <- m
+		} else if m.Decode(wire.Split(msg)) == nil {
+			dials := firstDials
+			if b.introduced.Swap(true) {
+				dials = 1
+			}
+			for _, to := range m.Contacts[:min(dials, len(m.Contacts))] {
+				b.handshakes.Add(1)
+				b.signal(ws, to, sigOffer, mathrand.Uint32())
+			}
+			b.hear(reply{tracker, &m})
 		}
 	}
 }

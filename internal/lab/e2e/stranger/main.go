@@ -31,6 +31,7 @@ type run struct {
 	address string // of the first tracker
 	sources int
 	rate    int
+	first   int // of a crowd's addresses
 	length  time.Duration
 	issuer  ticket.Issuer
 
@@ -64,23 +65,32 @@ func main() {
 	r := run{uplink: rate.NewLimiter(uplink, uplink/10)}
 	flag.IntVar(&r.sources, "sources", 1, "how many IP addresses an attack comes from")
 	flag.IntVar(&r.rate, "rate", 1100, "arrivals a second, for a crowd")
+	flag.IntVar(&r.first, "first", 0, "how many addresses a crowd leaves to other crowds")
 	flag.DurationVar(&r.length, "for", 10*time.Second, "how long it lasts")
 	ticketKey := flag.String("ticket-key", "", "the file with which a crowd signs its tickets")
 	if flag.Parse(); flag.NArg() != 2 || parts[flag.Arg(0)] == nil {
 		log.Fatal("usage: stranger [flags] PART LINK")
 	}
-	r.link = must(streamlink.Parse(flag.Arg(1)))
+	r.link = mustBeLocal(flag.Arg(1))
 	if *ticketKey != "" {
 		r.issuer = ticket.Issuer{Key: must(origin.ReadKey(*ticketKey)), Audience: ticket.RuleOf(r.link).Audience}
 	}
 	r.address = must(url.Parse(r.link.Trackers[0])).Host
-	if at, err := netip.ParseAddrPort(r.address); err != nil || !at.Addr().IsLoopback() {
-		log.Fatal("the tracker must be at a loopback address")
-	}
 	var stop func()
 	r.Context, stop = context.WithTimeout(context.Background(), r.length)
 	defer stop()
 	fmt.Println(parts[flag.Arg(0)](&r))
+}
+
+// mustBeLocal reads a link, and ends the program if any of its trackers is on another machine.
+func mustBeLocal(text string) streamlink.Link {
+	link := must(streamlink.Parse(text))
+	for _, tracker := range link.Trackers {
+		if at, err := netip.ParseAddrPort(must(url.Parse(tracker)).Host); err != nil || !at.Addr().IsLoopback() {
+			log.Fatal("every tracker must be at a loopback address")
+		}
+	}
+	return link
 }
 
 // many starts n strangers at so many a second, from each source in turn, and waits for them.
