@@ -1,10 +1,12 @@
 package link
 
 import (
-	"container/list"
+	"cmp"
 	"slices"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/transport"
 )
 
 // trackerServer is a tracker's sockets, and the gate in front of them.
@@ -13,9 +15,9 @@ type trackerServer struct {
 	sctp    *sctp
 	origin  handshaker
 	sockets map[mesh.Addr]*socket
-	recent  list.List // of those that have been let in, the last to say Hello in front
-	ticket  mesh.Addr // a restart loses the key to earlier ones
-	inbox   quota     // the origin's own
+	pool    *fair.Table[*socket] // those that have been let in
+	ticket  mesh.Addr            // a restart loses the key to earlier ones
+	inbox   quota                // the origin's own
 
 	arrivals                 ring[*socket] // the gate's backlog
 	writers                  ring[*socket] // those with messages that wait for a turn
@@ -25,7 +27,7 @@ type trackerServer struct {
 type socket struct {
 	association
 	addr, ticket    mesh.Addr
-	place           *list.Element // nil while it is among the arrivals
+	admitted        bool // it is no longer among the arrivals
 	unsent          []outgoing
 	heard           mesh.Time
 	used            bool // so its visitor knew it to be open, and any knock is for a new one
@@ -34,7 +36,7 @@ type socket struct {
 
 // socket returns a visitor's socket, or nil if it has none that is open.
 func (t *trackerServer) socket(visitor mesh.Addr) *socket {
-	if s := t.sockets[visitor]; s != nil && s.place != nil {
+	if s := t.sockets[visitor]; s != nil && s.admitted {
 		return s
 	}
 	return nil
@@ -55,7 +57,7 @@ func (t *trackerServer) receive(p *Packet) {
 	case p.Signal == visit, p.Signal == knockAgain && (s == nil || s.used):
 		t.drop(s)
 		if t.sockets == nil {
-			t.sockets, t.ticket = map[mesh.Addr]*socket{}, mesh.Addr(l.now)+1
+			t.sockets, t.pool, t.ticket = map[mesh.Addr]*socket{}, new(transport.NewPool[*socket]()), mesh.Addr(l.now)+1
 		}
 		s = &socket{addr: p.From, ticket: p.named(), heard: l.now}
 		t.sockets[p.From], *t.arrivals.push() = s, s
@@ -64,10 +66,10 @@ func (t *trackerServer) receive(p *Packet) {
 		t.drop(s)
 	case s == nil:
 		t.sctp.signal(new(association), p.To, p.From, eviction, 0)
-	case s.place == nil, p.Signal == knockAgain, !s.messages.take(l.now, visitorRate, visitorBurst):
+	case !s.admitted, p.Signal == knockAgain, !s.messages.take(l.now, visitorRate, visitorBurst):
 	case p.Signal == Data:
 		s.heard, s.used = l.now, true
-		t.recent.MoveToFront(s.place)
+		t.pool.Use(s)
 		l.tracker.Receive(l.Clock(l.now), p.From, p.Frame())
 	case p.Signal == renewal:
 		t.sctp.overhead(l.now, Introductions, 1, socketHeaders) // its acknowledgement
@@ -129,11 +131,13 @@ func (t *trackerServer) admitNext() {
 		t.drop(s)
 		t.sctp.signal(&s.association, t.link.trackerAddr(), s.addr, turnedAway, 0)
 	default:
-		if t.entriesLeft--; t.recent.Len() == pool {
-			t.evict(t.recent.Back().Value.(*socket))
+		if t.entriesLeft--; t.pool.Len() == pool {
+			victim, _ := t.pool.Victim(now)
+			t.evict(victim)
 		}
+		t.pool.Add(now, mesh.Source(s.addr), s)
 		greeting := welcome
-		if s.place, s.heard = t.recent.PushFront(s), now; s.ticket == t.ticket {
+		if s.admitted, s.heard = true, now; s.ticket == t.ticket {
 			greeting = welcomeBack
 		}
 		t.sctp.signal(&s.association, t.link.trackerAddr(), s.addr, greeting, t.ticket)
@@ -141,11 +145,15 @@ func (t *trackerServer) admitNext() {
 }
 
 func (t *trackerServer) sweep(now mesh.Time) {
-	for e := t.recent.Front(); e != nil; {
-		s := e.Value.(*socket)
-		if e = e.Next(); now >= s.heard+visitorSilence {
-			t.evict(s)
+	var silent []*socket
+	for _, s := range t.sockets {
+		if s.admitted && now >= s.heard+visitorSilence {
+			silent = append(silent, s)
 		}
+	}
+	slices.SortFunc(silent, func(a, b *socket) int { return cmp.Compare(a.addr, b.addr) }) // a map's order would differ between runs
+	for _, s := range silent {
+		t.evict(s)
 	}
 }
 
@@ -161,8 +169,8 @@ func (t *trackerServer) drop(s *socket) {
 		return
 	}
 	s.backlog, s.unsent = nil, nil
-	if delete(t.sockets, s.addr); s.place != nil {
-		t.recent.Remove(s.place)
+	if delete(t.sockets, s.addr); s.admitted {
+		t.pool.Remove(s)
 		t.link.tracker.Closed(t.link.Clock(t.link.now), s.addr)
 	}
 }

@@ -101,3 +101,29 @@ func TestANewcomerWithNoWayInBacksOffFromASilentTrackerNoFurtherThanAStranger(t 
 		}
 	}
 }
+
+func TestANewcomerInASurgeVisitsOneLoneTracker(t *testing.T) {
+	const members, lone = 3, 4
+	first := map[mesh.Addr]bool{}
+	for seed := range uint64(40) {
+		for busy, want := range map[bool]int{true: 1, false: 2} {
+			var c clock.Clock
+			client := visit.NewClient(script.Start, members+lone, members, &c, timetable.New(script.Start, &c), parents.New(), script.Rand(seed, 2))
+			visited := map[mesh.Addr]bool{}
+			for now := script.Start; now < script.Start+3*s; now += s / 10 {
+				if to, m, send := client.Poll(now, visit.Viewer{Lonely: busy}); send {
+					visited[to], first[to] = true, first[to] || m.First
+					client.Answer(now, to, &wire.Introduction{Nonce: m.Nonce, Time: now, ComeBack: 7 * s, Busy: busy, Newest: stream.Mark{Seq: 1, Due: now + 8*s}})
+				}
+			}
+			if len(visited) != want {
+				t.Fatalf("told that its tracker was busy (%v), it visited %v", busy, visited)
+			}
+		}
+	}
+	for i := range members + lone {
+		if asFirst, ever := first[mesh.Tracker(i)]; i < members && ever || i >= members && !asFirst {
+			t.Errorf("newcomers went to %v", first)
+		}
+	}
+}

@@ -35,6 +35,7 @@ type Need struct {
 	Outside bool          // it has yet to reach the mesh: it has no parent, and has had no manifest
 	Calm    bool          // it has parents, and no word to keep fresh
 	Alone   bool          // in a pause, and only a tracker will give it the next promise
+	Stay    bool          // with the tracker that it has, as long as that answers
 	Overdue mesh.Time     // when the next segment is overdue, or Never
 	Renamed mesh.Time     // when the origin named a clock that the viewer has yet to read, or 0
 	Delay   time.Duration // of the stream, if Overdue is known
@@ -109,7 +110,8 @@ func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 	}
 
 	nonce = s.rng.Uint64()
-	if to = s.answerer; !back {
+	answered := s.unanswered == mesh.Never
+	if to = s.answerer; !back && !(need.Stay && answered) {
 		to = s.trackers.take(now, s.tries, need.Wanted)
 	}
 	s.sent, s.unanswered = now, min(s.unanswered, now)
