@@ -34,6 +34,9 @@ type originHost struct {
 // openOrigin starts the broadcaster, or resumes it if this run has had one.
 func (h *host) openOrigin() (s *originHost, err error) {
 	s = &originHost{worker: newWorker(h.run.Now), folder: filepath.Join(h.Data, fmt.Sprint("origin-", h.run.ID, "-", h.Rank))}
+	if err := os.MkdirAll(s.folder, 0o755); err != nil {
+		return nil, err
+	}
 	disks := make([]store.FS, h.Scenario.Members())
 	for i := range disks {
 		if h.Apart > 0 && h.Rank != h.audience()+i {
