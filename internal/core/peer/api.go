@@ -37,8 +37,8 @@ type Config struct {
 	// Upload and Download are the most to use, or 0 for whatever the peer finds
 	// that the link can carry. A negative Upload shares nothing.
 	Upload, Download float64
-	// MostLayers, if not 0, is the viewer's own choice of quality: no more are fetched, from anywhere.
-	MostLayers int
+	// MostKbps, if not 0, is the viewer's own choice of quality: no layer beyond it is fetched, from anywhere.
+	MostKbps int
 
 	// Unshaped says that the driver cannot hold back what its transport adds to the frames, as in a
 	// browser. The peer then keeps to a small Upload by taking fewer layers. Below [Stats.LeastUpload] the driver must leave.

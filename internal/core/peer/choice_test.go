@@ -7,7 +7,7 @@ import (
 
 func TestAViewerFetchesNoMoreLayersThanItHasChosen(t *testing.T) {
 	v := watching(t, ann, bob)
-	v.SetMostLayers(2)
+	v.SetMostKbps(v.twoLayers())
 	v.run(10 * time.Second)
 	before := v.Stats()
 	v.run(12 * time.Second)
@@ -15,7 +15,7 @@ func TestAViewerFetchesNoMoreLayersThanItHasChosen(t *testing.T) {
 	if s := v.Stats(); float64(s.FromPeers-before.FromPeers) > 1.05*float64(s.PlayedBytes-before.PlayedBytes) {
 		t.Errorf("its figures went from %+v to %+v", before, s)
 	}
-	v.SetMostLayers(0)
+	v.SetMostKbps(0)
 	v.run(12 * time.Second)
 	v.wantLately("333")
 	v.wantUnbroken()
@@ -24,10 +24,12 @@ func TestAViewerFetchesNoMoreLayersThanItHasChosen(t *testing.T) {
 func TestAViewerThatKeepsChangingItsMindIsNotHeldBack(t *testing.T) {
 	v := watching(t, ann, bob)
 	v.run(20 * time.Second)
-	for _, most := range []int{1, 0, 2, 0, 1, 0} {
+	for _, most := range []int{1, 0, v.twoLayers(), 0, 1, 0} {
 		v.run(3 * time.Second)
-		v.SetMostLayers(most)
+		v.SetMostKbps(most)
 	}
 	v.run(12 * time.Second)
 	v.wantLately("333")
 }
+
+func (v *viewer) twoLayers() int { return v.show.Format.Ladder[0] + v.show.Format.Ladder[1] }

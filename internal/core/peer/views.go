@@ -13,7 +13,6 @@ import (
 	"layermesh/internal/core/peer/playout"
 	"layermesh/internal/core/peer/quality"
 	"layermesh/internal/core/peer/sharing"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
 
@@ -82,7 +81,7 @@ func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 func (p *Peer) means(now mesh.Time) quality.Means {
 	m := quality.Means{
 		Tide: p.tide.Level(), Tight: p.cover() < admission.TightCover, Speed: p.budget.Goodput() / p.tide.Supply(),
-		Layers: min(p.downlink.Layers(p.window.Format()), p.cfg.MostLayers),
+		Layers: min(p.downlink.Layers(p.window.Format()), p.window.Format().Within(p.cfg.MostKbps)),
 	}
 	if p.cfg.Unshaped {
 		m.Layers = min(m.Layers, p.budget.Layers(p.window.Format()))
@@ -117,7 +116,7 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 		if c := p.tide.Carriers(); !root {
 			l.Carriers, l.Carried = c.Parents, c.Layers
 		}
-		if p.plan.UpToDate() && p.cfg.MostLayers == stream.MaxLayers {
+		if p.plan.UpToDate() && p.cfg.MostKbps == 0 {
 			l.PassOn, l.Reach = p.demand.PassOn(policy.Aim, policy.Upload, p.downlink.Rate())
 		}
 	}

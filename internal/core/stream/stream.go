@@ -104,6 +104,15 @@ func (f Format) Rate(layers int) float64 {
 	return float64(kbps) * mesh.Kbps
 }
 
+// Within returns how many layers a cap in kbit/s allows. The base is within any, and 0 is no cap.
+func (f Format) Within(kbps int) int {
+	layers := MaxLayers
+	for layers > 1 && kbps > 0 && f.Rate(layers) > float64(kbps)*mesh.Kbps {
+		layers--
+	}
+	return layers
+}
+
 // Segment is a manifest with the pieces that it vouches for.
 type Segment struct {
 	*Manifest

@@ -16,7 +16,7 @@ func (v *Viewer) Showing() (s programme.Showing) {
 	return s
 }
 
-// SetMostLayers replaces [peer.Config.MostLayers].
-func (v *Viewer) SetMostLayers(n int) {
-	v.loop.Do(func(mesh.Time) { v.peer.SetMostLayers(n) })
+// SetMostKbps replaces [peer.Config.MostKbps].
+func (v *Viewer) SetMostKbps(kbps int) {
+	v.loop.Do(func(mesh.Time) { v.peer.SetMostKbps(kbps) })
 }

@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/keeper"
+	"layermesh/internal/network/extras"
 	"layermesh/internal/network/node"
 	"layermesh/internal/video/media"
 )
@@ -36,6 +37,7 @@ func (in *intake) Submit(h ledger.Handover) (ledger.Receipt, error) {
 	st, began := in.Status(), node.Now()
 	if len(h.Layers) > 0 {
 		h.Long = media.IsLong(h.Layers[0], st.Format.Segment)
+		h.Extras = extras.Extras{Lines: media.Lines(h.Layers)}.Encode()
 	}
 	got, err := in.Keeper.Submit(h)
 	switch took := node.Now() - began; {

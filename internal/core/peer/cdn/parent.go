@@ -56,7 +56,7 @@ type Viewer struct {
 	Alone    bool // no parent is being heard
 	Queued   bool
 	Started  bool          // it has had a picture
-	Most     int           // layers that it wants, or 0 for all
+	Most     int           // layers that it wants
 	Idle     float64       // bytes a second of upload, if it has children to pass a block on to
 	Download float64       // as its parents' delays show it, or 0 if no limit has been met
 	Lag      time.Duration // the queue that their messages meet

@@ -3,8 +3,6 @@ package cdn
 // The layers above the base.
 
 import (
-	"cmp"
-
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
@@ -50,7 +48,7 @@ func (p *Parent) allowed(f stream.Format, aim int) float64 {
 // A relay gives the rest only in place of a mesh.
 func (p *Parent) goal(v Viewer, slot *serving.Slot) (layers, paid int) {
 	f, aim := slot.Format, p.aim(v, slot.Seq)
-	layers = min(max(p.gauge.layers, aim), len(slot.Sizes), cmp.Or(v.Most, stream.MaxLayers))
+	layers = min(max(p.gauge.layers, aim), len(slot.Sizes), v.Most)
 	allowed := p.allowed(f, aim)
 	for paid = layers; paid > 1 && f.Rate(paid)-f.Rate(aim) > allowed; {
 		paid--

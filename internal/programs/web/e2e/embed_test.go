@@ -153,6 +153,37 @@ func TestEmbeddedInOurPageItWorksByKeyboardAndScreenReader(t *testing.T) {
 	b.hears("StaticText: The broadcast is off air")
 }
 
+func TestEmbeddedTheProgrammeAndTheChoiceOfQualityAreAccessible(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4)
+	o.match("schedule", "Cup final", "--in", "1h")
+	o.match("schedule", "Replay", "--in", "3h")
+	o.playClip()
+	b, desk := open(t, o.link), openDashboard(t, o)
+	b.until(`player.programme && player.state == "off_air"`)
+	b.audit("countdown")
+	b.hears("timer: ", "StaticText: Cup final")
+	b.do(chromedp.EmulateViewport(667, 320, chromedp.EmulateMobile, chromedp.EmulateTouch))
+	b.audit("countdown-sideways")
+	b.insist(coverFits)
+
+	desk.order("Start", "Cup final")
+	desk.awaitPreview("Going out")
+	desk.audit("dashboard")
+	b.watch(1)
+	b.audit("sideways")
+	b.tabTo("quality")
+	b.do(chromedp.KeyEvent(kb.End))
+	b.insist("player.maxKbps == 200")
+	b.hears("combobox: Quality")
+	b.audit("choosing-quality")
+
+	desk.order("End", "Cup final")
+	b.until("player.ended")
+	b.audit("ended-sideways")
+	b.insist(coverFits)
+}
+
 func TestEmbeddedInOurPageItNeedsNothingInline(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 4)

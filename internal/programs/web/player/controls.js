@@ -3,12 +3,14 @@
 // The buttons are the player's own. A browser's keep the keys to themselves once they are clicked, have a
 // timeline of only what is in the video, and fill the screen with the video alone, where no message can be shown.
 
+import { recall, remember } from "./storage.js";
 import { STEP } from "./timeline.js";
 import { draw, write } from "./view.js";
 
 // The buttons go once the pointer has rested for so many ms.
 const LINGER = 3000;
 const VOLUME_STEP = 0.1;
+const VOLUME = "layermesh.volume", MUTED = "layermesh.muted";
 
 export class Controls {
   #player; #ui;
@@ -32,22 +34,24 @@ export class Controls {
     ui.details.onclick = () => this.#toggle(ui.details);
     ui.television.onclick = () => this.#toggle(ui.television) && television.opened();
     ui.start.onclick = () => (stage.focus(), start());
-    ui.unmute.onclick = () => ((video.muted = false), stage.focus());
+    ui.unmute.onclick = () => (this.#setSound(video.volume || 1, false), stage.focus());
+    const volume = parseFloat(recall(VOLUME));
+    [video.volume, video.muted] = [volume >= 0 && volume <= 1 ? volume : 1, recall(MUTED) === "true"];
 
     const pause = () => (player.paused ? player.resume().catch(() => {}) : player.pause()); // the cover says why not
-    const mute = () => (video.muted = !video.muted), fill = () => this.#fillScreen();
+    const mute = () => this.#setSound(video.volume || 1, !video.muted), fill = () => this.#fillScreen();
     ui.pause.onclick = pause;
     ui.mute.onclick = mute;
-    ui.volume.oninput = () => this.#setVolume(ui.volume.valueAsNumber);
+    ui.volume.oninput = () => this.#setSound(ui.volume.valueAsNumber, false);
     ui.captions.onclick = () => captions.next();
     ui.pop.onclick = () => (video.matches(":picture-in-picture") ? document.exitPictureInPicture() : video.requestPictureInPicture()).catch(() => {});
     ui.fill.onclick = fill;
     // One who uses a pointer does not know that a button has the focus, and takes Space for pause.
-    ui.buttons.onclick = ({ detail: clicks }) => clicks && stage.focus();
+    ui.buttons.onclick = ({ detail: clicks, target }) => (clicks && target !== ui.quality ? stage.focus() : undefined);
     // A tap only brings the buttons back.
     video.onclick = (e) => !video.controls && e.pointerType === "mouse" && pause();
     video.ondblclick = () => video.controls || fill();
-    stage.onpointermove = stage.onpointerdown = () => this.#wake();
+    stage.onpointermove = ui.frame.onpointerdown = () => this.#wake();
 
     // Once there has been sound, silence is the viewer's own choice.
     video.onvolumechange = video.onplaying = () => {
@@ -59,8 +63,8 @@ export class Controls {
     /** @type {Record<string, (() => unknown) | undefined>} */
     const keys = {
       k: pause, " ": pause, m: mute, f: fill,
-      arrowup: () => this.#setVolume(video.volume + VOLUME_STEP),
-      arrowdown: () => (video.volume = Math.max(video.volume - VOLUME_STEP, 0)),
+      arrowup: () => this.#setSound(video.volume + VOLUME_STEP, false),
+      arrowdown: () => this.#setSound(video.volume - VOLUME_STEP, video.muted),
       arrowleft: () => (player.behind += STEP),
       arrowright: () => (player.behind -= STEP),
       l: () => player.goLive().catch(() => {}),
@@ -104,7 +108,7 @@ export class Controls {
   #hasOwnUse(node, key) {
     if (!(node instanceof Element) || key === "escape") return false;
     if (node === this.#ui.sharing) return true;
-    return key === " " ? node.matches("button, video[controls], .sheet") : key.startsWith("arrow") && node.matches("input:not(#seek), video[controls], .sheet, .sheet *");
+    return key === " " ? node.matches("button, select, video[controls], .sheet") : key.startsWith("arrow") && node.matches("input:not(#seek), select, video[controls], .sheet, .sheet *");
   }
 
   /** @param {HTMLElement} button */
@@ -115,9 +119,17 @@ export class Controls {
     return open;
   }
 
-  /** @param {number} volume */
-  #setVolume(volume) {
-    Object.assign(this.#ui.video, { volume: Math.min(volume, 1), muted: false });
+  /**
+   * Only what the viewer chooses is remembered, and not the silence that a browser or a site asks for.
+   * No volume at all counts as muted, so that the next visit offers to turn the sound on.
+   * @param {number} volume
+   * @param {boolean} muted
+   */
+  #setSound(volume, muted) {
+    const { video } = this.#ui, was = video.muted;
+    remember(VOLUME, (video.volume = Math.min(Math.max(Math.round(100 * volume) / 100, 0), 1)));
+    video.muted = muted || !video.volume;
+    if (video.muted !== was) remember(MUTED, video.muted);
   }
 
   // An iPhone fills its screen with nothing but a video.

@@ -47,6 +47,14 @@ export interface Shown extends Segment {
   reason: "" | "late" | "undecodable" | "no_video" | "unwatched";
 }
 
+/** What some number of layers gives. */
+export interface Quality {
+  /** The picture's shorter side, or 0 if that is not known. */
+  lines: number;
+  /** The rate of that layer and all below it. */
+  kbps: number;
+}
+
 export interface Match {
   id: number;
   /** Plain text, as the operator typed it. It is empty for what was on air before the first match was scheduled. */
@@ -78,6 +86,8 @@ export interface LayermeshEventMap {
   "layermesh:replayed": CustomEvent<Segment>;
   /** A deadline has come with no word of whether a segment was made for it. `due_ms` is on the origin's clock. */
   "layermesh:missed": CustomEvent<{ due_ms: number }>;
+  /** When `maxKbps` or `qualities` changes, whoever changed it. */
+  "layermesh:quality": CustomEvent<{ maxKbps: number; qualities: Quality[] }>;
   /** When `uploadLimit` changes, whoever changed it. */
   "layermesh:sharing": CustomEvent<{ limit: number | null }>;
 }
@@ -100,6 +110,10 @@ export class LayermeshPlayer extends HTMLElement {
   set sharing(answer: "ask" | "on" | "off" | number);
   /** What is shared now, in Mbps: 0 for nothing, Infinity for no limit, and null while nobody has answered, which also shares nothing. */
   readonly uploadLimit: number | null;
+  /** The viewer's cap on quality, or Infinity for automatic. The base is fetched under any. Setting it is remembered, as the viewer's own choice is. */
+  maxKbps: number;
+  /** The broadcast's, lowest first, once it has played some. */
+  readonly qualities: Quality[];
 
   readonly state: State;
   /** The word or two on the bar, such as "Live", "Paused" or "Off air". */
@@ -131,7 +145,7 @@ export class LayermeshPlayer extends HTMLElement {
 
   /** Joins if need be, and resolves when the picture moves. It starts muted if the browser insists. */
   play(): Promise<void>;
-  /** Holds the picture. It stays in the mesh, and `play()` returns to live, unless this was a replay. */
+  /** Holds the picture. Unless it shares, it leaves the mesh after 10 s. `play()` returns to live, unless this was a replay. */
   pause(): void;
   /** Is `play()`, but goes on from where the live picture was paused, as the player's own button does. */
   resume(): Promise<void>;

@@ -16,6 +16,7 @@ import { clearTimeout, now, setTimeout, sleep, startWorker } from "./timers.js";
  * @typedef {object} Host What the peer needs of the element.
  * @property {() => number} lead
  * @property {() => number} upload
+ * @property {() => number} mostKbps
  * @property {() => void} delayed The download has failed, or is slow.
  * @property {(playing: boolean) => void} prelude Segments are being played with no peer, or no longer are.
  * @property {() => void} changed The peer's state has.
@@ -189,7 +190,7 @@ export async function join(link, player, signal) {
   const adopt = (/** @type {string} */ token) => signal.aborted || running?.adopt(token);
   return new Promise((resolve, reject) => {
     globals.layermeshHost = {
-      link, tracker: skimmed?.trackerIndex, lead: player.lead(), waited: now() - began, kind: Experience.kind(),
+      link, tracker: skimmed?.trackerIndex, lead: player.lead(), mostKbps: player.mostKbps(), waited: now() - began, kind: Experience.kind(),
       seed: early?.finish(), prelude: () => played?.(), download: downloadRate(),
       upload: Math.min(player.upload(), 0), // a peer given a limit at birth would take it for what the link can carry
       /** @param {GoPeer} peer */

@@ -1,7 +1,8 @@
 // The segments that this tab was last handed, which are all that a viewer can rewind to without a relay or a CDN.
 
 // It keeps so many seconds, unless that is more bytes than a phone can spare.
-const KEPT = 120, MOST_BYTES = 100e6;
+export const KEPT = 120;
+const MOST_BYTES = 100e6;
 // What came before a break of so many seconds is of another half, or another match.
 const LONG_BREAK = 600;
 

@@ -10,6 +10,7 @@ const OWN = {
   downloading: ["queued", "Loading", "The player has not finished downloading", "If your internet is working, keep this open, and it will play as soon as it can."],
   unreached: ["queued", "No signal", "The broadcast is not reaching you", "If your internet is working, keep this open, and it will play as soon as it can."],
   base_only: ["base_only", "Basic quality"],
+  resting: ["playing", "Paused"],
   undecodable: ["waiting", "No picture", "This browser cannot decode the picture", "Try another browser."],
   late: ["waiting", "No picture", "This device is not keeping up", "Close other tabs or programs, and it will play by itself."],
   no_video: ["no_video", "No video", "This broadcast has no picture", "It carries test data, which this page is receiving."],
@@ -24,6 +25,9 @@ const OWN = {
 };
 
 /** @typedef {keyof typeof OWN} Own */
+
+/** @type {Partial<Record<Own, string>>} */
+const REASONS = { downloading: "no_signal", unreached: "no_signal", resting: "resting" };
 
 // So many skips in a row are more than a hiccup, and get an explanation.
 const SKIPS_EXPLAINED = 3;
@@ -66,7 +70,7 @@ export class Status {
     let said = peer && this.#describeBroadcast(peer);
     if (said && said.state !== "joining") this.prelude = false;
     if (this.prelude && this.#skips < SKIPS_EXPLAINED) said = own(this.#fault === "no_video" ? "no_video" : "base_only", "base_only");
-    if (!said) return own(this.standing, OWN[this.standing][0] === "queued" ? "no_signal" : "");
+    if (!said) return own(this.standing, REASONS[this.standing]);
     if (!paused || said.obstacle || said.state === "no_video") return said;
     return said.heading ? { ...said, advice: "The player is paused. Press play, and it will start when it can." } : { ...said, label: "Paused" };
   }

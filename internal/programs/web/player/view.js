@@ -82,6 +82,7 @@ const stage = () => h("div", { id: "stage", tabindex: -1 },
     h("input", { id: "volume", type: "range", max: 1, step: 0.05, "aria-label": "Volume" }),
     h("span"),
     draw(h("button", { id: "captions" }), "Captions"),
+    h("div", { id: "picker", hidden }, h("span", { id: "picked", "aria-hidden": true }), h("select", { id: "quality", title: "Quality", "aria-label": "Quality" })),
     draw(h("button", { id: "pop" }), "Picture in picture"),
     h("button", { id: "fill" })),
   h("p", { id: "warning", role: "alert" }));

@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/diary"
+	"layermesh/internal/network/extras"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
@@ -36,7 +37,7 @@ func main() {
 	cfg := peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read, Unshaped: true, Lead: seconds(host.Get("lead"))}
 	seen := diary.New(node.Now() - seconds(host.Get("waited")))
 	seen.Describe(host.Get("kind").Index(0).String(), host.Get("kind").Index(1).String())
-	cfg.Clock, cfg.Diary = new(clock.Clock), seen
+	cfg.Clock, cfg.Diary, cfg.MostKbps = new(clock.Clock), seen, host.Get("mostKbps").Int()
 	if early := host.Get("tracker"); !early.IsUndefined() {
 		cfg.FirstTracker = mesh.Tracker(early.Int())
 	}
@@ -49,19 +50,20 @@ func main() {
 	}
 	var teller explain.Teller
 	host.Call("joined", map[string]any{
-		"name":      link.Stream.Name,
-		"tickets":   tickets,
-		"recall":    recallers(v.Recaller(seen.Fetched)),
-		"diary":     entries(seen),
-		"hls":       js.FuncOf(func(js.Value, []js.Value) any { return v.HLS() }),
-		"affords":   js.FuncOf(func(_ js.Value, args []js.Value) any { return args[0].Float() >= v.Stats().LeastUpload }),
-		"stats":     js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
-		"showing":   js.FuncOf(func(js.Value, []js.Value) any { return showing(v.Showing()) }),
-		"explain":   js.FuncOf(func(_ js.Value, args []js.Value) any { return tell(&teller, v, args[0]) }),
-		"setUpload": js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetUpload(args[0].Float()); return nil }),
-		"setLead":   js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetLead(seconds(args[0])); return nil }),
-		"adopt":     js.FuncOf(func(_ js.Value, args []js.Value) any { v.Adopt(cfg.FirstTracker, args[0].String()); return nil }),
-		"leave":     js.FuncOf(func(js.Value, []js.Value) any { v.Leave(); return nil }),
+		"name":        link.Stream.Name,
+		"tickets":     tickets,
+		"recall":      recallers(v.Recaller(seen.Fetched)),
+		"diary":       entries(seen),
+		"hls":         js.FuncOf(func(js.Value, []js.Value) any { return v.HLS() }),
+		"affords":     js.FuncOf(func(_ js.Value, args []js.Value) any { return args[0].Float() >= v.Stats().LeastUpload }),
+		"stats":       js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
+		"showing":     js.FuncOf(func(js.Value, []js.Value) any { return showing(v.Showing()) }),
+		"explain":     js.FuncOf(func(_ js.Value, args []js.Value) any { return tell(&teller, v, args[0]) }),
+		"setUpload":   js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetUpload(args[0].Float()); return nil }),
+		"setMostKbps": js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetMostKbps(args[0].Int()); return nil }),
+		"setLead":     js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetLead(seconds(args[0])); return nil }),
+		"adopt":       js.FuncOf(func(_ js.Value, args []js.Value) any { v.Adopt(cfg.FirstTracker, args[0].String()); return nil }),
+		"leave":       js.FuncOf(func(js.Value, []js.Value) any { v.Leave(); return nil }),
 	})
 	select {}
 }
@@ -130,10 +132,20 @@ func (p player) Play(now mesh.Time, play peer.Play) {
 	segment := describe(play.Seq, play.Segment, play.Layers)
 	if play.Layers > 0 {
 		segment["doubt"] = (p.clock.Latest(now) - p.clock.Earliest(now)).Seconds()
+		segment["qualities"] = qualities(play.Segment.Heading)
 		// The page counts from when it is called, which in a busy tab can be long after now.
 		segment["left"] = (play.Left - (node.Now() - now)).Seconds()
 	}
 	host.Call("play", segment)
+}
+
+// qualities returns the picture that each number of layers gives, and what it takes.
+func qualities(h stream.Heading) (all []any) {
+	lines := append(extras.Decode(h.Extras).Lines, make([]int, stream.MaxLayers)...)
+	for j := range h.Format.Ladder {
+		all = append(all, map[string]any{"lines": lines[j], "kbps": h.Format.Rate(j+1) / mesh.Kbps})
+	}
+	return all
 }
 
 // describe returns the lowest layers of a segment as the page takes them.

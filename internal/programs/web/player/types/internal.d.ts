@@ -4,12 +4,14 @@ type Player = import("../layermesh-player.js").LayermeshPlayer;
 type PlayerState = import("../layermesh-player.js").State;
 type PlayerStats = import("../layermesh-player.js").Stats;
 type Programme = import("../layermesh-player.js").Programme;
+type Quality = import("../layermesh-player.js").Quality;
 type Fault = import("../layermesh-player.js").Shown["reason"];
 type Bytes = Uint8Array<ArrayBuffer>;
 
 /** The element's nodes, by their ids. */
 type UI = Record<string, HTMLElement> & {
   video: HTMLVideoElement; remote: HTMLVideoElement; sharing: HTMLSelectElement; address: HTMLInputElement; volume: HTMLInputElement;
+  quality: HTMLSelectElement;
 };
 
 /** What the viewer is told. A heading means that there is no picture to show. A warning goes over whatever is shown. */
@@ -45,6 +47,7 @@ interface GoPeer {
   showing(): Showing | null;
   affords(limit: number): boolean;
   setUpload(limit: number): void;
+  setMostKbps(kbps: number): void;
   setLead(seconds: number): void;
   adopt(token: string): void;
   leave(): void;
@@ -55,7 +58,7 @@ interface Peer extends Omit<GoPeer, "explain"> { explain(dark: boolean): Explana
 
 /** A segment as the peer hands it over, due in so many seconds, or later by up to its doubt. A skip has no layers, and only its number. */
 interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; doubt?: number; base: Bytes; top: Bytes }
-interface DueSegment extends Handed { due: number }
+interface DueSegment extends Handed { due: number; qualities?: Quality[] }
 interface Outcome extends DueSegment { reason: Fault }
 
 /** Where a segment is in the video, how long its longest picture lasts, and when it is due. */
