@@ -1,6 +1,6 @@
 package rtc
 
-// pion answers and keeps whatever the far end calls for. Each connection has an account of that,
+// ICE, DTLS and SCTP answer and keep whatever the far end calls for. Each connection has an account of that,
 // and all of a stack's draw on one budget, which in a shortage is shared by source.
 
 import (
@@ -27,7 +27,7 @@ const (
 	leastUnearned = 10 * grant
 	leastSaved    = 100 * grant
 
-	// mostHeld is all that an honest connection could have waiting, in either direction.
+	// mostHeld is all that an honest connection could have waiting, in both directions.
 	mostHeld = 6 << 20
 	// mostHeldByAll is a second of a gigabit.
 	mostHeldByAll = 128 << 20
@@ -53,7 +53,7 @@ type account struct {
 	source mesh.Source // 0 until ICE has found the far end
 	credit int
 	held   int
-	toSend int // of that
+	closed bool
 }
 
 func newBudget(upload float64) *budget {
@@ -79,7 +79,7 @@ func (a *account) close() {
 
 func (b *budget) remove(a *account) {
 	delete(b.holders, a)
-	b.held, a.held = b.held-a.held, 0
+	b.held, a.held, a.closed = b.held-a.held, 0, true
 }
 
 func (a *account) locate(source mesh.Source) {
@@ -116,28 +116,15 @@ func (a *account) afford(bytes int) bool {
 	return true
 }
 
-// hold changes the memory that is put down to the connection, and reports whether it may go on.
-func (a *account) hold(bytes int) bool {
-	a.budget.mu.Lock()
-	defer a.budget.mu.Unlock()
-	return a.change(bytes)
-}
-
-// holdToSend sets how much of that is for what waits to leave.
-func (a *account) holdToSend(bytes int) {
-	a.budget.mu.Lock()
-	defer a.budget.mu.Unlock()
-	more := bytes - a.toSend
-	a.toSend = bytes
-	a.change(more)
-}
-
-func (a *account) change(bytes int) bool {
+// hold sets the memory that is put down to the connection. It ends any connection that may not go on.
+func (a *account) hold(bytes int) {
 	b := a.budget
-	if _, open := b.holders[a]; !open {
-		return false
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if a.closed {
+		return
 	}
-	if a.held, b.held = a.held+bytes, b.held+bytes; max(a.toSend, a.held-a.toSend) > mostHeld {
+	if a.held, b.held = bytes, b.held+bytes-a.held; bytes > mostHeld {
 		b.remove(a)
 		a.end()
 	}
@@ -146,8 +133,6 @@ func (a *account) change(bytes int) bool {
 		b.remove(worst)
 		worst.end()
 	}
-	_, open := b.holders[a]
-	return open
 }
 
 // worst returns the connection that holds most, of the source that holds most.

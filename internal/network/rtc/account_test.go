@@ -2,13 +2,13 @@ package rtc
 
 import (
 	"fmt"
-	"io"
 	"net"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/network/sctp"
 	"layermesh/internal/network/transport"
 )
 
@@ -59,7 +59,6 @@ func (s *scripted) Read(b []byte) (int, error) {
 
 func TestAnEndlessDTLSHandshakeIsNotTaken(t *testing.T) {
 	packet := make([]byte, 1000)
-	packet[0], packet[recordHeader] = applicationData, handshakeRecord // behind an empty record of another kind
 	r, taken := &records{Conn: &scripted{packet: packet, left: 10_000}}, 0
 	for n, _, err := r.ReadFrom(packet); err == nil; n, _, err = r.ReadFrom(packet) {
 		taken += n
@@ -69,52 +68,37 @@ func TestAnEndlessDTLSHandshakeIsNotTaken(t *testing.T) {
 	}
 }
 
-func TestARequestForMoreStreamsIsLostAndOneToCloseALaneEndsTheConnection(t *testing.T) {
-	const addStreams = 17
-	for request, want := range map[byte]error{addStreams: net.ErrClosed, closeStreams: io.EOF} {
-		packet := append(make([]byte, sctpHeader), intruderChunk(chunkReset, 0, []byte{0, request, 0, 4})...)
-		s := &screen{Conn: &scripted{packet: packet, left: 1}, account: newBudget(0).open(false, func() {})}
-		if _, err := s.Read(make([]byte, maxPacket)); err != want {
-			t.Errorf("request %d: %v, want %v", request, err, want)
-		}
-	}
-}
-
 func TestWhatIsNeverAcknowledgedIsCountedByTheMessage(t *testing.T) {
 	ended := false
-	s := &screen{account: newBudget(0).open(false, func() { ended = true })}
-	for n := range 256 << 10 { // of one byte each
-		s.queued(1, n)
+	l := &link{mux: &mux{writer: newWriter(nil)}, sctp: sctp.New(longestRecord, 0), account: newBudget(0).open(false, func() { ended = true })}
+	for range 256 << 10 {
+		l.Send(transport.Control, []byte{1})
 	}
 	if !ended {
 		t.Error("the connection goes on")
 	}
 }
 
-// Each lost packet holds up a full window of blocks, on a connection that outlasts numbers of 16 bits.
+// The path loses packets, each of which holds up a full window of blocks.
 func TestAnHonestParentIsNeverTakenToHoldTooMuch(t *testing.T) {
-	const blockLen, partLen = 16_800, 1120
-	var i intruder
-	s := &screen{account: newBudget(0).open(false, func() { t.Fatal("the connection was ended") })}
-	pass := func(blocks, parts int) {
+	w := newWorld(t)
+	p, ann, bob := newPath(t, w, 0)
+	ann.meet(bob, w.tracker.addr)
+	p.loss.Store(1)
+	const blockLen, blocks = 16_800, 2 * wire.MaxFrame / 16_800 * 9 / 10
+	for range 3 {
 		for range blocks {
-			for range parts {
-				s.inspect(append(make([]byte, sctpHeader), i.data(0, 1, i.messages, 53, make([]byte, partLen))...))
-			}
-			i.messages++
+			ann.send(bob.addr, block(blockLen))
 		}
 		for range blocks {
-			s.taken(transport.Bulk)
+			bob.want("frame", ann.addr)
 		}
+		ann.chat(bob)
 	}
-	for range 10 {
-		pass(wire.MaxFrame/blockLen, blockLen/partLen)
-	}
-	for range 1 << 16 {
-		pass(1, 1)
-	}
-	if s.account.held > blockLen {
-		t.Errorf("when all has been read, %d bytes are still put down to it", s.account.held)
+	bob.stack.budget.mu.Lock()
+	defer bob.stack.budget.mu.Unlock()
+	if held := bob.stack.budget.held; held > blockLen {
+		t.Errorf("when all has been read, %d bytes are still put down to it", held)
 	}
 }
 
@@ -149,114 +133,38 @@ func TestAnHonestConnectionOutlastsABusyReader(t *testing.T) {
 	}
 }
 
-func TestMessagesThatPionKeepsAfterTheyAreReadStillCount(t *testing.T) {
-	var i intruder
-	ended := false
-	s := &screen{account: newBudget(0).open(false, func() { ended = true })}
-	arrive := func(parts int) {
-		for range parts {
-			s.inspect(append(make([]byte, sctpHeader), i.data(0, 1, i.messages, 53, make([]byte, 1100))...))
-		}
-		i.messages++
-	}
-	for range mostWaiting {
-		arrive(1)
-	}
-	for range mostWaiting {
-		s.taken(transport.Bulk)
-	}
-	for range mostWaiting - 1 {
-		arrive(50)
-		s.taken(transport.Bulk)
-	}
-	if !ended {
-		t.Error("the connection goes on")
-	}
-}
-
-// tally is a connection that counts the packets written to it.
-type tally struct {
-	net.Conn
-	packets int
-}
-
-func (c *tally) Write(b []byte) (int, error) {
-	c.packets++
-	return len(b), nil
-}
-
-// A second of video is in flight when the path is cut, and is sent again at each timeout until ICE would give up.
+// A second of video is on its way when the path is cut.
 func TestAConnectionInUseCanAffordToRepairACut(t *testing.T) {
-	const aSecond, timeouts = 250, 7 // packets
-	var i intruder
-	path := &tally{}
-	s := &screen{Conn: path, account: newBudget(0).open(false, func() {})}
-	send := func(packets int) {
-		for range packets {
-			s.Write(append(make([]byte, sctpHeader), i.data(0, 1, 0, 53, make([]byte, 1100))...))
+	const aSecond = 64 // slices
+	w := newWorld(t)
+	p, ann, bob := newPath(t, w, 0)
+	ann.meet(bob, w.tracker.addr)
+	for _, loss := range []int64{0, 0, 100} {
+		p.loss.Store(loss)
+		for range aSecond {
+			ann.send(bob.addr, block(4400))
 		}
-	}
-	send(10 * aSecond)
-	path.packets = 0
-	for range timeouts {
-		i.tsn -= aSecond
-		send(aSecond)
-	}
-	if lost := timeouts*aSecond - path.packets; lost > 0 {
-		t.Errorf("%d resends did not leave", lost)
+		time.Sleep(time.Duration(loss) * 10 * time.Millisecond)
+		p.loss.Store(0)
+		mended := time.Now()
+		for range aSecond {
+			bob.want("frame", ann.addr)
+		}
+		if took := time.Since(mended); took > 5*time.Second { // unearned, it would take 11
+			t.Errorf("it took %v", took)
+		}
 	}
 }
 
 // A short replay of a handshake's last message draws the whole flight that answered it.
 func TestFlightsOfADTLSHandshakeMustBeAfforded(t *testing.T) {
-	path, flight, began := &tally{}, make([]byte, 1000), time.Now()
+	sent, flight, began := 0, make([]byte, 1000), time.Now()
 	flight[0] = handshakeRecord
-	r := &records{Conn: path, account: newBudget(0).open(false, func() {})}
+	r := &records{write: func(b []byte) { sent += len(b) }, account: newBudget(0).open(false, func() {})}
 	for range 10_000 {
 		r.WriteTo(flight, nil)
 	}
-	if sent := path.packets * len(flight); sent == 0 || sent > leastSaved+int(leastUnearned*time.Since(began).Seconds()) {
+	if sent == 0 || sent > leastSaved+int(leastUnearned*time.Since(began).Seconds()) {
 		t.Errorf("%d bytes left", sent)
-	}
-}
-
-func FuzzScreen(f *testing.F) {
-	var i intruder
-	for _, c := range [][]byte{i.data(2, 1, 1, 53, []byte{0}), i.open(2), intruderChunk(chunkAck, 0, []byte{9: 1, 13: 2, 15: 2})} {
-		f.Add(append(make([]byte, sctpHeader), c...))
-	}
-	f.Fuzz(func(t *testing.T, packet []byte) {
-		s := &screen{account: newBudget(0).open(false, func() {})}
-		if s.inspect(packet) != nil {
-			return
-		}
-		held := s.account.held
-		if s.inspect(packet); s.account.held != held {
-			t.Errorf("a packet that was sent again took it from %d to %d", held, s.account.held)
-		}
-	})
-}
-
-func TestABurstOfShortMessagesDoesNotMakeLaterOnesCountForTooMuch(t *testing.T) {
-	var i intruder
-	s := &screen{account: newBudget(0).open(false, func() { t.Error("the connection was ended") })}
-	arrives := func(size int) bool {
-		taken := s.inspect(append(make([]byte, sctpHeader), i.data(firstPart|lastPart, 1, i.messages, 53, make([]byte, size))...)) == nil
-		if taken {
-			i.messages++
-		}
-		return taken
-	}
-	for range 2000 { // while the reader is busy
-		arrives(600)
-	}
-	for range i.messages {
-		s.taken(transport.Bulk)
-	}
-	for range 2000 {
-		if !arrives(4400) {
-			t.Fatal("the next message to be read was lost")
-		}
-		s.taken(transport.Bulk)
 	}
 }

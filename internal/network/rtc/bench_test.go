@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"layermesh/internal/network/transport"
+	"layermesh/internal/network/udp"
 )
 
 const oneWay = 30 * time.Millisecond
@@ -22,6 +23,8 @@ type path struct {
 	ends   [2]atomic.Pointer[Stack]
 	sent   [2]atomic.Int64
 	loss   atomic.Int64 // percent
+	delay  time.Duration
+	lose   atomic.Pointer[func(to int, packet []byte) bool] // if set, it picks more to be lost
 }
 
 type distant struct {
@@ -38,8 +41,8 @@ func (s distant) Connect(offer *transport.Description, ev transport.Events) tran
 	return s.Stack.Connect(offer, ev)
 }
 
-func newPath(b *testing.B, w *world) (p *path, ann, bob *party) {
-	p = &path{}
+func newPath(b testing.TB, w *world, delay time.Duration) (p *path, ann, bob *party) {
+	p = &path{delay: delay}
 	var ends [2]*party
 	for i := range p.fronts {
 		front, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -61,7 +64,7 @@ func newPath(b *testing.B, w *world) (p *path, ann, bob *party) {
 func (p *path) carry(to int) {
 	previous := make(chan struct{})
 	close(previous)
-	for buf := make([]byte, maxPacket); ; {
+	for buf := make([]byte, udp.MaxPacket); ; {
 		n, err := p.fronts[to].Read(buf)
 		if err != nil {
 			return
@@ -69,9 +72,12 @@ func (p *path) carry(to int) {
 		if p.sent[1-to].Add(int64(n + headersIPv4)); rand.Int64N(100) < p.loss.Load() {
 			continue
 		}
+		if lose := p.lose.Load(); lose != nil && (*lose)(to, buf[:n]) {
+			continue
+		}
 		packet, turn, done := bytes.Clone(buf[:n]), previous, make(chan struct{})
 		previous = done
-		time.AfterFunc(oneWay, func() {
+		time.AfterFunc(p.delay, func() {
 			<-turn
 			p.fronts[1-to].WriteToUDPAddrPort(packet, p.ends[to].Load().Addr())
 			close(done)
@@ -84,7 +90,7 @@ func BenchmarkHandshake(b *testing.B) {
 	var took time.Duration
 	var sent [2]int64
 	for b.Loop() {
-		p, ann, bob := newPath(b, w)
+		p, ann, bob := newPath(b, w, oneWay)
 		began := time.Now()
 		ann.dial(bob.addr, w.tracker.addr)
 		ann.want("connected", bob.addr)
@@ -102,7 +108,7 @@ func BenchmarkBlock(b *testing.B) {
 	for _, loss := range []int64{0, 2} {
 		b.Run(fmt.Sprintf("loss=%d%%", loss), func(b *testing.B) {
 			w, f := newWorld(b), block(14*1200)
-			p, ann, bob := newPath(b, w)
+			p, ann, bob := newPath(b, w, oneWay)
 			ann.meet(bob, w.tracker.addr)
 			p.loss.Store(loss)
 			p.sent[0].Store(0)

@@ -12,6 +12,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"layermesh/internal/network/transport"
+	"layermesh/internal/network/udp"
 )
 
 const (
@@ -89,7 +90,7 @@ func (f *finder) reflexive(age time.Duration) []transport.Candidate {
 	for _, server := range f.cfg.ICE {
 		if uri, err := stun.ParseURI(server.URL); err == nil && uri.Proto == stun.ProtoTypeUDP && !uri.IsSecure() {
 			if addr, err := net.ResolveUDPAddr("udp4", net.JoinHostPort(uri.Host, strconv.Itoa(uri.Port))); err == nil {
-				servers = append(servers, unmapped(addr.AddrPort()))
+				servers = append(servers, udp.Unmapped(addr.AddrPort()))
 			}
 		}
 	}

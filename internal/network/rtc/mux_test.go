@@ -29,15 +29,17 @@ func TestProbingAnAddressDoesNotStealIt(t *testing.T) {
 
 func TestASecondHandshakeWithAnAddressDoesNotStealIt(t *testing.T) {
 	m := newMux()
+	m.enrol("first", &link{})
+	m.enrol("second", &link{})
 	first, second := m.open("first", loopback), m.open("second", loopback)
 	first.mayWrite(stun.BindingSuccess, parent)
 	second.mayWrite(stun.BindingSuccess, parent)
-	m.route(packet{[]byte{applicationData, recordHeader: 0}, parent})
+	during := m.route(packet{[]byte{applicationData, recordHeader: 0}, parent})
 	m.route(packet{[]byte{handshakeRecord, recordHeader: 0}, parent})
 	second.Close()
-	m.route(packet{[]byte{applicationData, recordHeader: 0}, parent})
-	if len(first.packets) != 2 || len(second.packets) != 2 {
-		t.Errorf("the first agent got %d packets, and the second %d", len(first.packets), len(second.packets))
+	after := m.route(packet{[]byte{applicationData, recordHeader: 0}, parent})
+	if during != [2]*link{first.link, second.link} || after != [2]*link{nil, first.link} || len(first.packets) != 0 || len(second.packets) != 1 {
+		t.Errorf("data went to %v and then %v; of the handshake, the first agent got %d packets, and the second %d", during, after, len(first.packets), len(second.packets))
 	}
 }
 
@@ -75,7 +77,7 @@ func TestOffersDrawLessAtAHostThanTheyCost(t *testing.T) {
 	const offers, offerLen = 1000, 150 // of the shortest, with its headers
 	m, b, began, sent := newMux(), newBudget(0), time.Now(), 0
 	for range offers {
-		m.enrol("agent", b.open(false, func() {}))
+		m.enrol("agent", &link{account: b.open(false, func() {})})
 		p := m.open("agent", loopback)
 		for range maxProbes {
 			if p.mayWrite(stun.BindingRequest, parent) {

@@ -1,10 +1,15 @@
 package rtc
 
-import "net"
+import (
+	"bytes"
+	"net"
+	"sync/atomic"
+)
 
 const (
 	// The kinds of DTLS record, and the length of a record's header, which ends with that of the rest.
 	changeCipher    = 20
+	alertRecord     = 21
 	handshakeRecord = 22
 	applicationData = 23
 	recordHeader    = 13
@@ -12,12 +17,16 @@ const (
 	mostHandshake = 64 << 10
 )
 
-// records stands between ICE and DTLS, as a net.PacketConn. It bounds the handshake that
+// records carries a DTLS handshake for pion, as a net.PacketConn. It bounds what
 // the far end may send, and what that may draw.
 type records struct {
-	net.Conn
+	net.Conn               // from which it reads
+	write     func([]byte) // which loses what it cannot send: the agent says when the path is gone for good
 	account   *account
 	handshake int // bytes taken
+
+	last   atomic.Pointer[[]byte] // packet to be written
+	gagged atomic.Bool
 }
 
 func (r *records) ReadFrom(b []byte) (int, net.Addr, error) {
@@ -26,12 +35,6 @@ func (r *records) ReadFrom(b []byte) (int, net.Addr, error) {
 		if err != nil {
 			return 0, nil, err
 		}
-		if n > maxPacket { // which only TURN could bring
-			continue
-		}
-		if !hasHandshake(b[:n]) {
-			return n, nil, nil
-		}
 		if r.handshake+n <= mostHandshake {
 			r.handshake += n
 			return n, nil, nil
@@ -39,21 +42,27 @@ func (r *records) ReadFrom(b []byte) (int, net.Addr, error) {
 	}
 }
 
-// WriteTo treats every failure as a lost packet. The agent says when the path is gone for good.
 func (r *records) WriteTo(b []byte, _ net.Addr) (int, error) {
-	if b[0] == applicationData || r.account.afford(len(b)+headersIPv4) { // data has been paid for above
-		_, _ = r.Write(b)
+	if !r.gagged.Load() {
+		r.last.Store(new(bytes.Clone(b)))
+		r.repeat()
 	}
 	return len(b), nil
 }
 
-// hasHandshake reports whether any of a packet's records is part of one.
-func hasHandshake(packet []byte) bool {
-	for len(packet) >= recordHeader {
-		if packet[0] == handshakeRecord || packet[0] == changeCipher {
-			return true
-		}
-		packet = packet[min(len(packet), recordHeader+int(be.Uint16(packet[recordHeader-2:]))):]
+// gag loses all that pion writes from now on. It would number its records as the [link] does, and no number may be used twice.
+func (r *records) gag() { r.gagged.Store(true) }
+
+// repeat sends the last packet.
+func (r *records) repeat() {
+	if last := r.last.Load(); last != nil && r.account.afford(len(*last)+headersIPv4) {
+		r.write(*last)
 	}
-	return false
+}
+
+func recordLen(header []byte) int { return recordHeader + int(be.Uint16(header[recordHeader-2:])) }
+
+// isProtected reports whether a packet begins with a record that only follows a handshake.
+func isProtected(packet []byte) bool {
+	return len(packet) >= recordHeader && (packet[0] == applicationData || packet[0] == alertRecord && be.Uint16(packet[3:]) == epoch)
 }

@@ -1,4 +1,4 @@
-// Package rtc is the native [transport.Stack]: WebRTC data channels from pion,
+// Package rtc is the native [transport.Stack]: WebRTC data channels,
 // all on one UDP port, and WebSockets to and from trackers.
 package rtc
 
@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"io"
 	"math/big"
-	"net"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -22,13 +21,10 @@ import (
 	"github.com/pion/dtls/v3"
 	"github.com/pion/ice/v4"
 	"github.com/pion/logging"
-	"github.com/pion/sctp"
 	"github.com/pion/stun/v4"
 	"github.com/pion/transport/v5/stdnet"
 
-	"layermesh/internal/core/wire"
 	"layermesh/internal/network/streamlink"
-	"layermesh/internal/network/transport"
 )
 
 const (
@@ -42,18 +38,8 @@ const (
 	// waiting for a picture, so only TURN, which costs the broadcaster, waits.
 	relayWait = time.Second
 
-	// A block has seconds to live, so a lost packet cannot wait out SCTP's usual
-	// timeouts, which start at a second and grow to a minute.
-	leastRetransmit = 300 * time.Millisecond
-	mostRetransmit  = 3 * time.Second
-	// leastWindow lets an ordinary block leave in one flight. The mesh paces its
-	// own upload over all its links; one of them is too quiet for SCTP to judge.
-	leastWindow = 18_000
-
-	// sctpMTU keeps a packet within 1,280 bytes, through TURN too.
-	sctpMTU = 1191
-	// weighEvery is how soon a connection that has fallen quiet stops answering for what it had queued.
-	weighEvery = 5 * time.Second
+	// flightTimeout is how soon a part of the DTLS handshake is first sent again. It is usually a second.
+	flightTimeout = 300 * time.Millisecond
 
 	// drainWait is how long a closing pipe waits for its last words to leave.
 	drainWait = 500 * time.Millisecond
@@ -161,25 +147,10 @@ func (s *Stack) dtlsOptions() []dtls.Option {
 		dtls.WithLoggerFactory(quiet),
 		dtls.WithCertificates(s.certificate),
 		dtls.WithInsecureSkipVerify(true), // a certificate is known by its fingerprint
-		// ChaCha20 has no nonce in the packet, which saves 8 bytes in each: 1% of all upload.
-		dtls.WithCipherSuites(dtls.TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256, dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256),
+		dtls.WithCipherSuites(chaCha, aesGCM),
 		// No media is sent, but a browser expects to agree on how it would be.
 		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_256_GCM, dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
-		dtls.WithFlightInterval(leastRetransmit),
-	}
-}
-
-func sctpOptions(under net.Conn) []sctp.ClientOption {
-	return []sctp.ClientOption{
-		sctp.WithLoggerFactory(quiet),
-		sctp.WithNetConn(under),
-		sctp.WithMTU(sctpMTU),
-		sctp.WithRTOMin(float64(leastRetransmit.Milliseconds())),
-		sctp.WithRTOMax(float64(mostRetransmit.Milliseconds())),
-		sctp.WithMinCwnd(leastWindow),
-		sctp.WithMaxMessageSize(transport.MaxMessage),
-		sctp.WithMaxReceiveBufferSize(wire.MaxFrame),
-		sctp.WithEnableZeroChecksum(true), // DTLS has a better one
+		dtls.WithFlightInterval(flightTimeout),
 	}
 }
 

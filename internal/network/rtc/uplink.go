@@ -1,6 +1,6 @@
 package rtc
 
-// The mesh paces its blocks, but acknowledgements, keepalives and handshakes leave when pion
+// The mesh paces its blocks, but acknowledgements, keepalives and handshakes leave when the stack
 // says so, and on a slow uplink they are most of what leaves. So a limit is kept here, under
 // all of them. To the mesh it is just a link of that rate.
 
@@ -81,6 +81,22 @@ func (u *uplink) send(packet []byte, ipv4 bool, write func([]byte)) {
 	if len(u.queue) == 1 {
 		u.drain()
 	}
+}
+
+// pass reports whether a packet of this size, headers included, may leave at once. If so, it is counted, and the caller must send it.
+func (u *uplink) pass(size int) bool {
+	if u.rate > 0 {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		now := node.Now()
+		paid := max(u.paid, now-uplinkBurst) + u.cost(size)
+		if len(u.queue) > 0 || paid > now {
+			return false
+		}
+		u.paid = paid
+	}
+	u.sent.Add(int64(size))
+	return true
 }
 
 // drain writes the packets that are paid for, and comes back for the rest. It needs mu.

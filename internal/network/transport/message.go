@@ -55,6 +55,10 @@ func sendFrame(p Pipe, f mesh.Frame) {
 	if p.Buffered(lane) >= maxBuffered[lane] {
 		return
 	}
+	if g, ok := p.(Gatherer); ok && f.Len() <= MaxMessage {
+		g.SendParts(lane, slices.Clone(f.Head), f.Body)
+		return
+	}
 	b := slices.Concat(f.Head, f.Body)
 	if len(b) <= MaxMessage {
 		p.Send(lane, b)

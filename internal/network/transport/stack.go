@@ -3,7 +3,7 @@
 // third, and how frames fit into messages.
 //
 // It does no I/O of its own. A [Stack] supplies data channels and sockets, so
-// the same code runs over pion and over a browser's own WebRTC. Unless it says
+// the same code runs over the native stack and over a browser's own WebRTC. Unless it says
 // otherwise, everything here must be called on the [node.Loop].
 package transport
 
@@ -57,6 +57,12 @@ type Pipe interface {
 	Buffered(lane Lane) int
 	// Close gives the control lane a moment to drain, and frees everything.
 	Close()
+}
+
+// Gatherer is a [Pipe] that needs no copy of a block to put a header before it. A browser's does.
+type Gatherer interface {
+	// SendParts is Send for a message that is head followed by body.
+	SendParts(lane Lane, head, body []byte)
 }
 
 // Conn is a WebRTC connection.

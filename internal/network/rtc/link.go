@@ -1,0 +1,186 @@
+package rtc
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/sctp"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/network/udp"
+)
+
+const (
+	// longestRecord keeps a packet within 1,280 bytes, over IPv6 and through TURN too.
+	longestRecord = 1280 - headersIPv6 - 4
+	// mostEarly bounds the packets that are kept because they have overtaken the end of the handshake.
+	mostEarly = 4
+	// turnQueue bounds the packets that wait for a TURN server's socket.
+	turnQueue = 256
+)
+
+// closeNotify is the alert that ends DTLS.
+var closeNotify = []byte{1, 0}
+
+// link is a connection's path for messages: SCTP in DTLS records. It has no goroutine
+// or timer. Whoever reads a packet takes it all the way to the mesh, and the [writer] sends what that causes.
+type link struct {
+	mux     *mux
+	account *account
+	ev      transport.Events
+
+	// telling keeps events in order, and is taken before the loop.
+	telling sync.Mutex
+	opened  bool
+
+	// mu may be taken on the loop.
+	mu    sync.Mutex
+	keys  *keys             // once the handshake is over
+	sctp  *sctp.Association // from then until the end
+	early [][]byte
+	to    netip.AddrPort
+	turn  chan<- []byte // if packets must go that way instead
+
+	place
+}
+
+// scratch is the memory that a reader lends to each link in turn.
+type scratch struct {
+	content  [udp.MaxPacket]byte
+	messages []sctp.Message
+}
+
+// steer says where packets are to go.
+func (l *link) steer(to netip.AddrPort, turn chan<- []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.to, l.turn = to, turn
+}
+
+// start begins SCTP. Channels that are agreed in advance are just its streams.
+func (l *link) start(k *keys) {
+	l.mu.Lock()
+	early := l.early
+	l.keys, l.sctp, l.early = k, sctp.New(longestRecord-k.overhead(), rand.Uint64()), nil
+	l.mu.Unlock()
+	for _, packet := range early {
+		l.receive(steady(), packet, new(scratch))
+	}
+	l.mux.writer.want(l)
+}
+
+// receive takes a packet that [isProtected]. It must be called off the loop.
+func (l *link) receive(now mesh.Time, packet []byte, s *scratch) {
+	l.telling.Lock()
+	defer l.telling.Unlock()
+	open, err := l.take(now, packet, s)
+	if open && !l.opened {
+		l.opened = true
+		l.ev.Opened()
+	}
+	for _, m := range s.messages {
+		l.ev.Message(transport.Lane(m.Stream), m.Data)
+	}
+	clear(s.messages)
+	if s.messages = s.messages[:0]; err != nil {
+		l.account.end()
+	}
+}
+
+func (l *link) take(now mesh.Time, packet []byte, s *scratch) (open bool, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.keys == nil && len(l.early) < mostEarly {
+		l.early = append(l.early, bytes.Clone(packet))
+	}
+	for l.sctp != nil && isProtected(packet) {
+		record := packet[:min(len(packet), recordLen(packet))]
+		content, genuine := l.keys.open(s.content[:], record)
+		if packet = packet[len(record):]; !genuine {
+			break
+		}
+		if err = io.EOF; record[0] == applicationData {
+			s.messages, err = l.sctp.Receive(now, content, s.messages)
+		}
+		if open = l.sctp.Established(); err != nil {
+			l.sctp = nil
+			break
+		}
+		l.account.earn((len(record)+headersIPv4)/arrivalsPart, mostByArrivals)
+		l.changed()
+	}
+	return open, err
+}
+
+// changed follows anything that may have given SCTP more to hold or to send. It needs mu.
+func (l *link) changed() {
+	l.account.hold(l.sctp.Held())
+	l.mux.writer.want(l)
+}
+
+func (l *link) Send(lane transport.Lane, msg []byte) { l.SendParts(lane, nil, msg) }
+
+// SendParts implements [transport.Gatherer].
+func (l *link) SendParts(lane transport.Lane, head, body []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sctp != nil {
+		l.sctp.Send(int(lane), head, body)
+		l.changed()
+	}
+}
+
+func (l *link) Buffered(lane transport.Lane) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sctp == nil {
+		return 0
+	}
+	return l.sctp.Buffered(int(lane))
+}
+
+// write adds the packets that are ready to the socket's batch, until that is full. It returns when there may be more.
+func (l *link) write(now mesh.Time) mesh.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sctp == nil {
+		return mesh.Never
+	}
+	for socket := l.mux.socket; !socket.Full(); {
+		buffer := socket.Buffer()
+		packet, fresh := l.sctp.Poll(now, buffer[l.keys.front():l.keys.front()])
+		if packet == nil {
+			return l.sctp.NextWake()
+		}
+		if cost := len(packet) + l.keys.overhead() + headersIPv4; fresh {
+			l.account.earn(cost, mostBySending)
+		} else if !l.account.afford(cost) {
+			continue
+		}
+		switch record := l.keys.seal(buffer, applicationData, packet); {
+		case l.turn != nil:
+			offerTo(l.turn, bytes.Clone(record))
+		case l.mux.uplink.pass(len(record) + headers(l.to.Addr().Is4())):
+			socket.Queue(record, l.to)
+		default:
+			l.mux.write(record, l.to)
+		}
+	}
+	return now
+}
+
+// close frees what the link holds, and returns the packets that tell the far end.
+func (l *link) close() (last [][]byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sctp != nil {
+		last = append(last, l.keys.seal(nil, applicationData, l.sctp.Abort(nil)))
+	}
+	if l.sctp = nil; l.keys != nil {
+		last = append(last, l.keys.seal(nil, alertRecord, closeNotify))
+	}
+	return last
+}

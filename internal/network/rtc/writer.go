@@ -1,0 +1,153 @@
+package rtc
+
+import (
+	"container/heap"
+	"sync"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/udp"
+)
+
+// slack is how late a link's deadline may be met. Most are then met by a flush that had another cause, and need no wake-up.
+const slack = 10 * time.Millisecond
+
+var began = time.Now()
+
+// steady returns the time by which links go. It is cheaper to read than the loop's.
+func steady() mesh.Time { return time.Since(began) }
+
+// writer sends the packets of all a socket's links, in batches. The socket's reader does that itself after each batch that it has
+// read. For what is sent at other times, and for deadlines, the writer has one goroutine and one timer.
+type writer struct {
+	socket *udp.Socket
+	nudge  chan struct{}
+
+	mu     sync.Mutex
+	wanted []*link
+	held   bool // the reader is about to flush
+
+	flushing sync.Mutex
+	spare    []*link
+	due      agenda
+	timer    *time.Timer
+	alarm    mesh.Time // the deadline for which it is set
+}
+
+// place is the writer's part of a link.
+type place struct {
+	wanted bool      // guarded by writer.mu
+	next   mesh.Time // by writer.flushing, as is rank
+	rank   int       // in the agenda, from 1
+}
+
+func newWriter(socket *udp.Socket) *writer {
+	return &writer{socket: socket, nudge: make(chan struct{}, 1), timer: time.NewTimer(mesh.Never), alarm: mesh.Never}
+}
+
+func (w *writer) run(closed <-chan struct{}) {
+	for {
+		select {
+		case <-w.nudge:
+		case <-w.timer.C:
+		case <-closed:
+			return
+		}
+		w.flushing.Lock()
+		w.flush()
+		w.flushing.Unlock()
+	}
+}
+
+// want has a link written soon.
+func (w *writer) want(l *link) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !l.wanted {
+		if l.wanted, w.wanted = true, append(w.wanted, l); !w.held {
+			offerTo(w.nudge, struct{}{})
+		}
+	}
+}
+
+// hold keeps back what is sent, until release.
+func (w *writer) hold(held bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.held = held
+}
+
+func (w *writer) release() {
+	if w.hold(false); !w.flushing.TryLock() {
+		offerTo(w.nudge, struct{}{})
+		return
+	}
+	defer w.flushing.Unlock()
+	w.flush()
+}
+
+// flush needs flushing.
+func (w *writer) flush() {
+	w.mu.Lock()
+	w.wanted, w.spare = w.spare[:0], w.wanted
+	for _, l := range w.spare {
+		l.wanted = false
+	}
+	w.mu.Unlock()
+
+	now := steady()
+	for _, l := range w.spare {
+		w.write(now, l)
+	}
+	for len(w.due) > 0 && w.due[0].next <= now {
+		w.write(now, w.due[0])
+	}
+	clear(w.spare)
+	w.socket.Flush()
+
+	if len(w.due) == 0 {
+		w.alarm = mesh.Never
+		w.timer.Stop()
+	} else if w.due[0].next != w.alarm {
+		w.alarm = w.due[0].next
+		w.timer.Reset(w.alarm - now + slack)
+	}
+}
+
+func (w *writer) write(now mesh.Time, l *link) {
+	for l.next = l.write(now); w.socket.Full(); l.next = l.write(now) {
+		w.socket.Flush() // which may wait, and so must not hold the link, or the loop would wait too
+	}
+	switch {
+	case l.rank == 0 && l.next != mesh.Never:
+		heap.Push(&w.due, l)
+	case l.rank == 0:
+	case l.next == mesh.Never:
+		heap.Remove(&w.due, l.rank-1)
+	default:
+		heap.Fix(&w.due, l.rank-1)
+	}
+}
+
+// agenda is a heap of links by deadline.
+type agenda []*link
+
+func (a agenda) Len() int           { return len(a) }
+func (a agenda) Less(i, j int) bool { return a[i].next < a[j].next }
+
+func (a agenda) Swap(i, j int) {
+	a[i], a[j] = a[j], a[i]
+	a[i].rank, a[j].rank = i+1, j+1
+}
+
+func (a *agenda) Push(l any) {
+	*a = append(*a, l.(*link))
+	l.(*link).rank = len(*a)
+}
+
+func (a *agenda) Pop() any {
+	last := len(*a) - 1
+	l := (*a)[last]
+	(*a)[last], *a, l.rank = nil, (*a)[:last], 0
+	return l
+}

@@ -1,0 +1,235 @@
+// Package sctp is as much of SCTP (RFC 9260) as two reliable, ordered data channels need.
+//
+// An [Association] has no socket, goroutine or clock. Its owner hands it the packets that arrive and asks it for those
+// that should leave, so that one loop can serve thousands. It must run over DTLS, since it trusts each packet to come
+// unchanged from the far end. It does not trust the far end: see [ErrMisuse] and [Association.Held].
+package sctp
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// Streams is how many there are. A message on a lower one leaves before any on a higher that has yet to begin.
+	Streams = 2
+	// MaxMessage is the longest that may be sent or received.
+	MaxMessage = 64 << 10
+
+	// mostChunks bounds those that are kept, in either direction, behind one that is missing.
+	mostChunks = 2048
+	// mostChores bounds a packet's chunks that are not data, since each may draw a packet or a pass over all in flight.
+	mostChores = 3
+	// mostReplies bounds the answers that wait to leave.
+	mostReplies = 2 * mostChores
+
+	// A block has seconds to live, so a lost packet cannot wait out SCTP's usual timeouts, which start at a
+	// second and grow to a minute. The first is for a path whose round trip is not yet known.
+	firstTimeout = 300 * time.Millisecond
+	mostTimeout  = 3 * time.Second
+)
+
+// ErrMisuse says that the far end has used SCTP for more than two reliable, ordered streams.
+var ErrMisuse = errors.New("the far end misuses SCTP")
+
+// Message is one that has arrived whole, and in its turn.
+type Message struct {
+	Stream int
+	Data   []byte
+}
+
+// Association is one end of a connection. Its methods must be called one at a time.
+// It never gives up on a silent far end, which is for ICE to notice.
+type Association struct {
+	mtu      int
+	own, far greeting
+
+	established bool
+	asking      []byte    // the chunk of the handshake that is repeated until it is answered
+	asked       mesh.Time // when it last left
+	tries       int
+	replies     []reply
+
+	in  receiver
+	out sender
+}
+
+// reply is a chunk that leaves in a packet of its own.
+type reply struct {
+	tag   uint32
+	chunk []byte
+}
+
+// New returns an association that begins the handshake, as both ends do in WebRTC.
+// Its packets are at most mtu long, and its tag and first TSN are taken from a random number.
+func New(mtu int, random uint64) *Association {
+	a := &Association{mtu: mtu &^ 3, own: greeting{tag: uint32(random) | 1, window: window, tsn: uint32(random >> 32)}}
+	a.asking = a.own.chunk(chunkInit, nil)
+	a.in.ackAt, a.out = mesh.Never, newSender(a.own.tsn)
+	return a
+}
+
+// Established reports whether the handshake is over.
+func (a *Association) Established() bool { return a.established }
+
+// Send queues a message, which is head followed by body. It keeps both until they are acknowledged.
+func (a *Association) Send(stream int, head, body []byte) {
+	if m := (payload{head, body}); m.len() > 0 && m.len() <= MaxMessage {
+		a.out.queue(stream, m)
+	}
+}
+
+// Buffered returns the bytes that have been queued on a stream, and not yet acknowledged.
+func (a *Association) Buffered(stream int) int { return a.out.streams[stream].buffered }
+
+// Held returns the memory that is taken by unfinished or early messages, which is bounded, and by those
+// that wait to be acknowledged, which the caller must bound.
+func (a *Association) Held() int { return a.in.held() + a.out.held() }
+
+// Receive takes a packet, of which it keeps no part, and appends the messages that it completes.
+// An error ends the association. It is io.EOF if the far end has closed it, or a stream.
+func (a *Association) Receive(now mesh.Time, packet []byte, messages []Message) ([]Message, error) {
+	if len(packet) < commonHeader+chunkHeader {
+		return messages, nil
+	}
+	if first := packet[commonHeader]; be.Uint32(packet[4:]) != a.own.tag && first != chunkInit && first != chunkAbort {
+		return messages, nil
+	}
+	a.in.whole = messages
+	err := a.take(now, packet[commonHeader:])
+	messages, a.in.whole = a.in.whole, nil
+	return messages, err
+}
+
+func (a *Association) take(now mesh.Time, chunks []byte) (err error) {
+	chores, data := 0, false
+	for head, value := range fields(chunks) {
+		switch kind, flags := byte(head>>8), byte(head); {
+		case kind != chunkData && chores == mostChores:
+			err = ErrMisuse
+		case kind != chunkData:
+			chores++
+			err = a.chore(now, kind, value)
+		case a.far.tag != 0: // if the COOKIE ACK was lost, this stands for it
+			a.established, data = true, true
+			err = a.in.take(now, flags, value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if data {
+		return a.in.endPacket(now)
+	}
+	return nil
+}
+
+// chore takes a chunk that has no data.
+func (a *Association) chore(now mesh.Time, kind byte, value []byte) error {
+	switch kind {
+	case chunkInit, chunkInitAck, chunkCookie:
+		return a.greet(now, kind, value)
+	case chunkCookieAck:
+		a.established = a.far.tag != 0
+	case chunkAck:
+		return a.out.acknowledge(now, value)
+	case chunkHeartbeat:
+		a.reply(a.far.tag, appendField(nil, chunkHeartbeatAck<<8, value))
+	case chunkAbort, chunkShutdown:
+		return io.EOF
+	case chunkReset: // a browser may also ask for more streams, and manages without
+		if len(value) >= 2 && be.Uint16(value) == closeStreams {
+			return io.EOF
+		}
+	case chunkInterleaved, chunkSkip, chunkSkipInterleaved:
+		return ErrMisuse
+	}
+	return nil
+}
+
+// greet takes a chunk of the handshake that begins with the far end's greeting. This end's cookie is only that
+// greeting, unsigned: nobody else can return it, and the far end could have said what it liked in the first place.
+func (a *Association) greet(now mesh.Time, kind byte, value []byte) error {
+	far, ok := parseGreeting(value)
+	switch {
+	case !ok, a.in.begun && far.tag != a.far.tag: // a restart would number the messages afresh
+		return ErrMisuse
+	case kind == chunkInit:
+		a.reply(far.tag, a.own.chunk(chunkInitAck, value[:greetingLen]))
+	case kind == chunkCookie:
+		a.adopt(far)
+		a.established = true
+		a.reply(far.tag, appendField(nil, chunkCookieAck<<8, nil))
+	case a.far.tag == 0:
+		for name, cookie := range fields(value[greetingLen:]) {
+			if name == stateCookie {
+				a.adopt(far)
+				a.out.path.sample(now-a.asked, false)
+				a.asking, a.tries = appendField(nil, chunkCookie<<8, cookie), 0
+				return nil
+			}
+		}
+		return ErrMisuse
+	}
+	return nil
+}
+
+func (a *Association) adopt(far greeting) {
+	if far.tag != a.far.tag {
+		a.far, a.in.through, a.out.farWindow = far, far.tsn-1, int64(far.window)
+	}
+}
+
+func (a *Association) reply(tag uint32, chunk []byte) {
+	if tag != 0 && len(a.replies) < mostReplies && commonHeader+len(chunk) <= a.mtu {
+		a.replies = append(a.replies, reply{tag, chunk})
+	}
+}
+
+// Poll builds the next packet that should leave in buffer, or returns nil. Call it until it does, after Send or Receive
+// and at NextWake. A packet is fresh if it has data that has never left before, and it then has no other.
+func (a *Association) Poll(now mesh.Time, buffer []byte) (packet []byte, fresh bool) {
+	packet = appendHeader(buffer[:0], a.far.tag)
+	switch {
+	case len(a.replies) > 0:
+		packet = append(appendHeader(buffer[:0], a.replies[0].tag), a.replies[0].chunk...)
+		a.replies = a.replies[1:]
+	case a.established:
+		a.out.expire(now)
+		need := a.out.need()
+		if a.in.ackAt <= now || a.in.ackAt != mesh.Never && need > 0 && len(packet)+ackLen+need <= a.mtu {
+			packet = a.in.appendAck(packet)
+		}
+		packet, fresh = a.out.fill(now, packet, a.mtu)
+	case a.NextWake() <= now:
+		packet, a.asked = append(packet, a.asking...), now
+		a.tries++
+	}
+	if len(packet) == commonHeader {
+		return nil, false
+	}
+	return withChecksum(packet), fresh
+}
+
+// NextWake returns when Poll may next have a packet, if nothing is sent or received meanwhile.
+func (a *Association) NextWake() mesh.Time {
+	switch {
+	case a.established:
+		return min(a.in.ackAt, a.out.deadline())
+	case a.tries == 0:
+		return 0
+	}
+	return a.asked + backOff(firstTimeout, a.tries-1)
+}
+
+// Abort builds the packet that ends the association.
+func (a *Association) Abort(buffer []byte) []byte {
+	return withChecksum(appendField(appendHeader(buffer[:0], a.far.tag), chunkAbort<<8, appendField(nil, userAbort, nil)))
+}
+
+func backOff(timeout time.Duration, times int) time.Duration {
+	return min(min(timeout, mostTimeout)<<min(times, 10), mostTimeout)
+}

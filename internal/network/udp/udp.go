@@ -1,0 +1,113 @@
+// Package udp reads and writes a socket's packets in batches. On Linux a batch takes one system call, and a run of
+// packets for one address passes through the kernel as one (GSO and GRO). Elsewhere each packet takes a call.
+package udp
+
+import (
+	"net"
+	"net/netip"
+)
+
+const (
+	// MaxPacket is more than any WebRTC stack sends. Longer packets are dropped as they arrive.
+	MaxPacket = 2048
+
+	// socketBuffer holds a burst from every parent at once. The system may grant less.
+	socketBuffer = 4 << 20
+	// A batch is full once it has batchBytes or batchRuns.
+	batchBytes = 128 << 10
+	batchRuns  = 64
+	// The limits of a run are those of the oldest kernels that have GSO.
+	runPackets = 64
+	runBytes   = 65_000
+)
+
+// Socket is a UDP port. One goroutine at a time may call Read, and one Buffer, Queue and Flush.
+// Writes report no errors: a failure is a lost packet, since the network may come back.
+type Socket struct {
+	conn *net.UDPConn
+	system
+
+	out  []byte
+	runs []run
+}
+
+// run is packets for one address that follow each other in a batch. All but the last have the same length.
+type run struct {
+	to         netip.AddrPort
+	start, end int
+	each       int
+}
+
+// Listen opens a port.
+func Listen(address string) (*Socket, error) {
+	conn, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	s := &Socket{conn: conn.(*net.UDPConn), out: make([]byte, 0, batchBytes+MaxPacket)}
+	_, _ = s.conn.SetReadBuffer(socketBuffer), s.conn.SetWriteBuffer(socketBuffer)
+	if err := s.prepare(); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Addr returns the address that the socket is bound to.
+func (s *Socket) Addr() netip.AddrPort { return Unmapped(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
+
+// Close frees the port.
+func (s *Socket) Close() error { return s.conn.Close() }
+
+// Unmapped writes an IPv4 address as one, whatever socket it came by.
+func Unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
+
+// Read waits for packets, and lends each of a batch to take. It fails only once the socket is closed.
+// It reports whether more may be waiting.
+func (s *Socket) Read(take func(packet []byte, from netip.AddrPort)) (more bool, err error) {
+	return s.read(take)
+}
+
+// Write sends one packet at once. It may be called from anywhere.
+func (s *Socket) Write(packet []byte, to netip.AddrPort) {
+	_, _ = s.conn.WriteToUDPAddrPort(packet, to)
+}
+
+// Buffer returns room for the next packet. One that is built there is queued without a copy.
+func (s *Socket) Buffer() []byte { return s.out[len(s.out):] }
+
+// Queue adds a packet to the batch.
+func (s *Socket) Queue(packet []byte, to netip.AddrPort) {
+	start := len(s.out)
+	s.out = append(s.out, packet...)
+	if n := len(s.runs); n > 0 && s.runs[n-1].takes(len(packet), to) {
+		s.runs[n-1].end = len(s.out)
+	} else if len(packet) > 0 {
+		s.runs = append(s.runs, run{to, start, len(s.out), len(packet)})
+	}
+}
+
+// Full reports whether the batch must be flushed before more is queued.
+func (s *Socket) Full() bool { return len(s.out) >= batchBytes || len(s.runs) >= batchRuns }
+
+func (r run) takes(packet int, to netip.AddrPort) bool {
+	n := r.end - r.start
+	return to == r.to && packet <= r.each && n%r.each == 0 && n/r.each < runPackets && n+packet <= runBytes
+}
+
+// Flush sends the batch.
+func (s *Socket) Flush() {
+	if len(s.runs) > 0 {
+		s.write()
+		s.out, s.runs = s.out[:0], s.runs[:0]
+	}
+}
+
+// writeSingly sends a run with a call for each packet, and reports whether the last left.
+func (s *Socket) writeSingly(r run) (left bool) {
+	for ; r.start < r.end; r.start += r.each {
+		_, err := s.conn.WriteToUDPAddrPort(s.out[r.start:min(r.start+r.each, r.end)], r.to)
+		left = err == nil
+	}
+	return left
+}

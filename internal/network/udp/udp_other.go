@@ -1,0 +1,31 @@
+//go:build !linux || plainudp
+
+package udp
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+)
+
+// system has only what package net offers. The tag plainudp lets Linux test it.
+type system struct{ in [MaxPacket + 1]byte }
+
+func (s *Socket) prepare() error { return nil }
+
+func (s *Socket) read(take func([]byte, netip.AddrPort)) (bool, error) {
+	n, from, err := s.conn.ReadFromUDPAddrPort(s.in[:])
+	if errors.Is(err, net.ErrClosed) {
+		return false, err
+	}
+	if err == nil && n > 0 && n <= MaxPacket { // Windows reports an earlier packet's bounce here
+		take(s.in[:n], Unmapped(from))
+	}
+	return true, nil
+}
+
+func (s *Socket) write() {
+	for _, r := range s.runs {
+		s.writeSingly(r)
+	}
+}

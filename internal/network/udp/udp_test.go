@@ -1,0 +1,82 @@
+package udp
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+func listen(t testing.TB, address string) *Socket {
+	s, err := Listen(address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	s.conn.SetDeadline(time.Now().Add(30 * time.Second))
+	return s
+}
+
+func local(s *Socket) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), s.Addr().Port())
+}
+
+// checkBatches sends runs of every shape to two sockets, with packets between them that cannot be sent.
+func checkBatches(t *testing.T, sender *Socket) {
+	receivers := []*Socket{listen(t, "127.0.0.1:0"), listen(t, ":0")}
+	for _, sizes := range [][]int{{1}, {1200, 1200, 1200, 90}, {90, 1200, 1200}, {1200, 90, 90, 1200}, {MaxPacket + 1, 7}, make([]int, 100)} {
+		var owed [2][][]byte
+		for i, r := range receivers {
+			for n, size := range sizes {
+				if sender.Full() {
+					sender.Flush()
+				}
+				packet := bytes.Repeat([]byte{byte(n)}, max(size, 5))
+				if size > MaxPacket {
+					sender.Write(packet, local(r))
+					continue
+				}
+				sender.Queue(append(sender.Buffer(), packet...), local(r))
+				owed[i] = append(owed[i], packet)
+			}
+			for range 2 {
+				sender.Queue([]byte{1}, netip.AddrPortFrom(local(r).Addr(), 0))
+			}
+		}
+		sender.Flush()
+		for i, r := range receivers {
+			for len(owed[i]) > 0 {
+				if _, err := r.Read(func(packet []byte, from netip.AddrPort) {
+					if len(owed[i]) == 0 || !bytes.Equal(packet, owed[i][0]) || from != local(sender) {
+						t.Fatalf("of %v, a packet of %d bytes came from %v", sizes, len(packet), from)
+					}
+					owed[i] = owed[i][1:]
+				}); err != nil {
+					t.Fatalf("of %v, %d never came: %v", sizes, len(owed[i]), err)
+				}
+			}
+		}
+	}
+}
+
+func TestPacketsArriveAsTheyWereQueued(t *testing.T) {
+	checkBatches(t, listen(t, "127.0.0.1:0"))
+	checkBatches(t, listen(t, ":0"))
+}
+
+func TestABatchAllocatesNothing(t *testing.T) {
+	s, left := listen(t, "127.0.0.1:0"), 0
+	to, take := s.Addr(), func([]byte, netip.AddrPort) { left-- }
+	if n := testing.AllocsPerRun(100, func() {
+		for ; left < 8; left++ {
+			s.Queue(s.Buffer()[:1200], to)
+		}
+		for s.Flush(); left > 0; {
+			if _, err := s.Read(take); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}); n > 0 {
+		t.Errorf("it took %v allocations", n)
+	}
+}
