@@ -33,8 +33,8 @@ type Waker interface {
 type Loop struct {
 	mu      sync.Mutex
 	wakers  []Waker
-	timer   *time.Timer
-	alarm   mesh.Time // when timer fires
+	timer   Alarm
+	alarm   mesh.Time // when timer rings
 	stopped bool
 
 	clock struct {
@@ -47,14 +47,18 @@ type Loop struct {
 
 // NewLoop returns a running loop.
 func NewLoop() *Loop {
-	l := &Loop{alarm: mesh.Never}
+	l := &Loop{timer: NewAlarm(), alarm: mesh.Never}
 	l.clock.name = ClockName()
-	l.timer = time.AfterFunc(mesh.Never, func() { l.Do(l.wake) })
+	go func() {
+		for l.timer.Wait() {
+			l.Do(func(mesh.Time) { l.alarm = mesh.Never })
+		}
+	}()
 	return l
 }
 
-// Do runs f on the loop and waits for it, unless the loop has stopped. It must
-// not be called on the loop, and f must not block.
+// Do runs f on the loop, and then any wake-ups that are due, unless the loop has stopped.
+// It must not be called on the loop, and f must not block.
 func (l *Loop) Do(f func(now mesh.Time)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -62,15 +66,23 @@ func (l *Loop) Do(f func(now mesh.Time)) {
 		return
 	}
 	f(l.Now())
+	now, next := l.Now(), l.nextWake()
+	if next <= now {
+		l.wake(now)
+		next = l.nextWake()
+	}
+	if next < l.alarm {
+		l.alarm = min(max(next, now), now+longestNap)
+		l.timer.Set(l.alarm - l.Now())
+	}
+}
+
+func (l *Loop) nextWake() mesh.Time {
 	next := mesh.Never
 	for _, w := range l.wakers {
 		next = min(next, w.NextWake())
 	}
-	if next < l.alarm {
-		now := l.Now()
-		l.alarm = min(max(next, now), now+longestNap)
-		l.timer.Reset(l.alarm - now)
-	}
+	return next
 }
 
 // Now returns the time by the loop's clock, which is [Now] unless it has been set. It may be called from anywhere.
@@ -114,12 +126,11 @@ func (l *Loop) Remove(w Waker) {
 func (l *Loop) Stop() {
 	l.Do(func(mesh.Time) {
 		l.stopped, l.wakers = true, nil
-		l.timer.Stop()
+		l.timer.Close()
 	})
 }
 
 func (l *Loop) wake(now mesh.Time) {
-	l.alarm = mesh.Never
 	for _, w := range l.wakers {
 		if w.NextWake() <= now {
 			w.Wake(now)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/sctp"
@@ -20,6 +21,12 @@ const (
 	mostEarly = 4
 	// turnQueue bounds the packets that wait for a TURN server's socket.
 	turnQueue = 256
+
+	// A far end that has said nothing for keepalive is pinged, and again every pingEvery until silence ends the
+	// connection. The mesh notices a silent neighbour long before that; these only free what it left behind.
+	keepalive = 5 * time.Second
+	pingEvery = 2 * time.Second
+	silence   = 15 * time.Second
 )
 
 // closeNotify is the alert that ends DTLS.
@@ -37,12 +44,13 @@ type link struct {
 	opened  bool
 
 	// mu may be taken on the loop.
-	mu    sync.Mutex
-	keys  *keys             // once the handshake is over
-	sctp  *sctp.Association // from then until the end
-	early [][]byte
-	to    netip.AddrPort
-	turn  chan<- []byte // if packets must go that way instead
+	mu            sync.Mutex
+	keys          *keys             // once the handshake is over
+	sctp          *sctp.Association // from then until the end
+	early         [][]byte
+	heard, pingAt mesh.Time
+	to            netip.AddrPort
+	turn          chan<- []byte // if packets must go that way instead
 
 	place
 }
@@ -64,6 +72,7 @@ func (l *link) steer(to netip.AddrPort, turn chan<- []byte) {
 func (l *link) start(k *keys) {
 	l.mu.Lock()
 	early := l.early
+	l.hear(steady())
 	l.keys, l.sctp, l.early = k, sctp.New(longestRecord-k.overhead(), rand.Uint64()), nil
 	l.mu.Unlock()
 	for _, packet := range early {
@@ -109,11 +118,14 @@ func (l *link) take(now mesh.Time, packet []byte, s *scratch) (open bool, err er
 			l.sctp = nil
 			break
 		}
+		l.hear(now)
 		l.account.earn((len(record)+headersIPv4)/arrivalsPart, mostByArrivals)
 		l.changed()
 	}
 	return open, err
 }
+
+func (l *link) hear(now mesh.Time) { l.heard, l.pingAt = now, now+keepalive }
 
 // changed follows anything that may have given SCTP more to hold or to send. It needs mu.
 func (l *link) changed() {
@@ -149,11 +161,18 @@ func (l *link) write(now mesh.Time) mesh.Time {
 	if l.sctp == nil {
 		return mesh.Never
 	}
+	if now >= l.heard+silence {
+		l.account.end()
+	}
+	if now >= l.pingAt {
+		l.sctp.Ping()
+		l.pingAt = now + pingEvery
+	}
 	for socket := l.mux.socket; !socket.Full(); {
 		buffer := socket.Buffer()
 		packet, fresh := l.sctp.Poll(now, buffer[l.keys.front():l.keys.front()])
 		if packet == nil {
-			return l.sctp.NextWake()
+			return min(l.sctp.NextWake(), l.pingAt)
 		}
 		if cost := len(packet) + l.keys.overhead() + headersIPv4; fresh {
 			l.account.earn(cost, mostBySending)

@@ -28,12 +28,6 @@ import (
 )
 
 const (
-	// A keepalive and its reply are 250 bytes for each of dozens of neighbours,
-	// so they are rare. The mesh notices a silent neighbour long before ICE
-	// does; these only free what it left behind.
-	keepalive = 5 * time.Second
-	silence   = 15 * time.Second
-
 	// pion by default waits seconds in case a better path turns up. A viewer is
 	// waiting for a picture, so only TURN, which costs the broadcaster, waits.
 	relayWait = time.Second
@@ -133,9 +127,10 @@ func (s *Stack) iceOptions() []ice.AgentOption {
 		ice.WithNet(turnNet{&stdnet.Net{}, &s.mux.uplink}), // which lists no interfaces: the finder does that
 		ice.WithNetworkTypes([]ice.NetworkType{ice.NetworkTypeUDP4, ice.NetworkTypeUDP6}),
 		ice.WithMulticastDNSMode(ice.MulticastDNSModeDisabled),
-		ice.WithDisconnectedTimeout(silence / 2),
-		ice.WithFailedTimeout(silence / 2),
-		ice.WithKeepaliveInterval(keepalive),
+		// The agent does not see a link's packets, so the link keeps itself alive.
+		ice.WithDisconnectedTimeout(0),
+		ice.WithFailedTimeout(0),
+		ice.WithKeepaliveInterval(0),
 		ice.WithSrflxAcceptanceMinWait(0),
 		ice.WithPrflxAcceptanceMinWait(0),
 		ice.WithRelayAcceptanceMinWait(relayWait),

@@ -6,10 +6,11 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/node"
 	"layermesh/internal/network/udp"
 )
 
-// slack is how late a link's deadline may be met. Most are then met by a flush that had another cause, and need no wake-up.
+// slack is how long a link's deadline is put off, or at most twice that. Most are then met by a flush that had another cause, and need no wake-up.
 const slack = 10 * time.Millisecond
 
 var began = time.Now()
@@ -18,7 +19,7 @@ var began = time.Now()
 func steady() mesh.Time { return time.Since(began) }
 
 // writer sends the packets of all a socket's links, in batches. The socket's reader does that itself after each batch that it has
-// read. For what is sent at other times, and for deadlines, the writer has one goroutine and one timer.
+// read. For what is sent at other times, and for deadlines, the writer has a goroutine each.
 type writer struct {
 	socket *udp.Socket
 	nudge  chan struct{}
@@ -30,8 +31,8 @@ type writer struct {
 	flushing sync.Mutex
 	spare    []*link
 	due      agenda
-	timer    *time.Timer
-	alarm    mesh.Time // the deadline for which it is set
+	timer    node.Alarm
+	alarm    mesh.Time // when it rings
 }
 
 // place is the writer's part of a link.
@@ -42,20 +43,29 @@ type place struct {
 }
 
 func newWriter(socket *udp.Socket) *writer {
-	return &writer{socket: socket, nudge: make(chan struct{}, 1), timer: time.NewTimer(mesh.Never), alarm: mesh.Never}
+	return &writer{socket: socket, nudge: make(chan struct{}, 1), timer: node.NewAlarm(), alarm: mesh.Never}
 }
 
+// run returns when closed is.
 func (w *writer) run(closed <-chan struct{}) {
+	defer w.timer.Close()
+	go func() {
+		for w.timer.Wait() {
+			w.flushing.Lock()
+			w.alarm = mesh.Never
+			w.flush()
+			w.flushing.Unlock()
+		}
+	}()
 	for {
 		select {
 		case <-w.nudge:
-		case <-w.timer.C:
+			w.flushing.Lock()
+			w.flush()
+			w.flushing.Unlock()
 		case <-closed:
 			return
 		}
-		w.flushing.Lock()
-		w.flush()
-		w.flushing.Unlock()
 	}
 }
 
@@ -105,12 +115,12 @@ func (w *writer) flush() {
 	clear(w.spare)
 	w.socket.Flush()
 
-	if len(w.due) == 0 {
-		w.alarm = mesh.Never
-		w.timer.Stop()
-	} else if w.due[0].next != w.alarm {
-		w.alarm = w.due[0].next
-		w.timer.Reset(w.alarm - now + slack)
+	// Setting the alarm is far cheaper than a needless wake-up, but not free. So one that is too early is moved only when it is near.
+	if len(w.due) > 0 {
+		if next := w.due[0].next + slack; next+slack < w.alarm || w.alarm < min(next-slack, now+slack) {
+			w.alarm = next
+			w.timer.Set(next - now)
+		}
 	}
 }
 

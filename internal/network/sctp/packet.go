@@ -28,11 +28,12 @@ const (
 const lastPart, firstPart, unordered, ackAtOnce = 1, 2, 4, 8
 
 const (
-	// The parameters of a greeting, of a reset and of an abort.
-	stateCookie  = 7
-	extensions   = 0x8008
-	closeStreams = 13
-	userAbort    = 12
+	// The parameters of a heartbeat, of a greeting, of a reset and of an abort.
+	heartbeatInfo = 1
+	stateCookie   = 7
+	extensions    = 0x8008
+	closeStreams  = 13
+	userAbort     = 12
 
 	port          = 5000
 	binaryMessage = 53 // RFC 8831

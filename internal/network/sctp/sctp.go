@@ -42,7 +42,7 @@ type Message struct {
 }
 
 // Association is one end of a connection. Its methods must be called one at a time.
-// It never gives up on a silent far end, which is for ICE to notice.
+// It never gives up on a silent far end: see [Association.Ping].
 type Association struct {
 	mtu      int
 	own, far greeting
@@ -80,6 +80,11 @@ func (a *Association) Send(stream int, head, body []byte) {
 	if m := (payload{head, body}); m.len() > 0 && m.len() <= MaxMessage {
 		a.out.queue(stream, m)
 	}
+}
+
+// Ping sends a heartbeat, which the far end will answer if it can.
+func (a *Association) Ping() {
+	a.reply(a.far.tag, appendField(nil, chunkHeartbeat<<8, appendField(nil, heartbeatInfo, make([]byte, 4))))
 }
 
 // Buffered returns the bytes that have been queued on a stream, and not yet acknowledged.

@@ -24,7 +24,7 @@ const (
 // Socket is a UDP port. One goroutine at a time may call Read, and one Buffer, Queue and Flush.
 // Writes report no errors: a failure is a lost packet, since the network may come back.
 type Socket struct {
-	conn *net.UDPConn
+	addr netip.AddrPort
 	system
 
 	out  []byte
@@ -40,24 +40,21 @@ type run struct {
 
 // Listen opens a port.
 func Listen(address string) (*Socket, error) {
-	conn, err := net.ListenPacket("udp", address)
+	opened, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{conn: conn.(*net.UDPConn), out: make([]byte, 0, batchBytes+MaxPacket)}
-	_, _ = s.conn.SetReadBuffer(socketBuffer), s.conn.SetWriteBuffer(socketBuffer)
-	if err := s.prepare(); err != nil {
-		conn.Close()
-		return nil, err
-	}
-	return s, nil
+	conn := opened.(*net.UDPConn)
+	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)
+	s := &Socket{addr: Unmapped(conn.LocalAddr().(*net.UDPAddr).AddrPort()), out: make([]byte, 0, batchBytes+MaxPacket)}
+	return s, s.adopt(conn)
 }
 
 // Addr returns the address that the socket is bound to.
-func (s *Socket) Addr() netip.AddrPort { return Unmapped(s.conn.LocalAddr().(*net.UDPAddr).AddrPort()) }
+func (s *Socket) Addr() netip.AddrPort { return s.addr }
 
 // Close frees the port.
-func (s *Socket) Close() error { return s.conn.Close() }
+func (s *Socket) Close() error { return s.close() }
 
 // Unmapped writes an IPv4 address as one, whatever socket it came by.
 func Unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
@@ -69,9 +66,7 @@ func (s *Socket) Read(take func(packet []byte, from netip.AddrPort)) (more bool,
 }
 
 // Write sends one packet at once. It may be called from anywhere.
-func (s *Socket) Write(packet []byte, to netip.AddrPort) {
-	_, _ = s.conn.WriteToUDPAddrPort(packet, to)
-}
+func (s *Socket) Write(packet []byte, to netip.AddrPort) { s.writeOne(packet, to) }
 
 // Buffer returns room for the next packet. One that is built there is queued without a copy.
 func (s *Socket) Buffer() []byte { return s.out[len(s.out):] }
@@ -106,8 +101,7 @@ func (s *Socket) Flush() {
 // writeSingly sends a run with a call for each packet, and reports whether the last left.
 func (s *Socket) writeSingly(r run) (left bool) {
 	for ; r.start < r.end; r.start += r.each {
-		_, err := s.conn.WriteToUDPAddrPort(s.out[r.start:min(r.start+r.each, r.end)], r.to)
-		left = err == nil
+		left = s.writeOne(s.out[r.start:min(r.start+r.each, r.end)], r.to)
 	}
 	return left
 }

@@ -4,10 +4,17 @@ package udp
 
 // The calls here never wait, so Go's scheduler is not told of them: that would wake its monitor thread, which costs
 // more than the call. golang.org/x/net's batches do tell it, and allocate an address for each packet.
+//
+// Nor is the socket left in Go's poller, which would wake as each packet left, and as each came while the reader rested.
+// The poller is given a bell instead: an epoll of the socket alone, which rings once each time that it is armed.
 
 import (
 	"encoding/binary"
+	"errors"
+	"io"
+	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"syscall"
 	"unsafe"
@@ -22,20 +29,34 @@ const (
 )
 
 type system struct {
-	raw   syscall.RawConn
-	ipv4  bool // or it is an IPv6 socket, which may serve both
-	noGSO bool
+	socket, bell file
+	ipv4         bool // or it is an IPv6 socket, which may serve both
+	noGSO        bool
 
 	incoming, outgoing call
 	in                 []byte
+	listen             func(bell uintptr) bool
+	armed              bool
+}
+
+// file is a descriptor that may be closed while it is in use.
+type file struct {
+	syscall.RawConn
+	io.Closer
+}
+
+func newFile(fd int) file {
+	f := os.NewFile(uintptr(fd), "udp") // which joins the poller only if it is non-blocking
+	raw, _ := f.SyscallConn()           // which fails only for a nil file
+	return file{raw, f}
 }
 
 // call is the arguments and results of recvmmsg or sendmmsg.
 type call struct {
 	headers  []header
 	slots    []slot
-	from, to int                   // the headers to pass
-	try      func(fd uintptr) bool // false if the socket is not ready
+	from, to int // the headers to pass
+	try      func(fd uintptr)
 	done     int
 	errno    syscall.Errno
 }
@@ -63,30 +84,55 @@ func (c *call) prepare(trap uintptr, n int) {
 		s := &c.slots[i]
 		c.headers[i].Msghdr = unix.Msghdr{Name: &s.address[0], Iov: &s.data, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&s.control))}
 	}
-	c.try = func(fd uintptr) bool {
+	c.try = func(fd uintptr) {
 		n, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&c.headers[c.from])), uintptr(c.to-c.from), unix.MSG_DONTWAIT, 0, 0)
 		c.done, c.errno = max(int(n), 0), errno
-		return errno != unix.EAGAIN
 	}
 }
 
-func (s *Socket) prepare() (err error) {
-	if s.raw, err = s.conn.SyscallConn(); err != nil {
+// adopt takes a socket over from package net.
+func (s *Socket) adopt(conn *net.UDPConn) error {
+	defer conn.Close()
+	bell, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return err
 	}
+	var fd int
+	raw, _ := conn.SyscallConn() // neither fails while it is open
+	if _ = raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
+		return errors.Join(err, unix.Close(bell))
+	}
+	err = errors.Join(unix.SetNonblock(fd, false), unix.SetNonblock(bell, true), unix.EpollCtl(bell, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
+	if s.socket, s.bell = newFile(fd), newFile(bell); err != nil {
+		return errors.Join(err, s.close())
+	}
+	domain, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	_, unknown := unix.GetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT)
+	s.ipv4, s.noGSO = domain == unix.AF_INET, unknown != nil
+	_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) // without it, each run is one packet
+
+	s.listen = func(bell uintptr) bool { return s.hasRung(bell, fd) }
 	s.outgoing.prepare(unix.SYS_SENDMMSG, batchRuns)
 	s.incoming.prepare(unix.SYS_RECVMMSG, readRuns)
 	s.in = make([]byte, readRuns*longestRun)
 	for i := range s.incoming.slots {
 		s.incoming.slots[i].data = unix.Iovec{Base: &s.in[i*longestRun], Len: longestRun}
 	}
-	return s.raw.Control(func(fd uintptr) {
-		domain, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DOMAIN)
-		_, unknown := unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT)
-		s.ipv4, s.noGSO = domain == unix.AF_INET, unknown != nil
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_GRO, 1) // without it, each run is one packet
-	})
+	return nil
 }
+
+// hasRung arms the bell if need be.
+func (s *Socket) hasRung(bell uintptr, socket int) bool {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
+	if !s.armed {
+		s.armed = unix.EpollCtl(int(bell), unix.EPOLL_CTL_MOD, socket, &event) == nil
+	} else if n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, bell, uintptr(unsafe.Pointer(&event)), 1, 0, 0, 0); n == 1 {
+		s.armed = false
+	}
+	return !s.armed
+}
+
+func (s *Socket) close() error { return errors.Join(s.bell.Close(), s.socket.Close()) }
 
 func (s *Socket) read(take func([]byte, netip.AddrPort)) (bool, error) {
 	c := &s.incoming
@@ -94,7 +140,12 @@ func (s *Socket) read(take func([]byte, netip.AddrPort)) (bool, error) {
 		c.headers[i].Namelen = unix.SizeofSockaddrInet6
 		c.headers[i].SetControllen(int(unsafe.Sizeof(c.slots[i].control)))
 	}
-	if err := s.raw.Read(c.try); err != nil {
+	if c.done < readRuns {
+		if err := s.bell.Read(s.listen); err != nil {
+			return false, err
+		}
+	}
+	if err := s.socket.Control(c.try); err != nil {
 		return false, err
 	}
 	for i := range c.done {
@@ -148,7 +199,11 @@ func (s *Socket) add(data []byte, r run) {
 // send makes the call, and goes on past any run that fails.
 func (s *Socket) send() {
 	c := &s.outgoing
-	for c.from < c.to && s.raw.Write(c.try) == nil {
+	for c.from < c.to && s.socket.Control(c.try) == nil {
+		if c.errno == unix.EAGAIN {
+			_ = s.socket.Control(awaitRoom) // or it has been closed
+			continue
+		}
 		// GSO fails on a path with a small MTU, and with EIO on a device that cannot do it at all.
 		if c.errno != 0 && c.headers[c.from].Controllen > 0 && s.writeSingly(c.slots[c.from].run) && c.errno == unix.EIO {
 			s.noGSO = true
@@ -156,6 +211,25 @@ func (s *Socket) send() {
 		c.from += max(c.done, 1)
 	}
 	c.from, c.to = 0, 0
+}
+
+func awaitRoom(fd uintptr) {
+	const ms = 100 // after which the caller looks whether the socket has been closed
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, ms)
+}
+
+func (s *Socket) writeOne(packet []byte, to netip.AddrPort) (left bool) {
+	if s.ipv4 && !to.Addr().Is4() {
+		return false
+	}
+	_ = s.socket.Control(func(fd uintptr) { // or it has been closed
+		var slot slot
+		n := slot.setAddress(to, s.ipv4)
+		_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(packet))), uintptr(len(packet)),
+			unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&slot.address)), uintptr(n))
+		left = errno == 0
+	})
+	return left
 }
 
 // setAddress writes a struct sockaddr_in or sockaddr_in6, and returns its length.

@@ -17,7 +17,7 @@ func TestPacketsArriveWithoutGSO(t *testing.T) {
 // The kernel refuses GSO on a socket that sends no checksums.
 func TestPacketsArriveWhenGSOIsRefused(t *testing.T) {
 	s := listen(t, "127.0.0.1:0")
-	s.raw.Control(func(fd uintptr) {
+	s.socket.Control(func(fd uintptr) {
 		if err := unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1); err != nil {
 			t.Fatal(err)
 		}

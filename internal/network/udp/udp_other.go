@@ -9,9 +9,22 @@ import (
 )
 
 // system has only what package net offers. The tag plainudp lets Linux test it.
-type system struct{ in [MaxPacket + 1]byte }
+type system struct {
+	conn *net.UDPConn
+	in   [MaxPacket + 1]byte
+}
 
-func (s *Socket) prepare() error { return nil }
+func (s *Socket) adopt(conn *net.UDPConn) error {
+	s.conn = conn
+	return nil
+}
+
+func (s *Socket) close() error { return s.conn.Close() }
+
+func (s *Socket) writeOne(packet []byte, to netip.AddrPort) bool {
+	_, err := s.conn.WriteToUDPAddrPort(packet, to)
+	return err == nil
+}
 
 func (s *Socket) read(take func([]byte, netip.AddrPort)) (bool, error) {
 	n, from, err := s.conn.ReadFromUDPAddrPort(s.in[:])

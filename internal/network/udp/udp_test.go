@@ -13,7 +13,7 @@ func listen(t testing.TB, address string) *Socket {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { s.Close() })
-	s.conn.SetDeadline(time.Now().Add(30 * time.Second))
+	time.AfterFunc(30*time.Second, func() { s.Close() }) // which ends a failing test
 	return s
 }
 

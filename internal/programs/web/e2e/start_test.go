@@ -28,7 +28,7 @@ import (
 	"layermesh/internal/video/clip"
 )
 
-var firefox = flag.String("firefox", "", "a Firefox to run the tests of the prelude in, in place of Chromium")
+var firefox = flag.String("firefox", "", "a Firefox to run the tests of the prelude and of the data channels in, in place of Chromium")
 
 // stage is a page whose peer never comes, and a made-up relay for it. Each segment's number is the second in which it is due.
 type stage struct {
@@ -108,19 +108,24 @@ func (s *stage) serveObject(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// browse opens an address in a browser of its own.
+func browse(t *testing.T, address string) {
+	if *firefox == "" {
+		eval[any](newLoneTab(t), fmt.Sprintf("location = %q", address))
+		return
+	}
+	home := must(os.MkdirTemp("", "firefox"))
+	t.Cleanup(func() { os.RemoveAll(home) })
+	must(0, os.WriteFile(filepath.Join(home, "user.js"), []byte(firefoxSettings), 0o600))
+	cmd := exec.Command(*firefox, "--headless", "--no-remote", "--profile", home, address)
+	cmd.Env = append(os.Environ(), "HOME="+home)
+	start(t, cmd)
+}
+
 // await opens the page, and returns the first notes that pass.
 func (s *stage) await(what string, passes func(*notes) bool) (n *notes) {
 	address := strings.Replace(s.link.String(), "#", "?"+s.query+"#", 1)
-	if *firefox == "" {
-		eval[any](newLoneTab(s.t), fmt.Sprintf("location = %q", address))
-	} else {
-		home := must(os.MkdirTemp("", "firefox"))
-		s.t.Cleanup(func() { os.RemoveAll(home) })
-		must(0, os.WriteFile(filepath.Join(home, "user.js"), []byte(firefoxSettings), 0o600))
-		cmd := exec.Command(*firefox, "--headless", "--no-remote", "--profile", home, address)
-		cmd.Env = append(os.Environ(), "HOME="+home)
-		start(s.t, cmd)
-	}
+	browse(s.t, address)
 	defer func() { s.t.Logf("%+v", n) }()
 	eventually(s.t, what, func() bool { n = s.notes.Load(); return passes(n) })
 	return n
