@@ -137,15 +137,17 @@ func TestAQueueThatGrowsSuddenlyIsNotFilledWithCopies(t *testing.T) {
 }
 
 func TestItGoesOnSoonAfterACut(t *testing.T) {
-	w := connected(t)
-	w.fate = func(int, []byte) []time.Duration { return nil }
-	for range 10 {
-		w.send(0, 1, slice)
-	}
-	w.pass(14 * time.Second)
-	w.fate = safely
-	if took := w.await(1, 1); took > mostTimeout+10*oneWay {
-		t.Errorf("it took %v", took)
+	for _, delay := range []time.Duration{oneWay, oneWay / 10} { // the path that comes back may be a quicker one
+		w := connected(t)
+		w.fate = func(int, []byte) []time.Duration { return nil }
+		for range 3 {
+			w.send(0, 1, slice)
+		}
+		w.pass(14 * time.Second)
+		w.fate = func(int, []byte) []time.Duration { return []time.Duration{delay} }
+		if took := w.await(1, 1); took > mostTimeout+10*oneWay {
+			t.Errorf("with a delay of %v, it took %v", delay, took)
+		}
 	}
 }
 

@@ -203,7 +203,7 @@ type news struct {
 	resent         bool      // and whether it may be an earlier copy that came
 }
 
-func (s *sender) arrive(now mesh.Time, d *departure, n *news) {
+func (s *sender) arrive(d *departure, n *news) {
 	if d.fate == arrived {
 		return
 	}
@@ -212,7 +212,7 @@ func (s *sender) arrive(now mesh.Time, d *departure, n *news) {
 	if n.oldest == 0 || d.packet < n.oldest {
 		n.oldest = d.packet
 	}
-	if d.packet > n.newest && (!d.resent || now-d.at >= s.path.least/2) {
+	if d.packet > n.newest {
 		n.newest, n.at, n.resent = d.packet, d.at, d.resent
 	}
 }
@@ -230,7 +230,7 @@ func (s *sender) acknowledge(now mesh.Time, ack []byte) error {
 	var n news
 	for range through {
 		d := s.flight.at(0)
-		s.arrive(now, d, &n)
+		s.arrive(d, &n)
 		s.bytes[arrived] -= d.len()
 		s.streams[d.stream].buffered -= d.len()
 		s.flight.pop()
@@ -244,7 +244,7 @@ func (s *sender) acknowledge(now mesh.Time, ack []byte) error {
 			return ErrMisuse
 		}
 		for end = from - 1; end < to; end++ {
-			s.arrive(now, s.flight.at(end), &n)
+			s.arrive(s.flight.at(end), &n)
 		}
 	}
 
@@ -253,7 +253,9 @@ func (s *sender) acknowledge(now mesh.Time, ack []byte) error {
 		s.path.delivered(n.bytes, n.newest, inFlight)
 	}
 	if n.newest > s.newest {
-		if s.newest, s.newestRTT = n.newest, now-n.at; !n.resent {
+		if s.newest, s.newestRTT = n.newest, now-n.at; n.resent {
+			s.newestRTT = max(s.newestRTT, s.path.smooth+ackDelay)
+		} else {
 			s.path.sample(s.newestRTT, n.oldest == n.newest)
 			s.timeouts = 0
 		}
