@@ -55,7 +55,7 @@ type Keeper struct {
 
 // Start opens a ledger, and runs it until [Keeper.Close]. Send, which must not block, passes a message to another member.
 func Start(cfg ledger.Config, fs store.FS, send func(to string, lane int, message []byte)) (k *Keeper, err error) {
-	k = &Keeper{loop: node.NewLoop(), fs: fs, send: send, news: make(chan struct{}, 1), stopped: make(chan struct{})}
+	k = &Keeper{loop: node.NewQuietLoop(), fs: fs, send: send, news: make(chan struct{}, 1), stopped: make(chan struct{})}
 	k.loop.Do(func(mesh.Time) {
 		k.loop.SetClock(-node.Booted(), 0)
 		if k.ledger, err = ledger.Open(k.loop.Now(), cfg, fs, host{k}, node.Rand()); err == nil {

@@ -46,8 +46,13 @@ type Loop struct {
 }
 
 // NewLoop returns a running loop.
-func NewLoop() *Loop {
-	l := &Loop{timer: NewAlarm(), alarm: mesh.Never}
+func NewLoop() *Loop { return newLoop(NewAlarm()) }
+
+// NewQuietLoop is NewLoop for machines that are seldom woken. It uses Go's own timers, which a test can fake.
+func NewQuietLoop() *Loop { return newLoop(newGoAlarm()) }
+
+func newLoop(timer Alarm) *Loop {
+	l := &Loop{timer: timer, alarm: mesh.Never}
 	l.clock.name = ClockName()
 	go func() {
 		for l.timer.Wait() {
