@@ -69,7 +69,7 @@ type addressBook struct {
 	strangers stack // named by a tracker or a child, so perhaps far away; only ever invited
 	probes    int   // how many of those to invite on the off chance
 
-	shunned, doubted blocklist
+	shunned, doubted, full blocklist
 }
 
 // nextParent returns a node to ask to be a parent, if any is known.
@@ -100,6 +100,9 @@ func (b *addressBook) shun(now mesh.Time, addr mesh.Addr) {
 }
 
 func (b *addressBook) doubt(now mesh.Time, addr mesh.Addr) { b.doubted.add(addr, now+doubting) }
+
+// turnedAway notes a node that has no room. In a small audience it would otherwise be dialled again every second, and spend its upload on saying so.
+func (b *addressBook) turnedAway(now mesh.Time, addr mesh.Addr) { b.full.add(addr, now+doubting) }
 
 // probeOnce has at least one stranger invited.
 func (b *addressBook) probeOnce() { b.probes = max(b.probes, 1) }

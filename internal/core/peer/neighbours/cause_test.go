@@ -76,6 +76,9 @@ func TestEachPartingIsReportedOnceWithItsCause(t *testing.T) {
 		{"the viewer leaves a child", annIsAChild, func(v *viewer) { v.Leave(v.Now) }, neighbours.Leaving},
 	} {
 		v := newViewer(t, fast, 3)
+		if c.why == neighbours.Displaced {
+			v = newViewer(t, 10*fast, 3) // enough for its most children
+		}
 		v.Parents.Want(4)
 		c.first(v)
 		c.then(v)

@@ -112,7 +112,7 @@ func (d *dialer) worthwhile(now mesh.Time, c contact, r role) bool {
 	if child := d.Server.Child(c.addr); child != nil && child.Upload == 0 { // it would have to pay for saying no
 		return false
 	}
-	return !d.Parents.Has(c.addr) && !d.book.doubted.has(now, c.addr)
+	return !d.Parents.Has(c.addr) && !d.book.doubted.has(now, c.addr) && (!d.book.full.has(now, c.addr) || d.Parents.NearlyAlone(now))
 }
 
 // reciprocate asks a neighbour, once, to carry blocks the other way as well, and reports whether it

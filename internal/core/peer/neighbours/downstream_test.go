@@ -131,3 +131,11 @@ func TestAViewerThatIsShortOfTheBaseInvitesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerTakesNoMoreChildrenThanItCouldSendABlock(t *testing.T) {
+	v := newViewer(t, 5000, 0)
+	v.parent(v.stranger(), wire.Report{Upload: slow, Share: 1, Supply: 1e6, Aim: 3}).Deliver()
+	if v.fill(); len(v.Server.Children()) > 6 {
+		t.Errorf("with a fifth of the base to give, it took %d children", len(v.Server.Children()))
+	}
+}

@@ -177,3 +177,18 @@ func TestAParentIsNotSwappedForOneThatIsMuchAlike(t *testing.T) {
 		t.Errorf("it took one with a third more=%t, and one with twice as much=%t", alike, better)
 	}
 }
+
+func TestOneThatHasNoRoomIsNotDialledAgainAtOnce(t *testing.T) {
+	v := newViewer(t, fast, 3)
+	v.Parents.Want(7)
+	v.answer = func(addr mesh.Addr) { v.say(addr, wire.KindDismiss) }
+	v.busy = true // so that it invites nobody
+	v.run(10 * time.Second)
+	for range 30 {
+		v.Introduce(v.situation(), mesh.Tracker(0), []mesh.Addr{ann})
+		v.run(time.Second)
+	}
+	if n := v.dials(ann); n != 2 {
+		t.Errorf("in 30 s it dialled her %d times", n)
+	}
+}
