@@ -39,3 +39,30 @@ func TestANewcomerGoesBackNoFurtherThanItsOwnLinksBearOut(t *testing.T) {
 		t.Errorf("it went back to a segment that had %v left", left)
 	}
 }
+
+func TestANewcomerToATightMeshGoesBackOnStandbyAndOnlyIfTheMeshIsOnTime(t *testing.T) {
+	for _, spread := range []time.Duration{2 * time.Second, 5500 * time.Millisecond} {
+		v := newViewer(t, crowd(7)...)
+		v.Now += 20 * time.Second
+		came, delay := v.Now, v.show.Format.Delay
+		v.cover, v.refuses = 1.25, func(w wire.Want) bool {
+			if w.Piece != stream.ManifestPiece && !w.Standby && len(v.picture) == 0 && v.show.Segment(w.Seq).Due-came < delay*3/4 {
+				t.Errorf("it asked for old segment %d ahead of those who are watching", w.Seq)
+			}
+			return false
+		}
+		for _, q := range v.parents {
+			q.holds = func(seg stream.Segment) stream.Set {
+				if seg.Due-v.Now > delay-spread {
+					return stream.Only(stream.ManifestPiece) | stream.Only(1)
+				}
+				return everything
+			}
+		}
+		if v.join(1.2).run(delay/2 + time.Second/2); len(v.picture) > 0 != (spread < delay/2) {
+			t.Errorf("where a base takes %v to spread, it soon played %q", spread, v.picture)
+		}
+		v.run(delay)
+		v.wantUnbroken()
+	}
+}

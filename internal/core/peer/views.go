@@ -10,7 +10,6 @@ import (
 	"layermesh/internal/core/peer/fetch"
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/parents"
-	"layermesh/internal/core/peer/playout"
 	"layermesh/internal/core/peer/quality"
 	"layermesh/internal/core/peer/sharing"
 	"layermesh/internal/core/wire"
@@ -31,47 +30,9 @@ func (p *Peer) room() admission.Room {
 	return admission.Room(min(p.tide.Guess()/p.window.Format().Rate(1), admission.EndlessCover))
 }
 
-// ownRoom leaves no more haste than a newcomer's own links imply. In a rush the votes are seconds
-// behind, and a crowd that went back for a whole delay on their word would lose what follows.
-func (p *Peer) ownRoom() admission.Room {
-	if implied := p.parents.ImpliedSupply(); implied > 0 && !p.playout.Started() && p.parents.Trusted().Len() >= parents.Few {
-		implied *= max(neighbours.UsualParents(p.tide.Guess(), p.window.Format())/float64(max(p.parents.Wanted(), parents.Least)), 1) // it has yet to want as many
-		return min(p.room(), max(admission.Room(implied/p.window.Format().Rate(1)), admission.TightCover))
-	}
-	return p.room()
-}
-
-// joinTrips is about how many round trips a newcomer needs before it can ask for anything: to a tracker, and then to a parent.
-const joinTrips = 11
-
-// surelyRoomy is more cover than most votes in a tight mesh show, even in a rush.
-const surelyRoomy = 2.5
-
-// roomy reports whether the mesh can afford haste. Under surelyRoomy, a newcomer's own links must bear that out.
-func (p *Peer) roomy() bool { return p.room() > surelyRoomy || p.ownRoom().Roomy() }
-
-// starting reports whether the viewer is hurrying to its first picture. In a tight mesh it does not: a crowd
-// that went back for old segments would keep the young ones from spreading, and everyone would fall behind.
-func (p *Peer) starting(now mesh.Time) bool {
-	return (!p.playout.Started() || p.Sources.parent.Backs()) && now-p.joined < p.window.Format().Delay/2+joinTrips*p.trackers.RoundTrip() && p.roomy()
-}
-
-func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
-	base, cover := p.window.Format().Rate(1), p.cover()
-	lonely := p.parents.Trusted().Len() < parents.Few
-	if told := p.parents.ReportedSupply() / base; !lonely && admission.Room(told).Roomy() {
-		cover = max(cover, told) // its own links are a poor corner, so its going would make room for nobody
-	}
-	return admission.Reading{
-		Delay: p.window.Format().Delay, Cover: cover, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
-		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(),
-		Lonely: lonely, Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
-	}
-}
-
 func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 	return quality.Viewer{
-		Room: p.ownRoom(), Queued: p.aim() == 0, EverQueued: p.gate.EverQueued(), Since: p.gate.Since(),
+		Room: p.ownRoom(now), Queued: p.aim() == 0, EverQueued: p.gate.EverQueued(), Since: p.gate.Since(),
 		Starting: p.starting(now), Started: p.playout.Started(), Watching: p.playout.Watching(),
 		Introduced: p.trackers.Introduced(), CutOff: p.tide.CutOffAt(), New: now-p.joined < p.window.Format().Delay/4,
 	}
@@ -80,7 +41,7 @@ func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 // means is the rest of what quality needs, to choose the layers afresh.
 func (p *Peer) means(now mesh.Time) quality.Means {
 	m := quality.Means{
-		Tide: p.tide.Level(), Tight: p.cover() < admission.TightCover, Speed: p.budget.Goodput() / p.tide.Supply(),
+		Tide: p.tide.Level(), Tight: p.cover() < admission.TightCover || p.unsure(now), Speed: p.budget.Goodput() / p.tide.Supply(),
 		Layers: min(p.downlink.Layers(p.window.Format()), p.window.Format().Within(p.cfg.MostKbps)),
 	}
 	if p.cfg.Unshaped {
@@ -92,18 +53,10 @@ func (p *Peer) means(now mesh.Time) quality.Means {
 	return m
 }
 
-func (p *Peer) forPlayout(now mesh.Time) playout.Place {
-	return playout.Place{
-		Aim: p.aim(), Since: p.gate.Since(), Full: p.gate.Full(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.roomy(),
-		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
-		CutOff: p.tide.CutOffAt(), Backed: p.Sources.parent.Backs(), Stocking: p.Sources.parent.Stocking(now), HeldOut: p.Sources.parent.Stats().AllFull && p.parents.Alive(now) == 0,
-	}
-}
-
 func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	policy := fetch.Policy{
 		Aim: p.aim(), Starting: p.starting(now), Started: p.playout.Started(),
-		Room: p.room(), Standby: p.gate.State() == admission.Standby && p.cfg.Rules.Layers == nil,
+		Room: p.ownRoom(now), Waited: p.waited(now), Standby: p.gate.State() == admission.Standby && p.cfg.Rules.Layers == nil,
 		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now),
 	}
 	root := p.parents.Has(mesh.Origin) // what the origin's children leave, or put off, is lost to everyone
@@ -131,7 +84,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 	// In a tight mesh, parents' own queues look like a narrow download, and without the origin a few parents could not supply the base.
 	narrow := p.downlink.Narrow() && (p.room() > surelyRoomy || p.parents.Has(mesh.Origin))
 	p.view = neighbours.Situation{
-		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Narrow: narrow,
+		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Unsure: p.unsure(now), Narrow: narrow,
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}

@@ -125,7 +125,7 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 	rash := !v.Watching
 	for slot := range p.window.All() {
 		aim := p.window.Aim(slot.Seq)
-		rash = rash && (aim == 0 || window.Progress(slot, 0) < halfDone || v.straggling() && slot.Playable(slot.Have) == 0)
+		rash = rash && (aim == 0 || window.Progress(slot, 0) < halfDone)
 		if v.Queued || rash || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
 			aim = p.AimFor(now, v, slot.Manifest)
 		} else {
@@ -182,14 +182,10 @@ func (v Viewer) amidPlenty(f stream.Format) bool {
 // settling reports whether the viewer is a newcomer that may go back for more than the base.
 func (v Viewer) settling() bool { return v.Starting && v.Room.Towards(catchUpCover) == 1 }
 
-// straggling reports whether its hurry has ended without a picture, where there is little room. It would
-// only go on spending that on each base in turn, just before it was due.
-func (v Viewer) straggling() bool { return !v.Starting && !v.Watching && !v.Room.Roomy() }
-
 // catchUp returns the age up to which a newcomer goes back for the segments that were
 // under way. The tighter the mesh, the lower it is.
 func (v Viewer) catchUp() float64 {
-	if v.Room <= admission.SpareCover || v.straggling() {
+	if v.Room <= admission.SpareCover || v.EverQueued && !v.Room.Roomy() {
 		return 0
 	}
 	return max(modestCatchUp, v.Room.Towards(catchUpCover))

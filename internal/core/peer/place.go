@@ -1,0 +1,89 @@
+package peer
+
+// How much room a viewer finds in the mesh, and what admission and playout are told of its place.
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/admission"
+	"layermesh/internal/core/peer/neighbours"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/playout"
+)
+
+const (
+	// joinTrips is about how many round trips a newcomer needs before it can ask for anything: to a tracker, and then to a parent.
+	joinTrips = 11
+	// surelyRoomy is more cover than most votes in a tight mesh show, even in a rush.
+	surelyRoomy = 2.5
+	// In a mesh that is on time, a viewer's parents offer all of a base between them spreadWithin after it was made.
+	// They may lack one of over lateUntil only because they came too late for it.
+	spreadWithin = 3500 * time.Millisecond
+	lateUntil    = 6 * time.Second
+)
+
+// ownRoom is the room that the viewer can see for itself, until it has a picture. In a rush the votes are seconds
+// behind, and a crowd that went back for old segments on their word would keep the young ones from spreading.
+func (p *Peer) ownRoom(now mesh.Time) admission.Room {
+	room, f := p.room(), p.window.Format()
+	if p.playout.Watching() || p.parents.Trusted().Len() < parents.Few {
+		return room
+	}
+	if implied := p.parents.ImpliedSupply(); implied > 0 && !p.playout.Started() {
+		implied *= max(neighbours.UsualParents(p.tide.Guess(), f)/float64(max(p.parents.Wanted(), parents.Least)), 1) // it has yet to want as many
+		room = min(room, max(admission.Room(implied/f.Rate(1)), admission.TightCover))
+	}
+	if room <= surelyRoomy && p.meshIsLate(now) {
+		return min(room, admission.SpareCover)
+	}
+	return room
+}
+
+// meshIsLate reports whether all the parents lack some of a base that should have reached them.
+func (p *Peer) meshIsLate(now mesh.Time) bool {
+	for slot := range p.window.All() {
+		age := time.Duration(p.clock.Age(now, slot.Manifest) * float64(slot.Format.Delay))
+		if age > spreadWithin && age < lateUntil && slot.Upto(1)&^slot.Have&^p.window.Offered(slot.Seq) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// unsure reports whether the viewer is a newcomer that has yet to see room for more than the base.
+func (p *Peer) unsure(now mesh.Time) bool { return !p.playout.Started() && !p.ownRoom(now).Roomy() }
+
+// starting reports whether the viewer is hurrying to its first picture, which only a roomy mesh can afford.
+func (p *Peer) starting(now mesh.Time) bool {
+	return (!p.playout.Started() || p.Sources.parent.Backs()) && now-p.joined < p.window.Format().Delay/2+joinTrips*p.trackers.RoundTrip() && p.ownRoom(now).Roomy()
+}
+
+// waited returns the part of the delay for which the viewer has waited for a picture in a mesh that is not roomy, or else 0.
+func (p *Peer) waited(now mesh.Time) float64 {
+	if f := p.window.Format(); !p.playout.Watching() && !p.ownRoom(now).Roomy() {
+		return float64(now-p.gate.Since()+f.Segment/4) / float64(f.Delay)
+	}
+	return 0
+}
+
+func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
+	base, cover := p.window.Format().Rate(1), p.cover()
+	lonely := p.parents.Trusted().Len() < parents.Few
+	if told := p.parents.ReportedSupply() / base; !lonely && admission.Room(told).Roomy() {
+		cover = max(cover, told) // its own links are a poor corner, so its going would make room for nobody
+	}
+	return admission.Reading{
+		Delay: p.window.Format().Delay, Cover: cover, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
+		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(),
+		Lonely: lonely, Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
+	}
+}
+
+func (p *Peer) forPlayout(now mesh.Time) playout.Place {
+	return playout.Place{
+		Aim: p.aim(), Since: p.gate.Since(), Full: p.gate.Full(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.ownRoom(now).Roomy(),
+		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
+		CutOff: p.tide.CutOffAt(), Backed: p.Sources.parent.Backs(), Stocking: p.Sources.parent.Stocking(now), HeldOut: p.Sources.parent.Stats().AllFull && p.parents.Alive(now) == 0,
+	}
+}
