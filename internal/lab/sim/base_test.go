@@ -177,11 +177,7 @@ func TestSimulatedFastUplinkThatTurnsSlowCostsNoBase(t *testing.T) {
 
 func TestSimulatedUplinksSlowerThanTheFirstGuessCostLittleBase(t *testing.T) {
 	t.Parallel()
-	onSeeds(t, "slow-uplinks", 3, func(t *testing.T, r *record.Record) {
-		if r.Scenario.Seed == 1 || !known.Bug(t, "base-110", `base_on_time>=0.99 \(got 0.98`) {
-			wantTargets(t, r, "cover_min>=2", "base_on_time>=0.99")
-		}
-	})
+	holdTo(t, "slow-uplinks", 3, "cover_min>=2", "base_on_time>=0.99")
 }
 
 // Single runs have from 0.79 to 0.97 of the base on time. Treated like any other uplinks, they had 0.73 on average, and 0.80 at best.
@@ -247,16 +243,7 @@ func TestSimulatedAudienceThatDoesNotShareKeepsItsPlacesThroughAnOutage(t *testi
 
 func TestSimulatedTwoFastViewersCarryTheBaseFromASmallOrigin(t *testing.T) {
 	t.Parallel()
-	onSeeds(t, "two-fast", 4, func(t *testing.T, r *record.Record) {
-		if r.Scenario.Seed != 2 || !known.Bug(t, "base-110", someShort) {
-			wantTargets(t, r, "cover_min>=2.5", "base_on_time>=0.995", "viewers_under_99<=1")
-		}
-	})
-}
-
-// This fails on about one seed in fifteen.
-func TestSimulatedTwoFastViewersLeaveNobodyShort(t *testing.T) {
-	stillFails(t, "base-43", someShort, "two-fast", 8, nobodyShort)
+	holdTo(t, "two-fast", 8, "cover_min>=2.5", "base_on_time>=0.995", nobodyShort)
 }
 
 func TestSimulatedTwoFastViewersEmptyTheQueue(t *testing.T) {
