@@ -217,3 +217,21 @@ func TestASlowTrackerDoesNotPutOffTellingANewcomerThatNothingReachesIt(t *testin
 	v.run(2400 * time.Millisecond)
 	v.wantState(mesh.Queued)
 }
+
+func TestInATightMeshAViewerIsToldOnceItMissesMoreThanIsPromised(t *testing.T) {
+	v := arriving(t, 0.9, 1.2)
+	first := v.live().Seq + 2
+	for _, q := range v.parents {
+		q.holds = func(seg stream.Segment) stream.Set {
+			if seg.Seq == first || seg.Seq == first+20 {
+				return ^lastBlockOf(0)(seg)
+			}
+			return everything
+		}
+	}
+	for skips := 1; skips <= 2; skips++ {
+		if v.run(20 * time.Second); v.Stats().Skipped != skips || slices.Contains(v.states, mesh.Queued) != (skips == 2) {
+			t.Errorf("after %d skips it was told %v", v.Stats().Skipped, v.states)
+		}
+	}
+}

@@ -73,8 +73,10 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	if told := p.parents.ReportedSupply() / base; !lonely && admission.Room(told).Roomy() {
 		cover = max(cover, told) // its own links are a poor corner, so its going would make room for nobody
 	}
+	wanted := p.parents.Wanted()
+	links := p.parents.Supply(now) * max(float64(wanted)/float64(max(wanted-p.parents.Short(), 1)), 1)
 	return admission.Reading{
-		Delay: p.window.Format().Delay, Cover: cover, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
+		Delay: p.window.Format().Delay, Cover: cover, Links: links / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
 		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(),
 		Lonely: lonely, Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
 	}

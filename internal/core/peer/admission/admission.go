@@ -28,9 +28,9 @@ const (
 	// smoothing is the weight of the latest reading of the cover, and of what is in hand.
 	smoothing = 0.3
 
-	// A cover that is falling has further to fall. A viewer that brings nothing allows for foresight times its lag behind the latest reading, up to mostFall.
-	foresight = 6
-	mostFall  = 0.25
+	// A cover that is falling has further to fall. It is expected to settle foresight times as far below the latest reading as the
+	// smoothed one is above it, but not below what the viewer's own links show.
+	foresight = 2.5
 
 	// The cover takes leastTrial to include a newcomer. A first picture comes within longestTrial, if it is going to.
 	leastTrial   = 0.4
@@ -74,6 +74,7 @@ const (
 type Reading struct {
 	Delay    time.Duration
 	Cover    float64
+	Links    float64 // the cover by its own links alone, which is prompt but rough
 	Brings   float64 // the video that the viewer can send
 	Measured bool    // which is more than a guess
 	Watching bool    // it has a picture to lose
@@ -138,15 +139,19 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	g.cover += weight * (r.Cover - g.cover)
 	g.inHand += weight * (r.InHand - g.inHand)
 	lack := paysItsWay - g.brings
-	expected := g.cover - min(foresight*lack*lack*max(g.cover-r.Cover, 0), mostFall)
+	expected, shortfall := g.cover, openCover-max(g.cover, r.Cover)
+	if lack > heavyLack { // a crowd of such viewers overfills a mesh long before the cover shows it
+		expected = min(g.cover, max(r.Cover-foresight*(g.cover-r.Cover), r.Links))
+		shortfall += g.cover - expected
+	}
 	if g.full = expected < openCover && lack > 0 && (tried < 1 || g.inHand < ampleHand); g.cover >= openCover {
 		g.openAt = now
 	}
 	g.wait -= max((g.cover-openCover)/hopeStep, leastHope) * float64(span) / float64(r.Delay)
 
-	g.behind = lack > heavyLack && g.cover < TightCover && (r.InHand < ampleHand/2 || g.full) && (r.Backlog || g.behind || g.full && r.Cover < SpareCover && tried < heavyTrial)
+	g.behind = lack > heavyLack && expected < TightCover && (r.InHand < ampleHand/2 || g.full) && (r.Backlog || g.behind)
 
-	next := g.next(tried, span, r)
+	next := g.next(tried, shortfall, span, r)
 	if moved = (next == Queued) != (g.state == Queued); moved {
 		g.since = now
 	}
@@ -161,8 +166,8 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 }
 
 // next holds every change of state. Tried is the time since [Gate.Since].
-func (g *Gate) next(tried float64, span time.Duration, r Reading) State {
-	shortfall, lack, roomy := openCover-max(g.cover, r.Cover), paysItsWay-g.brings, Room(g.cover).Roomy()
+func (g *Gate) next(tried, shortfall float64, span time.Duration, r Reading) State {
+	lack, roomy := paysItsWay-g.brings, Room(g.cover).Roomy()
 	skips := r.Dark
 	if !r.Watching && tried < longestTrial {
 		skips = 0 // of segments that it only went back for
@@ -176,7 +181,7 @@ func (g *Gate) next(tried float64, span time.Duration, r Reading) State {
 			return Standby
 		}
 	case Placed:
-		if g.behind || g.full && (!r.Watching || yields) || skips >= lostSkips && !g.full && !roomy {
+		if g.behind || g.full && (!r.Watching || yields || lack > heavyLack && tried < heavyTrial) || skips >= lostSkips && !g.full && !roomy {
 			return Standby
 		}
 	case Standby:
@@ -188,7 +193,7 @@ func (g *Gate) next(tried float64, span time.Duration, r Reading) State {
 		case g.behind && skips > 0, skips >= 2*lostSkips && lack > 0 && !roomy:
 			return Queued
 		case skips >= lostSkips && !roomy, g.behind:
-		case r.Watching && !g.watching && !roomy: // there a first picture waits for a place
+		case r.Watching && !g.watching && !roomy && !g.full: // there a first picture waits for a place
 			return Placed
 		case !g.full && tried > leastTrial && (r.Measured || r.Watching || tried > 2*leastTrial):
 			return Placed

@@ -166,3 +166,15 @@ func TestAQueuedViewerTriesAgainWhateverItIsTold(t *testing.T) {
 		return v.read(30*time.Second, 0.1) == 0 && v.read(90*time.Second, 0.1) > 0
 	})
 }
+
+func TestAPoorCrowdGoesByWhereAFallingCoverWillSettle(t *testing.T) {
+	for settles, placed := range map[float64]bool{full: false, TightCover: true} {
+		always(t, light, func(v *viewer) bool {
+			v.Links = settles
+			for over := 2.0; over > 0.3; over *= 0.85 {
+				v.read(time.Second/2, settles+over)
+			}
+			return (v.State() == Placed) == placed
+		})
+	}
+}

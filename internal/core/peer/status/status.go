@@ -57,7 +57,7 @@ func (r Reason) Interrupted() bool { return r == ClockUnsure || r == NoSignal ||
 
 // Faltering returns what a viewer that stands at r is told while it skips too much to be said to play.
 func (r Reason) Faltering() Reason {
-	if r == Playing || r == BaseOnly {
+	if r == Playing || r == BaseOnly || r == Resuming {
 		return NotReceiving
 	}
 	return r
