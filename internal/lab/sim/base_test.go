@@ -144,9 +144,9 @@ func TestSimulatedFullMeshServesThoseItHasRoomFor(t *testing.T) {
 	holdTo(t, "cover-1.15", 2, "queued_share<=0.6", nobodyShort)
 }
 
-// At the cover of 1.19 that is tried above, this fails on only one seed in twenty.
 func TestSimulatedThoseWhomTheFastLeaveWithLessKeepTheBase(t *testing.T) {
-	stillFails(t, "base-6", someShort, "fast-tenth-leave-less", 2, "cover_min>=1.05", nobodyShort)
+	t.Parallel()
+	holdTo(t, "fast-tenth-leave-less", 2, "cover_min>=1.05", nobodyShort)
 }
 
 func TestSimulatedNobodyGetsAPictureOnlyToBeQueued(t *testing.T) {
