@@ -110,6 +110,9 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [packaging](packaging.md) | nfpm makes the package, and the guide's first screen is its test. |
 | [browser-peer](browser-peer.md) | The page runs the core as WebAssembly, with its timers in a worker. |
 | [one-link-for-good](one-link-for-good.md) | A match is a range of one lasting broadcast, and the ledger signs nothing between matches. |
+| [the-archive](the-archive.md) | The archive pulls what it lacks from the ledger and the other members, and an export is a plain MP4. |
+| [rewind](rewind.md) | A replay borrows the page's video, and takes older segments over HTTPS, outside the peer. |
+| [the-summary](the-summary.md) | Viewers send what they saw since their last answer, and members keep the fullest count of each minute. |
 | [player-element](player-element.md) | The page is one element, which calls a tracker while it loads. |
 | [first-second](first-second.md) | The page plays from a relay, and shakes hands, while its WebAssembly downloads, and starts up to a segment early. |
 | [consent](consent.md) | A tab shares nothing until it is told to, and meanwhile is sent fewer adverts. |

@@ -13,6 +13,8 @@ import (
 const (
 	// lookEvery is how often the sources and the free space are looked at, if no segment comes.
 	lookEvery = time.Second
+	// A new segment is left alone for lull, in which it is acknowledged and its first copies leave. On one core, copying it at once delayed those by 2.5 ms.
+	lull = 50 * time.Millisecond
 	// After each write the disk is left alone for restRatio times as long as that took, so the ledger has three quarters of a slow one.
 	restRatio = 3
 	// Other members are asked for up to catchUpRate times the stream's rate, since that crosses the same line as the live video.
@@ -87,6 +89,7 @@ func (k *Archivist) Run(ctx context.Context) {
 		}
 		select {
 		case <-k.wake:
+			time.Sleep(lull)
 		case <-time.After(wait):
 		case <-ctx.Done():
 		}

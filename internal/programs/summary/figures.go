@@ -63,15 +63,16 @@ func sum(values []float64) (total float64) {
 	return total
 }
 
-// believed returns as much of an experience as can be true. A segment is counted as it begins, so one more may be in a span than fits.
+// believed returns as much of an experience as can be true. A busy player reports segments late, so a few more may be in a span than fit.
 func believed(e wire.Experience, format stream.Format) figures {
+	const mostLate = 4
 	const mostFetched = 3 // times the stream: an encoder may be over its rates, and a viewer who rewinds fetches live video too
 	told := figures{Replayed: e.Replayed.Seconds(), Dark: e.Dark.Seconds()}
 	for j, d := range e.Watched {
 		told.Watched[j] = d.Seconds()
 	}
 	var f figures
-	f.add(told, min((e.Span+2*format.Segment).Seconds()/max(told.present(), 1e-9), 1))
+	f.add(told, min((e.Span+mostLate*format.Segment).Seconds()/max(told.present(), 1e-9), 1))
 	for by, n := range e.Bytes {
 		f.Bytes[by] = min(float64(n), mostFetched*format.Rate(stream.MaxLayers)*(e.Span+format.Delay).Seconds())
 	}

@@ -157,7 +157,7 @@ func TestAReportIsDividedBetweenTheMatchesThatItSpans(t *testing.T) {
 	}
 }
 
-func TestAViewerCannotClaimMoreThanItsTime(t *testing.T) {
+func TestALiarCountsForNoMoreThanFourViewers(t *testing.T) {
 	m := match(1, 0, 100*s)
 	c, id := clerkOf(t.TempDir(), "", m), script.Final().Identity
 	census := tracker.New(kickOff, tracker.Config{Stream: id}, new(answers), script.Rand(1, 0))
@@ -166,7 +166,7 @@ func TestAViewerCannotClaimMoreThanItsTime(t *testing.T) {
 		hello := wire.Hello{Stream: id.Tag(), Experience: wire.Experience{Number: byte(1 + i%255), Span: time.Duration(i) * time.Hour, Dark: time.Hour}}
 		census.Receive(kickOff+time.Duration(i)*s/10, mesh.FirstViewer, mesh.Frame{Head: hello.Append(nil)})
 	}
-	if got := must(c.Sum(m)); got.MinutesDark == 0 || 60*got.MinutesDark > 3*100 {
+	if got := must(c.Sum(m)); got.MinutesDark == 0 || 60*got.MinutesDark > 4*100 {
 		t.Errorf("in 100 s, one viewer was without a picture for %v minutes", got.MinutesDark)
 	}
 }

@@ -40,6 +40,8 @@ type season struct {
 	tabs     map[string]tab // each keeps a record, as the script seasonRecord says
 	watchers []*watcher
 
+	televised []int // the segments that hls.js played, of each match
+
 	mu  sync.Mutex
 	fed map[uint32][][]byte // the layers of each segment that was acknowledged
 }

@@ -116,6 +116,7 @@ func (s *season) wantEnded(television tab, i int) {
 	if s.Logf("match %d has segments %d to %d, and hls.js played from %d", m.ID, m.First, m.Last, got[0]); got[0] < m.First || !slices.Equal(got, numbers(got[0], m.Last)) {
 		s.Errorf("hls.js played %v", got)
 	}
+	s.televised = append(s.televised, len(got))
 	television.insist("!faults.length")
 	television.close()
 	for _, w := range s.watchers {

@@ -190,7 +190,7 @@ export async function join(link, player, signal) {
   const adopt = (/** @type {string} */ token) => signal.aborted || running?.adopt(token);
   return new Promise((resolve, reject) => {
     globals.layermeshHost = {
-      link, tracker: skimmed?.trackerIndex, lead: player.lead(), mostKbps: player.mostKbps(), waited: now() - began, kind: Experience.kind(),
+      link, tracker: skimmed?.trackerIndex, lead: player.lead(), mostKbps: player.mostKbps(), waited: () => now() - began, kind: Experience.kind(),
       seed: early?.finish(), prelude: () => played?.(), download: downloadRate(),
       upload: Math.min(player.upload(), 0), // a peer given a limit at birth would take it for what the link can carry
       /** @param {GoPeer} peer */

@@ -35,7 +35,7 @@ func main() {
 	}
 	stack := newStack(link.ICE)
 	cfg := peer.Config{Upload: host.Get("upload").Float(), Meter: stack.meter.read, Unshaped: true, Lead: seconds(host.Get("lead"))}
-	seen := diary.New(node.Now() - seconds(host.Get("waited")))
+	seen := diary.New(node.Now() - seconds(host.Call("waited")))
 	seen.Describe(host.Get("kind").Index(0).String(), host.Get("kind").Index(1).String())
 	cfg.Clock, cfg.Diary, cfg.MostKbps = new(clock.Clock), seen, host.Get("mostKbps").Int()
 	if early := host.Get("tracker"); !early.IsUndefined() {
