@@ -47,7 +47,7 @@ func (s *Sources) Answer(now mesh.Time, r cdn.Request, outcome cdn.Outcome, body
 
 func (s *Sources) round(now mesh.Time) {
 	if p := s.peer; p.cfg.HTTPS != nil {
-		v := cdn.Viewer{Alone: p.parents.Alive(now) == 0, Queued: p.aim() == 0, Started: p.playout.Started(), Download: p.downlink.Rate(), Lag: p.parents.WayDown()}
+		v := cdn.Viewer{Alone: p.parents.Alive(now) == 0, Queued: p.aim() == 0, Started: p.playout.Started(), Download: p.downlink.Rate(), Lag: p.parents.Queue()}
 		if v.Most = p.window.Format().Within(p.cfg.MostKbps); len(p.server.Children()) > 1 {
 			v.Idle = p.uplink.Idle() * p.budget.Upload()
 		}

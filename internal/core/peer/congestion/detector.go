@@ -74,7 +74,7 @@ func (d *Detector) Answered(now, sent mesh.Time) {
 // Overdue reports whether a request for a manifest had not reached a parent long after it should
 // have, going by a frame that would have come at the given time but for queues.
 func Overdue(q *parents.Parent, asked, frame mesh.Time) bool {
-	return frame-asked > min(q.RTT(), longestTrip+q.Hidden())+Delay
+	return frame-asked > min(q.RTT(), longestTrip)+Delay
 }
 
 // Blame weighs such a request. If something sent since was answered promptly, the uplink was

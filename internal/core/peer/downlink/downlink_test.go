@@ -65,7 +65,7 @@ func (v *viewer) run(d time.Duration) (changes int) {
 		if v.now%time.Second == 0 {
 			v.wanted = min(v.wanted, format.Rate(layers)) + format.Rate(layers)
 		}
-		for ; min(v.Room(v.now, block*len(v.coming), trip), v.Paced(v.now, 30*ms), v.wanted) > 0; v.wanted -= block {
+		for ; min(v.Window(trip)-float64(block*len(v.coming)), v.Paced(v.now, 30*ms), v.wanted) > 0; v.wanted -= block {
 			v.Reserve(block)
 			v.free = max(v.free, v.now+trip) + time.Duration(block/v.rate*float64(time.Second))
 			v.coming, v.longest = append(v.coming, arrival{v.now, v.free + v.extra()}), max(v.longest, v.free-v.now-trip)
@@ -78,8 +78,8 @@ func TestALinkSettlesOnTheLayersThatItCarries(t *testing.T) {
 	for kbps, want := range map[float64]int{500: 1, 1100: 2, 1800: 3, 3200: 4, 50_000: 5} {
 		v := newViewer(kbps, 0)
 		v.run(10 * time.Second)
-		if changes := v.run(time.Minute); v.Layers(format) != want || changes > 0 || v.Narrow() != (want == 1) {
-			t.Errorf("%.0f kbit/s: %d layers after %d changes, and narrow is %t", kbps, v.Layers(format), changes, v.Narrow())
+		if changes := v.run(time.Minute); v.Layers(format) != want || changes > 0 || v.Cramped(1) != (want == 1) {
+			t.Errorf("%.0f kbit/s: %d layers after %d changes, and narrow is %t", kbps, v.Layers(format), changes, v.Cramped(1))
 		}
 		if v.longest > 250*ms || float64(v.got) < 0.99*60*format.Rate(want) {
 			t.Errorf("%.0f kbit/s: %d bytes came, behind a queue of up to %v", kbps, v.got, v.longest)
@@ -89,8 +89,8 @@ func TestALinkSettlesOnTheLayersThatItCarries(t *testing.T) {
 
 func TestANewcomerMayAskForAWholeBaseAtOnceButNotForEverything(t *testing.T) {
 	v := newViewer(500, 0)
-	if min(v.Room(v.now, 0, trip), v.Paced(v.now, 30*ms)) < format.Rate(1) || v.Room(v.now, 2*int(format.Rate(1)), trip) > 0 {
-		t.Errorf("its window is %.0f bytes", v.Room(v.now, 0, trip))
+	if min(v.Window(trip), v.Paced(v.now, 30*ms)) < format.Rate(1) || v.Window(trip) > 2*format.Rate(1) {
+		t.Errorf("its window is %.0f bytes", v.Window(trip))
 	}
 }
 
@@ -155,8 +155,8 @@ func TestALimitThatWasMetOnlyForAMomentIsForgotten(t *testing.T) {
 			v.Arrived(v.now, mesh.Frame{})
 			v.Delayed(v.now, late, 0)
 		}
-		if v.Narrow() != (late > 0) {
-			t.Errorf("after adverts that were %v late, narrow is %t", late, v.Narrow())
+		if v.Cramped(1) != (late > 0) {
+			t.Errorf("after adverts that were %v late, narrow is %t", late, v.Cramped(1))
 		}
 	}
 }
@@ -170,8 +170,8 @@ func TestAStallOfTheOnlySourceCutsTheLayersButNotTheWindow(t *testing.T) {
 		v.Delayed(v.now, 600*ms, 0)
 		v.SoleSource(v.now)
 	}
-	if v.Layers(format) != 1 || v.Narrow() {
-		t.Errorf("it takes %d layers, and narrow is %t", v.Layers(format), v.Narrow())
+	if v.Layers(format) != 1 || v.Cramped(1) {
+		t.Errorf("it takes %d layers, and narrow is %t", v.Layers(format), v.Cramped(1))
 	}
 	if v.run(15 * time.Second); v.Layers(format) != 5 {
 		t.Errorf("it is left with %d layers", v.Layers(format))

@@ -33,8 +33,8 @@ func TestASlowWayDownOpensMoreRequestsButNotOnOneParentsWord(t *testing.T) {
 	}
 }
 
-func TestAParentIsKeptWhileItOwesSomeOfTheBaseFromFarAway(t *testing.T) {
-	for late, spared := range map[time.Duration]bool{0: true, 1500 * ms: false} {
+func TestAParentIsKeptWhileItOwesSomeOfTheBase(t *testing.T) {
+	for _, late := range []time.Duration{0, 1500 * ms} {
 		v := newViewer(t)
 		v.add(ann, plenty, 3)
 		v.add(bob, plenty, 1)
@@ -44,7 +44,7 @@ func TestAParentIsKeptWhileItOwesSomeOfTheBaseFromFarAway(t *testing.T) {
 		v.offer(ann, base)
 		v.lateBy(late, ann, bob)
 		retire := func() bool { return v.Retire(v.Now+time.Second, v.Parents.Index(ann)) }
-		if retire() != spared || v.round()[ann] != 0 {
+		if retire() || v.round()[ann] != 0 {
 			t.Errorf("behind %v, it could be spared=%t, and was sent %v", late, retire(), v.Sent)
 		}
 		if v.giveLate(ann, v.seg, 1, late); !retire() {
@@ -63,20 +63,5 @@ func TestADelayOnTheViewersOwnWayDownIsNotReportedAtOnce(t *testing.T) {
 		if v.round(); v.Told(ann, wire.KindRequest) != told {
 			t.Errorf("behind %v, it sent %d messages", lag, len(v.Sent))
 		}
-	}
-}
-
-func TestAReceiptLeavesOutAWayDownOfSeconds(t *testing.T) {
-	v := newViewer(t)
-	v.add(ann, plenty, 0)
-	v.add(bob, plenty, 0)
-	v.lateBy(2*time.Second, ann, bob)
-	v.round()
-	v.offer(ann, base)
-	v.lateBy(2*time.Second, ann, bob)
-	v.giveLate(ann, v.seg, 1, 2*time.Second+40*ms)
-	v.round()
-	if told := script.Heard[*wire.Request](v.Scene, ann)[0]; !told.HasReceipt || told.Receipt.Delay != 40*ms {
-		t.Errorf("its parent was told %+v", told)
 	}
 }

@@ -109,7 +109,7 @@ func (st *stander) onBlock(f *Fetcher, now mesh.Time, r *request, slot *serving.
 // limit takes back those that a round could not make. A standing request cannot be paced, so it needs room in the mesh and in the download.
 func (st *stander) limit(f *Fetcher, p *Policy, baseOnly bool) {
 	switch st.allowed = ^stream.Set(0); {
-	case !f.round.Format.Hurried() || baseOnly || p.Aim == 0 || !p.Room.Roomy() || !f.roomForCopies() || f.round.Cramped:
+	case !f.round.Format.Hurried() || baseOnly || p.Aim == 0 || !p.Room.Roomy() || f.round.Cramped:
 		st.allowed = stream.Only(stream.ManifestPiece)
 	case p.Most != 0 && p.Most < p.Aim:
 		st.allowed = f.Window.Newest().Upto(p.Most)
@@ -150,7 +150,7 @@ func (st *stander) awaits(f *Fetcher, now mesh.Time, r *request) bool {
 		r.expire(now + f.timeLimit(q, time.Duration(float64(r.size)/max(q.Report().Upload, 1)*float64(time.Second))))
 	case late || !s.pieces().Has(r.Piece):
 		s.end(r.Piece)
-		r.expire(now + q.Trip(f.wayDown) + crossing)
+		r.expire(now + q.RTT() + f.queue + crossing)
 	}
 	return true
 }

@@ -47,8 +47,8 @@ type Parent struct {
 	transit wire.Stamp    // the shortest delay seen on the link, plus the clocks' difference
 	late    time.Duration // its last advert, beyond that
 	gained  time.Duration // by which the shortest has lately fallen
-	hidden  time.Duration // the part of the shortest, and of rtt, that was a queue on the way down
-	usual   time.Duration // the others' round trip, without that, when it came
+	behind  time.Duration // the queue in the viewer's download, when it came
+	usual   time.Duration // the others' round trip then
 	untimed bool          // the next advert is to replace the shortest
 
 	quickest time.Duration // from a request to its answer, of those that met no queue
@@ -98,8 +98,9 @@ func (q *Parent) Advertised(now mesh.Time, m *wire.Advert) (late time.Duration, 
 	}
 	transit := wire.StampAt(now) - m.Sent
 	if !q.answered {
-		q.answered, q.rtt, q.transit = true, now-q.since, transit
-		q.RoundTrip(q.rtt)
+		// One that came behind a queue has never been seen without it, so that is taken off, as far as its round trip bears it out.
+		q.late = min(q.behind, max(now-q.since-q.usual, 0))
+		q.answered, q.rtt, q.transit = true, now-q.since-q.late, transit-wire.StampAt(q.late)
 		return 0, false
 	}
 	if q.untimed {
@@ -107,7 +108,6 @@ func (q *Parent) Advertised(now mesh.Time, m *wire.Advert) (late time.Duration, 
 		return 0, false
 	}
 	if q.late = transit.Since(q.transit); q.late < 0 {
-		q.hidden = max(q.hidden+q.late, 0)
 		if q.transit = transit; now-q.since > settling {
 			q.gained -= q.late
 		}
@@ -155,23 +155,7 @@ func (q *Parent) Answer(now, asked mesh.Time, sent wire.Stamp) {
 }
 
 // RoundTrip notes how long it took over something that it answers at once.
-func (q *Parent) RoundTrip(d time.Duration) {
-	q.rtt = min(q.rtt, d)
-	q.hidden = min(q.hidden, max(q.rtt-q.usual, 0)) // the queue may have gone before it answered
-}
-
-// Hidden returns how much of the shortest round trip is owed to the viewer's own way down. A parent that
-// came while all frames were late has never been seen to be any quicker, so its own never seem late.
-func (q *Parent) Hidden() time.Duration { return q.hidden }
-
-// Lag returns how much longer than its shortest a round trip now takes, for the way down. It can say what
-// it likes of when it sent a frame, so it is excused no more than the viewer's [Table.WayDown].
-func (q *Parent) Lag(wayDown time.Duration) time.Duration {
-	return max(min(q.late, wayDown-q.hidden), 0)
-}
-
-// Trip returns the round trip as it is now, with that lag.
-func (q *Parent) Trip(wayDown time.Duration) time.Duration { return q.rtt + q.Lag(wayDown) }
+func (q *Parent) RoundTrip(d time.Duration) { q.rtt = min(q.rtt, d) }
 
 // RTT returns the shortest round trip.
 func (q *Parent) RTT() time.Duration { return q.rtt }

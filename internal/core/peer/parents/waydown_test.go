@@ -16,6 +16,7 @@ func TestTheWayDownIsRememberedThroughNewParentsOnlyIfTheyAreSlowToo(t *testing.
 		table, at := parents.New(), script.Start
 		advertise := func(late time.Duration, some ...int) {
 			for _, i := range some {
+				table.At(i).Hear(at)
 				table.At(i).Advertised(at, &wire.Advert{Sent: wire.StampAt(at - late)})
 			}
 		}
@@ -29,11 +30,11 @@ func TestTheWayDownIsRememberedThroughNewParentsOnlyIfTheyAreSlowToo(t *testing.
 		at += trip + lasting
 		advertise(lasting, fresh...)
 		table.Remove(old[0])
-		if table.Remove(old[1]); table.WayDown() != lasting {
-			t.Errorf("it takes a way down of %v for %v", lasting, table.WayDown())
+		if table.Remove(old[1]); table.Queue() != lasting {
+			t.Errorf("it takes a way down of %v for %v", lasting, table.Queue())
 		}
-		if advertise(0, fresh...); table.WayDown() != 0 {
-			t.Errorf("once that has gone, it takes it for %v", table.WayDown())
+		if advertise(0, fresh...); table.Queue() != 0 {
+			t.Errorf("once that has gone, it takes it for %v", table.Queue())
 		}
 	}
 }
