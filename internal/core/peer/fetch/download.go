@@ -37,7 +37,7 @@ func (f *Fetcher) budget(now mesh.Time, p *Policy) {
 	if f.gathered() > 1 {
 		burst = f.period
 	}
-	r.Allowance = f.Downlink.Window(f.Parents.UsualTrip()) - float64(f.requests.awaited(now, f.Parents))
+	r.Allowance = f.Downlink.Room(now, f.requests.awaited(now, f.Parents), f.Parents.UsualTrip())
 	r.Cramped = f.Downlink.Cramped(max(p.Aim, 1))
 	if !r.Cramped || f.Unpaced {
 		burst = max(burst, roomyBurst)
@@ -51,7 +51,7 @@ func (f *Fetcher) budget(now mesh.Time, p *Policy) {
 func (rs *requests) awaited(now mesh.Time, from *parents.Table) (bytes int) {
 	for i := range rs.all {
 		r := &rs.all[i]
-		if q := from.At(r.parent); r.Piece != stream.ManifestPiece && !r.standing && !q.Quiet(now) && (!r.failed || q.Proven()) {
+		if q := from.At(r.parent); r.Piece != stream.ManifestPiece && !r.standing && (!r.failed || q.Proven()) {
 			bytes += r.size - r.slices.bytes
 		}
 	}
