@@ -55,6 +55,11 @@ func openWithoutUDP(g *group) *browsers {
 	})
 	site := httptest.NewServer(mux)
 	g.Cleanup(site.Close)
+	g.Cleanup(func() {
+		if g.Failed() {
+			g.Log("the browsers with no UDP played", b.look())
+		}
+	})
 	for name := range b.look() {
 		profile, page := filepath.Join(g.dir, name), site.URL+"/"+name
 		g.must(os.Mkdir(profile, 0o700))

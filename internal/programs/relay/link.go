@@ -29,6 +29,8 @@ const (
 	dipDivisor = 3
 	// Up to mostSlow viewers who have never kept up may all have slow downloads, by chance.
 	mostSlow = 6
+	// Viewers whom a cut has made relieved times as fast were not held back by their own downloads.
+	relieved = 1.5
 	// A link has recovered if one review finds it carrying recovered times what it did at the cut.
 	recovered = 3
 	// After a cut, more is tried in firstHold. Each further cut makes that four times as long, up to longestHold.
@@ -74,7 +76,9 @@ func (p *pace) measure(now mesh.Time, got int, busy bool, f stream.Format) {
 	}
 }
 
-func dipLag(f stream.Format) time.Duration { return max(f.Delay/dipDivisor, mostLag) }
+func dipLag(f stream.Format) time.Duration {
+	return max(f.Delay/dipDivisor, mostLag)
+}
 
 func (p *pace) settled() bool { return p.keptUp >= settleRounds }
 func (p *pace) behind() bool  { return p.lag >= mostLag }
@@ -83,11 +87,12 @@ func (p *pace) easy() bool    { return p.busy < easyBusy*round && !p.behind() }
 
 // link finds out when a relay's link, or its processor, carries less than the operator said.
 //
-// When most viewers fall behind, the limit is cut to the rate that has just drained. If those who are kept
-// fall behind even so, and less drains than before, their own downloads are to blame, and the limit is lifted. While most have time to spare, it rises.
+// When most viewers fall behind, the limit is cut to the rate that has just drained. If those who are kept are no faster for that, their
+// own downloads are to blame, and the limit is lifted. It rises while most have time to spare, and at once if the link is seen to carry far more.
 type link struct {
 	limit   float64 // an upload, in place of the operator's; or 0
 	carried float64 // the rate that had drained at the last cut
+	each    float64 // and to each viewer
 	trial   bool    // the limit binds only those who were here at the cut, until one of them keeps up under it
 	raised  bool    // it has been since the cut
 	drained [round]int
@@ -142,11 +147,12 @@ func (l *link) judge(now mesh.Time, guests iter.Seq[*guest], f stream.Format, pl
 	}
 	share, losing := poll(guests, (*guest).losing)
 	tried, _ := poll(guests, func(g *guest) bool { return g.tried })
+	_, witnesses := poll(guests, func(*guest) bool { return true })
 	_, settled := poll(guests, (*guest).settled)
 	short, _ := poll(guests, func(g *guest) bool { return g.lag >= dipLag(f) })
 	switch {
 	case share <= 0.5:
-	case losing == 1 || tried > 0.5 && rate < cutUse*l.carried:
+	case losing == 1 || tried > 0.5 && rate < cutUse*l.carried && rate/float64(witnesses) < relieved*l.each:
 		for g := range guests {
 			if g.losing() {
 				g.slow, g.failed = true, g.tried
@@ -160,10 +166,10 @@ func (l *link) judge(now mesh.Time, guests iter.Seq[*guest], f stream.Format, pl
 		_, harmed := poll(guests, func(g *guest) bool { return g.settled() && g.losing() })
 		l.trial = harmed == 0 && losing <= mostSlow && (l.limit == 0 || l.trial)
 		for g := range guests {
-			g.lag, g.tried, g.helped, held = 0, true, g.losing() && !g.slow, held+1
+			g.lag, g.tried, g.helped, held = 0, true, g.helped || g.losing() && !g.slow, held+1
 		}
 		l.limit, l.carried = place*max(min(math.Floor(cutUse*rate/base), held-1), 1), rate
-		if l.raised {
+		if l.each = rate / float64(witnesses); l.raised {
 			l.hold *= 4
 		}
 		l.cut, l.hold, l.raised = now, min(max(l.hold, firstHold), longestHold), false
