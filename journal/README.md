@@ -49,6 +49,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [pause-detection](pause-detection.md) | Superseded by [a-pause-is-a-promise](a-pause-is-a-promise.md): a pause was inferred from evidence. |
 | [relays](relays.md) | A relay's HLS follows from what was signed. Its standing in for the origin is superseded. |
 | [relay-over-https](relay-over-https.md) | A relay is a peer that serves plain objects, with one limit, from the rate that drains. |
+| [relay-slack](relay-slack.md) | Viewers of a relay or a CDN keep video in hand, and the relay counts on it. |
 | [full-parents](full-parents.md) | A viewer with upload to spare does not turn away one that needs it. |
 | [clock-sync](clock-sync.md) | A viewer keeps bounds on the time, and never guesses. |
 

@@ -19,3 +19,19 @@ With the mend 8 of 48 did, in six outages, and by up to six or seven either way.
 
 **Open.** The three of those that were traced were told "full" at the second call too, and waited 2 to 4 s. A viewer cannot tell how many servers a name has, so calling on at once would have everyone in a queue hammer a single one.
 And a page cannot choose among a name's addresses. `TestAfterAnOutageItLosesNoTimeAtAFullServerOfAName` is expected to fail.
+
+## Why a page cannot choose
+
+A page names a scheme, a host and a port, and the browser picks the address. So a full server could move it on only by what it answers.
+Two servers were put behind one name on loopback, and a page made ten requests for each kind of answer.
+
+| the first server | Chromium | Firefox |
+| --- | --- | --- |
+| answers `503` | stays | stays |
+| answers `503`, and closes the connection | stays | stays |
+| answers `421 Misdirected Request` | asks the same server twice | the same |
+| closes with no answer | stays | asks the same server ten times |
+| refuses the connection, on a port that only the second has | moves | moves |
+
+Only a refused connection moves a browser on. A full relay cannot refuse connections, since it does not know yet whether one is from a viewer who has a place, and it must tell the rest that they are queued.
+A redirection, like a list, needs a host or a port for each server. With those the servers can simply be listed apart, during a broadcast too, and the viewer then asks each. So that is what the guide says to do.
