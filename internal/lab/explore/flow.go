@@ -23,9 +23,10 @@ const (
 	// No protocol can send a byte of video for less than these, which are the headers of full packets.
 	plainCost  = 1.04
 	webRTCCost = 1.08
-	// A crash ends every connection. The link model gives a new one these round trips, signalling included.
+	// A crash ends every connection. The link model gives a new one these round trips. On WebRTC
+	// three open a socket to the tracker, which crashed too, one carries the signals, and five the handshake.
 	plainTrips  = 3
-	webRTCTrips = 6
+	webRTCTrips = 9
 )
 
 // stretch is the segments that are made and fall due within some time. Its figures are bytes of video.
