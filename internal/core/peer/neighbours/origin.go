@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// originRetry is how often a former child of the origin tries to get back to it. An
-	// unanswered try is given dialDoubt, and the time to send originPatience handshakes.
-	originRetry    = 250 * time.Millisecond
-	originPatience = 4
+	// originRetry is how often a former child of the origin tries to get back to it. An unanswered try is
+	// given half of the round trips of a dial, originSlack, and the time to send originPatience handshakes.
+	originRetry    = 100 * time.Millisecond
+	originSlack    = 150 * time.Millisecond
+	originPatience = 2
 	// originSilence is a heartbeat, and the time for one that is held up.
 	originSilence = serving.Heartbeat + 200*time.Millisecond
 	// restartWait is how long the origin is expected back at any moment.
@@ -74,7 +75,7 @@ func (o *originLink) retry(now mesh.Time) {
 		o.claimPlace(now)
 		return
 	}
-	patience := dialDoubt + time.Duration(originPatience/o.dialer.perSecond()*float64(time.Second))
+	patience := o.dialer.takes/2 + originSlack + time.Duration(originPatience/o.dialer.perSecond()*float64(time.Second))
 	if d, ok := o.dialer.find(mesh.Origin); ok && now-d.at > patience {
 		o.dialer.abandon(mesh.Origin)
 	}
