@@ -403,7 +403,8 @@ func fresh(now mesh.Time, m *stream.Manifest) bool {
 // Notify passes a notice of a pause on to the children.
 func (s *Seeder) Notify(now mesh.Time, n stream.Notice) { s.server.Notify(now, wire.Notice(n)) }
 
-// report has no opinion on the tide.
+// report has no opinion on the tide. Children choose their layers by its upload, so that is the
+// line's, and not the pacer's estimate, which the late receipts of busy computers can lower for good.
 func (s *Seeder) report() wire.Report {
-	return wire.Report{Upload: s.up.Goodput(), Share: s.up.Goodput() / float64(max(s.server.Watching(), 1))}
+	return wire.Report{Upload: s.line.upload * s.up.Goodput() / s.up.Rate(), Share: s.up.Goodput() / float64(max(s.server.Watching(), 1))}
 }

@@ -120,6 +120,11 @@ func TestChildrenCannotTalkTheOriginOutOfItsUpload(t *testing.T) {
 	if used := float64(s.Scene.Spent()) / 20 / s.upload; used < 0.7 {
 		t.Errorf("only %.2f of the uplink was used", used)
 	}
+	for _, m := range script.Heard[*wire.Advert](s.Scene, script.Crowd) {
+		if m.HasReport && m.Report.Upload < 0.9*s.upload {
+			t.Fatalf("it told its children that it can send %.2f of its upload", m.Report.Upload/s.upload)
+		}
+	}
 }
 
 // Each offer is drawn by lot, so it takes many runs to show what a newcomer can expect.

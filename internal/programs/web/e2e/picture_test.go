@@ -68,7 +68,7 @@ func TestCaptionsReachTheScreenAtEveryQuality(t *testing.T) {
 
 func TestABrowserFetchesAndSharesWhatIsNotVideo(t *testing.T) {
 	t.Parallel()
-	o := startOrigin(t, []int{100, 100, 100, 100, 100}, 1.9, "SYNTHETIC=true") // too little for both, and enough for its children to aim at every layer
+	o := startOrigin(t, []int{100, 100, 100, 100, 100}, 1.5, "SYNTHETIC=true") // too little for both
 	tabs := []tab{open(t, o.link), open(t, o.link)}
 	for _, b := range tabs {
 		b.await("every layer, some from the other", func(v view) bool { return v.State == "no_video" && v.lately(1, 5, 5) && v.Stats.FromPeers > 0 })
