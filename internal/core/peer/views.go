@@ -48,7 +48,7 @@ func (p *Peer) means(now mesh.Time) quality.Means {
 		m.Layers = min(m.Layers, p.budget.Layers(p.window.Format()))
 	}
 	if origin := p.parents.Find(mesh.Origin); origin != nil {
-		m.Root, m.Origin = now-origin.Since(), origin.Report().Upload
+		m.Origin = origin.Report().Upload
 	}
 	return m
 }
@@ -59,15 +59,14 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 		Room: p.ownRoom(now), Waited: p.waited(now), Standby: p.gate.State() == admission.Standby && p.cfg.Rules.Layers == nil,
 		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now),
 	}
-	root := p.parents.Has(mesh.Origin) // what the origin's children leave, or put off, is lost to everyone
 	if p.budget.Strained(now) || !policy.Started && !policy.Starting {
 		policy.Most = 1
-	} else if !root || !policy.Started {
+	} else {
 		policy.Most = p.plan.Most(now)
 	}
 	if l := &policy.Lopsided; policy.Started {
-		if c := p.tide.Carriers(); !root {
-			l.Carriers, l.Carried = c.Parents, c.Layers
+		if !p.parents.Has(mesh.Origin) { // what the origin's children put off is late for everyone
+			l.Reserved = p.tide.Reserved()
 		}
 		if p.plan.UpToDate() && p.cfg.MostKbps == 0 {
 			l.PassOn, l.Reach = p.demand.PassOn(policy.Aim, policy.Upload, p.downlink.Rate())
@@ -91,7 +90,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 	if p.view.InHand = 1; p.playout.Watching() {
 		p.view.Late, p.view.InHand = p.plan.Short(now), p.plan.InHand(now)
 	}
-	p.view.Lopsided = p.tide.Carriers().Layers > 0
+	p.view.Lopsided = p.tide.Lopsided()
 	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)
 	p.view.Dark = (p.playout.Dark() > 0 || withheld) && !p.view.Narrow && !p.congestion.Suspected(now)
 	p.view.Dry = !p.view.Starved && p.fetcher.Dry(now, p.aim(), p.gate.Since()) && !p.congestion.Suspected(now)

@@ -79,22 +79,6 @@ func TestTheBaseGetsMoreCopiesThanOtherLayers(t *testing.T) {
 	}
 }
 
-func TestTheFewWhoWantUpperLayersAreSparedTheBase(t *testing.T) {
-	s := newFixture(t, 2)
-	s.subscribe(script.Crowd, 6, 3)
-	s.subscribe(script.Crowd+6, 24, 1)
-	few := []mesh.Addr{script.Crowd, script.Crowd + 1, script.Crowd + 2, script.Crowd + 3, script.Crowd + 4, script.Crowd + 5}
-	for range 30 {
-		s.run(time.Second)
-		for i := range mesh.Addr(12) {
-			s.Say(script.Crowd+i, &wire.Request{Aim: []int{3, 1}[i/6], Upload: 100_000})
-		}
-	}
-	if part := s.firstOffers(few); part > 0.3 {
-		t.Errorf("half of the children were offered %.2f of it first", part)
-	}
-}
-
 // Twelve children's adverts and manifests would take a quarter of this upload, all of it from the tracker's part.
 func TestASmallOriginWithShortSegmentsKeepsOnlyTheChildrenThatItCanAfford(t *testing.T) {
 	s := newFixture(t, 1)

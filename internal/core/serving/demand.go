@@ -3,7 +3,6 @@ package serving
 import (
 	"math"
 
-	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
 
@@ -57,17 +56,6 @@ func (c *Child) hears(f stream.Format) int {
 		return stream.MaxLayers
 	}
 	return max(c.Aim, 1)
-}
-
-// Promised returns the part by which a supply will grow when the children who have come since a given
-// time have children too. Their uploads are only claims, and count for no more than the supply.
-func (d *Demand) Promised(since mesh.Time, supply float64) (part float64) {
-	for _, c := range d.server.children {
-		if c.Childless && c.Aim > 0 && !c.Throttled && c.Since > since {
-			part += min(c.Upload/supply, 1)
-		}
-	}
-	return part / float64(max(d.server.watching, 1))
 }
 
 // Review takes stock of the children, and of their requests since the last. It is to be called twice a second.

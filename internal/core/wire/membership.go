@@ -32,20 +32,19 @@ func (r *reader) opening() (tag uint64) {
 // its newest manifest, if that is news, and an Advert of all it holds. A child
 // that has lost track of the stream may subscribe again.
 type Subscribe struct {
-	Stream    uint64
-	Aim       int
-	Upload    float64
-	Childless bool   // so its upload is not yet part of anyone's supply
-	Needy     bool   // it has few other parents
-	Unfed     bool   // none has sent it a block for some seconds
-	Beyond    uint32 // one more than the number of the newest manifest held, or 0
-	Posted    uint32 // a digest of the bulletins held, or 0 for none
+	Stream uint64
+	Aim    int
+	Upload float64
+	Needy  bool   // it has few other parents
+	Unfed  bool   // none has sent it a block for some seconds
+	Beyond uint32 // one more than the number of the newest manifest held, or 0
+	Posted uint32 // a digest of the bulletins held, or 0 for none
 }
 
 // Append implements the encoding.
 func (m *Subscribe) Append(b []byte) []byte {
 	b = appendRate(append(opening(b, KindSubscribe, m.Stream), byte(m.Aim)), m.Upload)
-	b = binary.AppendUvarint(append(b, flagByte(m.Childless)|flagByte(m.Needy)<<1|flagByte(m.Unfed)<<2), uint64(m.Beyond))
+	b = binary.AppendUvarint(append(b, flagByte(m.Needy)|flagByte(m.Unfed)<<1), uint64(m.Beyond))
 	if m.Posted != 0 {
 		b = be.AppendUint32(b, m.Posted)
 	}
@@ -56,8 +55,8 @@ func (m *Subscribe) Append(b []byte) []byte {
 func (m *Subscribe) Decode(f mesh.Frame) error {
 	r := read(f, KindSubscribe)
 	*m = Subscribe{Stream: r.opening(), Aim: r.upto(stream.MaxLayers), Upload: r.rate()}
-	flags := r.upto(7)
-	m.Childless, m.Needy, m.Unfed, m.Beyond = flags&1 != 0, flags&2 != 0, flags&4 != 0, r.seq()
+	flags := r.upto(3)
+	m.Needy, m.Unfed, m.Beyond = flags&1 != 0, flags&2 != 0, r.seq()
 	if r.more() {
 		m.Posted = r.u32()
 		r.require(m.Posted != 0)

@@ -50,7 +50,7 @@ var (
 			Wants: slices.Repeat([]wire.Want{{Ref: lastRef, Priority: 255}}, wire.MaxWants),
 		},
 		&wire.Refusal{Refs: slices.Repeat([]wire.Ref{lastRef}, wire.MaxWants)},
-		&wire.Subscribe{Stream: math.MaxUint64, Aim: stream.MaxLayers, Childless: true, Needy: true, Beyond: math.MaxUint32},
+		&wire.Subscribe{Stream: math.MaxUint64, Aim: stream.MaxLayers, Unfed: true, Needy: true, Beyond: math.MaxUint32},
 		&wire.Contacts{Parents: everyone, Children: everyone},
 		&wire.Hello{First: true, Seeded: true, Stranded: true, Parent: math.MaxUint64, Floor: wire.Ranks, State: mesh.OffAir, Layers: stream.MaxLayers, Room: 1},
 		&wire.Introduction{Time: script.Start, ComeBack: time.Hour, OnPanel: true, Floor: wire.Ranks, Newest: stream.Mark{Seq: math.MaxUint32, Due: script.Start}, Contacts: everyone},

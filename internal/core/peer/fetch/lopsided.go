@@ -19,10 +19,9 @@ const (
 
 // Lopsided is the part of a [Policy] that does so. Its zero value does neither.
 type Lopsided struct {
-	Carriers parents.Set // the parents to whom the lower layers are left
-	Carried  int         // how many layers that is
-	PassOn   float64     // bytes a second to fetch beyond the aim
-	Reach    int         // from how many layers
+	Reserved [stream.MaxLayers]parents.Set // for each layer, the parents that the layers above it need
+	PassOn   float64                       // bytes a second to fetch beyond the aim
+	Reach    int                           // from how many layers
 }
 
 // toPassOn returns the next block of a segment to fetch for the children alone, if there is room for one.
@@ -57,8 +56,8 @@ func (f *Fetcher) rarest(seq uint32, among stream.Set) (rarest stream.Set) {
 
 // spared returns the parents that are not to be asked for a piece yet.
 func (l *Lopsided) spared(slot *serving.Slot, piece int, age float64) parents.Set {
-	if l.Carried == 0 || slot == nil || age >= carryAge || slot.LayerOf(piece) >= l.Carried {
+	if slot == nil || age >= carryAge {
 		return 0
 	}
-	return ^l.Carriers
+	return l.Reserved[slot.LayerOf(piece)]
 }

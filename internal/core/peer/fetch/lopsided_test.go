@@ -7,17 +7,17 @@ import (
 	"layermesh/internal/core/peer/parents"
 )
 
-func TestALowerLayerIsLeftToItsCarriersOnlyWhileItIsYoung(t *testing.T) {
+func TestAReservedParentIsSparedALowerLayerOnlyWhileThatIsYoung(t *testing.T) {
 	v := newViewer(t)
 	v.add(ann, trickle, 0)
 	v.add(bob, trickle, 0)
-	v.Lopsided = fetch.Lopsided{Carriers: parents.Only(v.Parents.Index(bob)), Carried: 1}
+	v.Lopsided.Reserved[0] = parents.Only(v.Parents.Index(ann))
 	v.offer(ann, first)
 	if asked := v.round()[ann]; asked != 0 {
-		t.Errorf("it asked another parent for %b", asked)
+		t.Errorf("it asked that parent for %b", asked)
 	}
 	if v.ageTo(0.4); v.round()[ann] != first {
-		t.Error("it went on waiting for a carrier that never offered the block")
+		t.Error("it went on waiting for a parent that never offered the block")
 	}
 }
 

@@ -129,7 +129,7 @@ func TestAViewerThatHasLostItsParentsAsksNoSilentChildToBeOne(t *testing.T) {
 	}
 }
 
-func TestAnOriginThatRefusesIsDialledFourTimesASecond(t *testing.T) {
+func TestAnOriginThatRefusesIsDialledAtEveryTick(t *testing.T) {
 	v := newViewer(t, fast, 5)
 	annServes(v)
 	v.parent(mesh.Origin, usual).Deliver()
@@ -137,7 +137,7 @@ func TestAnOriginThatRefusesIsDialledFourTimesASecond(t *testing.T) {
 		v.Closed(v.Now, mesh.Origin)
 		v.run(125 * time.Millisecond)
 	}
-	if tries := v.dials(mesh.Origin); tries < 7 || tries > 8 {
+	if tries := v.dials(mesh.Origin); tries < 15 || tries > 16 {
 		t.Errorf("it dialled %d times in 2 s", tries)
 	}
 }

@@ -11,11 +11,7 @@ import (
 )
 
 const (
-	// A viewer gives up its top layer when it has missed that in mostMissed of the recent segments.
-	// The latest has a weight of missGain.
-	mostMissed = 0.25
-	missGain   = 0.06
-	// A layer that it gives up may be taken again at once, as after a shock. But if the aim
+	// A layer that a viewer gives up may be taken again at once, as after a shock. But if the aim
 	// turns downwards a second time within turnMemory, it stays below that layer for holdTime.
 	turnMemory = 2 * time.Minute
 	holdTime   = 40 * time.Second
@@ -25,34 +21,17 @@ const (
 
 // damper keeps a viewer from going back and forth between two qualities.
 type damper struct {
-	missed     float64   // the share of recent segments
 	below      int       // the layers that it turned from
 	rose       bool      // the last change was upwards
 	fell, held mesh.Time // when the aim last turned downwards, and until when it may not go back
 }
 
-// Played notes how many layers of a segment were.
-func (p *Plan) Played(seq uint32, layers int) {
-	if aim := p.window.Aim(seq); aim == p.Layers() && aim > 1 && layers > 0 {
-		p.damper.note(layers < aim)
-	}
-}
-
 // Undamp forgets the changes so far. It is for when the viewer chooses its quality, which must take effect however often it does.
 func (p *Plan) Undamp() { p.damper = damper{} }
 
-func (d *damper) note(missed bool) {
-	if d.missed *= 1 - missGain; missed {
-		d.missed += missGain
-	}
-}
-
-// most returns the most layers to aim for, given how many are aimed for now.
-func (d *damper) most(now mesh.Time, layers int) int {
-	switch {
-	case d.missed > mostMissed && layers > 1:
-		return layers - 1
-	case now < d.held:
+// most returns the most layers to aim for.
+func (d *damper) most(now mesh.Time) int {
+	if now < d.held {
 		return d.below - 1
 	}
 	return stream.MaxLayers
@@ -69,5 +48,5 @@ func (d *damper) moved(now mesh.Time, from, to int) {
 		}
 		d.fell, d.below = now, from
 	}
-	d.rose, d.missed = to > from, 0
+	d.rose = to > from
 }

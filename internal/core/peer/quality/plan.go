@@ -11,11 +11,7 @@ import (
 )
 
 const (
-	// A layer enters the mesh only through those of the origin's children who aim for it, and a weak origin
-	// may have none. So one that has been its child for rootAfter counts as rootSpeed times as fast.
-	rootAfter = 30 * time.Second
-	rootSpeed = 5
-	// They aim for no more than the origin can send originCopies times. It would finish another layer only now and then.
+	// The origin's children aim for no more than it can send originCopies times. It would finish another layer only now and then.
 	originCopies = 1.2
 	// replanAge is the age up to which a segment follows a change of aim.
 	replanAge = 0.25
@@ -55,12 +51,11 @@ type Viewer struct {
 
 // Means is what the mesh and the viewer's links can carry.
 type Means struct {
-	Tide   float64       // bytes a second
-	Tight  bool          // nobody may take more than the base
-	Speed  float64       // the viewer's upload, as a multiple of the mean
-	Layers int           // that its download has room for
-	Root   time.Duration // for which it has been a child of the origin
-	Origin float64       // what that can send, in bytes a second; 0 if it is no parent
+	Tide   float64 // bytes a second
+	Tight  bool    // nobody may take more than the base
+	Speed  float64 // the viewer's upload, as a multiple of the mean
+	Layers int     // that its download has room for
+	Origin float64 // what that can send, in bytes a second; 0 if it is no parent
 }
 
 // Plan applies a [Selector]'s choice to each segment in the window.
@@ -85,9 +80,6 @@ func (p *Plan) Layers() int { return p.selector.Layers() }
 // Follow chooses the layers by the tide. It should be called about twice a second.
 func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {
 	f := p.window.Format()
-	if m.Root > rootAfter {
-		m.Speed *= rootSpeed
-	}
 	for m.Origin > 0 && m.Layers > 1 && originCopies*f.Rate(m.Layers) > m.Origin {
 		m.Layers--
 	}
@@ -95,11 +87,11 @@ func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {
 		p.selector.Set(1)
 	} else {
 		// A newcomer is still measuring its links, and a layer that the origin's children leave is lost to everyone.
-		if now-p.joined < findingFeet || m.Root > 0 {
+		if now-p.joined < findingFeet || m.Origin > 0 {
 			p.damper = damper{}
 		}
 		before := p.Layers()
-		p.selector.Follow(f, m.Tide, m.Speed, min(m.Layers, p.damper.most(now, before)))
+		p.selector.Follow(f, m.Tide, m.Speed, min(m.Layers, p.damper.most(now)))
 		p.damper.moved(now, before, p.Layers())
 	}
 	p.apply(now, v, m.Layers)

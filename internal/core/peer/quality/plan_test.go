@@ -139,18 +139,6 @@ func TestABacklogKeepsTheLayersThatThereIsTimeFor(t *testing.T) {
 	}
 }
 
-func TestALastingChildOfTheOriginBringsInALayerThatFewCanHave(t *testing.T) {
-	for _, c := range []struct {
-		root time.Duration
-		want int
-	}{{0, 1}, {10 * time.Second, 1}, {time.Minute, 2}} {
-		v := watching(5, 5, 5, 5, 5, 5, 5, 5)
-		if v.follow(quality.Means{Tide: 1.2 * format.Rate(1), Speed: 1, Layers: all, Root: c.root}); v.Layers() != c.want {
-			t.Errorf("%+v: it aims for %d layers", c, v.Layers())
-		}
-	}
-}
-
 func TestADownloadThatIsNearALayersRateSeldomChangesTheAim(t *testing.T) {
 	v, m := watching(5, 5, 5, 5, 5, 5, 5, 5), plenty
 	var rises []time.Duration
@@ -163,18 +151,6 @@ func TestADownloadThatIsNearALayersRateSeldomChangesTheAim(t *testing.T) {
 	}
 	if len(rises) < 4 || len(rises) > 10 || rises[0] != time.Second {
 		t.Errorf("it took the layer again after %v", rises)
-	}
-}
-
-func TestALayerThatKeepsFailingIsGivenUp(t *testing.T) {
-	for every, want := range map[int]int{2: all - 1, 10: all} {
-		v := watching(5, 5, 5, 5, 5, 5, 5, 5)
-		for i := range 40 {
-			v.Played(show.First, all-1+min(i%every, 1))
-		}
-		if v.follow(plenty); v.Layers() != want {
-			t.Errorf("having missed its top layer once in %d, it aims for %d", every, v.Layers())
-		}
 	}
 }
 

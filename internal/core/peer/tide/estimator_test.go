@@ -10,24 +10,17 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-// children is [Children] whose newcomers promise to raise the supply by a part.
-type children float64
-
-func (c children) Promised(mesh.Time, float64) float64 { return float64(c) }
-func (children) Rate() float64                         { return 0 }
-
 // viewer is an estimator that arrived at [script.Start].
 type viewer struct {
 	*Estimator
 	Viewer
-	table    *parents.Table
-	promised children
+	table *parents.Table
 }
 
 // newViewer returns one with n parents, each of which gives it a share and votes for a supply.
 func newViewer(n int, share, supply float64) *viewer {
 	v := &viewer{Viewer: Viewer{Format: format, Aim: 1}, table: parents.New()}
-	v.Estimator = NewEstimator(script.Start, v.table, &v.promised)
+	v.Estimator = NewEstimator(script.Start, v.table)
 	for i := range mesh.Addr(n) {
 		v.parent(script.Crowd+i, wire.Report{Share: share, Supply: supply, Yield: FirstYield, Aim: 1})
 	}
@@ -112,14 +105,6 @@ func TestOnlyAViewerWhoseLinksAreTypicalPullsTheSupplyTowardsThem(t *testing.T) 
 		if vote := v.vote(c.after, false); (vote.Supply < usual) != c.pulls {
 			t.Errorf("%s: told %v, it votes %+v", c.name, usual, vote)
 		}
-	}
-}
-
-func TestAMeshThatHasJustDoubledDoesNotLookPoorerForIt(t *testing.T) {
-	v := newViewer(parents.Least, usual/2/parents.Least, usual) // the newcomers have halved every share
-	v.promised = 1                                              // and will soon give as much as they take
-	if vote := v.vote(time.Minute, false); !within(vote.Supply, usual, 1.01) {
-		t.Errorf("told %v, it votes %+v", usual, vote)
 	}
 }
 

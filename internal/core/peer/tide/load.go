@@ -20,6 +20,12 @@ const (
 	mostEarly = 0.03
 	// A mesh that is far behind must also catch up, which takes alarmCost of the square.
 	alarmCost = 3
+	// A cut takes half a delay to show, and a deep one would leave upload idle by then. So
+	// the part falls at once only to suddenUse, and then by useStep in each round.
+	suddenUse = 0.9
+	useStep   = 0.005
+	// Parents can barely send a rate if their shares come to under barely times that.
+	barely = 1.2
 )
 
 // use returns the part of the supply to aim for, given how old the blocks are that are being asked for.
@@ -28,34 +34,22 @@ func use(lateness float64, f stream.Format) float64 {
 	return fullUse + min(-lateCost*over, mostEarly) - alarmCost*max(over, 0)*over
 }
 
-// Carriers is some parents that hold only the lower layers, and have enough upload to send the viewer all of those.
-// Whatever else sends them wastes upload that only the upper layers can use. Mostly there are none.
-type Carriers struct {
-	Parents parents.Set
-	Layers  int
-}
+// Reserved is, for each layer, the parents whose upload the layers above it need. Mostly there are none.
+type Reserved [stream.MaxLayers]parents.Set
 
-// carriers finds the most layers of which that is true, among the parents that are capped.
-func carriers(t *parents.Table, capped parents.Set, f stream.Format) Carriers {
-	for layers := len(f.Ladder) - 1; layers > 0 && capped != 0; layers-- {
-		for i := range capped.All() {
-			if t.At(i).Report().Aim > layers {
-				capped &^= parents.Only(i)
+// reserved finds them. The parents that aim above a layer are reserved if they can barely send what the viewer wants above it.
+func reserved(t *parents.Table, serving parents.Set, f stream.Format, aim int) (r Reserved) {
+	for layer := aim - 2; layer >= 0; layer-- {
+		var above parents.Set
+		for i := range serving.All() {
+			if t.At(i).Report().Aim > layer+1 {
+				above |= parents.Only(i)
 			}
 		}
-		if shares, _ := t.Load(capped); shares > f.Rate(layers) && holders(t, capped, layers) >= parents.Few {
-			return Carriers{capped, layers}
+		if shares, _ := t.Load(above); above == serving || shares > barely*(f.Rate(aim)-f.Rate(layer+1)) {
+			above = r[layer+1]
 		}
+		r[layer] = above
 	}
-	return Carriers{}
-}
-
-// holders counts those of some parents that aim for so many layers.
-func holders(t *parents.Table, set parents.Set, layers int) (n int) {
-	for i := range set.All() {
-		if t.At(i).Report().Aim >= layers {
-			n++
-		}
-	}
-	return n
+	return r
 }

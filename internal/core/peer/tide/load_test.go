@@ -29,15 +29,40 @@ func TestUploadThatLacksTheUpperLayersDoesNotRaiseTheTide(t *testing.T) {
 	if up, down := even.vote(time.Minute, false).Yield, lopsided.vote(time.Minute, false).Yield; up <= FirstYield || down >= FirstYield {
 		t.Errorf("told %v, it votes %v if all hold every layer, and %v if the fast do not", FirstYield, up, down)
 	}
-	if c := lopsided.Carriers(); c.Layers != 3 || c.Parents.Len() != 6 || even.Carriers() != (Carriers{}) {
-		t.Errorf("its carriers are %+v, and %+v if all hold every layer", c, even.Carriers())
+	if !lopsided.Lopsided() || even.Lopsided() {
+		t.Errorf("lopsided is %t, and %t if all hold every layer", lopsided.Lopsided(), even.Lopsided())
 	}
 }
 
-func TestTheTideFallsAtOnceWhenThoseWhoHoldTheUpperLayersAreLate(t *testing.T) {
-	calm, late := among(3, 0.4), among(3, 0.8)
-	calm.vote(time.Minute, false)
-	if late.vote(time.Minute, false); late.Level() > 0.8*calm.Level() {
-		t.Errorf("it is %.0f, and %.0f in calm", late.Level(), calm.Level())
+func TestTheFewParentsThatHoldTheTopLayerAreReservedForIt(t *testing.T) {
+	top := format.Rate(4) - format.Rate(3)
+	for holders, want := range map[int]int{2: 2, 8: 0} {
+		v := newViewer(0, 0, 0)
+		v.Aim = 4
+		for i := range 10 {
+			r := wire.Report{Upload: top, Share: top / 3, Supply: 10 * top / 3, Yield: FirstYield, Aim: 3}
+			if i < holders {
+				r.Aim = 4
+			}
+			v.parent(script.Crowd+mesh.Addr(i), r)
+		}
+		v.vote(time.Minute, false)
+		if r := v.Reserved(); r[0].Len() != want || r[2] != r[0] || r[3] != 0 {
+			t.Errorf("with %d parents of 10 at its aim, it reserves %b", holders, r)
+		}
+	}
+}
+
+func TestTheTideFallsAtOnceWhenParentsAreLateButNotFar(t *testing.T) {
+	level := func(lateness float64) float64 {
+		v := newViewer(0, 0, 0)
+		for i := range mesh.Addr(10) {
+			v.parent(script.Crowd+i, wire.Report{Share: usual / 10, Supply: usual, Yield: FirstYield, Aim: 5, Lateness: lateness})
+		}
+		v.vote(time.Minute, false)
+		return v.Level()
+	}
+	if calm, late, latest := level(0.4), level(0.8), level(1); late > 0.9*calm || latest < 0.8*calm {
+		t.Errorf("it is %.0f in calm, %.0f when they are late, and %.0f at the worst", calm, late, latest)
 	}
 }
