@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/programs/explain"
+	"layermesh/internal/video/timed"
 )
 
 // Line is one line of the JSON output. It has one of Play, Missed and Status.
@@ -29,7 +31,16 @@ type PlayLine struct {
 	Bytes  int    `json:"bytes,omitempty"`
 	SHA256 string `json:"sha256,omitempty"` // of the layers joined, base first
 
+	Timed []TimedLine `json:"timed,omitempty"`
+
 	Unwritten bool `json:"unwritten,omitempty"` // it came in time, but could not be given to the player
+}
+
+// TimedLine is a piece of a segment's timed data.
+type TimedLine struct {
+	Type     timed.Kind `json:"type"`
+	OffsetMs int64      `json:"offset_ms"` // from the segment's first picture
+	Data     []byte     `json:"data"`
 }
 
 // MissedLine is a deadline that came with no word of whether a segment was made for it.
@@ -83,6 +94,9 @@ func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
 				digest.Write(block)
 				line.Bytes += len(block)
 			}
+		}
+		for _, e := range timed.Events(bytes.Join(p.Segment.Layer(0), nil)) {
+			line.Timed = append(line.Timed, TimedLine{e.Kind, e.At.Milliseconds(), e.Data})
 		}
 		line.DueMs, line.SHA256 = p.Segment.Due.Milliseconds(), hex.EncodeToString(digest.Sum(nil))
 	}

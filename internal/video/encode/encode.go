@@ -14,6 +14,7 @@ import (
 
 	"layermesh/internal/video/feed"
 	"layermesh/internal/video/media"
+	"layermesh/internal/video/timed"
 )
 
 const (
@@ -31,8 +32,14 @@ type encoder struct {
 	renditions []rendition
 	video      []*worker // for each rendition
 	sound      *worker
-	dealt      chan [][]byte // for each segment that has been dealt whole, each frame's captions
+	dealt      chan asides // for each segment that has been dealt whole
 	dog        watchdog
+}
+
+// asides is what goes in a segment without passing through a worker.
+type asides struct {
+	captions [][]byte // of each frame
+	events   []timed.Event
 }
 
 // Run encodes frames until they end, and emits each segment's layers. The last
@@ -41,7 +48,7 @@ func Run(ctx context.Context, c Config, cadence media.Cadence, frames <-chan med
 	watched, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	group, ctx := errgroup.WithContext(watched)
-	e := &encoder{cadence: cadence, renditions: c.renditions(cadence), dealt: make(chan [][]byte, inProgress)}
+	e := &encoder{cadence: cadence, renditions: c.renditions(cadence), dealt: make(chan asides, inProgress)}
 	e.sound = startWorker(ctx, group, &e.dog, c.FFmpeg, c.soundArguments())
 	for j, r := range e.renditions {
 		log.Info("encoding", "layer", j+1, "size", fmt.Sprintf("%dx%d", r.size.Width, r.size.Height), "fps", fmt.Sprintf("%.4g", r.cadence.FPS()), "video_kbps", r.kbps, "codec", c.Codec)
@@ -66,9 +73,9 @@ func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
 		e.dog.draining.Store(true)
 	}()
 	var (
-		f        media.Frame
-		captions [][]byte
-		samples  int64
+		f       media.Frame
+		aside   asides
+		samples int64
 	)
 	for n := int64(0); ; n++ {
 		waited := e.dog.excuse()
@@ -77,7 +84,7 @@ func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
 			waited()
 			if ok {
 				f = next
-			} else if len(captions) > 0 {
+			} else if len(aside.captions) > 0 {
 				f = media.Frame{Picture: f.Picture}
 			} else {
 				// The last packet reaches beyond the last picture.
@@ -100,8 +107,12 @@ func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
 				err = send(ctx, e.video[j].in, f.Picture)
 			}
 		}
-		if captions = append(captions, f.Captions); err == nil && len(captions) == e.cadence.Frames {
-			err, captions = send(ctx, e.dealt, captions), nil
+		for _, event := range f.Events {
+			event.At = time.Duration(e.cadence.Ticks(int64(len(aside.captions)), int64(time.Second)))
+			aside.events = append(aside.events, event)
+		}
+		if aside.captions = append(aside.captions, f.Captions); err == nil && len(aside.captions) == e.cadence.Frames {
+			err, aside = send(ctx, e.dealt, aside), asides{}
 		}
 		if err != nil {
 			return err
@@ -111,9 +122,10 @@ func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
 
 func (e *encoder) gather(ctx context.Context, log *slog.Logger, emit func([][]byte) error) error {
 	var n, size int64
-	for captions := range e.dealt {
-		layers, err := e.segment(ctx, n, captions)
+	for aside := range e.dealt {
+		layers, err := e.segment(ctx, n, aside.captions)
 		if err == nil {
+			layers[0] = timed.Append(layers[0], aside.events, log)
 			waited := e.dog.excuse()
 			err = emit(layers)
 			waited()

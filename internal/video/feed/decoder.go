@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/media"
+	"layermesh/internal/video/timed"
 )
 
 const (
@@ -42,6 +43,7 @@ type run struct {
 	ctx, call    context.Context // to end the call alone lets the decoders finish what they have
 	stop, hangUp context.CancelCauseFunc
 	tracks       [2]track
+	cues         timed.Queue
 	gained       atomic.Bool // a sound track has just been listed
 	jammed       atomic.Bool // the source is waiting for room for its sound
 }
@@ -66,7 +68,7 @@ func (r *run) decode(p *pacer) error {
 	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[together] {
 		t := &r.tracks[kind]
 		t.coded, t.decoded = make(chan piece, map[bool]int{false: mostPieces, true: mostPackets}[r.Pace == source.Pushed]), make(chan block, ahead)
-		t.sieve = sieve{pass: func(b block) { send(r.ctx, t.decoded, b) }, onward: together && r.Pace == source.Playlist}
+		t.sieve = sieve{pass: func(b block) { send(r.ctx, t.decoded, r.cued(demux.Kind(kind), b)) }, onward: together && r.Pace == source.Playlist}
 	}
 	var failures [2]error
 	start := func(kind demux.Kind, decode func() error) {
@@ -80,7 +82,7 @@ func (r *run) decode(p *pacer) error {
 	switch {
 	case r.Read != nil:
 		go func() {
-			read <- r.Read(demux.Sink{Put: r.put, Choose: r.choose})
+			read <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Cues: &r.cues})
 			close(r.tracks[demux.Picture].coded)
 			close(r.tracks[demux.Sound].coded)
 		}()
@@ -109,6 +111,14 @@ func (r *run) decode(p *pacer) error {
 		return errNoPicture
 	}
 	return cmp.Or(why, failures[demux.Picture])
+}
+
+// cued gives a picture the timed data that is due by its time.
+func (r *run) cued(kind demux.Kind, b block) block {
+	if ticks := func(at int64) int64 { return at * (timed.Second / 1000) / samplesPerMs }; kind == demux.Picture {
+		b.events = r.cues.Take(ticks(b.at), ticks(b.at+captionSlack))
+	}
+	return b
 }
 
 func (r *run) put(kind demux.Kind, coding *demux.Coding, data []byte) {
@@ -283,17 +293,17 @@ func (r *run) choose(tracks []demux.Track) int {
 // Every picture has a packet of them, if only an empty one. Their clock stands still when the pictures' goes back.
 type captioner struct {
 	pass           func(block)
-	held, captions []timed
-	last, reached  *timed // picture, and packet of captions
+	held, captions []clocked
+	last, reached  *clocked // picture, and packet of captions
 }
 
-type timed struct {
+type clocked struct {
 	block
 	written, clock int64
 }
 
 func (c *captioner) add(at int64, b block, isPicture bool) {
-	if t := (timed{b, at, at}); !isPicture {
+	if t := (clocked{b, at, at}); !isPicture {
 		c.captions, c.reached = append(c.captions, t), &t
 	} else {
 		t.clock = cmp.Or(c.last, &t).clock + max(at-cmp.Or(c.last, &t).written, 0)
@@ -304,7 +314,7 @@ func (c *captioner) add(at int64, b block, isPicture bool) {
 
 // release passes on the pictures whose captions have come, and any more than so many.
 func (c *captioner) release(most int) {
-	for ; len(c.held) > most || len(c.held) > 0 && c.reached != nil && c.held[0].clock <= c.reached.clock+captionSlack; c.held[0], c.held = (timed{}), c.held[1:] {
+	for ; len(c.held) > most || len(c.held) > 0 && c.reached != nil && c.held[0].clock <= c.reached.clock+captionSlack; c.held[0], c.held = (clocked{}), c.held[1:] {
 		for ; len(c.captions) > 0 && (c.captions[0].clock <= c.held[0].clock+captionSlack || len(c.captions) > MostFPS); c.captions = c.captions[1:] {
 			c.held[0].captions = append(c.held[0].captions, c.captions[0].data...)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/video/media"
+	"layermesh/internal/video/timed"
 )
 
 // Times here are in samples.
@@ -35,6 +36,7 @@ const (
 type block struct {
 	at             int64
 	data, captions []byte
+	events         []timed.Event
 	rate           float64 // of pictures, as ffmpeg guesses it: twice what the feed claims, to leave room for fields
 	leap           int64   // from the one before, if that is a leap that has been borne out
 	expected       bool
@@ -227,7 +229,7 @@ func (p *pacer) frame() {
 	var f media.Frame
 	for p.showings++; len(p.waiting) > 0 && p.lateness(p.waiting[0]) >= -leeway; {
 		b := p.waiting[0]
-		p.waiting[0] = block{}
+		p.waiting[0], f.Events = block{}, append(f.Events, b.events...)
 		if p.waiting, p.shown, p.showings, f.Captions = p.waiting[1:], b.data, 1, append(f.Captions, b.captions...); p.lateness(b) <= leeway {
 			break
 		}

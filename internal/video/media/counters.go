@@ -16,7 +16,7 @@ const (
 
 // count returns a copy of a segment, whose continuity counters run on from those of the place before, in any rendition.
 //
-// Nothing of that segment need be known. Each table comes once, so its counter is the place. The pictures and the sound
+// Nothing of that segment need be known. Each table comes once, so its counter is the place. The tracks
 // each take a whole number of cycles, for which the end of one packet is spread over a few more, a byte to each.
 func count(segment []byte, index uint32) []byte {
 	packets, counts, fullest := slices.Collect(slices.Chunk(segment, tsPacketLen)), map[uint16]int{}, map[uint16]int{}
@@ -33,7 +33,7 @@ func count(segment []byte, index uint32) []byte {
 	}
 	for i, p := range packets {
 		pid, parts := pidOf(p), [][]byte{p}
-		if pid != videoPID && pid != soundPID {
+		if pid != videoPID && pid != soundPID && pid != tagPID {
 			put(p, byte(index))
 			continue
 		}

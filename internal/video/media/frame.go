@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 	"time"
+
+	"layermesh/internal/video/timed"
 )
 
 // Raw sound is always stereo, at one rate.
@@ -23,12 +25,13 @@ type Size struct{ Width, Height int }
 // PictureLen returns the length of a raw picture of this size.
 func (s Size) PictureLen() int { return s.Width * s.Height * 3 / 2 }
 
-// Frame is one raw picture, with the sound and captions that go with it. So
-// frames can be dropped without the three drifting apart.
+// Frame is one raw picture, with the sound, captions and timed data that go with it. So
+// frames can be dropped without those drifting apart.
 type Frame struct {
 	Picture  []byte // planar YUV 4:2:0, in BT.709
 	Sound    []byte // interleaved 16-bit little-endian samples
 	Captions []byte // CTA-708's triplets, which also carry CTA-608
+	Events   []timed.Event
 }
 
 // Cadence is a frame rate, as a whole number of frames to a segment.

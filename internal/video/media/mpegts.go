@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"layermesh/internal/video/timed"
 )
 
 const (
@@ -18,6 +21,7 @@ const (
 	videoStream, soundStream = 0xe0, 0xc0
 	// tsStart is when segment 0 is shown, so that no time is negative.
 	tsStart = 10 * tsScale
+	tagPID  = soundPID + 1
 	// clockLead is how long before its picture is decoded that a reference to the clock comes.
 	clockLead = tsScale / 10
 	// Sound is sent packetsAtOnce at a time, since each sending pads a transport packet.
@@ -49,6 +53,10 @@ func MuxTransport(layers [][]byte, index uint32, length time.Duration) (t Transp
 	t.Codecs = fmt.Sprintf("avc1.%x,mp4a.40.%d", sets.SPS[1:4], aac.Type)
 
 	w := newTransportWriter()
+	tags := slices.DeleteFunc(timed.Events(layers[0]), func(e timed.Event) bool { return e.Kind != timed.ID3 || timed.ID3Len(e.Data) == 0 })
+	if len(tags) > 0 {
+		w.listTags()
+	}
 	start := transportStart(index, length)
 	soundStart := start + rescale(int64(sound.Start), sound.Scale) - rescale(int64(video.Start), video.Scale)
 	heard, at := 0, int64(0)
@@ -73,6 +81,9 @@ func MuxTransport(layers [][]byte, index uint32, length time.Duration) (t Transp
 			s.Payload = insert(s.Payload, isDelimiter, sets.SPS, sets.PPS)
 		}
 		err = w.picture(s.Payload, decoded, shown, i == 0)
+		for ; len(tags) > 0 && err == nil; tags = tags[1:] {
+			err = w.tag(tags[0].Data, start+min(tags[0].At, length).Microseconds()*9/100)
+		}
 		sendSound(decoded)
 		at += int64(s.Duration)
 	}
@@ -103,6 +114,21 @@ func newTransportWriter() *transportWriter {
 	_ = w.muxer.AddElementaryStream(astits.PMTElementaryStream{ElementaryPID: soundPID, StreamType: astits.StreamTypeAACAudio})
 	w.muxer.SetPCRPID(videoPID)
 	return w
+}
+
+// listTags adds a track of ID3, as Apple's Timed Metadata for HTTP Live Streaming describes it. Only a segment that has tags
+// lists it, so a broadcast without any gives players no track that they must wait for, or cannot copy.
+func (w *transportWriter) listTags() {
+	const metadataDescriptor, id3 = 0x26, "\xff\xffID3 \xffID3 \x00\x0f"
+	_ = w.muxer.AddElementaryStream(astits.PMTElementaryStream{
+		ElementaryPID: tagPID, StreamType: astits.StreamTypeMetadata,
+		ElementaryStreamDescriptors: []*astits.Descriptor{{Tag: metadataDescriptor, Length: uint8(len(id3)), Unknown: &astits.DescriptorUnknown{Tag: metadataDescriptor, Content: []byte(id3)}}},
+	})
+}
+
+func (w *transportWriter) tag(data []byte, at int64) error {
+	return w.write(tagPID, astits.StreamIDPrivateStream1, nil, data,
+		astits.PESOptionalHeader{DataAlignmentIndicator: true, PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS, PTS: stamp(at)})
 }
 
 func stamp(ticks int64) *astits.ClockReference {

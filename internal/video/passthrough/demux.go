@@ -16,6 +16,7 @@ import (
 
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/playlist"
+	"layermesh/internal/video/timed"
 )
 
 const (
@@ -23,7 +24,6 @@ const (
 	second = 90_000
 	// Sound that has no container begins with an ID3 tag, in which this names its time (RFC 8216, 3.4).
 	timeOwner = "com.apple.streaming.transportStreamTimestamp\x00"
-	id3Head   = 10
 )
 
 // otherCodecs names the types of stream that are pictures or sound, and cannot be passed through.
@@ -66,6 +66,7 @@ type piece struct {
 	pictures []picture
 	packets  []packet
 	others   []string // the names of its tracks that are neither H.264 nor AAC
+	cues     []timed.Cue
 	length   int64
 	live     bool
 }
@@ -73,15 +74,18 @@ type piece struct {
 // demuxer reads the segments of one playlist.
 type demuxer struct {
 	sets [][]byte // the latest parameter sets
+	cues timed.Scanner
 }
 
 func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
 	switch p.length, p.live = s.Length.Microseconds()*second/1e6, s.Live; {
 	case len(s.Header) >= 8 && string(s.Header[4:8]) == "ftyp":
+		p.cues = timed.InCMAF(s.Header, s.Data, s.Events)
 		err = d.readMP4(&p, s.Header, s.Data)
 	case bytes.HasPrefix(s.Data, []byte("ID3")):
 		err = readPacked(&p, s.Data)
 	default:
+		d.cues.Expect(s.Events...)
 		err = d.readTransport(&p, slices.Concat(s.Header, s.Data))
 	}
 	return p, err
@@ -101,11 +105,17 @@ func (d *demuxer) readTransport(p *piece, data []byte) error {
 		case err != nil && tracks == nil:
 			return errors.New("its segments are neither MPEG-TS nor CMAF")
 		case errors.Is(err, astits.ErrNoMorePackets):
+			for ; len(data) >= astits.MpegTsPacketSize; data = data[astits.MpegTsPacketSize:] {
+				p.cues = append(p.cues, d.cues.Packet(data[:astits.MpegTsPacketSize])...)
+			}
 			return nil
 		case err != nil:
 		case next.PMT != nil && tracks == nil:
 			tracks = next.PMT.ElementaryStreams
 			for _, t := range tracks {
+				if isFirst(t.ElementaryPID, astits.StreamTypeH264Video) {
+					d.cues.Follow(next.PMT, t.ElementaryPID)
+				}
 				if name := otherCodecs[t.StreamType]; name != "" {
 					p.others = append(p.others, name)
 				}
@@ -141,9 +151,8 @@ func (p *piece) addPackets(at int64, data []byte) error {
 // readPacked reads sound that has only ID3 tags before it.
 func readPacked(p *piece, data []byte) error {
 	_, stamp, _ := bytes.Cut(data, []byte(timeOwner))
-	for len(data) >= id3Head && bytes.HasPrefix(data, []byte("ID3")) {
-		size := int(data[6])<<21 | int(data[7])<<14 | int(data[8])<<7 | int(data[9])
-		data = data[min(id3Head+size, len(data)):]
+	for timed.ID3Len(data) > 0 {
+		data = data[min(timed.ID3Len(data), len(data)):]
 	}
 	if len(stamp) < 8 || p.addPackets(int64(binary.BigEndian.Uint64(stamp)%wrap), data) != nil {
 		return errors.New("it is not AAC with timestamps")

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/video/mp4time"
 	"layermesh/internal/video/playlist"
 )
 
@@ -189,7 +190,7 @@ func (l *Ladder) sample(ctx context.Context, s *source) error {
 		return s.ended || s.pieces >= sampled && (len(s.pictures) == 0 || int64(len(s.pictures)-2)*s.frame > ticks(l.Segment))
 	})
 	switch {
-	case errors.Is(s.failure, errDRM):
+	case errors.Is(s.failure, mp4time.ErrDRM):
 		return fmt.Errorf("%w; ask for a ladder without DRM", s.failure)
 	case s.failure != nil || ctx.Err() != nil:
 		return cmp.Or(s.failure, ctx.Err())

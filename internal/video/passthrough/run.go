@@ -10,6 +10,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 
 	"layermesh/internal/video/media"
+	"layermesh/internal/video/timed"
 )
 
 const (
@@ -235,6 +236,7 @@ func (l *Ladder) layers(ctx context.Context, at slot, n int, due time.Time) (lay
 		l.log.Info("the sound is back")
 	}
 	layers[0], err = sound.Append(layers[0], at.number)
+	layers[0] = timed.Append(layers[0], base.cues.Take(at.from, at.to), l.log)
 	return layers, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/video/playlist"
+	"layermesh/internal/video/timed"
 )
 
 const (
@@ -37,6 +38,7 @@ type source struct {
 
 	pictures []picture
 	packets  []packet
+	cues     timed.Queue
 	others   []string
 	pieces   int   // so far
 	last     int64 // when the last picture is decoded
@@ -116,6 +118,7 @@ func (s *source) await(ctx context.Context, until time.Time, enough func() bool)
 
 func (s *source) add(p piece) {
 	s.pieces, s.others, s.live, s.ended, s.longest = s.pieces+1, p.others, s.live || p.live, false, max(s.longest, p.length)
+	s.cues.Add(p.cues...)
 	unwrap := func(t int64) int64 { return *s.near + (t-*s.near+wrap/2)&(wrap-1) - wrap/2 }
 	var steps, total int64
 	for _, pic := range p.pictures {

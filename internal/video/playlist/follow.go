@@ -13,6 +13,8 @@ import (
 	"path"
 	"strings"
 	"time"
+
+	"layermesh/internal/video/timed"
 )
 
 const (
@@ -31,8 +33,9 @@ type Segment struct {
 	Length time.Duration
 	Header []byte // what EXT-X-MAP names, if anything
 	Data   []byte
-	Break  bool // it does not follow on from the last: there is a discontinuity, some were lost, or the list was replaced
-	Live   bool // the list had not ended
+	Break  bool          // it does not follow on from the last: there is a discontinuity, some were lost, or the list was replaced
+	Live   bool          // the list had not ended
+	Events []timed.Event // its date ranges
 }
 
 // Follower reads a list of segments. It keeps its place through any failure, so it never returns one twice.
@@ -47,6 +50,7 @@ type Follower struct {
 	broken  bool
 	failing bool
 	small   map[sealed][]byte // the latest headers and keys
+	told    map[dateRange]bool
 }
 
 // Next waits for the next segment. It fails only with the context, or with [io.EOF] if the list has ended and all of it has been had.
@@ -64,7 +68,7 @@ func (f *Follower) Next(ctx context.Context) (Segment, error) {
 			e := f.list.entries[f.next-f.list.first]
 			s := Segment{Number: f.next, Period: e.period, Length: e.length, Live: !f.list.ended, Break: f.broken || f.last != entry{} && e.period != f.last.period}
 			if err = f.fill(ctx, &s, e); err == nil {
-				f.next, f.last, f.broken = f.next+1, e, false
+				f.next, f.last, f.broken, s.Events = f.next+1, e, false, f.events(e)
 				return s, nil
 			}
 			status, answered := errors.AsType[StatusError](err)

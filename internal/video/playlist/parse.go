@@ -33,6 +33,7 @@ type Rendition struct {
 type list struct {
 	variants []Variant
 	entries  []entry
+	ranges   []dateRange
 	first    int64 // the number of the first entry
 	target   time.Duration
 	ended    bool
@@ -44,6 +45,7 @@ type entry struct {
 	data, header sealed
 	length       time.Duration
 	period       int64
+	date         time.Time // if the list has any
 	gap          bool
 }
 
@@ -112,6 +114,10 @@ func parse(text string, base *url.URL) (l list, err error) {
 			next.period++
 		case "#EXT-X-ENDLIST":
 			l.ended = true
+		case "#EXT-X-PROGRAM-DATE-TIME":
+			next.date = parseDate(value)
+		case "#EXT-X-DATERANGE":
+			l.ranges = append(l.ranges, parseRange(value))
 		case "#EXT-X-GAP":
 			next.gap = true
 		case "#EXTINF":
@@ -137,7 +143,9 @@ func parse(text string, base *url.URL) (l list, err error) {
 			}
 			next.data.address, after = beside(line).String(), next.data.start+next.data.length
 			l.entries = append(l.entries, next)
-			next.data.piece, next.gap = piece{}, false
+			if next.data.piece, next.gap = (piece{}), false; !next.date.IsZero() {
+				next.date = next.date.Add(next.length)
+			}
 		}
 	}
 	for i, v := range l.variants {

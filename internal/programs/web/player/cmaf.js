@@ -94,3 +94,16 @@ export function choose(base, top) {
     if (video?.samples.length && sound?.samples.length) return { video, sound };
   } catch {} // a box is missing, or is too short
 }
+
+// messages returns a base's emsg boxes of version 0, with their times in seconds.
+/** @param {Bytes} base */
+export function messages(base) {
+  const view = new DataView(base.buffer, base.byteOffset, base.length), FIELDS = 16, UNKNOWN = 0xffffffff;
+  return [...boxes(view, 0, base.length)].flatMap(({ type, start, end }) => {
+    const at = type === "emsg" && !base[start] ? base.indexOf(0, base.indexOf(0, start + 4) + 1) + 1 : 0;
+    if (at < start || at + FIELDS >= end) return [];
+    const [scheme, value] = new TextDecoder().decode(base.subarray(start + 4, at)).split("\0");
+    const [scale, delta, length, id] = [0, 4, 8, 12].map((field) => view.getUint32(at + field));
+    return scale ? [{ scheme, value, id, offset: delta / scale, duration: length === UNKNOWN ? null : length / scale, data: base.slice(at + FIELDS, end) }] : [];
+  });
+}

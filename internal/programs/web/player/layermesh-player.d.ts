@@ -55,6 +55,20 @@ export interface Quality {
   kbps: number;
 }
 
+/** A piece of the feed's timed data. */
+export interface TimedData {
+  type: "scte35" | "id3" | "daterange";
+  /** Its segment, and the seconds from that segment's first picture to its own. */
+  seq: number;
+  offset: number;
+  /** A splice_info_section, an ID3v2 tag, or a date range's attributes as text. */
+  data: Uint8Array;
+  /** What a splice_insert says. A break begins with "out", and `duration` is the seconds that it is planned to last. */
+  splice?: { way: "out" | "in"; id: number; duration: number | null };
+  /** A date range's, without their quotes. */
+  attributes?: Record<string, string>;
+}
+
 export interface Match {
   id: number;
   /** Plain text, as the operator typed it. It is empty for what was on air before the first match was scheduled. */
@@ -86,6 +100,8 @@ export interface LayermeshEventMap {
   "layermesh:replayed": CustomEvent<Segment>;
   /** A deadline has come with no word of whether a segment was made for it. `due_ms` is on the origin's clock. */
   "layermesh:missed": CustomEvent<{ due_ms: number }>;
+  /** As its picture is shown, in a replay too. */
+  "layermesh:timed": CustomEvent<TimedData>;
   /** When `maxKbps` or `qualities` changes, whoever changed it. */
   "layermesh:quality": CustomEvent<{ maxKbps: number; qualities: Quality[] }>;
   /** When `uploadLimit` changes, whoever changed it. */

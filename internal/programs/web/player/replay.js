@@ -19,7 +19,7 @@ const LONG_HOLE = 8;
 
 /**
  * @typedef {object} Listener
- * @property {(segment: { seq: number, layers: number }) => void} shown A segment has come on the screen.
+ * @property {(segment: Replayed) => void} shown A segment has come on the screen.
  * @property {() => void} changed It has stalled, or no longer has.
  * @property {() => void} ended It has caught up with the live picture.
  * @property {(position: number) => void} failed The decoder has, and this is where to go on.
@@ -30,7 +30,7 @@ export class Replay {
   #video; #past; #captions; #listener;
   #source = new Source();
   #stopped = new AbortController();
-  /** @type {{ seq: number, layers: number, start: number, shown?: boolean }[]} Those in the video. */
+  /** @type {(Replayed & { shown?: boolean })[]} Those in the video. */
   #placed = [];
   #end = BEGINNING; // of the sound so far
   #from; #next;
@@ -104,7 +104,7 @@ export class Replay {
     await this.#source.append(tracks, shift);
     if (signal.aborted) return;
     this.#end = samples[samples.length - 1].end + shift;
-    if (this.#placed.push({ seq, layers, start }) === 1) video.currentTime = Math.max(start + Math.max(this.#from - seq, 0) * this.#past.length, video.buffered.start(0));
+    if (this.#placed.push({ seq, layers, base, start }) === 1) video.currentTime = Math.max(start + Math.max(this.#from - seq, 0) * this.#past.length, video.buffered.start(0));
     const before = video.currentTime - Math.max(HISTORY, 2 * this.#past.length);
     if (before - this.#placed[0].start > HISTORY) {
       this.#placed = this.#placed.filter((s) => s.start >= before);
@@ -124,7 +124,7 @@ export class Replay {
       for (const s of this.#placed) {
         if (s.shown || s.start > video.currentTime || video.paused || video.seeking || signal.aborted) continue;
         s.shown = true;
-        this.#listener.shown({ seq: s.seq, layers: s.layers });
+        this.#listener.shown(s);
       }
     }
   }

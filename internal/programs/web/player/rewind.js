@@ -14,7 +14,7 @@ const NEAREST = 1.5;
  * @property {() => Peer | null} peer
  * @property {() => number} mostLayers
  * @property {() => void} changed
- * @property {(segment: { seq: number, layers: number }) => void} shown
+ * @property {(segment: Replayed) => void} shown
  */
 
 export class Rewind {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 	"time"
+
+	"layermesh/internal/video/timed"
 )
 
 // Kind is that of a track.
@@ -38,6 +40,7 @@ type Track struct {
 type Sink struct {
 	Put    func(Kind, *Coding, []byte)
 	Choose func([]Track) int // which to put, or -1
+	Cues   *timed.Queue      // if set, is given each before its picture is put
 }
 
 // HeadLen is enough of a stream to tell what it is, and mostPiece is the most of one that is put at a time.
@@ -66,11 +69,12 @@ type Segments struct {
 	coding *Coding
 }
 
-// Read puts a segment of MPEG-TS, of MP4, or of bare sound. A fresh one does not follow on from the last.
-func (s *Segments) Read(header, data []byte, fresh bool, to Sink) {
+// Read puts a segment of MPEG-TS, of MP4, or of bare sound. A fresh one does not follow on from the last. The events are its playlist's.
+func (s *Segments) Read(header, data []byte, fresh bool, to Sink, events ...timed.Event) {
 	isBare := bytes.HasPrefix(data, []byte("ID3"))
 	if !isBare && (len(header) == 0 || header[0] == syncByte) {
 		s.coding = nil
+		s.ts.cues.Expect(events...)
 		s.ts.read(bufio.NewReaderSize(io.MultiReader(bytes.NewReader(header), bytes.NewReader(data)), mostPiece), to)
 		return
 	}
@@ -81,7 +85,14 @@ func (s *Segments) Read(header, data []byte, fresh bool, to Sink) {
 			s.coding = &Coding{Start: time.Duration(unsigned(at[:8])%(1<<33)) * time.Second / 90_000}
 		}
 	}
+	to.cue(timed.InCMAF(header, data, events))
 	to.both(s.coding, data)
+}
+
+func (s Sink) cue(cues []timed.Cue) {
+	if s.Cues != nil && len(cues) > 0 {
+		s.Cues.Add(cues...)
+	}
 }
 
 func (s Sink) both(coding *Coding, data []byte) {

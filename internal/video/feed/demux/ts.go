@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/asticode/go-astits"
+
+	"layermesh/internal/video/timed"
 )
 
 // A transport stream is as ISO/IEC 13818-1 has it.
@@ -47,6 +49,7 @@ type transport struct {
 	taken     [2]*tsTrack
 	gathered  [2][]byte
 	pictures  int
+	cues      timed.Scanner
 }
 
 type tsTrack struct {
@@ -93,6 +96,7 @@ func (t *transport) add(packet []byte) {
 		}
 		t.readTable(id, append(table, packet...))
 	}
+	t.to.cue(t.cues.Packet(packet))
 	if i := slices.IndexFunc(t.sound, func(s *tsTrack) bool { return s.id == id }); i >= 0 {
 		t.sound[i].heard = t.pictures
 	}
@@ -174,6 +178,7 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 	}
 	if len(tracks[Picture]) > 0 {
 		t.programme, taken[Picture] = programme.ProgramNumber, tracks[Picture][0]
+		t.cues.Follow(programme, taken[Picture].id)
 	}
 	if t.sound = tracks[Sound]; taken != t.taken {
 		t.flush()

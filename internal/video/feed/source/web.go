@@ -225,7 +225,7 @@ func (s *Source) follower(kind demux.Kind, address *url.URL) *playlist.Follower 
 
 func follow(ctx context.Context, f *playlist.Follower, segment playlist.Segment, to demux.Sink) (err error) {
 	for segments := new(demux.Segments); err == nil; segment, err = f.Next(ctx) {
-		segments.Read(segment.Header, segment.Data, segment.Break, to)
+		segments.Read(segment.Header, segment.Data, segment.Break, to, segment.Events...)
 	}
 	return demux.Ended(err)
 }
@@ -233,7 +233,10 @@ func follow(ctx context.Context, f *playlist.Follower, segment playlist.Segment,
 func firstTrack(tracks []demux.Track) int { return min(0, len(tracks)-1) }
 
 func only(wanted demux.Kind, to demux.Sink) demux.Sink {
-	return demux.Sink{Choose: firstTrack, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
+	if wanted != demux.Picture { // or both lists would give the same
+		to.Cues = nil
+	}
+	return demux.Sink{Choose: firstTrack, Cues: to.Cues, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
 		if kind == wanted {
 			to.Put(kind, coding, data)
 		}

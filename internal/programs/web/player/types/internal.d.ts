@@ -5,6 +5,7 @@ type PlayerState = import("../layermesh-player.js").State;
 type PlayerStats = import("../layermesh-player.js").Stats;
 type Programme = import("../layermesh-player.js").Programme;
 type Quality = import("../layermesh-player.js").Quality;
+type TimedData = import("../layermesh-player.js").TimedData;
 type Fault = import("../layermesh-player.js").Shown["reason"];
 type Bytes = Uint8Array<ArrayBuffer>;
 
@@ -59,7 +60,9 @@ interface Peer extends Omit<GoPeer, "explain"> { explain(dark: boolean): Explana
 /** A segment as the peer hands it over, due in so many seconds, or later by up to its doubt. A skip has no layers, and only its number. */
 interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; doubt?: number; base: Bytes; top: Bytes }
 interface DueSegment extends Handed { due: number; qualities?: Quality[] }
-interface Outcome extends DueSegment { reason: Fault }
+interface Outcome extends DueSegment { reason: Fault; start: number }
+/** A segment of a replay, and where it starts in the video. */
+interface Replayed extends Pick<Handed, "seq" | "layers" | "base"> { start: number }
 
 /** Where a segment is in the video, how long its longest picture lasts, and when it is due. */
 interface Placed { start: number; length: number; frame: number; due: number; doubt?: number; delay?: number }

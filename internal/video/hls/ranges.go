@@ -1,0 +1,107 @@
+package hls
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/video/timed"
+)
+
+// SCTE-35 and a source's date ranges become EXT-X-DATERANGE tags (RFC 8216, 4.3.2.7). They are in the
+// segments, so a server that has missed a segment lacks its tags, but never contradicts one that has them.
+
+const (
+	// mostRanges bounds a playlist's tags, since every television fetches it every second or two.
+	mostRanges = 32
+	// A range that has been given no end is listed for longestOpen.
+	longestOpen = 20 * time.Minute
+)
+
+// dateRange is one tag. Several may have one ID, and then they have one start.
+type dateRange struct {
+	seq        uint32 // from which it is listed
+	name       string // its ID at the source, which may be used again
+	id         string
+	start, end mesh.Time
+	closed     bool // a later tag of that name is of another range
+	attributes timed.Attributes
+}
+
+type ranges []dateRange
+
+// add takes one of a segment's events.
+func (all *ranges) add(e entry, event timed.Event) {
+	at := (e.date + event.At).Round(time.Millisecond)
+	a := attributesOf(event)
+	r := dateRange{seq: e.seq, name: a.Get("ID"), start: at, closed: a.Get("SCTE35-IN")+a.Get("SCTE35-CMD") != ""}
+	if r.id = fmt.Sprint(r.name, "-", at.Milliseconds()); r.name == "" {
+		return
+	}
+	if first, amends := all.amended(r.name, a); amends {
+		if r.id, r.start = first.id, first.start; event.Kind == timed.SCTE35 {
+			a = a.WithSeconds("DURATION", max(at-r.start, 0))
+		}
+	} else if a.Get("SCTE35-IN") != "" && a.Get("SCTE35-OUT") == "" { // its start was missed
+		a = a.With("DURATION", "")
+	}
+	length := cmp.Or(a.Seconds("DURATION"), a.Seconds("PLANNED-DURATION"))
+	if length == 0 && a.Get("SCTE35-OUT")+a.Get("END-ON-NEXT") != "" {
+		length = longestOpen
+	}
+	r.end, r.attributes = max(r.start+length, at), a.With("ID", "").With("START-DATE", "").With("END-DATE", "")
+	for i, old := range *all {
+		if old.id == r.id && (length > 0 || old.end < r.end) {
+			(*all)[i].end = r.end
+		}
+	}
+	*all = append((*all)[max(len(*all)+1-mostRanges, 0):], r)
+}
+
+// amended returns the last tag of a name, and whether some attributes add to its range without changing any that it has.
+func (all ranges) amended(name string, a timed.Attributes) (last dateRange, amends bool) {
+	var known timed.Attributes
+	for _, r := range all {
+		if r.name == name && r.id != last.id {
+			last, known = r, r.attributes
+		} else if r.name == name {
+			last, known = r, slices.Concat(known, r.attributes)
+		}
+	}
+	for _, one := range a.With("ID", "") {
+		had := known.Get(one[0])
+		if had != "" && had != a.Get(one[0]) {
+			return last, false
+		}
+		amends = amends || had == ""
+	}
+	return last, amends && last.id != "" && !last.closed
+}
+
+// attributesOf returns those of an event's tag, or none if it has no tag.
+func attributesOf(event timed.Event) (a timed.Attributes) {
+	if event.Kind == timed.DateRange {
+		return timed.ParseAttributes(string(event.Data))
+	}
+	splice, err := timed.ParseSplice(event.Data)
+	if event.Kind != timed.SCTE35 || err != nil {
+		return nil
+	}
+	if a = a.With("ID", fmt.Sprint("splice-", splice.ID)); splice.Way == timed.Out && splice.Duration > 0 {
+		a = a.WithSeconds("PLANNED-DURATION", splice.Duration)
+	}
+	return a.With(map[timed.Way]string{timed.Out: "SCTE35-OUT", timed.In: "SCTE35-IN", "": "SCTE35-CMD"}[splice.Way], fmt.Sprintf("0x%X", event.Data))
+}
+
+// tags returns those for a playlist of some segments, whose match comes after a number.
+func (all ranges) tags(listed []entry, after uint32) (b []byte) {
+	for _, r := range all {
+		if r.seq > after && r.seq <= listed[len(listed)-1].seq && r.end >= listed[0].date {
+			dated := timed.Attributes{{"ID", `"` + r.id + `"`}, {"START-DATE", `"` + formatDate(r.start) + `"`}}
+			b = fmt.Appendf(b, "#EXT-X-DATERANGE:%s\n", append(dated, r.attributes...))
+		}
+	}
+	return b
+}

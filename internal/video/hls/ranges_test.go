@@ -1,0 +1,71 @@
+package hls
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/media/mediatest"
+	"layermesh/internal/video/timed"
+)
+
+// cued returns a broadcast with an event a quarter of a second into each of some segments.
+func cued(segments int, events map[int]timed.Event) []stream.Segment {
+	all := steady(segments)
+	for i, e := range events {
+		layers := media.Layers(all[i], len(all[i].Sizes))
+		e.At = time.Second / 4
+		layers[0] = timed.Append(layers[0], []timed.Event{e}, nil)
+		all[i] = must(all[i].Heading.Sign(signer, "final", layers))
+	}
+	return all
+}
+
+// wantRanges checks a playlist's tags, with the parts that are long and dull left out.
+func (s site) wantRanges(t *testing.T, want ...string) {
+	t.Helper()
+	var got []string
+	for line := range strings.Lines(s.ask("1.m3u8").Body.String()) {
+		if list, is := strings.CutPrefix(strings.TrimSpace(line), "#EXT-X-DATERANGE:"); is {
+			got = append(got, regexp.MustCompile(`=0xFC\w+|17987616|2027-01-01T00:00:|"`).ReplaceAllString(list, ""))
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("got  %q\nwant %q", got, want)
+	}
+}
+
+func TestABreakIsListedForAsLongAsItLastsAndItsEndHasItsID(t *testing.T) {
+	out, in := timed.Event{Kind: timed.SCTE35, Data: mediatest.Splice(1, true, 0)}, timed.Event{Kind: timed.SCTE35, Data: mediatest.Splice(1, false, 0)}
+	s, all := newSite(nil, nil), cued(40, map[int]timed.Event{2: out, 22: in, 24: out})
+	const first, second = "ID=splice-1-02250,START-DATE=02.250Z,", "ID=splice-1-24250,START-DATE=24.250Z,"
+	const begins = "PLANNED-DURATION=30.000,SCTE35-OUT"
+	s.play(all[:20], nil).wantRanges(t, first+begins)
+	s.play(all[20:26], nil).wantRanges(t, first+begins, first+"SCTE35-IN,DURATION=20.000", second+begins)
+	s.play(all[26:], nil).wantRanges(t, second+begins)
+	newSite(all[10:24], nil).wantRanges(t, "ID=splice-1-22250,START-DATE=22.250Z,SCTE35-IN")
+}
+
+func TestASourcesDateRangeKeepsItsAttributesAndAddsNoLine(t *testing.T) {
+	tag := func(list string) timed.Event { return timed.Event{Kind: timed.DateRange, Data: []byte(list)} }
+	s := newSite(cued(8, map[int]timed.Event{1: tag(`ID="a",X-N="1, 2"`), 3: tag(`ID="a",DURATION=2`), 5: tag("ID=\"a\",X-N=3,X-BAD=\"\n#EXT-X-ENDLIST\n\"")}), nil)
+	s.wantRanges(t, "ID=a-01250,START-DATE=01.250Z,X-N=1, 2", "ID=a-01250,START-DATE=01.250Z,DURATION=2", "ID=a-05250,START-DATE=05.250Z,X-N=3")
+	if strings.Contains(s.ask("1.m3u8").Body.String(), endList) {
+		t.Error("a date range has ended the playlist")
+	}
+}
+
+func TestFFmpegFindsID3AtItsPicture(t *testing.T) {
+	s := newSite(cued(6, map[int]timed.Event{0: {Kind: timed.ID3, Data: mediatest.Tag}, 2: {Kind: timed.ID3, Data: mediatest.Tag}}), nil)
+	packets := mediatest.FFmpeg(t, s.joined(t, "2.m3u8"), "-xerror", "-copyts", "-i", "-", "-map", "0:d", "-c", "copy", "-f", "framecrc", "-")
+	for _, seconds := range []float64{11.25, 13.25} {
+		if !strings.Contains(string(packets), fmt.Sprintf(" %.0f,", 90_000*seconds)) {
+			t.Errorf("there is no tag at %v s in\n%s", seconds, packets)
+		}
+	}
+}
