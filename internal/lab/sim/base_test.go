@@ -154,7 +154,8 @@ func TestSimulatedNobodyGetsAPictureOnlyToBeQueued(t *testing.T) {
 }
 
 func TestSimulatedOverfullMeshServesThoseItHasRoomFor(t *testing.T) {
-	stillFails(t, "base-6", `falls short: queued_share`, "cover-1.0", 1, "queued_share<=0.85")
+	t.Parallel()
+	holdTo(t, "cover-1.0", 1, "queued_share<=0.85")
 }
 
 // The score lets a mesh queue its viewers under a cover of 1.40. The promise does not.

@@ -45,8 +45,6 @@ const (
 	seniority = 4
 	// But a crowd on standby takes a while to leave, so one that has long been watching waits out forbearance of a shortfall.
 	forbearance = 0.7
-	// In any mesh that is not roomy it does so after lostSkips in a row, and joins the queue after twice as many.
-	lostSkips = 2
 	// A tight mesh has no upload to catch up with after an outage. So a viewer that lacks over heavyLack asks on standby until it has caught up.
 	// So does one that finds the mesh full within heavyTrial: a large crowd takes longer than leastTrial to show in the cover.
 	heavyLack  = 0.75
@@ -80,7 +78,6 @@ type Reading struct {
 	Watching bool    // it has a picture to lose
 	Served   bool    // its parents have shown that they are in the mesh
 	Backlog  bool    // it is fetching what an outage held back
-	Lonely   bool    // it has too few of them to go by
 	InHand   float64 // the part of the delay until the first base that it lacks is due
 	Dark     int     // segments wanted and skipped, in a row
 }
@@ -167,8 +164,7 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 
 // next holds every change of state. Tried is the time since [Gate.Since].
 func (g *Gate) next(tried, shortfall float64, span time.Duration, r Reading) State {
-	lack, roomy := paysItsWay-g.brings, Room(g.cover).Roomy()
-	skips := r.Dark
+	lack, skips := paysItsWay-g.brings, r.Dark
 	if !r.Watching && tried < longestTrial {
 		skips = 0 // of segments that it only went back for
 	}
@@ -181,21 +177,20 @@ func (g *Gate) next(tried, shortfall float64, span time.Duration, r Reading) Sta
 			return Standby
 		}
 	case Placed:
-		if g.behind || g.full && (!r.Watching || yields || lack > heavyLack && tried < heavyTrial) || skips >= lostSkips && !g.full && !roomy {
+		if g.behind || g.full && (!r.Watching || yields || lack > heavyLack && tried < heavyTrial) {
 			return Standby
 		}
 	case Standby:
 		waiting := !r.Watching && r.Served && tried > leastTrial && r.InHand < ampleHand
 		switch {
-		case g.seated && r.Lonely && skips > 0: // losing its parents says nothing of the mesh
 		case g.full && shortfall > 0 && (skips > 0 || waiting && g.rng.Float64() < quitRate*shortfall*lack*span.Seconds()):
 			return Queued
-		case g.behind && skips > 0, skips >= 2*lostSkips && lack > 0 && !roomy:
+		case g.behind && skips > 0:
 			return Queued
-		case skips >= lostSkips && !roomy, g.behind:
-		case r.Watching && !g.watching && !roomy && !g.full: // there a first picture waits for a place
+		case g.behind, g.full:
+		case r.Watching && !g.watching && !Room(g.cover).Roomy(): // there a first picture waits for a place
 			return Placed
-		case !g.full && tried > leastTrial && (r.Measured || r.Watching || tried > 2*leastTrial):
+		case tried > leastTrial && (r.Measured || r.Watching || tried > 2*leastTrial):
 			return Placed
 		}
 	}

@@ -126,22 +126,6 @@ func TestInAnOverfullMeshTheNewestGiveWayFirst(t *testing.T) {
 	}
 }
 
-func TestOneThatKeepsSkippingAsksOnStandbyAndIsQueuedUnlessThereIsRoom(t *testing.T) {
-	for cover, states := range map[float64][]State{TightCover: {Placed, Standby, Standby, Queued}, ample: {Placed, Placed, Placed, Placed}} {
-		always(t, light, func(v *viewer) bool {
-			v.watch(time.Minute)
-			v.read(5*time.Second, cover)
-			for _, want := range states {
-				v.Dark++
-				if v.read(time.Second, cover); v.State() != want {
-					return false
-				}
-			}
-			return true
-		})
-	}
-}
-
 func TestThoseWhoLackMostJoinTheQueueFirstAndLeaveItLast(t *testing.T) {
 	joins := func(v *viewer) bool { return v.read(5*time.Second, full) > 0 }
 	if poor, nearly := share(light, joins), share(1, joins); poor < 2*nearly {

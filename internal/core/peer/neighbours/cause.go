@@ -14,7 +14,6 @@ const (
 	Refusing                       // it turns down nearly everything
 	Unproven                       // it has delivered nothing, and is not needed
 	Surplus                        // the viewer has enough parents, and this was the least wanted
-	BothQueued                     // so it has little but manifests to offer
 	Choked                         // the viewer's uplink has no room for children
 	Displaced                      // the viewer can have no more children, and another had few parents
 	NotSharing                     // the viewer has chosen to give no upload
@@ -26,7 +25,7 @@ const (
 
 var causeNames = [Causes]string{
 	"", "closed", "quit", "silent", "broke_protocol", "never_served", "barren",
-	"refusing", "unproven", "surplus", "both_queued", "choked", "displaced", "not_sharing", "leaving",
+	"refusing", "unproven", "surplus", "choked", "displaced", "not_sharing", "leaving",
 }
 
 // String returns the name that logs and programs use.

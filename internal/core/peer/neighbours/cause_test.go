@@ -46,7 +46,6 @@ func annGivesWay(v *viewer) {
 
 func TestEachPartingIsReportedOnceWithItsCause(t *testing.T) {
 	nothing := func(*viewer) {}
-	queue := func(v *viewer) { v.fares.Aim = 0 }
 	var seen [neighbours.Causes]bool
 	for _, c := range []struct {
 		name        string
@@ -67,7 +66,6 @@ func TestEachPartingIsReportedOnceWithItsCause(t *testing.T) {
 		{"an inviter never delivers", nothing, func(v *viewer) { v.invite(ann, fast) }, neighbours.Unproven},
 		{"a spare parent never delivers", annIsChosen, func(v *viewer) { v.Parents.Want(3) }, neighbours.Unproven},
 		{"the most crowded is one too many", annServes, func(v *viewer) { v.Parents.Want(3) }, neighbours.Surplus},
-		{"a queued viewer's parent is queued too", annIsQueued, queue, neighbours.BothQueued},
 		{"the uplink chokes", annIsAChild, func(v *viewer) { v.choke(); v.Relieve(v.Now) }, neighbours.Choked},
 		{"a child renews while it is choked", annIsAChild, func(v *viewer) { v.choke(); v.subscribe(ann) }, neighbours.Choked},
 		{"a child gives way to one in need", annHasStayed, annGivesWay, neighbours.Displaced},

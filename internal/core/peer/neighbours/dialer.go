@@ -168,9 +168,6 @@ func (d *dialer) perSecond() float64 { return d.Uplink.Rate() / serving.Handshak
 func (d *dialer) save(spare float64) {
 	saved := max(dialShare, idleDialShare*spare) * d.perSecond() * ReviewPeriod.Seconds()
 	d.credit = min(max(d.credit, -dialDebt)+saved, d.perSecond(), freeDials)
-	if d.Uplink.Thin() && spare < idleUplink { // a burst of them would overflow its buffer
-		d.credit = min(d.credit, 1)
-	}
 }
 
 // ready reports whether the viewer can afford a handshake.

@@ -125,15 +125,3 @@ func TestABusyTrackerIsAskedToRelayNoInvitations(t *testing.T) {
 		t.Errorf("it dialled %v", v.Dialled)
 	}
 }
-
-func TestAThinUplinkThatIsBusySavesUpNoBurstOfHandshakes(t *testing.T) {
-	v := newViewer(t, 15_000, 7)
-	v.busy = true
-	v.run(time.Minute)
-	v.Parents.Want(14)
-	v.meet()
-	v.answer = func(mesh.Addr) {}
-	if v.run(2 * time.Second); len(v.Dialled) > 5 {
-		t.Errorf("it began %d", len(v.Dialled))
-	}
-}

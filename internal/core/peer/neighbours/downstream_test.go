@@ -122,12 +122,12 @@ func TestChildrenWhoHaveAllJustBeenQueuedAreNotTakenForIdle(t *testing.T) {
 	}
 }
 
-func TestAViewerThatIsShortOfTheBaseInvitesNobody(t *testing.T) {
-	for _, c := range []struct{ starved, late bool }{{false, false}, {true, false}, {false, true}} {
+func TestAViewerThatTheStreamDoesNotReachInvitesNobody(t *testing.T) {
+	for _, starved := range []bool{false, true} {
 		v := newViewer(t, 100*fast, 7)
-		v.fares.Starved, v.fares.Late = c.starved, c.late
-		if v.run(time.Second); len(v.Dialled) > 0 == (c.starved || c.late) {
-			t.Errorf("%+v: it dialled %v", c, v.Dialled)
+		v.fares.Starved = starved
+		if v.run(time.Second); len(v.Dialled) > 0 == starved {
+			t.Errorf("starved=%t: it dialled %v", starved, v.Dialled)
 		}
 	}
 }
