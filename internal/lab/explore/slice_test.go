@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"layermesh/internal/lab/emulate"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 	"layermesh/internal/lab/sim"
@@ -86,9 +85,8 @@ func TestSimulatedFaultsThatOnceBrokeAPromise(t *testing.T) {
 		3001642: "a crowd at a small origin",
 	} {
 		t.Run(story, func(t *testing.T) {
-			if t.Parallel(); seed != 441 && seed != 1001470 || !known.Bug(t, "base-110", string(BaseMissed)) {
-				holdsUnlessTight(t, seed)
-			}
+			t.Parallel()
+			holdsUnlessTight(t, seed)
 		})
 	}
 }

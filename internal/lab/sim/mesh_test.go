@@ -7,7 +7,6 @@ package sim
 import (
 	"testing"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 )
@@ -26,9 +25,7 @@ func TestSimulatedAudiencesAreServedWell(t *testing.T) {
 		{"overload", 2, []string{"efficiency>=0.70", "evicted<=0", "queued_share>=0.05"}},
 	} {
 		t.Run(c.scenario, func(t *testing.T) {
-			if t.Parallel(); c.scenario == "base-only" && known.Bug(t, "base-110", `efficiency>=0.72 \(got 0.71`) {
-				return
-			}
+			t.Parallel()
 			s, err := scenario.Load(c.scenario, scenario.Overrides{Viewers: new(150)})
 			if err != nil {
 				t.Fatal(err)

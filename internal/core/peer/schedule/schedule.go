@@ -25,14 +25,15 @@ type Scheduler interface {
 // Round is one scheduling problem, as a viewer sees it.
 type Round struct {
 	Wants      []Want
-	Sources    []Source // indexed as in a Want's sets
-	Asks       []Ask    // the answer
-	Allowance  float64  // the bytes that the viewer's download has room for
-	Speed      float64  // doublings by which its upload exceeds what it plays
-	Haste      float64  // from 0 in a mesh that barely covers the base, to 1 in one with room
-	Cramped    bool     // its download has little to spare
-	Starting   bool     // it is hurrying to a first picture
-	CatchingUp bool     // it is fetching the base that an outage held back
+	Sources    []Source      // indexed as in a Want's sets
+	Asks       []Ask         // the answer
+	Allowance  float64       // the bytes that the viewer's download has room for
+	Speed      float64       // doublings by which its upload exceeds what it plays
+	Haste      float64       // from 0 in a mesh that barely covers the base, to 1 in one with room
+	Cramped    bool          // its download has little to spare
+	Starting   bool          // it is hurrying to a first picture
+	CatchingUp bool          // it is fetching the base that an outage held back
+	Message    time.Duration // what it is worth to ask one parent fewer
 	Now        mesh.Time
 	Format     stream.Format
 	Rand       *rand.Rand
@@ -85,7 +86,8 @@ type Source struct {
 	Strict        bool // it may not be sent one more than Slots, even for an endangered piece
 	Doubtful      bool // it has yet to deliver, or has been failing to
 
-	manifests int // asked for in this round
+	asked     bool // for anything in this round
+	manifests int  // asked for in this round
 }
 
 // scarce reports whether the source should be spared what others can send. An origin
@@ -106,7 +108,7 @@ func (s *Source) take(w *Want) {
 	} else {
 		s.Slots--
 	}
-	s.Wait += s.Time(w.Size)
+	s.Wait, s.asked = s.Wait+s.Time(w.Size), true
 }
 
 // Time returns how long the source takes to send so many bytes.
