@@ -21,6 +21,9 @@ func TestAViewerLeftWithAnIdleOriginAndAnotherWhoIsQueuedIsLetIn(t *testing.T) {
 	v.cover, v.refuses = 0.8, onStandby
 	v.parent(mesh.Origin).report = func(r *wire.Report) { *r = wire.Report{Upload: 1e6, Share: r.Share} }
 	v.join(0.7).run(20 * time.Second)
+	for wait := 0; wait < 20 && v.reason != status.NoRoom; wait++ { // it may be trying again
+		v.run(time.Second / 2)
+	}
 	v.wantReason(status.NoRoom)
 
 	v.parent(mesh.Origin).report = func(r *wire.Report) { *r = wire.Report{Upload: 1e6, Share: 10 * base} }

@@ -139,6 +139,8 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	expected, shortfall := g.cover, openCover-max(g.cover, r.Cover)
 	if lack > heavyLack { // a crowd of such viewers overfills a mesh long before the cover shows it
 		expected = min(g.cover, max(r.Cover-foresight*(g.cover-r.Cover), r.Links))
+	}
+	if !Room(r.Cover).Roomy() {
 		shortfall += g.cover - expected
 	}
 	if g.full = expected < openCover && lack > 0 && (tried < 1 || g.inHand < ampleHand); g.cover >= openCover {
