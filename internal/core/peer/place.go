@@ -69,7 +69,8 @@ func (p *Peer) waited(now mesh.Time) float64 {
 
 func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	base, cover := p.window.Format().Rate(1), p.cover()
-	if told := p.parents.ReportedSupply() / base; p.parents.Trusted().Len() >= parents.Few && admission.Room(told).Roomy() {
+	lonely := p.parents.Trusted().Len() < parents.Few
+	if told := p.parents.ReportedSupply() / base; !lonely && admission.Room(told).Roomy() {
 		cover = max(cover, told) // its own links are a poor corner, so its going would make room for nobody
 	}
 	wanted := p.parents.Wanted()
@@ -77,7 +78,7 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	return admission.Reading{
 		Delay: p.window.Format().Delay, Cover: cover, Links: links / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
 		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(),
-		Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
+		Lonely: lonely, Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
 	}
 }
 
