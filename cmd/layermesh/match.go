@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -54,7 +56,7 @@ func printProgramme(stdout io.Writer, l dashboard.Listing) error {
 		var when, segments string
 		switch left := m.Planned.Sub(l.Now); {
 		case m.State == programme.Ended.String():
-			when = "lasted " + span(m.End.Sub(m.Start))
+			when = "until " + m.End.Local().Format("15:04")
 		case m.State == programme.Live.String():
 			when, summary = "for "+span(l.Now.Sub(m.Start)), fmt.Sprintf("Match %d is on air until `layermesh match end`.", m.ID)
 		case left > 0:
@@ -137,18 +139,20 @@ type matchScheduleCmd struct {
 func (c *matchScheduleCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
 	planned, err := c.When.planned(time.Now())
 	if err != nil || planned.IsZero() {
-		return cmp.Or(err, fmt.Errorf("say when it starts, with --at or --in"))
+		return cmp.Or(err, errors.New("say when it starts, with --at or --in"))
 	}
 	return match.order(ctx, stdout, origin.Order{Action: programme.Schedule, Title: c.Title, Planned: planned})
 }
 
 type matchStartCmd struct {
-	Number uint32 `arg:"" optional:"" help:"The number of a scheduled match."`
-	Title  string `placeholder:"TEXT" help:"Start a match that was not scheduled, with this title."`
+	Which string `arg:"" optional:"" help:"The number or title of a scheduled match, or the title of a new one."`
 }
 
 func (c *matchStartCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
-	return match.order(ctx, stdout, origin.Order{Action: programme.Start, Match: c.Number, Title: c.Title})
+	if number, err := strconv.ParseUint(c.Which, 10, 32); err == nil && number > 0 {
+		return match.order(ctx, stdout, origin.Order{Action: programme.Start, Match: uint32(number)})
+	}
+	return match.order(ctx, stdout, origin.Order{Action: programme.Start, Title: c.Which})
 }
 
 type matchEndCmd struct {

@@ -32,7 +32,7 @@ const (
 	Schedule Action = "schedule" // adds a match, with a Title and a Planned time
 	Change   Action = "change"   // gives a match another Title, or if it has not started, another Planned time
 	Cancel   Action = "cancel"   // removes a scheduled match
-	Start    Action = "start"    // puts a match on air: the one named, or a new one with the Title, or else the next
+	Start    Action = "start"    // puts a match on air: the one named, or the next that has any Title given, or else a new one
 	End      Action = "end"      // takes the live match off air; if one is named, it must be that one
 )
 
@@ -142,12 +142,12 @@ func (p *Programme) apply(o Order, air Air) error {
 		} else if is {
 			p.Matches[live].end(air, max(air.Now, air.Until))
 		}
-		if o.Title != "" {
+		if named < 0 {
+			named = slices.IndexFunc(p.Matches, func(m Match) bool { return m.State == Scheduled && (o.Title == "" || m.Title == o.Title) })
+		}
+		if named < 0 && o.Title != "" {
 			named = p.add(Match{Title: o.Title})
 		} else if named < 0 {
-			named = p.first(Scheduled)
-		}
-		if named < 0 {
 			return errors.New("no match is scheduled; give a title to start one now")
 		}
 		p.Matches[named].State, p.Matches[named].Start = Live, air.Now

@@ -68,7 +68,7 @@ func TestMatchesStartInOrderOfTimeAndDivideTheSegments(t *testing.T) {
 		t.Error("it is on air before a match has started")
 	}
 	c.obey(start).feed(5).want("2 early live 1-0, 1 late scheduled 0-0")
-	c.obey(end, Order{Action: Start, Title: "empty"}, end, start).feed(2).obey(end, Order{Action: Change, Match: 2, Title: "first"})
+	c.obey(end, Order{Action: Start, Title: "empty"}, end, Order{Action: Start, Title: "late"}).feed(2).obey(end, Order{Action: Change, Match: 2, Title: "first"})
 	c.want("2 first ended 1-5, 4 empty ended 0-0, 1 late ended 6-7")
 }
 

@@ -51,7 +51,10 @@ func (o orders) obey(given Order) error {
 		return errors.New("this member is behind the others")
 	})
 	if err == nil {
-		s.log.Info("the operator has changed the programme", "action", given.Action, "match", given.Match, "title", given.Title)
+		p := s.keeper.Status().Programme
+		live, _ := p.Live()
+		next, _ := p.Next()
+		s.log.Info("the operator has changed the programme", "action", given.Action, "on_air", p.OnAir(), "live", live.Title, "next", next.Title)
 	} else if !errors.Is(err, ledger.ErrInvalid) {
 		return fmt.Errorf("the change is not confirmed: %w; see the list of matches before you try again", err)
 	}

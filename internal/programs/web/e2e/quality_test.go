@@ -81,7 +81,7 @@ func TestAPausedTabStopsFetchingUnlessItShares(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 6, "DELAY_MS=3000")
 	o.playClip()
-	o.match("start", "--title", "Final")
+	o.match("start", "Final")
 	sharer, b := open(t, o.link), newVisitor(t)
 	b.before(countTraffic + `window.numbers = []; addEventListener("layermesh:segment", (e) => numbers.push(e.detail.seq))`)
 	b.do(chromedp.Navigate(o.link.String()))

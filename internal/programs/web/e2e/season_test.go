@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -95,6 +96,40 @@ func TestSeasonOfTwoMatchesOnOneLink(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(afterSeason)) {
 		t.Run(name, func(t *testing.T) { afterSeason[name](t, s) })
 	}
+}
+
+// An older iPhone plays the relay's HLS. The other tab is paused at full time, long enough to have left the mesh.
+func TestSeasonReachesTabsThatHaveLeftTheMesh(t *testing.T) {
+	relay := newAddress()
+	o := startOrigin(t, small, 6, "DELAY_MS=3000", "RELAYS=http://"+relay)
+	o.match("schedule", "Final", "--in", "1m")
+	o.playClip()
+	start(t, exec.Command(layermesh, "relay", o.link.String(), "--listen", relay))
+	iPhone, away := overhear(t, o.link.String(), "delete window.MediaSource;"), newVisitor(t)
+	away.do(chromedp.Navigate(o.link.String()))
+	iPhone.until(`heading?.textContent == "Final" && player.stats?.parents`)
+
+	o.match("start")
+	away.watch(2)
+	away.press("stage", "k")
+	iPhone.until(`start.checkVisibility()`)
+	iPhone.click("start")
+	iPhone.until(`player.state == "hls" && video.getVideoPlaybackQuality().totalVideoFrames > 30`)
+	away.until(`document.body.dataset.reason == "resting"`)
+	iPhone.until(fmt.Sprint("video.currentTime > ", eval[float64](iPhone, "video.currentTime")+6))
+	o.match("end")
+	last := must(o.client().Programme(t.Context())).Matches[0].Last
+	iPhone.until(`player.ended && heading.textContent == "Final has ended"`)
+
+	eval[any](away, `window.replayed = []; addEventListener("layermesh:replayed", (e) => replayed.push(e.detail.seq))`)
+	away.press("stage", "k")
+	away.until(`player.ended && heading.textContent == "Final has ended"`)
+	if got := eval[[]uint32](away, "replayed"); len(got) < 10 || !slices.Equal(got, numbers(got[0], last)) {
+		t.Errorf("the match ended with segment %d, and after its pause the tab played %v", last, got)
+	}
+	o.match("start", "Replay")
+	iPhone.until(`start.checkVisibility()`)
+	away.until(`player.state == "playing" && player.programme.title == "Replay"`)
 }
 
 // switchOn plays the channel's one HLS address in hls.js, as soon as that has the match.
