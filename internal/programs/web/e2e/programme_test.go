@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -79,7 +80,10 @@ func TestAMatchIsRunFromTheDashboardAndWatchedAtTheBareAddress(t *testing.T) {
 	fan.photographBoth("ended")
 	fan.do(chromedp.EmulateViewport(320, 568, chromedp.EmulateMobile))
 	fan.insist(coverFits, `player.shadowRoot.getElementById("countdown").textContent == "In 3 days"`, `player.stats.skipped == 0`,
-		`!player.shadowRoot.querySelector("img")`, `!told.some((text) => /off air|not reaching/.test(text))`)
+		`!player.shadowRoot.querySelector("img")`)
+	if told := eval[string](fan, `told.join("|")`); strings.Contains(told, "off air") || strings.Contains(told, "not reaching") {
+		t.Errorf("the fan was told %s", told)
+	}
 	desk.insist(`!document.querySelector("main img")`, `document.documentElement.scrollWidth <= innerWidth`)
 	desk.do(chromedp.EmulateViewport(1280, 800))
 	desk.photograph("dashboard-ended")

@@ -25,6 +25,9 @@ import (
 	"layermesh/internal/programs/explain"
 )
 
+// A tracker sends the programme just after its notice of a pause. The page waits programmeWait, or "off air" would flash up before a countdown.
+const programmeWait = 200 * time.Millisecond
+
 var host = js.Global().Get("layermeshHost")
 
 func main() {
@@ -38,6 +41,7 @@ func main() {
 	seen := diary.New(node.Now() - seconds(host.Call("waited")))
 	seen.Describe(host.Get("kind").Index(0).String(), host.Get("kind").Index(1).String())
 	cfg.Clock, cfg.Diary, cfg.MostKbps = new(clock.Clock), seen, host.Get("mostKbps").Int()
+	cfg.Posted = func(stream.Bulletin) { host.Call("changed") }
 	if early := host.Get("tracker"); !early.IsUndefined() {
 		cfg.FirstTracker = mesh.Tracker(early.Int())
 	}
