@@ -127,7 +127,11 @@ type player struct {
 
 func (p player) Status(now mesh.Time, r status.Reason) {
 	p.diary.Status(now, r)
-	host.Call("changed")
+	if changed := func() { host.Call("changed") }; r == status.Paused {
+		time.AfterFunc(programmeWait, changed)
+	} else {
+		changed()
+	}
 }
 
 func (player) Missed(_, due mesh.Time) { host.Call("missed", due.Milliseconds()) }
