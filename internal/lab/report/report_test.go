@@ -43,7 +43,7 @@ func draw(t *testing.T, runs ...*Run) string {
 
 func TestOneRun(t *testing.T) {
 	page := draw(t, Summarise("x", made(t, "rough", 100, 2)))
-	for _, want := range []string{"Missed 2 of 4 targets", "misses ≥ 0.82", "20% throttled", "origin down", "fibre", "layer 5", "idle 10."} {
+	for _, want := range []string{"had a picture for 100% of the time", "Missed 2 of 4 targets", "misses ≥ 0.82", "20% throttled", "origin down", "fibre", "layer 5", "idle 10."} {
 		if !strings.Contains(page, want) {
 			t.Errorf("the page lacks %q", want)
 		}

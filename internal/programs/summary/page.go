@@ -17,7 +17,7 @@ const Signature = `<meta name="generator" content="layermesh summary">`
 //go:embed page.html
 var pageText string
 
-var page = template.Must(template.New("").Funcs(template.FuncMap{"percent": percent, "whole": whole}).Parse(pageText))
+var page = template.Must(template.New("").Funcs(template.FuncMap{"percent": Percent, "whole": whole}).Parse(pageText))
 
 type tile struct{ Name, Figure string }
 
@@ -68,16 +68,16 @@ func (s Summary) row(v Viewers) []string {
 	const unknown = "–"
 	lit, wait, best, shared := unknown, unknown, unknown, unknown
 	if v.Minutes+v.MinutesDark > 0 {
-		lit = percent(1 - v.dark())
+		lit = Percent(1 - v.dark())
 	}
 	if v.FirstPicture.Viewers > 0 {
 		wait = fmt.Sprintf("%.1f s", max(v.FirstPicture.MedianS, 0.1))
 	}
 	if shares := v.quality(); shares != nil {
-		best = percent(shares[len(shares)-1])
+		best = Percent(shares[len(shares)-1])
 	}
 	if carriers := v.carriers(); carriers != nil {
-		shared = percent(carriers[0].Share)
+		shared = Percent(carriers[0].Share)
 	}
-	return []string{kindNames[v.Kind][0], percent(v.Minutes / max(s.Minutes, 1e-9)), whole(v.Peak), amount(v.Minutes), lit, wait, best, shared}
+	return []string{kindNames[v.Kind][0], Percent(v.Minutes / max(s.Minutes, 1e-9)), whole(v.Peak), amount(v.Minutes), lit, wait, best, shared}
 }

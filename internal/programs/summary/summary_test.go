@@ -222,7 +222,7 @@ func TestATitleStaysText(t *testing.T) {
 
 func TestAShareIsNeverRoundedToNoneOrAll(t *testing.T) {
 	for share, want := range map[float64]string{0: "0%", 1e-7: "0.01%", 0.0042: "0.4%", 0.5: "50%", 0.987: "98.7%", 0.9999999: "99.99%", 1: "100%"} {
-		if got := percent(share); got != want {
+		if got := Percent(share); got != want {
 			t.Errorf("%v is %s, want %s", share, got, want)
 		}
 	}

@@ -44,20 +44,20 @@ func (s Summary) Sentences() []string {
 		said[0] = fmt.Sprintf("The audience peaked at %s, at %s. %s", whole(s.Peak), s.clock(s.PeakAt), said[0])
 	}
 	if s.MinutesReplayed > 0 {
-		said[0] += fmt.Sprintf(" They chose to be behind live for %s of that.", percent(s.MinutesReplayed/s.Minutes))
+		said[0] += fmt.Sprintf(" They chose to be behind live for %s of that.", Percent(s.MinutesReplayed/s.Minutes))
 	}
-	said = append(said, fmt.Sprintf("They had a picture for %s of the time.%s", percent(1-s.dark()), s.trouble()))
+	said = append(said, fmt.Sprintf("They had a picture for %s of the time.%s", Percent(1-s.dark()), s.trouble()))
 	if w := s.FirstPicture; w.Viewers > 0 {
 		said = append(said, fmt.Sprintf("Of those who joined during play, half had a picture within %.1f seconds, and 95%% within %.1f seconds.", max(w.MedianS, 0.1), max(w.P95S, 0.1)))
 	}
 	if shares := s.quality(); len(shares) > 1 {
-		said = append(said, fmt.Sprintf("They had the best quality for %s of the time, and the lowest for %s.", percent(shares[len(shares)-1]), percent(shares[0])))
+		said = append(said, fmt.Sprintf("They had the best quality for %s of the time, and the lowest for %s.", Percent(shares[len(shares)-1]), Percent(shares[0])))
 	}
 	if carriers := s.carriers(); len(carriers) > 0 {
 		var parts []string
 		for _, c := range carriers {
 			if c.Share > 0 {
-				parts = append(parts, fmt.Sprintf("%s from %s", percent(c.Share), strings.ToLower(c.Name[:1])+c.Name[1:]))
+				parts = append(parts, fmt.Sprintf("%s from %s", Percent(c.Share), strings.ToLower(c.Name[:1])+c.Name[1:]))
 			}
 		}
 		said = append(said, fmt.Sprintf("They received %s of video: %s.", size(s.Bytes.all()), listed(parts)))
@@ -72,7 +72,7 @@ func (s Summary) trouble() (said string) {
 	}
 	kinds := slices.DeleteFunc(slices.Concat(s.Devices, s.Networks, s.Routes), func(v Viewers) bool { return kindNames[v.Kind][1] == "" })
 	if worst := slices.MaxFunc(append(kinds, Viewers{}), func(a, b Viewers) int { return cmp.Compare(a.dark(), b.dark()) }); worst.dark() > max(noticed, worse*s.dark()) {
-		said += fmt.Sprintf(" Those %s fared worst, at %s.", kindNames[worst.Kind][1], percent(1-worst.dark()))
+		said += fmt.Sprintf(" Those %s fared worst, at %s.", kindNames[worst.Kind][1], Percent(1-worst.dark()))
 	}
 	if s.FeedPausedS > 0 {
 		said += fmt.Sprintf(" The feed itself stopped for %s in all.", length(s.FeedPausedS))
@@ -127,8 +127,8 @@ func listed(items []string) string {
 	return strings.Join(items, "")
 }
 
-// percent never rounds some to none, or most to all.
-func percent(share float64) string {
+// Percent writes a share. It never rounds some to none, or most to all.
+func Percent(share float64) string {
 	switch edge := min(share, 1-share); {
 	case edge < 1e-9 || edge >= 0.1:
 		return fmt.Sprintf("%.0f%%", 100*max(share, 0))
