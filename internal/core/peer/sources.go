@@ -45,6 +45,9 @@ func (s *Sources) Answer(now mesh.Time, r cdn.Request, outcome cdn.Outcome, body
 	}
 }
 
+// Charge counts what the driver has taken from the CDN by itself, so that the census hears of it.
+func (s *Sources) Charge(d wire.Drawn) { s.parent.Charge(d) }
+
 func (s *Sources) round(now mesh.Time) {
 	if p := s.peer; p.cfg.HTTPS != nil {
 		v := cdn.Viewer{Alone: p.parents.Alive(now) == 0, Queued: p.aim() == 0, Started: p.playout.Started(), Download: p.downlink.Rate(), Lag: p.parents.Queue()}

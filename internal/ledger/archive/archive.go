@@ -177,6 +177,9 @@ func (a *Archive) makeRoom(size int64, seq uint32) error {
 		}
 	}
 	if a.used > most {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.dropped = 0 // so that whatever can still be had is copied again, once there is room
 		return ErrNoRoom
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io/fs"
-	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -82,7 +81,7 @@ func await(t *testing.T, what string, done func() bool) {
 
 // run starts an archivist, and wakes it often.
 func run(t *testing.T, cfg Config, ledger, members Source) *Archivist {
-	k := NewArchivist(cfg, ledger, members, slog.New(slog.DiscardHandler))
+	k := NewArchivist(cfg, ledger, members)
 	var running sync.WaitGroup
 	running.Go(func() { k.Run(t.Context()) })
 	running.Go(func() {
@@ -163,7 +162,7 @@ func TestItGivesWayAsTheDiskFillsAndResumesAfter(t *testing.T) {
 	must(0, ledger.Put(segment("final", 9)))
 	await(t, "it has no room", func() bool { return errors.Is(k.Status().Problem, ErrNoRoom) && sizeOf(cfg.Root) == 0 })
 	disk.Store(100 * blockLen)
-	await(t, "it has resumed", func() bool { return holds(k, Span{9, 9}) && k.Status().Problem == nil })
+	await(t, "it has all that the ledger still has", func() bool { return holds(k, Span{2, 9}) && k.Status().Problem == nil })
 }
 
 // A write makes a folder, fills a draft, and renames that. A power cut may also undo the rename.

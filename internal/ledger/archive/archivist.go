@@ -3,7 +3,6 @@ package archive
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -27,15 +26,14 @@ type Archivist struct {
 	cfg     Config
 	ledger  Source
 	members Source
-	log     *slog.Logger
 	wake    chan struct{}
 	archive atomic.Pointer[Archive] // once it is open
 	problem atomic.Pointer[error]
 }
 
 // NewArchivist returns one that does nothing until it is run.
-func NewArchivist(cfg Config, ledger, members Source, log *slog.Logger) *Archivist {
-	return &Archivist{Folder: FolderOf(cfg.Root, cfg.Stream), cfg: cfg, ledger: ledger, members: members, log: log, wake: make(chan struct{}, 1)}
+func NewArchivist(cfg Config, ledger, members Source) *Archivist {
+	return &Archivist{Folder: FolderOf(cfg.Root, cfg.Stream), cfg: cfg, ledger: ledger, members: members, wake: make(chan struct{}, 1)}
 }
 
 // Wake says that the ledger has just saved a segment, which is when its disk is least needed. It never waits.
@@ -82,7 +80,7 @@ func (k *Archivist) Run(ctx context.Context) {
 		if errors.Is(err, errChanged) {
 			k.archive.Store(nil)
 		} else {
-			k.note(err)
+			k.problem.Store(&err)
 		}
 		if rest := time.Until(asked); rest > 0 {
 			wait = min(wait, rest)
@@ -143,14 +141,4 @@ func gently(ctx context.Context, a *Archive, seg stream.Segment) error {
 	case <-ctx.Done():
 	}
 	return err
-}
-
-// note logs when trouble begins and ends.
-func (k *Archivist) note(err error) {
-	switch was := k.problem.Swap(&err); {
-	case err != nil && (was == nil || *was == nil):
-		k.log.Warn("the archive is not keeping new segments; free some space, or check the disk", "folder", k.cfg.Root, "error", err)
-	case err == nil && was != nil && *was != nil:
-		k.log.Info("the archive is keeping new segments again")
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/network/objects"
@@ -25,7 +26,7 @@ var (
 )
 
 // Recaller fetches older video from the CDN or a relay, for a viewer who has rewound. It checks that as the peer would, and the
-// peer never hears of it, so none is passed on or reported as played. Its methods wait for the network, and give up once stop is closed.
+// peer never sees it, so none is passed on or reported as played. Its methods wait for the network, and give up once stop is closed.
 type Recaller struct {
 	c       *courier
 	fetched func(by wire.Carrier, bytes int)
@@ -44,21 +45,24 @@ type server struct {
 	address, folder, suffix string
 	signed                  bool // it is in the broadcaster's list
 	carrier                 wire.Carrier
+	allowance               servers.Allowance
 }
 
-// ask tries each server until one answers: the last that did, then the CDN, and then the relays.
+// ask tries each server until one answers: the last that did, then the CDN, and then the relays. A CDN that the broadcaster limits comes last.
 func (r *Recaller) ask(try func(server) error) error {
 	var all []server
 	r.c.v.loop.Do(func(mesh.Time) {
 		_, signed := r.c.v.site.List()
-		var last, caches, relays []server
+		var last, caches, relays, limited []server
 		for _, s := range r.c.sources {
 			folder := strings.TrimSuffix(s.base, "/") + r.c.names.Folder(objects.Layer) + objects.PastName
-			one := server{s.Address, folder, strings.TrimPrefix(s.Address, s.base), signed && !s.Spare, wire.ByCDN}
+			one := server{s.Address, folder, strings.TrimPrefix(s.Address, s.base), signed && !s.Spare, wire.ByCDN, r.c.v.allowance}
 			if s.Relay {
-				one.carrier = wire.ByRelays
+				one.carrier, one.allowance = wire.ByRelays, unlimited
 			}
 			switch {
+			case one.allowance != unlimited:
+				limited = append(limited, one)
 			case s.Address == r.last:
 				last = append(last, one)
 			case s.Relay:
@@ -68,7 +72,7 @@ func (r *Recaller) ask(try func(server) error) error {
 			}
 		}
 		turn := int(r.c.id[0]) % max(len(relays), 1) // so that viewers spread over them
-		all = slices.Concat(last, caches, relays[turn:], relays[:turn])
+		all = slices.Concat(last, caches, relays[turn:], relays[:turn], limited)
 	})
 	gone, busy := len(all) == 0, false
 	for _, s := range all {
@@ -84,6 +88,8 @@ func (r *Recaller) ask(try func(server) error) error {
 	}
 	return ErrUnavailable
 }
+
+var unlimited = servers.Allowance{Upper: servers.Unlimited}
 
 var errBusy = errors.New("the server is full")
 
@@ -109,6 +115,9 @@ func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, most int) (seg stre
 }
 
 func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most int) (seg stream.Segment, layers int, err error) {
+	if s.allowance.Shut > 0 { // the cap has too little even for those who are live
+		return seg, 0, errBusy
+	}
 	id := r.c.v.link.Stream
 	pass, err := r.pass(stop, s, seq)
 	if err != nil {
@@ -121,6 +130,10 @@ func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most 
 	if seg.Manifest, err = id.Open(raw); err != nil || seg.Seq != seq {
 		return seg, 0, ErrUnavailable
 	}
+	for most > 1 && seg.Format.Rate(most)-seg.Format.Rate(1) > s.allowance.Upper {
+		most--
+	}
+	var drawn wire.Drawn
 	var answers []func() ([]byte, error)
 	for j, size := range seg.Sizes[:min(max(most, 1), len(seg.Sizes))] {
 		answers = append(answers, r.get(stop, s, pass.Name(objects.Object{Kind: objects.Layer, Seq: seq, Layer: j + 1}), size, seg.Format.Segment))
@@ -130,7 +143,9 @@ func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most 
 	for j, answer := range answers {
 		body, failure := answer()
 		if j == 0 {
-			err = failure
+			drawn.Base, err = uint64(len(raw)+len(body)), failure
+		} else {
+			drawn.Upper += uint64(len(body))
 		}
 		for piece := range (seg.Upto(j+1) &^ seg.Upto(j)).All() {
 			n := min(seg.Len(piece), len(body))
@@ -139,6 +154,9 @@ func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most 
 			}
 			body = body[n:]
 		}
+	}
+	if s.carrier == wire.ByCDN {
+		r.c.v.loop.Do(func(mesh.Time) { r.c.v.peer.Sources.Charge(drawn) })
 	}
 	if layers = seg.Playable(have); layers == 0 && err == nil {
 		err = ErrUnavailable

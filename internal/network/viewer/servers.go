@@ -13,6 +13,8 @@ import (
 func (v *Viewer) posted(b stream.Bulletin) {
 	if b.Topic == stream.Servers {
 		v.loop.After(0, func(now mesh.Time) { v.follow(now, b) })
+	} else if b.Topic == stream.Allowance {
+		v.allowance = servers.DecodeAllowance(b.Body)
 	} else if b.Topic == stream.Programme {
 		v.bill, _ = programme.Decode(b.Body) // one that cannot be read says nothing
 	}

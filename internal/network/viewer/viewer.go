@@ -11,6 +11,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/programme"
@@ -22,19 +23,20 @@ import (
 // Viewer is a running peer. Its methods may be called from any goroutine, but
 // not by its player.
 type Viewer struct {
-	loop     *node.Loop
-	endpoint *transport.Endpoint
-	limiter  *node.Limiter
-	peer     *peer.Peer
-	site     *transport.Site
-	courier  *courier
-	aloof    bool     // it asks no relay or CDN
-	origins  []string // see [Viewer.PullFrom]
-	link     streamlink.Link
-	bill     programme.Programme
-	hls      atomic.Value   // a string, which is still asked for after Leave
-	hlsFrom  []string       // the servers of which that was drawn
-	tickets  *ticket.Holder // nil if the broadcast is open to all
+	loop      *node.Loop
+	endpoint  *transport.Endpoint
+	limiter   *node.Limiter
+	peer      *peer.Peer
+	site      *transport.Site
+	courier   *courier
+	allowance servers.Allowance // of the CDN, for a replay
+	aloof     bool              // it asks no relay or CDN
+	origins   []string          // see [Viewer.PullFrom]
+	link      streamlink.Link
+	bill      programme.Programme
+	hls       atomic.Value   // a string, which is still asked for after Leave
+	hlsFrom   []string       // the servers of which that was drawn
+	tickets   *ticket.Holder // nil if the broadcast is open to all
 }
 
 // Join starts watching. It fills in what cfg says about the stream and the

@@ -51,7 +51,7 @@ func openLibrary(s *Server) *library {
 		return others
 	}}}
 	limits := archive.Config{Root: filepath.Join(cfg.Data, archiveDir), Stream: id, Limit: int64(cfg.ArchiveGB * 1e9), Reserve: int64(cfg.Reserve())}
-	l.kept = archive.NewArchivist(limits, s.keeper.History(), l.members, s.log)
+	l.kept = archive.NewArchivist(limits, s.keeper.History(), l.members)
 	if cfg.ArchiveGB > 0 && !cfg.Synthetic {
 		s.tasks.Go(func() { l.kept.Run(s.ctx) })
 	}

@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 )
 
 const (
@@ -286,6 +287,11 @@ func (p *Parent) count(from Source, r request, bytes int) {
 		p.stats.Drawn.Base += uint64(bytes)
 	}
 	p.stats.FromCDN += video
+}
+
+// Charge adds to [Stats.Drawn].
+func (p *Parent) Charge(d wire.Drawn) {
+	p.stats.Drawn = wire.Drawn{Base: p.stats.Drawn.Base + d.Base, Upper: p.stats.Drawn.Upper + d.Upper}
 }
 
 // take checks an answer and keeps what is new in it. It reports false if that is not what was asked for.

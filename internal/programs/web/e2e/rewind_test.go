@@ -88,8 +88,8 @@ func TestALatecomerRewindsThroughARelayThatCameLateToo(t *testing.T) {
 	b.until("reported.some((s) => s.layers) && player.rewindable > handed.length + 5")
 
 	b.press("seek", kb.Home)
-	got := b.awaitReplayed(6)
-	if !strings.HasPrefix(got[0], "1:") || got[5] != "6:3" {
+	b.until("replayed.some((s) => s.layers == 3 && s.seq < handed[0].Seq)")
+	if got := b.awaitReplayed(6); !strings.HasPrefix(got[0], "1:") || !strings.HasPrefix(got[5], "6:") {
 		t.Errorf("it replayed %v", got)
 	}
 	b.insist("handed[0].Seq > 6", "video.getVideoPlaybackQuality().totalVideoFrames > 100", "reported.every((s, i) => s.seq == handed[i].Seq)")
@@ -97,33 +97,63 @@ func TestALatecomerRewindsThroughARelayThatCameLateToo(t *testing.T) {
 	b.until(`player.state != "replay" && reported.at(-1).layers`)
 }
 
-func TestAReplayShowsNothingThatACDNHasChanged(t *testing.T) {
+// lateBehindACDN returns a tab that has missed the first segments. The CDN gives the first's manifest for the second's, and may change any answer.
+func lateBehindACDN(t *testing.T, fill string, change func(name string, body []byte)) (*origin, tab) {
 	t.Parallel()
 	var pull atomic.Value
-	var down atomic.Bool
 	cdn := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		address, _ := pull.Load().(string)
 		reply, err := http.Get(address + strings.Replace(r.URL.Path, "/past/2.manifest", "/past/1.manifest", 1))
-		if err != nil || down.Load() {
+		if err != nil {
 			panic(http.ErrAbortHandler)
 		}
 		defer reply.Body.Close()
 		body, _ := io.ReadAll(reply.Body)
-		if strings.HasSuffix(r.URL.Path, "/past/1/4.layer") || strings.Contains(r.URL.Path, "/past/2/") {
-			body[len(body)-1]++ // in the padding, so that it would still play
-		}
+		change(r.URL.Path, body)
 		maps.Copy(w.Header(), reply.Header)
 		w.WriteHeader(reply.StatusCode)
 		w.Write(body)
 	}))
 	t.Cleanup(cdn.Close)
-	o := startOrigin(t, small, 30, "CDN="+cdn.URL)
+	o := startOrigin(t, small, 30, "CDN="+cdn.URL, "CDN_FILL="+fill)
 	pull.Store(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(filepath.Dir(o.token), "pull.url"))))))
 	o.playClip()
 	o.awaitMade(15)
 	b := rewinder(newTab(t), o.link)
 	b.until("reported.some((s) => s.layers) && player.rewindable > handed.length + 5")
+	return o, b
+}
 
+func TestAReplayTakesOnlyWhatTheCDNMayGiveAndIsCounted(t *testing.T) {
+	var sent atomic.Int64
+	o, b := lateBehindACDN(t, "base", func(name string, body []byte) {
+		if sent.Add(int64(len(body))); strings.Contains(name, "/past/2/") {
+			t.Error("it asked for", name)
+		}
+	})
+	live := sent.Load()
+	eval[any](b, "player.behind = Infinity, 0")
+	b.awaitReplayed(4)
+	replayed, admin := float64(sent.Load()-live), must(os.ReadFile(filepath.Join(filepath.Dir(o.token), "admin.token")))
+	eventually(t, "the census to hear of it", func() bool {
+		reply := must(http.Get(strings.Replace(o.admin, "//", "//:"+strings.TrimSpace(string(admin))+"@", 1) + "/metrics"))
+		defer reply.Body.Close()
+		_, figure, _ := strings.Cut(string(must(io.ReadAll(reply.Body))), "\nlayermesh_cdn_base_bytes_total ")
+		var counted float64
+		must(fmt.Sscan(figure, &counted))
+		return counted >= 0.9*replayed
+	})
+}
+
+func TestAReplayShowsNothingThatACDNHasChanged(t *testing.T) {
+	var down atomic.Bool
+	_, b := lateBehindACDN(t, "all", func(name string, body []byte) {
+		if down.Load() {
+			panic(http.ErrAbortHandler)
+		} else if strings.HasSuffix(name, "/past/1/4.layer") || strings.Contains(name, "/past/2/") {
+			body[len(body)-1]++ // in the padding, so that it would still play
+		}
+	})
 	down.Store(true)
 	eval[any](b, "player.behind = Infinity, 0")
 	b.until(`heading.textContent.includes("earlier video is not reaching you")`)

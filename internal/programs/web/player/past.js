@@ -8,7 +8,8 @@ import { now } from "./timers.js";
 // The servers are asked how far back they go only while the viewer may want to know, and then every so many seconds.
 const REACH_EVERY = 20, REACH_RETRY = 2;
 // A layer is added after a segment that came in under QUICK of its length, and dropped after one that took over SLOW.
-const QUICK = 0.4, SLOW = 0.9;
+// With AMPLE segments in hand, one that was slow does no harm, so it counts for half.
+const QUICK = 0.4, SLOW = 0.9, AMPLE = 3;
 
 /**
  * ask resolves to what the peer finds, or null if there is no such thing, or undefined if it cannot be had now.
@@ -87,9 +88,10 @@ export class Past {
   /**
    * find resolves to a segment, or a later number to try, or "ahead" if that one is not yet due, or undefined if it cannot be had now.
    * @param {number} seq
+   * @param {number} inHand seconds
    * @param {AbortSignal} signal
    */
-  async find(seq, signal) {
+  async find(seq, inHand, signal) {
     const own = this.#recent.from(seq), peer = this.#peer();
     if (own?.seq === seq) return (this.#layers = own.layers), own;
     if (!peer) return undefined;
@@ -102,7 +104,7 @@ export class Past {
     const began = now(), layers = Math.min(this.#layers, this.#mostLayers());
     /** @type {Handed | null | undefined} */
     const found = await ask((done) => peer.recall.segment(done, seq, layers), signal);
-    const took = (now() - began) / this.length;
+    const took = (now() - began) / this.length / (inHand > AMPLE * this.length ? 2 : 1);
     if (found) this.#layers = Math.max(took < QUICK ? found.layers + 1 : took > SLOW ? Math.ceil(found.layers / Math.max(took, 1)) - 1 : found.layers, 1);
     else if (found === undefined && !signal.aborted) this.#layers = 1;
     return found === null ? seq + 1 : found;

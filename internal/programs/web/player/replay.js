@@ -81,7 +81,7 @@ export class Replay {
     });
     for (let failures = 0, misses = 0; !signal.aborted; ) {
       const seq = this.#next + Number(failures > MOST_FAILURES && failures % 2);
-      const found = this.#inHand > AHEAD ? "enough" : await this.#past.find(seq, signal);
+      const found = this.#inHand > AHEAD ? "enough" : await this.#past.find(seq, this.#inHand, signal);
       if (signal.aborted) return;
       [this.#ahead, failures] = [found === "ahead", found === undefined ? failures + 1 : 0];
       if (typeof found === "number") this.#next = Math.max(found, Math.min(seq + Math.ceil(++misses / LONG_HOLE), Math.floor(this.#past.live)));
