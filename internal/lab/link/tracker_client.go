@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/transport"
 )
 
 const (
@@ -35,7 +36,7 @@ const (
 	turnsPerEntry   = 32
 	socketQueue     = 256
 	maxHeld         = 64
-	pool            = 4096
+	pool            = transport.UsualPool
 	visitorRate     = 10
 	visitorBurst    = 100
 	inboxRate       = 40

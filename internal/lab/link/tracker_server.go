@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/network/fair"
 	"layermesh/internal/network/transport"
 )
 
@@ -15,9 +14,9 @@ type trackerServer struct {
 	sctp    *sctp
 	origin  handshaker
 	sockets map[mesh.Addr]*socket
-	pool    *fair.Table[*socket] // those that have been let in
-	ticket  mesh.Addr            // a restart loses the key to earlier ones
-	inbox   quota                // the origin's own
+	pool    *transport.Pool[*socket] // those that have been let in
+	ticket  mesh.Addr                // a restart loses the key to earlier ones
+	inbox   quota                    // the origin's own
 
 	arrivals                 ring[*socket] // the gate's backlog
 	writers                  ring[*socket] // those with messages that wait for a turn
@@ -57,7 +56,7 @@ func (t *trackerServer) receive(p *Packet) {
 	case p.Signal == visit, p.Signal == knockAgain && (s == nil || s.used):
 		t.drop(s)
 		if t.sockets == nil {
-			t.sockets, t.pool, t.ticket = map[mesh.Addr]*socket{}, new(transport.NewPool[*socket]()), mesh.Addr(l.now)+1
+			t.sockets, t.pool, t.ticket = map[mesh.Addr]*socket{}, new(transport.Pool[*socket]), mesh.Addr(l.now)+1
 		}
 		s = &socket{addr: p.From, ticket: p.named(), heard: l.now}
 		t.sockets[p.From], *t.arrivals.push() = s, s
@@ -69,7 +68,7 @@ func (t *trackerServer) receive(p *Packet) {
 	case !s.admitted, p.Signal == knockAgain, !s.messages.take(l.now, visitorRate, visitorBurst):
 	case p.Signal == Data:
 		s.heard, s.used = l.now, true
-		t.pool.Use(s)
+		t.enter(s)
 		l.tracker.Receive(l.Clock(l.now), p.From, p.Frame())
 	case p.Signal == renewal:
 		t.sctp.overhead(l.now, Introductions, 1, socketHeaders) // its acknowledgement
@@ -131,11 +130,8 @@ func (t *trackerServer) admitNext() {
 		t.drop(s)
 		t.sctp.signal(&s.association, t.link.trackerAddr(), s.addr, turnedAway, 0)
 	default:
-		if t.entriesLeft--; t.pool.Len() == pool {
-			victim, _ := t.pool.Victim(now)
-			t.evict(victim)
-		}
-		t.pool.Add(now, mesh.Source(s.addr), s)
+		t.entriesLeft--
+		t.enter(s)
 		greeting := welcome
 		if s.admitted, s.heard = true, now; s.ticket == t.ticket {
 			greeting = welcomeBack
@@ -143,6 +139,12 @@ func (t *trackerServer) admitNext() {
 		t.sctp.signal(&s.association, t.link.trackerAddr(), s.addr, greeting, t.ticket)
 	}
 }
+
+func (t *trackerServer) enter(s *socket) {
+	t.pool.Enter(t.link.now, mesh.Source(s.addr), s, pool, t.delist, t.evict)
+}
+
+func (t *trackerServer) delist(s *socket) { t.link.tracker.Closed(t.link.Clock(t.link.now), s.addr) }
 
 func (t *trackerServer) sweep(now mesh.Time) {
 	var silent []*socket
@@ -171,7 +173,7 @@ func (t *trackerServer) drop(s *socket) {
 	s.backlog, s.unsent = nil, nil
 	if delete(t.sockets, s.addr); s.admitted {
 		t.pool.Remove(s)
-		t.link.tracker.Closed(t.link.Clock(t.link.now), s.addr)
+		t.delist(s)
 	}
 }
 
@@ -198,6 +200,7 @@ func (t *trackerServer) relay(from, to mesh.Addr, s Signal) {
 
 func (t *trackerServer) reply(to mesh.Addr, f mesh.Frame) {
 	if s := t.socket(to); s != nil {
+		t.pool.Overhear(s, f)
 		o := outgoingFrame(t.link.trackerAddr(), to, f)
 		o.left = int32(f.Len())
 		t.send(s, o)

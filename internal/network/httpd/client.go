@@ -83,18 +83,6 @@ func NoteDownload(r *http.Request) {
 	}
 }
 
-// Hangup ends a request's connection with one packet, where TLS and TCP would take three
-// to say goodbye. It does nothing if that might lose something that was written.
-func Hangup(r *http.Request) {
-	if c := connOf(r); c != nil && !c.proxied {
-		c.gate.mu.Lock()
-		defer c.gate.mu.Unlock()
-		if !c.usage().pending {
-			c.abort()
-		}
-	}
-}
-
 func (g *Gate) isProxy(ip netip.Addr) bool {
 	return slices.ContainsFunc(g.limits.Proxies, func(p Proxy) bool { return p.Contains(ip) })
 }

@@ -22,10 +22,14 @@ const (
 	stallTimeout = 10 * time.Second
 	// slowReview is how often the kernel is asked about one that has not moved.
 	slowReview = 200 * time.Millisecond
+	// rareReview is the same for a socket that has been sent only a few short messages.
+	rareReview = time.Second
 
 	// Until the kernel has said, a packet is taken to be these, as for IPv4 with timestamps.
 	usualHeaders = 20 + 32
 	usualPayload = 1500 - usualHeaders
+	// longestTurn is about a quantum, in whole packets.
+	longestTurn = 3 * usualPayload
 )
 
 type connState uint8
@@ -59,8 +63,12 @@ type conn struct {
 	written  atomic.Int64  // a guess at what has been sent, for a kernel that does not say
 	payload  atomic.Int64  // what the kernel has accepted
 
+	// A turn to read may pay for some short reads after it. So many bytes of that are left.
+	readsPerTurn, readAhead atomic.Int32
+
 	writing sync.Mutex
 	batch   *bufio.Writer // see [Send]
+	outbox  *Outbox
 
 	// Guarded by gate.mu.
 	state           connState
@@ -91,7 +99,11 @@ func newConn(g *Gate, socket *net.TCPConn) *conn {
 
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.read(b[:min(len(b), quantum)])
-	if n > 0 && !c.await(n, 0) {
+	if n == 0 || c.readAhead.Add(-int32(max(n, leastTurn))) >= 0 {
+		return n, err
+	}
+	ahead := c.readsPerTurn.Load() * leastTurn
+	if c.readAhead.Store(ahead); !c.await(n+int(ahead), 0) {
 		return 0, net.ErrClosed
 	}
 	return n, err
@@ -100,7 +112,9 @@ func (c *conn) Read(b []byte) (int, error) {
 func (c *conn) Write(b []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	if c.batch != nil {
+	if c.outbox != nil {
+		return c.outbox.write(b)
+	} else if c.batch != nil {
 		return c.batch.Write(b)
 	}
 	return unbatched{c}.Write(b)
@@ -111,25 +125,28 @@ type unbatched struct{ *conn }
 // Write takes turns only while the upload is short. Until then there is nothing to share out, and the
 // processor is shared by the turns that requests take to be read.
 func (c unbatched) Write(b []byte) (written int, err error) {
-	const longest = 3 * usualPayload // about a quantum, in whole packets
 	for written < len(b) && err == nil {
 		part := b[written:min(written+batchLen, len(b))]
-		if !c.afford(withHeaders(part)) {
-			part = part[:min(len(part), longest)]
-			if !c.await(withHeaders(part), withHeaders(part)) {
+		if !c.afford(withHeaders(len(part))) {
+			part = part[:min(len(part), longestTurn)]
+			if !c.await(withHeaders(len(part)), withHeaders(len(part))) {
 				return written, net.ErrClosed
 			}
 		}
 		var n int
 		n, err = c.write(part)
 		written += n
-		c.payload.Add(int64(n))
-		c.written.Add(int64(withHeaders(part[:n])))
+		c.wrote(n)
 	}
 	return written, err
 }
 
-func withHeaders(b []byte) int { return len(b) + (len(b)+usualPayload-1)/usualPayload*usualHeaders }
+func (c *conn) wrote(n int) {
+	c.payload.Add(int64(n))
+	c.written.Add(int64(withHeaders(n)))
+}
+
+func withHeaders(n int) int { return n + (n+usualPayload-1)/usualPayload*usualHeaders }
 
 // afford pays for a write, if that leaves the upload's bucket half full.
 func (c *conn) afford(cost int) bool {
@@ -159,7 +176,7 @@ func (c *conn) await(weight, cost int) bool {
 		g.mu.Unlock()
 		return true
 	}
-	t := turn{c, max(weight, leastTurn), cost, make(chan struct{})}
+	t := turn{conn: c, weight: max(weight, leastTurn), cost: cost, granted: make(chan struct{})}
 	l, source := &g.lanes.reserved, c.source
 	if c.preferred == 0 {
 		l = g.lanes.of(node.Now(), source)
@@ -233,6 +250,9 @@ func (c *conn) settle(sent, unsent int) {
 func (c *conn) review(now mesh.Time) {
 	// A turn that has just been granted may not have been used yet.
 	if idle := now - c.moved; (idle < settleEvery/2 || idle > slowReview) && now-c.reviewed < slowReview {
+		return
+	}
+	if c.state == open && c.readsPerTurn.Load() > 0 && c.paid-c.sent < usualPayload && now-c.reviewed < rareReview {
 		return
 	}
 	u := c.usage()

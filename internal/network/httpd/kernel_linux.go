@@ -93,6 +93,12 @@ func (c *conn) write(b []byte) (written int, err error) {
 	return written, err
 }
 
+// offer writes what the socket will take at once.
+func (c *conn) offer(b []byte) (n int) {
+	_ = c.raw.Control(func(fd uintptr) { n, _ = unblocked(unix.SYS_WRITE, fd, b) }) // a write that waits will name any error
+	return max(n, 0)
+}
+
 // unblocked reads or writes a socket without telling Go's scheduler, which need not know since the call never
 // waits. Telling it wakes its monitor thread, and that took an eighth of a relay's processor time.
 func unblocked(call, fd uintptr, b []byte) (int, unix.Errno) {

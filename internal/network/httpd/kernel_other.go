@@ -13,3 +13,5 @@ func delayAcks(*net.TCPConn) {}
 
 func (c *conn) read(b []byte) (int, error)  { return c.socket.Read(b) }
 func (c *conn) write(b []byte) (int, error) { return c.socket.Write(b) }
+
+func (*conn) offer([]byte) int { return 0 }

@@ -38,6 +38,7 @@ type turn struct {
 	conn         *conn
 	weight, cost int // against its source's quantum, and against the upload
 	granted      chan struct{}
+	posted       int // bytes of its outbox, for which nobody is waiting
 }
 
 // lane is the waiting of one class of source.

@@ -8,13 +8,11 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 
-	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/transport"
 )
 
@@ -28,11 +26,10 @@ type socket struct {
 	cancel   context.CancelFunc
 	queue    chan []byte
 	buffered atomic.Int64
-	hangup   func() // comes before the usual closing
 }
 
 func newSocket() *socket {
-	s := &socket{queue: make(chan []byte, socketQueue), hangup: func() {}}
+	s := &socket{queue: make(chan []byte, socketQueue)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -121,36 +118,6 @@ func meteredClient(u *uplink, d *dialer, first netip.Addr) *http.Client {
 	return &http.Client{Transport: t}
 }
 
-// Handler serves a tracker's sockets, at [streamlink.TrackerPath]. It also serves the signed list of servers.
-func Handler(sb *transport.SignalServer) http.Handler {
-	// However many visitors speak at once, only one is ahead of the seeder for the loop.
-	var oneAtATime sync.Mutex
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.RawQuery == listQuery {
-			serveList(w, sb)
-			return
-		}
-		w.Header()["Date"] = nil // every byte counts at kick-off
-		// The player page may be hosted anywhere, and there is no cookie to abuse.
-		ws, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
-		if err != nil {
-			return // Accept has replied
-		}
-		ws.SetReadLimit(transport.MaxSocketMessage)
-		sock := newSocket()
-		sock.hangup = func() { httpd.Hangup(r) }
-		ev := sb.Accept(sock, httpd.Client(r))
-		deliver := ev.Message
-		ev.Message = func(lane transport.Lane, msg []byte) {
-			oneAtATime.Lock()
-			defer oneAtATime.Unlock()
-			deliver(lane, msg)
-		}
-		sock.run(ws, ev)
-		ev.Closed()
-	})
-}
-
 func (s *socket) run(ws *websocket.Conn, ev transport.Events) {
 	defer ws.CloseNow()
 	defer s.cancel()
@@ -167,7 +134,6 @@ func (s *socket) run(ws *websocket.Conn, ev transport.Events) {
 
 func (s *socket) write(ws *websocket.Conn) {
 	defer ws.CloseNow()
-	defer s.hangup()
 	context.AfterFunc(s.ctx, func() { time.AfterFunc(drainWait, func() { ws.CloseNow() }) })
 	for s.ctx.Err() == nil || len(s.queue) > 0 {
 		select {

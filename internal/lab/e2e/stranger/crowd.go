@@ -21,6 +21,8 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/visit"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
@@ -55,8 +57,9 @@ type crowd struct {
 	latest                      atomic.Pointer[streamlink.Link]
 	sockets, hellos, handshakes atomic.Int64
 
-	mu    sync.Mutex
-	waits []time.Duration // for a first Introduction
+	mu        sync.Mutex
+	waits     []time.Duration   // for a first Introduction
+	bulletins serving.Bulletins // which a viewer has from its first parent
 }
 
 // kickOff replays whole visits: TLS, the WebSocket and its proof, the Hellos, offers to
@@ -135,6 +138,10 @@ func (b *browser) watch() {
 			now := node.Now()
 			if to, nonce, send := schedule.Poll(now, visit.Need{Wanted: answers < 2, Stay: busy && now-came < visit.Lasts}); send {
 				hello.Nonce = nonce
+				if b.mu.Lock(); answers > 0 {
+					hello.Posted = b.bulletins.Digest()
+				}
+				b.mu.Unlock()
 				b.ask(to, hello.Append(nil))
 			}
 			timer.Reset(tick)
@@ -214,8 +221,13 @@ func (b *browser) listen(tracker mesh.Addr, ws *websocket.Conn, closed chan<- st
 	defer ws.CloseNow()
 	for _, msg, err := ws.Read(context.Background()); err == nil; _, msg, err = ws.Read(context.Background()) {
 		var m wire.Introduction
+		var bulletin wire.Bulletin
 		if msg[0] == msgRelayed && msg[signalStart]&0xf == sigOffer {
 			b.signal(ws, mesh.Addr(be.Uint64(msg[1:])), sigAnswer, be.Uint32(msg[signalStart+1:]))
+		} else if bulletin.Decode(wire.Split(msg)) == nil {
+			b.mu.Lock()
+			_, _ = b.bulletins.Post(b.link.Stream, stream.Bulletin(bulletin)) // a forged one is left out
+			b.mu.Unlock()
 		} else if m.Decode(wire.Split(msg)) == nil {
 			dials := firstDials
 			if b.introduced.Swap(true) {
