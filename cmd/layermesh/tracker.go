@@ -38,7 +38,7 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := c.Port.open(ctx, trackerPort, httpd.Limits{Upload: upload}, log)
+	listener, err := c.Port.open(ctx, trackerPort, httpd.Limits{Upload: upload, Brisk: len(link.Trackers) > 1}, log)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +28,7 @@ var (
 func TestKickOffThroughTrackersOutlivesOne(t *testing.T) {
 	const trackers, crowds = 4, 4 // one process could not hold all of the crowd's sockets
 	makeRoomForACrowd(t)
+	t.Setenv("GOMAXPROCS", fmt.Sprint(min(max(runtime.NumCPU()/trackers, 1), 4))) // as if each process had a small machine
 	s := prepare(t, fullLadder)
 	tls := certify(t)
 	var addresses []string

@@ -30,6 +30,7 @@ const (
 	viewerPing      = 25 * time.Second
 	visitorSilence  = 2*viewerPing + lineTimeout
 	backlogTimeout  = 3 * time.Second
+	briskWait       = 200 * time.Millisecond
 	handshakeCost   = 3500
 	entryTime       = 100 * time.Millisecond
 	maxEntries      = 32

@@ -126,7 +126,7 @@ func (t *trackerServer) admitNext() {
 	now, s := t.link.now, *t.arrivals.front()
 	switch t.arrivals.pop(); {
 	case t.sockets[s.addr] != s:
-	case now-s.heard > backlogTimeout:
+	case now-s.heard > backlogTimeout, now-s.heard > briskWait && t.link.members != nil:
 		t.drop(s)
 		t.sctp.signal(&s.association, t.link.trackerAddr(), s.addr, turnedAway, 0)
 	default:

@@ -228,8 +228,11 @@ func (c *conn) attribute(client netip.Addr) {
 }
 
 func (c *conn) worthAdmitting() bool {
-	u := c.usage()
-	return !u.ended && max(u.silent, node.Now()-c.moved) < backlogTimeout
+	u, longest := c.usage(), backlogTimeout
+	if c.gate.limits.Brisk {
+		longest = BriskWait
+	}
+	return !u.ended && max(u.silent, node.Now()-c.moved) < longest
 }
 
 // prepay takes bytes from the upload's bucket, until the account is next settled.

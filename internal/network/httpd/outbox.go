@@ -65,6 +65,14 @@ func (o *Outbox) Release() {
 	o.queue(len(o.unsent))
 }
 
+// Busy changes the count of messages that have been read, and not yet dealt with. While the gate's connections
+// have many, it gives no more turns. So those who are in finish before others come. It may be called on nil.
+func (o *Outbox) Busy(messages int32) {
+	if o != nil {
+		o.conn.gate.unfinished.Add(messages)
+	}
+}
+
 // Waiting returns how many writes have yet to have their turn, and how many bytes to leave.
 func (o *Outbox) Waiting() (writes, bytes int) {
 	o.conn.gate.mu.Lock()

@@ -3,7 +3,7 @@ package rtc
 import (
 	"context"
 	"net/http"
-	"sync"
+	"sync/atomic"
 
 	"github.com/coder/websocket"
 
@@ -11,18 +11,16 @@ import (
 	"layermesh/internal/network/transport"
 )
 
-// visitorBytes bounds what waits for one visitor, as socketQueue does.
-const visitorBytes = 64 << 10
+const (
+	// visitorBytes bounds what waits for one visitor, as socketQueue does.
+	visitorBytes = 64 << 10
+	// inboxLen is the messages that may wait for the loop. The readers of any more wait too.
+	inboxLen = 256
+)
 
 // Handler serves a tracker's sockets, at [streamlink.TrackerPath]. It also serves the signed list of servers.
 func Handler(sb *transport.SignalServer) http.Handler {
-	// However many visitors speak at once, only one is ahead of the seeder for the loop.
-	var oneAtATime sync.Mutex
-	deliver := func(ev transport.Events, msg []byte) {
-		oneAtATime.Lock()
-		defer oneAtATime.Unlock()
-		ev.Message(transport.Control, msg)
-	}
+	inbox := &inbox{waiting: make(chan delivery, inboxLen)}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.RawQuery == listQuery {
 			serveList(w, sb)
@@ -46,12 +44,51 @@ func Handler(sb *transport.SignalServer) http.Handler {
 			pipe = sock
 		}
 		ev := sb.Accept(pipe, httpd.Client(r))
-		defer ev.Closed()
+		defer inbox.put(delivery{&ev, outbox, nil})
 		outbox.Release() // the challenge leaves with the reply
 		for _, msg, err := ws.Read(context.Background()); err == nil; _, msg, err = ws.Read(context.Background()) {
-			deliver(ev, msg)
+			if len(msg) > 0 {
+				inbox.put(delivery{&ev, outbox, msg})
+			}
 		}
 	})
+}
+
+// delivery is a socket's message, or with none, its end.
+type delivery struct {
+	to     *transport.Events
+	outbox *httpd.Outbox
+	msg    []byte
+}
+
+// inbox hands them over in order. However many visitors speak at once, only one is ahead of the seeder for the loop.
+// A lock would do that too, but on a busy machine each waiter would then hold up the rest until it was scheduled.
+type inbox struct {
+	waiting chan delivery
+	pending atomic.Int32
+}
+
+func (in *inbox) put(d delivery) {
+	d.outbox.Busy(1)
+	if in.pending.Add(1) > 1 {
+		in.waiting <- d
+	} else if in.deliver(d) {
+		go func() {
+			for in.deliver(<-in.waiting) {
+			}
+		}()
+	}
+}
+
+// deliver reports whether another is waiting.
+func (in *inbox) deliver(d delivery) bool {
+	if d.msg == nil {
+		d.to.Closed()
+	} else {
+		d.to.Message(transport.Control, d.msg)
+	}
+	d.outbox.Busy(-1)
+	return in.pending.Add(-1) > 0
 }
 
 // gated implements [transport.Pipe] on a WebSocket whose writes never wait.

@@ -68,13 +68,18 @@ func (s source) visit(ctx context.Context, link streamlink.Link, key ed25519.Pri
 		ws.CloseNow()
 		return nil, fmt.Errorf("awaiting the challenge: %w", err)
 	}
+	say(ws, s.proof(link, 0, key, challenge))
+	return ws, nil
+}
+
+// proof answers the challenge of the link's i'th tracker.
+func (s source) proof(link streamlink.Link, i int, key ed25519.PrivateKey, challenge []byte) []byte {
 	addr := be.AppendUint64(nil, uint64(addrOf(key)))
 	claim := slices.Concat(be.AppendUint64([]byte("layermesh proof\x00"), link.Stream.Tag()), addr, challenge[1:])
 	if s.ticket != "" {
-		claim = append(claim, streamlink.ServerName(link.Socket(0))...)
+		claim = append(claim, streamlink.ServerName(link.Socket(i))...)
 	}
-	say(ws, slices.Concat([]byte{msgProof, wire.Version}, addr, key.Public().(ed25519.PublicKey), ed25519.Sign(key, claim), []byte(s.ticket)))
-	return ws, nil
+	return slices.Concat([]byte{msgProof, wire.Version}, addr, key.Public().(ed25519.PublicKey), ed25519.Sign(key, claim), []byte(s.ticket))
 }
 
 func newKey() ed25519.PrivateKey {
