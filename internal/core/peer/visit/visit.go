@@ -22,7 +22,7 @@ const (
 	calmDivisor = 4 // of the wait that the tracker asked for
 	// While some tracker has yet to be tried, the last is given only hedgeAfter, or twice what the last answer took.
 	// That covers the round trips of a new socket on most paths.
-	hedgeAfter = 600 * time.Millisecond
+	hedgeAfter = 400 * time.Millisecond
 	// An answer that takes lostAnswer is no longer waited for.
 	lostAnswer = time.Minute
 )

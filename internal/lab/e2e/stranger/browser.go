@@ -78,7 +78,7 @@ func (b *browser) poll() {
 	defer b.mu.Unlock()
 	b.timer.Reset(tick)
 	now := node.Now()
-	to, nonce, send := b.schedule.Poll(now, visit.Need{Wanted: b.answers < 2, Stay: b.latest.Busy && now-b.came < visit.Lasts})
+	to, nonce, send := b.schedule.Poll(now, visit.Need{Overdue: mesh.Never, Wanted: b.answers < 2, Stay: b.latest.Busy && now-b.came < visit.Lasts})
 	if !send {
 		return
 	}
