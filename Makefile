@@ -113,7 +113,7 @@ test-netns: ## Run viewers behind shaped uplinks and NATs (Linux, as root; 4 min
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run BehindNATs ./internal/lab/e2e
 
-kick-off: ## Bring 1,100 browsers a second to a real origin for a minute (Linux, as root; 8 cores)
+kick-off: ## Bring 1,100 browsers a second to a real origin, then 3,333 through four trackers (Linux, as root; 8 cores, then 24)
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run KickOff ./internal/lab/e2e $(KICKOFF)

@@ -75,6 +75,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [admission-control](admission-control.md) | Superseded by [places](places.md): each viewer read the cover, and queued itself. |
 | [flash-crowds](flash-crowds.md) | Superseded by that: poor newcomers requested at a lower priority. |
 | [kick-off](kick-off.md) | In a surge a tracker names as few as three contacts, and borrows the origin's upload. |
+| [lone-trackers](lone-trackers.md) | Newcomers go to one lone tracker each. It keeps a sample of older visitors, or the mesh would grow as a chain. |
+| [cost-of-an-arrival](cost-of-an-arrival.md) | Where a tracker's bytes and processor time go, and what cut them. |
 | [small-origins](small-origins.md) | Contacts, handshakes and children are in proportion to the origin's upload. |
 | [audience-census](audience-census.md) | Viewers return by appointment, and a secret random panel is counted. |
 | [non-sharing-viewers](non-sharing-viewers.md) | Their handshakes have an allowance. |
@@ -127,6 +129,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [webrtc-link-model](webrtc-link-model.md) | A simulated wire that had to reproduce the real failures first. |
 | [records](records.md) | Every draw is made beforehand, and the score trusts no peer. |
 | [swarm](swarm.md) | Thousands of emulated viewers on real sockets, under a budget of writes. |
+| [members-apart](members-apart.md) | In a swarm each member can have a host of its own, so that it can really be killed. |
 | [fault-explorer](fault-explorer.md) | Thousands of small random scenarios, and what they broke. |
 | [excused-by-flow](excused-by-flow.md) | A trial may miss the base only if a maximum flow shows that it had to. |
 | [any-seed](any-seed.md) | The core's tests hold on any seed, and what they found. |

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -95,6 +96,10 @@ func TestAConnectionThatOpensDuringTheDownloadBringsTheVideo(t *testing.T) {
 	o.playClip()
 	o.addNativeViewers(2)
 	o.awaitVideo(5)
+	// The tracker that the page calls first never answers.
+	dead := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer dead.Close()
+	o.link.Trackers, o.link.Members = append(o.link.Trackers, "http://"+dead.Addr().String()), 1
 	b := newLoneTab(t)
 	b.before(notingChannels)
 	release := b.openSlowly(o)

@@ -3,7 +3,7 @@
 // The page knows none of the mesh's messages. It gives a tracker plain offers, and the tracker finds the parents and
 // brings back their answers: see network/transport/usher.go. The peer then takes over the pipes, and hears all that they have said.
 
-import { fromBase64, under } from "./link.js";
+import { firstToAnswer, fromBase64, under } from "./link.js";
 import { CLOSED, Connection, CONTROL, DESCRIBED, Socket } from "./pipes.js";
 import { setTimeout } from "./timers.js";
 import { joined } from "./verify.js";
@@ -61,9 +61,11 @@ function readAnswer(message) {
 }
 
 export class Handshakes {
-  #url; #socket; #ice; #open;
+  #ice; #open;
+  /** @type {Map<string, Held<Socket>>} By address. */
+  #sockets = new Map();
   #began = performance.now();
-  /** @type {Promise<Uint8Array>} */
+  /** @type {Promise<{ socket: Socket, challenge: Uint8Array }>} */
   #challenge;
   /** @type {{ held: Held<Connection>, offer: Promise<string> }[]} */
   #dials = [];
@@ -75,20 +77,32 @@ export class Handshakes {
 
   // It opens the socket and makes the offers, which troubles no other viewer.
   /** @param {import("./link.js").Link} link */
-  constructor({ tracker, ice, open }) {
-    this.#url = under(tracker.replace(/^http/, "ws"), "/tracker");
+  constructor(link) {
+    const { ice, open } = link;
     this.#ice = ice.join();
     this.#open = open;
-    let challenged = (/** @type {Uint8Array} */ message) => void message;
-    this.#challenge = new Promise((resolve) => (challenged = (message) => void resolve(message)));
-    this.#socket = new Held((listener) => new Socket(this.#url, listener), (_, message) => {
-      const answer = readAnswer(message);
-      if (answer) this.#dials[answer.index]?.held.pipe.accept(answer.sdp);
-      else if (message instanceof Uint8Array) challenged(message);
-    });
+    this.#challenge = firstToAnswer(link, (tracker) => this.#call(under(tracker.replace(/^http/, "ws"), "/tracker")));
+    this.#challenge.catch(() => {}); // the peer will try again
     // A place on a TURN server is too dear to take on a guess.
     if (ice.every((urls) => urls.startsWith("stun:"))) this.#dials = Array.from({ length: FIRST_DIALS }, () => this.#dial(ice));
     setTimeout(() => this.close(), FRESH);
+  }
+
+  /**
+   * @param {string} url
+   * @returns {Promise<{ socket: Socket, challenge: Uint8Array }>}
+   */
+  #call(url) {
+    return new Promise((resolve, reject) => {
+      if (this.#over) return;
+      const held = new Held((listener) => new Socket(url, listener), (kind, message) => {
+        const answer = readAnswer(message);
+        if (answer) this.#dials[answer.index]?.held.pipe.accept(answer.sdp);
+        else if (message instanceof Uint8Array) resolve({ socket: held.pipe, challenge: message });
+        else if (kind === CLOSED) reject(new Error("the tracker's socket has closed"));
+      });
+      this.#sockets.set(url, held);
+    });
   }
 
   // lasts reports whether it will be of use to a peer that starts in so many ms.
@@ -116,17 +130,14 @@ export class Handshakes {
     try {
       const { privateKey } = /** @type {CryptoKeyPair} */ (await crypto.subtle.generateKey("Ed25519", true, ["sign"]));
       const { d = "", x = "" } = await crypto.subtle.exportKey("jwk", privateKey);
-      const signature = await crypto.subtle.sign("Ed25519", privateKey, joined(CONTEXT, await this.#challenge));
+      const { socket, challenge } = await this.#challenge;
+      const send = (/** @type {Bytes} */ message) => this.#over || socket.send(CONTROL, message, message.length);
+      const signature = await crypto.subtle.sign("Ed25519", privateKey, joined(CONTEXT, challenge));
       if (!(await this.#dials[0]?.offer) || this.#over) return;
       this.#seed = fromBase64(d);
-      this.#send(joined(CONTEXT, fromBase64(x), new Uint8Array(signature)));
-      for (const { offer } of this.#dials) this.#send(joined((await offer) || "none"));
+      send(joined(CONTEXT, fromBase64(x), new Uint8Array(signature)));
+      for (const { offer } of this.#dials) send(joined((await offer) || "none"));
     } catch {}
-  }
-
-  /** @param {Bytes} message */
-  #send(message) {
-    if (!this.#over) this.#socket.pipe.send(CONTROL, message, message.length);
   }
 
   // finish leaves the socket to the peer, and returns the seed of the key that it must use, if any.
@@ -138,7 +149,7 @@ export class Handshakes {
   // close ends all that the peer has not taken.
   close() {
     this.#over = true;
-    for (const held of [this.#socket, ...this.#dials.splice(0).map(({ held }) => held)]) if (held.available) held.pipe.close();
+    for (const held of [...this.#sockets.values(), ...this.#dials.splice(0).map(({ held }) => held)]) if (held.available) held.pipe.close();
   }
 
   /**
@@ -148,15 +159,16 @@ export class Handshakes {
    * @param {(token: string) => void} adopt has the peer ask for a connection that has been answered
    */
   socket(url, listener, adopt) {
-    if (url !== this.#url || !this.#socket.available) return;
-    this.#socket.take((...event) => {
+    const held = this.#sockets.get(url);
+    if (!held?.available) return;
+    held.take((...event) => {
       const answer = readAnswer(event[1]);
       if (!answer) return listener(...event);
       this.#adopted = this.#dials[answer.index]?.held;
       if (this.#adopted?.available) adopt(answer.token);
       this.#adopted = undefined;
     })();
-    return this.#socket.pipe;
+    return held.pipe;
   }
 
   /**

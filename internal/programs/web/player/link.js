@@ -1,6 +1,11 @@
 // What the page makes of a link before there is a peer. The peer reads it with more care, and mends one that
 // a chat program has mangled. Such a link only starts more slowly.
 
+import { setTimeout } from "./timers.js";
+
+// A tracker has so many ms to answer before the next is called too, as in the peer.
+const HEDGE = 400;
+
 /** @param {string} text in unpadded base64url */
 export const fromBase64 = (text) => Uint8Array.from(atob(text.replaceAll("-", "+").replaceAll("_", "/")), (c) => c.charCodeAt(0));
 
@@ -29,8 +34,35 @@ export function skim(link) {
   const members = Math.min(Number(fields.get("members")) >>> 0, trackers.length - 1), trackerIndex = members + choose(trackers.slice(members));
   return {
     key: fromBase64(key), name: fields.get("name") ?? "", open: !fields.has("issuer"), ice: fields.getAll("ice"),
-    trackerIndex, tracker: trackers[trackerIndex], relay: relays.at(choose(relays)), cdn: fields.get("cdn"),
+    trackers, members, trackerIndex, tracker: trackers[trackerIndex], relay: relays.at(choose(relays)), cdn: fields.get("cdn"),
   };
 }
 
 /** @typedef {NonNullable<ReturnType<typeof skim>>} Link */
+
+/**
+ * firstToAnswer calls the link's trackers in turn, the origin's own last, until one answers. It makes that one the link's.
+ * @template T
+ * @param {Link} link
+ * @param {(tracker: string) => Promise<T>} call
+ * @returns {Promise<T>}
+ */
+export function firstToAnswer(link, call) {
+  const { trackers, members, trackerIndex } = link, all = [...trackers.keys()];
+  const untried = [...all.slice(trackerIndex), ...all.slice(members, trackerIndex), ...all.slice(0, Math.min(members, trackerIndex))];
+  let hopeful = untried.length;
+  return new Promise((resolve, reject) => {
+    const next = () => {
+      const i = untried.shift(), left = untried.length;
+      if (i === undefined) return;
+      const moveOn = () => untried.length === left && next();
+      setTimeout(moveOn, HEDGE);
+      call(trackers[i]).then((answer) => {
+        if (hopeful > 0) Object.assign(link, { trackerIndex: i, tracker: trackers[i] });
+        untried.length = hopeful = 0;
+        resolve(answer);
+      }, (error) => (--hopeful ? moveOn() : reject(error)));
+    };
+    next();
+  });
+}

@@ -3,7 +3,7 @@
 // It asks one server, once for each object. Whatever goes wrong, it leaves the cure to the peer.
 
 import { get } from "./fetch.js";
-import { under } from "./link.js";
+import { firstToAnswer, under } from "./link.js";
 import { now, sleep } from "./timers.js";
 import { checkBase, identify, inTime, openManifest, originTime } from "./verify.js";
 
@@ -138,7 +138,7 @@ export class Prelude {
   #readTime({ tag }) {
     const { relay, tracker } = this.#link;
     if (relay && new URL(tracker).origin !== location.origin) return this.#askTime(relay, tag);
-    return this.#askTime(tracker, tag).catch((error) => (relay ? this.#askTime(relay, tag) : Promise.reject(error)));
+    return firstToAnswer(this.#link, (server) => this.#askTime(server, tag)).catch((error) => (relay ? this.#askTime(relay, tag) : Promise.reject(error)));
   }
 
   /**

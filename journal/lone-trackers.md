@@ -1,0 +1,52 @@
+# Arrivals that scale with trackers
+
+**Decided.** A newcomer goes to one lone tracker, and stays with it in a surge. A busy tracker keeps a sample of older visitors. One that is full refuses at once.
+
+## The origin's share
+
+A viewer chose evenly among the trackers in its link, and the link did not say which were members. With three members and four lone trackers, each member would have
+had 476 arrivals a second, with upload to spare for about 200. The link now has `members=3`, and visits that come of a viewer's own need go to the lone trackers first.
+
+Returns and the census still go round all of them. Those are 485 a second in all, whatever the audience. They keep addresses at the members for when every lone tracker
+fails, and they are what joins the trackers' audiences. Each lone tracker used to ask for 200 returns a second by itself; they now share that.
+
+## A scaled run hides the hard part
+
+`rtc-goal` at 4,000 viewers, with trackers of 2 Mbps, is not a fiftieth of the real one. A tracker holds 4,096 sockets, so there it held everyone, where at full size it holds the last
+five seconds' arrivals. The panel of 2,000 was half of the audience. So these runs are of a build with the sockets, the panel and the returns divided by 100 too:
+2,000 viewers, trackers of 1 Mbps, cut to about 120 s, one run each.
+
+| | origin, seed | efficiency | first picture, median | tracker bytes a viewer |
+| --- | --- | --- | --- | --- |
+| each Hello goes to the next tracker | 24 Mbps, 1 | 0.734 | 1.76 s | 8,840 |
+| a newcomer stays with one for 4 s | | 0.711 | 1.65 s | 5,850 |
+| and contacts may take 70% of a lone tracker's upload, not 40% | | 0.728 | 1.47 s | 7,690 |
+| and four times the sockets | | 0.762 | 1.42 s | 8,220 |
+| the third row again | 45 Mbps, 2 and 3 | 0.760, 0.768 | 1.47, 1.45 s | 7,620 |
+| four times the sockets | 2 | 0.789 | 1.47 s | 8,040 |
+| one tracker that holds everyone | 2 | 0.790 | 1.52 s | |
+| **the usual sockets, and one visitor in 16 stays 16 times as long** | 2 and 3 | **0.786, 0.794** | 1.57, 1.50 s | 7,630 |
+| that, and half as many sockets again | 2 | 0.786 | 1.52 s | 7,710 |
+
+With few sockets, newcomers are introduced only to those who came just before them. The likely result is a mesh that is long and thin, though only its efficiency was measured.
+More sockets cure that, at about 70 kB each. The sample cures it for nothing. Half of the sockets then span 40 s, and each takes no more offers in a second than before.
+
+The share for contacts ended at 50%. That gives the six that a newcomer dials at once, at 833 arrivals a second on 100 Mbps.
+
+**A wrong guess** was that the second visit, to check the time, was the main waste. It happens only in audiences under 12,000. The dearer one was a newcomer's second Hello, while its handshakes were
+under way, which went to the next tracker and paid for TLS again. Both now stop when the Introduction says that there is a surge.
+
+## Dead and full trackers
+
+A viewer calls the next tracker after 0.4 s of silence. The page did so only once its peer had started, so it also lost the handshakes that it makes during the download. It now moves on by itself.
+
+That same rule is a danger when trackers are slow and not dead: every newcomer then opens a socket to each. These runs are real, with 1,000 arrivals a second on seven cores,
+which is more than they could carry. The crowd was short of processor time too, and became cheaper between them, so the rows do not isolate one change.
+
+| | introduced | wait, median | census, of 30,010 |
+| --- | --- | --- | --- |
+| no limit on messages that wait for the loop | not all, or not in time | | 9,271. The origin's pings waited up to 14 s |
+| the gate pauses while 64 wait, and refuses a connection that has waited 0.2 s | three quarters | 5 to 8 s | 20,896 |
+| the same, with the cheaper crowd | all | 3 to 4 s | 30,208 |
+
+When the lone trackers are full, newcomers overflow to the members, within the upload that those have always lent to visitors.
