@@ -71,16 +71,16 @@ type conn struct {
 	outbox  *Outbox
 
 	// Guarded by gate.mu.
-	state           connState
-	client          netip.Addr // invalid while a proxy has named nobody
-	source          mesh.Source
-	paid            int // taken from the upload's bucket
-	credit          int // the part of that which may be written without a turn
-	sent            int // as last reported
-	moved, reviewed mesh.Time
-	preferred       int   // bytes that may yet go by the reserved lane
-	hasServed       bool  // much has been written without a turn, so the next read needs none
-	delivered       int64 // of payload, as last counted
+	state                 connState
+	client                netip.Addr // invalid while a proxy has named nobody
+	source                mesh.Source
+	paid                  int // taken from the upload's bucket
+	credit                int // the part of that which may be written without a turn
+	sent                  int // as last reported
+	moved, reviewed, used mesh.Time
+	preferred             int   // bytes that may yet go by the reserved lane
+	hasServed             bool  // much has been written without a turn, so the next read needs none
+	delivered             int64 // of payload, as last counted
 }
 
 func newConn(g *Gate, socket *net.TCPConn) *conn {
@@ -153,7 +153,7 @@ func (c *conn) afford(cost int) bool {
 	g := c.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.pay(0); c.state != open || c.credit >= cost || g.tokens-float64(cost) < g.limits.Upload*burst.Seconds()/2 {
+	if c.state != open || c.credit >= cost || !g.spares(cost) {
 		return false
 	}
 	c.preferred = max(c.preferred-cost, 0)
@@ -230,7 +230,7 @@ func (c *conn) attribute(client netip.Addr) {
 func (c *conn) worthAdmitting() bool {
 	u, longest := c.usage(), backlogTimeout
 	if c.gate.limits.Brisk {
-		longest = BriskWait
+		longest = briskWait
 	}
 	return !u.ended && max(u.silent, node.Now()-c.moved) < longest
 }

@@ -45,15 +45,6 @@ func NewOutbox(r *http.Request) *Outbox {
 	return c.outbox
 }
 
-// Cancel undoes NewOutbox, before anything has been written. It may be called on nil.
-func (o *Outbox) Cancel() {
-	if o != nil {
-		o.conn.writing.Lock()
-		defer o.conn.writing.Unlock()
-		o.conn.outbox = nil
-	}
-}
-
 // Release lets what has been written so far leave together. It may be called on nil.
 func (o *Outbox) Release() {
 	if o == nil {
@@ -66,10 +57,17 @@ func (o *Outbox) Release() {
 }
 
 // Busy changes the count of messages that have been read, and not yet dealt with. While the gate's connections
-// have many, it gives no more turns. So those who are in finish before others come. It may be called on nil.
-func (o *Outbox) Busy(messages int32) {
-	if o != nil {
-		o.conn.gate.unfinished.Add(messages)
+// have many, it gives no more turns. So those who are in finish before others come.
+// The caller that has dealt with one also sends the replies, which saves waking the dispatcher. It may be called on nil.
+func (o *Outbox) Busy(messages int) {
+	if o == nil {
+		return
+	}
+	g := o.conn.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.unfinished += messages; messages < 0 {
+		g.sendCleared()
 	}
 }
 
@@ -115,9 +113,14 @@ func (o *Outbox) write(b []byte) (int, error) {
 	return len(b), nil
 }
 
-// queue asks for turns for so many more bytes.
+// queue asks for turns for so many more bytes, unless there is upload to spare and somebody is about to send them.
 func (o *Outbox) queue(bytes int) {
 	c, g := o.conn, o.conn.gate
+	if cost := withHeaders(bytes); g.unfinished > 0 && o.turns == 0 && g.spares(cost) {
+		g.charge(c, cost, cost)
+		o.clear(bytes)
+		return
+	}
 	for l := g.lanes.of(node.Now(), c.source); bytes > 0; bytes -= longestTurn {
 		n := min(bytes, longestTurn)
 		l.turns.Push(c.source, turn{conn: c, weight: max(withHeaders(n), leastTurn), cost: withHeaders(n), posted: n})
@@ -126,18 +129,25 @@ func (o *Outbox) queue(bytes int) {
 	signal(g.work)
 }
 
-// clear notes that so many bytes have had their turn, and reports whether send must be called for them.
-func (o *Outbox) clear(bytes int) bool {
-	idle := !o.sending
-	o.cleared, o.turns, o.sending = o.cleared+bytes, o.turns-1, true
-	return idle
+// clear notes that so many bytes have been paid for.
+func (o *Outbox) clear(bytes int) {
+	if o.cleared += bytes; !o.sending {
+		o.sending, o.conn.gate.cleared = true, append(o.conn.gate.cleared, o)
+	}
 }
 
-// send hands the kernel all that has been cleared. If that would block and it may not, it leaves the rest to a goroutine.
+// sendCleared sends all such bytes. It is called with gate.mu, and lets go of that meanwhile.
+func (g *Gate) sendCleared() {
+	for last := len(g.cleared) - 1; last >= 0; last = len(g.cleared) - 1 {
+		o := g.cleared[last]
+		g.cleared = g.cleared[:last]
+		o.send(false)
+	}
+}
+
+// send does so for one outbox. If that would block and it may not, it leaves the rest to a goroutine.
 func (o *Outbox) send(mayBlock bool) {
 	c, g := o.conn, o.conn.gate
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	for o.cleared > 0 {
 		b, n, err := o.unsent[:o.cleared], 0, error(nil)
 		if g.mu.Unlock(); mayBlock {
@@ -152,7 +162,11 @@ func (o *Outbox) send(mayBlock bool) {
 		}
 		o.unsent, o.cleared = o.unsent[:copy(o.unsent, o.unsent[n:])], o.cleared-n
 		if n < len(b) {
-			go o.send(true)
+			go func() {
+				g.mu.Lock()
+				defer g.mu.Unlock()
+				o.send(true)
+			}()
 			return
 		}
 	}

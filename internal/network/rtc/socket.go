@@ -121,7 +121,7 @@ func meteredClient(u *uplink, d *dialer, first netip.Addr) *http.Client {
 func (s *socket) run(ws *websocket.Conn, ev transport.Events) {
 	defer ws.CloseNow()
 	defer s.cancel()
-	go s.write(ws)
+	go s.write(func(msg []byte) error { return ws.Write(context.Background(), websocket.MessageBinary, msg) }, ws.CloseNow)
 	ev.Opened()
 	for {
 		_, msg, err := ws.Read(context.Background()) // write ends it
@@ -132,13 +132,13 @@ func (s *socket) run(ws *websocket.Conn, ev transport.Events) {
 	}
 }
 
-func (s *socket) write(ws *websocket.Conn) {
-	defer ws.CloseNow()
-	context.AfterFunc(s.ctx, func() { time.AfterFunc(drainWait, func() { ws.CloseNow() }) })
+func (s *socket) write(send func([]byte) error, end func() error) {
+	defer end()
+	context.AfterFunc(s.ctx, func() { time.AfterFunc(drainWait, func() { end() }) })
 	for s.ctx.Err() == nil || len(s.queue) > 0 {
 		select {
 		case msg := <-s.queue:
-			if ws.Write(context.Background(), websocket.MessageBinary, msg) != nil {
+			if send(msg) != nil {
 				return
 			}
 			s.buffered.Add(-int64(len(msg)))

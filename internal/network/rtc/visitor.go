@@ -1,11 +1,14 @@
 package rtc
 
 import (
-	"context"
+	"bytes"
+	"io"
+	"net"
 	"net/http"
 	"sync/atomic"
 
-	"github.com/coder/websocket"
+	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/transport"
@@ -26,39 +29,118 @@ func Handler(sb *transport.SignalServer) http.Handler {
 			serveList(w, sb)
 			return
 		}
-		w.Header()["Date"] = nil // every byte counts at kick-off
 		outbox := httpd.NewOutbox(r)
-		// The player page may be hosted anywhere, and there is no cookie to abuse.
-		ws, err := websocket.Accept(w, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
-		if err != nil {
-			outbox.Cancel()
-			return // Accept has replied
+		conn, buffered, _, err := ws.UpgradeHTTP(r, w)
+		if conn == nil {
+			return // it has replied
 		}
-		defer ws.CloseNow()
-		ws.SetReadLimit(transport.MaxSocketMessage)
-		var pipe transport.Pipe = gated{ws, outbox}
+		v := &visitor{conn: conn, outbox: outbox, inbox: inbox}
+		v.pipe = v
 		if outbox == nil {
 			sock := newSocket()
-			defer sock.Close()
-			go sock.write(ws)
-			pipe = sock
+			go sock.write(v.write, conn.Close)
+			v.pipe = sock
 		}
-		ev := sb.Accept(pipe, httpd.Client(r))
-		defer inbox.put(delivery{&ev, outbox, nil})
+		if err != nil {
+			outbox.Release()
+			v.pipe.Close()
+			return
+		}
+		if early, _ := buffered.Peek(buffered.Reader.Buffered()); len(early) > 0 {
+			v.readFrom(io.MultiReader(bytes.NewReader(early), conn))
+		} else {
+			v.readFrom(conn)
+		}
+		v.events = sb.Accept(v.pipe, httpd.Client(r))
 		outbox.Release() // the challenge leaves with the reply
-		for _, msg, err := ws.Read(context.Background()); err == nil; _, msg, err = ws.Read(context.Background()) {
-			if len(msg) > 0 {
-				inbox.put(delivery{&ev, outbox, msg})
-			}
+		// Checking the proof takes a deep stack, as TLS did. The rest is left to a new goroutine, which frees that stack and the request.
+		if v.read() {
+			go func() {
+				for v.read() {
+				}
+			}()
 		}
 	})
 }
 
+// visitor is the tracker's end of a socket. With an outbox, its writes never wait, and it is its own [transport.Pipe].
+type visitor struct {
+	conn   net.Conn
+	frames wsutil.Reader
+	outbox *httpd.Outbox // nil if the port has no gate
+	inbox  *inbox
+	pipe   transport.Pipe
+	events transport.Events
+}
+
+func (v *visitor) readFrom(r io.Reader) {
+	v.frames = wsutil.Reader{Source: r, State: ws.StateServerSide, MaxMessageSize: transport.MaxSocketMessage, OnIntermediate: v.control}
+}
+
+// read hands over the next message, and reports whether the socket is still open.
+func (v *visitor) read() bool {
+	msg, err := v.next()
+	if err != nil {
+		v.pipe.Close()
+		v.inbox.put(delivery{v, nil})
+	} else if len(msg) > 0 {
+		v.inbox.put(delivery{v, msg})
+	}
+	return err == nil
+}
+
+func (v *visitor) next() ([]byte, error) {
+	header, err := v.frames.NextFrame()
+	switch {
+	case err != nil:
+		return nil, err
+	case header.OpCode.IsControl():
+		return nil, v.control(header, &v.frames)
+	case !header.Fin:
+		return io.ReadAll(&v.frames)
+	}
+	msg := make([]byte, header.Length)
+	_, err = io.ReadFull(&v.frames, msg)
+	return msg, err
+}
+
+// control answers a ping or a goodbye in one write, so that no message can come in the middle.
+func (v *visitor) control(header ws.Header, payload io.Reader) error {
+	var reply bytes.Buffer
+	err := wsutil.ControlFrameHandler(&reply, ws.StateServerSide)(header, payload)
+	if _, failure := reply.WriteTo(v.conn); failure != nil {
+		return failure
+	}
+	return err
+}
+
+func (v *visitor) write(msg []byte) error {
+	_, err := v.conn.Write(ws.MustCompileFrame(ws.NewBinaryFrame(msg)))
+	return err
+}
+
+func (v *visitor) Send(_ transport.Lane, msg []byte) {
+	if writes, bytes := v.outbox.Waiting(); writes < socketQueue && bytes < visitorBytes {
+		_ = v.write(msg) // its reader finds any failure
+	}
+}
+
+// Buffered is 0, since Send keeps a lower limit than its callers would.
+func (*visitor) Buffered(transport.Lane) int { return 0 }
+
+func (v *visitor) Close() {
+	if !v.outbox.Hangup() {
+		go func() {
+			v.outbox.Drain(drainWait)
+			v.conn.Close()
+		}()
+	}
+}
+
 // delivery is a socket's message, or with none, its end.
 type delivery struct {
-	to     *transport.Events
-	outbox *httpd.Outbox
-	msg    []byte
+	*visitor
+	msg []byte
 }
 
 // inbox hands them over in order. However many visitors speak at once, only one is ahead of the seeder for the loop.
@@ -83,34 +165,10 @@ func (in *inbox) put(d delivery) {
 // deliver reports whether another is waiting.
 func (in *inbox) deliver(d delivery) bool {
 	if d.msg == nil {
-		d.to.Closed()
+		d.events.Closed()
 	} else {
-		d.to.Message(transport.Control, d.msg)
+		d.events.Message(transport.Control, d.msg)
 	}
 	d.outbox.Busy(-1)
 	return in.pending.Add(-1) > 0
-}
-
-// gated implements [transport.Pipe] on a WebSocket whose writes never wait.
-type gated struct {
-	ws     *websocket.Conn
-	outbox *httpd.Outbox
-}
-
-func (g gated) Send(_ transport.Lane, msg []byte) {
-	if writes, bytes := g.outbox.Waiting(); writes < socketQueue && bytes < visitorBytes {
-		_ = g.ws.Write(context.Background(), websocket.MessageBinary, msg) // its reader finds any failure
-	}
-}
-
-// Buffered is 0, since Send keeps a lower limit than its callers would.
-func (gated) Buffered(transport.Lane) int { return 0 }
-
-func (g gated) Close() {
-	if !g.outbox.Hangup() {
-		go func() {
-			g.outbox.Drain(drainWait)
-			g.ws.CloseNow()
-		}()
-	}
 }

@@ -1,0 +1,63 @@
+package httpd
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+)
+
+func TestAnOutboxKeepsToTheUploadWithoutMakingItsWriterWait(t *testing.T) {
+	for _, upload := range []float64{100e3, 1e9} { // at the second, it is the socket that fills
+		t.Run(fmt.Sprint(upload), func(t *testing.T) {
+			t.Parallel()
+			p, written := &port{t: t, Gate: NewGate(must(net.Listen("tcp", "127.0.0.1:0")), Limits{Upload: upload}, quiet)}, make(chan []byte)
+			go Serve(t.Context(), p.Gate, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				outbox := NewOutbox(r)
+				c, _, _ := http.NewResponseController(w).Hijack()
+				outbox.Release()
+				var all []byte
+				for i, err := 0, error(nil); err == nil; i++ { // until it is full
+					line, n := fmt.Appendf(nil, "%999d\n", i), 0
+					outbox.Busy(i % 2)
+					n, err = c.Write(line)
+					outbox.Busy(-(i % 2))
+					if all = append(all, line[:n]...); i%50 == 0 {
+						time.Sleep(time.Millisecond)
+					}
+				}
+				written <- all
+			}), quiet)
+			c, began := p.dial(1, ""), time.Now()
+			c.ask(0)
+			want := <-written
+			got := make([]byte, len(want))
+			if _, err := io.ReadFull(c, got); err != nil || !bytes.Equal(got, want) || len(want) < 100e3 {
+				t.Fatalf("%d bytes were written, and did not all come in order: %v", len(want), err)
+			}
+			if rate := float64(len(want)) / time.Since(began).Seconds(); rate > 1.1*upload {
+				t.Errorf("they came at %.0f a second", rate)
+			}
+		})
+	}
+}
+
+func TestOnlyABriskGateRefusesThoseWhoWouldWaitASecond(t *testing.T) {
+	for _, brisk := range []bool{false, true} {
+		t.Run(fmt.Sprint(brisk), func(t *testing.T) {
+			p := newPort(t, Limits{Upload: 1e6, Brisk: brisk})
+			busy := &Outbox{conn: &conn{gate: p.Gate}}
+			busy.Busy(2 * mostUnfinished)
+			signal(p.work) // so that the dispatcher sees it
+			time.Sleep(200 * time.Millisecond)
+			c := p.dial(1, "")
+			time.AfterFunc(time.Second, func() { busy.Busy(-2 * mostUnfinished) })
+			if served := c.get(10) != nil; served == brisk {
+				t.Errorf("it was served: %v", served)
+			}
+		})
+	}
+}
