@@ -89,7 +89,7 @@ func TestWhatTheTrackerSentBeforeTheFirstChildCameHoldsUpNoBlock(t *testing.T) {
 	}
 }
 
-func TestHalfOfTheUploadIsKeptFromVisitorsForADelayAfterAnOutage(t *testing.T) {
+func TestHalfOfTheUploadIsKeptFromVisitorsJustAfterAnOutage(t *testing.T) {
 	s, oldest := returning(t, 15)
 	m := s.show.Subscribe(100_000)
 	m.Beyond = oldest + 3

@@ -14,7 +14,7 @@ func Spare(upload float64, f stream.Format) float64 {
 	return upload - min(reservedCopies*f.Rate(stream.MaxLayers), upload/2)
 }
 
-// Spare is like the function, but keeps half of any upload for a delay after an outage. Several segments
+// Spare is like the function, but keeps half of any upload for half a delay after an outage. Several segments
 // must leave at once then, just as the whole audience comes to ask the tracker what has happened.
 func (s *Seeder) Spare(now mesh.Time, upload float64, f stream.Format) float64 {
 	if now < s.catchUp {

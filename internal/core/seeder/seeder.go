@@ -254,7 +254,7 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame, key ed25
 		}
 		s.sources.weigh(s.server.Children())
 		if m.Beyond != 0 && slices.ContainsFunc(s.seeds, func(sd seed) bool { return sd.seq >= m.Beyond && sd.ripe && !sd.spread }) {
-			s.catchUp = now + s.cfg.Format.Delay
+			s.catchUp = now + s.cfg.Format.Delay/2
 		}
 	}
 	s.server.SetReport(s.report())

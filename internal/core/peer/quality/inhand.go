@@ -15,9 +15,10 @@ const (
 	// With easyHand of that rest in hand, a viewer asks for every layer. With bareHand, it asks only for the base.
 	easyHand = 0.5
 	bareHand = 0.25
-	// It counts on fetching at surePace times the rate that it aims for, and on spareSeconds of video besides.
+	// It counts on fetching at surePace times the rate that it aims for until sureAge, and on spareSeconds of video besides.
 	surePace     = 0.8
-	spareSeconds = 0.3
+	sureAge      = 0.83
+	spareSeconds = 0.55
 	// It is up to date while it lacks under easyLag of a delay of video.
 	easyLag = 0.35
 )
@@ -68,7 +69,7 @@ func (p *Plan) shed(now mesh.Time) {
 	f, owed := p.window.Format(), 0.0
 	for slot := range p.window.All() {
 		missing := func(layers int) float64 { return float64(slot.Bytes(slot.Upto(layers) &^ slot.Have)) }
-		aim, left := p.window.Aim(slot.Seq), (1-p.clock.Age(now, slot.Manifest))*f.Delay.Seconds()
+		aim, left := p.window.Aim(slot.Seq), (sureAge-p.clock.Age(now, slot.Manifest))*f.Delay.Seconds()
 		for aim > 1 && owed+missing(aim) > f.Rate(p.Layers())*(surePace*left+spareSeconds) && window.Progress(slot, aim-1) < halfDone {
 			aim--
 		}

@@ -22,7 +22,7 @@ const (
 	alarmCost = 3
 	// A cut takes half a delay to show, and a deep one would leave upload idle by then. So
 	// the part falls at once only to suddenUse, and then by useStep in each round.
-	suddenUse = 0.9
+	suddenUse = 0.92
 	useStep   = 0.005
 	// Parents can barely send a rate if their shares come to under barely times that.
 	barely = 1.2
