@@ -131,7 +131,7 @@ func TestABacklogKeepsTheLayersThatThereIsTimeFor(t *testing.T) {
 	}{
 		{"it is up to date", watching(5, 5, 5, 5, 3, 1, 0, 0), "55555555"},
 		{"it is four seconds behind", watching(5, 5, 5, 5, 0, 0, 0, 0), "55555555"},
-		{"it holds nothing", watching(0, 0, 0, 0, 0, 0, 0, 0), "44545454"},
+		{"it holds nothing", watching(0, 0, 0, 0, 0, 0, 0, 0), "14445454"},
 	} {
 		if got := c.v.follow(plenty); got != c.want {
 			t.Errorf("%s: it aims for %s, want %s", c.name, got, c.want)

@@ -20,6 +20,9 @@ const (
 	// One that is calm waits longer the larger the audience, up to calmRetry.
 	calmRetry   = 30 * time.Second
 	calmDivisor = 4 // of the wait that the tracker asked for
+	// When the origin crashes, a whole audience finds a segment overdue, and would keep newcomers and the origin's children waiting.
+	// So in a large one, those who are calm leave the first asking to the census's panel, for half a delay less askAhead.
+	askAhead = 1500 * time.Millisecond
 	// While some tracker has yet to be tried, the last is given only hedgeAfter, or twice what the last answer took.
 	// That covers the round trips of a new socket on most paths.
 	hedgeAfter = 400 * time.Millisecond
@@ -85,6 +88,9 @@ func (s *Schedule) Begin(first mesh.Addr) {
 // Poll says whether to send a Hello now, to whom, and with what nonce.
 func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, send bool) {
 	trackers := s.trackers.len(now)
+	if need.Calm && !need.Urgent && s.away > calmRetry && now > need.Overdue && now-need.Overdue < need.Delay/2-askAhead {
+		need.Wanted = false
+	}
 	overdue := need.Wanted && now > need.Overdue
 	if overdue && s.sent <= need.Overdue || s.sent < need.Renamed {
 		s.tries, s.earliest = 0, now // it must know before the segment falls due

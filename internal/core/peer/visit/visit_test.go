@@ -69,7 +69,7 @@ func TestAViewerBacksOffAsFarAsItsNeedAllows(t *testing.T) {
 }
 
 func TestEveryTrackerIsAskedAtOnceWhenASegmentIsOverdue(t *testing.T) {
-	sent := poll(introduced(3, time.Minute), 10*s, 10*s+3*s/10, visit.Need{Wanted: true, Calm: true, Overdue: 9 * s, Delay: 8 * s})
+	sent := poll(introduced(3, 20*s), 10*s, 10*s+3*s/10, visit.Need{Wanted: true, Calm: true, Overdue: 9 * s, Delay: 8 * s})
 	for i := range 3 {
 		if !slices.ContainsFunc(sent, func(h hello) bool { return h.to == mesh.Tracker(i) }) {
 			t.Errorf("it sent %v", sent)
@@ -92,5 +92,22 @@ func TestEachAnswerCountsOnceInAnyOrder(t *testing.T) {
 	overdue := visit.Need{Wanted: true, Overdue: 0, Delay: 8 * s}
 	if sent := poll(v, 40*s, 40*s+visit.FirstRetry+s/10, overdue); len(sent) < 2 {
 		t.Errorf("with a segment overdue, it sent %v", sent)
+	}
+}
+
+func TestInALargeAudienceACalmViewerSitsOutAShortOutage(t *testing.T) {
+	for _, c := range []struct {
+		away, delay, want time.Duration
+		calm              bool
+	}{
+		{time.Minute, 8 * s, 5 * s / 2, true},
+		{time.Minute, 8 * s, 0, false},
+		{time.Minute, 3 * s, 0, true},
+		{20 * s, 8 * s, 0, true},
+	} {
+		need := visit.Need{Wanted: true, Calm: c.calm, Overdue: 10*s - 1, Delay: c.delay}
+		if sent := poll(introduced(1, c.away), 10*s, 15*s, need); sent[0].at != 10*s+c.want {
+			t.Errorf("%+v: it first asked at %v", c, sent[0].at)
+		}
 	}
 }
