@@ -130,10 +130,11 @@ func (g *Gate) Brings() float64 { return g.brings }
 // Review takes a reading, about twice a second and at each skip. It reports whether the viewer has joined or left the queue.
 func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	span, tried := min(now-g.readAt, time.Second), float64(now-g.since)/float64(r.Delay)
-	if g.readAt, g.readings, g.brings = now, g.readings+1, r.Brings; !r.Measured {
-		g.brings = min(r.Brings, 1)
+	if g.readAt, g.readings = now, g.readings+1; !r.Measured {
+		r.Brings = min(r.Brings, 1)
 	}
 	weight := max(smoothing, 1/float64(g.readings))
+	g.brings = max(g.brings+weight*(r.Brings-g.brings), r.Brings) // a new estimate often dips for a moment
 	g.cover += weight * (r.Cover - g.cover)
 	g.inHand += weight * (r.InHand - g.inHand)
 	lack := paysItsWay - g.brings

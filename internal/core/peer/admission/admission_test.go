@@ -162,3 +162,13 @@ func TestAPoorCrowdGoesByWhereAFallingCoverWillSettle(t *testing.T) {
 		})
 	}
 }
+
+func TestADipInANewViewersUploadDoesNotCostItsPlace(t *testing.T) {
+	always(t, 0.7, func(v *viewer) bool {
+		v.watch(time.Second)
+		v.read(5*time.Second, 1)
+		v.Reading.Brings = 0.3
+		v.read(time.Second, 1)
+		return v.State() == Placed
+	})
+}
