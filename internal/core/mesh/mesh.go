@@ -25,6 +25,9 @@ const (
 	Mbps = 1000 * Kbps
 )
 
+// LeastFeed is the upload for which a relay may keep one more child: a small base, with its overhead.
+const LeastFeed = 250 * Kbps
+
 // Addr names a node. Drivers map it to whatever reaches that node.
 type Addr uint64
 

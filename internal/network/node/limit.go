@@ -62,7 +62,7 @@ func (l *Limiter) Spent(now mesh.Time, bytes int) {
 
 // Send implements [mesh.Network].
 func (l *Limiter) Send(to mesh.Addr, f mesh.Frame) {
-	l.Wake(l.loop.Now())
+	l.Wake(l.loop.Entered())
 	bulk, allowed := wire.Bulk(f), backlog*l.rate
 	switch {
 	case l.rate <= 0, l.tokens >= 0, !bulk && l.tokens > -allowed:

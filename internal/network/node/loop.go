@@ -35,6 +35,7 @@ type Loop struct {
 	wakers  []Waker
 	timer   Alarm
 	alarm   mesh.Time // when timer rings
+	entered mesh.Time
 	stopped bool
 
 	clock struct {
@@ -70,9 +71,11 @@ func (l *Loop) Do(f func(now mesh.Time)) {
 	if l.stopped {
 		return
 	}
-	f(l.Now())
+	l.entered = l.Now()
+	f(l.entered)
 	now, next := l.Now(), l.nextWake()
 	if next <= now {
+		l.entered = now
 		l.wake(now)
 		next = l.nextWake()
 	}
@@ -97,6 +100,9 @@ func (l *Loop) Now() mesh.Time {
 	l.clock.shown = max(l.clock.shown, Now()+l.clock.ahead)
 	return l.clock.shown
 }
+
+// Entered returns the time that was given to the call that is on the loop. It saves reading the clock for each frame.
+func (l *Loop) Entered() mesh.Time { return l.entered }
 
 // ClockName returns the name of the loop's clock. It must be called on the loop.
 func (l *Loop) ClockName() uint32 { return l.clock.name }

@@ -98,7 +98,7 @@ func FuzzRecords(f *testing.F) {
 	f.Add(append(stranger.seal(nil, applicationData, nil), stranger.seal(nil, alertRecord, closeNotify)...))
 	f.Add(stranger.seal(nil, alertRecord, closeNotify))
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		l := &link{mux: &mux{writer: newWriter(nil)}, account: newBudget(0).open(false, func() { t.Error("a stranger ended the connection") })}
+		l := &link{writer: &writer{}, account: newBudget(0).open(false, func() { t.Error("a stranger ended the connection") })}
 		l.receive(0, packet, new(scratch))
 		l.start(must(newKeys(agreed[1])))
 		if l.receive(0, packet, new(scratch)); l.account.credit != 0 {

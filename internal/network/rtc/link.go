@@ -36,6 +36,7 @@ var closeNotify = []byte{1, 0}
 // or timer. Whoever reads a packet takes it all the way to the mesh, and the [writer] sends what that causes.
 type link struct {
 	mux     *mux
+	writer  *writer
 	account *account
 	ev      transport.Events
 
@@ -78,7 +79,7 @@ func (l *link) start(k *keys) {
 	for _, packet := range early {
 		l.receive(steady(), packet, new(scratch))
 	}
-	l.mux.writer.want(l)
+	l.writer.want(l)
 }
 
 // receive takes a packet that [isProtected]. It must be called off the loop.
@@ -130,7 +131,7 @@ func (l *link) hear(now mesh.Time) { l.heard, l.pingAt = now, now+keepalive }
 // changed follows anything that may have given SCTP more to hold or to send. It needs mu.
 func (l *link) changed() {
 	l.account.hold(l.sctp.Held())
-	l.mux.writer.want(l)
+	l.writer.want(l)
 }
 
 func (l *link) Send(lane transport.Lane, msg []byte) { l.SendParts(lane, nil, msg) }
@@ -154,7 +155,7 @@ func (l *link) Buffered(lane transport.Lane) int {
 	return l.sctp.Buffered(int(lane))
 }
 
-// write adds the packets that are ready to the socket's batch, until that is full. It returns when there may be more.
+// write adds the packets that are ready to its writer's batch, until that is full. It returns when there may be more.
 func (l *link) write(now mesh.Time) mesh.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -168,8 +169,8 @@ func (l *link) write(now mesh.Time) mesh.Time {
 		l.sctp.Ping()
 		l.pingAt = now + pingEvery
 	}
-	for socket := l.mux.socket; !socket.Full(); {
-		buffer := socket.Buffer()
+	for batch := l.writer.batch; !batch.Full(); {
+		buffer := batch.Buffer()
 		packet, fresh := l.sctp.Poll(now, buffer[l.keys.front():l.keys.front()])
 		if packet == nil {
 			return min(l.sctp.NextWake(), l.pingAt)
@@ -183,7 +184,7 @@ func (l *link) write(now mesh.Time) mesh.Time {
 		case l.turn != nil:
 			offerTo(l.turn, bytes.Clone(record))
 		case l.mux.uplink.pass(len(record) + headers(l.to.Addr().Is4())):
-			socket.Queue(record, l.to)
+			batch.Queue(record, l.to)
 		default:
 			l.mux.write(record, l.to)
 		}

@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v3"
@@ -55,7 +56,7 @@ type Config struct {
 	Loopback bool
 	// Upload, if positive, is the most that may leave, in bytes of IP packets a second.
 	Upload float64
-	// Capacity is the upload of a node that keeps to it by other means. It sizes what neighbours may draw.
+	// Capacity is the upload of a node that keeps to it by other means. It sizes how many neighbours it may have, and what they may draw.
 	Capacity float64
 }
 
@@ -69,7 +70,8 @@ type Stack struct {
 	fingerprint [sha256.Size]byte
 	turn        []*stun.URI
 	dialer      *dialer
-	clients     sync.Map // see [Stack.clientOf]
+	clients     sync.Map     // see [Stack.clientOf]
+	made        atomic.Int64 // connections
 	pipes       sync.WaitGroup
 }
 
@@ -82,7 +84,7 @@ func Listen(cfg Config) (*Stack, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, err := listenMux(cfg.Listen, cfg.Upload)
+	m, err := listenMux(cfg.Listen, cfg.Upload, cfg.Capacity)
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for WebRTC: %w; choose another UDP address, such as :0", err)
 	}
@@ -151,6 +153,9 @@ func (s *Stack) dtlsOptions() []dtls.Option {
 
 // Addr returns the UDP address that the stack is listening on.
 func (s *Stack) Addr() netip.AddrPort { return s.mux.addr }
+
+// Capacity implements [transport.Server].
+func (s *Stack) Capacity() float64 { return s.finder.cfg.Capacity }
 
 // Sent returns the bytes of all packets sent so far, headers included, but for those of sockets that others opened.
 func (s *Stack) Sent() int64 { return s.mux.uplink.sent.Load() }

@@ -10,19 +10,25 @@ import (
 	"layermesh/internal/network/udp"
 )
 
-// slack is how long a link's deadline is put off, or at most twice that. Most are then met by a flush that had another cause, and need no wake-up.
-const slack = 10 * time.Millisecond
+const (
+	// slack is how long a link's deadline is put off, or at most twice that. Most are then met by a flush that had another cause.
+	slack = 10 * time.Millisecond
+	// Sealing and sending are two thirds of a server's work. So it has a writer for each writerUpload, if it has
+	// the cores. The reader and the loop could keep no more than mostWriters busy.
+	writerUpload = 500 * mesh.Mbps
+	mostWriters  = 3
+)
 
 var began = time.Now()
 
 // steady returns the time by which links go. It is cheaper to read than the loop's.
 func steady() mesh.Time { return time.Since(began) }
 
-// writer sends the packets of all a socket's links, in batches. The socket's reader does that itself after each batch that it has
-// read. For what is sent at other times, and for deadlines, the writer has a goroutine each.
+// writer sends the packets of many links, in batches. If a socket has only one, its reader does that itself after each
+// batch that it has read. For what is sent at other times, and for deadlines, the writer has a goroutine each.
 type writer struct {
-	socket *udp.Socket
-	nudge  chan struct{}
+	batch *udp.Batch
+	nudge chan struct{}
 
 	mu     sync.Mutex
 	wanted []*link
@@ -42,8 +48,8 @@ type place struct {
 	rank   int       // in the agenda, from 1
 }
 
-func newWriter(socket *udp.Socket) *writer {
-	return &writer{socket: socket, nudge: make(chan struct{}, 1), timer: node.NewAlarm(), alarm: mesh.Never}
+func newWriter(batch *udp.Batch) *writer {
+	return &writer{batch: batch, nudge: make(chan struct{}, 1), timer: node.NewAlarm(), alarm: mesh.Never}
 }
 
 // run returns when closed is.
@@ -113,7 +119,7 @@ func (w *writer) flush() {
 		w.write(now, w.due[0])
 	}
 	clear(w.spare)
-	w.socket.Flush()
+	w.batch.Flush()
 
 	// Setting the alarm is far cheaper than a needless wake-up, but not free. So one that is too early is moved only when it is near.
 	if len(w.due) > 0 {
@@ -125,8 +131,8 @@ func (w *writer) flush() {
 }
 
 func (w *writer) write(now mesh.Time, l *link) {
-	for l.next = l.write(now); w.socket.Full(); l.next = l.write(now) {
-		w.socket.Flush() // which may wait, and so must not hold the link, or the loop would wait too
+	for l.next = l.write(now); w.batch.Full(); l.next = l.write(now) {
+		w.batch.Flush() // which may wait, and so must not hold the link, or the loop would wait too
 	}
 	switch {
 	case l.rank == 0 && l.next != mesh.Never:

@@ -22,8 +22,11 @@ const (
 	maxAnsweringEach = 16
 	// fairHandshake is the time that an honest one needs.
 	fairHandshake = 3 * time.Second
-	// maxConns is several times the neighbours of the busiest node.
+	// maxConns is several times the neighbours of the busiest viewer. A relay has a place more for each child that it can feed.
 	maxConns = 1024
+	// It answers fast enough to find those children in fillTime, up to mostAnswerRate, which takes a third of a core.
+	fillTime       = 30 * time.Second
+	mostAnswerRate = 200
 	// maxAssembling bounds the connections that are in the middle of a long frame, which may be a megabyte.
 	maxAssembling = 16
 )
@@ -69,6 +72,7 @@ func (e *Endpoint) roomToAnswer(now mesh.Time, via mesh.Addr, replaced *conn) bo
 	if e.id.addr == mesh.Origin {
 		rate = answerRate
 	}
+	rate = max(rate, min(e.feeds()/fillTime.Seconds(), mostAnswerRate))
 	if !bucket.Take(now, payer, rate, 2*maxAnswering) {
 		return false
 	}
@@ -78,9 +82,17 @@ func (e *Endpoint) roomToAnswer(now mesh.Time, via mesh.Addr, replaced *conn) bo
 	return true
 }
 
+// feeds returns how many children a relay's upload could feed, or 0 for any other node.
+func (e *Endpoint) feeds() float64 {
+	if s, ok := e.stack.(Server); ok && e.id.addr != mesh.Origin {
+		return s.Capacity() / mesh.LeastFeed
+	}
+	return 0
+}
+
 // roomToConnect ends a connection if there are too many.
 func (e *Endpoint) roomToConnect(now mesh.Time) {
-	if len(e.conns) >= maxConns {
+	if len(e.conns) >= maxConns+int(e.feeds()) {
 		victim, _ := mostCrowded(e.connsThat(func(*conn) bool { return true }), func(c *conn) mesh.Time { return c.used })
 		victim.fail(now)
 	}

@@ -49,6 +49,12 @@ type Resolver interface {
 	Servers(address string, done func([]string))
 }
 
+// Server is a [Stack] that may have the upload for thousands of neighbours.
+type Server interface {
+	// Capacity returns that upload, or 0.
+	Capacity() float64
+}
+
 // Pipe is a socket or a WebRTC connection.
 type Pipe interface {
 	// Send queues a message of up to MaxMessage bytes, which it may keep.

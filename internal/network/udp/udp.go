@@ -21,12 +21,17 @@ const (
 	runBytes   = 65_000
 )
 
-// Socket is a UDP port. One goroutine at a time may call Read, and one Buffer, Queue and Flush.
+// Socket is a UDP port. One goroutine at a time may call Read.
 // Writes report no errors: a failure is a lost packet, since the network may come back.
 type Socket struct {
 	addr netip.AddrPort
 	system
+}
 
+// Batch is packets that are to leave together. A socket may have several, each for one goroutine at a time.
+type Batch struct {
+	socket *Socket
+	systemBatch
 	out  []byte
 	runs []run
 }
@@ -46,7 +51,7 @@ func Listen(address string) (*Socket, error) {
 	}
 	conn := opened.(*net.UDPConn)
 	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)
-	s := &Socket{addr: Unmapped(conn.LocalAddr().(*net.UDPAddr).AddrPort()), out: make([]byte, 0, batchBytes+MaxPacket)}
+	s := &Socket{addr: Unmapped(conn.LocalAddr().(*net.UDPAddr).AddrPort())}
 	return s, s.adopt(conn)
 }
 
@@ -68,22 +73,29 @@ func (s *Socket) Read(take func(packet []byte, from netip.AddrPort)) (more bool,
 // Write sends one packet at once. It may be called from anywhere.
 func (s *Socket) Write(packet []byte, to netip.AddrPort) { s.writeOne(packet, to) }
 
+// NewBatch returns an empty batch.
+func (s *Socket) NewBatch() *Batch {
+	b := &Batch{socket: s, out: make([]byte, 0, batchBytes+MaxPacket)}
+	b.prepare()
+	return b
+}
+
 // Buffer returns room for the next packet. One that is built there is queued without a copy.
-func (s *Socket) Buffer() []byte { return s.out[len(s.out):] }
+func (b *Batch) Buffer() []byte { return b.out[len(b.out):] }
 
 // Queue adds a packet to the batch.
-func (s *Socket) Queue(packet []byte, to netip.AddrPort) {
-	start := len(s.out)
-	s.out = append(s.out, packet...)
-	if n := len(s.runs); n > 0 && s.runs[n-1].takes(len(packet), to) {
-		s.runs[n-1].end = len(s.out)
+func (b *Batch) Queue(packet []byte, to netip.AddrPort) {
+	start := len(b.out)
+	b.out = append(b.out, packet...)
+	if n := len(b.runs); n > 0 && b.runs[n-1].takes(len(packet), to) {
+		b.runs[n-1].end = len(b.out)
 	} else if len(packet) > 0 {
-		s.runs = append(s.runs, run{to, start, len(s.out), len(packet)})
+		b.runs = append(b.runs, run{to, start, len(b.out), len(packet)})
 	}
 }
 
 // Full reports whether the batch must be flushed before more is queued.
-func (s *Socket) Full() bool { return len(s.out) >= batchBytes || len(s.runs) >= batchRuns }
+func (b *Batch) Full() bool { return len(b.out) >= batchBytes || len(b.runs) >= batchRuns }
 
 func (r run) takes(packet int, to netip.AddrPort) bool {
 	n := r.end - r.start
@@ -91,17 +103,17 @@ func (r run) takes(packet int, to netip.AddrPort) bool {
 }
 
 // Flush sends the batch.
-func (s *Socket) Flush() {
-	if len(s.runs) > 0 {
-		s.write()
-		s.out, s.runs = s.out[:0], s.runs[:0]
+func (b *Batch) Flush() {
+	if len(b.runs) > 0 {
+		b.write()
+		b.out, b.runs = b.out[:0], b.runs[:0]
 	}
 }
 
 // writeSingly sends a run with a call for each packet, and reports whether the last left.
-func (s *Socket) writeSingly(r run) (left bool) {
+func (b *Batch) writeSingly(r run) (left bool) {
 	for ; r.start < r.end; r.start += r.each {
-		left = s.writeOne(s.out[r.start:min(r.start+r.each, r.end)], r.to)
+		left = b.socket.writeOne(b.out[r.start:min(r.start+r.each, r.end)], r.to)
 	}
 	return left
 }

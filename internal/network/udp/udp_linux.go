@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -29,15 +30,19 @@ const (
 )
 
 type system struct {
-	socket, bell file
-	ipv4         bool // or it is an IPv6 socket, which may serve both
-	noGSO        bool
+	port, bell file
+	ipv4       bool // or it is an IPv6 socket, which may serve both
+	noGSO      atomic.Bool
 
-	incoming, outgoing call
-	in                 []byte
-	listen             func(bell uintptr) bool
-	armed              bool
+	incoming call
+	in       []byte
+	listen   func(bell uintptr) bool
+	armed    bool
 }
+
+type systemBatch struct{ outgoing call }
+
+func (b *systemBatch) prepare() { b.outgoing.prepare(unix.SYS_SENDMMSG, batchRuns) }
 
 // file is a descriptor that may be closed while it is in use.
 type file struct {
@@ -103,16 +108,16 @@ func (s *Socket) adopt(conn *net.UDPConn) error {
 		return errors.Join(err, unix.Close(bell))
 	}
 	err = errors.Join(unix.SetNonblock(fd, false), unix.SetNonblock(bell, true), unix.EpollCtl(bell, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLONESHOT}))
-	if s.socket, s.bell = newFile(fd), newFile(bell); err != nil {
+	if s.port, s.bell = newFile(fd), newFile(bell); err != nil {
 		return errors.Join(err, s.close())
 	}
 	domain, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	_, unknown := unix.GetsockoptInt(fd, unix.SOL_UDP, unix.UDP_SEGMENT)
-	s.ipv4, s.noGSO = domain == unix.AF_INET, unknown != nil
+	s.ipv4 = domain == unix.AF_INET
+	s.noGSO.Store(unknown != nil)
 	_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) // without it, each run is one packet
 
 	s.listen = func(bell uintptr) bool { return s.hasRung(bell, fd) }
-	s.outgoing.prepare(unix.SYS_SENDMMSG, batchRuns)
 	s.incoming.prepare(unix.SYS_RECVMMSG, readRuns)
 	s.in = make([]byte, readRuns*longestRun)
 	for i := range s.incoming.slots {
@@ -132,7 +137,7 @@ func (s *Socket) hasRung(bell uintptr, socket int) bool {
 	return !s.armed
 }
 
-func (s *Socket) close() error { return errors.Join(s.bell.Close(), s.socket.Close()) }
+func (s *Socket) close() error { return errors.Join(s.bell.Close(), s.port.Close()) }
 
 func (s *Socket) read(take func([]byte, netip.AddrPort)) (bool, error) {
 	c := &s.incoming
@@ -145,7 +150,7 @@ func (s *Socket) read(take func([]byte, netip.AddrPort)) (bool, error) {
 			return false, err
 		}
 	}
-	if err := s.socket.Control(c.try); err != nil {
+	if err := s.port.Control(c.try); err != nil {
 		return false, err
 	}
 	for i := range c.done {
@@ -163,31 +168,31 @@ func (s *Socket) read(take func([]byte, netip.AddrPort)) (bool, error) {
 	return c.done == readRuns, nil
 }
 
-func (s *Socket) write() {
-	c := &s.outgoing
+func (b *Batch) write() {
+	c := &b.outgoing
 	c.from, c.to = 0, 0
-	for _, r := range s.runs {
+	for _, r := range b.runs {
 		step := r.end - r.start
-		if s.noGSO {
+		if b.socket.noGSO.Load() {
 			step = r.each
 		}
-		for data := range slices.Chunk(s.out[r.start:r.end], step) {
+		for data := range slices.Chunk(b.out[r.start:r.end], step) {
 			if c.to == len(c.headers) {
-				s.send()
+				b.send()
 			}
-			if r.to.Addr().Is4() || !s.ipv4 {
-				s.add(data, r)
+			if r.to.Addr().Is4() || !b.socket.ipv4 {
+				b.add(data, r)
 			}
 		}
 	}
-	s.send()
+	b.send()
 }
 
 // add puts a run, or one packet of it, in the next call.
-func (s *Socket) add(data []byte, r run) {
-	h, slot := &s.outgoing.headers[s.outgoing.to], &s.outgoing.slots[s.outgoing.to]
-	s.outgoing.to++
-	slot.run, slot.data.Base, h.Namelen, h.Controllen = r, &data[0], slot.setAddress(r.to, s.ipv4), 0
+func (b *Batch) add(data []byte, r run) {
+	h, slot := &b.outgoing.headers[b.outgoing.to], &b.outgoing.slots[b.outgoing.to]
+	b.outgoing.to++
+	slot.run, slot.data.Base, h.Namelen, h.Controllen = r, &data[0], slot.setAddress(r.to, b.socket.ipv4), 0
 	if slot.data.SetLen(len(data)); len(data) > r.each {
 		slot.control.Level, slot.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 		slot.control.SetLen(unix.CmsgLen(2))
@@ -197,16 +202,16 @@ func (s *Socket) add(data []byte, r run) {
 }
 
 // send makes the call, and goes on past any run that fails.
-func (s *Socket) send() {
-	c := &s.outgoing
-	for c.from < c.to && s.socket.Control(c.try) == nil {
+func (b *Batch) send() {
+	c := &b.outgoing
+	for c.from < c.to && b.socket.port.Control(c.try) == nil {
 		if c.errno == unix.EAGAIN {
-			_ = s.socket.Control(awaitRoom) // or it has been closed
+			_ = b.socket.port.Control(awaitRoom) // or it has been closed
 			continue
 		}
 		// GSO fails on a path with a small MTU, and with EIO on a device that cannot do it at all.
-		if c.errno != 0 && c.headers[c.from].Controllen > 0 && s.writeSingly(c.slots[c.from].run) && c.errno == unix.EIO {
-			s.noGSO = true
+		if c.errno != 0 && c.headers[c.from].Controllen > 0 && b.writeSingly(c.slots[c.from].run) && c.errno == unix.EIO {
+			b.socket.noGSO.Store(true)
 		}
 		c.from += max(c.done, 1)
 	}
@@ -222,7 +227,7 @@ func (s *Socket) writeOne(packet []byte, to netip.AddrPort) (left bool) {
 	if s.ipv4 && !to.Addr().Is4() {
 		return false
 	}
-	_ = s.socket.Control(func(fd uintptr) { // or it has been closed
+	_ = s.port.Control(func(fd uintptr) { // or it has been closed
 		var slot slot
 		n := slot.setAddress(to, s.ipv4)
 		_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(packet))), uintptr(len(packet)),

@@ -10,14 +10,14 @@ import (
 
 func TestPacketsArriveWithoutGSO(t *testing.T) {
 	s := listen(t, "127.0.0.1:0")
-	s.noGSO = true
+	s.noGSO.Store(true)
 	checkBatches(t, s)
 }
 
 // The kernel refuses GSO on a socket that sends no checksums.
 func TestPacketsArriveWhenGSOIsRefused(t *testing.T) {
 	s := listen(t, "127.0.0.1:0")
-	s.socket.Control(func(fd uintptr) {
+	s.port.Control(func(fd uintptr) {
 		if err := unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1); err != nil {
 			t.Fatal(err)
 		}

@@ -37,8 +37,12 @@ func (s *Socket) read(take func([]byte, netip.AddrPort)) (bool, error) {
 	return true, nil
 }
 
-func (s *Socket) write() {
-	for _, r := range s.runs {
-		s.writeSingly(r)
+type systemBatch struct{}
+
+func (systemBatch) prepare() {}
+
+func (b *Batch) write() {
+	for _, r := range b.runs {
+		b.writeSingly(r)
 	}
 }

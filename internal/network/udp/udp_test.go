@@ -23,27 +23,27 @@ func local(s *Socket) netip.AddrPort {
 
 // checkBatches sends runs of every shape to two sockets, with packets between them that cannot be sent.
 func checkBatches(t *testing.T, sender *Socket) {
-	receivers := []*Socket{listen(t, "127.0.0.1:0"), listen(t, ":0")}
+	batch, receivers := sender.NewBatch(), []*Socket{listen(t, "127.0.0.1:0"), listen(t, ":0")}
 	for _, sizes := range [][]int{{1}, {1200, 1200, 1200, 90}, {90, 1200, 1200}, {1200, 90, 90, 1200}, {MaxPacket + 1, 7}, make([]int, 100)} {
 		var owed [2][][]byte
 		for i, r := range receivers {
 			for n, size := range sizes {
-				if sender.Full() {
-					sender.Flush()
+				if batch.Full() {
+					batch.Flush()
 				}
 				packet := bytes.Repeat([]byte{byte(n)}, max(size, 5))
 				if size > MaxPacket {
 					sender.Write(packet, local(r))
 					continue
 				}
-				sender.Queue(append(sender.Buffer(), packet...), local(r))
+				batch.Queue(append(batch.Buffer(), packet...), local(r))
 				owed[i] = append(owed[i], packet)
 			}
 			for range 2 {
-				sender.Queue([]byte{1}, netip.AddrPortFrom(local(r).Addr(), 0))
+				batch.Queue([]byte{1}, netip.AddrPortFrom(local(r).Addr(), 0))
 			}
 		}
-		sender.Flush()
+		batch.Flush()
 		for i, r := range receivers {
 			for len(owed[i]) > 0 {
 				if _, err := r.Read(func(packet []byte, from netip.AddrPort) {
@@ -66,12 +66,12 @@ func TestPacketsArriveAsTheyWereQueued(t *testing.T) {
 
 func TestABatchAllocatesNothing(t *testing.T) {
 	s, left := listen(t, "127.0.0.1:0"), 0
-	to, take := s.Addr(), func([]byte, netip.AddrPort) { left-- }
+	batch, to, take := s.NewBatch(), s.Addr(), func([]byte, netip.AddrPort) { left-- }
 	if n := testing.AllocsPerRun(100, func() {
 		for ; left < 8; left++ {
-			s.Queue(s.Buffer()[:1200], to)
+			batch.Queue(batch.Buffer()[:1200], to)
 		}
-		for s.Flush(); left > 0; {
+		for batch.Flush(); left > 0; {
 			if _, err := s.Read(take); err != nil {
 				t.Fatal(err)
 			}

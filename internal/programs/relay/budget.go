@@ -22,8 +22,9 @@ const (
 	// Beyond all of that, children time out and come back, and their handshakes sink the rest.
 	placesPerCore = 600
 	uploadPerCore = 1000 * mesh.Mbps
-	// WebRTC costs far more for each byte: a core carried 279 Mbps of it.
-	meshPerCore = 180 * mesh.Mbps
+	// A core carries over 1,400 Mbps of WebRTC, by `make bench-cost`. One socket and one loop can use only meshCores.
+	meshPerCore = 800 * mesh.Mbps
+	meshCores   = 3
 )
 
 // demand is what a relay's upload is wanted for.
@@ -48,7 +49,7 @@ func divide(upload float64, cores int, d demand) plan {
 	port, places := mostShare*upload, min(cores*placesPerCore, mostPlaces)
 	// The mesh has the cores that the port leaves.
 	meshBeside := func(taken float64) float64 {
-		return min(upload-taken, port, meshPerCore*(float64(cores)-taken/uploadPerCore))
+		return min(upload-taken, port, meshPerCore*min(float64(cores)-taken/uploadPerCore, meshCores))
 	}
 	if len(d.format.Ladder) == 0 { // nothing has been broadcast, so nobody costs anything yet
 		return plan{places: places, most: places, layers: 1, hls: port, mesh: meshBeside(0)}

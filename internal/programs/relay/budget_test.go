@@ -38,7 +38,7 @@ func TestUploadGoesToEveryBaseBeforeAnyOtherLayer(t *testing.T) {
 }
 
 func TestTheMeshIsGivenNoMoreThanTheCoresCanSendOverWebRTC(t *testing.T) {
-	const measured = 279 * mesh.Mbps // for a core
+	const measured = 1100 * mesh.Mbps // for a core
 	for _, d := range []demand{{}, {format: format, layers: 3}, {format: format, layers: 3, children: 100}, {format: format, layers: 3, children: 1000}} {
 		p := divide(2*uploadPerCore, 2, d)
 		sockets := float64(d.children) * format.Rate(p.layers)

@@ -89,7 +89,7 @@ type Relay struct {
 
 // Start joins the mesh. Serve the relay behind a gate with its [Relay.Limits].
 func Start(cfg Config, log *slog.Logger) (*Relay, error) {
-	cfg.Network.Capacity = cfg.Upload
+	cfg.Network.Capacity = min(cfg.Upload, meshPerCore*float64(min(runtime.GOMAXPROCS(0), meshCores)))
 	stack, err := rtc.Listen(cfg.Network)
 	if err != nil {
 		return nil, err

@@ -105,6 +105,19 @@ func TestAViewerWithItsMostChildrenMakesRoomOnlyForTheNeedy(t *testing.T) {
 	}
 }
 
+func TestOnlyARelayHasAsManyChildrenAsItsUploadFeeds(t *testing.T) {
+	for relay, want := range map[bool]int{false: 250, true: 1000} {
+		v := newViewer(t, 1e9, 7)
+		v.Relay = relay
+		for range 1000 {
+			v.subscribe(v.stranger())
+		}
+		if n := len(v.Server.Children()); n != want {
+			t.Errorf("a relay=%t has %d", relay, n)
+		}
+	}
+}
+
 func TestChildrenWhoHaveAllJustBeenQueuedAreNotTakenForIdle(t *testing.T) {
 	v := newViewer(t, 1e9, 7)
 	v.fill()

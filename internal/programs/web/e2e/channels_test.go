@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -84,6 +85,13 @@ func TestABrowserEchoesTheNativeStackOverALossyPath(t *testing.T) {
 			c.Send(transport.Control, make([]byte, 2))
 			receive(t, "word that the channel has closed", closed)
 		})
+	}
+}
+
+func runScript(t testing.TB, format string, args ...any) {
+	t.Helper()
+	if out, err := exec.Command("sh", "-ec", fmt.Sprintf(format, args...)).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
 	}
 }
 

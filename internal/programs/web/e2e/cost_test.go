@@ -1,4 +1,4 @@
-//go:build browser
+//go:build browser && relay
 
 package e2e
 
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
 	"strings"
 	"sync/atomic"
@@ -22,7 +23,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/programs/relay"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/viewer"
 	"layermesh/internal/programs/watch"
 )
 
@@ -52,13 +55,6 @@ func BenchmarkCost(b *testing.B) {
 				b.ReportMetric(0, "ns/op")
 			})
 		}
-	}
-}
-
-func runScript(t testing.TB, format string, args ...any) {
-	t.Helper()
-	if out, err := exec.Command("sh", "-ec", fmt.Sprintf(format, args...)).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
 	}
 }
 
@@ -125,9 +121,8 @@ func costOfAViewer(b *testing.B) {
 	b.ReportMetric(mbps/float64(len(viewers)), "Mbps-played")
 }
 
-// costOfARelay gives a relay one core to itself, and viewers that share nothing. What the core can carry is
-// reckoned from the part of it that was used. A busier relay has larger batches, so more children give a higher figure.
-func costOfARelay(b *testing.B) {
+// relayOnOneCore starts a broadcast, and a relay with a core to itself. It returns the other cores too.
+func relayOnOneCore(b *testing.B, ladder []int, copies float64) (o *origin, r relayProcess, others string) {
 	var allowed unix.CPUSet
 	must(0, unix.SchedGetaffinity(0, &allowed))
 	var cpus []string
@@ -136,33 +131,58 @@ func costOfARelay(b *testing.B) {
 			cpus = append(cpus, fmt.Sprint(i))
 		}
 	}
-	o, address := startOrigin(b, full, 3, usualDelay, "SYNTHETIC=true"), newAddress()
-	r := exec.Command("taskset", "-c", cpus[0], layermesh, "relay", o.link.String(), "--listen", address, "--upload-mbps", "10000")
+	o, address := startOrigin(b, ladder, copies, usualDelay, "SYNTHETIC=true"), newAddress()
+	r = relayProcess{exec.Command("taskset", "-c", cpus[0], layermesh, "relay", o.link.String(), "--listen", address, "--upload-mbps", "10000"), "http://" + address}
 	r.Dir = b.TempDir()
-	start(b, r)
-	health := func() (h relay.Health) {
-		if reply, err := http.Get("http://" + address + "/healthz"); err == nil {
-			defer reply.Body.Close()
-			must(0, json.NewDecoder(reply.Body).Decode(&h))
-		}
-		return h
-	}
-	eventually(b, "the relay to have every layer", func() bool { return health().Layers == len(full) })
+	start(b, r.Cmd)
+	eventually(b, "the relay to have every layer", func() bool { return r.health().Layers == len(ladder) })
+	return o, r, strings.Join(cpus[1:], ",")
+}
+
+// costOfARelay gives one viewers that share nothing. What its core can carry is reckoned from the
+// part that was used. A busier relay has larger batches, so more children give a higher figure.
+func costOfARelay(b *testing.B) {
+	o, r, others := relayOnOneCore(b, full, 3)
 	var played atomic.Int64
 	for range *relayFeeds {
-		o.watchCounted(&played, "taskset -c "+strings.Join(cpus[1:], ",")+" env GOMAXPROCS=1", "--no-upload")
+		o.watchCounted(&played, "taskset -c "+others+" env GOMAXPROCS=1", "--no-upload")
 		time.Sleep(100 * time.Millisecond)
 	}
 	sampled := time.Now()
 	var each float64
 	cores, mbps := perSecond(b, func() usage {
 		each, sampled = float64(played.Swap(0))/mesh.Mbps/time.Since(sampled).Seconds()/float64(*relayFeeds), time.Now()
-		return usage{cpuOf(r), float64(health().MeshBytes)}
+		return usage{cpuOf(r.Cmd), float64(r.health().MeshBytes)}
 	})
 	b.ReportMetric(mbps/cores, "Mbps/core")
 	b.ReportMetric(mbps, "Mbps-sent")
 	b.ReportMetric(each, "Mbps-played")
-	b.ReportMetric(float64(health().MeshChildren), "children")
+	b.ReportMetric(float64(r.health().MeshChildren), "children")
+}
+
+// BenchmarkChildren has one core of a relay feed the base to 1,200 viewers who share nothing, each from a port of its own.
+// They come as fast as a tracker passes offers on. Each iteration is a second.
+func BenchmarkChildren(b *testing.B) {
+	const viewers = 1200
+	o, r, others := relayOnOneCore(b, full[:1], 30)
+	runScript(b, "taskset -a -p -c %s %d", others, os.Getpid())
+	var plays audience
+	for i := range viewers {
+		stack := must(rtc.Listen(rtc.Config{Listen: fmt.Sprintf("127.1.%d.%d:0", i/250, 1+i%250)}))
+		v := viewer.Join(stack, o.link, peer.Config{Upload: -1}, &plays)
+		b.Cleanup(func() { v.Leave(); go stack.Close() })
+		time.Sleep(120 * time.Millisecond)
+	}
+	var played int64
+	cores, mbps := perSecond(b, func() usage {
+		played = plays.whole.Swap(0)
+		return usage{cpuOf(r.Cmd), float64(r.health().MeshBytes)}
+	})
+	b.ReportMetric(float64(r.health().MeshChildren), "children")
+	b.ReportMetric(100*float64(played)/viewers/b.Elapsed().Seconds(), "%played")
+	b.ReportMetric(cores, "cores")
+	b.ReportMetric(mbps, "Mbps-sent")
+	b.ReportMetric(float64(must(must(procfs.NewProc(r.Process.Pid)).Stat()).ResidentMemory())/1e6, "MB")
 }
 
 // costOfATab has six tabs pass noise on, which they do not decode, to each other and to two native viewers.
