@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,6 +26,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/transport"
 	"layermesh/internal/network/viewer"
 	"layermesh/internal/programs/watch"
 )
@@ -167,11 +169,12 @@ func BenchmarkChildren(b *testing.B) {
 	o, r, others := relayOnOneCore(b, full[:1], 30)
 	runScript(b, "taskset -a -p -c %s %d", others, os.Getpid())
 	var plays audience
+	var crowd aloofCrowd
 	for i := range viewers {
 		stack := must(rtc.Listen(rtc.Config{Listen: fmt.Sprintf("127.1.%d.%d:0", i/250, 1+i%250)}))
-		v := viewer.Join(stack, o.link, peer.Config{Upload: -1}, &plays)
+		v := viewer.JoinThrough(stack, o.link, peer.Config{Upload: -1}, &plays, crowd.add)
 		b.Cleanup(func() { v.Leave(); go stack.Close() })
-		time.Sleep(120 * time.Millisecond)
+		time.Sleep(125 * time.Millisecond)
 	}
 	var played int64
 	cores, mbps := perSecond(b, func() usage {
@@ -183,6 +186,25 @@ func BenchmarkChildren(b *testing.B) {
 	b.ReportMetric(cores, "cores")
 	b.ReportMetric(mbps, "Mbps-sent")
 	b.ReportMetric(float64(must(must(procfs.NewProc(r.Process.Pid)).Stat()).ResidentMemory())/1e6, "MB")
+}
+
+// aloofCrowd is viewers who do not dial each other. None has anything to give, and their handshakes would take every core.
+type aloofCrowd struct{ members sync.Map }
+
+type aloofViewer struct {
+	mesh.Network
+	crowd *aloofCrowd
+}
+
+func (c *aloofCrowd) add(e *transport.Endpoint) mesh.Network {
+	c.members.Store(e.Addr(), true)
+	return aloofViewer{e, c}
+}
+
+func (v aloofViewer) Dial(to, via mesh.Addr) {
+	if _, member := v.crowd.members.Load(to); !member {
+		v.Network.Dial(to, via)
+	}
 }
 
 // costOfATab has six tabs pass noise on, which they do not decode, to each other and to two native viewers.

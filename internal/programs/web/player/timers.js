@@ -1,10 +1,14 @@
-// A browser runs a hidden page's timers once a second at best, which would make
-// this viewer a useless parent. A worker's timers are left alone, so the player
-// hands its timeouts to one. Until it has loaded, or if it is refused, the page's serve.
+// A browser runs a hidden page's timers once a second at best, which would make this viewer a useless parent. A worker's
+// timers are left alone, but each wakes two threads. So the page's own serve while it is in sight, and the worker only
+// checks them now and then: a frame that has been scrolled away has its timers slowed too, and is not told.
 
-/** @type {Map<number, () => unknown>} */
+// The worker checks every CHECK. If a timeout is that late, it takes them all for the next WARY. Both are in ms.
+const CHECK = 150, WARY = 60_000;
+const CHECKING = 0; // in place of a timeout's number
+
+/** @type {Map<number, { callback: () => unknown, due: number, own?: number }>} */
 const pending = new Map();
-let last = 0;
+let last = 0, waryUntil = 0, checking = false;
 /** @type {Worker | undefined} */
 let loading;
 /** @type {Worker | undefined} */
@@ -12,9 +16,24 @@ let worker;
 
 /** @param {number} id */
 function fire(id) {
-  const callback = pending.get(id);
-  pending.delete(id);
-  callback?.();
+  const timeout = pending.get(id);
+  clearTimeout(id);
+  timeout?.callback();
+}
+
+function check() {
+  const now = performance.now();
+  checking = false;
+  if (pending.size) checkSoon();
+  for (const [id, { due, own }] of [...pending]) {
+    if (own && due + CHECK < now) waryUntil = now + WARY;
+    if (due < now) fire(id);
+  }
+}
+
+function checkSoon() {
+  if (!checking) worker?.postMessage([CHECKING, CHECK]);
+  checking = true;
 }
 
 // A site that demands Trusted Types must allow the policy "layermesh".
@@ -31,20 +50,26 @@ export function startWorker() {
   try {
     // Without the query, Vite makes so small a file a data: address, which a strict policy refuses.
     loading ??= new Worker(trusted(new URL("./timer-worker.js?no-inline", import.meta.url).href));
-    loading.onmessage = ({ data: id }) => ((worker = loading), fire(id));
+    loading.onmessage = ({ data: id }) => ((worker = loading), id === CHECKING ? check() : fire(id));
   } catch {} // the script is on another site
 }
 
 /** @param {() => unknown} callback */
 export function setTimeout(callback, ms = 0) {
-  pending.set(++last, callback);
-  if (worker) worker.postMessage([last, ms]);
-  else globalThis.setTimeout(fire, ms, last);
-  return last;
+  const now = performance.now(), id = ++last;
+  let own;
+  if (worker && (document.hidden || now < waryUntil)) worker.postMessage([id, ms]);
+  else own = globalThis.setTimeout(fire, ms, id);
+  pending.set(id, { callback, due: now + ms, own });
+  checkSoon();
+  return id;
 }
 
 /** @param {number} id */
-export const clearTimeout = (id) => pending.delete(id);
+export function clearTimeout(id) {
+  globalThis.clearTimeout(pending.get(id)?.own);
+  pending.delete(id);
+}
 
 /** @type {(ms: number) => Promise<void>} */
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));

@@ -16,13 +16,15 @@ const (
 	tcpPayload     = 1400
 	handshakeBytes = 2100
 	keepaliveRate  = 100 // bytes a second, for each connection
+	// The meter is read several times for each frame, and a page's clock is slow to read.
+	readsPerLook = 8
 )
 
 // meter is a [mesh.Meter] for the browser's connections. A page has one thread, so it needs no lock.
 type meter struct {
-	bytes       float64
-	connections int
-	at          time.Time
+	bytes              float64
+	connections, reads int
+	at                 time.Time
 }
 
 func packets(msg int) int { return (msg + stream.PacketLen - 1) / stream.PacketLen }
@@ -38,18 +40,18 @@ func (m *meter) receivedOnSocket(msg int) {
 }
 
 func (m *meter) opened() {
-	m.read()
 	m.bytes, m.connections = m.bytes+handshakeBytes, m.connections+1
 }
 
 func (m *meter) closed() {
-	m.read()
 	m.connections--
 }
 
 func (m *meter) read() int64 {
-	now := time.Now()
-	m.bytes += float64(m.connections*keepaliveRate) * min(now.Sub(m.at), time.Second).Seconds()
-	m.at = now
+	if m.reads++; m.reads%readsPerLook == 0 {
+		now := time.Now()
+		m.bytes += float64(m.connections*keepaliveRate) * min(now.Sub(m.at), time.Second).Seconds()
+		m.at = now
+	}
 	return int64(m.bytes)
 }
