@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"strings"
 	"syscall"
 	"time"
@@ -59,7 +60,11 @@ type commands struct {
 }
 
 func main() {
-	os.Exit(run(untilSignalled(echoWait), arguments(), os.Stdout, os.Stderr))
+	args := arguments()
+	if len(args) > 0 && args[0] == "watch" {
+		runtime.GOMAXPROCS(1) // a viewer needs a few hundredths of a core, and waking others would add a quarter to that
+	}
+	os.Exit(run(untilSignalled(echoWait), args, os.Stdout, os.Stderr))
 }
 
 // untilSignalled returns a context that the first signal ends, to ask for a tidy end. A second one kills, unless it

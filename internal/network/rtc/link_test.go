@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/pion/turn/v5"
 
@@ -26,6 +27,52 @@ func TestAHandshakeOutlastsTheLossOfAnyOfItsPackets(t *testing.T) {
 				}))
 				ann.meet(bob, w.tracker.addr)
 			})
+		}
+	}
+}
+
+func TestAQuietFarEndIsKeptOnlyIfItAnswers(t *testing.T) {
+	w := newWorld(t)
+	spy, bob := &intruderStack{}, w.viewer()
+	w.wrap = func(s *Stack) transport.Stack { spy.Stack = s; return spy }
+	ann := w.viewer()
+	ann.meet(bob, w.tracker.addr)
+	const left = 2 * time.Second
+	almostGiveUp := func() {
+		time.Sleep(500 * time.Millisecond) // for the association to fall quiet
+		c := spy.last()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.hear(steady() - silence + left)
+		c.writer.want(&c.link)
+	}
+	almostGiveUp()
+	time.Sleep(left + time.Second)
+	ann.chat(bob)
+
+	bob.stack.mux.Close()
+	almostGiveUp()
+	ann.want("closed", bob.addr)
+}
+
+func TestAServerWithSeveralWritersKeepsEachChildsBlocksInOrder(t *testing.T) {
+	w := newWorld(t)
+	children := []*party{w.viewer(), w.viewer(), w.viewer(), w.viewer()}
+	w.capacity = mostWriters * writerUpload
+	server := w.viewer()
+	for _, c := range children {
+		c.meet(server, w.tracker.addr)
+	}
+	for size := 4000; size < 4200; size++ {
+		for _, c := range children {
+			server.send(c.addr, block(size))
+		}
+	}
+	for _, c := range children {
+		for size := 4000; size < 4200; size++ {
+			if got := len(c.want("frame", server.addr)); got != size {
+				t.Fatalf("block %d came in place of %d", got, size)
+			}
 		}
 	}
 }

@@ -102,14 +102,15 @@ func (p *party) chat(q *party) {
 
 // world is a tracker, and the link to it.
 type world struct {
-	t       testing.TB
-	key     ed25519.PrivateKey
-	link    streamlink.Link
-	tracker *party
-	site    *transport.Site
-	board   *transport.SignalServer
-	server  *httptest.Server
-	wrap    func(*Stack) transport.Stack // for the endpoints started next
+	t        testing.TB
+	key      ed25519.PrivateKey
+	link     streamlink.Link
+	tracker  *party
+	site     *transport.Site
+	board    *transport.SignalServer
+	server   *httptest.Server
+	wrap     func(*Stack) transport.Stack // for the endpoints started next
+	capacity float64                      // likewise
 }
 
 func newWorld(t testing.TB) *world {
@@ -155,7 +156,7 @@ func (w *world) start(id transport.Identity) *party {
 
 func (w *world) serve(p *party, site *transport.Site, id transport.Identity) {
 	var err error
-	if p.stack, err = Listen(Config{Listen: "127.0.0.1:0", ICE: w.link.ICE}); err != nil {
+	if p.stack, err = Listen(Config{Listen: "127.0.0.1:0", ICE: w.link.ICE, Capacity: w.capacity}); err != nil {
 		panic(err)
 	}
 	var stack transport.Stack = p.stack

@@ -22,7 +22,7 @@ const (
 	// Beyond all of that, children time out and come back, and their handshakes sink the rest.
 	placesPerCore = 600
 	uploadPerCore = 1000 * mesh.Mbps
-	// A core carries over 1,400 Mbps of WebRTC, by `make bench-cost`. One socket and one loop can use only meshCores.
+	// A core carries over 1,100 Mbps of WebRTC, by `make bench-cost`. One socket and one loop can use only meshCores.
 	meshPerCore = 800 * mesh.Mbps
 	meshCores   = 3
 )

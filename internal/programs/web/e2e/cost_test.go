@@ -176,13 +176,14 @@ func BenchmarkChildren(b *testing.B) {
 		b.Cleanup(func() { v.Leave(); go stack.Close() })
 		time.Sleep(125 * time.Millisecond)
 	}
-	var played int64
+	var played, skipped int64
 	cores, mbps := perSecond(b, func() usage {
-		played = plays.whole.Swap(0)
+		played, skipped = plays.whole.Swap(0), plays.skipped.Swap(0)
 		return usage{cpuOf(r.Cmd), float64(r.health().MeshBytes)}
 	})
 	b.ReportMetric(float64(r.health().MeshChildren), "children")
 	b.ReportMetric(100*float64(played)/viewers/b.Elapsed().Seconds(), "%played")
+	b.ReportMetric(float64(skipped), "skips")
 	b.ReportMetric(cores, "cores")
 	b.ReportMetric(mbps, "Mbps-sent")
 	b.ReportMetric(float64(must(must(procfs.NewProc(r.Process.Pid)).Stat()).ResidentMemory())/1e6, "MB")
