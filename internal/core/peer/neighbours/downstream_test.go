@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/wire"
 )
 
@@ -109,6 +110,7 @@ func TestOnlyARelayHasAsManyChildrenAsItsUploadFeeds(t *testing.T) {
 	for relay, want := range map[bool]int{false: 250, true: 1000} {
 		v := newViewer(t, 1e9, 7)
 		v.Relay = relay
+		v.Manager = neighbours.New(v.Config)
 		for range 1000 {
 			v.subscribe(v.stranger())
 		}
