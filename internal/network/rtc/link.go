@@ -3,6 +3,7 @@ package rtc
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
@@ -45,8 +46,8 @@ type link struct {
 
 	// mu may be taken on the loop.
 	mu            sync.Mutex
-	keys          *keys     // once the handshake is over
-	sctp          *pionSCTP // from then until the end
+	keys          *keys             // once the handshake is over
+	sctp          *sctp.Association // from then until the end
 	early         [][]byte
 	heard, pingAt mesh.Time
 	to            netip.AddrPort
@@ -73,7 +74,7 @@ func (l *link) start(k *keys) {
 	l.mu.Lock()
 	early := l.early
 	l.hear(steady())
-	l.keys, l.sctp, l.early = k, newPionSCTP(l, longestRecord-k.overhead()), nil
+	l.keys, l.sctp, l.early = k, sctp.New(longestRecord-k.overhead(), rand.Uint64()), nil
 	l.mu.Unlock()
 	for _, packet := range early {
 		l.receive(steady(), packet, new(scratch))
