@@ -1,7 +1,6 @@
 // Starts the peer, which is Go's, as WebAssembly. See ../wasm.
 
 import newGo from "go:wasm_exec";
-import { offBeat, onBeat } from "./beat.js";
 import { Handshakes } from "./early.js";
 import { Forbidden } from "./errors.js";
 import { Experience } from "./experience.js";
@@ -177,7 +176,7 @@ export async function join(link, player, signal) {
   }, player, signal);
   /** @type {Record<string, unknown>} */
   const globals = { Object, Array, Uint8Array, JSON, Date, TextEncoder, TextDecoder, crypto, performance };
-  const go = newGo(globals, onBeat, offBeat), instance = await WebAssembly.instantiate(module, go.importObject);
+  const go = newGo(globals, setTimeout, clearTimeout), instance = await WebAssembly.instantiate(module, go.importObject);
   const played = await prelude?.finish();
   signal.throwIfAborted();
   // An exception must never reach Go, where it would be a panic.

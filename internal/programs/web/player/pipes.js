@@ -1,7 +1,6 @@
 // The browser's WebRTC and WebSockets, in the shape of Go's transport.Stack.
 // No call throws, or reports an event before it has returned.
 
-import { onBeat } from "./beat.js";
 import { forbid } from "./policy.js";
 import { setTimeout } from "./timers.js";
 
@@ -144,9 +143,9 @@ export class Connection extends Pipe {
         Object.assign(pc.createDataChannel("", { negotiated: true, id }), {
           binaryType: "arraybuffer",
           onopen: () => this.open(),
-          onmessage: (/** @type {MessageEvent} */ e) => (this.open(), onBeat(() => this.receive(id, e.data))),
+          onmessage: (/** @type {MessageEvent} */ e) => (this.open(), this.receive(id, e.data)),
           // Only the control lane ends the connection, so that its last words are heard.
-          onclose: () => id === CONTROL && onBeat(() => this.close()),
+          onclose: () => id === CONTROL && this.close(),
         }),
       );
       if (offer) await pc.setRemoteDescription({ type: "offer", sdp: offer });
