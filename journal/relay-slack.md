@@ -87,3 +87,13 @@ Ten viewers with no UDP could take 9 Mbps from nginx, and `cdn_mbps` was 5.5. Ea
 The cost swung between 3 and 9 Mbps, and came to 4.26 over 90 s. A viewer now rounds its allowance up or down to a whole layer, by its lot. That came to 5.43, and six of the ten never changed quality. Each is one run.
 
 A wrong guess: a viewer whom the cap shuts out cannot read the news, and so would never learn that it had eased. It learns that from a tracker.
+
+## Two faults of HLS players
+
+Both are open (relay-105), and make `make test-relay` fail in some runs.
+
+Chromium's own player stopped at its start, with `DEMUXER_ERROR_COULD_NOT_PARSE`, in 2 of 7 runs of one test. The first guess was that the relay had no playlist yet, but it failed again after waiting for one.
+Loading the address afresh every 770 ms showed the fault at the 14th try. The relay had answered every request, with no redirection. The player had changed variant after one segment, passed over the next, and taken the newest.
+It did the same in starts that worked, so the cause is not known.
+
+In one run of two, hls.js stayed on the second variant for 100 s after one of two relays was killed. The log of nginx shows that the relay died in the middle of a segment of the third.
