@@ -20,10 +20,12 @@ const (
 	firstGuess = 60_000
 	// A rate that has grown to provenRate counts as measured, though it has met no limit.
 	provenRate = 120_000
-	// standingQueue is how much is kept waiting in the link.
-	standingQueue = 25 * time.Millisecond
+	// standingQueue is how much is kept waiting in the link. Every request and handshake waits behind that.
+	// Under a stated limit the link is seldom what holds the queue, so the model allows statedQueue.
+	standingQueue = 15 * time.Millisecond
+	statedQueue   = 25 * time.Millisecond
 	// burst is how much idle time a link is taken to make up for afterwards.
-	burst = 30 * time.Millisecond
+	burst = 25 * time.Millisecond
 	// An epoch is one round of correction: at least this long, with epochReceipts. An uplink
 	// that is slow or badly overfull gets few, and makes do with one after longEpoch.
 	epoch         = 300 * time.Millisecond
@@ -163,7 +165,14 @@ func (p *Pacer) Time(bytes int64) time.Duration {
 
 // Next returns when there will be room for another slice.
 func (p *Pacer) Next() mesh.Time {
-	return max(p.free-standingQueue, p.allowed-limitLead, p.heldUntil())
+	return max(p.free-p.standing(), p.allowed-limitLead, p.heldUntil())
+}
+
+func (p *Pacer) standing() time.Duration {
+	if p.limit > 0 {
+		return statedQueue
+	}
+	return standingQueue
 }
 
 // Thin reports whether the link's buffer is likely to hold only a few packets.
@@ -276,7 +285,7 @@ func (p *Pacer) correct(now mesh.Time) {
 	case surprise > noise:
 		p.lower(now, max(p.rate*max(factor(surprise-time.Duration((1-rateGain)*float64(noise))), deepestCut), drain))
 	case drain > 0, !telling:
-	case surprise >= -emptyBy && queued > standingQueue/2 || surprise > 0:
+	case surprise >= -emptyBy && queued > p.standing()/2 || surprise > 0:
 		p.setRate(p.rate * factor(time.Duration(rateGain*float64(surprise))))
 		p.step, p.measured = leastStep, true
 	case !p.brief(place) && surprise < -emptyBy || p.limit > 0:
@@ -329,7 +338,7 @@ func (p *Pacer) replay(now mesh.Time, place uint8) {
 		d.expected, last = free, d
 	}
 	if p.free = free + p.Time(p.sent-last.total); p.floor > 0 {
-		p.free = min(p.free, max(p.allowed, now)+2*standingQueue)
+		p.free = min(p.free, max(p.allowed, now)+2*statedQueue)
 	}
 }
 

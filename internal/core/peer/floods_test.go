@@ -94,9 +94,9 @@ func TestARequestThatWasGivenUpStillCountsAgainstTheLimit(t *testing.T) {
 		}
 		return serve(seg, piece)
 	}
-	// With one block served, a parent takes three more requests and no fourth.
+	// With one block served, a parent takes five more requests and no sixth.
 	for end := v.join(10).Now + 10*time.Second; !v.Told(ann, wire.KindUnsubscribe); v.run(200 * time.Millisecond) {
-		if v.asked(ann) > 1+3 {
+		if v.asked(ann) > 1+5 {
 			t.Fatalf("ann was asked for %d blocks", v.asked(ann))
 		}
 		if v.Now > end {

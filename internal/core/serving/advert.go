@@ -46,7 +46,7 @@ func (s *Server) Advertise(now mesh.Time) {
 		c := s.children[k]
 		if lull := now - c.toldAt; lull >= heartbeatDue {
 			s.Tell(now, c)
-		} else if s.credit >= 1 && c.awaitsNews(lull, s.AdvertPeriod, c == s.sending.child) {
+		} else if s.credit >= 1 && c.awaitsNews(lull, s.AdvertPeriod) {
 			if news := s.news(c); len(news) > 0 {
 				s.tell(now, c, news)
 				s.credit, s.turn = s.credit-1, k+1
@@ -57,11 +57,11 @@ func (s *Server) Advertise(now mesh.Time) {
 
 // awaitsNews reports whether a child that was last told so long ago has no ride coming. One that shares
 // nothing can wait for a heartbeat: it passes nothing on, and pays to acknowledge each advert.
-func (c *Child) awaitsNews(lull, period time.Duration, beingServed bool) bool {
+func (c *Child) awaitsNews(lull, period time.Duration) bool {
 	if period > 0 {
 		return lull >= period
 	}
-	return c.Upload > 0 && lull >= leastLull && c.open == 0 && !beingServed
+	return c.Upload > 0 && lull >= leastLull && c.open+c.begun == 0
 }
 
 // Tell tells a child at once of all that it has yet to hear of.

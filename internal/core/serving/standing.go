@@ -1,7 +1,7 @@
 package serving
 
 // A standing request is for one piece number of every segment. When such a piece comes, it
-// is treated as if the child had asked for it just then, at the same price.
+// is treated as if the child had asked for it just then.
 
 import (
 	"slices"
@@ -10,6 +10,10 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
+
+// A fast child takes several shares in this way, and passes each block on many times. So
+// it pays nothing extra for priority, and has no more than standingPriority.
+const standingPriority = 190
 
 // stand replaces a child's standing requests by those in a message.
 func (s *Server) stand(now mesh.Time, c *Child, m *wire.Request) {
@@ -28,7 +32,8 @@ func (s *Server) passNew(now mesh.Time) {
 		slot := s.Slot(ref.Seq)
 		for _, c := range s.children {
 			if w, ok := c.standsFor(ref); ok && slot != nil && c.mayStand(slot, w) {
-				c.requested += float64(slot.Bytes(stream.Only(w.Piece))) * c.price(slot, w)
+				c.requested += float64(slot.Bytes(stream.Only(w.Piece)))
+				w.Priority = min(w.Priority, standingPriority)
 				s.accept(now, c, slot, w)
 			}
 		}

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// Standing requests may take up mostStanding of a parent's share.
+	// Standing requests may take up mostStanding of a parent's share, and as much again for each doubling by
+	// which the viewer's upload exceeds what it plays. The fast then feed each other without a round trip.
 	mostStanding = 0.9
 	// One is made of a parent that is the first of many to have a block, within earlyAge of the origin.
 	// Further out, who is first is mostly chance.
@@ -101,7 +102,7 @@ func (st *stander) onBlock(f *Fetcher, now mesh.Time, r *request, slot *serving.
 			return
 		}
 	}
-	if bytes := slot.Bytes(s.standing.pieces() | stream.Only(r.Piece)); float64(bytes) <= mostStanding*q.Report().Share*slot.Format.Segment.Seconds() {
+	if bytes := slot.Bytes(s.standing.pieces() | stream.Only(r.Piece)); float64(bytes) <= (1+f.round.Speed)*mostStanding*q.Report().Share*slot.Format.Segment.Seconds() {
 		s.standing.add(wire.Want{Ref: wire.Ref{Seq: f.Window.Newest().Seq + 1, Piece: r.Piece}, Priority: r.priority})
 	}
 }

@@ -65,6 +65,7 @@ func TestAfterSubscribingAgainAViewerAsksNoMoreThanANewChildMay(t *testing.T) {
 		t.Fatal("it did not subscribe again")
 	}
 	v.serve(ann, asked)
+	v.offer(ann, v.seg.Upto(2))
 	if open := v.round()[ann].Len(); open != serving.FirstOpen {
 		t.Errorf("it asked for %d blocks", open)
 	}

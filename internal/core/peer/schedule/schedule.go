@@ -76,6 +76,7 @@ type Want struct {
 type Source struct {
 	Addr          mesh.Addr
 	Open          int // requests that it has yet to answer
+	Layers        int // that both it and the viewer aim for
 	Delivered     int // blocks, ever
 	Slots         int // further requests for blocks that it may be sent
 	RTT           time.Duration
