@@ -116,6 +116,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [the-archive](the-archive.md) | The archive pulls what it lacks from the ledger and the other members, and an export is a plain MP4. |
 | [rewind](rewind.md) | A replay borrows the page's video, and takes older segments over HTTPS, outside the peer. |
 | [the-summary](the-summary.md) | Viewers send what they saw since their last answer, and members keep the fullest count of each minute. |
+| [fan-chooses-quality](fan-chooses-quality.md) | A fan's cap is a rate, manifests name the pictures' sizes, and a paused tab leaves the mesh. |
+| [timed-data](timed-data.md) | SCTE-35, ID3 and date ranges travel as boxes in the base layer. |
 | [player-element](player-element.md) | The page is one element, which calls a tracker while it loads. |
 | [first-second](first-second.md) | The page plays from a relay, and shakes hands, while its WebAssembly downloads, and starts up to a segment early. |
 | [consent](consent.md) | A tab shares nothing until it is told to, and meanwhile is sent fewer adverts. |

@@ -8,11 +8,14 @@ import (
 	"io"
 	"log"
 	"net"
+	"net/http"
 	"os"
+	"strings"
 
 	"layermesh/internal/lab/groupdemo"
 	"layermesh/internal/lab/swarm"
 	"layermesh/internal/ledger"
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/web"
 	"layermesh/internal/video/clip"
 )
@@ -48,10 +51,13 @@ func (c *demoCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if c.Members > 1 {
 		return c.runGroup(ctx, stdout, int(viewers))
 	}
+	page := http.NewServeMux()
+	page.Handle("/", web.Handler())
 	return swarm.Demo(ctx, swarm.DemoConfig{
 		Viewers: int(viewers), Listen: c.Listen, Dashboard: c.Dashboard, UDP: c.UDP,
-		Feed: clip.Segment, Page: web.Handler(),
+		Feed: clip.Segment, Page: page,
 		Ready: func(link, dashboard string) {
+			page.HandleFunc("GET "+streamlink.LinkPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, link[strings.Index(link, "#"):]) })
 			fmt.Fprintf(stdout, demoGreeting, viewers, link, os.Args[0], dashboard)
 		},
 	})

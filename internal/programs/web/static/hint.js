@@ -1,6 +1,7 @@
 // Begins what the first picture will need, while the player's script is coming: a connection to one of the
 // link's relays or else to its CDN, or with neither, the peer and a socket. It is not a module, since those run later.
-{
+// At a bare address it is not yet known which, or whether the page is kept elsewhere.
+if (location.hash.includes("key")) {
   const fields = new URLSearchParams(location.hash.slice(1)), sources = fields.getAll(fields.has("relay") ? "relay" : "cdn");
   const href = sources[Math.floor(Math.random() * sources.length)];
   const hint = href && !fields.has("issuer") ? { rel: "preconnect", href } : { rel: "preload", as: "fetch", href: "built/mesh.bin" };
