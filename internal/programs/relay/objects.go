@@ -25,7 +25,7 @@ const (
 func (r *Relay) serveObjects(w http.ResponseWriter, req *http.Request) {
 	id, named := strings.CutPrefix(req.URL.RawQuery, objects.ViewerQuery)
 	if named && path.Base(req.URL.Path) == objects.LeaveName {
-		r.places.release(id)
+		r.places.release(id, fair.SourceOf(httpd.Client(req)))
 		objectserver.Done(w)
 		return
 	} else if named && len(id) <= longestName {

@@ -142,6 +142,15 @@ func TestAPlaceThatIsNotUsedGoesToOneWhoWaitsAndNotToTheSameSource(t *testing.T)
 	s.want(t, lapse, 200)
 }
 
+func TestOnlyItsOwnSourceGivesUpAPlace(t *testing.T) {
+	s := newScene(1)
+	s.come(100, 200)
+	s.release("100", 2)
+	s.want(t, reviewEvery, 100)
+	s.release("100", 1)
+	s.want(t, reviewEvery, 200)
+}
+
 func TestAPlaceIsKeptBrieflyButForAllOfAnOutage(t *testing.T) {
 	s := newScene(1)
 	s.come(100, 200)
