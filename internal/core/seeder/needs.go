@@ -15,7 +15,10 @@ const (
 	doubtGain  = 0.1
 	firstDoubt = 0.4
 	// leastStake is that of a child that shares nothing.
-	leastStake = 1.0 / 64
+	leastStake = 1.0 / 4
+	// Children that can send under helpfulBases cannot make up a base that hungryShare of them need.
+	helpfulBases = 2
+	hungryShare  = 0.2
 )
 
 // noteNeeds takes in what a child needs, in place of what it needed before.
@@ -79,16 +82,21 @@ func (s *Seeder) poll() {
 	}
 }
 
-// starving reports whether so many children need one late base that no other layer is to be offered.
+// starving reports whether so many children need one late base that no other layer is to be offered. Fewer will do
+// if the rest are too slow to help them. Either way it takes the word of more than the places that liars can have at will.
 func (s *Seeder) starving() bool {
 	for i := 0; i < len(s.seeds) && s.seeds[i].late; i++ {
-		weight := 0.0
-		for _, n := range s.needy {
-			if n.seed == &s.seeds[i] {
-				weight += n.child.Weight
+		sd, needy, slow := &s.seeds[i], 0.0, 0.0
+		for _, c := range s.server.Children() {
+			switch {
+			case c.Throttled || c.Aim == 0:
+			case c.Offer(sd.seq).Needed&sd.blocks(1) != 0:
+				needy += c.Weight
+			case c.Upload < helpfulBases*sd.Format.Rate(1):
+				slow += c.Weight
 			}
 		}
-		if s.seeds[i].spread && weight > lostShare*s.wanting[0] {
+		if sd.spread && needy > hungryShare*s.wanting[0] && needy+slow > lostShare*s.wanting[0] {
 			return true
 		}
 	}

@@ -367,3 +367,30 @@ func TestChildrenWhoClaimNothingLeaveTheBaseOwedToLaterOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestAThirdWhoNeedALateBaseStopTheUpperLayersOnlyIfTheRestAreSlow(t *testing.T) {
+	for bases, stops := range map[float64]bool{1: true, 5: false} {
+		s := newFixture(t, 10)
+		var crowd []mesh.Addr
+		for i := range mesh.Addr(60) {
+			crowd = append(crowd, script.Crowd+i)
+			s.join(crowd[i], bases*s.show.Format.Rate(1))
+		}
+		s.run(10 * time.Second)
+		late := s.show.Segment(s.next - 6)
+		s.need(late.Seq, late.Upto(1)&^stream.Only(stream.ManifestPiece), crowd[:20]...)
+		s.Wipe()
+		fresh := s.show.Segment(s.next)
+		s.Announce(s.Now, fresh)
+		s.Run(700 * time.Millisecond)
+		upper := 0
+		for _, child := range crowd {
+			for seq := late.Seq; seq <= fresh.Seq; seq++ {
+				upper += (s.Advertised(child, seq) &^ fresh.Upto(1)).Len()
+			}
+		}
+		if (upper == 0) != stops {
+			t.Errorf("where each can send %v bases, %d upper blocks were offered", bases, upper)
+		}
+	}
+}
