@@ -29,6 +29,9 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [quality-selection](quality-selection.md) | Neighbours agree on a rate from the measured supply, in a way that lies cannot pile up in. |
 | [time-in-hand](time-in-hand.md) | A shock costs the top layers that the time in hand requires, and lateness acts on the tide at once. |
 | [lopsided-upload](lopsided-upload.md) | Parents that lack the upper layers count for what they deliver, carry the lower ones, and pass on a few blocks. |
+| [after-an-outage](after-an-outage.md) | The backlog leaves ahead of the stampede to the tracker, and the tide falls gently. |
+| [scarce-layers](scarce-layers.md) | The few parents that hold a top layer are spared the lower ones. |
+| [idle-rules](idle-rules.md) | Rules of the seeder, the tide and quality were switched off in factorial designs, and the idle ones deleted. |
 | [steady-quality](steady-quality.md) | The last blocks of a layer are rescued, and a viewer that keeps changing quality stays down for a while. |
 | [published-schedulers](published-schedulers.md) | What we took from PRIME, min-cost flow and CoolStreaming, and how they fare here. |
 | [cdn-parent](cdn-parent.md) | A CDN finishes what the mesh leaves, and the mesh aims as if there were none. |

@@ -38,5 +38,9 @@ For the same reason, base-10 and time-6, whose tests now pass on all their 8 and
 
 ## base-111
 
-Two browsers at an origin of 750 kbit/s stayed at four of five layers of 100 kbit/s in two runs of five. The likely cause is `originCopies`: the origin's children aim only for what it can send 1.2 times, and they
-measure that against its upload after overheads. With 950 kbit/s all five runs reached the top. `TestABrowserFetchesAndSharesWhatIsNotVideo` now gives the origin that much, **which is an easier workload**. Put it back to 1.5 copies with the mend.
+**Mended.** Two browsers at an origin of 750 kbit/s stayed at four of five layers of 100 kbit/s. It showed in none of five runs on idle cores, and in two of six on busy ones.
+The origin's children aim only for what it can send 1.2 times, and it told them its pacer's estimate. Late receipts take that down to its floor of 0.85, which is 584 kbit/s where 600 are needed.
+It now tells them the rate of its line, which falls only when several children are held up for seconds. `TestABrowserFetchesAndSharesWhatIsNotVideo` is back at 1.5 copies.
+
+**Cost.** If the line really is 14% under the stated upload, and there are only two children, they go on aiming for a layer that does not fit. In two simulated runs of four they then played 0.43 and 0.65 of the stream,
+where all four played 0.86 to 0.96 before. The other two played all of it.

@@ -24,7 +24,7 @@ const (
 	// the part falls at once only to suddenUse, and then by useStep in each round.
 	suddenUse = 0.92
 	useStep   = 0.005
-	// Parents can barely send a rate if their shares come to under barely times that.
+	// Parents can barely send a rate if their shares are within a factor of barely of it.
 	barely = 1.2
 )
 
@@ -37,19 +37,25 @@ func use(lateness float64, f stream.Format) float64 {
 // Reserved is, for each layer, the parents whose upload the layers above it need. Mostly there are none.
 type Reserved [stream.MaxLayers]parents.Set
 
-// reserved finds them. The parents that aim above a layer are reserved if they can barely send what the viewer wants above it.
+// reserved finds them. The parents that aim for an upper layer are reserved if they can barely send what the viewer wants
+// from that layer up. They are spared each lower layer that several other parents can send instead.
 func reserved(t *parents.Table, serving parents.Set, f stream.Format, aim int) (r Reserved) {
-	for layer := aim - 2; layer >= 0; layer-- {
-		var above parents.Set
-		for i := range serving.All() {
-			if t.At(i).Report().Aim > layer+1 {
-				above |= parents.Only(i)
+	var holders Reserved
+	for i := range serving.All() {
+		for layer := range t.At(i).Report().Aim {
+			holders[layer] |= parents.Only(i)
+		}
+	}
+	for upper := aim - 1; upper > 0; upper-- {
+		if shares, _ := t.Load(holders[upper]); shares > barely*(f.Rate(aim)-f.Rate(upper)) {
+			continue
+		}
+		for layer := range upper {
+			others := holders[layer] &^ holders[upper]
+			if shares, _ := t.Load(others); others.Len() >= parents.Few && barely*shares > f.Rate(layer+1) {
+				r[layer] = holders[upper]
 			}
 		}
-		if shares, _ := t.Load(above); above == serving || shares > barely*(f.Rate(aim)-f.Rate(layer+1)) {
-			above = r[layer+1]
-		}
-		r[layer] = above
 	}
 	return r
 }

@@ -53,6 +53,17 @@ func TestTheFewParentsThatHoldTheTopLayerAreReservedForIt(t *testing.T) {
 	}
 }
 
+func TestOneParentThatHoldsOnlyTheBaseIsNotLeftToSendAllOfIt(t *testing.T) {
+	v := newViewer(0, 0, 0)
+	v.Aim = 5
+	for i := range 10 {
+		v.parent(script.Crowd+mesh.Addr(i), wire.Report{Share: format.Rate(4) / 10, Supply: format.Rate(4), Yield: FirstYield, Aim: min(1+4*i, 5)})
+	}
+	if v.vote(time.Minute, false); v.Reserved() != (Reserved{}) {
+		t.Errorf("it reserves %b", v.Reserved())
+	}
+}
+
 func TestTheTideFallsAtOnceWhenParentsAreLateButNotFar(t *testing.T) {
 	level := func(lateness float64) float64 {
 		v := newViewer(0, 0, 0)
