@@ -173,7 +173,7 @@ const phone = `Object.defineProperties(navigator, { userAgent: { value: "Android
 // Everyone was there before the first two, and saw all of them. Here a phone comes late, loses some seconds, and rewinds past full time.
 func playAMatchWithLatecomers(t *testing.T, s *season) {
 	const title = "The friendly"
-	s.members[0].match("start", "--title", title)
+	s.members[0].match("start", title)
 	s.awaitAll("live", title)
 	s.tabs["embedded"].watch(6)
 	b := overhear(t, s.link.String(), seasonRecord, replayProbe, phone)
