@@ -51,6 +51,16 @@ func (p *Peer) meshIsLate(now mesh.Time) bool {
 	return false
 }
 
+// ownLevel is the tide, unless the viewer is short of the base in a poor corner of the mesh, as behind a strict NAT. The votes
+// there come from the other side, and upper layers taken on their word would use up the little upload that reaches it and its like.
+func (p *Peer) ownLevel(now mesh.Time) float64 {
+	settled := p.playout.Watching() && now-p.joined > neighbours.FindingFeet
+	if own := p.parents.Supply(now); settled && own < p.tide.Supply()/2 && p.plan.Short(now) {
+		return min(p.tide.Level(), own)
+	}
+	return p.tide.Level()
+}
+
 // unsure reports whether the viewer is a newcomer that has yet to see room for more than the base.
 func (p *Peer) unsure(now mesh.Time) bool { return !p.playout.Started() && !p.ownRoom(now).Roomy() }
 

@@ -41,7 +41,7 @@ func (p *Peer) forQuality(now mesh.Time) quality.Viewer {
 // means is the rest of what quality needs, to choose the layers afresh.
 func (p *Peer) means(now mesh.Time) quality.Means {
 	m := quality.Means{
-		Tide: p.tide.Level(), Tight: p.cover() < admission.TightCover || p.unsure(now), Speed: p.budget.Goodput() / p.tide.Supply(),
+		Tide: p.ownLevel(now), Tight: p.cover() < admission.TightCover || p.unsure(now), Speed: p.budget.Goodput() / p.tide.Supply(),
 		Layers: min(p.downlink.Layers(p.window.Format()), p.window.Format().Within(p.cfg.MostKbps)),
 	}
 	if p.cfg.Unshaped {

@@ -68,7 +68,7 @@ func stillFails(t *testing.T, bug, symptom, name string, seeds int64, targets ..
 
 func TestSimulatedViewersWhoCanReachOnlySlowOnesGetTheBase(t *testing.T) {
 	t.Parallel()
-	holdTo(t, "turned-away", 3, "cover_min>=5", nobodyShort)
+	holdTo(t, "turned-away", 4, "cover_min>=5", nobodyShort)
 	holdTo(t, "turned-away-refusers", 3, "cover_min>=5", nobodyShort)
 }
 
