@@ -75,6 +75,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | --- | --- |
 | [places](places.md) | Parents serve placed viewers first. A newcomer asks on standby until the cover includes it. |
 | [first-picture-in-the-mesh](first-picture-in-the-mesh.md) | A first picture is handed over as soon as it may be played, and a tight mesh goes back half way for it. |
+| [rushes-and-queues](rushes-and-queues.md) | A newcomer goes by its own parents and not by stale votes, and nobody dials in vain. Which rules of neighbours and admission earn their place. |
 | [admission-control](admission-control.md) | Superseded by [places](places.md): each viewer read the cover, and queued itself. |
 | [flash-crowds](flash-crowds.md) | Superseded by that: poor newcomers requested at a lower priority. |
 | [kick-off](kick-off.md) | In a surge a tracker names as few as three contacts, and borrows the origin's upload. |
@@ -432,7 +433,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-3](base-3.md) | Mended. A needy child is taken at the cost of upper layers. |
 | [base-4](base-4.md) | Mended. The base ranks ahead of upper layers. |
 | [base-5](base-5.md) | Mended. Those who are watching outwait a crowd. |
-| [base-6](base-6.md) | Mended from a cover of 1.15, and **open** below it. Admission collapses when upload is barely enough. Some are still queued under 1.40 (K14). |
+| [base-6](base-6.md) | Admission no longer collapses when upload is barely enough. **Open:** some get a picture and lose it. Some are still queued under 1.40 (K14). |
 | [base-7](base-7.md) | **Open**, but far rarer. Nothing is sent behind a request that is stuck in the uplink. |
 | [base-8](base-8.md) | Mostly mended: a newcomer gets the base in hand first. **Open**, but halved, for uplinks of about 120 kbit/s. |
 | [base-9](base-9.md) | **Open**, but smaller. A small origin's tracker is slow to let a crowd in. |
@@ -451,7 +452,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-40](base-40.md) | After an outage, an audience that did not share was queued. |
 | [base-41](base-41.md) | A small origin sent a late block to everyone but the viewer who could spread it. |
 | [base-42](base-42.md) | Two fast viewers among many slow ones were not counted in the supply. |
-| [base-43](base-43.md) | Open: a viewer waits for a block on parents that are too slow to send it. |
+| [base-43](base-43.md) | A viewer waited for a block on parents that were too slow to send it. See [rushes-and-queues](rushes-and-queues.md). |
 | [base-60](base-60.md) | **Partly open.** On real links, a narrow download got little of the base. Its mend is superseded by [download-window](download-window.md). |
 | [base-61](base-61.md) | A mend to that took wide, far and lossy links for narrow ones, and was taken out. |
 | [base-50](base-50.md) | The origin slowed down too far, and for too long. |
@@ -461,7 +462,7 @@ Each of these says how one bug showed, what caused it, how it was mended and whi
 | [base-91](base-91.md) | A viewer that lost its parents for seconds stayed in a full relay's queue, beside an idle origin. |
 | [base-92](base-92.md) | A mend to that let the page flood a narrow line, and was taken out. |
 | [base-100](base-100.md) | Newcomers miss what the origin's disk has damaged, though others hold it. |
-| [base-110](base-110.md) | **Open.** What the new mesh made worse for small audiences, and the two faults of that kind that were mended. |
+| [base-110](base-110.md) | What the new mesh made worse for small audiences. [rushes-and-queues](rushes-and-queues.md) has most of the mends. |
 | [base-70](base-70.md) | After an outage, a full mesh cost those who were there first their picture. Now those who bring least ask behind them. |
 | [test-3](test-3.md) | Mended. A full download is seen from its first late frame. |
 | [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |

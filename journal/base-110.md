@@ -1,6 +1,6 @@
 # What the new mesh made worse
 
-**Open.** The spread, the quality, the download's window, admission and the seeder were each rebuilt and measured apart, and met late. Together they failed seeded tests that had passed at 99865c4.
+The spread, the quality, the download's window, admission and the seeder were each rebuilt and measured apart, and met late. Together they failed seeded tests that had passed at 99865c4.
 
 ## Mended
 
@@ -21,9 +21,9 @@ For the second, `strict-majority.toml` in the simulator's tests gives the share 
 
 So the mend does not win it all back.
 
-## Not mended
+## Mended later
 
-These keep their seeds and limits, and are marked as expected to fail. None has been traced, nor measured as a rate over many seeds.
+These kept their seeds and limits, and were marked as expected to fail. [Rushes and queues](rushes-and-queues.md) has their causes and rates.
 
 | case | limit | got |
 | --- | --- | --- |

@@ -1,4 +1,6 @@
-# base-43: a viewer waits for a block on parents that are too slow to send it (open)
+# base-43: a viewer waits for a block on parents that are too slow to send it
+
+**Mended** in [rushes and queues](rushes-and-queues.md#dialling-in-vain). The slow parents had spent their upload on handshakes.
 
 **Found by** the author of the mends to [base-41](base-41.md) and [base-42](base-42.md), in what they left.
 

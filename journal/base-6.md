@@ -48,6 +48,8 @@ take their turns: `TestFalseWordOfALongQueueKeepsNobodyOutOfRoomThatGoesUnused`.
 
 ## What is open
 
+Only the first row still is. [Rushes and queues](rushes-and-queues.md) has the later figures.
+
 | case | what happens | test, expected to fail |
 | --- | --- | --- |
 | a cover of 1.15 | About 40 of 300 get a picture, and are then queued. | `TestSimulatedNobodyGetsAPictureOnlyToBeQueued` |

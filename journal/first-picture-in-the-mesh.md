@@ -1,6 +1,6 @@
 # A first picture in the mesh
 
-**Decided.** A newcomer hands over its first picture as soon as it is whole and under a segment early. In a tight mesh it starts with the newest segment, on [standby](places.md). All figures are simulated, one run each.
+**Decided.** A newcomer hands over its first picture as soon as it is whole and under a segment early. In a tight mesh it goes back on [standby](places.md), if [its own parents show that the mesh is on time](rushes-and-queues.md). All figures are simulated, one run each.
 
 **Problem.** A first picture took 2.1 s in a small `rtc-cup-final`, and 8.2 s in any tight mesh. These are the medians of a trace of the first, in ms from arrival:
 
@@ -22,7 +22,7 @@
 | `rtc-tight`: go back half of the delay, and wait for three whole bases | 8.2 to between 4.5 and 5.3 s |
 | and wait for only 70% of the second and third, with a place after 3 s | 3.7 s, and 4.5 s at the 99th percentile |
 
-**Going back in a tight mesh was withdrawn.** When 800 viewers joined `rtc-tight` in 12 s, 10 to 18 fell under 99% of the base. The first votes showed a cover of 2, so the crowd went back, fell behind together, and was queued.
+**Going back in a tight mesh was withdrawn at first.** When 800 viewers joined `rtc-tight` in 12 s, 10 to 18 fell under 99% of the base. The first votes showed a cover of 2, so the crowd went back, fell behind together, and was queued.
 Meanwhile a third of the viewers took their parents' queues for a full download, and those that seemed narrow shed parents. Now, under a cover of 2.5, a newcomer hurries only if its own links are roomy, and only the origin's children shed parents.
 At most one viewer then fell under 99%, on five seeds, and a first picture takes 7.7 s again. Hurrying whenever the votes and the links agree kept 3.8 s, but left up to 11 under 99%.
 

@@ -47,6 +47,8 @@ counted, which is unknown until it has served. A parent's share already is a gra
 
 ## Limits
 
+[Rushes and queues](rushes-and-queues.md) has since lifted the last two, and deleted some of the rules above.
+
 On WebRTC a tight mesh sends about 1.26 bytes for each byte of video, so under a cover of about 1.3 some must wait. A viewer says for itself whether it has a place, so a modified program can skip the queue, as it could before.
 When 260 who share nothing overfill a roomy mesh of 200 in 2 s, about 200 of them get a picture and are then queued, though nobody falls under 99%.
 At a cover of 1.0 the mesh still collapses into its queue.

@@ -1,0 +1,98 @@
+# Rushes and queues
+
+**Decided.** A newcomer goes by what its own parents hold and promise, since the votes on the supply are seconds old. It goes back for a first picture only with upload that nobody's base needs.
+Nobody dials a node that has just said no, and a queue keeps the parents that it has. All figures are simulated, unless they say otherwise. Other work on the core landed between the sections.
+
+**Problem.** A first picture took 7.7 s in `rtc-tight`, because [going back had broken the base in a rush](first-picture-in-the-mesh.md). [Several small audiences](base-110.md) had got worse, and at a cover of 1.0 nearly everyone was queued.
+
+## A rush
+
+The trial is `rtc-tight` with 400 viewers in 16 s and an origin of 8 Mbps, scored from the ninth second. Even with no going back, 46 viewers fell under 99% on four seeds.
+A trace showed why. For 8 s the votes said 2.3, while the mean of the viewers' own links said 1.4, which was right. So they hurried, took a second layer, and dialled eleven parents.
+The mesh then locked into being late: 45% of its upload was idle, and half of the blocks that were 4 s old were on offer nowhere.
+
+| going back, in a mesh that is not roomy | under 99%, a seed | first picture in calm |
+| --- | --- | --- |
+| never, as it was | 12 | 7.7 s |
+| on standby | 82 | 3.8 s |
+| on standby, newest first | 50 to 78 | 4.4 to 4.7 s |
+| on standby, and only if the parents offer all of each base that is 3.2 s old | 7 | |
+| the same, if they offer four fifths of each that is 4 s old | 31 | |
+| the same as two rows up, but with haste decided by the votes alone | 35 | |
+| **all of each at 3.5 s; own links also set a newcomer's layers and parents; age weighs the same in any mesh** | 1.5 | 3.7 s |
+
+The fifth and sixth rows had the download's estimate switched off, which gave 1.3 for the fourth. A tenth to a quarter of the viewers were taking their parents' queues for a narrow download.
+With that mended, and the tide no longer counting what newcomers promise, 800 viewers in 12 s lost nobody on two seeds. At 4,000 viewers a first picture takes 3.8 s, and 4.7 s at the 99th percentile.
+
+**Wrong guesses.** That standby alone would make going back harmless: a newcomer who fetches old blocks has no young ones to pass on. That age should count for less in a late mesh: a weight of 50 was worse than 100, and 150 was best.
+Seeds for every idle viewer gained nothing. A viewer that leaves the queue does not go back, since it then started just ahead of the gaps that it should have waited out.
+
+## A crowd that brings nothing
+
+The cover takes 8 s to settle after such a crowd, and a trial on standby lasts 3 s. So most of the crowd took places, had a picture, and lost it.
+The votes fall exponentially, so their slope says where they will settle.
+
+| while the cover falls, a newcomer goes by | 130 overfill a mesh of 100: time queued, lost a picture | a crowd that leaves a cover of 1.48: under 99%, a seed | the rush: the same |
+| --- | --- | --- | --- |
+| the cover, less up to 0.25, as it was | 0.26, 3 | 0 | 1.5 |
+| its own links | 0.18, 0 | 33 | 42 |
+| the greater of those and where the cover will settle | 0.16, 0 | 0.5 | 7 |
+| **the same, only if it brings under 0.37 of a base** | 0.17, 1 | 0 | does not apply |
+
+A newcomer's own links read low, so they cannot decide alone. **The cost** is in meshes that stay overfull: more of the crowd get a turn, and so more lose a picture. In `queue-outage` that rose from 8 to 14 a run, while time queued fell from 0.51 to 0.44.
+Nobody who was there first lost more.
+
+A viewer in a tight mesh could skip again and again while it was told that it was playing. It is now told `queued` at any skip beyond one in a hundred. **That serves nobody better; it only tells the truth sooner.**
+It is why `fast-tenth-leave-less` now has nobody under 99%: about as many segments are skipped there as before.
+
+## Dialling in vain
+
+In `two-fast`, 22 viewers parted 6,400 times in 140 s. Those who wanted more parents dialled the same slow viewers every second. Those spent their uplinks on handshakes, and offered blocks that they could never send.
+
+| 16 seeds | under 99% | efficiency |
+| --- | --- | --- |
+| as it was | 8 | 0.722 |
+| a node that has no room is left alone for 20 s | 4 | 0.767 |
+| no child is taken for under a 28th of a base | 1 | 0.752 |
+| **both** | 0 | 0.773 |
+
+A long queue did the same: queued viewers dropped each other, and dialled on. At a cover of 1.0, handshakes took 16% of all upload. Two queued parents now count as one.
+With 150 viewers, time queued fell from 0.95 to 0.60 at that cover, and from 0.32 to 0.29 at 1.15.
+
+An uplink cut to 18 kbit/s could not afford a message for each block of the base. It now keeps more requests open, and prefers a parent that it is asking anyway. The explorer's trial 441 went from 36 missed bases on three seeds to none.
+
+## Strict NATs
+
+Strict and open viewers vote on each other's supply. In `turned-away`, strict viewers whose links carried 0.9 to 2 bases believed in 6, and took three layers from the few uplinks that could reach them.
+
+| 8 seeds | runs with a viewer under 99% | efficiency |
+| --- | --- | --- |
+| as it was | 2 | 0.298 |
+| a viewer with poor links may plead for a place | 1 | 0.292 |
+| **one that is short of the base aims for no more than its own links carry** | 0 | 0.253 |
+
+Small runs of `rtc-exodus` and `rtc-lopsided` scored the same with it.
+
+It does not mend [K16](K15.md). In trial 5101535, the open viewers have 50 kbit/s each to give. With the origin, that sends a block to 17 of the 30 strict viewers at most, and about 15 must have it for every open viewer to have a parent that does.
+Having starved strict viewers fetch only the youngest blocks cut the open viewers' misses by a quarter, but cost others more in the audit's `nat`. It was not kept.
+
+## Which rules earn their place
+
+Each of 25 switches was thrown at random in 658 runs of small audiences: 36 that had shown faults, and 39 fresh trials of the explorer. These are the changes in the logarithm of the bases missed, ±0.04, when a rule is off.
+
+| rule | misses | |
+| --- | --- | --- |
+| neighbours are asked to carry blocks both ways | +0.13 | kept |
+| an underfed viewer looks for more parents | +0.10 | kept |
+| few handshakes until one is answered; a guessed upload counts for little | +0.05 each | kept; the first matters in a rush |
+| a viewer that is behind reports less upload | −0.04 | deleted |
+| shares are evened out more closely in a tight mesh | +0.03 | deleted |
+| no invitations while short of the base; or with discredited parents | +0.02; +0.04 | deleted |
+| a thin uplink saves up no handshakes | −0.06 | deleted |
+| skips cost a place in a mesh that is not full | −0.04 | deleted |
+| old viewers wait out a shortfall | +0.03 | kept: only a large crowd calls on it |
+| one that has lost its parents is not queued | −0.04 | deleted, and put back: without it, some in a rich mesh were told that it had no room |
+| lost parents are sought; strangers are invited | 0.00; −0.05 | kept: [they show at 1,000 viewers](partition-recovery.md) |
+| a queued viewer saves up handshakes; a parent is retired gently | +0.01; +0.02 | kept: each was worth 0.004 of efficiency |
+
+Halving the first guess of an uplink cut [base-8](base-8.md)'s misses at 120 kbit/s to a third. It also put 39 of 400 under 99% in the rush, and delayed a first picture in `rtc-cup-final` by 0.4 s, so it was not kept.
