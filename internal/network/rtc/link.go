@@ -53,6 +53,11 @@ type link struct {
 	to            netip.AddrPort
 	turn          chan<- []byte // if packets must go that way instead
 
+	// SCTP keeps a block without a copy, and so may keep its whole segment. All that
+	// had been queued by one audit must therefore be acknowledged by the next.
+	queued, audited int64 // bytes on the bulk lane
+	auditAt         mesh.Time
+
 	place
 }
 
@@ -141,7 +146,9 @@ func (l *link) SendParts(lane transport.Lane, head, body []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.sctp != nil {
+		before := l.sctp.Buffered(int(transport.Bulk))
 		l.sctp.Send(int(lane), head, body)
+		l.queued += int64(l.sctp.Buffered(int(transport.Bulk)) - before)
 		l.changed()
 	}
 }
@@ -155,6 +162,22 @@ func (l *link) Buffered(lane transport.Lane) int {
 	return l.sctp.Buffered(int(lane))
 }
 
+// supervise pings a far end that is quiet, and gives up on one that is silent or takes no blocks. It needs mu.
+func (l *link) supervise(now mesh.Time) {
+	stalled := false
+	if now >= l.auditAt {
+		stalled = l.queued-int64(l.sctp.Buffered(int(transport.Bulk))) < l.audited
+		l.audited, l.auditAt = l.queued, now+2*silence
+	}
+	if stalled || now >= l.heard+silence {
+		l.account.end()
+	}
+	if now >= l.pingAt {
+		l.sctp.Ping()
+		l.pingAt = now + pingEvery
+	}
+}
+
 // write adds the packets that are ready to its writer's batch, until that is full. It returns when there may be more.
 func (l *link) write(now mesh.Time) mesh.Time {
 	l.mu.Lock()
@@ -162,13 +185,7 @@ func (l *link) write(now mesh.Time) mesh.Time {
 	if l.sctp == nil {
 		return mesh.Never
 	}
-	if now >= l.heard+silence {
-		l.account.end()
-	}
-	if now >= l.pingAt {
-		l.sctp.Ping()
-		l.pingAt = now + pingEvery
-	}
+	l.supervise(now)
 	for batch := l.writer.batch; !batch.Full(); {
 		buffer := batch.Buffer()
 		packet, fresh := l.sctp.Poll(now, buffer[l.keys.front():l.keys.front()])

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pion/turn/v5"
 
+	"layermesh/internal/network/sctp"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
 )
@@ -53,6 +54,23 @@ func TestAQuietFarEndIsKeptOnlyIfItAnswers(t *testing.T) {
 	bob.stack.mux.Close()
 	almostGiveUp()
 	ann.want("closed", bob.addr)
+}
+
+func TestAFarEndThatSpeaksButTakesNoBlocksIsGivenUp(t *testing.T) {
+	for _, blocks := range []int{0, 1} {
+		ended := false
+		l := &link{writer: &writer{}, sctp: sctp.New(longestRecord, 0), account: newBudget(0).open(false, func() { ended = true })}
+		for range blocks {
+			l.SendParts(transport.Bulk, []byte{1}, make([]byte, 1000))
+		}
+		for now := time.Second; now < 5*silence; now += time.Second {
+			l.hear(now)
+			l.supervise(now)
+		}
+		if ended != (blocks > 0) {
+			t.Errorf("with %d blocks waiting, it ended=%t", blocks, ended)
+		}
+	}
 }
 
 func TestAServerWithSeveralWritersKeepsEachChildsBlocksInOrder(t *testing.T) {
