@@ -44,6 +44,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | --- | --- |
 | [webrtc-transport](webrtc-transport.md) | Addresses are keys, signals are fields, and SCTP has a least window. |
 | [packet-overhead](packet-overhead.md) | Adverts ride with data, and blocks leave in paced slices. |
+| [native-stack](native-stack.md) | One loop reads and writes in batches, over an SCTP of our own, and wakes on a beat of 4 ms. |
+| [a-tabs-cpu](a-tabs-cpu.md) | A page that is in sight uses its own timers. Working in bursts gained nothing. |
 | [bandwidth-estimation](bandwidth-estimation.md) | Rates are measured by one-way delay. |
 | [download-window](download-window.md) | One window of bytes limits what a viewer asks for, and the simulated download drops packets. |
 | [upload-limit](upload-limit.md) | A native viewer's limit is kept by a shaper under every packet. |

@@ -57,7 +57,7 @@ In the tight one, handshakes fell from 2.0% of the upload to 0.7%.
 
 SCTP acknowledges every second packet. Each acknowledgement covers all before it, so a native node holds one for 20 ms and sends only the last of up
 to five (`rtc/acks.go`). 140 real viewers scored 0.822 without that and **0.842** with it, in one run each. It knows an acknowledgement by its length,
-since it sees it encrypted. A browser cannot do this.
+since it sees it encrypted. A browser cannot do this. [Our own SCTP](native-stack.md) has since replaced that filter.
 
 ## What failed
 

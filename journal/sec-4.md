@@ -1,5 +1,7 @@
 # sec-4: 49 MB of traffic made an origin hold 600 MB
 
+Its screen under SCTP is superseded by [native-stack](native-stack.md), whose own SCTP keeps to the same account.
+
 **Found by** the independent review of f5c650e.
 
 **How it showed.** Sixteen connections sent one-byte fragments of messages that never ended. Data left on a channel that was then reset had no bound at all. By reading, each of 1,024 connections could hold 2 MB in other ways (K36).

@@ -24,6 +24,8 @@ All three were found by reading the core against the transport, not by measuring
 
 ## SCTP's settings
 
+These were pion's. [Our own SCTP](native-stack.md) has kept the least window.
+
 One link in the mesh is nearly idle, and then carries a block. `BenchmarkBlock` does that with 16,800 bytes over a 60 ms round
 trip, so 30 ms is perfect. Each row changes `newAPI` in `internal/network/rtc/stack.go`.
 

@@ -13,7 +13,7 @@ import (
 const (
 	// slack is how long a link's deadline is put off, or at most twice that. Most are then met by a flush that had another cause.
 	slack = 10 * time.Millisecond
-	// Sealing and sending are two thirds of a server's work. So it has a writer for each writerUpload, if it has
+	// Sealing and sending are about half of a server's work. So it has a writer for each writerUpload, if it has
 	// the cores. The reader and the loop could keep no more than mostWriters busy.
 	writerUpload = 500 * mesh.Mbps
 	mostWriters  = 3
