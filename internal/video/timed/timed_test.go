@@ -61,6 +61,24 @@ func TestID3GivesWayToASpliceInASegmentThatIsFull(t *testing.T) {
 	}
 }
 
+func TestASpliceThatIsAnnouncedInCMAFComesOnceUnlessItIsCancelled(t *testing.T) {
+	var q timed.Queue
+	announce := func(seconds byte, section []byte) {
+		box := slices.Concat([]byte("\x00\x00\x00\x00emsg"), []byte{1, 7: 1, 15: seconds, 23: 0}, []byte("urn:scte:scte35:2013:bin\x00\x00"), section)
+		box[3] = byte(len(box))
+		q.Add(timed.InCMAF(nil, box, nil)...)
+	}
+	kept, cancellation := mediatest.Splice(1, true, 0), mediatest.Cancellation(2)
+	announce(8, kept)
+	announce(8, kept)
+	announce(9, mediatest.Splice(2, true, 0))
+	announce(5, cancellation)
+	want := []timed.Event{{Kind: timed.SCTE35, At: 8 * time.Second, Data: kept}, {Kind: timed.SCTE35, At: 5 * time.Second, Data: cancellation}}
+	if got := q.Take(0, 10*second); fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("got %v", got)
+	}
+}
+
 func newScanner() *timed.Scanner {
 	s := new(timed.Scanner)
 	s.Follow(&astits.PMTData{ElementaryStreams: []*astits.PMTElementaryStream{{ElementaryPID: 2, StreamType: astits.StreamTypeSCTE35}, {ElementaryPID: 3, StreamType: astits.StreamTypeMetadata}}}, 1)

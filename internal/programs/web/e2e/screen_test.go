@@ -385,7 +385,7 @@ func TestACaptionEndsWhereThePicturesBreakOff(t *testing.T) {
 	b.do(chromedp.Navigate(site + "/"))
 	library := string(must(os.ReadFile("../player/lib/cml-608.js")))
 	eval[any](b, fmt.Sprintf("window.library = URL.createObjectURL(new Blob([%s], { type: 'text/javascript' })), 0", must(json.Marshal(library))))
-	model := fmt.Sprintf(captioning, strings.Replace(script("captions.js"), `await import("./lib/cml-608.js"`, "await import(window.library", 1))
+	model := fmt.Sprintf(captioning, strings.Replace(script("storage.js")+script("captions.js"), `await import("./lib/cml-608.js"`, "await import(window.library", 1))
 	for times, want := range map[string]float64{"[7, 8, 9, 10]": 4, "[7, 8, 10, 11]": 2, "[7, 8, 0, 1]": 2} {
 		eval[any](b, fmt.Sprintf("window.ended = null, (%s)(%s).then((at) => (ended = [at]), (e) => (ended = [''+e])), 0", model, times))
 		if b.until("ended"); eval[any](b, "ended[0]") != want {

@@ -21,11 +21,10 @@ var Flashes = []int{37, 82, 101, 149}
 // Tag is ID3, and too long for one transport packet.
 var Tag = []byte("ID3\x04\x00\x00\x00\x00\x02\x0aTXXX\x00\x00\x02\x00\x00\x00\x03score\x00" + strings.Repeat("1-0", 83))
 
-const ticksAFrame, tsWrap = 3000, 1 << 33
+const ticksAFrame, tsWrap, adjustment = 3000, 1 << 33, 1234
 
 // Splice returns an SCTE-35 splice_insert for a time in ticks of 90 kHz. One that begins a break plans it for 30 s.
 func Splice(id uint32, out bool, at int64) []byte {
-	const adjustment = 1234
 	be := binary.BigEndian
 	ticks := func(t int64) []byte { return be.AppendUint64(nil, 0xfe<<32|uint64(t+tsWrap)%tsWrap)[3:] }
 	command := slices.Concat(be.AppendUint32(nil, id), []byte{0x7f, 0x4f}, ticks(at-adjustment))
@@ -33,7 +32,16 @@ func Splice(id uint32, out bool, at int64) []byte {
 		command = append(command, ticks(30*90_000)...)
 		command[5] = 0xef
 	}
-	command = append(command, 0, 1, 0, 0)
+	return spliceInsert(append(command, 0, 1, 0, 0))
+}
+
+// Cancellation returns a splice_insert that takes one back.
+func Cancellation(id uint32) []byte {
+	return spliceInsert(append(binary.BigEndian.AppendUint32(nil, id), 0xff))
+}
+
+func spliceInsert(command []byte) []byte {
+	be := binary.BigEndian
 	section := slices.Concat([]byte{0xfc, 0x30, byte(17 + len(command)), 0, 0}, be.AppendUint32(nil, adjustment), []byte{0, 0xff, 0xf0, byte(len(command)), 5}, command, []byte{0, 0})
 	mirrored := slices.Clone(section)
 	for i, b := range mirrored {
