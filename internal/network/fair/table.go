@@ -68,7 +68,7 @@ func (t *Table[T]) Use(v T) {
 		t.uses++
 		e.used = t.uses
 		e.holder.entries.MoveToBack(e.place)
-		heap.Fix(t.rankingOf(e), e.holder.rank)
+		t.rankingOf(e).fix(e.holder)
 	}
 }
 
@@ -126,6 +126,7 @@ type holder[T comparable] struct {
 	source  mesh.Source
 	entries list.List
 	rank    int
+	stalest uint64 // when the first of them was used. Fetching that for each comparison was most of a table's cost.
 }
 
 func (h *holder[T]) oldest() *entry[T] { return h.entries.Front().Value.(*entry[T]) }
@@ -139,13 +140,13 @@ type ranking[T comparable] struct {
 func (r *ranking[T]) add(source mesh.Source, e *entry[T]) {
 	if e.holder = r.holders[source]; e.holder != nil {
 		e.place = e.holder.entries.PushBack(e)
-		heap.Fix(r, e.holder.rank)
+		r.fix(e.holder)
 		return
 	}
 	if r.holders == nil {
 		r.holders = map[mesh.Source]*holder[T]{}
 	}
-	e.holder = &holder[T]{source: source, rank: len(r.order)}
+	e.holder = &holder[T]{source: source, rank: len(r.order), stalest: e.used}
 	e.place, r.holders[source] = e.holder.entries.PushBack(e), e.holder
 	heap.Push(r, e.holder)
 }
@@ -158,6 +159,11 @@ func (r *ranking[T]) remove(e *entry[T]) {
 		return
 	}
 	h.entries.Remove(e.place)
+	r.fix(h)
+}
+
+func (r *ranking[T]) fix(h *holder[T]) {
+	h.stalest = h.oldest().used
 	heap.Fix(r, h.rank)
 }
 
@@ -168,7 +174,7 @@ func (r *ranking[T]) Less(i, j int) bool {
 	if a.entries.Len() != b.entries.Len() {
 		return a.entries.Len() > b.entries.Len()
 	}
-	return a.oldest().used < b.oldest().used
+	return a.stalest < b.stalest
 }
 
 func (r *ranking[T]) Swap(i, j int) {
