@@ -83,6 +83,9 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	if told := p.parents.ReportedSupply() / base; !lonely && admission.Room(told).Roomy() {
 		cover = max(cover, told) // its own links are a poor corner, so its going would make room for nobody
 	}
+	if lonely {
+		cover = max(cover, p.parents.Supply(now)/base) // few votes can be old ones, from an outage
+	}
 	wanted := p.parents.Wanted()
 	links := p.parents.Supply(now) * max(float64(wanted)/float64(max(wanted-p.parents.Short(), 1)), 1)
 	return admission.Reading{
