@@ -56,7 +56,7 @@ func (p *Peer) means(now mesh.Time) quality.Means {
 func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	policy := fetch.Policy{
 		Aim: p.aim(), Starting: p.starting(now), Started: p.playout.Started(),
-		Room: p.ownRoom(now), Waited: p.waited(now), Standby: p.gate.State() == admission.Standby && p.cfg.Rules.Layers == nil,
+		Room: p.ownRoom(now), Ease: p.plan.Ease(now), Waited: p.waited(now), Standby: p.gate.State() == admission.Standby && p.cfg.Rules.Layers == nil,
 		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now),
 	}
 	if p.budget.Strained(now) || !policy.Started && !policy.Starting {

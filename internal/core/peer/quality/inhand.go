@@ -23,9 +23,9 @@ const (
 	easyLag = 0.35
 )
 
-// ease says how much of the base is in hand, from 0 for too little to 1 for enough. What is in hand is
+// Ease says how much of the base is in hand, from 0 for too little to 1 for enough. What is in hand is
 // the time until the first base with a gap is due, less the video that is missing from that base.
-func (p *Plan) ease(now mesh.Time) float64 {
+func (p *Plan) Ease(now mesh.Time) float64 {
 	slot := p.firstGap()
 	if slot == nil {
 		return 1
@@ -54,11 +54,11 @@ func (p *Plan) firstGap() *serving.Slot {
 }
 
 // Short reports whether the viewer has less of the base in hand than it should.
-func (p *Plan) Short(now mesh.Time) bool { return p.ease(now) < 1 }
+func (p *Plan) Short(now mesh.Time) bool { return p.Ease(now) < 1 }
 
 // Most returns how many layers the base in hand allows the viewer to ask for now.
 func (p *Plan) Most(now mesh.Time) int {
-	if ease := p.ease(now); ease < 1 {
+	if ease := p.Ease(now); ease < 1 {
 		return 1 + int(ease*float64(p.Layers()))
 	}
 	return len(p.window.Format().Ladder)
