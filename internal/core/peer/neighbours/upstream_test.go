@@ -192,3 +192,11 @@ func TestOneThatHasNoRoomIsNotDialledAgainAtOnce(t *testing.T) {
 		t.Errorf("in 30 s it dialled her %d times", n)
 	}
 }
+
+func TestALargeSurplusOfParentsIsSoonShed(t *testing.T) {
+	v := newViewer(t, fast, 16)
+	v.Parents.Want(7)
+	if v.run(2 * time.Second); v.Parents.Len() != 7 {
+		t.Errorf("it still has %d", v.Parents.Len())
+	}
+}
