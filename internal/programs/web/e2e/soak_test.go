@@ -122,7 +122,7 @@ func (s *soak) startSwarm() (halftime func()) {
 	start(s, demo)
 	for greeting.Scan() && !strings.Contains(greeting.Text(), "://") {
 	}
-	segments := must(filepath.Glob(filepath.Join(tmp, "*", "*", "segments")))[0]
+	segments := must(filepath.Glob(filepath.Join(tmp, "*", "*", "member-0")))[0]
 	s.watchCommand("swarm", demo)
 	s.watchFolder("swarm's origin", segments)
 	s.watchTab("swarm's tab", must(streamlink.Parse(greeting.Text())), segments)
