@@ -142,7 +142,7 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	if lack > heavyLack { // a crowd of such viewers overfills a mesh long before the cover shows it
 		expected = min(g.cover, max(r.Cover-foresight*(g.cover-r.Cover), r.Links))
 	}
-	if !Room(r.Cover).Roomy() {
+	if r.Cover < TightCover && !r.Lonely {
 		shortfall += g.cover - expected
 	}
 	if g.full = expected < openCover && lack > 0 && (tried < 1 || g.inHand < ampleHand); g.cover >= openCover {
@@ -150,7 +150,7 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	}
 	g.wait -= max((g.cover-openCover)/hopeStep, leastHope) * float64(span) / float64(r.Delay)
 
-	g.behind = lack > heavyLack && expected < TightCover && (r.InHand < ampleHand/2 || g.full) && (r.Backlog || g.behind)
+	g.behind = lack > heavyLack && g.cover < TightCover && (r.InHand < ampleHand/2 || g.full) && (r.Backlog || g.behind)
 
 	next := g.next(tried, shortfall, span, r)
 	if moved = (next == Queued) != (g.state == Queued); moved {
