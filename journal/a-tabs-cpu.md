@@ -1,6 +1,7 @@
 # A tab's CPU
 
-**Decided.** A page that is in sight uses its own timers, and its worker only checks them. That saves about a twentieth. The aim was a fifth, and **it was missed**.
+**Decided.** A page that is in sight uses its own timers, and its worker only checks them. That saved about a twentieth in one trial. The aim was a fifth less than 4beecc4, and
+**it was missed**: with the other changes to the page and the core since then, a tab costs what it did.
 
 **Problem.** A tab took 285 ms of CPU a second before decoding anything. A bare page that moves the same packets takes 213, or 113 if they come in long bursts.
 
@@ -25,6 +26,9 @@ So a fifth less means removing four fifths of all that is ours, unless packets c
 | an earlier form of that | 292 | 309, for 4beecc4 | |
 | messages and timers held for a beat of 48 ms | 226, at 3.4 Mbps | 278, at 4.0 Mbps, for 4beecc4 | 4% less for each byte |
 | a beat of 16 ms ("Try running the page's peer in bursts") | 280, alone | 241, some minutes earlier | as many context switches as before |
+
+A later build took 191 beside 4beecc4's 189, and 184 against 163 when they ran in turn. A lone tab that an origin feeds took 121 beside 123, and 135 beside 135,
+so a sender that batches does not help it either. There the page's thread is half of the cost, and entering Go once for each burst is the next thing to try.
 
 We had guessed that a beat would do for a tab what it did for [a relay](native-stack.md). It probably fails because the page does not decide when packets leave. Chromium sends
 four and waits for an acknowledgement, and acknowledges every second packet at once. On a real link the uplink would space them out anyway.

@@ -31,6 +31,8 @@ Twenty viewers at a cover of 8.5, behind shaped links with no delay, each with `
 The core changed between those last builds too. The stack's own part shows in the slowest fifth of uplinks, of which blocks were 0.75 and are 0.82, since acknowledgements now ride with data.
 The shaper may charge a GSO run for only one header, so we also ran without GSO. It gains a viewer nothing.
 
+In a tight mesh, of 30 viewers at a cover of 1.45, a viewer took 16 ms/s against 4beecc4's 50. Efficiency was 0.728 against 0.693, and neither missed any base.
+
 We guessed that the first step would reach the floor. What it left was wake-ups, of three kinds that we had not expected:
 
 - One of Go's timers wakes the process up to four times. The poller counts whole milliseconds, so it often wakes twice, and the monitor thread wakes for the timer and once more.
@@ -46,7 +48,7 @@ One core, 24 children who share nothing, and 94 Mbps on loopback. The figure is 
 
 | | Mbps a core |
 | --- | --- |
-| 4beecc4 | 269 |
+| 4beecc4 | 269 and 287 |
 | the new stack, without the beat | 559 |
 | **with it** | **1,165, 1,240 and 1,833** |
 

@@ -1,6 +1,6 @@
 .PHONY: bench-cost test-channels
 
-bench-cost: build browser-tools ## Measure the CPU of a viewer, a relay, a tab and an arrival, against the program OTHER and its checkout OTHER_SOURCE if given (Linux, as root; 4 cores; 4 minutes for each)
+bench-cost: build browser-tools ## Measure the CPU of a viewer, a relay, a tab and an arrival, against the program OTHER and its checkout OTHER_SOURCE if given (Linux, as root; 4 cores; 5 minutes for each)
 	go test -C internal/programs/web/e2e -tags browser,relay -run '^$$' -bench 'Cost$$' -benchtime 30x -timeout 0 -other '$(abspath $(OTHER))' $(COST)
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run ArrivalCost ./internal/lab/e2e -old '$(abspath $(OTHER_SOURCE))' -rush 20s

@@ -45,7 +45,7 @@ func BenchmarkCost(b *testing.B) {
 	for _, row := range []struct {
 		name    string
 		measure func(*testing.B)
-	}{{"viewer", costOfAViewer}, {"relay", costOfARelay}, {"tab", costOfATab}} {
+	}{{"viewer", costOfAViewer}, {"relay", costOfARelay}, {"tab", costOfATab}, {"lone", costOfALoneTab}} {
 		for i := range builds {
 			b.Run(fmt.Sprintf("%s/%s", row.name, []string{"this", "other"}[min(i, 1)]), func(b *testing.B) {
 				folder := b.TempDir()
@@ -216,6 +216,15 @@ func costOfATab(b *testing.B) {
 	for range 6 {
 		tabs = append(tabs, open(b, o.link))
 	}
+	measureTabs(b, tabs...)
+}
+
+// costOfALoneTab has an origin send noise to a tab that has nobody to pass it to.
+func costOfALoneTab(b *testing.B) {
+	measureTabs(b, open(b, startOrigin(b, full, 15, usualDelay, "SYNTHETIC=true").link))
+}
+
+func measureTabs(b *testing.B, tabs ...tab) {
 	cores, mbps := perSecond(b, func() (u usage) {
 		for _, p := range must(chromedp.CallBrowser(chromium, systeminfo.GetProcessInfo, cdp.Empty{})).ProcessInfo {
 			u.cpu += p.CPUTime
