@@ -37,7 +37,7 @@ func (f *Fetcher) budget(now mesh.Time, p *Policy) {
 	if f.gathered() > 1 {
 		burst = f.period
 	}
-	r.Allowance = f.Downlink.Room(now, f.requests.awaited(now, f.Parents), f.Parents.UsualTrip())
+	r.Allowance = f.Downlink.Room(now, f.requests.awaited(now, f.Parents), f.trip)
 	r.Cramped = f.Downlink.Cramped(max(p.Aim, 1))
 	if !r.Cramped || f.Unpaced {
 		burst = max(burst, roomyBurst)

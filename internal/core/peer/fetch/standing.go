@@ -109,11 +109,15 @@ func (st *stander) onBlock(f *Fetcher, now mesh.Time, r *request, slot *serving.
 
 // limit takes back those that a round could not make. A standing request cannot be paced, so it needs room in the mesh and in the download.
 func (st *stander) limit(f *Fetcher, p *Policy, baseOnly bool) {
+	before := st.allowed
 	switch st.allowed = ^stream.Set(0); {
 	case !f.round.Format.Hurried() || baseOnly || p.Aim == 0 || !p.Room.Roomy() || f.round.Cramped:
 		st.allowed = stream.Only(stream.ManifestPiece)
 	case p.Most != 0 && p.Most < p.Aim:
 		st.allowed = f.Window.Newest().Upto(p.Most)
+	}
+	if before&^st.allowed == 0 {
+		return
 	}
 	for i := range f.Parents.All() {
 		f.subscriptions[i].standing.keep(st.allowed)
