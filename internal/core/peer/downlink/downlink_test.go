@@ -65,7 +65,7 @@ func (v *viewer) run(d time.Duration) (changes int) {
 		if v.now%time.Second == 0 {
 			v.wanted = min(v.wanted, format.Rate(layers)) + format.Rate(layers)
 		}
-		for ; min(v.Room(v.now, block*len(v.coming), trip), v.Paced(v.now, 30*ms), v.wanted) > 0; v.wanted -= block {
+		for ; min(v.Window(trip)-float64(block*len(v.coming)), v.Paced(v.now, 30*ms), v.wanted) > 0; v.wanted -= block {
 			v.Reserve(block)
 			v.free = max(v.free, v.now+trip) + time.Duration(block/v.rate*float64(time.Second))
 			v.coming, v.longest = append(v.coming, arrival{v.now, v.free + v.extra()}), max(v.longest, v.free-v.now-trip)
@@ -89,8 +89,8 @@ func TestALinkSettlesOnTheLayersThatItCarries(t *testing.T) {
 
 func TestANewcomerMayAskForAWholeBaseAtOnceButNotForEverything(t *testing.T) {
 	v := newViewer(500, 0)
-	if min(v.Room(v.now, 0, trip), v.Paced(v.now, 30*ms)) < format.Rate(1) || v.Room(v.now, 2*int(format.Rate(1)), trip) > 0 {
-		t.Errorf("its window is %.0f bytes", v.Room(v.now, 0, trip))
+	if min(v.Window(trip), v.Paced(v.now, 30*ms)) < format.Rate(1) || v.Window(trip) > 2*format.Rate(1) {
+		t.Errorf("its window is %.0f bytes", v.Window(trip))
 	}
 }
 

@@ -16,11 +16,11 @@ const (
 	slowSender = 50 * time.Millisecond
 	// A frame that is later by a further repaired may have been lost instead. That happens on wide links too, so it counts for repairedWeight.
 	repaired       = 150 * time.Millisecond
-	repairedWeight = 0.2
-	// Each frame has frameWeight of the say in what share of them queue. From crowdedShare, the link is crowded, and under clearShare it is clear.
+	repairedWeight = 0.05
+	// Each frame speaks for the time since the last, but has at most frameWeight of the say in what share of them queue.
+	// From crowdedShare, the link is crowded.
 	frameWeight  = 0.06
-	crowdedShare = 0.5
-	clearShare   = 0.4
+	crowdedShare = 0.4
 	// It is full once every frame for fullSpell has queued, and those that surely did outnumber the rest by fullVotes.
 	fullSpell = 250 * time.Millisecond
 	fullVotes = 5
@@ -34,6 +34,7 @@ type queue struct {
 	since mesh.Time             // when every frame has, or 0
 	bytes int                   // of video since then
 	votes int
+	last  mesh.Time // when a frame came
 }
 
 func (q *queue) nextEpoch() {
@@ -49,19 +50,18 @@ func (q *queue) excess(delay time.Duration) time.Duration {
 
 func (q *queue) crowded() bool { return q.share > crowdedShare }
 
-func (q *queue) clear() bool { return q.share < clearShare }
-
 // frame takes a frame's excess delay, and the most of it that its sender's uplink explains.
 // If that ends a spell in which the link was full, it returns the rate that came through.
 func (q *queue) frame(now mesh.Time, bytes int, excess, explained time.Duration) (through float64, full bool) {
-	switch {
+	weight := min((now-q.last).Seconds()/epoch.Seconds(), frameWeight)
+	switch q.last = now; {
 	case excess < queued:
-		q.share, q.since, q.votes = q.share*(1-frameWeight), 0, 0
+		q.share, q.since, q.votes = q.share*(1-weight), 0, 0
 		return 0, false
 	case excess < queued+explained+repaired:
-		q.share += frameWeight * (1 - q.share)
+		q.share += weight * (1 - q.share)
 	default:
-		q.share += frameWeight * repairedWeight * (1 - q.share)
+		q.share += weight * repairedWeight * (1 - q.share)
 	}
 	if q.votes--; excess > surelyQueued+explained {
 		q.votes += 2
@@ -88,3 +88,6 @@ func (q *queue) endSpell(now mesh.Time) (through float64) {
 	q.since, q.bytes, q.votes = now, 0, 0
 	return through
 }
+
+// passed counts bytes whose delay is not known.
+func (q *queue) passed(bytes int) { q.bytes += bytes }

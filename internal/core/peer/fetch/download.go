@@ -17,6 +17,8 @@ const (
 	// While the download's pace holds requests back, a round is made every pacedPeriod. One with room to spare is asked for roomyBurst at once.
 	pacedPeriod = 30 * time.Millisecond
 	roomyBurst  = 300 * time.Millisecond
+	// A viewer counts on surePart of its download to finish a base. One that counted on it all would just miss each in turn.
+	surePart = 0.55
 	// A frame may wait in its parent's uplink behind so many bytes.
 	uplinkQueue = 4 * stream.PacketLen
 )
@@ -37,7 +39,7 @@ func (f *Fetcher) budget(now mesh.Time, p *Policy) {
 	if f.gathered() > 1 {
 		burst = f.period
 	}
-	r.Allowance = f.Downlink.Room(now, f.requests.awaited(now, f.Parents), f.trip)
+	r.Allowance = f.Downlink.Window(f.trip) - float64(f.requests.awaited(now, f.Parents))
 	r.Cramped = f.Downlink.Cramped(max(p.Aim, 1))
 	if !r.Cramped || f.Unpaced {
 		burst = max(burst, roomyBurst)
@@ -61,7 +63,7 @@ func (rs *requests) awaited(now mesh.Time, from *parents.Table) (bytes int) {
 // hopeless reports whether the download could not finish a base in the time left. Trying would leave the next no better off.
 func (f *Fetcher) hopeless(slot *serving.Slot, left time.Duration) bool {
 	rate := f.Downlink.Rate()
-	return rate > 0 && float64(slot.Bytes(slot.Upto(1)&^slot.Have)) > rate*left.Seconds() && !soleSource(f.Parents, f.round.Now)
+	return rate > 0 && float64(slot.Bytes(slot.Upto(1)&^slot.Have)) > surePart*rate*left.Seconds() && !soleSource(f.Parents, f.round.Now)
 }
 
 // reserve charges the download for a piece that is being asked for, and returns the charge. Manifests are too small to count.
