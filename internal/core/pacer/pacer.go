@@ -24,8 +24,9 @@ const (
 	// Under a stated limit the link is seldom what holds the queue, so the model allows statedQueue.
 	standingQueue = 15 * time.Millisecond
 	statedQueue   = 25 * time.Millisecond
-	// burst is how much idle time a link is taken to make up for afterwards.
-	burst = 25 * time.Millisecond
+	// burst is how much idle time a link is taken to make up for afterwards, and statedBurst is that for a limit.
+	burst       = 25 * time.Millisecond
+	statedBurst = 30 * time.Millisecond
 	// An epoch is one round of correction: at least this long, with epochReceipts. An uplink
 	// that is slow or badly overfull gets few, and makes do with one after longEpoch.
 	epoch         = 300 * time.Millisecond
@@ -35,8 +36,6 @@ const (
 	// rateGain. A greater one is believed.
 	noise    = 60 * time.Millisecond
 	rateGain = 0.5
-	// The queue is taken for empty if it is emptyBy shorter than the model's.
-	emptyBy = standingQueue * 7 / 10
 	// An empty queue says only that the link is faster. If it had been kept busy for
 	// provingRun, the rate grows by a step, which doubles each time up to largestStep.
 	provingRun  = 100 * time.Millisecond
@@ -88,9 +87,10 @@ const (
 
 // Pacer is the model of one uplink. Rates are in bytes a second.
 type Pacer struct {
-	rate, step   float64
-	limit, floor float64 // 0 if there is none
-	measured     bool
+	rate, step      float64
+	limit, floor    float64 // 0 if there is none
+	measured        bool
+	standing, burst time.Duration
 
 	free    mesh.Time // when all that was sent will have left
 	allowed mesh.Time // the same, at the limit
@@ -125,12 +125,17 @@ func (d *departure) surprise() time.Duration { return d.left - max(d.expected, d
 
 // New returns a pacer that keeps within limit, if that is not 0.
 func New(now mesh.Time, limit float64) *Pacer {
-	return &Pacer{limit: limit, rate: cmp.Or(limit, firstGuess), step: largestStep, free: now, allowed: now, began: now, heard: now}
+	p := &Pacer{rate: cmp.Or(limit, firstGuess), free: now, allowed: now, began: now, heard: now}
+	p.SetLimit(limit)
+	return p
 }
 
 // SetLimit changes the most that the uplink may use.
 func (p *Pacer) SetLimit(limit float64) {
-	p.limit, p.step = limit, largestStep
+	p.limit, p.step, p.standing, p.burst = limit, largestStep, standingQueue, burst
+	if limit > 0 {
+		p.standing, p.burst = statedQueue, statedBurst
+	}
 	p.setRate(p.rate)
 }
 
@@ -165,14 +170,7 @@ func (p *Pacer) Time(bytes int64) time.Duration {
 
 // Next returns when there will be room for another slice.
 func (p *Pacer) Next() mesh.Time {
-	return max(p.free-p.standing(), p.allowed-limitLead, p.heldUntil())
-}
-
-func (p *Pacer) standing() time.Duration {
-	if p.limit > 0 {
-		return statedQueue
-	}
-	return standingQueue
+	return max(p.free-p.standing, p.allowed-limitLead, p.heldUntil())
 }
 
 // Thin reports whether the link's buffer is likely to hold only a few packets.
@@ -196,12 +194,12 @@ func (p *Pacer) heldUntil() mesh.Time {
 
 // Spend accounts for bytes that leave by the uplink.
 func (p *Pacer) Spend(now mesh.Time, bytes int64) {
-	if p.free < now-burst && p.allowed < now-burst {
+	if p.free < now-p.burst && p.allowed < now-p.burst {
 		p.idleAt = p.sent
 	}
-	p.free, p.sent = max(p.free, now-burst)+p.Time(bytes), p.sent+bytes
+	p.free, p.sent = max(p.free, now-p.burst)+p.Time(bytes), p.sent+bytes
 	if p.limit > 0 {
-		p.allowed = max(p.allowed, now-burst) + time.Duration(float64(bytes)/p.limit*float64(time.Second))
+		p.allowed = max(p.allowed, now-p.burst) + time.Duration(float64(bytes)/p.limit*float64(time.Second))
 	}
 }
 
@@ -264,7 +262,7 @@ func (p *Pacer) correct(now mesh.Time) {
 	// A short burst leaves as soon from a fast link as from a slower one. So if there is no sign
 	// of a queue, only the slices that ended a long one have anything to say of the rate.
 	telling := true
-	if p.brief(place) && p.at(place).surprise() < emptyBy && p.limit == 0 {
+	if p.brief(place) && p.at(place).surprise() < p.emptyBy() && p.limit == 0 {
 		places = slices.DeleteFunc(places, p.brief)
 		if telling = len(places) > 0; telling {
 			place = places[len(places)/3]
@@ -285,10 +283,10 @@ func (p *Pacer) correct(now mesh.Time) {
 	case surprise > noise:
 		p.lower(now, max(p.rate*max(factor(surprise-time.Duration((1-rateGain)*float64(noise))), deepestCut), drain))
 	case drain > 0, !telling:
-	case surprise >= -emptyBy && queued > p.standing()/2 || surprise > 0:
+	case surprise >= -p.emptyBy() && queued > p.standing/2 || surprise > 0:
 		p.setRate(p.rate * factor(time.Duration(rateGain*float64(surprise))))
 		p.step, p.measured = leastStep, true
-	case !p.brief(place) && surprise < -emptyBy || p.limit > 0:
+	case !p.brief(place) && surprise < -p.emptyBy() || p.limit > 0:
 		rate := p.rate * (1 + p.step) * factor(time.Duration(rateGain*float64(surprise)))
 		if p.Thin() && p.limit == 0 && now-p.choked > chokeMemory {
 			rate = min(rate, p.rate*(1+thinStep))
@@ -297,10 +295,13 @@ func (p *Pacer) correct(now mesh.Time) {
 		p.step, p.measured = min(2*p.step, largestStep), p.measured || p.rate > provenRate
 	}
 	// The slice alone shows a rate that the link can reach.
-	p.setRate(max(p.rate, min(float64(d.size)/(d.left-d.at+burst+noise).Seconds(), p.rate*(1+largestStep))))
+	p.setRate(max(p.rate, min(float64(d.size)/(d.left-d.at+p.burst+noise).Seconds(), p.rate*(1+largestStep))))
 	p.mark = *d
 	p.replay(now, place)
 }
+
+// emptyBy returns how much shorter than the model's the queue must be to be taken for empty.
+func (p *Pacer) emptyBy() time.Duration { return p.standing * 7 / 10 }
 
 // brief reports whether the link had been busy for less than provingRun when a slice left.
 func (p *Pacer) brief(place uint8) bool { return p.Time(int64(p.at(place).run)) < provingRun }
@@ -334,7 +335,7 @@ func (p *Pacer) replay(now mesh.Time, place uint8) {
 	free := last.left
 	for place++; int(place)%len(p.timed) != int(p.next)%len(p.timed); place++ {
 		d := p.at(place)
-		free = max(free+p.Time(d.total-last.total), d.at-burst+p.Time(int64(d.size)))
+		free = max(free+p.Time(d.total-last.total), d.at-p.burst+p.Time(int64(d.size)))
 		d.expected, last = free, d
 	}
 	if p.free = free + p.Time(p.sent-last.total); p.floor > 0 {
