@@ -14,10 +14,12 @@ It is still kinder to the old rules on links of 2 to 4 Mbps behind 200 ms: 39 dr
 
 ## The design
 
-- The window is the delivered rate, times the time that a request takes apart from delays on the way down, times a gain. Each block's stamp gives that time, so a wait at a parent enlarges the window and the viewer's own queue does not.
-- The link is full when every frame for 250 ms has queued. The gain then falls to 1, and what came through is a sample of the rate. Requests are also spread out at that rate.
+- The window is a rate, times the time that a request takes. Each block's stamp shows how much of that time was a delay on the way down. The delay counts only while few frames queue, so repairs and distance enlarge the window and the viewer's own queue does not.
+- The link is full when every frame for 250 ms has queued, or when many queue and blocks are waiting for repairs. What came through is a sample of the rate. Requests are also spread out at that rate.
 - Delays count from the least of the last 3 s, so a longer path soon stops counting.
-- A better link is found from bursts that would have queued at the old rate, and not by trying a layer.
+- A better link is found from bursts that would have queued at the old rate, and by asking faster once the limit has not been met for a while. It is not found by trying a layer.
+
+The next two sections are about the first version, which had a gain. [The second](#the-second-version) follows them.
 
 ## Results
 
@@ -68,8 +70,42 @@ Simulated, with 16 to 30 such viewers among 40 to 60, on the one seed that was t
 Half a second of late frames from a sole source now cuts the layers. Cutting the rate too made a dip of 4 s cost three segments or more, on up to six seeds of twelve. Asking only for the base, or holding back requests, did not help.
 Some viewer then still skipped on a third of the seeds, where none did on eight before the window: the origin went on sending over its line. With "Send the origin its receipts promptly" too, the test's three seeds pass.
 
+## The second version
+
+**Problem.** At 10,000 viewers, `rtc-cup-final`'s `worst_1pct` was 0.75. A trace of one viewer's frames showed two causes.
+
+- Viewers with 10 to 40 Mbps believed in 0.8 to 3. A new parent inherited the median delay of the others, and that median included what they had inherited. So queues of 25 to 90 ms at busy parents added up to a queue that was not there.
+  Now a new parent inherits only the lower quartile, once, as a part of its shortest delay. That one figure also replaces the separate lag, way down and distance.
+- A link needed 5% of headroom to take a layer. By arithmetic that alone kept about 1% of the audience a layer down. It is now 1%.
+
+Simulated, 12 such viewers among 30, four seeds that were not tuned on. Other changes to the core came between the columns. Figures are the base missed, unless the row says otherwise.
+
+| download | before | after |
+| --- | --- | --- |
+| 1.4 times the base, 300 ms away | 12% | **8%** |
+| 1.4 times the base, behind 60 ms of buffer | 97% | **60%** |
+| 1.4 times the base, behind 1.5 s of buffer | 0 | **0.7%** |
+| 1.75 to 3.25 times the base, behind 60 ms | 3.3% | 0.1% |
+| 1.25 times the base | 1.6% | 0.5% |
+| 1.5 to 1.75 times a base of 150 kbit/s, in segments of 250 ms | 7.4% | **2.5%** |
+| 1.4 to 2.6 times a base of 220, behind 100 ms | 9.2% | **1.5%** |
+| wide, 150 to 300 ms away, losing 15% | 3.3% | 0 |
+| 1.85 to 2 Mbps: played, of the cap | 0.90 | 0.96 |
+| wide, in a rush of 300 to `rtc-cup-final`: time under a false limit, one seed | 5.0% | 2.2% |
+| wide, in a rush of 400 to `rtc-tight`: time taken for narrow, three seeds | 10.7% | 2.5% |
+
+With 1,000 viewers and a short ramp, `worst_1pct` rose from 0.35 to 0.90 with the first two mends, before the window itself changed.
+
+| tried | what happened |
+| --- | --- |
+| The least of the parents' delays, not the quartile | One parent with a wrong shortest delay spoilt every later one's. A viewer 2 s away then took its uplink for choked. |
+| No gain ("Size the download's window without a gain") | Better in a calm mesh, but in a busy one narrow links missed three times as much, so the next commit took it out. **The diagnosis was wrong.** Those viewers were not short of window. They spent their link on the oldest base, just missed it, and did the same with the next. Counting on 0.55 of the link to finish a base cut the misses at a delay of 4 s from 1.1% to 0.01%, and the design came back. |
+| Counting the delay in the window even while frames queue | Far and thin links missed 9%, not 1 to 2%. |
+| Ignoring a full spell that carried less than the base | It halved the false limits of a tight rush, but a thin base missed 34%, not 9%. Ignoring late frames from slow uplinks does better, and was kept. |
+| Second copies on a narrow link too | With a delay of 4 s, some viewer fell under 99% in 6 runs of 12, against 1. So a link of under twice the base still asks for none. |
+| Leaving a way down of over a second out of receipts | Deleted. The pacer goes by its quickest third, and the tests with a way down of 2 s pass without it. |
+
 ## What is left
 
-The rows in bold are open, and none has been shown to be a limit. They pull against each other: a short buffer's queue is no longer than a busy parent's, and its losses look like a lossy path's.
-Three conditions remain beside the window. A narrow link keeps few neighbours and asks for no second copies. A cramped one asks for the base first. A way down of over a second is left out of receipts.
-Of [test-7](test-7.md)'s honest misses, the jittery path is to the tracker, and belongs to the clock. The change of rate is the upload's. The window touches neither, nor [base-7](base-7.md) or [time-6](time-6.md).
+The rows in bold are open, and none has been shown to be a limit. Behind 60 ms, the buffer of a 0.56 Mbps link is smaller than one slice, so a child would have to ask its parents for shorter slices.
+A mesh in which every download is narrow still loses much of its base (explorer seeds 31000072 and 31000285). The second version has not been run on real links.

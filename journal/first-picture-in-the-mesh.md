@@ -28,3 +28,20 @@ At most one viewer then fell under 99%, on five seeds, and a first picture takes
 
 **Not kept.** Three requests at first, not two, gained 0.08 s at most, and would let a greedy child take half as much again from each new parent. Dialling nine parents at once, not six, gained nothing.
 Contacts that all lean to fast viewers made the first connection 90 ms slower.
+
+## From 1.6 s to 1.4
+
+A later trace showed that each round trip for blocks took 160 to 180 ms, where the path took 95, and that a base needed two or three of them.
+A newcomer's request passed the parent's queue, but still waited for the rest of a long block that was under way. These are medians of 60 newcomers among 500 viewers, one run each:
+
+| change | median |
+| --- | --- |
+| none | 1.62 s |
+| An urgent block interrupts another at its next slice | 1.51 s |
+| Four requests at first, not two, but no more than the parent sends in 60 ms; and its queue is ignored | 1.54 s |
+| both | 1.47 s |
+| both, with six requests at first | 1.47 s |
+| both, and [15 ms in each uplink](a-thin-top-layer.md), which every trip of the handshake waits behind; two seeds | 1.40 and 1.35 s |
+
+So more requests at first were kept after all. A child that opens too many has all its queued requests cancelled, and one that keeps within the limit could already double it in each round trip.
+A small `hostile` scored 0.834 against 0.838, with six. The shorter wait for a second copy is gone.
