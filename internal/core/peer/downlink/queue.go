@@ -58,7 +58,7 @@ func (q *queue) frame(now mesh.Time, bytes int, excess, explained time.Duration)
 	case excess < queued:
 		q.share, q.since, q.votes = q.share*(1-weight), 0, 0
 		return 0, false
-	case excess < queued+explained+repaired:
+	case excess < queued+explained+repaired, q.votes >= fullVotes: // a run of such frames is a long buffer
 		q.share += weight * (1 - q.share)
 	default:
 		q.share += weight * repairedWeight * (1 - q.share)
