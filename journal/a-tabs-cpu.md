@@ -24,11 +24,12 @@ So a fifth less means removing four fifths of all that is ours, unless packets c
 | --- | --- | --- | --- |
 | **the page's own timers, and fewer readings of the clock** | 268 | 287, without them | kept |
 | an earlier form of that | 292 | 309, for 4beecc4 | |
+| one entry into Go for all of a connection's waiting messages, with no delay ("Try entering Go once for each burst of messages") | 201; a lone tab, 110 | 196 and 106, without it | no gain |
 | messages and timers held for a beat of 48 ms | 226, at 3.4 Mbps | 278, at 4.0 Mbps, for 4beecc4 | 4% less for each byte |
 | a beat of 16 ms ("Try running the page's peer in bursts") | 280, alone | 241, some minutes earlier | as many context switches as before |
 
-A later build took 191 beside 4beecc4's 189, and 184 against 163 when they ran in turn. A lone tab that an origin feeds took 121 beside 123, and 135 beside 135,
-so a sender that batches does not help it either. There the page's thread is half of the cost, and entering Go once for each burst is the next thing to try.
+A later build took 191 beside 4beecc4's 189, and 184 against 163 when they ran in turn. A lone tab that an origin feeds took 121 beside 123, 135 beside 135 and 106 beside 115,
+so a sender that batches hardly helps it either. There the page's thread is half of the cost.
 
 We had guessed that a beat would do for a tab what it did for [a relay](native-stack.md). It probably fails because the page does not decide when packets leave. Chromium sends
 four and waits for an acknowledgement, and acknowledges every second packet at once. On a real link the uplink would space them out anyway.

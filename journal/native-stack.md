@@ -25,7 +25,7 @@ Twenty viewers at a cover of 8.5, behind shaped links with no delay, each with `
 | *for 240 s* | | | |
 | 4beecc4 | 122 | | 0.849 |
 | the commit before this work | 125 | | 0.848 |
-| **as chosen**, with both on one beat of 4 ms | **35** | 370 | **0.882** |
+| **as chosen**, with both on one beat of 4 ms | **35**, and later 30 | 370 | **0.882**, twice |
 | (the same without GSO) | (35) | | (0.878) |
 
 The core changed between those last builds too. The stack's own part shows in the slowest fifth of uplinks, of which blocks were 0.75 and are 0.82, since acknowledgements now ride with data.

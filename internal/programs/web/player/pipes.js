@@ -5,7 +5,7 @@ import { forbid } from "./policy.js";
 import { setTimeout } from "./timers.js";
 
 // Events, as wasm/stack.go numbers them. A message's is its lane.
-export const CONTROL = 0, BULK = 1, DESCRIBED = 2, OPENED = 3, CLOSED = 4, BURST = 5;
+export const CONTROL = 0, BULK = 1, DESCRIBED = 2, OPENED = 3, CLOSED = 4;
 
 // How long a closing connection waits for its last words to leave, in ms.
 const DRAIN = 500;
@@ -122,18 +122,6 @@ export class Socket extends Pipe {
   }
 }
 
-// Entering Go costs more than a message does. So those that a connection has waiting go in together, each after its lane and its length.
-const burst = new Uint8Array(1 << 17), burstView = new DataView(burst.buffer), BURST_HEADER = 5;
-let burstLength = 0;
-/** @type {Connection | null} */
-let bursting = null;
-
-function endBurst() {
-  const [from, length] = [bursting, burstLength];
-  [bursting, burstLength] = [null, 0];
-  from?.emit(BURST, burst, length);
-}
-
 export class Connection extends Pipe {
   /** @type {RTCPeerConnection | null} */
   pc = null;
@@ -155,29 +143,14 @@ export class Connection extends Pipe {
         Object.assign(pc.createDataChannel("", { negotiated: true, id }), {
           binaryType: "arraybuffer",
           onopen: () => this.open(),
-          onmessage: (/** @type {MessageEvent} */ e) => (this.open(), this.gather(id, e.data)),
+          onmessage: (/** @type {MessageEvent} */ e) => (this.open(), this.receive(id, e.data)),
           // Only the control lane ends the connection, so that its last words are heard.
-          onclose: () => id === CONTROL && (endBurst(), this.close()),
+          onclose: () => id === CONTROL && this.close(),
         }),
       );
       if (offer) await pc.setRemoteDescription({ type: "offer", sdp: offer });
       await pc.setLocalDescription();
     });
-  }
-
-  /**
-   * @param {number} lane
-   * @param {unknown} data
-   */
-  gather(lane, data) {
-    if (!(data instanceof ArrayBuffer) || BURST_HEADER + data.byteLength > burst.length) return;
-    if (!bursting) setTimeout(endBurst);
-    if (bursting !== this || burstLength + BURST_HEADER + data.byteLength > burst.length) endBurst();
-    bursting = this;
-    burstView.setUint8(burstLength, lane);
-    burstView.setUint32(burstLength + 1, data.byteLength);
-    burst.set(new Uint8Array(data), burstLength + BURST_HEADER);
-    burstLength += BURST_HEADER + data.byteLength;
   }
 
   // The lanes open together, though their events may come either side of a message.

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"encoding/binary"
 	"syscall/js"
 
 	"layermesh/internal/network/streamlink"
@@ -62,7 +61,6 @@ const (
 	described = iota + transport.Bulk + 1
 	opened
 	closed
-	burst // of messages, each after its lane (1) and its length (4)
 )
 
 // listener takes a pipe's events, of which closed is always the last.
@@ -78,15 +76,6 @@ func listener(ev transport.Events) (f js.Func) {
 		case closed:
 			f.Release()
 			ev.Closed()
-		case burst:
-			all := make([]byte, args[2].Int())
-			for js.CopyBytesToGo(all, args[1]); len(all) > 0; {
-				end := 5 + int(binary.BigEndian.Uint32(all[1:]))
-				if end-5 <= transport.MaxMessage {
-					ev.Message(transport.Lane(all[0]), all[5:end:end])
-				}
-				all = all[end:]
-			}
 		default:
 			if n := args[2].Int(); n <= transport.MaxMessage {
 				msg := make([]byte, n)
