@@ -15,7 +15,8 @@ import (
 
 const (
 	// Once a child has asked for a block of the base it counts on it, so that queues at worstBaseRank or better.
-	worstBaseRank = 1
+	// That is level with the first copy of an upper block. Any worse, and a full origin could refuse it until it was due.
+	worstBaseRank = 0.5
 	// The queue tells rankSteps apart in each one of rank. A step outweighs any number of copies sent.
 	rankSteps    = 16
 	stepPriority = copyPenalty*mostCopies + 1
