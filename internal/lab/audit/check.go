@@ -40,10 +40,17 @@ const (
 	trueHealth    = "23 a member says it is well only when it has a majority, and has caught up"
 	needsMajority = "24 nothing is acknowledged without a majority"
 	changes       = "25 servers can be changed in mid-match, and an unsafe change is refused"
+	exportsWhole  = "26 an export has each acknowledged segment's bytes, or names the hole truly"
+	ordersKept    = "27 a confirmed order is carried out once, and never lost"
+	onlyMatches   = "28 only a match's video goes out"
+	sameProgramme = "29 no member answers with an old programme"
+	sameSummary   = "30 every member gives the same summary, and a true one"
+	replays       = "31 older video is served as it was broadcast"
 )
 
 var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses, toldTruly, reasons, uploads,
-	firstCome, oneOrigin, outputs, relayHealth, noPrying, pageKeeps, hlsTrue, ticketsHold, trueFigures, noSignal, trueHealth, needsMajority, changes}
+	firstCome, oneOrigin, outputs, relayHealth, noPrying, pageKeeps, hlsTrue, ticketsHold, trueFigures, noSignal, trueHealth, needsMajority, changes,
+	exportsWhole, ordersKept, onlyMatches, sameProgramme, sameSummary, replays}
 
 // verdict is what a record shows.
 type verdict struct {
@@ -169,6 +176,7 @@ func check(p *plan, events []event) *verdict {
 	c.gather(events)
 	c.checkIngest(events)
 	c.checkGroup(events)
+	c.checkProgramme(events)
 	c.checkViewers()
 	c.checkPauses()
 	c.checkOutages()

@@ -41,6 +41,8 @@ func (c *checker) checkIngest(events []event) {
 		feedGone bool  // likewise
 		passed   bool  // likewise, a segment was too old
 		rivals   bool  // two encoders are running
+		resting  bool  // there may be no live match
+		woke     int64 // when one last started
 		swapped  int64 // when a member last lost its disk
 		able     int64 // since when the origin has had no reason to refuse
 	)
@@ -57,6 +59,10 @@ func (c *checker) checkIngest(events []event) {
 		switch e.Kind {
 		case standby:
 			rivals = true
+		case offAir:
+			resting = true
+		case onAir:
+			resting, woke = false, e.At
 		case replaced:
 			swapped = e.At
 		case unheard:
@@ -104,7 +110,7 @@ func (c *checker) checkIngest(events []event) {
 				old := e.Status == http.StatusGone && e.At-c.made[e.ID].At >= keptMs
 				passed = passed || old
 				expected := e.Status == 0 || e.Status == http.StatusTooManyRequests || e.Status >= 500 || old ||
-					e.Status == http.StatusGone && (feedGone || rivals || diskGone || byID[e.ID] != nil) ||
+					e.Status == http.StatusGone && (resting || c.made[e.ID].At < woke || feedGone || rivals || diskGone || byID[e.ID] != nil) ||
 					e.Status == http.StatusPreconditionFailed && diskGone
 				c.expect(answers, expected, e.At, "%s got %d: %s", e.ID, e.Status, e.Text)
 				continue

@@ -46,7 +46,8 @@ func (c *checker) checkViewers() {
 			early, earlyOffAir = early+1, offAir
 		}
 	}
-	c.expect(baseOnTime, 3*earlyOffAir < early && 3*offAir < len(c.acked), c.began, "%d segments were off air, so too little was owed", offAir)
+	// A season begins with a pause, so none of its segments is early.
+	c.expect(baseOnTime, (early == 0 || 3*earlyOffAir < early) && 3*offAir < len(c.acked), c.began, "%d segments were off air, so too little was owed", offAir)
 	c.notes = append(c.notes, fmt.Sprintf("%d segments, %d of them off air; %d viewers missed %d of the %d owed to them, and were rightly queued for %d",
 		len(c.acked), offAir, len(c.viewers), len(all.missed), all.owed, all.queued))
 }

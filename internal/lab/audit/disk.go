@@ -23,7 +23,7 @@ const (
 // makeDisk mounts the origin's disk: in memory, or on a block device if the plan needs images of it.
 func (w *world) makeDisk() {
 	if shell("mkdir %s", disk); w.plan.blockDevice {
-		shell("truncate -s 96M %[1]s; mkfs.ext4 -q %[1]s; mount -o loop %[1]s %[2]s", device, disk)
+		shell("%s; mount -o loop %s %s", w.plan.format(device), device, disk)
 	} else {
 		shell("mount -t tmpfs -o size=%dm none %s", 64*sum(w.plan.layers())/sum(evenLadder), disk)
 	}

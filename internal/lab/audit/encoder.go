@@ -51,6 +51,7 @@ type encoder struct {
 	all     []segment
 	history []segment      // acknowledged by the present disk
 	ids     map[int]string // by number
+	dues    map[int]int64  // likewise
 }
 
 type segment struct {
@@ -74,7 +75,7 @@ type feed struct {
 }
 
 func newEncoder(r *recorder, p *plan, host int) *encoder {
-	return &encoder{recorder: r, node: map[int]string{twinHost: twin}[host], admin: "http://" + address(host) + ":8081", ladder: p.layers(), ids: map[int]string{}}
+	return &encoder{recorder: r, node: map[int]string{twinHost: twin}[host], admin: "http://" + address(host) + ":8081", ladder: p.layers(), ids: map[int]string{}, dues: map[int]int64{}}
 }
 
 func (e *encoder) everything() []segment {
@@ -88,6 +89,13 @@ func (e *encoder) newest() int {
 	e.lock.Lock()
 	defer e.lock.Unlock()
 	return slices.Max(append(slices.Collect(maps.Keys(e.ids)), 0))
+}
+
+// dueTimes returns that of each number that has been acknowledged.
+func (e *encoder) dueTimes() map[int]int64 {
+	e.lock.Lock()
+	defer e.lock.Unlock()
+	return maps.Clone(e.dues)
 }
 
 // layer returns one layer of the segment that has a number, or nil.
@@ -278,7 +286,7 @@ func (e *encoder) hear(s segment, status int, body []byte) (receipt string) {
 		answer.Seq, answer.Due, answer.Text = ack.Seq, ack.DueMs, ""
 		e.lock.Lock()
 		fresh = e.ids[ack.Seq] != s.id
-		e.ids[ack.Seq] = s.id
+		e.ids[ack.Seq], e.dues[ack.Seq] = s.id, ack.DueMs
 		e.lock.Unlock()
 	}
 	e.note(answer)

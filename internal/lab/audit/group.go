@@ -52,7 +52,7 @@ func (w *world) setUp(m int, members []int) {
 	disk := memberDisk(m)
 	must(os.WriteFile(disk+".toml", fmt.Appendf(nil, "data = '%s/data'\nlisten = '%s:8080'\nadmin = '%[2]s:8081'\nmembers = [%s]\nmember = %q\nupload_mbps = %s\n",
 		disk, address(memberHost+m), strings.Join(listed, ","), memberAddress(m), mbps(w.plan.originKbps)), 0o600))
-	if makeMemberDisk(m); m > 0 {
+	if w.makeMemberDisk(m); m > 0 {
 		w.blank(m)
 		return
 	}
@@ -60,14 +60,14 @@ func (w *world) setUp(m int, members []int) {
 }
 
 // makeMemberDisk mounts a block device, with a data folder that has only the encoder's token.
-func makeMemberDisk(m int) {
-	shell(`mkdir %[1]s; truncate -s 96M %[1]s.img; mkfs.ext4 -q %[1]s.img; mount -o loop %[1]s.img %[1]s
-		mkdir %[1]s/data; echo %[2]s >%[1]s/data/ingest.token; sync -f %[1]s`, memberDisk(m), token)
+func (w *world) makeMemberDisk(m int) {
+	shell(`mkdir %[1]s; %[3]s; mount -o loop %[1]s.img %[1]s
+		mkdir %[1]s/data; echo %[2]s >%[1]s/data/ingest.token; sync -f %[1]s`, memberDisk(m), token, w.plan.format(memberDisk(m)+".img"))
 }
 
 // startFirst starts an origin that is alone, where member 0 will be.
 func (w *world) startFirst() {
-	makeMemberDisk(0)
+	w.makeMemberDisk(0)
 	must(os.WriteFile(memberDisk(0)+".toml", fmt.Appendf(nil, "data = '%s/data'\nlisten = '%s:8080'\nadmin = '%[2]s:8081'\nupload_mbps = %s\n",
 		memberDisk(0), address(memberHost), mbps(w.plan.originKbps)), 0o600))
 	w.note(event{Kind: started, Node: origin})

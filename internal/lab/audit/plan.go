@@ -16,7 +16,8 @@ type plan struct {
 	ladder      []int    // if not evenLadder
 	settings    []string // for the origin's environment
 	blockDevice bool
-	members     int // of its group, or 0 for one origin
+	roomy       bool // its block devices have room for an archive
+	members     int  // of its group, or 0 for one origin
 	write       func(*script)
 
 	oldEncoder   bool // a group's encoder follows release 0.2, and knows one member
@@ -31,7 +32,7 @@ type plan struct {
 }
 
 // plans has the longest first, so that the rest can run beside them.
-var plans = slices.Concat([]*plan{match, links, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, exodus, realEncoder, hostile, withholders, bothKilled, busy, players, page, twins, trackedTwins}, groupPlans)
+var plans = slices.Concat([]*plan{match, links, archives, orders, season, rough, loneArchive, roughPage, smallPackets, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, exodus, realEncoder, hostile, withholders, bothKilled, busy, players, page, twins, trackedTwins}, groupPlans)
 
 func planNamed(name string) *plan {
 	if i := slices.IndexFunc(plans, func(p *plan) bool { return p.name == name }); i >= 0 {
@@ -55,6 +56,14 @@ func (p *plan) layers() []int {
 		return evenLadder
 	}
 	return p.ladder
+}
+
+// format returns the command that makes a block device's image, which takes memory only as it fills.
+func (p *plan) format(image string) string {
+	if p.roomy {
+		return "truncate -s 2G " + image + "; mkfs.ext4 -q -N 8192 -J size=8 " + image
+	}
+	return "truncate -s 96M " + image + "; mkfs.ext4 -q " + image
 }
 
 func sum(numbers []int) (total int) {

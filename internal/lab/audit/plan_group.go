@@ -9,7 +9,7 @@ import (
 )
 
 var groupPlans = []*plan{leaders, staleMembers, overlaps, minorities, blackouts, five, twoEncoders, oldEncoder, groupPauses, groupEncoder, churn, replacements, alone,
-	badDisks, badLines, allLost, reboots, returners, growing}
+	badDisks, badLines, allLost, reboots, returners, growing, arrivals}
 
 // groupPlan makes a plan for a group. Unless it says noMajority, its faults excuse nothing.
 func groupPlan(name string, members int, write func(*script), tests ...string) *plan {

@@ -19,7 +19,7 @@ const probe = `import "./built/layermesh-player.js";
 const player = document.querySelector("layermesh-player");
 const say = (what, detail) => fetch("/say", {method: "POST", body: JSON.stringify({what, ...detail})});
 addEventListener("securitypolicyviolation", (e) => say("violation", {text: e.violatedDirective + " " + e.blockedURI}));
-addEventListener("layermesh:segment", ({detail}) => detail.layers && say("picture"));
+addEventListener("layermesh:segment", ({detail}) => say(detail.layers ? "picture" : "skip"));
 addEventListener("layermesh:stats", ({detail}) => say("stats", {served: detail.served, time: player.currentTime}));
 say("loaded");
 for (;;) player[await (await fetch("/next")).text()]();
@@ -37,23 +37,18 @@ type site struct {
 	time       float64
 }
 
+func newSite() *site { return &site{orders: make(chan string, 2), said: map[string]int{}} }
+
 // page has Chromium load the player, be told to play, never answer the question about sharing, and remove the player.
 var page = &plan{name: "page", cores: 2, originKbps: 8000, tests: append(slices.Clip(usual), pageKeeps), write: func(s *script) {
 	const host = 3
-	web := &site{orders: make(chan string, 2), said: map[string]int{}}
+	web := newSite()
 	look := func(second float64, f func()) {
 		s.at(second, web.mu.Lock, f, web.mu.Unlock)
 	}
 	s.begin(3, s.startEncoder)
 	s.at(5, func() {
-		shell("%s player /run/site >/dev/null", s.program)
-		at := network(host) + ".1:8000" // on the router, which counts only what it passes on
-		l, err := net.Listen("tcp", at)
-		must(err)
-		go http.Serve(l, web.handler(s.link))
-		s.startOther(host, "chromium", 0, ignore, "chromium", "--headless", "--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage",
-			"--disable-background-networking", "--no-first-run", "--disable-features=WebRtcHideLocalIpsWithMdns", "--user-data-dir=/run/profile",
-			"--autoplay-policy=no-user-gesture-required", "--remote-debugging-port=0", "http://"+at)
+		s.open(web, host)
 		shell("nft add rule ip audit router ip saddr %s ip daddr 10.9.0.0/16 counter", address(host))
 	})
 	packets := func() string {
@@ -80,6 +75,18 @@ var page = &plan{name: "page", cores: 2, originKbps: 8000, tests: append(slices.
 		s.observe(pageKeeps, packets() == before, "once removed, its count of packets went from %s to %s", before, packets())
 	}, s.stopOrigin)
 }}
+
+// open serves the site, and has Chromium load it on a host.
+func (s *script) open(web *site, host int) {
+	shell("%s player /run/site >/dev/null", s.program)
+	at := network(host) + ".1:8000" // on the router, which counts only what it passes on
+	l, err := net.Listen("tcp", at)
+	must(err)
+	go http.Serve(l, web.handler(s.link))
+	s.startOther(host, "chromium", 0, ignore, "chromium", "--headless", "--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage",
+		"--disable-background-networking", "--no-first-run", "--disable-features=WebRtcHideLocalIpsWithMdns", "--user-data-dir=/run/profile",
+		"--autoplay-policy=no-user-gesture-required", "--remote-debugging-port=0", "http://"+at)
+}
 
 func (s *site) handler(link string) http.Handler {
 	policy := "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; media-src blob:; connect-src 'self' ws://" + address(originHost) + ":8080"

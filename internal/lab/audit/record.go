@@ -40,6 +40,8 @@ type event struct {
 
 	Skipped int `json:"skipped,omitempty"` // the Layermesh-Skipped of the request that was answered
 
+	Matches []listedMatch `json:"matches,omitempty"`
+
 	Promise string `json:"promise,omitempty"`
 	Kept    bool   `json:"kept,omitempty"`
 
@@ -60,6 +62,11 @@ const (
 	noFeed   = "no feed"  // it stopped, until the next new feed
 	standby  = "standby"  // a second encoder began, and runs until the next new feed
 	observed = "observed" // the plan itself looked whether a Promise was Kept: Text
+
+	ordered = "ordered" // an order given Ms ago: its action as Text, its title as ID, Status, and Matches or a Reason
+	read    = "read"    // a member's programme, asked for Ms ago: Status, Matches
+	offAir  = "off air" // from now on, there may be no live match
+	onAir   = "on air"  // there is one
 
 	started = "started" // Kbps of upload
 	killed  = "killed"

@@ -130,10 +130,10 @@ func (w *world) build() {
 			add rule ip audit router ip saddr != @office ip daddr @office ip protocol udp drop
 			add rule ip audit router ip saddr @strict ip daddr @strict drop'
 		%[1]s keygen %[2]s >/dev/null`, w.program, keyFile, memberPort)
-	for host := range routerHost {
+	for host := range routerHost { // with no GSO on the wire, so that the router counts each packet's headers
 		shell(`ip netns add h%[1]d; ip link add h%[1]d type veth peer eth0 netns h%[1]d
 			ip addr add %[2]s.1/24 dev h%[1]d; ip link set h%[1]d up
-			printf '%%s\n' 'link set lo up' 'link set eth0 up' 'addr add %[2]s.2/24 dev eth0' \
+			printf '%%s\n' 'link set lo up' 'link set eth0 up gso_max_segs 1' 'addr add %[2]s.2/24 dev eth0' \
 				'route add default via %[2]s.1' | ip -n h%[1]d -batch -`, host, network(host))
 	}
 	w.makeDisk()
