@@ -113,6 +113,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [go-owns-the-bytes](go-owns-the-bytes.md) | The encoder takes the feed apart itself, and ffmpeg only decodes. |
 | [passthrough](passthrough.md) | An existing ladder is cut at key frames and matched by timestamps, with no encoding. |
 | [hls-from-manifests](hls-from-manifests.md) | The origin signs each segment's run, and a relay's HLS follows from that alone. |
+| [hls-players](hls-players.md) | A relay holds an early reload by Chromium's own player. hls.js needs a setting to return to a variant that has failed. |
 | [one-sentence](one-sentence.md) | One package chooses what a viewer is told, and names a cause only on evidence. |
 | [green-means-watching](green-means-watching.md) | The dashboard, the metrics and the log give one verdict. Relays report under their own keys. |
 | [certificates](certificates.md) | One ECDSA certificate by ACME, ordered in the background and proved through the gate. |

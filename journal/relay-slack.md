@@ -90,7 +90,7 @@ A wrong guess: a viewer whom the cap shuts out cannot read the news, and so woul
 
 ## Two faults of HLS players
 
-Both are open (relay-105), and make `make test-relay` fail in some runs.
+*Superseded by [hls-players](hls-players.md), which has the causes.* Both made `make test-relay` fail in some runs.
 
 Chromium's own player stopped at its start, with `DEMUXER_ERROR_COULD_NOT_PARSE`, in 2 of 7 runs of one test. The first guess was that the relay had no playlist yet, but it failed again after waiting for one.
 Loading the address afresh every 770 ms showed the fault at the 14th try. The relay had answered every request, with no redirection. The player had changed variant after one segment, passed over the next, and taken the newest.

@@ -70,7 +70,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) servePlaylist(w http.ResponseWriter, r *http.Request, name string) {
 	list, doubt, exists := s.playlist(name)
-	for until := time.Now().Add(longestHold); list == nil && exists && resortOf(r) == evenStale && time.Now().Before(until) && r.Context().Err() == nil; {
+	early := func() bool {
+		return list == nil && exists && resortOf(r) == evenStale || list != nil && s.holds(r, list)
+	}
+	for until := time.Now().Add(longestHold); early() && time.Now().Before(until) && r.Context().Err() == nil; {
 		time.Sleep(holdStep)
 		list, doubt, exists = s.playlist(name)
 	}
@@ -150,10 +153,13 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func proxied(r *http.Request) bool {
+	return r.Header.Get("X-Forwarded-For")+r.Header.Get("Forwarded")+r.Header.Get("Via") != ""
+}
+
 func resortOf(r *http.Request) resort {
-	proxied := r.Header.Get("X-Forwarded-For")+r.Header.Get("Forwarded")+r.Header.Get("Via") != ""
 	switch header, query := r.Header.Get(lastHeader), r.URL.Query().Get(lastQuery); {
-	case !proxied, header == "2", query == "2":
+	case !proxied(r), header == "2", query == "2":
 		return evenStale
 	case header != "", query != "":
 		return makeDo
