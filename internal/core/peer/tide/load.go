@@ -14,6 +14,8 @@ const (
 	fullUse     = 1.01
 	comfortable = 0.53
 	hopSeconds  = 0.6
+	// No more than mostHops of the delay is allowed for that, or the last blocks would have no time left for a second try.
+	mostHops = 0.2
 	// Each part of the delay by which they are older takes lateCost off that. Younger blocks add as
 	// much, up to mostEarly, since a mesh with no backlog leaves its slow uplinks idle.
 	lateCost  = 0.3
@@ -30,7 +32,7 @@ const (
 
 // use returns the part of the supply to aim for, given how old the blocks are that are being asked for.
 func use(lateness float64, f stream.Format) float64 {
-	over := lateness - comfortable - (1-comfortable)*min(hopSeconds/f.Delay.Seconds(), 1)
+	over := lateness - comfortable - (1-comfortable)*min(hopSeconds/f.Delay.Seconds(), mostHops)
 	return fullUse + min(-lateCost*over, mostEarly) - alarmCost*max(over, 0)*over
 }
 
