@@ -32,6 +32,10 @@ moved the fifth layer's median from 1.69 to 1.22 s, and the worst 10 s from 0.74
 
 With all of it, and other changes to the tide, 5,000 viewers and a 32 Mbps origin scored 0.813, 0.809 in the worst 10 s, and 0.5 switches a minute. That is one run of 80 s.
 
+At 2 s the same code scored 0.795, but with 2.6 to 5.1 switches a minute. Allowing a fifth of the delay for hops, not three tenths, gave 1.3 to 1.4 for at most 0.005 of efficiency.
+
+The origin keeps 25 ms, as does any uplink with a stated limit. With the shorter queue, an audience that it fed alone missed the base after an outage in 19 runs of 24, against 11.
+
 ## At a delay of 8 s
 
 A second such design used 400 viewers of `rtc-cup-final`, with noise of about 0.004. The shorter queue gained 0.007 of efficiency, and choosing for each slice 0.005.

@@ -82,17 +82,17 @@ Simulated, 12 such viewers among 30, four seeds that were not tuned on. Other ch
 
 | download | before | after |
 | --- | --- | --- |
-| 1.4 times the base, 300 ms away | 12% | **8%** |
-| 1.4 times the base, behind 60 ms of buffer | 97% | **60%** |
-| 1.4 times the base, behind 1.5 s of buffer | 0 | **0.7%** |
-| 1.75 to 3.25 times the base, behind 60 ms | 3.3% | 0.1% |
-| 1.25 times the base | 1.6% | 0.5% |
-| 1.5 to 1.75 times a base of 150 kbit/s, in segments of 250 ms | 7.4% | **2.5%** |
-| 1.4 to 2.6 times a base of 220, behind 100 ms | 9.2% | **1.5%** |
-| wide, 150 to 300 ms away, losing 15% | 3.3% | 0 |
-| 1.85 to 2 Mbps: played, of the cap | 0.90 | 0.96 |
-| wide, in a rush of 300 to `rtc-cup-final`: time under a false limit, one seed | 5.0% | 2.2% |
-| wide, in a rush of 400 to `rtc-tight`: time taken for narrow, three seeds | 10.7% | 2.5% |
+| 1.4 times the base, 300 ms away | 12% | **6%** |
+| 1.4 times the base, behind 60 ms of buffer | 97% | **49%** |
+| 1.4 times the base, behind 1.5 s of buffer | 0 | 0 |
+| 1.75 to 3.25 times the base, behind 60 ms | 3.3% | 0 |
+| 1.25 times the base | 1.6% | 0.6% |
+| 1.5 to 1.75 times a base of 150 kbit/s, in segments of 250 ms | 7.4% | **5.8%** |
+| 1.4 to 2.6 times a base of 220, behind 100 ms | 9.2% | 0.8% |
+| wide, 150 to 300 ms away, losing 15% | 3.3% | **0.5%** |
+| 1.85 to 2 Mbps: played, of the cap | 0.90 | 0.97 |
+| wide, in a rush of 300 to `rtc-cup-final`: time under a false limit, one seed | 5.0% | 1.8% |
+| wide, in a rush of 400 to `rtc-tight`: time taken for narrow, three seeds | 10.7% | 2.7% |
 
 With 1,000 viewers and a short ramp, `worst_1pct` rose from 0.35 to 0.90 with the first two mends, before the window itself changed.
 
@@ -102,6 +102,7 @@ With 1,000 viewers and a short ramp, `worst_1pct` rose from 0.35 to 0.90 with th
 | No gain ("Size the download's window without a gain") | Better in a calm mesh, but in a busy one narrow links missed three times as much, so the next commit took it out. **The diagnosis was wrong.** Those viewers were not short of window. They spent their link on the oldest base, just missed it, and did the same with the next. Counting on 0.55 of the link to finish a base cut the misses at a delay of 4 s from 1.1% to 0.01%, and the design came back. |
 | Counting the delay in the window even while frames queue | Far and thin links missed 9%, not 1 to 2%. |
 | Ignoring a full spell that carried less than the base | It halved the false limits of a tight rush, but a thin base missed 34%, not 9%. Ignoring late frames from slow uplinks does better, and was kept. |
+| Taking every very late frame for a repair | Behind 1.5 s of buffer the link then seemed clear, so its queue was added to the window. Somebody fell under 99% in 6 runs of 10, and in none once a run of such frames counted as a queue. |
 | Second copies on a narrow link too | With a delay of 4 s, some viewer fell under 99% in 6 runs of 12, against 1. So a link of under twice the base still asks for none. |
 | Leaving a way down of over a second out of receipts | Deleted. The pacer goes by its quickest third, and the tests with a way down of 2 s pass without it. |
 

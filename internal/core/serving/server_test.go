@@ -212,3 +212,26 @@ func TestTheCacheKeepsOnlyTheLatestSegments(t *testing.T) {
 		t.Errorf("the cache holds %v", held)
 	}
 }
+
+func TestOnlyAFarMoreUrgentBlockInterruptsAnother(t *testing.T) {
+	for priority, first := range map[uint8]mesh.Addr{110: script.Ann, 200: script.Bob} {
+		s := newFixture(t, 30_000, script.Ann, script.Bob)
+		s.busy(100 * time.Millisecond)
+		s.askHonestly(script.Ann, script.Ask(s.seq, 100, 1))
+		for len(script.Heard[*wire.Piece](s.Scene, script.Ann)) == 0 {
+			s.Run(time.Millisecond)
+		}
+		s.Wipe()
+		s.askHonestly(script.Bob, script.Ask(s.seq, priority, 2))
+		s.Run(time.Second)
+		var to []mesh.Addr
+		for _, f := range s.Sent {
+			if wire.Bulk(f.Frame) {
+				to = append(to, f.To)
+			}
+		}
+		if to = slices.Compact(to); len(to) != 2 || to[0] != first {
+			t.Errorf("with a priority of %d against 100, slices went to %v", priority, to)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/downlink"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
@@ -62,6 +63,20 @@ func TestADelayOnTheViewersOwnWayDownIsNotReportedAtOnce(t *testing.T) {
 		v.giveLate(ann, v.seg, 1, 600*ms)
 		if v.round(); v.Told(ann, wire.KindRequest) != told {
 			t.Errorf("behind %v, it sent %d messages", lag, len(v.Sent))
+		}
+	}
+}
+
+func TestANarrowDownloadPassesOverABaseThatWouldTakeAllOfIt(t *testing.T) {
+	for age, asks := range map[float64]bool{0.75: true, 0.9: false} {
+		v := newViewer(t)
+		v.add(ann, plenty, 1)
+		v.add(bob, plenty, 1)
+		v.Downlink = downlink.New(v.Now, 1.5*v.Window.Format().Rate(1))
+		v.Downlink.Open(v.Window.Format())
+		v.offer(ann, base)
+		if v.ageTo(age); (v.round()[ann] != 0) != asks {
+			t.Errorf("at an age of %v, asking should be %t", age, asks)
 		}
 	}
 }

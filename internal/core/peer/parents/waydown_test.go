@@ -62,3 +62,24 @@ func TestOnlyADelayThatTheRoundTripDoesNotShowIsTakenForLostTime(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyParentsThatComeAndGoDoNotAddUpToAQueue(t *testing.T) {
+	table, at, dice := parents.New(), script.Start, script.Rand(1, 2)
+	advertise := func(i int, late time.Duration) {
+		table.At(i).Advertised(at, &wire.Advert{Sent: wire.StampAt(at - late)})
+	}
+	for n := range 200 {
+		if n >= 16 {
+			table.Remove(n % 16)
+		}
+		i := table.Add(at, script.Crowd+mesh.Addr(n), 0)
+		at += time.Duration(50+10*n) * ms // each is further away, which a queue would look like too
+		advertise(i, 20*ms)
+		for k := range table.All() {
+			advertise(k, time.Duration(dice.IntN(50))*ms)
+		}
+	}
+	if table.Queue() > 50*ms {
+		t.Errorf("it takes queues of under 50 ms at its parents for one of %v of its own", table.Queue())
+	}
+}
