@@ -23,6 +23,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [viewer-parts](viewer-parts.md) | The viewer is a coordinator over parts that own their state. |
 | [pull-versus-push](pull-versus-push.md) | Viewers request each block. Standing requests carry manifests, and the first hops at a short delay. |
 | [acting-on-news](acting-on-news.md) | A viewer asks when news arrives, and finds its uplink's rate from bursts. |
+| [a-thin-top-layer](a-thin-top-layer.md) | Fast viewers feed each other on standing requests, urgent blocks interrupt others, and uplinks keep a shorter queue. |
 | [block-size](block-size.md) | Blocks are short in the base and long at the top, under one signed manifest. |
 | [mesh-degree](mesh-degree.md) | Children are in proportion to upload, and parents about equal for all. |
 | [request-priority](request-priority.md) | Rare blocks go first while young, and common ones when old. The base no longer waits: see [base-4](base-4.md). |
