@@ -118,3 +118,19 @@ func TestOffersThatHaveHadNoTimeToBeTakenAreNotThoughtDeclined(t *testing.T) {
 		t.Errorf("in 0.4 s it offered what would take %.1f s to send", seconds)
 	}
 }
+
+func TestTheFewWhoWantUpperLayersAreSparedTheBase(t *testing.T) {
+	s := newFixture(t, 2)
+	s.subscribe(script.Crowd, 6, 3)
+	s.subscribe(script.Crowd+6, 24, 1)
+	few := []mesh.Addr{script.Crowd, script.Crowd + 1, script.Crowd + 2, script.Crowd + 3, script.Crowd + 4, script.Crowd + 5}
+	for range 30 {
+		s.run(time.Second)
+		for i := range mesh.Addr(12) {
+			s.Say(script.Crowd+i, &wire.Request{Aim: []int{3, 1}[i/6], Upload: 100_000})
+		}
+	}
+	if part := s.firstOffers(few); part > 0.3 {
+		t.Errorf("half of the children were offered %.2f of it first", part)
+	}
+}
