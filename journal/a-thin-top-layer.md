@@ -20,7 +20,7 @@ The mean run had the fifth layer's median at 1,350 ms, and 2.3 switches a minute
 | No pause of the upper layers for a late base, which [time in hand](time-in-hand.md) already covers | -121 | +0.3 | yes |
 | Adverts at once from fast parents to fast children | -119 | -0.1 | no: ten more frames a viewer-second, and no gain beside the next |
 | More standing requests for fast viewers | -111 | +0.4 | yes, see below |
-| Standing requests for blocks up to 1.5 s old | -89 | +0.5 | no |
+| Standing requests for blocks up to 1.5 s old | -89 | +0.5 | yes, see below |
 | Lower layers from parents that lack the upper ones | +9 | -0.4 | yes: it had the best efficiency, +0.006 |
 | More open requests for fast viewers | +19 | +0.7 | no |
 | A round at most every 25 ms | +41 | +0.6 | no |
@@ -31,6 +31,9 @@ A standing request now counts once, and its priority is capped instead. With the
 moved the fifth layer's median from 1.69 to 1.22 s, and the worst 10 s from 0.746 to 0.767.
 
 With all of it, and other changes to the tide, 5,000 viewers and a 32 Mbps origin scored 0.813, 0.809 in the worst 10 s, and 0.5 switches a minute. That is one run of 80 s.
+
+A deeper mesh, of 2,400 viewers under a 10 Mbps origin, still had a late fifth layer. Standing requests were made only for blocks under a second old, so they stopped short of its edge.
+Without that limit, two seeds went from 4.6 and 2.1 switches a minute to 2.4 and 0.8, with efficiency at 0.80 either way. One run at a delay of 4 s went from 0.818 to 0.829.
 
 At 2 s the same code scored 0.795, but with 2.6 to 5.1 switches a minute. Allowing a fifth of the delay for hops, not three tenths, gave 1.3 to 1.4 for at most 0.005 of efficiency.
 

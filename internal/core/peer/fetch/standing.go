@@ -20,9 +20,7 @@ const (
 	// Standing requests may take up mostStanding of a parent's share, and as much again for each doubling by
 	// which the viewer's upload exceeds what it plays. The fast then feed each other without a round trip.
 	mostStanding = 0.9
-	// One is made of a parent that is the first of many to have a block, within earlyAge of the origin.
-	// Further out, who is first is mostly chance.
-	earlyAge = time.Second
+	// One is made of a parent that is the first of many to have a block, before standingAge.
 	// It is taken back when lateShare of the parents have a block before that one, or any has at standingAge.
 	lateShare   = 0.3
 	standingAge = 0.5
@@ -93,7 +91,7 @@ func (st *stander) onManifest(f *Fetcher, i int, seq uint32) {
 func (st *stander) onBlock(f *Fetcher, now mesh.Time, r *request, slot *serving.Slot) {
 	q, s := f.Parents.At(r.parent), &f.subscriptions[r.parent]
 	early := f.Window.Holders(r.Seq, r.Piece).Len() == 1 && f.Parents.Len() > parents.Few &&
-		f.Clock.Age(now, slot.Manifest) < min(standingAge, float64(earlyAge)/float64(slot.Format.Delay))
+		f.Clock.Age(now, slot.Manifest) < standingAge
 	if r.standing || !early || !st.allowed.Has(r.Piece) || q.IsOrigin() || s.earned < serving.MaxOpen {
 		return
 	}
