@@ -81,7 +81,9 @@ func (s *script) roughen() (set func(second float64, p path)) {
 	shell(`ip link set rough up txqueuelen 10000
 		for device in all rough; do echo 0 >/proc/sys/net/ipv4/conf/$device/rp_filter; done
 		ip route add default dev rough table 7
-		ip rule add priority 1 iif rough lookup main; ip rule add priority 2 ipproto udp lookup 7
+		ip rule add priority 1 iif rough lookup main
+		ip rule add priority 2 iif rough unreachable # or a packet with no route would go round, and multiply
+		ip rule add priority 3 ipproto udp lookup 7
 		nft insert rule ip audit router iifname rough accept`) // it was counted on its way in
 	tunnel := os.NewFile(uintptr(fd), "rough")
 	var now atomic.Pointer[path]
