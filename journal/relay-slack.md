@@ -58,7 +58,16 @@ If no settled viewer is behind, it now binds only those who were there, and newc
 So the trial is for at most six. With two or four slow downloads, of 0.3 to 0.9 bases, a newcomer would have been queued at some time in 28 of 48 cases, and now in none. With twelve, it still would be, for up to 19 s.
 
 Those rushes showed an older fault. The queue's manifests take more of a small link as it grows, so less video drained, and the relay blamed its first viewers and put them out.
-It now blames only viewers whom the cut made no faster. They can still skip (relay-104), because the limit does not fall until they are behind again.
+It now blames only viewers whom the cut made no faster. They still skipped (relay-104), because the limit did not fall until they were a second behind again.
+A cut forgets what they have lost, and a trace showed them losing more for 11 s while manifests and refusals grew from 1.3 bases to 3.1. Now the limit follows what drains, each second, while most of those who were kept have yet to catch up.
+
+| 160 arrivals in 16 s at a link of 12 bases, simulated | seeds on which one of the first seven skipped |
+| --- | --- |
+| Waiting for a second cut | 39 of 40 |
+| Lowering the limit for a minute after a cut, whenever most viewers have any lag | 6 of 40 |
+| Lowering it only for viewers who have not caught up since the cut (kept) | 3 of 40 |
+
+In a rush of 30 at a relay that already had ten viewers, the segments played in ten runs came to 13,644, both before and after.
 
 ## After an outage
 

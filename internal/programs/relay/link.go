@@ -115,6 +115,7 @@ func (l *link) review(now mesh.Time, guests iter.Seq[*guest], drained int, f str
 	if l.reviews%round != 0 {
 		return
 	}
+	l.trim(guests, base, place)
 	easy, _ := poll(guests, (*guest).easy)
 	for g := range guests {
 		if g.easy() && g.active && g.lag == 0 {
@@ -139,12 +140,29 @@ func (l *link) review(now mesh.Time, guests iter.Seq[*guest], drained int, f str
 	}
 }
 
-// judge decides what is to blame for a viewer who is behind.
-func (l *link) judge(now mesh.Time, guests iter.Seq[*guest], f stream.Format, place float64) {
-	base, rate := f.Rate(1), 0.0
+// rate returns the bytes a second that have reached viewers in the last round.
+func (l *link) rate() (rate float64) {
 	for _, bytes := range l.drained {
 		rate += float64(bytes) / (round * reviewEvery).Seconds()
 	}
+	return rate
+}
+
+// trim lowers the limit if the link carries less video than it did at the cut, as when the queue's manifests take more of it.
+// Viewers who were kept then, and have yet to catch up, have too little in hand to wait until they are behind again.
+func (l *link) trim(guests iter.Seq[*guest], base, place float64) {
+	rate := l.rate()
+	if l.limit == 0 || l.trial || rate >= l.carried || rate < dipUse*l.carried {
+		return
+	}
+	if strained, _ := poll(guests, func(g *guest) bool { return g.tried && g.lag > 0 && !g.easy() }); strained > 0.5 {
+		l.limit = min(l.limit, place*max(math.Floor(cutUse*rate/base), 1))
+	}
+}
+
+// judge decides what is to blame for a viewer who is behind.
+func (l *link) judge(now mesh.Time, guests iter.Seq[*guest], f stream.Format, place float64) {
+	base, rate := f.Rate(1), l.rate()
 	share, losing := poll(guests, (*guest).losing)
 	tried, _ := poll(guests, func(g *guest) bool { return g.tried })
 	_, witnesses := poll(guests, func(*guest) bool { return true })

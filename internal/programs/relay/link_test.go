@@ -97,7 +97,7 @@ func TestAQueueThatGrowsOnASmallLinkDoesNotPutOutTheFirstViewer(t *testing.T) {
 }
 
 func TestAQueueThatGrowsOnASmallLinkCostsThoseWithPlacesNothing(t *testing.T) {
-	if known.Bug(t, "relay-104", `viewer \d played \[[\d ]*\b0\b`) {
+	if (known.Rate{Bug: "relay-104", Symptom: `viewer \d played \[[\d ]*\b0\b`, Failed: 3, Of: 40, Few: 2}).Holds(t) {
 		return
 	}
 	lostNothing(t, "at the end", rush()[:7])
