@@ -104,7 +104,7 @@ func TestKickOffThroughTrackersOutlivesOne(t *testing.T) {
 	if added < 0.05 {
 		t.Error("the new tracker was hardly used")
 	}
-	if own()[0]/seconds > 3 { // returns and the census, which are the same for any audience
+	if own()[0]/seconds > 4 { // a quarter of the returns and the census, each on a new socket, would be 3.3
 		t.Error("the crowd went to the origin")
 	}
 	if counted < 0.9*audience || counted > 1.1*audience {

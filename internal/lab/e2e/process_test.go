@@ -96,8 +96,14 @@ func freeAddress(t *testing.T) string {
 		t.Fatal(err)
 	}
 	defer l.Close()
+	if _, given := addresses.LoadOrStore(l.Addr().String(), true); given {
+		return freeAddress(t)
+	}
 	return l.Addr().String()
 }
+
+// addresses are those that it has returned, which the kernel may offer again until they are used.
+var addresses sync.Map
 
 // broadcast is an origin that sends noise, and the link to it.
 type broadcast struct {

@@ -19,7 +19,7 @@ const (
 	chunkHeaders = 77 + 20
 	fullChunk    = chunkPayload + chunkHeaders
 	// Every second packet is acknowledged at once, and an odd one after ackDelay. An
-	// acknowledgement always has a packet to itself: the native stack never bundles one.
+	// acknowledgement always has a packet to itself, though the native stack can bundle one.
 	ackBytes = 77 + 16
 	ackDelay = 200 * time.Millisecond
 	// A link's buffer holds so much of its rate, and no less than leastBuffer bytes.
