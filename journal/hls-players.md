@@ -25,6 +25,7 @@ The earlier entry said that the player passed over a segment. The same gap showe
 The last was kept. It applies only to requests with a `Range` header, which that player always sends and hls.js does not. The wait ends when the next segment is a quarter of a second overdue, so it does not recur in a pause.
 
 **Cost.** Such a start takes up to a segment longer. The player then has only one segment in hand and reloads every 2 s, so it stalls in its first seconds.
+Of five late starts watched for 26 s, four stalled once or twice in the first 5 s, for up to a second each time. Two stalled once more later, for under 0.2 s.
 
 **Not built, for caches.** A cache answers the reload from its own copy, and the relay never sees it. Playlists that are not cached for this player would need `Vary`, and a way to tell its viewers apart.
 The guide's nginx also takes a wait of 0.7 s for a frozen relay. Segments of several seconds would make the race rare, and put every television further behind.
