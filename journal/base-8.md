@@ -48,6 +48,6 @@ And a busy link saves up no burst of handshakes. On 24 fresh seeds, the base mis
 | five parents; more patience with a parent that loses requests | no gain |
 | a first guess of 96 kbit/s | 1%, so the rest is the first guess; but nobody can know to make it |
 
-**Tests.** `TestSimulatedUplinksWithRoomForOneSliceDoNotCollapse`, `TestAThinLinkIsSentLittleWhileNoReceiptsCome`, `TestAThinLinkIsProbedInSmallSteps`, `TestAThinUplinkThatIsBusySavesUpNoBurstOfHandshakes`,
+**Tests.** `TestSimulatedUplinksWithRoomForOneSliceDoNotCollapse`, `TestAThinLinkIsSentLittleWhileNoReceiptsCome`, `TestAThinLinkIsProbedInSmallSteps`,
 `TestSimulatedUplinksSlowerThanTheFirstGuessCostLittleBase`, `TestANewcomerIsBehindUntilItsOlderBasesAreWhole`, `TestALinkThatIsBusyWithHandshakesIsNotTakenToBeMuchFaster`.
 `TestSimulatedUplinksWithRoomForOneSliceCostNoBase` is expected to fail.

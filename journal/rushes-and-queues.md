@@ -27,6 +27,29 @@ With that mended, and the tide no longer counting what newcomers promise, 800 vi
 **Wrong guesses.** That standby alone would make going back harmless: a newcomer who fetches old blocks has no young ones to pass on. That age should count for less in a late mesh: a weight of 50 was worse than 100, and 150 was best.
 Seeds for every idle viewer gained nothing. A viewer that leaves the queue does not go back, since it then started just ahead of the gaps that it should have waited out.
 
+## A deep tight mesh
+
+At 10,000 viewers, `rtc-tighter` collapsed on a tree that had the changes above, and the deletions [below](#which-rules-earn-their-place): 11% of viewing time was queued, and the base took 5.9 s to reach half of the audience.
+No run of 1,500 had shown that. It was not bisected. Two more changes followed, after which the same seed held for 195 s, with nobody evicted or under 99%.
+
+| 1,500 viewers of `rtc-tight` on 3 Mbps; and 500 of `rtc-tighter` | base in hand, in the first | lost a picture, in the second |
+| --- | --- | --- |
+| as it was | 4.0 s | 4 |
+| rare blocks and fast viewers get a higher priority | 4.7 s | 25 |
+| **the same, as far as the viewer has time in hand** | 4.6 s | 2 |
+
+In a rush, every newcomer invites the early viewers, who shed only one parent in each review, and so gathered up to eighteen. They now shed half of a surplus at once.
+In the ramp of that small `rtc-tighter`, on three seeds, those who lost a picture fell from 20 to 6, and time queued from 0.11 to 0.04. Declining the invitations instead put 34 under 99% in the rush, against 1.
+
+**The margin is thin.** At 10,000, `rtc-tighter` keeps about 3.5 s in hand. Putting back either deleted guard against lateness added 0.1 to 0.3 s. A lower weight for age also trebled the skips in the ramp, and reporting less upload evicted one viewer.
+After every uplink was cut by 30% for 7 s, a mesh of 1,200 recovered as soon without them. So neither was put back; try them first if a larger one locks into being late.
+
+Letting those who are watching hold on to a cover 0.05 lower ended the evictions in the ramp. But in `fast-tenth-leave` over twice as many then lost a picture, so it was not kept.
+
+A second layer does not spread in a tight mesh, where a quarter take it and each has seven parents. Those who take it now keep six more. That gained 0.007 to 0.018 of efficiency with 150 viewers, and nothing with 700. Eleven more gained nothing.
+
+After an outage, the origin could refuse a child's last block of a base until it was due, behind blocks with seconds to spare. It now sends an old base first. `takers-outage` failed on 5 seeds of 12 before, and on none after.
+
 ## A crowd that brings nothing
 
 The cover takes 8 s to settle after such a crowd, and a trial on standby lasts 3 s. So most of the crowd took places, had a picture, and lost it.
@@ -40,7 +63,7 @@ The votes fall exponentially, so their slope says where they will settle.
 | **the same, only if it brings under 0.37 of a base** | 0.17, 1 | 0 | does not apply |
 
 A newcomer's own links read low, so they cannot decide alone. **The cost** is in meshes that stay overfull: more of the crowd get a turn, and so more lose a picture. In `queue-outage` that rose from 8 to 14 a run, while time queued fell from 0.51 to 0.44.
-Nobody who was there first lost more.
+Nobody who was there first lost more. A forecast queues a viewer only once the cover is tight, and several parents say so: otherwise some in a poor corner of a rich mesh were queued.
 
 A viewer in a tight mesh could skip again and again while it was told that it was playing. It is now told `queued` at any skip beyond one in a hundred. **That serves nobody better; it only tells the truth sooner.**
 It is why `fast-tenth-leave-less` now has nobody under 99%: about as many segments are skipped there as before.
@@ -95,4 +118,5 @@ Each of 25 switches was thrown at random in 658 runs of small audiences: 36 that
 | lost parents are sought; strangers are invited | 0.00; −0.05 | kept: [they show at 1,000 viewers](partition-recovery.md) |
 | a queued viewer saves up handshakes; a parent is retired gently | +0.01; +0.02 | kept: each was worth 0.004 of efficiency |
 
+`slow-uplinks` had 83 viewers under 99% on 12 seeds. With all of this, and a tide that no longer counts promises, it has 1 on 6.
 Halving the first guess of an uplink cut [base-8](base-8.md)'s misses at 120 kbit/s to a third. It also put 39 of 400 under 99% in the rush, and delayed a first picture in `rtc-cup-final` by 0.4 s, so it was not kept.
