@@ -133,6 +133,9 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	if g.readAt, g.readings = now, g.readings+1; !r.Measured {
 		r.Brings = min(r.Brings, 1)
 	}
+	if g.seated && r.Lonely && r.Backlog { // it has lost its parents in an outage, which says nothing of the mesh
+		r.Cover = max(r.Cover, g.cover)
+	}
 	weight := max(smoothing, 1/float64(g.readings))
 	g.brings = max(g.brings+weight*(r.Brings-g.brings), r.Brings) // a new estimate often dips for a moment
 	g.cover += weight * (r.Cover - g.cover)
