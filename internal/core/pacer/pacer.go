@@ -139,6 +139,15 @@ func (p *Pacer) SetLimit(limit float64) {
 	p.setRate(p.rate)
 }
 
+// WokenLate takes how late a timer was. A sender that is late finds less in the queue than it meant to keep,
+// and could then never tell that the link had emptied it. So it keeps twice its usual lateness more.
+func (p *Pacer) WokenLate(late time.Duration) {
+	if p.limit == 0 && late < noise {
+		p.standing += (min(standingQueue+2*late, 2*statedQueue) - p.standing) / 8
+		p.standing = min(p.standing, statedQueue)
+	}
+}
+
 // SetFloor sets a rate below which no child's word can bring the estimate.
 func (p *Pacer) SetFloor(floor float64) { p.floor = floor }
 
