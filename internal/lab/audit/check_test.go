@@ -103,6 +103,8 @@ func TestOneSegmentLostWithItsDiskIsCaught(t *testing.T) {
 }
 
 func TestAKnownBugExcusesOnlySoMuch(t *testing.T) {
+	marked := *strictNATs
+	marked.bug, marked.symptom = "K16", `\(5000 kbit/s\) missed`
 	for skips, caught := range map[int]bool{3: false, 10: true} {
 		events := faultless()
 		events[1].Kbps = 5000
@@ -111,7 +113,7 @@ func TestAKnownBugExcusesOnlySoMuch(t *testing.T) {
 				events[i].Layers = 0
 			}
 		}
-		if v := check(strictNATs, events); len(v.setAside()) == 0 || len(v.broken[baseOnTime]) > 0 != caught {
+		if v := check(&marked, events); len(v.setAside()) == 0 || len(v.broken[baseOnTime]) > 0 != caught {
 			t.Errorf("with %d skips, the complaints were %q", skips, v.broken)
 		}
 	}

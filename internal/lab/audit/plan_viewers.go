@@ -144,7 +144,6 @@ var exodus = &plan{name: "exodus", cores: 3, originKbps: 8000, tests: usual, wri
 
 // strictNATs has most of the upload behind NATs that cannot reach each other.
 var strictNATs = &plan{name: "nats", cores: 2, originKbps: 6000, ladder: fullLadder, tests: usual,
-	bug: "K16", symptom: `\(5000 kbit/s\) missed`,
 	write: func(s *script) {
 		s.at(0, s.startOrigin, s.encoder.restart)
 		for host := range 24 {
