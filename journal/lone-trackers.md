@@ -50,3 +50,8 @@ which is more than they could carry. The crowd was short of processor time too, 
 | the same, with the cheaper crowd | all | 3 to 4 s | 30,208 |
 
 When the lone trackers are full, newcomers overflow to the members, within the upload that those have always lent to visitors.
+
+Within what the cores could carry, `make kick-off` passes. At 400 a second on four cores, with one tracker silently dead and another added, 99% were introduced within 0.46 s and all within 0.84 s.
+The origin spent 2.3 Mbps on visits, and counted 12,506 of 12,006.
+
+With the mesh as it was at the end of this work, the scaled run scored 0.812 to 0.815 on four fresh seeds, with a first picture at 1.53 to 1.59 s. One newcomer in one of them was queued after a picture.

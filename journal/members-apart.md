@@ -18,3 +18,16 @@ the last segment, which is also how the score decides.
 The encoder sends only a segment's number, since a member can make the same layers from the run's secret. The video does cross the network between members, in the ledger.
 
 **Not done.** A scenario's own faults of the origin are refused in this mode: `pick` needs to know who leads, and no member's process knows that of all.
+
+## What the rehearsal found
+
+With 600 viewers on ten hosts, the leader's host and the host that gathers the record were silenced at halftime. The record had no violation, nobody was under 99%, and efficiency was 0.822.
+
+A short rush then scored 0.71 in a swarm, and 0.81 in the simulator. Bisection led to the change that cut the pacer's standing queue from 25 ms to 15. A swarm's timers are up to 10 ms late,
+so a sender found less in the queue than the pacer needs to see vanish before it raises its rate. These are of 260 viewers who came in 15 s, scored from 30 s, one run each:
+
+| standing queue | 15 ms | 20 ms | 25 ms | **15 ms and twice the timers' lateness, up to 25** |
+| --- | --- | --- | --- | --- |
+| efficiency | 0.722 | 0.791 | 0.812 | **0.821** |
+
+The simulator's timers are never late, so it cannot show such a fault. Run a swarm after changing the pacer.
