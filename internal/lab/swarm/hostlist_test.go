@@ -40,7 +40,7 @@ func TestFindHostList(t *testing.T) {
 		{hosts: "a[0-999][0-999]", want: "more than 10000"},
 	} {
 		hosts, err := FindHostList(c.hosts, c.rank, 7, func(name string) string { return c.env[name] })
-		if got := fmt.Sprint(hosts, err); !strings.Contains(got, c.want) {
+		if got := fmt.Sprintf("{%d %v} %v", hosts.Rank, hosts.Hosts, err); !strings.Contains(got, c.want) {
 			t.Errorf("%q with %v gave %s, want %s", c.hosts, c.env, got, c.want)
 		}
 	}
