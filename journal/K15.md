@@ -91,3 +91,30 @@ The tests are `TestSimulatedOriginThatCrashesTwiceHoldsNoSegmentBack` and `TestA
 **Open, and no rule can mend it without risking a reuse.** After a longer outage, only a witness can tell an image from a crash. Give such an origin many lives, each shorter than the round trips that a viewer needs to reach it.
 To hold a segment for under a second in all, it must sign in one of them, having heard nobody. If the disk was an image, that uses a number twice, where one whole wait would have heard of it. A reuse is worse than a wait, so each start waits anew.
 `TestWaitsThatCrashesCutShortHoldASegmentForUnderASecond` is expected to fail.
+
+## With time in the flow
+
+On 400 fresh trials from 42,000,001, 79 failed before [the work on outages](after-an-outage.md), admission and narrow downloads, and 65 at 9dfbcfa9. Twenty-six were mended or excused, and twelve newly fail.
+Eleven of those twelve have viewers whose download is under three and a half times the base.
+
+| trials that fail | before | after |
+| --- | --- | --- |
+| near an outage of the origin | 31 | 22 |
+| a cover under 1.4 | 11 | 2 |
+| a download under twice the base | 7 | 9 |
+| a late announcement ([num-22](num-22.md)) | 5 | 5 |
+| all others | 25 | 27 |
+
+Some of the first row's gain is the checker's. The score owes a segment unless the origin was down for over 3 s of its delay, so at a delay of 3 s it owes those that fell due during the outage.
+The explorer now works out the flow from the first possible reconnection to each deadline of the backlog. If that falls short, it excuses the backlog and nothing else. On 300 other trials, that excused 6 of the 47 that failed.
+
+**A wrong guess** was that the base loses to the upper layers after an outage. Of 39 small trials that failed, 29 still did when nobody fetched anything but the base.
+Those either have little time left after a reconnection, or have a cover under about 2 on thin streams, where headers, acknowledgements and handshakes can take half of the upload.
+Three [factorial designs](idle-rules.md) tried some twenty changes to the origin's order, its children's needs and the time in hand. These helped:
+
+| change | effect by itself |
+| --- | --- |
+| No upper layer while a fifth of the children need a late base, and most of the rest are too slow to help | −0.5 in the mean of ln(1 + misses), on 21 lean trials |
+| A child counts as needing it even after it has been offered it | −0.2 there, near the noise |
+| A child that shares nothing has a quarter of a stake, not 1/64 | −0.05 to −0.14 in three designs |
+| A base that has been asked for queues level with the first copies of upper blocks | Seed 1353 fails in none of 40 runs, against 25 |
