@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -43,6 +44,11 @@ type Status struct {
 
 	Leads   bool     // this member does
 	Members []Member // in order of address, this one included
+}
+
+// OutOfTouch reports whether the group may have decided things that this member does not know of.
+func (s Status) OutOfTouch() bool {
+	return errors.Is(s.Problem, ErrCatchingUp) || errors.Is(s.Problem, ErrOutside) || errors.Is(s.Problem, ErrNoMajority)
 }
 
 // Feed is one run of one encoder.

@@ -103,10 +103,8 @@ func (h *Handler) describe(r *http.Request) (description, error) {
 		}
 	}
 	st := h.Ledger.Status()
-	for _, unfit := range []error{ledger.ErrCatchingUp, ledger.ErrOutside, ledger.ErrNoMajority} {
-		if errors.Is(st.Problem, unfit) {
-			return description{}, st.Problem
-		}
+	if st.OutOfTouch() {
+		return description{}, st.Problem
 	}
 	f := st.Format
 	return description{Name: h.Stream.Name, SegmentMs: f.Segment.Milliseconds(), DelayMs: f.Delay.Milliseconds(), LayersKbps: f.Ladder}, nil

@@ -90,3 +90,25 @@ func TestAnEarlierBroadcastCanBeExportedAndNoneWithoutTheToken(t *testing.T) {
 	start(t, cfg, true).insist(t, 0)
 	wantEvery(t, must(OpenArchive(t.Context(), cfg, first.broadcast.Name, "")).Source, 1)
 }
+
+func TestAMemberWithNoMajorityPassesOffNothingAsUpToDate(t *testing.T) {
+	g := newTeam(t, 3)
+	e := g.encoder()
+	e.more(t, 3)
+	e.stop()
+	g.members[0].awaitArchived(t, 3)
+	must(g.client(0).Programme(t.Context()))
+	g.crash(1)
+	g.crash(2)
+	await(t, "it misses the others", func() bool { return g.members[0].condition().cause == "no_majority" })
+
+	_, listing := g.client(0).Programme(t.Context())
+	_, summing := Summarise(t.Context(), g.cfgs[0], "", "", 0)
+	kept := must(OpenArchive(t.Context(), g.cfgs[0], "", ""))
+	for what, err := range map[string]error{"programme": listing, "summary": summing, "export": kept.Alone} {
+		if err == nil {
+			t.Errorf("its %s does not say that it may be out of date", what)
+		}
+	}
+	wantEvery(t, kept.Source, 3)
+}

@@ -97,10 +97,10 @@ func (s *Server) adminHandler(ingestToken, adminToken string) http.Handler {
 	mux.Handle(ingest.Path, s.dashboard.WatchIngest(feed))
 	mux.HandleFunc("GET /healthz", s.health)
 	mux.Handle(controlPath, operatorsOnly(adminToken, s.controls()))
-	mux.Handle(archive.Path, operatorsOnly(adminToken, s.library.exports()))
-	mux.Handle(programmePath, operatorsOnly(adminToken, channel{s}.programmeControls()))
+	mux.Handle(archive.Path, operatorsOnly(adminToken, upToDate(s, s.library.exports())))
+	mux.Handle(programmePath, operatorsOnly(adminToken, upToDate(s, channel{s}.programmeControls())))
 	mux.Handle("GET "+previewPath, operatorsOnly(adminToken, channel{s}.previewHandler()))
-	mux.Handle("GET "+summaryPath, operatorsOnly(adminToken, summaries(s)))
+	mux.Handle("GET "+summaryPath, operatorsOnly(adminToken, upToDate(s, summaries(s))))
 	mux.Handle("/", operatorsOnly(adminToken, s.dashboard))
 	if s.admin.guard == nil {
 		return mux

@@ -37,6 +37,17 @@ func (c channel) programmeControls() http.Handler {
 	})
 }
 
+// upToDate refuses to read the programme, or what rests on it, at a member whose copy may be out of date.
+func upToDate(s *Server, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if st := s.keeper.Status(); r.Method == http.MethodGet && st.OutOfTouch() {
+			http.Error(w, st.Problem.Error()+"; ask another member", http.StatusServiceUnavailable)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // obey has the group carry out an order once, and waits until this member can see that it has.
 func (o orders) obey(given Order) error {
 	s := o.server

@@ -141,7 +141,7 @@ func askForSummary(ctx context.Context, cfg Config, address string, id uint32) (
 	defer reply.Body.Close()
 	if reply.StatusCode != http.StatusOK {
 		why, _ := io.ReadAll(io.LimitReader(reply.Body, 500)) // whatever has come says most
-		return sum, reply.StatusCode == http.StatusNotFound, errors.New(string(why))
+		return sum, reply.StatusCode == http.StatusNotFound || reply.StatusCode == http.StatusServiceUnavailable, errors.New(string(why))
 	}
 	err = json.NewDecoder(reply.Body).Decode(&sum)
 	return sum, true, err
