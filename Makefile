@@ -66,7 +66,7 @@ test-browser: build video-tools browser-tools ## Put real video through Chromium
 	go test -tags browser -count=1 -v ./internal/programs/web/e2e
 
 .PHONY: test-relay bench-relay
-test-relay: build video-tools browser-tools npm-tools ## Block UDP, kill relays, and play HLS through nginx (Linux; 17 minutes)
+test-relay: build video-tools browser-tools npm-tools ## Block UDP, kill relays, and play HLS through nginx (Linux; 20 minutes)
 	@{ command -v nginx && command -v Xvfb && command -v xdotool; } >/dev/null || $(call install,nginx-light xvfb xdotool)
 	npm ci --prefix internal/programs/web/e2e/testdata/hlsjs --ignore-scripts --no-audit --no-fund
 	go test -tags browser,relay -count=1 -timeout 30m -v -run ^TestRelay ./internal/network/objectserver ./internal/programs/relay ./internal/video/hls ./internal/programs/web/e2e
