@@ -68,6 +68,8 @@ Nobody who was there first lost more. A forecast queues a viewer only once the c
 A viewer in a tight mesh could skip again and again while it was told that it was playing. It is now told `queued` at any skip beyond one in a hundred. **That serves nobody better; it only tells the truth sooner.**
 It is why `fast-tenth-leave-less` now has nobody under 99%: about as many segments are skipped there as before.
 
+It does not cover a newcomer whose votes still say that the mesh is roomy. On real processes one skipped twice, 6 s after the crowd came.
+
 ## Dialling in vain
 
 In `two-fast`, 22 viewers parted 6,400 times in 140 s. Those who wanted more parents dialled the same slow viewers every second. Those spent their uplinks on handshakes, and offered blocks that they could never send.
