@@ -8,7 +8,6 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 )
 
 // An origin that is back at once, on an old copy of its disk, passes over numbers (journal/one-rule-for-signing.md).
@@ -63,10 +62,8 @@ func TestAViewerFollowsABroadcastWhoseFormatChanges(t *testing.T) {
 	}
 }
 
-func TestHowOftenAJumpInTheNumbersCostsAMeshOverASegment(t *testing.T) {
-	if (known.Rate{Bug: "test-7", Symptom: `they had 2[78]\.\d pictures`, Failed: 13, Of: 200, Few: 3}).Holds(t) {
-		return
-	}
+func TestAMeshPlaysOnThroughAJumpInTheNumbers(t *testing.T) {
+	t.Parallel()
 	w := newTown(t, []int{400, 500}, 4*mesh.Mbps)
 	for range 20 {
 		w.join(3 * mesh.Mbps)

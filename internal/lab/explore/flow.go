@@ -50,17 +50,20 @@ func impossible(plan *scenario.Plan) bool {
 }
 
 // lostBacklogs returns when the segments were made that an outage held back for too long. Nothing can leave the origin until it has
-// restarted and a viewer has connected. A backlog is lost if the flow from then until one of its segments is due is less than what is owed by then.
+// restarted and a viewer has connected. A backlog is lost up to the last segment by whose deadline the flow is less than what is owed.
 func lostBacklogs(plan *scenario.Plan) (lost []scenario.Span) {
 	format := plan.Format()
 	for _, held := range plan.Outages() {
 		held.To += reconnection(plan)
+		until := held.From
 		for made := madeFrom(plan, held.From); made < held.To; made += format.Segment {
 			due := made + format.Delay
 			if stretchOf(plan, held.From, scenario.Span{From: min(held.To, due), To: due}).short(plan) {
-				lost = append(lost, held)
-				break
+				until = min(made+format.Segment, held.To)
 			}
+		}
+		if until > held.From {
+			lost = append(lost, scenario.Span{From: held.From, To: until})
 		}
 	}
 	return lost

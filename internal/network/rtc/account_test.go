@@ -144,7 +144,7 @@ func TestAConnectionInUseCanAffordToRepairACut(t *testing.T) {
 		for range aSecond {
 			ann.send(bob.addr, block(4400))
 		}
-		time.Sleep(time.Duration(loss) * 10 * time.Millisecond)
+		time.Sleep(time.Duration(loss) * 70 * time.Millisecond)
 		p.loss.Store(0)
 		mended := time.Now()
 		for range aSecond {
