@@ -50,6 +50,23 @@ By `make bench-archive`, in three runs on one core, a page took from 0.09 to 0.1
 - The wait for a first picture was 87 ms short, since it left out the start of the WebAssembly.
 - The median wait seemed 2.5% too long on nearly every seed. The guess was rounding, and finer ticks did not help. The test's own truth had ignored viewers whose first segment was a skip.
 
+## A member that is cut off
+
+`make audit PLANS=season` cut one member of three off from the others for 20 s. Eight viewers watched a match of 28 s, and every member said 183 of 224 seconds, with a peak of 7.
+Viewers move among the trackers. The severed member's tracker answered them, so they forgot those reports, and its messages to the others were dropped. Each side had reports that the other lacked, and only the heavier count was kept.
+In a traced run, nine reports, of 63 s in all, reached only the severed member.
+
+Now a member that hears no majority keeps its reports in memory, and hands them over when it does. Each has an ID, from a keyed hash of the viewer's address and the report's number, so that it counts once.
+
+| not built | why |
+| --- | --- |
+| A count for each tracker, and their sum | Sums cannot tell that a viewer repeated a report to a second tracker, as it does when the first is frozen or its answer is lost. |
+| Replaying the trackers' messages | The census takes each as the viewer's present state, and remembers only its last report. |
+| A severed tracker that does not answer | With no majority, nobody would introduce viewers. |
+
+The first version counted too much when two members of five were cut off: a peak of 30 for 28 viewers. The majority missed two reports running, took the viewer to have left, and credited it with 3.5 s, before the reports came after all.
+That credit now has the ID of the report that it stands in for, and is taken off it.
+
 ## What it cannot see
 
 A CDN answers televisions from its cache, so a relay sees one request for all of them. Counting them would take a playlist address for each, which is never cached, for a sample at least.

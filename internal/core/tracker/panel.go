@@ -29,6 +29,7 @@ type panel wire.Panel
 type lot struct {
 	rank  int
 	phase time.Duration // which spreads the reports over reportEvery
+	alias uint64        // which does not give its address away
 }
 
 func (p *panel) hash(x uint64) [sha256.Size]byte {
@@ -49,6 +50,7 @@ func (p *panel) draw(addr mesh.Addr) lot {
 	return lot{
 		rank:  min(int(-ranksPerHalving*math.Log2(uniform)), wire.Ranks-1),
 		phase: time.Duration(binary.BigEndian.Uint64(hash[8:]) % uint64(reportEvery)),
+		alias: binary.BigEndian.Uint64(hash[24:]),
 	}
 }
 

@@ -10,11 +10,15 @@ import (
 // A viewer is heard no oftener than testifyEvery, so that it cannot make the members talk more.
 const testifyEvery = 2 * time.Second
 
-// Testimony is the experience of a viewer on the panel, with nothing that says whose it is.
+// Testimony is the experience of a viewer on the panel, without its address.
 type Testimony struct {
 	wire.Experience
 	Until   mesh.Time
 	Viewers float64 // for whom it stands
+	// ID is the same at every member that hears the report.
+	ID uint64
+	// Guessed says that the report never came, and that this is what its viewer is credited with instead.
+	Guessed bool
 }
 
 // hear takes a seated viewer's experience, and says whether that was new. No two of them may cover the same time.
@@ -27,20 +31,26 @@ func (c *census) hear(now mesh.Time, m wire.Return) bool {
 		e.Span = max(min(e.Span, now-e.Age-(s.toldAt-s.told.Age)+testifyEvery), 0)
 	}
 	s.told, s.toldAt = e, now
-	c.testify(now, s, now-e.Age, 1)
+	c.testify(now, s, Testimony{Until: now - e.Age, Viewers: 1, ID: s.id(e.Number)})
 	return true
 }
 
 // lose accounts for a viewer who has gone. On average it watched for half a period after its last report, as it had been doing.
 func (c *census) lose(now mesh.Time, s *seat) {
 	if s.layers > 0 && s.told.Span >= testifyEvery && s.told.Span < goneAfter && s.rank >= c.cutoff {
-		c.testify(now, s, s.toldAt-s.told.Age+s.told.Span, (reportEvery/2).Seconds()/s.told.Span.Seconds())
+		c.testify(now, s, Testimony{
+			Until: s.toldAt - s.told.Age + s.told.Span, Viewers: (reportEvery / 2).Seconds() / s.told.Span.Seconds(),
+			ID: s.id(max(s.told.Number+1, 1)), Guessed: true,
+		})
 	}
 }
 
-func (c *census) testify(now mesh.Time, s *seat, until mesh.Time, weight float64) {
+func (s *seat) id(number byte) uint64 { return s.alias<<8 | uint64(number) }
+
+func (c *census) testify(now mesh.Time, s *seat, t Testimony) {
 	if floor := c.floor(now); c.heard != nil && s.rank >= floor {
-		c.heard(Testimony{s.told, until, weight / share(floor)})
+		t.Experience, t.Viewers = s.told, t.Viewers/share(floor)
+		c.heard(t)
 	}
 }
 

@@ -152,6 +152,7 @@ func (s *Server) joinGroup(opened <-chan struct{}) error {
 			if <-opened; s.keeper != nil && lane != censusLane {
 				s.keeper.Receive(from, message)
 			} else if g := s.seeding.Load(); g != nil {
+				s.clerk.Met("http://" + from)
 				g.loop.Do(func(now mesh.Time) { g.Shared(now, message) })
 			}
 		},

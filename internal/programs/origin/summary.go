@@ -51,6 +51,8 @@ func openClerk(s *Server) *summary.Clerk {
 	s.tasks.Go(func() { c.Run(s.ctx, s.log) })
 	if s.group != nil {
 		s.membersMux.Handle("GET "+summary.SharePath, c.Shares())
+		s.membersMux.Handle("POST "+summary.LatePath, c.Late())
+		s.tasks.Go(func() { c.HandOver(s.ctx, s.group.Client(), func() []string { return otherMembers(s) }) })
 		s.tasks.Go(func() { c.Compare(s.ctx, s.group.Client(), func() []string { return otherMembers(s) }) })
 	}
 	return c

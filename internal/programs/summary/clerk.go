@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -56,6 +59,8 @@ func (a Air) onScreen(m programme.Match) span {
 type entry struct {
 	span
 	figures
+	id      uint64 // as in [tracker.Testimony]
+	guessed bool   // likewise
 	kind    byte
 	viewers float64 // for whom each of its own stands
 	most    float64 // of its own, at once
@@ -75,14 +80,23 @@ type Clerk struct {
 	air    func() Air
 	inbox  chan func(Air) entry
 
+	inGroup atomic.Bool
+	backlog backlog
+
 	mu    sync.Mutex // also of the folder
 	own   map[sheet]*minute
 	dirty map[sheet]bool
+	// counted has the recent reports, so that none is counted again when another member hands it over.
+	counted      map[uint64]receipt
+	began, swept mesh.Time
 }
 
 // NewClerk returns that of the member with an address. It saves nothing until it is run.
 func NewClerk(folder Folder, self string, air func() Air) *Clerk {
-	return &Clerk{folder: folder, self: self, air: air, inbox: make(chan func(Air) entry, mostWaiting), own: map[sheet]*minute{}, dirty: map[sheet]bool{}}
+	return &Clerk{
+		folder: folder, self: self, air: air, inbox: make(chan func(Air) entry, mostWaiting), backlog: backlog{met: map[string]time.Time{}},
+		own: map[sheet]*minute{}, dirty: map[sheet]bool{}, counted: map[uint64]receipt{},
+	}
 }
 
 func (c *Clerk) post(report func(Air) entry) {
@@ -94,9 +108,14 @@ func (c *Clerk) post(report func(Air) entry) {
 
 // Hear takes a testimony. It never waits.
 func (c *Clerk) Hear(t tracker.Testimony) {
-	c.post(func(a Air) entry {
-		return entry{span: span{t.Until - t.Span, t.Until}, figures: believed(t.Experience, a.Format), kind: t.Kind, viewers: t.Viewers, most: 1}
-	})
+	c.post(func(a Air) entry { return entryOf(t, a) })
+	if !t.Guessed && c.inGroup.Load() {
+		c.backlog.add(t)
+	}
+}
+
+func entryOf(t tracker.Testimony, a Air) entry {
+	return entry{span: span{t.Until - t.Span, t.Until}, figures: believed(t.Experience, a.Format), id: t.ID, guessed: t.Guessed, kind: t.Kind, viewers: t.Viewers, most: 1}
 }
 
 // Relayed is what a relay has sent between two of its reports.
@@ -138,10 +157,10 @@ func (c *Clerk) Run(ctx context.Context, log *slog.Logger) {
 func (c *Clerk) save() (failure error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	a := c.air()
-	matches := a.Matches()
-	for range len(c.inbox) {
-		c.file(a, matches, (<-c.inbox)(a))
+	a, _ := c.fileWaiting()
+	if a.Now >= c.swept+time.Minute {
+		c.swept = a.Now
+		maps.DeleteFunc(c.counted, func(_ uint64, r receipt) bool { return r.at < a.Now-keptFor-time.Minute })
 	}
 	for s, m := range c.own {
 		if c.dirty[s] {
@@ -156,9 +175,27 @@ func (c *Clerk) save() (failure error) {
 	return failure
 }
 
+// fileWaiting adds up the reports that are waiting, and returns what it went by.
+func (c *Clerk) fileWaiting() (Air, []programme.Match) {
+	a := c.air()
+	matches := a.Matches()
+	c.began = cmp.Or(c.began, a.Now)
+	for range len(c.inbox) {
+		c.file(a, matches, (<-c.inbox)(a))
+	}
+	return a, matches
+}
+
 // file divides an entry among the matches that were on screen in its time, since nothing is played live between them.
 // If none was, it is of the match that had begun last: that is the first seconds being fetched, or a replay after full time.
 func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
+	if _, came := c.counted[e.id]; !e.guessed {
+		c.counted[e.id] = receipt{a.Now, math.Inf(1)}
+	} else if came {
+		return
+	} else {
+		c.counted[e.id] = receipt{a.Now, e.viewers * e.seconds()}
+	}
 	onScreen := 0.0
 	for _, m := range matches {
 		onScreen += e.within(a.onScreen(m)).seconds()

@@ -3,7 +3,7 @@
 //
 //	figures.go  what is added up
 //	clerk.go    putting each report in its match and its minutes
-//	files.go    the disk; members.go, what the other members have counted
+//	files.go    the disk; members.go, what the other members have counted; apart.go, what they missed
 //	summary.go  a whole match; words.go and page.go, that for people
 package summary
 

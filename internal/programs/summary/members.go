@@ -1,6 +1,7 @@
 package summary
 
-// Every member hears every report while it is running. So one that was away takes each minute from whichever member counted most in it.
+// Every member hears every report while it is running and in touch with most of the group, if only late (see apart.go).
+// So one that was away takes each minute from whichever member counted most in it.
 
 import (
 	"context"
