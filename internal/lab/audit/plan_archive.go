@@ -67,12 +67,15 @@ var loneArchive = archived(&plan{name: "lone-archive", originKbps: 8000, blockDe
 	s.at(110, s.stopOrigin, holed)
 }})
 
-// rewind observes that a relay gives the base of one segment in twelve from before it started. It may ask for patience.
+// rewind observes that a relay gives the base of one segment in twelve that have fallen due. It may ask for patience.
 func (s *script) rewind() {
 	key, err := base64.RawURLEncoding.DecodeString(regexp.MustCompile(`key=([\w-]+)`).FindStringSubmatch(s.link)[1])
 	must(err)
 	tag := sha256.Sum256(slices.Concat([]byte("layermesh stream\x00"), key, []byte("audit")))
-	for some := range slices.Chunk(slices.Sorted(maps.Keys(s.encoder.dueTimes())), 12) {
+	const cachedMs = 2000 // the origin and the relay each keep the reach for a second
+	past := s.encoder.dueTimes()
+	maps.DeleteFunc(past, func(_ int, due int64) bool { return due > time.Now().UnixMilli()-cachedMs })
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(past)), 12) {
 		path := fmt.Sprintf("/objects/%x/past/1/%d.layer", tag[:8], some[0])
 		status, body := askRelay(relayHost, path)
 		for limit := time.Now().Add(outageMs * time.Millisecond); status == http.StatusServiceUnavailable && time.Now().Before(limit); {
