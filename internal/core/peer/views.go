@@ -87,6 +87,9 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}
+	if p.view.InHand = 1; p.playout.Watching() {
+		p.view.InHand = p.plan.InHand(now)
+	}
 	p.view.Lopsided = p.tide.Lopsided()
 	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)
 	p.view.Dark = (p.playout.Dark() > 0 || withheld) && !p.view.Narrow && !p.congestion.Suspected(now)
