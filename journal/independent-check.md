@@ -93,6 +93,21 @@ so that one which answers too soon is heard doing so. The encoder follows today'
 | `replacements`, `returners`, `growing` | Every server is replaced; retired members come back; one origin becomes three. |
 | `alone`, `all-lost` | The member that is behind goes on alone. Every disk is lost. |
 
+These plans came with the programme, the archive and the native transport. An archive leaves over 1 GB free, so those that export have sparse disks of 2 GB.
+
+| plan | what happens |
+| --- | --- |
+| `orders`, `season` | Servers fail the moment that a match's start or end is confirmed. In `season` each member then exports each match, and gives its summary. |
+| `archives`, `lone-archive` | Exports are compared with the encoder's bytes after each kind of fault. |
+| `rough`, `rough-page`, `small-mtu` | All UDP passes through a TUN device, where the audit drops, delays and duplicates it, since not every kernel has netem. |
+| `arrivals` | Newcomers come while the lone trackers are dead or frozen. |
+
+Three of their first complaints were the audit's own. It expected no parameter sets in an export's samples. It wanted some segments before the first pause, where a season begins with one.
+And in `rough-page` everyone lost 20 s or more, twice. That looked like a collapse of the new SCTP under reordering, but 16 runs of such paths without Chromium missed nothing.
+Packets with no route could go round the tunnel until their hops ran out, and a fifth were duplicated on each pass. Once that loop was closed, the same plan and program missed nothing.
+
+Hosts' interfaces now split GSO batches before the router counts them. Otherwise it would count one header for a whole batch, and the check of upload limits would be weaker than it was.
+
 The audit has no TLS, no flood and no real player of HLS, and does not look at a browser's screen. In [`match`](../internal/lab/audit/plan_match.go) the origin has 4 Mbps, and there is a
 stand-alone tracker, and 21 viewers with 0.6 to 4 Mbps:
 
