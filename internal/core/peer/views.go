@@ -57,7 +57,7 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	policy := fetch.Policy{
 		Aim: p.aim(), Starting: p.starting(now), Started: p.playout.Started(),
 		Room: p.ownRoom(now), Ease: p.plan.Ease(now), Waited: p.waited(now), Standby: p.gate.State() == admission.Standby && p.cfg.Rules.Layers == nil,
-		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now), Deep: p.trackers.Schedule().LargeAudience(),
+		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now), Deep: p.trackers.LargeAudience(),
 	}
 	if p.budget.Strained(now) || !policy.Started && !policy.Starting {
 		policy.Most = 1
@@ -87,7 +87,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}
-	if p.view.InHand = 1; p.playout.Watching() && p.trackers.Schedule().LargeAudience() {
+	if p.view.InHand = 1; p.playout.Watching() && p.trackers.LargeAudience() {
 		p.view.InHand = p.plan.InHand(now)
 	}
 	p.view.Lopsided = p.tide.Lopsided()

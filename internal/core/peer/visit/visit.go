@@ -85,13 +85,10 @@ func (s *Schedule) Begin(first mesh.Addr) {
 	}
 }
 
-// LargeAudience reports whether the tracker's last appointment was as far off as it is among some thousands of viewers. Those on the census's panel cannot tell.
-func (s *Schedule) LargeAudience() bool { return s.away > calmRetry }
-
 // Poll says whether to send a Hello now, to whom, and with what nonce.
 func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, send bool) {
 	trackers := s.trackers.len(now)
-	if need.Calm && !need.Urgent && s.LargeAudience() && now > need.Overdue && now-need.Overdue < need.Delay/2-askAhead {
+	if need.Calm && !need.Urgent && s.away > calmRetry && now > need.Overdue && now-need.Overdue < need.Delay/2-askAhead {
 		need.Wanted = false
 	}
 	overdue := need.Wanted && now > need.Overdue
