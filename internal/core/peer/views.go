@@ -83,7 +83,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 	// In a tight mesh, parents' own queues look like a narrow download, and without the origin a few parents could not supply the base.
 	narrow := p.downlink.Cramped(1) && (p.room() > surelyRoomy || p.parents.Has(mesh.Origin))
 	p.view = neighbours.Situation{
-		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Unsure: p.unsure(now), Narrow: narrow,
+		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Unsure: p.unsure(now), Narrow: narrow, Deep: p.trackers.LargeAudience(),
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}
