@@ -45,7 +45,7 @@ demo: build ## Run an origin and a small audience, and print the link to watch
 	bin/layermesh demo
 
 # These packages' viewers have deadlines, and the other packages' floods and encoders fill every core.
-APART := ./internal/lab/swarm ./internal/programs/origin ./internal/programs/relay ./internal/programs/replica
+APART := ./internal/lab/swarm ./internal/programs/origin ./internal/programs/relay ./internal/programs/replica ./internal/programs/watch
 
 test: lint player video-tools race-tools ## Lint, then run tests under the race detector, simulations and real browsers
 	go test -race -count=1 -timeout 20m $$(go list ./... | grep -v -e /internal/ledger$$ $(addprefix -e ,$(APART:.%=%$$)))

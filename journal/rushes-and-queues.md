@@ -44,11 +44,31 @@ In the ramp of that small `rtc-tighter`, on three seeds, those who lost a pictur
 **The margin is thin.** At 10,000, `rtc-tighter` keeps about 3.5 s in hand. Putting back either deleted guard against lateness added 0.1 to 0.3 s. A lower weight for age also trebled the skips in the ramp, and reporting less upload evicted one viewer.
 After every uplink was cut by 30% for 7 s, a mesh of 1,200 recovered as soon without them. So neither was put back; try them first if a larger one locks into being late.
 
+**A larger one did**, on the next seed, so both guards are back. These are whole scenarios. Each cell has the viewers who lost a picture, and then those under 99%.
+
+| | `rtc-tighter`, 10,000 | `rtc-overload`, 5,000 |
+| --- | --- | --- |
+| 2bd5e111, before all of this entry; seed 53 | not run | 9, 0 |
+| neither guard; seed 53 | 2,455, 911 | 6,301, 526; later 8,151, 13 |
+| less upload is reported when behind | 7,315, 2,304 | 2,638, 68 |
+| that, and age weighs 100 | 5, 1 | 1,672, 17 |
+| those, with the old forecast, an unsmoothed upload, and skips that cost a place | | 1,318, 22 |
+| both guards, but only for viewers whose appointment is over 30 s away (89a37982); seeds 53 and 54 | 0, 0; 10,570, 77 | |
+| both, for everyone once the census samples (6b7625be); seeds 54 to 56 | 0 to 2, 0 | 1,400 to 2,000, 27 to 50 |
+| **that, with age at 80, shares within 1.3, and no `layerWait` (e85195cc)**; the same seeds | 1 to 5, 0 | 237 to 291, 8 to 14 |
+
+The last row's three changes were not measured apart. In small audiences the lower weight for age does harm: five seeded tests failed with it alone, and with both guards the audit's `nats` missed
+97 to 138 bases, against 0 to 14. A block there needs few hops, so there is nothing to gain by hurrying the young. Hence the guards act only above about 2,000 viewers.
+**That is a switch, and not one mechanism.** A mesh that is deep because its origin is small does not get them, and `rtc-overload` is still worse than it was (base-113).
+The lesson is that switching rules off in small audiences says nothing of those that exist for depth.
+
 Letting those who are watching hold on to a cover 0.05 lower ended the evictions in the ramp. But in `fast-tenth-leave` over twice as many then lost a picture, so it was not kept.
 
 A second layer does not spread in a tight mesh, where a quarter take it and each has seven parents. Those who take it now keep six more. That gained 0.007 to 0.018 of efficiency with 150 viewers, and nothing with 700. Eleven more gained nothing.
 
 After an outage, the origin could refuse a child's last block of a base until it was due, behind blocks with seconds to spare. It now sends an old base first. `takers-outage` failed on 5 seeds of 12 before, and on none after.
+
+A newcomer 900 ms from everyone held back a whole first picture until a delay after it had reached a tracker, though one was owed sooner. One seed of 64 of `far` failed by that. It now holds none back after 9 s.
 
 ## A crowd that brings nothing
 
