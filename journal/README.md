@@ -64,6 +64,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | entry | decision |
 | --- | --- |
 | [the-ledger](the-ledger.md) | A group commits before it signs, and a member catches up before it votes. |
+| [a-hundred-thousand](a-hundred-thousand.md) | What depth, and a long rush at the origin, cost the new mesh. |
 | [real-power-cuts](real-power-cuts.md) | Whether a group on real disks loses anything that it acknowledged when their power is cut. |
 | [members-link](members-link.md) | Members prove themselves with the broadcaster's key, over mutual TLS. |
 | [running-a-group](running-a-group.md) | Two settings, a pipe for the secrets, and commands for every change. |
