@@ -42,7 +42,7 @@ In a rush, every newcomer invites the early viewers, who shed only one parent in
 In the ramp of that small `rtc-tighter`, on three seeds, those who lost a picture fell from 20 to 6, and time queued from 0.11 to 0.04. Declining the invitations instead put 34 under 99% in the rush, against 1.
 
 **The margin is thin.** At 10,000, `rtc-tighter` keeps about 3.5 s in hand. Putting back either deleted guard against lateness added 0.1 to 0.3 s. A lower weight for age also trebled the skips in the ramp, and reporting less upload evicted one viewer.
-After every uplink was cut by 30% for 7 s, a mesh of 1,200 recovered as soon without them. So neither was put back; try them first if a larger one locks into being late.
+After every uplink was cut by 30% for 7 s, a mesh of 1,200 recovered as soon without them. So at first neither was put back, unless a larger one should lock into being late.
 
 **A larger one did**, on the next seed, so both guards are back. These are whole scenarios. Each cell has the viewers who lost a picture, and then those under 99%.
 
