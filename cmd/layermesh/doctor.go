@@ -59,6 +59,9 @@ func (c *doctorCmd) checks(ctx context.Context) ([]doctor.Check, error) {
 	if err != nil {
 		return nil, err
 	}
+	if _, err := origin.LoadChannels(c.Config, cfg, os.Environ()); err != nil {
+		return nil, err
+	}
 	return doctor.ForOrigin(ctx, cfg, ffmpeg.Program(c.FFmpeg), c.forLink), nil
 }
 

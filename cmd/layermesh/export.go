@@ -20,13 +20,14 @@ import (
 type exportCmd struct {
 	originFlags `embed:""`
 
-	Out       string        `short:"o" required:"" placeholder:"FILE" help:"The MP4 to write. It must not exist yet."`
-	Match     uint32        `xor:"what" placeholder:"N" help:"The match's number, as in 'layermesh match list' (default: the live one, or else the last)."`
-	All       bool          `xor:"what" help:"Take everything in the archive, of any match."`
-	From      export.Moment `placeholder:"TIME" help:"Begin so far into the match, like 45:30, or at a date and time, like '2027-03-06 15:45'."`
-	To        export.Moment `placeholder:"TIME" help:"End there."`
-	Layer     int           `placeholder:"N" help:"The layer whose pictures to write; the base is 1 (default: the top one)."`
-	Broadcast string        `placeholder:"NAME" help:"An earlier broadcast of this data folder (default: the current one)."`
+	Out        string        `short:"o" required:"" placeholder:"FILE" help:"The MP4 to write. It must not exist yet."`
+	Match      uint32        `xor:"what" placeholder:"N" help:"The match's number, as in 'layermesh match list' (default: the live one, or else the last)."`
+	All        bool          `xor:"what" help:"Take everything in the archive, of any match."`
+	From       export.Moment `placeholder:"TIME" help:"Begin so far into the match, like 45:30, or at a date and time, like '2027-03-06 15:45'."`
+	To         export.Moment `placeholder:"TIME" help:"End there."`
+	Layer      int           `placeholder:"N" help:"The layer whose pictures to write; the base is 1 (default: the top one)."`
+	SoundTrack string        `placeholder:"TRACK" help:"The commentary to write, by its name or language (default: the main sound)."`
+	Broadcast  string        `placeholder:"NAME" help:"An earlier broadcast of this data folder (default: the current one)."`
 }
 
 func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
@@ -48,6 +49,9 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if c.Layer < 0 || c.Layer > part.Layers() {
 		return fmt.Errorf("there is no layer %d; use 1 to %d", c.Layer, part.Layers())
 	}
+	if err := part.ChooseSound(ctx, c.SoundTrack); err != nil {
+		return err
+	}
 	c.Layer = cmp.Or(c.Layer, stream.MaxLayers)
 	if err := c.checkRoom(part.Size(c.Layer), cfg); err != nil {
 		return err
@@ -62,6 +66,9 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	if len(result.Holes) == 0 {
 		fmt.Fprintln(stdout, "no holes")
+	}
+	if result.Undubbed > 0 {
+		fmt.Fprintf(stdout, "%d of the %d segments lack that sound track, and have the main sound\n", result.Undubbed, result.Segments)
 	}
 	if kept.Alone != nil {
 		fmt.Fprintf(stdout, "other members may have more, but this origin could not be asked: %v\n", kept.Alone)

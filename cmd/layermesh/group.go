@@ -57,7 +57,9 @@ func (c *groupCmd) ask(ctx context.Context, stdout io.Writer, change *origin.Cha
 	for _, address := range g.Relays {
 		fmt.Fprintf(table, "%s\t%s\n", origin.RoleRelay, address)
 	}
-	if g.Link != "" {
+	if change != nil && len(change.Alone) > 0 { // the link names the dead members until a new list has been signed
+		fmt.Fprintln(table, "\nOnce it is on air, `layermesh group list` gives the link for newcomers.")
+	} else if g.Link != "" {
 		fmt.Fprintf(table, "\n%s\n", g.Link)
 	}
 	return table.Flush()

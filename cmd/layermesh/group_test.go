@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -64,5 +65,21 @@ func TestTheDemosGroupOutlivesItsLeader(t *testing.T) {
 		t.Errorf("the demo ended with %v", demo.ProcessState)
 	} else if left, _ := filepath.Glob(filepath.Join(temp, "*")); len(left) > 0 {
 		t.Errorf("it left %v", left)
+	}
+}
+
+func TestGoingAloneDoesNotPrintTheOldGroupsLink(t *testing.T) {
+	t.Parallel()
+	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		io.WriteString(w, `{"name": "final", "members": [{"address": "a.example.org:8084"}], "link": "https://dead.example.org/#key=k"}`)
+	}))
+	defer member.Close()
+	data := t.TempDir()
+	if err := os.WriteFile(filepath.Join(data, "admin.token"), []byte(strings.Repeat("t", 32)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	said, err := program(t, "group", "alone", "dead.example.org:8084", "--data", data, "--origin", member.URL).CombinedOutput()
+	if err != nil || strings.Contains(string(said), "#key=") || !strings.Contains(string(said), "group list") {
+		t.Errorf("it said %q, and ended with %v", said, err)
 	}
 }

@@ -13,7 +13,7 @@ import (
 type keygenCmd struct {
 	File string `arg:"" optional:"" help:"Where to write it (default: origin.key, or tickets.key)."`
 	// Tickets makes the issuer's key, so that a site can admit viewers without being able to sign video. It is off because every broadcast
-	// needs the other key, and few need this one. Turn it on when you set up tickets. No gain was measured. See journal/tickets.md.
+	// needs the other key, and few need this one. Turn it on when you set up tickets. See journal/tickets.md.
 	Tickets bool `help:"Make the key with which your site signs tickets, rather than the one that signs video."`
 }
 

@@ -92,7 +92,7 @@ func span(d time.Duration) string {
 
 // startFlags say when a match is to start.
 type startFlags struct {
-	At string         `xor:"start" placeholder:"TIME" help:"When it starts, by this machine's time zone unless you add one: 19:45, '2030-05-18 15:00' or 2030-05-18T15:00+01:00."`
+	At string         `xor:"start" placeholder:"TIME" help:"When it starts, by this machine's time zone unless you add one: 19:45, 'YYYY-MM-DD 15:00' or YYYY-MM-DDT15:00+01:00."`
 	In *time.Duration `xor:"start" placeholder:"SPAN" help:"How soon it starts, such as 90m."`
 }
 
@@ -114,7 +114,7 @@ func (f startFlags) planned(now time.Time) (time.Time, error) {
 			}
 		}
 	}
-	return time.Time{}, fmt.Errorf("--at is %.40q; use a time such as 19:45, '2030-05-18 15:00' or 2030-05-18T15:00+01:00", f.At)
+	return time.Time{}, fmt.Errorf("--at is %.40q; use a time such as 19:45, '%s 15:00' or %[2]sT15:00+01:00", f.At, now.AddDate(0, 0, 1).Format(time.DateOnly))
 }
 
 type matchListCmd struct{}

@@ -2,11 +2,11 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin"
 )
 
@@ -14,12 +14,11 @@ import (
 // left out are nil, so that the file and the environment show through.
 type originCmd struct {
 	Config string `short:"c" placeholder:"FILE" help:"Read settings from this file."`
-	// SampleConfig gives a file to start from. It is off because no origin then runs. Turn it on once, when you set one up. Nothing was
-	// measured, and it has no journal entry.
+	// SampleConfig gives a file to start from. It is off because no origin then runs. Turn it on once, when you set one up.
 	SampleConfig bool `help:"Print a file that explains every setting, and exit."`
 	// New begins at number 1, on the operator's word. It is off because a restart must resume, and a name that is begun twice has its
-	// numbers signed twice. Turn it on by hand, once for each new name, and never in a service's command. No gain was measured. See
-	// journal/one-rule-for-signing.md and journal/num-7.md.
+	// numbers signed twice. Turn it on by hand, once for each new name, and never in a service's command. See
+	// journal/one-rule-for-signing.md and journal/bugs/num-7.md.
 	New bool `help:"Begin a new broadcast rather than resume one. Its name must never have been used with this key."`
 
 	// These override the settings of the same names. [origin.Config] says why Synthetic, Host and tickets are off by default.
@@ -67,20 +66,16 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 		cfg.Members = c.Members
 	}
 
-	for o := (origin.Options{New: c.New, Log: cfg.Logger(os.Stderr)}); ; o.New, o.Alone = false, true {
-		s, err := origin.Start(ctx, cfg, o)
-		if err != nil {
-			return err
-		}
-		select {
-		case <-s.Linked():
-			fmt.Fprintln(stdout, s.Link())
-		case <-s.Done():
-		}
-		if err := s.Wait(); !errors.Is(err, origin.ErrGoAlone) {
-			return err
-		}
+	channels, err := origin.LoadChannels(c.Config, cfg, os.Environ())
+	if err != nil {
+		return err
 	}
+	return origin.Run(ctx, channels, c.New, os.Stderr, func(channel origin.Channel, link streamlink.Link) {
+		if len(channels) > 1 {
+			fmt.Fprint(stdout, channel.File, ": ")
+		}
+		fmt.Fprintln(stdout, link)
+	})
 }
 
 func override[T any](setting, flag *T) {

@@ -22,8 +22,8 @@ func (c *encodeCmd) passThrough(ctx context.Context, log *slog.Logger) (err erro
 	switch {
 	case !c.Passthrough:
 		return errors.New("--renditions chooses from a ladder that is passed through; add --passthrough, or leave it out")
-	case c.Listen || c.Loop || c.FPS != 0 || c.Codec != "" || c.Preset != "":
-		return errors.New("--passthrough fetches a playlist, and encodes nothing; leave out --listen, --loop, --fps, --codec and --preset")
+	case c.Listen || c.Loop || c.FPS != 0 || c.Codec != "" || c.Preset != "" || len(c.Commentary) > 0 || c.SoundLabel != "":
+		return errors.New("--passthrough fetches a playlist, and encodes nothing; leave out --listen, --loop, --fps, --codec, --preset, --commentary and --sound-label")
 	}
 	cfg := encode.Config{Ladder: c.LayersKbps}
 	settings, err := c.source(cfg)

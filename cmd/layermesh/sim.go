@@ -19,8 +19,7 @@ type simCmd struct {
 	labFlags
 	Out   string `placeholder:"DIR" help:"Write the record here."`
 	Cores int    `placeholder:"N" help:"Use this many cores. The record is the same for any number."`
-	// Quiet keeps progress out of a log. It is off because a large run would seem to have hung. Turn it on in scripts. Nothing was measured,
-	// and it has no journal entry.
+	// Quiet keeps progress out of a log. It is off because a large run would seem to have hung. Turn it on in scripts.
 	Quiet bool `help:"Show no progress."`
 
 	// Tickets shows what they would cost a mesh: at most 0.001 of efficiency in two seeds of 2,000 viewers. It is off because a broadcast has

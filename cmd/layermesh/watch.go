@@ -22,6 +22,8 @@ type watchCmd struct {
 	Video   videoFlags  `embed:""`
 	Tickets ticketFlags `embed:""`
 
+	SoundTrack string `placeholder:"TRACK" help:"The commentary to play, by its name or language (default: the main sound)."`
+
 	UploadMbps *float64 `placeholder:"N" xor:"share" help:"The most to upload (default: what the link is found to carry)."`
 	// NoUpload holds what a viewer sends to 15% of what it plays, plus 50 kbit/s. It is off because the mesh lives on its viewers' upload,
 	// and one who brings none waits longest when it is full. Turn it on where upload is metered. See journal/non-sharing-viewers.md.
@@ -33,10 +35,9 @@ type watchCmd struct {
 	PublicIP []netip.Addr           `name:"public-ip" placeholder:"IP" help:"The address of a router that forwards that port here."`
 
 	// JSON gives a program each play, skip and state. It is off because it takes the standard output, which -o - needs for video. Turn it on
-	// in scripts and checks. No gain was measured. journal/time-3.md and journal/watch-1.md say what its lines mean.
+	// in scripts and checks. journal/bugs/time-3.md and journal/bugs/watch-1.md say what its lines mean.
 	JSON bool `help:"Write what happens to the standard output, as JSON lines."`
 	// Quiet keeps progress out of a log. It is off because a person wants to know why there is no picture. Turn it on when nobody is looking.
-	// Nothing was measured, and it has no journal entry.
 	Quiet bool `help:"Show no progress."`
 }
 
@@ -54,7 +55,7 @@ func (c *watchCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if c.NoUpload {
 		upload = -1
 	}
-	cfg := watch.Config{Link: link, Tickets: tickets, Network: rtc.Config{
+	cfg := watch.Config{Link: link, Tickets: tickets, SoundTrack: c.SoundTrack, Network: rtc.Config{
 		Listen: c.UDP, ICE: slices.Concat(c.ICE, link.ICE), Public: c.PublicIP, Loopback: link.IsLocal(),
 	}}
 	cfg.Peer.Upload, cfg.Peer.Download = upload, download

@@ -46,6 +46,9 @@ type consensus struct {
 	ledTerm    uint64 // the last that is known to have had a leader
 
 	tick, forget, stand mesh.Time
+
+	appended              mesh.Time // when the log last grew
+	asideUntil, nextAside mesh.Time // see [member.watchLine]
 }
 
 func (c *consensus) nextWake() mesh.Time {
@@ -93,7 +96,9 @@ func (m *member) keepTime(now mesh.Time) {
 	if c.leads {
 		if now >= c.tick {
 			c.tick = now + heartbeatEvery
-			c.Tick()
+			if m.watchLine(now); !m.standsAside(now) {
+				c.Tick()
+			}
 			if m.resigned || m.diskLags(now) {
 				m.handOver(now)
 			}
@@ -104,7 +109,7 @@ func (m *member) keepTime(now mesh.Time) {
 		c.forget, _ = mesh.Never, c.ForgetLeader()
 	}
 	if now >= c.stand {
-		if m.putOffElection(now); !m.resigned && !m.diskLags(now) {
+		if m.putOffElection(now); !m.resigned && !m.diskLags(now) && !m.standsAside(now) {
 			_ = c.Campaign() // it is tried again
 		}
 	}
@@ -163,7 +168,7 @@ func (m *member) step(now mesh.Time, from *peer, data []byte) {
 	}
 	_ = m.raft.Step(msg) // it refuses answers from those who are no longer members
 	if status := m.raft.BasicStatus(); status.Lead == from.id && status.GetTerm() == msg.GetTerm() {
-		m.raft.forget, m.raft.ledTerm = now+leaderSilence, msg.GetTerm()
+		m.raft.forget, m.raft.ledTerm, m.raft.asideUntil = now+leaderSilence, msg.GetTerm(), 0
 		m.raft.stand = now + electionLeast + m.stagger()
 	}
 }
@@ -227,7 +232,9 @@ func (m *member) store(now mesh.Time, ready raft.Ready, responses []*pb.Message)
 		b.restart(s, snap.GetMetadata().GetIndex(), snap.GetMetadata().GetTerm())
 		m.dirty = true
 	}
-	b.write(ready.Entries)
+	if b.write(ready.Entries); len(ready.Entries) > 0 {
+		m.raft.appended = now
+	}
 	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
 		voted := hard.GetTerm() != b.Term || hard.GetVote() != b.Vote
 		b.Term, b.Vote, b.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()

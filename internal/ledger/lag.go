@@ -30,6 +30,20 @@ func (l *lag) heard(now mesh.Time, index uint64) {
 	}
 }
 
+// absence is how far the others had got when this member last heard from them after a silence.
+// What they applied meanwhile may be of any age, so the member is not well until it has that.
+type absence struct {
+	heard  mesh.Time // last, or 0
+	missed uint64
+}
+
+func (a *absence) note(now mesh.Time, index uint64) {
+	if a.heard != 0 && now > a.heard+behindAfter {
+		a.missed = index
+	}
+	a.heard = now
+}
+
 // behind reports whether this member follows a leader that it cannot keep up with, as on a line that is slower than the stream.
 func (m *member) behind(now mesh.Time) bool {
 	return !m.leads() && len(m.lag) > 0 && m.book.at < m.lag[0].index && now > m.lag[0].at+behindAfter

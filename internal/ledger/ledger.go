@@ -22,12 +22,14 @@ type Ledger struct {
 	opened mesh.Time
 	damage error
 
-	requests []*request // oldest first
-	feeds    []Feed     // that have lately called on this leader
-	turnSeen mesh.Time  // when the one whose turn it is last had a segment committed, or held back as early
-	called   mesh.Time  // last
-	wary     mesh.Time  // until when it decides nothing, since it may have missed something
-	nextLook mesh.Time  // when the leader may have something to decide
+	reads     []read
+	requests  []*request // oldest first
+	feeds     []Feed     // that have lately called on this leader
+	turnSeen  mesh.Time  // when the one whose turn it is last had a segment committed, or held back as early
+	called    mesh.Time  // last
+	wary      mesh.Time  // until when it decides nothing, since it may have missed something
+	nextHaste mesh.Time  // see [hasteEvery]
+	nextLook  mesh.Time  // when the leader may have something to decide
 
 	shown       evidence  // the furthest that the log could not account for, when it was shown
 	nextShowing mesh.Time // of that to the leader
@@ -53,7 +55,8 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 	m := &l.member
 	*m = member{
 		self: cfg.Self, seeds: slices.Compact(slices.Sorted(slices.Values(cfg.Members))), isNew: cfg.New, host: host, rng: rng, book: &c.Book, peers: peers{},
-		clock: clock{offset: cfg.Wall, fresh: rng.Uint32(), readings: map[string]reading{}}, applied: l.applied, feeds: func() []Feed { return l.feeds },
+		clock: clock{offset: cfg.Wall, fresh: rng.Uint32(), readings: map[string]reading{}}, applied: l.applied,
+		crossing: max(cfg.Format.Segment, leastCrossing), business: func() ([]Feed, []uint64) { return l.feeds, l.held() },
 	}
 	if len(m.seeds) == 0 {
 		m.seeds = []string{cfg.Self}
@@ -195,6 +198,7 @@ func (l *Ledger) settle(now mesh.Time) {
 		}
 		again = l.serve(now)
 	}
+	l.serveReads(now)
 }
 
 // applied notes what an entry means to this process, and not to the log.

@@ -32,10 +32,12 @@ type member struct {
 	boot, token uint64
 	peers       peers
 	nextBeacon  mesh.Time
-	feeds       func() []Feed // for a leader's beacons
+	business    func() ([]Feed, []uint64) // the Feeds and Holds of a leader's beacons
+	crossing    time.Duration             // that a segment may take to reach another member
 
 	catching catchUp
 	lag      lag
+	absence  absence
 	raft     *consensus // nil until it has caught up
 	resigned bool
 	applied  func(mesh.Time, *entry) // is told of each entry that is committed from then on
@@ -53,7 +55,7 @@ type member struct {
 
 // begin sets the member to catch up.
 func (m *member) begin(now mesh.Time) {
-	m.boot, m.token = m.rng.Uint64(), m.rng.Uint64()
+	m.boot, m.token, m.absence = m.rng.Uint64(), m.rng.Uint64(), absence{}
 	m.raft, m.catching, m.lag, m.waiting, m.inJob, m.nextBeacon = nil, catchUp{}, nil, nil, nil, now
 }
 
@@ -129,7 +131,7 @@ func (m *member) beacon() beacon {
 		b.Next = next
 	}
 	if b.Leads {
-		b.Feeds = m.feeds()
+		b.Feeds, b.Holds = m.business()
 	}
 	return b
 }
@@ -152,6 +154,7 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 	fellow := b.Log.Epoch == own.Epoch && slices.Contains(m.book.now.Members, from)
 	if fellow {
 		m.lag.heard(now, b.Log.Applied)
+		m.absence.note(now, b.Log.Applied)
 	}
 	guessing := m.clock.rename && m.leads() // its guess may be in the log already
 	if b.Echo.Boot == m.boot && !guessing && fellow && b.Clock == m.clock.of {

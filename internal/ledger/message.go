@@ -39,6 +39,7 @@ type beacon struct {
 	Members []string `json:",omitzero"` // as far as it has applied the log
 	Next    []string `json:",omitzero"` // and at the log's end, if that differs
 	Feeds   []Feed   `json:",omitzero"` // from a leader
+	Holds   []uint64 `json:",omitzero"` // likewise: the forwarded requests that it has yet to answer
 }
 
 // echo is the Boot and Sent of the last beacon that the sender had from the receiver.

@@ -43,13 +43,10 @@ func (h History) Read(fs store.FS, seq uint32) (stream.Segment, error) {
 	if err != nil {
 		return stream.Segment{}, err
 	}
-	layers, whole := cut(video, r.Sizes)
-	if !whole || r.sum(video) != r.Sum {
+	if r.sum(video) != r.Sum {
 		return stream.Segment{}, fmt.Errorf("segment %d is damaged, or is still being saved", seq)
 	}
-	heading := r.receipt(h.state.Format).heading()
-	heading.Extras = r.Extras
-	return heading.Sign(h.cfg.Key, h.cfg.Name, layers)
+	return r.sign(h.cfg, h.state.Format, video)
 }
 
 // PeekStatus returns the format, the last place and the programme in a folder, which may be that of a running origin. It needs no key.

@@ -27,6 +27,7 @@ type request struct {
 	until   mesh.Time
 	local   bool      // it was made here, and not forwarded
 	sentIn  uint64    // the term in whose leader's hands it is
+	traced  mesh.Time // when it was sent to that leader, or was last said to be there
 	decided *answered // by that leader
 	answer  func(Receipt, error)
 }
@@ -64,7 +65,7 @@ func (l *Ledger) open(now mesh.Time, r *request) {
 			return
 		}
 		r.record = describe(SegmentID(h.Feed, h.Index), h.Layers, h.Extras)
-		r.Sizes = r.record.Sizes
+		r.Sizes, r.record.Annexed = r.record.Sizes, h.Annexed
 	}
 	r.until = now + LongestHold
 	l.requests = append(l.requests, r)
@@ -132,6 +133,8 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 		case r.Amendment != nil && r.Amendment.Remove != "" && r.Amendment.Remove == m.self && m.catching.outside:
 			err = nil
 		case err != errWait:
+		case l.stuck(now, r):
+			err = errSlowLine
 		case canDecide():
 			var e *entry
 			if got, e, err = l.decide(now, r); e != nil && e.Segment != nil {
@@ -185,7 +188,7 @@ func (l *Ledger) forward(now mesh.Time, r *request) {
 	if !known || r.sentIn == m.book.Term {
 		return
 	}
-	r.sentIn = m.book.Term
+	r.sentIn, r.traced = m.book.Term, now
 	var layers [][]byte
 	if h := r.Handover; h != nil {
 		if h.Clock != 0 {

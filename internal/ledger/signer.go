@@ -52,19 +52,15 @@ func (g *signer) publish(now mesh.Time, b *book) {
 
 // announce signs a segment, after any places before it that have no video.
 func (g *signer) announce(f stream.Format, r record, video []byte) {
-	h := r.receipt(f).heading()
 	if r.After != nil {
-		for _, void := range r.After.voids(h.Format, r.Seq) {
-			g.sign(void, make([][]byte, len(f.Ladder)))
+		for _, void := range r.After.voids(r.receipt(f).Format, r.Seq) {
+			g.give(void.Sign(g.cfg.Key, g.cfg.Name, make([][]byte, len(f.Ladder))))
 		}
 	}
-	layers, _ := cut(video, r.Sizes)
-	h.Extras = r.Extras
-	g.manifests[r.Seq] = g.sign(h, layers)
+	g.manifests[r.Seq] = g.give(r.sign(g.cfg, f, video))
 }
 
-func (g *signer) sign(h stream.Heading, layers [][]byte) *stream.Manifest {
-	seg, err := h.Sign(g.cfg.Key, g.cfg.Name, layers)
+func (g *signer) give(seg stream.Segment, err error) *stream.Manifest {
 	if err != nil {
 		return nil // the leader logs nothing that cannot be signed
 	}

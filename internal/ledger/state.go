@@ -52,6 +52,7 @@ type record struct {
 	stream.Mark
 	ID, Sum string // digests of the encoder's name for the segment, and of its bytes
 	Sizes   []int
+	Annexed int `json:",omitzero"` // as in [Handover]
 	Began   mesh.Time
 	Clock   uint32
 	Breaks  uint32 `json:",omitzero"`
@@ -203,6 +204,19 @@ func describe(id string, layers [][]byte, extras []byte) record {
 // sum returns what Sum is if the chunks, joined, are the record's video.
 func (r record) sum(chunks ...[]byte) string {
 	return digest(append([][]byte{fmt.Appendf(nil, "%v %x\n", r.Sizes, r.Extras)}, chunks...)...)
+}
+
+// sign signs the record's video, in a broadcast of the given settings.
+func (r record) sign(cfg Config, f stream.Format, video []byte) (stream.Segment, error) {
+	parts, whole := cut(video, r.Sizes)
+	if !whole || r.Annexed < 0 || r.Annexed > len(parts) {
+		return stream.Segment{}, fmt.Errorf("segment %d is damaged", r.Seq)
+	}
+	h, layers := r.receipt(f).heading(), len(parts)-r.Annexed
+	h.Extras = r.Extras
+	seg, err := h.Sign(cfg.Key, cfg.Name, parts[:layers])
+	seg.Annex = append(seg.Annex, parts[layers:]...)
+	return seg, err
 }
 
 // file names the file that holds the video.

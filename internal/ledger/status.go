@@ -116,7 +116,7 @@ func (l *Ledger) problem(now mesh.Time) error {
 		return ErrCatchingUp
 	case 1+m.peers.running(now, s.Members) < majority(s.Members):
 		return ErrNoMajority
-	case m.behind(now):
+	case m.behind(now), m.book.at < m.absence.missed:
 		return errBehind
 	case s.lost():
 		return ErrLost

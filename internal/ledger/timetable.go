@@ -65,7 +65,10 @@ func agree(f stream.Format, h *Handover) (stream.Format, error) {
 		f.Ladder = h.Ladder
 	}
 	f = WithLadder(f)
-	err := cmp.Or(f.Validate(), f.Fits(h.Layers))
+	if h.Annexed < 0 || h.Annexed > len(h.Layers) {
+		return f, fmt.Errorf("%w: its annex has %d parts, of %d in all", ErrInvalid, h.Annexed, len(h.Layers))
+	}
+	err := cmp.Or(f.Validate(), f.Fits(h.Layers[:len(h.Layers)-h.Annexed]))
 	switch {
 	case len(h.Ladder) > 0 && !slices.Equal(h.Ladder, f.Ladder):
 		err = fmt.Errorf("its ladder is %v kbit/s, but this broadcast's is %v; encode to that, or begin another broadcast", h.Ladder, f.Ladder)

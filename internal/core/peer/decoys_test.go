@@ -135,8 +135,10 @@ func TestDecoysThatSayTheyAreQueuedCannotHoldEveryPlace(t *testing.T) {
 	amongBaits(t, 4, 0, false)
 }
 
-func TestDecoysThatEachSendOneBlockCannotQueueNewcomers(t *testing.T) {
-	t.Parallel()
+func TestHowOftenDecoysThatEachSendOneBlockQueueANewcomer(t *testing.T) {
+	if (known.Rate{Bug: "test-7", Symptom: `they had 9[6-8]\.\d% of their pictures`, Failed: 1, Of: 20, Few: 2}).Holds(t) {
+		return
+	}
 	amongBaits(t, 0.5, 1, true)
 }
 

@@ -129,7 +129,7 @@ func (s *Offerer) Offer(now mesh.Time, c *Child, slot *Slot, piece int, rank flo
 	o.granted |= stream.Only(piece)
 	s.sendManifest(now, c, slot)
 	size := slot.Len(piece)
-	s.queue = append(s.queue, request{Ref: wire.Ref{Seq: slot.Seq, Piece: piece}, priority: priorityOf(o.step[piece]), child: c, slot: slot, size: size, expiry: now + s.server().Patience()})
+	s.queue = append(s.queue, request{Ref: wire.Ref{Seq: slot.Seq, Piece: piece}, priority: priorityOf(o.step[piece]), child: c, slot: slot, size: size, expiry: now + s.server().Patience(0)})
 	s.queued, c.open = s.queued+size, c.open+1
 }
 

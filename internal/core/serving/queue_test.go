@@ -137,3 +137,19 @@ func TestOfferedBlocksLeaveInTheOriginsOrderWhateverTheChildClaims(t *testing.T)
 		t.Errorf("it sent %v", sent)
 	}
 }
+
+func TestRequestsForAnUpperLayerWaitLongerAndAreRefusedTogether(t *testing.T) {
+	s := newFixture(t, 200_000, ann, bob)
+	top := s.Newest().Pieces() - 1
+	s.busy(5 * time.Second)
+	s.Say(ann, script.Ask(s.seq, 0, top-1, top))
+	s.Say(bob, script.Ask(s.seq, 0, 1))
+	s.Serve(s.Now + time.Second)
+	if len(s.Refused(ann)) != 0 || len(s.Refused(bob)) != 1 {
+		t.Errorf("after a second, ann was refused %v and bob %v", s.Refused(ann), s.Refused(bob))
+	}
+	s.Serve(s.Now + 2*time.Second)
+	if got := script.Heard[*wire.Refusal](s.Scene, ann); len(got) != 1 || len(got[0].Refs) != 2 {
+		t.Errorf("after two, ann was refused %v in %d messages", s.Refused(ann), len(got))
+	}
+}

@@ -46,11 +46,12 @@ const (
 	sameProgramme = "29 no member answers with an old programme"
 	sameSummary   = "30 every member gives the same summary, and a true one"
 	replays       = "31 older video is served as it was broadcast"
+	secondChannel = "32 a second channel keeps the same promises"
 )
 
 var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses, toldTruly, reasons, uploads,
 	firstCome, oneOrigin, outputs, relayHealth, noPrying, pageKeeps, hlsTrue, ticketsHold, trueFigures, noSignal, trueHealth, needsMajority, changes,
-	exportsWhole, ordersKept, onlyMatches, sameProgramme, sameSummary, replays}
+	exportsWhole, ordersKept, onlyMatches, sameProgramme, sameSummary, replays, secondChannel}
 
 // verdict is what a record shows.
 type verdict struct {

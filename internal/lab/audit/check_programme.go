@@ -23,13 +23,13 @@ func (c *checker) checkProgramme(events []event) {
 		}
 		if e.Kind == ordered {
 			if confirmed = append(confirmed, e); e.Text == "start" {
-				between.shut(e.At - e.Ms)
+				between.shut(e.Asked)
 			} else if e.Text == "end" || len(between) == 0 {
 				between.open(e.At)
 			}
 			c.expect(ordersKept, shows(e, e), e.At, "%s confirmed the order to %s %q with a programme that lacks it", e.Node, e.Text, e.ID)
 		}
-		lacks := slices.IndexFunc(confirmed, func(o event) bool { return o.At < e.At-e.Ms-noticeMs && !shows(e, o) })
+		lacks := slices.IndexFunc(confirmed, func(o event) bool { return o.At < e.Asked && !shows(e, o) })
 		var o event
 		if lacks >= 0 {
 			o = confirmed[lacks]

@@ -10,10 +10,10 @@ import (
 func TestEachWayOfBreakingTheProgrammeIsCaught(t *testing.T) {
 	live := listedMatch{ID: 1, Title: "final", State: "live", First: 1}
 	order := func(at int64, action string, m listedMatch) event {
-		return event{At: at, Kind: ordered, Node: "m0", Status: 200, Text: action, ID: m.Title, Matches: []listedMatch{m}}
+		return event{At: at, Asked: at, Kind: ordered, Node: "m0", Status: 200, Text: action, ID: m.Title, Matches: []listedMatch{m}}
 	}
 	listing := func(at int64, matches ...listedMatch) event {
-		return event{At: at, Kind: read, Node: "m1", Status: 200, Matches: matches}
+		return event{At: at, Asked: at, Kind: read, Node: "m1", Status: 200, Matches: matches}
 	}
 	for _, test := range []struct {
 		name, breaks string
@@ -22,6 +22,7 @@ func TestEachWayOfBreakingTheProgrammeIsCaught(t *testing.T) {
 		{"nothing wrong", "", []event{listing(30_000, live)}},
 		{"an order is lost", ordersKept, []event{listing(30_000)}},
 		{"a member is behind for a while", sameProgramme, []event{listing(20_000), listing(30_000, live)}},
+		{"a member is behind for a moment", sameProgramme, []event{listing(501), listing(30_000, live)}},
 		{"an order is carried out twice", ordersKept, []event{listing(30_000, live, listedMatch{ID: 2, Title: "final"})}},
 		{"video goes out after the end", onlyMatches, []event{order(20_500, "end", listedMatch{1, "final", "ended", 1, 20})}},
 		{"a gap between matches", numbering, []event{listing(30_000, listedMatch{1, "final", "ended", 1, 20}, listedMatch{2, "next", "live", 22, 0})}},

@@ -41,6 +41,7 @@ type encoder struct {
 	node, admin string                   // of its origin
 	members     atomic.Pointer[[]string] // the admin addresses of its group
 	ladder      []int
+	commentated bool // each base ends with a commentary
 	feed        *feed
 	stops       []context.CancelFunc
 	probing     atomic.Bool
@@ -55,15 +56,16 @@ type encoder struct {
 }
 
 type segment struct {
-	id, sizes string
-	body      []byte
-	layers    [][]byte
-	ready     time.Time
-	keeps     bool   // whether to say that those before it can be handed over again
-	standby   bool   // whether to say that its feed has been turned away, and not invited since
-	leftover  bool   // whether to say that it is handed over again
-	skipped   int    // how many were dropped just before it
-	receipt   string // its own
+	id, sizes  string
+	body       []byte
+	layers     [][]byte // as they are to be signed
+	commentary []byte
+	ready      time.Time
+	keeps      bool   // whether to say that those before it can be handed over again
+	standby    bool   // whether to say that its feed has been turned away, and not invited since
+	leftover   bool   // whether to say that it is handed over again
+	skipped    int    // how many were dropped just before it
+	receipt    string // its own
 }
 
 // feed is what one life of an encoder remembers.
@@ -100,14 +102,22 @@ func (e *encoder) dueTimes() map[int]int64 {
 
 // layer returns one layer of the segment that has a number, or nil.
 func (e *encoder) layer(seq, layer int) []byte {
+	if s := e.numbered(seq); layer >= 1 && layer <= len(s.layers) {
+		return s.layers[layer-1]
+	}
+	return nil
+}
+
+// numbered returns the segment that has a number, or an empty one.
+func (e *encoder) numbered(seq int) segment {
 	e.lock.Lock()
 	defer e.lock.Unlock()
 	for _, s := range e.all {
-		if s.id == e.ids[seq] && layer >= 1 && layer <= len(s.layers) {
-			return s.layers[layer-1]
+		if s.id == e.ids[seq] {
+			return s
 		}
 	}
-	return nil
+	return segment{}
 }
 
 func (e *encoder) forgetHistory() {
@@ -196,9 +206,13 @@ func (e *encoder) encode(id string) segment {
 func (e *encoder) keep(id string, layers [][]byte, ageMs int64) segment {
 	s := segment{id: id, layers: layers}
 	var sizes, hashes []string
-	for _, layer := range layers {
-		s.body = append(s.body, layer...)
-		sizes, hashes = append(sizes, fmt.Sprint(len(layer))), append(hashes, fmt.Sprintf("%x", sha256.Sum256(s.body)))
+	signed := sha256.New()
+	for i, layer := range layers {
+		if s.body = append(s.body, layer...); i == 0 && e.commentated {
+			s.layers[0], s.commentary = splitCommentary(layer)
+		}
+		signed.Write(s.layers[i])
+		sizes, hashes = append(sizes, fmt.Sprint(len(layer))), append(hashes, fmt.Sprintf("%x", signed.Sum(nil)))
 	}
 	s.sizes, s.ready = strings.Join(sizes, ","), time.Now()
 	e.note(event{Kind: made, ID: id, Hashes: hashes, Ms: ageMs})

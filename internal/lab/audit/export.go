@@ -24,6 +24,8 @@ type export struct {
 	match listedMatch // or all of the archive, if it has no ID
 	layer int
 
+	commentary bool // in place of the main audio
+
 	cutOff   bool // its origin cannot reach the others, so it may refuse, or warn that they have more
 	diskLost bool // the only disk was, so acknowledged segments may be named as missing
 }
@@ -57,7 +59,11 @@ func (w *world) export(x export) {
 			to = x.match.Last
 		}
 	}
-	out, err := w.operator(x.host, "export", what, "--layer", fmt.Sprint(x.layer), "-o", file).CombinedOutput()
+	args := []string{what, "--layer", fmt.Sprint(x.layer), "-o", file}
+	if x.commentary {
+		args = append(args, chooseCommentary)
+	}
+	out, err := w.operator(x.host, "export", args...).CombinedOutput()
 	said := strings.ReplaceAll(string(out), file+": ", "")
 	expect := func(kept bool, format string, args ...any) {
 		w.observe(exportsWhole, kept, "`export %s` on %s %s; it said %q", what, w.running[x.host].name, fmt.Sprintf(format, args...), said)
@@ -97,7 +103,11 @@ func (w *world) export(x export) {
 			expect(math.Abs(pauses[written].Seconds()-gap) <= .1, "had to name a pause of %.1f s before %d", gap, seq)
 		}
 		pictures = append(pictures, samples(w.encoder.layer(seq, x.layer))[0]...)
-		sound = append(sound, samples(w.encoder.layer(seq, 1))[1]...)
+		if x.commentary {
+			sound = append(sound, slices.Concat(samples(w.encoder.numbered(seq).commentary)...)...)
+		} else {
+			sound = append(sound, samples(w.encoder.layer(seq, 1))[1]...)
+		}
 		written++
 	}
 	expect(len(unnamed) == 0 || warned, "left out %v with no word of them", unnamed)

@@ -32,7 +32,7 @@ type plan struct {
 }
 
 // plans has the longest first, so that the rest can run beside them.
-var plans = slices.Concat([]*plan{match, links, archives, orders, season, rough, loneArchive, roughPage, smallPackets, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, exodus, realEncoder, hostile, withholders, bothKilled, busy, players, page, twins, trackedTwins}, groupPlans)
+var plans = slices.Concat([]*plan{match, links, archives, orders, season, rough, commentaries, loneArchive, channels, roughPage, smallPackets, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, exodus, realEncoder, hostile, withholders, bothKilled, busy, players, page, twins, trackedTwins}, groupPlans)
 
 func planNamed(name string) *plan {
 	if i := slices.IndexFunc(plans, func(p *plan) bool { return p.name == name }); i >= 0 {
@@ -123,14 +123,14 @@ func (s *script) join(second float64, host, kbps int) {
 }
 
 func (s *script) cutOff(from, to float64, hosts ...int) {
-	s.at(from, func() { s.partition(cut, hosts...) })
-	s.at(to, func() { s.partition(healed, hosts...) })
+	s.at(from, func() { s.router.partition(cut, hosts...) })
+	s.at(to, func() { s.router.partition(healed, hosts...) })
 }
 
 func (s *script) slowDown(from, to float64, kbps int, upload bool, hosts ...int) {
 	for _, host := range hosts {
 		var undo func()
-		s.at(from, func() { undo = s.throttle(host, kbps, upload) })
+		s.at(from, func() { undo = s.router.throttle(host, kbps, upload) })
 		s.at(to, func() { undo() })
 	}
 }

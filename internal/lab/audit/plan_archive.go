@@ -39,8 +39,8 @@ var archives = archived(groupPlan("archives", 3, func(s *script) {
 	s.strike(118, 130, onAck(powerCut), 0, 1, 2)
 	s.at(140, everything)
 	s.at(140, func() {
-		s.order(true, 0, "add", "relay", "http://"+address(relayHost)+":8083")
-		s.link = s.presentLink(0)
+		s.group.order(true, 0, "add", "relay", "http://"+address(relayHost)+":8083")
+		s.link = s.group.presentLink(0)
 		s.startRelay(relayHost)
 	})
 	s.at(150, s.rewind)
@@ -56,32 +56,37 @@ var loneArchive = archived(&plan{name: "lone-archive", originKbps: 8000, blockDe
 	s.at(12, s.encoder.awaitAck)
 	s.crash(12, 13)
 	s.at(22, s.encoder.awaitAck)
-	s.crash(22, 23, s.cutPower)
+	s.crash(22, 23, s.disk.cutPower)
 	s.at(28, func() { shell("fallocate -l 1500M %s/ballast", disk) })
 	s.at(36, func() { shell("rm %s/ballast", disk) })
 	s.at(40, whole)
 	s.crash(44, 56, whole)
-	s.at(66, whole, s.snapshot)
-	s.crash(82, 83, s.rollBack)
+	s.at(66, whole, s.disk.snapshot)
+	s.crash(82, 83, s.disk.rollBack)
 	s.at(100, holed)
 	s.at(110, s.stopOrigin, holed)
 }})
 
-// rewind observes that a relay gives the base of one segment in twelve that have fallen due. It may ask for patience.
+// rewind observes that a relay gives the base of one segment in twelve that have fallen due.
 func (s *script) rewind() {
+	s.replay("layer", 12, func(seq int) []byte { return s.encoder.layer(seq, 1) })
+}
+
+// replay asks a relay for a kind of object, of one in so many segments that have fallen due. The relay may ask for patience.
+func (s *script) replay(kind string, every int, want func(seq int) []byte) {
 	key, err := base64.RawURLEncoding.DecodeString(regexp.MustCompile(`key=([\w-]+)`).FindStringSubmatch(s.link)[1])
 	must(err)
 	tag := sha256.Sum256(slices.Concat([]byte("layermesh stream\x00"), key, []byte("audit")))
 	const cachedMs = 2000 // the origin and the relay each keep the reach for a second
 	past := s.encoder.dueTimes()
 	maps.DeleteFunc(past, func(_ int, due int64) bool { return due > time.Now().UnixMilli()-cachedMs })
-	for some := range slices.Chunk(slices.Sorted(maps.Keys(past)), 12) {
-		path := fmt.Sprintf("/objects/%x/past/1/%d.layer", tag[:8], some[0])
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(past)), every) {
+		path := fmt.Sprintf("/objects/%x/past/1/%d.%s", tag[:8], some[0], kind)
 		status, body := askRelay(relayHost, path)
 		for limit := time.Now().Add(outageMs * time.Millisecond); status == http.StatusServiceUnavailable && time.Now().Before(limit); {
 			time.Sleep(200 * time.Millisecond)
 			status, body = askRelay(relayHost, path)
 		}
-		s.observe(replays, bytes.Equal(body, s.encoder.layer(some[0], 1)), "%s got %d and %d bytes, which had to be the encoder's", path, status, len(body))
+		s.observe(replays, len(body) > 0 && bytes.Equal(body, want(some[0])), "%s got %d and %d bytes, which had to be the encoder's", path, status, len(body))
 	}
 }

@@ -102,13 +102,13 @@ func (d *desk) ask(m int, e event, method, body string) event {
 	r, err := http.NewRequest(method, memberAdmin(m)+"/programme", strings.NewReader(body))
 	must(err)
 	r.Header.Set("Authorization", "Bearer "+d.token)
-	asked := time.Now()
+	e.Asked = time.Now().UnixMilli()
 	status, answer := outcome(patient.Do(r))
 	var said struct{ Matches []listedMatch }
 	if json.Unmarshal(answer, &said) != nil {
 		e.Reason = string(answer)
 	}
-	e.Node, e.Status, e.Matches, e.Ms = memberName(m), status, said.Matches, time.Since(asked).Milliseconds()
+	e.Node, e.Status, e.Matches = memberName(m), status, said.Matches
 	d.note(e)
 	return e
 }
@@ -124,7 +124,7 @@ func (d *desk) give(m int, action, title string) (status int) {
 
 // insist gives the leader an order, which must be confirmed.
 func (d *desk) insist(action, title string) {
-	leader := d.leader()
+	leader := d.group.leader()
 	switch action {
 	case "start":
 		d.note(event{Kind: newFeed})
@@ -147,7 +147,7 @@ func (d *desk) after(action, title string, f fault) fault {
 
 // find returns a match as the leader lists it.
 func (d *desk) find(title string) listedMatch {
-	matches := d.ask(d.leader(), event{Kind: read}, http.MethodGet, "").Matches
+	matches := d.ask(d.group.leader(), event{Kind: read}, http.MethodGet, "").Matches
 	i := slices.IndexFunc(matches, func(m listedMatch) bool { return m.Title == title })
 	if i < 0 {
 		must(fmt.Errorf("the leader does not list the match %q", title))

@@ -26,8 +26,8 @@ var televisions = &plan{name: "televisions", cores: 2, originKbps: 8000, setting
 		s.at(20, func() { go tv.watch(s.hlsPath()) })
 		s.at(125, tv.judge)
 	}
-	s.at(35, func() { s.strand(stranded, otherRelayHost) })
-	s.at(47, func() { s.strand(rescued, otherRelayHost) })
+	s.at(35, func() { s.router.strand(stranded, otherRelayHost) })
+	s.at(47, func() { s.router.strand(rescued, otherRelayHost) })
 	s.send(70, killed, relayHost)
 	s.at(75, func() { s.startRelay(relayHost) })
 	s.crash(105.5, 106.5)

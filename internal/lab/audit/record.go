@@ -4,6 +4,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -40,6 +41,7 @@ type event struct {
 
 	Skipped int `json:"skipped,omitempty"` // the Layermesh-Skipped of the request that was answered
 
+	Asked   int64         `json:"asked,omitempty"` // on the same clock as At
 	Matches []listedMatch `json:"matches,omitempty"`
 
 	Promise string `json:"promise,omitempty"`
@@ -63,8 +65,8 @@ const (
 	standby  = "standby"  // a second encoder began, and runs until the next new feed
 	observed = "observed" // the plan itself looked whether a Promise was Kept: Text
 
-	ordered = "ordered" // an order given Ms ago: its action as Text, its title as ID, Status, and Matches or a Reason
-	read    = "read"    // a member's programme, asked for Ms ago: Status, Matches
+	ordered = "ordered" // an order: when it was Asked, its action as Text, its title as ID, Status, and Matches or a Reason
+	read    = "read"    // a member's programme: when it was Asked for, Status, Matches
 	offAir  = "off air" // from now on, there may be no live match
 	onAir   = "on air"  // there is one
 
@@ -116,6 +118,11 @@ func (r *recorder) note(e event) {
 	if r.err == nil {
 		r.err = r.out.Encode(e)
 	}
+}
+
+// observe records what a plan has seen for itself.
+func (r *recorder) observe(promise string, kept bool, format string, args ...any) {
+	r.note(event{Kind: observed, Promise: promise, Kept: kept, Text: fmt.Sprintf(format, args...)})
 }
 
 // watchClock notes when the machine keeps the audit itself waiting. That is

@@ -20,7 +20,10 @@ const (
 )
 
 // startEncoder runs the real encoder on a small test pattern, and records what passes between it and the origin.
-func (w *world) startEncoder() {
+func (w *world) startEncoder() { w.encode("test") }
+
+// encode is startEncoder for any feed, and its flags.
+func (w *world) encode(feed ...string) {
 	admins, taps := []string{w.encoder.admin}, []string(nil)
 	if members := w.encoder.members.Load(); members != nil {
 		admins = *members
@@ -34,8 +37,8 @@ func (w *world) startEncoder() {
 		}
 	}
 	w.note(event{Kind: newFeed})
-	w.start(routerHost, "encoder", 0, ignore, "encode", "test", "--size", "320x180", "--fps", strconv.Itoa(framesEach),
-		"--preset", "ultrafast", "--token", token, "--origin", strings.Join(taps, ","), "--receipts", "/run/receipts")
+	w.start(routerHost, "encoder", 0, ignore, append([]string{"encode", "--size", "320x180", "--fps", strconv.Itoa(framesEach),
+		"--preset", "ultrafast", "--token", token, "--origin", strings.Join(taps, ","), "--receipts", "/run/receipts"}, feed...)...)
 }
 
 func (w *world) killEncoder() { w.signal(killed, routerHost) }

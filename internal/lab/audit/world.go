@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,13 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strconv"
-	"strings"
-	"sync"
-	"sync/atomic"
-	"syscall"
-	"time"
 )
 
 // Every process has a host: a network namespace, joined to the others by a
@@ -43,24 +35,14 @@ func network(host int) string {
 
 func address(host int) string { return network(host) + ".2" }
 
-// world is the processes under audit, and their network and disk.
+// world is all that a plan acts on. It starts each kind of node, and its parts make the faults.
 type world struct {
-	*recorder
-	plan          *plan
-	settings      []string
-	program, logs string
-	encoder       *encoder
-	link          string
-	running       [hostCount]*process
-	lives         [hostCount]int
-	residents     sync.Map // the name of the last process at each address
-}
-
-type process struct {
-	*exec.Cmd
-	name   string
-	doomed atomic.Bool
-	gone   chan struct{}
+	*processes
+	encoder *encoder
+	router  *router
+	disk    *originDisk
+	group   *group
+	lives   [hostCount]int
 }
 
 // perform runs the plan, and writes its record.
@@ -77,10 +59,14 @@ func perform(p *plan, program, path string) error {
 	}
 	defer f.Close()
 	r := &recorder{out: json.NewEncoder(f)}
-	w := &world{recorder: r, plan: p, settings: p.settings, program: program, logs: filepath.Dir(path), encoder: newEncoder(r, p, originHost)}
-	w.build()
+	ps := &processes{recorder: r, plan: p, settings: p.settings, program: program, logs: filepath.Dir(path)}
+	e := newEncoder(r, p, originHost)
+	w := &world{processes: ps, encoder: e, router: &router{ps}, disk: &originDisk{r, p, e}, group: &group{ps, e}}
+	w.router.build()
+	shell("%s keygen %s >/dev/null", program, keyFile)
+	w.disk.makeDisk()
 	go w.watchClock()
-	go w.countUploads()
+	go w.router.countUploads()
 	p.play(w)
 	w.note(event{Kind: ended})
 	w.mu.Lock()
@@ -100,91 +86,6 @@ func shell(format string, args ...any) {
 	cmd := exec.Command("sh", "-ec", fmt.Sprintf(format, args...))
 	cmd.Stderr = os.Stderr
 	must(cmd.Run())
-}
-
-func (w *world) build() {
-	shell(`mount -t proc none /proc; mount -t tmpfs none /run
-		ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
-		for set in far alone office strict severed mute lossy; do nft "add table ip audit; add set ip audit $set { type ipv4_addr; }"; done
-		nft 'add chain ip audit router { type filter hook forward priority 0; }
-			add chain ip audit apart
-			add rule ip audit apart ip saddr @far ip daddr != @far drop
-			add rule ip audit apart ip saddr != @far ip daddr @far drop
-			add rule ip audit apart ip saddr @mute drop
-			add rule ip audit apart ip saddr @lossy numgen random mod 10 0 drop
-			add rule ip audit apart ip daddr @lossy numgen random mod 10 0 drop
-			add rule ip audit apart accept
-			add set ip audit sent { type ipv4_addr; flags dynamic; }
-			add rule ip audit router ip saddr @severed ip daddr != @severed tcp dport %[3]d drop
-			add rule ip audit router ip saddr != @severed ip daddr @severed tcp dport %[3]d drop
-			add rule ip audit router ip saddr @severed ip daddr != @severed tcp sport %[3]d drop
-			add rule ip audit router ip saddr != @severed ip daddr @severed tcp sport %[3]d drop
-			add rule ip audit router tcp dport %[3]d jump apart
-			add rule ip audit router tcp sport %[3]d jump apart
-			add rule ip audit router update @sent { ip saddr counter }
-			add rule ip audit router ip saddr @far ip daddr != @far drop
-			add rule ip audit router ip saddr != @far ip daddr @far drop
-			add rule ip audit router ip saddr @alone ip protocol udp drop
-			add rule ip audit router ip daddr @alone ip protocol udp drop
-			add rule ip audit router ip saddr @office ip daddr != @office ip protocol udp drop
-			add rule ip audit router ip saddr != @office ip daddr @office ip protocol udp drop
-			add rule ip audit router ip saddr @strict ip daddr @strict drop'
-		%[1]s keygen %[2]s >/dev/null`, w.program, keyFile, memberPort)
-	for host := range routerHost { // with no GSO on the wire, so that the router counts each packet's headers
-		shell(`ip netns add h%[1]d; ip link add h%[1]d type veth peer eth0 netns h%[1]d
-			ip addr add %[2]s.1/24 dev h%[1]d; ip link set h%[1]d up
-			printf '%%s\n' 'link set lo up' 'link set eth0 up gso_max_segs 1' 'addr add %[2]s.2/24 dev eth0' \
-				'route add default via %[2]s.1' | ip -n h%[1]d -batch -`, host, network(host))
-	}
-	w.makeDisk()
-}
-
-// command prepares a program to run on a host.
-func (w *world) command(host int, args ...string) *exec.Cmd {
-	if host != routerHost {
-		args = append([]string{"ip", "netns", "exec", fmt.Sprint("h", host)}, args...)
-	}
-	cmd := exec.Command(args[0], args[1:]...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of the way of job control
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "LAYERMESH_ORIGIN_LAYERS_KBPS="+commas(w.plan.layers()))
-	cmd.Env = append(cmd.Env, "RUNTIME_DIRECTORY=/run") // the plan's own, as /dev/shm is not, so that no other encoder overwrites its tally
-	cmd.Env = append(cmd.Env, w.settings...)
-	return cmd
-}
-
-func commas(numbers []int) string {
-	return strings.Join(strings.Fields(strings.Trim(fmt.Sprint(numbers), "[]")), ",")
-}
-
-// start runs the program on a host, and gives each line that it prints to hear.
-func (w *world) start(host int, name string, kbps int, hear func(line []byte), args ...string) {
-	w.startOther(host, name, kbps, hear, append([]string{w.program}, args...)...)
-}
-
-func ignore([]byte) {}
-
-// startOther is start for any program.
-func (w *world) startOther(host int, name string, kbps int, hear func(line []byte), args ...string) {
-	p := &process{Cmd: w.command(host, args...), name: name, gone: make(chan struct{})}
-	log, err := os.OpenFile(filepath.Join(w.logs, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
-	must(err)
-	defer log.Close()
-	p.Stderr = log
-	stdout, err := p.StdoutPipe()
-	must(err)
-	w.note(event{Kind: started, Node: name, Kbps: kbps})
-	must(p.Start())
-	w.running[host] = p
-	w.residents.Store(address(host), name)
-	go func() {
-		defer close(p.gone)
-		for lines := bufio.NewScanner(stdout); lines.Scan(); {
-			hear(lines.Bytes())
-		}
-		if err := p.Wait(); !p.doomed.Load() {
-			w.note(event{Kind: died, Node: name, Text: fmt.Sprint(err)})
-		}
-	}()
 }
 
 func (w *world) startOrigin() {
@@ -252,59 +153,13 @@ func (w *world) startViewer(host, kbps int, flags ...string) {
 
 func mbps(kbps int) string { return fmt.Sprint(float64(kbps) / 1000) }
 
-// signal kills, pauses or resumes the processes on some hosts.
-func (w *world) signal(kind string, hosts ...int) {
-	for _, host := range hosts {
-		p := w.running[host]
-		w.note(event{Kind: kind, Node: p.name})
-		p.doomed.Store(kind == killed)
-		// One that is already dead has been recorded as such.
-		p.Process.Signal(map[string]syscall.Signal{killed: syscall.SIGKILL, paused: syscall.SIGSTOP, resumed: syscall.SIGCONT}[kind])
-		if kind == killed {
-			<-p.gone
-		}
-	}
-}
-
-// countUploads notes every second what each host has sent. The encoder is on the router, so its answers are left out, as is what members send each other.
-func (w *world) countUploads() {
-	counter := regexp.MustCompile(`([\d.]+) counter packets \d+ bytes (\d+)`)
-	for range time.Tick(time.Second) {
-		asked := time.Now().UnixMilli()
-		out, err := exec.Command("nft", "list", "set", "ip", "audit", "sent").Output()
-		must(err)
-		for _, m := range counter.FindAllStringSubmatch(string(out), -1) {
-			if name, ok := w.residents.Load(m[1]); ok {
-				bytes, err := strconv.ParseInt(m[2], 10, 64)
-				must(err)
-				w.note(event{Kind: counted, Node: name.(string), Bytes: bytes, Ms: time.Now().UnixMilli() - asked})
-			}
-		}
-	}
-}
-
 func (w *world) killOrigin() {
 	w.signal(killed, originHost)
-	w.survey()
+	w.disk.survey()
 }
 
 func (w *world) stopOrigin() {
 	w.terminate(originHost)
 	w.note(event{Kind: killed, Node: origin})
-	w.survey()
-}
-
-// terminate asks a process to end, which it must do with no error.
-func (w *world) terminate(host int) {
-	p := w.running[host]
-	p.doomed.Store(true)
-	p.Process.Signal(syscall.SIGTERM)
-	if <-p.gone; !p.ProcessState.Success() {
-		w.note(event{Kind: died, Node: p.name, Text: "after SIGTERM, " + p.ProcessState.String()})
-	}
-}
-
-// observe records what a plan has seen for itself.
-func (w *world) observe(promise string, kept bool, format string, args ...any) {
-	w.note(event{Kind: observed, Promise: promise, Kept: kept, Text: fmt.Sprintf(format, args...)})
+	w.disk.survey()
 }

@@ -22,6 +22,7 @@ import (
 
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin"
@@ -156,7 +157,7 @@ func (d *demo) setUp(data string) error {
 
 // keepRunning starts a member, and starts it again a while after it has died.
 func (d *demo) keepRunning(ctx context.Context, m *member) error {
-	for c := m.cfg; ctx.Err() == nil; sleep(ctx, RestartAfter) {
+	for c := m.cfg; ctx.Err() == nil; node.Sleep(ctx, RestartAfter) {
 		cmd := exec.CommandContext(ctx, d.Program, "origin", "--data", c.Data, "--listen", c.Listen, "--udp", d.udp(), "--admin", c.Admin,
 			"--member", c.Member, "--members", strings.Join(c.Members, ","))
 		// Settings that are meant for a real origin must not reach these.
@@ -174,7 +175,7 @@ func (d *demo) keepRunning(ctx context.Context, m *member) error {
 			lines := strings.Split(strings.TrimSpace(said.String()), "\n")
 			return fmt.Errorf("an origin has failed: %s", lines[len(lines)-1])
 		}
-		if sleep(ctx, lookEvery); ctx.Err() == nil { // Ctrl-C may reach it first
+		if node.Sleep(ctx, lookEvery); ctx.Err() == nil { // Ctrl-C may reach it first
 			d.Say(fmt.Sprintf("%s has died. It will be started again in %v.", m.name, RestartAfter))
 		}
 	}
@@ -220,7 +221,7 @@ func (d *demo) dashboard() http.Handler {
 }
 
 func (d *demo) awaitLink(ctx context.Context) (streamlink.Link, error) {
-	for ; ctx.Err() == nil; sleep(ctx, lookEvery) {
+	for ; ctx.Err() == nil; node.Sleep(ctx, lookEvery) {
 		if link, err := origin.ReadLink(d.members[0].cfg.Data); err == nil {
 			return link, nil
 		}
@@ -262,11 +263,4 @@ func (d *demo) leader(ctx context.Context) (*member, *os.Process) {
 		}
 	}
 	return nil, nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

@@ -13,6 +13,8 @@ import (
 	"strings"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/extras"
+	"layermesh/internal/network/objects"
 )
 
 // An archive has a folder for each broadcast, NAME~KEY, and in that a folder for each thousand numbers: 0000012/0000012345.segment.
@@ -95,9 +97,9 @@ func (f Folder) Read(_ context.Context, seq uint32) (stream.Segment, error) {
 	return decode(f.Stream, seq, data)
 }
 
-// Part returns a segment's signed manifest, or with a layer from 1, that layer. It reads no more, and leaves the checking to whoever is sent it.
-func (f Folder) Part(seq uint32, layer int) ([]byte, error) {
-	file, err := os.Open(f.file(seq))
+// Part returns a segment's signed manifest, one of its layers, or a commentary. It reads no more, and leaves the checking to whoever is sent it.
+func (f Folder) Part(o objects.Object) ([]byte, error) {
+	file, err := os.Open(f.file(o.Seq))
 	if err != nil {
 		return nil, err
 	}
@@ -113,16 +115,27 @@ func (f Folder) Part(seq uint32, layer int) ([]byte, error) {
 	}
 	raw := read(int(binary.BigEndian.Uint16(read(prefixLen))))
 	m, forged := f.Stream.Open(raw)
-	if forged != nil || layer > len(m.Sizes) {
+	if forged != nil {
 		return nil, os.ErrNotExist
-	} else if layer == 0 {
+	} else if o.Kind == objects.Manifest {
 		return raw, nil
 	}
-	for _, size := range m.Sizes[:layer-1] {
-		at += size
+	var data []byte
+	part := func(kind objects.Kind, n, size int) {
+		if o.Kind == kind && o.Layer == n {
+			data = read(size)
+		} else {
+			at += size
+		}
 	}
-	if data := read(m.Sizes[layer-1]); err == nil {
-		return data, nil
+	for j, size := range m.Sizes {
+		part(objects.Layer, j+1, size)
 	}
-	return nil, os.ErrNotExist
+	for n, sound := range extras.Decode(m.Extras).Sounds {
+		part(objects.Sound, n, sound.Size)
+	}
+	if data == nil || err != nil {
+		return nil, os.ErrNotExist
+	}
+	return data, nil
 }

@@ -89,9 +89,10 @@ func (r Remote) get(ctx context.Context, name string, within time.Duration) ([]b
 		return nil, err
 	}
 	defer reply.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(reply.Body, longestRecord)) // a refusal's too, or the connection could not be used again
 	switch reply.StatusCode {
 	case http.StatusOK:
-		return io.ReadAll(io.LimitReader(reply.Body, longestRecord))
+		return body, err
 	case http.StatusNotFound:
 		return nil, os.ErrNotExist
 	}

@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/extras"
 )
 
 // A Source has some of a broadcast's segments.
@@ -61,7 +62,7 @@ func (u Union) Read(ctx context.Context, seq uint32) (stream.Segment, error) {
 	return stream.Segment{}, worst
 }
 
-// A segment is stored and sent as the length of its signed manifest, in prefixLen bytes, then that manifest, and then its layers.
+// A segment is stored and sent as the length of its signed manifest, in prefixLen bytes, then that manifest, its layers, and any commentaries.
 const (
 	prefixLen     = 2
 	longestRecord = prefixLen + stream.MaxManifestLen + stream.MaxSegmentBytes
@@ -71,7 +72,7 @@ const (
 var ErrDamaged = errors.New("it is damaged")
 
 func encode(seg stream.Segment) []byte {
-	return bytes.Join(append([][]byte{binary.BigEndian.AppendUint16(nil, uint16(len(seg.Raw)))}, seg.Pieces...), nil)
+	return bytes.Join(slices.Concat([][]byte{binary.BigEndian.AppendUint16(nil, uint16(len(seg.Raw)))}, seg.Pieces, seg.Annex), nil)
 }
 
 // decode checks all of a segment, as a viewer would.
@@ -88,6 +89,13 @@ func decode(id stream.Identity, seq uint32, data []byte) (stream.Segment, error)
 	seg := stream.Segment{Manifest: m, Pieces: [][]byte{m.Raw}}
 	for piece := 1; piece < m.Pieces(); piece++ {
 		if seg.Pieces = append(seg.Pieces, rest.Next(m.Len(piece))); !id.Check(m, piece, seg.Pieces[piece]) {
+			return damaged()
+		}
+	}
+	for n, sound := range extras.Decode(m.Extras).Sounds {
+		if n == 0 {
+			continue // the main sound is in the base
+		} else if seg.Annex = append(seg.Annex, rest.Next(sound.Size)); !sound.Is(seg.Annex[n-1]) {
 			return damaged()
 		}
 	}

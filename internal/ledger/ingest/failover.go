@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net/http"
 	"time"
+
+	"layermesh/internal/network/node"
 )
 
 // A request may be slow because the line is, or a disk, or because a standby's is being held. To send the segment to
@@ -46,7 +48,7 @@ func (c *Client) attempt(ctx context.Context, member int, r request, into any) (
 	defer cancel()
 	heir := make(chan int, 1)
 	go func() {
-		for sleep(ctx, probeEvery) {
+		for node.Sleep(ctx, probeEvery) {
 			if other, gone := c.probe(ctx, member); gone && ctx.Err() == nil {
 				heir <- other
 				cancel()
@@ -71,10 +73,10 @@ func (c *Client) probe(ctx context.Context, member int) (other int, gone bool) {
 	go func() { own <- ping(member) }()
 	for i := range c.members {
 		go func() {
-			if i == member || !sleep(ctx, probePatience) {
+			if i == member || !node.Sleep(ctx, probePatience) {
 				return
 			}
-			if began := time.Now(); ping(i) == nil && sleep(ctx, time.Since(began)) {
+			if began := time.Now(); ping(i) == nil && node.Sleep(ctx, time.Since(began)) {
 				quicker <- i
 			}
 		}()
@@ -84,15 +86,5 @@ func (c *Client) probe(ctx context.Context, member int) (other int, gone bool) {
 		return other, true
 	case err := <-own: // one that refuses is there, and will answer the request too
 		return (member + 1) % len(c.members), err != nil && statusOf(err) == 0
-	}
-}
-
-// sleep reports whether a time has passed, or else that the context has ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -205,7 +205,7 @@ func (f *Feed) Run(ctx context.Context) error {
 		// If the timetable is full and newer video is waiting, the feed stalled and has caught up.
 		// To keep all of it would leave the broadcast that much further behind live.
 		if retry && !(f.Live && status == http.StatusTooManyRequests && f.isEarly()) {
-			sleep(ctx, retryEvery)
+			node.Sleep(ctx, retryEvery)
 			continue
 		}
 		f.update(func() { f.queue = slices.DeleteFunc(f.queue, func(q Segment) bool { return q.Index <= s.Index }) })

@@ -88,7 +88,7 @@ func TestAFeedLeavesAMemberThatIsGoneAndOnlySuchAOne(t *testing.T) {
 				if r.Method == http.MethodPut {
 					puts.Add(1)
 				}
-				if !sleep(r.Context(), c.line) || c.first != nil && r.URL.Host == "a" {
+				if !node.Sleep(r.Context(), c.line) || c.first != nil && r.URL.Host == "a" {
 					if c.first == nil {
 						return nil, r.Context().Err()
 					}

@@ -19,6 +19,7 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/node"
 )
 
 var (
@@ -77,7 +78,7 @@ func withStation(t *testing.T, test func(*station)) {
 		s.boot("final", true, &store.Mem{})
 		ctx, stop := context.WithCancel(t.Context())
 		go func() {
-			for sleep(ctx, 20*time.Millisecond) {
+			for node.Sleep(ctx, 20*time.Millisecond) {
 				s.with(func(l *ledger.Ledger) { l.Wake(s.now()) })
 			}
 		}()

@@ -18,10 +18,15 @@ import (
 
 	"github.com/mholt/acmez/v3"
 	"github.com/mholt/acmez/v3/acme"
+	"golang.org/x/sync/semaphore"
 )
 
 // order gets a new certificate, serves it and saves it.
 func (m *Manager) order(ctx context.Context, replaces *x509.Certificate) error {
+	if err := m.solver.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer m.solver.turn.Release(1)
 	account, err := m.account(ctx)
 	if err != nil {
 		return err
@@ -103,10 +108,16 @@ func save(file string, text []byte) error {
 	return os.Rename(f.Name(), file)
 }
 
-// solver holds the answer to a TLS-ALPN-01 challenge, while there is one.
-type solver struct{ answer atomic.Pointer[tls.Config] }
+// Solver holds the answer to a TLS-ALPN-01 challenge, while there is one.
+type Solver struct {
+	answer atomic.Pointer[tls.Config]
+	turn   *semaphore.Weighted // one order at a time, since two challenges for one name look alike
+}
 
-func (s *solver) Present(_ context.Context, challenge acme.Challenge) error {
+// NewSolver returns one that has no challenge.
+func NewSolver() *Solver { return &Solver{turn: semaphore.NewWeighted(1)} }
+
+func (s *Solver) Present(_ context.Context, challenge acme.Challenge) error {
 	key, _ := newKey()
 	c, err := acmez.TLSALPN01ChallengeCertWithSigner(challenge, key)
 	if err == nil {
@@ -115,7 +126,7 @@ func (s *solver) Present(_ context.Context, challenge acme.Challenge) error {
 	return err
 }
 
-func (s *solver) CleanUp(context.Context, acme.Challenge) error {
+func (s *Solver) CleanUp(context.Context, acme.Challenge) error {
 	s.answer.Store(nil)
 	return nil
 }

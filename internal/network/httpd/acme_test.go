@@ -170,3 +170,19 @@ func TestABadHostOrDirectoryIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAPortThatTheAuthorityNeverVisitsGetsItsCertificateThroughAnother(t *testing.T) {
+	s := newSite(t)
+	s.cfg.Solver = NewSolver()
+	visited, _ := s.open(t)
+	s.cfg.Data = t.TempDir()
+	var both sync.WaitGroup
+	for _, m := range []*Manager{visited, must(NewManager(s.cfg, quiet))} {
+		both.Go(func() {
+			if _, err := m.renew(t.Context(), true); err != nil || m.current.Load() == nil {
+				t.Errorf("no certificate came: %v", err)
+			}
+		})
+	}
+	both.Wait()
+}

@@ -3,14 +3,20 @@
 //	/objects/TAG/1234.manifest      the signed manifest of segment 1234
 //	/objects/TAG/2/1234.layer       its second layer, whole
 //	/objects/TAG/17/1234.block      its piece 17 alone
+//	/objects/TAG/1/1234.sound       its first commentary
 //	/objects/TAG/5678.news          notices and bulletins, in quarter-second 5678: see [cdn.NewsAt]
 //	/hls/TAG/v1/2/1234-RUN.ts       its second rendition as a segment of HLS
+//	/hls/TAG/v1/11/1234-RUN.ts      its first commentary likewise: see [MainSound]
 //
 // A manifest's or a layer's address follows from its number, so a viewer can ask for the next before it exists, and
 // checks what it gets. A television checks nothing, so its addresses also name the run: see [stream.Run].
 //
 // At a broadcast with tickets, each address but the news has a code before its ending, as in 1234.CODE.manifest,
 // which only those who have the secret, or a [Pass], can make. A cache then needs to know nothing of tickets.
+//
+// One address says whether a server has the latest commentaries. It has no body, and is cached for a second:
+//
+//	/objects/TAG/sounds
 //
 // Two more addresses are never cached:
 //
@@ -30,6 +36,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/extras"
 )
 
 const (
@@ -40,6 +47,8 @@ const (
 
 	// NowName and PassesName are in the folder of the objects. A proof follows the second.
 	NowName = "now"
+	// SoundsName is where a viewer asks if the commentaries can be had.
+	SoundsName = "sounds"
 	// LeaveName is where a viewer gives up its place at a relay.
 	LeaveName  = "leave"
 	PassesName = "passes/"
@@ -50,6 +59,12 @@ const (
 	codeLen = 16
 )
 
+// The segments of HLS that have only sound are numbered on from the layers. The commentaries follow these two, which stand in for them.
+const (
+	Silence = stream.MaxLayers + 1 + iota
+	MainSound
+)
+
 // Kind says what an object is. It is also the ending of its address.
 type Kind string
 
@@ -58,6 +73,7 @@ const (
 	Manifest Kind = ".manifest"
 	Layer    Kind = ".layer"
 	Block    Kind = ".block"
+	Sound    Kind = ".sound"
 	News     Kind = ".news"
 	HLS      Kind = ".ts"
 )
@@ -67,7 +83,7 @@ type Object struct {
 	Kind Kind
 	Seq  uint32
 	// Layer counts from 1, the base. It is 0 for a manifest, and for the blank that stands in for a segment of HLS.
-	// A block has its piece number here.
+	// A block has its piece number here, and a commentary its number from 1.
 	Layer int
 	// Run is when the segment's run began. Only a segment of HLS has it.
 	Run mesh.Time
@@ -100,8 +116,10 @@ func (n Names) Parse(address string) (o Object, ok bool) {
 		least, most = 1, stream.MaxLayers
 	case Block:
 		least, most = 1, stream.MaxPieces-1
+	case Sound:
+		least, most = 1, extras.MaxCommentaries
 	case HLS:
-		most = stream.MaxLayers
+		most = MainSound + extras.MaxCommentaries
 	default:
 		return Object{}, false
 	}
@@ -151,7 +169,7 @@ func (n Names) Pass(seq uint32) Pass {
 func (p Pass) Name(o Object) string {
 	name := fmt.Sprint(o.Seq)
 	switch o.Kind {
-	case Layer, Block:
+	case Layer, Block, Sound:
 		name = fmt.Sprintf("%d/%d", o.Layer, o.Seq)
 	case HLS:
 		name = fmt.Sprintf("v%d/%d/%d-%s", Packaging, o.Layer, o.Seq, strconv.FormatInt(o.Run.Milliseconds(), 36))

@@ -21,9 +21,9 @@ const (
 // Past is the older video that a server has, or can get. Its methods are called from any goroutine.
 type Past interface {
 	Reach(context.Context) objects.Reach
-	// Find returns a manifest or a layer. The error is [os.ErrNotExist] if there is none, and any other if it may be had later.
+	// Find returns a manifest, a layer or a commentary. The error is [os.ErrNotExist] if there is none, and any other if it may be had later.
 	Find(context.Context, objects.Object) ([]byte, error)
-	// Allow is as [Config.Allow]. A manifest counts as the base.
+	// Allow is as [Config.Allow]. Anything but a layer counts as the base.
 	Allow(r *http.Request, layer, bytes int) bool
 }
 
@@ -52,7 +52,7 @@ func (s *Server) ServePast(past Past) http.Handler {
 			}
 		case !named && names.Secret != nil:
 			refuse(w, never, "this broadcast needs a ticket", http.StatusForbidden)
-		case o.Kind != objects.Manifest && o.Kind != objects.Layer:
+		case o.Kind != objects.Manifest && o.Kind != objects.Layer && o.Kind != objects.Sound:
 			refuse(w, never, "there is no such object", http.StatusNotFound)
 		case o.Seq < reach.First || o.Seq > reach.Last:
 			refuse(w, briefly, "that segment is out of reach", http.StatusNotFound)
@@ -63,7 +63,10 @@ func (s *Server) ServePast(past Past) http.Handler {
 }
 
 func (s *Server) serveOlder(w http.ResponseWriter, r *http.Request, past Past, o objects.Object) {
-	layer := max(o.Layer, 1)
+	layer := 1
+	if o.Kind == objects.Layer {
+		layer = o.Layer
+	}
 	if !past.Allow(r, layer, 0) {
 		Full(w)
 		return

@@ -36,7 +36,7 @@ type Config struct {
 	Rule  ticket.Rule
 	// Clock returns the name of the origin's clock and bounds on what it shows, if those are known. It is called from any goroutine.
 	Clock func() (name uint32, earliest, latest mesh.Time, known bool)
-	// Allow, if set, is asked whether there is room to send so many bytes of a layer. The base is 1.
+	// Allow, if set, is asked whether there is room to send so many bytes of a layer. The base is 1, and so is a commentary.
 	// A request for a whole layer is first asked about with no bytes, so that none is held only to be refused.
 	Allow func(r *http.Request, layer, bytes int) bool
 }
@@ -53,6 +53,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch proof, forPasses := strings.CutPrefix(r.URL.Path, s.folder+objects.PassesName); {
 	case r.URL.Path == s.folder+objects.NowName:
 		s.ServeNow(w, r)
+	case r.URL.Path == s.folder+objects.SoundsName:
+		s.serveSounds(w, r)
 	case forPasses:
 		s.servePasses(w, r, names, proof)
 	case !named && names.Secret != nil:
@@ -78,6 +80,20 @@ func (s *Server) ServeNow(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Timing-Allow-Origin", "*") // so that a page can leave the handshake out of the round trip
 	s.send(w, r, never, reading.Encode())
+}
+
+func (s *Server) serveSounds(w http.ResponseWriter, r *http.Request) {
+	s.mu.Lock()
+	has := false
+	for _, held := range s.segments {
+		has = has || held.sounds[0] != nil
+	}
+	s.mu.Unlock()
+	if has {
+		s.send(w, r, briefly, nil)
+	} else {
+		refuse(w, briefly, "this server has no commentary", http.StatusNotFound)
+	}
 }
 
 func (s *Server) serveNews(w http.ResponseWriter, r *http.Request, o objects.Object) {

@@ -51,8 +51,7 @@ type Config struct {
 	Public []netip.Addr
 	// Loopback offers 127.0.0.1 too when listening on every interface, for a
 	// mesh on one computer that may have no network.
-	// It is off because a distant peer would try that address in vain. Turn it on for a link to this computer; an origin always does. Nothing
-	// was measured, and it has no journal entry.
+	// It is off because a distant peer would try that address in vain. Turn it on for a link to this computer; an origin always does.
 	Loopback bool
 	// Upload, if positive, is the most that may leave, in bytes of IP packets a second.
 	Upload float64

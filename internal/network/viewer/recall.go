@@ -31,8 +31,8 @@ type Recaller struct {
 	c       *courier
 	fetched func(by wire.Carrier, bytes int)
 	// These belong to the loop.
-	last   string // the source that last answered
-	passes map[string]objects.Passes
+	last   string                    // the source that last answered
+	passes map[string]objects.Passes // by folder
 }
 
 // Recaller returns a new one, which tells of all that it fetches.
@@ -46,6 +46,12 @@ type server struct {
 	signed                  bool // it is in the broadcaster's list
 	carrier                 wire.Carrier
 	allowance               servers.Allowance
+}
+
+// live returns the server as it is asked for a segment that is not yet due.
+func (s server) live() server {
+	s.folder = strings.TrimSuffix(s.folder, objects.PastName)
+	return s
 }
 
 // ask tries each server until one answers: the last that did, then the CDN, and then the relays. A CDN that the broadcaster limits comes last.
@@ -114,21 +120,29 @@ func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, most int) (seg stre
 	return seg, layers, err
 }
 
-func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most int) (seg stream.Segment, layers int, err error) {
+func (r *Recaller) manifestFrom(stop <-chan struct{}, s server, seq uint32) (*stream.Manifest, objects.Pass, error) {
 	if s.allowance.Shut > 0 { // the cap has too little even for those who are live
-		return seg, 0, errBusy
+		return nil, nil, errBusy
 	}
-	id := r.c.v.link.Stream
 	pass, err := r.pass(stop, s, seq)
 	if err != nil {
-		return seg, 0, err
+		return nil, nil, err
 	}
 	raw, err := r.get(stop, s, pass.Name(objects.Object{Kind: objects.Manifest, Seq: seq}), stream.MaxManifestLen, 0)()
 	if err != nil {
-		return seg, 0, err
+		return nil, nil, err
 	}
-	if seg.Manifest, err = id.Open(raw); err != nil || seg.Seq != seq {
-		return seg, 0, ErrUnavailable
+	m, err := r.c.v.link.Stream.Open(raw)
+	if err != nil || m.Seq != seq {
+		return nil, nil, ErrUnavailable
+	}
+	return m, pass, nil
+}
+
+func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most int) (seg stream.Segment, layers int, err error) {
+	var pass objects.Pass
+	if seg.Manifest, pass, err = r.manifestFrom(stop, s, seq); err != nil {
+		return seg, 0, err
 	}
 	for most > 1 && seg.Format.Rate(most)-seg.Format.Rate(1) > s.allowance.Upper {
 		most--
@@ -143,13 +157,13 @@ func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most 
 	for j, answer := range answers {
 		body, failure := answer()
 		if j == 0 {
-			drawn.Base, err = uint64(len(raw)+len(body)), failure
+			drawn.Base, err = uint64(len(seg.Raw)+len(body)), failure
 		} else {
 			drawn.Upper += uint64(len(body))
 		}
 		for piece := range (seg.Upto(j+1) &^ seg.Upto(j)).All() {
 			n := min(seg.Len(piece), len(body))
-			if id.Check(seg.Manifest, piece, body[:n]) {
+			if r.c.v.link.Stream.Check(seg.Manifest, piece, body[:n]) {
 				seg.Pieces[piece], have = body[:n], have|stream.Only(piece)
 			}
 			body = body[n:]
@@ -172,7 +186,7 @@ func (r *Recaller) pass(stop <-chan struct{}, s server, seq uint32) (pass object
 	}
 	v.loop.Do(func(now mesh.Time) {
 		// A proof works for whoever is sent it, and anyone can write a link.
-		if pass = r.passes[s.address].For(seq); pass == nil && s.signed && v.tickets != nil && v.tickets.Status(now).State != ticket.Lacking {
+		if pass = r.passes[s.folder].For(seq); pass == nil && s.signed && v.tickets != nil && v.tickets.Status(now).State != ticket.Lacking {
 			proof = v.endpoint.ProveTicket(now, r.c.names)
 		}
 	})
@@ -181,8 +195,11 @@ func (r *Recaller) pass(stop <-chan struct{}, s server, seq uint32) (pass object
 	} else if proof == "" {
 		return nil, ErrUnavailable
 	}
-	passes, err := r.get(stop, s, objects.PassesName+strconv.Itoa(int(seq))+"/"+proof, objects.MaxPassesLen, 0)()
-	v.loop.Do(func(mesh.Time) { r.passes[s.address] = passes })
+	if s != s.live() {
+		proof = strconv.Itoa(int(seq)) + "/" + proof
+	}
+	passes, err := r.get(stop, s, objects.PassesName+proof, objects.MaxPassesLen, 0)()
+	v.loop.Do(func(mesh.Time) { r.passes[s.folder] = passes })
 	return objects.Passes(passes).For(seq), err
 }
 
@@ -209,7 +226,7 @@ func (r *Recaller) get(stop <-chan struct{}, s server, name string, limit int, l
 			r.fetched(s.carrier, len(reply.Body))
 			return reply.Body, nil
 		case 403: // the server has another secret now
-			r.c.v.loop.Do(func(mesh.Time) { delete(r.passes, s.address) })
+			r.c.v.loop.Do(func(mesh.Time) { delete(r.passes, s.folder) })
 		case 404:
 			return nil, ErrGone
 		case 429, 503:

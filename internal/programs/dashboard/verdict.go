@@ -199,7 +199,7 @@ func judgeOrigin(f facts) (found []Finding) {
 			}
 		}
 		return append(found, finding(NoMajority, Bad, "No majority", "This member has no majority, so it signs nothing. It reaches %d of the group's %d, itself included.", reached, len(f.Members)).
-			so("Start the missing members, or mend the network between them. If only this one is cut off, the broadcast goes on: look at another's dashboard."))
+			so("Start the missing members, or fix the network between them. If only this one is cut off, the broadcast goes on: look at another's dashboard."))
 	case f.Status == Failing:
 		return append(found, quoting(OriginFailing, Bad, "Failing", "", f.Problem))
 	case f.Status == Recovering:

@@ -156,7 +156,7 @@ func TestWhatAnOriginSaysOfItself(t *testing.T) {
 func TestTrackers(t *testing.T) {
 	cfg := settings(t)
 	link := broadcast(t, cfg)
-	unlisted := replica.New(link, mesh.Mbps, quiet)
+	unlisted := replica.Start(replica.Config{Link: link, Upload: mesh.Mbps, Addresses: link.Trackers}, quiet)
 	defer unlisted.Close()
 	link.Trackers = append(link.Trackers, "http://"+unused(), serve(t, http.NotFoundHandler()), serve(t, unlisted))
 	want(t, checkTracker(within(t, time.Minute), link, 0, nil), OK, "introduced")

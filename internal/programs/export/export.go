@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/archive"
+	"layermesh/internal/network/extras"
 	"layermesh/internal/video/media"
 )
 
@@ -66,6 +67,7 @@ type Result struct {
 	Length   time.Duration
 	Bytes    int64
 	Holes    []Hole
+	Undubbed int // segments that lack the chosen sound track
 }
 
 // File is where an export is written.
@@ -81,6 +83,7 @@ type Selection struct {
 	held   archive.Spans
 	sample *stream.Manifest // of the first that can be read
 	began  mesh.Time
+	sound  string
 }
 
 // Select returns the segments of a span. An end that is 0 stands for as far as the source goes.
@@ -139,6 +142,24 @@ func (s *Selection) firstAfter(ctx context.Context, at Moment) uint32 {
 	return next.Seq - uint32(min(int64((next.Due-due)/next.Length()), int64(next.Seq-least)))
 }
 
+// ChooseSound has a sound track written in place of the main one, unless the name is empty. The first, middle or last segment must have it.
+func (s *Selection) ChooseSound(ctx context.Context, name string) error {
+	var names []string
+	for _, i := range []int{0, s.held.Len() / 2, s.held.Len() - 1} {
+		sounds := extras.Decode(cmp.Or(s.readFrom(ctx, i), s.sample).Extras).Sounds
+		if name == "" || extras.Find(sounds, name) >= 0 {
+			s.sound = name
+			return nil
+		} else if len(sounds) > 0 {
+			names = extras.Names(sounds)
+		}
+	}
+	if names == nil {
+		return errors.New("that video has only its main sound; leave out --sound-track")
+	}
+	return fmt.Errorf("there is no sound track %q; give --sound-track one of %q", name, names)
+}
+
 // Layers returns how many the first segment has.
 func (s *Selection) Layers() int { return len(s.sample.Sizes) }
 
@@ -151,7 +172,7 @@ func (s *Selection) Size(layer int) float64 {
 
 // Write writes the pictures of one layer, of which the base is 1, or else of the top one, with the sound. It closes up every hole.
 func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, error) {
-	w := writer{movie: media.NewMovie(file), next: s.want.First, length: s.sample.Length()}
+	w := writer{movie: media.NewMovie(file), next: s.want.First, length: s.sample.Length(), sound: s.sound}
 	synced := int64(0)
 	for seq := range s.held.Numbers {
 		seg, err := s.source.Read(ctx, seq)
@@ -184,6 +205,7 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 type writer struct {
 	Result
 	movie  *media.Movie
+	sound  string
 	length time.Duration    // of a segment
 	next   uint32           // the first number that is not accounted for
 	last   *stream.Manifest // that was written
@@ -194,7 +216,8 @@ func (w *writer) add(seg stream.Segment, layer int) error {
 	for layer > 1 && seg.Sizes[layer-1] == 0 { // an encoder may leave a layer empty
 		layer--
 	}
-	if err := w.movie.Add(media.Layers(seg, layer)); errors.Is(err, media.ErrNotVideo) {
+	track := extras.Find(extras.Decode(seg.Extras).Sounds, w.sound)
+	if err := w.movie.Add(media.Dubbed(seg, layer, track)); errors.Is(err, media.ErrNotVideo) {
 		w.leaveOut(seg.Seq, NotVideo)
 		return nil
 	} else if err != nil {
@@ -209,7 +232,9 @@ func (w *writer) add(seg stream.Segment, layer int) error {
 	}
 	w.skipTo(seg.Seq, NotKept)
 	w.last, w.next, w.Span.Last, w.Length = seg.Manifest, seg.Seq+1, seg.Seq, w.movie.Length()
-	w.Segments++
+	if w.Segments++; w.sound != "" && track < 0 {
+		w.Undubbed++
+	}
 	return nil
 }
 

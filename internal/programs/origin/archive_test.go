@@ -1,12 +1,15 @@
 package origin
 
 import (
+	"errors"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"layermesh/internal/ledger/archive"
+	"layermesh/internal/network/httpd"
 )
 
 // wantEvery checks that a source has every segment from the first to a number, as it was signed.
@@ -111,4 +114,28 @@ func TestAMemberWithNoMajorityPassesOffNothingAsUpToDate(t *testing.T) {
 		}
 	}
 	wantEvery(t, kept.Source, 3)
+}
+
+// An admin port that other machines can reach takes only so many connections a second, and an export may ask for far more segments.
+func TestAnExportIsNotTurnedAwayByTheAdminPortsGuard(t *testing.T) {
+	cfg := testConfig(t)
+	s := start(t, cfg, false)
+	s.insist(t, 0)
+	s.awaitArchived(t, 1)
+	ingestToken, token, _ := s.folder.tokens()
+	admin := httptest.NewUnstartedServer(nil)
+	guard := httpd.NewGuard(admin.Listener)
+	admin.Listener = guard
+	admin.Config.Handler = guard.Handler(func(r *http.Request) bool { return hasToken(r, token) }, s.adminHandler(ingestToken, token))
+	admin.Start()
+	defer admin.Close()
+
+	origin := must(OpenArchive(t.Context(), cfg, "", admin.URL)).Source.(archive.Union)[1]
+	for range 300 {
+		if _, err := origin.Read(t.Context(), 1); err != nil {
+			t.Fatal(err)
+		} else if _, err := origin.Read(t.Context(), 2); !errors.Is(err, os.ErrNotExist) {
+			t.Fatal(err)
+		}
+	}
 }

@@ -64,7 +64,7 @@ func (s *Server) openFolder(o Options) error {
 		o.machine(b)
 	}
 	s.opened = format
-	return s.cfg.carries(format)
+	return s.cfg.carries(format, s.share.pool.channels())
 }
 
 func (s *Server) unusable(err error) error {
@@ -110,7 +110,7 @@ func (s *Server) openLedger(o Options) error {
 		<-s.ctx.Done()
 		s.keeper.Close()
 	})
-	s.intake = &intake{Keeper: s.keeper, upload: s.cfg.upload(), log: s.log, slow: rate.Sometimes{Interval: time.Minute}}
+	s.intake = &intake{Keeper: s.keeper, upload: s.share.equalPart(), log: s.log, slow: rate.Sometimes{Interval: time.Minute}}
 
 	st := s.keeper.Status()
 	if damage = errors.Join(damage, st.Damage); damage != nil {

@@ -33,7 +33,7 @@ func Check(cfg Config) (saved Saved, err error) {
 		format, _, err := upgrade.Peek(s.saved, s.broadcast)
 		if err != nil {
 			return saved, s.unusable(err)
-		} else if err := cfg.carries(format); err != nil {
+		} else if err := cfg.carries(format, 1+len(cfg.OtherChannels)); err != nil {
 			return saved, err
 		}
 		saved = Saved{Folder: s.saved.path, Ladder: format.Ladder}

@@ -34,7 +34,8 @@ func NewClient(cfg Config, address string) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read a token from %s; run this as the origin's user, with its --config or --data", path)
 	}
-	transport := &http.Transport{DisableKeepAlives: true}
+	// An export must keep its connection, since the port takes only so many new ones a second.
+	transport := &http.Transport{IdleConnTimeout: time.Second}
 	if address == "" {
 		at, err := net.ResolveTCPAddr("tcp", cfg.Admin)
 		if err != nil {
@@ -98,6 +99,7 @@ func call[Answer any](ctx context.Context, c *Client, method, path string, body 
 		return g, fmt.Errorf("%q is not an origin's admin address; use one like %s", c.address, ingest.DefaultURL)
 	}
 	r.Header.Set("Authorization", "Bearer "+c.token)
+	r.Close = true // an order is never repeated, so it must not be sent on a connection that a restart has broken
 	resp, err := c.http.Do(r)
 	if err != nil {
 		return g, fmt.Errorf("cannot reach the origin: %w; start it, or give its admin address with --origin", err)

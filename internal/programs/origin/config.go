@@ -55,23 +55,26 @@ type Config struct {
 	ArchiveGB  float64 `toml:"archive_gb"`
 	RewindS    int32   `toml:"rewind_s"`
 	// Synthetic tries the mesh with no encoder or ffmpeg. It is off because viewers get noise, which no player can show. Turn it on to test a
-	// set-up or its load. Nothing was measured, and it has no journal entry.
+	// set-up or its load.
 	Synthetic bool `toml:"synthetic"`
 
 	UploadMbps float64 `toml:"upload_mbps"`
+	// OtherChannels run in the same process, and lend each other the upload that they do not need. They are off because each needs ports, a
+	// folder and an encoder of its own. Turn them on if matches overlap. See journal/two-matches.md.
+	OtherChannels []string `toml:"other_channels"`
 	// Host gets and renews a certificate by itself. It is off because it needs a public name whose port 443 leads here, and accepts an
-	// authority's terms. Turn it on for a public broadcast, unless a proxy ends TLS. No gain was measured. See journal/certificates.md.
+	// authority's terms. Turn it on for a public broadcast, unless a proxy ends TLS. See journal/certificates.md.
 	Host   string `toml:"host"`
 	Listen string `toml:"listen"`
 	URL    string `toml:"url"`
 	// Proxies gives each viewer behind a proxy its own share of the port. It is off because anyone can write X-Forwarded-For. Turn it on for
-	// proxies of your own that set it. No gain was measured. journal/public-port.md explains the shares.
+	// proxies of your own that set it. journal/public-port.md explains the shares.
 	Proxies   []httpd.Proxy `toml:"proxies"`
 	UDP       string        `toml:"udp"`
 	PublicIPs []netip.Addr  `toml:"public_ips"`
 	// ICE lets viewers behind NATs reach each other: in the test behind real uplinks, two of twelve can do so only by TURN. It is off because
-	// we run no such server, and its password goes in the link. Turn it on for any audience on the internet. The gain at large was not
-	// measured. See journal/bandwidth-estimation.md and journal/webrtc-transport.md.
+	// we run no such server, and its password goes in the link. Turn it on for any audience on the internet.
+	// See journal/bandwidth-estimation.md and journal/webrtc-transport.md.
 	ICE        []streamlink.ICEServer `toml:"ice"`
 	OwnTracker bool                   `toml:"own_tracker"`
 	// Trackers keep introducing viewers while the origin is away, and keep the broadcast's time for one that is rebooted. They are off because
@@ -79,7 +82,7 @@ type Config struct {
 	Trackers []string `toml:"trackers"`
 	Page     string   `toml:"page"`
 	// Unlisted keeps the link from those who know only the server's name. It is off because that name is what fans remember. Turn it on for a
-	// rehearsal, or a private broadcast without tickets. No gain was measured. See journal/one-link-for-good.md.
+	// rehearsal, or a private broadcast without tickets. See journal/one-link-for-good.md.
 	Unlisted bool `toml:"unlisted"`
 	// Relays serve viewers whose networks block UDP, and televisions. They are off because they need servers, and upload that you pay
 	// for. Turn them on if you have such viewers. See journal/relays.md.
@@ -127,24 +130,29 @@ func DefaultConfig() Config {
 // and then by an environment in the form of [os.Environ].
 func LoadConfig(path string, environ []string) (Config, error) {
 	c := DefaultConfig()
+	err := c.load(path, environ)
+	return c, err
+}
+
+func (c *Config) load(path string, environ []string) error {
 	if path != "" {
 		text, err := textfile.Read(path)
 		if err == nil {
 			err = c.decode(text)
 		}
 		if err != nil {
-			return c, fmt.Errorf("%s: %w; %s", path, err, seeSample)
+			return fmt.Errorf("%s: %w; %s", path, err, seeSample)
 		}
 	}
 	for _, variable := range environ {
 		name, value, _ := strings.Cut(variable, "=")
 		if key, ok := strings.CutPrefix(name, envPrefix); ok {
 			if err := c.set(strings.ToLower(key), value); err != nil {
-				return c, fmt.Errorf("%s: %w; %s", name, err, seeSample)
+				return fmt.Errorf("%s: %w; %s", name, err, seeSample)
 			}
 		}
 	}
-	return c, nil
+	return nil
 }
 
 func (c *Config) decode(text []byte) error {
@@ -196,7 +204,7 @@ func (c Config) Validate() error {
 	if err := f.Validate(); err != nil {
 		return fmt.Errorf("check segment_ms, delay_ms and layers_kbps: %w", err)
 	}
-	switch small, group := c.carries(f), c.checkGroup(); {
+	switch small, group := c.carries(f, 1), c.checkGroup(); {
 	case c.Data == "":
 		return errors.New("data is empty; name a folder")
 	case c.Name != "" && !namePattern.MatchString(c.Name):
@@ -271,8 +279,10 @@ func checkMember(address string) error {
 var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:-]{1,253}$`)
 
 // carries refuses an upload that cannot send one copy of a stream, whose ladder may be from the settings or the disk.
-func (c Config) carries(f stream.Format) error {
-	if need := f.Rate(stream.MaxLayers); !(c.upload() >= need && c.UploadMbps <= 1e6) {
+func (c Config) carries(f stream.Format, channels int) error {
+	if need := f.Rate(stream.MaxLayers); channels > 1 && c.upload() < float64(channels)*need {
+		return fmt.Errorf("upload_mbps is %v for %d channels; use at least %v, so that an equal part is one copy of this stream", c.UploadMbps, channels, float64(channels)*need/mesh.Mbps)
+	} else if !(c.upload() >= need && c.UploadMbps <= 1e6) {
 		return fmt.Errorf("upload_mbps is %v; use from %v, which is one copy of the stream, to a million", c.UploadMbps, need/mesh.Mbps)
 	}
 	return nil

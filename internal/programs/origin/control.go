@@ -108,6 +108,9 @@ func control[Change, State any](path, example string, change func(Change) error,
 func (s *Server) describe() Group {
 	st, c := s.keeper.Status(), s.condition()
 	list, _ := s.roster.current()
+	if s.isAlone(st) { // until it is fed, the signed list may name members that are gone
+		list = s.roster.wanted(st)
+	}
 	g := Group{Name: s.broadcast.Name, Link: s.linkText(), Status: string(c.status), Problem: c.problem, Trackers: list.Addresses(servers.Tracker), Relays: list.Addresses(servers.Relay)}
 	if link, err := s.roster.link(list); err == nil && g.Link != "" { // the folder's may be a moment behind a change
 		g.Link = link.String()

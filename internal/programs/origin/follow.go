@@ -72,6 +72,7 @@ func (f *follower) step() {
 	// A lone tracker that knows of any segment sends it none. A member whose disk fails signs nothing, so its children must go to another.
 	serving := st.Serving && time.Since(f.majority) < cutOffAfter && (s.isAlone(st) || !errors.Is(st.Problem, ledger.ErrDisk)) || errors.Is(st.Problem, ledger.ErrLost)
 	s.serving.Store(serving)
+	s.share.renew(g, s.public.gate, st)
 	if g == nil && f.mayJoin(st) {
 		g, news = s.joinMesh(st, ahead, serving), f.live
 		news.Bulletins = slices.Collect(maps.Values(f.bulletins))

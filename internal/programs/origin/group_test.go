@@ -328,7 +328,10 @@ func TestWithNoMajorityNothingIsSignedUntilTheOperatorGoesOnAlone(t *testing.T) 
 	wantRefusal(t, g.client(0), Change{Alone: gone[:1]}, "every other member")
 	answered := make(chan error)
 	go func() {
-		_, err := g.client(0).Change(t.Context(), Change{Alone: gone})
+		left, err := g.client(0).Change(t.Context(), Change{Alone: gone})
+		if strings.Contains(left.Link, g.cfgs[1].Listen) || strings.Contains(left.Link, g.cfgs[2].Listen) || len(left.Trackers) > 1 {
+			t.Errorf("it still gives out the members that are gone: %+v", left)
+		}
 		answered <- err
 	}()
 	<-last.Done()

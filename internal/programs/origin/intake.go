@@ -13,7 +13,6 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/keeper"
-	"layermesh/internal/network/extras"
 	"layermesh/internal/network/node"
 	"layermesh/internal/video/media"
 )
@@ -32,12 +31,14 @@ type intake struct {
 // Submit refuses a ladder of which the origin cannot send even one copy, and passes on any other segment.
 func (in *intake) Submit(h ledger.Handover) (ledger.Receipt, error) {
 	if need := (stream.Format{Ladder: h.Ladder}).Rate(stream.MaxLayers); need > in.upload {
-		return ledger.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other", ledger.ErrInvalid, need/mesh.Mbps)
+		return ledger.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps allows a channel; lower one or raise the other", ledger.ErrInvalid, need/mesh.Mbps)
 	}
 	st, began := in.Status(), node.Now()
 	if len(h.Layers) > 0 {
 		h.Long = media.IsLong(h.Layers[0], st.Format.Segment)
-		h.Extras = extras.Extras{Lines: media.Lines(h.Layers)}.Encode()
+		if err := describe(&h); err != nil {
+			return ledger.Receipt{}, err
+		}
 	}
 	got, err := in.Keeper.Submit(h)
 	switch took := node.Now() - began; {

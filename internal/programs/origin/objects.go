@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -44,6 +45,7 @@ func (s *Server) access() dashboard.Access {
 func (s *Server) openObjects() {
 	s.objects = objectserver.New(objectserver.Config{
 		Names: objects.Names{Tag: s.broadcast.Identity().Tag(), Secret: s.access().Secret}, Rule: ticket.RuleOf(s.roster.template),
+		Allow: limitCommentary(s.share.equalPart(), time.Duration(s.cfg.SegmentMs)*time.Millisecond),
 		Clock: func() (name uint32, earliest, latest mesh.Time, known bool) {
 			if g := s.seeding.Load(); g != nil && s.serving.Load() {
 				g.loop.Do(func(now mesh.Time) { name, earliest, latest, known = g.loop.ClockName(), now, now, true })

@@ -31,7 +31,7 @@ func (s *Server) watch() {
 		list, _ := s.roster.current()
 		snap := dashboard.Snapshot{
 			Name: s.broadcast.Name, Tag: s.roster.template.TagText(), Link: s.linkText(), Format: st.Format, Programme: &st.Programme,
-			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
+			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.share.limit(),
 			Relays: list.Addresses(servers.Relay), RelayKeys: s.cfg.RelayKeys,
 			CDN: dashboard.CDN{Address: list.CDN, Cap: s.cfg.CDNMbps * mesh.Mbps, Allowance: servers.DecodeAllowance(s.roster.allowance().Body)},
 		}

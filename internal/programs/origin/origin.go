@@ -37,6 +37,10 @@ type Options struct {
 	Alone bool
 	Log   *slog.Logger
 
+	pool    *pool         // if it shares its upload
+	channel int           // which of the pool's it is
+	solver  *httpd.Solver // lets the channel that has port 443 answer for the others' certificates
+
 	machine func(*ledger.Config) // lets a test reboot the machine, or set its clock
 }
 
@@ -50,6 +54,7 @@ type Server struct {
 	public, admin port
 	stack         *rtc.Stack
 	sentByTCP     atomic.Int64
+	share         share
 
 	keeper     *keeper.Keeper
 	intake     *intake
@@ -80,6 +85,7 @@ func Start(ctx context.Context, cfg Config, o Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{cfg: cfg.Resolved(), log: o.Log, dashboard: dashboard.New(), hasLink: make(chan struct{})}
+	s.share = share{pool: o.pool, channel: o.channel, whole: cfg.upload()}
 	s.ctx, s.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	if err := s.start(o); err != nil {
 		s.close()
@@ -112,7 +118,9 @@ func (s *Server) start(o Options) error {
 	}
 	var manager *httpd.Manager
 	if cfg.Host != "" {
-		if manager, err = httpd.NewManager(cfg.ACME(), s.log); err != nil {
+		acme := cfg.ACME()
+		acme.Solver = o.solver
+		if manager, err = httpd.NewManager(acme, s.log); err != nil {
 			return err
 		}
 		secure = manager.TLS()
@@ -171,7 +179,7 @@ func (s *Server) start(o Options) error {
 // openPorts opens those of viewers, encoders and the operator.
 func (s *Server) openPorts(secure *tls.Config) (err error) {
 	cfg := s.cfg
-	limits := &httpd.Limits{Upload: cfg.spare(s.opened), Proxies: cfg.Proxies, Spent: s.spent, Elsewhere: s.spentByUDP}
+	limits := &httpd.Limits{Upload: cfg.spare(s.opened), Gates: s.share.pool.channels(), Proxies: cfg.Proxies, Spent: s.spent, Elsewhere: s.spentByUDP}
 	if s.public, err = s.listen("listen", cfg.Listen, limits, secure); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/dashboard"
 )
@@ -30,18 +31,27 @@ type channel struct{ server *Server }
 
 func (c channel) programmeControls() http.Handler {
 	s := c.server
-	const example = `{"action": "schedule", "title": "Cup final", "planned": "2030-05-18T15:00:00+01:00"}`
+	const example = `{"action": "schedule", "title": "Cup final", "planned": "YYYY-MM-DDT15:00:00+01:00"}`
 	return control(programmePath, example, orders{s}.obey, func() dashboard.Listing {
 		st := s.keeper.Status()
 		return dashboard.List(st.Programme, st.Time, programme.MaxEnded)
 	})
 }
 
-// upToDate refuses to read the programme, or what rests on it, at a member whose copy may be out of date.
+// upToDate holds a read of the programme, or of what rests on it, until this member has all that the group had decided before it. One that cannot tell refuses.
 func upToDate(s *Server, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if st := s.keeper.Status(); r.Method == http.MethodGet && st.OutOfTouch() {
-			http.Error(w, st.Problem.Error()+"; ask another member", http.StatusServiceUnavailable)
+		var err error
+		if segment, ok := strings.CutPrefix(r.URL.Path, archive.Path); ok && segment != "" {
+			// A segment never changes, so there is nothing to wait for. But one that only the others have must not pass for a hole.
+			if st := s.keeper.Status(); st.OutOfTouch() {
+				err = st.Problem
+			}
+		} else if r.Method == http.MethodGet {
+			err = s.keeper.Confirm()
+		}
+		if err != nil {
+			http.Error(w, err.Error()+"; ask another member", http.StatusServiceUnavailable)
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -36,7 +36,7 @@ type rewinder struct {
 }
 
 func newRewinder(s *Server) *rewinder {
-	upload := rewindShare * s.cfg.upload()
+	upload := rewindShare * s.share.equalPart()
 	return &rewinder{
 		kept: s.library.kept, status: s.keeper.Status, furthest: time.Duration(s.cfg.RewindS) * time.Second,
 		upload: rate.NewLimiter(rate.Limit(upload), int(upload*rewindBurst.Seconds())),
@@ -69,7 +69,7 @@ func reachable(st ledger.Status, furthest time.Duration) archive.Span {
 }
 
 func (p *rewinder) Find(_ context.Context, o objects.Object) ([]byte, error) {
-	return p.kept.Part(o.Seq, o.Layer)
+	return p.kept.Part(o)
 }
 
 // Allow keeps the last half of a burst for the base.

@@ -44,7 +44,7 @@ func TestEveryTrackerNamesTheClockAndTheNewestSegmentAndKnowsThePanel(t *testing
 	t.Cleanup(front.Close)
 	cfg.Trackers = []string{front.URL}
 	origin := start(t, cfg, true)
-	apart.Store(replica.New(origin.Link(), mesh.Mbps, quiet))
+	apart.Store(replica.Start(replica.Config{Link: origin.Link(), Upload: mesh.Mbps, Addresses: origin.Link().Trackers}, quiet))
 	t.Cleanup(apart.Load().Close)
 	must(origin.put(t, 0))
 	newest := must(origin.put(t, 1)).Seq
@@ -85,7 +85,7 @@ func sharedTracker(t *testing.T) (cfg Config, begin func(running)) {
 	cfg.Key, cfg.Name, cfg.Trackers = filepath.Join(t.TempDir(), "key"), "final", []string{front.URL}
 	must(CreateKey(cfg.Key))
 	return cfg, func(origin running) {
-		apart.Store(replica.New(origin.Link(), mesh.Mbps, quiet))
+		apart.Store(replica.Start(replica.Config{Link: origin.Link(), Upload: mesh.Mbps, Addresses: origin.Link().Trackers}, quiet))
 		t.Cleanup(apart.Load().Close)
 	}
 }

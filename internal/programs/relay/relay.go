@@ -23,6 +23,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
@@ -84,6 +86,7 @@ type Relay struct {
 	running       sync.WaitGroup
 	places        *places
 	memory        *memory
+	sounds        singleflight.Group
 	source        *source // which belongs to the viewer's loop
 }
 
@@ -108,7 +111,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		began: time.Now(), hls: hls.NewServer(names), plays: make(chan peer.Play, mostWaiting), places: newPlaces(cfg.Upload, runtime.GOMAXPROCS(0)),
 	}
 	r.source = &source{
-		Identity: link.Stream, now: node.Now, opened: r.hls.Learn,
+		Identity: link.Stream, now: node.Now, opened: r.opened,
 		objects: objectserver.New(objectserver.Config{Names: names, Rule: ticket.RuleOf(link), Clock: r.clock, Allow: r.allow}),
 	}
 	r.memory = &memory{limit: cfg.Memory, allow: r.allow}
@@ -219,6 +222,7 @@ func (r *Relay) packageHLS(ctx context.Context) {
 	for {
 		select {
 		case play := <-r.plays:
+			play.Segment.Annex = r.source.objects.Annex(play.Seq)
 			r.memory.add(play.Segment, play.Layers)
 			if err := r.hls.Add(play.Segment, play.Layers); err != nil {
 				once.Do(func() { r.log.Warn("cannot serve this stream as HLS", "segment", play.Seq, "error", err) })

@@ -65,6 +65,11 @@ func (m *memory) add(seg stream.Segment, layers int) {
 	for j := range layers {
 		m.keep(objects.Object{Kind: objects.Layer, Seq: seg.Seq, Layer: j + 1}, bytes.Join(seg.Layer(j), nil))
 	}
+	for i, track := range seg.Annex {
+		if track != nil {
+			m.keep(objects.Object{Kind: objects.Sound, Seq: seg.Seq, Layer: i + 1}, track)
+		}
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.reach.First > 0 { // so that the reach grows while the origin is away
@@ -97,7 +102,7 @@ func (m *memory) Reach(ctx context.Context) objects.Reach {
 			if m.reachAge() <= reachEvery { // another has just asked
 				return nil, nil
 			}
-			body, err := m.pull(objects.ReachName)
+			body, err := m.pull(objects.PastName + objects.ReachName)
 			m.mu.Lock()
 			defer m.mu.Unlock()
 			if m.reached = time.Now(); err == nil {
@@ -131,9 +136,8 @@ func (m *memory) Find(_ context.Context, o objects.Object) ([]byte, error) {
 			m.order.MoveToFront(held)
 			return held.Value.(keepsake).body, nil
 		}
-		name := m.names.Name(o)
 		m.mu.Unlock()
-		body, err := m.pull(name)
+		body, err := m.pull(objects.PastName + m.name(o))
 		if err == nil {
 			m.keep(o, body)
 		}
@@ -142,10 +146,16 @@ func (m *memory) Find(_ context.Context, o objects.Object) ([]byte, error) {
 	return body.([]byte), err
 }
 
+func (m *memory) name(o objects.Object) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.names.Name(o)
+}
+
 // pull asks each origin in turn. An object does not exist if one says so, and none is only too busy to say.
 func (m *memory) pull(name string) ([]byte, error) {
 	m.mu.Lock()
-	origins, path := m.origins, m.names.Folder(objects.Layer)+objects.PastName+name
+	origins, path := m.origins, m.names.Folder(objects.Layer)+name
 	m.mu.Unlock()
 	var statuses []int
 	for i, origin := range origins {

@@ -68,7 +68,7 @@ func (*slowPath) NextWake() mesh.Time            { return mesh.Never }
 func TestAReplicaNeverGivesATimeThatHasPassed(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	link := streamlink.Link{Stream: stream.Identity{Key: public, Name: "final"}, Trackers: []string{"http://replica"}}
-	r := New(link, 60*mesh.Mbps, slog.New(slog.DiscardHandler))
+	r := Start(Config{Link: link, Upload: 60 * mesh.Mbps, Addresses: link.Trackers}, slog.New(slog.DiscardHandler))
 	defer r.Close()
 	join := func(id transport.Identity, there time.Duration) (loop *node.Loop, e *transport.Endpoint, s *slowPath) {
 		loop, s = node.NewLoop(), &slowPath{replica: r, there: there, behind: make(chan time.Duration, 1)}

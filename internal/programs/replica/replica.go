@@ -36,22 +36,16 @@ type Replica struct {
 	seeking sync.WaitGroup
 }
 
-// New starts a tracker for the link's stream, on a host with the given upload
-// in bytes a second. It answers to the address of each of the link's trackers.
-func New(link streamlink.Link, upload float64, log *slog.Logger) *Replica {
-	return Start(Config{Link: link, Upload: upload, Addresses: link.Trackers}, log)
-}
-
 // Config says what to track, and under which names.
 type Config struct {
 	Link   streamlink.Link
-	Upload float64
+	Upload float64 // the host's, in bytes a second
 	// Addresses and Locate are as in [transport.SignalServer].
 	Addresses []string
 	Locate    transport.Locator
 }
 
-// Start is [New] for a tracker that must tell itself from the others.
+// Start starts a tracker for the link's stream.
 func Start(c Config, log *slog.Logger) *Replica {
 	link, upload := c.Link, c.Upload
 	mux := http.NewServeMux()

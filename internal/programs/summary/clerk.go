@@ -20,8 +20,11 @@ import (
 )
 
 const (
-	// Reports are added up and saved every saveEvery, which is what a crash can lose.
+	// Reports are added up and saved every saveEvery, which is well before their viewers forget them.
 	saveEvery = time.Second
+	// A slow disk is left to the segments for restRatio times as long as the last save took, up to longestRest.
+	restRatio   = 5
+	longestRest = 10 * time.Second
 	// mostWaiting bounds those that wait for a disk that is stuck. It is a minute of a full panel's.
 	mostWaiting = 20_000
 	// A minute is kept in memory for as long as reports of it can come.
@@ -59,12 +62,13 @@ func (a Air) onScreen(m programme.Match) span {
 type entry struct {
 	span
 	figures
-	id      uint64 // as in [tracker.Testimony]
-	guessed bool   // likewise
-	kind    byte
-	viewers float64 // for whom each of its own stands
-	most    float64 // of its own, at once
-	relayed float64
+	id       uint64 // as in [tracker.Testimony], or 0 for a relay's
+	guessed  bool   // likewise
+	repeated bool   // likewise
+	kind     byte
+	viewers  float64 // for whom each of its own stands
+	most     float64 // of its own, at once
+	relayed  float64
 }
 
 // sheet names a minute of a match. A match goes by its first segment, which is never used again, and which it has with or without a programme.
@@ -115,7 +119,7 @@ func (c *Clerk) Hear(t tracker.Testimony) {
 }
 
 func entryOf(t tracker.Testimony, a Air) entry {
-	return entry{span: span{t.Until - t.Span, t.Until}, figures: believed(t.Experience, a.Format), id: t.ID, guessed: t.Guessed, kind: t.Kind, viewers: t.Viewers, most: 1}
+	return entry{span: span{t.Until - t.Span, t.Until}, figures: believed(t.Experience, a.Format), id: t.ID, guessed: t.Guessed, repeated: t.Repeated, kind: t.Kind, viewers: t.Viewers, most: 1}
 }
 
 // Relayed is what a relay has sent between two of its reports.
@@ -142,14 +146,16 @@ func (c *Clerk) HearRelay(r Relayed) {
 // Run saves the count until the context ends.
 func (c *Clerk) Run(ctx context.Context, log *slog.Logger) {
 	var warn sync.Once
-	for ticks := time.Tick(saveEvery); ctx.Err() == nil; {
+	for rest := saveEvery; ctx.Err() == nil; {
 		select {
-		case <-ticks:
+		case <-time.After(rest):
 		case <-ctx.Done():
 		}
+		began := time.Now()
 		if err := c.save(); err != nil {
 			warn.Do(func() { log.Warn("the match's summary cannot be saved; check the disk", "error", err) })
 		}
+		rest = min(max(restRatio*time.Since(began), saveEvery), longestRest)
 	}
 }
 
@@ -163,8 +169,8 @@ func (c *Clerk) save() (failure error) {
 		maps.DeleteFunc(c.counted, func(_ uint64, r receipt) bool { return r.at < a.Now-keptFor-time.Minute })
 	}
 	for s, m := range c.own {
-		if c.dirty[s] {
-			err := c.folder.improve(s, m)
+		if m.Edge.advance(a.Now) || c.dirty[s] {
+			err := c.folder.improve(s, m, true)
 			c.dirty[s], failure = err != nil, cmp.Or(failure, err)
 		}
 		if mesh.Time(s.minute)*time.Minute < a.Now-openFor && !c.dirty[s] {
@@ -189,12 +195,12 @@ func (c *Clerk) fileWaiting() (Air, []programme.Match) {
 // file divides an entry among the matches that were on screen in its time, since nothing is played live between them.
 // If none was, it is of the match that had begun last: that is the first seconds being fetched, or a replay after full time.
 func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
-	if _, came := c.counted[e.id]; !e.guessed {
-		c.counted[e.id] = receipt{a.Now, math.Inf(1)}
-	} else if came {
+	if was, came := c.counted[e.id]; came && e.id != 0 && (e.guessed || math.IsInf(was.seconds, 1)) {
 		return
-	} else {
+	} else if e.guessed {
 		c.counted[e.id] = receipt{a.Now, e.viewers * e.seconds()}
+	} else {
+		c.counted[e.id] = receipt{a.Now, math.Inf(1)}
 	}
 	onScreen := 0.0
 	for _, m := range matches {
@@ -224,8 +230,12 @@ func (c *Clerk) write(a Air, match programme.Match, at mesh.Time, e entry, share
 		if m = c.folder.read(s); m == nil || m.By != c.self {
 			m = &minute{By: c.self, Ladder: a.Format.Ladder, Groups: map[string]*group{}}
 		}
-		c.own[s] = m
+		c.own[s], m.resumed = m, edge{m.Edge.From, maps.Clone(m.Edge.Since)}
 	}
+	if m.resumed.has(e) {
+		return
+	}
+	m.Edge.add(e)
 	m.Relayed += share * e.relayed
 	if c.dirty[s] = true; e.present()+sum(e.Bytes[:]) == 0 {
 		return

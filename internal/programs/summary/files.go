@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"strings"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/store"
 )
 
 // Folder holds a broadcast's counts, in a file for each minute: FIRST/MINUTE.json. So a save costs the same however long the match.
@@ -70,20 +72,20 @@ func (f Folder) readFrom(match uint32, from int64) (minutes, error) {
 	return all, nil
 }
 
-// improve saves a minute, unless a fuller count of it is there. It does not sync, which would hold up the segments' own syncs.
-func (f Folder) improve(s sheet, m *minute) error {
+// improve saves a minute, unless a fuller count of it is there. Only a member's own count is synced:
+// another's can be fetched again, and syncing hundreds of those would hold up the segments' own syncs.
+func (f Folder) improve(s sheet, m *minute, own bool) error {
 	if m.weight() < f.read(s).weight() {
 		return nil
 	}
 	data, err := json.Marshal(m)
-	if err == nil {
-		err = os.MkdirAll(f.of(s.match), 0o700)
+	if err = cmp.Or(err, store.MakeDir(f.of(s.match))); err != nil {
+		return err
+	} else if own {
+		return store.WriteFile(store.Peek(f.of(s.match)), filepath.Base(f.file(s)), data)
 	}
 	draft := filepath.Join(f.of(s.match), "unfinished")
-	if err == nil {
-		err = os.WriteFile(draft, data, 0o600)
-	}
-	if err != nil {
+	if err := os.WriteFile(draft, data, 0o600); err != nil {
 		return err
 	}
 	return os.Rename(draft, f.file(s))

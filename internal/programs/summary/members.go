@@ -78,7 +78,8 @@ func (c *Clerk) Gather(ctx context.Context, client *http.Client, others []string
 			for n, m := range theirs {
 				c.mu.Lock()
 				if s := (sheet{match, n}); m.isSound() && m.weight() > c.folder.read(s).weight() {
-					c.folder.improve(s, m) // a disk that fails is reported by the next save
+					m.Edge = m.Edge.closed()
+					c.folder.improve(s, m, false) // a disk that fails is reported by the next save
 				}
 				c.mu.Unlock()
 			}

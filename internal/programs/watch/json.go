@@ -11,6 +11,7 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/network/extras"
 	"layermesh/internal/programs/explain"
 	"layermesh/internal/video/timed"
 )
@@ -31,7 +32,8 @@ type PlayLine struct {
 	Bytes  int    `json:"bytes,omitempty"`
 	SHA256 string `json:"sha256,omitempty"` // of the layers joined, base first
 
-	Timed []TimedLine `json:"timed,omitempty"`
+	Timed      []TimedLine `json:"timed,omitempty"`
+	SoundTrack string      `json:"sound_track,omitempty"` // the one that was played, if the segment has a choice
 
 	Unwritten bool `json:"unwritten,omitempty"` // it came in time, but could not be given to the player
 }
@@ -66,6 +68,7 @@ type StatusLine struct {
 	Skipped      int    `json:"skipped"`
 	FromOrigin   int64  `json:"from_origin_bytes"`
 	FromPeers    int64  `json:"from_peers_bytes"`
+	FromCDN      int64  `json:"from_cdn_bytes"`
 	Served       int64  `json:"served_bytes"`
 
 	Changes  map[string]int `json:"changes,omitempty"`  // how often it has come to each reason
@@ -98,6 +101,9 @@ func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
 		for _, e := range timed.Events(bytes.Join(p.Segment.Layer(0), nil)) {
 			line.Timed = append(line.Timed, TimedLine{e.Kind, e.At.Milliseconds(), e.Data})
 		}
+		if sounds := extras.Decode(p.Segment.Extras).Sounds; len(sounds) > 0 {
+			line.SoundTrack = sounds[len(p.Segment.Annex)].Name
+		}
 		line.DueMs, line.SHA256 = p.Segment.Due.Milliseconds(), hex.EncodeToString(digest.Sum(nil))
 	}
 	return j.Encode(Line{AtMs: at.Milliseconds(), Play: &line})
@@ -116,7 +122,7 @@ func (j *jsonLines) Status(at mesh.Time, s Status) error {
 		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),
 		DownloadKbps: int(s.Download / mesh.Kbps), Relay: s.Relay,
 		Changes: named[status.Reason](s.Changes[:]), Partings: named[neighbours.Cause](s.Partings[:]),
-		Played: s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, Served: s.ServedBytes,
+		Played: s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, FromCDN: s.FromCDN, Served: s.ServedBytes,
 	}})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/network/extras"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/explain"
 )
@@ -24,7 +25,8 @@ type text struct {
 	width    int // of the figures now on the terminal
 
 	teller         explain.Teller
-	news           [5]string // as last given
+	news           [6]string // as last given
+	sound          string    // what is to be said of that
 	seq            uint32
 	layers, ladder int
 
@@ -36,7 +38,10 @@ type text struct {
 
 func (t *text) Play(_ mesh.Time, p peer.Play) error {
 	if p.Layers > 0 {
-		t.ladder = len(p.Segment.Sizes)
+		t.ladder, t.sound = len(p.Segment.Sizes), ""
+		if names := extras.Names(extras.Decode(p.Segment.Extras).Sounds); len(names) > 0 {
+			t.sound = fmt.Sprintf("The sound is %q. With a relay or CDN, --sound-track chooses from %q.", names[len(p.Segment.Annex)], names)
+		}
 	} else if t.layers > 0 && isUnwritten(p) {
 		t.line(fmt.Sprintf("Skipping from segment %d, which came in time, but could not be given to the player.", p.Seq), "\n")
 	} else if t.layers > 0 {
@@ -47,7 +52,7 @@ func (t *text) Play(_ mesh.Time, p peer.Play) error {
 }
 
 func (t *text) Status(at mesh.Time, s Status) error {
-	news := [5]string{privacy, s.message(at, &t.teller).String(), 4: announce(s.Showing)}
+	news := [6]string{privacy, s.message(at, &t.teller).String(), 4: announce(s.Showing), t.sound}
 	if s.Relay != "" {
 		news[2] = "The video comes from the relay at " + s.Relay + "."
 	}
@@ -63,7 +68,7 @@ func (t *text) Status(at mesh.Time, s Status) error {
 
 	if elapsed := at - t.then; elapsed >= statusEvery/2 {
 		mbps := func(bytes int64) float64 { return float64(bytes) / elapsed.Seconds() / mesh.Mbps }
-		t.down = mbps(s.FromOrigin + s.FromPeers - t.before.FromOrigin - t.before.FromPeers)
+		t.down = mbps(s.FromOrigin + s.FromPeers + s.FromCDN - t.before.FromOrigin - t.before.FromPeers - t.before.FromCDN)
 		t.up = mbps(s.ServedBytes - t.before.ServedBytes)
 		t.then, t.before = at, s.Stats
 	}

@@ -48,6 +48,17 @@ playing #10  layers 2/5  skips 2  parents 9 children 4  Mbps 2.0 in 0.0 out
 	}
 }
 
+func TestVideoFromACDNCountsAsReceived(t *testing.T) {
+	var text, lines strings.Builder
+	var s Status
+	s.FromPeers, s.FromCDN = 125_000, 250_000
+	Text(&text, false).Status(time.Second, s)
+	JSON(&lines).Status(time.Second, s)
+	if !strings.Contains(text.String(), "Mbps 3.0 in") || !strings.Contains(lines.String(), `"from_cdn_bytes":250000`) {
+		t.Errorf("it says:\n%s%s", &text, &lines)
+	}
+}
+
 func TestAStuckOutputCostsSegmentsAndNotMemory(t *testing.T) {
 	ctx, stop := context.WithCancelCause(t.Context())
 	p := newPlayer(stop)

@@ -30,7 +30,7 @@ type vector struct {
 	Verdict string
 }
 
-func vectors(t *testing.T) (all []vector) {
+func vectors(t testing.TB) (all []vector) {
 	const name, due = "Cup final ⚽", 1_800_000_000_000
 	key, other := ed25519.NewKeyFromSeed(make([]byte, 32)), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, 32))
 	format := stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{100, 200}, Clock: 0xfedcba98}

@@ -12,6 +12,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"golang.org/x/sync/errgroup"
 
+	"layermesh/internal/network/node"
 	"layermesh/internal/video/feed"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
@@ -24,6 +25,8 @@ const (
 	tooBusy = 90
 	// inProgress bounds the segments that are inside the workers. It is only ever a few.
 	inProgress = 256
+	// The operator is told once a commentary has been missing for lackedSeconds.
+	lackedSeconds = 4
 )
 
 // encoder deals frames to its workers, and gathers what they make into segments.
@@ -31,7 +34,9 @@ type encoder struct {
 	cadence    media.Cadence
 	renditions []rendition
 	video      []*worker // for each rendition
-	sound      *worker
+	sound      []*worker // for the main sound, and each commentary
+	labels     []media.Label
+	lacked     []int       // for how many frames in a row the feed has had none of each commentary
 	dealt      chan asides // for each segment that has been dealt whole
 	dog        watchdog
 }
@@ -48,13 +53,15 @@ func Run(ctx context.Context, c Config, cadence media.Cadence, frames <-chan med
 	watched, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	group, ctx := errgroup.WithContext(watched)
-	e := &encoder{cadence: cadence, renditions: c.renditions(cadence), dealt: make(chan asides, inProgress)}
-	e.sound = startWorker(ctx, group, &e.dog, c.FFmpeg, c.soundArguments())
+	e := &encoder{cadence: cadence, renditions: c.renditions(cadence), labels: c.Sounds, lacked: make([]int, len(c.Sounds)), dealt: make(chan asides, inProgress)}
+	for range max(len(c.Sounds), 1) {
+		e.sound = append(e.sound, startWorker(ctx, group, &e.dog, c.FFmpeg, c.soundArguments()))
+	}
 	for j, r := range e.renditions {
 		log.Info("encoding", "layer", j+1, "size", fmt.Sprintf("%dx%d", r.size.Width, r.size.Height), "fps", fmt.Sprintf("%.4g", r.cadence.FPS()), "video_kbps", r.kbps, "codec", c.Codec)
 		e.video = append(e.video, startWorker(ctx, group, &e.dog, c.FFmpeg, c.videoArguments(r)))
 	}
-	group.Go(func() error { return e.deal(ctx, frames) })
+	group.Go(func() error { return e.deal(ctx, log, frames) })
 	group.Go(func() error { return e.gather(ctx, log, emit) })
 	go e.dog.watch(ctx, fail)
 	err := group.Wait()
@@ -64,18 +71,17 @@ func Run(ctx context.Context, c Config, cadence media.Cadence, frames <-chan med
 	return err
 }
 
-func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
+func (e *encoder) deal(ctx context.Context, log *slog.Logger, frames <-chan media.Frame) error {
 	defer func() {
-		for _, w := range append(e.video, e.sound) {
+		for _, w := range slices.Concat(e.video, e.sound) {
 			close(w.in)
 		}
 		close(e.dealt)
 		e.dog.draining.Store(true)
 	}()
 	var (
-		f       media.Frame
-		aside   asides
-		samples int64
+		f     media.Frame
+		aside asides
 	)
 	for n := int64(0); ; n++ {
 		waited := e.dog.excuse()
@@ -88,23 +94,16 @@ func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
 				f = media.Frame{Picture: f.Picture}
 			} else {
 				// The last packet reaches beyond the last picture.
-				return send(ctx, e.sound.in, make([]byte, media.PacketSamples*media.SampleLen))
+				return e.dealSound(ctx, log, media.Frame{}, media.PacketSamples)
 			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 
-		// Frames differ by a sample in their share of the sound, so after some
-		// have been dropped, the rest may be one out.
-		sound := make([]byte, (e.cadence.Ticks(n+1, media.SampleRate)-samples)*media.SampleLen)
-		if had := copy(sound, f.Sound); had > 0 {
-			copy(sound[had:], f.Sound[had-media.SampleLen:])
-		}
-		samples += int64(len(sound) / media.SampleLen)
-		err := send(ctx, e.sound.in, sound)
+		err := e.dealSound(ctx, log, f, e.cadence.Ticks(n+1, media.SampleRate)-e.cadence.Ticks(n, media.SampleRate))
 		for j, r := range e.renditions {
 			if err == nil && n%int64(r.every) == 0 {
-				err = send(ctx, e.video[j].in, f.Picture)
+				err = node.Send(ctx, e.video[j].in, f.Picture)
 			}
 		}
 		for _, event := range f.Events {
@@ -112,12 +111,36 @@ func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
 			aside.events = append(aside.events, event)
 		}
 		if aside.captions = append(aside.captions, f.Captions); err == nil && len(aside.captions) == e.cadence.Frames {
-			err, aside = send(ctx, e.dealt, aside), asides{}
+			err, aside = node.Send(ctx, e.dealt, aside), asides{}
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// dealSound gives each track so many samples of a frame. The main sound stands in for a commentary that the feed lacks.
+func (e *encoder) dealSound(ctx context.Context, log *slog.Logger, f media.Frame, samples int64) error {
+	for i, w := range e.sound {
+		heard := f.Sound
+		if i > 0 && i <= len(f.Commentaries) {
+			if e.lacked[i]++; f.Commentaries[i-1] != nil {
+				heard, e.lacked[i] = f.Commentaries[i-1], 0
+			} else if e.lacked[i] == int(lackedSeconds*e.cadence.FPS()) {
+				log.Warn("the feed has none of a commentary, so the main sound stands in for it", "name", e.labels[i].Name)
+			}
+		}
+		// Frames differ by a sample in their share of the sound, so after some
+		// have been dropped, the rest may be one out.
+		sound := make([]byte, samples*media.SampleLen)
+		if had := copy(sound, heard); had > 0 {
+			copy(sound[had:], heard[had-media.SampleLen:])
+		}
+		if err := node.Send(ctx, w.in, sound); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (e *encoder) gather(ctx context.Context, log *slog.Logger, emit func([][]byte) error) error {
@@ -159,25 +182,35 @@ func (e *encoder) segment(ctx context.Context, n int64, captions [][]byte) (laye
 			return nil, fmt.Errorf("cannot encode layer %d: %w", j+1, err)
 		}
 	}
-	t, err := e.packets(ctx, n)
-	if err != nil {
-		return nil, fmt.Errorf("cannot encode the sound: %w", err)
+	for i, w := range e.sound {
+		var track []byte
+		t, err := e.packets(ctx, w, n)
+		if err == nil {
+			track, err = t.Append(nil, uint32(n+1))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("cannot encode the sound: %w", err)
+		} else if i == 0 {
+			layers[0], track = append(layers[0], track...), nil
+		}
+		if len(e.sound) > 1 {
+			layers[0] = e.labels[i].Append(layers[0], track)
+		}
 	}
-	layers[0], err = t.Append(layers[0], uint32(n+1))
-	return layers, err
+	return layers, nil
 }
 
 // packets returns the sound that begins within the n'th segment.
-func (e *encoder) packets(ctx context.Context, n int64) (media.Track, error) {
+func (e *encoder) packets(ctx context.Context, w *worker, n int64) (media.Track, error) {
 	before := func(n int64) int64 {
 		return (e.cadence.Ticks(n*int64(e.cadence.Frames), media.SampleRate) + media.PacketSamples - 1) / media.PacketSamples
 	}
 	if n == 0 { // the very first packet only primes the decoder, and would make the rest late
-		if _, err := e.sound.take(ctx, 1); err != nil {
+		if _, err := w.take(ctx, 1); err != nil {
 			return media.Track{}, err
 		}
 	}
-	t, err := e.sound.take(ctx, int(before(n+1)-before(n)))
+	t, err := w.take(ctx, int(before(n+1)-before(n)))
 	t.Scale, t.Start = media.SampleRate, uint64(before(n)*media.PacketSamples)
 	for _, s := range t.Samples {
 		s.Duration = media.PacketSamples

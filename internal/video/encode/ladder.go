@@ -42,7 +42,8 @@ type Config struct {
 	Segment   time.Duration // nominally
 	Ladder    []int         // each layer's own rate, in kbit/s, with its boxes and any sound
 	Size      media.Size    // of the frames, and of the top rendition
-	SoundKbps int
+	SoundKbps int           // for the main sound, and as much again for each commentary
+	Sounds    []media.Label // of the main sound and then of each commentary, if there is any
 }
 
 // Validate says what, if anything, makes the configuration unusable.

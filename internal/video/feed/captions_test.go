@@ -55,10 +55,10 @@ func TestCaptionsFindTheirPicturesInWhateverOrderTheyCome(t *testing.T) {
 		c := captioner{pass: func(b block) { got += string(b.data) + string(b.captions) }}
 		for n := -pictures; n < 2*pictures; n++ {
 			if n >= 0 && n < pictures {
-				c.add(int64(n*step), block{data: []byte{'A' + byte(n)}}, true)
+				c.add(block{written: int64(n * step), data: []byte{'A' + byte(n)}}, true)
 			}
 			if m := n + lead; m >= 0 && m < pictures {
-				c.add(int64(m*step+(m%3-1)*4*samplesPerMs), block{data: []byte{'a' + byte(m)}}, false)
+				c.add(block{written: int64(m*step + (m%3-1)*4*samplesPerMs), data: []byte{'a' + byte(m)}}, false)
 			}
 		}
 		if got != "AaBbCcDdEeFfGgHhIiJjKkLlMmNnOoPpQqRrSsTtUuVvWwXxYyZz" {

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"layermesh/internal/network/node"
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/media"
@@ -36,14 +37,13 @@ const (
 	counted = "setts=pts=PTS:dts=(N-1e11)/TB"
 )
 
-// run is the decoding of one opening. Pictures and sound each have a decoder of their own, so that neither can hold up the other.
+// run is the decoding of one opening. Each track has a decoder of its own, so that none can hold up another.
 type run struct {
 	*feed
 	source.Opening
 	ctx, call    context.Context // to end the call alone lets the decoders finish what they have
 	stop, hangUp context.CancelCauseFunc
-	tracks       [2]track
-	cues         timed.Queue
+	tracks       []*track    // by kind
 	gained       atomic.Bool // a sound track has just been listed
 	jammed       atomic.Bool // the source is waiting for room for its sound
 }
@@ -53,6 +53,7 @@ type track struct {
 	begun   atomic.Bool
 	sieve   sieve
 	decoded chan block
+	failure error
 }
 
 type piece struct {
@@ -63,43 +64,42 @@ type piece struct {
 
 // decode gives the pacer all that there is in the opening, and then ends that.
 func (r *run) decode(p *pacer) error {
-	// What can be opened only once, as a device or live DASH, has one ffmpeg for both. That cannot be kept waiting for just one of them.
+	// What can be opened only once, as a device or live DASH, has one ffmpeg for all. That cannot be kept waiting for just one track.
 	together, running := r.Read == nil && !r.Finite, sync.WaitGroup{}
-	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[together] {
-		t := &r.tracks[kind]
-		t.coded, t.decoded = make(chan piece, map[bool]int{false: mostPieces, true: mostPackets}[r.Pace == source.Pushed]), make(chan block, ahead)
-		t.sieve = sieve{pass: func(b block) { send(r.ctx, t.decoded, r.cued(demux.Kind(kind), b)) }, onward: together && r.Pace == source.Playlist}
+	ahead := map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[together] // of pictures, and of sound
+	sink, ears := demux.Sink{Put: r.put, Choose: r.choose, Cues: new(timed.Queue)}, []*ear(nil)
+	for kind := range demux.Sound + demux.Kind(len(r.soundNames())) {
+		t := &track{coded: make(chan piece, map[bool]int{false: mostPieces, true: mostPackets}[r.Pace == source.Pushed]), decoded: make(chan block, ahead[min(kind, demux.Sound)])}
+		t.sieve = sieve{pass: func(b block) { node.Send(r.ctx, t.decoded, b) }, onward: together && r.Pace == source.Playlist}
+		r.tracks, sink.Kinds = append(r.tracks, t), append(sink.Kinds, kind)
+		ears = append(ears, &ear{sounds: t.decoded, expected: r.Read == nil && r.Finite})
 	}
-	var failures [2]error
-	start := func(kind demux.Kind, decode func() error) {
-		running.Go(func() {
-			failures[kind] = decode()
-			r.tracks[kind].sieve.flush()
-			close(r.tracks[kind].decoded)
-		})
-	}
-	read := make(chan error, 1)
+	read, decode := make(chan error, 1), r.follow
 	switch {
 	case r.Read != nil:
 		go func() {
-			read <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Cues: &r.cues})
-			close(r.tracks[demux.Picture].coded)
-			close(r.tracks[demux.Sound].coded)
+			read <- r.Read(sink)
+			for _, t := range r.tracks {
+				close(t.coded)
+			}
 		}()
-		start(demux.Sound, func() error { return r.follow(demux.Sound) })
-		start(demux.Picture, func() error { return r.follow(demux.Picture) })
 	case together:
-		start(demux.Picture, func() error {
-			defer close(r.tracks[demux.Sound].decoded)
-			return r.ffmpeg(slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("a:0?")), nil, nil)
-		})
+		once := sync.OnceValue(func() error { return r.ffmpeg(r.Args, new(demux.Coding), nil, sink.Kinds...) })
+		decode = func(demux.Kind) error { return once() }
 	default:
-		stream, args := r.list(), append([]string{"-copyts"}, r.Args...)
-		r.tracks[demux.Sound].decoded <- block{expected: true}
-		start(demux.Sound, func() error { return r.ffmpeg(slices.Concat(args, r.soundOptions(stream)), nil, nil) })
-		start(demux.Picture, func() error { return r.ffmpeg(slices.Concat(args, r.pictureOptions("v:0")), nil, nil) })
+		chosen, args := r.choose(r.list()), append([]string{"-copyts"}, r.Args...)
+		decode = func(kind demux.Kind) error {
+			return r.ffmpeg(args, &demux.Coding{Stream: fmt.Sprint([]string{"v:", "a:"}[min(kind, demux.Sound)], chosen[kind])}, nil, kind)
+		}
 	}
-	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
+	for kind, t := range r.tracks {
+		running.Go(func() {
+			t.failure = decode(demux.Kind(kind))
+			t.sieve.flush()
+			close(t.decoded)
+		})
+	}
+	p.play(r.ctx, r.tracks[demux.Picture].decoded, sink.Cues, ears[demux.Sound:]...)
 	why := context.Cause(r.call)
 	if len(read) > 0 {
 		why = cmp.Or(why, <-read)
@@ -110,22 +110,14 @@ func (r *run) decode(p *pacer) error {
 	if running.Wait(); (why == nil || why == errStalled) && r.tracks[demux.Sound].begun.Load() && !r.tracks[demux.Picture].begun.Load() {
 		return errNoPicture
 	}
-	return cmp.Or(why, failures[demux.Picture])
-}
-
-// cued gives a picture the timed data that is due by its time.
-func (r *run) cued(kind demux.Kind, b block) block {
-	if ticks := func(at int64) int64 { return at * (timed.Second / 1000) / samplesPerMs }; kind == demux.Picture {
-		b.events = r.cues.Take(ticks(b.at), ticks(b.at+captionSlack))
-	}
-	return b
+	return cmp.Or(why, r.tracks[demux.Picture].failure)
 }
 
 func (r *run) put(kind demux.Kind, coding *demux.Coding, data []byte) {
 	r.tracks[kind].begun.Store(true)
-	r.jammed.Store(kind == demux.Sound)
+	r.jammed.Store(kind != demux.Picture)
 	defer r.jammed.Store(false)
-	send(r.ctx, r.tracks[kind].coded, piece{coding, data, time.Now()})
+	node.Send(r.ctx, r.tracks[kind].coded, piece{coding, data, time.Now()})
 }
 
 // take returns the next piece, which has no coding if there are no more.
@@ -139,19 +131,17 @@ func (t *track) take(ctx context.Context) (p piece) {
 
 // follow runs a decoder for each coding of a track in turn, and another if one fails.
 func (r *run) follow(kind demux.Kind) (err error) {
-	t := &r.tracks[kind]
+	t := r.tracks[kind]
 	for p := t.take(r.ctx); p.coding != nil && r.ctx.Err() == nil; {
 		coding, input := p.coding, append([]string{"-copyts", "-protocol_whitelist", "pipe"}, r.source.Decoding(p.coding.Format)...)
-		output := r.pictureOptions(cmp.Or(coding.Stream, "v:0"))
-		if kind == demux.Sound {
-			output = r.soundOptions(coding.Stream)
+		if kind != demux.Picture {
 			if coding.Format != "" { // so there is no other track to be found
 				input = append([]string{"-analyzeduration", "1"}, input...)
 			}
-			send(r.ctx, t.decoded, block{expected: true})
+			node.Send(r.ctx, t.decoded, block{expected: true})
 		}
 		isWhole, stopped := coding.Format == "" || coding.Format == "mp4", true // before its input did
-		err = r.ffmpeg(append(input, output...), coding, func(ctx context.Context, to io.Writer) {
+		err = r.ffmpeg(input, coding, func(ctx context.Context, to io.Writer) {
 			for to.Write(coding.Header); p.coding == coding; p = t.take(ctx) {
 				if kind == demux.Picture && r.Pace == source.Pushed && time.Since(p.came) > mostBehind {
 					r.log.Error("THE DECODER HAS FALLEN BEHIND LIVE and is dropping video; give the encoder more cores, or send a smaller picture")
@@ -163,12 +153,12 @@ func (r *run) follow(kind demux.Kind) (err error) {
 				}
 			}
 			stopped = p.coding == nil && ctx.Err() != nil
-		})
+		}, kind)
 		if kind == demux.Picture && (stopped && err == nil || err != nil && (t.sieve.last == nil || isWhole)) {
 			return err
-		} else if kind == demux.Sound && err != nil {
+		} else if kind != demux.Picture && err != nil {
 			r.soundFailure.Store(&err)
-			send(r.ctx, t.decoded, block{})
+			node.Send(r.ctx, t.decoded, block{})
 		}
 		// What only ffmpeg can take apart, or has ended as it was told to, cannot be begun again in its middle.
 		for retry := time.Now().Add(retryPause); stopped; {
@@ -179,8 +169,11 @@ func (r *run) follow(kind demux.Kind) (err error) {
 	return err
 }
 
-// ffmpeg runs a decoder to its end, with whatever is written as its standard input, and passes on what it makes.
-func (r *run) ffmpeg(args []string, coding *demux.Coding, write func(context.Context, io.Writer)) error {
+// ffmpeg runs a decoder to its end, with whatever is written as its standard input, and passes on what it makes of some tracks.
+func (r *run) ffmpeg(args []string, coding *demux.Coding, write func(context.Context, io.Writer), kinds ...demux.Kind) error {
+	for _, kind := range kinds {
+		args = slices.Concat(args, r.options(kind, coding.Stream))
+	}
 	ctx, stop := context.WithCancel(r.ctx)
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -191,22 +184,22 @@ func (r *run) ffmpeg(args []string, coding *demux.Coding, write func(context.Con
 		"-max_interleave_delta 1 -avoid_negative_ts disabled -f matroska -live 1 -write_crc32 0 -cluster_size_limit 0 -flush_packets 1 -output_ts_offset ", zeroMs/1000, " pipe:1")))...)
 	if err != nil {
 		return err
-	} else if coding = cmp.Or(coding, new(demux.Coding)); write != nil {
+	} else if write != nil {
 		writer.Go(func() { write(ctx, decoder.In); decoder.In.Close() })
 	}
 	c := captioner{pass: r.tracks[demux.Picture].sieve.add}
 	_, err = demux.ReadMatroska(bufio.NewReader(decoder.Out), func(track demux.Output, ms int64, data []byte) {
 		at := (ms - zeroMs) * samplesPerMs
-		b := block{at: at + coding.Start.Milliseconds()*samplesPerMs, data: data, rate: track.Rate}
+		b := block{at: at + coding.Start.Milliseconds()*samplesPerMs, written: at, data: data, rate: track.Rate}
 		if coding.Format == "mpegts" {
 			b.at = (b.at%tsWrap + tsWrap) % tsWrap
 		}
-		if track.Kind == demux.Sound {
-			r.tracks[demux.Sound].sieve.add(b)
+		if track.Kind != demux.Picture {
+			r.tracks[kinds[min(max(track.Index-1, 0), len(kinds)-1)]].sieve.add(b) // any pictures take two of the outputs
 		} else if !track.Raw {
-			c.add(at, block{data: media.FindCaptions(data)}, false)
+			c.add(block{written: at, data: media.FindCaptions(data)}, false)
 		} else if len(data) == r.Size.PictureLen() {
-			c.add(at, b, true)
+			c.add(b, true)
 		}
 	})
 	if c.release(0); err != nil {
@@ -231,59 +224,70 @@ func (r *run) pictureOptions(stream string) []string {
 		stream, counted, fit(w, fmt.Sprint(h, "*dar")), fit(h, fmt.Sprint(w, "/dar")), w, h))
 }
 
-// soundOptions has ffmpeg take a stream. If none has been chosen from a list, it takes the operator's, or the one given, or else the one that is marked as the default.
-func (r *run) soundOptions(stream string) []string {
-	if n, err := strconv.Atoi(r.SoundTrack); err == nil && r.listed.Load() == nil {
+// options has ffmpeg take a stream. If no sound has been chosen from a list, it takes the operator's, or the one given, or else the one that is marked as the default.
+func (r *run) options(kind demux.Kind, stream string) []string {
+	if kind == demux.Picture {
+		return r.pictureOptions(cmp.Or(stream, "v:0"))
+	}
+	name := r.soundNames()[kind-demux.Sound]
+	if n, err := strconv.Atoi(name); err == nil && r.listed.Load() == nil {
 		stream = fmt.Sprint("a:", n-1)
-	} else if r.SoundTrack != "" && r.listed.Load() == nil {
-		stream = "a:m:language:" + r.SoundTrack
+	} else if name != "" && r.listed.Load() == nil {
+		stream = "a:m:language:" + name
 	}
 	options := strings.Fields(fmt.Sprintf("-c:a pcm_s16le -bsf:a %s -ar %d -ac %d %s", counted, media.SampleRate, media.Channels, map[bool]string{true: "-an"}[r.source.Mute]))
-	if stream == "" {
+	if stream == "" && (r.Read != nil || r.Finite) {
 		return append(options, "-vn", "-sn", "-dn")
 	}
-	return append(options, "-map", "0:"+stream)
+	return append(options, "-map", "0:"+cmp.Or(stream, "a:0?"))
 }
 
-// list returns the sound track to take from an input that ffmpeg opens. It has that write all the tracks, with nothing in them.
-func (r *run) list() string {
-	var sound []demux.Track
+// list returns the sound tracks of an input that ffmpeg opens. It has that write all the tracks, with nothing in them.
+func (r *run) list() (sound []demux.Track) {
 	if probe, err := r.FFmpeg.Start(r.ctx, slices.Concat([]string{"-analyzeduration", "500000"}, r.Args,
 		strings.Fields("-map 0:v:0? -map 0:a? -t 0 -c:v rawvideo -pix_fmt yuv420p -c:a pcm_s16le -f matroska pipe:1"))...); err == nil {
 		defer probe.Wait()
 		all, _ := demux.ReadMatroska(bufio.NewReader(probe.Out), func(demux.Output, int64, []byte) {})
 		for _, t := range all {
-			if r.tracks[t.Kind].begun.Store(true); t.Kind == demux.Sound {
+			if r.tracks[min(t.Kind, demux.Sound)].begun.Store(true); t.Kind != demux.Picture {
 				sound = append(sound, t.Track)
 			}
 		}
 	}
-	if i := r.choose(sound); i >= 0 {
-		return fmt.Sprint("a:", i)
-	}
-	return ""
+	return sound
 }
 
-// choose returns the sound track that the operator has named or, failing that, the default. It logs any change in those that are left out.
-func (r *run) choose(tracks []demux.Track) int {
+// soundNames returns what the operator has called the track of each kind, from the main sound on.
+func (c Config) soundNames() []string { return append([]string{c.SoundTrack}, c.Commentaries...) }
+
+// choose returns the sound tracks that the operator has named. Failing that, the main sound is the default among the rest. It logs any change.
+func (r *run) choose(tracks []demux.Track) map[demux.Kind]int {
 	if len(tracks) == 0 || r.source.Mute {
-		return -1
+		return nil
 	}
-	chosen, best, names := 0, -1, make([]string, len(tracks))
+	var names, left []string
+	chosen, missing, best := map[demux.Kind]int{}, r.soundNames(), -1
 	for i, t := range tracks {
-		number := strconv.Itoa(i + 1)
-		names[i] = strings.Join(strings.Fields(number+" "+strings.TrimPrefix(t.Language, "und")+" "+t.Name), " ")
-		isNamed := r.SoundTrack != "" && slices.ContainsFunc([]string{number, t.Language, t.Name}, func(s string) bool { return strings.EqualFold(s, r.SoundTrack) })
-		if rank := map[bool]int{true: 4}[isNamed] + map[bool]int{false: 2}[t.Empty] + map[bool]int{true: 1}[t.Default]; rank > best {
-			chosen, best = i, rank
+		names = append(names, strings.Join(strings.Fields(strconv.Itoa(i+1)+" "+strings.TrimPrefix(t.Language, "und")+" "+t.Name), " "))
+		n := slices.IndexFunc(missing, func(name string) bool { return t.IsNamed(name, i) })
+		if n >= 0 {
+			chosen[demux.Sound+demux.Kind(n)], missing[n] = i, ""
+		} else {
+			left = append(left, names[i])
+		}
+		if rank := map[int]int{0: 4}[n] + map[bool]int{false: 2}[t.Empty] + map[bool]int{true: 1}[t.Default]; n <= 0 && rank > best {
+			chosen[demux.Sound], best = i, rank
 		}
 	}
+	left = slices.DeleteFunc(left, func(name string) bool { return name == names[chosen[demux.Sound]] })
 	// Once on air, any sound is better than none.
-	if said, isMissing := fmt.Sprint(chosen, names), r.SoundTrack != "" && best < 4; isMissing && !r.hasBeenUp.Load() {
-		r.stop(fmt.Errorf("it has no sound track %q; give --sound-track one of %q", r.SoundTrack, names))
+	if said, lacked := fmt.Sprint(chosen, names), cmp.Or(missing...); lacked != "" && !r.hasBeenUp.Load() {
+		r.stop(fmt.Errorf("it has no sound track %q; give --sound-track, and each --commentary, a different one of %q", lacked, names))
+	} else if best < 0 && !r.hasBeenUp.Load() {
+		r.stop(fmt.Errorf("--commentary takes every one of its sound tracks, %q; leave one for the main sound", names))
 	} else if was := r.listed.Swap(&said); was == nil || *was != said {
-		if r.gained.Store(true); len(tracks) > 1 || isMissing {
-			r.log.Info("only one sound track is broadcast; --sound-track chooses another", "taken", names[chosen], "left_out", strings.Join(slices.Concat(names[:chosen], names[chosen+1:]), ", "))
+		if r.gained.Store(true); len(left) > 0 || lacked != "" {
+			r.log.Info("not every sound track is broadcast; --sound-track and --commentary choose others", "taken", names[chosen[demux.Sound]], "left_out", strings.Join(left, ", "))
 		}
 	}
 	return chosen
@@ -293,38 +297,26 @@ func (r *run) choose(tracks []demux.Track) int {
 // Every picture has a packet of them, if only an empty one. Their clock stands still when the pictures' goes back.
 type captioner struct {
 	pass           func(block)
-	held, captions []clocked
-	last, reached  *clocked // picture, and packet of captions
+	held, captions []block
+	last, reached  *block // picture, and packet of captions
 }
 
-type clocked struct {
-	block
-	written, clock int64
-}
-
-func (c *captioner) add(at int64, b block, isPicture bool) {
-	if t := (clocked{b, at, at}); !isPicture {
-		c.captions, c.reached = append(c.captions, t), &t
+func (c *captioner) add(b block, isPicture bool) {
+	if b.clock = b.written; !isPicture {
+		c.captions, c.reached = append(c.captions, b), &b
 	} else {
-		t.clock = cmp.Or(c.last, &t).clock + max(at-cmp.Or(c.last, &t).written, 0)
-		c.held, c.last = append(c.held, t), &t
+		b.clock = cmp.Or(c.last, &b).clock + max(b.written-cmp.Or(c.last, &b).written, 0)
+		c.held, c.last = append(c.held, b), &b
 	}
 	c.release(MostFPS)
 }
 
 // release passes on the pictures whose captions have come, and any more than so many.
 func (c *captioner) release(most int) {
-	for ; len(c.held) > most || len(c.held) > 0 && c.reached != nil && c.held[0].clock <= c.reached.clock+captionSlack; c.held[0], c.held = (clocked{}), c.held[1:] {
+	for ; len(c.held) > most || len(c.held) > 0 && c.reached != nil && c.held[0].clock <= c.reached.clock+captionSlack; c.held[0], c.held = (block{}), c.held[1:] {
 		for ; len(c.captions) > 0 && (c.captions[0].clock <= c.held[0].clock+captionSlack || len(c.captions) > MostFPS); c.captions = c.captions[1:] {
 			c.held[0].captions = append(c.held[0].captions, c.captions[0].data...)
 		}
-		c.pass(c.held[0].block)
-	}
-}
-
-func send[T any](ctx context.Context, to chan<- T, v T) {
-	select {
-	case to <- v:
-	case <-ctx.Done():
+		c.pass(c.held[0])
 	}
 }

@@ -308,7 +308,7 @@ func TestAnEncoderThatCannotKeepUpIsCounted(t *testing.T) {
 	c, log := config(TestPattern), logbook{words: "FALLEN BEHIND", found: stop}
 	c.Meter = new(Meter)
 	Run(ctx, c, log.logger(), func(ctx context.Context, _ media.Cadence, _ <-chan media.Frame) error { <-ctx.Done(); return nil })
-	if h := c.Meter.Health(); h.Dropped.Pictures != testFPS || h.Dropped.Time.Round(time.Millisecond) != time.Second || h.Made.Pictures <= backlogSeconds*testFPS || h.Repeated.Pictures > 0 {
+	if h := c.Meter.Health(); h.Dropped.Round(time.Millisecond) != time.Second || h.Repeated > 0 {
 		t.Errorf("got %+v", h)
 	}
 }
@@ -320,10 +320,10 @@ func TestTimeWithNoFramesIsCounted(t *testing.T) {
 			time.Sleep(wait)
 			m.add(time.Second/25, false, true, 0, 0, false)
 		}
-		if h := m.Health(); !h.Up || h.Stalled != 5*time.Second || h.Silent.Pictures != 3 {
+		if h := m.Health(); h.Stalled != 5*time.Second || h.Silent != 3*time.Second/25 {
 			t.Errorf("got %+v", h)
 		}
-		if time.Sleep(7 * time.Second); m.Health().Up || m.Health().Stalled != 12*time.Second {
+		if time.Sleep(7 * time.Second); m.Health().Stalled != 12*time.Second {
 			t.Errorf("while it is down: %+v", m.Health())
 		}
 	})

@@ -30,11 +30,13 @@ const (
 	leastLoss = media.SampleRate * 4 / 5
 	// mostPadding is how long a film's sound may outlast its pictures without being meant to.
 	mostPadding = media.SampleRate / 4
+	ticksPerMs  = timed.Second / 1000 // of timed data
 )
 
 // block is a picture or some sound, as a decoder gave it. Sound with no data says only whether any is to be expected.
 type block struct {
 	at             int64
+	written, clock int64 // its time as ffmpeg gave it, and as the [captioner] counts
 	data, captions []byte
 	events         []timed.Event
 	rate           float64 // of pictures, as ffmpeg guesses it: twice what the feed claims, to leave room for fields
@@ -92,8 +94,14 @@ type pacer struct {
 	shown    []byte
 	showings int // of that picture
 
-	ctx      context.Context
+	ctx  context.Context
+	ears []*ear // the main sound's is the first
+}
+
+// ear follows one sound track.
+type ear struct {
 	sounds   <-chan block
+	excused  int64  // until this frame it is not waited for, since another has just been, in vain
 	expected bool   // more is worth waiting for
 	head     *block // the next of it, which is not yet wanted
 	rewound  bool   // the pictures' clock has gone back, and the sound's is yet to
@@ -101,16 +109,20 @@ type pacer struct {
 	sound    soundtrack
 }
 
-// play emits a run of pictures, which follows on from any before it.
-func (p *pacer) play(ctx context.Context, pictures, sounds <-chan block) {
-	p.ctx, p.sounds, p.expected, p.head = ctx, sounds, false, nil
+// play emits a run of pictures, which follows on from any before it. Each has the timed data that is due by its time.
+func (p *pacer) play(ctx context.Context, pictures <-chan block, cues *timed.Queue, ears ...*ear) {
+	p.ctx, p.ears = ctx, ears
 	for b := range pictures {
+		b.events = cues.Take(b.at*ticksPerMs/samplesPerMs, (b.at+captionSlack)*ticksPerMs/samplesPerMs)
 		if b.leap < 0 || b.leap == first {
 			if p.cadence.Frames > 0 {
 				p.finish()
 				p.start += b.at - p.frameTime(p.next)
 			}
-			p.waiting, p.sound, p.rewound = nil, soundtrack{}, b.leap < 0
+			p.waiting = nil
+			for _, e := range ears {
+				e.sound, e.rewound = soundtrack{}, b.leap < 0
+			}
 		}
 		if p.waiting = append(p.waiting, b); p.cadence.Frames == 0 && len(p.waiting) == studied {
 			p.settle()
@@ -146,45 +158,48 @@ func (p *pacer) closeJump() {
 
 // hasSound reports whether there is any between two times from now.
 func (p *pacer) hasSound(from, to int64) bool {
-	now := p.frameTime(p.next)
-	p.hear(now + from + 1)
-	return p.sound.has(now+from, now+to) || p.head != nil && p.head.at > now && p.head.at < now+to
+	now, e := p.frameTime(p.next), p.ears[0]
+	p.hear(e, now+from+1)
+	return e.sound.has(now+from, now+to) || e.head != nil && e.head.at > now && e.head.at < now+to
 }
 
 // hear fetches the sound that begins before a time.
-func (p *pacer) hear(until int64) {
-	for now := p.frameTime(p.next); !p.sound.begun || p.sound.end < until; p.head = nil {
-		if p.head == nil && !p.await() {
+func (p *pacer) hear(e *ear, until int64) {
+	for now := p.frameTime(p.next); !e.sound.begun || e.sound.end < until; e.head = nil {
+		if e.head == nil && !p.await(e) {
 			return
 		}
-		b := p.head
-		if p.rewound = p.rewound && b.leap == 0; p.rewound && b.at > now+leastLeap {
+		b := e.head
+		if e.rewound = e.rewound && b.leap == 0; e.rewound && b.at > now+leastLeap {
 			continue // it is from before the clock went back
 		} else if b.at >= until {
 			return
-		} else if b.leap < 0 && b.at < now-doubtWait && p.early < leastJump/media.SampleRate*int(p.cadence.FPS()) {
-			p.early++
+		} else if b.leap < 0 && b.at < now-doubtWait && e.early < leastJump/media.SampleRate*int(p.cadence.FPS()) {
+			e.early++
 			return
 		}
-		if p.early, p.rewound = 0, false; b.at > now-leastJump {
-			p.sound.add(b.at, b.data)
+		if e.early, e.rewound = 0, false; b.at > now-leastJump {
+			e.sound.add(b.at, b.data)
 		}
 	}
 }
 
 // await waits for sound only if some is expected, and only once in vain. A live feed does not wait for any that is far too late.
-func (p *pacer) await() bool {
-	for p.sounds != nil && (p.expected || len(p.sounds) > 0) {
+func (p *pacer) await(e *ear) bool {
+	for e.expected = e.expected && p.next >= e.excused; e.sounds != nil && (e.expected || len(e.sounds) > 0); {
 		select {
-		case b, open := <-p.sounds:
-			if p.expected = b.expected || b.data != nil && (p.stored || b.at > p.frameTime(p.next)-2*leastLeap); b.data != nil {
-				p.head = &b
+		case b, open := <-e.sounds:
+			if e.expected = b.expected || b.data != nil && (p.stored || b.at > p.frameTime(p.next)-2*leastLeap); b.data != nil {
+				e.head = &b
 				return true
 			} else if !open {
-				p.sounds = nil
+				e.sounds = nil
 			}
 		case <-time.After(p.patience):
-			p.expected = false
+			for _, other := range p.ears {
+				other.excused = p.next + int64(p.cadence.FPS()/2)
+			}
+			e.expected, e.excused = false, 0
 		}
 	}
 	return false
@@ -235,10 +250,15 @@ func (p *pacer) frame() {
 		}
 	}
 	from, to := p.frameTime(p.next), p.frameTime(p.next+1)
-	p.hear(to)
-	silent := !p.sound.has(from, to)
-	f.Picture, f.Sound = p.shown, p.sound.take(from, to)
+	var sounds [][]byte
+	for _, e := range p.ears {
+		p.hear(e, to)
+		sounds = append(sounds, e.sound.take(from, to))
+	}
+	if f.Picture, f.Sound, f.Commentaries = p.shown, sounds[0], sounds[1:]; f.Sound == nil {
+		f.Sound = make([]byte, (to-from)*media.SampleLen)
+	}
 	p.next++
 	// A picture that stands for up to three frames is only a feed whose rate has changed.
-	p.emit(f, p.showings > 3 && !p.stored, silent)
+	p.emit(f, p.showings > 3 && !p.stored, sounds[0] == nil)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/video/media"
+	"layermesh/internal/video/timed"
 )
 
 // paced returns the rate and the pictures of the frames that are made of pictures at these times, which are in slots, and how many were counted as repeats.
@@ -26,7 +27,7 @@ func paced(t *testing.T, slotRate int64, slots []int64, sound ...block) (fps flo
 			repeats++
 		}
 	}}
-	p.play(t.Context(), pictures, sounds)
+	p.play(t.Context(), pictures, new(timed.Queue), &ear{sounds: sounds})
 	return p.cadence.FPS(), shown, repeats
 }
 

@@ -28,7 +28,7 @@ const (
 // befalls one packet can move those that follow. ffmpeg's own cure for gaps and
 // drift forgets the time whenever its resampler restarts.
 type soundtrack struct {
-	packets []packet
+	packets []block
 
 	begun         bool
 	end           int64 // of the last packet
@@ -36,12 +36,7 @@ type soundtrack struct {
 	jitter, drift float64
 }
 
-type packet struct {
-	at   int64
-	data []byte
-}
-
-func (p packet) end() int64 { return p.at + int64(len(p.data)/media.SampleLen) }
+func (b block) end() int64 { return b.at + int64(len(b.data)/media.SampleLen) }
 
 // add joins a packet to the last one, unless its time is plainly another.
 func (s *soundtrack) add(at int64, data []byte) {
@@ -50,43 +45,37 @@ func (s *soundtrack) add(at int64, data []byte) {
 	s.jitter += (min(math.Abs(float64(off-s.off)), gap) - s.jitter) / memory
 	if !s.begun || math.Abs(float64(off)) > gap {
 		s.begun, s.end, s.off, s.drift = true, at, 0, 0
-	} else if s.off, s.drift = off, s.drift+(float64(off)-s.drift)/memory; math.Abs(s.drift) > mostDrift {
+	} else if s.off, s.drift = off, s.drift+(float64(off)-s.drift)/memory; math.Abs(s.drift) > mostDrift && len(data) > media.SampleLen {
 		for range max(1, len(data)/media.SampleLen/nudgeEvery) {
 			data = nudge(data, s.drift > 0)
 		}
 	}
-	if p := (packet{s.end, data}); p.end() > p.at {
-		s.packets, s.end = append(s.packets, p), p.end()
-	}
+	p := block{at: s.end, data: data}
+	s.packets, s.end = append(s.packets, p), p.end()
 }
 
 // nudge makes sound a sample longer or shorter, where it changes least and so nobody hears.
 func nudge(data []byte, longer bool) []byte {
-	level := func(at int) int { return int(int16(binary.LittleEndian.Uint16(data[at:]))) }
-	best, least := -1, math.MaxInt
+	level := func(at int) float64 { return float64(int16(binary.LittleEndian.Uint16(data[at:]))) }
+	step := func(at int) float64 { return math.Abs(level(at+media.SampleLen) - level(at)) }
+	best, least := 0, math.Inf(1)
 	for at := 0; at+2*media.SampleLen <= len(data); at += media.SampleLen {
-		change := 0
-		for c := at; c < at+media.SampleLen; c += media.SampleLen / media.Channels {
-			step := level(c+media.SampleLen) - level(c)
-			change += max(step, -step)
-		}
-		if change < least {
+		if change := step(at) + step(at+media.SampleLen/media.Channels); change < least {
 			best, least = at, change
 		}
 	}
-	switch {
-	case best < 0:
-		return data
-	case longer:
+	if longer {
 		return slices.Concat(data[:best+media.SampleLen], data[best:])
 	}
 	return slices.Delete(data, best, best+media.SampleLen)
 }
 
-// take returns the sound between two times, with silence for any that has not come, and forgets all before the second.
-func (s *soundtrack) take(from, to int64) []byte {
-	sound := make([]byte, (to-from)*media.SampleLen)
-	s.packets = slices.DeleteFunc(s.packets, func(p packet) bool {
+// take returns the sound between two times, with silence for any that has not come, or nil if none has. It forgets all before the second.
+func (s *soundtrack) take(from, to int64) (sound []byte) {
+	if s.has(from, to) {
+		sound = make([]byte, (to-from)*media.SampleLen)
+	}
+	s.packets = slices.DeleteFunc(s.packets, func(p block) bool {
 		if first := max(from, p.at); first < min(to, p.end()) {
 			copy(sound[(first-from)*media.SampleLen:], p.data[(first-p.at)*media.SampleLen:])
 		}
@@ -97,5 +86,5 @@ func (s *soundtrack) take(from, to int64) []byte {
 
 // has reports whether there is any sound between two times.
 func (s *soundtrack) has(from, to int64) bool {
-	return slices.ContainsFunc(s.packets, func(p packet) bool { return p.at < to && p.end() > from })
+	return slices.ContainsFunc(s.packets, func(p block) bool { return p.at < to && p.end() > from })
 }

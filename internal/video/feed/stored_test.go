@@ -79,7 +79,7 @@ func TestAFileGoesOnAfterAPause(t *testing.T) {
 	if seen, _ := watchFor(t, c, 140); seen[139] < seen[0]+139 || bytes.Count(seen, seen[:1]) > 2 {
 		t.Errorf("its pictures were %v", seen)
 	}
-	if h := c.Meter.Health(); h.Stalled+h.Slow < 2*time.Second {
+	if h := c.Meter.Health(); h.Stalled+h.Dropped < 2*time.Second {
 		t.Errorf("the pause was not counted: %+v", h)
 	}
 }

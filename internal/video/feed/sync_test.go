@@ -54,7 +54,7 @@ func lostPacket(rate, second int) []string {
 	return []string{"-bsf:a", fmt.Sprintf(`noise=amount=0:drop=eq(n\,%d)`, second*rate/media.PacketSamples)}
 }
 
-// Sound at 48 kHz needs no resampling, which once made the first correction, at time T, leave it T late.
+// Sound at 48 kHz needs no resampling, and the first correction, at time T, must not then leave it T late.
 func TestSoundAt48kHzStaysInStep(t *testing.T) {
 	t.Parallel()
 	t.Run("control: one packet lost at 44.1 kHz", func(t *testing.T) {

@@ -212,7 +212,7 @@ func TestATrackThatIsNotListedMayBeginLate(t *testing.T) {
 			c := publish(t, config(""), film)
 			c.Meter = new(Meter)
 			_, log := until(t, c, func(frames []media.Frame) bool { return loud(frames[len(frames)-1]) })
-			if silent := c.Meter.Health().Silent.Time; late == "sound" && (silent < 5*time.Second || !strings.Contains(log, "no sound")) {
+			if silent := c.Meter.Health().Silent; late == "sound" && (silent < 5*time.Second || !strings.Contains(log, "no sound")) {
 				t.Errorf("it was silent for %v; the log:\n%s", silent, log)
 			}
 		})

@@ -42,7 +42,7 @@ const (
 )
 
 var (
-	variantName = regexp.MustCompile(`^[1-8]\.m3u8$`)
+	variantName = regexp.MustCompile(`^([1-8]|1[1-4])\.m3u8$`)
 	// takesGzip finds that coding in an Accept-Encoding, unless its weight is 0.
 	takesGzip = regexp.MustCompile(`(?i)\bgzip\s*($|,|;\s*q=(1|0\.0*[1-9]))`)
 )
@@ -93,7 +93,8 @@ func (s *Server) servePlaylist(w http.ResponseWriter, r *http.Request, name stri
 			return
 		}
 		if caching = "private, " + never; name == streamlink.MasterPlaylist {
-			list = newPlaylist(bytes.ReplaceAll(list.plain, []byte(".m3u8\n"), []byte(".m3u8?"+onward+"\n")))
+			addresses := strings.NewReplacer(".m3u8\n", ".m3u8?"+onward+"\n", ".m3u8\"\n", ".m3u8?"+onward+"\"\n")
+			list = newPlaylist([]byte(addresses.Replace(string(list.plain))))
 		}
 	case doubt > firstTry:
 		caching = never
@@ -124,7 +125,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	best, read := s.find(asked)
-	blank := best.Layer == 0 && asked.Layer > 0
+	blank := isBlank(best) && best != asked
 	if read == nil || blank && resortOf(r) < makeDo {
 		passOn(w, r, makeDo, "this relay does not have that segment", http.StatusNotFound)
 		return

@@ -32,6 +32,8 @@ type Frame struct {
 	Sound    []byte // interleaved 16-bit little-endian samples
 	Captions []byte // CTA-708's triplets, which also carry CTA-608
 	Events   []timed.Event
+	// Commentaries are like Sound, but one is nil if the feed had none of it.
+	Commentaries [][]byte
 }
 
 // Cadence is a frame rate, as a whole number of frames to a segment.

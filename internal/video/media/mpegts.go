@@ -2,8 +2,10 @@ package media
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -58,21 +60,7 @@ func MuxTransport(layers [][]byte, index uint32, length time.Duration) (t Transp
 		w.listTags()
 	}
 	start := transportStart(index, length)
-	soundStart := start + rescale(int64(sound.Start), sound.Scale) - rescale(int64(video.Start), video.Scale)
-	heard, at := 0, int64(0)
-	sendSound := func(until int64) {
-		for ; heard < len(sound.Samples) && err == nil; heard += packetsAtOnce {
-			when := soundStart + rescale(int64(heard)*PacketSamples, sound.Scale)
-			if when > until {
-				return
-			}
-			var packets mpeg4audio.ADTSPackets
-			for _, s := range sound.Samples[heard:min(heard+packetsAtOnce, len(sound.Samples))] {
-				packets = append(packets, &mpeg4audio.ADTSPacket{Type: aac.Type, SampleRate: aac.SampleRate, ChannelConfig: aac.ChannelConfig, AU: s.Payload})
-			}
-			err = w.sound(packets, when)
-		}
-	}
+	sendSound, at := w.soundSender(video, sound, start), int64(0)
 	for i := 0; i < len(video.Samples) && err == nil; i++ {
 		s := video.Samples[i]
 		decoded := start + rescale(at, video.Scale) - rescale(decodeLead, VideoScale)
@@ -84,14 +72,47 @@ func MuxTransport(layers [][]byte, index uint32, length time.Duration) (t Transp
 		for ; len(tags) > 0 && err == nil; tags = tags[1:] {
 			err = w.tag(tags[0].Data, start+min(tags[0].At, length).Microseconds()*9/100)
 		}
-		sendSound(decoded)
+		err = cmp.Or(err, sendSound(decoded))
 		at += int64(s.Duration)
 	}
-	if sendSound(1 << 62); err != nil {
+	if cmp.Or(err, sendSound(math.MaxInt64)) != nil {
 		return t, ErrNotVideo
 	}
 	t.Data = count(w.out.Bytes(), index)
 	return t, nil
+}
+
+// MuxSound is [MuxTransport] for the sound of a base alone.
+func MuxSound(base []byte, index uint32, length time.Duration) ([]byte, error) {
+	video, sound, err := choose([][]byte{base})
+	if err != nil {
+		return nil, err
+	}
+	w := newSoundWriter()
+	if w.soundSender(video, sound, transportStart(index, length))(math.MaxInt64) != nil {
+		return nil, ErrNotVideo
+	}
+	return count(w.out.Bytes(), index), nil
+}
+
+// soundSender returns a function that writes a track as far as a time, given when its pictures start.
+func (w *transportWriter) soundSender(video, sound Track, start int64) func(until int64) error {
+	heard, aac := 0, sound.Codec.(*codecs.MPEG4Audio).Config
+	start += rescale(int64(sound.Start), sound.Scale) - rescale(int64(video.Start), video.Scale)
+	return func(until int64) (err error) {
+		for ; heard < len(sound.Samples) && err == nil; heard += packetsAtOnce {
+			when := start + rescale(int64(heard)*PacketSamples, sound.Scale)
+			if when > until {
+				break
+			}
+			var packets mpeg4audio.ADTSPackets
+			for _, s := range sound.Samples[heard:min(heard+packetsAtOnce, len(sound.Samples))] {
+				packets = append(packets, &mpeg4audio.ADTSPacket{Type: aac.Type, SampleRate: aac.SampleRate, ChannelConfig: aac.ChannelConfig, AU: s.Payload})
+			}
+			err = w.sound(packets, when)
+		}
+		return err
+	}
 }
 
 func transportStart(index uint32, length time.Duration) int64 {
@@ -104,6 +125,7 @@ func rescale(ticks int64, scale uint32) int64 { return convert(ticks, int64(scal
 type transportWriter struct {
 	out   bytes.Buffer
 	muxer *astits.Muxer
+	blind bool // it has no pictures, so the sound carries the clock
 }
 
 func newTransportWriter() *transportWriter {
@@ -113,6 +135,14 @@ func newTransportWriter() *transportWriter {
 	_ = w.muxer.AddElementaryStream(astits.PMTElementaryStream{ElementaryPID: videoPID, StreamType: astits.StreamTypeH264Video})
 	_ = w.muxer.AddElementaryStream(astits.PMTElementaryStream{ElementaryPID: soundPID, StreamType: astits.StreamTypeAACAudio})
 	w.muxer.SetPCRPID(videoPID)
+	return w
+}
+
+func newSoundWriter() *transportWriter {
+	w := newTransportWriter()
+	_ = w.muxer.RemoveElementaryStream(videoPID) // which is there
+	w.muxer.SetPCRPID(soundPID)
+	w.blind = true
 	return w
 }
 
@@ -157,7 +187,7 @@ func (w *transportWriter) sound(packets mpeg4audio.ADTSPackets, at int64) error 
 	if err != nil {
 		return err
 	}
-	return w.write(soundPID, soundStream, &astits.PacketAdaptationField{RandomAccessIndicator: true}, data,
+	return w.write(soundPID, soundStream, &astits.PacketAdaptationField{RandomAccessIndicator: true, HasPCR: w.blind, PCR: stamp(at - clockLead)}, data,
 		astits.PESOptionalHeader{PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS, PTS: stamp(at)})
 }
 

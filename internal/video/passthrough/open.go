@@ -15,7 +15,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -210,8 +209,7 @@ func (l *Ladder) findSound(ctx context.Context, c Config, variants []playlist.Va
 			if name := fmt.Sprintf("%d (%s)", i+1, strings.TrimSpace(r.Language+" "+r.Name)); !slices.Contains(names, name) {
 				names = append(names, name)
 			}
-			named := c.Sound == strconv.Itoa(i+1) || strings.EqualFold(c.Sound, r.Language) || strings.EqualFold(c.Sound, r.Name)
-			if c.Sound == "" && i == usual || c.Sound != "" && named {
+			if c.Sound == "" && i == usual || r.IsNamed(c.Sound, i) {
 				lists = append(lists, r)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"time"
 
+	"layermesh/internal/network/node"
 	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/timed"
 )
@@ -54,12 +55,7 @@ type source struct {
 func follow(ctx context.Context, client playlist.Client, address *url.URL, name string, near *int64, log *slog.Logger) *source {
 	ctx, stop := context.WithCancel(ctx)
 	out := make(chan fetched, readAhead)
-	send := func(f fetched) {
-		select {
-		case out <- f:
-		case <-ctx.Done():
-		}
-	}
+	send := func(f fetched) { node.Send(ctx, out, f) }
 	go func() {
 		defer close(out)
 		follower, d := playlist.Follower{Client: client, Address: address, Warn: func(err error) { send(fetched{err: err}) }}, demuxer{}

@@ -28,6 +28,12 @@ type Rendition struct {
 	Address        *url.URL // nil if it is in the variant's own segments
 	Name, Language string
 	Default        bool
+	Empty          bool // it is listed, but nothing comes on it; only the reader of a stream can tell
+}
+
+// IsNamed reports whether an operator's word means this track, which is the i'th: it may be its number from 1, its language or its name.
+func (r Rendition) IsNamed(word string, i int) bool {
+	return word != "" && (word == strconv.Itoa(i+1) || strings.EqualFold(word, r.Language) || strings.EqualFold(word, r.Name))
 }
 
 type list struct {
@@ -55,9 +61,17 @@ type sealed struct {
 	key, iv string
 }
 
+// Begins reports whether some text begins as a playlist does.
+func Begins(text string) bool {
+	return strings.HasPrefix(strings.TrimLeft(text, lead), "#EXTM3U")
+}
+
+// lead is what may come before a playlist's first tag.
+const lead = "\ufeff \r\n"
+
 // parse reads a playlist of either kind. gohlslib's own parser keeps only one EXT-X-MAP, and refuses a list for a tag that is not needed here.
 func parse(text string, base *url.URL) (l list, err error) {
-	if text = strings.TrimLeft(text, "\ufeff \r\n"); !strings.HasPrefix(text, "#EXTM3U") {
+	if !Begins(text) {
 		return l, errors.New("it is not an HLS playlist")
 	}
 	beside := func(name string) *url.URL {
@@ -83,7 +97,7 @@ func parse(text string, base *url.URL) (l list, err error) {
 		}
 		return start, int64(r.Length)
 	}
-	for line := range strings.Lines(text) {
+	for line := range strings.Lines(strings.TrimLeft(text, lead)) {
 		line = strings.TrimSpace(line)
 		tag, value, _ := strings.Cut(line, ":")
 		var a primitives.Attributes

@@ -22,6 +22,7 @@ type Lopsided struct {
 	Reserved [stream.MaxLayers]parents.Set // for each layer, the parents that the layers above it need
 	PassOn   float64                       // bytes a second to fetch beyond the aim
 	Reach    int                           // from how many layers
+	Scarce   bool                          // much of the parents' upload lacks the upper layers
 }
 
 // toPassOn returns the next block of a segment to fetch for the children alone, if there is room for one.

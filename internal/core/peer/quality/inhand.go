@@ -65,12 +65,13 @@ func (p *Plan) Most(now mesh.Time) int {
 }
 
 // shed gives up the top layers of each segment that could not be finished in time, after the segments that are due before it.
-func (p *Plan) shed(now mesh.Time) {
+// A newcomer amid plenty gives up none, since it can fetch much faster than it plays.
+func (p *Plan) shed(now mesh.Time, v Viewer) {
 	f, owed := p.window.Format(), 0.0
 	for slot := range p.window.All() {
 		missing := func(layers int) float64 { return float64(slot.Bytes(slot.Upto(layers) &^ slot.Have)) }
 		aim, left := p.window.Aim(slot.Seq), (sureAge-p.clock.Age(now, slot.Manifest))*f.Delay.Seconds()
-		for aim > 1 && owed+missing(aim) > f.Rate(p.Layers())*(surePace*left+spareSeconds) && window.Progress(slot, aim-1) < halfDone {
+		for aim > 1 && !v.amidPlenty(f) && owed+missing(aim) > f.Rate(p.Layers())*(surePace*left+spareSeconds) && window.Progress(slot, aim-1) < halfDone {
 			aim--
 		}
 		owed += missing(aim)

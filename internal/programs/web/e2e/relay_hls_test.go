@@ -88,13 +88,23 @@ func TestRelayHLSPlaysInHLSJSThroughACache(t *testing.T) {
 		b := newTab(t)
 		b.limitDownload(0)
 		b.do(chromedp.Navigate(site + "/built/")) // any page of another site
-		eval[bool](b, string(must(os.ReadFile("testdata/hlsjs/node_modules/hls.js/dist/hls.min.js")))+"\n"+fmt.Sprintf(hlsPage, c.address)+forgiving+"true")
+		eval[bool](b, string(must(os.ReadFile("testdata/hlsjs/node_modules/hls.js/dist/hls.min.js")))+"\n"+fmt.Sprintf(hlsPage, c.address)+"true")
 		return b
+	}
+	// nginx cannot take back an answer that it has begun, so a relay that dies in the middle of one costs that request.
+	// That is relay-106, which has its own tests. Only then does hls.js get the guide's setting, or may it have a fault.
+	cut := func() bool {
+		return strings.Contains(string(must(os.ReadFile(filepath.Join(c.dir, "error.log")))), "while reading upstream")
 	}
 	plays := func(b tab, variant int) {
 		t.Helper()
 		const state = `(v => [hls.currentLevel + 1, v.getVideoPlaybackQuality().totalVideoFrames, v.webkitAudioDecodedByteCount, v.videoHeight])(hls.media)`
-		eventually(t, fmt.Sprint("variant ", variant), func() bool { return eval[[]int](b, state)[0] == variant })
+		eventually(t, fmt.Sprint("variant ", variant), func() bool {
+			if cut() {
+				eval[bool](b, forgiving+"true")
+			}
+			return eval[[]int](b, state)[0] == variant
+		})
 		from := eval[[]int](b, state)
 		eventually(t, "pictures and sound", func() bool { now := eval[[]int](b, state); return now[1] > from[1]+200 && now[2] > from[2] })
 		faults := eval[string](b, "faults.join()")
@@ -111,8 +121,7 @@ func TestRelayHLSPlaysInHLSJSThroughACache(t *testing.T) {
 	plays(cramped, 3)
 	plays(steady, 3)
 	hits, faults := c.count(`\.ts 200 HIT`), eval[string](steady, "faults.join()")
-	// nginx cannot take back an answer that it has begun, so a relay that dies in the middle of one costs that request.
-	if cut := strings.Contains(string(must(os.ReadFile(filepath.Join(c.dir, "error.log")))), "while reading upstream"); cut && faults == "fragLoadError" {
+	if cut() && faults == "fragLoadError" {
 		faults = ""
 	}
 	if t.Logf("segments: %d from the cache, %d from a relay", hits, c.count(`\.ts 200 MISS`)); hits == 0 || faults != "" {

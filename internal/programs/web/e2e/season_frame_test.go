@@ -146,10 +146,10 @@ type watcher struct {
 	log []watch.Line
 }
 
-func (s *season) addWatcher(link string) {
+func (s *season) addWatcher(link string, flags ...string) {
 	address := newAddress()
 	w := &watcher{hls: "http://" + address + "/live.m3u8"}
-	cmd := exec.Command(layermesh, "watch", link, "--json", "--quiet", "--hls", address)
+	cmd := exec.Command(layermesh, append([]string{"watch", link, "--json", "--quiet", "--hls", address}, flags...)...)
 	lines := bufio.NewScanner(must(cmd.StdoutPipe()))
 	start(s, cmd)
 	go func() {

@@ -24,6 +24,7 @@ const (
 // These take little of a tab's time, and pack smaller without inlining. The runtime, the hashes and the parts of the core that move blocks keep it.
 var notInlined = []string{
 	"fmt", "math/big", "net/...", "os", "reflect", "strconv", "syscall", "time", "layermesh/internal/network/...", "layermesh/internal/programs/...",
+	"internal/bisect", "internal/fmtsort", "internal/godebug", "internal/poll", "internal/strconv", "strings", "unique",
 	peer + "admission", peer + "neighbours", peer + "playout", peer + "sharing", peer + "status", peer + "timetable", peer + "visit",
 }
 

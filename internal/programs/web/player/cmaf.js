@@ -81,16 +81,17 @@ function* tracks(layer) {
   }
 }
 
-// choose returns the pictures of the top layer and the sound of the base, or
-// nothing if the layers are not video.
+// choose returns the pictures of the top layer and the commentary, or else the sound of
+// the base. It returns nothing if the layers are not video.
 /**
  * @param {Bytes} base
  * @param {Bytes} top
+ * @param {Bytes} [commentary]
  * @returns {Tracks | undefined}
  */
-export function choose(base, top) {
+export function choose(base, top, commentary) {
   try {
-    const [video] = tracks(top), [, sound] = tracks(base);
+    const [video] = tracks(top), [, main] = tracks(base), [sound = main] = commentary ? tracks(commentary) : [];
     if (video?.samples.length && sound?.samples.length) return { video, sound };
   } catch {} // a box is missing, or is too short
 }

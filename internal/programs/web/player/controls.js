@@ -47,7 +47,7 @@ export class Controls {
     ui.pop.onclick = () => (video.matches(":picture-in-picture") ? document.exitPictureInPicture() : video.requestPictureInPicture()).catch(() => {});
     ui.fill.onclick = fill;
     // One who uses a pointer does not know that a button has the focus, and takes Space for pause.
-    ui.buttons.onclick = ({ detail: clicks, target }) => (clicks && target !== ui.quality ? stage.focus() : undefined);
+    ui.buttons.onclick = ({ detail: clicks, target }) => (clicks && !(target instanceof HTMLSelectElement) ? stage.focus() : undefined);
     // A tap only brings the buttons back.
     video.onclick = (e) => !video.controls && e.pointerType === "mouse" && pause();
     video.ondblclick = () => video.controls || fill();

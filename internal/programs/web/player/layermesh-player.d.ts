@@ -23,7 +23,8 @@ export interface Stats {
   received: number;
   fromOrigin: number;
   fromPeers: number;
-  /** The part of `fromPeers` that came over a relay's WebSocket, and the address of the relay in use, or "". */
+  fromCdn: number;
+  /** The part of `fromPeers` that came from a relay over HTTPS, and the address of the relay or CDN in use, or "". */
   fromRelay: number;
   relay: string;
   /** Bytes of video sent to other viewers. */
@@ -84,6 +85,9 @@ export interface Programme extends Match {
   next: Match | null;
 }
 
+/** `language` is a BCP 47 tag, or "und". `name` is text that the broadcaster typed. */
+export interface SoundTrack { language: string; name: string }
+
 /** These bubble, up to the window. */
 export interface LayermeshEventMap {
   /** When any of these changes. `message` is what covers the picture, or "". */
@@ -104,6 +108,8 @@ export interface LayermeshEventMap {
   "layermesh:timed": CustomEvent<TimedData>;
   /** When `maxKbps` or `qualities` changes, whoever changed it. */
   "layermesh:quality": CustomEvent<{ maxKbps: number; qualities: Quality[] }>;
+  /** When `soundTrack` or `soundTracks` changes, whoever changed it. */
+  "layermesh:sound": CustomEvent<{ soundTrack: string; soundTracks: SoundTrack[] }>;
   /** When `uploadLimit` changes, whoever changed it. */
   "layermesh:sharing": CustomEvent<{ limit: number | null }>;
 }
@@ -130,6 +136,10 @@ export class LayermeshPlayer extends HTMLElement {
   maxKbps: number;
   /** The broadcast's, lowest first, once it has played some. */
   readonly qualities: Quality[];
+  /** The name of the chosen one of `soundTracks`, or "" while there are none. Set it to a name or a language, or to "" for the main sound. That is remembered, as the viewer's own choice is. */
+  soundTrack: string;
+  /** The main sound, and then the commentaries. It is empty unless the broadcast has a commentary, and a relay or CDN can supply it. */
+  readonly soundTracks: SoundTrack[];
 
   readonly state: State;
   /** The word or two on the bar, such as "Live", "Paused" or "Off air". */

@@ -47,7 +47,7 @@ export class Panel {
       skipped: `${s.skipped} of ${s.played + s.skipped}`,
       parents: s.parents, children: s.children,
       down: traffic("received"), up: upTo(s) + traffic("sent"),
-      fromPeers: s.received ? `${Math.round((100 * s.fromPeers) / s.received)}%` : "–",
+      fromPeers: s.received ? `${Math.round((100 * (s.fromPeers - s.fromRelay)) / s.received)}%` : "–",
     };
     for (const [id, text] of Object.entries(figures)) write(this.#ui[id], text);
   }

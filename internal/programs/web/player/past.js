@@ -3,13 +3,15 @@
 // A position is a segment's number, and how much of that segment has gone.
 
 import { Recent } from "./recent.js";
-import { now } from "./timers.js";
+import { now, sleep } from "./timers.js";
 
 // The servers are asked how far back they go only while the viewer may want to know, and then every so many seconds.
 const REACH_EVERY = 20, REACH_RETRY = 2;
 // A layer is added after a segment that came in under QUICK of its length, and dropped after one that took over SLOW.
 // With AMPLE segments in hand, one that was slow does no harm, so it counts for half.
 const QUICK = 0.4, SLOW = 0.9, AMPLE = 3;
+// A commentary is waited for until all but AMPLE segments of what is in hand have gone, or for this part of a segment if that is longer.
+const SOUND_WAIT = 0.5;
 
 /**
  * ask resolves to what the peer finds, or null if there is no such thing, or undefined if it cannot be had now.
@@ -27,7 +29,7 @@ function ask(start, signal) {
 
 export class Past {
   length = 1; // of a segment, in seconds
-  #peer; #mostLayers; #changed;
+  #peer; #mostLayers; #commentary; #changed;
   #recent = new Recent();
   /** @type {{ seq: number, due: number } | null} The last that was played live, or skipped. */
   #newest = null;
@@ -41,11 +43,13 @@ export class Past {
   /**
    * @param {() => Peer | null} peer
    * @param {() => number} mostLayers that the viewer wants
+   * @param {() => string} commentary that the viewer wants, or ""
    * @param {() => void} changed is called when the servers have said how far back they go
    */
-  constructor(peer, mostLayers, changed) {
+  constructor(peer, mostLayers, commentary, changed) {
     this.#peer = peer;
     this.#mostLayers = mostLayers;
+    this.#commentary = commentary;
     this.#changed = changed;
   }
 
@@ -86,12 +90,29 @@ export class Past {
   }
 
   /**
+   * findDubbed is find, with the viewer's commentary if that comes in time.
+   * @param {number} seq
+   * @param {number} inHand seconds
+   * @param {AbortSignal} signal
+   */
+  async findDubbed(seq, inHand, signal) {
+    const choice = this.#commentary(), peer = this.#peer(), own = this.#recent.from(seq), late = new AbortController();
+    const kept = own?.seq === seq && own.choice === choice ? own.sound : undefined;
+    const asked = choice && !kept && peer && seq <= this.live ? ask((/** @type {(sound?: Bytes | null) => void} */ done) => peer.recall.sound(done, seq, choice), late.signal) : undefined;
+    const patience = asked && sleep(1000 * Math.max(inHand - AMPLE * this.length, SOUND_WAIT * this.length)).then(() => undefined);
+    const found = await this.#find(seq, inHand, signal);
+    const dubbed = typeof found === "object" ? { ...found, sound: kept ?? (await Promise.race([asked, patience])) ?? undefined } : found;
+    late.abort();
+    return dubbed;
+  }
+
+  /**
    * find resolves to a segment, or a later number to try, or "ahead" if that one is not yet due, or undefined if it cannot be had now.
    * @param {number} seq
    * @param {number} inHand seconds
    * @param {AbortSignal} signal
    */
-  async find(seq, inHand, signal) {
+  async #find(seq, inHand, signal) {
     const own = this.#recent.from(seq), peer = this.#peer();
     if (own?.seq === seq) return (this.#layers = own.layers), own;
     if (!peer) return undefined;

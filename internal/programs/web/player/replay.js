@@ -81,7 +81,7 @@ export class Replay {
     });
     for (let failures = 0, misses = 0; !signal.aborted; ) {
       const seq = this.#next + Number(failures > MOST_FAILURES && failures % 2);
-      const found = this.#inHand > AHEAD ? "enough" : await this.#past.find(seq, this.#inHand, signal);
+      const found = this.#inHand > AHEAD ? "enough" : await this.#past.findDubbed(seq, this.#inHand, signal);
       if (signal.aborted) return;
       [this.#ahead, failures] = [found === "ahead", found === undefined ? failures + 1 : 0];
       if (typeof found === "number") this.#next = Math.max(found, Math.min(seq + Math.ceil(++misses / LONG_HOLE), Math.floor(this.#past.live)));
@@ -94,8 +94,8 @@ export class Replay {
    * @param {import("./recent.js").Older} segment
    * @param {AbortSignal} signal
    */
-  async #append({ seq, layers, base, top }, signal) {
-    const video = this.#video, tracks = choose(base, top) ?? choose(base, base);
+  async #append({ seq, layers, base, top, sound }, signal) {
+    const video = this.#video, tracks = choose(base, top, sound) ?? choose(base, base, sound);
     this.#next = seq + 1;
     if (!tracks) return;
     // The sound carries on from where it was, even after a hole, and the pictures keep their place beside it.

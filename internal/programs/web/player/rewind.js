@@ -13,6 +13,7 @@ const NEAREST = 1.5;
  * @typedef {object} Owner What it needs of the element.
  * @property {() => Peer | null} peer
  * @property {() => number} mostLayers
+ * @property {() => string} commentary
  * @property {() => void} changed
  * @property {(segment: Replayed) => void} shown
  */
@@ -33,7 +34,7 @@ export class Rewind {
   constructor(screen, owner) {
     this.#screen = screen;
     this.#owner = owner;
-    this.past = new Past(owner.peer, owner.mostLayers, owner.changed);
+    this.past = new Past(owner.peer, owner.mostLayers, owner.commentary, owner.changed);
     const { video } = screen;
     video.addEventListener("pause", () => {
       if (this.#replay && !video.error) screen.autoplay = !video.paused;
@@ -97,8 +98,8 @@ export class Rewind {
   /** clear forgets the broadcast. The screen must be cleared too. */
   clear() {
     this.#replay?.stop();
-    const { peer, mostLayers, changed } = this.#owner;
-    [this.#replay, this.#paused, this.#orders, this.past] = [null, null, this.#orders + 1, new Past(peer, mostLayers, changed)];
+    const { peer, mostLayers, commentary, changed } = this.#owner;
+    [this.#replay, this.#paused, this.#orders, this.past] = [null, null, this.#orders + 1, new Past(peer, mostLayers, commentary, changed)];
   }
 
   /**

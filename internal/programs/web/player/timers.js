@@ -6,7 +6,7 @@
 const CHECK = 150, WARY = 60_000;
 const CHECKING = 0; // in place of a timeout's number
 
-/** @type {Map<number, { callback: () => unknown, due: number, own?: number }>} */
+/** @type {Map<number, { callback: () => unknown, due: number, own?: ReturnType<typeof globalThis.setTimeout> }>} */
 const pending = new Map();
 let last = 0, waryUntil = 0, checking = false;
 /** @type {Worker | undefined} */

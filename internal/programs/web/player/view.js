@@ -27,9 +27,9 @@ export function write(node, text) {
 /** @param {number} bytes */
 export const size = (bytes) => (bytes < 1e9 ? `${(bytes / 1e6).toFixed(bytes < 1e7 ? 1 : 0)} MB` : `${(bytes / 1e9).toFixed(1)} GB`);
 
-// A page cannot see how often TCP acknowledges a relay's video, so it reckons on the most that is usual, which may be twice the truth.
+// A page cannot see how often TCP acknowledges a relay's or CDN's video, so it reckons on the most that is usual, which may be twice the truth.
 /** @param {PlayerStats} stats */
-export const upTo = ({ fromRelay }) => (fromRelay ? "up to " : "");
+export const upTo = ({ fromRelay, fromCdn }) => (fromRelay || fromCdn ? "up to " : "");
 
 // These are outlines on a grid of 24.
 const SPEAKER = "M4 9v6h4l5 4V5L8 9z";
@@ -40,6 +40,7 @@ const ICONS = {
   Mute: `${SPEAKER}M17 8a6 6 0 0 1 0 8`,
   Unmute: `${SPEAKER}M17 9l5 6m0-6l-5 6`,
   Captions: "M3 5h18v14H3zM10 10H7v4h3M17 10h-3v4h3",
+  Commentary: "M4 4h16v12h-9l-4 4v-4H4zM8 8h8M8 12h5",
   "Picture in picture": "M9 19H3V5h18v5M13 14h8v5h-8z",
   "Full screen": "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5",
   "Leave full screen": "M4 9h5V4M15 4v5h5M20 15h-5v5M9 20v-5H4",
@@ -58,6 +59,21 @@ export function draw(button, name) {
   button.replaceChildren(svg);
   button.setAttribute("aria-label", (button.title = name));
   return button;
+}
+
+/**
+ * onPick has a list's choice acted on. One who uses a pointer does not know that the list has the focus, and expects the keys to be the player's.
+ * @param {HTMLSelectElement} list
+ * @param {HTMLElement} stage
+ * @param {(value: string) => void} picked
+ */
+export function onPick(list, stage, picked) {
+  let pointed = false;
+  for (const type of ["pointerdown", "blur"]) list.addEventListener(type, () => (pointed = type !== "blur"));
+  list.onchange = () => {
+    picked(list.value);
+    if (pointed) stage.focus();
+  };
 }
 
 const hidden = "";
@@ -82,7 +98,8 @@ const stage = () => h("div", { id: "stage", tabindex: -1 },
     h("input", { id: "volume", type: "range", max: 1, step: 0.05, "aria-label": "Volume" }),
     h("span"),
     draw(h("button", { id: "captions" }), "Captions"),
-    h("div", { id: "picker", hidden }, h("span", { id: "picked", "aria-hidden": true }), h("select", { id: "quality", title: "Quality", "aria-label": "Quality" })),
+    h("div", { id: "voices", class: "picker", hidden }, draw(h("span", { "aria-hidden": true }), "Commentary"), h("select", { id: "commentary", title: "Commentary", "aria-label": "Commentary" })),
+    h("div", { id: "picker", class: "picker", hidden }, h("span", { id: "picked", "aria-hidden": true }), h("select", { id: "quality", title: "Quality", "aria-label": "Quality" })),
     draw(h("button", { id: "pop" }), "Picture in picture"),
     h("button", { id: "fill" })),
   h("p", { id: "warning", role: "alert" }));

@@ -45,7 +45,10 @@ func main() {
 	if early := host.Get("tracker"); !early.IsUndefined() {
 		cfg.FirstTracker = mesh.Tracker(early.Int())
 	}
-	v := viewer.Join(stack, link, cfg, player{cfg.Clock, seen})
+	commentary := viewer.NewCommentary(link.Stream)
+	cfg.Verifier = commentary
+	v := viewer.Join(stack, link, cfg, player{cfg.Clock, seen, commentary})
+	recaller := v.Recaller(seen.Fetched)
 	rule := ticket.RuleOf(link)
 	v.KeepTicket(rule, fromPage(link.TicketURL))
 	var tickets any
@@ -56,7 +59,7 @@ func main() {
 	host.Call("joined", map[string]any{
 		"name":        link.Stream.Name,
 		"tickets":     tickets,
-		"recall":      recallers(v.Recaller(seen.Fetched)),
+		"recall":      recallers(recaller),
 		"diary":       entries(seen),
 		"hls":         js.FuncOf(func(js.Value, []js.Value) any { return v.HLS() }),
 		"affords":     js.FuncOf(func(_ js.Value, args []js.Value) any { return args[0].Float() >= v.Stats().LeastUpload }),
@@ -65,6 +68,7 @@ func main() {
 		"explain":     js.FuncOf(func(_ js.Value, args []js.Value) any { return tell(&teller, v, args[0]) }),
 		"setUpload":   js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetUpload(args[0].Float()); return nil }),
 		"setMostKbps": js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetMostKbps(args[0].Int()); return nil }),
+		"setSound":    js.FuncOf(func(_ js.Value, args []js.Value) any { commentary.Choose(recaller, args[0].String()); return nil }),
 		"setLead":     js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetLead(seconds(args[0])); return nil }),
 		"adopt":       js.FuncOf(func(_ js.Value, args []js.Value) any { v.Adopt(cfg.FirstTracker, args[0].String()); return nil }),
 		"leave":       js.FuncOf(func(js.Value, []js.Value) any { v.Leave(); return nil }),
@@ -81,7 +85,7 @@ func stats(v *viewer.Viewer) map[string]any {
 		"diagnosis": v.Diagnosis().String(),
 		"parents":   s.Parents, "children": s.Children,
 		"fromOrigin": s.FromOrigin, "fromPeers": s.FromPeers, "served": s.ServedBytes, "sent": s.SentBytes,
-		"relay": relay, "fromRelay": fromRelay,
+		"relay": relay, "fromRelay": fromRelay, "fromCdn": s.FromCDN,
 		"ticket": map[string]any{"state": t.State.String(), "message": t.Message},
 	}
 }
@@ -121,8 +125,9 @@ func tell(teller *explain.Teller, v *viewer.Viewer, page js.Value) map[string]an
 
 // player implements [peer.Player] and [peer.DeadlineWatcher].
 type player struct {
-	clock *clock.Clock
-	diary *diary.Diary
+	clock      *clock.Clock
+	diary      *diary.Diary
+	commentary *viewer.Commentary
 }
 
 func (p player) Status(now mesh.Time, r status.Reason) {
@@ -138,7 +143,8 @@ func (player) Missed(_, due mesh.Time) { host.Call("missed", due.Milliseconds())
 
 func (p player) Play(now mesh.Time, play peer.Play) {
 	segment := describe(play.Seq, play.Segment, play.Layers)
-	if play.Layers > 0 {
+	if annex := p.commentary.Take(play.Seq); play.Layers > 0 {
+		segment["sound"], segment["soundTracks"] = chosen(annex), soundTracks(p.commentary.Offered(play.Segment.Heading))
 		segment["doubt"] = (p.clock.Latest(now) - p.clock.Earliest(now)).Seconds()
 		segment["qualities"] = qualities(play.Segment.Heading)
 		// The page counts from when it is called, which in a busy tab can be long after now.
@@ -154,6 +160,21 @@ func qualities(h stream.Heading) (all []any) {
 		all = append(all, map[string]any{"lines": lines[j], "kbps": h.Format.Rate(j+1) / mesh.Kbps})
 	}
 	return all
+}
+
+func soundTracks(sounds []extras.Sound) (all []any) {
+	for _, s := range sounds {
+		all = append(all, map[string]any{"language": s.Language, "name": s.Name})
+	}
+	return all
+}
+
+// chosen returns the commentary that has been fetched, if any has.
+func chosen(annex [][]byte) js.Value {
+	if len(annex) == 0 {
+		return js.Undefined()
+	}
+	return toJS(annex[len(annex)-1])
 }
 
 // describe returns the lowest layers of a segment as the page takes them.

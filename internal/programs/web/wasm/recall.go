@@ -16,6 +16,10 @@ func recallers(r *viewer.Recaller) map[string]any {
 			reach, err := r.Reach(stop)
 			return map[string]any{"first": reach.First, "last": reach.Last, "length": reach.Segment.Seconds()}, err
 		}),
+		"sound": errand(func(stop <-chan struct{}, args []js.Value) (any, error) {
+			annex, err := r.Sound(stop, uint32(args[0].Int()), args[1].String())
+			return chosen(annex), err
+		}),
 		"segment": errand(func(stop <-chan struct{}, args []js.Value) (any, error) {
 			seq := uint32(args[0].Int())
 			seg, layers, err := r.Segment(stop, seq, args[1].Int())

@@ -1,4 +1,4 @@
-// Package demux takes a feed apart into a picture track and a sound track, each wrapped for a decoder of its own.
+// Package demux takes a feed apart into its picture track and its sound tracks, each wrapped for a decoder of its own.
 package demux
 
 import (
@@ -9,13 +9,14 @@ import (
 	"slices"
 	"time"
 
+	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/timed"
 )
 
 // Kind is that of a track.
 type Kind int
 
-// A feed is broadcast with one track of each kind.
+// A feed is broadcast with one track of each kind. The kinds after Sound are its commentaries.
 const (
 	Picture Kind = iota
 	Sound
@@ -30,23 +31,20 @@ type Coding struct {
 }
 
 // Track describes one of a feed's sound tracks.
-type Track struct {
-	Name, Language string
-	Default        bool
-	Empty          bool // it is listed, but nothing comes on it
-}
+type Track = playlist.Rendition
 
 // Sink takes what a feed holds.
 type Sink struct {
+	Kinds  []Kind // those that are wanted, in order
 	Put    func(Kind, *Coding, []byte)
-	Choose func([]Track) int // which to put, or -1
-	Cues   *timed.Queue      // if set, is given each before its picture is put
+	Choose func([]Track) map[Kind]int // which of them to put as each kind
+	Cues   *timed.Queue               // is given each before its picture is put
 }
 
 // HeadLen is enough of a stream to tell what it is, and mostPiece is the most of one that is put at a time.
 const HeadLen, mostPiece = 1024, 1 << 16
 
-// Read puts a stream to its end. Unless it is MPEG-TS, both decoders have the whole of it.
+// Read puts a stream to its end. Unless it is MPEG-TS, every decoder has the whole of it.
 func Read(from io.Reader, to Sink) error {
 	r := bufio.NewReaderSize(from, mostPiece)
 	if head, _ := r.Peek(HeadLen); IsTS(head) {
@@ -59,7 +57,7 @@ func Read(from io.Reader, to Sink) error {
 		if err != nil {
 			return Ended(err)
 		}
-		to.both(whole, bytes.Clone(buffer[:n]))
+		to.all(whole, bytes.Clone(buffer[:n]))
 	}
 }
 
@@ -85,20 +83,15 @@ func (s *Segments) Read(header, data []byte, fresh bool, to Sink, events ...time
 			s.coding = &Coding{Start: time.Duration(unsigned(at[:8])%(1<<33)) * time.Second / 90_000}
 		}
 	}
-	to.cue(timed.InCMAF(header, data, events))
-	to.both(s.coding, data)
+	to.Cues.Add(timed.InCMAF(header, data, events)...)
+	to.all(s.coding, data)
 }
 
-func (s Sink) cue(cues []timed.Cue) {
-	if s.Cues != nil && len(cues) > 0 {
-		s.Cues.Add(cues...)
-	}
-}
-
-func (s Sink) both(coding *Coding, data []byte) {
+func (s Sink) all(coding *Coding, data []byte) {
 	for piece := range slices.Chunk(data, mostPiece) {
-		s.Put(Sound, coding, piece)
-		s.Put(Picture, coding, piece)
+		for _, kind := range slices.Backward(s.Kinds) {
+			s.Put(kind, coding, piece)
+		}
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/asticode/go-astits"
+
+	"layermesh/internal/video/timed"
 )
 
 // taken is what a sink has been given: for each kind of track, what each of its decoders would read.
@@ -20,7 +22,12 @@ type taken struct {
 }
 
 func (k *taken) sink(t *testing.T, sound int) Sink {
-	return Sink{Choose: func(tracks []Track) int { return min(sound, len(tracks)-1) }, Put: func(kind Kind, coding *Coding, data []byte) {
+	return Sink{Kinds: []Kind{Picture, Sound}, Cues: new(timed.Queue), Choose: func(tracks []Track) map[Kind]int {
+		if len(tracks) == 0 {
+			return nil
+		}
+		return map[Kind]int{Sound: min(sound, len(tracks)-1)}
+	}, Put: func(kind Kind, coding *Coding, data []byte) {
 		if coding == nil || len(data) == 0 {
 			t.Fatalf("it was given %v and %q", coding, data)
 		} else if coding != k.codings[kind] {

@@ -91,7 +91,13 @@ func (f *FLV) put(kind Kind, number int, codec string, packet byte, body, wrappe
 	} else if t.codec != codec {
 		*t = flvTrack{codec, "", coding(nil)}
 	}
-	if packet == codedPacket && (kind == Picture && number == 0 || kind == Sound && number == f.To.Choose(make([]Track, len(f.tracks[Sound])))) {
-		f.To.Put(kind, t.coding, wrapped)
+	chosen := map[Kind]int{Picture: 0}
+	if packet == codedPacket && kind == Sound {
+		chosen = f.To.Choose(make([]Track, len(f.tracks[Sound])))
+	}
+	for as, n := range chosen {
+		if packet == codedPacket && n == number {
+			f.To.Put(as, t.coding, wrapped)
+		}
 	}
 }

@@ -51,9 +51,10 @@ func Block(at time.Duration, data []byte) []byte {
 // Output is a track that ffmpeg writes.
 type Output struct {
 	Track
-	Kind Kind
-	Raw  bool    // it has raw pictures
-	Rate float64 // of those, if ffmpeg has a guess
+	Index int
+	Kind  Kind
+	Raw   bool    // it has raw pictures
+	Rate  float64 // of those, if ffmpeg has a guess
 }
 
 // ReadMatroska has each block that ffmpeg writes added, with its time in milliseconds, and returns the tracks.
@@ -62,7 +63,7 @@ func ReadMatroska(r io.Reader, add func(track Output, ms int64, data []byte)) (t
 		id, _, noID := readNumber(r)
 		_, size, err := readNumber(r)
 		if id == idTrackEntry {
-			tracks = append(tracks, Output{Track: Track{Default: true}})
+			tracks = append(tracks, Output{Track: Track{Default: true}, Index: len(tracks)})
 			t = &tracks[len(tracks)-1]
 		}
 		if err = cmp.Or(noID, err); err != nil {

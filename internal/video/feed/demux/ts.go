@@ -43,21 +43,20 @@ func IsTS(head []byte) bool {
 // conceals damage as it always would. Only the tables go to astits, which takes quadratic time to gather a picture.
 type transport struct {
 	to        Sink
-	tables    map[uint16][]byte // the latest packets of those that are wanted
-	programme uint16            // the first that had pictures
-	sound     []*tsTrack
-	taken     [2]*tsTrack
-	gathered  [2][]byte
+	tables    map[uint16][]byte   // the latest packets of those that are wanted
+	programme uint16              // the first that had pictures
+	tracks    map[uint16]*tsTrack // all that it lists
+	taken     map[Kind]*tsTrack
 	pictures  int
 	cues      timed.Scanner
 }
 
 type tsTrack struct {
 	Track
-	id     uint16
-	codec  string
-	coding *Coding
-	heard  int // how many pictures had come when it last had a packet
+	gathered []byte
+	codec    string
+	coding   *Coding
+	heard    int // how many pictures had come when it last had a packet
 }
 
 // read may be called for one segment after another.
@@ -96,24 +95,22 @@ func (t *transport) add(packet []byte) {
 		}
 		t.readTable(id, append(table, packet...))
 	}
-	t.to.cue(t.cues.Packet(packet))
-	if i := slices.IndexFunc(t.sound, func(s *tsTrack) bool { return s.id == id }); i >= 0 {
-		t.sound[i].heard = t.pictures
-	}
-	for kind, s := range t.taken {
-		if s != nil && s.id == id {
-			if t.gathered[kind] = append(t.gathered[kind], packet...); begins && Kind(kind) == Picture {
-				t.pictures++
-			}
+	t.to.Cues.Add(t.cues.Packet(packet)...)
+	if s := t.tracks[id]; s != nil {
+		if s.gathered, s.heard = append(s.gathered, packet...), t.pictures; begins && s == t.taken[Picture] {
+			t.pictures++
 		}
 	}
 }
 
 func (t *transport) flush() {
-	for kind, data := range t.gathered {
-		if t.gathered[kind] = nil; len(data) > 0 {
-			t.to.Put(Kind(kind), t.taken[kind].coding, data)
+	for _, kind := range t.to.Kinds {
+		if s := t.taken[kind]; s != nil && len(s.gathered) > 0 {
+			t.to.Put(kind, s.coding, s.gathered)
 		}
+	}
+	for _, s := range t.tracks {
+		s.gathered = nil
 	}
 }
 
@@ -142,9 +139,11 @@ func (t *transport) readTable(id uint16, packets []byte) {
 
 // list takes a programme's tracks. One that is as it was keeps its decoder.
 func (t *transport) list(programme *astits.PMTData, header []byte) {
-	var tracks [2][]*tsTrack
+	t.flush()
+	var listed []Track
+	tracks, sound, taken := map[uint16]*tsTrack{}, map[int]*tsTrack{}, map[Kind]*tsTrack{}
 	for _, es := range programme.ElementaryStreams {
-		s := &tsTrack{Track: Track{Default: true}, id: es.ElementaryPID, codec: fmt.Sprint(uint8(es.StreamType)), heard: t.pictures}
+		id, s := es.ElementaryPID, &tsTrack{Track: Track{Default: true}, codec: fmt.Sprint(uint8(es.StreamType)), heard: t.pictures}
 		isSound := slices.Contains(soundTypes, es.StreamType)
 		for _, d := range es.ElementaryStreamDescriptors {
 			if l := d.ISO639LanguageAndAudioType; l != nil { // any type but the first is a description for the blind, or the like
@@ -155,33 +154,19 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 				isSound, s.codec = true, fmt.Sprint(s.codec, " ", r.FormatIdentifier)
 			}
 		}
-		s.coding = &Coding{Format: "mpegts", Header: header, Stream: fmt.Sprint("i:", s.id)}
-		for _, old := range append(t.taken[:1:1], t.sound...) {
-			if old != nil && old.id == s.id && old.codec == s.codec {
-				old.Language, old.Default, s = s.Language, s.Default, old
-			}
+		s.coding = &Coding{Format: "mpegts", Header: header, Stream: fmt.Sprint("i:", id)}
+		if old := t.tracks[id]; old != nil && old.codec == s.codec {
+			s.coding, s.heard, s.Empty = old.coding, old.heard, t.pictures-old.heard > emptyAfter
 		}
-		if isSound {
-			tracks[Sound] = append(tracks[Sound], s)
-		} else if slices.Contains(pictureTypes, es.StreamType) {
-			tracks[Picture] = append(tracks[Picture], s)
+		if tracks[id] = s; isSound {
+			sound[len(listed)], listed = s, append(listed, s.Track)
+		} else if slices.Contains(pictureTypes, es.StreamType) && taken[Picture] == nil {
+			t.programme, taken[Picture] = programme.ProgramNumber, s
+			t.cues.Follow(programme, id)
 		}
 	}
-	var taken [2]*tsTrack
-	var listed []Track
-	for _, s := range tracks[Sound] {
-		s.Empty = t.pictures-s.heard > emptyAfter
-		listed = append(listed, s.Track)
+	for kind, i := range t.to.Choose(listed) {
+		taken[kind] = sound[i]
 	}
-	if i := t.to.Choose(listed); i >= 0 {
-		taken[Sound] = tracks[Sound][i]
-	}
-	if len(tracks[Picture]) > 0 {
-		t.programme, taken[Picture] = programme.ProgramNumber, tracks[Picture][0]
-		t.cues.Follow(programme, taken[Picture].id)
-	}
-	if t.sound = tracks[Sound]; taken != t.taken {
-		t.flush()
-		t.taken = taken
-	}
+	t.tracks, t.taken = tracks, taken
 }

@@ -116,7 +116,7 @@ func (s *Source) openFiles(ctx context.Context, names, args []string) (Opening, 
 	switch {
 	case len(head) == 0 && err == io.EOF:
 		return Opening{}, errors.New("it is empty")
-	case isPlaylist(head):
+	case playlist.Begins(string(head)):
 		address, _ := playlist.Address(names[0])
 		return s.openPlaylist(ctx, address)
 	case demux.IsTS(head) && s.options.value("-ss") == "": // only ffmpeg can seek

@@ -43,7 +43,7 @@ func (s *Source) prepareRTMP() error {
 	if key == "" {
 		app, key = "", app
 	}
-	target := &url.URL{Scheme: s.address.scheme, User: s.address.userinfo(), Host: s.address.host, Path: "/" + app, Fragment: strings.TrimSuffix(key+"?"+s.address.query, "?")}
+	target := &url.URL{Scheme: s.address.scheme, User: s.address.user, Host: s.address.host, Path: "/" + app, Fragment: strings.TrimSuffix(key+"?"+s.address.query, "?")}
 	s.Open = func(ctx context.Context) (Opening, error) {
 		var r *recorder
 		client := &gortmplib.Client{URL: target, DialTLSContext: func(_ context.Context, _, address string) (net.Conn, error) {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -21,8 +20,7 @@ import (
 )
 
 func (s *Source) prepareRTSP() error {
-	address, err := s.address.url()
-	transport := s.options.take("-rtsp_transport")
+	address, transport := s.address.url(), s.options.take("-rtsp_transport")
 	protocol, tunnel := gortsplib.ProtocolTCP, map[bool]gortsplib.Tunnel{true: gortsplib.TunnelHTTP}[strings.HasPrefix(transport, "http")]
 	if strings.HasPrefix(transport, "udp") {
 		if protocol = gortsplib.ProtocolUDP; !s.AnySender {
@@ -39,21 +37,24 @@ func (s *Source) prepareRTSP() error {
 		offer, _, err := camera.Describe((*base.URL)(address))
 		return Opening{Pace: Pushed, Read: func(to demux.Sink) error { return s.readRTSP(camera, offer, to) }}, err
 	}
-	return err
+	return nil
 }
 
 func (s *Source) readRTSP(camera *gortsplib.Client, offer *description.Session, to demux.Sink) error {
-	var tracks [2][]*description.Media
+	var sound []*description.Media
+	taken := map[demux.Kind]*description.Media{}
 	for _, m := range offer.Medias {
-		if kind := slices.Index([]description.MediaType{description.MediaTypeVideo, description.MediaTypeAudio}, m.Type); kind >= 0 && !m.IsBackChannel {
-			tracks[kind] = append(tracks[kind], m)
+		if m.Type == description.MediaTypeAudio && !m.IsBackChannel {
+			sound = append(sound, m)
+		} else if m.Type == description.MediaTypeVideo && !m.IsBackChannel && len(taken) == 0 {
+			taken[demux.Picture] = m
 		}
 	}
-	for kind, chosen := range []int{demux.Picture: min(0, len(tracks[demux.Picture])-1), demux.Sound: to.Choose(make([]demux.Track, len(tracks[demux.Sound])))} {
-		if chosen < 0 {
-			continue
-		}
-		m, f := tracks[kind][chosen], tracks[kind][chosen].Formats[0]
+	for kind, i := range to.Choose(make([]demux.Track, len(sound))) {
+		taken[kind] = sound[i]
+	}
+	for kind, m := range taken {
+		f := m.Formats[0]
 		codec, settings, unpack := unpacker(f)
 		if unpack == nil {
 			return fmt.Errorf("its %s is in %s, which cannot be taken over RTSP; set the camera to H.264, H.265 or MJPEG, with AAC, Opus or G.711, or leave out the sound with -- -an", m.Type, cmp.Or(f.RTPMap(), "an old codec"))
@@ -68,13 +69,13 @@ func (s *Source) readRTSP(camera *gortsplib.Client, offer *description.Session, 
 			case []byte:
 				packets = [][]byte{data}
 			case [][]byte: // a picture's units, or several packets of AAC
-				if packets = data; kind == int(demux.Picture) {
+				if packets = data; kind == demux.Picture {
 					packets = [][]byte{delimited(data...)}
 				}
 			}
 			for i, data := range packets {
 				if seconds := float64(at+int64(i)*mpeg4audio.SamplesPerAccessUnit) / float64(f.ClockRate()); known && len(data) > 0 {
-					to.Put(demux.Kind(kind), coding, demux.Block(time.Minute+time.Duration(seconds*1e9), data)) // a time may be a little before 0
+					to.Put(kind, coding, demux.Block(time.Minute+time.Duration(seconds*1e9), data)) // a time may be a little before 0
 				}
 			}
 		})

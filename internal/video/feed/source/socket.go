@@ -22,13 +22,8 @@ const (
 	callAdvice = "; check the address and any secret, or add --listen to wait for a sender such as OBS"
 )
 
-// sender is a caller that has given any secret and begun to send. Only then has it a turn, so no other can keep the real sender out.
-type sender struct {
-	Opening
-	conn net.Conn
-}
-
-// listen has the source wait for senders. Admit takes a caller as far as that.
+// listen has the source wait for senders. Admit waits until a caller has given any secret and begun to send.
+// Only then has it a turn, so no other can keep the real sender out.
 func (s *Source) listen(bind func() (net.Listener, error), admit func(net.Conn) (Opening, error)) {
 	s.Open = func(ctx context.Context) (o Opening, err error) {
 		if s.senders == nil {
@@ -36,13 +31,13 @@ func (s *Source) listen(bind func() (net.Listener, error), admit func(net.Conn) 
 			if err != nil {
 				return o, err
 			}
-			s.senders, s.Close = make(chan sender), l.Close
+			s.senders, s.Close = make(chan Opening), l.Close
 			go s.answer(l, admit)
 		}
 		select {
-		case sender := <-s.senders:
-			s.Log.Info("a sender has called", "from", closing(ctx, sender.conn).RemoteAddr().String())
-			return sender.Opening, nil
+		case o = <-s.senders:
+			s.Log.Info("a sender has called", "from", closing(ctx, o.caller).RemoteAddr().String())
+			return o, nil
 		case <-ctx.Done():
 			return o, ctx.Err()
 		}
@@ -65,11 +60,11 @@ func (s *Source) answer(l net.Listener, admit func(net.Conn) (Opening, error)) {
 		limits[n] = time.AfterFunc(silenceLimit, func() { conn.Close() })
 		go func(limit *time.Timer) {
 			o, err := admit(conn)
-			if !limit.Stop() {
+			if o.caller = conn; !limit.Stop() {
 				err = errors.New("it sent no feed in time")
 			} else if err == nil {
 				select {
-				case s.senders <- sender{o, conn}:
+				case s.senders <- o:
 					return
 				case <-time.After(busyWait):
 					err = errors.New("another sender is on air")

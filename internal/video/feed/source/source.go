@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/cookiejar"
 	"net/netip"
@@ -66,6 +67,7 @@ type Opening struct {
 	Finite bool                   // it has an end, and could be begun again
 	Read   func(demux.Sink) error // if nil, ffmpeg opens the input itself
 	Args   []string               // with which it does so
+	caller net.Conn               // if it has come to a listener
 }
 
 // Refusal is a failure that another try would not mend.
@@ -87,7 +89,7 @@ type Source struct {
 	options options
 	address address
 	secure  *tls.Config
-	senders chan sender
+	senders chan Opening
 	noisy   rate.Sometimes // callers that are turned away
 	place   place
 	lent    sync.Map // for each segment of live DASH, the opening that had it
@@ -132,8 +134,8 @@ func (s *Source) guard(hasSecret bool, remedy string) error {
 
 // address is taken apart as ffmpeg would, which allows what no parser of URLs does: no slashes, and any character in a password or a setting.
 type address struct {
-	scheme, user, host, path string // host has the port; it is empty if it cannot be told from a password
-	query                    string
+	user                      *url.Userinfo
+	scheme, host, path, query string // host has the port; it is empty if it cannot be told from a password
 }
 
 var (
@@ -145,15 +147,16 @@ var (
 
 func parseAddress(input string) (a address) {
 	if m := schemed.FindStringSubmatch(input); m != nil && m[1] != "file" {
-		a = address{m[1] + m[2], m[3], m[4], m[5], m[6]}
+		a = address{nil, m[1] + m[2], m[4], m[5], m[6]}
+		if name, password, _ := strings.Cut(m[3], ":"); m[3] != "" {
+			a.user = url.UserPassword(unescaped(name), unescaped(password))
+		}
 	}
-	if hostPort.FindString(a.host) != a.host || strings.Contains(a.path, "@") && a.user == "" && strings.Contains(a.host, ":") && !strings.HasPrefix(a.scheme, "http") {
+	if hostPort.FindString(a.host) != a.host || strings.Contains(a.path, "@") && a.user == nil && strings.Contains(a.host, ":") && !strings.HasPrefix(a.scheme, "http") {
 		a.host = ""
 	}
 	return a
 }
-
-var errAddress = errors.New("the feed's address cannot be read; write it as SCHEME://HOST:PORT, with any settings after a ?, and any / in a password as %2F")
 
 // stream returns an opening of one that is read here, whatever it holds.
 func stream(pace Pace, r io.Reader) Opening {
@@ -166,30 +169,19 @@ func closing[T io.Closer](ctx context.Context, c T) T {
 	return c
 }
 
-func (a address) userinfo() *url.Userinfo {
-	if name, password, _ := strings.Cut(a.user, ":"); a.user != "" {
-		return url.UserPassword(unescaped(name), unescaped(password))
-	}
-	return nil
-}
-
 func unescaped(text string) string {
 	plain, _ := url.PathUnescape(text)
 	return cmp.Or(plain, text)
 }
 
-func (a address) url() (*url.URL, error) {
-	u, err := url.Parse(a.scheme + "://" + a.host + a.path)
-	if err != nil {
-		return nil, errAddress
-	}
-	u.User, u.RawQuery = a.userinfo(), strings.ReplaceAll(a.query, " ", "%20")
-	return u, nil
+func (a address) url() *url.URL {
+	path, _, _ := strings.Cut(a.path, "#")
+	return &url.URL{Scheme: a.scheme, User: a.user, Host: unescaped(a.host), Path: unescaped(path), RawPath: path, RawQuery: strings.ReplaceAll(a.query, " ", "%20")}
 }
 
 var (
 	switches = strings.Fields("-re -an -sn -dn -noautorotate")
-	// needless options tune what ffmpeg no longer does.
+	// needless options tune work that this package does in place of ffmpeg.
 	needless = strings.Fields(`-sn -dn -timeout -rw_timeout -listen_timeout -reconnect -reconnect_streamed -reconnect_at_eof -reconnect_delay_max
 		-fifo_size -buffer_size -overrun_nonfatal -rtmp_live -rtmp_buffer -live_start_index -allowed_media_types -max_delay -readrate`)
 	// decoding options suit any input.
@@ -263,7 +255,7 @@ func (s *Source) Decoding(format string) []string {
 // prepareClient takes the options for calling a server.
 func (s *Source) prepareClient() error {
 	if s.address.host == "" {
-		return errAddress
+		return errors.New("the feed's address cannot be read; write it as SCHEME://HOST:PORT, with any settings after a ?, and any / in a password as %2F")
 	}
 	secure := &tls.Config{InsecureSkipVerify: s.options.take("-tls_verify") == "0"}
 	if name := s.options.take("-ca_file"); name != "" {

@@ -12,6 +12,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/message"
 
 	"layermesh/internal/video/feed/demux"
+	"layermesh/internal/video/timed"
 )
 
 func settings(line string) Config {
@@ -84,7 +85,7 @@ func TestAListenerBeyondThisMachineNeedsASecretOrTheOperatorsWord(t *testing.T) 
 		}
 		// Even so, what is opened here takes only the options that it knows.
 		c.AnySender = true
-		if _, err := New(c); err != nil && err != errAddress && !strings.Contains(err.Error(), "cannot be used with") {
+		if _, err := New(c); err != nil && !strings.Contains(err.Error(), "address cannot be read") && !strings.Contains(err.Error(), "cannot be used with") {
 			t.Errorf("%s: in spite of the operator's word, %v", line, err)
 		}
 	}
@@ -210,7 +211,7 @@ func FuzzRTMP(f *testing.F) {
 		pictures := 0
 		o, err := new(Source).admitRTMP(&recorder{Conn: said{r: io.MultiReader(bytes.NewReader(greeting.Bytes()[:handshakeLen]), bytes.NewReader(data))}}, "key")
 		if err == nil {
-			o.Read(demux.Sink{Choose: firstTrack, Put: func(demux.Kind, *demux.Coding, []byte) { pictures++ }})
+			o.Read(demux.Sink{Kinds: []demux.Kind{demux.Picture, demux.Sound}, Cues: new(timed.Queue), Choose: func([]demux.Track) map[demux.Kind]int { return nil }, Put: func(demux.Kind, *demux.Coding, []byte) { pictures++ }})
 		}
 		if bytes.Equal(data, greeting.Bytes()[handshakeLen:]) && pictures != 1 {
 			t.Errorf("a good sender gave %d pictures: %v", pictures, err)

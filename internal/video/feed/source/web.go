@@ -18,8 +18,11 @@ import (
 	"sync"
 	"time"
 
+	"layermesh/internal/network/extras"
+	"layermesh/internal/network/node"
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/playlist"
+	"layermesh/internal/video/timed"
 )
 
 // A server is asked again after askEvery. A playlist that gives no segment within firstLimit is opened again, in case its variants have moved.
@@ -27,32 +30,22 @@ const askEvery, firstLimit = time.Second, 30 * time.Second
 
 // place is how far a source that could repeat itself has been played.
 type place struct {
-	edition, played string                // of a film: the one that was last opened, and the last that went on air
-	followers       [2]*playlist.Follower // of a playlist: for its pictures, and any sound that is apart
+	edition, played string                                         // of a film: the one that was last opened, and the last that went on air
+	followers       [2 + extras.MaxCommentaries]*playlist.Follower // of a playlist: for its pictures, and each sound track that is apart
 }
 
 func (s *Source) prepareWeb() error {
-	address, err := s.address.url()
 	s.Open = func(ctx context.Context) (Opening, error) {
-		o, err := s.openWeb(ctx, address)
+		o, err := s.openWeb(ctx, s.address.url())
 		if err == io.EOF {
 			s.Log.Info("the input is over, and will be opened again once it changes", "input", s.Name)
 		}
-		for err == io.EOF && Pause(ctx, askEvery) {
-			o, err = s.openWeb(ctx, address)
+		for err == io.EOF && node.Sleep(ctx, askEvery) {
+			o, err = s.openWeb(ctx, s.address.url())
 		}
 		return o, err
 	}
-	return err
-}
-
-// Pause waits, and reports whether the context has outlasted that.
-func Pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return nil
 }
 
 // openWeb returns [io.EOF] if the source has only what has been played.
@@ -73,7 +66,7 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	switch {
 	case len(head) == 0:
 		return o, fmt.Errorf("its server sent nothing: %w", err)
-	case isPlaylist(head):
+	case playlist.Begins(string(head)):
 		return s.openPlaylist(ctx, address)
 	case strings.HasPrefix(http.DetectContentType(head), "text/html"):
 		return o, errors.New("that is a web page; give the address of the video or playlist itself")
@@ -123,7 +116,7 @@ func (d *download) Read(b []byte) (int, error) {
 	} else if err == io.EOF || d.edition == "" || d.ctx.Err() != nil {
 		return 0, err
 	}
-	for d.source.Log.Warn("the film has broken off, and will go on from there", "why", err); err != nil && Pause(d.ctx, askEvery); {
+	for d.source.Log.Warn("the film has broken off, and will go on from there", "why", err); err != nil && node.Sleep(d.ctx, askEvery); {
 		var answer *http.Response
 		if answer, err = d.source.Web.Get(d.ctx, d.address, fmt.Sprintf("bytes=%d-", d.at)); err != nil {
 			continue
@@ -177,10 +170,6 @@ func (s *Source) lentBefore(segment *bufio.Reader, opened time.Time) bool {
 	return first != opened && bytes.Contains(head, []byte("moof"))
 }
 
-func isPlaylist(head []byte) bool {
-	return bytes.HasPrefix(bytes.TrimLeft(head, "\ufeff \r\n"), []byte("#EXTM3U"))
-}
-
 // openPlaylist goes on from wherever the last opening had come to, in the best variant.
 func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, error) {
 	s.options.take("-f") // which is not that of its segments
@@ -196,22 +185,23 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 		return Opening{}, cmp.Or(context.Cause(limited), err)
 	}
 	return Opening{Pace: Playlist, Finite: !first.Live, Read: func(to demux.Sink) error {
-		var tracks []demux.Track
-		for _, r := range best.Sound {
-			tracks = append(tracks, demux.Track{Name: r.Name, Language: r.Language, Default: r.Default})
-		}
 		var apart sync.WaitGroup
 		defer apart.Wait()
-		if i := to.Choose(tracks); i >= 0 && best.Sound[i].Address != nil {
-			// The pictures wait a little for the first of it, and after that the two lists are read apart.
-			f, sound := s.follower(demux.Sound, best.Sound[i].Address), only(demux.Sound, to)
+		own := []demux.Kind{demux.Picture} // what is taken from the variant's own segments
+		for kind, i := range to.Choose(best.Sound) {
+			if best.Sound[i].Address == nil {
+				own = append(own, kind)
+				continue
+			}
+			// The pictures wait a little for the first of it, and after that the lists are read apart.
+			f, sound := s.follower(kind, best.Sound[i].Address), only(to, kind)
 			limited, stop := context.WithTimeout(ctx, silenceLimit)
 			defer stop()
 			first, _ := f.Next(limited)
 			apart.Go(func() { follow(ctx, f, first, sound) })
-			to = only(demux.Picture, to)
-		} else if len(tracks) > 0 {
-			to.Choose = firstTrack
+		}
+		if len(best.Sound) > 0 {
+			to = only(to, own...)
 		}
 		return follow(ctx, s.place.followers[demux.Picture], first, to)
 	}}, nil
@@ -230,15 +220,13 @@ func follow(ctx context.Context, f *playlist.Follower, segment playlist.Segment,
 	return demux.Ended(err)
 }
 
-func firstTrack(tracks []demux.Track) int { return min(0, len(tracks)-1) }
-
-func only(wanted demux.Kind, to demux.Sink) demux.Sink {
-	if wanted != demux.Picture { // or both lists would give the same
-		to.Cues = nil
+// only returns a sink for some kinds alone. It takes the first sound track as the last of them.
+func only(to demux.Sink, kinds ...demux.Kind) demux.Sink {
+	if kinds[0] != demux.Picture { // or every list would give the same
+		to.Cues = new(timed.Queue)
 	}
-	return demux.Sink{Choose: firstTrack, Cues: to.Cues, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
-		if kind == wanted {
-			to.Put(kind, coding, data)
-		}
-	}}
+	to.Kinds, to.Choose = kinds, func([]demux.Track) map[demux.Kind]int {
+		return map[demux.Kind]int{max(slices.Max(kinds), demux.Sound): 0}
+	}
+	return to
 }

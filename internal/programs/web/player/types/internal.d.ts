@@ -5,6 +5,7 @@ type PlayerState = import("../layermesh-player.js").State;
 type PlayerStats = import("../layermesh-player.js").Stats;
 type Programme = import("../layermesh-player.js").Programme;
 type Quality = import("../layermesh-player.js").Quality;
+type SoundTrack = import("../layermesh-player.js").SoundTrack;
 type TimedData = import("../layermesh-player.js").TimedData;
 type Fault = import("../layermesh-player.js").Shown["reason"];
 type Bytes = Uint8Array<ArrayBuffer>;
@@ -12,7 +13,7 @@ type Bytes = Uint8Array<ArrayBuffer>;
 /** The element's nodes, by their ids. */
 type UI = Record<string, HTMLElement> & {
   video: HTMLVideoElement; remote: HTMLVideoElement; sharing: HTMLSelectElement; address: HTMLInputElement; volume: HTMLInputElement;
-  quality: HTMLSelectElement;
+  quality: HTMLSelectElement; commentary: HTMLSelectElement;
 };
 
 /** What the viewer is told. A heading means that there is no picture to show. A warning goes over whatever is shown. */
@@ -39,6 +40,7 @@ interface GoPeer {
   /** Each returns a way to give up. The result is null if there is no such thing, and undefined if it cannot be had now. */
   recall: {
     reach(done: (reach: Reach | null | undefined) => void): () => void;
+    sound(done: (sound: Bytes | null | undefined) => void, seq: number, choice: string): () => void;
     segment(done: (segment: Handed | null | undefined) => void, seq: number, mostLayers: number): () => void;
   };
   diary: { describe(device: string, network: string): void; note(how: Seen, layers: number, length: number, ago: number): void };
@@ -49,6 +51,7 @@ interface GoPeer {
   affords(limit: number): boolean;
   setUpload(limit: number): void;
   setMostKbps(kbps: number): void;
+  setSound(choice: string): void;
   setLead(seconds: number): void;
   adopt(token: string): void;
   leave(): void;
@@ -57,9 +60,9 @@ interface GoPeer {
 /** The same, with the facts of its connections filled in. */
 interface Peer extends Omit<GoPeer, "explain"> { explain(dark: boolean): Explanation }
 
-/** A segment as the peer hands it over, due in so many seconds, or later by up to its doubt. A skip has no layers, and only its number. */
-interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; doubt?: number; base: Bytes; top: Bytes }
-interface DueSegment extends Handed { due: number; qualities?: Quality[] }
+/** A segment as the peer hands it over, due in so many seconds, or later by up to its doubt. A skip has no layers, and only its number. The sound is a commentary. */
+interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; doubt?: number; base: Bytes; top: Bytes; sound?: Bytes }
+interface DueSegment extends Handed { due: number; qualities?: Quality[]; soundTracks?: SoundTrack[]; choice?: string }
 interface Outcome extends DueSegment { reason: Fault; start: number }
 /** A segment of a replay, and where it starts in the video. */
 interface Replayed extends Pick<Handed, "seq" | "layers" | "base"> { start: number }
