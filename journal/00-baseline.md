@@ -25,4 +25,4 @@ its segments were complete. It had no admission and no defence against floods.
 Twenty `watch` processes on WebRTC, fed by three copies of the stream, played all five layers byte for byte through the loss of seven of
 them and a restart of the origin (`go test ./internal/lab/e2e`).
 
-[Release 0.1's results](../results/release-0.1.md#against-published-schedulers-and-the-baseline) compare later code with it.
+[Release 0.1's results](runs/release-0.1.md#against-published-schedulers-and-the-baseline) compare later code with it.

@@ -4,7 +4,7 @@
 
 **Decided.** No server keeps the queue. Each viewer reads the cover from the supply behind its own links, and queues itself if the mesh is full.
 Queued viewers pass on base blocks, and so make room. Whoever has a picture is not turned away, and a viewer believes parents who all say that there
-is room. All figures are simulated. The rules for entering and leaving the queue are superseded in part by [base-6](base-6.md).
+is room. All figures are simulated. The rules for entering and leaving the queue are superseded in part by [base-6](bugs/base-6.md).
 
 **Problem.** Without admission, an audience that cannot carry the base loses it all together. In `overload` the audience doubles in 30 s and the cover
 falls by a hundredth each second, so the decision must be right to a few hundredths within seconds, and those already watching must not notice.
@@ -42,7 +42,7 @@ since a block needs more doublings: the first row had passed at 3,000. `overload
 
 A wider margin is not safer: it queues people at a true cover over 1.25, where they are owed the base. After the fixes below and [a quicker
 mesh](ablation.md), **1.20** carried 315,000 viewers, and gave 0.731 against 1.22's 0.707 on a smaller stand-in. [The lowest
-cover](../results/admission.md#the-lowest-cover) with nobody queued was then 1.31, and [later 1.26](../results/release-0.1.md#the-lowest-cover). In a
+cover](runs/admission.md#the-lowest-cover) with nobody queued was then 1.31, and [later 1.26](runs/release-0.1.md#the-lowest-cover). In a
 tight mesh the first picture takes 8 s, since there is no upload for catching up.
 
 ## Bugs that need 100,000 viewers to show
@@ -60,7 +60,7 @@ within 2% of their median, from the 1st to the 99th percentile. That was never b
 | The same few hundred viewers in and out of the queue for half a minute. | One that had ever had a picture went back for eight old segments, fell behind and gave up. | It does not (f9c80d0). |
 | One phone in 400,000 missed three segments on leaving the queue. | As a [poor newcomer](flash-crowds.md) it lost every tie, and was too light ever to step back. | The light do not defer once they have a picture (12f3baa). |
 
-[The runs](../results/admission.md) include a parent or two more for thin links, which lost, and four variants that this work made worse.
+[The runs](runs/admission.md) include a parent or two more for thin links, which lost, and four variants that this work made worse.
 
 ## The opening swing
 

@@ -96,7 +96,7 @@ and 0.846 (seeds 1 and 2), and gives 0.853 and 0.855 with the old rule for them 
 
 `swarm rough --viewers 2000 --seed 301` once left a viewer under 99% (7b4ef4d). We wrongly suspected the machine. `scenarios/extra/narrow.toml`
 reproduces the likely cause in `sim`: all 12 skips of nine seeds were by viewers whose download had just been halved. Two things were mended in
-0e3b992, at a price to the worst 1% ([the runs](../results/swarm.md#one-viewer-in-rough), with two variants that lost).
+0e3b992, at a price to the worst 1% ([the runs](runs/swarm.md#one-viewer-in-rough), with two variants that lost).
 
 - **The estimate grew untested**, once to 125 Mbit/s on a link of 1.7. A jam could only halve it, so the way back took up to 3.5 s. A cut is now
   limited by the last jam's rate.

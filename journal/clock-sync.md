@@ -1,6 +1,6 @@
 # Playing by the origin's clock
 
-*Superseded in part: a viewer whose bounds stay wide now [plays by the later one](time-6.md).*
+*Superseded in part: a viewer whose bounds stay wide now [plays by the later one](bugs/time-6.md).*
 
 **Decided.** A tracker's answers put the origin's time between two bounds. A viewer plays only at a moment that is right wherever within them the time
 lies. Until there is one it says `queued`, with the reason, and keeps asking.
@@ -25,4 +25,4 @@ but drift is now counted as it accrues. Overtaken answers count too, so a quick 
 
 **The price.** Nobody in `scenarios/extra/far.toml`, whose round trips are two to four segments, has a picture now. All had one, by a guess that was
 right only because its paths are even. And with segments of 1 s, a viewer that no tracker answers for about 80 minutes stops until one does. [The
-runs](../results/pauses-and-clock.md#guessing-the-time) are of the rules that guessed.
+runs](runs/pauses-and-clock.md#guessing-the-time) are of the rules that guessed.

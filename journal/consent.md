@@ -2,7 +2,7 @@
 
 **Decided.** A tab joins as one who shares nothing, and becomes a parent if the viewer agrees, so the picture never waits for the answer. A parent sends
 such a child no advert by itself but the heartbeat (b87bfbf), which keeps what the tab sends to about a tenth of what it receives even at the base.
-[The runs](../results/consent.md) have every figure.
+[The runs](runs/consent.md) have every figure.
 
 **The problem.** The page sent 734 MB of a visitor's upload in six minutes without asking. Starting with no upload mended that, but a tab that played only
 the base still sent 9.6 to 12.8% of what it received, by the kernel's count, against a target of 10%. A capture showed why. Acknowledgements were 58% of

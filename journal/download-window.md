@@ -1,7 +1,7 @@
 # One window of bytes for the download
 
 **Decided.** A viewer keeps one window of bytes on their way, and one estimate of the rate that its download carries (`core/peer/downlink`).
-That replaces two rate limits, and the rules for links that were jammed, shallow, swamped, brimming or held up. It supersedes the mends in [base-60](base-60.md) and [base-86](base-86.md).
+That replaces two rate limits, and the rules for links that were jammed, shallow, swamped, brimming or held up. It supersedes the mends in [base-60](bugs/base-60.md) and [base-86](bugs/base-86.md).
 
 **Problem.** Requests were limited by a rate. A viewer that was behind asked for more than its link carried, the router dropped the excess, and the viewer asked again elsewhere.
 The simulator hid that, since its download dropped nothing. On real links it was worse than we knew: viewers with 2.2 and 3.4 Mbps ended up at the base.

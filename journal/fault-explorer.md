@@ -9,8 +9,8 @@ and have not moved.
 anywhere else.
 
 **It is not clean.** Release 0.1 went from 53 failures in 200 seeds to none in the 2,000 that it was tuned on, and one to four in 2,000 fresh ones.
-Seeds past a million add WebRTC, NATs and more liars, and [fail more often](../docs/results.md#simulated-on-both-wires). [The
-results](../results/fault-explorer.md) have every count and every seed left. `make test` runs seeds 1 to 18, and those that once failed.
+Seeds past a million add WebRTC, NATs and more liars, and [fail more often](runs/release-0.2.md#simulated-on-both-wires). [The
+results](runs/fault-explorer.md) have every count and every seed left. `make test` runs seeds 1 to 18, and those that once failed.
 The worst that remains is a collapse under an origin of less than 1.5 Mbit/s, whose own tracker takes 30 to 49% of its upload.
 
 ## It catches a broken promise
@@ -117,5 +117,5 @@ everyone left (2280 and 2775; f4b501f), and a stale socket and the meter (100004
 - *That seed 441 was a choked viewer's own requests.* Four cures did nothing before we looked in its queue: never asking again for what had not left,
   fewer parents asked, fewer probed, and less dialling afterwards.
 - *Two mends did harm at first.* Leaving the oldest segments up to a cover of 4 gave up owed base, which only [a
-  reviewer](independent-check.md#findings) could see (W). Quicker Hellos shut out anyone over 1.5 s from the tracker, until d125724. And doubting the
+  reviewing model](independent-check.md#findings) could see (W). Quicker Hellos shut out anyone over 1.5 s from the tracker, until d125724. And doubting the
   origin's new children may have made 1175 worse, where four liars vouched for each other.

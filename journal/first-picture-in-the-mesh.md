@@ -45,3 +45,21 @@ A newcomer's request passed the parent's queue, but still waited for the rest of
 
 So more requests at first were kept after all. A child that opens too many has all its queued requests cancelled, and one that keeps within the limit could already double it in each round trip.
 A small `hostile` scored 0.834 against 0.838, with six. The shorter wait for a second copy is gone.
+
+## Passing over fewer segments
+
+In a long run most of the excess was [a queue that crept up in busy uplinks](a-creeping-queue.md). Beyond that, a trace showed that about half of the newcomers had a whole base before they were allowed to hand it over.
+A newcomer passed over any segment that had under 350 ms to go, though a base now takes about 200 to 300 ms. That limit is now 200 ms.
+Each figure is the mean of the middle half of 300 newcomers, on three seeds of 400 viewers, with one change at a time:
+
+| change | delay of 8 s | delay of 3 s | kept |
+| --- | --- | --- | --- |
+| none | 1,336 ms | 1,264 ms | |
+| Pass over a segment with under 220 ms to go at 8 s, or 200 ms at 3 s | 1,331 ms | 1,178 ms | yes |
+| Ask for the time again after a first answer of over 100 ms, not 250 | 1,334 ms | 1,225 ms | no: beside the last it gains 16 ms, and it costs the tracker more Hellos |
+| Keep a fiftieth of a segment clear of the earliest right moment, not a tenth | 1,317 ms | | no: that is the margin for a tracker whose time is off |
+| Dial nine parents at once | 1,331 ms | | no |
+| Six requests at first | 1,332 ms | | no |
+| Make no round between a parent's first manifest and its advert | 1,336 ms | | no |
+
+Arrivals are evenly spaced in a scenario. If the spacing is a simple fraction of the segment, all newcomers meet the same few phases of it, and the median can be off by 0.1 s.

@@ -31,6 +31,22 @@ These are medians of nine starts, by turns with hls.js. Other work had the machi
 With a relay the top comes at about 3.0 s if the third segment's layers arrive in time, and a second later if not. Under that load they did in about half of the starts.
 Two other starts that stalled were traced. In both, consecutive segments were due over 3 s apart: the broadcast itself had a gap, probably because its encoder shared the cores.
 
+The same measurement on four cores of its own, again with medians of nine starts, gave this. hls.js took 1.08 to 1.13 s.
+
+| on quiet cores | moving, s | as a part of hls.js's | top, s | stalls |
+| --- | --- | --- | --- | --- |
+| with a relay, at fd7fb80 | 0.76 | 0.70 | 2.79 | 0 |
+| without, at fd7fb80 | 1.98 | 1.76 | 5.02 | 0 |
+| without, once a newcomer amid plenty sheds no layers | 1.89 | 1.73 | 3.92 | 0 |
+
+The second row had lost a whole segment. Our first guess was that younger segments filled the download. A trace of each segment's aim showed that the
+top layer of the third segment was never asked for. The rule that sheds a backlog's top layers counts on fetching at 0.8 times the stream's rate,
+and this viewer fetched at over three times. That rule now leaves a viewer alone for the first quarter of the delay, if the supply is twice the whole ladder.
+Allowing twice the pace instead would, by arithmetic, still have shed the layer before its turn came, so we did not build that.
+
+We simulated the change with 400 viewers in such a mesh, a fifth of them on downloads of 0.8 to 6 Mbps, on two seeds. No base was missed, and efficiency fell by 0.0002.
+The worst hundredth of viewers went from 0.987 to 0.981 and 0.918. The slowest hundredth's first picture was unchanged on one seed, and 0.27 s later on the other.
+
 **The floor** with a relay is about 0.7 s: three round trips for the page, two to connect, three for 50 kB on a new connection, and 0.17 s for Chromium to decode and start its sound.
 Without one it is about 1.7 s: the download ends at 1.18, Go starts in 0.08, and an advert, manifests and blocks take a round trip each. Most of what is left is the processor: the decoder's start took 0.2 to 0.5 s on these cores.
 

@@ -43,7 +43,7 @@ Anyone can claim to be needy, so a child is safe for its first 10 s. No attack o
 
 ## Left: a host that is short of CPU
 
-The base is no longer paused: see [base-1](base-1.md).
+The base is no longer paused: see [base-1](bugs/base-1.md).
 
 With eight copies of the relay's tests on two cores, under the race detector, a third to a half of them skip segments. Every frame is then late, so the viewer takes its download to be full, lowers its estimate to the base's rate,
 and goes on pausing for a queue to drain that is not there. Without those pauses at the lowest estimate, skips came singly and not in runs of up to nine, but 4 tests of 12 still failed, against 6. That was not kept.

@@ -3,7 +3,7 @@
 **Decided.** The encoder speaks SRT, RTMP, RTSP, UDP and HTTP itself, and follows playlists itself. It gives the pictures to one ffmpeg and the sound to another,
 and replaces either when its codec or header changes. Times are judged once, after decoding. Where a server cannot say whether it has a film or a live feed, the operator does.
 
-**Why.** Everything that the encoder had been guessing is plain to whoever holds the bytes. This supersedes most of the entries from [feed-3](feed-3.md) to [feed-100](feed-100.md), which are marked.
+**Why.** Everything that the encoder had been guessing is plain to whoever holds the bytes. This supersedes most of the entries from [feed-3](bugs/feed-3.md) to [feed-100](bugs/feed-100.md), which are marked.
 
 ## The problem
 
@@ -13,8 +13,8 @@ One ffmpeg had the socket, the playlist, the demuxer and both decoders. The enco
 | --- | --- | --- |
 | whether a listener had a caller | a line of ffmpeg's verbose log, or whether the port could be bound | |
 | that a track was late, empty or in a new codec | six patterns in the log | ffmpeg 7.1 reworded them. A late picture then stayed off air for good. |
-| that a segment had been missed | a warning in the log | it also warned of segments that it had only failed to prefetch ([feed-86](feed-86.md)) |
-| what had already been broadcast | a checksum of every picture | a live still looks like a repeat ([feed-28](feed-28.md)) |
+| that a segment had been missed | a warning in the log | it also warned of segments that it had only failed to prefetch ([feed-86](bugs/feed-86.md)) |
+| what had already been broadcast | a checksum of every picture | a live still looks like a repeat ([feed-28](bugs/feed-28.md)) |
 | how to keep a secret out of `ps` | a playlist of one entry, on ffmpeg's standard input | ffmpeg 9.0 dropped the `hls` protocol, and the passphrase went on the command line |
 
 Six bugs were open, and most of their entries said that the mend needed the bytes.
@@ -26,12 +26,12 @@ Naming the colours before `scale` made the worst error 0, with 5.1 and with 9.0.
 
 | change | what it ends |
 | --- | --- |
-| A decoder for each track | Late, empty or lagging sound ([feed-16](feed-16.md), [21](feed-21.md), [23](feed-23.md), [26](feed-26.md), [27](feed-27.md)), and the second ffmpeg that looked ahead for slides ([feed-17](feed-17.md)). What waits is now coded video, and not up to 2 GB of raw pictures. No sender is hung up on to try other options. |
-| A new decoder for a new codec or header | [feed-18](feed-18.md) and [feed-85](feed-85.md), from any source, and without going off air. |
-| A playlist's place is a segment's number, and a film's is a byte | The record of checksums, and [feed-81](feed-81.md) to [86](feed-86.md). A film no longer has to be decoded again up to where it broke off. |
-| Listening in Go | Secrets in ffmpeg, and silent callers who hold the port ([feed-3](feed-3.md)). RTMP can check a key, and the log can say why a caller was refused. |
-| `--live` and `--film` | [feed-28](feed-28.md), which had shown that no guess can serve both. |
-| Reading pipes in Go | [feed-100](feed-100.md). The standard input now simply works. |
+| A decoder for each track | Late, empty or lagging sound ([feed-16](bugs/feed-16.md), [21](bugs/feed-21.md), [23](bugs/feed-23.md), [26](bugs/feed-26.md), [27](bugs/feed-27.md)), and the second ffmpeg that looked ahead for slides ([feed-17](bugs/feed-17.md)). What waits is now coded video, and not up to 2 GB of raw pictures. No sender is hung up on to try other options. |
+| A new decoder for a new codec or header | [feed-18](bugs/feed-18.md) and [feed-85](bugs/feed-85.md), from any source, and without going off air. |
+| A playlist's place is a segment's number, and a film's is a byte | The record of checksums, and [feed-81](bugs/feed-81.md) to [86](bugs/feed-86.md). A film no longer has to be decoded again up to where it broke off. |
+| Listening in Go | Secrets in ffmpeg, and silent callers who hold the port ([feed-3](bugs/feed-3.md)). RTMP can check a key, and the log can say why a caller was refused. |
+| `--live` and `--film` | [feed-28](bugs/feed-28.md), which had shown that no guess can serve both. |
+| Reading pipes in Go | [feed-100](bugs/feed-100.md). The standard input now simply works. |
 
 ## Options
 

@@ -44,7 +44,7 @@ that echo a sighting would make it fresher by a round trip each second.
 
 ## Who may report
 
-[relay-31](relay-31.md) showed that an origin cannot tell a hidden server of the operator's from a stranger's without something more from the operator.
+[relay-31](bugs/relay-31.md) showed that an origin cannot tell a hidden server of the operator's from a stranger's without something more from the operator.
 
 | option | verdict |
 | --- | --- |
@@ -58,7 +58,7 @@ The origin's visit to a listed address still counts as a report, for a relay tha
 
 ## Each viewer once
 
-A viewer in a full relay's queue goes on calling a tracker, so both counted it ([base-91](base-91.md)). So did both count every newcomer to a relay for 20 s, and the relay itself passed for a viewer.
+A viewer in a full relay's queue goes on calling a tracker, so both counted it ([base-91](bugs/base-91.md)). So did both count every newcomer to a relay for 20 s, and the relay itself passed for a viewer.
 
 A flag in the viewer's Hello would mend only the first, since the newcomer's last Hello came before it knew. Instead the relay names those whom a tracker may have heard lately: itself, its queue,
 and those who have reported to it for under 25 s. The census leaves them out. A settled viewer is not named, so a report stays small. In virtual time the queued viewer is now counted twice for 0 s of 60.

@@ -2,7 +2,7 @@
 
 **Decided.** The origin signs each segment's place in its *run*, the segments that have followed on since the last break. A relay makes its playlists from that and the
 origin's time, and from nothing else. A segment's address has one content, and is served with no redirection. This supersedes the HLS part of [relays](relays.md), and
-[K48](K48.md), [relay-5](relay-5.md), [relay-2](relay-2.md) and [relay-36](relay-36.md).
+[K48](bugs/K48.md), [relay-5](bugs/relay-5.md), [relay-2](bugs/relay-2.md) and [relay-36](bugs/relay-36.md).
 
 ## The problem
 
@@ -59,7 +59,7 @@ but a relay cannot list by content what it has missed. With tickets, codes are m
 By its source, it keeps the last three of the segments that are new at a reload, and stops at a hole of over 2 s unless the count of discontinuities has changed.
 Two causes of such holes are gone: an outage changes that count, and nginx now waits 0.7 s for a frozen relay where it had to wait 4 s.
 A stall of the player's own connection, or of a relay that it asks directly, still stops it, as it would at any server with segments of a second. No count can differ only when segments were passed over,
-since a playlist does not know which was fetched last. A count that changes at every reload was tried before, and costs gaps for everyone ([relay-36](relay-36.md)).
+since a playlist does not know which was fetched last. A count that changes at every reload was tried before, and costs gaps for everyone ([relay-36](bugs/relay-36.md)).
 Joining segments in pairs would only move the limit, and a pair cannot straddle a break.
 
 ## Measured

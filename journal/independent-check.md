@@ -1,10 +1,10 @@
 # The independent check
 
-**Decided.** The promises are checked from outside, by people who did not write the code. `make audit` puts real processes through forty-two plans of
-faults, with a checker that shares no code with them. Reviewers read each change, attack it with scripts, and check every test that its own author
+**Decided.** The promises are checked from outside, by models that did not write the code. `make audit` puts real processes through 52 plans of
+faults, with a checker that shares no code with them. Reviewing models read each change, attack it with scripts, and check every test that its own author
 changed.
 
-**Where it stands.** [docs/promises.md](../docs/promises.md) has the latest verdict on each promise. Up to f5c650e the audit had one plan, which passed
+**Where it stands.** [docs/promises.md](../docs/promises.md) says what checks each promise, and [the runs](runs/promises.md) have the verdicts. Up to f5c650e the audit had one plan, which passed
 while a wider check found 29 promises broken: it tried too few kinds of fault, and excused a late skip behind a partition and a segment lost with its
 disk. It now has the faults that showed those bugs, and neither excuse. The [findings](#findings) below are from before then.
 
@@ -39,8 +39,8 @@ disk. It now has the faults that showed those bugs, and neither excuse. The [fin
 | 25 | Servers can be changed in mid-match, and an unsafe change is refused. | group | The exit status of each `layermesh group`, and all the other rows meanwhile. |
 
 Rows 1 to 5 are the README's five. Row 3 is owed from a cover of 1.25, where release 0.1 needed about 1.26. Row 4 lets one origin jump after a lost disk, and notes each jump. A group may not.
-The reuse in `rollback` cannot be avoided either. It is printed as `KNOWN`, as are the misses in `nats`, which are an open bug. Each of those plans fails if its bug does not show,
-or shows more: a reuse once the viewers have been back for a second, or over a tenth of the base missed.
+The reuse in `rollback` cannot be avoided either. It is printed as `KNOWN`. That plan fails if the reuse does not show,
+or if it goes on once the viewers have been back for a second.
 
 ## Method
 
@@ -99,6 +99,8 @@ These plans came with the programme, the archive and the native transport. An ar
 | --- | --- |
 | `orders`, `season` | Servers fail the moment that a match's start or end is confirmed. In `season` each member then exports each match, and gives its summary. |
 | `archives`, `lone-archive` | Exports are compared with the encoder's bytes after each kind of fault. |
+| `commentaries` | The real encoder sends a commentary while the leader is killed, each member loses its disk, and all lose power. Every member's export, and a relay's replay of every segment, are compared with the encoder's bytes. |
+| `channels` | An origin with two channels is killed five times, just as one of them acknowledges a segment. Three of those are power cuts. Each channel has its own encoder, viewers and record. |
 | `rough`, `rough-page`, `small-mtu` | All UDP passes through a TUN device, where the audit drops, delays and duplicates it, since not every kernel has netem. |
 | `arrivals` | Newcomers come while the lone trackers are dead or frozen. |
 
@@ -163,7 +165,7 @@ for good after a reboot. `reboots` showed a wait of under 4 s.
 
 ## Findings
 
-[The details](../results/audit-findings.md) have each one's figures. [The reviews of changed tests](../results/test-reviews.md) found several that had
+[The details](runs/audit-findings.md) have each one's figures. [The reviews of changed tests](runs/test-reviews.md) found several that had
 been eased, and one whose easing hid a wrong answer.
 
 | | finding | state |

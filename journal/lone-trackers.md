@@ -55,3 +55,21 @@ Within what the cores could carry, `make kick-off` passes. At 400 a second on fo
 The origin spent 2.3 Mbps on visits, and counted 12,506 of 12,006.
 
 With the mesh as it was at the end of this work, the scaled run scored 0.812 to 0.815 on four fresh seeds, with a first picture at 1.53 to 1.59 s. One newcomer in one of them was queued after a picture.
+
+## At full size
+
+`TestKickOffThroughTrackersOutlivesOne` was run three times at 3,333 arrivals a second, with the code of 47688dc1, on 24 cores. Nothing in the test or the product changed between them.
+
+| the cores | introduced | wait, median and 99% | the origin's visits | census, of 100,110 | |
+| --- | --- | --- | --- | --- | --- |
+| shared with simulations and builds | 99.9% | 6 to 9 s; 36 to 40 s | 32 Mbps | 82,318 | **failed** |
+| the same, to find out why | 96% | 8 s; 38 s | 27 Mbps | 79,286 | **failed** |
+| taken from that work, by `chrt -r 1` | all | 0.00 s; 0.69 s | 2.9 Mbps | 100,154 | passed |
+
+We had thought that `nice` gave the test the cores. It does not, since each of its processes has a session of its own, and Linux shares the CPU among sessions. A tracker got one core
+in the second run, and used two and a half in the third. So a tracker that is short of CPU does not degrade gently: newcomers try the others too, and then the origin.
+The 30 who were already watching skipped nothing in any run.
+
+`rtc-goal` was simulated once at its full 300,000, with the same code, on seed 401. It took 9.9 core-hours and 43 GB. Efficiency was 0.799, and 0.753 in the worst 10 s. Nobody was queued or evicted,
+and a first picture took 1.48 s, or 2.17 at the 99th percentile. **One viewer was under 99% of the base.** Only two skipped more than once while it was scored. Both had come in the rush, within six seconds of their first skip.
+The trackers were 28% busy over the run, at 6.6 kB a viewer.

@@ -5,9 +5,9 @@ not waiting in ours. A parent that is slow despite such proof, or refuses a mani
 [a congested uplink](congested-uplinks.md), is asked last for manifests, does not count as company, and is the first to go. It still serves blocks and
 is not shunned, so an honest parent whose answer was lost pays next to nothing.
 
-**Problem.** [A reviewer's](../results/audit-findings.md#aa-withheld-manifests) liars served good blocks, and offered manifests that they never sent.
+**Problem.** [A reviewing model's](runs/audit-findings.md#aa-withheld-manifests) liars served good blocks, and offered manifests that they never sent.
 At one in ten, up to 7 in 900 of the rest lost the picture, some for most of a minute. Their victims took their own uplinks for choked, and so blamed
-nobody and kept them. Our first answer (1cfe22e) shunned a parent that twice passed over a manifest, and the reviewer soon had two more tricks. So we
+nobody and kept them. Our first answer (1cfe22e) shunned a parent that twice passed over a manifest, and the reviewing model soon had two more tricks. So we
 wrote five, and found the harm much greater than we had reported.
 
 In `sitters`, a tenth of 1,000 viewers lie from the start. In `sleepers`, 28% behave for a minute and then turn together. Both are in 32f058c, and
@@ -50,7 +50,7 @@ a spare parent was dropped by its share, and they were fast.
 
 **The cost to honest meshes** is nothing that we could measure. Of 470 [hard runs](README.md#about-the-figures), 45 failed before and 41 after.
 
-**What was left,** until [sec-40](sec-40.md). If *every* parent turns at the same moment, a viewer still loses up to five segments in a script, where it lost 19 or more. In eight
+**What was left,** until [sec-40](bugs/sec-40.md). If *every* parent turns at the same moment, a viewer still loses up to five segments in a script, where it lost 19 or more. In eight
 such runs of ten, its estimate of its own upload recovers in 25 s. In the other two it does not, while eight of the ten nodes that it can reach are
 such liars: as their disgrace runs out, two of them in a row can still make it cut that estimate. It keeps the base, and serves next to nothing. A
 viewer over half a second from every tracker and parent has no prompt answers, and so little of this defence. Other seeds showed worse, and led to [two more rules](any-seed.md).

@@ -2,7 +2,7 @@
 
 **Decided.** pion still finds the path and shakes hands. After that, one reader takes each batch of packets through DTLS's records, an SCTP of our
 own and the mesh, and sends what they caused in one call. All timers ring together on a beat of 4 ms. A viewer takes under a third of the CPU that it
-did, a relay's core carries over four times as much, and efficiency rose. This supersedes the screen of [sec-4](sec-4.md), the filter in
+did, a relay's core carries over four times as much, and efficiency rose. This supersedes the screen of [sec-4](bugs/sec-4.md), the filter in
 [packet-overhead](packet-overhead.md#acknowledgements), and SCTP's timeouts in [webrtc-transport](webrtc-transport.md#sctps-settings).
 
 **Problem.** A native viewer took 122 ms of CPU a second, and a relay's core carried 279 Mbps. A small C program that moves the same packets takes 13 to 19 ms/s, and

@@ -1,8 +1,8 @@
 # One clock
 
 **Decided.** A viewer keeps bounds on the origin's time from each tracker or relay that has answered, and goes by the interval that most of them agree on.
-Nothing else moves its time. If it cannot bound the time, it says `clock_unsure` and plays nothing. This supersedes the guesses in [time-2](time-2.md), and the reckoning
-from manifests in [time-6](time-6.md). The rules are in [the protocol](../docs/protocol.md#the-time).
+Nothing else moves its time. If it cannot bound the time, it says `clock_unsure` and plays nothing. This supersedes the guesses in [time-2](bugs/time-2.md), and the reckoning
+from manifests in [time-6](bugs/time-6.md). The rules are in [the protocol](../docs/protocol.md#the-time).
 
 ## The problem
 
@@ -61,7 +61,7 @@ Each has a test of what does happen. In each, the viewer receives the same messa
 | No tracker answers for over five hours | It plays ever earlier, by up to half of the delay, and then says `clock_unsure`. It used to play on, and was sometimes late. | Manifests that creep slower |
 | The origin's clock steps forward by over a quarter of a second | The segment that is about to be played may be skipped. What plays before the first manifest under the new name goes by the old clock. | No step |
 
-A viewer that gets no processor reports its skips only once it runs again ([time-30](time-30.md)).
+A viewer that gets no processor reports its skips only once it runs again ([time-30](bugs/time-30.md)).
 
 ## Size
 

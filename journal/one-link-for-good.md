@@ -47,7 +47,7 @@ So the core needed no change.
 - Bulletins are refused while a disk is in doubt, and only a new segment ends the doubt. A folder that was moved between matches could then never have started one. Orders are therefore obeyed in doubt.
 - The element fired its event several times a second, because Go hands over a map's fields in random order, and the comparison was of their JSON. The season's test found it.
 - A tracker sends its notice before the programme, and the page looked at the programme once a second, so "off air" flashed up before the countdown.
-- `match start 'Cup final'` was refused as not a number, which was the first thing tried by hand.
+- `match start 'Cup final'` was refused as not a number, which was the first thing tried.
 - The dashboard's picture seemed to take 25 s to start. Chromium does not play a muted video that is scrolled out of sight.
 
 ## What is left

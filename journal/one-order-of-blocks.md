@@ -3,7 +3,7 @@
 **Decided.** The origin offers next the block with the fewest recent copies for each child that lacks it. A needed block of the base goes to the child
 that has claimed least. Children hold a standing request, and a relay that proves its key is owed the base.
 
-**Problem.** The seeder ranked blocks by ten cases, which three files overrode, and liars could still take the picture ([sec-34](sec-34.md), [sec-62](sec-62.md)).
+**Problem.** The seeder ranked blocks by ten cases, which three files overrode, and liars could still take the picture ([sec-34](bugs/sec-34.md), [sec-62](bugs/sec-62.md)).
 It was also slow. A child heard of a segment, asked for its manifest, and then asked for a block, so the median first copy left a 20 Mbps origin after 270 ms.
 The line allows about 50.
 
@@ -54,8 +54,8 @@ One wrong turn judged children before their needs had been counted, so nobody wa
 ## What is left
 
 Without a relay, the origin cannot tell liars who say that they feed each other from the audience, so it can only share its upload among all of them.
-Nor can it tell a full line from children whose downloads are all full ([base-50](base-50.md)). With a relay, only the relay is believed that the line is clear.
-An outage that leaves a segment about a second ([base-10](base-10.md)) still costs the base.
+Nor can it tell a full line from children whose downloads are all full ([base-50](bugs/base-50.md)). With a relay, only the relay is believed that the line is clear.
+An outage that leaves a segment about a second ([base-10](bugs/base-10.md)) still costs the base.
 
 ## After an outage
 

@@ -33,16 +33,16 @@ The witnesses get 5 s. The wait is shorter only for an encoder that has not rest
 ## Why it is safe
 
 **Passing over numbers is safe.** Due times are at least 99.8% of a segment apart, and none is signed over a delay and a segment ahead. So the broadcast's
-start, which [every witness gives](num-16.md), bounds the numbers that were used before this origin started. A jump lands on that bound, and not past it, so the
+start, which [every witness gives](bugs/num-16.md), bounds the numbers that were used before this origin started. A jump lands on that bound, and not past it, so the
 same holds after any number of jumps.
 
 **The next number is safe if the place is really the last.** A whole disk that is no image has recorded every number before it was announced. An own
 receipt with no other encoder's turn leaves only one segment in doubt, and that is the one being handed over. To sign the same bytes in their old
-place is always safe, which is how [lost segments](num-8.md) come back.
+place is always safe, which is how [lost segments](bugs/num-8.md) come back.
 
 **A witness that is late is still heard.** A manifest or receipt that is beyond the disk, or that conflicts with it, marks the record as not whole
 before anything more is signed, and the next segment jumps. If a number was reused, the log and the dashboard say so. One that was signed after
-this origin started is [a rival's](num-14.md), and signing stops.
+this origin started is [a rival's](bugs/num-14.md), and signing stops.
 
 `TestPublisherAgainstAModel` holds the publisher to this over 3,000 seeds: crashes and power cuts at any disk operation; images, copies, blank disks and deleted segments;
 two encoders that pause, are cut off and restart; lost answers and receipts; segments in flight; lone trackers that are slow or restart; replays with no honest viewer; other settings; and steps of the clock. `TestFailoversAgainstAModel` puts each crash at a standby's first turn, and may freeze the tracker. After an image, or on a clock that is behind, it
@@ -54,13 +54,13 @@ Each is a pair of histories that show the origin exactly the same things, but ne
 
 | outcome | this history | looks the same as |
 | --- | --- | --- |
-| [A reuse](num-5.md) | A disk image, and no witness within the wait | A plain crash at the moment of the image, which must have no gap |
-| [A reuse](num-5.md) | An old disk on a clock that is set back, and no witness of the last segments | The same disk at that earlier time: in effect, an image of the whole machine |
-| [A reuse](num-14.md) | Two origins with no viewer, tracker or encoder in common | One origin |
-| [A gap](num-9.md) | The disk is not whole, and the encoder lost its receipt, or the segment that it had in flight | The same, but with one more segment signed, and held by a viewer who is cut off |
-| [A gap](num-9.md) | The disk is not whole, the outage was long, and no lone tracker remembers | The same, but the encoder was cut off while another had a turn, and the viewers that speak are replaying |
-| [A skip](num-8.md) | Both disks are lost before a viewer has the segment | Any other video in that place |
-| [A move of the clock](num-11.md) | A reboot onto a clock that is ahead, and no encoder or lone tracker that kept the time | A longer outage |
+| [A reuse](bugs/num-5.md) | A disk image, and no witness within the wait | A plain crash at the moment of the image, which must have no gap |
+| [A reuse](bugs/num-5.md) | An old disk on a clock that is set back, and no witness of the last segments | The same disk at that earlier time: in effect, an image of the whole machine |
+| [A reuse](bugs/num-14.md) | Two origins with no viewer, tracker or encoder in common | One origin |
+| [A gap](bugs/num-9.md) | The disk is not whole, and the encoder lost its receipt, or the segment that it had in flight | The same, but with one more segment signed, and held by a viewer who is cut off |
+| [A gap](bugs/num-9.md) | The disk is not whole, the outage was long, and no lone tracker remembers | The same, but the encoder was cut off while another had a turn, and the viewers that speak are replaying |
+| [A skip](bugs/num-8.md) | Both disks are lost before a viewer has the segment | Any other video in that place |
+| [A move of the clock](bugs/num-11.md) | A reboot onto a clock that is ahead, and no encoder or lone tracker that kept the time | A longer outage |
 
 Witnesses can also be wrong together. Say that an encoder was cut off, and another then had a turn, and is gone.
 

@@ -51,9 +51,9 @@ It costs the mesh most iPhones' upload. That was not measured, but [efficiency f
 
 Two open bugs of the screen had simple causes.
 
-- [screen-11](screen-11.md): a computer that faltered steadily learnt a margin, and then wore it away while it was still needed. The margin now wears only after 30 s without a lost moment.
+- [screen-11](bugs/screen-11.md): a computer that faltered steadily learnt a margin, and then wore it away while it was still needed. The margin now wears only after 30 s without a lost moment.
   In the model, a video that loses 0.45 s every 8 s runs 100% of the time, against 91 to 95%.
-- [screen-10](screen-10.md): with a long buffer of sound, `currentTime` runs ahead of the pictures, and hid a late start. A start is now judged by when the cued picture left the screen.
+- [screen-10](bugs/screen-10.md): with a long buffer of sound, `currentTime` runs ahead of the pictures, and hid a late start. A start is now judged by when the cued picture left the screen.
   In the model, with buffers of 0.15 to 0.6 s, pictures were up to 0.59 s late, and now none is. The first attempt corrected the time only while the cued picture stood. With a buffer of 0.6 s that never played at all,
   since the start was taken to be over as soon as a picture moved.
 
@@ -63,8 +63,8 @@ One earlier run of the new page, beside an encoder on the same cores, showed 10 
 Judging by pictures could have cost a busy page good starts, since it hears of them late. Six Chromiums, half on each page, ran with fourteen busy loops on four cores and every fourth segment skipped, three times for 60 s.
 The old page showed 11,073 pictures and dropped one segment, and the new one 11,150 and none. Neither showed any late.
 
-What is left are limits. A tab that gets too little of the processor drops segments rather than show them late. A browser that was stopped [draws what it had ready](screen-1.md).
-And a video must be let go as long before its first picture is due as its sound takes to start, showing that picture meanwhile, which [no page can hide in picture-in-picture](screen-15.md).
+What is left are limits. A tab that gets too little of the processor drops segments rather than show them late. A browser that was stopped [draws what it had ready](bugs/screen-1.md).
+And a video must be let go as long before its first picture is due as its sound takes to start, showing that picture meanwhile, which [no page can hide in picture-in-picture](bugs/screen-15.md).
 
 ## Size
 

@@ -14,7 +14,7 @@ was referred.
 | Audits: ask a child to send a block back (cab5373) | The lab's adversaries answered, and served nobody else. Removed before one was sent |
 | References from other viewers | Not built: liars can name each other, and the origin would have to dial |
 | A claim counts by its square root, up to 1.5 copies of the stream, and protects a quarter of the places (superseded) | The rest went to whoever came most often |
-| That, and one chance at the tracker in each round of appointments (715f514) | [A reviewer](../results/audit-findings.md) got round it by reconnecting, or by claiming a feeble upload between tries. Kept, since length of service alone holds less |
+| That, and one chance at the tracker in each round of appointments (715f514) | [A reviewing model](runs/audit-findings.md) got round it by reconnecting, or by claiming a feeble upload between tries. Kept, since length of service alone holds less |
 | Draw candidates by lot | **A wrong guess**: a lot is fair only among things that cost something |
 | **Length of service** | Below |
 

@@ -17,7 +17,7 @@ to viewers who pass nothing on, that second is lost to everyone.
 | offer each block once more, twice (41f8d2b to ec89b07) | Fine with thirteen copies. With 1.5, `cup-final` fell to 0.69: a declined offer counted as a copy, and second offers were taken by children who had other sources. |
 | count copies sent; offer once more | 0.86 with 1.5 copies, on the short form. But with two copies and a tenth hostile, some base block of nearly every segment was swallowed twice, and 39% of the base was played. |
 | go on offering until a child declines (c717c28) | 0.90; and 100% of the base in that hostile case. With four copies it rose from 0.75 to 0.83. |
-| until two decline, [then three](fault-explorer.md#what-it-found), for the base; two for the rest (7dcf32f) | [A little better](../results/origin-seeding.md#a-second-decline). But `scenarios/extra/thin.toml`, with two copies and a tenth hostile, scored 0.12 to 0.48 (earlier, 0.2 to 0.3), which we wrote off as the price of a weak origin. |
+| until two decline, [then three](fault-explorer.md#what-it-found), for the base; two for the rest (7dcf32f) | [A little better](runs/origin-seeding.md#a-second-decline). But `scenarios/extra/thin.toml`, with two copies and a tenth hostile, scored 0.12 to 0.48 (earlier, 0.2 to 0.3), which we wrote off as the price of a weak origin. |
 | **children say what they need** (1a9747e) | Below. Four constants had grown round the old guess. This is one message, from at most 400 viewers to a node whose download is idle. |
 
 **A wrong guess** was that a decline cannot be faked. Of 6,000 seeds of [the explorer](fault-explorer.md), 27 failed at 305229b, and showed three
@@ -61,11 +61,11 @@ After an outage, "least spread first" gave the newest top layer the same claim a
 
 ## False needs
 
-At first a need decided who got a *young* block. A reviewer's one liar in twelve took 54% of a small origin's blocks, and a tenth lying took
+At first a need decided who got a *young* block. A reviewing model's one liar in twelve took 54% of a small origin's blocks, and a tenth lying took
 efficiency from 0.84 to between 0.53 and 0.76. Needs now count only once a block is ripe, and not from a child that takes one and a half shares. The
 same attack gives 0.83 to 0.84.
 
-**We then wrongly concluded** that the lie costs only upper blocks, from [one seed](../results/origin-seeding.md#false-needs). On 13 of 30 others a
+**We then wrongly concluded** that the lie costs only upper blocks, from [one seed](runs/origin-seeding.md#false-needs). On 13 of 30 others a
 base block was lost, nearly always in the first 13 segments, before doubt is learnt. Its first three copies had gone to liars, and though nine
 children of twelve needed it, it ranked behind any late block with fewer than six, which the liars always claimed.
 
@@ -93,7 +93,7 @@ These are the base blocks that no honest child had by half of their delay, in 10
 | it goes first, and its offers double after each half second | 0, but 150 to seven liars, where the rule above lost 7 |
 
 `TestFalseNeedsCannotKeepTheBaseFromChildrenWhoSayWhatTheyLack` runs all six cases on 32 seeds. It allows no such block from five or six liars, and
-from seven none with under 2 s left. The rule [cost nothing that we could measure](../results/origin-seeding.md#what-the-rule-for-lost-blocks-cost).
+from seven none with under 2 s left. The rule [cost nothing that we could measure](runs/origin-seeding.md#what-the-rule-for-lost-blocks-cost).
 
 **Left.** The test takes a block that one honest child has to be within reach of all, which is kinder than a mesh. Eight liars could swallow every
 offer that the rule makes. Liars who are over 40% of a small origin's children can call on it falsely, at the cost of upper blocks. And an honest

@@ -13,7 +13,7 @@ that we could find on another seed, and layermesh its defaults. [docs/comparison
 | hls.js's worker is off | With hls.js 1.6 it took buffers that the loader still needed, and nine viewers of ten stopped |
 
 **Its settings** were chosen by one rule: the most video, with under 0.5% of the minute without a picture. Of [the
-runs](../results/p2p-media-loader.md#finding-its-best-settings), the best were `fast-share+more-peers+urgent-4` for five renditions and
+runs](runs/p2p-media-loader.md#finding-its-best-settings), the best were `fast-share+more-peers+urgent-4` for five renditions and
 `single+fastest-share+more-peers` for one. Sharing off stalled least of all, so it is in the results too.
 
 On the overloaded machine one segment was skipped, and six viewers fell to one or two layers and took about twenty seconds to climb back.

@@ -3,7 +3,7 @@
 **Decided.** Four changes of design, all in protocol 4 (eef7aa3). Adverts **ride** with blocks and requests. Blocks leave in paced **slices**. The
 **pacer** is charged with what the driver really sends. A neighbour is asked to carry blocks **both ways** before a stranger is dialled. Native nodes
 also thin their acknowledgements. A fifth, [standing requests](pull-versus-push.md#standing-requests), was built and lost. [The
-results](../docs/results.md#on-real-webrtc) have the real figures.
+results](runs/release-0.2.md#on-real-webrtc) have the real figures.
 
 **Problem.** On [the real wire](webrtc-link-model.md), a lone message of 20 bytes costs 190 with its headers and acknowledgement. A block of 21 kB is
 far more than a 300 kbps uplink's buffer, so its tail was dropped and sent again. And the core paced only what it had sent itself, while

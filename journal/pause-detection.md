@@ -29,10 +29,10 @@ no Hello while they come. A notice speaks only of its own time, so replay needs 
 **Congestion is not silence.** We expected a throttled viewer to hear its parents late. It heard nothing for up to 21 s, since one block takes
 seconds, and by then it had hung up. So one that has had a picture and hears nobody keeps its parents for a delay and a segment. A late frame or a
 held request is a sign of congestion until a request is answered promptly, or two prompt parents have nothing new. One was not enough: the last to stay with a choked viewer is often starved too, and with uplinks cut to 8 to 45 kbps
-and segments of 250 ms, 11 simulated runs of 200 had late skips, and then none of the same 200 (`layermesh sim results/cut-uplinks.toml --seed N`, from 1 to 100, and again with `upload_factor = 0.05`). An offer counts once two parents make
+and segments of 250 ms, 11 simulated runs of 200 had late skips, and then none of the same 200 (`layermesh sim scenarios/extra/cut-uplinks.toml --seed N`, from 1 to 100, and again with `upload_factor = 0.05`). An offer counts once two parents make
 it, so one liar cannot prolong the trust. A limit of 30 s was too short: after a cut of 30 s, one viewer had no word for 18 s more.
 
-**Left.** We tried [fourteen kinds of cut](../results/pauses-and-clock.md#skips-on-evidence). Skips are still reported late in two cases:
+**Left.** We tried [fourteen kinds of cut](runs/pauses-and-clock.md#skips-on-evidence). Skips are still reported late in two cases:
 
 - **A download too slow for one block in a delay**, which is about 5 kbps at a delay of 8 s and 20 kbps at 2 s, delivers just what a dead link does:
   nothing. Such a viewer says `queued` and reports its skips late, where release 0.1 was on time. We kept that rather than lose video whenever a dead
@@ -42,7 +42,7 @@ it, so one liar cannot prolong the trust. A limit of 30 s was too short: after a
 
 ## Wrong guesses in the superseded design
 
-Each is mended or removed. [The runs](../results/pauses-and-clock.md#asking-a-tracker) and [findings L to T](../results/audit-findings.md) have the
+Each is mended or removed. [The runs](runs/pauses-and-clock.md#asking-a-tracker) and [findings L to T](runs/audit-findings.md) have the
 figures.
 
 | we assumed | what happened | mend |

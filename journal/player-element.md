@@ -30,4 +30,4 @@ save about 80 ms of the total. What remains is the download, five round trips of
 ## Size
 
 Compiling without inlining makes the WebAssembly 2 to 7% smaller once compressed, by how much is spared, but the peer's tests then took 12 to 75% more CPU under Node. Brotli's best quality
-saves 34 kB, and takes 34 s in place of 9. Neither was used then; [the second now is](test-5.md).
+saves 34 kB, and takes 34 s in place of 9. Neither was used then; [the second now is](bugs/test-5.md).

@@ -5,7 +5,7 @@ priority for each block, matched greedily. From CoolStreaming we take that holdi
 `--scheduler prime`, `flow` and `rarest`. Well tuned they are good: the default leads the best by 0.025 on `cup-final` and 0.10 on `herd`, and much of
 that lead is not scheduling at all.
 
-Only the papers' abstracts could be had, so **every detail is from memory**. [The results](../results/published-schedulers.md) list the guesses and
+Only the papers' abstracts could be had, so **every detail is from memory**. [The results](runs/published-schedulers.md) list the guesses and
 the tuning.
 
 ## How they did

@@ -11,12 +11,12 @@ and some of whom lie.
 | --- | --- |
 | Push down a tree for each stripe | Not built. No adverts or round trips, but whoever leaves or withholds takes a stripe from all below it, and a viewer's place depends on an upload that nobody knows |
 | Push coded blocks | Not built. A recoded block cannot be checked against the manifest, so one liar spoils what honest viewers pass on, unseen |
-| **Pull** | When the fastest vanish with over half of the upload, nobody among 200,000 falls under 99% of the base ([`fast-exodus`](../results/release-0.1.md#the-targets)) |
+| **Pull** | When the fastest vanish with over half of the upload, nobody among 200,000 falls under 99% of the base ([`fast-exodus`](runs/release-0.1.md#the-targets)) |
 | Standing requests, with pull for repair | Below |
 
 Pull has two costs. In a tight mesh headers, control and handshakes take 12% of the upload, so the base [cannot be carried at a cover of
 1.13](ablation.md). And each hop waits for an advert, a round and a round trip: `cup-final` scores 0.936 at a delay of 8 s, and [0.808 at 3
-s](../results/release-0.1.md#size-and-delay). In `rtc-low-delay` at 6,000 viewers, 15% of the upload was idle.
+s](runs/release-0.1.md#size-and-delay). In `rtc-low-delay` at 6,000 viewers, 15% of the upload was idle.
 
 ## Standing requests
 
@@ -30,7 +30,7 @@ A piece number that one parent kept delivering, a *stripe*, was asked of it for 
 | `rtc-match-day`, 7,000 | **0.832** | 0.830 |
 
 At the default 8 s they lose a little, for some 500 lines more in the core. The gap at 4 s was twice as wide until pull stopped [ranking upper layers
-behind lower ones](quality-selection.md#short-delays). [The earlier runs and their variants](../results/standing-requests.md) are from before that.
+behind lower ones](quality-selection.md#short-delays). [The earlier runs and their variants](runs/standing-requests.md) are from before that.
 
 **What failed.**
 

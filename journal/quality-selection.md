@@ -45,7 +45,7 @@ We had trusted a trimmed mean to ignore a quarter of the votes. But trimming a l
 | trimmed mean, and a yield that creeps (release 0.1) | 0.38 | 0.62 |
 | mean of those near the median, both figures measured (eef7aa3) | 0.89 to 0.90 | 0.90 to 0.92 |
 
-**A wrong claim** was that a lie near the truth moves the result by less than itself. A reviewer's liars said 0.84 of their honest figures, just
+**A wrong claim** was that a lie near the truth moves the result by less than itself. A reviewing model's liars said 0.84 of their honest figures, just
 inside the band of agreement, and 400 viewers fell from 0.904 to **0.548**: a viewer's own sample has a weight of only a tenth. Honest yields lie
 close together, so the yield now has a band of 4% (105706a), and that run scores **0.824**. Honest viewers paid nothing: 0.839 and 0.838 in
 `rtc-cup-final` at 7,000. **Not mended:** liars inside both bands can move the tide by about a quarter, in the package's own test.

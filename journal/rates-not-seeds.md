@@ -8,7 +8,7 @@ No test of the core chooses a seed for its luck any more.
 The core had 15 tests named `WithLuck`, each of which ran the one seed on which a rare fault had been seen, and was expected to fail. Six more, named `Pinned`, ran seeds on which a fault had once been seen, and were expected to pass.
 Any change to the order of random draws deals those seeds afresh. One discarded draw made most of the `WithLuck` tests say that their bug was gone, so no redesign could pass the suite. They did not show whether a fault had grown more common either.
 
-Most had a twin: the same story on seed 0, expected to pass. A twin failed by luck at the fault's own rate, and together they made `make test-seeds` fail on about one seed in four ([test-7](test-7.md)). Each story is now one test.
+Most had a twin: the same story on seed 0, expected to pass. A twin failed by luck at the fault's own rate, and together they made `make test-seeds` fail on about one seed in four ([test-7](bugs/test-7.md)). Each story is now one test.
 
 ## How a rate is judged
 

@@ -6,7 +6,7 @@ It has one limit on them, from the rate that drains. This supersedes the fall-ba
 ## The problem
 
 A relay posed as the origin and a tracker over a WebSocket. That needed a second copy of a parent's rules, and a shim in the viewer that the simulator never ran.
-It had three rival limits on its places, and [K28](K28.md), [relay-54](relay-54.md), [relay-101](relay-101.md), [base-91](base-91.md) and part of [K42](K42.md) were open. Its HLS had 38% of nginx's Mbps for each core.
+It had three rival limits on its places, and [K28](bugs/K28.md), [relay-54](bugs/relay-54.md), [relay-101](bugs/relay-101.md), [base-91](bugs/base-91.md) and part of [K42](bugs/K42.md) were open. Its HLS had 38% of nginx's Mbps for each core.
 
 ## Objects behind a cache
 

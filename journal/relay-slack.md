@@ -46,7 +46,7 @@ Waiting for 0.45 of the delay made the first viewer skip in a lasting fall, on a
 
 ## Slow downloads
 
-Four downloads of 0.7 bases look just like a link of 2.8 ([K42](K42.md)), so the relay must still try a cut. But a cut is for the sake of those who were playing.
+Four downloads of 0.7 bases look just like a link of 2.8 ([K42](bugs/K42.md)), so the relay must still try a cut. But a cut is for the sake of those who were playing.
 If no settled viewer is behind, it now binds only those who were there, and newcomers are admitted. It binds everyone once a viewer who was behind keeps up under it.
 
 | rule | what failed |
@@ -71,7 +71,7 @@ In a rush of 30 at a relay that already had ten viewers, the segments played in 
 
 ## After an outage
 
-`TestAfterAnOutageAFullRelaysViewersLoseOnlyWhatWasNearlyDue` passed by the luck of its seeds ([relay-101](relay-101.md)). Traces showed three causes.
+`TestAfterAnOutageAFullRelaysViewersLoseOnlyWhatWasNearlyDue` passed by the luck of its seeds ([relay-101](bugs/relay-101.md)). Traces showed three causes.
 
 | cause | mend |
 | --- | --- |

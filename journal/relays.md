@@ -5,7 +5,7 @@
 **Decided.** To a viewer that cannot use WebRTC, a relay stands in for the origin and the trackers, so the core is unchanged and the real origin hears no more of that viewer.
 A relay fetches the layers that the mesh or its own upload has room for. Its HLS is a function of what the origin signed, so that one cache can front many relays.
 
-[relay-1](relay-1.md) has since changed when a viewer falls back, [relay-2](relay-2.md) the names of segments, and [relay-3](relay-3.md) what an overloaded relay does.
+[relay-1](bugs/relay-1.md) has since changed when a viewer falls back, [relay-2](bugs/relay-2.md) the names of segments, and [relay-3](bugs/relay-3.md) what an overloaded relay does.
 
 ## The fall-back
 

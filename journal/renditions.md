@@ -47,7 +47,7 @@ with faster and 2.7 with veryfast.
 a frame, so it now has three. The next run, on an overloaded machine, read 12.0, 11.6 and 10.2 s at 25, 30 and 50 frames a second. The
 origin's timetable starts from the first segment, and the encoder had made that a second late. Its pipes now hold 1 MB, in place of 64 kB.
 Two runs since have read 10.36, 10.32 and 10.20 s, with raised priority on a busy machine, and 10.29, 10.23 and 10.18 s on a quiet one.
-An encoder that is short of CPU as it starts still delays the broadcast, and the timetable wins back only 2 ms a second. (Since mended: [feed-7](feed-7.md).)
+An encoder that is short of CPU as it starts still delays the broadcast, and the timetable wins back only 2 ms a second. (Since mended: [feed-7](bugs/feed-7.md).)
 
 ## Switching
 

@@ -6,7 +6,7 @@ We deleted 29 (c63561b), and put four back. One part now gives the verdict on co
 **Problem.** Most rules were added for one failing seed, on a design that has since changed. Nobody knew which still did anything: 95 of the 155 could be switched off with every test passing.
 
 **Method.** Those 95 were each run through ten scenarios of 150 to 300 viewers, on both wires, and 400 explorer seeds. Runs that small cannot see one viewer in 10,000, so the candidates then
-went in groups through 16 scenarios of 600 to 2,000, and 800 seeds. A group that was noticed was split, or kept whole. [The runs](../results/rule-ablation.md) list every rule.
+went in groups through 16 scenarios of 600 to 2,000, and 800 seeds. A group that was noticed was split, or kept whole. [The runs](runs/rule-ablation.md) list every rule.
 
 | group switched off | explorer failures in 800 (11 with none off) | noticed by | verdict |
 | --- | --- | --- | --- |
@@ -24,12 +24,12 @@ Three more were only exceptions to those, or parts of them. Some rules stay on t
 **A rule that costs.** Without the head start of the origin's long-standing children, tight meshes of 1,500 gain 0.009 to 0.022 and switch less often. It stays, since
 [a weak origin loses more without it](quality-selection.md). It touches only those few children, so the cost should fade in a larger audience.
 
-**Three went back.** The next 2,000 explorer seeds had a late skip, behind an uplink cut to 35 kbps with segments of 250 ms, which none of our scenarios had. In [runs made to be like it](../results/cut-uplinks.toml), 8 of 80 had one, against none before.
+**Three went back.** The next 2,000 explorer seeds had a late skip, behind an uplink cut to 35 kbps with segments of 250 ms, which none of our scenarios had. In [runs made to be like it](../scenarios/extra/cut-uplinks.toml), 8 of 80 had one, against none before.
 Stuck requests, caution after one witness and allowing for the download's queue each seemed to help, but with all three back 11 of 200 still failed. [The real fault](pause-detection.md) was elsewhere, and older. We left the three in.
 An ablation shows only what its scenarios contain.
 
 **A fourth went back when the audit failed.** The retreat to the base when many parents go quiet guards a small mesh that loses its fast viewers just as a poor crowd comes. It returned simpler, and sooner:
-it used to wait for a base that was late. Simulated, 96 runs of `results/audit-crowd.toml`, on seeds from 1001 after tuning on seeds from 1:
+it used to wait for a base that was late. Simulated, 96 runs of `scenarios/extra/audit-crowd.toml`, on seeds from 1001 after tuning on seeds from 1:
 
 | retreat from desertion | base missed | viewers under 99%, a run |
 | --- | --- | --- |

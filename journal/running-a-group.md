@@ -6,7 +6,7 @@ Servers are changed by commands, and going on alone is a command too, so no dang
 ## The problem
 
 Three machines must have the same key, name and tokens, and the same link. Somebody must say, once, that the broadcast is new: a blank group cannot otherwise tell a new name from three lost disks.
-With one origin, `--new` left in a service's command line was already a hazard ([num-7](num-7.md)). Nothing here was measured, and only the chosen designs were built.
+With one origin, `--new` left in a service's command line was already a hazard ([num-7](bugs/num-7.md)). Nothing here was measured, and only the chosen designs were built.
 
 ## The secrets
 

@@ -3,7 +3,7 @@
 **Decided.** A newcomer goes by what its own parents hold and promise, since the votes on the supply are seconds old. It goes back for a first picture only with upload that nobody's base needs.
 Nobody dials a node that has just said no, and a queue keeps the parents that it has. All figures are simulated, unless they say otherwise. Other work on the core landed between the sections.
 
-**Problem.** A first picture took 7.7 s in `rtc-tight`, because [going back had broken the base in a rush](first-picture-in-the-mesh.md). [Several small audiences](base-110.md) had got worse, and at a cover of 1.0 nearly everyone was queued.
+**Problem.** A first picture took 7.7 s in `rtc-tight`, because [going back had broken the base in a rush](first-picture-in-the-mesh.md). [Several small audiences](bugs/base-110.md) had got worse, and at a cover of 1.0 nearly everyone was queued.
 
 ## A rush
 
@@ -28,6 +28,8 @@ With that mended, and the tide no longer counting what newcomers promise, 800 vi
 Seeds for every idle viewer gained nothing. A viewer that leaves the queue does not go back, since it then started just ahead of the gaps that it should have waited out.
 
 ## A deep tight mesh
+
+[Young blocks first](young-blocks-first.md) has since found the cause, and replaced the guards of this section.
 
 At 10,000 viewers, `rtc-tighter` collapsed on a tree that had the changes above, and the deletions [below](#which-rules-earn-their-place): 11% of viewing time was queued, and the base took 5.9 s to reach half of the audience.
 No run of 1,500 had shown that. It was not bisected. Two more changes followed, after which the same seed held for 195 s, with nobody evicted or under 99%.
@@ -118,7 +120,7 @@ Strict and open viewers vote on each other's supply. In `turned-away`, strict vi
 
 Small runs of `rtc-exodus` and `rtc-lopsided` scored the same with it.
 
-It does not mend [K16](K15.md). In trial 5101535, the open viewers have 50 kbit/s each to give. With the origin, that sends a block to 17 of the 30 strict viewers at most, and about 15 must have it for every open viewer to have a parent that does.
+It does not mend [K16](bugs/K15.md). In trial 5101535, the open viewers have 50 kbit/s each to give. With the origin, that sends a block to 17 of the 30 strict viewers at most, and about 15 must have it for every open viewer to have a parent that does.
 Having starved strict viewers fetch only the youngest blocks cut the open viewers' misses by a quarter, but cost others more in the audit's `nat`. It was not kept.
 
 ## Which rules earn their place
@@ -141,4 +143,4 @@ Each of 25 switches was thrown at random in 658 runs of small audiences: 36 that
 | a queued viewer saves up handshakes; a parent is retired gently | +0.01; +0.02 | kept: each was worth 0.004 of efficiency |
 
 `slow-uplinks` had 83 viewers under 99% on 12 seeds. With all of this, and a tide that no longer counts promises, it has 1 on 6.
-Halving the first guess of an uplink cut [base-8](base-8.md)'s misses at 120 kbit/s to a third. It also put 39 of 400 under 99% in the rush, and delayed a first picture in `rtc-cup-final` by 0.4 s, so it was not kept.
+Halving the first guess of an uplink cut [base-8](bugs/base-8.md)'s misses at 120 kbit/s to a third. It also put 39 of 400 under 99% in the rush, and delayed a first picture in `rtc-cup-final` by 0.4 s, so it was not kept.

@@ -38,4 +38,4 @@ for 1.5 s each minute:
 | clamped | 2 ms | 310 ms |
 
 The cost: after a feed stalls for over a quarter of the delay and then catches up in a burst, the broadcast is behind by the length
-of the stall, and wins that back at only 2 ms a second. (Since mended: [feed-7](feed-7.md).)
+of the stall, and wins that back at only 2 ms a second. (Since mended: [feed-7](bugs/feed-7.md).)

@@ -2,7 +2,7 @@
 
 **Decided.** `make soak` runs two broadcasts side by side for 105 minutes: the demo's swarm, which has the crowd, and the broadcaster's real programs,
 cut to 1 Mbps and 320×176 so that both fit in about four cores. Its rule was committed before the first full run. All four have passed, [the
-latest](../results/release-0.1.md#the-soak) at 76b3a97.
+latest](runs/release-0.1.md#the-soak) at 76b3a97.
 
 **Problem.** Nothing had run for more than a few minutes.
 
@@ -39,3 +39,12 @@ page's Go held them until its own collector ran. These are 840 visitors in seven
 | letting go at once (c648e23), one run | 203 | 0 |
 
 That change came after the soak began, so only the second soak includes it.
+
+## A busy tab on shared cores
+
+One soak of 30 minutes failed while other work shared its three cores. The swarm's tab served 101 children, failed to show 45 segments,
+and ran dry 23 times in the last five minutes. That could have been something that grew, or a lack of CPU.
+
+At 47688dc, on four cores of its own, the soak passed in its one run. That tab showed all of its 1,814 segments and never ran dry. It served 4.2 GB,
+and had 74 children at the end. Its WebAssembly went from 17.3 to 17.8 MB. So we put the failure down to a lack of CPU, and list it as a limit.
+We did not repeat the shared run to prove that.

@@ -1,6 +1,6 @@
 # Keeping the quality steady
 
-**Decided.** The last two blocks of any layer are rescued as the base's are, and an old layer that is nearly whole gains priority. A viewer gives up a layer that it misses a quarter of the time.
+**Decided.** At a delay of [4 s or less](small-messages.md), the last two blocks of any layer are rescued as the base's are, and an old layer that is nearly whole gains priority. A viewer gives up a layer that it misses a quarter of the time.
 If its aim turns downwards twice in two minutes, it stays below that layer for 40 s.
 
 **Problem.** Quality changed 3 times a minute at a delay of 3 s, and 8 times in `rtc-lopsided`. We guessed that the tide was swinging. A count of each change by its cause showed otherwise:

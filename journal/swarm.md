@@ -8,8 +8,8 @@ machines are screened for stolen time.
 others. Such machines carry that in writes of 25 kB, struggle at 12.5 kB and fail at 4 kB. A viewer may cost 2.5 ms of CPU a second and 8 MB. The
 2,000 cores were affordable once at best.
 
-Figures are emulated. Lettered runs are [on rented machines](../results/machines.md), and the rest on one 32-core AMD EPYC with a load of 12 to 60.
-[More are in the results](../results/swarm.md).
+Figures are emulated. Lettered runs are [on rented machines](runs/machines.md), and the rest on one 32-core AMD EPYC with a load of 12 to 60.
+[More are in the results](runs/swarm.md).
 
 ## A budget of writes
 

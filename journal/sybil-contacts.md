@@ -51,7 +51,7 @@ medians, and 99th percentiles of 1.75 to 2.75 s, or 5.75 to 6.75 s with 4,000 so
 ## Behind a strict NAT
 
 Such a viewer can reach one node in six, and in `rtc-match-day` at 10,000 a few newcomers had one parent or none for ten seconds. The core is not told of NATs, but a stranded viewer's
-vouching names a node that it *could* reach. So one of a stranded viewer's twelve contacts is now one that other stranded viewers vouch for. Simulated, with 180 such newcomers in a run of 1,200 (`layermesh sim results/strict-nat.toml --seed N`, from 1; the choice was made on these seeds):
+vouching names a node that it *could* reach. So one of a stranded viewer's twelve contacts is now one that other stranded viewers vouch for. Simulated, with 180 such newcomers in a run of 1,200 (`layermesh sim scenarios/extra/strict-nat.toml --seed N`, from 1; the choice was made on these seeds):
 
 | such contacts | viewers under 99% | first picture, 99th percentile | real viewers met among phantoms from 100 sources, who say it of each other |
 | --- | --- | --- | --- |

@@ -56,7 +56,7 @@ After an outage, the backlog went first (num-22). Three designs:
 
 The standby used to take over with its first segment *after* the other's last, which could be most of a segment late for its place. That was won back at 2 ms a second (n2).
 It now takes over with the last segment that it had ready *before* the place was expected. Over 20 phases, later segments keep at least 7.85 s of 8, and no due time moves. The price is that up to a segment is shown twice.
-A short freeze in place of the repeat was rejected, as the issue asks for no dark.
+A short freeze in place of the repeat was rejected, since the goal is that no viewer loses the picture.
 
 The ledger holds a standby's request until it is covered. So the encoder cannot treat a slow answer as a dead member: a hedge by timeout would have sent every standby segment to all three. It probes instead.
 

@@ -20,5 +20,5 @@ Real, by `make audit`, one run each on a loaded machine. The figures are the mos
 | after | 101 | 606 | 1,012 | 4,004 | 8,063 | 7 of 7,911 |
 | after, with later changes to the viewer | 101 | 603 | 1,005 | 4,011 | 8,025 | 12 of 7,876 |
 
-A page cannot reach under its browser's WebRTC, so there the limit is still hard only for frames. It [takes fewer layers](K49.md) instead. TCP is reckoned
+A page cannot reach under its browser's WebRTC, so there the limit is still hard only for frames. It [takes fewer layers](bugs/K49.md) instead. TCP is reckoned
 and not read from the kernel. The origin has no shaper: a flood's answers would queue in it ahead of blocks.

@@ -36,7 +36,7 @@ The simulator took 20.5 and 25.2 s against 20.8 and 24.6 before for `cup-final`,
 
 ## A newcomer's trial
 
-Someone who had not seen the code changed the rule for admission, and how the download's estimate grows back. Each touched one file and its test, found from the architecture's table.
+A model that had not seen the code changed the rule for admission, and how the download's estimate grows back. Each touched one file and its test, found from the architecture's table.
 
 | they stumbled on | mended |
 | --- | --- |

@@ -1,7 +1,7 @@
 # Layered VP9
 
 **Superseded** by [H.264 renditions](renditions.md). Release 0.1 used libvpx's spatial layers, which truly nest, at speed 9. Three decisions still
-stand: pictures and sound come down one pipe from ffmpeg, a skip leaves no hole in the timeline, and a player on a pipe gets a cushion. (The pipe is [now Matroska](feed-1.md), and the cushion [shorter](watch-1.md).) Figures are
+stand: pictures and sound come down one pipe from ffmpeg, a skip leaves no hole in the timeline, and a player on a pipe gets a cushion. (The pipe is [now Matroska](bugs/feed-1.md), and the cushion [shorter](bugs/watch-1.md).) Figures are
 real, from libvpx 1.12 and ffmpeg 5.1 on a shared AMD EPYC.
 
 `taskset -c 24-27 go test -tags libvpx -run '^$' -bench 720p30 ./internal/media/svc`, five layers of grainy, panning 720p30:

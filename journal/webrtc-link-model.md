@@ -28,7 +28,7 @@ The old model had none of the last two. We had assumed that acknowledgements rid
 | the same: base on time | 50% | 71% |
 
 The simulator gives the collapse, but a milder one. It then said where the upload went: 74.8% in blocks, 9.9% in headers, 6.1% in acknowledgements,
-2.9% in resends, and 4.9% idle. [What we did about that](packet-overhead.md) is another entry, and [the results](../docs/results.md#on-real-webrtc)
+2.9% in resends, and 4.9% idle. [What we did about that](packet-overhead.md) is another entry, and [the results](runs/release-0.2.md#on-real-webrtc)
 compare the two again.
 
 **What failed.** Running the real viewers on one shared machine. Its figures followed whatever else was using the CPU, and we threw them all away.

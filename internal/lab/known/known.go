@@ -27,8 +27,7 @@ const unmasked = "LAYERMESH_SHOW_BUGS"
 //	}
 func Bug(t *testing.T, id, symptom string) bool {
 	t.Helper()
-	// The variable shows the failure itself. It is off so that the suite passes while a bug stands. Turn it on when you work on one. Nothing
-	// was measured, and it has no journal entry.
+	// The variable shows the failure itself. It is off so that the suite passes while a bug stands. Turn it on when you work on one.
 	if os.Getenv(unmasked) != "" {
 		return false
 	}

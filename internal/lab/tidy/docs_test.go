@@ -49,7 +49,7 @@ func anchors(text string) (names []string) {
 }
 
 func TestLinksInDocumentsLeadSomewhere(t *testing.T) {
-	for _, doc := range glob("*.md", "docs/*.md", "journal/*.md", "results/*.md") {
+	for _, doc := range glob("*.md", "docs/*.md", "journal/*.md", "journal/*/*.md") {
 		for _, m := range link.FindAllStringSubmatch(read(t, doc), -1) {
 			target, anchor := path.Join(path.Dir(doc), cmp.Or(m[1], path.Base(doc))), m[2]
 			if !exists(target) || anchor != "" && !slices.Contains(anchors(read(t, target)), anchor) {
@@ -74,11 +74,21 @@ func TestCodeThatDocumentsNameIsThere(t *testing.T) {
 	}
 }
 
-func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
-	index := read(t, "journal/README.md")
+func TestTheJournalsIndexesListEveryEntry(t *testing.T) {
+	for _, entry := range glob("journal/*.md", "journal/*/*.md") {
+		folder, name := path.Split(entry)
+		if index := folder + "README.md"; entry != index && !strings.Contains(read(t, index), "]("+name+")") {
+			t.Errorf("%s does not list %s", index, name)
+		}
+	}
+}
+
+var bugEntry = regexp.MustCompile(`^journal/(K|[a-z]+-)\d+\b`)
+
+func TestEntriesAboutOneBugAreKeptApartFromDecisions(t *testing.T) {
 	for _, entry := range glob("journal/*.md") {
-		if name := path.Base(entry); name != "README.md" && !strings.Contains(index, "]("+name+")") {
-			t.Errorf("journal/README.md does not list %s", name)
+		if bugEntry.MatchString(entry) {
+			t.Errorf("%s belongs in journal/bugs", entry)
 		}
 	}
 }

@@ -1,0 +1,327 @@
+# Bugs
+
+Each entry says how one bug showed itself, what caused it, how it was fixed and which test shows it. An entry describes the code of its
+day, and so does its line here. [The known issues](../../docs/known-issues.md) say which bugs are open today.
+
+The design decisions are in [the journal](../README.md).
+
+## Numbering and the disk
+
+| bug | in short |
+| --- | --- |
+| [num-1](num-1.md) | A number was signed twice with the audience online. |
+| [num-2](num-2.md) | An interrupted recovery began again at 1. |
+| [num-3](num-3.md) | A refused standby silenced the encoder that had the receipt. |
+| [num-4](num-4.md) | A restore in place was not noticed, and chmod was taken for one. |
+| [num-5](num-5.md) | An old disk with no witness reuses numbers (partly open). |
+| [num-6](num-6.md) | A lost disk let the format change. |
+| [num-7](num-7.md) | `--new` began a used name again. |
+| [num-8](num-8.md) | An acknowledged segment was lost with the disk (partly open). |
+| [num-9](num-9.md) | A gap when the disk and the encoder are both lost (partly open). |
+| [num-10](num-10.md) | A fast clock that was put right stopped the broadcast. |
+| [num-11](num-11.md) | A restart after a step of the clock lost segments (partly open). |
+| [num-14](num-14.md) | Two origins with one key and name both stayed on air (partly open). |
+| [num-15](num-15.md) | A `--new` that failed to start changed the link. |
+| [num-16](num-16.md) | A pause and two lost disks reused a number. |
+| [num-17](num-17.md) | Two kinds of restored files passed for the original. |
+| [num-18](num-18.md) | A changed bit in the record was believed. |
+| [num-19](num-19.md) | A restart during a recovery forgot the format. |
+| [num-20](num-20.md) | A number was saved and never announced. |
+| [num-21](num-21.md) | A broadcast begun by accident cost the encoder its receipt. |
+| [num-22](num-22.md) | Overdue segments queued ahead of live ones, and the origin said `on_air` (partly open). |
+| [num-23](num-23.md) | A disk that stalled often, but not at every save, left viewers dark for good. |
+| [num-24](num-24.md) | A save that failed half way used a number after a restart. A save now waits for two syncs in a row, not four. |
+| [num-25](num-25.md) | A backup of hard links that was made read-only passed for the original. |
+| [num-26](num-26.md) | A save that failed in its second step used a number after a restart (partly open). |
+| [num-27](num-27.md) | A read-only backup of hard links, made after a crash, stopped every save. |
+| [num-40](num-40.md) | A standby took the broadcast from an encoder that had never fallen silent. |
+| [num-41](num-41.md) | An encoder that came back replayed what its standby had shown. |
+| [num-42](num-42.md) | A broadcast that was recovered in a pause was forgotten at the next restart. |
+| [num-43](num-43.md) | After a lost disk, a backlog that nobody wanted kept a standby out, and viewers dark. |
+| [num-44](num-44.md) | After another encoder's turn, an outage's segments were dropped. |
+| [num-85](num-85.md) | A crash just after a backup of hard links left a gap. |
+| [num-86](num-86.md) | After a turn of release 0.1, a restore in place passed for the original. |
+| [num-87](num-87.md) | A second restore, by hard links, can pass for the original. |
+| [ops-11](ops-11.md) | An upgrade between two builds of 0.2 left a gap. |
+| [feed-5](feed-5.md) | Segments of another length were accepted. |
+| [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |
+| [feed-7](feed-7.md) | A held-up request or a stall left the broadcast behind live. |
+
+## Files and the feed
+
+| bug | in short |
+| --- | --- |
+| [file-1](file-1.md) | `watch -o` emptied an earlier recording. |
+| [file-2](file-2.md) | `encode --preview` destroyed its own input. |
+| [file-3](file-3.md) | `--out` deleted files that no run wrote. |
+| [ops-13](ops-13.md) | `--out` replaced a record's scenario that had been edited. |
+| [ops-14](ops-14.md) | A dashboard with the token in its address said that the origin was not answering. |
+| [ops-40](ops-40.md) | The first of two lone trackers started as the second. |
+| [file-4](file-4.md) | `player DIR` overwrote a site's front page. |
+| [feed-1](feed-1.md) | One lost packet put the sound behind for good. |
+| [feed-2](feed-2.md) | Sound that changed its format, or paused, was lost. |
+| [feed-3](feed-3.md) | One silent connection held the listener. |
+| [feed-4](feed-4.md) | An ffmpeg that hung was never replaced. |
+| [feed-8](feed-8.md) | A killed encoder's ffmpeg kept the port. |
+| [feed-9](feed-9.md) | A false warning at each return of the feed. |
+| [feed-10](feed-10.md) | One picture from the future stopped the rest. |
+| [feed-11](feed-11.md) | A looped transport stream lost its start. |
+| [feed-12](feed-12.md) | Captions came before their pictures. |
+| [feed-13](feed-13.md) | A healthy playlist was broadcast in scraps, and later twice. |
+| [feed-14](feed-14.md) | A pause ended the encoding of a file. |
+| [feed-15](feed-15.md) | Short segments were dropped at the end of a file. |
+| [feed-16](feed-16.md) | A sound track that was empty, or began late, stopped the picture. |
+| [feed-17](feed-17.md) | A long still in a file ended the broadcast. |
+| [feed-18](feed-18.md) | A change of codec lost the sound. |
+| [feed-19](feed-19.md) | A feed that began at one picture a second stayed so. |
+| [feed-20](feed-20.md) | A playlist that had once fallen behind lost half its video from then on. |
+| [feed-21](feed-21.md) | Late sound was lost for good, and bad sound took the picture with it. |
+| [feed-22](feed-22.md) | A film on the web with a live feed's ending went by in scraps. |
+| [feed-23](feed-23.md) | A playlist of MP4 segments lost much of its sound (partly open). |
+| [feed-24](feed-24.md) | The reason why an input could not be read was hidden. |
+| [feed-25](feed-25.md) | A second gap in a playlist's sound stopped its pictures. |
+| [feed-26](feed-26.md) | Gaps in a separate playlist of sound cost pictures (open). |
+| [feed-27](feed-27.md) | Over RTMP, a track that began late was missed. |
+| [feed-28](feed-28.md) | A live slate was passed over as a repeat. |
+| [feed-29](feed-29.md) | A hiccup took a live feed on the web off air. |
+| [feed-30](feed-30.md) | A test of late sound measured the machine. |
+| [feed-31](feed-31.md) | Coded pictures were played as sound. |
+| [feed-32](feed-32.md) | A file's last sound before a gap could be lost. |
+| [feed-80](feed-80.md) | Tests of playlists ran out of time on starved cores. |
+| [feed-81](feed-81.md) | A few seconds of 503 ended a finished playlist for good. |
+| [feed-82](feed-82.md) | A film with no usual ending was broadcast again and again. |
+| [feed-83](feed-83.md) | One damaged segment had the rest of a finished playlist broadcast twice. |
+| [feed-84](feed-84.md) | When a device's feed dropped, the encoder exited without a word. |
+| [feed-85](feed-85.md) | A change in the pictures' track lost them. |
+| [feed-86](feed-86.md) | The fixes to feed-81 to feed-83 stopped feeds that had worked. |
+| [feed-100](feed-100.md) | `encode` waited for ever on its standard input. |
+| [watch-1](watch-1.md) | `watch` reported as played what it never wrote. |
+| [watch-2](watch-2.md) | `watch` exited at an empty layer, and after a long sleep. |
+| [watch-3](watch-3.md) | A paused player was given a large segment late, and held up every report (partly open). |
+| [watch-4](watch-4.md) | The census counted a viewer as playing while its player took nothing. |
+| [watch-5](watch-5.md) | A player that read only as fast as it played was said to skip every large segment. |
+| [watch-6](watch-6.md) | `watch` blamed the link for a bad certificate. |
+| [watch-7](watch-7.md) | A segment was reported as played, and its end was never written. |
+| [watch-80](watch-80.md) | A recording's slow disk made `watch --hls` play late. |
+| [sec-1](sec-1.md) | A stranger on the feed's port was broadcast. |
+| [sec-18](sec-18.md) | Secrets showed in `ps` and in the log. |
+| [watch-hls](watch-hls.md) | Any web page could read `watch --hls`. |
+| [num-13](num-13.md) | `keygen` did not sync the key's folder. |
+| [ops-6](ops-6.md) | `ticket --check ""` signed a token. |
+
+## Time, skips and states
+
+| bug | in short |
+| --- | --- |
+| [time-1](time-1.md) | A lone tracker gave the wrong time. |
+| [time-2](time-2.md) | A step of the origin's clock made every picture late. |
+| [time-3](time-3.md) | A viewer with no word reported its skips late. |
+| [time-4](time-4.md) | A congested viewer skipped video that had not been made. |
+| [time-5](time-5.md) | A step of a browser's own clock ended its picture. |
+| [time-6](time-6.md) | No picture far from a tracker, or long after losing it. |
+| [time-7](time-7.md) | The last of a queue stayed queued for ever. |
+| [time-8](time-8.md) | A segment could be played 80 ms after it was due. |
+| [time-9](time-9.md) | Viewers were told what was not so. |
+| [time-10](time-10.md) | Dead trackers let word of a pause go stale, though one answered. |
+| [time-11](time-11.md) | An encoder that fell behind sent the audience to the trackers. |
+| [time-12](time-12.md) | A relay that was behind told of a pause. A viewer in its queue flickered to `no_signal`. |
+| [time-13](time-13.md) | A tracker that had lost the origin kept deadlines from being reported. |
+| [time-14](time-14.md) | A viewer with no parent flickered to `no_signal` while the origin was dead. |
+| [time-15](time-15.md) | A firewall's reset hid deadlines. |
+| [time-16](time-16.md) | Viewers reported missed deadlines while they said `off_air`. |
+| [time-17](time-17.md) | Behind a proxy, a tracker still took a reset for the origin's end. |
+| [time-30](time-30.md) | A viewer that had waited for the processor held its reports back further. |
+| [time-70](time-70.md) | After a cut that hid two pauses, a skip was reported late. |
+| [time-80](time-80.md) | Viewers who are cut off together in a pause reported late. |
+| [num-12](num-12.md) | A jump in the numbers threw away segments that were not yet due. |
+| [ops-3](ops-3.md) | The score took two short dark runs for one. |
+| [test-1](test-1.md) | The test of skips on a slow link was never run. |
+
+## The screen
+
+| bug | in short |
+| --- | --- |
+| [screen-1](screen-1.md) | The page holds its video to each segment's due time. |
+| [screen-2](screen-2.md) | After a skip it resumes with a seek. |
+| [screen-3](screen-3.md) | A segment whose time is over is dropped, even if the video never opened. |
+| [screen-4](screen-4.md) | Played means shown, and a refused layer falls back to the base. |
+| [screen-5](screen-5.md) | Mobile data and a stop outrank what was agreed before. |
+| [screen-6](screen-6.md) | A request for a ticket has a time limit. |
+| [screen-7](screen-7.md) | Long segments, old captions and removed players. |
+| [screen-8](screen-8.md) | The time that a busy tab takes to hand a segment over is counted. |
+| [screen-9](screen-9.md) | What the page learnt in a bad spell cannot keep it from trying again. |
+| [screen-10](screen-10.md) | A computer that is slow to seek or to start its sound is handed its segments sooner. |
+| [screen-11](screen-11.md) | A busy tab drops what it cannot show in time, and so keeps a little earlier. |
+| [screen-12](screen-12.md) | A seek that has taken too long is called off. |
+| [screen-13](screen-13.md) | The test of a cut download has a browser of its own. |
+| [screen-14](screen-14.md) | A video that waits out a break moves on when a segment comes too late to show. |
+| [screen-15](screen-15.md) | A still that would be over a segment early is cued later, or hidden. |
+| [screen-16](screen-16.md) | A top layer with no video no longer blanks the page. |
+| [screen-20](screen-20.md) | A caption outstayed its feed. |
+| [screen-21](screen-21.md) | A site could seek back to a late picture. |
+| [screen-22](screen-22.md) | The page could still run on into the segment after a skip. |
+| [screen-30](screen-30.md) | A key that scrolls the page could turn a refusal into sharing. |
+| [screen-31](screen-31.md) | A break in the player's download stopped the page for good. |
+| [screen-32](screen-32.md) | A frozen or damaged download of the player left the page without a picture for good. |
+| [screen-33](screen-33.md) | A tab at a relay counted an eighth of what it sent. |
+| [screen-50](screen-50.md) | After one frozen download of the player, a broken one never went on where it stopped. |
+| [screen-51](screen-51.md) | A busy page ran on across a skip, over a short segment early. |
+| [screen-80](screen-80.md) | A test of the screen took a slow computer's lead for a missing report. |
+| [sec-6](sec-6.md) | A television's token goes only where the origin vouches for. |
+| [test-4](test-4.md) | The soak runs again. |
+| [test-5](test-5.md) | Room under the page's limit of size. |
+| [K49](K49.md) | A tab keeps to a small upload limit by taking fewer layers, and below the base's own cost by leaving. |
+| [K50](K50.md) | A tab that does not share is no longer asked to, over and over. Open: on a very thin stream it still sends over a tenth of what it receives. |
+
+## Relays, HLS and the operator's answers
+
+| bug | in short |
+| --- | --- |
+| [relay-1](relay-1.md) | Viewers behind one firewall took each other for the mesh. |
+| [relay-2](relay-2.md) | Relays contradicted each other's playlists. |
+| [relay-3](relay-3.md) | A relay with manifests and no video said that it was well. |
+| [relay-4](relay-4.md) | A silent relay, or a dead socket, cost segments. |
+| [relay-5](relay-5.md) | HLS times jumped, unmarked, at a change of frame rate. |
+| [relay-6](relay-6.md) | With a long delay, a relay hung up on its children at each pause. |
+| [relay-7](relay-7.md) | A viewer at a relay was slow to come back after a long outage. |
+| [relay-8](relay-8.md) | A viewer in a relay's queue skipped two before it said so. |
+| [relay-9](relay-9.md) | A short silence cost a viewer its place at a full relay. |
+| [relay-10](relay-10.md) | Through a proxy, a segment that every relay missed could not be fetched. |
+| [relay-11](relay-11.md) | An outage of the origin cost a full relay's viewers their places. |
+| [relay-12](relay-12.md) | Behind nginx, the last resort stalled a crowd or went in circles. |
+| [relay-13](relay-13.md) | A relay gave up places for children who were fed by the mesh, or cut off. |
+| [relay-14](relay-14.md) | A newcomer to a full relay had too little in hand for a short freeze. |
+| [relay-15](relay-15.md) | A television lost the last segments before a jump in the numbers. |
+| [relay-16](relay-16.md) | A segment that was handed over again did not reach a relay's viewers. |
+| [relay-17](relay-17.md) | Viewers who were cut off could still pass for a strain. |
+| [relay-20](relay-20.md) | With tickets, an outage of the origin stopped televisions behind a cache. |
+| [relay-21](relay-21.md) | After a lost disk, a relay's viewers skipped segments that they held. |
+| [relay-30](relay-30.md) | A viewer in the only relay's queue never found a server that was added behind its name. |
+| [relay-31](relay-31.md) | The dashboard counted only one of the servers behind a relay's name. |
+| [relay-32](relay-32.md) | A queued viewer lost its turn whenever it dialled again. |
+| [relay-33](relay-33.md) | The origin now and then counted viewers who were in a relay's queue. |
+| [relay-34](relay-34.md) | The base on time left out viewers at relays. |
+| [relay-35](relay-35.md) | When one server behind a relay's name lost its power, its viewers went dark. |
+| [relay-36](relay-36.md) | Chromium's own HLS player gave up after skips, and still does if a reload is held up (open in part). |
+| [relay-37](relay-37.md) | Behind nginx, a playlist stood still until the skips had left it. |
+| [relay-50](relay-50.md) | Viewers went back again and again to a frozen server behind a relay's name. |
+| [relay-51](relay-51.md) | The dashboard counted a restarted relay's viewers twice. |
+| [relay-52](relay-52.md) | A relay put a viewer out for another whose own download was a little too slow. |
+| [relay-53](relay-53.md) | Behind one name, a relay's hiccup cost its viewers their places. |
+| [relay-54](relay-54.md) | After an outage, viewers queued at a full relay while another had room. |
+| [relay-85](relay-85.md) | The end of a pause sent well-fed viewers to the relays. |
+| [relay-100](relay-100.md) | After an outage, a full relay answered new connections late. |
+| [relay-101](relay-101.md) | Under a flood, a full relay's viewers missed the base after an outage. |
+| [ops-1](ops-1.md) | The doctor passed set-ups that did not work. |
+| [ops-2](ops-2.md) | The dashboard overstated what was saved, and left out viewers at relays. |
+| [ops-4](ops-4.md) | The program called itself 0.1.0, which it cannot talk to. |
+| [ops-5](ops-5.md) | A certificate could expire with no order placed. |
+| [ops-7](ops-7.md) | The audience was counted too low after the origin and a tracker restarted. |
+| [ops-8](ops-8.md) | The status said `no_feed` just after the feed had resumed. |
+| [ops-9](ops-9.md) | A link that had never been fed was stuck once its folder was moved. |
+| [ops-10](ops-10.md) | The doctor passed an origin that could not start or broadcast. |
+| [ops-12](ops-12.md) | The guide let the last broadcast's encoder fix the next one's ladder. |
+| [ops-30](ops-30.md) | A renewal whose chain was cut short replaced a good certificate. |
+| [ops-50](ops-50.md) | The guide's alerts were silent when the origin was dead. |
+| [ops-51](ops-51.md) | `doctor` passed an origin that could not start again, and hung with the disk. |
+| [ops-52](ops-52.md) | `doctor` passed a certificate that the origin could not reach, and failed an origin that root ran. |
+| [ops-80](ops-80.md) | `doctor` passed a disk that was too small for the broadcast. |
+| [ops-81](ops-81.md) | `doctor`'s remedies ended in a pass for an origin that could not start. |
+| [ops-82](ops-82.md) | With the package, the guide's advice turned receipts off. |
+| [ops-100](ops-100.md) | After a restore the origin said `on_air` while it refused every new segment. |
+| [sec-10](sec-10.md) | Strangers got past a CDN, and one address held a relay's places or queue. |
+| [sec-17](sec-17.md) | A relay checked forged notices without end. |
+| [K28](K28.md) | A relay that overstated its upload cost its viewers segments. |
+| [K29](K29.md) | A relay skipped when a crowd arrived. |
+| [K51](K51.md) | Made-up viewers could outvote real ones in the census (partly open). |
+| [K42](K42.md) | Open in part: many addresses can take a relay's places. |
+| [K48](K48.md) | Relays could disagree about where a change of frame rate falls. |
+
+## Strangers on the network
+
+| bug | in short |
+| --- | --- |
+| [test-2](test-2.md) | An attacker in a test had too little time on a busy machine. |
+| [sec-2](sec-2.md) | One computer ended the broadcast with 87 kbit/s of Offers. |
+| [sec-3](sec-3.md) | 3 Mbps of SCTP heartbeats stopped an origin's seeding. |
+| [sec-4](sec-4.md) | 49 MB of traffic made an origin hold 600 MB. |
+| [sec-4, later](sec-4-honest.md) | The limit on what a connection holds could end an honest one. |
+| [sec-7](sec-7.md) | A false tracker could borrow a viewer's ticket, or the origin's proof. |
+| [sec-8](sec-8.md) | Any listed tracker set the origin's clock for tickets. |
+| [sec-11](sec-11-network.md) | Unused connections, a gate's queue and a handshake were kept for ever. |
+| [sec-12](sec-12.md) | A stranger could stall two others' connection, or end their dial. |
+| [K43](K43.md) | Cheap floods of the origin (partly open). |
+| [K44](K44.md) | Any node was a reflector (partly open). |
+| [K45](K45-proxy.md) | A proxy on the origin's machine opened the dashboard to everyone. |
+| [K46](K46.md) | One television's token admitted any number of players. |
+| [sec-85](sec-85.md) | A good ticket was refused for the type of a claim that nobody reads. |
+
+## Hostile neighbours
+
+| bug | in short |
+| --- | --- |
+| [sec-5](sec-5.md) | One parent that refused one block took the picture. |
+| [sec-9](sec-9.md) | False Needs kept the base from the origin's honest children. |
+| [sec-11](sec-11.md) | A parent drew Dismisses without end. |
+| [sec-13](sec-13.md) | A parent wiped its record by leaving, and sat on manifests. |
+| [sec-14](sec-14.md) | One machine's decoys kept newcomers dark. |
+| [sec-15](sec-15.md) | Idle children, and false claims of need, took the picture. |
+| [sec-16](sec-16.md) | One source stopped the seeding, the contacts or the referrals. |
+| [sec-34](sec-34.md) | Liars who came first held the origin's places. |
+| [sec-35](sec-35.md) | Many that served a little surrounded a viewer. |
+| [sec-39](sec-39.md) | Liars can set a viewer's reading of the supply. |
+| [sec-40](sec-40.md) | Parents that all withheld manifests at once cost segments. |
+| [sec-41](sec-41.md) | Thousands of networks can fill a tracker. |
+| [sec-42](sec-42.md) | With the default settings, page loads took all of the origin's upload. |
+| [sec-43](sec-43.md) | Scraps of the base kept an audience from a place at an origin that liars had filled. |
+| [sec-44](sec-44.md) | ffmpeg's rarer options showed in `ps`. |
+| [sec-60](sec-60.md) | A burst of idle connections had the page refused. |
+| [sec-61](sec-61.md) | Liars could keep an outage's whole backlog from the audience. |
+| [sec-62](sec-62.md) | Liars who sat out a freeze of the origin took the picture. Partly open: a long freeze still costs a few segments. |
+| [K19](K19.md) | An opening rush went back for more than the mesh could carry. |
+
+## The base
+
+| bug | in short |
+| --- | --- |
+| [base-1](base-1.md) | Fixed. The base is never held back to drain a queue, and time-outs and windows follow the way down. |
+| [base-2](base-2.md) | For real links, see [base-60](base-60.md). A narrow download keeps few parents, asks for no second copies, takes no handshakes while it is full, and counts manifests at their real length. |
+| [base-3](base-3.md) | Fixed. A needy child is taken at the cost of upper layers. |
+| [base-4](base-4.md) | Fixed. The base ranks ahead of upper layers. |
+| [base-5](base-5.md) | Fixed. Those who are watching outwait a crowd. |
+| [base-6](base-6.md) | Admission no longer collapses when upload is barely enough. **Open:** some get a picture and lose it. Some are still queued under 1.40 (K14). |
+| [base-7](base-7.md) | **Open**, but far rarer. Nothing is sent behind a request that is stuck in the uplink. |
+| [base-8](base-8.md) | Mostly fixed: a newcomer gets the base in hand first. **Open**, but halved, for uplinks of about 120 kbit/s. |
+| [base-9](base-9.md) | **Open**, but smaller. A small origin's tracker is slow to let a crowd in. |
+| [base-10](base-10.md) | **Partly open.** The base after an outage, or a mass departure. |
+| [base-11](base-11.md) | **Partly open.** Quality stays low. It no longer swings under a small origin. |
+| [base-12](base-12.md) | A busy viewer skipped what it held, and a newcomer made a false start. |
+| [base-13](base-13.md) | Fixed. Two late bases tied for the top priority, and neither was finished. |
+| [K15](K15.md) | **Partly open.** Random trials that still miss the base. |
+| [K26](K26.md) | Among relays, a few newcomers waited long for a picture. |
+| [base-14](base-14.md) | A viewer that shares nothing spent its allowance on layers that it never finished. |
+| [base-15](base-15.md) | A few stayed queued for a minute while thousands came in. |
+| [base-16](base-16.md) | A parent whose clock stood still kept its child at the base. |
+| [base-17](base-17.md) | A newcomer was left `joining` for 7.5 s behind a crowded tracker. |
+| [base-20](base-20.md) | An origin whose line fell well under `upload_mbps` flooded it. |
+| [base-30](base-30.md) | A viewer whose address changed lost the picture for up to 20 s. |
+| [base-40](base-40.md) | After an outage, an audience that did not share was queued. |
+| [base-41](base-41.md) | A small origin sent a late block to everyone but the viewer who could spread it. |
+| [base-42](base-42.md) | Two fast viewers among many slow ones were not counted in the supply. |
+| [base-43](base-43.md) | A viewer waited for a block on parents that were too slow to send it. See [rushes-and-queues](../rushes-and-queues.md). |
+| [base-60](base-60.md) | **Partly open.** On real links, a narrow download got little of the base. Its fix is superseded by [download-window](../download-window.md). |
+| [base-61](base-61.md) | A fix to that took wide, far and lossy links for narrow ones, and was taken out. |
+| [base-50](base-50.md) | The origin slowed down too far, and for too long. |
+| [base-85](base-85.md) | **Open.** The origin takes a few narrow downloads for its own line, and starves them. |
+| [base-86](base-86.md) | **Open.** The fix to base-60 can take a wide, very lossy link for a narrow one. |
+| [base-90](base-90.md) | A visitor who was asked to wait for the page was never let in. |
+| [base-91](base-91.md) | A viewer that lost its parents for seconds stayed in a full relay's queue, beside an idle origin. |
+| [base-92](base-92.md) | A fix to that let the page flood a narrow line, and was taken out. |
+| [base-100](base-100.md) | Newcomers miss what the origin's disk has damaged, though others hold it. |
+| [base-110](base-110.md) | What the new mesh made worse for small audiences. [rushes-and-queues](../rushes-and-queues.md) has most of the fixes. |
+| [base-70](base-70.md) | After an outage, a full mesh cost those who were there first their picture. Now those who bring least ask behind them. |
+| [test-3](test-3.md) | Fixed. A full download is seen from its first late frame. |
+| [test-6](test-6.md) | Fifteen checks that had been eased, and where each stands. |
+| [test-7](test-7.md) | **Open.** Tests of the core fail on other seeds. Four faults are fixed; with luck, liars and jitter still pass some tests' limits, and one fault is left to sec-34. |
+| [test-8](test-8.md) | Plans of the audit overwrote each other's tallies. |
+| [test-9](test-9.md) | A test of the ingest raced with itself. |
