@@ -180,6 +180,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 
 | entry | decision |
 | --- | --- |
+| [unreleased-work](unreleased-work.md) | Which parts of commit cf260e37 were carried over, and which were left out. |
 | [pause-detection](pause-detection.md) | Superseded by [a-pause-is-a-promise](a-pause-is-a-promise.md): a pause was inferred from evidence. |
 | [admission-control](admission-control.md) | Superseded by [places](places.md): each viewer read the cover, and queued itself. |
 | [flash-crowds](flash-crowds.md) | Superseded by [places](places.md): poor newcomers requested at a lower priority. |

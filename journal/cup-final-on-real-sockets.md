@@ -1,5 +1,7 @@
 # Does the cup final hold at 200,000 on real sockets, when machines are destroyed?
 
+**This describes commit cf260e37, which is in the history but was never released.** See [the work that did not land](unreleased-work.md).
+
 **The question**, written before the runs. One machine of 32 cores carries about 10,000 emulated viewers in real time. The simulator reaches 200,000, but its timers are never late,
 its clocks agree, and no socket of its goes silent. So only many machines can show whether `rtc-cup-final` holds at full size when, at halftime, the leader's machine is destroyed, and
 a tenth of the viewers' machines with it.

@@ -1,5 +1,7 @@
 # Fewer small messages at a long delay
 
+**This describes commit cf260e37, which is in the history but was never released.** See [the work that did not land](unreleased-work.md).
+
 **Decided.** These apply when the delay is over 4 s. All figures are simulated.
 
 - A viewer with the base in hand, and three layers or more, asks a busy parent for two blocks in one message. It does not in a lopsided mesh.

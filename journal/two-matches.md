@@ -1,5 +1,7 @@
 # Two matches at once
 
+**This describes commit cf260e37, which is in the history but was never released.** See [the work that did not land](unreleased-work.md).
+
 One origin process runs several channels, each a whole origin with its own ports and folder. Twenty times a second, each says what upload it could use, and is held to a share of the one `upload_mbps`.
 The core gained one setter, `Seeder.SetUpload`, which the simulator never calls.
 

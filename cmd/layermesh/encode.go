@@ -30,10 +30,10 @@ type encodeCmd struct {
 	Input  string   `arg:"" help:"An address (srt://, rtmp://, udp://, ...), a playlist, a file, - for the standard input, a device, or \"test\" for a test pattern."`
 	FFArgs []string `arg:"" optional:"" name:"ffmpeg-options" help:"Input options for ffmpeg, after --, such as: -- -f v4l2"`
 	// Listen lets a sender such as OBS call in. It is off because it opens a port, and most inputs are files, devices or addresses to call.
-	// Turn it on when the sender does the calling. No gain was measured. See journal/sec-1.md and journal/feed-3.md.
+	// Turn it on when the sender does the calling. No gain was measured. See journal/bugs/sec-1.md and journal/bugs/feed-3.md.
 	Listen bool `help:"Wait at the SRT or RTMP address for a sender such as OBS."`
 	// Loop makes an endless feed of a file. It is off because an audience would be shown a finished programme again. Turn it on for a
-	// rehearsal or a holding picture. No gain was measured. See journal/feed-11.md.
+	// rehearsal or a holding picture. No gain was measured. See journal/bugs/feed-11.md.
 	Loop bool `help:"Play a file again and again."`
 
 	// Live and Film say what a web server cannot. They are off because most servers do say. Turn one on when the encoder asks, or for a live
@@ -46,7 +46,7 @@ type encodeCmd struct {
 	StreamKeyFile  string `placeholder:"FILE" help:"The same for RTMP's stream key, in place of LAYERMESH_FEED_STREAM_KEY."`
 	// AllowAnySender makes UDP and ffmpeg options that are not on our list usable. It is off because a stranger who reached the port
 	// had their video signed and broadcast. Turn it on only where a firewall or a private network keeps all but your own senders out. No gain
-	// was measured. See journal/sec-1.md.
+	// was measured. See journal/bugs/sec-1.md.
 	AllowAnySender bool `help:"Listen with no passphrase or stream key, as UDP must. Whoever can reach the port can broadcast as you."`
 
 	passthroughFlags
@@ -56,7 +56,7 @@ type encodeCmd struct {
 	Token     string   `env:"LAYERMESH_INGEST_TOKEN" help:"The token itself, in place of the file."`
 	Receipts  string   `default:"${receipts}" placeholder:"DIR" help:"Where to keep the last receipt, and the segments that are not yet due, for an origin that loses its disk. Best on another disk than the origin's (default: in the user's cache)."`
 	// Preview shows what each layer looks like, with no origin. It is off because nothing is then broadcast. Turn it on to choose rates and
-	// sizes beforehand. No gain was measured. See journal/renditions.md and journal/file-2.md.
+	// sizes beforehand. No gain was measured. See journal/renditions.md and journal/bugs/file-2.md.
 	Preview string `placeholder:"DIR" help:"Broadcast nothing, and write 1.mp4, 2.mp4 and so on: what a viewer with that many layers is shown."`
 
 	LayersKbps []int  `placeholder:"N" help:"Each layer's own rate, base first (default: the broadcast's if it has begun, or else 400,1200,2400)."`

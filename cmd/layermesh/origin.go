@@ -19,7 +19,7 @@ type originCmd struct {
 	SampleConfig bool `help:"Print a file that explains every setting, and exit."`
 	// New begins at number 1, on the operator's word. It is off because a restart must resume, and a name that is begun twice has its
 	// numbers signed twice. Turn it on by hand, once for each new name, and never in a service's command. No gain was measured. See
-	// journal/one-rule-for-signing.md and journal/num-7.md.
+	// journal/one-rule-for-signing.md and journal/bugs/num-7.md.
 	New bool `help:"Begin a new broadcast rather than resume one. Its name must never have been used with this key."`
 
 	// These override the settings of the same names. [origin.Config] says why Synthetic, Host and tickets are off by default.

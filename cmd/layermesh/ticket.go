@@ -21,7 +21,7 @@ type ticketCmd struct {
 
 	For string `placeholder:"KEY" xor:"kind" required:"" help:"A ticket for the viewer with this public key."`
 	// HLS makes a token for a player that has no key of its own. It is off because such a token admits whoever holds it, which a viewer's
-	// ticket does not. Turn it on for a television. No gain was measured. See journal/tickets.md and journal/K46.md.
+	// ticket does not. Turn it on for a television. No gain was measured. See journal/tickets.md and journal/bugs/K46.md.
 	HLS   bool          `name:"hls" xor:"kind" required:"" help:"A token for a television, to put in the HLS address as ?token=."`
 	Key   string        `default:"tickets.key" placeholder:"FILE" help:"The issuer's key (default: ${default})."`
 	Valid time.Duration `default:"10m" placeholder:"TIME" help:"How long it can be used (default: ${default})."`

@@ -33,7 +33,7 @@ type watchCmd struct {
 	PublicIP []netip.Addr           `name:"public-ip" placeholder:"IP" help:"The address of a router that forwards that port here."`
 
 	// JSON gives a program each play, skip and state. It is off because it takes the standard output, which -o - needs for video. Turn it on
-	// in scripts and checks. No gain was measured. journal/time-3.md and journal/watch-1.md say what its lines mean.
+	// in scripts and checks. No gain was measured. journal/bugs/time-3.md and journal/bugs/watch-1.md say what its lines mean.
 	JSON bool `help:"Write what happens to the standard output, as JSON lines."`
 	// Quiet keeps progress out of a log. It is off because a person wants to know why there is no picture. Turn it on when nobody is looking.
 	// Nothing was measured, and it has no journal entry.

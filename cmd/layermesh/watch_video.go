@@ -24,11 +24,11 @@ const headerTimeout = 10 * time.Second
 type videoFlags struct {
 	Output string `short:"o" placeholder:"FILE" help:"Write the video as MP4, to a new file. To play it: -o - | ffplay -threads 2 -"`
 	// HLS lets mpv or VLC play what this viewer fetches. It is off because it opens a port that gives away the video, paid for or not. Turn
-	// it on for a player that cannot read a pipe. No gain was measured. See journal/watch-hls.md.
+	// it on for a player that cannot read a pipe. No gain was measured. See journal/bugs/watch-hls.md.
 	HLS string `name:"hls" placeholder:"ADDR" help:"Serve the video to mpv or VLC at an address such as 127.0.0.1:8090."`
 
 	// HLSPage lets a web player such as hls.js read that address. It is off because any page that was open could otherwise take the video.
-	// Turn it on for a page of your own. No gain was measured. See journal/watch-hls.md.
+	// Turn it on for a page of your own. No gain was measured. See journal/bugs/watch-hls.md.
 	HLSPage []string `name:"hls-page" placeholder:"ORIGIN" help:"Let web pages from there, such as http://localhost:3000, read that address."`
 }
 

@@ -43,7 +43,7 @@ type Config struct {
 	// Unshaped says that the driver cannot hold back what its transport adds to the frames, as in a
 	// browser. The peer then keeps to a small Upload by taking fewer layers. Below [Stats.LeastUpload] the driver must leave.
 	// It is off because a native viewer shapes every packet instead, and loses no layers. Turn it on in a driver that cannot: without it, a
-	// tab at 4 Mbps sent about 0.17 Mbps whatever its limit. See journal/K49.md and journal/upload-limit.md.
+	// tab at 4 Mbps sent about 0.17 Mbps whatever its limit. See journal/bugs/K49.md and journal/upload-limit.md.
 	Unshaped bool
 
 	// Lead, if set, is for a player that keeps each segment until it is due, as [Play.Left] tells it.

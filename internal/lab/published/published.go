@@ -1,7 +1,7 @@
 // Package published is three published designs for a pull mesh, against which the
 // default is measured: CoolStreaming's rarest-first, PRIME, and Zhang's min-cost
 // flow. Each replaces a viewer's scheduling, serving order, adverts and choice of
-// layers, and keeps the rest. results/published-schedulers.md has the guesses and the tuning.
+// layers, and keeps the rest. journal/runs/published-schedulers.md has the guesses and the tuning.
 package published
 
 import (

@@ -39,7 +39,7 @@ func main() {
 		return err
 	})
 	// Withholding tests a parent that gives nothing wrong, and so is never caught out by a signature. It is off because the forger's first
-	// job is to forge. Turn it on in a plan about starved children. No gain was measured. See journal/sec-5.md.
+	// job is to forge. Turn it on in a plan about starved children. No gain was measured. See journal/bugs/sec-5.md.
 	withholds := flag.Bool("withhold", false, "drop frames instead of changing them")
 	flag.Parse()
 	link, err := streamlink.Parse(flag.Arg(0))
